@@ -1,19 +1,17 @@
 #include "tor/circuit_table.h"
 
 #include <algorithm>
-#include <span>
 
 namespace heliostat {
 
-CircuitTable::CircuitTable(const Site& site, HostId host, DataPlane& data_plane, const DemandMeter& meter,
+CircuitTable::CircuitTable(const Site& site, HostId host, DataPlane& data_plane, DemandMeter& meter,
                            EventLog& events)
     : site_(site),
       host_(host),
       data_plane_(data_plane),
       meter_(meter),
       events_(events),
-      ports_(site.layout.tors_of(host).size() * site.fabric.demand_aware.spines),
-      losses_(ports_.size()) {}
+      ports_(site.layout.tors_of(host).size() * site.fabric.demand_aware.spines) {}
 
 std::optional<CircuitUp>* CircuitTable::installed(SpineId spine, TorId src) {
   const Fabric& fabric = site_.fabric;
@@ -23,15 +21,6 @@ std::optional<CircuitUp>* CircuitTable::installed(SpineId spine, TorId src) {
                  fabric.first_spine(SpineKind::kDemandAware)];
 }
 
-Time CircuitTable::need_met(std::size_t port, const Circuit& circuit) const {
-  const Time needed_at = meter_.needed_at(circuit.src, circuit.dst);
-  const std::size_t spines = site_.fabric.demand_aware.spines;
-  const bool replaces =
-      std::ranges::any_of(std::span(losses_).subspan(port - port % spines, spines),
-                          [&](const Loss& loss) { return loss.dst == circuit.dst && loss.at > needed_at; });
-  return replaces ? kNever : needed_at;
-}
-
 void CircuitTable::install(Time now, SpineId spine, const Confirmation& confirmation) {
   std::optional<CircuitUp>* port = installed(spine, confirmation.src);
   if (port == nullptr) return;
@@ -39,7 +28,7 @@ void CircuitTable::install(Time now, SpineId spine, const Confirmation& confirma
   const Circuit circuit{spine, confirmation.src, confirmation.dst};
   data_plane_.circuit_up(now, circuit, confirmation.epoch);
 
-  const Time needed_at = need_met(port - ports_.data(), circuit);
+  const Time needed_at = meter_.needed_at(circuit.src, circuit.dst);
   *port = {circuit, confirmation.epoch, now, needed_at, confirmation.release_wait, confirmation.dark};
   events_.add(**port);
   if (needed_at == kNever) return;
@@ -51,7 +40,7 @@ void CircuitTable::remove(Time at, SpineId spine, TorId src) {
   std::optional<CircuitUp>* port = installed(spine, src);
   if (port == nullptr || !*port) return;
   const Circuit circuit = std::exchange(*port, std::nullopt)->circuit;
-  losses_[port - ports_.data()] = {circuit.dst, at};
+  meter_.lost_circuit(circuit.src, circuit.dst);
   data_plane_.circuit_down(at, circuit);
   events_.add(CircuitDown{circuit, at});
 }

@@ -11,8 +11,7 @@ namespace heliostat {
 class CircuitTable {
  public:
   // The arguments outlive this.
-  CircuitTable(const Site& site, HostId host, DataPlane& data_plane, const DemandMeter& meter,
-               EventLog& events);
+  CircuitTable(const Site& site, HostId host, DataPlane& data_plane, DemandMeter& meter, EventLog& events);
 
   void install(Time now, SpineId spine, const Confirmation& confirmation);
   // The circuit's last frame is pending when this returns, so a release may follow it.
@@ -24,25 +23,15 @@ class CircuitTable {
   void measure(std::vector<Metric>& metrics) const;
 
  private:
-  // The last circuit that a port gave up.
-  struct Loss {
-    TorId dst = kNoTor;
-    Time at;
-  };
-
   // Null if the port is not a demand-aware one of this host.
   std::optional<CircuitUp>* installed(SpineId spine, TorId src);
-  // When the need arose that a circuit for this port meets. kNever if there is none, or if the circuit only
-  // replaces one that the pair has lost since, as when a chain moves it to another spine.
-  [[nodiscard]] Time need_met(std::size_t port, const Circuit& circuit) const;
 
   const Site& site_;
   HostId host_;
   DataPlane& data_plane_;
-  const DemandMeter& meter_;
+  DemandMeter& meter_;
   EventLog& events_;
   std::vector<std::optional<CircuitUp>> ports_;  // By ToR, then spine.
-  std::vector<Loss> losses_;                     // Likewise.
   RetargetHistogram retargets_;
   Duration retarget_time_{};
 };

@@ -114,11 +114,20 @@ DemandRow DemandMeter::row(Time now, TorId src, const DataPlane& queues) {
   return row;
 }
 
-Time DemandMeter::needed_at(TorId src, TorId dst) const {
-  const std::vector<Pair>& pairs = sources_[index(src)].pairs;
+DemandMeter::Pair* DemandMeter::find(TorId src, TorId dst) {
+  std::vector<Pair>& pairs = sources_[index(src)].pairs;
   prefetch(std::span(pairs));
   const auto pair = std::ranges::lower_bound(pairs, dst, {}, &Pair::dst);
-  return pair != pairs.end() && pair->dst == dst && pair->wanted > 0 ? pair->needed_at : kNever;
+  return pair != pairs.end() && pair->dst == dst ? &*pair : nullptr;
+}
+
+Time DemandMeter::needed_at(TorId src, TorId dst) {
+  const Pair* pair = find(src, dst);
+  return pair != nullptr && pair->wanted > 0 ? pair->needed_at : kNever;
+}
+
+void DemandMeter::lost_circuit(TorId src, TorId dst) {
+  if (Pair* pair = find(src, dst)) pair->needed_at = kNever;
 }
 
 }  // namespace heliostat

@@ -21,8 +21,10 @@ class DemandMeter : public ArrivalListener {
   // The ToRs at which some pair has come to want a different number of circuits.
   WorkList<TorId>& changed() { return changed_; }
   DemandRow row(Time now, TorId src, const DataPlane& queues);
-  // When the pair last came to want another circuit; kNever if it wants none.
-  [[nodiscard]] Time needed_at(TorId src, TorId dst) const;
+  // When the pair last came to want another circuit. kNever if it wants none, or has lost one since: the next
+  // is then only a replacement, as when a chain moves it to another spine.
+  [[nodiscard]] Time needed_at(TorId src, TorId dst);
+  void lost_circuit(TorId src, TorId dst);
 
  private:
   struct Pair {
@@ -40,6 +42,7 @@ class DemandMeter : public ArrivalListener {
     Rate light_rate;
   };
 
+  Pair* find(TorId src, TorId dst);
   Time counted_until(Time now);
   void forget_stopped(Source& source, Time counted) const;
   // Both return whether the pair now wants a different number of circuits.

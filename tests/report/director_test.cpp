@@ -246,13 +246,16 @@ TEST_F(DirectorTest, SplitsRetargetTimeIntoStepsThatAddUp) {
   EXPECT_THAT(medians, ElementsAre(1, 2, 3, 10, 4));
 }
 
-TEST_F(DirectorTest, ACircuitThatReplacesOneJustMovedIsNoRetarget) {
+TEST_F(DirectorTest, TimesTheStepsOnlyOfNeedsThatBeganAfterTimeZero) {
+  const Duration first_step = site.fabric.data_plane.short_step();
   const Json summary = perform([&](Duration elapsed) {
-                         if (elapsed == 90ms) commit(0, 1, 89ms), release();
-                         if (elapsed == 101ms)
-                           host(0).events.add(CircuitUp{kCircuit, Epoch(1), now, *start + 9ms});
+                         if (elapsed == 12ms) commit(0, 1, 10ms);
+                         if (elapsed != 29ms) return;
+                         for (const Time needed_at : {kNever, *start + first_step, *start + 1ms})
+                           host(0).events.add(CircuitUp{kCircuit, Epoch(1), now, needed_at});
                        }).value();
-  EXPECT_EQ(summary["retarget_steps"]["dark"]["count"], 0);
+  EXPECT_EQ(summary["retarget_steps"]["report_and_plan"]["count"], 1);
+  EXPECT_EQ(summary["retarget_steps"]["report_and_plan"]["max_ms"], 9);
 }
 
 }  // namespace

@@ -81,6 +81,30 @@ TEST_F(TorHost, AGapVoidsItsCircuitsAndOpensANewSession) {
   EXPECT_GT(take_sent<Uplink>(host_.out, kSwitch).back().header.session, header_.session);
 }
 
+TEST_F(TorHost, ACircuitThatReplacesOneLostSinceTheNeedWasSeenMeetsNoNeed) {
+  host_.deliver({}, IngressRequest{IngressHello{.feed = 1}});
+  host_.deliver({}, IngressRequest{ArrivalBatch{
+                        .feed = 1,
+                        .host = Incarnation(1),
+                        .sequence = 1,
+                        .trace_start = kStart,
+                        .steps = {{.src = TorId(2), .continues = true, .start = 2ms, .end = 3ms, .runs = 1}},
+                        .runs = {{TorId(5), site_.fabric.link * 1ms}}}});
+  // Meanwhile the port carries another pair's circuit.
+  for (Epoch epoch(5); const TorId dst : {TorId(5), TorId(7), TorId(5)}) {
+    host_.wait(1ms);
+    send({.confirmations = {{TorId(2), dst, epoch}}});
+    send({.release_requests = {{TorId(2), epoch}}});
+    epoch = epoch.next();
+  }
+
+  std::vector<Time> needed_at;
+  for (const Event& event : host_.record().events) {
+    if (const auto* up = std::get_if<CircuitUp>(&event)) needed_at.push_back(up->needed_at);
+  }
+  EXPECT_EQ(needed_at, (std::vector{kNever, kStart + 3ms, kNever, kNever}));
+}
+
 TEST_F(TorHost, ReportsEveryTorEachPeriod) {
   host_.out.messages.clear();
   host_.wait(20ms);

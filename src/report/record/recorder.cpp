@@ -68,16 +68,15 @@ void Recorder::take_host(HostId host, Process& process, const Arrival& arrival, 
 }
 
 void Recorder::take_host_events(HostId host, Time origin, const std::vector<Event>& events) {
+  // The needs of time zero are seen by then. The score leaves them out, and so do the steps.
+  const Time first_seen = origin == kNever ? kNever : origin + experiment_.fabric.data_plane.short_step();
   const Overloaded take_event{[&](const CircuitUp& up) {
                                 observed_.circuits.up(host, up);
                                 if (up.at < origin) return;
-                                observed_.steps.add(up);
+                                if (up.needed_at > first_seen) observed_.steps.add(up);
                                 dark_ += up.dark;
                               },
-                              [&](const CircuitDown& down) {
-                                observed_.circuits.down(host, down);
-                                observed_.steps.add(down);
-                              },
+                              [&](const CircuitDown& down) { observed_.circuits.down(host, down); },
                               [&](const FlowFinished& finished) {
                                 if (finished.at >= origin)
                                   observed_.flows.finished(finished.flow, finished.at - origin);

@@ -4,30 +4,13 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kLongestWaitForStage = 1s;
-constexpr Duration kDownsKeptFor = 250ms;
 
 }  // namespace
 
 void RetargetSteps::add(const CircuitUp& event) {
-  if (event.needed_at == kNever || is_replacement(event)) return;
+  if (event.needed_at == kNever) return;
   waiting_.push_back(event);
   join(event.at - kLongestWaitForStage);
-}
-
-void RetargetSteps::add(const CircuitDown& event) {
-  if (event.at > forget_at_) {
-    std::swap(last_down_[0], last_down_[1]);
-    last_down_[0].clear();
-    forget_at_ = event.at + kDownsKeptFor;
-  }
-  last_down_[0][{event.circuit.src, event.circuit.dst}] = event.at;
-}
-
-bool RetargetSteps::is_replacement(const CircuitUp& event) const {
-  return std::ranges::any_of(last_down_, [&](const LastDown& downs) {
-    const auto found = downs.find({event.circuit.src, event.circuit.dst});
-    return found != downs.end() && found->second > event.needed_at;
-  });
 }
 
 void RetargetSteps::add(const StageCommitted& event) {

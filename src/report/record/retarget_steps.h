@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <deque>
 
 #include "protocol/record.h"
@@ -13,7 +12,6 @@ namespace heliostat {
 class RetargetSteps {
  public:
   void add(const CircuitUp& event);
-  void add(const CircuitDown& event);
   // Only from a replica that leads, as a follower applies a stage later.
   void add(const StageCommitted& event);
 
@@ -29,17 +27,11 @@ class RetargetSteps {
     Time applied_at;
   };
 
-  using LastDown = boost::unordered_flat_map<std::pair<TorId, TorId>, Time>;
-
-  // Whether it only takes the place of a circuit that the pair lost after the need was seen, as in a chain.
-  [[nodiscard]] bool is_replacement(const CircuitUp& event) const;
   // Passes over circuits lit before `give_up_before` whose stage is still unknown.
   void join(Time give_up_before);
   StageTimes& slot(Epoch epoch) { return recent_stages_[epoch.value % kStagesKept]; }
 
   std::vector<StageTimes> recent_stages_ = std::vector<StageTimes>(kStagesKept);
-  std::array<LastDown, 2> last_down_;  // Lately, and in the stretch before that.
-  Time forget_at_;
   std::deque<CircuitUp> waiting_;
   Distribution report_and_plan_;
   Distribution commit_;
