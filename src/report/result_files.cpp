@@ -21,9 +21,13 @@ constexpr std::array kAllFiles = {kSummaryFile,  kComparisonFile, kReportFile, k
 
 Result<> check_results_folder(const fs::path& folder, const std::vector<fs::path>& inputs) {
   std::error_code error;
+  std::vector<fs::path> missing;
+  for (fs::path each = folder; !each.empty() && !fs::exists(each, error) && !error; each = each.parent_path())
+    missing.push_back(each);
   fs::create_directories(folder, error);
   if (!error && ::access(folder.c_str(), W_OK | X_OK) != 0) error.assign(errno, std::generic_category());
   if (error) return bad_input("{}: cannot write results there: {}", folder.string(), error.message());
+  for (const fs::path& created : missing) HELIO_TRY(sync_folder_of(created));
   for (const std::string_view name : kAllFiles) {
     const fs::path result = folder / name;
     if (fs::is_directory(result, error)) return bad_input("{}: a folder is in the way", result.string());
@@ -48,7 +52,7 @@ Result<> remove_results(const fs::path& folder) {
         file.extension().string().starts_with(".partial-");  // By a run that was killed.
     if (half_written && std::ranges::count(kAllFiles, file.stem().string()) > 0) fs::remove(file, ignored);
   }
-  return {};
+  return sync_folder_of(folder / kSummaryFile);  // Or a power loss could leave the old one among new files.
 }
 
 ResultFile::ResultFile(const fs::path& path) : file_(OutputFile::create(path)) {}

@@ -1,5 +1,6 @@
 #include "trace/text/output_file.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -41,11 +42,21 @@ Result<> OutputFile::commit() {
   if (fsync(fileno(file_.get())) != 0 || std::rename(partial_.c_str(), path_.c_str()) != 0)
     return write_error();
   partial_.clear();
-  return {};
+  return sync_folder_of(path_);
 }
 
 std::unexpected<Error> OutputFile::write_error() const {
   return failed("{}: cannot write: {}", path_.string(), std::strerror(errno));
+}
+
+Result<> sync_folder_of(const std::filesystem::path& path) {
+  const std::filesystem::path folder = path.has_parent_path() ? path.parent_path() : ".";
+  const int descriptor = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const int cause = descriptor >= 0 && fsync(descriptor) == 0 ? 0 : errno;
+  if (descriptor >= 0) close(descriptor);
+  // A folder may be writable but not readable, and some file systems cannot sync one.
+  if (cause == 0 || cause == EACCES || cause == EINVAL) return {};
+  return failed("{}: cannot sync: {}", folder.string(), std::strerror(cause));
 }
 
 Result<> refuse_to_replace(const std::filesystem::path& input, const std::filesystem::path& output) {

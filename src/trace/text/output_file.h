@@ -10,7 +10,7 @@
 
 namespace heliostat {
 
-// Text goes to "NAME.partial-PID", which commit() syncs and renames. Until then an older file of that name
+// Text goes to "NAME.partial-PID", which commit() renames, durably. Until then an older file of that name
 // is untouched, and destruction removes the partial one. "-" is standard output; it, pipes and devices are
 // written directly.
 class OutputFile {
@@ -31,6 +31,9 @@ class OutputFile {
   std::filesystem::path partial_;  // Empty if there is nothing to rename or remove.
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, std::fclose};
 };
+
+// Makes the entries of the folder that holds `path` durable.
+Result<> sync_folder_of(const std::filesystem::path& path);
 
 // An error if `output` is the same file as `input`.
 Result<> refuse_to_replace(const std::filesystem::path& input, const std::filesystem::path& output);
