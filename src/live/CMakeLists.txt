@@ -4,5 +4,5 @@ heliostat_library(live heliostat_operator heliostat_report heliostat_roles OpenS
 
 # The thread sanitizer cannot follow Asio's fences. Without them it sees the mutex that also orders handlers.
 if(HELIOSTAT_SANITIZE STREQUAL thread)
-  set_source_files_properties(system/event_loop.cpp PROPERTIES COMPILE_DEFINITIONS BOOST_ASIO_DISABLE_FENCED_BLOCK)
+  set_source_files_properties(system/errands.cpp PROPERTIES COMPILE_DEFINITIONS BOOST_ASIO_DISABLE_FENCED_BLOCK)
 endif()

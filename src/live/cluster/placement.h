@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "live/cluster/cluster.h"
-#include "live/system/event_loop.h"
+#include "live/system/errands.h"
 
 namespace heliostat {
 

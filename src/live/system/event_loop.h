@@ -1,14 +1,13 @@
-// Waits for sockets, signals, time and other threads. Boost.Asio does the work, and only event_loop.cpp sees
-// it.
+// Waits for sockets, signals, time and other threads, with one system call a turn.
 #pragma once
 
-#include <functional>
-#include <memory>
+#include <sys/epoll.h>
 
-#include "base/result.h"
-#include "base/units.h"
-#include "live/system/address.h"
-#include "live/system/files.h"
+#include <list>
+#include <mutex>
+#include <vector>
+
+#include "live/system/errands.h"
 
 namespace heliostat {
 
@@ -32,8 +31,13 @@ class EventLoop {
 
    private:
     friend class EventLoop;
-    struct State;
-    std::shared_ptr<State> state_;
+    void ask_for(std::uint32_t events);
+    void notify(std::uint32_t events);
+
+    EventLoop& loop_;
+    Descriptor socket_;
+    Callback on_ready_;
+    std::uint32_t events_ = EPOLLIN;
   };
 
   EventLoop();
@@ -56,16 +60,23 @@ class EventLoop {
                std::function<void(Result<Descriptor>)> on_done);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
-};
+  struct Listener;
 
-// Holds a loopback port, by default any free one. Nothing else is given it, and connections to it are
-// refused, but an EventLoop in any process can listen on it.
-struct ReservedPort {
-  Descriptor holder;
-  std::uint16_t port = 0;
+  void control(int operation, const Descriptor& file, std::uint32_t events, void* tag);
+  void ring_by(Time until, Time now);
+  void run_posted();
+  Errands& errands();
+
+  Descriptor epoll_;
+  Descriptor timer_;
+  Descriptor bell_;  // Rung when work is posted.
+  Time rings_at_ = kNever;
+  std::vector<epoll_event> ready_;
+  std::size_t ready_count_ = 0;
+  std::list<Listener> listeners_;
+  std::mutex mutex_;
+  std::vector<Callback> posted_;
+  std::optional<Errands> errands_;  // Last, because its thread posts.
 };
-Result<ReservedPort> reserve_port(const Address& address = {std::string(kLoopback)});
 
 }  // namespace heliostat

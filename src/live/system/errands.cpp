@@ -1,0 +1,165 @@
+#include "live/system/errands.h"
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <list>
+#include <thread>
+#include <vector>
+
+namespace heliostat {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+using Local = asio::local::stream_protocol;
+
+// In Linux's abstract namespace, so that it needs no file and ends with its process.
+Local::endpoint local_endpoint(const Address& address) {
+  constexpr std::size_t kLongestName = 107;
+  const std::string name = fmt::format("{}heliostat/{}/{}", '\0', address.port, address.host);
+  return {name.substr(0, kLongestName)};
+}
+
+Descriptor release(auto& socket) {
+  socket.non_blocking(true);
+  return Descriptor(socket.release());
+}
+
+struct SignalHandler {
+  SignalHandler(asio::io_context& io, int signal, std::function<void()> callback)
+      : signals(io, signal), handler(std::move(callback)) {}
+
+  asio::signal_set signals;
+  std::function<void()> handler;
+
+  void await_next() {
+    signals.async_wait([this](error_code error, int /*signal*/) {
+      if (error) return;
+      handler();
+      await_next();
+    });
+  }
+};
+
+class Dial : public std::enable_shared_from_this<Dial> {
+ public:
+  Dial(asio::io_context& io, std::function<void(Result<Descriptor>)> on_done)
+      : resolver_(io), socket_(io), timer_(io), on_done_(std::move(on_done)) {}
+
+  void start(const Address& address, Duration patience) {
+    error_code not_numeric;
+    const auto numeric = asio::ip::make_address(address.host, not_numeric);
+    if (!not_numeric) return connect(std::vector{tcp::endpoint(numeric, address.port)}, patience);
+    // Asio looks names up on a thread of its own.
+    resolver_.async_resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service,
+                            [self = shared_from_this(), patience](error_code error, const auto& endpoints) {
+                              error ? self->finish(error) : self->connect(endpoints, patience);
+                            });
+  }
+
+ private:
+  void connect(const auto& endpoints, Duration patience) {
+    timer_.expires_after(patience);
+    timer_.async_wait([self = shared_from_this()](error_code cancelled) {
+      if (!cancelled) self->finish(asio::error::timed_out);
+    });
+    asio::async_connect(socket_, endpoints,
+                        [self = shared_from_this()](error_code error, const auto&) { self->finish(error); });
+  }
+
+  void finish(error_code error) {
+    const auto on_done = std::exchange(on_done_, nullptr);
+    if (!on_done) return;
+    timer_.cancel();
+    if (!error) return on_done(release(socket_));
+    socket_.close();
+    on_done(failed("{}", error.message()));
+  }
+
+  tcp::resolver resolver_;
+  tcp::socket socket_;
+  asio::steady_timer timer_;
+  std::function<void(Result<Descriptor>)> on_done_;
+};
+
+error_code bind_reusable(tcp::acceptor& socket, const Address& address) {
+  error_code error;
+  const tcp::endpoint endpoint(asio::ip::make_address(address.host, error), address.port);
+  if (!error) error = socket.open(endpoint.protocol(), error);
+  if (!error) error = socket.set_option(tcp::acceptor::reuse_address(true), error);
+  if (!error) error = socket.bind(endpoint, error);
+  return error;
+}
+
+}  // namespace
+
+struct Errands::State {
+  asio::io_context io{1};
+  asio::executor_work_guard<asio::io_context::executor_type> work = asio::make_work_guard(io);
+  std::list<SignalHandler> signal_handlers;
+  std::jthread thread{[this] { io.run(); }};
+};
+
+Errands::Errands() : state_(std::make_unique<State>()) {}
+Errands::~Errands() { state_->io.stop(); }
+
+void Errands::on_signal(int signal, std::function<void()> handler) {
+  state_->signal_handlers.emplace_back(state_->io, signal, std::move(handler)).await_next();
+}
+
+void Errands::dial(const Address& address, Duration patience,
+                   std::function<void(Result<Descriptor>)> on_done) {
+  asio::post(state_->io, [=, dial = std::make_shared<Dial>(state_->io, std::move(on_done))] {
+    dial->start(address, patience);
+  });
+}
+
+Result<Descriptor> open_listener(const Address& address) {
+  asio::io_context io;
+  tcp::acceptor socket(io);
+  error_code error = bind_reusable(socket, address);
+  if (!error) error = socket.listen(tcp::acceptor::max_listen_connections, error);
+  if (error) return failed("cannot listen on {}: {}", address.text(), error.message());
+  return release(socket);
+}
+
+std::optional<Descriptor> open_local_listener(const Address& address) {
+  asio::io_context io;
+  Local::acceptor socket(io);
+  error_code error;
+  error = socket.open(Local(), error);
+  if (!error) error = socket.bind(local_endpoint(address), error);
+  if (!error) error = socket.listen(Local::acceptor::max_listen_connections, error);
+  if (error) return std::nullopt;
+  return release(socket);
+}
+
+// Asio's own connect() would wait for a listener whose queue is full.
+std::optional<Descriptor> connect_locally(const Address& address) {
+  Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const Local::endpoint endpoint = local_endpoint(address);
+  if (::connect(socket.get(), endpoint.data(), static_cast<socklen_t>(endpoint.size())) != 0)
+    return std::nullopt;
+  return socket;
+}
+
+// Sockets with SO_REUSEADDR may share a port while at most one listens, and the kernel hands out no port
+// that is bound.
+Result<ReservedPort> reserve_port(const Address& address) {
+  asio::io_context io;
+  tcp::acceptor socket(io);
+  if (const error_code error = bind_reusable(socket, address))
+    return failed("cannot reserve {}: {}", address.text(), error.message());
+  const std::uint16_t port = socket.local_endpoint().port();
+  return ReservedPort{Descriptor(socket.release()), port};
+}
+
+}  // namespace heliostat

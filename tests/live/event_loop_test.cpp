@@ -1,0 +1,94 @@
+#include "live/system/event_loop.h"
+
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "live/live_fixture.h"
+
+namespace heliostat {
+namespace {
+
+class EventLoopTest : public testing::Test {
+ protected:
+  // One end of a new connection, with a byte to read.
+  Descriptor readable_socket() {
+    std::array<int, 2> ends{};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+    EXPECT_EQ(send(far_ends_.emplace_back(ends[1]).get(), "x", 1, 0), 1);
+    return Descriptor(ends[0]);
+  }
+
+  EventLoop loop_;
+  std::vector<Descriptor> far_ends_;
+  int calls_ = 0;
+};
+
+TEST_F(EventLoopTest, CallsBackOnceATurnWhileThereIsInput) {
+  const EventLoop::Watch watch(loop_, readable_socket(), [&] { ++calls_; });
+  for (int turn = 0; turn < 3; ++turn) loop_.wait(kNever);
+  EXPECT_EQ(calls_, 3);
+}
+
+TEST_F(EventLoopTest, SkipsAWatchThatWasDestroyedInTheSameTurn) {
+  std::list<EventLoop::Watch> watches;
+  for (int i = 0; i < 2; ++i) {
+    watches.emplace_back(loop_, readable_socket(), [&] {
+      watches.clear();
+      ++calls_;
+    });
+  }
+  loop_.wait(kNever);
+  EXPECT_EQ(calls_, 1);
+}
+
+TEST_F(EventLoopTest, TellsOfRoomOnce) {
+  Descriptor socket = readable_socket();
+  char byte = 0;
+  ASSERT_EQ(recv(socket.get(), &byte, 1, 0), 1);
+  EventLoop::Watch watch(loop_, std::move(socket), [&] { ++calls_; });
+  watch.await_room();
+  for (int turn = 0; turn < 3; ++turn) loop_.wait(Time());
+  EXPECT_EQ(calls_, 1);
+}
+
+TEST_F(EventLoopTest, RunsWorkFromOtherThreadsInOrder) {
+  constexpr std::uint64_t kCount = 10'000;
+  std::vector<std::uint64_t> order;
+  const std::jthread poster([&] {
+    for (const std::uint64_t number : first_numbers(kCount))
+      loop_.post([&, number] { order.push_back(number); });
+  });
+  while (order.size() < kCount) loop_.wait(kNever);
+  EXPECT_EQ(order, first_numbers(kCount));
+}
+
+TEST_F(EventLoopTest, HandlesASignalOnItsOwnThread) {
+  std::optional<std::thread::id> handled_on;
+  loop_.on_signal(SIGUSR1, [&] { handled_on = std::this_thread::get_id(); });
+  ASSERT_EQ(raise(SIGUSR1), 0);
+  while (!handled_on) loop_.wait(kNever);
+  EXPECT_EQ(handled_on, std::this_thread::get_id());
+}
+
+TEST_F(EventLoopTest, AcceptsAgainAfterRunningOutOfDescriptors) {
+  const ReservedPort port = must(reserve_port());
+  const Address address{std::string(kLoopback), port.port};
+  loop_.listen_locally(address, [&](Descriptor) { ++calls_; });
+  const std::optional<Descriptor> dialled = connect_locally(address);
+  ASSERT_TRUE(dialled);
+
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit none{0, limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  loop_.wait(kNever);
+  setrlimit(RLIMIT_NOFILE, &limit);
+  EXPECT_EQ(calls_, 0);
+  while (calls_ == 0) loop_.wait(kNever);
+}
+
+}  // namespace
+}  // namespace heliostat
