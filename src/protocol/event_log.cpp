@@ -1,23 +1,41 @@
 #include "protocol/event_log.h"
 
+#include "base/overloaded.h"
+
 namespace heliostat {
 namespace {
 
 // In units of a small event, about 64 bytes: several seconds of a busy host, and one short reply.
 constexpr std::size_t kMostKept = 1 << 17;
 constexpr std::size_t kMostPerRecord = 1 << 13;
+// Without this, a quiet node's memory would rise for hours before it met the limit above.
+constexpr std::size_t kSecondsKept = 60;
 
 std::size_t weight(const Event& event) {
   const auto* committed = std::get_if<StageCommitted>(&event);
   return 1 + (committed != nullptr ? committed->stage.changes.size() / 10 : 0);
 }
 
+Time time_of(const Event& event) {
+  return std::visit(Overloaded{[](const StageCommitted& stage) { return stage.applied_at; },
+                               [](const auto& other) { return other.at; }},
+                    event);
+}
+
 }  // namespace
 
+void EventLog::note_time(Time at) {
+  if (at < second_ends_) return;
+  second_ends_ = at + 1s;
+  seconds_.push_back(first_ + events_.size());
+  if (seconds_.size() > kSecondsKept + 1) seconds_.pop_front();
+}
+
 void EventLog::add(Event event) {
+  note_time(time_of(event));
   weight_ += weight(event);
   events_.push_back(std::move(event));
-  while (weight_ > kMostKept && events_.size() > 1) {
+  while (first_ < seconds_.front() || (weight_ > kMostKept && events_.size() > 1)) {
     weight_ -= weight(events_.front());
     events_.pop_front();
     ++first_;

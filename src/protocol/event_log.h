@@ -6,7 +6,8 @@
 
 namespace heliostat {
 
-// A node's most recent events, numbered from 0, for observers to poll.
+// A node's most recent events, numbered from 0, for observers to poll. It keeps those of the last minute,
+// or fewer if they are many. Seconds in which nothing happened do not count, so a pause loses none.
 class EventLog {
  public:
   void add(Event event);
@@ -14,9 +15,13 @@ class EventLog {
   void fill(const RecordRequest& request, Record& record) const;
 
  private:
+  void note_time(Time at);
+
   std::deque<Event> events_;
   std::uint64_t first_ = 0;
   std::size_t weight_ = 0;
+  std::deque<std::uint64_t> seconds_;  // The first event of each.
+  Time second_ends_ = Time::min();
 };
 
 }  // namespace heliostat
