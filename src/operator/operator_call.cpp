@@ -1,9 +1,26 @@
 #include "operator/operator_call.h"
 
+#include <algorithm>
+
 namespace heliostat {
 namespace {
 
 constexpr Duration kSurveyEvery = 50ms;
+
+// An election needs a majority of voters that are trusted, or else all of them.
+bool could_elect(const std::vector<ReplicaView>& members) {
+  const auto voters = [&](auto test) {
+    return std::ranges::count_if(members, [&](const ReplicaView& view) { return view.voter && test(view); });
+  };
+  const auto all = voters([](const ReplicaView&) { return true; });
+  return voters([](const ReplicaView& view) { return view.heard; }) == all ||
+         voters([](const ReplicaView& view) { return view.heard && view.trusted; }) > all / 2;
+}
+
+bool is_from_voter(const ControllerStatus& status) {
+  return std::ranges::any_of(
+      status.replicas, [&](const ReplicaView& view) { return view.id == status.replica && view.voter; });
+}
 
 }  // namespace
 
@@ -13,10 +30,25 @@ OperatorCall::OperatorCall(std::vector<NodeId> replicas, OperatorRequest request
 void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) {
   auto* reply = std::get_if<OperatorReply>(&message);
   if (reply == nullptr || result_) return;
+  unreachable_.erase(from);
   if (reply->status) {
+    weigh_prospects(now, *reply);
     take_status(now, from, *reply->status, out);
   } else if (reply->id == request_.id) {
     take_answer(std::move(*reply));
+  }
+}
+
+void OperatorCall::disconnected(Time now, NodeId peer) {
+  unreachable_.insert(peer);
+  if (unreachable_.size() == replicas_.size()) hopeless_since_ = hopeless_since_.value_or(now);
+}
+
+void OperatorCall::weigh_prospects(Time now, const OperatorReply& reply) {
+  if (reply.leader || could_elect(reply.status->replicas)) {
+    hopeless_since_.reset();
+  } else if (is_from_voter(*reply.status)) {
+    hopeless_since_ = hopeless_since_.value_or(now);
   }
 }
 
@@ -60,7 +92,9 @@ bool OperatorCall::in_doubt() const {
 }
 
 Time OperatorCall::deadline() const {
-  return *started_ + (unanswered_ > 0 || committed_ ? timeout_ : std::min(timeout_, kRefuseAfter));
+  if (unanswered_ > 0 || committed_) return *started_ + timeout_;
+  return std::min(*started_ + std::min(timeout_, kRefuseAfter),
+                  hopeless_since_ ? *hopeless_since_ + kRefuseHopelessAfter : kNever);
 }
 
 Time OperatorCall::tick(Time now, Outbox& out) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/node.h"
 
 namespace heliostat {
@@ -10,18 +12,23 @@ namespace heliostat {
 // kRefused means that the request has had no effect and never will; any doubt gives kUnknown.
 class OperatorCall : public Node {
  public:
-  // Without a leader, a request is refused after this long.
+  // Without a leader, a request is refused after this long at the latest.
   static constexpr Duration kRefuseAfter = 700ms;
+  // It is refused sooner if, for this long, the voters that answer see neither a leader nor enough of each
+  // other to elect one, or no replica takes a connection. An ordinary election does not look like that.
+  static constexpr Duration kRefuseHopelessAfter = 250ms;
 
   OperatorCall(std::vector<NodeId> replicas, OperatorRequest request, Duration timeout);
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
+  void disconnected(Time now, NodeId peer) override;
   Time tick(Time now, Outbox& out) override;
 
   // Set once the call has ended. Never kNotLeader; kCommitted if time ran out before the switches held it.
   [[nodiscard]] const std::optional<OperatorReply>& result() const { return result_; }
 
  private:
+  void weigh_prospects(Time now, const OperatorReply& reply);
   void take_status(Time now, NodeId from, const ControllerStatus& status, Outbox& out);
   void take_answer(OperatorReply reply);
   void give_up();
@@ -32,6 +39,8 @@ class OperatorCall : public Node {
   OperatorRequest request_;
   Duration timeout_;
   std::optional<Time> started_;
+  std::optional<Time> hopeless_since_;
+  std::set<NodeId> unreachable_;
   Time survey_at_ = kLongAgo;
   Time resend_at_ = kLongAgo;
   Duration resend_pause_ = 500ms;

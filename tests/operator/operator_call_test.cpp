@@ -16,6 +16,19 @@ class Call : public testing::Test {
   void says_it_leads(NodeId replica, int term) {
     driver_.deliver(replica, OperatorReply{.status = ControllerStatus{.term = Token(term), .leading = true}});
   }
+  // As one of five voters, of which it hears the first few.
+  void says_it_hears(NodeId replica, std::size_t heard, bool trusted = true) {
+    ControllerStatus status{.replica = ReplicaId(replica.index), .refusal = "no leader"};
+    for (const ReplicaId id : id_range<ReplicaId>(0, 5))
+      status.replicas.push_back({id, true, trusted, id.value < heard});
+    driver_.deliver(replica, OperatorReply{.status = std::move(status)});
+  }
+  // How long the call lasts, if that is what each survey brings.
+  Duration length_given(const std::function<void()>& survey) {
+    for (; !call_->result(); driver_.wait(50ms)) survey();
+    EXPECT_EQ(call_->result()->outcome, Outcome::kRefused);
+    return driver_.now - kStart;
+  }
   void answers(NodeId replica, Outcome outcome) { driver_.deliver(replica, OperatorReply{kId, outcome}); }
   std::ptrdiff_t copies_sent(NodeId replica) {
     return std::ranges::count(take_sent<OperatorRequest>(driver_.out, replica), kId, &OperatorRequest::id);
@@ -36,6 +49,34 @@ TEST_F(Call, WithoutALeaderItIsRefusedInTheReplicasWordsAndNeverSent) {
   EXPECT_EQ(outcome_after(1s), Outcome::kRefused);
   EXPECT_EQ(call_->result()->text, "start replica 3");
   EXPECT_EQ(copies_sent(kFirst), 0);
+}
+
+TEST_F(Call, IsRefusedSoonIfTooFewVotersHearEachOther) {
+  EXPECT_EQ(length_given([&] { says_it_hears(kFirst, 2); }), 250ms);
+}
+
+TEST_F(Call, IsRefusedSoonIfTheMajorityHasRestarted) {
+  EXPECT_EQ(length_given([&] { says_it_hears(kFirst, 4, false); }), 250ms);
+}
+
+TEST_F(Call, IsRefusedSoonIfEveryReplicaIsDown) {
+  EXPECT_EQ(length_given([&] { driver_.disconnect(kFirst), driver_.disconnect(kSecond); }), 250ms);
+}
+
+TEST_F(Call, WaitsLongerForAnElectionThatCanBeWon) {
+  EXPECT_EQ(length_given([&] { says_it_hears(kFirst, 3), says_it_hears(kSecond, 2); }), 700ms);
+}
+
+TEST_F(Call, WaitsLongerForAUnanimousElection) {
+  EXPECT_EQ(length_given([&] { says_it_hears(kFirst, 5, false); }), 700ms);
+}
+
+TEST_F(Call, WaitsLongerForAReplicaThatIsOnlySlowToAnswer) {
+  EXPECT_EQ(length_given([&] { driver_.disconnect(kFirst); }), 700ms);
+}
+
+TEST_F(Call, TakesNoSparesWordThatThereIsNoMajority) {
+  EXPECT_EQ(length_given([&] { says_it_hears(node_of(ReplicaId(6)), 0); }), 700ms);
 }
 
 TEST_F(Call, ALeaderThatFindsItHasNoMajorityRefuses) {
