@@ -12,6 +12,7 @@ constexpr Duration kPrepareAhead = 2ms;       // And up to twice that.
 constexpr std::size_t kMostPrepared = 16;
 constexpr Duration kAnswerPeriod = 5ms;
 constexpr Duration kRetryPeriod = 20ms;
+constexpr Duration kQuickWelcome = 5ms;
 
 }  // namespace
 
@@ -109,6 +110,9 @@ void Feeder::prepare(Time due) {
 void Feeder::welcomed(Time now, const IngressWelcome& welcome) {
   count_accepted(welcome.host, welcome.accepted);
   if (connected_) return;
+  // A hello that waited for its connection hides a large offset between clocks. The next may do better.
+  const Duration round_trip = now - welcome.asked_at;
+  if (round_trip > kQuickWelcome && now + round_trip + 2 * kRetryPeriod < start_) return;
   if (!session_ || session_->host != welcome.host) {
     // If the clocks may be equal, they are taken to be. Otherwise the start is put as early on the host's
     // clock as it can be, so that no time that the host measures from it comes out too short.

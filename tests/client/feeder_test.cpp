@@ -17,7 +17,7 @@ constexpr Duration kLength = 3s;
 
 class FeederTest : public testing::Test {
  protected:
-  FeederTest() : driver_(make_feeder()) {}
+  explicit FeederTest(Time start = kTraceStart) : driver_(make_feeder(start)) {}
 
   template <class T>
   std::vector<T> sent() {
@@ -59,10 +59,10 @@ class FeederTest : public testing::Test {
   ByteCounter second_;
 
  private:
-  std::unique_ptr<Feeder> make_feeder() {
+  std::unique_ptr<Feeder> make_feeder(Time start) {
     const TraceRow row{.duration = kLength, .bytes = kRate * kLength, .src = TorId(1), .dst = TorId(6)};
     auto feeder = std::make_unique<Feeder>(site_, HostId(0),
-                                           Trace::from_rows({row}, 8)->rows(TorId(0), TorId(4)), kTraceStart);
+                                           Trace::from_rows({row}, 8)->rows(TorId(0), TorId(4)), start);
     feeder_ = feeder.get();
     return feeder;
   }
@@ -92,6 +92,30 @@ TEST_F(FeederTest, NeverPutsTheStartLateOnAClockThatIsAhead) {
 TEST_F(FeederTest, NeverPutsTheStartLateOnAClockThatIsBehind) {
   welcome(kFirstBoot, -7s);
   EXPECT_EQ(sent<ArrivalBatch>().at(0).trace_start, kTraceStart - 7s - 600us);
+}
+
+class EarlyFeederTest : public FeederTest {
+ protected:
+  static constexpr Time kLateStart = kStart + 300ms;
+  EarlyFeederTest() : FeederTest(kLateStart) {}
+};
+
+TEST_F(EarlyFeederTest, DoesNotTakeTheWaitForAConnectionForAnEqualClock) {
+  const IngressHello first = sent<IngressHello>().at(0);
+  driver_.wait(59ms);
+  sent<IngressHello>();
+  driver_.deliver(kHost, IngressReply{IngressWelcome{kFirstBoot, first.asked_at, driver_.now - 30ms}});
+  driver_.wait(1ms);
+  welcome(kFirstBoot, -30ms);
+  EXPECT_EQ(sent<ArrivalBatch>().at(0).trace_start, kLateStart - 30ms - 600us);
+}
+
+TEST_F(EarlyFeederTest, MakesDoWithSlowWelcomesBeforeTheStart) {
+  while (driver_.now < kLateStart && sent<ArrivalBatch>().empty()) {
+    driver_.wait(20ms);
+    driver_.deliver(kHost, IngressReply{IngressWelcome{kFirstBoot, driver_.now - 30ms, driver_.now - 15ms}});
+  }
+  EXPECT_LT(driver_.now, kLateStart - 30ms);
 }
 
 TEST_F(FeederTest, AHostThatPausesBrieflyRefusesNothing) {

@@ -200,6 +200,33 @@ TEST_F(DirectorTest, TimesEachHostFromItsOwnStartAndStatesTheClockError) {
   EXPECT_EQ(summary["clock_error_us"], whole_us(7ms + kStep));
 }
 
+TEST_F(DirectorTest, KeepsTheFirstAndLastStagesWhateverTheLeadersClockSays) {
+  experiment.standing_cluster = true;
+  for (const Duration ahead : {-56ms, 56ms}) {
+    start.reset();
+    replica(0) = {.record = replica(0).record, .clock_ahead = ahead};
+    ASSERT_TRUE(perform([&](Duration elapsed) {
+      if (elapsed == -10ms) commit(0, 1, elapsed + ahead);
+      if (elapsed == 5ms) commit(0, 2, elapsed + ahead);
+      if (elapsed == 200ms) commit(0, 3, elapsed + ahead);
+    }));
+    const auto near = [](Duration time) {
+      return testing::Field(&ScheduleStep::at, testing::AllOf(testing::Ge(time), testing::Le(time + kStep)));
+    };
+    EXPECT_THAT(load_schedule(experiment.out / kScheduleFile, site.fabric).value().steps,
+                ElementsAre(near(5ms), near(200ms)));
+  }
+}
+
+TEST_F(DirectorTest, KeepsAnAgreedStartWithoutASilentReplicaOrCollector) {
+  experiment.standing_cluster = true;
+  experiment.start = kStart + 2s;
+  replica(2).answers = actors[{Role::kCollector, 1}].answers = false;
+  const Json summary = perform().value();
+  EXPECT_EQ(start, experiment.start);
+  EXPECT_THAT(summary["warnings"], Contains("at the start, not ready: controller:2, collector:1"));
+}
+
 TEST_F(DirectorTest, KeepsAnAgreedStartWithoutTheNodesThatAreLate) {
   experiment.standing_cluster = true;
   experiment.start = kStart + 2s;
@@ -214,6 +241,13 @@ TEST_F(DirectorTest, DoesNotStartWithoutAHostsEarlierTotals) {
   experiment.start = kStart + 2s;
   host(1).answers = false;
   EXPECT_THAT(perform().error().message, HasSubstr("not ready: tor:1"));
+}
+
+TEST_F(DirectorTest, DoesNotStartWithoutASwitchsEarlierTotals) {
+  experiment.standing_cluster = true;
+  actors[{Role::kSwitch, 1}].answers = false;
+  EXPECT_THAT(perform().error().message, HasSubstr("not ready: switch:1"));
+  EXPECT_FALSE(start);
 }
 
 TEST_F(DirectorTest, WarnsOfReportsThatDidNotArrive) {

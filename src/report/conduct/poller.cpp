@@ -79,6 +79,8 @@ std::optional<Arrival> Poller::receive(Time now, NodeId from, Record& record) {
   target->next_event = end;
 
   note_reply(now, *target, record);
+  if (std::chrono::abs(target->clock_ahead) > target->round_trip / 2)
+    arrival.clock_ahead = target->clock_ahead;
   if (arrival.events_lost > 0) target->details_due = now;
   if (record.more_events) {
     plan(*target, now);

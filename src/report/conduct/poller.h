@@ -12,6 +12,7 @@ struct Arrival {
   bool first_of_node = false;
   bool first_of_incarnation = false;
   std::uint64_t events_lost = 0;  // Forgotten by the node before they were read.
+  Duration clock_ahead{};         // Of the node. Zero unless the polls prove that it differs from ours.
 };
 
 // Asks every node for its record, over and over, and turns replies that may be lost, repeated or late into

@@ -37,9 +37,9 @@ void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record
     observed_.accounts.take(node, record, is_baseline);
   } else {
     observed_.control.take(node, process.last, record);
-    office_.post([this, leading = record.leading, events = std::move(record.events)]() mutable {
-      take_stages(leading, events);
-    });
+    if (experiment_.standing_cluster && record.leading) leader_ahead_ = arrival.clock_ahead;
+    office_.post([this, leading = record.leading, ahead = leader_ahead_,
+                  events = std::move(record.events)]() mutable { take_stages(leading, ahead, events); });
   }
   process.last = {.as_of = record.as_of,
                   .ledger = record.ledger,
@@ -85,11 +85,12 @@ void Recorder::take_host_events(HostId host, Time origin, const std::vector<Even
   for (const Event& event : events) std::visit(take_event, event);
 }
 
-void Recorder::take_stages(bool from_leader, std::vector<Event>& events) {
+void Recorder::take_stages(bool from_leader, Duration leader_ahead, std::vector<Event>& events) {
   for (Event& event : events) {
     auto* committed = std::get_if<StageCommitted>(&event);
     if (committed == nullptr) continue;
     if (from_leader) observed_.steps.add(*committed);
+    committed->proposed_at -= leader_ahead;  // The log begins and ends by our clock.
     observed_.stages.add(std::move(*committed));
   }
 }

@@ -56,12 +56,13 @@ class Recorder {
 
   void take_host(HostId host, Process& process, const Arrival& arrival, bool is_baseline, Record& record);
   void take_host_events(HostId host, Time origin, const std::vector<Event>& events);
-  void take_stages(bool from_leader, std::vector<Event>& events);
+  void take_stages(bool from_leader, Duration leader_ahead, std::vector<Event>& events);
 
   const Experiment& experiment_;
   Observations observed_;
   std::map<NodeId, Process> processes_;
   Time start_ = kNever;
+  Duration leader_ahead_{};  // Its clock stamps the stages, whichever replica reports them.
   Duration dark_{};
   BackOffice office_;  // Last, so that it stops first.
 };
