@@ -12,7 +12,7 @@ using DiskImage = std::map<std::string, std::string>;
 
 struct DiskOp {
   enum class Kind {
-    kWrite,    // Puts `bytes` at `offset`, creating the file if need be. Power loss may tear it.
+    kWrite,    // Puts `bytes` at `offset`, creating the file if that is 0. Power loss may tear it.
     kReplace,  // Makes `bytes` the whole file. Power loss leaves the old file or the new one.
     kRemove,
   };

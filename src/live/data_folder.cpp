@@ -32,8 +32,11 @@ class Batch {
     auto file = written_.find(path);
     if (file == written_.end()) {
       Result<Descriptor> opened = open_file(path, O_WRONLY);
-      entries_changed_ |= !opened;
-      if (!opened) opened = open_file(path, O_WRONLY | O_CREAT);
+      // If the start of the file has vanished, nothing written after it could be read back.
+      if (!opened && operation.offset == 0) {
+        opened = open_file(path, O_WRONLY | O_CREAT);
+        entries_changed_ = true;
+      }
       file = written_.emplace(path, HELIO_TRY(std::move(opened))).first;
     }
     return write_at(file->second, path, static_cast<off_t>(operation.offset), operation.bytes);
@@ -61,6 +64,15 @@ class Batch {
   std::map<fs::path, Descriptor> written_;
   bool entries_changed_ = false;
 };
+
+// After a failed sync the kernel may keep pages that never reached the disk, and call them clean. Dropping
+// them makes a restarted process see what a restarted machine would.
+Result<std::string> read_from_disk(const fs::path& path) {
+  const Descriptor file = HELIO_TRY(open_file(path, O_RDONLY));
+  HELIO_TRY(sync_data(file, path));
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  return read_whole_file(path);
+}
 
 }  // namespace
 
@@ -144,8 +156,7 @@ Result<DiskImage> DataFolder::read_image() const {
       unlink(entry.path().c_str());
       continue;
     }
-    HELIO_TRY(sync_path(entry.path()));
-    image[entry.path().filename()] = HELIO_TRY(read_whole_file(entry.path()));
+    image[entry.path().filename()] = HELIO_TRY(read_from_disk(entry.path()));
   }
   HELIO_TRY(sync_path(path_));
   return image;

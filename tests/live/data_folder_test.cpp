@@ -83,6 +83,14 @@ TEST_F(DataFolderTest, NothingSucceedsAfterAnError) {
   EXPECT_NE(perform({{.kind = kWrite, .file = "other", .bytes = "x"}})[0].error, "");
 }
 
+TEST_F(DataFolderTest, DoesNotWriteOnToAFileThatHasVanished) {
+  boot();
+  perform({{.kind = kWrite, .file = "log", .bytes = "first"}});
+  std::filesystem::remove(data_ / "log");
+  EXPECT_THAT(perform({{.kind = kWrite, .file = "log", .offset = 5, .bytes = "second"}})[0].error,
+              HasSubstr("No such file"));
+}
+
 TEST_F(DataFolderTest, OnlyOneOwnerAtATime) {
   boot();
   EXPECT_THAT(error_of(must(Runtime::create(cluster_))->open_disk(data_)),

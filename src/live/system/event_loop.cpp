@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "live/system/clock.h"
+#include "live/system/tcp.h"
 
 namespace heliostat {
 namespace {
@@ -48,7 +49,7 @@ struct EventLoop::Listener {
 
   void accept() {
     Descriptor accepted(accept4(watch.socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (accepted.get() >= 0) return on_accept(std::move(accepted));
+    if (accepted.get() >= 0) return has_given_up(accepted.get()) ? void() : on_accept(std::move(accepted));
     if (errno == EAGAIN || errno == ECONNABORTED) return;
     watch.ask_for(0);  // Most likely out of descriptors, so trying again at once would spin.
     resume_at = clock_now() + kPauseAfterFailedAccept;

@@ -50,7 +50,8 @@ class EventLoop {
   // Also unblocks the signal.
   void on_signal(int signal, Callback handler);
 
-  // The host must be numeric. Takes one connection a wait(), so that a crowd queues in the kernel.
+  // The host must be numeric. Takes one connection a wait(), so that a crowd queues in the kernel. Those
+  // that gave up in that queue, as they do while a process is paused, are closed unread.
   Result<> listen(const Address& address, std::function<void(Descriptor)> on_accept);
   // The same on a Unix socket named after the address, which costs processes on one machine far less. If the
   // name cannot be had, nothing listens.

@@ -18,7 +18,7 @@ std::unexpected<Error> system_failure(std::string_view action, std::string_view 
 }
 
 Result<Descriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode) {
-  const int number = open(path.c_str(), flags | O_CLOEXEC, mode);
+  const int number = TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, mode));
   if (number < 0) return system_failure("open", path.native());
   return Descriptor(number);
 }
@@ -46,13 +46,13 @@ Result<> write_at(const Descriptor& file, const std::filesystem::path& path, off
 }
 
 Result<> sync_data(const Descriptor& file, const std::filesystem::path& path) {
-  if (fdatasync(file.get()) != 0) return system_failure("sync", path.native());
+  if (TEMP_FAILURE_RETRY(fdatasync(file.get())) != 0) return system_failure("sync", path.native());
   return {};
 }
 
 Result<> sync_path(const std::filesystem::path& path) {
   const Descriptor file = HELIO_TRY(open_file(path, O_RDONLY));
-  if (fsync(file.get()) != 0) return system_failure("sync", path.native());
+  if (TEMP_FAILURE_RETRY(fsync(file.get())) != 0) return system_failure("sync", path.native());
   return {};
 }
 

@@ -2,8 +2,11 @@
 
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
+
+#include <optional>
 
 namespace heliostat {
 namespace {
@@ -14,6 +17,14 @@ constexpr int kTcpRtoMinUs = 45;
 
 void set_option(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof value);
+}
+
+// Empty for a Unix socket.
+std::optional<tcp_info> read_info(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return std::nullopt;
+  return info;
 }
 
 }  // namespace
@@ -31,6 +42,14 @@ void tune_tcp(int socket) {
   set_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 1000);
 }
 
+bool has_given_up(int socket) {
+  constexpr std::uint32_t kWhileMs = 250;
+  pollfd closed{socket, POLLRDHUP};
+  if (poll(&closed, 1, 0) != 1) return false;
+  const std::optional<tcp_info> info = read_info(socket);
+  return info && info->tcpi_last_data_recv >= kWhileMs;
+}
+
 bool is_private(int socket) {
   constexpr uid_t kUnmapped = 65534;  // Stands for every user of another namespace.
   ucred peer{};
@@ -43,11 +62,10 @@ bool is_private(int socket) {
 }
 
 void update_packet_counts(int socket, PacketCounts& counts) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return;
-  counts.in += info.tcpi_segs_in - static_cast<std::uint32_t>(counts.in);
-  counts.out += info.tcpi_segs_out - static_cast<std::uint32_t>(counts.out);
+  const std::optional<tcp_info> info = read_info(socket);
+  if (!info) return;
+  counts.in += info->tcpi_segs_in - static_cast<std::uint32_t>(counts.in);
+  counts.out += info->tcpi_segs_out - static_cast<std::uint32_t>(counts.out);
 }
 
 }  // namespace heliostat

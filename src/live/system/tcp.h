@@ -8,6 +8,10 @@ namespace heliostat {
 // Sends without delay, repairs losses quickly, and breaks after 2 s without an answer from the peer's kernel.
 void tune_tcp(int socket);
 
+// Whether the peer has closed its end, and last sent anything a while ago. One that closes its end straight
+// after a request may still be waiting for the answer.
+bool has_given_up(int socket);
+
 // Whether it is a Unix socket whose other end belongs to our own user. Nobody can read or alter such a stream
 // who could not also read our keys.
 bool is_private(int socket);
