@@ -5,6 +5,9 @@ function(heliostat_add_subfolders parent)
   foreach(list ${lists})
     cmake_path(GET list PARENT_PATH folder)
     add_subdirectory(${folder})
+    get_directory_property(targets DIRECTORY ${folder} BUILDSYSTEM_TARGETS)
+    set_property(TARGET ${targets} PROPERTY UNITY_BUILD_CODE_BEFORE_INCLUDE
+                                            "// NOLINTNEXTLINE(bugprone-suspicious-include)")
   endforeach()
 endfunction()
 

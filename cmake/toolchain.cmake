@@ -25,6 +25,14 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized -Wno-array-bounds -Wno-stringop-overflow
                       -Wno-stringop-overread)
 endif()
+if(CMAKE_UNITY_BUILD)
+  # Headers take most of the time, so the builds that only check compile each folder as one unit.
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+  add_compile_options(-Wno-subobject-linkage -Wno-shadow)  # The ordinary build checks these, file by file.
+elseif(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  # This looks only at the file being compiled, so it would find nothing in such a unit.
+  add_compile_options(-Wunused-const-variable=1)
+endif()
 if(HELIOSTAT_CHECK_ODR)
   add_compile_options(-flto)
   add_link_options(-flto=auto -Werror=odr -Werror=lto-type-mismatch)

@@ -166,6 +166,7 @@ bool write_instance(const std::filesystem::path& folder, Weights weights) {
 }  // namespace
 }  // namespace heliostat
 
+// NOLINTNEXTLINE(bugprone-exception-escape): an uncaught one ends the benchmark with its message.
 int main(int argc, char** argv) {
   benchmark::Initialize(&argc, argv);
   for (const auto weights : heliostat::all_values<heliostat::Weights>()) {

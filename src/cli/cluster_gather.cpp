@@ -25,7 +25,7 @@ class ClusterGather : public Command {
   std::optional<double> at_;
 };
 
-const RegisterCommand<ClusterGather> kRegistered;
+const RegisterCommand<ClusterGather> kRegisteredClusterGather;
 
 }  // namespace
 }  // namespace heliostat

@@ -55,7 +55,7 @@ class ClusterInit : public Command {
   PlacementOptions placement_;
 };
 
-const RegisterCommand<ClusterInit> kRegistered;
+const RegisterCommand<ClusterInit> kRegisteredClusterInit;
 
 }  // namespace
 }  // namespace heliostat

@@ -64,7 +64,7 @@ class ClusterPrometheus final : public Command {
   bool targets_only_ = false;
 };
 
-const RegisterCommand<ClusterPrometheus> kRegistered;
+const RegisterCommand<ClusterPrometheus> kRegisteredClusterPrometheus;
 
 }  // namespace
 }  // namespace heliostat

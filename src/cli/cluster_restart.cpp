@@ -36,7 +36,7 @@ class ClusterRestart : public Command {
   std::int64_t timeout_s_ = 60;
 };
 
-const RegisterCommand<ClusterRestart> kRegistered;
+const RegisterCommand<ClusterRestart> kRegisteredClusterRestart;
 
 }  // namespace
 }  // namespace heliostat

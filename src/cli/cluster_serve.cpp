@@ -41,7 +41,7 @@ class ClusterServe : public Command {
   bool no_restart_ = false;
 };
 
-const RegisterCommand<ClusterServe> kRegistered;
+const RegisterCommand<ClusterServe> kRegisteredClusterServe;
 
 }  // namespace
 }  // namespace heliostat

@@ -28,7 +28,7 @@ class ClusterWait : public Command {
   std::int64_t timeout_s_ = 60;
 };
 
-const RegisterCommand<ClusterWait> kRegistered;
+const RegisterCommand<ClusterWait> kRegisteredClusterWait;
 
 }  // namespace
 }  // namespace heliostat

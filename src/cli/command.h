@@ -44,7 +44,7 @@ inline std::vector<std::unique_ptr<Command>>& all_commands() {
   return commands;
 }
 
-// Each command's file defines one of these at namespace scope.
+// Each command's file defines one of these at namespace scope, under a name of its own.
 template <class C>
 struct RegisterCommand {
   RegisterCommand() { all_commands().push_back(std::make_unique<C>()); }

@@ -149,7 +149,7 @@ class Compare final : public Command {
   std::vector<Experiment> experiments_;  // One for each candidate.
 };
 
-const RegisterCommand<Compare> kRegistered;
+const RegisterCommand<Compare> kRegisteredCompare;
 
 }  // namespace
 }  // namespace heliostat

@@ -104,7 +104,7 @@ class Completion final : public Command {
   std::string line_;
 };
 
-const RegisterCommand<Completion> kRegistered;
+const RegisterCommand<Completion> kRegisteredCompletion;
 
 }  // namespace
 }  // namespace heliostat

@@ -37,7 +37,7 @@ class Crosscheck : public Command {
   bool json_ = false;
 };
 
-const RegisterCommand<Crosscheck> kRegistered;
+const RegisterCommand<Crosscheck> kRegisteredCrosscheck;
 
 }  // namespace
 }  // namespace heliostat

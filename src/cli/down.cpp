@@ -31,7 +31,7 @@ class Down : public Command {
   std::string data_;
 };
 
-const RegisterCommand<Down> kRegistered;
+const RegisterCommand<Down> kRegisteredDown;
 
 }  // namespace
 }  // namespace heliostat

@@ -25,7 +25,7 @@ class ExplainPair final : public OperatorCommand {
   std::int64_t dst_ = 0;
 };
 
-const RegisterCommand<ExplainPair> kRegistered;
+const RegisterCommand<ExplainPair> kRegisteredExplainPair;
 
 }  // namespace
 }  // namespace heliostat

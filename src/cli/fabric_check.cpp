@@ -73,7 +73,7 @@ class FabricCheck : public FabricCommand {
   bool json_ = false;
 };
 
-const RegisterCommand<FabricCheck> kRegistered;
+const RegisterCommand<FabricCheck> kRegisteredFabricCheck;
 
 }  // namespace
 }  // namespace heliostat

@@ -18,7 +18,7 @@ class FabricShow : public FabricCommand {
   }
 };
 
-const RegisterCommand<FabricShow> kRegistered;
+const RegisterCommand<FabricShow> kRegisteredFabricShow;
 
 }  // namespace
 }  // namespace heliostat

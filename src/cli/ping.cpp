@@ -88,7 +88,7 @@ class Ping : public Command {
   bool json_ = false;
 };
 
-const RegisterCommand<Ping> kRegistered;
+const RegisterCommand<Ping> kRegisteredPing;
 
 }  // namespace
 }  // namespace heliostat

@@ -30,7 +30,7 @@ class Rehearse : public Command {
   RehearsalFlags rehearsal_;
 };
 
-const RegisterCommand<Rehearse> kRegistered;
+const RegisterCommand<Rehearse> kRegisteredRehearse;
 
 }  // namespace
 }  // namespace heliostat

@@ -65,7 +65,7 @@ class Replay : public Command {
   std::optional<double> at_;
 };
 
-const RegisterCommand<Replay> kRegistered;
+const RegisterCommand<Replay> kRegisteredReplay;
 
 }  // namespace
 }  // namespace heliostat

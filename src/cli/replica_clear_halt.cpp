@@ -16,7 +16,7 @@ class ReplicaClearHalt final : public OperatorCommand {
   Result<> run() override { return change(HELIO_TRY(cluster_.load()), ClearHalt{}, "The halt is cleared."); }
 };
 
-const RegisterCommand<ReplicaClearHalt> kRegistered;
+const RegisterCommand<ReplicaClearHalt> kRegisteredReplicaClearHalt;
 
 }  // namespace
 }  // namespace heliostat

@@ -34,7 +34,7 @@ class ReplicaForceResume final : public OperatorCommand {
   std::vector<std::int64_t> gone_;
 };
 
-const RegisterCommand<ReplicaForceResume> kRegistered;
+const RegisterCommand<ReplicaForceResume> kRegisteredReplicaForceResume;
 
 }  // namespace
 }  // namespace heliostat

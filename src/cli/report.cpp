@@ -42,7 +42,7 @@ class ReportCommand final : public Command {
   std::string out_;
 };
 
-const RegisterCommand<ReportCommand> kRegistered;
+const RegisterCommand<ReportCommand> kRegisteredReportCommand;
 
 }  // namespace
 }  // namespace heliostat

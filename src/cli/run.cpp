@@ -33,7 +33,7 @@ class Run : public Command {
   bool tcp_ = false;
 };
 
-const RegisterCommand<Run> kRegistered;
+const RegisterCommand<Run> kRegisteredRun;
 
 }  // namespace
 }  // namespace heliostat

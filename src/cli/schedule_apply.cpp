@@ -30,7 +30,7 @@ class ScheduleApply final : public OperatorCommand {
   bool keep_planning_ = false;
 };
 
-const RegisterCommand<ScheduleApply> kRegistered;
+const RegisterCommand<ScheduleApply> kRegisteredScheduleApply;
 
 }  // namespace
 }  // namespace heliostat

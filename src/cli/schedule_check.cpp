@@ -47,7 +47,7 @@ class ScheduleCheck final : public Command {
   bool json_ = false;
 };
 
-const RegisterCommand<ScheduleCheck> kRegistered;
+const RegisterCommand<ScheduleCheck> kRegisteredScheduleCheck;
 
 }  // namespace
 }  // namespace heliostat

@@ -27,7 +27,7 @@ class ScheduleShow final : public OperatorCommand {
   bool every_circuit_ = false;
 };
 
-const RegisterCommand<ScheduleShow> kRegistered;
+const RegisterCommand<ScheduleShow> kRegisteredScheduleShow;
 
 }  // namespace
 }  // namespace heliostat

@@ -73,7 +73,7 @@ class ScoreCommand final : public Command {
   std::int64_t skew_us_ = 0;
 };
 
-const RegisterCommand<ScoreCommand> kRegistered;
+const RegisterCommand<ScoreCommand> kRegisteredScoreCommand;
 
 }  // namespace
 }  // namespace heliostat

@@ -29,7 +29,7 @@ class Status final : public OperatorCommand {
   bool check_ = false;
 };
 
-const RegisterCommand<Status> kRegistered;
+const RegisterCommand<Status> kRegisteredStatus;
 
 }  // namespace
 }  // namespace heliostat

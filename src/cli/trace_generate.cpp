@@ -57,7 +57,7 @@ class TraceGenerate final : public Command {
   std::string weights_;
 };
 
-const RegisterCommand<TraceGenerate> kRegistered;
+const RegisterCommand<TraceGenerate> kRegisteredTraceGenerate;
 
 }  // namespace
 }  // namespace heliostat

@@ -116,7 +116,7 @@ class TraceImport final : public Command {
   bool json_ = false;
 };
 
-const RegisterCommand<TraceImport> kRegistered;
+const RegisterCommand<TraceImport> kRegisteredTraceImport;
 
 }  // namespace
 }  // namespace heliostat

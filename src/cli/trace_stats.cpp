@@ -125,7 +125,7 @@ class TraceStatsCommand final : public Command {
   bool json_ = false;
 };
 
-const RegisterCommand<TraceStatsCommand> kRegistered;
+const RegisterCommand<TraceStatsCommand> kRegisteredTraceStatsCommand;
 
 }  // namespace
 }  // namespace heliostat

@@ -55,7 +55,7 @@ class Up : public Command {
   bool no_restart_ = false;
 };
 
-const RegisterCommand<Up> kRegistered;
+const RegisterCommand<Up> kRegisteredUp;
 
 }  // namespace
 }  // namespace heliostat

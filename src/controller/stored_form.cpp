@@ -7,7 +7,7 @@ namespace {
 
 constexpr char kVersion = 1;
 
-struct Snapshot {
+struct StoredState {
   CommittedFacts facts;
   std::vector<Circuit> circuits;
   std::vector<Change> target;
@@ -38,11 +38,11 @@ Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits) {
 }
 
 std::string encode_snapshot(const CommittedState& state) {
-  return encode_versioned(Snapshot{state.facts(), state.wiring().circuits(), state.target()});
+  return encode_versioned(StoredState{state.facts(), state.wiring().circuits(), state.target()});
 }
 
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state) {
-  Snapshot snapshot = HELIO_TRY(decode_versioned<Snapshot>(bytes, limits));
+  StoredState snapshot = HELIO_TRY(decode_versioned<StoredState>(bytes, limits));
   return state.restore(std::move(snapshot.facts), snapshot.circuits, snapshot.target);
 }
 

@@ -1,8 +1,12 @@
 find_package(OpenSSL 3 REQUIRED GLOBAL)
 find_package(Threads REQUIRED GLOBAL)
-heliostat_library(live heliostat_operator heliostat_report heliostat_roles OpenSSL::SSL Threads::Threads xxhash)
+heliostat_library(live heliostat_client heliostat_operator heliostat_report heliostat_roles OpenSSL::SSL
+                  Threads::Threads xxhash)
 
 # The thread sanitizer cannot follow Asio's fences. Without them it sees the mutex that also orders handlers.
 if(HELIOSTAT_SANITIZE STREQUAL thread)
   set_source_files_properties(system/errands.cpp PROPERTIES COMPILE_DEFINITIONS BOOST_ASIO_DISABLE_FENCED_BLOCK)
 endif()
+
+# Asio brings in the C library's TCP header, which clashes with the kernel's.
+set_source_files_properties(system/errands.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -11,17 +11,17 @@ using simdjson::dom::element;
 enum class HeaderKey : std::uint8_t { kVersion, kStaged };
 constexpr auto enum_names(HeaderKey) { return std::to_array<std::string_view>({"version", "staged"}); }
 
-enum class Key : std::uint8_t { kAt, kSpine, kConnect, kDisconnect, kStage, kBlackout };
-constexpr auto enum_names(Key) {
+enum class LineKey : std::uint8_t { kAt, kSpine, kConnect, kDisconnect, kStage, kBlackout };
+constexpr auto enum_names(LineKey) {
   return std::to_array<std::string_view>({"at_us", "spine", "connect", "disconnect", "stage", "blackout"});
 }
 
 template <NamedEnum K>
-using Values = EnumArray<K, std::optional<element>>;
+using ValuesByKey = EnumArray<K, std::optional<element>>;
 
 template <NamedEnum K>
-Result<Values<K>> values_by_key(simdjson::dom::object object) {
-  Values<K> values;
+Result<ValuesByKey<K>> values_by_key(simdjson::dom::object object) {
+  ValuesByKey<K> values;
   for (const auto [name, value] : object) {
     const Result<K> key = parse_enum<K>(name);
     if (!key)
@@ -53,7 +53,8 @@ Result<SpineId> demand_aware_spine(element value, const Fabric& fabric) {
                    fabric.spine_count() - 1);
 }
 
-Result<std::vector<ScheduleLine::Pair>> pairs(const Values<Key>& values, Key key, std::size_t tors) {
+Result<std::vector<ScheduleLine::Pair>> pairs(const ValuesByKey<LineKey>& values, LineKey key,
+                                              std::size_t tors) {
   std::vector<ScheduleLine::Pair> found;
   if (!values[key]) return found;
   const auto misshapen = [&] { return bad_input("{} must be a list of [src, dst] pairs", name_of(key)); };
@@ -87,18 +88,20 @@ Result<bool> parse_schedule_header(simdjson::dom::object object) {
 }
 
 Result<ScheduleLine> parse_schedule_line(simdjson::dom::object object, const Fabric& fabric) {
-  const auto values = HELIO_TRY(values_by_key<Key>(object));
-  if (!values[Key::kAt]) return bad_input("at_us is missing");
-  if (!values[Key::kSpine] && (values[Key::kConnect] || values[Key::kDisconnect] || !values[Key::kStage])) {
+  const auto values = HELIO_TRY(values_by_key<LineKey>(object));
+  if (!values[LineKey::kAt]) return bad_input("at_us is missing");
+  if (!values[LineKey::kSpine] &&
+      (values[LineKey::kConnect] || values[LineKey::kDisconnect] || !values[LineKey::kStage])) {
     return bad_input("spine is missing");
   }
   ScheduleLine line;
-  line.at = 1us * HELIO_TRY(whole_number(*values[Key::kAt], "at_us", whole_us(kMaxScheduleLength)));
-  if (values[Key::kStage]) line.stage = HELIO_TRY(whole_number(*values[Key::kStage], "stage", INT64_MAX));
-  if (values[Key::kSpine]) line.spine = HELIO_TRY(demand_aware_spine(*values[Key::kSpine], fabric));
-  line.blackout = HELIO_TRY(flag(values[Key::kBlackout], "blackout"));
-  line.connect = HELIO_TRY(pairs(values, Key::kConnect, fabric.tors));
-  line.disconnect = HELIO_TRY(pairs(values, Key::kDisconnect, fabric.tors));
+  line.at = 1us * HELIO_TRY(whole_number(*values[LineKey::kAt], "at_us", whole_us(kMaxScheduleLength)));
+  if (values[LineKey::kStage])
+    line.stage = HELIO_TRY(whole_number(*values[LineKey::kStage], "stage", INT64_MAX));
+  if (values[LineKey::kSpine]) line.spine = HELIO_TRY(demand_aware_spine(*values[LineKey::kSpine], fabric));
+  line.blackout = HELIO_TRY(flag(values[LineKey::kBlackout], "blackout"));
+  line.connect = HELIO_TRY(pairs(values, LineKey::kConnect, fabric.tors));
+  line.disconnect = HELIO_TRY(pairs(values, LineKey::kDisconnect, fabric.tors));
   return line;
 }
 

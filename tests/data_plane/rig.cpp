@@ -5,7 +5,7 @@
 namespace heliostat {
 namespace {
 
-constexpr Incarnation kBoot{1};
+constexpr Incarnation kRigBoot{1};
 constexpr NodeId kFeeder{Role::kClient, 0};
 constexpr NodeId kPinger{Role::kClient, 1};
 
@@ -25,7 +25,7 @@ struct Rig::Host final : UplinkPorts, ArrivalListener {
         id(host),
         feeder(rig.site_, id, trace.rows(rig.site_.layout.first_tor(id), rig.site_.layout.end_tor(id)),
                kTraceStart),
-        plane(rig.site_, id, {rig.now_, kBoot}, *this, *this, rig.ledger_, rig.events_) {}
+        plane(rig.site_, id, {rig.now_, kRigBoot}, *this, *this, rig.ledger_, rig.events_) {}
 
   [[nodiscard]] const Outages& outages() const override { return rig.announced_; }
   Traffic& traffic_for(SpineId spine) override { return pending[spine]; }
@@ -191,7 +191,7 @@ void Rig::tick(Host& host) {
       ledger_.dropped[DropCause::kSwitchDown] += traffic.bytes();
       continue;
     }
-    Message sent = through_codec(Uplink{.header = {kBoot}, .traffic = std::move(traffic)});
+    Message sent = through_codec(Uplink{.header = {kRigBoot}, .traffic = std::move(traffic)});
     spines_[spine]->crossbar.forward(now_, host.id, std::get<Uplink>(std::move(sent)).traffic);
     spines_[spine]->due = now_;
   }
@@ -205,7 +205,7 @@ void Rig::tick(Spine& spine) {
       continue;
     }
     Outbox out;
-    Message sent = through_codec(Downlink{.header = {kBoot}, .traffic = std::move(traffic)});
+    Message sent = through_codec(Downlink{.header = {kRigBoot}, .traffic = std::move(traffic)});
     hosts_[id]->plane.arrive(now_, spine.id, std::get<Downlink>(std::move(sent)).traffic, out);
     answer(*hosts_[id], out);
   }

@@ -8,7 +8,7 @@ using enum ImportFormat;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-const std::string kHeader = "start_us,src,dst,bytes,duration_us\n";
+const std::string kWrittenHeader = "start_us,src,dst,bytes,duration_us\n";
 
 TEST_F(ImportTest, CoflowSplitsEachReducersBytesExactly) {
   EXPECT_THAT(
@@ -60,28 +60,28 @@ TEST_F(ImportTest, SkipsMalformedRecordsOnlyWhenAsked) {
 }
 
 TEST_F(ImportTest, RefusesToReplaceItsInput) {
-  options_.input = folder_.write("t.csv", kHeader + "0,0,1,5,0\n");
+  options_.input = folder_.write("t.csv", kWrittenHeader + "0,0,1,5,0\n");
   EXPECT_THAT(refusal(import_trace(options_, folder_.path("./t.csv"))), HasSubstr("would replace an input"));
 }
 
 TEST_F(ImportTest, ACutTakesItsShareOfRowsThatStraddleIt) {
   options_.reshaping = {.from = 100us, .to = 200us};
   EXPECT_THAT(
-      import_rows(kTrace,
-                  kHeader + "0,0,1,4000,400\n50,0,1,9,50\n100,1,0,7,0\n150,1,*,100,100\n200,1,0,8,0\n"),
+      import_rows(kTrace, kWrittenHeader +
+                              "0,0,1,4000,400\n50,0,1,9,50\n100,1,0,7,0\n150,1,*,100,100\n200,1,0,8,0\n"),
       ElementsAre("0,0,1,1000,100", "0,1,0,7,0", "50,1,*,50,50"));
   EXPECT_EQ(skipped(SkipCause::kOutsideCut), 2);
 }
 
 TEST_F(ImportTest, SpeedKeepsBytesAndNeverTurnsAStreamIntoAFlow) {
   options_.reshaping.speed = 10;
-  EXPECT_THAT(import_rows(kTrace, kHeader + "100,0,1,50,1000\n200,0,1,60,3\n300,0,1,70,0\n"),
+  EXPECT_THAT(import_rows(kTrace, kWrittenHeader + "100,0,1,50,1000\n200,0,1,60,3\n300,0,1,70,0\n"),
               ElementsAre("10,0,1,50,100", "20,0,1,60,1", "30,0,1,70,0"));
 }
 
 TEST_F(ImportTest, ScalingCarriesItsRoundingForward) {
   options_.reshaping.scale = 0.25;
-  std::string text = kHeader;
+  std::string text = kWrittenHeader;
   for (int row = 0; row < 1000; ++row) text += "0,0,1,5,0\n";
   import_rows(kTrace, text);
   EXPECT_EQ(report_.written.bytes, Bytes(1250));
@@ -89,10 +89,10 @@ TEST_F(ImportTest, ScalingCarriesItsRoundingForward) {
 
 TEST_F(ImportTest, TilesLieSideBySide) {
   options_.reshaping.tiles = 2;
-  EXPECT_THAT(import_rows(kTrace, kHeader + "0,0,2,5,1\n1,1,*,6,1\n"),
+  EXPECT_THAT(import_rows(kTrace, kWrittenHeader + "0,0,2,5,1\n1,1,*,6,1\n"),
               ElementsAre("0,0,2,5,1", "0,3,5,5,1", "1,1,*,6,1", "1,4,*,6,1"));
   options_.reshaping.tiles = 11'000;
-  EXPECT_THAT(refusal(try_import(kTrace, kHeader + "0,0,2,5,1\n")), HasSubstr("would pass the limit"));
+  EXPECT_THAT(refusal(try_import(kTrace, kWrittenHeader + "0,0,2,5,1\n")), HasSubstr("would pass the limit"));
 }
 
 }  // namespace

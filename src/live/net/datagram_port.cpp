@@ -11,7 +11,7 @@ constexpr std::size_t kMaxDatagramBytes = kMaxDatagramReportBytes + DatagramSess
 static_assert(kMaxDatagramBytes + 48 <= 1500, "with UDP and IPv6 headers, it must fit an Ethernet packet");
 // The kernel doubles it, and charges about 2 KiB a datagram: room for some 4,000 at once.
 constexpr int kReceiveBufferBytes = 4 << 20;
-constexpr int kMostReadPerTurn = 512;
+constexpr int kMostDatagramsPerTurn = 512;
 
 Result<Descriptor> bind_udp(const Address& address) {
   const addrinfo hints{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_DGRAM};
@@ -78,7 +78,7 @@ bool DatagramPort::send(NodeId to, const Message& message) {
 
 void DatagramPort::receive() {
   std::array<char, kMaxDatagramBytes> buffer{};  // A longer datagram is cut, and then fails its check.
-  for (int count = 0; count < kMostReadPerTurn; ++count) {
+  for (int count = 0; count < kMostDatagramsPerTurn; ++count) {
     const ssize_t size = recv(socket_, buffer.data(), buffer.size(), 0);
     if (size < 0) return;
     take(std::span(buffer).first(static_cast<std::size_t>(size)));

@@ -8,6 +8,7 @@
 #include "trace/text/csv_reader.h"
 
 namespace heliostat {
+namespace nfdump {
 namespace {
 
 constexpr std::ptrdiff_t kTotalsInSummary = 6;
@@ -109,9 +110,7 @@ Result<> parse_chunk(CsvReader csv, FlowBatch& batch) {
   return {};
 }
 
-}  // namespace
-
-Result<> read_nfdump(Intake& intake) {
+Result<> read(Intake& intake) {
   CsvReader csv = HELIO_TRY(CsvReader::open(intake.options().input, columns()));
   if (!csv.has(kDuration) && !csv.has(kEnd)) {
     return csv.lines().error("the header has no column td, duration, te or lastSeen");
@@ -121,5 +120,10 @@ Result<> read_nfdump(Intake& intake) {
   };
   return read_flow_records(csv.lines(), parse, intake);
 }
+
+}  // namespace
+}  // namespace nfdump
+
+Result<> read_nfdump(Intake& intake) { return nfdump::read(intake); }
 
 }  // namespace heliostat
