@@ -1,5 +1,8 @@
 // Parses the command line and runs the command that it names.
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
+#include <charconv>
 #include <map>
 
 #include "cli/command.h"
@@ -7,27 +10,51 @@
 namespace heliostat {
 namespace {
 
-// CLI11's own message gives whole numbers six decimals.
+// CLI11's own lets NaN through, and its message gives whole numbers six decimals.
 CLI::Validator in_range(double least, double most) {
-  const auto check = [=, range = CLI::Range(least, most)](std::string& text) {
-    return range(text).empty() ? "" : fmt::format("{} is not a number from {} to {}", text, least, most);
+  const auto check = [=](std::string& text) {
+    double number = 0;
+    const bool within = CLI::detail::lexical_cast(text, number) && number >= least && number <= most;
+    return within ? "" : fmt::format("{} is not a number from {} to {}", text, least, most);
   };
   return {check, ""};
 }
 
+// An unset shell variable must not pass for an option that was left out.
+std::string refuse_empty(std::string& text) { return text.empty() ? "the value is empty" : ""; }
+
+// CLI11 would read 010 as eight.
+std::string rewrite_as_decimal(std::string& text) {
+  std::int64_t number = 0;
+  const char* const end = text.data() + text.size();
+  const auto [stop, status] = std::from_chars(text.data(), end, number);
+  if (status == std::errc::result_out_of_range) return fmt::format("{} is too large", text);
+  if (status != std::errc() || stop != end) return fmt::format("{:?} is not a whole number", text);
+  text = fmt::to_string(number);
+  return "";
+}
+
+template <class T>
+constexpr bool kHoldsIntegers =
+    std::is_same_v<T, std::int64_t> || std::is_same_v<T, std::optional<std::int64_t>> ||
+    std::is_same_v<T, std::vector<std::int64_t>>;
+
+template <class T>
+CLI::Option* add_target(CLI::App& app, const Option& option, T& target) {
+  CLI::Option* added =
+      app.add_option(option.name, target, option.help)->check(CLI::Validator(refuse_empty, ""));
+  if constexpr (kHoldsIntegers<T>) added->transform(CLI::Validator(rewrite_as_decimal, ""));
+  const bool has_default = !option.required && (std::is_arithmetic_v<T> || std::is_same_v<T, std::string>);
+  return has_default ? added->capture_default_str() : added;
+}
+
+CLI::Option* add_target(CLI::App& app, const Option& option, bool& target) {
+  return app.add_flag(option.name, target, option.help);
+}
+
 void add_option(CLI::App& app, const Option& option) {
-  CLI::Option* added = std::visit(
-      [&]<class T>(T* target) {
-        if constexpr (std::is_same_v<T, bool>) {
-          return app.add_flag(option.name, *target, option.help);
-        } else if constexpr (std::is_arithmetic_v<T> || std::is_same_v<T, std::string>) {
-          CLI::Option* scalar = app.add_option(option.name, *target, option.help);
-          return option.required ? scalar : scalar->capture_default_str();
-        } else {
-          return app.add_option(option.name, *target, option.help);
-        }
-      },
-      option.target);
+  CLI::Option* added =
+      std::visit([&](auto* target) { return add_target(app, option, *target); }, option.target);
   added->required(option.required);
   if (!option.choices.empty()) added->check(CLI::IsMember(option.choices));
   if (option.range) added->check(in_range(option.range->first, option.range->second));
@@ -40,7 +67,7 @@ CLI::App* add_command(CLI::App& root, const Usage& usage) {
     const std::string group = word.substr(0, space);
     word.erase(0, space + 1);
     const auto existing = root.get_subcommands([&](CLI::App* app) { return app->get_name() == group; });
-    parent = existing.empty() ? root.add_subcommand(group)->require_subcommand(1) : existing.front();
+    parent = existing.empty() ? root.add_subcommand(group) : existing.front();
     parent->description(existing.empty() ? "Commands: " + word : parent->get_description() + ", " + word);
   }
   CLI::App* app = parent->add_subcommand(word, usage.summary);
@@ -76,6 +103,12 @@ Result<> dispatch(int argc, char** argv) {
   return bad_input("name a command\n\n{}", root.help());
 }
 
+// Output that is still buffered can fail, as on a full disk.
+Result<> flush_output() {
+  if (std::fflush(stdout) != 0) return failed("cannot write the output: {}", std::strerror(errno));
+  return std::ferror(stdout) == 0 ? Result<>() : failed("cannot write the output");
+}
+
 }  // namespace
 }  // namespace heliostat
 
@@ -83,6 +116,7 @@ int main(int argc, char** argv) {
   heliostat::Result<> outcome;
   try {
     outcome = heliostat::dispatch(argc, argv);
+    if (outcome) outcome = heliostat::flush_output();
   } catch (const std::exception& error) {
     outcome = std::unexpected(heliostat::Error{.message = error.what()});
   }

@@ -1,6 +1,7 @@
 #include "cli/command.h"
 #include "report/present/report_page.h"
 #include "report/result_files.h"
+#include "trace/text/output_file.h"
 
 namespace heliostat {
 namespace {
@@ -21,7 +22,7 @@ class ReportCommand final : public Command {
     if (out.empty()) out = std::filesystem::path(folders_.size() == 1 ? folders_.front() : "") / kReportFile;
     const std::string page = HELIO_TRY(render());
     HELIO_TRY(write_whole_file(out, page));
-    if (out != "-") fmt::print("{}\n", out.string());
+    if (!is_standard_output(out)) fmt::print("{}\n", out.string());
     return {};
   }
 

@@ -32,7 +32,6 @@ class TraceGenerate final : public Command {
   }
 
   Result<> run() override {
-    if (std::isnan(seconds_ + load_)) return bad_input("--seconds and --load must be numbers");
     const Workload workload{.shape = HELIO_TRY(parse_enum<Shape>(shape_)),
                             .tors = static_cast<std::size_t>(tors_),
                             .length = 1us * std::llround(seconds_ * 1e6),

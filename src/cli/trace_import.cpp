@@ -4,6 +4,7 @@
 #include "base/id_limits.h"
 #include "cli/command.h"
 #include "trace/import/import.h"
+#include "trace/text/output_file.h"
 
 namespace heliostat {
 namespace {
@@ -78,9 +79,6 @@ class TraceImport final : public Command {
   }
 
   Result<> run() override {
-    if (std::isnan(from_ + to_.value_or(0) + speed_ + scale_)) {
-      return bad_input("--from, --to, --speed and --scale must be numbers");
-    }
     const auto as_time = [](double seconds) -> Duration { return 1us * std::llround(seconds * 1e6); };
     ImportOptions options{.input = input_,
                           .format = HELIO_TRY(parse_enum<ImportFormat>(format_)),
@@ -94,7 +92,7 @@ class TraceImport final : public Command {
                                         .tiles = static_cast<std::size_t>(tiles_)}};
     if (to_) options.reshaping.to = as_time(*to_);
     const ImportReport report = HELIO_TRY(import_trace(options, out_));
-    fmt::print(out_ == "-" ? stderr : stdout, "{}", json_ ? as_json(report) : as_text(report));
+    fmt::print(is_standard_output(out_) ? stderr : stdout, "{}", json_ ? as_json(report) : as_text(report));
     std::fflush(stdout);
     for (const std::string& warning : report.warnings) fmt::print(stderr, "warning: {}\n", warning);
     return {};

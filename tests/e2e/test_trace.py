@@ -45,6 +45,20 @@ def test_imports_gzipped_flow_records_and_accounts_for_each(heliostat, tmp_path)
     assert "skipped: duplicate" in heliostat(*command).stdout
 
 
+@pytest.mark.parametrize("name", ["-", "/dev/stdout"])
+def test_a_trace_on_standard_output_has_nothing_mixed_in(binary, heliostat, tmp_path, name):
+    (tmp_path / "flows").write_text("0 1 1000 5000\n")
+    command = [*"trace import flows --format htsim --out".split(), name]
+    trace = "start_us,src,dst,bytes,duration_us\n5,0,1,1000,0\n"
+    piped = heliostat(*command)
+    assert piped.stdout == trace and "kept" in piped.stderr
+
+    (tmp_path / "all.csv").write_text("earlier\n")
+    with open(tmp_path / "all.csv", "a") as appended:
+        subprocess.run([binary, *command], cwd=tmp_path, stdout=appended, check=True)
+    assert (tmp_path / "all.csv").read_text() == "earlier\n" + trace
+
+
 def test_a_killed_import_leaves_the_old_trace(binary, tmp_path):
     old = tmp_path / "t.csv"
     old.write_text("old")

@@ -59,6 +59,14 @@ TEST_F(FlowRecordsTest, NfdumpColumnsMayBeChosenByTheUser) {
       ElementsAre("0,2,1,9,1125000"));
 }
 
+TEST_F(FlowRecordsTest, NfdumpsFastLayoutCountsMilliseconds) {
+  EXPECT_THAT(import_rows(kNfdump,
+                          "cnt,af,firstSeen,lastSeen,proto,srcAddr,srcPort,dstAddr,dstPort,packets,bytes\n"
+                          "1,2,1700000000125,1700000001250,6,10.0.2.1,40,10.0.1.1,443,1,9\n"
+                          "2,2,1700000000132,1700000000135,6,10.0.1.1,41,10.0.2.1,443,1,8\n"),
+              ElementsAre("0,2,1,9,1125000", "7000,1,2,8,3000"));
+}
+
 TEST_F(FlowRecordsTest, ReplyBytesFlowTheOtherWay) {
   EXPECT_THAT(import_rows(kNfdump, old_nfdump({{.reply_bytes = 40}})),
               ElementsAre("0,1,2,1000,500000", "0,2,1,40,500000"));

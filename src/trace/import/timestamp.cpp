@@ -39,6 +39,10 @@ std::optional<seconds> whole_seconds(std::string_view text) {
 
 // strptime and std::get_time know no fractions, and std::chrono::parse is not in g++ 12.
 Result<Duration> parse_timestamp(std::string_view text) {
+  // As seconds, 13 digits would be thirty thousand years.
+  if (const milliseconds count(text.size() == 13 ? digits(text) : -1);
+      count >= 0s && count <= floor<milliseconds>(kLatestTimestamp))
+    return count;
   const std::string_view bare = text.substr(0, text.size() - (text.ends_with('Z') ? 1 : 0));
   const std::size_t point = bare.find('.');
   const std::string_view fraction = point == std::string_view::npos ? "0" : bare.substr(point + 1);

@@ -159,7 +159,8 @@ Result<bool> CsvReader::next_of_any_width() {
 Result<> CsvReader::check_width() const {
   const auto extra = std::span(fields_).subspan(std::min(header_.size(), fields_.size()));
   if (fields_.size() >= least_fields_ && std::ranges::all_of(extra, is_empty)) return {};
-  return lines_.error("the row has {} fields, but the header has {}", fields_.size(), header_.size());
+  return lines_.error("the row has {} field{}, but the header has {}", fields_.size(),
+                      fields_.size() == 1 ? "" : "s", header_.size());
 }
 
 // Nearly every row comes this way, which copies nothing and is several times as fast as libcsv.

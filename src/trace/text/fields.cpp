@@ -18,6 +18,15 @@ bool parse_all(std::string_view text, Number& number) {
   return status == std::errc() && stop == text.end();
 }
 
+Result<double> parse_number(std::string_view text) {
+  if (text.empty()) return bad_input("the value is missing");
+  double number = 0;
+  if (!parse_all(text.substr(text.starts_with('+') ? 1 : 0), number) || !std::isfinite(number)) {
+    return bad_input("{} is not a plain number, with no unit, comma or spaces", in_quotes(text));
+  }
+  return number;
+}
+
 bool may_group_thousands(std::string_view text) {
   const std::size_t point = text.find('.');
   return point <= 3 && text.size() - point == 4 && text.find_first_of("eE") == std::string_view::npos;
@@ -43,7 +52,8 @@ std::string in_quotes(std::string_view text) {
 Result<std::int64_t> parse_whole(std::string_view text, std::int64_t highest) {
   std::int64_t number = 0;
   if (!parse_all(text, number)) {
-    const double decimal = HELIO_TRY(parse_decimal(text, static_cast<double>(highest)));
+    const double decimal = HELIO_TRY(parse_number(text));
+    if (decimal < 0 || decimal > static_cast<double>(highest)) return out_of_range(text, highest);
     if (decimal != std::floor(decimal) || decimal > kLargestExactDouble || may_group_thousands(text)) {
       return bad_input("{} is not a whole number in plain digits", in_quotes(text));
     }
@@ -54,11 +64,7 @@ Result<std::int64_t> parse_whole(std::string_view text, std::int64_t highest) {
 }
 
 Result<double> parse_decimal(std::string_view text, double highest) {
-  if (text.empty()) return bad_input("the value is missing");
-  double number = 0;
-  if (!parse_all(text.substr(text.starts_with('+') ? 1 : 0), number) || std::isnan(number)) {
-    return bad_input("{} is not a plain number, with no unit, comma or spaces", in_quotes(text));
-  }
+  const double number = HELIO_TRY(parse_number(text));
   if (number < 0 || number > highest) return out_of_range(text, highest);
   return number;
 }

@@ -1,6 +1,7 @@
 #include "trace/text/output_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -13,7 +14,7 @@ Result<std::unique_ptr<OutputFile>> OutputFile::create(const std::filesystem::pa
   auto out = std::make_unique<OutputFile>();
   out->path_ = path;
   std::error_code ignored;
-  if (path == "-") {
+  if (is_standard_output(path)) {
     out->file_ = {stdout, std::fflush};
   } else if (exists(path, ignored) && !is_regular_file(path, ignored)) {
     out->file_.reset(std::fopen(path.c_str(), "we"));
@@ -47,6 +48,14 @@ Result<> OutputFile::commit() {
 
 std::unexpected<Error> OutputFile::write_error() const {
   return failed("{}: cannot write: {}", path_.string(), std::strerror(errno));
+}
+
+// std::filesystem::equivalent() cannot compare pipes.
+bool is_standard_output(const std::filesystem::path& path) {
+  struct stat named{};
+  struct stat output{};
+  return path == "-" || (stat(path.c_str(), &named) == 0 && fstat(STDOUT_FILENO, &output) == 0 &&
+                         named.st_dev == output.st_dev && named.st_ino == output.st_ino);
 }
 
 Result<> sync_folder_of(const std::filesystem::path& path) {

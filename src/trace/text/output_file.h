@@ -11,8 +11,8 @@
 namespace heliostat {
 
 // Text goes to "NAME.partial-PID", which commit() renames, durably. Until then an older file of that name
-// is untouched, and destruction removes the partial one. "-" is standard output; it, pipes and devices are
-// written directly.
+// is untouched, and destruction removes the partial one. Standard output, pipes and devices are written
+// directly.
 class OutputFile {
  public:
   static Result<std::unique_ptr<OutputFile>> create(const std::filesystem::path& path);
@@ -31,6 +31,9 @@ class OutputFile {
   std::filesystem::path partial_;  // Empty if there is nothing to rename or remove.
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, std::fclose};
 };
+
+// True for "-", and for any other name of it, such as /dev/stdout.
+bool is_standard_output(const std::filesystem::path& path);
 
 // Makes the entries of the folder that holds `path` durable.
 Result<> sync_folder_of(const std::filesystem::path& path);
