@@ -65,6 +65,11 @@ struct Fabric {
     return std::max((packets > 0 ? data_plane.packet * packets : lit) / rotors.slot, Rate(1));
   }
 
+  // Whether a ToR's servers take all that its downlinks can bring.
+  [[nodiscard]] bool servers_keep_up() const {
+    return servers >= link * static_cast<std::int64_t>(spine_count());
+  }
+
   [[nodiscard]] std::size_t spine_count() const {
     return statics.spines + rotors.spines + demand_aware.spines;
   }

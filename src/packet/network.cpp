@@ -11,7 +11,7 @@ Network::Network(const Fabric& fabric, EventQueue& events, PacketListener& liste
       topology_(fabric),
       routes_(topology_),
       packet_time_(time_to_send(fabric.data_plane.packet, fabric.link)),
-      downlinks_queue_(fabric.servers < fabric.link * static_cast<std::int64_t>(fabric.spine_count())) {
+      downlinks_queue_(!fabric.servers_keep_up()) {
   stations_.reserve(fabric.tors);
   for (const TorId id : id_range<TorId>(0, fabric.tors)) {
     Station& station = stations_.emplace_back(Tor(fabric, topology_, id));

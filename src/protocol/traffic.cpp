@@ -36,7 +36,7 @@ Bytes Traffic::bytes() const {
 }
 
 void Traffic::add_spread(Round round, Bytes amount) {
-  constexpr std::size_t kRecent = 4;
+  constexpr std::size_t kRecent = 8;
   for (SpreadFrame& frame : spread_frames | std::views::reverse | std::views::take(kRecent)) {
     if (frame.round != round || frame.bytes + amount > kMaxFrameBytes) continue;
     frame.bytes += amount;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/id_limits.h"
@@ -21,14 +22,27 @@ constexpr bool in_range(Bytes bytes, Bytes most) { return bytes >= Bytes() && by
 // capacity by round, so a frame that a slow process held up is not mistaken for a burst.
 using Round = Id<struct RoundTag, std::uint16_t>;
 
-// How a frame's bytes divide between the two rounds that its span touches.
-struct RoundSplit {
-  static constexpr std::int64_t kParts = 256;
+// The rounds over which a frame's bytes were sent, evenly. Its ends count parts from the start of the first.
+struct RoundSpan {
+  static constexpr std::int64_t kParts = 256;  // In a round.
+  static constexpr std::int64_t kMostParts = 16 * kParts;
 
   Round first;
-  std::uint8_t later_parts = 0;
+  std::uint16_t end = 0;
+  std::uint8_t start = 0;
 
-  [[nodiscard]] Bytes later(Bytes bytes) const { return bytes * later_parts / kParts; }
+  [[nodiscard]] bool well_formed() const { return start <= end && end <= kMostParts; }
+
+  // Calls `take(round, part)` for each round, with parts that add up to `bytes`.
+  void divide(Bytes bytes, auto&& take) const {
+    Round round = first;
+    Bytes taken;
+    for (std::int64_t edge = kParts; edge < end; edge += kParts, round = round.next()) {
+      const Bytes so_far(mul_div(bytes.value, edge - start, end - start));
+      take(round, so_far - std::exchange(taken, so_far));
+    }
+    take(round, bytes - taken);
+  }
 };
 
 // A run of packets on one demand-aware circuit. Its span ends no later than its message was sent.
@@ -38,7 +52,7 @@ struct CircuitFrame {
   Epoch epoch;  // In which the sender had the circuit installed.
   Bytes bytes;
   Duration span{};
-  RoundSplit rounds;
+  RoundSpan rounds;
   bool patient = false;  // Of flows with no duration, which wait where other bytes would be dropped.
 
   [[nodiscard]] bool well_formed() const {
@@ -50,7 +64,7 @@ struct CircuitFrame {
 // Bytes of one pair that travel together over rotor or static spines.
 struct Cargo {
   TorId dst;
-  RoundSplit rounds;
+  RoundSpan rounds;
   bool patient = false;  // As in a circuit frame.
   Bytes bytes;
 

@@ -8,13 +8,16 @@
 
 namespace heliostat {
 
-// The time between two messages of frames, each way, between a host and a spine. In a large cluster the
-// rotors' messages are most of all that are sent, and their frames, with two hops at most, can best afford to
-// wait.
-inline Duration message_period(const Site& site, SpineKind kind) {
+// For how many frame periods traffic that can afford to wait is gathered. Only a large cluster needs to.
+inline std::int64_t steady_periods(const Site& site) {
   constexpr std::size_t kManyHosts = 16;
-  const bool slow = kind == SpineKind::kRotor && site.layout.hosts >= kManyHosts;
-  return site.fabric.data_plane.frame_period * (slow ? 2 : 1);
+  return site.layout.hosts >= kManyHosts ? 3 : 1;
+}
+
+// The time between two messages of frames, each way, between a host and a spine. The rotors' messages are
+// most of those, and their frames have two hops at most.
+inline Duration message_period(const Site& site, SpineKind kind) {
+  return site.fabric.data_plane.frame_period * (kind == SpineKind::kRotor ? steady_periods(site) : 1);
 }
 
 // Collects frames for each peer, so that a peer gets one message a period. Peers are served in groups, evenly
@@ -54,6 +57,13 @@ class TrafficStage {
       }
       next = std::min(next, group.due);
     }
+    return next;
+  }
+
+  // The first time after `now` at which some peer's frames could fall due.
+  [[nodiscard]] Time next_turn(Time now) const {
+    Time next = kNever;
+    for (const Group& group : groups_) next = std::min(next, next_multiple(now, group.period, group.phase));
     return next;
   }
 

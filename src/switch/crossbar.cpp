@@ -45,8 +45,7 @@ void Crossbar::forward(Time now, HostId from, Traffic traffic) {
 }
 
 Time Crossbar::advance(Time now) {
-  // Often enough that spread bytes are hardly later than the frames that came with them.
-  if (!spreads_.empty() && deal_at_ == kNever) deal_at_ = now + site_.fabric.data_plane.frame_period / 4;
+  if (!spreads_.empty() && deal_at_ == kNever) deal_at_ = stage_.next_turn(now);
   if (deal_at_ <= now) deal_spread();
   return std::min(deal_at_, stage_.advance(now, ports_));
 }

@@ -80,6 +80,16 @@ TEST_P(RandomTraffic, IsAllAcceptedAndDrainsAndEveryFlowFinishes) {
   EXPECT_EQ(std::ssize(rig.finish_times()), std::ranges::count(rows, 0ns, &TraceRow::duration));
 }
 
+TEST_P(RandomTraffic, AddsUpOnHostsThatAreManyOrLargeEnoughToCutItCoarsely) {
+  Fabric fabric = generated_fabric();
+  fabric.tors = 128;
+  const std::vector<TraceRow> rows = random_rows(random_, 6);  // A few ToRs with much to do.
+  Rig rig(fabric, rows, GetParam() % 2 == 0 ? 2 : 16);
+  run_checking_sums(rig, false);
+  rig.drain();
+  EXPECT_EQ(rig.delivered() + rig.dropped(DropCause::kBufferOverflow), rig.offered());
+}
+
 TEST_P(RandomTraffic, AddsUpThroughOutagesOnAnOperatorsMatchings) {
   const Fabric fabric = random_fabric(random_);
   Rig rig(fabric, random_rows(random_, fabric.tors), 1 + random_.below(8));

@@ -187,6 +187,8 @@ void Rig::tick(Host& host) {
   host.due = host.plane.advance(now_, out);
   for (auto& [spine, traffic] : std::exchange(host.pending, {})) {
     ++uplink_messages_;
+    uplink_frames_ +=
+        traffic.circuit_frames.size() + traffic.rotor_frames.size() + traffic.static_frames.size();
     if (dead_.down(spine)) {
       ledger_.dropped[DropCause::kSwitchDown] += traffic.bytes();
       continue;

@@ -82,10 +82,9 @@ def test_the_rate_model_is_close_to_the_packet_engine(heliostat, tmp_path, workl
     assert found["median_completion_us"]["agrees"] or workload not in (flow_incast, flows)
 
 
-def test_incast_of_streams_is_close_but_for_the_split_of_rotor_bytes(heliostat, tmp_path):
-    """A known limit, which docs/packet-engine.md gives: the model counts as direct what had to be relayed."""
+def test_incast_of_streams_is_close_in_its_drops_too(heliostat, tmp_path):
     found = measures(heliostat, tmp_path, stream_incast)
-    assert set(misses(found)) <= {"rotor_direct_bytes", "rotor_relayed_bytes"}
+    assert not misses(found)
     assert found["dropped_bytes"]["packet"] > 0 and abs(found["dropped_bytes"]["error"]) < 0.05
 
 

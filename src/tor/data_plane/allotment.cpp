@@ -21,13 +21,11 @@ Bytes send_direct(std::span<Allotment> queues, const UplinkBudget& budget) {
                          part_of(budget.rotor, reach.fewest_slots * reach.peers, reach.slots)));
     left -= spread.sent[Path::kRotorDirect];
     spread_each = spread.sent[Path::kRotorDirect] / reach.peers;
+    queues = queues.first(queues.size() - 1);
   }
   for (Allotment& queue : queues) {
-    if (queue.spread || queue.unserved == Bytes()) continue;
-    // Transit takes its share of every slot, but a pair's own detours never come back through its source.
-    const Bytes each_slot = (budget.rotor + std::min(queue.unserved, budget.rotor_transit)) / reach.slots;
-    queue.send(Path::kRotorDirect, std::clamp(each_slot * queue.rotor_slots - spread_each, Bytes(), left));
-    left -= queue.sent[Path::kRotorDirect];
+    const Bytes room = budget.each_slot * queue.rotor_slots - spread_each - queue.slot_transit;
+    left -= queue.send(Path::kRotorDirect, std::min(std::max(room, Bytes()), left));
   }
   return left;
 }

@@ -19,8 +19,8 @@ struct RotorReach {
 struct UplinkBudget {
   Bytes rotor;
   Bytes statics;
-  Bytes rotor_transit;  // That share.
-  Bytes pair_relayed;   // The most for any one pair.
+  Bytes each_slot;     // What one slot of each cycle carries, transit included.
+  Bytes pair_relayed;  // The most for any one pair.
   Bytes pair_statics;
   RotorReach reach;
   std::int64_t other_tors = 1;
@@ -29,14 +29,16 @@ struct UplinkBudget {
 // One queue's part in a step.
 struct Allotment {
   Bytes unserved;                // Starts as all that the queue could send, and falls as paths take it.
-  std::int64_t rotor_slots = 0;  // That lead straight to its destination.
+  Bytes slot_transit;            // What others relay through the slots that lead straight to its destination.
+  std::int32_t rotor_slots = 0;  // How many those are.
   bool spread = false;           // Only the last queue may be.
   EnumArray<Path, Bytes> sent;
 
-  void send(Path path, Bytes most) {
+  Bytes send(Path path, Bytes most) {
     const Bytes bytes = std::min(unserved, most);
     sent[path] += bytes;
     unserved -= bytes;
+    return bytes;
   }
 };
 

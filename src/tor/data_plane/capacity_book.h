@@ -45,7 +45,7 @@ class CapacityBook {
   }
 
  private:
-  static constexpr std::int64_t kRounds = 16;
+  static constexpr std::int64_t kRounds = 32;
 
   [[nodiscard]] std::size_t row(std::int64_t round) const {
     return static_cast<std::size_t>(round) % kRounds * queues_.size();

@@ -9,8 +9,11 @@
 namespace heliostat {
 namespace {
 
-constexpr std::int64_t kWorkPerAdvance = 800;  // In the senders' units: some 100 microseconds.
-constexpr std::size_t kSlicesInBacklog = 8;
+// Each some 50 microseconds.
+constexpr std::int64_t kWorkPerAdvance = 1000;  // In the senders' units.
+constexpr std::size_t kRunsAnnouncedAtOnce = 4096;
+// Slices grow only when so much waits that a host must be spending all its time between them.
+constexpr std::size_t kMostSlicesInBacklog = 128;
 
 }  // namespace
 
@@ -20,13 +23,16 @@ struct DataPlane::Parts {
       : site(cluster),
         first(site.layout.first_tor(host)),
         ports(uplinks),
+        grain(site, host),
         paths(site, host),
-        dispatcher(site, host, paths, ports, ledger),
+        dispatcher(site, host, grain, paths, ports, ledger),
         rotor_transit(site.layout.tors_of(host).size(), Rounds(site.fabric).length(), 100),
         static_transit(site.layout.tors_of(host).size(), Rounds(site.fabric).length(),
                        paths.static_relays_percent()),
-        context{site, paths, dispatcher, rotor_transit, static_transit, arrivals, ledger, events},
-        receivers(site, host, dispatcher, rotor_transit, static_transit, ledger, events),
+        detours(site.fabric, site.layout.tors_of(host).size()),
+        context{site,           grain,   paths,    dispatcher, rotor_transit,
+                static_transit, detours, arrivals, ledger,     events},
+        receivers(site, host, grain.piece(), dispatcher, rotor_transit, static_transit, ledger, events),
         ingress(site, host, boot.incarnation, ledger),
         probes(site, host, paths, ports) {
     for (const TorId tor : site.layout.tors_of(host)) senders.emplace_back(context, tor, senders.size());
@@ -46,10 +52,12 @@ struct DataPlane::Parts {
   TorId first;
   UplinkPorts& ports;
   bool knows_outages = false;
+  Grain grain;
   Paths paths;
   Dispatcher dispatcher;
   TransitLoad rotor_transit;
   TransitLoad static_transit;
+  DetourLoad detours;
   SenderContext context;
   std::vector<Sender> senders;
   Receivers receivers;
@@ -98,7 +106,8 @@ void DataPlane::circuit_up(Time at, const Circuit& circuit, Epoch epoch) {
 
 // A sender's clock is never ahead of the host's, so all that it has sent was sent before now.
 void DataPlane::circuit_down(Time at, const Circuit& circuit) {
-  parts_->sender(circuit.src).circuit_down(circuit.spine);
+  parts_->sender(circuit.src).circuit_down(at, circuit.spine);
+  answer_waits_ = true;
   parts_->dispatcher.ride_along(at, circuit.spine);
 }
 
@@ -106,12 +115,14 @@ void DataPlane::outages_changed(Time /*now*/) { parts_->knows_outages = false; }
 
 Time DataPlane::advance(Time now, Outbox& /*out*/) {
   parts_->learn_outages();
-  gave_way_ = announce() && !gave_way_;
+  const std::size_t share_of_backlog = parts_->ingress.waiting() / kMostSlicesInBacklog;
+  answer_waits_ |= announce(std::max(kRunsAnnouncedAtOnce, share_of_backlog));
+  gave_way_ = std::exchange(answer_waits_, false) && !gave_way_ && parts_->ingress.waiting() > 0;
   if (gave_way_) return now;
-  // Short slices suit a host that keeps up. One that is behind would spend all its time between them.
-  const auto share_of_backlog = static_cast<std::int64_t>(parts_->ingress.waiting() / kSlicesInBacklog);
-  const std::int64_t budget = settle(now, std::max(kWorkPerAdvance, share_of_backlog));
-  const bool caught_up = budget > 0 && (sweep_at_ > now || sweep(now, budget));
+  const std::int64_t budget =
+      settle(now, std::max(kWorkPerAdvance, static_cast<std::int64_t>(share_of_backlog)));
+  const bool caught_up =
+      budget > 0 && parts_->ingress.waiting() == 0 && (sweep_at_ > now || sweep(now, budget));
   const Time next = std::min(parts_->dispatcher.advance(now), parts_->receivers.advance(now));
   return caught_up ? std::min(next, sweep_at_) : now;
 }
@@ -162,14 +173,17 @@ bool DataPlane::send_probe(SendProbe request) {
 
 // A ToR's state has left the cache since its last step, and fetching it takes longer than the step. So both
 // passes ask for it ahead.
-bool DataPlane::announce() {
+bool DataPlane::announce(std::size_t enough) {
   bool news = false;
+  std::size_t runs = 0;
   while (const std::optional<IngressDesk::Step> step = parts_->ingress.next_to_announce()) {
     if (step->upcoming.size() > 1) {
       prefetch(std::span(&parts_->sender(step->upcoming[1].src), 1));
       parts_->context.arrivals.expect(step->upcoming[1].src);
     }
     news |= parts_->sender(step->src).announce(step->arrivals);
+    runs += 1 + step->arrivals.runs.size();
+    if (runs >= enough && step->upcoming.empty()) break;
   }
   return news;
 }
@@ -179,6 +193,7 @@ std::int64_t DataPlane::settle(Time now, std::int64_t budget) {
     const std::optional<IngressDesk::Step> step = parts_->ingress.next_to_settle();
     if (!step) break;
     if (!step->upcoming.empty()) parts_->sender(step->upcoming.front().src).prefetch();
+    parts_->grain.keep_pace(now, step->due);
     budget -= static_cast<std::int64_t>(parts_->sender(step->src).take(now, step->arrivals));
     sweep_at_ = std::min(sweep_at_, now + parts_->site.fabric.data_plane.longest_step());
   }

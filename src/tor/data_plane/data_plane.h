@@ -38,15 +38,17 @@ class DataPlane {
   struct Parts;
 
   [[nodiscard]] bool send_probe(SendProbe request);
-  // Tells the listener of all new arrivals. Returns whether it found news in them.
-  bool announce();
+  // Tells the listener of whole batches of new arrivals, until they add up to `enough` runs. Returns whether
+  // it found news in them.
+  bool announce(std::size_t enough);
   // Returns how much of `budget` is left.
   std::int64_t settle(Time now, std::int64_t budget);
   // Drains the ToRs that no feed is driving. Returns false if it ran out of `budget` first.
   bool sweep(Time now, std::int64_t budget);
 
   std::unique_ptr<Parts> parts_;
-  bool gave_way_ = false;  // The last advance() left the queues alone, so that a report could leave first.
+  bool answer_waits_ = false;  // A report or a release is about to leave.
+  bool gave_way_ = false;      // The last advance() left the queues alone, so that it could.
   Time sweep_at_ = kNever;
   std::size_t swept_ = 0;  // ToRs, in the sweep that is under way.
 };

@@ -7,35 +7,30 @@ namespace {
 
 constexpr std::size_t kHopsBetweenShortcuts = 16;
 
-// A link's worth of one frame. Small fabrics have fewer relays to even out the load, and can afford less.
-Bytes piece_size(const Fabric& fabric) {
-  const auto divisor = static_cast<std::int64_t>(std::clamp<std::size_t>(1024 / fabric.tors, 1, 8));
-  return fabric.link * fabric.data_plane.frame_period / divisor;
-}
-
 }  // namespace
 
-Dispatcher::Dispatcher(const Site& site, HostId host, Paths& paths, UplinkPorts& ports, Ledger& ledger)
+Dispatcher::Dispatcher(const Site& site, HostId host, const Grain& grain, Paths& paths, UplinkPorts& ports,
+                       Ledger& ledger)
     : site_(site),
+      grain_(grain),
       paths_(paths),
       ports_(ports),
       ledger_(ledger),
       stage_(site.fabric.spine_count(), host.value,
-             [&](SpineId spine) { return message_period(site, site.fabric.kind_of(spine)); }),
-      piece_(piece_size(site.fabric)) {}
+             [&](SpineId spine) { return message_period(site, site.fabric.kind_of(spine)); }) {}
 
 void Dispatcher::send(TorId src, Path path, Cargo cargo) {
   const bool spread = cargo.dst == kAllTors;
   if (spread && path == Path::kRotorDirect) {
-    if (const auto spine = paths_.any_spine(SpineKind::kRotor)) {
-      const Bytes later = cargo.rounds.later(cargo.bytes);
-      stage_[*spine].add_spread(cargo.rounds.first, cargo.bytes - later);
-      stage_[*spine].add_spread(cargo.rounds.first.next(), later);
+    if (!spread_spine_) spread_spine_ = paths_.any_spine(SpineKind::kRotor);
+    if (spread_spine_) {
+      Traffic& traffic = stage_[*spread_spine_];
+      cargo.rounds.divide(cargo.bytes, [&](Round round, Bytes part) { traffic.add_spread(round, part); });
       return;
     }
   }
   for (Bytes left = cargo.bytes; left > Bytes(); left -= cargo.bytes) {
-    cargo.bytes = std::min(left, piece_);
+    cargo.bytes = std::min(left, grain_.piece());
     if (spread) cargo.dst = paths_.any_tor_but(src);
     send_piece(src, path, cargo);
   }
@@ -80,6 +75,11 @@ void Dispatcher::relay(StaticFrame frame) {
   }
   send_static(here, frame.rerouted ? StaticRoute() : paths_.shortest_route(here, frame.cargo.dst),
               frame.cargo, true);
+}
+
+Time Dispatcher::advance(Time now) {
+  spread_spine_.reset();
+  return stage_.advance(now, ports_);
 }
 
 void Dispatcher::send_piece(TorId src, Path path, const Cargo& cargo) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/traffic_stage.h"
+#include "tor/data_plane/grain.h"
 #include "tor/data_plane/paths.h"
 #include "tor/uplink_ports.h"
 
@@ -10,7 +11,8 @@ namespace heliostat {
 // spine's next message. Bytes for which no path works are dropped here.
 class Dispatcher {
  public:
-  Dispatcher(const Site& site, HostId host, Paths& paths, UplinkPorts& ports, Ledger& ledger);
+  Dispatcher(const Site& site, HostId host, const Grain& grain, Paths& paths, UplinkPorts& ports,
+             Ledger& ledger);
 
   // `cargo` may be of any size, and for kAllTors. Falls back on a later kind of path if need be.
   void send(TorId src, Path path, Cargo cargo);
@@ -21,11 +23,8 @@ class Dispatcher {
   void relay(StaticFrame frame);
 
   void ride_along(Time now, SpineId spine) { stage_.ride_along(now, spine, ports_); }
-  Time advance(Time now) { return stage_.advance(now, ports_); }
+  Time advance(Time now);
   void count_held(ByteCounter& held) const { stage_.count_held(held); }
-
-  // The most that takes one relay or route. Larger amounts are cut up.
-  [[nodiscard]] Bytes piece() const { return piece_; }
 
  private:
   void send_piece(TorId src, Path path, const Cargo& cargo);
@@ -33,11 +32,12 @@ class Dispatcher {
   void drop(const Cargo& cargo);
 
   const Site& site_;
+  const Grain& grain_;
   Paths& paths_;
   UplinkPorts& ports_;
   Ledger& ledger_;
   TrafficStage<SpineId> stage_;
-  Bytes piece_;
+  std::optional<SpineId> spread_spine_;  // Takes all spread traffic until the next advance().
 };
 
 }  // namespace heliostat

@@ -38,26 +38,28 @@ ArrivalAck IngressDesk::accept(Time now, ArrivalBatch batch) {
     ledger_.accepted += bytes;
     trace_start_ = batch.trace_start;
     // Nothing may arrive in our future, or a circuit would be used at a time when it may be down.
-    for (const ArrivalStep& step : batch.steps) {
-      feed->ahead = std::max(feed->ahead, batch.trace_start + step.end - now);
-    }
-    batch.trace_start -= feed->ahead;
     if (!batch.steps.empty()) {
+      const Duration end = std::ranges::max(batch.steps, {}, &ArrivalStep::end).end;
+      feed->ahead = std::max(feed->ahead, batch.trace_start + end - now);
+      batch.trace_start -= feed->ahead;
+      feed->least_delay = std::min(feed->least_delay, now - (batch.trace_start + end));
+      const Time due = batch.trace_start + end + feed->least_delay;
       waiting_items_ += items_in(batch);
-      waiting_.push_back(std::move(batch));
+      waiting_.push_back({std::move(batch), bytes, due});
     }
   }
   return {incarnation_, true, feed->sequence, feed->accepted};
 }
 
-IngressDesk::Step IngressDesk::Cursor::next(const ArrivalBatch& batch) {
+IngressDesk::Step IngressDesk::Cursor::next(const Waiting& waiting) {
+  const ArrivalBatch& batch = waiting.batch;
   const ArrivalStep& step = batch.steps[steps++];
   const Sender::Arrivals arrivals{batch.trace_start + step.start, batch.trace_start + step.end,
                                   step.continues, std::span(batch.runs).subspan(runs, step.runs),
                                   std::span(batch.flows).subspan(flows, step.flows)};
   runs += step.runs;
   flows += step.flows;
-  return {step.src, arrivals, std::span(batch.steps).subspan(steps)};
+  return {step.src, waiting.due, arrivals, std::span(batch.steps).subspan(steps)};
 }
 
 std::optional<IngressDesk::Step> IngressDesk::next_to_announce() {
@@ -71,8 +73,8 @@ std::optional<IngressDesk::Step> IngressDesk::next_to_announce() {
 }
 
 std::optional<IngressDesk::Step> IngressDesk::next_to_settle() {
-  if (announced_batches_ > 0 && settled_.steps == waiting_.front().steps.size()) {
-    waiting_items_ -= items_in(waiting_.front());
+  if (announced_batches_ > 0 && settled_.steps == waiting_.front().batch.steps.size()) {
+    waiting_items_ -= items_in(waiting_.front().batch);
     waiting_.pop_front();
     --announced_batches_;
     settled_ = {};
@@ -82,12 +84,11 @@ std::optional<IngressDesk::Step> IngressDesk::next_to_settle() {
 }
 
 void IngressDesk::count_held(ByteCounter& held) const {
-  Cursor done = settled_;
-  for (const ArrivalBatch& batch : waiting_) {
-    for (const ArrivalRun& run : std::span(batch.runs).subspan(done.runs)) held += run.bytes;
-    for (const ArrivalFlow& flow : std::span(batch.flows).subspan(done.flows)) held += flow.bytes;
-    done = {};
-  }
+  if (waiting_.empty()) return;
+  const ArrivalBatch& first = waiting_.front().batch;
+  for (const ArrivalRun& run : std::span(first.runs).subspan(settled_.runs)) held += run.bytes;
+  for (const ArrivalFlow& flow : std::span(first.flows).subspan(settled_.flows)) held += flow.bytes;
+  for (const Waiting& waiting : waiting_ | std::views::drop(1)) held += waiting.bytes;
 }
 
 bool IngressDesk::can_take(Time now, const ArrivalBatch& batch) const {

@@ -14,6 +14,7 @@ class IngressDesk {
  public:
   struct Step {
     TorId src;
+    Time due;  // When its batch would have come, had nothing held it up.
     Sender::Arrivals arrivals;
     std::span<const ArrivalStep> upcoming;  // The steps that follow it in its batch.
   };
@@ -37,7 +38,13 @@ class IngressDesk {
     std::uint64_t id = 0;
     std::uint64_t sequence = 0;
     ByteCounter accepted;
-    Duration ahead{};  // How far its clock has been seen to run ahead of ours.
+    Duration ahead{};                        // How far its clock has been seen to run ahead of ours.
+    Duration least_delay = Duration::max();  // From the end of a batch's steps until it came.
+  };
+  struct Waiting {
+    ArrivalBatch batch;
+    Bytes bytes;
+    Time due;
   };
   // How much of a batch has been handed out.
   struct Cursor {
@@ -45,7 +52,7 @@ class IngressDesk {
     std::size_t runs = 0;
     std::size_t flows = 0;
 
-    Step next(const ArrivalBatch& batch);
+    Step next(const Waiting& waiting);
   };
 
   [[nodiscard]] bool can_take(Time now, const ArrivalBatch& batch) const;
@@ -55,8 +62,8 @@ class IngressDesk {
   Incarnation incarnation_;
   Ledger& ledger_;
   std::deque<Feed> feeds_;
-  std::deque<ArrivalBatch> waiting_;  // None is without steps.
-  Cursor settled_;                    // In the first batch.
+  std::deque<Waiting> waiting_;  // None is without steps.
+  Cursor settled_;               // In the first batch.
   std::size_t announced_batches_ = 0;
   Cursor announced_;  // In the batch after those.
   std::size_t waiting_items_ = 0;

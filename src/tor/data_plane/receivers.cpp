@@ -36,8 +36,9 @@ Duration note_delay(const Site& site) {
 
 }  // namespace
 
-Receivers::Receivers(const Site& site, HostId host, Dispatcher& dispatcher, TransitLoad& rotor_transit,
-                     TransitLoad& static_transit, Ledger& ledger, EventLog& events)
+Receivers::Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dispatcher,
+                     TransitLoad& rotor_transit, TransitLoad& static_transit, Ledger& ledger,
+                     EventLog& events)
     : site_(site),
       first_(site.layout.first_tor(host)),
       dispatcher_(dispatcher),
@@ -46,12 +47,12 @@ Receivers::Receivers(const Site& site, HostId host, Dispatcher& dispatcher, Tran
       ledger_(ledger),
       events_(events),
       rounds_(site.fabric),
+      servers_keep_up_(site.fabric.servers_keep_up()),
       dropped_(site.layout.tors_of(host).size()),
       rotors_(rotor_book(site.fabric, dropped_.size())),
-      statics_(static_book(site.fabric, dropped_.size(), dispatcher.piece(), 0)),
+      statics_(static_book(site.fabric, dropped_.size(), piece, 0)),
       // Until sources have seen the transit that they cause, they send too much. They pay that back later.
-      static_relays_(
-          static_book(site.fabric, dropped_.size(), dispatcher.piece(), TransitLoad::kMemoryPeriods)),
+      static_relays_(static_book(site.fabric, dropped_.size(), piece, TransitLoad::kMemoryPeriods)),
       servers_(server_book(site.fabric, dropped_.size())),
       spread_(server_book(site.fabric, 1)) {}
 
@@ -102,16 +103,11 @@ Receivers::Sink& Receivers::sink(TorId tor) {
 }
 
 void Receivers::prefetch(const Traffic& traffic) const {
-  const auto expect = [&](const CapacityBook& book, TorId tor, RoundSplit rounds) {
-    if (index_of(tor) < dropped_.size())
-      book.prefetch(index_of(tor), Rounds::number_of(rounds.first, round_));
-  };
-  for (const CircuitFrame& frame : traffic.circuit_frames) expect(servers_, frame.dst, frame.rounds);
   for (const RotorFrame& frame : traffic.rotor_frames) {
-    if (frame.to != frame.cargo.dst && index_of(frame.to) < dropped_.size())
-      rotor_transit_.prefetch(index_of(frame.to));
-    expect(rotors_, frame.cargo.dst, frame.cargo.rounds);
-    expect(servers_, frame.cargo.dst, frame.cargo.rounds);
+    const std::size_t index = index_of(frame.to);
+    if (index >= dropped_.size()) continue;
+    rotor_transit_.prefetch(index);
+    rotors_.prefetch(index, Rounds::number_of(frame.cargo.rounds.first, round_));
   }
 }
 
@@ -158,14 +154,11 @@ void Receivers::take(const SpreadFrame& frame) {
 void Receivers::squeeze(TorId tor, CapacityBook& book, Cargo& cargo) {
   if (cargo.patient) return;
   const bool carries_spread = &book == &rotors_ || &book == &servers_;
-  const auto admit = [&](Round label, Bytes bytes) {
-    if (bytes == Bytes()) return bytes;
+  Bytes excess;
+  cargo.rounds.divide(cargo.bytes, [&](Round label, Bytes bytes) {
     const std::int64_t round = Rounds::number_of(label, round_);
-    return book.admit(index_of(tor), round, bytes, carries_spread ? spread_.used(0, round) : Bytes());
-  };
-  const Bytes later = cargo.rounds.later(cargo.bytes);
-  Bytes excess = admit(cargo.rounds.first, cargo.bytes - later);
-  excess += admit(cargo.rounds.first.next(), later);
+    excess += book.admit(index_of(tor), round, bytes, carries_spread ? spread_.used(0, round) : Bytes());
+  });
   if (excess == Bytes()) return;
   cargo.bytes -= excess;
   dropped_[index_of(tor)] += excess;
@@ -177,7 +170,7 @@ void Receivers::deliver(Path path, Cargo cargo) {
     sink(cargo.dst).flows.hold(path, cargo.bytes);
     return;
   }
-  squeeze(cargo.dst, servers_, cargo);
+  if (!servers_keep_up_) squeeze(cargo.dst, servers_, cargo);
   ledger_.delivered[path] += cargo.bytes;
 }
 

@@ -15,7 +15,7 @@ namespace heliostat {
 // are delivered or relayed.
 class Receivers {
  public:
-  Receivers(const Site& site, HostId host, Dispatcher& dispatcher, TransitLoad& rotor_transit,
+  Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dispatcher, TransitLoad& rotor_transit,
             TransitLoad& static_transit, Ledger& ledger, EventLog& events);
 
   // Takes all but the probes.
@@ -55,6 +55,7 @@ class Receivers {
   Ledger& ledger_;
   EventLog& events_;
   Rounds rounds_;
+  bool servers_keep_up_;  // Then their book stays empty.
   std::int64_t round_ = 0;
   std::vector<ByteCounter> dropped_;
   CapacityBook rotors_;

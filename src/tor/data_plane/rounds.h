@@ -14,12 +14,13 @@ class Rounds {
 
   [[nodiscard]] Duration length() const { return length_; }
   [[nodiscard]] std::int64_t number_at(Time time) const { return time.time_since_epoch() / length_; }
-  [[nodiscard]] RoundSplit split(Time start, Time end) const {
+  [[nodiscard]] RoundSpan span(Time start, Time end) const {
     const std::int64_t first = number_at(start);
-    const Duration later = end - Time((first + 1) * length_);
-    if (later <= 0ns) return {Round(first)};
-    return {Round(first),
-            static_cast<std::uint8_t>(mul_div(later.count(), RoundSplit::kParts, (end - start).count()))};
+    const auto parts_to = [&](Time time) {
+      return (time - Time(first * length_)) * RoundSpan::kParts / length_;
+    };
+    return {Round(first), static_cast<std::uint16_t>(std::min(parts_to(end), RoundSpan::kMostParts)),
+            static_cast<std::uint8_t>(parts_to(start))};
   }
   // The number behind a label seen in round `current`. One from a clock that is ahead counts as current.
   [[nodiscard]] static std::int64_t number_of(Round label, std::int64_t current) {

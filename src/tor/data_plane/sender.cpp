@@ -3,19 +3,16 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace heliostat {
 namespace {
 
-// Most pairs are tiny. Their bytes gather for up to this many periods, which saves most rotor frames.
-constexpr std::int64_t kTricklePeriods = 8;
 constexpr Duration kLongestCoast = 1s;  // A host that was frozen for longer does not make up for all of it.
 constexpr Bytes kFlowWindow = mib(1);   // What the flows of a pair keep in the buffer.
+constexpr std::size_t kMostJoinedSteps = 64;  // Keeps their sum in range.
 
 }  // namespace
-
-Bytes Sender::Queue::backlog() const {
-  return flows ? queued + std::min(flows->waiting(), kFlowWindow) : queued;
-}
 
 Sender::Sender(SenderContext& context, TorId tor, std::size_t index)
     : context_(context), tor_(tor), index_(index), ports_(context.site.fabric, tor, context.dispatcher) {}
@@ -31,39 +28,54 @@ bool Sender::announce(const Arrivals& arrivals) {
 
 void Sender::prefetch() const {
   heliostat::prefetch(std::span(queues_));
-  ports_.prefetch();
   context_.rotor_transit.prefetch(index_);
   context_.static_transit.prefetch(index_);
 }
 
 std::size_t Sender::take(Time now, const Arrivals& arrivals) {
-  std::size_t work = coast(now, arrivals.start);
+  const bool told = told_steps_ > 0;
+  std::size_t work = 1 + arrivals.runs.size() / 4;
+  if (joined_steps_ == 0 || !told || arrivals.start != joined_end_) {
+    work += coast(now, arrivals.start);
+    joined_start_ = arrivals.start;
+  }
+  --(told ? told_steps_ : untold_steps_);
+  ++joined_steps_;
+  joined_end_ = arrivals.end;
   waiting_since_ = arrivals.continues ? std::optional(now) : std::nullopt;
   admit(arrivals.runs);
   for (const ArrivalFlow& flow : arrivals.flows) admit(arrivals.start, flow);
-  work += step(now, arrivals.start, arrivals.end);
-  --(told_steps_ > 0 ? told_steps_ : untold_steps_);
-  return work;
+  const bool may_grow = told && arrivals.continues && joined_steps_ < kMostJoinedSteps &&
+                        joined_end_ - joined_start_ < context_.grain.least_step();
+  return may_grow ? work : work + settle_joined(now, !told);
 }
 
 std::size_t Sender::coast(Time now, Time until) {
-  std::size_t work = 0;
+  std::size_t work = settle_joined(now, false);
   waiting_since_.reset();
+  const Duration longest =
+      std::max(context_.site.fabric.data_plane.longest_step(), context_.grain.least_step());
   while (!idle() && clock_ < until) {
     const Time start = std::max(clock_, until - kLongestCoast);
-    work += step(now, start, std::min(until, start + context_.site.fabric.data_plane.longest_step()));
+    work += step(now, start, std::min(until, start + longest), told_steps_ == 0);
   }
   return work;
 }
 
 void Sender::circuit_up(Time at, const Circuit& circuit, Epoch epoch) {
-  circuit_down(circuit.spine);
+  circuit_down(at, circuit.spine);
   ports_.up(at, circuit, epoch);
-  link_circuits(circuit.dst);
 }
 
-void Sender::circuit_down(SpineId spine) {
-  if (const TorId dst = ports_.down(spine); dst != kNoTor) link_circuits(dst);
+void Sender::circuit_down(Time at, SpineId spine) {
+  const TorId dst = ports_.dst_of(spine);
+  if (dst == kNoTor) return;
+  heliostat::prefetch(std::span(queues_));
+  if (find_queue(dst) != nullptr) settle_joined(at, false);
+  SendQueue* queue = find_queue(dst);
+  if (queue != nullptr) send_circuit_frames(*queue, ports_.usable_to(dst) & ports_.only(spine));
+  ports_.down(spine);
+  if (queue != nullptr) link_circuits(*queue);
 }
 
 std::optional<SpineId> Sender::circuit_to(TorId dst) const {
@@ -72,57 +84,78 @@ std::optional<SpineId> Sender::circuit_to(TorId dst) const {
 }
 
 void Sender::paths_changed() {
+  for (SendQueue& queue : queues_) send_circuit_frames(queue, ports_.usable_to(queue.dst));
   uplinks_ = context_.paths.uplinks(tor_);
   ports_.avoid(context_.paths.outages());
-  for (Queue& queue : queues_) {
-    const Queue fresh = new_queue(queue.dst);
+  for (SendQueue& queue : queues_) {
+    const SendQueue fresh = new_queue(queue.dst);
     queue.rotor_slots = fresh.rotor_slots;
     queue.circuits = fresh.circuits;
   }
 }
 
 Bytes Sender::backlog(TorId dst) const {
-  if (!backlogged_) return {};
-  const auto queue = std::ranges::lower_bound(queues_, dst, {}, &Queue::dst);
-  return queue != queues_.end() && queue->dst == dst ? queue->backlog() : Bytes();
+  if (flows_ == 0 && queued_ == Bytes()) return {};
+  const auto queue = std::ranges::lower_bound(queues_, dst, {}, &SendQueue::dst);
+  if (queue == queues_.end() || queue->dst != dst) return {};
+  return queue->flows ? queue->queued + std::min(queue->flows->waiting(), kFlowWindow) : queue->queued;
 }
 
 void Sender::count_held(ByteCounter& held) const {
-  ports_.count_held(held);
-  for (const Queue& queue : queues_) {
-    held += queue.queued;
+  for (const SendQueue& queue : queues_) {
+    held += queue.incoming + queue.queued;
     for (const Bytes bytes : queue.unframed.items) held += bytes;
     if (queue.flows) held += queue.flows->waiting();
   }
 }
 
-Sender::Queue Sender::new_queue(TorId dst) const {
-  if (dst == kAllTors) return {.dst = dst};
-  return {.dst = dst,
-          .rotor_slots = static_cast<std::int32_t>(context_.paths.rotor_slots(tor_, dst)),
-          .circuits = ports_.leading_to(dst)};
+SendQueue Sender::new_queue(TorId dst) const {
+  SendQueue queue{.dst = dst};
+  if (dst == kAllTors) return queue;
+  queue.rotor_slots = static_cast<std::int32_t>(context_.paths.rotor_slots(tor_, dst));
+  link_circuits(queue);
+  return queue;
 }
 
-void Sender::link_circuits(TorId dst) {
-  heliostat::prefetch(std::span(queues_));
-  const auto queue = std::ranges::lower_bound(queues_, dst, {}, &Queue::dst);
-  if (queue != queues_.end() && queue->dst == dst) queue->circuits = ports_.leading_to(dst);
+SendQueue* Sender::find_queue(TorId dst) {
+  const auto queue = std::ranges::lower_bound(queues_, dst, {}, &SendQueue::dst);
+  return queue != queues_.end() && queue->dst == dst ? &*queue : nullptr;
+}
+
+void Sender::link_circuits(SendQueue& queue) const {
+  queue.circuits = static_cast<std::uint8_t>(std::popcount(ports_.usable_to(queue.dst)));
 }
 
 void Sender::admit(std::span<const ArrivalRun> runs) {
-  const std::size_t known = queues_.size();
-  std::size_t next = 0;
+  std::vector<ArrivalRun>& unknown = context_.runs;
+  unknown.clear();
+  Bytes total;
+  auto queue = queues_.begin();
   for (const ArrivalRun& run : runs) {
-    while (next < known && queues_[next].dst < run.dst) ++next;
-    const bool found = next < known && queues_[next].dst == run.dst;
-    (found ? queues_[next++] : queues_.emplace_back(new_queue(run.dst))).incoming = run.bytes;
-    totals_.accepted += run.bytes;
+    while (queue != queues_.end() && queue->dst < run.dst) ++queue;
+    if (queue != queues_.end() && queue->dst == run.dst) {
+      (queue++)->incoming += run.bytes;
+    } else {
+      unknown.push_back(run);
+    }
+    total += run.bytes;
   }
-  if (queues_.size() > known) std::ranges::sort(queues_, {}, &Queue::dst);
+  totals_.accepted += total;
+  if (unknown.empty()) return;
+
+  // Merges from the back, so that no queue moves twice.
+  std::size_t known = queues_.size();
+  queues_.resize(known + unknown.size());
+  std::size_t free = queues_.size();
+  for (const ArrivalRun& run : unknown | std::views::reverse) {
+    while (known > 0 && queues_[known - 1].dst > run.dst) queues_[--free] = std::move(queues_[--known]);
+    queues_[--free] = new_queue(run.dst);
+    queues_[free].incoming = run.bytes;
+  }
 }
 
 void Sender::admit(Time start, const ArrivalFlow& flow) {
-  auto queue = std::ranges::lower_bound(queues_, flow.dst, {}, &Queue::dst);
+  auto queue = std::ranges::lower_bound(queues_, flow.dst, {}, &SendQueue::dst);
   if (queue == queues_.end() || queue->dst != flow.dst) queue = queues_.insert(queue, new_queue(flow.dst));
   if (!queue->flows) queue->flows = std::make_unique<FlowShare>();
   totals_.accepted += flow.bytes;
@@ -137,33 +170,34 @@ void Sender::admit(Time start, const ArrivalFlow& flow) {
   context_.dispatcher.send(FlowNote{.flow = flow.flow, .dst = flow.dst, .at = start, .bytes = flow.bytes});
 }
 
-std::size_t Sender::step(Time now, Time start, Time end) {
-  const Duration frame_period = context_.site.fabric.data_plane.frame_period;
-  if (frames_start_ != kNever && (start != clock_ || end - frames_start_ > frame_period)) send_frames();
+std::size_t Sender::settle_joined(Time now, bool tell) {
+  return std::exchange(joined_steps_, 0) == 0 ? 0 : step(now, joined_start_, joined_end_, tell);
+}
+
+// With `tell`, the listener hears what arrived, flows included.
+std::size_t Sender::step(Time now, Time start, Time end, bool tell) {
+  const Duration frame = context_.grain.frame();
+  if (start != clock_ || (frames_start_ != kNever && end - frames_start_ > frame))
+    send_frames(start != clock_);
   frames_start_ = std::min(frames_start_, start);
+  circuit_frames_start_ = std::min(circuit_frames_start_, std::max(start, clock_));
   rotor_transit_ = context_.rotor_transit.charge(index_, now, end - start);
   static_transit_ = context_.static_transit.charge(index_, now, end - start);
 
-  std::size_t work = 1;
-  Duration shortest = 20ns;
-  for (Time at = start; at < end; work += queues_.size()) {
-    Slice slice{at, ports_.next_up(at, end) - at, end - at};
-    plan(slice);
-    const Duration span = std::max(std::min(until_a_flow_ends(slice), until_backlog_clears(slice)), shortest);
-    const bool cut = span < slice.span;
-    if (cut) {
-      slice.span = span;
-      plan(slice);
-    }
-    const std::size_t flows_before = flows_;
-    carry_out(slice);
-    if (cut && flows_ == flows_before) shortest *= 2;  // Rounding must not keep a remnant alive.
-    at = slice.end();
+  std::vector<ArrivalRun>& runs = context_.runs;
+  const bool was_active = tell && std::ranges::any_of(queues_, &SendQueue::active);
+  if (tell) {
+    runs.clear();
+    for (const SendQueue& queue : queues_) runs.push_back({queue.dst, queue.incoming});
   }
+  const std::size_t work = serve(start, end);
   clock_ = std::max(clock_, end);
-  end_step(start, end);
+  if (tell) {
+    std::erase_if(runs, [](const ArrivalRun& run) { return run.bytes == Bytes(); });
+    if (was_active || !runs.empty()) context_.arrivals.arrived(tor_, start, end, runs);
+  }
 
-  if (end - frames_start_ >= frame_period || std::ranges::none_of(queues_, &Queue::busy)) send_frames();
+  if (end - frames_start_ >= frame || std::ranges::none_of(queues_, &SendQueue::busy)) send_frames(false);
   if (idle()) {
     buffered_ = Bytes();
     context_.rotor_transit.set_sending(index_, Rate());
@@ -172,36 +206,52 @@ std::size_t Sender::step(Time now, Time start, Time end) {
   return work;
 }
 
-void Sender::end_step(Time start, Time end) {
-  if (told_steps_ == 0) {
-    context_.runs.clear();
-    for (const Queue& queue : queues_) {
-      if (queue.arrived > Bytes()) context_.runs.push_back({queue.dst, queue.arrived});
+void Sender::send_frames(bool on_all_circuits) {
+  if (circuit_frames_start_ == kNever && frames_start_ == kNever) return;
+  const Grain& grain = context_.grain;
+  on_all_circuits |= clock_ - circuit_frames_start_ + grain.frame() > grain.circuit_frame();
+  if (on_all_circuits) ports_.prefetch();
+  const RoundSpan rounds = Rounds(context_.site.fabric).span(std::min(frames_start_, clock_), clock_);
+  const Bytes trickle = grain.trickle();
+  const std::int64_t trickle_frames = grain.trickle_frames();
+  bool any_done = false;
+  for (SendQueue& queue : queues_) {
+    const bool steady = queue.active && !queue.patient;
+    if ((on_all_circuits || !steady) && queue.unframed[Path::kCircuit] > Bytes()) {
+      send_circuit_frames(queue, ports_.usable_to(queue.dst));
+      HELIO_CHECK(queue.unframed[Path::kCircuit] == Bytes());
     }
-    if (!context_.runs.empty() || std::ranges::any_of(queues_, &Queue::active))
-      context_.arrivals.arrived(tor_, start, end, context_.runs);
+    const bool may_wait = steady && ++queue.frames_waited < trickle_frames;
+    if (!may_wait) queue.frames_waited = 0;
+    const Bytes most = std::max({queue.unframed[Path::kRotorDirect], queue.unframed[Path::kRotorRelayed],
+                                 queue.unframed[Path::kStatic]});
+    if (const Bytes kept = may_wait ? trickle : Bytes(); most > kept) send_other_frames(queue, rounds, kept);
+    queue.patient = false;
+    any_done |= !queue.busy();
   }
-  for (Queue& queue : queues_) queue.active = std::exchange(queue.arrived, Bytes()) > Bytes();
-  backlogged_ = flows_ > 0 || queued_ > Bytes();
+  if (any_done) {
+    std::erase_if(queues_, [&](const SendQueue& queue) {
+      if (queue.busy() || queue.incoming > Bytes()) return false;
+      context_.detours.stop_sending(queue.dst, queue.detours);
+      return true;
+    });
+  }
+  frames_start_ = kNever;
+  if (on_all_circuits || idle()) circuit_frames_start_ = kNever;
 }
 
-void Sender::send_frames() {
-  const RoundSplit rounds = Rounds(context_.site.fabric).split(frames_start_, clock_);
-  ports_.send_frames();
-  const Bytes trickle = context_.dispatcher.piece() / kTricklePeriods;
-  const std::uint32_t turn = ++frames_sent_ + tor_.value;
-  for (Queue& queue : queues_) {
-    const bool may_wait = queue.active && !queue.patient && (turn + queue.dst.value) % kTricklePeriods != 0;
-    for (const Path path : {Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic}) {
-      const Bytes bytes = queue.unframed[path];
-      if (bytes <= (may_wait ? trickle : Bytes())) continue;
-      context_.dispatcher.send(tor_, path, {queue.dst, rounds, queue.patient, bytes});
-      queue.unframed[path] = Bytes();
-    }
-    queue.patient = false;
+void Sender::send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports) {
+  Bytes& bytes = queue.unframed[Path::kCircuit];
+  bytes = ports_.send_frames(ports, circuit_frames_start_, clock_, bytes, queue.patient);
+}
+
+void Sender::send_other_frames(SendQueue& queue, const RoundSpan& rounds, Bytes kept) {
+  Cargo cargo{queue.dst, rounds, queue.patient};
+  for (const Path path : {Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic}) {
+    if (queue.unframed[path] <= kept) continue;
+    cargo.bytes = std::exchange(queue.unframed[path], Bytes());
+    context_.dispatcher.send(tor_, path, cargo);
   }
-  std::erase_if(queues_, [](const Queue& queue) { return !queue.busy() && queue.incoming == Bytes(); });
-  frames_start_ = kNever;
 }
 
 }  // namespace heliostat

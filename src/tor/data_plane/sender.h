@@ -7,23 +7,45 @@
 #include "protocol/event_log.h"
 #include "protocol/ingress.h"
 #include "tor/data_plane/circuit_ports.h"
+#include "tor/data_plane/detour_load.h"
 #include "tor/data_plane/flow_share.h"
 #include "tor/data_plane/transit_load.h"
 
 namespace heliostat {
 
+// What one ToR has for one destination.
+struct SendQueue {
+  TorId dst;
+  std::uint8_t circuits = 0;  // That are usable.
+  std::uint8_t frames_waited = 0;
+  bool active = false;   // Bytes arrived in the last step.
+  bool patient = false;  // Has had flows since its last frames.
+  std::int32_t rotor_slots = 0;
+  DetourLoad::Share detours = 0;
+  Bytes incoming;  // Still to arrive in this step.
+  Bytes queued;
+  std::unique_ptr<FlowShare> flows;  // At the servers.
+  EnumArray<Path, Bytes> unframed;   // Sent, and not yet in a frame.
+
+  [[nodiscard]] bool busy() const { return active || flows || queued > Bytes(); }
+};
+
 // What the senders of one host have in common.
 struct SenderContext {
   const Site& site;
+  const Grain& grain;
   Paths& paths;
   Dispatcher& dispatcher;
   TransitLoad& rotor_transit;
   TransitLoad& static_transit;
+  DetourLoad& detours;
   ArrivalListener& arrivals;
   Ledger& ledger;
   EventLog& events;
-  std::vector<Allotment> allotments;  // Scratch space.
-  std::vector<ArrivalRun> runs;       // Likewise.
+  // Scratch space for one step.
+  std::vector<SendQueue*> open;       // The queues that need more than their circuits.
+  std::vector<Allotment> allotments;  // One for each of those.
+  std::vector<ArrivalRun> runs;
 };
 
 // The sending side of one ToR: a fluid queue for each destination, in a shared buffer. It has its own clock,
@@ -48,9 +70,9 @@ class alignas(64) Sender {
   bool announce(const Arrivals& arrivals);
   // A hint that a step is about to come.
   void prefetch() const;
-  // Both return a measure of the work done, about one for each queue and step.
+  // Both return a measure of the work done, about one for each queue and slice of a step.
   std::size_t take(Time now, const Arrivals& arrivals);
-  // Drains the queues up to `until`, with no arrivals.
+  // Drains the queues up to `until`, with no more arrivals.
   std::size_t coast(Time now, Time until);
 
   // When it was told to wait for more arrivals, if it is waiting.
@@ -58,7 +80,7 @@ class alignas(64) Sender {
   [[nodiscard]] bool idle() const { return queues_.empty(); }
 
   void circuit_up(Time at, const Circuit& circuit, Epoch epoch);
-  void circuit_down(SpineId spine);
+  void circuit_down(Time at, SpineId spine);
   [[nodiscard]] std::optional<SpineId> circuit_to(TorId dst) const;
   void paths_changed();
 
@@ -69,21 +91,6 @@ class alignas(64) Sender {
   void count_held(ByteCounter& held) const;
 
  private:
-  struct Queue {
-    TorId dst;
-    bool active = false;   // Bytes arrived in the last step.
-    bool patient = false;  // Has had flows since its last frames.
-    std::int32_t rotor_slots = 0;
-    CircuitPorts::Set circuits = 0;
-    Bytes incoming;  // Still to arrive in this step.
-    Bytes arrived;   // In this step so far.
-    Bytes queued;
-    EnumArray<Path, Bytes> unframed;   // Sent, and not yet in a frame. Circuits keep their own.
-    std::unique_ptr<FlowShare> flows;  // At the servers.
-
-    [[nodiscard]] Bytes backlog() const;
-    [[nodiscard]] bool busy() const { return active || flows || queued > Bytes(); }
-  };
   // A stretch of a step in which every rate is constant.
   struct Slice {
     Time start;
@@ -96,44 +103,56 @@ class alignas(64) Sender {
     }
   };
 
-  [[nodiscard]] Queue new_queue(TorId dst) const;
-  void link_circuits(TorId dst);
+  // sender.cpp: queues, steps and frames.
+  [[nodiscard]] SendQueue new_queue(TorId dst) const;
+  SendQueue* find_queue(TorId dst);
+  void link_circuits(SendQueue& queue) const;
   void admit(std::span<const ArrivalRun> runs);
   void admit(Time start, const ArrivalFlow& flow);
-  std::size_t step(Time now, Time start, Time end);
+  std::size_t settle_joined(Time now, bool tell);
+  std::size_t step(Time now, Time start, Time end, bool tell);
+  void send_frames(bool on_all_circuits);
+  void send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports);
+  void send_other_frames(SendQueue& queue, const RoundSpan& rounds, Bytes kept);
+
+  // sender_step.cpp: how the queues are served during a step.
+  std::size_t serve(Time start, Time end);
+  void raise_ports(Time at);
+  [[nodiscard]] Bytes circuit_capacity(Time start, Time end) const;
+  void open_queues(Time start, Time end);
   [[nodiscard]] UplinkBudget budget(Duration span) const;
   void plan(const Slice& slice);
   void limit_to_servers(const Slice& slice);
   [[nodiscard]] Duration until_a_flow_ends(const Slice& slice) const;
   [[nodiscard]] Duration until_backlog_clears(const Slice& slice) const;
   void carry_out(const Slice& slice);
-  void pull_flows(Queue& queue, Allotment& allotment, Time end);
+  Bytes pull_flows(SendQueue& queue, Allotment& allotment, Time end);
   void finish_flow(TorId dst, std::uint64_t flow, Bytes size, Time at, bool on_rotors);
   void fit_buffer(Duration span, Bytes sent_direct, Bytes queued);
-  void end_step(Time start, Time end);
-  void send_frames();
 
   SenderContext& context_;
   TorId tor_;
+  std::uint16_t joined_steps_ = 0;  // Taken and not yet settled.
   // Steps announced and not yet taken. Those that the listener has been told of come first.
   std::uint32_t told_steps_ = 0;
   std::uint32_t untold_steps_ = 0;
   std::size_t flows_ = 0;
-  bool backlogged_ = false;
+  Bytes queued_;  // In all queues.
   Bytes buffered_;
+  std::vector<SendQueue> queues_;  // In order of destination, so the spread queue is last.
   std::size_t index_;
-  CircuitPorts ports_;
-  std::vector<Queue> queues_;  // In order of destination, so the spread queue is last.
   Time clock_;
+  Time joined_start_;
+  Time joined_end_;
   Time frames_start_ = kNever;
-  std::uint32_t frames_sent_ = 0;
+  Time circuit_frames_start_ = kNever;
   std::optional<Time> waiting_since_;
   Paths::Uplinks uplinks_;  // A copy, which comes into the cache with the rest.
   Rate rotor_transit_;      // During this step.
   Rate static_transit_;
-  Bytes queued_;  // In all queues.
   TorTotals totals_;
   std::uint64_t queueing_kib_us_ = 0;
+  CircuitPorts ports_;
 };
 
 }  // namespace heliostat

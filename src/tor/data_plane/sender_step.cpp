@@ -1,5 +1,6 @@
-// How a sender serves its queues during one slice of a step.
+// How a sender serves its queues during a step.
 #include <algorithm>
+#include <numeric>
 
 #include "tor/data_plane/sender.h"
 
@@ -11,9 +12,7 @@ Duration rotor_cycle(const Site& site) {
 }
 
 Bytes total_sent(const Allotment& allotment) {
-  Bytes total;
-  for (const Bytes bytes : allotment.sent.items) total += bytes;
-  return total;
+  return std::reduce(allotment.sent.items.begin(), allotment.sent.items.end());
 }
 
 // Takes bytes back, from the dearest path first.
@@ -27,10 +26,66 @@ void unsend(Allotment& allotment, Bytes bytes) {
 
 }  // namespace
 
+std::size_t Sender::serve(Time start, Time end) {
+  raise_ports(start);
+  open_queues(start, end);
+  std::size_t work = queues_.size() / 4;
+  Duration shortest = 20ns;
+  for (Time at = start; at < end; work += 1 + context_.open.size()) {
+    raise_ports(at);
+    Slice slice{at, std::min(ports_.next_up(), end) - at, end - at};
+    plan(slice);
+    const Duration span = std::max(std::min(until_a_flow_ends(slice), until_backlog_clears(slice)), shortest);
+    const bool cut = span < slice.span;
+    if (cut) {
+      slice.span = span;
+      plan(slice);
+    }
+    const std::size_t flows_before = flows_;
+    carry_out(slice);
+    if (cut && flows_ == flows_before) shortest *= 2;  // Rounding must not keep a remnant alive.
+    at = slice.end();
+  }
+  return work;
+}
+
+void Sender::raise_ports(Time at) {
+  if (ports_.next_up() > at) return;
+  ports_.reach(at, [&](TorId dst) {
+    if (SendQueue* queue = find_queue(dst)) link_circuits(*queue);
+  });
+}
+
+// Of one circuit. It has none in time that an earlier step has covered.
+Bytes Sender::circuit_capacity(Time start, Time end) const {
+  return context_.site.fabric.link * std::max(end - std::max(start, clock_), 0ns);
+}
+
+// A queue that its circuits carry whole affects no other, and is done with here. Which do is close to random,
+// so the loop does not branch on it. Flows share the servers with all queues, and so open them all.
+void Sender::open_queues(Time start, Time end) {
+  const Bytes each_circuit = circuit_capacity(start, end);
+  std::vector<SendQueue*>& open = context_.open;
+  open.resize(queues_.size());
+  std::size_t opened = 0;
+  for (SendQueue& queue : queues_) {
+    const std::int64_t unfit = std::max(queue.incoming - each_circuit * queue.circuits, Bytes()).value;
+    const bool opens = (unfit | queue.queued.value | queue.detours | static_cast<std::int64_t>(flows_)) != 0;
+    const Bytes carried = queue.incoming * std::int64_t{!opens};
+    queue.active = queue.incoming > Bytes();
+    queue.incoming -= carried;
+    queue.unframed[Path::kCircuit] += carried;
+    open[opened] = &queue;
+    opened += std::size_t{opens};
+  }
+  open.resize(opened);
+  context_.allotments.resize(opened);
+}
+
 UplinkBudget Sender::budget(Duration span) const {
   return {.rotor = std::max(uplinks_.rotor - rotor_transit_, Rate()) * span,
           .statics = std::max(uplinks_.statics - static_transit_, Rate()) * span,
-          .rotor_transit = std::min(rotor_transit_, uplinks_.rotor) * span,
+          .each_slot = uplinks_.rotor * span / std::max<std::int64_t>(uplinks_.reach.slots, 1),
           .pair_relayed = uplinks_.pair_relayed * span,
           .pair_statics = uplinks_.pair_statics * span,
           .reach = uplinks_.reach,
@@ -39,17 +94,20 @@ UplinkBudget Sender::budget(Duration span) const {
 
 // Flows ask for all that the servers could bring, so that what they get is a rate, whatever their size.
 void Sender::plan(const Slice& slice) {
-  const Fabric& fabric = context_.site.fabric;
-  std::vector<Allotment>& allotments = context_.allotments;
-  allotments.clear();
-  for (const Queue& queue : queues_) {
-    Allotment& allotment = allotments.emplace_back(queue.queued + slice.part_of(queue.incoming),
-                                                   queue.rotor_slots, queue.dst == kAllTors);
-    if (queue.flows) allotment.unserved += fabric.servers * slice.span;
-    if (queue.circuits == 0) continue;
-    allotment.send(Path::kCircuit, ports_.capacity(queue.circuits, slice.start, slice.end()));
+  const Bytes each_circuit = circuit_capacity(slice.start, slice.end());
+  const DetourLoad::Stretch detours(context_.detours, slice.span);
+  auto allotment = context_.allotments.begin();
+  for (const SendQueue* queue : context_.open) {
+    Bytes wanted = queue->queued + slice.part_of(queue->incoming);
+    if (queue->flows) wanted += context_.site.fabric.servers * slice.span;
+    const Bytes carried = std::min(wanted, each_circuit * queue->circuits);
+    *allotment++ = {.unserved = wanted - carried,
+                    .slot_transit = detours.transit(queue->dst, queue->detours, wanted - carried),
+                    .rotor_slots = queue->rotor_slots,
+                    .spread = queue->dst == kAllTors,
+                    .sent = {{carried}}};
   }
-  allot(allotments, budget(slice.span));
+  allot(context_.allotments, budget(slice.span));
   if (flows_ > 0) limit_to_servers(slice);
 }
 
@@ -73,7 +131,7 @@ void Sender::limit_to_servers(const Slice& slice) {
 Duration Sender::until_a_flow_ends(const Slice& slice) const {
   Duration first = slice.span;
   for (std::size_t index = 0; flows_ > 0 && index < queues_.size(); ++index) {
-    const Queue& queue = queues_[index];
+    const SendQueue& queue = queues_[index];
     if (!queue.flows) continue;
     const Bytes needed = queue.queued + queue.flows->until_next();
     const Bytes given = total_sent(context_.allotments[index]) - slice.part_of(queue.incoming);
@@ -96,51 +154,52 @@ Duration Sender::until_backlog_clears(const Slice& slice) const {
 }
 
 void Sender::carry_out(const Slice& slice) {
+  DetourLoad::Stretch detours(context_.detours, slice.span);
   EnumArray<Path, Bytes> sent;
   Bytes queued;
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
-    Queue& queue = queues_[index];
+  for (std::size_t index = 0; index < context_.open.size(); ++index) {
+    SendQueue& queue = *context_.open[index];
     Allotment& allotment = context_.allotments[index];
     const Bytes fresh = slice.part_of(queue.incoming);
     queue.incoming -= fresh;
-    queue.arrived += fresh;
     queue.queued += fresh;
-    if (queue.flows) pull_flows(queue, allotment, slice.end());
-    queue.queued -= total_sent(allotment);
+    if (queue.flows) context_.runs[index].bytes += pull_flows(queue, allotment, slice.end());
+#pragma GCC unroll 4
+    for (std::size_t path = 0; path < sent.items.size(); ++path) {
+      const Bytes bytes = allotment.sent.items[path];
+      queue.queued -= bytes;
+      queue.unframed.items[path] += bytes;
+      sent.items[path] += bytes;
+    }
     queued += queue.queued;
-    if (allotment.sent[Path::kCircuit] > Bytes()) {
-      ports_.carry(queue.circuits, slice.start, slice.end(), allotment.sent[Path::kCircuit], queue.patient);
-    }
-    for (const Path path : {Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic}) {
-      queue.unframed[path] += allotment.sent[path];
-      sent[path] += allotment.sent[path];
-    }
+    detours.set_sending(queue.dst, queue.detours, allotment.sent[Path::kRotorRelayed]);
   }
   context_.rotor_transit.set_sending(index_, sent[Path::kRotorRelayed] / slice.span);
   context_.static_transit.set_sending(index_, sent[Path::kStatic] / slice.span);
   fit_buffer(slice.span, sent[Path::kRotorDirect], queued);
 }
 
-// Brings in from the servers as much as can be sent at once.
-void Sender::pull_flows(Queue& queue, Allotment& allotment, Time end) {
+// Brings in from the servers as much as can be sent at once, and returns how much that is.
+Bytes Sender::pull_flows(SendQueue& queue, Allotment& allotment, Time end) {
   const Bytes offered = std::max(total_sent(allotment) - queue.queued, Bytes());
   const Bytes pulled = std::min(offered, queue.flows->waiting());
   const bool on_rotors = allotment.sent[Path::kRotorDirect] + allotment.sent[Path::kRotorRelayed] > Bytes();
   unsend(allotment, offered - pulled);
   queue.queued += pulled;
-  queue.arrived += pulled;
+  queue.active |= pulled > Bytes();
   queue.patient = true;
   queue.flows->serve(
       pulled, [&](std::uint64_t flow, Bytes size) { finish_flow(queue.dst, flow, size, end, on_rotors); });
-  if (!queue.flows->empty()) return;
+  if (!queue.flows->empty()) return pulled;
   queue.flows.reset();
-  if (queue.circuits != 0) return;
+  if (queue.circuits != 0) return pulled;
   // The last bytes, as many as the pair's own slots hold, do not take a detour.
   const Fabric& fabric = context_.site.fabric;
   const Bytes detoured = allotment.sent[Path::kRotorRelayed] + allotment.sent[Path::kStatic];
   const Bytes last = std::min(detoured, fabric.rotor_link() * fabric.rotors.slot * queue.rotor_slots);
   unsend(allotment, last);
   allotment.sent[Path::kRotorDirect] += last;
+  return pulled;
 }
 
 // Each slot's worth on the rotors waits up to a cycle for a slot to its destination, and the flow waits for
@@ -167,9 +226,9 @@ void Sender::fit_buffer(Duration span, Bytes sent_direct, Bytes queued) {
       std::min(buffer, (sent_direct / span + rotor_transit_) * (rotor_cycle(context_.site) / 2));
   if (const Bytes room = buffer - awaiting_slots; queued > room) {
     std::vector<Bytes> lengths(queues_.size());
-    std::ranges::transform(queues_, lengths.begin(), &Queue::queued);
+    std::ranges::transform(queues_, lengths.begin(), &SendQueue::queued);
     const Bytes level = fair_level(lengths, room);
-    for (Queue& queue : queues_) {
+    for (SendQueue& queue : queues_) {
       const Bytes cut = std::max(queue.queued - level, Bytes());
       queue.queued -= cut;
       queued -= cut;

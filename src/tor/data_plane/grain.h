@@ -1,0 +1,67 @@
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/traffic_stage.h"
+
+namespace heliostat {
+
+// How finely a host cuts its traffic into steps and frames. A host that has fallen behind cuts it coarsely,
+// which costs a fraction as much, until it has kept up for a while.
+class Grain {
+ public:
+  Grain(const Site& site, HostId host)
+      : period_(site.fabric.data_plane.frame_period),
+        tolerated_lag_(site.fabric.data_plane.longest_step() + site.fabric.data_plane.arrival_notice),
+        steady_periods_(within_longest_frame(steady_periods(site))),
+        // Only a receiver whose servers can be too slow needs to know when a circuit's bytes came.
+        circuit_periods_(site.fabric.servers_keep_up() ? steady_periods_ : 1),
+        coarse_periods_(site.layout.tors_of(host).size() < kLeastTors ? 1
+                                                                      : within_longest_frame(kCoarsePeriods)),
+        // Small fabrics have fewer relays to even out the load, and can afford less than a link's worth.
+        piece_(site.fabric.link * period_ /
+               static_cast<std::int64_t>(std::clamp<std::size_t>(1024 / site.fabric.tors, 1, 8))) {}
+
+  // The host has got to arrivals that it could have had at `due`.
+  void keep_pace(Time now, Time due) {
+    if (now - due > tolerated_lag_) coarse_until_ = now + period_ * kPeriodsToRecover;
+    periods_ = now < coarse_until_ ? coarse_periods_ : 1;
+  }
+
+  [[nodiscard]] bool coarse() const { return periods_ > 1; }
+  // Steps of arrivals are joined until they are this long.
+  [[nodiscard]] Duration least_step() const { return coarse() ? frame() / 2 : 0ns; }
+  [[nodiscard]] Duration frame() const { return period_ * periods_; }
+  [[nodiscard]] Duration circuit_frame() const { return period_ * std::max(periods_, circuit_periods_); }
+  // The most that takes one relay or route. Larger amounts are cut up.
+  [[nodiscard]] Bytes piece() const { return piece_ * periods_; }
+  // Most pairs are tiny. So few bytes may gather for so many frames, which saves most rotor frames.
+  [[nodiscard]] Bytes trickle() const {
+    return piece_ * std::max(periods_, steady_periods_) / kTrickleFrames;
+  }
+  [[nodiscard]] std::int64_t trickle_frames() const {
+    return coarse() ? kTrickleFrames : kTrickleFrames * steady_periods_;
+  }
+
+ private:
+  static constexpr std::size_t kLeastTors = 64;  // A host of fewer has nothing to gain.
+  static constexpr std::int64_t kCoarsePeriods = 4;
+  static constexpr std::int64_t kPeriodsToRecover = 8;
+  static constexpr std::int64_t kTrickleFrames = 8;
+  static constexpr Duration kLongestFrame = 100ms;
+
+  [[nodiscard]] std::int64_t within_longest_frame(std::int64_t periods) const {
+    return std::clamp<std::int64_t>(kLongestFrame / period_, 1, periods);
+  }
+
+  Duration period_;
+  Duration tolerated_lag_;
+  std::int64_t steady_periods_;
+  std::int64_t circuit_periods_;
+  std::int64_t coarse_periods_;
+  Bytes piece_;
+  std::int64_t periods_ = 1;
+  Time coarse_until_ = kLongAgo;
+};
+
+}  // namespace heliostat
