@@ -13,7 +13,7 @@ namespace {
 
 using Body = decltype(OperatorRequest::body);
 
-// Each call opens connections to the replicas.
+// A call may have to open connections to the replicas.
 constexpr Duration kCallCost = 100ms;
 
 template <class T>
@@ -36,8 +36,8 @@ Result<bool> flag(const HttpRequest& request, const std::string& name) {
   return bad_input("{} must be true or false", name);
 }
 
-Result<CallOptions> call_options(const HttpRequest& request) {
-  CallOptions options{.abandoned = request.abandoned};
+Result<CallOptions> call_options(const HttpRequest& request, IdleRuntimes& idle) {
+  CallOptions options{.abandoned = request.abandoned, .idle = &idle};
   if (request.query.contains("timeout")) {
     options.timeout_s = HELIO_TRY(
         number(request, "timeout", CallOptions::kLeastTimeoutSeconds, CallOptions::kMostTimeoutSeconds));
@@ -89,17 +89,20 @@ Result<Body> explain(const Fabric& fabric, const HttpRequest& request) {
                          HELIO_TRY(number<int>(request, "dst")));
 }
 
-Result<HttpResponse> show_wiring(const Cluster& cluster, const HttpRequest& request) {
-  const WiringReading reading = HELIO_TRY(read_wiring(cluster, {.abandoned = request.abandoned}));
+Result<HttpResponse> show_wiring(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
+                                 const HttpRequest& request) {
+  const WiringReading reading =
+      HELIO_TRY(read_wiring(cluster, {.abandoned = request.abandoned, .idle = idle.get()}));
   return HttpResponse{status_of(reading.reply.outcome), to_text(reading.wiring, -1)};
 }
 
 }  // namespace
 
 std::vector<Route> api_routes(const Cluster& cluster) {
-  const auto calling = [&cluster](Result<Body> (*read)(const Fabric&, const HttpRequest&)) {
-    return [&cluster, read](const HttpRequest& request) -> Result<HttpResponse> {
-      const CallOptions options = HELIO_TRY(call_options(request));
+  const auto idle = std::make_shared<IdleRuntimes>(cluster);
+  const auto calling = [&](Result<Body> (*read)(const Fabric&, const HttpRequest&)) {
+    return [&cluster, idle, read](const HttpRequest& request) -> Result<HttpResponse> {
+      const CallOptions options = HELIO_TRY(call_options(request, *idle));
       Body body = HELIO_TRY(read(cluster.site->fabric, request));
       const OperatorReply reply = HELIO_TRY(call_controller(cluster, std::move(body), options));
       return HttpResponse{status_of(reply.outcome), to_text(outcome_json(reply), -1)};
@@ -125,7 +128,7 @@ std::vector<Route> api_routes(const Cluster& cluster) {
        Access::kViewer,
        kCallCost,
        {},
-       std::bind_front(show_wiring, std::cref(cluster))},
+       std::bind_front(show_wiring, std::cref(cluster), idle)},
       changing("/v1/schedule", apply, {"keep_planning"}),
       changing("/v1/pin", pin<true>, {"spine", "src", "dst"}),
       changing("/v1/unpin", pin<false>, {"spine", "src", "dst"}),

@@ -32,6 +32,7 @@ void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) 
   if (reply == nullptr || result_) return;
   unreachable_.erase(from);
   if (reply->status) {
+    if (!started_ || reply->id != survey_id()) return;
     weigh_prospects(now, *reply);
     take_status(now, from, *reply->status, out);
   } else if (reply->id == request_.id) {
@@ -91,6 +92,9 @@ bool OperatorCall::in_doubt() const {
   return !reads && (unanswered_ > 0 || committed_);
 }
 
+// Tells our answers from those to an earlier call on the same connections.
+RequestId OperatorCall::survey_id() const { return RequestId(started_->time_since_epoch().count()); }
+
 Time OperatorCall::deadline() const {
   if (unanswered_ > 0 || committed_) return *started_ + timeout_;
   return std::min(*started_ + std::min(timeout_, kRefuseAfter),
@@ -103,7 +107,7 @@ Time OperatorCall::tick(Time now, Outbox& out) {
   if (result_) return kNever;
   if (now >= survey_at_) {
     survey_at_ = now + kSurveyEvery;
-    for (const NodeId replica : replicas_) out.send(replica, OperatorRequest{.body = ShowStatus{}});
+    for (const NodeId replica : replicas_) out.send(replica, OperatorRequest{survey_id(), ShowStatus{}});
   }
   return std::min(survey_at_, deadline());
 }

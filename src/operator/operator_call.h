@@ -32,6 +32,7 @@ class OperatorCall : public Node {
   void take_status(Time now, NodeId from, const ControllerStatus& status, Outbox& out);
   void take_answer(OperatorReply reply);
   void give_up();
+  [[nodiscard]] RequestId survey_id() const;
   [[nodiscard]] Time deadline() const;
   [[nodiscard]] bool in_doubt() const;
 

@@ -64,6 +64,25 @@ def test_outcomes_have_status_codes_and_a_repeat_takes_effect_once(rig):
     wait_until(lambda: rig.curl("/v1/status").body["missing"] == ["controller:1", "controller:2"])
 
 
+def test_calls_share_connections_which_outlast_a_restart_of_the_others(rig):
+    def connections_ended():
+        lines = rig.curl("/metrics", node="controller:1").body.splitlines()
+        return next(line for line in lines if line.startswith("heliostat_net_broken_total"))
+
+    def two_calls_end_no_connection():
+        before = connections_ended()
+        assert [rig.post(path).code for path in ("/v1/pause", "/v1/resume")] == [200, 200]
+        return connections_ended() == before
+
+    wait_until(two_calls_end_no_connection)
+    rig.kill("controller:1", "controller:2")
+    wait_until(lambda: outcome(rig.post("/v1/pause?timeout=2")) == (503, "refused"))
+    rig.start("controller:1")
+    rig.start("controller:2")
+    rig.healthy()
+    assert outcome(rig.post("/v1/pause")) == (200, "done")
+
+
 def test_a_request_in_hand_does_not_hold_up_a_restart(heliostat, local, binary):
     rig = Rig(heliostat, binary, local)
     with ThreadPoolExecutor() as pool:

@@ -13,15 +13,16 @@ constexpr RequestId kId{42};
 
 class Call : public testing::Test {
  protected:
-  void says_it_leads(NodeId replica, int term) {
-    driver_.deliver(replica, OperatorReply{.status = ControllerStatus{.term = Token(term), .leading = true}});
+  void says(NodeId replica, ControllerStatus status) {
+    driver_.deliver(replica, OperatorReply{.id = survey_, .status = std::move(status)});
   }
+  void says_it_leads(NodeId replica, int term) { says(replica, {.term = Token(term), .leading = true}); }
   // As one of five voters, of which it hears the first few.
   void says_it_hears(NodeId replica, std::size_t heard, bool trusted = true) {
     ControllerStatus status{.replica = ReplicaId(replica.index), .refusal = "no leader"};
     for (const ReplicaId id : id_range<ReplicaId>(0, 5))
       status.replicas.push_back({id, true, trusted, id.value < heard});
-    driver_.deliver(replica, OperatorReply{.status = std::move(status)});
+    says(replica, std::move(status));
   }
   // How long the call lasts, if that is what each survey brings.
   Duration length_given(const std::function<void()>& survey) {
@@ -42,10 +43,11 @@ class Call : public testing::Test {
       std::make_unique<OperatorCall>(std::vector{kFirst, kSecond}, OperatorRequest{kId, SetPaused{}}, 5s);
   OperatorCall* call_ = made_.get();
   Driver driver_{std::move(made_)};
+  RequestId survey_ = take_sent<OperatorRequest>(driver_.out, kFirst).at(0).id;
 };
 
 TEST_F(Call, WithoutALeaderItIsRefusedInTheReplicasWordsAndNeverSent) {
-  driver_.deliver(kFirst, OperatorReply{.status = ControllerStatus{.refusal = "start replica 3"}});
+  says(kFirst, {.refusal = "start replica 3"});
   EXPECT_EQ(outcome_after(1s), Outcome::kRefused);
   EXPECT_EQ(call_->result()->text, "start replica 3");
   EXPECT_EQ(copies_sent(kFirst), 0);
@@ -77,6 +79,13 @@ TEST_F(Call, WaitsLongerForAReplicaThatIsOnlySlowToAnswer) {
 
 TEST_F(Call, TakesNoSparesWordThatThereIsNoMajority) {
   EXPECT_EQ(length_given([&] { says_it_hears(node_of(ReplicaId(6)), 0); }), 700ms);
+}
+
+TEST_F(Call, DoesNotBelieveAStatusThatAnEarlierCallAskedFor) {
+  survey_ = survey_.next();
+  says_it_leads(kFirst, 1);
+  EXPECT_EQ(outcome_after(1s), Outcome::kRefused);
+  EXPECT_EQ(copies_sent(kFirst), 0);
 }
 
 TEST_F(Call, ALeaderThatFindsItHasNoMajorityRefuses) {

@@ -15,6 +15,14 @@ RequestId bound_to_content(const OperatorRequest& request) {
   return RequestId(XXH3_64bits(bytes.data(), bytes.size()) | 1U);
 }
 
+Result<OperatorReply> await_reply(Runtime& runtime, OperatorCall& call, const std::stop_token& abandoned) {
+  const std::stop_callback abandon(abandoned, [&] { runtime.stop(); });
+  HELIO_TRY(runtime.run(call, [&] { return call.result().has_value(); }));
+  std::optional<OperatorReply> result = call.result();
+  if (!result) return failed("the call was abandoned");
+  return *std::move(result);
+}
+
 }  // namespace
 
 std::vector<NodeId> replicas_of(const Cluster& cluster) {
@@ -36,13 +44,14 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
   request.id = bound_to_content(request);
   OperatorCall call(replicas_of(cluster), std::move(request), timeout);
 
-  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
-  const std::stop_callback abandon(options.abandoned, [&] { runtime->stop(); });
-  HELIO_TRY(runtime->run(call, [&] { return call.result().has_value(); }));
-  std::optional<OperatorReply> result = call.result();
-  if (!result) return failed("the call was abandoned");
-  result->id = id;
-  return *std::move(result);
+  std::unique_ptr<Runtime> runtime =
+      HELIO_TRY(options.idle != nullptr ? options.idle->take() : Runtime::create(cluster));
+  OperatorReply reply = HELIO_TRY(await_reply(*runtime, call, options.abandoned));
+  // Hanging up closes the leader's case, whose answer a repeat of the request would take for its own.
+  const bool still_open = reply.outcome == Outcome::kUnknown || reply.outcome == Outcome::kCommitted;
+  if (options.idle != nullptr && !still_open) options.idle->give_back(std::move(runtime));
+  reply.id = id;
+  return reply;
 }
 
 Result<> conduct(const Cluster& cluster, Survey& survey) {

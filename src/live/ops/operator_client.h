@@ -3,7 +3,7 @@
 
 #include <stop_token>
 
-#include "live/runtime.h"
+#include "live/ops/idle_runtimes.h"
 #include "operator/views.h"
 
 namespace heliostat {
@@ -17,6 +17,7 @@ struct CallOptions {
   double timeout_s = 30;                   // Beyond a schedule's own length.
   std::optional<std::int64_t> request_id;  // Without it, a random one.
   std::stop_token abandoned;               // Ends the call early, with an error.
+  IdleRuntimes* idle = nullptr;            // For a caller that makes many calls.
 };
 
 // Every controller in the cluster file, spares included.
