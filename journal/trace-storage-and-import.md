@@ -64,11 +64,18 @@ The import warns, and the map can name the exporter to believe for each source.
 ## What checking found
 
 - nfdump 1.7.1, fed the same NetFlow from two addresses, gave whole-second starts with millisecond durations, bytes
-  already multiplied by the sampling rate, and a summary trailer. Its output imports with each flow counted once. The
-  newer nfdump layout and goflow2's were taken from nfdump's source and goflow2's issue reports, not from running them.
+  already multiplied by the sampling rate, and a summary trailer. Its output imports with each flow counted once.
+- nfdump 1.7.5 and 1.7.8 and goflow2 1.3.7 and 2.2.6, built from source, were sent known flows as NetFlow 5 (sampled and
+  not), NetFlow 9, IPFIX and sFlow. Bytes and times imported as sent, with three exceptions:
+  - `-o csv-fast` counts milliseconds since 1970, and was refused. It now imports.
+  - The newer `-o csv` has no exporter and no reply bytes. A record with no duration from two exporters counted twice,
+    which cannot be told from two samples of one flow. The manual now exports both columns.
+  - Given a NetFlow 9 record with `OUT_BYTES`, goflow2 1.3.7 printed that as `Bytes`. No importer can undo it.
 - A connection matrix's `start` is in picoseconds, although htsim's generators take microseconds as their argument.
 - Treating every line that starts with `#` as a comment silently lost a row whose first cell was `#DIV/0!`. Trying
   the files as spreadsheets save them showed it, and it is now an error.
+- The readers of files held up against files saved in other ways; the arguments did not. `--tors 010` meant eight,
+  an empty `--faults "$F"` meant no faults, and so did a pipe for every fabric of a comparison but the first.
 - Fuzzing found nothing, in 15 targets under the address and undefined-behaviour sanitizers: 20,000 seeded mutations
   each, and 45 s each of libFuzzer. That was only 7,000 to 144,000 inputs for a text format, against 0.6 to 1.2 million
   for a binary one, so it is a shallow search.

@@ -1,5 +1,6 @@
 #include "cli/cluster_option.h"
 #include "cli/fabric_options.h"
+#include "cli/refuse_pipe.h"
 #include "live/cluster/placement.h"
 #include "live/net/link_rules.h"
 
@@ -36,6 +37,7 @@ class ClusterInit : public Command {
 
   Result<> run() override {
     const std::vector<std::string> machines = HELIO_TRY(load_machines(hosts_file_));
+    HELIO_TRY(refuse_pipe(fabric_.fabric));
     Fabric fabric = HELIO_TRY(fabric_.chosen_fabric());
     const Roster roster = HELIO_TRY(place_on_machines(fabric, machines, placement_));
     HELIO_TRY(allow_for_distance(fabric, fabric_.fabric, write_gap(roster, fabric, Role::kController)));

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include "cli/experiment_options.h"
+#include "cli/refuse_pipe.h"
 #include "cli/rehearsal_flags.h"
 #include "report/present/report_page.h"
 #include "report/result_files.h"
@@ -95,11 +96,14 @@ class Compare final : public Command {
       for (const Policy policy : all_values<Policy>()) policies_.emplace_back(name_of(policy));
     }
     if (fabrics_.empty()) fabrics_.emplace_back();
+    std::vector<fs::path> inputs = {shared_.trace, shared_.faults};
+    inputs.insert(inputs.end(), schedules_.begin(), schedules_.end());
+    if (fabrics_.size() > 1) {
+      for (const fs::path& input : inputs) HELIO_TRY(refuse_pipe(input));
+    }
     for (const std::string& fabric : fabrics_) HELIO_TRY(add_candidates_on(fabric));
 
-    std::vector<fs::path> inputs = {shared_.trace, shared_.faults};
     inputs.insert(inputs.end(), fabrics_.begin(), fabrics_.end());
-    inputs.insert(inputs.end(), schedules_.begin(), schedules_.end());
     for (const Experiment& experiment : experiments_) HELIO_TRY(check_results_folder(experiment.out, inputs));
     return check_results_folder(shared_.out, inputs);
   }

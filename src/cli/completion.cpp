@@ -1,10 +1,10 @@
 // Shell completion. Each shell's script asks this program, so the commands' own Usage is the only list.
 #include <algorithm>
-#include <ranges>
 #include <set>
 #include <span>
 
 #include "cli/command.h"
+#include "trace/text/fields.h"
 
 namespace heliostat {
 namespace {
@@ -29,16 +29,8 @@ end
 complete -c heliostat -n '__heliostat_words >/dev/null' -f -a '(__heliostat_words)'
 )fish";
 
-std::vector<std::string> split_words(std::string_view text) {
-  std::vector<std::string> words;
-  for (const auto word : std::views::split(text, ' ')) {
-    if (!word.empty()) words.emplace_back(word.begin(), word.end());
-  }
-  return words;
-}
-
 // What may follow `arguments` of one command.
-std::vector<std::string> next_arguments(const Usage& usage, std::span<const std::string> arguments,
+std::vector<std::string> next_arguments(const Usage& usage, std::span<const std::string_view> arguments,
                                         bool dashed) {
   const auto before =
       std::ranges::find(usage.options, arguments.empty() ? "" : arguments.back(), &Option::name);
@@ -57,7 +49,8 @@ std::vector<std::string> next_arguments(const Usage& usage, std::span<const std:
 std::set<std::string> candidates(std::string_view line) {
   const std::size_t last_start = line.rfind(' ') + 1;
   const std::string_view last = line.substr(last_start);
-  const std::vector<std::string> before = split_words(line.substr(0, last_start));
+  std::vector<std::string_view> before;
+  split_words(line.substr(0, last_start), before);
   if (before.empty()) return {};
   const auto typed = std::span(before).subspan(1);
 
@@ -65,13 +58,14 @@ std::set<std::string> candidates(std::string_view line) {
   if (typed.empty() && last.starts_with('-')) found = {"--help", "--version"};
   for (const auto& command : all_commands()) {
     const Usage usage = command->usage();
-    const std::vector<std::string> words = split_words(usage.words);
+    std::vector<std::string_view> words;
+    split_words(usage.words, words);
     const auto [word, argument] = std::ranges::mismatch(words, typed);
     if (word == words.end()) {
       for (std::string& next : next_arguments(usage, {argument, typed.end()}, last.starts_with('-')))
         found.insert(std::move(next));
     } else if (argument == typed.end()) {
-      found.insert(*word);
+      found.emplace(*word);
     }
   }
   std::erase_if(found, [&](const std::string& word) { return !word.starts_with(last); });

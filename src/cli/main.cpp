@@ -103,6 +103,16 @@ Result<> dispatch(int argc, char** argv) {
   return bad_input("name a command\n\n{}", root.help());
 }
 
+// A message may quote a user's file, which must not drive the terminal.
+std::string printable(std::string_view message) {
+  std::string text;
+  for (const unsigned char letter : message) {
+    const bool control = std::iscntrl(letter) != 0 && letter != '\n';
+    text += control ? fmt::format("\\x{:02x}", letter) : std::string(1, static_cast<char>(letter));
+  }
+  return text;
+}
+
 // Output that is still buffered can fail, as on a full disk.
 Result<> flush_output() {
   if (std::fflush(stdout) != 0) return failed("cannot write the output: {}", std::strerror(errno));
@@ -121,6 +131,6 @@ int main(int argc, char** argv) {
     outcome = std::unexpected(heliostat::Error{.message = error.what()});
   }
   if (outcome) return 0;
-  std::cerr << "heliostat: " << outcome.error().message << '\n';
+  std::cerr << "heliostat: " << heliostat::printable(outcome.error().message) << '\n';
   return static_cast<int>(outcome.error().kind);
 }

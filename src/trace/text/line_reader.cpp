@@ -86,7 +86,8 @@ Result<std::size_t> LineReader::find_line_end() {
     const std::size_t length = std::strcspn(&buffer_[begin_], "\r\n");
     const std::size_t stop = begin_ + length;
     if (length > kMaxLineBytes) return error("the line is longer than {} MiB", kMaxLineBytes >> 20);
-    if (stop < end_ && buffer_[stop] == '\0') return error("this is not UTF-8 text; save the file as UTF-8");
+    if (stop < end_ && buffer_[stop] == '\0')
+      return error("this is not UTF-8 text; save it as that, plain or packed with gzip or zstd");
     // One byte past the line's end tells CRLF from CR.
     if (stop + 1 < end_ || file_ended_) return stop;
     HELIO_TRY(refill());
