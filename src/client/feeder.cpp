@@ -5,25 +5,25 @@
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kUsualSteps = 48;  // In a batch.
-constexpr std::size_t kUsualRuns = 640;
-constexpr std::size_t kSweepingChanges = 16;  // So many at once are worth a batch of their own.
-constexpr Duration kPrepareAhead = 2ms;       // And up to twice that.
-constexpr std::size_t kMostPrepared = 16;
 constexpr Duration kAnswerPeriod = 5ms;
 constexpr Duration kRetryPeriod = 20ms;
 constexpr Duration kQuickWelcome = 5ms;
 
 }  // namespace
 
-Feeder::Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start)
+Feeder::Feeder(const Site& site, HostId host, Supply supply, Time start)
     : site_(site),
       host_(node_of(host)),
       start_(start),
-      // Live feeders share cores, and so take turns. In a rehearsal, work at one instant is done in parallel.
-      prepare_phase_(site.virtual_time ? 0s : site.layout.stagger(host, kPrepareAhead)),
       feed_(static_cast<std::uint64_t>(start.time_since_epoch().count())),
-      player_(site, host, std::move(rows)) {}
+      supply_(std::move(supply)),
+      unsent_batches_(supply_()) {}
+
+Feeder::Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start)
+    : Feeder(site, host,
+             std::bind_front(&BatchMaker::next_stretch,
+                             std::make_unique<BatchMaker>(site, host, std::move(rows))),
+             start) {}
 
 void Feeder::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
   const auto* reply = std::get_if<IngressReply>(&message);
@@ -68,43 +68,16 @@ FeederTotals Feeder::totals() const {
   return totals;
 }
 
+// One that is far behind stops after each stretch, to let that leave.
 Time Feeder::play(Time now, Outbox& out) {
-  const Time horizon = next_multiple(now + kPrepareAhead, kPrepareAhead, prepare_phase_);
-  const auto can_prepare = [&] { return prepared_.size() < kMostPrepared && next_batch_due() < horizon; };
-  const auto can_send = [&] { return !prepared_.empty() && prepared_.front().due <= now; };
-  if (!can_send()) {  // What is ready leaves first.
-    while (can_prepare()) prepare(next_batch_due());
+  for (std::size_t left = unsent_batches_.size(); left > 0 && start_ + unsent_batches_.front().due <= now;
+       --left) {
+    DueBatch next = std::move(unsent_batches_.front());
+    unsent_batches_.pop_front();
+    if (unsent_batches_.empty()) unsent_batches_ = supply_();
+    offer(now, std::move(next), out);
   }
-  while (can_send()) {
-    ArrivalBatch batch = std::move(prepared_.front().batch);
-    prepared_.pop_front();
-    offer(now, std::move(batch), out);
-  }
-  if (can_prepare()) return now;
-  if (!prepared_.empty()) return prepared_.front().due;
-  return all_offered() ? kNever : next_batch_due() - kPrepareAhead;
-}
-
-Time Feeder::next_batch_due() const {
-  const std::optional<Duration> due = player_.next_due();
-  return due ? std::max(start_ + *due, earliest_batch_) : kNever;
-}
-
-// A message for each step would cost more than the step, so steps wait for the next turn.
-void Feeder::prepare(Time due) {
-  const DataPlaneSettings& settings = site_.fabric.data_plane;
-  ArrivalBatch batch;
-  batch.steps.reserve(kUsualSteps);
-  batch.runs.reserve(kUsualRuns);
-  player_.play(due - start_, batch);
-  if (next_batch_due() <= due) {
-    earliest_batch_ = due;
-  } else if (batch.steps.empty() || player_.changes_untold() >= kSweepingChanges) {
-    earliest_batch_ = due + settings.short_step();
-  } else {
-    earliest_batch_ = next_multiple(due, settings.arrival_notice);
-  }
-  if (!batch.steps.empty()) prepared_.push_back({due, std::move(batch)});
+  return all_offered() ? kNever : start_ + unsent_batches_.front().due;
 }
 
 void Feeder::welcomed(Time now, const IngressWelcome& welcome) {
@@ -142,9 +115,10 @@ void Feeder::count_accepted(Incarnation by, ByteCounter accepted) {
   known->bytes = std::max(known->bytes, accepted - ByteCounter());
 }
 
-void Feeder::offer(Time now, ArrivalBatch batch, Outbox& out) {
-  (connected_ ? offered_ : unsent_) += batch.bytes();
+void Feeder::offer(Time now, DueBatch next, Outbox& out) {
+  (connected_ ? offered_ : unsent_) += next.bytes;
   if (!connected_) return;
+  ArrivalBatch& batch = next.batch;
   batch.feed = feed_;
   batch.host = session_->host;
   batch.sequence = ++sequence_;

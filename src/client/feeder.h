@@ -1,9 +1,9 @@
 #pragma once
 
-#include <deque>
+#include <functional>
 #include <memory>
 
-#include "client/trace_player.h"
+#include "client/batch_maker.h"
 #include "protocol/node.h"
 #include "trace/trace.h"
 
@@ -21,11 +21,15 @@ struct FeederTotals {
 };
 
 // Plays the servers of one host's ToRs: a client that turns trace rows into the bytes that have arrived.
-// It makes batches a little ahead, and sends each once its steps have ended. Servers take no time to work out
-// what they sent, and a change of thousands of rows takes this a millisecond.
+// Its batches are made ahead, and it sends each once its steps have ended. Servers take no time to work out
+// what they sent, and a change of thousands of rows takes a millisecond.
 class Feeder : public Node {
  public:
+  using Supply = std::move_only_function<Stretch()>;  // As BatchMaker::next_stretch().
+
   // The trace begins at `start`, by the feeder's clock. It greets the host before then.
+  Feeder(const Site& site, HostId host, Supply supply, Time start);
+  // Makes the batches itself.
   Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start);
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
@@ -41,34 +45,24 @@ class Feeder : public Node {
     Time trace_start;  // By its clock.
   };
 
-  struct Prepared {
-    Time due;
-    ArrivalBatch batch;
-  };
-
-  // Returns when there is next something to send or to prepare.
+  // Returns when there is next something to send.
   Time play(Time now, Outbox& out);
-  // When the next batch to be prepared will be due, or kNever.
-  [[nodiscard]] Time next_batch_due() const;
-  void prepare(Time due);
-  [[nodiscard]] bool all_offered() const { return prepared_.empty() && !player_.next_due(); }
+  [[nodiscard]] bool all_offered() const { return unsent_batches_.empty(); }
   void welcomed(Time now, const IngressWelcome& welcome);
   void acknowledged(Time now, const ArrivalAck& ack);
   void count_accepted(Incarnation by, ByteCounter accepted);
-  void offer(Time now, ArrivalBatch batch, Outbox& out);
+  void offer(Time now, DueBatch next, Outbox& out);
 
   const Site& site_;
   NodeId host_;
   Time start_;
-  Duration prepare_phase_;
   std::uint64_t feed_;
-  TracePlayer player_;
+  Supply supply_;
+  Stretch unsent_batches_;
   std::optional<Session> session_;
   bool connected_ = false;
   bool announced_ = false;  // The host has acknowledged a batch, and so knows when the trace starts.
   Time ask_at_;             // When to say hello, or ask for an answer, again.
-  Time earliest_batch_;     // Of those not yet prepared.
-  std::deque<Prepared> prepared_;
   Time answer_wanted_at_;
   std::uint64_t sequence_ = 0;
   Time owed_since_ = kNever;  // Since when the host has owed us an answer, and given none.

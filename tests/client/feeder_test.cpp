@@ -79,6 +79,18 @@ TEST_F(FeederTest, OffersEveryByteAndFinishes) {
   EXPECT_EQ(totals.refused, Bytes());
 }
 
+TEST_F(FeederTest, TellsOfNoStepBeforeItHasEnded) {
+  welcome(kFirstBoot);
+  std::size_t steps = 0;
+  for (; driver_.now < kTraceStart + 50ms; driver_.wait(10us)) {
+    for (const ArrivalBatch& batch : sent<ArrivalBatch>()) {
+      for (const ArrivalStep& step : batch.steps) EXPECT_LE(kTraceStart + step.end, driver_.now);
+      steps += batch.steps.size();
+    }
+  }
+  EXPECT_GE(steps, 10);
+}
+
 TEST_F(FeederTest, TakesClocksThatMayBeEqualToBeEqual) {
   welcome(kFirstBoot);
   EXPECT_EQ(sent<ArrivalBatch>().at(0).trace_start, kTraceStart);

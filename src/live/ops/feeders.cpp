@@ -2,42 +2,103 @@
 
 #include "base/check.h"
 #include "live/system/process.h"
+#include "report/record/back_office.h"
 
 namespace heliostat {
+namespace {
+
+// Waking a thread costs more than sending a batch, but the last host of a team waits for the others' sends.
+constexpr std::size_t kHostsPerTeam = 4;
+constexpr std::size_t kStretchesAhead = 4;
+
+// Keeps a maker at work in an office, some stretches ahead of those that are taken.
+class MadeAhead {
+ public:
+  // The office outlives this.
+  MadeAhead(BackOffice& office, std::shared_ptr<BatchMaker> maker)
+      : office_(office), maker_(std::move(maker)) {}
+
+  Stretch operator()() {
+    while (ordered_.size() <= kStretchesAhead) {
+      const auto job =
+          std::make_shared<std::packaged_task<Stretch()>>(std::bind_front(&BatchMaker::next_stretch, maker_));
+      ordered_.push_back(job->get_future());
+      office_.post([job] { (*job)(); });
+    }
+    Stretch next = ordered_.front().get();
+    ordered_.pop_front();
+    return next;
+  }
+
+ private:
+  BackOffice& office_;
+  std::shared_ptr<BatchMaker> maker_;
+  std::list<std::future<Stretch>> ordered_;
+};
+
+// Several hosts' feeders as one node. Each heeds only its own host.
+struct FeederTeam final : Node {
+  void receive(Time now, NodeId from, Message message, Outbox& out) override {
+    for (Feeder& feeder : feeders) feeder.receive(now, from, message, out);
+  }
+  void disconnected(Time now, NodeId peer) override {
+    for (Feeder& feeder : feeders) feeder.disconnected(now, peer);
+  }
+  Time tick(Time now, Outbox& out) override {
+    Time next = kNever;
+    for (Feeder& feeder : feeders) next = std::min(next, feeder.tick(now, out));
+    return next;
+  }
+
+  std::list<Feeder> feeders;
+};
+
+}  // namespace
 
 Result<Feeders> Feeders::create(const Cluster& cluster, const Trace& trace,
                                 const std::vector<HostId>& hosts) {
   Feeders feeders(*cluster.site, trace);
-  for (const HostId host : hosts) feeders.feeds_.emplace_back(host, HELIO_TRY(Runtime::create(cluster)));
+  for (std::size_t first = 0; first < hosts.size(); first += kHostsPerTeam) {
+    const auto fed = std::span(hosts).subspan(first, std::min(kHostsPerTeam, hosts.size() - first));
+    feeders.teams_.emplace_back(fed, HELIO_TRY(Runtime::create(cluster)));
+  }
   return feeders;
 }
 
 void Feeders::start(Time trace_start) {
-  for (Feed& feed : feeds_) {
-    feed.thread.start([&feed, &site = site_, &trace = trace_, trace_start](Runtime& runtime) {
-      set_urgency(Urgency::kControl);
-      const Layout& layout = site.layout;
-      Feeder feeder(site, feed.host, trace.rows(layout.first_tor(feed.host), layout.end_tor(feed.host)),
-                    trace_start);
-      const Result<> ran = runtime.run(feeder, [&] {
-        const std::lock_guard lock(feed.mutex);
-        feed.totals = feeder.totals();
-        return feed.totals.finished;
-      });
-      HELIO_CHECK(ran.has_value());  // A feeder has no way to fail.
-    });
+  for (Team& team : teams_)
+    team.thread.start(
+        std::bind_front(feed, std::cref(site_), std::cref(trace_), trace_start, std::ref(team)));
+}
+
+void Feeders::feed(const Site& site, const Trace& trace, Time trace_start, Team& team, Runtime& runtime) {
+  BackOffice office(true);
+  office.post([] { set_urgency(Urgency::kBulk); });
+  set_urgency(Urgency::kControl);
+  FeederTeam node;
+  for (const HostId host : team.hosts) {
+    auto rows = trace.rows(site.layout.first_tor(host), site.layout.end_tor(host));
+    node.feeders.emplace_back(site, host,
+                              MadeAhead(office, std::make_shared<BatchMaker>(site, host, std::move(rows))),
+                              trace_start);
   }
+  const Result<> ran = runtime.run(node, [&] {
+    const std::lock_guard lock(team.mutex);
+    std::ranges::transform(node.feeders, team.totals.begin(), &Feeder::totals);
+    return std::ranges::all_of(team.totals, &FeederTotals::finished);
+  });
+  HELIO_CHECK(ran.has_value());  // A feeder has no way to fail.
 }
 
 void Feeders::wait() {
-  for (Feed& feed : feeds_) feed.thread.wait();
+  for (Team& team : teams_) team.thread.wait();
 }
 
 std::vector<FeederTotals> Feeders::totals() const {
   std::vector<FeederTotals> all;
-  for (const Feed& feed : feeds_) {
-    const std::lock_guard lock(feed.mutex);
-    all.push_back(feed.totals);
+  for (const Team& team : teams_) {
+    const std::lock_guard lock(team.mutex);
+    all.insert(all.end(), team.totals.begin(), team.totals.end());
   }
   return all;
 }

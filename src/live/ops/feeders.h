@@ -8,7 +8,8 @@
 
 namespace heliostat {
 
-// Feeds a trace to some of a cluster's ToR hosts, each from a thread of its own.
+// Feeds a trace to some of a cluster's ToR hosts. A few hosts share two threads: one works their batches out
+// ahead, and the other only sends each when it is due.
 class Feeders {
  public:
   // The cluster and the trace outlive the feeders.
@@ -21,20 +22,22 @@ class Feeders {
   [[nodiscard]] std::vector<FeederTotals> totals() const;
 
  private:
-  struct Feed {
-    Feed(HostId fed, std::unique_ptr<Runtime> runtime) : host(fed), thread(std::move(runtime)) {}
+  struct Team {
+    Team(std::span<const HostId> fed, std::unique_ptr<Runtime> runtime)
+        : hosts(fed.begin(), fed.end()), totals(fed.size()), thread(std::move(runtime)) {}
 
-    HostId host;
+    std::vector<HostId> hosts;
     mutable std::mutex mutex;
-    FeederTotals totals;
+    std::vector<FeederTotals> totals;
     ClientThread thread;
   };
 
   Feeders(const Site& site, const Trace& trace) : site_(site), trace_(trace) {}
+  static void feed(const Site& site, const Trace& trace, Time trace_start, Team& team, Runtime& runtime);
 
   const Site& site_;
   const Trace& trace_;
-  std::list<Feed> feeds_;
+  std::list<Team> teams_;
 };
 
 // The ToR hosts among `nodes`.

@@ -1,0 +1,61 @@
+#include "client/batch_maker.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "support/driver.h"
+
+namespace heliostat {
+namespace {
+
+class BatchMakerTest : public testing::Test {
+ protected:
+  void offer(Duration start, Duration length, int src, int dst) {
+    rows_.push_back({start, length, gbps(80) * length, rows_.size(), TorId(src), TorId(dst)});
+  }
+
+  std::vector<Stretch> make() {
+    trace_ = Trace::from_rows(rows_, kTors).value();
+    BatchMaker maker(site_, HostId(0), trace_->rows(TorId(0), TorId(kTors / 2)));
+    std::vector<Stretch> all;
+    for (Stretch next; !(next = maker.next_stretch()).empty();) all.push_back(next);
+    return all;
+  }
+
+  static constexpr int kTors = 64;
+  const Site site_{Fabric{.tors = kTors}, {.tors = kTors, .hosts = 2}};
+  std::vector<TraceRow> rows_;
+  std::optional<Trace> trace_;
+};
+
+TEST_F(BatchMakerTest, EveryByteIsDueOnceItsStepHasEndedAndWithinTheNotice) {
+  Random random(1);
+  for (int row = 0; row < 2000; ++row) {
+    offer(1us * random.between(0, 300'000), 1us * random.between(1, 50'000), row % 32, 32 + row % 7);
+  }
+  Bytes bytes;
+  Duration before{};
+  for (const Stretch& stretch : make()) {
+    EXPECT_LE(stretch.back().due - stretch.front().due, 20ms);
+    for (const auto& [due, batch_bytes, batch] : stretch) {
+      EXPECT_GE(due, std::exchange(before, due));
+      EXPECT_EQ(batch_bytes, batch.bytes());
+      bytes += batch_bytes;
+      for (const ArrivalStep& step : batch.steps) {
+        EXPECT_LE(step.end, due);
+        EXPECT_LE(due - step.end, site_.fabric.data_plane.arrival_notice);
+      }
+    }
+  }
+  EXPECT_EQ(bytes, trace_->bytes());
+}
+
+TEST_F(BatchMakerTest, ManyRowsThatStartTogetherAreToldAfterOneShortStep) {
+  for (int src = 0; src < 32; ++src) offer(1h + 30us, 10ms, src, 40);
+  const DueBatch first = make().at(0).at(0);
+  EXPECT_EQ(first.due, 1h + 30us + site_.fabric.data_plane.short_step());
+  EXPECT_EQ(first.batch.steps.size(), 32);
+}
+
+}  // namespace
+}  // namespace heliostat
