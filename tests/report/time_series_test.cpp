@@ -6,12 +6,14 @@ namespace heliostat {
 namespace {
 
 TEST(TimeSeriesTest, ALongRunKeepsItsRatesAndPeaksInFewSamples) {
-  TimeSeries series(20ms);
-  for (bool first = true; series.next_at() <= 1h;) {
-    TimeSeries::Sample sample{.at = series.next_at()};
+  SampleClock clock(20ms);
+  TimeSeries series;
+  for (bool first = true; clock.next_at() <= 1h;) {
+    TimeSeries::Sample sample{.at = clock.next_at()};
     sample.bytes.accepted = gbps(40) * sample.at;
     if (sample.at > 0s && std::exchange(first, false)) sample.fullest_buffer = mib(9);
     series.add(sample);
+    clock.sampled(sample.at);
   }
   const Json columns = series.columns();
   EXPECT_THAT(columns["time_ms"].size(), testing::AllOf(testing::Ge(500), testing::Le(1000)));

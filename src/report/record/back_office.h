@@ -12,30 +12,37 @@ namespace heliostat {
 // Does jobs in the order given: on a thread of its own if it may have one, or else at once.
 class BackOffice {
  public:
-  explicit BackOffice(bool own_thread) {
+  // The thread sleeps until `batch` jobs wait, since waking it takes the caller several microseconds.
+  explicit BackOffice(bool own_thread, std::size_t batch = 1) : batch_(batch) {
     if (own_thread) worker_ = std::jthread([this] { work(); });
   }
-  ~BackOffice() { push({}); }
+  ~BackOffice() { push({}, 1); }
 
+  // Waits if the thread is far behind.
   void post(std::function<void()> job) {
-    if (worker_.joinable()) return push(std::move(job));
-    job();
+    if (!worker_.joinable()) return job();
+    if (push(std::move(job), batch_) >= kMostWaiting) catch_up();
   }
 
   // Waits for all jobs so far, and throws what the last to fail threw.
   void catch_up() {
+    if (!worker_.joinable()) return;
     const auto done = std::make_shared<std::promise<void>>();
     const std::future<void> waiting = done->get_future();
-    post([done] { done->set_value(); });
+    push([done] { done->set_value(); }, 1);
     waiting.wait();
     if (failure_) std::rethrow_exception(failure_);
   }
 
  private:
-  void push(std::function<void()> job) {
+  static constexpr std::size_t kMostWaiting = 512;
+
+  // Returns how many jobs wait.
+  std::size_t push(std::function<void()> job, std::size_t wake_from) {
     const std::lock_guard lock(mutex_);
     jobs_.push(std::move(job));
-    wake_.notify_one();
+    if (jobs_.size() >= wake_from) wake_.notify_one();
+    return jobs_.size();
   }
 
   std::function<void()> pop() {
@@ -57,6 +64,7 @@ class BackOffice {
     }
   }
 
+  std::size_t batch_;
   std::mutex mutex_;
   std::condition_variable wake_;
   std::queue<std::function<void()>> jobs_;

@@ -1,9 +1,12 @@
 #include "report/record/circuit_log.h"
 
+#include <fmt/compile.h>
+
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kRowsPerSortedRun = 1 << 15;  // Few, as the director waits while they are sorted.
+constexpr std::size_t kRowsPerSortedRun = 1
+                                          << 15;  // Few, as a live director polls nobody while it sorts them.
 
 }  // namespace
 
@@ -45,8 +48,13 @@ std::int64_t CircuitLog::lit_count() const {
 
 Result<Score> CircuitLog::commit_and_score(const Fabric& fabric, const Trace& trace,
                                            const ScoreOptions& options) {
-  const auto write = [&](const CircuitRow& row) {
-    file_.print("{},{},{},{},{},{}\n", row.spine, row.src, row.dst, row.epoch, row.up_us, row.down_us);
+  const auto write = [&](std::span<const CircuitRow> rows) {
+    for (const CircuitRow& row : rows) {
+      std::array<char, 96> line;  // Three 64-bit numbers, a spine and two ToRs need 81.
+      const char* end = fmt::format_to(line.data(), FMT_COMPILE("{},{},{},{},{},{}\n"), row.spine.value,
+                                       row.src.value, row.dst.value, row.epoch.value, row.up_us, row.down_us);
+      file_.write({line.data(), end});
+    }
   };
   Score scored = HELIO_TRY(score(fabric, trace, rows_, options, write));
   HELIO_TRY(file_.commit());

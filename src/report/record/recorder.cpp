@@ -3,17 +3,24 @@
 #include "base/overloaded.h"
 
 namespace heliostat {
+namespace {
 
-Observations::Observations(const Site& site, const std::filesystem::path& out, Duration sample_interval)
+constexpr std::size_t kJobsWorthWaking = 32;
+
+}  // namespace
+
+Observations::Observations(const Site& site, const std::filesystem::path& out)
     : accounts(site),
       circuits(out / kCircuitsFile, site.layout),
       stages(out / kScheduleFile, site.fabric),
       flows(out / kFlowsFile),
-      hosts(site.layout),
-      series(sample_interval) {}
+      hosts(site.layout) {}
 
 Recorder::Recorder(const Site& site, const Experiment& experiment, Duration poll_period, bool spare_thread)
-    : experiment_(experiment), observed_(site, experiment.out, poll_period), office_(spare_thread) {}
+    : experiment_(experiment),
+      observed_(site, experiment.out),
+      samples_(poll_period),
+      office_(spare_thread, kJobsWorthWaking) {}
 
 void Recorder::begin(Time trace_start) {
   start_ = trace_start;
@@ -96,17 +103,19 @@ void Recorder::take_stages(bool from_leader, Duration leader_ahead, std::vector<
 }
 
 Time Recorder::sample(Time now) {
-  TimeSeries& series = observed_.series;
-  if (now - start_ >= series.next_at()) {
-    office_.catch_up();
-    series.add({.at = now - start_,
-                .bytes = observed_.totals,
-                .dark = dark_,
-                .lit_circuits = observed_.circuits.lit_count(),
-                .buffered = observed_.hosts.buffered(),
-                .fullest_buffer = observed_.hosts.take_fullest()});
+  if (now - start_ >= samples_.next_at()) {
+    TimeSeries::Sample sample{.at = now - start_,
+                              .bytes = observed_.totals,
+                              .buffered = observed_.hosts.buffered(),
+                              .fullest_buffer = observed_.hosts.take_fullest()};
+    samples_.sampled(sample.at);
+    office_.post([this, sample]() mutable {
+      sample.dark = dark_;
+      sample.lit_circuits = observed_.circuits.lit_count();
+      observed_.series.add(sample);
+    });
   }
-  return start_ + series.next_at();
+  return start_ + samples_.next_at();
 }
 
 void Recorder::end_circuits() {

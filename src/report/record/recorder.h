@@ -18,7 +18,7 @@ namespace heliostat {
 
 // All that has been learned from the nodes' records.
 struct Observations {
-  Observations(const Site& site, const std::filesystem::path& out, Duration sample_interval);
+  Observations(const Site& site, const std::filesystem::path& out);
 
   ByteTotals totals;  // Of all ledgers so far, without what died with a process.
   ByteAccounts accounts;
@@ -36,7 +36,7 @@ struct Observations {
 class Recorder {
  public:
   // The site and the experiment outlive the recorder. With a spare thread, events are logged on that, and so
-  // the circuits, stages, flows and steps observed may be read only after end_circuits().
+  // the circuits, stages, flows, steps and series observed may be read only after end_circuits().
   Recorder(const Site& site, const Experiment& experiment, Duration poll_period, bool spare_thread);
 
   void begin(Time trace_start);
@@ -60,6 +60,7 @@ class Recorder {
 
   const Experiment& experiment_;
   Observations observed_;
+  SampleClock samples_;
   std::map<NodeId, Process> processes_;
   Time start_ = kNever;
   Duration leader_ahead_{};  // Its clock stamps the stages, whichever replica reports them.

@@ -9,6 +9,14 @@ constexpr std::size_t kMostIntervals = 1000;
 
 }  // namespace
 
+void SampleClock::sampled(Duration at) {
+  if (++kept_ > kMostIntervals) {
+    kept_ = kMostIntervals / 2 + 1;
+    interval_ *= 2;
+  }
+  next_at_ = interval_ * (at / interval_ + 1);
+}
+
 void TimeSeries::add(const Sample& sample) {
   samples_.push_back(sample);
   if (samples_.size() <= kMostIntervals) return;
@@ -18,7 +26,6 @@ void TimeSeries::add(const Sample& sample) {
     samples_[kept].fullest_buffer = fullest;
   }
   samples_.resize(kMostIntervals / 2 + 1);
-  interval_ *= 2;
 }
 
 Json TimeSeries::columns() const {

@@ -7,7 +7,21 @@
 
 namespace heliostat {
 
-// The state of the fabric over time. A long run gets a longer interval rather than more samples.
+// Says when to take samples. A long run gets a longer interval rather than more of them.
+class SampleClock {
+ public:
+  explicit SampleClock(Duration interval) : interval_(interval) {}
+
+  [[nodiscard]] Duration next_at() const { return next_at_; }
+  void sampled(Duration at);
+
+ private:
+  Duration interval_;
+  Duration next_at_{};
+  std::size_t kept_ = 0;  // By the series.
+};
+
+// The state of the fabric over time. It drops every other sample whenever the clock's interval doubles.
 class TimeSeries {
  public:
   struct Sample {
@@ -19,18 +33,12 @@ class TimeSeries {
     Bytes fullest_buffer;  // The most seen since the sample before.
   };
 
-  explicit TimeSeries(Duration interval) : interval_(interval) {}
-
-  [[nodiscard]] Duration next_at() const {
-    return samples_.empty() ? 0s : interval_ * (samples_.back().at / interval_ + 1);
-  }
   void add(const Sample& sample);
 
   // Columns by name, with a value for each interval between two samples.
   [[nodiscard]] Json columns() const;
 
  private:
-  Duration interval_;
   std::vector<Sample> samples_;
 };
 

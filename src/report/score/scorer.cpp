@@ -16,12 +16,12 @@ constexpr std::size_t kRowsPerBatch = 1 << 17;
 // score does not depend on the threads.
 class Scorer {
  public:
-  Scorer(const Fabric& fabric, const Trace& trace, const ScoreOptions& options)
+  Scorer(const Fabric& fabric, const Trace& trace, const ScoreOptions& options, const SeeRows& see)
       : shards_(Layout::for_one_machine(fabric.tors)),
-        threads_(std::min(options.threads, shards_.hosts)),
+        threads_(std::min(options.threads, shards_.hosts + kWholeBatchJobs)),
         dark_us_(whole_us(fabric.demand_aware.reconfiguration)),
+        see_(see),
         ports_(fabric, options.skew),
-        batches_(shards_.hosts),
         tally_(fabric.tors, trace.length()) {
     for (const HostId shard : shards_.all_hosts()) {
       sweeps_.emplace_back(fabric, trace, shards_.first_tor(shard), shards_.end_tor(shard), options);
@@ -29,31 +29,42 @@ class Scorer {
   }
 
   void add(const CircuitRow& row) {
-    ports_.add(row);
-    if (row.src.value < shards_.tors) batches_[shards_.host_of(row.src).value].push_back(row);
-    if (++circuits_ % kRowsPerBatch == 0) sweep_batches(false);
+    batch_.push_back(row);
+    if (++circuits_ % kRowsPerBatch == 0) share_batch(false);
   }
 
   Score finish() {
-    sweep_batches(true);
+    share_batch(true);
     for (const Sweep& sweep : sweeps_) tally_.add(sweep.tally());
     return {measures(), ports_.first_examples(), tally_.detection, charts()};
   }
 
  private:
-  void sweep_batches(bool is_last) {
+  static constexpr std::size_t kWholeBatchJobs = 2;
+
+  void share_batch(bool is_last) {
     std::atomic<std::size_t> taken = 0;
     const auto work = [&] {
-      for (std::size_t shard = taken++; shard < sweeps_.size(); shard = taken++) {
-        sweeps_[shard].add(batches_[shard]);
-        batches_[shard].clear();
-        if (is_last) sweeps_[shard].finish();
-      }
+      for (std::size_t job = taken++; job < kWholeBatchJobs + sweeps_.size(); job = taken++)
+        do_job(job, is_last);
     };
     std::vector<std::future<void>> others;
     while (others.size() + 1 < threads_) others.push_back(std::async(std::launch::async, work));
     work();
     for (std::future<void>& other : others) other.get();
+    batch_.clear();
+  }
+
+  void do_job(std::size_t job, bool is_last) {
+    if (job == 0) {
+      for (const CircuitRow& row : batch_) ports_.add(row);
+    } else if (job == 1) {
+      if (see_) see_(batch_);
+    } else {
+      Sweep& sweep = sweeps_[job - kWholeBatchJobs];
+      sweep.add(batch_);
+      if (is_last) sweep.finish();
+    }
   }
 
   [[nodiscard]] Json measures() const {
@@ -89,9 +100,10 @@ class Scorer {
   Layout shards_;
   std::size_t threads_;
   std::int64_t dark_us_;
+  const SeeRows& see_;
   PortCheck ports_;
   std::vector<Sweep> sweeps_;
-  std::vector<std::vector<CircuitRow>> batches_;  // One for each sweep.
+  std::vector<CircuitRow> batch_;
   std::size_t circuits_ = 0;
   ScoreTally tally_;
 };
@@ -99,10 +111,9 @@ class Scorer {
 }  // namespace
 
 Result<Score> score(const Fabric& fabric, const Trace& trace, CircuitSorter& circuits,
-                    const ScoreOptions& options, const std::function<void(const CircuitRow&)>& see) {
-  Scorer scorer(fabric, trace, options);
+                    const ScoreOptions& options, const SeeRows& see) {
+  Scorer scorer(fabric, trace, options, see);
   HELIO_TRY(circuits.drain([&](const CircuitRow& row) -> Result<> {
-    if (see) see(row);
     scorer.add(row);
     return {};
   }));

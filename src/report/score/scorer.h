@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -32,10 +33,11 @@ struct Score {
 };
 
 using CircuitSorter = ExternalSorter<CircuitRow>;
+using SeeRows = std::function<void(std::span<const CircuitRow>)>;
 
 // Drains `circuits`, in one pass over both inputs. Memory grows only with what is open at one time.
-// `see`, if given, is shown each row in order.
+// `see`, if given, is shown all the rows in order, some at a time, on any one thread.
 Result<Score> score(const Fabric& fabric, const Trace& trace, CircuitSorter& circuits,
-                    const ScoreOptions& options, const std::function<void(const CircuitRow&)>& see = {});
+                    const ScoreOptions& options, const SeeRows& see = {});
 
 }  // namespace heliostat

@@ -3,7 +3,9 @@
 namespace heliostat {
 
 Sweep::Sweep(const Fabric& fabric, const Trace& trace, TorId first, TorId end, const ScoreOptions& options)
-    : link_{fabric.link.value, whole_us(fabric.demand_aware.reconfiguration)},
+    : first_(first),
+      end_(end),
+      link_{fabric.link.value, whole_us(fabric.demand_aware.reconfiguration)},
       options_(options),
       traffic_(trace.rows(first, end)),
       next_traffic_(traffic_->next()),
@@ -12,7 +14,7 @@ Sweep::Sweep(const Fabric& fabric, const Trace& trace, TorId first, TorId end, c
 void Sweep::add(std::span<const CircuitRow> rows) {
   for (const CircuitRow& row : rows) {
     const Pair pair(row.src, row.dst);
-    if (row.down_us < row.up_us || excluded(pair)) continue;
+    if (row.src < first_ || row.src >= end_ || row.down_us < row.up_us || excluded(pair)) continue;
     start_traffic_up_to(row.up_us);
     PairTimeline& timeline = open(pair, row.up_us);
     ++timeline.lit;

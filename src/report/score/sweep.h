@@ -14,7 +14,7 @@ class Sweep {
  public:
   Sweep(const Fabric& fabric, const Trace& trace, TorId first, TorId end, const ScoreOptions& options);
 
-  // Rows must come in sorted order, from call to call as well.
+  // Rows must come in sorted order, from call to call as well. Those of other ToRs are passed over.
   void add(std::span<const CircuitRow> rows);
   // Goes on to the end of the trace.
   void finish();
@@ -42,6 +42,8 @@ class Sweep {
   void end(const Ending& ending);
   void count_ended(Pair pair);
 
+  TorId first_;
+  TorId end_;
   LinkModel link_;
   ScoreOptions options_;
   std::unique_ptr<TraceCursor> traffic_;
