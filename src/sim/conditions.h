@@ -31,6 +31,9 @@ class Conditions {
   // Called, in order, for the operations whose sync was under way when their node stopped.
   virtual void interrupt(NodeId /*node*/, const DiskOp& /*op*/, DiskImage& /*image*/) {}
 
+ protected:
+  [[nodiscard]] const RehearsalSettings& settings() const { return settings_; }
+
  private:
   RehearsalSettings settings_;
 };

@@ -3,10 +3,9 @@
 #include <fmt/os.h>
 #include <oneapi/tbb/info.h>
 
-#include <set>
-
 #include "report/director.h"
 #include "roles/make_node.h"
+#include "sim/rehearsed_network.h"
 #include "sim/simulator.h"
 
 namespace heliostat {
@@ -24,31 +23,13 @@ std::size_t thread_count(const Layout& layout, std::size_t asked) {
   return std::min(asked != 0 ? asked : useful, static_cast<std::size_t>(tbb::info::default_concurrency()));
 }
 
-// An isolated node loses all that it exchanges with the cluster. Its servers and the director still reach it.
-class Isolation : public Conditions {
- public:
-  using Conditions::Conditions;
-
-  void isolate(NodeId node) { isolated_.insert(node); }
-  void heal(NodeId node) { isolated_.erase(node); }
-
-  Delays carry(Time now, NodeId from, NodeId to, const Message* message) override {
-    const bool with_client = from.role == Role::kClient || to.role == Role::kClient;
-    if (!with_client && (isolated_.contains(from) || isolated_.contains(to))) return {};
-    return Conditions::carry(now, from, to, message);
-  }
-
- private:
-  std::set<NodeId> isolated_;
-};
-
 class Rehearsal : public Stagehand {
  public:
   Rehearsal(const Experiment& experiment, const RehearsalOptions& options)
       : experiment_(experiment),
         options_(options),
         site_(experiment.fabric, experiment.layout),
-        network_(experiment.fabric.rehearsal),
+        network_(experiment.fabric.rehearsal, options.seed),
         simulator_(network_, options.seed, thread_count(experiment.layout, options.threads)) {
     site_.virtual_time = true;
   }
@@ -71,6 +52,7 @@ class Rehearsal : public Stagehand {
 
   void begin_trace(Time start) override {
     start_ = start;
+    network_.begin_trace(start);
     for (const ReplicaId replica : id_range<ReplicaId>(0, site_.fabric.consensus.replicas))
       old_disks_[node_of(replica)] = simulator_.disk(node_of(replica));
     for (const HostId host : site_.layout.all_hosts()) {
@@ -135,7 +117,7 @@ class Rehearsal : public Stagehand {
   const Experiment& experiment_;
   const RehearsalOptions& options_;
   Site site_;
-  Isolation network_;
+  RehearsedNetwork network_;
   Time start_ = Simulator::kStart;
   std::map<NodeId, DiskImage> old_disks_;
   std::chrono::steady_clock::time_point progress_shown_at_ = std::chrono::steady_clock::now();

@@ -33,6 +33,14 @@ def test_late_reports_build_circuits_for_traffic_that_has_gone(shown):
     assert cured["direct_share"] > late["direct_share"]
 
 
+def test_partial_reports_build_circuits_for_traffic_that_has_gone(shown):
+    trusting, cured = summaries(shown / "losses")
+    assert trusting["control"]["fresh_row_share"] < cured["control"]["fresh_row_share"] < 1
+    assert trusting["score"]["circuits_stale"] >= 10
+    assert cured["score"]["circuits_stale"] == 0
+    assert cured["score"]["direct_share"] > trusting["score"]["direct_share"]
+
+
 def test_staging_drops_at_most_a_tenth_of_what_moving_all_at_once_does(shown):
     at_once, cured = summaries(shown / "rollouts")
     assert at_once["bytes"]["dropped"]["buffer_overflow"] == dropped(at_once) > 0

@@ -6,6 +6,7 @@ import json
 import pytest
 
 TORS = 64
+LOSSY = "[rehearsal]\nlost_reports_percent = 20\nlost_reports_span_ms = 50\n"
 HURT_AND_MEND = [("kill", "restart"), ("pause", "resume"), ("isolate", "heal")]
 
 
@@ -44,8 +45,15 @@ def lit_between(folder, first_ms, last_ms):
 def test_results_are_the_same_on_any_number_of_threads(rehearse, tmp_path):
     faults = [(100, "kill", "leader"), (200, "pause", "tor:3"), (300, "resume", "tor:3")]
     for threads in (1, 2, 7):
-        rehearse(f"r{threads}", "--threads", threads, faults=faults)
+        rehearse(f"r{threads}", "--threads", threads, faults=faults, fabric=LOSSY)
     assert files(tmp_path / "r1") == files(tmp_path / "r2") == files(tmp_path / "r7")
+
+
+def test_losing_every_report_breaks_no_promise(rehearse):
+    summary = rehearse("r", fabric="[rehearsal]\nlost_reports_percent = 100\n")
+    assert summary["score"]["circuits"] == 0
+    assert summary["bytes"]["accepted"] == summary["setup"]["trace_bytes"]
+    assert summary["broken_promises"] == []
 
 
 def test_the_digest_follows_the_seed(rehearse):

@@ -72,6 +72,18 @@ TEST_F(ScorerTest, ACircuitMustStayFiveMillisecondsToMeetANeed) {
   EXPECT_EQ(measures["circuits_in_vain"], 1);
 }
 
+TEST_F(ScorerTest, ACircuitInVainIsStaleIfItsPairHasNotBeenDueOneForATenthOfASecond) {
+  for (const int src : {0, 2, 4}) offer(100, 200, 100, src, src + 1);
+  offer(250, 290, 100, 6, 7);
+  offer(310, 400, 100, 4, 5);
+  light(299, 400, 2, 0, 1);
+  light(300, 400, 2, 2, 3);
+  light(300, 400, 2, 4, 5);
+  const Json measures = scored().measures;
+  EXPECT_EQ(measures["circuits_in_vain"], 2);
+  EXPECT_EQ(measures["circuits_stale"], 1);
+}
+
 TEST_F(ScorerTest, OverlappingRowsAddUpToASecondNeed) {
   offer(100, 300, 90);
   offer(150, 250, 70);

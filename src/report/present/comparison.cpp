@@ -140,6 +140,7 @@ Json main_measures(const Json& summary) {
   add("direct share", percent(score.at("direct_share")));
   add("moves per need", number(score.at("moves_per_need")));
   add("circuits lit in vain", count(score.at("circuits_in_vain")));
+  add("stale circuits", count(score.value("circuits_stale", Json())));  // Older results lack it.
   add("delivered", size(summary.at("bytes").at("delivered")));
   add("dropped", size(dropped_bytes(summary)));
   add("mean queueing", microseconds(summary.at("mean_queueing_us")));

@@ -28,9 +28,9 @@ void split_last(std::vector<ScoredNeed>& needs, std::int64_t k) {
 
 void PairTimeline::advance(std::int64_t until_us, const LinkModel& link, std::vector<ScoredNeed>& ended) {
   if (until_us == now_us) return;
-  const std::int64_t due = (rate + link.rate / 2) / link.rate;
-  end_needs_above(due, ended);
-  open_needs_up_to(due);
+  const std::int64_t now_due = due(link);
+  end_needs_above(now_due, ended);
+  open_needs_up_to(now_due);
   for (ScoredNeed& need : needs) accrue(need, until_us, link);
 
   const Bits span = until_us - now_us;

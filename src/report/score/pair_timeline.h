@@ -44,6 +44,8 @@ struct PairTimeline {
   Bits carried_each = 0;          // By each lit circuit, if they share the traffic evenly.
   std::vector<ScoredNeed> needs;  // In rising order of `k`.
 
+  // How many circuits the present rate deserves.
+  [[nodiscard]] std::int64_t due(const LinkModel& link) const { return (rate + link.rate / 2) / link.rate; }
   // Lets time pass at the present rate and number of circuits. Appends the needs that turn out to have
   // ended at `now_us`, if they lasted long enough to count.
   void advance(std::int64_t until_us, const LinkModel& link, std::vector<ScoredNeed>& ended);

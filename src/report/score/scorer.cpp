@@ -85,7 +85,8 @@ class Scorer {
             {"impossible", ports_.impossible()},
             {"circuits", circuits_},
             // The trace does not say when a flow with no duration uses a circuit.
-            {"circuits_in_vain", tally_.flows > 0 ? Json() : Json(tally_.circuits_in_vain)}};
+            {"circuits_in_vain", tally_.flows > 0 ? Json() : Json(tally_.circuits_in_vain)},
+            {"circuits_stale", tally_.flows > 0 ? Json() : Json(tally_.circuits_stale)}};
   }
 
   [[nodiscard]] Json charts() const {

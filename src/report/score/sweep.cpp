@@ -1,6 +1,11 @@
 #include "report/score/sweep.h"
 
 namespace heliostat {
+namespace {
+
+constexpr std::int64_t kStaleAfterUs = 100'000;
+
+}  // namespace
 
 Sweep::Sweep(const Fabric& fabric, const Trace& trace, TorId first, TorId end, const ScoreOptions& options)
     : first_(first),
@@ -22,7 +27,8 @@ void Sweep::add(std::span<const CircuitRow> rows) {
     endings_.push({.at_us = row.down_us,
                    .carried_at_start = static_cast<std::uint64_t>(timeline.carried_each),
                    .pair = pair,
-                   .is_circuit = true});
+                   .is_circuit = true,
+                   .was_stale = timeline.due(link_) == 0 && !lately_due(pair, row.up_us)});
   }
 }
 
@@ -68,11 +74,16 @@ void Sweep::end(const Ending& ending) {
   const auto entry = pairs_.find(ending.pair);
   PairTimeline& timeline = entry->second;
   timeline.advance(ending.at_us, link_, ended_);
+  const bool was_due = timeline.due(link_) > 0;
   timeline.rate -= ending.rate;
+  if (was_due && timeline.due(link_) == 0) note_due(ending.pair, ending.at_us);
   if (ending.is_circuit) {
     --timeline.lit;
     const std::uint64_t carried = static_cast<std::uint64_t>(timeline.carried_each) - ending.carried_at_start;
-    if (std::cmp_less(carried, link_.rate * link_.dark_us / 2)) ++tally_.circuits_in_vain;
+    if (std::cmp_less(carried, link_.rate * link_.dark_us / 2)) {
+      ++tally_.circuits_in_vain;
+      if (ending.was_stale) ++tally_.circuits_stale;
+    }
   }
   if (--timeline.rows_open == 0) {
     timeline.end_needs_above(0, ended_);
@@ -80,6 +91,22 @@ void Sweep::end(const Ending& ending) {
     pairs_.erase(entry);
   }
   count_ended(ending.pair);
+}
+
+void Sweep::note_due(Pair pair, std::int64_t until_us) {
+  if (until_us >= forget_at_us_) {
+    std::swap(due_until_us_[0], due_until_us_[1]);
+    due_until_us_[0].clear();
+    forget_at_us_ = until_us + kStaleAfterUs;
+  }
+  due_until_us_[0][pair] = until_us;
+}
+
+bool Sweep::lately_due(Pair pair, std::int64_t at_us) const {
+  return std::ranges::any_of(due_until_us_, [&](const auto& times) {
+    const auto found = times.find(pair);
+    return found != times.end() && at_us - found->second < kStaleAfterUs;
+  });
 }
 
 void Sweep::count_ended(Pair pair) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <queue>
 #include <span>
 
@@ -31,6 +32,7 @@ class Sweep {
     std::uint64_t carried_at_start = 0;  // The low bits of the pair's `carried_each`.
     Pair pair;
     bool is_circuit = false;
+    bool was_stale = false;  // The circuit came up long after its pair was last due one.
 
     friend auto operator<=>(const Ending&, const Ending&) = default;
   };
@@ -41,6 +43,8 @@ class Sweep {
   void end_before(std::int64_t at_us);
   void end(const Ending& ending);
   void count_ended(Pair pair);
+  void note_due(Pair pair, std::int64_t until_us);
+  [[nodiscard]] bool lately_due(Pair pair, std::int64_t at_us) const;
 
   TorId first_;
   TorId end_;
@@ -51,6 +55,9 @@ class Sweep {
   boost::unordered_flat_map<Pair, PairTimeline> pairs_;
   std::priority_queue<Ending, std::vector<Ending>, std::greater<>> endings_;
   std::vector<ScoredNeed> ended_;
+  // When pairs ceased to be due a circuit: lately, and in the stretch before that.
+  std::array<boost::unordered_flat_map<Pair, std::int64_t>, 2> due_until_us_;
+  std::int64_t forget_at_us_ = 0;
   ScoreTally tally_;
 };
 

@@ -29,6 +29,7 @@ void ScoreTally::add(const ScoreTally& other) {
   needs += other.needs;
   breaks += other.breaks;
   circuits_in_vain += other.circuits_in_vain;
+  circuits_stale += other.circuits_stale;
   flows += other.flows;
   offered += other.offered;
   direct += other.direct;

@@ -19,7 +19,8 @@ struct ScoreTally {
   std::int64_t needs = 0;
   std::int64_t breaks = 0;
   std::int64_t circuits_in_vain = 0;
-  std::int64_t flows = 0;  // Rows with no duration.
+  std::int64_t circuits_stale = 0;  // Of those in vain.
+  std::int64_t flows = 0;           // Rows with no duration.
   Bits offered = 0;
   Bits direct = 0;
   Bits wanted = 0;
