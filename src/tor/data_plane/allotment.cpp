@@ -31,9 +31,9 @@ Bytes send_direct(std::span<Allotment> queues, const UplinkBudget& budget) {
 }
 
 // Returns whether every queue has been served in full.
-bool share(std::span<Allotment> queues, Path path, Bytes pool, Bytes most_for_pair) {
+bool share(std::span<Allotment> queues, Path path, Bytes pool, const auto& most_for_pair) {
   const auto want = [&](const Allotment& queue) {
-    return queue.spread ? queue.unserved : std::min(queue.unserved, most_for_pair);
+    return queue.spread ? queue.unserved : std::min(queue.unserved, most_for_pair(queue));
   };
   Bytes wanted;
   for (const Allotment& queue : queues) wanted += want(queue);
@@ -57,9 +57,12 @@ void allot(std::span<Allotment> queues, const UplinkBudget& budget) {
   if (queues.empty()) return;
   if (budget.reach.slots > 0) {
     const Bytes left = send_direct(queues, budget);
-    if (budget.other_tors > 1 && share(queues, Path::kRotorRelayed, left, budget.pair_relayed)) return;
+    const auto most = [&](const Allotment& /*queue*/) { return budget.pair_relayed; };
+    if (budget.other_tors > 1 && share(queues, Path::kRotorRelayed, left, most)) return;
   }
-  share(queues, Path::kStatic, budget.statics, budget.pair_statics);
+  share(queues, Path::kStatic, budget.statics, [&](const Allotment& queue) {
+    return queue.static_links > 0 ? budget.static_link * queue.static_links : budget.pair_statics;
+  });
 }
 
 Bytes fair_level(std::span<Bytes> amounts, Bytes pool) {

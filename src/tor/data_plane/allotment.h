@@ -21,7 +21,8 @@ struct UplinkBudget {
   Bytes statics;
   Bytes each_slot;     // What one slot of each cycle carries, transit included.
   Bytes pair_relayed;  // The most for any one pair.
-  Bytes pair_statics;
+  Bytes pair_statics;  // Unless its own routes are known.
+  Bytes static_link;
   RotorReach reach;
   std::int64_t other_tors = 1;
 };
@@ -31,7 +32,8 @@ struct Allotment {
   Bytes unserved;                // Starts as all that the queue could send, and falls as paths take it.
   Bytes slot_transit;            // What others relay through the slots that lead straight to its destination.
   std::int32_t rotor_slots = 0;  // How many those are.
-  bool spread = false;           // Only the last queue may be.
+  std::uint16_t static_links = 0;  // That its routes can fill, or 0 if that is not known.
+  bool spread = false;             // Only the last queue may be.
   EnumArray<Path, Bytes> sent;
 
   Bytes send(Path path, Bytes most) {

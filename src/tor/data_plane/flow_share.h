@@ -15,6 +15,8 @@ class FlowShare {
   [[nodiscard]] bool empty() const { return flows_.empty(); }
   [[nodiscard]] std::int64_t count() const { return std::ssize(flows_); }
   [[nodiscard]] Bytes waiting() const { return waiting_; }
+  // What a flow that had been here from the start would have been served.
+  [[nodiscard]] Bytes level() const { return level_; }
   // The service after which the next flow is done. There must be one.
   [[nodiscard]] Bytes until_next() const {
     return std::max(Bytes(), (flows_.top().done_at - level_) * count() - odd_);
@@ -54,8 +56,8 @@ class FlowShare {
   };
 
   std::priority_queue<Flow, std::vector<Flow>, std::greater<>> flows_;
-  Bytes level_;  // What a flow that had been here from the start would have been served.
-  Bytes odd_;    // Served, but too few to divide among the flows.
+  Bytes level_;
+  Bytes odd_;  // Served, but too few to divide among the flows.
   Bytes waiting_;
 };
 

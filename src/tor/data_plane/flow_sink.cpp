@@ -6,7 +6,8 @@ namespace heliostat {
 namespace {
 
 constexpr Bytes kMostHeld{std::int64_t{1} << 60};  // On each path, so that their sum fits.
-constexpr std::size_t kMostRemembered = 1 << 20;   // Only notes lost to faults leave entries behind.
+constexpr Duration kLostAfter = 2s;  // Bytes that were served, and have not come by then, never will.
+constexpr std::size_t kMostRemembered = 1 << 20;  // Only notes lost to faults leave entries behind.
 
 }  // namespace
 
@@ -34,6 +35,7 @@ void FlowSink::settle(Time until, Rate capacity) {
   for (; !starts_.empty() && starts_.top().at <= until; starts_.pop()) {
     const Start& start = starts_.top();
     serve(start.at, capacity);
+    if (share_.empty() && start.at - served_at_ > kLostAfter) served_ = held_back_ = Bytes();
     if (share_.full()) {
       done(start.flow, {clock_});
     } else {
@@ -54,7 +56,9 @@ void FlowSink::serve(Time until, Rate capacity) {
   for (; !source_ends_.empty() && source_ends_.top().first <= until; source_ends_.pop()) {
     serve_stretch(source_ends_.top().first, capacity);
     const auto end = half_done_.find(source_ends_.top().second);
-    if (end != half_done_.end() && !std::exchange(end->second.ahead, true)) ++ahead_;
+    if (end == half_done_.end() || end->second.ahead_from) continue;
+    end->second.ahead_from = share_.level();
+    ++ahead_;
   }
   serve_stretch(until, capacity);
 }
@@ -65,15 +69,16 @@ void FlowSink::serve_stretch(Time until, Rate capacity) {
     const Bytes bytes = std::min(possible, share_.until_next());
     clock_ = bytes == possible ? until : clock_ + bytes / capacity;
     served_ += bytes;
+    served_at_ = clock_;
     held_back_ +=
         Bytes(mul_div(bytes.value, std::clamp<std::int64_t>(ahead_, 0, share_.count()), share_.count()));
-    share_.serve(bytes, [&](std::uint64_t flow, Bytes /*size*/) { done(flow, {clock_}); });
+    share_.serve(bytes, [&](std::uint64_t flow, Bytes size) { done(flow, {clock_}, size); });
   }
   if (share_.empty()) ahead_ = 0;  // Notes lost to faults may have left it wrong.
   clock_ = std::max(clock_, until);
 }
 
-void FlowSink::done(std::uint64_t flow, Done end) {
+void FlowSink::done(std::uint64_t flow, Done end, Bytes served) {
   const auto other = half_done_.find(flow);
   if (other == half_done_.end()) {
     if (half_done_.size() >= kMostRemembered) half_done_.clear();
@@ -81,31 +86,38 @@ void FlowSink::done(std::uint64_t flow, Done end) {
     return;
   }
   events_.add(FlowFinished{flow, std::max(end.at, other->second.at) + end.travel + other->second.travel});
-  if (other->second.ahead) --ahead_;
+  if (const std::optional<Bytes> level = other->second.ahead_from) {
+    --ahead_;
+    // This ToR was the flow's bottleneck, and so was from its start.
+    held_back_ += std::max(served - (share_.level() - *level), Bytes());
+  }
   half_done_.erase(other);
 }
 
+// Bytes often come after they were served, since frames are slower than the flows that they stand for.
 void FlowSink::deliver() {
   const Bytes all = held();
-  const bool caught_up = starts_.empty() && share_.empty();
-  const Bytes due = caught_up ? all : std::min(all, served_);
-  if (caught_up) served_ = due;
+  if (starts_.empty() && share_.empty()) served_ = std::max(served_, all);
+  const Bytes due = std::min(all, served_);
   if (due == Bytes()) return;
   EnumArray<Path, Bytes> parts;
+  Bytes delivered;
   for (const Path path : all_values<Path>()) {
     parts[path] = Bytes(mul_div(held_[path].value, due.value, all.value));
     held_[path] -= parts[path];
-    served_ -= parts[path];
+    delivered += parts[path];
   }
-  recount_held_back(parts);
+  held_back_ = std::min(held_back_, served_);
+  const Bytes recounted(mul_div(delivered.value, held_back_.value, served_.value));
+  recount(parts, recounted);
+  held_back_ -= recounted;
+  served_ -= delivered;
   for (const Path path : all_values<Path>()) ledger_.delivered[path] += parts[path];
 }
 
 // A crowded ToR's downlinks are all full, and on the rotors, relayed bytes take the place of direct ones.
-void FlowSink::recount_held_back(EnumArray<Path, Bytes>& parts) {
+void FlowSink::recount(EnumArray<Path, Bytes>& parts, Bytes recounted) const {
   const Bytes all = std::reduce(parts.items.begin(), parts.items.end());
-  const Bytes recounted = std::min(held_back_, all);
-  held_back_ = std::min(held_back_ - recounted, served_);
   if (recounted == Bytes() || fabric_.rotors.spines == 0 || fabric_.tors == 2) return;
   Bytes moved;
   for (const Path path : {Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic}) {

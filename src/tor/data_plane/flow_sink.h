@@ -25,7 +25,7 @@ class FlowSink {
 
   [[nodiscard]] bool idle() const { return starts_.empty() && share_.empty() && held() == Bytes(); }
   [[nodiscard]] Bytes held() const;
-  [[nodiscard]] bool forgettable() const { return idle() && half_done_.empty(); }
+  [[nodiscard]] bool forgettable() const { return idle() && half_done_.empty() && served_ == Bytes(); }
 
  private:
   struct Start {
@@ -39,14 +39,16 @@ class FlowSink {
   struct Done {
     Time at;
     Duration travel{};
-    bool ahead = false;  // The source is done, and this ToR still at work.
+    std::optional<Bytes>
+        ahead_from;  // The share's level when the source was done and this ToR still at work.
   };
 
   void serve(Time until, Rate capacity);
   void serve_stretch(Time until, Rate capacity);
-  void done(std::uint64_t flow, Done end);
+  // `served` is the flow's size if this ToR has served it.
+  void done(std::uint64_t flow, Done end, Bytes served = Bytes());
   void deliver();
-  void recount_held_back(EnumArray<Path, Bytes>& parts);
+  void recount(EnumArray<Path, Bytes>& parts, Bytes recounted) const;
 
   const Fabric& fabric_;
   Ledger& ledger_;
@@ -57,8 +59,9 @@ class FlowSink {
   std::int64_t ahead_ = 0;  // Of those flows.
   boost::unordered_flat_map<std::uint64_t, Done> half_done_;
   Time clock_;
+  Time served_at_;
   Bytes served_;     // And not yet delivered.
-  Bytes held_back_;  // The part of that which was served to flows whose source was ahead.
+  Bytes held_back_;  // The part of that which was served to flows whose source was done first.
   EnumArray<Path, Bytes> held_;
 };
 

@@ -107,22 +107,27 @@ RotorReach Paths::survey_rotors(TorId tor) const {
   return reach;
 }
 
-// A pair's routes leave by different uplinks, but many arrive by the same downlink, and so share it.
-std::int64_t Paths::sample_pair_share_percent() {
-  std::int64_t routes = 0;
-  std::int64_t downlinks = 0;
-  for (std::int64_t sample = 0; sample < kSamples; ++sample) {
-    const TorId dst = any_tor_but(first_);
-    std::bitset<kMaxStaticSpines> last_hops;
-    for (const SpineId spine : site_.topology.static_spines()) {
-      const StaticRoute route = router_.route_via(first_, spine, dst);
-      if (route.empty()) continue;
-      ++routes;
-      last_hops.set(route.back().value);
-    }
-    downlinks += static_cast<std::int64_t>(last_hops.count());
+Paths::StaticFan Paths::static_fan(TorId src, TorId dst) {
+  StaticFan fan;
+  std::bitset<kMaxStaticSpines> last_hops;
+  for (const SpineId spine : site_.topology.static_spines()) {
+    const StaticRoute route = router_.route_via(src, spine, dst);
+    if (route.empty()) continue;
+    ++fan.routes;
+    last_hops.set(route.back().value);
   }
-  return routes == 0 ? 100 : downlinks * 100 / routes;
+  fan.downlinks = static_cast<std::int64_t>(last_hops.count());
+  return fan;
+}
+
+std::int64_t Paths::sample_pair_share_percent() {
+  StaticFan all;
+  for (std::int64_t sample = 0; sample < kSamples; ++sample) {
+    const StaticFan fan = static_fan(first_, any_tor_but(first_));
+    all.routes += fan.routes;
+    all.downlinks += fan.downlinks;
+  }
+  return all.routes == 0 ? 100 : all.downlinks * 100 / all.routes;
 }
 
 void Paths::survey_uplinks() {

@@ -18,7 +18,7 @@ class Paths {
     RotorReach reach;
     Rate rotor;
     Rate statics;
-    Rate pair_relayed;  // What one pair can get of each.
+    Rate pair_relayed;  // What an average pair can get of each.
     Rate pair_statics;
   };
   struct Detour {
@@ -36,6 +36,13 @@ class Paths {
   [[nodiscard]] std::int64_t rotor_slots(TorId src, TorId dst) const;
   // Relays on a sprayed static route, in hundredths, from a sample.
   [[nodiscard]] std::int64_t static_relays_percent() const { return static_relays_percent_; }
+
+  // A pair's routes leave by different uplinks, but many arrive by the same downlink, and so share it.
+  struct StaticFan {
+    std::int64_t routes = 0;
+    std::int64_t downlinks = 0;
+  };
+  StaticFan static_fan(TorId src, TorId dst);
 
   std::optional<SpineId> rotor_spine(TorId src, TorId dst);
   std::optional<Detour> rotor_detour(TorId src, TorId dst);

@@ -91,6 +91,7 @@ void Sender::paths_changed() {
     const SendQueue fresh = new_queue(queue.dst);
     queue.rotor_slots = fresh.rotor_slots;
     queue.circuits = fresh.circuits;
+    queue.static_links = 0;
   }
 }
 
@@ -167,6 +168,8 @@ void Sender::admit(Time start, const ArrivalFlow& flow) {
   queue->flows->add(flow.flow, flow.bytes);
   ++flows_;
   if (flow.dst == kAllTors) return;
+  if (queue->static_links == 0 && queue->flows->waiting() >= context_.grain.piece())
+    queue->static_links = static_cast<std::uint16_t>(context_.paths.static_fan(tor_, flow.dst).downlinks);
   context_.dispatcher.send(FlowNote{.flow = flow.flow, .dst = flow.dst, .at = start, .bytes = flow.bytes});
 }
 

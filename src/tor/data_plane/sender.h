@@ -20,6 +20,8 @@ struct SendQueue {
   std::uint8_t frames_waited = 0;
   bool active = false;   // Bytes arrived in the last step.
   bool patient = false;  // Has had flows since its last frames.
+  std::uint16_t static_links =
+      0;  // That its routes can fill. 0 unless a large flow has made it worth finding out.
   std::int32_t rotor_slots = 0;
   DetourLoad::Share detours = 0;
   Bytes incoming;  // Still to arrive in this step.

@@ -2,14 +2,11 @@
 #include <algorithm>
 #include <numeric>
 
+#include "tor/data_plane/rotor_wait.h"
 #include "tor/data_plane/sender.h"
 
 namespace heliostat {
 namespace {
-
-Duration rotor_cycle(const Site& site) {
-  return site.fabric.rotors.slot * static_cast<std::int64_t>(site.topology.rotor_slots());
-}
 
 Bytes total_sent(const Allotment& allotment) {
   return std::reduce(allotment.sent.items.begin(), allotment.sent.items.end());
@@ -88,6 +85,7 @@ UplinkBudget Sender::budget(Duration span) const {
           .each_slot = uplinks_.rotor * span / std::max<std::int64_t>(uplinks_.reach.slots, 1),
           .pair_relayed = uplinks_.pair_relayed * span,
           .pair_statics = uplinks_.pair_statics * span,
+          .static_link = context_.site.fabric.link * span,
           .reach = uplinks_.reach,
           .other_tors = static_cast<std::int64_t>(context_.site.fabric.tors) - 1};
 }
@@ -104,6 +102,7 @@ void Sender::plan(const Slice& slice) {
     *allotment++ = {.unserved = wanted - carried,
                     .slot_transit = detours.transit(queue->dst, queue->detours, wanted - carried),
                     .rotor_slots = queue->rotor_slots,
+                    .static_links = queue->static_links,
                     .spread = queue->dst == kAllTors,
                     .sent = {{carried}}};
   }
@@ -172,7 +171,9 @@ void Sender::carry_out(const Slice& slice) {
       sent.items[path] += bytes;
     }
     queued += queue.queued;
-    detours.set_sending(queue.dst, queue.detours, allotment.sent[Path::kRotorRelayed]);
+    // The receiver of flows knows better what they crowd out.
+    detours.set_sending(queue.dst, queue.detours,
+                        queue.patient ? Bytes() : allotment.sent[Path::kRotorRelayed]);
   }
   context_.rotor_transit.set_sending(index_, sent[Path::kRotorRelayed] / slice.span);
   context_.static_transit.set_sending(index_, sent[Path::kStatic] / slice.span);
@@ -202,16 +203,9 @@ Bytes Sender::pull_flows(SendQueue& queue, Allotment& allotment, Time end) {
   return pulled;
 }
 
-// Each slot's worth on the rotors waits up to a cycle for a slot to its destination, and the flow waits for
-// the unluckiest: of k such waits, the longest is k / (k + 1) of a cycle on average.
 void Sender::finish_flow(TorId dst, std::uint64_t flow, Bytes size, Time at, bool on_rotors) {
   --flows_;
-  const Fabric& fabric = context_.site.fabric;
-  Duration travel{};
-  if (on_rotors) {
-    const std::int64_t waits = size / std::max(fabric.link * fabric.rotors.slot, Bytes(1)) + 1;
-    travel = Duration(mul_div(rotor_cycle(context_.site).count(), waits, waits + 1));
-  }
+  const Duration travel = on_rotors ? rotor_wait(context_.site, tor_, dst, size, at) : 0ns;
   if (dst == kAllTors) {
     context_.events.add(FlowFinished{flow, at + travel});
   } else {
