@@ -35,15 +35,19 @@ class Leader {
   explicit Leader(const Fabric& fabric) : fabric_(fabric), wiring_(fabric) { restart(); }
 
   void restart() { planner_ = make_planner(fabric_, wiring_, now_); }
-  void feed(const std::vector<DemandRow>& rows) {
-    for (const DemandRow& row : rows) planner_->set_demand(now_, row);
+  void feed(const DemandRows& rows) {
+    views_.clear();
+    for (const RowView row : rows.views()) views_.push_back(row);
+    planner_->set_demand(now_, views_);
   }
   // Confirms the circuits of the step before, takes in the rows, and plans.
-  void step(const std::vector<DemandRow>& rows, Duration after = kStep) {
+  void step(const DemandRows& rows, Duration after = kStep) {
     now_ += after;
+    lit_.clear();
     for (const Change& change : plan_.stage.changes) {
-      if (change.dst != kNoTor) planner_->lit(now_, {change.spine, change.src, change.dst});
+      if (change.dst != kNoTor) lit_.push_back({change.spine, change.src, change.dst});
     }
+    planner_->lit(lit_);
     feed(rows);
     plan_ = planner_->plan(now_);
     work_ += plan_.work;
@@ -69,6 +73,8 @@ class Leader {
   Wiring wiring_;
   Time now_ = Rig::kStart;
   std::unique_ptr<Planner> planner_;
+  std::vector<RowView> views_;
+  std::vector<Circuit> lit_;
   Plan plan_;
   double moves_ = 0;
   std::uint64_t work_ = 0;
@@ -82,7 +88,8 @@ void cold_start(benchmark::State& state, Weights weights) {
   const Fabric fabric = bench_fabric();
   const Instance instance(weights);
   std::optional<Leader> leader;
-  while (state.KeepRunning()) leader.emplace(fabric).step(instance.rows());
+  const DemandRows rows = packed(instance.rows());
+  while (state.KeepRunning()) leader.emplace(fabric).step(rows);
   leader->settle();
   const Rate optimum = exact_bound(fabric, instance.rows());
   state.counters["optimum_mbps"] = static_cast<double>(optimum.value);
@@ -94,13 +101,13 @@ void moving_demand(benchmark::State& state, Weights weights) {
   const Fabric fabric = bench_fabric();
   Instance instance(weights);
   Leader leader(fabric);
-  leader.step(instance.rows());
+  leader.step(packed(instance.rows()));
   leader.settle();
   leader.take_moves();
   leader.take_work();
   // Weighing the wiring between steps would flush the caches, so it is done afterwards.
-  std::vector<std::vector<DemandRow>> changes(kSteps);
-  std::ranges::generate(changes, [&] { return instance.step(); });
+  std::vector<DemandRows> changes(kSteps);
+  std::ranges::generate(changes, [&] { return packed(instance.step()); });
   Wiring lit(fabric);
   for (auto rows = changes.begin(); state.KeepRunning(); ++rows) {
     leader.step(*rows);
@@ -120,12 +127,13 @@ void moving_demand(benchmark::State& state, Weights weights) {
 void shift(benchmark::State& state) {
   const Fabric fabric = bench_fabric();
   const Instance instance(Weights::kFlat);
-  std::vector<std::vector<DemandRow>> phases(4, instance.rows());
+  std::vector<DemandRows> phases(4);
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {
-    for (DemandRow& row : phases[phase]) {
+    for (DemandRow row : instance.rows()) {
       boost::remove_erase_if(row.pairs, [&](PairDemand pair) {
         return (std::size_t{row.src.value} + pair.dst.value) % 16 / 3 != phase;
       });
+      phases[phase].add(row.view());
     }
   }
   Leader leader(fabric);
@@ -138,8 +146,9 @@ void shift(benchmark::State& state) {
 // A new leader's planner takes in a full wiring and the rows of the pairs that it serves.
 void failover(benchmark::State& state) {
   const Fabric fabric = bench_fabric();
-  std::vector<DemandRow> rows = Instance(Weights::kFlat).rows();
-  for (DemandRow& row : rows) row.pairs.resize(std::min<std::size_t>(row.pairs.size(), 10));
+  std::vector<DemandRow> served = Instance(Weights::kFlat).rows();
+  for (DemandRow& row : served) row.pairs.resize(std::min<std::size_t>(row.pairs.size(), 10));
+  const DemandRows rows = packed(served);
   Leader leader(fabric);
   leader.step(rows);
   leader.settle();

@@ -156,6 +156,11 @@ void serialize(Archive& archive, Quantity<Tag>& quantity) {
   archive(quantity.value);
 }
 
+template <CodecArchive Archive>
+void serialize(Archive& archive, ShortRate& rate) {
+  archive(rate.value);
+}
+
 template <CodecArchive Archive, class Tag, class Rep>
 void serialize(Archive& archive, Id<Tag, Rep>& id) {
   archive(id.value);

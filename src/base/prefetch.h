@@ -18,4 +18,15 @@ template <class T, std::size_t kExtent>
   }
 }
 
+// Calls `visit` on each item in order, and `load` on each kAhead items earlier, so that cache misses overlap.
+template <std::size_t kAhead>
+[[gnu::always_inline]] inline void for_each_ahead(const auto& items, auto&& load, auto&& visit) {
+  const std::size_t size = items.size();
+  for (std::size_t at = 0; at < std::min(size, kAhead); ++at) load(items[at]);
+  for (std::size_t at = 0; at < size; ++at) {
+    if (at + kAhead < size) load(items[at + kAhead]);
+    visit(items[at]);
+  }
+}
+
 }  // namespace heliostat

@@ -52,6 +52,16 @@ struct Quantity {
 using Bytes = Quantity<struct BytesTag>;
 using Rate = Quantity<struct RateTag>;  // Megabits a second, which is bits a microsecond.
 
+// A rate below 2 Pb/s in half the space, for tables whose cost is their cache lines.
+struct ShortRate {
+  std::int32_t value = 0;
+
+  constexpr ShortRate() = default;
+  constexpr ShortRate(Rate rate) : value(static_cast<std::int32_t>(rate.value)) {}
+  constexpr operator Rate() const { return Rate(value); }
+  friend constexpr auto operator<=>(ShortRate, ShortRate) = default;
+};
+
 constexpr Rate gbps(std::int64_t count) { return Rate(count * 1000); }
 constexpr Bytes mib(std::int64_t count) { return Bytes(count << 20); }
 

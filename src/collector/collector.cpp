@@ -16,6 +16,7 @@ constexpr int kHeartbeatsOfInterest = 16;
 
 // A few collectors need not wait a whole batch, as long as the leader gets no more updates than this in one.
 constexpr std::int64_t kUpdatesPerBatch = 8;
+constexpr std::size_t kRowsAhead = 6;
 
 class Collector final : public Node {
  public:
@@ -27,6 +28,7 @@ class Collector final : public Node {
                kUpdatesPerBatch),
         boot_(boot.incarnation),
         rows_(site.fabric.tors),
+        passed_on_(site.fabric.tors),
         hosts_(site.layout.hosts) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
@@ -57,12 +59,11 @@ class Collector final : public Node {
 
   void measure(Time /*now*/, std::vector<Metric>& metrics) const override {
     metrics.push_back(Metric::counter("collector_reports_total", "Demand rows taken from ToRs", taken_));
-    metrics.push_back(Metric::counter("collector_changes_total", "Demand rows passed on", passed_on_));
+    metrics.push_back(Metric::counter("collector_changes_total", "Demand rows passed on", changes_));
   }
 
  private:
   struct Row {
-    StampedRow passed_on;
     Time heard_at = kLongAgo;
     Time refresh_at = kLongAgo;
   };
@@ -89,7 +90,7 @@ class Collector final : public Node {
     Time ages_due = kLongAgo;
   };
 
-  void take(Time now, HostId id, Reports& reports, Outbox& out) {
+  void take(Time now, HostId id, const Reports& reports, Outbox& out) {
     if (id.value >= hosts_.size()) return;
     Host& host = hosts_[id];
     const bool same_boot = reports.stamp.incarnation == host.stamp.incarnation;
@@ -103,20 +104,23 @@ class Collector final : public Node {
       host.answered_at = now;
       out.send(node_of(id), ReportsHeard{leader_});
     }
-    for (DemandRow& row : reports.rows) {
-      if (site_.layout.host_of(row.src) == id) take_row(now, reports.stamp, row);
-    }
+    for_each_ahead<kRowsAhead>(
+        reports.rows, [&](const RowView& row) { passed_on_[row.src].prefetch(); },
+        [&](const RowView& row) {
+          if (site_.layout.host_of(row.src) == id) take_row(now, reports.stamp, row);
+        });
   }
 
-  void take_row(Time now, ReportStamp stamp, DemandRow& report) {
+  void take_row(Time now, ReportStamp stamp, const RowView& report) {
     const TorId tor = report.src;
     Row& row = rows_[tor];
     row.heard_at = now;
     ++taken_;
-    if (now < row.refresh_at && !is_news(site_.fabric, row.passed_on.row, report)) return;
-    row.passed_on = {stamp, std::move(report)};
+    if (now < row.refresh_at && !is_news(site_.fabric, passed_on_[tor].row.view(), report)) return;
+    passed_on_[tor].stamp = stamp;
+    passed_on_[tor].row.assign(report);
     row.refresh_at = next_multiple(now, kRefreshEvery, kRefreshEvery * tor.value / std::ssize(rows_));
-    ++passed_on_;
+    ++changes_;
     for (auto& [replica, feed] : feeds_) feed.changed.add(tor);
   }
 
@@ -139,7 +143,11 @@ class Collector final : public Node {
     DemandUpdate update{
         .collector = boot_, .sequence = ++feed.sequence, .whole = std::exchange(feed.whole, false)};
     update.rows.reserve(feed.changed.size());
-    feed.changed.drain([&](TorId tor) { update.rows.push_back(rows_[tor].passed_on); });
+    update.stamps.reserve(feed.changed.size());
+    feed.changed.drain([&](TorId tor) {
+      update.rows.add(passed_on_[tor].row.view());
+      update.stamps.push_back(passed_on_[tor].stamp);
+    });
     if (!update.rows.empty()) feed.changes_due = now + pause_;
     if (now >= feed.ages_due) {
       update.ages = ages(now);
@@ -167,11 +175,12 @@ class Collector final : public Node {
   Duration pause_;  // Between two updates to the leader.
   Incarnation boot_;
   IdVector<TorId, Row> rows_;
+  IdVector<TorId, StampedRow> passed_on_;
   IdVector<HostId, Host> hosts_;
   std::map<NodeId, Feed> feeds_;
   std::optional<ReplicaId> leader_;
   std::uint64_t taken_ = 0;
-  std::uint64_t passed_on_ = 0;
+  std::uint64_t changes_ = 0;
 };
 
 }  // namespace

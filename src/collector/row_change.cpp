@@ -2,7 +2,7 @@
 
 namespace heliostat {
 
-bool is_news(const Fabric& fabric, const DemandRow& before, const DemandRow& after) {
+bool is_news(const Fabric& fabric, const RowView& before, const RowView& after) {
   const auto apart = [](auto a, auto b, auto by) { return std::max(a, b) - std::min(a, b) > by; };
   if (apart(before.remainder, after.remainder, fabric.link)) return true;
   if (apart(before.free_buffer, after.free_buffer, fabric.buffer / 4)) return true;
@@ -13,8 +13,8 @@ bool is_news(const Fabric& fabric, const DemandRow& before, const DemandRow& aft
   while (old_pair != before.pairs.end() || new_pair != after.pairs.end()) {
     const TorId old_dst = old_pair == before.pairs.end() ? kNoTor : old_pair->dst;
     const TorId new_dst = new_pair == after.pairs.end() ? kNoTor : new_pair->dst;
-    const Rate was = old_dst <= new_dst ? (old_pair++)->rate : Rate();
-    const Rate is = new_dst <= old_dst ? (new_pair++)->rate : Rate();
+    const Rate was = old_dst <= new_dst ? Rate((old_pair++)->rate) : Rate();
+    const Rate is = new_dst <= old_dst ? Rate((new_pair++)->rate) : Rate();
     if (was == is) continue;
     if (apart(was, is, fabric.link / 4) ||
         circuits_wanted(was, fabric.link, threshold) != circuits_wanted(is, fabric.link, threshold)) {

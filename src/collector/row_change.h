@@ -6,6 +6,6 @@
 namespace heliostat {
 
 // Whether a planner that knows `before` should be told of `after`.
-bool is_news(const Fabric& fabric, const DemandRow& before, const DemandRow& after);
+bool is_news(const Fabric& fabric, const RowView& before, const RowView& after);
 
 }  // namespace heliostat

@@ -38,8 +38,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
                      if (from.index < kMaxReplicas)
                        raft_.receive(now, ReplicaId(from.index), std::move(raft));
                    },
-                   [&](DemandUpdate& update) { demand_.take(now, from.index, std::move(update)); },
-                   [&](Reports& reports) { demand_.take(now, HostId(from.index), std::move(reports)); },
+                   [&](DemandUpdate& update) { demand_.take(now, from.index, update); },
+                   [&](Reports& reports) { demand_.take(now, HostId(from.index), reports); },
                    [&](SwitchStatus& status) {
                      if (status.token > raft_.term()) return raft_.observe_term(status.token);
                      if (leader_) leader_->switches.take(now, SpineId(from.index), status);

@@ -5,7 +5,7 @@
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kRowsAhead = 4;
+constexpr std::size_t kRowsAhead = 8;
 
 }  // namespace
 
@@ -16,7 +16,7 @@ DemandTable::DemandTable(const Site& site)
       hosts_(site.layout.hosts),
       collectors_(site.layout.collectors) {}
 
-void DemandTable::take(Time now, std::uint32_t collector, DemandUpdate update) {
+void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& update) {
   if (collector >= collectors_.size()) return;
   Source& source = collectors_[collector];
   const bool same_boot = update.collector == source.boot;
@@ -26,11 +26,11 @@ void DemandTable::take(Time now, std::uint32_t collector, DemandUpdate update) {
   source.sequence = update.sequence;
   source.heard_at = now;
 
-  for (std::size_t i = 0; i < update.rows.size(); ++i) {
-    if (i + kRowsAhead < update.rows.size())
-      prefetch(std::span(&rows_[update.rows[i + kRowsAhead].row.src], 1));
-    take_row(now, std::move(update.rows[i]));
-  }
+  auto stamp = update.stamps.begin();
+  for_each_ahead<kRowsAhead>(
+      update.rows, [&](const RowView& row) { rows_[row.src].prefetch(); },
+      [&](const RowView& row) { take_row(*stamp++, row); });
+  tell_planner(now);
   if (source.has_gap) return;  // The ages speak of rows that we may not have.
   for (const auto& [host, age] : update.ages) {
     hosts_[host].rows_from = std::max(hosts_[host].rows_from, now - age);
@@ -38,18 +38,24 @@ void DemandTable::take(Time now, std::uint32_t collector, DemandUpdate update) {
   }
 }
 
-void DemandTable::take(Time now, HostId host, Reports reports) {
-  for (DemandRow& row : reports.rows) {
-    if (site_.layout.host_of(row.src) == host) take_row(now, {reports.stamp, std::move(row)});
+void DemandTable::take(Time now, HostId host, const Reports& reports) {
+  for (const RowView row : reports.rows.views()) {
+    if (site_.layout.host_of(row.src) == host) take_row(reports.stamp, row);
   }
+  tell_planner(now);
 }
 
-void DemandTable::take_row(Time now, StampedRow&& fresh) {
-  StampedRow& known = rows_[fresh.row.src];
-  if (fresh.stamp.incarnation == known.stamp.incarnation && fresh.stamp.sequence <= known.stamp.sequence)
-    return;
-  known = std::move(fresh);
-  if (planner_ != nullptr) planner_->set_demand(now, known.row);
+void DemandTable::take_row(ReportStamp stamp, const RowView& row) {
+  StampedRow& known = rows_[row.src];
+  if (stamp.incarnation == known.stamp.incarnation && stamp.sequence <= known.stamp.sequence) return;
+  known.stamp = stamp;
+  known.row.assign(row);
+  if (planner_ != nullptr) news_.push_back(row);
+}
+
+void DemandTable::tell_planner(Time now) {
+  if (!news_.empty()) planner_->set_demand(now, news_);
+  news_.clear();
 }
 
 Time DemandTable::advance(Time now, bool leading, Outbox& out) {
@@ -88,9 +94,10 @@ void DemandTable::feed(Time now, Planner* planner) {
   planner_ = planner;
   if (planner == nullptr) return;
   for (const TorId tor : rows_.ids()) {
-    if (rows_[tor].stamp.incarnation != Incarnation()) planner->set_demand(now, rows_[tor].row);
+    if (rows_[tor].stamp.incarnation != Incarnation()) news_.push_back(rows_[tor].row.view());
     if (hosts_[site_.layout.host_of(tor)].stale) planner->set_stale(tor, true);
   }
+  tell_planner(now);
 }
 
 void DemandTable::describe(Time now, ControllerStatus& status) const {

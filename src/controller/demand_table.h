@@ -11,9 +11,9 @@ class DemandTable {
  public:
   explicit DemandTable(const Site& site);
 
-  void take(Time now, std::uint32_t collector, DemandUpdate update);
+  void take(Time now, std::uint32_t collector, const DemandUpdate& update);
   // Rows straight from their host. Only a collector vouches for their age.
-  void take(Time now, HostId host, Reports reports);
+  void take(Time now, HostId host, const Reports& reports);
   // Keeps the collectors sending, and finds the hosts that have gone stale.
   Time advance(Time now, bool leading, Outbox& out);
 
@@ -38,7 +38,8 @@ class DemandTable {
     Time asked_at = kLongAgo;
   };
 
-  void take_row(Time now, StampedRow&& fresh);
+  void take_row(ReportStamp stamp, const RowView& row);
+  void tell_planner(Time now);
   void set_stale(HostId host, bool stale);
   void find_stale(Time now);
 
@@ -48,6 +49,7 @@ class DemandTable {
   IdVector<HostId, Host> hosts_;
   std::vector<Source> collectors_;
   Planner* planner_ = nullptr;
+  std::vector<RowView> news_;  // Rows of the message in hand that the planner is to get.
   bool leading_ = false;
   Time next_sweep_ = kLongAgo;
   RowAges row_ages_;

@@ -58,14 +58,16 @@ void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& befo
       if (!std::ranges::binary_search(before.stuck, circuit)) planner_->set_stuck(now, circuit, true);
     }
   }
-  for (const Circuit& circuit : status.lit) planner_->lit(now, circuit);
+  planner_->lit(status.lit);
 
   // A lost status may have told of lit circuits, and the planner must not wait for them for ever.
   if (before.sequence == 0 || (before.boot == status.boot && status.sequence == before.sequence + 1)) return;
   const Matching& matching = state_.wiring()[spine];
+  std::vector<Circuit> all;
   for (const TorId src : matching.tors()) {
-    if (matching.dst_of(src) != kNoTor) planner_->lit(now, {spine, src, matching.dst_of(src)});
+    if (matching.dst_of(src) != kNoTor) all.push_back({spine, src, matching.dst_of(src)});
   }
+  planner_->lit(all);
 }
 
 void SwitchLinks::disconnected(Time now, SpineId spine) {

@@ -4,13 +4,15 @@ namespace heliostat::planning {
 namespace {
 
 constexpr Worth kSmallPair = kFullLink / 4;
+// How many needs ahead their ports are loaded, and what they would displace.
+constexpr std::size_t kLater = 8;
+constexpr std::size_t kSoon = 3;
 
 }  // namespace
 
 Adaptive::Adaptive(Board& board, Staging& staging)
     : board_(board),
       staging_(staging),
-
       search_(board),
       trades_(board, search_),
       evidence_(board.fabric(), board.flight_time()),
@@ -22,12 +24,20 @@ Adaptive::Adaptive(Board& board, Staging& staging)
 bool Adaptive::draft(Effort& effort) {
   for (; timers_.next() <= effort.now && !effort.spent(); effort.work += kWorkPerNeed) {
     const TorPair pair = timers_.pop();
-    if (const Worth worth = board_.demand().unmet(pair); worth > 0) on_need(pair, worth);
+    if (const Worth worth = board_.demand().unmet(pair); worth > 0) on_need({pair, worth});
   }
+  reported_.append(fresh_);
   while (!effort.spent()) {
-    if (!eased_.empty()) {
+    if (!fresh_.empty()) {
+      const Need need = fresh_.back();
+      fresh_.pop_back();
+      sift(need, effort);
+    } else if (!eased_.empty()) {
       wake(eased_.pop(), effort);
+    } else if (!reported_.empty()) {
+      sift_reported(effort);
     } else if (!needs_.empty()) {
+      prefetch_queued();
       serve(needs_.pop(), effort);
     } else if (!vacant_.empty()) {
       fill_by_trade(vacant_.pop(), effort);
@@ -42,120 +52,164 @@ bool Adaptive::draft(Effort& effort) {
 }
 
 void Adaptive::set_paused(bool paused) {
-  const bool resumed = paused_ && !paused;
-  paused_ = paused;
-  if (!resumed) return;
-  for (const End end : id_range<End>(0, 2 * board_.fabric().tors)) eased_.add(end);
+  if (!std::exchange(paused_, paused) || paused) return;
+  for (const TorId src : id_range<TorId>(0, board_.fabric().tors)) {
+    board_.demand().for_each_pair(src, [&](TorPair pair, const PairState& state) {
+      if (const Worth worth = board_.demand().unmet(state); worth > 0) on_need({pair, worth});
+    });
+  }
 }
 
-void Adaptive::on_need(TorPair pair, Worth worth) {
-  if (!paused_) consider({pair, worth});
+void Adaptive::on_need(Need need) {
+  if (paused_) return;
+  hopeful(need) ? fresh_.push_back(need) : turn_away(need);
 }
 
 // A pair far below the default threshold repays a search for chains and trades only while most of its
 // sender's circuits are still drafts, which move for nothing.
-bool Adaptive::repays_search(Need need) const {
-  return need.worth >= kSmallPair || board_.log().mostly_drafted(need.pair.src);
+inline bool Adaptive::repays_search(Need need) const {
+  return (int{need.worth >= kSmallPair} | int{board_.log().mostly_drafted(need.pair.src)}) != 0;
 }
 
-void Adaptive::consider(Need need) {
-  const Worth floor = board_.floor(need.pair);
-  const Worth budget = search_.budget(need.worth);
-  if (floor >= budget) {
-    turn_away(need);
-    return;
+// Where both ends have a port for all that they want, the order of service does not matter. So such a need is
+// met as it comes, while its row is in the cache.
+void Adaptive::sift(Need need, Effort& effort) {
+  const DemandBook& demand = board_.demand();
+  const std::int64_t wanted =
+      std::max(demand.wanted(sender(need.pair.src)), demand.wanted(receiver(need.pair.dst)));
+  if (wanted > board_.usable_lanes()) {
+    if (!enqueue(need)) turn_away(need);
+  } else if (!take_idle_ports(need, effort)) {
+    serve(need, effort);
   }
-  // Pairs compete for a port by what they would gain, so one that needs no shift beats a slightly heavier
-  // one.
-  const auto [lane, direct] = board_.ports().cheapest(need.pair);
-  if (direct >= budget && !repays_search(need)) {
-    park(need.pair);
-    return;
-  }
-  if (direct < budget) {
-    board_.prefetch_holder(sender(need.pair.src), lane);
-    board_.prefetch_holder(receiver(need.pair.dst), lane);
-  }
-  needs_.push(need, need.worth - std::min(direct, floor + search_.lit_shift_charge(need.worth)));
 }
 
-void Adaptive::wake(End end, Effort& effort) {
-  const std::span<const Waiter> waiting = board_.demand().waiting(end);
-  effort.work += kWorkPerWake + std::ssize(waiting);
-  parked_[end] = 0;
+HELIO_INNER_LOOP void Adaptive::sift_reported(Effort& effort) {
+  while (!reported_.empty() && fresh_.empty() && !effort.spent()) {
+    if (const Need* later = reported_.peek(kLater)) {
+      board_.prefetch_sender(later->pair.src);
+      board_.prefetch_receiver(later->pair.dst);
+    }
+    if (const Need* soon = reported_.peek(kSoon)) {
+      if (const LaneSet free = board_.ports().free_for(soon->pair); free != 0)
+        board_.prefetch_holders({first(free), soon->pair.src, soon->pair.dst});
+    }
+    sift(reported_.pop(), effort);
+  }
+}
+
+// Returns whether that settled the need. If not, `need` is what the pair still lacks.
+inline bool Adaptive::take_idle_ports(Need& need, Effort& effort) {
+  const Place place = board_.demand().find(need.pair);
+  const PairState state = board_.demand().state(place);
+  // If the worth has changed, the pair has been noted again.
+  if (board_.demand().unmet(state) != need.worth) return true;
+  if (!hopeful(need) || effort.now < state.since + evidence_.required(need.pair.src, 0)) return false;
+  while (need.worth > 0) {
+    const LaneSet free = board_.ports().free_for(need.pair);
+    const std::optional<Worth> next = free == 0 ? std::nullopt : board_.connect_over_idle(place, first(free));
+    if (!next) return false;
+    need.worth = *next;
+    effort.work += kWorkPerIdleWire;
+  }
+  return true;
+}
+
+// Pairs compete for a port by what they would gain, so one that needs no shift beats a slightly heavier one.
+inline bool Adaptive::enqueue(Need need) {
+  if (!hopeful(need)) return false;
+  const Worth direct = board_.ports().cheapest_cost(need.pair);
+  if (direct >= search_.budget(need.worth) && !repays_search(need)) return false;
+  const Worth by_shift = board_.floor(need.pair) + search_.lit_shift_charge(need.worth);
+  needs_.push(need, need.worth - std::min(direct, by_shift));
+  return true;
+}
+
+// Which waiters pass is hard to predict, so they are picked out without a branch. Valid until the next call.
+inline std::span<const Need> Adaptive::pick_waiters(End end, auto&& passes) {
+  if (const std::size_t waiting = board_.demand().waiters(end); picked_.size() < waiting)
+    picked_.resize(waiting);
+  Need* next = picked_.data();
+  board_.demand().for_each_waiter(end, [&](Need need) {
+    *next = need;
+    next += passes(need) ? 1 : 0;
+  });
+  return {picked_.data(), next};
+}
+
+HELIO_INNER_LOOP void Adaptive::wake(End end, Effort& effort) {
+  const std::size_t waiting = board_.demand().waiters(end);
+  effort.work += kWorkPerWake + static_cast<std::int64_t>(waiting);
   if (!eased_.empty()) {
-    board_.demand().prefetch(eased_.next());
+    board_.demand().prefetch_waiters(eased_.next());
     board_.ports().prefetch(eased_.next());
   }
-  for (const Waiter& waiter : waiting) {
-    // Chosen without a branch, which would often be mispredicted.
-    const bool hopeful = board_.floor(pair_of(end, waiter.peer)) < search_.budget(waiter.worth);
-    board_.ports().prefetch(hopeful ? facing(end, waiter.peer) : end);
+  const std::span<const Need> woken = pick_waiters(end, [&](Need need) {
+    return (int{board_.ports().costs_under(need.pair, search_.budget(need.worth))} |
+            int{repays_search(need)}) != 0;
+  });
+  parked_[end] = woken.size() < waiting ? 1 : 0;
+  for (const Need need : woken) {
+    if (!enqueue(need)) keep_waiting(need);
   }
-  for (const Waiter& waiter : waiting) consider({pair_of(end, waiter.peer), waiter.worth});
 }
 
-// Until a need is `proven` enough to break a busy circuit, a search for such a chain would be wasted.
-std::optional<Proposal> Adaptive::propose(Time now, Need need, bool proven) const {
+// Until a need has lasted long enough to break a busy circuit, a search for such a chain would be wasted.
+std::optional<Proposal> Adaptive::propose(Time now, Need need, Time since) const {
   const Worth budget = search_.budget(need.worth);
-  if (board_.floor(need.pair) >= budget) return std::nullopt;
-  if (!repays_search(need)) return search_.place_directly(need.pair, budget);
-  if (std::optional<Proposal> free = search_.place_directly(need.pair, 1)) return free;
-  return proven ? search_.place(now, need.pair, budget) : search_.place_among_drafts(now, need.pair, budget);
+  const auto [lane, cost] = board_.ports().cheapest(need.pair);
+  if (cost == 0 || !repays_search(need)) {
+    if (cost >= budget) return std::nullopt;
+    return Proposal{{{lane, need.pair.src, need.pair.dst}}, cost};
+  }
+  return now >= since + evidence_.required(need.pair.src, 1)
+             ? search_.place(now, need.pair, budget)
+             : search_.place_among_drafts(now, need.pair, budget);
 }
 
 // A long queue outlasts the cache. Pairs with a full end are passed over, as serving them reads next to
 // nothing.
-void Adaptive::prefetch_next_needs() const {
-  const auto hopeful = [&](const Need* need) {
-    return need != nullptr && board_.floor(need->pair) < search_.budget(need->worth);
-  };
-  if (const Need* later = needs_.peek(6); hopeful(later)) {
+void Adaptive::prefetch_queued() const {
+  if (const Need* later = needs_.peek(kLater); later != nullptr && hopeful(*later)) {
     board_.prefetch_sender(later->pair.src);
     board_.prefetch_receiver(later->pair.dst);
   }
-  if (const Need* soon = needs_.peek(2); hopeful(soon)) {
-    const Lane lane = board_.ports().cheapest(soon->pair).lane;
-    for (const End end : {sender(soon->pair.src), receiver(soon->pair.dst)}) {
-      board_.prefetch_holder(end, lane);
-      board_.demand().prefetch_waiting(end);
-    }
-    board_.demand().prefetch_state(soon->pair);
-  }
+  if (const Need* soon = needs_.peek(kSoon); soon != nullptr && hopeful(*soon))
+    board_.prefetch_holders({board_.ports().cheapest(soon->pair).lane, soon->pair.src, soon->pair.dst});
 }
 
-void Adaptive::serve(Need need, Effort& effort) {
-  prefetch_next_needs();
+[[gnu::noinline]] void Adaptive::serve(Need need, Effort& effort) {
   ++effort.work;
-  if (board_.floor(need.pair) >= search_.budget(need.worth)) {
-    turn_away(need);
-    return;
-  }
+  if (!hopeful(need)) return turn_away(need);
   effort.work += kWorkPerNeed;
   const PairState state = board_.demand().state(need.pair);
-  // If the worth has changed, the pair has been queued again.
+  // If the worth has changed, the pair has been noted again.
   if (board_.demand().unmet(state) != need.worth) return;
-  const Time proven = state.since + evidence_.required(need.pair.src, 1);
-  if (const std::optional<Proposal> proposal = propose(effort.now, need, effort.now >= proven)) {
-    make(*proposal, need.pair, state.since, effort);
-  } else if (effort.now < proven) {
-    look_again(proven, need.pair);
+  if (const std::optional<Proposal> proposal = propose(effort.now, need, state.since)) {
+    make(*proposal, need, state.since, effort);
+  } else if (const Time proven = state.since + evidence_.required(need.pair.src, 1); effort.now < proven) {
+    look_again(proven, need);
   } else if (need.worth >= kSmallPair && board_.floor(need.pair) < board_.demand().threshold()) {
-    retry_later(effort.now, need.pair, state.since);
+    retry_later(effort.now, need, state.since);
   } else {
     turn_away(need);
   }
 }
 
 // Both ends have room, so a chain may open up through a change at any other ToR.
-void Adaptive::retry_later(Time now, TorPair pair, Time since) {
+void Adaptive::retry_later(Time now, Need need, Time since) {
   const Duration waited = std::min<Duration>(now - since, 16 * board_.flight_time());
-  look_again(now + std::max(staging_.retry_after(), waited / 4), pair);
+  look_again(now + std::max(staging_.retry_after(), waited / 4), need);
 }
 
 // The pair waits for a cheaper port, or for a trade at an end that has one to spare.
 void Adaptive::turn_away(Need need) {
-  park(need.pair);
+  board_.park(need);
+  keep_waiting(need);
+}
+
+inline void Adaptive::keep_waiting(Need need) {
+  watch(need.pair);
   if (!repays_search(need)) return;
   for (const End end : {sender(need.pair.src), receiver(need.pair.dst)}) {
     if (board_.floor(end) == 0) vacant_.add(end);
@@ -164,14 +218,12 @@ void Adaptive::turn_away(Need need) {
 
 void Adaptive::fill_by_trade(End end, Effort& effort) {
   if (board_.floor(end) != 0) return;
-  for (const Waiter waiter : board_.demand().waiting(end)) {
-    const TorPair pair = pair_of(end, waiter.peer);
-    if (!repays_search({pair, waiter.worth})) continue;
+  for (const Need need : pick_waiters(end, [&](Need waiting) { return repays_search(waiting); })) {
     effort.work += kWorkPerTrade;
-    const std::optional<Proposal> proposal = trades_.find(effort.now, end, waiter);
-    if (proposal && make(*proposal, pair, board_.demand().state(pair).since, effort)) {
+    const std::optional<Proposal> proposal = trades_.find(effort.now, end, need);
+    if (proposal && make(*proposal, need, board_.demand().state(need.pair).since, effort)) {
       vacant_.add(end);
-      return;  // The move has changed the list.
+      return;  // The move has changed who waits.
     }
   }
 }
@@ -189,9 +241,9 @@ Time Adaptive::proven_at(Time now, const Proposal& proposal, TorPair pair, Time 
   return since + evidence_.required(pair.src, costly ? proposal.cost : 0);
 }
 
-bool Adaptive::make(const Proposal& proposal, TorPair pair, Time since, Effort& effort) {
-  if (const Time proven = proven_at(effort.now, proposal, pair, since); effort.now < proven) {
-    look_again(proven, pair);
+bool Adaptive::make(const Proposal& proposal, Need need, Time since, Effort& effort) {
+  if (const Time proven = proven_at(effort.now, proposal, need.pair, since); effort.now < proven) {
+    look_again(proven, need);
     return false;
   }
   for (const Wire& wire : proposal.move | std::views::drop(1)) {
@@ -199,7 +251,7 @@ bool Adaptive::make(const Proposal& proposal, TorPair pair, Time since, Effort& 
     board_.prefetch_receiver(wire.dst);
   }
   if (!staging_.admit(effort.now, {proposal.move.data(), proposal.move.size()}, since)) {
-    look_again(effort.now + staging_.retry_after(), pair);
+    look_again(effort.now + staging_.retry_after(), need);
     return false;
   }
   for (const Wire& wire : proposal.move) board_.connect(wire);
@@ -208,16 +260,17 @@ bool Adaptive::make(const Proposal& proposal, TorPair pair, Time since, Effort& 
 }
 
 // Rounds up, so that the timers of a pair that is woken again and again merge.
-void Adaptive::look_again(Time when, TorPair pair) {
-  park(pair);
+void Adaptive::look_again(Time when, Need need) {
+  board_.park(need);
+  watch(need.pair);
   using Tick = std::chrono::duration<std::int64_t, std::ratio<1, 20'000>>;
-  timers_.set(std::chrono::ceil<Tick>(when), pair);
+  timers_.set(std::chrono::ceil<Tick>(when), need.pair);
 }
 
 std::string Adaptive::why_waiting(Time now, TorPair pair) const {
   const PairState state = board_.demand().state(pair);
   const Worth worth = board_.demand().unmet(state);
-  if (board_.floor(pair) >= search_.budget(worth)) {
+  if (!hopeful({pair, worth})) {
     const bool at_sender = board_.floor(sender(pair.src)) >= board_.floor(receiver(pair.dst));
     return fmt::format(
         "Every {} port of ToR {} is pinned, out of use, or too busy to give up: a move must carry {}% more "
@@ -226,7 +279,7 @@ std::string Adaptive::why_waiting(Time now, TorPair pair) const {
         at_sender ? "transmit" : "receive", at_sender ? pair.src : pair.dst,
         board_.fabric().planner.gain_percent);
   }
-  const std::optional<Proposal> proposal = propose(now, {pair, worth}, true);
+  const std::optional<Proposal> proposal = propose(now, {pair, worth}, kLongAgo);
   search_.take_steps();  // An explanation must not change what the next stage holds.
   if (!proposal)
     return "Its ends have room only on different spines, and no short chain of moves pays for itself.";

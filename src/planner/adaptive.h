@@ -21,38 +21,48 @@ class Adaptive final : public Strategy {
   void set_paused(bool paused) override;
   [[nodiscard]] std::string why_waiting(Time now, TorPair pair) const override;
 
-  void on_need(TorPair pair, Worth worth) override;
+  void on_need(Need need) override;
   void on_need_ended(TorId src, Duration lasted) override { evidence_.need_ended(src, lasted); }
   void on_eased(End end) override {
     if (parked_[end] != 0) eased_.add(end);
   }
-  void on_use_changed(Time now, TorPair pair, bool idle) override { idle_.note(now, pair, idle && !paused_); }
+  void on_use_changed(Time now, TorPair pair, LaneSet lanes, bool idle) override {
+    idle_.note(now, pair, lanes, idle && !paused_);
+  }
 
  private:
+  [[nodiscard]] bool hopeful(Need need) const { return board_.floor(need.pair) < search_.budget(need.worth); }
   [[nodiscard]] bool repays_search(Need need) const;
-  void consider(Need need);
-  [[nodiscard]] std::optional<Proposal> propose(Time now, Need need, bool proven) const;
+  void sift(Need need, Effort& effort);
+  void sift_reported(Effort& effort);
+  bool take_idle_ports(Need& need, Effort& effort);
+  bool enqueue(Need need);
+  [[nodiscard]] std::optional<Proposal> propose(Time now, Need need, Time since) const;
+  std::span<const Need> pick_waiters(End end, auto&& passes);
   void wake(End end, Effort& effort);
-  void prefetch_next_needs() const;
+  void prefetch_queued() const;
   void serve(Need need, Effort& effort);
-  void park(TorPair pair) { parked_[sender(pair.src)] = parked_[receiver(pair.dst)] = 1; }
-  void retry_later(Time now, TorPair pair, Time since);
+  void watch(TorPair pair) { parked_[sender(pair.src)] = parked_[receiver(pair.dst)] = 1; }
+  void keep_waiting(Need need);
+  void retry_later(Time now, Need need, Time since);
   void turn_away(Need need);
   void fill_by_trade(End end, Effort& effort);
   [[nodiscard]] Time proven_at(Time now, const Proposal& proposal, TorPair pair, Time since) const;
-  bool make(const Proposal& proposal, TorPair pair, Time since, Effort& effort);
-  void look_again(Time when, TorPair pair);
+  bool make(const Proposal& proposal, Need need, Time since, Effort& effort);
+  void look_again(Time when, Need need);
 
   Board& board_;
   Staging& staging_;
-
   mutable ChainSearch search_;  // Leaves the board as it was, so explanations may use it.
   TradeSearch trades_;
   Evidence evidence_;
   IdleCircuits idle_;
   bool paused_ = false;
 
-  NeedQueue needs_;
+  std::vector<Need> fresh_;  // Just noted.
+  NeedLine reported_;        // Noted between two drafts, and not looked at yet.
+  NeedQueue needs_;          // Those that compete for ports.
+  std::vector<Need> picked_;
   PairTimers timers_;
   IdVector<End, std::uint8_t> parked_;  // Whether some pair may wait at the end without being in `needs_`.
   EndSet eased_;

@@ -1,19 +1,20 @@
 #include "planner/board.h"
 
+#include "base/prefetch.h"
+
 namespace heliostat::planning {
 namespace {
 
-// Most sets here have no lane or one, and without a target flag std::popcount is a library call.
-std::uint8_t count(LaneSet lanes) {
-  std::uint8_t total = 0;
-  for_each_lane(lanes, [&](Lane) { ++total; });
-  return total;
+Duration flight_time_of(const DemandAwareSpines& spines) {
+  constexpr Duration kControlDelay = 2ms;
+  return (spines.overlapping_moves ? 1 : 2) * spines.reconfiguration + kControlDelay;
 }
 
 }  // namespace
 
 Board::Board(const Fabric& fabric, const Wiring& wiring, Time now)
     : fabric_(fabric),
+      flight_time_(flight_time_of(fabric.demand_aware)),
       demand_(fabric),
       ports_(fabric.tors, lanes()),
       log_(fabric, wiring, now),
@@ -29,62 +30,54 @@ Board::Board(const Fabric& fabric, const Wiring& wiring, Time now)
   }
 }
 
-Rate Board::load(Wire wire) const {
-  if (!holds(tors_[wire.src].demanded, wire.lane) || !lit(wire) || !usable(wire.lane)) return {};
+Rate Board::load_of_demanded(Wire wire) const {
+  if (!lit(wire) || !usable(wire.lane)) return {};
   const PairState state = demand_.state(wire.pair());
-  return demand_.carried(state.rate(), std::max<int>(state.lit, 1));
+  return demand_.carried(state.rate, std::max(state.lit, 1));
 }
 
-Duration Board::flight_time() const {
-  const Duration dark = fabric_.demand_aware.reconfiguration;
-  constexpr Duration kControlDelay = 2ms;
-  return (fabric_.demand_aware.overlapping_moves ? dark : 2 * dark) + kControlDelay;
+// A row takes little computing but several cache misses. So senders are loaded some rows ahead, and
+// receivers, which only the row can name, are priced some rows behind.
+HELIO_INNER_LOOP std::int64_t Board::set_demand(Time now, std::span<const RowView> rows) {
+  constexpr std::size_t kRowsAhead = 4;
+  constexpr std::size_t kMostUnpriced = 48;
+  std::int64_t changes = 0;
+  for_each_ahead<kRowsAhead>(
+      rows, [&](const RowView& row) { prefetch_sender(row.src); },
+      [&](const RowView& row) {
+        demand_.set_row(row, [&](Place place, Rate rate) {
+          // Each call is compiled for its own case.
+          const LaneSet lanes = ports_.lanes_of(place.pair);
+          lanes == 0 ? change_rate(now, place, rate, 0) : change_rate(now, place, rate, lanes);
+          ++changes;
+        });
+        if (receivers_to_price_.size() >= kMostUnpriced) price_receivers();
+      });
+  price_receivers();
+  return changes;
 }
 
-void Board::prefetch_sender(TorId src) const {
-  ports_.prefetch(sender(src));
-  demand_.prefetch(sender(src));
-  log_.prefetch(src);
-  prefetch_line(tors_[src]);
+void Board::change_rate(Time now, Place place, Rate rate, LaneSet lanes) {
+  const TorPair pair = place.pair;
+  PairState state = counted(place, lanes);
+  const int wanted = demand_.wanted(rate);
+  const int wanted_before = demand_.wanted(std::exchange(state.rate, rate));
+  // A need that finds its circuit in place calls for no guess, and counts as proven.
+  if (wanted > wanted_before) state.since = wanted > state.circuits ? now : now - 1h;
+  if (wanted < wanted_before) listener_->on_need_ended(pair.src, now - state.since);
+  demand_.store(place, state);
+  demand_.add_wanted(pair, wanted - wanted_before);
+  if (lanes != 0) {
+    ports_.prefetch(receiver(pair.dst));
+    const Price& price = receivers_to_price_.emplace_back(price_sender(pair, state, lanes));
+    listener_->on_use_changed(now, pair, lanes, price.worth == 0);
+  }
+  note_need(pair, state);
 }
 
-void Board::prefetch_receiver(TorId dst) const {
-  ports_.prefetch(receiver(dst));
-  demand_.prefetch(receiver(dst));
-  log_.prefetch_receiver(dst);
-}
-
-void Board::prefetch_confirmation(Wire wire) const {
-  prefetch_sender(wire.src);
-  log_.prefetch(wire.src, wire.lane);
-  demand_.prefetch(receiver(wire.dst));
-}
-
-void Board::prefetch_holder(End end, Lane lane) const {
-  const TorId peer = ports_.peer(end, lane);
-  if (sends(end)) log_.prefetch(tor_of(end), lane);
-  if (peer == kNoTor) return;
-  ports_.prefetch(facing(end, peer));
-  if (sends(end)) return;
-  log_.prefetch(peer);
-  log_.prefetch(peer, lane);
-  prefetch_line(tors_[peer]);
-}
-
-void Board::set_demand(Time now, const DemandRow& row) {
-  demand_.set_row(row, [&](PairState& state, Rate old_rate) {
-    const TorPair pair{row.src, state.dst};
-    const LaneSet lanes = ports_.lanes_of(pair);
-    state.circuits = count(working(pair, lanes));
-    state.lit = count(working(pair, lanes) & log_.lit(pair.src));
-    const std::int64_t wanted = demand_.wanted(state.rate());
-    const std::int64_t wanted_before = demand_.wanted(old_rate);
-    // A need that finds its circuit in place calls for no guess, and counts as proven.
-    if (wanted > wanted_before) state.since = wanted > state.circuits ? now : now - 1h;
-    if (wanted < wanted_before) listener_->on_need_ended(pair.src, now - state.since);
-    if (lanes != 0) listener_->on_use_changed(now, pair, demand_.worth(state.rate(), state.circuits) == 0);
-    price(pair.src, state, lanes);
-  });
+void Board::price_receivers() {
+  for (const Price& price : receivers_to_price_) apply(price);
+  receivers_to_price_.clear();
 }
 
 void Board::set_stale(TorId tor, bool stale) {
@@ -92,7 +85,7 @@ void Board::set_stale(TorId tor, bool stale) {
   stale_[tor] = stale ? 1 : 0;
   for (Lane lane = 0; lane < lanes(); ++lane) reprice(sender(tor), lane);
   for (const End end : {sender(tor), receiver(tor)}) {
-    update_floor(end);
+    floors_[end] = static_cast<std::int16_t>(stale ? kLocked : ports_.lowest_cost(end));
     if (!stale) listener_->on_eased(end);
   }
 }
@@ -100,6 +93,7 @@ void Board::set_stale(TorId tor, bool stale) {
 void Board::set_usable(Lane lane, bool usable) {
   if (this->usable(lane) == usable) return;
   assign(unusable_, lane, !usable);
+  usable_lanes_ = lanes() - count(unusable_);
   for (const End end : floors_.ids()) reprice(end, lane);
 }
 
@@ -114,32 +108,61 @@ void Board::set_pinned(Wire wire, bool pinned) {
   recount(wire.pair());
 }
 
-bool Board::confirm(Wire wire) {
+void Board::set_ordered(Wire wire) {
+  tors_[wire.src].ordered |= only(wire.lane) & ~log_.lit(wire.src);
+  recount(wire.pair());
+}
+
+HELIO_INNER_LOOP bool Board::confirm(Wire wire) {
   if (!log_.confirm(wire)) return false;
   // Only an operator's circuit changes its price by being lit.
-  if (holds(tors_[wire.src].ordered, wire.lane)) {
+  if (LaneSet& ordered = tors_[wire.src].ordered; holds(ordered, wire.lane)) {
+    ordered &= ~log_.lit(wire.src);
     recount(wire.pair());
   } else {
-    count_circuits(wire.pair(), ports_.lanes_of(wire.pair()));
+    const Place place = demand_.find(wire.pair());
+    demand_.store(place, counted(place, ports_.lanes_of(wire.pair())));
   }
   return true;
 }
 
-void Board::set_ordered(Wire wire) {
-  tors_[wire.src].ordered |= only(wire.lane);
-  recount(wire.pair());
+// Changes who holds the ports, and nothing else. `old_dst` and `old_src` are their peers before.
+inline void Board::rewire(Wire wire, TorId old_dst, TorId old_src) {
+  if (old_dst != kNoTor) ports_.set_peer(receiver(old_dst), wire.lane, kNoTor);
+  if (old_src != kNoTor) {
+    ports_.set_peer(sender(old_src), wire.lane, kNoTor);
+    log_.draft({wire.lane, old_src, kNoTor});
+  }
+  ports_.set_peer(sender(wire.src), wire.lane, wire.dst);
+  if (wire.dst != kNoTor) ports_.set_peer(receiver(wire.dst), wire.lane, wire.src);
+  log_.draft(wire);
 }
 
-void Board::connect(Wire wire) {
-  if (ports_.has(wire)) return;
-  vacate(sender(wire.src), wire.lane, wire.dst != kNoTor);
-  if (wire.dst == kNoTor) return;
-  vacate(receiver(wire.dst), wire.lane, true);
-  ports_.set_peer(sender(wire.src), wire.lane, wire.dst);
-  ports_.set_peer(receiver(wire.dst), wire.lane, wire.src);
+HELIO_INNER_LOOP void Board::connect(Wire wire) {
+  const auto [lane, src, dst] = wire;
+  const TorId old_dst = ports_.peer(sender(src), lane);
+  if (old_dst == dst) return;
+  const TorId old_src = dst == kNoTor ? kNoTor : ports_.peer(receiver(dst), lane);
+  // A port that is about to be taken keeps its price, so that nobody is woken for it.
+  if (old_dst != kNoTor) vacate(receiver(old_dst), {lane, src, old_dst});
+  if (old_src != kNoTor) vacate(sender(old_src), {lane, old_src, dst});
+  const LaneSet lanes = ports_.lanes_of(wire.pair()) | only(lane);
+  rewire(wire, old_dst, old_src);
+  dst == kNoTor ? price_free_port(sender(src), lane) : recount(wire.pair(), lanes);
+}
 
-  log_.draft(wire);
-  recount(wire.pair());
+HELIO_INNER_LOOP std::optional<Worth> Board::connect_over_idle(Place place, Lane lane) {
+  const auto [src, dst] = place.pair;
+  const TorId old_dst = ports_.peer(sender(src), lane);
+  const TorId old_src = ports_.peer(receiver(dst), lane);
+  if (holds(tors_[src].demanded | (old_src == kNoTor ? 0 : tors_[old_src].demanded), lane))
+    return std::nullopt;
+  const LaneSet lanes = ports_.lanes_of(place.pair) | only(lane);
+  rewire({lane, src, dst}, old_dst, old_src);
+  demand_.add_circuit(place);
+  const PairState state = demand_.state(place);
+  apply(price_sender(place.pair, state, lanes));
+  return demand_.unmet(state);
 }
 
 void Board::flush(Time now, LaneSet lanes, Stage& stage) {
@@ -150,44 +173,50 @@ LaneSet Board::working(TorPair pair, LaneSet lanes) const {
   return lanes & ~unusable_ & ~((lanes & ever_stuck_) == 0 ? 0 : tors_[pair.dst].stuck_receivers);
 }
 
-// If the port is about to be `taken`, it keeps its price, so that nobody is woken for it.
-void Board::vacate(End end, Lane lane, bool taken) {
-  const std::optional<Wire> old = ports_.holder(end, lane);
-  if (!old) return;
-
-  tors_[old->src].pinned &= ~only(lane);
-  tors_[old->src].ordered &= ~only(lane);
-  log_.draft({lane, old->src, kNoTor});
-  for (const End freed : {sender(old->src), receiver(old->dst)}) {
-    ports_.set_peer(freed, lane, kNoTor);
-    if (freed != end || !taken) price_free_port(freed, lane);
-  }
-  if (holds(tors_[old->src].demanded, lane)) recount(old->pair());
+// Does the accounts of a circuit that is about to be displaced, which will leave its port at `freed` empty.
+inline void Board::vacate(End freed, Wire old) {
+  TorState& tor = tors_[old.src];
+  const bool demanded = holds(tor.demanded, old.lane);
+  for (LaneSet* lanes : {&tor.pinned, &tor.ordered, &tor.demanded}) *lanes &= ~only(old.lane);
+  if (ports_.cost(freed, old.lane) != 0) price_free_port(freed, old.lane);
+  if (demanded) recount(old.pair(), ports_.lanes_of(old.pair()) & ~only(old.lane));
 }
 
-PairState Board::count_circuits(TorPair pair, LaneSet lanes) {
-  const LaneSet good = working(pair, lanes);
-  return demand_.set_circuits(pair, count(good), count(good & log_.lit(pair.src)));
+// The pair's state, with its circuits taken to be on `lanes`.
+inline PairState Board::counted(Place place, LaneSet lanes) const {
+  const LaneSet good = working(place.pair, lanes);
+  PairState state = demand_.state(place);
+  state.circuits = count(good);
+  state.lit = count(good & log_.lit(place.pair.src));
+  return state;
 }
 
-void Board::recount(TorPair pair) {
-  const LaneSet lanes = ports_.lanes_of(pair);
-  price(pair.src, count_circuits(pair, lanes), lanes);
+void Board::recount(TorPair pair, LaneSet lanes) {
+  const Place place = demand_.find(pair);
+  const PairState state = counted(place, lanes);
+  demand_.store(place, state);
+  if (lanes != 0) apply(price_sender(pair, state, lanes));
+  note_need(pair, state);
 }
 
-void Board::price(TorId src, const PairState& state, LaneSet lanes) {
-  const TorPair pair{src, state.dst};
-  if (const Worth unmet = demand_.unmet(state); unmet > 0) listener_->on_need(pair, unmet);
-  if (lanes == 0) return;
-  TorState& tor = tors_[src];
-  tor.demanded = state.rate() > Rate() ? tor.demanded | lanes : tor.demanded & ~lanes;
-  const LaneSet open = stale(src) ? 0 : working(pair, lanes) & ~tor.pinned & ~(tor.ordered & ~log_.lit(src));
-  const Worth worth = demand_.worth(state.rate(), state.circuits);
-  for_each_lane(lanes, [&](Lane lane) {
-    const Worth cost = holds(open, lane) ? worth : kLocked;
-    set_port(sender(src), lane, pair.dst, cost);
-    set_port(receiver(pair.dst), lane, src, cost);
-  });
+// Returns the price that the receiver's ports are to get.
+inline Board::Price Board::price_sender(TorPair pair, const PairState& state, LaneSet lanes) {
+  TorState& tor = tors_[pair.src];
+  tor.demanded = (tor.demanded & ~lanes) | (state.rate > Rate() ? lanes : 0);
+  const LaneSet open = stale(pair.src) ? 0 : working(pair, lanes) & ~tor.pinned & ~tor.ordered;
+  Price price{sender(pair.src), demand_.worth(state.rate, state.circuits), open, lanes & ~open};
+  apply(price);
+  price.end = receiver(pair.dst);
+  return price;
+}
+
+inline void Board::apply(const Price& price) {
+  if (price.locked != 0) set_costs(price.end, price.locked, kLocked);
+  if (price.open != 0) set_costs(price.end, price.open, price.worth);
+}
+
+inline void Board::note_need(TorPair pair, const PairState& state) {
+  if (const Worth unmet = demand_.unmet(state); unmet > 0) listener_->on_need({pair, unmet});
 }
 
 void Board::reprice(End end, Lane lane) {
@@ -201,24 +230,13 @@ void Board::reprice(End end, Lane lane) {
 void Board::price_free_port(End end, Lane lane) {
   const bool stuck =
       holds(ever_stuck_, lane) && !sends(end) && holds(tors_[tor_of(end)].stuck_receivers, lane);
-  set_port(end, lane, kNoTor, usable(lane) && !stuck ? 0 : kLocked);
+  set_costs(end, only(lane), usable(lane) && !stuck ? 0 : kLocked);
 }
 
-void Board::set_port(End end, Lane lane, TorId peer, Worth cost) {
-  const Worth before = ports_.cost(end, lane);
-  if (cost == before) return;
-  const Worth floor_before = floors_[end];
-  ports_.set(end, lane, peer, cost);
-  if (cost > before) {
-    if (before <= floor_before) update_floor(end);
-  } else if (!stale(tor_of(end))) {
-    floors_[end] = static_cast<std::int16_t>(std::min(cost, floor_before));
-    if (cost <= floor_before) listener_->on_eased(end);
-  }
-}
-
-void Board::update_floor(End end) {
-  floors_[end] = static_cast<std::int16_t>(stale(tor_of(end)) ? kLocked : ports_.lowest_cost(end));
+inline void Board::set_costs(End end, LaneSet lanes, Worth cost) {
+  const Worth lowest = ports_.set_costs(end, lanes, cost);
+  if (stale(tor_of(end))) return;
+  if (cost <= std::exchange(floors_[end], static_cast<std::int16_t>(lowest))) listener_->on_eased(end);
 }
 
 }  // namespace heliostat::planning

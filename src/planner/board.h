@@ -1,6 +1,7 @@
 // The state that every policy plans on: the draft wiring, priced by the demand it serves.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "planner/demand_book.h"
@@ -9,19 +10,20 @@
 
 namespace heliostat::planning {
 
-// Hears what may call for a move. It is called in the middle of an update, so it must only take notes.
+// Hears what may call for a move. It is called in the middle of an update, so it may only take notes, and
+// park the pair that it is told of.
 class BoardListener {
  public:
   virtual ~BoardListener() = default;
 
   // A pair wants another circuit, or may have a better case for it than before.
-  virtual void on_need(TorPair /*pair*/, Worth /*worth*/) {}
+  virtual void on_need(Need /*need*/) {}
   // A pair of `src` wants fewer circuits, this long after it came to want more.
   virtual void on_need_ended(TorId /*src*/, Duration /*lasted*/) {}
   // A port of this end has become cheaper.
   virtual void on_eased(End /*end*/) {}
-  // The demand of a pair with circuits has changed; `idle` if one of them now carries nothing.
-  virtual void on_use_changed(Time /*now*/, TorPair /*pair*/, bool /*idle*/) {}
+  // The demand of a pair with circuits on `lanes` has changed; `idle` if one of them now carries nothing.
+  virtual void on_use_changed(Time /*now*/, TorPair /*pair*/, LaneSet /*lanes*/, bool /*idle*/) {}
 };
 
 // Both ports of a circuit cost what its pair would lose with one circuit fewer, or kLocked.
@@ -46,22 +48,47 @@ class Board {
   }
   [[nodiscard]] bool stale(TorId tor) const { return stale_[tor] != 0; }
   [[nodiscard]] bool usable(Lane lane) const { return !holds(unusable_, lane); }
+  [[nodiscard]] Lane usable_lanes() const { return usable_lanes_; }
   [[nodiscard]] bool lit(Wire wire) const { return holds(log_.lit(wire.src), wire.lane); }
   [[nodiscard]] bool pinned(Wire wire) const { return holds(tors_[wire.src].pinned, wire.lane); }
   [[nodiscard]] bool stuck(Wire wire) const { return holds(tors_[wire.dst].stuck_receivers, wire.lane); }
   // The traffic that would have to go another way if a circuit of the draft went dark.
-  [[nodiscard]] Rate load(Wire wire) const;
+  [[nodiscard]] Rate load(Wire wire) const {
+    return holds(tors_[wire.src].demanded, wire.lane) ? load_of_demanded(wire) : Rate();
+  }
   // From a stage until its circuits should be lit.
-  [[nodiscard]] Duration flight_time() const;
+  [[nodiscard]] Duration flight_time() const { return flight_time_; }
 
   // These start to load what a change will touch, so that cache misses overlap.
-  void prefetch_sender(TorId src) const;
-  void prefetch_receiver(TorId dst) const;
-  void prefetch_confirmation(Wire wire) const;
+  void prefetch_sender(TorId src) const {
+    ports_.prefetch(sender(src));
+    demand_.prefetch_row(src);
+    demand_.prefetch_sums(sender(src));
+    log_.prefetch(src);
+    prefetch_line(tors_[src]);
+  }
+  void prefetch_receiver(TorId dst) const {
+    ports_.prefetch(receiver(dst));
+    demand_.prefetch_sums(receiver(dst));
+    log_.prefetch_receiver(dst);
+  }
   // For displacing what holds a port. Reads the ports of `end`.
-  void prefetch_holder(End end, Lane lane) const;
+  void prefetch_holder(End end, Lane lane) const {
+    const TorId peer = ports_.peer(end, lane);
+    if (peer == kNoTor) return;
+    ports_.prefetch(facing(end, peer));
+    if (sends(end)) return;
+    log_.prefetch(peer);
+    prefetch_line(tors_[peer]);
+  }
+  void prefetch_holders(Wire wire) const {
+    prefetch_holder(sender(wire.src), wire.lane);
+    prefetch_holder(receiver(wire.dst), wire.lane);
+  }
 
-  void set_demand(Time now, const DemandRow& row);
+  // Returns how many pairs have changed.
+  std::int64_t set_demand(Time now, std::span<const RowView> rows);
+  void park(Need need) { demand_.park(need); }
   void set_stale(TorId tor, bool stale);
   void set_usable(Lane lane, bool usable);
   void set_stuck(TorId dst, Lane lane, bool stuck);
@@ -74,27 +101,46 @@ class Board {
 
   // Changes the draft, whatever the ports cost.
   void connect(Wire wire);
+  // The usual move, in a fraction of the time: gives a pair with demand another circuit, on a lane where both
+  // ports cost nothing. Returns what the pair's next circuit is worth, and tells the listener nothing. Does
+  // nothing if a circuit in the way has demand.
+  std::optional<Worth> connect_over_idle(Place place, Lane lane);
   void flush(Time now, LaneSet lanes, Stage& stage);
 
  private:
   struct alignas(32) TorState {
     LaneSet pinned = 0;   // Transmit ports.
-    LaneSet ordered = 0;  // Transmit ports with an operator's circuit.
+    LaneSet ordered = 0;  // Transmit ports with an operator's circuit that is not lit yet.
     LaneSet stuck_receivers = 0;
     LaneSet demanded = 0;  // Transmit ports whose pair has demand. Saves looking the others up.
   };
 
+  // What the ports of one pair cost at one of its ends.
+  struct Price {
+    End end;
+    Worth worth = 0;
+    LaneSet open = 0;
+    LaneSet locked = 0;
+  };
+
+  [[nodiscard]] Rate load_of_demanded(Wire wire) const;
   [[nodiscard]] LaneSet working(TorPair pair, LaneSet lanes) const;
-  void vacate(End end, Lane lane, bool taken);
-  PairState count_circuits(TorPair pair, LaneSet lanes);
-  void recount(TorPair pair);
-  void price(TorId src, const PairState& state, LaneSet lanes);
+  void change_rate(Time now, Place place, Rate rate, LaneSet lanes);
+  void price_receivers();
+  void rewire(Wire wire, TorId old_dst, TorId old_src);
+  void vacate(End freed, Wire old);
+  [[nodiscard]] PairState counted(Place place, LaneSet lanes) const;
+  void recount(TorPair pair) { recount(pair, ports_.lanes_of(pair)); }
+  void recount(TorPair pair, LaneSet lanes);
+  Price price_sender(TorPair pair, const PairState& state, LaneSet lanes);
+  void apply(const Price& price);
+  void note_need(TorPair pair, const PairState& state);
   void reprice(End end, Lane lane);
   void price_free_port(End end, Lane lane);
-  void set_port(End end, Lane lane, TorId peer, Worth cost);
-  void update_floor(End end);
+  void set_costs(End end, LaneSet lanes, Worth cost);
 
   const Fabric& fabric_;
+  Duration flight_time_;
   BoardListener nobody_;
   BoardListener* listener_ = &nobody_;
   DemandBook demand_;
@@ -102,8 +148,10 @@ class Board {
   StageLog log_;
   IdVector<TorId, TorState> tors_;
   IdVector<TorId, std::uint8_t> stale_;
+  std::vector<Price> receivers_to_price_;
   IdVector<End, std::int16_t> floors_;
   LaneSet unusable_ = 0;
+  Lane usable_lanes_ = lanes();
   LaneSet ever_stuck_ = 0;  // Saves looking receivers up for the other lanes.
 };
 

@@ -3,7 +3,6 @@
 namespace heliostat::planning {
 namespace {
 
-constexpr int kMaxShifts = 12;  // Free ones included.
 // A search may take longer the more it can gain: about 400 steps for a full link.
 constexpr Worth kBudgetPerStep = 16;
 constexpr std::int64_t kLeastSteps = 48;
@@ -43,18 +42,12 @@ std::optional<Proposal> ChainSearch::search(Time now, TorPair pair, Worth budget
   return best_;
 }
 
-std::optional<Proposal> ChainSearch::place_directly(TorPair pair, Worth budget) const {
-  const PortTable::Offer offer = ports_.cheapest(pair);
-  if (offer.cost >= budget) return std::nullopt;
-  return Proposal{{{offer.lane, pair.src, pair.dst}}, offer.cost};
-}
-
 // Where several pairs wait, another of them will soon take the port for less than a long chain costs.
 int ChainSearch::paid_shifts_for(TorPair pair) const {
   constexpr std::size_t kFewWaiting = 2;
   const auto most = static_cast<int>(settings_.chain_length);
-  const bool contended = board_.demand().waiting(sender(pair.src)).size() > kFewWaiting ||
-                         board_.demand().waiting(receiver(pair.dst)).size() > kFewWaiting;
+  const bool contended = board_.demand().waiters(sender(pair.src)) > kFewWaiting ||
+                         board_.demand().waiters(receiver(pair.dst)) > kFewWaiting;
   return contended ? std::min(most, 1) : most;
 }
 
@@ -86,7 +79,10 @@ void ChainSearch::try_shifts(End staying, End shifting, Worth spent, Reach reach
   const TorPair pair = pair_of(staying, tor_of(shifting));
   const LaneSet movable = reach.paid_shifts > 0 ? wanted : wanted & board_.log().drafted(shifting);
   const LaneSet lanes = movable & ports_.cheaper_than(staying, best_.cost - least);
-  for_each_lane(lanes, [&](Lane lane) { board_.prefetch_holder(shifting, lane); });
+  for_each_lane(lanes, [&](Lane lane) {
+    board_.prefetch_holder(shifting, lane);
+    board_.log().prefetch(ports_.holder(shifting, lane)->src, lane);
+  });
   for_each_lane(lanes, [&](Lane lane) {
     const Worth evicted = ports_.cost(staying, lane);
     if (least + evicted >= best_.cost || steps_ >= step_limit_) return;

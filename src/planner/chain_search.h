@@ -24,8 +24,6 @@ class ChainSearch {
 
   // The same, of proposals that shift only circuits of the stage in hand.
   std::optional<Proposal> place_among_drafts(Time now, TorPair pair, Worth budget);
-  // The same, of proposals that shift nothing.
-  [[nodiscard]] std::optional<Proposal> place_directly(TorPair pair, Worth budget) const;
 
   // The most that a move which adds `worth` may cost.
   [[nodiscard]] Worth budget(Worth worth) const { return (worth * budget_scale_) >> kScaleBits; }

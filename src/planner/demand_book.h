@@ -2,176 +2,254 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
+#include <array>
 #include <span>
 #include <vector>
 
 #include "base/check.h"
 #include "fabric/demand.h"
 #include "fabric/fabric.h"
+#include "planner/sixteen.h"
+#include "planner/stamped.h"
 #include "planner/wire.h"
 
 namespace heliostat::planning {
 
 struct PairState {
-  TorId dst;
-  std::uint8_t circuits = 0;  // That work or will.
-  std::uint8_t lit = 0;
-  std::int32_t rate_mbps = 0;
+  Rate rate;
+  int circuits = 0;  // That work or will.
+  int lit = 0;
   Time since;  // When it last came to want more circuits.
-
-  [[nodiscard]] Rate rate() const { return Rate(rate_mbps); }
 };
 
-// A pair that wants another circuit, as seen from one of its ends.
+// A pair that has been turned away, as seen from one of its ends.
 struct Waiter {
   TorId peer;
   std::int16_t worth = 0;
 };
 
-// Holds the pairs that have demand, and keeps two views of them up to date: who waits at each end, and how
-// much traffic has no lit circuit.
+// Where a pair's state is kept, until its sender's next row.
+struct Place {
+  TorPair pair;
+  unsigned slot = 0;
+};
+
+// Holds the pairs that have demand, and keeps sums of them for each end. A pair keeps one slot of its
+// sender's row for life, and the lowest free slot is taken first, so a row of up to eight pairs is read in
+// three cache lines.
 class DemandBook {
  public:
   explicit DemandBook(const Fabric& fabric);
 
   // The worth of a pair's `k`-th circuit, from 1.
-  [[nodiscard]] Worth worth(Rate rate, std::int64_t k) const {
-    return static_cast<Worth>((carried(rate, k).value * worth_scale_) >> kScaleBits);
-  }
+  [[nodiscard]] Worth worth(Rate rate, std::int64_t k) const { return worth_of(carried(rate, k)); }
   [[nodiscard]] Rate carried(Rate rate, std::int64_t k) const {
-    return std::clamp(rate - link_ * (k - 1), Rate(), link_);
+    return Rate(std::min(std::max<std::int64_t>(rate.value - (link_.value * (k - 1)), 0), link_.value));
   }
-  [[nodiscard]] std::int64_t wanted(Rate rate) const {
-    return rate < link_ ? std::int64_t{rate >= threshold_} : circuits_wanted(rate, link_, threshold_);
+  [[nodiscard]] int wanted(Rate rate) const {
+    return static_cast<int>(circuits_wanted(rate, link_, threshold_));
   }
   // The worth of a pair's next circuit, or 0 if it wants none.
   [[nodiscard]] Worth unmet(const PairState& state) const {
-    return carried(state.rate(), state.circuits + 1) >= threshold_ ? worth(state.rate(), state.circuits + 1)
-                                                                   : 0;
+    const Rate next = carried(state.rate, state.circuits + 1);
+    return next >= threshold_ ? worth_of(next) : 0;
   }
   [[nodiscard]] Worth unmet(TorPair pair) const { return unmet(state(pair)); }
   // The least that a wanted circuit is worth.
-  [[nodiscard]] Worth threshold() const { return worth(threshold_, 1); }
+  [[nodiscard]] Worth threshold() const { return worth_of(threshold_); }
 
-  [[nodiscard]] std::span<const PairState> row(TorId src) const { return rows_[src].pairs; }
+  [[nodiscard]] Place find(TorPair pair) const { return {pair, rows_[pair.src].slot_of(pair.dst)}; }
   // A pair without demand gives a state of zeros.
-  [[nodiscard]] PairState state(TorPair pair) const;
-  [[nodiscard]] std::span<const Waiter> waiting(End end) const {
-    return {ends_[end].waiting.data(), ends_[end].waiting.size()};
+  [[nodiscard]] PairState state(Place place) const {
+    const Row& row = rows_[place.pair.src];
+    const Stamped<Counts> status = row.status[place.slot];
+    return {row.rates[place.slot], status.value().circuits, status.value().lit, status.time()};
   }
+  [[nodiscard]] PairState state(TorPair pair) const { return state(find(pair)); }
+  // Calls `visit(pair, state)` for each pair of a sender.
+  void for_each_pair(TorId src, auto&& visit) const;
 
+  // Lists a pair at both of its ends, until what it lacks changes. Does nothing if that is no longer `need`.
+  void park(Need need);
+  [[nodiscard]] std::size_t waiters(End end) const {
+    return sends(end) ? static_cast<std::size_t>(count(rows_[tor_of(end)].parked))
+                      : parked_to_[tor_of(end)].size();
+  }
+  // `visit` takes a Need, and must not change who waits at this end.
+  void for_each_waiter(End end, auto&& visit) const;
+
+  // How many circuits all pairs at an end want.
+  [[nodiscard]] std::int64_t wanted(End end) const { return sums_[end].wanted; }
   // Traffic of named pairs beyond their lit circuits.
-  [[nodiscard]] Rate unserved(End end) const { return ends_[end].unserved; }
+  [[nodiscard]] Rate unserved(End end) const { return sums_[end].unserved; }
   [[nodiscard]] Rate total_unserved() const { return total_unserved_; }
-  [[nodiscard]] Rate remainder(TorId tor) const { return extras_[tor].remainder; }
+  [[nodiscard]] Rate remainder(TorId tor) const { return rows_[tor].remainder; }
   [[nodiscard]] Rate total_remainder() const { return total_remainder_; }
-  [[nodiscard]] Bytes free_buffer(TorId tor) const { return extras_[tor].free_buffer; }
+  [[nodiscard]] Bytes free_buffer(TorId tor) const { return rows_[tor].free_buffer; }
 
-  // These start to load what a change will touch. The last three read what the first loads.
-  void prefetch(End end) const {
-    prefetch_line(ends_[end]);
-    if (!sends(end)) return;
-    prefetch_line(rows_[tor_of(end)]);
-    prefetch_line(rows_[tor_of(end)].dsts.back());
+  // These start to load what a change will touch.
+  void prefetch_row(TorId src) const {
+    const Row& row = rows_[src];
+    prefetch_line(row);
+    prefetch_line(row.rates);
+    prefetch_line(row.status);
   }
-  void prefetch_row(TorId src) const;
-  void prefetch_state(TorPair pair) const;
-  void prefetch_waiting(End end) const;
+  void prefetch_sums(End end) const { prefetch_line(sums_[end]); }
+  void prefetch_waiters(End end) const;
 
-  // Visits the receiver of each pair that set_row() would change.
-  void for_each_change(const DemandRow& row, auto&& visit) const;
-  // Replaces a row, except for rates that have hardly moved. For each pair that changes, calls
-  // `revise(state, old_rate)`, which may change all of the state but `dst` and the rate, and must not use the
-  // row.
-  void set_row(const DemandRow& row, auto&& revise);
-  // Returns the pair's new state.
-  PairState set_circuits(TorPair pair, int circuits, int lit);
+  // Takes a new row. For each pair whose rate has moved enough to matter, calls `revise(place, rate)`, which
+  // must store that rate.
+  void set_row(const RowView& row, auto&& revise);
+  // Does nothing for a pair without demand.
+  void store(Place place, const PairState& after);
+  // The same, for a pair that has gained a circuit which is still dark.
+  void add_circuit(Place place);
+  void add_wanted(TorPair pair, int circuits) {
+    sums_[sender(pair.src)].wanted += circuits;
+    sums_[receiver(pair.dst)].wanted += circuits;
+  }
 
  private:
   static constexpr int kScaleBits = 32;
-  static constexpr std::size_t kRoomToGrow = 8;
   static constexpr std::int64_t kRateSteps = 16;
+  static constexpr unsigned kNoSlot = kMaxRowEntries;
 
-  struct alignas(64) Row {
-    Row() { dsts.fill(kNoTor); }
-    [[nodiscard]] std::optional<std::size_t> find(TorId dst) const;
-
-    std::vector<PairState> pairs;            // In rising order of `dst`.
-    std::array<TorId, kMaxRowEntries> dsts;  // Of `pairs`, and then kNoTor.
+  using SlotSet = LaneSet;
+  struct Counts {
+    std::uint8_t circuits;
+    std::uint8_t lit;
   };
-  struct Extras {
+  // The slot kNoSlot stays zero. An odd number of cache lines, so that the first ones use all of a cache's
+  // sets.
+  struct alignas(64) Row {
+    [[nodiscard]] unsigned slot_of(TorId dst) const {
+      const auto among = [&](unsigned from) {
+        return Sixteen::load(&dsts[from]).equal_to(dst.value) << from;
+      };
+      SlotSet found = among(0) | only(kNoSlot);
+      if ((used >> Sixteen::kSize) != 0) found |= among(Sixteen::kSize) | among(2 * Sixteen::kSize);
+      return first(found);
+    }
+
+    SlotSet used = 0;
+    SlotSet parked = 0;
     Rate remainder;
     Bytes free_buffer;
+    std::array<TorId, kMaxRowEntries> dsts;
+    std::array<ShortRate, kMaxRowEntries + 1> rates;
+    std::array<std::int16_t, kMaxRowEntries> parked_worths{};
+    alignas(64) std::array<Stamped<Counts>, kMaxRowEntries + 1> status;
+    std::array<char, 64> padding{};
   };
-  // Three cache lines: with an even number, the first lines would crowd into half of the cache's sets.
-  struct alignas(64) EndState {
+  static_assert(kMaxRowEntries == std::size_t{3} * Sixteen::kSize && sizeof(Row) / 64 % 2 == 1);
+
+  struct Sums {
     Rate unserved;
-    boost::container::small_vector<Waiter, 40> waiting;
+    std::int64_t wanted = 0;
   };
 
+  [[nodiscard]] Worth worth_of(Rate carried) const {
+    return static_cast<Worth>((carried.value * worth_scale_) >> kScaleBits);
+  }
   // Whether a new rate could change a decision. Backlog alone moves most rates a little in every report.
-  [[nodiscard]] bool differs(Rate known, Rate fresh) const {
-    if (known == fresh) return false;
-    const Rate step = std::max(known, fresh) - std::min(known, fresh);
+  [[nodiscard]] bool matters(Rate known, Rate fresh) const {
+    const Rate step(std::abs(known.value - fresh.value));
     return exact_ || step * kRateSteps > std::min(known, link_) || wanted(known) != wanted(fresh);
   }
-  void account(TorId src, const PairState& before, const PairState& after);
-  void set_waiting(End end, TorId peer, Worth before, Worth after);
+  void unpark(Place place);
 
   Rate link_;
   Rate threshold_;
   std::int64_t worth_scale_;
   bool exact_;  // Policies that plan in rounds have no margins, so every change of rate counts.
   IdVector<TorId, Row> rows_;
-  IdVector<TorId, Extras> extras_;
-  IdVector<End, EndState> ends_;
+  IdVector<TorId, std::vector<Waiter>> parked_to_;
+  IdVector<End, Sums> sums_;
   Rate total_unserved_;
   Rate total_remainder_;
 };
 
-void DemandBook::for_each_change(const DemandRow& row, auto&& visit) const {
-  const std::span<const PairState> pairs = rows_[row.src].pairs;
-  auto old = pairs.begin();
-  for (const PairDemand& pair : row.pairs) {
-    for (; old != pairs.end() && old->dst < pair.dst; ++old) visit(old->dst);
-    const bool known = old != pairs.end() && old->dst == pair.dst;
-    if (!known || differs((old++)->rate(), pair.rate)) visit(pair.dst);
-  }
-  for (; old != pairs.end(); ++old) visit(old->dst);
+void DemandBook::for_each_pair(TorId src, auto&& visit) const {
+  const Row& row = rows_[src];
+  for_each_lane(row.used, [&](unsigned slot) {
+    const TorPair pair{src, row.dsts[slot]};
+    visit(pair, state(Place{pair, slot}));
+  });
 }
 
-void DemandBook::set_row(const DemandRow& row, auto&& revise) {
-  HELIO_CHECK(row.pairs.size() <= kMaxRowEntries);
-  total_remainder_ += row.remainder - extras_[row.src].remainder;
-  extras_[row.src] = {row.remainder, row.free_buffer};
-  Row& stored = rows_[row.src];
-  stored.dsts.fill(kNoTor);
-  auto key = stored.dsts.begin();
-
-  const auto change = [&](PairState& state, Rate rate) {
-    const PairState before = state;
-    state.rate_mbps = static_cast<std::int32_t>(rate.value);
-    revise(state, before.rate());
-    account(row.src, before, state);
-  };
-  std::vector<PairState>& pairs = stored.pairs;
-  if (pairs.capacity() == 0) pairs.reserve(row.pairs.size() + kRoomToGrow);
-
-  auto old = pairs.begin();
-  const auto end_pairs_before = [&](TorId dst) {
-    for (; old != pairs.end() && old->dst < dst; old = pairs.erase(old)) change(*old, Rate());
-  };
-  for (const PairDemand& pair : row.pairs) {
-    if (old == pairs.end() || old->dst != pair.dst) [[unlikely]] {
-      end_pairs_before(pair.dst);
-      if (old == pairs.end() || old->dst != pair.dst) old = pairs.insert(old, {.dst = pair.dst});
-    }
-    if (differs(old->rate(), pair.rate)) change(*old, pair.rate);
-    *key++ = pair.dst;
-    ++old;
+void DemandBook::for_each_waiter(End end, auto&& visit) const {
+  const TorId tor = tor_of(end);
+  if (sends(end)) {
+    const Row& row = rows_[tor];
+    for_each_lane(row.parked,
+                  [&](unsigned slot) { visit(Need{{tor, row.dsts[slot]}, row.parked_worths[slot]}); });
+  } else {
+    for (const Waiter waiter : parked_to_[tor]) visit(Need{{waiter.peer, tor}, waiter.worth});
   }
-  end_pairs_before(kNoTor);
+}
+
+void DemandBook::set_row(const RowView& fresh, auto&& revise) {
+  HELIO_CHECK(fresh.pairs.size() <= kMaxRowEntries);
+  Row& row = rows_[fresh.src];
+  total_remainder_ += fresh.remainder - std::exchange(row.remainder, fresh.remainder);
+  row.free_buffer = fresh.free_buffer;
+
+  // Which pairs have changed is hard to predict, so they are picked out without a branch.
+  SlotSet kept = 0;
+  LaneSet changed = 0;  // By position in `fresh`.
+  std::array<unsigned, kMaxRowEntries> slots;
+  for (std::size_t at = 0; at < fresh.pairs.size(); ++at) {
+    const unsigned slot = row.slot_of(fresh.pairs[at].dst);
+    slots[at] = slot;
+    kept |= only(slot);
+    changed |= LaneSet{row.rates[slot] != fresh.pairs[at].rate} << at;
+  }
+  for_each_lane(row.used & ~kept,
+                [&](unsigned slot) { revise(Place{{fresh.src, row.dsts[slot]}, slot}, Rate()); });
+  for_each_lane(changed, [&](std::size_t at) {
+    const PairDemand pair = fresh.pairs[at];
+    unsigned slot = slots[at];
+    if (slot == kNoSlot) {
+      slot = first(~row.used);
+      row.used |= only(slot);
+      row.dsts[slot] = pair.dst;
+    } else if (!matters(row.rates[slot], pair.rate)) {
+      return;
+    }
+    revise(Place{{fresh.src, pair.dst}, slot}, Rate(pair.rate));
+  });
+}
+
+inline void DemandBook::store(Place place, const PairState& after) {
+  if (place.slot == kNoSlot) return;
+  const PairState before = state(place);
+  const auto beyond_lit = [&](const PairState& state) {
+    return Rate(std::max<std::int64_t>(state.rate.value - (link_.value * state.lit), 0));
+  };
+  const Rate more_unserved = beyond_lit(after) - beyond_lit(before);
+  total_unserved_ += more_unserved;
+  sums_[sender(place.pair.src)].unserved += more_unserved;
+  sums_[receiver(place.pair.dst)].unserved += more_unserved;
+
+  Row& row = rows_[place.pair.src];
+  if (holds(row.parked, place.slot) && unmet(after) != row.parked_worths[place.slot]) unpark(place);
+  row.rates[place.slot] = after.rate;
+  if (after.rate == Rate()) {
+    row.status[place.slot] = {};
+    row.dsts[place.slot] = kNoTor;
+    row.used &= ~only(place.slot);
+  } else {
+    row.status[place.slot] = {
+        {static_cast<std::uint8_t>(after.circuits), static_cast<std::uint8_t>(after.lit)}, after.since};
+  }
+}
+
+inline void DemandBook::add_circuit(Place place) {
+  Row& row = rows_[place.pair.src];
+  const Stamped<Counts> before = row.status[place.slot];
+  row.status[place.slot] = {{static_cast<std::uint8_t>(before.value().circuits + 1), before.value().lit},
+                            before.time()};
+  if (holds(row.parked, place.slot)) unpark(place);
 }
 
 }  // namespace heliostat::planning

@@ -28,5 +28,7 @@ inline constexpr std::int64_t kWorkPerSearchStep = 3;
 inline constexpr std::int64_t kWorkPerTrade = 12;
 // Drafting a wire, repricing what it displaces, and putting it in a stage.
 inline constexpr std::int64_t kWorkPerWire = 10;
+// The same, need included, for a wire that displaces only idle circuits.
+inline constexpr std::int64_t kWorkPerIdleWire = 6;
 
 }  // namespace heliostat::planning

@@ -19,7 +19,7 @@ std::string_view condition_of(const Board& board, Wire wire) {
 
 std::string describe_pair(const Board& board, TorPair pair) {
   const Fabric& fabric = board.fabric();
-  const Rate rate = board.demand().state(pair).rate();
+  const Rate rate = board.demand().state(pair).rate;
   const std::int64_t wanted = board.demand().wanted(rate);
   std::string text =
       fmt::format("ToR {} reports {:.1f} Gb/s for ToR {}, ", pair.src, in_gbps(rate), pair.dst);

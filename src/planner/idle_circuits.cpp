@@ -9,8 +9,8 @@ IdleCircuits::IdleCircuits(Board& board)
   called_off_.assign(board.fabric().tors, nobody);
 }
 
-void IdleCircuits::note(Time now, TorPair pair, bool idle) {
-  if (idle && (board_.ports().lanes_of(pair) & ~board_.log().lit(pair.src)) != 0) abandoned_.push_back(pair);
+void IdleCircuits::note(Time now, TorPair pair, LaneSet lanes, bool idle) {
+  if (idle && (lanes & ~board_.log().lit(pair.src)) != 0) abandoned_.push_back(pair);
   if (release_after_ == 0s) return;
   if (!idle) {
     idle_since_.erase(pair);

@@ -18,8 +18,8 @@ class IdleCircuits {
  public:
   explicit IdleCircuits(Board& board);
 
-  // Whether any circuit of the pair now carries nothing.
-  void note(Time now, TorPair pair, bool idle);
+  // Whether any of the pair's circuits, which are on `lanes`, now carries nothing.
+  void note(Time now, TorPair pair, LaneSet lanes, bool idle);
   void release(Effort& effort);
 
  private:

@@ -11,9 +11,27 @@
 
 namespace heliostat::planning {
 
-struct Need {
-  TorPair pair;
-  Worth worth = 0;
+// Needs in the order that they came.
+class NeedLine {
+ public:
+  [[nodiscard]] bool empty() const { return next_ == needs_.size(); }
+  // Empties `more`.
+  void append(std::vector<Need>& more) {
+    if (2 * next_ >= needs_.size()) {
+      needs_.erase(needs_.begin(), needs_.begin() + static_cast<std::ptrdiff_t>(std::exchange(next_, 0)));
+    }
+    needs_.insert(needs_.end(), more.begin(), more.end());
+    more.clear();
+  }
+  // The need that would come `ahead` pops after the next.
+  [[nodiscard]] const Need* peek(std::size_t ahead) const {
+    return next_ + ahead < needs_.size() ? &needs_[next_ + ahead] : nullptr;
+  }
+  Need pop() { return needs_[next_++]; }
+
+ private:
+  std::vector<Need> needs_;
+  std::size_t next_ = 0;
 };
 
 // Gives the pair of highest priority first, to within about 5%, in constant time. Pairs of like priority keep

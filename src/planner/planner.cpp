@@ -1,11 +1,11 @@
 #include "planner/planner.h"
 
+#include "base/prefetch.h"
 #include "planner/adaptive.h"
 #include "planner/baselines/greedy.h"
 #include "planner/baselines/helios.h"
 #include "planner/baselines/none.h"
 #include "planner/explain.h"
-#include "planner/inbox.h"
 #include "planner/targets.h"
 
 namespace heliostat {
@@ -37,20 +37,32 @@ class StagedPlanner final : public Planner {
       : fabric_(fabric),
         board_(fabric, wiring, now),
         staging_(board_),
-        inbox_(board_, staging_),
         targets_(board_, staging_),
         strategy_(make_strategy(board_, staging_)),
         next_turn_(now) {
     board_.listen(*strategy_);
   }
 
-  void set_demand(Time now, const DemandRow& row) override { inbox_.add_row(now, row); }
+  void set_demand(Time now, std::span<const RowView> rows) override {
+    work_on_news_ += (kWorkPerRow * std::ssize(rows)) + (kWorkPerChangedPair * board_.set_demand(now, rows));
+  }
   void set_stale(TorId tor, bool stale) override { board_.set_stale(tor, stale); }
   void set_usable(SpineId spine, bool usable) override {
     if (is_lane(spine)) board_.set_usable(board_.log().lane_of(spine), usable);
   }
-  void lit(Time /*now*/, const Circuit& circuit) override {
-    if (is_lane(circuit.spine)) inbox_.add_lit(wire_of(circuit));
+  void lit(std::span<const Circuit> circuits) override {
+    for_each_ahead<8>(
+        circuits,
+        [&](const Circuit& circuit) {
+          if (!is_lane(circuit.spine)) return;
+          board_.prefetch_sender(circuit.src);
+          board_.log().prefetch(circuit.src, wire_of(circuit).lane);
+          board_.demand().prefetch_sums(receiver(circuit.dst));
+        },
+        [&](const Circuit& circuit) {
+          if (is_lane(circuit.spine) && board_.confirm(wire_of(circuit))) staging_.lit(wire_of(circuit));
+        });
+    work_on_news_ += kWorkPerLit * std::ssize(circuits);
   }
   void set_stuck(Time /*now*/, const Circuit& circuit, bool stuck) override {
     if (is_lane(circuit.spine)) board_.set_stuck(circuit.dst, wire_of(circuit).lane, stuck);
@@ -67,7 +79,6 @@ class StagedPlanner final : public Planner {
   [[nodiscard]] std::size_t target_left() const override { return targets_.left(); }
 
   Plan plan(Time now) override {
-    inbox_.deliver();
     // Targets get half the work at most, so that a long rollout cannot starve the policy.
     const std::int64_t limit = fabric_.planner.work_per_stage * (behind_ ? kCatchUpFactor : 1);
     Effort effort{now, limit / 2};
@@ -81,7 +92,7 @@ class StagedPlanner final : public Planner {
     targets_.flushed(lanes);
     if (board_.log().touched_lanes() != 0) effort.resume_at(next_turn_);
     plan.stage.blackout = !plan.stage.changes.empty() && (plan.stage.blackout || by_whole_spines());
-    plan.work = static_cast<std::uint64_t>(effort.work + inbox_.take_work());
+    plan.work = static_cast<std::uint64_t>(effort.work + std::exchange(work_on_news_, 0));
     plan.next = effort.next;
     return plan;
   }
@@ -95,9 +106,7 @@ class StagedPlanner final : public Planner {
   }
 
  private:
-  [[nodiscard]] bool is_lane(SpineId spine) const {
-    return spine.value < fabric_.spine_count() && fabric_.kind_of(spine) == SpineKind::kDemandAware;
-  }
+  [[nodiscard]] bool is_lane(SpineId spine) const { return board_.log().lane_of(spine) < board_.lanes(); }
   [[nodiscard]] Wire wire_of(const auto& circuit) const {
     return {board_.log().lane_of(circuit.spine), circuit.src, circuit.dst};
   }
@@ -127,7 +136,7 @@ class StagedPlanner final : public Planner {
       return touched;
     }
     const LaneSet later = touched & ~(only(last_lane_) | (only(last_lane_) - 1));
-    last_lane_ = static_cast<Lane>(std::countr_zero(later != 0 ? later : touched));
+    last_lane_ = first(later != 0 ? later : touched);
     next_turn_ = effort.now + board_.flight_time();
     return only(last_lane_);
   }
@@ -145,9 +154,9 @@ class StagedPlanner final : public Planner {
   const Fabric& fabric_;
   Board board_;
   Staging staging_;
-  Inbox inbox_;
   Targets targets_;
   std::unique_ptr<Strategy> strategy_;
+  std::int64_t work_on_news_ = 0;  // Since the last plan.
   bool paused_ = false;
   bool behind_ = false;  // The last plan ran out of work units.
 

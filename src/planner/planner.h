@@ -26,13 +26,13 @@ class Planner {
   virtual ~Planner() = default;
 
   // A ToR has no demand, and is not stale, until its first row.
-  virtual void set_demand(Time now, const DemandRow& row) = 0;
+  virtual void set_demand(Time now, std::span<const RowView> rows) = 0;
   // Nothing is built from or to a stale ToR, and the circuits that it sends on are not evicted.
   virtual void set_stale(TorId tor, bool stale) = 0;
   // The circuits of an unusable spine carry nothing, and no new one is put there.
   virtual void set_usable(SpineId spine, bool usable) = 0;
-  // The switch has lit a planned circuit.
-  virtual void lit(Time now, const Circuit& circuit) = 0;
+  // A switch has lit these planned circuits.
+  virtual void lit(std::span<const Circuit> circuits) = 0;
   // A planned circuit waits for a release from a ToR that does not answer; its demand is better served
   // elsewhere. Its receive port stays out of use until the call is repeated with `stuck` false.
   virtual void set_stuck(Time now, const Circuit& circuit, bool stuck) = 0;

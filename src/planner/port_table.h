@@ -3,15 +3,12 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
+#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <vector>
 
+#include "planner/sixteen.h"
 #include "planner/wire.h"
-
-#ifdef __SSE2__
-#include <emmintrin.h>
-#endif
 
 namespace heliostat::planning {
 
@@ -24,16 +21,13 @@ class PortTable {
   };
 
   // Every port starts free.
-  PortTable(std::size_t tors, std::size_t lanes)
-      : blocks_per_end_(std::max<std::size_t>(1, (lanes + kBlockLanes - 1) / kBlockLanes)) {
-    std::vector<Block> fresh(blocks_per_end_);
-    for (std::size_t lane = 0; lane < blocks_per_end_ * kBlockLanes; ++lane) {
-      fresh[lane / kBlockLanes].cost[lane % kBlockLanes] = lane < lanes ? 0 : kLocked;
-      fresh[lane / kBlockLanes].peer[lane % kBlockLanes] = kNoTor;
+  PortTable(std::size_t tors, std::size_t lanes) : ends_(2 * tors), lanes_(lanes) {
+    for (std::size_t from = 0; from == 0 || from < lanes; from += kBlockLanes) {
+      Block fresh{};
+      fresh.peer.fill(kNoTor);
+      for (std::size_t at = 0; at < kBlockLanes; ++at) fresh.cost[at] = from + at < lanes ? 0 : kLocked;
+      blocks_.insert(blocks_.end(), ends_, fresh);
     }
-    blocks_.reserve(2 * tors * blocks_per_end_);
-    for (std::size_t end = 0; end < 2 * tors; ++end)
-      blocks_.insert(blocks_.end(), fresh.begin(), fresh.end());
   }
 
   [[nodiscard]] TorId peer(End end, Lane lane) const { return block(end, lane).peer[lane % kBlockLanes]; }
@@ -52,35 +46,49 @@ class PortTable {
     ports.cost[lane % kBlockLanes] = static_cast<std::int16_t>(cost);
   }
 
-  void set_peer(End end, Lane lane, TorId peer) { set(end, lane, peer, cost(end, lane)); }
+  void set_peer(End end, Lane lane, TorId peer) { blocks_[index(end, lane)].peer[lane % kBlockLanes] = peer; }
+  // Returns the end's lowest cost afterwards.
+  Worth set_costs(End end, LaneSet lanes, Worth cost) {
+    return least([=, this](Lane lane) {
+      const Sixteen changed = costs(end, lane).with(lanes >> lane, cost);
+      changed.store(blocks_[index(end, lane)].cost.data());
+      return changed;
+    });
+  }
 
   void prefetch(End end) const { prefetch_line(block(end, 0)); }
 
   // The lanes on which a pair has circuits.
   [[nodiscard]] LaneSet lanes_of(TorPair pair) const {
-    const auto dst = static_cast<std::int16_t>(pair.dst.value);
-    return select([&](Lane lane) { return load(block(sender(pair.src), lane).peer, lane) == dst; });
+    return select([=, this](Lane lane) {
+      return Sixteen::load(block(sender(pair.src), lane).peer.data()).equal_to(pair.dst.value);
+    });
   }
   [[nodiscard]] LaneSet cheaper_than(End end, Worth limit) const {
-    const auto bound = static_cast<std::int16_t>(std::clamp(limit, 0, kLocked));
-    return select([&](Lane lane) { return costs(end, lane) < bound; });
+    return select([=, this](Lane lane) { return costs(end, lane).less_than(std::clamp(limit, 0, kLocked)); });
   }
   [[nodiscard]] Worth lowest_cost(End end) const {
-    return least([&](Lane lane) { return costs(end, lane); });
+    return least([=, this](Lane lane) { return costs(end, lane); });
+  }
+  // The lanes on which a pair's two ports cost nothing.
+  [[nodiscard]] LaneSet free_for(TorPair pair) const {
+    return select([=, this](Lane lane) { return costs(pair, lane).equal_to(0); });
+  }
+  // Whether a pair's two ports cost less than `limit` together on some lane.
+  [[nodiscard]] bool costs_under(TorPair pair, Worth limit) const {
+    return select([=, this](Lane lane) { return costs(pair, lane).less_than(limit); }) != 0;
+  }
+  [[nodiscard]] Worth cheapest_cost(TorPair pair) const {
+    return least([=, this](Lane lane) { return costs(pair, lane); });
   }
   // The lane on which a pair's two ports cost least together; the lowest such.
   [[nodiscard]] Offer cheapest(TorPair pair) const {
-    const auto sum = [&](Lane lane) {
-      return costs(sender(pair.src), lane) + costs(receiver(pair.dst), lane);
-    };
-    const std::int16_t cost = least(sum);
-    return {static_cast<Lane>(std::countr_zero(select([&](Lane lane) { return sum(lane) == cost; }))), cost};
+    const Worth cost = cheapest_cost(pair);
+    return {first(select([=, this](Lane lane) { return costs(pair, lane).equal_to(cost); })), cost};
   }
 
  private:
-  static constexpr std::size_t kBlockLanes = 16;
-  static constexpr Lane kVectorLanes = 8;
-  using Vector = std::int16_t __attribute__((vector_size(2 * kVectorLanes)));
+  static constexpr std::size_t kBlockLanes = Sixteen::kSize;
 
   struct alignas(64) Block {
     std::array<std::int16_t, kBlockLanes> cost;
@@ -88,50 +96,38 @@ class PortTable {
   };
 
   [[nodiscard]] std::size_t index(End end, Lane lane) const {
-    return (end.value * blocks_per_end_) + (lane / kBlockLanes);
+    return end.value + (lane / kBlockLanes * ends_);
   }
   [[nodiscard]] const Block& block(End end, Lane lane) const { return blocks_[index(end, lane)]; }
-  [[nodiscard]] Vector costs(End end, Lane lane) const { return load(block(end, lane).cost, lane); }
-
-  static Vector load(const auto& values, Lane lane) {
-    Vector vector;
-    std::memcpy(&vector, &values[lane % kBlockLanes], sizeof vector);
-    return vector;
+  [[nodiscard]] Sixteen costs(End end, Lane lane) const {
+    return Sixteen::load(block(end, lane).cost.data());
   }
-  static Vector smaller(Vector a, Vector b) { return a < b ? a : b; }
+  [[nodiscard]] Sixteen costs(TorPair pair, Lane lane) const {
+    return costs(sender(pair.src), lane) + costs(receiver(pair.dst), lane);
+  }
 
-  // One bit for each element of two comparison results.
-  static LaneSet bits(Vector low, Vector high) {
-#ifdef __SSE2__
-    return static_cast<LaneSet>(
-        _mm_movemask_epi8(_mm_packs_epi16(std::bit_cast<__m128i>(low), std::bit_cast<__m128i>(high))));
-#else
+  // Both take a function of the first lane of a block. Few fabrics have a second, so that code is kept apart.
+  [[nodiscard, gnu::always_inline]] LaneSet select(auto test) const {
+    return lanes_ <= kBlockLanes ? test(0) : select_from_all(test);
+  }
+  [[nodiscard, gnu::always_inline]] Worth least(auto values) const {
+    return lanes_ <= kBlockLanes ? values(0).least() : least_of_all(values);
+  }
+  [[nodiscard, gnu::noinline, gnu::cold]] LaneSet select_from_all(auto test) const {
     LaneSet set = 0;
-    for (Lane i = 0; i < kVectorLanes; ++i) set |= LaneSet((low[i] & 1) | (high[i] & 0x100)) << i;
-    return set;
-#endif
-  }
-
-  // Both take a function from a lane to a vector for the eight lanes that start there.
-  [[nodiscard]] LaneSet select(auto&& test) const {
-    LaneSet set = bits(test(0), test(kVectorLanes));
-    for (Lane lane = kBlockLanes; lane < blocks_per_end_ * kBlockLanes; lane += kBlockLanes) {
-      set |= bits(test(lane), test(lane + kVectorLanes)) << lane;
-    }
+    for (Lane lane = 0; lane < lanes_; lane += kBlockLanes) set |= test(lane) << lane;
     return set;
   }
-  [[nodiscard]] std::int16_t least(auto&& values) const {
-    Vector low = smaller(values(0), values(kVectorLanes));
-    for (Lane lane = kBlockLanes; lane < blocks_per_end_ * kBlockLanes; lane += kVectorLanes) {
-      low = smaller(low, values(lane));
-    }
-    low = smaller(low, __builtin_shufflevector(low, low, 4, 5, 6, 7, 0, 1, 2, 3));
-    low = smaller(low, __builtin_shufflevector(low, low, 2, 3, 0, 1, 6, 7, 4, 5));
-    return std::min<std::int16_t>(low[0], low[1]);
+  [[nodiscard, gnu::noinline, gnu::cold]] Worth least_of_all(auto values) const {
+    Worth low = values(0).least();
+    for (Lane lane = kBlockLanes; lane < lanes_; lane += kBlockLanes)
+      low = std::min(low, values(lane).least());
+    return low;
   }
 
-  std::size_t blocks_per_end_;
-  std::vector<Block> blocks_;
+  std::size_t ends_;
+  std::size_t lanes_;
+  std::vector<Block> blocks_;  // The first sixteen lanes of every end, then the next.
 };
 
 // Tries wires out on a table, and puts everything back when it goes out of scope. Trials nest.

@@ -5,31 +5,12 @@ namespace heliostat::planning {
 StageLog::StageLog(const Fabric& fabric, const Wiring& wiring, Time now)
     : first_spine_(fabric.first_spine(SpineKind::kDemandAware)),
       senders_(fabric.tors),
-      drafts_(fabric.tors),
       drafted_to_(fabric.tors),
       touched_(fabric.demand_aware.spines) {
   slots_.reserve(fabric.tors * touched_.size());
   for (const TorId src : senders_.ids()) {
     for (const SpineId spine : wiring.spines()) slots_.emplace_back(wiring[spine].dst_of(src), now - 1h);
   }
-}
-
-void StageLog::draft(Wire wire) {
-  LaneSet& drafted = senders_[wire.src].drafted;
-  const bool differs = !staged(wire);
-  if (wire.dst != kNoTor) assign(drafted_to_[wire.dst], wire.lane, differs);
-  if (differs == holds(drafted, wire.lane)) return;
-  assign(drafted, wire.lane, differs);
-  drafts_[wire.src] += differs ? 1 : -1;
-  touched_[wire.lane].push_back(wire.src);
-  touched_lanes_ |= only(wire.lane);
-}
-
-bool StageLog::confirm(Wire wire) {
-  LaneSet& confirmed = senders_[wire.src].confirmed;
-  if (holds(confirmed, wire.lane) || !staged(wire)) return false;
-  confirmed |= only(wire.lane);
-  return true;
 }
 
 void StageLog::flush(Time now, Lane lane, const PortTable& draft, std::vector<Change>& changes) {
@@ -42,10 +23,9 @@ void StageLog::flush(Time now, Lane lane, const PortTable& draft, std::vector<Ch
     if (!holds(state.drafted, lane)) continue;
     state.drafted &= ~only(lane);
     state.confirmed &= ~only(lane);
-    --drafts_[src];
     const TorId dst = draft.peer(sender(src), lane);
     if (dst != kNoTor) drafted_to_[dst] &= ~only(lane);
-    const TorId old_dst = std::exchange(slots_[index(src, lane)], {dst, now}).dst();
+    const TorId old_dst = std::exchange(slots_[index(src, lane)], {dst, now}).value();
     // A circuit whose receive port goes to another sender is displaced without a word.
     if (dst != kNoTor || draft.peer(receiver(old_dst), lane) == kNoTor)
       changes.push_back({spine_of(lane), src, dst});

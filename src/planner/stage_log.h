@@ -5,6 +5,7 @@
 
 #include "fabric/wiring.h"
 #include "planner/port_table.h"
+#include "planner/stamped.h"
 
 namespace heliostat::planning {
 
@@ -18,10 +19,22 @@ class StageLog {
   [[nodiscard]] Lane lane_of(SpineId spine) const { return static_cast<Lane>(spine.value - first_spine_); }
   [[nodiscard]] SpineId spine_of(Lane lane) const { return SpineId(first_spine_ + lane); }
 
-  // The draft now has `wire` on its transmit port.
-  void draft(Wire wire);
+  // The draft now has `wire` on its transmit port, where it had something else.
+  void draft(Wire wire) {
+    LaneSet& drafted = senders_[wire.src].drafted;
+    const bool differs = !holds(drafted, wire.lane) || !staged(wire);
+    if (wire.dst != kNoTor) assign(drafted_to_[wire.dst], wire.lane, differs);
+    if (!holds(drafted, wire.lane)) touched_[wire.lane].push_back(wire.src);
+    assign(drafted, wire.lane, differs);
+    touched_lanes_ |= only(wire.lane);
+  }
   // Returns whether this is news about a staged circuit.
-  bool confirm(Wire wire);
+  bool confirm(Wire wire) {
+    LaneSet& confirmed = senders_[wire.src].confirmed;
+    if (holds(confirmed, wire.lane) || !staged(wire)) return false;
+    confirmed |= only(wire.lane);
+    return true;
+  }
   // Appends the changes that bring a lane up to the draft.
   void flush(Time now, Lane lane, const PortTable& draft, std::vector<Change>& changes);
 
@@ -35,11 +48,11 @@ class StageLog {
   }
   [[nodiscard]] LaneSet lit(TorId src) const { return senders_[src].confirmed & ~senders_[src].drafted; }
   [[nodiscard]] bool mostly_drafted(TorId src) const {
-    return std::size_t{2} * drafts_[src] > touched_.size();
+    return count(drafted(src)) > std::ssize(touched_) / 2;
   }
   // How long ago the circuit was staged; zero for one that is only drafted.
   [[nodiscard]] Duration age(Time now, Wire wire) const {
-    return holds(drafted(wire.src), wire.lane) ? 0s : now - slot(wire.src, wire.lane).staged_at();
+    return holds(drafted(wire.src), wire.lane) ? 0s : now - slot(wire.src, wire.lane).time();
   }
 
   // Start to load what the calls above read about a sender, a receiver, or a transmit port.
@@ -52,27 +65,14 @@ class StageLog {
     LaneSet drafted = 0;
     LaneSet confirmed = ~LaneSet{0};
   };
-  // What was last staged on a transmit port, and when. Eight share a cache line.
-  class Slot {
-   public:
-    Slot(TorId dst, Time staged_at)
-        : ticks_(staged_at.time_since_epoch().count() >> kTickBits), dst_(dst.value) {}
-    [[nodiscard]] TorId dst() const { return TorId(dst_); }
-    [[nodiscard]] Time staged_at() const { return Time(Duration(std::int64_t{ticks_} << kTickBits)); }
-
-   private:
-    static constexpr int kTickBits = 16;  // Ticks of 66 microseconds.
-    std::int64_t ticks_ : 64 - kTickBits;
-    std::uint64_t dst_ : kTickBits;
-  };
+  using Slot = Stamped<TorId>;  // What was last staged on a transmit port, and when.
 
   [[nodiscard]] std::size_t index(TorId src, Lane lane) const { return (src.value * touched_.size()) + lane; }
   [[nodiscard]] const Slot& slot(TorId src, Lane lane) const { return slots_[index(src, lane)]; }
-  [[nodiscard]] bool staged(Wire wire) const { return slot(wire.src, wire.lane).dst() == wire.dst; }
+  [[nodiscard]] bool staged(Wire wire) const { return slot(wire.src, wire.lane).value() == wire.dst; }
 
   std::size_t first_spine_;
   IdVector<TorId, Sender> senders_;
-  IdVector<TorId, std::uint8_t> drafts_;  // The size of each `drafted`.
   IdVector<TorId, LaneSet> drafted_to_;
   std::vector<Slot> slots_;
   std::vector<std::vector<TorId>> touched_;  // By lane. May name a sender twice, or one that is unchanged.

@@ -25,7 +25,7 @@ std::int64_t mean_hops_percent(std::int64_t tors, std::int64_t degree) {
 Staging::Staging(const Board& board)
     : board_(board),
       settings_(board.fabric().planner),
-
+      first_holds_(board.fabric().tors * board.lanes()),
       dark_ports_(2 * board.fabric().tors) {
   const Fabric& fabric = board.fabric();
   const auto tors = static_cast<std::int64_t>(fabric.tors);
@@ -40,17 +40,17 @@ Staging::Staging(const Board& board)
 bool Staging::admit(Time now, std::span<const Wire> move, Time since) {
   if (settings_.rollout != RolloutMode::kLoadAware && settings_.rollout != RolloutMode::kFixedWaves)
     return true;
-  const Victims victims = victims_of(move);
-  if (victims.empty()) return true;
-  if (settings_.rollout == RolloutMode::kFixedWaves) return join_wave(now, std::ssize(victims));
+  find_victims(move);
+  if (victims_.empty()) return true;
+  if (settings_.rollout == RolloutMode::kFixedWaves) return join_wave(now, std::ssize(victims_));
 
   expire_holds(now);
-  if (!fits(victims, now - since >= settings_.stage_deadline)) return false;
+  if (!fits(now - since >= settings_.stage_deadline)) return false;
   // A disconnection is never reported lit, and a report can be lost with a switch, so holds also expire.
   const Port awaited{sender(move.back().src), move.back().lane};
   const Time expires = now + (move.back().dst == kNoTor ? 1 : 3) * board_.flight_time();
-  first_hold_[awaited] = holds_gone_ + holds_.size();
-  for (const Victim& victim : victims) {
+  first_hold(awaited) = holds_gone_ + static_cast<std::uint32_t>(holds_.size());
+  for (const Victim& victim : victims_) {
     holds_.push_back({awaited, victim.wire.pair(), expires});
     ++dark_ports_[sender(victim.wire.src)];
     ++dark_ports_[receiver(victim.wire.dst)];
@@ -59,37 +59,38 @@ bool Staging::admit(Time now, std::span<const Wire> move, Time since) {
   return true;
 }
 
+std::uint32_t& Staging::first_hold(Port port) {
+  return first_holds_[(std::size_t{tor_of(port.end).value} * board_.lanes()) + port.lane];
+}
+
 void Staging::lit(Wire wire) {
+  if (dark_circuits_ == 0) return;
   const Port port{sender(wire.src), wire.lane};
-  const auto first = first_hold_.find(port);
-  if (first == first_hold_.end()) return;
-  for (std::size_t at = first->second - holds_gone_; at < holds_.size() && holds_[at].awaited == port; ++at) {
+  for (std::uint32_t at = first_hold(port) - holds_gone_; at < holds_.size() && holds_[at].awaited == port;
+       ++at)
     close(holds_[at]);
-  }
-  first_hold_.erase(first);
 }
 
 void Staging::expire_holds(Time now) {
   for (; !holds_.empty() && (!holds_.front().open || holds_.front().expires <= now); ++holds_gone_) {
     close(holds_.front());
-    const auto first = first_hold_.find(holds_.front().awaited);
-    if (first != first_hold_.end() && first->second == holds_gone_) first_hold_.erase(first);
     holds_.pop_front();
   }
 }
 
-Staging::Victims Staging::victims_of(std::span<const Wire> move) const {
-  Victims victims;
+void Staging::find_victims(std::span<const Wire> move) {
+  victims_.clear();
   const auto add = [&](End end, Lane lane) {
     const std::optional<Wire> old = board_.ports().holder(end, lane);
-    if (!old || std::ranges::count(victims, *old, &Victim::wire) > 0) return;
-    if (const Rate load = board_.load(*old); load > Rate()) victims.push_back({*old, load});
+    if (!old) return;
+    const Rate load = board_.load(*old);
+    if (load > Rate() && std::ranges::count(victims_, *old, &Victim::wire) == 0)
+      victims_.push_back({*old, load});
   };
   for (const Wire& wire : move) {
     add(sender(wire.src), wire.lane);
     if (wire.dst != kNoTor) add(receiver(wire.dst), wire.lane);
   }
-  return victims;
 }
 
 bool Staging::join_wave(Time now, std::int64_t count) {
@@ -103,22 +104,23 @@ bool Staging::join_wave(Time now, std::int64_t count) {
 }
 
 // A move cannot be split, so one that alone exceeds a cap passes it when nothing else there is dark.
-bool Staging::fits(const Victims& victims, bool overdue) const {
-  if (dark_circuits_ > 0 && dark_circuits_ + std::ssize(victims) > fabric_cap_) return false;
+bool Staging::fits(bool overdue) const {
+  if (dark_circuits_ > 0 && dark_circuits_ + std::ssize(victims_) > fabric_cap_) return false;
+  const Spare shared = spare();
   const auto fits_at = [&](End end) {
     std::int64_t ports = 0;
     Rate load;
-    for (const Victim& victim : victims) {
+    for (const Victim& victim : victims_) {
       if (sender(victim.wire.src) != end && receiver(victim.wire.dst) != end) continue;
       ++ports;
       load += victim.load;
     }
-    return dark_ports_[end] + ports <= settings_.dark_ports_per_tor && load <= room(end);
+    return dark_ports_[end] + ports <= settings_.dark_ports_per_tor && has_room(end, load, shared);
   };
   Rate total;
   bool all_fit = true;
   bool first_everywhere = true;
-  for (const Victim& victim : victims) {
+  for (const Victim& victim : victims_) {
     total += victim.load;
     for (const End end : {sender(victim.wire.src), receiver(victim.wire.dst)}) {
       all_fit = all_fit && fits_at(end);
@@ -138,17 +140,24 @@ Rate Staging::fabric_room() const {
   return spare * kCapacityPercent / 100 - board_.demand().total_unserved();
 }
 
-// An end has its own uplinks, less its share of what all ToRs relay for each other, and a sender has its
-// buffer. Rows do not say where their remainders go, so a receiver is taken to get the mean.
-Rate Staging::room(End end) const {
+// An end has its own uplinks, less its share of what all ToRs relay for each other. Rows do not say where
+// their remainders go, so a receiver is taken to get the mean.
+Staging::Spare Staging::spare() const {
   const DemandBook& demand = board_.demand();
   const auto tors = static_cast<std::int64_t>(board_.fabric().tors);
-  const Rate spread = sends(end) ? demand.remainder(tor_of(end)) : demand.total_remainder() / tors;
   const Rate relayed = demand.total_unserved() / tors * (static_hops_percent_ - 100) / 100;
-  const Rate spare = std::max(Rate(), rotor_capacity_ + static_capacity_ - spread - relayed);
+  return {rotor_capacity_ + static_capacity_ - relayed, demand.total_remainder() / tors};
+}
+
+// What the uplinks cannot take must fit in the buffer.
+bool Staging::has_room(End end, Rate load, const Spare& spare) const {
+  const DemandBook& demand = board_.demand();
+  const Rate spread = sends(end) ? demand.remainder(tor_of(end)) : spare.mean_remainder;
+  const Rate excess =
+      load + demand.unserved(end) - std::max(Rate(), spare.uplinks - spread) * kCapacityPercent / 100;
+  if (excess <= Rate()) return true;
   const Bytes buffer = std::min(demand.free_buffer(tor_of(end)), board_.fabric().buffer);
-  return spare * kCapacityPercent / 100 + buffer * kBufferPercent / 100 / board_.flight_time() -
-         demand.unserved(end);
+  return excess <= buffer * kBufferPercent / 100 / board_.flight_time();
 }
 
 void Staging::close(Hold& hold) {

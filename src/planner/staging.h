@@ -1,7 +1,7 @@
 // Decides whether circuits that carry traffic may go dark yet.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/container/static_vector.hpp>
 #include <deque>
 #include <span>
 
@@ -28,7 +28,7 @@ class Staging {
     Wire wire;
     Rate load;
   };
-  using Victims = boost::container::small_vector<Victim, 8>;
+  using Victims = boost::container::static_vector<Victim, 2 * Move::static_capacity>;
 
   // A loaded circuit that is dark until the circuit on some transmit port is lit.
   struct Hold {
@@ -38,11 +38,19 @@ class Staging {
     bool open = true;
   };
 
-  [[nodiscard]] Victims victims_of(std::span<const Wire> move) const;
+  // What every ToR has to spare, before its own traffic and buffer count.
+  struct Spare {
+    Rate uplinks;
+    Rate mean_remainder;
+  };
+
+  void find_victims(std::span<const Wire> move);
   bool join_wave(Time now, std::int64_t count);
-  [[nodiscard]] bool fits(const Victims& victims, bool overdue) const;
+  [[nodiscard]] bool fits(bool overdue) const;
   [[nodiscard]] Rate fabric_room() const;
-  [[nodiscard]] Rate room(End end) const;
+  [[nodiscard]] Spare spare() const;
+  [[nodiscard]] bool has_room(End end, Rate load, const Spare& spare) const;
+  [[nodiscard]] std::uint32_t& first_hold(Port port);
   void close(Hold& hold);
   void expire_holds(Time now);
 
@@ -53,10 +61,12 @@ class Staging {
   Rate static_capacity_;  // Of one ToR.
   Rate rotor_capacity_;
 
+  Victims victims_;         // Of the move in hand.
   std::deque<Hold> holds_;  // Oldest first.
-  std::size_t holds_gone_ = 0;
-  boost::unordered_flat_map<Port, std::size_t>
-      first_hold_;  // Of the latest move to end there, counting those gone.
+  std::uint32_t holds_gone_ = 0;
+  // By transmit port: the first hold of the latest move to end there, counting those gone. It may be gone
+  // too.
+  std::vector<std::uint32_t> first_holds_;
   IdVector<End, std::int16_t> dark_ports_;
   std::int64_t dark_circuits_ = 0;
   Time wave_ends_ = Time::min();

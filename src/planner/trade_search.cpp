@@ -10,10 +10,10 @@ constexpr Waiter kNoBid{TorId(0), 0};
 TradeSearch::TradeSearch(Board& board, ChainSearch& chains)
     : board_(board), chains_(chains), bids_(2 * board.fabric().tors, kNoBid) {}
 
-std::optional<Proposal> TradeSearch::find(Time now, End roomy, Waiter waiter) {
-  const End full = facing(roomy, waiter.peer);
-  if (board_.floor(full) == 0 || board_.stale(waiter.peer)) return std::nullopt;
-  const Waiter bid{tor_of(roomy), waiter.worth};
+HELIO_INNER_LOOP std::optional<Proposal> TradeSearch::find(Time now, End roomy, Need need) {
+  const End full = sends(roomy) ? receiver(need.pair.dst) : sender(need.pair.src);
+  if (board_.floor(full) == 0 || board_.stale(tor_of(full))) return std::nullopt;
+  const Waiter bid{tor_of(roomy), static_cast<std::int16_t>(need.worth)};
   if (bid.worth > bids_[full].worth || !stands(full)) bids_[full] = bid;
 
   const Trade trade = best_trade(full, bid);
@@ -22,7 +22,7 @@ std::optional<Proposal> TradeSearch::find(Time now, End roomy, Waiter waiter) {
     bids_[sends(full) ? receiver(trade.dropped.dst) : sender(trade.dropped.src)] = kNoBid;
     return std::nullopt;
   }
-  return place_both(now, pair_of(roomy, waiter.peer), trade);
+  return place_both(now, need.pair, trade);
 }
 
 bool TradeSearch::stands(End end) const {
@@ -64,7 +64,8 @@ TradeSearch::Trade TradeSearch::best_trade(End full, Waiter bid) const {
   return best;
 }
 
-std::optional<Proposal> TradeSearch::place_both(Time now, TorPair first, const Trade& trade) {
+[[gnu::noinline]] std::optional<Proposal> TradeSearch::place_both(Time now, TorPair first,
+                                                                  const Trade& trade) {
   const Wire drop{trade.dropped.lane, trade.dropped.src, kNoTor};
   Proposal total{{drop}, board_.ports().cost(sender(drop.src), drop.lane)};
   Worth budget = trade.budget;

@@ -12,8 +12,8 @@ class TradeSearch {
  public:
   TradeSearch(Board& board, ChainSearch& chains);
 
-  // `waiter` waits at `roomy`, which has a port to spare. Leaves the board as it was.
-  std::optional<Proposal> find(Time now, End roomy, Waiter waiter);
+  // `roomy` is the end of the pair that has a port to spare. Leaves the board as it was.
+  std::optional<Proposal> find(Time now, End roomy, Need need);
 
  private:
   struct Trade {

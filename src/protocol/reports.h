@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "fabric/demand.h"
 
 namespace heliostat {
@@ -24,7 +25,7 @@ struct Reports {
   // replica some other way. Other gaps are mere losses, which the next period mends.
   std::uint64_t told_others = 0;
   bool urgent = false;  // Sent because a need changed, not because a period passed.
-  std::vector<DemandRow> rows;
+  DemandRows rows;
 };
 
 // Collector to host, about once a period, to show that it is alive.
@@ -32,9 +33,13 @@ struct ReportsHeard {
   std::optional<ReplicaId> leader;  // The replica that last told the collector that it leads.
 };
 
+// A row as a collector or a replica keeps it.
 struct StampedRow {
   ReportStamp stamp;
   DemandRow row;
+
+  // Starts to load a row of usual length.
+  void prefetch() const { heliostat::prefetch(std::as_bytes(std::span(this, 1)).first<160>()); }
 };
 
 struct HostAge {
@@ -49,8 +54,11 @@ struct DemandUpdate {
   Incarnation collector;
   std::uint64_t sequence = 0;
   bool whole = false;  // Holds every row that the collector has, and so mends any gap before it.
-  std::vector<StampedRow> rows;
-  std::vector<HostAge> ages;  // Of every host that reports to the collector; sent once a period.
+  DemandRows rows;
+  std::vector<ReportStamp> stamps;  // Of `rows`.
+  std::vector<HostAge> ages;        // Of every host that reports to the collector; sent once a period.
+
+  [[nodiscard]] bool well_formed() const { return stamps.size() == rows.size(); }
 };
 
 // Replica to collector, repeated as a heartbeat. A collector sends only to replicas that ask.

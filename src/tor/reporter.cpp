@@ -13,8 +13,8 @@ Duration patience(const ControlSettings& control) {
 }
 
 // What the parts of a Reports encode to.
-constexpr std::size_t kHeadBytes = 33;
-std::size_t encoded_bytes(const DemandRow& row) { return 22 + (10 * row.pairs.size()); }
+constexpr std::size_t kHeadBytes = 37;
+std::size_t encoded_bytes(const RowView& row) { return 18 + (6 * row.pairs.size()); }
 
 }  // namespace
 
@@ -84,7 +84,8 @@ Time Reporter::advance(Time now, Outbox& out) {
 
 void Reporter::report_changes(Time now, Outbox& out) {
   Reports reports{.urgent = true};
-  meter_.changed().drain([&](TorId tor) { reports.rows.push_back(meter_.row(now, tor, queues_)); });
+  reports.rows.reserve(meter_.changed().size());
+  meter_.changed().drain([&](TorId tor) { reports.rows.add(meter_.row(now, tor, queues_).view()); });
   send_rows(std::move(reports), out);
   changes_due_ = now + control_.batch;
 }
@@ -100,7 +101,7 @@ void Reporter::report_periodic(Time now, Outbox& out) {
   for (std::size_t sent = 0; sent < due; ++sent, next_slice_ = (next_slice_ + 1) % slices_) {
     for (std::size_t i = next_slice_; i < tors.size(); i += slices_) {
       if (i + slices_ < tors.size()) meter_.expect(tors[static_cast<std::ptrdiff_t>(i + slices_)]);
-      reports.rows.push_back(meter_.row(now, tors[static_cast<std::ptrdiff_t>(i)], queues_));
+      reports.rows.add(meter_.row(now, tors[static_cast<std::ptrdiff_t>(i)], queues_).view());
     }
   }
   send_rows(std::move(reports), out);
@@ -112,13 +113,13 @@ void Reporter::send_rows(Reports reports, Outbox& out) {
   if (!control_.report_datagrams) return send(std::move(reports), collector_, out);
   Reports piece{.urgent = reports.urgent};
   std::size_t bytes = kHeadBytes;
-  for (DemandRow& row : reports.rows) {
+  for (const RowView row : reports.rows.views()) {
     if (bytes + encoded_bytes(row) > kMaxDatagramReportBytes) {
       send(std::exchange(piece, {.urgent = reports.urgent}), collector_, out);
       bytes = kHeadBytes;
     }
     bytes += encoded_bytes(row);
-    piece.rows.push_back(std::move(row));
+    piece.rows.add(row);
   }
   send(std::move(piece), collector_, out);
 }

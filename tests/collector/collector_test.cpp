@@ -29,13 +29,13 @@ class Collector : public testing::Test {
     collector_.deliver(node_of(HostId(0)),
                        Reports{.stamp = {Incarnation(1), ++sequence_},
                                .told_others = told_others,
-                               .rows = {{.src = TorId(1), .pairs = {{TorId(6), gbps(rate_gbps)}}}}});
+                               .rows = packed({{.src = TorId(1), .pairs = {{TorId(6), gbps(rate_gbps)}}}})});
   }
 
   std::vector<std::int64_t> passed_to(NodeId replica) {
     std::vector<std::int64_t> rates;
     for (const DemandUpdate& update : take_sent<DemandUpdate>(collector_.out, replica)) {
-      for (const StampedRow& stamped : update.rows) rates.push_back(stamped.row.pairs.at(0).rate / gbps(1));
+      for (const RowView row : update.rows.views()) rates.push_back(row.pairs.front().rate / gbps(1));
     }
     return rates;
   }
@@ -99,7 +99,8 @@ TEST_F(Collector, SendsEverythingAgainOnRequest) {
 }
 
 TEST_F(Collector, IgnoresRowsOfAnotherHostsTors) {
-  collector_.deliver(node_of(HostId(1)), Reports{.stamp = {Incarnation(2), 1}, .rows = {{.src = TorId(1)}}});
+  collector_.deliver(node_of(HostId(1)),
+                     Reports{.stamp = {Incarnation(2), 1}, .rows = packed({{.src = TorId(1)}})});
   collector_.wait(20ms);
   EXPECT_THAT(passed_to(kLeader), IsEmpty());
 }

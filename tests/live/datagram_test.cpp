@@ -9,7 +9,7 @@ namespace {
 using testing::ElementsAre;
 
 Reports report(std::uint64_t sequence, std::size_t rows = 1) {
-  return {.stamp = {Incarnation(1), sequence}, .rows = std::vector(rows, DemandRow{.src = TorId(1)})};
+  return {.stamp = {Incarnation(1), sequence}, .rows = packed(std::vector(rows, DemandRow{.src = TorId(1)}))};
 }
 
 std::vector<std::uint64_t> sequences(const Endpoint& collector) {

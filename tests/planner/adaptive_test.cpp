@@ -237,7 +237,7 @@ TEST(Adaptive, CatchesUpAfterAPause) {
 
 TEST(Adaptive, SplitsALargeShiftIntoStages) {
   Fabric fabric = fabric_of(256, 4);
-  fabric.planner.work_per_stage = 500;
+  fabric.planner.work_per_stage = 200;
   Rig rig(fabric);
   for (int src = 0; src < 256; ++src) rig.demand(src, (src + 1) % 256, gbps(190));
   rig.run(5ms);

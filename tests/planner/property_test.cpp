@@ -78,7 +78,7 @@ TEST_P(Seeded, NoiseOnOverloadCausesNoThrashing) {
   const auto jitter_for = [&](int rounds) {
     for (int round = 0; round < rounds; ++round) {
       for (DemandRow row : mean) {
-        for (PairDemand& pair : row.pairs) pair.rate += Rate(random.between(-5'000, 5'000));
+        for (PairDemand& pair : row.pairs) pair.rate = pair.rate + Rate(random.between(-5'000, 5'000));
         rig.report(row);
       }
       rig.run(10ms);
@@ -130,7 +130,7 @@ void abuse(Rig& rig, Random& random, bool ask_why) {
     if (random.chance(0.1)) rig.planner().set_stale(TorId(link.src), flag);
     if (random.chance(0.1)) rig.planner().set_usable(rig.spine(link.spine), !flag);
     if (random.chance(0.1)) rig.planner().set_stuck(rig.now(), rig.circuit(link), flag);
-    if (random.chance(0.1)) rig.planner().lit(rig.now(), rig.circuit(link));
+    if (random.chance(0.1)) rig.planner().lit(std::array{rig.circuit(link)});
     if (random.chance(0.1)) rig.planner().set_paused(flag);
     if (random.chance(0.1)) rig.pin({link, any_link(random, rig.fabric())});
     if (random.chance(0.1)) rig.target({link});

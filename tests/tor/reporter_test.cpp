@@ -76,7 +76,7 @@ TEST(Reporter, SplitsRowsAmongReportsThatEachFitADatagram) {
     std::string encoded;
     encode_message(reports, encoded);
     EXPECT_LE(encoded.size(), kMaxDatagramReportBytes);
-    for (const DemandRow& row : reports.rows) urgent_pairs += reports.urgent ? row.pairs.size() : 0;
+    for (const RowView row : reports.rows.views()) urgent_pairs += reports.urgent ? row.pairs.size() : 0;
   }
   EXPECT_EQ(urgent_pairs, kHostTors * kHostTors);
 }

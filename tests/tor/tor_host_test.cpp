@@ -116,7 +116,7 @@ TEST_F(TorHost, ReportsEveryTorEachPeriod) {
 TEST_F(TorHost, MovesToAnotherCollectorAndBack) {
   host_.deliver(kHome, ReportsHeard{});
   host_.disconnect(kHome);
-  EXPECT_THAT(take_sent<Reports>(host_.out, kSpare).at(0).rows, SizeIs(4));
+  EXPECT_EQ(take_sent<Reports>(host_.out, kSpare).at(0).rows.size(), 4);
   host_.deliver(kHome, ReportsHeard{});
   host_.wait(20ms);
   EXPECT_THAT(take_sent<Reports>(host_.out, kSpare), IsEmpty());

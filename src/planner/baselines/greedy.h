@@ -14,7 +14,7 @@ class Greedy final : public RoundStrategy {
       : RoundStrategy(board.fabric(), board.fabric().control.report_period), board_(board) {}
 
   bool draft(Effort& effort) override;
-  void on_need(TorPair /*pair*/, Worth /*worth*/) override { has_news_ = true; }
+  void on_need(Need /*need*/) override { has_news_ = true; }
   void on_eased(End /*end*/) override { has_news_ = true; }
 
  private:

@@ -60,28 +60,28 @@ bool Helios::locked(End end, Lane lane) const {
 
 void Helios::gather_demand(TorId src) {
   left_[src].clear();
-  for (PairState state : board_.demand().row(src)) {
+  board_.demand().for_each_pair(src, [&](TorPair pair, PairState state) {
     state.circuits = 0;
-    for_each_lane(board_.ports().lanes_of({src, state.dst}), [&](Lane lane) {
-      if (board_.usable(lane) && board_.pinned({lane, src, state.dst})) ++state.circuits;
+    for_each_lane(board_.ports().lanes_of(pair), [&](Lane lane) {
+      if (board_.usable(lane) && board_.pinned({lane, src, pair.dst})) ++state.circuits;
     });
-    if (board_.demand().unmet(state) > 0) left_[src].push_back(state);
-  }
+    if (board_.demand().unmet(state) > 0) left_[src].push_back({pair.dst, state});
+  });
 }
 
 void Helios::gather_candidates(TorId src, Lane lane) {
   candidates_[src].clear();
   if (locked(sender(src), lane)) return;
-  for (const PairState& state : left_[src]) {
-    if (locked(receiver(state.dst), lane)) continue;
-    candidates_[src].push_back({state.dst, static_cast<std::int16_t>(board_.demand().unmet(state))});
+  for (const auto& [dst, state] : left_[src]) {
+    if (locked(receiver(dst), lane)) continue;
+    candidates_[src].push_back({dst, static_cast<std::int16_t>(board_.demand().unmet(state))});
   }
 }
 
 void Helios::serve(TorPair pair) {
-  const auto state = std::ranges::find(left_[pair.src], pair.dst, &PairState::dst);
-  ++state->circuits;
-  if (board_.demand().unmet(*state) == 0) left_[pair.src].erase(state);
+  const auto left = std::ranges::find(left_[pair.src], pair.dst, &Left::dst);
+  ++left->state.circuits;
+  if (board_.demand().unmet(left->state) == 0) left_[pair.src].erase(left);
 }
 
 }  // namespace heliostat::planning

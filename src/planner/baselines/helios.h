@@ -22,6 +22,11 @@ class Helios final : public RoundStrategy {
   }
 
  private:
+  struct Left {
+    TorId dst;
+    PairState state;  // With the circuits given so far in this round.
+  };
+
   void begin_solving(Effort& effort);
   void begin_lane();
   // Returns whether every lane now has its matching.
@@ -34,9 +39,9 @@ class Helios final : public RoundStrategy {
 
   Board& board_;
   Candidates candidates_;
-  IdVector<TorId, std::vector<PairState>> left_;  // With the circuits given so far in this round.
-  std::vector<Matching> solved_;                  // By lane.
-  std::optional<Assignment> solving_;             // The next lane, while a round is under way.
+  IdVector<TorId, std::vector<Left>> left_;
+  std::vector<Matching> solved_;       // By lane.
+  std::optional<Assignment> solving_;  // The next lane, while a round is under way.
   std::size_t senders_added_ = 0;
 };
 

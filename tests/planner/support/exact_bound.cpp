@@ -56,7 +56,7 @@ Rate carried(const Fabric& fabric, std::span<const DemandRow> rows, const Wiring
   Rate total;
   for (const DemandRow& row : rows) {
     for (const PairDemand& pair : row.pairs) {
-      total += std::min(pair.rate, fabric.link * circuits_of(wiring, row.src, pair.dst));
+      total += std::min<Rate>(pair.rate, fabric.link * circuits_of(wiring, row.src, pair.dst));
     }
   }
   return total;

@@ -28,9 +28,9 @@ void Rig::demand(int src, int dst, Rate rate) {
 }
 
 void Rig::report(const DemandRow& row) {
-  HELIO_CHECK(row.well_formed());
+  HELIO_CHECK(row.view().well_formed());
   rows_[row.src.value] = row;
-  planner().set_demand(now_, row);
+  planner().set_demand(now_, std::array{row.view()});
 }
 
 void Rig::target(const std::vector<Link>& links) {
@@ -54,7 +54,7 @@ Planner& Rig::planner() {
 
 void Rig::fail_over() {
   planner_ = make_planner(fabric_, wiring_, now_);
-  for (const DemandRow& row : rows_) planner().set_demand(now_, row);
+  for (const DemandRow& row : rows_) planner().set_demand(now_, std::array{row.view()});
 }
 
 void Rig::run(Duration span) {
@@ -75,7 +75,7 @@ std::int64_t Rig::circuits(int src, int dst) const { return circuits_of(wiring_,
 
 void Rig::step() {
   for (; !lighting_.empty() && lighting_.front().first <= now_; lighting_.pop_front()) {
-    planner().lit(now_, lighting_.front().second);
+    planner().lit(std::array{lighting_.front().second});
   }
   if (now_ < next_plan_) return;
   Plan plan = planner_->plan(now_);
