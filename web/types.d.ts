@@ -46,7 +46,7 @@ interface Spine {
   spine: number;
   serving: boolean;
   committed_epoch: number;
-  applied_epoch: number;
+  applied_epoch: number | null;
   settled_epoch: number;
   moving_ports: number;
   stuck_ports: number;

@@ -169,8 +169,8 @@ std::vector<SwitchView> SwitchLinks::views() const {
   std::vector<SwitchView> all;
   for (const SpineId spine : state_.wiring().spines()) {
     const SwitchStatus& status = links_[spine].status;
-    all.push_back({spine, links_[spine].usable, state_.spine(spine).last.epoch, status.applied.epoch,
-                   status.settled, status.moving, static_cast<std::uint32_t>(status.stuck.size())});
+    all.push_back({spine, links_[spine].usable, state_.spine(spine).last.epoch, status.settled, status.moving,
+                   static_cast<std::uint32_t>(status.stuck.size())});
   }
   return all;
 }

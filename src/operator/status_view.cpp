@@ -16,6 +16,14 @@ const ControllerStatus* status_of(const Survey& survey, NodeId replica) {
   return reply != nullptr && reply->status ? &*reply->status : nullptr;
 }
 
+// As when it has just woken from a pause, and has not heard of the election that it slept through.
+bool is_deposed(const ControllerStatus& status, const Survey& survey) {
+  return status.leading && std::ranges::any_of(status.replicas, [&](const ReplicaView& member) {
+           const ControllerStatus* other = status_of(survey, node_of(member.id));
+           return other != nullptr && other->term > status.term;
+         });
+}
+
 // The leader's; or without one, that of the replica that knows most.
 const ControllerStatus* best_status(std::span<const NodeId> replicas, const Survey& survey) {
   const auto rank = [](const ControllerStatus& status) {
@@ -24,7 +32,8 @@ const ControllerStatus* best_status(std::span<const NodeId> replicas, const Surv
   const ControllerStatus* best = nullptr;
   for (const NodeId replica : replicas) {
     const ControllerStatus* status = status_of(survey, replica);
-    if (status != nullptr && (best == nullptr || rank(*status) > rank(*best))) best = status;
+    if (status == nullptr || is_deposed(*status, survey)) continue;
+    if (best == nullptr || rank(*status) > rank(*best)) best = status;
   }
   return best;
 }
@@ -50,13 +59,15 @@ Json replicas_json(const ControllerStatus& best, const Survey& survey, Json& mis
   return all;
 }
 
-Json switches_json(const ControllerStatus& best) {
+Json switches_json(const ControllerStatus& best, const Survey& survey) {
   Json all = Json::array();
   for (const SwitchView& view : best.switches) {
+    // What the leader last heard may be older than what the switch has told a client since.
+    const auto* own = survey.answer<Record>(node_of(view.spine));
     all.push_back({{"spine", view.spine.value},
                    {"serving", view.serving},
                    {"committed_epoch", view.committed.value},
-                   {"applied_epoch", view.applied.value},
+                   {"applied_epoch", own != nullptr ? Json(own->applied.value) : Json()},
                    {"settled_epoch", view.settled.value},
                    {"moving_ports", view.moving},
                    {"stuck_ports", view.stuck}});
@@ -128,7 +139,7 @@ Json status_json(const Site& site, std::span<const NodeId> replicas, const Surve
           {"hosts", site.layout.hosts},
           {"dark_link_packets", dark_link_packets},
           {"replicas", std::move(members)},
-          {"switches", switches_json(best)},
+          {"switches", switches_json(best, survey)},
           {"missing", std::move(missing)},
           {"stale", std::move(stale)},
           {"slow", std::move(slow)}};

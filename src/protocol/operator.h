@@ -78,7 +78,6 @@ struct SwitchView {
   SpineId spine;
   bool serving = false;
   Epoch committed;
-  Epoch applied;
   Epoch settled;
   std::uint32_t moving = 0;
   std::uint32_t stuck = 0;

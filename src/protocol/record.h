@@ -79,6 +79,7 @@ struct Record {
   bool leading = false;
   bool planning_paused = false;
   Token term;
+  Epoch applied;  // By a demand-aware switch.
   Ledger ledger;
   Bytes held;  // Accepted or received, and not yet sent on, delivered or dropped. Counted, not derived.
   std::vector<PeerBytes> peers;

@@ -83,6 +83,7 @@ class SwitchNode final : public Node {
     Record record{.incarnation = boot_,
                   .as_of = now,
                   .ready = !steering_ || steering_->agent.serving(now),
+                  .applied = steering_ ? steering_->agent.applied() : Epoch(),
                   .held = crossbar_.held()};
     sessions_.accounts().describe(record);
     return record;

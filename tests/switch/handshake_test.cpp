@@ -103,6 +103,11 @@ TEST_F(Handshake, ConfirmsOnlyAfterTheDarkTime) {
   EXPECT_THAT(confirmed(), ElementsAre(Pair(0, 5)));
 }
 
+TEST_F(Handshake, TellsObserversItsEpoch) {
+  command({{0, 5}});
+  EXPECT_EQ(switch_.record().applied, epoch_);
+}
+
 TEST_F(Handshake, MovesOnlyOnceBothEvictedCircuitsAreReleased) {
   light({{0, 1}, {4, 5}});
   command({{0, 5}});
