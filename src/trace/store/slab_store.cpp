@@ -1,7 +1,8 @@
 #include "trace/store/slab_store.h"
 
 #include <algorithm>
-#include <boost/sort/spreadsort/integer_sort.hpp>
+#include <array>
+#include <bit>
 #include <numeric>
 
 namespace heliostat {
@@ -55,14 +56,17 @@ void SlabStore::read(std::size_t slab, TorId first, TorId end, std::vector<Trace
   std::vector<StoredRow> stored(begin_of(std::max(first, end)) - begin);
   file_.read(slab_offset + table_bytes + begin * sizeof(StoredRow), std::span(stored));
 
-  // Sorting 32-bit keys, the rank above the index, is far cheaper than sorting the rows.
-  std::vector<std::uint32_t> keys(stored.size());
-  for (std::uint32_t index = 0; index < keys.size(); ++index) {
-    keys[index] = std::uint32_t{stored[index].rank} << 16U | index;
+  // Ranks are distinct, so a row's place here is the number of lower ranks present. That beats any sort.
+  std::array<std::uint64_t, kSlabRows / 64> present{};
+  for (const StoredRow& each : stored) present[each.rank / 64] |= std::uint64_t{1} << (each.rank % 64);
+  std::array<int, kSlabRows / 64> before{};
+  std::transform_exclusive_scan(present.begin(), present.end(), before.begin(), 0, std::plus(),
+                                std::popcount<std::uint64_t>);
+  rows.resize(stored.size());
+  for (const auto& [row, rank] : stored) {
+    const std::uint64_t lower = present[rank / 64] & ((std::uint64_t{1} << (rank % 64)) - 1);
+    rows[before[rank / 64] + std::popcount(lower)] = row;
   }
-  boost::sort::spreadsort::integer_sort(keys.begin(), keys.end());
-  rows.clear();
-  for (const std::uint32_t key : keys) rows.push_back(stored[static_cast<Position>(key)].row);
 }
 
 }  // namespace heliostat
