@@ -16,7 +16,7 @@ struct RehearsalFlags {
     options.push_back(
         {"--threads",
          &threads,
-         "Most threads to use; by default one for each 256 ToRs, up to 16. Results do not depend on it",
+         "Most threads to use; by default one for each 128 ToRs, up to 20. Results do not depend on it",
          false,
          {},
          {{1, 1024}}});

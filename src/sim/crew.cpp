@@ -10,12 +10,15 @@ constexpr Duration kOwnersHeadStart = 2us;
 // Waking a thread takes longer than most rounds, so a thread sleeps only after this long.
 constexpr Duration kSleepAfter = 500us;
 
-// Polls for at most `span`, and says whether `done` came true. It gives the core to any thread that waits.
+// Polls for at most `span`, and says whether `done` came true. It keeps the core: yielding would hand it
+// to any background job for milliseconds.
 bool poll(Duration span, const auto& done) {
   const auto end = std::chrono::steady_clock::now() + span;
   while (!done()) {
     if (std::chrono::steady_clock::now() >= end) return false;
-    std::this_thread::yield();
+#ifdef __x86_64__
+    __builtin_ia32_pause();
+#endif
   }
   return true;
 }

@@ -1,12 +1,12 @@
 #include "sim/rehearsal.h"
 
 #include <fmt/os.h>
-#include <oneapi/tbb/info.h>
 
 #include "report/director.h"
 #include "roles/make_node.h"
 #include "sim/rehearsed_network.h"
 #include "sim/simulator.h"
+#include "sim/thread_count.h"
 
 namespace heliostat {
 namespace {
@@ -15,14 +15,6 @@ constexpr Duration kProgressEvery = 5s;
 constexpr NodeId kDirector{Role::kClient, 0};
 constexpr NodeId feeder_of(HostId host) { return {Role::kClient, 1U + host.value}; }
 
-// With fewer ToRs than this to a thread, a window holds too little work to pay for sharing it.
-constexpr std::size_t kTorsPerThread = 256;
-
-std::size_t thread_count(const Layout& layout, std::size_t asked) {
-  const std::size_t useful = std::clamp<std::size_t>(layout.tors / kTorsPerThread, 1, layout.hosts);
-  return std::min(asked != 0 ? asked : useful, static_cast<std::size_t>(tbb::info::default_concurrency()));
-}
-
 class Rehearsal : public Stagehand {
  public:
   Rehearsal(const Experiment& experiment, const RehearsalOptions& options)
@@ -30,14 +22,14 @@ class Rehearsal : public Stagehand {
         options_(options),
         site_(experiment.fabric, experiment.layout),
         network_(experiment.fabric.rehearsal, options.seed),
-        simulator_(network_, options.seed, thread_count(experiment.layout, options.threads)) {
+        threads_(thread_count(experiment.layout, options.threads, usable_cores())),
+        simulator_(network_, options.seed, threads_) {
     site_.virtual_time = true;
   }
 
   Result<Json> run() {
-    const std::size_t threads = thread_count(site_.layout, options_.threads);
     std::unique_ptr<Director> created =
-        HELIO_TRY(Director::create(site_, experiment_, *this, simulator_.now(), threads > 1));
+        HELIO_TRY(Director::create(site_, experiment_, *this, simulator_.now(), threads_ > 1));
     Director& director = *created;
     add_nodes(Role::kController, site_.fabric.consensus.replicas);
     add_nodes(Role::kTor, site_.layout.hosts);
@@ -47,7 +39,7 @@ class Rehearsal : public Stagehand {
     while (!director.finished()) simulator_.step();
     write_log();
     return director.conclude(
-        {{"seed", options_.seed}, {"digest", fmt::format("{:016x}", simulator_.digest())}}, threads);
+        {{"seed", options_.seed}, {"digest", fmt::format("{:016x}", simulator_.digest())}}, threads_);
   }
 
   void begin_trace(Time start) override {
@@ -121,6 +113,7 @@ class Rehearsal : public Stagehand {
   Time start_ = Simulator::kStart;
   std::map<NodeId, DiskImage> old_disks_;
   std::chrono::steady_clock::time_point progress_shown_at_ = std::chrono::steady_clock::now();
+  std::size_t threads_;
   Simulator simulator_;
 };
 

@@ -45,12 +45,6 @@ bool dials(NodeId self, NodeId peer) {
   return dialling_rank(self.role) > dialling_rank(peer.role);
 }
 
-bool on_control_path(Role one, Role other) {
-  const auto steers = [](Role role) { return role == Role::kController || role == Role::kCollector; };
-  const auto feeds = [](Role from, Role to) { return from == Role::kClient && to == Role::kTor; };
-  return steers(one) || steers(other) || feeds(one, other) || feeds(other, one);
-}
-
 std::vector<NodeId> standing_peers(const Cluster& cluster, NodeId self) {
   const auto wanted = [&](NodeId peer) {
     if (self.role == Role::kGateway) return peer.role == Role::kSwitch;
@@ -79,10 +73,7 @@ Duration write_gap(const Roster& roster, const Fabric& fabric, Role role) {
 Pace::Pace(const Cluster& cluster, Role one, Role other) {
   if (one == other || one == Role::kClient || other == Role::kClient) return;
   const Fabric& fabric = cluster.site->fabric;
-  const bool commands = (one == Role::kController && other == Role::kSwitch) ||
-                        (one == Role::kSwitch && other == Role::kController);
-  gap_ = commands ? write_gap(cluster, fabric, Role::kController)
-                  : std::max(write_gap(cluster, fabric, one), write_gap(cluster, fabric, other));
+  gap_ = std::max(write_gap(cluster, fabric, one), write_gap(cluster, fabric, other));
   // A little under the period, so that a sender who keeps to the period is not held.
   if (gap_ > 0s || one == Role::kGateway || other == Role::kGateway)
     hold_ = fabric.data_plane.frame_period * 9 / 10;

@@ -11,10 +11,6 @@ namespace heliostat {
 // then.
 bool dials(NodeId self, NodeId peer);
 
-// Whether the connection carries arrivals, reports, consensus or commands. These are few, and a stall on one
-// holds up many ToRs.
-bool on_control_path(Role one, Role other);
-
 // The peers that `self` dials before it has anything to send, and again whenever the connection breaks.
 std::vector<NodeId> standing_peers(const Cluster& cluster, NodeId self);
 
@@ -27,8 +23,7 @@ class Pace {
   // Urgent writes that may follow each other at once, after a lull.
   static constexpr int kBurst = 8;
 
-  // The same at both ends, and slow enough for the busier one. But commands, which every move waits for, go
-  // as often as the leader makes them.
+  // The same at both ends, and slow enough for the busier one.
   Pace(const Cluster& cluster, Role one, Role other);
 
   [[nodiscard]] Time due(bool urgent) const {
