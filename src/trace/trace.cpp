@@ -31,6 +31,38 @@ class SlabCursor final : public TraceCursor {
   std::size_t taken_ = 0;
 };
 
+// Rows go straight to the store for as long as they come in order, as they mostly do.
+class StoreFiller {
+ public:
+  explicit StoreFiller(std::size_t tors) : tors_(tors), store_(std::make_shared<SlabStore>(tors)) {}
+
+  Result<> add(const TraceRow& row) {
+    if (!sorter_ && InTimeOrder()(row, last_)) HELIO_TRY(begin_sorting());
+    last_ = row;
+    return sorter_ ? sorter_->add(row) : store_->append(row);
+  }
+
+  Result<std::shared_ptr<SlabStore>> finish() {
+    if (sorter_) HELIO_TRY(sorter_->drain([&](const TraceRow& row) { return store_->append(row); }));
+    HELIO_TRY(store_->finish());
+    return store_;
+  }
+
+ private:
+  Result<> begin_sorting() {
+    HELIO_TRY(store_->finish());
+    SlabCursor stored(std::exchange(store_, std::make_shared<SlabStore>(tors_)), TorId(0), kAllTors);
+    auto& sorter = sorter_.emplace();
+    while (const std::optional<TraceRow> row = stored.next()) HELIO_TRY(sorter.add(*row));
+    return {};
+  }
+
+  std::size_t tors_;
+  std::shared_ptr<SlabStore> store_;
+  TraceRow last_;
+  std::optional<ExternalSorter<TraceRow, InTimeOrder>> sorter_;
+};
+
 }  // namespace
 
 Result<Trace> Trace::load(const std::filesystem::path& path, std::size_t tors) {
@@ -47,17 +79,14 @@ Result<Trace> Trace::from_rows(const std::vector<TraceRow>& rows, std::size_t to
 
 Result<Trace> Trace::collect(const std::function<Result<>(const RowSink&)>& produce, std::size_t tors) {
   TraceTotals totals;
-  ExternalSorter<TraceRow, InTimeOrder> sorter;
+  StoreFiller filler(tors);
   const RowSink sink = [&](const TraceRow& row) -> Result<> {
-    return HELIO_TRY(totals.add(row)) ? sorter.add(row) : Result<>();
+    if (!HELIO_TRY(totals.add(row))) return {};
+    HELIO_CHECK(totals.tors <= tors);
+    return filler.add(row);
   };
   HELIO_TRY(produce(sink));
-  HELIO_CHECK(totals.tors <= tors);
-
-  auto store = std::make_shared<SlabStore>(tors);
-  HELIO_TRY(sorter.drain([&](const TraceRow& row) { return store->append(row); }));
-  HELIO_TRY(store->finish());
-  return Trace(std::move(store), totals);
+  return Trace(HELIO_TRY(filler.finish()), totals);
 }
 
 std::unique_ptr<TraceCursor> Trace::rows(TorId first, TorId end) const {

@@ -2,6 +2,7 @@
 
 #include <fmt/compile.h>
 
+#include "trace/text/chunks.h"
 #include "trace/text/csv_reader.h"
 
 namespace heliostat {
@@ -26,6 +27,14 @@ Result<TraceRow> parse_row(const CsvReader& csv, std::size_t tors) {
   return row;
 }
 
+Result<> parse_rows(CsvReader& csv, std::size_t tors, const RowSink& sink) {
+  while (HELIO_TRY(csv.next())) {
+    const TraceRow row = HELIO_TRY(parse_row(csv, tors));
+    HELIO_TRY(sink(row));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<TorId> parse_tor(std::string_view text, std::size_t tors) {
@@ -47,11 +56,26 @@ Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, co
     return csv.lines().error("the column {} must be duration_us, in microseconds",
                              in_quotes(csv.name(kDurationInOtherUnit)));
   }
-  while (HELIO_TRY(csv.next())) {
-    const TraceRow row = HELIO_TRY(parse_row(csv, tors));
-    HELIO_TRY(csv.lines().locate(sink(row)));
-  }
-  return {};
+  const RowSink deliver = [&](const TraceRow& row) -> Result<> {
+    Result<> taken = sink(row);
+    if (taken || taken.error().kind != Error::Kind::kBadInput) return taken;
+    return bad_input("{}:{}: {}", path.string(), row.line, taken.error().message);
+  };
+  const auto parse_chunk = [&](LineReader chunk) -> ChunkDelivery {
+    CsvReader part = csv.reader_of(std::move(chunk));
+    std::vector<TraceRow> rows;
+    Result<> parsed = parse_rows(part, tors, [&](const TraceRow& row) -> Result<> {
+      rows.push_back(row);
+      return {};
+    });
+    return [&deliver, rows = std::move(rows), parsed = std::move(parsed)]() -> Result<> {
+      for (const TraceRow& row : rows) HELIO_TRY(deliver(row));
+      return parsed;
+    };
+  };
+  // A quoted field may run over several lines, and so into the next chunk.
+  HELIO_TRY(read_chunks(csv.lines(), parse_chunk, '"'));
+  return parse_rows(csv, tors, deliver);
 }
 
 Result<TraceWriter> TraceWriter::create(const std::filesystem::path& path) {

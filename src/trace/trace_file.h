@@ -13,7 +13,8 @@ namespace heliostat {
 // A ToR's number in a fabric of `tors`. An error names the cause only.
 Result<TorId> parse_tor(std::string_view text, std::size_t tors);
 
-// Hands over every row in file order. The sink's errors about bad input gain the file and line.
+// Hands over every row in file order, on any one thread at a time. The sink's errors about bad input gain the
+// file and line.
 Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, const RowSink& sink);
 
 // Writes only what loads again: it holds the rows to a trace's limits, and leaves out those that put nothing

@@ -71,6 +71,29 @@ TEST_F(TraceTest, NamesLineAndCauseOfABadRow) {
   }
 }
 
+// Several megabytes, which are parsed in chunks. Row `i` starts at `i` microseconds.
+std::string many_rows(int first, int end, std::string_view note) {
+  std::string text;
+  for (int i = first; i < end; ++i) text += fmt::format("{},{},7,1000000,10,{}\n", i, i % 7, note);
+  return text;
+}
+const std::string kNotedHeader = "start_us,src,dst,bytes,duration_us,note\n";
+
+TEST_F(TraceTest, ALongFileMayTurnToQuotesOfManyLinesAndEndOutOfOrder) {
+  const std::vector<TraceRow> rows =
+      rows_of(must(load(kNotedHeader + many_rows(1, 120'000, "") +
+                        many_rows(120'000, 200'000, "\"\n\n\na,b,c,d,e,f,g,h,i\n\"") + many_rows(0, 1, ""))));
+  ASSERT_EQ(rows.size(), 200'000);
+  for (int i = 0; const TraceRow& row : rows) ASSERT_EQ(row.start, 1us * i++);
+  EXPECT_EQ(rows[119'999].line, 120'000);
+}
+
+TEST_F(TraceTest, NamesTheFirstBadRowOfALongFile) {
+  const std::string good = many_rows(0, 100'000, "");
+  EXPECT_THAT(refusal(load(kNotedHeader + good + "1700000000000000,1,2,5,1\n0,9,1,5,1\n" + good + "x\n")),
+              HasSubstr("t.csv:100002: the row ends more than"));
+}
+
 TEST_F(TraceTest, NamesWhatTheHeaderLacks) {
   EXPECT_THAT(refusal(load("")), HasSubstr("t.csv:1: no header names the columns start_us, src, dst, bytes"));
   EXPECT_THAT(refusal(load("title\nstart_us,src,bytes\n")),

@@ -1,15 +1,12 @@
 #include "trace/import/flow_records.h"
 
-#include <deque>
-#include <future>
-
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "trace/text/chunks.h"
+
 namespace heliostat {
 namespace {
-
-constexpr std::size_t kChunksInFlight = 8;
 
 template <class T, std::size_t kCount>
 std::uint64_t odd_hash(const std::array<T, kCount>& parts) {
@@ -111,27 +108,15 @@ Result<> read_flow_records(LineReader& lines, const ChunkParser& parse, Intake& 
   const PrefixMap map = HELIO_TRY(PrefixMap::load(intake.options().map));
   intake.span_tors(map.tors());
   FlowCollector collector(intake);
-  // Chunks are parsed side by side. Each then waits for the one before it, and takes its turn at the
-  // collector.
-  using Turn = std::shared_future<Result<>>;
-  const auto read_chunk = [&](LineReader chunk, Turn previous) -> Result<> {
+  const auto parse_chunk = [&](LineReader chunk) -> ChunkDelivery {
     FlowBatch batch(map);
-    const Result<> parsed = parse(std::move(chunk), batch);
-    if (previous.valid())
-      HELIO_TRY(std::exchange(previous, {}).get());  // Lets go, or the chain would only grow.
-    HELIO_TRY(collector.add(batch));
-    return parsed;
+    Result<> parsed = parse(std::move(chunk), batch);
+    return [&collector, batch = std::move(batch), parsed = std::move(parsed)]() -> Result<> {
+      HELIO_TRY(collector.add(batch));
+      return parsed;
+    };
   };
-
-  std::deque<Turn> turns;
-  while (std::optional<LineReader> chunk = HELIO_TRY(lines.next_chunk())) {
-    turns.push_back(
-        std::async(std::launch::async, read_chunk, *std::move(chunk), turns.empty() ? Turn() : turns.back()));
-    if (turns.size() < kChunksInFlight) continue;
-    HELIO_TRY(turns.front().get());
-    turns.pop_front();
-  }
-  if (!turns.empty()) HELIO_TRY(turns.back().get());
+  HELIO_TRY(read_chunks(lines, parse_chunk));
   return collector.finish();
 }
 

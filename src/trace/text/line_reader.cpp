@@ -51,10 +51,10 @@ Result<std::optional<std::string_view>> LineReader::next() {
   return std::nullopt;
 }
 
-Result<std::optional<LineReader>> LineReader::next_chunk() {
+Result<std::optional<LineReader>> LineReader::next_chunk(std::optional<char> stop_at) {
   while (!file_ended_ && (end_ - begin_ < kChunkBytes || whole_lines().empty())) HELIO_TRY(refill());
   const std::string_view text = whole_lines();
-  if (text.empty()) return std::nullopt;
+  if (text.empty() || (stop_at && text.contains(*stop_at))) return std::nullopt;
   LineReader chunk(path_, nullptr);
   chunk.begin_ = begin_;
   chunk.end_ = begin_ + text.size();

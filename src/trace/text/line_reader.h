@@ -25,8 +25,9 @@ class LineReader {
   // The next line that is not blank, or nothing at the end. It is valid until the next call.
   Result<std::optional<std::string_view>> next();
 
-  // Splits off the next megabyte or so of whole lines, for another thread to read. Nothing at the end.
-  Result<std::optional<LineReader>> next_chunk();
+  // Splits off the next megabyte or so of whole lines, for another thread to read. Nothing at the end, or if
+  // they hold `stop_at`.
+  Result<std::optional<LineReader>> next_chunk(std::optional<char> stop_at = {});
 
   [[nodiscard]] std::uint64_t line_number() const { return line_number_; }
   [[nodiscard]] const std::string& path() const { return path_; }
