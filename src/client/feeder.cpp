@@ -16,8 +16,7 @@ Feeder::Feeder(const Site& site, HostId host, Supply supply, Time start)
       host_(node_of(host)),
       start_(start),
       feed_(static_cast<std::uint64_t>(start.time_since_epoch().count())),
-      supply_(std::move(supply)),
-      unsent_batches_(supply_()) {}
+      supply_(std::move(supply)) {}
 
 Feeder::Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start)
     : Feeder(site, host,
@@ -37,6 +36,7 @@ void Feeder::disconnected(Time /*now*/, NodeId peer) {
 }
 
 Time Feeder::tick(Time now, Outbox& out) {
+  restock();
   const Duration patience = site_.fabric.control.lease;
   if (owed_since_ != kNever && now - owed_since_ >= patience) {
     connected_ = false;
@@ -48,7 +48,7 @@ Time Feeder::tick(Time now, Outbox& out) {
   }
   // A host that is slow to give its first welcome gets the traffic late rather than not at all.
   const Time first_play = start_ + patience;
-  Time next = all_offered() ? kNever : first_play;
+  Time next = all_offered_ ? kNever : first_play;
   if (session_ || now >= first_play) next = play(now, out);
   const bool overdue = owed_since_ != kNever && now >= ask_at_;
   // An empty batch tells the host when the trace starts, or draws an answer if the last one was lost.
@@ -60,7 +60,7 @@ Time Feeder::tick(Time now, Outbox& out) {
 
 FeederTotals Feeder::totals() const {
   FeederTotals totals{.accepted = accepted_, .refused = unsent_};
-  totals.finished = all_offered() && owed_since_ == kNever;
+  totals.finished = all_offered_ && owed_since_ == kNever;
   if (owed_since_ == kNever) {
     totals.refused += offered_;
     for (const FeederTotals::Accepted& accepted : accepted_) totals.refused -= accepted.bytes;
@@ -74,10 +74,16 @@ Time Feeder::play(Time now, Outbox& out) {
        --left) {
     DueBatch next = std::move(unsent_batches_.front());
     unsent_batches_.pop_front();
-    if (unsent_batches_.empty()) unsent_batches_ = supply_();
+    restock();
     offer(now, std::move(next), out);
   }
-  return all_offered() ? kNever : start_ + unsent_batches_.front().due;
+  return all_offered_ ? kNever : start_ + unsent_batches_.front().due;
+}
+
+void Feeder::restock() {
+  if (all_offered_ || !unsent_batches_.empty()) return;
+  unsent_batches_ = supply_();
+  all_offered_ = unsent_batches_.empty();
 }
 
 void Feeder::welcomed(Time now, const IngressWelcome& welcome) {
@@ -124,7 +130,7 @@ void Feeder::offer(Time now, DueBatch next, Outbox& out) {
   batch.sequence = ++sequence_;
   batch.trace_start = session_->trace_start;
   // An answer costs as much as a batch, and one covers all before it.
-  batch.wants_answer = batch.steps.empty() || all_offered() || now - answer_wanted_at_ >= kAnswerPeriod;
+  batch.wants_answer = batch.steps.empty() || all_offered_ || now - answer_wanted_at_ >= kAnswerPeriod;
   if (batch.wants_answer) answer_wanted_at_ = now;
   out.send(host_, IngressRequest{std::move(batch)});
   owed_since_ = std::min(owed_since_, now);

@@ -47,7 +47,7 @@ class Feeder : public Node {
 
   // Returns when there is next something to send.
   Time play(Time now, Outbox& out);
-  [[nodiscard]] bool all_offered() const { return unsent_batches_.empty(); }
+  void restock();
   void welcomed(Time now, const IngressWelcome& welcome);
   void acknowledged(Time now, const ArrivalAck& ack);
   void count_accepted(Incarnation by, ByteCounter accepted);
@@ -59,6 +59,7 @@ class Feeder : public Node {
   std::uint64_t feed_;
   Supply supply_;
   Stretch unsent_batches_;
+  bool all_offered_ = false;
   std::optional<Session> session_;
   bool connected_ = false;
   bool announced_ = false;  // The host has acknowledged a batch, and so knows when the trace starts.
