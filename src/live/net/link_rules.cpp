@@ -21,8 +21,8 @@ std::size_t busy_connections(const Roster& roster, const Fabric& fabric, Role ro
   const std::size_t gateways = roster.count(Role::kGateway);
   const std::size_t spines = fabric.demand_aware.spines + (fabric.statics.spines + fabric.rotors.spines) / 4;
   switch (role) {
-    case Role::kController:  // Consensus is not paced, and writes about twice to each replica for each stage.
-      return collectors + fabric.demand_aware.spines + 2 * fabric.consensus.replicas +
+    case Role::kController:  // Consensus is not paced, but follows the stages, which are.
+      return collectors + fabric.demand_aware.spines + fabric.consensus.replicas +
              (fabric.control.urgent_to_leader ? hosts : 0);
     case Role::kCollector:
       return hosts / collectors + 2;
