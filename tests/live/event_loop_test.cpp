@@ -1,5 +1,7 @@
 #include "live/system/event_loop.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -88,6 +90,38 @@ TEST_F(EventLoopTest, AcceptsAgainAfterRunningOutOfDescriptors) {
   setrlimit(RLIMIT_NOFILE, &limit);
   EXPECT_EQ(calls_, 0);
   while (calls_ == 0) loop_.wait(kNever);
+}
+
+TEST_F(EventLoopTest, BothEndsOfAConnectionResendSoonFromTheStart) {
+  const ReservedPort port = must(reserve_port());
+  const Address address{std::string(kLoopback), port.port};
+  must(loop_.listen(address, [&](Descriptor socket) { far_ends_.push_back(std::move(socket)); }));
+  loop_.connect(address, false, 60s,
+                [&](Result<Descriptor> socket) { far_ends_.push_back(must(std::move(socket))); });
+  while (far_ends_.size() < 2) loop_.wait(kNever);
+  for (const Descriptor& socket : far_ends_) {
+    int linear = 0;
+    socklen_t size = sizeof linear;
+    ASSERT_EQ(getsockopt(socket.get(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &linear, &size), 0);
+    EXPECT_EQ(linear, 1);
+  }
+}
+
+TEST_F(EventLoopTest, ADialThatIsNeverAnsweredFailsOnce) {
+  const ReservedPort port = must(reserve_port());
+  const Address address{std::string(kLoopback), port.port};
+  ASSERT_EQ(listen(port.holder.get(), 0), 0);  // Queues one connection, and then ignores all.
+  std::vector<Result<Descriptor>> outcomes;
+  for (const Duration patience : {Duration(60s), Duration(150ms)}) {
+    const std::size_t before = outcomes.size();
+    loop_.connect(address, false, patience,
+                  [&](Result<Descriptor> socket) { outcomes.push_back(std::move(socket)); });
+    while (outcomes.size() == before) loop_.wait(kNever);
+  }
+  loop_.wait(clock_now() + 50ms);
+  ASSERT_EQ(outcomes.size(), 2);
+  EXPECT_TRUE(outcomes[0]);
+  EXPECT_THAT(error_of(outcomes[1]), testing::HasSubstr("timed out"));
 }
 
 }  // namespace

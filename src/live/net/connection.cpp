@@ -186,6 +186,10 @@ Result<> Connection::send(std::string_view frames) {
   return socket_is_full ? Result<>() : write_socket();
 }
 
+void Connection::resend_after(Duration wait) const {
+  if (!private_) resend_soon(socket_, wait);
+}
+
 DatagramSession* Connection::datagrams() {
   if (!datagrams_ && !private_) datagrams_ = DatagramSession::create(*session_, socket_);
   return datagrams_.get();

@@ -38,6 +38,9 @@ class Connection {
   Result<> send(std::string_view frames);
   [[nodiscard]] std::size_t unsent_bytes() const { return output_.size() - output_sent_; }
 
+  // Sets the least wait before a lost packet is sent again.
+  void resend_after(Duration wait) const;
+
   // After the handshake. Null on a Unix socket.
   DatagramSession* datagrams();
 

@@ -45,6 +45,12 @@ bool dials(NodeId self, NodeId peer) {
   return dialling_rank(self.role) > dialling_rank(peer.role);
 }
 
+bool on_control_path(Role one, Role other) {
+  const auto steers = [](Role role) { return role == Role::kController || role == Role::kCollector; };
+  const auto feeds = [](Role from, Role to) { return from == Role::kClient && to == Role::kTor; };
+  return steers(one) || steers(other) || feeds(one, other) || feeds(other, one);
+}
+
 std::vector<NodeId> standing_peers(const Cluster& cluster, NodeId self) {
   const auto wanted = [&](NodeId peer) {
     if (self.role == Role::kGateway) return peer.role == Role::kSwitch;

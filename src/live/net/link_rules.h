@@ -11,6 +11,10 @@ namespace heliostat {
 // then.
 bool dials(NodeId self, NodeId peer);
 
+// Whether the connection carries arrivals, reports, consensus or commands. These are few, and a stall on one
+// holds up many ToRs.
+bool on_control_path(Role one, Role other);
+
 // The peers that `self` dials before it has anything to send, and again whenever the connection breaks.
 std::vector<NodeId> standing_peers(const Cluster& cluster, NodeId self);
 

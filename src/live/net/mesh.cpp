@@ -9,6 +9,9 @@ namespace {
 // Under the kernel's own 1 s wait for an answer, so that a healed partition is found sooner.
 constexpr Duration kConnectPatience = 500ms;
 
+// Two ticks of a 250 Hz kernel, which refuses less.
+constexpr Duration kQuickResend = 8ms;
+
 // Short while a peer may be restarting, and longer once it has stayed away.
 Duration pause_between_dials(Duration down_for) { return std::clamp<Duration>(down_for / 100, 10ms, 250ms); }
 
@@ -173,6 +176,7 @@ void Mesh::attach(Peer& peer, std::unique_ptr<Connection> connection) {
   };
   peer.connection = std::move(connection);
   peer.connection->on_ready(on_ready);
+  if (on_control_path(self_.role, peer.id.role)) peer.connection->resend_after(kQuickResend);
   peer.deadline = clock_now() + Doorway::kHandshakePatience;
   list(peer);
   on_ready();  // The dialler speaks first, and frames may have come in with the end of the handshake.

@@ -1,6 +1,5 @@
 #include "live/system/errands.h"
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -11,6 +10,8 @@
 #include <list>
 #include <thread>
 #include <vector>
+
+#include "live/system/tcp.h"
 
 namespace heliostat {
 namespace {
@@ -49,45 +50,72 @@ struct SignalHandler {
   }
 };
 
+// The kernel waits a second to repeat a lost opening packet. So while there is no answer, further attempts
+// join the first at growing intervals, taking the host's addresses in turn, and the first to connect wins.
 class Dial : public std::enable_shared_from_this<Dial> {
  public:
   Dial(asio::io_context& io, std::function<void(Result<Descriptor>)> on_done)
-      : resolver_(io), socket_(io), timer_(io), on_done_(std::move(on_done)) {}
+      : resolver_(io), timer_(io), on_done_(std::move(on_done)) {}
 
   void start(const Address& address, Duration patience) {
+    patience_ = patience;
     error_code not_numeric;
     const auto numeric = asio::ip::make_address(address.host, not_numeric);
-    if (!not_numeric) return connect(std::vector{tcp::endpoint(numeric, address.port)}, patience);
+    if (!not_numeric) return connect(std::array{tcp::endpoint(numeric, address.port)});
     // Asio looks names up on a thread of its own.
     resolver_.async_resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service,
-                            [self = shared_from_this(), patience](error_code error, const auto& endpoints) {
-                              error ? self->finish(error) : self->connect(endpoints, patience);
+                            [self = shared_from_this()](error_code error, const auto& endpoints) {
+                              error ? self->finish(failed("{}", error.message())) : self->connect(endpoints);
                             });
   }
 
  private:
-  void connect(const auto& endpoints, Duration patience) {
-    timer_.expires_after(patience);
-    timer_.async_wait([self = shared_from_this()](error_code cancelled) {
-      if (!cancelled) self->finish(asio::error::timed_out);
-    });
-    asio::async_connect(socket_, endpoints,
-                        [self = shared_from_this()](error_code error, const auto&) { self->finish(error); });
+  static constexpr Duration kFirstInterval = 30ms;
+
+  void connect(const auto& endpoints) {
+    endpoints_.assign(endpoints.begin(), endpoints.end());
+    attempt_and_wait(kFirstInterval);
   }
 
-  void finish(error_code error) {
-    const auto on_done = std::exchange(on_done_, nullptr);
-    if (!on_done) return;
+  void attempt_and_wait(Duration interval) {
+    if (patience_ <= 0s) return finish(failed("{}", error_code(asio::error::timed_out).message()));
+    attempt();
+    timer_.expires_after(std::min(interval, patience_));
+    patience_ -= interval;
+    timer_.async_wait([self = shared_from_this(), interval](error_code) {
+      if (self->on_done_) self->attempt_and_wait(2 * interval);
+    });
+  }
+
+  void attempt() {
+    const tcp::endpoint& endpoint = endpoints_[attempts_.size() % endpoints_.size()];
+    tcp::socket& socket = attempts_.emplace_back(timer_.get_executor());
+    error_code ignored;  // Connecting tries again, and reports it.
+    if (!socket.open(endpoint.protocol(), ignored)) resend_soon(socket.native_handle());
+    socket.async_connect(endpoint, [self = shared_from_this(), &socket](error_code error) {
+      if (self->on_done_) error ? self->attempt_failed(error) : self->finish(release(socket));
+    });
+  }
+
+  void attempt_failed(error_code error) {
+    ++failures_;
+    if (attempts_.size() < endpoints_.size()) return attempt();
+    if (failures_ == attempts_.size()) finish(failed("{}", error.message()));
+  }
+
+  void finish(Result<Descriptor> outcome) {
     timer_.cancel();
-    if (!error) return on_done(release(socket_));
-    socket_.close();
-    on_done(failed("{}", error.message()));
+    attempts_.clear();
+    std::exchange(on_done_, nullptr)(std::move(outcome));
   }
 
   tcp::resolver resolver_;
-  tcp::socket socket_;
   asio::steady_timer timer_;
-  std::function<void(Result<Descriptor>)> on_done_;
+  std::function<void(Result<Descriptor>)> on_done_;  // Empty once it has been called.
+  Duration patience_{};                              // What is left of it.
+  std::vector<tcp::endpoint> endpoints_;
+  std::list<tcp::socket> attempts_;
+  std::size_t failures_ = 0;
 };
 
 error_code bind_reusable(tcp::acceptor& socket, const Address& address) {
@@ -128,6 +156,7 @@ Result<Descriptor> open_listener(const Address& address) {
   error_code error = bind_reusable(socket, address);
   if (!error) error = socket.listen(tcp::acceptor::max_listen_connections, error);
   if (error) return failed("cannot listen on {}: {}", address.text(), error.message());
+  resend_soon(socket.native_handle());
   return release(socket);
 }
 

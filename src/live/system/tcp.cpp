@@ -31,14 +31,18 @@ std::optional<tcp_info> read_info(int socket) {
 
 void tune_tcp(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 2000);
+  // Time for two probes of an idle connection, so that one lost packet does not break it.
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 2500);
   // Only the dialling side can mend a connection, so it must learn of a break even while it has nothing to
   // say.
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  // This also bounds the delay of acknowledgements. Any lower, and they could not ride on 10 ms traffic.
-  set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, 20'000);
+}
+
+void resend_soon(int socket, Duration least_wait) {
+  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);  // The first few waits do not double.
+  set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(least_wait / 1us));
   set_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 1000);
 }
 

@@ -3,14 +3,21 @@
 
 #include <cstdint>
 
+#include "base/units.h"
+
 namespace heliostat {
 
-// Sends without delay, repairs losses quickly, and breaks after 2 s without an answer from the peer's kernel.
+// Sends without delay, and breaks after 2.5 s without an answer from the peer's kernel.
 void tune_tcp(int socket);
 
 // Whether the peer has closed its end, and last sent anything a while ago. One that closes its end straight
 // after a request may still be waiting for the answer.
 bool has_given_up(int socket);
+
+// Shortens the wait before a lost packet is sent again. Call it before connecting or listening, or the kernel
+// starts from its own 200 ms and takes many round trips to come down. The wait also bounds the delay of
+// acknowledgements: under the default, they could not ride on 10 ms traffic.
+void resend_soon(int socket, Duration least_wait = 20ms);
 
 // Whether it is a Unix socket whose other end belongs to our own user. Nobody can read or alter such a stream
 // who could not also read our keys.
