@@ -20,12 +20,12 @@ class ClusterInit : public Command {
         number("--first-port", &placement_.first_port, "Each machine's ports count up from here", 1, 65534),
         number("--spare-controllers", &placement_.spare_controllers, "Places for replicas to be added later",
                0, kMaxReplicas),
-        number("--tor-hosts", &placement_.tor_hosts, "Number of ToR host processes; by default one a machine",
-               1, kMaxTors),
+        number("--tor-hosts", &placement_.tor_hosts,
+               "Number of ToR host processes; by default one a free machine", 1, kMaxTors),
         number("--collectors", &placement_.collectors,
                "Number of collectors; by default it grows with the hosts", 1, kMaxTors),
-        number("--gateways", &placement_.gateways, "Number of gateways; by default none up to 64 hosts", 0,
-               kMaxTors),
+        number("--gateways", &placement_.gateways,
+               "Number of gateways; by default none up to about 150 machines", 0, kMaxTors),
         number("--packet-budget", &placement_.packet_budget,
                "Packets a second, each way, for one process; 0 for no limit", 0, kMaxPacketBudget)};
     std::ranges::move(fabric_.fabric_options(), std::back_inserter(options));

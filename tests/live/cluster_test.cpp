@@ -143,8 +143,9 @@ TEST_P(PlacementTest, PacingKeepsTheBusiestRolesWithinTheBudget) {
   const std::size_t hosts = cluster_.count(kTor);
   const std::size_t gateways = cluster_.count(kGateway);
   const Role below = gateways > 0 ? kGateway : kTor;
-  EXPECT_LT(cluster_.count(below) * writes(kSwitch, below), 25'000);
+  EXPECT_LT(cluster_.count(below) * writes(kSwitch, below) + writes(kSwitch, kController), 25'000);
   EXPECT_GT(writes(kSwitch, below), 400);
+  EXPECT_GE(writes(kController, kSwitch), 1s / write_gap(cluster_, fabric_, kController));
   EXPECT_LT(hosts / cluster_.count(kCollector) * writes(kCollector, kTor), 25'000);
   if (gateways == 0) return;
   EXPECT_LT((hosts / gateways + 1) * writes(kGateway, kTor) + 16 * writes(kGateway, kSwitch) +
@@ -153,6 +154,26 @@ TEST_P(PlacementTest, PacingKeepsTheBusiestRolesWithinTheBudget) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Sizes, PlacementTest, testing::Values(3, 5, 32, 128, 1000));
+
+TEST(Placement, KeepsTheControlPathApartFromHostsAndAddsGatewaysLast) {
+  const Fabric fabric;
+  for (const std::size_t count : {80, 128, 145, 160, 300}) {
+    SCOPED_TRACE(count);
+    const Roster roster = must(place_on_machines(fabric, machines(count), {}));
+    EXPECT_EQ(roster.count(Role::kGateway) > 0, count >= 160);
+    for (const std::string& machine : machines(count)) {
+      const std::vector<NodeId> share = roster.working_nodes(machine);
+      const auto steers = [&](NodeId id) {
+        return id.role == Role::kCollector ||
+               (id.role == Role::kSwitch && fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware);
+      };
+      EXPECT_THAT(share, testing::Not(testing::IsEmpty()));
+      EXPECT_TRUE(share.size() == 1 || count < 128);
+      EXPECT_FALSE(std::ranges::any_of(share, steers) &&
+                   std::ranges::count(share, Role::kTor, &NodeId::role) > 0);
+    }
+  }
+}
 
 TEST(Placement, RefusesWhatOneLostMachineWouldBreak) {
   Fabric fabric = small_fabric();

@@ -21,6 +21,8 @@ using Machines = std::span<const std::string>;
 constexpr std::size_t kMostMachines = 65536;
 // Up to here a switch can serve every host directly, sooner than a gateway's extra hop would.
 constexpr std::size_t kMostDirectHosts = 64;
+// Up to here, machines are better spent on ToR hosts than on keeping processes apart.
+constexpr std::size_t kLeastHostMachines = 48;
 
 std::vector<NodeId> nodes_of(Role role, std::size_t first, std::size_t end) {
   std::vector<NodeId> nodes;
@@ -34,8 +36,7 @@ std::size_t tier_size(std::size_t hosts, double factor) {
   return static_cast<std::size_t>(std::ceil(factor * std::sqrt(static_cast<double>(hosts))));
 }
 
-// Everything but controllers and ToR hosts. Those that retargets wait on come last, in a row, and so land
-// apart.
+// Everything but controllers and ToR hosts. Those that retargets wait on come last, in a row.
 std::vector<NodeId> core_nodes(const Fabric& fabric, std::size_t hosts, const PlacementOptions& options) {
   const std::size_t collectors = std::min(hosts, std::max<std::size_t>(4, tier_size(hosts, 0.7)));
   const std::size_t gateways = hosts > kMostDirectHosts ? tier_size(hosts, 1.5) : 0;
@@ -46,6 +47,13 @@ std::vector<NodeId> core_nodes(const Fabric& fabric, std::size_t hosts, const Pl
     nodes.insert(nodes.end(), group.begin(), group.end());
   }
   return nodes;
+}
+
+// The most hosts that leave a machine for each other process, unless those would be too few.
+std::size_t hosts_for(const Fabric& fabric, std::size_t machines, const PlacementOptions& options) {
+  std::size_t hosts = std::min(machines, fabric.tors);
+  while (hosts > kLeastHostMachines && hosts + core_nodes(fabric, hosts, options).size() > machines) --hosts;
+  return hosts;
 }
 
 // Neighbours in a list often share a rack. Steps of the golden ratio spread any run of the result evenly over
@@ -167,19 +175,22 @@ Result<Roster> place_on_machines(const Fabric& fabric, const std::vector<std::st
   const std::size_t replicas = fabric.consensus.replicas;
   const std::size_t slots =
       std::min(kMaxReplicas, replicas + static_cast<std::size_t>(options.spare_controllers));
-  // With machines to spare, the controllers get their own, and then so does every process but the ToR hosts.
+  // With machines to spare, the controllers get their own.
   const Machines workers = Machines(machines).subspan(machines.size() >= 3 * replicas ? replicas : 0);
-  const std::vector<NodeId> core =
-      core_nodes(fabric, options.tor_hosts.value_or(std::min(workers.size(), fabric.tors)), options);
-  const Machines edge = workers.subspan(workers.size() >= 4 * core.size() ? core.size() : 0);
-  const std::size_t hosts = options.tor_hosts.value_or(std::min(edge.size(), fabric.tors));
+  const std::size_t fitting = options.tor_hosts.value_or(hosts_for(fabric, workers.size(), options));
+  std::vector<NodeId> core = core_nodes(fabric, fitting, options);
+  // Machines too few for a tier of gateways take hosts after all.
+  const std::size_t left = workers.size() - std::min(workers.size(), core.size());
+  const std::size_t hosts = options.tor_hosts.value_or(std::min(std::max(fitting, left), fabric.tors));
 
   Roster roster{.packet_budget = options.packet_budget};
   deal(nodes_of(Role::kController, 0, replicas), machines, roster);
   deal(nodes_of(Role::kController, replicas, slots), Machines(machines).subspan(replicas % machines.size()),
        roster, true);
-  deal(core, workers, roster);
-  deal(nodes_of(Role::kTor, 0, hosts), edge, roster);
+  deal(nodes_of(Role::kTor, 0, hosts), workers, roster);
+  // From the other end, so that what retargets wait on gets the machines that have no host.
+  std::ranges::reverse(core);
+  deal(core, std::vector(workers.rbegin(), workers.rend()), roster);
   std::ranges::sort(roster.members, {}, &Member::id);
   roster.listen = wildcard_for(roster);
   // Loopback addresses stand in for machines, so they talk as machines do, and their packets can be counted.

@@ -79,7 +79,10 @@ Duration write_gap(const Roster& roster, const Fabric& fabric, Role role) {
 Pace::Pace(const Cluster& cluster, Role one, Role other) {
   if (one == other || one == Role::kClient || other == Role::kClient) return;
   const Fabric& fabric = cluster.site->fabric;
-  gap_ = std::max(write_gap(cluster, fabric, one), write_gap(cluster, fabric, other));
+  const bool commands = (one == Role::kController && other == Role::kSwitch) ||
+                        (one == Role::kSwitch && other == Role::kController);
+  gap_ = commands ? write_gap(cluster, fabric, Role::kController)
+                  : std::max(write_gap(cluster, fabric, one), write_gap(cluster, fabric, other));
   // A little under the period, so that a sender who keeps to the period is not held.
   if (gap_ > 0s || one == Role::kGateway || other == Role::kGateway)
     hold_ = fabric.data_plane.frame_period * 9 / 10;
