@@ -146,6 +146,7 @@ TEST_P(PlacementTest, PacingKeepsTheBusiestRolesWithinTheBudget) {
   EXPECT_LT(cluster_.count(below) * writes(kSwitch, below) + writes(kSwitch, kController), 25'000);
   EXPECT_GT(writes(kSwitch, below), 400);
   EXPECT_GE(writes(kController, kSwitch), 1s / write_gap(cluster_, fabric_, kController));
+  EXPECT_GE(writes(kTor, kCollector), 1s / write_gap(cluster_, fabric_, kCollector));
   EXPECT_LT(hosts / cluster_.count(kCollector) * writes(kCollector, kTor), 25'000);
   if (gateways == 0) return;
   EXPECT_LT((hosts / gateways + 1) * writes(kGateway, kTor) + 16 * writes(kGateway, kSwitch) +

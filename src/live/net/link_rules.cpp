@@ -13,6 +13,8 @@ int dialling_rank(Role role) {
   return static_cast<int>(std::ranges::find(kOrder, role) - kOrder.begin());
 }
 
+bool steers(Role role) { return role == Role::kController || role == Role::kCollector; }
+
 // How many connections of a process may be busy at once. Those to static and rotor spines write about once a
 // frame period, and count for a quarter.
 std::size_t busy_connections(const Roster& roster, const Fabric& fabric, Role role) {
@@ -46,7 +48,6 @@ bool dials(NodeId self, NodeId peer) {
 }
 
 bool on_control_path(Role one, Role other) {
-  const auto steers = [](Role role) { return role == Role::kController || role == Role::kCollector; };
   const auto feeds = [](Role from, Role to) { return from == Role::kClient && to == Role::kTor; };
   return steers(one) || steers(other) || feeds(one, other) || feeds(other, one);
 }
@@ -77,12 +78,13 @@ Duration write_gap(const Roster& roster, const Fabric& fabric, Role role) {
 }
 
 Pace::Pace(const Cluster& cluster, Role one, Role other) {
-  if (one == other || one == Role::kClient || other == Role::kClient) return;
+  // Stages and collectors' updates already come in batches, and would only wait twice.
+  if ((steers(one) && steers(other)) || one == Role::kClient || other == Role::kClient) return;
   const Fabric& fabric = cluster.site->fabric;
-  const bool commands = (one == Role::kController && other == Role::kSwitch) ||
-                        (one == Role::kSwitch && other == Role::kController);
-  gap_ = commands ? write_gap(cluster, fabric, Role::kController)
-                  : std::max(write_gap(cluster, fabric, one), write_gap(cluster, fabric, other));
+  const auto gap_of = [&](Role role, Role peer) {
+    return steers(peer) ? 0s : write_gap(cluster, fabric, role);
+  };
+  gap_ = std::max(gap_of(one, other), gap_of(other, one));
   // A little under the period, so that a sender who keeps to the period is not held.
   if (gap_ > 0s || one == Role::kGateway || other == Role::kGateway)
     hold_ = fabric.data_plane.frame_period * 9 / 10;

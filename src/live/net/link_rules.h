@@ -27,8 +27,8 @@ class Pace {
   // Urgent writes that may follow each other at once, after a lull.
   static constexpr int kBurst = 8;
 
-  // The same at both ends, and slow enough for the busier one. But commands, which every move waits for, go
-  // as often as the leader makes them.
+  // The same at both ends, and slow enough for the busier one. But a switch has one leader and a host one
+  // collector, so those connections keep the pace of the leader or the collector.
   Pace(const Cluster& cluster, Role one, Role other);
 
   [[nodiscard]] Time due(bool urgent) const {
