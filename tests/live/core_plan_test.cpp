@@ -26,6 +26,7 @@ TEST(CorePlan, KeepsTheControlPathOffTheHostsCores) {
   EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(6))), ElementsAre(116, 117, 118, 119, 120));
   EXPECT_THAT(plan(4096, 32, {Role::kCollector, 1}), ElementsAre(122));
   EXPECT_THAT(plan(4096, 32, node_of(SpineId(63))), ElementsAre(131));
+  EXPECT_THAT(plan(4096, 28, {Role::kClient}), ElementsAre(123, 124, 125, 126, 127));
 }
 
 TEST(CorePlan, LeavesOtherClustersToTheScheduler) {

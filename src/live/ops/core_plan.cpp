@@ -35,8 +35,9 @@ std::vector<int> cores_for(const Cluster& cluster, NodeId node, std::span<const 
       if (fabric.kind_of(SpineId(node.index)) != SpineKind::kDemandAware)
         return {cores[node.index % layout.hosts]};
       return {cores[first_switch + (node.index % (cores.size() - first_switch))]};
+    case Role::kClient:  // A feeder on a host's core would wait behind the host that it has just woken.
+      return {cores.begin() + static_cast<std::ptrdiff_t>(first_switch - 1), cores.end()};
     case Role::kGateway:
-    case Role::kClient:
       break;
   }
   return {};

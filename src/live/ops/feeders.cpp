@@ -1,6 +1,7 @@
 #include "live/ops/feeders.h"
 
 #include "base/check.h"
+#include "live/ops/core_plan.h"
 #include "live/system/process.h"
 #include "report/record/back_office.h"
 
@@ -57,7 +58,7 @@ struct FeederTeam final : Node {
 
 Result<Feeders> Feeders::create(const Cluster& cluster, const Trace& trace,
                                 const std::vector<HostId>& hosts) {
-  Feeders feeders(*cluster.site, trace);
+  Feeders feeders(cluster, trace);
   for (std::size_t first = 0; first < hosts.size(); first += kHostsPerTeam) {
     const auto fed = std::span(hosts).subspan(first, std::min(kHostsPerTeam, hosts.size() - first));
     feeders.teams_.emplace_back(fed, HELIO_TRY(Runtime::create(cluster)));
@@ -68,13 +69,16 @@ Result<Feeders> Feeders::create(const Cluster& cluster, const Trace& trace,
 void Feeders::start(Time trace_start) {
   for (Team& team : teams_)
     team.thread.start(
-        std::bind_front(feed, std::cref(site_), std::cref(trace_), trace_start, std::ref(team)));
+        std::bind_front(feed, std::cref(cluster_), std::cref(trace_), trace_start, std::ref(team)));
 }
 
-void Feeders::feed(const Site& site, const Trace& trace, Time trace_start, Team& team, Runtime& runtime) {
+void Feeders::feed(const Cluster& cluster, const Trace& trace, Time trace_start, Team& team,
+                   Runtime& runtime) {
   BackOffice office(true);
   office.post([] { set_urgency(Urgency::kBulk); });
   set_urgency(Urgency::kControl);
+  keep_to_cores(cores_for(cluster, {Role::kClient}, allowed_cores()));
+  const Site& site = *cluster.site;
   FeederTeam node;
   for (const HostId host : team.hosts) {
     auto rows = trace.rows(site.layout.first_tor(host), site.layout.end_tor(host));

@@ -32,10 +32,11 @@ class Feeders {
     ClientThread thread;
   };
 
-  Feeders(const Site& site, const Trace& trace) : site_(site), trace_(trace) {}
-  static void feed(const Site& site, const Trace& trace, Time trace_start, Team& team, Runtime& runtime);
+  Feeders(const Cluster& cluster, const Trace& trace) : cluster_(cluster), trace_(trace) {}
+  static void feed(const Cluster& cluster, const Trace& trace, Time trace_start, Team& team,
+                   Runtime& runtime);
 
-  const Site& site_;
+  const Cluster& cluster_;
   const Trace& trace_;
   std::list<Team> teams_;
 };

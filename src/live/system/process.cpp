@@ -13,6 +13,12 @@
 namespace heliostat {
 namespace {
 
+cpu_set_t set_of(std::span<const int> cores) {
+  cpu_set_t set{};
+  for (const int core : cores) CPU_SET(core, &set);
+  return set;
+}
+
 // Between vfork() and exec, so it only makes system calls. All signals are blocked on entry.
 [[noreturn]] void become(char* const* argv, int input, int log, pid_t parent, const sigset_t& blocked,
                          const cpu_set_t& cores) {
@@ -60,8 +66,7 @@ Result<ChildProcess> ChildProcess::start(const std::vector<std::string>& command
   sigfillset(&all);
   sigemptyset(&real_time);
   for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) sigaddset(&real_time, number);
-  cpu_set_t core_set{};
-  for (const int core : cores) CPU_SET(core, &core_set);
+  const cpu_set_t core_set = set_of(cores);
   const pid_t parent = getpid();
   const int input_number = input.get();
   char* const* words = argv.data();
@@ -107,6 +112,11 @@ std::vector<int> allowed_cores() {
     if (CPU_ISSET(core, &set)) cores.push_back(core);
   }
   return cores;
+}
+
+void keep_to_cores(std::span<const int> cores) {
+  const cpu_set_t set = set_of(cores);
+  sched_setaffinity(0, sizeof set, &set);
 }
 
 void raise_descriptor_limit() {

@@ -47,6 +47,8 @@ std::string describe_wait_status(int status);
 std::filesystem::path own_program();
 // The cores that this process may run on.
 std::vector<int> allowed_cores();
+// Keeps the calling thread to these cores. An empty list changes nothing.
+void keep_to_cores(std::span<const int> cores);
 // To the most that the system allows.
 void raise_descriptor_limit();
 
