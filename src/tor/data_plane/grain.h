@@ -16,16 +16,20 @@ class Grain {
         steady_periods_(within_longest_frame(steady_periods(site))),
         // Only a receiver whose servers can be too slow needs to know when a circuit's bytes came.
         circuit_periods_(site.fabric.servers_keep_up() ? steady_periods_ : 1),
-        coarse_periods_(site.layout.tors_of(host).size() < kLeastTors ? 1
-                                                                      : within_longest_frame(kCoarsePeriods)),
+        most_periods_(site.layout.tors_of(host).size() < kLeastTors ? 1 : within_longest_frame(kMostPeriods)),
         // Small fabrics have fewer relays to even out the load, and can afford less than a link's worth.
         piece_(site.fabric.link * period_ /
                static_cast<std::int64_t>(std::clamp<std::size_t>(1024 / site.fabric.tors, 1, 8))) {}
 
   // The host has got to arrivals that it could have had at `due`.
   void keep_pace(Time now, Time due) {
-    if (now - due > tolerated_lag_) coarse_until_ = now + period_ * kPeriodsToRecover;
-    periods_ = now < coarse_until_ ? coarse_periods_ : 1;
+    const Duration lag = now - due;
+    const std::int64_t needed = lag <= tolerated_lag_       ? 1
+                                : lag <= tolerated_lag_ * 4 ? kMostPeriods / 2
+                                                            : kMostPeriods;
+    if (std::min(needed, most_periods_) < periods_ && now < hold_until_) return;
+    periods_ = std::min(needed, most_periods_);
+    hold_until_ = now + period_ * kMostPeriods;
   }
 
   [[nodiscard]] bool coarse() const { return periods_ > 1; }
@@ -45,8 +49,7 @@ class Grain {
 
  private:
   static constexpr std::size_t kLeastTors = 64;  // A host of fewer has nothing to gain.
-  static constexpr std::int64_t kCoarsePeriods = 4;
-  static constexpr std::int64_t kPeriodsToRecover = 8;
+  static constexpr std::int64_t kMostPeriods = 8;
   static constexpr std::int64_t kTrickleFrames = 8;
   static constexpr Duration kLongestFrame = 100ms;
 
@@ -58,10 +61,10 @@ class Grain {
   Duration tolerated_lag_;
   std::int64_t steady_periods_;
   std::int64_t circuit_periods_;
-  std::int64_t coarse_periods_;
+  std::int64_t most_periods_;
   Bytes piece_;
   std::int64_t periods_ = 1;
-  Time coarse_until_ = kLongAgo;
+  Time hold_until_ = kLongAgo;
 };
 
 }  // namespace heliostat

@@ -28,6 +28,7 @@ bool Sender::announce(const Arrivals& arrivals) {
 
 void Sender::prefetch() const {
   heliostat::prefetch(std::span(queues_));
+  ports_.prefetch();
   context_.rotor_transit.prefetch(index_);
   context_.static_transit.prefetch(index_);
 }
@@ -70,8 +71,8 @@ void Sender::circuit_up(Time at, const Circuit& circuit, Epoch epoch) {
 void Sender::circuit_down(Time at, SpineId spine) {
   const TorId dst = ports_.dst_of(spine);
   if (dst == kNoTor) return;
-  heliostat::prefetch(std::span(queues_));
-  if (find_queue(dst) != nullptr) settle_joined(at, false);
+  prefetch();
+  if (joined_steps_ > 0 && find_queue(dst) != nullptr) settle_joined(at, false);
   SendQueue* queue = find_queue(dst);
   if (queue != nullptr) send_circuit_frames(*queue, ports_.usable_to(dst) & ports_.only(spine));
   ports_.down(spine);
@@ -213,7 +214,6 @@ void Sender::send_frames(bool on_all_circuits) {
   if (circuit_frames_start_ == kNever && frames_start_ == kNever) return;
   const Grain& grain = context_.grain;
   on_all_circuits |= clock_ - circuit_frames_start_ + grain.frame() > grain.circuit_frame();
-  if (on_all_circuits) ports_.prefetch();
   const RoundSpan rounds = Rounds(context_.site.fabric).span(std::min(frames_start_, clock_), clock_);
   const Bytes trickle = grain.trickle();
   const std::int64_t trickle_frames = grain.trickle_frames();

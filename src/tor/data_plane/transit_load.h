@@ -19,10 +19,11 @@ class TransitLoad {
  public:
   static constexpr std::int64_t kMemoryPeriods = 6;
 
-  // A byte passes `relays_percent` hundredths of a relay on average.
-  TransitLoad(std::size_t tors, Duration frame_period, std::int64_t relays_percent)
+  // Frames take about a `period` for each hop. A byte passes `relays_percent` hundredths of a relay on
+  // average.
+  TransitLoad(std::size_t tors, Duration period, std::int64_t relays_percent)
       : tors_(tors),
-        memory_(frame_period * kMemoryPeriods),
+        memory_(period * kMemoryPeriods),
         relays_percent_(relays_percent),
         // If one ToR could predict away all of its neighbours' capacity, the first to send would keep them
         // silent.
