@@ -60,7 +60,7 @@ class DetourLoad {
   }
 
  private:
-  static constexpr std::int64_t kLightInLink = 16;
+  static constexpr std::int64_t kLightInLink = 8;
 
   Share& to(TorId dst) { return totals_[std::min<std::size_t>(dst.value, totals_.size() - 1)]; }
 
