@@ -117,6 +117,24 @@ TEST(Rotors, AReceiverTakesNoMoreThanItsDownlinksCarry) {
   EXPECT_NEAR(ratio(rig.delivered(), kRotorLink * 8 * 1s), 1, 0.03);
 }
 
+// Each source's slots to the receiver are full of what the other 15 send by way of it.
+TEST(Rotors, BytesRelayedToACrowdedReceiverLeaveNoDirectSlots) {
+  std::vector<TraceRow> rows;
+  for (int src = 1; src <= 16; ++src) rows.push_back(stream(src * 4, 0, gbps(100), 100ms));
+  Rig rig(fabric_of(65, 0, 8), rows);
+  rig.drain();
+  EXPECT_LT(ratio(rig.delivered(Path::kRotorDirect), rig.delivered()), 0.005);
+}
+
+// With one rotor, the slot from ToR 0 to ToR d is number d - 1 of 64, and a cycle starts with the trace.
+TEST(Rotors, AFlowThatFitsItsOwnSlotEndsInThatSlot) {
+  for (const int dst : {5, 33, 60}) {
+    Rig rig(fabric_of(65, 0, 1), {flow(0, dst, kRotorLink * 2us)});
+    rig.drain();
+    EXPECT_NEAR(in_ms(rig.finish_times().at(1)) * 1000, (dst - 1) * 5 + 2, 0.1);
+  }
+}
+
 TEST(Servers, AReceiverTakesNoMoreThanItsServersDo) {
   Fabric fabric = fabric_of(16, 4, 8);
   fabric.servers = gbps(100);
@@ -163,6 +181,15 @@ TEST(StaticSpines, TakeOnlyWhatTheRotorsCannot) {
   rig.drain();
   EXPECT_EQ(rig.delivered(), rig.offered());
   EXPECT_NEAR(ratio(rig.delivered(Path::kStatic), gbps(200) * 100ms), 1, 0.02);
+}
+
+TEST(Incast, ShortFlowsFillEveryDownlinkThoughTheirFramesComeLater) {
+  std::vector<TraceRow> rows;
+  for (int src = 1; src <= 64; ++src) rows.push_back(flow(src, 0, mib(2)));
+  Rig rig(fabric_of(65, 4, 8), rows);
+  rig.drain();
+  EXPECT_NEAR(ratio(rig.delivered(Path::kStatic), rig.offered()),
+              ratio(gbps(400) * 1s, (kRotorLink * 8 + gbps(400)) * 1s), 0.005);
 }
 
 TEST(Incast, FlowsLoseNothingAndFinishAtTheReceiversRate) {

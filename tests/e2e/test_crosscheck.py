@@ -50,6 +50,11 @@ def flow_incast(draw):
     ]
 
 
+def short_incast(draw):
+    """Each burst is over long before its frames arrive."""
+    return [flow(7 * burst, src, burst, 4) for burst in range(5) for src in draw.sample(range(5, 64), 40)]
+
+
 def flows(draw):
     return [
         flow(draw.uniform(0, 50), *draw.sample(range(64), 2), 2 ** draw.uniform(-2, 8)) for _ in range(300)
@@ -74,12 +79,14 @@ def misses(found):
     return {name: row for name, row in found.items() if row["agrees"] is False}
 
 
-@pytest.mark.parametrize("workload", [hot_spots, uniform, permutation, overload, flow_incast, flows])
+@pytest.mark.parametrize(
+    "workload", [hot_spots, uniform, permutation, overload, flow_incast, short_incast, flows]
+)
 def test_the_rate_model_is_close_to_the_packet_engine(heliostat, tmp_path, workload):
     found = measures(heliostat, tmp_path, workload)
     assert not misses(found)
     assert found["all_rotor_bytes"]["agrees"]
-    assert found["median_completion_us"]["agrees"] or workload not in (flow_incast, flows)
+    assert found["median_completion_us"]["agrees"] or workload not in (flow_incast, short_incast, flows)
 
 
 def test_incast_of_streams_is_close_in_its_drops_too(heliostat, tmp_path):
