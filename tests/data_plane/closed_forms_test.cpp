@@ -72,6 +72,14 @@ TEST(Rotors, UniformTrafficAllGoesDirectUpToTheirCapacity) {
   EXPECT_EQ(rig.delivered(Path::kRotorDirect), rig.offered());
 }
 
+// 12 slots lead to 8 peers, so half of them get two.
+TEST(Rotors, UniformTrafficFillsTheSlotsOfPeersThatHaveOnlyOne) {
+  Rig rig(fabric_of(9, 0, 6), {stream(0, kAllTors, kRotorLink * 5, 100ms)});
+  rig.drain();
+  EXPECT_NEAR(ratio(rig.delivered(Path::kRotorDirect), kRotorLink * 100ms), 4 * 0.5 + 4 * 5.0 / 8, 0.001);
+  EXPECT_EQ(rig.delivered(), rig.offered());
+}
+
 TEST(Rotors, UniformOverloadGetsTheirCapacity) {
   Rig rig(fabric_of(65, 0, 8), uniform(65, gbps(1000), 400ms));
   rig.drain();
@@ -188,7 +196,9 @@ TEST(Incast, ShortFlowsFillEveryDownlinkThoughTheirFramesComeLater) {
   for (int src = 1; src <= 64; ++src) rows.push_back(flow(src, 0, mib(2)));
   Rig rig(fabric_of(65, 4, 8), rows);
   rig.drain();
-  EXPECT_NEAR(ratio(rig.delivered(Path::kStatic), rig.offered()),
+  const Bytes on_any_path =
+      rig.offered() - kRotorLink * 5us * 64;  // A flow's last slot's worth keeps to the rotors.
+  EXPECT_NEAR(ratio(rig.delivered(Path::kStatic), on_any_path),
               ratio(gbps(400) * 1s, (kRotorLink * 8 + gbps(400)) * 1s), 0.005);
 }
 

@@ -16,11 +16,14 @@ Bytes send_direct(std::span<Allotment> queues, const UplinkBudget& budget) {
   Bytes left = budget.rotor;
   Bytes spread_each;
   if (Allotment& spread = queues.back(); spread.spread) {
-    spread.send(Path::kRotorDirect,
-                std::min(part_of(spread.unserved, reach.peers, budget.other_tors),
-                         part_of(budget.rotor, reach.fewest_slots * reach.peers, reach.slots)));
-    left -= spread.sent[Path::kRotorDirect];
-    spread_each = spread.sent[Path::kRotorDirect] / reach.peers;
+    // Where slots do not divide evenly, the peers with the fewest run short first.
+    const Bytes offered = part_of(spread.unserved, reach.peers, budget.other_tors);
+    const Bytes for_poorest = part_of(offered, reach.poorest, reach.peers);
+    const Bytes room_for_poorest = part_of(budget.rotor, reach.fewest_slots * reach.poorest, reach.slots);
+    left -=
+        spread.send(Path::kRotorDirect, std::min(for_poorest, room_for_poorest) +
+                                            std::min(offered - for_poorest, budget.rotor - room_for_poorest));
+    spread_each = offered / reach.peers;
     queues = queues.first(queues.size() - 1);
   }
   for (Allotment& queue : queues) {

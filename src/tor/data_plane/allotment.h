@@ -13,6 +13,7 @@ struct RotorReach {
   std::int64_t slots = 0;         // On all those uplinks together.
   std::int64_t peers = 0;         // The ToRs that they lead to.
   std::int64_t fewest_slots = 0;  // That any one of these peers gets.
+  std::int64_t poorest = 0;       // The peers that get so few.
 };
 
 // What the uplinks can carry during the step, after transit traffic has had its share.

@@ -35,7 +35,7 @@ void FlowSink::settle(Time until, Rate capacity) {
   for (; !starts_.empty() && starts_.top().at <= until; starts_.pop()) {
     const Start& start = starts_.top();
     serve(start.at, capacity);
-    if (share_.empty() && start.at - served_at_ > kLostAfter) served_ = held_back_ = Bytes();
+    if (share_.empty() && start.at - served_at_ > kLostAfter) served_ = held_back_ = last_bytes_ = Bytes();
     if (share_.full()) {
       done(start.flow, {clock_});
     } else {
@@ -90,6 +90,13 @@ void FlowSink::done(std::uint64_t flow, Done end, Bytes served) {
     --ahead_;
     // This ToR was the flow's bottleneck, and so was from its start.
     held_back_ += std::max(served - (share_.level() - *level), Bytes());
+    // A flow's last slot's worth waits for the rotors, and if that is all of it, for its own slot.
+    const Bytes slot = fabric_.rotor_link() * fabric_.rotors.slot;
+    if (served > slot) {
+      last_bytes_ += slot;
+    } else {
+      held_back_ -= std::min(held_back_, served);
+    }
   }
   half_done_.erase(other);
 }
@@ -108,15 +115,20 @@ void FlowSink::deliver() {
     delivered += parts[path];
   }
   held_back_ = std::min(held_back_, served_);
-  const Bytes recounted(mul_div(delivered.value, held_back_.value, served_.value));
-  recount(parts, recounted);
-  held_back_ -= recounted;
+  last_bytes_ = std::min(last_bytes_, held_back_);
+  const auto take_share = [&](Bytes& of_served) {
+    const Bytes share(mul_div(of_served.value, delivered.value, served_.value));
+    of_served -= share;
+    return share;
+  };
+  const Bytes recounted = take_share(held_back_);
+  recount(parts, recounted, take_share(last_bytes_));
   served_ -= delivered;
   for (const Path path : all_values<Path>()) ledger_.delivered[path] += parts[path];
 }
 
 // A crowded ToR's downlinks are all full, and on the rotors, relayed bytes take the place of direct ones.
-void FlowSink::recount(EnumArray<Path, Bytes>& parts, Bytes recounted) const {
+void FlowSink::recount(EnumArray<Path, Bytes>& parts, Bytes recounted, Bytes last_bytes) const {
   const Bytes all = std::reduce(parts.items.begin(), parts.items.end());
   if (recounted == Bytes() || fabric_.rotors.spines == 0 || fabric_.tors == 2) return;
   Bytes moved;
@@ -127,7 +139,8 @@ void FlowSink::recount(EnumArray<Path, Bytes>& parts, Bytes recounted) const {
   }
   const Rate statics = fabric_.link * static_cast<std::int64_t>(fabric_.statics.spines);
   const Rate rotors = fabric_.rotor_link() * static_cast<std::int64_t>(fabric_.rotors.spines);
-  const Bytes by_static(mul_div(moved.value, statics.value, (statics + rotors).value));
+  const Bytes by_static(
+      mul_div(std::max(moved - last_bytes, Bytes()).value, statics.value, (statics + rotors).value));
   parts[Path::kStatic] += by_static;
   parts[Path::kRotorRelayed] += moved - by_static;
 }

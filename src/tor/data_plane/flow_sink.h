@@ -48,7 +48,7 @@ class FlowSink {
   // `served` is the flow's size if this ToR has served it.
   void done(std::uint64_t flow, Done end, Bytes served = Bytes());
   void deliver();
-  void recount(EnumArray<Path, Bytes>& parts, Bytes recounted) const;
+  void recount(EnumArray<Path, Bytes>& parts, Bytes recounted, Bytes last_bytes) const;
 
   const Fabric& fabric_;
   Ledger& ledger_;
@@ -60,8 +60,9 @@ class FlowSink {
   boost::unordered_flat_map<std::uint64_t, Done> half_done_;
   Time clock_;
   Time served_at_;
-  Bytes served_;     // And not yet delivered.
-  Bytes held_back_;  // The part of that which was served to flows whose source was done first.
+  Bytes served_;      // And not yet delivered.
+  Bytes held_back_;   // The part of that which was served to flows whose source was done first.
+  Bytes last_bytes_;  // The part of that, in turn, which no static route would have taken.
   EnumArray<Path, Bytes> held_;
 };
 

@@ -104,6 +104,7 @@ RotorReach Paths::survey_rotors(TorId tor) const {
     reach.slots += slots;
     ++reach.peers;
   }
+  reach.poorest = reach.peers == 0 ? 0 : std::ranges::count(slots_to, reach.fewest_slots);
   return reach;
 }
 
