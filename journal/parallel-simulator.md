@@ -45,7 +45,7 @@ With no raised priority and a load of 350 to 570, one run each: `Crew` 14.4 s, `
 with far more threads than cores `Crew` falls to about the speed of one thread, and oneTBB did better, if one run on so
 unsteady a machine says anything.
 
-## The target is missed
+## The first version missed the target
 
 | Trace | Threads | Wall, s | Peak memory, MB |
 |---|---|---|---|
@@ -62,7 +62,8 @@ The least loaded run gave 7.6 s of work and a longest path of 1.2 s.
 Dropping the barrier was weighed by replaying those job times with each node waiting only for the roles that can send to
 it, on unlimited cores. That gave 1.41 s against 1.84 s: still short of the target, and at the price of telling the
 simulator who may talk to whom. It was not built. What would help is smaller lumps in the roles, and less work in the
-director. [Cutting the cost](cpu-cost.md) tells how far that went.
+director. [Cutting the cost](cpu-cost.md) tells how far that went, and [Rehearsing faster than real time](rehearsal-speed.md)
+how the target was met, and why the threads now spin.
 
 ## Smaller things
 

@@ -64,3 +64,11 @@ With 512 ToRs, 2 s of `drift` took 0.06 s of CPU and 19 MB, and 20 s took 0.56 s
 The first breakdown by step gave `report_and_plan` a p99 of 335 ms on `squeeze`, in a run whose slowest retarget took 50 ms.
 A chain moves a busy circuit to another spine, and the ToR stamps the new circuit with the time of the pair's original need.
 Circuits whose pair lost one after the need was seen are now left out. On a later commit the same trace gave 10.5 ms.
+
+## Which circuits the steps cover
+
+The ToR and the recorder both looked for circuits that only replace one that was moved, and the second was thought a mere
+repeat. Removing it changed nothing on `drift` and `squeeze` at 512 ToRs, but added 483 circuits to 33,315 on `overload`: the
+ToR kept one loss for each port, and forgot it when that port lost another. It now keeps the loss with the pair, and is the only
+judge. Needs of time zero are left out too, as the score leaves them out. They had set the p99 of `report_and_plan` on `drift`
+at 1.53 ms, and without them it is 1.12 ms.
