@@ -5,8 +5,8 @@ namespace {
 
 constexpr Worth kSmallPair = kFullLink / 4;
 // How many needs ahead their ports are loaded, and what they would displace.
-constexpr std::size_t kLater = 8;
-constexpr std::size_t kSoon = 3;
+constexpr std::size_t kLater = 10;
+constexpr std::size_t kSoon = 4;
 
 }  // namespace
 
@@ -90,10 +90,7 @@ HELIO_INNER_LOOP void Adaptive::sift_reported(Effort& effort) {
       board_.prefetch_sender(later->pair.src);
       board_.prefetch_receiver(later->pair.dst);
     }
-    if (const Need* soon = reported_.peek(kSoon)) {
-      if (const LaneSet free = board_.ports().free_for(soon->pair); free != 0)
-        board_.prefetch_holders({first(free), soon->pair.src, soon->pair.dst});
-    }
+    if (const Need* soon = reported_.peek(kSoon)) prefetch_move(soon->pair);
     sift(reported_.pop(), effort);
   }
 }
@@ -107,9 +104,8 @@ inline bool Adaptive::take_idle_ports(Need& need, Effort& effort) {
   if (!hopeful(need) || effort.now < state.since + evidence_.required(need.pair.src, 0)) return false;
   while (need.worth > 0) {
     const LaneSet free = board_.ports().free_for(need.pair);
-    const std::optional<Worth> next = free == 0 ? std::nullopt : board_.connect_over_idle(place, first(free));
-    if (!next) return false;
-    need.worth = *next;
+    if (free == 0 || !board_.connect_over_idle(place, first(free))) return false;
+    need.worth = board_.demand().unmet(board_.demand().state(place));
     effort.work += kWorkPerIdleWire;
   }
   return true;
@@ -169,13 +165,20 @@ std::optional<Proposal> Adaptive::propose(Time now, Need need, Time since) const
 
 // A long queue outlasts the cache. Pairs with a full end are passed over, as serving them reads next to
 // nothing.
-void Adaptive::prefetch_queued() const {
+HELIO_INNER_LOOP void Adaptive::prefetch_queued() const {
   if (const Need* later = needs_.peek(kLater); later != nullptr && hopeful(*later)) {
     board_.prefetch_sender(later->pair.src);
     board_.prefetch_receiver(later->pair.dst);
   }
-  if (const Need* soon = needs_.peek(kSoon); soon != nullptr && hopeful(*soon))
+  if (const Need* soon = needs_.peek(kSoon); soon != nullptr && hopeful(*soon)) {
+    if (repays_search(*soon)) return prefetch_move(soon->pair);
     board_.prefetch_holders({board_.ports().cheapest(soon->pair).lane, soon->pair.src, soon->pair.dst});
+  }
+}
+
+inline void Adaptive::prefetch_move(TorPair pair) const {
+  const LaneSet free = board_.ports().free_for(pair);
+  free != 0 ? board_.prefetch_holders({first(free), pair.src, pair.dst}) : board_.prefetch_blockers(pair);
 }
 
 [[gnu::noinline]] void Adaptive::serve(Need need, Effort& effort) {

@@ -41,6 +41,7 @@ class Adaptive final : public Strategy {
   std::span<const Need> pick_waiters(End end, auto&& passes);
   void wake(End end, Effort& effort);
   void prefetch_queued() const;
+  void prefetch_move(TorPair pair) const;
   void serve(Need need, Effort& effort);
   void watch(TorPair pair) { parked_[sender(pair.src)] = parked_[receiver(pair.dst)] = 1; }
   void keep_waiting(Need need);

@@ -39,11 +39,16 @@ Rate Board::load_of_demanded(Wire wire) const {
 // A row takes little computing but several cache misses. So senders are loaded some rows ahead, and
 // receivers, which only the row can name, are priced some rows behind.
 HELIO_INNER_LOOP std::int64_t Board::set_demand(Time now, std::span<const RowView> rows) {
-  constexpr std::size_t kRowsAhead = 4;
+  constexpr std::size_t kRowsAhead = 3;
   constexpr std::size_t kMostUnpriced = 48;
   std::int64_t changes = 0;
+  if (rows.size() >= fabric_.tors / 16) demand_.prefetch_all_sums();  // They name most receivers.
   for_each_ahead<kRowsAhead>(
-      rows, [&](const RowView& row) { prefetch_sender(row.src); },
+      rows,
+      [&](const RowView& row) {
+        prefetch_sender(row.src);
+        prefetch(row.pairs);
+      },
       [&](const RowView& row) {
         demand_.set_row(row, [&](Place place, Rate rate) {
           // Each call is compiled for its own case.
@@ -151,21 +156,20 @@ HELIO_INNER_LOOP void Board::connect(Wire wire) {
   dst == kNoTor ? price_free_port(sender(src), lane) : recount(wire.pair(), lanes);
 }
 
-HELIO_INNER_LOOP std::optional<Worth> Board::connect_over_idle(Place place, Lane lane) {
+HELIO_INNER_LOOP bool Board::connect_over_idle(Place place, Lane lane) {
   const auto [src, dst] = place.pair;
   const TorId old_dst = ports_.peer(sender(src), lane);
   const TorId old_src = ports_.peer(receiver(dst), lane);
-  if (holds(tors_[src].demanded | (old_src == kNoTor ? 0 : tors_[old_src].demanded), lane))
-    return std::nullopt;
+  if (holds(tors_[src].demanded | (old_src == kNoTor ? 0 : tors_[old_src].demanded), lane)) return false;
   const LaneSet lanes = ports_.lanes_of(place.pair) | only(lane);
   rewire({lane, src, dst}, old_dst, old_src);
   demand_.add_circuit(place);
-  const PairState state = demand_.state(place);
-  apply(price_sender(place.pair, state, lanes));
-  return demand_.unmet(state);
+  apply(price_sender(place.pair, demand_.state(place), lanes));
+  return true;
 }
 
 void Board::flush(Time now, LaneSet lanes, Stage& stage) {
+  if (lanes != 0) stage.changes.reserve(log_.touched_ports());
   for_each_lane(lanes, [&](Lane lane) { log_.flush(now, lane, ports_, stage.changes); });
 }
 

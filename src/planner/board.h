@@ -75,15 +75,25 @@ class Board {
   // For displacing what holds a port. Reads the ports of `end`.
   void prefetch_holder(End end, Lane lane) const {
     const TorId peer = ports_.peer(end, lane);
+    if (sends(end)) log_.prefetch(tor_of(end), lane);
     if (peer == kNoTor) return;
     ports_.prefetch(facing(end, peer));
     if (sends(end)) return;
     log_.prefetch(peer);
+    log_.prefetch(peer, lane);
     prefetch_line(tors_[peer]);
   }
   void prefetch_holders(Wire wire) const {
     prefetch_holder(sender(wire.src), wire.lane);
     prefetch_holder(receiver(wire.dst), wire.lane);
+  }
+
+  // For shifting what keeps a pair from the ports that one of its ends has free.
+  void prefetch_blockers(TorPair pair) const {
+    for (const End end : {sender(pair.src), receiver(pair.dst)}) {
+      const End other = sends(end) ? receiver(pair.dst) : sender(pair.src);
+      for_each_lane(ports_.cheaper_than(other, 1), [&](Lane lane) { prefetch_holder(end, lane); });
+    }
   }
 
   // Returns how many pairs have changed.
@@ -102,9 +112,9 @@ class Board {
   // Changes the draft, whatever the ports cost.
   void connect(Wire wire);
   // The usual move, in a fraction of the time: gives a pair with demand another circuit, on a lane where both
-  // ports cost nothing. Returns what the pair's next circuit is worth, and tells the listener nothing. Does
-  // nothing if a circuit in the way has demand.
-  std::optional<Worth> connect_over_idle(Place place, Lane lane);
+  // ports cost nothing. Tells the listener nothing. Returns false, and does nothing, if a circuit in the way
+  // has demand.
+  bool connect_over_idle(Place place, Lane lane);
   void flush(Time now, LaneSet lanes, Stage& stage);
 
  private:

@@ -55,7 +55,7 @@ bool ChainSearch::touches_drafts(TorPair pair) const {
   return (board_.log().drafted(sender(pair.src)) | board_.log().drafted(receiver(pair.dst))) != 0;
 }
 
-void ChainSearch::extend(TorPair pair, Worth spent, Reach reach) {
+inline void ChainSearch::extend(TorPair pair, Worth spent, Reach reach) {
   ++steps_;
   const PortTable::Offer offer = ports_.cheapest(pair);
   if (spent + offer.cost < best_.cost) {
@@ -72,18 +72,15 @@ void ChainSearch::extend(TorPair pair, Worth spent, Reach reach) {
   try_shifts(receiver(pair.dst), sender(pair.src), spent, reach);
 }
 
-void ChainSearch::try_shifts(End staying, End shifting, Worth spent, Reach reach) {
+HELIO_INNER_LOOP [[gnu::noinline]] void ChainSearch::try_shifts(End staying, End shifting, Worth spent,
+                                                                Reach reach) {
+  const LaneSet wanted = ports_.cheaper_than(shifting, kLocked) & ~ports_.cheaper_than(shifting, threshold_);
+  const LaneSet movable = reach.paid_shifts > 0 ? wanted : wanted & board_.log().drafted(shifting);
+  if (movable == 0) return;
   // The shifted circuit will need some other port of its end, so it costs at least this.
   const Worth least = spent + ports_.lowest_cost(shifting);
-  const LaneSet wanted = ports_.cheaper_than(shifting, kLocked) & ~ports_.cheaper_than(shifting, threshold_);
   const TorPair pair = pair_of(staying, tor_of(shifting));
-  const LaneSet movable = reach.paid_shifts > 0 ? wanted : wanted & board_.log().drafted(shifting);
-  const LaneSet lanes = movable & ports_.cheaper_than(staying, best_.cost - least);
-  for_each_lane(lanes, [&](Lane lane) {
-    board_.prefetch_holder(shifting, lane);
-    board_.log().prefetch(ports_.holder(shifting, lane)->src, lane);
-  });
-  for_each_lane(lanes, [&](Lane lane) {
+  for_each_lane(movable & ports_.cheaper_than(staying, best_.cost - least), [&](Lane lane) {
     const Worth evicted = ports_.cost(staying, lane);
     if (least + evicted >= best_.cost || steps_ >= step_limit_) return;
     const Wire blocker = *ports_.holder(shifting, lane);
@@ -94,11 +91,14 @@ void ChainSearch::try_shifts(End staying, End shifting, Worth spent, Reach reach
 
     ++steps_;
     path_.push_back({lane, pair.src, pair.dst});
-    Trial trial(ports_);
-    // The last step cannot gain from any port that this one changes.
-    if (reach.shifts > 1) trial.connect(path_.back());
-    extend(blocker.pair(), spent + evicted + charge,
-           {reach.shifts - 1, reach.paid_shifts - (charge > 0 ? 1 : 0)});
+    const Reach left{reach.shifts - 1, reach.paid_shifts - (charge > 0 ? 1 : 0)};
+    if (left.shifts == 0) {  // The last step cannot gain from any port that this one changes.
+      extend(blocker.pair(), spent + evicted + charge, {0, left.paid_shifts});
+    } else {
+      Trial trial(ports_);
+      trial.connect(path_.back());
+      extend(blocker.pair(), spent + evicted + charge, left);
+    }
     path_.pop_back();
   });
 }

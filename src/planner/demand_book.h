@@ -95,6 +95,9 @@ class DemandBook {
     prefetch_line(row.status);
   }
   void prefetch_sums(End end) const { prefetch_line(sums_[end]); }
+  void prefetch_all_sums() const {
+    for (std::size_t end = 0; end < sums_.size(); end += 64 / sizeof(Sums)) prefetch_sums(End(end));
+  }
   void prefetch_waiters(End end) const;
 
   // Takes a new row. For each pair whose rate has moved enough to matter, calls `revise(place, rate)`, which

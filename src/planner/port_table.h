@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <vector>
 
@@ -169,7 +168,7 @@ class Trial {
   }
 
   PortTable& ports_;
-  boost::container::small_vector<Saved, 16> saved_;
+  boost::container::static_vector<Saved, 6 * Move::static_capacity> saved_;
 };
 
 }  // namespace heliostat::planning

@@ -13,6 +13,12 @@ StageLog::StageLog(const Fabric& fabric, const Wiring& wiring, Time now)
   }
 }
 
+std::size_t StageLog::touched_ports() const {
+  std::size_t total = 0;
+  for_each_lane(touched_lanes_, [&](Lane lane) { total += touched_[lane].size(); });
+  return total;
+}
+
 void StageLog::flush(Time now, Lane lane, const PortTable& draft, std::vector<Change>& changes) {
   for (const TorId src : touched_[lane]) {
     prefetch(src, lane);

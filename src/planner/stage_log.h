@@ -40,6 +40,8 @@ class StageLog {
 
   // Lanes that may have something to flush.
   [[nodiscard]] LaneSet touched_lanes() const { return touched_lanes_; }
+  // At least as many as the changes that a flush of all lanes would give.
+  [[nodiscard]] std::size_t touched_ports() const;
   // Of the draft's circuits from `src`.
   [[nodiscard]] LaneSet drafted(TorId src) const { return senders_[src].drafted; }
   // The same for either end, though of its free ports any may be named.

@@ -25,6 +25,7 @@ std::int64_t mean_hops_percent(std::int64_t tors, std::int64_t degree) {
 Staging::Staging(const Board& board)
     : board_(board),
       settings_(board.fabric().planner),
+      awaited_(board.fabric().tors),
       first_holds_(board.fabric().tors * board.lanes()),
       dark_ports_(2 * board.fabric().tors) {
   const Fabric& fabric = board.fabric();
@@ -49,6 +50,7 @@ bool Staging::admit(Time now, std::span<const Wire> move, Time since) {
   // A disconnection is never reported lit, and a report can be lost with a switch, so holds also expire.
   const Port awaited{sender(move.back().src), move.back().lane};
   const Time expires = now + (move.back().dst == kNoTor ? 1 : 3) * board_.flight_time();
+  awaited_[move.back().src] |= only(awaited.lane);
   first_hold(awaited) = holds_gone_ + static_cast<std::uint32_t>(holds_.size());
   for (const Victim& victim : victims_) {
     holds_.push_back({awaited, victim.wire.pair(), expires});
@@ -64,7 +66,8 @@ std::uint32_t& Staging::first_hold(Port port) {
 }
 
 void Staging::lit(Wire wire) {
-  if (dark_circuits_ == 0) return;
+  if (!holds(awaited_[wire.src], wire.lane)) return;
+  awaited_[wire.src] &= ~only(wire.lane);
   const Port port{sender(wire.src), wire.lane};
   for (std::uint32_t at = first_hold(port) - holds_gone_; at < holds_.size() && holds_[at].awaited == port;
        ++at)

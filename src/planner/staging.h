@@ -64,6 +64,7 @@ class Staging {
   Victims victims_;         // Of the move in hand.
   std::deque<Hold> holds_;  // Oldest first.
   std::uint32_t holds_gone_ = 0;
+  IdVector<TorId, LaneSet> awaited_;  // Transmit ports that holds may wait for.
   // By transmit port: the first hold of the latest move to end there, counting those gone. It may be gone
   // too.
   std::vector<std::uint32_t> first_holds_;
