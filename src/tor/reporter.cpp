@@ -87,7 +87,8 @@ void Reporter::report_changes(Time now, Outbox& out) {
   reports.rows.reserve(meter_.changed().size());
   meter_.changed().drain([&](TorId tor) { reports.rows.add(meter_.row(now, tor, queues_).view()); });
   send_rows(std::move(reports), out);
-  changes_due_ = now + control_.batch;
+  // Counted from when this one was due, or else one late report would delay all that follow it.
+  changes_due_ = std::max(changes_due_, now - control_.batch / 2) + control_.batch;
 }
 
 // Sends every slice that is due, so that a late tick delays rows but skips none.
