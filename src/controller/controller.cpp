@@ -14,11 +14,11 @@ namespace {
 // All that exists only while a replica leads, and only for one term.
 struct Leadership {
   Leadership(const Site& site, Time now, Raft& raft, const CommittedState& state, DemandTable& demand,
-             Proposer& proposer)
+             Proposer& proposer, const PlannerMaker& planners)
       : term(raft.term()),
         switches(site, now, term, state, proposer),
-        rollout(site, now, state, demand, switches, proposer),
-        desk(raft, state, switches, proposer) {}
+        rollout(site, now, state, demand, switches, proposer, planners),
+        desk(raft, state, switches, rollout, proposer) {}
 
   Token term;
   SwitchLinks switches;
@@ -28,8 +28,14 @@ struct Leadership {
 
 class Controller final : public Node, private StateMachine, private Proposer {
  public:
-  Controller(const Site& site, ReplicaId id, Incarnation boot, Raft raft)
-      : site_(site), id_(id), boot_(boot), raft_(std::move(raft)), state_(site.fabric), demand_(site) {}
+  Controller(const Site& site, ReplicaId id, Incarnation boot, Raft raft, PlannerMaker planners)
+      : site_(site),
+        id_(id),
+        boot_(boot),
+        raft_(std::move(raft)),
+        planners_(std::move(planners)),
+        state_(site.fabric),
+        demand_(site) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     end_lost_leadership(out);
@@ -62,16 +68,14 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   Time tick(Time now, Outbox& out) override {
     turn_ = {now, &out};
-    const Epoch epoch_before = state_.facts().epoch;
     Time next = raft_.tick(now, *this);
     end_lost_leadership(out);
     if (!leader_ && raft_.leading())
-      leader_.emplace(site_, now, raft_, state_, demand_, static_cast<Proposer&>(*this));
+      leader_.emplace(site_, now, raft_, state_, demand_, static_cast<Proposer&>(*this), planners_);
     next = std::min(next, demand_.advance(now, leader_.has_value(), out));
     if (leader_) {
       next = std::min(next, leader_->switches.advance(now, out));
-      // Commands leave when the tick ends, so after a commit, planning waits for the next.
-      next = state_.facts().epoch != epoch_before ? now : std::min(next, leader_->rollout.advance(now));
+      next = std::min(next, leader_->rollout.advance(now));
       leader_->desk.advance(now, out);
     }
     RaftOutput output = raft_.take_output();
@@ -198,6 +202,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   ReplicaId id_;
   Incarnation boot_;
   Raft raft_;
+  PlannerMaker planners_;
   CommittedState state_;
   DemandTable demand_;
   EventLog events_;
@@ -207,9 +212,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
 }  // namespace
 
-Result<std::unique_ptr<Node>> make_controller(const Site& site, ReplicaId id, const Boot& boot) {
+Result<std::unique_ptr<Node>> make_controller(const Site& site, ReplicaId id, const Boot& boot,
+                                              PlannerMaker planners) {
   Raft raft = HELIO_TRY(Raft::open(site.fabric.consensus, id, boot.incarnation, boot.now, boot.disk));
-  return std::make_unique<Controller>(site, id, boot.incarnation, std::move(raft));
+  return std::make_unique<Controller>(site, id, boot.incarnation, std::move(raft), std::move(planners));
 }
 
 }  // namespace heliostat

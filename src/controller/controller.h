@@ -3,11 +3,13 @@
 #include <memory>
 
 #include "base/result.h"
+#include "planner/planner.h"
 #include "protocol/node.h"
 
 namespace heliostat {
 
 // One replica. Fails if its disk cannot be read.
-Result<std::unique_ptr<Node>> make_controller(const Site& site, ReplicaId id, const Boot& boot);
+Result<std::unique_ptr<Node>> make_controller(const Site& site, ReplicaId id, const Boot& boot,
+                                              PlannerMaker planners = make_planner);
 
 }  // namespace heliostat

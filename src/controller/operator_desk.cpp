@@ -34,8 +34,8 @@ std::map<SpineId, Epoch> spines_changed(const OperatorRequest& request) {
 }  // namespace
 
 OperatorDesk::OperatorDesk(Raft& raft, const CommittedState& state, const SwitchLinks& switches,
-                           Proposer& proposer)
-    : raft_(raft), state_(state), switches_(switches), proposer_(proposer) {}
+                           const Rollout& rollout, Proposer& proposer)
+    : raft_(raft), state_(state), switches_(switches), rollout_(rollout), proposer_(proposer) {}
 
 void OperatorDesk::take(NodeId client, OperatorRequest request, Outbox& out) {
   const auto same = std::ranges::find_if(
@@ -151,6 +151,7 @@ bool OperatorDesk::is_committed(const OperatorRequest& request) const {
 
 bool OperatorDesk::is_rolled_out(const OperatorRequest& request) const {
   const CommittedFacts& facts = state_.facts();
+  if (std::holds_alternative<SetPaused>(request.body)) return !rollout_.winding_down();
   if (const auto* pins = std::get_if<SetPins>(&request.body)) {
     return std::ranges::all_of(pins->pin, [&](const Circuit& pin) {
       return !std::ranges::binary_search(facts.pins, pin) || state_.wiring().has(pin);

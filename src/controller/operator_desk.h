@@ -4,7 +4,7 @@
 #include <map>
 
 #include "consensus/raft.h"
-#include "controller/switch_links.h"
+#include "controller/rollout.h"
 
 namespace heliostat {
 
@@ -14,7 +14,8 @@ namespace heliostat {
 class OperatorDesk {
  public:
   // The arguments outlive this.
-  OperatorDesk(Raft& raft, const CommittedState& state, const SwitchLinks& switches, Proposer& proposer);
+  OperatorDesk(Raft& raft, const CommittedState& state, const SwitchLinks& switches, const Rollout& rollout,
+               Proposer& proposer);
 
   void take(NodeId client, OperatorRequest request, Outbox& out);
   void client_left(NodeId client);
@@ -45,6 +46,7 @@ class OperatorDesk {
   Raft& raft_;
   const CommittedState& state_;
   const SwitchLinks& switches_;
+  const Rollout& rollout_;
   Proposer& proposer_;
   std::deque<Case> cases_;
 };

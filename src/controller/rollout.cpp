@@ -11,12 +11,13 @@ constexpr std::size_t kMostUncommitted = 256;
 }  // namespace
 
 Rollout::Rollout(const Site& site, Time now, const CommittedState& state, DemandTable& demand,
-                 SwitchLinks& switches, Proposer& proposer)
+                 SwitchLinks& switches, Proposer& proposer, const PlannerMaker& planners)
     : site_(site),
       state_(state),
       demand_(demand),
       switches_(switches),
       proposer_(proposer),
+      planners_(planners),
       target_open_(state.has_target()) {
   adopt_schedule(now, true);
 }
@@ -25,9 +26,9 @@ Rollout::~Rollout() { stop_planner(); }
 
 void Rollout::committed(Time now, const Entry& entry) {
   std::visit(Overloaded{
-                 [&](const StageEntry&) { --uncommitted_; },
-                 [&](const TargetEntry&) { --uncommitted_; },
-                 [&](const TargetReachedEntry&) { --uncommitted_; },
+                 [&](const StageEntry&) { count_committed(); },
+                 [&](const TargetEntry&) { count_committed(); },
+                 [&](const TargetReachedEntry&) { count_committed(); },
                  [&](const ScheduleEntry& apply) {
                    if (apply.schedule.steps.empty()) forget_withdrawn_changes();
                    adopt_schedule(now, false);
@@ -35,11 +36,18 @@ void Rollout::committed(Time now, const Entry& entry) {
                  [&](const SettingEntry& setting) {
                    const auto* pins = std::get_if<SetPins>(&setting.change);
                    if (pins != nullptr && !pins->unpin.empty()) forget_withdrawn_changes();
+                   // Stages that the policy has planned but not yet proposed must not follow a pause.
+                   if (pins == nullptr && state_.facts().paused) stop_planner();
                    if (planner_) planner_->set_pins(now, state_.facts().pins);
                  },
                  [](const auto&) {},
              },
              entry);
+}
+
+void Rollout::count_committed() {
+  --uncommitted_;
+  if (orphans_ > 0) --orphans_;
 }
 
 // A planner never gives up on a change, even one for a dead switch. The next starts from what has committed.
@@ -100,7 +108,8 @@ Time Rollout::plan(Time now) {
     Plan plan = planner_->plan(now);
     next = plan.next;
     behind_ = next <= now;
-    if (!plan.stage.changes.empty()) being_planned_ = {.planned_at = now, .stage = std::move(plan.stage)};
+    if (!plan.stage.changes.empty())
+      being_planned_ = {.planned_at = plan.began, .stage = std::move(plan.stage)};
     const Duration cost = site_.fabric.rehearsal.planning_step * static_cast<std::int64_t>(plan.work);
     if (site_.virtual_time && cost >= 1us && (being_planned_ || next <= now)) {
       plan_from_ = now + std::chrono::floor<std::chrono::microseconds>(cost);
@@ -127,7 +136,7 @@ void Rollout::propose(const Entry& entry) {
 }
 
 void Rollout::start_planner(Time now) {
-  planner_ = make_planner(site_.fabric, state_.wiring(), now);
+  planner_ = planners_(site_.fabric, state_.wiring(), now);
   planner_->set_paused(state_.facts().paused);
   switches_.feed(now, planner_.get());
   demand_.feed(now, planner_.get());
@@ -137,6 +146,7 @@ void Rollout::start_planner(Time now) {
 }
 
 void Rollout::stop_planner() {
+  if (planner_) orphans_ = uncommitted_;
   switches_.feed(kLongAgo, nullptr);
   demand_.feed(kLongAgo, nullptr);
   planner_.reset();

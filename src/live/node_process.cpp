@@ -1,16 +1,14 @@
 #include "live/node_process.h"
 
-#include "live/offloaded_node.h"
+#include "controller/controller.h"
 #include "live/runtime.h"
 #include "live/system/log.h"
 #include "live/system/process.h"
+#include "live/threaded_planner.h"
 #include "roles/make_node.h"
 
 namespace heliostat {
 namespace {
-
-// Several times what it costs to hand a turn to another thread and back.
-constexpr Duration kLongTurn = 200us;
 
 // The transport does a gateway's work. This only tells observers whether it has reached every switch.
 class GatewayNode : public Node {
@@ -36,6 +34,16 @@ Urgency urgency_of(const Fabric& fabric, NodeId id) {
   return bulk ? Urgency::kBulk : Urgency::kControl;
 }
 
+Result<std::unique_ptr<Node>> make_live_node(const Site& site, NodeId id, const Boot& boot,
+                                             Runtime& runtime) {
+  if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(runtime.transport(), boot.incarnation);
+  if (id.role != Role::kController) return make_node(site, id, boot);
+  return make_controller(
+      site, ReplicaId(id.index), boot, [&](const Fabric& fabric, const Wiring& wiring, Time now) {
+        return on_own_thread(make_planner(fabric, wiring, now), [&] { runtime.post([] {}); });
+      });
+}
+
 }  // namespace
 
 Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder,
@@ -53,12 +61,8 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   Boot boot{.incarnation = fresh_incarnation()};
   if (id.role == Role::kController) boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
   boot.now = clock_now();
-  const std::unique_ptr<Node> node = id.role == Role::kGateway
-                                         ? std::make_unique<GatewayNode>(transport, boot.incarnation)
-                                         : HELIO_TRY(make_node(*cluster.site, id, boot));
-  if (id.role != Role::kController || allowed_cores().size() < 2) return drive(cluster, id, *runtime, *node);
-  OffloadedNode offloaded(*node, kLongTurn, [&] { runtime->post([] {}); });
-  return drive(cluster, id, *runtime, offloaded);
+  const std::unique_ptr<Node> node = HELIO_TRY(make_live_node(*cluster.site, id, boot, *runtime));
+  return drive(cluster, id, *runtime, *node);
 }
 
 }  // namespace heliostat

@@ -84,7 +84,7 @@ class StagedPlanner final : public Planner {
     Effort effort{now, limit / 2};
     targets_.advance(effort);
     effort.limit = limit;
-    Plan plan;
+    Plan plan{.began = now};
     plan.stage.blackout = !paused_ && strategy_->draft(effort);
     behind_ = effort.spent();
     const LaneSet lanes = lanes_due(effort);

@@ -1,6 +1,7 @@
 // What the leader asks of a policy.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -13,6 +14,7 @@ namespace heliostat {
 
 struct Plan {
   Stage stage;  // May be empty. The planner takes it as done: it commits, or the planner is thrown away.
+  Time began;
   std::uint64_t work = 0;  // Units of about 20 ns each, which a rehearsal charges for. Counted, never timed.
   Time next = kNever;      // When to plan again even if nothing is heard.
 };
@@ -56,5 +58,8 @@ class Planner {
 // The planner of `fabric.planner.policy`, with every circuit of `wiring` taken as lit. `fabric` must outlive
 // it.
 std::unique_ptr<Planner> make_planner(const Fabric& fabric, const Wiring& wiring, Time now);
+
+// How a leader gets its planner: make_planner(), or that with something around it.
+using PlannerMaker = std::function<std::unique_ptr<Planner>(const Fabric&, const Wiring&, Time)>;
 
 }  // namespace heliostat

@@ -1,6 +1,7 @@
 // An operator's commands against a whole cluster in virtual time, judged by what the optics end up holding.
 #include <gmock/gmock.h>
 
+#include "client/feeder.h"
 #include "operator/operator_call.h"
 #include "operator/survey.h"
 #include "roles/make_node.h"
@@ -179,6 +180,44 @@ TEST_F(Operating, AStagedScheduleCannotDisplaceAPin) {
   EXPECT_EQ(outcome_of(connect(circuit(2, 4, 1), true)), Outcome::kInvalid);
   EXPECT_EQ(outcome_of(connect(circuit(2, 4, 5), true)), Outcome::kDone);
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1), circuit(2, 4, 5)));
+}
+
+class OperatingOnSlowDisks : public Operating {
+ protected:
+  static Fabric slow_disks() {
+    Fabric fabric = fabric_with(3);
+    fabric.rehearsal.disk_sync = 8ms;
+    return fabric;
+  }
+  OperatingOnSlowDisks() : Operating(slow_disks()) {}
+
+  // ToR 0 needs a circuit to another ToR every two milliseconds.
+  void start_restless_traffic() {
+    std::vector<TraceRow> rows;
+    rows.reserve(200);
+    for (std::uint32_t row = 0; row < 200; ++row)
+      rows.push_back({2ms * row, 2ms, gbps(900) * 2ms, row + 2, TorId(0), TorId(1 + (row % 7))});
+    const Trace trace = Trace::from_rows(rows, site_.fabric.tors).value();
+    simulator_.add({Role::kClient, ++clients_}, [this, trace](const Boot& boot) {
+      return std::make_unique<Feeder>(site_, HostId(0), trace.rows(TorId(0), TorId(1)), boot.now + 10ms);
+    });
+  }
+  Epoch epoch_of(ReplicaId id) {
+    return ask<OperatorReply>(node_of(id), OperatorRequest{.body = ShowStatus{}}).status->epoch;
+  }
+};
+
+TEST_F(OperatingOnSlowDisks, NoStageOfThePolicyCommitsOnceAPauseIsDone) {
+  start_restless_traffic();
+  wait(100ms);
+  const Epoch early = epoch_of(ReplicaId(0));
+  const OperatorReply paused = end(begin(SetPaused{true}));
+  ASSERT_EQ(paused.outcome, Outcome::kDone);
+  Epoch at_pause;
+  for (const NodeId id : replicas_) at_pause = std::max(at_pause, epoch_of(ReplicaId(id.index)));
+  EXPECT_GT(at_pause, early);
+  wait(100ms);
+  EXPECT_EQ(epoch_of(ReplicaId(0)), at_pause);
 }
 
 class OperatingOneReplica : public Operating {

@@ -1,0 +1,202 @@
+#include "live/threaded_planner.h"
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "live/system/clock.h"
+
+namespace heliostat {
+namespace {
+
+// So many rows are a burst, which does not wait to be asked for.
+constexpr std::size_t kRowsOfBurst = 256;
+// Past this much news the caller takes it in itself, and so stops reading.
+constexpr std::size_t kMostNews = 1 << 16;
+constexpr std::size_t kMostStagesAhead = 8;
+
+// The inputs that come in bulk. They touch different state, so their order does not matter.
+struct News {
+  [[nodiscard]] std::size_t size() const { return rows.size() + lit.size(); }
+
+  void move_into(Planner& planner) {
+    planner.lit(lit);
+    for (const RowView row : rows.views()) views.push_back(row);
+    planner.set_demand(heard_at, views);
+    lit.clear();
+    views.clear();
+    rows.heads.clear();
+    rows.pairs.clear();
+  }
+
+  std::vector<Circuit> lit;
+  DemandRows rows;
+  Time heard_at;
+  std::vector<RowView> views;  // Scratch.
+};
+
+class ThreadedPlanner final : public Planner {
+ public:
+  ThreadedPlanner(std::unique_ptr<Planner> planner, std::function<void()> wake)
+      : wake_(std::move(wake)), planner_(std::move(planner)), thread_([this] { work(); }) {}
+
+  ~ThreadedPlanner() override {
+    {
+      const std::lock_guard lock(mutex_);
+      stopping_ = true;
+    }
+    changed_.notify_all();
+  }
+
+  void set_demand(Time now, std::span<const RowView> rows) override {
+    add_news([&] {
+      for (const RowView& row : rows) news_.rows.add(row);
+      news_.heard_at = now;
+    });
+  }
+  void lit(std::span<const Circuit> circuits) override {
+    add_news([&] { news_.lit.insert(news_.lit.end(), circuits.begin(), circuits.end()); });
+  }
+
+  void set_stale(TorId tor, bool stale) override { Interruption(*this)->set_stale(tor, stale); }
+  void set_usable(SpineId spine, bool usable) override { Interruption(*this)->set_usable(spine, usable); }
+  void set_stuck(Time now, const Circuit& circuit, bool stuck) override {
+    Interruption(*this)->set_stuck(now, circuit, stuck);
+  }
+  void set_paused(bool paused) override {
+    if (std::exchange(paused_, paused) != paused) Interruption(*this)->set_paused(paused);
+  }
+  void set_pins(Time now, std::span<const Circuit> pins) override {
+    const Interruption planner(*this);
+    planner->set_pins(now, pins);
+    count_targets();
+  }
+  void add_target(Time now, std::span<const Change> changes) override {
+    const Interruption planner(*this);
+    planner->add_target(now, changes);
+    count_targets();
+  }
+  [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) const override {
+    return Interruption(*this)->explain(now, src, dst);
+  }
+
+  [[nodiscard]] std::size_t target_left() const override {
+    const std::lock_guard lock(mutex_);
+    return target_left_ + stages_for_targets_;
+  }
+
+  Plan plan(Time now) override {
+    std::unique_lock lock(mutex_);
+    Plan plan{.began = now, .next = asked_ || busy_ ? kNever : next_};
+    if (!stages_.empty()) {
+      plan = std::move(stages_.front());
+      stages_.pop_front();
+      stages_for_targets_ -= std::min<std::size_t>(stages_for_targets_, 1);
+      plan.next = !stages_.empty() || asked_ || busy_ ? now : next_;
+      if (stages_.size() + 1 < kMostStagesAhead) return plan;
+    } else if (!busy_ && (now >= next_ || news_.size() > 0)) {
+      asked_ = true;
+      plan.next = kNever;
+    } else {
+      return plan;
+    }
+    lock.unlock();
+    changed_.notify_all();
+    return plan;
+  }
+
+ private:
+  // Lends the planner to the caller's thread, with all news taken in. Waits for one stage at most.
+  class Interruption {
+   public:
+    explicit Interruption(const ThreadedPlanner& owner) : owner_(owner), lock_(owner.mutex_) {
+      owner.interrupted_ = true;
+      owner.changed_.wait(lock_, [&] { return !owner.busy_; });
+      owner.news_.move_into(*owner.planner_);
+    }
+    Interruption(const Interruption&) = delete;
+    Interruption& operator=(const Interruption&) = delete;
+    ~Interruption() {
+      owner_.interrupted_ = false;
+      owner_.next_ = kLongAgo;
+      if (owner_.asked_) owner_.changed_.notify_all();
+    }
+
+    Planner* operator->() const { return owner_.planner_.get(); }
+
+   private:
+    const ThreadedPlanner& owner_;
+    std::unique_lock<std::mutex> lock_;
+  };
+
+  void add_news(const auto& add) {
+    std::unique_lock lock(mutex_);
+    add();
+    const bool too_much = news_.size() > kMostNews;
+    const bool burst = news_.rows.size() >= kRowsOfBurst && !std::exchange(asked_, true);
+    lock.unlock();
+    if (burst) changed_.notify_all();
+    if (too_much) const Interruption taken_in(*this);
+  }
+
+  // Any stage that has not been returned yet may carry a change that the planner counts as done.
+  void count_targets() {
+    target_left_ = planner_->target_left();
+    stages_for_targets_ = stages_.size();
+  }
+
+  void work() {
+    News news;
+    std::unique_lock lock(mutex_);
+    while (true) {
+      changed_.wait(
+          lock, [&] { return stopping_ || (asked_ && !interrupted_ && stages_.size() < kMostStagesAhead); });
+      if (stopping_) return;
+      std::swap(news, news_);
+      asked_ = false;
+      busy_ = true;
+      lock.unlock();
+
+      news.move_into(*planner_);
+      const Time now = clock_now();
+      Plan plan = planner_->plan(now);
+
+      lock.lock();
+      busy_ = false;
+      next_ = plan.next;
+      asked_ |= plan.next <= now;
+      if (!plan.stage.changes.empty()) stages_.push_back(std::move(plan));
+      if (target_left_ > 0) count_targets();
+      lock.unlock();
+      changed_.notify_all();
+      wake_();
+      lock.lock();
+    }
+  }
+
+  const std::function<void()> wake_;
+  const std::unique_ptr<Planner> planner_;  // The other thread's while `busy_`, and else guarded as below.
+  bool paused_ = false;                     // The caller's thread only.
+
+  mutable std::mutex mutex_;  // Guards what follows.
+  mutable std::condition_variable changed_;
+  mutable News news_;
+  mutable Time next_ = kLongAgo;  // When to plan again without news.
+  mutable bool interrupted_ = false;
+  bool asked_ = false;
+  bool busy_ = false;
+  bool stopping_ = false;
+  std::deque<Plan> stages_;
+  std::size_t target_left_ = 0;
+  std::size_t stages_for_targets_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Planner> on_own_thread(std::unique_ptr<Planner> planner, std::function<void()> wake) {
+  return std::make_unique<ThreadedPlanner>(std::move(planner), std::move(wake));
+}
+
+}  // namespace heliostat

@@ -1,0 +1,83 @@
+#include "live/threaded_planner.h"
+
+#include <gmock/gmock.h>
+
+#include <semaphore>
+
+#include "live/system/clock.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kTors = 512;
+
+// A planner whose stages are small, so that its thread runs ahead of the caller.
+class ThreadedPlannerTest : public testing::Test {
+ protected:
+  static Fabric small_stages() {
+    Fabric fabric;
+    fabric.tors = kTors;
+    fabric.planner.work_per_stage = 100;
+    return fabric;
+  }
+
+  // Every ToR wants two circuits to the one `step` after it.
+  void demand_ring(std::size_t step) {
+    for (std::size_t src = 0; src < kTors; ++src) {
+      const DemandRow row{TorId(src), Rate(), fabric_.buffer, {{TorId((src + step) % kTors), gbps(190)}}};
+      planner_->set_demand(clock_now(), std::array{row.view()});
+    }
+  }
+
+  // Calls plan() only when a leader would, so a wake that is lost makes the test hang.
+  void plan_until(const auto& done) {
+    while (true) {
+      const Plan plan = planner_->plan(clock_now());
+      for (const Change& change : plan.stage.changes) wiring_.apply(change);
+      if (done()) return;
+      if (plan.next == kNever) woken_.acquire();
+    }
+  }
+
+  [[nodiscard]] std::size_t ring_circuits(std::size_t step) const {
+    return static_cast<std::size_t>(std::ranges::count_if(wiring_.circuits(), [&](const Circuit& circuit) {
+      return circuit.dst == TorId((circuit.src.value + step) % kTors);
+    }));
+  }
+
+  const Fabric fabric_ = small_stages();
+  Wiring wiring_{fabric_};
+  std::counting_semaphore<> woken_{0};
+  const std::unique_ptr<Planner> planner_ =
+      on_own_thread(make_planner(fabric_, wiring_, clock_now()), [this] { woken_.release(); });
+};
+
+TEST_F(ThreadedPlannerTest, ReturnsEveryStageInOrderAsDemandMoves) {
+  for (std::size_t step = 1; step <= 20; ++step) {
+    demand_ring(step);
+    plan_until([&] { return ring_circuits(step) == 2 * kTors; });
+  }
+  EXPECT_THAT(planner_->explain(clock_now(), TorId(0), TorId(20)), testing::HasSubstr("earns 2 circuits"));
+}
+
+TEST_F(ThreadedPlannerTest, ATargetIsLeftUntilTheStageThatCarriesItHasBeenReturned) {
+  const SpineId spine(fabric_.spine_count() - 1);
+  for (std::size_t step = 1; step <= 20; ++step) {
+    demand_ring(step);
+    std::vector<Change> target;
+    target.reserve(kTors);
+    for (std::size_t src = 0; src < kTors; ++src)
+      target.push_back({spine, TorId(src), TorId((src + 100 + step) % kTors)});
+    planner_->add_target(clock_now(), target);
+    plan_until([&] { return planner_->target_left() == 0; });
+    ASSERT_EQ(ring_circuits(100 + step), kTors);
+  }
+}
+
+TEST_F(ThreadedPlannerTest, AnInterruptionSeesTheRowsBeforeIt) {
+  demand_ring(3);
+  EXPECT_THAT(planner_->explain(clock_now(), TorId(kTors - 1), TorId(2)), testing::HasSubstr("190.0 Gb/s"));
+}
+
+}  // namespace
+}  // namespace heliostat
