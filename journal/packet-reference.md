@@ -46,13 +46,35 @@ The grants are an assumption that both engines now make. Without them the rate m
 the engine's on six incasts, since unfair sharing finishes some flows early. A real transport that shares unfairly
 would show the same.
 
-## What still misses
+## The second round
 
-Of 20 workloads, all agree on circuit bytes, rotor bytes and median completion. Two miss on static bytes (-5.1% and
-+7.4%), and five on the split of rotor bytes into direct and relayed; `docs/packet-engine.md` lists 18, these among them. The
-split needs a source to know what others relay to its destination, and relayed frames come a period or two after
-direct ones. Holding every direct byte at the receiver until then was considered and not built: it would delay
-the ledger everywhere to correct a label.
+After those changes, static bytes still missed on two of 18 workloads, and the split of rotor bytes into direct and
+relayed on five. Other seeds and sizes were worse than the listed ones: static bytes from -17% to +21%, and a median
+completion time of +21%. The engine was not changed in this round.
+
+| Symptom | Cause | Before | After |
+|---|---|---|---|
+| A stream incast had direct bytes | Transit was taken evenly off all slots. A ToR now takes what its host's other ToRs relay to a destination off its slots to that destination | 2.8 GB for 0.2 MB | Under 1% of the bytes |
+| Too many direct bytes on `squeeze` | The same | +10% | +2% |
+| Static bytes of short incasts, either way | Frames come after the receiver has served their flows, and it had forgotten by then what to recount | -17%, +21% | +1.6%, +4.2% |
+| Static bytes of a few large flows | They got the average pair's share of last hops, and now get their own | -5.4%, +7.0% | 0.0%, -1.8% |
+| Short flows were slow, more so in larger fabrics | The wait was the longest of one draw for each relay. But generated rotors give the relays of one slot the same onward slot. It is now read from the schedule | 40 µs for 32 at 256 ToRs | 33 |
+| Too few direct bytes at 20 ToRs | Spread traffic was held to the slots of the poorest pair, for all pairs | -26% | -1.8% |
+| Too many static bytes in an incast | A flow's last slot's worth never takes a static route | +6.1% | +4.6% |
+
+The first guess for the short incasts was that only the bytes served after a source had finished were being recounted.
+Recounting the whole flow is right, and changed nothing until the receiver kept what it knew.
+
+Counting flows in the transit to each destination was tried, and made direct bytes -10.6% on `flows`: a flow of 200 µs
+stays in the host's sample until its ToR's next step. The receiver already allows for flows, so they are left out.
+
+The sample is unbiased but noisy, and with four ToRs a host one neighbour stands for five. Relayed bytes on `squeeze`
+at 16 ToRs were +0.9, +14.2, +7.3, +0.1 and -4.3% on five seeds, where the even share gave about -10%. Shrinking the
+sample toward the mean needs a weight that only these workloads could have set, and would bring back the incast's
+direct bytes. Relabelling at the receiver would be exact, but needs each pair's own times in every frame, and would hold
+every direct byte back for a few periods. Neither was built.
+
+On one set of 25 workloads that no change had been made for, the misses fell from ten to two.
 
 ## Speed
 

@@ -20,8 +20,7 @@ struct DataPlaneSettings {
   [[nodiscard]] Duration short_step() const { return std::min(arrival_notice / 5, longest_step()); }
 
   static void keys(auto& self, auto& key) {
-    key("frame_period_us", self.frame_period, 10us, 100ms,
-        "Longest span of traffic that one frame stands for");
+    key("frame_period_us", self.frame_period, 10us, 100ms, "Usual span of traffic that one frame stands for");
     key("arrival_period_us", self.arrival_period, 10us, 100ms,
         "How often a ToR counts steady arrivals, if more often than once a frame");
     key("arrival_notice_us", self.arrival_notice, 10us, 100ms,
