@@ -13,6 +13,8 @@ state machines do not know of it, so the handshake has one form, and the simulat
 The sender marks each frame as urgent or not, so the gateway never decodes. Order holds because a session uses one
 gateway at a time, and a move that loses frames shows as a gap, which closes the session.
 
+They are used only [when machines are too many to do without](scale.md#fewer-hosts-and-a-machine-for-each-process).
+
 **Holding back frames that are not urgent is not enough.** By arithmetic, a demand-aware switch at 11,000 moves a second
 has something urgent for most gateways at every stage. So every connection also has a rate of writes, derived from the
 cluster file alone, and both ends keep to it. That bounds what a process receives without any signalling. Tiers of

@@ -66,6 +66,5 @@ is 44 ms on streams and 46 on datagrams, and needs went unmet in four runs again
 
 **Two wrong guesses.** The first batch looked like a clear win for datagrams, and the second reversed it. In both, the bad
 runs had a long tail in the report and plan step, of up to 216 ms at p99. The next guess was that a late answer made hosts
-change collectors and pay for a handshake. Five times the patience (the last row) did not cure it. The cause was not found.
-The next suspect is the stream from collector to leader, which both variants share and on which one stall holds up half of
-the ToRs.
+change collectors and pay for a handshake. Five times the patience (the last row) did not cure it. The causes lay in
+[TCP's timers](transport.md#stalls-under-packet-loss), on connections that both variants share.
