@@ -10,7 +10,7 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 EPISODES = (
     "leader_mid_rollout majority paused_leader lost_disks_behind_cut_off_leader "
-    "spine host restart_all_replicas replace_replica"
+    "spine host restart_all_replicas replace_replica full_disk"
 ).split()
 CIRCUIT_BYTES = 'delivered_bytes_total{path="circuit"}'
 

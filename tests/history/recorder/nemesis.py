@@ -18,6 +18,7 @@ EPISODES = (
     "shrink_and_grow",
     "storm",
     "freezes",
+    "full_disk",
 )
 
 
@@ -122,6 +123,13 @@ class Nemesis:
         self._break_replicas(self._rng.randint(1, 3), ways=WAYS[1:])
         self._break(self._rng.choice(self._cluster.named("collector")), self._rng.choice(WAYS[1:]))
         self._hold(WATCHERS)
+
+    def full_disk(self):
+        leader = self._leader()
+        name = self._rng.choice([leader, self._rng.choice(self._voters)])
+        self._processes.fill_disk(name, leader=name == leader)
+        self._clients.await_turns(WRITERS)
+        self._processes.restart(name, self._rng.choice(("old", "empty")))
 
     def _break_one(self, role):
         """The first time it is a kill, so that even a short run has bytes that die with each role."""

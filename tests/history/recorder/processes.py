@@ -7,6 +7,8 @@ import subprocess
 import time
 from pathlib import Path
 
+from .cluster import PATIENCE_S
+
 FABRIC = """\
 tors = 32
 static.spines = 3
@@ -70,6 +72,17 @@ class Processes:
             del self._running[name]
             process.wait()
         self._log.add("fault", start, action=action, nodes=[name], **notes)
+
+    def fill_disk(self, name, **notes):
+        """Makes every write to a replica's log fail for want of space, and waits for it to stop by itself."""
+        start = time.time()
+        for file in ("log-0", "log-1"):
+            (link := self._disk(name) / "full").symlink_to("/dev/full")
+            link.replace(self._disk(name) / file)
+        if self._running[name].wait(PATIENCE_S) != 1:
+            self._note_crashes()
+        del self._running[name]
+        self._log.add("fault", start, action="kill", nodes=[name], disk="full", **notes)
 
     def restart(self, name, disk="whole"):
         start = time.time()
