@@ -53,20 +53,30 @@ partitions were real, and one was one-way.
 |---|---|
 | A deposed leader's metrics said for about 10 ms that it led its successor's term | `one_leader_a_term`, twice in some 1,200 terms. No client or switch saw anything wrong. Since fixed |
 | A recorded replay went ahead without a host's starting counters if that host was late, and then reported broken promises that were not | `bytes_balance`, in 3 of about 135 starved replays. Pausing a host across the start reproduces it every time |
-| A clock estimate 56 ms off, on a 3 ms network, left the first six stages out of `schedule.jsonl` | `only_committed_circuits`, in one of six replays on nine machines |
+| Clocks that seemed 56 ms apart, on a 3 ms network, left the first six stages out of `schedule.jsonl` | `only_committed_circuits`, in one of six replays on nine machines. See below |
+| Behind a cut-off leader, `status` gave a switch's epoch as that leader had last heard it, lower than the switch had just told a client | `switch_epochs_rise`, in 2 and 7 of some 56,000 cases in two later runs. Status now asks the switch |
 | The repeat of a committed request was `refused` once the majority had gone, while the manual said that a refused request never takes effect | Reading the histories. The manual now says that a refusal speaks for its own attempt |
 
 On the starved machine the timed checks failed as well: one refusal in 201 and 6 probes in 11,088 were late beyond the
 recorder's own stalls, and 16 of 64 replays with no fault in the data plane dropped bytes as `tor_down`, `no_route` or
 `lease_expired`. A starved process is a paused one, and those bytes were counted. None of this happened on the nine machines.
-A replica's open files also peaked at 99 late in one run against 72 early, which fails `resources_flat`.
 
 A further run of 18 minutes, on a later build and a still busier machine, lost one probe in 2,454: nothing arrived within its
 5 s, while all four hosts waited for a processor more than 90% of the time. Service once took over 5 s to return in the same way.
 
-A host's memory rose from 16 to about 27 MiB over half an hour. Replaying 200,000 small flows twelve times showed the same
-rise stop after the third, at 15 MB of heap, and 600 probes added nothing. So it looks like a bounded backlog filling up, but
-a run of 12 to 22 minutes can fail `resources_flat` on it, and no run has been long enough to show the plateau by itself.
+The time to refuse is followed up in `refusal-time.md`, and the growth of memory and open files in `flat-resources.md`.
+
+### The missing stages
+
+The first fix made the poller's estimate of clock error sounder, and could not have helped: that estimate was only
+reported. The recorder compared each stage's stamp, by the leader's clock, with the start by its own. In a test with the
+leader 56 ms behind, the first stages were lost; 56 ms ahead, the last were lost and earlier ones let in. The recorder now
+takes out the leader's offset, when its polls prove that there is one. The original history was not kept, so that this was
+its cause is inferred from the symptom.
+
+Reading the feeder showed a second error of the kind. Its first hello waits for the connection, so the round trip could be
+long enough to hide the host's offset, and the host then timed everything from a wrong start. It now waits for a quick
+welcome while there is time.
 
 ## Wrong guesses
 

@@ -131,6 +131,7 @@ int main(int argc, char** argv) {
     outcome = std::unexpected(heliostat::Error{.message = error.what()});
   }
   if (outcome) return 0;
-  std::cerr << "heliostat: " << heliostat::printable(outcome.error().message) << '\n';
+  // In one piece, since nodes share a log.
+  std::cerr << "heliostat: " + heliostat::printable(outcome.error().message) + '\n';
   return static_cast<int>(outcome.error().kind);
 }
