@@ -153,7 +153,7 @@ bool OperatorDesk::is_rolled_out(const OperatorRequest& request) const {
   const CommittedFacts& facts = state_.facts();
   if (std::holds_alternative<SetPaused>(request.body)) return !rollout_.winding_down();
   if (const auto* pins = std::get_if<SetPins>(&request.body)) {
-    return std::ranges::all_of(pins->pin, [&](const Circuit& pin) {
+    return !rollout_.winding_down() && std::ranges::all_of(pins->pin, [&](const Circuit& pin) {
       return !std::ranges::binary_search(facts.pins, pin) || state_.wiring().has(pin);
     });
   }

@@ -36,8 +36,8 @@ void Rollout::committed(Time now, const Entry& entry) {
                  [&](const SettingEntry& setting) {
                    const auto* pins = std::get_if<SetPins>(&setting.change);
                    if (pins != nullptr && !pins->unpin.empty()) forget_withdrawn_changes();
-                   // Stages that the policy has planned but not yet proposed must not follow a pause.
-                   if (pins == nullptr && state_.facts().paused) stop_planner();
+                   // Stages that are planned but not yet proposed must not follow a pause or a pin.
+                   if (pins == nullptr ? state_.facts().paused : !pins->pin.empty()) stop_planner();
                    if (planner_) planner_->set_pins(now, state_.facts().pins);
                  },
                  [](const auto&) {},

@@ -197,6 +197,9 @@ class OperatingOnSlowDisks : public Operating {
     rows.reserve(200);
     for (std::uint32_t row = 0; row < 200; ++row)
       rows.push_back({2ms * row, 2ms, gbps(900) * 2ms, row + 2, TorId(0), TorId(1 + (row % 7))});
+    start_traffic(rows);
+  }
+  void start_traffic(const std::vector<TraceRow>& rows) {
     const Trace trace = Trace::from_rows(rows, site_.fabric.tors).value();
     simulator_.add({Role::kClient, ++clients_}, [this, trace](const Boot& boot) {
       return std::make_unique<Feeder>(site_, HostId(0), trace.rows(TorId(0), TorId(1)), boot.now + 10ms);
@@ -218,6 +221,19 @@ TEST_F(OperatingOnSlowDisks, NoStageOfThePolicyCommitsOnceAPauseIsDone) {
   EXPECT_GT(at_pause, early);
   wait(100ms);
   EXPECT_EQ(epoch_of(ReplicaId(0)), at_pause);
+}
+
+TEST_F(OperatingOnSlowDisks, NoStageOfThePolicyMovesAPinOnceItIsDone) {
+  const Circuit pin = circuit(2, 0, 1);
+  const Bytes bytes = gbps(200) * 100ms;
+  for (Duration lead = 0ms; lead < 24ms; lead += 2ms) {  // Of the pin, before the traffic leaves its circuit.
+    start_traffic({{0ms, 100ms, bytes, 2, TorId(0), TorId(1)}, {100ms, 100ms, bytes, 3, TorId(0), TorId(2)}});
+    wait(110ms - lead);
+    ASSERT_EQ(outcome_of(SetPins{.pin = {pin}}), Outcome::kDone);
+    for (int look = 0; look < 40; ++look) ASSERT_THAT(lit(2), testing::Contains(pin)) << in_ms(lead);
+    ASSERT_EQ(outcome_of(SetPins{.unpin = {pin}}), Outcome::kDone);
+    wait(300ms);
+  }
 }
 
 class OperatingOneReplica : public Operating {
