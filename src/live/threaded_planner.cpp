@@ -1,11 +1,12 @@
 #include "live/threaded_planner.h"
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <thread>
 
-#include "live/system/clock.h"
+#include "live/system/linger.h"
 
 namespace heliostat {
 namespace {
@@ -15,6 +16,8 @@ constexpr std::size_t kRowsOfBurst = 256;
 // Past this much news the caller takes it in itself, and so stops reading.
 constexpr std::size_t kMostNews = 1 << 16;
 constexpr std::size_t kMostStagesAhead = 8;
+// After a stage, the thread keeps its core for about two batches.
+constexpr Duration kLinger = 1ms;
 
 // The inputs that come in bulk. They touch different state, so their order does not matter.
 struct News {
@@ -134,7 +137,7 @@ class ThreadedPlanner final : public Planner {
     std::unique_lock lock(mutex_);
     add();
     const bool too_much = news_.size() > kMostNews;
-    const bool burst = news_.rows.size() >= kRowsOfBurst && !std::exchange(asked_, true);
+    const bool burst = news_.rows.size() >= kRowsOfBurst && !asked_.exchange(true);
     lock.unlock();
     if (burst) changed_.notify_all();
     if (too_much) const Interruption taken_in(*this);
@@ -148,6 +151,7 @@ class ThreadedPlanner final : public Planner {
 
   void work() {
     News news;
+    Linger linger;
     std::unique_lock lock(mutex_);
     while (true) {
       changed_.wait(
@@ -161,17 +165,18 @@ class ThreadedPlanner final : public Planner {
       news.move_into(*planner_);
       const Time now = clock_now();
       Plan plan = planner_->plan(now);
+      const bool active = !plan.stage.changes.empty();
 
       lock.lock();
       busy_ = false;
       next_ = plan.next;
-      asked_ |= plan.next <= now;
-      if (!plan.stage.changes.empty()) stages_.push_back(std::move(plan));
+      if (plan.next <= now) asked_ = true;
+      if (active) stages_.push_back(std::move(plan));
       if (target_left_ > 0) count_targets();
       lock.unlock();
       changed_.notify_all();
       wake_();
-      lock.lock();
+      if (!active || !linger.until([&] { return asked_ && lock.try_lock(); }, kLinger)) lock.lock();
     }
   }
 
@@ -184,7 +189,7 @@ class ThreadedPlanner final : public Planner {
   mutable News news_;
   mutable Time next_ = kLongAgo;  // When to plan again without news.
   mutable bool interrupted_ = false;
-  bool asked_ = false;
+  std::atomic<bool> asked_ = false;  // May be peeked at without the mutex.
   bool busy_ = false;
   bool stopping_ = false;
   std::deque<Plan> stages_;

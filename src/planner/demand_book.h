@@ -35,8 +35,8 @@ struct Place {
 };
 
 // Holds the pairs that have demand, and keeps sums of them for each end. A pair keeps one slot of its
-// sender's row for life, and the lowest free slot is taken first, so a row of up to eight pairs is read in
-// three cache lines.
+// sender's row for life, and the lowest free slot is taken first, so a row of up to fifteen pairs is read in
+// four cache lines.
 class DemandBook {
  public:
   explicit DemandBook(const Fabric& fabric);
@@ -93,6 +93,7 @@ class DemandBook {
     prefetch_line(row);
     prefetch_line(row.rates);
     prefetch_line(row.status);
+    prefetch_line(row.status[64 / sizeof(row.status[0])]);
   }
   void prefetch_sums(End end) const { prefetch_line(sums_[end]); }
   void prefetch_all_sums() const {
@@ -115,24 +116,25 @@ class DemandBook {
  private:
   static constexpr int kScaleBits = 32;
   static constexpr std::int64_t kRateSteps = 16;
-  static constexpr unsigned kNoSlot = kMaxRowEntries;
+  static constexpr unsigned kNoSlot = 0;  // Stays zero, and shares its cache lines with the first slots.
 
   using SlotSet = LaneSet;
   struct Counts {
     std::uint8_t circuits;
     std::uint8_t lit;
   };
-  // The slot kNoSlot stays zero. An odd number of cache lines, so that the first ones use all of a cache's
-  // sets.
+  // An odd number of cache lines, so that the first ones use all of a cache's sets.
   struct alignas(64) Row {
     [[nodiscard]] unsigned slot_of(TorId dst) const {
       const auto among = [&](unsigned from) {
         return Sixteen::load(&dsts[from]).equal_to(dst.value) << from;
       };
-      SlotSet found = among(0) | only(kNoSlot);
-      if ((used >> Sixteen::kSize) != 0) found |= among(Sixteen::kSize) | among(2 * Sixteen::kSize);
-      return first(found);
+      SlotSet found = among(0);
+      if ((used >> (Sixteen::kSize + 1)) != 0) found |= among(Sixteen::kSize) | among(2 * Sixteen::kSize);
+      return static_cast<unsigned>(std::bit_width(found));
     }
+    [[nodiscard]] TorId& dst(unsigned slot) { return dsts[slot - 1]; }
+    [[nodiscard]] TorId dst(unsigned slot) const { return dsts[slot - 1]; }
 
     SlotSet used = 0;
     SlotSet parked = 0;
@@ -140,7 +142,7 @@ class DemandBook {
     Bytes free_buffer;
     std::array<TorId, kMaxRowEntries> dsts;
     std::array<ShortRate, kMaxRowEntries + 1> rates;
-    std::array<std::int16_t, kMaxRowEntries> parked_worths{};
+    std::array<std::int16_t, kMaxRowEntries + 1> parked_worths{};
     alignas(64) std::array<Stamped<Counts>, kMaxRowEntries + 1> status;
     std::array<char, 64> padding{};
   };
@@ -175,7 +177,7 @@ class DemandBook {
 void DemandBook::for_each_pair(TorId src, auto&& visit) const {
   const Row& row = rows_[src];
   for_each_lane(row.used, [&](unsigned slot) {
-    const TorPair pair{src, row.dsts[slot]};
+    const TorPair pair{src, row.dst(slot)};
     visit(pair, state(Place{pair, slot}));
   });
 }
@@ -185,7 +187,7 @@ void DemandBook::for_each_waiter(End end, auto&& visit) const {
   if (sends(end)) {
     const Row& row = rows_[tor];
     for_each_lane(row.parked,
-                  [&](unsigned slot) { visit(Need{{tor, row.dsts[slot]}, row.parked_worths[slot]}); });
+                  [&](unsigned slot) { visit(Need{{tor, row.dst(slot)}, row.parked_worths[slot]}); });
   } else {
     for (const Waiter waiter : parked_to_[tor]) visit(Need{{waiter.peer, tor}, waiter.worth});
   }
@@ -208,14 +210,14 @@ void DemandBook::set_row(const RowView& fresh, auto&& revise) {
     changed |= LaneSet{row.rates[slot] != fresh.pairs[at].rate} << at;
   }
   for_each_lane(row.used & ~kept,
-                [&](unsigned slot) { revise(Place{{fresh.src, row.dsts[slot]}, slot}, Rate()); });
+                [&](unsigned slot) { revise(Place{{fresh.src, row.dst(slot)}, slot}, Rate()); });
   for_each_lane(changed, [&](std::size_t at) {
     const PairDemand pair = fresh.pairs[at];
     unsigned slot = slots[at];
     if (slot == kNoSlot) {
-      slot = first(~row.used);
+      slot = first(~row.used & ~only(kNoSlot));
       row.used |= only(slot);
-      row.dsts[slot] = pair.dst;
+      row.dst(slot) = pair.dst;
     } else if (!matters(row.rates[slot], pair.rate)) {
       return;
     }
@@ -239,7 +241,7 @@ inline void DemandBook::store(Place place, const PairState& after) {
   row.rates[place.slot] = after.rate;
   if (after.rate == Rate()) {
     row.status[place.slot] = {};
-    row.dsts[place.slot] = kNoTor;
+    row.dst(place.slot) = kNoTor;
     row.used &= ~only(place.slot);
   } else {
     row.status[place.slot] = {

@@ -12,9 +12,6 @@ namespace heliostat {
 namespace planning {
 namespace {
 
-// Committing and sending a stage has a fixed cost, so those that work off a backlog are larger.
-constexpr std::int64_t kCatchUpFactor = 3;
-
 std::unique_ptr<Strategy> make_strategy(Board& board, Staging& staging) {
   switch (board.fabric().planner.policy) {
     case Policy::kAdaptive:
@@ -58,6 +55,7 @@ class StagedPlanner final : public Planner {
           board_.prefetch_sender(circuit.src);
           board_.log().prefetch(circuit.src, wire_of(circuit).lane);
           board_.demand().prefetch_sums(receiver(circuit.dst));
+          staging_.prefetch(circuit.src);
         },
         [&](const Circuit& circuit) {
           if (is_lane(circuit.spine) && board_.confirm(wire_of(circuit))) staging_.lit(wire_of(circuit));
@@ -80,13 +78,12 @@ class StagedPlanner final : public Planner {
 
   Plan plan(Time now) override {
     // Targets get half the work at most, so that a long rollout cannot starve the policy.
-    const std::int64_t limit = fabric_.planner.work_per_stage * (behind_ ? kCatchUpFactor : 1);
+    const std::int64_t limit = fabric_.planner.work_per_stage;
     Effort effort{now, limit / 2};
     targets_.advance(effort);
     effort.limit = limit;
     Plan plan{.began = now};
     plan.stage.blackout = !paused_ && strategy_->draft(effort);
-    behind_ = effort.spent();
     const LaneSet lanes = lanes_due(effort);
     board_.flush(now, lanes, plan.stage);
     targets_.flushed(lanes);
@@ -158,7 +155,6 @@ class StagedPlanner final : public Planner {
   std::unique_ptr<Strategy> strategy_;
   std::int64_t work_on_news_ = 0;  // Since the last plan.
   bool paused_ = false;
-  bool behind_ = false;  // The last plan ran out of work units.
 
   // For the modes that take whole spines dark.
   Time next_turn_;

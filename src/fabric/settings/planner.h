@@ -28,7 +28,7 @@ struct PlannerSettings {
   EvidenceMode evidence = EvidenceMode::kAdaptive;
   Duration evidence_time = 400us;
   Duration idle_release = 0us;
-  std::int64_t work_per_stage = 30'000;  // Outlasts the least gap between two stages.
+  std::int64_t work_per_stage = 15'000;
   RolloutMode rollout = RolloutMode::kLoadAware;
   std::int64_t dark_ports_per_tor = 4;
   std::int64_t dark_ports_percent = 25;
