@@ -6,7 +6,7 @@ Everything about several machines had been tried only on one: the timing default
 been lost, and the recorder had never polled more than 16 hosts. The current figures are in
 [docs/scale.md](../docs/scale.md). This records the variants behind the defaults, and what broke.
 
-## Tuning, which changed nothing
+## The first tuning, which changed nothing
 
 Each entry is one run of 5 s of `drift`, as p50 / p99 in ms. Machines have 4 cores.
 
@@ -33,7 +33,58 @@ more than the settings do. Without pacing the leader breaks the budget, for 1 ms
 | 64 hosts and no gateways, half the machines without ToRs | 21.0 / 46.7 | 18,000 |
 
 Gateways add three hops to a move, yet beat direct connections at 123 hosts, where pacing allows each only one write
-in 5.8 ms. The defaults stayed.
+in 5.8 ms. The defaults stayed, and their figures over six runs on two clusters were p50 22.1 to 26.2 and p99 32 to 56. At
+32 machines they are in the first table. One gateway reached 26,000 packets a second, for a reason that was not found.
+
+## Fewer hosts, and a machine for each process
+
+Every variant above had kept a ToR host on each switch's machine, so a later cluster of 128 tried taking them off. It was
+far quieter than the earlier ones, with round trips of about 0.8 ms, and the code had become cheaper, so compare only
+within these tables. Each entry is 4 s of `drift`, as p50 / p99 in ms.
+
+| 128 machines | Two seeds | Release and confirm, p50 |
+|---|---|---|
+| 123 hosts and 17 gateways, sharing with the rest | 19.9 / 34.0, 20.0 / 145 | 2.4, 2.4 |
+| The same, releasing idle circuits at once | 17.5 / 23.3, 17.7 / 31.5 | 0, 2.2 |
+| 64 hosts; only static and rotor switches share | 18.1 / 24.4, 18.3 / 23.0 | 0.9, 2.3 |
+| **53 hosts; nothing shares** | 17.9 / 22.7, 18.1 / 22.6 | 0.9, 2.1 |
+| 32 hosts; some machines idle | 17.4 / 22.0, 17.5 / 20.8 | 0.8, 1.5 |
+| 53, releasing idle circuits at once | 17.4 / 21.1, 17.5 / 20.9 | 0, 2.2 |
+| 53, with a packet budget of 33,000 | 16.8 / 30.4, 16.9 / 20.6 | 0.8, 1.7 |
+| 53, with Reno for BBR | 18.0 / 22.9, 17.9 / 21.4 | 0.9, 2.0 |
+| 53, polling for 2 ms before sleeping | 17.8 / 23.3, 17.6 / 21.5 | 0.8, 2.0 |
+
+| 32 machines | Three groups of machines |
+|---|---|
+| **27 hosts** | 17.2 / 21.8, 16.9 / 25.7, 17.1 / 23.4 |
+| Releasing idle circuits at once | 16.5 / 20.3, 16.3 / 22.2, 16.4 / 20.0 |
+| 16 hosts, and the control path on the other 11 | 17.0 / 20.7, 17.0 / 22.4, 17.0 / 22.1 |
+| The same, releasing at once | 16.4 / 19.3, 16.3 / 19.2, 16.3 / 20.3 |
+| Reno | 17.2 / 22.4, 17.1 / 21.5, 17.2 / 27.9 |
+| Polling for 300 µs | 18.3 / 34.6, 17.8 / 28.7, 18.2 / 34.0 |
+
+The long tails were single machines falling off the network for some hundreds of milliseconds, in about a third of the runs. Such
+a machine counted TCP timeouts to all its peers, so it was running, and it lost no time to the hypervisor. When it holds
+a gateway, seven hosts stop with it; when it holds one process of 128, p99 hardly moves.
+
+So `cluster init` now gives hosts the machines that are left. Releasing idle circuits at once saves a round trip, but
+[costs a pair that pauses](idle-circuits.md) a dark time, and stays a setting.
+
+## Waiting twice
+
+`confirm` grew with the hosts even without gateways, and `report_and_plan` was 4 ms for two hops of 0.4. Each connection
+took the pace of its busier end, so a switch with 53 hosts heard from the leader only every 2.5 ms. And a report that had
+waited for its batch then waited for its connection's pace, at the host and again at the collector.
+
+| Change | Effect |
+|---|---|
+| Commands keep the leader's pace | `confirm` at 53 hosts from 2.1 to 1.3 ms, the latter on 32 machines |
+| Stages every 1.18 ms in place of 1.41 | 32 machines: p50 from 17.1 to 16.6; the leader from 15,700 packets a second to 18,500 |
+| Stages every 0.6 ms | p50 16.3 and 22,000 packets. Not taken |
+| Reports keep the collector's pace, and its updates are not paced | `report_and_plan` from 3.2 to 2.2 ms, with 32 loopback addresses for machines |
+
+The three runs of the second row had a p99 of 19.1 to 19.3 ms. With 53 hosts crowded onto the 32 machines it was
+23, 25 and, when machines dropped out, 81.
 
 ## What broke
 
