@@ -17,7 +17,11 @@ std::int64_t timeouts_to_refuse(std::size_t terms) {
 
 }  // namespace
 
-void MajorityCheck::booted(Time /*now*/, Life life, const DiskImage& /*disk*/) { terms_.erase(life.node); }
+void MajorityCheck::booted(Time /*now*/, Life life, const DiskImage& /*disk*/) {
+  terms_.erase(life.node);
+  // They died with the last boot, even if no review saw it down.
+  std::erase_if(unanswered_, [&](const auto& entry) { return entry.first.first == life.node; });
+}
 
 void MajorityCheck::note_term(NodeId node, const Message& message) {
   if (node.role != Role::kController) return;
