@@ -37,9 +37,10 @@ void Leadership::hear(Time now, ReplicaId from, const RaftMessage& message, cons
   if (boot.incarnation != message.sender) boot = {.incarnation = message.sender};
   boot.trusted = boot.trusted || message.standing == Standing::kTrusted;
   if (!boot.trusted && boot.admitted_by == 0) boot.admitted_by = log.append({.term = message.term});
+  // A repeated or overtaken reply may be from a follower that has since died.
+  if (reply.stored > boot.stored || reply.round > boot.round) boot.heard_at = now;
   boot.stored = std::max(boot.stored, reply.stored);
   boot.round = std::max(boot.round, reply.round);
-  boot.heard_at = now;
 
   follower.sent = std::max(follower.sent, boot.stored);
   if (reply.rejected && reply.attempt == follower.attempt) {
