@@ -2,6 +2,8 @@
 
 #include <fmt/compile.h>
 
+#include <algorithm>
+
 #include "trace/text/chunks.h"
 #include "trace/text/csv_reader.h"
 
@@ -10,7 +12,28 @@ namespace {
 
 constexpr std::size_t kFlushBytes = std::size_t{256} << 10;
 
-enum Column : std::uint8_t { kStart, kSrc, kDst, kBytes, kDuration, kDurationInOtherUnit };
+enum Column : std::uint8_t { kStart, kSrc, kDst, kBytes, kDuration };
+
+bool looks_like_duration(std::string_view column) {
+  const std::string name = plain_name(column);
+  const auto is_timed = [&](std::string_view stem) {
+    return std::ranges::any_of(std::array{"s", "sec", "ms", "us", "ns"},
+                               [&](const char* unit) { return name == std::string(stem) + unit; });
+  };
+  return name.starts_with("dur") || name.ends_with("dur") || name.contains("duration") ||
+         name.starts_with("elapsed") ||
+         std::ranges::any_of(std::array{"len", "length", "end", "stop"}, is_timed);
+}
+
+// Ignoring such a column would quietly turn every row into a flow without a duration.
+Result<> check_no_misnamed_duration(const CsvReader& csv) {
+  const auto found = std::ranges::find_if(csv.header(), looks_like_duration);
+  if (csv.has(kDuration) || found == csv.header().end()) return {};
+  return csv.lines().error(
+      "the column {} must be duration_us, in microseconds; if the rows are flows with no duration, add an "
+      "empty duration_us column",
+      in_quotes(*found));
+}
 
 Result<Duration> parse_us(std::string_view text) {
   // TraceTotals has the real limit, and words it better. This one only keeps sums in range.
@@ -44,18 +67,10 @@ Result<TorId> parse_tor(std::string_view text, std::size_t tors) {
 }
 
 Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, const RowSink& sink) {
-  const std::vector<CsvColumn> columns = {{{"start_us"}},
-                                          {{"src"}},
-                                          {{"dst"}},
-                                          {{"bytes"}},
-                                          {{"duration_us"}, false},
-                                          {{"duration", "duration_s", "duration_ms", "duration_ns"}, false}};
+  const std::vector<CsvColumn> columns = {
+      {{"start_us"}}, {{"src"}}, {{"dst"}}, {{"bytes"}}, {{"duration_us"}, false}};
   CsvReader csv = HELIO_TRY(CsvReader::open(path, columns));
-  // Ignoring such a column would quietly turn every row into a flow without a duration.
-  if (csv.has(kDurationInOtherUnit) && !csv.has(kDuration)) {
-    return csv.lines().error("the column {} must be duration_us, in microseconds",
-                             in_quotes(csv.name(kDurationInOtherUnit)));
-  }
+  HELIO_TRY(check_no_misnamed_duration(csv));
   const RowSink deliver = [&](const TraceRow& row) -> Result<> {
     Result<> taken = sink(row);
     if (taken || taken.error().kind != Error::Kind::kBadInput) return taken;

@@ -103,6 +103,21 @@ TEST_F(TraceTest, NamesWhatTheHeaderLacks) {
   EXPECT_THAT(refusal(Trace::load(folder_.path("none"), 8)), HasSubstr("none: cannot open: No such file"));
 }
 
+TEST_F(TraceTest, RefusesAColumnThatMayBeAMisnamedDuration) {
+  for (const std::string name :
+       {"dur_us", "Dur", "duraton_us", "Flow Duration", "elapsed", "length_ms", "end_us"}) {
+    const std::string header = "start_us,src,dst,bytes," + name;
+    EXPECT_THAT(refusal(load(header + "\n0,1,2,5,9\n")),
+                HasSubstr("t.csv:1: the column \"" + name + "\" must be duration_us"));
+    EXPECT_EQ(rows_of(must(load(header + ",duration_us\n0,1,2,5,9,\n"))).at(0).duration, 0us);
+  }
+}
+
+TEST_F(TraceTest, IgnoresOtherColumnsOfATraceWithoutDurations) {
+  const Trace trace = must(load("start_us,src,dst,bytes,length,procedure,status,rtt_us\n0,1,2,5,9,9,9,9\n"));
+  EXPECT_EQ(rows_of(trace).at(0).duration, 0us);
+}
+
 TEST_F(TraceTest, RefusesTotalsThatCouldOverflow) {
   std::string text = kHeader;
   for (int row = 0; row < 1000; ++row) text += "0,1,2,10000000000000000,1\n";

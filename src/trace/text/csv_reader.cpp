@@ -23,14 +23,6 @@ bool is_comment(std::string_view line) {
   return !first.empty() && !failed_cell;
 }
 
-std::string plain_name(std::string_view name) {
-  std::string plain;
-  for (const unsigned char letter : name) {
-    if (std::isalnum(letter) != 0) plain += static_cast<char>(std::tolower(letter));
-  }
-  return plain;
-}
-
 bool is_named(const CsvColumn& column, std::string_view field) {
   const std::string plain = plain_name(field);
   return std::ranges::any_of(column.names, [&](std::string_view name) { return plain_name(name) == plain; });
@@ -67,6 +59,14 @@ class QuotedRow {
 };
 
 }  // namespace
+
+std::string plain_name(std::string_view name) {
+  std::string plain;
+  for (const unsigned char letter : name) {
+    if (std::isalnum(letter) != 0) plain += static_cast<char>(std::tolower(letter));
+  }
+  return plain;
+}
 
 Result<CsvReader> CsvReader::open(const std::filesystem::path& path, std::span<const CsvColumn> columns) {
   CsvReader reader(HELIO_TRY(LineReader::open(path)));

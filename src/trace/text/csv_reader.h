@@ -14,6 +14,9 @@ struct CsvColumn {
   bool required = true;
 };
 
+// A column's name in lower case, without punctuation.
+std::string plain_name(std::string_view name);
+
 // The header is the first line that names every required column, and it settles the separator: a comma,
 // semicolon, tab or bar. Titles may stand above it. Below it, rows of empty fields, lines that start with
 // '#' and repeats of the header are passed over. Not thread-safe.
@@ -27,6 +30,7 @@ class CsvReader {
   Result<bool> next_of_any_width();
   [[nodiscard]] Result<> check_width() const;
 
+  [[nodiscard]] std::span<const std::string> header() const { return header_; }
   // A `column` is an index into what open() was given.
   [[nodiscard]] bool has(std::size_t column) const { return positions_[column] != kAbsent; }
   [[nodiscard]] const std::string& name(std::size_t column) const { return header_[positions_[column]]; }
