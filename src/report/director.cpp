@@ -227,7 +227,7 @@ class PollingDirector final : public Director {
     if (moved || !empty) stirred_at_ = now;
     const bool drained =
         round_began > stirred_at_ + kFramesToFinishFlow * site_.fabric.data_plane.frame_period;
-    if (drained && schedule_over(now)) return close(now);
+    if (drained && schedule_over(now, round_began)) return close(now);
 
     const Time idle_since = schedule_ ? std::max(progress_at_, schedule_->last_step_at()) : progress_at_;
     if (now > idle_since + kStalledAfter + 2 * site_.fabric.control.lease) {
@@ -247,12 +247,14 @@ class PollingDirector final : public Director {
   }
 
   // A recording ends where its run did, with its last stages still under way, and so must its replay.
-  bool schedule_over(Time now) {
+  bool schedule_over(Time now, Time round_began) {
     if (!schedule_) return true;
     schedule_outlasts_traffic_ |= now < schedule_->last_step_at();
     const bool replayed =
         experiment_.schedule->staged && !schedule_outlasts_traffic_ && schedule_->committed_at();
-    return replayed || schedule_->done();
+    // When the switches are done, their confirmations have yet to reach the ToRs, and the ToRs to be polled.
+    const std::optional<Time> done_at = schedule_->done_at();
+    return replayed || (done_at && round_began > *done_at + poller_.period());
   }
 
   void close(Time now) {

@@ -92,6 +92,38 @@ def test_a_written_schedule_is_lit_a_dark_time_after_it_is_due(rehearse, tmp_pat
     assert rows[0, 9]["up_us"] >= rows[0, 7]["down_us"] + 10_000
 
 
+def write_late_step(folder, staged):
+    (folder / "plan.jsonl").write_text(
+        json.dumps({"version": 1, "staged": staged})
+        + '\n{"at_us": 0, "spine": 48, "connect": [[0, 7]]}'
+        + '\n{"at_us": 2000000, "spine": 48, "connect": [[0, 9], [33, 50]]}\n'
+    )
+
+
+@pytest.mark.parametrize("staged", [False, True])
+def test_a_step_after_the_trace_is_lit_before_the_run_ends(rehearse, tmp_path, staged):
+    write_late_step(tmp_path, staged)
+    rehearse("r", "--schedule", "plan.jsonl")
+    assert {(row["src"], row["dst"]) for row in lit_between(tmp_path / "r", 2010, 2012)} == {(0, 9), (33, 50)}
+    rehearse("again", "--schedule", "r/schedule.jsonl")
+    assert circuits(tmp_path / "again") == circuits(tmp_path / "r")
+
+
+def test_a_run_gives_up_on_a_step_that_a_fault_keeps_dark(rehearse, tmp_path):
+    write_late_step(tmp_path, staged=False)
+    summary = rehearse("r", "--schedule", "plan.jsonl", faults=[(100, "kill", "switch:48")])
+    assert "the switches never came to hold the whole schedule" in summary["warnings"]
+    assert [(row["src"], row["dst"]) for row in circuits(tmp_path / "r")] == [(0, 7)]
+
+
+def test_traffic_after_a_long_silence_enters_the_time_series_within_a_poll(rehearse, tmp_path):
+    (tmp_path / "late.csv").write_text("start_us,src,dst,bytes,duration_us\n1000000,0,40,12500000000,1000000\n")
+    rehearse("r", shape="late")
+    with open(tmp_path / "r" / "timeseries.csv", newline="") as file:
+        rates = {float(row["time_ms"]): float(row["accepted_gbps"]) for row in csv.DictReader(file)}
+    assert [rates[time] for time in range(1060, 2001, 20)] == pytest.approx([100] * 48, abs=1)
+
+
 @pytest.mark.parametrize(
     "setting, step, least_added_ms",
     [

@@ -112,7 +112,9 @@ void Poller::note_reply(Time now, Target& target, const Record& record) {
 }
 
 void Poller::plan_next(Time now, Target& target) {
-  const bool rests = may_rest_ && !closely_ && target.idle_polls == kIdlePollsBeforeRest;
+  // Traffic that came to a resting host would enter the time series late, and all at once.
+  const bool rests =
+      may_rest_ && !closely_ && target.id.role != Role::kTor && target.idle_polls == kIdlePollsBeforeRest;
   plan(target, next_multiple(now, rests ? period_ * kPeriodsOfRest : period_, target.phase));
 }
 

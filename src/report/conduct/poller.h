@@ -54,7 +54,7 @@ class Poller {
 
   // Polls out of turn, for details too, and forgets that the node was silent.
   void ask_now(NodeId node);
-  // Idle nodes are polled rarely in a rehearsal. This returns them to the usual pace for a while.
+  // Idle nodes other than hosts are polled rarely in a rehearsal. This restores their pace for a while.
   void end_rest();
   // From now on, every poll asks for details and idle nodes get no rest.
   void watch_closely();

@@ -31,7 +31,7 @@ Time ScheduleSender::tick(Time now, Outbox& out) {
   if (!committed_at_ && now > start_ + kGiveUpAfter) {
     failure_ = failed("the schedule was not committed: {}", refusal_).error();
   }
-  if (done_ || failure_) return kNever;
+  if (done_at_ || failure_) return kNever;
   if (now < next_attempt_) return next_attempt_;
   if (awaiting_reply_) asking_ = ReplicaId((asking_.value + 1) % replicas_);
   out.send(node_of(asking_), OperatorRequest{id_, ApplySchedule{schedule_, start_}});
@@ -44,7 +44,7 @@ void ScheduleSender::receive(Time now, const OperatorReply& reply) {
   switch (reply.outcome) {
     case Outcome::kDone:
     case Outcome::kCommitted:
-      done_ |= reply.outcome == Outcome::kDone;
+      if (reply.outcome == Outcome::kDone) done_at_ = done_at_.value_or(now);
       committed_at_ = committed_at_.value_or(now);
       awaiting_reply_ = false;
       // The leader says when it is done. Asking again covers a leader that dies first.

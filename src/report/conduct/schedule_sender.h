@@ -21,7 +21,7 @@ class ScheduleSender {
 
   [[nodiscard]] Time last_step_at() const;
   [[nodiscard]] std::optional<Time> committed_at() const { return committed_at_; }
-  [[nodiscard]] bool done() const { return done_; }
+  [[nodiscard]] std::optional<Time> done_at() const { return done_at_; }
   // Set if the schedule is invalid, or has long been refused.
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
@@ -35,7 +35,7 @@ class ScheduleSender {
   bool awaiting_reply_ = false;
   Time next_attempt_ = Time::min();
   std::optional<Time> committed_at_;
-  bool done_ = false;
+  std::optional<Time> done_at_;
   std::string refusal_ = "no leader answered";
   std::optional<Error> failure_;
 };
