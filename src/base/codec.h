@@ -19,6 +19,7 @@
 #include <cstring>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/enum_names.h"
 #include "base/id_limits.h"
@@ -73,8 +74,15 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
     if (size > 0) std::memcpy(data, in_.data(), size);
   }
   void take(void* data, std::size_t size) {
-    peek(data, size);
+    const char* bytes = take_in_place(size);
+    if (size > 0) std::memcpy(data, bytes, size);
+  }
+  // Returns where the next `size` bytes are, and passes over them.
+  const char* take_in_place(std::size_t size) {
+    require(size <= in_.size(), "it ends early");
+    const char* bytes = in_.data();
     in_.remove_prefix(size);
+    return bytes;
   }
   [[nodiscard]] std::size_t left() const { return in_.size(); }
   [[nodiscard]] const IdLimits& limits() const { return limits_; }
@@ -92,17 +100,29 @@ void save(Encoder& out, const T& number) {
   out.put(&number, sizeof number);
 }
 
+// Refuses a value that has just been read, if it is one that its type rules out. A struct may add
+// `bool well_formed() const` for what the checks on single fields cannot see.
+template <class T>
+void check_decoded(const T& value, const IdLimits& limits) {
+  if constexpr (std::is_enum_v<T>) {
+    Decoder::require(static_cast<std::size_t>(value) < kEnumCount<T>, "an enumeration is out of range");
+  } else if constexpr (requires { value.well_formed(); }) {
+    Decoder::require(value.well_formed(), "a field has an impossible value");
+  } else {
+    Decoder::require(limits.allows(value), "an id is out of range");
+  }
+}
+
+template <class T>
+void read_scalar(const char* bytes, T& value) {
+  if constexpr (std::is_same_v<T, bool>) Decoder::require((*bytes & ~1) == 0, "a flag is neither 0 nor 1");
+  std::memcpy(&value, bytes, sizeof value);
+}
+
 template <class T>
   requires std::is_arithmetic_v<T>
 void load(Decoder& in, T& number) {
-  if constexpr (std::is_same_v<T, bool>) {
-    std::uint8_t byte = 0;
-    in.take(&byte, 1);
-    Decoder::require(byte <= 1, "a flag is neither 0 nor 1");
-    number = byte == 1;
-  } else {
-    in.take(&number, sizeof number);
-  }
+  read_scalar(in.take_in_place(sizeof number), number);
 }
 
 template <class T>
@@ -139,8 +159,8 @@ void prologue(Decoder& in, const std::vector<T>& /*items*/) {
 // Runs after an enum is read.
 template <class E>
   requires std::is_enum_v<E>
-void epilogue(Decoder& /*in*/, const E& value) {
-  Decoder::require(static_cast<std::size_t>(value) < kEnumCount<E>, "an enumeration is out of range");
+void epilogue(Decoder& in, const E& value) {
+  check_decoded(value, in.limits());
 }
 
 template <class Archive>
@@ -164,21 +184,17 @@ void serialize(Archive& archive, ShortRate& rate) {
 template <CodecArchive Archive, class Tag, class Rep>
 void serialize(Archive& archive, Id<Tag, Rep>& id) {
   archive(id.value);
-  if constexpr (std::is_same_v<Archive, Decoder>)
-    Decoder::require(archive.limits().allows(id), "an id is out of range");
+  if constexpr (std::is_same_v<Archive, Decoder>) check_decoded(id, archive.limits());
 }
 
 template <class T>
 concept PlainStruct = std::is_class_v<T> && std::is_aggregate_v<T> &&
                       !requires { std::tuple_size<T>::value; } && !std::is_same_v<T, std::monostate>;
 
-// A struct may add `bool well_formed() const` for what the checks on single fields cannot see.
 template <CodecArchive Archive, PlainStruct T>
 void serialize(Archive& archive, T& value) {
   boost::pfr::for_each_field(value, [&](auto& field) { archive(field); });
-  if constexpr (std::is_same_v<Archive, Decoder> && requires { value.well_formed(); }) {
-    Decoder::require(value.well_formed(), "a field has an impossible value");
-  }
+  if constexpr (std::is_same_v<Archive, Decoder>) check_decoded(value, archive.limits());
 }
 
 // The bulk of the wire is vectors of small structs. These write what cereal would for a vector, but as one
@@ -219,6 +235,23 @@ char* pack(char* at, const T& value) {
   }
 }
 
+template <class T>
+const char* unpack(const char* at, T& value, const IdLimits& limits) {
+  if constexpr (PlainStruct<T>) {
+    boost::pfr::for_each_field(value, [&](auto& field) { at = unpack(at, field, limits); });
+  } else {
+    read_scalar(std::exchange(at, at + sizeof value), value);
+  }
+  check_decoded(value, limits);
+  return at;
+}
+
+template <class T>
+std::size_t packed_size() {
+  std::array<char, sizeof(T)> bytes{};
+  return static_cast<std::size_t>(pack(bytes.data(), T{}) - bytes.data());
+}
+
 template <FlatVector Vector>
 [[gnu::flatten]] void save_flat(Encoder& out, const Vector& items) {
   out(cereal::make_size_tag(items.size()));
@@ -231,11 +264,20 @@ template <FlatVector Vector>
     for (const auto& item : items) out(item);
   }
 }
-[[gnu::flatten]] void load_flat(Decoder& in, FlatVector auto& items) {
+template <FlatVector Vector>
+[[gnu::flatten]] void load_flat(Decoder& in, Vector& items) {
+  using Item = typename Vector::value_type;
   std::size_t count = 0;
   in(cereal::make_size_tag(count));
-  items.resize(count);
-  for (auto& item : items) in(item);
+  if constexpr (is_packable<Item>()) {
+    const char* at = in.take_in_place(count * packed_size<Item>());
+    const IdLimits limits = in.limits();
+    items.resize(count);
+    for (Item& item : items) at = unpack(at, item, limits);
+  } else {
+    items.resize(count);
+    for (Item& item : items) in(item);
+  }
 }
 
 template <class T>

@@ -21,7 +21,7 @@ struct IdLimits {
   [[nodiscard]] bool allows(SpineId id) const { return id.value < spines; }
   [[nodiscard]] bool allows(HostId id) const { return id.value < hosts; }
   [[nodiscard]] static bool allows(ReplicaId id) { return id.value < kMaxReplicas; }
-  [[nodiscard]] static bool allows(auto /*unbounded*/) { return true; }
+  [[nodiscard]] static bool allows(const auto& /*unbounded*/) { return true; }
 };
 
 constexpr bool is_tor(TorId id) { return id < kAllTors; }
