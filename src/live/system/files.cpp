@@ -60,7 +60,11 @@ Result<> replace_whole_file(const std::filesystem::path& path, std::string_view 
   const std::filesystem::path unfinished = path.native() + std::string(kUnfinishedSuffix);
   unlink(unfinished.c_str());  // A leftover would keep its old mode.
   const Descriptor file = HELIO_TRY(open_file(unfinished, O_WRONLY | O_CREAT | O_EXCL, mode));
-  HELIO_TRY(write_at(file, unfinished, 0, bytes));
+  // The kernel caches a file in pieces the size of the writes that made it, and later syncs walk a whole
+  // piece.
+  constexpr std::size_t kPiece = 8 << 10;
+  for (std::size_t at = 0; at < bytes.size(); at += kPiece)
+    HELIO_TRY(write_at(file, unfinished, static_cast<off_t>(at), bytes.substr(at, kPiece)));
   HELIO_TRY(sync_data(file, unfinished));
   if (rename(unfinished.c_str(), path.c_str()) != 0) return system_failure("replace", path.native());
   return {};
