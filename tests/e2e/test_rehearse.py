@@ -42,10 +42,11 @@ def lit_between(folder, first_ms, last_ms):
     return [row for row in circuits(folder) if first_ms * 1000 <= row["up_us"] < last_ms * 1000]
 
 
-def test_results_are_the_same_on_any_number_of_threads(rehearse, tmp_path):
+@pytest.mark.parametrize("fabric", ["", LOSSY], ids=["default", "lossy"])
+def test_results_are_the_same_on_any_number_of_threads(rehearse, tmp_path, fabric):
     faults = [(100, "kill", "leader"), (200, "pause", "tor:3"), (300, "resume", "tor:3")]
     for threads in (1, 2, 7):
-        rehearse(f"r{threads}", "--threads", threads, faults=faults, fabric=LOSSY)
+        rehearse(f"r{threads}", "--threads", threads, faults=faults, fabric=fabric)
     assert files(tmp_path / "r1") == files(tmp_path / "r2") == files(tmp_path / "r7")
 
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <semaphore>
+#include <thread>
 
 #include "live/system/clock.h"
 
@@ -49,7 +50,10 @@ class ThreadedPlannerTest : public testing::Test {
   Wiring wiring_{fabric_};
   std::counting_semaphore<> woken_{0};
   const std::unique_ptr<Planner> planner_ =
-      on_own_thread(make_planner(fabric_, wiring_, clock_now()), [this] { woken_.release(); });
+      on_own_thread(make_planner(fabric_, wiring_, clock_now()), [this, caller = std::this_thread::get_id()] {
+        EXPECT_NE(std::this_thread::get_id(), caller);
+        woken_.release();
+      });
 };
 
 TEST_F(ThreadedPlannerTest, ReturnsEveryStageInOrderAsDemandMoves) {
