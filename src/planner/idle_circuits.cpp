@@ -1,16 +1,28 @@
 #include "planner/idle_circuits.h"
 
 namespace heliostat::planning {
+namespace {
+
+// A circuit that so many sweeps have missed stays up.
+constexpr int kSweepsOffered = 4;
+
+}  // namespace
 
 IdleCircuits::IdleCircuits(Board& board)
-    : board_(board), release_after_(board.fabric().planner.idle_release) {
+    : board_(board),
+      sweep_period_(board.fabric().planner.idle_sweep),
+      release_after_(board.fabric().planner.idle_release) {
   RecentPeers nobody;
   nobody.fill(kNoTor);
-  called_off_.assign(board.fabric().tors, nobody);
+  given_up_.assign(board.fabric().tors, nobody);
 }
 
 void IdleCircuits::note(Time now, TorPair pair, LaneSet lanes, bool idle) {
-  if (idle && (lanes & ~board_.log().lit(pair.src)) != 0) abandoned_.push_back(pair);
+  if (idle && (lanes & ~board_.log().lit(pair.src)) != 0) {
+    abandoned_.push_back(pair);
+  } else if (idle && sweep_period_ > 0s) {
+    to_sweep_.emplace_back(now, pair);
+  }
   if (release_after_ == 0s) return;
   if (!idle) {
     idle_since_.erase(pair);
@@ -20,7 +32,35 @@ void IdleCircuits::note(Time now, TorPair pair, LaneSet lanes, bool idle) {
 }
 
 void IdleCircuits::release(Effort& effort) {
-  for (; !abandoned_.empty() && !effort.spent(); abandoned_.pop_back()) call_off(abandoned_.back(), effort);
+  for (; !abandoned_.empty() && !effort.spent(); abandoned_.pop_back())
+    give_up(abandoned_.back(), ~board_.log().lit(abandoned_.back().src), effort);
+  // A sweep only speeds later moves up, so a fabric on which nothing moves is left alone.
+  const Time missed_before = effort.now - kSweepsOffered * sweep_period_;
+  while (!to_sweep_.empty() && to_sweep_.front().first < missed_before) to_sweep_.pop_front();
+  const bool moving = board_.log().touched_lanes() != 0;
+  if (moving && !to_sweep_.empty() && effort.now >= next_sweep_ && !effort.spent()) sweep(effort);
+  release_overdue(effort);
+}
+
+// Releases that go together share their messages. A sweep is bounded, so that it holds up no need for long.
+void IdleCircuits::sweep(Effort& effort) {
+  constexpr std::size_t kAhead = 4;
+  next_sweep_ = next_multiple(effort.now, sweep_period_);
+  for (std::size_t left = 16 + (board_.fabric().tors / 4); left > 0 && !to_sweep_.empty(); --left) {
+    const auto [since, pair] = to_sweep_.front();
+    if (effort.now < since + sweep_period_) return;
+    to_sweep_.pop_front();
+    if (to_sweep_.size() > kAhead) {
+      const TorPair later = to_sweep_[kAhead].second;
+      board_.prefetch_sender(later.src);
+      board_.prefetch_receiver(later.dst);
+      prefetch_line(given_up_[later.src]);
+    }
+    give_up(pair, ~LaneSet{0}, effort);
+  }
+}
+
+void IdleCircuits::release_overdue(Effort& effort) {
   for (; !idle_order_.empty() && !effort.spent(); idle_order_.pop_front()) {
     const auto [since, pair] = idle_order_.front();
     if (effort.now < since + release_after_) {
@@ -34,12 +74,19 @@ void IdleCircuits::release(Effort& effort) {
   }
 }
 
-void IdleCircuits::call_off(TorPair pair, Effort& effort) {
-  RecentPeers& recent = called_off_[pair.src];
-  if (std::ranges::count(recent, pair.dst) > 0) return;
-  std::shift_right(recent.begin(), recent.end(), 1);
+void IdleCircuits::give_up(TorPair pair, LaneSet among, Effort& effort) {
+  const LaneSet lanes = idle_lanes(pair) & among;
+  if (lanes == 0) return;
+  RecentPeers& recent = given_up_[pair.src];
+  const auto known = std::find(recent.begin(), recent.end() - 1, pair.dst);
+  const bool comes_back = *known == pair.dst;
+  std::shift_right(recent.begin(), known + 1, 1);
   recent.front() = pair.dst;
-  disconnect_idle(pair, board_.ports().lanes_of(pair) & ~board_.log().lit(pair.src), effort);
+  if (!comes_back) disconnect_idle(pair, lanes, effort);
+}
+
+LaneSet IdleCircuits::idle_lanes(TorPair pair) const {
+  return board_.ports().lanes_of(pair) & board_.ports().cheaper_than(sender(pair.src), 1);
 }
 
 // The highest lanes go first. The pair's price rises as soon as its last idle circuit has gone.

@@ -11,9 +11,9 @@
 
 namespace heliostat::planning {
 
-// A circuit whose demand ends before it is lit is called off, unless that has happened to its pair lately:
-// a pair that bursts again and again is best served by a circuit that stays. A lit circuit stays too, until
-// it has been idle for `idle_release`, if that is set.
+// A circuit whose demand ends is given up: at once if it is not lit yet, and else with others at a later
+// sweep. But if that has happened to its pair lately it stays, as the pair is one that comes back. It then
+// stays until it has been idle for `idle_release`, if that is set.
 class IdleCircuits {
  public:
   explicit IdleCircuits(Board& board);
@@ -23,15 +23,21 @@ class IdleCircuits {
   void release(Effort& effort);
 
  private:
-  using RecentPeers = std::array<TorId, 8>;  // Newest first.
+  using RecentPeers = std::array<TorId, 32>;  // Newest first.
 
-  void call_off(TorPair pair, Effort& effort);
+  void sweep(Effort& effort);
+  void release_overdue(Effort& effort);
+  void give_up(TorPair pair, LaneSet among, Effort& effort);
   void disconnect_idle(TorPair pair, LaneSet lanes, Effort& effort);
+  [[nodiscard]] LaneSet idle_lanes(TorPair pair) const;
 
   Board& board_;
+  Duration sweep_period_;
   Duration release_after_;
   std::vector<TorPair> abandoned_;
-  IdVector<TorId, RecentPeers> called_off_;
+  std::deque<std::pair<Time, TorPair>> to_sweep_;
+  Time next_sweep_ = kLongAgo;
+  IdVector<TorId, RecentPeers> given_up_;
   boost::unordered_flat_map<TorPair, Time> idle_since_;
   std::deque<std::pair<Time, TorPair>> idle_order_;
 };

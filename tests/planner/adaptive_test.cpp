@@ -52,6 +52,7 @@ TEST(Adaptive, ReusesACircuitThatWasLeftIdle) {
 
 TEST(Adaptive, ReleasesOnlyTheCircuitsThatStayIdle) {
   Fabric fabric = fabric_of(4, 4);
+  fabric.planner.idle_sweep = 0s;
   fabric.planner.idle_release = 5ms;
   Rig rig(fabric);
   rig.demand(0, 1, gbps(290));
@@ -65,6 +66,51 @@ TEST(Adaptive, ReleasesOnlyTheCircuitsThatStayIdle) {
   rig.run(20ms);
   EXPECT_EQ(rig.circuits(0, 1), 1);
   EXPECT_EQ(rig.changes(), 4 + 2);
+}
+
+// Runs for a while, with a new need at some other ToR every millisecond.
+void run_among_moves(Rig& rig, int milliseconds) {
+  for (int step = 0; step < milliseconds; ++step) {
+    const int src = 4 + static_cast<int>((rig.now() - Rig::kStart) / 1ms);
+    rig.demand(src, src + 1, kBusy);
+    rig.run(1ms);
+  }
+}
+
+TEST(Adaptive, SweepsAnIdleCircuitAwayButKeepsItForAPairThatCameBack) {
+  Rig rig(fabric_of(256, 2));
+  for (const int circuits_after : {0, 1, 1}) {
+    rig.demand(0, 1, kBusy);
+    run_among_moves(rig, 20);
+    rig.demand(0, 1, Rate());
+    run_among_moves(rig, 4);
+    EXPECT_EQ(rig.circuits(0, 1), 1) << "a short pause costs nothing";
+    run_among_moves(rig, 20);
+    EXPECT_EQ(rig.circuits(0, 1), circuits_after);
+  }
+}
+
+TEST(Adaptive, SweepsNothingThatIsWantedAgainOrPinned) {
+  Rig rig(fabric_of(256, 2));
+  rig.pin({{0, 2, 3}});
+  for (const Rate rate : {kBusy, Rate()}) {
+    run_among_moves(rig, 20);
+    rig.demand(0, 1, rate);
+    rig.demand(2, 3, rate);
+  }
+  run_among_moves(rig, 2);
+  rig.demand(0, 1, kBusy);
+  run_among_moves(rig, 30);
+  EXPECT_EQ(rig.changes(), rig.connections());
+}
+
+TEST(Adaptive, SweepsNothingWhileNothingElseMoves) {
+  Rig rig(fabric_of(4, 2));
+  for (const Rate rate : {kBusy, Rate()}) {
+    rig.demand(0, 1, rate);
+    rig.run(100ms);
+  }
+  EXPECT_EQ(rig.circuits(0, 1), 1);
 }
 
 TEST(Adaptive, CallsOffACircuitForOneBurstButKeepsItForARepeat) {

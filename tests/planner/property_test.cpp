@@ -68,7 +68,8 @@ TEST_P(Seeded, MeetsEveryNeedThatFitsWithFewMoves) {
     rig.run(15ms);
     ASSERT_EQ(percent_of_bound(rig), 100) << "step " << step;
   }
-  EXPECT_LE(rig.changes(), needs * 12 / 10);
+  EXPECT_LE(rig.connections(), needs * 12 / 10);
+  EXPECT_LE(rig.changes() - rig.connections(), needs);
 }
 
 TEST_P(Seeded, NoiseOnOverloadCausesNoThrashing) {

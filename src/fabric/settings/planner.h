@@ -27,6 +27,7 @@ struct PlannerSettings {
   std::int64_t chain_charge_percent = 20;
   EvidenceMode evidence = EvidenceMode::kAdaptive;
   Duration evidence_time = 400us;
+  Duration idle_sweep = 5ms;
   Duration idle_release = 0us;
   std::int64_t work_per_stage = 15'000;
   RolloutMode rollout = RolloutMode::kLoadAware;
@@ -47,8 +48,10 @@ struct PlannerSettings {
     key("evidence", self.evidence, "Whether the wait before a move follows its cost and recent bursts");
     key("evidence_us", self.evidence_time, 0us, 10s,
         "Wait before every move if fixed; least wait before breaking a busy circuit if adaptive");
+    key("idle_sweep_us", self.idle_sweep, 0us, 3600s,
+        "How often idle circuits are disconnected, unless their pairs tend to come back; 0 for never");
     key("idle_release_us", self.idle_release, 0us, 3600s,
-        "Idle time after which a circuit is disconnected ahead of need; 0 leaves it up");
+        "Idle time after which any circuit is disconnected ahead of need; 0 for no limit");
     key("work_per_stage", self.work_per_stage, 100, 1'000'000'000,
         "Units of planning work, about 20 ns each, after which a stage is closed");
     key("rollout", self.rollout, "How changes are split into stages");

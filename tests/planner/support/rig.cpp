@@ -85,6 +85,7 @@ void Rig::step() {
     HELIO_CHECK(change.well_formed());
     wiring_.apply(change);
     if (change.dst == kNoTor) continue;
+    ++connections_;
     lighting_.emplace_back(now_ + fabric_.demand_aware.reconfiguration,
                            Circuit{change.spine, change.src, change.dst});
   }

@@ -47,6 +47,8 @@ class Rig {
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
   [[nodiscard]] const std::vector<TimedStage>& stages() const { return stages_; }
   [[nodiscard]] std::size_t changes() const;
+  // The changes that are not disconnections.
+  [[nodiscard]] std::size_t connections() const { return connections_; }
   [[nodiscard]] SpineId spine(int index) const;
   [[nodiscard]] Circuit circuit(Link link) const {
     return {spine(link.spine), TorId(link.src), TorId(link.dst)};
@@ -67,6 +69,7 @@ class Rig {
   Wiring wiring_;
   std::unique_ptr<Planner> planner_;
   std::vector<TimedStage> stages_;
+  std::size_t connections_ = 0;
   std::deque<std::pair<Time, Circuit>> lighting_;
 };
 
