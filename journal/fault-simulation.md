@@ -118,5 +118,25 @@ No seed runs two boots of one host at once, so a switch that hands the old boot'
 feeder's fix (`cc01be4`), and passes with the second change to the backoff (`86453c2`). Later trees pass it even without
 that change, as their seeds take another course.
 
-**The last long run** was meant to be 200,000 seeds, and was stopped for time on a busy machine. Seeds 1 to 43,000 ran on
-the product as of `453fdd4`, with all the checks above. None failed.
+## Long runs
+
+Each is of 200,000 seeds, and took 75 to 91 minutes of processor time: 11 to 20 minutes on 8 cores.
+
+| First seed | Commit | Failed |
+|---|---|---|
+| 1 | `382af83` | None |
+| 200,001 | `245d33e` | None |
+| 400,001 | `4fd3f61` | 496,863 |
+| 600,001 | `0f9b0ca` | 773,777 |
+
+**Seed 496,863** was the check's fault. A leader died with a request in hand, 24 ms into the 60 ms that it was allowed at
+the least, and was back within 1.5 ms. No review saw it down, so the new boot was held to the request. The check now forgets
+a node's requests at each boot, as it already did when it saw one down. With only that changed, the seed passes.
+
+**Seed 773,777** was the product's. The network repeated old replies up to 100 ms late, and the leader took each for a sign
+of life from followers that had died, so it did not step down and refuse. Only a reply with a newer round or more entries
+counts now.
+
+**No seed found** that a pin on a circuit already lit was `done` at once, while a stage planned before it could still move
+that circuit. The checks require pins only once all has healed. It was found by reading, and is held by
+`tests/sim/operating_test.cpp`.

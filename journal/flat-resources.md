@@ -1,0 +1,44 @@
+# Flat memory, disk and open files
+
+## The problem
+
+In long [recorded histories](../docs/history.md), a ToR host grew from 16 to 28 MiB in half an hour, and a replica once
+had 99 open files late in a run against 72 early.
+
+## Causes
+
+| Growth | Cause | How that was shown | Fix |
+|---|---|---|---|
+| A host, steadily | Its event log was bounded only at 131,072 events, about 9 MiB, which 32 ToRs take most of an hour to fill | With only that changed, a host that nothing hits stayed at 16.6 MiB for 14 minutes | Keep a minute. Seconds with no event do not count, so a pause loses nothing that was unread |
+| A replica's files, in spikes | API calls queued while it was paused. On waking it served them all at once, each with its own connections, though their clients had gone | The highest count, 59, came 0.6 s after a pause of 9 s | Close unread a connection whose client hung up in the queue |
+| A host or switch, in steps | Buffers swollen by the backlog when a paused host wakes. Each connection keeps up to 2 MiB of them | Under heaptrack and constant faults, a host's heap rose from 2.7 to 5.9 MB at one step, and ended at 4.9 MB | None: it is bounded, and giving the memory back would cost time at every burst |
+
+Making the whole event log at boot would also have been flat, at 9 MiB for each of a rehearsal's hosts. It was not tried.
+
+## Runs
+
+Each lasted 30 minutes, on a 32-core machine shared with builds. The figures are the peaks of the first and last third.
+
+| | Before | After | After | After, and nothing killed |
+|---|---|---|---|---|
+| Commit | `382af83` | `245d33e` | `4fd3f61` | `245d33e` |
+| Seed | 4101 | 4106 | 4108 | 4107 |
+| Kills, pauses, isolations | 381, 180, 212 | 455, 207, 248 | 499, 215, 265 | 0, 396, 225 |
+| Host, MiB | 22.2, 24.5 | 19.7, 22.9 | 21.2, 22.3 | 17.4, 17.5 |
+| Switch, MiB | 17.4, 19.0 | 18.5, 19.7 | 19.2, 20.9 | 15.6, 15.6 |
+| Replica, MiB | 26.8, 29.0 | 23.2, 24.7 | 22.4, 23.3 | 25.6, 26.6 |
+| Replica, open files | 59, 48 | 72, 71 | 72, 72 | 73, 73 |
+| Replica, KiB of disk | 55, 64 | 62, 70 | 67, 66 | 85, 92 |
+| Slowest refusal | 0.73 s | 0.70 s | 0.46 s | 0.45 s |
+| Checks broken | `switch_epochs_rise` | None | None | None |
+
+The last run is of `freezes` and `paused_leader`, which never hit a host or switch. Two runs with only some of the fixes
+were flat too, and broke `switch_epochs_rise` as the first did; `history-checking.md` has that bug. A replica now has
+more files open at rest, as it keeps its API's connections.
+
+## Wrong guesses
+
+- **The old code would fail `resources_flat` again.** It passed, with a host that rose in nearly every interval. The check allows
+  10% and 2 MiB, so the run that kills nothing is the better evidence.
+- **The event log was all of a host's growth.** The steps showed only once it was gone. They follow the longest pause so
+  far, so a run whose first third has no long pause of a host could still fail the check.
