@@ -120,7 +120,7 @@ that change, as their seeds take another course.
 
 ## Long runs
 
-Each is of 200,000 seeds, and took 75 to 91 minutes of processor time: 11 to 20 minutes on 8 cores.
+Each is of 200,000 seeds, and took 69 to 91 minutes of processor time: 10 to 20 minutes on 8 cores.
 
 | First seed | Commit | Failed |
 |---|---|---|
@@ -128,6 +128,7 @@ Each is of 200,000 seeds, and took 75 to 91 minutes of processor time: 11 to 20 
 | 200,001 | `245d33e` | None |
 | 400,001 | `4fd3f61` | 496,863 |
 | 600,001 | `0f9b0ca` | 773,777 |
+| 800,001 | `5bca613` | 908,161 and 984,040, which are not fixed |
 
 **Seed 496,863** was the check's fault. A leader died with a request in hand, 24 ms into the 60 ms that it was allowed at
 the least, and was back within 1.5 ms. No review saw it down, so the new boot was held to the request. The check now forgets
@@ -136,6 +137,15 @@ a node's requests at each boot, as it already did when it saw one down. With onl
 **Seed 773,777** was the product's. The network repeated old replies up to 100 ms late, and the leader took each for a sign
 of life from followers that had died, so it did not step down and refuse. Only a reply with a newer round or more entries
 counts now.
+
+**Seed 908,161** is a race in the test. A delayed pin committed just after the test had drawn its last schedule, which was
+then rightly called invalid.
+
+**Seed 984,040 lost a committed entry**, in the case that `docs/storage.md` excludes with its second condition. The cluster
+grew from three to five while replica 0 was down, and replicas 1 and 2 then both came back with old disks. The first three
+knew only of each other, and elected a leader unanimously. The faults keep to a minority of the current voters, and not of
+earlier ones. Refusing to make a fifth voter until every older one has stored the fourth should close the gap, but would
+stop a cluster from growing while it has a dead voter. That has not been built or modelled.
 
 **No seed found** that a pin on a circuit already lit was `done` at once, while a stage planned before it could still move
 that circuit. The checks require pins only once all has healed. It was found by reading, and is held by
