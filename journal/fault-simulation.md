@@ -128,7 +128,7 @@ Each is of 200,000 seeds, and took 69 to 91 minutes of processor time: 10 to 20 
 | 200,001 | `245d33e` | None |
 | 400,001 | `4fd3f61` | 496,863 |
 | 600,001 | `0f9b0ca` | 773,777 |
-| 800,001 | `5bca613` | 908,161 and 984,040, which are not fixed |
+| 800,001 | Just before `5e4f0ba` | 908,161 and 984,040, which are not fixed |
 
 **Seed 496,863** was the check's fault. A leader died with a request in hand, 24 ms into the 60 ms that it was allowed at
 the least, and was back within 1.5 ms. No review saw it down, so the new boot was held to the request. The check now forgets
