@@ -27,3 +27,24 @@ On `bursts`, releasing at once cut circuits lit per need from 2.27 to 1.10 at th
 circuit planned for a burst was disconnected before it lit. That part is now always on. It has one victim, a pair
 that bursts again and again and would never get its circuit, so each sender remembers its last eight such pairs and
 leaves their circuits up. That gives 1.13.
+
+## Sweeps
+
+Live, the round trip costs more than its 0.2 ms. Each release is two messages and two wake-ups, spread over time, so
+nothing shares them. On separate machines it was 0.8 to 2.4 ms of every move ([scale](scale.md)). Yet releasing every idle
+circuit at once hurts any pair that pauses. The third design takes from both: idle circuits go together every 5 ms, and
+the list of pairs that come back, now 32 long, protects lit circuits too.
+
+| Live, 4,096 ToRs, four runs in turn | On request | Sweeps |
+|---|---|---|
+| `drift` p99 ms | 15.1, 15.0, 15.7, 14.9 | 14.9, 15.0, 14.5, 14.5 |
+| `squeeze` p99 ms | 22.4, 22.2, 27.9, 21.2 | 22.4, 21.5, 20.7, 21.1 |
+| Cores | | 1.4 fewer |
+
+The gain in p99 is hardly above the noise; the cores and the separate machines decided it. In rehearsal, sweeps cost 0.2 of
+a point of direct share on traffic that recurs (ProjecToR's skew: 0.9341 to 0.9323), since a pair must come back once
+before it is known to. With hops of 1 ms they gain 0.2 to 0.3.
+
+The first version swept whenever a circuit was idle. It emptied a fabric whose traffic had ended, which two end-to-end tests
+noticed and an operator would have too. A sweep only helps later moves, so it now needs other circuits to be moving. It is also
+bounded, to a quarter of a circuit for each ToR, because after a `shift` all 24,000 fall idle together.

@@ -47,6 +47,35 @@ Its loop has the caches to itself, so there were few misses to overlap. A step i
 of 50, and a cold start 4 to 9 times against 10. A step of 1 ms would need another interface: it is handed some 3,600 whole rows
 of 32 pairs, and copying them in is the largest item in its profile.
 
+## A third of the work for each circuit
+
+Sharding the planner by spines looked like the only way on, until a count of instructions, which a busy machine does not
+disturb, showed 4,300 for each circuit of a `shift`. Little of that was planning.
+
+| Where it went | Change |
+|---|---|
+| A heap block for each row, at each hop: `operator new` was 6.5% of the replicas' time | Rows travel in two flat arrays |
+| Rows were kept sorted, so each was copied and merged | A pair keeps one slot for life, found by a vector compare |
+| Every pair entered the waiting lists of both ends, and left them a moment later | A pair is listed only once it is turned away |
+| Every need went through the priority queue, and came out with its row cold | Needs that compete with nobody are met in the order of their rows |
+| Displacing an idle circuit repriced both its ends | A short path for circuits that cost nothing |
+| Two halves of 8 lanes for each query | One vector of 16 where the processor has AVX2, chosen at run time |
+
+That left 1,600 instructions. `planner_bench`, on a quiet Zen 5 core, with quality unchanged:
+
+| ms | Before | After |
+|---|---|---|
+| A shift of 23,700 circuits | 7.1 | 2.3 |
+| A step, skewed | 4.3 | 2.1 to 2.3 |
+| From cold, skewed | 37 | 24 |
+| From cold, flat | 42 | 26 to 30 |
+
+Live, the p99 of `shift` went from 40 to 46 ms to 27 or 28, and that of `squeeze` from 33 to 36 to the same.
+
+**The ratio to DyDJ-Match fell, though we got faster.** On a quiet machine its step takes 31 ms, not the 130 above, and its
+cold start 103 ms. A loaded machine had slowed it four times and us 1.6 times, so the earlier 20 times was too kind; it was
+really about 7.
+
 ## Late news
 
 With each host's rows delayed by up to 10 ms, out of step with the others, and confirmations by up to 10 ms, the wait from
@@ -65,6 +94,11 @@ At 512 ToRs the direct share is 0.823 against a bound of 0.896, and none of thes
 | No trades for a pair that has just lost a port to another | 0.8225 | 1.39 |
 | With that, six other settings of gain and chain charge | 0.8157 to 0.8224 | 1.24 to 1.66 |
 | With that, a threshold of 1%, so that idle ports serve the smallest pairs, which the bound counts | 0.8256 | 1.93 |
+
+To see whether any better guess could close the gap, the planner was given the true remaining life of every need to rank by.
+That gave 0.824. So did limits on the age of needs that may pay for a move, penalties for crowded ends, more or less evidence,
+and lifting the caps on staging. The bound has no dark time and no lanes to match up, and what is lost to those does not seem
+to be a matter of choosing better.
 
 ## Baselines
 
@@ -89,3 +123,5 @@ that changes nothing, and offsets of 200 and 500 µs gave the same p99 of 22.2 m
 
 - Huge pages for the benchmark's heap gained nothing.
 - Prefetching the waiting lists, the top of the benchmark's profile, gained less than the noise.
+- The slot that stands for "no such pair" was the last of a row, on a cache line that nothing else touched. Every miss loaded it.
+- Returning a small `std::optional` looked free. It was written in two parts and read in one, which stalled each call.

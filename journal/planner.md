@@ -77,7 +77,8 @@ Eight-wide 16-bit vectors, which every x86-64 has, serve the port queries. Scala
 step and 18 ms a shift, by the same best of three; the noise is as large as the difference, so this is only a hint. Wider
 vectors were not tried, as one end's costs are only 32 bytes.
 
-Later work on speed is in [the planner's CPU time](planner-cpu.md).
+Later work on speed is in [the planner's CPU time](planner-cpu.md), with the peer's times on a quiet machine, which are
+far shorter than these.
 
 ## What failed
 

@@ -34,6 +34,10 @@ share was 5.5%. With the leader killed, the needs of the next 300 ms were met wi
 | Stages a third the size | `shift`: commit 2.7 ms against 3.9, but p99 41 to 46 against 37 to 41 | No |
 | Commands leave before the next plan; collectors wait a quarter of a batch | p50 13.0 to 13.1 against 13.5 to 14.3; p99 15.6 to 15.9 against 16.2 to 21 | Yes |
 | Chains of one circuit; no wait for evidence | `squeeze` p99 37 to 40 either way, against 39 to 40 | No |
+| Flat rows, and [a third of the planner's work](planner-cpu.md) | `shift` p99 27 to 28 against 40 to 46; `squeeze` 27 to 28 against 33 to 36 | Yes |
+| [A thread for the planner alone](planner-thread.md), which keeps its core | `shift` 24 to 25; `squeeze` 21 to 23 | Yes |
+| [Fewer and coarser frames](grain.md) | The data plane takes 59 to 65% of its former time | Yes |
+| [Sweeping idle circuits](idle-circuits.md) | p99 14.5 to 15.0 against 14.9 to 15.7; 1.4 cores fewer | Yes |
 
 Full-size runs of two alternatives from `report-routing.md` and `election-timeout.md`, three each: datagrams gave a p99
 of 19.1 to 22.7 ms against 18.5 to 23.4 on TCP. Urgent reports sent straight to the leader gave 16.2, 36.2 and 43.4 ms against 17.3, 36.7 and 33.1 through collectors,
@@ -50,13 +54,15 @@ election timeout, with one needless election each time; 49 to 55 ms at 20 ms; an
   therefore made the loop slower, and keeping processes on their cores gained more than any change to the code.
 - **That rehearsal charged the planner fairly.** It charged about a sixth of the real time, and so hid the bottleneck
   on `shift` and `squeeze`.
+- **That only sharding could make the planner fast enough.** Two thirds of its instructions were bookkeeping.
 
 ## What is left
 
-On `shift`, the first stage leaves about 5 ms after the instant, and the leader then places a circuit each 0.75 µs, so
-the last of 24,000 is planned at about 24 ms. With commit, dark time and confirmation that is 40 ms, where the target is
-25. `squeeze` has the same bursts, of 9,000, on a leader that is already busy. No setting reaches the target; the next
-design is a planner sharded by groups of spines, which was not built.
+No one step dominates. On `drift` the median need spends 1.15 ms in reports and planning, 0.8 in the commit and 0.25 in
+the confirmation, and most of that is waiting for a batch or for a wake-up. On `squeeze` the tail is the needs that must break
+a busy circuit, and so wait for evidence, for room and for a release.
 
-The other limit is the machine. Past about 85% busy the loop does not degrade, it collapses: pairs without circuits
-spill onto static paths, whose frames cost the emulated ToRs more time, which delays the circuits further.
+The other limit is the machine. The loop used to collapse past about 85% busy: pairs without circuits spilled onto static
+paths, whose frames cost the emulated ToRs more time, which delayed the circuits further. A host that falls behind now
+[cuts traffic more coarsely](grain.md), and `squeeze` on 10 cores has a p99 of 65 ms. It still collapsed when the hypervisor
+took over half of the machine's time.
