@@ -53,15 +53,25 @@ void Operator::start(decltype(OperatorRequest::body) body, Time give_up_at) {
 }
 
 void Operator::apply_last_schedule() {
-  ApplySchedule apply = draw_schedule();
-  for (ScheduleStep& step : apply.schedule.steps) {
-    std::erase_if(step.stage.changes, [&](const Change& change) {
+  last_schedule_ = draw_schedule();
+  spare_pins();
+  start(last_schedule_, kNever);
+}
+
+void Operator::yield_to_late_pins() {
+  if (last_outcome_ == Outcome::kInvalid && spare_pins()) start(last_schedule_, kNever);
+}
+
+bool Operator::spare_pins() {
+  std::size_t dropped = 0;
+  for (ScheduleStep& step : last_schedule_.schedule.steps) {
+    dropped += std::erase_if(step.stage.changes, [&](const Change& change) {
       return std::ranges::any_of(history_.pins(), [&](const Circuit& pin) {
         return pin.spine == change.spine && (pin.src == change.src || pin.dst == change.dst);
       });
     });
   }
-  start(std::move(apply), kNever);
+  return dropped > 0;
 }
 
 decltype(OperatorRequest::body) Operator::draw_request() {

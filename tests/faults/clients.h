@@ -24,10 +24,15 @@ class Operator : public Node {
 
   // Starts one more schedule, after `stop_at`. It clashes with no pin, and is never given up.
   void apply_last_schedule();
+  // If it was found invalid, and clashes with a pin that has committed since, sends it again without that
+  // part.
+  void yield_to_late_pins();
   [[nodiscard]] std::optional<Outcome> last_outcome() const { return last_outcome_; }
 
  private:
   void start(decltype(OperatorRequest::body) body, Time give_up_at);
+  // Drops the changes of the last schedule that touch a committed pin. Returns whether there were any.
+  bool spare_pins();
   decltype(OperatorRequest::body) draw_request();
   ApplySchedule draw_schedule();
   Circuit draw_circuit();
@@ -42,6 +47,7 @@ class Operator : public Node {
   bool changes_members_;
   ReplicaSet removed_;
   std::optional<OperatorRequest> request_;
+  ApplySchedule last_schedule_;
   RequestId last_id_;
   std::optional<Outcome> last_outcome_;
   std::optional<ReplicaId> leader_;

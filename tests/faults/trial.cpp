@@ -52,6 +52,7 @@ class Trial {
     operator_->apply_last_schedule();
     await([&] {
       const std::string difference = unsettled();
+      operator_->yield_to_late_pins();
       return operator_->last_outcome() == Outcome::kDone ? difference : "a new schedule is not done";
     });
     bytes_.count_drop_causes();
