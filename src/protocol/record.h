@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fabric/circuit.h"
+#include "protocol/flow_id.h"
 #include "protocol/ledger.h"
 #include "protocol/retarget_histogram.h"
 
@@ -34,8 +35,8 @@ struct StageCommitted {
 };
 // From the receiver of a flow with no duration.
 struct FlowFinished {
-  std::uint64_t flow = 0;  // The trace line.
-  Time at;                 // When its last byte arrived, in the model: the batching of frames is not counted.
+  FlowId flow;
+  Time at;  // When its last byte arrived, in the model: the batching of frames is not counted.
 };
 using Event = std::variant<CircuitUp, CircuitDown, StageCommitted, FlowFinished>;
 

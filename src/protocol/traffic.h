@@ -7,6 +7,7 @@
 
 #include "base/id_limits.h"
 #include "base/units.h"
+#include "protocol/flow_id.h"
 #include "protocol/ledger.h"
 
 namespace heliostat {
@@ -106,7 +107,7 @@ struct SpreadFrame {
 // Tells the receiver of a flow with no duration when it began, or when its last byte left the source. Notes
 // are bookkeeping, not traffic: any spine passes them to any host.
 struct FlowNote {
-  std::uint64_t flow = 0;
+  FlowId flow;
   TorId dst;
   bool ended = false;
   Time at;

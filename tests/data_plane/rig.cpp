@@ -20,11 +20,9 @@ TraceRow flow(int src, int dst, Bytes bytes, Duration start) {
 }
 
 struct Rig::Host final : UplinkPorts, ArrivalListener {
-  Host(Rig& owner, HostId host, const Trace& trace)
+  Host(Rig& owner, HostId host)
       : rig(owner),
         id(host),
-        feeder(rig.site_, id, trace.rows(rig.site_.layout.first_tor(id), rig.site_.layout.end_tor(id)),
-               kTraceStart),
         plane(rig.site_, id, {rig.now_, kRigBoot}, *this, *this, rig.ledger_, rig.events_) {}
 
   [[nodiscard]] const Outages& outages() const override { return rig.announced_; }
@@ -42,7 +40,7 @@ struct Rig::Host final : UplinkPorts, ArrivalListener {
 
   Rig& rig;
   HostId id;
-  Feeder feeder;
+  std::optional<Feeder> feeder;
   DataPlane plane;
   std::map<SpineId, Traffic> pending;
   std::map<TorId, std::vector<ArrivalRun>> last_runs;
@@ -65,14 +63,27 @@ struct Rig::Spine final : DownlinkPorts {
 
 Rig::Rig(const Fabric& fabric, std::vector<TraceRow> rows, std::size_t hosts)
     : site_(fabric, {fabric.tors, std::min(hosts, fabric.tors)}), dead_(no_outages(fabric)) {
+  for (const HostId host : site_.layout.all_hosts()) hosts_.push_back(std::make_unique<Host>(*this, host));
+  for (const SpineId spine : fabric.spines()) spines_.push_back(std::make_unique<Spine>(*this, spine));
+  feed(std::move(rows), kTraceStart);
+  run_until(0ns);
+}
+
+void Rig::feed(std::vector<TraceRow> rows, Time start) {
   std::uint64_t line = 0;
   for (TraceRow& row : rows) row.line = ++line;
-  const Trace trace = Trace::from_rows(rows, fabric.tors).value();
-  offered_ = trace.bytes();
-  for (const HostId host : site_.layout.all_hosts())
-    hosts_.push_back(std::make_unique<Host>(*this, host, trace));
-  for (const SpineId spine : fabric.spines()) spines_.push_back(std::make_unique<Spine>(*this, spine));
-  run_until(0ns);
+  const Trace trace = Trace::from_rows(rows, site_.fabric.tors).value();
+  offered_ += trace.bytes();
+  for (const auto& host : hosts_) {
+    auto own = trace.rows(site_.layout.first_tor(host->id), site_.layout.end_tor(host->id));
+    host->feeder.emplace(site_, host->id, std::move(own), start);
+    host->feeder_due = now_;
+  }
+}
+
+Duration Rig::replay(std::vector<TraceRow> rows) {
+  feed(std::move(rows), now_ + 1ms);
+  return now_ + 1ms - kTraceStart;
 }
 
 Rig::~Rig() = default;
@@ -146,7 +157,7 @@ std::map<std::uint64_t, Duration> Rig::finish_times() const {
   std::map<std::uint64_t, Duration> times;
   for (const Event& event : record.events) {
     const auto& finished = std::get<FlowFinished>(event);
-    HELIO_CHECK(times.emplace(finished.flow, finished.at - kTraceStart).second);
+    HELIO_CHECK(times.emplace(finished.flow.line, finished.at - kTraceStart).second);
   }
   return times;
 }
@@ -174,7 +185,7 @@ void Rig::tick() {
   if (pinger_due_ <= now_) serve_client(kPinger, *pinger_, pinger_due_);
   for (const auto& host : hosts_) {
     if (std::max(host->feeder_due, stalled_until_) <= now_)
-      serve_client(kFeeder, host->feeder, host->feeder_due);
+      serve_client(kFeeder, *host->feeder, host->feeder_due);
     if (host->due <= now_) tick(*host);
   }
   for (const auto& spine : spines_) {
@@ -229,7 +240,7 @@ void Rig::answer(Host& host, Outbox& out) {
   host.due = now_;
   for (const Envelope& reply : out.messages) {
     Outbox unused;
-    Node& client = reply.peer == kPinger ? static_cast<Node&>(*pinger_) : host.feeder;
+    Node& client = reply.peer == kPinger ? static_cast<Node&>(*pinger_) : *host.feeder;
     client.receive(now_, node_of(host.id), through_codec(reply.message), unused);
     (reply.peer == kPinger ? pinger_due_ : host.feeder_due) = now_;
   }

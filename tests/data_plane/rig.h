@@ -38,6 +38,8 @@ class Rig {
   Rig(const Fabric& fabric, std::vector<TraceRow> rows, std::size_t hosts = 4);
   ~Rig();
 
+  // Feeds another trace to the same hosts, from now on. Returns when it starts.
+  Duration replay(std::vector<TraceRow> rows);
   void run_until(Duration until);
   // Runs until nothing is left to do, which must come about.
   void drain();
@@ -74,6 +76,7 @@ class Rig {
   struct Host;
   struct Spine;
 
+  void feed(std::vector<TraceRow> rows, Time start);
   [[nodiscard]] Circuit circuit(int index, int src, int dst) const;
   [[nodiscard]] Time next_due() const;
   [[nodiscard]] Message through_codec(const Message& message) const;

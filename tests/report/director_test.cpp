@@ -261,10 +261,21 @@ TEST_F(DirectorTest, ListsFlowsWithAndWithoutAnEnd) {
           {{5ms, 0s, Bytes(70), 3, TorId(0), TorId(1)}, {1ms, 0s, Bytes(9), 4, TorId(2), kAllTors}}, 8)
           .value();
   const Json summary = perform([&](Duration elapsed) {
-                         if (elapsed == 8ms) host(0).events.add(FlowFinished{3, now});
+                         if (elapsed == 8ms) host(0).events.add(FlowFinished{{3, *start + 5ms}, now});
                        }).value();
   EXPECT_THAT(read(kFlowsFile), EndsWith("completion_us\n3,0,1,70,5000,3000\n4,2,*,9,1000,\n"));
   EXPECT_EQ(summary["flows"]["unfinished"], 1);
+}
+
+TEST_F(DirectorTest, DoesNotTakeAFlowOfAnEarlierReplayForItsOwn) {
+  experiment.standing_cluster = true;
+  experiment.trace = Trace::from_rows({{5ms, 0s, Bytes(70), 3, TorId(0), TorId(1)}}, 8).value();
+  const auto finish_both = [&](Duration elapsed) {
+    if (elapsed == 8ms) host(0).events.add(FlowFinished{{3, *start + 5ms}, now});
+    if (elapsed == 9ms) host(0).events.add(FlowFinished{{3, kStart - 1s}, now});
+  };
+  ASSERT_TRUE(perform(finish_both));
+  EXPECT_THAT(read(kFlowsFile), EndsWith("completion_us\n3,0,1,70,5000,3000\n"));
 }
 
 TEST_F(DirectorTest, SplitsRetargetTimeIntoStepsThatAddUp) {

@@ -62,19 +62,24 @@ void Recorder::take_host(HostId host, Process& process, const Arrival& arrival, 
   if (start_ != kNever) observed_.host_events_lost += arrival.events_lost;
 
   const std::optional<Time> named = record.host->trace_start;
-  if (is_baseline) process.earlier_trace_start = named;
+  if (is_baseline) {
+    process.earlier_trace_start = named;
+    process.baseline_at = record.as_of;
+  }
   const Time origin = named && named != process.earlier_trace_start ? *named : start_;
   observed_.hosts.take(host, *record.host, is_baseline);
 
   if (record.more_events) record.host->lit.clear();
-  office_.post([this, host, origin, events = std::move(record.events), lit = std::move(record.host->lit)] {
+  office_.post([this, host, origin, baseline_at = process.baseline_at, events = std::move(record.events),
+                lit = std::move(record.host->lit)] {
     observed_.circuits.set_origin(host, origin);
-    take_host_events(host, origin, events);
+    take_host_events(host, origin, baseline_at, events);
     observed_.circuits.adopt(host, lit);
   });
 }
 
-void Recorder::take_host_events(HostId host, Time origin, const std::vector<Event>& events) {
+void Recorder::take_host_events(HostId host, Time origin, Time baseline_at,
+                                const std::vector<Event>& events) {
   // The needs of time zero are seen by then. The score leaves them out, and so do the steps.
   const Time first_seen = origin == kNever ? kNever : origin + experiment_.fabric.data_plane.short_step();
   const Overloaded take_event{[&](const CircuitUp& up) {
@@ -85,8 +90,8 @@ void Recorder::take_host_events(HostId host, Time origin, const std::vector<Even
                               },
                               [&](const CircuitDown& down) { observed_.circuits.down(host, down); },
                               [&](const FlowFinished& finished) {
-                                if (finished.at >= origin)
-                                  observed_.flows.finished(finished.flow, finished.at - origin);
+                                if (finished.at >= origin && finished.flow.began >= baseline_at)
+                                  observed_.flows.finished(finished.flow.line, finished.at - origin);
                               },
                               [](const StageCommitted& /*not from a host*/) {}};
   for (const Event& event : events) std::visit(take_event, event);

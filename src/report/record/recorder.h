@@ -52,10 +52,11 @@ class Recorder {
   struct Process {
     Record last;                              // Only its time and counters.
     std::optional<Time> earlier_trace_start;  // Of a replay before this one.
+    Time baseline_at = kLongAgo;              // Flows that began before then are an earlier replay's.
   };
 
   void take_host(HostId host, Process& process, const Arrival& arrival, bool is_baseline, Record& record);
-  void take_host_events(HostId host, Time origin, const std::vector<Event>& events);
+  void take_host_events(HostId host, Time origin, Time baseline_at, const std::vector<Event>& events);
   void take_stages(bool from_leader, Duration leader_ahead, std::vector<Event>& events);
 
   const Experiment& experiment_;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "protocol/flow_id.h"
 
 namespace heliostat {
 
@@ -22,7 +23,7 @@ class FlowShare {
     return std::max(Bytes(), (flows_.top().done_at - level_) * count() - odd_);
   }
 
-  void add(std::uint64_t id, Bytes bytes) {
+  void add(FlowId id, Bytes bytes) {
     flows_.push({level_ + bytes, id, bytes});
     waiting_ += bytes;
   }
@@ -50,7 +51,7 @@ class FlowShare {
 
   struct Flow {
     Bytes done_at;
-    std::uint64_t id = 0;
+    FlowId id;
     Bytes size;
     friend auto operator<=>(const Flow&, const Flow&) = default;
   };

@@ -72,13 +72,13 @@ void FlowSink::serve_stretch(Time until, Rate capacity) {
     served_at_ = clock_;
     held_back_ +=
         Bytes(mul_div(bytes.value, std::clamp<std::int64_t>(ahead_, 0, share_.count()), share_.count()));
-    share_.serve(bytes, [&](std::uint64_t flow, Bytes size) { done(flow, {clock_}, size); });
+    share_.serve(bytes, [&](FlowId flow, Bytes size) { done(flow, {clock_}, size); });
   }
   if (share_.empty()) ahead_ = 0;  // Notes lost to faults may have left it wrong.
   clock_ = std::max(clock_, until);
 }
 
-void FlowSink::done(std::uint64_t flow, Done end, Bytes served) {
+void FlowSink::done(FlowId flow, Done end, Bytes served) {
   const auto other = half_done_.find(flow);
   if (other == half_done_.end()) {
     if (half_done_.size() >= kMostRemembered) half_done_.clear();

@@ -30,11 +30,14 @@ class FlowSink {
  private:
   struct Start {
     Time at;
-    std::uint64_t flow = 0;
+    FlowId flow;
     Bytes bytes;
     friend auto operator<=>(const Start&, const Start&) = default;
   };
-  using SourceEnd = std::pair<Time, std::uint64_t>;
+  struct ByLine {
+    std::size_t operator()(FlowId flow) const { return flow.line; }
+  };
+  using SourceEnd = std::pair<Time, FlowId>;
   // When one of a flow's two ends was done with it.
   struct Done {
     Time at;
@@ -46,7 +49,7 @@ class FlowSink {
   void serve(Time until, Rate capacity);
   void serve_stretch(Time until, Rate capacity);
   // `served` is the flow's size if this ToR has served it.
-  void done(std::uint64_t flow, Done end, Bytes served = Bytes());
+  void done(FlowId flow, Done end, Bytes served = Bytes());
   void deliver();
   void recount(EnumArray<Path, Bytes>& parts, Bytes recounted, Bytes last_bytes) const;
 
@@ -57,7 +60,7 @@ class FlowSink {
   std::priority_queue<SourceEnd, std::vector<SourceEnd>, std::greater<>> source_ends_;
   FlowShare share_;
   std::int64_t ahead_ = 0;  // Of those flows.
-  boost::unordered_flat_map<std::uint64_t, Done> half_done_;
+  boost::unordered_flat_map<FlowId, Done, ByLine> half_done_;
   Time clock_;
   Time served_at_;
   Bytes served_;      // And not yet delivered.

@@ -166,12 +166,13 @@ void Sender::admit(Time start, const ArrivalFlow& flow) {
     context_.ledger.dropped[DropCause::kBufferOverflow] += flow.bytes;
     return;
   }
-  queue->flows->add(flow.flow, flow.bytes);
+  const FlowId id{flow.flow, start};
+  queue->flows->add(id, flow.bytes);
   ++flows_;
   if (flow.dst == kAllTors) return;
   if (queue->static_links == 0 && queue->flows->waiting() >= context_.grain.piece())
     queue->static_links = static_cast<std::uint16_t>(context_.paths.static_fan(tor_, flow.dst).downlinks);
-  context_.dispatcher.send(FlowNote{.flow = flow.flow, .dst = flow.dst, .at = start, .bytes = flow.bytes});
+  context_.dispatcher.send(FlowNote{.flow = id, .dst = flow.dst, .at = start, .bytes = flow.bytes});
 }
 
 std::size_t Sender::settle_joined(Time now, bool tell) {

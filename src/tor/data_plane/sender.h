@@ -129,7 +129,7 @@ class alignas(64) Sender {
   [[nodiscard]] Duration until_backlog_clears(const Slice& slice) const;
   void carry_out(const Slice& slice);
   Bytes pull_flows(SendQueue& queue, Allotment& allotment, Time end);
-  void finish_flow(TorId dst, std::uint64_t flow, Bytes size, Time at, bool on_rotors);
+  void finish_flow(TorId dst, FlowId flow, Bytes size, Time at, bool on_rotors);
   void fit_buffer(Duration span, Bytes sent_direct, Bytes queued);
 
   SenderContext& context_;

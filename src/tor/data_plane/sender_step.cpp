@@ -189,8 +189,8 @@ Bytes Sender::pull_flows(SendQueue& queue, Allotment& allotment, Time end) {
   queue.queued += pulled;
   queue.active |= pulled > Bytes();
   queue.patient = true;
-  queue.flows->serve(
-      pulled, [&](std::uint64_t flow, Bytes size) { finish_flow(queue.dst, flow, size, end, on_rotors); });
+  queue.flows->serve(pulled,
+                     [&](FlowId flow, Bytes size) { finish_flow(queue.dst, flow, size, end, on_rotors); });
   if (!queue.flows->empty()) return pulled;
   queue.flows.reset();
   if (queue.circuits != 0) return pulled;
@@ -203,7 +203,7 @@ Bytes Sender::pull_flows(SendQueue& queue, Allotment& allotment, Time end) {
   return pulled;
 }
 
-void Sender::finish_flow(TorId dst, std::uint64_t flow, Bytes size, Time at, bool on_rotors) {
+void Sender::finish_flow(TorId dst, FlowId flow, Bytes size, Time at, bool on_rotors) {
   --flows_;
   const Duration travel = on_rotors ? rotor_wait(context_.site, tor_, dst, size, at) : 0ns;
   if (dst == kAllTors) {
