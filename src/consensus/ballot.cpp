@@ -17,7 +17,7 @@ ReplicaSet Ballot::voters_where(Test test) const {
   for (const auto& [id, vote] : votes_) {
     if (test(vote)) set.add(id);
   }
-  return set & members_.voters;
+  return set & members_.electorate();
 }
 
 ReplicaSet Ballot::granted() const {
@@ -36,7 +36,12 @@ Waiver Ballot::waiver() const {
   return all;
 }
 
-bool Ballot::too_damaged() const { return 2 * with(Standing::kDamaged).size() >= members_.voters.size(); }
+bool Ballot::too_damaged() const {
+  const auto half_of = [damaged = with(Standing::kDamaged)](ReplicaSet voters) {
+    return !voters.empty() && 2 * (damaged & voters).size() >= voters.size();
+  };
+  return half_of(members_.voters) || half_of(members_.former);
+}
 
 bool Ballot::won_by_majority() const {
   return candidate_ == Standing::kTrusted && members_.has_majority(granted() & with(Standing::kTrusted));
@@ -44,7 +49,7 @@ bool Ballot::won_by_majority() const {
 
 bool Ballot::won_unanimously() const {
   const Waiver leave = waiver();
-  const ReplicaSet missing = members_.voters - granted() - leave.gone;
+  const ReplicaSet missing = members_.electorate() - granted() - leave.gone;
   return missing.empty() && !granted().empty() && (leave.given || !too_damaged());
 }
 
@@ -55,12 +60,19 @@ Incarnations Ballot::backers() const {
 }
 
 Membership Ballot::members_after() const {
-  return won_by_majority() ? members_ : Membership{granted(), members_.learners - waiver().gone};
+  if (won_by_majority()) return members_;
+  const ReplicaSet gone = waiver().gone - granted();
+  Membership after = members_;
+  after.learners = after.learners - gone;
+  if ((members_.electorate() & gone).empty()) return after;
+  after.voters = (members_.voters & granted()).empty() ? granted() : members_.voters & granted();
+  after.former = {};
+  return after.settled(gone);
 }
 
 std::string Ballot::explain() const {
   const ReplicaSet heard = voters_where([](const Vote&) { return true; });
-  const ReplicaSet silent = members_.voters - heard;
+  const ReplicaSet silent = members_.electorate() - heard;
   const ReplicaSet led = voters_where([](const Vote& vote) { return vote.verdict == Verdict::kHasLeader; });
   if (!led.empty()) {
     return fmt::format(
@@ -82,6 +94,12 @@ std::string Ballot::explain() const {
       "lose committed schedules",
       name_replicas(silent));
   const ReplicaSet restarted = heard - with(Standing::kTrusted);
+  if (!members_.former.empty()) {
+    return fmt::format(
+        "no majority: the voters were changing from {} to {}, so an election needs a majority of each that "
+        "stayed up, or else all of them. {}",
+        name_replicas(members_.former), name_replicas(members_.voters), remedy);
+  }
   if (restarted.empty()) {
     return fmt::format("no majority: only {} of {} replicas can be reached, and {} are needed. {}",
                        heard.size(), members_.voters.size(), members_.majority(), remedy);

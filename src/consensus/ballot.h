@@ -13,7 +13,7 @@ using Incarnations = std::array<Incarnation, kMaxReplicas>;
 
 // A trusted candidate wins with a majority of trusted voters. Any candidate wins with all the voters: then
 // the log of every replica has been compared with its own, so one sound disk among those that acknowledged an
-// entry is enough to keep it.
+// entry is enough to keep it. During a change of voters, both rules cover the former voters too.
 class Ballot {
  public:
   struct Vote {

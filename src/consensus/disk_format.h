@@ -12,7 +12,7 @@
 
 namespace heliostat {
 
-inline constexpr std::uint32_t kDiskVersion = 1;
+inline constexpr std::uint32_t kDiskVersion = 2;
 inline constexpr std::array<const char*, 2> kLogFiles = {"log-0", "log-1"};
 inline constexpr const char* kSnapshotFile = "snapshot";
 

@@ -76,8 +76,13 @@ std::optional<Append> Leadership::next_append(ReplicaId to, const RaftLog& log, 
 }
 
 std::uint64_t Leadership::agreed(Membership members, std::uint64_t own, std::uint64_t Boot::* field) const {
+  const std::uint64_t value = agreed(members.voters, own, field);
+  return members.former.empty() ? value : std::min(value, agreed(members.former, own, field));
+}
+
+std::uint64_t Leadership::agreed(ReplicaSet voters, std::uint64_t own, std::uint64_t Boot::* field) const {
   std::array<std::uint64_t, kMaxReplicas> values{};
-  for (const ReplicaId id : members.voters.ids()) {
+  for (const ReplicaId id : voters.ids()) {
     const Boot& boot = followers_[id.value].boot;
     if (id == self_) {
       values[id.value] = own;
@@ -86,7 +91,7 @@ std::uint64_t Leadership::agreed(Membership members, std::uint64_t own, std::uin
     }
   }
   std::ranges::sort(values, std::greater());
-  return values[members.majority() - 1];
+  return values[voters.majority() - 1];
 }
 
 LogIndex Leadership::committed(Membership members, LogIndex own_durable) const {
@@ -104,6 +109,14 @@ ReplicaSet Leadership::sound(Time since) const {
   for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) {
     const Boot& boot = followers_[id.value].boot;
     if ((boot.trusted || boot.founder) && boot.heard_at >= since) set.add(id);
+  }
+  return set;
+}
+
+ReplicaSet Leadership::holders(LogIndex index, LogIndex own_durable) const {
+  ReplicaSet set;
+  for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) {
+    if ((id == self_ ? own_durable : followers_[id.value].boot.stored) >= index) set.add(id);
   }
   return set;
 }

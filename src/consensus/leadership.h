@@ -33,6 +33,8 @@ class Leadership {
   [[nodiscard]] bool has_quorum(Membership members, Time since) const;
   // The trusted replicas that have answered since then, and the leader.
   [[nodiscard]] ReplicaSet sound(Time since) const;
+  // The replicas that have stored this entry, trusted or not.
+  [[nodiscard]] ReplicaSet holders(LogIndex index, LogIndex own_durable) const;
   [[nodiscard]] bool caught_up(ReplicaId id, const RaftLog& log) const;
 
   [[nodiscard]] LogIndex first_index() const { return first_; }
@@ -63,6 +65,7 @@ class Leadership {
   // The highest value that a majority has reached, counting only trusted followers.
   [[nodiscard]] std::uint64_t agreed(Membership members, std::uint64_t own,
                                      std::uint64_t Boot::* field) const;
+  [[nodiscard]] std::uint64_t agreed(ReplicaSet voters, std::uint64_t own, std::uint64_t Boot::* field) const;
 
   ReplicaId self_;
   LogIndex first_;

@@ -54,9 +54,9 @@ Membership RaftLog::members_at(LogIndex index) const {
 }
 
 ReplicaSet RaftLog::voters_from(LogIndex index) const {
-  ReplicaSet voters = members_at(index).voters;
+  ReplicaSet voters = members_at(index).electorate();
   for (auto later = memberships_.upper_bound(index); later != memberships_.end(); ++later) {
-    voters = voters | later->second.voters;
+    voters = voters | later->second.electorate();
   }
   return voters;
 }

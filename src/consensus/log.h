@@ -32,7 +32,7 @@ class RaftLog {
   [[nodiscard]] Membership members() const { return memberships_.rbegin()->second; }
   [[nodiscard]] LogIndex members_index() const { return memberships_.rbegin()->first; }
   [[nodiscard]] Membership members_at(LogIndex index) const;
-  // The voters of the membership in force at `index`, and of every later one.
+  // The electorate of the membership in force at `index`, and of every later one.
   [[nodiscard]] ReplicaSet voters_from(LogIndex index) const;
 
   LogIndex append(LogEntry entry);

@@ -1,6 +1,7 @@
 // Who belongs to the cluster.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <ranges>
@@ -20,6 +21,7 @@ struct ReplicaSet {
   [[nodiscard]] bool has(ReplicaId id) const { return (bits & of(id).bits) != 0; }
   [[nodiscard]] bool empty() const { return bits == 0; }
   [[nodiscard]] std::size_t size() const { return static_cast<std::size_t>(std::popcount(bits)); }
+  [[nodiscard]] std::size_t majority() const { return size() / 2 + 1; }
   [[nodiscard]] auto ids() const {
     return id_range<ReplicaId>(0, std::bit_width(bits)) |
            std::views::filter([set = *this](ReplicaId id) { return set.has(id); });
@@ -37,13 +39,35 @@ struct ReplicaSet {
   friend bool operator==(ReplicaSet, ReplicaSet) = default;
 };
 
+// A replica with an old disk believes in an earlier membership, and can be elected by all of its voters. So
+// enough of those must have stored something newer that one is left to refuse, whichever disks are lost.
 struct Membership {
   ReplicaSet voters;
   ReplicaSet learners;  // Are sent the log, and become voters once they have caught up.
+  // The voters before a change, which decide jointly with the new until an entry says that it has committed.
+  ReplicaSet former;
+  // Voters of earlier memberships that are not known to have stored their end. They are sent the log.
+  ReplicaSet unaware;
+  std::uint8_t unaware_among = 0;  // The fewest voters of those memberships; 0 if nobody is unaware.
 
-  [[nodiscard]] ReplicaSet all() const { return voters | learners; }
-  [[nodiscard]] std::size_t majority() const { return voters.size() / 2 + 1; }
-  [[nodiscard]] bool has_majority(ReplicaSet set) const { return (set & voters).size() >= majority(); }
+  [[nodiscard]] ReplicaSet electorate() const { return voters | former; }
+  [[nodiscard]] ReplicaSet all() const { return electorate() | learners; }
+  [[nodiscard]] std::size_t majority() const { return voters.majority(); }
+  [[nodiscard]] bool has_majority(ReplicaSet set) const {
+    return (set & voters).size() >= majority() &&
+           (former.empty() || (set & former).size() >= former.majority());
+  }
+
+  // More than half of each earlier membership stored its end. A minority of the voters must stay below that.
+  [[nodiscard]] bool may_grow() const { return unaware.empty() || voters.size() / 2 <= unaware_among / 2; }
+  // What follows this membership once it has committed, and is on the disks of `stored`.
+  [[nodiscard]] Membership settled(ReplicaSet stored) const {
+    Membership next{.voters = voters, .learners = learners, .unaware = (unaware | former) - stored};
+    std::size_t among = (unaware - stored).empty() ? kMaxReplicas : unaware_among;
+    if (!(former - stored).empty()) among = std::min(among, former.size());
+    if (!next.unaware.empty()) next.unaware_among = static_cast<std::uint8_t>(among);
+    return next;
+  }
 
   [[nodiscard]] bool well_formed() const { return !voters.empty() && (voters & learners).empty(); }
   friend bool operator==(const Membership&, const Membership&) = default;

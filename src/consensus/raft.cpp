@@ -157,7 +157,8 @@ std::optional<ReplicaId> Raft::leader() const {
 std::vector<MemberView> Raft::members() const {
   const Membership members = log_.members();
   std::vector<MemberView> views;
-  for (const ReplicaId id : members.all().ids()) {
+  const ReplicaSet leaving = leading() ? committed_members().all() : ReplicaSet();
+  for (const ReplicaId id : (members.all() | leaving).ids()) {
     const Peer peer = id == self_ ? Peer{incarnation_, trusted(), pacer_.now()} : peers_[id.value];
     views.push_back({id, members.voters.has(id), peer.trusted, peer.heard_at >= pacer_.recently()});
   }

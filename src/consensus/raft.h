@@ -91,10 +91,14 @@ class Raft {
   [[nodiscard]] std::optional<ReplicaId> leader() const;
   [[nodiscard]] bool trusted() const { return standing_ == Standing::kTrusted; }
   [[nodiscard]] LogIndex applied_index() const { return applier_.applied(); }
-  [[nodiscard]] Membership committed_members() const { return log_.members_at(commit_); }
+  // As of the last change that is complete.
+  [[nodiscard]] Membership committed_members() const;
+  // One that is being removed is listed, as no voter, until that is complete.
   [[nodiscard]] std::vector<MemberView> members() const;
   // Why no leader is known to serve, and what would fix it. Empty if one is.
   [[nodiscard]] std::string why_unavailable() const;
+  // Why no learner may become a voter, and what would fix it. Empty if none is held back.
+  [[nodiscard]] std::string why_learner_waits() const;
   // Set once the replica cannot go on, as after a failed write. It then does nothing more.
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
@@ -160,7 +164,10 @@ class Raft {
   void lead();
   void replicate();
   void step_down(std::string_view why);
+
+  // raft_members.cpp
   void promote_learner();
+  void settle_members();
   Result<> change_members(Membership members);
 
   ReplicaId self_;

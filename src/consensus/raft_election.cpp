@@ -14,7 +14,7 @@ Ballot::Vote Raft::own_vote() const {
 // Candidates take turns in order of id, the trusted ones first, so that votes rarely split.
 void Raft::wait_for_turn(Duration delay) {
   const ReplicaSet rivals =
-      log_.members().voters - (last_leader_ ? ReplicaSet::of(*last_leader_) : ReplicaSet());
+      log_.members().electorate() - (last_leader_ ? ReplicaSet::of(*last_leader_) : ReplicaSet());
   std::size_t turn = last_leader_ == self_ ? rivals.size() : (rivals & ReplicaSet::first(self_.value)).size();
   if (!trusted()) turn += rivals.size();
   campaign_at_ = pacer_.now() + delay + pacer_.stagger() * static_cast<int>(turn) + pacer_.jitter();
@@ -42,7 +42,7 @@ void Raft::campaign() {
 }
 
 void Raft::ask_for_votes() {
-  for (const ReplicaId id : (log_.members().voters - ReplicaSet::of(self_)).ids()) {
+  for (const ReplicaId id : (log_.members().electorate() - ReplicaSet::of(self_)).ids()) {
     send(id, peers_[id.value].incarnation, VoteRequest{trial_.has_value(), log_.last()});
   }
   broadcast_at_ = pacer_.now() + pacer_.heartbeat();

@@ -1,4 +1,4 @@
-// Leading: proposals, commitment, the read barrier and changes of membership.
+// Leading: proposals, commitment and the read barrier.
 #include <algorithm>
 
 #include "base/check.h"
@@ -36,9 +36,10 @@ void Raft::lead() {
   if (pacer_.now() >= grace_until_ && !leadership_->has_quorum(log_.members(), pacer_.recently())) {
     return step_down("a majority of trusted replicas no longer answers");
   }
-  if (commit_ >= log_.members_index() && !log_.members().voters.has(self_)) {
+  if (commit_ >= log_.members_index() && !log_.members().electorate().has(self_)) {
     return step_down("this replica was removed");
   }
+  settle_members();
   if (leading()) {
     pacer_.leader_is_working();
     promote_learner();
@@ -54,7 +55,8 @@ void Raft::replicate() {
   const auto unapplied_bytes = static_cast<std::int64_t>(log_.bytes_between(settled, log_.last().index));
   const Duration grace = std::max(grace_until_ - pacer_.now(), unapplied_bytes * kGracePerByte);
   // A member hears of its removal, until that has committed.
-  const ReplicaSet audience = log_.members().all() | committed_members().all();
+  const Membership committed = log_.members_at(commit_);
+  const ReplicaSet audience = log_.members().all() | committed.all() | committed.unaware;
   for (const ReplicaId id : (audience - ReplicaSet::of(self_)).ids()) {
     const Incarnation receiver = leadership_->incarnation(id);
     if (leadership_->take_snapshot_request(id, storage_.snapshot().last.index))
@@ -88,46 +90,6 @@ Raft::Ticket Raft::request_confirmation() {
 
 bool Raft::confirmed(Ticket ticket) const {
   return leadership_ && ticket.term == term_ && leadership_->confirmed_round(log_.members()) >= ticket.round;
-}
-
-Result<> Raft::add_member(ReplicaId id) {
-  if (!IdLimits::allows(id)) return bad_input("replica ids are below {}", kMaxReplicas);
-  Membership members = log_.members();
-  if (members.all().has(id)) return {};
-  members.learners.add(id);
-  return change_members(members);
-}
-
-Result<> Raft::remove_member(ReplicaId id) {
-  const Membership before = log_.members();
-  if (!IdLimits::allows(id) || !before.all().has(id)) return {};
-  const Membership members{before.voters - ReplicaSet::of(id), before.learners - ReplicaSet::of(id)};
-  if (members.voters.empty()) return failed("replica {} is the only voter", id);
-  return change_members(members);
-}
-
-void Raft::promote_learner() {
-  const Membership before = log_.members();
-  for (const ReplicaId id : before.learners.ids()) {
-    const Membership members{before.voters | ReplicaSet::of(id), before.learners - ReplicaSet::of(id)};
-    if (leadership_->caught_up(id, log_) && change_members(members)) return;
-  }
-}
-
-// One voter at a time, and one change at a time, so that any two majorities in use overlap.
-Result<> Raft::change_members(Membership members) {
-  HELIO_CHECK(leading());
-  if (log_.members_index() > commit_)
-    return failed("another change of members has not committed yet: try again");
-  const ReplicaSet sound = leadership_->sound(pacer_.recently());
-  if (!members.has_majority(sound)) {
-    return failed("that would leave no working majority: first bring back {}",
-                  name_replicas(members.voters - sound));
-  }
-  log_.append({term_, members});
-  note(fmt::format("the voters are now {}{}", name_replicas(members.voters),
-                   members.learners.empty() ? "" : "; learning: " + name_replicas(members.learners)));
-  return {};
 }
 
 }  // namespace heliostat

@@ -170,6 +170,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
         .term = raft_.term(),
         .leading = leads(),
         .refusal = facts.halted.empty() ? raft_.why_unavailable() : halt_refusal(facts.halted),
+        .learner_waits = raft_.why_learner_waits(),
         .epoch = facts.epoch,
         .paused = facts.paused,
         .pins = facts.pins.size()};

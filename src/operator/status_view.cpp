@@ -139,6 +139,7 @@ Json status_json(const Site& site, std::span<const NodeId> replicas, const Surve
           {"hosts", site.layout.hosts},
           {"dark_link_packets", dark_link_packets},
           {"replicas", std::move(members)},
+          {"learner_waits", best.learner_waits},
           {"switches", switches_json(best, survey)},
           {"missing", std::move(missing)},
           {"stale", std::move(stale)},
@@ -172,6 +173,7 @@ std::string status_text(const Json& status) {
   if (!replicas.empty()) {
     line("Replicas", fmt::format("{}; term {}, epoch {}", fmt::join(replicas, ", "), number(status, "term"),
                                  number(status, "epoch")));
+    if (const std::string why = status.at("learner_waits"); !why.empty()) line("Learner", "WAITING: " + why);
     line("Planning",
          fmt::format("{}{}; {} pins, {} schedule steps and {} target changes left",
                      status.at("policy").get<std::string>(),

@@ -88,7 +88,8 @@ struct ControllerStatus {
   ReplicaId replica;
   Token term;
   bool leading = false;
-  std::string refusal;  // Why new schedules are refused, and what would fix it. Empty if they are not.
+  std::string refusal;        // Why new schedules are refused, and what would fix it. Empty if they are not.
+  std::string learner_waits;  // The same for a learner that may not become a voter.
   Epoch epoch;
   bool paused = false;
   std::uint64_t pins = 0;

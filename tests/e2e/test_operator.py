@@ -148,6 +148,23 @@ def test_three_replicas_grow_to_five_which_survive_losing_two(heliostat, rig, ap
     assert rig.circuits("committed") == {(7, 4, 5), (7, 5, 4)}
 
 
+def test_a_fifth_replica_waits_for_one_that_missed_the_fourth(heliostat, rig):
+    dead = (rig.healthy()["leader"] + 1) % 3
+    rig.kill(f"controller:{dead}")
+    heliostat("replica", "add", 4, "--timeout", 1, status=1)
+    rig.start("controller:3")
+    heliostat("replica", "add", 3)
+    rig.start("controller:4")
+    remedy = f"Start or reconnect replica {dead}"
+    rig.status_when(lambda status: states(status).get(4) == "learner" and remedy in status["learner_waits"])
+    assert remedy in heliostat("status").stdout
+    assert remedy in heliostat("replica", "add", 4, status=1).stderr
+
+    rig.start(f"controller:{dead}")
+    status = rig.healthy()
+    assert (len(status["replicas"]), status["learner_waits"]) == (5, "")
+
+
 def test_adding_a_replica_that_is_not_running_can_be_taken_back(heliostat, rig):
     heliostat("replica", "add", 3, "--timeout", 2, status=1)
     assert rig.json("status")["accepting_schedules"]

@@ -198,12 +198,31 @@ void LogCheck::commit(LogPosition position, Token known_in) {
                    if (fragment.last) history_.commit(position.term, std::exchange(payload_, {}));
                  },
                  [&](const Membership& members) {
-                   if (std::exchange(members_, members).voters != members.voters)
-                     ++coverage_.rare[Rare::kMembersChanged];
+                   const ReplicaSet before = std::exchange(members_, members).voters;
+                   if (before == members.voters) return;
+                   ++coverage_.rare[Rare::kMembersChanged];
+                   replaced_.push_back({before, position});
+                   require_no_way_back();
                  },
                  [](std::monostate) {},
              },
              entries_.at(position).entry.content);
+}
+
+void LogCheck::require_no_way_back() const {
+  std::size_t may_lose = (members_.voters.size() - 1) / 2;
+  for (const Replaced& earlier : replaced_) may_lose = std::min(may_lose, earlier.voters.size() - 1);
+  for (const Replaced& earlier : replaced_) {
+    ReplicaSet aware;
+    for (auto reign = reigns_.lower_bound(earlier.by.term); reign != reigns_.end(); ++reign) {
+      for (const auto& [replica, stored] : reign->second.stored) {
+        if (stored >= earlier.by.index && earlier.voters.has(replica)) aware.add(replica);
+      }
+    }
+    require(aware.size() > may_lose, Check::kLog,
+            "{} voters may lose {} disks, yet only {} of the {} that entry {} replaced have stored it",
+            members_.voters.size(), may_lose, aware.size(), earlier.voters.size(), earlier.by.index);
+  }
 }
 
 bool LogCheck::has_stored(ReplicaId replica, LogIndex committed_index) const {

@@ -41,6 +41,10 @@ class LogCheck : public Witness {
     LogPosition tip;
     std::map<ReplicaId, LogIndex> stored;  // As acknowledged, or for the leader as synced.
   };
+  struct Replaced {
+    ReplicaSet voters;
+    LogPosition by;
+  };
   // All that a disk has held since its replica booted.
   struct Stored {
     std::set<LogPosition> entries;
@@ -65,10 +69,13 @@ class LogCheck : public Witness {
   // Commits entries of the leader's log until `done`. Returns false if they lack a majority before that.
   bool commit_until(Token term, const std::function<bool()>& done);
   void commit(LogPosition position, Token known_in);
+  // However a minority loses its disks, each earlier set of voters keeps one that knows it has been replaced.
+  void require_no_way_back() const;
 
   History& history_;
   Coverage& coverage_;
   Membership members_;
+  std::vector<Replaced> replaced_;
   std::map<LogPosition, Entry> entries_;
   std::vector<Committed> committed_;
   std::map<Token, Reign> reigns_;

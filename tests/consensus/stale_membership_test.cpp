@@ -1,0 +1,149 @@
+// Replicas that go back to an earlier membership, or never left it, must not elect a leader among themselves.
+#include "consensus/cluster_fixture.h"
+
+namespace heliostat {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+class StaleMembership : public ClusterOf<3> {
+ protected:
+  // These return the refusal, or nothing.
+  std::string grow(int id) {
+    start(id);
+    return change([=](Raft& raft) { return raft.add_member(ReplicaId(id)); });
+  }
+  std::string shrink(int id) {
+    return change([=](Raft& raft) { return raft.remove_member(ReplicaId(id)); });
+  }
+  std::string change(const std::function<Result<>(Raft&)>& command) {
+    const std::string refusal = ask(leader(), command);
+    run_for(200ms);
+    return refusal;
+  }
+
+  std::size_t voters() { return raft(leader()).committed_members().voters.size(); }
+
+  // Cuts these replicas off, and restarts each with the disk given.
+  void expect_no_leader_among(const std::map<int, DiskImage>& disks) {
+    std::vector<int> side;
+    std::ranges::copy(disks | std::views::keys, std::back_inserter(side));
+    heal();
+    isolate(side);
+    for (const auto& [id, disk] : disks) restart_with(id, disk);
+    const auto lacks_it = [&](int id) {
+      return raft(id).leading() && std::ranges::count(history(id).payloads, "kept") == 0;
+    };
+    EXPECT_FALSE(run_until([&] { return std::ranges::any_of(side, lacks_it); }, 2s));
+    heal();
+    ASSERT_TRUE(settle());
+    EXPECT_THAT(history(leader()).payloads, Contains("kept"));
+  }
+
+  // Loses every append to `deaf` from the first that makes `id` a voter.
+  void hide_promotion(int id, ReplicaSet deaf) {
+    network = [=, this, seen = false](int, int to, const RaftMessage& message) mutable {
+      const auto* append = std::get_if<Append>(&message.body);
+      for (const LogEntry& entry : append != nullptr ? append->entries : std::vector<LogEntry>()) {
+        const auto* members = std::get_if<Membership>(&entry.content);
+        seen |= members != nullptr && members->voters.has(ReplicaId(id));
+      }
+      return seen && deaf.has(ReplicaId(to)) ? std::vector<Duration>() : std::vector{hop};
+    };
+  }
+};
+
+TEST_F(StaleMembership, AFifthVoterWaitsForAVoterThatMissedTheFourth) {
+  const DiskImage first = machine(0).disk;
+  const DiskImage second = machine(1).disk;
+  kill(2);
+  EXPECT_EQ(grow(3), "");
+  EXPECT_THAT(grow(4), HasSubstr("Start or reconnect replica 2"));
+  ASSERT_EQ(voters(), 4);
+
+  start(2);
+  ASSERT_TRUE(settle());
+  EXPECT_EQ(grow(4), "");
+  ASSERT_EQ(voters(), 5);
+  ASSERT_TRUE(commit("kept"));
+  expect_no_leader_among({{0, first}, {1, second}, {2, machine(2).disk}});
+}
+
+TEST_F(StaleMembership, AFifthVoterWaitsForARemovedReplicaThatWasNeverTold) {
+  kill(2);
+  EXPECT_EQ(grow(3), "");
+  EXPECT_EQ(shrink(2), "");
+  commit_kib(200);  // The memory of it must outlast the log, and the leader.
+  for (const int id : {0, 1, 3}) restart(id);
+  ASSERT_TRUE(settle());
+  EXPECT_EQ(grow(4), "");
+  EXPECT_THAT(grow(5), HasSubstr("Start or reconnect replica 2"));
+
+  restart_with(2, {});
+  run_for(200ms);
+  kill(2);
+  EXPECT_EQ(grow(5), "");
+  EXPECT_EQ(voters(), 5);
+}
+
+TEST_F(StaleMembership, ARemovedReplicaThatWasToldOutvotesTwoOldDisks) {
+  const DiskImage first = machine(0).disk;
+  const DiskImage second = machine(1).disk;
+  EXPECT_EQ(grow(3), "");
+  EXPECT_EQ(shrink(2), "");
+  kill(2);
+  for (const int id : {4, 5}) EXPECT_EQ(grow(id), "");
+  ASSERT_EQ(voters(), 5);
+  ASSERT_TRUE(commit("kept"));
+  expect_no_leader_among({{0, first}, {1, second}, {2, machine(2).disk}});
+}
+
+TEST_F(StaleMembership, ALearnerThatMayNotVoteYetSaysWhy) {
+  kill(2);
+  for (const int id : {3, 4})
+    EXPECT_EQ(change([=](Raft& raft) { return raft.add_member(ReplicaId(id)); }), "");
+  for (const int id : {3, 4}) start(id);
+  run_for(1s);
+  EXPECT_EQ(voters(), 4);
+  EXPECT_THAT(raft(0).why_learner_waits(), HasSubstr("cannot vote until replica 2 has stored"));
+
+  start(2);
+  ASSERT_TRUE(settle());
+  EXPECT_EQ(voters(), 5);
+  EXPECT_EQ(raft(0).why_learner_waits(), "");
+}
+
+TEST_F(StaleMembership, EveryReplicaCanBeReplacedInTurnAfterItHasDied) {
+  for (const int id : {2, 1, 0}) {
+    kill(id);
+    ASSERT_TRUE(settle());
+    run_for(200ms);
+    EXPECT_EQ(grow(5 - id), "");
+    EXPECT_EQ(shrink(id), "");
+  }
+  ASSERT_EQ(voters(), 3);
+  ASSERT_TRUE(commit("kept"));
+  expect_no_leader_among({{0, machine(0).disk}, {1, machine(1).disk}, {2, {}}});
+}
+
+TEST_F(StaleMembership, APromotionCommitsOnlyOnAMajorityOfTheFormerVotersToo) {
+  EXPECT_EQ(grow(3), "");
+  hide_promotion(4, ReplicaSet::first(4) - ReplicaSet::first(2));
+  start(4);
+  EXPECT_EQ(ask(0, [](Raft& raft) { return raft.add_member(ReplicaId(4)); }), "");
+  ASSERT_TRUE(run_until([&] { return raft(0).members().back().voter; }));
+  // Replicas 0, 1 and 4 are most of five, but the first four could forget them by losing two disks.
+  EXPECT_FALSE(commit("lost", 200ms));
+}
+
+TEST_F(StaleMembership, ARemovalThatNeverCommittedDoesNotShrinkAUnanimousElection) {
+  isolate({0});
+  EXPECT_EQ(ask(0, [](Raft& raft) { return raft.remove_member(ReplicaId(2)); }), "");
+  time_until_successor();
+  ASSERT_TRUE(commit("kept"));
+  expect_no_leader_among({{0, machine(0).disk}, {1, {}}});
+}
+
+}  // namespace
+}  // namespace heliostat
