@@ -12,7 +12,7 @@
 
 namespace heliostat {
 
-inline constexpr std::uint32_t kDiskVersion = 2;
+inline constexpr std::uint32_t kDiskVersion = 2;  // Version 1 is still read.
 inline constexpr std::array<const char*, 2> kLogFiles = {"log-0", "log-1"};
 inline constexpr const char* kSnapshotFile = "snapshot";
 
@@ -38,6 +38,7 @@ struct DiskFrame {
   std::string_view body;  // Points into the file.
   std::size_t offset = 0;
   std::size_t end = 0;
+  std::uint32_t version = kDiskVersion;
 };
 
 // Every frame whose checksum holds, wherever in the file it is. Fails if one has an unknown version.
