@@ -67,13 +67,14 @@ TEST(Clock, StartsAtUnixTime) {
 TEST(UsageTally, TakesRatesWithinEachBootOnly) {
   const Fabric fabric = small_fabric();
   UsageTally tally(fabric);
+  tally.count_from(Time(10s), 1s);
   const auto sample = [&](Duration boot, Duration at, Duration cpu, std::uint64_t packets) {
     const ProcessUsage usage{.asked_at = Time(at),
                              .as_of = Time(at),
                              .started_at = Time(boot),
                              .cpu = cpu,
                              .net = {.packets = {.in = packets}}};
-    tally.add(kHost, usage, Time(at + 2ms), true);
+    tally.add(kHost, usage, Time(at + 2ms));
   };
   sample(0s, 10s, 5s, 9000);
   sample(0s, 11s, 5500ms, 9100);
@@ -83,6 +84,23 @@ TEST(UsageTally, TakesRatesWithinEachBootOnly) {
   EXPECT_EQ(summary["cost"]["tor"]["cores"], 0.3);
   EXPECT_EQ(summary["cost"]["tor"]["peak_packets_in_per_second"], 300);
   EXPECT_EQ(summary["round_trip_us"], 2000);
+}
+
+TEST(UsageTally, TakesNoRateOverAMomentOrBeforeTheStart) {
+  const Fabric fabric = small_fabric();
+  UsageTally tally(fabric);
+  tally.count_from(Time(10s), 1s);
+  const auto sample = [&](Duration asked, Duration answered, std::uint64_t packets) {
+    tally.add(kHost, {.asked_at = Time(asked), .as_of = Time(answered), .net = {.packets = {.in = packets}}},
+              Time(answered));
+  };
+  sample(9s, 9s, 0);
+  sample(10s, 10s, 5000);
+  sample(10001ms, 10001ms, 5064);  // Asked twice in a row.
+  sample(11s, 11s, 5200);
+  sample(12s, 13s, 5300);
+  sample(13s, 13001ms, 5364);  // Answered twice in a row.
+  EXPECT_EQ(tally.summarise()["cost"]["tor"]["peak_packets_in_per_second"], 200);
 }
 
 }  // namespace

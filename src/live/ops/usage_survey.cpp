@@ -16,7 +16,7 @@ UsageSurvey::UsageSurvey(const Cluster& cluster, std::unique_ptr<Runtime> runtim
       tally_(cluster.site->fabric),
       thread_(std::move(runtime)) {
   transport_.handlers.usage = [this](NodeId from, const ProcessUsage& sample) {
-    tally_.add(from, sample, clock_now(), sample.asked_at >= start_);
+    tally_.add(from, sample, clock_now());
   };
   thread_.start([this](Runtime& own) { std::ignore = own.run(*this); });
 }
@@ -25,6 +25,7 @@ void UsageSurvey::cover(Time start, Duration length) {
   thread_.post([=, this] {
     start_ = start;
     end_ = start + length;
+    tally_.count_from(start, std::min(length, kRoundPeriod));
     if (asked_ == 0) round_at_ = std::min(round_at_, start_);
   });
 }
@@ -44,7 +45,7 @@ Time UsageSurvey::tick(Time now, Outbox& /*out*/) {
 
   ProcessUsage own = own_usage(Time(), {});
   own.asked_at = now;
-  tally_.add({Role::kClient}, own, now, round_at_ >= start_);
+  tally_.add({Role::kClient}, own, now);
   plan_next_round(now);
   return round_at_;
 }

@@ -10,15 +10,21 @@ double to_thousandths(double value) { return std::round(value * 1000) / 1000; }
 
 }  // namespace
 
-void UsageTally::add(NodeId node, const ProcessUsage& sample, Time now, bool counted) {
+void UsageTally::count_from(Time start, Duration period) {
+  start_ = start;
+  period_ = period;
+}
+
+void UsageTally::add(NodeId node, const ProcessUsage& sample, Time now) {
   Process& process = processes_[node];
   process.round_trip = std::min(process.round_trip, now - sample.asked_at);
   process.peak_memory = std::max(process.peak_memory, sample.peak_memory);
-  if (!counted) return;
+  if (sample.asked_at < start_) return;
   process.peak_connections = std::max(process.peak_connections, sample.net.connections);
   if (process.last && process.last->started_at == sample.started_at) {
-    // A process that was paused answers several requests at once, which would make for wild rates.
-    if (sample.as_of - process.last->as_of < (sample.asked_at - process.last->asked_at) / 2) return;
+    // Samples bunch up after a pause of either side, or when an early round runs past the start. One burst of
+    // packets between them would pass for a second's rate.
+    if (sample.as_of - process.last->as_of < period_ / 2) return;
     add_interval(process, *process.last, sample);
   }
   process.last = sample;

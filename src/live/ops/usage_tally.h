@@ -12,8 +12,10 @@ class UsageTally {
  public:
   explicit UsageTally(const Fabric& fabric) : fabric_(fabric) {}
 
-  // `now` is when the answer came. A rate is taken between two samples in a row that are `counted`.
-  void add(NodeId node, const ProcessUsage& sample, Time now, bool counted);
+  // Rates come from samples asked for from `start` on, and at least half a `period` apart.
+  void count_from(Time start, Duration period);
+  // `now` is when the answer came.
+  void add(NodeId node, const ProcessUsage& sample, Time now);
   // The "cost" and "round_trip_us" members of summary.json.
   [[nodiscard]] Json summarise() const;
 
@@ -39,6 +41,8 @@ class UsageTally {
   [[nodiscard]] std::string group_of(NodeId node) const;
 
   const Fabric& fabric_;
+  Time start_ = kNever;
+  Duration period_{};
   std::map<NodeId, Process> processes_;
 };
 
