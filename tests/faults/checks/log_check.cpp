@@ -23,6 +23,7 @@ void LogCheck::learn(ReplicaId replica, std::string_view file) {
   for (const DiskFrame& frame : frames) {
     if (frame.generation == 0) {
       stored.snapshot = std::max(stored.snapshot, read_snapshot_record(frame).value().snapshot.last.index);
+      furthest_snapshot_[replica] = std::max(furthest_snapshot_[replica], stored.snapshot);
       continue;
     }
     const LogRecord record = read_log_record(frame).value();
@@ -216,9 +217,13 @@ void LogCheck::require_no_way_back() const {
     ReplicaSet aware;
     for (auto reign = reigns_.lower_bound(earlier.by.term); reign != reigns_.end(); ++reign) {
       for (const auto& [replica, stored] : reign->second.stored) {
-        if (stored >= earlier.by.index && earlier.voters.has(replica)) aware.add(replica);
+        if (stored >= earlier.by.index) aware.add(replica);
       }
     }
+    for (const auto& [replica, snapshot] : furthest_snapshot_) {
+      if (snapshot >= earlier.by.index) aware.add(replica);
+    }
+    aware = aware & earlier.voters;
     require(aware.size() > may_lose, Check::kLog,
             "{} voters may lose {} disks, yet only {} of the {} that entry {} replaced have stored it",
             members_.voters.size(), may_lose, aware.size(), earlier.voters.size(), earlier.by.index);

@@ -82,6 +82,7 @@ class LogCheck : public Witness {
   std::map<Life, Token> last_led_;
   std::map<Life, Standing> stood_as_;  // In its last campaign.
   std::map<ReplicaId, Stored> stored_;
+  std::map<ReplicaId, LogIndex> furthest_snapshot_;  // On any disk that the replica has had.
   LogIndex highest_index_ = 0;
   Token payload_term_;
   std::string payload_;  // The committed pieces of an unfinished one.
