@@ -131,7 +131,9 @@ TEST_P(PlacementTest, EachHalfOfTheListHoldsAboutHalfOfEveryRole) {
 // In one second, on a connection that always has something to send.
 std::size_t writes_allowed(Pace pace, bool urgent) {
   std::size_t writes = 0;
-  for (Time now(1h); (now = std::max(now, pace.due(urgent))) < Time(1h + 1s); ++writes) pace.wrote(now);
+  constexpr std::size_t kUnpaced = 1'000'000;
+  for (Time now(1h); writes < kUnpaced && (now = std::max(now, pace.due(urgent))) < Time(1h + 1s); ++writes)
+    pace.wrote(now);
   return writes;
 }
 
@@ -152,6 +154,21 @@ TEST_P(PlacementTest, PacingKeepsTheBusiestRolesWithinTheBudget) {
   EXPECT_LT((hosts / gateways + 1) * writes(kGateway, kTor) + 16 * writes(kGateway, kSwitch) +
                 48 * writes(kGateway, kSwitch, false),
             25'000);
+}
+
+TEST_P(PlacementTest, PacingHoldsBackOnlyStagesThatComeFasterThanTheBatch) {
+  using enum Role;
+  const Pace consensus(cluster_, kController, kController);
+  const std::size_t to_replica = writes_allowed(consensus, true);
+  const std::size_t to_switch = writes_allowed(Pace(cluster_, kController, kSwitch), true);
+  EXPECT_LT(4 * to_replica + (16 + cluster_.count(kCollector)) * to_switch, 25'000);
+  EXPECT_GT(to_replica, to_switch * 5 / 4);
+}
+
+TEST_P(PlacementTest, NoBudgetIsLowEnoughToHoldUpHeartbeats) {
+  cluster_.packet_budget = 1;
+  const Pace consensus(cluster_, Role::kController, Role::kController);
+  EXPECT_GT(writes_allowed(consensus, true), 6 * (1s / fabric_.consensus.election_timeout));
 }
 
 INSTANTIATE_TEST_SUITE_P(Sizes, PlacementTest, testing::Values(3, 5, 32, 128, 1000));

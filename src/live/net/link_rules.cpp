@@ -23,7 +23,7 @@ std::size_t busy_connections(const Roster& roster, const Fabric& fabric, Role ro
   const std::size_t gateways = roster.count(Role::kGateway);
   const std::size_t spines = fabric.demand_aware.spines + (fabric.statics.spines + fabric.rotors.spines) / 4;
   switch (role) {
-    case Role::kController:  // Consensus is not paced, but follows the stages, which are.
+    case Role::kController:
       return collectors + fabric.demand_aware.spines + fabric.consensus.replicas +
              (fabric.control.urgent_to_leader ? hosts : 0);
     case Role::kCollector:
@@ -78,9 +78,15 @@ Duration write_gap(const Roster& roster, const Fabric& fabric, Role role) {
 }
 
 Pace::Pace(const Cluster& cluster, Role one, Role other) {
-  // Stages and collectors' updates already come in batches, and would only wait twice.
-  if ((steers(one) && steers(other)) || one == Role::kClient || other == Role::kClient) return;
   const Fabric& fabric = cluster.site->fabric;
+  if (one == Role::kController && other == Role::kController) {
+    // Quicker than the batches, so that it holds only the stages of a planner that is too busy to wait for
+    // them. However low the budget, a heartbeat must not wait for long.
+    gap_ = std::min(write_gap(cluster, fabric, one) * 3 / 4, fabric.consensus.election_timeout / 12);
+    return;
+  }
+  // Collectors' updates already come in batches, and would only wait twice.
+  if ((steers(one) && steers(other)) || one == Role::kClient || other == Role::kClient) return;
   const auto gap_of = [&](Role role, Role peer) {
     return steers(peer) ? 0s : write_gap(cluster, fabric, role);
   };
