@@ -120,7 +120,7 @@ that change, as their seeds take another course.
 
 ## Long runs
 
-Each is of 200,000 seeds, and took 69 to 91 minutes of processor time: 10 to 20 minutes on 8 cores.
+Each is of 200,000 seeds, and took 69 to 91 minutes of processor time: 6 to 20 minutes on 8 to 12 cores.
 
 | First seed | Commit | Failed |
 |---|---|---|
@@ -128,7 +128,10 @@ Each is of 200,000 seeds, and took 69 to 91 minutes of processor time: 10 to 20 
 | 200,001 | `245d33e` | None |
 | 400,001 | `4fd3f61` | 496,863 |
 | 600,001 | `0f9b0ca` | 773,777 |
-| 800,001 | Just before `5e4f0ba` | 908,161 and 984,040, which are not fixed |
+| 800,001 | Just before `5e4f0ba` | 908,161 and 984,040 |
+| 1,000,001 | `ff1c099` | 1,073,015, where it stopped |
+| 1,200,001 | `a4c54ef` | None |
+| 1,000,001, again | `a4c54ef` | None |
 
 **Seed 496,863** was the check's fault. A leader died with a request in hand, 24 ms into the 60 ms that it was allowed at
 the least, and was back within 1.5 ms. No review saw it down, so the new boot was held to the request. The check now forgets
@@ -138,14 +141,20 @@ a node's requests at each boot, as it already did when it saw one down. With onl
 of life from followers that had died, so it did not step down and refuse. Only a reply with a newer round or more entries
 counts now.
 
-**Seed 908,161** is a race in the test. A delayed pin committed just after the test had drawn its last schedule, which was
-then rightly called invalid.
+**Seed 908,161** was a race in the test. A pin reached the leader 11 ms before the healing, and committed 36 ms after it. The
+test had just drawn its last schedule, which was then rightly called invalid. Now, if that schedule is invalid and clashes with
+a pin that the checks have seen commit, it is sent again without that part, within the same deadline. With only that changed, the
+seed takes the same course and passes.
 
-**Seed 984,040 lost a committed entry**, in the case that `docs/storage.md` excludes with its second condition. The cluster
-grew from three to five while replica 0 was down, and replicas 1 and 2 then both came back with old disks. The first three
-knew only of each other, and elected a leader unanimously. The faults keep to a minority of the current voters, and not of
-earlier ones. Refusing to make a fifth voter until every older one has stored the fourth should close the gap, but would
-stop a cluster from growing while it has a dead voter. That has not been built or modelled.
+**Seed 984,040 lost a committed entry**, and was the product's. `stale-membership.md` has the fix.
+
+**Seed 1,073,015** was the fault of the check that came with that fix. A leader with a slow disk held a change of members in its
+snapshot before its log had reached it, and the check counted only log records. With only that changed, the seed passes.
+
+**No seed could find** that flows were named by their trace line alone, as each seed replays one trace. Half of a flow that had
+lost a note ended the next replay's flow of that line, after 63 ms in place of 249. A flow still running from an earlier replay
+was also recorded as the new one's. A flow's name now includes its start. Expiring the halves would have cured only the first,
+and a true half can wait for any time.
 
 **No seed found** that a pin on a circuit already lit was `done` at once, while a stage planned before it could still move
 that circuit. The checks require pins only once all has healed. It was found by reading, and is held by

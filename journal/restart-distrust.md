@@ -51,9 +51,9 @@ R also votes for L in term 1. `spec/check` removes this and five other safeguard
 ## What it assumes, and costs
 
 The first statement of the assumption was "a minority of the voters". With changes of membership that is too weak. Grow
-{0, 1, 2} to five while 2 is cut off, then wipe 0 and 1: those three agree unanimously that they are a new cluster. So the
-limit applies to every membership that a running replica could still believe in. This came from reasoning; the model has a fixed
-membership, and the storms stay within the limit of their smallest one. `docs/storage.md` has the full list.
+{0, 1, 2} to five while 2 is cut off, then wipe 0 and 1: those three agree unanimously that they are a new cluster. For a time
+the limit was simply extended to every membership that a replica could still believe in. `stale-membership.md` tells how the
+leader came to enforce it, and `docs/storage.md` has the full list.
 
 With two of five dead, restarting a third stalls new schedules, where plain Raft would go on. In a cluster of two, any restart
 needs an election. A rolling restart must wait for each replica to be trusted, which takes a few round trips and syncs once it has
