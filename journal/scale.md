@@ -34,7 +34,8 @@ more than the settings do. Without pacing the leader breaks the budget, for 1 ms
 
 Gateways add three hops to a move, yet beat direct connections at 123 hosts, where pacing allows each only one write
 in 5.8 ms. The defaults stayed, and their figures over six runs on two clusters were p50 22.1 to 26.2 and p99 32 to 56. At
-32 machines they are in the first table. One gateway reached 26,000 packets a second, for a reason that was not found.
+32 machines they are in the first table. One gateway reached 26,000 packets a second, perhaps only
+[by the way it was sampled](#over-the-packet-budget).
 
 ## Fewer hosts, and a machine for each process
 
@@ -86,6 +87,34 @@ waited for its batch then waited for its connection's pace, at the host and agai
 The three runs of the second row had a p99 of 19.1 to 19.3 ms. With 53 hosts crowded onto the 32 machines it was
 23, 25 and, when machines dropped out, 81.
 
+## Over the packet budget
+
+**A ToR host at 30,900 packets a second, in one run of twelve on 32 machines.** Its role's writes were as in any other run, and
+no machine's kernel had counted the 20,000 extra segments. Before the trace the recorder samples every 200 ms, and a round
+takes 10. A round that ran past the start was counted, and the first regular one followed at once, so one burst stood as a
+rate. On one machine, with the intervals printed, 2 runs of 100 had raised peaks, and rates had been taken over as little as 1 ms. A rate
+now needs half a period.
+
+**The leader at 25,600 to 26,300, in all six runs at 16,384 ToRs.** This one was real. Connections between replicas were not
+paced, on the grounds that stages follow `batch_us`. But a planner with work in hand does not wait for the batch: it made
+1,950 stages a second, not 790, and each was a write to four replicas.
+
+| Option | Outcome |
+|---|---|
+| Make every stage wait for the batch | Not tried. A stage's work is capped, so this would cap the planner too |
+| Pace replicas like switches | Not tried. Batches come at just that rate, so a heartbeat would make ordinary stages wait |
+| **Pace them a third faster** | 20,900 packets at 16,384 ToRs and at 32,768. At 16,384 `commit` rose from 2.5 to 3.2 ms; at 4,096 it stayed at about 2.5 |
+
+## Stalls
+
+On the first set of 32 machines in [docs/scale.md](../docs/scale.md), p99 missed in three runs of six. The gaps in
+`circuits.csv` fell on one demand-aware switch, or on the seven hosts of one collector, and lasted up to 400 ms. Those
+machines resent the most segments, and lost no time to the hypervisor.
+
+On later sets each machine also sent numbered datagrams to four others, apart from Heliostat. In the one run that missed
+there, 155 of them came 25 to 65 ms late, most within the same 300 ms as the gaps; in the three runs on the last set of 32, none did.
+So the stalls are below TCP. Whether the cluster's own traffic sets them off in the tunnels is not known.
+
 ## What broke
 
 **Clocks.** The machines had no time service, and drifted apart by about 2 ms a minute. Retarget time is read on one
@@ -102,6 +131,10 @@ has regained only one static spine finds a route round that spine's ring, up to 
 period. A relay now looks for a shorter route every 16 hops, and the next partition drained at once. That run's recording overlapped the next replay,
 which made it report impossible circuits as well; that was my script's fault.
 
+**Promise 3, reported broken after a rolling restart.** That run had 102,052 unreachable pairs, and a warning that each of
+the 100 processes had stopped answering. My script stopped every supervisor when its machine's `replay` returned, 0.1 s after the
+trace, while `gather` was still recording. With the script waiting for `gather`, the next two restarts broke nothing, and took 32 and 34 s.
+
 **Placement in blocks.** Roles were dealt down the list in order, so the first half held most switches and the second
 every gateway. A partition between those halves stopped nearly all traffic, and the first five machines, likely one
 rack, held every replica. Roles are now dealt in steps of the golden ratio along the list.
@@ -112,17 +145,22 @@ The same partition then left about 42% of the traffic flowing.
 Before the planner's searches were cut and the leader's sockets got a thread of their own (`7ff8209`), 8,192 ToRs gave
 27.5 / 45.2 with the leader at 0.87 of a core. At 16,384 it was at 1.02 in both runs, made 246 stages in 3 s, and missed
 53% and 54%, with no other process above half a core. Afterwards (`ca67e0c`) the missed share was 10 to 13%. So the
-fall past the leader's limit is steep.
+fall past the leader's limit is steep. That commit's p99 was 47 to 93 ms, and I named 16,384 ToRs as the limit. With a
+cheaper planner on its own thread, and the control path on its own machines, twice that size keeps up.
 
-With its machine cut off, the older commit made no stage for 108 ms and the newer for 87. `election_timeout_ms` of 70
+With its machine cut off, the first of those commits made no stage for 108 ms and the second for 87. `election_timeout_ms` of 70
 gave no needless election in any run, 1% loss included, and was left alone.
 
 ## Left open
 
-- p50 at 128 machines is 0.1 to 4 ms over its aim. No setting that kept gateways closed the gap.
+- Nothing with gateways has run on real machines since `5457c32`, so every cluster of 153 machines or more is unmeasured
+  on the present code. Then, hosts returned to their own gateways about a second after a partition healed, which restarted
+  their sessions, and delivery dipped to 81% for a moment.
+- A stalled collector holds up all its hosts. On 32 machines five hosts lit nothing for 330 ms, though others of the same
+  collector resumed after 80. My reading, from the code: a collector answers its hosts whether or not its updates reach the leader, so
+  they have no reason to move.
+- The planning thread's cores include its polling, and no counter separates the two, so its limit is only an estimate.
+- At 16,384 ToRs, confirmations wait for the pace of 53 hosts. Fewer hosts would shorten that; it was not tried at that size.
 - `frame_period_us` of 20,000 lowered p50 in three of four pairs of runs with gateways and p99 in three, but coarsens the
   model. It is not the default, and the faults were not run with it.
-- About a second after a partition heals, hosts return to their own gateways, which restarts their sessions. Delivery
-  dipped to 81% for a moment.
-- The second cluster of 128 was slower than the first. It lost far more time to the hypervisor, but ran a later commit
-  too, and the old commit was not run on it.
+- Every cluster had an MTU of 60,000. By its bytes, the leader would pass the packet budget at 16,384 ToRs with one of 1,500.
