@@ -78,7 +78,11 @@ Time Rollout::advance(Time now) {
   }
   if (!facts.halted.empty() || (!scripted && !planner_)) return kNever;
   const Time step_due = start_due_steps(now);
-  return std::min(step_due, planner_ ? plan(now) : kNever);
+  if (!planner_) return step_due;
+  // Stages that are ready together share their messages and their sync.
+  Time next = plan(now);
+  while (std::exchange(more_ready_, false)) next = plan(plan_from_);
+  return std::min(step_due, next);
 }
 
 Time Rollout::start_due_steps(Time now) {
@@ -108,6 +112,7 @@ Time Rollout::plan(Time now) {
     Plan plan = planner_->plan(now);
     next = plan.next;
     behind_ = next <= now;
+    more_ready_ = plan.more_ready;
     if (!plan.stage.changes.empty())
       being_planned_ = {.planned_at = plan.began, .stage = std::move(plan.stage)};
     const Duration cost = site_.fabric.rehearsal.planning_step * static_cast<std::int64_t>(plan.work);

@@ -96,7 +96,8 @@ class ThreadedPlanner final : public Planner {
       plan = std::move(stages_.front());
       stages_.pop_front();
       stages_for_targets_ -= std::min<std::size_t>(stages_for_targets_, 1);
-      plan.next = !stages_.empty() || asked_ || busy_ ? now : next_;
+      plan.more_ready = !stages_.empty();
+      plan.next = plan.more_ready || asked_ || busy_ ? now : next_;
       if (stages_.size() + 1 < kMostStagesAhead) return plan;
     } else if (!busy_ && (now >= next_ || news_.size() > 0)) {
       asked_ = true;

@@ -15,8 +15,9 @@ namespace heliostat {
 struct Plan {
   Stage stage;  // May be empty. The planner takes it as done: it commits, or the planner is thrown away.
   Time began;
-  std::uint64_t work = 0;  // Units of about 20 ns each, which a rehearsal charges for. Counted, never timed.
-  Time next = kNever;      // When to plan again even if nothing is heard.
+  std::uint64_t work = 0;   // Units of about 20 ns each, which a rehearsal charges for. Counted, never timed.
+  Time next = kNever;       // When to plan again even if nothing is heard.
+  bool more_ready = false;  // The next call will return a stage that has been planned already.
 };
 
 // Has no I/O, clock or randomness, and is not thread-safe. A new leader builds one from the committed

@@ -1,0 +1,65 @@
+#include "controller/rollout.h"
+
+#include <gmock/gmock.h>
+
+#include "support/driver.h"
+
+namespace heliostat {
+namespace {
+
+// Has some stages ready at once, as a planner on another thread may.
+class PlannedAhead final : public Planner {
+ public:
+  explicit PlannedAhead(int stages) : stages_(stages) {}
+
+  Plan plan(Time now) override {
+    if (returned_ == stages_) return {.began = now};
+    Plan plan{.stage = {{{SpineId(2), TorId(returned_), kNoTor}}}, .began = kStart};
+    plan.more_ready = ++returned_ < stages_;
+    if (plan.more_ready) plan.next = now;
+    return plan;
+  }
+
+  void set_demand(Time /*now*/, std::span<const RowView> /*rows*/) override {}
+  void set_stale(TorId /*tor*/, bool /*stale*/) override {}
+  void set_usable(SpineId /*spine*/, bool /*usable*/) override {}
+  void lit(std::span<const Circuit> /*circuits*/) override {}
+  void set_stuck(Time /*now*/, const Circuit& /*circuit*/, bool /*stuck*/) override {}
+  void set_paused(bool /*paused*/) override {}
+  void set_pins(Time /*now*/, std::span<const Circuit> /*pins*/) override {}
+  void add_target(Time /*now*/, std::span<const Change> /*changes*/) override {}
+  [[nodiscard]] std::size_t target_left() const override { return 0; }
+  [[nodiscard]] std::string explain(Time /*now*/, TorId /*src*/, TorId /*dst*/) const override { return {}; }
+
+ private:
+  int stages_;
+  int returned_ = 0;
+};
+
+class RolloutTest : public testing::Test, public Proposer {
+ protected:
+  void propose(const Entry& entry) override { proposed_.push_back(std::get<StageEntry>(entry)); }
+
+  Site site_{tiny_fabric(), kTinyLayout};
+  CommittedState state_{site_.fabric};
+  DemandTable demand_{site_};
+  SwitchLinks links_{site_, kStart, Token(1), state_, *this};
+  PlannerMaker planners_ = [](const Fabric&, const Wiring&, Time) {
+    return std::make_unique<PlannedAhead>(3);
+  };
+  Rollout rollout_{site_, kStart, state_, demand_, links_, *this, planners_};
+  std::vector<StageEntry> proposed_;
+};
+
+TEST_F(RolloutTest, ProposesEveryReadyStageInOneTurnEachAtItsOwnTime) {
+  const Time now = links_.survey_deadline();
+  rollout_.advance(now);
+  ASSERT_THAT(proposed_, testing::SizeIs(3));
+  for (int stage = 0; stage < 3; ++stage) {
+    EXPECT_EQ(proposed_[stage].stage.changes.front().src, TorId(stage));
+    EXPECT_EQ(proposed_[stage].proposed_at, now + stage * 1us);
+  }
+}
+
+}  // namespace
+}  // namespace heliostat
