@@ -43,3 +43,5 @@ Timed from when such a batch is due until its thread has written to all its host
 A thread for each host had the same tail (568 µs), so it was not the sharing. A feeder tends to run on the core of a host
 that it wakes, and that host then has a millisecond of work. The last row also keeps clear of the leader and the
 collectors, which are next on the path.
+
+The spare core later went to the planner, and the feeders [took a share of the replicas'](planner-thread.md#the-commit-in-a-burst).

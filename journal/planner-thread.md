@@ -25,6 +25,29 @@ win, as the first circuits of a burst leave sooner, and that rule went.
 Sharding by spines was not built. A pair can use any spine, so shards must either split each pair's demand beforehand, which
 loses matching quality, or hand over what they cannot place. And a whole shift is now 2 to 5 ms of planning in a wait of 24.
 
+## The commit in a burst
+
+The commit still took 2.7 ms in a burst of `squeeze`, against 0.8 otherwise. I had put the tail down to needs that must break
+a busy circuit; sorting the needs by kind showed that it was the bursts, nearly all of it. A log of every Raft message then
+showed two things. The planner had finished the burst at 2.6 ms, and its last stage was proposed at 6.1, because the leader
+took one stage in each turn. And its turns were 450 µs apart: the kernel puts a process that is woken through a Unix socket on
+the waker's core, so each follower in turn pushed the leader off its own.
+
+| Zen 3, runs with under 2% of the time taken by the hypervisor | `shift` p99 | `squeeze` p99 |
+|---|---|---|
+| Before | 26.1, 29.0, 29.8 | 21.2, 23.9, 21.6 |
+| Every ready stage is proposed in one turn | 26.7, 24.8, 27.8 | 26.0 |
+| And each replica's loop, and the planner, has a core to itself | 22.4, 21.2, 21.8 | 21.9, 21.9, 22.4, 22.4 |
+| And each replica's disk thread shares its loop's core | | 23.4, 22.3 |
+| The third row, with feeders on the replicas' cores only | | 23.2, 21.8 |
+| **The third row, with feeders on the replicas' and the switches' cores** | | 20.9, 20.6, 20.9 |
+
+The planner took the core that had been left spare for the feeders, which is why they needed another place. Pinning had been
+tried before, while stages still left one at a time, and had gained nothing.
+
+What remains of a `squeeze` burst there, until nine tenths of its circuits have passed each point: the hosts know at 1.4 ms,
+the leader at 2.8, the plan is made at 5.6, committed at 7.4, and confirmed 10 ms after 9.0.
+
 ## Why it spins
 
 Rows cost twice as much live as in the benchmark. A thread that sleeps between batches wakes on any free core, with the

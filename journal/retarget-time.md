@@ -38,6 +38,7 @@ share was 5.5%. With the leader killed, the needs of the next 300 ms were met wi
 | [A thread for the planner alone](planner-thread.md), which keeps its core | `shift` 24 to 25; `squeeze` 21 to 23 | Yes |
 | [Fewer and coarser frames](grain.md) | The data plane takes 59 to 65% of its former time | Yes |
 | [Sweeping idle circuits](idle-circuits.md) | p99 14.5 to 15.0 against 14.9 to 15.7; 1.4 cores fewer | Yes |
+| Every ready stage in one turn; a core for each replica's loop, and one for the planner | `shift` 21 to 22 against 26 to 30; `squeeze` 21 against 21 to 24 | Yes |
 
 Full-size runs of two alternatives from `report-routing.md` and `election-timeout.md`, three each: datagrams gave a p99
 of 19.1 to 22.7 ms against 18.5 to 23.4 on TCP. Urgent reports sent straight to the leader gave 16.2, 36.2 and 43.4 ms against 17.3, 36.7 and 33.1 through collectors,
@@ -59,8 +60,8 @@ election timeout, with one needless election each time; 49 to 55 ms at 20 ms; an
 ## What is left
 
 No one step dominates. On `drift` the median need spends 1.15 ms in reports and planning, 0.8 in the commit and 0.25 in
-the confirmation, and most of that is waiting for a batch or for a wake-up. On `squeeze` the tail is the needs that must break
-a busy circuit, and so wait for evidence, for room and for a release.
+the confirmation, and most of that is waiting for a batch or for a wake-up. On `squeeze` the tail is its bursts of 9,000
+needs, where [each of five steps takes 1.4 to 2.8 ms](planner-thread.md#the-commit-in-a-burst).
 
 The other limit is the machine. The loop used to collapse past about 85% busy: pairs without circuits spilled onto static
 paths, whose frames cost the emulated ToRs more time, which delayed the circuits further. A host that falls behind now

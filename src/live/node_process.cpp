@@ -1,6 +1,7 @@
 #include "live/node_process.h"
 
 #include "controller/controller.h"
+#include "live/core_plan.h"
 #include "live/runtime.h"
 #include "live/system/log.h"
 #include "live/system/process.h"
@@ -35,12 +36,12 @@ Urgency urgency_of(const Fabric& fabric, NodeId id) {
 }
 
 Result<std::unique_ptr<Node>> make_live_node(const Site& site, NodeId id, const Boot& boot,
-                                             Runtime& runtime) {
+                                             const CoreShare& cores, Runtime& runtime) {
   if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(runtime.transport(), boot.incarnation);
   if (id.role != Role::kController) return make_node(site, id, boot);
   return make_controller(
       site, ReplicaId(id.index), boot, [&](const Fabric& fabric, const Wiring& wiring, Time now) {
-        return on_own_thread(make_planner(fabric, wiring, now), [&] { runtime.post([] {}); });
+        return on_own_thread(make_planner(fabric, wiring, now), [&] { runtime.post([] {}); }, cores.planner);
       });
 }
 
@@ -48,6 +49,8 @@ Result<std::unique_ptr<Node>> make_live_node(const Site& site, NodeId id, const 
 
 Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder,
                   const NodeDriver& drive) {
+  const CoreShare cores = cores_for(cluster, id, allowed_cores());
+  keep_to_cores(cores.process);
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, id));
   set_urgency(urgency_of(cluster.site->fabric, id));
   Transport& transport = runtime->transport();
@@ -61,7 +64,8 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   Boot boot{.incarnation = fresh_incarnation()};
   if (id.role == Role::kController) boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
   boot.now = clock_now();
-  const std::unique_ptr<Node> node = HELIO_TRY(make_live_node(*cluster.site, id, boot, *runtime));
+  const std::unique_ptr<Node> node = HELIO_TRY(make_live_node(*cluster.site, id, boot, cores, *runtime));
+  runtime->post([&] { keep_to_cores(cores.loop); });  // Once the other threads have started.
   return drive(cluster, id, *runtime, *node);
 }
 

@@ -41,8 +41,10 @@ struct News {
 
 class ThreadedPlanner final : public Planner {
  public:
-  ThreadedPlanner(std::unique_ptr<Planner> planner, std::function<void()> wake)
-      : wake_(std::move(wake)), planner_(std::move(planner)), thread_([this] { work(); }) {}
+  ThreadedPlanner(std::unique_ptr<Planner> planner, std::function<void()> wake, std::vector<int> cores)
+      : wake_(std::move(wake)),
+        planner_(std::move(planner)),
+        thread_(&ThreadedPlanner::work, this, std::move(cores)) {}
 
   ~ThreadedPlanner() override {
     {
@@ -150,9 +152,10 @@ class ThreadedPlanner final : public Planner {
     stages_for_targets_ = stages_.size();
   }
 
-  void work() {
+  void work(const std::vector<int>& cores) {
+    keep_to_cores(cores);
     News news;
-    Linger linger;
+    Linger linger(!cores.empty());
     std::unique_lock lock(mutex_);
     while (true) {
       changed_.wait(
@@ -201,8 +204,9 @@ class ThreadedPlanner final : public Planner {
 
 }  // namespace
 
-std::unique_ptr<Planner> on_own_thread(std::unique_ptr<Planner> planner, std::function<void()> wake) {
-  return std::make_unique<ThreadedPlanner>(std::move(planner), std::move(wake));
+std::unique_ptr<Planner> on_own_thread(std::unique_ptr<Planner> planner, std::function<void()> wake,
+                                       std::vector<int> cores) {
+  return std::make_unique<ThreadedPlanner>(std::move(planner), std::move(wake), std::move(cores));
 }
 
 }  // namespace heliostat

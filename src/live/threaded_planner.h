@@ -10,6 +10,8 @@ namespace heliostat {
 // Runs a planner on a thread of its own, so that the leader commits and sends one stage while the next is
 // planned. plan() never waits: it asks for a stage, and a later call returns it. `wake` is called from the
 // other thread, and must lead to that call. The planner gets its inputs in the order given.
-std::unique_ptr<Planner> on_own_thread(std::unique_ptr<Planner> planner, std::function<void()> wake);
+// The thread keeps to `cores`, if any are named, and takes them to be its own.
+std::unique_ptr<Planner> on_own_thread(std::unique_ptr<Planner> planner, std::function<void()> wake,
+                                       std::vector<int> cores = {});
 
 }  // namespace heliostat

@@ -1,4 +1,4 @@
-#include "live/ops/core_plan.h"
+#include "live/core_plan.h"
 
 #include <gmock/gmock.h>
 
@@ -10,8 +10,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-std::vector<int> plan(std::size_t tors, std::size_t core_count, NodeId node,
-                      std::string_view host = kLoopback) {
+CoreShare plan(std::size_t tors, std::size_t core_count, NodeId node, std::string_view host = kLoopback) {
   Cluster cluster;
   cluster.site = std::make_shared<Site>(Fabric{.tors = tors}, Layout::for_one_machine(tors));
   cluster.members.push_back({.id = node, .address = {std::string(host), 1}});
@@ -21,19 +20,27 @@ std::vector<int> plan(std::size_t tors, std::size_t core_count, NodeId node,
 }
 
 TEST(CorePlan, KeepsTheControlPathOffTheHostsCores) {
-  EXPECT_THAT(plan(4096, 32, node_of(HostId(15))), ElementsAre(115));
-  EXPECT_THAT(plan(4096, 32, node_of(SpineId(47))), ElementsAre(115));
-  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(6))), ElementsAre(116, 117, 118, 119, 120));
-  EXPECT_THAT(plan(4096, 32, {Role::kCollector, 1}), ElementsAre(122));
-  EXPECT_THAT(plan(4096, 32, node_of(SpineId(63))), ElementsAre(131));
-  EXPECT_THAT(plan(4096, 28, {Role::kClient}), ElementsAre(123, 124, 125, 126, 127));
+  EXPECT_THAT(plan(4096, 32, node_of(HostId(15))).process, ElementsAre(115));
+  EXPECT_THAT(plan(4096, 32, node_of(SpineId(47))).process, ElementsAre(115));
+  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(6))).process, ElementsAre(116, 117, 118, 119, 120));
+  EXPECT_THAT(plan(4096, 32, {Role::kCollector, 1}).process, ElementsAre(122));
+  EXPECT_THAT(plan(4096, 32, node_of(SpineId(63))).process, ElementsAre(131));
+  EXPECT_THAT(plan(4096, 28, {Role::kClient}).process,
+              ElementsAre(116, 117, 118, 119, 120, 124, 125, 126, 127));
+}
+
+TEST(CorePlan, KeepsEachReplicasLoopApartFromTheOthersAndFromThePlanner) {
+  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(0))).loop, ElementsAre(116));
+  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(4))).loop, ElementsAre(120));
+  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(4))).planner, ElementsAre(123));
+  EXPECT_THAT(plan(4096, 16, node_of(ReplicaId(4))).loop, IsEmpty());
 }
 
 TEST(CorePlan, LeavesOtherClustersToTheScheduler) {
-  EXPECT_THAT(plan(256, 32, node_of(HostId(0))), IsEmpty());
-  EXPECT_THAT(plan(4096, 16, node_of(HostId(0))), IsEmpty());
-  EXPECT_THAT(plan(4096, 128, node_of(HostId(0))), IsEmpty());
-  EXPECT_THAT(plan(4096, 32, node_of(HostId(0)), "rack-1.example"), IsEmpty());
+  EXPECT_THAT(plan(256, 32, node_of(HostId(0))).process, IsEmpty());
+  EXPECT_THAT(plan(4096, 16, node_of(HostId(0))).process, IsEmpty());
+  EXPECT_THAT(plan(4096, 128, node_of(HostId(0))).process, IsEmpty());
+  EXPECT_THAT(plan(4096, 32, node_of(HostId(0)), "rack-1.example").process, IsEmpty());
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include "live/ops/feeders.h"
 
 #include "base/check.h"
-#include "live/ops/core_plan.h"
+#include "live/core_plan.h"
 #include "live/system/process.h"
 #include "report/record/back_office.h"
 
@@ -77,7 +77,7 @@ void Feeders::feed(const Cluster& cluster, const Trace& trace, Time trace_start,
   BackOffice office(true);
   office.post([] { set_urgency(Urgency::kBulk); });
   set_urgency(Urgency::kControl);
-  keep_to_cores(cores_for(cluster, {Role::kClient}, allowed_cores()));
+  keep_to_cores(cores_for(cluster, {Role::kClient}, allowed_cores()).process);
   const Site& site = *cluster.site;
   FeederTeam node;
   for (const HostId host : team.hosts) {

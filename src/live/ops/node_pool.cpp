@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "live/node_process.h"
-#include "live/ops/core_plan.h"
 
 namespace heliostat {
 
@@ -22,7 +21,7 @@ Result<> NodePool::start(NodeId id) {
                                    "--id",      std::to_string(id.index),
                                    "--cluster", cluster_.folder};
   if (id.role == Role::kController) command.insert(command.end(), {"--data", data_folder(id)});
-  running_[id] = HELIO_TRY(ChildProcess::start(command, log_, cores_for(cluster_, id, allowed_cores())));
+  running_[id] = HELIO_TRY(ChildProcess::start(command, log_));
   if (isolated_.contains(id)) signal(id, isolate_signal());
   return {};
 }

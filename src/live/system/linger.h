@@ -6,10 +6,13 @@
 namespace heliostat {
 
 // Waits for a short while without sleeping. A thread that sleeps may wake on another core, whose caches are
-// cold. It never does so on fewer than four cores, and less the more time it loses to other threads while it
-// tries.
+// cold. It never does so on fewer than four shared cores, and less the more time it loses to other threads
+// while it tries.
 class Linger {
  public:
+  explicit Linger(bool has_own_core)
+      : rest_until_(has_own_core || allowed_cores().size() >= 4 ? kLongAgo : kNever) {}
+
   // Returns whether `ready` came to hold within `span`.
   bool until(const auto& ready, Duration span) {
     Time last = clock_now();
@@ -26,7 +29,7 @@ class Linger {
   static constexpr Duration kLongestTurn = 50us;  // Of the loop, unless the core was taken away.
   static constexpr int kRestFactor = 20;
 
-  Time rest_until_ = allowed_cores().size() >= 4 ? kLongAgo : kNever;
+  Time rest_until_;
 };
 
 }  // namespace heliostat

@@ -13,19 +13,11 @@
 namespace heliostat {
 namespace {
 
-cpu_set_t set_of(std::span<const int> cores) {
-  cpu_set_t set{};
-  for (const int core : cores) CPU_SET(core, &set);
-  return set;
-}
-
 // Between vfork() and exec, so it only makes system calls. All signals are blocked on entry.
-[[noreturn]] void become(char* const* argv, int input, int log, pid_t parent, const sigset_t& blocked,
-                         const cpu_set_t& cores) {
+[[noreturn]] void become(char* const* argv, int input, int log, pid_t parent, const sigset_t& blocked) {
   constexpr int kCannotRun = 127;
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(kCannotRun);
   setpgid(0, 0);
-  sched_setaffinity(0, sizeof cores, &cores);  // An empty set is refused, and changes nothing.
   // A background process group that writes to a terminal may be stopped by SIGTTOU.
   std::signal(SIGTTOU, SIG_IGN);
   for (const int handled : {SIGINT, SIGTERM, SIGHUP, SIGCHLD}) std::signal(handled, SIG_DFL);
@@ -53,8 +45,7 @@ struct SchedulingAttributes {
 }  // namespace
 
 // fork() would make this process's other threads fault on every page that they write, in mid-run.
-Result<ChildProcess> ChildProcess::start(const std::vector<std::string>& command, int log,
-                                         std::span<const int> cores) {
+Result<ChildProcess> ChildProcess::start(const std::vector<std::string>& command, int log) {
   std::vector<char*> argv;
   argv.reserve(command.size() + 1);
   for (const std::string& word : command) argv.push_back(const_cast<char*>(word.c_str()));
@@ -66,14 +57,13 @@ Result<ChildProcess> ChildProcess::start(const std::vector<std::string>& command
   sigfillset(&all);
   sigemptyset(&real_time);
   for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) sigaddset(&real_time, number);
-  const cpu_set_t core_set = set_of(cores);
   const pid_t parent = getpid();
   const int input_number = input.get();
   char* const* words = argv.data();
 
   pthread_sigmask(SIG_SETMASK, &all, &before);
   const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions): posix_spawn() cannot set the death signal.
-  if (pid == 0) become(words, input_number, log, parent, real_time, core_set);
+  if (pid == 0) become(words, input_number, log, parent, real_time);
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
   if (pid < 0) return system_failure("start", command.front());
   ChildProcess child;
@@ -115,8 +105,9 @@ std::vector<int> allowed_cores() {
 }
 
 void keep_to_cores(std::span<const int> cores) {
-  const cpu_set_t set = set_of(cores);
-  sched_setaffinity(0, sizeof set, &set);
+  cpu_set_t set{};
+  for (const int core : cores) CPU_SET(core, &set);
+  sched_setaffinity(0, sizeof set, &set);  // An empty set is refused, and changes nothing.
 }
 
 void raise_descriptor_limit() {

@@ -18,9 +18,7 @@ class ChildProcess {
  public:
   // `command` starts with the program's path. Its output goes to `log`. It starts with real-time signals
   // blocked, so that they wait for its handlers, and in a process group of its own, out of reach of Ctrl-C.
-  // It keeps to `cores`, if any are named.
-  static Result<ChildProcess> start(const std::vector<std::string>& command, int log,
-                                    std::span<const int> cores = {});
+  static Result<ChildProcess> start(const std::vector<std::string>& command, int log);
 
   ChildProcess() = default;
   ChildProcess(ChildProcess&& other) noexcept : pid_(std::exchange(other.pid_, 0)) {}
