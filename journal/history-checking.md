@@ -78,6 +78,78 @@ Reading the feeder showed a second error of the kind. Its first hello waits for 
 long enough to hide the host's offset, and the host then timed everything from a wrong start. It now waits for a quick
 welcome while there is time.
 
+## The check of 0.2.0
+
+Every run here is of `a751c3e`; 0.1.0 is `382af83`. The checker again read no product source. Local runs shared 12 cores.
+
+### Histories
+
+| Run | Length | Killed, paused, cut off | Old or empty disks | Changes of voters | Result |
+|---|---|---|---|---|---|
+| Seed 70501 | 159 s | 15, 7, 7 | 8 | 6 | `converges` failed, through no fault of the product's: see below |
+| Seed 70502 | 319 s | 81, 43, 53 | 43 | 24 | Held |
+| Seed 70503 | 318 s | 90, 42, 46 | 45 | 38 | **`only_committed_circuits` failed** in 1 of 16,063 cases |
+| Harder changes of voters, seed 70511 | 107 s | | | | Stopped by a bug in its script, which started replicas from a thread that then ended and took them along |
+| The same, with that mended | 255 s | 319, 8, 52 | 166 | 151 | Held, but see `learner_waits` below |
+| Nine virtual machines, seed 70521 | 292 s | 32, 2, 22 | 6 | 4 | Held |
+
+In seed 70501 a paused collector died of `SIGHUP` at the moment that the shell job which had started the recording ended. A
+paused `sleep` died in the same way. Run a recording in the foreground, or under `setsid`.
+
+The harness refreshes its copies of disks after each change of voters, so it never brings back an earlier membership. The harder
+episodes did, from a script outside the tree:
+
+| Episode | Times | Outcome |
+|---|---|---|
+| Grow from three to five with a voter out, or removed while down. Then two of the first three go back to their old disks, and the newcomers are cut off | 16 | The fifth was refused until that voter returned. The first three elected nobody |
+| Add both newcomers before they run, with a voter down | 9 | One stayed a learner, `learner_waits` said why, and it was promoted when the voter returned |
+| Replace a dead voter while the leader is hit. Then the removed one reboots, and two get disks of any age | 8 | Nothing lost |
+| Kill every replica around an addition or a removal, and give one a disk of any age | 24 | Nothing lost |
+
+On the nine machines, power was cut to all five replicas five times, twice with slow disks, and once each to three replicas, a
+host and three spines. There were ten partitions, two of them one-way. The first episode above was played there too.
+
+### Other runs
+
+| Question | Runs | Result |
+|---|---|---|
+| Does 0.2.0 open folders that 0.1.0 wrote under load? | 6, with and without snapshots and a replaced replica | Wiring, pins, pause, voters and request ids were kept, also after two replicas went back to version 1 disks. 0.1.0 then refused the folder and left it unchanged |
+| Is a stage proposed after a pause is `done`? | 184 pauses at 128 and 768 ToRs, one run with 41 faults on the leader | Never. Stages already committed still land: releases up to 1.0 ms after `done`, and circuits lit up to 12.6 ms after |
+| Does a pinned circuit move? | 498 pins in the same runs | Never, though each moved within 200 ms of its unpin. 0.1.0 passes this and the last too, in 97 pauses and 251 pins, so they may be too coarse for the race that was mended |
+| Are idle circuits swept on a quiet fabric? | 6, four with three failovers | Never. Those that fell idle in the quiet also stayed once others moved. Those that fell idle while others moved went in 21 ms in three runs of four, and stayed in one, after failovers |
+| Are completion times right in later replays? | 8 replays of 32 flows, after clean, faulted and abandoned ones | 0.90 to 1.03 of a rehearsal's. 0.1.0 gives 0.59 once a fault has cost some flows their times |
+| 4,096 ToRs, `shift`, the leader killed twice, paused and cut off, each 4 to 5 ms into a shift | 1 | 392,701 circuits. No dark-link packet, drop or unmet need; the longest retarget was 53 ms |
+| 4,096 ToRs, `bursts`, three faults on the leader, and a switch, collector and host killed | 1 | 454,443 circuits. No dark-link packet, and the bytes balance, with 0.77% dropped |
+
+### What it found
+
+**A membership that 0.1.0 left behind can still come back, and lose a commit.** It did in both of two runs:
+
+1. Under 0.1.0, with voters {0, 1, 2}, copy the disks of 1 and 2, and kill 0. Add 3, remove 0, and add 4 and 5.
+2. Upgrade. Cut off 3, 4 and 5, restart 1 and 2 from the copies, and start 0 with its disk intact.
+3. The three elect a leader, in a term that has had one. It halts on meeting a switch's epoch, yet answers a pin with `committed`.
+4. Heal. The five resume, without that pin.
+
+Two disks of five were lost, which promise 2 allows. A version 1 log does not name its unaware voters, and 0.2.0 would have
+refused the last addition.
+
+**`schedule.jsonl` lacked one committed stage** in seed 70503. All five replicas were killed 4 to 11 ms after epoch 3046 reached
+its switch. The file has 3045 and 3047, and the summary warns of one missing epoch. The log kept it: later epochs count on from it,
+and the controller did not halt. So the record is at fault, and not promise 1. The cause is not known. It did not recur in 47 live
+kills of all five, nor in 84 rehearsals that killed all five or the leader. The check is unchanged.
+
+**`status` does not always name the voter that growth waits for.** If that is known when `replica add` comes, the command is
+refused with the name, no learner is added, and `learner_waits` stays empty. That was so in 16 of 16 cases.
+
+### Two changed tests, read again
+
+| Commit | Was the test wrong? | Is it as strict? |
+|---|---|---|
+| `734accd` | Yes. On its parent, seed 908,161's last schedule takes both ports of a pin that had just committed, and is rightly invalid | Yes. It drops those 2 of 8 changes, and the rest must be done by the same deadline. With no committed pin in the way, nothing is sent again |
+| `a4c54ef` | Yes. On its parent, the replica that seed 1,073,015 calls unaware of entry 45 has a snapshot at entry 50 on its disk | Yes. Of 3,000 seeds, the two planted bugs of membership fail the same 9 and 165 under either check |
+
+All 28 planted bugs were caught.
+
 ## Wrong guesses
 
 - **A stalled recorder would stand for a stalled cluster.** A thread that mostly sleeps is scheduled promptly while busy
