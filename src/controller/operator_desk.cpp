@@ -82,7 +82,7 @@ void OperatorDesk::advance(Time now, Outbox& out) {
 
 std::optional<OperatorReply> OperatorDesk::progress(Time now, Case& open, Outbox& out) {
   if (open.phase == Phase::kConfirming) {
-    if (!raft_.confirmed(open.ticket)) return std::nullopt;
+    if (!raft_.confirmed(open.ticket) || !switches_.checked(now)) return std::nullopt;
     if (auto reply = begin(now, open)) return reply;
     open.phase = Phase::kCommitting;
   }
@@ -111,21 +111,27 @@ std::optional<OperatorReply> OperatorDesk::begin(Time now, Case& open) {
 
 Result<> OperatorDesk::submit(Time now, OperatorRequest& request) {
   const std::string& halted = state_.facts().halted;
+  const auto accepting = [&]() -> Result<> {
+    if (halted.empty()) return {};
+    return failed("{}", halt_refusal(halted));
+  };
   return std::visit(
       Overloaded{
           [&](ApplySchedule& apply) -> Result<> {
-            if (!halted.empty()) return failed("{}", halt_refusal(halted));
+            HELIO_TRY(accepting());
             HELIO_TRY(check_request(state_, apply));
             proposer_.propose(ScheduleEntry{request.id, apply.start.value_or(now), apply.pause_planning,
                                             std::move(apply.schedule), now});
             return {};
           },
           [&](SetPins& pins) -> Result<> {
+            HELIO_TRY(accepting());
             HELIO_TRY(check_request(state_, pins));
             proposer_.propose(SettingEntry{request.id, pins});
             return {};
           },
           [&](SetPaused& paused) -> Result<> {
+            HELIO_TRY(accepting());
             proposer_.propose(SettingEntry{request.id, paused});
             return {};
           },

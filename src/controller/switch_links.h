@@ -25,6 +25,9 @@ class SwitchLinks {
 
   // Whether every switch has answered this leader, or has had time to.
   [[nodiscard]] bool surveyed(Time now) const;
+  // The same, and a halt that the answers called for has committed. Until then the log may not be the true
+  // one.
+  [[nodiscard]] bool checked(Time now) const { return surveyed(now) && !halting_; }
   [[nodiscard]] Time survey_deadline() const { return survey_deadline_; }
   // Whether the switch is known to hold what `epoch`, or a later one, asked of every port.
   [[nodiscard]] bool holds(SpineId spine, Epoch epoch) const;

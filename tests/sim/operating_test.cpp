@@ -103,6 +103,8 @@ TEST_F(Operating, AForcedResumeThatLostAnEpochHaltsUntilItIsCleared) {
   const OperatorReply refusal = end(begin(connect(circuit(3, 2, 3))));
   EXPECT_EQ(refusal.outcome, Outcome::kRefused);
   EXPECT_THAT(refusal.text, HasSubstr("clear-halt"));
+  EXPECT_EQ(outcome_of(SetPins{.pin = {circuit(3, 2, 3)}}), Outcome::kRefused);
+  EXPECT_EQ(outcome_of(SetPaused{true}), Outcome::kRefused);
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1), circuit(2, 4, 5)));
 
   EXPECT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
@@ -131,6 +133,21 @@ TEST_F(Operating, LosingEveryDiskHaltsRatherThanClearsTheSwitches) {
   EXPECT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
   EXPECT_EQ(outcome_of(connect(circuit(2, 2, 3))), Outcome::kDone);
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 2, 3)));
+}
+
+TEST_F(Operating, ALeaderThatIsAboutToHaltAcceptsNothing) {
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  for (const NodeId id : replicas_) simulator_.replace_disk(id, {});
+  for (const int id : {2, 3}) simulator_.pause(spine(id));
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  const auto leads = [&](NodeId id) {
+    return ask<OperatorReply>(id, OperatorRequest{.body = ShowStatus{}}).status.value().leading;
+  };
+  while (std::ranges::none_of(replicas_, leads)) wait(1ms);
+  const OperatorCall& early = begin(SetPins{.pin = {circuit(3, 2, 3)}});
+  wait(8ms);
+  for (const int id : {2, 3}) simulator_.resume(spine(id));
+  EXPECT_EQ(end(early).outcome, Outcome::kRefused);
 }
 
 TEST_F(Operating, AScheduleWaitsForARestartedSwitchToLightIt) {
