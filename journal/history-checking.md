@@ -141,6 +141,19 @@ kills of all five, nor in 84 rehearsals that killed all five or the leader. The 
 **`status` does not always name the voter that growth waits for.** If that is known when `replica add` comes, the command is
 refused with the name, no learner is added, and `learner_waits` stays empty. That was so in 16 of 16 cases.
 
+### What was done about it
+
+| Finding | Cause | Change |
+|---|---|---|
+| A halted leader committed a pin | Only schedules were refused, and only once the halt had committed | Pins, pauses and resumes are refused too. A new leader holds requests until the switches have answered, or 20 ms have passed |
+| The membership of 0.1.0 comes back | Those three disks are exactly those of a cluster that is being upgraded after a power cut | None is possible. It now halts and commits nothing, if it can reach a switch; the changelog says not to restart such a replica |
+| The missing stage | A stage was held back for a second from when it was *proposed*. After a longer outage, the first replica to answer had 3046 in its snapshot, and its 3047 was written at once. That is a reading of the record, which a unit test reproduces | Held back from when it is heard |
+| Seen in the same record: the recorder asked a removed replica, and never an added one | It polled numbers 0 to 4 | It takes them from the cluster file |
+
+My first guess for the missing stage was that every replica had it in a snapshot. That can happen too, and nothing can report such
+a stage. Of 1,201 rehearsals that killed all five for 1.2 s, with a snapshot each 1 KiB, two lacked a stage before the change and
+one after; at 4 KiB, one and none. The default is 4,096 KiB.
+
 ### Two changed tests, read again
 
 | Commit | Was the test wrong? | Is it as strict? |

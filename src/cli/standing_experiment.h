@@ -22,6 +22,9 @@ inline Result<> record_on(const Cluster& cluster, const ExperimentOptions& optio
                           std::vector<HostId> fed_hosts) {
   Experiment experiment = HELIO_TRY(options.load(cluster.site->fabric, cluster.site->layout));
   experiment.standing_cluster = true;
+  experiment.controllers = cluster.working_nodes();
+  std::erase_if(experiment.controllers, [](NodeId node) { return node.role != Role::kController; });
+  std::ranges::sort(experiment.controllers);
   experiment.start = start;
   return options.present(HELIO_TRY(LiveStage(cluster, experiment, std::move(fed_hosts)).perform()));
 }

@@ -7,6 +7,7 @@
 #include "fabric/fabric.h"
 #include "fabric/layout.h"
 #include "fabric/schedule.h"
+#include "protocol/node.h"
 #include "trace/faults_file.h"
 #include "trace/trace.h"
 
@@ -22,6 +23,8 @@ struct Experiment {
   std::filesystem::path out;
   // The cluster was up beforehand, so what its nodes had counted by the first poll is left out.
   bool standing_cluster = false;
+  // Its controllers in order, since some may have been replaced. Empty for those that a new cluster has.
+  std::vector<NodeId> controllers;
   // An agreed instant for the trace to begin. The director then does not wait past it for slow nodes.
   std::optional<Time> start;
 };

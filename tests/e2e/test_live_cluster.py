@@ -74,19 +74,35 @@ def test_down_stops_everything_and_up_resumes(heliostat, local):
     heliostat("ping", 0, 9)
 
 
+def rewrite_cluster_file(folder, change):
+    """Has the supervisor act on the change, too."""
+    (folder / "cluster.toml").write_text(change((folder / "cluster.toml").read_text()))
+    with open(f"/proc/{pids(folder)['tor:0']}/stat") as stat:
+        os.kill(int(stat.read().split()[3]), signal.SIGHUP)
+
+
 def test_the_supervisor_revives_nodes_and_starts_a_spare(heliostat, local):
     victim = pids(local)["tor:0"]
     os.kill(victim, signal.SIGKILL)
     wait_until(lambda: pids(local).get("tor:0", victim) != victim)
     heliostat("cluster", "wait")
 
-    text = (local / "cluster.toml").read_text()
-    (local / "cluster.toml").write_text(text.replace(", spare = true", "", 1))
-    with open(f"/proc/{pids(local)['tor:0']}/stat") as stat:
-        os.kill(int(stat.read().split()[3]), signal.SIGHUP)
+    rewrite_cluster_file(local, lambda text: text.replace(", spare = true", "", 1))
     wait_until(lambda: "controller:3" in pids(local))
     heliostat("replica", "add", 3)
     heliostat("cluster", "wait")
+
+
+def test_a_replay_records_from_the_replicas_that_the_cluster_now_has(heliostat, local, tmp_path):
+    rewrite_cluster_file(local, lambda text: text.replace(", spare = true", "", 1))
+    wait_until(lambda: "controller:3" in pids(local))
+    heliostat("replica", "add", 3)
+    heliostat("replica", "remove", 0)
+    rewrite_cluster_file(local, lambda text: text.replace('"controller:0"', '"controller:0", spare = true'))
+    wait_until(lambda: "controller:0" not in pids(local))
+
+    heliostat("replay", "t.csv", "--out", "r")
+    assert [warning for warning in kept_promises(tmp_path / "r")["warnings"] if "controller:0" in warning] == []
 
 
 def test_each_machine_replays_its_share_and_one_gathers(heliostat, machines, tmp_path):

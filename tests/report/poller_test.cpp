@@ -9,7 +9,7 @@ namespace {
 
 TEST(Poller, ALateReplyIsNotTimedAgainstALaterRequest) {
   const Site site{tiny_fabric(), kTinyLayout};
-  Poller poller(site, kStart);
+  Poller poller(site, {}, kStart);
   Outbox out;
   const auto reply = [&](Duration arrives, Duration written) {
     Record record{.incarnation = Incarnation(1), .as_of = kStart + written};

@@ -21,21 +21,22 @@ ByteCounter bytes_moved(const Record& record) {
 
 }  // namespace
 
-Poller::Poller(const Site& site, Time now)
+Poller::Poller(const Site& site, std::span<const NodeId> controllers, Time now)
     : period_(kShortestPeriod *
               (1 + (static_cast<std::int64_t>(site.layout.hosts) - 1) / kHostsPerShortestPeriod)),
       may_rest_(site.virtual_time),
       next_due_(now) {
-  const auto add = [&](Role role, std::size_t count) {
-    for (std::uint32_t index = 0; index < count; ++index) {
-      const Duration phase = period_ / kPhases * (std::ssize(targets_) % kPhases);
-      targets_.push_back({.id = {role, index}, .phase = phase, .due = next_multiple(now, period_, phase)});
-    }
+  const auto add = [&](NodeId id) {
+    const Duration phase = period_ / kPhases * (std::ssize(targets_) % kPhases);
+    targets_.push_back({.id = id, .phase = phase, .due = next_multiple(now, period_, phase)});
   };
-  add(Role::kController, site.fabric.consensus.replicas);
-  add(Role::kCollector, site.layout.collectors);
-  add(Role::kSwitch, site.fabric.spine_count());
-  add(Role::kTor, site.layout.hosts);
+  const auto add_all = [&](Role role, std::size_t count) {
+    for (std::uint32_t index = 0; index < count; ++index) add({role, index});
+  };
+  std::ranges::for_each(controllers, add);
+  add_all(Role::kCollector, site.layout.collectors);
+  add_all(Role::kSwitch, site.fabric.spine_count());
+  add_all(Role::kTor, site.layout.hosts);
 }
 
 Time Poller::tick(Time now, Outbox& out) {

@@ -44,7 +44,8 @@ class Poller {
     [[nodiscard]] Duration silence(Time now) const { return now - unanswered_since.value_or(now); }
   };
 
-  Poller(const Site& site, Time now);
+  // `controllers` are in order.
+  Poller(const Site& site, std::span<const NodeId> controllers, Time now);
 
   // Sends the polls that are due, and returns when the next is.
   Time tick(Time now, Outbox& out);

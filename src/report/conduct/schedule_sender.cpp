@@ -8,14 +8,14 @@ constexpr Duration kGiveUpAfter = 10s;
 
 }  // namespace
 
-ScheduleSender::ScheduleSender(const Schedule& schedule, Time start, std::size_t replicas,
+ScheduleSender::ScheduleSender(const Schedule& schedule, Time start, std::vector<NodeId> replicas,
                                std::optional<NodeId> leader)
     : schedule_(schedule),
       start_(start),
-      replicas_(replicas),
+      replicas_(std::move(replicas)),
       patience_(lead_time(schedule)),
       id_(start.time_since_epoch().count()),
-      asking_(leader ? leader->index : 0) {}
+      asking_(leader.value_or(replicas_.front()).index) {}
 
 Duration ScheduleSender::lead_time(const Schedule& schedule) {
   Duration lead = 250ms;
@@ -33,7 +33,10 @@ Time ScheduleSender::tick(Time now, Outbox& out) {
   }
   if (done_at_ || failure_) return kNever;
   if (now < next_attempt_) return next_attempt_;
-  if (awaiting_reply_) asking_ = ReplicaId((asking_.value + 1) % replicas_);
+  if (awaiting_reply_) {
+    const auto next = std::ranges::upper_bound(replicas_, node_of(asking_));
+    asking_ = ReplicaId((next == replicas_.end() ? replicas_.front() : *next).index);
+  }
   out.send(node_of(asking_), OperatorRequest{id_, ApplySchedule{schedule_, start_}});
   awaiting_reply_ = true;
   return next_attempt_ = now + patience_;

@@ -10,8 +10,9 @@ namespace heliostat {
 // Every attempt bears the same id, so the schedule takes effect once.
 class ScheduleSender {
  public:
-  // The schedule outlives the sender, and begins at `start`.
-  ScheduleSender(const Schedule& schedule, Time start, std::size_t replicas, std::optional<NodeId> leader);
+  // The schedule outlives the sender, and begins at `start`. `replicas` are in order.
+  ScheduleSender(const Schedule& schedule, Time start, std::vector<NodeId> replicas,
+                 std::optional<NodeId> leader);
 
   // How long before its start a live cluster should get a schedule, so as to have committed it by then.
   static Duration lead_time(const Schedule& schedule);
@@ -28,7 +29,7 @@ class ScheduleSender {
  private:
   const Schedule& schedule_;
   Time start_;
-  std::size_t replicas_;
+  std::vector<NodeId> replicas_;
   Duration patience_;
   RequestId id_;
   ReplicaId asking_;

@@ -45,8 +45,8 @@ void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record
   } else {
     observed_.control.take(node, process.last, record);
     if (experiment_.standing_cluster && record.leading) leader_ahead_ = arrival.clock_ahead;
-    office_.post([this, leading = record.leading, ahead = leader_ahead_,
-                  events = std::move(record.events)]() mutable { take_stages(leading, ahead, events); });
+    office_.post([this, now, leading = record.leading, ahead = leader_ahead_,
+                  events = std::move(record.events)]() mutable { take_stages(now, leading, ahead, events); });
   }
   process.last = {.as_of = record.as_of,
                   .ledger = record.ledger,
@@ -97,13 +97,13 @@ void Recorder::take_host_events(HostId host, Time origin, Time baseline_at,
   for (const Event& event : events) std::visit(take_event, event);
 }
 
-void Recorder::take_stages(bool from_leader, Duration leader_ahead, std::vector<Event>& events) {
+void Recorder::take_stages(Time now, bool from_leader, Duration leader_ahead, std::vector<Event>& events) {
   for (Event& event : events) {
     auto* committed = std::get_if<StageCommitted>(&event);
     if (committed == nullptr) continue;
     if (from_leader) observed_.steps.add(*committed);
     committed->proposed_at -= leader_ahead;  // The log begins and ends by our clock.
-    observed_.stages.add(std::move(*committed));
+    observed_.stages.add(now, std::move(*committed));
   }
 }
 

@@ -57,7 +57,7 @@ class Recorder {
 
   void take_host(HostId host, Process& process, const Arrival& arrival, bool is_baseline, Record& record);
   void take_host_events(HostId host, Time origin, Time baseline_at, const std::vector<Event>& events);
-  void take_stages(bool from_leader, Duration leader_ahead, std::vector<Event>& events);
+  void take_stages(Time now, bool from_leader, Duration leader_ahead, std::vector<Event>& events);
 
   const Experiment& experiment_;
   Observations observed_;

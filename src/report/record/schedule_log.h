@@ -15,8 +15,9 @@ class ScheduleLog {
 
   // Steps count from here. Stages proposed earlier are left out.
   void begin(Time trace_start) { start_ = trace_start; }
-  // Stages are held back for a while, in case a replica that is polled later has one that is missing.
-  void add(StageCommitted event);
+  // Stages are held back for a while from `now`, in case a replica that is polled later has one that is
+  // missing. After an outage, even old stages may be news.
+  void add(Time now, StageCommitted event);
   // Leaves out what was proposed after `end`.
   Result<> commit(Time end);
 
@@ -25,12 +26,17 @@ class ScheduleLog {
   [[nodiscard]] std::uint64_t missing() const { return missing_; }
 
  private:
-  void write_up_to(Time proposed_by);
+  struct Held {
+    Time since;
+    StageCommitted event;
+  };
+
+  void write_first();
 
   ResultFile file_;
   ScheduleWriter writer_;
   Time start_ = kNever;
-  std::map<Epoch, StageCommitted> held_;
+  std::map<Epoch, Held> held_;
   Epoch last_epoch_;
   Duration last_at_{};
   std::int64_t stages_ = 0;
