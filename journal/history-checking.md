@@ -163,6 +163,55 @@ one after; at 4 KiB, one and none. The default is 4,096 KiB.
 
 All 28 planted bugs were caught.
 
+## The check after those changes
+
+Every run here is of `087991e`, by a checker that read no product source. Local runs shared 14 cores, at load averages up to 41.
+No run was repeated to make it pass.
+
+| Run | Length | Killed, paused, cut off | Old or empty disks | Changes of voters | Result |
+|---|---|---|---|---|---|
+| Seed 70503 | 319 s | 77, 35, 38 | 40 | 36 | Held |
+| Seed 80611 | 319 s | 97, 26, 45 | 54 | 28 | Held |
+| Seed 80612 | 319 s | 65, 41, 35 | 38 | 34 | Held |
+| Harder changes of voters, seed 80621 | 256 s | 228, 6, 56 | 138 | 128 | Held. As before, `replica add` named the awaited voter and `status` did not, 19 times of 19 |
+| Nine virtual machines, seed 80631 | 295 s | 37, 0, 20 | 4 | 4 | **`only_committed_circuits` failed** in 40 of 14,197 cases, and **`drops_have_cause`** in 1 of 6 |
+
+On the nine machines, power was cut to all five replicas seven times, and once each to a host and three spines. There were ten
+partitions, one of them one-way. A short local rehearsal of its scripts came first, and was not judged.
+
+| Failure | What the record shows | Reading |
+|---|---|---|
+| 33 circuits up before their stage | Each has a stage of its epoch, stamped 26 ms late. They are the last 0.4 s of replica 1's term before a power cut. Replica 3 led next, and its clock was about 26 ms behind replica 1's | The recorder seems to take the next leader's offset out of stages that it still held from the last |
+| 7 more | All are of the host that lost power, after it restarted in the same replay. Its times are 23 ms early, and were right before and in later replays | A host that joins in mid-replay seems to time from a wrong start |
+| 51 GB `lease_expired` and 6 GB refused, of 17,979 GB | One host lost 13 circuits for 30 to 40 ms, 2.4 s after one partition of replicas and 2.6 s before the next | Not known. Its feeder was refused too, which suggests a stall of that machine or its link. The bytes balance |
+
+The first two are wrong times in result files, with clocks further apart than the manual advises. No packet met a dark link.
+
+### The membership of 0.1.0
+
+| Switches | Runs | Pins sent to the first three | After healing |
+|---|---|---|---|
+| Reachable; the earlier script | 1 | The one was refused | Nothing lost |
+| Reachable; pins race the election | 3 | All 580 attempts were refused | Nothing lost |
+| The demand-aware ones cut off | 1 | Three were `committed` | **All three were lost** |
+
+So promise 2 can still be broken by starting a replica that 0.1.0 removed while it was down, as the changelog warns.
+
+### Forced resumes and halts
+
+Each run replayed a trace, forced a resume while three clients sent pins, and later rebooted the replicas that were given up.
+Where the controller halted, its leader was restarted three times before `clear-halt`.
+
+| The survivors | Runs | Result |
+|---|---|---|
+| Have every commit | 1 | No halt, and nothing lost |
+| Lack a pin | 3 | Halted. None of 509 racing attempts was acknowledged. Pin, unpin, pause, resume and apply were refused, and no circuit moved |
+| Lack a pin, and the switches are paused for the first second | 3 | The racing pins committed, and were kept. **The script's check that no circuit moves failed in all three**: the pins were wired, on a spine that had lost nothing, by a stage proposed 1 to 3 ms before the halt was logged |
+
+That check asks more than the manual, which freezes nothing before the halt. In all seven, the optics ended up as the log said,
+epochs rose, the bytes balanced, and no packet met a dark link. In one of the last three, `schedule.jsonl` lacked the stage that the
+resume gave up, with no warning, though its circuit had been lit.
+
 ## Wrong guesses
 
 - **A stalled recorder would stand for a stalled cluster.** A thread that mostly sleeps is scheduled promptly while busy
