@@ -183,7 +183,7 @@ partitions, one of them one-way. A short local rehearsal of its scripts came fir
 |---|---|---|
 | 33 circuits up before their stage | Each has a stage of its epoch, stamped 26 ms late. They are the last 0.4 s of replica 1's term before a power cut. Replica 3 led next, and its clock was about 26 ms behind replica 1's | The recorder seems to take the next leader's offset out of stages that it still held from the last |
 | 7 more | All are of the host that lost power, after it restarted in the same replay. Its times are 23 ms early, and were right before and in later replays | A host that joins in mid-replay seems to time from a wrong start |
-| 51 GB `lease_expired` and 6 GB refused, of 17,979 GB | One host lost 13 circuits for 30 to 40 ms, 2.4 s after one partition of replicas and 2.6 s before the next | Not known. Its feeder was refused too, which suggests a stall of that machine or its link. The bytes balance |
+| 51 GB `lease_expired` and 6 GB refused, of 17,979 GB | One host lost 13 circuits for 30 to 40 ms, 2.4 s after one partition of replicas and 2.6 s before the next | Not known. All were on the two spines of one other machine, and a `status` just before took 0.5 s. No node logged anything. The bytes balance |
 
 The first two are wrong times in result files, with clocks further apart than the manual advises. No packet met a dark link.
 
