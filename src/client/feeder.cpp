@@ -91,7 +91,9 @@ void Feeder::welcomed(Time now, const IngressWelcome& welcome) {
   if (connected_) return;
   // A hello that waited for its connection hides a large offset between clocks. The next may do better.
   const Duration round_trip = now - welcome.asked_at;
-  if (round_trip > kQuickWelcome && now + round_trip + 2 * kRetryPeriod < start_) return;
+  if (round_trip > kQuickWelcome &&
+      (now + round_trip + 2 * kRetryPeriod < start_ || ask_new_boot_again(now, welcome)))
+    return;
   if (!session_ || session_->host != welcome.host) {
     // If the clocks may be equal, they are taken to be. Otherwise the start is put as early on the host's
     // clock as it can be, so that no time that the host measures from it comes out too short.
@@ -102,6 +104,13 @@ void Feeder::welcomed(Time now, const IngressWelcome& welcome) {
   // The empty batch that follows also makes the host refuse any older one that is still on its way.
   announced_ = false;
   connected_ = true;
+}
+
+// In mid-run there is time for only one more hello, over the connection that is now up.
+bool Feeder::ask_new_boot_again(Time now, const IngressWelcome& welcome) {
+  if (!session_ || session_->host == welcome.host) return false;
+  if (std::exchange(newest_boot_, welcome.host) != welcome.host) ask_at_ = newest_boot_heard_at_ = now;
+  return welcome.asked_at < newest_boot_heard_at_;
 }
 
 void Feeder::acknowledged(Time now, const ArrivalAck& ack) {

@@ -49,6 +49,7 @@ class Feeder : public Node {
   Time play(Time now, Outbox& out);
   void restock();
   void welcomed(Time now, const IngressWelcome& welcome);
+  bool ask_new_boot_again(Time now, const IngressWelcome& welcome);
   void acknowledged(Time now, const ArrivalAck& ack);
   void count_accepted(Incarnation by, ByteCounter accepted);
   void offer(Time now, DueBatch next, Outbox& out);
@@ -61,6 +62,8 @@ class Feeder : public Node {
   Stretch unsent_batches_;
   bool all_offered_ = false;
   std::optional<Session> session_;
+  Incarnation newest_boot_;
+  Time newest_boot_heard_at_;
   bool connected_ = false;
   bool announced_ = false;  // The host has acknowledged a batch, and so knows when the trace starts.
   Time ask_at_;             // When to say hello, or ask for an answer, again.

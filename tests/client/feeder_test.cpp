@@ -130,6 +130,19 @@ TEST_F(EarlyFeederTest, MakesDoWithSlowWelcomesBeforeTheStart) {
   EXPECT_LT(driver_.now, kLateStart - 30ms);
 }
 
+TEST_F(FeederTest, LearnsARestartedHostsClockFromAHelloThatDidNotWaitForItsConnection) {
+  constexpr Duration kOffset = -25ms;
+  welcome(kFirstBoot, kOffset);
+  serve(kFirstBoot, first_, 100ms);
+  feeder_->disconnected(driver_.now, kHost);
+  driver_.wait(70ms);
+  const Time host_time = driver_.now + kOffset;
+  const IngressHello first = sent<IngressHello>().at(0);
+  driver_.deliver(kHost, IngressReply{IngressWelcome{kSecondBoot, first.asked_at, host_time}});
+  welcome(kSecondBoot, kOffset);
+  EXPECT_LE(std::chrono::abs(sent<ArrivalBatch>().at(0).trace_start - (kTraceStart + kOffset)), 1ms);
+}
+
 TEST_F(FeederTest, AHostThatPausesBrieflyRefusesNothing) {
   welcome(kFirstBoot);
   driver_.wait(800ms);

@@ -15,8 +15,9 @@ ScheduleLog::ScheduleLog(const std::filesystem::path& path, const Fabric& fabric
 void ScheduleLog::add(Time now, StageCommitted event) {
   const Epoch epoch = event.epoch;
   if (event.proposed_at < start_ || epoch <= last_epoch_) return;
-  held_[epoch] = {now, std::move(event)};
-  while (held_.begin()->second.since <= now - kHoldBack) write_first();
+  // The first report is the likeliest to have been corrected by the clock of the leader that proposed it.
+  held_.try_emplace(epoch, now, std::move(event));
+  while (!held_.empty() && held_.begin()->second.since <= now - kHoldBack) write_first();
 }
 
 Result<> ScheduleLog::commit(Time end) {
