@@ -212,6 +212,47 @@ That check asks more than the manual, which freezes nothing before the halt. In 
 epochs rose, the bytes balanced, and no packet met a dark link. In one of the last three, `schedule.jsonl` lacked the stage that the
 resume gave up, with no warning, though its circuit had been lit.
 
+## The check after the changes for clocks
+
+`2f5de4f` made two changes for the wrong times of seed 80631:
+
+- A stage that is reported again keeps its time. It used to take the offset of the next leader's clock.
+- A feeder no longer learns a restarted host's clock from the first welcome alone, which waits for the connection and hid the offset.
+
+Every run here is of that commit, by a checker that read no product source. No run was repeated.
+
+| Run | Length | Killed, paused, cut off | Old or empty disks | Changes of voters | Result |
+|---|---|---|---|---|---|
+| Seed 82711 | 319 s | 93, 32, 36 | 49 | 30 | Held |
+| Seed 82712 | 319 s | 63, 27, 34 | 28 | 12 | Held |
+| Nine virtual machines, seed 80631 | 300 s | 37, 0, 20 | 4 | 4 | **`service_resumes` failed** in 1 of 18 cases, from how the faults were written down. The rest held |
+
+The nine machines had 2 cores each. The faults and their times were rebuilt from the earlier run's record, which does not say
+whether two of the lost disks were old or empty; here they were empty. The clocks were at most 13 ms apart, so they were set:
+replica 1 was 26 ms ahead of replica 3, and the host that loses power 23 ms behind the client. By the end they had drifted to 16 and 21 ms.
+
+**`service_resumes`.** Replicas 3 and 4 were restarted while cut off. The checker lets a `restart` end any outage, so it took the
+cluster for whole 9 s before the partition healed. `status` rightly refused until then, and accepted within 0.1 s of the heal. The
+earlier run's file of faults leaves out those two restarts. Written that way, the same history passes every check that it exercises.
+
+**`only_committed_circuits` held in 14,290 cases, but that says little.** It allows `clock_error_us`, which was 27 to 33 ms here
+and 2 to 5 ms before. So each circuit was also compared with the stage of its own epoch, with no allowance. It should follow by the
+dark time, 10 ms, or more.
+
+| | `087991e` | `2f5de4f` |
+|---|---|---|
+| Circuits compared | 13,927 | 14,011 |
+| Less than 10 ms after their stage | 355 | 9 |
+| Of those, before it | 96, by up to 14 ms | **5, by 4.3 ms** |
+| The restarted host's, in that replay | 23 ms early | Right |
+
+Both earlier patterns are gone, but **a stage's time can still be wrong at a change of leader**. Seven of the nine, with all five
+early ones, belong to the two stages at replica 1's takeover from replica 3, which was cut off. Both stages have one time, about 10 and
+18 ms late. That is within `clock_error_us`, and the cause is not known. The other two are single circuits of the host whose clock
+was behind. No packet met a dark link.
+
+**`drops_have_cause` held in 6 of 6 cases.** Neither change was aimed at the lost leases, so their cause is still not known.
+
 ## Wrong guesses
 
 - **A stalled recorder would stand for a stalled cluster.** A thread that mostly sleeps is scheduled promptly while busy
