@@ -132,6 +132,13 @@ Each is of 200,000 seeds, and took 69 to 91 minutes of processor time: 6 to 20 m
 | 1,000,001 | `ff1c099` | 1,073,015, where it stopped |
 | 1,200,001 | `a4c54ef` | None |
 | 1,000,001, again | `a4c54ef` | None |
+| 1,400,001 | `087991e` | None |
+| 1,600,001 | `2f5de4f` | 1,787,704 |
+
+**Seed 1,787,704** elected nobody for a second after all had healed. The election had to be unanimous. Two candidates' trials both
+waited for the same voter's loyalty to end, passed within 0.1 ms of each other, and split the vote, five times running. A replica
+makes way for a better rival only once a term, and that had been used up. Now a trial that has passed unanimously waits two heartbeats
+if such a rival is still asking. Doing so in every election slowed an ordinary failover, which a test caught.
 
 **Seed 496,863** was the check's fault. A leader died with a request in hand, 24 ms into the 60 ms that it was allowed at
 the least, and was back within 1.5 ms. No review saw it down, so the new boot was held to the request. The check now forgets

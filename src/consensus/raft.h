@@ -142,6 +142,7 @@ class Raft {
   void on_vote_request(ReplicaId from, const RaftMessage& message, const VoteRequest& request);
   void on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteReply& reply);
   void make_way_for(ReplicaId rival, Standing standing, LogPosition last);
+  bool lets_rival_stand_first();
   void cast_vote();
   void count_votes();
   void wait_for_turn(Duration delay);
@@ -190,6 +191,8 @@ class Raft {
   Incarnations electorate_{};  // As last heard before election_ began.
   std::optional<ReplicaId> last_leader_;
   bool made_way_ = false;
+  Time rival_heard_at_ = kLongAgo;  // Of one that outranks us.
+  Time stand_by_ = kNever;          // When a trial that has passed waits for it no longer.
   Waiver waiver_;
 
   Pacer pacer_;  // The times below are on its clock.

@@ -29,6 +29,7 @@ void Raft::campaign() {
     if (may_campaign() && storage_.durable_term() == term_) {
       trial_.emplace(log_.members(), standing_);
       broadcast_at_ = pacer_.now();
+      stand_by_ = kNever;
     } else {
       wait_for_turn(pacer_.heartbeat());
     }
@@ -76,11 +77,21 @@ void Raft::make_way_for(ReplicaId rival, Standing standing, LogPosition last) {
   const bool rival_trusted = standing == Standing::kTrusted;
   const bool outranks =
       rival_trusted != trusted() ? rival_trusted : !trial_ || last > log_.last() || rival < self_;
+  if (outranks) rival_heard_at_ = pacer_.now();
   if (made_way_ || !outranks) return;
   made_way_ = true;
   const Time planned = campaign_at_;
   wait_for_turn(pacer_.loyalty());
   campaign_at_ = std::max(campaign_at_, planned);
+}
+
+// Two trials that waited on the same voter pass together, and a unanimous election cannot survive a split
+// vote. So a rival that outranks us, and is still asking, gets a short start.
+bool Raft::lets_rival_stand_first() {
+  const Duration start = 2 * pacer_.heartbeat();
+  if (trial_->won_by_majority() || pacer_.now() >= rival_heard_at_ + start) return false;
+  stand_by_ = std::min(stand_by_, pacer_.now() + start);
+  return pacer_.now() < stand_by_;
 }
 
 // The wait for the result starts here, so a slow sync does not use it up.
@@ -110,7 +121,7 @@ void Raft::on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteR
 
 void Raft::count_votes() {
   if (election_ && election_->won()) return take_office(Ballot(*election_));
-  if (!trial_ || !trial_->won()) return;
+  if (!trial_ || !trial_->won() || lets_rival_stand_first()) return;
   electorate_ = trial_->backers();
   enter_term(term_.next());
   vote_ = Vote{self_, incarnation_, true};

@@ -152,6 +152,21 @@ TEST_F(Protocol, AUnanimousElectionIgnoresAVoterThatRestartedAfterItBegan) {
   EXPECT_EQ(raft->leader(), ReplicaId(0));
 }
 
+TEST_F(Protocol, AUnanimousTrialLetsABetterRivalStandFirstButNotForLong) {
+  const auto rival_asks = [&] { hear(1, 0, VoteRequest{.trial = true}); };  // It is trusted, and we are not.
+  rival_asks();
+  wait(150ms);
+  rival_asks();
+  for (const int peer : {1, 2}) hear(peer, 0, VoteReply{.trial = true});
+  EXPECT_EQ(raft->term(), Token(0));
+
+  for (int turns = 0; turns < 10; ++turns) {
+    rival_asks();
+    wait(1ms);
+  }
+  EXPECT_EQ(raft->term(), Token(1));
+}
+
 TEST_F(Protocol, AnAdmissionMeantForAnEarlierIncarnationIsIgnored) {
   const RaftMessage admission = message(1, Append{.entries = {entry(1, "a")}, .trust_at = 1});
   boot();
