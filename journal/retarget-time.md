@@ -67,3 +67,6 @@ The other limit is the machine. The loop used to collapse past about 85% busy: p
 paths, whose frames cost the emulated ToRs more time, which delayed the circuits further. A host that falls behind now
 [cuts traffic more coarsely](grain.md), and `squeeze` on 10 cores has a p99 of 65 ms. It still collapsed when the hypervisor
 took over half of the machine's time.
+
+`noisy` still collapses when a tenth or more of the machine is taken. Its trace has many more changes of rate for the hosts to
+work through, which is the likely reason; it has not been profiled in that state.
