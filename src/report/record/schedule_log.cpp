@@ -16,7 +16,7 @@ void ScheduleLog::add(Time now, StageCommitted event) {
   const Epoch epoch = event.epoch;
   if (event.proposed_at < start_ || epoch <= last_epoch_) return;
   // The first report is the likeliest to have been corrected by the clock of the leader that proposed it.
-  held_.try_emplace(epoch, now, std::move(event));
+  held_.try_emplace(epoch, Held{now, std::move(event)});
   while (!held_.empty() && held_.begin()->second.since <= now - kHoldBack) write_first();
 }
 
