@@ -253,6 +253,31 @@ was behind. No packet met a dark link.
 
 **`drops_have_cause` held in 6 of 6 cases.** Neither change was aimed at the lost leases, so their cause is still not known.
 
+## The check after the change to unanimous elections
+
+In `5d8fa67` a candidate lets a better rival stand first. Both runs are of `1c34aa1`, by a checker that read no product source.
+Neither was repeated.
+
+| Run | Length | Killed, paused, cut off | Old or empty disks | Changes of voters | Result |
+|---|---|---|---|---|---|
+| Seed 83417, on a busy machine | 319 s | 81, 33, 35 | 47 | 38 | Held |
+| Nine virtual machines, seed 83418 | 289 s | 40, 0, 23 | 4 | 4 | **`only_committed_circuits` failed** in 1 of 13,554 cases. The rest held |
+
+The nine machines had 2 cores each, and the faults followed the last run's timetable, with three old disks and one empty. The file of
+faults leaves out the two restarts behind a partition, which was decided before any verdict. The clocks were set to within 0.1 ms,
+and had drifted 13 ms apart by the end. `rollouts_inherited` and `woken_leaders_yield` had no cases there, nor `resources_flat` in either run.
+
+Power was cut to all five replicas seven times. Each time the next term had a leader, within 0.4 s of the command to restart or heal.
+
+**`schedule.jsonl` can lack its last stages, with no warning that counts them.** The failing circuit is 5 to 9 on spine 7, in epoch
+4552, lit as all five replicas lost power. The file ends at epoch 4551, and the switches had reached 4553. The replay ended
+3 s before there was a leader again: replicas 0 and 1 had old disks, and 3 and 4 were cut off. The summary warns only that 3 and 4
+stopped answering, though the manual says that a warning counts the stages that no replica could report.
+
+The stage was probably committed and only not recorded: replica 3 then led and did not halt, which it should have if
+a switch held an entry that its log lacked. No read shows that entry itself, so the record does not prove promise 1 for this
+circuit. No packet met a dark link. The 13,401 circuits that were matched to a stage of their own epoch all followed it by 11 ms or more.
+
 ## Wrong guesses
 
 - **A stalled recorder would stand for a stalled cluster.** A thread that mostly sleeps is scheduled promptly while busy
