@@ -70,17 +70,16 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
       refuse(otherwise);
   }
   void peek(void* data, std::size_t size) const {
-    require(size <= in_.size(), "it ends early");
-    if (size > 0) std::memcpy(data, in_.data(), size);
+    const char* bytes = peek_in_place(size);
+    if (size > 0) std::memcpy(data, bytes, size);
   }
   void take(void* data, std::size_t size) {
-    const char* bytes = take_in_place(size);
-    if (size > 0) std::memcpy(data, bytes, size);
+    peek(data, size);
+    in_.remove_prefix(size);
   }
   // Returns where the next `size` bytes are, and passes over them.
   const char* take_in_place(std::size_t size) {
-    require(size <= in_.size(), "it ends early");
-    const char* bytes = in_.data();
+    const char* bytes = peek_in_place(size);
     in_.remove_prefix(size);
     return bytes;
   }
@@ -88,6 +87,10 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
   [[nodiscard]] const IdLimits& limits() const { return limits_; }
 
  private:
+  [[nodiscard]] const char* peek_in_place(std::size_t size) const {
+    require(size <= in_.size(), "it ends early");
+    return in_.data();
+  }
   [[noreturn, gnu::noinline]] static void refuse(const char* why) { throw cereal::Exception(why); }
 
   std::string_view in_;
