@@ -43,8 +43,14 @@ Result<Experiment> ExperimentOptions::load(Fabric settled_fabric, const Layout& 
   if (!faults.empty()) to_inject = HELIO_TRY(load_faults(faults, settled_fabric, layout));
   Trace rows = HELIO_TRY(Trace::load(trace, settled_fabric.tors));
   HELIO_TRY(check_results_folder(out, {trace, fabric, schedule, faults}));
-  return Experiment{std::move(settled_fabric), layout, std::move(rows), std::move(steps),
-                    std::move(to_inject),      out};
+  std::vector<NodeId> controllers = first_replicas(settled_fabric.consensus.replicas);
+  return Experiment{.fabric = std::move(settled_fabric),
+                    .layout = layout,
+                    .trace = std::move(rows),
+                    .schedule = std::move(steps),
+                    .faults = std::move(to_inject),
+                    .out = out,
+                    .controllers = std::move(controllers)};
 }
 
 Result<> ExperimentOptions::present(const Json& summary) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/enum_names.h"
 #include "base/ids.h"
@@ -29,6 +30,13 @@ struct NodeId {
 constexpr NodeId node_of(ReplicaId replica) { return {Role::kController, replica.value}; }
 constexpr NodeId node_of(SpineId spine) { return {Role::kSwitch, spine.value}; }
 constexpr NodeId node_of(HostId host) { return {Role::kTor, host.value}; }
+
+// The replicas numbered from 0 to `count` - 1.
+inline std::vector<NodeId> first_replicas(std::size_t count) {
+  std::vector<NodeId> nodes;
+  for (const ReplicaId id : id_range<ReplicaId>(0, count)) nodes.push_back(node_of(id));
+  return nodes;
+}
 
 // ToRs are dealt to hosts in even, contiguous ranges.
 struct Layout {

@@ -29,14 +29,6 @@ std::string name_some(const std::vector<std::string>& names) {
                      shown < names.size() ? fmt::format(" and {} more", names.size() - shown) : "");
 }
 
-std::vector<NodeId> controllers_of(const Site& site, const Experiment& experiment) {
-  if (!experiment.controllers.empty()) return experiment.controllers;
-  std::vector<NodeId> first;
-  for (const ReplicaId id : id_range<ReplicaId>(0, site.fabric.consensus.replicas))
-    first.push_back(node_of(id));
-  return first;
-}
-
 class PollingDirector final : public Director {
  public:
   PollingDirector(const Site& site, const Experiment& experiment, Stagehand& stagehand, Time now,
@@ -44,7 +36,7 @@ class PollingDirector final : public Director {
       : site_(site),
         experiment_(experiment),
         stagehand_(stagehand),
-        poller_(site, controllers_of(site, experiment), now),
+        poller_(site, experiment.controllers, now),
         recorder_(site, experiment, poller_.period(), spare_thread),
         faults_(experiment.faults, stagehand),
         outages_(site),
@@ -157,8 +149,7 @@ class PollingDirector final : public Director {
     ending_.start = start;
     recorder_.begin(start);
     if (experiment_.schedule) {
-      schedule_.emplace(*experiment_.schedule, start, controllers_of(site_, experiment_),
-                        observed().control.leader());
+      schedule_.emplace(*experiment_.schedule, start, experiment_.controllers, observed().control.leader());
     }
     poller_.end_rest();
     stagehand_.begin_trace(start);

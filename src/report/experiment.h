@@ -23,7 +23,7 @@ struct Experiment {
   std::filesystem::path out;
   // The cluster was up beforehand, so what its nodes had counted by the first poll is left out.
   bool standing_cluster = false;
-  // Its controllers in order, since some may have been replaced. Empty for those that a new cluster has.
+  // In order. On a standing cluster, some of the first may have been replaced.
   std::vector<NodeId> controllers;
   // An agreed instant for the trace to begin. The director then does not wait past it for slow nodes.
   std::optional<Time> start;

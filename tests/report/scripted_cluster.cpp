@@ -11,7 +11,8 @@ ScriptedCluster::ScriptedCluster()
           .fabric = site.fabric,
           .layout = site.layout,
           .trace = Trace::from_rows({{0s, 200ms, Bytes(1000), 2, TorId(0), TorId(1)}}, 8).value(),
-          .out = std::filesystem::temp_directory_path() / fmt::format("heliostat-results-{}", getpid())} {
+          .out = std::filesystem::temp_directory_path() / fmt::format("heliostat-results-{}", getpid()),
+          .controllers = first_replicas(5)} {
   const auto add = [&](Role role, std::uint32_t count) {
     for (std::uint32_t index = 0; index < count; ++index) {
       actors[{role, index}].record = {.incarnation = Incarnation(1), .ready = true, .term = Token(1)};

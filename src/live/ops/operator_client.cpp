@@ -26,10 +26,7 @@ Result<OperatorReply> await_reply(Runtime& runtime, OperatorCall& call, const st
 }  // namespace
 
 std::vector<NodeId> replicas_of(const Cluster& cluster) {
-  std::vector<NodeId> ids;
-  for (const ReplicaId id : id_range<ReplicaId>(0, cluster.count(Role::kController)))
-    ids.push_back(node_of(id));
-  return ids;
+  return first_replicas(cluster.count(Role::kController));
 }
 
 Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorRequest::body) body,
