@@ -7,11 +7,20 @@ from dataclasses import dataclass
 
 VERSION = 1
 BREAKS = ("kill", "pause", "isolate")
+# The breaks that each action ends. A pause dies with its process, but a partition outlasts it.
+ENDS = {
+    "kill": ("pause",),
+    "pause": ("pause",),
+    "isolate": ("isolate",),
+    "restart": ("kill", "pause"),
+    "resume": ("pause",),
+    "heal": ("isolate",),
+}
 
 
 @dataclass
 class Outage:
-    """One node's time out of service. It was surely out between `hit` and `mending`, and not outside the other two."""
+    """One break of one node. It surely held between `hit` and `mending`, and not outside the other two."""
 
     node: str
     action: str
@@ -104,13 +113,16 @@ class History:
     def _pair_faults(self):
         outages, unmended = [], {}
         for fault in self["fault"]:
+            action = fault["action"]
             for node in fault["nodes"]:
-                # A node that is hit while it is out starts a new outage where the old one ends.
-                if outage := unmended.pop(node, None):
-                    broken_again = fault["action"] in BREAKS
-                    outage.mending, outage.end = fault["end" if broken_again else "start"], fault["end"]
-                if fault["action"] in BREAKS:
+                # Otherwise a file that left out a restart would excuse the node until its next one.
+                if action == "kill" and (node, "kill") in unmended:
+                    raise ValueError(f"{fault['where']}: {node} is killed again, with no restart in between")
+                for ended in ENDS[action]:
+                    if outage := unmended.pop((node, ended), None):
+                        outage.mending, outage.end = fault["end" if action in BREAKS else "start"], fault["end"]
+                if action in BREAKS:
                     leader = fault.get("leader", False)
-                    unmended[node] = Outage(node, fault["action"], leader, fault["start"], fault["end"])
-                    outages.append(unmended[node])
+                    unmended[node, action] = Outage(node, action, leader, fault["start"], fault["end"])
+                    outages.append(unmended[node, action])
         return outages
