@@ -278,6 +278,29 @@ The stage was probably committed and only not recorded: replica 3 then led and d
 a switch held an entry that its log lacked. No read shows that entry itself, so the record does not prove promise 1 for this
 circuit. No packet met a dark link. The 13,401 circuits that were matched to a stage of their own epoch all followed it by 11 ms or more.
 
+## What was done about the last three checks
+
+| Finding | Cause | Change |
+|---|---|---|
+| The last stages missing, and one given up by a forced resume | Only replicas were asked, and epochs were taken to be unique | [The switches are asked too](unreported-stages.md) |
+| Stages late at a change of leader | The wrong leader's offset was taken out | [Each stage names its term](unreported-stages.md#whose-clock) |
+| A `restart` ended a partition | The checker kept one fault for each node | It keeps one of each kind. The file of faults for seed 80631 on `2f5de4f` passes as it was first written |
+| The lost leases of seed 80631 | The network stalled for a whole lease | None |
+
+**The lost leases.** The circuits were gone for 35 to 39 ms, but that is only how long a new session took. Times below are from
+the end of the leases. Switches 0, 1, 3, 4, 6 and 7 and three hosts shared one machine, and the host that lost its leases was on another.
+
+| Time, s | The record shows |
+|---|---|
+| -1.08 to -1.04 | Every node serves its metrics, and no switch has a quiet host |
+| -0.83 to +0.01 | A connection to a closed port of the shared machine takes 833 ms to be refused. Only kernels take part in that. The median of 545 is 1.3 ms |
+| -0.64 | Switches 3, 6 and 7 each have a host that has been silent for 250 ms or more. Switch 1 has none, and those on a third machine have none. Switches 0 and 4 and one host do not serve their metrics |
+| +0.27 | Every node serves its metrics, and no switch has a quiet host |
+
+So some of that machine's flows, and not others, were held up below the product, from between -1.08 and -0.87 s until about 0.
+The record does not show where. A lease is 1 s, and each end sends at least every 62.5 ms, so any one of some 14 renewals would
+have kept it. A rehearsed test now pauses either end, and requires a circuit to outlast 870 ms and not 1,050 ms.
+
 ## Wrong guesses
 
 - **A stalled recorder would stand for a stalled cluster.** A thread that mostly sleeps is scheduled promptly while busy

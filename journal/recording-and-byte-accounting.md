@@ -16,6 +16,8 @@ a victim 2 ms before an injected fault; a kill from outside gets no such poll.
 Stages are read from all five replicas and merged by epoch. Reading one and switching on a gap was the first plan. It was
 dropped on paper: the switch would fetch a replica's whole event log at the moment of failover, which is the moment being measured.
 
+Where they fail, [the switches are asked](unreported-stages.md).
+
 In a one-thread rehearsal of 2 s of `drift` on 4,096 ToRs, `perf` put at most 0.37 s of 19.0 s in recording and 0.31 s in scoring.
 
 ## What may be a remainder

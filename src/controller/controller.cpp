@@ -132,7 +132,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (state_.facts().epoch == before) return {};
     StageEntry epoch = staged != nullptr ? std::move(*staged) : StageEntry{turn_.now, turn_.now};
     events_.add(StageCommitted{state_.facts().epoch, epoch.planned_at, epoch.proposed_at, turn_.now,
-                               std::move(epoch.stage)});
+                               std::move(epoch.stage), position.term});
     return {};
   }
 

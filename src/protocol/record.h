@@ -9,6 +9,7 @@
 #include "protocol/flow_id.h"
 #include "protocol/ledger.h"
 #include "protocol/retarget_histogram.h"
+#include "protocol/switch_control.h"
 
 namespace heliostat {
 
@@ -32,13 +33,21 @@ struct StageCommitted {
   Time proposed_at;  // A staged schedule that proposes it at this time repeats the run.
   Time applied_at;   // By the recording replica's clock.
   Stage stage;
+  Token term;  // Of the proposer. After a forced resume, two terms can each have had this epoch.
+};
+// From a demand-aware switch: its own part of a stage.
+struct StageApplied {
+  EpochStamp stamp;
+  Time at;
+  bool whole = false;  // The switch had missed epochs, and the changes name every one of its ports.
+  Stage stage;
 };
 // From the receiver of a flow with no duration.
 struct FlowFinished {
   FlowId flow;
   Time at;  // When its last byte arrived, in the model: the batching of frames is not counted.
 };
-using Event = std::variant<CircuitUp, CircuitDown, StageCommitted, FlowFinished>;
+using Event = std::variant<CircuitUp, CircuitDown, StageCommitted, FlowFinished, StageApplied>;
 
 // Totals since the process started.
 struct TorTotals {
@@ -65,11 +74,26 @@ struct RowAges {
   std::uint64_t over_three_periods = 0;
 };
 
+// What an observer has had from the replicas, and so does not need from a switch.
+struct KnownStages {
+  Token term;
+  Epoch first;
+  Epoch last;
+  Duration patience{};  // For this long after a switch applies a stage, a replica may yet report it.
+
+  [[nodiscard]] bool has(EpochStamp stamp) const {
+    return stamp.term == term && first <= stamp.epoch && stamp.epoch <= last;
+  }
+  [[nodiscard]] bool well_formed() const { return patience >= 0s && patience <= 24h; }
+};
+
 struct RecordRequest {
   Incarnation incarnation;  // To which `next_event` refers. For any other, events start at the oldest kept.
   std::uint64_t next_event = 0;
   bool details = false;
   bool events = true;
+  std::optional<KnownStages> known;  // Without it, a switch sends no events.
+  std::optional<Time> asked_at;      // By the observer's clock.
 };
 
 // One consistent snapshot.
@@ -87,9 +111,11 @@ struct Record {
   std::uint64_t reports_taken = 0;  // By a collector: one for each row.
   RowAges row_ages;
   std::optional<HostRecord> host;
-  std::uint64_t first_event = 0;  // Above `next_event` if the node has had to forget some.
+  std::uint64_t first_event = 0;  // Above `next_event` if the node has forgotten or passed over some.
   std::vector<Event> events;
   bool more_events = false;  // The record is full; ask again.
+  std::optional<Time>
+      asked_at;  // Echoed with the events, so that their times can be put on the observer's clock.
 };
 
 }  // namespace heliostat

@@ -88,8 +88,10 @@ std::vector<std::string> warnings(const Experiment& experiment, const Observatio
         fmt::format("hosts forgot {} events before they were read, so circuits or flows are missing",
                     observed.host_events_lost));
   }
-  if (observed.stages.missing() > 0) {
-    all.push_back(fmt::format("{} epochs are missing from {}", observed.stages.missing(), kScheduleFile));
+  if (const EpochRanges& epochs = observed.stages.missing(); !epochs.empty())
+    all.push_back(fmt::format("{} lacks {}, which no node reported", kScheduleFile, epochs.describe()));
+  if (const EpochRanges& epochs = observed.stages.from_switches(); !epochs.empty()) {
+    all.push_back(fmt::format("{} has {} from the switches alone", kScheduleFile, epochs.describe()));
   }
   if (audit.totals.accepted != experiment.trace.bytes()) {
     all.push_back(fmt::format("the ToRs accepted {} bytes, and the trace has {}",

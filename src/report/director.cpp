@@ -47,10 +47,11 @@ class PollingDirector final : public Director {
     if (const auto* reply = std::get_if<OperatorReply>(&message); reply && schedule_)
       schedule_->receive(now, *reply);
     auto* record = std::get_if<Record>(&message);
-    if (record == nullptr || finished() || (phase_ == Phase::kClosing && from.role != Role::kController))
-      return;
+    if (record == nullptr || finished() || !matters(from)) return;
     const std::optional<Arrival> arrival = poller_.receive(now, from, *record);
     if (!arrival) return;
+    if (phase_ == Phase::kClosing && from.role == Role::kSwitch)
+      return recorder_.take_stages(now, from, *arrival, *record);
     if (from.role == Role::kTor && record->host) outages_.take(HostId(from.index), *record->host);
     recorder_.take(now, from, *arrival, std::move(*record));
   }
@@ -84,10 +85,14 @@ class PollingDirector final : public Director {
   }
 
  private:
-  // While closing it reads only the replicas, so that every circuit recorded has its stage recorded too.
+  // While closing it reads only stages, so that every circuit recorded has its stage recorded too.
   enum class Phase { kWaiting, kPlaying, kDraining, kClosing, kFinished };
 
   Observations& observed() { return recorder_.observed(); }
+
+  [[nodiscard]] bool matters(NodeId node) const {
+    return phase_ != Phase::kClosing || node.role == Role::kController || node.role == Role::kSwitch;
+  }
 
   void give_up(Error error) {
     error_ = std::move(error);
@@ -98,7 +103,7 @@ class PollingDirector final : public Director {
     next_review_ = next_multiple(now, poller_.period());
     if (schedule_ && schedule_->failure()) return give_up(*schedule_->failure());
     if (phase_ == Phase::kWaiting) return await_cluster(now);
-    if (phase_ == Phase::kClosing) return await_replicas(now);
+    if (phase_ == Phase::kClosing) return await_stages(now);
     watch_outages(now);
     if (now >= next_progress_) {
       const Duration length = experiment_.trace.length();
@@ -199,8 +204,7 @@ class PollingDirector final : public Director {
   // Whether every node that matters now, and is not gone, has answered in full since the round began.
   [[nodiscard]] bool round_complete(Time now) const {
     return std::ranges::all_of(poller_.targets(), [&](const Target& target) {
-      const bool matters = phase_ == Phase::kDraining || target.id.role == Role::kController;
-      return !matters || target.complete_since >= round_began_ || gone(now, target);
+      return !matters(target.id) || target.complete_since >= round_began_ || gone(now, target);
     });
   }
 
@@ -269,7 +273,7 @@ class PollingDirector final : public Director {
     schedule_.reset();
   }
 
-  void await_replicas(Time now) {
+  void await_stages(Time now) {
     if (round_complete(now)) phase_ = Phase::kFinished;
   }
 

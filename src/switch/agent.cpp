@@ -7,18 +7,22 @@ namespace {
 
 // News of lit circuits only returns staging capacity, so it can share a message with a few batches more.
 constexpr int kBatchesPerStatus = 5;
+// About 4 s of commands at the fastest pace. An observer asks within a few of its polls.
+constexpr std::size_t kCommandsKept = 1 << 13;
 
 }  // namespace
 
 Agent::Agent(const Site& site, SpineId spine, const Boot& boot, Mover& mover)
     : control_(site.fabric.control),
+      tors_(site.fabric.tors),
       spine_(spine),
       boot_(boot.incarnation),
       mover_(mover),
       gate_(boot.incarnation),
+      events_(kCommandsKept),
       dark_until_(boot.now + control_.lease_at_switch()) {}
 
-void Agent::obey(Time now, NodeId from, const SwitchCommand& command, Outbox& out) {
+void Agent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out) {
   if (std::ranges::any_of(command.changes, [&](const Change& change) { return change.spine != spine_; }))
     return;
   const EpochGate::Verdict verdict = gate_.judge(command);
@@ -28,8 +32,22 @@ void Agent::obey(Time now, NodeId from, const SwitchCommand& command, Outbox& ou
     return;
   }
   leader_ = from;
-  if (verdict == EpochGate::Verdict::kApply) mover_.retarget(now, command);
   if (verdict != EpochGate::Verdict::kApply || command.whole) owes_answer_ = true;
+  if (verdict != EpochGate::Verdict::kApply) return;
+  mover_.retarget(now, command);
+  remember(now, std::move(command));
+}
+
+void Agent::remember(Time now, SwitchCommand command) {
+  if (command.whole) {
+    IdVector<TorId, bool> named(tors_, false);
+    for (const Change& change : command.changes) named[change.src] = true;
+    for (const TorId src : named.ids()) {
+      if (!named[src]) command.changes.push_back({spine_, src, kNoTor});
+    }
+  }
+  events_.add(
+      StageApplied{command.stamp, now, command.whole, {std::move(command.changes), command.blackout}});
 }
 
 Time Agent::advance(Time now, Outbox& out) {

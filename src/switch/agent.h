@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/event_log.h"
 #include "switch/epoch_gate.h"
 #include "switch/mover.h"
 
@@ -11,21 +12,26 @@ class Agent {
   // The arguments outlive this.
   Agent(const Site& site, SpineId spine, const Boot& boot, Mover& mover);
 
-  void obey(Time now, NodeId from, const SwitchCommand& command, Outbox& out);
+  void obey(Time now, NodeId from, SwitchCommand command, Outbox& out);
   Time advance(Time now, Outbox& out);
 
   [[nodiscard]] bool serving(Time now) const { return gate_.admitted() && now >= dark_until_; }
   [[nodiscard]] Epoch applied() const { return gate_.applied().epoch; }
+  // The last commands applied, for an observer to whom no replica has reported their stages.
+  [[nodiscard]] const EventLog& events() const { return events_; }
   void measure(std::vector<Metric>& metrics) const;
 
  private:
   [[nodiscard]] SwitchStatus status(Time now) const;
+  void remember(Time now, SwitchCommand command);
 
   const ControlSettings& control_;
+  std::size_t tors_;
   SpineId spine_;
   Incarnation boot_;
   Mover& mover_;
   EpochGate gate_;
+  EventLog events_;
   Time dark_until_;  // Leases from the boot before this one may run until then.
   std::optional<NodeId> leader_;
   bool owes_answer_ = false;

@@ -35,14 +35,14 @@ class SwitchNode final : public Node {
     std::visit(Overloaded{
                    [&](Uplink& uplink) { take(now, HostId(from.index), uplink, out); },
                    [&](SwitchCommand& command) {
-                     if (steering_) steering_->agent.obey(now, from, command, out);
+                     if (steering_) steering_->agent.obey(now, from, std::move(command), out);
                    },
                    [&](ReadOptics&) {
                      if (steering_)
                        out.send(from,
                                 OpticsView{steering_->agent.applied(), steering_->mover.lit_circuits(now)});
                    },
-                   [&](RecordRequest&) { observers_.push_back(from); },
+                   [&](RecordRequest& request) { observers_.emplace_back(from, request); },
                    [](auto&) {},
                },
                message);
@@ -59,7 +59,8 @@ class SwitchNode final : public Node {
     const Time frames_due = crossbar_.advance(now);
     const Time sweep_due = sessions_.flush(now, out);
     // After the flush, when no bytes are between the crossbar and the link accounts.
-    for (const NodeId observer : std::exchange(observers_, {})) out.send(observer, record(now));
+    for (const auto& [observer, request] : std::exchange(observers_, {}))
+      out.send(observer, record(now, request));
     return std::min({moves_due, frames_due, sweep_due});
   }
 
@@ -79,13 +80,14 @@ class SwitchNode final : public Node {
     }
   }
 
-  [[nodiscard]] Record record(Time now) const {
+  [[nodiscard]] Record record(Time now, const RecordRequest& request) const {
     Record record{.incarnation = boot_,
                   .as_of = now,
                   .ready = !steering_ || steering_->agent.serving(now),
                   .applied = steering_ ? steering_->agent.applied() : Epoch(),
                   .held = crossbar_.held()};
     sessions_.accounts().describe(record);
+    if (steering_ && request.known) steering_->agent.events().fill(request, record);
     return record;
   }
 
@@ -95,7 +97,7 @@ class SwitchNode final : public Node {
   HostSessions sessions_;
   std::unique_ptr<Steering> steering_;
   Crossbar crossbar_;
-  std::vector<NodeId> observers_;
+  std::vector<std::pair<NodeId, RecordRequest>> observers_;
 };
 
 }  // namespace

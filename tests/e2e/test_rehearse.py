@@ -38,6 +38,10 @@ def circuits(folder):
         return [{key: int(value) for key, value in row.items()} for row in csv.DictReader(file)]
 
 
+def stage_lines(folder):
+    return [json.loads(line) for line in (folder / "schedule.jsonl").read_text().splitlines()[1:]]
+
+
 def lit_between(folder, first_ms, last_ms):
     return [row for row in circuits(folder) if first_ms * 1000 <= row["up_us"] < last_ms * 1000]
 
@@ -166,6 +170,29 @@ def test_circuits_outlive_every_replica(rehearse, tmp_path):
     assert all(row["down_us"] >= 600_000 for row in kept)
     assert len({(row["src"], row["epoch"]) for row in kept}) > TORS, "some ToR holds several epochs"
     assert summary["dark_link_packets"] == 0
+
+
+def test_a_stage_that_every_replica_died_without_reporting_is_recorded(rehearse, tmp_path):
+    rehearse("calm")
+    last = next(line for line in stage_lines(tmp_path / "calm") if line["at_us"] > 200_000)
+    faults = [(last["at_us"] / 1000 + 1, "kill", f"controller:{replica}") for replica in range(5)]
+    summary = rehearse("r", faults=faults)
+    assert any(warning.endswith("from the switches alone") for warning in summary["warnings"])
+    connected = {}
+    for line in stage_lines(tmp_path / "r"):
+        for pair in line["connect"]:
+            connected.setdefault((line["spine"], *pair), line["at_us"])
+    assert last["at_us"] <= stage_lines(tmp_path / "r")[-1]["at_us"] <= last["at_us"] + 1200
+    for row in circuits(tmp_path / "r"):
+        assert connected[row["spine"], row["src"], row["dst"]] + 10_000 <= row["up_us"]
+
+
+@pytest.mark.parametrize("target", ["switch:48", "tor:0"])
+@pytest.mark.parametrize("silence_ms, times_lit", [(870, 1), (1050, 2)])
+def test_a_circuit_outlasts_a_silence_of_nearly_a_lease(rehearse, tmp_path, target, silence_ms, times_lit):
+    write_late_step(tmp_path, staged=True)
+    rehearse("r", "--schedule", "plan.jsonl", faults=[(700, "pause", target), (700 + silence_ms, "resume", target)])
+    assert sum((row["src"], row["dst"]) == (0, 7) for row in circuits(tmp_path / "r")) == times_lit
 
 
 @pytest.mark.parametrize("target", ["tor:17", "switch:3", "switch:20", "switch:48", "collector:0"])

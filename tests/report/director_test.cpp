@@ -26,7 +26,9 @@ class DirectorTest : public testing::Test, protected ScriptedCluster {
   void release() { host(0).events.add(CircuitDown{kCircuit, now + host(0).clock_ahead}); }
   void commit(std::uint32_t at_replica, int epoch, Duration proposed) {
     const Stage stage{{{SpineId(2), TorId(0), TorId(epoch)}}};
-    replica(at_replica).events.add(StageCommitted{Epoch(epoch), now, *start + proposed, now, stage});
+    const Time applied_at = now + replica(at_replica).clock_ahead;
+    replica(at_replica)
+        .events.add(StageCommitted{Epoch(epoch), now, *start + proposed, applied_at, stage, Token(1)});
   }
   void elect(std::uint32_t index, int term) {
     replica(index).record.leading = true;

@@ -12,7 +12,8 @@ TEST(Poller, ALateReplyIsNotTimedAgainstALaterRequest) {
   Poller poller(site, {}, kStart);
   Outbox out;
   const auto reply = [&](Duration arrives, Duration written) {
-    Record record{.incarnation = Incarnation(1), .as_of = kStart + written};
+    Record record{
+        .incarnation = Incarnation(1), .as_of = kStart + written, .asked_at = kStart + written - 1ms};
     poller.receive(kStart + arrives, node_of(HostId(0)), record);
   };
   poller.tick(kStart + 20ms, out);

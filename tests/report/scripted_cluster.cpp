@@ -56,6 +56,7 @@ std::optional<Message> ScriptedCluster::answer(const Envelope& request) {
   Record record = actor.record;
   record.as_of = now + actor.clock_ahead;
   actor.events.fill(std::get<RecordRequest>(request.message), record);
+  events_sent[request.peer.role] += record.events.size();
   return record;
 }
 

@@ -46,6 +46,7 @@ class ScriptedCluster : public Stagehand {
   Time now = kStart;
   std::optional<Time> start;
   std::vector<std::string> injected;  // Such as "kill tor:1 at 50".
+  std::map<Role, std::size_t> events_sent;
 
  private:
   std::optional<Message> answer(const Envelope& request);

@@ -108,6 +108,33 @@ TEST_F(Handshake, TellsObserversItsEpoch) {
   EXPECT_EQ(switch_.record().applied, epoch_);
 }
 
+TEST_F(Handshake, TellsAnObserverOnlyTheStagesThatItLacks) {
+  const auto stages = [&](const RecordRequest& request) {
+    switch_.deliver({}, request);
+    return take_sent<Record>(switch_.out, {}).at(0).events;
+  };
+  command({{0, 5}});
+  command({{1, 6}});
+  switch_.wait(5ms);
+  command({{2, 7}});
+  EXPECT_THAT(stages({}), IsEmpty());
+  const auto events = stages(
+      {.incarnation = kSwitchBoot, .next_event = 1, .known = KnownStages{Token(1), Epoch(1), Epoch(2), 1ms}});
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(std::get<StageApplied>(events[0]).stamp, (EpochStamp{Epoch(3), Token(1)}));
+  EXPECT_THAT(std::get<StageApplied>(events[0]).stage.changes,
+              ElementsAre(Change{kSpine, TorId(1), TorId(6)}));
+}
+
+TEST_F(Handshake, TellsAnObserverEveryPortOfAWholeMatching) {
+  command({{0, 5}}, true);
+  switch_.deliver({}, RecordRequest{.known = KnownStages{Token(1), Epoch(1), epoch_}});
+  const Stage stage = std::get<StageApplied>(take_sent<Record>(switch_.out, {}).at(0).events.at(1)).stage;
+  EXPECT_EQ(stage.changes.size(), site_.fabric.tors);
+  EXPECT_THAT(stage.changes,
+              testing::IsSupersetOf({Change{kSpine, TorId(0), TorId(5)}, Change{kSpine, TorId(7), kNoTor}}));
+}
+
 TEST_F(Handshake, MovesOnlyOnceBothEvictedCircuitsAreReleased) {
   light({{0, 1}, {4, 5}});
   command({{0, 5}});

@@ -24,6 +24,7 @@ ByteCounter bytes_moved(const Record& record) {
 Poller::Poller(const Site& site, std::span<const NodeId> controllers, Time now)
     : period_(kShortestPeriod *
               (1 + (static_cast<std::int64_t>(site.layout.hosts) - 1) / kHostsPerShortestPeriod)),
+      stages_(period_),
       may_rest_(site.virtual_time),
       next_due_(now) {
   const auto add = [&](NodeId id) {
@@ -44,10 +45,12 @@ Time Poller::tick(Time now, Outbox& out) {
   next_due_ = kNever;
   for (Target& target : targets_) {
     if (target.due <= now) {
-      out.send(target.id,
-               RecordRequest{target.incarnation, target.next_event, closely_ || target.details_due <= now});
-      ++target.replies_owed;
-      target.last_asked = now;
+      RecordRequest request{.incarnation = target.incarnation,
+                            .next_event = target.next_event,
+                            .details = closely_ || target.details_due <= now,
+                            .asked_at = now};
+      if (target.id.role == Role::kSwitch) request.known = stages_.known(now, !closely_);
+      out.send(target.id, request);
       target.unanswered_since = target.unanswered_since.value_or(now);
       target.due = next_multiple(now + kRetryAfter, period_, target.phase);
     }
@@ -59,12 +62,13 @@ Time Poller::tick(Time now, Outbox& out) {
 std::optional<Arrival> Poller::receive(Time now, NodeId from, Record& record) {
   Target* target = find(from);
   if (target == nullptr || std::ranges::count(target->retired, record.incarnation) > 0) return std::nullopt;
-  if (target->replies_owed > 0) --target->replies_owed;
   Arrival arrival{.first_of_node = target->incarnation == Incarnation(),
                   .first_of_incarnation = record.incarnation != target->incarnation};
   if (arrival.first_of_incarnation) {
     target->retired.push_back(std::exchange(target->incarnation, record.incarnation));
     target->next_event = 0;
+    // A process takes the date when it starts. A host's offset only bounds an error, and so is kept.
+    if (from.role != Role::kTor) target->round_trip = Duration::max();
   } else if (record.as_of < target->as_of) {
     return std::nullopt;
   }
@@ -80,6 +84,7 @@ std::optional<Arrival> Poller::receive(Time now, NodeId from, Record& record) {
   target->next_event = end;
 
   note_reply(now, *target, record);
+  if (from.role == Role::kController) stages_.take(now, record);
   if (std::chrono::abs(target->clock_ahead) > target->round_trip / 2)
     arrival.clock_ahead = target->clock_ahead;
   if (arrival.events_lost > 0) target->details_due = now;
@@ -92,13 +97,11 @@ std::optional<Arrival> Poller::receive(Time now, NodeId from, Record& record) {
 }
 
 void Poller::note_reply(Time now, Target& target, const Record& record) {
-  if (const auto asked = std::exchange(target.unanswered_since, std::nullopt)) {
-    if (!record.more_events) target.complete_since = *asked;
-    // Nothing says which request a reply answers, so it can be timed only if no other is owed.
-    if (target.replies_owed == 0 && *asked == target.last_asked && now - *asked < target.round_trip) {
-      target.round_trip = now - *asked;
-      target.clock_ahead = record.as_of - (*asked + target.round_trip / 2);
-    }
+  const std::optional<Time> asked = std::exchange(target.unanswered_since, std::nullopt);
+  if (asked && !record.more_events) target.complete_since = *asked;
+  if (record.asked_at && *record.asked_at <= now && now - *record.asked_at < target.round_trip) {
+    target.round_trip = now - *record.asked_at;
+    target.clock_ahead = record.as_of - (*record.asked_at + target.round_trip / 2);
   }
   if (record.host && !record.host->tors.empty() && !record.more_events)
     target.details_due = now + kDetailsPeriod;
@@ -126,9 +129,7 @@ void Poller::plan(Target& target, Time due) {
 
 void Poller::disconnected(NodeId peer) {
   Target* target = find(peer);
-  if (target == nullptr) return;
-  target->disconnected = true;
-  target->replies_owed = 0;
+  if (target != nullptr) target->disconnected = true;
 }
 
 void Poller::ask_now(NodeId node) {

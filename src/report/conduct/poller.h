@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/node.h"
+#include "report/conduct/stage_watch.h"
 
 namespace heliostat {
 
@@ -11,7 +12,7 @@ namespace heliostat {
 struct Arrival {
   bool first_of_node = false;
   bool first_of_incarnation = false;
-  std::uint64_t events_lost = 0;  // Forgotten by the node before they were read.
+  std::uint64_t events_lost = 0;  // Forgotten by the node before they were read, or not asked of it.
   Duration clock_ahead{};         // Of the node. Zero unless the polls prove that it differs from ours.
 };
 
@@ -23,8 +24,6 @@ class Poller {
     NodeId id;
     Duration phase{};
     Time due;
-    Time last_asked = Time::min();
-    std::int64_t replies_owed = 0;
     std::optional<Time> unanswered_since;
     Time complete_since = Time::min();  // All that happened before this has been read.
     Time heard_at;
@@ -57,7 +56,7 @@ class Poller {
   void ask_now(NodeId node);
   // Idle nodes other than hosts are polled rarely in a rehearsal. This restores their pace for a while.
   void end_rest();
-  // From now on, every poll asks for details and idle nodes get no rest.
+  // From now on, every poll asks for details and the newest stages, and idle nodes get no rest.
   void watch_closely();
 
   [[nodiscard]] Duration period() const { return period_; }
@@ -72,6 +71,7 @@ class Poller {
   void note_reply(Time now, Target& target, const Record& record);
 
   Duration period_;
+  StageWatch stages_;
   bool may_rest_;
   bool closely_ = false;
   std::vector<Target> targets_;  // In order of id.

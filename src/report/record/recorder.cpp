@@ -44,10 +44,9 @@ void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record
     observed_.accounts.take(node, record, is_baseline);
   } else {
     observed_.control.take(node, process.last, record);
-    if (experiment_.standing_cluster && record.leading) leader_ahead_ = arrival.clock_ahead;
-    office_.post([this, now, leading = record.leading, ahead = leader_ahead_,
-                  events = std::move(record.events)]() mutable { take_stages(now, leading, ahead, events); });
   }
+  if (node.role != Role::kTor) take_stages(now, node, arrival, record);
+  applied_ = std::max(applied_, record.applied);
   process.last = {.as_of = record.as_of,
                   .ledger = record.ledger,
                   .reports_taken = record.reports_taken,
@@ -85,6 +84,7 @@ void Recorder::take_host_events(HostId host, Time origin, Time baseline_at,
   const Overloaded take_event{[&](const CircuitUp& up) {
                                 observed_.circuits.up(host, up);
                                 if (up.at < origin) return;
+                                observed_.stages.expect(up.epoch);
                                 if (up.needed_at > first_seen) observed_.steps.add(up);
                                 dark_ += up.dark;
                               },
@@ -93,18 +93,25 @@ void Recorder::take_host_events(HostId host, Time origin, Time baseline_at,
                                 if (finished.at >= origin && finished.flow.began >= baseline_at)
                                   observed_.flows.finished(finished.flow.line, finished.at - origin);
                               },
-                              [](const StageCommitted& /*not from a host*/) {}};
+                              [](const auto& /*not from a host*/) {}};
   for (const Event& event : events) std::visit(take_event, event);
 }
 
-void Recorder::take_stages(Time now, bool from_leader, Duration leader_ahead, std::vector<Event>& events) {
-  for (Event& event : events) {
-    auto* committed = std::get_if<StageCommitted>(&event);
-    if (committed == nullptr) continue;
-    if (from_leader) observed_.steps.add(*committed);
-    committed->proposed_at -= leader_ahead;  // The log begins and ends by our clock.
-    observed_.stages.add(now, std::move(*committed));
-  }
+void Recorder::take_stages(Time now, NodeId node, const Arrival& arrival, Record& record) {
+  const bool is_replica = node.role == Role::kController;
+  if (!is_replica && record.events.empty()) return;
+  const Duration ahead = experiment_.standing_cluster ? arrival.clock_ahead : 0s;
+  const std::optional<Token> leads = record.leading ? std::optional(record.term) : std::nullopt;
+  office_.post([this, now, is_replica, ahead, leads, events = std::move(record.events)]() mutable {
+    if (is_replica) observed_.stages.clocks().note_replica(ahead, leads);
+    const Overloaded take_event{[&](StageCommitted& committed) {
+                                  if (leads) observed_.steps.add(committed);
+                                  observed_.stages.add(now, ahead, std::move(committed));
+                                },
+                                [&](StageApplied& applied) { observed_.stages.add(now, ahead, applied); },
+                                [](auto& /*only from a host*/) {}};
+    for (Event& event : events) std::visit(take_event, event);
+  });
 }
 
 Time Recorder::sample(Time now) {
@@ -125,6 +132,7 @@ Time Recorder::sample(Time now) {
 
 void Recorder::end_circuits() {
   office_.catch_up();
+  observed_.stages.expect(applied_);
   for (const HostId host : experiment_.layout.all_hosts()) {
     observed_.circuits.end_all(host, processes_[node_of(host)].last.as_of);
   }

@@ -41,6 +41,8 @@ class Recorder {
 
   void begin(Time trace_start);
   void take(Time now, NodeId node, const Arrival& arrival, Record record);
+  // Takes only the stages from the record of a replica or a switch.
+  void take_stages(Time now, NodeId node, const Arrival& arrival, Record& record);
   // Adds to the time series if that is due, and returns when it next will be.
   Time sample(Time now);
   // Ends the circuits that are still lit, each when its host was last heard.
@@ -57,14 +59,13 @@ class Recorder {
 
   void take_host(HostId host, Process& process, const Arrival& arrival, bool is_baseline, Record& record);
   void take_host_events(HostId host, Time origin, Time baseline_at, const std::vector<Event>& events);
-  void take_stages(Time now, bool from_leader, Duration leader_ahead, std::vector<Event>& events);
 
   const Experiment& experiment_;
   Observations observed_;
   SampleClock samples_;
   std::map<NodeId, Process> processes_;
   Time start_ = kNever;
-  Duration leader_ahead_{};  // Its clock stamps the stages, whichever replica reports them.
+  Epoch applied_;  // The highest by any switch.
   Duration dark_{};
   BackOffice office_;  // Last, so that it stops first.
 };
