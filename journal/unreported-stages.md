@@ -27,6 +27,10 @@ which other stages arrive, so that an outage does not use up the wait.
 A switch that missed epochs is sent its whole matching. Writing that into every recording would turn a switch's admission into a
 stage, and a replay would number its epochs differently. So it is written only once the record has had a break.
 
+All five replicas were killed at a random moment in each of 400 rehearsals of `drift` on 64 ToRs, and restarted in half of them.
+Before, 141 had a lit circuit with no stage and no warning, all in the half with no restart. After, none had, and 142 took a stage
+from the switches. With no fault, `circuits.csv` and `schedule.jsonl` were the same as before, byte for byte.
+
 ## Whose clock
 
 A stage bears its proposer's time. The recorder took out the offset of whichever replica had last said that it leads. That is
