@@ -69,7 +69,7 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out) {
     const Duration pause = source.has_gap || silent ? control_.stale_after / 2 : control_.heartbeat();
     if (now < source.asked_at + pause && !role_changed) continue;
     source.asked_at = now;
-    out.send({Role::kCollector, index}, DemandInterest{leading, source.has_gap});
+    out.send({Role::kCollector, index}, DemandInterest{leading, source.has_gap, silent});
   }
   return next_sweep_;
 }

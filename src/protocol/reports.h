@@ -31,6 +31,7 @@ struct Reports {
 // Collector to host, about once a period, to show that it is alive.
 struct ReportsHeard {
   std::optional<ReplicaId> leader;  // The replica that last told the collector that it leads.
+  bool cut_off = false;             // No leader has lately said that it hears this collector.
 };
 
 // A row as a collector or a replica keeps it.
@@ -65,6 +66,7 @@ struct DemandUpdate {
 struct DemandInterest {
   bool leading = false;  // The leader gets changes at once, and the others once a period.
   bool wants_whole = false;
+  bool unheard = false;  // The collector's updates are not arriving.
 };
 
 }  // namespace heliostat
