@@ -68,3 +68,18 @@ is 44 ms on streams and 46 on datagrams, and needs went unmet in four runs again
 runs had a long tail in the report and plan step, of up to 216 ms at p99. The next guess was that a late answer made hosts
 change collectors and pay for a handshake. Five times the patience (the last row) did not cure it. The causes lay in
 [TCP's timers](transport.md#stalls-under-packet-loss), on connections that both variants share.
+
+## A collector that has lost only the leader
+
+Such a collector went on answering its hosts, so they stayed, and were stale for as long as the fault lasted.
+
+| Option | Why or why not |
+|---|---|
+| The collector stops answering | Not built. With no leader at all, every host would move from collector to collector, and the standbys would go cold |
+| Its hosts report straight to the leader | Not built. They may not know who leads, and the leader's load would grow with hosts |
+| **It says so, and its hosts look for one that does not** | Kept |
+
+The leader's heartbeat says whether it hears the collector, so a loss in either direction counts. A host asks another collector
+with an empty report. It moves only if its own is still cut off a heartbeat later, since a new leader may reach the other first.
+It asks the same three in turn, so that a long outage of the replicas does not connect every host to every collector. If all three
+are cut off too, it stays stale. In virtual time, with the defaults, the hosts are fresh again within 0.4 s of the cut.

@@ -29,7 +29,8 @@ class Collector final : public Node {
         boot_(boot.incarnation),
         rows_(site.fabric.tors),
         passed_on_(site.fabric.tors),
-        hosts_(site.layout.hosts) {}
+        hosts_(site.layout.hosts),
+        heard_by_leader_at_(boot.now) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     std::visit(Overloaded{
@@ -102,7 +103,7 @@ class Collector final : public Node {
     if (!reports.rows.empty()) host.heard_at = now;
     if (now >= host.answered_at + control_.report_period * 3 / 4) {
       host.answered_at = now;
-      out.send(node_of(id), ReportsHeard{leader_});
+      out.send(node_of(id), ReportsHeard{leader_, cut_off(now)});
     }
     for_each_ahead<kRowsAhead>(
         reports.rows, [&](const RowView& row) { passed_on_[row.src].prefetch(); },
@@ -127,6 +128,7 @@ class Collector final : public Node {
   void subscribe(Time now, NodeId replica, const DemandInterest& interest) {
     if (leader_ == ReplicaId(replica.index)) leader_.reset();
     if (interest.leading) leader_ = ReplicaId(replica.index);
+    if (interest.leading && !interest.unheard) heard_by_leader_at_ = now;
     const auto [entry, is_new] = feeds_.try_emplace(replica, rows_.size());
     Feed& feed = entry->second;
     feed.asked_at = now;
@@ -137,6 +139,11 @@ class Collector final : public Node {
     for (const TorId tor : rows_.ids()) {
       if (rows_[tor].heard_at != kLongAgo) feed.changed.add(tor);
     }
+  }
+
+  // A replica's heartbeats fall on its report periods, and so may be one late.
+  [[nodiscard]] bool cut_off(Time now) const {
+    return now > heard_by_leader_at_ + control_.quiet_after + control_.report_period;
   }
 
   void send(Time now, NodeId replica, Feed& feed, Outbox& out) {
@@ -179,6 +186,7 @@ class Collector final : public Node {
   IdVector<HostId, Host> hosts_;
   std::map<NodeId, Feed> feeds_;
   std::optional<ReplicaId> leader_;
+  Time heard_by_leader_at_;
   std::uint64_t taken_ = 0;
   std::uint64_t changes_ = 0;
 };

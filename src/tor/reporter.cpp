@@ -6,6 +6,8 @@ namespace {
 constexpr std::size_t kRowsPerSlice = 64;
 constexpr Duration kTryHomeEvery = 1s;
 constexpr Duration kMostExtraPatience = 1s;
+// With no leader at all, every host searches, and each collector that it asks costs a connection.
+constexpr std::size_t kMostSearched = 3;
 
 // How long a collector may stay silent. It answers once a period.
 Duration patience(const ControlSettings& control) {
@@ -35,11 +37,36 @@ Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter&
       give_up_at_(boot.now + patience(control_)) {}
 
 void Reporter::heard_by(Time now, std::uint32_t collector, const ReportsHeard& heard) {
-  if (collector == home_ && collector_ != home_) move_to(now, home_);
-  if (collector != collector_) return;
+  if (collector == home_ && collector_ != home_ && !(heard.cut_off && connected_)) move_to(now, home_);
+  if (collector != collector_) {
+    if (search_ && !search_->found && !heard.cut_off) {
+      search_->found = collector;
+      search_->found_at = now;
+    }
+    return;
+  }
   connected_ = true;
   if (control_.urgent_to_leader) leader_ = heard.leader;
   give_up_at_ = now + patience(control_);
+  consider_leaving(now, heard.cut_off);
+}
+
+void Reporter::consider_leaving(Time now, bool cut_off) {
+  if (!cut_off) return search_.reset();
+  if (!search_) search_ = Search{.ask_at = now};
+  // A new leader may just have reached the other first.
+  if (!search_->found || now < search_->found_at + control_.heartbeat()) return;
+  move_to(now, *search_->found);
+  connected_ = true;
+}
+
+void Reporter::search(Time now, Outbox& out) {
+  const std::size_t collectors = site_.layout.collectors;
+  if (!search_ || search_->found || now < search_->ask_at || collectors == 1) return;
+  const std::size_t nth = (host_.value / collectors) + (search_->asked++ % kMostSearched);
+  send({}, static_cast<std::uint32_t>((collector_ + 1 + (nth % (collectors - 1))) % collectors), out);
+  search_->pause = std::min(search_->pause + patience(control_), kTryHomeEvery);
+  search_->ask_at = now + search_->pause;
 }
 
 void Reporter::disconnected(Time now, std::uint32_t collector) {
@@ -48,6 +75,7 @@ void Reporter::disconnected(Time now, std::uint32_t collector) {
 
 void Reporter::move_to(Time now, std::uint32_t collector) {
   collector_ = collector;
+  search_.reset();
   told_others_ = ++stamp_.sequence;  // A number that no collector has heard.
   // Each move may cost a handshake, so a host that no collector answers slows down.
   extra_patience_ = connected_ ? 0s : std::min(2 * extra_patience_ + patience(control_), kMostExtraPatience);
@@ -72,6 +100,7 @@ Time Reporter::advance(Time now, Outbox& out) {
     try_home_at_ = now + kTryHomeEvery;
     send({}, home_, out);
   }
+  search(now, out);
   const bool has_changes = control_.urgent_reports && !in_rounds_ && !meter_.changed().empty();
   if (has_changes && now >= changes_due_) {
     report_changes(now, out);

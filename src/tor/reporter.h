@@ -6,7 +6,7 @@
 namespace heliostat {
 
 // Sends a host's demand rows to a collector, each period and whenever a need changes, and moves to another
-// collector when its own fails.
+// collector when its own fails, or has lost the leader and the other has not.
 class Reporter {
  public:
   // The arguments outlive this.
@@ -19,6 +19,17 @@ class Reporter {
   [[nodiscard]] bool connected() const { return connected_; }
 
  private:
+  // While our collector is cut off from the leader, the search for one that is not.
+  struct Search {
+    Time ask_at;
+    Duration pause{};
+    std::size_t asked = 0;
+    std::optional<std::uint32_t> found;
+    Time found_at;
+  };
+
+  void consider_leaving(Time now, bool cut_off);
+  void search(Time now, Outbox& out);
   [[nodiscard]] std::uint32_t next_collector() const;
   void move_to(Time now, std::uint32_t collector);
   void report_periodic(Time now, Outbox& out);
@@ -45,6 +56,7 @@ class Reporter {
   Time give_up_at_;
   Duration extra_patience_{};
   Time try_home_at_ = kLongAgo;
+  std::optional<Search> search_;
 };
 
 }  // namespace heliostat
