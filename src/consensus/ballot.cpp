@@ -1,6 +1,12 @@
 #include "consensus/ballot.h"
 
 namespace heliostat {
+namespace {
+
+bool is_granted(const Ballot::Vote& vote) { return vote.verdict == Verdict::kGranted; }
+bool is_any_vote(const Ballot::Vote& /*vote*/) { return true; }
+
+}  // namespace
 
 std::string name_replicas(ReplicaSet set) {
   auto ids = set.ids();
@@ -12,17 +18,15 @@ void Ballot::forget_before(Time time) {
 }
 
 template <class Test>
-ReplicaSet Ballot::voters_where(Test test) const {
+ReplicaSet Ballot::anyone_where(Test test) const {
   ReplicaSet set;
   for (const auto& [id, vote] : votes_) {
     if (test(vote)) set.add(id);
   }
-  return set & members_.electorate();
+  return set;
 }
 
-ReplicaSet Ballot::granted() const {
-  return voters_where([](const Vote& vote) { return vote.verdict == Verdict::kGranted; });
-}
+ReplicaSet Ballot::granted() const { return voters_where(is_granted); }
 
 ReplicaSet Ballot::with(Standing standing) const {
   return voters_where([&](const Vote& vote) { return vote.standing == standing; });
@@ -50,7 +54,34 @@ bool Ballot::won_by_majority() const {
 bool Ballot::won_unanimously() const {
   const Waiver leave = waiver();
   const ReplicaSet missing = members_.electorate() - granted() - leave.gone;
+  if (!blocking_outsiders().empty()) return false;
   return missing.empty() && !granted().empty() && (leave.given || !too_damaged());
+}
+
+// One voter with a current cluster file is enough.
+ReplicaSet Ballot::outsiders() const {
+  ReplicaSet in_service = known_outsiders_;
+  for (const auto& [id, vote] : votes_) {
+    if (members_.electorate().has(id)) in_service = in_service | vote.in_service;
+  }
+  return in_service - members_.electorate();
+}
+
+// If this membership has ended, at least half of its voters stored that, and have lost it since. For them to
+// be a minority, more replicas than that must be sound, and each objects. The first to have been added may
+// not know enough to, but only if growth took the loss of every voter here. spec/members.pml checks the sum.
+std::size_t Ballot::most_holdouts() const {
+  const std::size_t voters = members_.electorate().size();
+  return std::min((voters + 1) / 2, voters - 1);
+}
+
+ReplicaSet Ballot::blocking_outsiders() const {
+  const ReplicaSet holdouts = outsiders() - anyone_where(is_granted);
+  return holdouts.size() > most_holdouts() ? holdouts - waiver().gone : ReplicaSet();
+}
+
+ReplicaSet Ballot::audience() const {
+  return members_.electorate() | (outsiders().size() > most_holdouts() ? outsiders() : ReplicaSet());
 }
 
 Incarnations Ballot::backers() const {
@@ -70,8 +101,28 @@ Membership Ballot::members_after() const {
   return after.settled(gone);
 }
 
+std::string Ballot::explain_outsiders(ReplicaSet blocking) const {
+  const ReplicaSet silent = blocking - anyone_where(is_any_vote);
+  const std::string doubt = fmt::format(
+      "the cluster file has more controllers in service than {}, so the members may have changed since this "
+      "log was written",
+      name_replicas(members_.electorate()));
+  if (silent.empty()) {
+    return fmt::format(
+        "{0}, and a newer log on {1} says so: ask there. If that log is one that a forced resume gave up, "
+        "set `spare = true` for its controller in the cluster file on every controller's machine",
+        doubt, name_replicas(blocking));
+  }
+  auto gone = (silent | waiver().gone).ids();
+  return fmt::format(
+      "{0}. Start or reconnect {1}. For any that was removed or never added, set `spare = true` in the "
+      "cluster file on every controller's machine instead. Failing both, force a resume (`heliostat "
+      "replica force-resume {2}`), which may lose committed schedules",
+      doubt, name_replicas(silent), fmt::join(gone.begin(), gone.end(), " "));
+}
+
 std::string Ballot::explain() const {
-  const ReplicaSet heard = voters_where([](const Vote&) { return true; });
+  const ReplicaSet heard = voters_where(is_any_vote);
   const ReplicaSet silent = members_.electorate() - heard;
   const ReplicaSet led = voters_where([](const Vote& vote) { return vote.verdict == Verdict::kHasLeader; });
   if (!led.empty()) {
@@ -86,7 +137,10 @@ std::string Ballot::explain() const {
         "files, or force a resume (`heliostat replica force-resume`) to go on with what is left",
         name_replicas(with(Standing::kDamaged)));
   }
-  if (silent.empty() || members_.has_majority(with(Standing::kTrusted))) return "an election is under way";
+  const bool by_majority = members_.has_majority(with(Standing::kTrusted));
+  if (!by_majority && (silent - waiver().gone).empty() && !blocking_outsiders().empty())
+    return explain_outsiders(blocking_outsiders());
+  if (silent.empty() || by_majority) return "an election is under way";
 
   const std::string remedy = fmt::format(
       "Start or reconnect {}; if that can never be done, force a resume (`heliostat replica force-resume`), "

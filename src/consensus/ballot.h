@@ -14,6 +14,9 @@ using Incarnations = std::array<Incarnation, kMaxReplicas>;
 // A trusted candidate wins with a majority of trusted voters. Any candidate wins with all the voters: then
 // the log of every replica has been compared with its own, so one sound disk among those that acknowledged an
 // entry is enough to keep it. During a change of voters, both rules cover the former voters too.
+//
+// All of those voters may have been left behind by a larger membership, which is among the controllers that
+// the cluster file has in service. So a unanimous election also limits how many of these outsiders hold out.
 class Ballot {
  public:
   struct Vote {
@@ -22,15 +25,22 @@ class Ballot {
     Incarnation voter;
     Waiver waiver;
     Time at;
+    ReplicaSet in_service;
   };
 
-  Ballot(Membership members, Standing candidate) : members_(members), candidate_(candidate) {}
+  // The votes may name more outsiders than those known at the start.
+  Ballot(Membership members, Standing candidate, ReplicaSet outsiders = {})
+      : members_(members), candidate_(candidate), known_outsiders_(outsiders) {}
 
   void record(ReplicaId from, const Vote& vote) { votes_[from] = vote; }
   void forget_before(Time time);
 
   [[nodiscard]] bool won() const { return won_by_majority() || won_unanimously(); }
   [[nodiscard]] bool won_by_majority() const;
+  // The controllers in service beyond the electorate.
+  [[nodiscard]] ReplicaSet outsiders() const;
+  // The electorate, and the outsiders if there are enough of them to matter.
+  [[nodiscard]] ReplicaSet audience() const;
   // The incarnation of each voter that granted its vote, and 0 for the rest.
   [[nodiscard]] Incarnations backers() const;
   // The membership for the winner to start with: without any voters that it had to do without.
@@ -40,15 +50,24 @@ class Ballot {
 
  private:
   template <class Test>
-  [[nodiscard]] ReplicaSet voters_where(Test test) const;
+  [[nodiscard]] ReplicaSet anyone_where(Test test) const;
+  template <class Test>
+  [[nodiscard]] ReplicaSet voters_where(Test test) const {
+    return anyone_where(test) & members_.electorate();
+  }
   [[nodiscard]] ReplicaSet granted() const;
   [[nodiscard]] ReplicaSet with(Standing standing) const;
   [[nodiscard]] Waiver waiver() const;
   [[nodiscard]] bool too_damaged() const;
   [[nodiscard]] bool won_unanimously() const;
+  [[nodiscard]] std::size_t most_holdouts() const;
+  // The outsiders that have not granted their vote, if they are too many. Otherwise none.
+  [[nodiscard]] ReplicaSet blocking_outsiders() const;
+  [[nodiscard]] std::string explain_outsiders(ReplicaSet blocking) const;
 
   Membership members_;
   Standing candidate_;
+  ReplicaSet known_outsiders_;
   std::map<ReplicaId, Vote> votes_;
 };
 

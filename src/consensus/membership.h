@@ -51,6 +51,8 @@ struct Membership {
   std::uint8_t unaware_among = 0;  // The fewest voters of those memberships; 0 if nobody is unaware.
 
   [[nodiscard]] ReplicaSet electorate() const { return voters | former; }
+  // These are known to have been the voters, even if this entry never commits.
+  [[nodiscard]] ReplicaSet proven_voters() const { return former.empty() ? voters : former; }
   [[nodiscard]] ReplicaSet all() const { return electorate() | learners; }
   [[nodiscard]] std::size_t majority() const { return voters.majority(); }
   [[nodiscard]] bool has_majority(ReplicaSet set) const {

@@ -24,16 +24,17 @@ std::size_t log_file_bytes(const ConsensusSettings& settings) {
 }  // namespace
 
 Result<Raft> Raft::open(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation, Time now,
-                        const DiskImage& disk) {
+                        const DiskImage& disk, ReplicaSet in_service) {
   Recovered recovered = HELIO_TRY(recover(disk, {.voters = ReplicaSet::first(settings.replicas)}));
-  return Raft(settings, self, incarnation, now, std::move(recovered), disk);
+  return Raft(settings, self, incarnation, now, std::move(recovered), disk, in_service);
 }
 
 Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation, Time now,
-           Recovered recovered, const DiskImage& disk)
+           Recovered recovered, const DiskImage& disk, ReplicaSet in_service)
     : self_(self),
       incarnation_(incarnation),
       standing_(recovered.damage.empty() ? Standing::kRestarted : Standing::kDamaged),
+      in_service_(in_service),
       term_(recovered.term),
       vote_(Vote{self, incarnation}),  // Votes are not stored: the stored term counts as voted in.
       storage_(recovered, disk, log_file_bytes(settings)),
@@ -52,7 +53,8 @@ Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarn
 void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   if (failure_ || from == self_ || !IdLimits::allows(from)) return;
   pacer_.advance(now);
-  peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now()};
+  peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now(),
+                        message.in_service};
   if (message.term < term_ && message.receiver == incarnation_) pacer_.heard_from_earlier_term();
   observe_term(message.term);
   const bool for_this_boot_and_term = message.receiver == incarnation_ && message.term == term_;
@@ -137,7 +139,7 @@ RaftOutput Raft::take_output() {
 void Raft::flush_storage() { storage_.flush(term_, standing_ == Standing::kDamaged, log_, out_.disk); }
 
 void Raft::send(ReplicaId to, Incarnation receiver, RaftMessage::Body body) {
-  out_.messages.push_back({to, {term_, incarnation_, receiver, standing_, std::move(body)}});
+  out_.messages.push_back({to, {term_, incarnation_, receiver, standing_, std::move(body), in_service_}});
 }
 
 void Raft::fail(std::string why) {
@@ -154,13 +156,16 @@ std::optional<ReplicaId> Raft::leader() const {
   return std::nullopt;
 }
 
+Raft::Peer Raft::peer(ReplicaId id) const {
+  return id == self_ ? Peer{incarnation_, trusted(), pacer_.now(), in_service_} : peers_[id.value];
+}
+
 std::vector<MemberView> Raft::members() const {
   const Membership members = log_.members();
   std::vector<MemberView> views;
   const ReplicaSet leaving = leading() ? committed_members().all() : ReplicaSet();
   for (const ReplicaId id : (members.all() | leaving).ids()) {
-    const Peer peer = id == self_ ? Peer{incarnation_, trusted(), pacer_.now()} : peers_[id.value];
-    views.push_back({id, members.voters.has(id), peer.trusted, peer.heard_at >= pacer_.recently()});
+    views.push_back({id, members.voters.has(id), peer(id).trusted, peer(id).heard_at >= pacer_.recently()});
   }
   return views;
 }

@@ -7,6 +7,9 @@
 // A replica cannot tell that its disk is old, so after a boot its votes and acknowledgements count toward no
 // majority. It is trusted again once it has stored an entry that the leader appended after hearing its new
 // incarnation, and committed without it. When too few are trusted for that, an election needs every voter.
+//
+// The controllers in service are those that the cluster file does not call spare. They are known apart from
+// the disk, and only they become voters, so they bound any membership that an old disk has not heard of.
 #pragma once
 
 #include <optional>
@@ -48,8 +51,9 @@ class Raft {
  public:
   // Fails only on a disk of an unknown format version.
   static Result<Raft> open(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation,
-                           Time now, const DiskImage& disk);
+                           Time now, const DiskImage& disk, ReplicaSet in_service);
 
+  void set_in_service(ReplicaSet in_service) { in_service_ = in_service; }
   void receive(Time now, ReplicaId from, RaftMessage message);
   void disk_done(Time now, const DiskDone& done);
   // A hint that the peer's process died. If it led, an election starts at once.
@@ -82,7 +86,8 @@ class Raft {
   // when committed_members() shows it. A leader that removes itself then steps down.
   Result<> add_member(ReplicaId id);
   Result<> remove_member(ReplicaId id);
-  // Lets the other replicas elect a leader without `gone`, which it then removes. May lose committed entries.
+  // Lets the other replicas elect a leader without `gone`, which it then removes if they are members. May
+  // lose committed entries.
   Result<> force_resume(const std::vector<ReplicaId>& gone);
 
   // True once this replica leads and has applied an entry of its own term, and so every earlier one.
@@ -99,6 +104,9 @@ class Raft {
   [[nodiscard]] std::string why_unavailable() const;
   // Why no learner may become a voter, and what would fix it. Empty if none is held back.
   [[nodiscard]] std::string why_learner_waits() const;
+  // Which of these, or of the running voters, one of their cluster files calls spare, and what would fix
+  // it. Empty if none. Only a leader hears every voter.
+  [[nodiscard]] std::string why_not_in_service(ReplicaSet newcomers = {}) const;
   // Set once the replica cannot go on, as after a failed write. It then does nothing more.
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
@@ -107,6 +115,7 @@ class Raft {
     Incarnation incarnation;
     bool trusted = false;
     Time heard_at = kLongAgo;
+    ReplicaSet in_service;
   };
   // This replica's dealings with the leader of its term.
   struct Following {
@@ -126,7 +135,7 @@ class Raft {
   };
 
   Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation, Time now,
-       Recovered recovered, const DiskImage& disk);
+       Recovered recovered, const DiskImage& disk, ReplicaSet in_service);
 
   // raft.cpp
   void enter_term(Token term);
@@ -135,6 +144,8 @@ class Raft {
   void send(ReplicaId to, Incarnation receiver, RaftMessage::Body body);
   void note(std::string text) { out_.notes.push_back(std::move(text)); }
   void fail(std::string why);
+  // As last heard. It may be this replica.
+  [[nodiscard]] Peer peer(ReplicaId id) const;
 
   // raft_election.cpp
   void campaign();
@@ -147,6 +158,7 @@ class Raft {
   void count_votes();
   void wait_for_turn(Duration delay);
   [[nodiscard]] Verdict judge(ReplicaId from, Token term, const VoteRequest& request) const;
+  [[nodiscard]] Verdict judge_from_outside(LogPosition last, ReplicaSet electorate) const;
   [[nodiscard]] bool may_campaign() const;
   [[nodiscard]] Ballot::Vote own_vote() const;
 
@@ -174,6 +186,7 @@ class Raft {
   ReplicaId self_;
   Incarnation incarnation_;
   Standing standing_;
+  ReplicaSet in_service_;
   Token term_;
   std::optional<Vote> vote_;
   Storage storage_;

@@ -8,7 +8,7 @@ namespace heliostat {
 bool Raft::may_campaign() const { return log_.voters_from(commit_).has(self_); }
 
 Ballot::Vote Raft::own_vote() const {
-  return {Verdict::kGranted, standing_, incarnation_, waiver_, pacer_.now()};
+  return {Verdict::kGranted, standing_, incarnation_, waiver_, pacer_.now(), in_service_};
 }
 
 // Candidates take turns in order of id, the trusted ones first, so that votes rarely split.
@@ -43,8 +43,12 @@ void Raft::campaign() {
 }
 
 void Raft::ask_for_votes() {
-  for (const ReplicaId id : (log_.members().electorate() - ReplicaSet::of(self_)).ids()) {
-    send(id, peers_[id.value].incarnation, VoteRequest{trial_.has_value(), log_.last()});
+  const Ballot& ballot = trial_ ? *trial_ : *election_;
+  const ReplicaSet electorate = log_.members().electorate();
+  for (const ReplicaId id : (ballot.audience() - ReplicaSet::of(self_)).ids()) {
+    VoteRequest request{trial_.has_value(), log_.last()};
+    if (!electorate.has(id)) request.outside_of = electorate;
+    send(id, peers_[id.value].incarnation, request);
   }
   broadcast_at_ = pacer_.now() + pacer_.heartbeat();
 }
@@ -61,7 +65,18 @@ Verdict Raft::judge(ReplicaId from, Token term, const VoteRequest& request) cons
   return request.last < log_.last() ? Verdict::kLogBehind : Verdict::kGranted;
 }
 
+// A longer log alone is no objection: a learner may hold entries that died with their leader.
+Verdict Raft::judge_from_outside(LogPosition last, ReplicaSet electorate) const {
+  const bool outgrown = last < log_.last() && !(log_.members().proven_voters() - electorate).empty();
+  return outgrown ? Verdict::kLogBehind : Verdict::kGranted;
+}
+
 void Raft::on_vote_request(ReplicaId from, const RaftMessage& message, const VoteRequest& request) {
+  if (request.outside_of) {
+    return send(
+        from, message.sender,
+        VoteReply{request.trial, message.term, judge_from_outside(request.last, *request.outside_of)});
+  }
   const Verdict verdict = judge(from, message.term, request);
   if (verdict == Verdict::kGranted && !request.trial) {
     vote_ = Vote{from, message.sender, true};
@@ -113,9 +128,12 @@ void Raft::on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteR
   if (!ballot || reply.asked_in != term_) return;
   // An untrusted voter must have been up since before the election began. Otherwise an earlier incarnation
   // could have voted in a later term, after the other voters answered, and nobody would report that term.
-  const bool up_throughout = message.sender == electorate_[from.value];
+  // An outsider vouches only for the log.
+  const bool up_throughout =
+      message.sender == electorate_[from.value] || !log_.members().electorate().has(from);
   if (!reply.trial && message.standing != Standing::kTrusted && !up_throughout) return;
-  ballot->record(from, {reply.verdict, message.standing, message.sender, reply.waiver, pacer_.now()});
+  ballot->record(from, {reply.verdict, message.standing, message.sender, reply.waiver, pacer_.now(),
+                        message.in_service});
   count_votes();
 }
 
@@ -123,9 +141,10 @@ void Raft::count_votes() {
   if (election_ && election_->won()) return take_office(Ballot(*election_));
   if (!trial_ || !trial_->won() || lets_rival_stand_first()) return;
   electorate_ = trial_->backers();
+  const ReplicaSet outsiders = trial_->outsiders();
   enter_term(term_.next());
   vote_ = Vote{self_, incarnation_, true};
-  election_.emplace(log_.members(), standing_);
+  election_.emplace(log_.members(), standing_, outsiders);
   wait_for_turn(pacer_.loyalty());
   ask_for_votes();
 }
@@ -136,9 +155,9 @@ Result<> Raft::force_resume(const std::vector<ReplicaId>& gone) {
   if (!may_campaign()) return failed("this replica is not a voter: ask one that is");
   Waiver waiver{.given = true};
   for (const ReplicaId id : gone) {
-    if (!IdLimits::allows(id) || !log_.members().all().has(id))
+    if (!IdLimits::allows(id) || !(log_.members().all() | in_service_).has(id))
       return bad_input("replica {} is not a member", id);
-    if (id == self_ || peers_[id.value].heard_at >= pacer_.recently()) {
+    if (peer(id).heard_at >= pacer_.recently()) {
       return failed("replica {} is not gone: it has just been heard from", id);
     }
     waiver.gone.add(id);

@@ -22,7 +22,7 @@ Result<> Raft::add_member(ReplicaId id) {
   Membership members = log_.members();
   if (members.voters.has(id)) return {};
   const bool any_silent = std::ranges::any_of(members.unaware.ids(), [&](ReplicaId each) {
-    return each != id && each != self_ && peers_[each.value].heard_at < pacer_.recently();
+    return each != id && peer(each).heard_at < pacer_.recently();
   });
   if (!members.may_grow() && any_silent) return failed("{}", why_growth_waits(id, members));
   if (members.learners.has(id)) return {};
@@ -45,7 +45,8 @@ void Raft::promote_learner() {
     Membership members = log_.members();
     members.voters.add(id);
     members.learners = members.learners - ReplicaSet::of(id);
-    if (leadership_->caught_up(id, log_) && change_members(members)) return;
+    const bool ready = leadership_->caught_up(id, log_) && why_not_in_service(ReplicaSet::of(id)).empty();
+    if (ready && change_members(members)) return;
   }
 }
 
@@ -84,8 +85,30 @@ Membership Raft::committed_members() const {
 
 std::string Raft::why_learner_waits() const {
   const Membership members = log_.members();
-  if (members.learners.empty() || members.may_grow()) return "";
+  if (members.learners.empty()) return "";
+  if (members.may_grow()) return why_not_in_service(members.learners);
   return why_growth_waits(*members.learners.ids().begin(), members);
+}
+
+// A dead voter neither has to be in service nor to agree, or it could not be replaced.
+std::string Raft::why_not_in_service(ReplicaSet newcomers) const {
+  ReplicaSet running;
+  for (const ReplicaId id : (log_.members().voters | newcomers).ids()) {
+    if (peer(id).heard_at >= pacer_.recently()) running.add(id);
+  }
+  ReplicaSet spare;
+  ReplicaSet outdated;
+  for (const ReplicaId id : running.ids()) {
+    const ReplicaSet missing = (running | newcomers) - peer(id).in_service;
+    spare = spare | missing;
+    if (!missing.empty()) outdated.add(id);
+  }
+  if (spare.empty()) return "";
+  return fmt::format(
+      "the cluster file that {0} read{1} has {2} as spare, and a spare may not vote, or old disks could "
+      "bring an earlier membership back. Remove that `spare = true` on every controller's machine; none "
+      "needs a restart",
+      name_replicas(outdated), outdated.size() == 1 ? "s" : "", name_replicas(spare));
 }
 
 }  // namespace heliostat

@@ -65,6 +65,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   }
 
   void disk_done(Time now, const DiskDone& done) override { raft_.disk_done(now, done); }
+  void set_in_service(ReplicaSet in_service) override { raft_.set_in_service(in_service); }
 
   Time tick(Time now, Outbox& out) override {
     turn_ = {now, &out};
@@ -171,6 +172,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
         .leading = leads(),
         .refusal = facts.halted.empty() ? raft_.why_unavailable() : halt_refusal(facts.halted),
         .learner_waits = raft_.why_learner_waits(),
+        .spare_voters = raft_.why_not_in_service(),
         .epoch = facts.epoch,
         .paused = facts.paused,
         .pins = facts.pins.size()};
@@ -215,7 +217,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
 Result<std::unique_ptr<Node>> make_controller(const Site& site, ReplicaId id, const Boot& boot,
                                               PlannerMaker planners) {
-  Raft raft = HELIO_TRY(Raft::open(site.fabric.consensus, id, boot.incarnation, boot.now, boot.disk));
+  const ConsensusSettings& settings = site.fabric.consensus;
+  const ReplicaSet in_service = boot.in_service.value_or(ReplicaSet::first(settings.replicas));
+  Raft raft = HELIO_TRY(Raft::open(settings, id, boot.incarnation, boot.now, boot.disk, in_service));
   return std::make_unique<Controller>(site, id, boot.incarnation, std::move(raft), std::move(planners));
 }
 

@@ -124,7 +124,7 @@ Json status_json(const Site& site, std::span<const NodeId> replicas, const Surve
   });
   const bool serving = std::ranges::all_of(best.switches, &SwitchView::serving);
   return {{"healthy", refusal.empty() && in_step && serving && missing.empty() && stale.empty() &&
-                          dark_link_packets == 0},
+                          dark_link_packets == 0 && best.spare_voters.empty()},
           {"accepting_schedules", refusal.empty()},
           {"refusal", refusal},
           {"leader", best.leading ? Json(best.replica.value) : Json()},
@@ -140,6 +140,7 @@ Json status_json(const Site& site, std::span<const NodeId> replicas, const Surve
           {"dark_link_packets", dark_link_packets},
           {"replicas", std::move(members)},
           {"learner_waits", best.learner_waits},
+          {"spare_voters", best.spare_voters},
           {"switches", switches_json(best, survey)},
           {"missing", std::move(missing)},
           {"stale", std::move(stale)},
@@ -174,6 +175,7 @@ std::string status_text(const Json& status) {
     line("Replicas", fmt::format("{}; term {}, epoch {}", fmt::join(replicas, ", "), number(status, "term"),
                                  number(status, "epoch")));
     if (const std::string why = status.at("learner_waits"); !why.empty()) line("Learner", "WAITING: " + why);
+    if (const std::string why = status.at("spare_voters"); !why.empty()) line("Voters", "SPARE: " + why);
     line("Planning",
          fmt::format("{}{}; {} pins, {} schedule steps and {} target changes left",
                      status.at("policy").get<std::string>(),

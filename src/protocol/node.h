@@ -64,6 +64,8 @@ class Node {
   // A hint that the connection to a peer broke, as when its process dies. A silent failure gives none.
   virtual void disconnected(Time /*now*/, NodeId /*peer*/) {}
   virtual void disk_done(Time /*now*/, const DiskDone& /*done*/) {}
+  // The cluster file has changed; see Boot::in_service.
+  virtual void set_in_service(ReplicaSet /*in_service*/) {}
   // Returns when to tick next. A time not after `now` means as soon as waiting input has been handed over.
   virtual Time tick(Time now, Outbox& out) = 0;
 
@@ -94,6 +96,9 @@ struct Boot {
   Time now;
   Incarnation incarnation;  // Also seeds the node's randomness.
   DiskImage disk;           // Controllers only.
+  // The controllers that the cluster file does not call spare. Unless given, the first members, as in a new
+  // file.
+  std::optional<ReplicaSet> in_service;
 };
 
 }  // namespace heliostat

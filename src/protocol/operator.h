@@ -90,6 +90,7 @@ struct ControllerStatus {
   bool leading = false;
   std::string refusal;        // Why new schedules are refused, and what would fix it. Empty if they are not.
   std::string learner_waits;  // The same for a learner that may not become a voter.
+  std::string spare_voters;   // The same for running voters that a cluster file calls spare.
   Epoch epoch;
   bool paused = false;
   std::uint64_t pins = 0;

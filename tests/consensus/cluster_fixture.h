@@ -7,10 +7,9 @@
 namespace heliostat {
 
 // A settled cluster that replica 0 leads. The test fails if the referee sees a breach.
-template <std::size_t kReplicas>
-class ClusterOf : public testing::Test, public Cluster {
+class SettledCluster : public testing::Test, public Cluster {
  protected:
-  ClusterOf() : Cluster({.replicas = kReplicas, .snapshot_every_kib = 64}) {}
+  explicit SettledCluster(std::size_t replicas) : Cluster({.replicas = replicas, .snapshot_every_kib = 64}) {}
 
   void SetUp() override {
     ASSERT_TRUE(settle());
@@ -39,6 +38,12 @@ class ClusterOf : public testing::Test, public Cluster {
     for (int i = 0; i < count; ++i)
       ASSERT_TRUE(commit(fmt::format("{:<1024}", now().time_since_epoch().count())));
   }
+};
+
+template <std::size_t kReplicas, class Base = SettledCluster>
+class ClusterOf : public Base {
+ protected:
+  ClusterOf() : Base(kReplicas) {}
 };
 
 using Single = ClusterOf<1>;

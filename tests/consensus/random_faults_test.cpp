@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "consensus/cluster.h"
+#include "consensus/version_one.h"
 
 namespace heliostat {
 namespace {
@@ -11,11 +12,23 @@ namespace {
 constexpr int kMachines = 7;
 constexpr int kShards = 4;
 
+enum class Past : std::uint8_t {
+  kNone,
+  kOutgrown,  // The cluster more than doubles during the storm, while its files are edited one by one.
+  kUpgraded,  // Version 0.1.0 replaced a dead minority, and added two more.
+};
+
+std::size_t draw_first_members(Random& random, Past past) {
+  if (past == Past::kOutgrown) return std::array<std::size_t, 4>{1, 1, 2, 3}[random.below(4)];
+  if (past == Past::kUpgraded) return random.chance(0.5) ? 3 : 5;
+  return std::array<std::size_t, 8>{1, 2, 3, 3, 3, 4, 5, 5}[random.below(8)];
+}
+
 class Storm {
  public:
-  explicit Storm(std::uint64_t seed)
+  explicit Storm(std::uint64_t seed, Past past = Past::kNone)
       : random_(seed),
-        smallest_membership_(std::array<std::size_t, 8>{1, 2, 3, 3, 3, 4, 5, 5}[random_.below(8)]),
+        smallest_membership_(draw_first_members(random_, past)),
         cluster_({.replicas = smallest_membership_, .snapshot_every_kib = 1 + random_.below(8)}, seed),
         changes_members_(random_.chance(0.4)),
         machines_(changes_members_ ? kMachines : smallest_membership_),
@@ -29,6 +42,8 @@ class Storm {
       if (random_.chance(straggle)) delays.push_back(random_.between(1ms, 300ms));
       return delays;
     };
+    if (past == Past::kOutgrown) plan_growth();
+    if (past == Past::kUpgraded) upgrade();
   }
 
   // Returns what went wrong, if anything did.
@@ -37,6 +52,7 @@ class Storm {
     const Time end = cluster_.now() + 1200ms;
     for (Time next_fault; cluster_.now() < end; cluster_.run_for(random_.between(0ms, 6ms))) {
       for (int id = 0; id < static_cast<int>(machines_); ++id) use(id);
+      if (!eras_.empty()) grow_and_go_back();
       if (cluster_.now() < next_fault) continue;
       strike();
       next_fault = cluster_.now() + random_.between(0ms, 2 * mean_gap_);
@@ -52,6 +68,69 @@ class Storm {
     Raft::Ticket ticket;
     Token committed_before;
   };
+
+  // The disks of a membership's voters, as they were while it lasted.
+  using Era = std::map<int, DiskImage>;
+
+  void plan_growth() {
+    for (int id = 0; id < static_cast<int>(smallest_membership_); ++id)
+      eras_[ReplicaSet::first(smallest_membership_).bits][id] = {};
+    grow_to_ = random_.between(2 * static_cast<int>(smallest_membership_) + 1, kMachines);
+    machines_ = grow_to_;
+    mean_gap_ *= 3;
+    cluster_.edits_files = false;
+    revive();
+  }
+
+  // The members all come up once under the new version, as an upgrade has them do.
+  void upgrade() {
+    const ReplicaSet first = ReplicaSet::first(smallest_membership_);
+    const ReplicaSet dead = first - ReplicaSet::first(first.majority());
+    machines_ = first.size() + dead.size() + 2;
+    const ReplicaSet voters = ReplicaSet::first(machines_) - dead;
+    for (const ReplicaId id : first.ids()) eras_[first.bits][id.value] = version_one_disk({first});
+    for (const ReplicaId id : dead.ids()) {
+      cluster_.crash(id.value);
+      cluster_.machine(id.value).disk = version_one_disk({first});
+    }
+    for (const ReplicaId id : voters.ids())
+      cluster_.restart_with(id.value, version_one_disk({first, voters}));
+    cluster_.referee.require(cluster_.settle(20s), "no leader after the upgrade");
+    smallest_membership_ = voters.size();
+    never_told_ = dead;
+  }
+
+  void grow_and_go_back() {
+    if (random_.chance(0.3)) cluster_.set_in_service(any(), ReplicaSet::first(machines_));
+    if (cluster_.leader() >= 0) {
+      const ReplicaSet voters = cluster_.raft(cluster_.leader()).committed_members().voters;
+      // Nobody is removed until the growth is over, so the voters are never again fewer than this.
+      smallest_membership_ = std::max(smallest_membership_, std::min(voters.size(), grow_to_));
+      for (const ReplicaId id : voters.ids()) eras_[voters.bits][id.value] = cluster_.machine(id.value).disk;
+      if (smallest_membership_ < grow_to_)
+        cluster_.with(cluster_.leader(),
+                      [&](Raft& raft) { std::ignore = raft.add_member(ReplicaId(any())); });
+    }
+    if (random_.chance(0.03))
+      go_back(std::next(eras_.begin(), random_.between(0, std::ssize(eras_) - 1))->second);
+  }
+
+  // Those that were never told of its end keep their disks.
+  void go_back(const Era& era) {
+    ReplicaSet lost = lost_;
+    std::vector<int> side;
+    for (const int id : era | std::views::keys) {
+      if (!never_told_.has(ReplicaId(id))) lost.add(ReplicaId(id));
+      side.push_back(id);
+    }
+    if (2 * lost.size() >= smallest_membership_) return;
+    lost_ = lost;
+    cluster_.notes.emplace_back("an earlier membership is back");
+    cluster_.heal();
+    if (random_.chance(0.7)) cluster_.isolate(side);
+    for (const auto& [id, disk] : era)
+      never_told_.has(ReplicaId(id)) ? cluster_.restart(id) : cluster_.restart_with(id, disk);
+  }
 
   int any() { return static_cast<int>(random_.below(machines_)); }
   int victim() { return cluster_.leader() >= 0 && random_.chance(0.4) ? cluster_.leader() : any(); }
@@ -169,13 +248,14 @@ class Storm {
     cluster_.with(cluster_.leader(), [&](Raft& raft) {
       const auto voters =
           static_cast<std::size_t>(std::ranges::count(raft.members(), true, &MemberView::voter));
-      const bool remove = voters > smallest_membership_ && random_.chance(0.6);
+      const bool remove = voters > std::max(smallest_membership_, grow_to_) && random_.chance(0.6);
       std::ignore = remove ? raft.remove_member(ReplicaId(victim())) : raft.add_member(ReplicaId(any()));
     });
   }
 
   void converge() {
     cluster_.network = nullptr;
+    if (!cluster_.edits_files) cluster_.set_in_service(ReplicaSet::first(machines_));
     cluster_.heal();
     revive();
     for (int id = 0; id < static_cast<int>(machines_); ++id) cluster_.machine(id).sync = 500us;
@@ -200,8 +280,11 @@ class Storm {
   std::size_t machines_;
   Duration mean_gap_;
   ReplicaSet lost_;
-  std::array<DiskImage, kMachines> backups_;
-  std::array<std::optional<Read>, kMachines> reads_;
+  std::size_t grow_to_ = 0;
+  ReplicaSet never_told_;
+  std::map<std::uint16_t, Era> eras_;  // By the bits of their voters.
+  std::array<DiskImage, kMaxReplicas> backups_;
+  std::array<std::optional<Read>, kMaxReplicas> reads_;
   std::size_t proposals_ = 0;
 };
 
@@ -210,16 +293,20 @@ std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
   return text != nullptr ? std::stoull(text) : otherwise;
 }
 
-class RandomFaults : public testing::TestWithParam<int> {};
-
-TEST_P(RandomFaults, KeepSafetyAndConvergeAfterHealing) {
+void run_shard(int shard, Past past) {
   const std::uint64_t first = from_environment("HELIOSTAT_RAFT_FIRST_SEED", 0);
   const std::uint64_t count = from_environment("HELIOSTAT_RAFT_SEEDS", 3000);
-  for (std::uint64_t seed = first + GetParam(); seed < first + count; seed += kShards) {
-    Storm storm(seed);
+  for (std::uint64_t seed = first + shard; seed < first + count; seed += kShards) {
+    Storm storm(seed, past);
     ASSERT_EQ(storm.run(), "") << fmt::format("{}\nseed {}", fmt::join(storm.cluster().notes, "\n"), seed);
   }
 }
+
+class RandomFaults : public testing::TestWithParam<int> {};
+
+TEST_P(RandomFaults, KeepSafetyAndConvergeAfterHealing) { run_shard(GetParam(), Past::kNone); }
+TEST_P(RandomFaults, DoSoInAClusterThatMoreThanDoubles) { run_shard(GetParam(), Past::kOutgrown); }
+TEST_P(RandomFaults, DoSoAfterAnUpgradeFromVersionOne) { run_shard(GetParam(), Past::kUpgraded); }
 INSTANTIATE_TEST_SUITE_P(Shard, RandomFaults, testing::Range(0, kShards));
 
 TEST(Storms, ReachTheRarePaths) {
@@ -235,6 +322,18 @@ TEST(Storms, ReachTheRarePaths) {
   for (const char* path : {"unanimously", "from a snapshot", "disk is damaged", "learning:", "was removed",
                            "no longer answers", "has begun"}) {
     EXPECT_NE(notes.find(path), std::string::npos) << path;
+  }
+}
+
+TEST(Storms, BringEarlierMembershipsBack) {
+  for (const Past past : {Past::kOutgrown, Past::kUpgraded}) {
+    int reached = 0;
+    for (std::uint64_t seed = 0; seed < 100; ++seed) {
+      Storm storm(seed, past);
+      storm.run();
+      reached += std::ranges::count(storm.cluster().notes, "an earlier membership is back") > 0 ? 1 : 0;
+    }
+    EXPECT_GT(reached, 30);
   }
 }
 

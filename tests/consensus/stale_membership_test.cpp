@@ -1,46 +1,13 @@
 // Replicas that go back to an earlier membership, or never left it, must not elect a leader among themselves.
-#include "consensus/cluster_fixture.h"
+#include "consensus/changing_cluster.h"
 
 namespace heliostat {
 namespace {
 
-using testing::Contains;
 using testing::HasSubstr;
 
-class StaleMembership : public ClusterOf<3> {
+class StaleMembership : public ClusterOf<3, ChangingCluster> {
  protected:
-  // These return the refusal, or nothing.
-  std::string grow(int id) {
-    start(id);
-    return change([=](Raft& raft) { return raft.add_member(ReplicaId(id)); });
-  }
-  std::string shrink(int id) {
-    return change([=](Raft& raft) { return raft.remove_member(ReplicaId(id)); });
-  }
-  std::string change(const std::function<Result<>(Raft&)>& command) {
-    const std::string refusal = ask(leader(), command);
-    run_for(200ms);
-    return refusal;
-  }
-
-  std::size_t voters() { return raft(leader()).committed_members().voters.size(); }
-
-  // Cuts these replicas off, and restarts each with the disk given.
-  void expect_no_leader_among(const std::map<int, DiskImage>& disks) {
-    std::vector<int> side;
-    std::ranges::copy(disks | std::views::keys, std::back_inserter(side));
-    heal();
-    isolate(side);
-    for (const auto& [id, disk] : disks) restart_with(id, disk);
-    const auto lacks_it = [&](int id) {
-      return raft(id).leading() && std::ranges::count(history(id).payloads, "kept") == 0;
-    };
-    EXPECT_FALSE(run_until([&] { return std::ranges::any_of(side, lacks_it); }, 2s));
-    heal();
-    ASSERT_TRUE(settle());
-    EXPECT_THAT(history(leader()).payloads, Contains("kept"));
-  }
-
   // Loses every append to `deaf` from the first that makes `id` a voter.
   void hide_promotion(int id, ReplicaSet deaf) {
     network = [=, this, seen = false](int, int to, const RaftMessage& message) mutable {

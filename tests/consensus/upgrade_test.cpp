@@ -1,24 +1,11 @@
 // Folders of format version 1, laid out here byte by byte.
 #include <gtest/gtest.h>
-#include <xxhash.h>
 
 #include "consensus/cluster.h"
-#include "consensus/disk_format.h"
+#include "consensus/version_one.h"
 
 namespace heliostat {
 namespace {
-
-std::string little_endian(std::uint64_t value, std::size_t bytes = 8) {
-  std::string text;
-  for (std::size_t i = 0; i < bytes; ++i) text += static_cast<char>(value >> (8 * i));
-  return text;
-}
-
-std::string v1_frame(std::uint64_t generation, const std::string& body) {
-  const std::string rest =
-      little_endian(1, 4) + little_endian(body.size(), 4) + little_endian(generation) + body;
-  return "HELIOLOG" + little_endian(XXH3_64bits(rest.data(), rest.size())) + rest;
-}
 
 TEST(Upgrade, ResumesFromVersionOneAndThenFromWhatItWrote) {
   const std::string term = little_endian(4);

@@ -1,5 +1,7 @@
 """The operator's commands on a small live cluster: 3 replicas, 2 spares, and demand-aware spines 6 and 7."""
 
+import re
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -163,6 +165,35 @@ def test_a_fifth_replica_waits_for_one_that_missed_the_fourth(heliostat, rig):
     rig.start(f"controller:{dead}")
     status = rig.healthy()
     assert (len(status["replicas"]), status["learner_waits"]) == (5, "")
+
+
+def test_a_spare_is_added_only_once_the_replicas_own_file_has_it_in_service(heliostat, rig, tmp_path):
+    copy = shutil.copytree(rig.folder, tmp_path / "copy", ignore=shutil.ignore_patterns("data"))
+    rig.start("controller:3")
+    refusal = heliostat("replica", "add", 3, "--cluster", copy, status=1).stderr
+    assert "has replica 3 as spare" in refusal and "on every controller's machine" in refusal
+    assert set(states(rig.healthy())) == {0, 1, 2}
+
+    first_file = (rig.folder / "cluster.toml").read_text()
+    shutil.copy(copy / "cluster.toml", rig.folder)
+    heliostat("replica", "add", 3)
+    assert set(states(rig.healthy())) == {0, 1, 2, 3}
+
+    (rig.folder / "cluster.toml").write_text(first_file)
+    assert not rig.status_when(lambda status: "has replica 3 as spare" in status["spare_voters"])["healthy"]
+    assert "Remove that `spare = true`" in heliostat("status").stdout
+
+
+def test_a_replica_left_alone_resumes_once_the_file_calls_the_others_spare(heliostat, rig):
+    for gone in [1, 2]:
+        heliostat("replica", "remove", gone)
+    rig.kill("controller:0", "controller:1", "controller:2")
+    rig.start("controller:0")
+    rig.status_when(lambda status: "Start or reconnect replicas 1, 2" in status["refusal"])
+
+    file = rig.folder / "cluster.toml"
+    file.write_text(re.sub(r'("controller:[12]")', r"\1, spare = true", file.read_text()))
+    assert set(states(rig.healthy())) == {0}
 
 
 def test_adding_a_replica_that_is_not_running_can_be_taken_back(heliostat, rig):

@@ -1,7 +1,5 @@
 #include "faults/clients.h"
 
-#include "faults/scenario.h"
-
 namespace heliostat::faults {
 namespace {
 
@@ -10,14 +8,15 @@ constexpr std::size_t kFewestVoters = 3;
 
 }  // namespace
 
-Operator::Operator(const Site& site, const LogCheck& log, const History& history, Random& random,
-                   Time stop_at)
+Operator::Operator(const Site& site, Staffing staffing, const LogCheck& log, const History& history,
+                   Random& random, Time stop_at)
     : site_(site),
+      staffing_(staffing),
       log_(log),
       history_(history),
       random_(random),
       stop_at_(stop_at),
-      longest_rest_(random.chance(0.5) ? 10ms : 150ms),
+      longest_rest_(staffing.outgrows || random.chance(0.5) ? 10ms : 150ms),
       changes_members_(random.chance(0.4)) {}
 
 void Operator::receive(Time now, NodeId /*from*/, Message message, Outbox& /*out*/) {
@@ -39,7 +38,7 @@ Time Operator::tick(Time now, Outbox& out) {
   if (!request_ && now < stop_at_)
     start(draw_request(), std::min(stop_at_, now + random_.between(5ms, 200ms)));
   if (request_) {
-    const ReplicaId any(random_.below(site_.fabric.consensus.replicas + kSpareReplicas));
+    const ReplicaId any(random_.below(staffing_.controllers));
     out.send(node_of(leader_ && random_.chance(0.7) ? *leader_ : any), *request_);
   }
   return act_at_ = now + kRepeatAfter;
@@ -75,6 +74,9 @@ bool Operator::spare_pins() {
 }
 
 decltype(OperatorRequest::body) Operator::draw_request() {
+  const ReplicaSet to_add = ReplicaSet::first(staffing_.controllers) - log_.members().all() - removed_;
+  if (staffing_.outgrows && !to_add.empty() && random_.chance(0.8))
+    return ChangeMembers{*to_add.ids().begin(), true};
   if (changes_members_ && random_.chance(0.4)) return draw_membership_change();
   if (random_.chance(0.5)) return draw_schedule();
   if (random_.chance(0.4)) return SetPaused{random_.chance(0.2)};
@@ -109,7 +111,7 @@ Circuit Operator::draw_circuit() {
 }
 
 decltype(OperatorRequest::body) Operator::draw_membership_change() {
-  const ReplicaId replica(random_.below(site_.fabric.consensus.replicas + kSpareReplicas));
+  const ReplicaId replica(random_.below(staffing_.controllers));
   const Membership& members = log_.members();
   if (!members.all().has(replica)) return ChangeMembers{replica, true};
   // Earlier removals may yet take effect, so each counts against the voters for good.

@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "faults/checks/log_check.h"
+#include "faults/scenario.h"
 
 namespace heliostat::faults {
 
@@ -17,7 +18,8 @@ constexpr NodeId feeder_of(HostId host) { return {Role::kClient, 3U + host.value
 // request, at any replica, until it has a final answer or tires of it.
 class Operator : public Node {
  public:
-  Operator(const Site& site, const LogCheck& log, const History& history, Random& random, Time stop_at);
+  Operator(const Site& site, Staffing staffing, const LogCheck& log, const History& history, Random& random,
+           Time stop_at);
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   Time tick(Time now, Outbox& out) override;
@@ -39,6 +41,7 @@ class Operator : public Node {
   decltype(OperatorRequest::body) draw_membership_change();
 
   const Site& site_;
+  Staffing staffing_;
   const LogCheck& log_;
   const History& history_;
   Random& random_;

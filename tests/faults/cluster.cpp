@@ -18,8 +18,10 @@ SkewedClock draw_clock(Random& random, Time now) {
 
 }  // namespace
 
-Cluster::Cluster(const Site& site, Random& random, const Witnesses& witnesses, Coverage& coverage)
+Cluster::Cluster(const Site& site, std::size_t controllers, Random& random, const Witnesses& witnesses,
+                 Coverage& coverage)
     : site_(site),
+      controllers_(controllers),
       random_(random),
       witnesses_(witnesses),
       weather_(site.fabric.rehearsal, random, witnesses, coverage),
@@ -27,12 +29,15 @@ Cluster::Cluster(const Site& site, Random& random, const Witnesses& witnesses, C
 
 void Cluster::boot() {
   for (const auto& [role, count] :
-       {std::pair{Role::kController, site_.fabric.consensus.replicas + kSpareReplicas},
-        std::pair{Role::kCollector, site_.layout.collectors},
+       {std::pair{Role::kController, controllers_}, std::pair{Role::kCollector, site_.layout.collectors},
         std::pair{Role::kSwitch, site_.fabric.spine_count()}, std::pair{Role::kTor, site_.layout.hosts}}) {
     for (std::uint32_t index = 0; index < count; ++index) {
       const NodeId id = nodes_.emplace_back(role, index);
-      add_watched(id, [this, id](const Boot& boot) { return make_node(site_, id, boot); });
+      add_watched(id, [this, id](Boot boot) {
+        boot.in_service =
+            ReplicaSet::first(outdated_.contains(id) ? site_.fabric.consensus.replicas : controllers_);
+        return make_node(site_, id, boot);
+      });
     }
   }
 }
@@ -45,6 +50,11 @@ void Cluster::add_watched(NodeId id, NodeFactory factory) {
     boot.now = clock.own_time(boot.now);
     return std::make_unique<WatchedNode>(site_, life, HELIO_TRY(factory(std::move(boot))), clock, witnesses_);
   });
+}
+
+void Cluster::update_file(NodeId id) {
+  outdated_.erase(id);
+  if (watched(id) != nullptr) watched(id)->set_in_service(ReplicaSet::first(controllers_));
 }
 
 void Cluster::kill(NodeId id) {

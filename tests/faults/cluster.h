@@ -11,9 +11,13 @@ namespace heliostat::faults {
 class Cluster {
  public:
   // `site` and the others outlive it.
-  Cluster(const Site& site, Random& random, const Witnesses& witnesses, Coverage& coverage);
+  Cluster(const Site& site, std::size_t controllers, Random& random, const Witnesses& witnesses,
+          Coverage& coverage);
 
-  // Boots every node, the spare replicas too.
+  // Before boot(): until update_file(), this controller's cluster file has only the first members in service.
+  void start_with_first_file(NodeId id) { outdated_.insert(id); }
+  void update_file(NodeId id);
+  // Boots every node, the controllers that are not members too.
   void boot();
   // Adds a client that is watched and has a skewed clock, like the nodes.
   void add_watched(NodeId id, NodeFactory factory);
@@ -30,6 +34,7 @@ class Cluster {
 
   [[nodiscard]] Simulator& simulator() { return simulator_; }
   [[nodiscard]] const Site& site() const { return site_; }
+  [[nodiscard]] std::size_t controllers() const { return controllers_; }
   [[nodiscard]] const std::vector<NodeId>& nodes() const { return nodes_; }
   // Neither dead nor paused.
   [[nodiscard]] bool is_present(NodeId id) const {
@@ -46,12 +51,14 @@ class Cluster {
   void upset(NodeId id);
 
   const Site& site_;
+  std::size_t controllers_;
   Random& random_;
   const Witnesses& witnesses_;
   Weather weather_;
   Simulator simulator_;
   std::vector<NodeId> nodes_;
   NodeSet paused_;
+  NodeSet outdated_;
   Time paths_calm_since_ = Simulator::kStart;
 };
 

@@ -138,15 +138,63 @@ void Nemesis::kill(NodeId victim, Time until) {
   at(until, [this, victim] { cluster_.revive(victim); });
 }
 
-void Nemesis::lose_disk(NodeId victim, Time until) {
-  kill(victim, until);
+bool Nemesis::may_lose_data(const NodeSet& victims) {
   std::erase_if(amnesiacs_, [&](const auto& entry) {
     return log_.committed() >= entry.second && cluster_.is_present(entry.first) &&
            log_.has_stored(ReplicaId(entry.first.index), log_.committed());
   });
-  if (amnesiacs_.size() + (amnesiacs_.contains(victim) ? 0 : 1) > (log_.members().voters.size() - 1) / 2)
-    return;
-  amnesiacs_[victim] = log_.committed() + 1;
+  NodeSet all = victims;
+  for (const NodeId id : amnesiacs_ | std::views::keys) all.insert(id);
+  if (all.size() > (log_.members().voters.size() - 1) / 2) return false;
+  for (const NodeId id : victims) amnesiacs_[id] = log_.committed() + 1;
+  return true;
+}
+
+void Nemesis::hunt_earlier_memberships() {
+  const Duration latest_edit = draw_from(random_, std::array{0ms, 0ms, 40ms, 400ms});
+  for (const ReplicaId id : id_range<ReplicaId>(0, cluster_.controllers())) {
+    cluster_.start_with_first_file(node_of(id));
+    at(now() + random_.between(0ms, latest_edit), [this, id] { cluster_.update_file(node_of(id)); });
+  }
+  for (const ReplicaId id : log_.members().voters.ids()) eras_[log_.members().voters.bits][node_of(id)] = {};
+  at(now() + 1ms, [this] { hunt(); });
+}
+
+void Nemesis::hunt() {
+  if (now() >= heal_at_) return;
+  at(now() + random_.between(1ms, 6ms), [this] { hunt(); });
+  const ReplicaSet voters = log_.members().voters;
+  for (const ReplicaId id : voters.ids()) {
+    if (!eras_[voters.bits].contains(node_of(id)) || random_.chance(0.3))
+      eras_[voters.bits][node_of(id)] = cluster_.simulator().disk(node_of(id));
+  }
+  if (random_.chance(0.15))
+    send_back(std::next(eras_.begin(), random_.between(0, std::ssize(eras_) - 1))->second);
+}
+
+void Nemesis::send_back(const Era& era) {
+  const auto keys = era | std::views::keys;
+  const NodeSet victims(keys.begin(), keys.end());
+  if (!may_lose_data(victims)) return;
+  ++coverage_.rare[Rare::kMembershipSentBack];
+  const Time until = std::min(heal_at_, now() + random_.between(20ms, 200ms));
+  // They may be cut off from nothing, from the other replicas, or from the switches too.
+  const std::size_t reach = random_.below(3);
+  const NodeSet beyond = all_where([&](NodeId id) {
+    return !victims.contains(id) && reach > 0 && (reach > 1 || id.role == Role::kController);
+  });
+  cut(victims, beyond, until, false);
+  cut(beyond, victims, until, false);
+  for (const auto& [victim, disk] : era) {
+    diary_.push_back({now(), victim, "FAULT goes back to an earlier membership"});
+    kill(victim, now() + random_.between(0ms, 5ms));
+    cluster_.simulator().replace_disk(victim, disk);
+  }
+}
+
+void Nemesis::lose_disk(NodeId victim, Time until) {
+  kill(victim, until);
+  if (!may_lose_data({victim})) return;
   const std::vector<DiskImage>& copies = old_disks_[victim];
   const bool empty = copies.empty() || random_.chance(0.3);
   ++coverage_.rare[empty ? Rare::kEmptyDisk : Rare::kOldDisk];

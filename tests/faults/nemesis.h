@@ -45,6 +45,10 @@ class Nemesis : public Witness {
   void sent(Time now, Life from, NodeId to, const Message& message) override;
   void received(Time now, Life to, NodeId from, const Message& message) override;
 
+  // Before the cluster boots. Has the cluster files edited late, and one by one; and whenever all the voters
+  // of an earlier membership are a minority, may send them back to it together.
+  void hunt_earlier_memberships();
+
   // Does what is due, and returns when more is. By `heal_at` everything has been undone.
   Time act();
   [[nodiscard]] const std::vector<Note>& diary() const { return diary_; }
@@ -55,7 +59,14 @@ class Nemesis : public Witness {
     Harm harm;
   };
 
+  // The disks of a membership's voters, as they were while it lasted.
+  using Era = std::map<NodeId, DiskImage>;
+
   void draw_fault();
+  void hunt();
+  void send_back(const Era& era);
+  // Counts these as without their data, unless that would make more than a minority.
+  bool may_lose_data(const NodeSet& victims);
   void watch(Time now, NodeId from, NodeId to, const Message& message);
   void trip(Time now, const Tripwire& wire, NodeId from, NodeId to);
   void strike(Harm harm, NodeId victim);
@@ -94,6 +105,7 @@ class Nemesis : public Witness {
   std::map<NodeId, std::vector<DiskImage>> old_disks_;
   // Replicas that have lost data, each with the first entry that was not committed at the time.
   std::map<NodeId, LogIndex> amnesiacs_;
+  std::map<std::uint16_t, Era> eras_;  // By the bits of their voters.
   std::vector<Note> diary_;
 };
 

@@ -36,6 +36,13 @@ Fabric draw_fabric(Random& random) {
   return *std::move(checked);
 }
 
+Staffing draw_staffing(Random& random, bool outgrows, Fabric& fabric) {
+  std::size_t& first = fabric.consensus.replicas;
+  if (!outgrows) return {first + 2};
+  first = draw_from(random, std::array<std::size_t, 4>{1, 1, 2, 3});
+  return {2 * first + 1 + random.below(2), true};
+}
+
 Layout draw_layout(Random& random, const Fabric& fabric) {
   return {.tors = fabric.tors, .hosts = static_cast<std::size_t>(random.between(3, 4)), .collectors = 2};
 }

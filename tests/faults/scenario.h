@@ -13,11 +13,18 @@ namespace heliostat::faults {
 // From the first boot. Traffic starts, then faults strike until everything is healed and traffic ends.
 inline constexpr Duration kTrafficStarts = 20ms;
 inline constexpr Duration kHealing = 500ms;
-// Beyond those of the first membership, for an operator to add.
-inline constexpr std::size_t kSpareReplicas = 2;
+
+// The controllers beyond those of the first membership are for an operator to add.
+struct Staffing {
+  std::size_t controllers = 0;
+  // The operator adds them all as fast as it can, which more than doubles the voters.
+  bool outgrows = false;
+};
 
 // Leases and timeouts are short, so that many of them pass within a seed.
 Fabric draw_fabric(Random& random);
+// If the cluster outgrows its first members, this draws their number again.
+Staffing draw_staffing(Random& random, bool outgrows, Fabric& fabric);
 Layout draw_layout(Random& random, const Fabric& fabric);
 // Hot spots that come and go, over a background of spread traffic and flows.
 std::vector<TraceRow> draw_traffic(Random& random, const Fabric& fabric);

@@ -20,14 +20,16 @@ namespace {
 constexpr Time kHealAt = Simulator::kStart + kHealing;
 constexpr Duration kTimeToConverge = 1s;
 constexpr std::uint64_t kReplayEvery = 32;
+constexpr std::uint64_t kOutgrowEvery = 4;
 
 class Trial {
  public:
-  Trial(Random& random, const Site& site, Coverage& coverage)
+  Trial(Random& random, const Site& site, Staffing staffing, Coverage& coverage)
       : random_(random),
         site_(site),
+        staffing_(staffing),
         coverage_(coverage),
-        cluster_(site, random, witnesses_, coverage),
+        cluster_(site, staffing.controllers, random, witnesses_, coverage),
         history_(site),
         log_(site.fabric.consensus.replicas, history_, coverage),
         circuits_(site, coverage),
@@ -39,6 +41,7 @@ class Trial {
     for (Witness* witness : std::initializer_list<Witness*>{&history_, &log_, &circuits_, &epochs_,
                                                             &majority_, &bytes_, &convergence_, &nemesis_})
       witnesses_.join(*witness);
+    if (staffing.outgrows) nemesis_.hunt_earlier_memberships();
   }
 
   // Makes print_story() tell of every rollout.
@@ -87,7 +90,7 @@ class Trial {
       return std::make_unique<ReachabilityCheck>(cluster_, random_, coverage_);
     });
     simulator().add(kOperator, [this](const Boot&) {
-      return std::make_unique<Operator>(site_, log_, history_, random_, kHealAt);
+      return std::make_unique<Operator>(site_, staffing_, log_, history_, random_, kHealAt);
     });
     operator_ = dynamic_cast<Operator*>(simulator().node(kOperator));
   }
@@ -128,6 +131,7 @@ class Trial {
 
   Random& random_;
   const Site& site_;
+  Staffing staffing_;
   Coverage& coverage_;
   Witnesses witnesses_;
   Cluster cluster_;
@@ -145,12 +149,13 @@ class Trial {
 };
 
 // The digest of the run, or what it broke.
-Result<std::uint64_t> run_once(std::uint64_t seed, bool verbose, Coverage& coverage) {
+Result<std::uint64_t> run_once(std::uint64_t seed, bool outgrows, bool verbose, Coverage& coverage) {
   Random random(seed);
-  const Fabric fabric = draw_fabric(random);
+  Fabric fabric = draw_fabric(random);
+  const Staffing staffing = draw_staffing(random, outgrows, fabric);
   Site site(fabric, draw_layout(random, fabric));
   site.virtual_time = true;
-  Trial trial(random, site, coverage);
+  Trial trial(random, site, staffing, coverage);
   if (verbose) trial.narrate();
   Result<std::uint64_t> outcome;
   try {
@@ -164,16 +169,23 @@ Result<std::uint64_t> run_once(std::uint64_t seed, bool verbose, Coverage& cover
   return outcome;
 }
 
-}  // namespace
-
-std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
-  const Result<std::uint64_t> digest = run_once(seed, verbose, coverage);
+std::string run_trial(std::uint64_t seed, bool outgrows, bool verbose, Coverage& coverage) {
+  const Result<std::uint64_t> digest = run_once(seed, outgrows, verbose, coverage);
   if (!digest) return digest.error().message;
   if (seed % kReplayEvery != 0) return {};
   ++coverage.rare[Rare::kReplayed];
   Coverage uncounted;
-  if (run_once(seed, false, uncounted).value_or(0) == *digest) return {};
+  if (run_once(seed, outgrows, false, uncounted).value_or(0) == *digest) return {};
   return fmt::format("[{}] a second run had another digest", name_of(Check::kReplay));
+}
+
+}  // namespace
+
+std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
+  std::string broken = run_trial(seed, false, verbose, coverage);
+  if (!broken.empty() || seed % kOutgrowEvery != 0) return broken;
+  broken = run_trial(seed, true, verbose, coverage);
+  return broken.empty() ? broken : broken + ", in the seed's second trial";
 }
 
 }  // namespace heliostat::faults

@@ -22,6 +22,7 @@ class WatchedNode : public Node {
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override { inner_->disconnected(clock_.own_time(now), peer); }
   void disk_done(Time now, const DiskDone& done) override { inner_->disk_done(clock_.own_time(now), done); }
+  void set_in_service(ReplicaSet in_service) override { inner_->set_in_service(in_service); }
   Time tick(Time now, Outbox& out) override;
   [[nodiscard]] std::optional<Error> failure() const override { return inner_->failure(); }
 

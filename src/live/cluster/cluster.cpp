@@ -66,6 +66,15 @@ std::vector<Member> read_members(const TomlValue& list) {
   return members;
 }
 
+void read_roster(const TomlValue& root, Roster& roster) {
+  std::int64_t version = 0;
+  root["version"].required().read(version, kClusterFileVersion, kClusterFileVersion);
+  root["listen"].read(roster.listen);
+  root["local_sockets"].read(roster.local_sockets);
+  root["packet_budget"].read(roster.packet_budget, 0, kMaxPacketBudget);
+  roster.members = read_members(root["nodes"].required());
+}
+
 void check_counts(const Roster& roster, const Fabric& fabric, const TomlValue& list) {
   const auto require = [&](Role role, std::size_t fewest, std::size_t most) {
     const std::size_t count = roster.count(role);
@@ -131,6 +140,14 @@ std::vector<NodeId> Roster::working_nodes(std::optional<std::string_view> host) 
   return nodes;
 }
 
+ReplicaSet Roster::in_service() const {
+  ReplicaSet set;
+  for (const NodeId id : working_nodes()) {
+    if (id.role == Role::kController && id.index < kMaxReplicas) set.add(ReplicaId(id.index));
+  }
+  return set;
+}
+
 std::optional<NodeId> parse_node_name(std::string_view name) {
   const std::size_t colon = name.find(':');
   const Result<Role> role = parse_enum<Role>(name.substr(0, colon));
@@ -159,12 +176,7 @@ Result<Cluster> load_cluster(const fs::path& path) {
   cluster.folder = HELIO_TRY(find_cluster_folder(path));
   const TomlFile file = HELIO_TRY(TomlFile::load(file_of(path)));
   const TomlValue root = file.root();
-  std::int64_t version = 0;
-  root["version"].required().read(version, kClusterFileVersion, kClusterFileVersion);
-  root["listen"].read(cluster.listen);
-  root["local_sockets"].read(cluster.local_sockets);
-  root["packet_budget"].read(cluster.packet_budget, 0, kMaxPacketBudget);
-  cluster.members = read_members(root["nodes"].required());
+  read_roster(root, cluster);
   HELIO_TRY(file.finish());
 
   Fabric fabric = HELIO_TRY(load_fabric(cluster.folder / Cluster::kFabricFileName));
@@ -173,6 +185,14 @@ Result<Cluster> load_cluster(const fs::path& path) {
   const Layout layout{fabric.tors, cluster.count(Role::kTor), cluster.count(Role::kCollector)};
   cluster.site = std::make_shared<const Site>(std::move(fabric), layout);
   return cluster;
+}
+
+Result<Roster> parse_roster(std::string_view text, std::string name) {
+  const TomlFile file = HELIO_TRY(TomlFile::parse(text, std::move(name)));
+  Roster roster;
+  read_roster(file.root(), roster);
+  HELIO_TRY(file.finish());
+  return roster;
 }
 
 Result<Cluster> create_cluster(const fs::path& folder, const Fabric& fabric, const Roster& roster) {

@@ -14,7 +14,7 @@ struct Member {
   NodeId id;
   Address address;
   std::uint16_t http_port = 0;  // On the same host. 0 means none.
-  bool spare = false;           // A place for a controller that supervisors do not start.
+  bool spare = false;  // A place for a controller that supervisors do not start. It cannot become a voter.
 };
 
 inline constexpr std::int64_t kMaxPacketBudget = 100'000'000;
@@ -35,6 +35,8 @@ struct Roster {
   [[nodiscard]] Result<std::string> machine_named(std::string_view name) const;
   // All but the spares; or only those on one host.
   [[nodiscard]] std::vector<NodeId> working_nodes(std::optional<std::string_view> host = {}) const;
+  // The controllers that are not spare.
+  [[nodiscard]] ReplicaSet in_service() const;
 };
 
 // A cluster's folder, loaded. Immutable, so threads may share one.
@@ -56,6 +58,8 @@ std::optional<NodeId> parse_node_name(std::string_view name);
 
 // `path` is a cluster's folder, or the cluster file in it.
 Result<Cluster> load_cluster(const std::filesystem::path& path);
+// The text of a cluster file, not checked against any fabric. `name` stands for the file in errors.
+Result<Roster> parse_roster(std::string_view text, std::string name);
 bool cluster_exists(const std::filesystem::path& path);
 Result<std::filesystem::path> find_cluster_folder(const std::filesystem::path& path);
 

@@ -11,11 +11,37 @@ LogCheck::LogCheck(std::size_t replicas, History& history, Coverage& coverage)
 
 void LogCheck::booted(Time /*now*/, Life life, const DiskImage& disk) {
   if (life.node.role != Role::kController) return;
+  lives_[life.node] = life;
   stored_[ReplicaId(life.node.index)] = {};
   for (const auto& [name, file] : disk) learn(ReplicaId(life.node.index), file);
 }
 
-void LogCheck::synced(NodeId node, const DiskOp& op) { learn(ReplicaId(node.index), op.bytes); }
+void LogCheck::synced(NodeId node, const DiskOp& op) {
+  follow_sole_voter(lives_.at(node), op.bytes);
+  learn(ReplicaId(node.index), op.bytes);
+}
+
+void LogCheck::follow_sole_voter(Life writer, std::string_view bytes) {
+  const std::vector<DiskFrame> frames = find_frames("", bytes).value();
+  for (const DiskFrame& frame : frames) {
+    if (frame.generation == 0) continue;
+    const LogRecord record = read_log_record(frame).value();
+    LogPosition previous = record.previous;
+    for (const LogEntry& entry : record.entries) {
+      const RaftMessage unsent{.term = entry.term};
+      const auto* members = std::get_if<Membership>(&entry.content);
+      const bool alone =
+          members != nullptr && members->electorate() == ReplicaSet::of(ReplicaId(writer.node.index));
+      if (alone && !reigns_.contains(entry.term)) reign_of(writer, unsent);
+      const auto reign = reigns_.find(entry.term);
+      const bool leads = reign != reigns_.end() && reign->second.leader == writer;
+      if (leads && alone) reign->second.was_alone = true;
+      if (leads && reign->second.was_alone)
+        appended(writer, unsent, {.previous = previous, .entries = {entry}});
+      previous = {entry.term, previous.index + 1};
+    }
+  }
+}
 
 void LogCheck::learn(ReplicaId replica, std::string_view file) {
   Stored& stored = stored_[replica];

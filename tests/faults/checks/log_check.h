@@ -40,6 +40,7 @@ class LogCheck : public Witness {
     Life leader;
     LogPosition tip;
     std::map<ReplicaId, LogIndex> stored;  // As acknowledged, or for the leader as synced.
+    bool was_alone = false;
   };
   struct Replaced {
     ReplicaSet voters;
@@ -56,6 +57,8 @@ class LogCheck : public Witness {
   };
 
   void learn(ReplicaId replica, std::string_view file);
+  // A sole voter leads without a word to anyone, so its log is taken from its writes.
+  void follow_sole_voter(Life writer, std::string_view bytes);
   Reign& reign_of(Life leader, const RaftMessage& message);
   void appended(Life leader, const RaftMessage& message, const Append& append);
   // Every copy of an entry, sent or stored, must be the same. Returns whether this is the first.
@@ -79,6 +82,7 @@ class LogCheck : public Witness {
   std::map<LogPosition, Entry> entries_;
   std::vector<Committed> committed_;
   std::map<Token, Reign> reigns_;
+  std::map<NodeId, Life> lives_;
   std::map<Life, Token> last_led_;
   std::map<Life, Standing> stood_as_;  // In its last campaign.
   std::map<ReplicaId, Stored> stored_;

@@ -33,7 +33,8 @@ void MajorityCheck::note_term(NodeId node, const Message& message) {
 void MajorityCheck::review(Time now) {
   // A change of members that has not committed yet may have lowered the majority.
   const Membership& members = log_.members();
-  const std::size_t least_majority = std::max<std::size_t>(members.voters.size() - 1, 3) / 2 + 1;
+  const std::size_t voters = members.voters.size();
+  const std::size_t least_majority = std::max(voters - 1, std::min<std::size_t>(voters, 3)) / 2 + 1;
   std::size_t present = 0;
   for (const ReplicaId id : members.all().ids()) present += cluster_.is_present(node_of(id)) ? 1 : 0;
   lost_since_ = present < least_majority ? std::min(lost_since_, now) : kNever;
