@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
+#include "base/search.h"
 
 namespace heliostat {
 namespace {
@@ -46,8 +47,7 @@ std::optional<Duration> TracePlayer::next_due() const {
 
 TracePlayer::Pair& TracePlayer::pair(TorId src, TorId dst) {
   std::vector<Pair>& pairs = source(src).pairs;
-  prefetch(std::span(pairs));  // Or the search would wait for one line after another.
-  const auto found = std::ranges::lower_bound(pairs, dst, {}, &Pair::dst);
+  const auto found = first_from(pairs, dst, &Pair::dst);
   return found != pairs.end() && found->dst == dst ? *found : *pairs.insert(found, {.dst = dst});
 }
 
@@ -98,6 +98,7 @@ void TracePlayer::begin_row(const TraceRow& row) {
 }
 
 void TracePlayer::end_row(const RowEnd& end) {
+  prefetch(std::span(source(end.src).pairs));  // Or the search would wait for one line after another.
   Pair& left = pair(end.src, end.dst);
   const Fine bytes = Fine{end.bytes.value} << kFraction;
   const Fine rate = bytes / end.duration.count();

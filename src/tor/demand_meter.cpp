@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/search.h"
+
 namespace heliostat {
 namespace {
 
@@ -117,7 +119,7 @@ DemandRow DemandMeter::row(Time now, TorId src, const DataPlane& queues) {
 DemandMeter::Pair* DemandMeter::find(TorId src, TorId dst) {
   std::vector<Pair>& pairs = sources_[index(src)].pairs;
   prefetch(std::span(pairs));
-  const auto pair = std::ranges::lower_bound(pairs, dst, {}, &Pair::dst);
+  const auto pair = first_from(pairs, dst, &Pair::dst);
   return pair != pairs.end() && pair->dst == dst ? &*pair : nullptr;
 }
 

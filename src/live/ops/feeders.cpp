@@ -12,19 +12,20 @@ namespace {
 constexpr std::size_t kHostsPerTeam = 4;
 constexpr std::size_t kStretchesAhead = 4;
 
-// Keeps a maker at work in an office, some stretches ahead of those that are taken.
+// Keeps a maker at work on a thread of its own, some stretches ahead of those that are taken. Rates that
+// change every few milliseconds would fill a core if several hosts shared one.
 class MadeAhead {
  public:
-  // The office outlives this.
-  MadeAhead(BackOffice& office, std::shared_ptr<BatchMaker> maker)
-      : office_(office), maker_(std::move(maker)) {}
+  explicit MadeAhead(std::shared_ptr<BatchMaker> maker) : maker_(std::move(maker)) {
+    office_->post([] { set_urgency(Urgency::kBulk); });
+  }
 
   Stretch operator()() {
     while (ordered_.size() <= kStretchesAhead) {
       const auto job =
           std::make_shared<std::packaged_task<Stretch()>>(std::bind_front(&BatchMaker::next_stretch, maker_));
       ordered_.push_back(job->get_future());
-      office_.post([job] { (*job)(); });
+      office_->post([job] { (*job)(); });
     }
     Stretch next = ordered_.front().get();
     ordered_.pop_front();
@@ -32,7 +33,7 @@ class MadeAhead {
   }
 
  private:
-  BackOffice& office_;
+  std::unique_ptr<BackOffice> office_ = std::make_unique<BackOffice>(true);
   std::shared_ptr<BatchMaker> maker_;
   std::list<std::future<Stretch>> ordered_;
 };
@@ -74,18 +75,16 @@ void Feeders::start(Time trace_start) {
 
 void Feeders::feed(const Cluster& cluster, const Trace& trace, Time trace_start, Team& team,
                    Runtime& runtime) {
-  BackOffice office(true);
-  office.post([] { set_urgency(Urgency::kBulk); });
-  set_urgency(Urgency::kControl);
-  keep_to_cores(cores_for(cluster, {Role::kClient}, allowed_cores()).process);
   const Site& site = *cluster.site;
   FeederTeam node;
   for (const HostId host : team.hosts) {
     auto rows = trace.rows(site.layout.first_tor(host), site.layout.end_tor(host));
     node.feeders.emplace_back(site, host,
-                              MadeAhead(office, std::make_shared<BatchMaker>(site, host, std::move(rows))),
+                              MadeAhead(std::make_shared<BatchMaker>(site, host, std::move(rows))),
                               trace_start);
   }
+  set_urgency(Urgency::kControl);
+  keep_to_cores(cores_for(cluster, {Role::kClient}, allowed_cores()).process);  // The makers may use any.
   const Result<> ran = runtime.run(node, [&] {
     const std::lock_guard lock(team.mutex);
     std::ranges::transform(node.feeders, team.totals.begin(), &Feeder::totals);

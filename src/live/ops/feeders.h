@@ -8,8 +8,8 @@
 
 namespace heliostat {
 
-// Feeds a trace to some of a cluster's ToR hosts. A few hosts share two threads: one works their batches out
-// ahead, and the other only sends each when it is due.
+// Feeds a trace to some of a cluster's ToR hosts. Each has a thread that works its batches out ahead, and a
+// few share one that only sends each batch when it is due.
 class Feeders {
  public:
   // The cluster and the trace outlive the feeders.

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/search.h"
 
 namespace heliostat {
 namespace {
@@ -98,7 +99,7 @@ void Sender::paths_changed() {
 
 Bytes Sender::backlog(TorId dst) const {
   if (flows_ == 0 && queued_ == Bytes()) return {};
-  const auto queue = std::ranges::lower_bound(queues_, dst, {}, &SendQueue::dst);
+  const auto queue = first_from(queues_, dst, &SendQueue::dst);
   if (queue == queues_.end() || queue->dst != dst) return {};
   return queue->flows ? queue->queued + std::min(queue->flows->waiting(), kFlowWindow) : queue->queued;
 }
@@ -120,7 +121,7 @@ SendQueue Sender::new_queue(TorId dst) const {
 }
 
 SendQueue* Sender::find_queue(TorId dst) {
-  const auto queue = std::ranges::lower_bound(queues_, dst, {}, &SendQueue::dst);
+  const auto queue = first_from(queues_, dst, &SendQueue::dst);
   return queue != queues_.end() && queue->dst == dst ? &*queue : nullptr;
 }
 
@@ -157,7 +158,7 @@ void Sender::admit(std::span<const ArrivalRun> runs) {
 }
 
 void Sender::admit(Time start, const ArrivalFlow& flow) {
-  auto queue = std::ranges::lower_bound(queues_, flow.dst, {}, &SendQueue::dst);
+  auto queue = first_from(queues_, flow.dst, &SendQueue::dst);
   if (queue == queues_.end() || queue->dst != flow.dst) queue = queues_.insert(queue, new_queue(flow.dst));
   if (!queue->flows) queue->flows = std::make_unique<FlowShare>();
   totals_.accepted += flow.bytes;
