@@ -15,6 +15,7 @@ constexpr std::size_t kBatchItems = 16384;
 
 // A change of less than this part of a link cannot matter much to a circuit, and waits for its step to end.
 constexpr std::int64_t kLargeChangeDivisor = 8;
+constexpr Duration kRestlessFor = 20ms;
 
 }  // namespace
 
@@ -57,11 +58,7 @@ void TracePlayer::play_instant(Duration at, ArrivalBatch& batch) {
     for (const RowEnd& end : row_ends_.take_due()) end_row(end);
   }
   for (; next_row_ && next_row_->start == at; next_row_ = rows_->next()) begin_row(*next_row_);
-  std::erase_if(changed_, [&](const auto& ends) {
-    const Pair& changed = pair(ends.first, ends.second);
-    const Fine change = changed.rate - changed.rate_at_step_start;
-    return change < large_change_ && -change < large_change_;
-  });
+  std::erase_if(changed_, [&](const auto& ends) { return !judge_change(pair(ends.first, ends.second), at); });
   for (const auto& [src, dst] : changed_) notice(src, at, batch);
   changed_.clear();
   for (const TraceRow& row : new_flows_) begin_flow(row, batch);
@@ -73,6 +70,14 @@ void TracePlayer::play_instant(Duration at, ArrivalBatch& batch) {
   for (std::size_t phase = 0; phase < kPhases; ++phase) {
     if (phase_ends_[phase] == at) close_phase(phase, at, batch);
   }
+}
+
+// A ToR averages a rate that keeps swinging, so a further swing can wait unless it doubles or halves the
+// rate.
+bool TracePlayer::judge_change(Pair& changed, Duration at) const {
+  const auto [low, high] = std::minmax(changed.rate, changed.rate_at_step_start);
+  if (high - low < large_change_) return false;
+  return at - std::exchange(changed.swung_at, at) >= kRestlessFor || 2 * low <= high;
 }
 
 void TracePlayer::begin_flow(const TraceRow& row, ArrivalBatch& batch) {

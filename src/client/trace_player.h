@@ -36,6 +36,7 @@ class TracePlayer {
     TorId dst;
     std::uint32_t rows = 0;
     Duration counted_to{};
+    Duration swung_at = -1h;  // The last large change.
     Fine rate = 0;
     Fine rate_at_step_start = 0;
     Fine untold = 0;
@@ -61,6 +62,8 @@ class TracePlayer {
   Source& source(TorId tor) { return sources_[tor.value - first_.value]; }
   Pair& pair(TorId src, TorId dst);
   void play_instant(Duration at, ArrivalBatch& batch);
+  // Notes a change of rate, and returns whether the ToR should hear of it at once.
+  bool judge_change(Pair& changed, Duration at) const;
   void begin_flow(const TraceRow& row, ArrivalBatch& batch);
   void begin_row(const TraceRow& row);
   void end_row(const RowEnd& end);

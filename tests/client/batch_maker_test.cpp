@@ -10,8 +10,8 @@ namespace {
 
 class BatchMakerTest : public testing::Test {
  protected:
-  void offer(Duration start, Duration length, int src, int dst) {
-    rows_.push_back({start, length, gbps(80) * length, rows_.size(), TorId(src), TorId(dst)});
+  void offer(Duration start, Duration length, int src, int dst, Rate rate = gbps(80)) {
+    rows_.push_back({start, length, rate * length, rows_.size(), TorId(src), TorId(dst)});
   }
 
   std::vector<Stretch> make() {
@@ -55,6 +55,22 @@ TEST_F(BatchMakerTest, ManyRowsThatStartTogetherAreToldAfterOneShortStep) {
   const DueBatch first = make().at(0).at(0);
   EXPECT_EQ(first.due, 1h + 30us + site_.fabric.data_plane.short_step());
   EXPECT_EQ(first.batch.steps.size(), 32);
+}
+
+TEST_F(BatchMakerTest, APairThatKeepsSwingingCutsAStepOnlyIfItsRateDoublesOrHalves) {
+  const std::vector<std::pair<Duration, int>> levels{{1ms, 80},   {31ms, 110}, {34ms, 80}, {37ms, 170},
+                                                     {41ms, 130}, {72ms, 100}, {76ms, 0}};
+  for (std::size_t at = 0; at + 1 < levels.size(); ++at)
+    offer(levels[at].first, levels[at + 1].first - levels[at].first, 0, 40, gbps(levels[at].second));
+  std::vector<Duration> cuts;
+  for (const Stretch& stretch : make()) {
+    for (const DueBatch& due : stretch) {
+      for (const ArrivalStep& step : due.batch.steps) {
+        if (step.end - step.start == site_.fabric.data_plane.short_step()) cuts.push_back(step.start);
+      }
+    }
+  }
+  EXPECT_EQ(cuts, (std::vector<Duration>{1ms, 31ms, 37ms, 72ms, 76ms}));
 }
 
 }  // namespace
