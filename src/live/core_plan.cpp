@@ -30,8 +30,8 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
     case Role::kTor:
       return {range(node.index)};
     case Role::kController:
-      return {.process = range(layout.hosts, fabric.consensus.replicas),
-              .loop = range(layout.hosts + (node.index % fabric.consensus.replicas)),
+      return {.loop = range(layout.hosts + (node.index % fabric.consensus.replicas)),
+              .helpers = range(layout.hosts, fabric.consensus.replicas),
               .planner = range(first_switch - 1)};
     case Role::kCollector:
       return {range(first_collector + node.index)};

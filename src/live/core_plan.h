@@ -11,10 +11,10 @@ namespace heliostat {
 
 // An empty list changes nothing.
 struct CoreShare {
-  std::vector<int> process;
-  // A replica's two busiest threads. Otherwise each follower that the leader wakes may take the leader's
-  // core.
-  std::vector<int> loop;
+  std::vector<int> loop;  // For the thread that runs the node.
+  // A replica's other threads. With no cores of their own, each follower that the leader wakes may take the
+  // leader's.
+  std::vector<int> helpers;
   std::vector<int> planner;
 };
 

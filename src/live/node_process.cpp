@@ -37,12 +37,12 @@ Urgency urgency_of(const Fabric& fabric, NodeId id) {
 }
 
 Result<std::unique_ptr<Node>> make_live_node(const Site& site, NodeId id, const Boot& boot,
-                                             const CoreShare& cores, Runtime& runtime) {
+                                             const CoreChoice& planner_cores, Runtime& runtime) {
   if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(runtime.transport(), boot.incarnation);
   if (id.role != Role::kController) return make_node(site, id, boot);
   return make_controller(
       site, ReplicaId(id.index), boot, [&](const Fabric& fabric, const Wiring& wiring, Time now) {
-        return on_own_thread(make_planner(fabric, wiring, now), [&] { runtime.post([] {}); }, cores.planner);
+        return on_own_thread(make_planner(fabric, wiring, now), [&] { runtime.post([] {}); }, planner_cores);
       });
 }
 
@@ -50,8 +50,10 @@ Result<std::unique_ptr<Node>> make_live_node(const Site& site, NodeId id, const 
 
 Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder,
                   const NodeDriver& drive) {
-  const CoreShare cores = cores_for(cluster, id, allowed_cores());
-  keep_to_cores(cores.process);
+  const std::vector<int> all_cores = allowed_cores();
+  const CoreShare cores = cores_for(cluster, id, all_cores);
+  const CoreChoice planner_cores{cores.planner, all_cores};
+  keep_to_cores(cores.helpers);
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, id));
   set_urgency(urgency_of(cluster.site->fabric, id));
   Transport& transport = runtime->transport();
@@ -65,14 +67,14 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   Boot boot{.incarnation = fresh_incarnation(), .in_service = cluster.in_service()};
   if (id.role == Role::kController) boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
   boot.now = clock_now();
-  const std::unique_ptr<Node> node = HELIO_TRY(make_live_node(*cluster.site, id, boot, cores, *runtime));
+  const std::unique_ptr<Node> node = HELIO_TRY(make_live_node(*cluster.site, id, boot, planner_cores, *runtime));
   std::jthread watcher;
   if (id.role == Role::kController) {
     watcher = watch_in_service(cluster, id, [&](ReplicaSet in_service) {
       runtime->post([&node, in_service] { node->set_in_service(in_service); });
     });
   }
-  runtime->post([&] { keep_to_cores(cores.loop); });  // Once the other threads have started.
+  runtime->post([&] { runtime->keep_to({cores.loop, all_cores}); });  // Once the other threads have started.
   return drive(cluster, id, *runtime, *node);
 }
 

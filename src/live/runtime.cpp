@@ -45,7 +45,9 @@ Result<> Runtime::run(Node& node, const std::function<bool()>& done) {
   while (!stopped_) {
     const bool due = tick_at_ <= clock_now();
     if (due) tick();
-    const Time flush_at = transport_->flush(clock_now());
+    const Time now = clock_now();
+    const Time flush_at = transport_->flush(now);
+    cores_.review(now);
     if (std::optional<Error> failure = node.failure()) return std::unexpected(*std::move(failure));
     if (due && done && done()) break;
     loop_.wait(std::min(tick_at_, flush_at));

@@ -16,6 +16,7 @@
 #include "live/net/transport.h"
 #include "live/system/clock.h"
 #include "live/system/event_loop.h"
+#include "live/system/home_cores.h"
 
 namespace heliostat {
 
@@ -32,6 +33,9 @@ class Runtime {
   // Returns once `done` holds after a tick, stop() is called, or the node fails. May be called again, with
   // the same node or another; the connections stay.
   Result<> run(Node& node, const std::function<bool()>& done = nullptr);
+
+  // For the calling thread, which must be the one that runs the node.
+  void keep_to(CoreChoice cores) { cores_ = HomeCores(std::move(cores)); }
 
   // From any thread. The work runs inside run(), where it may use the node, and a tick follows.
   void post(std::function<void()> work);
@@ -52,6 +56,7 @@ class Runtime {
   void tick();
 
   NodeId self_;
+  HomeCores cores_;
   EventLoop loop_;
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<DataFolder> disk_;

@@ -41,7 +41,7 @@ struct News {
 
 class ThreadedPlanner final : public Planner {
  public:
-  ThreadedPlanner(std::unique_ptr<Planner> planner, std::function<void()> wake, std::vector<int> cores)
+  ThreadedPlanner(std::unique_ptr<Planner> planner, std::function<void()> wake, CoreChoice cores)
       : wake_(std::move(wake)),
         planner_(std::move(planner)),
         thread_(&ThreadedPlanner::work, this, std::move(cores)) {}
@@ -152,10 +152,10 @@ class ThreadedPlanner final : public Planner {
     stages_for_targets_ = stages_.size();
   }
 
-  void work(const std::vector<int>& cores) {
-    keep_to_cores(cores);
+  void work(const CoreChoice& cores) {
+    HomeCores home(cores);
     News news;
-    Linger linger(!cores.empty());
+    Linger linger(!cores.home.empty());
     std::unique_lock lock(mutex_);
     while (true) {
       changed_.wait(
@@ -180,6 +180,7 @@ class ThreadedPlanner final : public Planner {
       lock.unlock();
       changed_.notify_all();
       wake_();
+      home.review(now);
       if (!active || !linger.until([&] { return asked_ && lock.try_lock(); }, kLinger)) lock.lock();
     }
   }
@@ -205,7 +206,7 @@ class ThreadedPlanner final : public Planner {
 }  // namespace
 
 std::unique_ptr<Planner> on_own_thread(std::unique_ptr<Planner> planner, std::function<void()> wake,
-                                       std::vector<int> cores) {
+                                       CoreChoice cores) {
   return std::make_unique<ThreadedPlanner>(std::move(planner), std::move(wake), std::move(cores));
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "live/system/home_cores.h"
 #include "planner/planner.h"
 
 namespace heliostat {
@@ -12,6 +13,6 @@ namespace heliostat {
 // other thread, and must lead to that call. The planner gets its inputs in the order given.
 // The thread keeps to `cores`, if any are named, and takes them to be its own.
 std::unique_ptr<Planner> on_own_thread(std::unique_ptr<Planner> planner, std::function<void()> wake,
-                                       std::vector<int> cores = {});
+                                       CoreChoice cores = {});
 
 }  // namespace heliostat

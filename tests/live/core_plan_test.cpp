@@ -20,12 +20,12 @@ CoreShare plan(std::size_t tors, std::size_t core_count, NodeId node, std::strin
 }
 
 TEST(CorePlan, KeepsTheControlPathOffTheHostsCores) {
-  EXPECT_THAT(plan(4096, 32, node_of(HostId(15))).process, ElementsAre(115));
-  EXPECT_THAT(plan(4096, 32, node_of(SpineId(47))).process, ElementsAre(115));
-  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(6))).process, ElementsAre(116, 117, 118, 119, 120));
-  EXPECT_THAT(plan(4096, 32, {Role::kCollector, 1}).process, ElementsAre(122));
-  EXPECT_THAT(plan(4096, 32, node_of(SpineId(63))).process, ElementsAre(131));
-  EXPECT_THAT(plan(4096, 28, {Role::kClient}).process,
+  EXPECT_THAT(plan(4096, 32, node_of(HostId(15))).loop, ElementsAre(115));
+  EXPECT_THAT(plan(4096, 32, node_of(SpineId(47))).loop, ElementsAre(115));
+  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(6))).helpers, ElementsAre(116, 117, 118, 119, 120));
+  EXPECT_THAT(plan(4096, 32, {Role::kCollector, 1}).loop, ElementsAre(122));
+  EXPECT_THAT(plan(4096, 32, node_of(SpineId(63))).loop, ElementsAre(131));
+  EXPECT_THAT(plan(4096, 28, {Role::kClient}).loop,
               ElementsAre(116, 117, 118, 119, 120, 124, 125, 126, 127));
 }
 
@@ -37,10 +37,10 @@ TEST(CorePlan, KeepsEachReplicasLoopApartFromTheOthersAndFromThePlanner) {
 }
 
 TEST(CorePlan, LeavesOtherClustersToTheScheduler) {
-  EXPECT_THAT(plan(256, 32, node_of(HostId(0))).process, IsEmpty());
-  EXPECT_THAT(plan(4096, 16, node_of(HostId(0))).process, IsEmpty());
-  EXPECT_THAT(plan(4096, 128, node_of(HostId(0))).process, IsEmpty());
-  EXPECT_THAT(plan(4096, 32, node_of(HostId(0)), "rack-1.example").process, IsEmpty());
+  EXPECT_THAT(plan(256, 32, node_of(HostId(0))).loop, IsEmpty());
+  EXPECT_THAT(plan(4096, 16, node_of(HostId(0))).loop, IsEmpty());
+  EXPECT_THAT(plan(4096, 128, node_of(HostId(0))).loop, IsEmpty());
+  EXPECT_THAT(plan(4096, 32, node_of(HostId(0)), "rack-1.example").loop, IsEmpty());
 }
 
 }  // namespace

@@ -84,7 +84,8 @@ void Feeders::feed(const Cluster& cluster, const Trace& trace, Time trace_start,
                               trace_start);
   }
   set_urgency(Urgency::kControl);
-  keep_to_cores(cores_for(cluster, {Role::kClient}, allowed_cores()).process);  // The makers may use any.
+  const std::vector<int> cores = allowed_cores();
+  runtime.keep_to({cores_for(cluster, {Role::kClient}, cores).loop, cores});  // The makers may use any.
   const Result<> ran = runtime.run(node, [&] {
     const std::lock_guard lock(team.mutex);
     std::ranges::transform(node.feeders, team.totals.begin(), &Feeder::totals);
