@@ -6,10 +6,8 @@ namespace {
 
 // A failure stops nothing: the controllers may read other copies, and the leader refuses if theirs are
 // behind.
-void put_in_service(const Cluster& cluster, ReplicaId replica) {
-  Roster roster = cluster;
-  std::ranges::find(roster.members, node_of(replica), &Member::id)->spare = false;
-  const Result<> saved = save_roster(cluster.folder, roster);
+void clear_spare(const Cluster& cluster, ReplicaId replica) {
+  const Result<> saved = put_in_service(cluster.folder, replica);
   fmt::print(stderr, "note: controller {} is {} spare in {}{}\n", replica, saved ? "no longer" : "still",
              (cluster.folder / Cluster::kFileName).string(), saved ? "" : ": " + saved.error().message);
 }
@@ -29,7 +27,7 @@ class ReplicaMembers final : public OperatorCommand {
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const ReplicaId replica = HELIO_TRY(replica_id(cluster, id_));
-    if (kAdd && !cluster.in_service().has(replica)) put_in_service(cluster, replica);
+    if (kAdd && !cluster.in_service().has(replica)) clear_spare(cluster, replica);
     return change(
         cluster, ChangeMembers{replica, kAdd},
         fmt::format("Controller {} is {}.", id_, kAdd ? "a voting replica" : "no longer a replica"));
