@@ -42,7 +42,8 @@ Result<std::unique_ptr<Node>> make_live_node(const Site& site, NodeId id, const 
   if (id.role != Role::kController) return make_node(site, id, boot);
   return make_controller(
       site, ReplicaId(id.index), boot, [&](const Fabric& fabric, const Wiring& wiring, Time now) {
-        return on_own_thread(make_planner(fabric, wiring, now), [&] { runtime.post([] {}); }, planner_cores);
+        return on_own_thread(
+            make_planner(fabric, wiring, now), [&] { runtime.post([] {}); }, planner_cores);
       });
 }
 
@@ -67,7 +68,8 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   Boot boot{.incarnation = fresh_incarnation(), .in_service = cluster.in_service()};
   if (id.role == Role::kController) boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
   boot.now = clock_now();
-  const std::unique_ptr<Node> node = HELIO_TRY(make_live_node(*cluster.site, id, boot, planner_cores, *runtime));
+  const std::unique_ptr<Node> node =
+      HELIO_TRY(make_live_node(*cluster.site, id, boot, planner_cores, *runtime));
   std::jthread watcher;
   if (id.role == Role::kController) {
     watcher = watch_in_service(cluster, id, [&](ReplicaSet in_service) {

@@ -25,8 +25,7 @@ TEST(CorePlan, KeepsTheControlPathOffTheHostsCores) {
   EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(6))).helpers, ElementsAre(116, 117, 118, 119, 120));
   EXPECT_THAT(plan(4096, 32, {Role::kCollector, 1}).loop, ElementsAre(122));
   EXPECT_THAT(plan(4096, 32, node_of(SpineId(63))).loop, ElementsAre(131));
-  EXPECT_THAT(plan(4096, 28, {Role::kClient}).loop,
-              ElementsAre(116, 117, 118, 119, 120, 124, 125, 126, 127));
+  EXPECT_THAT(plan(4096, 28, {Role::kClient}).loop, ElementsAre(116, 117, 118, 119, 120, 124, 125, 126, 127));
 }
 
 TEST(CorePlan, KeepsEachReplicasLoopApartFromTheOthersAndFromThePlanner) {
