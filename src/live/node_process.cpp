@@ -42,8 +42,7 @@ Result<std::unique_ptr<Node>> make_live_node(const Site& site, NodeId id, const 
   if (id.role != Role::kController) return make_node(site, id, boot);
   return make_controller(
       site, ReplicaId(id.index), boot, [&](const Fabric& fabric, const Wiring& wiring, Time now) {
-        return on_own_thread(
-            make_planner(fabric, wiring, now), [&] { runtime.post([] {}); }, planner_cores);
+        return on_own_thread(make_planner(fabric, wiring, now), [&] { runtime.post([] {}); }, planner_cores);
       });
 }
 
