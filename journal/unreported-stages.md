@@ -41,6 +41,13 @@ Two more faults showed on reading the poller. It kept a process's offset after a
 it starts. And it timed a reply only if no other was owed, so after one lost request it might never time another. A record now echoes
 the time of its request.
 
+## What it hid from the history checker
+
+`only_committed_circuits` then took a switch's word for a commit. A leader was built that commands before it commits, and was killed
+four times, each 30 ms after its followers had been cut off. With the halts cleared, its history passed every check. The check now
+fails a stage from the switches alone if a majority that was never killed is later in service, since one of those would have
+reported it. That finds six circuits in the same history, and none with the real leader under the same faults.
+
 ## What is still lost
 
 If a stage's switch dies within three polls of the replicas, the stage cannot be had, and the summary names its epoch. If a forced

@@ -114,6 +114,10 @@ def lose_a_byte(forgery):
     byte_counts(forgery)[0]["delivered"] -= 1
 
 
+def command_before_commit(forgery):
+    update(forgery.replies("replay"), warnings=["schedule.jsonl has epochs 1 to 999999 from the switches alone"])
+
+
 def blame_a_lease(forgery):
     update([counts["dropped"] for counts in byte_counts(forgery)], lease_expired=1)
     update(forgery.of("fault"), type="ignored")
@@ -124,6 +128,7 @@ FORGERIES = [
     ("a dark packet", "no_dark_packets", lambda f: update(values(f)[-1:], dark_link_packets_total=1)),
     ("late releases", "ports_never_shared", lambda f: [row.update(down_us=row["down_us"] + 9000) for row in rows(f)]),
     ("uncommitted circuits", "only_committed_circuits", lambda f: update(f.of("replay"), stages=[])),
+    ("stages that no log has", "only_committed_circuits", command_before_commit),
     ("lost schedules", "schedules_kept", lambda f: keep_first_wiring(f, "committed")),
     ("refused yet applied", "refused_never_applied", lambda f: f.refuse("schedule")),
     ("lost pins", "pins_kept", lambda f: update(f.spines("pins"), pins=[])),

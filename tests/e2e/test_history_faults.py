@@ -1,4 +1,4 @@
-"""How the checker of histories reads faults that overlap on one node."""
+"""How the checker of histories reads faults, and what it excuses because of them."""
 
 import json
 import sys
@@ -8,13 +8,14 @@ import pytest
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from tests.history.checker.history import History  # noqa: E402
+from tests.history.checker.traffic import only_committed_circuits  # noqa: E402
 
 NODE = "controller:0"
 
 
-def history_of(tmp_path, actions):
+def history_of(tmp_path, actions, *others):
     """One action each second from second 1, on the only voter."""
-    events = [{"type": "setup", "version": 1, "voters": [NODE], "start": 0, "end": 10}]
+    events = [{"type": "setup", "version": 1, "voters": [NODE], "start": 0, "end": 10}, *others]
     for second, action in enumerate(actions.split(), 1):
         events.append({"type": "fault", "action": action, "nodes": [NODE], "start": second, "end": second})
     (tmp_path / "history.jsonl").write_text("".join(json.dumps(event) + "\n" for event in events))
@@ -43,3 +44,34 @@ def test_a_node_is_out_until_its_last_break_is_mended(tmp_path, actions):
 def test_a_restart_that_was_left_out_is_an_error(tmp_path):
     with pytest.raises(ValueError, match="history.jsonl:5: controller:0 is killed again"):
         history_of(tmp_path, "kill isolate heal kill restart")
+
+
+@pytest.mark.parametrize("actions", ["isolate kill restart", "kill heal", "pause heal"])
+def test_a_break_that_only_the_wrong_mend_follows_is_an_error(tmp_path, actions):
+    with pytest.raises(ValueError, match=f"nothing ends its `{actions.split()[0]}`"):
+        history_of(tmp_path, actions)
+
+
+@pytest.mark.parametrize(
+    "actions, epochs, violations",
+    [
+        ("", "epochs 2, 6 to 8", 1),
+        ("", "epochs 6, 8", 0),
+        ("isolate heal", "epoch 7", 1),
+        ("isolate", "epoch 7", 0),
+        ("kill restart", "epoch 7", 0),
+    ],
+)
+def test_a_switchs_stage_counts_unless_a_majority_that_lived_lacks_it(tmp_path, actions, epochs, violations):
+    replay = {
+        "type": "replay",
+        "start": 0,
+        "end": 10,
+        "seconds": 9,
+        "stages": [{"at_us": 900_000, "spine": 6, "connect": [[0, 1]]}],
+        "circuits": [{"spine": 6, "src": 0, "dst": 1, "epoch": 7, "up_us": 910_000}],
+        "reply": {"clock_error_us": 0, "warnings": [f"schedule.jsonl has {epochs} from the switches alone"]},
+    }
+    status = {"type": "status", "start": 5, "end": 5, "reply": {"leader": 0}}
+    cases = only_committed_circuits(history_of(tmp_path, actions, replay, status))
+    assert sum(map(bool, cases)) == violations

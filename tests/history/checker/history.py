@@ -73,9 +73,9 @@ class History:
     def voters_at(self, time):
         return [self.setup, *(event for event in self["voters"] if event["end"] <= time)][-1]["voters"]
 
-    def disturbed(self, start, end):
+    def disturbed(self, start, end, actions=BREAKS):
         """The nodes that may have been out of service at any time between the two."""
-        return {outage.node for outage in self.outages if outage.start <= end and start <= outage.end}
+        return {out.node for out in self.outages if out.action in actions and out.start <= end and start <= out.end}
 
     def stalled_s(self, start, end):
         return sum(max(0, min(end, stall["end"]) - max(start, stall["start"])) for stall in self["stall"])
@@ -111,7 +111,7 @@ class History:
         return stretches
 
     def _pair_faults(self):
-        outages, unmended = [], {}
+        outages, unmended, mended_at = [], {}, {}
         for fault in self["fault"]:
             action = fault["action"]
             for node in fault["nodes"]:
@@ -125,4 +125,11 @@ class History:
                     leader = fault.get("leader", False)
                     unmended[node, action] = Outage(node, action, leader, fault["start"], fault["end"])
                     outages.append(unmended[node, action])
+                else:
+                    mended_at[node] = fault["start"]
+        # Otherwise the wrong mend would excuse the node for good. A replica may have been removed instead.
+        for (node, action), outage in unmended.items():
+            removed = node.startswith("controller") and node not in self.voters_at(self.end)
+            if mended_at.get(node, -math.inf) > outage.start and not removed:
+                raise ValueError(f"{node} is mended at {mended_at[node]}, but nothing ends its `{action}`")
         return outages

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import re
 from collections import defaultdict
 
 from .check import check, expect
@@ -10,6 +11,8 @@ from .registers import may_have_effect
 # A node that has just been mended counts as out for this long: it has yet to reconnect.
 RECONNECT_S = 2
 PROBE_S = 2
+# A running replica has reported a stage to the recorder within this time of applying it.
+REPORT_S = 1
 FAULT_CAUSES = ("lease_expired", "switch_down", "tor_down", "link_lost", "no_route")
 
 
@@ -52,6 +55,30 @@ def inherited_circuits(history, start):
             yield from ((step["spine"], *pair) for step in steps for pair in step["connect"])
 
 
+def epochs_from_switches(replay):
+    """The ranges of epochs whose stages no replica reported."""
+    for warning in replay["reply"]["warnings"]:
+        if warning.endswith("from the switches alone"):
+            for first, last in re.findall(r"(\d+)(?: to (\d+))?", warning):
+                yield range(int(first), int(last or first) + 1)
+
+
+def disowning_status(history, replay, row):
+    """A status that finds a leader, and a majority not killed since the circuit's stage. One would have reported it."""
+    circuit = [row["src"], row["dst"]]
+    stages = [each for each in replay["stages"] if each["spine"] == row["spine"] and circuit in each.get("connect", [])]
+    staged = replay["start"] + max((each["at_us"] for each in stages if each["at_us"] <= row["up_us"]), default=0) / 1e6
+    lit, end = replay["start"] + row["up_us"] / 1e6, replay["start"] + replay["seconds"]
+    voters = set(history.voters_at(staged))
+    polled = voters.intersection(history.voters_at(replay["start"]))
+    for status in history.within("status", lit, end - REPORT_S):
+        until = status["end"] + REPORT_S
+        out = history.disturbed(staged, until, ["kill"]) | history.disturbed(status["start"] - RECONNECT_S, until)
+        if (status["reply"] or {}).get("leader") is not None and 2 * len(polled - out) > len(voters):
+            return status["where"]
+    return None
+
+
 @check(1)
 def only_committed_circuits(history):
     """A ToR installs a circuit only after a committed stage has connected it."""
@@ -60,10 +87,14 @@ def only_committed_circuits(history):
         for stage in replay["stages"]:
             for pair in stage.get("connect", []):
                 known.setdefault((stage["spine"], *pair), stage["at_us"] - replay["reply"]["clock_error_us"])
+        unreported = list(epochs_from_switches(replay))
         for row in replay["circuits"]:
             if row["up_us"] >= 0:
                 since_us = known.get((row["spine"], row["src"], row["dst"]), math.inf)
                 yield expect(since_us <= row["up_us"], replay, f"{row} had not been committed")
+                if any(row["epoch"] in epochs for epochs in unreported):
+                    status = disowning_status(history, replay, row)
+                    yield expect(not status, replay, f"by {status}, no replica had applied the stage of {row}")
 
 
 def owed_probes(history):
