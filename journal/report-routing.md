@@ -81,5 +81,7 @@ Such a collector went on answering its hosts, so they stayed, and were stale for
 
 The leader's heartbeat says whether it hears the collector, so a loss in either direction counts. A host asks another collector
 with an empty report. It moves only if its own is still cut off a heartbeat later, since a new leader may reach the other first.
-It asks the same three in turn, so that a long outage of the replicas does not connect every host to every collector. If all three
+A collector that has just started tells only the hosts that it serves that all is well; at first it told every host, and one that was
+restarted while cut off drew its own back.
+A host asks the same three in turn, so that a long outage of the replicas does not connect every host to every collector. If all three
 are cut off too, it stays stale. In virtual time, with the defaults, the hosts are fresh again within 0.4 s of the cut.

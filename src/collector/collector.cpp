@@ -30,7 +30,7 @@ class Collector final : public Node {
         rows_(site.fabric.tors),
         passed_on_(site.fabric.tors),
         hosts_(site.layout.hosts),
-        heard_by_leader_at_(boot.now) {}
+        booted_at_(boot.now) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     std::visit(Overloaded{
@@ -103,7 +103,7 @@ class Collector final : public Node {
     if (!reports.rows.empty()) host.heard_at = now;
     if (now >= host.answered_at + control_.report_period * 3 / 4) {
       host.answered_at = now;
-      out.send(node_of(id), ReportsHeard{leader_, cut_off(now)});
+      out.send(node_of(id), ReportsHeard{leader_, cut_off(now, !reports.rows.empty())});
     }
     for_each_ahead<kRowsAhead>(
         reports.rows, [&](const RowView& row) { passed_on_[row.src].prefetch(); },
@@ -141,9 +141,11 @@ class Collector final : public Node {
     }
   }
 
+  // A new collector keeps the hosts that it serves while it waits for a leader, but draws no others.
   // A replica's heartbeats fall on its report periods, and so may be one late.
-  [[nodiscard]] bool cut_off(Time now) const {
-    return now > heard_by_leader_at_ + control_.quiet_after + control_.report_period;
+  [[nodiscard]] bool cut_off(Time now, bool serves_host) const {
+    const Time since = std::max(heard_by_leader_at_, serves_host ? booted_at_ : kLongAgo);
+    return now > since + control_.quiet_after + control_.report_period;
   }
 
   void send(Time now, NodeId replica, Feed& feed, Outbox& out) {
@@ -186,7 +188,8 @@ class Collector final : public Node {
   IdVector<HostId, Host> hosts_;
   std::map<NodeId, Feed> feeds_;
   std::optional<ReplicaId> leader_;
-  Time heard_by_leader_at_;
+  Time booted_at_;
+  Time heard_by_leader_at_ = kLongAgo;
   std::uint64_t taken_ = 0;
   std::uint64_t changes_ = 0;
 };

@@ -114,6 +114,16 @@ TEST_F(CollectorCutOff, HostsPassOverAnotherThatIsCutOffToo) {
   EXPECT_EQ(stale_at_leader(), 0);
 }
 
+TEST_F(CollectorCutOff, ARestartDoesNotDrawItsHostsBack) {
+  links_.deaf = links_.mute = 1;
+  wait(1s);
+  for (int restarts = 0; restarts < 10; ++restarts) {
+    simulator_.restart({Role::kCollector, 0});
+    wait(410ms);
+  }
+  EXPECT_EQ(links_.moves, 2);
+}
+
 TEST_F(CollectorCutOff, NoHostMovesForWantOfAnyLeader) {
   const std::vector<NodeId> replicas = first_replicas(site_.fabric.consensus.replicas);
   for (Duration outage = 300ms; outage < 1s; outage += 37ms) {
