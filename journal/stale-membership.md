@@ -13,7 +13,7 @@ have stored something newer than may lose their disks. Asking where that fails g
 | Case | Disks lost | Shown by |
 |---|---|---|
 | The seed's | 2 of 5 | Seed 984,040 |
-| The same, but 0 was removed while down, and comes back intact | 2 of 5 | `FORGET_THE_REMOVED` in the model, without the cluster file |
+| The same, but 0 was removed while down, and comes back intact | 2 of 5 | `FORGET_THE_REMOVED` in the model, with `OLD_FILES` |
 | A fifth voter commits on {0, 1, 4}. Only two of the four know, and they go back | 2 of 5 | `COMMIT_WITHOUT_THE_FORMER`; with that safeguard taken out of the code, seed 30 reaches the state |
 | Leader 0 appends the removal of 2 and is cut off. 1 and 2 go on, 1 is wiped, and {0, 1} are unanimous | 1 of 3 | A directed test, in which the old code lost an entry |
 

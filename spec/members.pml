@@ -13,7 +13,10 @@
  * With UPGRADE, the first changes are made as 0.1.0 made them: in one entry, with no note of the unaware. The check
  * begins once every voter has caught up under the new version.
  *
- * Each macro tested with #ifdef removes one safeguard; see spec/check.
+ * With OLD_FILES, the cluster files go back too, so nobody asks the outsiders. The lost disks must then also be fewer
+ * than the fewest voters that the cluster has had.
+ *
+ * Each other macro tested with #ifdef removes one safeguard; see spec/check.
  */
 #ifndef N
 #define N 6
@@ -49,6 +52,7 @@ bool version_one = false;
 
 /* Known only to the checker: the voters that the earlier log needs, and the replicas that would refuse it. */
 byte earlier, refusers;
+byte fewest = FOUNDERS;
 
 #ifdef ELECT_WITHOUT_THE_FORMER
 #define ELECTORATE last.voters
@@ -115,9 +119,14 @@ inline commit() {
     pending && HAS_MAJORITY;
     pending = false;
     copy(committed, last);
+#ifdef OLD_FILES
+    fewest = MIN(fewest, SIZE(last.voters));
+    assert(earlier == 0 || SIZE(earlier & refusers) > MIN(MINORITY(last.voters), fewest - 1));
+#else
     /* Each of its own voters that would refuse must be lost, and so must the outsiders that are too many. */
     assert(earlier == 0 || version_one || SIZE(earlier & refusers) > MINORITY(last.voters) ||
            SIZE((earlier | last.voters) & refusers) > MINORITY(last.voters) + MOST_HOLDOUTS);
+#endif
 #ifdef DENY_GROWTH
     /* Not a flaw: the counterexample shows that a cluster can replace a founder and still grow to five. */
     assert(SIZE(last.voters) < 5 || HAS(last.voters, 0));
