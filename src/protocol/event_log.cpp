@@ -6,7 +6,7 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kMostPerRecord = 1 << 13;  // In small events: one short reply.
-// Without this, a quiet node's memory would rise for hours before it met the limit above.
+// Without this, a quiet node's memory would rise for hours before it met the limit on weight.
 constexpr std::size_t kSecondsKept = 60;
 
 std::size_t weight(const Event& event) {

@@ -3,6 +3,7 @@
 
 #include <xxhash.h>
 
+#include "base/disk.h"
 #include "consensus/disk_format.h"
 
 namespace heliostat {

@@ -184,15 +184,20 @@ def test_a_spare_is_added_only_once_the_replicas_own_file_has_it_in_service(heli
     assert "Remove that `spare = true`" in heliostat("status").stdout
 
 
-def test_a_replica_left_alone_resumes_once_the_file_calls_the_others_spare(heliostat, rig):
+@pytest.mark.parametrize("remedy", ["start", "spare"])
+def test_a_replica_left_alone_resumes_once_the_others_answer_or_are_spare(heliostat, rig, remedy):
     for gone in [1, 2]:
         heliostat("replica", "remove", gone)
     rig.kill("controller:0", "controller:1", "controller:2")
     rig.start("controller:0")
     rig.status_when(lambda status: "Start or reconnect replicas 1, 2" in status["refusal"])
 
-    file = rig.folder / "cluster.toml"
-    file.write_text(re.sub(r'("controller:[12]")', r"\1, spare = true", file.read_text()))
+    if remedy == "start":
+        for gone in [1, 2]:
+            rig.start(f"controller:{gone}")
+    else:
+        file = rig.folder / "cluster.toml"
+        file.write_text(re.sub(r'("controller:[12]")', r"\1, spare = true", file.read_text()))
     assert set(states(rig.healthy())) == {0}
 
 

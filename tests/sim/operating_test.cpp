@@ -1,135 +1,14 @@
 // An operator's commands against a whole cluster in virtual time, judged by what the optics end up holding.
-#include <gmock/gmock.h>
-
-#include <set>
+#include "sim/operating.h"
 
 #include "client/feeder.h"
-#include "consensus/version_one.h"
-#include "operator/operator_call.h"
-#include "operator/survey.h"
-#include "roles/make_node.h"
-#include "sim/simulator.h"
-#include "support/driver.h"
 
-namespace heliostat {
+namespace heliostat::operating {
 namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-constexpr Duration kPatience = 3s;
-
-Circuit circuit(int spine, int src, int dst) { return {SpineId(spine), TorId(src), TorId(dst)}; }
-NodeId replica(int id) { return node_of(ReplicaId(id)); }
-NodeId spine(int id) { return node_of(SpineId(id)); }
-
-ApplySchedule connect(Circuit only, bool staged = false) {
-  return {{staged, {{.stage = {{{only.spine, only.src, only.dst}}}}}}};
-}
-
-Fabric fabric_with(std::size_t replicas, std::size_t demand_aware_spines = 2) {
-  Fabric fabric = tiny_fabric();
-  fabric.consensus.replicas = replicas;
-  fabric.demand_aware.spines = demand_aware_spines;
-  return fabric;
-}
-
-// Nothing passes between `side` and the other controllers, or the switches too. Clients reach everyone.
-class Partition : public Conditions {
- public:
-  using Conditions::Conditions;
-
-  Delays carry(Time /*now*/, NodeId from, NodeId to, const Message* /*message*/) override {
-    const auto beyond = [&](NodeId id) {
-      return !side.contains(id) &&
-             (id.role == Role::kController || (from_switches && id.role == Role::kSwitch));
-    };
-    return (side.contains(from) && beyond(to)) || (side.contains(to) && beyond(from)) ? Delays()
-                                                                                      : Delays{0ns};
-  }
-
-  std::set<NodeId> side;
-  bool from_switches = false;
-};
-
-class Operating : public testing::Test {
- protected:
-  explicit Operating(Fabric fabric = fabric_with(3)) : site_(std::move(fabric), kTinyLayout) {
-    site_.virtual_time = true;
-    for (std::size_t id = 0; id < site_.fabric.consensus.replicas; ++id)
-      replicas_.push_back(node_of(ReplicaId(id)));
-    for (const NodeId id : replicas_) boot(id);
-    for (std::uint32_t id = 0; id < site_.layout.collectors; ++id) boot({Role::kCollector, id});
-    for (std::size_t id = 0; id < site_.fabric.spine_count(); ++id) boot(node_of(SpineId(id)));
-    for (const HostId host : site_.layout.all_hosts()) boot(node_of(host));
-    wait(2s);
-  }
-
-  void boot(NodeId id) {
-    simulator_.add(id, [this, id](Boot boot) {
-      boot.in_service = in_service_;
-      return make_node(site_, id, boot);
-    });
-  }
-  // Edits every cluster file, and starts any controller that has never run.
-  void keep_in_service(std::size_t controllers) {
-    in_service_ = ReplicaSet::first(controllers);
-    for (const NodeId id : replicas_) {
-      if (Node* node = simulator_.node(id)) node->set_in_service(*in_service_);
-    }
-    while (replicas_.size() < controllers) boot(replicas_.emplace_back(node_of(ReplicaId(replicas_.size()))));
-  }
-  void wait(Duration span) { simulator_.run_until(simulator_.now() + span); }
-
-  template <class Client>
-  const Client& start(const Client& client) {
-    const NodeId id{Role::kClient, ++clients_};
-    simulator_.add(id, [client](const Boot&) { return std::make_unique<Client>(client); });
-    return dynamic_cast<const Client&>(*simulator_.node(id));
-  }
-  const OperatorCall& begin(decltype(OperatorRequest::body) body) {
-    return start(OperatorCall(replicas_, {RequestId(clients_ + 1), std::move(body)}, kPatience));
-  }
-  OperatorReply end(const OperatorCall& call) {
-    while (!call.result()) wait(1ms);
-    return call.result().value();
-  }
-  Outcome outcome_of(decltype(OperatorRequest::body) body) { return end(begin(std::move(body))).outcome; }
-
-  template <class Answer>
-  Answer ask(NodeId node, Message question) {
-    Survey draft;
-    draft.ask(node, std::move(question));
-    const Survey& survey = start(draft);
-    while (!survey.finished()) wait(1ms);
-    const auto* answer = survey.answer<Answer>(node);
-    if (answer == nullptr) throw std::runtime_error(node.name() + " did not answer");
-    return *answer;
-  }
-  std::vector<Circuit> lit(int id) { return ask<OpticsView>(spine(id), ReadOptics{}).lit; }
-
-  // Leaves replica 0 to resume alone, with a log that has 0->1 on spine 2 but lacks 4->5.
-  void force_a_resume_that_loses_an_epoch() {
-    ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
-    simulator_.kill(replica(0));
-    ASSERT_EQ(outcome_of(connect(circuit(2, 4, 5))), Outcome::kDone);
-    simulator_.kill(replica(1));
-    simulator_.kill(replica(2));
-    simulator_.restart(replica(0));
-    ASSERT_EQ(outcome_of(connect(circuit(3, 2, 3))), Outcome::kRefused);
-    const OperatorRequest force{.body = ForceResume{{ReplicaId(1), ReplicaId(2)}}};
-    ASSERT_EQ(ask<OperatorReply>(replica(0), force).outcome, Outcome::kDone);
-    wait(2s);
-  }
-
-  Site site_;
-  std::optional<ReplicaSet> in_service_;
-  Partition conditions_{site_.fabric.rehearsal};
-  Simulator simulator_{conditions_, 1};
-  std::vector<NodeId> replicas_;
-  std::uint32_t clients_ = 0;
-};
 
 TEST_F(Operating, AForcedResumeThatLostAnEpochHaltsUntilItIsCleared) {
   ASSERT_NO_FATAL_FAILURE(force_a_resume_that_loses_an_epoch());
@@ -151,7 +30,9 @@ TEST_F(Operating, AHaltOutlivesARestartOfTheController) {
   keep_in_service(1);
   simulator_.restart(replica(0));
   wait(1s);
-  EXPECT_EQ(outcome_of(connect(circuit(3, 2, 3))), Outcome::kRefused);
+  const OperatorReply refusal = end(begin(connect(circuit(3, 2, 3))));
+  EXPECT_EQ(refusal.outcome, Outcome::kRefused);
+  EXPECT_THAT(refusal.text, HasSubstr("clear-halt"));
   EXPECT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
   wait(1s);
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
@@ -306,67 +187,6 @@ TEST_F(OperatingOneReplica, ASpareIsNotAdded) {
   EXPECT_THAT(refusal.text, HasSubstr("Remove that `spare = true`"));
 }
 
-// The parameter says whether the replicas that go back are cut off from the switches too.
-class GoingBack : public Operating, public testing::WithParamInterface<bool> {
- protected:
-  explicit GoingBack(std::size_t replicas = 3) : Operating(fabric_with(replicas)) {}
-
-  void grow_to(std::size_t voters) {
-    const std::size_t before = replicas_.size();
-    keep_in_service(voters);
-    for (const ReplicaId id : id_range<ReplicaId>(before, voters))
-      ASSERT_EQ(outcome_of(ChangeMembers{id, true}), Outcome::kDone);
-  }
-
-  void expect_a_schedule_to_outlast(const std::vector<DiskImage>& first_disks) {
-    ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
-    conditions_.from_switches = GetParam();
-    for (int id = 0; id < std::ssize(first_disks); ++id) {
-      conditions_.side.insert(replica(id));
-      simulator_.replace_disk(replica(id), first_disks[id]);
-    }
-    for (const NodeId id : conditions_.side) simulator_.restart(id);
-    wait(2s);
-    for (const NodeId id : conditions_.side)
-      EXPECT_FALSE(ask<OperatorReply>(id, OperatorRequest{.body = ShowStatus{}}).leader) << id.name();
-
-    conditions_.side.clear();
-    wait(2s);
-    EXPECT_EQ(outcome_of(connect(circuit(2, 2, 3))), Outcome::kDone);
-    EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1), circuit(2, 2, 3)));
-  }
-};
-
-class OneGoingBack : public GoingBack {
- protected:
-  OneGoingBack() : GoingBack(1) {}
-};
-
-TEST_P(OneGoingBack, AScheduleOutlastsTheFirstOfThree) {
-  const DiskImage old = simulator_.disk(replica(0));
-  ASSERT_NO_FATAL_FAILURE(grow_to(3));
-  expect_a_schedule_to_outlast({old});
-}
-
-TEST_P(GoingBack, AScheduleOutlastsTheFirstThreeOfSeven) {
-  ASSERT_NO_FATAL_FAILURE(grow_to(7));
-  expect_a_schedule_to_outlast({{}, {}, {}});
-}
-
-TEST_P(GoingBack, AScheduleOutlastsTwoOldDisksAndOneThatVersionOneRemoved) {
-  const ReplicaSet first = ReplicaSet::first(3);
-  const ReplicaSet voters = ReplicaSet::first(6) - ReplicaSet::of(ReplicaId(2));
-  keep_in_service(6);
-  for (const NodeId id : replicas_) simulator_.replace_disk(id, version_one_disk({first, voters}));
-  for (const SpineId id : site_.fabric.spines()) simulator_.restart(node_of(id));
-  for (const ReplicaId id : voters.ids()) simulator_.restart(node_of(id));
-  wait(2s);
-  expect_a_schedule_to_outlast(std::vector(3, version_one_disk({first})));
-}
-
-INSTANTIATE_TEST_SUITE_P(CutOffFromSwitches, OneGoingBack, testing::Bool());
-INSTANTIATE_TEST_SUITE_P(CutOffFromSwitches, GoingBack, testing::Bool());
-
 class OperatingNoDemandAwareSpines : public Operating {
  protected:
   OperatingNoDemandAwareSpines() : Operating(fabric_with(3, 0)) {}
@@ -381,4 +201,4 @@ TEST_F(OperatingNoDemandAwareSpines, EveryRequestIsAnswered) {
 }
 
 }  // namespace
-}  // namespace heliostat
+}  // namespace heliostat::operating

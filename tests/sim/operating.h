@@ -1,0 +1,129 @@
+// A whole cluster in virtual time, and an operator's means of commanding it.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "operator/operator_call.h"
+#include "operator/survey.h"
+#include "roles/make_node.h"
+#include "sim/simulator.h"
+#include "support/driver.h"
+
+namespace heliostat::operating {
+
+inline constexpr Duration kPatience = 3s;
+
+inline Circuit circuit(int spine, int src, int dst) { return {SpineId(spine), TorId(src), TorId(dst)}; }
+inline NodeId replica(int id) { return node_of(ReplicaId(id)); }
+inline NodeId spine(int id) { return node_of(SpineId(id)); }
+
+inline ApplySchedule connect(Circuit only, bool staged = false) {
+  return {{staged, {{.stage = {{{only.spine, only.src, only.dst}}}}}}};
+}
+
+inline Fabric fabric_with(std::size_t replicas, std::size_t demand_aware_spines = 2) {
+  Fabric fabric = tiny_fabric();
+  fabric.consensus.replicas = replicas;
+  fabric.demand_aware.spines = demand_aware_spines;
+  return fabric;
+}
+
+// Nothing passes between `side` and the other controllers, or the switches too. Clients reach everyone.
+class Partition : public Conditions {
+ public:
+  using Conditions::Conditions;
+
+  Delays carry(Time /*now*/, NodeId from, NodeId to, const Message* /*message*/) override {
+    const auto beyond = [&](NodeId id) {
+      return !side.contains(id) &&
+             (id.role == Role::kController || (from_switches && id.role == Role::kSwitch));
+    };
+    return (side.contains(from) && beyond(to)) || (side.contains(to) && beyond(from)) ? Delays()
+                                                                                      : Delays{0ns};
+  }
+
+  std::set<NodeId> side;
+  bool from_switches = false;
+};
+
+class Operating : public testing::Test {
+ protected:
+  explicit Operating(Fabric fabric = fabric_with(3)) : site_(std::move(fabric), kTinyLayout) {
+    site_.virtual_time = true;
+    for (std::size_t id = 0; id < site_.fabric.consensus.replicas; ++id)
+      replicas_.push_back(node_of(ReplicaId(id)));
+    for (const NodeId id : replicas_) boot(id);
+    for (std::uint32_t id = 0; id < site_.layout.collectors; ++id) boot({Role::kCollector, id});
+    for (std::size_t id = 0; id < site_.fabric.spine_count(); ++id) boot(node_of(SpineId(id)));
+    for (const HostId host : site_.layout.all_hosts()) boot(node_of(host));
+    wait(2s);
+  }
+
+  void boot(NodeId id) {
+    simulator_.add(id, [this, id](Boot boot) {
+      boot.in_service = in_service_;
+      return make_node(site_, id, boot);
+    });
+  }
+  // Edits every cluster file, and starts any controller that has never run.
+  void keep_in_service(std::size_t controllers) {
+    in_service_ = ReplicaSet::first(controllers);
+    for (const NodeId id : replicas_) {
+      if (Node* node = simulator_.node(id)) node->set_in_service(*in_service_);
+    }
+    while (replicas_.size() < controllers) boot(replicas_.emplace_back(node_of(ReplicaId(replicas_.size()))));
+  }
+  void wait(Duration span) { simulator_.run_until(simulator_.now() + span); }
+
+  template <class Client>
+  const Client& start(const Client& client) {
+    const NodeId id{Role::kClient, ++clients_};
+    simulator_.add(id, [client](const Boot&) { return std::make_unique<Client>(client); });
+    return dynamic_cast<const Client&>(*simulator_.node(id));
+  }
+  const OperatorCall& begin(decltype(OperatorRequest::body) body) {
+    return start(OperatorCall(replicas_, {RequestId(clients_ + 1), std::move(body)}, kPatience));
+  }
+  OperatorReply end(const OperatorCall& call) {
+    while (!call.result()) wait(1ms);
+    return call.result().value();
+  }
+  Outcome outcome_of(decltype(OperatorRequest::body) body) { return end(begin(std::move(body))).outcome; }
+
+  template <class Answer>
+  Answer ask(NodeId node, Message question) {
+    Survey draft;
+    draft.ask(node, std::move(question));
+    const Survey& survey = start(draft);
+    while (!survey.finished()) wait(1ms);
+    const auto* answer = survey.answer<Answer>(node);
+    if (answer == nullptr) throw std::runtime_error(node.name() + " did not answer");
+    return *answer;
+  }
+  std::vector<Circuit> lit(int id) { return ask<OpticsView>(spine(id), ReadOptics{}).lit; }
+
+  // Leaves replica 0 to resume alone, with a log that has 0->1 on spine 2 but lacks 4->5.
+  void force_a_resume_that_loses_an_epoch() {
+    ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+    simulator_.kill(replica(0));
+    ASSERT_EQ(outcome_of(connect(circuit(2, 4, 5))), Outcome::kDone);
+    simulator_.kill(replica(1));
+    simulator_.kill(replica(2));
+    simulator_.restart(replica(0));
+    ASSERT_EQ(outcome_of(connect(circuit(3, 2, 3))), Outcome::kRefused);
+    const OperatorRequest force{.body = ForceResume{{ReplicaId(1), ReplicaId(2)}}};
+    ASSERT_EQ(ask<OperatorReply>(replica(0), force).outcome, Outcome::kDone);
+    wait(2s);
+  }
+
+  Site site_;
+  std::optional<ReplicaSet> in_service_;
+  Partition conditions_{site_.fabric.rehearsal};
+  Simulator simulator_{conditions_, 1};
+  std::vector<NodeId> replicas_;
+  std::uint32_t clients_ = 0;
+};
+
+}  // namespace heliostat::operating
