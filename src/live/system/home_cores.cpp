@@ -20,7 +20,7 @@ constexpr Duration kLongestAbsence = 6400ms;
 }  // namespace
 
 // A thread that could not tell that it is crowded stays free.
-HomeCores::HomeCores(CoreChoice cores) : cores_(std::move(cores)) {
+HomeCores::HomeCores(CoreChoice cores) : cores_(std::move(cores)), watched_from_(clock_now()) {
   Result<Descriptor> statistics = open_file("/proc/thread-self/schedstat", O_RDONLY);
   if (cores_.home.empty() || !statistics) return;
   statistics_ = *std::move(statistics);
