@@ -92,6 +92,7 @@ class Raft {
 
   // True once this replica leads and has applied an entry of its own term, and so every earlier one.
   [[nodiscard]] bool leading() const;
+  [[nodiscard]] ReplicaSet in_service() const { return in_service_; }
   [[nodiscard]] Token term() const { return term_; }
   [[nodiscard]] std::optional<ReplicaId> leader() const;
   [[nodiscard]] bool trusted() const { return standing_ == Standing::kTrusted; }

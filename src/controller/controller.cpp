@@ -133,7 +133,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (state_.facts().epoch == before) return {};
     StageEntry epoch = staged != nullptr ? std::move(*staged) : StageEntry{turn_.now, turn_.now};
     events_.add(StageCommitted{state_.facts().epoch, epoch.planned_at, epoch.proposed_at, turn_.now,
-                               std::move(epoch.stage), position.term});
+                               std::move(epoch.stage), position.term,
+                               std::holds_alternative<ClearHaltEntry>(entry)});
     return {};
   }
 
@@ -175,7 +176,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
         .spare_voters = raft_.why_not_in_service(),
         .epoch = facts.epoch,
         .paused = facts.paused,
-        .pins = facts.pins.size()};
+        .pins = facts.pins.size(),
+        .in_service = raft_.in_service()};
     if (facts.schedule)
       view.schedule_steps_left = facts.schedule->schedule.steps.size() - facts.schedule->next_step;
     for (const MemberView& member : raft_.members())
@@ -196,7 +198,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
                   .planning_paused = state_.facts().paused,
                   .term = raft_.term(),
                   .row_ages = demand_.row_ages()};
-    if (leads()) record.ready = std::ranges::all_of(leader_->switches.views(), &SwitchView::serving);
+    if (leads()) {
+      record.ready = std::ranges::all_of(leader_->switches.views(), &SwitchView::serving);
+      for (const MemberView& member : raft_.members()) record.members.add(member.id);
+    }
     events_.fill(request, record);
     return record;
   }

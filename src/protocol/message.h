@@ -22,7 +22,7 @@ using Message = std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpda
                              SwitchCommand, SwitchStatus, RaftMessage, IngressRequest, IngressReply,
                              OperatorRequest, OperatorReply, ReadOptics, OpticsView, RecordRequest, Record>;
 
-inline constexpr std::uint32_t kWireVersion = 4;
+inline constexpr std::uint32_t kWireVersion = 5;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;
 
 // Appends to `out`.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/enum_names.h"
+#include "consensus/membership.h"
 #include "fabric/schedule.h"
 
 namespace heliostat {
@@ -102,6 +103,7 @@ struct ControllerStatus {
   std::vector<HostId> stale_hosts;
   std::vector<HostId> slow_hosts;  // Not stale, but their rows are older than three periods.
   std::vector<std::uint32_t> silent_collectors;
+  ReplicaSet in_service;  // By this replica's cluster file.
 };
 
 // From a leader that has confirmed its majority since the request arrived.

@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "consensus/membership.h"
 #include "fabric/circuit.h"
 #include "protocol/flow_id.h"
 #include "protocol/ledger.h"
@@ -34,6 +35,7 @@ struct StageCommitted {
   Time applied_at;   // By the recording replica's clock.
   Stage stage;
   Token term;  // Of the proposer. After a forced resume, two terms can each have had this epoch.
+  bool clears_halt = false;  // The log has lost epochs, and the switches are rewired to what it has.
 };
 // From a demand-aware switch: its own part of a stage.
 struct StageApplied {
@@ -115,7 +117,8 @@ struct Record {
   std::vector<Event> events;
   bool more_events = false;  // The record is full; ask again.
   std::optional<Time>
-      asked_at;  // Echoed with the events, so that their times can be put on the observer's clock.
+      asked_at;        // Echoed with the events, so that their times can be put on the observer's clock.
+  ReplicaSet members;  // From a leader: the voters and learners.
 };
 
 }  // namespace heliostat

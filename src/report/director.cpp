@@ -1,5 +1,6 @@
 #include "report/director.h"
 
+#include "protocol/known_members.h"
 #include "report/conclusion.h"
 #include "report/conduct/fault_injector.h"
 #include "report/conduct/outage_watch.h"
@@ -50,6 +51,7 @@ class PollingDirector final : public Director {
     if (record == nullptr || finished() || !matters(from)) return;
     const std::optional<Arrival> arrival = poller_.receive(now, from, *record);
     if (!arrival) return;
+    members_.take(*record);
     if (phase_ == Phase::kClosing && from.role == Role::kSwitch)
       return recorder_.take_stages(now, from, *arrival, *record);
     if (from.role == Role::kTor && record->host) outages_.take(HostId(from.index), *record->host);
@@ -117,7 +119,7 @@ class PollingDirector final : public Director {
   void await_cluster(Time now) {
     std::vector<std::string> late;
     for (const Target& target : poller_.targets()) {
-      if (!target.ready) late.push_back(target.id.name());
+      if (!target.ready && !members_.leave_out(target.id)) late.push_back(target.id.name());
     }
     const bool has_leader = observed().control.leader().has_value();
     if (late.empty() && has_leader) return begin_trace(experiment_.start.value_or(choose_start(now)));
@@ -284,6 +286,7 @@ class PollingDirector final : public Director {
   Recorder recorder_;
   FaultInjector faults_;
   OutageWatch outages_;
+  KnownMembers members_;
   std::optional<ScheduleSender> schedule_;
 
   Phase phase_ = Phase::kWaiting;

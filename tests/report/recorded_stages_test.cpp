@@ -114,6 +114,19 @@ TEST_F(RecordedStages, ClearingAHaltUndoesWhatWasGivenUp) {
   EXPECT_THAT(steps(), ElementsAre(connects(4, 10ms), connects(5, 50ms), connects(4, 90ms)));
 }
 
+TEST_F(RecordedStages, ClearingAHaltUndoesWhatOnlyTheLostReplicasReported) {
+  ASSERT_TRUE(perform([&](Duration elapsed) {
+    if (elapsed == 10ms) commit(0, {1, 1, 4});
+    if (elapsed == 30ms) commit(0, {1, 2, 5});
+    if (elapsed == 70ms) elect(3, 2);
+    if (elapsed != 90ms) return;
+    const Step rewiring{2, 3, 4};
+    replica(3).events.add(StageCommitted{Epoch(3), now, now, now, {}, Token(2), true});
+    spine().events.add(StageApplied{rewiring.stamp(), now, true, rewiring.stage()});
+  }));
+  EXPECT_THAT(steps(), ElementsAre(connects(4, 10ms), connects(5, 30ms), connects(4, 90ms)));
+}
+
 TEST_F(RecordedStages, TheSummaryNamesThoseThatOnlyATorHasSeen) {
   const Json summary =
       perform([&](Duration elapsed) {

@@ -1,5 +1,7 @@
 #include "live/ops/readiness.h"
 
+#include "protocol/known_members.h"
+
 namespace heliostat {
 namespace {
 
@@ -15,9 +17,11 @@ class ReadinessProbe : public Node {
     if (record == nullptr || found == awaited_.end()) return;
     found->second.ask_at = now + kPause;
     found->second.heard = record->incarnation;
-    if (!record->ready || record->incarnation == found->second.excluded) return;
+    members_.take(*record);
+    if (record->incarnation == found->second.excluded) return;
+    if (!record->ready && !members_.leave_out(from)) return;
     ready_[from] = record->incarnation;
-    awaited_.erase(found);
+    if (from.role != Role::kController) awaited_.erase(found);  // A controller may yet tell of new members.
   }
 
   void disconnected(Time now, NodeId peer) override {
@@ -33,17 +37,21 @@ class ReadinessProbe : public Node {
     return now + kPause;
   }
 
-  [[nodiscard]] bool finished() const { return awaited_.empty(); }
+  [[nodiscard]] bool finished() const {
+    return std::ranges::all_of(awaited_, [&](const auto& node) { return ready_.contains(node.first); });
+  }
   [[nodiscard]] const Boots& ready() const { return ready_; }
 
   [[nodiscard]] std::string laggards(const Transport& transport) const {
     constexpr std::size_t kMostNamed = 8;
     std::vector<std::string> names;
-    for (const auto& [id, node] : awaited_ | std::views::take(kMostNamed)) {
+    std::size_t late = 0;
+    for (const auto& [id, node] : awaited_) {
+      if (ready_.contains(id) || ++late > kMostNamed) continue;
       const std::string trouble = transport.trouble(id);
       names.push_back(trouble.empty() ? id.name() : fmt::format("{} ({})", id.name(), trouble));
     }
-    if (awaited_.size() > kMostNamed) names.push_back(fmt::format("{} more", awaited_.size() - kMostNamed));
+    if (late > kMostNamed) names.push_back(fmt::format("{} more", late - kMostNamed));
     return fmt::to_string(fmt::join(names, ", "));
   }
 
@@ -58,6 +66,7 @@ class ReadinessProbe : public Node {
 
   std::map<NodeId, Awaited> awaited_;
   Boots ready_;
+  KnownMembers members_;
 };
 
 }  // namespace
@@ -92,7 +101,10 @@ Result<> rolling_restart(const Cluster& cluster, const std::vector<NodeId>& node
   for (const NodeId id : nodes) {
     const Time asked_at = clock_now();
     runtime->transport().ask_restart(id);
-    HELIO_TRY(await_ready(*runtime, {{id, ready.at(id)}}, patience));
+    // Only the leader can say that a controller is no member.
+    Boots restarted = id.role == Role::kController ? everyone : Boots();
+    restarted[id] = ready.at(id);
+    HELIO_TRY(await_ready(*runtime, restarted, patience));
     ready = HELIO_TRY(await_ready(*runtime, everyone, patience));
     on_back(id, clock_now() - asked_at);
   }

@@ -11,7 +11,7 @@ namespace heliostat {
 using Boots = std::map<NodeId, Incarnation>;
 
 // Asks each node until it says that it is ready, in a boot other than the one named for it, and returns the
-// boots that did. `check` may end the wait with an error.
+// boots that did. A controller that is no member need only answer. `check` may end the wait with an error.
 Result<Boots> await_ready(Runtime& runtime, const Boots& excluded, Duration patience,
                           const std::function<Result<>()>& check = nullptr);
 // The nodes, with no boot excluded.

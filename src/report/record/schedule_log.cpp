@@ -78,6 +78,8 @@ void ScheduleLog::write_first() {
   if (!held.committed) {
     from_switches_.add(epoch, epoch);
     unbroken_ = false;
+  } else if (held.committed->clears_halt) {
+    unbroken_ = false;  // Its number follows those that the log lost, but its wiring does not.
   }
 
   Stage stage = held.committed ? std::move(held.committed->stage) : Stage{.blackout = held.applied.blackout};

@@ -58,7 +58,7 @@ class ScheduleLog {
   Key last_;
   Epoch highest_;  // Of those written, or left out as too early.
   Epoch expected_;
-  bool unbroken_ = true;  // Each epoch so far was the next, and came from a replica.
+  bool unbroken_ = true;  // Each epoch so far was the next, came from a replica, and was kept.
   Duration last_at_{};
   std::int64_t stages_ = 0;
   EpochRanges missing_;
