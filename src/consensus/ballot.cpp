@@ -70,18 +70,17 @@ ReplicaSet Ballot::outsiders() const {
 // If this membership has ended, at least half of its voters stored that, and have lost it since. For them to
 // be a minority, more replicas than that must be sound, and each objects. The first to have been added may
 // not know enough to, but only if growth took the loss of every voter here. spec/members.pml checks the sum.
-std::size_t Ballot::most_holdouts() const {
-  const std::size_t voters = members_.electorate().size();
-  return std::min((voters + 1) / 2, voters - 1);
-}
+std::size_t most_holdouts(std::size_t voters) { return std::min((voters + 1) / 2, voters - 1); }
 
 ReplicaSet Ballot::blocking_outsiders() const {
   const ReplicaSet holdouts = outsiders() - anyone_where(is_granted);
-  return holdouts.size() > most_holdouts() ? holdouts - waiver().gone : ReplicaSet();
+  return holdouts.size() > most_holdouts(members_.electorate().size()) ? holdouts - waiver().gone
+                                                                       : ReplicaSet();
 }
 
 ReplicaSet Ballot::audience() const {
-  return members_.electorate() | (outsiders().size() > most_holdouts() ? outsiders() : ReplicaSet());
+  return members_.electorate() |
+         (outsiders().size() > most_holdouts(members_.electorate().size()) ? outsiders() : ReplicaSet());
 }
 
 Incarnations Ballot::backers() const {
@@ -113,12 +112,32 @@ std::string Ballot::explain_outsiders(ReplicaSet blocking) const {
         "set `spare = true` for its controller in the cluster file on every controller's machine",
         doubt, name_replicas(blocking));
   }
-  auto gone = (silent | waiver().gone).ids();
   return fmt::format(
       "{0}. Start or reconnect {1}. For any that was removed or never added, set `spare = true` in the "
-      "cluster file on every controller's machine instead. Failing both, force a resume (`heliostat "
-      "replica force-resume {2}`), which may lose committed schedules",
-      doubt, name_replicas(silent), fmt::join(gone.begin(), gone.end(), " "));
+      "cluster file on every controller's machine instead. Failing both, force a resume (`{2}`), which may "
+      "lose committed schedules",
+      doubt, name_replicas(silent), force_command(silent));
+}
+
+// It replaces any earlier waiver, so it names those replicas again.
+std::string Ballot::force_command(ReplicaSet silent) const {
+  std::string command = "heliostat replica force-resume";
+  for (const ReplicaId id : (silent | waiver().gone).ids()) command += fmt::format(" {}", id);
+  return command;
+}
+
+std::string Ballot::remedy_for_silent(ReplicaSet silent) const {
+  std::string remedy = fmt::format(
+      "Start or reconnect {}; if that can never be done, force a resume (`{}`), which may lose committed "
+      "schedules",
+      name_replicas(silent), force_command(silent));
+  ReplicaSet spare;
+  for (const auto& [id, vote] : votes_) spare = spare | (silent - vote.in_service);
+  if (spare.empty()) return remedy;
+  return fmt::format(
+      "The cluster file has {} as spare, and no supervisor starts a spare: remove that `spare = true` on "
+      "every controller's machine. {}",
+      name_replicas(spare), remedy);
 }
 
 std::string Ballot::explain() const {
@@ -142,11 +161,7 @@ std::string Ballot::explain() const {
     return explain_outsiders(blocking_outsiders());
   if (silent.empty() || by_majority) return "an election is under way";
 
-  const std::string remedy = fmt::format(
-      "Start or reconnect {}; if that can never be done, force a resume (`heliostat replica force-resume`), "
-      "which may "
-      "lose committed schedules",
-      name_replicas(silent));
+  const std::string remedy = remedy_for_silent(silent);
   const ReplicaSet restarted = heard - with(Standing::kTrusted);
   if (!members_.former.empty()) {
     return fmt::format(

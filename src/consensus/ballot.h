@@ -60,16 +60,20 @@ class Ballot {
   [[nodiscard]] Waiver waiver() const;
   [[nodiscard]] bool too_damaged() const;
   [[nodiscard]] bool won_unanimously() const;
-  [[nodiscard]] std::size_t most_holdouts() const;
   // The outsiders that have not granted their vote, if they are too many. Otherwise none.
   [[nodiscard]] ReplicaSet blocking_outsiders() const;
   [[nodiscard]] std::string explain_outsiders(ReplicaSet blocking) const;
+  [[nodiscard]] std::string remedy_for_silent(ReplicaSet silent) const;
+  [[nodiscard]] std::string force_command(ReplicaSet silent) const;
 
   Membership members_;
   Standing candidate_;
   ReplicaSet known_outsiders_;
   std::map<ReplicaId, Vote> votes_;
 };
+
+// How many outsiders may hold out against a unanimous election among this many voters.
+std::size_t most_holdouts(std::size_t voters);
 
 // Such as "replica 3" or "replicas 0, 2".
 std::string name_replicas(ReplicaSet set);

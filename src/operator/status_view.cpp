@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "consensus/ballot.h"
 #include "operator/views.h"
 
 namespace heliostat {
@@ -24,18 +25,26 @@ bool is_deposed(const ControllerStatus& status, const Survey& survey) {
          });
 }
 
-// The leader's; or without one, that of the replica that knows most.
-const ControllerStatus* best_status(std::span<const NodeId> replicas, const Survey& survey) {
-  const auto rank = [](const ControllerStatus& status) {
-    return std::tuple(status.leading, !status.refusal.empty(), status.term, status.epoch);
-  };
-  const ControllerStatus* best = nullptr;
-  for (const NodeId replica : replicas) {
-    const ControllerStatus* status = status_of(survey, replica);
-    if (status == nullptr || is_deposed(*status, survey)) continue;
-    if (best == nullptr || rank(*status) > rank(*best)) best = status;
+// Why the voters could not elect a leader after all restarting, and what would fix it. Empty if they could.
+std::string why_resume_would_wait(const ControllerStatus& best, const Survey& survey) {
+  ReplicaSet voters;
+  ReplicaSet in_service;
+  for (const ReplicaView& member : best.replicas) {
+    if (!member.voter) continue;
+    voters.add(member.id);
+    if (const ControllerStatus* own = status_of(survey, node_of(member.id)))
+      in_service = in_service | own->in_service;
   }
-  return best;
+  ReplicaSet down;
+  for (const ReplicaId id : (in_service - voters).ids()) {
+    if (status_of(survey, node_of(id)) == nullptr) down.add(id);
+  }
+  if (!best.leading || down.size() <= most_holdouts(voters.size())) return "";
+  return fmt::format(
+      "after a power cut the cluster would not resume by itself, but wait for {}: down and not voting, yet "
+      "not spare in every voter's cluster file. Start any that is being added, or take that back with "
+      "`heliostat replica remove`. For the rest, set `spare = true` on every controller's machine",
+      name_replicas(down));
 }
 
 Json replicas_json(const ControllerStatus& best, const Survey& survey, Json& missing) {
@@ -92,8 +101,25 @@ std::string name_list(const Json& names) {
 
 }  // namespace
 
-void ask_for_status(const Site& site, std::span<const NodeId> replicas, Survey& survey) {
+void ask_replicas(std::span<const NodeId> replicas, Survey& survey) {
   for (const NodeId replica : replicas) survey.ask(replica, OperatorRequest{.body = ShowStatus{}});
+}
+
+const ControllerStatus* best_status(std::span<const NodeId> replicas, const Survey& survey) {
+  const auto rank = [](const ControllerStatus& status) {
+    return std::tuple(status.leading, !status.refusal.empty(), status.term, status.epoch);
+  };
+  const ControllerStatus* best = nullptr;
+  for (const NodeId replica : replicas) {
+    const ControllerStatus* status = status_of(survey, replica);
+    if (status == nullptr || is_deposed(*status, survey)) continue;
+    if (best == nullptr || rank(*status) > rank(*best)) best = status;
+  }
+  return best;
+}
+
+void ask_for_status(const Site& site, std::span<const NodeId> replicas, Survey& survey) {
+  ask_replicas(replicas, survey);
   for (const SpineId spine : site.fabric.spines()) survey.ask(node_of(spine), RecordRequest{});
 }
 
@@ -123,8 +149,9 @@ Json status_json(const Site& site, std::span<const NodeId> replicas, const Surve
     return member["state"] == "leader" || member["state"] == "follower";
   });
   const bool serving = std::ranges::all_of(best.switches, &SwitchView::serving);
+  const std::string resume_risk = why_resume_would_wait(best, survey);
   return {{"healthy", refusal.empty() && in_step && serving && missing.empty() && stale.empty() &&
-                          dark_link_packets == 0 && best.spare_voters.empty()},
+                          dark_link_packets == 0 && best.spare_voters.empty() && resume_risk.empty()},
           {"accepting_schedules", refusal.empty()},
           {"refusal", refusal},
           {"leader", best.leading ? Json(best.replica.value) : Json()},
@@ -141,6 +168,7 @@ Json status_json(const Site& site, std::span<const NodeId> replicas, const Surve
           {"replicas", std::move(members)},
           {"learner_waits", best.learner_waits},
           {"spare_voters", best.spare_voters},
+          {"resume_risk", resume_risk},
           {"switches", switches_json(best, survey)},
           {"missing", std::move(missing)},
           {"stale", std::move(stale)},
@@ -176,6 +204,7 @@ std::string status_text(const Json& status) {
                                  number(status, "epoch")));
     if (const std::string why = status.at("learner_waits"); !why.empty()) line("Learner", "WAITING: " + why);
     if (const std::string why = status.at("spare_voters"); !why.empty()) line("Voters", "SPARE: " + why);
+    if (const std::string why = status.at("resume_risk"); !why.empty()) line("Resuming", "AT RISK: " + why);
     line("Planning",
          fmt::format("{}{}; {} pins, {} schedule steps and {} target changes left",
                      status.at("policy").get<std::string>(),

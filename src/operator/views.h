@@ -9,6 +9,11 @@
 
 namespace heliostat {
 
+// Adds the questions whose answers best_status() needs.
+void ask_replicas(std::span<const NodeId> replicas, Survey& survey);
+// The leader's; or without one, that of the replica that knows most. Null if none answered.
+const ControllerStatus* best_status(std::span<const NodeId> replicas, const Survey& survey);
+
 // Adds the questions whose answers status_json() needs. ToR hosts are not asked: the leader knows of them.
 void ask_for_status(const Site& site, std::span<const NodeId> replicas, Survey& survey);
 nlohmann::ordered_json status_json(const Site& site, std::span<const NodeId> replicas, const Survey& survey);

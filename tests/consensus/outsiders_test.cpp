@@ -181,6 +181,16 @@ TEST_F(FromThree, ShrunkToOneItSaysWhatWouldLetItResume) {
   EXPECT_TRUE(settle());
 }
 
+TEST_F(FromThree, WithoutAMajorityItGivesTheWholeCommandAndNamesASilentVoterThatIsSpare) {
+  kill(2);
+  EXPECT_FALSE(resumes_after_a_power_cut({0, 1}));
+  EXPECT_THAT(raft(0).why_unavailable(),
+              AllOf(HasSubstr("`heliostat replica force-resume 2`"), testing::Not(HasSubstr("spare"))));
+  set_in_service(1, ReplicaSet::first(2));
+  EXPECT_FALSE(settle());
+  EXPECT_THAT(raft(0).why_unavailable(), HasSubstr("has replica 2 as spare, and no supervisor starts"));
+}
+
 TEST_F(FromThree, AForcedResumeOverridesSilentOutsiders) {
   set_in_service(ReplicaSet::first(6));
   kill(2);
