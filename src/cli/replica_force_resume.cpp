@@ -1,4 +1,5 @@
 #include "cli/operator_command.h"
+#include "cli/spare_upkeep.h"
 
 namespace heliostat {
 namespace {
@@ -9,7 +10,9 @@ class ReplicaForceResume final : public OperatorCommand {
     return reading(
         {.words = "replica force-resume",
          .summary = "Elect a leader without replicas that are gone for good. May lose committed schedules",
-         .options = {{"GONE", &gone_, "The numbers of the controllers that will never come back", true}},
+         .options =
+             {{"GONE", &gone_,
+               "The numbers of the controllers that will never come back; none to accept damaged disks"}},
          .examples = {"heliostat replica force-resume 3 4"}});
   }
 
@@ -26,8 +29,12 @@ class ReplicaForceResume final : public OperatorCommand {
       const auto* reply = survey.answer<OperatorReply>(replica);
       if (reply != nullptr && outcome.outcome != Outcome::kDone) outcome = *reply;
     }
-    return present(outcome,
-                   "The remaining replicas may now elect a leader; `heliostat status` shows when they have.");
+    HELIO_TRY(present(
+        outcome, "The remaining replicas may now elect a leader; `heliostat status` shows when they have."));
+    ReplicaSet gone;
+    for (const ReplicaId replica : request.gone) gone.add(replica);
+    mark_gone_spare(cluster, gone);
+    return {};
   }
 
  private:

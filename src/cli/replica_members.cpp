@@ -1,16 +1,9 @@
 // `replica add` and `replica remove`.
 #include "cli/operator_command.h"
+#include "cli/spare_upkeep.h"
 
 namespace heliostat {
 namespace {
-
-// A failure stops nothing: the controllers may read other copies, and the leader refuses if theirs are
-// behind.
-void clear_spare(const Cluster& cluster, ReplicaId replica) {
-  const Result<> saved = put_in_service(cluster.folder, replica);
-  fmt::print(stderr, "note: controller {} is {} spare in {}{}\n", replica, saved ? "no longer" : "still",
-             (cluster.folder / Cluster::kFileName).string(), saved ? "" : ": " + saved.error().message);
-}
 
 template <bool kAdd>
 class ReplicaMembers final : public OperatorCommand {
@@ -27,13 +20,27 @@ class ReplicaMembers final : public OperatorCommand {
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const ReplicaId replica = HELIO_TRY(replica_id(cluster, id_));
-    if (kAdd && !cluster.in_service().has(replica)) clear_spare(cluster, replica);
-    return change(
-        cluster, ChangeMembers{replica, kAdd},
-        fmt::format("Controller {} is {}.", id_, kAdd ? "a voting replica" : "no longer a replica"));
+    return kAdd ? add(cluster, replica) : remove(cluster, replica);
   }
 
  private:
+  Result<> add(const Cluster& cluster, ReplicaId replica) const {
+    const std::optional<bool> was_spare = clear_spare(cluster, replica);
+    const OperatorReply reply = HELIO_TRY(call_controller(cluster, ChangeMembers{replica, true}, call_));
+    const bool refused = reply.outcome == Outcome::kRefused || reply.outcome == Outcome::kInvalid;
+    if (refused && was_spare.value_or(false)) restore_spare(cluster, replica);
+    // Another command may have marked it meanwhile.
+    if (reply.outcome == Outcome::kDone && was_spare.has_value()) clear_spare(cluster, replica);
+    return present(reply, fmt::format("Controller {} is a voting replica.", id_));
+  }
+
+  Result<> remove(const Cluster& cluster, ReplicaId replica) const {
+    HELIO_TRY(change(cluster, ChangeMembers{replica, false},
+                     fmt::format("Controller {} is no longer a replica.", id_)));
+    mark_gone_spare(cluster, ReplicaSet::of(replica));
+    return {};
+  }
+
   std::int64_t id_ = 0;
 };
 

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from live_support import alive, kept_promises, pids, wait_until, write_inputs
+from operator_support import unmark
 
 
 @pytest.fixture
@@ -98,11 +99,25 @@ def test_a_replay_records_from_the_replicas_that_the_cluster_now_has(heliostat, 
     wait_until(lambda: "controller:3" in pids(local))
     heliostat("replica", "add", 3)
     heliostat("replica", "remove", 0)
-    rewrite_cluster_file(local, lambda text: text.replace('"controller:0"', '"controller:0", spare = true'))
+    rewrite_cluster_file(local, lambda text: text)
     wait_until(lambda: "controller:0" not in pids(local))
 
     heliostat("replay", "t.csv", "--out", "r")
     assert [warning for warning in kept_promises(tmp_path / "r")["warnings"] if "controller:0" in warning] == []
+
+
+@pytest.mark.parametrize("marked", [True, False])
+def test_a_removed_replica_holds_nothing_up(heliostat, local, tmp_path, marked):
+    heliostat("replica", "remove", 2)
+    if not marked:
+        unmark(local, 2)
+    heliostat("cluster", "wait")
+    heliostat("cluster", "restart", "controller")
+    heliostat("down")
+    heliostat("up")
+    assert ("controller:2" in pids(local)) != marked
+    heliostat("replay", "t.csv", "--out", "r")
+    assert [warning for warning in kept_promises(tmp_path / "r")["warnings"] if "controller:2" in warning] == []
 
 
 def test_each_machine_replays_its_share_and_one_gathers(heliostat, machines, tmp_path):

@@ -1,13 +1,15 @@
 """The operator's commands on a small live cluster: 3 replicas, 2 spares, and demand-aware spines 6 and 7."""
 
+import json
 import re
 import shutil
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from live_support import wait_until
-from operator_support import connect, schedule
+from live_support import wait_until, write_inputs
+from operator_support import connect, schedule, spares, unmark
 
 
 @pytest.fixture
@@ -175,8 +177,9 @@ def test_a_spare_is_added_only_once_the_replicas_own_file_has_it_in_service(heli
     assert set(states(rig.healthy())) == {0, 1, 2}
 
     first_file = (rig.folder / "cluster.toml").read_text()
-    shutil.copy(copy / "cluster.toml", rig.folder)
-    heliostat("replica", "add", 3)
+    assert (copy / "cluster.toml").read_text() == first_file
+    unmark(rig.folder, 3)
+    heliostat("replica", "add", 3, "--cluster", copy)
     assert set(states(rig.healthy())) == {0, 1, 2, 3}
 
     (rig.folder / "cluster.toml").write_text(first_file)
@@ -188,7 +191,12 @@ def test_a_spare_is_added_only_once_the_replicas_own_file_has_it_in_service(heli
 def test_a_replica_left_alone_resumes_once_the_others_answer_or_are_spare(heliostat, rig, remedy):
     for gone in [1, 2]:
         heliostat("replica", "remove", gone)
-    rig.kill("controller:0", "controller:1", "controller:2")
+    unmark(rig.folder, 1, 2)
+    rig.healthy()
+    rig.kill("controller:1", "controller:2")
+    assert not rig.status_when(lambda status: "wait for replicas 1, 2" in status["resume_risk"])["healthy"]
+    assert "set `spare = true`" in heliostat("status").stdout
+    rig.kill("controller:0")
     rig.start("controller:0")
     rig.status_when(lambda status: "Start or reconnect replicas 1, 2" in status["refusal"])
 
@@ -204,7 +212,9 @@ def test_a_replica_left_alone_resumes_once_the_others_answer_or_are_spare(helios
 def test_adding_a_replica_that_is_not_running_can_be_taken_back(heliostat, rig):
     heliostat("replica", "add", 3, "--timeout", 2, status=1)
     assert rig.json("status")["accepting_schedules"]
+    assert spares(rig.folder) == {4}  # It may yet become a voter.
     heliostat("replica", "remove", 3)
+    assert spares(rig.folder) == {3, 4}
     assert set(states(rig.healthy())) == {0, 1, 2}
 
 
@@ -222,3 +232,52 @@ def test_force_resume_goes_on_without_a_replica_that_is_gone_for_good(heliostat,
     assert rig.circuits("lit") == {(6, 0, 1), (6, 1, 0)}
     heliostat("replica", "remove", 2)
     assert set(states(rig.healthy())) == {0, 1}
+
+
+@pytest.mark.parametrize("how", ["remove", "force-resume"])
+def test_a_replica_left_alone_by_the_commands_resumes_after_a_power_cut(heliostat, rig, how):
+    if how == "remove":
+        for gone in [1, 2]:
+            heliostat("replica", "remove", gone)
+    rig.kill("controller:1", "controller:2")
+    if how == "force-resume":
+        rig.status_when(lambda status: "`heliostat replica force-resume 1 2`" in status["refusal"])
+        heliostat("replica", "force-resume", 1, 2)
+    assert spares(rig.folder) == {1, 2, 3, 4}
+    rig.healthy()
+    rig.kill("controller:0")
+    rig.start("controller:0")
+    assert set(states(rig.healthy())) == {0}
+
+
+def test_a_voter_is_not_marked_spare_by_a_command_that_left_it_a_voter(heliostat, rig):
+    rig.kill("controller:1", "controller:2")
+    rig.status_when(lambda status: "force-resume 1 2" in status["refusal"])
+    heliostat("replica", "remove", 2, status=1)
+    heliostat("replica", "add", 3, status=1)
+    assert "no replica leads yet" in heliostat("replica", "force-resume", 2).stderr
+    heliostat("replica", "force-resume")
+    assert spares(rig.folder) == {3, 4}
+
+
+def test_a_recording_has_the_stage_that_clears_a_halt(heliostat, rig, apply, tmp_path):
+    heliostat("schedule", "pause")
+    write_inputs(tmp_path, 12)
+    at = time.time() + 2
+    with ThreadPoolExecutor() as pool:
+        replay = pool.submit(heliostat, "replay", "t.csv", "--out", "r", "--at", at)
+        wait_until(lambda: time.time() > at)
+        apply(connect(6, [0, 7]))
+        status = rig.status_when(lambda status: {each["epoch"] for each in status["replicas"]} == {status["epoch"]})
+        kept, *gone = [(status["leader"] + step) % 3 for step in [1, 2, 3]]
+        rig.kill(f"controller:{kept}")
+        apply(connect(6, [0, 9]))
+        rig.kill(*(f"controller:{each}" for each in gone))
+        rig.start(f"controller:{kept}")
+        rig.status_when(lambda status: "force-resume" in status["refusal"])
+        heliostat("replica", "force-resume", *gone)
+        rig.status_when(lambda status: "clear-halt" in status["refusal"])
+        heliostat("replica", "clear-halt")
+        replay.result()
+    lines = map(json.loads, (tmp_path / "r" / "schedule.jsonl").read_text().splitlines())
+    assert [dst for line in lines for _, dst in line.get("connect", [])][-3:] == [7, 9, 7]

@@ -59,17 +59,6 @@ TEST_F(ClusterFileTest, MistakesAreNamedByLine) {
   EXPECT_THAT(error_after_replacing(port(kOtherHost), port(kHost)), HasSubstr("is used twice"));
 }
 
-TEST_F(ClusterFileTest, PuttingASpareInServiceChangesOnlyItsOwnWord) {
-  const fs::path path = cluster_.folder / Cluster::kFileName;
-  const std::string before = "# Rack B: spare = true until the move\n" + must(read_whole_file(path));
-  must(replace_whole_file(path, before, kPublicFile));
-  must(put_in_service(cluster_.folder, ReplicaId(6)));
-  must(put_in_service(cluster_.folder, ReplicaId(6)));
-  const std::size_t word = before.find("true", before.find("controller:6"));
-  EXPECT_EQ(must(read_whole_file(path)), std::string(before).replace(word, 4, "false"));
-  EXPECT_THAT(error_of(put_in_service(cluster_.folder, ReplicaId(7))), HasSubstr("controller 7"));
-}
-
 using MachineListTest = FolderTest;
 
 TEST_F(MachineListTest, TakesCommentsAndAnyLineEnding) {

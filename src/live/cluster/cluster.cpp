@@ -103,11 +103,6 @@ std::string roster_text(const Roster& roster) {
   return text + "]\n";
 }
 
-Result<> save_cluster_file(const fs::path& folder, std::string_view text) {
-  HELIO_TRY(replace_whole_file(folder / Cluster::kFileName, text, kPublicFile));
-  return sync_path(folder);
-}
-
 }  // namespace
 
 const Member* Roster::find(NodeId id) const {
@@ -210,21 +205,11 @@ Result<Cluster> create_cluster(const fs::path& folder, const Fabric& fabric, con
 }
 
 Result<> save_roster(const fs::path& folder, const Roster& roster) {
-  return save_cluster_file(folder, roster_text(roster));
-}
-
-// TOML has many ways to write an entry, so each `true` is tried, and the parser says which was the one.
-Result<> put_in_service(const fs::path& folder, ReplicaId replica) {
-  constexpr std::string_view kSet = "true";
   const fs::path path = folder / Cluster::kFileName;
-  const std::string text = HELIO_TRY(read_whole_file(path));
-  if (HELIO_TRY(parse_roster(text, path.string())).in_service().has(replica)) return {};
-  for (std::size_t at = text.find(kSet); at != std::string::npos; at = text.find(kSet, at + 1)) {
-    const std::string edited = std::string(text).replace(at, kSet.size(), "false");
-    const Result<Roster> roster = parse_roster(edited, path.string());
-    if (roster && roster->in_service().has(replica)) return save_cluster_file(folder, edited);
-  }
-  return failed("{}: has no `spare = true` for controller {}", path.string(), replica);
+  if (cluster_exists(folder))
+    return edit_whole_file(path, [&](const std::string&) { return roster_text(roster); });
+  HELIO_TRY(replace_whole_file(path, roster_text(roster), kPublicFile));
+  return sync_path(folder);
 }
 
 }  // namespace heliostat

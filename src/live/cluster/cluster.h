@@ -68,7 +68,5 @@ Result<Cluster> create_cluster(const std::filesystem::path& folder, const Fabric
                                const Roster& roster);
 // Replaces the cluster file.
 Result<> save_roster(const std::filesystem::path& folder, const Roster& roster);
-// Changes a controller's `spare` to false in the cluster file, and leaves the rest as it was written.
-Result<> put_in_service(const std::filesystem::path& folder, ReplicaId replica);
 
 }  // namespace heliostat

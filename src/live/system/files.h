@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <string_view>
 #include <utility>
 
@@ -49,6 +50,10 @@ Result<> sync_path(const std::filesystem::path& path);
 inline constexpr std::string_view kUnfinishedSuffix = ".unfinished";
 // Readers, and a power loss, find the old contents or the new. Durable once the folder is synced.
 Result<> replace_whole_file(const std::filesystem::path& path, std::string_view bytes, mode_t mode);
+// Replaces a file that belongs to the user with what `edit` makes of it, as atomically, and durably. Follows
+// links, keeps the mode and owner, and refuses a read-only file. Edits of one file take turns.
+Result<> edit_whole_file(const std::filesystem::path& path,
+                         const std::function<Result<std::string>(const std::string&)>& edit);
 
 // Creates the folder and its parents, durably, if they are missing. Only the owner may enter a new one.
 Result<> make_private_folder(const std::filesystem::path& path);
