@@ -19,6 +19,9 @@ class Adaptive final : public Strategy {
 
   bool draft(Effort& effort) override;
   void set_paused(bool paused) override;
+  [[nodiscard]] bool may_rush(TorId src) const override {
+    return !paused_ && evidence_.required(src, 0) == 0s;
+  }
   [[nodiscard]] std::string why_waiting(Time now, TorPair pair) const override;
 
   void on_need(Need need) override;

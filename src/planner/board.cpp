@@ -168,6 +168,27 @@ HELIO_INNER_LOOP bool Board::connect_over_idle(Place place, Lane lane) {
   return true;
 }
 
+HELIO_INNER_LOOP void Board::adopt(Time staged_at, std::span<const Wire> wires) {
+  constexpr std::size_t kLater = 10;
+  constexpr std::size_t kSoon = 4;
+  for (std::size_t at = 0; at < wires.size(); ++at) {
+    if (at + kLater < wires.size()) {
+      prefetch_sender(wires[at + kLater].src);
+      prefetch_receiver(wires[at + kLater].dst);
+      prefetch_holders(wires[at + kSoon]);
+    }
+    const Place place = demand_.find(wires[at].pair());
+    if (place.has_demand() && connect_over_idle(place, wires[at].lane)) {
+      note_need(place.pair, demand_.state(place));
+    } else {
+      connect(wires[at]);
+    }
+  }
+  Stage staged;
+  flush(staged_at, log_.touched_lanes(), staged);
+  HELIO_CHECK(staged.changes.size() == wires.size());
+}
+
 void Board::flush(Time now, LaneSet lanes, Stage& stage) {
   if (lanes != 0) stage.changes.reserve(log_.touched_ports());
   for_each_lane(lanes, [&](Lane lane) { log_.flush(now, lane, ports_, stage.changes); });

@@ -52,6 +52,8 @@ class Board {
   [[nodiscard]] bool lit(Wire wire) const { return holds(log_.lit(wire.src), wire.lane); }
   [[nodiscard]] bool pinned(Wire wire) const { return holds(tors_[wire.src].pinned, wire.lane); }
   [[nodiscard]] bool stuck(Wire wire) const { return holds(tors_[wire.dst].stuck_receivers, wire.lane); }
+  // The transmit ports whose pair has demand.
+  [[nodiscard]] LaneSet demanded(TorId src) const { return tors_[src].demanded; }
   // The traffic that would have to go another way if a circuit of the draft went dark.
   [[nodiscard]] Rate load(Wire wire) const {
     return holds(tors_[wire.src].demanded, wire.lane) ? load_of_demanded(wire) : Rate();
@@ -60,12 +62,15 @@ class Board {
   [[nodiscard]] Duration flight_time() const { return flight_time_; }
 
   // These start to load what a change will touch, so that cache misses overlap.
-  void prefetch_sender(TorId src) const {
+  void prefetch_ports(TorId src) const {
     ports_.prefetch(sender(src));
+    prefetch_line(tors_[src]);
+  }
+  void prefetch_sender(TorId src) const {
+    prefetch_ports(src);
     demand_.prefetch_row(src);
     demand_.prefetch_sums(sender(src));
     log_.prefetch(src);
-    prefetch_line(tors_[src]);
   }
   void prefetch_receiver(TorId dst) const {
     ports_.prefetch(receiver(dst));
@@ -115,6 +120,8 @@ class Board {
   // ports cost nothing. Tells the listener nothing. Returns false, and does nothing, if a circuit in the way
   // has demand.
   bool connect_over_idle(Place place, Lane lane);
+  // Takes in wires that were staged without the board, on ports that were idle. The draft must be flushed.
+  void adopt(Time staged_at, std::span<const Wire> wires);
   void flush(Time now, LaneSet lanes, Stage& stage);
 
  private:

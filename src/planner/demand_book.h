@@ -32,6 +32,8 @@ struct Waiter {
 struct Place {
   TorPair pair;
   unsigned slot = 0;
+
+  [[nodiscard]] bool has_demand() const { return slot != 0; }
 };
 
 // Holds the pairs that have demand, and keeps sums of them for each end. A pair keeps one slot of its

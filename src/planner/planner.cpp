@@ -6,6 +6,7 @@
 #include "planner/baselines/helios.h"
 #include "planner/baselines/none.h"
 #include "planner/explain.h"
+#include "planner/rush.h"
 #include "planner/targets.h"
 
 namespace heliostat {
@@ -36,18 +37,27 @@ class StagedPlanner final : public Planner {
         staging_(board_),
         targets_(board_, staging_),
         strategy_(make_strategy(board_, staging_)),
+        rush_(board_, *strategy_),
         next_turn_(now) {
     board_.listen(*strategy_);
   }
 
   void set_demand(Time now, std::span<const RowView> rows) override {
-    work_on_news_ += (kWorkPerRow * std::ssize(rows)) + (kWorkPerChangedPair * board_.set_demand(now, rows));
+    work_on_news_ += rush_.take(now, rows);
   }
-  void set_stale(TorId tor, bool stale) override { board_.set_stale(tor, stale); }
+  void set_stale(TorId tor, bool stale) override {
+    end_rush();
+    board_.set_stale(tor, stale);
+  }
   void set_usable(SpineId spine, bool usable) override {
+    end_rush();
     if (is_lane(spine)) board_.set_usable(board_.log().lane_of(spine), usable);
   }
   void lit(std::span<const Circuit> circuits) override {
+    if (!rush_.caught_up()) {
+      lit_in_rush_.insert(lit_in_rush_.end(), circuits.begin(), circuits.end());
+      return;
+    }
     for_each_ahead<8>(
         circuits,
         [&](const Circuit& circuit) {
@@ -63,32 +73,30 @@ class StagedPlanner final : public Planner {
     work_on_news_ += kWorkPerLit * std::ssize(circuits);
   }
   void set_stuck(Time /*now*/, const Circuit& circuit, bool stuck) override {
+    end_rush();
     if (is_lane(circuit.spine)) board_.set_stuck(circuit.dst, wire_of(circuit).lane, stuck);
   }
 
   void set_paused(bool paused) override {
-    paused_ = paused;
+    if (std::exchange(paused_, paused) != paused) end_rush();
     strategy_->set_paused(paused);
   }
-  void set_pins(Time now, std::span<const Circuit> pins) override { targets_.set_pins(now, wires_of(pins)); }
+  void set_pins(Time now, std::span<const Circuit> pins) override {
+    end_rush();
+    targets_.set_pins(now, wires_of(pins));
+  }
   void add_target(Time now, std::span<const Change> changes) override {
+    end_rush();
     for (const Wire& wire : wires_of(changes)) targets_.add(now, wire);
   }
   [[nodiscard]] std::size_t target_left() const override { return targets_.left(); }
 
   Plan plan(Time now) override {
-    // Targets get half the work at most, so that a long rollout cannot starve the policy.
-    const std::int64_t limit = fabric_.planner.work_per_stage;
-    Effort effort{now, limit / 2};
-    targets_.advance(effort);
-    effort.limit = limit;
+    Effort effort{now, fabric_.planner.work_per_stage};
     Plan plan{.began = now};
-    plan.stage.blackout = !paused_ && strategy_->draft(effort);
-    const LaneSet lanes = lanes_due(effort);
-    board_.flush(now, lanes, plan.stage);
-    targets_.flushed(lanes);
-    if (board_.log().touched_lanes() != 0) effort.resume_at(next_turn_);
-    plan.stage.blackout = !plan.stage.changes.empty() && (plan.stage.blackout || by_whole_spines());
+    work_on_news_ += rush_.advance(effort, plan.stage);
+    if (rush_.caught_up()) end_rush();
+    if (rush_.caught_up() && plan.stage.changes.empty()) draft(effort, plan.stage);
     plan.work = static_cast<std::uint64_t>(effort.work + std::exchange(work_on_news_, 0));
     plan.next = effort.next;
     return plan;
@@ -103,6 +111,25 @@ class StagedPlanner final : public Planner {
   }
 
  private:
+  void end_rush() {
+    work_on_news_ += rush_.catch_up();
+    lit(lit_in_rush_);
+    lit_in_rush_.clear();
+  }
+
+  void draft(Effort& effort, Stage& stage) {
+    // Targets get half the work at most, so that a long rollout cannot starve the policy.
+    const std::int64_t limit = std::exchange(effort.limit, (effort.work + effort.limit) / 2);
+    targets_.advance(effort);
+    effort.limit = limit;
+    stage.blackout = !paused_ && strategy_->draft(effort);
+    const LaneSet lanes = lanes_due(effort);
+    board_.flush(effort.now, lanes, stage);
+    targets_.flushed(lanes);
+    if (board_.log().touched_lanes() != 0) effort.resume_at(next_turn_);
+    stage.blackout = !stage.changes.empty() && (stage.blackout || fabric_.planner.by_whole_spines());
+  }
+
   [[nodiscard]] bool is_lane(SpineId spine) const { return board_.log().lane_of(spine) < board_.lanes(); }
   [[nodiscard]] Wire wire_of(const auto& circuit) const {
     return {board_.log().lane_of(circuit.spine), circuit.src, circuit.dst};
@@ -115,14 +142,9 @@ class StagedPlanner final : public Planner {
     return wires;
   }
 
-  [[nodiscard]] bool by_whole_spines() const {
-    const RolloutMode mode = fabric_.planner.rollout;
-    return mode == RolloutMode::kAllAtOnce || mode == RolloutMode::kSpineBySpine;
-  }
-
   LaneSet lanes_due(const Effort& effort) {
     const LaneSet touched = board_.log().touched_lanes();
-    if (!by_whole_spines() || touched == 0) return touched;
+    if (!fabric_.planner.by_whole_spines() || touched == 0) return touched;
     // A blackout is dear, so it waits for work in hand to be drafted, though not for ever.
     const Duration grace = effort.next == effort.now ? board_.flight_time() : 0s;
     if (waiting_since_ == kNever) waiting_since_ = effort.now;
@@ -153,6 +175,8 @@ class StagedPlanner final : public Planner {
   Staging staging_;
   Targets targets_;
   std::unique_ptr<Strategy> strategy_;
+  Rush rush_;
+  std::vector<Circuit> lit_in_rush_;
   std::int64_t work_on_news_ = 0;  // Since the last plan.
   bool paused_ = false;
 

@@ -68,6 +68,9 @@ struct PlannerSettings {
   }
 
   [[nodiscard]] Rate threshold(Rate link) const { return link * threshold_percent / 100; }
+  [[nodiscard]] bool by_whole_spines() const {
+    return rollout == RolloutMode::kAllAtOnce || rollout == RolloutMode::kSpineBySpine;
+  }
   // The baselines plan on rounds of periodic reports, which all ToRs send at multiples of the report period.
   [[nodiscard]] bool plans_in_rounds() const {
     return policy == Policy::kGreedy || policy == Policy::kHelios;

@@ -16,7 +16,7 @@ Fabric fabric_of(std::size_t tors, std::size_t spines) {
 Rig::Rig(Fabric fabric, const std::vector<Link>& lit) : fabric_(std::move(fabric)), wiring_(fabric_) {
   for (const TorId src : id_range<TorId>(0, fabric_.tors)) rows_.push_back({src, Rate(), fabric_.buffer});
   for (const Link& link : lit) wiring_.apply({spine(link.spine), TorId(link.src), TorId(link.dst)});
-  fail_over();
+  planner_ = make_planner(fabric_, wiring_, now_);
 }
 
 void Rig::demand(int src, int dst, Rate rate) {
@@ -27,10 +27,14 @@ void Rig::demand(int src, int dst, Rate rate) {
   report(row);
 }
 
-void Rig::report(const DemandRow& row) {
-  HELIO_CHECK(row.view().well_formed());
-  rows_[row.src.value] = row;
-  planner().set_demand(now_, std::array{row.view()});
+void Rig::report(std::span<const DemandRow> rows) {
+  std::vector<RowView> views;
+  for (const DemandRow& row : rows) {
+    HELIO_CHECK(row.view().well_formed());
+    rows_[row.src.value] = row;
+    views.push_back(row.view());
+  }
+  planner().set_demand(now_, views);
 }
 
 void Rig::target(const std::vector<Link>& links) {
@@ -54,7 +58,7 @@ Planner& Rig::planner() {
 
 void Rig::fail_over() {
   planner_ = make_planner(fabric_, wiring_, now_);
-  for (const DemandRow& row : rows_) planner().set_demand(now_, std::array{row.view()});
+  report(std::vector(rows_));
 }
 
 void Rig::run(Duration span) {

@@ -31,7 +31,9 @@ class Rig {
 
   // Sets one pair's demand, and reports the sender's row.
   void demand(int src, int dst, Rate rate);
-  void report(const DemandRow& row);
+  void report(const DemandRow& row) { report(std::span(&row, 1)); }
+  // In one message.
+  void report(std::span<const DemandRow> rows);
   void target(const std::vector<Link>& links);
   void pin(const std::vector<Link>& links);
   // Counts as news.

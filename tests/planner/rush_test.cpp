@@ -1,0 +1,132 @@
+// Bursts of rows, which the planner stages before it has entered them.
+#include <gtest/gtest.h>
+
+#include "planner/support/exact_bound.h"
+#include "planner/support/random_demand.h"
+
+namespace heliostat {
+namespace {
+
+constexpr int kBurstTors = 256;
+
+// Every ToR sends to, and hears from, one peer at each of these distances.
+std::vector<DemandRow> rings(const std::vector<int>& distances, Rate rate = gbps(90)) {
+  std::vector<DemandRow> rows;
+  for (int src = 0; src < kBurstTors; ++src) {
+    DemandRow& row = rows.emplace_back(TorId(src), Rate(), mib(128));
+    for (const int distance : distances) row.pairs.push_back({TorId((src + distance) % kBurstTors), rate});
+    std::ranges::sort(row.pairs, {}, &PairDemand::dst);
+  }
+  return rows;
+}
+
+bool all_served(const Rig& rig) {
+  return carried(rig.fabric(), rig.rows(), rig.wiring()) == exact_bound(rig.fabric(), rig.rows());
+}
+
+// With so little work to a stage, entering a burst takes many.
+Fabric slow_fabric() {
+  Fabric fabric = fabric_of(kBurstTors, 16);
+  fabric.planner.work_per_stage = 4000;
+  return fabric;
+}
+
+class RushTest : public testing::Test {
+ protected:
+  RushTest() {
+    rig_.report(rings({1, 2, 3, 4, 5, 6}));
+    rig_.run(100ms);
+  }
+
+  Rig rig_{slow_fabric()};
+};
+
+TEST_F(RushTest, AShiftIsStagedAtOnceAndNothingIsStagedTwice) {
+  const std::size_t before = rig_.connections();
+  rig_.report(rings({7, 8, 9, 10, 11, 12}));
+  rig_.run(100us);
+  EXPECT_EQ(rig_.connections() - before, 6 * kBurstTors);
+  EXPECT_TRUE(all_served(rig_));
+  rig_.run(100ms);
+  EXPECT_EQ(rig_.connections() - before, 6 * kBurstTors);
+  EXPECT_TRUE(all_served(rig_));
+}
+
+TEST_F(RushTest, CircuitsThatAreStillWantedOrPinnedStay) {
+  const Rig::Link pinned{.spine = 9, .src = 3, .dst = 100};
+  rig_.pin({pinned});
+  rig_.run(100ms);
+  const Wiring before = rig_.wiring();
+  rig_.report(rings({1, 2, 3, 20, 21, 22, 23, 24}));
+  rig_.run(100ms);
+  EXPECT_TRUE(rig_.has(pinned));
+  for (const Circuit& circuit : before.circuits()) {
+    const int distance = (circuit.dst.value + kBurstTors - circuit.src.value) % kBurstTors;
+    EXPECT_TRUE(distance > 3 || rig_.wiring().has(circuit));
+  }
+  EXPECT_TRUE(all_served(rig_));
+}
+
+TEST_F(RushTest, ANewLeaderMovesNothing) {
+  const std::size_t before = rig_.changes();
+  rig_.fail_over();
+  rig_.run(100ms);
+  EXPECT_EQ(rig_.changes(), before);
+}
+
+TEST_F(RushTest, NothingIsBuiltWhilePausedOrForAStaleTorOrOnAnUnusableSpine) {
+  const std::size_t stages_before = rig_.stages().size();
+  rig_.planner().set_paused(true);
+  rig_.report(rings({7, 8, 9}));
+  rig_.run(100ms);
+  ASSERT_EQ(rig_.stages().size(), stages_before);
+
+  rig_.planner().set_stale(TorId(50), true);
+  rig_.planner().set_usable(rig_.spine(0), false);
+  rig_.planner().set_paused(false);
+  rig_.report(rings({10, 11, 12}));
+  rig_.run(100ms);
+  EXPECT_EQ(rig_.circuits(0, 10), 1);
+  for (const Rig::TimedStage& each : std::span(rig_.stages()).subspan(stages_before)) {
+    for (const Change& change : each.stage.changes) {
+      if (change.dst == kNoTor) continue;
+      EXPECT_TRUE(change.spine != rig_.spine(0) && change.src != TorId(50) && change.dst != TorId(50));
+    }
+  }
+}
+
+class RushSeeded : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Planner, RushSeeded, testing::Range(0, 12));
+
+// A planner that lost track of what it had staged would leave some pair unserved for good.
+TEST_P(RushSeeded, OverlappingBurstsAndFaultsEndWithEveryPairServed) {
+  Random random(static_cast<std::uint64_t>(GetParam()));
+  Rig rig(slow_fabric());
+  for (int round = 0; round < 10; ++round) {
+    const Rig::Link link = any_link(random, rig.fabric());
+    for (int step = 0; step < 12; ++step) {
+      const std::vector<DemandRow> rows =
+          rings({1 + any_below(random, 3), 4 + any_below(random, 3), 7 + any_below(random, 100)},
+                Rate(random.between(30'000, 220'000)));
+      const std::size_t first = random.below(kBurstTors);
+      rig.report(std::span(rows).subspan(first, std::min<std::size_t>(kBurstTors - first, 100)));
+      if (random.chance(0.1)) rig.planner().set_stale(TorId(link.src), true);
+      if (random.chance(0.1)) rig.planner().set_usable(rig.spine(link.spine), false);
+      if (random.chance(0.1)) rig.target({link});
+      rig.run(random.between(0us, random.chance(0.1) ? 20'000us : 200us));
+    }
+    rig.planner().set_stale(TorId(link.src), false);
+    rig.planner().set_usable(rig.spine(link.spine), true);
+    rig.run(300ms);
+    for (const DemandRow& row : rig.rows()) {
+      for (const PairDemand& pair : row.pairs) {
+        ASSERT_GE(rig.circuits(row.src.value, pair.dst.value),
+                  circuits_wanted(pair.rate, gbps(100), gbps(50)))
+            << "round " << round << ": " << rig.explain(row.src.value, pair.dst.value);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace heliostat
