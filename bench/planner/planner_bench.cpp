@@ -48,9 +48,16 @@ class Leader {
       if (change.dst != kNoTor) lit_.push_back({change.spine, change.src, change.dst});
     }
     planner_->lit(lit_);
+    const auto fed_at = std::chrono::steady_clock::now();
     feed(rows);
     plan_ = planner_->plan(now_);
     work_ += plan_.work;
+    until_stage_ += std::chrono::steady_clock::now() - fed_at;
+    // A burst is staged first, and entered in a second turn.
+    if (plan_.next > now_) return;
+    const Plan rest = planner_->plan(now_);
+    work_ += rest.work;
+    std::ranges::copy(rest.stage.changes, std::back_inserter(plan_.stage.changes));
   }
   // Applies the last step's stage. Returns the circuits that it leaves alone, which stay lit.
   Wiring settle() {
@@ -66,6 +73,8 @@ class Leader {
 
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
   double take_moves() { return std::exchange(moves_, 0); }
+  // From the rows until the first stage, over all steps.
+  [[nodiscard]] Duration until_stage() const { return until_stage_; }
   double take_work() { return static_cast<double>(std::exchange(work_, 0)); }
 
  private:
@@ -78,6 +87,7 @@ class Leader {
   Plan plan_;
   double moves_ = 0;
   std::uint64_t work_ = 0;
+  Duration until_stage_{};
 };
 
 double percent(Rate part, Rate whole) {
@@ -141,6 +151,7 @@ void shift(benchmark::State& state) {
   leader.settle();
   state.counters["moves"] = leader.take_moves();
   state.counters["work"] = leader.take_work() / static_cast<double>(state.iterations());
+  state.counters["until_stage_ms"] = in_ms(leader.until_stage()) / static_cast<double>(state.iterations());
 }
 
 // A new leader's planner takes in a full wiring and the rows of the pairs that it serves.
@@ -154,7 +165,7 @@ void failover(benchmark::State& state) {
   leader.settle();
   while (state.KeepRunning()) {
     leader.restart();
-    leader.feed(rows);
+    leader.step(rows);
   }
 }
 
