@@ -12,8 +12,8 @@
 namespace heliostat {
 namespace {
 
-constexpr Duration kReviewEvery = 5ms;
-constexpr int kCrowdedPercent = 50;  // Of the time, spent waiting for a core.
+constexpr Duration kReviewEvery = 10ms;
+constexpr int kCrowdedPercent = 60;  // Of the time, spent waiting for a core.
 constexpr Duration kShortestAbsence = 400ms;
 constexpr Duration kLongestAbsence = 6400ms;
 
