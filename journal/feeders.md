@@ -45,3 +45,16 @@ that it wakes, and that host then has a millisecond of work. The last row also k
 collectors, which are next on the path.
 
 The spare core later went to the planner, and the feeders [took a share of the replicas'](planner-thread.md#the-commit-in-a-burst).
+
+## When rates keep changing
+
+`noisy` has 3.5 million rows a second. It once left 2,176 needs unmet on a quiet Zen 3, and 58,000 or more in each of six runs
+with a tenth of the machine's time taken. I had put that down to the hosts. A profile by thread showed them 40% busy on a Zen 5,
+and each of the four threads that make batches 55% busy. On a processor half as fast those are full, the trace is offered late,
+and a need that is scored from the trace's own times can never be met.
+
+| Change | Result | Kept |
+|---|---|---|
+| A search for the pair that does not branch on keys | That search: 697 to 385 samples | Yes |
+| A making thread for each host; the sending threads stay shared | With the row above, six runs on the Zen 3, with up to a fifth of the time taken: p99 19.0, 23.4, 23.0, 38.7, 26.8, 22.8 ms, and 3 needs unmet in all | Yes |
+| A pair that swung in the last 20 ms cuts no step, unless its rate doubles or halves | A rehearsal's processor time 8.6 to 7.3 s. Rehearsed p99 13.2 to 13.8 ms, with `ramps` and `bursts` no worse. Live on a quiet Zen 3, with the rows above: 15.4 to 17.0 ms against 17.3 to 18.8 | Yes |

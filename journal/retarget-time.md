@@ -39,6 +39,7 @@ share was 5.5%. With the leader killed, the needs of the next 300 ms were met wi
 | [Fewer and coarser frames](grain.md) | The data plane takes 59 to 65% of its former time | Yes |
 | [Sweeping idle circuits](idle-circuits.md) | p99 14.5 to 15.0 against 14.9 to 15.7; 1.4 cores fewer | Yes |
 | Every ready stage in one turn; a core for each replica's loop, and one for the planner | `shift` 21 to 22 against 26 to 30; `squeeze` 21 against 21 to 24 | Yes |
+| [Staging a burst before entering it](bursts.md) | `shift` 18.9 to 24.6 against 20.7 to 28.2 | Yes |
 
 Full-size runs of two alternatives from `report-routing.md` and `election-timeout.md`, three each: datagrams gave a p99
 of 19.1 to 22.7 ms against 18.5 to 23.4 on TCP. Urgent reports sent straight to the leader gave 16.2, 36.2 and 43.4 ms against 17.3, 36.7 and 33.1 through collectors,
@@ -68,5 +69,9 @@ paths, whose frames cost the emulated ToRs more time, which delayed the circuits
 [cuts traffic more coarsely](grain.md), and `squeeze` on 10 cores has a p99 of 65 ms. It still collapsed when the hypervisor
 took over half of the machine's time.
 
-`noisy` still collapses when a tenth or more of the machine is taken. Its trace has many more changes of rate for the hosts to
-work through, which is the likely reason; it has not been profiled in that state.
+`noisy` used to collapse too, but [that was its feeders](feeders.md#when-rates-keep-changing), and so did a run that
+[shared its cores](crowded-cores.md) with another program.
+
+These gained nothing when tried again, in six rounds on the Zen 3: urgent reports straight to the leader, `batch_us = 250`,
+`arrival_notice_us = 300` and larger stages. Three replicas in place of five gained about 1 ms on `squeeze`. With planning
+charged at nothing, its rehearsed p99 is 13.1 ms against 16.3, so the planner's time is still what is left to remove.

@@ -82,7 +82,7 @@ class ThreadedPlanner final : public Planner {
     planner->add_target(now, changes);
     count_targets();
   }
-  [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) const override {
+  [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) override {
     return Interruption(*this)->explain(now, src, dst);
   }
 
@@ -116,7 +116,7 @@ class ThreadedPlanner final : public Planner {
   // Lends the planner to the caller's thread, with all news taken in. Waits for one stage at most.
   class Interruption {
    public:
-    explicit Interruption(const ThreadedPlanner& owner) : owner_(owner), lock_(owner.mutex_) {
+    explicit Interruption(ThreadedPlanner& owner) : owner_(owner), lock_(owner.mutex_) {
       owner.interrupted_ = true;
       owner.changed_.wait(lock_, [&] { return !owner.busy_; });
       owner.news_.move_into(*owner.planner_);
@@ -132,7 +132,7 @@ class ThreadedPlanner final : public Planner {
     Planner* operator->() const { return owner_.planner_.get(); }
 
    private:
-    const ThreadedPlanner& owner_;
+    ThreadedPlanner& owner_;
     std::unique_lock<std::mutex> lock_;
   };
 
@@ -190,10 +190,10 @@ class ThreadedPlanner final : public Planner {
   bool paused_ = false;                     // The caller's thread only.
 
   mutable std::mutex mutex_;  // Guards what follows.
-  mutable std::condition_variable changed_;
-  mutable News news_;
-  mutable Time next_ = kLongAgo;  // When to plan again without news.
-  mutable bool interrupted_ = false;
+  std::condition_variable changed_;
+  News news_;
+  Time next_ = kLongAgo;  // When to plan again without news.
+  bool interrupted_ = false;
   std::atomic<bool> asked_ = false;  // May be peeked at without the mutex.
   bool busy_ = false;
   bool stopping_ = false;

@@ -102,7 +102,8 @@ class StagedPlanner final : public Planner {
     return plan;
   }
 
-  [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) const override {
+  [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) override {
+    end_rush();
     const TorPair pair{src, dst};
     std::string text = describe_pair(board_, pair);
     if (targets_.awaits(pair)) text += " An operator's circuit for the pair waits for its stage.";

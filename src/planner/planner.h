@@ -52,8 +52,8 @@ class Planner {
   // Cheap when nothing has changed. Does a bounded amount of work, and sets `next` to now if more is left.
   virtual Plan plan(Time now) = 0;
 
-  // In plain words, why a pair has or lacks circuits. News since the last plan() may not count yet.
-  [[nodiscard]] virtual std::string explain(Time now, TorId src, TorId dst) const = 0;
+  // In plain words, why a pair has or lacks circuits. It first enters the rows of a burst.
+  [[nodiscard]] virtual std::string explain(Time now, TorId src, TorId dst) = 0;
 };
 
 // The planner of `fabric.planner.policy`, with every circuit of `wiring` taken as lit. `fabric` must outlive

@@ -1,0 +1,30 @@
+# Keeping to a core that another program wants
+
+## The problem
+
+Keeping each process to its own core had taken `drift` from a p99 of 20.5 ms to 16.1. Then a run of `squeeze` left 566,000 needs
+unmet while half of the machine was idle. Compilers were busy on the hosts' sixteen cores, and the hosts could not leave. Linux shares
+a core between sessions before it does between processes, and a session's weight is split among all its 87 processes, so a host got
+much less than half. Four busy loops in sessions of their own, free to run anywhere, were enough.
+
+## Options
+
+Live on the Zen 3, 4,096 ToRs, 2 s traces, p99 in ms. Runs in which the hypervisor took much time are left out.
+
+| | `drift`, idle machine | `squeeze`, idle machine | `drift`, four busy loops | `squeeze`, four busy loops |
+|---|---|---|---|---|
+| Always keep to the core | 14.0 to 14.3 | 18.6 to 20.0 | 135, never, never | 170, never, never |
+| Never keep to one | 14.2 to 15.5 | 21.7 to 24.1 | 15.0 to 20.3 | 25 to 48 |
+| Leave after waiting 8 ms in 20, for 0.1 s or more | 13.5 to 15.5 | 19.1 to 20.7 | 15 to 36 | 38 to 77 |
+| Leave after waiting 2.5 ms in 5, for 0.4 s or more | 13.8 to 14.7 | 20.7 to 24.9 | 16 to 30 | 26 to 29 |
+| **Leave after waiting 6 ms in 10, for 0.4 s or more** | See [performance](../docs/performance.md) | 19.4 to 21.3, once 24.4 | | |
+
+A thread reads its own waiting time from `/proc/thread-self/schedstat`, in its loop, so nothing more is woken. Each return that
+finds the core still crowded makes the next absence four times as long. Watching from the parent process was not built, as nodes that
+are started by hand have none. A replica's disk threads keep to five cores and do not watch.
+
+## The wrong guess
+
+The fourth row looked free on an idle machine, and was on the main branch for an hour. Counting departures showed about 240 in a run
+of `squeeze`, against 75 for the last row: a burst keeps processes waiting for 2.5 ms by itself, and those that then roamed got in the others' way.
+Beside it, in the same twelve runs, never leaving gave 19.0 to 22.7, and once 30.
