@@ -29,7 +29,7 @@ class PlannedAhead final : public Planner {
   void set_pins(Time /*now*/, std::span<const Circuit> /*pins*/) override {}
   void add_target(Time /*now*/, std::span<const Change> /*changes*/) override {}
   [[nodiscard]] std::size_t target_left() const override { return 0; }
-  [[nodiscard]] std::string explain(Time /*now*/, TorId /*src*/, TorId /*dst*/) const override { return {}; }
+  [[nodiscard]] std::string explain(Time /*now*/, TorId /*src*/, TorId /*dst*/) override { return {}; }
 
  private:
   int stages_;
