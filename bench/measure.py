@@ -11,6 +11,7 @@ A case is WORKLOAD[,KEY=VALUE...]. A key is a fabric setting such as control.bat
 
 import argparse
 import json
+import os
 import random
 import shlex
 import subprocess
@@ -68,15 +69,17 @@ class Bench:
                 literal = value[0].isdigit() or value in ("true", "false")
                 settings.append(f"{key} = {value if literal else json.dumps(value)}")
         (self.folder / "fabric.toml").write_text("\n".join(settings))
-        began = time.monotonic()
+        began, taken_before = time.monotonic(), seconds_taken()
         try:
             self.heliostat(command, "--trace", trace, "--out", "out", "--fabric", "fabric.toml", *flags)
         finally:
             if watcher:
                 watcher.terminate()
         wall_s = time.monotonic() - began
+        taken = (seconds_taken() - taken_before) / wall_s / (os.cpu_count() or 1)
         summary = json.loads((self.folder / "out" / "summary.json").read_text())
-        line = describe(summary, self.options.verbose) + (f" wall {wall_s:.1f}s" if command != "run" else "")
+        line = f"taken {taken:.1%} " if command == "run" else f"wall {wall_s:.1f}s "
+        line += describe(summary, self.options.verbose)
         if watcher:
             line += f" pages {watcher.communicate()[0].count('page')}"
         return line + (self.describe_fault(fault, trace, summary) if fault else "")
@@ -96,6 +99,11 @@ class Bench:
         window = ["--from-ms", self.fault_ms, "--to-ms", self.fault_ms + FAULT_WINDOW_MS]
         score = json.loads(self.heliostat("score", trace, "out/circuits.csv", *flags, *window))
         return f" | after the fault: p99 {score['p99_ms']} max {score['max_ms']} unmet {score['never_met']}"
+
+
+def seconds_taken() -> float:
+    """The processor time that a hypervisor has given to others while this machine wanted it."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
 def describe(summary: Json, verbose: bool) -> str:
