@@ -15,7 +15,7 @@ Times are from the start of a burst until nine tenths of its circuits are planne
 | Link-time optimisation; x86-64-v3; a profile-guided build | `planner_bench`, best of four on a busy machine: the last gains about 15%, and the others less. It would double the build | No |
 | Defer only the demand book, and place on the port table | 5.8 to 6.7 ms against 6.8 to 8.2. It still touched ten scattered cache lines a circuit | No |
 | **Place from one word of idle lanes for each end, and tell the board afterwards** | 2.6 to 3.0 ms against 6.4 to 6.8 | Yes |
-| The same on a full fabric | Rehearsed `squeeze`: the median of a burst 12.8 ms against 15.1, and direct share 0.934 against 0.930, but p99 17.2 against 16.3 | No |
+| The same on a full fabric | Rehearsed `squeeze`: the median of a burst 12.8 ms against 15.1, and direct share 0.934 against 0.930, but p99 17.2 against 16.3 | As `burst_fill_percent = 100` |
 
 In eight pairs of runs, `shift` had a p50 of 16.6 to 17.5 ms against 18.1 to 20.3, and a p99 of 18.9 to 24.6 against 20.7 to 28.2.
 That is half of the 4 ms saved. The commit and the switches had been working while the planner did, and now start on the whole

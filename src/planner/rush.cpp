@@ -39,7 +39,9 @@ bool Rush::may_begin_burst(std::span<const RowView> rows) const {
     for (const PairDemand& pair : rows[sample * rows.size() / kRowsSampled].pairs)
       wanted += board_.demand().wanted(pair.rate);
   }
-  return 2 * wanted <= std::int64_t{kRowsSampled} * board_.usable_lanes() && strategy_.may_rush(rows[0].src);
+  const std::int64_t ports = std::int64_t{kRowsSampled} * board_.usable_lanes();
+  const std::int64_t most = board_.fabric().planner.burst_fill_percent;
+  return most > 0 && 100 * wanted <= most * ports && strategy_.may_rush(rows[0].src);
 }
 
 std::int64_t Rush::advance(Effort& effort, Stage& stage) {

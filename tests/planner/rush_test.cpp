@@ -95,6 +95,21 @@ TEST_F(RushTest, NothingIsBuiltWhilePausedOrForAStaleTorOrOnAnUnusableSpine) {
   }
 }
 
+TEST(RushSetting, LimitsHowFullTheFabricMayBe) {
+  const auto staged_at_once = [](std::int64_t percent, const std::vector<int>& distances) {
+    Fabric fabric = slow_fabric();
+    fabric.planner.burst_fill_percent = percent;
+    Rig rig(fabric);
+    rig.report(rings(distances, gbps(190)));
+    rig.run(100us);
+    return rig.connections() == 2 * distances.size() * kBurstTors;
+  };
+  EXPECT_TRUE(staged_at_once(50, {1, 2, 3, 4}));
+  EXPECT_FALSE(staged_at_once(0, {1, 2, 3, 4}));
+  EXPECT_FALSE(staged_at_once(50, {1, 2, 3, 4, 5}));
+  EXPECT_TRUE(staged_at_once(100, {1, 2, 3, 4, 5}));
+}
+
 class RushSeeded : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Planner, RushSeeded, testing::Range(0, 12));
 
