@@ -17,7 +17,7 @@ Live on the Zen 3, 4,096 ToRs, 2 s traces, p99 in ms. Runs in which the hypervis
 | Never keep to one | 14.2 to 15.5 | 21.7 to 24.1 | 15.0 to 20.3 | 25 to 48 |
 | Leave after waiting 8 ms in 20, for 0.1 s or more | 13.5 to 15.5 | 19.1 to 20.7 | 15 to 36 | 38 to 77 |
 | Leave after waiting 2.5 ms in 5, for 0.4 s or more | 13.8 to 14.7 | 20.7 to 24.9 | 16 to 30 | 26 to 29 |
-| **Leave after waiting 6 ms in 10, for 0.4 s or more** | See [performance](../docs/performance.md) | 19.4 to 21.3, once 24.4 | | |
+| **Leave after waiting 6 ms in 10, for 0.4 s or more** | 14.0 to 14.6 (5 s traces) | 19.4 to 21.3, once 24.4 | 19 to 26 | 30 to 49 |
 
 A thread reads its own waiting time from `/proc/thread-self/schedstat`, in its loop, so nothing more is woken. Each return that
 finds the core still crowded makes the next absence four times as long. Watching from the parent process was not built, as nodes that

@@ -135,6 +135,7 @@ Each is of 200,000 seeds, and took 69 to 91 minutes of processor time: 6 to 20 m
 | 1,400,001 | `087991e` | None |
 | 1,600,001 | `2f5de4f` | 1,787,704 |
 | 1,600,001, again | `5d8fa67` | None |
+| 2,000,000 | `d0212ec` | None |
 
 **Seed 1,787,704** elected nobody for a second after all had healed. The election had to be unanimous. Two candidates' trials both
 waited for the same voter's loyalty to end, passed within 0.1 ms of each other, and split the vote, five times running. A replica

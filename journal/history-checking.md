@@ -301,6 +301,29 @@ So some of that machine's flows, and not others, were held up below the product,
 The record does not show where. A lease is 1 s, and each end sends at least every 62.5 ms, so any one of some 14 renewals would
 have kept it. A rehearsed test now pauses either end, and requires a circuit to outlast 870 ms and not 1,050 ms.
 
+## The checks of 0.3.0
+
+| Commit | Where | Seed | Length | Faults | Result | Slowest refusal |
+|---|---|---|---|---|---|---|
+| `be1ae31` | One machine | 131444 | 30 min | 434 kills, 224 pauses, 265 isolations | All 32 checks held | 0.61 s |
+| `d0212ec` | One machine | 164974 | 15 min | 244 kills, 105 pauses, 145 isolations | All 32 held | 0.47 s |
+| `d0212ec` | Nine machines | 164975 | 7 min | 7 partitions, 8 pauses, 16 losses of power (7 of all replicas), clock steps | The 30 that had cases held | 0.73 s |
+
+Memory in the first and last third of the long run peaked at 21.4 and 22.8 MiB for a host, 18.3 and 18.4 for a switch, and 24.6 and 24.1 for a
+replica. Scripts written apart from the harness sent the first voters of grown clusters back to old or empty disks in 72 ways, and restarted an earlier
+membership 244 times. No acknowledged schedule was lost. Those scripts also found what the harness did not:
+
+| Finding | Change |
+|---|---|
+| The stage of `clear-halt` was missing from `schedule.jsonl`, with no warning | It is recorded |
+| After `replica remove`, `up` waited two minutes for the removed controller and then stopped the cluster | A non-member holds nothing up |
+| `replica add` replaced a linked cluster file, and lost its mode and owner | It follows symbolic links, keeps both, and takes a lock |
+| A cluster forced from five to two was `healthy`, and would not have resumed after a power cut | The commands mark replicas spare, and status warns |
+| While a host stays down, up to 0.8% of the needs between live ToRs go unmet | None. Its circuits keep their receive ports, as nothing is torn down on a stale row |
+
+A second reader found that taking stages from the switches had weakened `only_committed_circuits`: a leader that commanded before commit
+passed. The check was tightened, and finds six such circuits in that history.
+
 ## Wrong guesses
 
 - **A stalled recorder would stand for a stalled cluster.** A thread that mostly sleeps is scheduled promptly while busy

@@ -75,3 +75,15 @@ took over half of the machine's time.
 These gained nothing when tried again, in six rounds on the Zen 3: urgent reports straight to the leader, `batch_us = 250`,
 `arrival_notice_us = 300` and larger stages. Three replicas in place of five gained about 1 ms on `squeeze`. With planning
 charged at nothing, its rehearsed p99 is 13.1 ms against 16.3, so the planner's time is still what is left to remove.
+
+## A machine that changes speed
+
+Version 0.2.0 had reached 14.0 to 14.2 ms on `drift`, 17.5 to 18.9 on `squeeze` and 19.4 to 20.8 on `shift` on the Zen 5. Version 0.3.0 then
+did worse there on all three, with no time taken, which looked like a regression. Run in turn on the same traces, both were slow, and their hosts
+needed 6.4 cores where they had needed 3.9. The cause was not found; other tenants on the same physical cores would explain it.
+
+| p99 ms, three pairs | 0.2.0 | 0.3.0 |
+|---|---|---|
+| `drift` | 16.4, 14.9, 16.2 | 16.3, 15.4, 15.7 |
+| `squeeze` | 22.9, 22.7, 21.4 | 21.3, 20.6, 22.3 |
+| `shift` | 24.2, 25.7, 25.2 | 22.8, 23.2, 23.1 |
