@@ -28,12 +28,15 @@ struct Waiter {
   std::int16_t worth = 0;
 };
 
+// The slot of every pair without demand. It stays zero, and shares its cache lines with the first slots.
+inline constexpr unsigned kNoSlot = 0;
+
 // Where a pair's state is kept, until its sender's next row.
 struct Place {
   TorPair pair;
-  unsigned slot = 0;
+  unsigned slot = kNoSlot;
 
-  [[nodiscard]] bool has_demand() const { return slot != 0; }
+  [[nodiscard]] bool has_demand() const { return slot != kNoSlot; }
 };
 
 // Holds the pairs that have demand, and keeps sums of them for each end. A pair keeps one slot of its
@@ -118,7 +121,6 @@ class DemandBook {
  private:
   static constexpr int kScaleBits = 32;
   static constexpr std::int64_t kRateSteps = 16;
-  static constexpr unsigned kNoSlot = 0;  // Stays zero, and shares its cache lines with the first slots.
 
   using SlotSet = LaneSet;
   struct Counts {
@@ -228,7 +230,7 @@ void DemandBook::set_row(const RowView& fresh, auto&& revise) {
 }
 
 inline void DemandBook::store(Place place, const PairState& after) {
-  if (place.slot == kNoSlot) return;
+  if (!place.has_demand()) return;
   const PairState before = state(place);
   const auto beyond_lit = [&](const PairState& state) {
     return Rate(std::max<std::int64_t>(state.rate.value - (link_.value * state.lit), 0));

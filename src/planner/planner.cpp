@@ -95,8 +95,10 @@ class StagedPlanner final : public Planner {
     Effort effort{now, fabric_.planner.work_per_stage};
     Plan plan{.began = now};
     work_on_news_ += rush_.advance(effort, plan.stage);
-    if (rush_.caught_up()) end_rush();
-    if (rush_.caught_up() && plan.stage.changes.empty()) draft(effort, plan.stage);
+    if (rush_.caught_up()) {
+      end_rush();
+      if (plan.stage.changes.empty()) draft(effort, plan.stage);
+    }
     plan.work = static_cast<std::uint64_t>(effort.work + std::exchange(work_on_news_, 0));
     plan.next = effort.next;
     return plan;

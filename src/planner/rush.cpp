@@ -30,8 +30,7 @@ std::int64_t Rush::take(Time now, std::span<const RowView> rows) {
   return rows_taken_ > 2 * board_.fabric().tors ? catch_up() : 0;
 }
 
-// Needs that are left over wait longer than they would have. With over half of the ports wanted, more than
-// one in a hundred would be.
+// Needs that are left over wait longer than they would have. The fuller the fabric, the more there are.
 bool Rush::may_begin_burst(std::span<const RowView> rows) const {
   if (rows.size() < kRowsSampled || board_.fabric().planner.by_whole_spines()) return false;
   std::int64_t wanted = 0;

@@ -21,8 +21,9 @@ constexpr Duration kLongestAbsence = 6400ms;
 
 // A thread that could not tell that it is crowded stays free.
 HomeCores::HomeCores(CoreChoice cores) : cores_(std::move(cores)), watched_from_(clock_now()) {
+  if (cores_.home.empty()) return;
   Result<Descriptor> statistics = open_file("/proc/thread-self/schedstat", O_RDONLY);
-  if (cores_.home.empty() || !statistics) return;
+  if (!statistics) return;
   statistics_ = *std::move(statistics);
   away_ = true;
   decide(clock_now());
