@@ -96,3 +96,15 @@ at seed 144. Only the storms start from logs of version 1.
 The storms found two flaws in the first version, both a leader that looked settled though it was about to leave: one that
 had removed itself was still listed as a voter, and one that was already removed put off stepping down to record who had heard.
 After that, 200,000 storms passed.
+
+## Who keeps `spare` up to date
+
+The rule makes a cluster wait after a power cut if too many non-members are down and not marked spare. At first marking them was
+left to the operator. An outside check then forced five replicas down to two: status said `healthy`, and the cluster did not resume.
+
+| Option | Why it was or was not taken |
+|---|---|
+| Tell the operator in the manual | The first design. The mistake shows only at the next power cut |
+| `replica remove` and `force-resume` mark them, once a leader no longer lists them | Taken. The file is locked while the leader is asked, and a successful add clears the mark again, so no voter is left spare: none was in 30 racing adds |
+| Status warns when a restart of all voters would wait | Taken too, since a command can edit only the copy that it is given |
+| Undo the edit of every add that does not succeed | Only a refused one is undone. If the outcome is unknown, the replica may yet become a voter |
