@@ -5,6 +5,7 @@
 #include <charconv>
 #include <map>
 
+#include "base/files.h"
 #include "cli/command.h"
 
 namespace heliostat {
@@ -123,6 +124,7 @@ Result<> flush_output() {
 }  // namespace heliostat
 
 int main(int argc, char** argv) {
+  heliostat::reserve_standard_streams();
   heliostat::Result<> outcome;
   try {
     outcome = heliostat::dispatch(argc, argv);

@@ -1,9 +1,9 @@
 #include "report/result_files.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
-#include <cerrno>
 #include <fstream>
 
 namespace heliostat {
@@ -20,14 +20,12 @@ constexpr std::array kAllFiles = {kSummaryFile,  kComparisonFile, kReportFile, k
 }  // namespace
 
 Result<> check_results_folder(const fs::path& folder, const std::vector<fs::path>& inputs) {
+  Result<> usable = make_folder(folder, ACCESSPERMS);
+  if (usable && ::access(folder.c_str(), W_OK | X_OK) != 0)
+    usable = system_failure("write in", folder.native());
+  if (!usable)
+    return bad_input("{}: cannot write results there: {}", folder.string(), usable.error().message);
   std::error_code error;
-  std::vector<fs::path> missing;
-  for (fs::path each = folder; !each.empty() && !fs::exists(each, error) && !error; each = each.parent_path())
-    missing.push_back(each);
-  fs::create_directories(folder, error);
-  if (!error && ::access(folder.c_str(), W_OK | X_OK) != 0) error.assign(errno, std::generic_category());
-  if (error) return bad_input("{}: cannot write results there: {}", folder.string(), error.message());
-  for (const fs::path& created : missing) HELIO_TRY(sync_folder_of(created));
   for (const std::string_view name : kAllFiles) {
     const fs::path result = folder / name;
     if (fs::is_directory(result, error)) return bad_input("{}: a folder is in the way", result.string());

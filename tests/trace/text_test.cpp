@@ -115,6 +115,41 @@ TEST_F(TextTest, OutputAppearsOnlyOnCommit) {
   EXPECT_EQ(contents(path), "new");
 }
 
+TEST_F(TextTest, ReadsFilesShorterThanAMagicNumber) {
+  for (const std::string text : {"a", "abc", "abcd", "abcde"}) {
+    for (const std::string& saved : {text, gzip_of(text), zstd_of(text)})
+      EXPECT_THAT(must(read(saved)), ElementsAre("1:" + text));
+  }
+}
+
+TEST_F(TextTest, OutputFollowsLinksThatLeadNowhereYet) {
+  std::filesystem::create_directory(folder_.path("deep"));
+  std::filesystem::create_symlink("deep/second", folder_.path("first"));
+  std::filesystem::create_symlink("target", folder_.path("deep/second"));
+  for (const char* text : {"created", "replaced"}) {
+    const auto file = must(OutputFile::create(folder_.path("first")));
+    EXPECT_TRUE(file->write(text));
+    EXPECT_TRUE(file->commit());
+    EXPECT_EQ(contents(folder_.path("deep/target")), text);
+    EXPECT_TRUE(is_symlink(folder_.path("first")) && is_symlink(folder_.path("deep/second")));
+  }
+}
+
+TEST_F(TextTest, OutputRefusesALinkThatCannotBeFollowed) {
+  std::filesystem::create_symlink("loop", folder_.path("loop"));
+  std::filesystem::create_symlink("gone/file", folder_.path("lost"));
+  EXPECT_THAT(refusal(OutputFile::create(folder_.path("loop"))), HasSubstr("symbolic links"));
+  EXPECT_THAT(refusal(OutputFile::create(folder_.path("lost"))), HasSubstr("gone/file: cannot create"));
+}
+
+TEST_F(TextTest, OutputThatReplacesAPrivateFileIsPrivate) {
+  const auto path = folder_.write("out", "old");
+  const auto owner_only = std::filesystem::perms::owner_read | std::filesystem::perms::owner_write;
+  permissions(path, owner_only);
+  EXPECT_TRUE(must(OutputFile::create(path))->commit());
+  EXPECT_EQ(status(path).permissions(), owner_only);
+}
+
 TEST(Fields, TakesWholeNumbersOnlyWhereTheyAreUnambiguous) {
   for (const char* text : {"1200", "+1200", "1200.0", "1200.000", "1.2e3", "1.200E+03"}) {
     EXPECT_EQ(must(parse_whole(text, 5000)), 1200) << text;

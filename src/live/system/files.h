@@ -1,50 +1,11 @@
-// File descriptors, and whole files.
+// The files and folders of a cluster.
 #pragma once
 
-#include <sys/types.h>
-
-#include <filesystem>
 #include <functional>
-#include <string_view>
-#include <utility>
 
-#include "base/result.h"
+#include "base/files.h"
 
 namespace heliostat {
-
-// Owns an open file or socket.
-class Descriptor {
- public:
-  Descriptor() = default;
-  explicit Descriptor(int number) : number_(number) {}
-  Descriptor(Descriptor&& other) noexcept : number_(other.release()) {}
-  Descriptor& operator=(Descriptor&& other) noexcept {
-    std::swap(number_, other.number_);
-    return *this;
-  }
-  ~Descriptor();
-
-  [[nodiscard]] int get() const { return number_; }
-  int release() { return std::exchange(number_, -1); }
-
- private:
-  int number_ = -1;
-};
-
-inline constexpr mode_t kPrivateFile = 0600;
-inline constexpr mode_t kPublicFile = 0644;
-
-// "cannot ACTION SUBJECT: " and what errno says.
-std::unexpected<Error> system_failure(std::string_view action, std::string_view subject);
-
-Result<Descriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode = kPrivateFile);
-Result<std::string> read_whole_file(const std::filesystem::path& path);
-// `path` names the file in errors.
-Result<> write_at(const Descriptor& file, const std::filesystem::path& path, off_t offset,
-                  std::string_view bytes);
-Result<> sync_data(const Descriptor& file, const std::filesystem::path& path);
-// Makes a file, or a folder's entries, durable.
-Result<> sync_path(const std::filesystem::path& path);
 
 // What replace_whole_file() adds to a name while it writes.
 inline constexpr std::string_view kUnfinishedSuffix = ".unfinished";

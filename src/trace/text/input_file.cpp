@@ -3,6 +3,8 @@
 #include <zlib.h>
 #include <zstd.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstring>
 #include <vector>
@@ -18,6 +20,11 @@ class PlainOrGzip final : public InputFile {
   explicit PlainOrGzip(gzFile file) : file_(file, gzclose) { gzbuffer(file, kBlockBytes); }
 
   Result<std::size_t> read(std::span<char> out) override {
+    if (!ahead_.empty()) {
+      const std::size_t count = ahead_.copy(out.data(), out.size());
+      ahead_.erase(0, count);
+      return count;
+    }
     const int count = gzread(file_.get(), out.data(), static_cast<unsigned>(out.size()));
     if (count > 0) return static_cast<std::size_t>(count);
     int status = Z_OK;
@@ -31,13 +38,15 @@ class PlainOrGzip final : public InputFile {
   bool starts_as_zstd() {
     std::array<unsigned char, 4> head{};
     const int count = gzread(file_.get(), head.data(), head.size());
-    for (int left = count; left > 0; --left) gzungetc(head[left - 1], file_.get());
+    ahead_.assign(head.begin(), head.begin() + std::max(count, 0));
     const std::uint32_t magic = head[0] | head[1] << 8U | head[2] << 16U | std::uint32_t{head[3]} << 24U;
     return magic == ZSTD_MAGICNUMBER || (magic & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START;
   }
 
  private:
   std::unique_ptr<gzFile_s, decltype(&gzclose)> file_;
+  std::string
+      ahead_;  // Read from zlib, but not yet by the caller. gzungetc() promises room for only one byte.
 };
 
 class Zstd final : public InputFile {
