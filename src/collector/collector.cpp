@@ -96,7 +96,9 @@ class Collector final : public Node {
     Host& host = hosts_[id];
     const bool same_boot = reports.stamp.incarnation == host.stamp.incarnation;
     if (same_boot && reports.stamp.sequence <= host.stamp.sequence) return;
-    if (!same_boot || reports.told_others > host.stamp.sequence) {
+    if (!same_boot) {
+      for (const TorId tor : site_.layout.tors_of(id)) rows_[tor] = {};
+    } else if (reports.told_others > host.stamp.sequence) {
       for (const TorId tor : site_.layout.tors_of(id)) rows_[tor].refresh_at = kLongAgo;
     }
     host.stamp = reports.stamp;
@@ -115,9 +117,11 @@ class Collector final : public Node {
   void take_row(Time now, ReportStamp stamp, const RowView& report) {
     const TorId tor = report.src;
     Row& row = rows_[tor];
+    // A whole update may have left the row out while it was stale.
+    const bool replicas_have_it = is_fresh(now, row) && now < row.refresh_at;
     row.heard_at = now;
     ++taken_;
-    if (now < row.refresh_at && !is_news(site_.fabric, passed_on_[tor].row.view(), report)) return;
+    if (replicas_have_it && !is_news(site_.fabric, passed_on_[tor].row.view(), report)) return;
     passed_on_[tor].stamp = stamp;
     passed_on_[tor].row.assign(report);
     row.refresh_at = next_multiple(now, kRefreshEvery, kRefreshEvery * tor.value / std::ssize(rows_));
@@ -137,8 +141,12 @@ class Collector final : public Node {
     feed.whole = true;
     feed.ages_due = now;
     for (const TorId tor : rows_.ids()) {
-      if (rows_[tor].heard_at != kLongAgo) feed.changed.add(tor);
+      if (is_fresh(now, rows_[tor])) feed.changed.add(tor);
     }
+  }
+
+  [[nodiscard]] bool is_fresh(Time now, const Row& row) const {
+    return now <= row.heard_at + control_.stale_after;
   }
 
   // A new collector keeps the hosts that it serves while it waits for a leader, but draws no others.
@@ -174,7 +182,7 @@ class Collector final : public Node {
       if (now > hosts_[host].heard_at + control_.stale_after) continue;
       Time oldest = now;
       for (const TorId tor : site_.layout.tors_of(host)) oldest = std::min(oldest, rows_[tor].heard_at);
-      if (now <= oldest + control_.stale_after) all.push_back({host, now - oldest});
+      if (now <= oldest + control_.stale_after) all.push_back({host, hosts_[host].stamp, now - oldest});
     }
     return all;
   }

@@ -1,5 +1,7 @@
 #include "controller/demand_table.h"
 
+#include <algorithm>
+
 #include "base/prefetch.h"
 
 namespace heliostat {
@@ -25,17 +27,39 @@ void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& up
   source.boot = update.collector;
   source.sequence = update.sequence;
   source.heard_at = now;
+  if (update.whole) source.owes_rows = false;
 
+  for (const HostAge& report : update.ages) choose_boot(now, report);
   auto stamp = update.stamps.begin();
   for_each_ahead<kRowsAhead>(
       update.rows, [&](const RowView& row) { rows_[row.src].prefetch(); },
       [&](const RowView& row) { take_row(*stamp++, row); });
   tell_planner(now);
   if (source.has_gap) return;  // The ages speak of rows that we may not have.
-  for (const auto& [host, age] : update.ages) {
-    hosts_[host].rows_from = std::max(hosts_[host].rows_from, now - age);
-    if (age <= control_.stale_after) set_stale(host, false);
+  for (const HostAge& report : update.ages) take_age(now, report, source);
+}
+
+void DemandTable::choose_boot(Time now, const HostAge& report) {
+  Host& host = hosts_[report.host];
+  if (report.stamp.incarnation == host.vouched.incarnation || now <= host.rows_from + control_.stale_after)
+    return;
+  host.vouched = {report.stamp.incarnation};
+  for (const TorId tor : site_.layout.tors_of(report.host)) rows_[tor].stamp = {};
+  set_stale(report.host, true);
+}
+
+void DemandTable::take_age(Time now, const HostAge& report, Source& source) {
+  Host& host = hosts_[report.host];
+  const Incarnation boot = host.vouched.incarnation;
+  if (report.stamp.incarnation != boot || report.stamp.sequence < host.vouched.sequence) return;
+  const auto of_this_boot = [&](TorId tor) { return rows_[tor].stamp.incarnation == boot; };
+  if (host.stale && !std::ranges::all_of(site_.layout.tors_of(report.host), of_this_boot)) {
+    source.owes_rows = true;
+    return;
   }
+  host.vouched = report.stamp;
+  host.rows_from = std::max(host.rows_from, now - report.age);
+  if (report.age <= control_.stale_after) set_stale(report.host, false);
 }
 
 void DemandTable::take(Time now, HostId host, const Reports& reports) {
@@ -46,6 +70,9 @@ void DemandTable::take(Time now, HostId host, const Reports& reports) {
 }
 
 void DemandTable::take_row(ReportStamp stamp, const RowView& row) {
+  Incarnation& followed = hosts_[site_.layout.host_of(row.src)].vouched.incarnation;
+  if (followed == Incarnation()) followed = stamp.incarnation;
+  if (stamp.incarnation != followed) return;
   StampedRow& known = rows_[row.src];
   if (stamp.incarnation == known.stamp.incarnation && stamp.sequence <= known.stamp.sequence) return;
   known.stamp = stamp;
@@ -66,10 +93,11 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out) {
   for (std::uint32_t index = 0; index < collectors_.size(); ++index) {
     Source& source = collectors_[index];
     const bool silent = now > source.heard_at + control_.stale_after;
-    const Duration pause = source.has_gap || silent ? control_.stale_after / 2 : control_.heartbeat();
+    const bool wants_whole = source.has_gap || source.owes_rows;
+    const Duration pause = wants_whole || silent ? control_.stale_after / 2 : control_.heartbeat();
     if (now < source.asked_at + pause && !role_changed) continue;
     source.asked_at = now;
-    out.send({Role::kCollector, index}, DemandInterest{leading, source.has_gap, silent});
+    out.send({Role::kCollector, index}, DemandInterest{leading, wants_whole, silent});
   }
   return next_sweep_;
 }

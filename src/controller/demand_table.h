@@ -7,6 +7,9 @@ namespace heliostat {
 
 // The newest demand row of every ToR, and how old it is. Every replica keeps one, so that a new leader can
 // plan at once. None of it goes in the log.
+//
+// Nothing says which of two boots of a host is the later. So the table follows one boot for as long as a
+// collector vouches for it, and ignores the rows of any other until then.
 class DemandTable {
  public:
   explicit DemandTable(const Site& site);
@@ -26,6 +29,7 @@ class DemandTable {
 
  private:
   struct Host {
+    ReportStamp vouched;        // The boot that is followed, and its newest report that an age has named.
     Time rows_from = kLongAgo;  // Its oldest row is no older.
     bool stale = true;
   };
@@ -34,11 +38,14 @@ class DemandTable {
     Incarnation boot;
     std::uint64_t sequence = 0;
     bool has_gap = true;
+    bool owes_rows = false;  // It vouches for a boot whose rows were ignored when they came.
     Time heard_at = kLongAgo;
     Time asked_at = kLongAgo;
   };
 
   void take_row(ReportStamp stamp, const RowView& row);
+  void choose_boot(Time now, const HostAge& report);
+  void take_age(Time now, const HostAge& report, Source& source);
   void tell_planner(Time now);
   void set_stale(HostId host, bool stale);
   void find_stale(Time now);

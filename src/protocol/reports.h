@@ -45,7 +45,8 @@ struct StampedRow {
 
 struct HostAge {
   HostId host;
-  Duration age{};  // Of the host's oldest row, by the collector's clock.
+  ReportStamp stamp;  // Of the host's newest report.
+  Duration age{};     // Of the host's oldest row, by the collector's clock.
 
   [[nodiscard]] bool well_formed() const { return age >= 0s && age <= 24h; }
 };
@@ -54,7 +55,7 @@ struct HostAge {
 struct DemandUpdate {
   Incarnation collector;
   std::uint64_t sequence = 0;
-  bool whole = false;  // Holds every row that the collector has, and so mends any gap before it.
+  bool whole = false;  // Holds every row that is not stale, and so mends any gap before it.
   DemandRows rows;
   std::vector<ReportStamp> stamps;  // Of `rows`.
   std::vector<HostAge> ages;        // Of every host that reports to the collector; sent once a period.

@@ -98,6 +98,21 @@ TEST_F(Collector, SendsEverythingAgainOnRequest) {
   EXPECT_THAT(passed_to(kStandby), ElementsAre(45));
 }
 
+TEST_F(Collector, LeavesOutTheRowsOfAHostThatHasLeftUntilItReturns) {
+  collector_.wait(site_.fabric.control.stale_after);
+  collector_.deliver(kStandby, DemandInterest{.wants_whole = true});
+  EXPECT_THAT(passed_to(kStandby), IsEmpty());
+  report(45);
+  collector_.wait(10ms);
+  EXPECT_THAT(passed_to(kStandby), ElementsAre(45));
+}
+
+TEST_F(Collector, LeavesOutTheRowsOfAHostsEarlierBoot) {
+  collector_.deliver(node_of(HostId(0)), Reports{.stamp = {Incarnation(2), 1}});
+  collector_.deliver(kStandby, DemandInterest{.wants_whole = true});
+  EXPECT_THAT(passed_to(kStandby), IsEmpty());
+}
+
 TEST_F(Collector, IgnoresRowsOfAnotherHostsTors) {
   collector_.deliver(node_of(HostId(1)),
                      Reports{.stamp = {Incarnation(2), 1}, .rows = packed({{.src = TorId(1)}})});

@@ -95,5 +95,14 @@ TEST_F(State, RequestsMayNotDisplaceAPinOrMoveAnotherKindOfSpine) {
   EXPECT_TRUE(check_request(state_, SetPins{.pin = {circuit(2, 4, 6)}, .unpin = {circuit(2, 4, 5)}}));
 }
 
+TEST_F(State, AnUnpinIsInvalidIfItLeavesOneOfItsPortsPinned) {
+  commit(1, SettingEntry{RequestId(1), SetPins{.pin = {circuit(2, 4, 5)}}});
+  for (const Circuit& mistaken : {circuit(2, 4, 6), circuit(2, 3, 5)}) {
+    EXPECT_THAT(check_request(state_, SetPins{.unpin = {mistaken}}).error().message,
+                HasSubstr("`heliostat schedule unpin 2 4 5`"));
+  }
+  EXPECT_TRUE(check_request(state_, SetPins{.unpin = {circuit(3, 4, 6)}}));
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
+#include <set>
 
 #include "live/cluster/placement.h"
 #include "live/ops/readiness.h"
@@ -28,15 +30,38 @@ Result<> detach_and_supervise(const Cluster& cluster, bool revive, int log) {
   return supervise(cluster, {.state_folder = cluster.folder, .revive = revive});
 }
 
-Result<> await_cluster(const Cluster& cluster, pid_t supervisor) {
+// Follows the nodes' log from its present end, for the errors with which they exit.
+class ExitWatch {
+ public:
+  ExitWatch(const std::filesystem::path& path, bool revive) : log_(path, std::ios::ate), revive_(revive) {}
+
+  // Fails once a node has exited and will stay down, or has exited twice for the same reason.
+  Result<> check() {
+    constexpr std::string_view kErrorPrefix = "heliostat: ";  // As main() writes it.
+    log_.clear();
+    for (std::string line; std::getline(log_, line);) {
+      if (!line.starts_with(kErrorPrefix)) continue;
+      if (!revive_ || !seen_.insert(line).second) return failed("{}", line.substr(kErrorPrefix.size()));
+    }
+    return {};
+  }
+
+ private:
+  std::ifstream log_;
+  bool revive_;
+  std::set<std::string> seen_;
+};
+
+Result<> await_cluster(const Cluster& cluster, pid_t supervisor, ExitWatch& exits) {
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
   runtime->stop_on_interrupt();
-  const auto supervisor_lives = [&]() -> Result<> {
+  const auto all_live = [&]() -> Result<> {
+    HELIO_TRY(exits.check());
     siginfo_t ended{};
     waitid(P_PID, static_cast<id_t>(supervisor), &ended, WEXITED | WNOHANG | WNOWAIT);
     return ended.si_pid == 0 ? Result<>() : failed("the supervisor has stopped");
   };
-  HELIO_TRY(await_ready(*runtime, any_boot(cluster.working_nodes()), kPatience, supervisor_lives));
+  HELIO_TRY(await_ready(*runtime, any_boot(cluster.working_nodes()), kPatience, all_live));
   return {};
 }
 
@@ -48,6 +73,7 @@ Result<> start_in_background(const Cluster& cluster, bool revive) {
   HELIO_TRY(reserve_again(cluster));  // Here, where the user sees why it fails.
   const std::filesystem::path log_path = cluster.folder / "nodes.log";
   const Descriptor log = HELIO_TRY(open_file(log_path, O_WRONLY | O_CREAT | O_APPEND, kPublicFile));
+  ExitWatch exits(log_path, revive);
   const pid_t supervisor = fork();
   if (supervisor < 0) return system_failure("start", "the supervisor");
   if (supervisor == 0) {
@@ -55,7 +81,7 @@ Result<> start_in_background(const Cluster& cluster, bool revive) {
     if (!outcome) log_line("supervisor", outcome.error().message);
     _exit(outcome ? 0 : 1);
   }
-  const Result<> ready = await_cluster(cluster, supervisor);
+  const Result<> ready = await_cluster(cluster, supervisor, exits);
   if (ready) return {};
   kill(supervisor, SIGTERM);
   TEMP_FAILURE_RETRY(waitpid(supervisor, nullptr, 0));

@@ -1,0 +1,88 @@
+#include "controller/demand_table.h"
+
+#include <gmock/gmock.h>
+
+#include "support/driver.h"
+
+namespace heliostat {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Incarnation kOldBoot(7);
+constexpr Incarnation kNewBoot(3);
+
+class DemandTableTest : public testing::Test {
+ protected:
+  // An update in which every ToR of host 0 sends `rate_gbps` to ToR 6, or only an age if that is 0.
+  void update(std::uint32_t collector, ReportStamp stamp, std::int64_t rate_gbps, bool whole = false) {
+    DemandUpdate update{.collector = Incarnation(1), .sequence = ++sequences_.at(collector)};
+    update.whole = whole || update.sequence == 1;
+    for (const TorId tor : site_.layout.tors_of(HostId(0))) {
+      if (rate_gbps == 0) break;
+      update.rows.add(DemandRow{.src = tor, .pairs = {{TorId(6), gbps(rate_gbps)}}}.view());
+      update.stamps.push_back(stamp);
+    }
+    update.ages = {{HostId(0), stamp}};
+    table_.take(now_, collector, update);
+  }
+
+  void wait(Duration span) {
+    now_ += span;
+    table_.advance(now_, true, out_);
+  }
+
+  // What a new leader would make of the table.
+  std::string explanation() {
+    const Wiring wiring(site_.fabric);
+    const std::unique_ptr<Planner> planner = make_planner(site_.fabric, wiring, now_);
+    table_.feed(now_, planner.get());
+    table_.feed(now_, nullptr);
+    return planner->explain(now_, TorId(1), TorId(6));
+  }
+
+  std::vector<HostId> stale_hosts() {
+    ControllerStatus status;
+    table_.describe(now_, status);
+    return status.stale_hosts;
+  }
+
+  Site site_{tiny_fabric(), kTinyLayout};
+  DemandTable table_{site_};
+  Time now_ = kStart;
+  Outbox out_;
+  std::array<std::uint64_t, 2> sequences_{};
+};
+
+TEST_F(DemandTableTest, RowsOfAnotherBootDoNotReplaceThoseOfALiveOne) {
+  update(0, {kNewBoot, 1}, 73);
+  update(1, {kOldBoot, 900}, 291);
+  EXPECT_THAT(explanation(), testing::HasSubstr("73"));
+}
+
+TEST_F(DemandTableTest, AnOldBootOrReportDoesNotKeepAHostFresh) {
+  update(0, {kNewBoot, 50}, 73);
+  wait(30ms);
+  update(1, {kOldBoot, 900}, 0);
+  update(1, {kNewBoot, 20}, 0);
+  wait(20ms);
+  EXPECT_THAT(stale_hosts(), ElementsAre(HostId(0)));
+}
+
+TEST_F(DemandTableTest, AfterAQuickRestartTheHostIsStaleUntilTheNewBootsRowsHaveBeenSentAgain) {
+  update(0, {kOldBoot, 900}, 291);
+  update(0, {kNewBoot, 1}, 73);
+  wait(50ms);
+  update(0, {kNewBoot, 6}, 0);
+  EXPECT_THAT(stale_hosts(), ElementsAre(HostId(0)));
+  out_.messages.clear();
+  wait(20ms);
+  EXPECT_TRUE(take_sent<DemandInterest>(out_, {Role::kCollector, 0}).at(0).wants_whole);
+  update(0, {kNewBoot, 8}, 73, true);
+  EXPECT_THAT(stale_hosts(), IsEmpty());
+  EXPECT_THAT(explanation(), testing::HasSubstr("73"));
+}
+
+}  // namespace
+}  // namespace heliostat
