@@ -16,6 +16,7 @@ class ScorerTest : public testing::Test {
     const Duration span = 1ms * (to_ms - from_ms);
     rows_.push_back({1ms * from_ms, span, gbps(rate_gbps) * span, rows_.size(), TorId(src), TorId(dst)});
   }
+  void offer(const TraceRow& row) { rows_.push_back(row); }
   void light(int from_ms, int to_ms, int spine = 2, int src = 0, int dst = 1) {
     add({from_ms * 1000L, to_ms * 1000L, SpineId(spine), TorId(src), TorId(dst), Epoch(++epoch_)});
   }
@@ -101,6 +102,29 @@ TEST_F(ScorerTest, CountsEveryNeedOfAPairFarBeyondAnyFabric) {
   const Json measures = scored().measures;
   EXPECT_EQ(measures["needs_timed"], 15'000);
   EXPECT_EQ(measures["never_met"], 14'999);
+}
+
+TEST_F(ScorerTest, RatesThatAddUpToMoreThanSixtyFourBitsLeaveOtherPairsAlone) {
+  for (std::uint64_t line = 0; line < 400; ++line) offer({0s, 1us, kMaxRowBytes, line, TorId(0), TorId(1)});
+  offer(100, 200, 100, 2, 3);
+  light(0, 1, 2, 0, 1);
+  light(112, 200, 2, 2, 3);
+  const Score result = scored();
+  EXPECT_EQ(result.measures["needs_timed"], 1);
+  EXPECT_EQ(result.measures["missed_share"], 0.12);
+  EXPECT_EQ(result.measures["direct_share"], 0);
+  EXPECT_EQ(result.charts["heat"]["offered_bytes"][1], (kMaxRowBytes * 400).value);
+}
+
+TEST_F(ScorerTest, ANeedIsReadyIfItsCircuitIsLitAlreadyOrWithinAMillisecond) {
+  for (const int src : {0, 2, 4, 6}) offer(100, 200, 100, src, src + 1);
+  light(90, 200, 2, 0, 1);
+  light(101, 200, 2, 2, 3);
+  add({101'001, 200'000, SpineId(2), TorId(4), TorId(5), Epoch(1)});
+  const Json measures = scored().measures;
+  EXPECT_EQ(measures["ready_share"], 0.5);
+  EXPECT_EQ(measures["reactive_share"], 0.1);
+  EXPECT_EQ(measures["floor_share"], 0.075);
 }
 
 TEST_F(ScorerTest, AWindowAndAnExclusionChooseTheNeeds) {

@@ -35,8 +35,8 @@ void PairTimeline::advance(std::int64_t until_us, const LinkModel& link, std::ve
 
   const Bits span = until_us - now_us;
   offered += rate * span;
-  direct += std::min(rate, lit * link.rate) * span;
-  if (lit > 0) carried_each += std::min(rate / lit, link.rate) * span;
+  direct += std::min<Bits>(rate, Bits{lit} * link.rate) * span;
+  if (lit > 0) carried_each += std::min<Bits>(rate / lit, link.rate) * span;
   now_us = until_us;
 }
 
@@ -68,11 +68,11 @@ void PairTimeline::accrue(ScoredNeed& need, std::int64_t until_us, const LinkMod
     need.met_us = need.served_since_us;
   need.served = served;
 
-  const Bits worth = std::min(link.rate, rate - (need.k - 1) * link.rate);
+  const Bits worth = std::min<Bits>(link.rate, rate - Bits{need.k - 1} * link.rate);
   need.wanted += worth * (until_us - now_us);
   if (!served) need.missed += worth * (until_us - now_us);
   const std::int64_t soonest_us = std::min(until_us, need.onset_us + link.dark_us);
-  if (need.cold && soonest_us > now_us) need.unavoidable += worth * (soonest_us - now_us);
+  if (soonest_us > now_us) need.while_dark += worth * (soonest_us - now_us);
 }
 
 }  // namespace heliostat

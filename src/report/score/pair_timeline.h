@@ -30,11 +30,11 @@ struct ScoredNeed {
   std::int64_t breaks = 0;
   Bits wanted = 0;
   Bits missed = 0;
-  Bits unavoidable = 0;  // Missed even by a controller that reacts at once.
+  Bits while_dark = 0;  // Wanted in the first dark time: missed by a controller that only reacts.
 };
 
 struct PairTimeline {
-  std::int64_t rate = 0;
+  Bits rate = 0;  // One row's fits in 64 bits, but not the sum of many.
   std::int64_t lit = 0;
   std::int64_t rows_open = 0;  // Of the trace and of circuits.
   std::int64_t now_us = 0;
@@ -45,7 +45,9 @@ struct PairTimeline {
   std::vector<ScoredNeed> needs;  // In rising order of `k`.
 
   // How many circuits the present rate deserves.
-  [[nodiscard]] std::int64_t due(const LinkModel& link) const { return (rate + link.rate / 2) / link.rate; }
+  [[nodiscard]] std::int64_t due(const LinkModel& link) const {
+    return static_cast<std::int64_t>((rate + link.rate / 2) / link.rate);
+  }
   // Lets time pass at the present rate and number of circuits. Appends the needs that turn out to have
   // ended at `now_us`, if they lasted long enough to count.
   void advance(std::int64_t until_us, const LinkModel& link, std::vector<ScoredNeed>& ended);

@@ -11,6 +11,7 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kRowsPerBatch = 1 << 17;
+constexpr std::int64_t kReadyWithinUs = 1000;
 
 // Deals circuits to sweeps by their source, a batch at a time. The shards depend on the fabric only, so the
 // score does not depend on the threads.
@@ -82,6 +83,9 @@ class Scorer {
             {"moves_per_need", ratio(circuits_, tally_.needs)},
             {"busy_breaks", ratio(tally_.breaks, tally_.needs)},
             {"early_share", ratio(waits.count_below(dark_us_), waits.count())},
+            {"ready_share", ratio(tally_.lit_already + waits.count_below(kReadyWithinUs + 1),
+                                  tally_.lit_already + waits.count())},
+            {"reactive_share", ratio(tally_.reactive, tally_.wanted)},
             {"impossible", ports_.impossible()},
             {"circuits", circuits_},
             // The trace does not say when a flow with no duration uses a circuit.

@@ -8,9 +8,13 @@ void ScoreTally::add_need(TorId src, TorId dst, const ScoredNeed& need, bool tim
   if (!timed) return;
   wanted += need.wanted * need.levels;
   missed += need.missed * need.levels;
-  unavoidable += need.unavoidable * need.levels;
+  reactive += need.while_dark * need.levels;
   charts.add_need(src, dst, need);
-  if (!need.cold) return;
+  if (!need.cold) {
+    lit_already += need.levels;
+    return;
+  }
+  unavoidable += need.while_dark * need.levels;
   const bool met = need.met_us != Distribution::kInfinite;
   waits.add(met ? need.met_us - need.onset_us : Distribution::kInfinite, need.levels);
   if (met && need.noticed_us >= need.onset_us) detection.add(need.noticed_us - need.onset_us);
@@ -27,6 +31,7 @@ void ScoreTally::add(const ScoreTally& other) {
   detection.add(other.detection);
   charts.add(other.charts);
   needs += other.needs;
+  lit_already += other.lit_already;
   breaks += other.breaks;
   circuits_in_vain += other.circuits_in_vain;
   circuits_stale += other.circuits_stale;
@@ -36,6 +41,7 @@ void ScoreTally::add(const ScoreTally& other) {
   wanted += other.wanted;
   missed += other.missed;
   unavoidable += other.unavoidable;
+  reactive += other.reactive;
 }
 
 }  // namespace heliostat

@@ -17,6 +17,7 @@ struct ScoreTally {
   Distribution detection;
   ScoreCharts charts;
   std::int64_t needs = 0;
+  std::int64_t lit_already = 0;  // Needs in the window that had no wait to time.
   std::int64_t breaks = 0;
   std::int64_t circuits_in_vain = 0;
   std::int64_t circuits_stale = 0;  // Of those in vain.
@@ -25,7 +26,8 @@ struct ScoreTally {
   Bits direct = 0;
   Bits wanted = 0;
   Bits missed = 0;
-  Bits unavoidable = 0;
+  Bits unavoidable = 0;  // Missed even by a controller that reacts at once.
+  Bits reactive = 0;     // The same, if no circuit were ever lit already.
 };
 
 }  // namespace heliostat
