@@ -1,0 +1,61 @@
+"""The tool that searches for traffic on which the planner is behind."""
+
+import itertools
+import json
+import random
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+FOLDER = Path(__file__).resolve().parents[2] / "bench/search"
+sys.path.append(str(FOLDER))
+from fixed_wiring import Circuit, Matching, assign_spines  # noqa: E402
+
+
+def search(binary, *args):
+    command = [sys.executable, FOLDER / "search.py", "--binary", binary, "--jobs", "2", *args]
+    return subprocess.run(list(map(str, command)), capture_output=True, text=True)
+
+
+def fits(circuits, ports):
+    ends = Counter(end for each in circuits for end in (("src", each.src), ("dst", each.dst)))
+    return max(ends.values(), default=0) <= ports
+
+
+def test_the_fixed_wiring_is_the_heaviest_that_fits():
+    for rng in map(random.Random, range(60)):
+        ports = rng.randint(1, 2)
+        circuits = [Circuit(rng.randrange(4), rng.randrange(4), rng.randint(1, 9)) for _ in range(10)]
+        subsets = itertools.chain(*(itertools.combinations(circuits, size) for size in range(9)))
+        most = max(sum(each.worth for each in subset) for subset in subsets if fits(subset, ports))
+        chosen = Matching(circuits, 4, ports).chosen
+        assert fits(chosen, ports)
+        assert sum(each.worth for each in chosen) == most
+
+
+def test_every_circuit_gets_a_spine_when_all_ports_are_needed():
+    for rng in map(random.Random, range(60)):
+        pairs = [pair for _ in range(5) for pair in enumerate(rng.sample(range(12), 12))]
+        rng.shuffle(pairs)
+        spines = assign_spines(pairs, 5)
+        assert sorted(pair for spine in spines for pair in spine.items()) == sorted(pairs)
+        assert all(len(set(spine.values())) == 12 for spine in spines)
+
+
+def test_it_finds_that_lighting_nothing_is_behind_and_keeps_the_evidence(binary, tmp_path):
+    done = search(binary, "--policy", "none", "--rivals", "fixed", "--kinds", "collective", "--seeds", 2,
+                  "--keep", tmp_path)
+    assert done.returncode == 1, done.stdout + done.stderr
+    assert "none is behind fixed in 2" in done.stdout
+    summary = json.loads((tmp_path / "1/fixed/summary.json").read_text())
+    circuits = (tmp_path / "1/fixed/circuits.csv").read_text().splitlines()[1:]
+    assert min(int(row.split(",")[4]) for row in circuits) >= 1000 * summary["setup"]["dark_ms"]
+
+
+def test_a_policy_is_not_behind_itself_and_a_failed_rehearsal_is_no_pass(binary):
+    alone = ("--policy", "none", "--rivals", "none", "--seeds", 1)
+    assert search(binary, *alone).returncode == 0
+    broken = search(binary, *alone, "--set", "no_such_key=1")
+    assert broken.returncode == 1
+    assert "no_such_key" in broken.stdout
