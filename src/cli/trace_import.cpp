@@ -4,6 +4,7 @@
 #include "base/id_limits.h"
 #include "cli/command.h"
 #include "trace/import/import.h"
+#include "trace/import/timeline.h"
 #include "trace/text/output_file.h"
 
 namespace heliostat {
@@ -72,6 +73,12 @@ class TraceImport final : public Command {
              {"--scale", &scale_, "Multiply the bytes", false, {}, {{1e-9, 1e9}}},
              {"--tile", &tiles_, "Copies, side by side on ToRs of their own", false, {}, {{1, kMaxTors / 2}}},
              {"--skip-malformed", &skip_malformed_, "Count malformed records instead of stopping"},
+             {"--max-gap",
+              &max_gap_,
+              "Longest true silence or record, in seconds; a day by default",
+              false,
+              {},
+              {{Timeline::kResolution / 1s, kMaxTraceLength / 1s}}},
              {"--json", &json_, "Print the counts as JSON"}},
         .examples = {"heliostat trace import flows.csv.gz --format nfdump --map racks.csv --out trace.csv",
                      "heliostat trace import flows.htsim --format htsim --hosts-per-tor 6 --out trace.csv",
@@ -90,6 +97,7 @@ class TraceImport final : public Command {
                                         .speed = speed_,
                                         .scale = scale_,
                                         .tiles = static_cast<std::size_t>(tiles_)}};
+    if (max_gap_) options.max_gap = as_time(*max_gap_);
     if (to_) options.reshaping.to = as_time(*to_);
     const ImportReport report = HELIO_TRY(import_trace(options, out_));
     fmt::print(is_standard_output(out_) ? stderr : stdout, "{}", json_ ? as_json(report) : as_text(report));
@@ -111,6 +119,7 @@ class TraceImport final : public Command {
   double scale_ = 1;
   std::int64_t tiles_ = 1;
   bool skip_malformed_ = false;
+  std::optional<double> max_gap_;
   bool json_ = false;
 };
 

@@ -13,6 +13,13 @@ constexpr std::size_t kMaxInferredObservers = 16;
 
 Duration end_of(const Sighting& sighting) { return sighting.row.start + sighting.row.duration; }
 
+// Whether they are one exporter's records of the same packets at two of its interfaces. Two samples of a
+// flow, or two connections whose ports are not given, can be alike by chance.
+bool repeats(const Sighting& a, const Sighting& b) {
+  return a.flow % 2 == 1 && a.row.duration > 0s && a.row.start == b.row.start &&
+         a.row.duration == b.row.duration && a.row.bytes == b.row.bytes;
+}
+
 // What one observer saw of an episode.
 struct Account {
   std::span<const Sighting> sightings;
@@ -30,7 +37,9 @@ Accounts accounts_of(std::vector<Sighting>& episode) {
   for (auto first = episode.begin(); first != episode.end();) {
     const auto end = std::ranges::upper_bound(first, episode.end(), first->observer, {}, &Sighting::observer);
     Account& account = accounts.emplace_back(Account{.sightings = std::span(first, end)});
-    for (; first != end; ++first) account.bytes += first->row.bytes;
+    for (const Sighting* last = nullptr; first != end; last = &*first++) {
+      if (last == nullptr || !repeats(*last, *first)) account.bytes += first->row.bytes;
+    }
   }
   std::ranges::sort(accounts, [](const Account& a, const Account& b) {
     return a.bytes != b.bytes ? a.bytes > b.bytes : InTimeOrder()(a.sightings[0].row, b.sightings[0].row);
@@ -81,9 +90,12 @@ Result<> DuplicateFilter::keep_best_observers() {
   Duration covered_to = Duration::min();
   for (const Account& account : accounts_of(episode_)) {
     const auto [from, to] = std::pair(covered_from, covered_to);
+    const Sighting* last = nullptr;
     for (const Sighting& sighting : account.sightings) {
       const Duration middle = sighting.row.start + sighting.row.duration / 2;
-      if (middle >= from && middle <= to) {
+      const bool repeated = last != nullptr && repeats(*last, sighting);
+      last = &sighting;
+      if (repeated || (middle >= from && middle <= to)) {
         intake_.skip(SkipCause::kDuplicate, sighting.row.bytes);
         continue;
       }

@@ -2,7 +2,8 @@
 //
 // Their records need not match: each exporter has its own clock, cuts a long flow at its own instants, and
 // may sample other packets. So the exporter that saw the most bytes speaks for the flow over the whole time
-// that it saw it, and the others count only outside that time, as after a change of path.
+// that it saw it, and the others count only outside that time, as after a change of path. One exporter may
+// also record a flow twice, as it enters and as it leaves.
 #pragma once
 
 #include "trace/import/intake.h"
@@ -12,7 +13,7 @@ namespace heliostat {
 inline constexpr std::uint64_t kUnknownObserver = 0;
 
 struct Sighting {
-  std::uint64_t flow = 0;      // A hash of addresses, protocol and ports.
+  std::uint64_t flow = 0;      // A hash of addresses, protocol and ports. Odd if the record has ports.
   std::uint64_t observer = 0;  // An odd hash of the exporter, or kUnknownObserver.
   TraceRow row;
 };

@@ -24,6 +24,12 @@ std::optional<SkipCause> reason_to_skip(const FlowRecord& record, const PrefixMa
   return std::nullopt;
 }
 
+struct ByLine {
+  bool operator()(const FlowBatch::Placed& a, const FlowBatch::Placed& b) const {
+    return a.sighting.row.line < b.sighting.row.line;
+  }
+};
+
 // Takes batches in file order.
 class FlowCollector {
  public:
@@ -37,10 +43,16 @@ class FlowCollector {
   }
 
   Result<> finish() {
+    HELIO_TRY(doubtful_replies_.drain([&](const FlowBatch::Placed& reply) -> Result<> {
+      if (!exporters_.mirrors(reply.exporter)) return take(reply);
+      intake_.skip(SkipCause::kMirrored, reply.sighting.row.bytes);
+      return {};
+    }));
     DuplicateFilter filter(intake_);
     HELIO_TRY(sightings_.drain([&](const Sighting& sighting) { return filter.add(sighting); }));
     HELIO_TRY(filter.flush());
     ImportReport& report = intake_.report();
+    std::ranges::move(exporters_.warnings(), std::back_inserter(report.warnings));
     if (sampled_ && report.skipped[SkipCause::kDuplicate].records > 0) {
       report.warnings.emplace_back(
           "several exporters sampled the same traffic, so flows too small for all of them to catch may be "
@@ -59,17 +71,26 @@ class FlowCollector {
   Result<> add(const FlowBatch::Placed& record) {
     const TraceRow& row = record.sighting.row;
     HELIO_TRY(intake_.count(row));
+    if (!record.is_reply) exporters_.add(record.exporter, record.clue, row.line);
     if (record.skip) {
       intake_.skip(*record.skip, row.bytes);
       return {};
     }
+    if (!HELIO_TRY(intake_.check_duration(row))) return {};
+    return record.is_reply && exporters_.may_mirror(record.exporter) ? doubtful_replies_.add(record)
+                                                                     : take(record);
+  }
+
+  Result<> take(const FlowBatch::Placed& record) {
     sampled_ |= record.sampled;
     records_without_rate_ += record.lacks_rate ? 1 : 0;
-    return record.may_be_duplicate ? sightings_.add(record.sighting) : intake_.keep(row);
+    return record.may_be_duplicate ? sightings_.add(record.sighting) : intake_.keep(record.sighting.row);
   }
 
   Intake& intake_;
   ExternalSorter<Sighting, ByFlowThenTime> sightings_;
+  Exporters exporters_;
+  ExternalSorter<FlowBatch::Placed, ByLine> doubtful_replies_{std::size_t{1} << 17};
   bool sampled_ = false;
   std::uint64_t records_without_rate_ = 0;
 };
@@ -90,13 +111,17 @@ Result<> FlowBatch::add(const FlowRecord& record, const LineReader& lines) {
     return lines.error(
         "the map names an exporter for this source, but the record has none; nfdump prints it as %ra");
   }
+  const std::uint64_t flow = odd_hash(std::array{record.src, record.dst, IpAddress{record.transport}});
   records_.emplace_back(Placed{
-      .sighting = {.flow = odd_hash(std::array{record.src, record.dst, IpAddress{record.transport}}),
+      .sighting = {.flow = record.transport != 0 ? flow : flow - 1,
                    .observer = exporter_known
                                    ? odd_hash(std::array{record.exporter, IpAddress{record.vantage}})
                                    : kUnknownObserver,
                    .row = {record.start, record.duration, record.bytes, lines.line_number(), from.tor, to}},
+      .exporter = odd_hash(std::array{record.exporter}),
+      .clue = record.clue,
       .skip = reason_to_skip(record, from, to),
+      .is_reply = record.is_reply,
       // Without an exporter, only overlap in time gives a duplicate away, and only within one connection.
       .may_be_duplicate = exporter_known || (record.transport != 0 && record.duration > 0s),
       .sampled = record.sampling_rate > 1 && from.exporter == 0,

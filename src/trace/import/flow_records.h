@@ -2,6 +2,7 @@
 #pragma once
 
 #include "trace/import/duplicates.h"
+#include "trace/import/exporters.h"
 #include "trace/import/prefix_map.h"
 
 namespace heliostat {
@@ -16,6 +17,8 @@ struct FlowRecord {
   std::uint64_t transport = 0;  // From hash_transport(). 0 if the file has no ports.
   std::uint64_t vantage = 0;    // Tells apart two places in one exporter, such as ingress and egress.
   std::optional<std::int64_t> sampling_rate;  // As the record gives it, if its format has one.
+  ExporterClue clue;
+  bool is_reply = false;  // Made from the reply bytes of the record before it.
 };
 
 // Never 0. Each part is a number, or the hash of a text.
@@ -28,7 +31,10 @@ class FlowBatch {
   // A record with its ToRs looked up.
   struct Placed {
     Sighting sighting;
+    std::uint64_t exporter = 0;
+    ExporterClue clue;
     std::optional<SkipCause> skip;
+    bool is_reply = false;
     bool may_be_duplicate = false;
     bool sampled = false;  // And the map names no exporter for it.
     bool lacks_rate = false;

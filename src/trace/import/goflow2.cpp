@@ -21,12 +21,13 @@ enum class Key : std::uint8_t {
   kExporter,
   kProtocol,
   kSrcPort,
-  kDstPort
+  kDstPort,
+  kDirection
 };
 constexpr auto enum_names(Key) {
   return std::to_array<std::string_view>({"time_flow_start_ns", "time_flow_end_ns", "time_received_ns",
                                           "bytes", "sampling_rate", "src_addr", "dst_addr", "sampler_address",
-                                          "proto", "src_port", "dst_port"});
+                                          "proto", "src_port", "dst_port", "flow_direction"});
 }
 
 struct Spelling {
@@ -52,7 +53,8 @@ Spellings all_spellings() {
                          {"SamplerAddress", {Key::kExporter}},
                          {"Proto", {Key::kProtocol}},
                          {"SrcPort", {Key::kSrcPort}},
-                         {"DstPort", {Key::kDstPort}}};
+                         {"DstPort", {Key::kDstPort}},
+                         {"FlowDirection", {Key::kDirection}}};
   for (const Key key : all_values<Key>()) spellings.emplace(name_of(key), Spelling{key});
   return spellings;
 }
@@ -81,7 +83,7 @@ class Values {
 
   [[nodiscard]] Result<Duration> time(Key key) const {
     if (!has(key)) return 0s;
-    if (text(key).contains('T')) return lines_.locate(parse_timestamp(text(key)), name_of(key));
+    if (is_date(key)) return lines_.locate(parse_timestamp(text(key)), name_of(key));
     const Duration unit = values_[key]->unit;
     return unit * HELIO_TRY(number(key, kLatestTimestamp / unit));
   }
@@ -111,6 +113,11 @@ class Values {
     return has(key) && values_[key]->element.get(string) == simdjson::SUCCESS ? string : "";
   }
 
+  // An empty string is a date that is missing.
+  [[nodiscard]] bool is_date(Key key) const {
+    return values_[key]->element.is_string() && (text(key).empty() || text(key).contains(':'));
+  }
+
   const LineReader& lines_;
   EnumArray<Key, std::optional<Value>> values_;
 };
@@ -120,13 +127,16 @@ Result<FlowRecord> to_record(const Values& values, const LineReader& lines, std:
   FlowRecord record;
   record.start = HELIO_TRY(values.time(Key::kStart));
   const Duration end = HELIO_TRY(values.time(Key::kEnd));
-  if (record.start == 0s) record.start = end > 0s ? end : HELIO_TRY(values.time(Key::kReceived));
+  const Result<Duration> received = values.time(Key::kReceived);
+  if (record.start == 0s) record.start = end > 0s ? end : HELIO_TRY(received);
+  if (end > 0s && received.value_or(0s) > 0s) record.clue.lag = *received - end;
   if (end > 0s && end < record.start) return lines.error("the flow ends before it starts");
   record.duration = std::max(end, record.start) - record.start;
 
   record.src = HELIO_TRY(values.address(Key::kSrc));
   record.dst = HELIO_TRY(values.address(Key::kDst));
   record.exporter = HELIO_TRY(values.address(Key::kExporter));
+  record.vantage = values.identity(Key::kDirection);
   if (values.has(Key::kSrcPort)) {
     record.transport = hash_transport(values.identity(Key::kProtocol), values.identity(Key::kSrcPort),
                                       values.identity(Key::kDstPort));

@@ -7,10 +7,6 @@
 namespace heliostat {
 namespace {
 
-bool holds_flow_records(ImportFormat format) {
-  return format == ImportFormat::kNfdump || format == ImportFormat::kGoflow2;
-}
-
 // An option that would be ignored is an error, as its user expects an effect.
 Result<> check_options(const ImportOptions& options) {
   const std::string_view format = name_of(options.format);
@@ -29,6 +25,9 @@ Result<> check_options(const ImportOptions& options) {
   }
   if (options.skip_malformed && options.format == ImportFormat::kTrace) {
     return bad_input("--skip-malformed does not apply to trace files");
+  }
+  if (options.max_gap && options.format == ImportFormat::kTrace) {
+    return bad_input("--max-gap does not apply to trace files, which may hold any gap");
   }
   const Reshaping& reshaping = options.reshaping;
   if (reshaping.to && *reshaping.to <= reshaping.from) return bad_input("--to must be later than --from");
@@ -78,6 +77,7 @@ Result<ImportReport> import_trace(const ImportOptions& options, const std::files
       {read_coflow, read_htsim, read_connections, read_nfdump, read_goflow2, read_trace}};
   Intake intake(options);
   HELIO_TRY(kReaders[options.format](intake));
+  HELIO_TRY(intake.check_times());
   if (intake.tors() * options.reshaping.tiles > kMaxTors) {
     return bad_input("{} tiles of {} ToRs would pass the limit of {} ToRs", options.reshaping.tiles,
                      intake.tors(), kMaxTors);

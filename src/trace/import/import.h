@@ -15,6 +15,11 @@ constexpr auto enum_names(ImportFormat) {
   return std::to_array<std::string_view>({"coflow", "htsim", "connections", "nfdump", "goflow2", "trace"});
 }
 
+// From routers and switches, with addresses and the time of day.
+constexpr bool holds_flow_records(ImportFormat format) {
+  return format == ImportFormat::kNfdump || format == ImportFormat::kGoflow2;
+}
+
 // Applied in this order.
 struct Reshaping {
   Duration from{};  // Flow records count from the first one kept, the other formats from their own zero.
@@ -31,6 +36,8 @@ struct ImportOptions {
   std::size_t hosts_per_tor = 1;
   std::optional<std::int64_t> sampling_rate;  // For goflow2 records that give none.
   bool skip_malformed = false;
+  // A record that lasts longer, or lies further from the recording, has a wrong time. A day unless given.
+  std::optional<Duration> max_gap;
   Reshaping reshaping;
 };
 
@@ -38,7 +45,7 @@ enum class SkipCause : std::uint8_t {
   kSameTor,
   kUnmappedSource,
   kUnmappedDestination,
-  kDuplicate,      // Another exporter's record of the same flow was kept.
+  kDuplicate,      // Another record of the same traffic was kept.
   kOtherExporter,  // The map names a different exporter for the source.
   kNoBytes,
   kNoAddress,
@@ -46,11 +53,12 @@ enum class SkipCause : std::uint8_t {
   kTriggered,  // It starts when another flow ends, which only a simulation can tell.
   kOutsideCut,
   kMalformed,
+  kMirrored,  // A reply whose bytes are only the exporter's copy of the request's.
 };
 constexpr auto enum_names(SkipCause) {
   return std::to_array<std::string_view>({"same_tor", "unmapped_source", "unmapped_destination", "duplicate",
                                           "other_exporter", "no_bytes", "no_address", "no_time", "triggered",
-                                          "outside_cut", "malformed"});
+                                          "outside_cut", "malformed", "mirrored"});
 }
 
 struct RecordCount {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "trace/import/import.h"
-#include "trace/import/time_grain.h"
+#include "trace/import/timeline.h"
 #include "trace/store/external_sorter.h"
 #include "trace/text/line_reader.h"
 
@@ -23,6 +23,10 @@ class Intake {
 
   // Passes on the error in reading a record, unless the user asked for such records to be skipped.
   Result<> malformed(const Error& error);
+  // The same for a counted row that lasts too long to be true. False if it was skipped.
+  Result<bool> check_duration(const TraceRow& row);
+  // The same for the kept rows that lie far from the rest. Call it once, after the last keep().
+  Result<> check_times();
 
   // Puts the file and the row's line in front of an error about bad input.
   [[nodiscard]] std::unexpected<Error> error_at(const TraceRow& row, const Error& error) const;
@@ -31,15 +35,27 @@ class Intake {
   void span_tors(std::size_t tors) { tors_ = std::max(tors_, tors); }
   [[nodiscard]] std::size_t tors() const { return tors_; }
 
-  [[nodiscard]] const TimeGrain& grain() const { return grain_; }  // Of the rows kept.
+  [[nodiscard]] const TimeGrain& grain() const { return recording_.grain; }  // After check_times().
 
-  Result<> drain_in_time_order(auto&& take) { return rows_.drain(take); }
+  Result<> drain_in_time_order(auto&& take) {
+    return rows_.drain([&](const TraceRow& row) -> Result<> {
+      if (recording_.holds(row)) return take(row);
+      skip(SkipCause::kMalformed, row.bytes);
+      return {};
+    });
+  }
 
  private:
+  [[nodiscard]] Duration max_gap() const;
+  Result<> wrong_time(const TraceRow& row, const std::string& cause, bool warn);
+  void warn_of_silence();
+
   const ImportOptions& options_;
   ImportReport report_;
   std::size_t tors_ = 0;
-  TimeGrain grain_;
+  Timeline timeline_;
+  Stretch recording_;
+  bool warned_of_duration_ = false;
   ExternalSorter<TraceRow, InTimeOrder> rows_;
 };
 

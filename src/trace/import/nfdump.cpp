@@ -25,14 +25,16 @@ enum Column : std::uint8_t {
   kSrcPort,
   kDstPort,
   kExporter,
-  kDirection
+  kDirection,
+  kReceived
 };
 
 std::vector<CsvColumn> columns() {
   return {{{"ts", "firstSeen"}},          {{"sa", "srcAddr"}},         {{"da", "dstAddr"}},
           {{"ibyt", "bytes", "inBytes"}}, {{"td", "duration"}, false}, {{"te", "lastSeen"}, false},
           {{"obyt", "outBytes"}, false},  {{"pr", "proto"}, false},    {{"sp", "srcPort"}, false},
-          {{"dp", "dstPort"}, false},     {{"ra", "routerIP"}, false}, {{"dir", "direction"}, false}};
+          {{"dp", "dstPort"}, false},     {{"ra", "routerIP"}, false}, {{"dir", "direction"}, false},
+          {{"tr", "received"}, false}};
 }
 
 struct BothWays {
@@ -40,12 +42,24 @@ struct BothWays {
   Bytes reply_bytes;
 };
 
+// 0 for a missing time, which nfdump may print as the first day of 1970 in the local zone.
+Result<Duration> parse_time(const CsvReader& csv, Column column) {
+  if (!csv.has(column)) return 0s;
+  const Duration time = HELIO_TRY(csv.parse(column, parse_timestamp));
+  return time < 24h ? 0s : time;
+}
+
+// 0 if the record lacks a start or an end, whatever nfdump has worked out from them.
 Result<Duration> parse_duration(const CsvReader& csv, Duration start) {
-  if (csv.has(kDuration)) {
+  if (start == 0s) return 0s;
+  if (!csv.text(kDuration).empty()) {
     const double longest = in_ms(kMaxTraceLength) / 1000;
-    return 1us * std::llround(HELIO_TRY(csv.parse(kDuration, parse_decimal, longest)) * 1e6);
+    const Result<double> seconds = csv.parse(kDuration, parse_decimal, longest);
+    if (seconds) return 1us * std::llround(*seconds * 1e6);
+    if (!csv.has(kEnd) || parse_time(csv, kEnd) != 0s) return std::unexpected(seconds.error());
   }
-  const Duration end = HELIO_TRY(csv.parse(kEnd, parse_timestamp));
+  const Duration end = HELIO_TRY(parse_time(csv, kEnd));
+  if (end == 0s) return 0s;
   if (end < start) return csv.lines().error("the flow ends before it starts");
   return end - start;
 }
@@ -59,14 +73,21 @@ Result<BothWays> parse_record(const CsvReader& csv) {
   HELIO_TRY(csv.check_width());
   BothWays both;
   FlowRecord& record = both.request;
-  record.start = HELIO_TRY(csv.parse(kStart, parse_timestamp));
+  record.start = HELIO_TRY(parse_time(csv, kStart));
   record.duration = HELIO_TRY(parse_duration(csv, record.start));
-  if (record.start < 24h) record.start = 0s;  // A missing time is printed as 1970, in the local zone.
+  // Only a clue, so it need not be readable.
+  if (const Duration received = parse_time(csv, kReceived).value_or(0s); received > 0s && record.start > 0s)
+    record.clue.lag = received - record.start - record.duration;
   record.src = HELIO_TRY(csv.parse(kSrc, parse_known_address));
   record.dst = HELIO_TRY(csv.parse(kDst, parse_known_address));
   record.bytes = Bytes(HELIO_TRY(csv.parse(kBytes, parse_whole, kMaxRowBytes.value)));
   if (csv.has(kReplyBytes))
     both.reply_bytes = Bytes(HELIO_TRY(csv.parse(kReplyBytes, parse_whole, kMaxRowBytes.value)));
+  if (both.reply_bytes != record.bytes) {
+    record.clue.reply = ExporterClue::Reply::kOtherBytes;
+  } else if (record.bytes > Bytes(0)) {
+    record.clue.reply = ExporterClue::Reply::kSameBytes;
+  }
   if (csv.has(kExporter)) record.exporter = HELIO_TRY(csv.parse(kExporter, parse_known_address));
   record.vantage = hash_text(csv.text(kDirection));
   return both;
@@ -84,6 +105,7 @@ Result<> add_both_ways(const CsvReader& csv, const BothWays& both, FlowBatch& ba
   std::swap(record.src, record.dst);
   record.transport = transport(kDstPort, kSrcPort);
   record.bytes = both.reply_bytes;
+  record.is_reply = true;
   return batch.add(record, csv.lines());
 }
 

@@ -10,6 +10,13 @@ void TimeGrain::add(const TraceRow& row) {
   if (row.duration == 0s) instant_bytes_ += bytes;
 }
 
+void TimeGrain::merge(const TimeGrain& other) {
+  tick_ = std::min(tick_, other.tick_);
+  bytes_ += other.bytes_;
+  averaged_bytes_ += other.averaged_bytes_;
+  instant_bytes_ += other.instant_bytes_;
+}
+
 std::vector<std::string> TimeGrain::warnings() const {
   std::vector<std::string> found;
   const auto too_coarse = [&](const std::string& because) {

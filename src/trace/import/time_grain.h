@@ -14,6 +14,7 @@ class TimeGrain {
 
   // The row's start is on the recording's own clock.
   void add(const TraceRow& row);
+  void merge(const TimeGrain& other);
 
   // How long a record with no duration is taken to last.
   [[nodiscard]] Duration instant() const { return std::max(tick_, kLoop); }

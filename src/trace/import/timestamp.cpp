@@ -35,15 +35,32 @@ std::optional<seconds> whole_seconds(std::string_view text) {
   return sys_days(date).time_since_epoch() + hours(hour) + minutes(minute) + seconds(second);
 }
 
+// Takes "Z" or "+02:00" off the end of the text, and gives the offset from UTC.
+minutes take_zone(std::string_view& text) {
+  constexpr std::size_t kDateAndTime = 19;
+  constexpr std::size_t kZone = 6;
+  if (text.ends_with('Z')) text.remove_suffix(1);
+  if (text.size() < kDateAndTime + kZone) return 0min;
+  const std::string_view zone = text.substr(text.size() - kZone);
+  if ((zone[0] != '+' && zone[0] != '-') || zone[3] != ':') return 0min;
+  const auto [hour, minute] = std::pair(digits(zone.substr(1, 2)), digits(zone.substr(4)));
+  if (hour < 0 || hour > 23 || minute < 0 || minute > 59) return 0min;
+  text.remove_suffix(kZone);
+  return (zone[0] == '+' ? 1 : -1) * (hours(hour) + minutes(minute));
+}
+
 }  // namespace
 
 // strptime and std::get_time know no fractions, and std::chrono::parse is not in g++ 12.
 Result<Duration> parse_timestamp(std::string_view text) {
+  // The second is nfdump's, the third Go's.
+  if (text.empty() || text.starts_with("0000-00-00") || text.starts_with("0001-01-01")) return 0s;
   // As seconds, 13 digits would be thirty thousand years.
   if (const milliseconds count(text.size() == 13 ? digits(text) : -1);
       count >= 0s && count <= floor<milliseconds>(kLatestTimestamp))
     return count;
-  const std::string_view bare = text.substr(0, text.size() - (text.ends_with('Z') ? 1 : 0));
+  std::string_view bare = text;
+  const minutes zone = take_zone(bare);
   const std::size_t point = bare.find('.');
   const std::string_view fraction = point == std::string_view::npos ? "0" : bare.substr(point + 1);
   const std::optional<seconds> whole = whole_seconds(bare.substr(0, point));
@@ -52,7 +69,7 @@ Result<Duration> parse_timestamp(std::string_view text) {
     return bad_input("{} is not a time like 2024-06-28 23:17:41.250, or seconds since 1970", in_quotes(text));
   }
   for (std::size_t place = fraction.size(); place < 9; ++place) nanos *= 10;
-  return *whole + Duration(nanos);
+  return std::max<Duration>(*whole - zone + Duration(nanos), 0s);
 }
 
 }  // namespace heliostat

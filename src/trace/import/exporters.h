@@ -1,0 +1,46 @@
+// Faults of an exporter that show only over all of its records.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+
+namespace heliostat {
+
+// What one record says about its exporter.
+struct ExporterClue {
+  enum class Reply : std::uint8_t { kUnknown, kSameBytes, kOtherBytes };
+
+  Reply reply = Reply::kUnknown;  // Against the bytes of the request.
+  std::optional<Duration> lag;    // From the flow's end, by the exporter's clock, to the record's receipt.
+};
+
+// An `exporter` is a hash of its address. All records that name none count as from one exporter.
+class Exporters {
+ public:
+  void add(std::uint64_t exporter, const ExporterClue& clue, std::uint64_t line);
+
+  // Whether it copies a record's bytes into the field for the reply, going by the records so far.
+  [[nodiscard]] bool mirrors(std::uint64_t exporter) const { return seen_.at(exporter).mirrors(); }
+  [[nodiscard]] bool may_mirror(std::uint64_t exporter) const { return !seen_.at(exporter).other_bytes; }
+
+  // At most one for each kind of fault.
+  [[nodiscard]] std::vector<std::string> warnings() const;
+
+ private:
+  struct Seen {
+    std::uint64_t first_line = 0;
+    std::uint64_t same_bytes = 0;
+    bool other_bytes = false;
+    std::optional<Duration> least_lag;
+
+    [[nodiscard]] bool mirrors() const { return same_bytes > 1 && !other_bytes; }
+  };
+
+  boost::unordered_flat_map<std::uint64_t, Seen> seen_;
+};
+
+}  // namespace heliostat
