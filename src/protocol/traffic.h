@@ -23,16 +23,19 @@ constexpr bool in_range(Bytes bytes, Bytes most) { return bytes >= Bytes() && by
 // capacity by round, so a frame that a slow process held up is not mistaken for a burst.
 using Round = Id<struct RoundTag, std::uint16_t>;
 
-// The rounds over which a frame's bytes were sent, evenly. Its ends count parts from the start of the first.
+// The rounds over which a frame's bytes were sent. Its ends count parts from the start of the first.
 struct RoundSpan {
   static constexpr std::int64_t kParts = 256;  // In a round.
-  static constexpr std::int64_t kMostParts = 16 * kParts;
+  static constexpr std::int64_t kMostParts = 64 * kParts;
 
   Round first;
   std::uint16_t end = 0;
   std::uint8_t start = 0;
+  bool steady = true;  // They were sent evenly. If not, they were sent at unknown times in the span.
 
   [[nodiscard]] bool well_formed() const { return start <= end && end <= kMostParts; }
+  // How many rounds after the first it ends.
+  [[nodiscard]] std::int64_t further_rounds() const { return end == 0 ? 0 : (end - 1) / kParts; }
 
   // Calls `take(round, part)` for each round, with parts that add up to `bytes`.
   void divide(Bytes bytes, auto&& take) const {

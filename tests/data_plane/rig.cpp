@@ -151,6 +151,16 @@ Bytes Rig::held() const {
   return total;
 }
 
+Bytes Rig::peak_buffer() const {
+  Bytes peak;
+  for (const auto& host : hosts_) {
+    HostRecord record;
+    host->plane.describe(true, record);
+    for (const TorTotals& tor : record.tors) peak = std::max(peak, tor.peak_buffer);
+  }
+  return peak;
+}
+
 std::map<std::uint64_t, Duration> Rig::finish_times() const {
   Record record;
   events_.fill({}, record);

@@ -65,6 +65,7 @@ class Rig {
   [[nodiscard]] Bytes delivered() const;
   [[nodiscard]] Bytes dropped() const;
   [[nodiscard]] Bytes held() const;
+  [[nodiscard]] Bytes peak_buffer() const;  // Of any ToR.
   [[nodiscard]] std::uint64_t dark_link_packets() const { return ledger_.dark_link_packets; }
   [[nodiscard]] std::map<std::uint64_t, Duration> finish_times() const;
   [[nodiscard]] const std::vector<Run>& runs() const { return runs_; }

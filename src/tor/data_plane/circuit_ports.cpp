@@ -38,8 +38,8 @@ Bytes CircuitPorts::send_frames(Set ports, Time start, Time end, Bytes bytes, bo
     const Time from = std::max(start, port.free_from);
     if (from >= end) continue;
     const Bytes taken = std::min(bytes, link_ * (end - from));
-    dispatcher_.send(SpineId(first_spine_ + index),
-                     {tor_, dsts_[index], port.epoch, taken, end - from, rounds_.span(from, end), patient});
+    dispatcher_.send(SpineId(first_spine_ + index), {tor_, dsts_[index], port.epoch, taken, end - from,
+                                                     rounds_.span(from, end, false), patient});
     port.free_from = end;
     bytes -= taken;
   }

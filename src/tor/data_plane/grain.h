@@ -39,12 +39,13 @@ class Grain {
   [[nodiscard]] Duration circuit_frame() const { return period_ * std::max(periods_, circuit_periods_); }
   // The most that takes one relay or route. Larger amounts are cut up.
   [[nodiscard]] Bytes piece() const { return piece_ * periods_; }
-  // Most pairs are tiny. So few bytes may gather for so many frames, which saves most rotor frames.
+  // Most pairs are tiny. So few bytes, at a steady rate, may gather for so long, which saves most rotor
+  // frames.
   [[nodiscard]] Bytes trickle() const {
     return piece_ * std::max(periods_, steady_periods_) / kTrickleFrames;
   }
-  [[nodiscard]] std::int64_t trickle_frames() const {
-    return coarse() ? kTrickleFrames : kTrickleFrames * steady_periods_;
+  [[nodiscard]] Duration trickle_span() const {
+    return period_ * kTrickleFrames * (coarse() ? kMostPeriods / 2 : steady_periods_);
   }
 
  private:

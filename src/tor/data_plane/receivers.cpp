@@ -8,22 +8,30 @@ namespace {
 constexpr std::int64_t kSlotsKeptByRelay = 4;  // For any one destination.
 constexpr std::int64_t kPiecesOfSlack = 4;     // A piece stands for packets that took many routes.
 
+// The ends of a frame's span are rounded, which must not cost it bytes.
+CapacityBook book_of(const Fabric& fabric, std::size_t tors, Rate rate, Bytes queue) {
+  const Bytes each_round = rate * Rounds(fabric).length();
+  return {tors, each_round, queue + each_round / RoundSpan::kParts};
+}
+
+Bytes nothing_reserved(std::int64_t /*round*/) { return {}; }
+
 // The rotor bytes for a busy receiver queue at all the other ToRs, not at the receiver.
 CapacityBook rotor_book(const Fabric& fabric, std::size_t tors) {
   const RotorSpines& rotors = fabric.rotors;
   const Rate downlinks = fabric.rotor_link() * static_cast<std::int64_t>(rotors.spines);
   const Bytes each_relay = std::min(fabric.rotor_link() * rotors.slot * kSlotsKeptByRelay, fabric.buffer);
-  return {tors, downlinks * Rounds(fabric).length(), each_relay * static_cast<std::int64_t>(fabric.tors - 1)};
+  return book_of(fabric, tors, downlinks, each_relay * static_cast<std::int64_t>(fabric.tors - 1));
 }
 
 CapacityBook static_book(const Fabric& fabric, std::size_t tors, Bytes piece, std::int64_t rounds_of_slack) {
-  const Bytes each_round =
-      fabric.link * static_cast<std::int64_t>(fabric.statics.spines) * Rounds(fabric).length();
-  return {tors, each_round, fabric.buffer + piece * kPiecesOfSlack + each_round * rounds_of_slack};
+  const Rate links = fabric.link * static_cast<std::int64_t>(fabric.statics.spines);
+  const Bytes slack = piece * kPiecesOfSlack + links * Rounds(fabric).length() * rounds_of_slack;
+  return book_of(fabric, tors, links, fabric.buffer + slack);
 }
 
 CapacityBook server_book(const Fabric& fabric, std::size_t tors) {
-  return {tors, fabric.servers * Rounds(fabric).length(), fabric.buffer};
+  return book_of(fabric, tors, fabric.servers, fabric.buffer);
 }
 
 // How long after a flow begins its first note has surely come.
@@ -107,7 +115,8 @@ void Receivers::prefetch(const Traffic& traffic) const {
     const std::size_t index = index_of(frame.to);
     if (index >= dropped_.size()) continue;
     rotor_transit_.prefetch(index);
-    rotors_.prefetch(index, Rounds::number_of(frame.cargo.rounds.first, round_));
+    if (frame.to == frame.cargo.dst)
+      rotors_.prefetch(index, Rounds::number_of(frame.cargo.rounds.first, round_));
   }
 }
 
@@ -146,7 +155,8 @@ void Receivers::take(Time now, StaticFrame frame) {
 // Senders keep spread traffic within the rotors' capacity, so only the servers can be too slow for it.
 void Receivers::take(const SpreadFrame& frame) {
   const std::int64_t tors = std::ssize(dropped_);
-  const Bytes excess = spread_.admit(0, Rounds::number_of(frame.round, round_), frame.bytes / tors) * tors;
+  const std::int64_t round = Rounds::number_of(frame.round, round_);
+  const Bytes excess = spread_.admit(0, round, round, frame.bytes / tors, nothing_reserved) * tors;
   ledger_.dropped[DropCause::kBufferOverflow] += excess;
   ledger_.delivered[Path::kRotorDirect] += frame.bytes - excess;
 }
@@ -154,11 +164,17 @@ void Receivers::take(const SpreadFrame& frame) {
 void Receivers::squeeze(TorId tor, CapacityBook& book, Cargo& cargo) {
   if (cargo.patient) return;
   const bool carries_spread = &book == &rotors_ || &book == &servers_;
+  const auto spread = [&](std::int64_t round) { return carries_spread ? spread_.used(0, round) : Bytes(); };
   Bytes excess;
-  cargo.rounds.divide(cargo.bytes, [&](Round label, Bytes bytes) {
-    const std::int64_t round = Rounds::number_of(label, round_);
-    excess += book.admit(index_of(tor), round, bytes, carries_spread ? spread_.used(0, round) : Bytes());
-  });
+  const auto charge = [&](Round label, Bytes bytes, std::int64_t further_rounds) {
+    const std::int64_t first = Rounds::number_of(label, round_);
+    excess += book.admit(index_of(tor), first, std::min(first + further_rounds, round_), bytes, spread);
+  };
+  if (cargo.rounds.steady) {
+    cargo.rounds.divide(cargo.bytes, [&](Round label, Bytes bytes) { charge(label, bytes, 0); });
+  } else {
+    charge(cargo.rounds.first, cargo.bytes, cargo.rounds.further_rounds());
+  }
   if (excess == Bytes()) return;
   cargo.bytes -= excess;
   dropped_[index_of(tor)] += excess;

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kLongestCoast = 1s;  // A host that was frozen for longer does not make up for all of it.
 constexpr Bytes kFlowWindow = mib(1);   // What the flows of a pair keep in the buffer.
 constexpr std::size_t kMostJoinedSteps = 64;  // Keeps their sum in range.
+constexpr std::array kOffCircuit{Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic};
 
 }  // namespace
 
@@ -216,9 +217,8 @@ void Sender::send_frames(bool on_all_circuits) {
   if (circuit_frames_start_ == kNever && frames_start_ == kNever) return;
   const Grain& grain = context_.grain;
   on_all_circuits |= clock_ - circuit_frames_start_ + grain.frame() > grain.circuit_frame();
-  const RoundSpan rounds = Rounds(context_.site.fabric).span(std::min(frames_start_, clock_), clock_);
   const Bytes trickle = grain.trickle();
-  const std::int64_t trickle_frames = grain.trickle_frames();
+  const Time oldest_kept = clock_ + grain.frame() - grain.trickle_span();
   bool any_done = false;
   for (SendQueue& queue : queues_) {
     const bool steady = queue.active && !queue.patient;
@@ -226,11 +226,13 @@ void Sender::send_frames(bool on_all_circuits) {
       send_circuit_frames(queue, ports_.usable_to(queue.dst));
       HELIO_CHECK(queue.unframed[Path::kCircuit] == Bytes());
     }
-    const bool may_wait = steady && ++queue.frames_waited < trickle_frames;
-    if (!may_wait) queue.frames_waited = 0;
-    const Bytes most = std::max({queue.unframed[Path::kRotorDirect], queue.unframed[Path::kRotorRelayed],
-                                 queue.unframed[Path::kStatic]});
-    if (const Bytes kept = may_wait ? trickle : Bytes(); most > kept) send_other_frames(queue, rounds, kept);
+    if (const SendSpan& sent = queue.sent; !sent.empty()) {
+      const Bytes most = std::max({queue.unframed[Path::kRotorDirect], queue.unframed[Path::kRotorRelayed],
+                                   queue.unframed[Path::kStatic]});
+      const bool may_wait =
+          steady && most <= trickle && sent.steady() && sent.end() == clock_ && sent.start() >= oldest_kept;
+      if (!may_wait) send_other_frames(queue);
+    }
     queue.patient = false;
     any_done |= !queue.busy();
   }
@@ -250,13 +252,34 @@ void Sender::send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports) {
   bytes = ports_.send_frames(ports, circuit_frames_start_, clock_, bytes, queue.patient);
 }
 
-void Sender::send_other_frames(SendQueue& queue, const RoundSpan& rounds, Bytes kept) {
-  Cargo cargo{queue.dst, rounds, queue.patient};
-  for (const Path path : {Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic}) {
-    if (queue.unframed[path] <= kept) continue;
-    cargo.bytes = std::exchange(queue.unframed[path], Bytes());
-    context_.dispatcher.send(tor_, path, cargo);
+// Only what was sent at one rate may gather for longer than a frame, or a receiver could not tell when it was
+// sent. Spread bytes that go direct join their round's total at once.
+void Sender::gather(SendQueue& queue, const Slice& slice, EnumArray<Path, Bytes> sent) {
+  queue.unframed[Path::kCircuit] += sent[Path::kCircuit];
+  if (queue.dst == kAllTors && sent[Path::kRotorDirect] > Bytes()) {
+    const RoundSpan rounds = Rounds(context_.site.fabric).span(slice.start, slice.end(), true);
+    context_.dispatcher.send(tor_, Path::kRotorDirect,
+                             {kAllTors, rounds, queue.patient, std::exchange(sent[Path::kRotorDirect], {})});
   }
+  const Bytes on_rotors = sent[Path::kRotorDirect] + sent[Path::kRotorRelayed];
+  const Bytes on_statics = sent[Path::kStatic];
+  if (on_rotors + on_statics == Bytes()) return;
+  const SendSpan::Sent rates{slice.start, slice.end(), on_rotors / slice.span,
+                             on_statics == Bytes() ? Rate() : on_statics / slice.span};
+  if (queue.sent.start() < frames_start_ && !queue.sent.continued_by(rates)) send_other_frames(queue);
+  queue.sent.add(rates);
+  for (const Path path : kOffCircuit) queue.unframed[path] += sent[path];
+}
+
+void Sender::send_other_frames(SendQueue& queue) {
+  const SendSpan& sent = queue.sent;
+  Cargo cargo{queue.dst, Rounds(context_.site.fabric).span(sent.start(), sent.end(), sent.steady()),
+              queue.patient};
+  for (const Path path : kOffCircuit) {
+    cargo.bytes = std::exchange(queue.unframed[path], Bytes());
+    if (cargo.bytes > Bytes()) context_.dispatcher.send(tor_, path, cargo);
+  }
+  queue.sent.clear();
 }
 
 }  // namespace heliostat

@@ -9,6 +9,7 @@
 #include "tor/data_plane/circuit_ports.h"
 #include "tor/data_plane/detour_load.h"
 #include "tor/data_plane/flow_share.h"
+#include "tor/data_plane/send_span.h"
 #include "tor/data_plane/transit_load.h"
 
 namespace heliostat {
@@ -17,9 +18,8 @@ namespace heliostat {
 struct SendQueue {
   TorId dst;
   std::uint8_t circuits = 0;  // That are usable.
-  std::uint8_t frames_waited = 0;
-  bool active = false;   // Bytes arrived in the last step.
-  bool patient = false;  // Has had flows since its last frames.
+  bool active = false;        // Bytes arrived in the last step.
+  bool patient = false;       // Has had flows since its last frames.
   std::uint16_t static_links =
       0;  // That its routes can fill. 0 unless a large flow has made it worth finding out.
   std::int32_t rotor_slots = 0;
@@ -28,6 +28,7 @@ struct SendQueue {
   Bytes queued;
   std::unique_ptr<FlowShare> flows;  // At the servers.
   EnumArray<Path, Bytes> unframed;   // Sent, and not yet in a frame.
+  SendSpan sent;                     // Of those bytes, but for the circuits'.
 
   [[nodiscard]] bool busy() const { return active || flows || queued > Bytes(); }
 };
@@ -115,7 +116,8 @@ class alignas(64) Sender {
   std::size_t step(Time now, Time start, Time end, bool tell);
   void send_frames(bool on_all_circuits);
   void send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports);
-  void send_other_frames(SendQueue& queue, const RoundSpan& rounds, Bytes kept);
+  void gather(SendQueue& queue, const Slice& slice, EnumArray<Path, Bytes> sent);
+  void send_other_frames(SendQueue& queue);
 
   // sender_step.cpp: how the queues are served during a step.
   std::size_t serve(Time start, Time end);

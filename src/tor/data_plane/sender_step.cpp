@@ -167,9 +167,9 @@ void Sender::carry_out(const Slice& slice) {
     for (std::size_t path = 0; path < sent.items.size(); ++path) {
       const Bytes bytes = allotment.sent.items[path];
       queue.queued -= bytes;
-      queue.unframed.items[path] += bytes;
       sent.items[path] += bytes;
     }
+    gather(queue, slice, allotment.sent);
     queued += queue.queued;
     // The receiver of flows knows better what they crowd out.
     detours.set_sending(queue.dst, queue.detours,
@@ -213,11 +213,14 @@ void Sender::finish_flow(TorId dst, FlowId flow, Bytes size, Time at, bool on_ro
   }
 }
 
-// Bytes that wait for a rotor slot hold their room. What else does not fit is cut from the longest queues.
+// Bytes that wait for a rotor slot hold their room: half a cycle's worth, once that much has come. What else
+// does not fit is cut from the longest queues.
 void Sender::fit_buffer(Duration span, Bytes sent_direct, Bytes queued) {
   const Bytes buffer = context_.site.fabric.buffer;
-  const Bytes awaiting_slots =
+  const Bytes at_this_rate =
       std::min(buffer, (sent_direct / span + rotor_transit_) * (rotor_cycle(context_.site) / 2));
+  const Bytes awaiting_slots =
+      std::min(at_this_rate, buffered_ - queued_ + sent_direct + rotor_transit_ * span);
   if (const Bytes room = buffer - awaiting_slots; queued > room) {
     std::vector<Bytes> lengths(queues_.size());
     std::ranges::transform(queues_, lengths.begin(), &SendQueue::queued);
@@ -233,8 +236,10 @@ void Sender::fit_buffer(Duration span, Bytes sent_direct, Bytes queued) {
   queued_ = queued;
   buffered_ = awaiting_slots + queued;
   totals_.peak_buffer = std::max(totals_.peak_buffer, buffered_);
-  // By Little's law, the delays of all bytes add up to the area under the buffer's level.
-  queueing_kib_us_ += static_cast<std::uint64_t>((buffered_.value >> 10) * span.count() / 1000);
+  // By Little's law, the delays of all bytes add up to the area under the buffer's level. A short
+  // burst still waits after its span, which is counted here too.
+  const Bytes waiting = std::min(buffer, at_this_rate + queued);
+  queueing_kib_us_ += static_cast<std::uint64_t>((waiting.value >> 10) * span.count() / 1000);
 }
 
 }  // namespace heliostat
