@@ -164,10 +164,41 @@ function heatMaps({ charts: { heat } }) {
 
 // Tables
 
+// The ToRs of the hosts that died, or that a fault struck.
+/** @type {(summary: Summary) => string} */
+function torsDown({ setup, bytes, faults }) {
+  const nodes = [...bytes.died_with.map(({ node }) => node), ...faults.map(({ target }) => target ?? "")];
+  const hosts = new Set(nodes.filter((node) => node.startsWith("tor:")).map((node) => Number(node.slice(4))));
+  /** @type {Format} */
+  const range = (host) => {
+    const [first, end] = [host, host + 1].map((each) => Math.floor((each * setup.tors) / setup.hosts));
+    return end - first === 1 ? `${first}` : `${first}–${end - 1}`;
+  };
+  return hosts.size > 0 ? `${[...hosts].sort((a, b) => a - b).map(range).join(", ")}, while down` : "ToRs that were down";
+}
+
+// A ToR counts only what it drops itself, so bytes lost with a host, a switch or a link get rows of their own.
 /** @type {(run: Run) => void} */
-function worstTables({ charts }) {
-  table("worst-tors", ["ToR", "accepted", "dropped", "fullest buffer"], charts.worst_tors.map((tor) =>
-    [tor.tor, size(tor.accepted_bytes), size(tor.dropped_bytes), size(tor.peak_buffer_bytes)]));
+function worstTors({ summary, charts }) {
+  const causes = Object.entries(summary.bytes.dropped).filter(([, bytes]) => bytes > 0);
+  const tors = charts.worst_tors.filter((tor) => (causes.length > 0 ? tor.dropped_bytes : tor.peak_buffer_bytes) > 0);
+  const rows = [
+    ...causes.filter(([cause]) => cause !== "buffer_overflow").map(([cause, dropped]) => ({
+      dropped,
+      cells: [cause === "tor_down" ? torsDown(summary) : `on the way: ${words(cause)}`, "", size(dropped), ""],
+    })),
+    ...tors.map((tor) => ({
+      dropped: tor.dropped_bytes,
+      cells: [tor.tor, size(tor.accepted_bytes), size(tor.dropped_bytes), size(tor.peak_buffer_bytes)],
+    })),
+  ].sort((a, b) => b.dropped - a.dropped);
+  fill("worst-tors-note", causes.length > 0 ? "By bytes dropped." : "Nothing was dropped. These had the fullest buffers.");
+  if (rows.length === 0) return nothing("worst-tors", "No ToR stands out.");
+  table("worst-tors", ["ToR", "accepted", "dropped", "fullest buffer"], rows.map(({ cells }) => cells));
+}
+
+/** @type {(run: Run) => void} */
+function worstPairs({ charts }) {
   if (charts.worst_pairs.length === 0) return nothing("worst-pairs", "No need missed any bytes.");
   table("worst-pairs", ["pair", "circuit", "needed at", "waited", "breaks", "missed"], charts.worst_pairs.map((need) =>
     [`${need.src} → ${need.dst}`, need.circuit, `${whole(need.onset_ms)} ms`, ms(need.wait_ms), need.breaks,
@@ -215,7 +246,7 @@ function showRun(run) {
   const measures = run.measures.filter(({ text }) => text !== "-");
   fill("tiles", ...measures.map(({ label, text }) => tile(label, text)));
   percentileChart("percentiles", [run]);
-  for (const show of [stepChart, waitChart, trafficCharts, heatMaps, worstTables, accountTables]) show(run);
+  for (const show of [stepChart, waitChart, trafficCharts, heatMaps, worstTors, worstPairs, accountTables]) show(run);
   document.querySelectorAll("#tabs button")
     .forEach((tab, i) => tab.setAttribute("aria-pressed", `${report.runs[i] === run}`));
 }
@@ -227,7 +258,7 @@ function showComparison(runs) {
     .map(({ label }, i) => [label, ...runs.map((run) => run.measures[i].text)])
     .filter((cells) => cells.slice(1).some((text) => text !== "-"));
   /** @type {(column: number) => string} */
-  const columnClass = (i) => (i - 1 === report.best ? "best" : runs[i - 1]?.passes === false ? "fails" : "");
+  const columnClass = (i) => (report.leaders.includes(i - 1) ? "best" : runs[i - 1]?.passes === false ? "fails" : "");
   table("side-by-side", ["", ...runs.map((run) => run.name)], rows, columnClass);
   percentileChart("compared-percentiles", runs);
   fill("tabs", ...runs.map((run) => Object.assign(element("button", "", run.name), { onclick: () => showRun(run) })));
@@ -245,9 +276,9 @@ function showVerdict({ runs, headline, failures, warnings }) {
   fill("headline", headline);
   fill("troubles", ...failures.map((text) => element("li", "failure", text)),
     ...warnings.map((text) => element("li", "", text)));
-  byId("verdict").classList.toggle("failed", report.best === null);
+  byId("verdict").classList.toggle("failed", report.leaders.length === 0);
 }
 
 showVerdict(report);
 if (report.runs.length > 1) showComparison(report.runs);
-showRun(report.runs[report.best ?? 0]);
+showRun(report.runs[report.leaders[0] ?? 0]);

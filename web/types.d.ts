@@ -92,6 +92,7 @@ interface Summary {
   setup: {
     policy: string;
     tors: number;
+    hosts: number;
     spines: { static: number; rotor: number; demand_aware: number };
     dark_ms: number;
     buffer_bytes: number;
@@ -151,7 +152,7 @@ interface Run {
 
 interface ReportData {
   runs: Run[];
-  best: number | null;
+  leaders: number[];
   headline: string;
   failures: string[];
   warnings: string[];

@@ -37,6 +37,10 @@ def plotted(browser, chart):
     )
 
 
+def first_column(browser, table):
+    return [cell.text for cell in browser.find_elements(By.CSS_SELECTOR, f"{table} td:first-child")]
+
+
 def write_faults(path, *faults):
     entry = '[[fault]]\nat_ms = {}\naction = "{}"\ntarget = "{}"\n'
     path.write_text("".join(entry.format(*fault) for fault in faults))
@@ -80,13 +84,30 @@ def test_the_page_leads_with_the_verdict_and_draws_the_results(rehearse, browser
                         ("drops", "tor down"), ("buffers", "fullest ToR")]:
         assert any(plotted(browser, chart)[line]), chart
     assert "died with tor:0" in text(browser, "#bytes")
-    for worst in ("#worst-tors", "#worst-pairs"):
-        assert len(browser.find_elements(By.CSS_SELECTOR, f"{worst} td:first-child")) == 10
+    assert len(first_column(browser, "#worst-pairs")) == 10
 
     heat = browser.find_element(By.CSS_SELECTOR, "#heat-demand canvas")
     browser.execute_script("arguments[0].scrollIntoView()", heat)
     webdriver.ActionChains(browser).move_to_element(heat).perform()
     assert "offered" in text(browser, "#heat-demand .reading")
+
+
+def test_the_worst_tors_are_those_whose_bytes_were_dropped(heliostat, rehearse, browser, tmp_path):
+    rehearse("calm")
+    show(browser, tmp_path / "calm/report.html")
+    assert text(browser, "#worst-tors-note").startswith("Nothing was dropped.")
+    assert len(first_column(browser, "#worst-tors")) == 10
+
+    write_faults(tmp_path / "f.toml", (200, "kill", "tor:20"))
+    rehearse("dead", "--faults", "f.toml")
+    show(browser, tmp_path / "dead/report.html")
+    assert first_column(browser, "#worst-tors") == ["16–31, while down"]
+
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n0,5,9,200000000000,100000\n")
+    rehearse("full")
+    show(browser, tmp_path / "full/report.html")
+    assert first_column(browser, "#worst-tors")[0] == "5"
+    assert set(first_column(browser, "#worst-tors")) <= {"5", "9"}
 
 
 def test_a_broken_promise_comes_first(rehearse, browser, tmp_path):

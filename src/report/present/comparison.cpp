@@ -1,61 +1,27 @@
 #include "report/present/comparison.h"
 
 #include <algorithm>
-#include <limits>
+#include <cmath>
 
 #include "report/figures.h"
+#include "report/present/ranking.h"
 #include "report/result_files.h"
 
 namespace heliostat {
 namespace {
 
-// Infinite if over 1% of needs were never met, and 0 if there were none.
-double p99_ms(const Json& summary) {
-  const Json& score = summary.at("score");
-  if (score.at("needs_timed") == 0) return 0;
-  return score.at("p99_ms").is_null() ? std::numeric_limits<double>::infinity()
-                                      : score.at("p99_ms").get<double>();
-}
-
-auto rank(const Candidate& candidate) {
-  const Json& summary = candidate.summary;
-  return std::tuple(!candidate.passes(), dropped_bytes(summary), p99_ms(summary),
-                    summary.at("mean_queueing_us"));
-}
-
-std::string advantage(const Candidate& best, const Candidate& next) {
-  const Json& ours = best.summary;
-  const Json& theirs = next.summary;
-  const auto against = [&](std::string_view measure, const auto& text) {
-    return fmt::format("{} is best: {} {}, against {} for {}.", best.name, measure, text(ours), text(theirs),
-                       next.name);
-  };
-  if (!next.passes()) return fmt::format("{} is the only candidate that passes.", best.name);
-  if (dropped_bytes(ours) != dropped_bytes(theirs)) {
-    return against("it drops", [](const Json& summary) { return size(dropped_bytes(summary)); });
-  }
-  if (p99_ms(ours) != p99_ms(theirs)) {
-    return against("its p99 retarget time is",
-                   [](const Json& summary) { return retarget_time(summary.at("score"), "p99_ms"); });
-  }
-  if (rank(best) != rank(next)) {
-    return against("its mean queueing delay is",
-                   [](const Json& summary) { return microseconds(summary.at("mean_queueing_us")); });
-  }
-  return fmt::format("{} and {} do equally well.", best.name, next.name);
-}
-
 std::string outcome(const Candidate& only) {
   const Json& summary = only.summary;
   if (!only.passes()) return only.over_limits.empty() ? "A promise was broken." : "A limit was exceeded.";
   std::string text = "Every promise was kept. ";
-  if (std::isinf(p99_ms(summary))) {
+  const std::optional<double> p99 = p99_retarget_ms(summary);
+  if (!p99) {
+    text += "No pair had to wait for a circuit";
+  } else if (std::isinf(*p99)) {
     text += fmt::format("{} of {} needs never got a circuit", count(summary.at("score").at("never_met")),
                         count(summary.at("score").at("needs_timed")));
-  } else if (summary.at("score").at("needs_timed") == 0) {
-    text += "No pair had to wait for a circuit";
   } else {
-    text += "99% of needs had a circuit within " + milliseconds(p99_ms(summary));
+    text += "99% of needs had a circuit within " + milliseconds(*p99);
   }
   const std::int64_t dropped = dropped_bytes(summary);
   return fmt::format("{}, and {} was dropped.", text, dropped == 0 ? "nothing" : size(dropped));
@@ -89,7 +55,7 @@ std::vector<std::string> Limits::exceeded_by(const Json& summary) const {
           count(*most_dropped_bytes));
   }
   if (most_p99_ms) {
-    check(p99_ms(summary) > *most_p99_ms, "p99 retarget time", retarget_time(score, "p99_ms"),
+    check(p99_retarget_ms(summary) > *most_p99_ms, "p99 retarget time", retarget_time(score, "p99_ms"),
           milliseconds(*most_p99_ms));
   }
   if (const Json& share = score.at("missed_share"); most_missed_share && share.is_number()) {
@@ -107,22 +73,31 @@ Judgement judge(std::span<const Candidate> candidates) {
     const Json& setup = candidate.summary.at("setup");
     return std::pair(setup.at("trace_rows"), setup.at("trace_bytes"));
   };
-  std::vector<const Candidate*> ranked;
+  std::vector<Entrant> entrants;
+  std::vector<std::size_t> passing;
   for (const Candidate& candidate : candidates) {
-    ranked.push_back(&candidate);
+    if (candidate.passes()) {
+      entrants.push_back({candidate.name, &candidate.summary});
+      passing.push_back(&candidate - candidates.data());
+    }
     list_troubles(candidate, candidates.size() > 1 ? candidate.name + ": " : "", verdict);
     if (trace_of(candidate) != trace_of(candidates.front())) {
       verdict.warnings.push_back(
           fmt::format("{} and {} ran different traces", candidates.front().name, candidate.name));
     }
   }
-  std::ranges::sort(ranked, {},
-                    [&](const Candidate* each) { return std::pair(rank(*each), each - candidates.data()); });
-  if (ranked.front()->passes()) verdict.best = ranked.front() - candidates.data();
-  if (ranked.size() == 1) {
-    verdict.headline = outcome(*ranked.front());
+  verdict.leaders = passing;
+  if (candidates.size() == 1) {
+    verdict.headline = outcome(candidates.front());
+  } else if (entrants.empty()) {
+    verdict.headline = "No candidate passes.";
+  } else if (entrants.size() == 1) {
+    verdict.headline = fmt::format("{} is the only candidate that passes.", entrants.front().name);
   } else {
-    verdict.headline = verdict.best ? advantage(*ranked[0], *ranked[1]) : "No candidate passes.";
+    const Ranking ranking = rank(entrants);
+    verdict.headline = ranking.reason;
+    verdict.leaders.clear();
+    for (const std::size_t leader : ranking.leaders) verdict.leaders.push_back(passing[leader]);
   }
   return verdict;
 }
@@ -146,6 +121,8 @@ Json main_measures(const Json& summary) {
   add("mean queueing", microseconds(summary.at("mean_queueing_us")));
   add("fullest buffer", size(summary.at("peak_buffer_bytes")));
   add("p50 flow completion", milliseconds(summary.at("flows").at("p50_ms")));
+  add("p99 flow completion", milliseconds(summary.at("flows").at("p99_ms")));
+  add("slowest flow", milliseconds(summary.at("flows").at("max_ms")));
   return measures;
 }
 
@@ -179,9 +156,12 @@ Json comparison_json(std::span<const Candidate> candidates) {
                        {"over_limits", candidate.over_limits},
                        {"summary", candidate.summary}});
   }
+  Json leaders = Json::array();
+  for (const std::size_t leader : verdict.leaders) leaders.push_back(candidates[leader].name);
   return {{"version", kResultsVersion},
           {"verdict", verdict.headline},
-          {"best", verdict.best ? Json(candidates[*verdict.best].name) : Json()},
+          {"best", leaders.empty() ? Json() : leaders.front()},
+          {"tied", leaders.size() > 1 ? leaders : Json::array()},
           {"candidates", entries}};
 }
 

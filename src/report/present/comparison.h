@@ -32,13 +32,13 @@ struct Limits {
 };
 
 struct Judgement {
-  std::optional<std::size_t> best;  // Empty if no candidate passes.
+  std::vector<std::size_t> leaders;  // The best candidate, then any that tie with it. Empty if none passes.
   std::string headline;
   std::vector<std::string> failures;  // Broken promises and exceeded limits.
   std::vector<std::string> warnings;
 };
 
-// Of those that pass, the best drops least; then has the lowest p99 retarget time; then queues least.
+// Ranks those that pass, as rank() does.
 Judgement judge(std::span<const Candidate> candidates);
 
 // The main measures of a run, as {"label", "text"} for people.

@@ -14,7 +14,7 @@ std::string report_page(const std::vector<Candidate>& candidates) {
   Json data = {{"headline", verdict.headline},
                {"failures", verdict.failures},
                {"warnings", verdict.warnings},
-               {"best", verdict.best ? Json(*verdict.best) : Json()}};
+               {"leaders", verdict.leaders}};
   for (const Candidate& candidate : candidates) {
     data["runs"].push_back({{"name", candidate.name},
                             {"passes", candidate.passes()},
