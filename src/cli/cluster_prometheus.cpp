@@ -49,7 +49,7 @@ class ClusterPrometheus final : public Command {
     Json job = {
         {"job_name", "heliostat"},
         {"scheme", uses_https(cluster) ? "https" : "http"},
-        {"authorization", {{"credentials_file", token_file(cluster.credentials(), Access::kViewer)}}}};
+        {"authorization", {{"credentials_file", token_file(cluster.credentials(), Credential::kViewer)}}}};
     if (uses_https(cluster)) job["tls_config"]["ca_file"] = authority_file(cluster.credentials());
     job["static_configs"] = targets_of(cluster);
     Json all = {{"global", {{"scrape_interval", interval}, {"evaluation_interval", interval}}}};

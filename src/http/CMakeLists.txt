@@ -1,8 +1,6 @@
-find_package(PkgConfig REQUIRED)
-pkg_check_modules(HTTPLIB REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 find_library(PROMETHEUS_CORE prometheus-cpp-core REQUIRED)
 heliostat_library(http heliostat_live)
-target_link_libraries(heliostat_http PRIVATE PkgConfig::HTTPLIB ${PROMETHEUS_CORE})
+target_link_libraries(heliostat_http PRIVATE ${PROMETHEUS_CORE})
 
 include(${PROJECT_SOURCE_DIR}/cmake/embed_page.cmake)
 heliostat_embed_page(heliostat_http kLivePage live)

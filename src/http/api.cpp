@@ -110,22 +110,22 @@ std::vector<Route> api_routes(const Cluster& cluster) {
   };
   const auto changing = [&](std::string_view path, auto read, std::vector<std::string_view> parameters = {}) {
     parameters.insert(parameters.end(), {"request_id", "timeout"});
-    return Route{"POST", path, Access::kOperator, kCallCost, std::move(parameters), calling(read)};
+    return Route{"POST", path, Permission::kOperate, kCallCost, std::move(parameters), calling(read)};
   };
   const auto observing = [&cluster](std::string_view path, Observer::Scope scope) {
     auto look = [observer =
                      std::make_shared<Observer>(cluster, scope)](const HttpRequest&) -> Result<HttpResponse> {
       return HttpResponse{.body = HELIO_TRY(observer->look())};
     };
-    return Route{.method = "GET", .path = path, .access = Access::kViewer, .answer = std::move(look)};
+    return Route{.method = "GET", .path = path, .access = Permission::kView, .answer = std::move(look)};
   };
   return {
       observing("/v1/status", Observer::Scope::kStatus),
       observing("/v1/live", Observer::Scope::kTraffic),
-      {"GET", "/v1/explain", Access::kViewer, kCallCost, {"src", "dst"}, calling(explain)},
+      {"GET", "/v1/explain", Permission::kView, kCallCost, {"src", "dst"}, calling(explain)},
       {"GET",
        "/v1/schedule",
-       Access::kViewer,
+       Permission::kView,
        kCallCost,
        {},
        std::bind_front(show_wiring, std::cref(cluster), idle)},

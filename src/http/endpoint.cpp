@@ -27,16 +27,16 @@ Route page_route() {
              "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; img-src data:; "
              "connect-src 'self'; form-action 'none'; frame-ancestors 'none'"}}};
   };
-  return {.method = "GET", .path = "/", .access = Access::kAnyone, .answer = page};
+  return {.method = "GET", .path = "/", .access = std::nullopt, .answer = page};
 }
 
 Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const Member& self,
                                                  Runtime& runtime) {
-  EnumArray<Access, std::string> tokens;
-  tokens[Access::kViewer] = HELIO_TRY(read_token(cluster.credentials(), Access::kViewer));
+  EnumArray<Credential, std::string> tokens;
+  tokens[Credential::kViewer] = HELIO_TRY(read_token(cluster.credentials(), Credential::kViewer));
   // Only controllers' machines need to hold it.
-  const Result<std::string> operators = read_token(cluster.credentials(), Access::kOperator);
-  tokens[Access::kOperator] = operators.value_or("");
+  const Result<std::string> operators = read_token(cluster.credentials(), Credential::kOperator);
+  tokens[Credential::kOperator] = operators.value_or("");
   std::vector<Route> routes;
   if (self.id.role == Role::kController) {
     HELIO_TRY(operators);
@@ -79,7 +79,7 @@ Result<std::string> offer_live_page(const Cluster& cluster) {
   if (replica == cluster.members.end()) return failed("the cluster file gives no controller an http_port");
   const std::string url = http_url(cluster, *replica);
   // A browser does not send the part after '#'.
-  const Json signed_in = url + "/#" + HELIO_TRY(read_token(cluster.credentials(), Access::kViewer));
+  const Json signed_in = url + "/#" + HELIO_TRY(read_token(cluster.credentials(), Credential::kViewer));
   const std::filesystem::path launcher = cluster.folder / "live.html";
   HELIO_TRY(replace_whole_file(launcher,
                                fmt::format("<!DOCTYPE html>\n<script>location.replace({})</script>\n",

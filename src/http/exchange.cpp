@@ -1,82 +1,29 @@
 #include "http/exchange.h"
 
-#include <fmt/core.h>
-#include <httplib.h>
-#include <poll.h>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+#include <thread>
 
-#include "live/cluster/openssl.h"
-#include "live/system/clock.h"
+#include "base/units.h"
 
 namespace heliostat {
 namespace {
 
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using asio::awaitable;
+using TlsStream = asio::ssl::stream<beast::tcp_stream&>;
+
 constexpr Duration kHeadPatience = 5s;
 constexpr Duration kBodyPatience = 120s;
 constexpr Duration kLinger = 1s;
-
-// A socket with a deadline and an allowance of bytes. The library's own streams have neither, so anyone could
-// make it buffer a header without end.
-class BoundedStream final : public httplib::Stream {
- public:
-  BoundedStream(int socket, SSL_CTX* tls) : socket_(socket), bio_(BIO_new_socket(socket, BIO_NOCLOSE)) {
-    if (tls != nullptr) bio_.reset(BIO_push(BIO_new_ssl(tls, 0), bio_.release()));
-  }
-
-  void allow(std::size_t bytes, Duration patience) {
-    allowance_ = bytes;
-    deadline_ = clock_now() + patience;
-  }
-  [[nodiscard]] bool spent() const { return allowance_ == 0; }
-
-  ssize_t read(char* data, std::size_t size) override {
-    if (spent()) return -1;
-    const int count = retry([&] { return BIO_read(bio_.get(), data, chunk(std::min(size, allowance_))); });
-    if (count > 0) allowance_ -= count;
-    return count;
-  }
-  ssize_t write(const char* data, std::size_t size) override {
-    return retry([&] { return BIO_write(bio_.get(), data, chunk(size)); });
-  }
-
-  // Closing with input unread would reset the connection, and could cost the client the response.
-  void finish() {
-    BIO_ssl_shutdown(bio_.get());
-    shutdown(socket_, SHUT_WR);
-    allow(0, kLinger);
-    std::array<char, 1 << 14> unread{};
-    while (await(POLLIN) && recv(socket_, unread.data(), unread.size(), 0) > 0) {
-    }
-  }
-
-  [[nodiscard]] bool is_readable() const override { return true; }
-  [[nodiscard]] bool is_writable() const override { return true; }
-  void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
-  void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
-  // The library refuses a socket that select() could not take, although it never uses this one.
-  [[nodiscard]] socket_t socket() const override { return 0; }
-
- private:
-  static int chunk(std::size_t size) { return static_cast<int>(std::min<std::size_t>(size, 1 << 20)); }
-
-  int retry(auto transfer) {
-    for (;;) {
-      const int count = transfer();
-      if (count > 0) return count;
-      if (!BIO_should_retry(bio_.get()) || !await(BIO_should_read(bio_.get()) ? POLLIN : POLLOUT)) return -1;
-    }
-  }
-
-  [[nodiscard]] bool await(short events) const {
-    pollfd watched{socket_, events};
-    const int left_ms = static_cast<int>(in_ms(deadline_ - clock_now()));
-    return left_ms > 0 && poll(&watched, 1, left_ms) != 0;
-  }
-
-  int socket_;
-  Owned<BIO, BIO_free_all> bio_;
-  std::size_t allowance_ = kMaxHttpHeadBytes;
-  Time deadline_ = clock_now() + kHeadPatience;
-};
+constexpr std::size_t kBodyBufferBytes = 64 << 10;
 
 HttpResponse too_large() {
   return http_error(HttpStatus::kTooLarge,
@@ -84,81 +31,165 @@ HttpResponse too_large() {
                                 kMaxHttpHeadBytes >> 10, kMaxHttpBodyBytes >> 20));
 }
 
-class Exchange final : private httplib::Server {
+HttpResponse unreadable(beast::error_code error) {
+  const bool over_limit = error == http::error::header_limit || error == http::error::body_limit ||
+                          error == http::error::buffer_overflow;
+  return over_limit ? too_large()
+                    : http_error(HttpStatus::kBadRequest, "the request is malformed or cut short");
+}
+
+template <class Stream>
+class Exchange {
  public:
-  Exchange(BoundedStream& stream, HttpService& service, std::atomic<bool>& welcome, std::stop_token stop)
-      : stream_(stream), service_(service), welcome_(welcome), request_{.abandoned = std::move(stop)} {
-    set_default_headers({{"Cache-Control", "no-store"}, {"X-Content-Type-Options", "nosniff"}});
-    set_pre_routing_handler([this](const auto& /*request*/, httplib::Response& response) {
-      if (refusal_) send(*std::move(refusal_), response);
-      return refusal_ ? HandlerResponse::Handled : HandlerResponse::Unhandled;
-    });
-    const Handler answer = [this](const httplib::Request& request, httplib::Response& response) {
-      request_.body = request.body;
-      send(service_.answer(request_), response);
-    };
-    Get(".*", answer);
-    Post(".*", answer);
-    set_error_handler(Handler([this](const auto& /*request*/, httplib::Response& response) {
-      if (!response.body.empty()) return;
-      send(stream_.spent() ? too_large()
-                           : http_error(HttpStatus::kBadRequest, "the request is malformed or cut short"),
-           response);
-    }));
+  Exchange(Stream& stream, ExchangeContext& context, std::string address)
+      : stream_(stream),
+        socket_(beast::get_lowest_layer(stream)),
+        context_(context),
+        slot_(context.limits, address, [this] { socket_.close(); }) {
+    request_.address = std::move(address);
+    request_.abandoned = context.stopping.get_token();
+    parser_.header_limit(kMaxHttpHeadBytes);
+    parser_.body_limit(UINT64_MAX);  // Until the request has been screened.
   }
 
-  void run() {
-    bool closed = false;
-    process_request(stream_, true, closed, [this](httplib::Request& head) { take_head(head); });
-    stream_.finish();
+  awaitable<void> run() {
+    socket_.expires_after(kHeadPatience);
+    if constexpr (kSecure) {
+      co_await stream_.async_handshake(TlsStream::server, noting_error());
+      if (error_) co_return;
+    }
+    HttpResponse response = co_await respond();
+    co_await send(std::move(response));
+    if (!error_) co_await finish();
   }
 
  private:
-  void take_head(httplib::Request& head) {
-    request_.method = head.method == "HEAD" ? "GET" : head.method;
-    request_.path = head.path;
-    request_.query = head.params;
-    request_.host = head.get_header_value("Host");
-    request_.origin = head.get_header_value("Origin");
-    request_.authorization = head.get_header_value("Authorization");
-    refusal_ = service_.screen(request_);
-    if (!refusal_ && head.get_header_value<std::uint64_t>("Content-Length") > kMaxHttpBodyBytes)
-      refusal_ = too_large();
-    welcome_ = !refusal_;
-    if (welcome_) stream_.allow(kMaxHttpBodyBytes, kBodyPatience);
+  static constexpr bool kSecure = std::is_same_v<Stream, TlsStream>;
 
-    // A body is taken as it comes and sent as it is: forms, ranges and compression would only cost time.
-    for (const char* name : {"Content-Type", "Content-Encoding", "Accept-Encoding"}) head.headers.erase(name);
-    head.ranges.clear();
-    if (refusal_) head.headers.erase("Expect");
-    // Without either, the library would wait for a body until the client hung up.
-    if (!head.has_header("Content-Length") && !head.has_header("Transfer-Encoding"))
-      head.set_header("Content-Length", "0");
+  auto noting_error() { return asio::redirect_error(asio::use_awaitable, error_); }
+
+  awaitable<HttpResponse> respond() {
+    co_await http::async_read_header(stream_, buffer_, parser_, noting_error());
+    if (error_) co_return unreadable(error_);
+    take_head();
+    Screening screened = context_.service->screen(request_);
+    if (!screened) co_return std::move(screened.error());
+    if (screened->empty()) co_return context_.service->answer(request_);
+    if (!slot_.assign_to(*screened)) {
+      co_return too_many_requests(
+          fmt::format("this token has {} requests in progress", ConnectionLimits::kMostPerCaller));
+    }
+    patience_ = kBodyPatience;
+    if (request_.method == "POST") {
+      if (parser_.content_length().value_or(0) > kMaxHttpBodyBytes) co_return too_large();
+      co_await read_body();
+      if (error_) co_return unreadable(error_);
+    }
+    co_return co_await answer_on_thread();
   }
 
-  void send(HttpResponse ours, httplib::Response& response) {
-    stream_.allow(0, welcome_ ? kBodyPatience : kLinger);
-    response.status = static_cast<int>(ours.status);
-    response.body = std::move(ours.body);
-    response.set_header("Content-Type", ours.content_type);
-    for (const auto& [name, value] : ours.headers) response.set_header(name, value);
+  void take_head() {
+    const auto& head = parser_.get();
+    head_only_ = head.method() == http::verb::head;
+    request_.method = head_only_ ? "GET" : std::string(head.method_string());
+    request_.set_target(head.target());
+    request_.host = head[http::field::host];
+    request_.origin = head[http::field::origin];
+    request_.authorization = head[http::field::authorization];
   }
 
-  BoundedStream& stream_;
-  HttpService& service_;
-  std::atomic<bool>& welcome_;
+  awaitable<void> read_body() {
+    socket_.expires_after(patience_);
+    parser_.body_limit(kMaxHttpBodyBytes);
+    buffer_.max_size(kBodyBufferBytes);
+    buffer_.reserve(kBodyBufferBytes);
+    if (beast::iequals(parser_.get()[http::field::expect], "100-continue")) {
+      static constexpr std::string_view kGoOn = "HTTP/1.1 100 Continue\r\n\r\n";
+      co_await asio::async_write(stream_, asio::buffer(kGoOn), noting_error());
+    }
+    if (!error_) co_await http::async_read(stream_, buffer_, parser_, noting_error());
+    request_.body = parser_.get().body();
+  }
+
+  awaitable<HttpResponse> answer_on_thread() {
+    asio::steady_timer answered(socket_.get_executor(), asio::steady_timer::time_point::max());
+    HttpResponse response;
+    std::jthread worker;
+    try {
+      worker = std::jthread([&, executor = answered.get_executor()] {
+        response = answer_or_explain();
+        asio::post(executor, [&] { answered.cancel(); });
+      });
+    } catch (const std::system_error& error) {
+      co_return http_error(HttpStatus::kUnavailable, fmt::format("cannot start a thread: {}", error.what()));
+    }
+    co_await answered.async_wait(noting_error());
+    worker.join();
+    co_return response;
+  }
+
+  // Running out of memory or descriptors in one request must not end the node.
+  HttpResponse answer_or_explain() {
+    try {
+      return context_.service->answer(request_);
+    } catch (const std::exception& error) {
+      return http_error(HttpStatus::kInternalError, error.what());
+    }
+  }
+
+  awaitable<void> send(HttpResponse ours) {
+    http::response<http::string_body> response;
+    response.result(static_cast<unsigned>(ours.status));
+    response.set(http::field::content_type, ours.content_type);
+    response.set(http::field::cache_control, "no-store");
+    response.set("X-Content-Type-Options", "nosniff");
+    for (const auto& [name, value] : ours.headers) response.set(name, value);
+    response.keep_alive(false);
+    response.content_length(ours.body.size());
+    if (!head_only_) response.body() = std::move(ours.body);
+    socket_.expires_after(patience_);
+    co_await http::async_write(stream_, response, noting_error());
+  }
+
+  // Closing with input unread would reset the connection, and could cost the client the response.
+  awaitable<void> finish() {
+    socket_.expires_after(kLinger);
+    if constexpr (kSecure) co_await stream_.async_shutdown(noting_error());
+    ::shutdown(socket_.socket().native_handle(), SHUT_WR);
+    buffer_.clear();
+    const asio::mutable_buffer unread = buffer_.prepare(kMaxHttpHeadBytes);
+    error_.clear();
+    while (!error_) co_await socket_.async_read_some(unread, noting_error());
+  }
+
+  Stream& stream_;
+  beast::tcp_stream& socket_;
+  ExchangeContext& context_;
+  ConnectionLimits::Slot slot_;
+  beast::flat_buffer buffer_{kMaxHttpHeadBytes};
+  http::request_parser<http::string_body> parser_;
   HttpRequest request_;
-  std::optional<HttpResponse> refusal_;
+  bool head_only_ = false;
+  Duration patience_ = kHeadPatience;  // For the body, and again for the response.
+  beast::error_code error_;            // Of the last operation.
 };
 
 }  // namespace
 
-void serve_exchange(int socket, SSL_CTX* tls, HttpService& service, std::atomic<bool>& welcome,
-                    std::stop_token stop) {
-  const std::stop_callback hang_up(stop, [socket] { shutdown(socket, SHUT_RDWR); });
-  BoundedStream stream(socket, tls);
-  Exchange(stream, service, welcome, std::move(stop)).run();
-  shutdown(socket, SHUT_RDWR);
+awaitable<void> serve_exchange(asio::ip::tcp::socket socket, ExchangeContext& context) {
+  beast::error_code error;
+  const std::string address = socket.remote_endpoint(error).address().to_string();
+  if (error || socket.set_option(asio::ip::tcp::no_delay(true), error)) co_return;
+  if (context.stopping.stop_requested()) co_return;
+  beast::tcp_stream plain(std::move(socket));
+  if (context.tls) {
+    TlsStream secure(plain, *context.tls);
+    Exchange exchange(secure, context, address);
+    co_await exchange.run();
+  } else {
+    Exchange exchange(plain, context, address);
+    co_await exchange.run();
+  }
 }
 
 }  // namespace heliostat

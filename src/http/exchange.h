@@ -1,18 +1,24 @@
-// One request and its response, on one connection. cpp-httplib parses and writes them, and only exchange.cpp
+// One request and its response, on one connection. Boost.Beast parses and writes them, and only exchange.cpp
 // sees it.
 #pragma once
 
-#include <openssl/ssl.h>
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/context.hpp>
 
-#include <atomic>
-
+#include "http/connection_limits.h"
 #include "http/message.h"
 
 namespace heliostat {
 
-// Blocks until the exchange is over. `socket` is non-blocking, and `tls` is null for plain HTTP. Sets
-// `welcome` once the service has let the request in.
-void serve_exchange(int socket, SSL_CTX* tls, HttpService& service, std::atomic<bool>& welcome,
-                    std::stop_token stop);
+// What a server's exchanges share. It outlives them, and belongs to the thread that runs them.
+struct ExchangeContext {
+  std::unique_ptr<HttpService> service;
+  std::optional<boost::asio::ssl::context> tls;  // Empty for plain HTTP.
+  ConnectionLimits limits;
+  std::stop_source stopping;
+};
+
+boost::asio::awaitable<void> serve_exchange(boost::asio::ip::tcp::socket socket, ExchangeContext& context);
 
 }  // namespace heliostat

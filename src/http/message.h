@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
+
 namespace heliostat {
 
 inline constexpr std::size_t kMaxHttpHeadBytes = std::size_t{16} << 10;
@@ -23,12 +25,14 @@ enum class HttpStatus {
   kConflict = 409,
   kTooLarge = 413,
   kTooManyRequests = 429,
+  kInternalError = 500,
   kUnavailable = 503,
   kTimedOut = 504,
 };
 
 struct HttpRequest {
-  std::string method;  // HEAD is presented as GET.
+  std::string address;  // The client's, without its port.
+  std::string method;   // HEAD is presented as GET.
   std::string path;
   std::multimap<std::string, std::string> query;
   std::string host;  // These three are headers, and empty if absent.
@@ -36,6 +40,9 @@ struct HttpRequest {
   std::string authorization;
   std::string_view body;
   std::stop_token abandoned;  // Asked to stop when the server is.
+
+  // Sets the path and the query from the request line's target, such as "/v1/pin?src=3".
+  void set_target(std::string_view target);
 };
 
 struct HttpResponse {
@@ -47,15 +54,20 @@ struct HttpResponse {
 
 // {"error": TEXT}
 HttpResponse http_error(HttpStatus status, std::string_view text);
+// The same, with advice on when to try again.
+HttpResponse too_many_requests(std::string_view text);
+
+// The name of the credential that a request showed, which is empty if it showed none; or its refusal.
+using Screening = std::expected<std::string, HttpResponse>;
 
 // Called from many threads at once.
 class HttpService {
  public:
   virtual ~HttpService() = default;
 
-  // Sees each request before its body is read, and may turn it away.
-  virtual std::optional<HttpResponse> screen(const HttpRequest& head) = 0;
-  // For a request that has passed screen(). May block, until the request is abandoned.
+  // Sees each request before its body is read, and may turn it away. Must not block.
+  virtual Screening screen(const HttpRequest& head) = 0;
+  // For a request that has passed screen(). One with a credential may block, until it is abandoned.
   virtual HttpResponse answer(const HttpRequest& request) = 0;
 };
 

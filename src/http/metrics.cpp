@@ -53,7 +53,7 @@ std::string metrics_text(const std::vector<Metric>& metrics) {
 Route metrics_route(Runtime& runtime) {
   return {.method = "GET",
           .path = "/metrics",
-          .access = Access::kViewer,
+          .access = Permission::kView,
           .answer = [&runtime](const HttpRequest& /*request*/) { return scrape(runtime); }};
 }
 

@@ -32,25 +32,26 @@ Result<> check_parameters(const Route& route, const HttpRequest& request) {
 
 }  // namespace
 
-std::optional<HttpResponse> Router::screen(const HttpRequest& head) {
+Screening Router::screen(const HttpRequest& head) {
   using enum HttpStatus;
-  if (is_cross_site(head)) return http_error(kForbidden, "requests from other sites are refused");
+  using std::unexpected;
+  if (is_cross_site(head)) return unexpected(http_error(kForbidden, "requests from other sites are refused"));
   const Route* route = find(head);
-  if (route == nullptr) return no_route(head);
-  const Access caller = access_of(head.authorization);
-  if (caller < route->access) {
+  if (route == nullptr) return unexpected(no_route(head));
+  const std::optional<Credential> shown = credential_of(head.authorization);
+  if (route->access && !(shown && allows(*shown, *route->access))) {
     const std::string text =
         fmt::format("this needs the header \"Authorization: Bearer TOKEN\", with the token in {}",
-                    token_file("credentials", route->access).string());
-    return caller == Access::kAnyone
-               ? with_header(http_error(kUnauthorized, text), "WWW-Authenticate", "Bearer")
-               : http_error(kForbidden, text);
+                    token_file("credentials", weakest_with(*route->access)).string());
+    return unexpected(shown ? http_error(kForbidden, text)
+                            : with_header(http_error(kUnauthorized, text), "WWW-Authenticate", "Bearer"));
   }
-  if (!charge(caller, route->cost))
-    return with_header(http_error(kTooManyRequests, "too many requests; slow down"), "Retry-After", "1");
+  const std::string caller(shown ? name_of(*shown) : "");
+  if (!charge(shown ? caller : head.address, route->cost))
+    return unexpected(too_many_requests("too many requests; slow down"));
   if (const Result<> checked = check_parameters(*route, head); !checked)
-    return http_error(kBadRequest, checked.error().message);
-  return std::nullopt;
+    return unexpected(http_error(kBadRequest, checked.error().message));
+  return caller;
 }
 
 HttpResponse Router::answer(const HttpRequest& request) {
@@ -81,25 +82,27 @@ HttpResponse Router::no_route(const HttpRequest& request) const {
                          : with_header(response, "Allow", fmt::to_string(fmt::join(methods, ", ")));
 }
 
-Access Router::access_of(std::string_view authorization) const {
+std::optional<Credential> Router::credential_of(std::string_view authorization) const {
   constexpr std::string_view kScheme = "Bearer ";
-  if (!boost::istarts_with(authorization, kScheme)) return Access::kAnyone;
+  if (!boost::istarts_with(authorization, kScheme)) return std::nullopt;
   const std::string_view shown = authorization.substr(kScheme.size());
-  for (const Access access : {Access::kOperator, Access::kViewer}) {
-    const std::string& token = tokens_[access];
+  std::optional<Credential> strongest;
+  for (const Credential credential : all_values<Credential>()) {
+    const std::string& token = tokens_[credential];
     if (!token.empty() && shown.size() == token.size() &&
         CRYPTO_memcmp(shown.data(), token.data(), token.size()) == 0)
-      return access;
+      strongest = credential;
   }
-  return Access::kAnyone;
+  return strongest;
 }
 
-bool Router::charge(Access caller, Duration cost) {
+bool Router::charge(const std::string& payer, Duration cost) {
   const std::scoped_lock lock(mutex_);
   const Time now = clock_now();
-  const Time paid_until = std::max(paid_until_[caller], now) + cost;
-  if (paid_until - now > kBurst) return false;
-  paid_until_[caller] = paid_until;
+  std::erase_if(paid_until_, [now](const auto& account) { return account.second <= now; });
+  Time& paid_until = paid_until_.try_emplace(payer, now).first->second;
+  if (paid_until + cost - now > kBurst) return false;
+  paid_until += cost;
   return true;
 }
 

@@ -12,7 +12,7 @@ namespace heliostat {
 struct Route {
   std::string_view method;
   std::string_view path;
-  Access access = Access::kOperator;
+  std::optional<Permission> access = Permission::kOperate;  // Without it, anyone may ask.
   // Its share of its caller's time: 10 ms allows 100 requests a second.
   Duration cost = 10ms;
   std::vector<std::string_view> parameters;  // Any other is an error.
@@ -21,29 +21,29 @@ struct Route {
 };
 
 // Lets a request reach its route if it comes from no other site, shows a token that suffices, and is within
-// the rate allowed to that token.
+// the rate allowed to that token, or without one, to its address.
 class Router final : public HttpService {
  public:
   // How much cost a caller may run up at once.
   static constexpr Duration kBurst = 5s;
 
   // An empty token is one that nobody holds.
-  Router(EnumArray<Access, std::string> tokens, std::vector<Route> routes)
+  Router(EnumArray<Credential, std::string> tokens, std::vector<Route> routes)
       : tokens_(std::move(tokens)), routes_(std::move(routes)) {}
 
-  std::optional<HttpResponse> screen(const HttpRequest& head) override;
+  Screening screen(const HttpRequest& head) override;
   HttpResponse answer(const HttpRequest& request) override;
 
  private:
   [[nodiscard]] const Route* find(const HttpRequest& request) const;
   [[nodiscard]] HttpResponse no_route(const HttpRequest& request) const;
-  [[nodiscard]] Access access_of(std::string_view authorization) const;
-  bool charge(Access caller, Duration cost);
+  [[nodiscard]] std::optional<Credential> credential_of(std::string_view authorization) const;
+  bool charge(const std::string& payer, Duration cost);
 
-  const EnumArray<Access, std::string> tokens_;
+  const EnumArray<Credential, std::string> tokens_;
   const std::vector<Route> routes_;
   std::mutex mutex_;
-  EnumArray<Access, Time> paid_until_;
+  std::map<std::string, Time> paid_until_;  // By credential or address, while it is in debt.
 };
 
 }  // namespace heliostat

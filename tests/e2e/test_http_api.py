@@ -139,13 +139,61 @@ def test_tokens_stay_private(heliostat, rig):
     assert rig.token("viewer") not in public and rig.token("operator") not in public
 
 
-def test_a_busy_viewer_and_idle_connections_do_not_keep_an_operator_out(rig):
+def test_a_busy_viewer_does_not_keep_an_operator_out(rig):
     # Requests that lack a parameter cost the server little, and their caller the full price.
     wait_until(lambda: rig.curl("/v1/explain?src=[1-100]", "-o", "#1.out", holder="viewer").code == 429)
-    with ExitStack() as idle:
-        for _ in range(100):
-            idle.enter_context(socket.create_connection(("127.0.0.1", rig.nodes["controller:0"]["http_port"])))
-        assert outcome(rig.post("/v1/pause")) == (200, "done")
+    assert outcome(rig.post("/v1/pause")) == (200, "done")
+
+
+def open_request(stack, rig, text, source="127.0.0.1"):
+    """A connection that sends `text`, and then neither reads nor hangs up."""
+    address = ("127.0.0.1", rig.nodes["controller:0"]["http_port"])
+    connection = stack.enter_context(socket.create_connection(address, 60, (source, 0)))
+    connection.sendall(text.encode())
+    return connection
+
+
+@pytest.mark.parametrize("text", ["", "GET / HT", "GET / HTTP/1.1\r\n\r\n", "POST /v1/pause HTTP/1.1\r\n\r\n"])
+def test_connections_without_a_token_keep_nobody_out(rig, text):
+    with ExitStack() as held:
+        for _ in range(10):
+            for _ in range(64):
+                open_request(held, rig, text, source="127.0.0.2")
+            assert outcome(rig.post("/v1/pause")) == (200, "done")
+            assert rig.curl("/metrics", holder="viewer").code == 200
+            assert rig.curl("/", holder=None).code == 200
+
+
+def test_a_token_cannot_use_up_the_connections_of_another(rig):
+    def stalled():
+        head = f"Authorization: Bearer {rig.token('operator')}\r\nContent-Length: 9\r\nExpect: 100-continue"
+        return open_request(held, rig, f"POST /v1/schedule HTTP/1.1\r\n{head}\r\n\r\n").recv(1000)
+
+    with ExitStack() as held:
+        for _ in range(64):
+            wait_until(lambda: stalled().startswith(b"HTTP/1.1 100"))  # Until the rate allows it.
+        wait_until(lambda: "64 requests in progress" in rig.post("/v1/pause").body["error"])
+        assert rig.curl("/v1/status", holder="viewer").code == 200
+    wait_until(lambda: rig.post("/v1/pause").code == 200)
+
+
+def test_odd_requests_get_an_answer_and_change_nothing(rig):
+    post = f"POST /v1/schedule HTTP/1.1\r\nAuthorization: Bearer {rig.token('operator')}\r\n"
+    plan = schedule(connect(6, [0, 1]))
+    for text, code, ending in [
+        ("HEAD / HTTP/1.0\r\n\r\n", 200, "\r\n\r\n"),
+        ("GET /%761/pause?%&=&&%4 HTTP/1.1\r\n\r\n", 405, "}\n"),
+        ("nonsense\r\n\r\n", 400, "}\n"),
+        (f"{post}Content-Length: {len(plan) + 1}\r\n\r\n{plan}", 400, "}\n"),
+        (f"{post}Transfer-Encoding: chunked\r\n\r\n{len(plan):x}\r\n{plan}\r\n", 400, "}\n"),
+        (f"{post}Transfer-Encoding: chunked\r\n\r\n{129 << 20:x}\r\n", 413, "}\n"),
+    ]:
+        with ExitStack() as held:
+            connection = open_request(held, rig, text)
+            connection.shutdown(socket.SHUT_WR)
+            answer = held.enter_context(connection.makefile("rb")).read().decode()
+        assert answer.startswith(f"HTTP/1.1 {code} ") and answer.endswith(ending), text
+    assert rig.circuits("committed") == set()
 
 
 @pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="needs IPv6 sockets")

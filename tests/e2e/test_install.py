@@ -37,7 +37,7 @@ def test_the_package(heliostat, binary, tmp_path):
     (package,) = tmp_path.glob("heliostat_*.deb")
     assert heliostat("--version").stdout == "heliostat " + output("dpkg-deb", "--field", package, "Version")
     depends = output("dpkg-deb", "--field", package, "Depends")
-    assert all(name in depends for name in ["libc6", "libssl3", "libcpp-httplib", "libprometheus-cpp-core"])
+    assert all(name in depends for name in ["libc6", "libssl3", "libprometheus-cpp-core"])
     output("dpkg-deb", "--extract", package, tmp_path / "root")
     check_installation(tmp_path / "root" / "usr", tmp_path / "work")
 

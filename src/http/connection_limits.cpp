@@ -1,0 +1,59 @@
+#include "http/connection_limits.h"
+
+#include <utility>
+
+namespace heliostat {
+
+ConnectionLimits::Slot::Slot(ConnectionLimits& limits, std::string address, std::function<void()> close)
+    : limits_(limits), close_(std::move(close)) {
+  join(limits_.by_address_, std::move(address));
+  limits_.make_room();
+}
+
+bool ConnectionLimits::Slot::assign_to(const std::string& caller) {
+  if (groups_ == nullptr || limits_.by_caller_[caller].size() == kMostPerCaller) return false;
+  release();
+  join(limits_.by_caller_, caller);
+  return true;
+}
+
+void ConnectionLimits::Slot::close() {
+  release();
+  close_();
+}
+
+void ConnectionLimits::Slot::join(Groups& groups, std::string key) {
+  groups_ = &groups;
+  key_ = std::move(key);
+  groups[key_].push_back(this);
+}
+
+void ConnectionLimits::Slot::release() {
+  Groups* groups = std::exchange(groups_, nullptr);
+  if (groups == nullptr) return;
+  std::list<Slot*>& group = groups->at(key_);
+  group.remove(this);
+  if (group.empty()) groups->erase(key_);
+}
+
+void ConnectionLimits::close_all() {
+  for (Slot::Groups* groups : {&by_address_, &by_caller_}) {
+    while (!groups->empty()) groups->begin()->second.front()->close();
+  }
+}
+
+void ConnectionLimits::make_room() {
+  std::size_t anonymous = 0;
+  Slot* victim = nullptr;
+  std::size_t most = 0;
+  for (const auto& [address, group] : by_address_) {
+    anonymous += group.size();
+    if (group.size() > most || (group.size() == most && group.front()->number_ < victim->number_)) {
+      most = group.size();
+      victim = group.front();
+    }
+  }
+  if (anonymous > kMostAnonymous) victim->close();
+}
+
+}  // namespace heliostat

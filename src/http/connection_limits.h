@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <map>
+#include <string>
+
+namespace heliostat {
+
+// Shares a server's connections out, so that no caller can take another's. Those that have shown no
+// credential compete only with each other, and each credential has an allowance of its own. Belongs to one
+// thread.
+class ConnectionLimits {
+ public:
+  static constexpr std::size_t kMostAnonymous = 256;
+  static constexpr std::size_t kMostPerCaller = 64;
+
+  // Counts one connection for as long as it lives. It starts as anonymous, and if there are too many of
+  // those, it closes the oldest from the address that has most.
+  class Slot {
+   public:
+    Slot(ConnectionLimits& limits, std::string address, std::function<void()> close);
+    Slot(const Slot&) = delete;
+    Slot& operator=(const Slot&) = delete;
+    ~Slot() { release(); }
+
+    // Moves it to a caller's allowance. False if that is used up, or the connection has been closed.
+    [[nodiscard]] bool assign_to(const std::string& caller);
+    void close();
+
+   private:
+    friend class ConnectionLimits;
+    using Groups = std::map<std::string, std::list<Slot*>>;  // Oldest first, and none empty.
+    void join(Groups& groups, std::string key);
+    void release();
+
+    ConnectionLimits& limits_;
+    const std::uint64_t number_ = limits_.opened_++;
+    std::function<void()> close_;
+    Groups* groups_ = nullptr;  // Null once it is closed.
+    std::string key_;
+  };
+
+  void close_all();
+
+ private:
+  void make_room();
+
+  std::uint64_t opened_ = 0;
+  Slot::Groups by_address_;
+  Slot::Groups by_caller_;
+};
+
+}  // namespace heliostat
