@@ -151,6 +151,13 @@ TEST_F(ExporterFaultsTest, ARecordWithoutAnEndHasNoDuration) {
   }
 }
 
+TEST_F(ExporterFaultsTest, AnEmptyDurationIsTakenFromTheEndOrRefused) {
+  EXPECT_THAT(import_rows(kNfdump, "ts,te,td,sa,da,ibyt\n1700000000,1700000002,,10.0.1.1,10.0.2.1,7\n"),
+              ElementsAre("0,1,2,7,2000000"));
+  EXPECT_THAT(refusal(try_import(kNfdump, "ts,td,sa,da,ibyt\n1700000000,,10.0.1.1,10.0.2.1,7\n")),
+              HasSubstr("in:2: td: the value is missing"));
+}
+
 TEST_F(ExporterFaultsTest, ATimeZoneIsApplied) {
   EXPECT_THAT(
       import_rows(kGoflow2, json_record(R"("bytes":5,"time_flow_start_ns":"2024-03-31T01:59:59.5+01:00",)"

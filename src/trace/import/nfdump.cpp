@@ -49,14 +49,15 @@ Result<Duration> parse_time(const CsvReader& csv, Column column) {
   return time < 24h ? 0s : time;
 }
 
-// 0 if the record lacks a start or an end, whatever nfdump has worked out from them.
+// 0 if the record lacks a start or an end, from which nfdump works out a duration that makes no sense.
 Result<Duration> parse_duration(const CsvReader& csv, Duration start) {
   if (start == 0s) return 0s;
-  if (!csv.text(kDuration).empty()) {
+  if (csv.has(kDuration)) {
     const double longest = in_ms(kMaxTraceLength) / 1000;
     const Result<double> seconds = csv.parse(kDuration, parse_decimal, longest);
     if (seconds) return 1us * std::llround(*seconds * 1e6);
-    if (!csv.has(kEnd) || parse_time(csv, kEnd) != 0s) return std::unexpected(seconds.error());
+    const bool end_decides = csv.has(kEnd) && (csv.text(kDuration).empty() || parse_time(csv, kEnd) == 0s);
+    if (!end_decides) return std::unexpected(seconds.error());
   }
   const Duration end = HELIO_TRY(parse_time(csv, kEnd));
   if (end == 0s) return 0s;

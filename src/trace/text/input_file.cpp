@@ -17,7 +17,8 @@ constexpr std::size_t kBlockBytes = std::size_t{128} << 10;
 // zlib passes through whatever is not gzip.
 class PlainOrGzip final : public InputFile {
  public:
-  explicit PlainOrGzip(gzFile file) : file_(file, gzclose) { gzbuffer(file, kBlockBytes); }
+  // zlib spares itself a copy only in reads that are several times the size of its buffer.
+  explicit PlainOrGzip(gzFile file) : file_(file, gzclose) { gzbuffer(file, kBlockBytes / 4); }
 
   Result<std::size_t> read(std::span<char> out) override {
     if (!ahead_.empty()) {

@@ -36,7 +36,7 @@ LineReader LineReader::from_text(std::string name, std::string_view text) {
 }
 
 LineReader::LineReader(std::string path, std::unique_ptr<InputFile> file)
-    : path_(std::move(path)), file_(std::move(file)), buffer_(kPaddingBytes) {}
+    : path_(std::move(path)), file_(std::move(file)), buffer_(kPaddingBytes, '\0') {}
 
 Result<std::optional<std::string_view>> LineReader::next() {
   while (begin_ < end_ || !file_ended_) {

@@ -1,6 +1,7 @@
 // Reads a UTF-8 text file a line at a time, and words errors about the line in hand.
 #pragma once
 
+#include <boost/core/noinit_adaptor.hpp>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -53,7 +54,8 @@ class LineReader {
 
   std::string path_;
   std::unique_ptr<InputFile> file_;
-  std::vector<char> buffer_;  // The unread text is [begin_, end_), and a NUL follows it.
+  // The unread text is [begin_, end_), and a NUL follows it. Zeroing new room would cost as much as reading.
+  std::vector<char, boost::noinit_adaptor<std::allocator<char>>> buffer_;
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
   bool file_ended_ = false;
