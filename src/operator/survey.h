@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "protocol/node.h"
@@ -11,7 +12,7 @@ class Survey : public Node {
  public:
   explicit Survey(Duration patience = 1s) : patience_(patience) {}
 
-  void ask(NodeId node, Message question) { open_.emplace(node, std::move(question)); }
+  void ask(NodeId node, Message question);
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
@@ -25,10 +26,16 @@ class Survey : public Node {
     return found == answers_.end() ? nullptr : std::get_if<T>(&found->second);
   }
 
+  // Once it has finished, takes from `trouble_with` why each node that gave no answer could not be reached.
+  void explain_silence(const std::function<std::string(NodeId)>& trouble_with);
+  // Empty if nothing is known.
+  [[nodiscard]] std::string why_silent(NodeId node) const;
+
  private:
   Duration patience_;
   std::map<NodeId, Message> open_;
   std::map<NodeId, Message> answers_;
+  std::map<NodeId, std::string> silent_;
   std::optional<Time> deadline_;
   bool finished_ = false;
 };

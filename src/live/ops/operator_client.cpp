@@ -52,7 +52,10 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
 }
 
 Result<> conduct(const Cluster& cluster, Survey& survey) {
-  return run_client(cluster, survey, [&] { return survey.finished(); });
+  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
+  HELIO_TRY(runtime->run(survey, [&] { return survey.finished(); }));
+  survey.explain_silence([&](NodeId node) { return runtime->transport().trouble(node); });
+  return {};
 }
 
 Result<WiringReading> read_wiring(const Cluster& cluster, const CallOptions& options) {
