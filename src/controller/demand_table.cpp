@@ -37,6 +37,7 @@ void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& up
   tell_planner(now);
   if (source.has_gap) return;  // The ages speak of rows that we may not have.
   for (const HostAge& report : update.ages) take_age(now, report, source);
+  tell_planner(now);
 }
 
 void DemandTable::choose_boot(Time now, const HostAge& report) {
@@ -85,6 +86,10 @@ void DemandTable::tell_planner(Time now) {
   news_.clear();
 }
 
+void DemandTable::disconnected(std::uint32_t collector) {
+  if (collector < collectors_.size()) collectors_[collector].heard_at = kLongAgo;
+}
+
 Time DemandTable::advance(Time now, bool leading, Outbox& out) {
   const bool role_changed = std::exchange(leading_, leading) != leading;
   if (now < next_sweep_ && !role_changed) return next_sweep_;
@@ -94,7 +99,10 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out) {
     Source& source = collectors_[index];
     const bool silent = now > source.heard_at + control_.stale_after;
     const bool wants_whole = source.has_gap || source.owes_rows;
-    const Duration pause = wants_whole || silent ? control_.stale_after / 2 : control_.heartbeat();
+    Duration pause = control_.heartbeat();
+    if (silent)
+      pause = control_.report_period;  // If it has restarted, it passes nothing on until it is asked.
+    if (wants_whole) pause = control_.stale_after / 2;
     if (now < source.asked_at + pause && !role_changed) continue;
     source.asked_at = now;
     out.send({Role::kCollector, index}, DemandInterest{leading, wants_whole, silent});
@@ -115,7 +123,10 @@ void DemandTable::find_stale(Time now) {
 
 void DemandTable::set_stale(HostId host, bool stale) {
   if (std::exchange(hosts_[host].stale, stale) == stale || planner_ == nullptr) return;
-  for (const TorId tor : site_.layout.tors_of(host)) planner_->set_stale(tor, stale);
+  for (const TorId tor : site_.layout.tors_of(host)) {
+    planner_->set_stale(tor, stale);
+    if (!stale) news_.push_back(rows_[tor].row.view());  // The planner forgets a ToR that is long stale.
+  }
 }
 
 void DemandTable::feed(Time now, Planner* planner) {

@@ -17,6 +17,7 @@ class DemandTable {
   void take(Time now, std::uint32_t collector, const DemandUpdate& update);
   // Rows straight from their host. Only a collector vouches for their age.
   void take(Time now, HostId host, const Reports& reports);
+  void disconnected(std::uint32_t collector);
   // Keeps the collectors sending, and finds the hosts that have gone stale.
   Time advance(Time now, bool leading, Outbox& out);
 

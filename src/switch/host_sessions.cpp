@@ -102,7 +102,13 @@ void HostSessions::sweep(Time now) {
   if (now < next_sweep_) return;
   const Duration interval = control_.heartbeat() / 2;
   next_sweep_ = next_multiple(now, interval);
-  for (const HostId host : sessions_.ids()) end_leases(now, host);
+  for (const HostId host : sessions_.ids()) {
+    end_leases(now, host);
+    // Other senders may be waiting for the host's receive ports.
+    const Session& session = sessions_[host];
+    if (session.state != State::kVoid) next_sweep_ = std::min(next_sweep_, lease_end(session));
+    next_sweep_ = std::min(next_sweep_, session.predecessor_until.value_or(kNever));
+  }
   find_quiet_hosts(now);
   for (const HostId host : sessions_.ids()) {
     const Session& session = sessions_[host];
