@@ -13,7 +13,7 @@ class TraceGenerate final : public Command {
   Usage usage() override {
     const auto shapes = enum_names(Shape{});
     return {.words = "trace generate",
-            .summary = "Write a synthetic trace, with moving hot spots and skewed ToRs",
+            .summary = "Write a synthetic trace of hot spots, flows or a regular pattern",
             .options = {{"SHAPE", &shape_, "Kind of traffic", false, {shapes.begin(), shapes.end()}},
                         {"--out", &out_, "Trace to write; - is standard output"},
                         {"--tors", &tors_, "Number of ToRs", false, {}, {{2, kMaxTors}}},
@@ -26,19 +26,40 @@ class TraceGenerate final : public Command {
                          false,
                          {},
                          {{0.001, 16}}},
-                        {"--weights", &weights_, "CSV of src,dst,weight to draw busy pairs from"}},
+                        {"--weights", &weights_, "CSV of src,dst,weight to draw busy pairs from"},
+                        {"--width",
+                         &width_,
+                         "For alltoall and later shapes: the size of a group, or a ToR's peers",
+                         false,
+                         {},
+                         {{1, kMaxTors}}},
+                        {"--pair-gbps",
+                         &pair_gbps_,
+                         "For the same shapes: the rate of a pair",
+                         false,
+                         {},
+                         {{0.001, 6400}}},
+                        {"--period-ms",
+                         &period_ms_,
+                         "For flap: the time in which both sets take a turn",
+                         false,
+                         {},
+                         {{1, 120000}}}},
             .examples = {"heliostat trace generate drift --tors 256 --seconds 2 --out trace.csv",
                          "heliostat trace generate noisy --weights pairs.csv --seed 7 --out trace.csv"}};
   }
 
   Result<> run() override {
-    const Workload workload{.shape = HELIO_TRY(parse_enum<Shape>(shape_)),
-                            .tors = static_cast<std::size_t>(tors_),
-                            .length = 1us * std::llround(seconds_ * 1e6),
-                            .seed = static_cast<std::uint64_t>(seed_),
-                            .link = gbps(link_gbps_),
-                            .load = load_,
-                            .weights = weights_};
+    Workload workload{.shape = HELIO_TRY(parse_enum<Shape>(shape_)),
+                      .tors = static_cast<std::size_t>(tors_),
+                      .length = 1us * std::llround(seconds_ * 1e6),
+                      .seed = static_cast<std::uint64_t>(seed_),
+                      .link = gbps(link_gbps_),
+                      .load = load_,
+                      .weights = weights_};
+    if (width_) workload.width = static_cast<std::size_t>(*width_);
+    if (pair_gbps_) workload.pair_links = *pair_gbps_ / static_cast<double>(link_gbps_);
+    if (period_ms_) workload.period = 1us * std::llround(*period_ms_ * 1000);
     HELIO_TRY(refuse_to_replace(weights_, out_));
     TraceWriter writer = HELIO_TRY(TraceWriter::create(out_));
     HELIO_TRY(generate_trace(workload, [&](const TraceRow& row) { return writer.write(row); }));
@@ -54,6 +75,9 @@ class TraceGenerate final : public Command {
   std::int64_t link_gbps_ = 100;
   double load_ = 1;
   std::string weights_;
+  std::optional<std::int64_t> width_;
+  std::optional<double> pair_gbps_;
+  std::optional<double> period_ms_;
 };
 
 const RegisterCommand<TraceGenerate> kRegisteredTraceGenerate;

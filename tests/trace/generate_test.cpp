@@ -1,6 +1,7 @@
 #include "trace/generate/generate.h"
 
 #include <map>
+#include <set>
 
 #include "trace/file_fixture.h"
 #include "trace/generate/portable_power.h"
@@ -41,6 +42,49 @@ TEST(Generate, EveryShapeGivesSoundRowsInOrderAtEverySize) {
       }
     }
   }
+}
+
+TEST(Generate, PatternsGiveEachTorItsPeersAtTheirRate) {
+  for (const auto& [shape, senders, receivers, pairs] : {std::tuple(Shape::kAllToAll, 20, 20, 80),
+                                                         {Shape::kCollective, 20, 20, 80},
+                                                         {Shape::kWarm, 20, 20, 100},
+                                                         {Shape::kFanIn, 5, 1, 5},
+                                                         {Shape::kFanOut, 1, 5, 5}}) {
+    SCOPED_TRACE(name_of(shape));
+    std::map<TorId, int> sent;
+    std::map<TorId, int> received;
+    std::set<std::pair<TorId, TorId>> seen;
+    for (const TraceRow& row :
+         must(generate({.shape = shape, .tors = 20, .length = 80ms, .width = 5, .pair_links = 0.5}))) {
+      if (row.dst == kAllTors) continue;
+      ++sent[row.src];
+      ++received[row.dst];
+      EXPECT_TRUE(seen.emplace(row.src, row.dst).second);
+      EXPECT_EQ(row.bytes, Bytes(500'000'000));
+      EXPECT_EQ(row.duration, shape == Shape::kCollective ? 0ms : 80ms);
+    }
+    EXPECT_EQ(std::ssize(seen), pairs);
+    for (const int peers : sent | std::views::values) EXPECT_EQ(peers, pairs / senders);
+    for (const int peers : received | std::views::values) EXPECT_EQ(peers, pairs / receivers);
+  }
+}
+
+TEST(Generate, FlapHasTwoSetsThatTakeTurns) {
+  std::map<Duration, std::set<std::pair<TorId, TorId>>> turns;
+  for (const TraceRow& row :
+       must(generate({.shape = Shape::kFlap, .tors = 20, .length = 32ms, .period = 16ms})))
+    turns[row.start].emplace(row.src, row.dst);
+  ASSERT_EQ(turns.size(), 4);
+  EXPECT_EQ(turns[0ms], turns[16ms]);
+  EXPECT_EQ(turns[8ms], turns[24ms]);
+  turns[0ms].merge(turns[8ms]);
+  EXPECT_EQ(turns[0ms].size(), 20 * 12);
+}
+
+TEST(Generate, AnAmountThatAShapeLacksIsRefused) {
+  EXPECT_THAT(generate({.shape = Shape::kDrift, .width = 4}).error().message, HasSubstr("no width"));
+  EXPECT_THAT(generate({.shape = Shape::kWarm, .period = 4ms}).error().message, HasSubstr("no period"));
+  EXPECT_THAT(generate({.shape = Shape::kAllToAll, .width = 4096}).error().message, HasSubstr("at most"));
 }
 
 TEST(Generate, TheSeedAloneDecides) {

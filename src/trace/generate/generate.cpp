@@ -4,6 +4,7 @@
 
 #include "trace/generate/hot_spots.h"
 #include "trace/generate/layers.h"
+#include "trace/generate/patterns.h"
 
 namespace heliostat {
 namespace {
@@ -12,7 +13,18 @@ constexpr Micros kWindow = 10ms;
 // Until the first circuits are lit, the hot spots take all the room that the background would.
 constexpr Micros kBackgroundStart = 50ms;
 
-std::vector<std::unique_ptr<Layer>> layers_of(const Workload& workload) {
+Result<> refuse_idle_options(const Workload& workload) {
+  const std::string_view shape = name_of(workload.shape);
+  const bool is_pattern = pattern_of(workload.shape).has_value();
+  if (!is_pattern && (workload.width || workload.pair_links))
+    return bad_input("`{}` has no width or rate of a pair to set; --load multiplies its traffic", shape);
+  if (is_pattern && !workload.weights.empty()) return bad_input("`{}` does not draw pairs by weight", shape);
+  if (workload.shape != Shape::kFlap && workload.period) return bad_input("`{}` has no period", shape);
+  return {};
+}
+
+Result<std::vector<std::unique_ptr<Layer>>> layers_of(Scene& scene) {
+  const Workload& workload = scene.workload;
   std::vector<std::unique_ptr<Layer>> layers;
   const auto add_hot_spots = [&](const HotSpots::Settings& settings, double background_links = 10) {
     layers.push_back(std::make_unique<HotSpots>(workload, settings));
@@ -52,6 +64,10 @@ std::vector<std::unique_ptr<Layer>> layers_of(const Workload& workload) {
     case Shape::kIncast:
       layers.push_back(make_incasts(2));
       break;
+    default:
+      layers.push_back(HELIO_TRY(make_pattern(scene)));
+      if (const double links = pattern_of(workload.shape)->background_links; links > 0)
+        layers.push_back(make_background(links, kBackgroundStart));
   }
   return layers;
 }
@@ -59,10 +75,11 @@ std::vector<std::unique_ptr<Layer>> layers_of(const Workload& workload) {
 }  // namespace
 
 Result<> generate_trace(const Workload& workload, const RowSink& sink) {
+  HELIO_TRY(refuse_idle_options(workload));
   Scene scene{.workload = workload, .random = Random(workload.seed)};
   scene.pairs = workload.weights.empty() ? PairPicker::zipf(workload.tors, scene.random)
                                          : HELIO_TRY(PairPicker::from_file(workload.weights, workload.tors));
-  const std::vector<std::unique_ptr<Layer>> layers = layers_of(workload);
+  const std::vector<std::unique_ptr<Layer>> layers = HELIO_TRY(layers_of(scene));
   const Micros length(whole_us(workload.length));
   std::uint64_t line = 1;
   for (Micros from = 0us; from < length; from += kWindow) {

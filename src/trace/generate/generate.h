@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "base/enum_names.h"
 #include "trace/trace_row.h"
@@ -10,20 +11,27 @@
 namespace heliostat {
 
 enum class Shape : std::uint8_t {
-  kDrift,     // Hot spots come and go one at a time.
-  kShift,     // They all move at the same instants.
-  kSqueeze,   // Few ports are free, and the rotors are busy.
-  kOverload,  // Popular ToRs want more circuits than they have ports.
-  kNoisy,     // Drift, with rates that wander every few milliseconds.
-  kRamps,     // Drift, with rates that climb and fall gradually.
-  kBursts,    // Drift, among bursts that end before a circuit could be lit.
-  kUniform,   // No pair deserves a circuit.
-  kFlows,     // Flows without a duration, of heavy-tailed sizes.
-  kIncast,    // Many ToRs send a flow to one at the same moment.
+  kDrift,       // Hot spots come and go one at a time.
+  kShift,       // They all move at the same instants.
+  kSqueeze,     // Few ports are free, and the rotors are busy.
+  kOverload,    // Popular ToRs want more circuits than they have ports.
+  kNoisy,       // Drift, with rates that wander every few milliseconds.
+  kRamps,       // Drift, with rates that climb and fall gradually.
+  kBursts,      // Drift, among bursts that end before a circuit could be lit.
+  kUniform,     // No pair deserves a circuit.
+  kFlows,       // Flows without a duration, of heavy-tailed sizes.
+  kIncast,      // Many ToRs send a flow to one at the same moment.
+  kAllToAll,    // Steady traffic between all the ToRs of each group.
+  kCollective,  // The same as one flow a pair, with no duration.
+  kWarm,        // Many steady pairs of under half a link, beside background that fills the rotors.
+  kFlap,        // Two sets of pairs send in turn.
+  kFanIn,       // Many small streams toward one ToR.
+  kFanOut,      // The same from one ToR.
 };
 constexpr auto enum_names(Shape) {
-  return std::to_array<std::string_view>(
-      {"drift", "shift", "squeeze", "overload", "noisy", "ramps", "bursts", "uniform", "flows", "incast"});
+  return std::to_array<std::string_view>({"drift", "shift", "squeeze", "overload", "noisy", "ramps", "bursts",
+                                          "uniform", "flows", "incast", "alltoall", "collective", "warm",
+                                          "flap", "fanin", "fanout"});
 }
 
 struct Workload {
@@ -34,6 +42,10 @@ struct Workload {
   Rate link = gbps(100);
   double load = 1;  // Multiplies the number of hot spots, bursts and flows, and the rate of the rest.
   std::filesystem::path weights;  // A CSV of src, dst and weight to draw pairs from. Empty for a Zipf law.
+  // For kAllToAll and the shapes after it, in place of their own amounts.
+  std::optional<std::size_t> width;  // The size of a group, or the peers of a ToR.
+  std::optional<double> pair_links;
+  std::optional<Duration> period;  // Of kFlap.
 };
 
 // Hands over the rows in time order, with the line that each would have in a file.
