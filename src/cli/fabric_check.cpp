@@ -17,6 +17,7 @@ std::vector<std::string> warnings(const Fabric& fabric, const FabricSurvey& foun
     texts.push_back(fmt::format("bytes waiting for a slot fill the buffer when the rotors are {}% loaded",
                                 fabric.buffer * 100 / found.rotor_waiting));
   }
+  if (const std::optional<std::string> limit = limit_of_servers(fabric)) texts.push_back(*limit);
   return texts;
 }
 

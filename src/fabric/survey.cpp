@@ -1,6 +1,7 @@
 #include "fabric/survey.h"
 
 #include "base/random.h"
+#include "fabric/key_units.h"
 #include "fabric/static_router.h"
 
 namespace heliostat {
@@ -48,6 +49,15 @@ FabricSurvey survey(const Fabric& fabric) {
     found.rotor_waiting = found.rotor_rate * found.rotor_cycle / 2;
   }
   return found;
+}
+
+std::optional<std::string> limit_of_servers(const Fabric& fabric) {
+  const auto rotors = static_cast<std::int64_t>(fabric.rotors.spines);
+  const Rate uplinks =
+      fabric.rotor_link() * rotors + fabric.link * (static_cast<std::int64_t>(fabric.spine_count()) - rotors);
+  if (fabric.servers >= uplinks) return std::nullopt;
+  return fmt::format("servers_gbps = {} limits each ToR, whose uplinks could carry {} Gb/s",
+                     in_unit(fabric.servers.value, gbps(1).value), in_unit(uplinks.value, gbps(1).value));
 }
 
 }  // namespace heliostat

@@ -1,6 +1,8 @@
 // What follows from a fabric's settings, for an operator to judge them by.
 #pragma once
 
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "fabric/fabric.h"
@@ -22,5 +24,8 @@ struct FabricSurvey {
 };
 
 FabricSurvey survey(const Fabric& fabric);
+
+// A warning, if a ToR's servers are slower than its uplinks together.
+std::optional<std::string> limit_of_servers(const Fabric& fabric);
 
 }  // namespace heliostat

@@ -28,6 +28,15 @@ def test_check_warns_of_small_buffers_and_single_points_of_failure(heliostat, tm
     assert "cuts some pairs off: 0." in heliostat("fabric", "check", "ring.toml").stdout
 
 
+def test_check_warns_when_the_servers_are_slower_than_the_uplinks(heliostat, tmp_path):
+    (tmp_path / "fast.toml").write_text("tors = 64\nlink_gbps = 400\n")
+    assert "servers_gbps = 6400 limits each ToR" in heliostat("fabric", "check", "fast.toml").stdout
+    # The uplinks carry 3,200 Gb/s, and the rotors 2,841.6 more.
+    for gbps, warnings in [(6041, 1), (6042, 0)]:
+        (tmp_path / "near.toml").write_text(f"tors = 64\nservers_gbps = {gbps}\n")
+        assert len(json.loads(heliostat("fabric", "check", "near.toml", "--json").stdout)["warnings"]) == warnings
+
+
 def test_a_mistake_is_named_by_file_and_line(heliostat, tmp_path):
     (tmp_path / "typo.toml").write_text("[static]\nspine = 4\n")
     refused = heliostat("fabric", "check", "typo.toml", status=2)
