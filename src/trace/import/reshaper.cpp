@@ -5,7 +5,11 @@
 namespace heliostat {
 
 Reshaper::Reshaper(Intake& intake, Duration origin, TraceWriter& writer)
-    : intake_(intake), reshaping_(intake.options().reshaping), origin_(origin), writer_(writer) {}
+    : intake_(intake),
+      reshaping_(intake.options().reshaping),
+      origin_(origin),
+      writer_(writer),
+      scaler_(reshaping_.scale) {}
 
 Result<> Reshaper::add(const TraceRow& row) {
   ImportReport& report = intake_.report();
@@ -48,22 +52,13 @@ Result<Duration> Reshaper::sped_up(Duration time) const {
   return std::chrono::floor<std::chrono::microseconds>(Duration(std::llround(nanos)));
 }
 
-Result<Bytes> Reshaper::scaled(Bytes bytes) {
-  if (reshaping_.scale == 1) return bytes;
-  const double exact = static_cast<double>(bytes.value) * reshaping_.scale + bytes_owed_;
-  if (exact > static_cast<double>(kMaxRowBytes.value)) {
-    return bad_input("--scale would give this record more than {} bytes", kMaxRowBytes.value);
-  }
-  const double whole = std::floor(exact + 0.5);
-  bytes_owed_ = exact - whole;
-  return Bytes(std::llround(whole));
-}
-
 Result<> Reshaper::write(TraceRow row) {
   const Duration end = HELIO_TRY(sped_up(row.start + row.duration));
   row.start = HELIO_TRY(sped_up(row.start));
   if (row.duration > 0s) row.duration = std::max<Duration>(end - row.start, 1us);
-  row.bytes = HELIO_TRY(scaled(row.bytes));
+  const std::optional<Bytes> bytes = scaler_.scaled(row.bytes);
+  if (!bytes) return bad_input("--scale would give this record more than {} bytes", kMaxRowBytes.value);
+  row.bytes = *bytes;
   for (std::size_t tile = 0; tile < reshaping_.tiles; ++tile) {
     HELIO_TRY(writer_.write(row));
     row.src = TorId(row.src.value + intake_.tors());

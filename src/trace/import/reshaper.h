@@ -2,6 +2,7 @@
 #pragma once
 
 #include "trace/import/intake.h"
+#include "trace/scaling.h"
 #include "trace/trace_file.h"
 
 namespace heliostat {
@@ -18,14 +19,13 @@ class Reshaper {
   // The part of the row inside the cut, counted from the cut's start. It may have no bytes.
   [[nodiscard]] TraceRow cut(TraceRow row) const;
   [[nodiscard]] Result<Duration> sped_up(Duration time) const;
-  Result<Bytes> scaled(Bytes bytes);
   Result<> write(TraceRow row);
 
   Intake& intake_;
   const Reshaping& reshaping_;
   Duration origin_;
   TraceWriter& writer_;
-  double bytes_owed_ = 0;  // The fraction that scaling has rounded off so far.
+  ByteScaler scaler_;
 };
 
 }  // namespace heliostat
