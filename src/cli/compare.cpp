@@ -110,7 +110,7 @@ class Compare final : public Command {
 
   Result<> add_candidates_on(const std::string& fabric) {
     shared_.fabric = fabric;
-    const Experiment plain = HELIO_TRY(shared_.load());
+    const Experiment plain = HELIO_TRY(shared_.load(rehearsed_layout));
     const std::string fabric_name = short_name(fabric, fabrics_);
     const std::string suffix = fabrics_.size() > 1 ? " on " + fabric_name : "";
     if (policies_.empty() && schedules_.empty()) add(fabric_name, plain);

@@ -26,11 +26,11 @@ std::vector<Option> ExperimentOptions::options() {
   return all;
 }
 
-Result<Experiment> ExperimentOptions::load() const {
+Result<Experiment> ExperimentOptions::load(Layout (*layout_for)(const Fabric&)) const {
   if (!policy.empty() && !schedule.empty()) return bad_input("give --policy or --schedule, not both");
   Fabric loaded = HELIO_TRY(chosen_fabric());
   if (!schedule.empty()) loaded.planner.policy = Policy::kNone;
-  const Layout layout = Layout::for_one_machine(loaded.tors);
+  const Layout layout = layout_for(loaded);
   Experiment experiment = HELIO_TRY(load(std::move(loaded), layout));
   if (fabric.empty() && !tors) suggest_size(experiment);
   return experiment;

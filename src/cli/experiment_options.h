@@ -8,6 +8,8 @@
 
 namespace heliostat {
 
+inline Layout on_one_machine(const Fabric& fabric) { return Layout::for_one_machine(fabric.tors); }
+
 struct ExperimentOptions : FabricOptions {
   std::string trace;
   std::string out;
@@ -19,7 +21,7 @@ struct ExperimentOptions : FabricOptions {
   std::vector<Option> options();
 
   // Checks every input, and that the output folder can be written. Earlier results stay as they are.
-  [[nodiscard]] Result<Experiment> load() const;
+  [[nodiscard]] Result<Experiment> load(Layout (*layout_for)(const Fabric&) = on_one_machine) const;
   // The same for a cluster whose fabric and layout are settled; ignores `fabric`, `tors` and `policy`.
   [[nodiscard]] Result<Experiment> load(Fabric settled_fabric, const Layout& layout) const;
 

@@ -20,7 +20,7 @@ class Rehearse : public Command {
   }
 
   Result<> run() override {
-    const Experiment experiment = HELIO_TRY(experiment_.load());
+    const Experiment experiment = HELIO_TRY(experiment_.load(rehearsed_layout));
     prefer_huge_pages();
     return experiment_.present(HELIO_TRY(rehearse(experiment, rehearsal_.chosen())));
   }

@@ -4,15 +4,23 @@
 #include <string>
 
 #include "protocol/node.h"
+#include "protocol/pace.h"
 
 namespace heliostat {
 
-// How the simulated network and disks behave. As it stands it is faultless; subclasses add faults.
+// How the simulated network and disks behave. As it stands it is faultless, and handling a message takes no
+// time; subclasses add faults and costs.
 // With more than one thread, calls that concern different nodes come at the same time.
 class Conditions {
  public:
   // One for each copy of a message that arrives: how much longer than a hop it takes.
   using Delays = boost::container::small_vector<Duration, 2>;
+
+  // How long a message keeps each end busy.
+  struct Handling {
+    Duration sender{};
+    Duration receiver{};
+  };
 
   explicit Conditions(const RehearsalSettings& settings) : settings_(settings) {}
   virtual ~Conditions() = default;
@@ -25,7 +33,14 @@ class Conditions {
     return {0ns};
   }
 
-  virtual Duration sync_time(NodeId /*node*/) { return settings_.disk_sync; }
+  [[nodiscard]] virtual Handling handling(NodeId /*from*/, NodeId /*to*/, const Message& /*message*/) const {
+    return {};
+  }
+  [[nodiscard]] virtual Pace pace(NodeId /*from*/, NodeId /*to*/) const { return {}; }
+  // A further delay for one write. Unlike those of carry(), it also holds up the writes behind it.
+  [[nodiscard]] virtual Duration jitter(Time /*now*/, NodeId /*from*/, NodeId /*to*/) const { return {}; }
+
+  virtual Duration sync_time(Time /*now*/, NodeId /*node*/) { return settings_.disk_sync; }
   // Gives an operation its lasting effect. Returns the error to report, or nothing.
   virtual std::string finish(NodeId node, const DiskOp& op, DiskImage& image);
   // Called, in order, for the operations whose sync was under way when their node stopped.

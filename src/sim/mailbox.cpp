@@ -20,12 +20,14 @@ void Mailbox::post(Parcel parcel) {
 
 void Mailbox::gather() {
   const std::lock_guard lock(mutex_);
-  for (Parcel& parcel : posted_) {
-    sorted_.push_back(std::move(parcel));
-    std::ranges::push_heap(sorted_, kLater);
-  }
+  for (Parcel& parcel : posted_) put_back(std::move(parcel));
   posted_.clear();
   next_posted_ = kNever;
+}
+
+void Mailbox::put_back(Parcel parcel) {
+  sorted_.push_back(std::move(parcel));
+  std::ranges::push_heap(sorted_, kLater);
 }
 
 Parcel Mailbox::take() {

@@ -16,6 +16,8 @@ struct Parcel {
   NodeId from;
   std::uint64_t number = 0;          // Rises with each parcel from one sender.
   std::unique_ptr<Message> message;  // Null if the sender has closed its connections.
+  Duration handling{};               // How long it keeps the receiver busy.
+  bool handled = false;              // It has waited for that already.
 };
 
 // The parcels on their way to one node. They come out in order of arrival, sender and number, and so in an
@@ -29,6 +31,8 @@ class Mailbox {
   void gather();
   [[nodiscard]] Time next_arrival() const { return sorted_.empty() ? kNever : sorted_.front().arrives; }
   Parcel take();
+  // Returns a parcel that was taken, with a later arrival.
+  void put_back(Parcel parcel);
 
   // Of what has not been gathered. Only while nobody posts.
   [[nodiscard]] Time next_posted() const { return next_posted_; }

@@ -8,20 +8,11 @@ namespace {
 // A node may ask to be ticked again at once, to do long work in slices. No job has this many.
 constexpr std::size_t kMostTicksAtOneInstant = 1'000'000;
 
-// Result files give times in microseconds, so a run that keeps to them can be repeated from its results.
-Time on_whole_microsecond(Time time) {
-  return time > kNever - 1us ? kNever : std::chrono::ceil<std::chrono::microseconds>(time);
-}
-
 }  // namespace
 
 VirtualProcess::VirtualProcess(NodeId id, NodeFactory factory, const Directory& directory,
                                Conditions& conditions)
-    : id_(id),
-      factory_(std::move(factory)),
-      directory_(directory),
-      conditions_(conditions),
-      disk_(id, conditions) {}
+    : id_(id), factory_(std::move(factory)), links_(id, directory, conditions), disk_(id, conditions) {}
 
 void VirtualProcess::boot(Time now, Incarnation incarnation) {
   HELIO_CHECK(!node_);
@@ -33,8 +24,7 @@ void VirtualProcess::boot(Time now, Incarnation incarnation) {
 }
 
 void VirtualProcess::stop(Time now) {
-  for (const NodeId peer : contacts_) send(now, peer, nullptr);
-  contacts_.clear();
+  links_.close(now);
   node_.reset();
   disk_.interrupt();
   timer_ = kNever;
@@ -48,7 +38,7 @@ void VirtualProcess::stop(Time now) {
 
 void VirtualProcess::resume(Time now) {
   paused_ = false;
-  resumed_at_ = now;
+  free_at_ = std::max(free_at_, now);
   own_due_ = next_work();
 }
 
@@ -58,7 +48,7 @@ void VirtualProcess::give_up(Time now, const Error& error) {
 }
 
 Time VirtualProcess::next_work() const {
-  return std::max(resumed_at_, std::min({timer_, disk_.due(), mailbox_.next_arrival()}));
+  return std::max(free_at_, std::min({timer_, links_.due(), disk_.due(), mailbox_.next_arrival()}));
 }
 
 void VirtualProcess::run_until(Time end) {
@@ -66,6 +56,7 @@ void VirtualProcess::run_until(Time end) {
   std::size_t ticks_at_this_instant = 0;
   for (own_due_ = next_work(); own_due_ < end;) {
     const Time now = own_due_;
+    free_at_ = now;
     hand_over_input(now);
     if (node_) tick(now);
     own_due_ = next_work();
@@ -79,10 +70,13 @@ void VirtualProcess::hand_over_input(Time now) {
     for (const DiskDone& done : disk_.collect(now)) node_->disk_done(now, done);
   }
   while (mailbox_.next_arrival() <= now) {
-    const Parcel parcel = mailbox_.take();
+    Parcel parcel = mailbox_.take();
     if (!node_) continue;
-    if (parcel.message) {
-      contacts_.insert(parcel.from);
+    if (const Time ready = links_.receive(now, parcel); ready > now) {
+      parcel.arrives = ready;
+      mailbox_.put_back(std::move(parcel));
+    } else if (parcel.message) {
+      free_at_ += parcel.handling;
       node_->receive(now, parcel.from, std::move(*parcel.message), out_);
     } else {
       node_->disconnected(now, parcel.from);
@@ -97,29 +91,15 @@ void VirtualProcess::tick(Time now) {
   for (Envelope& envelope : out_.messages) {
     HELIO_CHECK(may_send(id_.role, envelope.message));
     digest_.add(now, envelope.peer, envelope.message);
-    contacts_.insert(envelope.peer);
-    send(now, envelope.peer, std::make_unique<Message>(std::move(envelope.message)));
+    links_.queue(envelope.peer, std::move(envelope.message));
   }
   out_.messages.clear();
   if (!out_.disk.empty()) {
     for (const DiskOp& op : out_.disk) digest_.add(now, op);
-    disk_.submit(now, out_.disk);
+    disk_.submit(free_at_, out_.disk);
   }
+  free_at_ = links_.flush(now, free_at_);
   if (const auto error = node_->failure()) give_up(now, *error);
-}
-
-void VirtualProcess::send(Time now, NodeId to, std::unique_ptr<Message> message) {
-  const auto found = directory_.find(to);
-  if (found == directory_.end()) return;
-  const Conditions::Delays delays = conditions_.carry(now, id_, to, message.get());
-  if (delays.empty()) return;
-  const auto post = [&](Duration delay, std::unique_ptr<Message> copy) {
-    HELIO_CHECK(delay >= 0ns);
-    found->second->mailbox_.post({now + conditions_.hop() + delay, id_, parcels_sent_++, std::move(copy)});
-  };
-  for (const Duration delay : delays | std::views::drop(1))
-    post(delay, message ? std::make_unique<Message>(*message) : nullptr);
-  post(delays.front(), std::move(message));
 }
 
 }  // namespace heliostat

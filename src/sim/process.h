@@ -1,18 +1,14 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 #include <memory>
 
 #include "sim/digest.h"
-#include "sim/mailbox.h"
 #include "sim/virtual_disk.h"
+#include "sim/virtual_links.h"
 
 namespace heliostat {
 
-class VirtualProcess;
-using Directory = boost::unordered_flat_map<NodeId, VirtualProcess*>;
 using NodeFactory = std::function<Result<std::unique_ptr<Node>>(Boot)>;
 
 struct Note {
@@ -22,6 +18,8 @@ struct Note {
 };
 
 // The place where one node runs in virtual time: its input, timer and disk, through all its boots.
+// It works in turns: it takes all the input that has come, ticks, and sends. The next turn waits until the
+// handling of those messages is over.
 // One thread at a time; other processes touch only its mailbox.
 class VirtualProcess {
  public:
@@ -37,11 +35,12 @@ class VirtualProcess {
 
   // When it next has work. Only while no process runs.
   [[nodiscard]] Time due() const {
-    return paused_ ? kNever : std::max(resumed_at_, std::min(own_due_, mailbox_.next_posted()));
+    return paused_ ? kNever : std::max(free_at_, std::min(own_due_, mailbox_.next_posted()));
   }
   // Does all its work before `end`. Everything that arrives by then must have been posted.
   void run_until(Time end);
 
+  [[nodiscard]] Mailbox& mailbox() { return mailbox_; }
   [[nodiscard]] NodeId id() const { return id_; }
   [[nodiscard]] Node* node() const { return node_.get(); }  // Null while it is stopped.
   [[nodiscard]] DiskImage& disk() { return disk_.image(); }
@@ -53,24 +52,20 @@ class VirtualProcess {
   [[nodiscard]] Time next_work() const;
   void hand_over_input(Time now);
   void tick(Time now);
-  void send(Time now, NodeId to, std::unique_ptr<Message> message);
   void give_up(Time now, const Error& error);
 
   Mailbox mailbox_;
   Time own_due_ = kNever;  // next_work(), kept beside what else due() reads.
-  Time resumed_at_;
+  Time free_at_;           // The end of its last turn, or of its last pause.
   bool paused_ = false;
 
   alignas(kCacheLineBytes) NodeId id_;
   NodeFactory factory_;
-  const Directory& directory_;
-  Conditions& conditions_;
   std::unique_ptr<Node> node_;
   Time timer_ = kNever;
   Outbox out_;
+  VirtualLinks links_;
   VirtualDisk disk_;
-  boost::unordered_flat_set<NodeId> contacts_;  // Those who would have a connection to this boot.
-  std::uint64_t parcels_sent_ = 0;
   Digest digest_;
   std::vector<Note> notes_;
 };

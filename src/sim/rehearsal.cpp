@@ -21,7 +21,7 @@ class Rehearsal : public Stagehand {
       : experiment_(experiment),
         options_(options),
         site_(experiment.fabric, experiment.layout),
-        network_(experiment.fabric.rehearsal, options.seed),
+        network_(site_, options.seed),
         threads_(thread_count(experiment.layout, options.threads, usable_cores())),
         simulator_(network_, options.seed, threads_) {
     site_.virtual_time = true;
@@ -118,6 +118,13 @@ class Rehearsal : public Stagehand {
 };
 
 }  // namespace
+
+Layout rehearsed_layout(const Fabric& fabric) {
+  Layout layout = Layout::for_one_machine(fabric.tors);
+  if (fabric.rehearsal.tor_hosts > 0) layout.hosts = std::min(fabric.rehearsal.tor_hosts, fabric.tors);
+  if (fabric.rehearsal.collectors > 0) layout.collectors = std::min(fabric.rehearsal.collectors, fabric.tors);
+  return layout;
+}
 
 Result<Json> rehearse(const Experiment& experiment, const RehearsalOptions& options) {
   return Rehearsal(experiment, options).run();

@@ -12,6 +12,9 @@ struct RehearsalOptions {
   std::size_t threads = 0;
 };
 
+// The processes that `[rehearsal]` asks for, but no more of a role than there are ToRs.
+Layout rehearsed_layout(const Fabric& fabric);
+
 // Runs a whole cluster through the experiment, writes the results, and returns the summary. They are the
 // same for any number of threads. A long one shows progress on standard error. A broken promise is not an
 // error here: see check_promises().

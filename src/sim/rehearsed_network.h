@@ -6,12 +6,14 @@
 
 namespace heliostat {
 
-// The control network of a rehearsal, which loses only what a faults file or the settings ask it to.
+// The control network of a rehearsal, with the costs, pacing and jitter of the settings. It loses only what a
+// faults file or the settings ask it to. Servers and the director are outside it, and pay only the hop.
 // Change it only while no node but the conductor runs.
 class RehearsedNetwork : public Conditions {
  public:
-  RehearsedNetwork(const RehearsalSettings& settings, std::uint64_t seed)
-      : Conditions(settings), seed_(seed) {}
+  // `site` outlives this.
+  RehearsedNetwork(const Site& site, std::uint64_t seed)
+      : Conditions(site.fabric.rehearsal), site_(site), seed_(seed) {}
 
   // An isolated node loses all that it exchanges with the cluster. Its servers and the director still reach
   // it.
@@ -21,10 +23,16 @@ class RehearsedNetwork : public Conditions {
   void begin_trace(Time start) { start_ = start; }
 
   Delays carry(Time now, NodeId from, NodeId to, const Message* message) override;
+  [[nodiscard]] Handling handling(NodeId from, NodeId to, const Message& message) const override;
+  [[nodiscard]] Pace pace(NodeId from, NodeId to) const override;
+  [[nodiscard]] Duration jitter(Time now, NodeId from, NodeId to) const override;
+  Duration sync_time(Time now, NodeId node) override;
 
  private:
   [[nodiscard]] bool unheard(Time now, NodeId host, NodeId by) const;
+  [[nodiscard]] Duration draw_delay(Duration mean, NodeId from, NodeId to, std::int64_t moment) const;
 
+  const Site& site_;
   std::uint64_t seed_;
   Time start_ = kNever;
   std::set<NodeId> isolated_;

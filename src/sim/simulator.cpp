@@ -11,8 +11,9 @@ Simulator::Simulator(Conditions& conditions, std::uint64_t seed, std::size_t thr
 
 void Simulator::add(NodeId id, NodeFactory factory) {
   processes_.push_back(std::make_unique<VirtualProcess>(id, std::move(factory), directory_, conditions_));
-  const bool is_new = directory_.emplace(id, processes_.back().get()).second;
+  const bool is_new = by_id_.emplace(id, processes_.back().get()).second;
   HELIO_CHECK(is_new);
+  directory_.emplace(id, &processes_.back()->mailbox());
   restart(id);
 }
 

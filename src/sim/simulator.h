@@ -8,7 +8,7 @@
 
 namespace heliostat {
 
-// Runs nodes in virtual time, in which computing takes none.
+// Runs nodes in virtual time, in which only what the conditions charge for takes any.
 //
 // Nothing that a node does can reach another within a hop, so all nodes run through a window of that length
 // at once, each on its own. What happens depends on the seed, and not on the threads or the windows.
@@ -53,12 +53,13 @@ class Simulator {
   [[nodiscard]] std::vector<Note> notes() const;
 
  private:
-  [[nodiscard]] VirtualProcess& process(NodeId id) const { return *directory_.at(id); }
+  [[nodiscard]] VirtualProcess& process(NodeId id) const { return *by_id_.at(id); }
 
   Conditions& conditions_;
   Random incarnations_;
   Time now_ = kStart;
   Directory directory_;
+  boost::unordered_flat_map<NodeId, VirtualProcess*> by_id_;
   std::vector<std::unique_ptr<VirtualProcess>> processes_;
   VirtualProcess* conductor_ = nullptr;
   Time window_end_;

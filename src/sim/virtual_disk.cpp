@@ -11,7 +11,7 @@ void VirtualDisk::submit(Time now, std::vector<DiskOp>& ops) {
 void VirtualDisk::start_batch(Time now, Lane& lane) {
   if (!lane.syncing.empty() || lane.queued.empty()) return;
   lane.syncing.swap(lane.queued);
-  lane.synced_at = now + conditions_.sync_time(owner_);
+  lane.synced_at = now + conditions_.sync_time(now, owner_);
 }
 
 std::vector<DiskDone> VirtualDisk::collect(Time now) {

@@ -134,6 +134,11 @@ def test_traffic_after_a_long_silence_enters_the_time_series_within_a_poll(rehea
     [
         ("hop_us = 600", "confirm", 0.5),
         ("disk_sync_us = 2500", "commit", 2),
+        ("hop_jitter_us = 1000", "confirm", 0.3),
+        ("disk_jitter_us = 3000", "commit", 1),
+        ("message_us = 60", "confirm", 0.1),
+        ("demand_row_ns = 20000", "report_and_plan", 0.1),
+        ("packet_budget = 1500", "confirm", 0.2),
         ("planning_step_ns = 20000", "report_and_plan", 0.2),
     ],
 )
@@ -141,6 +146,13 @@ def test_each_cost_of_virtual_time_lengthens_its_step(rehearse, setting, step, l
     usual = rehearse("usual")
     slow = rehearse("slow", fabric=f"[rehearsal]\n{setting}\n")
     assert slow["retarget_steps"][step]["p50_ms"] >= usual["retarget_steps"][step]["p50_ms"] + least_added_ms
+
+
+def test_a_calibrated_network_is_exact_on_any_number_of_threads(rehearse):
+    network = "[rehearsal]\nhop_jitter_us = 200\ndisk_jitter_us = 200\npacket_budget = 25000\ntor_hosts = 9\n"
+    one = rehearse("one", "--threads", "1", fabric=network)
+    assert one["digest"] == rehearse("three", "--threads", "3", fabric=network)["digest"]
+    assert one["digest"] != rehearse("fewer", fabric=network.replace("= 9", "= 5"))["digest"]
 
 
 @pytest.mark.parametrize(

@@ -38,8 +38,8 @@ Conditions::Delays Weather::carry(Time now, NodeId from, NodeId to, const Messag
   return delays;
 }
 
-Duration Weather::sync_time(NodeId node) {
-  const Duration usual = Conditions::sync_time(node);
+Duration Weather::sync_time(Time now, NodeId node) {
+  const Duration usual = Conditions::sync_time(now, node);
   const auto trouble = disks_.find(node);
   return random_.between(usual / 4,
                          trouble == disks_.end() ? 2 * usual : std::max(usual, trouble->second.slowest_sync));

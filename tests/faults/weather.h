@@ -42,7 +42,7 @@ class Weather : public Conditions {
   void clear_before(Time time);
 
   Delays carry(Time now, NodeId from, NodeId to, const Message* message) override;
-  Duration sync_time(NodeId node) override;
+  Duration sync_time(Time now, NodeId node) override;
   std::string finish(NodeId node, const DiskOp& op, DiskImage& image) override;
   void interrupt(NodeId node, const DiskOp& op, DiskImage& image) override;
 

@@ -140,7 +140,7 @@ std::size_t writes_allowed(Pace pace, bool urgent) {
 TEST_P(PlacementTest, PacingKeepsTheBusiestRolesWithinTheBudget) {
   using enum Role;
   const auto writes = [&](Role one, Role other, bool urgent = true) {
-    return writes_allowed(Pace(cluster_, one, other), urgent);
+    return writes_allowed(pace_between(cluster_, one, other), urgent);
   };
   const std::size_t hosts = cluster_.count(kTor);
   const std::size_t gateways = cluster_.count(kGateway);
@@ -158,16 +158,16 @@ TEST_P(PlacementTest, PacingKeepsTheBusiestRolesWithinTheBudget) {
 
 TEST_P(PlacementTest, PacingHoldsBackOnlyStagesThatComeFasterThanTheBatch) {
   using enum Role;
-  const Pace consensus(cluster_, kController, kController);
+  const Pace consensus = pace_between(cluster_, kController, kController);
   const std::size_t to_replica = writes_allowed(consensus, true);
-  const std::size_t to_switch = writes_allowed(Pace(cluster_, kController, kSwitch), true);
+  const std::size_t to_switch = writes_allowed(pace_between(cluster_, kController, kSwitch), true);
   EXPECT_LT(4 * to_replica + (16 + cluster_.count(kCollector)) * to_switch, 25'000);
   EXPECT_GT(to_replica, to_switch * 5 / 4);
 }
 
 TEST_P(PlacementTest, NoBudgetIsLowEnoughToHoldUpHeartbeats) {
   cluster_.packet_budget = 1;
-  const Pace consensus(cluster_, Role::kController, Role::kController);
+  const Pace consensus = pace_between(cluster_, Role::kController, Role::kController);
   EXPECT_GT(writes_allowed(consensus, true), 6 * (1s / fabric_.consensus.election_timeout));
 }
 

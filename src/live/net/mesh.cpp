@@ -33,7 +33,7 @@ Result<> Mesh::listen(const Address& address) {
 
 Mesh::Peer& Mesh::peer_of(NodeId id) {
   std::unique_ptr<Peer>& peer = peers_[id];
-  if (!peer) peer = std::make_unique<Peer>(id, Pace(cluster_, self_.role, id.role));
+  if (!peer) peer = std::make_unique<Peer>(id, pace_between(cluster_, self_.role, id.role));
   return *peer;
 }
 

@@ -1,0 +1,57 @@
+# Making rehearsal predict many machines
+
+## The problem
+
+Rehearsal charged only hops, syncs and planning. With hops of 1 ms it matched the p50 of `drift` on 128 machines, but gave a p99 of
+21.9 ms where they gave 26.6 to 33.7, and 21.5 for the p50 of `shift` where they gave 27. A design that sent ten times the
+messages would have looked free.
+
+## What a message costs
+
+From [the cost by role](../docs/scale.md#cost-by-role) on 128 machines. A demand-aware switch used 0.23 of a core for 16,400 packets a second
+each way, and the leader's socket thread 0.21 for about as many: 6 to 7 µs a packet at each end. With four times the ToRs, a
+collector took 280,000 more rows a second and 0.1 of a core more, so about 0.3 µs a row. Those are the defaults. The 20 to 55 µs of
+[an earlier estimate](retarget-time.md#wrong-guesses) include waking a sleeping process, which is delay and belongs to the hop.
+
+| `shift`, p50 / p99 in ms | Live, one machine | Rehearsed before | With the charges |
+|---|---|---|---|
+| Version 0.3.0 | 15.3 / 17.0 to 18.1 | 12.8 / 13.3 | 13.8 / 14.7 |
+
+A charge for each byte was rejected. A recorded schedule must light the same circuits at the same microseconds as the run that wrote it,
+and its log entries are a few bytes longer. For that reason too, Raft's heartbeats and acknowledgements are free, and demand is charged to a
+second thread: under `helios` the ToRs report in rounds, so the replay's reports made a host busy at other moments, and 6 µs grew into other circuits.
+
+## The fit
+
+Version 0.3.0's control loop, 4,096 ToRs, 2 s of each trace, one seed, with the 53 hosts, 6 collectors, batches and pacing of the real
+cluster. Each cell is p50 / p99 in ms.
+
+| Jitter | Row, ns | Planning step, ns | `drift` | `squeeze` | `shift` |
+|---|---|---|---|---|---|
+| Live | | | 18.5 to 19.5 / 26.6 to 33.7 | 21.6 / 34.5 | 26.6 to 27.2 / 35.2 to 38.4 |
+| None, no pacing, 16 hosts (`far.toml`) | 300 | 20 | 19.5 / 21.9 | 20.6 / 26.5 | 22.6 / 23.9 |
+| 200 µs, drawn for each write | 300 | 20 | 19.1 / 28.0 | 20.5 / 30.4 | 21.2 / 28.4 |
+| 220 µs, drawn for each sender every 2 ms | 300 | 80 | 18.9 / 39.4 | 21.0 / 48.0 | 23.5 / 28.0 |
+| The same | 1,000 | 40 | 18.9 / 32.9 | 20.5 / 38.0 | 23.6 / 31.2 |
+| 160 µs, for each sender | 1,500 | 35 | 18.8 / 28.8 | 20.5 / 35.2 | 25.7 / 35.6 |
+| 260 µs, a third of it for each sender | 1,600 | 30 | 19.1 / 26.4 | 20.8 / 36.0 | 26.7 / 33.4 |
+| The same, with demand on its own thread | 1,600 | 30 | 19.0 / 25.9 | 20.6 / 31.8 | 23.0 / 30.6 |
+| **The same** | 2,400 | 30 | 19.2 / 27.6 | 20.9 / 33.2 | 25.1 / 32.5 |
+
+| Steps of `drift` | Report and plan | Commit | Release | Confirm |
+|---|---|---|---|---|
+| Live | 3.9 / 7.6 | 2.2 / 4.2 | 0 / 3.1 | 1.9 / 5.7 |
+| For each write | 4.7 / 10.9 | 2.0 / 2.7 | 0 / 2.5 | 2.1 / 6.4 |
+| For each sender, 160 µs | 4.5 / 8.5 | 2.2 / 5.6 | 0 / 2.1 | 1.7 / 4.1 |
+| **The last row** | 4.6 / 10.5 | 2.1 / 3.7 | 0 / 2.4 | 2.0 / 5.8 |
+
+Jitter drawn for each write hardly reaches the commit, since a majority leaves out the slowest replicas. Drawn for each sender, one stall
+of the leader delays everything, and the commit's tail is too long. The mixture fits the commit and the confirmation. It is 18% high on the p50 of
+report and plan and 38% on its p99, and 23% low on the p99 of the release.
+
+## What the fit hides
+
+I expected a slower planner to explain `shift`. It made `squeeze` far too slow first. Only a row that costs eight times its measured
+price fits both, and it probably stands for the hosts' work in a burst, which is not charged. So this network will overstate the gain from
+spreading rows over more processes. The settings were fitted to the same figures that they are compared with, and a
+design with other messages still needs a live run.

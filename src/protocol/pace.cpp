@@ -1,0 +1,59 @@
+#include "protocol/pace.h"
+
+namespace heliostat {
+namespace {
+
+// Of the packet budget. Most acknowledgements ride on a busy connection's writes; the rest need the
+// remainder.
+constexpr std::int64_t kPacedPercent = 85;
+
+// How many connections of a process may be busy at once. Those to static and rotor spines write about once a
+// frame period, and count for a quarter.
+std::size_t busy_connections(const PacketBudget& budget, const Fabric& fabric, Role role) {
+  const auto [per_second, hosts, collectors, gateways] = budget;
+  const std::size_t spines = fabric.demand_aware.spines + (fabric.statics.spines + fabric.rotors.spines) / 4;
+  switch (role) {
+    case Role::kController:
+      return collectors + fabric.demand_aware.spines + fabric.consensus.replicas +
+             (fabric.control.urgent_to_leader ? hosts : 0);
+    case Role::kCollector:
+      return hosts / collectors + 2;
+    case Role::kSwitch:
+      return (gateways > 0 ? gateways : hosts) + 1;
+    case Role::kTor:
+      return (gateways > 0 ? 1 : spines) + 1;
+    case Role::kGateway:
+      return hosts / std::max<std::size_t>(gateways, 1) + spines;
+    case Role::kClient:
+      break;
+  }
+  return 0;
+}
+
+}  // namespace
+
+Duration write_gap(const PacketBudget& budget, const Fabric& fabric, Role role) {
+  if (budget.per_second == 0) return 0s;
+  const auto connections = static_cast<std::int64_t>(busy_connections(budget, fabric, role));
+  return Duration(1s) * connections * 100 / (kPacedPercent * budget.per_second);
+}
+
+Pace::Pace(const PacketBudget& budget, const Fabric& fabric, Role one, Role other) {
+  if (one == Role::kController && other == Role::kController) {
+    // Quicker than the batches, so that it holds only the stages of a planner that is too busy to wait for
+    // them. However low the budget, a heartbeat must not wait for long.
+    gap_ = std::min(write_gap(budget, fabric, one) * 3 / 4, fabric.consensus.election_timeout / 12);
+    return;
+  }
+  // Collectors' updates already come in batches, and would only wait twice.
+  if ((steers(one) && steers(other)) || one == Role::kClient || other == Role::kClient) return;
+  const auto gap_of = [&](Role role, Role peer) {
+    return steers(peer) ? 0s : write_gap(budget, fabric, role);
+  };
+  gap_ = std::max(gap_of(one, other), gap_of(other, one));
+  // A little under the period, so that a sender who keeps to the period is not held.
+  if (gap_ > 0s || one == Role::kGateway || other == Role::kGateway)
+    hold_ = fabric.data_plane.frame_period * 9 / 10;
+}
+
+}  // namespace heliostat

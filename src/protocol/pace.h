@@ -1,0 +1,49 @@
+// How often processes may write to each other, live and in rehearsal.
+#pragma once
+
+#include "fabric/fabric.h"
+#include "fabric/layout.h"
+
+namespace heliostat {
+
+// A limit on each process, and the numbers of peers among which it is divided.
+struct PacketBudget {
+  std::int64_t per_second = 0;  // Each way. 0 means any.
+  std::size_t hosts = 1;
+  std::size_t collectors = 1;
+  std::size_t gateways = 0;
+};
+
+constexpr bool steers(Role role) { return role == Role::kController || role == Role::kCollector; }
+
+// The mean time between writes on each busy connection of a role that keeps it within the packet budget.
+Duration write_gap(const PacketBudget& budget, const Fabric& fabric, Role role);
+
+// When one connection may be written to. A frame that finds it idle never waits.
+class Pace {
+ public:
+  // Urgent writes that may follow each other at once, after a lull.
+  static constexpr int kBurst = 8;
+
+  Pace() = default;  // Nothing waits.
+  // The same at both ends, and slow enough for the busier one. But a switch has one leader and a host one
+  // collector, so those connections keep the pace of the leader or the collector.
+  Pace(const PacketBudget& budget, const Fabric& fabric, Role one, Role other);
+
+  [[nodiscard]] Time due(bool urgent) const {
+    const Time earliest = paid_until_ - (kBurst - 1) * gap_;
+    return urgent ? earliest : std::max(earliest, last_write_ + hold_);
+  }
+  void wrote(Time now) {
+    last_write_ = now;
+    paid_until_ = std::max(paid_until_, now) + gap_;
+  }
+
+ private:
+  Duration gap_{};
+  Duration hold_{};  // After a write, for frames that are not urgent.
+  Time last_write_;
+  Time paid_until_;  // Each write costs one gap.
+};
+
+}  // namespace heliostat
