@@ -11,6 +11,8 @@ namespace {
 
 // Every row is passed on this often, news or not, which mends whatever a reordering between collectors broke.
 constexpr Duration kRefreshEvery = 1s;
+// A minor change waits this long after the row was last passed on, as a major one will often take it along.
+constexpr int kPeriodsPerMinorChange = 8;
 // A replica that has not asked for this many heartbeats gets nothing more.
 constexpr int kHeartbeatsOfInterest = 16;
 
@@ -67,6 +69,7 @@ class Collector final : public Node {
   struct Row {
     Time heard_at = kLongAgo;
     Time refresh_at = kLongAgo;
+    Time minor_change_at = kLongAgo;  // From when one is passed on.
   };
 
   struct Host {
@@ -121,7 +124,9 @@ class Collector final : public Node {
     const bool replicas_have_it = is_fresh(now, row) && now < row.refresh_at;
     row.heard_at = now;
     ++taken_;
-    if (replicas_have_it && !is_news(site_.fabric, passed_on_[tor].row.view(), report)) return;
+    const RowChange enough = now < row.minor_change_at ? RowChange::kMajor : RowChange::kMinor;
+    if (replicas_have_it && compare_rows(site_.fabric, passed_on_[tor].row.view(), report) < enough) return;
+    row.minor_change_at = now + kPeriodsPerMinorChange * control_.report_period;
     passed_on_[tor].stamp = stamp;
     passed_on_[tor].row.assign(report);
     row.refresh_at = next_multiple(now, kRefreshEvery, kRefreshEvery * tor.value / std::ssize(rows_));

@@ -5,7 +5,12 @@
 
 namespace heliostat {
 
-// Whether a planner that knows `before` should be told of `after`.
-bool is_news(const Fabric& fabric, const RowView& before, const RowView& after);
+enum class RowChange : std::uint8_t {
+  kNone,
+  kMinor,  // Light pairs have changed. That matters only where the rotors are nearly full.
+  kMajor,  // A plan could change on any fabric.
+};
+
+RowChange compare_rows(const Fabric& fabric, const RowView& before, const RowView& after);
 
 }  // namespace heliostat

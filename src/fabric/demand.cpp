@@ -11,7 +11,8 @@ bool RowView::well_formed() const {
   bool good = is_tor(src) && is_demand(remainder) && free_buffer >= Bytes() && pairs.size() <= kMaxRowEntries;
   int last = -1;
   for (const PairDemand& pair : pairs) {
-    good &= is_tor(pair.dst) && pair.dst != src && pair.dst.value > last && is_demand(pair.rate);
+    good &= is_tor(pair.dst) && pair.dst != src && pair.dst.value > last && is_demand(pair.rate) &&
+            pair.share > 0 && pair.share <= kAlways;
     last = pair.dst.value;
   }
   return good;
@@ -21,6 +22,7 @@ void DemandRow::assign(const RowView& row) {
   src = row.src;
   remainder = row.remainder;
   free_buffer = row.free_buffer;
+  congested = row.congested;
   pairs.resize(row.pairs.size(), boost::container::default_init);
   std::ranges::copy(row.pairs, pairs.data());
 }
@@ -33,7 +35,8 @@ void DemandRows::reserve(std::size_t rows) {
 
 void DemandRows::add(const RowView& row) {
   pairs.insert(pairs.end(), row.pairs.begin(), row.pairs.end());
-  heads.push_back({row.src, row.remainder, row.free_buffer, static_cast<std::uint32_t>(pairs.size())});
+  heads.push_back(
+      {row.src, row.remainder, row.free_buffer, static_cast<std::uint32_t>(pairs.size()), row.congested});
 }
 
 bool DemandRows::well_formed() const {

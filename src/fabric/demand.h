@@ -14,19 +14,53 @@ namespace heliostat {
 inline constexpr std::size_t kMaxRowEntries = 48;
 inline constexpr Rate kMaxDemand = gbps(1'000'000);
 
+inline constexpr std::uint8_t kAlways = 100;
+
+// What a pair is expected to send while a circuit that is planned now would be lit.
+struct Demand {
+  Rate rate;
+  int share = kAlways;  // Percent of that time in which it sends at that rate.
+
+  // What its `k`-th circuit would carry, counting from 1.
+  [[nodiscard]] constexpr Rate carried(Rate link, std::int64_t k) const {
+    return on_average(std::clamp(rate - link * (k - 1), Rate(), link));
+  }
+  // What so many circuits would leave to the rotors and static spines.
+  [[nodiscard]] constexpr Rate beyond(Rate link, std::int64_t circuits) const {
+    return on_average(std::max(rate - link * circuits, Rate()));
+  }
+  [[nodiscard]] constexpr Rate mean() const { return on_average(rate); }
+  // How many circuits would each carry at least `bar`. `rate` is at most kMaxDemand, which allows the quicker
+  // 32-bit division.
+  [[nodiscard]] constexpr int circuits_wanted(Rate link, Rate bar) const {
+    if (share != kAlways) bar = bar * kAlways / share;
+    if (bar > link) return 0;
+    return static_cast<int>(static_cast<std::uint32_t>((rate + link - bar).value) /
+                            static_cast<std::uint32_t>(link.value));
+  }
+  friend bool operator==(const Demand&, const Demand&) = default;
+
+ private:
+  [[nodiscard]] constexpr Rate on_average(Rate part) const { return part * share / kAlways; }
+};
+
 struct PairDemand {
   TorId dst;
-  ShortRate rate;  // Arrival rate, plus what would clear the backlog in good time.
+  ShortRate rate;
+  std::uint8_t share = kAlways;
 
+  [[nodiscard]] Demand demand() const { return {rate, share}; }
   friend bool operator==(const PairDemand&, const PairDemand&) = default;
 };
 
-// The whole demand of one ToR. It replaces the row before it: a pair that is not named has no demand.
+// The whole demand of one ToR. It replaces the row before it. A pair that is not named has no circuit in use,
+// and too little demand to earn one before those that are.
 struct RowView {
   TorId src;
   Rate remainder;  // Evenly spread traffic, and pairs too small to name.
   Bytes free_buffer;
   std::span<const PairDemand> pairs;  // In rising order of `dst`.
+  bool congested = false;             // Its queues have stood for longer than a move takes.
 
   [[nodiscard]] bool well_formed() const;
 };
@@ -37,8 +71,11 @@ struct DemandRow {
   Rate remainder;
   Bytes free_buffer;
   boost::container::small_vector<PairDemand, kMaxRowEntries> pairs;
+  bool congested = false;
 
-  [[nodiscard]] RowView view() const { return {src, remainder, free_buffer, {pairs.data(), pairs.size()}}; }
+  [[nodiscard]] RowView view() const {
+    return {src, remainder, free_buffer, {pairs.data(), pairs.size()}, congested};
+  }
   void assign(const RowView& row);
 };
 
@@ -49,6 +86,7 @@ struct DemandRows {
     ShortRate remainder;
     Bytes free_buffer;
     std::uint32_t pairs_end = 0;
+    bool congested = false;
   };
 
   std::vector<Head> heads;
@@ -59,7 +97,11 @@ struct DemandRows {
   [[nodiscard]] RowView operator[](std::size_t index) const {
     const Head& head = heads[index];
     const std::size_t first = index == 0 ? 0 : heads[index - 1].pairs_end;
-    return {head.src, head.remainder, head.free_buffer, {pairs.data() + first, head.pairs_end - first}};
+    return {head.src,
+            head.remainder,
+            head.free_buffer,
+            {pairs.data() + first, head.pairs_end - first},
+            head.congested};
   }
   [[nodiscard]] auto views() const {
     return std::views::iota(std::size_t{0}, size()) |
@@ -72,12 +114,5 @@ struct DemandRows {
 };
 
 DemandRows packed(const std::vector<DemandRow>& rows);
-
-// How many circuits a pair wants: the k-th counts once it would carry at least `threshold`. `demand` is at
-// most kMaxDemand, which allows the quicker 32-bit division.
-constexpr std::int64_t circuits_wanted(Rate demand, Rate link, Rate threshold) {
-  return static_cast<std::uint32_t>((demand + link - threshold).value) /
-         static_cast<std::uint32_t>(link.value);
-}
 
 }  // namespace heliostat

@@ -65,6 +65,12 @@ struct Fabric {
     return std::max((packets > 0 ? data_plane.packet * packets : lit) / rotors.slot, Rate(1));
   }
 
+  // From the planning of a move until its circuit should be lit.
+  [[nodiscard]] Duration flight_time() const {
+    constexpr Duration kControlDelay = 2ms;
+    return (demand_aware.overlapping_moves ? 1 : 2) * demand_aware.reconfiguration + kControlDelay;
+  }
+
   // Whether a ToR's servers take all that its downlinks can bring.
   [[nodiscard]] bool servers_keep_up() const {
     return servers >= link * static_cast<std::int64_t>(spine_count());

@@ -41,7 +41,7 @@ bool Adaptive::draft(Effort& effort) {
       serve(needs_.pop(), effort);
     } else if (!vacant_.empty()) {
       fill_by_trade(vacant_.pop(), effort);
-    } else {
+    } else if (!board_.review_bars(effort)) {
       break;
     }
     effort.work += kWorkPerSearchStep * search_.take_steps();

@@ -5,21 +5,22 @@
 namespace heliostat::planning {
 namespace {
 
-Duration flight_time_of(const DemandAwareSpines& spines) {
-  constexpr Duration kControlDelay = 2ms;
-  return (spines.overlapping_moves ? 1 : 2) * spines.reconfiguration + kControlDelay;
-}
+constexpr Duration kBarsPeriod = 1ms;
+// A circuit from or to a ToR that is gone yields to any need, but stays until there is one: the ToR may only
+// be unable to report.
+constexpr Worth kLeastPrice = 1;
 
 }  // namespace
 
 Board::Board(const Fabric& fabric, const Wiring& wiring, Time now)
     : fabric_(fabric),
-      flight_time_(flight_time_of(fabric.demand_aware)),
+      flight_time_(fabric.flight_time()),
       demand_(fabric),
+      bars_(fabric),
       ports_(fabric.tors, lanes()),
       log_(fabric, wiring, now),
       tors_(fabric.tors),
-      stale_(fabric.tors),
+      freshness_(fabric.tors),
       floors_(2 * fabric.tors, lanes() > 0 ? 0 : kLocked) {
   for (const TorId tor : tors_.ids()) {
     for (Lane lane = 0; lane < lanes(); ++lane) {
@@ -31,9 +32,9 @@ Board::Board(const Fabric& fabric, const Wiring& wiring, Time now)
 }
 
 Rate Board::load_of_demanded(Wire wire) const {
-  if (!lit(wire) || !usable(wire.lane)) return {};
+  if (!lit(wire) || !usable(wire.lane) || gone(wire.dst)) return {};
   const PairState state = demand_.state(wire.pair());
-  return demand_.carried(state.rate, std::max(state.lit, 1));
+  return state.demand.carried(fabric_.link, std::max(state.lit, 1));
 }
 
 // A row takes little computing but several cache misses. So senders are loaded some rows ahead, and
@@ -50,28 +51,54 @@ HELIO_INNER_LOOP std::int64_t Board::set_demand(Time now, std::span<const RowVie
         prefetch(row.pairs);
       },
       [&](const RowView& row) {
-        demand_.set_row(row, [&](Place place, Rate rate) {
+        demand_.set_row(row, [&](Place place, Demand demand) {
           // Each call is compiled for its own case.
           const LaneSet lanes = ports_.lanes_of(place.pair);
-          lanes == 0 ? change_rate(now, place, rate, 0) : change_rate(now, place, rate, lanes);
+          lanes == 0 ? change_demand(now, place, demand, 0) : change_demand(now, place, demand, lanes);
           ++changes;
         });
         if (receivers_to_price_.size() >= kMostUnpriced) price_receivers();
       });
   price_receivers();
+  load_changed_ |= !rows.empty();
   return changes;
 }
 
-void Board::change_rate(Time now, Place place, Rate rate, LaneSet lanes) {
+bool Board::review_bars(Effort& effort) {
+  if (to_review_.empty()) {
+    if (!load_changed_) return false;
+    if (effort.now < bars_due_) {
+      effort.resume_at(bars_due_);
+      return false;
+    }
+    load_changed_ = false;
+    bars_due_ = effort.now + kBarsPeriod;
+    bars_.update(demand_, to_review_);
+    effort.work += std::ssize(tors_) / kTorsPerWork;
+  }
+  for (; !to_review_.empty() && !effort.spent(); to_review_.pop_back(), effort.work += kWorkPerRow) {
+    demand_.review(to_review_.back(), [&](Place place, Demand demand) {
+      change_demand(effort.now, place, demand, ports_.lanes_of(place.pair));
+      effort.work += kWorkPerChangedPair;
+    });
+    price_receivers();
+  }
+  return true;
+}
+
+inline int Board::wanted(TorPair pair, Demand demand) const {
+  return std::min(demand.circuits_wanted(fabric_.link, bars_.of(pair)), int{kMaxDemandAwareSpines} + 1);
+}
+
+void Board::change_demand(Time now, Place place, Demand demand, LaneSet lanes) {
   const TorPair pair = place.pair;
   PairState state = counted(place, lanes);
-  const int wanted = demand_.wanted(rate);
-  const int wanted_before = demand_.wanted(std::exchange(state.rate, rate));
+  const bool falls = demand.mean() < std::exchange(state.demand, demand).mean();
+  const int wanted_before = std::exchange(state.wanted, wanted(pair, demand));
   // A need that finds its circuit in place calls for no guess, and counts as proven.
-  if (wanted > wanted_before) state.since = wanted > state.circuits ? now : now - 1h;
-  if (wanted < wanted_before) listener_->on_need_ended(pair.src, now - state.since);
+  if (state.wanted > wanted_before) state.since = state.wanted > state.circuits ? now : now - 1h;
+  if (state.wanted < wanted_before && falls) listener_->on_need_ended(pair.src, now - state.since);
   demand_.store(place, state);
-  demand_.add_wanted(pair, wanted - wanted_before);
   if (lanes != 0) {
     ports_.prefetch(receiver(pair.dst));
     const Price& price = receivers_to_price_.emplace_back(price_sender(pair, state, lanes));
@@ -85,13 +112,13 @@ void Board::price_receivers() {
   receivers_to_price_.clear();
 }
 
-void Board::set_stale(TorId tor, bool stale) {
-  if (this->stale(tor) == stale) return;
-  stale_[tor] = stale ? 1 : 0;
-  for (Lane lane = 0; lane < lanes(); ++lane) reprice(sender(tor), lane);
+void Board::set_freshness(Time now, TorId tor, Freshness freshness) {
+  if (std::exchange(freshness_[tor], freshness) == freshness) return;
+  if (gone(tor)) set_demand(now, std::array{RowView{tor, Rate(), fabric_.buffer}});
   for (const End end : {sender(tor), receiver(tor)}) {
-    floors_[end] = static_cast<std::int16_t>(stale ? kLocked : ports_.lowest_cost(end));
-    if (!stale) listener_->on_eased(end);
+    for (Lane lane = 0; lane < lanes(); ++lane) reprice(end, lane);
+    floors_[end] = static_cast<std::int16_t>(stale(tor) ? kLocked : ports_.lowest_cost(end));
+    if (!stale(tor)) listener_->on_eased(end);
   }
 }
 
@@ -163,8 +190,10 @@ HELIO_INNER_LOOP bool Board::connect_over_idle(Place place, Lane lane) {
   if (holds(tors_[src].demanded | (old_src == kNoTor ? 0 : tors_[old_src].demanded), lane)) return false;
   const LaneSet lanes = ports_.lanes_of(place.pair) | only(lane);
   rewire({lane, src, dst}, old_dst, old_src);
-  demand_.add_circuit(place);
-  apply(price_sender(place.pair, demand_.state(place), lanes));
+  PairState state = demand_.state(place);
+  ++state.circuits;
+  demand_.store(place, state);
+  apply(price_sender(place.pair, state, lanes));
   return true;
 }
 
@@ -227,9 +256,12 @@ void Board::recount(TorPair pair, LaneSet lanes) {
 // Returns the price that the receiver's ports are to get.
 inline Board::Price Board::price_sender(TorPair pair, const PairState& state, LaneSet lanes) {
   TorState& tor = tors_[pair.src];
-  tor.demanded = (tor.demanded & ~lanes) | (state.rate > Rate() ? lanes : 0);
-  const LaneSet open = stale(pair.src) ? 0 : working(pair, lanes) & ~tor.pinned & ~tor.ordered;
-  Price price{sender(pair.src), demand_.worth(state.rate, state.circuits), open, lanes & ~open};
+  tor.demanded = (tor.demanded & ~lanes) | (state.demand.rate > Rate() ? lanes : 0);
+  const bool unknown = freshness_[pair.src] == Freshness::kStale;
+  const LaneSet open = unknown ? 0 : working(pair, lanes) & ~tor.pinned & ~tor.ordered;
+  const Worth worth =
+      gone(pair.src) || gone(pair.dst) ? kLeastPrice : demand_.worth(state.demand, state.circuits);
+  Price price{sender(pair.src), worth, open, lanes & ~open};
   apply(price);
   price.end = receiver(pair.dst);
   return price;

@@ -4,7 +4,9 @@
 #include <span>
 #include <vector>
 
+#include "planner/bars.h"
 #include "planner/demand_book.h"
+#include "planner/effort.h"
 #include "planner/port_table.h"
 #include "planner/stage_log.h"
 
@@ -26,6 +28,9 @@ class BoardListener {
   virtual void on_use_changed(Time /*now*/, TorPair /*pair*/, LaneSet /*lanes*/, bool /*idle*/) {}
 };
 
+// How long ago a ToR last reported. One that is gone has been stale for a lease, and is taken to be dead.
+enum class Freshness : std::uint8_t { kFresh, kStale, kGone };
+
 // Both ports of a circuit cost what its pair would lose with one circuit fewer, or kLocked.
 class Board {
  public:
@@ -37,6 +42,7 @@ class Board {
   [[nodiscard]] const Fabric& fabric() const { return fabric_; }
   [[nodiscard]] Lane lanes() const { return static_cast<Lane>(fabric_.demand_aware.spines); }
   [[nodiscard]] const DemandBook& demand() const { return demand_; }
+  [[nodiscard]] const Bars& bars() const { return bars_; }
   [[nodiscard]] const StageLog& log() const { return log_; }
   [[nodiscard]] const PortTable& ports() const { return ports_; }
   [[nodiscard]] PortTable& ports_for_trial() { return ports_; }
@@ -46,7 +52,8 @@ class Board {
   [[nodiscard]] Worth floor(TorPair pair) const {
     return floor(sender(pair.src)) + floor(receiver(pair.dst));
   }
-  [[nodiscard]] bool stale(TorId tor) const { return stale_[tor] != 0; }
+  [[nodiscard]] bool stale(TorId tor) const { return freshness_[tor] != Freshness::kFresh; }
+  [[nodiscard]] bool gone(TorId tor) const { return freshness_[tor] == Freshness::kGone; }
   [[nodiscard]] bool usable(Lane lane) const { return !holds(unusable_, lane); }
   [[nodiscard]] Lane usable_lanes() const { return usable_lanes_; }
   [[nodiscard]] bool lit(Wire wire) const { return holds(log_.lit(wire.src), wire.lane); }
@@ -104,7 +111,11 @@ class Board {
   // Returns how many pairs have changed.
   std::int64_t set_demand(Time now, std::span<const RowView> rows);
   void park(Need need) { demand_.park(need); }
-  void set_stale(TorId tor, bool stale);
+  // Brings the bars up to date, and what pairs want with them, a little at a time. Until the first call every
+  // bar is at the threshold. Returns false if there was nothing to do yet.
+  bool review_bars(Effort& effort);
+  // A ToR that goes loses its demand.
+  void set_freshness(Time now, TorId tor, Freshness freshness);
   void set_usable(Lane lane, bool usable);
   void set_stuck(TorId dst, Lane lane, bool stuck);
   // Both lock a circuit of the draft: a pinned one for good, and one that an operator ordered until it is
@@ -142,7 +153,8 @@ class Board {
 
   [[nodiscard]] Rate load_of_demanded(Wire wire) const;
   [[nodiscard]] LaneSet working(TorPair pair, LaneSet lanes) const;
-  void change_rate(Time now, Place place, Rate rate, LaneSet lanes);
+  [[nodiscard]] int wanted(TorPair pair, Demand demand) const;
+  void change_demand(Time now, Place place, Demand demand, LaneSet lanes);
   void price_receivers();
   void rewire(Wire wire, TorId old_dst, TorId old_src);
   void vacate(End freed, Wire old);
@@ -161,10 +173,14 @@ class Board {
   BoardListener nobody_;
   BoardListener* listener_ = &nobody_;
   DemandBook demand_;
+  Bars bars_;
+  bool load_changed_ = false;  // Since the bars were last brought up to date.
+  Time bars_due_ = kLongAgo;
+  std::vector<TorId> to_review_;
   PortTable ports_;
   StageLog log_;
   IdVector<TorId, TorState> tors_;
-  IdVector<TorId, std::uint8_t> stale_;
+  IdVector<TorId, Freshness> freshness_;
   std::vector<Price> receivers_to_price_;
   IdVector<End, std::int16_t> floors_;
   LaneSet unusable_ = 0;

@@ -13,7 +13,6 @@ ChainSearch::ChainSearch(Board& board)
     : board_(board),
       ports_(board.ports_for_trial()),
       settings_(board.fabric().planner),
-      threshold_(board.demand().threshold()),
       budget_scale_(static_cast<int>((100 << kScaleBits) / (100 + settings_.gain_percent))) {}
 
 std::optional<Proposal> ChainSearch::place(Time now, TorPair pair, Worth budget) {
@@ -74,7 +73,8 @@ inline void ChainSearch::extend(TorPair pair, Worth spent, Reach reach) {
 
 HELIO_INNER_LOOP [[gnu::noinline]] void ChainSearch::try_shifts(End staying, End shifting, Worth spent,
                                                                 Reach reach) {
-  const LaneSet wanted = ports_.cheaper_than(shifting, kLocked) & ~ports_.cheaper_than(shifting, threshold_);
+  const LaneSet wanted = ports_.cheaper_than(shifting, kLocked) &
+                         ~ports_.cheaper_than(shifting, board_.demand().worth_of(board_.bars().at(shifting)));
   const LaneSet movable = reach.paid_shifts > 0 ? wanted : wanted & board_.log().drafted(shifting);
   if (movable == 0) return;
   // The shifted circuit will need some other port of its end, so it costs at least this.

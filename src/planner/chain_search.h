@@ -50,7 +50,6 @@ class ChainSearch {
   const Board& board_;
   PortTable& ports_;
   const PlannerSettings& settings_;
-  Worth threshold_;
   int budget_scale_;
 
   Time now_;

@@ -5,6 +5,7 @@ namespace heliostat::planning {
 DemandBook::DemandBook(const Fabric& fabric)
     : link_(fabric.link),
       threshold_(fabric.planner.threshold(fabric.link)),
+      direct_(PacketPaths(fabric).direct),
       worth_scale_(((std::int64_t{kFullLink} << kScaleBits) / link_.value) + 1),
       exact_(fabric.planner.plans_in_rounds()),
       parked_to_(fabric.tors),
@@ -19,7 +20,7 @@ void DemandBook::park(Need need) {
   Row& row = rows_[need.pair.src];
   if (holds(row.parked, place.slot) || unmet(state(place)) != need.worth) return;
   row.parked |= only(place.slot);
-  row.parked_worths[place.slot] = static_cast<std::int16_t>(need.worth);
+  row.slots[place.slot].parked_worth = static_cast<std::int16_t>(need.worth);
   std::vector<Waiter>& waiters = parked_to_[need.pair.dst];
   if (waiters.capacity() == 0) waiters.reserve(32);
   waiters.push_back({need.pair.src, static_cast<std::int16_t>(need.worth)});
@@ -37,8 +38,8 @@ void DemandBook::prefetch_waiters(End end) const {
     const Row& row = rows_[tor_of(end)];
     prefetch_line(row);
     prefetch_line(row.dsts.back());
-    prefetch_line(row.parked_worths);
-    prefetch_line(row.parked_worths.back());
+    for (std::size_t slot = 0; slot < row.slots.size(); slot += 64 / sizeof(Slot))
+      prefetch_line(row.slots[slot]);
   } else if (const std::vector<Waiter>& waiters = parked_to_[tor_of(end)]; !waiters.empty()) {
     prefetch_line(waiters.front());
     prefetch_line(waiters.back());

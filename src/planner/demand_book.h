@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "fabric/demand.h"
 #include "fabric/fabric.h"
+#include "planner/packet_paths.h"
 #include "planner/sixteen.h"
 #include "planner/stamped.h"
 #include "planner/wire.h"
@@ -16,7 +17,8 @@
 namespace heliostat::planning {
 
 struct PairState {
-  Rate rate;
+  Demand demand;
+  int wanted = 0;    // Circuits that would be over its bar.
   int circuits = 0;  // That work or will.
   int lit = 0;
   Time since;  // When it last came to want more circuits.
@@ -41,26 +43,26 @@ struct Place {
 
 // Holds the pairs that have demand, and keeps sums of them for each end. A pair keeps one slot of its
 // sender's row for life, and the lowest free slot is taken first, so a row of up to fifteen pairs is read in
-// four cache lines.
+// six cache lines.
 class DemandBook {
  public:
   explicit DemandBook(const Fabric& fabric);
 
   // The worth of a pair's `k`-th circuit, from 1.
-  [[nodiscard]] Worth worth(Rate rate, std::int64_t k) const { return worth_of(carried(rate, k)); }
-  [[nodiscard]] Rate carried(Rate rate, std::int64_t k) const {
-    return Rate(std::min(std::max<std::int64_t>(rate.value - (link_.value * (k - 1)), 0), link_.value));
+  [[nodiscard]] Worth worth(Demand demand, std::int64_t k) const {
+    return worth_of(demand.carried(link_, k));
   }
-  [[nodiscard]] int wanted(Rate rate) const {
-    return static_cast<int>(circuits_wanted(rate, link_, threshold_));
+  [[nodiscard]] Worth worth_of(Rate carried) const {
+    return static_cast<Worth>((carried.value * worth_scale_) >> kScaleBits);
   }
+  // The circuits that a pair wants however idle the fabric is.
+  [[nodiscard]] int surely_wanted(Demand demand) const { return demand.circuits_wanted(link_, threshold_); }
   // The worth of a pair's next circuit, or 0 if it wants none.
   [[nodiscard]] Worth unmet(const PairState& state) const {
-    const Rate next = carried(state.rate, state.circuits + 1);
-    return next >= threshold_ ? worth_of(next) : 0;
+    return state.circuits < state.wanted ? worth(state.demand, state.circuits + 1) : 0;
   }
   [[nodiscard]] Worth unmet(TorPair pair) const { return unmet(state(pair)); }
-  // The least that a wanted circuit is worth.
+  // The least that a surely wanted circuit is worth.
   [[nodiscard]] Worth threshold() const { return worth_of(threshold_); }
 
   [[nodiscard]] Place find(TorPair pair) const { return {pair, rows_[pair.src].slot_of(pair.dst)}; }
@@ -68,7 +70,8 @@ class DemandBook {
   [[nodiscard]] PairState state(Place place) const {
     const Row& row = rows_[place.pair.src];
     const Stamped<Counts> status = row.status[place.slot];
-    return {row.rates[place.slot], status.value().circuits, status.value().lit, status.time()};
+    const Slot& slot = row.slots[place.slot];
+    return {slot.demand(), slot.wanted, status.value().circuits, status.value().lit, status.time()};
   }
   [[nodiscard]] PairState state(TorPair pair) const { return state(find(pair)); }
   // Calls `visit(pair, state)` for each pair of a sender.
@@ -88,7 +91,15 @@ class DemandBook {
   // Traffic of named pairs beyond their lit circuits.
   [[nodiscard]] Rate unserved(End end) const { return sums_[end].unserved; }
   [[nodiscard]] Rate total_unserved() const { return total_unserved_; }
-  [[nodiscard]] Rate remainder(TorId tor) const { return rows_[tor].remainder; }
+  // The same beyond all their circuits, lit or not, and the part of that which their own rotor slots cannot
+  // take.
+  [[nodiscard]] Rate unplanned(End end) const { return sums_[end].unplanned; }
+  [[nodiscard]] Rate total_unplanned() const { return total_unplanned_; }
+  [[nodiscard]] Rate total_detoured() const { return total_detoured_; }
+  // At least what any circuit of this sender would carry that is not wanted.
+  [[nodiscard]] Rate heaviest_unwanted(TorId src) const { return sums_[sender(src)].heaviest_unwanted; }
+  [[nodiscard]] bool congested(TorId tor) const { return sums_[sender(tor)].congested; }
+  [[nodiscard]] Rate remainder(TorId tor) const { return sums_[sender(tor)].remainder; }
   [[nodiscard]] Rate total_remainder() const { return total_remainder_; }
   [[nodiscard]] Bytes free_buffer(TorId tor) const { return rows_[tor].free_buffer; }
 
@@ -96,7 +107,8 @@ class DemandBook {
   void prefetch_row(TorId src) const {
     const Row& row = rows_[src];
     prefetch_line(row);
-    prefetch_line(row.rates);
+    prefetch_line(row.slots);
+    prefetch_line(row.slots[64 / sizeof(Slot)]);
     prefetch_line(row.status);
     prefetch_line(row.status[64 / sizeof(row.status[0])]);
   }
@@ -106,17 +118,13 @@ class DemandBook {
   }
   void prefetch_waiters(End end) const;
 
-  // Takes a new row. For each pair whose rate has moved enough to matter, calls `revise(place, rate)`, which
-  // must store that rate.
+  // Takes a new row. For each pair whose demand has moved enough to matter, calls `revise(place, demand)`,
+  // which must store that demand.
   void set_row(const RowView& row, auto&& revise);
+  // The same for every pair of a sender, with the demand that it has.
+  void review(TorId src, auto&& revise);
   // Does nothing for a pair without demand.
   void store(Place place, const PairState& after);
-  // The same, for a pair that has gained a circuit which is still dark.
-  void add_circuit(Place place);
-  void add_wanted(TorPair pair, int circuits) {
-    sums_[sender(pair.src)].wanted += circuits;
-    sums_[receiver(pair.dst)].wanted += circuits;
-  }
 
  private:
   static constexpr int kScaleBits = 32;
@@ -126,6 +134,14 @@ class DemandBook {
   struct Counts {
     std::uint8_t circuits;
     std::uint8_t lit;
+  };
+  struct Slot {
+    [[nodiscard]] Demand demand() const { return {rate, share}; }
+
+    ShortRate rate;
+    std::uint8_t share = kAlways;
+    std::uint8_t wanted = 0;
+    std::int16_t parked_worth = 0;
   };
   // An odd number of cache lines, so that the first ones use all of a cache's sets.
   struct alignas(64) Row {
@@ -142,39 +158,44 @@ class DemandBook {
 
     SlotSet used = 0;
     SlotSet parked = 0;
-    Rate remainder;
     Bytes free_buffer;
     std::array<TorId, kMaxRowEntries> dsts;
-    std::array<ShortRate, kMaxRowEntries + 1> rates;
-    std::array<std::int16_t, kMaxRowEntries + 1> parked_worths{};
+    alignas(64) std::array<Slot, kMaxRowEntries + 1> slots;
     alignas(64) std::array<Stamped<Counts>, kMaxRowEntries + 1> status;
     std::array<char, 64> padding{};
   };
   static_assert(kMaxRowEntries == std::size_t{3} * Sixteen::kSize && sizeof(Row) / 64 % 2 == 1);
 
-  struct Sums {
+  struct alignas(32) Sums {
     Rate unserved;
-    std::int64_t wanted = 0;
+    Rate unplanned;
+    std::int32_t wanted = 0;
+    // Of senders only.
+    ShortRate remainder;
+    ShortRate heaviest_unwanted;
+    bool congested = false;
   };
 
-  [[nodiscard]] Worth worth_of(Rate carried) const {
-    return static_cast<Worth>((carried.value * worth_scale_) >> kScaleBits);
-  }
-  // Whether a new rate could change a decision. Backlog alone moves most rates a little in every report.
-  [[nodiscard]] bool matters(Rate known, Rate fresh) const {
-    const Rate step(std::abs(known.value - fresh.value));
-    return exact_ || step * kRateSteps > std::min(known, link_) || wanted(known) != wanted(fresh);
+  // Whether a new demand could change a decision.
+  [[nodiscard]] bool matters(Demand known, Demand fresh) const {
+    const Rate step(std::abs(known.rate.value - fresh.rate.value));
+    return exact_ || step * kRateSteps > std::min(known.rate, link_) ||
+           std::abs(known.share - fresh.share) * kRateSteps > known.share ||
+           surely_wanted(known) != surely_wanted(fresh);
   }
   void unpark(Place place);
 
   Rate link_;
   Rate threshold_;
+  Rate direct_;
   std::int64_t worth_scale_;
   bool exact_;  // Policies that plan in rounds have no margins, so every change of rate counts.
   IdVector<TorId, Row> rows_;
   IdVector<TorId, std::vector<Waiter>> parked_to_;
   IdVector<End, Sums> sums_;
   Rate total_unserved_;
+  Rate total_unplanned_;
+  Rate total_detoured_;
   Rate total_remainder_;
 };
 
@@ -191,7 +212,7 @@ void DemandBook::for_each_waiter(End end, auto&& visit) const {
   if (sends(end)) {
     const Row& row = rows_[tor];
     for_each_lane(row.parked,
-                  [&](unsigned slot) { visit(Need{{tor, row.dst(slot)}, row.parked_worths[slot]}); });
+                  [&](unsigned slot) { visit(Need{{tor, row.dst(slot)}, row.slots[slot].parked_worth}); });
   } else {
     for (const Waiter waiter : parked_to_[tor]) visit(Need{{waiter.peer, tor}, waiter.worth});
   }
@@ -200,7 +221,9 @@ void DemandBook::for_each_waiter(End end, auto&& visit) const {
 void DemandBook::set_row(const RowView& fresh, auto&& revise) {
   HELIO_CHECK(fresh.pairs.size() <= kMaxRowEntries);
   Row& row = rows_[fresh.src];
-  total_remainder_ += fresh.remainder - std::exchange(row.remainder, fresh.remainder);
+  Sums& sums = sums_[sender(fresh.src)];
+  total_remainder_ += fresh.remainder - std::exchange(sums.remainder, fresh.remainder);
+  sums.congested = fresh.congested;
   row.free_buffer = fresh.free_buffer;
 
   // Which pairs have changed is hard to predict, so they are picked out without a branch.
@@ -211,10 +234,10 @@ void DemandBook::set_row(const RowView& fresh, auto&& revise) {
     const unsigned slot = row.slot_of(fresh.pairs[at].dst);
     slots[at] = slot;
     kept |= only(slot);
-    changed |= LaneSet{row.rates[slot] != fresh.pairs[at].rate} << at;
+    changed |= LaneSet{row.slots[slot].demand() != fresh.pairs[at].demand()} << at;
   }
   for_each_lane(row.used & ~kept,
-                [&](unsigned slot) { revise(Place{{fresh.src, row.dst(slot)}, slot}, Rate()); });
+                [&](unsigned slot) { revise(Place{{fresh.src, row.dst(slot)}, slot}, Demand()); });
   for_each_lane(changed, [&](std::size_t at) {
     const PairDemand pair = fresh.pairs[at];
     unsigned slot = slots[at];
@@ -222,28 +245,43 @@ void DemandBook::set_row(const RowView& fresh, auto&& revise) {
       slot = first(~row.used & ~only(kNoSlot));
       row.used |= only(slot);
       row.dst(slot) = pair.dst;
-    } else if (!matters(row.rates[slot], pair.rate)) {
+    } else if (!matters(row.slots[slot].demand(), pair.demand())) {
       return;
     }
-    revise(Place{{fresh.src, pair.dst}, slot}, Rate(pair.rate));
+    revise(Place{{fresh.src, pair.dst}, slot}, pair.demand());
   });
+}
+
+void DemandBook::review(TorId src, auto&& revise) {
+  const Row& row = rows_[src];
+  sums_[sender(src)].heaviest_unwanted = Rate();
+  for_each_lane(row.used,
+                [&](unsigned slot) { revise(Place{{src, row.dst(slot)}, slot}, row.slots[slot].demand()); });
 }
 
 inline void DemandBook::store(Place place, const PairState& after) {
   if (!place.has_demand()) return;
   const PairState before = state(place);
-  const auto beyond_lit = [&](const PairState& state) {
-    return Rate(std::max<std::int64_t>(state.rate.value - (link_.value * state.lit), 0));
-  };
-  const Rate more_unserved = beyond_lit(after) - beyond_lit(before);
+  const Rate more_unserved = after.demand.beyond(link_, after.lit) - before.demand.beyond(link_, before.lit);
+  const Rate unplanned_before = before.demand.beyond(link_, before.circuits);
+  const Rate unplanned = after.demand.beyond(link_, after.circuits);
   total_unserved_ += more_unserved;
-  sums_[sender(place.pair.src)].unserved += more_unserved;
-  sums_[receiver(place.pair.dst)].unserved += more_unserved;
+  total_unplanned_ += unplanned - unplanned_before;
+  total_detoured_ += std::max(unplanned, direct_) - std::max(unplanned_before, direct_);
+  for (const End end : {sender(place.pair.src), receiver(place.pair.dst)}) {
+    sums_[end].unserved += more_unserved;
+    sums_[end].unplanned += unplanned - unplanned_before;
+    sums_[end].wanted += after.wanted - before.wanted;
+  }
+  ShortRate& heaviest = sums_[sender(place.pair.src)].heaviest_unwanted;
+  heaviest = std::max<Rate>(heaviest, after.demand.carried(link_, after.wanted + 1));
 
   Row& row = rows_[place.pair.src];
-  if (holds(row.parked, place.slot) && unmet(after) != row.parked_worths[place.slot]) unpark(place);
-  row.rates[place.slot] = after.rate;
-  if (after.rate == Rate()) {
+  Slot& slot = row.slots[place.slot];
+  if (holds(row.parked, place.slot) && unmet(after) != slot.parked_worth) unpark(place);
+  slot = {after.demand.rate, static_cast<std::uint8_t>(after.demand.share),
+          static_cast<std::uint8_t>(after.wanted), slot.parked_worth};
+  if (after.demand.rate == Rate()) {
     row.status[place.slot] = {};
     row.dst(place.slot) = kNoTor;
     row.used &= ~only(place.slot);
@@ -251,14 +289,6 @@ inline void DemandBook::store(Place place, const PairState& after) {
     row.status[place.slot] = {
         {static_cast<std::uint8_t>(after.circuits), static_cast<std::uint8_t>(after.lit)}, after.since};
   }
-}
-
-inline void DemandBook::add_circuit(Place place) {
-  Row& row = rows_[place.pair.src];
-  const Stamped<Counts> before = row.status[place.slot];
-  row.status[place.slot] = {{static_cast<std::uint8_t>(before.value().circuits + 1), before.value().lit},
-                            before.time()};
-  if (holds(row.parked, place.slot)) unpark(place);
 }
 
 }  // namespace heliostat::planning

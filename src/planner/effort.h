@@ -21,6 +21,7 @@ struct Effort {
 // What each step costs on a busy machine, where it is mostly cache misses.
 inline constexpr std::int64_t kWorkPerRow = 8;
 inline constexpr std::int64_t kWorkPerChangedPair = 4;
+inline constexpr std::int64_t kTorsPerWork = 4;  // In a pass over the bars.
 inline constexpr std::int64_t kWorkPerSkimmedRow = 6;
 inline constexpr std::int64_t kWorkPerRushedPair = 2;
 inline constexpr std::int64_t kWorkPerLit = 5;

@@ -7,6 +7,7 @@
 #include "planner/baselines/none.h"
 #include "planner/explain.h"
 #include "planner/rush.h"
+#include "planner/stale_tors.h"
 #include "planner/targets.h"
 
 namespace heliostat {
@@ -34,6 +35,7 @@ class StagedPlanner final : public Planner {
   StagedPlanner(const Fabric& fabric, const Wiring& wiring, Time now)
       : fabric_(fabric),
         board_(fabric, wiring, now),
+        stale_tors_(board_),
         staging_(board_),
         targets_(board_, staging_),
         strategy_(make_strategy(board_, staging_)),
@@ -47,7 +49,7 @@ class StagedPlanner final : public Planner {
   }
   void set_stale(TorId tor, bool stale) override {
     end_rush();
-    board_.set_stale(tor, stale);
+    stale_tors_.set(tor, stale);
   }
   void set_usable(SpineId spine, bool usable) override {
     end_rush();
@@ -121,6 +123,7 @@ class StagedPlanner final : public Planner {
   }
 
   void draft(Effort& effort, Stage& stage) {
+    stale_tors_.advance(effort);
     // Targets get half the work at most, so that a long rollout cannot starve the policy.
     const std::int64_t limit = std::exchange(effort.limit, (effort.work + effort.limit) / 2);
     targets_.advance(effort);
@@ -170,11 +173,19 @@ class StagedPlanner final : public Planner {
       if (board_.stale(tor))
         return fmt::format("ToR {} has stopped reporting, so nothing is built for it.", tor);
     }
+    for (Lane lane = 0; lane < board_.lanes(); ++lane) {
+      const TorId holder = board_.ports().peer(receiver(pair.dst), lane);
+      if (holder == kNoTor || !board_.stale(holder) || board_.gone(holder)) continue;
+      return fmt::format(
+          "{} ToR {} has stopped reporting, and keeps its receive port at ToR {} until its lease runs out.",
+          strategy_->why_waiting(now, pair), holder, pair.dst);
+    }
     return strategy_->why_waiting(now, pair);
   }
 
   const Fabric& fabric_;
   Board board_;
+  StaleTors stale_tors_;
   Staging staging_;
   Targets targets_;
   std::unique_ptr<Strategy> strategy_;

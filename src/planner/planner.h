@@ -30,7 +30,8 @@ class Planner {
 
   // A ToR has no demand, and is not stale, until its first row.
   virtual void set_demand(Time now, std::span<const RowView> rows) = 0;
-  // Nothing is built from or to a stale ToR, and the circuits that it sends on are not evicted.
+  // Nothing is built from or to a stale ToR, and the circuits that it sends on are not evicted. Once
+  // its lease has run out, its demand is forgotten, and all its circuits yield to any need.
   virtual void set_stale(TorId tor, bool stale) = 0;
   // The circuits of an unusable spine carry nothing, and no new one is put there.
   virtual void set_usable(SpineId spine, bool usable) = 0;

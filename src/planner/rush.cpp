@@ -36,7 +36,7 @@ bool Rush::may_begin_burst(std::span<const RowView> rows) const {
   std::int64_t wanted = 0;
   for (std::size_t sample = 0; sample < kRowsSampled; ++sample) {
     for (const PairDemand& pair : rows[sample * rows.size() / kRowsSampled].pairs)
-      wanted += board_.demand().wanted(pair.rate);
+      wanted += board_.demand().surely_wanted(pair.demand());
   }
   const std::int64_t ports = std::int64_t{kRowsSampled} * board_.usable_lanes();
   const std::int64_t most = board_.fabric().planner.burst_fill_percent;
@@ -108,7 +108,7 @@ inline void Rush::skim_row(const RowView& row) {
   for (const PairDemand& demand : row.pairs) {
     const TorPair pair{row.src, demand.dst};
     const LaneSet lanes = ports.lanes_of(pair);
-    const int wanted = board_.demand().wanted(demand.rate);
+    const int wanted = board_.demand().surely_wanted(demand.demand());
     named |= lanes;
     all_wanted += wanted;
     lacks[lacking] = {pair, wanted - count(lanes)};

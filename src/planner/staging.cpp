@@ -9,34 +9,17 @@ constexpr std::int64_t kRotorHops = 2;
 constexpr std::int64_t kCapacityPercent = 75;
 constexpr std::int64_t kBufferPercent = 25;
 
-// The mean length of a shortest path, in hundredths, if each hop reaches `degree` times as many ToRs.
-std::int64_t mean_hops_percent(std::int64_t tors, std::int64_t degree) {
-  std::int64_t total = 0;
-  std::int64_t left = tors - 1;
-  for (std::int64_t reached = std::max<std::int64_t>(degree, 1); left > 0; reached *= degree) {
-    total += left;
-    left -= std::max<std::int64_t>(reached, 1);
-  }
-  return 100 * total / (tors - 1);
-}
-
 }  // namespace
 
 Staging::Staging(const Board& board)
     : board_(board),
       settings_(board.fabric().planner),
+      paths_(board.fabric()),
+      fabric_cap_(static_cast<std::int64_t>(board.fabric().tors) * board.lanes() *
+                  settings_.dark_ports_percent / 100),
       awaited_(board.fabric().tors),
       first_holds_(board.fabric().tors * board.lanes()),
-      dark_ports_(2 * board.fabric().tors) {
-  const Fabric& fabric = board.fabric();
-  const auto tors = static_cast<std::int64_t>(fabric.tors);
-  const auto statics = static_cast<std::int64_t>(fabric.statics.spines);
-  fabric_cap_ = tors * board.lanes() * settings_.dark_ports_percent / 100;
-  // Traffic is sprayed over all static uplinks, and takes a shortest path from there.
-  static_hops_percent_ = 100 + mean_hops_percent(tors, statics);
-  static_capacity_ = fabric.link * statics;
-  rotor_capacity_ = fabric.rotor_link() * static_cast<std::int64_t>(fabric.rotors.spines);
-}
+      dark_ports_(2 * board.fabric().tors) {}
 
 bool Staging::admit(Time now, std::span<const Wire> move, Time since) {
   if (settings_.rollout != RolloutMode::kLoadAware && settings_.rollout != RolloutMode::kFixedWaves)
@@ -46,7 +29,12 @@ bool Staging::admit(Time now, std::span<const Wire> move, Time since) {
   if (settings_.rollout == RolloutMode::kFixedWaves) return join_wave(now, std::ssize(victims_));
 
   expire_holds(now);
-  if (!fits(now - since >= settings_.stage_deadline)) return false;
+  // The less a move takes dark, the sooner waiting costs more than going ahead.
+  Rate heaviest;
+  for (const Victim& victim : victims_) heaviest = std::max(heaviest, victim.load);
+  const Rate half_link = board_.fabric().link / 2;
+  const Duration deadline = settings_.stage_deadline * std::min(heaviest, half_link).value / half_link.value;
+  if (!fits(now - since >= deadline)) return false;
   // A disconnection is never reported lit, and a report can be lost with a switch, so holds also expire.
   const Port awaited{sender(move.back().src), move.back().lane};
   const Time expires = now + (move.back().dst == kNoTor ? 1 : 3) * board_.flight_time();
@@ -137,9 +125,9 @@ bool Staging::fits(bool overdue) const {
 // hop uses some ToR's uplink.
 Rate Staging::fabric_room() const {
   const auto tors = static_cast<std::int64_t>(board_.fabric().tors);
-  const Rate rotor_left = rotor_capacity_ * tors - board_.demand().total_remainder();
+  const Rate rotor_left = paths_.rotors * tors - board_.demand().total_remainder();
   const Rate spare = (rotor_left > Rate() ? rotor_left / kRotorHops : rotor_left) +
-                     static_capacity_ * tors * 100 / static_hops_percent_;
+                     paths_.statics * tors * 100 / paths_.static_hops_percent;
   return spare * kCapacityPercent / 100 - board_.demand().total_unserved();
 }
 
@@ -148,8 +136,8 @@ Rate Staging::fabric_room() const {
 Staging::Spare Staging::spare() const {
   const DemandBook& demand = board_.demand();
   const auto tors = static_cast<std::int64_t>(board_.fabric().tors);
-  const Rate relayed = demand.total_unserved() / tors * (static_hops_percent_ - 100) / 100;
-  return {rotor_capacity_ + static_capacity_ - relayed, demand.total_remainder() / tors};
+  const Rate relayed = demand.total_unserved() / tors * (paths_.static_hops_percent - 100) / 100;
+  return {paths_.rotors + paths_.statics - relayed, demand.total_remainder() / tors};
 }
 
 // What the uplinks cannot take must fit in the buffer.

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "planner/board.h"
+#include "planner/packet_paths.h"
 
 namespace heliostat::planning {
 
@@ -57,10 +58,8 @@ class Staging {
 
   const Board& board_;
   const PlannerSettings& settings_;
+  PacketPaths paths_;
   std::int64_t fabric_cap_;
-  std::int64_t static_hops_percent_;
-  Rate static_capacity_;  // Of one ToR.
-  Rate rotor_capacity_;
 
   Victims victims_;         // Of the move in hand.
   std::deque<Hold> holds_;  // Oldest first.

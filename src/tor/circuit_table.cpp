@@ -28,7 +28,7 @@ void CircuitTable::install(Time now, SpineId spine, const Confirmation& confirma
   const Circuit circuit{spine, confirmation.src, confirmation.dst};
   data_plane_.circuit_up(now, circuit, confirmation.epoch);
 
-  const Time needed_at = meter_.needed_at(circuit.src, circuit.dst);
+  const Time needed_at = meter_.gained_circuit(circuit.src, circuit.dst);
   *port = {circuit, confirmation.epoch, now, needed_at, confirmation.release_wait, confirmation.dark};
   events_.add(**port);
   if (needed_at == kNever) return;

@@ -1,27 +1,18 @@
 #include "tor/demand_meter.h"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 
 #include "base/search.h"
 
 namespace heliostat {
 namespace {
 
-// A full buffer adds a fifth of a link to demand: enough to rank pairs, too little to make a pair that is
-// only waiting for its circuit want one more.
-constexpr int kBacklogHorizonBuffers = 5;
-// A pair is named in a row from this fraction of the threshold up.
-constexpr int kNamedFraction = 4;
-
-// Keeps the heaviest pairs that a row can name, in the order that it needs.
-void trim(DemandRow& row) {
-  if (row.pairs.size() > kMaxRowEntries) {
-    std::ranges::stable_sort(row.pairs, std::greater{}, &PairDemand::rate);
-    for (const PairDemand& pair : row.pairs | std::views::drop(kMaxRowEntries)) row.remainder += pair.rate;
-    row.pairs.resize(kMaxRowEntries);
-    std::ranges::sort(row.pairs, {}, &PairDemand::dst);
-  }
-  row.remainder = std::min(row.remainder, kMaxDemand);
+// Rates within about 6% of each other get the same rank.
+std::uint64_t coarse(Rate rate) {
+  const auto value = static_cast<std::uint64_t>(rate.value);
+  const auto fine_bits = static_cast<unsigned>(std::bit_width(value >> 5));
+  return value >> fine_bits << fine_bits;
 }
 
 }  // namespace
@@ -29,9 +20,9 @@ void trim(DemandRow& row) {
 DemandMeter::DemandMeter(const Site& site, HostId host)
     : link_(site.fabric.link),
       threshold_(site.fabric.planner.threshold(link_)),
-      named_from_(threshold_ / kNamedFraction),
+      named_from_(site.fabric.planner.lowest_bar(link_)),
       memory_(std::clamp<Duration>(site.fabric.demand_aware.reconfiguration, 1ms, 20ms)),
-      backlog_horizon_(site.fabric.buffer * kBacklogHorizonBuffers / link_),
+      flight_(site.fabric.flight_time()),
       longest_gap_(2 * site.fabric.data_plane.frame_period + site.fabric.control.stale_after),
       first_(site.layout.first_tor(host)),
       sources_(site.layout.tors_of(host).size()),
@@ -55,20 +46,30 @@ bool DemandMeter::arrived(TorId src, Time start, Time end, std::span<const Arriv
     news |= measure(*pair++, run.bytes, start, end);
   }
   for (; pair != source.pairs.end(); ++pair) news |= measure(*pair, {}, start, end);
+  Rate light_change;
+  for (const Pair& each : source.pairs) {
+    if (each.wanted == 0 && each.dst != kAllTors)
+      light_change += Rate(std::abs((each.demand.mean() - each.reported).value));
+  }
+  news |= light_change >= link_;
   if (news) changed_.add(src);
   return news;
 }
 
 bool DemandMeter::measure(Pair& pair, Bytes bytes, Time start, Time end) const {
   if (bytes == Bytes() && pair.estimate.stopped()) return false;  // Its silence is counted for its next row.
-  const Rate before = pair.estimate.rate();
+  const Time seen_until = pair.estimate.seen_until();
+  if (start > seen_until) pair.duty.add(Rate(), seen_until, start, flight_);
+  pair.duty.add(bytes / std::max<Duration>(end - start, 1us), start, end, flight_);
   pair.estimate.add(bytes, start, end, memory_);
-  return pair.estimate.rate() != before && pair.dst != kAllTors && update_wanted(pair);
+  return update_demand(pair);
 }
 
-bool DemandMeter::update_wanted(Pair& pair) const {
-  const auto wanted = static_cast<std::int32_t>(
-      circuits_wanted(std::min(pair.estimate.rate(), kMaxDemand), link_, threshold_));
+bool DemandMeter::update_demand(Pair& pair) const {
+  const Demand demand =
+      pair.duty.demand(flight_).value_or(Demand{std::min(pair.estimate.rate(), kMaxDemand)});
+  if (std::exchange(pair.demand, demand) == demand || pair.dst == kAllTors) return false;
+  const int wanted = demand.circuits_wanted(link_, threshold_);
   if (wanted > pair.wanted) pair.needed_at = pair.estimate.seen_until();
   return std::exchange(pair.wanted, wanted) != wanted;
 }
@@ -80,16 +81,38 @@ Time DemandMeter::counted_until(Time now) {
 }
 
 void DemandMeter::forget_stopped(Source& source, Time counted) const {
+  const auto forgotten = [&](const Pair& pair) {
+    return pair.estimate.forgotten(memory_) && pair.duty.forgotten();
+  };
+  // A little short, as a run that has just begun may still be on its way.
+  const Time silent_until = counted - memory_ / 4;
   bool any_forgotten = false;
   for (Pair& pair : source.pairs) {
-    if (!pair.estimate.stopped() && counted - pair.estimate.seen_until() <= longest_gap_) continue;
-    // A little short, as a run that has just begun may still be on its way.
-    pair.estimate.add_silence(counted - memory_ / 4, memory_);
-    update_wanted(pair);
-    any_forgotten |= pair.estimate.forgotten(memory_);
+    const Time seen_until = pair.estimate.seen_until();
+    if (silent_until <= seen_until || (!pair.estimate.stopped() && counted - seen_until <= longest_gap_))
+      continue;
+    pair.duty.add(Rate(), seen_until, silent_until, flight_);
+    pair.estimate.add_silence(silent_until, memory_);
+    update_demand(pair);
+    any_forgotten |= forgotten(pair);
   }
-  if (any_forgotten)
-    std::erase_if(source.pairs, [&](const Pair& pair) { return pair.estimate.forgotten(memory_); });
+  if (any_forgotten) std::erase_if(source.pairs, forgotten);
+}
+
+// The planner takes a pair that is left out to be idle, so those with circuits come first, and one that was
+// named yields only to a clearly heavier one. Equals are ranked differently at each ToR, or some receivers
+// would be named by nobody.
+void DemandMeter::name_heaviest(TorId src, Source& source) const {
+  std::vector<std::pair<std::tuple<bool, std::uint64_t, std::uint64_t>, Pair*>> ranked;
+  for (Pair& pair : source.pairs) {
+    const Rate weight = pair.demand.mean() * (std::exchange(pair.named, false) ? 5 : 4);
+    if (pair.dst == kAllTors || pair.demand.mean() < named_from_) continue;
+    const std::uint64_t lot = boost::hash_value(std::pair(src.value, pair.dst.value));
+    ranked.push_back({{std::ranges::count(source.circuits, pair.dst) > 0, coarse(weight), lot}, &pair});
+  }
+  std::ranges::nth_element(ranked, ranked.begin() + kMaxRowEntries, std::greater{},
+                           [](const auto& entry) { return entry.first; });
+  for (const auto& [rank, pair] : ranked | std::views::take(kMaxRowEntries)) pair->named = true;
 }
 
 DemandRow DemandMeter::row(Time now, TorId src, const DataPlane& queues) {
@@ -102,17 +125,26 @@ DemandRow DemandMeter::row(Time now, TorId src, const DataPlane& queues) {
   }
 
   DemandRow row{src, std::min(source.light_rate, kMaxDemand), std::max(queues.free_buffer(src), Bytes())};
-  row.pairs.reserve(source.pairs.size());
-  for (const Pair& pair : source.pairs) {
-    const TorId dst = pair.dst;
-    const Rate rate = std::min(pair.estimate.rate(), kMaxDemand);
-    if (dst == kAllTors || rate < named_from_) {
-      row.remainder += rate;
+  const auto heavy = [&](const Pair& pair) {
+    return pair.dst != kAllTors && pair.demand.mean() >= named_from_;
+  };
+  const bool crowded = source.pairs.size() > kMaxRowEntries &&
+                       std::cmp_greater(std::ranges::count_if(source.pairs, heavy), kMaxRowEntries);
+  if (crowded) name_heaviest(src, source);
+  bool backlog = false;
+  for (Pair& pair : source.pairs) {
+    if (!crowded) pair.named = heavy(pair);
+    pair.reported = pair.demand.mean();
+    if (pair.named) {
+      row.pairs.push_back({pair.dst, pair.demand.rate, static_cast<std::uint8_t>(pair.demand.share)});
     } else {
-      row.pairs.push_back({dst, std::min(rate + queues.backlog(src, dst) / backlog_horizon_, kMaxDemand)});
+      row.remainder = std::min(row.remainder + pair.reported, kMaxDemand);
     }
+    backlog = backlog || queues.backlog(src, pair.dst) > Bytes();
   }
-  trim(row);
+  source.backlog_since = backlog ? std::min(source.backlog_since, now) : kNever;
+  // A pair that only waits for its circuit has cleared its queue by then.
+  row.congested = source.backlog_since <= now - 2 * flight_;
   return row;
 }
 
@@ -123,12 +155,15 @@ DemandMeter::Pair* DemandMeter::find(TorId src, TorId dst) {
   return pair != pairs.end() && pair->dst == dst ? &*pair : nullptr;
 }
 
-Time DemandMeter::needed_at(TorId src, TorId dst) {
+Time DemandMeter::gained_circuit(TorId src, TorId dst) {
+  sources_[index(src)].circuits.push_back(dst);
   const Pair* pair = find(src, dst);
   return pair != nullptr && pair->wanted > 0 ? pair->needed_at : kNever;
 }
 
 void DemandMeter::lost_circuit(TorId src, TorId dst) {
+  auto& circuits = sources_[index(src)].circuits;
+  circuits.erase(std::ranges::find(circuits, dst));
   if (Pair* pair = find(src, dst)) pair->needed_at = kNever;
 }
 

@@ -16,7 +16,7 @@ Duration patience(const ControlSettings& control) {
 
 // What the parts of a Reports encode to.
 constexpr std::size_t kHeadBytes = 37;
-std::size_t encoded_bytes(const RowView& row) { return 18 + (6 * row.pairs.size()); }
+std::size_t encoded_bytes(const RowView& row) { return 19 + (7 * row.pairs.size()); }
 
 }  // namespace
 

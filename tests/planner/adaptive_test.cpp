@@ -33,12 +33,13 @@ TEST(Adaptive, GivesOneCircuitPerLinkOfDemandRoundedAtTheThreshold) {
   rig.demand(0, 2, gbps(50));
   rig.demand(0, 3, gbps(249));
   rig.demand(0, 4, gbps(250));
-  rig.demand(5, 6, kMaxDemand);
   rig.run(1ms);
   EXPECT_EQ(rig.circuits(0, 1), 0);
   EXPECT_EQ(rig.circuits(0, 2), 1);
   EXPECT_EQ(rig.circuits(0, 3), 2);
   EXPECT_EQ(rig.circuits(0, 4), 3);
+  rig.demand(5, 6, kMaxDemand);
+  rig.run(1ms);
   EXPECT_EQ(rig.circuits(5, 6), 16);
 }
 
@@ -239,6 +240,42 @@ TEST(Adaptive, BuildsNothingForAStaleTorAndKeepsWhatItSendsOn) {
   rig.planner().set_stale(TorId(5), false);
   rig.run(100us);
   EXPECT_TRUE(rig.has({0, 2, 1}) && rig.has({0, 4, 5}) && rig.has({0, 5, 6}));
+}
+
+TEST(Adaptive, GivesAwayThePortsOfADeadTorOnceItsLeaseHasRunOut) {
+  Rig rig(fabric_of(8, 1), {{0, 0, 1}, {0, 4, 0}});
+  rig.demand(0, 1, kBusy);
+  rig.demand(4, 0, kBusy);
+  rig.planner().set_stale(TorId(0), true);
+  rig.demand(2, 1, kBusy);
+  rig.demand(4, 5, kBusy);
+  rig.run(950ms);
+  EXPECT_EQ(rig.changes(), 0);
+  EXPECT_THAT(rig.explain(2, 1), HasSubstr("ToR 0 has stopped reporting, and keeps its receive port"));
+  rig.run(45ms);
+  EXPECT_TRUE(rig.has({0, 2, 1}) && rig.has({0, 4, 5}));
+}
+
+TEST(Adaptive, KeepsTheCircuitsOfASilentTorThatNobodyNeeds) {
+  Rig rig(fabric_of(2048, 2), {{0, 0, 1}});
+  rig.demand(0, 1, kBusy);
+  rig.planner().set_stale(TorId(0), true);
+  run_among_moves(rig, 1100);
+  rig.demand(2, 1, kBusy);
+  rig.run(5ms);
+  EXPECT_TRUE(rig.has({0, 0, 1}) && rig.has({1, 2, 1}));
+  EXPECT_THAT(rig.explain(0, 1), HasSubstr("dead ToR"));
+}
+
+TEST(Adaptive, TimesALeaseAfreshForATorThatCameBack) {
+  Rig rig(fabric_of(8, 1), {{0, 0, 1}});
+  rig.demand(0, 1, kBusy);
+  rig.demand(2, 1, kBusy);
+  for (const bool stale : {true, false, true}) {
+    rig.planner().set_stale(TorId(0), stale);
+    rig.run(stale ? 900ms : 1ms);
+  }
+  EXPECT_EQ(rig.changes(), 0);
 }
 
 TEST(Adaptive, ReplacesTheCircuitsOfAnUnusableSpine) {

@@ -136,7 +136,7 @@ TEST_P(RushSeeded, OverlappingBurstsAndFaultsEndWithEveryPairServed) {
     for (const DemandRow& row : rig.rows()) {
       for (const PairDemand& pair : row.pairs) {
         ASSERT_GE(rig.circuits(row.src.value, pair.dst.value),
-                  circuits_wanted(pair.rate, gbps(100), gbps(50)))
+                  pair.demand().circuits_wanted(gbps(100), gbps(50)))
             << "round " << round << ": " << rig.explain(row.src.value, pair.dst.value);
       }
     }

@@ -1,6 +1,8 @@
 // The [planner] section of a fabric file.
 #pragma once
 
+#include <algorithm>
+
 #include "base/enum_names.h"
 #include "base/units.h"
 
@@ -41,7 +43,7 @@ struct PlannerSettings {
   static void keys(auto& self, auto& key) {
     key("policy", self.policy, "How circuits are chosen");
     key("threshold_percent", self.threshold_percent, 1, 100,
-        "Share of a link that a circuit must fill to be wanted");
+        "Share of a link that earns a circuit on an idle fabric; less does as the other spines fill");
     key("gain_percent", self.gain_percent, 0, 1000, "How much more a move must carry than what it costs");
     key("chain_length", self.chain_length, 0, 8, "Most circuits that are shifted to make room for one");
     key("chain_charge_percent", self.chain_charge_percent, 1, 100,
@@ -71,6 +73,8 @@ struct PlannerSettings {
   }
 
   [[nodiscard]] Rate threshold(Rate link) const { return link * threshold_percent / 100; }
+  // No less than this ever earns a circuit, so reports leave smaller pairs out.
+  [[nodiscard]] Rate lowest_bar(Rate link) const { return std::min(link / 64, threshold(link)); }
   [[nodiscard]] bool by_whole_spines() const {
     return rollout == RolloutMode::kAllAtOnce || rollout == RolloutMode::kSpineBySpine;
   }

@@ -1,0 +1,50 @@
+#include "tor/duty_cycle.h"
+
+#include <utility>
+
+namespace heliostat {
+namespace {
+
+constexpr int kPausedBelow = 4;          // A pair has paused once its rate has fallen by this factor.
+constexpr int kLongestPauseFlights = 8;  // After that it counts as a new pair.
+constexpr int kOverdueFactor = 3;        // A phase so much longer than usual has broken the pattern.
+
+Duration blend(Duration usual, Duration latest) { return usual == 0s ? latest : (3 * usual + latest) / 4; }
+
+}  // namespace
+
+void DutyCycle::add(Rate sample, Time start, Time end, Duration flight) {
+  const bool sending = sample * kPausedBelow > level_;
+  if (sending != sending_ && !forgotten()) {
+    Duration& usual = sending ? usual_pause_ : usual_burst_;
+    usual = blend(usual, phase_);
+  }
+  if (std::exchange(sending_, sending) != sending) phase_ = 0s;
+  const Duration span = std::max<Duration>(end - start, 1ns);
+  phase_ += span;
+  sample_ = sample;
+  if (sending) {
+    level_known_for_ = std::max(std::min(level_known_for_ + span, flight), span);
+    if (sample != level_)
+      level_ += Rate(mul_div((sample - level_).value, span.count(), level_known_for_.count()));
+  } else if (phase_ > kLongestPauseFlights * flight) {
+    *this = {};
+  }
+}
+
+std::optional<Demand> DutyCycle::demand(Duration flight) const {
+  if (usual_pause_ == 0s) return std::nullopt;
+  const Duration there_and_back = 2 * flight;
+  const bool followed = usual_burst_ > there_and_back;
+  const Duration usual = sending_ ? usual_burst_ : usual_pause_;
+  if (phase_ > std::max(kOverdueFactor * usual, flight / 2)) return std::nullopt;
+  if (sending_ && (followed || phase_ > there_and_back)) return std::nullopt;
+
+  std::int64_t share = kAlways * usual_burst_ / (usual_burst_ + usual_pause_);
+  if (followed && usual_pause_ > there_and_back) share = share * there_and_back / usual_pause_;
+  const Demand expected{std::min(level_, kMaxDemand), static_cast<int>(std::max<std::int64_t>(share, 1))};
+  if (!sending_ && sample_ > expected.mean()) return std::nullopt;
+  return expected;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "fabric/demand.h"
+
+namespace heliostat {
+
+// Follows a pair that stops and starts again. Moving a circuit to such a pair and back costs two flight
+// times, so phases shorter than that are not worth following: the pair asks for its rate, for a share of the
+// time, whether it is sending or not. A pair with longer phases asks in full while it sends, and in a pause
+// for what it would lose if its circuits were taken.
+class DutyCycle {
+ public:
+  // `sample` is the pair's rate from `start` to `end`. Samples leave no gaps.
+  void add(Rate sample, Time start, Time end, Duration flight);
+
+  // Empty if the rate of the moment is the better guide.
+  [[nodiscard]] std::optional<Demand> demand(Duration flight) const;
+  // Whether a new one would behave the same.
+  [[nodiscard]] bool forgotten() const { return level_ == Rate(); }
+
+ private:
+  Rate level_;  // The mean while it sends.
+  Rate sample_;
+  Duration level_known_for_{};
+  bool sending_ = false;
+  Duration phase_{};  // So far.
+  // Moving averages. There is no pause until the pair has come back from one.
+  Duration usual_burst_{};
+  Duration usual_pause_{};
+};
+
+}  // namespace heliostat
