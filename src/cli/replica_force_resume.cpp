@@ -1,5 +1,5 @@
 #include "cli/operator_command.h"
-#include "cli/spare_upkeep.h"
+#include "live/cluster/spare_marks.h"
 
 namespace heliostat {
 namespace {
@@ -31,9 +31,7 @@ class ReplicaForceResume final : public OperatorCommand {
     }
     HELIO_TRY(present(
         outcome, "The remaining replicas may now elect a leader; `heliostat status` shows when they have."));
-    ReplicaSet gone;
-    for (const ReplicaId replica : request.gone) gone.add(replica);
-    mark_gone_spare(cluster, gone);
+    for (const ReplicaId replica : request.gone) note_spare(cluster, replica, true);
     return {};
   }
 

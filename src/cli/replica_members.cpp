@@ -1,6 +1,6 @@
 // `replica add` and `replica remove`.
 #include "cli/operator_command.h"
-#include "cli/spare_upkeep.h"
+#include "live/cluster/spare_marks.h"
 
 namespace heliostat {
 namespace {
@@ -20,27 +20,13 @@ class ReplicaMembers final : public OperatorCommand {
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const ReplicaId replica = HELIO_TRY(replica_id(cluster, id_));
-    return kAdd ? add(cluster, replica) : remove(cluster, replica);
-  }
-
- private:
-  Result<> add(const Cluster& cluster, ReplicaId replica) const {
-    const std::optional<bool> was_spare = clear_spare(cluster, replica);
-    const OperatorReply reply = HELIO_TRY(call_controller(cluster, ChangeMembers{replica, true}, call_));
-    const bool refused = reply.outcome == Outcome::kRefused || reply.outcome == Outcome::kInvalid;
-    if (refused && was_spare.value_or(false)) restore_spare(cluster, replica);
-    // Another command may have marked it meanwhile.
-    if (reply.outcome == Outcome::kDone && was_spare.has_value()) clear_spare(cluster, replica);
-    return present(reply, fmt::format("Controller {} is a voting replica.", id_));
-  }
-
-  Result<> remove(const Cluster& cluster, ReplicaId replica) const {
-    HELIO_TRY(change(cluster, ChangeMembers{replica, false},
-                     fmt::format("Controller {} is no longer a replica.", id_)));
-    mark_gone_spare(cluster, ReplicaSet::of(replica));
+    HELIO_TRY(change(cluster, ChangeMembers{replica, kAdd},
+                     fmt::format("Controller {} is {} replica.", id_, kAdd ? "a voting" : "no longer a")));
+    note_spare(cluster, replica, !kAdd);
     return {};
   }
 
+ private:
   std::int64_t id_ = 0;
 };
 

@@ -18,12 +18,12 @@ void Ballot::forget_before(Time time) {
 }
 
 template <class Test>
-ReplicaSet Ballot::anyone_where(Test test) const {
+ReplicaSet Ballot::voters_where(Test test) const {
   ReplicaSet set;
   for (const auto& [id, vote] : votes_) {
     if (test(vote)) set.add(id);
   }
-  return set;
+  return set & members_.electorate();
 }
 
 ReplicaSet Ballot::granted() const { return voters_where(is_granted); }
@@ -54,33 +54,7 @@ bool Ballot::won_by_majority() const {
 bool Ballot::won_unanimously() const {
   const Waiver leave = waiver();
   const ReplicaSet missing = members_.electorate() - granted() - leave.gone;
-  if (!blocking_outsiders().empty()) return false;
-  return missing.empty() && !granted().empty() && (leave.given || !too_damaged());
-}
-
-// One voter with a current cluster file is enough.
-ReplicaSet Ballot::outsiders() const {
-  ReplicaSet in_service = known_outsiders_;
-  for (const auto& [id, vote] : votes_) {
-    if (members_.electorate().has(id)) in_service = in_service | vote.in_service;
-  }
-  return in_service - members_.electorate();
-}
-
-// If this membership has ended, at least half of its voters stored that, and have lost it since. For them to
-// be a minority, more replicas than that must be sound, and each objects. The first to have been added may
-// not know enough to, but only if growth took the loss of every voter here. spec/members.pml checks the sum.
-std::size_t most_holdouts(std::size_t voters) { return std::min((voters + 1) / 2, voters - 1); }
-
-ReplicaSet Ballot::blocking_outsiders() const {
-  const ReplicaSet holdouts = outsiders() - anyone_where(is_granted);
-  return holdouts.size() > most_holdouts(members_.electorate().size()) ? holdouts - waiver().gone
-                                                                       : ReplicaSet();
-}
-
-ReplicaSet Ballot::audience() const {
-  return members_.electorate() |
-         (outsiders().size() > most_holdouts(members_.electorate().size()) ? outsiders() : ReplicaSet());
+  return missing.empty() && !granted().empty() && (leave.given || (objection_.empty() && !too_damaged()));
 }
 
 Incarnations Ballot::backers() const {
@@ -95,49 +69,19 @@ Membership Ballot::members_after() const {
   Membership after = members_;
   after.learners = after.learners - gone;
   if ((members_.electorate() & gone).empty()) return after;
-  after.voters = (members_.voters & granted()).empty() ? granted() : members_.voters & granted();
+  after = after.with_voters((members_.voters & granted()).empty() ? granted() : members_.voters & granted());
   after.former = {};
   return after.settled(gone);
 }
 
-std::string Ballot::explain_outsiders(ReplicaSet blocking) const {
-  const ReplicaSet silent = blocking - anyone_where(is_any_vote);
-  const std::string doubt = fmt::format(
-      "the cluster file has more controllers in service than {}, so the members may have changed since this "
-      "log was written",
-      name_replicas(members_.electorate()));
-  if (silent.empty()) {
-    return fmt::format(
-        "{0}, and a newer log on {1} says so: ask there. If that log is one that a forced resume gave up, "
-        "set `spare = true` for its controller in the cluster file on every controller's machine",
-        doubt, name_replicas(blocking));
-  }
-  return fmt::format(
-      "{0}. Start or reconnect {1}. For any that was removed or never added, set `spare = true` in the "
-      "cluster file on every controller's machine instead. Failing both, force a resume (`{2}`), which may "
-      "lose committed schedules",
-      doubt, name_replicas(silent), force_command(silent));
-}
-
-// It replaces any earlier waiver, so it names those replicas again.
-std::string Ballot::force_command(ReplicaSet silent) const {
-  std::string command = "heliostat replica force-resume";
-  for (const ReplicaId id : (silent | waiver().gone).ids()) command += fmt::format(" {}", id);
-  return command;
-}
-
+// A forced resume replaces any earlier waiver, so the command names those replicas again.
 std::string Ballot::remedy_for_silent(ReplicaSet silent) const {
-  std::string remedy = fmt::format(
-      "Start or reconnect {}; if that can never be done, force a resume (`{}`), which may lose committed "
-      "schedules",
-      name_replicas(silent), force_command(silent));
-  ReplicaSet spare;
-  for (const auto& [id, vote] : votes_) spare = spare | (silent - vote.in_service);
-  if (spare.empty()) return remedy;
+  auto gone = (silent | waiver().gone).ids();
   return fmt::format(
-      "The cluster file has {} as spare, and no supervisor starts a spare: remove that `spare = true` on "
-      "every controller's machine. {}",
-      name_replicas(spare), remedy);
+      "Start or reconnect {}; if that can never be done, force a resume (`heliostat replica force-resume "
+      "{}`), "
+      "which may lose committed schedules",
+      name_replicas(silent), fmt::join(gone.begin(), gone.end(), " "));
 }
 
 std::string Ballot::explain() const {
@@ -157,8 +101,7 @@ std::string Ballot::explain() const {
         name_replicas(with(Standing::kDamaged)));
   }
   const bool by_majority = members_.has_majority(with(Standing::kTrusted));
-  if (!by_majority && (silent - waiver().gone).empty() && !blocking_outsiders().empty())
-    return explain_outsiders(blocking_outsiders());
+  if (silent.empty() && !by_majority && !objection_.empty() && !waiver().given) return objection_;
   if (silent.empty() || by_majority) return "an election is under way";
 
   const std::string remedy = remedy_for_silent(silent);

@@ -3,7 +3,7 @@
 #include <xxhash.h>
 
 #include "base/codec.h"
-#include "consensus/disk_format_v1.h"
+#include "consensus/disk_format_v2.h"
 
 namespace heliostat {
 namespace {
@@ -65,8 +65,8 @@ Result<std::vector<DiskFrame>> find_frames(std::string_view name, std::string_vi
   for (std::size_t offset = file.find(kMagic); offset != std::string_view::npos;) {
     std::size_t end = offset + kMagic.size();
     if (const std::optional<DiskFrameHeader> header = intact_header(file.substr(offset))) {
-      if (header->version == 0 || header->version > kDiskVersion) {
-        return bad_input("{}: the file has format version {}, and this program reads only versions 1 to {}",
+      if (header->version < 2 || header->version > kDiskVersion) {
+        return bad_input("{}: the file has format version {}, and this program reads only versions 2 to {}",
                          name, header->version, kDiskVersion);
       }
       const std::string_view body = file.substr(offset + sizeof(DiskFrameHeader), header->body_bytes);
@@ -79,10 +79,10 @@ Result<std::vector<DiskFrame>> find_frames(std::string_view name, std::string_vi
 }
 
 std::optional<LogRecord> read_log_record(const DiskFrame& frame) {
-  return frame.version == 1 ? read_v1_log_record(frame.body) : read_record<LogRecord>(frame);
+  return frame.version == 2 ? read_v2_log_record(frame.body) : read_record<LogRecord>(frame);
 }
 std::optional<SnapshotRecord> read_snapshot_record(const DiskFrame& frame) {
-  return frame.version == 1 ? read_v1_snapshot_record(frame.body) : read_record<SnapshotRecord>(frame);
+  return frame.version == 2 ? read_v2_snapshot_record(frame.body) : read_record<SnapshotRecord>(frame);
 }
 
 }  // namespace heliostat

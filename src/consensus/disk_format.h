@@ -12,7 +12,7 @@
 
 namespace heliostat {
 
-inline constexpr std::uint32_t kDiskVersion = 2;  // Version 1 is still read.
+inline constexpr std::uint32_t kDiskVersion = 3;  // Version 2 is still read.
 inline constexpr std::array<const char*, 2> kLogFiles = {"log-0", "log-1"};
 inline constexpr const char* kSnapshotFile = "snapshot";
 

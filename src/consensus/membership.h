@@ -42,6 +42,9 @@ struct ReplicaSet {
 // A replica with an old disk believes in an earlier membership, and can be elected by all of its voters. So
 // enough of those must have stored something newer that one is left to refuse, whichever disks are lost.
 struct Membership {
+  // Fewer voters than this are taken for a passing state, as between a removal and its replacement.
+  static constexpr std::size_t kFewestLasting = 3;
+
   ReplicaSet voters;
   ReplicaSet learners;  // Are sent the log, and become voters once they have caught up.
   // The voters before a change, which decide jointly with the new until an entry says that it has committed.
@@ -49,6 +52,8 @@ struct Membership {
   // Voters of earlier memberships that are not known to have stored their end. They are sent the log.
   ReplicaSet unaware;
   std::uint8_t unaware_among = 0;  // The fewest voters of those memberships; 0 if nobody is unaware.
+  // The fewest voters that may ever have won a unanimous election. It never rises. 0 until a leader sets it.
+  std::uint8_t fewest = 0;
 
   [[nodiscard]] ReplicaSet electorate() const { return voters | former; }
   // These are known to have been the voters, even if this entry never commits.
@@ -60,13 +65,26 @@ struct Membership {
            (former.empty() || (set & former).size() >= former.majority());
   }
 
+  // One more, and all the voters of an earlier membership could be a minority, with nobody left to refuse.
+  [[nodiscard]] std::size_t most_voters() const { return 2 * std::size_t{fewest}; }
+  [[nodiscard]] Membership with_voters(ReplicaSet set) const {
+    Membership next = *this;
+    next.voters = set;
+    next.learners = learners - set;
+    if (set.size() >= kFewestLasting && set.size() < fewest)
+      next.fewest = static_cast<std::uint8_t>(set.size());
+    return next;
+  }
+
   // More than half of each earlier membership stored its end. A minority of the voters must stay below that.
   [[nodiscard]] bool may_grow() const { return unaware.empty() || voters.size() / 2 <= unaware_among / 2; }
   // What follows this membership once it has committed, and is on the disks of `stored`.
   [[nodiscard]] Membership settled(ReplicaSet stored) const {
-    Membership next{.voters = voters, .learners = learners, .unaware = (unaware | former) - stored};
+    stored = stored - (former - voters);  // One that is being removed still votes under this entry.
+    Membership next{
+        .voters = voters, .learners = learners, .unaware = (unaware | former) - stored, .fewest = fewest};
     std::size_t among = (unaware - stored).empty() ? kMaxReplicas : unaware_among;
-    if (!(former - stored).empty()) among = std::min(among, former.size());
+    if (!(former - stored).empty()) among = std::min(among, (former & voters).size());
     if (!next.unaware.empty()) next.unaware_among = static_cast<std::uint8_t>(among);
     return next;
   }

@@ -62,8 +62,6 @@ constexpr auto enum_names(Standing) {
 struct VoteRequest {
   bool trial = false;  // A pre-vote: asks about the term after the sender's, and changes nothing.
   LogPosition last;
-  // The sender's electorate, if the receiver is outside it. That one casts no vote, but says if it objects.
-  std::optional<ReplicaSet> outside_of;
 };
 
 enum class Verdict : std::uint8_t { kGranted, kHasLeader, kLogBehind, kTermTaken };
@@ -111,7 +109,6 @@ struct RaftMessage {
   Incarnation receiver;  // The last one heard from, or 0. Replies count only with the one they name.
   Standing standing = Standing::kRestarted;
   Body body;
-  ReplicaSet in_service;  // The controllers that the sender's cluster file does not call spare.
 
   [[nodiscard]] bool well_formed() const { return term.value < kMostCount; }
 };

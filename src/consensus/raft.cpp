@@ -24,17 +24,18 @@ std::size_t log_file_bytes(const ConsensusSettings& settings) {
 }  // namespace
 
 Result<Raft> Raft::open(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation, Time now,
-                        const DiskImage& disk, ReplicaSet in_service) {
+                        const DiskImage& disk, std::size_t started) {
   Recovered recovered = HELIO_TRY(recover(disk, {.voters = ReplicaSet::first(settings.replicas)}));
-  return Raft(settings, self, incarnation, now, std::move(recovered), disk, in_service);
+  return Raft(settings, self, incarnation, now, std::move(recovered), disk, started);
 }
 
 Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation, Time now,
-           Recovered recovered, const DiskImage& disk, ReplicaSet in_service)
+           Recovered recovered, const DiskImage& disk, std::size_t started)
     : self_(self),
       incarnation_(incarnation),
       standing_(recovered.damage.empty() ? Standing::kRestarted : Standing::kDamaged),
-      in_service_(in_service),
+      founders_(settings.replicas),
+      started_(started),
       term_(recovered.term),
       vote_(Vote{self, incarnation}),  // Votes are not stored: the stored term counts as voted in.
       storage_(recovered, disk, log_file_bytes(settings)),
@@ -53,8 +54,7 @@ Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarn
 void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   if (failure_ || from == self_ || !IdLimits::allows(from)) return;
   pacer_.advance(now);
-  peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now(),
-                        message.in_service};
+  peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now()};
   if (message.term < term_ && message.receiver == incarnation_) pacer_.heard_from_earlier_term();
   observe_term(message.term);
   const bool for_this_boot_and_term = message.receiver == incarnation_ && message.term == term_;
@@ -139,7 +139,7 @@ RaftOutput Raft::take_output() {
 void Raft::flush_storage() { storage_.flush(term_, standing_ == Standing::kDamaged, log_, out_.disk); }
 
 void Raft::send(ReplicaId to, Incarnation receiver, RaftMessage::Body body) {
-  out_.messages.push_back({to, {term_, incarnation_, receiver, standing_, std::move(body), in_service_}});
+  out_.messages.push_back({to, {term_, incarnation_, receiver, standing_, std::move(body)}});
 }
 
 void Raft::fail(std::string why) {
@@ -157,7 +157,7 @@ std::optional<ReplicaId> Raft::leader() const {
 }
 
 Raft::Peer Raft::peer(ReplicaId id) const {
-  return id == self_ ? Peer{incarnation_, trusted(), pacer_.now(), in_service_} : peers_[id.value];
+  return id == self_ ? Peer{incarnation_, trusted(), pacer_.now()} : peers_[id.value];
 }
 
 std::vector<MemberView> Raft::members() const {

@@ -7,9 +7,6 @@
 // A replica cannot tell that its disk is old, so after a boot its votes and acknowledgements count toward no
 // majority. It is trusted again once it has stored an entry that the leader appended after hearing its new
 // incarnation, and committed without it. When too few are trusted for that, an election needs every voter.
-//
-// The controllers in service are those that the cluster file does not call spare. They are known apart from
-// the disk, and only they become voters, so they bound any membership that an old disk has not heard of.
 #pragma once
 
 #include <optional>
@@ -49,11 +46,11 @@ struct MemberView {
 
 class Raft {
  public:
-  // Fails only on a disk of an unknown format version.
+  // Fails only on a disk of an unknown format version. `started` is how many controllers the cluster file
+  // starts. It matters only while the log does not record Membership::fewest.
   static Result<Raft> open(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation,
-                           Time now, const DiskImage& disk, ReplicaSet in_service);
+                           Time now, const DiskImage& disk, std::size_t started = 0);
 
-  void set_in_service(ReplicaSet in_service) { in_service_ = in_service; }
   void receive(Time now, ReplicaId from, RaftMessage message);
   void disk_done(Time now, const DiskDone& done);
   // A hint that the peer's process died. If it led, an election starts at once.
@@ -92,7 +89,6 @@ class Raft {
 
   // True once this replica leads and has applied an entry of its own term, and so every earlier one.
   [[nodiscard]] bool leading() const;
-  [[nodiscard]] ReplicaSet in_service() const { return in_service_; }
   [[nodiscard]] Token term() const { return term_; }
   [[nodiscard]] std::optional<ReplicaId> leader() const;
   [[nodiscard]] bool trusted() const { return standing_ == Standing::kTrusted; }
@@ -105,9 +101,8 @@ class Raft {
   [[nodiscard]] std::string why_unavailable() const;
   // Why no learner may become a voter, and what would fix it. Empty if none is held back.
   [[nodiscard]] std::string why_learner_waits() const;
-  // Which of these, or of the running voters, one of their cluster files calls spare, and what would fix
-  // it. Empty if none. Only a leader hears every voter.
-  [[nodiscard]] std::string why_not_in_service(ReplicaSet newcomers = {}) const;
+  // What the present voters would not come through by themselves, and what would fix it. Empty if nothing.
+  [[nodiscard]] std::string resume_risk() const;
   // Set once the replica cannot go on, as after a failed write. It then does nothing more.
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
@@ -116,7 +111,6 @@ class Raft {
     Incarnation incarnation;
     bool trusted = false;
     Time heard_at = kLongAgo;
-    ReplicaSet in_service;
   };
   // This replica's dealings with the leader of its term.
   struct Following {
@@ -136,7 +130,7 @@ class Raft {
   };
 
   Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation, Time now,
-       Recovered recovered, const DiskImage& disk, ReplicaSet in_service);
+       Recovered recovered, const DiskImage& disk, std::size_t started);
 
   // raft.cpp
   void enter_term(Token term);
@@ -159,9 +153,9 @@ class Raft {
   void count_votes();
   void wait_for_turn(Duration delay);
   [[nodiscard]] Verdict judge(ReplicaId from, Token term, const VoteRequest& request) const;
-  [[nodiscard]] Verdict judge_from_outside(LogPosition last, ReplicaSet electorate) const;
   [[nodiscard]] bool may_campaign() const;
   [[nodiscard]] Ballot::Vote own_vote() const;
+  [[nodiscard]] Ballot new_ballot() const;
 
   // raft_follower.cpp
   bool follow(ReplicaId from, const RaftMessage& message, Duration grace);
@@ -183,11 +177,13 @@ class Raft {
   void promote_learner();
   void settle_members();
   Result<> change_members(Membership members);
+  [[nodiscard]] std::string objection_to_unanimity() const;
 
   ReplicaId self_;
   Incarnation incarnation_;
   Standing standing_;
-  ReplicaSet in_service_;
+  std::size_t founders_;
+  std::size_t started_;
   Token term_;
   std::optional<Vote> vote_;
   Storage storage_;

@@ -8,7 +8,17 @@ namespace heliostat {
 bool Raft::may_campaign() const { return log_.voters_from(commit_).has(self_); }
 
 Ballot::Vote Raft::own_vote() const {
-  return {Verdict::kGranted, standing_, incarnation_, waiver_, pacer_.now(), in_service_};
+  return {Verdict::kGranted, standing_, incarnation_, waiver_, pacer_.now()};
+}
+
+Ballot Raft::new_ballot() const {
+  Membership members = log_.members();
+  // The first leader sets it. Voters that 0.3.0 let outgrow the founders must still be replaceable.
+  if (members.fewest == 0) {
+    const std::size_t voters = members.proven_voters().size();
+    members.fewest = static_cast<std::uint8_t>(std::max(std::min(founders_, voters), (voters + 1) / 2));
+  }
+  return {members, standing_, objection_to_unanimity()};
 }
 
 // Candidates take turns in order of id, the trusted ones first, so that votes rarely split.
@@ -27,7 +37,7 @@ void Raft::campaign() {
   if (!trial_ && pacer_.now() >= campaign_at_) {
     if (following_) following_->lost = true;
     if (may_campaign() && storage_.durable_term() == term_) {
-      trial_.emplace(log_.members(), standing_);
+      trial_ = new_ballot();
       broadcast_at_ = pacer_.now();
       stand_by_ = kNever;
     } else {
@@ -43,13 +53,8 @@ void Raft::campaign() {
 }
 
 void Raft::ask_for_votes() {
-  const Ballot& ballot = trial_ ? *trial_ : *election_;
-  const ReplicaSet electorate = log_.members().electorate();
-  for (const ReplicaId id : (ballot.audience() - ReplicaSet::of(self_)).ids()) {
-    VoteRequest request{trial_.has_value(), log_.last()};
-    if (!electorate.has(id)) request.outside_of = electorate;
-    send(id, peers_[id.value].incarnation, request);
-  }
+  for (const ReplicaId id : (log_.members().electorate() - ReplicaSet::of(self_)).ids())
+    send(id, peers_[id.value].incarnation, VoteRequest{trial_.has_value(), log_.last()});
   broadcast_at_ = pacer_.now() + pacer_.heartbeat();
 }
 
@@ -65,18 +70,7 @@ Verdict Raft::judge(ReplicaId from, Token term, const VoteRequest& request) cons
   return request.last < log_.last() ? Verdict::kLogBehind : Verdict::kGranted;
 }
 
-// A longer log alone is no objection: a learner may hold entries that died with their leader.
-Verdict Raft::judge_from_outside(LogPosition last, ReplicaSet electorate) const {
-  const bool outgrown = last < log_.last() && !(log_.members().proven_voters() - electorate).empty();
-  return outgrown ? Verdict::kLogBehind : Verdict::kGranted;
-}
-
 void Raft::on_vote_request(ReplicaId from, const RaftMessage& message, const VoteRequest& request) {
-  if (request.outside_of) {
-    return send(
-        from, message.sender,
-        VoteReply{request.trial, message.term, judge_from_outside(request.last, *request.outside_of)});
-  }
   const Verdict verdict = judge(from, message.term, request);
   if (verdict == Verdict::kGranted && !request.trial) {
     vote_ = Vote{from, message.sender, true};
@@ -128,12 +122,9 @@ void Raft::on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteR
   if (!ballot || reply.asked_in != term_) return;
   // An untrusted voter must have been up since before the election began. Otherwise an earlier incarnation
   // could have voted in a later term, after the other voters answered, and nobody would report that term.
-  // An outsider vouches only for the log.
-  const bool up_throughout =
-      message.sender == electorate_[from.value] || !log_.members().electorate().has(from);
+  const bool up_throughout = message.sender == electorate_[from.value];
   if (!reply.trial && message.standing != Standing::kTrusted && !up_throughout) return;
-  ballot->record(from, {reply.verdict, message.standing, message.sender, reply.waiver, pacer_.now(),
-                        message.in_service});
+  ballot->record(from, {reply.verdict, message.standing, message.sender, reply.waiver, pacer_.now()});
   count_votes();
 }
 
@@ -141,10 +132,9 @@ void Raft::count_votes() {
   if (election_ && election_->won()) return take_office(Ballot(*election_));
   if (!trial_ || !trial_->won() || lets_rival_stand_first()) return;
   electorate_ = trial_->backers();
-  const ReplicaSet outsiders = trial_->outsiders();
   enter_term(term_.next());
   vote_ = Vote{self_, incarnation_, true};
-  election_.emplace(log_.members(), standing_, outsiders);
+  election_ = new_ballot();
   wait_for_turn(pacer_.loyalty());
   ask_for_votes();
 }
@@ -155,7 +145,7 @@ Result<> Raft::force_resume(const std::vector<ReplicaId>& gone) {
   if (!may_campaign()) return failed("this replica is not a voter: ask one that is");
   Waiver waiver{.given = true};
   for (const ReplicaId id : gone) {
-    if (!IdLimits::allows(id) || !(log_.members().all() | in_service_).has(id))
+    if (!IdLimits::allows(id) || !log_.members().all().has(id))
       return bad_input("replica {} is not a member", id);
     if (peer(id).heard_at >= pacer_.recently()) {
       return failed("replica {} is not gone: it has just been heard from", id);

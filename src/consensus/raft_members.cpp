@@ -15,12 +15,27 @@ std::string why_growth_waits(ReplicaId learner, const Membership& members) {
       members.voters.size() / 2, name_replicas(members.unaware));
 }
 
+std::string how_to_clone(std::size_t replicas) {
+  return fmt::format("stop the cluster and run `heliostat cluster clone FOLDER --replicas {}`", replicas);
+}
+
+std::string why_full(const Membership& members) {
+  return fmt::format(
+      "this cluster can have at most {} voters. With more, the {} that it once had would be a minority, and "
+      "from old disks could take writes that the rest would undo. To replace a replica, remove it first. To "
+      "grow, {}, which makes a new cluster with the same state",
+      members.most_voters(), members.fewest == 1 ? "one" : std::to_string(members.fewest),
+      how_to_clone(members.most_voters() + 1));
+}
+
 }  // namespace
 
 Result<> Raft::add_member(ReplicaId id) {
   if (!IdLimits::allows(id)) return bad_input("replica ids are below {}", kMaxReplicas);
   Membership members = log_.members();
   if (members.voters.has(id)) return {};
+  if ((members.voters | members.learners | ReplicaSet::of(id)).size() > members.most_voters())
+    return failed("{}", why_full(members));
   const bool any_silent = std::ranges::any_of(members.unaware.ids(), [&](ReplicaId each) {
     return each != id && peer(each).heard_at < pacer_.recently();
   });
@@ -33,20 +48,18 @@ Result<> Raft::add_member(ReplicaId id) {
 Result<> Raft::remove_member(ReplicaId id) {
   Membership members = log_.members();
   if (!IdLimits::allows(id) || !(members.voters | members.learners).has(id)) return {};
-  members.voters = members.voters - ReplicaSet::of(id);
+  members = members.with_voters(members.voters - ReplicaSet::of(id));
   members.learners = members.learners - ReplicaSet::of(id);
   if (members.voters.empty()) return failed("replica {} is the only voter", id);
   return change_members(members);
 }
 
 void Raft::promote_learner() {
-  if (!log_.members().may_grow()) return;
-  for (const ReplicaId id : log_.members().learners.ids()) {
-    Membership members = log_.members();
-    members.voters.add(id);
-    members.learners = members.learners - ReplicaSet::of(id);
-    const bool ready = leadership_->caught_up(id, log_) && why_not_in_service(ReplicaSet::of(id)).empty();
-    if (ready && change_members(members)) return;
+  const Membership members = log_.members();
+  if (!members.may_grow() || members.voters.size() >= members.most_voters()) return;
+  for (const ReplicaId id : members.learners.ids()) {
+    const Membership grown = members.with_voters(members.voters | ReplicaSet::of(id));
+    if (leadership_->caught_up(id, log_) && change_members(grown)) return;
   }
 }
 
@@ -86,29 +99,39 @@ Membership Raft::committed_members() const {
 std::string Raft::why_learner_waits() const {
   const Membership members = log_.members();
   if (members.learners.empty()) return "";
-  if (members.may_grow()) return why_not_in_service(members.learners);
-  return why_growth_waits(*members.learners.ids().begin(), members);
+  if (members.fewest != 0 && members.voters.size() >= members.most_voters()) return why_full(members);
+  return members.may_grow() ? "" : why_growth_waits(*members.learners.ids().begin(), members);
 }
 
-// A dead voter neither has to be in service nor to agree, or it could not be replaced.
-std::string Raft::why_not_in_service(ReplicaSet newcomers) const {
-  ReplicaSet running;
-  for (const ReplicaId id : (log_.members().voters | newcomers).ids()) {
-    if (peer(id).heard_at >= pacer_.recently()) running.add(id);
-  }
-  ReplicaSet spare;
-  ReplicaSet outdated;
-  for (const ReplicaId id : running.ids()) {
-    const ReplicaSet missing = (running | newcomers) - peer(id).in_service;
-    spare = spare | missing;
-    if (!missing.empty()) outdated.add(id);
-  }
-  if (spare.empty()) return "";
+// Empty if the voters may elect a leader just by all agreeing.
+std::string Raft::objection_to_unanimity() const {
+  const Membership members = log_.members();
+  // 0.3.0 set no limit on growth, so an empty log, or one of its own, may have been outgrown.
+  const bool outgrown = members.fewest == 0 && started_ > 2 * members.proven_voters().size();
+  if (!outgrown && members.proven_voters().size() >= members.fewest) return "";
   return fmt::format(
-      "the cluster file that {0} read{1} has {2} as spare, and a spare may not vote, or old disks could "
-      "bring an earlier membership back. Remove that `spare = true` on every controller's machine; none "
-      "needs a restart",
-      name_replicas(outdated), outdated.size() == 1 ? "s" : "", name_replicas(spare));
+      "this log names only {} to vote, but {}, so a larger membership may be carrying on elsewhere. If so, "
+      "start it. If not, run `heliostat replica force-resume`",
+      name_replicas(members.proven_voters()),
+      outgrown ? fmt::format("the cluster file starts {} controllers", started_)
+               : "the cluster is meant to have more voters");
+}
+
+std::string Raft::resume_risk() const {
+  const Membership members = log_.members();
+  const std::size_t voters = members.voters.size();
+  if (voters < members.fewest) {
+    return fmt::format(
+        "with fewer than {} voters, this cluster needs `heliostat replica force-resume` after a voter's "
+        "machine "
+        "restarts. Add replicas; or to stay this small, {}",
+        members.fewest, how_to_clone(voters));
+  }
+  if (voters <= 2 * founders_) return "";
+  return fmt::format(
+      "this cluster grew from {} to {} voters, so a backup from before then, restored with its cluster file, "
+      "could take writes that the rest would undo. To make such backups harmless, {}",
+      founders_, voters, how_to_clone(voters));
 }
 
 }  // namespace heliostat

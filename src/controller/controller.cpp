@@ -6,6 +6,7 @@
 #include "controller/operator_desk.h"
 #include "controller/rollout.h"
 #include "controller/stored_form.h"
+#include "controller/token_guard.h"
 #include "protocol/event_log.h"
 
 namespace heliostat {
@@ -47,8 +48,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
                    [&](DemandUpdate& update) { demand_.take(now, from.index, update); },
                    [&](Reports& reports) { demand_.take(now, HostId(from.index), reports); },
                    [&](SwitchStatus& status) {
-                     if (status.token > raft_.term()) return raft_.observe_term(status.token);
-                     if (leader_) leader_->switches.take(now, SpineId(from.index), status);
+                     const SpineId spine(from.index);
+                     if (!leader_ || !state_.steers(spine)) return;
+                     if (status.token > raft_.term()) return tokens_.take(raft_, spine, status.token, out);
+                     leader_->switches.take(now, spine, status);
                    },
                    [&](OperatorRequest& request) { serve(now, from, std::move(request), out); },
                    [&](RecordRequest& request) { out.send(from, record(now, request)); },
@@ -65,11 +68,11 @@ class Controller final : public Node, private StateMachine, private Proposer {
   }
 
   void disk_done(Time now, const DiskDone& done) override { raft_.disk_done(now, done); }
-  void set_in_service(ReplicaSet in_service) override { raft_.set_in_service(in_service); }
 
   Time tick(Time now, Outbox& out) override {
     turn_ = {now, &out};
     Time next = raft_.tick(now, *this);
+    tokens_.advance(raft_);
     end_lost_leadership(out);
     if (!leader_ && raft_.leading())
       leader_.emplace(site_, now, raft_, state_, demand_, static_cast<Proposer&>(*this), planners_);
@@ -153,6 +156,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
       if (const Result<> forced = raft_.force_resume(force->gone); !forced) {
         reply.outcome = Outcome::kRefused;
         reply.text = forced.error().message;
+      } else {
+        tokens_ = {};  // Terms may be lost again.
       }
     } else if (!leader_) {
       reply.outcome = Outcome::kNotLeader;
@@ -173,11 +178,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
         .leading = leads(),
         .refusal = facts.halted.empty() ? raft_.why_unavailable() : halt_refusal(facts.halted),
         .learner_waits = raft_.why_learner_waits(),
-        .spare_voters = raft_.why_not_in_service(),
+        .resume_risk = leads() ? raft_.resume_risk() : "",
         .epoch = facts.epoch,
         .paused = facts.paused,
-        .pins = facts.pins.size(),
-        .in_service = raft_.in_service()};
+        .pins = facts.pins.size()};
     if (facts.schedule)
       view.schedule_steps_left = facts.schedule->schedule.steps.size() - facts.schedule->next_step;
     for (const MemberView& member : raft_.members())
@@ -213,6 +217,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   PlannerMaker planners_;
   CommittedState state_;
   DemandTable demand_;
+  TokenGuard tokens_;
   EventLog events_;
   Turn turn_;
   std::optional<Leadership> leader_;
@@ -223,8 +228,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
 Result<std::unique_ptr<Node>> make_controller(const Site& site, ReplicaId id, const Boot& boot,
                                               PlannerMaker planners) {
   const ConsensusSettings& settings = site.fabric.consensus;
-  const ReplicaSet in_service = boot.in_service.value_or(ReplicaSet::first(settings.replicas));
-  Raft raft = HELIO_TRY(Raft::open(settings, id, boot.incarnation, boot.now, boot.disk, in_service));
+  Raft raft =
+      HELIO_TRY(Raft::open(settings, id, boot.incarnation, boot.now, boot.disk, boot.controllers_started));
   return std::make_unique<Controller>(site, id, boot.incarnation, std::move(raft), std::move(planners));
 }
 

@@ -12,10 +12,6 @@ constexpr std::size_t kMostCases = 64;
 
 constexpr Duration kLongJobPause = 500ms;
 
-// For every replica to notice an edit of its cluster file, and for the leader to hear of it. A client
-// that had sent its request again by then could not be sure of the refusal.
-constexpr Duration kTimeToReadEdit = 400ms;
-
 // Whether checking and logging it would keep the leader silent for more than a few milliseconds.
 bool is_long_job(const OperatorRequest& request) {
   constexpr std::size_t kManyChanges = 100'000;
@@ -92,9 +88,6 @@ void OperatorDesk::advance(Time now, Outbox& out) {
 std::optional<OperatorReply> OperatorDesk::progress(Time now, Case& open, Outbox& out) {
   if (open.phase == Phase::kConfirming) {
     if (!raft_.confirmed(open.ticket) || !switches_.checked(now)) return std::nullopt;
-    open.confirmed_at = std::min(open.confirmed_at, now);
-    if (now < open.confirmed_at + kTimeToReadEdit && !why_not_in_service(open.request).empty())
-      return std::nullopt;
     if (auto reply = begin(now, open)) return reply;
     open.phase = Phase::kCommitting;
   }
@@ -124,7 +117,6 @@ std::optional<OperatorReply> OperatorDesk::begin(Time now, Case& open) {
 Result<> OperatorDesk::submit(Time now, OperatorRequest& request) {
   const std::string& halted = state_.facts().halted;
   if (!halted.empty() && steers_circuits(request)) return failed("{}", halt_refusal(halted));
-  if (const std::string why = why_not_in_service(request); !why.empty()) return failed("{}", why);
   return std::visit(
       Overloaded{
           [&](ApplySchedule& apply) -> Result<> {
@@ -153,13 +145,6 @@ Result<> OperatorDesk::submit(Time now, OperatorRequest& request) {
           [](auto&) -> Result<> { return bad_input("this request changes nothing"); },
       },
       request.body);
-}
-
-std::string OperatorDesk::why_not_in_service(const OperatorRequest& request) const {
-  const auto* change = std::get_if<ChangeMembers>(&request.body);
-  if (change == nullptr || !change->add || !IdLimits::allows(change->replica) || is_committed(request))
-    return "";
-  return raft_.why_not_in_service(ReplicaSet::of(change->replica));
 }
 
 bool OperatorDesk::is_committed(const OperatorRequest& request) const {

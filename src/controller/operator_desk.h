@@ -31,7 +31,6 @@ class OperatorDesk {
     OperatorRequest request;
     Raft::Ticket ticket;
     Phase phase = Phase::kConfirming;
-    Time confirmed_at = kNever;
     std::map<SpineId, Epoch> awaited;  // The spines that it changes, and in the end the epoch each must hold.
   };
 
@@ -40,8 +39,6 @@ class OperatorDesk {
   std::optional<OperatorReply> begin(Time now, Case& open);
   std::optional<OperatorReply> await_switches(Case& open);
   Result<> submit(Time now, OperatorRequest& request);
-  // Empty unless the request adds a replica, and the cluster files are not ready for it.
-  [[nodiscard]] std::string why_not_in_service(const OperatorRequest& request) const;
   [[nodiscard]] bool is_committed(const OperatorRequest& request) const;
   [[nodiscard]] bool is_rolled_out(const OperatorRequest& request) const;
   [[nodiscard]] WiringView wiring_view() const;

@@ -1,7 +1,6 @@
 #include "live/node_process.h"
 
 #include "controller/controller.h"
-#include "live/cluster/service_watch.h"
 #include "live/core_plan.h"
 #include "live/runtime.h"
 #include "live/system/log.h"
@@ -64,17 +63,11 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
     runtime->stop();
   };
 
-  Boot boot{.incarnation = fresh_incarnation(), .in_service = cluster.in_service()};
+  Boot boot{.incarnation = fresh_incarnation(), .controllers_started = cluster.started_controllers().size()};
   if (id.role == Role::kController) boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
   boot.now = clock_now();
   const std::unique_ptr<Node> node =
       HELIO_TRY(make_live_node(*cluster.site, id, boot, planner_cores, *runtime));
-  std::jthread watcher;
-  if (id.role == Role::kController) {
-    watcher = watch_in_service(cluster, id, [&](ReplicaSet in_service) {
-      runtime->post([&node, in_service] { node->set_in_service(in_service); });
-    });
-  }
   runtime->post([&] { runtime->keep_to({cores.loop, all_cores}); });  // Once the other threads have started.
   return drive(cluster, id, *runtime, *node);
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "consensus/ballot.h"
 #include "operator/views.h"
 
 namespace heliostat {
@@ -23,28 +22,6 @@ bool is_deposed(const ControllerStatus& status, const Survey& survey) {
            const ControllerStatus* other = status_of(survey, node_of(member.id));
            return other != nullptr && other->term > status.term;
          });
-}
-
-// Why the voters could not elect a leader after all restarting, and what would fix it. Empty if they could.
-std::string why_resume_would_wait(const ControllerStatus& best, const Survey& survey) {
-  ReplicaSet voters;
-  ReplicaSet in_service;
-  for (const ReplicaView& member : best.replicas) {
-    if (!member.voter) continue;
-    voters.add(member.id);
-    if (const ControllerStatus* own = status_of(survey, node_of(member.id)))
-      in_service = in_service | own->in_service;
-  }
-  ReplicaSet down;
-  for (const ReplicaId id : (in_service - voters).ids()) {
-    if (status_of(survey, node_of(id)) == nullptr) down.add(id);
-  }
-  if (!best.leading || down.size() <= most_holdouts(voters.size())) return "";
-  return fmt::format(
-      "after a power cut the cluster would not resume by itself, but wait for {}: down and not voting, yet "
-      "not spare in every voter's cluster file. Start any that is being added, or take that back with "
-      "`heliostat replica remove`. For the rest, set `spare = true` on every controller's machine",
-      name_replicas(down));
 }
 
 Json replicas_json(const ControllerStatus& best, const Survey& survey, Json& missing) {
@@ -149,9 +126,8 @@ Json status_json(const Site& site, std::span<const NodeId> replicas, const Surve
     return member["state"] == "leader" || member["state"] == "follower";
   });
   const bool serving = std::ranges::all_of(best.switches, &SwitchView::serving);
-  const std::string resume_risk = why_resume_would_wait(best, survey);
   return {{"healthy", refusal.empty() && in_step && serving && missing.empty() && stale.empty() &&
-                          dark_link_packets == 0 && best.spare_voters.empty() && resume_risk.empty()},
+                          dark_link_packets == 0},
           {"accepting_schedules", refusal.empty()},
           {"refusal", refusal},
           {"leader", best.leading ? Json(best.replica.value) : Json()},
@@ -167,8 +143,8 @@ Json status_json(const Site& site, std::span<const NodeId> replicas, const Surve
           {"dark_link_packets", dark_link_packets},
           {"replicas", std::move(members)},
           {"learner_waits", best.learner_waits},
-          {"spare_voters", best.spare_voters},
-          {"resume_risk", resume_risk},
+          {"spare_voters", ""},  // Programs written for 0.3.0 read it.
+          {"resume_risk", best.resume_risk},
           {"switches", switches_json(best, survey)},
           {"missing", std::move(missing)},
           {"stale", std::move(stale)},
@@ -203,7 +179,6 @@ std::string status_text(const Json& status) {
     line("Replicas", fmt::format("{}; term {}, epoch {}", fmt::join(replicas, ", "), number(status, "term"),
                                  number(status, "epoch")));
     if (const std::string why = status.at("learner_waits"); !why.empty()) line("Learner", "WAITING: " + why);
-    if (const std::string why = status.at("spare_voters"); !why.empty()) line("Voters", "SPARE: " + why);
     if (const std::string why = status.at("resume_risk"); !why.empty()) line("Resuming", "AT RISK: " + why);
     line("Planning",
          fmt::format("{}{}; {} pins, {} schedule steps and {} target changes left",

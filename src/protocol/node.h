@@ -24,7 +24,8 @@ struct Envelope {
 struct Outbox {
   std::vector<Envelope> messages;
   std::vector<DiskOp> disk;
-  std::vector<std::string> notes;  // Rare events that an operator would want in the log.
+  std::vector<std::string> notes;   // Rare events that an operator would want in the log.
+  std::optional<std::string> memo;  // Replaces Boot::memo, before any of the messages leaves.
 
   void send(NodeId to, Message message) { messages.push_back({to, std::move(message)}); }
 };
@@ -64,8 +65,9 @@ class Node {
   // A hint that the connection to a peer broke, as when its process dies. A silent failure gives none.
   virtual void disconnected(Time /*now*/, NodeId /*peer*/) {}
   virtual void disk_done(Time /*now*/, const DiskDone& /*done*/) {}
-  // The cluster file has changed; see Boot::in_service.
-  virtual void set_in_service(ReplicaSet /*in_service*/) {}
+  // The process is about to be stopped on purpose. It runs on until ready_to_stop(), or for a short while.
+  virtual void prepare_to_stop() {}
+  [[nodiscard]] virtual bool ready_to_stop() const { return true; }
   // Returns when to tick next. A time not after `now` means as soon as waiting input has been handed over.
   virtual Time tick(Time now, Outbox& out) = 0;
 
@@ -94,11 +96,11 @@ struct Site {
 // What differs each time a node starts.
 struct Boot {
   Time now;
-  Incarnation incarnation;  // Also seeds the node's randomness.
-  DiskImage disk;           // Controllers only.
-  // The controllers that the cluster file does not call spare. Unless given, the first members, as in a new
-  // file.
-  std::optional<ReplicaSet> in_service;
+  Incarnation incarnation;              // Also seeds the node's randomness.
+  DiskImage disk;                       // Controllers only.
+  std::size_t controllers_started = 0;  // By the cluster file, if there is one.
+  // Controllers only: what the last boot left in its machine's memory. Empty if the machine has restarted.
+  std::string memo;
 };
 
 }  // namespace heliostat

@@ -91,7 +91,7 @@ struct ControllerStatus {
   bool leading = false;
   std::string refusal;        // Why new schedules are refused, and what would fix it. Empty if they are not.
   std::string learner_waits;  // The same for a learner that may not become a voter.
-  std::string spare_voters;   // The same for running voters that a cluster file calls spare.
+  std::string resume_risk;    // The same for a restart that the voters would not come through by themselves.
   Epoch epoch;
   bool paused = false;
   std::uint64_t pins = 0;
@@ -103,7 +103,6 @@ struct ControllerStatus {
   std::vector<HostId> stale_hosts;
   std::vector<HostId> slow_hosts;  // Not stale, but their rows are older than three periods.
   std::vector<std::uint32_t> silent_collectors;
-  ReplicaSet in_service;  // By this replica's cluster file.
 };
 
 // From a leader that has confirmed its majority since the request arrived.

@@ -10,29 +10,13 @@ constexpr auto kAllIds = std::views::iota(0, static_cast<int>(kMaxReplicas));
 }  // namespace
 
 Cluster::Cluster(ConsensusSettings settings, std::uint64_t seed) : settings_(settings), random_(seed) {
-  set_in_service(ReplicaSet::first(settings.replicas));
   for (const int id : kAllIds | std::views::take(settings.replicas)) start(id);
 }
 
-void Cluster::set_in_service(int id, ReplicaSet in_service) {
-  machine(id).in_service = in_service;
-  if (up(id)) raft(id).set_in_service(in_service);
-}
-
-void Cluster::set_in_service(ReplicaSet in_service) {
-  for (const int id : kAllIds) set_in_service(id, in_service);
-}
-
 void Cluster::start(int id) {
-  if (edits_files && !started_.has(ReplicaId(id))) {
-    for (const int each : kAllIds)
-      set_in_service(each, machine(each).in_service | ReplicaSet::of(ReplicaId(id)));
-  }
-  started_.add(ReplicaId(id));
   const Incarnation incarnation(random_.next() | 1);
   Raft raft =
-      Raft::open(settings_, ReplicaId(id), incarnation, now_, machine(id).disk, machine(id).in_service)
-          .value();
+      Raft::open(settings_, ReplicaId(id), incarnation, now_, machine(id).disk, started_by_file).value();
   machine(id).process = std::make_unique<Process>(Process{std::move(raft), incarnation, History(referee)});
   turn(id);
 }

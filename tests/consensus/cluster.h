@@ -22,7 +22,6 @@ class Cluster {
   };
   struct Machine {
     DiskImage disk;
-    ReplicaSet in_service;  // By its cluster file.
     Duration sync = 500us;
     std::unique_ptr<Process> process;  // Null while it is down.
   };
@@ -32,11 +31,7 @@ class Cluster {
   // Starts the first `settings.replicas` machines, with empty disks.
   explicit Cluster(ConsensusSettings settings, std::uint64_t seed = 1);
 
-  // A first start puts the replica in service, as an operator would, unless `edits_files` is off.
   void start(int id);
-  // Edits the cluster file on one machine, or on all.
-  void set_in_service(int id, ReplicaSet in_service);
-  void set_in_service(ReplicaSet in_service);
   // Cuts the power, tearing any write in flight. Peers get no hint.
   void crash(int id);
   // The same, but peers see the connections break.
@@ -69,7 +64,7 @@ class Cluster {
   [[nodiscard]] Time now() const { return now_; }
 
   Referee referee;
-  bool edits_files = true;
+  std::size_t started_by_file = 0;
   Duration hop = 100us;
   Network network;  // If empty, every message takes one hop.
   std::size_t messages_sent = 0;
@@ -92,7 +87,6 @@ class Cluster {
   ConsensusSettings settings_;
   Random random_;
   Time now_;
-  ReplicaSet started_;
   std::array<Machine, kMaxReplicas> machines_;
   std::array<ReplicaSet, kMaxReplicas> cut_;
   std::multimap<Time, Event> events_;

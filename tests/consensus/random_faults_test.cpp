@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "consensus/cluster.h"
-#include "consensus/version_one.h"
 
 namespace heliostat {
 namespace {
@@ -14,13 +13,11 @@ constexpr int kShards = 4;
 
 enum class Past : std::uint8_t {
   kNone,
-  kOutgrown,  // The cluster more than doubles during the storm, while its files are edited one by one.
-  kUpgraded,  // Version 0.1.0 replaced a dead minority, and added two more.
+  kOutgrown,  // An operator keeps trying to more than double the cluster, and earlier memberships come back.
 };
 
 std::size_t draw_first_members(Random& random, Past past) {
   if (past == Past::kOutgrown) return std::array<std::size_t, 4>{1, 1, 2, 3}[random.below(4)];
-  if (past == Past::kUpgraded) return random.chance(0.5) ? 3 : 5;
   return std::array<std::size_t, 8>{1, 2, 3, 3, 3, 4, 5, 5}[random.below(8)];
 }
 
@@ -43,7 +40,6 @@ class Storm {
       return delays;
     };
     if (past == Past::kOutgrown) plan_growth();
-    if (past == Past::kUpgraded) upgrade();
   }
 
   // Returns what went wrong, if anything did.
@@ -78,30 +74,10 @@ class Storm {
     grow_to_ = random_.between(2 * static_cast<int>(smallest_membership_) + 1, kMachines);
     machines_ = grow_to_;
     mean_gap_ *= 3;
-    cluster_.edits_files = false;
     revive();
   }
 
-  // The members all come up once under the new version, as an upgrade has them do.
-  void upgrade() {
-    const ReplicaSet first = ReplicaSet::first(smallest_membership_);
-    const ReplicaSet dead = first - ReplicaSet::first(first.majority());
-    machines_ = first.size() + dead.size() + 2;
-    const ReplicaSet voters = ReplicaSet::first(machines_) - dead;
-    for (const ReplicaId id : first.ids()) eras_[first.bits][id.value] = version_one_disk({first});
-    for (const ReplicaId id : dead.ids()) {
-      cluster_.crash(id.value);
-      cluster_.machine(id.value).disk = version_one_disk({first});
-    }
-    for (const ReplicaId id : voters.ids())
-      cluster_.restart_with(id.value, version_one_disk({first, voters}));
-    cluster_.referee.require(cluster_.settle(20s), "no leader after the upgrade");
-    smallest_membership_ = voters.size();
-    never_told_ = dead;
-  }
-
   void grow_and_go_back() {
-    if (random_.chance(0.3)) cluster_.set_in_service(any(), ReplicaSet::first(machines_));
     if (cluster_.leader() >= 0) {
       const ReplicaSet voters = cluster_.raft(cluster_.leader()).committed_members().voters;
       // Nobody is removed until the growth is over, so the voters are never again fewer than this.
@@ -115,21 +91,23 @@ class Storm {
       go_back(std::next(eras_.begin(), random_.between(0, std::ssize(eras_) - 1))->second);
   }
 
-  // Those that were never told of its end keep their disks.
+  // As many of its voters go back as may. The rest restart as they are, and must be enough to refuse.
   void go_back(const Era& era) {
-    ReplicaSet lost = lost_;
     std::vector<int> side;
-    for (const int id : era | std::views::keys) {
-      if (!never_told_.has(ReplicaId(id))) lost.add(ReplicaId(id));
-      side.push_back(id);
-    }
-    if (2 * lost.size() >= smallest_membership_) return;
-    lost_ = lost;
-    cluster_.notes.emplace_back("an earlier membership is back");
+    std::ranges::copy(era | std::views::keys, std::back_inserter(side));
+    random_.shuffle(side);
     cluster_.heal();
     if (random_.chance(0.7)) cluster_.isolate(side);
-    for (const auto& [id, disk] : era)
-      never_told_.has(ReplicaId(id)) ? cluster_.restart(id) : cluster_.restart_with(id, disk);
+    for (const int id : side) {
+      const ReplicaSet lost = lost_ | ReplicaSet::of(ReplicaId(id));
+      if (2 * lost.size() >= smallest_membership_) {
+        cluster_.restart(id);
+        continue;
+      }
+      lost_ = lost;
+      cluster_.notes.push_back(fmt::format("replica {} is back in an earlier membership", id));
+      cluster_.restart_with(id, era.at(id));
+    }
   }
 
   int any() { return static_cast<int>(random_.below(machines_)); }
@@ -255,7 +233,6 @@ class Storm {
 
   void converge() {
     cluster_.network = nullptr;
-    if (!cluster_.edits_files) cluster_.set_in_service(ReplicaSet::first(machines_));
     cluster_.heal();
     revive();
     for (int id = 0; id < static_cast<int>(machines_); ++id) cluster_.machine(id).sync = 500us;
@@ -281,7 +258,6 @@ class Storm {
   Duration mean_gap_;
   ReplicaSet lost_;
   std::size_t grow_to_ = 0;
-  ReplicaSet never_told_;
   std::map<std::uint16_t, Era> eras_;  // By the bits of their voters.
   std::array<DiskImage, kMaxReplicas> backups_;
   std::array<std::optional<Read>, kMaxReplicas> reads_;
@@ -305,8 +281,7 @@ void run_shard(int shard, Past past) {
 class RandomFaults : public testing::TestWithParam<int> {};
 
 TEST_P(RandomFaults, KeepSafetyAndConvergeAfterHealing) { run_shard(GetParam(), Past::kNone); }
-TEST_P(RandomFaults, DoSoInAClusterThatMoreThanDoubles) { run_shard(GetParam(), Past::kOutgrown); }
-TEST_P(RandomFaults, DoSoAfterAnUpgradeFromVersionOne) { run_shard(GetParam(), Past::kUpgraded); }
+TEST_P(RandomFaults, DoSoInAClusterThatIsAskedToMoreThanDouble) { run_shard(GetParam(), Past::kOutgrown); }
 INSTANTIATE_TEST_SUITE_P(Shard, RandomFaults, testing::Range(0, kShards));
 
 TEST(Storms, ReachTheRarePaths) {
@@ -326,15 +301,14 @@ TEST(Storms, ReachTheRarePaths) {
 }
 
 TEST(Storms, BringEarlierMembershipsBack) {
-  for (const Past past : {Past::kOutgrown, Past::kUpgraded}) {
-    int reached = 0;
-    for (std::uint64_t seed = 0; seed < 100; ++seed) {
-      Storm storm(seed, past);
-      storm.run();
-      reached += std::ranges::count(storm.cluster().notes, "an earlier membership is back") > 0 ? 1 : 0;
-    }
-    EXPECT_GT(reached, 30);
+  int reached = 0;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    Storm storm(seed, Past::kOutgrown);
+    storm.run();
+    const auto went_back = [](const std::string& note) { return note.ends_with("earlier membership"); };
+    reached += std::ranges::any_of(storm.cluster().notes, went_back) ? 1 : 0;
   }
+  EXPECT_GT(reached, 30);
 }
 
 TEST(Storms, ReplayExactlyFromTheirSeed) {

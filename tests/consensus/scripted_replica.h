@@ -21,9 +21,8 @@ class ScriptedReplica : public testing::Test {
     incarnation = incarnation.next();
     writes.clear();
     history.emplace(referee);
-    raft = Raft::open({.replicas = 3, .snapshot_every_kib = 16}, ReplicaId(0), incarnation, now, disk,
-                      ReplicaSet::first(3))
-               .value();
+    raft =
+        Raft::open({.replicas = 3, .snapshot_every_kib = 16}, ReplicaId(0), incarnation, now, disk).value();
     turn();
     sync();
   }
@@ -50,7 +49,7 @@ class ScriptedReplica : public testing::Test {
   }
 
   [[nodiscard]] RaftMessage message(int term, RaftMessage::Body body) const {
-    return {Token(term), kPeerBoot, incarnation, Standing::kTrusted, std::move(body), ReplicaSet::first(3)};
+    return {Token(term), kPeerBoot, incarnation, Standing::kTrusted, std::move(body)};
   }
   void hear(int from, RaftMessage heard) {
     raft->receive(now, ReplicaId(from), std::move(heard));

@@ -1,33 +1,73 @@
-// Folders of format version 1, laid out here byte by byte.
-#include <gtest/gtest.h>
+// Folders of format version 2, laid out here byte by byte. tests/e2e/test_upgrade.py has some that 0.3.0
+// wrote.
+#include <gmock/gmock.h>
+#include <xxhash.h>
 
 #include "consensus/cluster.h"
-#include "consensus/version_one.h"
+#include "consensus/disk_format.h"
 
 namespace heliostat {
 namespace {
 
-TEST(Upgrade, ResumesFromVersionOneAndThenFromWhatItWrote) {
+using testing::HasSubstr;
+
+std::string little_endian(std::uint64_t value, std::size_t bytes = 8) {
+  std::string text;
+  for (std::size_t i = 0; i < bytes; ++i) text += static_cast<char>(value >> (8 * i));
+  return text;
+}
+
+std::string old_frame(std::uint64_t version, std::uint64_t generation, const std::string& body) {
+  const std::string rest =
+      little_endian(version, 4) + little_endian(body.size(), 4) + little_endian(generation) + body;
+  return "HELIOLOG" + little_endian(XXH3_64bits(rest.data(), rest.size())) + rest;
+}
+
+// A snapshot of one voter, then a log that names `voters` and holds a payload.
+DiskImage old_disk(ReplicaSet voters, std::uint64_t version = 2) {
   const std::string term = little_endian(4);
   const std::string position = term + little_endian(7);
-  const auto members = [](int voters, int learners) {
-    return little_endian(voters, 2) + little_endian(learners, 2);
-  };
-  const std::string entries = term + little_endian(2, 4) + members(0b110, 0b1000) +         // A membership,
-                              term + little_endian(1, 4) + little_endian(4, 4) + "kept\1";  // and a payload.
-  const DiskImage disk = {
-      {kSnapshotFile, v1_frame(0, term + position + members(0b111, 0) + little_endian(1, 4) + "0")},
-      {kLogFiles[0], v1_frame(3, term + '\0' + position + little_endian(2, 4) + entries)}};
+  const auto members = [](std::uint16_t bits) { return little_endian(bits, 2) + little_endian(0, 7); };
+  const std::string entries = term + little_endian(2, 4) + members(voters.bits) + term + little_endian(1, 4) +
+                              little_endian(4, 4) + "kept\1";
+  return {{kSnapshotFile, old_frame(version, 0, term + position + members(1) + little_endian(1, 4) + "0")},
+          {kLogFiles[0], old_frame(version, 3, term + '\0' + position + little_endian(2, 4) + entries)}};
+}
 
-  Cluster cluster({.replicas = 3});
-  cluster.crash(0);
-  for (const int id : {1, 2}) cluster.restart_with(id, disk);
-  for (int boots = 0; boots < 2; ++boots) {
-    ASSERT_TRUE(cluster.run_until([&] { return cluster.leader() > 0; }));
-    EXPECT_EQ(cluster.history(cluster.leader()).payloads, std::vector<std::string>{"kept"});
-    EXPECT_EQ(cluster.raft(cluster.leader()).committed_members(), (Membership{{0b110}, {0b1000}}));
-    for (const int id : {1, 2}) cluster.restart(id);
+// A cluster that 0.3.0 grew from one replica to three.
+class Upgrade : public testing::Test, public Cluster {
+ protected:
+  Upgrade() : Cluster({.replicas = 1}) {
+    started_by_file = 3;
+    for (const int id : {0, 1, 2}) restart_with(id, old_disk(ReplicaSet::first(3)));
   }
+};
+
+TEST_F(Upgrade, ResumesFromVersionTwoAndThenFromWhatItWrote) {
+  for (int boots = 0; boots < 2; ++boots) {
+    ASSERT_TRUE(settle());
+    EXPECT_EQ(history(leader()).payloads, std::vector<std::string>{"kept"});
+    EXPECT_EQ(raft(leader()).committed_members(), (Membership{.voters = ReplicaSet::first(3), .fewest = 2}));
+    EXPECT_THAT(raft(leader()).resume_risk(), HasSubstr("cluster clone FOLDER --replicas 3"));
+    for (const int id : {0, 1, 2}) restart(id);
+  }
+}
+
+TEST_F(Upgrade, TheFirstReplicaDoesNotElectItselfFromAnOldOrEmptyDisk) {
+  ASSERT_TRUE(settle());
+  for (const DiskImage& disk : {old_disk(ReplicaSet::first(1)), DiskImage()}) {
+    isolate({0});
+    restart_with(0, disk);
+    EXPECT_FALSE(run_until([&] { return raft(0).leading(); }, 2s));
+    EXPECT_THAT(raft(0).why_unavailable(), HasSubstr("the cluster file starts 3 controllers"));
+    heal();
+    EXPECT_TRUE(settle());
+  }
+}
+
+TEST(EarlierFormat, IsRefusedByName) {
+  const Result<Raft> raft = Raft::open({}, ReplicaId(0), Incarnation(1), Time(), old_disk({1}, 1));
+  EXPECT_THAT(raft.error().message, HasSubstr("snapshot: the file has format version 1"));
 }
 
 }  // namespace

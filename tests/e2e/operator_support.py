@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import signal
 import subprocess
 import tomllib
@@ -20,13 +19,6 @@ def schedule(*changes):
 def spares(folder):
     nodes = tomllib.loads((folder / "cluster.toml").read_text())["nodes"]
     return {int(node["name"].partition(":")[2]) for node in nodes if node.get("spare")}
-
-
-def unmark(folder, *numbers):
-    """Takes `spare` from these controllers, as in a copy of the file that no command has edited."""
-    file = folder / "cluster.toml"
-    for number in numbers:
-        file.write_text(re.sub(f'("controller:{number}".*), spare = true', r"\1", file.read_text()))
 
 
 def connect(spine, *pairs, at_us=0):

@@ -1,15 +1,13 @@
 """The operator's commands on a small live cluster: 3 replicas, 2 spares, and demand-aware spines 6 and 7."""
 
 import json
-import re
-import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from live_support import wait_until, write_inputs
-from operator_support import connect, schedule, spares, unmark
+from operator_support import connect, schedule, spares
 
 
 @pytest.fixture
@@ -169,50 +167,18 @@ def test_a_fifth_replica_waits_for_one_that_missed_the_fourth(heliostat, rig):
     assert (len(status["replicas"]), status["learner_waits"]) == (5, "")
 
 
-def test_a_spare_is_added_only_once_the_replicas_own_file_has_it_in_service(heliostat, rig, tmp_path):
-    copy = shutil.copytree(rig.folder, tmp_path / "copy", ignore=shutil.ignore_patterns("data"))
+def test_an_added_replica_is_started_with_the_rest_from_then_on(heliostat, rig):
     rig.start("controller:3")
-    refusal = heliostat("replica", "add", 3, "--cluster", copy, status=1).stderr
-    assert "has replica 3 as spare" in refusal and "on every controller's machine" in refusal
-    assert set(states(rig.healthy())) == {0, 1, 2}
-
-    first_file = (rig.folder / "cluster.toml").read_text()
-    assert (copy / "cluster.toml").read_text() == first_file
-    unmark(rig.folder, 3)
-    heliostat("replica", "add", 3, "--cluster", copy)
+    heliostat("replica", "add", 3)
+    rig.kill("controller:3")
+    heliostat("down")
+    heliostat("up")
     assert set(states(rig.healthy())) == {0, 1, 2, 3}
-
-    (rig.folder / "cluster.toml").write_text(first_file)
-    assert not rig.status_when(lambda status: "has replica 3 as spare" in status["spare_voters"])["healthy"]
-    assert "Remove that `spare = true`" in heliostat("status").stdout
-
-
-@pytest.mark.parametrize("remedy", ["start", "spare"])
-def test_a_replica_left_alone_resumes_once_the_others_answer_or_are_spare(heliostat, rig, remedy):
-    for gone in [1, 2]:
-        heliostat("replica", "remove", gone)
-    unmark(rig.folder, 1, 2)
-    rig.healthy()
-    rig.kill("controller:1", "controller:2")
-    assert not rig.status_when(lambda status: "wait for replicas 1, 2" in status["resume_risk"])["healthy"]
-    assert "set `spare = true`" in heliostat("status").stdout
-    rig.kill("controller:0")
-    rig.start("controller:0")
-    rig.status_when(lambda status: "Start or reconnect replicas 1, 2" in status["refusal"])
-
-    if remedy == "start":
-        for gone in [1, 2]:
-            rig.start(f"controller:{gone}")
-    else:
-        file = rig.folder / "cluster.toml"
-        file.write_text(re.sub(r'("controller:[12]")', r"\1, spare = true", file.read_text()))
-    assert set(states(rig.healthy())) == {0}
 
 
 def test_adding_a_replica_that_is_not_running_can_be_taken_back(heliostat, rig):
     heliostat("replica", "add", 3, "--timeout", 2, status=1)
     assert rig.json("status")["accepting_schedules"]
-    assert spares(rig.folder) == {4}  # It may yet become a voter.
     heliostat("replica", "remove", 3)
     assert spares(rig.folder) == {3, 4}
     assert set(states(rig.healthy())) == {0, 1, 2}
@@ -235,7 +201,7 @@ def test_force_resume_goes_on_without_a_replica_that_is_gone_for_good(heliostat,
 
 
 @pytest.mark.parametrize("how", ["remove", "force-resume"])
-def test_a_replica_left_alone_by_the_commands_resumes_after_a_power_cut(heliostat, rig, how):
+def test_a_replica_left_alone_resumes_from_a_backup_only_when_told_to(heliostat, rig, how):
     if how == "remove":
         for gone in [1, 2]:
             heliostat("replica", "remove", gone)
@@ -244,20 +210,17 @@ def test_a_replica_left_alone_by_the_commands_resumes_after_a_power_cut(heliosta
         rig.status_when(lambda status: "`heliostat replica force-resume 1 2`" in status["refusal"])
         heliostat("replica", "force-resume", 1, 2)
     assert spares(rig.folder) == {1, 2, 3, 4}
-    rig.healthy()
+    assert "force-resume" in rig.healthy()["resume_risk"]
+    data = rig.folder / "data" / "controller-0"
+    backup = {file: file.read_bytes() for file in data.iterdir()}
+    heliostat("schedule", "pause")
     rig.kill("controller:0")
+    for file, content in backup.items():
+        file.write_bytes(content)
     rig.start("controller:0")
-    assert set(states(rig.healthy())) == {0}
-
-
-def test_a_voter_is_not_marked_spare_by_a_command_that_left_it_a_voter(heliostat, rig):
-    rig.kill("controller:1", "controller:2")
-    rig.status_when(lambda status: "force-resume 1 2" in status["refusal"])
-    heliostat("replica", "remove", 2, status=1)
-    heliostat("replica", "add", 3, status=1)
-    assert "no replica leads yet" in heliostat("replica", "force-resume", 2).stderr
+    rig.status_when(lambda status: "run `heliostat replica force-resume`" in status["refusal"])
     heliostat("replica", "force-resume")
-    assert spares(rig.folder) == {3, 4}
+    assert set(states(rig.status_when(lambda status: status["leader"] == 0))) == {0}
 
 
 def test_a_recording_has_the_stage_that_clears_a_halt(heliostat, rig, apply, tmp_path):

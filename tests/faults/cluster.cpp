@@ -33,11 +33,7 @@ void Cluster::boot() {
         std::pair{Role::kSwitch, site_.fabric.spine_count()}, std::pair{Role::kTor, site_.layout.hosts}}) {
     for (std::uint32_t index = 0; index < count; ++index) {
       const NodeId id = nodes_.emplace_back(role, index);
-      add_watched(id, [this, id](Boot boot) {
-        boot.in_service =
-            ReplicaSet::first(outdated_.contains(id) ? site_.fabric.consensus.replicas : controllers_);
-        return make_node(site_, id, boot);
-      });
+      add_watched(id, [this, id](const Boot& boot) { return make_node(site_, id, boot); });
     }
   }
 }
@@ -50,11 +46,6 @@ void Cluster::add_watched(NodeId id, NodeFactory factory) {
     boot.now = clock.own_time(boot.now);
     return std::make_unique<WatchedNode>(site_, life, HELIO_TRY(factory(std::move(boot))), clock, witnesses_);
   });
-}
-
-void Cluster::update_file(NodeId id) {
-  outdated_.erase(id);
-  if (watched(id) != nullptr) watched(id)->set_in_service(ReplicaSet::first(controllers_));
 }
 
 void Cluster::kill(NodeId id) {

@@ -14,9 +14,6 @@ class Cluster {
   Cluster(const Site& site, std::size_t controllers, Random& random, const Witnesses& witnesses,
           Coverage& coverage);
 
-  // Before boot(): until update_file(), this controller's cluster file has only the first members in service.
-  void start_with_first_file(NodeId id) { outdated_.insert(id); }
-  void update_file(NodeId id);
   // Boots every node, the controllers that are not members too.
   void boot();
   // Adds a client that is watched and has a skewed clock, like the nodes.
@@ -58,7 +55,6 @@ class Cluster {
   Simulator simulator_;
   std::vector<NodeId> nodes_;
   NodeSet paused_;
-  NodeSet outdated_;
   Time paths_calm_since_ = Simulator::kStart;
 };
 

@@ -151,11 +151,6 @@ bool Nemesis::may_lose_data(const NodeSet& victims) {
 }
 
 void Nemesis::hunt_earlier_memberships() {
-  const Duration latest_edit = draw_from(random_, std::array{0ms, 0ms, 40ms, 400ms});
-  for (const ReplicaId id : id_range<ReplicaId>(0, cluster_.controllers())) {
-    cluster_.start_with_first_file(node_of(id));
-    at(now() + random_.between(0ms, latest_edit), [this, id] { cluster_.update_file(node_of(id)); });
-  }
   for (const ReplicaId id : log_.members().voters.ids()) eras_[log_.members().voters.bits][node_of(id)] = {};
   at(now() + 1ms, [this] { hunt(); });
 }
@@ -175,7 +170,11 @@ void Nemesis::hunt() {
 void Nemesis::send_back(const Era& era) {
   const auto keys = era | std::views::keys;
   const NodeSet victims(keys.begin(), keys.end());
-  if (!may_lose_data(victims)) return;
+  NodeSet losers;
+  for (const NodeId victim : victims) {
+    if (may_lose_data({victim})) losers.insert(victim);
+  }
+  if (losers.empty()) return;
   ++coverage_.rare[Rare::kMembershipSentBack];
   const Time until = std::min(heal_at_, now() + random_.between(20ms, 200ms));
   // They may be cut off from nothing, from the other replicas, or from the switches too.
@@ -186,9 +185,11 @@ void Nemesis::send_back(const Era& era) {
   cut(victims, beyond, until, false);
   cut(beyond, victims, until, false);
   for (const auto& [victim, disk] : era) {
-    diary_.push_back({now(), victim, "FAULT goes back to an earlier membership"});
+    diary_.push_back(
+        {now(), victim,
+         losers.contains(victim) ? "FAULT goes back to an earlier membership" : "FAULT restarts"});
     kill(victim, now() + random_.between(0ms, 5ms));
-    cluster_.simulator().replace_disk(victim, disk);
+    if (losers.contains(victim)) cluster_.simulator().replace_disk(victim, disk);
   }
 }
 

@@ -45,8 +45,8 @@ class Nemesis : public Witness {
   void sent(Time now, Life from, NodeId to, const Message& message) override;
   void received(Time now, Life to, NodeId from, const Message& message) override;
 
-  // Before the cluster boots. Has the cluster files edited late, and one by one; and whenever all the voters
-  // of an earlier membership are a minority, may send them back to it together.
+  // Before the cluster boots. Now and then restarts the voters of an earlier membership together, and sends
+  // as many of them back to it as may lose their data.
   void hunt_earlier_memberships();
 
   // Does what is due, and returns when more is. By `heal_at` everything has been undone.

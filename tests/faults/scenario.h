@@ -17,7 +17,7 @@ inline constexpr Duration kHealing = 500ms;
 // The controllers beyond those of the first membership are for an operator to add.
 struct Staffing {
   std::size_t controllers = 0;
-  // The operator adds them all as fast as it can, which more than doubles the voters.
+  // The operator keeps trying to add them all, which would more than double the voters.
   bool outgrows = false;
 };
 

@@ -16,31 +16,30 @@ using testing::HasSubstr;
 
 class SpareMarks : public NetworkTest {
  protected:
-  Result<ReplicaSet> mark(int id) {
-    return mark_spare(cluster_.folder, [id] { return ReplicaSet::of(ReplicaId(id)); });
-  }
+  Result<bool> mark(int id) { return set_spare(cluster_.folder, ReplicaId(id), true); }
+  Result<bool> unmark(int id) { return set_spare(cluster_.folder, ReplicaId(id), false); }
   std::string text() { return must(read_whole_file(file_)); }
-  ReplicaSet in_service() { return must(parse_roster(text(), "file")).in_service(); }
+  ReplicaSet started() { return must(parse_roster(text(), "file")).started_controllers(); }
 
   fs::path file_ = cluster_.folder / Cluster::kFileName;
 };
 
-TEST_F(SpareMarks, PuttingASpareInServiceChangesOnlyItsOwnWord) {
+TEST_F(SpareMarks, UnmarkingChangesOnlyItsOwnWord) {
   const fs::path path = cluster_.folder / Cluster::kFileName;
   const std::string before = "# Rack B: spare = true until the move\n" + must(read_whole_file(path));
   must(replace_whole_file(path, before, kPublicFile));
-  must(put_in_service(cluster_.folder, ReplicaId(6)));
-  must(put_in_service(cluster_.folder, ReplicaId(6)));
+  must(unmark(6));
+  must(unmark(6));
   const std::size_t word = before.find("true", before.find("controller:6"));
   EXPECT_EQ(must(read_whole_file(path)), std::string(before).replace(word, 4, "false"));
-  EXPECT_THAT(error_of(put_in_service(cluster_.folder, ReplicaId(7))), HasSubstr("controller 7"));
+  EXPECT_THAT(error_of(unmark(7)), HasSubstr("controller 7"));
 }
 
-TEST_F(SpareMarks, MarkingOneAddsOnlyTheMarkAndUndoesPuttingItInService) {
+TEST_F(SpareMarks, MarkingOneAddsOnlyTheMarkAndUndoesUnmarking) {
   const std::string before = text();
-  must(put_in_service(cluster_.folder, ReplicaId(6)));
-  EXPECT_EQ(must(mark(6)), ReplicaSet::of(ReplicaId(6)));
-  EXPECT_TRUE(must(mark(6)).empty());
+  must(unmark(6));
+  EXPECT_TRUE(must(mark(6)));
+  EXPECT_FALSE(must(mark(6)));
   EXPECT_EQ(text(), before);
   must(mark(4));
   EXPECT_EQ(text(),
@@ -64,9 +63,9 @@ TEST_F(SpareMarks, AnEditFollowsALinkAndKeepsTheModeAndOwner) {
   const gid_t group = geteuid() == 0 ? 4321 : getegid();
   ASSERT_EQ(chown(target.c_str(), owner, group), 0);
   ASSERT_EQ(chmod(target.c_str(), 0660), 0);
-  must(put_in_service(cluster_.folder, ReplicaId(5)));
+  must(unmark(5));
   EXPECT_TRUE(fs::is_symlink(file_));
-  EXPECT_EQ(in_service(), ReplicaSet::first(6));
+  EXPECT_EQ(started(), ReplicaSet::first(6));
   struct stat after{};
   ASSERT_EQ(stat(target.c_str(), &after), 0);
   EXPECT_EQ(std::tuple(after.st_uid, after.st_gid, after.st_mode & ALLPERMS),
@@ -75,17 +74,17 @@ TEST_F(SpareMarks, AnEditFollowsALinkAndKeepsTheModeAndOwner) {
 
 TEST_F(SpareMarks, AReadOnlyFileIsLeftAlone) {
   ASSERT_EQ(chmod(file_.c_str(), 0444), 0);
-  EXPECT_THAT(error_of(put_in_service(cluster_.folder, ReplicaId(5))), HasSubstr("is read-only"));
-  EXPECT_TRUE(must(put_in_service(cluster_.folder, ReplicaId(0))).empty());
-  EXPECT_EQ(in_service(), ReplicaSet::first(5));
+  EXPECT_THAT(error_of(unmark(5)), HasSubstr("is read-only"));
+  EXPECT_FALSE(must(unmark(0)));
+  EXPECT_EQ(started(), ReplicaSet::first(5));
 }
 
 TEST_F(SpareMarks, EditsAtOnceAreAllKeptAndReadersSeeWholeFiles) {
   const auto flip = [&](int id) {
     for (int round = 0; round < 10; ++round) {
-      EXPECT_FALSE(must(put_in_service(cluster_.folder, ReplicaId(id))).empty());
-      EXPECT_TRUE(in_service().has(ReplicaId(id)));
-      EXPECT_FALSE(must(mark(id)).empty());
+      EXPECT_TRUE(must(unmark(id)));
+      EXPECT_TRUE(started().has(ReplicaId(id)));
+      EXPECT_TRUE(must(mark(id)));
     }
   };
   const std::jthread other(flip, 5);

@@ -1,5 +1,5 @@
-// All the voters of an earlier membership go back to it, in a whole cluster in virtual time.
-#include "consensus/version_one.h"
+// The voters of an earlier membership restart together, most from old disks, in a whole cluster in virtual
+// time.
 #include "sim/operating.h"
 
 namespace heliostat::operating {
@@ -10,11 +10,11 @@ using testing::ElementsAre;
 // The parameter says whether the replicas that go back are cut off from the switches too.
 class GoingBack : public Operating, public testing::WithParamInterface<bool> {
  protected:
-  explicit GoingBack(std::size_t replicas = 3) : Operating(fabric_with(replicas)) {}
+  GoingBack() : Operating(fabric_with(3)) {}
 
   void grow_to(std::size_t voters) {
     const std::size_t before = replicas_.size();
-    keep_in_service(voters);
+    start_controllers(voters);
     for (const ReplicaId id : id_range<ReplicaId>(before, voters))
       ASSERT_EQ(outcome_of(ChangeMembers{id, true}), Outcome::kDone);
   }
@@ -26,6 +26,7 @@ class GoingBack : public Operating, public testing::WithParamInterface<bool> {
       conditions_.side.insert(replica(id));
       simulator_.replace_disk(replica(id), first_disks[id]);
     }
+    conditions_.side.insert(replica(2));
     for (const NodeId id : conditions_.side) simulator_.restart(id);
     wait(2s);
     for (const NodeId id : conditions_.side)
@@ -38,34 +39,12 @@ class GoingBack : public Operating, public testing::WithParamInterface<bool> {
   }
 };
 
-class OneGoingBack : public GoingBack {
- protected:
-  OneGoingBack() : GoingBack(1) {}
-};
-
-TEST_P(OneGoingBack, AScheduleOutlastsTheFirstOfThree) {
+TEST_P(GoingBack, AScheduleOutlastsTwoOfTheFirstThreeOfSix) {
   const DiskImage old = simulator_.disk(replica(0));
-  ASSERT_NO_FATAL_FAILURE(grow_to(3));
-  expect_a_schedule_to_outlast({old});
+  ASSERT_NO_FATAL_FAILURE(grow_to(6));
+  expect_a_schedule_to_outlast({old, {}});
 }
 
-TEST_P(GoingBack, AScheduleOutlastsTheFirstThreeOfSeven) {
-  ASSERT_NO_FATAL_FAILURE(grow_to(7));
-  expect_a_schedule_to_outlast({{}, {}, {}});
-}
-
-TEST_P(GoingBack, AScheduleOutlastsTwoOldDisksAndOneThatVersionOneRemoved) {
-  const ReplicaSet first = ReplicaSet::first(3);
-  const ReplicaSet voters = ReplicaSet::first(6) - ReplicaSet::of(ReplicaId(2));
-  keep_in_service(6);
-  for (const NodeId id : replicas_) simulator_.replace_disk(id, version_one_disk({first, voters}));
-  for (const SpineId id : site_.fabric.spines()) simulator_.restart(node_of(id));
-  for (const ReplicaId id : voters.ids()) simulator_.restart(node_of(id));
-  wait(2s);
-  expect_a_schedule_to_outlast(std::vector(3, version_one_disk({first})));
-}
-
-INSTANTIATE_TEST_SUITE_P(CutOffFromSwitches, OneGoingBack, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(CutOffFromSwitches, GoingBack, testing::Bool());
 
 }  // namespace

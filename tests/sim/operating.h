@@ -62,17 +62,10 @@ class Operating : public testing::Test {
   }
 
   void boot(NodeId id) {
-    simulator_.add(id, [this, id](Boot boot) {
-      boot.in_service = in_service_;
-      return make_node(site_, id, boot);
-    });
+    simulator_.add(id, [this, id](const Boot& boot) { return make_node(site_, id, boot); });
   }
-  // Edits every cluster file, and starts any controller that has never run.
-  void keep_in_service(std::size_t controllers) {
-    in_service_ = ReplicaSet::first(controllers);
-    for (const NodeId id : replicas_) {
-      if (Node* node = simulator_.node(id)) node->set_in_service(*in_service_);
-    }
+  // Starts those of the first so many that have never run.
+  void start_controllers(std::size_t controllers) {
     while (replicas_.size() < controllers) boot(replicas_.emplace_back(node_of(ReplicaId(replicas_.size()))));
   }
   void wait(Duration span) { simulator_.run_until(simulator_.now() + span); }
@@ -119,7 +112,6 @@ class Operating : public testing::Test {
   }
 
   Site site_;
-  std::optional<ReplicaSet> in_service_;
   Partition conditions_{site_.fabric.rehearsal};
   Simulator simulator_{conditions_, 1};
   std::vector<NodeId> replicas_;

@@ -27,8 +27,10 @@ TEST_F(Operating, AForcedResumeThatLostAnEpochHaltsUntilItIsCleared) {
 
 TEST_F(Operating, AHaltOutlivesARestartOfTheController) {
   ASSERT_NO_FATAL_FAILURE(force_a_resume_that_loses_an_epoch());
-  keep_in_service(1);
+  simulator_.replace_disk(replica(0), DiskImage(simulator_.disk(replica(0))));
   simulator_.restart(replica(0));
+  wait(1s);
+  ask<OperatorReply>(replica(0), OperatorRequest{.body = ForceResume{}});
   wait(1s);
   const OperatorReply refusal = end(begin(connect(circuit(3, 2, 3))));
   EXPECT_EQ(refusal.outcome, Outcome::kRefused);
@@ -180,11 +182,12 @@ TEST_F(OperatingOneReplica, ItResumesByItselfWithItsCircuits) {
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1), circuit(2, 2, 3)));
 }
 
-TEST_F(OperatingOneReplica, ASpareIsNotAdded) {
-  boot(replica(1));
-  const OperatorReply refusal = end(begin(ChangeMembers{ReplicaId(1), true}));
+TEST_F(OperatingOneReplica, AThirdReplicaIsRefused) {
+  start_controllers(3);
+  EXPECT_EQ(outcome_of(ChangeMembers{ReplicaId(1), true}), Outcome::kDone);
+  const OperatorReply refusal = end(begin(ChangeMembers{ReplicaId(2), true}));
   EXPECT_EQ(refusal.outcome, Outcome::kRefused);
-  EXPECT_THAT(refusal.text, HasSubstr("Remove that `spare = true`"));
+  EXPECT_THAT(refusal.text, HasSubstr("heliostat cluster clone"));
 }
 
 class OperatingNoDemandAwareSpines : public Operating {

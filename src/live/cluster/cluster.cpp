@@ -140,7 +140,7 @@ std::vector<NodeId> Roster::working_nodes(std::optional<std::string_view> host) 
   return nodes;
 }
 
-ReplicaSet Roster::in_service() const {
+ReplicaSet Roster::started_controllers() const {
   ReplicaSet set;
   for (const NodeId id : working_nodes()) {
     if (id.role == Role::kController && id.index < kMaxReplicas) set.add(ReplicaId(id.index));

@@ -14,7 +14,7 @@ struct Member {
   NodeId id;
   Address address;
   std::uint16_t http_port = 0;  // On the same host. 0 means none.
-  bool spare = false;  // A place for a controller that supervisors do not start. It cannot become a voter.
+  bool spare = false;           // A place for a controller that supervisors do not start.
 };
 
 inline constexpr std::int64_t kMaxPacketBudget = 100'000'000;
@@ -36,7 +36,7 @@ struct Roster {
   // All but the spares; or only those on one host.
   [[nodiscard]] std::vector<NodeId> working_nodes(std::optional<std::string_view> host = {}) const;
   // The controllers that are not spare.
-  [[nodiscard]] ReplicaSet in_service() const;
+  [[nodiscard]] ReplicaSet started_controllers() const;
 };
 
 // A cluster's folder, loaded. Immutable, so threads may share one.

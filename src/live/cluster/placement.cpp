@@ -16,6 +16,8 @@
 namespace heliostat {
 namespace {
 
+constexpr std::size_t kSpareControllers = 2;
+
 using Machines = std::span<const std::string>;
 
 constexpr std::size_t kMostMachines = 65536;
@@ -111,10 +113,44 @@ std::string wildcard_for(const Roster& roster) {
   return all([](const Address& address) { return !address.host.contains(':'); }) ? "0.0.0.0" : "::";
 }
 
+// On this machine, any that is free. On another, the next after those that the roster has there.
+Result<std::uint16_t> another_port(const Roster& roster, const std::string& host) {
+  std::set<std::uint16_t> used;
+  for (const Member& member : roster.members) {
+    if (member.address.host == host) used.insert({member.address.port, member.http_port});
+  }
+  if (host != kLoopback) {
+    if (*used.rbegin() == UINT16_MAX) return bad_input("{} has no port left for another controller", host);
+    return *used.rbegin() + 1;
+  }
+  std::uint16_t port = *used.begin();
+  while (used.contains(port)) port = HELIO_TRY(reserve_port()).port;
+  return port;
+}
+
 }  // namespace
 
+Result<Roster> with_replicas(Roster roster, std::size_t replicas) {
+  std::map<std::string, std::size_t> controllers;
+  for (const Member& member : roster.members)
+    controllers[member.address.host] += member.id.role == Role::kController ? 1 : 0;
+  const std::size_t places = std::min(kMaxReplicas, replicas + kSpareControllers);
+  for (const NodeId id :
+       nodes_of(Role::kController, std::min(places, roster.count(Role::kController)), places)) {
+    auto& [host, count] =
+        *std::ranges::min_element(controllers, {}, [](const auto& each) { return each.second; });
+    ++count;
+    Member& added = roster.members.emplace_back(Member{.id = id, .address = {host}});
+    added.address.port = HELIO_TRY(another_port(roster, host));
+    added.http_port = HELIO_TRY(another_port(roster, host));
+  }
+  for (Member& member : roster.members)
+    member.spare = member.id.role == Role::kController && member.id.index >= replicas;
+  std::ranges::sort(roster.members, {}, &Member::id);
+  return roster;
+}
+
 Result<LocalPlacement> place_locally(const Fabric& fabric, const Layout& layout) {
-  constexpr std::size_t kSpareControllers = 2;
   const std::size_t replicas = fabric.consensus.replicas;
   const std::array here{std::string(kLoopback)};
   LocalPlacement placed;

@@ -42,4 +42,8 @@ Result<std::vector<std::string>> load_machines(const std::filesystem::path& path
 Result<> allow_for_distance(Fabric& fabric, const std::filesystem::path& fabric_file,
                             Duration leader_write_gap);
 
+// The same roster with just its first so many controllers started. Where it lacks places for them and two
+// spares, each new one goes on the machine with the fewest controllers.
+Result<Roster> with_replicas(Roster roster, std::size_t replicas);
+
 }  // namespace heliostat

@@ -28,42 +28,39 @@ std::vector<std::string> possible_edits(const std::string& text, ReplicaId repli
 // The parser says which edit is the one.
 Result<std::string> with_mark(const std::string& text, const std::string& file, ReplicaId replica,
                               bool spare) {
-  const ReplicaSet before = HELIO_TRY(parse_roster(text, file)).in_service();
+  const ReplicaSet before = HELIO_TRY(parse_roster(text, file)).started_controllers();
   const ReplicaSet wanted = spare ? before - ReplicaSet::of(replica) : before | ReplicaSet::of(replica);
   if (wanted == before) return text;
   for (const std::string& edited : possible_edits(text, replica, spare)) {
     const Result<Roster> roster = parse_roster(edited, file);
-    if (roster && roster->in_service() == wanted) return edited;
+    if (roster && roster->started_controllers() == wanted) return edited;
   }
   return failed("{}: found no place to set `spare = {}` for controller {}", file, spare, replica);
 }
 
-Result<ReplicaSet> set_marks(const std::filesystem::path& folder, bool spare,
-                             const std::function<Result<ReplicaSet>()>& choose) {
+}  // namespace
+
+Result<bool> set_spare(const std::filesystem::path& folder, ReplicaId replica, bool spare) {
   const std::filesystem::path path = folder / Cluster::kFileName;
-  ReplicaSet changed;
-  const auto edit = [&](std::string text) -> Result<std::string> {
-    const ReplicaSet chosen = HELIO_TRY(choose());
-    for (const ReplicaId replica : chosen.ids()) {
-      std::string edited = HELIO_TRY(with_mark(text, path.string(), replica, spare));
-      if (edited != text) changed.add(replica);
-      text = std::move(edited);
-    }
-    return text;
+  bool changed = false;
+  const auto edit = [&](const std::string& text) {
+    Result<std::string> edited = with_mark(text, path.string(), replica, spare);
+    changed = edited && *edited != text;
+    return edited;
   };
   HELIO_TRY(edit_whole_file(path, edit));
   return changed;
 }
 
-}  // namespace
-
-Result<ReplicaSet> put_in_service(const std::filesystem::path& folder, ReplicaId replica) {
-  return set_marks(folder, false, [&] { return ReplicaSet::of(replica); });
-}
-
-Result<ReplicaSet> mark_spare(const std::filesystem::path& folder,
-                              const std::function<Result<ReplicaSet>()>& choose) {
-  return set_marks(folder, true, choose);
+void note_spare(const Cluster& cluster, ReplicaId replica, bool spare) {
+  const Result<bool> changed = set_spare(cluster.folder, replica, spare);
+  if (!changed) {
+    fmt::print(stderr, "note: set `spare = {}` for controller {} by hand: {}\n", spare, replica,
+               changed.error().message);
+  } else if (*changed) {
+    fmt::print(stderr, "note: controller {} is {} spare in {}\n", replica, spare ? "now" : "no longer",
+               (cluster.folder / Cluster::kFileName).string());
+  }
 }
 
 }  // namespace heliostat

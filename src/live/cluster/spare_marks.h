@@ -1,16 +1,15 @@
-// Edits of `spare` in a folder's cluster file, which leave the rest as it was written. Each returns the
-// controllers whose entry it changed.
+// `spare` in the cluster file tells supervisors which controllers not to start.
 #pragma once
-
-#include <functional>
 
 #include "live/cluster/cluster.h"
 
 namespace heliostat {
 
-Result<ReplicaSet> put_in_service(const std::filesystem::path& folder, ReplicaId replica);
-// No other edit comes between the call of `choose` and the marking of those that it returns.
-Result<ReplicaSet> mark_spare(const std::filesystem::path& folder,
-                              const std::function<Result<ReplicaSet>()>& choose);
+// Edits one controller's entry, and leaves the rest as it was written. Returns whether that changed the file.
+Result<bool> set_spare(const std::filesystem::path& folder, ReplicaId replica, bool spare);
+
+// The same after a change of members, which stands whether or not the edit succeeds. Says what it did on
+// standard error.
+void note_spare(const Cluster& cluster, ReplicaId replica, bool spare);
 
 }  // namespace heliostat

@@ -238,8 +238,7 @@ void LogCheck::commit(LogPosition position, Token known_in) {
 
 void LogCheck::require_no_way_back() const {
   for (const Replaced& earlier : replaced_) {
-    // If all of its voters are lost, only the outsiders can object.
-    const std::size_t may_lose = std::min((members_.voters.size() - 1) / 2, earlier.voters.size() - 1);
+    const std::size_t may_lose = (members_.voters.size() - 1) / 2;
     ReplicaSet aware;
     for (auto reign = reigns_.lower_bound(earlier.by.term); reign != reigns_.end(); ++reign) {
       for (const auto& [replica, stored] : reign->second.stored) {

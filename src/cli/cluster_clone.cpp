@@ -1,0 +1,76 @@
+#include "cli/cluster_option.h"
+#include "consensus/clone.h"
+#include "live/cluster/placement.h"
+#include "live/data_folder.h"
+#include "live/ops/node_pool.h"
+
+namespace heliostat {
+namespace {
+
+namespace fs = std::filesystem;
+
+class ClusterClone : public Command {
+ public:
+  Usage usage() override {
+    return {"cluster clone",
+            "Make a new cluster, with another number of replicas, from the state of a stopped one",
+            {{"FOLDER", &folder_, "The new cluster's folder", true},
+             {"--replicas", &replicas_, "How many replicas it has", true, {}, {{1, kMaxReplicas}}},
+             cluster_.option(),
+             {"--data", &data_, "The old cluster's `cluster serve --data`, if it had one"}},
+            {"heliostat cluster clone larger --replicas 3"}};
+  }
+
+  Result<> run() override {
+    const Cluster old = HELIO_TRY(cluster_.load());
+    const auto replicas = static_cast<std::size_t>(replicas_);
+    const auto disks = HELIO_TRY(read_disks(old));
+    const DiskImage disk = HELIO_TRY(clone_log(disks, old.site->fabric.consensus.replicas, replicas));
+    std::error_code ignored;
+    if (fs::exists(folder_, ignored) && !fs::is_empty(folder_, ignored))
+      return bad_input("{}: is not empty. Name a new folder", folder_);
+
+    Fabric fabric = old.site->fabric;
+    fabric.consensus.replicas = replicas;
+    const Roster roster = HELIO_TRY(with_replicas(old, replicas));
+    // The cluster file comes last, so that a clone which was cut short cannot start without its state.
+    HELIO_TRY(make_private_folder(folder_));
+    for (const ReplicaId id : ReplicaSet::first(replicas).ids()) HELIO_TRY(write_disk(id, disk));
+    const Cluster clone = HELIO_TRY(create_cluster(folder_, fabric, roster));
+    fmt::print(
+        "{} is a new cluster of {} replica{}, with the old one's state and new credentials.\n"
+        "Start it as you did the old one, and use it from now on.\n",
+        clone.folder.string(), replicas, replicas == 1 ? "" : "s");
+    return {};
+  }
+
+ private:
+  [[nodiscard]] Result<std::map<ReplicaId, DiskImage>> read_disks(const Cluster& old) const {
+    std::map<ReplicaId, DiskImage> disks;
+    for (const ReplicaId id : id_range<ReplicaId>(0, old.count(Role::kController))) {
+      const fs::path path = data_folder_of(data_.empty() ? old.folder : fs::path(data_), node_of(id));
+      if (std::error_code ignored; !fs::exists(path, ignored)) continue;
+      const auto data = DataFolder::open(path, nullptr);
+      if (!data) return failed("{}. Stop the cluster before cloning it", data.error().message);
+      disks[id] = HELIO_TRY((*data)->read_image());
+    }
+    return disks;
+  }
+
+  [[nodiscard]] Result<> write_disk(ReplicaId id, const DiskImage& disk) const {
+    const fs::path path = data_folder_of(folder_, node_of(id));
+    HELIO_TRY(make_private_folder(path));
+    for (const auto& [name, bytes] : disk) HELIO_TRY(replace_whole_file(path / name, bytes, kPrivateFile));
+    return sync_path(path);
+  }
+
+  std::string folder_;
+  std::int64_t replicas_ = 0;
+  ClusterOption cluster_;
+  std::string data_;
+};
+
+const RegisterCommand<ClusterClone> kRegisteredClusterClone;
+
+}  // namespace
+}  // namespace heliostat
