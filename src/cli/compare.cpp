@@ -1,8 +1,10 @@
 #include <unistd.h>
 
+#include "cli/candidate_names.h"
 #include "cli/experiment_options.h"
 #include "cli/refuse_pipe.h"
 #include "cli/rehearsal_flags.h"
+#include "fabric/fabric_file.h"
 #include "report/present/report_page.h"
 #include "report/result_files.h"
 #include "trace/schedule_file.h"
@@ -15,21 +17,13 @@ namespace fs = std::filesystem;
 constexpr std::pair kShareRange{0.0, 1.0};
 constexpr std::pair kAmountRange{0.0, 9e18};
 
-// The shortest name that tells a file from the others.
-std::string short_name(const std::string& file, const std::vector<std::string>& files) {
-  const auto stem = [](const std::string& path) { return fs::path(path).stem().string(); };
-  return std::ranges::count(files, stem(file), stem) == 1 ? stem(file) : file;
-}
-
 class Compare final : public Command {
  public:
   Usage usage() override {
-    const auto policies = enum_names(Policy{});
     std::vector<Option> options = {
         {"--trace", &shared_.trace, "Traffic to replay (CSV)", true},
         {"--out", &shared_.out, "Folder for the results", true},
-        {"--policy", &policies_, "Policies to try", false,
-         std::vector<std::string>(policies.begin(), policies.end())},
+        {"--policy", &policies_, "Policies to try", false, all_policy_names()},
         {"--schedule", &schedules_, "Schedules to try (JSON lines)"},
         {"--fabric", &fabrics_, "Fabrics (TOML), on each of which every policy and schedule is tried"},
         {"--tors", &shared_.tors, "Number of ToRs, in place of each fabric's"},
@@ -74,27 +68,36 @@ class Compare final : public Command {
     HELIO_TRY(remove_results(out));
     for (std::size_t i = 0; i < candidates_.size(); ++i) HELIO_TRY(try_candidate(i));
 
+    const Judgement verdict = judge(candidates_);
+    if (!verdict.leaders.empty())
+      HELIO_TRY(write_whole_file(out / kSettingsFile, to_toml(experiments_[verdict.leaders.front()].fabric)));
     const std::string json = to_text(comparison_json(candidates_));
     HELIO_TRY(write_whole_file(out / kReportFile, report_page(candidates_)));
     HELIO_TRY(write_whole_file(out / kComparisonFile, json));
     if (shared_.json) {
       fmt::print("{}", json);
     } else {
-      fmt::print("{}", describe_comparison(candidates_));
-      for (const Candidate& each : candidates_)
-        fmt::print("Results of {}: {}\n", each.name, (out / each.folder).string());
-      fmt::print("Report: {}\n", (out / kReportFile).string());
+      print_text(verdict);
     }
-    const std::vector<std::string> failures = judge(candidates_).failures;
-    return failures.empty() ? Result<>() : failed("{}", fmt::join(failures, "\n"));
+    return verdict.failures.empty() ? Result<>() : failed("{}", fmt::join(verdict.failures, "\n"));
   }
 
  private:
+  void print_text(const Judgement& verdict) const {
+    const fs::path out = shared_.out;
+    fmt::print("{}", describe_comparison(candidates_));
+    for (const Candidate& each : candidates_)
+      fmt::print("Results of {}: {}\n", each.name, (out / each.folder).string());
+    if (!verdict.leaders.empty()) {
+      fmt::print("Settings of {}: {}\n", candidates_[verdict.leaders.front()].name,
+                 (out / kSettingsFile).string());
+    }
+    fmt::print("Report: {}\n", (out / kReportFile).string());
+  }
+
   // Every candidate is checked before the first is rehearsed.
   Result<> check_inputs() {
-    if (policies_.empty() && schedules_.empty() && fabrics_.size() < 2) {
-      for (const Policy policy : all_values<Policy>()) policies_.emplace_back(name_of(policy));
-    }
+    if (policies_.empty() && schedules_.empty() && fabrics_.size() < 2) policies_ = all_policy_names();
     if (fabrics_.empty()) fabrics_.emplace_back();
     std::vector<fs::path> inputs = {shared_.trace, shared_.faults};
     inputs.insert(inputs.end(), schedules_.begin(), schedules_.end());
@@ -111,9 +114,8 @@ class Compare final : public Command {
   Result<> add_candidates_on(const std::string& fabric) {
     shared_.fabric = fabric;
     const Experiment plain = HELIO_TRY(shared_.load(rehearsed_layout));
-    const std::string fabric_name = short_name(fabric, fabrics_);
-    const std::string suffix = fabrics_.size() > 1 ? " on " + fabric_name : "";
-    if (policies_.empty() && schedules_.empty()) add(fabric_name, plain);
+    const std::string suffix = on_fabric(fabric, fabrics_);
+    if (policies_.empty() && schedules_.empty()) add(short_name(fabric, fabrics_), plain);
     for (const std::string& policy : policies_) {
       add(policy + suffix, plain).fabric.planner.policy = HELIO_TRY(parse_enum<Policy>(policy));
     }

@@ -4,17 +4,13 @@
 #include "trace/schedule_file.h"
 
 namespace heliostat {
-namespace {
 
-// Idle ToRs still report, so a small trace on the default fabric takes far longer than it need.
 void suggest_size(const Experiment& experiment) {
   const std::size_t named = experiment.trace.tors_named();
   if (named < 2 || named > experiment.fabric.tors / 2) return;
   fmt::print(stderr, "note: the default fabric has {} ToRs, and the trace names {}; --tors {} would fit it\n",
              experiment.fabric.tors, named, named);
 }
-
-}  // namespace
 
 std::vector<Option> ExperimentOptions::options() {
   std::vector<Option> all = {{"--trace", &trace, "Traffic to replay (CSV)", true},

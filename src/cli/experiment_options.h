@@ -10,6 +10,9 @@ namespace heliostat {
 
 inline Layout on_one_machine(const Fabric& fabric) { return Layout::for_one_machine(fabric.tors); }
 
+// Idle ToRs still report, so a small trace on the default fabric takes far longer than it need. Says so.
+void suggest_size(const Experiment& experiment);
+
 struct ExperimentOptions : FabricOptions {
   std::string trace;
   std::string out;

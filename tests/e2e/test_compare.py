@@ -27,6 +27,21 @@ def test_tries_every_policy_by_default_and_says_why_one_is_best(heliostat, tmp_p
     assert json.loads((tmp_path / "c/comparison.json").read_text())["best"] == "adaptive"
 
 
+def test_the_winners_settings_are_at_one_path_whatever_its_place(heliostat, tmp_path):
+    for policies, folder in [(("none", "adaptive"), "2"), (("adaptive", "none"), "1")]:
+        assert compared(heliostat, "--fabric", "small.toml", "--policy", *policies)["best"] == "adaptive"
+        assert (tmp_path / "c/settings.toml").read_text() == (tmp_path / "c" / folder / "settings.toml").read_text()
+    compared(heliostat, "--fabric", "small.toml", "--policy", "none", "--max-p99-ms", 20, status=1)
+    assert not (tmp_path / "c/settings.toml").exists()
+
+
+def test_fabrics_that_traffic_cannot_tell_apart_tie(heliostat, tmp_path):
+    (tmp_path / "quicker.toml").write_text(SMALL + "reconfiguration_us = 9980\n")
+    result = compared(heliostat, "--fabric", "small.toml", "quicker.toml")
+    assert sorted(result["tied"]) == ["quicker", "small"]
+    assert result["verdict"].startswith("small and quicker tie")
+
+
 def test_a_candidate_gets_the_results_that_it_would_alone(heliostat, tmp_path):
     compared(heliostat, "--fabric", "small.toml", "--policy", "none", "greedy")
     heliostat("rehearse", "--trace", "t.csv", "--out", "r", "--fabric", "small.toml", "--policy", "greedy")
