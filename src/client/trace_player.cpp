@@ -84,7 +84,7 @@ void TracePlayer::begin_flow(const TraceRow& row, ArrivalBatch& batch) {
   Source& from = source(row.src);
   if (from.open && from.step_start < row.start) close_step(row.src, row.start, batch);
   if (!from.open) open_step(row.src, row.start);
-  from.flows.push_back({row.line, row.dst, row.bytes});
+  from.flows.push_back({row.line, row.dst, row.bytes, row.servers});
   shorten_step(row.src, row.start);
 }
 

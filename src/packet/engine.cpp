@@ -91,6 +91,8 @@ class Engine {
         return schedule_row();
       case EventKind::kStreamPacket:
         return servers_.send_stream_packet(event.subject);
+      case EventKind::kServerPacket:
+        return servers_.leave_server(event.subject);
       case EventKind::kGrantsDue:
         return servers_.deal_grants(TorId(event.subject));
       case EventKind::kServersReady:

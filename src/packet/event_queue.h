@@ -16,6 +16,7 @@ enum class EventKind : std::uint8_t {
   kSlotLit,
   kRowStarts,
   kStreamPacket,
+  kServerPacket,
   kGrantsDue,
   kServersReady,
 };
@@ -23,7 +24,7 @@ enum class EventKind : std::uint8_t {
 struct Event {
   Picos at{};
   EventKind kind{};
-  std::uint32_t subject = 0;  // Which uplink, ToR or stream.
+  std::uint32_t subject = 0;  // Which uplink, ToR, stream or flow.
   std::uint64_t serial = 0;
 
   friend bool operator>(const Event& a, const Event& b) {

@@ -1,5 +1,7 @@
 #include "packet/servers.h"
 
+#include "fabric/server_link.h"
+
 namespace heliostat::packet {
 
 using std::chrono::round;
@@ -61,13 +63,34 @@ void Servers::send_stream_packet(std::size_t subject) {
 
 void Servers::start_flow(const TraceRow& row) {
   const auto flow = static_cast<std::uint32_t>(flows_.size());
-  flows_.push_back({row, row.bytes});
+  flows_.push_back({row, row.bytes, row.bytes});
+  if (row.servers.named()) return queue_for_server_links(flow);
   if (row.dst != kAllTors) return hold(row.src, row.dst, {flow, row.bytes});
   const auto others = static_cast<std::int64_t>(fabric_.tors - 1);
   for (std::int64_t turn = 0; turn < std::min(others, row.bytes.value); ++turn) {
     hold(row.src, other_tor(row.src, row.line + turn),
          {flow, (row.bytes + Bytes(others - 1 - turn)) / others});
   }
+}
+
+// A flow has one packet at a time in the queue of each link, so the flows of a server take turns.
+void Servers::queue_for_server_links(std::uint32_t flow) {
+  const TraceRow& row = flows_[flow].row;
+  const Picos needed = time_to_send(std::min(flows_[flow].at_server, fabric_.data_plane.packet),
+                                    server_link(fabric_, row.servers));
+  const auto take = [&](Picos& until) { return until = std::max(until, events_.now()) + needed; };
+  Picos done = take(racks_[row.src].sending_until[row.servers.src]);
+  if (row.dst != kAllTors) done = std::max(done, take(racks_[row.dst].receiving_until[row.servers.dst]));
+  events_.add(done, EventKind::kServerPacket, flow);
+}
+
+void Servers::leave_server(std::uint32_t flow) {
+  auto& [row, undelivered, at_server] = flows_[flow];
+  const Bytes bytes = std::min(at_server, fabric_.data_plane.packet);
+  const std::uint64_t turn = row.line + at_server / fabric_.data_plane.packet;
+  at_server -= bytes;
+  hold(row.src, row.dst == kAllTors ? other_tor(row.src, turn) : row.dst, {flow, bytes});
+  if (at_server > Bytes()) queue_for_server_links(flow);
 }
 
 void Servers::hold(TorId src, TorId dst, Unsent unsent) {
@@ -132,7 +155,7 @@ void Servers::delivered(const Packet& packet) {
   outcome_.longest_delay = std::max(outcome_.longest_delay, round<Duration>(delay));
   byte_picos_ += static_cast<__int128>(delay.count()) * packet.size;
   if (!packet.of_flow()) return;
-  auto& [row, undelivered] = flows_[packet.flow];
+  auto& [row, undelivered, at_server] = flows_[packet.flow];
   undelivered -= packet.bytes();
   if (undelivered > Bytes()) return;
   outcome_.flows.push_back({row.line, row.bytes, round<Duration>(events_.now() - row.start)});

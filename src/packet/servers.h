@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "packet/grants.h"
 #include "packet/network.h"
@@ -21,6 +22,7 @@ class Servers final : private PacketListener {
 
   // One for each event that the servers schedule.
   void send_stream_packet(std::size_t subject);
+  void leave_server(std::uint32_t flow);
   void deal_grants(TorId dst);
   void send_flow_packet(TorId src);
 
@@ -33,6 +35,7 @@ class Servers final : private PacketListener {
   struct Flow {
     TraceRow row;
     Bytes undelivered;
+    Bytes at_server;  // That its servers' links have yet to carry, if it names servers.
   };
   // Bytes of a flow that have yet to enter its ToR.
   struct Unsent {
@@ -44,11 +47,15 @@ class Servers final : private PacketListener {
     bool sending = false;
     Grants grants;
     bool granting = false;
+    // Until when each server's link is taken, each way.
+    std::map<std::uint16_t, Picos> sending_until;
+    std::map<std::uint16_t, Picos> receiving_until;
   };
 
   void start_stream(const TraceRow& row);
   void schedule_stream(std::size_t subject);
   void start_flow(const TraceRow& row);
+  void queue_for_server_links(std::uint32_t flow);
   void hold(TorId src, TorId dst, Unsent unsent);
   [[nodiscard]] TorId other_tor(TorId src, std::uint64_t turn) const;
   [[nodiscard]] Packet accept(TorId dst, Bytes unsent);

@@ -40,6 +40,7 @@ struct ArrivalFlow {
   std::uint64_t flow = 0;
   TorId dst;  // May be kAllTors.
   Bytes bytes;
+  ServerEnds servers;
 
   [[nodiscard]] bool well_formed() const { return dst != kNoTor && in_range(bytes, kMaxFlowBytes); }
 };

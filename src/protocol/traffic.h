@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/id_limits.h"
+#include "base/server_ends.h"
 #include "base/units.h"
 #include "protocol/flow_id.h"
 #include "protocol/ledger.h"
@@ -114,8 +115,9 @@ struct FlowNote {
   TorId dst;
   bool ended = false;
   Time at;
-  Bytes bytes;        // In a first note, the flow's size.
-  Duration travel{};  // In a last note, how long the last byte takes to arrive.
+  Bytes bytes;         // In a first note, the flow's size.
+  Duration travel{};   // In a last note, how long the last byte takes to arrive.
+  ServerEnds servers;  // In a first note.
 
   [[nodiscard]] bool well_formed() const {
     return is_tor(dst) && is_plausible(at) && in_range(bytes, kMaxFlowBytes) && travel >= 0ns && travel <= 1h;

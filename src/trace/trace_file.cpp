@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t kFlushBytes = std::size_t{256} << 10;
 
-enum Column : std::uint8_t { kStart, kSrc, kDst, kBytes, kDuration };
+enum Column : std::uint8_t { kStart, kSrc, kDst, kBytes, kDuration, kSrcServer, kDstServer, kServersPerTor };
 
 bool looks_like_duration(std::string_view column) {
   const std::string name = plain_name(column);
@@ -40,6 +40,19 @@ Result<Duration> parse_us(std::string_view text) {
   return std::chrono::microseconds(HELIO_TRY(parse_whole(text, whole_us(Duration::max()) / 2)));
 }
 
+Result<ServerEnds> parse_servers(const CsvReader& csv, const TraceRow& row) {
+  if (csv.text(kServersPerTor).empty()) return ServerEnds();
+  const std::int64_t per_tor = HELIO_TRY(csv.parse(kServersPerTor, parse_whole, ServerEnds::kMostPerTor));
+  if (per_tor == 0) return csv.lines().error("servers_per_tor must be at least 1, or empty");
+  if (row.duration > 0ns)
+    return csv.lines().error("a row with a duration has its own rate, so leave its servers_per_tor empty");
+  if (!csv.has(kSrcServer) || !csv.has(kDstServer))
+    return csv.lines().error("servers_per_tor needs the columns src_server and dst_server");
+  return ServerEnds{static_cast<std::uint16_t>(HELIO_TRY(csv.parse(kSrcServer, parse_whole, per_tor - 1))),
+                    static_cast<std::uint16_t>(HELIO_TRY(csv.parse(kDstServer, parse_whole, per_tor - 1))),
+                    static_cast<std::uint16_t>(per_tor)};
+}
+
 Result<TraceRow> parse_row(const CsvReader& csv, std::size_t tors) {
   TraceRow row{.line = csv.lines().line_number()};
   row.start = HELIO_TRY(csv.parse(kStart, parse_us));
@@ -47,6 +60,7 @@ Result<TraceRow> parse_row(const CsvReader& csv, std::size_t tors) {
   row.dst = csv.text(kDst) == "*" ? kAllTors : HELIO_TRY(csv.parse(kDst, parse_tor, tors));
   row.bytes = Bytes(HELIO_TRY(csv.parse(kBytes, parse_whole, kMaxRowBytes.value)));
   if (!csv.text(kDuration).empty()) row.duration = HELIO_TRY(csv.parse(kDuration, parse_us));
+  row.servers = HELIO_TRY(parse_servers(csv, row));
   return row;
 }
 
@@ -67,8 +81,14 @@ Result<TorId> parse_tor(std::string_view text, std::size_t tors) {
 }
 
 Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, const RowSink& sink) {
-  const std::vector<CsvColumn> columns = {
-      {{"start_us"}}, {{"src"}}, {{"dst"}}, {{"bytes"}}, {{"duration_us"}, false}};
+  const std::vector<CsvColumn> columns = {{{"start_us"}},
+                                          {{"src"}},
+                                          {{"dst"}},
+                                          {{"bytes"}},
+                                          {{"duration_us"}, false},
+                                          {{"src_server"}, false},
+                                          {{"dst_server"}, false},
+                                          {{"servers_per_tor"}, false}};
   CsvReader csv = HELIO_TRY(CsvReader::open(path, columns));
   HELIO_TRY(check_no_misnamed_duration(csv));
   const RowSink deliver = [&](const TraceRow& row) -> Result<> {
@@ -101,13 +121,25 @@ TraceWriter::TraceWriter(std::unique_ptr<OutputFile> file) : file_(std::move(fil
   text_.append(std::string_view("start_us,src,dst,bytes,duration_us\n"));
 }
 
+void TraceWriter::name_servers() {
+  names_servers_ = true;
+  text_.resize(text_.size() - 1);
+  text_.append(std::string_view(",src_server,dst_server,servers_per_tor\n"));
+}
+
 Result<> TraceWriter::write(const TraceRow& row) {
   if (!HELIO_TRY(totals_.add(row))) return {};
-  std::array<char, 96> line;  // Three 64-bit numbers and two ToRs need 75.
+  std::array<char, 96> line;  // Three 64-bit numbers and five of 16 bits need 93.
   char* end = fmt::format_to(line.data(), FMT_COMPILE("{},{},"), whole_us(row.start), row.src.value);
   end =
       row.dst == kAllTors ? fmt::format_to(end, "*") : fmt::format_to(end, FMT_COMPILE("{}"), row.dst.value);
-  end = fmt::format_to(end, FMT_COMPILE(",{},{}\n"), row.bytes.value, whole_us(row.duration));
+  end = fmt::format_to(end, FMT_COMPILE(",{},{}"), row.bytes.value, whole_us(row.duration));
+  if (names_servers_) {
+    const auto [src, dst, per_tor] = row.servers;
+    end = per_tor == 0 ? fmt::format_to(end, ",,,")
+                       : fmt::format_to(end, FMT_COMPILE(",{},{},{}"), src, dst, per_tor);
+  }
+  *end++ = '\n';
   text_.append(line.data(), end);
   return text_.size() >= kFlushBytes ? flush() : Result<>();
 }

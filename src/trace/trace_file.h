@@ -23,6 +23,8 @@ class TraceWriter {
  public:
   static Result<TraceWriter> create(const std::filesystem::path& path);
 
+  // Adds the columns that name a flow's servers. Call it before the first write().
+  void name_servers();
   // Times must be whole microseconds.
   Result<> write(const TraceRow& row);
   Result<> commit();
@@ -35,6 +37,7 @@ class TraceWriter {
   std::unique_ptr<OutputFile> file_;
   fmt::memory_buffer text_;
   TraceTotals totals_;
+  bool names_servers_ = false;
 };
 
 }  // namespace heliostat

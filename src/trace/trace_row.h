@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/server_ends.h"
 #include "base/units.h"
 
 namespace heliostat {
@@ -21,7 +22,8 @@ struct TraceRow {
   Bytes bytes;
   std::uint64_t line = 0;  // Where the row stands in its file. Names a flow in results.
   TorId src;
-  TorId dst;  // May be kAllTors. Never `src` in a row that a Trace yields.
+  TorId dst;           // May be kAllTors. Never `src` in a row that a Trace yields.
+  ServerEnds servers;  // Only a flow may name them.
 
   friend bool operator==(const TraceRow&, const TraceRow&) = default;
 };

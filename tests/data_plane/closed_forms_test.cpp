@@ -159,6 +159,44 @@ TEST(Servers, AFlowIsNoFasterThanTheirLinks) {
   EXPECT_NEAR(in_ms(rig.finish_times().at(1)), 30, 0.1);
 }
 
+// Six servers a ToR, with 10 Gb/s each.
+std::map<std::uint64_t, Duration> finish_times_of_server_flows(
+    std::initializer_list<std::array<int, 3>> from_to_and_ms) {
+  Fabric fabric = fabric_of(16, 4, 8);
+  fabric.servers = gbps(60);
+  std::vector<TraceRow> rows;
+  for (const auto [src, dst, alone_ms] : from_to_and_ms) {
+    rows.push_back(flow(src / 6, dst / 6, gbps(10) * (1ms * alone_ms)));
+    rows.back().servers = {static_cast<std::uint16_t>(src % 6), static_cast<std::uint16_t>(dst % 6), 6};
+  }
+  Rig rig(fabric, rows);
+  rig.run_until(5ms);
+  EXPECT_EQ(rig.plane_of(0).backlog(TorId(0), rows.front().dst), Bytes());
+  rig.drain();
+  EXPECT_EQ(rig.delivered(), rig.offered());
+  return rig.finish_times();
+}
+
+TEST(Servers, EachHasItsOwnLink) {
+  const auto times = finish_times_of_server_flows({{0, 6, 30}, {1, 7, 50}});
+  EXPECT_NEAR(in_ms(times.at(1)), 30, 0.05);
+  EXPECT_NEAR(in_ms(times.at(2)), 50, 0.05);
+}
+
+TEST(Servers, FlowsFromOneShareItsLinkWhereverTheyGo) {
+  const auto times = finish_times_of_server_flows({{0, 6, 10}, {0, 30, 30}, {1, 7, 15}});
+  EXPECT_NEAR(in_ms(times.at(1)), 20, 0.05);
+  EXPECT_NEAR(in_ms(times.at(2)), 40, 0.05);
+  EXPECT_NEAR(in_ms(times.at(3)), 15, 0.05);
+}
+
+TEST(Servers, FlowsToOneShareItsLink) {
+  const auto times = finish_times_of_server_flows({{0, 6, 100}, {30, 6, 300}, {60, 7, 150}});
+  EXPECT_NEAR(in_ms(times.at(1)), 200, 0.05);
+  EXPECT_NEAR(in_ms(times.at(2)), 400, 0.05);
+  EXPECT_NEAR(in_ms(times.at(3)), 150, 0.05);
+}
+
 TEST(StaticSpines, OnARingEachByteCostsEveryHop) {
   Fabric fabric = fabric_of(8, 1, 0);
   fabric.statics.matchings = {

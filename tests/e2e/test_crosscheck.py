@@ -95,6 +95,17 @@ def test_incast_of_streams_is_close_in_its_drops_too(heliostat, tmp_path):
     assert found["dropped_bytes"]["packet"] > 0 and abs(found["dropped_bytes"]["error"]) < 0.05
 
 
+def test_imported_flows_keep_to_their_servers_links_in_both_engines(heliostat, tmp_path):
+    """Three flows of 10 MB into one server and two out of another, on links of 10 Gb/s."""
+    ends = [(0, 30), (6, 30), (12, 30), (18, 36), (18, 42)]
+    (tmp_path / "in.htsim").write_text("".join(f"{src} {dst} 10000000 0\n" for src, dst in ends))
+    (tmp_path / "f.toml").write_text("tors = 8\nservers_gbps = 60\n")
+    heliostat("trace", "import", "in.htsim", "--format", "htsim", "--hosts-per-tor", 6, "--out", "t.csv")
+    heliostat("rehearse", "--trace", "t.csv", "--out", "r", "--fabric", "f.toml")
+    median = json.loads(crosscheck(heliostat, "--json").stdout)["measures"]["median_completion_us"]
+    assert [median["rate"], median["packet"]] == pytest.approx([24_000, 24_000], rel=0.01)
+
+
 def test_a_difference_is_shown(heliostat, tmp_path):
     rehearse(heliostat, tmp_path, [stream(0, 1, 2, 80, 40)])
     assert "The engines agree" in crosscheck(heliostat).stdout

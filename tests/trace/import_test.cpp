@@ -21,8 +21,16 @@ TEST_F(ImportTest, CoflowSplitsEachReducersBytesExactly) {
 TEST_F(ImportTest, HtsimMapsHostsToTorsAndNeedsNoFinalNewline) {
   options_.hosts_per_tor = 6;
   EXPECT_THAT(import_rows(kHtsim, "62 66 560 182729\r\n6 11 9 0\r\n5 6 400 1999"),
-              ElementsAre("1,0,1,400,0", "182,10,11,560,0"));
+              ElementsAre("1,0,1,400,0,5,0,6", "182,10,11,560,0,2,0,6"));
   EXPECT_EQ(skipped(SkipCause::kSameTor), 1);
+}
+
+TEST_F(ImportTest, ReshapingATraceKeepsItsServers) {
+  options_.reshaping.scale = 2;
+  EXPECT_THAT(import_rows(ImportFormat::kTrace,
+                          "start_us,src,dst,bytes,duration_us,servers_per_tor,dst_server,src_server\n"
+                          "1,0,1,10,5,,,\n2,0,1,30,,4,3,2\n"),
+              ElementsAre("1,0,1,20,5,,,", "2,0,1,60,0,2,3,4"));
 }
 
 TEST_F(ImportTest, ConnectionsStartInPicosecondsAndTriggeredOnesAreCounted) {
@@ -30,7 +38,7 @@ TEST_F(ImportTest, ConnectionsStartInPicosecondsAndTriggeredOnesAreCounted) {
       import_rows(kConnections,
                   "Nodes 4\nConnections 3\nTriggers 1\n0->1 id 1 start 7000000 size 20 send_done_trigger 1\n"
                   "3->2 start 0 size 10\n1->2 id 3 trigger 1 size 30\ntrigger id 1 oneshot\n"),
-      ElementsAre("0,3,2,10,0", "7,0,1,20,0"));
+      ElementsAre("0,3,2,10,0,0,0,1", "7,0,1,20,0,0,0,1"));
   EXPECT_EQ(skipped(SkipCause::kTriggered), 1);
 }
 
@@ -54,7 +62,7 @@ TEST_F(ImportTest, NamesLineAndCauseAndWritesNothing) {
 
 TEST_F(ImportTest, SkipsMalformedRecordsOnlyWhenAsked) {
   options_.skip_malformed = true;
-  EXPECT_THAT(import_rows(kHtsim, "oops\n1 2 3 4000\n1 2\n"), ElementsAre("4,1,2,3,0"));
+  EXPECT_THAT(import_rows(kHtsim, "oops\n1 2 3 4000\n1 2\n"), ElementsAre("4,1,2,3,0,0,0,1"));
   EXPECT_EQ(skipped(SkipCause::kMalformed), 2);
   EXPECT_THAT(report_.warnings, ElementsAre(HasSubstr("in:1: expected four numbers")));
 }

@@ -71,6 +71,21 @@ TEST_F(TraceTest, NamesLineAndCauseOfABadRow) {
   }
 }
 
+TEST_F(TraceTest, NamesWhatIsWrongWithAFlowsServers) {
+  const std::string header = "start_us,src,dst,bytes,duration_us,src_server,dst_server,servers_per_tor\n";
+  EXPECT_EQ(rows_of(must(load(header + "0,1,2,5,,3,0,4\n"))).at(0).servers, (ServerEnds{3, 0, 4}));
+  for (const auto& [row, cause] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"0,1,2,5,,4,0,4", "src_server: \"4\" is not between 0 and 3"},
+           {"0,1,2,5,,1,,4", "dst_server: the value is missing"},
+           {"0,1,2,5,,0,0,0", "servers_per_tor must be at least 1"},
+           {"0,1,2,5,9,0,0,4", "a row with a duration has its own rate"},
+       }) {
+    EXPECT_THAT(refusal(load(header + row)), HasSubstr(std::string("t.csv:2: ") + cause));
+  }
+  EXPECT_THAT(refusal(load("start_us,src,dst,bytes,servers_per_tor\n0,1,2,5,4\n")),
+              HasSubstr("needs the columns src_server and dst_server"));
+}
+
 // Several megabytes, which are parsed in chunks. Row `i` starts at `i` microseconds.
 std::string many_rows(int first, int end, std::string_view note) {
   std::string text;

@@ -12,7 +12,10 @@ namespace heliostat {
 class FlowShare {
  public:
   // Keeps memory bounded, and sums from overflowing.
-  [[nodiscard]] bool full() const { return flows_.size() >= kMostFlows || waiting_ >= kMostWaiting; }
+  static bool full_at(std::int64_t flows, Bytes waiting) {
+    return flows >= kMostFlows || waiting >= kMostWaiting;
+  }
+  [[nodiscard]] bool full() const { return full_at(count(), waiting_); }
   [[nodiscard]] bool empty() const { return flows_.empty(); }
   [[nodiscard]] std::int64_t count() const { return std::ssize(flows_); }
   [[nodiscard]] Bytes waiting() const { return waiting_; }
@@ -21,6 +24,15 @@ class FlowShare {
   // The service after which the next flow is done. There must be one.
   [[nodiscard]] Bytes until_next() const {
     return std::max(Bytes(), (flows_.top().done_at - level_) * count() - odd_);
+  }
+
+  // Moves `clock` on at this rate, to `until` or the end of the next flow, and returns the service on the
+  // way.
+  Bytes next_service(Time& clock, Time until, Rate rate) const {
+    const Bytes possible = rate * (until - clock);
+    const Bytes bytes = std::min(possible, until_next());
+    clock = bytes == possible ? until : clock + bytes / rate;
+    return bytes;
   }
 
   void add(FlowId id, Bytes bytes) {
@@ -46,7 +58,7 @@ class FlowShare {
   }
 
  private:
-  static constexpr std::size_t kMostFlows = 1 << 20;
+  static constexpr std::int64_t kMostFlows = 1 << 20;
   static constexpr Bytes kMostWaiting{std::int64_t{1} << 60};
 
   struct Flow {

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "fabric/server_link.h"
+
 namespace heliostat {
 namespace {
 
@@ -12,14 +14,14 @@ constexpr std::size_t kMostRemembered = 1 << 20;  // Only notes lost to faults l
 }  // namespace
 
 FlowSink::FlowSink(const Fabric& fabric, Ledger& ledger, EventLog& events)
-    : fabric_(fabric), ledger_(ledger), events_(events) {}
+    : fabric_(fabric), ledger_(ledger), servers_(events) {}
 
 void FlowSink::note(const FlowNote& note) {
   if (note.ended) {
     done(note.flow, {note.at, note.travel});
     if (source_ends_.size() < kMostRemembered) source_ends_.emplace(note.at, note.flow);
   } else if (starts_.size() < kMostRemembered) {
-    starts_.push({note.at, note.flow, note.bytes});
+    starts_.push({note.at, note.flow, note.bytes, note.servers});
   }
 }
 
@@ -35,14 +37,19 @@ void FlowSink::settle(Time until, Rate capacity) {
   for (; !starts_.empty() && starts_.top().at <= until; starts_.pop()) {
     const Start& start = starts_.top();
     serve(start.at, capacity);
-    if (share_.empty() && start.at - served_at_ > kLostAfter) served_ = held_back_ = last_bytes_ = Bytes();
+    if (share_.empty() && servers_.waiting() == Bytes() && start.at - served_at_ > kLostAfter)
+      served_ = held_back_ = last_bytes_ = Bytes();
     if (share_.full()) {
       done(start.flow, {clock_});
     } else {
       share_.add(start.flow, start.bytes);
+      if (start.servers.named())
+        servers_.add(start.at, start.flow, start.bytes, start.servers.dst,
+                     server_link(fabric_, start.servers));
     }
   }
   serve(until, capacity);
+  servers_.serve(until);
   deliver();
 }
 
@@ -65,9 +72,7 @@ void FlowSink::serve(Time until, Rate capacity) {
 
 void FlowSink::serve_stretch(Time until, Rate capacity) {
   while (!share_.empty() && clock_ < until) {
-    const Bytes possible = capacity * (until - clock_);
-    const Bytes bytes = std::min(possible, share_.until_next());
-    clock_ = bytes == possible ? until : clock_ + bytes / capacity;
+    const Bytes bytes = share_.next_service(clock_, until, capacity);
     served_ += bytes;
     served_at_ = clock_;
     held_back_ +=
@@ -85,7 +90,7 @@ void FlowSink::done(FlowId flow, Done end, Bytes served) {
     half_done_.emplace(flow, end);
     return;
   }
-  events_.add(FlowFinished{flow, std::max(end.at, other->second.at) + end.travel + other->second.travel});
+  servers_.crossed_fabric(flow, std::max(end.at, other->second.at) + end.travel + other->second.travel);
   if (const std::optional<Bytes> level = other->second.ahead_from) {
     --ahead_;
     // This ToR was the flow's bottleneck, and so was from its start.
@@ -105,8 +110,9 @@ void FlowSink::done(FlowId flow, Done end, Bytes served) {
 void FlowSink::deliver() {
   const Bytes all = held();
   if (starts_.empty() && share_.empty()) served_ = std::max(served_, all);
-  const Bytes due = std::min(all, served_);
-  if (due == Bytes()) return;
+  const Bytes for_slow_servers = std::max(servers_.waiting() - share_.waiting(), Bytes());
+  const Bytes due = std::min(all, served_ - for_slow_servers);
+  if (due <= Bytes()) return;
   EnumArray<Path, Bytes> parts;
   Bytes delivered;
   for (const Path path : all_values<Path>()) {

@@ -6,7 +6,7 @@
 #include "fabric/fabric.h"
 #include "protocol/event_log.h"
 #include "protocol/traffic.h"
-#include "tor/data_plane/flow_share.h"
+#include "tor/data_plane/server_downlinks.h"
 
 namespace heliostat {
 
@@ -23,19 +23,21 @@ class FlowSink {
   // All flows that began before `until` should have been noted.
   void settle(Time until, Rate capacity);
 
-  [[nodiscard]] bool idle() const { return starts_.empty() && share_.empty() && held() == Bytes(); }
+  [[nodiscard]] bool idle() const {
+    return starts_.empty() && share_.empty() && servers_.waiting() == Bytes() && held() == Bytes();
+  }
   [[nodiscard]] Bytes held() const;
-  [[nodiscard]] bool forgettable() const { return idle() && half_done_.empty() && served_ == Bytes(); }
+  [[nodiscard]] bool forgettable() const {
+    return idle() && half_done_.empty() && servers_.forgettable() && served_ == Bytes();
+  }
 
  private:
   struct Start {
     Time at;
     FlowId flow;
     Bytes bytes;
+    ServerEnds servers;
     friend auto operator<=>(const Start&, const Start&) = default;
-  };
-  struct ByLine {
-    std::size_t operator()(FlowId flow) const { return flow.line; }
   };
   using SourceEnd = std::pair<Time, FlowId>;
   // When one of a flow's two ends was done with it.
@@ -55,12 +57,12 @@ class FlowSink {
 
   const Fabric& fabric_;
   Ledger& ledger_;
-  EventLog& events_;
+  ServerDownlinks servers_;
   std::priority_queue<Start, std::vector<Start>, std::greater<>> starts_;
   std::priority_queue<SourceEnd, std::vector<SourceEnd>, std::greater<>> source_ends_;
   FlowShare share_;
   std::int64_t ahead_ = 0;  // Of those flows.
-  boost::unordered_flat_map<FlowId, Done, ByLine> half_done_;
+  boost::unordered_flat_map<FlowId, Done, FlowHash> half_done_;
   Time clock_;
   Time served_at_;
   Bytes served_;      // And not yet delivered.

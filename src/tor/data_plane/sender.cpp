@@ -5,12 +5,14 @@
 
 #include "base/check.h"
 #include "base/search.h"
+#include "fabric/server_link.h"
 
 namespace heliostat {
 namespace {
 
 constexpr Duration kLongestCoast = 1s;  // A host that was frozen for longer does not make up for all of it.
-constexpr Bytes kFlowWindow = mib(1);   // What the flows of a pair keep in the buffer.
+constexpr Bytes kFlowWindow =
+    mib(1);  // What the flows of a pair keep in the buffer, if its paths hold them back.
 constexpr std::size_t kMostJoinedSteps = 64;  // Keeps their sum in range.
 constexpr std::array kOffCircuit{Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic};
 
@@ -102,7 +104,8 @@ Bytes Sender::backlog(TorId dst) const {
   if (flows_ == 0 && queued_ == Bytes()) return {};
   const auto queue = first_from(queues_, dst, &SendQueue::dst);
   if (queue == queues_.end() || queue->dst != dst) return {};
-  return queue->flows ? queue->queued + std::min(queue->flows->waiting(), kFlowWindow) : queue->queued;
+  if (!queue->flows || !queue->crowded) return queue->queued;
+  return queue->queued + std::min(queue->flows->waiting(), kFlowWindow);
 }
 
 void Sender::count_held(ByteCounter& held) const {
@@ -161,7 +164,8 @@ void Sender::admit(std::span<const ArrivalRun> runs) {
 void Sender::admit(Time start, const ArrivalFlow& flow) {
   auto queue = first_from(queues_, flow.dst, &SendQueue::dst);
   if (queue == queues_.end() || queue->dst != flow.dst) queue = queues_.insert(queue, new_queue(flow.dst));
-  if (!queue->flows) queue->flows = std::make_unique<FlowShare>();
+  if (!flow_counts_) flow_counts_ = std::make_unique<PairFlows::FlowCounts>();
+  if (!queue->flows) queue->flows = std::make_unique<PairFlows>(*flow_counts_);
   totals_.accepted += flow.bytes;
   if (queue->flows->full()) {
     totals_.dropped += flow.bytes;
@@ -169,12 +173,13 @@ void Sender::admit(Time start, const ArrivalFlow& flow) {
     return;
   }
   const FlowId id{flow.flow, start};
-  queue->flows->add(id, flow.bytes);
+  queue->flows->add(id, flow.bytes, flow.servers, server_link(context_.site.fabric, flow.servers));
   ++flows_;
   if (flow.dst == kAllTors) return;
   if (queue->static_links == 0 && queue->flows->waiting() >= context_.grain.piece())
     queue->static_links = static_cast<std::uint16_t>(context_.paths.static_fan(tor_, flow.dst).downlinks);
-  context_.dispatcher.send(FlowNote{.flow = id, .dst = flow.dst, .at = start, .bytes = flow.bytes});
+  context_.dispatcher.send(
+      FlowNote{.flow = id, .dst = flow.dst, .at = start, .bytes = flow.bytes, .servers = flow.servers});
 }
 
 std::size_t Sender::settle_joined(Time now, bool tell) {

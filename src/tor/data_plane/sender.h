@@ -8,7 +8,7 @@
 #include "protocol/ingress.h"
 #include "tor/data_plane/circuit_ports.h"
 #include "tor/data_plane/detour_load.h"
-#include "tor/data_plane/flow_share.h"
+#include "tor/data_plane/pair_flows.h"
 #include "tor/data_plane/send_span.h"
 #include "tor/data_plane/transit_load.h"
 
@@ -18,6 +18,7 @@ namespace heliostat {
 struct SendQueue {
   TorId dst;
   std::uint8_t circuits = 0;  // That are usable.
+  bool crowded = false;       // The paths last took less than it had, or its servers offered.
   bool active = false;        // Bytes arrived in the last step.
   bool patient = false;       // Has had flows since its last frames.
   std::uint16_t static_links =
@@ -26,7 +27,7 @@ struct SendQueue {
   DetourLoad::Share detours = 0;
   Bytes incoming;  // Still to arrive in this step.
   Bytes queued;
-  std::unique_ptr<FlowShare> flows;  // At the servers.
+  std::unique_ptr<PairFlows> flows;  // At the servers.
   EnumArray<Path, Bytes> unframed;   // Sent, and not yet in a frame.
   SendSpan sent;                     // Of those bytes, but for the circuits'.
 
@@ -157,6 +158,7 @@ class alignas(64) Sender {
   TorTotals totals_;
   std::uint64_t queueing_kib_us_ = 0;
   CircuitPorts ports_;
+  std::unique_ptr<PairFlows::FlowCounts> flow_counts_;  // From the first flow on.
 };
 
 }  // namespace heliostat

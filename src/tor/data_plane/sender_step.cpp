@@ -97,7 +97,7 @@ void Sender::plan(const Slice& slice) {
   auto allotment = context_.allotments.begin();
   for (const SendQueue* queue : context_.open) {
     Bytes wanted = queue->queued + slice.part_of(queue->incoming);
-    if (queue->flows) wanted += context_.site.fabric.servers * slice.span;
+    if (queue->flows) wanted += queue->flows->offer(slice.span);
     const Bytes carried = std::min(wanted, each_circuit * queue->circuits);
     *allotment++ = {.unserved = wanted - carried,
                     .slot_transit = detours.transit(queue->dst, queue->detours, wanted - carried),
@@ -183,14 +183,14 @@ void Sender::carry_out(const Slice& slice) {
 // Brings in from the servers as much as can be sent at once, and returns how much that is.
 Bytes Sender::pull_flows(SendQueue& queue, Allotment& allotment, Time end) {
   const Bytes offered = std::max(total_sent(allotment) - queue.queued, Bytes());
-  const Bytes pulled = std::min(offered, queue.flows->waiting());
   const bool on_rotors = allotment.sent[Path::kRotorDirect] + allotment.sent[Path::kRotorRelayed] > Bytes();
+  const Bytes pulled = queue.flows->serve(
+      offered, [&](FlowId flow, Bytes size) { finish_flow(queue.dst, flow, size, end, on_rotors); });
   unsend(allotment, offered - pulled);
+  queue.crowded = allotment.unserved > Bytes();
   queue.queued += pulled;
   queue.active |= pulled > Bytes();
   queue.patient = true;
-  queue.flows->serve(pulled,
-                     [&](FlowId flow, Bytes size) { finish_flow(queue.dst, flow, size, end, on_rotors); });
   if (!queue.flows->empty()) return pulled;
   queue.flows.reset();
   if (queue.circuits != 0) return pulled;

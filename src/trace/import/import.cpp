@@ -82,6 +82,7 @@ Result<ImportReport> import_trace(const ImportOptions& options, const std::files
     return bad_input("{} tiles of {} ToRs would pass the limit of {} ToRs", options.reshaping.tiles,
                      intake.tors(), kMaxTors);
   }
+  if (intake.names_servers()) writer.name_servers();
   HELIO_TRY(write_rows(intake, writer));
 
   ImportReport& report = intake.report();

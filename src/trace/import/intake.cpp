@@ -19,6 +19,7 @@ std::unexpected<Error> Intake::error_at(const TraceRow& row, const Error& error)
 
 Result<> Intake::keep(const TraceRow& row) {
   span_tors(tors_named_by(row));
+  names_servers_ |= row.servers.named();
   if (row.src == row.dst || row.bytes == Bytes(0)) {
     skip(row.src == row.dst ? SkipCause::kSameTor : SkipCause::kNoBytes, row.bytes);
     return {};

@@ -34,6 +34,7 @@ class Intake {
   // The recording spans at least this many ToRs, though some may be silent.
   void span_tors(std::size_t tors) { tors_ = std::max(tors_, tors); }
   [[nodiscard]] std::size_t tors() const { return tors_; }
+  [[nodiscard]] bool names_servers() const { return names_servers_; }  // Some kept row does.
 
   [[nodiscard]] const TimeGrain& grain() const { return recording_.grain; }  // After check_times().
 
@@ -55,6 +56,7 @@ class Intake {
   std::size_t tors_ = 0;
   Timeline timeline_;
   Stretch recording_;
+  bool names_servers_ = false;
   bool warned_of_duration_ = false;
   ExternalSorter<TraceRow, InTimeOrder> rows_;
 };
