@@ -36,11 +36,17 @@ function timeChart(id, summary, times, datasets, format, y = {}, moreScales = {}
   });
 }
 
+// Why a chart of needs is empty: the run has no score, or else the reason given.
+/** @type {(summary: Summary, reason: string) => string} */
+const noNeeds = ({ score }, reason) => (score.needs_timed === null ? "The record is incomplete." : reason);
+
 // Each further nine gets the same width, so that the tail can be seen.
 /** @type {(id: string, runs: Run[]) => void} */
 function percentileChart(id, runs) {
   if (runs.every((run) => run.summary.score.needs_timed === 0)) return nothing(id, "No pair had to wait for a circuit.");
-  if (runs.every((run) => run.charts.percentiles.ms[0] === null)) return nothing(id, "No need was met.");
+  if (runs.every((run) => run.charts.percentiles.ms[0] === null)) {
+    return nothing(id, noNeeds(runs[0].summary, "No need was met."));
+  }
   const labels = runs[0].charts.percentiles.share.map((share) => Math.min(4, -Math.log10(1 - share)));
   const datasets = runs.map((run, i) =>
     dataset(runs.length > 1 ? run.name : "retarget time", run.charts.percentiles.ms, COLOURS[i % COLOURS.length]));
@@ -57,7 +63,7 @@ function percentileChart(id, runs) {
 /** @type {(run: Run) => void} */
 function stepChart({ summary }) {
   const steps = Object.entries(summary.retarget_steps).filter(([, step]) => step.count > 0);
-  if (steps.length === 0) return nothing("steps", "No circuit was lit for a need.");
+  if (steps.length === 0) return nothing("steps", noNeeds(summary, "No circuit was lit for a need."));
   /** @type {(label: "p50" | "p99", colour: string) => Dataset} */
   const bars = (label, colour) => dataset(label, steps.map(([, step]) => step[`${label}_ms`]), colour);
   const data = { labels: steps.map(([name]) => words(name)), datasets: [bars("p50", BLUE), bars("p99", ORANGE)] };
@@ -70,7 +76,7 @@ function stepChart({ summary }) {
 
 /** @type {(run: Run) => void} */
 function waitChart({ summary, charts: { waits } }) {
-  if (waits.length === 0) return nothing("waits", "No pair had to wait for a circuit.");
+  if (waits.length === 0) return nothing("waits", noNeeds(summary, "No pair had to wait for a circuit."));
   /** @type {(key: keyof WaitBin) => Figure[]} */
   const column = (key) => waits.map((bin) => bin[key]);
   const dots = { showLine: false, pointRadius: 1.4 };
@@ -198,8 +204,8 @@ function worstTors({ summary, charts }) {
 }
 
 /** @type {(run: Run) => void} */
-function worstPairs({ charts }) {
-  if (charts.worst_pairs.length === 0) return nothing("worst-pairs", "No need missed any bytes.");
+function worstPairs({ summary, charts }) {
+  if (charts.worst_pairs.length === 0) return nothing("worst-pairs", noNeeds(summary, "No need missed any bytes."));
   table("worst-pairs", ["pair", "circuit", "needed at", "waited", "breaks", "missed"], charts.worst_pairs.map((need) =>
     [`${need.src} → ${need.dst}`, need.circuit, `${whole(need.onset_ms)} ms`, ms(need.wait_ms), need.breaks,
       size(need.missed_bytes)]));

@@ -40,6 +40,7 @@ class ScoreCommand final : public Command {
     const Trace trace = HELIO_TRY(Trace::load(trace_path_, fabric.tors));
     CircuitSorter circuits;
     HELIO_TRY(read_circuits_file(circuits_path_, circuits));
+    HELIO_TRY(check_complete());
     const Score scored = HELIO_TRY(score(fabric, trace, circuits, options));
     fmt::print("{}", to_text(scored.measures));
     if (scored.first_impossibilities.empty()) return {};
@@ -48,6 +49,21 @@ class ScoreCommand final : public Command {
   }
 
  private:
+  // Whoever chooses a window or leaves out ToRs may be going around the gaps, and is only told of them.
+  [[nodiscard]] Result<> check_complete() const {
+    const std::filesystem::path circuits = circuits_path_;
+    if (circuits.filename() != kCircuitsFile) return {};
+    const Result<Json> summary = read_result_file(circuits.parent_path() / kSummaryFile);
+    if (!summary || is_complete(*summary)) return {};
+    const std::string gaps = fmt::to_string(fmt::join(record_gaps(*summary), "\n"));
+    if (from_ms_ == 0 && !to_ms_ && !exclude_first_) {
+      return failed("{}\nTo score a part, give --from-ms, --to-ms, or --exclude-first and --exclude-last.",
+                    gaps);
+    }
+    fmt::print(stderr, "{}\n", gaps);
+    return {};
+  }
+
   [[nodiscard]] Result<ScoreOptions> score_options() const {
     ScoreOptions options{
         .threads = allowed_cores().size(), .skew = 1us * skew_us_, .window_from = 1ms * from_ms_};

@@ -15,7 +15,7 @@ Feeder::Feeder(const Site& site, HostId host, Supply supply, Time start)
     : site_(site),
       host_(node_of(host)),
       start_(start),
-      feed_(static_cast<std::uint64_t>(start.time_since_epoch().count())),
+      feed_(feed_starting_at(start)),
       supply_(std::move(supply)) {}
 
 Feeder::Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start)

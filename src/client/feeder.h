@@ -20,6 +20,11 @@ struct FeederTotals {
   bool finished = false;           // Every row has been offered, and answered or given up on.
 };
 
+// Every feeder of one replay, and its recorder, name it by the start that they were given.
+inline std::uint64_t feed_starting_at(Time start) {
+  return static_cast<std::uint64_t>(start.time_since_epoch().count());
+}
+
 // Plays the servers of one host's ToRs: a client that turns trace rows into the bytes that have arrived.
 // Its batches are made ahead, and it sends each once its steps have ended. Servers take no time to work out
 // what they sent, and a change of thousands of rows takes a millisecond.

@@ -1,5 +1,7 @@
 #include "protocol/event_log.h"
 
+#include <algorithm>
+
 #include "base/overloaded.h"
 
 namespace heliostat {
@@ -8,6 +10,8 @@ namespace {
 constexpr std::size_t kMostPerRecord = 1 << 13;  // In small events: one short reply.
 // Without this, a quiet node's memory would rise for hours before it met the limit on weight.
 constexpr std::size_t kSecondsKept = 60;
+constexpr std::size_t kMostReaders = 16;
+constexpr Duration kReaderGoneAfter = 10s;
 
 std::size_t weight(const Event& event) {
   const auto weigh = [](const auto& any) -> std::size_t {
@@ -19,6 +23,8 @@ std::size_t weight(const Event& event) {
 
 // A whole matching also tells of the epochs before its own, which may not be known.
 bool is_known(const Event& event, const KnownStages& known) {
+  if (const auto* committed = std::get_if<StageCommitted>(&event))
+    return known.has({committed->epoch, committed->term});
   const auto* applied = std::get_if<StageApplied>(&event);
   return applied != nullptr && !applied->whole && known.has(applied->stamp);
 }
@@ -34,15 +40,28 @@ Time time_of(const Event& event) {
 void EventLog::note_time(Time at) {
   if (at < second_ends_) return;
   second_ends_ = at + 1s;
+  std::erase_if(readers_, [&](const Reader& reader) { return at > reader.heard_at + kReaderGoneAfter; });
   seconds_.push_back(first_ + events_.size());
   if (seconds_.size() > kSecondsKept + 1) seconds_.pop_front();
+}
+
+void EventLog::keep_for(NodeId reader, Time now, std::uint64_t next) {
+  std::erase_if(readers_, [&](const Reader& each) { return each.id == reader; });
+  if (readers_.size() == kMostReaders) readers_.erase(readers_.begin());
+  readers_.push_back({reader, now, next});
+}
+
+bool EventLog::may_forget_oldest() const {
+  if (first_ >= seconds_.front() && (weight_ <= most_kept_ || events_.size() == 1)) return false;
+  return weight_ > kMostUnread ||
+         std::ranges::all_of(readers_, [&](const Reader& reader) { return reader.next > first_; });
 }
 
 void EventLog::add(Event event) {
   note_time(time_of(event));
   weight_ += weight(event);
   events_.push_back(std::move(event));
-  while (first_ < seconds_.front() || (weight_ > most_kept_ && events_.size() > 1)) {
+  while (may_forget_oldest()) {
     weight_ -= weight(events_.front());
     events_.pop_front();
     ++first_;
@@ -50,11 +69,11 @@ void EventLog::add(Event event) {
 }
 
 void EventLog::fill(const RecordRequest& request, Record& record) const {
-  if (!request.events) return;
   record.asked_at = request.asked_at;
+  if (!request.events) return;
   std::uint64_t end = first_ + events_.size();
-  std::uint64_t next =
-      request.incarnation == record.incarnation ? std::clamp(request.next_event, first_, end) : first_;
+  std::uint64_t next = request.skip_history && end > first_ ? end - 1 : first_;
+  if (request.incarnation == record.incarnation) next = std::clamp(request.next_event, first_, end);
   if (request.known) {
     while (next < end && is_known(events_[next - first_], *request.known)) ++next;
     while (next < end && time_of(events_[end - 1 - first_]) > record.as_of - request.known->patience) --end;

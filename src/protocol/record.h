@@ -1,4 +1,4 @@
-// What a node tells an observer. Observers poll; a node keeps its recent events, and no state per observer.
+// What a node tells an observer. Observers poll; a node numbers its events, and keeps the recent ones.
 #pragma once
 
 #include <optional>
@@ -49,7 +49,13 @@ struct FlowFinished {
   FlowId flow;
   Time at;  // When its last byte arrived, in the model: the batching of frames is not counted.
 };
-using Event = std::variant<CircuitUp, CircuitDown, StageCommitted, FlowFinished, StageApplied>;
+// From a host that missed a deadline by kShortestStall or more, as when its process was stopped.
+struct HostStalled {
+  Time at;  // When it ran again.
+  Duration span{};
+};
+inline constexpr Duration kShortestStall = 50ms;
+using Event = std::variant<CircuitUp, CircuitDown, StageCommitted, FlowFinished, StageApplied, HostStalled>;
 
 // Totals since the process started.
 struct TorTotals {
@@ -58,8 +64,16 @@ struct TorTotals {
   Bytes peak_buffer;
 };
 
+// What one boot of a host has had from one replay. A host may know of several: past, playing and waiting.
+struct FeedRecord {
+  Time trace_start;
+  ByteCounter accepted;
+  Duration longest_delay{};  // From the end of a batch's steps until it came.
+  Duration longest_stall{};  // The most by which that delay grew from one batch to the next.
+};
+
 struct HostRecord {
-  std::optional<Time> trace_start;  // As the latest feeder named it.
+  std::optional<FeedRecord> feed;  // The one asked for, once its feeder has named its start.
   std::vector<SpineId> unusable_spines;
   Bytes buffered;        // In the ToRs' buffers now.
   Bytes fullest_buffer;  // Of any one ToR now.
@@ -76,12 +90,12 @@ struct RowAges {
   std::uint64_t over_three_periods = 0;
 };
 
-// What an observer has had from the replicas, and so does not need from a switch.
+// What an observer has had from the replicas, and so does not need from a switch or a follower.
 struct KnownStages {
   Token term;
   Epoch first;
   Epoch last;
-  Duration patience{};  // For this long after a switch applies a stage, a replica may yet report it.
+  Duration patience{};  // For this long after such a node applies a stage, the leader may yet report it.
 
   [[nodiscard]] bool has(EpochStamp stamp) const {
     return stamp.term == term && first <= stamp.epoch && stamp.epoch <= last;
@@ -96,6 +110,8 @@ struct RecordRequest {
   bool events = true;
   std::optional<KnownStages> known;  // Without it, a switch sends no events.
   std::optional<Time> asked_at;      // By the observer's clock.
+  bool skip_history = false;         // If the incarnation is another, events start at the newest.
+  std::uint64_t feed = 0;            // The replay that the observer records.
 };
 
 // One consistent snapshot.
@@ -115,10 +131,9 @@ struct Record {
   std::optional<HostRecord> host;
   std::uint64_t first_event = 0;  // Above `next_event` if the node has forgotten or passed over some.
   std::vector<Event> events;
-  bool more_events = false;  // The record is full; ask again.
-  std::optional<Time>
-      asked_at;        // Echoed with the events, so that their times can be put on the observer's clock.
-  ReplicaSet members;  // From a leader: the voters and learners.
+  bool more_events = false;      // The record is full; ask again.
+  std::optional<Time> asked_at;  // Echoed by a node with events: names the request, and relates the clocks.
+  ReplicaSet members;            // From a leader: the voters and learners.
 };
 
 }  // namespace heliostat

@@ -52,7 +52,7 @@ Json describe_bytes(const ByteAudit& audit, const Ending& ending, const Trace& t
           {"died_with", losses}};
 }
 
-Json list_broken_promises(const ByteAudit& audit, const Score& score, const Ending& ending) {
+Json list_broken_promises(const ByteAudit& audit, const Score& score, const Ending& ending, bool shared) {
   Json broken = Json::array();
   const auto add = [&](int promise, const std::string& text) {
     broken.push_back({{"promise", promise}, {"text", text}});
@@ -64,6 +64,7 @@ Json list_broken_promises(const ByteAudit& audit, const Score& score, const Endi
   if (ending.unreachable_pairs > 0) {
     add(3, fmt::format("{} pairs of ToRs had no static or rotor path", ending.unreachable_pairs));
   }
+  if (shared) return broken;  // The other client's bytes may be on their way still.
   if (audit.queued != Bytes())
     add(5, fmt::format("{} bytes were neither delivered nor dropped", audit.queued.value));
   for (const std::string& text : audit.discrepancies | std::views::take(kMostDiscrepanciesListed))
@@ -80,22 +81,43 @@ bool lacks_reports(const Experiment& experiment, const ControlTally& control) {
   return control.reports_per_second() < due * 4 / 5;
 }
 
-std::vector<std::string> warnings(const Experiment& experiment, const Observations& observed,
-                                  const ByteAudit& audit, const Ending& ending) {
-  std::vector<std::string> all = ending.warnings;
-  if (observed.host_events_lost > 0) {
-    all.push_back(
-        fmt::format("hosts forgot {} events before they were read, so circuits or flows are missing",
-                    observed.host_events_lost));
+Completeness::Findings judge_record(const Experiment& experiment, const Observations& observed,
+                                    const ByteAudit& audit, const Ending& ending) {
+  Completeness::Findings findings = observed.completeness.judge(audit.totals.accepted, ending.gone);
+  if (const EpochRanges& epochs = observed.stages.missing(); !epochs.empty()) {
+    (experiment.faults.empty() ? findings.gaps : findings.cautions)
+        .push_back(fmt::format("{} lacks {}, which no node reported", kScheduleFile, epochs.describe()));
   }
-  if (const EpochRanges& epochs = observed.stages.missing(); !epochs.empty())
-    all.push_back(fmt::format("{} lacks {}, which no node reported", kScheduleFile, epochs.describe()));
+  return findings;
+}
+
+// Leaves only the counts of what was recorded, so that no program can take a part for the whole.
+void withhold_score(Json& summary, Json& charts) {
+  const auto blank = [](Json& figures, std::initializer_list<std::string_view> kept) {
+    for (const auto& [name, value] : figures.items()) {
+      if (std::ranges::count(kept, name) == 0) value = nullptr;
+    }
+  };
+  blank(summary["score"], {"circuits", "impossible"});
+  blank(summary["flows"], {"count"});
+  for (Json& step : summary["retarget_steps"]) step = Distribution().digest();
+  for (Json& time : charts["percentiles"]["ms"]) time = nullptr;
+  charts["waits"] = charts["worst_pairs"] = Json::array();
+}
+
+std::vector<std::string> warnings(const Experiment& experiment, const Observations& observed,
+                                  const ByteAudit& audit, const Completeness::Findings& findings,
+                                  const Ending& ending) {
+  std::vector<std::string> all;
+  for (const std::string& gap : findings.gaps) all.push_back(fmt::format("{}{}", kIncomplete, gap));
+  std::ranges::copy(ending.warnings, std::back_inserter(all));
+  std::ranges::copy(findings.cautions, std::back_inserter(all));
   if (const EpochRanges& epochs = observed.stages.from_switches(); !epochs.empty()) {
     all.push_back(fmt::format("{} has {} from the switches alone", kScheduleFile, epochs.describe()));
   }
-  if (audit.totals.accepted != experiment.trace.bytes()) {
-    all.push_back(fmt::format("the ToRs accepted {} bytes, and the trace has {}",
-                              count(audit.totals.accepted.value), count(experiment.trace.bytes().value)));
+  if (audit.queued_at_start > Bytes()) {
+    all.push_back(fmt::format("{} bytes of an earlier replay were still in the fabric at the start",
+                              count(audit.queued_at_start.value)));
   }
   if (experiment.standing_cluster && observed.control.planning_paused())
     all.emplace_back("automatic planning is paused; `heliostat schedule resume` starts it");
@@ -119,15 +141,17 @@ Result<> write_charts(const std::filesystem::path& out, const Observations& obse
 Result<Json> write_results(const Experiment& experiment, Observations& observed, const Ending& ending,
                            const Json& extras, std::size_t threads) {
   HELIO_TRY(observed.stages.commit(ending.end));
-  const Json flows = HELIO_TRY(observed.flows.commit(experiment.trace, experiment.fabric.tors));
+  const Json flows = HELIO_TRY(observed.flows.commit(experiment.trace));
   Score scored = HELIO_TRY(observed.circuits.commit_and_score(
       experiment.fabric, experiment.trace, {.threads = threads, .skew = ending.clock_error}));
   const ByteAudit audit = observed.accounts.audit(ending.gone, ending.feeders);
+  const Completeness::Findings findings = judge_record(experiment, observed, audit, ending);
 
   Json summary = {{"version", kResultsVersion},
                   {"kind", ending.rehearsed ? "rehearsal" : "run"},
-                  {"broken_promises", list_broken_promises(audit, scored, ending)},
-                  {"warnings", warnings(experiment, observed, audit, ending)},
+                  {"complete", findings.gaps.empty()},
+                  {"broken_promises", list_broken_promises(audit, scored, ending, findings.shared)},
+                  {"warnings", warnings(experiment, observed, audit, findings, ending)},
                   {"setup", describe_setup(experiment)},
                   {"bytes", describe_bytes(audit, ending, experiment.trace)},
                   {"dark_link_packets", audit.totals.dark_link_packets},
@@ -143,6 +167,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
                   {"faults", ending.faults},
                   {"clock_error_us", whole_us(ending.clock_error)},
                   {"length_ms", rounded(in_ms(ending.end - ending.start), 3)}};
+  if (!findings.gaps.empty()) withhold_score(summary, scored.charts);
   if (extras.is_object()) summary.update(extras);
 
   HELIO_TRY(write_whole_file(experiment.out / kSettingsFile, to_toml(experiment.fabric)));

@@ -20,15 +20,8 @@ constexpr Duration kGoneAfter = 5s;
 constexpr Duration kGoneAfterDisconnect = 500ms;
 constexpr Duration kStalledAfter = 10s;
 constexpr std::int64_t kFramesToFinishFlow = 4;  // A flow's end may be announced this long after its bytes.
-constexpr std::size_t kMostNodesNamed = 8;
 
 using Target = Poller::Target;
-
-std::string name_some(const std::vector<std::string>& names) {
-  const std::size_t shown = std::min(names.size(), kMostNodesNamed);
-  return fmt::format("{}{}", fmt::join(std::span(names).first(shown), ", "),
-                     shown < names.size() ? fmt::format(" and {} more", names.size() - shown) : "");
-}
 
 class PollingDirector final : public Director {
  public:
@@ -158,7 +151,7 @@ class PollingDirector final : public Director {
     if (experiment_.schedule) {
       schedule_.emplace(*experiment_.schedule, start, experiment_.controllers, observed().control.leader());
     }
-    poller_.end_rest();
+    poller_.follow(start);
     stagehand_.begin_trace(start);
   }
 
@@ -266,7 +259,8 @@ class PollingDirector final : public Director {
     phase_ = Phase::kClosing;
     ending_.end = now;
     for (const NodeId node : ending_.gone) {
-      if (!faults_.killed(node)) ending_.warnings.push_back(node.name() + " stopped answering");
+      if (node.role != Role::kTor && !faults_.killed(node))
+        ending_.warnings.push_back(node.name() + " stopped answering");
     }
     if (schedule_ && schedule_->committed_at() > ending_.start) {
       ending_.warnings.push_back(fmt::format("the schedule was committed {:.1f} ms after the trace began",

@@ -40,7 +40,7 @@ std::string size(const Json& bytes) {
 }
 
 std::string retarget_time(const Json& score, const std::string& key) {
-  return score.at(key).is_null() && score.at("needs_timed") != 0 ? "never" : milliseconds(score.at(key));
+  return score.at(key).is_null() && score.at("needs_timed") > 0 ? "never" : milliseconds(score.at(key));
 }
 
 }  // namespace heliostat

@@ -38,6 +38,7 @@ std::string shares(const Json& parts, std::int64_t whole) {
 }
 
 void describe_retargets(const Json& summary, Lines& lines) {
+  if (!is_complete(summary)) return add(lines, "retarget", "no score, as the record is incomplete");
   const Json& score = summary.at("score");
   if (score.at("needs_timed") == 0) {
     add(lines, "retarget", "no needs to time");
@@ -73,7 +74,7 @@ void describe_traffic(const Json& summary, Lines& lines) {
   add(lines, "queueing",
       fmt::format("mean {}; fullest buffer {} of {}", microseconds(summary.at("mean_queueing_us")),
                   size(summary.at("peak_buffer_bytes")), size(summary.at("setup").at("buffer_bytes"))));
-  if (const Json& flows = summary.at("flows"); flows.at("count") != 0) {
+  if (const Json& flows = summary.at("flows"); flows.at("count") != 0 && is_complete(summary)) {
     add(lines, "flows",
         fmt::format("{}, {} unfinished; completion p50 {}, p99 {}", count(flows.at("count")),
                     count(flows.at("unfinished")), milliseconds(flows.at("p50_ms")),
@@ -121,7 +122,9 @@ std::string describe_summary(const Json& summary) {
   for (const Json& warning : summary.at("warnings")) add(lines, "warning", warning.get<std::string>());
   add(lines, "promises",
       fmt::format("{}: {} dark-link packets, {} impossible circuits, {} unreachable pairs",
-                  summary.at("broken_promises").empty() ? "all kept, every byte accounted for" : "BROKEN",
+                  !summary.at("broken_promises").empty() ? "BROKEN"
+                  : is_complete(summary)                 ? "all kept, every byte accounted for"
+                                                         : "none broken in what was recorded",
                   count(summary.at("dark_link_packets")), count(summary.at("score").at("impossible")),
                   count(summary.at("unreachable_pairs"))));
   return fmt::to_string(fmt::join(lines, ""));
@@ -136,9 +139,16 @@ std::vector<std::string> broken_promises(const Json& summary) {
   return broken;
 }
 
+std::vector<std::string> record_gaps(const Json& summary) {
+  Lines gaps = summary.at("warnings");
+  std::erase_if(gaps, [](const std::string& warning) { return !warning.starts_with(kIncomplete); });
+  return gaps;
+}
+
 Result<> check_promises(const Json& summary) {
-  const Lines broken = broken_promises(summary);
-  if (!broken.empty()) return failed("{}", fmt::join(broken, "\n"));
+  Lines failures = broken_promises(summary);
+  std::ranges::move(record_gaps(summary), std::back_inserter(failures));
+  if (!failures.empty()) return failed("{}", fmt::join(failures, "\n"));
   return {};
 }
 

@@ -39,15 +39,15 @@ class TorHost final : public Node, private LeaseListener {
   }
 
   Time tick(Time now, Outbox& out) override {
+    if (due_ <= now - kShortestStall) events_.add(HostStalled{now, now - due_});
     sessions_.expire(now);
     if (sessions_.sweep(now, out)) data_plane_.outages_changed(now);
     const Time frames_due = data_plane_.advance(now, out);
     const Time reports_due = reporter_.advance(now, out);
     const Time sessions_due = sessions_.flush(now, out);
     // After the flush, when no bytes are between the queues and the link accounts.
-    for (const auto& [observer, request] : std::exchange(observers_, {}))
-      out.send(observer, record(now, request));
-    return std::min({frames_due, reports_due, sessions_due});
+    for (const auto& [observer, request] : std::exchange(observers_, {})) answer(now, observer, request, out);
+    return due_ = std::max(now, std::min({frames_due, reports_due, sessions_due}));
   }
 
   void measure(Time /*now*/, std::vector<Metric>& metrics) const override {
@@ -73,12 +73,19 @@ class TorHost final : public Node, private LeaseListener {
     if (!downlink.traffic.empty()) data_plane_.arrive(now, spine, std::move(downlink.traffic), out);
   }
 
+  void answer(Time now, NodeId observer, const RecordRequest& request, Outbox& out) {
+    Record reply = record(now, request);
+    if (request.events && request.feed != 0) events_.keep_for(observer, now, reply.first_event);
+    out.send(observer, std::move(reply));
+  }
+
   [[nodiscard]] Record record(Time now, const RecordRequest& request) const {
     Record record{.incarnation = boot_,
                   .as_of = now,
                   .ready = sessions_.whole() && reporter_.connected(),
                   .held = data_plane_.held(),
-                  .host = HostRecord{.unusable_spines = sessions_.unusable_spines(),
+                  .host = HostRecord{.feed = data_plane_.feed(request.feed),
+                                     .unusable_spines = sessions_.unusable_spines(),
                                      .retargets = circuits_.retargets()}};
     sessions_.accounts().describe(record);
     data_plane_.describe(request.details, *record.host);
@@ -97,6 +104,7 @@ class TorHost final : public Node, private LeaseListener {
   CircuitTable circuits_;
   Reporter reporter_;
   std::vector<std::pair<NodeId, RecordRequest>> observers_;
+  Time due_ = kNever;  // Of the next tick.
 };
 
 }  // namespace

@@ -136,7 +136,7 @@ def test_each_machine_replays_its_share_and_one_gathers(heliostat, machines, tmp
     assert "no machine called" in heliostat("cluster", "serve", "--host", "elsewhere", status=2).stderr
 
 
-def test_a_rolling_restart_under_load_keeps_the_promises(heliostat, machines, tmp_path):
+def test_a_rolling_restart_under_load_keeps_the_promises(heliostat, binary, machines, tmp_path):
     def all_pids():
         return {node: pid for name in machines for node, pid in pids(tmp_path / name).items()}
 
@@ -144,10 +144,11 @@ def test_a_rolling_restart_under_load_keeps_the_promises(heliostat, machines, tm
     write_inputs(tmp_path, 14)
     at = time.time() + 2
     with ThreadPoolExecutor() as pool:
-        replay = pool.submit(heliostat, "replay", "t.csv", "--out", "r", "--at", at)
+        replay = pool.submit(subprocess.run, [binary, "replay", "t.csv", "--out", "r", "--at", str(at)], cwd=tmp_path)
         wait_until(lambda: time.time() > at)
         heliostat("cluster", "restart")
-        replay.result()
-    kept_promises(tmp_path / "r")
+    gaps = [warning for warning in kept_promises(tmp_path / "r")["warnings"] if "incomplete" in warning]
+    assert replay.result().returncode == bool(gaps)
+    assert not gaps or "tor:0" in gaps[0]
     assert all_pids().keys() == before.keys()
     assert not set(all_pids().values()) & set(before.values())

@@ -37,6 +37,7 @@ class DirectorTest : public testing::Test, protected ScriptedCluster {
 };
 
 TEST_F(DirectorTest, StartsOnARoundInstantAndWritesTheSummaryThatItReturns) {
+  carry(0, Bytes(1000), false);
   const Json summary = perform().value();
   EXPECT_EQ(start->time_since_epoch() % 100ms, 0s);
   EXPECT_EQ(summary["extra"], 7);
@@ -155,8 +156,8 @@ TEST_F(DirectorTest, ChargesAHostThatFallsSilentWithNoNotice) {
   host(0).record.ledger.accepted += host(0).record.held = Bytes(1000);
   const Json summary = perform([&](Duration elapsed) { host(0).answers = elapsed < 100ms; }).value();
   EXPECT_EQ(summary["bytes"]["dropped"]["tor_down"], 1000);
-  EXPECT_EQ(summary["warnings"], Json::array({"tor:0 stopped answering"}));
-  EXPECT_TRUE(check_promises(summary));
+  EXPECT_EQ(summary["warnings"], Json::array({"the record is incomplete: tor:0 stopped answering"}));
+  EXPECT_EQ(summary["broken_promises"], Json::array());
 }
 
 TEST_F(DirectorTest, DarkLinkPacketsAndLostPathsBreakPromises) {
@@ -179,11 +180,10 @@ TEST_F(DirectorTest, OnAStandingClusterLeavesOutThePastButKeepsItsCircuits) {
   experiment.start = kStart + 1s;
   Record& record = host(0).record;
   record.ledger.accepted = record.ledger.delivered[Path::kCircuit] = {UINT64_MAX - 5};
-  record.host->trace_start = kStart - 60s;
   record.host->lit = {{kCircuit, Epoch(9), kStart - 2s, kNever}};
   const Json summary = perform([&](Duration elapsed) {
                          if (elapsed != 40ms) return;
-                         record.ledger.accepted = record.ledger.delivered[Path::kCircuit] += Bytes(1000);
+                         carry(0, Bytes(1000));
                          record.host->lit.clear();
                          release();
                        }).value();
@@ -195,7 +195,7 @@ TEST_F(DirectorTest, TimesEachHostFromItsOwnStartAndStatesTheClockError) {
   experiment.standing_cluster = true;
   host(0).clock_ahead = 7ms;
   const Json summary = perform([&](Duration elapsed) {
-                         host(0).record.host->trace_start = *start + 7ms;
+                         carry(0, Bytes());
                          if (elapsed == 10ms) light(Epoch(1));
                        }).value();
   EXPECT_THAT(read(kCircuitsFile), HasSubstr("\n2,0,1,1,10000,"));
@@ -262,6 +262,7 @@ TEST_F(DirectorTest, ListsFlowsWithAndWithoutAnEnd) {
       Trace::from_rows(
           {{5ms, 0s, Bytes(70), 3, TorId(0), TorId(1)}, {1ms, 0s, Bytes(9), 4, TorId(2), kAllTors}}, 8)
           .value();
+  carry(0, Bytes(79), false);
   const Json summary = perform([&](Duration elapsed) {
                          if (elapsed == 8ms) host(0).events.add(FlowFinished{{3, *start + 5ms}, now});
                        }).value();
@@ -281,6 +282,7 @@ TEST_F(DirectorTest, DoesNotTakeAFlowOfAnEarlierReplayForItsOwn) {
 }
 
 TEST_F(DirectorTest, SplitsRetargetTimeIntoStepsThatAddUp) {
+  carry(0, Bytes(1000), false);
   const Json summary = perform([&](Duration elapsed) {
                          if (elapsed == 12ms) commit(0, 1, 10ms);
                          if (elapsed == 29ms)
@@ -294,6 +296,7 @@ TEST_F(DirectorTest, SplitsRetargetTimeIntoStepsThatAddUp) {
 }
 
 TEST_F(DirectorTest, TimesTheStepsOnlyOfNeedsThatBeganAfterTimeZero) {
+  carry(0, Bytes(1000), false);
   const Duration first_step = site.fabric.data_plane.short_step();
   const Json summary = perform([&](Duration elapsed) {
                          if (elapsed == 12ms) commit(0, 1, 10ms);

@@ -135,7 +135,9 @@ TEST_F(RecordedStages, TheSummaryNamesThoseThatOnlyATorHasSeen) {
         if (elapsed == 110ms)
           host(0).events.add(CircuitUp{{SpineId(2), TorId(0), TorId(5)}, Epoch(3), now, kNever});
       }).value();
-  EXPECT_THAT(summary["warnings"], Contains("schedule.jsonl lacks epochs 2 to 3, which no node reported"));
+  EXPECT_THAT(
+      summary["warnings"],
+      Contains("the record is incomplete: schedule.jsonl lacks epochs 2 to 3, which no node reported"));
 }
 
 TEST_F(RecordedStages, TakeTheirProposersClockWhoeverReportsThem) {

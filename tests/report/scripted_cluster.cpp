@@ -55,9 +55,20 @@ std::optional<Message> ScriptedCluster::answer(const Envelope& request) {
     return answer_operator(request.peer, *command);
   Record record = actor.record;
   record.as_of = now + actor.clock_ahead;
-  actor.events.fill(std::get<RecordRequest>(request.message), record);
+  const auto& poll = std::get<RecordRequest>(request.message);
+  if (record.host && start && poll.feed == feed_starting_at(*start)) record.host->feed = actor.feed;
+  actor.events.fill(poll, record);
   events_sent[request.peer.role] += record.events.size();
   return record;
+}
+
+void ScriptedCluster::carry(std::uint32_t index, Bytes bytes, bool own) {
+  Actor& actor = host(index);
+  actor.record.ledger.accepted += bytes;
+  actor.record.ledger.delivered[Path::kCircuit] += bytes;
+  if (!own) return;
+  if (!actor.feed) actor.feed = FeedRecord{.trace_start = start.value_or(now) + actor.clock_ahead};
+  actor.feed->accepted += bytes;
 }
 
 void ScriptedCluster::inject(FaultAction action, NodeId target) {

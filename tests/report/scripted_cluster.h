@@ -17,6 +17,7 @@ class ScriptedCluster : public Stagehand {
     EventLog events;
     Duration clock_ahead{};
     bool answers = true;
+    std::optional<FeedRecord> feed;  // Of the replay that begins at `start`.
   };
   static constexpr Duration kStep = 1ms;  // Also the round trip.
 
@@ -28,6 +29,9 @@ class ScriptedCluster : public Stagehand {
   // the trace.
   Result<Json> perform(const std::function<void(Duration)>& script = [](Duration /*elapsed*/) {});
   [[nodiscard]] std::string read(std::string_view result_file) const;
+
+  // A host accepts and delivers bytes: of the replay that is being recorded, or of another.
+  void carry(std::uint32_t index, Bytes bytes, bool own = true);
 
   Actor& host(std::uint32_t index) { return actors[{Role::kTor, index}]; }
   Actor& replica(std::uint32_t index) { return actors[{Role::kController, index}]; }

@@ -32,5 +32,25 @@ TEST(EventLog, KeepsABoundedPartOfAFlood) {
   EXPECT_EQ(oldest_kept(log), 200'000 - (1 << 17));
 }
 
+TEST(EventLog, KeepsWhatItsSlowestReaderHasYetToFetch) {
+  EventLog log;
+  log.keep_for({Role::kClient, 1}, kStart, 0);
+  log.keep_for({Role::kClient, 2}, kStart, 0);
+  for (int i = 0; i < 200'000; ++i) log.add(CircuitDown{.at = kStart});
+  EXPECT_EQ(oldest_kept(log), 0);
+  log.keep_for({Role::kClient, 1}, kStart, 9000);
+  log.keep_for({Role::kClient, 2}, kStart, 5000);
+  log.add(CircuitDown{.at = kStart});
+  EXPECT_EQ(oldest_kept(log), 5000);
+}
+
+TEST(EventLog, DoesNotWaitForAReaderThatHasGone) {
+  EventLog log(10);
+  log.keep_for({Role::kClient, 1}, kStart, 0);
+  for (int i = 0; i < 99; ++i) log.add(CircuitDown{.at = kStart});
+  log.add(CircuitDown{.at = kStart + 11s});
+  EXPECT_EQ(oldest_kept(log), 90);
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -18,23 +18,31 @@ struct Arrival {
 
 // Asks every node for its record, over and over, and turns replies that may be lost, repeated or late into
 // one ordered stream for each node. Polls fall on fixed instants, so a rehearsal repeats them exactly.
+//
+// A node has one poll to answer at a time. If its reply is overdue, it is sent a probe, which asks for no
+// events. The poll is repeated only when the probe's reply comes first, so a slow link carries nothing twice.
 class Poller {
  public:
   struct Target {
     NodeId id;
     Duration phase{};
     Time due;
+    std::optional<Time> asked_at;  // The poll whose reply is awaited.
     std::optional<Time> unanswered_since;
+    Duration latency{};                 // Of the last poll.
     Time complete_since = Time::min();  // All that happened before this has been read.
     Time heard_at;
     Time details_due;
     bool disconnected = false;  // Since it was last heard.
     bool ready = false;
+    bool leading = false;
+    bool more_events = false;
     Incarnation incarnation;
     std::vector<Incarnation> retired;
     Time as_of;
     std::uint64_t next_event = 0;
     ByteCounter moved;  // Changes whenever the node handles traffic.
+    ByteCounter moved_at_details;
     int idle_polls = 0;
     // The shortest round trip, and how far the node's clock then seemed to be ahead of ours.
     Duration round_trip = Duration::max();
@@ -52,11 +60,12 @@ class Poller {
   std::optional<Arrival> receive(Time now, NodeId from, Record& record);
   void disconnected(NodeId peer);
 
+  // Hosts are asked about the replay that begins at `start`, and keep its events until they are read.
+  void follow(Time start);
   // Polls out of turn, for details too, and forgets that the node was silent.
   void ask_now(NodeId node);
-  // Idle nodes other than hosts are polled rarely in a rehearsal. This restores their pace for a while.
-  void end_rest();
-  // From now on, every poll asks for details and the newest stages, and idle nodes get no rest.
+  // From now on, polls ask for any details that have changed and for the newest stages, and idle nodes get no
+  // rest.
   void watch_closely();
 
   [[nodiscard]] Duration period() const { return period_; }
@@ -66,6 +75,12 @@ class Poller {
 
  private:
   Target* find(NodeId node);
+  void ask(Time now, Target& target, Outbox& out);
+  [[nodiscard]] bool wants_details(Time now, const Target& target) const;
+  // Whether the record answers the poll that is awaited.
+  bool is_answer(Time now, Target& target, const Record& record);
+  // Idle nodes other than hosts are polled rarely in a rehearsal. This restores their pace for a while.
+  void end_rest();
   void plan(Target& target, Time due);
   void plan_next(Time now, Target& target);
   void note_reply(Time now, Target& target, const Record& record);
@@ -74,6 +89,7 @@ class Poller {
   StageWatch stages_;
   bool may_rest_;
   bool closely_ = false;
+  std::optional<Time> start_;
   std::vector<Target> targets_;  // In order of id.
   Time next_due_;
 };

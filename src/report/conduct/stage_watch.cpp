@@ -4,12 +4,15 @@ namespace heliostat {
 namespace {
 
 constexpr int kPollsOfPatience = 3;
+constexpr Duration kLongestLag = 1s;
 
 }  // namespace
 
 void StageWatch::take(Time now, const Record& record) {
   if (record.leading && record.term >= led_term_) {
     led_term_ = record.term;
+    leader_lag_ =
+        record.more_events ? kLongestLag : std::min(now - record.asked_at.value_or(now), kLongestLag);
     leader_heard_at_ = now;
   }
   for (const Event& event : record.events) {
@@ -25,7 +28,7 @@ void StageWatch::take(Time now, const Record& record) {
 
 KnownStages StageWatch::known(Time now, bool patient) const {
   KnownStages known = known_;
-  const Duration patience = kPollsOfPatience * period_;
+  const Duration patience = kPollsOfPatience * std::max(period_, leader_lag_);
   if (patient && now < leader_heard_at_ + patience) known.patience = patience;
   return known;
 }

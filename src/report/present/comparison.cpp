@@ -12,6 +12,8 @@ namespace {
 
 std::string outcome(const Candidate& only) {
   const Json& summary = only.summary;
+  if (!is_complete(summary) && broken_promises(summary).empty())
+    return "The record is incomplete, so there is no score.";
   if (!only.passes()) return only.over_limits.empty() ? "A promise was broken." : "A limit was exceeded.";
   std::string text = "Every promise was kept. ";
   const std::optional<double> p99 = p99_retarget_ms(summary);
@@ -31,8 +33,8 @@ void list_troubles(const Candidate& candidate, const std::string& prefix, Judgem
   for (const std::string& text : broken_promises(candidate.summary))
     verdict.failures.push_back(prefix + text);
   for (const std::string& text : candidate.over_limits) verdict.failures.push_back(prefix + text);
-  for (const Json& text : candidate.summary.at("warnings"))
-    verdict.warnings.push_back(prefix + text.get<std::string>());
+  for (const std::string text : candidate.summary.at("warnings"))
+    (text.starts_with(kIncomplete) ? verdict.failures : verdict.warnings).push_back(prefix + text);
 }
 
 Result<Candidate> load_run(const std::filesystem::path& folder) {

@@ -18,7 +18,7 @@ struct Candidate {
   Json charts;
   std::vector<std::string> over_limits;
 
-  [[nodiscard]] bool passes() const { return over_limits.empty() && summary.at("broken_promises").empty(); }
+  [[nodiscard]] bool passes() const { return over_limits.empty() && check_promises(summary).has_value(); }
 };
 
 struct Limits {
@@ -34,7 +34,7 @@ struct Limits {
 struct Judgement {
   std::vector<std::size_t> leaders;  // The best candidate, then any that tie with it. Empty if none passes.
   std::string headline;
-  std::vector<std::string> failures;  // Broken promises and exceeded limits.
+  std::vector<std::string> failures;  // Broken promises, gaps in a record and exceeded limits.
   std::vector<std::string> warnings;
 };
 

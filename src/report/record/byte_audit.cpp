@@ -73,7 +73,8 @@ class ByteAccounts::Auditor {
         object("{} sent {} bytes more than {} received", from.node.name(), (link.sent - link.received).value,
                to.node.name());
       }
-      audit_.queued += link.sent_in_run - link.received_in_run;
+      audit_.queued += link.sent - link.received;
+      audit_.queued_at_start += (link.sent - link.received) - (link.sent_in_run - link.received_in_run);
       return;
     }
     const Bytes crossed = running(from) ? link.sent_in_run

@@ -16,6 +16,7 @@ CircuitLog::CircuitLog(const std::filesystem::path& path, const Layout& layout)
 }
 
 void CircuitLog::up(HostId host, const CircuitUp& event) {
+  hosts_[host].last_event_at = event.at;
   const auto [entry, was_free] = hosts_[host].open.try_emplace(port_of(event.circuit), event);
   if (was_free) return;
   add_row(hosts_[host].origin, entry->second, event.at);
@@ -23,6 +24,7 @@ void CircuitLog::up(HostId host, const CircuitUp& event) {
 }
 
 void CircuitLog::down(HostId host, const CircuitDown& event) {
+  hosts_[host].last_event_at = std::max(hosts_[host].last_event_at, event.at);
   auto& open = hosts_[host].open;
   const auto entry = open.find(port_of(event.circuit));
   if (entry == open.end()) return;
@@ -31,13 +33,18 @@ void CircuitLog::down(HostId host, const CircuitDown& event) {
 }
 
 void CircuitLog::adopt(HostId host, std::span<const CircuitUp> lit) {
-  for (const CircuitUp& event : lit) hosts_[host].open.try_emplace(port_of(event.circuit), event);
+  for (CircuitUp event : lit) {
+    event.at = std::max(event.at, hosts_[host].ended_at);
+    hosts_[host].open.try_emplace(port_of(event.circuit), event);
+  }
 }
 
 void CircuitLog::end_all(HostId host, Time at) {
-  for (const auto& [port, event] : hosts_[host].open)
-    add_row(hosts_[host].origin, event, std::max(at, event.at));
-  hosts_[host].open.clear();
+  Host& ended = hosts_[host];
+  at = std::max(at, ended.last_event_at);
+  for (const auto& [port, event] : ended.open) add_row(ended.origin, event, std::max(at, event.at));
+  if (!ended.open.empty() && at >= ended.origin) ended.ended_at = at;
+  ended.open.clear();
 }
 
 std::int64_t CircuitLog::lit_count() const {

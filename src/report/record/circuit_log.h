@@ -21,7 +21,7 @@ class CircuitLog {
   void down(HostId host, const CircuitDown& event);
   // Takes on those of the circuits now lit whose events were never seen.
   void adopt(HostId host, std::span<const CircuitUp> lit);
-  // Nothing is known of the host's circuits after `at`.
+  // Nothing is known of the host's circuits after `at`, or after its last event if that is later.
   void end_all(HostId host, Time at);
 
   [[nodiscard]] std::int64_t lit_count() const;
@@ -33,6 +33,8 @@ class CircuitLog {
   using Port = std::pair<SpineId, TorId>;
   struct Host {
     Time origin = kNever;
+    Time last_event_at = kLongAgo;
+    Time ended_at = kLongAgo;  // By end_all(). A circuit that is adopted later starts no sooner.
     boost::unordered_flat_map<Port, CircuitUp> open;
   };
 

@@ -13,7 +13,10 @@ constexpr std::size_t kWorstListed = 10;
 
 void HostTally::take(HostId host, const HostRecord& record, bool is_baseline) {
   Host& last = hosts_[host];
-  if (is_baseline) last = {record.buffered, record.queueing_mib_us, record.tors};
+  if (is_baseline) {
+    last = {record.buffered, record.queueing_mib_us, record.tors.empty() ? last.tors : record.tors};
+    return;
+  }
   queueing_mib_us_ += static_cast<double>(record.queueing_mib_us - last.queueing_mib_us);
   last.queueing_mib_us = record.queueing_mib_us;
   last.buffered = record.buffered;

@@ -6,19 +6,21 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kJobsWorthWaking = 32;
+constexpr Duration kLastBaselineLead = 20ms;
 
 }  // namespace
 
-Observations::Observations(const Site& site, const std::filesystem::path& out)
+Observations::Observations(const Site& site, const Experiment& experiment)
     : accounts(site),
-      circuits(out / kCircuitsFile, site.layout),
-      stages(out / kScheduleFile, site.fabric),
-      flows(out / kFlowsFile),
-      hosts(site.layout) {}
+      circuits(experiment.out / kCircuitsFile, site.layout),
+      stages(experiment.out / kScheduleFile, site.fabric),
+      flows(experiment.out / kFlowsFile, site.layout),
+      hosts(site.layout),
+      completeness(experiment) {}
 
 Recorder::Recorder(const Site& site, const Experiment& experiment, Duration poll_period, bool spare_thread)
     : experiment_(experiment),
-      observed_(site, experiment.out),
+      observed_(site, experiment),
       samples_(poll_period),
       office_(spare_thread, kJobsWorthWaking) {}
 
@@ -29,14 +31,30 @@ void Recorder::begin(Time trace_start) {
                           std::max(experiment_.trace.length(), experiment_.fabric.control.report_period));
 }
 
+// A recorder may wait through other replays for its own, so its baseline moves on until that is about to
+// begin.
+bool Recorder::precedes_run(Time now, const Arrival& arrival, const Record& record) {
+  if (!experiment_.standing_cluster) return false;
+  if (record.host && record.host->feed) {
+    const Time named = record.asked_at.value_or(now) + (record.host->feed->trace_start - record.as_of);
+    earliest_start_ = std::min(earliest_start_, named);
+  }
+  return now < (arrival.first_of_node ? start_ : std::min(start_, earliest_start_) - kLastBaselineLead);
+}
+
 void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record) {
   Process& process = processes_[node];
-  const bool is_baseline = experiment_.standing_cluster && arrival.first_of_node && now < start_;
+  const bool is_baseline = precedes_run(now, arrival, record);
   if (node.role == Role::kTor && record.host)
     take_host(HostId(node.index), process, arrival, is_baseline, record);
-  if (arrival.first_of_incarnation) {
-    process.last =
-        is_baseline ? record : Record{.as_of = arrival.first_of_node ? record.as_of : process.last.as_of};
+  const Record counters{.as_of = record.as_of,
+                        .ledger = record.ledger,
+                        .reports_taken = record.reports_taken,
+                        .row_ages = record.row_ages};
+  if (is_baseline) {
+    process.last = counters;
+  } else if (arrival.first_of_incarnation) {
+    process.last = {.as_of = arrival.first_of_node ? record.as_of : process.last.as_of};
   }
 
   if (node.role == Role::kTor || node.role == Role::kSwitch) {
@@ -47,38 +65,45 @@ void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record
   }
   if (node.role != Role::kTor) take_stages(now, node, arrival, record);
   applied_ = std::max(applied_, record.applied);
-  process.last = {.as_of = record.as_of,
-                  .ledger = record.ledger,
-                  .reports_taken = record.reports_taken,
-                  .row_ages = record.row_ages};
+  process.last = counters;
 }
 
 void Recorder::take_host(HostId host, Process& process, const Arrival& arrival, bool is_baseline,
                          Record& record) {
-  if (arrival.first_of_incarnation || arrival.events_lost > 0)
-    office_.post([this, host, at = process.last.as_of] { observed_.circuits.end_all(host, at); });
-  if (arrival.first_of_incarnation) observed_.hosts.restart(host);
-  if (start_ != kNever) observed_.host_events_lost += arrival.events_lost;
-
-  const std::optional<Time> named = record.host->trace_start;
-  if (is_baseline) {
-    process.earlier_trace_start = named;
-    process.baseline_at = record.as_of;
+  if (arrival.first_of_incarnation || arrival.events_lost > 0) {
+    office_.post([this, host, arrival, at = process.read_until, in_run = start_ != kNever && !is_baseline] {
+      observed_.circuits.end_all(host, at);
+      if (!in_run) return;
+      observed_.completeness.note_events_lost(host, arrival.events_lost);
+      if (arrival.first_of_incarnation && !arrival.first_of_node) observed_.completeness.note_restart(host);
+    });
   }
-  const Time origin = named && named != process.earlier_trace_start ? *named : start_;
+  if (arrival.first_of_incarnation) {
+    observed_.hosts.restart(host);
+    process.feed.reset();
+  }
   observed_.hosts.take(host, *record.host, is_baseline);
 
-  if (record.more_events) record.host->lit.clear();
-  office_.post([this, host, origin, baseline_at = process.baseline_at, events = std::move(record.events),
-                lit = std::move(record.host->lit)] {
+  const ByteCounter fed_before = process.feed.value_or(FeedRecord()).accepted;
+  if (record.host->feed) process.feed = record.host->feed;
+  if (record.more_events) {
+    record.host->lit.clear();
+  } else {
+    process.read_until = record.as_of;
+  }
+  office_.post([this, host, is_baseline, fed_before, feed = process.feed, as_of = record.as_of,
+                start = start_, events = std::move(record.events), lit = std::move(record.host->lit)] {
+    const Time origin = feed ? feed->trace_start : start;
+    if (is_baseline) observed_.flows.set_baseline(host, as_of);
+    if (feed)
+      observed_.completeness.note_feed(host, *feed, is_baseline ? Bytes() : feed->accepted - fed_before);
     observed_.circuits.set_origin(host, origin);
-    take_host_events(host, origin, baseline_at, events);
+    take_host_events(host, origin, events);
     observed_.circuits.adopt(host, lit);
   });
 }
 
-void Recorder::take_host_events(HostId host, Time origin, Time baseline_at,
-                                const std::vector<Event>& events) {
+void Recorder::take_host_events(HostId host, Time origin, const std::vector<Event>& events) {
   // The needs of time zero are seen by then. The score leaves them out, and so do the steps.
   const Time first_seen = origin == kNever ? kNever : origin + experiment_.fabric.data_plane.short_step();
   const Overloaded take_event{[&](const CircuitUp& up) {
@@ -90,8 +115,13 @@ void Recorder::take_host_events(HostId host, Time origin, Time baseline_at,
                               },
                               [&](const CircuitDown& down) { observed_.circuits.down(host, down); },
                               [&](const FlowFinished& finished) {
-                                if (finished.at >= origin && finished.flow.began >= baseline_at)
-                                  observed_.flows.finished(finished.flow.line, finished.at - origin);
+                                if (finished.at >= origin)
+                                  observed_.flows.finished(finished.flow, finished.at - origin);
+                              },
+                              [&](const HostStalled& stall) {
+                                if (stall.at > origin)
+                                  observed_.completeness.note_stall(host,
+                                                                    std::min(stall.span, stall.at - origin));
                               },
                               [](const auto& /*not from a host*/) {}};
   for (const Event& event : events) std::visit(take_event, event);
@@ -134,7 +164,7 @@ void Recorder::end_circuits() {
   office_.catch_up();
   observed_.stages.expect(applied_);
   for (const HostId host : experiment_.layout.all_hosts()) {
-    observed_.circuits.end_all(host, processes_[node_of(host)].last.as_of);
+    observed_.circuits.end_all(host, processes_[node_of(host)].read_until);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "report/record/back_office.h"
 #include "report/record/byte_accounts.h"
 #include "report/record/circuit_log.h"
+#include "report/record/completeness.h"
 #include "report/record/control_tally.h"
 #include "report/record/flow_log.h"
 #include "report/record/host_tally.h"
@@ -18,7 +19,7 @@ namespace heliostat {
 
 // All that has been learned from the nodes' records.
 struct Observations {
-  Observations(const Site& site, const std::filesystem::path& out);
+  Observations(const Site& site, const Experiment& experiment);
 
   ByteTotals totals;  // Of all ledgers so far, without what died with a process.
   ByteAccounts accounts;
@@ -29,14 +30,15 @@ struct Observations {
   ControlTally control;
   HostTally hosts;
   TimeSeries series;
-  std::uint64_t host_events_lost = 0;
+  Completeness completeness;
 };
 
 // Hands each part of a record to whatever keeps track of it.
 class Recorder {
  public:
   // The site and the experiment outlive the recorder. With a spare thread, events are logged on that, and so
-  // the circuits, stages, flows, steps and series observed may be read only after end_circuits().
+  // the circuits, stages, flows, steps, series and completeness observed may be read only after
+  // end_circuits().
   Recorder(const Site& site, const Experiment& experiment, Duration poll_period, bool spare_thread);
 
   void begin(Time trace_start);
@@ -52,20 +54,23 @@ class Recorder {
 
  private:
   struct Process {
-    Record last;                              // Only its time and counters.
-    std::optional<Time> earlier_trace_start;  // Of a replay before this one.
-    Time baseline_at = kLongAgo;              // Flows that began before then are an earlier replay's.
+    Record last;                     // Only its time and counters.
+    Time read_until;                 // Its events have all been taken up to here.
+    std::optional<FeedRecord> feed;  // Of this run.
   };
 
+  // Whether the record is from before the run, so that all that it counts is to be left out.
+  bool precedes_run(Time now, const Arrival& arrival, const Record& record);
   void take_host(HostId host, Process& process, const Arrival& arrival, bool is_baseline, Record& record);
-  void take_host_events(HostId host, Time origin, Time baseline_at, const std::vector<Event>& events);
+  void take_host_events(HostId host, Time origin, const std::vector<Event>& events);
 
   const Experiment& experiment_;
   Observations observed_;
   SampleClock samples_;
   std::map<NodeId, Process> processes_;
   Time start_ = kNever;
-  Epoch applied_;  // The highest by any switch.
+  Time earliest_start_ = kNever;  // By our clock. A feeder whose clock is ahead starts sooner.
+  Epoch applied_;                 // The highest by any switch.
   Duration dark_{};
   BackOffice office_;  // Last, so that it stops first.
 };

@@ -147,8 +147,9 @@ Bytes DataPlane::held() const {
   return held - ByteCounter();
 }
 
+std::optional<FeedRecord> DataPlane::feed(std::uint64_t id) const { return parts_->ingress.feed(id); }
+
 void DataPlane::describe(bool details, HostRecord& record) const {
-  record.trace_start = parts_->ingress.trace_start();
   record.buffered = record.fullest_buffer = Bytes();
   record.queueing_mib_us = 0;
   record.tors.clear();

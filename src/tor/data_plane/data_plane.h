@@ -33,6 +33,7 @@ class DataPlane {
   [[nodiscard]] Bytes held() const;
   // Sets everything but the unusable spines.
   void describe(bool details, HostRecord& record) const;
+  [[nodiscard]] std::optional<FeedRecord> feed(std::uint64_t id) const;
 
  private:
   struct Parts;

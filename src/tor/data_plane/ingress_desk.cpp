@@ -36,19 +36,31 @@ ArrivalAck IngressDesk::accept(Time now, ArrivalBatch batch) {
     const Bytes bytes = batch.bytes();
     feed->accepted += bytes;
     ledger_.accepted += bytes;
-    trace_start_ = batch.trace_start;
+    feed->trace_start = batch.trace_start;
     // Nothing may arrive in our future, or a circuit would be used at a time when it may be down.
     if (!batch.steps.empty()) {
       const Duration end = std::ranges::max(batch.steps, {}, &ArrivalStep::end).end;
       feed->ahead = std::max(feed->ahead, batch.trace_start + end - now);
       batch.trace_start -= feed->ahead;
-      feed->least_delay = std::min(feed->least_delay, now - (batch.trace_start + end));
+      feed->note_delay(now - (batch.trace_start + end));
       const Time due = batch.trace_start + end + feed->least_delay;
       waiting_items_ += items_in(batch);
       waiting_.push_back({std::move(batch), bytes, due});
     }
   }
   return {incarnation_, true, feed->sequence, feed->accepted};
+}
+
+void IngressDesk::Feed::note_delay(Duration delay) {
+  least_delay = std::min(least_delay, delay);
+  longest_delay = std::max(longest_delay, delay);
+  longest_stall = std::max(longest_stall, delay - std::exchange(last_delay, delay));
+}
+
+std::optional<FeedRecord> IngressDesk::feed(std::uint64_t id) const {
+  const auto found = std::ranges::find(feeds_, id, &Feed::id);
+  if (found == feeds_.end() || !found->trace_start) return std::nullopt;
+  return FeedRecord{*found->trace_start, found->accepted, found->longest_delay, found->longest_stall};
 }
 
 IngressDesk::Step IngressDesk::Cursor::next(const Waiting& waiting) {

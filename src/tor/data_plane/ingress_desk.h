@@ -30,7 +30,7 @@ class IngressDesk {
   std::optional<Step> next_to_settle();
   // Steps, runs and flows in the batches that have not been handed out in full.
   [[nodiscard]] std::size_t waiting() const { return waiting_items_; }
-  [[nodiscard]] std::optional<Time> trace_start() const { return trace_start_; }
+  [[nodiscard]] std::optional<FeedRecord> feed(std::uint64_t id) const;
   void count_held(ByteCounter& held) const;
 
  private:
@@ -40,6 +40,12 @@ class IngressDesk {
     ByteCounter accepted;
     Duration ahead{};                        // How far its clock has been seen to run ahead of ours.
     Duration least_delay = Duration::max();  // From the end of a batch's steps until it came.
+    Duration last_delay{};
+    Duration longest_delay{};
+    Duration longest_stall{};
+    std::optional<Time> trace_start;
+
+    void note_delay(Duration delay);
   };
   struct Waiting {
     ArrivalBatch batch;
@@ -67,7 +73,6 @@ class IngressDesk {
   std::size_t announced_batches_ = 0;
   Cursor announced_;  // In the batch after those.
   std::size_t waiting_items_ = 0;
-  std::optional<Time> trace_start_;
 };
 
 }  // namespace heliostat

@@ -145,11 +145,18 @@ def probes_intact(history):
         yield expect(sound, probe, f"it arrived as {probe['reply']}")
 
 
+def spoilt_by_faults(history, replay):
+    """Whether it failed only for gaps in its record, while a node was hit or the machine stood still."""
+    reply, span = replay["reply"], (replay["start"] - RECONNECT_S, replay["end"])
+    only_gaps = replay["code"] == 1 and reply and not reply["complete"] and not reply["broken_promises"]
+    return bool(only_gaps and (history.disturbed(*span) or history.stalled_s(*span)))
+
+
 @check(5)
 def bytes_balance(history):
     """In every replay accepted equals delivered plus dropped, and accepted plus refused equals what was offered."""
     for replay in history["replay"]:
-        yield expect(replay["code"] == 0, replay, (replay["reply"] or {}).get("broken_promises", replay["error"]))
+        yield expect(replay["code"] == 0 or spoilt_by_faults(history, replay), replay, replay["error"])
         if replay["reply"]:
             counts = replay["reply"]["bytes"]
             lost = counts["accepted"] - counts["delivered"] - sum(counts["dropped"].values())

@@ -1,0 +1,73 @@
+"""A record is whole, or says that it is not."""
+
+import csv
+import json
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+from live_support import kept_promises, pids, wait_until, write_inputs
+
+
+@pytest.fixture
+def start(local, binary, tmp_path):
+    """Starts a command beside a running cluster, in the background."""
+    write_inputs(tmp_path, 2)
+    children = []
+
+    def run(*words):
+        children.append(subprocess.Popen([binary, *map(str, words)], cwd=tmp_path, stdout=subprocess.DEVNULL))
+        return children[-1]
+
+    yield run
+    for child in children:
+        child.kill()
+        child.wait()
+
+
+def test_replays_and_gathers_that_wait_their_turn_do_not_mix(start, tmp_path):
+    total = write_inputs(tmp_path, 1)
+    first = round(time.time() + 3, 3)
+    commands = []
+    for out, at in ("a", first), ("b", first + 3):
+        commands.append(start("cluster", "gather", "t.csv", "--at", at, "--out", out))
+        commands.append(start("replay", "t.csv", "--at", at))
+    assert [command.wait() for command in commands] == [0] * 4
+    for out in "ab":
+        summary = kept_promises(tmp_path / out)
+        assert summary["bytes"]["accepted"] == total
+        assert summary["score"]["needs_timed"] == 48
+        assert summary["score"]["never_met"] < 24
+
+
+@pytest.mark.parametrize("victim, cause", [("feeder", "the feed of tor:0"), ("tor:0", "tor:0 did not run")])
+def test_a_stopped_feeder_or_host_spoils_the_record(heliostat, local, start, tmp_path, victim, cause):
+    at = round(time.time() + 3, 3)
+    gather = start("cluster", "gather", "t.csv", "--at", at, "--out", "r")
+    feeder = start("replay", "t.csv", "--at", at)
+    pid = feeder.pid if victim == "feeder" else pids(local)[victim]
+    wait_until(lambda: time.time() > at + 0.3)
+    os.kill(pid, signal.SIGSTOP)
+    time.sleep(0.8)
+    os.kill(pid, signal.SIGCONT)
+    assert gather.wait() == 1
+    summary = kept_promises(tmp_path / "r")
+    assert not summary["complete"]
+    assert any(warning.startswith("the record is incomplete: " + cause) for warning in summary["warnings"])
+    assert summary["score"]["never_met"] is None
+    assert "The record is incomplete, so there is no score." in (tmp_path / "r/report.html").read_text()
+    score = ["score", "t.csv", "r/circuits.csv", "--fabric", "f.toml"]
+    assert heliostat(*score, status=1).stdout == ""
+    assert json.loads(heliostat(*score, "--to-ms", 260).stdout)["needs_timed"] == 16
+
+
+def test_a_flood_of_flows_is_recorded_whole(heliostat, tmp_path):
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes\n" + "0,0,1,200000\n" * 200_000)
+    heliostat("rehearse", "--trace", "t.csv", "--tors", 16, "--out", "r")
+    summary = kept_promises(tmp_path / "r")
+    assert summary["warnings"] == []
+    assert summary["flows"]["unfinished"] == 0
+    with (tmp_path / "r/flows.csv").open() as file:
+        assert sum(row["completion_us"] != "" for row in csv.DictReader(file)) == 200_000
