@@ -39,9 +39,10 @@ class Collector final : public Node {
                    [&](Reports& reports) { take(now, HostId(from.index), reports, out); },
                    [&](DemandInterest& interest) { subscribe(now, from, interest); },
                    [&](RecordRequest&) {
-                     out.send(
-                         from,
-                         Record{.incarnation = boot_, .as_of = now, .ready = true, .reports_taken = taken_});
+                     out.send(from, Record{.incarnation = boot_,
+                                           .as_of = now,
+                                           .ready = !cut_off(now, false),
+                                           .reports_taken = taken_});
                    },
                    [](auto&) {},
                },

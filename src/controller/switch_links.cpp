@@ -11,6 +11,7 @@ SwitchLinks::SwitchLinks(const Site& site, Time now, Token token, const Committe
       state_(state),
       proposer_(proposer),
       links_(site.fabric.spine_count()),
+      stalls_(site.fabric),
       survey_deadline_(now + control_.stuck_after) {}
 
 void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
@@ -26,6 +27,7 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
   verify(spine, link);
   update_usable(now, spine);
   if (planner_ != nullptr) pass_on_news(now, spine, before, status);
+  end_stall(spine);
 }
 
 // A leader has applied every entry that committed before its term, and a switch is sent only committed
@@ -123,9 +125,26 @@ Time SwitchLinks::advance(Time now, Outbox& out) {
       out.send(node_of(spine), command_for(spine));
       update_usable(now, spine);
     }
-    next = std::min(next, next_multiple(link.probed_at, control_.heartbeat()));
+    next = std::min(
+        {next, next_multiple(link.probed_at, control_.heartbeat()), watch_for_stall(now, spine, out)});
   }
   return next;
+}
+
+Time SwitchLinks::watch_for_stall(Time now, SpineId spine, Outbox& out) {
+  const Link& link = links_[spine];
+  if (!link.usable) {
+    end_stall(spine);  // To leave room for another.
+    return kNever;
+  }
+  const StallWatch::Step step = stalls_.advance(now, spine, link.status.settled < link.sent);
+  if (step.ask) out.send(node_of(spine), command_for(spine));
+  if (step.stalled && planner_ != nullptr) planner_->set_stalled(spine, true);
+  return step.next;
+}
+
+void SwitchLinks::end_stall(SpineId spine) {
+  if (stalls_.reset(spine) && planner_ != nullptr) planner_->set_stalled(spine, false);
 }
 
 void SwitchLinks::send_whole(Time now, SpineId spine, Outbox& out) {
@@ -145,6 +164,7 @@ void SwitchLinks::feed(Time now, Planner* planner) {
   if (planner == nullptr) return;
   for (const SpineId spine : state_.wiring().spines()) {
     planner->set_usable(spine, links_[spine].usable);
+    planner->set_stalled(spine, stalls_.stalled(spine));
     for (const Circuit& circuit : links_[spine].status.stuck) planner->set_stuck(now, circuit, true);
   }
 }

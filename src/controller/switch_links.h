@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/committed_state.h"
+#include "controller/stall_watch.h"
 #include "planner/planner.h"
 #include "protocol/node.h"
 
@@ -51,6 +52,8 @@ class SwitchLinks {
   void verify(SpineId spine, Link& link);
   void pass_on_news(Time now, SpineId spine, const SwitchStatus& before, const SwitchStatus& status);
   void update_usable(Time now, SpineId spine);
+  Time watch_for_stall(Time now, SpineId spine, Outbox& out);
+  void end_stall(SpineId spine);
   [[nodiscard]] bool commandable(SpineId spine) const;
   [[nodiscard]] SwitchCommand command_for(SpineId spine) const;
   void send_whole(Time now, SpineId spine, Outbox& out);
@@ -61,6 +64,7 @@ class SwitchLinks {
   Proposer& proposer_;
   Planner* planner_ = nullptr;
   IdVector<SpineId, Link> links_;
+  StallWatch stalls_;
   Time survey_deadline_;
   bool halting_ = false;
 };

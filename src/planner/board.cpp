@@ -32,7 +32,7 @@ Board::Board(const Fabric& fabric, const Wiring& wiring, Time now)
 }
 
 Rate Board::load_of_demanded(Wire wire) const {
-  if (!lit(wire) || !usable(wire.lane) || gone(wire.dst)) return {};
+  if (!lit(wire) || down(wire.lane) || gone(wire.dst)) return {};
   const PairState state = demand_.state(wire.pair());
   return state.demand.carried(fabric_.link, std::max(state.lit, 1));
 }
@@ -122,10 +122,13 @@ void Board::set_freshness(Time now, TorId tor, Freshness freshness) {
   }
 }
 
-void Board::set_usable(Lane lane, bool usable) {
-  if (this->usable(lane) == usable) return;
-  assign(unusable_, lane, !usable);
-  usable_lanes_ = lanes() - count(unusable_);
+void Board::set_usable(Lane lane, bool usable) { mark_lane(down_, lane, !usable); }
+void Board::set_stalled(Lane lane, bool stalled) { mark_lane(stalled_, lane, stalled); }
+
+void Board::mark_lane(LaneSet& marked, Lane lane, bool mark) {
+  if (holds(marked, lane) == mark) return;
+  assign(marked, lane, mark);
+  usable_lanes_ = lanes() - count(down_ | stalled_);
   for (const End end : floors_.ids()) reprice(end, lane);
 }
 
@@ -224,7 +227,8 @@ void Board::flush(Time now, LaneSet lanes, Stage& stage) {
 }
 
 LaneSet Board::working(TorPair pair, LaneSet lanes) const {
-  return lanes & ~unusable_ & ~((lanes & ever_stuck_) == 0 ? 0 : tors_[pair.dst].stuck_receivers);
+  if (stalled_ != 0) lanes &= ~stalled_ | log_.lit(pair.src);
+  return lanes & ~down_ & ~((lanes & ever_stuck_) == 0 ? 0 : tors_[pair.dst].stuck_receivers);
 }
 
 // Does the accounts of a circuit that is about to be displaced, which will leave its port at `freed` empty.
@@ -258,7 +262,7 @@ inline Board::Price Board::price_sender(TorPair pair, const PairState& state, La
   TorState& tor = tors_[pair.src];
   tor.demanded = (tor.demanded & ~lanes) | (state.demand.rate > Rate() ? lanes : 0);
   const bool unknown = freshness_[pair.src] == Freshness::kStale;
-  const LaneSet open = unknown ? 0 : working(pair, lanes) & ~tor.pinned & ~tor.ordered;
+  const LaneSet open = unknown ? 0 : working(pair, lanes) & ~stalled_ & ~tor.pinned & ~tor.ordered;
   const Worth worth =
       gone(pair.src) || gone(pair.dst) ? kLeastPrice : demand_.worth(state.demand, state.circuits);
   Price price{sender(pair.src), worth, open, lanes & ~open};

@@ -54,7 +54,9 @@ class Board {
   }
   [[nodiscard]] bool stale(TorId tor) const { return freshness_[tor] != Freshness::kFresh; }
   [[nodiscard]] bool gone(TorId tor) const { return freshness_[tor] == Freshness::kGone; }
-  [[nodiscard]] bool usable(Lane lane) const { return !holds(unusable_, lane); }
+  // Whether ports may move there.
+  [[nodiscard]] bool usable(Lane lane) const { return !holds(down_ | stalled_, lane); }
+  [[nodiscard]] bool down(Lane lane) const { return holds(down_, lane); }
   [[nodiscard]] Lane usable_lanes() const { return usable_lanes_; }
   [[nodiscard]] bool lit(Wire wire) const { return holds(log_.lit(wire.src), wire.lane); }
   [[nodiscard]] bool pinned(Wire wire) const { return holds(tors_[wire.src].pinned, wire.lane); }
@@ -117,6 +119,7 @@ class Board {
   // A ToR that goes loses its demand.
   void set_freshness(Time now, TorId tor, Freshness freshness);
   void set_usable(Lane lane, bool usable);
+  void set_stalled(Lane lane, bool stalled);
   void set_stuck(TorId dst, Lane lane, bool stuck);
   // Both lock a circuit of the draft: a pinned one for good, and one that an operator ordered until it is
   // lit.
@@ -152,6 +155,7 @@ class Board {
   };
 
   [[nodiscard]] Rate load_of_demanded(Wire wire) const;
+  void mark_lane(LaneSet& marked, Lane lane, bool mark);
   [[nodiscard]] LaneSet working(TorPair pair, LaneSet lanes) const;
   [[nodiscard]] int wanted(TorPair pair, Demand demand) const;
   void change_demand(Time now, Place place, Demand demand, LaneSet lanes);
@@ -183,7 +187,8 @@ class Board {
   IdVector<TorId, Freshness> freshness_;
   std::vector<Price> receivers_to_price_;
   IdVector<End, std::int16_t> floors_;
-  LaneSet unusable_ = 0;
+  LaneSet down_ = 0;
+  LaneSet stalled_ = 0;
   Lane usable_lanes_ = lanes();
   LaneSet ever_stuck_ = 0;  // Saves looking receivers up for the other lanes.
 };

@@ -55,6 +55,10 @@ class StagedPlanner final : public Planner {
     end_rush();
     if (is_lane(spine)) board_.set_usable(board_.log().lane_of(spine), usable);
   }
+  void set_stalled(SpineId spine, bool stalled) override {
+    end_rush();
+    if (is_lane(spine)) board_.set_stalled(board_.log().lane_of(spine), stalled);
+  }
   void lit(std::span<const Circuit> circuits) override {
     if (!rush_.caught_up()) {
       lit_in_rush_.insert(lit_in_rush_.end(), circuits.begin(), circuits.end());

@@ -35,6 +35,9 @@ class Planner {
   virtual void set_stale(TorId tor, bool stale) = 0;
   // The circuits of an unusable spine carry nothing, and no new one is put there.
   virtual void set_usable(SpineId spine, bool usable) = 0;
+  // The switch of a stalled spine does not answer. Its lit circuits stay and count, but nothing moves there,
+  // and pairs whose circuits have yet to light there get others.
+  virtual void set_stalled(SpineId spine, bool stalled) = 0;
   // A switch has lit these planned circuits.
   virtual void lit(std::span<const Circuit> circuits) = 0;
   // A planned circuit waits for a release from a ToR that does not answer; its demand is better served

@@ -4,14 +4,16 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kRowsPerSlice = 64;
-constexpr Duration kTryHomeEvery = 1s;
+constexpr Duration kProbeEvery = 1s;
+// A collector answers once a period.
+constexpr int kMostUnansweredPeriods = 3;
 constexpr Duration kMostExtraPatience = 1s;
 // With no leader at all, every host searches, and each collector that it asks costs a connection.
 constexpr std::size_t kMostSearched = 3;
 
-// How long a collector may stay silent. It answers once a period.
+// How long a collector may take over its first answer, for which a connection may have to be opened.
 Duration patience(const ControlSettings& control) {
-  return std::max(3 * control.report_period, control.stale_after * 3 / 4);
+  return std::max(kMostUnansweredPeriods * control.report_period, control.stale_after * 3 / 4);
 }
 
 // What the parts of a Reports encode to.
@@ -34,7 +36,8 @@ Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter&
       collector_(home_),
       stamp_{boot.incarnation},
       slice_due_(boot.now),
-      give_up_at_(boot.now + patience(control_)) {}
+      give_up_at_(boot.now + patience(control_)),
+      probe_at_(boot.now + kProbeEvery / 2 + site.layout.stagger(host, kProbeEvery / 2)) {}
 
 void Reporter::heard_by(Time now, std::uint32_t collector, const ReportsHeard& heard) {
   if (collector == home_ && collector_ != home_ && !(heard.cut_off && connected_)) move_to(now, home_);
@@ -47,7 +50,8 @@ void Reporter::heard_by(Time now, std::uint32_t collector, const ReportsHeard& h
   }
   connected_ = true;
   if (control_.urgent_to_leader) leader_ = heard.leader;
-  give_up_at_ = now + patience(control_);
+  give_up_at_ = kNever;
+  unanswered_ = {};
   consider_leaving(now, heard.cut_off);
 }
 
@@ -65,7 +69,7 @@ void Reporter::search(Time now, Outbox& out) {
   if (!search_ || search_->found || now < search_->ask_at || collectors == 1) return;
   const std::size_t nth = (host_.value / collectors) + (search_->asked++ % kMostSearched);
   send({}, static_cast<std::uint32_t>((collector_ + 1 + (nth % (collectors - 1))) % collectors), out);
-  search_->pause = std::min(search_->pause + patience(control_), kTryHomeEvery);
+  search_->pause = std::min(search_->pause + patience(control_), kProbeEvery);
   search_->ask_at = now + search_->pause;
 }
 
@@ -74,12 +78,14 @@ void Reporter::disconnected(Time now, std::uint32_t collector) {
 }
 
 void Reporter::move_to(Time now, std::uint32_t collector) {
+  if (collector_ == home_) probe_at_ = now;
   collector_ = collector;
   search_.reset();
   told_others_ = ++stamp_.sequence;  // A number that no collector has heard.
   // Each move may cost a handshake, so a host that no collector answers slows down.
   extra_patience_ = connected_ ? 0s : std::min(2 * extra_patience_ + patience(control_), kMostExtraPatience);
   connected_ = false;
+  unanswered_ = {};
   give_up_at_ = now + patience(control_) + extra_patience_;
   // The last reports may have been lost with the old collector.
   for (const TorId tor : site_.layout.tors_of(host_)) meter_.changed().add(tor);
@@ -94,12 +100,17 @@ std::uint32_t Reporter::next_collector() const {
   return static_cast<std::uint32_t>(next == home_ && collectors > 2 ? (next + 1) % collectors : next);
 }
 
+// Finds out whether the home collector is back. At home, keeps a connection open to the one that would be
+// next.
+void Reporter::probe(Time now, Outbox& out) {
+  if (now < probe_at_ || site_.layout.collectors == 1) return;
+  probe_at_ = now + kProbeEvery;
+  send({}, collector_ == home_ ? next_collector() : home_, out);
+}
+
 Time Reporter::advance(Time now, Outbox& out) {
   if (now >= give_up_at_) move_to(now, next_collector());
-  if (collector_ != home_ && now >= try_home_at_) {
-    try_home_at_ = now + kTryHomeEvery;
-    send({}, home_, out);
-  }
+  probe(now, out);
   search(now, out);
   const bool has_changes = control_.urgent_reports && !in_rounds_ && !meter_.changed().empty();
   if (has_changes && now >= changes_due_) {
@@ -108,7 +119,7 @@ Time Reporter::advance(Time now, Outbox& out) {
     return changes_due_;
   }
   if (now >= slice_due_) report_periodic(now, out);
-  return slice_due_;
+  return std::min(slice_due_, give_up_at_);
 }
 
 void Reporter::report_changes(Time now, Outbox& out) {
@@ -135,6 +146,9 @@ void Reporter::report_periodic(Time now, Outbox& out) {
     }
   }
   send_rows(std::move(reports), out);
+  // Counted in reports sent, so that a host that was itself held up does not blame its collector.
+  unanswered_ += interval;
+  if (connected_ && unanswered_ >= kMostUnansweredPeriods * control_.report_period) give_up_at_ = now;
   slice_due_ = next_multiple(now, interval, in_rounds_ ? Duration() : site_.layout.stagger(host_, interval));
 }
 

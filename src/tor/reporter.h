@@ -29,6 +29,7 @@ class Reporter {
   };
 
   void consider_leaving(Time now, bool cut_off);
+  void probe(Time now, Outbox& out);
   void search(Time now, Outbox& out);
   [[nodiscard]] std::uint32_t next_collector() const;
   void move_to(Time now, std::uint32_t collector);
@@ -55,7 +56,8 @@ class Reporter {
   Time changes_due_ = kLongAgo;
   Time give_up_at_;
   Duration extra_patience_{};
-  Time try_home_at_ = kLongAgo;
+  Duration unanswered_{};  // The time that the periodic reports since the last answer stand for.
+  Time probe_at_;
   std::optional<Search> search_;
 };
 

@@ -290,6 +290,22 @@ TEST(Adaptive, ReplacesTheCircuitsOfAnUnusableSpine) {
   EXPECT_TRUE(rig.has({0, 2, 3}));
 }
 
+TEST(Adaptive, OnAStalledSpineReplacesOnlyTheCircuitsThatHaveYetToLight) {
+  Rig rig(fabric_of(8, 2), {{0, 0, 1}});
+  rig.demand(0, 1, kBusy);
+  rig.demand(2, 3, kBusy);
+  rig.run(1ms);
+  ASSERT_TRUE(rig.has({0, 2, 3}));
+  rig.planner().set_stalled(rig.spine(0), true);
+  rig.demand(4, 5, gbps(190));
+  rig.run(2ms);
+  EXPECT_TRUE(rig.has({1, 2, 3}) && rig.has({1, 4, 5}));
+  EXPECT_FALSE(rig.has({1, 0, 1}) || rig.has({0, 4, 5}));
+  rig.planner().set_stalled(rig.spine(0), false);
+  rig.run(1ms);
+  EXPECT_TRUE(rig.has({0, 4, 5}));
+}
+
 TEST(Adaptive, GoesAroundAStuckCircuit) {
   Rig rig(fabric_of(4, 2));
   rig.demand(0, 1, kBusy);

@@ -130,6 +130,7 @@ void abuse(Rig& rig, Random& random, bool ask_why) {
     end_some_pairs(rig, random, 0.04);
     if (random.chance(0.1)) rig.planner().set_stale(TorId(link.src), flag);
     if (random.chance(0.1)) rig.planner().set_usable(rig.spine(link.spine), !flag);
+    if (random.chance(0.1)) rig.planner().set_stalled(rig.spine(link.spine), flag);
     if (random.chance(0.1)) rig.planner().set_stuck(rig.now(), rig.circuit(link), flag);
     if (random.chance(0.1)) rig.planner().lit(std::array{rig.circuit(link)});
     if (random.chance(0.1)) rig.planner().set_paused(flag);
@@ -143,6 +144,7 @@ void abuse(Rig& rig, Random& random, bool ask_why) {
   rig.planner().set_paused(false);
   for (const SpineId spine : rig.wiring().spines()) {
     rig.planner().set_usable(spine, true);
+    rig.planner().set_stalled(spine, false);
     for (const TorId tor : rig.wiring()[spine].tors()) {
       rig.planner().set_stale(tor, false);
       rig.planner().set_stuck(rig.now(), {spine, kNoTor, tor}, false);

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/ids.h"
+#include "fabric/fabric.h"
+
+namespace heliostat {
+
+// Finds the switches that have stopped answering in the middle of a move, long before `quiet_after` would.
+// An idle switch is never asked, and nor is a busy one that reports by itself.
+//
+// Silence is timed from a question, so a leader that was paused blames nobody. And at most a quarter of the
+// switches count as stalled: when more are late, the delay is in the network or the leader.
+class StallWatch {
+ public:
+  struct Step {
+    bool ask = false;      // Send the switch a heartbeat, which it answers at once.
+    bool stalled = false;  // It has just come to count as stalled.
+    Time next = kNever;
+  };
+
+  explicit StallWatch(const Fabric& fabric);
+
+  // `busy` is whether the switch has been sent moves that it has not reported done.
+  Step advance(Time now, SpineId spine, bool busy);
+  // Call when the switch is heard, or out of use anyway. Returns whether it had counted as stalled.
+  bool reset(SpineId spine);
+  [[nodiscard]] bool stalled(SpineId spine) const { return switches_[spine].stalled; }
+
+ private:
+  struct Silence {
+    Time ask_at = kNever;
+    Time overdue_at = kNever;
+    bool stalled = false;
+  };
+
+  Duration ask_after_;
+  Duration patience_;
+  std::size_t room_;  // How many more switches may count as stalled.
+  IdVector<SpineId, Silence> switches_;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,54 @@
+#include "controller/stall_watch.h"
+
+#include <gtest/gtest.h>
+
+#include "support/driver.h"
+
+namespace heliostat {
+namespace {
+
+constexpr SpineId kWatched(48);
+
+class StallWatchTest : public testing::Test {
+ protected:
+  // Returns when a busy switch that never answers comes to count as stalled, or kNever.
+  Time stall(SpineId spine) {
+    for (Time now = kStart; now != kNever;) {
+      const StallWatch::Step step = watch_.advance(now, spine, true);
+      if (step.stalled) return now;
+      now = step.next;
+    }
+    return kNever;
+  }
+
+  StallWatch watch_{Fabric()};
+};
+
+TEST_F(StallWatchTest, ABusySwitchIsStalledAfterTwoSilentPeriodsAndUntilItIsHeard) {
+  EXPECT_EQ(stall(kWatched), kStart + 20ms);
+  EXPECT_TRUE(watch_.stalled(kWatched));
+  EXPECT_TRUE(watch_.reset(kWatched));
+  EXPECT_FALSE(watch_.stalled(kWatched));
+}
+
+TEST_F(StallWatchTest, AnIdleSwitchIsNotAsked) {
+  watch_.advance(kStart, kWatched, false);
+  EXPECT_FALSE(watch_.advance(kStart + 1s, kWatched, false).ask);
+}
+
+TEST_F(StallWatchTest, ALeaderThatWasPausedAsksBeforeItJudges) {
+  watch_.advance(kStart, kWatched, true);
+  const StallWatch::Step step = watch_.advance(kStart + 1s, kWatched, true);
+  EXPECT_TRUE(step.ask);
+  EXPECT_FALSE(step.stalled);
+}
+
+TEST_F(StallWatchTest, AQuarterOfTheSwitchesAtMostAreStalled) {
+  for (const SpineId spine : id_range<SpineId>(48, 52)) EXPECT_NE(stall(spine), kNever);
+  EXPECT_EQ(stall(SpineId(52)), kNever);
+  watch_.reset(kWatched);
+  EXPECT_NE(stall(SpineId(52)), kNever);
+}
+
+}  // namespace
+}  // namespace heliostat
