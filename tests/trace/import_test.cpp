@@ -38,7 +38,7 @@ TEST_F(ImportTest, ConnectionsStartInPicosecondsAndTriggeredOnesAreCounted) {
       import_rows(kConnections,
                   "Nodes 4\nConnections 3\nTriggers 1\n0->1 id 1 start 7000000 size 20 send_done_trigger 1\n"
                   "3->2 start 0 size 10\n1->2 id 3 trigger 1 size 30\ntrigger id 1 oneshot\n"),
-      ElementsAre("0,3,2,10,0,0,0,1", "7,0,1,20,0,0,0,1"));
+      ElementsAre("0,3,2,10,0", "7,0,1,20,0"));
   EXPECT_EQ(skipped(SkipCause::kTriggered), 1);
 }
 
@@ -62,7 +62,7 @@ TEST_F(ImportTest, NamesLineAndCauseAndWritesNothing) {
 
 TEST_F(ImportTest, SkipsMalformedRecordsOnlyWhenAsked) {
   options_.skip_malformed = true;
-  EXPECT_THAT(import_rows(kHtsim, "oops\n1 2 3 4000\n1 2\n"), ElementsAre("4,1,2,3,0,0,0,1"));
+  EXPECT_THAT(import_rows(kHtsim, "oops\n1 2 3 4000\n1 2\n"), ElementsAre("4,1,2,3,0"));
   EXPECT_EQ(skipped(SkipCause::kMalformed), 2);
   EXPECT_THAT(report_.warnings, ElementsAre(HasSubstr("in:1: expected four numbers")));
 }

@@ -45,8 +45,9 @@ Result<> WordFile::add(const HostFlow& flow) {
   TraceRow row{.start = flow.start, .bytes = flow.bytes, .line = lines_.line_number()};
   row.src = HELIO_TRY(tor_of(flow.src));
   row.dst = HELIO_TRY(tor_of(flow.dst));
-  if (intake_->options().format != ImportFormat::kCoflow) {  // Whose hosts are racks.
-    const auto per_tor = static_cast<std::uint16_t>(intake_->options().hosts_per_tor);
+  // A ToR's only host has the whole rack's rate, and a coflow's hosts are racks.
+  const auto per_tor = static_cast<std::uint16_t>(intake_->options().hosts_per_tor);
+  if (per_tor > 1 && intake_->options().format != ImportFormat::kCoflow) {
     row.servers = {static_cast<std::uint16_t>(flow.src % per_tor),
                    static_cast<std::uint16_t>(flow.dst % per_tor), per_tor};
   }
