@@ -42,69 +42,49 @@ power cut makes the cluster wait for the replica that was being removed.
 
 ## What the disks cannot tell
 
-Two cases were left, and for a time were written down as limits. If every voter of an earlier membership goes back to that
-time, as the first one of three or the first three of seven, their disks are those of that cluster after a power cut. And 0.1.0
-kept no list of the unaware, so a replica that it removed while down makes up the number with two old disks.
+If every voter of an earlier membership goes back to that time, as the first one of three or the first three of seven, their
+disks are those of that cluster after a power cut. Nothing in them tells the two apart.
 
-Nothing in the data folders tells these from a cluster that must resume. The cluster file does: it is kept elsewhere, and already
-said which controllers are not spare. Call those of them outside a candidate's electorate its outsiders.
+0.3.0 asked the cluster file. Controllers that it did not call `spare`, and that a candidate's log did not name, could hold
+up a unanimous election. The model proved that safe on one assumption: that the file never goes back with the disks. An ordinary
+restore breaks it. One replica was grown to three, and started alone from a backup of its whole folder. It elected itself, acknowledged
+pins, and lost them when the others returned. The rule had also needed a file watcher, a list in every message, two status fields
+and careful edits by three commands. **The wrong guess** was that operators would treat two files in one folder differently.
 
 | Option | Why it was or was not taken |
 |---|---|
-| Refuse to more than double | Saves no data, and a cluster that had once been down to two could never have five again |
-| Ask the switches | They may be cut off too, and a restarted one remembers nothing |
-| Need every outsider | One dead replica that was replaced, but not marked spare, would stop a resume |
-| Count spares too, so that the file never has to change | One replica with the default two spares could not resume |
-| Let fewer outsiders hold out than there are voters | The first proposal. Closes the first case, but not five with two replaced by 0.1.0 and grown to seven: four are silent, and three disks lose the commit |
-| Let half as many hold out as there are voters, rounded up, and fewer than all | Taken. Three voters still resume with two dead outsiders |
-| Also let any outsider that answers veto | Adds nothing to the sum below, and one log that a forced resume gave up could block for ever |
+| Switches as witnesses, in memory | The failing case stops them too |
+| Switches as witnesses, on disk | On one machine their files are in the same backup. It moves the assumption and does not remove it |
+| Ask every controller of the file, spare or not | A lone replica with the default two spares could never resume, and an old file may list fewer |
+| A lone replica never resumes without an operator | Its first boot and a wiped disk look alike, so it would not even start |
+| Refuse to more than double, counting every membership | Safe, but five replicas forced down to one could never be three again, and that is the usual end of a disaster |
+| The same, but one or two voters in a larger cluster do not count, and do not resume alone | Taken. One byte in the membership |
+| A clone with new credentials, to go further | Taken. It also rests on a copied file, but fails the other way: with the old one, a replica reaches nobody |
 
-Let the earlier electorate have n voters. Even under 0.1.0, at least n / 2 of them, rounded up, stored its end, and all of those
-must have lost it. They are a minority, so more current voters than that are sound, and those hold out. The exception is the first
-replica that was added, which may not know that it votes. But growth that goes on without it has had all n store the end, and then
-at least n others hold out. Hence both limits.
+The price is a stop to go from one replica to three. The clone rewrites every membership in the log. Appending a new one
+would have left a prefix that names the lone voter, and a wiped replica passes through every prefix as it catches up.
 
-The first version had outsiders vote as voters do, and storm 891 never converged. A sole voter had sent an entry to its learner and
-died before its own sync, so the learner refused it for ever. An outsider now objects only if its newer log also proves a voter that
-the candidate lacks, and it casts no vote, so it cannot split one. It is asked in the election as well as the pre-vote, since a
-pre-vote's answer may be from before the growth.
+Three more holes showed as soon as the model lost the file's help. All need a spell with one or two voters.
 
-The rule is only as good as the file, and the manual had two ways to add a replica: by hand with no edit, or by editing one
-machine's copy. Now every message carries its sender's list, a learner is promoted only once every running voter lists it, and
-controllers reread the file. `replica add` edits the copy that it is given, which keeps both ways working on one machine. Demanding
-the edit only for growth past double would have spared most clusters, but needs the fewest voters ever in the stored format.
+| Counterexample | Rule | Variant that keeps it |
+|---|---|---|
+| A removed replica stored its removal, but not the entry that ends the change. It still votes under the first, with two old disks | It is unaware until it stores the second | `THE_REMOVED_NEED_ONLY_THE_CHANGE` |
+| Two shrink to one, so only one of the two stored the end | An unaware voter's membership counts only those that stayed | `COUNT_THE_REMOVED_AS_DECIDING` |
+| A lone voter's addition of a second is abandoned, but the second keeps the entry, and the pair looks large enough | Only the voters before a change count toward the fewest | `COUNT_A_VOTER_BEING_ADDED` |
 
-What remains is that the file must not go back with the disks on every one of the earlier voters. The price is that three replicas
-shrunk or forced to one do not resume until the other two are started or marked spare.
-
-The list of the unaware is still needed: three grown to five have only two outsiders. Keeping *removed* replicas on it is not,
-within the model's bounds. It stays, as it keeps a cluster that has not doubled safe whatever its file says.
+One thing cannot be mended. A backup that 0.3.0 made of a lone replica, with its cluster file, is byte for byte a cluster that has to
+open. So a cluster that 0.3.0 more than doubled is told to clone itself. Until then it is as safe as it was: a log without
+the new byte does not resume alone if the file starts more than twice its voters.
 
 ## Checks
 
-`spec/members.pml` holds over 10.5 million states for four changes among seven replicas, 4.9 million for six changes from one
-voter, and 10.5 million for four that begin under 0.1.0. Each of the three starts fails if outsiders are ignored, and the last also if
-one more may hold out. The model first tracked every earlier log at once, and five changes among six did not fit in 3 GB; picking one
+`spec/members.pml` holds over 8.0 million states for four changes among seven replicas, and as many for six changes from two
+voters. The model first tracked every earlier log at once, and five changes among six did not fit in 3 GB; picking one
 log in each run shrank a state to 28 bytes. It leaves out terms and trust, and `spec/restart.pml` leaves out changes, so only the
 seeded tests run both together.
 
-A real loss took about a million seeds to meet, so the simulation now checks the rule itself at each change. It had never
-reached the two later cases: it began with three or five replicas and two more to add. Every fourth seed now has a second trial that
-outgrows its first members and sends them back. That catches an election that ignores outsiders at seed 12, and a spare that votes
-at seed 144. Only the storms start from logs of version 1.
+A real loss took about a million seeds to meet, so the simulation checks the rule itself at each change. Every fourth seed has
+a second trial, in which the operator keeps trying to more than double the cluster, and earlier voters are sent back.
 
 The storms found two flaws in the first version, both a leader that looked settled though it was about to leave: one that
 had removed itself was still listed as a voter, and one that was already removed put off stepping down to record who had heard.
-After that, 200,000 storms passed.
-
-## Who keeps `spare` up to date
-
-The rule makes a cluster wait after a power cut if too many non-members are down and not marked spare. At first marking them was
-left to the operator. An outside check then forced five replicas down to two: status said `healthy`, and the cluster did not resume.
-
-| Option | Why it was or was not taken |
-|---|---|
-| Tell the operator in the manual | The first design. The mistake shows only at the next power cut |
-| `replica remove` and `force-resume` mark them, once a leader no longer lists them | Taken. The file is locked while the leader is asked, and a successful add clears the mark again, so no voter is left spare: none was in 30 racing adds |
-| Status warns when a restart of all voters would wait | Taken too, since a command can edit only the copy that it is given |
-| Undo the edit of every add that does not succeed | Only a refused one is undone. If the outcome is unknown, the replica may yet become a voter |

@@ -62,7 +62,9 @@ class Operating : public testing::Test {
   }
 
   void boot(NodeId id) {
-    simulator_.add(id, [this, id](const Boot& boot) { return make_node(site_, id, boot); });
+    simulator_.add(id, [this, id](const Boot& boot) {
+      return impostors_.contains(id) ? impostors_[id](boot) : make_node(site_, id, boot);
+    });
   }
   // Starts those of the first so many that have never run.
   void start_controllers(std::size_t controllers) {
@@ -113,6 +115,7 @@ class Operating : public testing::Test {
 
   Site site_;
   Partition conditions_{site_.fabric.rehearsal};
+  std::map<NodeId, NodeFactory> impostors_;  // Run in a node's place, from its next boot.
   Simulator simulator_{conditions_, 1};
   std::vector<NodeId> replicas_;
   std::uint32_t clients_ = 0;
