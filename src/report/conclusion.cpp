@@ -169,6 +169,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
                   {"length_ms", rounded(in_ms(ending.end - ending.start), 3)}};
   if (!findings.gaps.empty()) withhold_score(summary, scored.charts);
   if (extras.is_object()) summary.update(extras);
+  if (experiment.out.empty()) return summary;
 
   HELIO_TRY(write_whole_file(experiment.out / kSettingsFile, to_toml(experiment.fabric)));
   HELIO_TRY(write_charts(experiment.out, observed, scored.charts));

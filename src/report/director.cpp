@@ -68,6 +68,8 @@ class PollingDirector final : public Director {
 
   [[nodiscard]] bool finished() const override { return phase_ == Phase::kFinished; }
 
+  const ByteTotals& totals() override { return observed().totals; }
+
   Result<Json> conclude(const Json& extras, std::size_t threads) override {
     if (error_) return std::unexpected(*error_);
     if (!finished()) return failed("the run was cut short, and has no results");
@@ -305,8 +307,10 @@ Result<std::unique_ptr<Director>> Director::create(const Site& site, const Exper
     return bad_input("the start was {:.0f} ms ago, and recording must begin before it",
                      in_ms(now - *experiment.start));
   }
-  HELIO_TRY(check_results_folder(experiment.out, {}));
-  HELIO_TRY(remove_results(experiment.out));
+  if (!experiment.out.empty()) {
+    HELIO_TRY(check_results_folder(experiment.out, {}));
+    HELIO_TRY(remove_results(experiment.out));
+  }
   return std::make_unique<PollingDirector>(site, experiment, stagehand, now, spare_thread);
 }
 

@@ -5,6 +5,7 @@
 #include "client/feeder.h"
 #include "protocol/node.h"
 #include "report/experiment.h"
+#include "report/record/byte_totals.h"
 #include "report/summary.h"
 
 namespace heliostat {
@@ -38,6 +39,8 @@ class Director : public Node {
 
   // It has recorded everything, or has given up.
   [[nodiscard]] virtual bool finished() const = 0;
+  // Since the trace began, as of the latest polls.
+  virtual const ByteTotals& totals() = 0;
 
   // Scores the run and writes the remaining files, summary.json last. This takes a while and needs no
   // cluster. The members of `extras`, such as {"digest": ...}, join the summary that is written and returned.

@@ -20,13 +20,17 @@ struct Experiment {
   Trace trace;
   std::optional<Schedule> schedule;
   std::vector<Fault> faults;
-  std::filesystem::path out;
+  std::filesystem::path out;  // If empty, no files are written.
   // The cluster was up beforehand, so what its nodes had counted by the first poll is left out.
   bool standing_cluster = false;
   // In order. On a standing cluster, some of the first may have been replaced.
   std::vector<NodeId> controllers;
   // An agreed instant for the trace to begin. The director then does not wait past it for slow nodes.
   std::optional<Time> start;
+
+  [[nodiscard]] std::filesystem::path result(std::string_view name) const {
+    return out.empty() ? out : out / name;
+  }
 };
 
 }  // namespace heliostat

@@ -53,10 +53,12 @@ Result<> remove_results(const fs::path& folder) {
   return sync_folder_of(folder / kSummaryFile);  // Or a power loss could leave the old one among new files.
 }
 
-ResultFile::ResultFile(const fs::path& path) : file_(OutputFile::create(path)) {}
+ResultFile::ResultFile(const fs::path& path) {
+  if (!path.empty()) file_ = OutputFile::create(path);
+}
 
 void ResultFile::write(std::string_view text) {
-  if (file_) fail_if((*file_)->write(text));
+  if (file_ && *file_) fail_if((*file_)->write(text));
 }
 
 void ResultFile::fail_if(Result<> outcome) {
@@ -65,7 +67,7 @@ void ResultFile::fail_if(Result<> outcome) {
 
 Result<> ResultFile::commit() {
   if (!file_) return std::unexpected(file_.error());
-  return (*file_)->commit();
+  return *file_ ? (*file_)->commit() : Result<>();
 }
 
 Result<> write_whole_file(const fs::path& path, std::string_view text) {

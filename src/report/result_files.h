@@ -34,6 +34,7 @@ Result<> remove_results(const std::filesystem::path& folder);
 // kept, so that a recorder need not check each row.
 class ResultFile {
  public:
+  // With an empty path, what is written is discarded.
   explicit ResultFile(const std::filesystem::path& path);
 
   void write(std::string_view text);

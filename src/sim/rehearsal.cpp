@@ -36,14 +36,19 @@ class Rehearsal : public Stagehand {
     add_nodes(Role::kCollector, site_.layout.collectors);
     add_nodes(Role::kSwitch, site_.fabric.spine_count());
     simulator_.add_conductor(kDirector, [&](const Boot& /*boot*/) { return std::move(created); });
-    while (!director.finished()) simulator_.step();
-    write_log();
+    while (!director.finished()) {
+      simulator_.step();
+      if (begun_ && options_.stop_when && options_.stop_when(simulator_.now() - start_, director.totals()))
+        return Json();
+    }
+    if (!experiment_.out.empty()) write_log();
     return director.conclude(
         {{"seed", options_.seed}, {"digest", fmt::format("{:016x}", simulator_.digest())}}, threads_);
   }
 
   void begin_trace(Time start) override {
     start_ = start;
+    begun_ = true;
     network_.begin_trace(start);
     for (const ReplicaId replica : id_range<ReplicaId>(0, site_.fabric.consensus.replicas))
       old_disks_[node_of(replica)] = simulator_.disk(node_of(replica));
@@ -88,7 +93,8 @@ class Rehearsal : public Stagehand {
     const auto wall_time = std::chrono::steady_clock::now();
     if (wall_time < progress_shown_at_ + kProgressEvery || done >= total) return;
     progress_shown_at_ = wall_time;
-    fmt::print(stderr, "{:.1f} of {:.1f} s rehearsed\n", in_ms(done) / 1000, in_ms(total) / 1000);
+    fmt::print(stderr, "{}{}{:.1f} of {:.1f} s rehearsed\n", options_.name, options_.name.empty() ? "" : ": ",
+               in_ms(done) / 1000, in_ms(total) / 1000);
   }
 
  private:
@@ -111,6 +117,7 @@ class Rehearsal : public Stagehand {
   Site site_;
   RehearsedNetwork network_;
   Time start_ = Simulator::kStart;
+  bool begun_ = false;
   std::map<NodeId, DiskImage> old_disks_;
   std::chrono::steady_clock::time_point progress_shown_at_ = std::chrono::steady_clock::now();
   std::size_t threads_;

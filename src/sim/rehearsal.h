@@ -1,7 +1,10 @@
 // An experiment in virtual time.
 #pragma once
 
+#include <functional>
+
 #include "report/experiment.h"
+#include "report/record/byte_totals.h"
 #include "report/summary.h"
 
 namespace heliostat {
@@ -10,6 +13,9 @@ struct RehearsalOptions {
   std::uint64_t seed = 1;
   // At most this many, and no more than there are cores. 0 chooses by the size of the fabric.
   std::size_t threads = 0;
+  std::string name;  // For progress, if rehearsals run side by side.
+  // Asked after each step. If it says yes the rehearsal ends there, and its summary is null.
+  std::function<bool(Duration since_start, const ByteTotals& totals)> stop_when;
 };
 
 // The processes that `[rehearsal]` asks for, but no more of a role than there are ToRs.

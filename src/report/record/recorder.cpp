@@ -12,9 +12,9 @@ constexpr Duration kLastBaselineLead = 20ms;
 
 Observations::Observations(const Site& site, const Experiment& experiment)
     : accounts(site),
-      circuits(experiment.out / kCircuitsFile, site.layout),
-      stages(experiment.out / kScheduleFile, site.fabric),
-      flows(experiment.out / kFlowsFile, site.layout),
+      circuits(experiment.result(kCircuitsFile), site.layout),
+      stages(experiment.result(kScheduleFile), site.fabric),
+      flows(experiment.result(kFlowsFile), site.layout),
       hosts(site.layout),
       completeness(experiment) {}
 
