@@ -35,6 +35,7 @@ ArrivalBatch BatchMaker::make(Duration due) {
   draft_.steps.clear();
   draft_.runs.clear();
   draft_.flows.clear();
+  draft_.excess.clear();
   player_.play(due, draft_);
   if (player_.next_due().value_or(Duration::max()) <= due) {
     earliest_ = due;

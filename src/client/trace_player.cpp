@@ -168,9 +168,10 @@ void TracePlayer::close_step(TorId src, Duration at, ArrivalBatch& batch) {
   for (Pair& each : from.pairs) {
     each.count_to(at);
     each.rate_at_step_start = each.rate;
-    const Fine whole = std::min(each.untold >> kFraction, Fine{kMaxRunBytes.value});
-    each.untold -= whole << kFraction;
-    if (whole > 0) batch.runs.emplace_back(each.dst, Bytes(static_cast<std::int64_t>(whole)));
+    const Bytes whole(static_cast<std::int64_t>(each.untold >> kFraction));
+    each.untold -= Fine{whole.value} << kFraction;
+    if (whole > Bytes()) batch.runs.emplace_back(each.dst, std::min(whole, kMaxRunBytes));
+    if (whole > kMaxRunBytes) batch.excess.push_back({src, whole - kMaxRunBytes});
   }
   std::erase_if(from.pairs, [](const Pair& each) { return each.rows == 0 && each.untold == 0; });
   const auto runs = static_cast<std::uint32_t>(batch.runs.size() - runs_before);

@@ -9,6 +9,7 @@ Bytes ArrivalBatch::bytes() const {
   ByteCounter total;
   for (const ArrivalRun& run : runs) total += run.bytes;
   for (const ArrivalFlow& flow : flows) total += flow.bytes;
+  for (const ArrivalExcess& each : excess) total += each.bytes;
   return total - ByteCounter();
 }
 

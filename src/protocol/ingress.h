@@ -35,6 +35,14 @@ struct ArrivalRun {
   [[nodiscard]] bool well_formed() const { return dst != kNoTor && in_range(bytes, kMaxRunBytes); }
 };
 
+// What a run had beyond kMaxRunBytes. No buffer or link comes near that, so it is dropped as it is accepted.
+struct ArrivalExcess {
+  TorId src;
+  Bytes bytes;
+
+  [[nodiscard]] bool well_formed() const { return is_tor(src) && bytes > Bytes(); }
+};
+
 // A flow with no duration, which begins to wait at its servers when its step starts.
 struct ArrivalFlow {
   std::uint64_t flow = 0;
@@ -68,6 +76,7 @@ struct ArrivalBatch {
   std::vector<ArrivalStep> steps;
   std::vector<ArrivalRun> runs;  // In the order of the steps.
   std::vector<ArrivalFlow> flows;
+  std::vector<ArrivalExcess> excess;
 
   [[nodiscard]] Bytes bytes() const;
   // The steps share out exactly the runs and flows, and none of them is from a ToR to itself.

@@ -71,3 +71,14 @@ def test_a_flood_of_flows_is_recorded_whole(heliostat, tmp_path):
     assert summary["flows"]["unfinished"] == 0
     with (tmp_path / "r/flows.csv").open() as file:
         assert sum(row["completion_us"] != "" for row in csv.DictReader(file)) == 200_000
+
+
+def test_a_burst_of_huge_rows_is_dropped_at_once(heliostat, tmp_path):
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + f"0,0,1,{10**16},1\n" * 400)
+    summary = json.loads(heliostat("rehearse", "--trace", "t.csv", "--tors", 16, "--out", "r", "--json").stdout)
+    counts = summary["bytes"]
+    assert counts["delivered"] + counts["dropped"]["buffer_overflow"] == 400 * 10**16
+    assert 0 < counts["delivered"] < 2 * summary["setup"]["buffer_bytes"]
+    worst = json.loads((tmp_path / "r/charts.json").read_text())["worst_tors"][0]
+    assert (worst["tor"], worst["accepted_bytes"]) == (0, 400 * 10**16)
+    assert worst["dropped_bytes"] > 399 * 10**16

@@ -161,6 +161,8 @@ void DataPlane::describe(bool details, HostRecord& record) const {
     if (details) {
       record.tors.push_back(sender.totals());
       record.tors.back().dropped += parts_->receivers.dropped(tor) - ByteCounter();
+      record.tors.back().accepted += parts_->ingress.dropped(tor);
+      record.tors.back().dropped += parts_->ingress.dropped(tor);
     }
     tor = tor.next();
   }

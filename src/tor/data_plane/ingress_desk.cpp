@@ -37,6 +37,11 @@ ArrivalAck IngressDesk::accept(Time now, ArrivalBatch batch) {
     feed->accepted += bytes;
     ledger_.accepted += bytes;
     feed->trace_start = batch.trace_start;
+    const std::vector<ArrivalExcess> excess = std::exchange(batch.excess, {});
+    for (const ArrivalExcess& each : excess) {
+      excess_[each.src] += each.bytes;
+      ledger_.dropped[DropCause::kBufferOverflow] += each.bytes;
+    }
     // Nothing may arrive in our future, or a circuit would be used at a time when it may be down.
     if (!batch.steps.empty()) {
       const Duration end = std::ranges::max(batch.steps, {}, &ArrivalStep::end).end;
@@ -45,7 +50,8 @@ ArrivalAck IngressDesk::accept(Time now, ArrivalBatch batch) {
       feed->note_delay(now - (batch.trace_start + end));
       const Time due = batch.trace_start + end + feed->least_delay;
       waiting_items_ += items_in(batch);
-      waiting_.push_back({std::move(batch), bytes, due});
+      const Bytes kept = excess.empty() ? bytes : batch.bytes();
+      waiting_.push_back({std::move(batch), kept, due});
     }
   }
   return {incarnation_, true, feed->sequence, feed->accepted};
@@ -93,6 +99,11 @@ std::optional<IngressDesk::Step> IngressDesk::next_to_settle() {
   }
   if (announced_batches_ == 0) return std::nullopt;
   return settled_.next(waiting_.front());
+}
+
+Bytes IngressDesk::dropped(TorId tor) const {
+  const auto found = excess_.find(tor);
+  return found == excess_.end() ? Bytes() : found->second - ByteCounter();
 }
 
 void IngressDesk::count_held(ByteCounter& held) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -31,6 +32,8 @@ class IngressDesk {
   // Steps, runs and flows in the batches that have not been handed out in full.
   [[nodiscard]] std::size_t waiting() const { return waiting_items_; }
   [[nodiscard]] std::optional<FeedRecord> feed(std::uint64_t id) const;
+  // Of the excess that came for one ToR.
+  [[nodiscard]] Bytes dropped(TorId tor) const;
   void count_held(ByteCounter& held) const;
 
  private:
@@ -73,6 +76,7 @@ class IngressDesk {
   std::size_t announced_batches_ = 0;
   Cursor announced_;  // In the batch after those.
   std::size_t waiting_items_ = 0;
+  std::map<TorId, ByteCounter> excess_;
 };
 
 }  // namespace heliostat
