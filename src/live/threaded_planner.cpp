@@ -19,21 +19,24 @@ constexpr std::size_t kMostStagesAhead = 8;
 // After a stage, the thread keeps its core for about two batches.
 constexpr Duration kLinger = 1ms;
 
-// The inputs that come in bulk. They touch different state, so their order does not matter.
+// The inputs that come in bulk. Their order matters only within each kind.
 struct News {
-  [[nodiscard]] std::size_t size() const { return rows.size() + lit.size(); }
+  [[nodiscard]] std::size_t size() const { return rows.size() + lit.size() + guesses.size(); }
 
   void move_into(Planner& planner) {
     planner.lit(lit);
+    planner.set_expected(heard_at, guesses);
     for (const RowView row : rows.views()) views.push_back(row);
     planner.set_demand(heard_at, views);
     lit.clear();
+    guesses.clear();
     views.clear();
     rows.heads.clear();
     rows.pairs.clear();
   }
 
   std::vector<Circuit> lit;
+  std::vector<Expectation> guesses;
   DemandRows rows;
   Time heard_at;
   std::vector<RowView> views;  // Scratch.
@@ -57,6 +60,12 @@ class ThreadedPlanner final : public Planner {
   void set_demand(Time now, std::span<const RowView> rows) override {
     add_news([&] {
       for (const RowView& row : rows) news_.rows.add(row);
+      news_.heard_at = now;
+    });
+  }
+  void set_expected(Time now, std::span<const Expectation> guesses) override {
+    add_news([&] {
+      news_.guesses.insert(news_.guesses.end(), guesses.begin(), guesses.end());
       news_.heard_at = now;
     });
   }

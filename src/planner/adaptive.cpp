@@ -68,7 +68,8 @@ void Adaptive::on_need(Need need) {
 // A pair far below the default threshold repays a search for chains and trades only while most of its
 // sender's circuits are still drafts, which move for nothing.
 inline bool Adaptive::repays_search(Need need) const {
-  return (int{need.worth >= kSmallPair} | int{board_.log().mostly_drafted(need.pair.src)}) != 0;
+  return (int{need.worth >= kSmallPair} | int{is_guess(need.worth)} |
+          int{board_.log().mostly_drafted(need.pair.src)}) != 0;
 }
 
 // Where both ends have a port for all that they want, the order of service does not matter. So such a need is
@@ -77,7 +78,7 @@ void Adaptive::sift(Need need, Effort& effort) {
   const DemandBook& demand = board_.demand();
   const std::int64_t wanted =
       std::max(demand.wanted(sender(need.pair.src)), demand.wanted(receiver(need.pair.dst)));
-  if (wanted > board_.usable_lanes()) {
+  if (wanted > board_.usable_lanes() || is_guess(need.worth)) {
     if (!enqueue(need)) turn_away(need);
   } else if (!take_idle_ports(need, effort)) {
     serve(need, effort);
@@ -104,7 +105,8 @@ inline bool Adaptive::take_idle_ports(Need& need, Effort& effort) {
   if (!hopeful(need) || effort.now < state.since + evidence_.required(need.pair.src, 0)) return false;
   while (need.worth > 0) {
     const LaneSet free = board_.ports().free_for(need.pair);
-    if (free == 0 || !board_.connect_over_idle(place, first(free))) return false;
+    if (free == 0 || is_guess(need.worth)) return false;
+    board_.connect_over_idle(place, first(free));
     need.worth = board_.demand().unmet(board_.demand().state(place));
     effort.work += kWorkPerIdleWire;
   }
@@ -213,7 +215,7 @@ void Adaptive::turn_away(Need need) {
 
 inline void Adaptive::keep_waiting(Need need) {
   watch(need.pair);
-  if (!repays_search(need)) return;
+  if (!repays_search(need) || is_guess(need.worth)) return;
   for (const End end : {sender(need.pair.src), receiver(need.pair.dst)}) {
     if (board_.floor(end) == 0) vacant_.add(end);
   }
@@ -221,7 +223,8 @@ inline void Adaptive::keep_waiting(Need need) {
 
 void Adaptive::fill_by_trade(End end, Effort& effort) {
   if (board_.floor(end) != 0) return;
-  for (const Need need : pick_waiters(end, [&](Need waiting) { return repays_search(waiting); })) {
+  for (const Need need :
+       pick_waiters(end, [&](Need waiting) { return repays_search(waiting) && !is_guess(waiting.worth); })) {
     effort.work += kWorkPerTrade;
     const std::optional<Proposal> proposal = trades_.find(effort.now, end, need);
     if (proposal && make(*proposal, need, board_.demand().state(need.pair).since, effort)) {
@@ -234,7 +237,7 @@ void Adaptive::fill_by_trade(End end, Effort& effort) {
 // Undoing a circuit of the stage in hand costs nothing, so it takes no more evidence than a free port.
 Time Adaptive::proven_at(Time now, const Proposal& proposal, TorPair pair, Time since) const {
   const auto undoes_staged = [&](End end, Lane lane) {
-    return board_.ports().cost(end, lane) > 0 &&
+    return !is_guess(board_.ports().cost(end, lane)) &&
            board_.log().age(now, *board_.ports().holder(end, lane)) > 0s;
   };
   const bool costly = proposal.cost > 0 && std::ranges::any_of(proposal.move, [&](Wire wire) {
@@ -289,7 +292,7 @@ std::string Adaptive::why_waiting(Time now, TorPair pair) const {
   const Duration wait = proven_at(now, *proposal, pair, state.since) - now;
   if (wait > 0s)
     return fmt::format("The need is new, and must last {:.1f} ms more to rule out a burst.", in_ms(wait));
-  if (proposal->cost == 0) return "Ports are free, and the next stage will connect them.";
+  if (is_guess(proposal->cost)) return "Ports are free, and the next stage will connect them.";
   return "The move takes busy circuits dark, and waits until staging has room for their traffic.";
 }
 

@@ -6,9 +6,17 @@ namespace heliostat::planning {
 namespace {
 
 constexpr Duration kBarsPeriod = 1ms;
-// A circuit from or to a ToR that is gone yields to any need, but stays until there is one: the ToR may only
-// be unable to report.
-constexpr Worth kLeastPrice = 1;
+
+// Up to `most` of `lanes`: lit ones before dark ones, and low ones before high.
+LaneSet best_of(LaneSet lanes, LaneSet lit, int most) {
+  if (count(lanes) <= most) return lanes;
+  LaneSet best = 0;
+  for (; most > 0; --most) {
+    const LaneSet left = lanes & ~best;
+    best |= only(first((left & lit) != 0 ? left & lit : left));
+  }
+  return best;
+}
 
 }  // namespace
 
@@ -33,8 +41,10 @@ Board::Board(const Fabric& fabric, const Wiring& wiring, Time now)
 
 Rate Board::load_of_demanded(Wire wire) const {
   if (!lit(wire) || down(wire.lane) || gone(wire.dst)) return {};
+  if (is_guess(ports_.cost(sender(wire.src), wire.lane))) return {};
   const PairState state = demand_.state(wire.pair());
-  return state.demand.carried(fabric_.link, std::max(state.lit, 1));
+  const int in_use = state.demand.circuits_wanted(fabric_.link, Rate(1));
+  return state.demand.carried(fabric_.link, std::max(std::min(state.lit, in_use), 1));
 }
 
 // A row takes little computing but several cache misses. So senders are loaded some rows ahead, and
@@ -62,6 +72,17 @@ HELIO_INNER_LOOP std::int64_t Board::set_demand(Time now, std::span<const RowVie
   price_receivers();
   load_changed_ |= !rows.empty();
   return changes;
+}
+
+void Board::set_expected(Time now, std::span<const Expectation> guesses) {
+  for (const auto& [src, dst, circuits, confidence] : guesses) {
+    if (src == dst) continue;
+    const Guess guess{circuits, static_cast<std::uint8_t>(worth_of_guess(std::min<int>(confidence, 100)))};
+    demand_.set_guess({src, dst}, guess, [&](Place place, Demand demand) {
+      change_demand(now, place, demand, ports_.lanes_of(place.pair));
+    });
+  }
+  price_receivers();
 }
 
 bool Board::review_bars(Effort& effort) {
@@ -102,7 +123,7 @@ void Board::change_demand(Time now, Place place, Demand demand, LaneSet lanes) {
   if (lanes != 0) {
     ports_.prefetch(receiver(pair.dst));
     const Price& price = receivers_to_price_.emplace_back(price_sender(pair, state, lanes));
-    listener_->on_use_changed(now, pair, lanes, price.worth == 0);
+    listener_->on_use_changed(now, pair, lanes, price.idle != 0);
   }
   note_need(pair, state);
 }
@@ -186,18 +207,16 @@ HELIO_INNER_LOOP void Board::connect(Wire wire) {
   dst == kNoTor ? price_free_port(sender(src), lane) : recount(wire.pair(), lanes);
 }
 
-HELIO_INNER_LOOP bool Board::connect_over_idle(Place place, Lane lane) {
+HELIO_INNER_LOOP void Board::connect_over_idle(Place place, Lane lane) {
   const auto [src, dst] = place.pair;
   const TorId old_dst = ports_.peer(sender(src), lane);
   const TorId old_src = ports_.peer(receiver(dst), lane);
-  if (holds(tors_[src].demanded | (old_src == kNoTor ? 0 : tors_[old_src].demanded), lane)) return false;
   const LaneSet lanes = ports_.lanes_of(place.pair) | only(lane);
   rewire({lane, src, dst}, old_dst, old_src);
   PairState state = demand_.state(place);
   ++state.circuits;
   demand_.store(place, state);
   apply(price_sender(place.pair, state, lanes));
-  return true;
 }
 
 HELIO_INNER_LOOP void Board::adopt(Time staged_at, std::span<const Wire> wires) {
@@ -210,7 +229,8 @@ HELIO_INNER_LOOP void Board::adopt(Time staged_at, std::span<const Wire> wires) 
       prefetch_holders(wires[at + kSoon]);
     }
     const Place place = demand_.find(wires[at].pair());
-    if (place.has_demand() && connect_over_idle(place, wires[at].lane)) {
+    if (demand_.unmet(demand_.state(place)) > 0 && holds(ports_.free_for(place.pair), wires[at].lane)) {
+      connect_over_idle(place, wires[at].lane);
       note_need(place.pair, demand_.state(place));
     } else {
       connect(wires[at]);
@@ -260,12 +280,29 @@ void Board::recount(TorPair pair, LaneSet lanes) {
 // Returns the price that the receiver's ports are to get.
 inline Board::Price Board::price_sender(TorPair pair, const PairState& state, LaneSet lanes) {
   TorState& tor = tors_[pair.src];
-  tor.demanded = (tor.demanded & ~lanes) | (state.demand.rate > Rate() ? lanes : 0);
+  const LaneSet good = working(pair, lanes);
+  const LaneSet lit = log_.lit(pair.src);
   const bool unknown = freshness_[pair.src] == Freshness::kStale;
-  const LaneSet open = unknown ? 0 : working(pair, lanes) & ~stalled_ & ~tor.pinned & ~tor.ordered;
-  const Worth worth =
-      gone(pair.src) || gone(pair.dst) ? kLeastPrice : demand_.worth(state.demand, state.circuits);
-  Price price{sender(pair.src), worth, open, lanes & ~open};
+  const LaneSet open = unknown ? 0 : good & ~stalled_ & ~tor.pinned & ~tor.ordered;
+  // The traffic goes first to lit circuits that cannot move anyway.
+  const int fixed = count(good & ~open & lit);
+  const int in_use = std::min(state.demand.circuits_wanted(fabric_.link, Rate(1)), state.circuits);
+  Price price{
+      .end = sender(pair.src),
+      .busy_worth = static_cast<std::int16_t>(std::max(demand_.worth(state.demand, in_use), kLeastTraffic)),
+      .guess_worth = state.guess.worth,
+      .busy = best_of(open, lit, std::max(in_use - fixed, 0)),
+      .locked = lanes & ~open};
+  // A circuit from or to a ToR that is gone yields to any need, but stays until there is one: the ToR may
+  // only be unable to report.
+  if (gone(pair.src) || gone(pair.dst)) {
+    price.busy = open;
+    price.busy_worth = kLeastTraffic;
+  }
+  price.guessed =
+      best_of(open & ~price.busy, lit, std::max(state.guess.circuits - std::max(in_use, fixed), 0));
+  price.idle = open & ~price.busy & ~price.guessed;
+  tor.demanded = (tor.demanded | lanes) & ~price.idle;
   apply(price);
   price.end = receiver(pair.dst);
   return price;
@@ -273,7 +310,9 @@ inline Board::Price Board::price_sender(TorPair pair, const PairState& state, La
 
 inline void Board::apply(const Price& price) {
   if (price.locked != 0) set_costs(price.end, price.locked, kLocked);
-  if (price.open != 0) set_costs(price.end, price.open, price.worth);
+  if (price.busy != 0) set_costs(price.end, price.busy, price.busy_worth);
+  if (price.guessed != 0) set_costs(price.end, price.guessed, price.guess_worth);
+  if (price.idle != 0) set_costs(price.end, price.idle, 0);
 }
 
 inline void Board::note_need(TorPair pair, const PairState& state) {

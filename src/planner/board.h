@@ -7,6 +7,7 @@
 #include "planner/bars.h"
 #include "planner/demand_book.h"
 #include "planner/effort.h"
+#include "planner/planner.h"
 #include "planner/port_table.h"
 #include "planner/stage_log.h"
 
@@ -31,7 +32,8 @@ class BoardListener {
 // How long ago a ToR last reported. One that is gone has been stale for a lease, and is taken to be dead.
 enum class Freshness : std::uint8_t { kFresh, kStale, kGone };
 
-// Both ports of a circuit cost what its pair would lose with one circuit fewer, or kLocked.
+// Both ports of a circuit cost what its pair would lose with one circuit fewer, or kLocked. A circuit that
+// its pair has no use for costs nothing, and taking it changes no account.
 class Board {
  public:
   Board(const Fabric& fabric, const Wiring& wiring, Time now);
@@ -61,7 +63,7 @@ class Board {
   [[nodiscard]] bool lit(Wire wire) const { return holds(log_.lit(wire.src), wire.lane); }
   [[nodiscard]] bool pinned(Wire wire) const { return holds(tors_[wire.src].pinned, wire.lane); }
   [[nodiscard]] bool stuck(Wire wire) const { return holds(tors_[wire.dst].stuck_receivers, wire.lane); }
-  // The transmit ports whose pair has demand.
+  // The transmit ports whose pair has a use for them.
   [[nodiscard]] LaneSet demanded(TorId src) const { return tors_[src].demanded; }
   // The traffic that would have to go another way if a circuit of the draft went dark.
   [[nodiscard]] Rate load(Wire wire) const {
@@ -112,6 +114,7 @@ class Board {
 
   // Returns how many pairs have changed.
   std::int64_t set_demand(Time now, std::span<const RowView> rows);
+  void set_expected(Time now, std::span<const Expectation> guesses);
   void park(Need need) { demand_.park(need); }
   // Brings the bars up to date, and what pairs want with them, a little at a time. Until the first call every
   // bar is at the threshold. Returns false if there was nothing to do yet.
@@ -131,9 +134,8 @@ class Board {
   // Changes the draft, whatever the ports cost.
   void connect(Wire wire);
   // The usual move, in a fraction of the time: gives a pair with demand another circuit, on a lane where both
-  // ports cost nothing. Tells the listener nothing. Returns false, and does nothing, if a circuit in the way
-  // has demand.
-  bool connect_over_idle(Place place, Lane lane);
+  // ports cost nothing. Tells the listener nothing.
+  void connect_over_idle(Place place, Lane lane);
   // Takes in wires that were staged without the board, on ports that were idle. The draft must be flushed.
   void adopt(Time staged_at, std::span<const Wire> wires);
   void flush(Time now, LaneSet lanes, Stage& stage);
@@ -143,14 +145,17 @@ class Board {
     LaneSet pinned = 0;   // Transmit ports.
     LaneSet ordered = 0;  // Transmit ports with an operator's circuit that is not lit yet.
     LaneSet stuck_receivers = 0;
-    LaneSet demanded = 0;  // Transmit ports whose pair has demand. Saves looking the others up.
+    LaneSet demanded = 0;  // Transmit ports whose pair has a use for them. Saves looking the others up.
   };
 
   // What the ports of one pair cost at one of its ends.
   struct Price {
     End end;
-    Worth worth = 0;
-    LaneSet open = 0;
+    std::int16_t busy_worth = 0;
+    std::int16_t guess_worth = 0;
+    LaneSet busy = 0;
+    LaneSet guessed = 0;
+    LaneSet idle = 0;
     LaneSet locked = 0;
   };
 

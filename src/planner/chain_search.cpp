@@ -25,6 +25,7 @@ std::optional<Proposal> ChainSearch::place_among_drafts(Time now, TorPair pair, 
 
 std::optional<Proposal> ChainSearch::search(Time now, TorPair pair, Worth budget, int paid_shifts) {
   now_ = now;
+  for_guess_ = is_guess(2 * budget);
   best_.move.clear();
   best_.cost = std::min(budget, kLocked);
   step_limit_ = steps_ + kLeastSteps + (best_.cost / kBudgetPerStep);
@@ -73,8 +74,11 @@ inline void ChainSearch::extend(TorPair pair, Worth spent, Reach reach) {
 
 HELIO_INNER_LOOP [[gnu::noinline]] void ChainSearch::try_shifts(End staying, End shifting, Worth spent,
                                                                 Reach reach) {
-  const LaneSet wanted = ports_.cheaper_than(shifting, kLocked) &
-                         ~ports_.cheaper_than(shifting, board_.demand().worth_of(board_.bars().at(shifting)));
+  // A guess may shift only other guesses. Circuits that carry too little to be wanted are evicted instead.
+  const LaneSet wanted =
+      for_guess_ ? ports_.cheaper_than(shifting, kLeastTraffic) & ~ports_.cheaper_than(shifting, 1)
+                 : ports_.cheaper_than(shifting, kLocked) &
+                       ~ports_.cheaper_than(shifting, board_.demand().worth_of(board_.bars().at(shifting)));
   const LaneSet movable = reach.paid_shifts > 0 ? wanted : wanted & board_.log().drafted(shifting);
   if (movable == 0) return;
   // The shifted circuit will need some other port of its end, so it costs at least this.

@@ -53,6 +53,7 @@ class ChainSearch {
   int budget_scale_;
 
   Time now_;
+  bool for_guess_ = false;
   Move path_;
   Proposal best_;
   bool cut_short_ = false;

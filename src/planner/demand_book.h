@@ -16,12 +16,18 @@
 
 namespace heliostat::planning {
 
+struct Guess {
+  std::uint8_t circuits = 0;
+  std::uint8_t worth = 0;
+};
+
 struct PairState {
   Demand demand;
   int wanted = 0;    // Circuits that would be over its bar.
   int circuits = 0;  // That work or will.
   int lit = 0;
   Time since;  // When it last came to want more circuits.
+  Guess guess;
 };
 
 // A pair that has been turned away, as seen from one of its ends.
@@ -59,7 +65,9 @@ class DemandBook {
   [[nodiscard]] int surely_wanted(Demand demand) const { return demand.circuits_wanted(link_, threshold_); }
   // The worth of a pair's next circuit, or 0 if it wants none.
   [[nodiscard]] Worth unmet(const PairState& state) const {
-    return state.circuits < state.wanted ? worth(state.demand, state.circuits + 1) : 0;
+    if (state.circuits < state.wanted)
+      return std::max(worth(state.demand, state.circuits + 1), kLeastTraffic);
+    return state.circuits < state.guess.circuits ? state.guess.worth : 0;
   }
   [[nodiscard]] Worth unmet(TorPair pair) const { return unmet(state(pair)); }
   // The least that a surely wanted circuit is worth.
@@ -71,7 +79,9 @@ class DemandBook {
     const Row& row = rows_[place.pair.src];
     const Stamped<Counts> status = row.status[place.slot];
     const Slot& slot = row.slots[place.slot];
-    return {slot.demand(), slot.wanted, status.value().circuits, status.value().lit, status.time()};
+    return {slot.demand(),           slot.wanted,
+            status.value().circuits, status.value().lit,
+            status.time(),           holds(row.guessed, place.slot) ? row.guesses[place.slot] : Guess()};
   }
   [[nodiscard]] PairState state(TorPair pair) const { return state(find(pair)); }
   // Calls `visit(pair, state)` for each pair of a sender.
@@ -123,7 +133,10 @@ class DemandBook {
   void set_row(const RowView& row, auto&& revise);
   // The same for every pair of a sender, with the demand that it has.
   void review(TorId src, auto&& revise);
-  // Does nothing for a pair without demand.
+  // Does nothing if the sender's row is full. Otherwise calls `revise` as above, with the demand that the
+  // pair has.
+  void set_guess(TorPair pair, Guess guess, auto&& revise);
+  // Does nothing for a pair without demand or a guess.
   void store(Place place, const PairState& after);
 
  private:
@@ -153,16 +166,24 @@ class DemandBook {
       if ((used >> (Sixteen::kSize + 1)) != 0) found |= among(Sixteen::kSize) | among(2 * Sixteen::kSize);
       return static_cast<unsigned>(std::bit_width(found));
     }
+    [[nodiscard]] bool full() const { return used == only(kMaxRowEntries + 1) - 2; }
+    unsigned add(TorId peer) {
+      const unsigned slot = first(~used & ~only(kNoSlot));
+      used |= only(slot);
+      dst(slot) = peer;
+      return slot;
+    }
     [[nodiscard]] TorId& dst(unsigned slot) { return dsts[slot - 1]; }
     [[nodiscard]] TorId dst(unsigned slot) const { return dsts[slot - 1]; }
 
     SlotSet used = 0;
     SlotSet parked = 0;
+    SlotSet guessed = 0;
     Bytes free_buffer;
     std::array<TorId, kMaxRowEntries> dsts;
     alignas(64) std::array<Slot, kMaxRowEntries + 1> slots;
     alignas(64) std::array<Stamped<Counts>, kMaxRowEntries + 1> status;
-    std::array<char, 64> padding{};
+    std::array<Guess, kMaxRowEntries + 1> guesses;
   };
   static_assert(kMaxRowEntries == std::size_t{3} * Sixteen::kSize && sizeof(Row) / 64 % 2 == 1);
 
@@ -236,20 +257,33 @@ void DemandBook::set_row(const RowView& fresh, auto&& revise) {
     kept |= only(slot);
     changed |= LaneSet{row.slots[slot].demand() != fresh.pairs[at].demand()} << at;
   }
-  for_each_lane(row.used & ~kept,
-                [&](unsigned slot) { revise(Place{{fresh.src, row.dst(slot)}, slot}, Demand()); });
+  for_each_lane(row.used & ~kept, [&](unsigned slot) {
+    if (row.slots[slot].rate != ShortRate()) revise(Place{{fresh.src, row.dst(slot)}, slot}, Demand());
+  });
   for_each_lane(changed, [&](std::size_t at) {
     const PairDemand pair = fresh.pairs[at];
     unsigned slot = slots[at];
     if (slot == kNoSlot) {
-      slot = first(~row.used & ~only(kNoSlot));
-      row.used |= only(slot);
-      row.dst(slot) = pair.dst;
+      if (row.full()) set_guess({fresh.src, row.dst(first(row.guessed & ~kept))}, {}, revise);
+      slot = row.add(pair.dst);
+      kept |= only(slot);
     } else if (!matters(row.slots[slot].demand(), pair.demand())) {
       return;
     }
     revise(Place{{fresh.src, pair.dst}, slot}, pair.demand());
   });
+}
+
+void DemandBook::set_guess(TorPair pair, Guess guess, auto&& revise) {
+  Row& row = rows_[pair.src];
+  unsigned slot = row.slot_of(pair.dst);
+  if (slot == kNoSlot) {
+    if (guess.circuits == 0 || row.full()) return;
+    slot = row.add(pair.dst);
+  }
+  assign(row.guessed, slot, guess.circuits > 0);
+  row.guesses[slot] = guess;
+  revise(Place{pair, slot}, row.slots[slot].demand());
 }
 
 void DemandBook::review(TorId src, auto&& revise) {
@@ -281,7 +315,7 @@ inline void DemandBook::store(Place place, const PairState& after) {
   if (holds(row.parked, place.slot) && unmet(after) != slot.parked_worth) unpark(place);
   slot = {after.demand.rate, static_cast<std::uint8_t>(after.demand.share),
           static_cast<std::uint8_t>(after.wanted), slot.parked_worth};
-  if (after.demand.rate == Rate()) {
+  if (after.demand.rate == Rate() && after.guess.circuits == 0) {
     row.status[place.slot] = {};
     row.dst(place.slot) = kNoTor;
     row.used &= ~only(place.slot);

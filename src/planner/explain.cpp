@@ -15,6 +15,8 @@ std::string_view condition_of(const Board& board, Wire wire) {
   if (!board.lit(wire)) return "is dark while it moves";
   if (board.ports().cost(sender(wire.src), wire.lane) == 0)
     return "is lit, and free for any pair that needs it";
+  if (is_guess(board.ports().cost(sender(wire.src), wire.lane)))
+    return "is lit on a guess, and yields to any pair with traffic";
   return "is lit";
 }
 
@@ -34,6 +36,8 @@ std::string describe_pair(const Board& board, TorPair pair) {
     text += fmt::format(" The load on the other spines has lowered the bar from {:.1f} to {:.1f} Gb/s.",
                         in_gbps(threshold), in_gbps(bar));
   }
+  if (state.guess.circuits > state.wanted)
+    text += fmt::format(" It is expected to need {} soon.", state.guess.circuits);
   const LaneSet lanes = board.ports().lanes_of(pair);
   if (lanes == 0) text += " The pair has no circuit.";
   for_each_lane(lanes, [&](Lane lane) {

@@ -47,6 +47,12 @@ class StagedPlanner final : public Planner {
   void set_demand(Time now, std::span<const RowView> rows) override {
     work_on_news_ += rush_.take(now, rows);
   }
+  void set_expected(Time now, std::span<const Expectation> guesses) override {
+    if (fabric_.planner.policy != Policy::kAdaptive || guesses.empty()) return;
+    end_rush();
+    board_.set_expected(now, guesses);
+    work_on_news_ += (kWorkPerRow + kWorkPerChangedPair) * std::ssize(guesses) / 2;
+  }
   void set_stale(TorId tor, bool stale) override {
     end_rush();
     stale_tors_.set(tor, stale);

@@ -20,6 +20,14 @@ struct Plan {
   bool more_ready = false;  // The next call will return a stage that has been planned already.
 };
 
+// A guess that a pair will soon need so many circuits in all. It stands until the next one for the pair.
+struct Expectation {
+  TorId src;
+  TorId dst;
+  std::uint8_t circuits = 0;    // 0 withdraws the guess.
+  std::uint8_t confidence = 0;  // Percent.
+};
+
 // Has no I/O, clock or randomness, and is not thread-safe. A new leader builds one from the committed
 // wiring and feeds it every row it has, so both steps are on the path of a failover.
 //
@@ -30,6 +38,9 @@ class Planner {
 
   // A ToR has no demand, and is not stale, until its first row.
   virtual void set_demand(Time now, std::span<const RowView> rows) = 0;
+  // Expected circuits get free and idle ports, the most confident first, and yield at once to any demand.
+  // Only `adaptive` acts on them. A ToR's guesses are dropped if it has no room for them beside its row.
+  virtual void set_expected(Time now, std::span<const Expectation> guesses) = 0;
   // Nothing is built from or to a stale ToR, and the circuits that it sends on are not evicted. Once
   // its lease has run out, its demand is forgotten, and all its circuits yield to any need.
   virtual void set_stale(TorId tor, bool stale) = 0;

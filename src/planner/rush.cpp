@@ -116,7 +116,8 @@ inline void Rush::skim_row(const RowView& row) {
   }
   close(row.src, named);
   Sender& state = senders_[row.src];
-  const LaneSet ended = board_.demanded(row.src) & ~named & ports.cheaper_than(end, kLocked) & ~state.offered;
+  const LaneSet ended = board_.demanded(row.src) & ~named & ports.cheaper_than(end, kLocked) &
+                        ~ports.cheaper_than(end, kLeastTraffic) & ~state.offered;
   state = {state.offered | ended, lacking > 0};
   idle_[end] |= ended;
   for_each_lane(ended, [&](Lane lane) { idle_[receiver(ports.peer(end, lane))] |= only(lane); });

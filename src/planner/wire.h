@@ -27,6 +27,11 @@ inline void prefetch_line(const auto& value) {
 // Traffic that one circuit carries or would carry. Two ports' costs add up within 16 bits.
 using Worth = int;
 inline constexpr Worth kFullLink = 8192;
+// A circuit with any traffic is worth at least this, and a guess under half of it, so that guesses at both
+// ends never outweigh traffic.
+inline constexpr Worth kLeastTraffic = 64;
+constexpr Worth worth_of_guess(int confidence) { return 2 + (confidence * (kLeastTraffic / 2 - 4) / 100); }
+constexpr bool is_guess(Worth worth) { return worth < kLeastTraffic; }
 inline constexpr Worth kLocked = 16383;  // The cost of a port that no move may take.
 
 // A demand-aware spine, counted from 0, and a set of them.

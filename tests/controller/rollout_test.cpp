@@ -21,6 +21,7 @@ class PlannedAhead final : public Planner {
   }
 
   void set_demand(Time /*now*/, std::span<const RowView> /*rows*/) override {}
+  void set_expected(Time /*now*/, std::span<const Expectation> /*guesses*/) override {}
   void set_stale(TorId /*tor*/, bool /*stale*/) override {}
   void set_usable(SpineId /*spine*/, bool /*usable*/) override {}
   void set_stalled(SpineId /*spine*/, bool /*stalled*/) override {}

@@ -118,19 +118,22 @@ TEST_F(Operating, AStagedScheduleCannotDisplaceAPin) {
 
 class OperatingOnSlowDisks : public Operating {
  protected:
-  static Fabric slow_disks() {
+  static Fabric slow_disks(std::size_t tors) {
     Fabric fabric = fabric_with(3);
+    fabric.tors = tors;
     fabric.rehearsal.disk_sync = 8ms;
     return fabric;
   }
-  OperatingOnSlowDisks() : Operating(slow_disks()) {}
+  explicit OperatingOnSlowDisks(std::size_t tors = tiny_fabric().tors) : Operating(slow_disks(tors)) {}
 
-  // ToR 0 needs a circuit to another ToR every two milliseconds.
+  // ToR 0 needs a circuit to another ToR every two milliseconds, and comes back to none soon enough for
+  // its circuit to be kept.
   void start_restless_traffic() {
     std::vector<TraceRow> rows;
     rows.reserve(200);
     for (std::uint32_t row = 0; row < 200; ++row)
-      rows.push_back({2ms * row, 2ms, gbps(900) * 2ms, row + 2, TorId(0), TorId(1 + (row % 7))});
+      rows.push_back(
+          {2ms * row, 2ms, gbps(900) * 2ms, row + 2, TorId(0), TorId(1 + (row % (site_.fabric.tors - 1)))});
     start_traffic(rows);
   }
   void start_traffic(const std::vector<TraceRow>& rows) {
@@ -144,7 +147,12 @@ class OperatingOnSlowDisks : public Operating {
   }
 };
 
-TEST_F(OperatingOnSlowDisks, NoStageOfThePolicyCommitsOnceAPauseIsDone) {
+class OperatingManyTorsOnSlowDisks : public OperatingOnSlowDisks {
+ protected:
+  OperatingManyTorsOnSlowDisks() : OperatingOnSlowDisks(128) {}
+};
+
+TEST_F(OperatingManyTorsOnSlowDisks, NoStageOfThePolicyCommitsOnceAPauseIsDone) {
   start_restless_traffic();
   wait(100ms);
   const Epoch early = epoch_of(ReplicaId(0));
