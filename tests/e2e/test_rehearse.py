@@ -236,3 +236,11 @@ def test_a_run_clears_away_what_a_killed_one_left_half_written(rehearse, tmp_pat
         (tmp_path / "r" / name).touch()
     rehearse("r")
     assert [path.name for path in (tmp_path / "r").glob("*.partial-*")] == ["notes.partial-77"]
+
+
+@pytest.mark.parametrize("target", ["switch:20", "switch:50", "tor:1"])
+@pytest.mark.parametrize("first", ["kill", "pause"])
+def test_the_bound_on_bytes_lost_with_a_process_is_close_to_the_loss(rehearse, target, first):
+    faults = [(200, first, target)] + ([(550, "kill", target)] if first == "pause" else [])
+    (death,) = rehearse("r", faults=faults)["bytes"]["died_with"]
+    assert 0 < death["bytes"] <= death["bound"] <= 2 * death["bytes"]

@@ -54,6 +54,17 @@ class ByteAccountsTest : public testing::Test {
     }
   }
   void kill(NodeId node) { gone.insert(node); }
+  // Sends 100 bytes before each poll, of which there is one in `gap`.
+  void keep_sending(NodeId from, NodeId to, Duration length, Duration gap = 20ms) {
+    for (Duration passed = 0s; passed < length; passed += gap) {
+      accept(100);
+      if (from != kSender) pass(kSender, from, 100);
+      send(from, to, 100);
+      for (auto& [node, record] : records) record.as_of += gap;
+      for (const NodeId node : gone) accounts.note_unanswered(node, 20ms);
+      poll();
+    }
+  }
   ByteAudit audit() {
     poll();
     return accounts.audit(gone, feeders);
@@ -154,6 +165,37 @@ TEST_F(ByteAccountsTest, RefusesToChargeADeadProcessWithMoreThanItCouldHaveHad) 
   accept(minute_on_all_ports);
   send(kSender, kSwitch, minute_on_all_ports);
   EXPECT_THAT(audit().discrepancies, Contains(HasSubstr("vanished with switch:2")));
+}
+
+TEST_F(ByteAccountsTest, ADeadSwitchIsChargedOnlyUntilItsPeersShouldHaveGivenUp) {
+  poll();
+  kill(kSwitch);
+  keep_sending(kSender, kSwitch, 300ms);
+  const ByteAudit in_time = audit();
+  EXPECT_THAT(in_time.discrepancies, IsEmpty());
+  EXPECT_EQ(in_time.losses.at(0).bytes, Bytes(1500));
+  EXPECT_EQ(in_time.losses.at(0).bound, Bytes(1500));
+  keep_sending(kSender, kSwitch, 300ms);
+  EXPECT_THAT(audit().discrepancies,
+              Contains("3000 bytes vanished with switch:2, which could have had only 2700"));
+}
+
+TEST_F(ByteAccountsTest, ADeadHostIsChargedUntilItsLeaseHasEnded) {
+  poll();
+  kill(kReceiver);
+  keep_sending(kSwitch, kReceiver, 1100ms);
+  EXPECT_THAT(audit().discrepancies, IsEmpty());
+  keep_sending(kSwitch, kReceiver, 600ms);
+  EXPECT_THAT(audit().discrepancies, Contains(HasSubstr("vanished with tor:1")));
+}
+
+TEST_F(ByteAccountsTest, ASenderIsNotLateForTheTimeThatItWasStalled) {
+  poll();
+  kill(kSwitch);
+  keep_sending(kSender, kSwitch, 20ms);
+  keep_sending(kSender, kSwitch, 2s, 2s);
+  keep_sending(kSender, kSwitch, 300ms);
+  EXPECT_THAT(audit().discrepancies, IsEmpty());
 }
 
 TEST_F(ByteAccountsTest, CountsFromTheBaselineAcrossAWrap) {

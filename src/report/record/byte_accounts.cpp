@@ -1,5 +1,7 @@
 #include "report/record/byte_accounts.h"
 
+#include "protocol/traffic_stage.h"
+
 namespace heliostat {
 namespace {
 
@@ -32,6 +34,14 @@ std::vector<PeerBytes> unmerged(std::vector<PeerBytes> peers, const std::vector<
   return peers;
 }
 
+// How long a peer may go on sending to a silent process. Hosts avoid a switch once it is quiet, and may take
+// as long again to notice, if they were stalled. Circuits to a host carry on until its lease has ended.
+Duration longest_persistence(const Site& site, Role silent) {
+  const ControlSettings& control = site.fabric.control;
+  const Duration to_notice = 2 * (control.quiet_after + message_period(site, SpineKind::kRotor));
+  return silent == Role::kTor ? to_notice + control.lease_at_switch() : to_notice;
+}
+
 }  // namespace
 
 void ByteAccounts::take(NodeId node, const Record& record, bool is_baseline) {
@@ -41,6 +51,30 @@ void ByteAccounts::take(NodeId node, const Record& record, bool is_baseline) {
   account.unobserved.reset();
   if (is_baseline) account.first = account.last;
   if (account.imbalance == Bytes()) account.imbalance = imbalance_of(record);
+  silent_.erase({node, record.incarnation});
+  watch_sends_to_silent({node, record.incarnation}, record.as_of, account.last.peers);
+}
+
+void ByteAccounts::watch_sends_to_silent(ProcessId sender, Time now, std::span<const PeerBytes> peers) {
+  for (const PeerBytes& peer : peers) {
+    const auto silent = silent_.find({peer.peer, peer.incarnation});
+    if (silent == silent_.end()) continue;
+    const Persistence fresh{now, peer.received};
+    Persistence& link = silent->second.try_emplace(sender, fresh).first->second;
+    if (peer.received != link.received) link = fresh;  // It was still running, though out of our reach.
+    // A longer gap may be a stall, in which the sender could notice nothing.
+    link.waited += std::min(now - std::exchange(link.polled_at, now), site_.fabric.control.quiet_after / 2);
+    if (!link.sent_in_time && link.waited >= longest_persistence(site_, peer.peer.role))
+      link.sent_in_time = peer.sent;
+  }
+}
+
+Bytes ByteAccounts::sent_late(ProcessId from, ProcessId to, const Link& link) const {
+  const auto silent = silent_.find(to);
+  if (silent == silent_.end()) return {};
+  const auto sender = silent->second.find(from);
+  return sender == silent->second.end() ? Bytes()
+                                        : link.sent - sender->second.sent_in_time.value_or(link.sent);
 }
 
 void ByteAccounts::note_unanswered(NodeId node, Duration span) {
@@ -48,6 +82,7 @@ void ByteAccounts::note_unanswered(NodeId node, Duration span) {
   if (latest == latest_.end()) return;
   std::optional<Duration>& unobserved = accounts_[{node, latest->second}].unobserved;
   unobserved = unobserved.value_or(span);
+  silent_.try_emplace({node, latest->second});
 }
 
 bool ByteAccounts::running(ProcessId process, const std::set<NodeId>& gone) const {

@@ -72,7 +72,18 @@ class ByteAccounts {
     Bytes received_in_run;
   };
   using Links = std::map<std::pair<ProcessId, ProcessId>, Link>;
+  // What one process has sent to another since that one stopped answering.
+  struct Persistence {
+    Time polled_at;
+    ByteCounter received;
+    Duration waited{};
+    std::optional<ByteCounter> sent_in_time;  // Set once it should have given up.
+  };
   class Auditor;
+
+  void watch_sends_to_silent(ProcessId sender, Time now, std::span<const PeerBytes> peers);
+  // What `from` sent after it should have given up on `to`.
+  [[nodiscard]] Bytes sent_late(ProcessId from, ProcessId to, const Link& link) const;
 
   [[nodiscard]] bool running(ProcessId process, const std::set<NodeId>& gone) const;
   [[nodiscard]] Links links() const;
@@ -80,6 +91,7 @@ class ByteAccounts {
   const Site& site_;
   std::map<ProcessId, Account> accounts_;
   std::map<NodeId, Incarnation> latest_;
+  std::map<ProcessId, std::map<ProcessId, Persistence>> silent_;  // Then by sender.
 };
 
 }  // namespace heliostat

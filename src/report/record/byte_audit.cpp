@@ -33,6 +33,7 @@ class ByteAccounts::Auditor {
   struct Estate {
     Bytes remainder;        // In, less out.
     Bytes accepted_unseen;  // After its last snapshot.
+    Bytes on_links;  // Sent to or by it in good time, and not seen to arrive by the snapshots of both ends.
   };
 
   template <class... Args>
@@ -84,6 +85,8 @@ class ByteAccounts::Auditor {
       object("{} received more than {} sent", to.node.name(), from.node.name());
     if (!running(from)) estates_[from].remainder -= crossed;
     if (!running(to)) estates_[to].remainder += crossed;
+    const Bytes unseen = link.sent_in_run - link.received_in_run - books_.sent_late(from, to, link);
+    estates_[running(to) ? from : to].on_links += std::max(unseen, Bytes());
   }
 
   // A host may have accepted more than its feeder knows of, but only bytes that the feeder counts as refused.
@@ -144,7 +147,7 @@ class ByteAccounts::Auditor {
     if (estate.remainder < Bytes())
       object("{} gave out {} bytes that it never took in", name, -estate.remainder.value);
     if (estate.remainder <= Bytes()) return;
-    const Bytes bound = most_lost(process) + estate.accepted_unseen;
+    const Bytes bound = most_lost(process, estate) + estate.accepted_unseen;
     if (estate.remainder > bound) {
       object("{} bytes vanished with {}, which could have had only {}", estate.remainder.value, name,
              bound.value);
@@ -154,8 +157,9 @@ class ByteAccounts::Auditor {
     audit_.losses.push_back({process, estate.remainder, bound});
   }
 
-  // What it last held, and what all its ports could take until every peer must have given up on it.
-  [[nodiscard]] Bytes most_lost(ProcessId process) const {
+  // What it last held, and what was on its links until every peer must have given up on it. That cannot be
+  // more than all its ports could take.
+  [[nodiscard]] Bytes most_lost(ProcessId process, const Estate& estate) const {
     const Fabric& fabric = books_.site_.fabric;
     const std::size_t ports =
         process.node.role == Role::kTor
@@ -164,7 +168,8 @@ class ByteAccounts::Auditor {
     const Account& account = account_of(process);
     const Duration window =
         account.unobserved.value_or(0s) + fabric.control.lease + fabric.control.quiet_after;
-    return account.last.held + fabric.link * static_cast<std::int64_t>(ports) * window;
+    return account.last.held +
+           std::min(estate.on_links, fabric.link * static_cast<std::int64_t>(ports) * window);
   }
 
   const ByteAccounts& books_;
