@@ -50,7 +50,9 @@ class Partition : public Conditions {
 
 class Operating : public testing::Test {
  protected:
-  explicit Operating(Fabric fabric = fabric_with(3)) : site_(std::move(fabric), kTinyLayout) {
+  explicit Operating(const Fabric& fabric = fabric_with(3))
+      : site_(fabric,
+              {.tors = fabric.tors, .hosts = kTinyLayout.hosts, .collectors = kTinyLayout.collectors}) {
     site_.virtual_time = true;
     for (std::size_t id = 0; id < site_.fabric.consensus.replicas; ++id)
       replicas_.push_back(node_of(ReplicaId(id)));
