@@ -46,7 +46,7 @@ Screening Router::screen(const HttpRequest& head) {
     return unexpected(shown ? http_error(kForbidden, text)
                             : with_header(http_error(kUnauthorized, text), "WWW-Authenticate", "Bearer"));
   }
-  const std::string caller(shown ? name_of(*shown) : "");
+  std::string caller(shown ? name_of(*shown) : "");
   if (!charge(shown ? caller : head.address, route->cost))
     return unexpected(too_many_requests("too many requests; slow down"));
   if (const Result<> checked = check_parameters(*route, head); !checked)

@@ -50,7 +50,7 @@ class HttpServer::Acceptor {
   }
 
   // The thread ends with the last exchange.
-  ~Acceptor() {
+  ~Acceptor() {  // NOLINT(bugprone-exception-escape): only for want of memory.
     asio::post(io_, [this] {
       listener_.close();
       context_.limits.close_all();

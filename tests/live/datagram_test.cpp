@@ -115,6 +115,39 @@ TEST_F(DatagramTest, HostsThatReportToTheLeaderStayConnectedToEveryReplica) {
   EXPECT_EQ(standing_peers(cluster_, kHost).size(), fabric.consensus.replicas);
 }
 
+TEST_F(DatagramTest, TheStreamReplacesItsKeysAndLosesNeitherFramesNorDatagrams) {
+  Endpoint& collector = start(kCollector);
+  BareHost host(cluster_);
+  greet(host, collector);
+  const std::uint64_t bytes_before = collector.counters().bytes_in;
+  const std::string before = host.seal(1);
+  const std::vector<std::uint64_t> numbers = first_numbers((2 * Connection::kRecordsPerKey) + 100);
+  for (const std::uint64_t number : numbers) {
+    host.mesh.send(kCollector, {}, [&](std::string& out) { encode_message(report(number), out); });
+    host.mesh.flush(clock_now());
+    if (number % 100 > 0) continue;
+    collector.step();
+    ASSERT_TRUE(host.step_until_connected());
+  }
+  ASSERT_TRUE(
+      eventually([&] { return host.step_until_connected() && collector.heard.size() == numbers.size(); }));
+  EXPECT_TRUE(sequences(collector) == numbers);
+  EXPECT_EQ(host.mesh.count().key_updates, 2);
+  // Each record adds 22 bytes to what it holds, and a KeyUpdate message is 5.
+  std::size_t expected_bytes = 2 * (22UL + 5);
+  for (const std::uint64_t number : numbers) {
+    std::string text;
+    encode_message(report(number), text);
+    expected_bytes += 22 + sizeof(FrameHeader) + text.size();
+  }
+  EXPECT_EQ(collector.counters().bytes_in - bytes_before, expected_bytes);
+
+  collector.heard.clear();
+  host.send(before);
+  ASSERT_TRUE(eventually([&] { return !collector.heard.empty(); }));
+  EXPECT_EQ(collector.counters().datagrams.in, 1);
+}
+
 TEST_F(DatagramTest, AKeyEndsWithItsConnection) {
   Endpoint& collector = start(kCollector);
   BareHost host(cluster_);

@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "live/live_fixture.h"
+#include "live/net/local_socket.h"
 
 namespace heliostat {
 namespace {
@@ -76,10 +77,9 @@ TEST_F(EventLoopTest, HandlesASignalOnItsOwnThread) {
 }
 
 TEST_F(EventLoopTest, AcceptsAgainAfterRunningOutOfDescriptors) {
-  const ReservedPort port = must(reserve_port());
-  const Address address{std::string(kLoopback), port.port};
-  loop_.listen_locally(address, [&](Descriptor) { ++calls_; });
-  const std::optional<Descriptor> dialled = connect_locally(address);
+  const std::string name = random_local_name();
+  ASSERT_TRUE(loop_.listen_locally(name, [&](Descriptor) { ++calls_; }));
+  const std::optional<Descriptor> dialled = connect_locally(name);
   ASSERT_TRUE(dialled);
 
   rlimit limit{};
@@ -96,7 +96,7 @@ TEST_F(EventLoopTest, BothEndsOfAConnectionResendSoonFromTheStart) {
   const ReservedPort port = must(reserve_port());
   const Address address{std::string(kLoopback), port.port};
   must(loop_.listen(address, [&](Descriptor socket) { far_ends_.push_back(std::move(socket)); }));
-  loop_.connect(address, false, 60s,
+  loop_.connect(address, 60s,
                 [&](Result<Descriptor> socket) { far_ends_.push_back(must(std::move(socket))); });
   while (far_ends_.size() < 2) loop_.wait(kNever);
   for (const Descriptor& socket : far_ends_) {
@@ -114,7 +114,7 @@ TEST_F(EventLoopTest, ADialThatIsNeverAnsweredFailsOnce) {
   std::vector<Result<Descriptor>> outcomes;
   for (const Duration patience : {Duration(60s), Duration(150ms)}) {
     const std::size_t before = outcomes.size();
-    loop_.connect(address, false, patience,
+    loop_.connect(address, patience,
                   [&](Result<Descriptor> socket) { outcomes.push_back(std::move(socket)); });
     while (outcomes.size() == before) loop_.wait(kNever);
   }

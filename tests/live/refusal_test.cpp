@@ -13,7 +13,7 @@ class RefusalTest : public NetworkTest {
  protected:
   Descriptor open_socket() {
     std::optional<Result<Descriptor>> socket;
-    loop_.connect(cluster_.find(kSwitch)->address, false, 60s,
+    loop_.connect(cluster_.find(kSwitch)->address, 60s,
                   [&](Result<Descriptor> made) { socket = std::move(made); });
     while (!socket) loop_.wait(kNever);
     return must(*std::move(socket));

@@ -21,7 +21,7 @@ class AcceptTest : public testing::Test {
 
   Descriptor connect_and_send(char request) {
     std::optional<Descriptor> socket;
-    client_.connect(address_, false, 60s, [&](Result<Descriptor> made) { socket = must(std::move(made)); });
+    client_.connect(address_, 60s, [&](Result<Descriptor> made) { socket = must(std::move(made)); });
     while (!socket) client_.wait(kNever);
     EXPECT_EQ(send(socket->get(), &request, 1, 0), 1);
     return *std::move(socket);

@@ -175,13 +175,28 @@ Result<std::optional<Frame>> Connection::next_frame() {
   }
 }
 
+// OpenSSL never replaces a key by itself, and AES-GCM is safe for only some millions of records under one.
+Result<> Connection::encrypt(std::string_view frames) {
+  if (records_under_key_ >= kRecordsPerKey && SSL_is_init_finished(session_.get()) == 1) {
+    // It goes out with the write below, and needs no answer.
+    if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1)
+      return failed("{}", take_tls_error());
+    records_under_key_ = 0;
+    ++counters_.key_updates;
+  }
+  records_under_key_ += (frames.size() + kRecordBytes - 1) / kRecordBytes;
+  std::size_t count = 0;
+  if (SSL_write_ex(session_.get(), frames.data(), frames.size(), &count) != 1)
+    return failed("{}", take_tls_error());
+  return {};
+}
+
 Result<> Connection::send(std::string_view frames) {
   const bool socket_is_full = unsent_bytes() > 0;
-  std::size_t count = 0;
   if (private_) {
     output_.append(frames);
-  } else if (SSL_write_ex(session_.get(), frames.data(), frames.size(), &count) != 1) {
-    return failed("{}", take_tls_error());
+  } else {
+    HELIO_TRY(encrypt(frames));
   }
   return socket_is_full ? Result<>() : write_socket();
 }

@@ -20,11 +20,16 @@ namespace heliostat {
 // number of records take one system call.
 class Connection {
  public:
+  // Each side replaces its key after sending this many TLS records, which hold about 1 GiB at most.
+  static constexpr std::size_t kRecordsPerKey = 1 << 16;
+
   Connection(EventLoop& loop, Descriptor socket, const TlsContext& tls, bool dialling, NetCounters& counters);
   ~Connection();
 
   // The loop calls this when it is time to call exchange(). It may replace itself, or destroy the connection.
   void on_ready(EventLoop::Callback callback) { on_ready_ = std::move(callback); }
+
+  [[nodiscard]] int socket() const { return socket_; }
 
   // Takes the handshake as far as it can go, and sends what was waiting for room.
   Result<> exchange();
@@ -52,6 +57,7 @@ class Connection {
   std::size_t read_socket(char* into, std::size_t room);
   Result<> write_socket();
   Result<> shake_hands();
+  Result<> encrypt(std::string_view frames);
   Result<bool> read_more();
   // After a TLS call that made no progress. Succeeds if it only needs more input.
   Result<> check_stall();
@@ -64,6 +70,7 @@ class Connection {
   NetCounters& counters_;
   TlsSession session_;
   std::optional<NodeId> peer_;
+  std::size_t records_under_key_ = 0;
   PacketCounts packets_;
   std::unique_ptr<DatagramSession> datagrams_;
 

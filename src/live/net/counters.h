@@ -9,7 +9,7 @@ enum class Refusal : std::uint8_t {
   kHandshake,  // A connection that did not prove, in time, to be of this cluster and wire version.
   kOversized,
   kMalformed,
-  kForbidden,  // Not something that its sender's role may send.
+  kForbidden,  // Not something that its sender's role or credential may send.
 };
 constexpr auto enum_names(Refusal) {
   return std::to_array<std::string_view>({"handshake", "oversized", "malformed", "forbidden"});
@@ -24,6 +24,8 @@ struct NetCounters {
   std::uint64_t bytes_in = 0;
   std::uint64_t bytes_out = 0;
   PacketCounts packets;
+  PacketCounts datagrams;  // Reports sent over UDP, and those received that were genuine.
+  std::uint64_t key_updates = 0;
   std::uint64_t connections = 0;  // Open now.
   std::uint64_t unreached = 0;    // Peers that should be connected now, and are not.
   std::uint64_t broken = 0;       // Connections that ended, for any cause.

@@ -94,11 +94,14 @@ void DatagramPort::take(std::span<char> datagram) {
   DatagramSession* session = mesh_.datagrams(from);
   if (session == nullptr) return mesh_.refuse(Refusal::kHandshake);
   const std::optional<std::string_view> text = session->open(datagram);
-  text ? deliver_(from, *text) : mesh_.refuse(Refusal::kMalformed);
+  if (!text) return mesh_.refuse(Refusal::kMalformed);
+  ++accepted_;
+  deliver_(from, *text);
 }
 
 void DatagramPort::add_to(NetCounters& counters) const {
   counters.packets += packets_;
+  counters.datagrams += {accepted_, packets_.out};
   counters.frames_in += packets_.in;
   counters.frames_out += packets_.out;
   counters.reads += packets_.in;

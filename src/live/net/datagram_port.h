@@ -36,6 +36,7 @@ class DatagramPort {
   std::string text_;
   std::string datagram_;
   PacketCounts packets_;
+  std::uint64_t accepted_ = 0;
   std::uint64_t bytes_in_ = 0;
   std::uint64_t bytes_out_ = 0;
 };

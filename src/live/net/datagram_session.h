@@ -20,6 +20,7 @@ struct [[gnu::packed]] DatagramHeader {
 
 // Protects the datagrams that go beside one TLS connection, from the side that dialled to the other, with
 // ChaCha20-Poly1305. The key is exported from the connection, and so ends with it. The header is the nonce.
+// Unlike AES-GCM, this cipher needs no new key before its nonces run out, which 64 bits do not.
 class DatagramSession {
  public:
   static constexpr std::size_t kTagBytes = 16;

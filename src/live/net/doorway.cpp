@@ -1,5 +1,6 @@
 #include "live/net/doorway.h"
 
+#include "live/net/local_socket.h"
 #include "live/system/clock.h"
 
 namespace heliostat {
@@ -11,8 +12,10 @@ Result<> Doorway::listen(const Address& address) {
   return loop_.listen(address, [this](Descriptor socket) { accept(std::move(socket)); });
 }
 
-void Doorway::listen_locally(const Address& address) {
-  loop_.listen_locally(address, [this](Descriptor socket) { accept(std::move(socket)); });
+void Doorway::listen_locally() {
+  const std::string name = random_local_name();
+  if (loop_.listen_locally(name, [this](Descriptor socket) { accept(std::move(socket)); }))
+    local_name_ = name;
 }
 
 void Doorway::accept(Descriptor socket) {
@@ -20,7 +23,23 @@ void Doorway::accept(Descriptor socket) {
   if (waiting_.size() == kMostWaiting) refuse(waiting_.begin());
   const auto stranger = waiting_.insert(waiting_.end(), {nullptr, clock_now() + kHandshakePatience});
   stranger->connection = std::make_unique<Connection>(loop_, std::move(socket), tls_, false, counters_);
-  stranger->connection->on_ready([this, stranger] { serve(stranger); });
+  stranger->connection->on_ready([this, stranger] { stranger->shaking ? serve(stranger) : greet(stranger); });
+}
+
+void Doorway::greet(Place stranger) {
+  const int socket = stranger->connection->socket();
+  switch (peek_opening(socket)) {
+    case Opening::kNothingYet:
+      return;
+    case Opening::kQuery:
+      return std::exchange(stranger->answered, true) ? refuse(stranger)
+                                                     : answer_local_query(socket, local_name_);
+    case Opening::kClosed:
+      return stranger->answered ? void(waiting_.erase(stranger)) : refuse(stranger);
+    case Opening::kHandshake:
+      stranger->shaking = true;
+      return serve(stranger);
+  }
 }
 
 void Doorway::serve(Place stranger) {

@@ -22,7 +22,8 @@ class Doorway {
   Doorway(EventLoop& loop, const TlsContext& tls, NetCounters& counters, Admit admit);
 
   Result<> listen(const Address& address);
-  void listen_locally(const Address& address);
+  // Also takes connections on a Unix socket, as local_socket.h describes.
+  void listen_locally();
   // Call it once a turn. Turns away those whose time is up, and returns when the next one's is.
   Time end_turn(Time now);
 
@@ -30,10 +31,13 @@ class Doorway {
   struct Stranger {
     std::unique_ptr<Connection> connection;
     Time deadline;
+    bool answered = false;  // It has been told the Unix socket's name.
+    bool shaking = false;
   };
   using Place = std::list<Stranger>::iterator;
 
   void accept(Descriptor socket);
+  void greet(Place stranger);
   void serve(Place stranger);
   void refuse(Place stranger);
 
@@ -41,6 +45,7 @@ class Doorway {
   const TlsContext& tls_;
   NetCounters& counters_;
   Admit admit_;
+  std::string local_name_;       // Empty without a Unix socket.
   std::list<Stranger> waiting_;  // Oldest first.
   int steps_left_ = kStepsPerTurn;
 };

@@ -27,7 +27,7 @@ Mesh::Mesh(EventLoop& loop, const Cluster& cluster, NodeId self, const TlsContex
 
 Result<> Mesh::listen(const Address& address) {
   HELIO_TRY(doorway_.listen(address));
-  if (cluster_.local_sockets) doorway_.listen_locally(cluster_.find(self_)->address);
+  if (cluster_.local_sockets) doorway_.listen_locally();
   return {};
 }
 
@@ -122,9 +122,10 @@ Time Mesh::settle(Peer& peer, Time now) {
     peers_.erase(NodeId(peer.id));
     return kNever;
   }
-  if (peer.dialling || (!peer.connection && !peer.standing && peer.queued.empty())) return kNever;
+  const bool opening = peer.connection || peer.query;
+  if (peer.dialling || (!opening && !peer.standing && peer.queued.empty())) return kNever;
   if (now < peer.deadline) return peer.deadline;
-  peer.connection ? lose(peer, "it did not finish the handshake") : dial(peer);
+  opening ? lose(peer, "it did not finish the handshake") : dial(peer);
   return peer.dialling ? kNever : now;
 }
 
@@ -147,10 +148,20 @@ void Mesh::dial(Peer& peer) {
   peer.dialling = true;
   const auto on_done = [this, &peer](Result<Descriptor> socket) {
     peer.dialling = false;
-    if (!socket) return lose(peer, std::move(socket.error().message));
-    attach(peer, std::make_unique<Connection>(loop_, *std::move(socket), tls_, true, counters_));
+    if (!socket || !cluster_.local_sockets || !is_within_machine(*socket))
+      return open(peer, std::move(socket));
+    peer.query = std::make_unique<LocalQuery>(loop_, *std::move(socket),
+                                              std::bind_front(&Mesh::open, this, std::ref(peer)));
+    peer.deadline = clock_now() + Doorway::kHandshakePatience;
+    list(peer);
   };
-  loop_.connect(cluster_.find(peer.id)->address, cluster_.local_sockets, kConnectPatience, on_done);
+  loop_.connect(cluster_.find(peer.id)->address, kConnectPatience, on_done);
+}
+
+void Mesh::open(Peer& peer, Result<Descriptor> socket) {
+  peer.query.reset();
+  if (!socket) return lose(peer, std::move(socket.error().message));
+  attach(peer, std::make_unique<Connection>(loop_, *std::move(socket), tls_, true, counters_));
 }
 
 Result<> Mesh::admit(std::unique_ptr<Connection>& connection) {
@@ -201,6 +212,7 @@ Result<> Mesh::serve(Peer& peer) {
 void Mesh::reset(Peer& peer) {
   const Time now = clock_now();
   if (peer.established) ++counters_.broken;
+  peer.query.reset();
   peer.connection.reset();
   peer.established = peer.queued_urgent = false;
   recycle(peer.queued);

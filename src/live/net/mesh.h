@@ -5,6 +5,7 @@
 
 #include "live/net/doorway.h"
 #include "live/net/link_rules.h"
+#include "live/net/local_socket.h"
 
 namespace heliostat {
 
@@ -64,6 +65,7 @@ class Mesh {
   struct Peer {
     NodeId id;
     Pace pace;
+    std::unique_ptr<LocalQuery> query;  // Comes before the connection, on one machine.
     std::unique_ptr<Connection> connection;
     bool established = false;  // The handshake is done, and named this peer.
     bool standing = false;
@@ -85,6 +87,7 @@ class Mesh {
   Time settle(Peer& peer, Time now);
   Time write(Peer& peer, Time now);
   void dial(Peer& peer);
+  void open(Peer& peer, Result<Descriptor> socket);
   void attach(Peer& peer, std::unique_ptr<Connection> connection);
   Result<> admit(std::unique_ptr<Connection>& connection);
   Result<> serve(Peer& peer);

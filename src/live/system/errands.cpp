@@ -23,11 +23,7 @@ using boost::system::error_code;
 using Local = asio::local::stream_protocol;
 
 // In Linux's abstract namespace, so that it needs no file and ends with its process.
-Local::endpoint local_endpoint(const Address& address) {
-  constexpr std::size_t kLongestName = 107;
-  const std::string name = fmt::format("{}heliostat/{}/{}", '\0', address.port, address.host);
-  return {name.substr(0, kLongestName)};
-}
+Local::endpoint local_endpoint(std::string_view name) { return {fmt::format("{}heliostat/{}", '\0', name)}; }
 
 Descriptor release(auto& socket) {
   socket.non_blocking(true);
@@ -160,24 +156,34 @@ Result<Descriptor> open_listener(const Address& address) {
   return release(socket);
 }
 
-std::optional<Descriptor> open_local_listener(const Address& address) {
+std::optional<Descriptor> open_local_listener(std::string_view name) {
   asio::io_context io;
   Local::acceptor socket(io);
   error_code error;
   error = socket.open(Local(), error);
-  if (!error) error = socket.bind(local_endpoint(address), error);
+  if (!error) error = socket.bind(local_endpoint(name), error);
   if (!error) error = socket.listen(Local::acceptor::max_listen_connections, error);
   if (error) return std::nullopt;
   return release(socket);
 }
 
 // Asio's own connect() would wait for a listener whose queue is full.
-std::optional<Descriptor> connect_locally(const Address& address) {
+std::optional<Descriptor> connect_locally(std::string_view name) {
   Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const Local::endpoint endpoint = local_endpoint(address);
+  const Local::endpoint endpoint = local_endpoint(name);
   if (::connect(socket.get(), endpoint.data(), static_cast<socklen_t>(endpoint.size())) != 0)
     return std::nullopt;
   return socket;
+}
+
+bool is_within_machine(const Descriptor& connection) {
+  const auto address_of = [&](auto ask) {
+    tcp::endpoint end;
+    auto size = static_cast<socklen_t>(end.capacity());
+    return ask(connection.get(), end.data(), &size) == 0 ? std::optional(end.address()) : std::nullopt;
+  };
+  const std::optional<asio::ip::address> peer = address_of(getpeername);
+  return peer && (peer->is_loopback() || peer == address_of(getsockname));
 }
 
 // Sockets with SO_REUSEADDR may share a port while at most one listens, and the kernel hands out no port

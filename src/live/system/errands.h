@@ -30,9 +30,12 @@ class Errands {
 
 // The host must be numeric.
 Result<Descriptor> open_listener(const Address& address);
-// These two use a Unix socket that is named after the address.
-std::optional<Descriptor> open_local_listener(const Address& address);
-std::optional<Descriptor> connect_locally(const Address& address);
+// These two use a Unix socket in the abstract namespace.
+std::optional<Descriptor> open_local_listener(std::string_view name);
+std::optional<Descriptor> connect_locally(std::string_view name);
+
+// Whether both ends of a TCP connection are on this machine.
+bool is_within_machine(const Descriptor& connection);
 
 // Holds a loopback port, by default any free one. Nothing else is given it, and connections to it are
 // refused, but an EventLoop in any process can listen on it.

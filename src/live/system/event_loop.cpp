@@ -143,20 +143,20 @@ Result<> EventLoop::listen(const Address& address, std::function<void(Descriptor
   return {};
 }
 
-void EventLoop::listen_locally(const Address& address, std::function<void(Descriptor)> on_accept) {
-  if (std::optional<Descriptor> socket = open_local_listener(address))
-    listeners_.emplace_back(*this, *std::move(socket), std::move(on_accept));
+bool EventLoop::listen_locally(std::string_view name, std::function<void(Descriptor)> on_accept) {
+  std::optional<Descriptor> socket = open_local_listener(name);
+  if (socket) listeners_.emplace_back(*this, *std::move(socket), std::move(on_accept));
+  return socket.has_value();
 }
 
-void EventLoop::connect(const Address& address, bool locally, Duration patience,
+void EventLoop::connect(const Address& address, Duration patience,
                         std::function<void(Result<Descriptor>)> on_done) {
   const auto finish = [this, on_done = std::move(on_done)](Result<Descriptor> socket) {
     post([on_done, held = std::make_shared<Result<Descriptor>>(std::move(socket))] {
       on_done(std::move(*held));
     });
   };
-  std::optional<Descriptor> local = locally ? connect_locally(address) : std::nullopt;
-  local ? finish(*std::move(local)) : errands().dial(address, patience, finish);
+  errands().dial(address, patience, finish);
 }
 
 }  // namespace heliostat

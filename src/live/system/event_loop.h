@@ -53,12 +53,10 @@ class EventLoop {
   // The host must be numeric. Takes one connection a wait(), so that a crowd queues in the kernel. Those
   // that gave up in that queue, as they do while a process is paused, are closed unread.
   Result<> listen(const Address& address, std::function<void(Descriptor)> on_accept);
-  // The same on a Unix socket named after the address, which costs processes on one machine far less. If the
-  // name cannot be had, nothing listens.
-  void listen_locally(const Address& address, std::function<void(Descriptor)> on_accept);
-  // Calls back exactly once. With `locally`, it tries the Unix socket before TCP.
-  void connect(const Address& address, bool locally, Duration patience,
-               std::function<void(Result<Descriptor>)> on_done);
+  // The same on a Unix socket. False if the name cannot be had.
+  bool listen_locally(std::string_view name, std::function<void(Descriptor)> on_accept);
+  // Over TCP. Calls back exactly once.
+  void connect(const Address& address, Duration patience, std::function<void(Result<Descriptor>)> on_done);
 
  private:
   struct Listener;
