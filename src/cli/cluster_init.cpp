@@ -2,6 +2,7 @@
 #include "cli/fabric_options.h"
 #include "cli/refuse_pipe.h"
 #include "live/cluster/placement.h"
+#include "live/cluster/shares.h"
 #include "live/net/link_rules.h"
 
 namespace heliostat {
@@ -29,10 +30,11 @@ class ClusterInit : public Command {
         number("--packet-budget", &placement_.packet_budget,
                "Packets a second, each way, for one process; 0 for no limit", 0, kMaxPacketBudget)};
     std::ranges::move(fabric_.fabric_options(), std::back_inserter(options));
-    return {"cluster init",
-            "Place the roles on a list of machines, and write the cluster file and credentials",
-            options,
-            {"heliostat cluster init hosts.txt --cluster larkspur --fabric fabric.toml"}};
+    return {
+        "cluster init",
+        "Place the roles on a list of machines, and write the cluster's folder with a share for each machine",
+        options,
+        {"heliostat cluster init hosts.txt --cluster larkspur --fabric fabric.toml"}};
   }
 
   Result<> run() override {
@@ -42,11 +44,14 @@ class ClusterInit : public Command {
     const Roster roster = HELIO_TRY(place_on_machines(fabric, machines, placement_));
     HELIO_TRY(allow_for_distance(fabric, fabric_.fabric, write_gap(roster, fabric, Role::kController)));
     const Cluster cluster = HELIO_TRY(create_cluster(cluster_.path, fabric, roster));
+    HELIO_TRY(write_shares(cluster));
     fmt::print(
         "Placed {} replicas, {} collectors, {} switches, {} gateways and {} ToR hosts on {} machines.\n"
-        "Copy {} to each machine, and run `heliostat cluster serve` there.\n",
+        "Copy {}/NAME to the machine NAME, and run `heliostat cluster serve` there.\n"
+        "Keep the rest of the folder to yourself: it has every key.\n",
         fabric.consensus.replicas, roster.count(Role::kCollector), roster.count(Role::kSwitch),
-        roster.count(Role::kGateway), roster.count(Role::kTor), machines.size(), cluster.folder.string());
+        roster.count(Role::kGateway), roster.count(Role::kTor), machines.size(),
+        shares_folder(cluster).string());
     return {};
   }
 

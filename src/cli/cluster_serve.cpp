@@ -3,6 +3,7 @@
 #include <climits>
 
 #include "cli/cluster_option.h"
+#include "live/cluster/shares.h"
 #include "live/ops/supervisor.h"
 
 namespace heliostat {
@@ -20,7 +21,9 @@ class ClusterServe : public Command {
     return {"cluster serve",
             "Start this machine's share of a cluster, and keep it running",
             {cluster_.option(),
-             {"--host", &host_, "This machine's name in the cluster file; by default its host name"},
+             {"--host", &host_,
+              "This machine's name in the cluster file; by default the one whose share this is, or else its "
+              "host name"},
              {"--data", &data_, "The folder for controllers' logs and nodes.json; by default the cluster's"},
              {"--no-restart", &no_restart_, "Leave a node that dies dead"}},
             {"heliostat cluster serve --cluster /etc/heliostat --data /var/lib/heliostat"}};
@@ -28,9 +31,12 @@ class ClusterServe : public Command {
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
+    const std::string host = HELIO_TRY(
+        cluster.machine_named(host_.empty() ? machine_of_share(cluster).value_or(own_host_name()) : host_));
+    HELIO_TRY(require_keys(cluster, cluster.working_nodes(host)));
     return supervise(cluster,
                      {.state_folder = data_.empty() ? cluster.folder : std::filesystem::absolute(data_),
-                      .host = HELIO_TRY(cluster.machine_named(host_.empty() ? own_host_name() : host_)),
+                      .host = host,
                       .revive = !no_restart_});
   }
 

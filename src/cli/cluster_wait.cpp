@@ -16,7 +16,7 @@ class ClusterWait : public Command {
   Result<> run() override {
     const Time began = clock_now();
     const Cluster cluster = HELIO_TRY(cluster_.load());
-    const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
+    const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
     const Boots ready = HELIO_TRY(await_ready(*runtime, any_boot(cluster.working_nodes()), timeout_s_ * 1s));
     fmt::print("All {} processes were ready after {:.1f} s\n", ready.size(),
                in_ms(clock_now() - began) / 1000);

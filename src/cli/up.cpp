@@ -2,6 +2,7 @@
 #include "cli/fabric_options.h"
 #include "http/endpoint.h"
 #include "live/cluster/placement.h"
+#include "live/cluster/shares.h"
 #include "live/ops/background.h"
 #include "live/ops/supervisor.h"
 
@@ -46,6 +47,7 @@ class Up : public Command {
           "{}: holds a cluster with another fabric. Name a new folder with --cluster, or remove this one",
           cluster.folder.string());
     }
+    HELIO_TRY(require_keys(cluster, cluster.working_nodes()));
     if (!find_supervisor(cluster.folder)) ports = HELIO_TRY(replace_lost_ports(cluster));
     return cluster;
   }

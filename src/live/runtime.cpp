@@ -15,10 +15,18 @@ constexpr Time kAtOnce{};
 }  // namespace
 
 Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId self) {
+  return create(cluster, self, Permission::kOperate);
+}
+
+Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, Permission needed) {
+  return create(cluster, {Role::kClient}, needed);
+}
+
+Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId self, Permission needed) {
   raise_descriptor_limit();
   std::unique_ptr<Runtime> made(new Runtime(self));
   Runtime& runtime = *made;
-  runtime.transport_ = HELIO_TRY(Transport::create(runtime.loop_, cluster, self));
+  runtime.transport_ = HELIO_TRY(Transport::create(runtime.loop_, cluster, self, needed));
   runtime.transport_->handlers.message = [&runtime](NodeId from, Message message) {
     runtime.node_->receive(clock_now(), from, std::move(message), runtime.outbox_);
     runtime.tick_at_ = kAtOnce;
@@ -95,10 +103,6 @@ std::vector<Metric> Runtime::measure() {
   node_->measure(clock_now(), metrics);
   add_metrics(transport_->usage(), metrics);
   return metrics;
-}
-
-Result<> run_client(const Cluster& cluster, Node& client, const std::function<bool()>& done) {
-  return HELIO_TRY(Runtime::create(cluster))->run(client, done);
 }
 
 Incarnation fresh_incarnation() {

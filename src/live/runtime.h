@@ -4,7 +4,8 @@
 //
 //   const Cluster cluster = HELIO_TRY(load_cluster(path));
 //   MyClient client(*cluster.site);
-//   HELIO_TRY(run_client(cluster, client, [&] { return client.finished(); }));
+//   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
+//   HELIO_TRY(runtime->run(client, [&] { return client.finished(); }));
 #pragma once
 
 #include <atomic>
@@ -24,8 +25,11 @@ namespace heliostat {
 // one thread at a time, except for post() and stop().
 class Runtime {
  public:
-  // The cluster outlives the runtime. Any client's id gives the operators' identity.
-  static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster, NodeId self = {Role::kClient});
+  // The cluster outlives the runtime.
+  static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster, NodeId self);
+  // A client, with the weakest credential in the cluster's folder that has the permission.
+  static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster,
+                                                 Permission needed = Permission::kOperate);
 
   // Gives the node a disk, and returns what it holds.
   Result<DiskImage> open_disk(const std::filesystem::path& folder);
@@ -53,6 +57,7 @@ class Runtime {
 
  private:
   explicit Runtime(NodeId self) : self_(self) {}
+  static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster, NodeId self, Permission needed);
   void tick();
 
   NodeId self_;
@@ -65,9 +70,6 @@ class Runtime {
   Time tick_at_;
   std::atomic<bool> stopped_ = false;
 };
-
-// Runs a client with the operators' identity until `done` holds after a tick.
-Result<> run_client(const Cluster& cluster, Node& client, const std::function<bool()>& done);
 
 // A nonce from the system's source of randomness.
 Incarnation fresh_incarnation();

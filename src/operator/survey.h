@@ -13,6 +13,7 @@ class Survey : public Node {
   explicit Survey(Duration patience = 1s) : patience_(patience) {}
 
   void ask(NodeId node, Message question);
+  [[nodiscard]] const std::map<NodeId, Message>& unanswered() const { return open_; }
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;

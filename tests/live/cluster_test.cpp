@@ -33,10 +33,11 @@ TEST_F(ClusterFileTest, LoadsWhatWasWrittenAndListensOnLoopback) {
 }
 
 TEST_F(ClusterFileTest, KeysArePrivate) {
-  for (const NodeId id : {kClient, kHost}) {
-    EXPECT_EQ(fs::status(identity_file(cluster_.credentials(), id)).permissions(),
-              fs::perms::owner_read | fs::perms::owner_write);
-  }
+  std::vector keys{identity_file(cluster_.credentials(), kHost)};
+  for (const Credential kind : all_values<Credential>())
+    keys.push_back(identity_file(cluster_.credentials(), kind));
+  for (const fs::path& key : keys)
+    EXPECT_EQ(fs::status(key).permissions(), fs::perms::owner_read | fs::perms::owner_write) << key;
   EXPECT_THAT(must(read_whole_file(authority_file(cluster_.credentials()))),
               testing::Not(HasSubstr("PRIVATE")));
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "live/live_fixture.h"
+#include "live/net/frame.h"
 
 namespace heliostat {
 namespace {

@@ -13,7 +13,7 @@ class RefusalTest : public NetworkTest {
  protected:
   Descriptor open_socket() {
     std::optional<Result<Descriptor>> socket;
-    loop_.connect(cluster_.find(kSwitch)->address, 60s,
+    loop_.connect(cluster_.find(target_)->address, 60s,
                   [&](Result<Descriptor> made) { socket = std::move(made); });
     while (!socket) loop_.wait(kNever);
     return must(*std::move(socket));
@@ -22,7 +22,7 @@ class RefusalTest : public NetworkTest {
   // Connects with good credentials, to send bytes that no transport would.
   void send_raw(NodeId as, FrameHeader header, std::string_view payload) {
     if (!connection_) {
-      tls_ = must(TlsContext::create(cluster_, as));
+      tls_ = must(TlsContext::create(cluster_, as, needed_));
       connection_.emplace(loop_, open_socket(), *tls_, true, counters_);
       ASSERT_TRUE(eventually([&] { return connection_->exchange() && connection_->peer(); }));
     }
@@ -52,6 +52,8 @@ class RefusalTest : public NetworkTest {
   }
 
   Endpoint& spine_ = start(kSwitch);
+  Permission needed_ = Permission::kOperate;  // Chooses a client's credential.
+  NodeId target_ = kSwitch;
   EventLoop loop_;
   NetCounters counters_;
   std::unique_ptr<TlsContext> tls_;
@@ -137,6 +139,62 @@ TEST_F(RefusalTest, AHostCannotSpeakAsAControllerGatewayOrOperator) {
   EXPECT_TRUE(refused(Refusal::kForbidden, 3));
   EXPECT_THAT(spine_.heard, IsEmpty());
   EXPECT_FALSE(restarted);
+}
+
+class CredentialTest : public RefusalTest {
+ protected:
+  // Sends one of everything that a client can, and returns the names of what got through.
+  std::vector<std::string> accepted_with(Permission permission) {
+    needed_ = permission;
+    target_ = kHost;
+    Endpoint& host = start(kHost);
+    std::vector<std::string> accepted;
+    host.transport->handlers.restart = [] {};
+    const auto offer = [&](const std::string& name, FrameKind kind, const std::string& payload) {
+      const NetCounters before = host.counters();
+      send_raw(kClient, {.kind = kind}, payload);
+      EXPECT_TRUE(eventually([&] { return host.counters().frames_in > before.frames_in; }));
+      if (host.counters().refused.items == before.refused.items) accepted.push_back(name);
+    };
+    const std::vector<std::pair<std::string, Message>> messages{
+        {"hello", IngressRequest{IngressHello{}}},
+        {"batch", IngressRequest{ArrivalBatch{}}},
+        {"probe", IngressRequest{AwaitProbe{}}},
+        {"record", RecordRequest{}},
+        {"optics", ReadOptics{}},
+        {"status", OperatorRequest{.body = ShowStatus{}}},
+        {"pause", OperatorRequest{.body = SetPaused{true}}},
+        {"command", SwitchCommand{}}};
+    for (const auto& [name, message] : messages) offer(name, FrameKind::kMessage, encoded(message));
+    EXPECT_EQ(host.heard.size(), accepted.size());
+    offer("usage", FrameKind::kUsageRequest, std::string(sizeof(Time), '\0'));
+    offer("restart", FrameKind::kRestart, "");
+    return accepted;
+  }
+};
+
+TEST_F(CredentialTest, AFeederOnlyFeeds) {
+  EXPECT_THAT(accepted_with(Permission::kFeed), testing::ElementsAre("hello", "batch"));
+}
+
+TEST_F(CredentialTest, AViewerOnlyReads) {
+  EXPECT_THAT(accepted_with(Permission::kView), testing::ElementsAre("record", "optics", "status", "usage"));
+}
+
+TEST_F(CredentialTest, AnOperatorDoesAllThatAClientMay) {
+  EXPECT_THAT(accepted_with(Permission::kOperate),
+              testing::ElementsAre("hello", "batch", "probe", "record", "optics", "status", "pause", "usage",
+                                   "restart"));
+}
+
+TEST_F(CredentialTest, AFeederReachesOnlyToRHosts) {
+  needed_ = Permission::kFeed;
+  tls_ = must(TlsContext::create(cluster_, kClient, needed_));
+  connection_.emplace(loop_, open_socket(), *tls_, true, counters_);
+  ASSERT_TRUE(eventually(
+      [&] { return !connection_->exchange() || spine_.counters().refused[Refusal::kHandshake] > 0; }));
+  EXPECT_TRUE(refused(Refusal::kHandshake));
+  EXPECT_EQ(spine_.counters().connections, 0);
 }
 
 }  // namespace

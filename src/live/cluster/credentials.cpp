@@ -90,7 +90,23 @@ Result<> issue(const fs::path& path, const std::string& name, std::vector<Extens
 fs::path authority_file(const fs::path& credentials) { return credentials / "ca.pem"; }
 
 fs::path identity_file(const fs::path& credentials, NodeId id) {
-  return credentials / fmt::format("{}.pem", id.role == Role::kClient ? kOperatorName : file_stem(id));
+  return credentials / fmt::format("{}.pem", file_stem(id));
+}
+
+fs::path identity_file(const fs::path& credentials, Credential kind) {
+  return credentials / fmt::format("{}.pem", name_of(kind));
+}
+
+Result<fs::path> client_identity_file(const fs::path& credentials, Permission needed) {
+  std::vector<std::string> wanted;
+  for (const Credential kind : all_values<Credential>()) {
+    if (!allows(kind, needed)) continue;
+    const fs::path file = identity_file(credentials, kind);
+    if (access(file.c_str(), R_OK) == 0) return file;
+    wanted.push_back(fmt::format("{} ({})", file.filename().string(), std::system_category().message(errno)));
+  }
+  return bad_input("{}: this command needs permission to {}, from {}", credentials.string(), name_of(needed),
+                   fmt::join(wanted, " or "));
 }
 
 Result<> issue_credentials(const fs::path& credentials, std::span<const Member> members) {
@@ -104,8 +120,10 @@ Result<> issue_credentials(const fs::path& credentials, std::span<const Member> 
     return failed("cannot make a certificate authority: {}", take_openssl_error());
   }
   HELIO_TRY(write_pem(authority_file(credentials), authority, false));
-  HELIO_TRY(issue(identity_file(credentials, {Role::kClient}), std::string(kOperatorName),
-                  {{NID_ext_key_usage, "clientAuth"}}, authority));
+  for (const Credential kind : all_values<Credential>()) {
+    HELIO_TRY(issue(identity_file(credentials, kind), std::string(name_of(kind)),
+                    {{NID_ext_key_usage, "clientAuth"}}, authority));
+  }
   for (const Member& member : members) {
     HELIO_TRY(issue(identity_file(credentials, member.id), member.id.name(),
                     {{NID_ext_key_usage, "serverAuth,clientAuth"},

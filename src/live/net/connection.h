@@ -34,7 +34,7 @@ class Connection {
   // Takes the handshake as far as it can go, and sends what was waiting for room.
   Result<> exchange();
   // Empty until the handshake is over.
-  [[nodiscard]] std::optional<NodeId> peer() const { return peer_; }
+  [[nodiscard]] const std::optional<Holder>& peer() const { return peer_; }
 
   // After exchange(): the next whole frame, valid until the next call, or nothing if it has yet to arrive.
   Result<std::optional<Frame>> next_frame();
@@ -69,7 +69,7 @@ class Connection {
   const TlsContext& tls_;
   NetCounters& counters_;
   TlsSession session_;
-  std::optional<NodeId> peer_;
+  std::optional<Holder> peer_;
   std::size_t records_under_key_ = 0;
   PacketCounts packets_;
   std::unique_ptr<DatagramSession> datagrams_;

@@ -1,5 +1,6 @@
 #include "live/net/mesh.h"
 
+#include "live/net/permissions.h"
 #include "live/system/clock.h"
 #include "live/system/log.h"
 
@@ -48,6 +49,13 @@ void Mesh::hang_up(NodeId id) { reset(peer_of(id)); }
 bool Mesh::connected(NodeId id) const {
   const auto found = peers_.find(id);
   return found != peers_.end() && found->second->established;
+}
+
+bool Mesh::permits(NodeId id, Permission permission) const {
+  const auto found = peers_.find(id);
+  if (found == peers_.end()) return false;
+  const std::optional<Credential> credential = found->second->credential;
+  return credential && allows(*credential, permission);
 }
 
 DatagramSession* Mesh::datagrams(NodeId id) {
@@ -117,8 +125,8 @@ Time Mesh::settle(Peer& peer, Time now) {
     return now;
   }
   if (peer.established) return write(peer, now);
-  if (peer.id.role == Role::kClient) {
-    --clients_;
+  if (peer.credential) {
+    --clients_[*peer.credential];
     peers_.erase(NodeId(peer.id));
     return kNever;
   }
@@ -165,16 +173,19 @@ void Mesh::open(Peer& peer, Result<Descriptor> socket) {
 }
 
 Result<> Mesh::admit(std::unique_ptr<Connection>& connection) {
-  NodeId id = *connection->peer();
-  if (id.role == Role::kClient) {
-    if (clients_ == kMostClients) return failed("too many clients");
-    ++clients_;
+  auto [id, credential] = *connection->peer();
+  if (credential) {
+    if (!has_business_at(self_.role, *credential))
+      return failed("a {} has no business here", name_of(*credential));
+    if (clients_[*credential] == kMostClients) return failed("too many clients");
+    ++clients_[*credential];
     id.index = next_client_++;
   } else if (cluster_.find(id) == nullptr || !dials(id, self_)) {
     return failed("{} has no business here", id.name());
   }
   Peer& peer = peer_of(id);
   if (peer.established) lose(peer, "it connected again");
+  peer.credential = credential;
   peer.established = true;
   peer.trouble.clear();
   attach(peer, std::move(connection));
@@ -198,7 +209,8 @@ Result<> Mesh::serve(Peer& peer) {
   HELIO_TRY(connection.exchange());
   if (!peer.established) {
     if (!connection.peer()) return {};
-    if (connection.peer() != peer.id) return failed("{} answered in its place", connection.peer()->name());
+    if (connection.peer()->id != peer.id)
+      return failed("{} answered in its place", connection.peer()->id.name());
     peer.established = true;
     peer.down_since = kNever;
     peer.trouble.clear();

@@ -15,7 +15,7 @@ class Mesh {
  public:
   // Bytes that may wait for one peer, beside the largest frame. A peer that is further behind is cut off.
   static constexpr std::size_t kMostBacklog = 16 << 20;
-  static constexpr std::size_t kMostClients = 512;
+  static constexpr std::size_t kMostClients = 512;  // For each kind of credential.
 
   // May call send(), and nothing else that changes the mesh.
   class Listener {
@@ -53,6 +53,8 @@ class Mesh {
   Time flush(Time now);
 
   [[nodiscard]] bool connected(NodeId id) const;
+  // Whether the peer is a client whose credential allows it.
+  [[nodiscard]] bool permits(NodeId id, Permission permission) const;
   // Null unless frames can pass to and from the peer, over TCP.
   DatagramSession* datagrams(NodeId id);
   // Why the last connection to a peer failed. Empty once there is a new one.
@@ -65,7 +67,8 @@ class Mesh {
   struct Peer {
     NodeId id;
     Pace pace;
-    std::unique_ptr<LocalQuery> query;  // Comes before the connection, on one machine.
+    std::optional<Credential> credential;  // Of a client.
+    std::unique_ptr<LocalQuery> query;     // Comes before the connection, on one machine.
     std::unique_ptr<Connection> connection;
     bool established = false;  // The handshake is done, and named this peer.
     bool standing = false;
@@ -104,7 +107,7 @@ class Mesh {
   boost::unordered_flat_map<NodeId, std::unique_ptr<Peer>> peers_;
   std::vector<Peer*> unsettled_;  // Those that flush() has to look at.
   std::vector<Peer*> settling_;
-  std::size_t clients_ = 0;
+  EnumArray<Credential, std::size_t> clients_;
   std::uint32_t next_client_ = 0;
   bool isolated_ = false;
 };

@@ -17,21 +17,40 @@ std::string protocol_name(const Cluster& cluster) {
                      fabric.rotors.spines, fabric.demand_aware.spines, layout.hosts, layout.collectors);
 }
 
-Result<> load_identity(SSL_CTX* context, const Cluster& cluster, NodeId self) {
+Result<Holder> holder_of(const X509* certificate) {
+  std::array<char, 64> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
+  if (const Result<Credential> kind = parse_enum<Credential>(name.data()))
+    return Holder{{Role::kClient}, *kind};
+  if (const std::optional<NodeId> id = parse_node_name(name.data()); id && id->role != Role::kClient)
+    return Holder{*id};
+  return failed("its certificate names no node");
+}
+
+Result<> load_identity(SSL_CTX* context, const Cluster& cluster, NodeId self, Permission needed) {
   const std::filesystem::path authority = authority_file(cluster.credentials());
   if (SSL_CTX_load_verify_file(context, authority.c_str()) != 1)
     return bad_input("{}: cannot load the certificate: {}", authority.string(), take_openssl_error());
-  const std::filesystem::path identity = identity_file(cluster.credentials(), self);
+  const std::filesystem::path identity = self.role == Role::kClient
+                                             ? HELIO_TRY(client_identity_file(cluster.credentials(), needed))
+                                             : identity_file(cluster.credentials(), self);
   if (SSL_CTX_use_certificate_file(context, identity.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_use_PrivateKey_file(context, identity.c_str(), SSL_FILETYPE_PEM) != 1) {
     return bad_input("{}: cannot load the credentials: {}", identity.string(), take_openssl_error());
   }
-  return {};
+  if (self.role != Role::kClient) return {};
+  // Peers would only ignore its requests, which tells the user nothing.
+  const std::optional<Credential> kind =
+      holder_of(SSL_CTX_get0_certificate(context)).value_or(Holder{}).credential;
+  if (kind && allows(*kind, needed)) return {};
+  return bad_input("{}: holds a {}'s certificate, which has no permission to {}", identity.string(),
+                   kind ? name_of(*kind) : "node", name_of(needed));
 }
 
 }  // namespace
 
-Result<std::unique_ptr<TlsContext>> TlsContext::create(const Cluster& cluster, NodeId self) {
+Result<std::unique_ptr<TlsContext>> TlsContext::create(const Cluster& cluster, NodeId self,
+                                                       Permission needed) {
   std::unique_ptr<TlsContext> tls(new TlsContext);
   const std::string protocol = protocol_name(cluster);
   tls->protocols_.push_back(static_cast<unsigned char>(protocol.size()));
@@ -50,7 +69,7 @@ Result<std::unique_ptr<TlsContext>> TlsContext::create(const Cluster& cluster, N
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);  // Every peer has the authority's certificate.
   SSL_CTX_set_read_ahead(context, 1);
   SSL_CTX_set_default_read_buffer_len(context, kReadAheadBytes);
-  HELIO_TRY(load_identity(context, cluster, self));
+  HELIO_TRY(load_identity(context, cluster, self, needed));
   return tls;
 }
 
@@ -70,19 +89,13 @@ TlsSession TlsContext::new_session(bool dialling) const {
   return session;
 }
 
-Result<NodeId> TlsContext::identify(const SSL& session) const {
+Result<Holder> TlsContext::identify(const SSL& session) const {
   const unsigned char* protocol = nullptr;
   unsigned protocol_size = 0;
   SSL_get0_alpn_selected(&session, &protocol, &protocol_size);
   if (std::basic_string_view(protocol, protocol_size) != protocols_.substr(1))
     return failed("it named no wire version");
-
-  std::array<char, 64> name{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(SSL_get0_peer_certificate(&session)), NID_commonName,
-                            name.data(), name.size());
-  if (name.data() == kOperatorName) return NodeId{Role::kClient};
-  if (const std::optional<NodeId> id = parse_node_name(name.data())) return *id;
-  return failed("its certificate names no node");
+  return holder_of(SSL_get0_peer_certificate(&session));
 }
 
 std::string take_tls_error() {

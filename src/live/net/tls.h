@@ -3,6 +3,7 @@
 
 #include <openssl/ssl.h>
 
+#include "live/cluster/access.h"
 #include "live/cluster/cluster.h"
 #include "live/cluster/openssl.h"
 
@@ -10,14 +11,22 @@ namespace heliostat {
 
 using TlsSession = Owned<SSL, SSL_free>;
 
+// Whom a certificate names.
+struct Holder {
+  NodeId id;                             // Any client is client 0.
+  std::optional<Credential> credential;  // Of a client.
+};
+
 // One process's identity. Outlives its sessions.
 class TlsContext {
  public:
-  static Result<std::unique_ptr<TlsContext>> create(const Cluster& cluster, NodeId self);
+  // A client gets the weakest identity that has the permission.
+  static Result<std::unique_ptr<TlsContext>> create(const Cluster& cluster, NodeId self,
+                                                    Permission needed = Permission::kOperate);
 
   [[nodiscard]] TlsSession new_session(bool dialling) const;
-  // Who is at the other end of a finished handshake. An operator is client 0.
-  [[nodiscard]] Result<NodeId> identify(const SSL& session) const;
+  // Who is at the other end of a finished handshake.
+  [[nodiscard]] Result<Holder> identify(const SSL& session) const;
 
  private:
   TlsContext() = default;

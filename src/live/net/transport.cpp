@@ -1,6 +1,7 @@
 #include "live/net/transport.h"
 
 #include "live/net/datagram_port.h"
+#include "live/net/permissions.h"
 #include "live/net/routing.h"
 #include "live/system/clock.h"
 
@@ -70,13 +71,14 @@ class MeshTransport final : public Transport, private Mesh::Listener {
         if (!routing_->take(from, frame)) mesh_.refuse(Refusal::kForbidden);
         return;
       case FrameKind::kUsageRequest:
-        return from.role == Role::kClient ? answer_usage(from, frame.payload)
-                                          : mesh_.refuse(Refusal::kForbidden);
+        return mesh_.permits(from, Permission::kView) ? answer_usage(from, frame.payload)
+                                                      : mesh_.refuse(Refusal::kForbidden);
       case FrameKind::kUsage:
         return handlers.usage ? take_usage(from, frame.payload) : mesh_.refuse(Refusal::kForbidden);
       case FrameKind::kRestart:
-        return from.role == Role::kClient && handlers.restart ? handlers.restart()
-                                                              : mesh_.refuse(Refusal::kForbidden);
+        return mesh_.permits(from, Permission::kOperate) && handlers.restart
+                   ? handlers.restart()
+                   : mesh_.refuse(Refusal::kForbidden);
     }
     mesh_.refuse(Refusal::kMalformed);
   }
@@ -90,6 +92,8 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     Result<Message> message = decode_message(bytes, limits_);
     if (!message) return mesh_.refuse(Refusal::kMalformed);
     if (!may_send(from.role, *message)) return mesh_.refuse(Refusal::kForbidden);
+    if (from.role == Role::kClient && !mesh_.permits(from, permission_for(*message)))
+      return mesh_.refuse(Refusal::kForbidden);
     handlers.message(from, *std::move(message));
   }
 
@@ -115,11 +119,12 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
 }  // namespace
 
-Result<std::unique_ptr<Transport>> Transport::create(EventLoop& loop, const Cluster& cluster, NodeId self) {
+Result<std::unique_ptr<Transport>> Transport::create(EventLoop& loop, const Cluster& cluster, NodeId self,
+                                                     Permission needed) {
   const Member* member = cluster.find(self);
   if (member == nullptr && self.role != Role::kClient)
     return bad_input("{}: has no {}", (cluster.folder / Cluster::kFileName).string(), self.name());
-  auto tls = HELIO_TRY(TlsContext::create(cluster, self));
+  auto tls = HELIO_TRY(TlsContext::create(cluster, self, needed));
   auto transport = std::make_unique<MeshTransport>(loop, cluster, self, std::move(tls));
   if (member != nullptr) HELIO_TRY(transport->listen(cluster.listen_address(*member)));
   if (member != nullptr && uses_datagrams(cluster.site->fabric.control, self.role))

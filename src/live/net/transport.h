@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "live/cluster/access.h"
 #include "live/cluster/cluster.h"
 #include "live/net/usage.h"
 #include "live/system/event_loop.h"
@@ -21,8 +22,10 @@ class Transport {
     std::function<void(NodeId from, const ProcessUsage& usage)> usage;
   };
 
-  // Listens, unless `self` is a client. The loop and the cluster outlive the transport.
-  static Result<std::unique_ptr<Transport>> create(EventLoop& loop, const Cluster& cluster, NodeId self);
+  // Listens, unless `self` is a client, which takes a credential with the permission. The loop and the
+  // cluster outlive the transport.
+  static Result<std::unique_ptr<Transport>> create(EventLoop& loop, const Cluster& cluster, NodeId self,
+                                                   Permission needed = Permission::kOperate);
   virtual ~Transport() = default;
 
   virtual void send(NodeId to, const Message& message) = 0;

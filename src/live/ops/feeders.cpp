@@ -62,7 +62,7 @@ Result<Feeders> Feeders::create(const Cluster& cluster, const Trace& trace,
   Feeders feeders(cluster, trace);
   for (std::size_t first = 0; first < hosts.size(); first += kHostsPerTeam) {
     const auto fed = std::span(hosts).subspan(first, std::min(kHostsPerTeam, hosts.size() - first));
-    feeders.teams_.emplace_back(fed, HELIO_TRY(Runtime::create(cluster)));
+    feeders.teams_.emplace_back(fed, HELIO_TRY(Runtime::create(cluster, Permission::kFeed)));
   }
   return feeders;
 }

@@ -10,7 +10,7 @@ LiveStage::LiveStage(const Cluster& cluster, const Experiment& experiment, std::
 Result<Json> LiveStage::perform() {
   feeders_.emplace(HELIO_TRY(Feeders::create(cluster_, experiment_.trace, fed_hosts_)));
   const auto director = HELIO_TRY(Director::create(*cluster_.site, experiment_, *this, clock_now()));
-  survey_.emplace(cluster_, HELIO_TRY(Runtime::create(cluster_)));
+  survey_.emplace(cluster_, HELIO_TRY(Runtime::create(cluster_, Permission::kView)));
   const Result<> directed = direct(*director);
   feeders_.reset();
   Json extras = survey_->finish();
@@ -20,7 +20,8 @@ Result<Json> LiveStage::perform() {
 }
 
 Result<> LiveStage::direct(Director& director) {
-  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster_));
+  const std::unique_ptr<Runtime> runtime = HELIO_TRY(
+      Runtime::create(cluster_, experiment_.standing_cluster ? Permission::kView : Permission::kOperate));
   runtime->stop_on_interrupt();
   HELIO_TRY(set_up(*runtime));
   HELIO_TRY(runtime->run(director, [&] { return director.finished() || !health_; }));

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/codec.h"
+#include "live/net/permissions.h"
 #include "operator/operator_call.h"
 
 namespace heliostat {
@@ -39,10 +40,11 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
       1 + static_cast<std::int64_t>(fresh_incarnation().value % CallOptions::kMostRequestId)));
   OperatorRequest request{id, std::move(body)};
   request.id = bound_to_content(request);
+  const Permission needed = permission_for(request);
   OperatorCall call(replicas_of(cluster), std::move(request), timeout);
 
   std::unique_ptr<Runtime> runtime =
-      HELIO_TRY(options.idle != nullptr ? options.idle->take() : Runtime::create(cluster));
+      HELIO_TRY(options.idle != nullptr ? options.idle->take() : Runtime::create(cluster, needed));
   OperatorReply reply = HELIO_TRY(await_reply(*runtime, call, options.abandoned));
   // Hanging up closes the leader's case, whose answer a repeat of the request would take for its own.
   const bool still_open = reply.outcome == Outcome::kUnknown || reply.outcome == Outcome::kCommitted;
@@ -52,7 +54,11 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
 }
 
 Result<> conduct(const Cluster& cluster, Survey& survey) {
-  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
+  const bool only_reads = std::ranges::all_of(survey.unanswered(), [](const auto& question) {
+    return permission_for(question.second) == Permission::kView;
+  });
+  const std::unique_ptr<Runtime> runtime =
+      HELIO_TRY(Runtime::create(cluster, only_reads ? Permission::kView : Permission::kOperate));
   HELIO_TRY(runtime->run(survey, [&] { return survey.finished(); }));
   survey.explain_silence([&](NodeId node) { return runtime->transport().trouble(node); });
   return {};

@@ -46,8 +46,10 @@ class Cluster:
     def named(self, role):
         return [name for name in self.nodes if name.startswith(role + ":")]
 
-    def command(self, *words):
-        return [self.binary, *map(str, words), "--cluster", self.folder]
+    def command(self, *words, on=None):
+        """With `on`, it has only the keys of that node's machine."""
+        folder = self.folder / "machines" / self.nodes[on]["host"] if on else self.folder
+        return [self.binary, *map(str, words), "--cluster", folder]
 
     def run(self, *words, text=None, limit_s=COMMAND_LIMIT_S):
         """Runs a command with `text` as its input, and returns the fields of its event."""

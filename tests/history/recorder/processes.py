@@ -60,7 +60,7 @@ class Processes:
         role, number = name.split(":")
         data = ["--data", self._disk(name)] if role == "controller" else []
         # setpriv ends the process with this one, even if it is paused and this one is killed.
-        command = ["setpriv", "--pdeathsig", "KILL", *self._cluster.command(role, "--id", number, *data)]
+        command = ["setpriv", "--pdeathsig", "KILL", *self._cluster.command(role, "--id", number, *data, on=name)]
         self._running[name] = subprocess.Popen(command, stdout=self._output, stderr=self._output)
 
     def inject(self, action, name, **notes):

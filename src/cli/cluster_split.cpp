@@ -1,0 +1,30 @@
+#include "cli/cluster_option.h"
+#include "live/cluster/shares.h"
+
+namespace heliostat {
+namespace {
+
+class ClusterSplit : public Command {
+ public:
+  Usage usage() override {
+    return {"cluster split",
+            "Write each machine's share of a cluster's folder again, as after an edit",
+            {cluster_.option()},
+            {"heliostat cluster split --cluster larkspur"}};
+  }
+
+  Result<> run() override {
+    const Cluster cluster = HELIO_TRY(cluster_.load());
+    const std::size_t count = HELIO_TRY(write_shares(cluster));
+    fmt::print("Wrote the shares of {} machines in {}\n", count, shares_folder(cluster).string());
+    return {};
+  }
+
+ private:
+  ClusterOption cluster_;
+};
+
+const RegisterCommand<ClusterSplit> kRegisteredClusterSplit;
+
+}  // namespace
+}  // namespace heliostat
