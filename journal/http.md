@@ -10,15 +10,33 @@ on which a millisecond shows in the p99.
 | Question | Chosen | Instead of | Why |
 |---|---|---|---|
 | How a follower serves a change | It calls the leader as the commands do, as an operator | Redirecting to the leader | curl drops `Authorization` when redirected to another host, and "refused means no effect" is then decided in one place, `OperatorCall`. The price: controllers' machines hold `operator.pem` |
-| Sockets | Our own stream under cpp-httplib's parser, one request a connection | The library's server | Debian's 0.11.4 has a timeout for each read, but no deadline for a request and no setting that bounds its headers. A fixed pool would also let idle connections hold every thread |
+| Sockets | Boost.Beast on one thread, one request a connection, and a thread for each request that shows a token | cpp-httplib, with a thread for each connection | [Below](#anonymous-connections) |
 | Retarget time on the page | A histogram in each ToR host | Polling `CircuitUp` events | At full size that is about 80,000 events a second to encode on the hosts' loops |
 | Signing in | A private file that opens `/#TOKEN` | Printing that address; a cookie | Printed output gets logged, and a cookie needs a defence against other sites |
 
-Only the chosen designs were built; the others were rejected by reasoning.
+Apart from cpp-httplib, the others were rejected by reasoning, and not built.
+
+## Anonymous connections
+
+Up to 0.3.0 each connection had a thread, there were 64, and the oldest that had made no valid request gave way. The test
+for that used silent connections, and passed. But `GET /` is valid without a token, and its thread then lingered for a second,
+waiting for the client to hang up. So 64 such requests a second locked out every operator: 0 of 90 were answered. The viewer's token
+could have done the same.
+
+| Option | Verdict |
+|---|---|
+| Count only requests with a token as valid | Mends that case. An operator's connection is still anonymous until its headers arrive, and 64 newer ones push it out |
+| cpp-httplib's own server | Debian's 0.11.4 has a timeout for each read, but no deadline for a request and no bound on headers. That is why we had called its protected `process_request`, on a stream of our own |
+| The same, with its version pinned | Ties the build to one release of Debian, and still costs a thread for each stranger |
+| Beast | Chosen. Deadlines, limits and reading the headers before the body are all in its public interface. We already build with Boost, and the package loses a dependency. The price is one slow file to compile, and our own 25 lines to split a query |
+
+An anonymous connection now costs a socket and a buffer, and can displace only another such, from the address that has
+most. Each token has its own 64. The rate for the page is counted by address, since one shared allowance let anybody turn
+the page into a 429 for all.
 
 ## What it costs
 
-At 4,096 ToRs, on a 32-core machine that other work kept at a load of 40 to 80. Processor time outside the node's loop:
+With cpp-httplib, at 4,096 ToRs, on a 32-core machine that other work kept at a load of 40 to 80. Processor time outside the node's loop:
 
 | Request | Time |
 |---|---|

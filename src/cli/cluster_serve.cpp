@@ -15,6 +15,11 @@ std::string own_host_name() {
   return name.data();
 }
 
+std::string host_from_environment() {
+  const char* name = std::getenv("HELIOSTAT_HOST");
+  return name != nullptr ? name : "";
+}
+
 class ClusterServe : public Command {
  public:
   Usage usage() override {
@@ -22,8 +27,8 @@ class ClusterServe : public Command {
             "Start this machine's share of a cluster, and keep it running",
             {cluster_.option(),
              {"--host", &host_,
-              "This machine's name in the cluster file; by default the one whose share this is, or else its "
-              "host name"},
+              "This machine's name in the cluster file; by default HELIOSTAT_HOST, the one whose share this "
+              "is, or its host name"},
              {"--data", &data_, "The folder for controllers' logs and nodes.json; by default the cluster's"},
              {"--no-restart", &no_restart_, "Leave a node that dies dead"}},
             {"heliostat cluster serve --cluster /etc/heliostat --data /var/lib/heliostat"}};
@@ -42,7 +47,7 @@ class ClusterServe : public Command {
 
  private:
   ClusterOption cluster_;
-  std::string host_;
+  std::string host_ = host_from_environment();
   std::string data_;
   bool no_restart_ = false;
 };

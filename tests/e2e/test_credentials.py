@@ -54,9 +54,7 @@ def test_a_cluster_runs_from_its_shares_alone(heliostat, binary, folder, tmp_pat
     shares = (folder / "machines").rename(tmp_path / "machines")
     shutil.rmtree(folder)
     host = next(key.parents[1] for key in shares.glob("*/*/feeder.pem") if not key.with_name("operator.pem").exists())
-    # An empty --host is what the systemd unit gives.
-    supervisors = [subprocess.Popen([binary, "cluster", "serve", "--cluster", share, "--host", ""])
-                   for share in shares.iterdir()]
+    supervisors = [subprocess.Popen([binary, "cluster", "serve", "--cluster", share]) for share in shares.iterdir()]
     try:
         heliostat("cluster", "wait", "--cluster", host)
         heliostat("replay", "t.csv", "--out", "r", "--cluster", host)
@@ -71,10 +69,12 @@ def test_a_cluster_runs_from_its_shares_alone(heliostat, binary, folder, tmp_pat
     assert {supervisor.wait(60) for supervisor in supervisors} == {0}
 
 
-def test_the_wrong_share_is_named(heliostat, folder):
+def test_the_wrong_share_is_named(heliostat, folder, monkeypatch):
     first, second = sorted((folder / "machines").iterdir())[:2]
     for command in [["cluster", "serve", "--host", second.name], ["up"], ["cluster", "split"]]:
         assert f"the share of {first.name}" in heliostat(*command, "--cluster", first, status=2).stderr
+    monkeypatch.setenv("HELIOSTAT_HOST", second.name)
+    assert f"machines/{second.name}" in heliostat("cluster", "serve", "--cluster", first, status=2).stderr
 
 
 def test_split_follows_an_edit_and_keeps_other_files(heliostat, folder):
