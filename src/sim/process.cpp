@@ -16,7 +16,7 @@ VirtualProcess::VirtualProcess(NodeId id, NodeFactory factory, const Directory& 
 
 void VirtualProcess::boot(Time now, Incarnation incarnation) {
   HELIO_CHECK(!node_);
-  auto made = factory_({now, incarnation, disk_.image()});
+  auto made = factory_({.now = now, .incarnation = incarnation, .disk = disk_.image(), .memo = memo_});
   if (!made) return give_up(now, made.error());
   node_ = *std::move(made);
   timer_ = now;
@@ -26,6 +26,7 @@ void VirtualProcess::boot(Time now, Incarnation incarnation) {
 void VirtualProcess::stop(Time now) {
   links_.close(now);
   node_.reset();
+  retiring_ = false;
   disk_.interrupt();
   timer_ = kNever;
   out_ = {};
@@ -34,6 +35,14 @@ void VirtualProcess::stop(Time now) {
     while (mailbox_.next_arrival() < now) mailbox_.take();
   }
   resume(now);
+}
+
+void VirtualProcess::retire(Time now) {
+  if (!node_) return;
+  node_->prepare_to_stop();
+  retiring_ = true;
+  timer_ = now;
+  own_due_ = next_work();
 }
 
 void VirtualProcess::resume(Time now) {
@@ -88,6 +97,7 @@ void VirtualProcess::tick(Time now) {
   timer_ = on_whole_microsecond(std::max(now, node_->tick(now, out_)));
   for (std::string& text : out_.notes) notes_.push_back({now, id_, std::move(text)});
   out_.notes.clear();
+  if (out_.memo) memo_ = *std::exchange(out_.memo, std::nullopt);
   for (Envelope& envelope : out_.messages) {
     HELIO_CHECK(may_send(id_.role, envelope.message));
     digest_.add(now, envelope.peer, envelope.message);
@@ -99,7 +109,8 @@ void VirtualProcess::tick(Time now) {
     disk_.submit(free_at_, out_.disk);
   }
   free_at_ = links_.flush(now, free_at_);
-  if (const auto error = node_->failure()) give_up(now, *error);
+  if (const auto error = node_->failure()) return give_up(now, *error);
+  if (retiring_ && node_->ready_to_stop()) stop(now);
 }
 
 }  // namespace heliostat

@@ -29,6 +29,10 @@ class VirtualProcess {
   void boot(Time now, Incarnation incarnation);
   // Does nothing if it is stopped already.
   void stop(Time now);
+  // Asks the node to prepare to stop, and stops it once it is ready.
+  void retire(Time now);
+  // As a power cut does. The process must be stopped.
+  void erase_memo() { memo_.clear(); }
   // A paused process does nothing, and its input waits.
   void pause() { paused_ = true; }
   void resume(Time now);
@@ -66,6 +70,8 @@ class VirtualProcess {
   Outbox out_;
   VirtualLinks links_;
   VirtualDisk disk_;
+  std::string memo_;
+  bool retiring_ = false;
   Digest digest_;
   std::vector<Note> notes_;
 };

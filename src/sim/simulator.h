@@ -30,6 +30,13 @@ class Simulator {
 
   // Peers learn of it a hop later.
   void kill(NodeId id) { process(id).stop(now_); }
+  // The same, and its machine's memory is lost.
+  void cut_power(NodeId id) {
+    kill(id);
+    process(id).erase_memo();
+  }
+  // Stops it as an operator would: a leader hands over first.
+  void retire(NodeId id) { process(id).retire(now_); }
   // Boots it again from its disk, killing it first if it runs.
   void restart(NodeId id);
   // Kills it first if it runs.
