@@ -34,6 +34,30 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs, but does not count toward a majority"
 
+      - alert: HeliostatTooFewVoters
+        expr: >
+          heliostat_controller_voters < clamp_max(heliostat_controller_voters_wanted, 3)
+          and heliostat_controller_leading == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "With {{ $value }} voters, one more failure stops the controller. `heliostat replica add` adds one"
+
+      - alert: HeliostatSettingsDiffer
+        expr: max by (job) (heliostat_controller_settings_checksum) != min by (job) (heliostat_controller_settings_checksum)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The replicas run with different fabric files. `heliostat status` names the settings
+
+      # By job, so that a change of leader does not restart the wait.
+      - alert: HeliostatPlanningPaused
+        expr: max by (job) (heliostat_controller_planning_paused and heliostat_controller_leading == 1) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Circuits no longer follow the traffic. `heliostat schedule resume` starts planning again
+
       - alert: HeliostatFrequentElections
         expr: max by (job) (changes(heliostat_controller_term[10m])) > 5
         labels: {severity: warning}

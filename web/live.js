@@ -13,7 +13,7 @@ const tokenField = /** @type {HTMLInputElement} */ (byId("token"));
 const sum = (values) => values.reduce((total, value) => total + value, 0);
 /** @type {(tone: string, text: string) => Node} */
 const badge = (tone, text) => element("span", `badge ${tone}`, text);
-/** @type {(count: number, noun: string) => string} */
+/** @type {(count: Figure, noun: string) => string} */
 const plural = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;
 
 /** @type {View[]} */
@@ -34,36 +34,28 @@ function replicaLink(replica) {
   return link;
 }
 
-/** @type {(headline: string, well: boolean, troubles?: Content[]) => void} */
-function drawVerdict(headline, well, troubles = []) {
-  fill("headline", headline);
-  document.title = `Heliostat: ${headline}`;
-  byId("verdict").className = well ? "" : "failed";
-  fill("troubles", ...troubles.map((trouble) => element("li", "", trouble)));
-}
+// The server puts commands between backticks.
+/** @type {(text: Content) => Content[]} */
+const withCode = (text) =>
+  typeof text === "string" ? text.split("`").map((part, i) => (i % 2 ? element("code", "", part) : part)) : [text];
 
-// The gravest first.
-/** @type {(view: View) => string[]} */
-function troublesOf(view) {
-  const idle = view.switches.filter((spine) => !spine.serving);
-  const behind = view.replicas.filter((replica) => !["leader", "follower", "missing"].includes(replica.state));
-  return [
-    view.dark_link_packets > 0 && `A promise is broken: ${plural(view.dark_link_packets, "packet")} met a dark link`,
-    view.unreachable_pairs > 0 && `${plural(view.unreachable_pairs, "pair")} of ToRs with no static or rotor path`,
-    !view.accepting_schedules && `Schedules are refused: ${view.refusal}`,
-    view.missing.length > 0 && `${plural(view.missing.length, "node")} missing`,
-    view.stale.length > 0 && `Stale demand from ${plural(view.stale.length, "ToR host")}`,
-    idle.length > 0 && `${plural(idle.length, "demand-aware spine")} not serving`,
-    behind.length > 0 && `${plural(behind.length, "replica")} out of step`,
-  ].flatMap((trouble) => trouble || []);
+/** @type {(headline: string, tone: "" | "wary" | "failed" | "unknown", troubles?: Content[]) => void} */
+function drawVerdict(headline, tone, troubles = []) {
+  fill("headline", ...withCode(headline));
+  document.title = `Heliostat: ${headline}`;
+  byId("verdict").className = tone;
+  fill("troubles", ...troubles.map((trouble) => element("li", "", ...withCode(trouble))));
 }
 
 /** @type {(view: View) => void} */
 function drawHeader(view) {
-  const troubles = troublesOf(view);
-  const notes = view.planning_paused ? ["Automatic planning is paused"] : [];
-  fill("setup", `Heliostat, ${plural(view.tors, "ToR")} on ${plural(view.hosts, "host")}, policy ${view.policy}`);
-  drawVerdict(troubles[0] ?? "Healthy", troubles.length === 0, [...troubles.slice(1), ...notes]);
+  const policy = view.policy === null ? "" : `, policy ${view.policy}`;
+  fill("setup", `Heliostat, ${plural(view.tors, "ToR")} on ${plural(view.hosts, "host")}${policy}`);
+  const [gravest, ...others] = view.troubles;
+  if (gravest) drawVerdict(gravest, "failed", [...others, ...view.notes]);
+  else if (view.drops === null) drawVerdict("Measuring traffic", "unknown", view.notes);
+  else if (view.planning_paused) drawVerdict("Healthy, but planning is paused", "wary", view.notes);
+  else drawVerdict("Healthy", view.notes.length > 0 ? "wary" : "", view.notes);
 }
 
 /** @type {(view: View) => void} */
@@ -103,9 +95,9 @@ function drawPromises({ bytes, ...view }) {
 
 /** @type {(view: View) => void} */
 function drawReplicas(view) {
-  table("replicas", ["Replica", "State", "Term", "Epoch"], view.replicas.map((replica) =>
-    [replicaLink(replica), badge(TONES[replica.state] ?? "wary", replica.state), whole(replica.term),
-      whole(replica.epoch)]));
+  table("replicas", ["Replica", "State", "Policy", "Term", "Epoch"], view.replicas.map((replica) =>
+    [replicaLink(replica), badge(TONES[replica.state] ?? "wary", replica.state), replica.policy ?? "-",
+      whole(replica.term), whole(replica.epoch)]));
 }
 
 /** @type {(view: View) => void} */
@@ -130,7 +122,8 @@ function switchState(spine) {
 
 /** @type {(view: View) => void} */
 function drawSwitches(view) {
-  fill("rollout", `${plural(view.pins, "pin")}. Of an operator's schedule, ${plural(view.schedule_steps_left, "step")} ` +
+  fill("rollout", view.leader === null ? "" :
+    `${plural(view.pins, "pin")}. Of an operator's schedule, ${plural(view.schedule_steps_left, "step")} ` +
     `to come and ${plural(view.target_changes_left, "change")} waiting for a stage.`);
   if (view.switches.length === 0)
     return nothing("switches", view.leader === null ? "Only a leader knows these." : "No spine is demand-aware.");
@@ -182,7 +175,7 @@ function draw(view) {
 /** @type {(headline: string) => void} */
 function askForToken(headline) {
   sessionStorage.removeItem("token");
-  drawVerdict(headline, false);
+  drawVerdict(headline, "failed");
   byId("cluster").hidden = true;
   byId("sign-in").hidden = false;
   tokenField.focus();
@@ -192,7 +185,7 @@ function askForToken(headline) {
 function showSilence(cause) {
   const others = (views.at(-1)?.replicas ?? []).filter((replica) => replica.url && replica.url !== location.origin);
   const links = others.flatMap((replica) => [" ", replicaLink(replica)]);
-  drawVerdict("This replica does not answer", false,
+  drawVerdict("This replica does not answer", "failed",
     [cause, ...(others.length > 0 ? [element("span", "", "The figures below are old. Try", ...links)] : [])]);
   byId("cluster").className = "out-of-date";
 }
@@ -205,6 +198,7 @@ async function refresh() {
     const signal = AbortSignal.timeout(PATIENCE_MS);
     const response = await fetch("v1/live", { headers: { Authorization: `Bearer ${token}` }, signal });
     const body = await response.json();
+    if (document.hidden) return;
     if (response.status === 401) askForToken("This cluster has another token");
     else if (response.ok) draw(body);
     else showSilence(body.error);
@@ -222,6 +216,11 @@ byId("sign-in").onsubmit = (event) => {
   sessionStorage.setItem("token", encodeURIComponent(tokenField.value.trim()));
   tokenField.value = "";
   refresh();
+};
+// A hidden page asks for nothing, so its last verdict would stay in the tab's title however old it grew.
+document.onvisibilitychange = () => {
+  if (document.hidden) document.title = "Heliostat";
+  else refresh();
 };
 window.onhashchange = takeTokenFromAddress;
 takeTokenFromAddress();

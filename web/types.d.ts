@@ -37,6 +37,7 @@ interface Ledger {
 interface Replica {
   id: number;
   state: string;
+  policy: string | null;
   term: Figure;
   epoch: Figure;
   url: string | null;
@@ -56,16 +57,17 @@ interface View {
   at_ms: number;
   tors: number;
   hosts: number;
-  policy: string;
+  troubles: string[];
+  notes: string[];
+  policy: string | null;
   leader: Figure;
-  term: number;
-  epoch: number;
+  term: Figure;
+  epoch: Figure;
   accepting_schedules: boolean;
-  refusal: string;
-  planning_paused: boolean;
-  pins: number;
-  schedule_steps_left: number;
-  target_changes_left: number;
+  planning_paused: boolean | null;
+  pins: Figure;
+  schedule_steps_left: Figure;
+  target_changes_left: Figure;
   dark_link_packets: number;
   unreachable_pairs: number;
   replicas: Replica[];
@@ -75,6 +77,7 @@ interface View {
   slow: string[];
   bytes: Ledger & { held: number };
   gbps: Ledger | null;
+  drops: { share: number } | null;
   retargets: { window_ms: number; count: number; p50_ms: Figure; p99_ms: Figure; dark_ms: number };
 }
 

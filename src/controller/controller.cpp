@@ -63,6 +63,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   void disconnected(Time now, NodeId peer) override {
     if (peer.role == Role::kController && peer.index < kMaxReplicas)
       raft_.peer_disconnected(now, ReplicaId(peer.index));
+    if (peer.role == Role::kCollector) demand_.disconnected(peer.index);
     if (leader_ && peer.role == Role::kSwitch) leader_->switches.disconnected(now, SpineId(peer.index));
     if (leader_ && peer.role == Role::kClient) leader_->desk.client_left(peer);
   }
@@ -97,6 +98,14 @@ class Controller final : public Node, private StateMachine, private Proposer {
         Metric::gauge("controller_refusing", "Whether new schedules are refused", !view.refusal.empty()));
     metrics.push_back(Metric::gauge("controller_term", "The Raft term, and fencing token", view.term.value));
     metrics.push_back(Metric::gauge("controller_epoch", "The last committed epoch", view.epoch.value));
+    metrics.push_back(
+        Metric::gauge("controller_planning_paused", "Whether automatic planning is paused", view.paused));
+    metrics.push_back(Metric::gauge("controller_voters", "Replicas that are voters",
+                                    std::ranges::count_if(view.replicas, &ReplicaView::voter)));
+    metrics.push_back(
+        Metric::gauge("controller_voters_wanted", "The setting consensus.replicas", view.voters_wanted));
+    metrics.push_back(Metric::gauge("controller_settings_checksum",
+                                    "Equal on replicas with the same settings", checksum_of(settings_)));
     metrics.push_back(Metric::gauge("controller_stale_hosts", "ToR hosts whose demand is stale or missing",
                                     view.stale_hosts.size() + view.missing_hosts.size()));
   }
@@ -186,6 +195,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
       view.schedule_steps_left = facts.schedule->schedule.steps.size() - facts.schedule->next_step;
     for (const MemberView& member : raft_.members())
       view.replicas.push_back({member.id, member.voter, member.trusted, member.heard});
+    view.settings = settings_;
+    view.voters_wanted = site_.fabric.consensus.replicas;
     demand_.describe(now, view);
     if (leads()) {
       view.switches = leader_->switches.views();
@@ -215,6 +226,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   Incarnation boot_;
   Raft raft_;
   PlannerMaker planners_;
+  std::vector<Setting> settings_ = list_settings(site_.fabric);
   CommittedState state_;
   DemandTable demand_;
   TokenGuard tokens_;

@@ -2,6 +2,7 @@
 
 #include "http/endpoint.h"
 #include "live/ops/operator_client.h"
+#include "operator/health.h"
 #include "report/result_files.h"
 
 namespace heliostat {
@@ -57,6 +58,7 @@ Result<> Observer::refresh() {
   if (scope_ == Scope::kTraffic) {
     add_urls(cluster_, view["replicas"]);
     view.update(traffic_.take(surveyed_at_, survey));
+    judge_health(view);
     fresh_until_ += kTrafficSharedFor;
   }
   latest_ = to_text(view, -1);

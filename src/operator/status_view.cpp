@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "operator/health.h"
 #include "operator/views.h"
 
 namespace heliostat {
@@ -9,7 +10,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::size_t kMostNamesShown = 12;
+constexpr std::string_view kPolicy = "planner.policy";
 
 const ControllerStatus* status_of(const Survey& survey, NodeId replica) {
   const auto* reply = survey.answer<OperatorReply>(replica);
@@ -22,6 +23,13 @@ bool is_deposed(const ControllerStatus& status, const Survey& survey) {
            const ControllerStatus* other = status_of(survey, node_of(member.id));
            return other != nullptr && other->term > status.term;
          });
+}
+
+Json settings_unlike_leader(const std::vector<Setting>& settings, const ControllerStatus& best) {
+  Json unlike = Json::object();
+  if (!best.leading) return unlike;
+  for (const auto& [name, value] : settings_unlike(settings, best.settings)) unlike[name] = value;
+  return unlike;
 }
 
 Json replicas_json(const ControllerStatus& best, const Survey& survey, Json& missing) {
@@ -37,10 +45,13 @@ Json replicas_json(const ControllerStatus& best, const Survey& survey, Json& mis
       state = "missing";
       missing.push_back(node_of(member.id).name());
     }
-    all.push_back({{"id", member.id.value},
-                   {"state", state},
-                   {"term", own != nullptr ? Json(own->term.value) : Json()},
-                   {"epoch", own != nullptr ? Json(own->epoch.value) : Json()}});
+    all.push_back(
+        {{"id", member.id.value},
+         {"state", state},
+         {"term", own != nullptr ? Json(own->term.value) : Json()},
+         {"epoch", own != nullptr ? Json(own->epoch.value) : Json()},
+         {"policy", own != nullptr ? Json(value_of(own->settings, kPolicy)) : Json()},
+         {"other_settings", own != nullptr ? settings_unlike_leader(own->settings, best) : Json::object()}});
   }
   return all;
 }
@@ -68,12 +79,13 @@ void add_hosts(const Layout& layout, const std::vector<HostId>& hosts, Json& nam
   }
 }
 
-std::string name_list(const Json& names) {
-  const auto all = names.get<std::vector<std::string>>();
-  if (all.empty()) return "none";
-  const std::string shown = fmt::format("{}", fmt::join(all | std::views::take(kMostNamesShown), ", "));
-  return all.size() <= kMostNamesShown ? shown
-                                       : fmt::format("{}, and {} more", shown, all.size() - kMostNamesShown);
+// Why nothing is known, with the transport's reason for the first replica that has one.
+std::string why_nobody_answers(std::span<const NodeId> replicas, const Survey& survey) {
+  for (const NodeId replica : replicas) {
+    if (const std::string why = survey.why_silent(replica); !why.empty())
+      return fmt::format("no controller replica answers ({}: {})", replica.name(), why);
+  }
+  return "no controller replica answers";
 }
 
 }  // namespace
@@ -101,7 +113,7 @@ void ask_for_status(const Site& site, std::span<const NodeId> replicas, Survey& 
 }
 
 Json status_json(const Site& site, std::span<const NodeId> replicas, const Survey& survey) {
-  const ControllerStatus nobody{.refusal = "no controller replica answers; start them"};
+  const ControllerStatus nobody{.refusal = why_nobody_answers(replicas, survey)};
   const ControllerStatus* found = best_status(replicas, survey);
   const ControllerStatus& best = found != nullptr ? *found : nobody;
   Json missing = Json::array();
@@ -122,79 +134,37 @@ Json status_json(const Site& site, std::span<const NodeId> replicas, const Surve
 
   const std::string refusal =
       best.leading || !best.refusal.empty() ? best.refusal : "the leader does not answer this client";
-  const bool in_step = std::ranges::all_of(members, [](const Json& member) {
-    return member["state"] == "leader" || member["state"] == "follower";
-  });
-  const bool serving = std::ranges::all_of(best.switches, &SwitchView::serving);
-  return {{"healthy", refusal.empty() && in_step && serving && missing.empty() && stale.empty() &&
-                          dark_link_packets == 0},
-          {"accepting_schedules", refusal.empty()},
-          {"refusal", refusal},
-          {"leader", best.leading ? Json(best.replica.value) : Json()},
-          {"term", best.term.value},
-          {"epoch", best.epoch.value},
-          {"policy", name_of(site.fabric.planner.policy)},
-          {"planning_paused", best.paused},
-          {"pins", best.pins},
-          {"schedule_steps_left", best.schedule_steps_left},
-          {"target_changes_left", best.target_changes_left},
-          {"tors", site.fabric.tors},
-          {"hosts", site.layout.hosts},
-          {"dark_link_packets", dark_link_packets},
-          {"replicas", std::move(members)},
-          {"learner_waits", best.learner_waits},
-          {"spare_voters", ""},  // Programs written for 0.3.0 read it.
-          {"resume_risk", best.resume_risk},
-          {"switches", switches_json(best, survey)},
-          {"missing", std::move(missing)},
-          {"stale", std::move(stale)},
-          {"slow", std::move(slow)}};
-}
-
-std::string status_text(const Json& status) {
-  const auto number = [](const Json& object, const char* key) { return object.at(key).get<std::uint64_t>(); };
-  std::vector<std::string> replicas;
-  for (const Json& member : status.at("replicas")) {
-    replicas.push_back(fmt::format("{} {}", number(member, "id"), member.at("state").get<std::string>()));
-  }
-  std::uint64_t serving = 0;
-  std::uint64_t moving = 0;
-  std::uint64_t stuck = 0;
-  for (const Json& view : status.at("switches")) {
-    serving += view.at("serving").get<bool>() ? 1 : 0;
-    moving += number(view, "moving_ports");
-    stuck += number(view, "stuck_ports");
-  }
-  std::string text;
-  const auto line = [&](std::string_view label, const std::string& value) {
-    text += fmt::format("{:<13}{}\n", label, value);
-  };
-  line("Cluster",
-       fmt::format("{}; {} ToRs on {} hosts", status.at("healthy") == true ? "healthy" : "NOT healthy",
-                   number(status, "tors"), number(status, "hosts")));
-  line("Schedules", status.at("accepting_schedules") == true
-                        ? "accepted"
-                        : "REFUSED: " + status.at("refusal").get<std::string>());
-  if (!replicas.empty()) {
-    line("Replicas", fmt::format("{}; term {}, epoch {}", fmt::join(replicas, ", "), number(status, "term"),
-                                 number(status, "epoch")));
-    if (const std::string why = status.at("learner_waits"); !why.empty()) line("Learner", "WAITING: " + why);
-    if (const std::string why = status.at("resume_risk"); !why.empty()) line("Resuming", "AT RISK: " + why);
-    line("Planning",
-         fmt::format("{}{}; {} pins, {} schedule steps and {} target changes left",
-                     status.at("policy").get<std::string>(),
-                     status.at("planning_paused") == true ? ", PAUSED" : "", number(status, "pins"),
-                     number(status, "schedule_steps_left"), number(status, "target_changes_left")));
-  }
-  if (!status.at("switches").empty()) {
-    line("Switches", fmt::format("{} of {} demand-aware serving; {} ports moving, {} stuck", serving,
-                                 status.at("switches").size(), moving, stuck));
-  }
-  line("Dark packets", std::to_string(number(status, "dark_link_packets")));
-  line("Missing", name_list(status.at("missing")));
-  line("Stale", name_list(status.at("stale")));
-  line("Slow", name_list(status.at("slow")));
-  return text;
+  // Any other replica may be far behind, or have just restarted.
+  const auto if_led = [&](const auto& value) { return best.leading ? Json(value) : Json(); };
+  Json view = {{"healthy", false},
+               {"troubles", Json::array()},
+               {"notes", Json::array()},
+               {"accepting_schedules", refusal.empty()},
+               {"refusal", refusal},
+               {"leader", if_led(best.replica.value)},
+               {"term", found != nullptr ? Json(best.term.value) : Json()},
+               {"epoch", if_led(best.epoch.value)},
+               {"policy", if_led(value_of(best.settings, kPolicy))},
+               {"unused_settings", settings_unlike_leader(list_settings(site.fabric), best)},
+               {"planning_paused", if_led(best.paused)},
+               {"pins", if_led(best.pins)},
+               {"schedule_steps_left", if_led(best.schedule_steps_left)},
+               {"target_changes_left", if_led(best.target_changes_left)},
+               {"voters", if_led(std::ranges::count_if(best.replicas, &ReplicaView::voter))},
+               {"voters_wanted", if_led(best.voters_wanted)},
+               {"tors", site.fabric.tors},
+               {"hosts", site.layout.hosts},
+               {"dark_link_packets", dark_link_packets},
+               {"replicas", std::move(members)},
+               {"learner_waits", best.learner_waits},
+               {"spare_voters", ""},  // Programs written for 0.3.0 read it.
+               {"resume_risk", best.resume_risk},
+               {"switches", switches_json(best, survey)},
+               {"missing", std::move(missing)},
+               {"stale", std::move(stale)},
+               {"slow", std::move(slow)}};
+  judge_health(view);
+  return view;
 }
 
 }  // namespace heliostat

@@ -1,5 +1,7 @@
 #include "operator/traffic_view.h"
 
+#include <algorithm>
+
 namespace heliostat {
 namespace {
 
@@ -25,6 +27,9 @@ class LedgerSum {
     for (const DropCause cause : all_values<DropCause>())
       dropped_[cause] += growth(ledger.dropped[cause], since.dropped[cause]);
   }
+
+  [[nodiscard]] double accepted() const { return accepted_; }
+  [[nodiscard]] const EnumArray<DropCause, double>& dropped() const { return dropped_; }
 
   [[nodiscard]] Json json() const {
     Json sum = {{"accepted", accepted_}};
@@ -56,6 +61,7 @@ Json TrafficView::take(Time now, const Survey& survey) {
   Interval interval{std::exchange(taken_at_, now)};
   LedgerSum bytes;
   LedgerSum gbps;
+  LedgerSum growth;
   Bytes held;
   for (const NodeId node : carriers(site_)) {
     const auto* record = survey.answer<Record>(node);
@@ -71,9 +77,12 @@ Json TrafficView::take(Time now, const Survey& survey) {
     const Record& old = found->second;
     if (old.incarnation != record->incarnation || old.as_of >= record->as_of) continue;
     gbps.add(record->ledger, old.ledger, 8 / static_cast<double>((record->as_of - old.as_of).count()));
+    growth.add(record->ledger, old.ledger, 1);
     if (record->host && old.host)
       add_growth(record->host->retargets, old.host->retargets, interval.retargets);
   }
+  interval.accepted = growth.accepted();
+  interval.dropped = growth.dropped();
   intervals_.push_back(interval);
   std::erase_if(intervals_, [&](const Interval& old) { return now - old.start > kWindow; });
 
@@ -83,7 +92,26 @@ Json TrafficView::take(Time now, const Survey& survey) {
           {"unreachable_pairs", unreachable_pairs(survey)},
           {"bytes", std::move(totals)},
           {"gbps", continues ? gbps.json() : Json()},
+          {"drops", continues ? drops_json() : Json()},
           {"retargets", retargets_json(now)}};
+}
+
+Json TrafficView::drops_json() const {
+  double accepted = 0;
+  double dropped = 0;
+  EnumArray<DropCause, double> by_cause;
+  for (const Interval& interval : intervals_) {
+    accepted += interval.accepted;
+    for (const DropCause cause : all_values<DropCause>()) {
+      dropped += interval.dropped[cause];
+      by_cause[cause] += interval.dropped[cause];
+    }
+  }
+  if (dropped == 0) return {{"share", 0}, {"main_cause", nullptr}};
+  const DropCause main_cause =
+      std::ranges::max(all_values<DropCause>(), {}, [&](DropCause cause) { return by_cause[cause]; });
+  // Bytes that were accepted before the window may be dropped within it.
+  return {{"share", dropped / std::max(accepted, dropped)}, {"main_cause", name_of(main_cause)}};
 }
 
 Json TrafficView::retargets_json(Time now) const {

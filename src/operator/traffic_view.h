@@ -11,7 +11,7 @@ namespace heliostat {
 // docs/monitoring.md describes the fields.
 class TrafficView {
  public:
-  // How far back retarget times go. An earlier survey than this is also too old to give rates.
+  // How far back retarget times and drops go. An earlier survey than this is also too old to give rates.
   static constexpr Duration kWindow = 10s;
 
   // The site outlives this.
@@ -25,9 +25,12 @@ class TrafficView {
   struct Interval {
     Time start;
     RetargetHistogram retargets;
+    double accepted = 0;
+    EnumArray<DropCause, double> dropped;
   };
 
   [[nodiscard]] nlohmann::ordered_json retargets_json(Time now) const;
+  [[nodiscard]] nlohmann::ordered_json drops_json() const;
   std::uint64_t unreachable_pairs(const Survey& survey);
 
   const Site& site_;

@@ -9,6 +9,7 @@
 #include "base/enum_names.h"
 #include "consensus/membership.h"
 #include "fabric/schedule.h"
+#include "fabric/setting_list.h"
 
 namespace heliostat {
 
@@ -97,12 +98,14 @@ struct ControllerStatus {
   std::uint64_t pins = 0;
   std::uint64_t schedule_steps_left = 0;
   std::uint64_t target_changes_left = 0;
+  std::uint64_t voters_wanted = 0;
   std::vector<ReplicaView> replicas;
   std::vector<SwitchView> switches;
   std::vector<HostId> missing_hosts;  // Never heard from.
   std::vector<HostId> stale_hosts;
   std::vector<HostId> slow_hosts;  // Not stale, but their rows are older than three periods.
   std::vector<std::uint32_t> silent_collectors;
+  std::vector<Setting> settings;  // Those that this replica runs with.
 };
 
 // From a leader that has confirmed its majority since the request arrived.

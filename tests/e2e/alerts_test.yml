@@ -11,6 +11,11 @@ tests:
       - {series: 'heliostat_controller_trusted{job="h", instance="controller:1"}', values: 0x4 1x35 0x40}
       - {series: 'heliostat_controller_term{job="h", instance="controller:0"}', values: 1x20 2x19 3+1x40}
       - {series: 'heliostat_controller_stale_hosts{job="h", instance="controller:0"}', values: 0x40 2x40}
+      - {series: 'heliostat_controller_planning_paused{job="h", instance="controller:0"}', values: 0x10 1x10 0x18 1x40}
+      - {series: 'heliostat_controller_voters{job="h", instance="controller:0"}', values: 3x40 2x40}
+      - {series: 'heliostat_controller_voters_wanted{job="h", instance="controller:0"}', values: 5x80}
+      - {series: 'heliostat_controller_settings_checksum{job="h", instance="controller:0"}', values: 7x10 8x70}
+      - {series: 'heliostat_controller_settings_checksum{job="h", instance="controller:1"}', values: 7x12 8x27 9x40}
       - {series: 'heliostat_switch_stuck_ports{job="h", instance="switch:48"}', values: 0x40 1x40}
       - {series: 'heliostat_dark_link_packets_total{job="h", instance="switch:48"}', values: 0x40 1x40}
       - {series: 'heliostat_accepted_bytes_total{job="h", instance="tor:1"}', values: 0+100000x80}
@@ -29,6 +34,9 @@ tests:
           - {labels: '{alertname="HeliostatSchedulesRefused"}', value: 1}
           - {labels: '{alertname="HeliostatNodeDown"}', value: 1}
           - {labels: '{alertname="HeliostatReplicaUntrusted"}', value: 1}
+          - {labels: '{alertname="HeliostatTooFewVoters"}', value: 1}
+          - {labels: '{alertname="HeliostatSettingsDiffer"}', value: 1}
+          - {labels: '{alertname="HeliostatPlanningPaused"}', value: 1}
           - {labels: '{alertname="HeliostatFrequentElections"}', value: 1}
           - {labels: '{alertname="HeliostatStaleDemand"}', value: 1}
           - {labels: '{alertname="HeliostatStuckPorts"}', value: 1}

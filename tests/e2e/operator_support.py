@@ -55,6 +55,10 @@ class Rig:
     def healthy(self):
         return self.status_when(lambda status: status["healthy"])
 
+    def short_of_voters(self):
+        """Waits until that is the only trouble."""
+        return self.status_when(lambda status: [" voter" in trouble for trouble in status["troubles"]] == [True])
+
     def circuits(self, kind):
         spines = self.json("schedule", "show")["spines"]
         return {(spine["spine"], *pair) for spine in spines for pair in spine[kind]}

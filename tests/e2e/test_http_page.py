@@ -43,6 +43,32 @@ def test_it_follows_traffic_and_failures(browser, rig, binary, tmp_path):
     assert browser.current_url == rig.url("controller:1") + "/"
 
 
+def verdict(browser):
+    return browser.execute_script("return document.getElementById('verdict').className")
+
+
+def test_it_is_green_only_while_all_is_well(browser, rig, heliostat, tmp_path):
+    browser.get((rig.folder / "live.html").as_uri())
+    shows(browser, "#headline", "^Healthy$")
+    assert verdict(browser) == ""
+    heliostat("schedule", "pause")
+    shows(browser, "#headline", "planning is paused")
+    assert verdict(browser) == "wary"
+
+    rows = "".join(f"0,{src},0,50000000000,1000000\n" for src in range(1, 16))
+    (tmp_path / "flood.csv").write_text("start_us,src,dst,bytes,duration_us\n" + rows)
+    heliostat("replay", "flood.csv")
+    shows(browser, "#headline", r"% of the traffic .* was dropped, mostly as buffer_overflow")
+    assert verdict(browser) == "failed"
+
+    heliostat("replica", "remove", 2)
+    shows(browser, "#verdict", "Only 2 voters of the 3")
+    rig.kill("controller:1")
+    shows(browser, "#headline", "Schedules are refused")
+    assert re.search(r"committed epoch\s+-", text(browser, "#tiles"))
+    assert "pin" not in text(browser, "#rollout")
+
+
 def test_it_asks_for_a_token(browser, rig):
     browser.get(rig.url("controller:2"))
     assert text(browser, "#headline") == "Sign in"

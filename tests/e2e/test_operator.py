@@ -197,7 +197,7 @@ def test_force_resume_goes_on_without_a_replica_that_is_gone_for_good(heliostat,
     apply(connect(6, [1, 0]))
     assert rig.circuits("lit") == {(6, 0, 1), (6, 1, 0)}
     heliostat("replica", "remove", 2)
-    assert set(states(rig.healthy())) == {0, 1}
+    assert set(states(rig.short_of_voters())) == {0, 1}
 
 
 @pytest.mark.parametrize("how", ["remove", "force-resume"])
@@ -210,7 +210,7 @@ def test_a_replica_left_alone_resumes_from_a_backup_only_when_told_to(heliostat,
         rig.status_when(lambda status: "`heliostat replica force-resume 1 2`" in status["refusal"])
         heliostat("replica", "force-resume", 1, 2)
     assert spares(rig.folder) == {1, 2, 3, 4}
-    assert "force-resume" in rig.healthy()["resume_risk"]
+    assert "force-resume" in rig.short_of_voters()["resume_risk"]
     data = rig.folder / "data" / "controller-0"
     backup = {file: file.read_bytes() for file in data.iterdir()}
     heliostat("schedule", "pause")

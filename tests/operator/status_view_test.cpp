@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "operator/views.h"
 #include "support/driver.h"
@@ -18,6 +18,18 @@ class StatusViewTest : public testing::Test {
   }
   void switch_says(SpineId spine, Epoch applied) {
     survey_.receive(kStart, node_of(spine), Record{.applied = applied}, out_);
+  }
+  // Every node answers, and the first `voters` replicas are the members.
+  nlohmann::ordered_json status_with(std::uint32_t voters, std::uint64_t wanted) {
+    for (const SpineId spine : site_.fabric.spines()) switch_says(spine, Epoch(1));
+    for (const ReplicaId id : id_range<ReplicaId>(0, voters)) {
+      ControllerStatus own{.replica = id, .leading = id.value == 0, .voters_wanted = wanted};
+      for (const ReplicaId member : id_range<ReplicaId>(0, voters))
+        own.replicas.push_back({member, true, true, true});
+      own.settings = list_settings(site_.fabric);
+      survey_.receive(kStart, node_of(id), OperatorReply{.status = own}, out_);
+    }
+    return status();
   }
   nlohmann::ordered_json status() { return status_json(site_, replicas_, survey_); }
 
@@ -40,7 +52,26 @@ TEST_F(StatusViewTest, ALeaderIsNotBelievedIfAMemberIsInALaterTerm) {
   replica_says(1, {.term = Token(4), .epoch = Epoch(12)});
   EXPECT_EQ(status()["leader"], nullptr);
   EXPECT_EQ(status()["accepting_schedules"], false);
-  EXPECT_EQ(status()["epoch"], 12);
+  EXPECT_EQ(status()["term"], 4);
+  EXPECT_EQ(status()["epoch"], nullptr);
+}
+
+TEST_F(StatusViewTest, TwoVotersOfFiveAreNotHealthy) {
+  const auto view = status_with(2, 5);
+  EXPECT_EQ(view["healthy"], false);
+  EXPECT_THAT(view["troubles"].dump(), testing::HasSubstr("Only 2 voters of the 5"));
+}
+
+TEST_F(StatusViewTest, ThreeVotersOfFiveAreHealthyWithANote) {
+  const auto view = status_with(3, 5);
+  EXPECT_EQ(view["healthy"], true);
+  EXPECT_THAT(view["notes"].dump(), testing::HasSubstr("Only 3 voters of the 5"));
+}
+
+TEST_F(StatusViewTest, ALoneVoterIsHealthyIfNoMoreAreWanted) {
+  const auto view = status_with(1, 1);
+  EXPECT_EQ(view["healthy"], true);
+  EXPECT_EQ(view["notes"].dump(), "[]");
 }
 
 TEST_F(StatusViewTest, TheTermOfAReplicaThatIsNoMemberDeposesNobody) {

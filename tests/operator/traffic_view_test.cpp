@@ -51,6 +51,19 @@ TEST_F(TrafficViewTest, ARestartedHostAddsNothingUntilItsSecondSurvey) {
   EXPECT_EQ(view["retargets"]["count"], 0);
 }
 
+TEST_F(TrafficViewTest, DropsCoverOnlyTheWindow) {
+  host_.ledger.dropped[DropCause::kNoRoute] += mib(500);
+  EXPECT_TRUE(look_after(1s)["drops"].is_null());
+  host_.ledger.accepted += mib(100);
+  host_.ledger.dropped[DropCause::kBufferOverflow] += mib(50);
+  look_after(1s);
+  host_.ledger.accepted += mib(100);
+  const auto drops = look_after(1s)["drops"];
+  EXPECT_EQ(drops["share"], 0.25);
+  EXPECT_EQ(drops["main_cause"], "buffer_overflow");
+  EXPECT_EQ(look_after(TrafficView::kWindow)["drops"]["share"], 0);
+}
+
 TEST_F(TrafficViewTest, RetargetTimesCoverOnlyTheWindow) {
   retarget(1000, 1s);
   look_after(1s);

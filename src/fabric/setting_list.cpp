@@ -1,0 +1,69 @@
+#include "fabric/setting_list.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "fabric/key_units.h"
+
+namespace heliostat {
+namespace {
+
+std::uint32_t checksum_of_encoded(const auto& value) {
+  const std::string bytes = encode(value);
+  return XXH32(bytes.data(), bytes.size(), 0);
+}
+
+// Visits the keys of one section after another.
+struct SettingLister {
+  void operator()(std::string_view name, const auto& field, std::string_view /*meaning*/) {
+    if constexpr (NamedEnum<std::remove_cvref_t<decltype(field)>>) {
+      add(name, std::string(name_of(field)));
+    } else {
+      add(name, fmt::to_string(field));
+    }
+  }
+  template <class T>
+  void operator()(std::string_view name, T field, std::type_identity_t<T> /*lowest*/,
+                  std::type_identity_t<T> /*highest*/, std::string_view /*meaning*/) {
+    add(name, in_unit(raw_count(field), key_unit<T>(name)));
+  }
+  void add(std::string_view name, std::string value) {
+    settings.push_back({prefix + std::string(name), std::move(value)});
+  }
+
+  std::string prefix;
+  std::vector<Setting> settings;
+};
+
+}  // namespace
+
+std::vector<Setting> list_settings(const Fabric& fabric) {
+  SettingLister lister;
+  Fabric::keys(fabric, lister);
+  Fabric::sections(fabric, [&]<class Settings>(std::string_view name, const Settings& section) {
+    if (name == "rehearsal") return;
+    lister.prefix = fmt::format("{}.", name);
+    Settings::keys(section, lister);
+    if constexpr (requires { section.matchings; })
+      lister.add("matchings", fmt::format("(checksum {:08x})", checksum_of_encoded(section.matchings)));
+  });
+  return std::move(lister.settings);
+}
+
+std::uint32_t checksum_of(const std::vector<Setting>& settings) { return checksum_of_encoded(settings); }
+
+std::string value_of(const std::vector<Setting>& settings, std::string_view name) {
+  const auto found = std::ranges::find(settings, name, &Setting::name);
+  return found == settings.end() ? "" : found->value;
+}
+
+std::vector<Setting> settings_unlike(const std::vector<Setting>& settings,
+                                     const std::vector<Setting>& reference) {
+  std::vector<Setting> unlike = settings;
+  std::erase_if(unlike, [&](const Setting& own) { return own.value == value_of(reference, own.name); });
+  return unlike;
+}
+
+}  // namespace heliostat

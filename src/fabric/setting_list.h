@@ -1,0 +1,27 @@
+// A fabric's settings by name, to compare those of two processes.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "fabric/fabric.h"
+
+namespace heliostat {
+
+struct Setting {
+  std::string name;   // Such as planner.policy.
+  std::string value;  // In the unit of its name. For matchings, a checksum.
+};
+
+// The settings that a live cluster uses: all but those of [rehearsal].
+std::vector<Setting> list_settings(const Fabric& fabric);
+// Below 2^32, so that a metric holds it exactly.
+std::uint32_t checksum_of(const std::vector<Setting>& settings);
+
+// The value of a setting in a list. Empty if the list lacks it.
+std::string value_of(const std::vector<Setting>& settings, std::string_view name);
+// Those of `settings` whose values differ from `reference`.
+std::vector<Setting> settings_unlike(const std::vector<Setting>& settings,
+                                     const std::vector<Setting>& reference);
+
+}  // namespace heliostat
