@@ -25,6 +25,11 @@ needed the operator's key there. Every machine already has the viewer's token, t
 A node skips a forbidden message without an answer, so a command with the wrong key would only time out. The command
 therefore reads its own certificate first. That check is a courtesy; `CredentialTest` sends raw frames past it.
 
+One wrong guess: that every survey only reads. `replica force-resume` is a survey too, and with the viewer's key it said that no
+replica answered. The key now follows from the questions, by the function that the receiver uses.
+
+Each share repeats `cluster.toml`, so for 1,000 machines the folder grew from 4 MB to 114 MB, and `cluster init` from 3.7 to 5.4 s.
+
 ## What remains
 
 - Controllers' machines hold the operator's key, for the [HTTP API](http.md). A replica's own key already commands every switch.

@@ -34,6 +34,15 @@ An anonymous connection now costs a socket and a buffer, and can displace only a
 most. Each token has its own 64. The rate for the page is counted by address, since one shared allowance let anybody turn
 the page into a 429 for all.
 
+Of 45 requests for status with the operator's token, beside anonymous `GET /` connections that were held for a second, on loopback:
+
+| Anonymous connections a second | Answered by 0.3.0 | Now |
+|---|---|---|
+| 64 | 36 | 45 |
+| 480 | 25 | 45 |
+
+These came in one burst each second, which left 0.3.0 gaps.
+
 ## What it costs
 
 With cpp-httplib, at 4,096 ToRs, on a 32-core machine that other work kept at a load of 40 to 80. Processor time outside the node's loop:

@@ -24,3 +24,7 @@ the name cannot be reached, the handshake goes on over the TCP connection that i
 
 It costs one loopback connection and one round trip for each local connection. That connection is closed with a reset, so
 that thousands of them do not hold ports for a minute.
+
+With a silent program on the old name of `tor:0`, 0.3.0 was still not ready after 6 s, and this design was ready in 1.1 s.
+`up` at 4,096 ToRs took 3.9 s before and 4.1 s after, in one run each on 32 cores at a load of about 50. All 2,399 sockets
+were then Unix sockets. Before, 22 had stayed on TCP, probably from dialling between a peer's two calls to listen.

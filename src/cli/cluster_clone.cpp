@@ -1,6 +1,7 @@
 #include "cli/cluster_option.h"
 #include "consensus/clone.h"
 #include "live/cluster/placement.h"
+#include "live/cluster/shares.h"
 #include "live/data_folder.h"
 #include "live/ops/node_pool.h"
 
@@ -37,6 +38,7 @@ class ClusterClone : public Command {
     HELIO_TRY(make_private_folder(folder_));
     for (const ReplicaId id : ReplicaSet::first(replicas).ids()) HELIO_TRY(write_disk(id, disk));
     const Cluster clone = HELIO_TRY(create_cluster(folder_, fabric, roster));
+    if (fs::exists(shares_folder(old), ignored)) HELIO_TRY(write_shares(clone));
     fmt::print(
         "{} is a new cluster of {} replica{}, with the old one's state and new credentials.\n"
         "Start it as you did the old one, and use it from now on.\n",

@@ -62,7 +62,7 @@ def test_a_cluster_runs_from_its_shares_alone(heliostat, binary, folder, tmp_pat
         for reading in ["schedule show", "explain 0 1"]:
             heliostat(*reading.split(), "--cluster", host)
         assert "operator.pem" in heliostat("schedule", "pause", "--cluster", host, status=2).stderr
-        assert not json.loads(heliostat("status", "--json", "--cluster", host).stdout)["planning_paused"]
+        assert json.loads(heliostat("status", "--json", "--cluster", host).stdout)["planning_paused"] is False
     finally:
         for supervisor in supervisors:
             supervisor.terminate()
@@ -90,6 +90,14 @@ def test_split_follows_an_edit_and_keeps_other_files(heliostat, folder):
     assert (old / "cluster.toml").read_text() == text
     file.write_text(text.replace('"new"', '".."'))
     assert "not a host name" in heliostat("cluster", "split", status=2).stderr
+
+
+def test_a_clone_has_shares_if_the_original_had(heliostat, local, tmp_path):
+    heliostat("down")
+    heliostat("cluster", "split")
+    heliostat("cluster", "clone", "larger", "--replicas", 5)
+    (share,) = (tmp_path / "larger" / "machines").iterdir()
+    assert keys_in(share) == keys_in(tmp_path / "larger")
 
 
 def test_the_feeders_key_feeds_and_does_nothing_else(heliostat, local, tmp_path):

@@ -101,7 +101,7 @@ Result<fs::path> client_identity_file(const fs::path& credentials, Permission ne
   std::vector<std::string> wanted;
   for (const Credential kind : all_values<Credential>()) {
     if (!allows(kind, needed)) continue;
-    const fs::path file = identity_file(credentials, kind);
+    fs::path file = identity_file(credentials, kind);
     if (access(file.c_str(), R_OK) == 0) return file;
     wanted.push_back(fmt::format("{} ({})", file.filename().string(), std::system_category().message(errno)));
   }
