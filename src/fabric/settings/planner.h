@@ -21,6 +21,11 @@ constexpr auto enum_names(RolloutMode) {
 enum class EvidenceMode : std::uint8_t { kAdaptive, kFixed };
 constexpr auto enum_names(EvidenceMode) { return std::to_array<std::string_view>({"adaptive", "fixed"}); }
 
+enum class Learning : std::uint8_t { kSequence, kPeriod, kNone };
+constexpr auto enum_names(Learning) {
+  return std::to_array<std::string_view>({"sequence", "period", "none"});
+}
+
 struct PlannerSettings {
   Policy policy = Policy::kAdaptive;
   std::int64_t threshold_percent = 50;
@@ -32,6 +37,7 @@ struct PlannerSettings {
   std::int64_t burst_fill_percent = 50;
   Duration idle_sweep = 5ms;
   Duration idle_release = 0us;
+  Learning learning = Learning::kSequence;
   std::int64_t work_per_stage = 15'000;
   RolloutMode rollout = RolloutMode::kLoadAware;
   std::int64_t dark_ports_per_tor = 4;
@@ -57,6 +63,7 @@ struct PlannerSettings {
         "How often idle circuits are disconnected, unless their pairs tend to come back; 0 for never");
     key("idle_release_us", self.idle_release, 0us, 3600s,
         "Idle time after which any circuit is disconnected ahead of need; 0 for no limit");
+    key("learning", self.learning, "How traffic that recurs is predicted, to light its circuits ahead of it");
     key("work_per_stage", self.work_per_stage, 100, 1'000'000'000,
         "Units of planning work, about 20 ns each, after which a stage is closed");
     key("rollout", self.rollout, "How changes are split into stages");
