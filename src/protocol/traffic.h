@@ -1,6 +1,7 @@
 // The frames that cross a link between a ToR host and a switch. See docs/data-plane.md.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -124,6 +125,16 @@ struct FlowNote {
   }
 };
 
+// What a ToR sends by way of relays, on average. Going up, over a host's ToRs; going down, over all. Like a
+// note, it is bookkeeping.
+struct RelayLoad {
+  ShortRate rotors;
+  ShortRate statics;
+
+  [[nodiscard]] bool well_formed() const { return rotors.value >= 0 && statics.value >= 0; }
+  friend bool operator==(const RelayLoad&, const RelayLoad&) = default;
+};
+
 struct ProbeHop {
   SpineId spine;
   TorId to;
@@ -154,6 +165,7 @@ struct Traffic {
   std::vector<SpreadFrame> spread_frames;
   std::vector<FlowNote> flow_notes;
   std::vector<Probe> probes;
+  std::optional<RelayLoad> relay_load;
 
   [[nodiscard]] bool empty() const;
   // Of every kind of frame.

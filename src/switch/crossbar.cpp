@@ -20,7 +20,9 @@ Crossbar::Crossbar(const Site& site, SpineId spine, const Optics* optics, Downli
       optics_(optics),
       ports_(ports),
       ledger_(ledger),
-      stage_(site.layout.hosts, spine.value, [&](HostId) { return message_period(site, kind_); }) {}
+      stage_(site.layout.hosts, spine.value, [&](HostId) { return message_period(site, kind_); }),
+      relay_loads_(site.layout.hosts),
+      relay_news_(site) {}
 
 void Crossbar::forward(Time now, HostId from, Traffic traffic) {
   const Layout& layout = site_.layout;
@@ -42,12 +44,13 @@ void Crossbar::forward(Time now, HostId from, Traffic traffic) {
   for (const SpreadFrame& frame : traffic.spread_frames) gather(from, frame);
   for (const FlowNote& note : traffic.flow_notes) stage_[layout.host_of(note.dst)].flow_notes.push_back(note);
   for (Probe& probe : traffic.probes) pass(now, from, std::move(probe));
+  if (traffic.relay_load) note_relay_load(from, *traffic.relay_load);
 }
 
 Time Crossbar::advance(Time now) {
   if (!spreads_.empty() && deal_at_ == kNever) deal_at_ = stage_.next_turn(now);
   if (deal_at_ <= now) deal_spread();
-  return std::min(deal_at_, stage_.advance(now, ports_));
+  return std::min({deal_at_, stage_.advance(now, ports_), tell_relay_load(now)});
 }
 
 Bytes Crossbar::held() const {
@@ -128,6 +131,20 @@ void Crossbar::deal_spread() {
   }
   spreads_.clear();
   deal_at_ = kNever;
+}
+
+void Crossbar::note_relay_load(HostId from, RelayLoad load) {
+  const RelayLoad before = std::exchange(relay_loads_[from], load);
+  const std::int64_t tors = std::ssize(site_.layout.tors_of(from));
+  all_on_rotors_ += (Rate(load.rotors) - Rate(before.rotors)) * tors;
+  all_on_statics_ += (Rate(load.statics) - Rate(before.statics)) * tors;
+}
+
+Time Crossbar::tell_relay_load(Time now) {
+  const auto tors = static_cast<std::int64_t>(site_.layout.tors);
+  return relay_news_.advance(now, {all_on_rotors_ / tors, all_on_statics_ / tors}, [&](RelayLoad load) {
+    for (const HostId host : site_.layout.all_hosts()) ports_.traffic_for(host).relay_load = load;
+  });
 }
 
 }  // namespace heliostat

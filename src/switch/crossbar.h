@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "protocol/node.h"
+#include "protocol/relay_load_news.h"
 #include "protocol/traffic_stage.h"
 #include "switch/optics.h"
 
@@ -47,6 +48,8 @@ class Crossbar {
   void pass(Time now, HostId from, Probe probe);
   void gather(HostId from, const SpreadFrame& frame);
   void deal_spread();
+  void note_relay_load(HostId from, RelayLoad load);
+  Time tell_relay_load(Time now);
 
   const Site& site_;
   SpineId spine_;
@@ -57,6 +60,10 @@ class Crossbar {
   TrafficStage<HostId> stage_;
   std::vector<Spread> spreads_;
   Time deal_at_ = kNever;
+  IdVector<HostId, RelayLoad> relay_loads_;
+  Rate all_on_rotors_;  // The sums of those over all ToRs.
+  Rate all_on_statics_;
+  RelayLoadNews relay_news_;
 };
 
 }  // namespace heliostat

@@ -166,6 +166,27 @@ TEST(FanIn, ManySmallStreamsThatDoNotFitLoseTheExcessAtAnyGrain) {
   }
 }
 
+// Each of the 4,096 ToRs relays a sixteenth of what one sender sends, however the senders are placed.
+TEST(Relays, SendersThatShareAHostAreNotTakenForTheWholeFabric) {
+  for (const int stride : {1, 16}) {
+    std::vector<TraceRow> rows;
+    for (int job = 0; job < 256; ++job)
+      rows.push_back(stream(job * stride, job * 8 + 2049, gbps(2500), 100ms));
+    Rig rig(fabric_of(4096, 0, 32), rows, 16);
+    rig.drain();
+    EXPECT_EQ(rig.delivered(), rig.offered());
+  }
+}
+
+// Each needs 2,000 Gb/s for itself and as much for transit, and has 2,842.
+TEST(Relays, AShortBurstFromEveryToRIsHeldBackBeforeItsTransitFramesCome) {
+  std::vector<TraceRow> rows;
+  for (int src = 0; src < 1024; ++src) rows.push_back(stream(src, (src + 300) % 1024, gbps(2000), 20ms));
+  Rig rig(fabric_of(1024, 0, 32), rows, 16);
+  rig.drain();
+  EXPECT_NEAR(ratio(rig.delivered(), (gbps(1421) * 20ms + mib(128)) * 1024), 1, 0.1);
+}
+
 TEST(Buffers, OneSmallFlowTakesNoMoreThanItsSize) {
   Rig rig(Fabric(), {flow(0, 1, Bytes(72))}, 16);
   rig.drain();

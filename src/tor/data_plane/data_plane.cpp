@@ -1,6 +1,7 @@
 #include "tor/data_plane/data_plane.h"
 
 #include "base/overloaded.h"
+#include "protocol/relay_load_news.h"
 #include "tor/data_plane/ingress_desk.h"
 #include "tor/data_plane/probe_desk.h"
 #include "tor/data_plane/receivers.h"
@@ -27,9 +28,10 @@ struct DataPlane::Parts {
         paths(site, host),
         dispatcher(site, host, grain, paths, ports, ledger),
         rotor_transit(site.layout.tors_of(host).size(), Rounds(site.fabric).length() * steady_periods(site),
-                      100),
+                      100, RelayLoadNews::margin(site.fabric)),
         static_transit(site.layout.tors_of(host).size(), Rounds(site.fabric).length(),
-                       paths.static_relays_percent()),
+                       paths.static_relays_percent(), RelayLoadNews::margin(site.fabric)),
+        relay_news(site),
         detours(site.fabric, site.layout.tors_of(host).size()),
         context{site,           grain,   paths,    dispatcher, rotor_transit,
                 static_transit, detours, arrivals, ledger,     events},
@@ -45,8 +47,23 @@ struct DataPlane::Parts {
   // The ports may not be ready to answer while they and we are being constructed.
   void learn_outages() {
     if (std::exchange(knows_outages, true)) return;
+    const std::optional<SpineId> told = paths.first_spine();
     paths.set_outages(ports.outages());
+    if (paths.first_spine() != told) relay_news.forget();
     for (Sender& each : senders) each.paths_changed();
+  }
+
+  Time tell_relay_load(Time now) {
+    return relay_news.advance(now, {rotor_transit.mean_sending(), static_transit.mean_sending()},
+                              [&](RelayLoad load) {
+                                if (const auto spine = paths.first_spine())
+                                  ports.traffic_for(*spine).relay_load = load;
+                              });
+  }
+
+  void hear_relay_load(RelayLoad load) {
+    rotor_transit.set_most_sending(RelayLoadNews::margin(site.fabric) + load.rotors);
+    static_transit.set_most_sending(RelayLoadNews::margin(site.fabric) + load.statics);
   }
 
   const Site& site;
@@ -58,6 +75,7 @@ struct DataPlane::Parts {
   Dispatcher dispatcher;
   TransitLoad rotor_transit;
   TransitLoad static_transit;
+  RelayLoadNews relay_news;
   DetourLoad detours;
   SenderContext context;
   std::vector<Sender> senders;
@@ -98,6 +116,7 @@ void DataPlane::client_left(NodeId client) { parts_->probes.client_left(client);
 void DataPlane::arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) {
   parts_->learn_outages();
   parts_->receivers.arrive(now, spine, traffic);
+  if (traffic.relay_load) parts_->hear_relay_load(*traffic.relay_load);
   for (Probe& probe : traffic.probes) parts_->probes.arrive(std::move(probe), out);
 }
 
@@ -124,7 +143,8 @@ Time DataPlane::advance(Time now, Outbox& /*out*/) {
       settle(now, std::max(kWorkPerAdvance, static_cast<std::int64_t>(share_of_backlog)));
   const bool caught_up =
       budget > 0 && parts_->ingress.waiting() == 0 && (sweep_at_ > now || sweep(now, budget));
-  const Time next = std::min(parts_->dispatcher.advance(now), parts_->receivers.advance(now));
+  const Time next = std::min(
+      {parts_->dispatcher.advance(now), parts_->receivers.advance(now), parts_->tell_relay_load(now)});
   return caught_up ? std::min(next, sweep_at_) : now;
 }
 

@@ -49,6 +49,12 @@ class Paths {
   StaticRoute shortest_route(TorId src, TorId dst) { return router_.route(src, dst); }
   StaticRoute sprayed_route(TorId src, TorId dst);
   std::optional<SpineId> any_spine(SpineKind kind);
+  // The static or rotor spine that every host tells of its relay load.
+  [[nodiscard]] std::optional<SpineId> first_spine() const {
+    const auto& spines =
+        working_[working_[SpineKind::kStatic].empty() ? SpineKind::kRotor : SpineKind::kStatic];
+    return spines.empty() ? std::nullopt : std::optional(spines.front());
+  }
   TorId any_tor_but(TorId tor);
 
  private:

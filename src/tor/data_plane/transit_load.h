@@ -13,18 +13,20 @@ namespace heliostat {
 //
 // Transit frames arrive a frame period or more after their bytes were sent, too late to hold back a source
 // during a move that lasts about as long. So the load is predicted: a ToR expects to relay as much as the
-// others on its host are now asking of relays. The frames that really come correct the prediction, so over a
-// few periods a ToR gives up exactly what it relayed. ToRs are numbered from 0 within the host.
+// others on its host are now asking of relays, but no more than the whole fabric was last heard to. The
+// frames that really come correct the prediction, so over a few periods a ToR gives up exactly what it
+// relayed. ToRs are numbered from 0 within the host.
 class TransitLoad {
  public:
   static constexpr std::int64_t kMemoryPeriods = 6;
 
   // Frames take about a `period` for each hop. A byte passes `relays_percent` hundredths of a relay on
   // average.
-  TransitLoad(std::size_t tors, Duration period, std::int64_t relays_percent)
+  TransitLoad(std::size_t tors, Duration period, std::int64_t relays_percent, Rate most_sending)
       : tors_(tors),
         memory_(period * kMemoryPeriods),
         relays_percent_(relays_percent),
+        most_sending_(most_sending),
         // If one ToR could predict away all of its neighbours' capacity, the first to send would keep them
         // silent.
         sample_percent_(std::max({100 * (std::ssize(tors_) - 1), 2 * relays_percent, std::int64_t{1}})) {}
@@ -40,13 +42,18 @@ class TransitLoad {
     all_sending_ += rate - std::exchange(tors_[tor].sending, rate);
   }
 
+  [[nodiscard]] Rate mean_sending() const { return all_sending_ / std::ssize(tors_); }
+  // The mean over the whole fabric is at most this.
+  void set_most_sending(Rate rate) { most_sending_ = rate; }
+
   void prefetch(std::size_t tor) const { heliostat::prefetch(std::span(&tors_[tor], 1)); }
 
   // The load on a ToR during its next step, which lasts `span`.
   Rate charge(std::size_t tor, Time now, Duration span) {
     Account& account = tors_[tor];
     fade(account, now);
-    const Rate expected = (all_sending_ - account.sending) * relays_percent_ / sample_percent_;
+    const Rate expected = std::min((all_sending_ - account.sending) * relays_percent_ / sample_percent_,
+                                   most_sending_ * relays_percent_ / 100);
     const Rate load = expected + account.unexpected / memory_;
     account.unexpected -= expected * span;
     return std::max(load, Rate());
@@ -74,6 +81,7 @@ class TransitLoad {
   std::vector<Account> tors_;
   Duration memory_;
   std::int64_t relays_percent_;
+  Rate most_sending_;
   std::int64_t sample_percent_;
   Rate all_sending_;
 };
