@@ -27,9 +27,15 @@ That gives three checks with no remainder in them: per process, per link, and ea
 A dead process is charged what its surviving peers say went in, less what they say came out.
 
 The first idea for bounding that charge was what the process last held plus what peers sent it afterwards. Written out,
-this is the process's own balance rearranged, so it could never fail. The bound in use comes from port speeds and the lease.
-It is loose, at over a second of line rate on every port. It catches peers that never give up on a dead process, and
-it would not catch a small leak in a process after its last poll.
+this is the process's own balance rearranged, so it could never fail. The next came from port speeds and the lease.
+On `squeeze` at 256 ToRs it was 6 to 8,700 times the loss with a switch, so in practice that could not fail either.
+
+The bound in use is the first idea with a deadline. It counts only what peers sent until they should have given up: 0.5 s and two of the
+rotors' message periods for a switch, and a lease more for a host. In twelve rehearsals that killed, paused or isolated each kind of
+process, it was 1.0 to 1.2 times the loss. With hosts made to wait three times `quiet_after_ms`, it failed for a paused rotor (1,499 GB against
+1,075) and a paused demand-aware switch (427 against 418). It did not for isolated ones, which answer polls until they are killed. Holding
+those to a deadline too was rejected: loss in one direction can rightly go on for as long as the partition does.
+It would not catch a small leak in a process after its last poll.
 
 Two dead processes can disagree, because their last polls differ: a switch seems to have sent bytes that it never received.
 The deficit is moved to the dead process that has the surplus. The first version allowed this only between processes that
