@@ -4,6 +4,9 @@
  * Checked: a term has one leader; no two commits disagree; a leader holds all that earlier terms committed.
  * Assumed: fewer than half of the replicas have lost data and not been trusted since.
  *
+ * A replica that has been trusted leaves a memo of its term and log in its machine's memory. If the next boot finds
+ * all of that on the disk, it is vouched for, and may trust itself at any time. A power cut erases the memo.
+ *
  * A vote or an acknowledgement is written straight into its receiver's tally, and acted on in a later step. So
  * it can be counted long after its sender has restarted and forgotten it, as a message in flight can.
  * Pre-votes only rule elections out, so any replica may campaign at any time. Membership is fixed here; see
@@ -39,6 +42,11 @@ byte term[N], log[N], length[N];
 byte voted;          /* The replicas that can cast no further vote in their term. */
 byte trusted = ALL;  /* The model starts after the first boot. Restarting all three repeats that. */
 
+byte vouched = ALL;  /* The replicas whose memo describes their disk. */
+#ifdef WITNESSES
+byte witnessed;      /* How long a committed log the switches have on their disks. */
+#endif
+
 /* A candidate's tallies. */
 byte up_throughout[N];  /* Voters whose incarnation is the one that it knew when it began. */
 byte trusted_votes[N];
@@ -67,7 +75,7 @@ inline append(l) {
   stored[PAIR(l, l)] = length[l]
 }
 
-inline trust(r) { trusted = trusted | BIT(r); lost = lost & ~BIT(r) }
+inline trust(r) { trusted = trusted | BIT(r); vouched = vouched | BIT(r); lost = lost & ~BIT(r) }
 
 inline campaign(c) {
   d_step {
@@ -192,6 +200,31 @@ inline change_incarnation(r) {
 #define MAY_LOSE(r) (!MAJORITY(lost | BIT(r)))
 #endif
 
+#ifdef MEMO_WITHOUT_THE_LOG
+#define SEES_THE_LOG false
+#else
+#define SEES_THE_LOG true
+#endif
+#ifdef MEMO_WITHOUT_THE_TERM
+#define SEES_THE_TERM false
+#else
+#define SEES_THE_TERM true
+#endif
+
+inline lose(r, noticed) {
+  lost = lost | BIT(r);
+  vouched = (noticed -> vouched & ~BIT(r) : vouched)
+}
+
+#ifdef WITNESSES
+/* A design that was not taken: after a power cut, the switches vouch for a log that has all that they know of. */
+#define IS_VOUCHED(r) (HAS(vouched, r) || length[r] >= witnessed && term[r] >= chosen_term)
+#else
+#define IS_VOUCHED(r) HAS(vouched, r)
+#endif
+
+inline trust_itself(r) { d_step { !HAS(trusted, r) && IS_VOUCHED(r); trusted = trusted | BIT(r) } }
+
 inline restart(r) {
   atomic {
     d_step {
@@ -202,18 +235,22 @@ inline restart(r) {
 #ifndef TRUST_THE_DISK
       trusted = trusted & ~BIT(r);
 #endif
+#ifdef MEMO_OF_AN_UNTRUSTED_BOOT
+      vouched = vouched | BIT(r);
+#endif
       voted = voted | BIT(r)
     };
     do
-    :: MAY_LOSE(r) && length[r] > 0 -> length[r]--; log[r] = PREFIX(log[r], length[r]); lost = lost | BIT(r)
-    :: MAY_LOSE(r) && term[r] > LAST_TERM(r) -> term[r]--; lost = lost | BIT(r)
+    :: MAY_LOSE(r) && length[r] > 0 -> length[r]--; log[r] = PREFIX(log[r], length[r]); lose(r, SEES_THE_LOG)
+    :: MAY_LOSE(r) && term[r] > LAST_TERM(r) -> term[r]--; lose(r, SEES_THE_TERM)
+    :: HAS(vouched, r) -> vouched = vouched & ~BIT(r)
     :: break
     od
   }
 }
 
 #define BETWEEN(a, b) vote(a, b) :: admit(a, b) :: replicate(a, b) :: advance_commit(a, b)
-#define STEPS(r, a, b) campaign(r) :: take_office(r) :: restart(r) :: BETWEEN(a, r) :: BETWEEN(b, r)
+#define STEPS(r, a, b) campaign(r) :: take_office(r) :: restart(r) :: trust_itself(r) :: BETWEEN(a, r) :: BETWEEN(b, r)
 
 active proctype cluster() {
 end:
@@ -221,9 +258,17 @@ end:
   :: STEPS(0, 1, 2)
   :: STEPS(1, 0, 2)
   :: STEPS(2, 0, 1)
+#ifdef WITNESSES
+  :: witnessed = chosen_length
+#endif
+#ifdef DENY_MAJORITY
+  /* Not a flaw: the counterexample shows that two of three resume after a restart, with no word from the third. */
+  :: trusted == BIT(2) && terms_won == 0 -> restarts = RESTARTS + 1
+  :: assert(!(restarts > RESTARTS && chosen_length > 0 && term[2] == 0))
+#endif
 #ifdef DENY_RECOVERY
   /* Not a flaw: the counterexample shows that a cluster with nobody trusted gets back to a commit. */
-  :: trusted == 0 && chosen_length == 0 && terms_won == 0 -> restarts = RESTARTS + 1
+  :: (trusted | vouched) == 0 && chosen_length == 0 && terms_won == 0 -> restarts = RESTARTS + 1
   :: assert(!(restarts > RESTARTS && trusted == ALL && chosen_length > 0))
 #endif
   od

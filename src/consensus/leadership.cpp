@@ -125,6 +125,18 @@ bool Leadership::has_quorum(Membership members, Time since) const {
   return elected_at_ >= since || members.has_majority(sound(since));
 }
 
+std::optional<ReplicaId> Leadership::best_follower(ReplicaSet among, Time since) const {
+  const auto rank = [&](ReplicaId id) {
+    const Boot& boot = followers_[id.value].boot;
+    return std::pair(boot.round, boot.stored);
+  };
+  std::optional<ReplicaId> best;
+  for (const ReplicaId id : ((among & sound(since)) - ReplicaSet::of(self_)).ids()) {
+    if (followers_[id.value].boot.trusted && (!best || rank(id) > rank(*best))) best = id;
+  }
+  return best;
+}
+
 bool Leadership::caught_up(ReplicaId id, const RaftLog& log) const {
   const Boot& boot = followers_[id.value].boot;
   return boot.trusted && boot.stored >= std::max(log.base().index, log.members_index()) &&

@@ -35,6 +35,9 @@ class Leadership {
   [[nodiscard]] ReplicaSet sound(Time since) const;
   // The replicas that have stored this entry, trusted or not.
   [[nodiscard]] ReplicaSet holders(LogIndex index, LogIndex own_durable) const;
+  // The trusted one among these, other than the leader, that answered the latest round and has stored the
+  // most.
+  [[nodiscard]] std::optional<ReplicaId> best_follower(ReplicaSet among, Time since) const;
   [[nodiscard]] bool caught_up(ReplicaId id, const RaftLog& log) const;
 
   [[nodiscard]] LogIndex first_index() const { return first_; }

@@ -62,6 +62,7 @@ constexpr auto enum_names(Standing) {
 struct VoteRequest {
   bool trial = false;  // A pre-vote: asks about the term after the sender's, and changes nothing.
   LogPosition last;
+  bool invited = false;  // The leader has resigned in the sender's favour, so no voter need wait for it.
 };
 
 enum class Verdict : std::uint8_t { kGranted, kHasLeader, kLogBehind, kTermTaken };
@@ -91,6 +92,8 @@ struct Append {
   std::uint64_t round = 0;    // A new round is answered at once, without waiting for the disk.
   std::uint64_t attempt = 0;  // Rises when the leader backs up, so that it can ignore older rejections.
   Duration grace{};           // How much longer than usual the leader may be silent.
+  Duration timeout{};         // The usual silence to bear, going by the stalls that the leader knows of.
+  bool take_over = false;     // The leader has resigned, and asks the receiver to stand at once.
 };
 
 struct AppendReply {

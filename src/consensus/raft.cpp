@@ -24,38 +24,46 @@ std::size_t log_file_bytes(const ConsensusSettings& settings) {
 }  // namespace
 
 Result<Raft> Raft::open(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation, Time now,
-                        const DiskImage& disk, std::size_t started) {
+                        const DiskImage& disk, const Surroundings& surroundings) {
   Recovered recovered = HELIO_TRY(recover(disk, {.voters = ReplicaSet::first(settings.replicas)}));
-  return Raft(settings, self, incarnation, now, std::move(recovered), disk, started);
+  return Raft(settings, self, incarnation, now, std::move(recovered), disk, surroundings);
 }
 
 Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation, Time now,
-           Recovered recovered, const DiskImage& disk, std::size_t started)
+           Recovered recovered, const DiskImage& disk, const Surroundings& surroundings)
     : self_(self),
       incarnation_(incarnation),
       standing_(recovered.damage.empty() ? Standing::kRestarted : Standing::kDamaged),
+      memo_(Memo::read(surroundings.memo)),
+      sound_from_(memo_.vouches_for(recovered) ? std::optional<LogIndex>(0) : std::nullopt),
       founders_(settings.replicas),
-      started_(started),
+      started_(std::max<std::size_t>(surroundings.started, memo_.voters)),
       term_(recovered.term),
       vote_(Vote{self, incarnation}),  // Votes are not stored: the stored term counts as voted in.
       storage_(recovered, disk, log_file_bytes(settings)),
       log_(std::move(recovered.log)),
       commit_(log_.base().index),
       applier_(snapshot_every_bytes(settings, self)),
-      pacer_(settings.election_timeout, now, incarnation.value) {
+      pacer_(settings, now, incarnation.value) {
   if (standing_ == Standing::kDamaged) {
     note(fmt::format("the disk is damaged: {}; the log is kept up to entry {}", recovered.damage,
                      log_.last().index));
+  } else if (memo_.stored && !sound_from_) {
+    note(fmt::format("the disk has gone back in time: this replica had stored entry {} in term {}",
+                     memo_.stored->last.index, memo_.stored->term));
   }
   wait_for_turn(pacer_.patience());
   flush_storage();
 }
 
+void Raft::advance_clock(Time now) { pacer_.advance(now, leadership_ && pacer_.now() >= grace_until_); }
+
 void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   if (failure_ || from == self_ || !IdLimits::allows(from)) return;
-  pacer_.advance(now);
+  advance_clock(now);
   peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now()};
   if (message.term < term_ && message.receiver == incarnation_) pacer_.heard_from_earlier_term();
+  pacer_.heard_from(from);
   observe_term(message.term);
   const bool for_this_boot_and_term = message.receiver == incarnation_ && message.term == term_;
   std::visit(Overloaded{
@@ -75,15 +83,16 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
 
 void Raft::disk_done(Time now, const DiskDone& done) {
   if (failure_) return;
-  pacer_.advance(now);
+  advance_clock(now);
   // After a failed sync the kernel may have dropped the pages, so a retry would prove nothing.
   if (!done.error.empty()) return fail(fmt::format("a write to the log failed: {}", done.error));
   storage_.done(done.id);
 }
 
 void Raft::peer_disconnected(Time now, ReplicaId peer) {
-  pacer_.advance(now);
+  advance_clock(now);
   if (leadership_ || leader() != peer) return;
+  pacer_.forget_leader();
   following_->lost = true;
   following_->disconnected_at = pacer_.now();
   loyal_until_ = kLongAgo;
@@ -108,7 +117,7 @@ void Raft::enter_term(Token term) {
 
 Time Raft::tick(Time now, StateMachine& machine) {
   if (failure_) return kNever;
-  pacer_.advance(now);
+  advance_clock(now);
   if (!leadership_) campaign();
   if (leadership_) lead();
   apply(machine);
@@ -132,11 +141,27 @@ RaftOutput Raft::take_output() {
     if (leadership_) replicate();
     if (following_) acknowledge();
     flush_storage();
+    update_memo();
   }
   return std::exchange(out_, {});
 }
 
 void Raft::flush_storage() { storage_.flush(term_, standing_ == Standing::kDamaged, log_, out_.disk); }
+
+void Raft::update_memo() {
+  const LogIndex durable = storage_.durable_index();
+  Memo memo = memo_;
+  if (!sound_from_ || durable < std::min(*sound_from_, log_.last().index)) {
+    memo.stored.reset();
+  } else if (durable >= log_.base().index) {
+    memo = {Memo::Stored{storage_.durable_term(), log_.position(durable)},
+            static_cast<std::uint8_t>(log_.members().voters.size())};
+    sound_from_ = 0;
+  } else if (memo.stored) {  // The log has given way to a snapshot that is still being written.
+    memo.stored->term = storage_.durable_term();
+  }
+  if (std::exchange(memo_, memo) != memo) out_.memo = memo.bytes();
+}
 
 void Raft::send(ReplicaId to, Incarnation receiver, RaftMessage::Body body) {
   out_.messages.push_back({to, {term_, incarnation_, receiver, standing_, std::move(body)}});

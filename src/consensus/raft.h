@@ -4,9 +4,10 @@
 // Each turn, the owner hands over its inputs, calls tick(), proposes what it likes, then carries out
 // take_output(). Messages may be lost, repeated, reordered or late.
 //
-// A replica cannot tell that its disk is old, so after a boot its votes and acknowledgements count toward no
-// majority. It is trusted again once it has stored an entry that the leader appended after hearing its new
-// incarnation, and committed without it. When too few are trusted for that, an election needs every voter.
+// A disk cannot show that it is not old, so after a boot a replica's votes and acknowledgements count toward
+// no majority. It is trusted again once it has stored an entry that the leader appended after hearing its new
+// incarnation, and committed without it. If there is no leader, it trusts itself when its Memo shows that the
+// disk has lost nothing. When too few are trusted even so, an election needs every voter.
 #pragma once
 
 #include <optional>
@@ -17,6 +18,7 @@
 #include "consensus/applier.h"
 #include "consensus/ballot.h"
 #include "consensus/leadership.h"
+#include "consensus/memo.h"
 #include "consensus/messages.h"
 #include "consensus/pacer.h"
 #include "consensus/state_machine.h"
@@ -35,6 +37,14 @@ struct RaftOutput {
   std::vector<RaftEnvelope> messages;
   std::vector<DiskOp> disk;
   std::vector<std::string> notes;
+  std::optional<std::string> memo;  // To replace the last one, before any of the messages leaves.
+};
+
+// What a boot knows apart from its disk.
+struct Surroundings {
+  std::string_view memo;  // The last RaftOutput::memo, unless the machine has restarted since.
+  // How many controllers the cluster file starts. Matters only while the log lacks Membership::fewest.
+  std::size_t started = 0;
 };
 
 struct MemberView {
@@ -46,10 +56,9 @@ struct MemberView {
 
 class Raft {
  public:
-  // Fails only on a disk of an unknown format version. `started` is how many controllers the cluster file
-  // starts. It matters only while the log does not record Membership::fewest.
+  // Fails only on a disk of an unknown format version.
   static Result<Raft> open(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation,
-                           Time now, const DiskImage& disk, std::size_t started = 0);
+                           Time now, const DiskImage& disk, const Surroundings& surroundings = {});
 
   void receive(Time now, ReplicaId from, RaftMessage message);
   void disk_done(Time now, const DiskDone& done);
@@ -65,6 +74,11 @@ class Raft {
   LogIndex propose(std::string payload);
   // Asks followers to bear this much extra silence. Send the output before starting the long work.
   void expect_pause(Duration pause);
+
+  // For a replica that is about to be stopped. It stands in no more elections, and if it leads, hands over to
+  // the follower that is furthest on. retired() turns true once no successor needs its vote.
+  void retire();
+  [[nodiscard]] bool retired() const { return retiring_ && !leadership_ && !(handed_over_ && !following_); }
 
   // The read barrier. Requires leading(). confirmed() turns true once a majority has accepted this leader
   // after the ticket was taken, which costs one round trip and no sync. It is false in any other term.
@@ -122,6 +136,7 @@ class Raft {
     AppendReply reported;
     bool lost = false;  // It has gone silent, or its process has died.
     Time disconnected_at = kLongAgo;
+    bool resigned = false;  // In this replica's favour.
   };
   struct Vote {
     ReplicaId candidate;
@@ -130,12 +145,14 @@ class Raft {
   };
 
   Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation, Time now,
-       Recovered recovered, const DiskImage& disk, std::size_t started);
+       Recovered recovered, const DiskImage& disk, const Surroundings& surroundings);
 
   // raft.cpp
+  void advance_clock(Time now);
   void enter_term(Token term);
   void apply(StateMachine& machine);
   void flush_storage();
+  void update_memo();
   void send(ReplicaId to, Incarnation receiver, RaftMessage::Body body);
   void note(std::string text) { out_.notes.push_back(std::move(text)); }
   void fail(std::string why);
@@ -144,6 +161,7 @@ class Raft {
 
   // raft_election.cpp
   void campaign();
+  void trust_itself_if_leaderless();
   void ask_for_votes();
   void on_vote_request(ReplicaId from, const RaftMessage& message, const VoteRequest& request);
   void on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteReply& reply);
@@ -164,13 +182,14 @@ class Raft {
   void reject(const Append& append);
   bool overwrite_from(LogIndex index);
   void acknowledge();
-  void become_trusted();
+  void become_trusted(LogIndex once_stored);
   [[nodiscard]] LogIndex stored_for_leader() const;
 
   // raft_leader.cpp
   void take_office(const Ballot& ballot);
   void lead();
   void replicate();
+  void hand_over(std::string_view why);
   void step_down(std::string_view why);
 
   // raft_members.cpp
@@ -182,6 +201,9 @@ class Raft {
   ReplicaId self_;
   Incarnation incarnation_;
   Standing standing_;
+  Memo memo_;
+  // Once the disk holds this entry, it has all that the replica ever promised. Empty until that is known.
+  std::optional<LogIndex> sound_from_;
   std::size_t founders_;
   std::size_t started_;
   Token term_;
@@ -201,6 +223,9 @@ class Raft {
   Incarnations electorate_{};  // As last heard before election_ began.
   std::optional<ReplicaId> last_leader_;
   bool made_way_ = false;
+  bool retiring_ = false;
+  bool handed_over_ = false;
+  Time leaderless_since_ = kNever;  // When it began to ask for votes, with no word of a leader since.
   Time rival_heard_at_ = kLongAgo;  // Of one that outranks us.
   Time stand_by_ = kNever;          // When a trial that has passed waits for it no longer.
   Waiver waiver_;

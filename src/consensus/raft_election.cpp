@@ -36,7 +36,8 @@ void Raft::campaign() {
   if (leadership_) return;
   if (!trial_ && pacer_.now() >= campaign_at_) {
     if (following_) following_->lost = true;
-    if (may_campaign() && storage_.durable_term() == term_) {
+    if (may_campaign() && !retiring_ && storage_.durable_term() == term_) {
+      leaderless_since_ = std::min(leaderless_since_, pacer_.now());
       trial_ = new_ballot();
       broadcast_at_ = pacer_.now();
       stand_by_ = kNever;
@@ -45,6 +46,7 @@ void Raft::campaign() {
     }
   }
   if (trial_) {
+    trust_itself_if_leaderless();
     trial_->forget_before(pacer_.recently());
     trial_->record(self_, own_vote());
     count_votes();
@@ -52,17 +54,29 @@ void Raft::campaign() {
   if ((trial_ || election_) && pacer_.now() >= broadcast_at_) ask_for_votes();
 }
 
+// The memo alone would do for safety. Looking for a leader first keeps replicas that a forced resume gave up
+// from electing one of their own, if they can reach the rest.
+void Raft::trust_itself_if_leaderless() {
+  if (trusted() || !sound_from_ || pacer_.now() - pacer_.search_time() < leaderless_since_) return;
+  note("there is no leader, and this machine's memory vouches for the disk");
+  become_trusted(0);
+  trial_ = new_ballot();
+  broadcast_at_ = pacer_.now();
+}
+
 void Raft::ask_for_votes() {
+  const bool invited = following_ && following_->resigned;
   for (const ReplicaId id : (log_.members().electorate() - ReplicaSet::of(self_)).ids())
-    send(id, peers_[id.value].incarnation, VoteRequest{trial_.has_value(), log_.last()});
+    send(id, peers_[id.value].incarnation, VoteRequest{trial_.has_value(), log_.last(), invited});
   broadcast_at_ = pacer_.now() + pacer_.heartbeat();
 }
 
 Verdict Raft::judge(ReplicaId from, Token term, const VoteRequest& request) const {
   if (term < term_) return Verdict::kTermTaken;
   if (request.trial) {
-    if (leadership_ || (leader() && pacer_.now() < loyal_until_)) return Verdict::kHasLeader;
-    if (vote_ && (vote_->owed || pacer_.now() < loyal_until_)) return Verdict::kTermTaken;
+    const bool loyal = !request.invited && pacer_.now() < loyal_until_;
+    if (leadership_ || (leader() && loyal)) return Verdict::kHasLeader;
+    if (vote_ && (vote_->owed || loyal)) return Verdict::kTermTaken;
   } else if (following_ || (vote_ && vote_->candidate != from)) {
     // Knowing a term's leader stands in for any vote in it that an earlier incarnation cast.
     return Verdict::kTermTaken;
@@ -77,6 +91,7 @@ void Raft::on_vote_request(ReplicaId from, const RaftMessage& message, const Vot
     wait_for_turn(pacer_.patience());
     return;
   }
+  if (verdict == Verdict::kGranted && request.invited) pacer_.forget_leader();
   if (verdict == Verdict::kGranted) make_way_for(from, message.standing, request.last);
   send(from, message.sender, VoteReply{request.trial, message.term, verdict, waiver_});
 }
@@ -120,6 +135,7 @@ void Raft::cast_vote() {
 void Raft::on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteReply& reply) {
   std::optional<Ballot>& ballot = reply.trial ? trial_ : election_;
   if (!ballot || reply.asked_in != term_) return;
+  if (reply.verdict == Verdict::kHasLeader) leaderless_since_ = pacer_.now();
   // An untrusted voter must have been up since before the election began. Otherwise an earlier incarnation
   // could have voted in a later term, after the other voters answered, and nobody would report that term.
   const bool up_throughout = message.sender == electorate_[from.value];

@@ -26,22 +26,29 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
     note(fmt::format("following replica {} in term {}", from, term_));
   }
   // What was in flight when the leader's process died is no sign of life.
-  if (pacer_.now() < following_->disconnected_at + pacer_.heartbeat()) return true;
+  if (following_->resigned || pacer_.now() < following_->disconnected_at + pacer_.heartbeat()) return true;
   following_->lost = false;
+  leaderless_since_ = kNever;
   last_leader_ = from;
   election_.reset();
   made_way_ = false;
   waiver_ = {};
   pacer_.leader_is_working();
   grace = std::clamp(grace, Duration::zero(), kMostGrace);
-  loyal_until_ = pacer_.now() + pacer_.loyalty() + grace;
-  wait_for_turn(pacer_.patience() + grace);
+  pacer_.heard_leader(from, grace);
+  loyal_until_ = pacer_.now() + std::min(pacer_.loyalty(), pacer_.leader_timeout() * 3 / 4) + grace;
+  wait_for_turn(pacer_.leader_timeout() + grace);
   return true;
 }
 
 void Raft::on_append(ReplicaId from, const RaftMessage& message, Append& append) {
+  const bool proposal =
+      !append.entries.empty() && std::holds_alternative<Fragment>(append.entries.back().content);
+  pacer_.saw_append(proposal, append.timeout);
   if (!follow(from, message, append.grace)) return;
   following_->round = std::max(following_->round, append.round);
+  if (append.take_over && message.receiver == incarnation_ && !std::exchange(following_->resigned, true))
+    campaign_at_ = pacer_.now();
   if (message.receiver == incarnation_ && append.trust_at != 0) following_->trust_at = append.trust_at;
   if (!log_.holds(append.previous)) return reject(append);
 
@@ -113,14 +120,15 @@ void Raft::acknowledge() {
   const bool caught_up = !trusted() && following_->trust_at != 0 && reply.stored >= following_->trust_at;
   if (caught_up) standing_ = Standing::kRestarted;  // Repaired; the next write takes the mark off the disk.
   const bool admitted = caught_up && !storage_.marked_damaged();
-  if (admitted) become_trusted();
+  if (admitted) become_trusted(reply.stored);
   if (!admitted && reply.stored == following_->reported.stored && reply.round == following_->reported.round)
     return;
   following_->reported = reply;
   send(following_->leader, following_->incarnation, reply);
 }
 
-void Raft::become_trusted() {
+void Raft::become_trusted(LogIndex once_stored) {
+  if (!sound_from_) sound_from_ = once_stored;
   standing_ = Standing::kTrusted;
   note(fmt::format("trusted from term {}", term_));
 }

@@ -17,12 +17,29 @@ void Raft::take_office(const Ballot& ballot) {
   const LogIndex first = log_.append({term_, ballot.members_after()});
   leadership_.emplace(self_, first, unanimous ? ballot.backers() : Incarnations{}, pacer_.now());
   note(fmt::format("elected in term {}{}", term_, unanimous ? ", unanimously" : ""));
-  if (!trusted()) become_trusted();
+  if (!trusted()) become_trusted(first - 1);
   trial_.reset();
   election_.reset();
   waiver_ = {};
   last_leader_ = self_;
+  pacer_.forget_leader();
   broadcast_at_ = pacer_.now() + pacer_.heartbeat();
+}
+
+void Raft::retire() { retiring_ = true; }
+
+// The successor is sent the whole log first, and nothing is appended after that, so no voter has a better
+// one.
+void Raft::hand_over(std::string_view why) {
+  const std::optional<ReplicaId> successor =
+      leadership_->best_follower(log_.members().voters, pacer_.recently());
+  leadership_->start_round();
+  replicate();
+  for (auto& [to, message] : out_.messages) {
+    if (auto* append = std::get_if<Append>(&message.body)) append->take_over = to == successor;
+  }
+  handed_over_ = successor.has_value();
+  step_down(successor ? fmt::format("{}, and replica {} takes over", why, *successor) : std::string(why));
 }
 
 void Raft::step_down(std::string_view why) {
@@ -37,8 +54,9 @@ void Raft::lead() {
     return step_down("a majority of trusted replicas no longer answers");
   }
   if (commit_ >= log_.members_index() && !log_.members().electorate().has(self_)) {
-    return step_down("this replica was removed");
+    return hand_over("this replica was removed");
   }
+  if (retiring_) return hand_over("this replica is stopping");
   settle_members();
   if (leading()) {
     pacer_.leader_is_working();
@@ -63,6 +81,7 @@ void Raft::replicate() {
       send(id, receiver, storage_.snapshot());
     if (std::optional<Append> append = leadership_->next_append(id, log_, commit_)) {
       append->grace = grace;
+      append->timeout = pacer_.gauged_timeout();
       send(id, receiver, *std::move(append));
     }
   }

@@ -113,7 +113,7 @@ std::string Raft::objection_to_unanimity() const {
       "this log names only {} to vote, but {}, so a larger membership may be carrying on elsewhere. If so, "
       "start it. If not, run `heliostat replica force-resume`",
       name_replicas(members.proven_voters()),
-      outgrown ? fmt::format("the cluster file starts {} controllers", started_)
+      outgrown ? fmt::format("the cluster has had {} controllers", started_)
                : "the cluster is meant to have more voters");
 }
 

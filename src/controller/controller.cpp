@@ -69,6 +69,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
   }
 
   void disk_done(Time now, const DiskDone& done) override { raft_.disk_done(now, done); }
+  void prepare_to_stop() override { raft_.retire(); }
+  [[nodiscard]] bool ready_to_stop() const override { return raft_.retired(); }
 
   Time tick(Time now, Outbox& out) override {
     turn_ = {now, &out};
@@ -87,6 +89,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     for (auto& [to, message] : output.messages) out.send(node_of(to), std::move(message));
     std::ranges::move(output.disk, std::back_inserter(out.disk));
     std::ranges::move(output.notes, std::back_inserter(out.notes));
+    if (output.memo) out.memo = std::move(output.memo);
     return next;
   }
 
@@ -240,8 +243,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
 Result<std::unique_ptr<Node>> make_controller(const Site& site, ReplicaId id, const Boot& boot,
                                               PlannerMaker planners) {
   const ConsensusSettings& settings = site.fabric.consensus;
-  Raft raft =
-      HELIO_TRY(Raft::open(settings, id, boot.incarnation, boot.now, boot.disk, boot.controllers_started));
+  Raft raft = HELIO_TRY(
+      Raft::open(settings, id, boot.incarnation, boot.now, boot.disk, {boot.memo, boot.controllers_started}));
   return std::make_unique<Controller>(site, id, boot.incarnation, std::move(raft), std::move(planners));
 }
 

@@ -1,6 +1,11 @@
 #include "live/node_process.h"
 
+#include <unistd.h>
+
+#include <csignal>
+
 #include "controller/controller.h"
+#include "live/cluster/credentials.h"
 #include "live/core_plan.h"
 #include "live/runtime.h"
 #include "live/system/log.h"
@@ -45,6 +50,16 @@ Result<std::unique_ptr<Node>> make_live_node(const Site& site, NodeId id, const 
       });
 }
 
+// The authority names the cluster, wherever its folder is copied or restored to.
+Result<std::string> open_memo(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder,
+                              Runtime& runtime) {
+  const std::string identity = HELIO_TRY(read_whole_file(authority_file(cluster.credentials()))) + id.name();
+  MemoFile file = HELIO_TRY(MemoFile::open(MemoFile::usual_folder(), identity, data_folder));
+  std::string found = file.found();
+  runtime.keep_memo_in(std::move(file));
+  return found;
+}
+
 }  // namespace
 
 Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder,
@@ -60,16 +75,30 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   runtime->on_signal(heal_signal(), [&] { transport.set_isolated(false); });
   transport.handlers.restart = [&] {
     log_line(id.name(), "restarting, as an operator asked");
-    runtime->stop();
+    runtime->retire();
   };
 
   Boot boot{.incarnation = fresh_incarnation(), .controllers_started = cluster.started_controllers().size()};
-  if (id.role == Role::kController) boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
+  bool terminated = false;
+  if (id.role == Role::kController) {
+    boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
+    const Result<std::string> memo = open_memo(cluster, id, data_folder, *runtime);
+    if (!memo)
+      log_line(id.name(), "keeps no memo, so a restart counts as a power cut: " + memo.error().message);
+    boot.memo = memo.value_or("");
+    runtime->on_signal(SIGTERM, [&] {
+      terminated = true;
+      runtime->retire();
+    });
+  }
   boot.now = clock_now();
   const std::unique_ptr<Node> node =
       HELIO_TRY(make_live_node(*cluster.site, id, boot, planner_cores, *runtime));
   runtime->post([&] { runtime->keep_to({cores.loop, all_cores}); });  // Once the other threads have started.
-  return drive(cluster, id, *runtime, *node);
+  HELIO_TRY(drive(cluster, id, *runtime, *node));
+  // A supervisor takes a clean exit as a request to be started again.
+  if (terminated && std::signal(SIGTERM, SIG_DFL) != SIG_ERR) kill(getpid(), SIGTERM);
+  return {};
 }
 
 }  // namespace heliostat

@@ -11,6 +11,7 @@ namespace heliostat {
 namespace {
 
 constexpr Time kAtOnce{};
+constexpr Duration kTimeToRetire = 250ms;
 
 }  // namespace
 
@@ -52,27 +53,31 @@ Result<> Runtime::run(Node& node, const std::function<bool()>& done) {
   tick_at_ = kAtOnce;
   while (!stopped_) {
     const bool due = tick_at_ <= clock_now();
-    if (due) tick();
+    if (due) HELIO_TRY(tick());
     const Time now = clock_now();
     const Time flush_at = transport_->flush(now);
     cores_.review(now);
     if (std::optional<Error> failure = node.failure()) return std::unexpected(*std::move(failure));
     if (due && done && done()) break;
-    loop_.wait(std::min(tick_at_, flush_at));
+    if (stop_by_ != kNever && (node.ready_to_stop() || now >= stop_by_)) stop();
+    loop_.wait(std::min({tick_at_, flush_at, stop_by_}));
   }
   return {};
 }
 
-void Runtime::tick() {
+Result<> Runtime::tick() {
   tick_at_ = node_->tick(clock_now(), outbox_);
   if (!outbox_.disk.empty()) {  // First, so that the sync runs while the messages go out.
     HELIO_CHECK(disk_ != nullptr);
     disk_->submit(outbox_.disk);
   }
+  if (const auto memo = std::exchange(outbox_.memo, std::nullopt); memo && memo_)
+    HELIO_TRY(memo_->write(*memo));
   for (const Envelope& envelope : outbox_.messages) transport_->send(envelope.peer, envelope.message);
   outbox_.messages.clear();
   for (const std::string& note : outbox_.notes) log_line(self_.name(), note);
   outbox_.notes.clear();
+  return {};
 }
 
 void Runtime::post(std::function<void()> work) {
@@ -85,6 +90,12 @@ void Runtime::post(std::function<void()> work) {
 void Runtime::stop() {
   stopped_ = true;
   loop_.post([] {});
+}
+
+void Runtime::retire() {
+  node_->prepare_to_stop();
+  stop_by_ = std::min(stop_by_, clock_now() + kTimeToRetire);
+  tick_at_ = kAtOnce;
 }
 
 void Runtime::on_signal(int signal, std::function<void()> handler) {

@@ -14,6 +14,7 @@
 
 #include "live/cluster/cluster.h"
 #include "live/data_folder.h"
+#include "live/memo_file.h"
 #include "live/net/transport.h"
 #include "live/system/clock.h"
 #include "live/system/event_loop.h"
@@ -34,6 +35,9 @@ class Runtime {
   // Gives the node a disk, and returns what it holds.
   Result<DiskImage> open_disk(const std::filesystem::path& folder);
 
+  // Keeps the node's memo there.
+  void keep_memo_in(MemoFile file) { memo_ = std::move(file); }
+
   // Returns once `done` holds after a tick, stop() is called, or the node fails. May be called again, with
   // the same node or another; the connections stay.
   Result<> run(Node& node, const std::function<bool()>& done = nullptr);
@@ -45,6 +49,8 @@ class Runtime {
   void post(std::function<void()> work);
   // From any thread, and for good.
   void stop();
+  // Stops once the node is ready to, or has had a quarter of a second. Only inside run().
+  void retire();
   [[nodiscard]] bool stopped() const { return stopped_; }
   // The handler runs as posted work does.
   void on_signal(int signal, std::function<void()> handler);
@@ -58,16 +64,18 @@ class Runtime {
  private:
   explicit Runtime(NodeId self) : self_(self) {}
   static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster, NodeId self, Permission needed);
-  void tick();
+  Result<> tick();
 
   NodeId self_;
   HomeCores cores_;
   EventLoop loop_;
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<DataFolder> disk_;
+  std::optional<MemoFile> memo_;
   Node* node_ = nullptr;
   Outbox outbox_;
   Time tick_at_;
+  Time stop_by_ = kNever;
   std::atomic<bool> stopped_ = false;
 };
 

@@ -64,6 +64,8 @@ class Rehearsal : public Stagehand {
     switch (action) {
       case FaultAction::kKill:
         return simulator_.kill(target);
+      case FaultAction::kStop:
+        return simulator_.retire(target);
       case FaultAction::kPause:
         return simulator_.pause(target);
       case FaultAction::kResume:

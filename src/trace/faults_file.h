@@ -13,6 +13,7 @@ namespace heliostat {
 
 enum class FaultAction : std::uint8_t {
   kKill,
+  kStop,
   kPause,
   kResume,
   kIsolate,
@@ -23,7 +24,7 @@ enum class FaultAction : std::uint8_t {
 };
 constexpr auto enum_names(FaultAction) {
   return std::to_array<std::string_view>(
-      {"kill", "pause", "resume", "isolate", "heal", "restart", "restart-empty", "restart-old"});
+      {"kill", "stop", "pause", "resume", "isolate", "heal", "restart", "restart-empty", "restart-old"});
 }
 
 struct Fault {

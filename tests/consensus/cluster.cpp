@@ -15,13 +15,15 @@ Cluster::Cluster(ConsensusSettings settings, std::uint64_t seed) : settings_(set
 
 void Cluster::start(int id) {
   const Incarnation incarnation(random_.next() | 1);
-  Raft raft =
-      Raft::open(settings_, ReplicaId(id), incarnation, now_, machine(id).disk, started_by_file).value();
+  Raft raft = Raft::open(settings_, ReplicaId(id), incarnation, now_, machine(id).disk,
+                         {machine(id).memo, started_by_file})
+                  .value();
   machine(id).process = std::make_unique<Process>(Process{std::move(raft), incarnation, History(referee)});
   turn(id);
 }
 
 void Cluster::crash(int id) {
+  machine(id).memo.clear();
   if (!up(id)) return;
   for (const std::deque<DiskOp>& lane : machine(id).process->lanes) {
     if (!lane.empty()) tear(lane.front(), machine(id).disk, random_);
@@ -30,7 +32,9 @@ void Cluster::crash(int id) {
 }
 
 void Cluster::kill(int id) {
+  const std::string memo = machine(id).memo;
   crash(id);
+  machine(id).memo = memo;
   const Input hint = [this, id](Process& peer) { peer.raft.peer_disconnected(now_, ReplicaId(id)); };
   for (const int peer : kAllIds) events_.emplace(now_ + hop, Event{peer, {}, hint});
 }
@@ -77,6 +81,7 @@ void Cluster::turn(int id) {
     events_.emplace(wake_at, Event{id, process.incarnation, alarm});
   }
   RaftOutput output = process.raft.take_output();
+  if (output.memo) machine(id).memo = *output.memo;
   for (const RaftEnvelope& envelope : output.messages) send(id, envelope);
   for (const std::string& note : output.notes) {
     notes.push_back(fmt::format("{:.1f} ms, replica {}: {}", in_ms(now_.time_since_epoch()), id, note));

@@ -22,6 +22,7 @@ class Cluster {
   };
   struct Machine {
     DiskImage disk;
+    std::string memo;
     Duration sync = 500us;
     std::unique_ptr<Process> process;  // Null while it is down.
   };
@@ -34,8 +35,9 @@ class Cluster {
   void start(int id);
   // Cuts the power, tearing any write in flight. Peers get no hint.
   void crash(int id);
-  // The same, but peers see the connections break.
+  // Ends only the process, so its memo stays, and peers see the connections break.
   void kill(int id);
+  // Both go through a power cut.
   void restart(int id);
   void restart_with(int id, DiskImage disk);
   void pause(int id, Duration span) { machine(id).process->paused_until = now_ + span; }

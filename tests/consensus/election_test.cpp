@@ -27,6 +27,53 @@ TEST_F(Five, ElectsAfterOneTimeoutWhenTheLeaderGoesSilent) {
   EXPECT_EQ(raft(leader()).term(), Token(2));
 }
 
+// The log keeps growing, so somebody is waiting for the leader.
+class Busy : public Five {
+ protected:
+  void work_for(Duration span) {
+    for (const Time end = now() + span; now() < end; run_for(2ms)) {
+      if (leader() >= 0) propose(leader(), "a");
+    }
+  }
+  void stall_leader(Duration span) {
+    work_for(100ms);
+    pause(leader(), span);
+    run_for(span + 50ms);
+  }
+};
+
+TEST_F(Busy, ElectsAfterHalfATimeoutIfTheLeaderHasBeenPunctual) {
+  work_for(100ms);
+  isolate({0});
+  EXPECT_LT(time_until_successor(), 17ms);
+}
+
+TEST_F(Busy, ShortStallsBuyPatienceForLongerOnesUntilTheyAreForgotten) {
+  for (const Duration span : {8ms, 16ms, 26ms}) stall_leader(span);
+  EXPECT_EQ(referee.elections(), 1);
+  work_for(10s);
+  isolate({0});
+  EXPECT_LT(time_until_successor(), 17ms);
+}
+
+TEST_F(Busy, AStallThatCostANeedlessElectionDoesNotCostAnother) {
+  stall_leader(22ms);
+  ASSERT_EQ(referee.elections(), 2);
+  for (int again = 0; again < 3; ++again) {
+    run_for(20s);
+    stall_leader(22ms);
+  }
+  EXPECT_EQ(referee.elections(), 2);
+}
+
+TEST_F(Busy, AnOutageDoesNotSlowTheNextElection) {
+  stall_leader(300ms);
+  work_for(1s);
+  const int second = leader();
+  isolate({second});
+  EXPECT_LT(time_until([&] { return leader() >= 0 && leader() != second; }), 20ms);
+}
+
 TEST_F(Five, PassesOverAFirstCandidateWhoseLogIsBehind) {
   cut_one_way(0, 1);
   ASSERT_TRUE(commit("a"));
@@ -68,6 +115,29 @@ TEST_F(Five, KeepsALeaderThatBlocksBriefly) {
   pause(0, 20ms);
   run_for(200ms);
   EXPECT_EQ(referee.elections(), 1);
+}
+
+TEST_F(Five, ALeaderThatIsStoppingHandsOverWithWhatItHadInFlight) {
+  for (const int id : {1, 4}) kill(id);  // So its vote is needed, and the first in turn is gone.
+  run_for(10ms);
+  propose(0, "a");
+  with(0, [](Raft& raft) { raft.retire(); });
+  EXPECT_FALSE(raft(0).retired());
+  EXPECT_LT(time_until_successor(), 3ms);
+  EXPECT_TRUE(raft(0).retired());
+  EXPECT_EQ(raft(leader()).term(), Token(2));
+  EXPECT_THAT(history(leader()).payloads, testing::ElementsAre("a"));
+}
+
+TEST_F(Five, ElectsAnotherIfTheSuccessorIsDead) {
+  crash(1);
+  with(0, [](Raft& raft) { raft.retire(); });
+  EXPECT_LT(time_until_successor(), 40ms);
+}
+
+TEST_F(Single, StopsAtOnceWithNobodyToHandOverTo) {
+  with(0, [](Raft& raft) { raft.retire(); });
+  EXPECT_TRUE(raft(0).retired());
 }
 
 TEST_F(Five, KeepsALeaderThatAnnouncedALongPause) {

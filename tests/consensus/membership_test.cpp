@@ -68,7 +68,7 @@ TEST_F(Three, RefusesARemovalThatWouldCostItsMajority) {
 
 TEST_F(Three, ALeaderThatRemovesItselfHandsOver) {
   EXPECT_EQ(ask(0, drop(0)), "");
-  EXPECT_LT(time_until_successor(), 40ms);
+  EXPECT_LT(time_until_successor(), 5ms);
   run_for(1s);
   EXPECT_EQ(referee.elections(), 2);
 }

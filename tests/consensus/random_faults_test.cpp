@@ -101,12 +101,12 @@ class Storm {
     for (const int id : side) {
       const ReplicaSet lost = lost_ | ReplicaSet::of(ReplicaId(id));
       if (2 * lost.size() >= smallest_membership_) {
-        cluster_.restart(id);
+        reboot(id, std::nullopt);
         continue;
       }
       lost_ = lost;
       cluster_.notes.push_back(fmt::format("replica {} is back in an earlier membership", id));
-      cluster_.restart_with(id, era.at(id));
+      reboot(id, era.at(id));
     }
   }
 
@@ -141,7 +141,7 @@ class Storm {
       case 1:
         return cluster_.kill(id);
       case 2:
-        return cluster_.restart(id);
+        return random_.chance(0.3) ? retire(id) : reboot(id, std::nullopt);
       case 3:
         return cluster_.isolate({id, any()});
       case 4:
@@ -170,6 +170,22 @@ class Storm {
       default:
         return revive();
     }
+  }
+
+  // Half of the time only the process ends, so the next one finds its memo.
+  void stop(int id) { random_.chance(0.5) ? cluster_.kill(id) : cluster_.crash(id); }
+
+  void reboot(int id, std::optional<DiskImage> disk) {
+    stop(id);
+    if (disk) cluster_.machine(id).disk = *std::move(disk);
+    cluster_.start(id);
+  }
+
+  void retire(int id) {
+    if (!cluster_.up(id)) return;
+    cluster_.with(id, [](Raft& raft) { raft.retire(); });
+    cluster_.run_until([&] { return cluster_.raft(id).retired(); }, random_.between(0ms, 20ms));
+    cluster_.kill(id);
   }
 
   void move_partition(int id) {
@@ -206,11 +222,11 @@ class Storm {
         if (random_.chance(0.3)) (disk[name] = bytes)[random_.below(bytes.size())] ^= 1;
       }
     }
-    cluster_.restart_with(id, std::move(disk));
+    reboot(id, std::move(disk));
   }
 
   void restart_all() {
-    for (int id = 0; id < static_cast<int>(machines_); ++id) cluster_.crash(id);
+    for (int id = 0; id < static_cast<int>(machines_); ++id) stop(id);
     revive();
   }
 
@@ -294,8 +310,9 @@ TEST(Storms, ReachTheRarePaths) {
     commits += storm.cluster().referee.commits();
   }
   EXPECT_GT(commits, 10'000);
-  for (const char* path : {"unanimously", "from a snapshot", "disk is damaged", "learning:", "was removed",
-                           "no longer answers", "has begun"}) {
+  for (const char* path :
+       {"unanimously", "from a snapshot", "disk is damaged", "learning:", "was removed", "no longer answers",
+        "has begun", "vouches for the disk", "gone back in time", "takes over"}) {
     EXPECT_NE(notes.find(path), std::string::npos) << path;
   }
 }

@@ -59,9 +59,21 @@ TEST_F(Upgrade, TheFirstReplicaDoesNotElectItselfFromAnOldOrEmptyDisk) {
     isolate({0});
     restart_with(0, disk);
     EXPECT_FALSE(run_until([&] { return raft(0).leading(); }, 2s));
-    EXPECT_THAT(raft(0).why_unavailable(), HasSubstr("the cluster file starts 3 controllers"));
+    EXPECT_THAT(raft(0).why_unavailable(), HasSubstr("has had 3 controllers"));
     heal();
     EXPECT_TRUE(settle());
+  }
+}
+
+TEST_F(Upgrade, NorWithItsOldClusterFileIfItsMachineHasStayedUp) {
+  ASSERT_TRUE(settle());
+  for (const int id : {0, 1, 2}) kill(id);
+  started_by_file = 1;
+  for (int boots = 0; boots < 2; ++boots) {
+    machine(0).disk = old_disk(ReplicaSet::first(1));
+    start(0);
+    EXPECT_FALSE(run_until([&] { return raft(0).leading(); }, 2s));
+    kill(0);
   }
 }
 

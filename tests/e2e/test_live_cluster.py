@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from live_support import alive, kept_promises, pids, wait_until, write_inputs
-from operator_support import unmark
 
 
 @pytest.fixture
@@ -110,7 +109,7 @@ def test_a_replay_records_from_the_replicas_that_the_cluster_now_has(heliostat, 
 def test_a_removed_replica_holds_nothing_up(heliostat, local, tmp_path, marked):
     heliostat("replica", "remove", 2)
     if not marked:
-        unmark(local, 2)
+        rewrite_cluster_file(local, lambda text: text.replace(", spare = true", "", 1))
     heliostat("cluster", "wait")
     heliostat("cluster", "restart", "controller")
     heliostat("down")

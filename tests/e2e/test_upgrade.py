@@ -58,7 +58,7 @@ def test_a_cluster_that_had_grown_opens_whole_and_its_first_replica_may_be_wiped
     rig.kill("controller:0", "controller:1", "controller:2")
     shutil.rmtree(folder / "data" / "controller-0")
     rig.start("controller:0")
-    rig.status_when(lambda status: "the cluster file starts 3 controllers" in status["refusal"])
+    rig.status_when(lambda status: "has had 3 controllers" in status["refusal"])
     for name in ["controller:1", "controller:2"]:
         rig.start(name)
     rig.healthy()

@@ -56,6 +56,11 @@ void Cluster::kill(NodeId id) {
   upset(id);
 }
 
+void Cluster::cut_power(NodeId id) {
+  kill(id);
+  simulator_.cut_power(id);
+}
+
 void Cluster::revive(NodeId id) {
   if (watched(id) != nullptr) return;
   simulator_.restart(id);

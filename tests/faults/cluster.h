@@ -20,6 +20,10 @@ class Cluster {
   void add_watched(NodeId id, NodeFactory factory);
 
   void kill(NodeId id);
+  // Its machine's memory goes too.
+  void cut_power(NodeId id);
+  // Only for a controller, which stops by itself once it has handed over.
+  void retire(NodeId id) { simulator_.retire(id); }
   // Does nothing to a node that runs.
   void revive(NodeId id);
   void pause(NodeId id);

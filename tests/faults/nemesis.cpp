@@ -12,8 +12,9 @@ std::vector<Item> draw_some(Random& random, std::array<Item, kCount> items) {
   return {items.begin(), items.begin() + random.between(1, kCount)};
 }
 
-bool needs_a_disk(Harm harm) {
-  return harm == Harm::kLoseDisk || harm == Harm::kDiskError || harm == Harm::kSlowDisk;
+bool needs_a_replica(Harm harm) {
+  return harm == Harm::kLoseDisk || harm == Harm::kDiskError || harm == Harm::kSlowDisk ||
+         harm == Harm::kStop;
 }
 
 }  // namespace
@@ -69,7 +70,7 @@ void Nemesis::watch(Time now, NodeId from, NodeId to, const Message& message) {
 void Nemesis::trip(Time now, const Tripwire& wire, NodeId from, NodeId to) {
   const NodeId anyone = draw_from(random_, all_of(draw_from(random_, kClusterRoles)));
   NodeId victim = draw_from(random_, std::array{from, to, draw_victim(), anyone});
-  if (victim.role == Role::kClient || needs_a_disk(wire.harm)) victim = draw_replica(victim);
+  if (victim.role == Role::kClient || needs_a_replica(wire.harm)) victim = draw_replica(victim);
   ++coverage_.strikes[wire.point][victim.role];
   diary_.push_back({now, from, fmt::format("PASSES {}, to {}", name_of(wire.point), to.name())});
 
@@ -84,7 +85,7 @@ void Nemesis::trip(Time now, const Tripwire& wire, NodeId from, NodeId to) {
 
 void Nemesis::strike(Harm harm, NodeId victim) {
   if (now() >= heal_at_) return;
-  if (needs_a_disk(harm)) victim = draw_replica(victim);
+  if (needs_a_replica(harm)) victim = draw_replica(victim);
   const Time until = draw_end();
   diary_.push_back(
       {now(), victim, fmt::format("FAULT {}, for {:.3f} ms", name_of(harm), in_ms(until - now()))});
@@ -127,13 +128,19 @@ void Nemesis::strike(Harm harm, NodeId victim) {
       return delay_commands(log_.latest_leader().value_or(victim), until);
     case Harm::kUnseenRestart:
       return restart_unseen(victim, until);
+    case Harm::kStop:
+      cluster_.retire(victim);
+      return at(until, [this, victim] { kill(victim, now()); });
   }
 }
 
 void Nemesis::kill(NodeId victim, Time until) {
   ++coverage_.rare[Rare::kKill];
   // A machine that loses power does not close its connections.
-  if (random_.chance(0.4)) cut({victim}, all_where([](NodeId) { return true; }), now(), false);
+  if (random_.chance(0.4)) {
+    cut({victim}, all_where([](NodeId) { return true; }), now(), false);
+    cluster_.cut_power(victim);
+  }
   cluster_.kill(victim);
   at(until, [this, victim] { cluster_.revive(victim); });
 }
@@ -243,7 +250,12 @@ void Nemesis::kill_many(Harm harm, Time until) {
     victims.resize(random_.between(std::ssize(victims) / 2 + 1, std::ssize(victims)));
   }
   ++coverage_.rare[harm == Harm::kMajority ? Rare::kMajorityLost : Rare::kPowerCut];
-  for (const NodeId victim : victims) kill(victim, until + random_.between(0ms, 10ms));
+  for (const NodeId victim : victims) {
+    // Some of a majority stay away long enough for the others to resume without them.
+    const bool late = harm == Harm::kMajority && random_.chance(0.3);
+    kill(victim, until + random_.between(0ms, late ? 300ms : 10ms));
+    if (harm == Harm::kPowerCut) cluster_.cut_power(victim);
+  }
 }
 
 // A leader's last commands reach the switches after its successor's token, and before its successor hears

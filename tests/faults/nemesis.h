@@ -22,12 +22,13 @@ enum class Harm : std::uint8_t {
   kMajority,
   kPowerCut,
   kLateCommands,
-  kUnseenRestart
+  kUnseenRestart,
+  kStop
 };
 constexpr auto enum_names(Harm) {
-  return std::to_array<std::string_view>({"kill", "lose disk", "pause", "isolate", "one-way cut", "split",
-                                          "bad links", "clock jump", "disk error", "slow disk",
-                                          "kill a majority", "power cut", "late commands", "unseen restart"});
+  return std::to_array<std::string_view>(
+      {"kill", "lose disk", "pause", "isolate", "one-way cut", "split", "bad links", "clock jump",
+       "disk error", "slow disk", "kill a majority", "power cut", "late commands", "unseen restart", "stop"});
 }
 
 // The text of every disk error that the nemesis causes starts with this.

@@ -27,10 +27,7 @@ TEST_F(Operating, AForcedResumeThatLostAnEpochHaltsUntilItIsCleared) {
 
 TEST_F(Operating, AHaltOutlivesARestartOfTheController) {
   ASSERT_NO_FATAL_FAILURE(force_a_resume_that_loses_an_epoch());
-  simulator_.replace_disk(replica(0), DiskImage(simulator_.disk(replica(0))));
   simulator_.restart(replica(0));
-  wait(1s);
-  ask<OperatorReply>(replica(0), OperatorRequest{.body = ForceResume{}});
   wait(1s);
   const OperatorReply refusal = end(begin(connect(circuit(3, 2, 3))));
   EXPECT_EQ(refusal.outcome, Outcome::kRefused);

@@ -115,6 +115,8 @@ class LocalStage : public LiveStage {
     switch (action) {
       case kKill:
         return pool_->kill(target);
+      case kStop:
+        return pool_->kill(target, SIGTERM);
       case kPause:
       case kResume:
         return pool_->signal(target, action == kPause ? SIGSTOP : SIGCONT);

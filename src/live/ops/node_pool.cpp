@@ -26,8 +26,8 @@ Result<> NodePool::start(NodeId id) {
   return {};
 }
 
-void NodePool::kill(NodeId id) {
-  signal(id, SIGKILL);
+void NodePool::kill(NodeId id, int number) {
+  signal(id, number);
   dying_.insert(running_.extract(id));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <map>
 #include <set>
 
@@ -30,7 +31,7 @@ class NodePool {
   // The node must not be running.
   Result<> start(NodeId id);
   // Returns at once. The node does not show up in reap().
-  void kill(NodeId id);
+  void kill(NodeId id, int number = SIGKILL);
   // Kills it if need be, and waits until its ports and its disk are free.
   void stop(NodeId id);
   void signal(NodeId id, int number) const;

@@ -42,12 +42,14 @@ class Supervisor {
     want(cluster_.working_nodes(options_.host));
     while (!stopping_) loop_.wait(start_due());
     say("stopping");
+    if (options_.host) retire_controllers();
   }
 
  private:
   // A node that keeps dying young waits twice as long each time.
   static constexpr Duration kFirstPause = 50ms;
   static constexpr Duration kLongestPause = 5s;
+  static constexpr Duration kTimeToHandOver = 500ms;
 
   struct Slot {
     Time start_at;  // kNever while it runs, or is left dead.
@@ -65,6 +67,17 @@ class Supervisor {
       if (cluster_.find(id) != nullptr && !pool_.running(id)) slots_[id] = {};
     }
     changed_ = true;
+  }
+
+  // The rest of the cluster goes on, so a leader here hands over before everything is killed.
+  void retire_controllers() {
+    auto controllers = slots_ | std::views::keys |
+                       std::views::filter([](NodeId id) { return id.role == Role::kController; });
+    for (const NodeId id : controllers) pool_.signal(id, SIGTERM);
+    const Time deadline = clock_now() + kTimeToHandOver;
+    while (clock_now() < deadline &&
+           std::ranges::any_of(controllers, [&](NodeId id) { return pool_.running(id); }))
+      loop_.wait(deadline);
   }
 
   void reload() {

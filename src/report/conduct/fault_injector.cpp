@@ -8,7 +8,8 @@ namespace {
 constexpr Duration kLongestWaitForLeader = 5s;
 
 bool brings_down(FaultAction action) {
-  return action == FaultAction::kKill || action == FaultAction::kPause || action == FaultAction::kIsolate;
+  return action == FaultAction::kKill || action == FaultAction::kStop || action == FaultAction::kPause ||
+         action == FaultAction::kIsolate;
 }
 
 }  // namespace
@@ -47,6 +48,7 @@ void FaultInjector::inject(FaultAction action, NodeId target) {
   State& state = states_[target];
   switch (action) {
     case FaultAction::kKill:
+    case FaultAction::kStop:
       state.killed = true;
       break;
     case FaultAction::kPause:

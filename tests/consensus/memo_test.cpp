@@ -1,0 +1,110 @@
+// Resuming with a majority whose machines stayed up, and what the memo must not vouch for.
+#include "consensus/cluster_fixture.h"
+
+namespace heliostat {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST_F(Five, ResumesWithTwoDeadAndAThirdRestarted) {
+  ASSERT_TRUE(commit("a"));
+  for (const int id : {4, 3, 2}) kill(id);
+  start(2);
+  EXPECT_TRUE(run_until([&] { return raft(2).trusted(); }, 2s) && settle(200ms) && commit("b"));
+  EXPECT_THAT(history(2).payloads, ElementsAre("a", "b"));
+}
+
+TEST_F(Five, ABareMajorityResumesAgainAndAgainAfterEveryProcessWasKilled) {
+  for (int round = 0; round < 3; ++round) {
+    commit_kib(100);
+    const std::uint64_t digest = history(leader()).digest;
+    for (const int id : {0, 1, 2, 3, 4}) kill(id);
+    for (const int id : {1, 3, 4}) start(id);
+    run_for(40ms);  // Too short to be trusted, which must not cost the memo.
+    for (const int id : {1, 3, 4}) kill(id);
+    for (const int id : {1, 3, 4}) start(id);
+    ASSERT_TRUE(settle(2s));
+    EXPECT_EQ(history(4).digest, digest);
+  }
+}
+
+// Replicas 0 and 1 hold a commit that replica 2 lacks. Then 0 is cut off, and 1 is stopped.
+class Doubted : public ClusterOf<3> {
+ protected:
+  void SetUp() override {
+    ClusterOf::SetUp();
+    old_ = machine(1).disk;
+    isolate({2});
+    ASSERT_TRUE(commit("a"));
+    heal();
+    isolate({0});
+    kill(1);
+  }
+
+  void expect_to_wait_for_replica_0() {
+    EXPECT_FALSE(run_until([&] { return leader() > 0; }, 2s));
+    heal();
+    ASSERT_TRUE(settle());
+    EXPECT_THAT(history(2).payloads, ElementsAre("a"));
+  }
+
+  DiskImage old_;
+};
+
+TEST_F(Doubted, ASoundDiskIsEnough) {
+  start(1);
+  ASSERT_TRUE(run_until([&] { return !history(2).payloads.empty(); }, 2s));
+  EXPECT_THAT(history(2).payloads, ElementsAre("a"));
+}
+
+TEST_F(Doubted, AnOldDiskIsNot) {
+  machine(1).disk = old_;
+  start(1);
+  EXPECT_THAT(notes.back(), HasSubstr("the disk has gone back in time"));
+  expect_to_wait_for_replica_0();
+}
+
+TEST_F(Doubted, NorIsAnEmptyOne) {
+  machine(1).disk = {};
+  start(1);
+  expect_to_wait_for_replica_0();
+}
+
+TEST_F(Doubted, NorIsAnOldOneAtItsSecondBoot) {
+  machine(1).disk = old_;
+  start(1);
+  run_for(500ms);
+  kill(1);
+  start(1);
+  expect_to_wait_for_replica_0();
+}
+
+TEST_F(Doubted, NorIsAnyAfterAPowerCut) {
+  restart(1);
+  expect_to_wait_for_replica_0();
+}
+
+TEST_F(Three, ADiskThatLacksOnlyATermIsNotVouchedFor) {
+  isolate({0});
+  isolate({1});
+  const DiskImage old = machine(1).disk;
+  with(1, [](Raft& raft) { raft.observe_term(Token(5)); });
+  run_for(10ms);
+  kill(1);
+  machine(1).disk = old;
+  start(1);
+  EXPECT_FALSE(run_until([&] { return raft(1).trusted(); }, 2s));
+}
+
+TEST_F(Three, ThoseThatAForcedResumeGaveUpDoNotElectALeaderOfTheirOwn) {
+  for (const int id : {1, 2}) kill(id);
+  run_for(200ms);
+  EXPECT_EQ(ask(0, [](Raft& raft) { return raft.force_resume({ReplicaId(1), ReplicaId(2)}); }), "");
+  ASSERT_TRUE(settle() && commit("a"));
+  for (const int id : {1, 2}) start(id);
+  EXPECT_FALSE(run_until([&] { return leader() != 0; }, 2s));
+}
+
+}  // namespace
+}  // namespace heliostat

@@ -1,0 +1,55 @@
+"""Replicas that are killed, restored or stopped on purpose, in a live cluster of three."""
+
+import os
+import shutil
+import signal
+
+from live_support import alive, pids, wait_until
+
+CONTROLLERS = ["controller:0", "controller:1", "controller:2"]
+
+
+def test_a_majority_resumes_by_itself_after_every_replica_was_killed(heliostat, rig):
+    heliostat("schedule", "pin", 6, 0, 1)
+    rig.healthy()
+    rig.kill(*CONTROLLERS)
+    for name in CONTROLLERS[1:]:
+        rig.start(name)
+    rig.status_when(lambda status: status["accepting_schedules"])
+    heliostat("schedule", "pin", 7, 2, 3)
+    assert rig.circuits("pins") == {(6, 0, 1), (7, 2, 3)}
+
+
+def test_a_replica_restored_from_a_backup_does_not_make_a_majority(heliostat, rig, tmp_path):
+    rig.healthy()
+    rig.kill("controller:2")
+    data = rig.folder / "data" / "controller-1"
+    rig.status_when(lambda status: status["accepting_schedules"])
+    shutil.copytree(data, tmp_path / "backup")
+    heliostat("schedule", "pin", 6, 0, 1)
+    rig.kill("controller:0", "controller:1")
+    shutil.copytree(tmp_path / "backup", data, dirs_exist_ok=True)
+    for name in CONTROLLERS[1:]:
+        rig.start(name)
+    rig.status_when(lambda status: "replica 1 restarted and cannot vouch" in status["refusal"])
+    heliostat("schedule", "pin", 7, 2, 3, status=1)
+
+    rig.start("controller:0")
+    rig.healthy()
+    assert rig.circuits("pins") == {(6, 0, 1)}
+
+
+def test_a_leader_hands_over_before_it_is_terminated_or_restarted(heliostat, rig):
+    def hand_overs():
+        return (rig.folder / "nodes.log").read_text().count("this replica is stopping, and replica")
+
+    heliostat("cluster", "restart", f"controller:{rig.healthy()['leader']}")
+    assert hand_overs() == 1
+
+    old = rig.healthy()["leader"]
+    pid = pids(rig.folder)[f"controller:{old}"]
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not alive(pid))
+    assert hand_overs() == 2
+    rig.status_when(lambda status: status["leader"] not in (None, old))
+    wait_until(lambda: f"controller:{old}" not in pids(rig.folder))  # It did not ask to be started again.
