@@ -81,8 +81,86 @@ TEST(Generate, FlapHasTwoSetsThatTakeTurns) {
   EXPECT_EQ(turns[0ms].size(), 20 * 12);
 }
 
+Workload training(std::initializer_list<Roughness> kinds = {}) {
+  Workload workload{.shape = Shape::kTraining, .tors = 32, .length = 5s, .width = 32};
+  for (const Roughness kind : kinds) workload.rough[kind] = true;
+  return workload;
+}
+
+// Those of ToR 0 that need circuits.
+std::vector<TraceRow> heavy_rows(const Workload& workload) {
+  std::vector<TraceRow> rows = must(generate(workload));
+  std::erase_if(rows, [](const TraceRow& row) {
+    return row.src != TorId(0) || row.dst == kAllTors || row.bytes / row.duration < gbps(50);
+  });
+  for (TraceRow& row : rows) row.line = 0;
+  return rows;
+}
+
+std::pair<Duration, Duration> shortest_and_longest_gap(const Workload& workload) {
+  std::set<Duration> gaps;
+  Duration end = heavy_rows(workload).front().start;
+  for (const TraceRow& row : heavy_rows(workload)) {
+    if (row.start > end) gaps.insert(row.start - end);
+    end = std::max(end, row.start + row.duration);
+  }
+  return {*gaps.begin(), *gaps.rbegin()};
+}
+
+std::size_t distinct_streams(const Workload& workload) {
+  std::set<std::pair<TorId, std::int64_t>> seen;
+  for (const TraceRow& row : heavy_rows(workload))
+    seen.emplace(row.dst, (row.bytes / row.duration + Rate(1)) / Rate(100));
+  return seen.size();
+}
+
+TEST(Generate, TrainingRepeatsAFewPhasesUnlessTheyChange) {
+  EXPECT_GT(heavy_rows(training()).size(), 100);
+  EXPECT_LE(distinct_streams(training()), 24);
+  EXPECT_GT(distinct_streams(training({Roughness::kChanges})), 24);
+}
+
+TEST(Generate, RoughTrainingHasOtherGapsBetweenItsPhases) {
+  EXPECT_THAT(shortest_and_longest_gap(training()), testing::Pair(testing::Gt(14ms), testing::Lt(42ms)));
+  EXPECT_LT(shortest_and_longest_gap(training({Roughness::kShortGaps})).first, 10ms);
+  EXPECT_GT(shortest_and_longest_gap(training({Roughness::kStragglers})).second, 55ms);
+  EXPECT_GT(shortest_and_longest_gap(training({Roughness::kRestarts})).second, 200ms);
+}
+
+TEST(Generate, LookalikesLeaveTheRecurringRowsAsTheyWere) {
+  const std::vector<TraceRow> recurring = heavy_rows(training());
+  std::vector<TraceRow> all = heavy_rows(training({Roughness::kLookalikes}));
+  EXPECT_GT(std::erase_if(all, [&](const TraceRow& row) { return std::ranges::count(recurring, row) == 0; }),
+            10);
+  EXPECT_TRUE(all == recurring);
+}
+
+TEST(Generate, NoticesForetellTheRowsExceptForTheBadShare) {
+  for (const double bad : {0.0, 0.67}) {
+    Workload workload = training();
+    workload.bad_notices = bad;
+    std::vector<TraceNotice> notices;
+    must(generate_trace(
+        workload, [](const TraceRow&) { return Result<>(); },
+        [&](const TraceNotice& notice) {
+          if (notice.row.src == TorId(0)) notices.push_back(notice);
+          return Result<>();
+        }));
+    const std::vector<TraceRow> rows = heavy_rows(workload);
+    const auto good = std::ranges::count_if(notices, [&](const TraceNotice& notice) {
+      return std::ranges::any_of(rows, [&](const TraceRow& row) {
+        return row.dst == notice.row.dst && abs(row.start - notice.row.start) <= 2ms &&
+               notice.at <= row.start - 30ms;
+      });
+    });
+    EXPECT_TRUE(std::ranges::is_sorted(notices, {}, &TraceNotice::at));
+    EXPECT_NEAR(static_cast<double>(good) / static_cast<double>(rows.size()), 1 - bad, bad / 6);
+  }
+}
+
 TEST(Generate, AnAmountThatAShapeLacksIsRefused) {
   EXPECT_THAT(generate({.shape = Shape::kDrift, .width = 4}).error().message, HasSubstr("no width"));
+  EXPECT_THAT(generate({.shape = Shape::kWarm, .bad_notices = 1}).error().message, HasSubstr("no notices"));
   EXPECT_THAT(generate({.shape = Shape::kWarm, .period = 4ms}).error().message, HasSubstr("no period"));
   EXPECT_THAT(generate({.shape = Shape::kAllToAll, .width = 4096}).error().message, HasSubstr("at most"));
 }

@@ -5,6 +5,7 @@
 #include "trace/generate/hot_spots.h"
 #include "trace/generate/layers.h"
 #include "trace/generate/patterns.h"
+#include "trace/generate/training.h"
 
 namespace heliostat {
 namespace {
@@ -13,12 +14,20 @@ constexpr Micros kWindow = 10ms;
 // Until the first circuits are lit, the hot spots take all the room that the background would.
 constexpr Micros kBackgroundStart = 50ms;
 
-Result<> refuse_idle_options(const Workload& workload) {
+Result<> refuse_idle_options(const Workload& workload, bool with_notices) {
   const std::string_view shape = name_of(workload.shape);
   const bool is_pattern = pattern_of(workload.shape).has_value();
-  if (!is_pattern && (workload.width || workload.pair_links))
+  const bool is_training = workload.shape == Shape::kTraining;
+  if (!is_training && (with_notices || workload.bad_notices > 0))
+    return bad_input("`{}` has no notices; `training` has", shape);
+  if (!is_training && std::ranges::count(workload.rough.items, true) > 0)
+    return bad_input("`{}` has no rough kinds; `training` has", shape);
+  if (is_training && workload.pair_links)
+    return bad_input("`training` has no rate of a pair to set; --load multiplies its traffic");
+  if (!is_pattern && !is_training && (workload.width || workload.pair_links))
     return bad_input("`{}` has no width or rate of a pair to set; --load multiplies its traffic", shape);
-  if (is_pattern && !workload.weights.empty()) return bad_input("`{}` does not draw pairs by weight", shape);
+  if ((is_pattern || is_training) && !workload.weights.empty())
+    return bad_input("`{}` does not draw pairs by weight", shape);
   if (workload.shape != Shape::kFlap && workload.period) return bad_input("`{}` has no period", shape);
   return {};
 }
@@ -64,6 +73,11 @@ Result<std::vector<std::unique_ptr<Layer>>> layers_of(Scene& scene) {
     case Shape::kIncast:
       layers.push_back(make_incasts(2));
       break;
+    case Shape::kTraining:
+      layers.push_back(HELIO_TRY(make_training(workload)));
+      layers.push_back(make_small_pairs(workload));
+      layers.push_back(make_background(10, kBackgroundStart));
+      break;
     default:
       layers.push_back(HELIO_TRY(make_pattern(scene)));
       if (const double links = pattern_of(workload.shape)->background_links; links > 0)
@@ -74,8 +88,8 @@ Result<std::vector<std::unique_ptr<Layer>>> layers_of(Scene& scene) {
 
 }  // namespace
 
-Result<> generate_trace(const Workload& workload, const RowSink& sink) {
-  HELIO_TRY(refuse_idle_options(workload));
+Result<> generate_trace(const Workload& workload, const RowSink& sink, const NoticeSink& notices) {
+  HELIO_TRY(refuse_idle_options(workload, bool(notices)));
   Scene scene{.workload = workload, .random = Random(workload.seed)};
   scene.pairs = workload.weights.empty() ? PairPicker::zipf(workload.tors, scene.random)
                                          : HELIO_TRY(PairPicker::from_file(workload.weights, workload.tors));
@@ -84,6 +98,7 @@ Result<> generate_trace(const Workload& workload, const RowSink& sink) {
   std::uint64_t line = 1;
   for (Micros from = 0us; from < length; from += kWindow) {
     scene.rows.clear();
+    scene.notices.clear();
     for (const auto& layer : layers) layer->fill(scene, from, std::min(from + kWindow, length));
     std::ranges::stable_sort(scene.rows, {}, &TraceRow::start);
     for (TraceRow& row : scene.rows) {
@@ -91,6 +106,9 @@ Result<> generate_trace(const Workload& workload, const RowSink& sink) {
       row.line = ++line;
       HELIO_TRY(sink(row));
     }
+    if (!notices) continue;
+    std::ranges::stable_sort(scene.notices, {}, &TraceNotice::at);
+    for (const TraceNotice& notice : scene.notices) HELIO_TRY(notices(notice));
   }
   return {};
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cmath>
+#include <numeric>
 #include <vector>
 
 #include "base/random.h"
@@ -13,19 +14,29 @@ namespace heliostat {
 // Layers count time in whole microseconds, as a trace file does.
 using Micros = std::chrono::microseconds;
 
+inline std::vector<std::size_t> shuffled_numbers(std::size_t first, std::size_t end, Random& random) {
+  std::vector<std::size_t> numbers(end - first);
+  std::iota(numbers.begin(), numbers.end(), first);
+  random.shuffle(numbers);
+  return numbers;
+}
+
 // What the layers of one workload share.
 struct Scene {
   const Workload& workload;
   Random random;
   PairPicker pairs;
-  std::vector<TraceRow> rows;  // Of the window in hand, in any order.
+  std::vector<TraceRow> rows;        // Of the window in hand, in any order.
+  std::vector<TraceNotice> notices;  // Likewise.
 
   // Cuts the stream short at the end of the trace. `links` is its rate, in links.
-  void add_stream(Micros start, Micros end, Endpoints pair, double links) {
+  [[nodiscard]] TraceRow stream(Micros start, Micros end, Endpoints pair, double links) const {
     const Duration duration = std::min<Duration>(end, workload.length) - start;
     const Rate rate(std::llround(links * static_cast<double>(workload.link.value)));
-    rows.push_back(
-        {.start = start, .duration = duration, .bytes = rate * duration, .src = pair.src, .dst = pair.dst});
+    return {.start = start, .duration = duration, .bytes = rate * duration, .src = pair.src, .dst = pair.dst};
+  }
+  void add_stream(Micros start, Micros end, Endpoints pair, double links) {
+    rows.push_back(stream(start, end, pair, links));
   }
   void add_flow(Micros start, Endpoints pair, Bytes bytes) {
     rows.push_back({.start = start, .bytes = bytes, .src = pair.src, .dst = pair.dst});

@@ -1,7 +1,5 @@
 #include "trace/generate/patterns.h"
 
-#include <numeric>
-
 namespace heliostat {
 namespace {
 
@@ -38,13 +36,6 @@ class Turns final : public Layer {
   bool flows_;
   Micros next_{};
 };
-
-std::vector<std::size_t> shuffled_numbers(std::size_t first, std::size_t end, Random& random) {
-  std::vector<std::size_t> numbers(end - first);
-  std::iota(numbers.begin(), numbers.end(), first);
-  random.shuffle(numbers);
-  return numbers;
-}
 
 // The last group may be smaller.
 Pairs in_groups(const std::vector<std::size_t>& order, std::size_t size) {
