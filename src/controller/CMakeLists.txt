@@ -1,1 +1,1 @@
-heliostat_library(controller heliostat_protocol heliostat_consensus heliostat_planner)
+heliostat_library(controller heliostat_protocol heliostat_consensus heliostat_forecast)

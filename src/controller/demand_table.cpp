@@ -16,7 +16,8 @@ DemandTable::DemandTable(const Site& site)
       control_(site.fabric.control),
       rows_(site.fabric.tors),
       hosts_(site.layout.hosts),
-      collectors_(site.layout.collectors) {}
+      collectors_(site.layout.collectors),
+      forecaster_(site.fabric) {}
 
 void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& update) {
   if (collector >= collectors_.size()) return;
@@ -78,6 +79,7 @@ void DemandTable::take_row(ReportStamp stamp, const RowView& row) {
   if (stamp.incarnation == known.stamp.incarnation && stamp.sequence <= known.stamp.sequence) return;
   known.stamp = stamp;
   known.row.assign(row);
+  forecaster_.heard(row.src);
   if (planner_ != nullptr) news_.push_back(row);
 }
 
@@ -91,6 +93,11 @@ void DemandTable::disconnected(std::uint32_t collector) {
 }
 
 Time DemandTable::advance(Time now, bool leading, Outbox& out) {
+  const Time next = sweep(now, leading, out);
+  return leading ? next : std::min(next, look_ahead(now));
+}
+
+Time DemandTable::sweep(Time now, bool leading, Outbox& out) {
   const bool role_changed = std::exchange(leading_, leading) != leading;
   if (now < next_sweep_ && !role_changed) return next_sweep_;
   next_sweep_ = next_multiple(now, control_.report_period);
@@ -108,6 +115,17 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out) {
     out.send({Role::kCollector, index}, DemandInterest{leading, wants_whole, silent});
   }
   return next_sweep_;
+}
+
+Time DemandTable::look_ahead(Time now) {
+  if (now < busy_until_) return busy_until_;
+  const Forecaster::Slice slice =
+      forecaster_.advance(now, [this](TorId tor) { return rows_[tor].row.view(); });
+  const Duration cost = site_.virtual_time ? site_.fabric.rehearsal.planning_step * slice.work : 0s;
+  busy_until_ = now + std::chrono::floor<std::chrono::microseconds>(cost);
+  if (planner_ == nullptr || slice.news.empty()) return std::max(slice.next, busy_until_);
+  planner_->set_expected(now, slice.news);
+  return busy_until_;
 }
 
 void DemandTable::find_stale(Time now) {
@@ -137,6 +155,7 @@ void DemandTable::feed(Time now, Planner* planner) {
     if (hosts_[site_.layout.host_of(tor)].stale) planner->set_stale(tor, true);
   }
   tell_planner(now);
+  planner->set_expected(now, forecaster_.expected());
 }
 
 void DemandTable::describe(Time now, ControllerStatus& status) const {

@@ -1,12 +1,13 @@
 #pragma once
 
+#include "forecast/forecaster.h"
 #include "planner/planner.h"
 #include "protocol/node.h"
 
 namespace heliostat {
 
-// The newest demand row of every ToR, and how old it is. Every replica keeps one, so that a new leader can
-// plan at once. None of it goes in the log.
+// The newest demand row of every ToR, how old it is, and the forecast. Every replica keeps one, so that a new
+// leader can plan at once. None of it goes in the log.
 //
 // Nothing says which of two boots of a host is the later. So the table follows one boot for as long as a
 // collector vouches for it, and ignores the rows of any other until then.
@@ -20,6 +21,14 @@ class DemandTable {
   void disconnected(std::uint32_t collector);
   // Keeps the collectors sending, and finds the hosts that have gone stale.
   Time advance(Time now, bool leading, Outbox& out);
+
+  // Runs one slice of the forecaster. A leader calls it after the planner has had its turn; on a standby,
+  // advance() does.
+  Time look_ahead(Time now);
+  // In virtual time, when the last slice has been paid for. Nothing is planned before then.
+  [[nodiscard]] Time busy_until() const { return busy_until_; }
+  [[nodiscard]] Forecaster& forecaster() { return forecaster_; }
+  [[nodiscard]] const Forecaster& forecaster() const { return forecaster_; }
 
   // Tells the planner all that is known, and from then on every change. Null detaches it.
   void feed(Time now, Planner* planner);
@@ -44,6 +53,7 @@ class DemandTable {
     Time asked_at = kLongAgo;
   };
 
+  Time sweep(Time now, bool leading, Outbox& out);
   void take_row(ReportStamp stamp, const RowView& row);
   void choose_boot(Time now, const HostAge& report);
   void take_age(Time now, const HostAge& report, Source& source);
@@ -56,6 +66,8 @@ class DemandTable {
   IdVector<TorId, StampedRow> rows_;
   IdVector<HostId, Host> hosts_;
   std::vector<Source> collectors_;
+  Forecaster forecaster_;
+  Time busy_until_ = kLongAgo;
   Planner* planner_ = nullptr;
   std::vector<RowView> news_;  // Rows of the message in hand that the planner is to get.
   bool leading_ = false;

@@ -68,6 +68,11 @@ void Rollout::adopt_schedule(Time now, bool inherited) {
 }
 
 Time Rollout::advance(Time now) {
+  const Time next = steer(now);
+  return std::min(next, demand_.look_ahead(now));
+}
+
+Time Rollout::steer(Time now) {
   if (!switches_.surveyed(now)) return switches_.survey_deadline();
   const CommittedFacts& facts = state_.facts();
   const bool scripted = facts.schedule && facts.schedule->schedule.staged;
@@ -104,6 +109,7 @@ Time Rollout::start_due_steps(Time now) {
 }
 
 Time Rollout::plan(Time now) {
+  if (!being_planned_) plan_from_ = std::max(plan_from_, demand_.busy_until());
   if (now < plan_from_) return plan_from_;
   if (uncommitted_ >= kMostUncommitted) return kNever;
   Time next = kNever;

@@ -1,0 +1,2 @@
+add_executable(forecast_bench forecast_bench.cpp)
+target_link_libraries(forecast_bench PRIVATE heliostat_forecast heliostat_trace benchmark::benchmark_main)

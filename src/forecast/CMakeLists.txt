@@ -1,0 +1,1 @@
+heliostat_library(forecast heliostat_planner)

@@ -1,0 +1,233 @@
+#include "forecast/forecaster.h"
+
+namespace heliostat {
+
+using namespace forecasting;
+
+namespace {
+
+constexpr int kLeadFlights = 4;
+constexpr int kPassesAFlight = 6;
+constexpr Duration kLongestWait = 1s;      // Beyond the lead, for traffic that may be early or late.
+constexpr std::size_t kMostStreams = 256;  // Of one ToR.
+
+constexpr std::int64_t kWorkPerSlice = 2500;
+constexpr std::int64_t kWorkPerVisit = 12;
+constexpr std::int64_t kWorkPerChange = 20;
+constexpr std::int64_t kWorkPerNotice = 15;
+constexpr std::int64_t kTorsPerWork = 32;  // That a pass skips.
+
+Learner learner_of(const PlannerSettings& settings) {
+  if (settings.policy != Policy::kAdaptive || settings.learning == Learning::kNone) return nullptr;
+  return settings.learning == Learning::kSequence ? learn_by_sequence : learn_by_period;
+}
+
+}  // namespace
+
+Forecaster::Forecaster(const Fabric& fabric)
+    : fabric_(fabric),
+      flight_(fabric.flight_time()),
+      lead_(kLeadFlights * flight_),
+      learner_(learner_of(fabric.planner)),
+      learner_score_{.source = std::string(name_of(fabric.planner.learning))},
+      tors_(fabric.tors),
+      due_(fabric.tors, kNever) {}
+
+Result<> Forecaster::announce(Time now, std::string_view job, std::span<const Notice> notices) {
+  const JobId id = HELIO_TRY(notices_.find_or_add(job, [&](JobId idle) { forget(now, idle); }));
+  return notices_.add(now, id, notices);
+}
+
+std::size_t Forecaster::withdraw(Time now, std::string_view job) {
+  const std::optional<JobId> id = notices_.find(job);
+  return id ? forget(now, *id) : 0;
+}
+
+std::size_t Forecaster::forget(Time now, JobId id) {
+  const Job& job = notices_.jobs()[id];
+  std::size_t unstarted = job.held.size();
+  for (const TorId tor : job.tors) {
+    tors_[tor].guesses.withdraw(id);
+    std::erase_if(tors_[tor].streams, [&](const Stream& stream) {
+      unstarted += stream.job == id && stream.start > now ? 1 : 0;
+      return stream.job == id;
+    });
+    heard(tor);
+  }
+  notices_.clear(id);
+  return unstarted;
+}
+
+Forecaster::Slice Forecaster::advance(Time now, const RowReader& rows) {
+  Slice slice;
+  const auto next_due = [&] {
+    const Time start = notices_.first_start();
+    return std::max(next_pass_, std::min(first_due_, start == kNever ? kNever : start - lead_));
+  };
+  if (!pass_) {
+    slice.next = next_due();
+    if (now < slice.next) return slice;
+    pass_ = now;
+    next_pass_ = now + flight_ / kPassesAFlight;
+    first_due_ = kNever;
+    cursor_ = 0;
+    slice.work = std::ssize(tors_) / kTorsPerWork;
+  }
+  // Notices get half of a slice at most, so that a flood of them cannot hold up the visits.
+  const auto notice_due = [&] { return notices_.first_start() <= *pass_ + lead_; };
+  for (; notice_due() && slice.work < kWorkPerSlice / 2; slice.work += kWorkPerNotice) {
+    const auto [job, notice] = notices_.take();
+    open_notice(now, job, notice);
+  }
+  for (; cursor_ < tors_.size() && slice.work < kWorkPerSlice; ++cursor_) {
+    const TorId tor(cursor_);
+    if (due_[tor] <= now) {
+      slice.work += visit(now, tor, rows(tor));
+      tors_[tor].guesses.publish(tor, slice.news);
+    }
+    first_due_ = std::min(first_due_, due_[tor]);
+  }
+  if (cursor_ == tors_.size() && (!notice_due() || now >= next_pass_)) pass_.reset();
+  slice.next = pass_ ? now : next_due();
+  return slice;
+}
+
+// A job is judged by its own rate for the pair. The planner is asked for what all trusted jobs announce.
+void Forecaster::open_notice(Time now, JobId id, const Notice& notice) {
+  Job& job = notices_.jobs()[id];
+  Tor& tor = tors_[notice.src];
+  const Duration length = notice.duration > 0s ? std::max<Duration>(notice.duration, 1us) : flight_;
+  const Stream stream{notice.start, notice.start + length,
+                      std::min(notice.bytes, kMaxDemand * length) / length, notice.dst, id};
+  std::erase_if(tor.streams, [&](const Stream& other) { return other.end <= now; });
+
+  // Far enough in that a stream which ends as this one starts is not added to it.
+  const Time instant = stream.start + std::min(length / 2, flight_);
+  Rate own = stream.rate;
+  Rate others;
+  for (const Stream& other : tor.streams) {
+    if (other.dst != stream.dst || other.start > instant || other.end <= instant) continue;
+    if (other.job == id) {
+      own += other.rate;
+    } else if (notices_.jobs()[other.job].trusted()) {
+      others += other.rate;
+    }
+  }
+  if (tor.streams.size() == kMostStreams)
+    tor.streams.erase(std::ranges::min_element(tor.streams, {}, &Stream::rate));
+  tor.streams.push_back(stream);
+
+  // A size is seldom exact, and a circuit too many costs less than one too few.
+  const std::uint8_t asked = circuits_for(fabric_, (own + others) * 17 / 16);
+  const std::uint8_t claimed = std::max<std::uint8_t>(circuits_for(fabric_, own), 1);
+  if (asked == 0) return;
+  const Time until = stream.start + std::clamp(length / 2, lead_, lead_ + kLongestWait);
+  if (stream.start <= now &&
+      (std::min(stream.end, until) <= now || tor.history.circuits(stream.dst) >= claimed)) {
+    job.score.late += claimed;
+    return;
+  }
+  tor.guesses.open({.start = stream.start,
+                    .until = until,
+                    .pair = {stream.dst, claimed},
+                    .job = id,
+                    .confidence = static_cast<std::uint8_t>(job.confidence()),
+                    .asked = job.trusted() ? asked : std::uint8_t{0}},
+                   flight_);
+  heard(notice.src);
+}
+
+std::int64_t Forecaster::visit(Time now, TorId id, const RowView& row) {
+  Tor& tor = tors_[id];
+  const auto judge_here = [&](const Guess& guess) { judge(now, tor, guess); };
+  const GuessList::Judge judging = std::cref(judge_here);
+  PairList rises;
+  const bool changed = tor.history.take(fabric_, now, row, rises);
+  for (const PairCircuits& pair : rises) tor.guesses.rose(pair, judging);
+  std::int64_t work = kWorkPerVisit + (changed ? kWorkPerChange : 0);
+  if (learner_ != nullptr && (changed || tor.predict_at <= now)) work += predict(now, tor);
+  tor.guesses.expire(fabric_, now, row, judging);
+  due_[id] = std::min(tor.predict_at, tor.guesses.next_expiry());
+  return work + std::ssize(tor.guesses.guesses());
+}
+
+// The further ahead a prediction reaches, the wider its window. A grade's record over the whole fabric stands
+// in for the ToR's own until that has one.
+std::int64_t Forecaster::predict(Time now, Tor& tor) {
+  Predictions predictions;
+  const std::int64_t work = learner_(tor.history, now, flight_, predictions);
+  tor.predict_at = kNever;
+  for (const Prediction& next : predictions) {
+    const Duration reach = std::max<Duration>(next.earliest - next.seen, 0s);
+    const Time opens = next.earliest - lead_ - std::min(reach / 16, kLongestWait);
+    const Time until = next.latest + lead_ + std::min(reach / 4, kLongestWait);
+    if (until <= now) continue;
+    const bool due = opens <= now + flight_ / 2;
+    tor.predict_at = std::min(tor.predict_at, due ? until : opens);
+    if (!due) continue;
+    const auto grade = static_cast<std::size_t>(next.grade);
+    const int confidence = tor.records[grade].percent(grade_records_[grade].percent(0, 1), 4);
+    tor.guesses.open({.start = next.earliest,
+                      .until = until,
+                      .pair = next.pair,
+                      .grade = next.grade,
+                      .confidence = static_cast<std::uint8_t>(confidence),
+                      .asked = confidence >= kTrustedPercent ? next.pair.circuits : std::uint8_t{0}},
+                     flight_);
+  }
+  return work + std::ssize(predictions);
+}
+
+void Forecaster::judge(Time now, Tor& tor, const Guess& guess) {
+  const std::uint8_t right = guess.came;
+  const auto wrong = static_cast<std::uint8_t>(guess.pair.circuits - right);
+  GuessScore& score = guess.job == kLearner ? learner_score_ : notices_.jobs()[guess.job].score;
+  score.right += right;
+  score.wrong += wrong;
+  if (guess.asked > 0) {
+    score.acted_right += right;
+    score.acted_wrong += wrong;
+  }
+  if (guess.job != kLearner) return notices_.jobs()[guess.job].record.add(now, right, wrong);
+  const auto grade = static_cast<std::size_t>(guess.grade);
+  tor.records[grade].add(now, right, wrong);
+  grade_records_[grade].add(now, right, wrong);
+  learner_record_.add(now, right, wrong);
+}
+
+std::optional<JobOutlook> Forecaster::outlook(std::string_view name) const {
+  const std::optional<JobId> id = notices_.find(name);
+  if (!id) return std::nullopt;
+  const Job& job = notices_.jobs()[*id];
+  JobOutlook outlook{score_of(job), job.trusted(), job.held.size()};
+  for (const TorId tor : job.tors) {
+    for (const Guess& guess : tors_[tor].guesses.guesses()) {
+      if (guess.job == *id) outlook.awaited.push_back({tor, guess.pair.dst, guess.pair.circuits});
+    }
+  }
+  return outlook;
+}
+
+std::vector<Expectation> Forecaster::expected() const {
+  std::vector<Expectation> all;
+  for (const Tor& tor : tors_) std::ranges::copy(tor.guesses.published(), std::back_inserter(all));
+  return all;
+}
+
+GuessScore Forecaster::score_of(const Job& job) {
+  GuessScore score = job.score;
+  score.confidence_percent = static_cast<std::uint8_t>(job.confidence());
+  return score;
+}
+
+std::vector<GuessScore> Forecaster::scores() const {
+  std::vector<GuessScore> scores;
+  if (learner_ != nullptr) {
+    scores.push_back(learner_score_);
+    scores.back().confidence_percent = static_cast<std::uint8_t>(learner_record_.percent(0, 1));
+  }
+  for (const Job& job : notices_.jobs()) scores.push_back(score_of(job));
+  return scores;
+}
+
+}  // namespace heliostat

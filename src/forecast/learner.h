@@ -1,0 +1,35 @@
+// Ways to tell, from the bursts of one ToR, which come next.
+#pragma once
+
+#include "forecast/burst_history.h"
+
+namespace heliostat::forecasting {
+
+// How well the past bears a prediction out. Each grade earns its confidence apart from the others.
+enum class Grade : std::uint8_t {
+  kOnce,      // The only earlier round had it.
+  kMinority,  // Some earlier rounds had it, and no fewer did not.
+  kMajority,
+  kAlways,
+};
+inline constexpr std::size_t kGrades = 4;
+
+struct Prediction {
+  PairCircuits pair;
+  Grade grade = Grade::kOnce;
+  Time seen;  // When the event was seen from which the times are reckoned.
+  Time earliest;
+  Time latest;
+};
+using Predictions = boost::container::small_vector<Prediction, 32>;
+
+// Adds at most one prediction a pair, and returns its work in units of about 20 ns. `flight` is how long a
+// circuit takes to light; bursts that begin closer together than that count as one phase.
+using Learner = std::int64_t (*)(const BurstHistory& history, Time now, Duration flight, Predictions& out);
+
+// Finds the latest phase in earlier rounds, and expects what followed it then.
+std::int64_t learn_by_sequence(const BurstHistory& history, Time now, Duration flight, Predictions& out);
+// Expects each pair again after its own period.
+std::int64_t learn_by_period(const BurstHistory& history, Time now, Duration flight, Predictions& out);
+
+}  // namespace heliostat::forecasting

@@ -1,0 +1,1 @@
+heliostat_test(forecast heliostat_forecast)

@@ -1,0 +1,125 @@
+#include "forecast/rig.h"
+
+namespace heliostat {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Announced : public testing::Test, protected ForecastRig {
+ protected:
+  Announced() : ForecastRig(Learning::kNone) {}
+
+  [[nodiscard]] GuessScore score(std::string_view job) const { return forecaster.outlook(job).value().score; }
+
+  // Six pairs each 200 ms for `rounds`, of which so many send.
+  void play_rounds(std::string_view job, int rounds, int kept) {
+    for (int round = 0; round < rounds; ++round) {
+      const Duration start = now.time_since_epoch() + 60ms;
+      for (int dst = 1; dst <= 6; ++dst) {
+        ASSERT_TRUE(announce(job, {notice(start, 80ms, dst)}));
+        if (dst <= kept) send(start, 80ms, dst);
+      }
+      run_to(start + 140ms);
+    }
+  }
+};
+
+TEST_F(Announced, CircuitsAreExpectedFromShortlyBeforeTheStartUntilTheTrafficComes) {
+  ASSERT_TRUE(announce("a", {notice(1s, 100ms, 1, 2.7)}));
+  send(1s, 100ms, 1, 3);
+  EXPECT_THAT(expected_at(900ms), IsEmpty());
+  EXPECT_EQ(forecaster.outlook("a").value().notices_ahead, 1);
+  EXPECT_EQ(expected_at(960ms), Expected({{1, 3}}));
+  EXPECT_EQ(forecaster.outlook("a").value().awaited.at(0).circuits, 3);
+  EXPECT_EQ(forecaster.expected().at(0).circuits, 3);
+  EXPECT_THAT(expected_at(1005ms), IsEmpty());
+  EXPECT_EQ(score("a").acted_right, 3);
+}
+
+TEST_F(Announced, ANoticeThatIsNotFulfilledLapsesAndCountsAsWrong) {
+  ASSERT_TRUE(announce("a", {notice(100ms, 100ms, 1, 2), notice(100ms, 100ms, 2, 2)}));
+  send(100ms, 100ms, 2, 1);
+  EXPECT_THAT(expected_at(200ms), IsEmpty());
+  EXPECT_EQ(score("a").right, 1);
+  EXPECT_EQ(score("a").wrong, 3);
+}
+
+TEST_F(Announced, StreamsThatOverlapAddUpAndThoseThatFollowEachOtherDoNot) {
+  ASSERT_TRUE(announce("a", std::vector(10, notice(100ms, 100ms, 1, 0.2))));
+  ASSERT_TRUE(announce("a", {notice(80ms, 22ms, 2), notice(100ms, 100ms, 2), notice(100ms, 100ms, 3, 0.2)}));
+  ASSERT_TRUE(announce("b", {notice(101ms, 100ms, 1)}));
+  EXPECT_EQ(expected_at(75ms), Expected({{1, 3}, {2, 1}}));
+}
+
+TEST_F(Announced, ALateNoticeCostsNeitherCircuitsNorTrust) {
+  send(100ms, 100ms, 1);
+  run_to(120ms);
+  ASSERT_TRUE(announce("a", {notice(100ms, 100ms, 1), notice(10ms, 50ms, 2)}));
+  run_to(1s);
+  EXPECT_EQ(asked, 0);
+  EXPECT_EQ(score("a").late, 2);
+  EXPECT_EQ(score("a").confidence_percent, 100);
+}
+
+TEST_F(Announced, AJobIsRightAboutAPairThatWasSendingAlready) {
+  send(0ms, 1s, 1);
+  ASSERT_TRUE(announce("a", {notice(200ms, 100ms, 1)}));
+  run_to(1s);
+  EXPECT_EQ(score("a").right, 1);
+}
+
+TEST_F(Announced, AJobThatIsMostlyWrongIsIgnoredUntilItIsRightAgain) {
+  play_rounds("a", 5, 2);
+  const int before = asked;
+  play_rounds("a", 20, 2);
+  EXPECT_EQ(asked, before);
+  EXPECT_FALSE(forecaster.outlook("a").value().trusted);
+  play_rounds("b", 1, 6);
+  EXPECT_EQ(asked, before + 6);
+  play_rounds("a", 15, 6);
+  EXPECT_GT(asked, before + 6);
+}
+
+TEST_F(Announced, WithdrawalLeavesOtherJobsAlone) {
+  ASSERT_TRUE(announce("a", {notice(100ms, 100ms, 1), notice(5s, 100ms, 1)}));
+  ASSERT_TRUE(announce("b", {notice(100ms, 100ms, 2)}));
+  EXPECT_EQ(expected_at(70ms), Expected({{1, 1}, {2, 1}}));
+  EXPECT_EQ(withdraw("a"), 2);
+  EXPECT_EQ(expected_at(75ms), Expected({{2, 1}}));
+  EXPECT_THAT(expected_at(4990ms), IsEmpty());
+  EXPECT_EQ(score("a").wrong, 0);
+  EXPECT_EQ(withdraw("unknown"), 0);
+}
+
+TEST_F(Announced, AnyRateGivesAtMostACircuitASpine) {
+  const Bytes most(std::numeric_limits<std::int64_t>::max());
+  ASSERT_TRUE(announce("a", {{Time(50ms), 1ns, most, TorId(0), TorId(1)},
+                             {Time(50ms), 0s, most, TorId(0), TorId(2)},
+                             {Time(50ms), kMaxNoticeSpan, most, TorId(0), TorId(3)}}));
+  EXPECT_EQ(expected_at(40ms), Expected({{1, 16}, {2, 16}, {3, 16}}));
+}
+
+TEST_F(Announced, JobsThatFillTheBookLeaveRoomForOthers) {
+  const std::vector most(kMaxJobNotices, notice(1h, 1s, 1));
+  ASSERT_TRUE(announce("a", most));
+  EXPECT_THAT(announce("a", {most[0]}).error().message, HasSubstr("the limit is 1000000"));
+  ASSERT_TRUE(announce("b", most));
+  EXPECT_THAT(announce("c", std::vector(kReservedJobNotices + 1, most[0])).error().message,
+              HasSubstr("all jobs together"));
+  ASSERT_TRUE(announce("c", {notice(50ms, 1s, 2)}));
+  EXPECT_EQ(expected_at(30ms), Expected({{2, 1}}));
+}
+
+TEST_F(Announced, ANewJobReplacesAnIdleOneButNoneThatHoldsNotices) {
+  for (std::size_t job = 0; job < kMaxJobs; ++job)
+    ASSERT_TRUE(announce(std::to_string(job), {notice(1h, 1s, 1)}));
+  EXPECT_THAT(announce("new", {}).error().message, HasSubstr("4096 jobs"));
+  withdraw("7");
+  EXPECT_TRUE(announce("new", {}));
+  EXPECT_FALSE(forecaster.outlook("7"));
+  EXPECT_EQ(forecaster.scores().size(), kMaxJobs);
+}
+
+}  // namespace
+}  // namespace heliostat
