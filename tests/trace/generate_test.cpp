@@ -82,7 +82,7 @@ TEST(Generate, FlapHasTwoSetsThatTakeTurns) {
 }
 
 Workload training(std::initializer_list<Roughness> kinds = {}) {
-  Workload workload{.shape = Shape::kTraining, .tors = 32, .length = 5s, .width = 32};
+  Workload workload{.shape = Shape::kTraining, .tors = 32, .length = 20s, .width = 32};
   for (const Roughness kind : kinds) workload.rough[kind] = true;
   return workload;
 }

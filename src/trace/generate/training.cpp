@@ -87,8 +87,9 @@ class Training final : public Layer {
     for (TrainingPhase& phase : job.phases) {
       phase = {draw_span(random, 60ms, 120ms), draw_span(random, 15ms, 40ms),
                draw_rings(random, job, 3 + random.below(2), 3)};
-      if (has(Roughness::kShortGaps) && random.chance(0.5)) phase.gap = draw_span(random, 1ms, 8ms);
     }
+    for (std::size_t even = 0; has(Roughness::kShortGaps) && even < job.phases.size(); even += 2)
+      job.phases[even].gap = draw_span(random, 1ms, 8ms);
     job.rounds_left = random.between(2, 4);
   }
 
