@@ -5,15 +5,18 @@ namespace {
 
 constexpr std::size_t kRowsPerSlice = 64;
 constexpr Duration kProbeEvery = 1s;
-// A collector answers once a period.
-constexpr int kMostUnansweredPeriods = 3;
 constexpr Duration kMostExtraPatience = 1s;
 // With no leader at all, every host searches, and each collector that it asks costs a connection.
 constexpr std::size_t kMostSearched = 3;
 
+// How long a collector may stay silent. It answers once a period; `stale_after` is raised for a slow network.
+Duration longest_silence(const ControlSettings& control) {
+  return std::max(3 * control.report_period, control.stale_after / 4);
+}
+
 // How long a collector may take over its first answer, for which a connection may have to be opened.
 Duration patience(const ControlSettings& control) {
-  return std::max(kMostUnansweredPeriods * control.report_period, control.stale_after * 3 / 4);
+  return std::max(longest_silence(control), control.stale_after * 3 / 4);
 }
 
 // What the parts of a Reports encode to.
@@ -148,7 +151,7 @@ void Reporter::report_periodic(Time now, Outbox& out) {
   send_rows(std::move(reports), out);
   // Counted in reports sent, so that a host that was itself held up does not blame its collector.
   unanswered_ += interval;
-  if (connected_ && unanswered_ >= kMostUnansweredPeriods * control_.report_period) give_up_at_ = now;
+  if (connected_ && unanswered_ >= longest_silence(control_)) give_up_at_ = now;
   slice_due_ = next_multiple(now, interval, in_rounds_ ? Duration() : site_.layout.stagger(host_, interval));
 }
 

@@ -113,6 +113,16 @@ TEST_F(Collector, LeavesOutTheRowsOfAHostsEarlierBoot) {
   EXPECT_THAT(passed_to(kStandby), IsEmpty());
 }
 
+TEST_F(Collector, IsReadyOnlyWhileALeaderHearsIt) {
+  EXPECT_TRUE(collector_.record().ready);
+  Driver restarted(make_collector(site_, {kStart, Incarnation(10)}));
+  restarted.deliver(kStandby, DemandInterest{});
+  restarted.deliver(kLeader, DemandInterest{.leading = true, .unheard = true});
+  EXPECT_FALSE(restarted.record().ready);
+  restarted.deliver(kLeader, DemandInterest{.leading = true});
+  EXPECT_TRUE(restarted.record().ready);
+}
+
 TEST_F(Collector, IgnoresRowsOfAnotherHostsTors) {
   collector_.deliver(node_of(HostId(1)),
                      Reports{.stamp = {Incarnation(2), 1}, .rows = packed({{.src = TorId(1)}})});

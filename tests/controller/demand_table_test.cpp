@@ -84,5 +84,14 @@ TEST_F(DemandTableTest, AfterAQuickRestartTheHostIsStaleUntilTheNewBootsRowsHave
   EXPECT_THAT(explanation(), testing::HasSubstr("73"));
 }
 
+TEST_F(DemandTableTest, ACollectorWhoseConnectionBrokeIsAskedEveryPeriod) {
+  update(0, {kNewBoot, 1}, 73);
+  wait(10ms);
+  out_.messages.clear();
+  table_.disconnected(0);
+  for (int period = 0; period < 3; ++period) wait(10ms);
+  EXPECT_THAT(take_sent<DemandInterest>(out_, {Role::kCollector, 0}), testing::SizeIs(3));
+}
+
 }  // namespace
 }  // namespace heliostat

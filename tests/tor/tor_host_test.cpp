@@ -113,6 +113,31 @@ TEST_F(TorHost, ReportsEveryTorEachPeriod) {
   EXPECT_EQ(rows, 2 * 4);
 }
 
+TEST_F(TorHost, LeavesACollectorAfterThreeUnansweredPeriods) {
+  host_.deliver(kHome, ReportsHeard{});
+  host_.wait(20ms);
+  EXPECT_THAT(take_sent<Reports>(host_.out, kSpare), IsEmpty());
+  host_.wait(10ms);
+  EXPECT_EQ(take_sent<Reports>(host_.out, kSpare).at(0).rows.size(), 4);
+}
+
+TEST_F(TorHost, DoesNotBlameItsCollectorForItsOwnPause) {
+  host_.deliver(kHome, ReportsHeard{});
+  host_.now += 200ms;
+  host_.wait(1ms);
+  EXPECT_THAT(take_sent<Reports>(host_.out, kSpare), IsEmpty());
+}
+
+TEST_F(TorHost, KeepsInTouchWithTheNextCollectorButSendsItNoRows) {
+  for (int period = 0; period < 100; ++period) {
+    host_.deliver(kHome, ReportsHeard{});
+    host_.wait(10ms);
+  }
+  const std::vector<Reports> probes = take_sent<Reports>(host_.out, kSpare);
+  ASSERT_THAT(probes, SizeIs(1));
+  EXPECT_TRUE(probes.front().rows.empty());
+}
+
 TEST_F(TorHost, MovesToAnotherCollectorAndBack) {
   host_.deliver(kHome, ReportsHeard{});
   host_.disconnect(kHome);

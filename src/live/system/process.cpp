@@ -17,7 +17,9 @@ namespace {
 [[noreturn]] void become(char* const* argv, int input, int log, pid_t parent, const sigset_t& blocked) {
   constexpr int kCannotRun = 127;
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(kCannotRun);
-  setpgid(0, 0);
+  // Linux shares a core between sessions before it does between processes. In one session, all the nodes
+  // together would weigh as much as one busy program. Under `nice`, that is what the user wants.
+  getpriority(PRIO_PROCESS, 0) > 0 ? setpgid(0, 0) : setsid();
   // A background process group that writes to a terminal may be stopped by SIGTTOU.
   std::signal(SIGTTOU, SIG_IGN);
   for (const int handled : {SIGINT, SIGTERM, SIGHUP, SIGCHLD}) std::signal(handled, SIG_DFL);

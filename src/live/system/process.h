@@ -17,7 +17,8 @@ namespace heliostat {
 class ChildProcess {
  public:
   // `command` starts with the program's path. Its output goes to `log`. It starts with real-time signals
-  // blocked, so that they wait for its handlers, and in a process group of its own, out of reach of Ctrl-C.
+  // blocked, so that they wait for its handlers, and in a session of its own, out of reach of Ctrl-C.
+  // Under `nice` it gets only a process group.
   static Result<ChildProcess> start(const std::vector<std::string>& command, int log);
 
   ChildProcess() = default;

@@ -1,0 +1,49 @@
+"""Needs are still met while a node stalls or dies, or cores are short. Times come from rehearsals, and are exact."""
+
+import json
+import os
+import subprocess
+
+import pytest
+from live_support import pids, write_inputs
+
+NETWORKS = {
+    "near": "",
+    "far": "[rehearsal]\nhop_us = 1000\ndisk_sync_us = 1000\n[consensus]\nelection_timeout_ms = 70\n"
+    "[control]\nstale_after_ms = 100\nstuck_after_ms = 60\n",
+}
+
+
+@pytest.fixture(params=NETWORKS)
+def rehearse(request, heliostat, tmp_path):
+    """Rehearses t.csv with the faults (at_ms, action, target), and returns the score."""
+    (tmp_path / "f.toml").write_text(NETWORKS[request.param])
+
+    def run(tors, *faults):
+        (tmp_path / "faults.toml").write_text(
+            "".join(f'[[fault]]\nat_ms = {at}\naction = "{action}"\ntarget = "{who}"\n' for at, action, who in faults)
+        )
+        heliostat("rehearse", "--trace", "t.csv", "--tors", tors, "--fabric", "f.toml", "--faults", "faults.toml",
+                  "--out", "r")
+        return json.loads((tmp_path / "r" / "summary.json").read_text())["score"]
+
+    return run
+
+
+@pytest.mark.parametrize("nodes", [["collector:0"], ["switch:48"], ["collector:1", "switch:49"]])
+@pytest.mark.parametrize("action, mend", [("pause", "resume"), ("isolate", "heal")])
+def test_needs_go_around_a_stalled_machine_within_60_ms(heliostat, rehearse, nodes, action, mend):
+    heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", 0.8, "--out", "t.csv")
+    score = rehearse(64, *((301, action, node) for node in nodes), *((551, mend, node) for node in nodes))
+    assert score["never_met"] == 0
+    assert 25 < score["max_ms"] <= 60, "some need met the stall, and none waited it out"
+
+
+@pytest.mark.parametrize("niceness", [0, 5])
+def test_each_node_has_its_own_session_unless_the_cluster_is_to_yield(heliostat, binary, tmp_path, niceness):
+    write_inputs(tmp_path, 1)
+    subprocess.run(["nice", f"-n{niceness}", binary, "up", "--fabric", "f.toml"], cwd=tmp_path, check=True)
+    nodes = pids(tmp_path / "heliostat-cluster").values()
+    sessions = {os.getsid(pid) for pid in nodes}
+    heliostat("down")
+    assert len(sessions) == (1 if os.nice(0) + niceness > 0 else len(nodes))
