@@ -8,7 +8,7 @@ namespace {
 // Ranks runs named a, b and so on, each an ordinary one with the changes given.
 Ranking rank_changed(const std::vector<std::string>& changes) {
   const Json ordinary = Json::parse(R"({
-    "setup": {"trace_bytes": 1e12, "buffer_bytes": 1e8},
+    "setup": {"trace_bytes": 1e12, "buffer_bytes": 1e8, "spines": {"rotor": 32}},
     "bytes": {"dropped": {"buffer_overflow": 0}, "refused": 0},
     "flows": {"unfinished": 0, "p50_ms": 100, "p99_ms": 200, "max_ms": 300},
     "score": {"needs_timed": 500, "never_met": 0, "p99_ms": 12.9},
@@ -52,14 +52,22 @@ TEST(Ranking, BufferToSpareOutweighsRetargetTime) {
 TEST(Ranking, SlightDifferencesAreATieThatPutsTheRoomiestFirst) {
   const Ranking ranking =
       rank_changed({R"("score": {"p99_ms": 12.88}, "mean_queueing_us": 98, "peak_buffer_bytes": 2.5e7)", ""});
-  EXPECT_EQ(ranking.reason, "a and b tie: they do equally well by this traffic.");
+  EXPECT_EQ(ranking.reason,
+            "a and b tie on this traffic; `heliostat capacity` shows which can carry more of it.");
   EXPECT_EQ(ranking.leaders, (std::vector<std::size_t>{1, 0}));
 }
 
 TEST(Ranking, ATieSaysWhyTheRestAreBehind) {
   EXPECT_EQ(rank_changed({"", R"("score": {"p99_ms": null, "never_met": 40})", ""}).reason,
-            "a and c tie: they do equally well by this traffic. a is ahead of the rest: "
+            "a and c tie on this traffic; `heliostat capacity` shows which can carry more of it. "
+            "The rest are behind. For a, "
             "its p99 retarget time is 12.9 ms, against 40 of 500 needs never met for b.");
+}
+
+TEST(Ranking, RetargetTimeDecidesOnlyAmongTheSameSpines) {
+  const std::string fewer_rotors = R"("setup": {"spines": {"rotor": 24}}, "score": {"p99_ms": 11})";
+  EXPECT_EQ(rank_changed({"", fewer_rotors, R"("score": {"p99_ms": 20})"}).leaders,
+            (std::vector<std::size_t>{0, 1}));
 }
 
 TEST(Ranking, AMeasureThatOneLacksDecidesNothing) {

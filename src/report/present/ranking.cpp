@@ -65,6 +65,7 @@ struct Measure {
   std::string (*text)(const Json& summary);
   double least_gap;
   double least_gap_share;
+  bool needs_same_spines = false;
 
   [[nodiscard]] bool behind(double own, double best) const {
     return own > best + std::max(least_gap, best * least_gap_share);
@@ -83,21 +84,40 @@ constexpr std::array kMeasures = {
             [](const Json& s) { return microseconds(s.at("mean_queueing_us")); }, 20, 0.1},
     Measure{"its fullest buffer reaches", buffer_share,
             [](const Json& s) { return percent(*buffer_share(s)); }, 0.1, 0},
-    Measure{"its p99 retarget time is", p99_retarget_ms, retarget_text, 1, 0.05},
+    // Trading rotors for demand-aware spines shortens it even where that costs headroom.
+    Measure{"its p99 retarget time is", p99_retarget_ms, retarget_text, 1, 0.05, true},
 };
 
-// Takes from `field` those that are clearly behind, and returns the nearest of them.
-std::optional<std::size_t> narrow(std::vector<std::size_t>& field, const Measure& measure,
-                                  std::span<const Entrant> entrants) {
+struct Defeat {
+  const Measure* measure = nullptr;
+  std::size_t winner = 0;
+  std::size_t loser = 0;
+};
+
+// Takes from `field` those that are clearly behind, and tells of the nearest of them.
+std::optional<Defeat> narrow(std::vector<std::size_t>& field, const Measure& measure,
+                             std::span<const Entrant> entrants) {
   const auto value = [&](std::size_t i) { return measure.value(*entrants[i].summary); };
-  const Figure best = value(std::ranges::min(field, {}, value));  // An empty figure is the least.
-  if (!best) return std::nullopt;
-  const auto behind =
-      std::ranges::stable_partition(field, [&](std::size_t i) { return !measure.behind(*value(i), *best); });
-  if (behind.empty()) return std::nullopt;
-  const std::size_t nearest = std::ranges::min(behind, {}, value);
-  field.erase(behind.begin(), behind.end());
-  return nearest;
+  const auto spines = [&](std::size_t i) { return entrants[i].summary->at("setup").at("spines"); };
+  std::vector<Defeat> defeats;
+  for (const std::size_t each : field) {
+    std::vector<std::size_t> peers = field;
+    if (measure.needs_same_spines)
+      std::erase_if(peers, [&](std::size_t i) { return spines(i) != spines(each); });
+    const std::size_t best = std::ranges::min(peers, {}, value);  // An empty figure is the least.
+    if (const Figure least = value(best); least && measure.behind(value(each).value_or(0), *least))
+      defeats.push_back({&measure, best, each});
+  }
+  if (defeats.empty()) return std::nullopt;
+  for (const Defeat& defeat : defeats) std::erase(field, defeat.loser);
+  return std::ranges::min(defeats, {}, [&](const Defeat& defeat) { return value(defeat.loser); });
+}
+
+std::string tell(const Defeat& defeat, std::span<const Entrant> entrants) {
+  const Measure& measure = *defeat.measure;
+  return fmt::format("{} {}, against {} for {}.", measure.claim,
+                     measure.text(*entrants[defeat.winner].summary),
+                     measure.text(*entrants[defeat.loser].summary), entrants[defeat.loser].name);
 }
 
 }  // namespace
@@ -105,27 +125,21 @@ std::optional<std::size_t> narrow(std::vector<std::size_t>& field, const Measure
 Ranking rank(std::span<const Entrant> entrants) {
   std::vector<std::size_t> field(entrants.size());
   std::iota(field.begin(), field.end(), 0);
-  const Measure* decider = nullptr;
-  const Entrant* runner_up = nullptr;
+  std::optional<Defeat> last;
   for (const Measure& measure : kMeasures) {
-    if (const std::optional<std::size_t> nearest = narrow(field, measure, entrants)) {
-      decider = &measure;
-      runner_up = &entrants[*nearest];
-    }
+    if (const std::optional<Defeat> defeat = narrow(field, measure, entrants)) last = defeat;
   }
+  if (last && field.size() == 1)
+    return {field, fmt::format("{} is best: {}", entrants[last->winner].name, tell(*last, entrants))};
+
   std::vector<std::string> names;
   for (const std::size_t i : field) names.push_back(entrants[i].name);
+  std::string reason = fmt::format(
+      "{} tie on this traffic; `heliostat capacity` shows which can carry more of it.", in_a_sentence(names));
+  if (last)
+    reason +=
+        fmt::format(" The rest are behind. For {}, {}", entrants[last->winner].name, tell(*last, entrants));
   std::ranges::stable_sort(field, {}, [&](std::size_t i) { return buffer_share(*entrants[i].summary); });
-
-  const Entrant& first = entrants[field.front()];
-  const std::string advantage =
-      decider == nullptr
-          ? ""
-          : fmt::format("{} {}, against {} for {}.", decider->claim, decider->text(*first.summary),
-                        decider->text(*runner_up->summary), runner_up->name);
-  if (field.size() == 1) return {field, fmt::format("{} is best: {}", first.name, advantage)};
-  std::string reason = fmt::format("{} tie: they do equally well by this traffic.", in_a_sentence(names));
-  if (decider != nullptr) reason += fmt::format(" {} is ahead of the rest: {}", first.name, advantage);
   return {field, reason};
 }
 

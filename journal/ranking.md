@@ -1,0 +1,33 @@
+# Which candidate `compare` calls best
+
+## Problem
+
+0.3.0 sorted by bytes dropped, then p99 retarget time, then queueing, and any difference decided. It preferred a fabric with a
+quarter less headroom for 0.02 ms of retarget time, and one whose flows finished 9% later for 2 µs of queueing.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One weighted score | No weights suit both streams and flows, and a score cannot give a reason |
+| Sort, with a margin in each comparison | "Within the margin" is not transitive, so the winner would depend on the order of the arguments |
+| Each measure in turn puts out those behind its best by a margin | Chosen. The order of the arguments does not matter, and the last measure to put one out is the reason |
+| Break ties by searching for capacity | The true answer on headroom, but nine more rehearsals each, and not possible for finished results or with faults. The verdict points to `capacity` |
+
+## The margins
+
+`drift` on 128 ToRs, with the planner of 0.3.0 and 48 spines split four ways, dropped nothing on any:
+
+| Demand-aware spines | Mean queueing | Fullest buffer | p99 retarget |
+|---|---|---|---|
+| 8 | 7.2 µs | 1.59 MB | Never |
+| 12 | 6.8 µs | 1.41 MB | 12.82 ms |
+| 16 | 6.7 µs | 1.38 MB | 11.98 ms |
+| 24 | 10.1 µs | 2.03 MB | 11.98 ms |
+
+Queueing differs by half, and by 3 µs, which no application sees. So each small measure has an absolute margin as well as a
+relative one.
+
+My first version still let retarget time decide between any two fabrics. But more demand-aware spines leave more ports
+free, whatever the rotors lose: on `squeeze` at 4,096 ToRs, 24 of them carry 1.04 times the trace, and 16 carry 1.29. It now
+decides only between candidates with the same spines.
