@@ -1,4 +1,4 @@
-// The options that `rehearse` and `compare` share.
+// The options that `rehearse`, `compare` and `capacity` share.
 #pragma once
 
 #include "cli/command.h"
@@ -11,12 +11,13 @@ struct RehearsalFlags {
   std::optional<std::int64_t> threads;
 
   // Bound to the members above.
-  void append_to(std::vector<Option>& options) {
+  void append_to(std::vector<Option>& options,
+                 std::string_view default_threads = "one for each 128 ToRs, up to 20") {
     options.push_back({"--seed", &seed, "Seeds boot nonces and election timers", false, {}, {{0, 0x1p53}}});
     options.push_back(
         {"--threads",
          &threads,
-         "Most threads to use; by default one for each 128 ToRs, up to 20. Results do not depend on it",
+         fmt::format("Most threads to use; by default {}. Results do not depend on it", default_threads),
          false,
          {},
          {{1, 1024}}});

@@ -4,3 +4,4 @@ heliostat_library(report heliostat_protocol heliostat_trace nlohmann_json::nlohm
 
 include(${PROJECT_SOURCE_DIR}/cmake/embed_page.cmake)
 heliostat_embed_page(heliostat_report kReportTemplate report)
+heliostat_embed_page(heliostat_report kCapacityTemplate capacity)

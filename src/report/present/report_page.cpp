@@ -22,9 +22,13 @@ std::string report_page(const std::vector<Candidate>& candidates) {
                             {"summary", candidate.summary},
                             {"charts", candidate.charts}});
   }
+  return page_with_data(kReportTemplate, data);
+}
+
+std::string page_with_data(std::string_view page, const Json& data) {
   // With no '<' in it, no name that a user chose can end the script element that holds the data.
   const std::string text = boost::replace_all_copy(to_text(data, -1), "<", "\\u003c");
-  return boost::replace_last_copy(std::string(kReportTemplate), "REPORT_DATA", text);
+  return boost::replace_last_copy(std::string(page), "REPORT_DATA", text);
 }
 
 }  // namespace heliostat

@@ -1,0 +1,176 @@
+#include "sim/capacity.h"
+
+#include <ctime>
+
+#include "cli/allocator.h"
+#include "cli/candidate_names.h"
+#include "cli/experiment_options.h"
+#include "cli/rehearsal_flags.h"
+#include "fabric/survey.h"
+#include "fabric/sweep.h"
+#include "report/present/capacity_report.h"
+#include "report/result_files.h"
+
+namespace heliostat {
+namespace {
+
+// For a trace that drops cannot limit.
+constexpr double kDefaultCompletionMs = 1000;
+
+class CapacityCommand final : public Command {
+ public:
+  Usage usage() override {
+    std::vector<Option> options = {
+        {"--trace", &trace_, "Traffic to scale (CSV)", true},
+        {"--fabric", &fabrics_, "Fabrics (TOML), on each of which every policy is tried"},
+        {"--tors", &tors_, "Number of ToRs, in place of each fabric's"},
+        {"--policy", &policies_, "Policies to try", false, all_policy_names()},
+        {"--sweep", &sweep_text_,
+         "KEY=VALUE,VALUE: a fabric setting to vary, or `split` for the demand-aware spines in place of "
+         "rotors"},
+        {"--max-dropped-share",
+         &report_.limits.most_dropped_share,
+         "Most of its bytes that a carried load may drop",
+         false,
+         {},
+         {{0, 0.99}}},
+        {"--max-completion-ms",
+         &report_.limits.most_completion_ms,
+         "Longest that a flow with no duration may take; 1000 if drops cannot limit the trace",
+         false,
+         {},
+         {{1, 86'400'000}}},
+        {"--out", &out_, "Folder for capacity.json, and capacity.html with its chart"},
+        {"--json", &json_, "Print the answer as JSON"}};
+    rehearsal_.append_to(options, "every core");
+    return {"capacity",
+            "Find the largest multiple of a trace that each policy or fabric carries",
+            options,
+            {"heliostat capacity --trace t.csv --tors 512 --policy adaptive none",
+             "heliostat capacity --trace t.csv --fabric today.toml proposed.toml",
+             "heliostat capacity --trace t.csv --sweep split=0,8,16,24,32 --out splits"}};
+  }
+
+  Result<> run() override {
+    const auto began = std::chrono::steady_clock::now();
+    HELIO_TRY(choose_fabrics());
+    const std::vector<CapacityCandidate> candidates = HELIO_TRY(load_experiments());
+    const TraceLoad load = TraceLoad::of(candidates.front().experiment.trace);
+    report_.flow_share = load.flow_share;
+    CapacityLimits& limits = report_.limits;
+    if (!limits.most_completion_ms && 1 - load.flow_share <= limits.most_dropped_share)
+      limits.most_completion_ms = kDefaultCompletionMs;
+
+    prefer_huge_pages();
+    const auto show = [](const CapacityCandidate& candidate, const Trial& trial) {
+      fmt::print(stderr, "{}: {}\n", candidate.name, describe_trial(trial));
+    };
+    const CapacitySearch search{limits, load, rehearsal_.chosen(), show};
+    std::vector<Trials> found = HELIO_TRY(search.run(candidates));
+    for (std::size_t i = 0; i < found.size(); ++i) report_.entries[i].trials = std::move(found[i]);
+    fmt::print(stderr, "The search took {:.1f} s, and {:.1f} core-seconds.\n",
+               in_ms(std::chrono::steady_clock::now() - began) / 1000,
+               static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+    return present();
+  }
+
+ private:
+  Result<> choose_fabrics() {
+    if (!sweep_text_.empty()) sweep_ = HELIO_TRY(SettingSweep::parse(sweep_text_));
+    if ((sweep_.key == "tors" && tors_) || (sweep_.key == "planner.policy" && !policies_.empty()))
+      return bad_input("--sweep {} leaves no place for --{}", sweep_.key,
+                       sweep_.key == "tors" ? "tors" : "policy");
+    report_.swept_key = sweep_.key;
+    if (policies_.empty() && fabrics_.size() < 2 && sweep_.key.empty()) policies_ = all_policy_names();
+    if (fabrics_.empty()) fabrics_.emplace_back();
+    for (const std::string& path : fabrics_) {
+      Fabric fabric = HELIO_TRY(load_fabric(path, tors_));
+      if (policies_.empty())
+        HELIO_TRY(add_series(fabrics_.size() > 1 ? short_name(path, fabrics_) : "", fabric));
+      for (const std::string& policy : policies_) {
+        fabric.planner.policy = HELIO_TRY(parse_enum<Policy>(policy));
+        HELIO_TRY(add_series(policy + on_fabric(path, fabrics_), fabric));
+      }
+    }
+    return {};
+  }
+
+  Result<> add_series(const std::string& series, const Fabric& fabric) {
+    if (sweep_.key.empty()) add({series, series}, fabric);
+    for (const std::string& value : sweep_.values) {
+      const std::string name =
+          fmt::format("{}{}{}={}", series, series.empty() ? "" : " with ", sweep_.key, value);
+      add({name, series, value}, HELIO_TRY(sweep_.apply(fabric, value)));
+    }
+    return {};
+  }
+
+  void add(CapacityReport::Entry entry, const Fabric& fabric) {
+    if (const std::optional<std::string> limit = limit_of_servers(fabric))
+      report_.warnings.push_back(entry.name + ": " + *limit);
+    report_.entries.push_back(std::move(entry));
+    chosen_.push_back(fabric);
+  }
+
+  // The trace is read once, for the smallest fabric, since it must fit them all.
+  [[nodiscard]] Result<std::vector<CapacityCandidate>> load_experiments() const {
+    const Trace trace = HELIO_TRY(Trace::load(trace_, std::ranges::min(chosen_, {}, &Fabric::tors).tors));
+    if (trace.bytes() == Bytes())
+      return bad_input("{}: no bytes in it enter the fabric, so there is nothing to scale", trace_);
+    if (!out_.empty()) HELIO_TRY(check_out());
+    std::vector<CapacityCandidate> candidates;
+    for (const Fabric& fabric : chosen_) {
+      candidates.push_back({report_.entries[candidates.size()].name,
+                            {.fabric = fabric,
+                             .layout = rehearsed_layout(fabric),
+                             .trace = trace,
+                             .controllers = first_replicas(fabric.consensus.replicas)}});
+    }
+    if (fabrics_.front().empty() && !tors_ && sweep_.key != "tors")
+      suggest_size(candidates.front().experiment);
+    return candidates;
+  }
+
+  [[nodiscard]] Result<> check_out() const {
+    HELIO_TRY(check_results_folder(out_, {}));
+    for (const std::string_view name : {kCapacityFile, kCapacityPage}) {
+      HELIO_TRY(refuse_to_replace(trace_, in_out(name)));
+      for (const std::string& fabric : fabrics_) HELIO_TRY(refuse_to_replace(fabric, in_out(name)));
+    }
+    return {};
+  }
+
+  [[nodiscard]] std::filesystem::path in_out(std::string_view name) const {
+    return std::filesystem::path(out_) / name;
+  }
+
+  // The answer is printed first, so that a failure to write does not lose it.
+  [[nodiscard]] Result<> present() const {
+    const std::string json = to_text(report_.to_json());
+    fmt::print("{}", json_ ? json : report_.describe());
+    if (!out_.empty()) {
+      HELIO_TRY(write_whole_file(in_out(kCapacityPage), report_.page()));
+      HELIO_TRY(write_whole_file(in_out(kCapacityFile), json));
+    }
+    if (!json_)
+      fmt::print("Report: {}\n", out_.empty() ? "none, without --out" : in_out(kCapacityPage).string());
+    return {};
+  }
+
+  std::string trace_;
+  std::vector<std::string> fabrics_;
+  std::optional<std::int64_t> tors_;
+  std::vector<std::string> policies_;
+  std::string sweep_text_;
+  std::string out_;
+  bool json_ = false;
+  RehearsalFlags rehearsal_;
+  SettingSweep sweep_;
+  CapacityReport report_;
+  std::vector<Fabric> chosen_;  // One for each of the report's entries.
+};
+
+const RegisterCommand<CapacityCommand> kRegisteredCapacity;
+
+}  // namespace
+}  // namespace heliostat

@@ -1,0 +1,151 @@
+"""`heliostat capacity`: the largest multiple of a trace that a fabric carries."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+from conftest import ROOT
+from test_report import plotted, show, text
+
+SMALL = "tors = 16\n[static]\nspines = 2\n[rotor]\nspines = 4\n[demand_aware]\nspines = 4\n"
+HEADER = "start_us,src,dst,bytes,duration_us\n"
+# For 200 ms, each ToR sends 100 Gb/s to the next.
+RING = HEADER + "".join(f"0,{tor},{(tor + 1) % 16},2500000000,200000\n" for tor in range(16))
+CAPACITY = ("capacity", "--trace", "t.csv", "--fabric", "small.toml")
+
+
+@pytest.fixture(autouse=True)
+def inputs(tmp_path):
+    (tmp_path / "small.toml").write_text(SMALL)
+    (tmp_path / "t.csv").write_text(RING)
+
+
+def found(heliostat, *args):
+    return json.loads(heliostat(*CAPACITY, "--json", *args).stdout)
+
+
+def rehearsed_at(heliostat, scale, *args):
+    heliostat("trace", "import", "t.csv", "--format", "trace", "--scale", scale, "--out", "scaled.csv")
+    command = ("rehearse", "--trace", "scaled.csv", "--fabric", "small.toml", "--out", "r", "--json")
+    return json.loads(heliostat(*command, *args).stdout)
+
+
+def dropped_share(summary):
+    return sum(summary["bytes"]["dropped"].values()) / summary["setup"]["trace_bytes"]
+
+
+@pytest.mark.parametrize("limit, args", [(0.0001, ()), (0, ("--max-dropped-share", 0)),
+                                         (0.2, ("--max-dropped-share", 0.2))])
+def test_the_scale_is_carried_and_one_within_a_hundredth_above_is_not(heliostat, limit, args):
+    candidates = found(heliostat, "--policy", "none", "adaptive", *args)["candidates"]
+    assert [each["name"] for each in candidates] == ["none", "adaptive"]
+    for each in candidates:
+        policy = ("--policy", each["name"])
+        at_scale = rehearsed_at(heliostat, each["scale"], *policy)
+        assert at_scale["digest"] == each["summary"]["digest"]
+        assert dropped_share(at_scale) <= limit
+        above = min(trial["scale"] for trial in each["trials"] if not trial["carried"])
+        assert each["scale"] < above <= each["scale"] * 1.0100001
+        # Drops come and go just past the limit, so other loads are tried only well beyond it.
+        for scale in above, each["scale"] * 1.05:
+            assert dropped_share(rehearsed_at(heliostat, scale, *policy)) > limit
+
+
+def test_it_finds_a_limit_that_is_known_and_names_its_cause(heliostat, tmp_path):
+    (tmp_path / "small.toml").write_text("servers_gbps = 50\nbuffer_mib = 1\n" + SMALL)
+    result = found(heliostat, "--policy", "adaptive")
+    assert result["candidates"][0]["scale"] == pytest.approx(0.5, rel=0.02)
+    assert "servers_gbps = 50 limits" in result["warnings"][0]
+
+
+def test_it_shows_progress_writes_nothing_unasked_and_does_not_depend_on_threads(heliostat, tmp_path):
+    alone = heliostat(*CAPACITY, "--threads", 1)
+    assert [line.split()[0] for line in alone.stdout.splitlines()[1:5]] == ["adaptive", "greedy", "helios", "none"]
+    assert "none: 1 times is carried" in alone.stderr
+    assert "core-seconds" in alone.stderr
+    assert heliostat(*CAPACITY, "--threads", 4).stdout == alone.stdout
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["small.toml", "t.csv"]
+
+
+def test_a_sweep_gives_what_the_same_fabric_files_would(heliostat, tmp_path):
+    swept = found(heliostat, "--sweep", "split=4,1")["candidates"]
+    assert [each["name"] for each in swept] == ["split=4", "split=1"]
+    (tmp_path / "one.toml").write_text("tors = 16\nstatic.spines = 2\nrotor.spines = 7\ndemand_aware.spines = 1\n")
+    files = found(heliostat, "--fabric", "one.toml")["candidates"]
+    assert [each["name"] for each in files] == ["small", "one"]
+    assert [each["summary"] for each in files] == [each["summary"] for each in swept]
+
+
+def test_any_setting_can_be_swept(heliostat):
+    slow, fast = found(heliostat, "--policy", "none", "--sweep", "link_gbps=50,100")["candidates"]
+    assert slow["name"] == "none with link_gbps=50"
+    assert fast["scale"] / slow["scale"] == pytest.approx(2, rel=0.1)
+    by_name = found(heliostat, "--sweep", "planner.policy=greedy,none")["candidates"]
+    assert [each["summary"]["setup"]["policy"] for each in by_name] == ["greedy", "none"]
+
+
+@pytest.mark.parametrize("args, limit", [((), 1000), (("--max-completion-ms", 80), 80)])
+def test_flows_never_drop_so_their_completion_is_the_limit(heliostat, tmp_path, args, limit):
+    (tmp_path / "t.csv").write_text(RING.replace(",200000", ","))
+    result = found(heliostat, "--policy", "none", *args)
+    (only,) = result["candidates"]
+    assert only["limited_by"] == "completion"
+    assert f"every flow finishes within {limit} ms" in result["criterion"]
+    assert rehearsed_at(heliostat, only["scale"], "--policy", "none")["flows"]["max_ms"] <= limit
+    assert rehearsed_at(heliostat, only["scale"] * 1.0101, "--policy", "none")["flows"]["max_ms"] > limit
+
+
+def test_flows_left_far_behind_by_a_load_that_drops_nothing_are_a_warning(heliostat, tmp_path):
+    (tmp_path / "t.csv").write_text(RING + "0,0,5,1000000000000,\n")
+    result = found(heliostat, "--policy", "none")
+    assert result["candidates"][0]["limited_by"] == "drops"
+    assert "flows were still waiting" in result["warnings"][0]
+
+
+@pytest.mark.parametrize(
+    "args, complaint",
+    [
+        (("--sweep", "split"), "a setting and its values"),
+        (("--sweep", "split=4,9"), "split=9: the fabric has only 8"),
+        (("--sweep", "dark=1,2"), "dark=1: no such setting"),
+        (("--sweep", "link_gbps=100,fast"), "link_gbps=fast"),
+        (("--sweep", "rotor.dark_ns=6000"), "must be shorter than slot_ns"),
+        (("--sweep", "tors=16,8"), "t.csv:9"),
+        (("--sweep", "tors=16,32", "--tors", 16), "no place for --tors"),
+        (("--max-dropped-share", 1), "--max-dropped-share"),
+        (("--out", "t.csv"), "cannot write results there"),
+    ],
+)
+def test_bad_input_is_named_before_any_rehearsal(heliostat, args, complaint):
+    refused = heliostat(*CAPACITY, *args, status=2).stderr
+    assert complaint in refused
+    assert " times " not in refused
+
+
+def test_a_trace_with_no_traffic_is_refused(heliostat, tmp_path):
+    (tmp_path / "t.csv").write_text(HEADER + "0,3,3,1000,10\n")
+    assert "nothing to scale" in heliostat(*CAPACITY, status=2).stderr
+
+
+def test_the_page_charts_the_sweep_and_names_stay_text(heliostat, browser, tmp_path):
+    name = "<b>REPORT_DATA &amp;"
+    (tmp_path / f"{name}.toml").write_text(SMALL)
+    result = found(heliostat, "--fabric", f"{name}.toml", "--sweep", "split=0,4", "--out", "c")
+    assert json.loads((tmp_path / "c/capacity.json").read_text()) == result
+    show(browser, tmp_path / "c/capacity.html")
+    scales = [each["scale"] for each in result["candidates"]]
+    assert plotted(browser, "scales") == {"small": scales[:2], name: scales[2:]}
+    assert scales[0] in [point["x"] for point in plotted(browser, "trials")["small with split=0"]]
+    assert f"{name} with split=4" in text(browser, "#candidates")
+    assert text(browser, "h1") == result["verdict"]
+
+
+def test_the_table_of_benefits_has_a_row_for_each_case(binary, tmp_path):
+    command = [sys.executable, ROOT / "bench/benefit.py", "--binary", binary, "--tors", "16", "--seconds", "0.1",
+               "collective,--width=4,max-completion-ms=100", tmp_path / "t.csv"]
+    lines = subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines()
+    flows, streams = ([cell.strip() for cell in line.strip("|").split("|")] for line in lines[2:])
+    assert flows[0].endswith("within 100 ms")
+    assert float(flows[2]) > float(flows[3])
+    assert streams[:2] + streams[5:] == ["`t.csv`", "16", "none", "none", "no flows", "no flows"]

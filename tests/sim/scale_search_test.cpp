@@ -1,0 +1,81 @@
+#include "sim/scale_search.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <functional>
+
+#include "base/random.h"
+
+namespace heliostat {
+namespace {
+
+constexpr ScaleRange kWideRange{1e-12, 1e12};
+
+Trials search_curve(const std::function<Trial(double)>& rehearse, const CapacityLimits& limits = {}) {
+  Trials trials;
+  while (const std::optional<double> scale = next_scale(trials, limits, kWideRange)) {
+    trials.all.push_back(rehearse(*scale));
+    if (trials.all.size() > 50) break;
+  }
+  return trials;
+}
+
+Trial dropping(double scale, double share) {
+  return {scale, share > 1e-4 ? Trial::Verdict::kDrops : Trial::Verdict::kCarried, share};
+}
+
+void expect_within_one_percent(const Trials& trials) {
+  ASSERT_NE(trials.largest_carried(), nullptr);
+  ASSERT_NE(trials.smallest_not_carried(), nullptr);
+  EXPECT_GT(trials.smallest_not_carried()->scale, trials.scale());
+  EXPECT_LE(trials.smallest_not_carried()->scale, trials.scale() * 1.0100001);
+}
+
+TEST(ScaleSearch, FindsAKneeOfAnySizeAndSharpness) {
+  Random random(1);
+  for (int turn = 0; turn < 2000; ++turn) {
+    const double knee = std::pow(10.0, 16 * random.fraction() - 8);
+    const double power = 1 + 3 * random.fraction();
+    SCOPED_TRACE(fmt::format("knee {}, power {}", knee, power));
+    const Trials trials = search_curve(
+        [&](double scale) { return dropping(scale, std::pow(std::max(0.0, 1 - knee / scale), power)); });
+    expect_within_one_percent(trials);
+    EXPECT_LE(trials.all.size(), 22);
+  }
+}
+
+TEST(ScaleSearch, EndsWhenTheSharesAreNoise) {
+  Random random(1);
+  for (int turn = 0; turn < 2000; ++turn) {
+    expect_within_one_percent(search_curve([&](double scale) {
+      return dropping(scale, scale < 0.1 ? 0 : scale > 10 ? 1 : std::pow(10.0, -8 * random.fraction()));
+    }));
+  }
+}
+
+TEST(ScaleSearch, FlowsThatTakeAsLongAsTheyAreLargeNeedFewTrials) {
+  const Trials trials = search_curve(
+      [](double scale) {
+        const double ms = 10 + 37 * scale;
+        return Trial{scale,
+                     ms > 1000 ? Trial::Verdict::kSlowFlows : Trial::Verdict::kCarried,
+                     0,
+                     {{"flows", {{"max_ms", ms}}}}};
+      },
+      {.most_completion_ms = 1000});
+  expect_within_one_percent(trials);
+  EXPECT_LE(trials.all.size(), 5);
+}
+
+TEST(ScaleSearch, StopsAtEitherEndOfItsRange) {
+  const Trials never = search_curve([](double scale) { return dropping(scale, 0.5); });
+  EXPECT_EQ(never.scale(), 0);
+  EXPECT_LT(never.all.size(), 20);
+  const Trials always = search_curve([](double scale) { return dropping(scale, 0); });
+  EXPECT_GT(always.scale(), 0.98 * kWideRange.most);
+  EXPECT_LT(always.all.size(), 20);
+}
+
+}  // namespace
+}  // namespace heliostat

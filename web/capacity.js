@@ -1,0 +1,75 @@
+// Draws the answer of `heliostat capacity` from the JSON in #data.
+
+/** @typedef {{ scale: number, dropped_share: number, slowest_flow_ms: Figure }} Trial */
+/** @typedef {{ name: string, scale: number, limited_by: string, series: string, value: string | null,
+ *   trials: Trial[] }} Carrier */
+/** @type {{ verdict: string, criterion: string, warnings: string[], sweep: string | null, table: string[][],
+ *   max_dropped_share: number, max_completion_ms: number | null, candidates: Carrier[] }} */
+const capacity = JSON.parse(byId("data").textContent ?? "");
+
+/** @type {Format} */
+const multiple = (scale) => `${Number(scale.toPrecision(3))}×`;
+/** @type {(index: number) => string} */
+const colourOf = (index) => COLOURS[index % COLOURS.length];
+/** @type {(text: string) => object} */
+const titled = (text) => ({ title: { display: true, text } });
+
+// A bar for each candidate. In a sweep, they are grouped by the setting's value.
+function scaleChart() {
+  const { candidates, sweep } = capacity;
+  const series = sweep === null ? [""] : [...new Set(candidates.map((each) => each.series))];
+  const groups = series.map((name) => candidates.filter((each) => sweep === null || each.series === name));
+  const datasets = groups.map((group, i) =>
+    dataset(series[i] || "load carried", group.map((each) => each.scale), colourOf(i), { maxBarThickness: 64 }));
+  /** @type {ChartPlugin["afterDatasetsDraw"]} */
+  const afterDatasetsDraw = (drawn) => groups.forEach((group, i) => {
+    Object.assign(drawn.ctx, { textAlign: "center", fillStyle: "#1c2430" });
+    drawn.getDatasetMeta(i).data.forEach(({ x, y }, j) => {
+      if (drawn.isDatasetVisible(i)) drawn.ctx.fillText(multiple(group[j].scale), x, y - 7);
+    });
+  });
+  const setting = sweep === "split" ? "demand-aware spines, in place of rotors" : sweep;
+  chart("scales", "bar", { labels: groups[0].map((each) => each.value ?? each.name), datasets }, multiple, {
+    scales: { x: { grid: { display: false }, ...(setting ? titled(setting) : {}) }, y: axis(multiple, { grace: "8%" }) },
+    plugins: [{ id: "figures", afterDatasetsDraw }],
+  });
+}
+
+// What limits the load, near each candidate's answer.
+function trialChart() {
+  const { candidates } = capacity;
+  const byFlows = candidates.every((each) => each.limited_by === "completion");
+  const limit = (byFlows ? capacity.max_completion_ms : capacity.max_dropped_share) ?? 0;
+  const floor = (limit || 1e-4) / 100;
+  const lines = candidates.map(({ scale, trials }) => trials
+    .filter((trial) => trial.scale >= scale / 2 && trial.scale <= scale * 2)
+    .map((trial) => ({ x: trial.scale, y: byFlows ? trial.slowest_flow_ms : Math.max(floor, trial.dropped_share) }))
+    .sort((a, b) => a.x - b.x));
+  const scales = lines.flat().map(({ x }) => x);
+  if (scales.length === 0) return nothing("trials", "No load was carried.");
+  const datasets = lines.map((line, i) => dataset(candidates[i].name, line, colourOf(i), { pointRadius: 2.5 }));
+  const ends = [Math.min(...scales), Math.max(...scales)].map((x) => ({ x, y: limit }));
+  if (limit > 0) datasets.push(dataset("limit", ends, "#9aa3b1", { borderDash: [4, 4], borderWidth: 1 }));
+
+  /** @type {Format} */
+  const share = (value) => `${value <= floor ? "≤ " : ""}${Number((100 * value).toPrecision(2))}%`;
+  /** @type {(value: number) => string | null} */
+  const decade = (value) => (Math.abs(Math.log10(value) - Math.round(Math.log10(value))) < 1e-9 ? share(value) : null);
+  fill("trials-note", byFlows ? "The slowest flow, by load."
+    : "Bytes dropped, by load. Above the limit a rehearsal is stopped, and shows its share until then.");
+  chart("trials", "line", { datasets }, byFlows ? ms : share, {
+    interaction: { mode: "nearest" },
+    scales: {
+      x: axis(multiple, { beginAtZero: false }),
+      y: byFlows ? axis(ms) : { type: "logarithmic", min: floor, ticks: { callback: decade } },
+    },
+    title: ([item]) => multiple(item.parsed.x),
+  });
+}
+
+fill("headline", capacity.verdict);
+fill("criterion", capacity.criterion);
+fill("troubles", ...capacity.warnings.map((text) => element("li", "", text)));
+table("candidates", capacity.table[0], capacity.table.slice(1));
+scaleChart();
+trialChart();
