@@ -116,7 +116,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   [[nodiscard]] std::optional<Error> failure() const override { return raft_.failure(); }
 
  private:
-  // The tick within which Raft calls apply().
+  // The tick within which Raft calls apply(), and the rollout proposes stages.
   struct Turn {
     Time now;
     Outbox* out = nullptr;
@@ -131,7 +131,11 @@ class Controller final : public Node, private StateMachine, private Proposer {
     leader_.reset();
   }
 
-  void propose(const Entry& entry) override { raft_.propose(encode_entry(entry)); }
+  void propose(const Entry& entry) override {
+    raft_.propose(encode_entry(entry));
+    if (const auto* staged = std::get_if<StageEntry>(&entry))
+      leader_->switches.proposed(turn_.now, staged->stage, *turn_.out);
+  }
 
   Result<> apply(LogPosition position, std::string_view payload) override {
     end_lost_leadership(*turn_.out);

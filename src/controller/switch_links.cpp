@@ -11,6 +11,7 @@ SwitchLinks::SwitchLinks(const Site& site, Time now, Token token, const Committe
       state_(state),
       proposer_(proposer),
       links_(site.fabric.spine_count()),
+      queue_(site, token, state),
       stalls_(site.fabric),
       survey_deadline_(now + control_.stuck_after) {}
 
@@ -96,7 +97,15 @@ SwitchCommand SwitchLinks::command_for(SpineId spine) const {
   return {.token = token_, .boot = state.boot, .stamp = state.last, .previous = state.last.epoch};
 }
 
+void SwitchLinks::proposed(Time now, const Stage& stage, Outbox& out) {
+  const auto follows = [&](SpineId spine) {
+    return commandable(spine) && links_[spine].sent == state_.spine(spine).last.epoch;
+  };
+  queue_.proposed(now, stage, follows, out);
+}
+
 void SwitchLinks::committed(const Stage& stage, Outbox& out) {
+  queue_.committed();
   for (const Change& change : stage.changes) links_[change.spine].changes.push_back(change);
   for (const SpineId spine : state_.wiring().spines()) {
     Link& link = links_[spine];
@@ -108,13 +117,13 @@ void SwitchLinks::committed(const Stage& stage, Outbox& out) {
     if (!commandable(spine) || link.sent != command.previous)
       continue;  // advance() sends the whole matching.
     link.sent = command.stamp.epoch;
-    out.send(node_of(spine), std::move(command));
+    queue_.send_or_hold(spine, std::move(command), out);
   }
 }
 
 Time SwitchLinks::advance(Time now, Outbox& out) {
   if (!state_.facts().halted.empty()) halting_ = false;
-  Time next = kNever;
+  Time next = queue_.advance(now, out);
   for (const SpineId spine : state_.wiring().spines()) {
     Link& link = links_[spine];
     const bool asks_again = link.status.wants_whole && link.heard_at > link.whole_at + control_.report_period;
@@ -122,7 +131,7 @@ Time SwitchLinks::advance(Time now, Outbox& out) {
       send_whole(now, spine, out);
     if (now >= next_multiple(link.probed_at, control_.heartbeat())) {
       link.probed_at = now;
-      out.send(node_of(spine), command_for(spine));
+      queue_.send(spine, command_for(spine), out);
       update_usable(now, spine);
     }
     next = std::min(
@@ -138,7 +147,7 @@ Time SwitchLinks::watch_for_stall(Time now, SpineId spine, Outbox& out) {
     return kNever;
   }
   const StallWatch::Step step = stalls_.advance(now, spine, link.status.settled < link.sent);
-  if (step.ask) out.send(node_of(spine), command_for(spine));
+  if (step.ask) queue_.send(spine, command_for(spine), out);
   if (step.stalled && planner_ != nullptr) planner_->set_stalled(spine, true);
   return step.next;
 }
@@ -156,7 +165,7 @@ void SwitchLinks::send_whole(Time now, SpineId spine, Outbox& out) {
   }
   links_[spine].sent = command.stamp.epoch;
   links_[spine].whole_at = now;
-  out.send(node_of(spine), std::move(command));
+  queue_.send(spine, std::move(command), out);
 }
 
 void SwitchLinks::feed(Time now, Planner* planner) {

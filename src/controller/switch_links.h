@@ -2,13 +2,14 @@
 
 #include "controller/committed_state.h"
 #include "controller/stall_watch.h"
+#include "controller/switch_queue.h"
 #include "planner/planner.h"
 #include "protocol/node.h"
 
 namespace heliostat {
 
 // One leader's dealings with the demand-aware switches: it admits their boots, checks their history against
-// the log, and sends them what has committed and nothing else.
+// the log, prepares each stage, and commands what has committed and nothing else.
 class SwitchLinks {
  public:
   // The arguments outlive this.
@@ -17,6 +18,7 @@ class SwitchLinks {
   // The status must carry no token above ours.
   void take(Time now, SpineId spine, const SwitchStatus& status);
   void disconnected(Time now, SpineId spine);
+  void proposed(Time now, const Stage& stage, Outbox& out);
   // Call right after the state has applied the stage.
   void committed(const Stage& stage, Outbox& out);
   Time advance(Time now, Outbox& out);
@@ -64,6 +66,7 @@ class SwitchLinks {
   Proposer& proposer_;
   Planner* planner_ = nullptr;
   IdVector<SpineId, Link> links_;
+  SwitchQueue queue_;
   StallWatch stalls_;
   Time survey_deadline_;
   bool halting_ = false;

@@ -31,12 +31,20 @@ struct PortEpoch {
   [[nodiscard]] bool well_formed() const { return is_tor(src); }
 };
 
+// How a move spent its time at the switch. It counts from the leader's prepare if `prepared`, or else from
+// the command.
+struct MoveTimes {
+  Duration release_wait{};  // From then to the start of the move.
+  Duration dark{};          // From that start until the confirmation was sent.
+  Duration head_start{};    // How long the mirror had been turning by then, on another process's hint.
+  bool prepared = false;    // The leader prepared it, and the mirror turned before the command came.
+};
+
 struct Confirmation {
   TorId src;
   TorId dst;
   Epoch epoch;
-  Duration release_wait{};  // From the command to the start of the move.
-  Duration dark{};          // From then until this was sent.
+  MoveTimes times;
 
   [[nodiscard]] bool well_formed() const { return is_tor(src) && is_tor(dst) && src != dst; }
 };

@@ -18,9 +18,10 @@
 namespace heliostat {
 
 // The position of an alternative is its number on the wire.
-using Message = std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest,
-                             SwitchCommand, SwitchStatus, RaftMessage, IngressRequest, IngressReply,
-                             OperatorRequest, OperatorReply, ReadOptics, OpticsView, RecordRequest, Record>;
+using Message =
+    std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest, SwitchCommand,
+                 SwitchStatus, RaftMessage, IngressRequest, IngressReply, OperatorRequest, OperatorReply,
+                 ReadOptics, OpticsView, RecordRequest, Record, SwitchPrepare>;
 
 inline constexpr std::uint32_t kWireVersion = 5;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;

@@ -130,6 +130,7 @@ struct ReadOptics {};
 struct OpticsView {
   Epoch applied;
   std::vector<Circuit> lit;
+  std::vector<Circuit> blocked;  // Mirrors that a prepare has turned.
 };
 
 }  // namespace heliostat

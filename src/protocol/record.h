@@ -9,6 +9,7 @@
 #include "fabric/circuit.h"
 #include "protocol/flow_id.h"
 #include "protocol/ledger.h"
+#include "protocol/link.h"
 #include "protocol/retarget_histogram.h"
 #include "protocol/switch_control.h"
 
@@ -18,10 +19,9 @@ namespace heliostat {
 struct CircuitUp {
   Circuit circuit;
   Epoch epoch;
-  Time at;                  // When the ToR installed the confirmation.
-  Time needed_at;           // When the ToR saw the need that this meets; kNever if it saw none.
-  Duration release_wait{};  // As in the confirmation.
-  Duration dark{};
+  Time at;          // When the ToR installed the confirmation.
+  Time needed_at;   // When the ToR saw the need that this meets; kNever if it saw none.
+  MoveTimes times;  // As in the confirmation.
 };
 struct CircuitDown {
   Circuit circuit;
@@ -40,7 +40,7 @@ struct StageCommitted {
 // From a demand-aware switch: its own part of a stage.
 struct StageApplied {
   EpochStamp stamp;
-  Time at;
+  Time at;             // When the command came, or when a mirror began to turn for it, if that was earlier.
   bool whole = false;  // The switch had missed epochs, and the changes name every one of its ports.
   Stage stage;
 };

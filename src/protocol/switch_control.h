@@ -27,6 +27,20 @@ struct SwitchCommand {
   std::vector<Change> changes;
 };
 
+// Circuits that a stage is expected to connect. It is a hint, and may be wrong, late, lost or repeated: it is
+// no epoch, and nothing is lit or goes dark because of it. The switch turns the mirrors of free ports, and
+// keeps them blocked until they commit. It forgets each circuit when a commit connects either of its ports,
+// when a newer token comes, or after `stuck_after`.
+//
+// From the leader, it also replaces earlier prepares, and asks the ToRs to release the circuits in the way.
+// From any other process, a circuit counts only if both of its ports are free and nobody has prepared them.
+struct SwitchPrepare {
+  Token
+      token;  // Ignored unless it is the highest that the switch has had in a command. It never raises that.
+  Epoch after;  // From the leader: ignored unless this is the last epoch that the switch has applied.
+  std::vector<Circuit> circuits;
+};
+
 // Sent to the replica with the highest token heard, on news and as a heartbeat, and to any that is fenced
 // off.
 struct SwitchStatus {

@@ -25,6 +25,7 @@ Agent::Agent(const Site& site, SpineId spine, const Boot& boot, Mover& mover)
 void Agent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out) {
   if (std::ranges::any_of(command.changes, [&](const Change& change) { return change.spine != spine_; }))
     return;
+  if (command.token > gate_.token()) mover_.undo_prepares();
   const EpochGate::Verdict verdict = gate_.judge(command);
   if (verdict == EpochGate::Verdict::kFenced) {
     ++fenced_;
@@ -34,11 +35,18 @@ void Agent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out) {
   leader_ = from;
   if (verdict != EpochGate::Verdict::kApply || command.whole) owes_answer_ = true;
   if (verdict != EpochGate::Verdict::kApply) return;
-  mover_.retarget(now, command);
-  remember(now, std::move(command));
+  const Time began = mover_.retarget(now, command);
+  remember(began, std::move(command));
 }
 
-void Agent::remember(Time now, SwitchCommand command) {
+void Agent::prepare(Time now, NodeId from, const SwitchPrepare& prepare) {
+  const bool from_leader = from.role == Role::kController;
+  const auto ours = [&](const Circuit& circuit) { return circuit.spine == spine_; };
+  if (serving(now) && gate_.lets_through(prepare, from_leader) && std::ranges::all_of(prepare.circuits, ours))
+    mover_.prepare(now, prepare.circuits, from_leader);
+}
+
+void Agent::remember(Time began, SwitchCommand command) {
   if (command.whole) {
     IdVector<TorId, bool> named(tors_, false);
     for (const Change& change : command.changes) named[change.src] = true;
@@ -47,7 +55,7 @@ void Agent::remember(Time now, SwitchCommand command) {
     }
   }
   events_.add(
-      StageApplied{command.stamp, now, command.whole, {std::move(command.changes), command.blackout}});
+      StageApplied{command.stamp, began, command.whole, {std::move(command.changes), command.blackout}});
 }
 
 Time Agent::advance(Time now, Outbox& out) {

@@ -13,6 +13,7 @@ class Agent {
   Agent(const Site& site, SpineId spine, const Boot& boot, Mover& mover);
 
   void obey(Time now, NodeId from, SwitchCommand command, Outbox& out);
+  void prepare(Time now, NodeId from, const SwitchPrepare& prepare);
   Time advance(Time now, Outbox& out);
 
   [[nodiscard]] bool serving(Time now) const { return gate_.admitted() && now >= dark_until_; }
@@ -23,7 +24,7 @@ class Agent {
 
  private:
   [[nodiscard]] SwitchStatus status(Time now) const;
-  void remember(Time now, SwitchCommand command);
+  void remember(Time began, SwitchCommand command);
 
   const ControlSettings& control_;
   std::size_t tors_;

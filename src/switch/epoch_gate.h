@@ -25,6 +25,10 @@ class EpochGate {
     return Verdict::kApply;
   }
 
+  [[nodiscard]] bool lets_through(const SwitchPrepare& prepare, bool from_leader) const {
+    return prepare.token == token_ && (!from_leader || prepare.after == applied_.epoch);
+  }
+
   [[nodiscard]] Token token() const { return token_; }
   [[nodiscard]] EpochStamp applied() const { return applied_; }
   [[nodiscard]] bool wants_whole() const { return wants_whole_; }

@@ -10,31 +10,44 @@ Mover::Mover(const Site& site, SpineId spine, Optics& optics, HostSessions& sess
       target_(site.fabric.tors),
       ports_(site.fabric.tors),
       to_step_(site.fabric.tors),
-      awaiting_optics_(site.fabric.tors) {}
+      awaiting_optics_(site.fabric.tors),
+      prepared_(site.fabric, target_, to_step_) {}
 
-void Mover::retarget(Time now, const SwitchCommand& command) {
+Time Mover::retarget(Time now, const SwitchCommand& command) {
   // A whole matching stands for every epoch that was missed.
   first_epoch_ = command.whole ? last_epoch_.next() : command.stamp.epoch;
   last_epoch_ = command.stamp.epoch;
+  Time began = now;
   if (command.whole) {
     Matching wanted(site_.fabric.tors);
     for (const Change& change : command.changes) wanted.connect(change.src, change.dst);
-    for (const TorId src : wanted.tors()) aim(now, src, wanted.dst_of(src));
+    for (const TorId src : wanted.tors()) began = std::min(began, aim(now, src, wanted.dst_of(src)));
   } else {
-    for (const Change& change : command.changes) aim(now, change.src, change.dst);
+    for (const Change& change : command.changes) began = std::min(began, aim(now, change.src, change.dst));
   }
-  if (!command.blackout) return;
+  if (!command.blackout) return began;
   for (const TorId src : target_.tors()) {
     if (target_.dst_of(src) == kNoTor) continue;
     ports_[src].must_move = true;
     unsettle(now, src);
   }
+  return began;
 }
 
-void Mover::aim(Time now, TorId src, TorId dst) {
-  if (target_.dst_of(src) == dst) return;
+void Mover::prepare(Time now, std::span<const Circuit> circuits, bool from_leader) {
+  for (const Circuit& circuit : circuits) prepared_.add(now, circuit.src, circuit.dst, from_leader);
+}
+
+Time Mover::aim(Time now, TorId src, TorId dst) {
+  const TorId before = target_.dst_of(src);
+  if (before == dst) return now;
+  Port& port = ports_[src];
+  port.prepared_at = dst == kNoTor ? kNever : prepared_.commit(src, dst);
+  port.turned_ahead = optics_.blocked(src) && optics_.matching().dst_of(src) == dst;
   if (const TorId displaced = target_.connect(src, dst); displaced != kNoTor) unsettle(now, displaced);
   unsettle(now, src);
+  step_claimants(before);
+  return port.turned_ahead ? port.moved_at : now;
 }
 
 void Mover::unsettle(Time now, TorId src) {
@@ -74,17 +87,25 @@ void Mover::free_port(TorId src) {
   ports_[src].grant = Grant::kNone;
   to_step_.add(src);
   if (stuck_.erase(src) > 0) news_ = true;
-  const TorId dst = optics_.matching().dst_of(src);
-  if (dst != kNoTor && target_.src_of(dst) != kNoTor) to_step_.add(target_.src_of(dst));
+  step_claimants(optics_.matching().dst_of(src));
+}
+
+// Steps the ports that may have been waiting for this receive port.
+void Mover::step_claimants(TorId dst) {
+  if (dst == kNoTor) return;
+  for (const TorId src : {target_.src_of(dst), prepared_.matching().src_of(dst)}) {
+    if (src != kNoTor) to_step_.add(src);
+  }
 }
 
 Time Mover::advance(Time now) {
+  const Time prepare_overdue = prepared_.expire(now);
   for (; !lighting_.empty() && lighting_.front().at <= now; lighting_.pop_front())
     to_step_.add(lighting_.front().src);
   if (optics_.can_move(now)) awaiting_optics_.drain([&](TorId src) { to_step_.add(src); });
   to_step_.drain([&](TorId src) { step(now, src); });
   find_stuck(now);
-  return std::min({lighting_.empty() ? kNever : lighting_.front().at,
+  return std::min({prepare_overdue, lighting_.empty() ? kNever : lighting_.front().at,
                    recalls_.empty() ? kNever : recalls_.front().at,
                    awaiting_optics_.empty() ? kNever : optics_.idle_at()});
 }
@@ -93,39 +114,62 @@ Time Mover::advance(Time now) {
 void Mover::step(Time now, TorId src) {
   Port& port = ports_[src];
   const TorId dst = target_.dst_of(src);
-  if (dst != optics_.matching().dst_of(src) || port.must_move) {
-    move(now, src, dst);
-  } else if (dst == kNoTor) {
-    settle(src);
-  } else if (now >= optics_.lit_at(src) && port.grant != Grant::kRecalled) {
-    if (!port.settled) lit_.push_back({spine_, src, dst});
-    settle(src);
-    if (port.grant == Grant::kNone) confirm(now, src, dst);
+  if (dst == kNoTor) return step_free_port(now, src);
+  if (dst != optics_.matching().dst_of(src) || port.must_move) return move(now, src, dst);
+
+  optics_.unblock(now, src);
+  if (now < optics_.lit_at(src) || port.grant == Grant::kRecalled) return;
+  if (!port.settled) lit_.push_back({spine_, src, dst});
+  settle(src);
+  if (prepared_.evicts(src, dst)) {
+    vacate(now, src);  // The circuit stays lit, and is confirmed again if the prepare is undone.
+  } else if (port.grant == Grant::kNone) {
+    confirm(now, src, dst);
+  }
+}
+
+// The committed matching has no circuit on the port, so a prepare may have it.
+void Mover::step_free_port(Time now, TorId src) {
+  if (!vacate(now, src)) return;
+  Port& port = ports_[src];
+  port.must_move = false;
+  settle(src);
+  const TorId dst = prepared_.matching().dst_of(src);
+  // Where moves cannot overlap, one that is undone would hold up the committed ones.
+  if (dst == kNoTor || target_.src_of(dst) != kNoTor || !optics_.moves_overlap())
+    return optics_.disconnect(src);
+
+  const TorId rival = optics_.matching().src_of(dst);
+  if (rival == src) {
+    if (!optics_.blocked(src)) port.moved_at = now;
+    optics_.block(src);
+  } else if (rival == kNoTor || vacate(now, rival)) {
+    turn(now, src, dst);
+  } else {
+    optics_.disconnect(src);
   }
 }
 
 void Mover::move(Time now, TorId src, TorId dst) {
-  const TorId rival = dst == kNoTor ? kNoTor : optics_.matching().src_of(dst);
+  if (optics_.blocked(src)) optics_.disconnect(src);
+  const TorId rival = optics_.matching().src_of(dst);
   const bool sender_free = vacate(now, src);
   const bool receiver_free = rival == kNoTor || vacate(now, rival);
   if (!receiver_free && now >= ports_[rival].recalled_at + site_.fabric.control.stuck_after)
     note_stuck_behind(rival);
   if (!sender_free || !receiver_free) return;
+  if (!optics_.can_move(now)) return awaiting_optics_.add(src);
 
-  Port& port = ports_[src];
-  if (dst == kNoTor) {
-    optics_.disconnect(src);
-    settle(src);
-  } else if (optics_.can_move(now)) {
-    optics_.connect(now, src, dst);
-    lighting_.push_back({optics_.lit_at(src), src});
-    port.moved_at = now;
-    ++moves_;
-  } else {
-    awaiting_optics_.add(src);
-    return;
-  }
-  port.must_move = false;
+  turn(now, src, dst);
+  optics_.unblock(now, src);
+  ports_[src].must_move = ports_[src].turned_ahead = false;
+}
+
+void Mover::turn(Time now, TorId src, TorId dst) {
+  optics_.connect(now, src, dst);
+  lighting_.push_back({optics_.turned_at(src), src});
+  ports_[src].moved_at = now;
+  ++moves_;
 }
 
 // Returns whether the ToR has no claim on the port's circuit, and asks for a release if it has.
@@ -148,9 +192,14 @@ void Mover::confirm(Time now, TorId src, TorId dst) {
   Port& port = ports_[src];
   port.grant = Grant::kHeld;
   port.granted_epoch = port.target_epoch;
-  const Time moved_at = std::max(port.moved_at, port.commanded_at);
-  sessions_.pending(host).confirmations.push_back(
-      {src, dst, port.target_epoch, moved_at - port.commanded_at, now - moved_at});
+  const bool prepared = port.turned_ahead && port.prepared_at != kNever;
+  const Time asked_at = prepared ? port.prepared_at : port.commanded_at;
+  const Time moved_at = port.turned_ahead ? port.moved_at : std::max(port.moved_at, asked_at);
+  const MoveTimes times{.release_wait = std::max(moved_at, asked_at) - asked_at,
+                        .dark = now - moved_at,
+                        .head_start = asked_at - std::min(moved_at, asked_at),
+                        .prepared = prepared};
+  sessions_.pending(host).confirmations.push_back({src, dst, port.target_epoch, times});
 }
 
 void Mover::find_stuck(Time now) {
@@ -181,16 +230,16 @@ void Mover::take_news(SwitchStatus& status) {
   news_ = false;
 }
 
-std::vector<Circuit> Mover::lit_circuits(Time now) const {
-  std::vector<Circuit> circuits;
+void Mover::read_optics(Time now, OpticsView& view) const {
   for (const TorId src : target_.tors()) {
     const TorId dst = optics_.matching().dst_of(src);
-    if (dst != kNoTor && optics_.carried(src, dst, now)) circuits.push_back({spine_, src, dst});
+    if (dst != kNoTor && optics_.carried(src, dst, now)) view.lit.push_back({spine_, src, dst});
+    if (optics_.blocked(src)) view.blocked.push_back({spine_, src, dst});
   }
-  return circuits;
 }
 
 void Mover::measure(std::vector<Metric>& metrics) const {
+  prepared_.measure(metrics);
   metrics.push_back(Metric::counter("switch_moves_total", "Circuits moved", moves_));
   metrics.push_back(Metric::gauge("switch_moving_ports", "Ports that do not hold their target yet", moving_));
   metrics.push_back(

@@ -7,18 +7,24 @@
 #include "protocol/switch_control.h"
 #include "switch/host_sessions.h"
 #include "switch/optics.h"
+#include "switch/prepared.h"
 
 namespace heliostat {
 
 // Brings each port of a demand-aware spine to its newest target: has the circuits in the way released,
-// moves the optics, and confirms once they are lit. Ports proceed independently.
+// moves the optics, and confirms once they are lit. Ports proceed independently. A prepared circuit goes as
+// far as it can without lighting or darkening anything.
 class Mover : public SessionListener {
  public:
   // The arguments outlive this.
   Mover(const Site& site, SpineId spine, Optics& optics, HostSessions& sessions);
 
-  // Takes a command that has passed the epoch gate.
-  void retarget(Time now, const SwitchCommand& command);
+  // Takes a command that has passed the epoch gate. Returns when the first mirror began to turn for it, or
+  // `now`.
+  Time retarget(Time now, const SwitchCommand& command);
+  // Takes a prepare that has passed it too.
+  void prepare(Time now, std::span<const Circuit> circuits, bool from_leader);
+  void undo_prepares() { prepared_.undo_all(); }
   void released(const PortEpoch& release);
   void session_opened(HostId host) override;
   void session_voided(HostId host) override;
@@ -29,7 +35,8 @@ class Mover : public SessionListener {
   [[nodiscard]] bool has_news() const { return !lit_.empty() || news_; }
   // Sets the fields that concern ports. `status.applied` must be set.
   void take_news(SwitchStatus& status);
-  [[nodiscard]] std::vector<Circuit> lit_circuits(Time now) const;
+  // Sets the fields that list circuits.
+  void read_optics(Time now, OpticsView& view) const;
   void measure(std::vector<Metric>& metrics) const;
 
  private:
@@ -41,11 +48,13 @@ class Mover : public SessionListener {
     Epoch unsettled_since;  // The oldest epoch whose demand it may not have met.
     Epoch granted_epoch;
     Time commanded_at;
+    Time prepared_at = kNever;  // When the leader prepared its target.
     Time moved_at;
     Time recalled_at;
     Grant grant = Grant::kNone;
     bool settled = true;
-    bool must_move = false;  // Even if it already points at its target.
+    bool turned_ahead = false;  // The mirror was on its way when the command came.
+    bool must_move = false;     // Even if it already points at its target.
   };
 
   struct Timer {
@@ -53,14 +62,17 @@ class Mover : public SessionListener {
     TorId src;
   };
 
-  void aim(Time now, TorId src, TorId dst);
+  Time aim(Time now, TorId src, TorId dst);
   void unsettle(Time now, TorId src);
   void settle(TorId src);
   void step(Time now, TorId src);
+  void step_free_port(Time now, TorId src);
   void move(Time now, TorId src, TorId dst);
+  void turn(Time now, TorId src, TorId dst);
   void confirm(Time now, TorId src, TorId dst);
   bool vacate(Time now, TorId src);
   void free_port(TorId src);
+  void step_claimants(TorId dst);
   void find_stuck(Time now);
   void note_stuck_behind(TorId holder);
 
@@ -74,6 +86,7 @@ class Mover : public SessionListener {
   IdVector<TorId, Port> ports_;
   WorkList<TorId> to_step_;
   WorkList<TorId> awaiting_optics_;
+  PreparedCircuits prepared_;
   std::deque<Timer> lighting_;
   std::deque<Timer> recalls_;
   boost::container::flat_map<Epoch, std::uint32_t> unsettled_;  // Ports by `unsettled_since`.

@@ -37,10 +37,11 @@ class SwitchNode final : public Node {
                    [&](SwitchCommand& command) {
                      if (steering_) steering_->agent.obey(now, from, std::move(command), out);
                    },
+                   [&](SwitchPrepare& prepare) {
+                     if (steering_) steering_->agent.prepare(now, from, prepare);
+                   },
                    [&](ReadOptics&) {
-                     if (steering_)
-                       out.send(from,
-                                OpticsView{steering_->agent.applied(), steering_->mover.lit_circuits(now)});
+                     if (steering_) optics_readers_.push_back(from);
                    },
                    [&](RecordRequest& request) { observers_.emplace_back(from, request); },
                    [](auto&) {},
@@ -61,6 +62,11 @@ class SwitchNode final : public Node {
     // After the flush, when no bytes are between the crossbar and the link accounts.
     for (const auto& [observer, request] : std::exchange(observers_, {}))
       out.send(observer, record(now, request));
+    for (const NodeId reader : std::exchange(optics_readers_, {})) {
+      OpticsView view{steering_->agent.applied()};
+      steering_->mover.read_optics(now, view);
+      out.send(reader, std::move(view));
+    }
     return std::min({moves_due, frames_due, sweep_due});
   }
 
@@ -98,6 +104,7 @@ class SwitchNode final : public Node {
   std::unique_ptr<Steering> steering_;
   Crossbar crossbar_;
   std::vector<std::pair<NodeId, RecordRequest>> observers_;
+  std::vector<NodeId> optics_readers_;
 };
 
 }  // namespace

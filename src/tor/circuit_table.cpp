@@ -29,7 +29,7 @@ void CircuitTable::install(Time now, SpineId spine, const Confirmation& confirma
   data_plane_.circuit_up(now, circuit, confirmation.epoch);
 
   const Time needed_at = meter_.gained_circuit(circuit.src, circuit.dst);
-  *port = {circuit, confirmation.epoch, now, needed_at, confirmation.release_wait, confirmation.dark};
+  *port = {circuit, confirmation.epoch, now, needed_at, confirmation.times};
   events_.add(**port);
   if (needed_at == kNever) return;
   retargets_.add(now - needed_at, site_.fabric.demand_aware.reconfiguration);

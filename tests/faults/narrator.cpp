@@ -64,6 +64,10 @@ void Narrator::sent(Time now, Life from, NodeId to, const Message& message) {
                    tell(fmt::format("token {}, {}epoch {}:{}", command.token, command.whole ? "whole " : "",
                                     command.stamp.epoch, describe(command.changes)));
                  },
+                 [&](const SwitchPrepare& prepare) {
+                   for (const Circuit& each : prepare.circuits)
+                     tell(fmt::format("token {}, prepares {}->{}", prepare.token, each.src, each.dst));
+                 },
                  [&](const Downlink& down) {
                    for (const Confirmation& each : down.confirmations)
                      tell(fmt::format("confirms {}->{} in epoch {}", each.src, each.dst, each.epoch));

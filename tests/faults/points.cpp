@@ -32,6 +32,8 @@ bool passes(const Message& message, Point point) {
       return is<DemandUpdate>(message, [](auto& update) { return !update.rows.empty(); });
     case Point::kProposal:
       return is_raft<Append>(message, carries<Fragment>);
+    case Point::kPrepare:
+      return std::holds_alternative<SwitchPrepare>(message);
     case Point::kAcknowledgement:
       return is_raft<AppendReply>(message, [](auto& reply) { return !reply.rejected; });
     case Point::kCommand:

@@ -10,6 +10,7 @@ enum class Point : std::uint8_t {
   kUrgentReport,
   kDemandUpdate,
   kProposal,
+  kPrepare,
   kAcknowledgement,
   kCommand,
   kWholeCommand,
@@ -28,7 +29,7 @@ enum class Point : std::uint8_t {
 };
 constexpr auto enum_names(Point) {
   return std::to_array<std::string_view>(
-      {"urgent report", "demand update", "proposal", "acknowledgement", "command", "whole command",
+      {"urgent report", "demand update", "proposal", "prepare", "acknowledgement", "command", "whole command",
        "release request", "release", "confirmation", "lit status", "operator request", "operator answer",
        "session opening", "vote request", "vote", "membership entry", "admission", "snapshot"});
 }

@@ -7,8 +7,10 @@
 #include "faults/checks/convergence_check.h"
 #include "faults/checks/epoch_check.h"
 #include "faults/checks/majority_check.h"
+#include "faults/checks/prepare_check.h"
 #include "faults/checks/reachability_check.h"
 #include "faults/clients.h"
+#include "faults/hinter.h"
 #include "faults/narrator.h"
 #include "faults/nemesis.h"
 #include "faults/scenario.h"
@@ -34,12 +36,14 @@ class Trial {
         log_(site.fabric.consensus.replicas, history_, coverage),
         circuits_(site, coverage),
         epochs_(history_, coverage),
+        prepares_(site, history_, coverage),
         majority_(cluster_, log_, history_, coverage),
         bytes_(site.layout, coverage),
         convergence_(log_, history_, coverage),
         nemesis_(cluster_, log_, random, coverage, kHealAt) {
-    for (Witness* witness : std::initializer_list<Witness*>{&history_, &log_, &circuits_, &epochs_,
-                                                            &majority_, &bytes_, &convergence_, &nemesis_})
+    for (Witness* witness :
+         std::initializer_list<Witness*>{&history_, &log_, &circuits_, &epochs_, &prepares_, &majority_,
+                                         &bytes_, &convergence_, &nemesis_})
       witnesses_.join(*witness);
     if (staffing.outgrows) nemesis_.hunt_earlier_memberships();
   }
@@ -86,6 +90,9 @@ class Trial {
     }
     simulator().add(kInspector,
                     [this](const Boot&) { return std::make_unique<Inspector>(site_, cluster_.nodes()); });
+    simulator().add(Hinter::kNode, [this](const Boot& boot) {
+      return std::make_unique<Hinter>(site_.fabric, history_, boot);
+    });
     simulator().add(kProber, [this](const Boot&) {
       return std::make_unique<ReachabilityCheck>(cluster_, random_, coverage_);
     });
@@ -139,6 +146,7 @@ class Trial {
   LogCheck log_;
   CircuitCheck circuits_;
   EpochCheck epochs_;
+  PrepareCheck prepares_;
   MajorityCheck majority_;
   ByteCheck bytes_;
   ConvergenceCheck convergence_;

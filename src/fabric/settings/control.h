@@ -15,6 +15,7 @@ struct ControlSettings {
   Duration quiet_after = 250ms;
   Duration stuck_after = 20ms;
   Duration batch = 500us;
+  bool prepare_moves = true;
 
   // How long a switch honours a lease. The margin covers clocks whose rates are each up to 1% off.
   [[nodiscard]] Duration lease_at_switch() const { return lease + lease / 32; }
@@ -34,9 +35,12 @@ struct ControlSettings {
     key("quiet_after_ms", self.quiet_after, 5ms, 60s,
         "Silence after which traffic avoids a spine or a ToR host");
     key("stuck_after_ms", self.stuck_after, 1ms, 60s,
-        "Wait for a release after which the planner goes around it");
+        "Wait for a release after which the planner goes around it; and for a commit, after which a prepare "
+        "is undone");
     key("batch_us", self.batch, 0us, 100ms,
         "Least time between two urgent reports of a process, or two stages");
+    key("prepare_moves", self.prepare_moves,
+        "Whether mirrors turn, and releases are requested, while their stage commits");
   }
 };
 

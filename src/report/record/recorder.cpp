@@ -111,7 +111,7 @@ void Recorder::take_host_events(HostId host, Time origin, const std::vector<Even
                                 if (up.at < origin) return;
                                 observed_.stages.expect(up.epoch);
                                 if (up.needed_at > first_seen) observed_.steps.add(up);
-                                dark_ += up.dark;
+                                dark_ += up.times.dark;
                               },
                               [&](const CircuitDown& down) { observed_.circuits.down(host, down); },
                               [&](const FlowFinished& finished) {

@@ -25,10 +25,14 @@ void RetargetSteps::join(Time give_up_before) {
     if (stage.epoch < circuit.epoch && circuit.at >= give_up_before) return;
     if (stage.epoch != circuit.epoch) continue;
     report_and_plan_.add(whole_us(stage.proposed_at - circuit.needed_at));
-    commit_.add(whole_us(stage.applied_at - stage.proposed_at));
-    release_.add(whole_us(circuit.release_wait));
-    dark_.add(whole_us(circuit.dark));
-    confirm_.add(whole_us(circuit.at - stage.applied_at - circuit.release_wait - circuit.dark));
+    const MoveTimes& move = circuit.times;
+    const Duration commit = stage.applied_at - stage.proposed_at;
+    const Duration overlap = (move.prepared ? commit : 0s) + move.head_start;
+    commit_.add(whole_us(commit));
+    release_.add(whole_us(move.release_wait));
+    dark_.add(whole_us(move.dark));
+    confirm_.add(whole_us(circuit.at - stage.applied_at - move.release_wait - move.dark + overlap));
+    overlap_.add(whole_us(overlap));
   }
 }
 
@@ -36,7 +40,8 @@ Json RetargetSteps::finish(const Distribution& detection) {
   join(kNever);
   return {{"detect", detection.digest()}, {"report_and_plan", report_and_plan_.digest()},
           {"commit", commit_.digest()},   {"release", release_.digest()},
-          {"dark", dark_.digest()},       {"confirm", confirm_.digest()}};
+          {"dark", dark_.digest()},       {"confirm", confirm_.digest()},
+          {"overlap", overlap_.digest()}};
 }
 
 }  // namespace heliostat

@@ -38,6 +38,7 @@ class RetargetSteps {
   Distribution release_;
   Distribution dark_;
   Distribution confirm_;
+  Distribution overlap_;  // Counted in two of the steps above, since they ran side by side.
 };
 
 }  // namespace heliostat

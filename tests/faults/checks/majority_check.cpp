@@ -86,11 +86,6 @@ void MajorityCheck::answered(Life from, const OperatorReply& reply) {
 void MajorityCheck::told_hosts(Life from, const Downlink& downlink) {
   std::map<TorId, Confirmation>& ports = confirmed_[from];
   for (const Confirmation& confirmation : downlink.confirmations) ports[confirmation.src] = confirmation;
-  for (const PortEpoch& request : downlink.release_requests) {
-    const Circuit circuit{SpineId(from.node.index), request.src, ports[request.src].dst};
-    require(!history_.keeps(circuit, request.epoch), Check::kNoMajority,
-            "{} recalled {}->{} with no committed change", from.node, circuit.src, circuit.dst);
-  }
 }
 
 }  // namespace heliostat::faults

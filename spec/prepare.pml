@@ -1,0 +1,244 @@
+/*
+ * Turning mirrors while their stage commits, in one demand-aware switch (src/switch/mover.cpp, prepared.cpp).
+ *
+ * Checked at every step: only a committed circuit is unblocked or confirmed; what a ToR sends on is lit; no
+ * committed circuit goes dark; only a commit or the leader's prepare takes a circuit from a ToR; no prepare
+ * outlasts its token or its timeout; a hint from another process displaces nothing.
+ * Checked whenever the messages stop: every committed circuit is lit, whatever is still prepared; and once the
+ * prepares have timed out, the mirrors hold nothing else and every ToR has its circuit back.
+ *
+ * Any commit, and any prepare with any token from the leader or from another process, may come at any time. That
+ * covers loss, repeats, reordering and stages that never commit. Ports step in any order. Leases and sessions
+ * are in handshake.pml, whose switch may recall, confirm again or move any port at any time.
+ *
+ * Each macro tested with #ifdef removes one safeguard; see spec/check.
+ */
+#ifndef N
+#define N 2  /* Transmit ports count from 0 and receive ports from 1. Receive port 0 is none. */
+#endif
+#define TOKENS 2
+
+mtype = { none, held, recalled };
+byte token = 1;
+byte target[N], prepared[N], mirror[N], sends_to[N];
+bool evicted[N];  /* The leader expects to evict the committed circuit. */
+bool blocked[N], turning[N];
+mtype grant[N] = none;
+byte prepared_under[N], evicted_under[N];  /* For the checks alone: the token, which is 0 for a hint's eviction, */
+bool overdue[N];                          /* and whether the prepare's time is up. */
+
+hidden byte i, j, round, rival, wanted;
+
+#if N == 2
+#define SOURCE(of, d) (d == 0 -> N : (of[0] == d -> 0 : (of[1] == d -> 1 : N)))
+#else
+#define SOURCE(of, d) (d == 0 -> N : (of[0] == d -> 0 : (of[1] == d -> 1 : (of[2] == d -> 2 : N))))
+#endif
+#define TAKEN(of, d) (SOURCE(of, d) != N)
+
+/* ---- Messages ---- */
+
+inline forget(s) { prepared[s] = 0; prepared_under[s] = 0; overdue[s] = false }
+inline spare(s) { evicted[s] = false; evicted_under[s] = 0 }
+
+inline forget_those_in_the_way(s, d) {
+  for (i : 0 .. N - 1) { if :: i == s || prepared[i] == d -> forget(i) :: else fi }
+}
+
+inline commit(s, d) {
+  if
+  :: d != 0 && target[s] != d ->
+    for (i : 0 .. N - 1) { if :: target[i] == d -> target[i] = 0; spare(i) :: else fi };
+    forget_those_in_the_way(s, d)
+  :: else
+  fi;
+  if :: target[s] != d -> spare(s) :: else fi;
+  target[s] = d
+}
+
+inline new_leader() {
+  token++;
+#ifndef PREPARE_SURVIVES_ITS_LEADER
+  for (i : 0 .. N - 1) { forget(i); spare(i) }
+#endif
+}
+
+#ifdef ANY_TOKEN_PREPARES
+#define FENCED(t) false
+#else
+#define FENCED(t) (t != token)
+#endif
+#ifdef HINT_EVICTS
+#define FREE(s, d) true
+#else
+#define FREE(s, d) (target[s] == 0 && !TAKEN(target, d))
+#endif
+#ifdef LAST_HINT_WINS
+#define UNCLAIMED(s, d) true
+#else
+#define UNCLAIMED(s, d) (prepared[s] == 0 && !TAKEN(prepared, d))
+#endif
+
+inline prepare(s, d, t, leader) {
+  if
+  :: d != 0 && !FENCED(t) && target[s] != d && (leader || FREE(s, d) && UNCLAIMED(s, d)) ->
+    assert(leader || prepared[s] == 0 && !TAKEN(prepared, d));
+    forget_those_in_the_way(s, d);
+    prepared[s] = d; prepared_under[s] = t;
+    for (i : 0 .. N - 1) {
+      if
+      :: target[i] != 0 && (i == s || target[i] == d) -> evicted[i] = true; evicted_under[i] = (leader -> t : 0)
+      :: else
+      fi
+    }
+  :: else
+  fi
+}
+
+inline time_out(s) {
+#ifdef NO_TIMEOUT
+  overdue[s] = prepared[s] != 0
+#else
+  forget(s)
+#endif
+}
+
+/* ---- Ports ---- */
+
+inline recall(s) {
+  if
+  :: grant[s] == held -> assert(target[s] != sends_to[s] || evicted[s]); grant[s] = recalled
+  :: else
+  fi
+}
+
+inline darken(s) { assert(sends_to[s] == 0 && (mirror[s] == 0 || mirror[s] != target[s])) }
+inline disconnect(s) { darken(s); mirror[s] = 0; blocked[s] = false; turning[s] = false }
+
+/* Turns the mirror, once the ToR that holds the receive port has let go. */
+inline turn(s, d) {
+  rival = SOURCE(mirror, d);
+  if :: rival != N -> recall(rival) :: else fi;
+  if
+  :: grant[s] == none && (rival == N || grant[rival] == none) ->
+    if :: rival != N -> disconnect(rival) :: else fi;
+    darken(s); mirror[s] = d; turning[s] = true; blocked[s] = true
+  :: else
+  fi
+}
+
+inline confirm(s) { assert(mirror[s] == target[s]); grant[s] = held; sends_to[s] = mirror[s] }
+
+#ifdef TURN_A_TAKEN_PORT
+#define MAY_TURN(s) true
+#else
+#define MAY_TURN(s) (!TAKEN(target, prepared[s]))
+#endif
+
+inline step_free_port(s) {
+  recall(s);
+  wanted = (MAY_TURN(s) -> prepared[s] : 0);
+  if
+  :: grant[s] == none && mirror[s] != wanted ->
+#ifdef MIRROR_STAYS_TURNED
+    if :: !blocked[s] -> disconnect(s) :: else fi;
+#else
+    disconnect(s);
+#endif
+    if :: wanted != 0 -> turn(s, wanted) :: else fi
+  :: grant[s] == none && mirror[s] == wanted && wanted != 0 ->
+#if defined(CONFIRM_A_PREPARE)
+    if :: !turning[s] -> blocked[s] = false; confirm(s) :: else fi
+#elif defined(PREPARE_IS_NOT_BLOCKED)
+    blocked[s] = false
+#else
+    blocked[s] = true
+#endif
+  :: else
+  fi
+}
+
+#ifdef NO_SECOND_CONFIRMATION
+bool was_released[N];
+#define MAY_CONFIRM(s) (!was_released[s])
+#else
+#define MAY_CONFIRM(s) true
+#endif
+
+inline step_committed_port(s) {
+  if
+  :: mirror[s] != target[s] ->
+    if :: blocked[s] -> disconnect(s) :: else fi;
+    recall(s);
+    turn(s, target[s])
+  :: else ->
+    blocked[s] = false;
+    if
+    :: evicted[s] ->
+      recall(s);
+#ifdef MOVE_ON_THE_RELEASE_ALONE
+      if :: grant[s] == none -> disconnect(s) :: else fi
+#endif
+    :: !evicted[s] && !turning[s] && grant[s] == none && MAY_CONFIRM(s) -> confirm(s)
+    :: else
+    fi
+  fi
+}
+
+inline step(s) { if :: target[s] == 0 -> step_free_port(s) :: else -> step_committed_port(s) fi }
+
+inline release(s) {
+  if
+  :: grant[s] == recalled ->
+#ifdef NO_SECOND_CONFIRMATION
+    was_released[s] = sends_to[s] == target[s];
+#endif
+    grant[s] = none; sends_to[s] = 0
+  :: else
+  fi
+}
+
+/* ---- Checks ---- */
+
+inline check_every_port() {
+  for (j : 0 .. N - 1) {
+    assert(sends_to[j] == 0 || sends_to[j] == mirror[j] && !blocked[j] && !turning[j]);
+    assert(prepared[j] == 0 || prepared_under[j] == token && !overdue[j]);
+    assert(!evicted[j] || evicted_under[j] == token)
+  }
+}
+
+inline come_to_rest() {
+  for (round : 1 .. 5) { for (j : 0 .. N - 1) { step(j); release(j); turning[j] = false } };
+  for (j : 0 .. N - 1) {
+    if
+    :: target[j] != 0 -> assert(mirror[j] == target[j] && !blocked[j] && (sends_to[j] != 0 || evicted[j]))
+    :: else -> assert(sends_to[j] == 0 && (mirror[j] == 0 || mirror[j] == prepared[j] && blocked[j]))
+    fi
+  }
+}
+
+active proctype agent() {
+  byte port, receiver;
+  do
+  :: atomic {
+      select (port : 0 .. N - 1);
+      select (receiver : 0 .. N);
+      if
+      :: d_step { commit(port, receiver); skip }
+      :: d_step { prepare(port, receiver, 1, true); skip }
+      :: d_step { prepare(port, receiver, TOKENS, true); skip }
+      :: d_step { prepare(port, receiver, 1, false); skip }
+      :: d_step { prepare(port, receiver, TOKENS, false); skip }
+      :: d_step { receiver == 0 && token < TOKENS; new_leader(); skip }
+      :: d_step { receiver == 0; time_out(port) }
+      :: d_step { receiver == 0; spare(port) }
+      :: d_step { receiver == 0; step(port); skip }
+      :: d_step { receiver == 0; release(port); skip }
+      :: d_step { receiver == 0; turning[port] = false }
+      :: d_step { receiver == 0 && port == 0; come_to_rest(); skip }
+      fi;
+      d_step { check_every_port(); port = 0; receiver = 0 }
+    }
+  od
+}

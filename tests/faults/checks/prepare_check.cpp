@@ -1,0 +1,82 @@
+#include "faults/checks/prepare_check.h"
+
+#include "faults/violation.h"
+
+namespace heliostat::faults {
+
+bool PrepareCheck::Switch::leader_needs_ports_of(const Circuit& circuit) const {
+  return std::ranges::any_of(prepares, [&](const Prepare& each) {
+    return each.from_leader && (each.circuit.src == circuit.src) != (each.circuit.dst == circuit.dst);
+  });
+}
+
+void PrepareCheck::received(Time now, Life to, NodeId from, const Message& message) {
+  if (to.node.role != Role::kSwitch) return;
+  Switch& state = switches_[to];
+  if (const auto* command = std::get_if<SwitchCommand>(&message)) {
+    if (command->token <= state.token) return;
+    state.token = command->token;
+    if (std::ranges::any_of(std::exchange(state.prepares, {}), &Prepare::from_leader))
+      ++coverage_.rare[Rare::kPrepareOutlived];
+  } else if (const auto* prepare = std::get_if<SwitchPrepare>(&message)) {
+    if (prepare->token < state.token) ++coverage_.rare[Rare::kStalePrepare];
+    if (prepare->token != state.token) return;
+    const Time until = now + site_.fabric.control.stuck_after * 102 / 100;  // The switch's clock may be slow.
+    for (const Circuit& circuit : prepare->circuits)
+      state.prepares.push_back({circuit, from.role == Role::kController, until});
+  } else if (const auto* uplink = std::get_if<Uplink>(&message)) {
+    take_releases(state, *uplink);
+  }
+}
+
+// Only from the next message of a session, since a repeat may bring a release that has been answered.
+void PrepareCheck::take_releases(Switch& state, const Uplink& uplink) {
+  const Session session{uplink.header.sender, uplink.header.session};
+  if (uplink.header.sequence != state.next_uplink[session]) return;
+  ++state.next_uplink[session];
+  for (const PortEpoch& release : uplink.releases) {
+    if (Port& port = state.ports[release.src]; port.session == session) port.released = true;
+  }
+}
+
+void PrepareCheck::sent(Time now, Life from, NodeId /*to*/, const Message& message) {
+  if (from.node.role != Role::kSwitch) return;
+  Switch& state = switches_[from];
+  std::erase_if(state.prepares, [&](const Prepare& each) { return each.until < now; });
+  if (const auto* downlink = std::get_if<Downlink>(&message); downlink != nullptr && !downlink->closed) {
+    told_host(from, state, *downlink);
+  } else if (const auto* view = std::get_if<OpticsView>(&message)) {
+    for (const Circuit& circuit : view->blocked) {
+      require(std::ranges::count(state.prepares, circuit, &Prepare::circuit) > 0, Check::kPrepares,
+              "{} has a mirror turned to {}->{}, with no prepare in force", from.node, circuit.src,
+              circuit.dst);
+    }
+  }
+}
+
+void PrepareCheck::told_host(Life from, Switch& state, const Downlink& downlink) {
+  const Session session{downlink.header.receiver, downlink.header.session};
+  for (const Confirmation& each : downlink.confirmations) {
+    const Port before = std::exchange(state.ports[each.src],
+                                      {{SpineId(from.node.index), each.src, each.dst}, each.epoch, session});
+    if (before.released && before.session == session && before.epoch == each.epoch)
+      ++coverage_.rare[Rare::kConfirmedAgain];
+    if (each.times.prepared) ++coverage_.rare[Rare::kTurnedAhead];
+    if (each.times.head_start > 0s) ++coverage_.rare[Rare::kTurnedOnHint];
+  }
+  const auto may_be_withheld = [&](const Port& port) {
+    return state.leader_needs_ports_of(port.circuit) || !history_.keeps(port.circuit, port.epoch);
+  };
+  for (const PortEpoch& request : downlink.release_requests) {
+    const Port& port = state.ports[request.src];
+    require(may_be_withheld(port), Check::kNoMajority,
+            "{} recalled {}->{} with no committed change, and no prepare from its leader", from.node,
+            request.src, port.circuit.dst);
+  }
+  for (const auto& [src, port] : state.ports) {
+    require(!port.released || port.session != session || may_be_withheld(port), Check::kPrepares,
+            "{} has not given {}->{} back, though no prepare is in force", from.node, src, port.circuit.dst);
+  }
+}
+
+}  // namespace heliostat::faults

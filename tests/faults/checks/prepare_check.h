@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "faults/checks/history.h"
+#include "faults/coverage.h"
+
+namespace heliostat::faults {
+
+// Promises 2 and 4, for prepares. One has an effect only until its timeout, and while its token is the
+// highest that the switch has heard. Only the leader's takes a committed circuit from its ToR, which gets it
+// back afterwards. The other checks see to it that what is lit or confirmed has committed, and stays lit.
+class PrepareCheck : public Witness {
+ public:
+  PrepareCheck(const Site& site, const History& history, Coverage& coverage)
+      : site_(site), history_(history), coverage_(coverage) {}
+
+  void received(Time now, Life to, NodeId from, const Message& message) override;
+  void sent(Time now, Life from, NodeId to, const Message& message) override;
+
+ private:
+  using Session = std::pair<Incarnation, std::uint64_t>;
+
+  struct Prepare {
+    Circuit circuit;
+    bool from_leader = false;
+    Time until;
+  };
+
+  struct Port {
+    Circuit circuit;  // The last that was confirmed.
+    Epoch epoch;
+    Session session;
+    bool released = false;
+  };
+
+  struct Switch {
+    Token token;
+    std::vector<Prepare> prepares;  // Under that token.
+    std::map<TorId, Port> ports;
+    std::map<Session, std::uint64_t> next_uplink;
+
+    [[nodiscard]] bool leader_needs_ports_of(const Circuit& circuit) const;
+  };
+
+  static void take_releases(Switch& state, const Uplink& uplink);
+  void told_host(Life from, Switch& state, const Downlink& downlink);
+
+  const Site& site_;
+  const History& history_;
+  Coverage& coverage_;
+  std::map<Life, Switch> switches_;
+};
+
+}  // namespace heliostat::faults
