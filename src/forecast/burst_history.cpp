@@ -1,9 +1,12 @@
 #include "forecast/burst_history.h"
 
+#include "base/prefetch.h"
+
 namespace heliostat::forecasting {
 namespace {
 
-constexpr std::ptrdiff_t kForgottenAtOnce = 32;
+constexpr std::ptrdiff_t kForgottenAtOnce = 64;
+constexpr std::size_t kRecentBursts = 10;
 
 }  // namespace
 
@@ -22,7 +25,7 @@ bool BurstHistory::take(const Fabric& fabric, Time now, const RowView& row, Pair
       sending.push_back({pair.dst, circuits_for(fabric, pair.rate)});
   }
   if (sending == sending_) return false;
-  if (now - std::exchange(changed_at_, now) > kLongestPause && sending_.empty()) bursts_.clear();
+  if (now - std::exchange(changed_at_, now) > kLongestPause && sending_.empty()) forget(size());
 
   bool changed = false;
   for (const PairCircuits& before : sending_) {
@@ -41,22 +44,38 @@ bool BurstHistory::take(const Fabric& fabric, Time now, const RowView& row, Pair
 }
 
 void BurstHistory::rise(Time now, PairCircuits pair, Duration ramp) {
-  Burst* before = latest(pair.dst);
-  if (before != nullptr && before->end == kNever) {
+  Burst* before = circuits(pair.dst) > 0 ? latest(pair.dst) : nullptr;
+  if (before != nullptr) {
     if (now - before->start <= ramp) {
       before->circuits = std::max(before->circuits, pair.circuits);
       return;
     }
     before->end = now;
   }
-  const std::ptrdiff_t back = before != nullptr ? bursts_.data() + size() - before : 0;
-  if (bursts_.size() == kMostBursts) bursts_.erase(bursts_.begin(), bursts_.begin() + kForgottenAtOnce);
-  bursts_.push_back({now, kNever, pair.dst, pair.circuits, static_cast<std::uint8_t>(back)});
+  if (bursts_.size() == kMostBursts) forget(kForgottenAtOnce);
+  bursts_.push_back({now, kNever, pair.dst, pair.circuits});
+  receivers_.push_back(pair.dst);
+}
+
+void BurstHistory::forget(std::ptrdiff_t count) {
+  bursts_.erase(bursts_.begin(), bursts_.begin() + count);
+  receivers_.erase(receivers_.begin(), receivers_.begin() + count);
+  forgotten_ += count;
 }
 
 Burst* BurstHistory::latest(TorId dst) {
-  const auto found = std::ranges::find(bursts_.rbegin(), bursts_.rend(), dst, &Burst::dst);
-  return found != bursts_.rend() ? &*found : nullptr;
+  const std::ptrdiff_t index = last_before(size(), dst);
+  return index != kNone ? bursts_.data() + index : nullptr;
+}
+
+std::ptrdiff_t BurstHistory::last_before(std::ptrdiff_t index, TorId dst) const {
+  const auto earlier = std::views::reverse(receivers().first(static_cast<std::size_t>(index)));
+  return earlier.end() - std::find(earlier.begin(), earlier.end(), dst) - 1;
+}
+
+void BurstHistory::prefetch() const {
+  heliostat::prefetch(receivers());
+  heliostat::prefetch(std::span(bursts_).last(std::min(bursts_.size(), kRecentBursts)));
 }
 
 std::uint8_t BurstHistory::circuits(TorId dst) const {

@@ -18,7 +18,6 @@ struct Burst {
   Time end = kNever;
   TorId dst;
   std::uint8_t circuits = 0;
-  std::uint8_t back = 0;  // How many places before it the pair's previous burst stands; 0 if there is none.
 };
 
 struct PairCircuits {
@@ -35,32 +34,38 @@ std::uint8_t circuits_for(const Fabric& fabric, Rate rate);
 // The latest bursts of one ToR, in the order in which they began.
 class BurstHistory {
  public:
-  static constexpr std::size_t kMostBursts = 255;
+  static constexpr std::size_t kMostBursts = 256;
   static constexpr std::ptrdiff_t kNone = -1;
 
   // Adds to `rises` the pairs that want more circuits than in the last row. Returns whether any burst began,
   // grew or ended.
   bool take(const Fabric& fabric, Time now, const RowView& row, PairList& rises);
+  // Starts to load what the next change will read.
+  void prefetch() const;
 
+  // How many bursts have dropped out. With an index, it gives a burst a number that lasts.
+  [[nodiscard]] std::ptrdiff_t forgotten() const { return forgotten_; }
   [[nodiscard]] std::ptrdiff_t size() const { return std::ssize(bursts_); }
   [[nodiscard]] const Burst& operator[](std::ptrdiff_t index) const {
     return bursts_[static_cast<std::size_t>(index)];
   }
-  // The same pair's burst before this one, or kNone.
-  [[nodiscard]] std::ptrdiff_t previous(std::ptrdiff_t index) const {
-    const std::uint8_t back = (*this)[index].back;
-    return back == 0 || back > index ? kNone : index - back;
-  }
+  // The receivers of the bursts, which are quicker to search.
+  [[nodiscard]] std::span<const TorId> receivers() const { return receivers_; }
+  // The pair's last burst before that index, or kNone.
+  [[nodiscard]] std::ptrdiff_t last_before(std::ptrdiff_t index, TorId dst) const;
   // What the pair wants now.
   [[nodiscard]] std::uint8_t circuits(TorId dst) const;
 
  private:
   void rise(Time now, PairCircuits pair, Duration ramp);
   Burst* latest(TorId dst);
+  void forget(std::ptrdiff_t count);
 
   PairList sending_;  // In rising order of `dst`.
   Time changed_at_ = kLongAgo;
+  std::ptrdiff_t forgotten_ = 0;
   std::vector<Burst> bursts_;
+  std::vector<TorId> receivers_;
 };
 
 }  // namespace heliostat::forecasting

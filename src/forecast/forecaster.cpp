@@ -1,5 +1,9 @@
 #include "forecast/forecaster.h"
 
+#include <boost/container/static_vector.hpp>
+
+#include "base/prefetch.h"
+
 namespace heliostat {
 
 using namespace forecasting;
@@ -11,6 +15,7 @@ constexpr int kPassesAFlight = 6;
 constexpr Duration kLongestWait = 1s;      // Beyond the lead, for traffic that may be early or late.
 constexpr std::size_t kMostStreams = 256;  // Of one ToR.
 
+constexpr std::size_t kVisitsAtOnce = 8;
 constexpr std::int64_t kWorkPerSlice = 2500;
 constexpr std::int64_t kWorkPerVisit = 12;
 constexpr std::int64_t kWorkPerChange = 20;
@@ -79,17 +84,37 @@ Forecaster::Slice Forecaster::advance(Time now, const RowReader& rows) {
     const auto [job, notice] = notices_.take();
     open_notice(now, job, notice);
   }
-  for (; cursor_ < tors_.size() && slice.work < kWorkPerSlice; ++cursor_) {
-    const TorId tor(cursor_);
-    if (due_[tor] <= now) {
-      slice.work += visit(now, tor, rows(tor));
-      tors_[tor].guesses.publish(tor, slice.news);
-    }
-    first_due_ = std::min(first_due_, due_[tor]);
-  }
+  while (cursor_ < tors_.size() && slice.work < kWorkPerSlice) visit_some(now, rows, slice);
   if (cursor_ == tors_.size() && (!notice_due() || now >= next_pass_)) pass_.reset();
   slice.next = pass_ ? now : next_due();
   return slice;
+}
+
+// A visit takes little computing but many cache misses, so those of several are overlapped.
+void Forecaster::visit_some(Time now, const RowReader& rows, Slice& slice) {
+  boost::container::static_vector<std::pair<TorId, RowView>, kVisitsAtOnce> visits;
+  for (; cursor_ < tors_.size() && visits.size() < kVisitsAtOnce; ++cursor_) {
+    const TorId tor(cursor_);
+    if (due_[tor] > now) {
+      first_due_ = std::min(first_due_, due_[tor]);
+      continue;
+    }
+    prefetch(std::span(&tors_[tor], 1));
+    visits.emplace_back(tor, RowView());
+  }
+  for (auto& [tor, row] : visits) row = rows(tor);
+  for (const auto& [tor, row] : visits) {
+    prefetch(row.pairs);
+    tors_[tor].history.prefetch();
+    prefetch(tors_[tor].guesses.guesses());
+    prefetch(tors_[tor].guesses.published());
+    prefetch(std::span(tors_[tor].forecast.ahead));
+  }
+  for (const auto& [tor, row] : visits) {
+    slice.work += visit(now, tor, row);
+    tors_[tor].guesses.publish(tor, slice.news);
+    first_due_ = std::min(first_due_, due_[tor]);
+  }
 }
 
 // A job is judged by its own rate for the pair. The planner is asked for what all trusted jobs announce.
@@ -145,26 +170,27 @@ std::int64_t Forecaster::visit(Time now, TorId id, const RowView& row) {
   const bool changed = tor.history.take(fabric_, now, row, rises);
   for (const PairCircuits& pair : rises) tor.guesses.rose(pair, judging);
   std::int64_t work = kWorkPerVisit + (changed ? kWorkPerChange : 0);
-  if (learner_ != nullptr && (changed || tor.predict_at <= now)) work += predict(now, tor);
+  if (learner_ != nullptr && (changed || tor.forecast.review_at <= now))
+    work += learner_(tor.history, now, flight_, tor.forecast);
+  const Time next_opening = open_predictions(now, tor);
   tor.guesses.expire(fabric_, now, row, judging);
-  due_[id] = std::min(tor.predict_at, tor.guesses.next_expiry());
+  due_[id] = std::min({next_opening, tor.forecast.review_at, tor.guesses.next_expiry()});
   return work + std::ssize(tor.guesses.guesses());
 }
 
 // The further ahead a prediction reaches, the wider its window. A grade's record over the whole fabric stands
-// in for the ToR's own until that has one.
-std::int64_t Forecaster::predict(Time now, Tor& tor) {
-  Predictions predictions;
-  const std::int64_t work = learner_(tor.history, now, flight_, predictions);
-  tor.predict_at = kNever;
-  for (const Prediction& next : predictions) {
+// in for the ToR's own until that has one. Returns when the next window opens.
+Time Forecaster::open_predictions(Time now, Tor& tor) {
+  Time next_opening = kNever;
+  std::erase_if(tor.forecast.ahead, [&](const Prediction& next) {
     const Duration reach = std::max<Duration>(next.earliest - next.seen, 0s);
     const Time opens = next.earliest - lead_ - std::min(reach / 16, kLongestWait);
     const Time until = next.latest + lead_ + std::min(reach / 4, kLongestWait);
-    if (until <= now) continue;
-    const bool due = opens <= now + flight_ / 2;
-    tor.predict_at = std::min(tor.predict_at, due ? until : opens);
-    if (!due) continue;
+    if (until <= now) return true;
+    if (opens > now + flight_ / 2) {
+      next_opening = std::min(next_opening, opens);
+      return false;
+    }
     const auto grade = static_cast<std::size_t>(next.grade);
     const int confidence = tor.records[grade].percent(grade_records_[grade].percent(0, 1), 4);
     tor.guesses.open({.start = next.earliest,
@@ -174,8 +200,9 @@ std::int64_t Forecaster::predict(Time now, Tor& tor) {
                       .confidence = static_cast<std::uint8_t>(confidence),
                       .asked = confidence >= kTrustedPercent ? next.pair.circuits : std::uint8_t{0}},
                      flight_);
-  }
-  return work + std::ssize(predictions);
+    return true;
+  });
+  return next_opening;
 }
 
 void Forecaster::judge(Time now, Tor& tor, const Guess& guess) {

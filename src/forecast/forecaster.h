@@ -55,7 +55,9 @@ class Forecaster {
   [[nodiscard]] std::optional<JobOutlook> outlook(std::string_view job) const;
 
   // The ToR has a new row. It is read later, so this costs next to nothing.
-  void heard(TorId tor) { due_[tor] = first_due_ = kLongAgo; }
+  void heard(TorId tor) {
+    if (learner_ != nullptr || !notices_.jobs().empty()) due_[tor] = first_due_ = kLongAgo;
+  }
   // Does about 50 µs of work at most, and sets `next` to now if more is left. Call it after any input.
   Slice advance(Time now, const RowReader& rows);
 
@@ -79,14 +81,15 @@ class Forecaster {
   struct Tor {
     forecasting::BurstHistory history;
     forecasting::GuessList guesses;
-    Time predict_at = kNever;
+    forecasting::Forecast forecast;
     std::vector<Stream> streams;
     GradeRecords records;
   };
 
   void open_notice(Time now, forecasting::JobId id, const Notice& notice);
+  void visit_some(Time now, const RowReader& rows, Slice& slice);
   std::int64_t visit(Time now, TorId id, const RowView& row);
-  std::int64_t predict(Time now, Tor& tor);
+  Time open_predictions(Time now, Tor& tor);
   void judge(Time now, Tor& tor, const forecasting::Guess& guess);
   std::size_t forget(Time now, forecasting::JobId id);
   static GuessScore score_of(const forecasting::Job& job);

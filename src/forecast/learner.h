@@ -21,15 +21,23 @@ struct Prediction {
   Time earliest;
   Time latest;
 };
-using Predictions = boost::container::small_vector<Prediction, 32>;
 
-// Adds at most one prediction a pair, and returns its work in units of about 20 ns. `flight` is how long a
-// circuit takes to light; bursts that begin closer together than that count as one phase.
-using Learner = std::int64_t (*)(const BurstHistory& history, Time now, Duration flight, Predictions& out);
+// What a learner has made of one ToR's bursts. They are named by their lasting numbers.
+struct Forecast {
+  std::vector<Prediction> ahead;  // At most one a pair. The caller removes those that it has used.
+  std::ptrdiff_t bursts_seen = 0;
+  std::ptrdiff_t anchor = BurstHistory::kNone;  // The burst whose end may change the times.
+  Time anchor_end;                              // That the times suppose.
+  Time review_at = kNever;
+};
+
+// Called when the history has changed, and at `review_at`. Returns its work in units of about 20 ns. `flight`
+// is how long a circuit takes to light; bursts that begin closer together than that count as one phase.
+using Learner = std::int64_t (*)(const BurstHistory& history, Time now, Duration flight, Forecast& forecast);
 
 // Finds the latest phase in earlier rounds, and expects what followed it then.
-std::int64_t learn_by_sequence(const BurstHistory& history, Time now, Duration flight, Predictions& out);
+std::int64_t learn_by_sequence(const BurstHistory& history, Time now, Duration flight, Forecast& forecast);
 // Expects each pair again after its own period.
-std::int64_t learn_by_period(const BurstHistory& history, Time now, Duration flight, Predictions& out);
+std::int64_t learn_by_period(const BurstHistory& history, Time now, Duration flight, Forecast& forecast);
 
 }  // namespace heliostat::forecasting

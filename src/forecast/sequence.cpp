@@ -10,12 +10,16 @@ constexpr Index kNoBurst = BurstHistory::kNone;
 
 constexpr Index kAnchorsTried = 6;  // The latest bursts may be one-off traffic.
 constexpr Index kContext = 8;
+constexpr Index kDisorder = 8;  // How far a burst's place among its neighbours may differ between rounds.
 constexpr std::size_t kCandidates = 12;
 constexpr std::size_t kRounds = 3;
 constexpr int kPhasesAhead = 3;
 constexpr std::size_t kMostFollowers = 32;
 constexpr int kWidestSpreadFlights = 4;
 constexpr int kLongestOverrunFlights = 32;
+
+constexpr std::int64_t kWorkPerSearch = 6;
+constexpr std::int64_t kWorkPerCandidate = 10;
 
 using Rounds = boost::container::static_vector<Index, kRounds>;
 
@@ -34,27 +38,40 @@ class SequenceSearch {
   SequenceSearch(const BurstHistory& history, Time now, Duration flight)
       : history_(history), now_(now), flight_(flight) {}
 
-  std::int64_t predict(Predictions& out) {
-    const Index last = history_.size() - 1;
-    for (Index anchor = last; anchor >= 0 && anchor > last - kAnchorsTried; --anchor) {
-      const Rounds rounds = find_rounds(anchor);
-      if (rounds.empty()) continue;
-      for (std::size_t round = 0; round < rounds.size(); ++round) follow(anchor, rounds[round], round);
-      conclude(history_[anchor], rounds.size(), out);
-      break;
-    }
-    return steps_ / 4;
+  [[nodiscard]] std::int64_t work() const { return work_; }
+
+  // Returns false, and changes nothing, if the burst has no earlier rounds.
+  bool predict_from(Index anchor, Forecast& forecast) {
+    const Rounds rounds = find_rounds(anchor);
+    if (rounds.empty()) return false;
+    for (std::size_t round = 0; round < rounds.size(); ++round) follow(anchor, rounds[round], round);
+    const Burst& burst = history_[anchor];
+    const Burst& then = history_[rounds.front()];
+    forecast.ahead.clear();
+    conclude(burst, rounds.size(), forecast.ahead);
+    forecast.anchor = burst.end == kNever ? history_.forgotten() + anchor : kNoBurst;
+    forecast.anchor_end = burst.start + (then.end - then.start);
+    const bool waits = burst.end == kNever && now_ < forecast.anchor_end + kLongestOverrunFlights * flight_;
+    forecast.review_at = waits ? std::max(now_, forecast.anchor_end) + 2 * flight_ : kNever;
+    return true;
   }
 
  private:
   // The latest first.
   Rounds find_rounds(Index anchor) {
+    const TorId dst = history_[anchor].dst;
+    const auto perfect = static_cast<int>(2 * (history_.size() - std::max<Index>(anchor - kContext, 0)) - 1);
     boost::container::static_vector<std::pair<Index, int>, kCandidates> candidates;
     int best = 0;
-    for (Index earlier = history_.previous(anchor); earlier != kNoBurst && candidates.size() < kCandidates;
-         earlier = history_.previous(earlier)) {
-      candidates.emplace_back(earlier, likeness(anchor, earlier));
-      best = std::max(best, candidates.back().second);
+    std::size_t perfect_rounds = 0;
+    work_ += kWorkPerSearch;
+    for (Index earlier = history_.last_before(anchor, dst); earlier != kNoBurst;
+         earlier = history_.last_before(earlier, dst)) {
+      const int score = likeness(anchor, earlier);
+      candidates.emplace_back(earlier, score);
+      best = std::max(best, score);
+      perfect_rounds += score * 6 >= perfect * 5 ? 1 : 0;
+      if (candidates.size() == kCandidates || perfect_rounds == kRounds) break;
     }
     Rounds rounds;
     for (const auto& [earlier, score] : candidates) {
@@ -66,29 +83,32 @@ class SequenceSearch {
   // Counts the bursts around `anchor` that stood around `earlier` too, twice if they wanted as many circuits.
   // Zero if they are so few that it may be chance.
   int likeness(Index anchor, Index earlier) {
-    const Duration shift = history_[anchor].start - history_[earlier].start;
-    if (shift <= 2 * flight_) return 0;
+    work_ += kWorkPerCandidate;
     int found = 0;
-    int exact = history_[anchor].circuits == history_[earlier].circuits ? 1 : 0;
+    int exact = 0;
     for (Index near = std::max<Index>(anchor - kContext, 0); near < history_.size(); ++near) {
-      if (near == anchor) continue;
-      const Burst& burst = history_[near];
-      const Duration slack = std::min(flight_ + abs(history_[anchor].start - burst.start) / 3, shift / 2);
-      const Index twin = burst_near(near, burst.start - shift, slack);
+      const Index twin = near == anchor ? kNoBurst : twin_of(near, anchor, earlier);
       if (twin == kNoBurst) continue;
       ++found;
-      exact += history_[twin].circuits == burst.circuits ? 1 : 0;
+      exact += history_[twin].circuits == history_[near].circuits ? 1 : 0;
     }
-    return found >= 2 ? found + exact : 0;
+    if (found < 2 || history_[anchor].start - history_[earlier].start <= 2 * flight_) return 0;
+    return found + exact + (history_[anchor].circuits == history_[earlier].circuits ? 1 : 0);
   }
 
-  // An earlier burst of the same pair that began at about that time.
-  Index burst_near(Index burst, Time start, Duration slack) {
-    do {
-      ++steps_;
-      burst = history_.previous(burst);
-    } while (burst != kNoBurst && history_[burst].start > start + slack);
-    return burst != kNoBurst && history_[burst].start >= start - slack ? burst : kNoBurst;
+  // The same pair's burst that stood to `earlier` about as `near` stands to `anchor`, in order and in time.
+  [[nodiscard]] Index twin_of(Index near, Index anchor, Index earlier) const {
+    const std::span<const TorId> receivers = history_.receivers();
+    const TorId dst = receivers[static_cast<std::size_t>(near)];
+    const Index place = earlier + (near - anchor);
+    for (Index twin = std::min(place + kDisorder, near - 1); twin >= std::max<Index>(place - kDisorder, 0);
+         --twin) {
+      if (receivers[static_cast<std::size_t>(twin)] != dst) continue;
+      const Duration offset = history_[near].start - history_[anchor].start;
+      if (abs(history_[twin].start - history_[earlier].start - offset) <= flight_ + abs(offset) / 3)
+        return twin;
+    }
+    return kNoBurst;
   }
 
   void follow(Index anchor, Index earlier, std::size_t round) {
@@ -107,7 +127,7 @@ class SequenceSearch {
 
   // What came after the anchor's end is timed from its end, so that a slow phase delays the next.
   void add_follower(const Burst& anchor, const Burst& then, const Burst& burst, std::size_t round) {
-    steps_ += 4;
+    ++work_;
     const bool after_end = then.end <= burst.start + flight_ / 2;
     const Time start =
         burst.start + (after_end && anchor.end != kNever ? anchor.end - then.end : anchor.start - then.start);
@@ -124,7 +144,7 @@ class SequenceSearch {
   }
 
   // Looks no further than the first phase that most rounds had, so a job that has ended costs one phase.
-  void conclude(const Burst& anchor, std::size_t rounds, Predictions& out) {
+  void conclude(const Burst& anchor, std::size_t rounds, std::vector<Prediction>& out) {
     const Duration spread = kWidestSpreadFlights * flight_;
     Time horizon = kNever;
     for (Follower& follower : followers_) {
@@ -164,13 +184,28 @@ class SequenceSearch {
   Time now_;
   Duration flight_;
   boost::container::static_vector<Follower, kMostFollowers> followers_;
-  std::int64_t steps_ = 0;
+  std::int64_t work_ = 0;
 };
 
 }  // namespace
 
-std::int64_t learn_by_sequence(const BurstHistory& history, Time now, Duration flight, Predictions& out) {
-  return SequenceSearch(history, now, flight).predict(out);
+std::int64_t learn_by_sequence(const BurstHistory& history, Time now, Duration flight, Forecast& forecast) {
+  SequenceSearch search(history, now, flight);
+  const Index seen =
+      std::exchange(forecast.bursts_seen, history.forgotten() + history.size()) - history.forgotten();
+  const Index first_new = std::max<Index>({seen, history.size() - kAnchorsTried, 0});
+  for (Index anchor = history.size() - 1; anchor >= first_new; --anchor) {
+    if (search.predict_from(anchor, forecast)) return search.work();
+  }
+  // Nothing new is known, so the times change only if the anchor has ended out of time, or is overdue.
+  const Index anchor = forecast.anchor - history.forgotten();
+  if (anchor >= 0 && history[anchor].end == kNever && now < forecast.review_at) return search.work();
+  forecast.anchor = kNoBurst;
+  forecast.review_at = kNever;
+  if (anchor >= 0 &&
+      (history[anchor].end == kNever || abs(history[anchor].end - forecast.anchor_end) > flight / 2))
+    search.predict_from(anchor, forecast);
+  return search.work();
 }
 
 }  // namespace heliostat::forecasting

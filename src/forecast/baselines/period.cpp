@@ -33,23 +33,27 @@ std::optional<Prediction> repeat_with_lag(const PairBursts& bursts, std::size_t 
 
 }  // namespace
 
-std::int64_t learn_by_period(const BurstHistory& history, Time /*now*/, Duration flight, Predictions& out) {
+std::int64_t learn_by_period(const BurstHistory& history, Time /*now*/, Duration flight, Forecast& forecast) {
+  const std::ptrdiff_t seen = history.forgotten() + history.size();
+  if (std::exchange(forecast.bursts_seen, seen) == seen) return 0;
+  forecast.ahead.clear();
   std::bitset<BurstHistory::kMostBursts> visited;
   for (std::ptrdiff_t latest = history.size() - 1; latest >= 0; --latest) {
     if (visited[static_cast<std::size_t>(latest)]) continue;
     PairBursts bursts;
-    for (std::ptrdiff_t index = latest; index != BurstHistory::kNone; index = history.previous(index)) {
+    for (std::ptrdiff_t index = latest; index != BurstHistory::kNone;
+         index = history.last_before(index, history[index].dst)) {
       visited.set(static_cast<std::size_t>(index));
       if (bursts.size() < PairBursts::capacity()) bursts.push_back(&history[index]);
     }
     for (std::size_t lag = 1; lag <= kMostBurstsAPeriod && lag < bursts.size(); ++lag) {
       const std::optional<Prediction> prediction = repeat_with_lag(bursts, lag, flight);
       if (!prediction) continue;
-      out.push_back(*prediction);
+      forecast.ahead.push_back(*prediction);
       break;
     }
   }
-  return history.size() / 2;
+  return history.size();
 }
 
 }  // namespace heliostat::forecasting
