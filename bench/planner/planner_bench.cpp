@@ -1,4 +1,5 @@
-// Times the adaptive planner on one thread, and sets its wiring against the exact optimum.
+// Times the adaptive planner, and sets its wiring against the exact optimum. Only `shift` uses several
+// threads.
 //
 //   planner_bench [benchmark options] [DIR]    also writes the instances to DIR, for other solvers
 #include <benchmark/benchmark.h>
@@ -8,6 +9,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/thread_pool.h"
 #include "instance.h"
 #include "planner/support/exact_bound.h"
 #include "planner/support/rig.h"
@@ -20,8 +22,9 @@ constexpr int kSteps = 30;
 
 // The defaults, except that the planner does what a solver would: it counts every pair, acts at once, and
 // gives each step one stage.
-Fabric bench_fabric() {
+Fabric bench_fabric(std::int64_t threads = 1) {
   Fabric fabric = fabric_of(Instance::kTors, 16);
+  fabric.planner.threads = static_cast<std::size_t>(threads);
   fabric.planner.threshold_percent = 1;
   fabric.planner.evidence = EvidenceMode::kFixed;
   fabric.planner.evidence_time = 0s;
@@ -32,9 +35,16 @@ Fabric bench_fabric() {
 // A planner, and the wiring that its stages add up to.
 class Leader {
  public:
-  explicit Leader(const Fabric& fabric) : fabric_(fabric), wiring_(fabric) { restart(); }
+  explicit Leader(const Fabric& fabric)
+      : fabric_(fabric), pool_(fabric.planner.threads, 100us), wiring_(fabric) {
+    restart();
+  }
 
-  void restart() { planner_ = make_planner(fabric_, wiring_, now_); }
+  void restart() {
+    planner_ = make_parallel_planner(
+        fabric_, wiring_, now_,
+        [&](std::size_t parts, const ThreadPool::Work& part) { pool_.run(parts, part); });
+  }
   void feed(const DemandRows& rows) {
     views_.clear();
     for (const RowView row : rows.views()) views_.push_back(row);
@@ -53,11 +63,6 @@ class Leader {
     plan_ = planner_->plan(now_);
     work_ += plan_.work;
     until_stage_ += std::chrono::steady_clock::now() - fed_at;
-    // A burst is staged first, and entered in a second turn.
-    if (plan_.next > now_) return;
-    const Plan rest = planner_->plan(now_);
-    work_ += rest.work;
-    std::ranges::copy(rest.stage.changes, std::back_inserter(plan_.stage.changes));
   }
   // Applies the last step's stage. Returns the circuits that it leaves alone, which stay lit.
   Wiring settle() {
@@ -79,6 +84,7 @@ class Leader {
 
  private:
   const Fabric& fabric_;
+  ThreadPool pool_;
   Wiring wiring_;
   Time now_ = Rig::kStart;
   std::unique_ptr<Planner> planner_;
@@ -135,7 +141,7 @@ void moving_demand(benchmark::State& state, Weights weights) {
 
 // Every pair ends at once, and as many start: six for each ToR.
 void shift(benchmark::State& state) {
-  const Fabric fabric = bench_fabric();
+  const Fabric fabric = bench_fabric(state.range(0));
   const Instance instance(Weights::kFlat);
   std::vector<DemandRows> phases(4);
   for (std::size_t phase = 0; phase < phases.size(); ++phase) {
@@ -173,7 +179,8 @@ BENCHMARK_CAPTURE(cold_start, skewed, Weights::kSkewed)->Iterations(10)->Unit(be
 BENCHMARK_CAPTURE(cold_start, flat, Weights::kFlat)->Iterations(10)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(moving_demand, skewed, Weights::kSkewed)->Iterations(kSteps)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(moving_demand, flat, Weights::kFlat)->Iterations(kSteps)->Unit(benchmark::kMillisecond);
-BENCHMARK(shift)->Iterations(40)->Unit(benchmark::kMillisecond);
+BENCHMARK(shift)->ArgName("threads")->RangeMultiplier(2)->Range(1, 16)->UseRealTime()->Iterations(40)->Unit(
+    benchmark::kMillisecond);
 BENCHMARK(failover)->Iterations(20)->Unit(benchmark::kMillisecond);
 
 bool write_instance(const std::filesystem::path& folder, Weights weights) {

@@ -1,3 +1,4 @@
 find_package(Boost 1.81 REQUIRED GLOBAL)
 find_package(fmt REQUIRED GLOBAL)
-heliostat_library(base Boost::headers fmt::fmt)
+find_package(Threads REQUIRED GLOBAL)
+heliostat_library(base Boost::headers fmt::fmt Threads::Threads)

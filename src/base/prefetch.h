@@ -6,13 +6,14 @@
 
 namespace heliostat {
 
+inline constexpr std::size_t kCacheLineBytes = 64;
+
 // Starts to bring the first items into the cache. Past those, the processor's own prefetching takes over.
 template <class T, std::size_t kExtent>
 [[gnu::always_inline]] inline void prefetch(std::span<T, kExtent> items) {
-  constexpr std::size_t kLine = 64;
-  constexpr std::size_t kMostBytes = 32 * kLine;
+  constexpr std::size_t kMostBytes = 32 * kCacheLineBytes;
   const std::span<const std::byte> bytes = std::as_bytes(items);
-  for (std::size_t at = 0; at < std::min(bytes.size(), kMostBytes); at += kLine) {
+  for (std::size_t at = 0; at < std::min(bytes.size(), kMostBytes); at += kCacheLineBytes) {
     __builtin_prefetch(&bytes[at]);
     asm volatile("");  // Or g++ deletes the loop as having no effect.
   }

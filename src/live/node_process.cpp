@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/thread_pool.h"
 #include "controller/controller.h"
 #include "live/cluster/credentials.h"
 #include "live/core_plan.h"
@@ -41,13 +42,19 @@ Urgency urgency_of(const Fabric& fabric, NodeId id) {
 }
 
 Result<std::unique_ptr<Node>> make_live_node(const Site& site, NodeId id, const Boot& boot,
-                                             const CoreChoice& planner_cores, Runtime& runtime) {
+                                             const CoreChoice& planner_cores, ThreadPool& planner_pool,
+                                             Runtime& runtime) {
   if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(runtime.transport(), boot.incarnation);
   if (id.role != Role::kController) return make_node(site, id, boot);
-  return make_controller(
-      site, ReplicaId(id.index), boot, [&](const Fabric& fabric, const Wiring& wiring, Time now) {
-        return on_own_thread(make_planner(fabric, wiring, now), [&] { runtime.post([] {}); }, planner_cores);
-      });
+  return make_controller(site, ReplicaId(id.index), boot,
+                         [&](const Fabric& fabric, const Wiring& wiring, Time now) {
+                           const auto parallel = [&](std::size_t parts, const ThreadPool::Work& part) {
+                             planner_pool.run(parts, part);
+                           };
+                           return on_own_thread(
+                               make_parallel_planner(fabric, wiring, now, parallel),
+                               [&] { runtime.post([] {}); }, planner_cores);
+                         });
 }
 
 // The authority names the cluster, wherever its folder is copied or restored to.
@@ -67,6 +74,10 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   const std::vector<int> all_cores = allowed_cores();
   const CoreShare cores = cores_for(cluster, id, all_cores);
   const CoreChoice planner_cores{cores.planner, all_cores};
+  // Its threads may run on any core, as they work only in bursts. One core is left to the node's own loop.
+  const std::size_t planner_threads =
+      id.role == Role::kController ? std::min(cluster.site->fabric.planner.threads, all_cores.size() - 1) : 1;
+  ThreadPool planner_pool(std::max<std::size_t>(planner_threads, 1), 100us);
   keep_to_cores(cores.helpers);
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, id));
   set_urgency(urgency_of(cluster.site->fabric, id));
@@ -93,7 +104,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   }
   boot.now = clock_now();
   const std::unique_ptr<Node> node =
-      HELIO_TRY(make_live_node(*cluster.site, id, boot, planner_cores, *runtime));
+      HELIO_TRY(make_live_node(*cluster.site, id, boot, planner_cores, planner_pool, *runtime));
   runtime->post([&] { runtime->keep_to({cores.loop, all_cores}); });  // Once the other threads have started.
   HELIO_TRY(drive(cluster, id, *runtime, *node));
   // A supervisor takes a clean exit as a request to be started again.

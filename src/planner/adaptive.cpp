@@ -17,52 +17,65 @@ Adaptive::Adaptive(Board& board, Staging& staging)
       trades_(board, search_),
       evidence_(board.fabric(), board.flight_time()),
       idle_(board),
+      notes_(board.shards()),
+      sifting_(board.shards()),
+      sifted_(board.shards()),
       parked_(2 * board.fabric().tors),
-      eased_(board.fabric().tors),
-      vacant_(board.fabric().tors) {}
+      eased_(board.fabric().tors, board.shards()),
+      vacant_(board.fabric().tors, board.shards()) {}
 
 bool Adaptive::draft(Effort& effort) {
   for (; timers_.next() <= effort.now && !effort.spent(); effort.work += kWorkPerNeed) {
     const TorPair pair = timers_.pop();
     if (const Worth worth = board_.demand().unmet(pair); worth > 0) on_need({pair, worth});
   }
-  reported_.append(fresh_);
   while (!effort.spent()) {
-    if (!fresh_.empty()) {
-      const Need need = fresh_.back();
-      fresh_.pop_back();
-      sift(need, effort);
-    } else if (!eased_.empty()) {
+    if (has_new_needs()) {
+      sift_new_needs(effort, false);
+    } else if (eased_.any()) {
       wake(eased_.pop(), effort);
-    } else if (!reported_.empty()) {
-      sift_reported(effort);
+    } else if (!blocked_.empty()) {
+      serve_blocked(effort);
     } else if (!needs_.empty()) {
-      prefetch_queued();
-      serve(needs_.pop(), effort);
-    } else if (!vacant_.empty()) {
+      serve_queued(effort);
+    } else if (vacant_.any()) {
       fill_by_trade(vacant_.pop(), effort);
     } else if (!board_.review_bars(effort)) {
       break;
     }
     effort.work += kWorkPerSearchStep * search_.take_steps();
   }
+  read_notes(effort);
   idle_.release(effort);
   effort.resume_at(effort.spent() ? effort.now : timers_.next());
   return false;
 }
 
+bool Adaptive::has_new_needs() const {
+  return std::ranges::any_of(notes_.all(), [](const Notes& notes) { return !notes.needs.empty(); });
+}
+
+void Adaptive::read_notes(Effort& effort) {
+  for (Notes& notes : notes_.all()) {
+    for (const auto& [src, lasted] : notes.ended) evidence_.need_ended(src, lasted);
+    for (const UseChange& use : notes.uses) idle_.note(use.at, use.pair, use.lanes, use.idle);
+    effort.work += (std::ssize(notes.ended) + std::ssize(notes.uses)) / kNotesPerWork;
+    notes.ended.clear();
+    notes.uses.clear();
+  }
+}
+
 void Adaptive::set_paused(bool paused) {
+  if (paused) {
+    Effort unheeded;
+    read_notes(unheeded);
+  }
   if (!std::exchange(paused_, paused) || paused) return;
   for (const TorId src : id_range<TorId>(0, board_.fabric().tors)) {
     board_.demand().for_each_pair(src, [&](TorPair pair, const PairState& state) {
       if (const Worth worth = board_.demand().unmet(state); worth > 0) on_need({pair, worth});
     });
   }
-}
-
-void Adaptive::on_need(Need need) {
-  if (paused_) return;
-  hopeful(need) ? fresh_.push_back(need) : turn_away(need);
 }
 
 // A pair far below the default threshold repays a search for chains and trades only while most of its
@@ -72,55 +85,124 @@ inline bool Adaptive::repays_search(Need need) const {
           int{board_.log().mostly_drafted(need.pair.src)}) != 0;
 }
 
-// Where both ends have a port for all that they want, the order of service does not matter. So such a need is
-// met as it comes, while its row is in the cache.
-void Adaptive::sift(Need need, Effort& effort) {
-  const DemandBook& demand = board_.demand();
-  const std::int64_t wanted =
-      std::max(demand.wanted(sender(need.pair.src)), demand.wanted(receiver(need.pair.dst)));
-  if (wanted > board_.usable_lanes() || is_guess(need.worth)) {
-    if (!enqueue(need)) turn_away(need);
-  } else if (!take_idle_ports(need, effort)) {
-    serve(need, effort);
-  }
-}
-
-HELIO_INNER_LOOP void Adaptive::sift_reported(Effort& effort) {
-  while (!reported_.empty() && fresh_.empty() && !effort.spent()) {
-    if (const Need* later = reported_.peek(kLater)) {
-      board_.prefetch_sender(later->pair.src);
-      board_.prefetch_receiver(later->pair.dst);
+// In each round, a part takes the needs from its own senders to the receivers of one shard, and no two parts
+// take the same shard.
+void Adaptive::sift_new_needs(Effort& effort, bool in_turn) {
+  constexpr std::int64_t kWorkEach = kWorkPerSiftedNeed + kWorkPerIdleWire;
+  const Shards& shards = board_.shards();
+  std::int64_t waiting = 0;
+  for (const Notes& notes : notes_.all()) waiting += std::ssize(notes.needs);
+  const std::size_t parts = shards.parts_for(kWorkEach * waiting, shards.count() + 1);
+  const auto most = static_cast<std::size_t>(1 + ((effort.limit - effort.work) / kWorkEach));
+  const auto deal = [&](std::size_t part) {
+    std::size_t dealt = 0;
+    for (std::size_t shard = part; shard < shards.count(); shard += parts) {
+      std::vector<Need>& needs = notes_[shard].needs;
+      const std::size_t some = std::min(needs.size(), most - dealt);
+      for (const Need need : needs | std::views::take(some))
+        sifting_.list(part, shards.part_of(need.pair.dst, parts)).push_back(need);
+      needs.erase(needs.begin(), needs.begin() + static_cast<std::ptrdiff_t>(some));
+      dealt += some;
     }
-    if (const Need* soon = reported_.peek(kSoon)) prefetch_move(soon->pair);
-    sift(reported_.pop(), effort);
+  };
+  for (std::size_t round = 0; round < parts; ++round) {
+    effort.work += shards.run(parts, [&](std::size_t part) HELIO_INNER_LAMBDA {
+      if (round == 0) deal(part);
+      std::vector<Need>& needs = sifting_.list(part, (part + round) % parts);
+      const auto load = [&](Need need) {
+        board_.prefetch_sender(need.pair.src);
+        board_.prefetch_receiver(need.pair.dst);
+      };
+      std::int64_t work = 0;
+      for_each_ahead<kSoon>(needs, load,
+                            [&](Need need) { work += sift(effort.now, need, in_turn, part, parts); });
+      needs.clear();
+      return work;
+    });
+  }
+  effort.work += board_.finish_connecting(parts);
+  for (std::size_t part = 0; part < parts; ++part) {
+    Sifted& sifted = sifted_[part];
+    effort.work += (std::ssize(sifted.blocked) + std::ssize(sifted.competing)) / kNotesPerWork;
+    blocked_.append(sifted.blocked);
+    for (const auto& [need, priority] : sifted.competing) needs_.push(need, priority);
+    sifted.competing.clear();
   }
 }
 
-// Returns whether that settled the need. If not, `need` is what the pair still lacks.
-inline bool Adaptive::take_idle_ports(Need& need, Effort& effort) {
-  const Place place = board_.demand().find(need.pair);
-  const PairState state = board_.demand().state(place);
+// Where both ends have a port for all that they want, the order of service does not matter, so such a need is
+// met as it comes. Others wait for their turn. Returns the work.
+inline std::int64_t Adaptive::sift(Time now, Need need, bool in_turn, std::size_t part, std::size_t parts) {
+  const DemandBook& demand = board_.demand();
+  const Place place = demand.find(need.pair);
+  const PairState state = demand.state(place);
+  std::int64_t work = kWorkPerSiftedNeed;
   // If the worth has changed, the pair has been noted again.
-  if (board_.demand().unmet(state) != need.worth) return true;
-  if (!hopeful(need) || effort.now < state.since + evidence_.required(need.pair.src, 0)) return false;
-  while (need.worth > 0) {
-    const LaneSet free = board_.ports().free_for(need.pair);
-    if (free == 0 || is_guess(need.worth)) return false;
-    board_.connect_over_idle(place, first(free));
-    need.worth = board_.demand().unmet(board_.demand().state(place));
-    effort.work += kWorkPerIdleWire;
+  if (demand.unmet(state) != need.worth) return work;
+  const bool uncontested = std::max(demand.wanted(sender(need.pair.src)),
+                                    demand.wanted(receiver(need.pair.dst))) <= board_.usable_lanes();
+  const auto has_turn = [&](Worth worth) { return uncontested && !is_guess(worth); };
+  if (now >= state.since + evidence_.required(need.pair.src, 0)) {
+    for (; need.worth > 0 && (in_turn || has_turn(need.worth)) && hopeful(need); work += kWorkPerIdleWire) {
+      const LaneSet idle = board_.ports().free_for(need.pair);
+      if (idle == 0) break;
+      board_.connect_over_idle(place, best_lane(need.pair, idle), part, parts);
+      const Worth next = demand.unmet(demand.state(place));
+      in_turn = in_turn && next == need.worth;
+      need.worth = next;
+    }
   }
-  return true;
+  if (need.worth == 0) return work;
+  if (const std::optional<Worth> rank = priority(need); !rank) {
+    turn_away(need);
+  } else if (in_turn || has_turn(need.worth)) {
+    sifted_[part].blocked.push_back(need);
+  } else {
+    sifted_[part].competing.emplace_back(need, *rank);
+  }
+  return work;
+}
+
+// A port that holds an idle circuit must be released first, and that circuit's pair may come back. Among
+// equals the lowest lane is taken, which keeps the high ones free at both ends of later pairs.
+inline Lane Adaptive::best_lane(TorPair pair, LaneSet idle) const {
+  const LaneSet from = idle & board_.ports().empty(sender(pair.src));
+  const LaneSet to = idle & board_.ports().empty(receiver(pair.dst));
+  return first((from & to) != 0 ? from & to : (from | to) != 0 ? from | to : idle);
 }
 
 // Pairs compete for a port by what they would gain, so one that needs no shift beats a slightly heavier one.
-inline bool Adaptive::enqueue(Need need) {
-  if (!hopeful(need)) return false;
+// Empty if the pair has no chance.
+inline std::optional<Worth> Adaptive::priority(Need need) const {
+  if (!hopeful(need)) return std::nullopt;
   const Worth direct = board_.ports().cheapest_cost(need.pair);
-  if (direct >= search_.budget(need.worth) && !repays_search(need)) return false;
+  if (direct >= search_.budget(need.worth) && !repays_search(need)) return std::nullopt;
   const Worth by_shift = board_.floor(need.pair) + search_.lit_shift_charge(need.worth);
-  needs_.push(need, need.worth - std::min(direct, by_shift));
-  return true;
+  return need.worth - std::min(direct, by_shift);
+}
+
+HELIO_INNER_LOOP void Adaptive::serve_blocked(Effort& effort) {
+  if (const Need* later = blocked_.peek(kLater)) {
+    board_.prefetch_sender(later->pair.src);
+    board_.prefetch_receiver(later->pair.dst);
+  }
+  if (const Need* soon = blocked_.peek(kSoon)) prefetch_move(soon->pair);
+  serve(blocked_.pop(), effort);
+}
+
+// Many needs of one priority take the idle ports together, before any of them searches further.
+void Adaptive::serve_queued(Effort& effort) {
+  constexpr std::size_t kMany = 64;
+  const auto room =
+      static_cast<std::size_t>(effort.limit - effort.work) / (kWorkPerSiftedNeed + kWorkPerIdleWire);
+  const std::size_t equals = std::min(needs_.top_size(), room * board_.shards().count());
+  if (equals < kMany) {
+    prefetch_queued();
+    return serve(needs_.pop(), effort);
+  }
+  for (std::size_t taken = 0; taken < equals; ++taken) on_need(needs_.pop());
+  effort.work += static_cast<std::int64_t>(equals) / kNotesPerWork;
+  sift_new_needs(effort, true);
 }
 
 // Which waiters pass is hard to predict, so they are picked out without a branch. Valid until the next call.
@@ -138,9 +220,9 @@ inline std::span<const Need> Adaptive::pick_waiters(End end, auto&& passes) {
 HELIO_INNER_LOOP void Adaptive::wake(End end, Effort& effort) {
   const std::size_t waiting = board_.demand().waiters(end);
   effort.work += kWorkPerWake + static_cast<std::int64_t>(waiting);
-  if (!eased_.empty()) {
-    board_.demand().prefetch_waiters(eased_.next());
-    board_.ports().prefetch(eased_.next());
+  if (const End* next = eased_.next()) {
+    board_.demand().prefetch_waiters(*next);
+    board_.ports().prefetch(*next);
   }
   const std::span<const Need> woken = pick_waiters(end, [&](Need need) {
     return (int{board_.ports().costs_under(need.pair, search_.budget(need.worth))} |
@@ -148,7 +230,8 @@ HELIO_INNER_LOOP void Adaptive::wake(End end, Effort& effort) {
   });
   parked_[end] = woken.size() < waiting ? 1 : 0;
   for (const Need need : woken) {
-    if (!enqueue(need)) keep_waiting(need);
+    const std::optional<Worth> rank = priority(need);
+    rank ? needs_.push(need, *rank) : keep_waiting(need);
   }
 }
 
@@ -158,7 +241,8 @@ std::optional<Proposal> Adaptive::propose(Time now, Need need, Time since) const
   const auto [lane, cost] = board_.ports().cheapest(need.pair);
   if (cost == 0 || !repays_search(need)) {
     if (cost >= budget) return std::nullopt;
-    return Proposal{{{lane, need.pair.src, need.pair.dst}}, cost};
+    const Lane best = cost == 0 ? best_lane(need.pair, board_.ports().free_for(need.pair)) : lane;
+    return Proposal{{{best, need.pair.src, need.pair.dst}}, cost};
   }
   return now >= since + evidence_.required(need.pair.src, 1)
              ? search_.place(now, need.pair, budget)

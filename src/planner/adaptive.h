@@ -19,27 +19,50 @@ class Adaptive final : public Strategy {
 
   bool draft(Effort& effort) override;
   void set_paused(bool paused) override;
-  [[nodiscard]] bool may_rush(TorId src) const override {
-    return !paused_ && evidence_.required(src, 0) == 0s;
-  }
   [[nodiscard]] std::string why_waiting(Time now, TorPair pair) const override;
 
-  void on_need(Need need) override;
-  void on_need_ended(TorId src, Duration lasted) override { evidence_.need_ended(src, lasted); }
+  void on_need(Need need) override {
+    if (!paused_) notes_of(need.pair.src).needs.push_back(need);
+  }
+  void on_need_ended(TorId src, Duration lasted) override { notes_of(src).ended.emplace_back(src, lasted); }
   void on_eased(End end) override {
     if (parked_[end] != 0) eased_.add(end);
   }
   void on_use_changed(Time now, TorPair pair, LaneSet lanes, bool idle) override {
-    idle_.note(now, pair, lanes, idle && !paused_);
+    if (idle_.cares(idle && !paused_))
+      notes_of(pair.src).uses.push_back({now, pair, lanes, idle && !paused_});
   }
 
  private:
+  struct UseChange {
+    Time at;
+    TorPair pair;
+    LaneSet lanes = 0;
+    bool idle = false;
+  };
+  // What the board has said about the senders of one shard.
+  struct Notes {
+    std::vector<Need> needs;
+    std::vector<std::pair<TorId, Duration>> ended;
+    std::vector<UseChange> uses;
+  };
+  // The needs that one part of a sifting could not settle.
+  struct Sifted {
+    std::vector<Need> blocked;
+    std::vector<std::pair<Need, Worth>> competing;
+  };
+
+  Notes& notes_of(TorId src) { return notes_[board_.shards().of(src)]; }
   [[nodiscard]] bool hopeful(Need need) const { return board_.floor(need.pair) < search_.budget(need.worth); }
   [[nodiscard]] bool repays_search(Need need) const;
-  void sift(Need need, Effort& effort);
-  void sift_reported(Effort& effort);
-  bool take_idle_ports(Need& need, Effort& effort);
-  bool enqueue(Need need);
+  [[nodiscard]] bool has_new_needs() const;
+  void read_notes(Effort& effort);
+  void sift_new_needs(Effort& effort, bool in_turn);
+  std::int64_t sift(Time now, Need need, bool in_turn, std::size_t part, std::size_t parts);
+  [[nodiscard]] Lane best_lane(TorPair pair, LaneSet idle) const;
+  [[nodiscard]] std::optional<Worth> priority(Need need) const;
+  void serve_queued(Effort& effort);
+  void serve_blocked(Effort& effort);
   [[nodiscard]] std::optional<Proposal> propose(Time now, Need need, Time since) const;
   std::span<const Need> pick_waiters(End end, auto&& passes);
   void wake(End end, Effort& effort);
@@ -63,9 +86,11 @@ class Adaptive final : public Strategy {
   IdleCircuits idle_;
   bool paused_ = false;
 
-  std::vector<Need> fresh_;  // Just noted.
-  NeedLine reported_;        // Noted between two drafts, and not looked at yet.
-  NeedQueue needs_;          // Those that compete for ports.
+  PerShard<Notes> notes_;
+  Exchange<Need> sifting_;  // By sender, then receiver.
+  PerShard<Sifted> sifted_;
+  NeedLine blocked_;  // Needs whose turn has come, and that found no idle ports.
+  NeedQueue needs_;   // Those that compete for ports.
   std::vector<Need> picked_;
   PairTimers timers_;
   IdVector<End, std::uint8_t> parked_;  // Whether some pair may wait at the end without being in `needs_`.

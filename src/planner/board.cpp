@@ -5,7 +5,10 @@
 namespace heliostat::planning {
 namespace {
 
+// The bars are brought up to date this often, or less on a fabric so large that it would take a fiftieth of
+// the time.
 constexpr Duration kBarsPeriod = 1ms;
+constexpr Duration kBarsPeriodPerTor = 250ns;
 
 // Up to `most` of `lanes`: lit ones before dark ones, and low ones before high.
 LaneSet best_of(LaneSet lanes, LaneSet lit, int most) {
@@ -20,15 +23,19 @@ LaneSet best_of(LaneSet lanes, LaneSet lit, int most) {
 
 }  // namespace
 
-Board::Board(const Fabric& fabric, const Wiring& wiring, Time now)
+Board::Board(const Fabric& fabric, const Wiring& wiring, Time now, ParallelFor parallel)
     : fabric_(fabric),
       flight_time_(fabric.flight_time()),
-      demand_(fabric),
+      shards_(fabric, std::move(parallel)),
+      demand_(fabric, shards_),
       bars_(fabric),
       ports_(fabric.tors, lanes()),
-      log_(fabric, wiring, now),
+      log_(fabric, shards_, wiring, now),
       tors_(fabric.tors),
       freshness_(fabric.tors),
+      updates_(shards_),
+      displaced_(shards_),
+      items_(shards_),
       floors_(2 * fabric.tors, lanes() > 0 ? 0 : kLocked) {
   for (const TorId tor : tors_.ids()) {
     for (Lane lane = 0; lane < lanes(); ++lane) {
@@ -47,42 +54,84 @@ Rate Board::load_of_demanded(Wire wire) const {
   return state.demand.carried(fabric_.link, std::max(std::min(state.lit, in_use), 1));
 }
 
-// A row takes little computing but several cache misses. So senders are loaded some rows ahead, and
-// receivers, which only the row can name, are priced some rows behind.
-HELIO_INNER_LOOP std::int64_t Board::set_demand(Time now, std::span<const RowView> rows) {
-  constexpr std::size_t kRowsAhead = 3;
-  constexpr std::size_t kMostUnpriced = 48;
-  std::int64_t changes = 0;
-  if (rows.size() >= fabric_.tors / 16) demand_.prefetch_all_sums();  // They name most receivers.
-  for_each_ahead<kRowsAhead>(
-      rows,
-      [&](const RowView& row) {
-        prefetch_sender(row.src);
-        prefetch(row.pairs);
-      },
-      [&](const RowView& row) {
-        demand_.set_row(row, [&](Place place, Demand demand) {
-          // Each call is compiled for its own case.
-          const LaneSet lanes = ports_.lanes_of(place.pair);
-          lanes == 0 ? change_demand(now, place, demand, 0) : change_demand(now, place, demand, lanes);
-          ++changes;
-        });
-        if (receivers_to_price_.size() >= kMostUnpriced) price_receivers();
-      });
-  price_receivers();
-  load_changed_ |= !rows.empty();
-  return changes;
+// Calls `visit(item, pass_on)` for items that each concern the sender `item.src`, and then brings about what
+// it has passed on at the receivers. An item takes little computing but several cache misses, so `load` is
+// called some items ahead. `visit` returns any work beyond `work_each`.
+inline std::int64_t Board::for_senders(const auto& items, std::int64_t work_each, auto&& load, auto&& visit) {
+  const std::size_t parts =
+      shards_.parts_for((work_each + kWorkPerChangedPair + kWorkPerReceiver) * std::ssize(items), 2);
+  for (std::uint32_t at = 0; at < items.size(); ++at)
+    items_[shards_.part_of(items[at].src, parts)].push_back(at);
+  const auto at_senders = [&](std::size_t part) HELIO_INNER_LAMBDA {
+    const auto pass_on = [&](const ReceiverUpdate& update) {
+      updates_.list(part, shards_.part_of(update.change.pair.dst, parts)).push_back(update);
+    };
+    std::int64_t work = work_each * std::ssize(items_[part]);
+    for_each_ahead<4>(
+        items_[part], [&](std::uint32_t at) { load(items[at]); },
+        [&](std::uint32_t at) { work += visit(items[at], pass_on); });
+    items_[part].clear();
+    return work;
+  };
+  const auto at_receivers = [&](std::size_t part) HELIO_INNER_LAMBDA {
+    return kWorkPerReceiver * updates_.deliver(parts, part, [&](std::span<const ReceiverUpdate> updates) {
+      for_each_ahead<8>(
+          updates, [&](const ReceiverUpdate& update) { prefetch_receiver(update.change.pair.dst); },
+          [&](const ReceiverUpdate& update) { update_receiver(update); });
+    });
+  };
+  const std::int64_t work =
+      shards_.run(parts, at_senders) + (parts > 1 ? std::ssize(items) / kNotesPerWork : 0);
+  return work + shards_.run(parts, at_receivers);
 }
 
-void Board::set_expected(Time now, std::span<const Expectation> guesses) {
-  for (const auto& [src, dst, circuits, confidence] : guesses) {
-    if (src == dst) continue;
-    const Guess guess{circuits, static_cast<std::uint8_t>(worth_of_guess(std::min<int>(confidence, 100)))};
-    demand_.set_guess({src, dst}, guess, [&](Place place, Demand demand) {
-      change_demand(now, place, demand, ports_.lanes_of(place.pair));
+std::int64_t Board::set_demand(Time now, std::span<const RowView> rows) {
+  load_changed_ |= !rows.empty();
+  const auto load = [&](const RowView& row) {
+    prefetch_sender(row.src);
+    prefetch(row.pairs);
+  };
+  return for_senders(rows, kWorkPerRow, load, [&](const RowView& row, const auto& pass_on) {
+    std::int64_t work = 0;
+    demand_.set_row(row, [&](Place place, Demand demand) {
+      pass_on(change_demand(now, place, demand));
+      work += kWorkPerChangedPair;
     });
-  }
-  price_receivers();
+    return work;
+  });
+}
+
+std::int64_t Board::set_expected(Time now, std::span<const Expectation> guesses) {
+  const auto load = [&](const Expectation& each) { prefetch_sender(each.src); };
+  return for_senders(guesses, kWorkPerLit, load, [&](const Expectation& each, const auto& pass_on) {
+    if (each.src == each.dst) return 0;
+    const Worth worth = worth_of_guess(std::min<int>(each.confidence, 100));
+    demand_.set_guess({each.src, each.dst}, {each.circuits, static_cast<std::uint8_t>(worth)},
+                      [&](Place place, Demand demand) { pass_on(change_demand(now, place, demand)); });
+    return 0;
+  });
+}
+
+std::int64_t Board::confirm(std::span<const Wire> lit) {
+  const auto load = [&](Wire wire) {
+    prefetch_sender(wire.src);
+    log_.prefetch(wire.src, wire.lane);
+  };
+  return for_senders(lit, kWorkPerLit, load, [&](Wire wire, const auto& pass_on) {
+    if (!log_.awaited(wire)) return 0;
+    log_.confirm(wire);
+    const Place place = demand_.find(wire.pair());
+    const LaneSet lanes = ports_.lanes_of(wire.pair());
+    const PairState state = counted(place, lanes);
+    // Only an operator's circuit changes its price by being lit.
+    if (LaneSet& ordered = tors_[wire.src].ordered; holds(ordered, wire.lane) || stalled_ != 0) {
+      ordered &= ~log_.lit(wire.src);
+      pass_on(update_sender(place, state, lanes));
+    } else {
+      pass_on(ReceiverUpdate{demand_.store_at_sender(place, state)});
+    }
+    return 0;
+  });
 }
 
 bool Board::review_bars(Effort& effort) {
@@ -93,17 +142,26 @@ bool Board::review_bars(Effort& effort) {
       return false;
     }
     load_changed_ = false;
-    bars_due_ = effort.now + kBarsPeriod;
+    bars_due_ = effort.now + std::max(kBarsPeriod, kBarsPeriodPerTor * std::ssize(tors_));
     bars_.update(demand_, to_review_);
-    effort.work += std::ssize(tors_) / kTorsPerWork;
+    effort.work += std::ssize(tors_) / kNotesPerWork;
   }
-  for (; !to_review_.empty() && !effort.spent(); to_review_.pop_back(), effort.work += kWorkPerRow) {
-    demand_.review(to_review_.back(), [&](Place place, Demand demand) {
-      change_demand(effort.now, place, demand, ports_.lanes_of(place.pair));
-      effort.work += kWorkPerChangedPair;
+  struct Sender {
+    TorId src;
+  };
+  constexpr std::size_t kSendersAtOnce = 512;
+  std::vector<Sender> some;
+  for (; !to_review_.empty() && some.size() < kSendersAtOnce; to_review_.pop_back())
+    some.push_back({to_review_.back()});
+  const auto load = [&](Sender each) { prefetch_sender(each.src); };
+  effort.work += for_senders(some, kWorkPerRow, load, [&](Sender each, const auto& pass_on) {
+    std::int64_t work = 0;
+    demand_.review(each.src, [&](Place place, Demand demand) {
+      pass_on(change_demand(effort.now, place, demand));
+      work += kWorkPerChangedPair;
     });
-    price_receivers();
-  }
+    return work;
+  });
   return true;
 }
 
@@ -111,26 +169,19 @@ inline int Board::wanted(TorPair pair, Demand demand) const {
   return std::min(demand.circuits_wanted(fabric_.link, bars_.of(pair)), int{kMaxDemandAwareSpines} + 1);
 }
 
-void Board::change_demand(Time now, Place place, Demand demand, LaneSet lanes) {
+Board::ReceiverUpdate Board::change_demand(Time now, Place place, Demand demand) {
   const TorPair pair = place.pair;
+  const LaneSet lanes = ports_.lanes_of(pair);
   PairState state = counted(place, lanes);
   const bool falls = demand.mean() < std::exchange(state.demand, demand).mean();
   const int wanted_before = std::exchange(state.wanted, wanted(pair, demand));
   // A need that finds its circuit in place calls for no guess, and counts as proven.
   if (state.wanted > wanted_before) state.since = state.wanted > state.circuits ? now : now - 1h;
   if (state.wanted < wanted_before && falls) listener_->on_need_ended(pair.src, now - state.since);
-  demand_.store(place, state);
-  if (lanes != 0) {
-    ports_.prefetch(receiver(pair.dst));
-    const Price& price = receivers_to_price_.emplace_back(price_sender(pair, state, lanes));
-    listener_->on_use_changed(now, pair, lanes, price.idle != 0);
-  }
+  const ReceiverUpdate update = update_sender(place, state, lanes);
+  if (lanes != 0) listener_->on_use_changed(now, pair, lanes, update.price.idle != 0);
   note_need(pair, state);
-}
-
-void Board::price_receivers() {
-  for (const Price& price : receivers_to_price_) apply(price);
-  receivers_to_price_.clear();
+  return update;
 }
 
 void Board::set_freshness(Time now, TorId tor, Freshness freshness) {
@@ -169,29 +220,16 @@ void Board::set_ordered(Wire wire) {
   recount(wire.pair());
 }
 
-HELIO_INNER_LOOP bool Board::confirm(Wire wire) {
-  if (!log_.confirm(wire)) return false;
-  // Only an operator's circuit changes its price by being lit.
-  if (LaneSet& ordered = tors_[wire.src].ordered; holds(ordered, wire.lane)) {
-    ordered &= ~log_.lit(wire.src);
-    recount(wire.pair());
-  } else {
-    const Place place = demand_.find(wire.pair());
-    demand_.store(place, counted(place, ports_.lanes_of(wire.pair())));
-  }
-  return true;
-}
-
-// Changes who holds the ports, and nothing else. `old_dst` and `old_src` are their peers before.
-inline void Board::rewire(Wire wire, TorId old_dst, TorId old_src) {
-  if (old_dst != kNoTor) ports_.set_peer(receiver(old_dst), wire.lane, kNoTor);
-  if (old_src != kNoTor) {
-    ports_.set_peer(sender(old_src), wire.lane, kNoTor);
-    log_.draft({wire.lane, old_src, kNoTor});
-  }
+// Both change who holds ports, and nothing else.
+inline void Board::take_ports(Wire wire) {
   ports_.set_peer(sender(wire.src), wire.lane, wire.dst);
   if (wire.dst != kNoTor) ports_.set_peer(receiver(wire.dst), wire.lane, wire.src);
   log_.draft(wire);
+}
+
+inline void Board::clear_port(Port port) {
+  ports_.set_peer(port.end, port.lane, kNoTor);
+  if (sends(port.end)) log_.draft({port.lane, tor_of(port.end), kNoTor});
 }
 
 HELIO_INNER_LOOP void Board::connect(Wire wire) {
@@ -202,48 +240,33 @@ HELIO_INNER_LOOP void Board::connect(Wire wire) {
   // A port that is about to be taken keeps its price, so that nobody is woken for it.
   if (old_dst != kNoTor) vacate(receiver(old_dst), {lane, src, old_dst});
   if (old_src != kNoTor) vacate(sender(old_src), {lane, old_src, dst});
-  const LaneSet lanes = ports_.lanes_of(wire.pair()) | only(lane);
-  rewire(wire, old_dst, old_src);
-  dst == kNoTor ? price_free_port(sender(src), lane) : recount(wire.pair(), lanes);
+  take_ports(wire);
+  dst == kNoTor ? price_free_port(sender(src), lane) : recount(wire.pair());
 }
 
-HELIO_INNER_LOOP void Board::connect_over_idle(Place place, Lane lane) {
-  const auto [src, dst] = place.pair;
-  const TorId old_dst = ports_.peer(sender(src), lane);
-  const TorId old_src = ports_.peer(receiver(dst), lane);
+void Board::connect_over_idle(Place place, Lane lane, std::size_t part, std::size_t parts) {
+  for (const End end : {sender(place.pair.src), receiver(place.pair.dst)}) {
+    if (const TorId peer = ports_.peer(end, lane); peer != kNoTor)
+      displaced_.list(part, shards_.part_of(peer, parts)).push_back({{facing(end, peer), lane}, tor_of(end)});
+  }
   const LaneSet lanes = ports_.lanes_of(place.pair) | only(lane);
-  rewire({lane, src, dst}, old_dst, old_src);
+  take_ports({lane, place.pair.src, place.pair.dst});
   PairState state = demand_.state(place);
   ++state.circuits;
-  demand_.store(place, state);
-  apply(price_sender(place.pair, state, lanes));
+  update_receiver(update_sender(place, state, lanes));
 }
 
-HELIO_INNER_LOOP void Board::adopt(Time staged_at, std::span<const Wire> wires) {
-  constexpr std::size_t kLater = 10;
-  constexpr std::size_t kSoon = 4;
-  for (std::size_t at = 0; at < wires.size(); ++at) {
-    if (at + kLater < wires.size()) {
-      prefetch_sender(wires[at + kLater].src);
-      prefetch_receiver(wires[at + kLater].dst);
-      prefetch_holders(wires[at + kSoon]);
-    }
-    const Place place = demand_.find(wires[at].pair());
-    if (demand_.unmet(demand_.state(place)) > 0 && holds(ports_.free_for(place.pair), wires[at].lane)) {
-      connect_over_idle(place, wires[at].lane);
-      note_need(place.pair, demand_.state(place));
-    } else {
-      connect(wires[at]);
-    }
-  }
-  Stage staged;
-  flush(staged_at, log_.touched_lanes(), staged);
-  HELIO_CHECK(staged.changes.size() == wires.size());
-}
-
-void Board::flush(Time now, LaneSet lanes, Stage& stage) {
-  if (lanes != 0) stage.changes.reserve(log_.touched_ports());
-  for_each_lane(lanes, [&](Lane lane) { log_.flush(now, lane, ports_, stage.changes); });
+std::int64_t Board::finish_connecting(std::size_t parts) {
+  return shards_.run(parts, [&](std::size_t part) {
+    return kWorkPerReceiver * displaced_.deliver(parts, part, [&](std::span<const Displaced> ports) {
+      for_each_ahead<8>(
+          ports, [&](Displaced each) { ports_.prefetch(each.port.end); },
+          [&](Displaced each) {
+            // The port may have been taken since.
+            if (ports_.peer(each.port.end, each.port.lane) == each.peer) clear_port(each.port);
+          });
+    });
+  });
 }
 
 LaneSet Board::working(TorPair pair, LaneSet lanes) const {
@@ -251,13 +274,14 @@ LaneSet Board::working(TorPair pair, LaneSet lanes) const {
   return lanes & ~down_ & ~((lanes & ever_stuck_) == 0 ? 0 : tors_[pair.dst].stuck_receivers);
 }
 
-// Does the accounts of a circuit that is about to be displaced, which will leave its port at `freed` empty.
+// Does the accounts of a circuit that is about to be displaced, and empties its port at `freed`.
 inline void Board::vacate(End freed, Wire old) {
   TorState& tor = tors_[old.src];
   const bool demanded = holds(tor.demanded, old.lane);
   for (LaneSet* lanes : {&tor.pinned, &tor.ordered, &tor.demanded}) *lanes &= ~only(old.lane);
   if (ports_.cost(freed, old.lane) != 0) price_free_port(freed, old.lane);
   if (demanded) recount(old.pair(), ports_.lanes_of(old.pair()) & ~only(old.lane));
+  clear_port({freed, old.lane});
 }
 
 // The pair's state, with its circuits taken to be on `lanes`.
@@ -272,14 +296,27 @@ inline PairState Board::counted(Place place, LaneSet lanes) const {
 void Board::recount(TorPair pair, LaneSet lanes) {
   const Place place = demand_.find(pair);
   const PairState state = counted(place, lanes);
-  demand_.store(place, state);
-  if (lanes != 0) apply(price_sender(pair, state, lanes));
+  update_receiver(update_sender(place, state, lanes));
   note_need(pair, state);
 }
 
-// Returns the price that the receiver's ports are to get.
-inline Board::Price Board::price_sender(TorPair pair, const PairState& state, LaneSet lanes) {
-  TorState& tor = tors_[pair.src];
+inline Board::ReceiverUpdate Board::update_sender(Place place, const PairState& state, LaneSet lanes) {
+  ReceiverUpdate update{demand_.store_at_sender(place, state)};
+  if (lanes == 0) return update;
+  update.price = price_of(place.pair, state, lanes);
+  LaneSet& demanded = tors_[place.pair.src].demanded;
+  demanded = (demanded | lanes) & ~update.price.idle;
+  apply(sender(place.pair.src), update.price);
+  return update;
+}
+
+inline void Board::update_receiver(const ReceiverUpdate& update) {
+  demand_.store_at_receiver(update.change);
+  apply(receiver(update.change.pair.dst), update.price);
+}
+
+inline Board::Price Board::price_of(TorPair pair, const PairState& state, LaneSet lanes) const {
+  const TorState& tor = tors_[pair.src];
   const LaneSet good = working(pair, lanes);
   const LaneSet lit = log_.lit(pair.src);
   const bool unknown = freshness_[pair.src] == Freshness::kStale;
@@ -288,7 +325,7 @@ inline Board::Price Board::price_sender(TorPair pair, const PairState& state, La
   const int fixed = count(good & ~open & lit);
   const int in_use = std::min(state.demand.circuits_wanted(fabric_.link, Rate(1)), state.circuits);
   Price price{
-      .end = sender(pair.src),
+
       .busy_worth = static_cast<std::int16_t>(std::max(demand_.worth(state.demand, in_use), kLeastTraffic)),
       .guess_worth = state.guess.worth,
       .busy = best_of(open, lit, std::max(in_use - fixed, 0)),
@@ -302,17 +339,14 @@ inline Board::Price Board::price_sender(TorPair pair, const PairState& state, La
   price.guessed =
       best_of(open & ~price.busy, lit, std::max(state.guess.circuits - std::max(in_use, fixed), 0));
   price.idle = open & ~price.busy & ~price.guessed;
-  tor.demanded = (tor.demanded | lanes) & ~price.idle;
-  apply(price);
-  price.end = receiver(pair.dst);
   return price;
 }
 
-inline void Board::apply(const Price& price) {
-  if (price.locked != 0) set_costs(price.end, price.locked, kLocked);
-  if (price.busy != 0) set_costs(price.end, price.busy, price.busy_worth);
-  if (price.guessed != 0) set_costs(price.end, price.guessed, price.guess_worth);
-  if (price.idle != 0) set_costs(price.end, price.idle, 0);
+inline void Board::apply(End end, const Price& price) {
+  if (price.locked != 0) set_costs(end, price.locked, kLocked);
+  if (price.busy != 0) set_costs(end, price.busy, price.busy_worth);
+  if (price.guessed != 0) set_costs(end, price.guessed, price.guess_worth);
+  if (price.idle != 0) set_costs(end, price.idle, 0);
 }
 
 inline void Board::note_need(TorPair pair, const PairState& state) {

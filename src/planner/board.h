@@ -13,8 +13,8 @@
 
 namespace heliostat::planning {
 
-// Hears what may call for a move. It is called in the middle of an update, so it may only take notes, and
-// park the pair that it is told of.
+// Hears what may call for a move. It is called in the middle of an update, so it may only take notes. Calls
+// about senders of different shards may come at once, and likewise about receivers.
 class BoardListener {
  public:
   virtual ~BoardListener() = default;
@@ -36,13 +36,14 @@ enum class Freshness : std::uint8_t { kFresh, kStale, kGone };
 // its pair has no use for costs nothing, and taking it changes no account.
 class Board {
  public:
-  Board(const Fabric& fabric, const Wiring& wiring, Time now);
+  Board(const Fabric& fabric, const Wiring& wiring, Time now, ParallelFor parallel);
 
   // The listener must outlive every later change.
   void listen(BoardListener& listener) { listener_ = &listener; }
 
   [[nodiscard]] const Fabric& fabric() const { return fabric_; }
   [[nodiscard]] Lane lanes() const { return static_cast<Lane>(fabric_.demand_aware.spines); }
+  [[nodiscard]] const Shards& shards() const { return shards_; }
   [[nodiscard]] const DemandBook& demand() const { return demand_; }
   [[nodiscard]] const Bars& bars() const { return bars_; }
   [[nodiscard]] const StageLog& log() const { return log_; }
@@ -63,8 +64,6 @@ class Board {
   [[nodiscard]] bool lit(Wire wire) const { return holds(log_.lit(wire.src), wire.lane); }
   [[nodiscard]] bool pinned(Wire wire) const { return holds(tors_[wire.src].pinned, wire.lane); }
   [[nodiscard]] bool stuck(Wire wire) const { return holds(tors_[wire.dst].stuck_receivers, wire.lane); }
-  // The transmit ports whose pair has a use for them.
-  [[nodiscard]] LaneSet demanded(TorId src) const { return tors_[src].demanded; }
   // The traffic that would have to go another way if a circuit of the draft went dark.
   [[nodiscard]] Rate load(Wire wire) const {
     return holds(tors_[wire.src].demanded, wire.lane) ? load_of_demanded(wire) : Rate();
@@ -112,9 +111,10 @@ class Board {
     }
   }
 
-  // Returns how many pairs have changed.
+  // These three return their work.
   std::int64_t set_demand(Time now, std::span<const RowView> rows);
-  void set_expected(Time now, std::span<const Expectation> guesses);
+  std::int64_t set_expected(Time now, std::span<const Expectation> guesses);
+  std::int64_t confirm(std::span<const Wire> lit);
   void park(Need need) { demand_.park(need); }
   // Brings the bars up to date, and what pairs want with them, a little at a time. Until the first call every
   // bar is at the threshold. Returns false if there was nothing to do yet.
@@ -128,17 +128,19 @@ class Board {
   // lit.
   void set_pinned(Wire wire, bool pinned);
   void set_ordered(Wire wire);
-  // Returns whether it is news that this circuit is lit.
-  bool confirm(Wire wire);
 
   // Changes the draft, whatever the ports cost.
   void connect(Wire wire);
-  // The usual move, in a fraction of the time: gives a pair with demand another circuit, on a lane where both
-  // ports cost nothing. Tells the listener nothing.
-  void connect_over_idle(Place place, Lane lane);
-  // Takes in wires that were staged without the board, on ports that were idle. The draft must be flushed.
-  void adopt(Time staged_at, std::span<const Wire> wires);
-  void flush(Time now, LaneSet lanes, Stage& stage);
+  // The usual move, in a fraction of the time: gives a pair another circuit, on a lane where both ports cost
+  // nothing. Tells the listener of no need. It is for `part` of a round, which must own both ends; the other
+  // ends of the idle circuits in the way are left for finish_connecting(), which must come before anything
+  // else.
+  void connect_over_idle(Place place, Lane lane, std::size_t part, std::size_t parts);
+  // Both return their work.
+  std::int64_t finish_connecting(std::size_t parts);
+  std::int64_t flush(Time now, LaneSet lanes, Stage& stage) {
+    return log_.flush(now, lanes, ports_, stage.changes);
+  }
 
  private:
   struct alignas(32) TorState {
@@ -150,7 +152,6 @@ class Board {
 
   // What the ports of one pair cost at one of its ends.
   struct Price {
-    End end;
     std::int16_t busy_worth = 0;
     std::int16_t guess_worth = 0;
     LaneSet busy = 0;
@@ -159,19 +160,34 @@ class Board {
     LaneSet locked = 0;
   };
 
+  // What a change at a pair's sender leaves to do at its receiver.
+  struct ReceiverUpdate {
+    DemandBook::ReceiverChange change;
+    Price price;
+  };
+
+  // A port whose circuit has lost its other end.
+  struct Displaced {
+    Port port;
+    TorId peer;
+  };
+
+  std::int64_t for_senders(const auto& items, std::int64_t work_each, auto&& load, auto&& visit);
   [[nodiscard]] Rate load_of_demanded(Wire wire) const;
   void mark_lane(LaneSet& marked, Lane lane, bool mark);
   [[nodiscard]] LaneSet working(TorPair pair, LaneSet lanes) const;
   [[nodiscard]] int wanted(TorPair pair, Demand demand) const;
-  void change_demand(Time now, Place place, Demand demand, LaneSet lanes);
-  void price_receivers();
-  void rewire(Wire wire, TorId old_dst, TorId old_src);
+  [[nodiscard]] ReceiverUpdate change_demand(Time now, Place place, Demand demand);
+  void take_ports(Wire wire);
+  void clear_port(Port port);
   void vacate(End freed, Wire old);
   [[nodiscard]] PairState counted(Place place, LaneSet lanes) const;
   void recount(TorPair pair) { recount(pair, ports_.lanes_of(pair)); }
   void recount(TorPair pair, LaneSet lanes);
-  Price price_sender(TorPair pair, const PairState& state, LaneSet lanes);
-  void apply(const Price& price);
+  [[nodiscard]] ReceiverUpdate update_sender(Place place, const PairState& state, LaneSet lanes);
+  void update_receiver(const ReceiverUpdate& update);
+  [[nodiscard]] Price price_of(TorPair pair, const PairState& state, LaneSet lanes) const;
+  void apply(End end, const Price& price);
   void note_need(TorPair pair, const PairState& state);
   void reprice(End end, Lane lane);
   void price_free_port(End end, Lane lane);
@@ -181,6 +197,7 @@ class Board {
   Duration flight_time_;
   BoardListener nobody_;
   BoardListener* listener_ = &nobody_;
+  Shards shards_;
   DemandBook demand_;
   Bars bars_;
   bool load_changed_ = false;  // Since the bars were last brought up to date.
@@ -190,7 +207,9 @@ class Board {
   StageLog log_;
   IdVector<TorId, TorState> tors_;
   IdVector<TorId, Freshness> freshness_;
-  std::vector<Price> receivers_to_price_;
+  Exchange<ReceiverUpdate> updates_;
+  Exchange<Displaced> displaced_;
+  PerShard<std::vector<std::uint32_t>> items_;  // Scratch.
   IdVector<End, std::int16_t> floors_;
   LaneSet down_ = 0;
   LaneSet stalled_ = 0;

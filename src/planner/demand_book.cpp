@@ -2,14 +2,16 @@
 
 namespace heliostat::planning {
 
-DemandBook::DemandBook(const Fabric& fabric)
-    : link_(fabric.link),
+DemandBook::DemandBook(const Fabric& fabric, const Shards& shards)
+    : shards_(shards),
+      link_(fabric.link),
       threshold_(fabric.planner.threshold(fabric.link)),
       direct_(PacketPaths(fabric).direct),
       worth_scale_(((std::int64_t{kFullLink} << kScaleBits) / link_.value) + 1),
       exact_(fabric.planner.plans_in_rounds()),
       parked_to_(fabric.tors),
-      sums_(2 * fabric.tors) {
+      sums_(2 * fabric.tors),
+      totals_(shards) {
   Row empty{.free_buffer = fabric.buffer};
   empty.dsts.fill(kNoTor);
   rows_.assign(fabric.tors, empty);
@@ -26,10 +28,9 @@ void DemandBook::park(Need need) {
   waiters.push_back({need.pair.src, static_cast<std::int16_t>(need.worth)});
 }
 
-void DemandBook::unpark(Place place) {
-  rows_[place.pair.src].parked &= ~only(place.slot);
-  std::vector<Waiter>& waiters = parked_to_[place.pair.dst];
-  *std::ranges::find(waiters, place.pair.src, &Waiter::peer) = waiters.back();
+void DemandBook::unpark(TorPair pair) {
+  std::vector<Waiter>& waiters = parked_to_[pair.dst];
+  *std::ranges::find(waiters, pair.src, &Waiter::peer) = waiters.back();
   waiters.pop_back();
 }
 

@@ -10,6 +10,7 @@
 #include "fabric/demand.h"
 #include "fabric/fabric.h"
 #include "planner/packet_paths.h"
+#include "planner/shards.h"
 #include "planner/sixteen.h"
 #include "planner/stamped.h"
 #include "planner/wire.h"
@@ -52,7 +53,16 @@ struct Place {
 // six cache lines.
 class DemandBook {
  public:
-  explicit DemandBook(const Fabric& fabric);
+  // What storing a pair's state leaves to do at its receiver.
+  struct ReceiverChange {
+    TorPair pair;
+    std::int16_t wanted = 0;
+    bool unparked = false;
+    ShortRate unserved;
+    ShortRate unplanned;
+  };
+
+  DemandBook(const Fabric& fabric, const Shards& shards);
 
   // The worth of a pair's `k`-th circuit, from 1.
   [[nodiscard]] Worth worth(Demand demand, std::int64_t k) const {
@@ -100,17 +110,17 @@ class DemandBook {
   [[nodiscard]] std::int64_t wanted(End end) const { return sums_[end].wanted; }
   // Traffic of named pairs beyond their lit circuits.
   [[nodiscard]] Rate unserved(End end) const { return sums_[end].unserved; }
-  [[nodiscard]] Rate total_unserved() const { return total_unserved_; }
+  [[nodiscard]] Rate total_unserved() const { return total(&Totals::unserved); }
   // The same beyond all their circuits, lit or not, and the part of that which their own rotor slots cannot
   // take.
   [[nodiscard]] Rate unplanned(End end) const { return sums_[end].unplanned; }
-  [[nodiscard]] Rate total_unplanned() const { return total_unplanned_; }
-  [[nodiscard]] Rate total_detoured() const { return total_detoured_; }
+  [[nodiscard]] Rate total_unplanned() const { return total(&Totals::unplanned); }
+  [[nodiscard]] Rate total_detoured() const { return total(&Totals::detoured); }
   // At least what any circuit of this sender would carry that is not wanted.
   [[nodiscard]] Rate heaviest_unwanted(TorId src) const { return sums_[sender(src)].heaviest_unwanted; }
   [[nodiscard]] bool congested(TorId tor) const { return sums_[sender(tor)].congested; }
   [[nodiscard]] Rate remainder(TorId tor) const { return sums_[sender(tor)].remainder; }
-  [[nodiscard]] Rate total_remainder() const { return total_remainder_; }
+  [[nodiscard]] Rate total_remainder() const { return total(&Totals::remainder); }
   [[nodiscard]] Bytes free_buffer(TorId tor) const { return rows_[tor].free_buffer; }
 
   // These start to load what a change will touch.
@@ -123,9 +133,6 @@ class DemandBook {
     prefetch_line(row.status[64 / sizeof(row.status[0])]);
   }
   void prefetch_sums(End end) const { prefetch_line(sums_[end]); }
-  void prefetch_all_sums() const {
-    for (std::size_t end = 0; end < sums_.size(); end += 64 / sizeof(Sums)) prefetch_sums(End(end));
-  }
   void prefetch_waiters(End end) const;
 
   // Takes a new row. For each pair whose demand has moved enough to matter, calls `revise(place, demand)`,
@@ -137,7 +144,8 @@ class DemandBook {
   // pair has.
   void set_guess(TorPair pair, Guess guess, auto&& revise);
   // Does nothing for a pair without demand or a guess.
-  void store(Place place, const PairState& after);
+  [[nodiscard]] ReceiverChange store_at_sender(Place place, const PairState& after);
+  void store_at_receiver(const ReceiverChange& change);
 
  private:
   static constexpr int kScaleBits = 32;
@@ -197,6 +205,13 @@ class DemandBook {
     bool congested = false;
   };
 
+  struct Totals {
+    Rate unserved;
+    Rate unplanned;
+    Rate detoured;
+    Rate remainder;
+  };
+
   // Whether a new demand could change a decision.
   [[nodiscard]] bool matters(Demand known, Demand fresh) const {
     const Rate step(std::abs(known.rate.value - fresh.rate.value));
@@ -204,8 +219,14 @@ class DemandBook {
            std::abs(known.share - fresh.share) * kRateSteps > known.share ||
            surely_wanted(known) != surely_wanted(fresh);
   }
-  void unpark(Place place);
+  [[nodiscard]] Rate total(Rate Totals::* part) const {
+    Rate sum;
+    for (const Totals& totals : totals_.all()) sum += totals.*part;
+    return sum;
+  }
+  void unpark(TorPair pair);
 
+  const Shards& shards_;
   Rate link_;
   Rate threshold_;
   Rate direct_;
@@ -214,10 +235,7 @@ class DemandBook {
   IdVector<TorId, Row> rows_;
   IdVector<TorId, std::vector<Waiter>> parked_to_;
   IdVector<End, Sums> sums_;
-  Rate total_unserved_;
-  Rate total_unplanned_;
-  Rate total_detoured_;
-  Rate total_remainder_;
+  PerShard<Totals> totals_;  // By sender.
 };
 
 void DemandBook::for_each_pair(TorId src, auto&& visit) const {
@@ -243,7 +261,8 @@ void DemandBook::set_row(const RowView& fresh, auto&& revise) {
   HELIO_CHECK(fresh.pairs.size() <= kMaxRowEntries);
   Row& row = rows_[fresh.src];
   Sums& sums = sums_[sender(fresh.src)];
-  total_remainder_ += fresh.remainder - std::exchange(sums.remainder, fresh.remainder);
+  totals_[shards_.of(fresh.src)].remainder +=
+      fresh.remainder - std::exchange(sums.remainder, fresh.remainder);
   sums.congested = fresh.congested;
   row.free_buffer = fresh.free_buffer;
 
@@ -293,26 +312,39 @@ void DemandBook::review(TorId src, auto&& revise) {
                 [&](unsigned slot) { revise(Place{{src, row.dst(slot)}, slot}, row.slots[slot].demand()); });
 }
 
-inline void DemandBook::store(Place place, const PairState& after) {
-  if (!place.has_demand()) return;
+inline void DemandBook::store_at_receiver(const ReceiverChange& change) {
+  Sums& sums = sums_[receiver(change.pair.dst)];
+  sums.unserved += change.unserved;
+  sums.unplanned += change.unplanned;
+  sums.wanted += change.wanted;
+  if (change.unparked) unpark(change.pair);
+}
+
+inline DemandBook::ReceiverChange DemandBook::store_at_sender(Place place, const PairState& after) {
+  if (!place.has_demand()) return {place.pair};
   const PairState before = state(place);
-  const Rate more_unserved = after.demand.beyond(link_, after.lit) - before.demand.beyond(link_, before.lit);
   const Rate unplanned_before = before.demand.beyond(link_, before.circuits);
   const Rate unplanned = after.demand.beyond(link_, after.circuits);
-  total_unserved_ += more_unserved;
-  total_unplanned_ += unplanned - unplanned_before;
-  total_detoured_ += std::max(unplanned, direct_) - std::max(unplanned_before, direct_);
-  for (const End end : {sender(place.pair.src), receiver(place.pair.dst)}) {
-    sums_[end].unserved += more_unserved;
-    sums_[end].unplanned += unplanned - unplanned_before;
-    sums_[end].wanted += after.wanted - before.wanted;
-  }
-  ShortRate& heaviest = sums_[sender(place.pair.src)].heaviest_unwanted;
-  heaviest = std::max<Rate>(heaviest, after.demand.carried(link_, after.wanted + 1));
+  ReceiverChange change{
+      .pair = place.pair,
+      .wanted = static_cast<std::int16_t>(after.wanted - before.wanted),
+      .unserved = after.demand.beyond(link_, after.lit) - before.demand.beyond(link_, before.lit),
+      .unplanned = unplanned - unplanned_before};
+  Totals& totals = totals_[shards_.of(place.pair.src)];
+  totals.unserved += change.unserved;
+  totals.unplanned += change.unplanned;
+  totals.detoured += std::max(unplanned, direct_) - std::max(unplanned_before, direct_);
+  Sums& sums = sums_[sender(place.pair.src)];
+  sums.unserved += change.unserved;
+  sums.unplanned += change.unplanned;
+  sums.wanted += change.wanted;
+  sums.heaviest_unwanted =
+      std::max<Rate>(sums.heaviest_unwanted, after.demand.carried(link_, after.wanted + 1));
 
   Row& row = rows_[place.pair.src];
   Slot& slot = row.slots[place.slot];
-  if (holds(row.parked, place.slot) && unmet(after) != slot.parked_worth) unpark(place);
+  change.unparked = holds(row.parked, place.slot) && unmet(after) != slot.parked_worth;
+  if (change.unparked) row.parked &= ~only(place.slot);
   slot = {after.demand.rate, static_cast<std::uint8_t>(after.demand.share),
           static_cast<std::uint8_t>(after.wanted), slot.parked_worth};
   if (after.demand.rate == Rate() && after.guess.circuits == 0) {
@@ -323,6 +355,7 @@ inline void DemandBook::store(Place place, const PairState& after) {
     row.status[place.slot] = {
         {static_cast<std::uint8_t>(after.circuits), static_cast<std::uint8_t>(after.lit)}, after.since};
   }
+  return change;
 }
 
 }  // namespace heliostat::planning

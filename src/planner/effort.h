@@ -20,18 +20,20 @@ struct Effort {
 
 // What each step costs on a busy machine, where it is mostly cache misses.
 inline constexpr std::int64_t kWorkPerRow = 8;
-inline constexpr std::int64_t kWorkPerChangedPair = 4;
-inline constexpr std::int64_t kTorsPerWork = 4;  // In a pass over the bars.
-inline constexpr std::int64_t kWorkPerSkimmedRow = 6;
-inline constexpr std::int64_t kWorkPerRushedPair = 2;
-inline constexpr std::int64_t kWorkPerLit = 5;
+inline constexpr std::int64_t kWorkPerChangedPair = 3;
+inline constexpr std::int64_t kWorkPerLit = 4;
+inline constexpr std::int64_t kWorkPerReceiver = 1;  // To pass either of those on to its receiver.
 inline constexpr std::int64_t kWorkPerWake = 8;
 inline constexpr std::int64_t kWorkPerNeed = 5;
+inline constexpr std::int64_t kWorkPerSiftedNeed = 2;
 inline constexpr std::int64_t kWorkPerSearchStep = 3;
 inline constexpr std::int64_t kWorkPerTrade = 12;
-// Drafting a wire, repricing what it displaces, and putting it in a stage.
-inline constexpr std::int64_t kWorkPerWire = 10;
-// The same, need included, for a wire that displaces only idle circuits.
-inline constexpr std::int64_t kWorkPerIdleWire = 6;
+// Drafting a wire, and repricing what it displaces.
+inline constexpr std::int64_t kWorkPerWire = 9;
+// The same for a wire that displaces only idle circuits.
+inline constexpr std::int64_t kWorkPerIdleWire = 3;
+inline constexpr std::int64_t kWorkPerFlushedWire = 1;
+// Items that are copied from one list to another, or read in a pass over a table.
+inline constexpr std::int64_t kNotesPerWork = 4;
 
 }  // namespace heliostat::planning

@@ -20,6 +20,7 @@ class IdleCircuits {
 
   // Whether any of the pair's circuits, which are on `lanes`, now carries nothing.
   void note(Time now, TorPair pair, LaneSet lanes, bool idle);
+  [[nodiscard]] bool cares(bool idle) const { return idle || release_after_ > 0s; }
   void release(Effort& effort);
 
  private:

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "planner/shards.h"
 #include "planner/wire.h"
 
 namespace heliostat::planning {
@@ -54,8 +55,14 @@ class NeedQueue {
     return ahead < bucket.size() ? &bucket[bucket.size() - 1 - ahead] : nullptr;
   }
 
-  Need pop() {
+  // How many needs share the highest priority. The queue must not be empty.
+  std::size_t top_size() {
     while (buckets_[top_].empty()) --top_;
+    return buckets_[top_].size();
+  }
+
+  Need pop() {
+    top_size();
     const Need need = buckets_[top_].back();
     buckets_[top_].pop_back();
     --size_;
@@ -93,16 +100,28 @@ class PairTimers {
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> heap_;
 };
 
-// Ends to visit, each once however often it is added.
+// Ends to visit, each once however often it is added. A part of a round may add the ends that it owns.
 class EndSet {
  public:
-  explicit EndSet(std::size_t tors) : member_(2 * tors) {}
+  EndSet(std::size_t tors, const Shards& shards)
+      : shards_(shards), member_(2 * tors), added_{PerShard<Ends>(shards), PerShard<Ends>(shards)} {}
 
-  [[nodiscard]] bool empty() const { return ends_.empty(); }
   void add(End end) {
-    if (std::exchange(member_[end], 1) == 0) ends_.push_back(end);
+    if (std::exchange(member_[end], 1) == 0)
+      added_.at(sends(end) ? 0 : 1)[shards_.of(tor_of(end))].push_back(end);
   }
-  [[nodiscard]] End next() const { return ends_.back(); }
+  // Whether there is an end to pop.
+  bool any() {
+    for (PerShard<Ends>& side : added_) {
+      for (Ends& ends : side.all()) {
+        if (ends.empty()) continue;
+        ends_.insert(ends_.end(), ends.begin(), ends.end());
+        ends.clear();
+      }
+    }
+    return !ends_.empty();
+  }
+  [[nodiscard]] const End* next() const { return ends_.empty() ? nullptr : &ends_.back(); }
   End pop() {
     const End end = ends_.back();
     ends_.pop_back();
@@ -111,8 +130,12 @@ class EndSet {
   }
 
  private:
+  using Ends = std::vector<End>;
+
+  const Shards& shards_;
   IdVector<End, std::uint8_t> member_;
-  std::vector<End> ends_;
+  std::array<PerShard<Ends>, 2> added_;
+  Ends ends_;
 };
 
 }  // namespace heliostat::planning

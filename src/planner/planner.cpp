@@ -1,18 +1,20 @@
 #include "planner/planner.h"
 
-#include "base/prefetch.h"
 #include "planner/adaptive.h"
 #include "planner/baselines/greedy.h"
 #include "planner/baselines/helios.h"
 #include "planner/baselines/none.h"
 #include "planner/explain.h"
-#include "planner/rush.h"
 #include "planner/stale_tors.h"
 #include "planner/targets.h"
 
 namespace heliostat {
 namespace planning {
 namespace {
+
+// Fewer rows than this wait for the next plan, so that those of several messages are split among threads
+// together.
+constexpr std::size_t kManyRows = 1024;
 
 std::unique_ptr<Strategy> make_strategy(Board& board, Staging& staging) {
   switch (board.fabric().planner.policy) {
@@ -32,73 +34,52 @@ std::unique_ptr<Strategy> make_strategy(Board& board, Staging& staging) {
 // mode says which lanes of the draft make up the next stage.
 class StagedPlanner final : public Planner {
  public:
-  StagedPlanner(const Fabric& fabric, const Wiring& wiring, Time now)
+  StagedPlanner(const Fabric& fabric, const Wiring& wiring, Time now, ParallelFor parallel)
       : fabric_(fabric),
-        board_(fabric, wiring, now),
+        board_(fabric, wiring, now, std::move(parallel)),
         stale_tors_(board_),
         staging_(board_),
         targets_(board_, staging_),
         strategy_(make_strategy(board_, staging_)),
-        rush_(board_, *strategy_),
         next_turn_(now) {
     board_.listen(*strategy_);
   }
 
   void set_demand(Time now, std::span<const RowView> rows) override {
-    work_on_news_ += rush_.take(now, rows);
+    heard_at_ = now;
+    if (unread_.empty() && rows.size() >= kManyRows) {
+      work_on_news_ += board_.set_demand(now, rows);
+      return;
+    }
+    for (const RowView& row : rows) unread_.add(row);
+    if (unread_.size() >= fabric_.tors) read_news();
   }
   void set_expected(Time now, std::span<const Expectation> guesses) override {
     if (fabric_.planner.policy != Policy::kAdaptive || guesses.empty()) return;
-    end_rush();
-    board_.set_expected(now, guesses);
-    work_on_news_ += (kWorkPerRow + kWorkPerChangedPair) * std::ssize(guesses) / 2;
+    work_on_news_ += board_.set_expected(now, guesses);
   }
-  void set_stale(TorId tor, bool stale) override {
-    end_rush();
-    stale_tors_.set(tor, stale);
-  }
+  void set_stale(TorId tor, bool stale) override { stale_tors_.set(tor, stale); }
   void set_usable(SpineId spine, bool usable) override {
-    end_rush();
     if (is_lane(spine)) board_.set_usable(board_.log().lane_of(spine), usable);
   }
   void set_stalled(SpineId spine, bool stalled) override {
-    end_rush();
+    read_news();  // What has lit there stays.
     if (is_lane(spine)) board_.set_stalled(board_.log().lane_of(spine), stalled);
   }
   void lit(std::span<const Circuit> circuits) override {
-    if (!rush_.caught_up()) {
-      lit_in_rush_.insert(lit_in_rush_.end(), circuits.begin(), circuits.end());
-      return;
-    }
-    for_each_ahead<8>(
-        circuits,
-        [&](const Circuit& circuit) {
-          if (!is_lane(circuit.spine)) return;
-          board_.prefetch_sender(circuit.src);
-          board_.log().prefetch(circuit.src, wire_of(circuit).lane);
-          board_.demand().prefetch_sums(receiver(circuit.dst));
-          staging_.prefetch(circuit.src);
-        },
-        [&](const Circuit& circuit) {
-          if (is_lane(circuit.spine) && board_.confirm(wire_of(circuit))) staging_.lit(wire_of(circuit));
-        });
-    work_on_news_ += kWorkPerLit * std::ssize(circuits);
+    std::ranges::copy(wires_of(circuits), std::back_inserter(unread_lit_));
+    if (unread_lit_.size() >= fabric_.tors) read_news();
   }
   void set_stuck(Time /*now*/, const Circuit& circuit, bool stuck) override {
-    end_rush();
     if (is_lane(circuit.spine)) board_.set_stuck(circuit.dst, wire_of(circuit).lane, stuck);
   }
 
   void set_paused(bool paused) override {
-    if (std::exchange(paused_, paused) != paused) end_rush();
+    paused_ = paused;
     strategy_->set_paused(paused);
   }
-  void set_pins(Time now, std::span<const Circuit> pins) override {
-    end_rush();
-    targets_.set_pins(now, wires_of(pins));
-  }
+  void set_pins(Time now, std::span<const Circuit> pins) override { targets_.set_pins(now, wires_of(pins)); }
   void add_target(Time now, std::span<const Change> changes) override {
-    end_rush();
     for (const Wire& wire : wires_of(changes)) targets_.add(now, wire);
   }
   [[nodiscard]] std::size_t target_left() const override { return targets_.left(); }
@@ -106,18 +87,14 @@ class StagedPlanner final : public Planner {
   Plan plan(Time now) override {
     Effort effort{now, fabric_.planner.work_per_stage};
     Plan plan{.began = now};
-    work_on_news_ += rush_.advance(effort, plan.stage);
-    if (rush_.caught_up()) {
-      end_rush();
-      if (plan.stage.changes.empty()) draft(effort, plan.stage);
-    }
+    draft(effort, plan.stage);
     plan.work = static_cast<std::uint64_t>(effort.work + std::exchange(work_on_news_, 0));
     plan.next = effort.next;
     return plan;
   }
 
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) override {
-    end_rush();
+    read_news();
     const TorPair pair{src, dst};
     std::string text = describe_pair(board_, pair);
     if (targets_.awaits(pair)) text += " An operator's circuit for the pair waits for its stage.";
@@ -126,13 +103,23 @@ class StagedPlanner final : public Planner {
   }
 
  private:
-  void end_rush() {
-    work_on_news_ += rush_.catch_up();
-    lit(lit_in_rush_);
-    lit_in_rush_.clear();
+  void read_news() {
+    for (const Wire wire : unread_lit_) {
+      if (staging_.awaits(wire) && board_.log().awaited(wire)) staging_.lit(wire);
+    }
+    work_on_news_ += board_.confirm(unread_lit_) + (std::ssize(unread_lit_) / kNotesPerWork);
+    unread_lit_.clear();
+
+    std::vector<RowView> views;
+    views.reserve(unread_.size());
+    std::ranges::copy(unread_.views(), std::back_inserter(views));
+    work_on_news_ += board_.set_demand(heard_at_, views);
+    unread_.heads.clear();
+    unread_.pairs.clear();
   }
 
   void draft(Effort& effort, Stage& stage) {
+    read_news();
     stale_tors_.advance(effort);
     // Targets get half the work at most, so that a long rollout cannot starve the policy.
     const std::int64_t limit = std::exchange(effort.limit, (effort.work + effort.limit) / 2);
@@ -140,7 +127,7 @@ class StagedPlanner final : public Planner {
     effort.limit = limit;
     stage.blackout = !paused_ && strategy_->draft(effort);
     const LaneSet lanes = lanes_due(effort);
-    board_.flush(effort.now, lanes, stage);
+    effort.work += board_.flush(effort.now, lanes, stage);
     targets_.flushed(lanes);
     if (board_.log().touched_lanes() != 0) effort.resume_at(next_turn_);
     stage.blackout = !stage.changes.empty() && (stage.blackout || fabric_.planner.by_whole_spines());
@@ -152,6 +139,7 @@ class StagedPlanner final : public Planner {
   }
   [[nodiscard]] std::vector<Wire> wires_of(const auto& circuits) const {
     std::vector<Wire> wires;
+    wires.reserve(circuits.size());
     for (const auto& circuit : circuits) {
       if (is_lane(circuit.spine)) wires.push_back(wire_of(circuit));
     }
@@ -199,8 +187,9 @@ class StagedPlanner final : public Planner {
   Staging staging_;
   Targets targets_;
   std::unique_ptr<Strategy> strategy_;
-  Rush rush_;
-  std::vector<Circuit> lit_in_rush_;
+  DemandRows unread_;
+  std::vector<Wire> unread_lit_;
+  Time heard_at_;
   std::int64_t work_on_news_ = 0;  // Since the last plan.
   bool paused_ = false;
 
@@ -213,8 +202,13 @@ class StagedPlanner final : public Planner {
 }  // namespace
 }  // namespace planning
 
-std::unique_ptr<Planner> make_planner(const Fabric& fabric, const Wiring& wiring, Time now) {
-  return std::make_unique<planning::StagedPlanner>(fabric, wiring, now);
+void one_at_a_time(std::size_t parts, const std::function<void(std::size_t)>& part) {
+  for (std::size_t index = 0; index < parts; ++index) part(index);
+}
+
+std::unique_ptr<Planner> make_parallel_planner(const Fabric& fabric, const Wiring& wiring, Time now,
+                                               ParallelFor parallel) {
+  return std::make_unique<planning::StagedPlanner>(fabric, wiring, now, std::move(parallel));
 }
 
 }  // namespace heliostat

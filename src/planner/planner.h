@@ -16,6 +16,7 @@ struct Plan {
   Stage stage;  // May be empty. The planner takes it as done: it commits, or the planner is thrown away.
   Time began;
   std::uint64_t work = 0;   // Units of about 20 ns each, which a rehearsal charges for. Counted, never timed.
+                            // Of parts that can run at once, only the slowest counts.
   Time next = kNever;       // When to plan again even if nothing is heard.
   bool more_ready = false;  // The next call will return a stage that has been planned already.
 };
@@ -67,13 +68,21 @@ class Planner {
   // Cheap when nothing has changed. Does a bounded amount of work, and sets `next` to now if more is left.
   virtual Plan plan(Time now) = 0;
 
-  // In plain words, why a pair has or lacks circuits. It first enters the rows of a burst.
+  // In plain words, why a pair has or lacks circuits.
   [[nodiscard]] virtual std::string explain(Time now, TorId src, TorId dst) = 0;
 };
 
+// Calls `part` with each number below `parts`, on any threads, and returns when all the calls have.
+using ParallelFor = std::function<void(std::size_t parts, const std::function<void(std::size_t)>& part)>;
+void one_at_a_time(std::size_t parts, const std::function<void(std::size_t)>& part);
+
 // The planner of `fabric.planner.policy`, with every circuit of `wiring` taken as lit. `fabric` must outlive
-// it.
-std::unique_ptr<Planner> make_planner(const Fabric& fabric, const Wiring& wiring, Time now);
+// it. Its plans do not depend on `parallel`.
+std::unique_ptr<Planner> make_parallel_planner(const Fabric& fabric, const Wiring& wiring, Time now,
+                                               ParallelFor parallel);
+inline std::unique_ptr<Planner> make_planner(const Fabric& fabric, const Wiring& wiring, Time now) {
+  return make_parallel_planner(fabric, wiring, now, one_at_a_time);
+}
 
 // How a leader gets its planner: make_planner(), or that with something around it.
 using PlannerMaker = std::function<std::unique_ptr<Planner>(const Fabric&, const Wiring&, Time)>;

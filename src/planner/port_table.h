@@ -69,6 +69,11 @@ class PortTable {
   [[nodiscard]] Worth lowest_cost(End end) const {
     return least([=, this](Lane lane) { return costs(end, lane); });
   }
+  // The ports of an end that hold no circuit.
+  [[nodiscard]] LaneSet empty(End end) const {
+    return select(
+        [=, this](Lane lane) { return Sixteen::load(block(end, lane).peer.data()).equal_to(kNoTor.value); });
+  }
   // The lanes on which a pair's two ports cost nothing.
   [[nodiscard]] LaneSet free_for(TorPair pair) const {
     return select([=, this](Lane lane) { return costs(pair, lane).equal_to(0); });

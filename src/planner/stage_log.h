@@ -5,6 +5,7 @@
 
 #include "fabric/wiring.h"
 #include "planner/port_table.h"
+#include "planner/shards.h"
 #include "planner/stamped.h"
 
 namespace heliostat::planning {
@@ -14,7 +15,7 @@ namespace heliostat::planning {
 class StageLog {
  public:
   // Takes every circuit of `wiring` as lit long ago.
-  StageLog(const Fabric& fabric, const Wiring& wiring, Time now);
+  StageLog(const Fabric& fabric, const Shards& shards, const Wiring& wiring, Time now);
 
   [[nodiscard]] Lane lane_of(SpineId spine) const { return static_cast<Lane>(spine.value - first_spine_); }
   [[nodiscard]] SpineId spine_of(Lane lane) const { return SpineId(first_spine_ + lane); }
@@ -24,24 +25,25 @@ class StageLog {
     LaneSet& drafted = senders_[wire.src].drafted;
     const bool differs = !holds(drafted, wire.lane) || !staged(wire);
     if (wire.dst != kNoTor) assign(drafted_to_[wire.dst], wire.lane, differs);
-    if (!holds(drafted, wire.lane)) touched_[wire.lane].push_back(wire.src);
+    Touched& touched = touched_[shards_.of(wire.src)];
+    if (drafted == 0) touched.senders.push_back(wire.src);
     assign(drafted, wire.lane, differs);
-    touched_lanes_ |= only(wire.lane);
+    touched.lanes |= only(wire.lane);
   }
-  // Returns whether this is news about a staged circuit.
-  bool confirm(Wire wire) {
-    LaneSet& confirmed = senders_[wire.src].confirmed;
-    if (holds(confirmed, wire.lane) || !staged(wire)) return false;
-    confirmed |= only(wire.lane);
-    return true;
+  // Whether this circuit has been staged, and is not known to be lit.
+  [[nodiscard]] bool awaited(Wire wire) const {
+    return !holds(senders_[wire.src].confirmed, wire.lane) && staged(wire);
   }
-  // Appends the changes that bring a lane up to the draft.
-  void flush(Time now, Lane lane, const PortTable& draft, std::vector<Change>& changes);
+  void confirm(Wire wire) { senders_[wire.src].confirmed |= only(wire.lane); }
+  // Appends the changes that bring these lanes up to the draft. Returns the work.
+  std::int64_t flush(Time now, LaneSet lanes, const PortTable& draft, std::vector<Change>& changes);
 
   // Lanes that may have something to flush.
-  [[nodiscard]] LaneSet touched_lanes() const { return touched_lanes_; }
-  // At least as many as the changes that a flush of all lanes would give.
-  [[nodiscard]] std::size_t touched_ports() const;
+  [[nodiscard]] LaneSet touched_lanes() const {
+    LaneSet lanes = 0;
+    for (const Touched& touched : touched_.all()) lanes |= touched.lanes;
+    return lanes;
+  }
   // Of the draft's circuits from `src`.
   [[nodiscard]] LaneSet drafted(TorId src) const { return senders_[src].drafted; }
   // The same for either end, though of its free ports any may be named.
@@ -50,7 +52,7 @@ class StageLog {
   }
   [[nodiscard]] LaneSet lit(TorId src) const { return senders_[src].confirmed & ~senders_[src].drafted; }
   [[nodiscard]] bool mostly_drafted(TorId src) const {
-    return count(drafted(src)) > std::ssize(touched_) / 2;
+    return std::cmp_greater(count(drafted(src)), lanes_ / 2);
   }
   // How long ago the circuit was staged; zero for one that is only drafted.
   [[nodiscard]] Duration age(Time now, Wire wire) const {
@@ -67,18 +69,26 @@ class StageLog {
     LaneSet drafted = 0;
     LaneSet confirmed = ~LaneSet{0};
   };
+  struct Touched {
+    std::vector<TorId> senders;  // May name one twice, or one that is unchanged.
+    LaneSet lanes = 0;
+    std::vector<Change> changes;  // Scratch.
+  };
   using Slot = Stamped<TorId>;  // What was last staged on a transmit port, and when.
 
-  [[nodiscard]] std::size_t index(TorId src, Lane lane) const { return (src.value * touched_.size()) + lane; }
+  [[nodiscard]] std::size_t index(TorId src, Lane lane) const { return (src.value * lanes_) + lane; }
   [[nodiscard]] const Slot& slot(TorId src, Lane lane) const { return slots_[index(src, lane)]; }
   [[nodiscard]] bool staged(Wire wire) const { return slot(wire.src, wire.lane).value() == wire.dst; }
 
+  void flush(Time now, LaneSet lanes, const PortTable& draft, Touched& touched);
+
+  const Shards& shards_;
   std::size_t first_spine_;
+  std::size_t lanes_;
   IdVector<TorId, Sender> senders_;
   IdVector<TorId, LaneSet> drafted_to_;
   std::vector<Slot> slots_;
-  std::vector<std::vector<TorId>> touched_;  // By lane. May name a sender twice, or one that is unchanged.
-  LaneSet touched_lanes_ = 0;
+  PerShard<Touched> touched_;
 };
 
 }  // namespace heliostat::planning

@@ -54,7 +54,6 @@ std::uint32_t& Staging::first_hold(Port port) {
 }
 
 void Staging::lit(Wire wire) {
-  if (!holds(awaited_[wire.src], wire.lane)) return;
   awaited_[wire.src] &= ~only(wire.lane);
   const Port port{sender(wire.src), wire.lane};
   for (std::uint32_t at = first_hold(port) - holds_gone_; at < holds_.size() && holds_[at].awaited == port;

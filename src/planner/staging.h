@@ -21,7 +21,7 @@ class Staging {
   bool admit(Time now, std::span<const Wire> move, Time since);
   // Returns what was set aside for the move that ends in this circuit.
   void lit(Wire wire);
-  void prefetch(TorId src) const { prefetch_line(awaited_[src]); }
+  [[nodiscard]] bool awaits(Wire wire) const { return holds(awaited_[wire.src], wire.lane); }
   // How soon a refused move is worth offering again.
   [[nodiscard]] Duration retry_after() const { return board_.flight_time() / 12; }
 

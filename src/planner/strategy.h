@@ -14,8 +14,6 @@ class Strategy : public BoardListener {
   virtual bool draft(Effort& effort) = 0;
   // While paused, draft() is not called, and nothing may pile up.
   virtual void set_paused(bool /*paused*/) {}
-  // Whether a new pair of this sender would be given idle ports at once.
-  [[nodiscard]] virtual bool may_rush(TorId /*src*/) const { return false; }
   // Why a pair whose ToRs are not stale still waits for a circuit, as a sentence.
   [[nodiscard]] virtual std::string why_waiting(Time now, TorPair pair) const = 0;
 };

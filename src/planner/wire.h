@@ -23,6 +23,7 @@ inline void prefetch_line(const auto& value) {
 #else
 #define HELIO_INNER_LOOP [[gnu::flatten]]
 #endif
+#define HELIO_INNER_LAMBDA __attribute__((flatten))
 
 // Traffic that one circuit carries or would carry. Two ports' costs add up within 16 bits.
 using Worth = int;

@@ -5,11 +5,10 @@
 #include <memory>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "protocol/node.h"
 
 namespace heliostat {
-
-inline constexpr std::size_t kCacheLineBytes = 64;
 
 struct Parcel {
   Time arrives;

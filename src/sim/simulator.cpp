@@ -5,9 +5,7 @@
 namespace heliostat {
 
 Simulator::Simulator(Conditions& conditions, std::uint64_t seed, std::size_t threads)
-    : conditions_(conditions),
-      incarnations_(seed),
-      crew_(threads, [this](std::size_t job) { processes_[job]->run_until(window_end_); }) {}
+    : conditions_(conditions), incarnations_(seed), pool_(threads, 500us) {}
 
 void Simulator::add(NodeId id, NodeFactory factory) {
   processes_.push_back(std::make_unique<VirtualProcess>(id, std::move(factory), directory_, conditions_));
@@ -53,7 +51,7 @@ void Simulator::step(Time limit) {
   for (std::size_t job = 0; job < due_.size(); ++job) {
     if (due_[job] < window_end_) jobs_.push_back(job);
   }
-  crew_.run(jobs_);
+  pool_.run(jobs_, [this](std::size_t job) { processes_[job]->run_until(window_end_); });
   now_ = window_end_;
 }
 

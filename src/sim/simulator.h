@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/random.h"
-#include "sim/crew.h"
+#include "base/thread_pool.h"
 #include "sim/process.h"
 
 namespace heliostat {
@@ -72,7 +72,7 @@ class Simulator {
   Time window_end_;
   std::vector<Time> due_;
   std::vector<std::size_t> jobs_;
-  Crew crew_;
+  ThreadPool pool_;
 };
 
 }  // namespace heliostat

@@ -25,6 +25,7 @@ enum class Learning : std::uint8_t { kSequence, kPeriod, kNone };
 constexpr auto enum_names(Learning) {
   return std::to_array<std::string_view>({"sequence", "period", "none"});
 }
+inline constexpr std::size_t kMaxPlannerThreads = 16;
 
 struct PlannerSettings {
   Policy policy = Policy::kAdaptive;
@@ -34,7 +35,7 @@ struct PlannerSettings {
   std::int64_t chain_charge_percent = 20;
   EvidenceMode evidence = EvidenceMode::kAdaptive;
   Duration evidence_time = 400us;
-  std::int64_t burst_fill_percent = 50;
+  std::size_t threads = 8;
   Duration idle_sweep = 5ms;
   Duration idle_release = 0us;
   Learning learning = Learning::kSequence;
@@ -57,8 +58,8 @@ struct PlannerSettings {
     key("evidence", self.evidence, "Whether the wait before a move follows its cost and recent bursts");
     key("evidence_us", self.evidence_time, 0us, 10s,
         "Wait before every move if fixed; least wait before breaking a busy circuit if adaptive");
-    key("burst_fill_percent", self.burst_fill_percent, 0, 100,
-        "Most ports that ToRs may want for a burst of their needs to be staged early; 0 for never");
+    key("threads", self.threads, 1, kMaxPlannerThreads,
+        "Parts into which a burst of work is split; as many run at once as the leader has cores for");
     key("idle_sweep_us", self.idle_sweep, 0us, 3600s,
         "How often idle circuits are disconnected, unless their pairs tend to come back; 0 for never");
     key("idle_release_us", self.idle_release, 0us, 3600s,

@@ -1,5 +1,6 @@
-#include "sim/crew.h"
+#include "base/thread_pool.h"
 
+#include <numeric>
 #include <ranges>
 
 namespace heliostat {
@@ -7,8 +8,6 @@ namespace {
 
 // How long an idle thread leaves a job for its usual thread to claim.
 constexpr Duration kOwnersHeadStart = 2us;
-// Waking a thread takes longer than most rounds, so a thread sleeps only after this long.
-constexpr Duration kSleepAfter = 500us;
 
 // Polls for at most `span`, and says whether `done` came true. It keeps the core: yielding would hand it
 // to any background job for milliseconds.
@@ -23,30 +22,37 @@ bool poll(Duration span, const auto& done) {
   return true;
 }
 
-void await(const std::atomic<std::uint32_t>& word, const auto& wanted) {
-  if (poll(kSleepAfter, [&] { return wanted(word.load()); })) return;
+void await(const std::atomic<std::uint32_t>& word, Duration sleep_after, const auto& wanted) {
+  if (poll(sleep_after, [&] { return wanted(word.load()); })) return;
   for (std::uint32_t seen = word; !wanted(seen); seen = word) word.wait(seen);
 }
 
 }  // namespace
 
-Crew::Crew(std::size_t threads, std::function<void(std::size_t)> work)
-    : work_(std::move(work)), shares_(threads) {
+ThreadPool::ThreadPool(std::size_t threads, Duration sleep_after)
+    : sleep_after_(sleep_after), shares_(threads) {
   for (std::size_t thread = 1; thread < threads; ++thread)
     threads_.emplace_back([this, thread] { serve(thread); });
 }
 
-Crew::~Crew() {
+ThreadPool::~ThreadPool() {
   stopping_ = true;
   ++round_;
   round_.notify_all();
 }
 
-void Crew::run(std::span<const std::size_t> jobs) {
+void ThreadPool::run(std::size_t count, const Work& work) {
+  counted_.resize(count);
+  std::iota(counted_.begin(), counted_.end(), 0);
+  run(counted_, work);
+}
+
+void ThreadPool::run(std::span<const std::size_t> jobs, const Work& work) {
   if (threads_.empty() || jobs.size() <= 1) {
-    for (const std::size_t job : jobs) work_(job);
+    for (const std::size_t job : jobs) work(job);
     return;
   }
+  work_ = &work;
   for (Share& share : shares_) share.jobs.clear();
   for (const std::size_t job : jobs | std::views::reverse) shares_[job % shares_.size()].jobs.push_back(job);
   unfinished_ = static_cast<std::uint32_t>(jobs.size());
@@ -54,29 +60,29 @@ void Crew::run(std::span<const std::size_t> jobs) {
   ++round_;
   round_.notify_all();
   take_part(0);
-  await(unfinished_, [](std::uint32_t left) { return left == 0; });
+  await(unfinished_, sleep_after_, [](std::uint32_t left) { return left == 0; });
 }
 
-void Crew::serve(std::size_t thread) {
+void ThreadPool::serve(std::size_t thread) {
   for (std::uint32_t served = 0;;) {
-    await(round_, [&](std::uint32_t round) { return round != served; });
+    await(round_, sleep_after_, [&](std::uint32_t round) { return round != served; });
     served = round_;
     if (stopping_) return;
     take_part(thread);
   }
 }
 
-void Crew::take_part(std::size_t thread) {
+void ThreadPool::take_part(std::size_t thread) {
   if (work_through(shares_[thread]) == 0) poll(kOwnersHeadStart, [&] { return unfinished_ == 0; });
   for (std::size_t offset = 1; offset < shares_.size(); ++offset)
     work_through(shares_[(thread + offset) % shares_.size()]);
 }
 
-std::size_t Crew::work_through(Share& share) {
+std::size_t ThreadPool::work_through(Share& share) {
   std::uint32_t done = 0;
   for (std::size_t left = share.unclaimed; left > 0;) {
     if (!share.unclaimed.compare_exchange_weak(left, left - 1)) continue;
-    work_(share.jobs[left - 1]);
+    (*work_)(share.jobs[left - 1]);
     ++done;
     left = share.unclaimed;
   }

@@ -1,6 +1,7 @@
-// Bursts of rows, which the planner stages before it has entered them.
+// Bursts of rows, which the planner splits among its shards.
 #include <gtest/gtest.h>
 
+#include "base/thread_pool.h"
 #include "planner/support/exact_bound.h"
 #include "planner/support/random_demand.h"
 
@@ -24,16 +25,16 @@ bool all_served(const Rig& rig) {
   return carried(rig.fabric(), rig.rows(), rig.wiring()) == exact_bound(rig.fabric(), rig.rows());
 }
 
-// With so little work to a stage, entering a burst takes many.
+// With so little work to a stage, a burst can take several.
 Fabric slow_fabric() {
   Fabric fabric = fabric_of(kBurstTors, 16);
   fabric.planner.work_per_stage = 4000;
   return fabric;
 }
 
-class RushTest : public testing::Test {
+class BurstTest : public testing::Test {
  protected:
-  RushTest() {
+  BurstTest() {
     rig_.report(rings({1, 2, 3, 4, 5, 6}));
     rig_.run(100ms);
   }
@@ -41,7 +42,7 @@ class RushTest : public testing::Test {
   Rig rig_{slow_fabric()};
 };
 
-TEST_F(RushTest, AShiftIsStagedAtOnceAndNothingIsStagedTwice) {
+TEST_F(BurstTest, AShiftIsStagedAtOnceAndNothingIsStagedTwice) {
   const std::size_t before = rig_.connections();
   rig_.report(rings({7, 8, 9, 10, 11, 12}));
   rig_.run(100us);
@@ -52,7 +53,7 @@ TEST_F(RushTest, AShiftIsStagedAtOnceAndNothingIsStagedTwice) {
   EXPECT_TRUE(all_served(rig_));
 }
 
-TEST_F(RushTest, CircuitsThatAreStillWantedOrPinnedStay) {
+TEST_F(BurstTest, CircuitsThatAreStillWantedOrPinnedStay) {
   const Rig::Link pinned{.spine = 9, .src = 3, .dst = 100};
   rig_.pin({pinned});
   rig_.run(100ms);
@@ -67,14 +68,14 @@ TEST_F(RushTest, CircuitsThatAreStillWantedOrPinnedStay) {
   EXPECT_TRUE(all_served(rig_));
 }
 
-TEST_F(RushTest, ANewLeaderMovesNothing) {
+TEST_F(BurstTest, ANewLeaderMovesNothing) {
   const std::size_t before = rig_.changes();
   rig_.fail_over();
   rig_.run(100ms);
   EXPECT_EQ(rig_.changes(), before);
 }
 
-TEST_F(RushTest, NothingIsBuiltWhilePausedOrForAStaleTorOrOnAnUnusableSpine) {
+TEST_F(BurstTest, NothingIsBuiltWhilePausedOrForAStaleTorOrOnAnUnusableSpine) {
   const std::size_t stages_before = rig_.stages().size();
   rig_.planner().set_paused(true);
   rig_.report(rings({7, 8, 9}));
@@ -95,26 +96,49 @@ TEST_F(RushTest, NothingIsBuiltWhilePausedOrForAStaleTorOrOnAnUnusableSpine) {
   }
 }
 
-TEST(RushSetting, LimitsHowFullTheFabricMayBe) {
-  const auto staged_at_once = [](std::int64_t percent, const std::vector<int>& distances) {
-    Fabric fabric = slow_fabric();
-    fabric.planner.burst_fill_percent = percent;
-    Rig rig(fabric);
-    rig.report(rings(distances, gbps(190)));
-    rig.run(100us);
-    return rig.connections() == 2 * distances.size() * kBurstTors;
-  };
-  EXPECT_TRUE(staged_at_once(50, {1, 2, 3, 4}));
-  EXPECT_FALSE(staged_at_once(0, {1, 2, 3, 4}));
-  EXPECT_FALSE(staged_at_once(50, {1, 2, 3, 4, 5}));
-  EXPECT_TRUE(staged_at_once(100, {1, 2, 3, 4, 5}));
+// Bursts of uneven demand, much of it contested, with guesses beside it.
+std::vector<std::vector<Change>> stages_of_bursts(const ParallelFor& parallel) {
+  constexpr int kTors = 1024;
+  Random random(7);
+  Rig rig(fabric_of(kTors, 16), {}, parallel);
+  for (int burst = 0; burst < 4; ++burst) {
+    std::vector<DemandRow> rows;
+    std::vector<Expectation> guesses;
+    for (int src = 0; src < kTors; ++src) {
+      DemandRow& row = rows.emplace_back(TorId(src), gbps(1000 * burst), mib(128));
+      for (int dst = any_below(random, 150); dst < kTors; dst += 1 + any_below(random, 200)) {
+        if (dst != src) row.pairs.push_back({TorId(dst), Rate(random.between(2'000, 220'000))});
+      }
+      guesses.push_back({TorId(src), TorId(any_below(random, kTors)), 2, 80});
+    }
+    rig.report(rows);
+    rig.planner().set_expected(rig.now(), guesses);
+    rig.run(12ms);
+  }
+  std::vector<std::vector<Change>> stages;
+  for (const Rig::TimedStage& each : rig.stages()) stages.push_back(each.stage.changes);
+  return stages;
 }
 
-class RushSeeded : public testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(Planner, RushSeeded, testing::Range(0, 12));
+TEST(BurstThreads, PlansDoNotDependOnHowThePartsAreRun) {
+  std::size_t rounds = 0;
+  const auto backwards = stages_of_bursts([&](std::size_t parts, const ThreadPool::Work& part) {
+    ++rounds;
+    while (parts > 0) part(--parts);
+  });
+  EXPECT_GT(rounds, 50);
+  EXPECT_TRUE(stages_of_bursts(one_at_a_time) == backwards);
+  ThreadPool pool(3, 50us);
+  EXPECT_TRUE(stages_of_bursts([&](std::size_t parts, const ThreadPool::Work& part) {
+                pool.run(parts, part);
+              }) == backwards);
+}
+
+class BurstSeeded : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Planner, BurstSeeded, testing::Range(0, 12));
 
 // A planner that lost track of what it had staged would leave some pair unserved for good.
-TEST_P(RushSeeded, OverlappingBurstsAndFaultsEndWithEveryPairServed) {
+TEST_P(BurstSeeded, OverlappingBurstsAndFaultsEndWithEveryPairServed) {
   Random random(static_cast<std::uint64_t>(GetParam()));
   Rig rig(slow_fabric());
   for (int round = 0; round < 10; ++round) {
