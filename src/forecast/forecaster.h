@@ -55,9 +55,7 @@ class Forecaster {
   [[nodiscard]] std::optional<JobOutlook> outlook(std::string_view job) const;
 
   // The ToR has a new row. It is read later, so this costs next to nothing.
-  void heard(TorId tor) {
-    if (learner_ != nullptr || !notices_.jobs().empty()) due_[tor] = first_due_ = kLongAgo;
-  }
+  void heard(TorId tor) { due_[tor] = first_due_ = kLongAgo; }
   // Does about 50 µs of work at most, and sets `next` to now if more is left. Call it after any input.
   Slice advance(Time now, const RowReader& rows);
 
