@@ -88,6 +88,9 @@ void PreparedCircuits::measure(std::vector<Metric>& metrics) const {
   count("committed", kept_);
   count("undone", undone_);
   count("refused", refused_);
+  const auto waits = [&](TorId src) { return matching_.dst_of(src) != kNoTor; };
+  metrics.push_back(Metric::gauge("switch_prepared_circuits", "Prepared circuits that wait for their commit",
+                                  std::ranges::count_if(matching_.tors(), waits)));
 }
 
 }  // namespace heliostat

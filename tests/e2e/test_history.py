@@ -129,6 +129,8 @@ FORGERIES = [
     ("late releases", "ports_never_shared", lambda f: [row.update(down_us=row["down_us"] + 9000) for row in rows(f)]),
     ("uncommitted circuits", "only_committed_circuits", lambda f: update(f.of("replay"), stages=[])),
     ("stages that no log has", "only_committed_circuits", command_before_commit),
+    ("a prepare that lights", "only_committed_lit", lambda f: update(f.spines("lit"), lit=[[0, 0]])),
+    ("a prepare that stays", "prepares_undone", lambda f: update(values(f), switch_prepared_circuits=1)),
     ("lost schedules", "schedules_kept", lambda f: keep_first_wiring(f, "committed")),
     ("refused yet applied", "refused_never_applied", lambda f: f.refuse("schedule")),
     ("lost pins", "pins_kept", lambda f: update(f.spines("pins"), pins=[])),

@@ -75,6 +75,16 @@ def matchings_frozen(history):
                 yield expect(lit == wirings[0][1], show, f"{node} changed its matching")
 
 
+@check(4)
+def prepares_undone(history):
+    """No switch then still has a circuit prepared."""
+    for start, end in frozen(history):
+        for event in history.within("metrics", start, end):
+            count = event["values"].get("switch_prepared_circuits")
+            if count is not None and event["node"] not in history.disturbed(start - LANDING_S, end):
+                yield expect(count == 0, event, f"{event['node']} has {count} circuits prepared")
+
+
 def lit_within(history, start, end, number):
     for show in history.within("show", start, end):
         for spine in (show["reply"] or {}).get("spines", []):

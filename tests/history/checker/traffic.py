@@ -79,14 +79,33 @@ def disowning_status(history, replay, row):
     return None
 
 
+def first_connected_us(history, replay):
+    """The earliest that a committed stage can have connected each circuit, from the start of the trace."""
+    known = dict.fromkeys(inherited_circuits(history, replay["start"]), -math.inf)
+    for stage in replay["stages"]:
+        for pair in stage.get("connect", []):
+            known.setdefault((stage["spine"], *pair), stage["at_us"] - replay["reply"]["clock_error_us"])
+    return known
+
+
+@check(2)
+def only_committed_lit(history):
+    """The optics light a circuit only after a committed stage has connected it, whoever chose it."""
+    for replay in history.answered("replay"):
+        known = first_connected_us(history, replay)
+        for show in history.within("show", replay["start"], replay["start"] + replay["seconds"]):
+            read_us = (show["end"] - replay["start"]) * 1e6
+            for spine in (show["reply"] or {}).get("spines", []):
+                lit = spine["lit"] or []
+                strays = [pair for pair in lit if known.get((spine["spine"], *pair), math.inf) > read_us]
+                yield expect(not strays, show, f"spine {spine['spine']} has lit {strays}, which had not been committed")
+
+
 @check(1)
 def only_committed_circuits(history):
     """A ToR installs a circuit only after a committed stage has connected it."""
     for replay in history.answered("replay"):
-        known = dict.fromkeys(inherited_circuits(history, replay["start"]), -math.inf)
-        for stage in replay["stages"]:
-            for pair in stage.get("connect", []):
-                known.setdefault((stage["spine"], *pair), stage["at_us"] - replay["reply"]["clock_error_us"])
+        known = first_connected_us(history, replay)
         unreported = list(epochs_from_switches(replay))
         for row in replay["circuits"]:
             if row["up_us"] >= 0:
