@@ -119,6 +119,7 @@ class CapacityCommand final : public Command {
       return bad_input("{}: no bytes in it enter the fabric, so there is nothing to scale", trace_);
     if (!out_.empty()) HELIO_TRY(check_out());
     std::vector<CapacityCandidate> candidates;
+    candidates.reserve(chosen_.size());
     for (const Fabric& fabric : chosen_) {
       candidates.push_back({report_.entries[candidates.size()].name,
                             {.fabric = fabric,

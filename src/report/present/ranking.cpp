@@ -133,6 +133,7 @@ Ranking rank(std::span<const Entrant> entrants) {
     return {field, fmt::format("{} is best: {}", entrants[last->winner].name, tell(*last, entrants))};
 
   std::vector<std::string> names;
+  names.reserve(field.size());
   for (const std::size_t i : field) names.push_back(entrants[i].name);
   std::string reason = fmt::format(
       "{} tie on this traffic; `heliostat capacity` shows which can carry more of it.", in_a_sentence(names));
