@@ -10,6 +10,7 @@
 #include "consensus/membership.h"
 #include "fabric/schedule.h"
 #include "fabric/setting_list.h"
+#include "protocol/notices.h"
 
 namespace heliostat {
 
@@ -51,7 +52,7 @@ struct Explain {
 struct OperatorRequest {
   RequestId id;
   std::variant<ShowStatus, ShowWiring, Explain, ApplySchedule, SetPins, SetPaused, ChangeMembers, ForceResume,
-               ClearHalt>
+               ClearHalt, NoticeRequest>
       body;
 };
 
@@ -123,6 +124,7 @@ struct OperatorReply {
   std::string text;
   std::optional<ControllerStatus> status;
   std::optional<WiringView> wiring;
+  std::optional<NoticeReceipt> receipt;
 };
 
 // A client reads back from a demand-aware switch what its optics hold.

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "trace/text/chunks.h"
-#include "trace/text/csv_reader.h"
 
 namespace heliostat {
 namespace {
@@ -53,20 +52,9 @@ Result<ServerEnds> parse_servers(const CsvReader& csv, const TraceRow& row) {
                     static_cast<std::uint16_t>(per_tor)};
 }
 
-Result<TraceRow> parse_row(const CsvReader& csv, std::size_t tors) {
-  TraceRow row{.line = csv.lines().line_number()};
-  row.start = HELIO_TRY(csv.parse(kStart, parse_us));
-  row.src = HELIO_TRY(csv.parse(kSrc, parse_tor, tors));
-  row.dst = csv.text(kDst) == "*" ? kAllTors : HELIO_TRY(csv.parse(kDst, parse_tor, tors));
-  row.bytes = Bytes(HELIO_TRY(csv.parse(kBytes, parse_whole, kMaxRowBytes.value)));
-  if (!csv.text(kDuration).empty()) row.duration = HELIO_TRY(csv.parse(kDuration, parse_us));
-  row.servers = HELIO_TRY(parse_servers(csv, row));
-  return row;
-}
-
 Result<> parse_rows(CsvReader& csv, std::size_t tors, const RowSink& sink) {
   while (HELIO_TRY(csv.next())) {
-    const TraceRow row = HELIO_TRY(parse_row(csv, tors));
+    const TraceRow row = HELIO_TRY(parse_trace_row(csv, tors));
     HELIO_TRY(sink(row));
   }
   return {};
@@ -80,17 +68,36 @@ Result<TorId> parse_tor(std::string_view text, std::size_t tors) {
   return TorId(number);
 }
 
-Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, const RowSink& sink) {
-  const std::vector<CsvColumn> columns = {{{"start_us"}},
-                                          {{"src"}},
-                                          {{"dst"}},
-                                          {{"bytes"}},
-                                          {{"duration_us"}, false},
-                                          {{"src_server"}, false},
-                                          {{"dst_server"}, false},
-                                          {{"servers_per_tor"}, false}};
-  CsvReader csv = HELIO_TRY(CsvReader::open(path, columns));
+Result<CsvReader> open_trace_rows(LineReader lines, const std::vector<CsvColumn>& more) {
+  std::vector<CsvColumn> columns = {{{"start_us"}},
+                                    {{"src"}},
+                                    {{"dst"}},
+                                    {{"bytes"}},
+                                    {{"duration_us"}, false},
+                                    {{"src_server"}, false},
+                                    {{"dst_server"}, false},
+                                    {{"servers_per_tor"}, false}};
+  static_assert(kServersPerTor + 1 == kTraceColumns);
+  columns.insert(columns.end(), more.begin(), more.end());
+  CsvReader csv = HELIO_TRY(CsvReader::open(std::move(lines), columns));
   HELIO_TRY(check_no_misnamed_duration(csv));
+  return csv;
+}
+
+Result<TraceRow> parse_trace_row(const CsvReader& csv, std::size_t tors) {
+  TraceRow row{.line = csv.lines().line_number()};
+  row.start = HELIO_TRY(csv.parse(kStart, parse_us));
+  row.src = HELIO_TRY(csv.parse(kSrc, parse_tor, tors));
+  row.dst = csv.text(kDst) == "*" ? kAllTors : HELIO_TRY(csv.parse(kDst, parse_tor, tors));
+  row.bytes = Bytes(HELIO_TRY(csv.parse(kBytes, parse_whole, kMaxRowBytes.value)));
+  if (!csv.text(kDuration).empty()) row.duration = HELIO_TRY(csv.parse(kDuration, parse_us));
+  row.servers = HELIO_TRY(parse_servers(csv, row));
+  return row;
+}
+
+Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, const RowSink& sink) {
+  LineReader lines = HELIO_TRY(LineReader::open(path));
+  CsvReader csv = HELIO_TRY(open_trace_rows(std::move(lines)));
   const RowSink deliver = [&](const TraceRow& row) -> Result<> {
     Result<> taken = sink(row);
     if (taken || taken.error().kind != Error::Kind::kBadInput) return taken;

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "trace/text/csv_reader.h"
 #include "trace/text/output_file.h"
 #include "trace/trace_row.h"
 
@@ -12,6 +13,11 @@ namespace heliostat {
 
 // A ToR's number in a fabric of `tors`. An error names the cause only.
 Result<TorId> parse_tor(std::string_view text, std::size_t tors);
+
+// For any table that holds rows of a trace. The columns in `more` are numbered from kTraceColumns.
+inline constexpr std::size_t kTraceColumns = 8;
+Result<CsvReader> open_trace_rows(LineReader lines, const std::vector<CsvColumn>& more = {});
+Result<TraceRow> parse_trace_row(const CsvReader& csv, std::size_t tors);
 
 // Hands over every row in file order, on any one thread at a time. The sink's errors about bad input gain the
 // file and line.

@@ -9,14 +9,17 @@ namespace heliostat {
 enum class Permission : std::uint8_t {
   kView,     // Read status, wiring, metrics and recorded events.
   kFeed,     // Offer traffic to ToR hosts.
+  kNotify,   // Send and withdraw notices, and ask whether their circuits are ready.
   kOperate,  // Everything else.
 };
-constexpr auto enum_names(Permission) { return std::to_array<std::string_view>({"view", "feed", "operate"}); }
+constexpr auto enum_names(Permission) {
+  return std::to_array<std::string_view>({"view", "feed", "notify", "operate"});
+}
 
 // Weakest first. A kind's name is the common name in its certificate, and the stem of its files.
-enum class Credential : std::uint8_t { kViewer, kFeeder, kOperator };
+enum class Credential : std::uint8_t { kViewer, kFeeder, kScheduler, kOperator };
 constexpr auto enum_names(Credential) {
-  return std::to_array<std::string_view>({"viewer", "feeder", "operator"});
+  return std::to_array<std::string_view>({"viewer", "feeder", "scheduler", "operator"});
 }
 
 struct CredentialRules {
@@ -25,10 +28,11 @@ struct CredentialRules {
 };
 
 inline constexpr EnumArray<Credential, CredentialRules> kCredentialRules{{{
-    //        view  feed   operate
-    {.may = {{true, false, false}}, .has_token = true},   // viewer
-    {.may = {{false, true, false}}, .has_token = false},  // feeder
-    {.may = {{true, true, true}}, .has_token = true},     // operator
+    //        view  feed   notify operate
+    {.may = {{true, false, false, false}}, .has_token = true},   // viewer
+    {.may = {{false, true, false, false}}, .has_token = false},  // feeder
+    {.may = {{false, false, true, false}}, .has_token = true},   // scheduler
+    {.may = {{true, true, true, true}}, .has_token = true},      // operator
 }}};
 
 constexpr bool allows(Credential credential, Permission permission) {

@@ -11,6 +11,7 @@ bool holds_any(const auto& variant) {
 }  // namespace
 
 Permission permission_for(const OperatorRequest& request) {
+  if (holds_any<NoticeRequest>(request.body)) return Permission::kNotify;
   return holds_any<ShowStatus, ShowWiring, Explain>(request.body) ? Permission::kView : Permission::kOperate;
 }
 
@@ -23,7 +24,8 @@ Permission permission_for(const Message& message) {
 
 bool has_business_at(Role role, Credential credential) {
   return allows(credential, Permission::kView) ||
-         (role == Role::kTor && allows(credential, Permission::kFeed));
+         (role == Role::kTor && allows(credential, Permission::kFeed)) ||
+         (role == Role::kController && allows(credential, Permission::kNotify));
 }
 
 }  // namespace heliostat

@@ -7,7 +7,7 @@
 
 namespace heliostat {
 
-// What is not listed as viewing or feeding needs kOperate, so a new request starts out restricted.
+// What is not listed as viewing, feeding or notifying needs kOperate, so a new request starts out restricted.
 Permission permission_for(const Message& message);
 Permission permission_for(const OperatorRequest& request);
 

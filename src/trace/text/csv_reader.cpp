@@ -69,7 +69,11 @@ std::string plain_name(std::string_view name) {
 }
 
 Result<CsvReader> CsvReader::open(const std::filesystem::path& path, std::span<const CsvColumn> columns) {
-  CsvReader reader(HELIO_TRY(LineReader::open(path)));
+  return open(HELIO_TRY(LineReader::open(path)), columns);
+}
+
+Result<CsvReader> CsvReader::open(LineReader lines, std::span<const CsvColumn> columns) {
+  CsvReader reader(std::move(lines));
   HELIO_TRY(reader.find_header(columns));
   return reader;
 }

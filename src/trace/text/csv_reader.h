@@ -23,6 +23,7 @@ std::string plain_name(std::string_view name);
 class CsvReader {
  public:
   static Result<CsvReader> open(const std::filesystem::path& path, std::span<const CsvColumn> columns);
+  static Result<CsvReader> open(LineReader lines, std::span<const CsvColumn> columns);
 
   // Moves to the next row. False at the end.
   Result<bool> next();
