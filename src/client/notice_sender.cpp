@@ -179,7 +179,8 @@ std::optional<Time> NoticeSender::settle(Time now, OpenCall& open) const {
   const bool led = best != nullptr && best->leading;
   if (led) open.led_at = std::min(open.led_at, now);
   if (awaited && !led) return kNever;
-  if (awaited && now < open.led_at + kPatience) return open.led_at + kPatience;
+  const bool only_reads = open.call.action == NoticeAction::kAskReady;
+  if (awaited && !only_reads && now < open.led_at + kPatience) return open.led_at + kPatience;
   // The leader may be among those that were down when they were last tried.
   if (!led && answered < links_.size() && now < open.submitted + kPatience) return open.submitted + kPatience;
   open.ended = now;

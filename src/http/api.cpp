@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "http/observer.h"
+#include "live/ops/notice_client.h"
 #include "live/ops/operator_client.h"
 #include "operator/requests.h"
 #include "report/result_files.h"
@@ -15,6 +16,7 @@ using Body = decltype(OperatorRequest::body);
 
 // A call may have to open connections to the replicas.
 constexpr Duration kCallCost = 100ms;
+constexpr Duration kNoticeCost = 2ms;
 
 template <class T>
 Result<T> number(const HttpRequest& request, const std::string& name, T least = 0,
@@ -36,15 +38,19 @@ Result<bool> flag(const HttpRequest& request, const std::string& name) {
   return bad_input("{} must be true or false", name);
 }
 
+Result<std::optional<std::int64_t>> request_id_of(const HttpRequest& request) {
+  if (!request.query.contains("request_id")) return std::optional<std::int64_t>();
+  return std::optional(
+      HELIO_TRY(number<std::int64_t>(request, "request_id", 1, CallOptions::kMostRequestId)));
+}
+
 Result<CallOptions> call_options(const HttpRequest& request, IdleRuntimes& idle) {
   CallOptions options{.abandoned = request.abandoned, .idle = &idle};
   if (request.query.contains("timeout")) {
     options.timeout_s = HELIO_TRY(
         number(request, "timeout", CallOptions::kLeastTimeoutSeconds, CallOptions::kMostTimeoutSeconds));
   }
-  if (request.query.contains("request_id"))
-    options.request_id =
-        HELIO_TRY(number<std::int64_t>(request, "request_id", 1, CallOptions::kMostRequestId));
+  options.request_id = HELIO_TRY(request_id_of(request));
   return options;
 }
 
@@ -96,10 +102,37 @@ Result<HttpResponse> show_wiring(const Cluster& cluster, const std::shared_ptr<I
   return HttpResponse{status_of(reading.reply.outcome), to_text(reading.wiring, -1)};
 }
 
+Result<NoticeAnswer> send_notices(NoticeClient& client, const std::string& job, const HttpRequest& request) {
+  NoticeOptions options{.replace = HELIO_TRY(flag(request, "replace"))};
+  if (request.query.contains("at"))
+    options.at = HELIO_TRY(number(request, "at", 0.0, NoticeOptions::kLatestAt));
+  options.request_id = HELIO_TRY(request_id_of(request));
+  return client.send(job, LineReader::from_text("body", request.body), options);
+}
+
+// Here a refusal is for a quota, and an unknown outcome means that the controller is not to be had.
+HttpResponse notice_response(const NoticeAnswer& answer) {
+  HttpResponse response =
+      answer.outcome == Outcome::kRefused ? too_many_requests("") : HttpResponse{status_of(answer.outcome)};
+  if (answer.outcome == Outcome::kUnknown) response.status = HttpStatus::kUnavailable;
+  response.body = to_text(answer.json, -1);
+  return response;
+}
+
+Route notice_route(std::shared_ptr<NoticeClient> client, std::string_view method, std::string_view path,
+                   std::vector<std::string_view> parameters, auto ask) {
+  auto answer = [client = std::move(client), ask](const HttpRequest& request) -> Result<HttpResponse> {
+    const std::string job = HELIO_TRY(job_of(request));
+    return notice_response(HELIO_TRY(ask(*client, job, request)));
+  };
+  return {method, path, Permission::kNotify, kNoticeCost, std::move(parameters), std::move(answer)};
+}
+
 }  // namespace
 
 std::vector<Route> api_routes(const Cluster& cluster) {
   const auto idle = std::make_shared<IdleRuntimes>(cluster);
+  const auto notices = std::make_shared<NoticeClient>(cluster);
   const auto calling = [&](Result<Body> (*read)(const Fabric&, const HttpRequest&)) {
     return [&cluster, idle, read](const HttpRequest& request) -> Result<HttpResponse> {
       const CallOptions options = HELIO_TRY(call_options(request, *idle));
@@ -134,6 +167,15 @@ std::vector<Route> api_routes(const Cluster& cluster) {
       changing("/v1/unpin", pin<false>, {"spine", "src", "dst"}),
       changing("/v1/pause", pause<true>),
       changing("/v1/resume", pause<false>),
+      notice_route(notices, "POST", "/v1/notices", {"job", "at", "replace", "request_id"}, send_notices),
+      notice_route(notices, "POST", "/v1/notices/withdraw", {"job"},
+                   [](NoticeClient& client, const std::string& job, const HttpRequest&) {
+                     return client.withdraw(job);
+                   }),
+      notice_route(notices, "GET", "/v1/notices/ready", {"job"},
+                   [](NoticeClient& client, const std::string& job, const HttpRequest&) {
+                     return client.ask_ready(job);
+                   }),
   };
 }
 

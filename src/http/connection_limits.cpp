@@ -10,11 +10,12 @@ ConnectionLimits::Slot::Slot(ConnectionLimits& limits, std::string address, std:
   limits_.make_room();
 }
 
-bool ConnectionLimits::Slot::assign_to(const std::string& caller) {
-  if (groups_ == nullptr || limits_.by_caller_[caller].size() == kMostPerCaller) return false;
+Result<> ConnectionLimits::Slot::assign_to(const Caller& caller) {
+  if (groups_ == nullptr) return failed("the connection has been closed");
+  HELIO_TRY(limits_.check_room(caller));
   release();
-  join(limits_.by_caller_, caller);
-  return true;
+  join(limits_.by_caller_, caller.name());
+  return {};
 }
 
 void ConnectionLimits::Slot::close() {
@@ -40,6 +41,19 @@ void ConnectionLimits::close_all() {
   for (Slot::Groups* groups : {&by_address_, &by_caller_}) {
     while (!groups->empty()) groups->begin()->second.front()->close();
   }
+}
+
+Result<> ConnectionLimits::check_room(const Caller& caller) const {
+  const auto own = by_caller_.find(caller.name());
+  const std::size_t open = own == by_caller_.end() ? 0 : own->second.size();
+  if (open == (caller.job.empty() ? kMostPerCaller : kMostPerJob))
+    return failed("this {} has {} requests in progress", caller.job.empty() ? "token" : "job", open);
+  if (caller.job.empty()) return {};
+  const std::string prefix = caller.credential + "/";
+  std::size_t for_jobs = 0;
+  for (const auto& [name, group] : by_caller_) for_jobs += name.starts_with(prefix) ? group.size() : 0;
+  if (for_jobs == kMostForJobs) return failed("this token's jobs have {} requests in progress", for_jobs);
+  return {};
 }
 
 void ConnectionLimits::make_room() {

@@ -6,15 +6,19 @@
 #include <map>
 #include <string>
 
+#include "http/message.h"
+
 namespace heliostat {
 
 // Shares a server's connections out, so that no caller can take another's. Those that have shown no
-// credential compete only with each other, and each credential has an allowance of its own. Belongs to one
-// thread.
+// credential compete only with each other, and each credential and each job has an allowance of its own.
+// Belongs to one thread.
 class ConnectionLimits {
  public:
   static constexpr std::size_t kMostAnonymous = 256;
   static constexpr std::size_t kMostPerCaller = 64;
+  static constexpr std::size_t kMostPerJob = 8;
+  static constexpr std::size_t kMostForJobs = 256;  // Of one credential.
 
   // Counts one connection for as long as it lives. It starts as anonymous, and if there are too many of
   // those, it closes the oldest from the address that has most.
@@ -25,8 +29,8 @@ class ConnectionLimits {
     Slot& operator=(const Slot&) = delete;
     ~Slot() { release(); }
 
-    // Moves it to a caller's allowance. False if that is used up, or the connection has been closed.
-    [[nodiscard]] bool assign_to(const std::string& caller);
+    // Moves it to a caller's allowance. Fails if that is used up, or the connection has been closed.
+    [[nodiscard]] Result<> assign_to(const Caller& caller);
     void close();
 
    private:
@@ -46,6 +50,7 @@ class ConnectionLimits {
 
  private:
   void make_room();
+  [[nodiscard]] Result<> check_room(const Caller& caller) const;
 
   std::uint64_t opened_ = 0;
   Slot::Groups by_address_;

@@ -25,16 +25,16 @@ constexpr Duration kBodyPatience = 120s;
 constexpr Duration kLinger = 1s;
 constexpr std::size_t kBodyBufferBytes = 64 << 10;
 
-HttpResponse too_large() {
+HttpResponse too_large(const Caller& caller) {
   return http_error(HttpStatus::kTooLarge,
                     fmt::format("a request may have {} KiB of headers and {} MiB of body",
-                                kMaxHttpHeadBytes >> 10, kMaxHttpBodyBytes >> 20));
+                                kMaxHttpHeadBytes >> 10, caller.most_body_bytes() >> 20));
 }
 
-HttpResponse unreadable(beast::error_code error) {
+HttpResponse unreadable(beast::error_code error, const Caller& caller = {}) {
   const bool over_limit = error == http::error::header_limit || error == http::error::body_limit ||
                           error == http::error::buffer_overflow;
-  return over_limit ? too_large()
+  return over_limit ? too_large(caller)
                     : http_error(HttpStatus::kBadRequest, "the request is malformed or cut short");
 }
 
@@ -74,16 +74,15 @@ class Exchange {
     take_head();
     Screening screened = context_.service->screen(request_);
     if (!screened) co_return std::move(screened.error());
-    if (screened->empty()) co_return context_.service->answer(request_);
-    if (!slot_.assign_to(*screened)) {
-      co_return too_many_requests(
-          fmt::format("this token has {} requests in progress", ConnectionLimits::kMostPerCaller));
-    }
+    const Caller& caller = *screened;
+    if (caller.credential.empty()) co_return context_.service->answer(request_);
+    if (const Result<> room = slot_.assign_to(caller); !room)
+      co_return too_many_requests(room.error().message);
     patience_ = kBodyPatience;
     if (request_.method == "POST") {
-      if (parser_.content_length().value_or(0) > kMaxHttpBodyBytes) co_return too_large();
-      co_await read_body();
-      if (error_) co_return unreadable(error_);
+      if (parser_.content_length().value_or(0) > caller.most_body_bytes()) co_return too_large(caller);
+      co_await read_body(caller.most_body_bytes());
+      if (error_) co_return unreadable(error_, caller);
     }
     co_return co_await answer_on_thread();
   }
@@ -98,9 +97,9 @@ class Exchange {
     request_.authorization = head[http::field::authorization];
   }
 
-  awaitable<void> read_body() {
+  awaitable<void> read_body(std::size_t most_bytes) {
     socket_.expires_after(patience_);
-    parser_.body_limit(kMaxHttpBodyBytes);
+    parser_.body_limit(most_bytes);
     buffer_.max_size(kBodyBufferBytes);
     buffer_.reserve(kBodyBufferBytes);
     if (beast::iequals(parser_.get()[http::field::expect], "100-continue")) {

@@ -13,6 +13,7 @@ namespace heliostat {
 
 inline constexpr std::size_t kMaxHttpHeadBytes = std::size_t{16} << 10;
 inline constexpr std::size_t kMaxHttpBodyBytes = std::size_t{128} << 20;
+inline constexpr std::size_t kMaxJobBodyBytes = std::size_t{8} << 20;  // Many jobs may send at once.
 
 enum class HttpStatus {
   kOk = 200,
@@ -57,8 +58,18 @@ HttpResponse http_error(HttpStatus status, std::string_view text);
 // The same, with advice on when to try again.
 HttpResponse too_many_requests(std::string_view text);
 
-// The name of the credential that a request showed, which is empty if it showed none; or its refusal.
-using Screening = std::expected<std::string, HttpResponse>;
+struct Caller {
+  std::string credential;  // Empty if the request showed none.
+  std::string job;         // For which it asks, if any. Each job has limits of its own.
+
+  [[nodiscard]] std::string name() const { return job.empty() ? credential : credential + "/" + job; }
+  [[nodiscard]] std::size_t most_body_bytes() const {
+    return job.empty() ? kMaxHttpBodyBytes : kMaxJobBodyBytes;
+  }
+};
+
+// Who made a request, or its refusal.
+using Screening = std::expected<Caller, HttpResponse>;
 
 // Called from many threads at once.
 class HttpService {

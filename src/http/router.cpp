@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "live/system/clock.h"
+#include "trace/notice_file.h"
 
 namespace heliostat {
 namespace {
@@ -32,6 +33,13 @@ Result<> check_parameters(const Route& route, const HttpRequest& request) {
 
 }  // namespace
 
+Result<std::string> job_of(const HttpRequest& request) {
+  const auto job = request.query.find("job");
+  if (job == request.query.end()) return bad_input("the parameter job is missing");
+  HELIO_TRY(check_job_name(job->second));
+  return job->second;
+}
+
 Screening Router::screen(const HttpRequest& head) {
   using enum HttpStatus;
   using std::unexpected;
@@ -46,8 +54,13 @@ Screening Router::screen(const HttpRequest& head) {
     return unexpected(shown ? http_error(kForbidden, text)
                             : with_header(http_error(kUnauthorized, text), "WWW-Authenticate", "Bearer"));
   }
-  std::string caller(shown ? name_of(*shown) : "");
-  if (!charge(shown ? caller : head.address, route->cost))
+  Caller caller{std::string(shown ? name_of(*shown) : "")};
+  if (route->access == Permission::kNotify) {
+    const Result<std::string> job = job_of(head);
+    if (!job) return unexpected(http_error(kBadRequest, job.error().message));
+    caller.job = *job;
+  }
+  if (!charge(shown ? caller.name() : head.address, route->cost))
     return unexpected(too_many_requests("too many requests; slow down"));
   if (const Result<> checked = check_parameters(*route, head); !checked)
     return unexpected(http_error(kBadRequest, checked.error().message));
@@ -86,13 +99,16 @@ std::optional<Credential> Router::credential_of(std::string_view authorization) 
   constexpr std::string_view kScheme = "Bearer ";
   if (!boost::istarts_with(authorization, kScheme)) return std::nullopt;
   const std::string_view shown = authorization.substr(kScheme.size());
+  const auto matches = [shown](const std::string& token) {
+    return !token.empty() && shown.size() == token.size() &&
+           CRYPTO_memcmp(shown.data(), token.data(), token.size()) == 0;
+  };
   std::optional<Credential> strongest;
   for (const Credential credential : all_values<Credential>()) {
-    const std::string& token = tokens_[credential];
-    if (!token.empty() && shown.size() == token.size() &&
-        CRYPTO_memcmp(shown.data(), token.data(), token.size()) == 0)
-      strongest = credential;
+    if (matches(tokens_[credential])) strongest = credential;
   }
+  if (!strongest && matches(read_token(credentials_, Credential::kScheduler).value_or("")))
+    return Credential::kScheduler;
   return strongest;
 }
 

@@ -20,16 +20,21 @@ struct Route {
   std::function<Result<HttpResponse>(const HttpRequest&)> answer;
 };
 
+// Every route that needs Permission::kNotify takes this parameter.
+Result<std::string> job_of(const HttpRequest& request);
+
 // Lets a request reach its route if it comes from no other site, shows a token that suffices, and is within
-// the rate allowed to that token, or without one, to its address.
+// the rate allowed to that token or its job, or without one, to its address.
 class Router final : public HttpService {
  public:
   // How much cost a caller may run up at once.
   static constexpr Duration kBurst = 5s;
 
-  // An empty token is one that nobody holds.
-  Router(EnumArray<Credential, std::string> tokens, std::vector<Route> routes)
-      : tokens_(std::move(tokens)), routes_(std::move(routes)) {}
+  // An empty token is one that nobody holds. The schedulers' is read from `credentials` whenever it is
+  // needed, so that it can be issued and replaced while the cluster runs.
+  Router(EnumArray<Credential, std::string> tokens, std::filesystem::path credentials,
+         std::vector<Route> routes)
+      : tokens_(std::move(tokens)), credentials_(std::move(credentials)), routes_(std::move(routes)) {}
 
   Screening screen(const HttpRequest& head) override;
   HttpResponse answer(const HttpRequest& request) override;
@@ -41,9 +46,10 @@ class Router final : public HttpService {
   bool charge(const std::string& payer, Duration cost);
 
   const EnumArray<Credential, std::string> tokens_;
+  const std::filesystem::path credentials_;
   const std::vector<Route> routes_;
   std::mutex mutex_;
-  std::map<std::string, Time> paid_until_;  // By credential or address, while it is in debt.
+  std::map<std::string, Time> paid_until_;  // By caller or address, while it is in debt.
 };
 
 }  // namespace heliostat

@@ -30,12 +30,13 @@ void add_credentials_of(const Cluster& cluster, NodeId node, FileNames& names) {
   // A replica serves the HTTP API by calling the leader as an operator.
   if (node.role == Role::kController)
     names.insert({identity_file({}, Credential::kOperator), token_file({}, Credential::kOperator)});
-  // A folder from 0.3.0 has neither of these.
-  const auto offer = [&](Credential kind) {
-    if (may_exist(identity_file(cluster.credentials(), kind))) names.insert(identity_file({}, kind));
+  // A folder from 0.3.0 has none of these.
+  const auto offer = [&](const fs::path& name) {
+    if (may_exist(cluster.credentials() / name)) names.insert(name);
   };
-  offer(Credential::kViewer);
-  if (node.role == Role::kTor) offer(Credential::kFeeder);
+  offer(identity_file({}, Credential::kViewer));
+  if (node.role == Role::kTor) offer(identity_file({}, Credential::kFeeder));
+  if (node.role == Role::kController) offer(token_file({}, Credential::kScheduler));
 }
 
 // Nothing is synced: a share can be written again, and a thousand of them have some 7,000 files.

@@ -18,14 +18,17 @@ std::filesystem::path token_file(const std::filesystem::path& credentials, Crede
   return credentials / fmt::format("{}.token", name_of(kind));
 }
 
+Result<> issue_token(const std::filesystem::path& credentials, Credential kind) {
+  std::array<unsigned char, kRandomBytes> secret{};
+  if (RAND_bytes(secret.data(), secret.size()) != 1)
+    return failed("cannot make a token: {}", take_openssl_error());
+  return replace_whole_file(token_file(credentials, kind), fmt::format("{:02x}\n", fmt::join(secret, "")),
+                            kPrivateFile);
+}
+
 Result<> issue_tokens(const std::filesystem::path& credentials) {
   for (const Credential kind : all_values<Credential>()) {
-    if (!kCredentialRules[kind].has_token) continue;
-    std::array<unsigned char, kRandomBytes> secret{};
-    if (RAND_bytes(secret.data(), secret.size()) != 1)
-      return failed("cannot make a token: {}", take_openssl_error());
-    HELIO_TRY(replace_whole_file(token_file(credentials, kind),
-                                 fmt::format("{:02x}\n", fmt::join(secret, "")), kPrivateFile));
+    if (kCredentialRules[kind].has_token) HELIO_TRY(issue_token(credentials, kind));
   }
   return {};
 }

@@ -8,7 +8,9 @@
 namespace heliostat {
 
 std::filesystem::path token_file(const std::filesystem::path& credentials, Credential kind);
-// Writes a random token for each kind that has one. Only their owner can read them.
+// Writes a random token, which only its owner can read.
+Result<> issue_token(const std::filesystem::path& credentials, Credential kind);
+// The same for each kind that has one.
 Result<> issue_tokens(const std::filesystem::path& credentials);
 Result<std::string> read_token(const std::filesystem::path& credentials, Credential kind);
 
