@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "controller/notice_handler.h"
 #include "controller/operator_desk.h"
 #include "controller/rollout.h"
 #include "controller/stored_form.h"
@@ -36,7 +37,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
         raft_(std::move(raft)),
         planners_(std::move(planners)),
         state_(site.fabric),
-        demand_(site) {}
+        demand_(site),
+        notices_(site.fabric, state_, demand_.forecaster()) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     end_lost_leadership(out);
@@ -143,6 +145,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     const Epoch before = state_.facts().epoch;
     HELIO_TRY(state_.apply(position.term, entry));
     auto* staged = std::get_if<StageEntry>(&entry);
+    if (staged != nullptr) notices_.committed(staged->stage);
     if (leader_) {
       leader_->rollout.committed(turn_.now, entry);
       if (staged != nullptr) leader_->switches.committed(staged->stage, *turn_.out);
@@ -161,13 +164,17 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   Result<> restore(std::string_view snapshot) override {
     end_lost_leadership(*turn_.out);
-    return restore_snapshot(snapshot, site_.id_limits(), state_);
+    HELIO_TRY(restore_snapshot(snapshot, site_.id_limits(), state_));
+    notices_.restored();
+    return {};
   }
 
   void serve(Time now, NodeId client, OperatorRequest request, Outbox& out) {
     OperatorReply reply{.id = request.id, .leader = raft_.leader()};
     if (std::holds_alternative<ShowStatus>(request.body)) {
       reply.status = status(now);
+    } else if (const auto* notice = std::get_if<NoticeRequest>(&request.body)) {
+      reply = notices_.serve(now, request.id, *notice, leader_ ? &leader_->switches : nullptr);
     } else if (const auto* force = std::get_if<ForceResume>(&request.body)) {
       if (const Result<> forced = raft_.force_resume(force->gone); !forced) {
         reply.outcome = Outcome::kRefused;
@@ -236,6 +243,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   std::vector<Setting> settings_ = list_settings(site_.fabric);
   CommittedState state_;
   DemandTable demand_;
+  NoticeHandler notices_;
   TokenGuard tokens_;
   EventLog events_;
   Turn turn_;
