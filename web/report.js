@@ -245,6 +245,18 @@ function accountTables({ summary }) {
   ]);
 }
 
+/** @type {(run: Run) => void} */
+function guessTable({ summary }) {
+  const { circuits_lit, sources } = summary.control.guesses ?? { circuits_lit: 0, sources: [] };
+  fill("guesses-note", `Circuits lit on a guess: ${whole(circuits_lit)}.`);
+  if (sources.length === 0) return nothing("guesses", "No traffic was announced or predicted.");
+  table("guesses", ["source", "right", "wrong", "late", "acted on", "of which right"], sources.map((source) => {
+    const acted = source.acted_right + source.acted_wrong;
+    return [`${source.kind === "job" ? "job" : "learning by"} ${source.name}`, whole(source.right), whole(source.wrong),
+      whole(source.late), whole(acted), percent(acted ? source.acted_right / acted : null)];
+  }));
+}
+
 // The page
 
 /** @type {(run: Run) => void} */
@@ -252,7 +264,8 @@ function showRun(run) {
   const measures = run.measures.filter(({ text }) => text !== "-");
   fill("tiles", ...measures.map(({ label, text }) => tile(label, text)));
   percentileChart("percentiles", [run]);
-  for (const show of [stepChart, waitChart, trafficCharts, heatMaps, worstTors, worstPairs, accountTables]) show(run);
+  const parts = [stepChart, waitChart, trafficCharts, heatMaps, worstTors, worstPairs, accountTables, guessTable];
+  for (const show of parts) show(run);
   document.querySelectorAll("#tabs button")
     .forEach((tab, i) => tab.setAttribute("aria-pressed", `${report.runs[i] === run}`));
 }

@@ -89,6 +89,19 @@ interface Fault {
   target: string | null;
 }
 
+interface Guesses {
+  circuits_lit: number;
+  sources: {
+    kind: "job" | "learner";
+    name: string;
+    right: number;
+    wrong: number;
+    late: number;
+    acted_right: number;
+    acted_wrong: number;
+  }[];
+}
+
 interface Summary {
   kind: string;
   length_ms: number;
@@ -113,7 +126,7 @@ interface Summary {
     dropped: Counts;
     died_with: { node: string; bytes: number }[];
   };
-  control: { fresh_row_share: Figure; needless_elections: number };
+  control: { fresh_row_share: Figure; needless_elections: number; guesses?: Guesses };
   dark_link_packets: number;
   unreachable_pairs: number;
   reports_per_second: number;

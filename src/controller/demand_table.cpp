@@ -119,8 +119,7 @@ Time DemandTable::sweep(Time now, bool leading, Outbox& out) {
 
 Time DemandTable::look_ahead(Time now) {
   if (now < busy_until_) return busy_until_;
-  const Forecaster::Slice slice =
-      forecaster_.advance(now, [this](TorId tor) { return rows_[tor].row.view(); });
+  const Forecaster::Slice slice = forecaster_.advance(now, reader());
   const Duration cost = site_.virtual_time ? site_.fabric.rehearsal.planning_step * slice.work : 0s;
   busy_until_ = now + std::chrono::floor<std::chrono::microseconds>(cost);
   if (planner_ == nullptr || slice.news.empty()) return std::max(slice.next, busy_until_);

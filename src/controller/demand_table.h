@@ -25,6 +25,7 @@ class DemandTable {
   // Runs one slice of the forecaster. A leader calls it after the planner has had its turn; on a standby,
   // advance() does.
   Time look_ahead(Time now);
+  void count_lit(const Stage& stage) { forecaster_.count_lit(stage, reader()); }
   // In virtual time, when the last slice has been paid for. Nothing is planned before then.
   [[nodiscard]] Time busy_until() const { return busy_until_; }
   [[nodiscard]] Forecaster& forecaster() { return forecaster_; }
@@ -53,6 +54,9 @@ class DemandTable {
     Time asked_at = kLongAgo;
   };
 
+  [[nodiscard]] Forecaster::RowReader reader() const {
+    return [this](TorId tor) { return rows_[tor].row.view(); };
+  }
   Time sweep(Time now, bool leading, Outbox& out);
   void take_row(ReportStamp stamp, const RowView& row);
   void choose_boot(Time now, const HostAge& report);

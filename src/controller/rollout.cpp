@@ -26,7 +26,10 @@ Rollout::~Rollout() { stop_planner(); }
 
 void Rollout::committed(Time now, const Entry& entry) {
   std::visit(Overloaded{
-                 [&](const StageEntry&) { count_committed(); },
+                 [&](const StageEntry& staged) {
+                   count_committed();
+                   demand_.count_lit(staged.stage);
+                 },
                  [&](const TargetEntry&) { count_committed(); },
                  [&](const TargetReachedEntry&) { count_committed(); },
                  [&](const ScheduleEntry& apply) {
@@ -165,7 +168,7 @@ void Rollout::stop_planner() {
 }
 
 std::string Rollout::explain(Time now, TorId src, TorId dst) const {
-  if (planner_) return planner_->explain(now, src, dst);
+  if (planner_) return planner_->explain(now, src, dst) + demand_.forecaster().explain(src, dst);
   if (!state_.facts().halted.empty()) return "Planning is halted: " + state_.facts().halted + ".";
   return state_.facts().schedule ? "A staged schedule is setting the circuits."
                                  : "The leader has not begun to plan yet.";

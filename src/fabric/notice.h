@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/id_limits.h"
 #include "base/units.h"
@@ -49,6 +50,13 @@ struct GuessScore {
   std::uint64_t acted_wrong = 0;
   std::uint64_t late = 0;  // Announced after the traffic had begun.
   std::uint8_t confidence_percent = 0;
+};
+
+// Of one replica, since it started.
+struct GuessTotals {
+  std::uint64_t lit_on_guess = 0;  // Circuits that it committed as leader for traffic that had yet to come.
+  std::uint64_t lit_otherwise = 0;
+  std::vector<GuessScore> sources;
 };
 
 }  // namespace heliostat

@@ -112,7 +112,10 @@ void Forecaster::visit_some(Time now, const RowReader& rows, Slice& slice) {
   }
   for (const auto& [tor, row] : visits) {
     slice.work += visit(now, tor, row);
-    tors_[tor].guesses.publish(tor, slice.news);
+    GuessList& guesses = tors_[tor].guesses;
+    expected_pairs_ -= guesses.published().size();
+    guesses.publish(tor, slice.news);
+    expected_pairs_ += guesses.published().size();
     first_due_ = std::min(first_due_, due_[tor]);
   }
 }
@@ -166,6 +169,7 @@ std::int64_t Forecaster::visit(Time now, TorId id, const RowView& row) {
   Tor& tor = tors_[id];
   const auto judge_here = [&](const Guess& guess) { judge(now, tor, guess); };
   const GuessList::Judge judging = std::cref(judge_here);
+  count_unjudged(tor, -1);
   PairList rises;
   const bool changed = tor.history.take(fabric_, now, row, rises);
   for (const PairCircuits& pair : rises) tor.guesses.rose(pair, judging);
@@ -174,6 +178,7 @@ std::int64_t Forecaster::visit(Time now, TorId id, const RowView& row) {
     work += learner_(tor.history, now, flight_, tor.forecast);
   const Time next_opening = open_predictions(now, tor);
   tor.guesses.expire(fabric_, now, row, judging);
+  count_unjudged(tor, 1);
   due_[id] = std::min({next_opening, tor.forecast.review_at, tor.guesses.next_expiry()});
   return work + std::ssize(tor.guesses.guesses());
 }
@@ -192,8 +197,10 @@ Time Forecaster::open_predictions(Time now, Tor& tor) {
       return false;
     }
     const auto grade = static_cast<std::size_t>(next.grade);
-    const int confidence = tor.records[grade].percent(grade_records_[grade].percent(0, 1), 4);
-    tor.guesses.open({.start = next.earliest,
+    // Open guesses count as wrong, or the first few lucky ones would earn trust before any could fail.
+    const int fabric_wide = grade_records_[grade].percent(0, 1 + unjudged_[grade]);
+    const int confidence = tor.records[grade].percent(fabric_wide, 4);
+    tor.guesses.open({.start = next.likeliest,
                       .until = until,
                       .pair = next.pair,
                       .grade = next.grade,
@@ -203,6 +210,13 @@ Time Forecaster::open_predictions(Time now, Tor& tor) {
     return true;
   });
   return next_opening;
+}
+
+void Forecaster::count_unjudged(const Tor& tor, int sign) {
+  for (const Guess& guess : tor.guesses.guesses()) {
+    if (guess.job == kLearner)
+      unjudged_[static_cast<std::size_t>(guess.grade)] += std::int64_t{sign} * guess.pair.circuits;
+  }
 }
 
 void Forecaster::judge(Time now, Tor& tor, const Guess& guess) {
@@ -217,44 +231,11 @@ void Forecaster::judge(Time now, Tor& tor, const Guess& guess) {
   }
   if (guess.job != kLearner) return notices_.jobs()[guess.job].record.add(now, right, wrong);
   const auto grade = static_cast<std::size_t>(guess.grade);
-  tor.records[grade].add(now, right, wrong);
-  grade_records_[grade].add(now, right, wrong);
+  // A popular pair rises within any wide window, so only a timely rise is to the learner's credit.
+  const std::uint8_t credit = abs(now - guess.start) <= (guess.until - guess.start) / 3 ? right : 0;
+  tor.records[grade].add(now, credit, wrong);
+  grade_records_[grade].add(now, credit, wrong);
   learner_record_.add(now, right, wrong);
-}
-
-std::optional<JobOutlook> Forecaster::outlook(std::string_view name) const {
-  const std::optional<JobId> id = notices_.find(name);
-  if (!id) return std::nullopt;
-  const Job& job = notices_.jobs()[*id];
-  JobOutlook outlook{score_of(job), job.trusted(), job.held.size()};
-  for (const TorId tor : job.tors) {
-    for (const Guess& guess : tors_[tor].guesses.guesses()) {
-      if (guess.job == *id) outlook.awaited.push_back({tor, guess.pair.dst, guess.pair.circuits});
-    }
-  }
-  return outlook;
-}
-
-std::vector<Expectation> Forecaster::expected() const {
-  std::vector<Expectation> all;
-  for (const Tor& tor : tors_) std::ranges::copy(tor.guesses.published(), std::back_inserter(all));
-  return all;
-}
-
-GuessScore Forecaster::score_of(const Job& job) {
-  GuessScore score = job.score;
-  score.confidence_percent = static_cast<std::uint8_t>(job.confidence());
-  return score;
-}
-
-std::vector<GuessScore> Forecaster::scores() const {
-  std::vector<GuessScore> scores;
-  if (learner_ != nullptr) {
-    scores.push_back(learner_score_);
-    scores.back().confidence_percent = static_cast<std::uint8_t>(learner_record_.percent(0, 1));
-  }
-  for (const Job& job : notices_.jobs()) scores.push_back(score_of(job));
-  return scores;
 }
 
 }  // namespace heliostat

@@ -61,8 +61,12 @@ class Forecaster {
 
   // The sum of all news so far.
   [[nodiscard]] std::vector<Expectation> expected() const;
-  // The learner's, if there is one, and then each job's.
-  [[nodiscard]] std::vector<GuessScore> scores() const;
+  // Counts the circuits of a stage that this replica has committed as leader.
+  void count_lit(const Stage& stage, const RowReader& rows);
+  // The sources are the learner, if there is one, and then the jobs.
+  [[nodiscard]] GuessTotals totals() const;
+  // In plain words, which sources expect the pair to send, and how they have fared. Empty if none does.
+  [[nodiscard]] std::string explain(TorId src, TorId dst) const;
 
  private:
   using GradeRecords = std::array<forecasting::TrackRecord, forecasting::kGrades>;
@@ -88,6 +92,7 @@ class Forecaster {
   void visit_some(Time now, const RowReader& rows, Slice& slice);
   std::int64_t visit(Time now, TorId id, const RowView& row);
   Time open_predictions(Time now, Tor& tor);
+  void count_unjudged(const Tor& tor, int sign);
   void judge(Time now, Tor& tor, const forecasting::Guess& guess);
   std::size_t forget(Time now, forecasting::JobId id);
   static GuessScore score_of(const forecasting::Job& job);
@@ -99,6 +104,10 @@ class Forecaster {
   GuessScore learner_score_;
   forecasting::TrackRecord learner_record_;
   GradeRecords grade_records_;
+  std::array<std::int64_t, forecasting::kGrades> unjudged_{};  // The learner's open circuits.
+  std::uint64_t lit_on_guess_ = 0;
+  std::uint64_t lit_otherwise_ = 0;
+  std::size_t expected_pairs_ = 0;
   forecasting::NoticeBook notices_;
   IdVector<TorId, Tor> tors_;
 

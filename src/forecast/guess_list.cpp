@@ -16,6 +16,7 @@ void GuessList::open(const Guess& guess, Duration same_start) {
            (guess.job == kLearner || abs(other.start - guess.start) <= same_start);
   });
   if (known != guesses_.end()) {
+    if (guess.job == kLearner) known->start = guess.start;
     known->until = std::max(known->until, guess.until);
     known->pair.circuits = std::max(known->pair.circuits, guess.pair.circuits);
     if (guess.asked <= known->asked) return;

@@ -19,6 +19,7 @@ struct Prediction {
   Grade grade = Grade::kOnce;
   Time seen;  // When the event was seen from which the times are reckoned.
   Time earliest;
+  Time likeliest;
   Time latest;
 };
 

@@ -159,6 +159,7 @@ class SequenceSearch {
                      .grade = grade_of(follower.starts.size(), rounds),
                      .seen = anchor.start,
                      .earliest = std::max(follower.starts.front(), usual - spread),
+                     .likeliest = usual + follower.overrun,
                      .latest = std::min(follower.starts.back(), usual + spread) + follower.overrun});
     }
   }

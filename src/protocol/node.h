@@ -37,7 +37,7 @@ struct Metric {
   std::string_view help;
   double value = 0;
   std::string_view label;  // May be empty.
-  std::string_view label_value;
+  std::string label_value;
   // A histogram's upper bounds, each with the count since the one before. Its `value` is the sum.
   std::vector<std::pair<double, std::uint64_t>> buckets;
 
@@ -48,7 +48,7 @@ struct Metric {
     return {Kind::kGauge, name, help, static_cast<double>(level)};
   }
   [[nodiscard]] Metric with(std::string_view key, std::string_view text) const {
-    return {kind, name, help, value, key, text};
+    return {kind, name, help, value, key, std::string(text)};
   }
 };
 

@@ -7,6 +7,7 @@
 
 #include "consensus/membership.h"
 #include "fabric/circuit.h"
+#include "fabric/notice.h"
 #include "protocol/flow_id.h"
 #include "protocol/ledger.h"
 #include "protocol/link.h"
@@ -128,6 +129,7 @@ struct Record {
   std::vector<PeerBytes> peers;
   std::uint64_t reports_taken = 0;  // By a collector: one for each row.
   RowAges row_ages;
+  GuessTotals guesses;
   std::optional<HostRecord> host;
   std::uint64_t first_event = 0;  // Above `next_event` if the node has forgotten or passed over some.
   std::vector<Event> events;

@@ -62,6 +62,25 @@ void describe_retargets(const Json& summary, Lines& lines) {
                   percent(score.at("direct_share"))));
 }
 
+// Results of 0.3.0 have none.
+void describe_guesses(const Json& summary, Lines& lines) {
+  constexpr std::size_t kMostListed = 5;
+  const Json guesses = summary.at("control").value("guesses", Json::object());
+  if (guesses.empty() || (guesses.at("circuits_lit") == 0 && guesses.at("sources").empty())) return;
+  Lines items{count(guesses.at("circuits_lit")) + " circuits lit on a guess"};
+  const Json& sources = guesses.at("sources");
+  for (std::size_t index = 0; index < std::min(sources.size(), kMostListed); ++index) {
+    const Json& source = sources[index];
+    const std::int64_t right = source.at("right");
+    items.push_back(fmt::format("{}{} right on {} of {}", source.at("kind") == "job" ? "job " : "",
+                                source.at("name").get<std::string>(), count(right),
+                                count(right + source.at("wrong").get<std::int64_t>())));
+  }
+  if (sources.size() > kMostListed)
+    items.push_back(fmt::format("{} more jobs", sources.size() - kMostListed));
+  add_list(lines, "guesses", items);
+}
+
 void describe_traffic(const Json& summary, Lines& lines) {
   const Json& bytes = summary.at("bytes");
   const std::int64_t dropped = dropped_bytes(summary);
@@ -107,6 +126,7 @@ std::string describe_summary(const Json& summary) {
       fmt::format("{} ToRs, policy {}, {} of trace", count(setup.at("tors")),
                   setup.at("policy").get<std::string>(), milliseconds(setup.at("trace_ms"))));
   describe_retargets(summary, lines);
+  describe_guesses(summary, lines);
   describe_traffic(summary, lines);
   add(lines, "control",
       fmt::format("{} reports a second; stages {}, term changes {}", count(summary.at("reports_per_second")),

@@ -34,7 +34,7 @@ TEST_P(EitherLearner, ExpectsEachPhaseBeforeItBeginsAndNoLongerOnceItHas) {
     EXPECT_EQ(rig_.expected_at(1800ms + n * 100ms - 25ms), phase(n));
     EXPECT_THAT(rig_.expected_at(1800ms + n * 100ms + 10ms), IsEmpty());
   }
-  const GuessScore score = rig_.forecaster.scores().at(0);
+  const GuessScore score = rig_.forecaster.totals().sources.at(0);
   EXPECT_EQ(score.source, name_of(GetParam()));
   EXPECT_GE(score.acted_right, 9);
   EXPECT_EQ(score.wrong, 0);
@@ -103,13 +103,13 @@ TEST(Sequence, NeitherRepeatsOneOffTrafficNorIsThrownByIt) {
   EXPECT_EQ(rig.expected_at(2720ms), Expected());
   EXPECT_EQ(rig.expected_at(2775ms), phase(1));
   // Only in the second round can it not yet tell which traffic recurs.
-  EXPECT_LE(rig.forecaster.scores().at(0).acted_wrong, 3);
+  EXPECT_LE(rig.forecaster.totals().sources.at(0).acted_wrong, 3);
 }
 
 TEST(Sequence, AJobThatEndsCostsOnePhase) {
   ForecastRig rig;
   rig.run_to(send_rounds(rig, 0ms, 8) + 2s);
-  EXPECT_EQ(rig.forecaster.scores().at(0).acted_wrong, 3);
+  EXPECT_EQ(rig.forecaster.totals().sources.at(0).acted_wrong, 3);
 }
 
 TEST(Sequence, LearnsASinglePairThatComesEveryFewSeconds) {
@@ -122,7 +122,7 @@ TEST(NoLearner, ExpectsNothing) {
   ForecastRig rig(Learning::kNone);
   rig.run_to(send_rounds(rig, 0ms, 8));
   EXPECT_EQ(rig.asked, 0);
-  EXPECT_THAT(rig.forecaster.scores(), IsEmpty());
+  EXPECT_THAT(rig.forecaster.totals().sources, IsEmpty());
 }
 
 }  // namespace

@@ -118,7 +118,7 @@ TEST_F(Announced, ANewJobReplacesAnIdleOneButNoneThatHoldsNotices) {
   withdraw("7");
   EXPECT_TRUE(announce("new", {}));
   EXPECT_FALSE(forecaster.outlook("7"));
-  EXPECT_EQ(forecaster.scores().size(), kMaxJobs);
+  EXPECT_EQ(forecaster.totals().sources.size(), kMaxJobs);
 }
 
 }  // namespace

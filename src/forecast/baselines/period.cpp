@@ -28,6 +28,7 @@ std::optional<Prediction> repeat_with_lag(const PairBursts& bursts, std::size_t 
                     .grade = only_period ? (lag == 1 ? Grade::kOnce : Grade::kMinority) : confirmed,
                     .seen = bursts[0]->start,
                     .earliest = next.start + period,
+                    .likeliest = next.start + period,
                     .latest = next.start + period};
 }
 

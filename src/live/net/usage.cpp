@@ -32,7 +32,7 @@ void add_metrics(const ProcessUsage& usage, std::vector<Metric>& metrics) {
   using enum Metric::Kind;
   const auto add = [&](Metric::Kind kind, std::string_view name, std::string_view help, auto value,
                        std::string_view label = {}, std::string_view label_value = {}) {
-    metrics.push_back({kind, name, help, static_cast<double>(value), label, label_value});
+    metrics.push_back({kind, name, help, static_cast<double>(value), label, std::string(label_value)});
   };
   const auto add_both_ways = [&](std::string_view name, std::string_view help, auto in, auto out) {
     add(kCounter, name, help, in, "direction", "in");

@@ -17,6 +17,7 @@ void ControlTally::take(NodeId node, const Record& before, const Record& record)
   }
   rows_sampled_ += in_span(record.row_ages.sampled - before.row_ages.sampled);
   rows_old_ += in_span(record.row_ages.over_three_periods - before.row_ages.over_three_periods);
+  guesses_.take(node, record, record.as_of >= start_);
   follow_leader(node, record);
 }
 
@@ -46,7 +47,8 @@ std::int64_t ControlTally::reports_per_second() const {
 Json ControlTally::to_json() const {
   return {{"fresh_row_share", ratio(rows_sampled_ - rows_old_, rows_sampled_)},
           {"term_changes", term_changes_},
-          {"needless_elections", needless_elections_}};
+          {"needless_elections", needless_elections_},
+          {"guesses", guesses_.to_json()}};
 }
 
 }  // namespace heliostat

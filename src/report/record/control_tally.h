@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/record.h"
+#include "report/record/guess_tally.h"
 #include "report/summary.h"
 
 namespace heliostat {
@@ -33,6 +34,7 @@ class ControlTally {
   std::int64_t reports_ = 0;
   std::int64_t rows_sampled_ = 0;
   std::int64_t rows_old_ = 0;
+  GuessTally guesses_;
   std::optional<NodeId> leader_;
   Token term_;
   bool planning_paused_ = false;
