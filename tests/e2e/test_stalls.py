@@ -47,3 +47,10 @@ def test_each_node_has_its_own_session_unless_the_cluster_is_to_yield(heliostat,
     sessions = {os.getsid(pid) for pid in nodes}
     heliostat("down")
     assert len(sessions) == (1 if os.nice(0) + niceness > 0 else len(nodes))
+
+
+def test_a_rolling_restart_takes_the_leader_after_the_other_controllers(heliostat, local):
+    heliostat("cluster", "restart", "controller")  # The lead is now not with the last.
+    leader = json.loads(heliostat("status", "--json").stdout)["leader"]
+    order = [line.split()[0] for line in heliostat("cluster", "restart", "controller", "collector").stdout.splitlines()]
+    assert order[2:] == [f"controller:{leader}", "collector:0", "collector:1"]

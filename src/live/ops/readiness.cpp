@@ -1,5 +1,6 @@
 #include "live/ops/readiness.h"
 
+#include "operator/survey.h"
 #include "protocol/known_members.h"
 
 namespace heliostat {
@@ -16,7 +17,6 @@ class ReadinessProbe : public Node {
     const auto found = awaited_.find(from);
     if (record == nullptr || found == awaited_.end()) return;
     found->second.ask_at = now + kPause;
-    found->second.heard = record->incarnation;
     members_.take(*record);
     if (record->incarnation == found->second.excluded) return;
     if (!record->ready && !members_.leave_out(from)) return;
@@ -31,7 +31,7 @@ class ReadinessProbe : public Node {
   Time tick(Time now, Outbox& out) override {
     for (auto& [id, node] : awaited_) {
       if (now < node.ask_at) continue;
-      out.send(id, RecordRequest{.incarnation = node.heard, .next_event = UINT64_MAX});  // Wants no events.
+      out.send(id, RecordRequest{.events = false});
       node.ask_at = now + 1s;
     }
     return now + kPause;
@@ -60,7 +60,6 @@ class ReadinessProbe : public Node {
 
   struct Awaited {
     Incarnation excluded;
-    Incarnation heard;
     Time ask_at;
   };
 
@@ -68,6 +67,21 @@ class ReadinessProbe : public Node {
   Boots ready_;
   KnownMembers members_;
 };
+
+// Moves the leader behind the other controllers, so that the lead is handed over only once.
+Result<> put_leader_last(Runtime& runtime, std::vector<NodeId>& nodes) {
+  const auto is_controller = [](NodeId id) { return id.role == Role::kController; };
+  Survey survey;
+  for (const NodeId id : nodes | std::views::filter(is_controller))
+    survey.ask(id, RecordRequest{.events = false});
+  HELIO_TRY(runtime.run(survey, [&] { return survey.finished(); }));
+  const auto controllers_end = std::find_if(nodes.rbegin(), nodes.rend(), is_controller).base();
+  std::stable_partition(nodes.begin(), controllers_end, [&](NodeId id) {
+    const auto* record = survey.answer<Record>(id);
+    return record == nullptr || !record->leading;
+  });
+  return {};
+}
 
 }  // namespace
 
@@ -93,11 +107,12 @@ Result<Boots> await_ready(Runtime& runtime, const Boots& excluded, Duration pati
   return probe.ready();
 }
 
-Result<> rolling_restart(const Cluster& cluster, const std::vector<NodeId>& nodes, Duration patience,
+Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Duration patience,
                          const std::function<void(NodeId, Duration)>& on_back) {
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
   const Boots everyone = any_boot(cluster.working_nodes());
   Boots ready = HELIO_TRY(await_ready(*runtime, everyone, patience));
+  HELIO_TRY(put_leader_last(*runtime, nodes));
   for (const NodeId id : nodes) {
     const Time asked_at = clock_now();
     runtime->transport().ask_restart(id);

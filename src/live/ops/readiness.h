@@ -17,8 +17,9 @@ Result<Boots> await_ready(Runtime& runtime, const Boots& excluded, Duration pati
 // The nodes, with no boot excluded.
 Boots any_boot(const std::vector<NodeId>& nodes);
 
-// Restarts each node only while the whole cluster is ready. Stops at the first that does not come back.
-Result<> rolling_restart(const Cluster& cluster, const std::vector<NodeId>& nodes, Duration patience,
+// Restarts each node only while the whole cluster is ready, and the leader after the other controllers.
+// Stops at the first that does not come back.
+Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Duration patience,
                          const std::function<void(NodeId, Duration took)>& on_back);
 
 }  // namespace heliostat
