@@ -72,7 +72,8 @@ void DemandTable::take(Time now, HostId host, const Reports& reports) {
 }
 
 void DemandTable::take_row(ReportStamp stamp, const RowView& row) {
-  Incarnation& followed = hosts_[site_.layout.host_of(row.src)].vouched.incarnation;
+  Host& host = hosts_[site_.layout.host_of(row.src)];
+  Incarnation& followed = host.vouched.incarnation;
   if (followed == Incarnation()) followed = stamp.incarnation;
   if (stamp.incarnation != followed) return;
   StampedRow& known = rows_[row.src];
@@ -80,7 +81,7 @@ void DemandTable::take_row(ReportStamp stamp, const RowView& row) {
   known.stamp = stamp;
   known.row.assign(row);
   forecaster_.heard(row.src);
-  if (planner_ != nullptr) news_.push_back(row);
+  if (planner_ != nullptr && !host.gone) news_.push_back(row);
 }
 
 void DemandTable::tell_planner(Time now) {
@@ -107,8 +108,8 @@ Time DemandTable::sweep(Time now, bool leading, Outbox& out) {
     const bool silent = now > source.heard_at + control_.stale_after;
     const bool wants_whole = source.has_gap || source.owes_rows;
     Duration pause = control_.heartbeat();
-    if (silent)
-      pause = control_.report_period;  // If it has restarted, it passes nothing on until it is asked.
+    // One that has restarted passes nothing on until it is asked.
+    if (silent) pause = control_.report_period;
     if (wants_whole) pause = control_.stale_after / 2;
     if (now < source.asked_at + pause && !role_changed) continue;
     source.asked_at = now;
@@ -128,9 +129,15 @@ Time DemandTable::look_ahead(Time now) {
 }
 
 void DemandTable::find_stale(Time now) {
+  // A little early, so that the move is waiting at the switch when the lease ends, but is not yet called
+  // stuck.
+  const Duration gone_after =
+      std::max(control_.lease_at_switch() - control_.stuck_after / 2, control_.lease / 2);
+  first_sweep_ = std::min(first_sweep_, now);
   for (const HostId host : hosts_.ids()) {
     const Duration age = now - hosts_[host].rows_from;
     if (age > control_.stale_after) set_stale(host, true);
+    if (hosts_[host].stale && std::min(age, now - first_sweep_) >= gone_after) set_gone(now, host);
     if (!leading_ || hosts_[host].rows_from == kLongAgo) continue;
     const std::size_t tors = site_.layout.tors_of(host).size();
     row_ages_.sampled += tors;
@@ -139,19 +146,27 @@ void DemandTable::find_stale(Time now) {
 }
 
 void DemandTable::set_stale(HostId host, bool stale) {
+  if (!stale) hosts_[host].gone = false;
   if (std::exchange(hosts_[host].stale, stale) == stale || planner_ == nullptr) return;
   for (const TorId tor : site_.layout.tors_of(host)) {
     planner_->set_stale(tor, stale);
-    if (!stale) news_.push_back(rows_[tor].row.view());  // The planner forgets a ToR that is long stale.
+    if (!stale) news_.push_back(rows_[tor].row.view());  // The planner forgets a ToR that is gone.
   }
+}
+
+void DemandTable::set_gone(Time now, HostId host) {
+  if (std::exchange(hosts_[host].gone, true) || planner_ == nullptr) return;
+  for (const TorId tor : site_.layout.tors_of(host)) planner_->set_gone(now, tor);
 }
 
 void DemandTable::feed(Time now, Planner* planner) {
   planner_ = planner;
   if (planner == nullptr) return;
   for (const TorId tor : rows_.ids()) {
-    if (rows_[tor].stamp.incarnation != Incarnation()) news_.push_back(rows_[tor].row.view());
-    if (hosts_[site_.layout.host_of(tor)].stale) planner->set_stale(tor, true);
+    const Host& host = hosts_[site_.layout.host_of(tor)];
+    if (host.stale) planner->set_stale(tor, true);
+    if (host.gone) planner->set_gone(now, tor);
+    if (!host.gone && rows_[tor].stamp.incarnation != Incarnation()) news_.push_back(rows_[tor].row.view());
   }
   tell_planner(now);
   planner->set_expected(now, forecaster_.expected());

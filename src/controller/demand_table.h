@@ -43,6 +43,7 @@ class DemandTable {
     ReportStamp vouched;        // The boot that is followed, and its newest report that an age has named.
     Time rows_from = kLongAgo;  // Its oldest row is no older.
     bool stale = true;
+    bool gone = false;  // Stale for so long that its lease has all but run out.
   };
 
   struct Source {
@@ -63,6 +64,7 @@ class DemandTable {
   void take_age(Time now, const HostAge& report, Source& source);
   void tell_planner(Time now);
   void set_stale(HostId host, bool stale);
+  void set_gone(Time now, HostId host);
   void find_stale(Time now);
 
   const Site& site_;
@@ -76,6 +78,7 @@ class DemandTable {
   std::vector<RowView> news_;  // Rows of the message in hand that the planner is to get.
   bool leading_ = false;
   Time next_sweep_ = kLongAgo;
+  Time first_sweep_ = kNever;  // The silence of a host that was never heard counts from here.
   RowAges row_ages_;
 };
 

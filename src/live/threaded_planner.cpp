@@ -74,6 +74,7 @@ class ThreadedPlanner final : public Planner {
   }
 
   void set_stale(TorId tor, bool stale) override { Interruption(*this)->set_stale(tor, stale); }
+  void set_gone(Time now, TorId tor) override { Interruption(*this)->set_gone(now, tor); }
   void set_usable(SpineId spine, bool usable) override { Interruption(*this)->set_usable(spine, usable); }
   void set_stalled(SpineId spine, bool stalled) override { Interruption(*this)->set_stalled(spine, stalled); }
   void set_stuck(Time now, const Circuit& circuit, bool stuck) override {

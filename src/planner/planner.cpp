@@ -5,7 +5,6 @@
 #include "planner/baselines/helios.h"
 #include "planner/baselines/none.h"
 #include "planner/explain.h"
-#include "planner/stale_tors.h"
 #include "planner/targets.h"
 
 namespace heliostat {
@@ -37,7 +36,6 @@ class StagedPlanner final : public Planner {
   StagedPlanner(const Fabric& fabric, const Wiring& wiring, Time now, ParallelFor parallel)
       : fabric_(fabric),
         board_(fabric, wiring, now, std::move(parallel)),
-        stale_tors_(board_),
         staging_(board_),
         targets_(board_, staging_),
         strategy_(make_strategy(board_, staging_)),
@@ -58,7 +56,11 @@ class StagedPlanner final : public Planner {
     if (fabric_.planner.policy != Policy::kAdaptive || guesses.empty()) return;
     work_on_news_ += board_.set_expected(now, guesses);
   }
-  void set_stale(TorId tor, bool stale) override { stale_tors_.set(tor, stale); }
+  void set_stale(TorId tor, bool stale) override {
+    if (board_.stale(tor) != stale)
+      board_.set_freshness(kLongAgo, tor, stale ? Freshness::kStale : Freshness::kFresh);
+  }
+  void set_gone(Time now, TorId tor) override { board_.set_freshness(now, tor, Freshness::kGone); }
   void set_usable(SpineId spine, bool usable) override {
     if (is_lane(spine)) board_.set_usable(board_.log().lane_of(spine), usable);
   }
@@ -120,7 +122,6 @@ class StagedPlanner final : public Planner {
 
   void draft(Effort& effort, Stage& stage) {
     read_news();
-    stale_tors_.advance(effort);
     // Targets get half the work at most, so that a long rollout cannot starve the policy.
     const std::int64_t limit = std::exchange(effort.limit, (effort.work + effort.limit) / 2);
     targets_.advance(effort);
@@ -183,7 +184,6 @@ class StagedPlanner final : public Planner {
 
   const Fabric& fabric_;
   Board board_;
-  StaleTors stale_tors_;
   Staging staging_;
   Targets targets_;
   std::unique_ptr<Strategy> strategy_;

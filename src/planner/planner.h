@@ -42,9 +42,11 @@ class Planner {
   // Expected circuits get free and idle ports, the most confident first, and yield at once to any demand.
   // Only `adaptive` acts on them. A ToR's guesses are dropped if it has no room for them beside its row.
   virtual void set_expected(Time now, std::span<const Expectation> guesses) = 0;
-  // Nothing is built from or to a stale ToR, and the circuits that it sends on are not evicted. Once
-  // its lease has run out, its demand is forgotten, and all its circuits yield to any need.
+  // Nothing is built from or to a stale ToR, and the circuits that it sends on are not evicted.
   virtual void set_stale(TorId tor, bool stale) = 0;
+  // The ToR's lease has run out. Until it stops being stale, its demand is forgotten, and all its circuits
+  // yield to any need.
+  virtual void set_gone(Time now, TorId tor) = 0;
   // The circuits of an unusable spine carry nothing, and no new one is put there.
   virtual void set_usable(SpineId spine, bool usable) = 0;
   // The switch of a stalled spine does not answer. Its lit circuits stay and count, but nothing moves there,

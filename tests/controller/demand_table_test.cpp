@@ -35,12 +35,16 @@ class DemandTableTest : public testing::Test {
 
   // What a new leader would make of the table.
   std::string explanation() {
-    const Wiring wiring(site_.fabric);
+    Wiring wiring(site_.fabric);
+    wiring.apply({SpineId(2), TorId(1), TorId(6)});
     const std::unique_ptr<Planner> planner = make_planner(site_.fabric, wiring, now_);
     table_.feed(now_, planner.get());
     table_.feed(now_, nullptr);
     return planner->explain(now_, TorId(1), TorId(6));
   }
+
+  // What a new leader would say of a circuit that ToR 1 sends on.
+  bool counts_as_dead() { return explanation().contains("dead ToR"); }
 
   std::vector<HostId> stale_hosts() {
     ControllerStatus status;
@@ -81,6 +85,24 @@ TEST_F(DemandTableTest, AfterAQuickRestartTheHostIsStaleUntilTheNewBootsRowsHave
   EXPECT_TRUE(take_sent<DemandInterest>(out_, {Role::kCollector, 0}).at(0).wants_whole);
   update(0, {kNewBoot, 8}, 73, true);
   EXPECT_THAT(stale_hosts(), IsEmpty());
+  EXPECT_THAT(explanation(), testing::HasSubstr("73"));
+}
+
+TEST_F(DemandTableTest, ANewPlannerKnowsThatAHostsLeaseHasRunOut) {
+  update(0, {kNewBoot, 1}, 73);
+  wait(0ms);
+  wait(900ms);
+  EXPECT_FALSE(counts_as_dead());
+  wait(130ms);
+  EXPECT_TRUE(counts_as_dead());
+}
+
+TEST_F(DemandTableTest, ALeaseIsTimedAfreshForAHostThatCameBack) {
+  for (const std::uint64_t report : {1, 2}) {
+    update(0, {kNewBoot, report}, 73);
+    wait(0ms);
+    wait(report == 1 ? 1100ms : 900ms);
+  }
   EXPECT_THAT(explanation(), testing::HasSubstr("73"));
 }
 

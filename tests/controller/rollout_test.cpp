@@ -23,6 +23,7 @@ class PlannedAhead final : public Planner {
   void set_demand(Time /*now*/, std::span<const RowView> /*rows*/) override {}
   void set_expected(Time /*now*/, std::span<const Expectation> /*guesses*/) override {}
   void set_stale(TorId /*tor*/, bool /*stale*/) override {}
+  void set_gone(Time /*now*/, TorId /*tor*/) override {}
   void set_usable(SpineId /*spine*/, bool /*usable*/) override {}
   void set_stalled(SpineId /*spine*/, bool /*stalled*/) override {}
   void lit(std::span<const Circuit> /*circuits*/) override {}

@@ -1,5 +1,6 @@
 """Needs are still met while a node stalls or dies, or cores are short. Times come from rehearsals, and are exact."""
 
+import csv
 import json
 import os
 import subprocess
@@ -37,6 +38,18 @@ def test_needs_go_around_a_stalled_machine_within_60_ms(heliostat, rehearse, nod
     score = rehearse(64, *((301, action, node) for node in nodes), *((551, mend, node) for node in nodes))
     assert score["never_met"] == 0
     assert 25 < score["max_ms"] <= 60, "some need met the stall, and none waited it out"
+
+
+@pytest.mark.parametrize("also", [[], [(700, "kill", "leader")]])
+@pytest.mark.parametrize("death_ms", [200, 207, 213])
+def test_live_senders_have_a_dead_hosts_receive_ports_within_a_lease_and_50_ms(rehearse, tmp_path, death_ms, also):
+    """ToRs 0 to 3 share a host, and take all 16 receive ports of ToR 8 before ToR 4 wants four."""
+    rows = [f"0,{src},8,75000000000,1500000\n" for src in range(4)] + ["100000,4,8,70000000000,1400000\n"]
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(rows))
+    rehearse(16, (death_ms, "kill", "tor:0"), *also)
+    with open(tmp_path / "r" / "circuits.csv") as file:
+        waits = [int(row["up_us"]) / 1000 - death_ms for row in csv.DictReader(file) if row["src"] == "4"]
+    assert len(waits) == 4 and 1000 < min(waits) and max(waits) <= 1050
 
 
 @pytest.mark.parametrize("niceness", [0, 5])
