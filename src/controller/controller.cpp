@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "controller/guess_metrics.h"
 #include "controller/notice_handler.h"
 #include "controller/operator_desk.h"
 #include "controller/rollout.h"
@@ -87,6 +88,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       next = std::min(next, leader_->rollout.advance(now));
       leader_->desk.advance(now, out);
     }
+    next = std::min(next, demand_.look_ahead(now));
     RaftOutput output = raft_.take_output();
     for (auto& [to, message] : output.messages) out.send(node_of(to), std::move(message));
     std::ranges::move(output.disk, std::back_inserter(out.disk));
@@ -113,6 +115,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
                                     "Equal on replicas with the same settings", checksum_of(settings_)));
     metrics.push_back(Metric::gauge("controller_stale_hosts", "ToR hosts whose demand is stale or missing",
                                     view.stale_hosts.size() + view.missing_hosts.size()));
+    measure_guesses(demand_.forecaster().totals(), metrics);
   }
 
   [[nodiscard]] std::optional<Error> failure() const override { return raft_.failure(); }
@@ -226,7 +229,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
                   .leading = leads(),
                   .planning_paused = state_.facts().paused,
                   .term = raft_.term(),
-                  .row_ages = demand_.row_ages()};
+                  .row_ages = demand_.row_ages(),
+                  .guesses = demand_.forecaster().totals()};
     if (leads()) {
       record.ready = std::ranges::all_of(leader_->switches.views(), &SwitchView::serving);
       for (const MemberView& member : raft_.members()) record.members.add(member.id);

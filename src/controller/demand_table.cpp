@@ -94,11 +94,6 @@ void DemandTable::disconnected(std::uint32_t collector) {
 }
 
 Time DemandTable::advance(Time now, bool leading, Outbox& out) {
-  const Time next = sweep(now, leading, out);
-  return leading ? next : std::min(next, look_ahead(now));
-}
-
-Time DemandTable::sweep(Time now, bool leading, Outbox& out) {
   const bool role_changed = std::exchange(leading_, leading) != leading;
   if (now < next_sweep_ && !role_changed) return next_sweep_;
   next_sweep_ = next_multiple(now, control_.report_period);

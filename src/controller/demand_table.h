@@ -22,8 +22,7 @@ class DemandTable {
   // Keeps the collectors sending, and finds the hosts that have gone stale.
   Time advance(Time now, bool leading, Outbox& out);
 
-  // Runs one slice of the forecaster. A leader calls it after the planner has had its turn; on a standby,
-  // advance() does.
+  // Runs one slice of the forecaster. Call it after the planner has had its turn.
   Time look_ahead(Time now);
   void count_lit(const Stage& stage) { forecaster_.count_lit(stage, reader()); }
   // In virtual time, when the last slice has been paid for. Nothing is planned before then.
@@ -58,7 +57,6 @@ class DemandTable {
   [[nodiscard]] Forecaster::RowReader reader() const {
     return [this](TorId tor) { return rows_[tor].row.view(); };
   }
-  Time sweep(Time now, bool leading, Outbox& out);
   void take_row(ReportStamp stamp, const RowView& row);
   void choose_boot(Time now, const HostAge& report);
   void take_age(Time now, const HostAge& report, Source& source);

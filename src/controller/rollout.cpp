@@ -71,11 +71,6 @@ void Rollout::adopt_schedule(Time now, bool inherited) {
 }
 
 Time Rollout::advance(Time now) {
-  const Time next = steer(now);
-  return std::min(next, demand_.look_ahead(now));
-}
-
-Time Rollout::steer(Time now) {
   if (!switches_.surveyed(now)) return switches_.survey_deadline();
   const CommittedFacts& facts = state_.facts();
   const bool scripted = facts.schedule && facts.schedule->schedule.staged;

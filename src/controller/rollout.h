@@ -27,7 +27,6 @@ class Rollout {
   [[nodiscard]] bool winding_down() const { return orphans_ > 0; }
 
  private:
-  Time steer(Time now);
   void count_committed();
   void forget_withdrawn_changes();
   void adopt_schedule(Time now, bool inherited);

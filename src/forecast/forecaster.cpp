@@ -202,11 +202,12 @@ Time Forecaster::open_predictions(Time now, Tor& tor) {
     const int confidence = tor.records[grade].percent(fabric_wide, 4);
     tor.guesses.open({.start = next.likeliest,
                       .until = until,
+                      .seen = next.seen,
                       .pair = next.pair,
                       .grade = next.grade,
                       .confidence = static_cast<std::uint8_t>(confidence),
                       .asked = confidence >= kTrustedPercent ? next.pair.circuits : std::uint8_t{0}},
-                     flight_);
+                     2 * flight_);
     return true;
   });
   return next_opening;

@@ -11,12 +11,15 @@ constexpr std::size_t kMostGuesses = 256;
 }  // namespace
 
 void GuessList::open(const Guess& guess, Duration same_start) {
+  const auto same_event = [&](const Guess& other) {
+    return guess.job == kLearner && other.seen == guess.seen;
+  };
   const auto known = std::ranges::find_if(guesses_, [&](const Guess& other) {
     return other.job == guess.job && other.pair.dst == guess.pair.dst &&
-           (guess.job == kLearner || abs(other.start - guess.start) <= same_start);
+           (same_event(other) || abs(other.start - guess.start) <= same_start);
   });
   if (known != guesses_.end()) {
-    if (guess.job == kLearner) known->start = guess.start;
+    if (same_event(*known)) known->start = guess.start;
     known->until = std::max(known->until, guess.until);
     known->pair.circuits = std::max(known->pair.circuits, guess.pair.circuits);
     if (guess.asked <= known->asked) return;
@@ -30,7 +33,7 @@ void GuessList::open(const Guess& guess, Duration same_start) {
   changed_ |= guess.asked > 0;
 }
 
-// One rise answers only the first of a job's guesses for the pair.
+// One rise answers only the first of a source's guesses for the pair.
 void GuessList::rose(PairCircuits pair, const Judge& judge) {
   boost::container::small_vector<JobId, 4> answered;
   std::erase_if(guesses_, [&](Guess& guess) {

@@ -15,6 +15,7 @@ inline constexpr JobId kLearner{0xffff};  // In place of a job.
 struct Guess {
   Time start;  // When it most likely will.
   Time until;
+  Time seen = kNever;  // For a learner, as in its Prediction.
   PairCircuits pair;
   JobId job = kLearner;
   Grade grade = Grade::kOnce;
@@ -29,8 +30,9 @@ class GuessList {
   // Takes a guess that has been closed. Its `came` is how many of its circuits were right.
   using Judge = std::function<void(const Guess&)>;
 
-  // A guess that the source has made already is renewed: a learner's for the same pair, or a job's for the
-  // same pair that starts within `same_start`. One that finds the list full is dropped.
+  // A source's guess for the same pair is renewed if it starts within `same_start`, and put off if it rests
+  // on the same event. Any other would only be kept open until chance made it right. A guess that finds the
+  // list full is dropped.
   void open(const Guess& guess, Duration same_start);
   void rose(PairCircuits pair, const Judge& judge);
   // `row` is the ToR's newest.

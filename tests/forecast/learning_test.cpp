@@ -57,6 +57,14 @@ TEST_P(EitherLearner, AsksForNothingOnTrafficThatDoesNotRecur) {
   EXPECT_EQ(rig_.asked, 0);
 }
 
+TEST_P(EitherLearner, TakesNoCreditForPairsThatRecurByChance) {
+  Random random(1);
+  for (int i = 0; i < 6000; ++i)
+    rig_.send(random.between(0s, 60s), random.between(20ms, 100ms), static_cast<int>(random.between(1, 24)));
+  rig_.run_to(70s);
+  EXPECT_LT(rig_.asked, 60);
+}
+
 TEST_P(EitherLearner, FallsSilentWhenAJobEndsAndLearnsTheNext) {
   const Duration end = send_rounds(rig_, 0ms, 8);
   EXPECT_THAT(rig_.expected_at(end + 1s), IsEmpty());
