@@ -9,11 +9,11 @@ The same recorder also has to serve a live run, a rehearsal, a cluster that has 
 ## Polling
 
 Nodes keep cumulative counters and a bounded log of numbered events, and the director polls them. A lost or repeated reply
-changes nothing, and a node keeps no state for an observer. Pushing records was not built, so there is no comparison.
+changes nothing, and all that a host keeps for an observer is [its place in the log](complete-records.md). Pushing records was not built, so there is no comparison.
 The price of polling is that a process which dies takes up to 20 ms of its history with it. The director therefore polls
 a victim 2 ms before an injected fault; a kill from outside gets no such poll.
 
-Stages are read from all five replicas and merged by epoch. Reading one and switching on a gap was the first plan. It was
+All five replicas are polled for stages, which are merged by epoch; a follower sends those that the leader has not. Reading one and switching on a gap was the first plan. It was
 dropped on paper: the switch would fetch a replica's whole event log at the moment of failover, which is the moment being measured.
 
 Where they fail, [the switches are asked](unreported-stages.md).

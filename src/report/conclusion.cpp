@@ -109,6 +109,7 @@ std::vector<std::string> warnings(const Experiment& experiment, const Observatio
                                   const ByteAudit& audit, const Completeness::Findings& findings,
                                   const Ending& ending) {
   std::vector<std::string> all;
+  all.reserve(findings.gaps.size());
   for (const std::string& gap : findings.gaps) all.push_back(fmt::format("{}{}", kIncomplete, gap));
   std::ranges::copy(ending.warnings, std::back_inserter(all));
   std::ranges::copy(findings.cautions, std::back_inserter(all));
@@ -166,7 +167,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
                   {"control", observed.control.to_json()},
                   {"faults", ending.faults},
                   {"clock_error_us", whole_us(ending.clock_error)},
-                  {"length_ms", rounded(in_ms(ending.end - ending.start), 3)}};
+                  {"length_ms", rounded(in_ms(experiment.cuts.traced(ending.end - ending.start)), 3)}};
   if (!findings.gaps.empty()) withhold_score(summary, scored.charts);
   if (extras.is_object()) summary.update(extras);
   if (experiment.out.empty()) return summary;

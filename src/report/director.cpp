@@ -18,6 +18,7 @@ constexpr Duration kProgressPeriod = 100ms;
 // A node that is silent for this long is taken to be gone: sooner if its connection broke as well.
 constexpr Duration kGoneAfter = 5s;
 constexpr Duration kGoneAfterDisconnect = 500ms;
+constexpr Duration kAtRestAfter = 250ms;
 constexpr Duration kStalledAfter = 10s;
 constexpr std::int64_t kFramesToFinishFlow = 4;  // A flow's end may be announced this long after its bytes.
 
@@ -70,6 +71,13 @@ class PollingDirector final : public Director {
 
   const ByteTotals& totals() override { return observed().totals; }
 
+  [[nodiscard]] bool at_rest(Time now) override {
+    const ByteTotals& all = totals();
+    const bool empty = all.accepted == all.all_delivered() + all.all_dropped();
+    return now > recorder_.active_at() + std::max(kAtRestAfter, 2 * poller_.period()) &&
+           (empty || !experiment_.faults.empty());
+  }
+
   Result<Json> conclude(const Json& extras, std::size_t threads) override {
     if (error_) return std::unexpected(*error_);
     if (!finished()) return failed("the run was cut short, and has no results");
@@ -91,6 +99,8 @@ class PollingDirector final : public Director {
     return phase_ != Phase::kClosing || node.role == Role::kController || node.role == Role::kSwitch;
   }
 
+  [[nodiscard]] Duration trace_time(Time now) const { return experiment_.cuts.traced(now - ending_.start); }
+
   void give_up(Error error) {
     error_ = std::move(error);
     phase_ = Phase::kFinished;
@@ -104,11 +114,11 @@ class PollingDirector final : public Director {
     watch_outages(now);
     if (now >= next_progress_) {
       const Duration length = experiment_.trace.length();
-      stagehand_.show_progress(std::clamp<Duration>(now - ending_.start, 0s, length), length);
+      stagehand_.show_progress(std::clamp<Duration>(trace_time(now), 0s, length), length);
       next_progress_ = now + kProgressPeriod;
     }
     if (phase_ == Phase::kDraining) return await_drain(now);
-    if (now >= ending_.start + experiment_.trace.length() && faults_.next() == nullptr) begin_drain(now);
+    if (now >= ending_.start + experiment_.played_length() && faults_.next() == nullptr) begin_drain(now);
   }
 
   void await_cluster(Time now) {
@@ -151,21 +161,23 @@ class PollingDirector final : public Director {
     ending_.start = start;
     recorder_.begin(start);
     if (experiment_.schedule) {
-      schedule_.emplace(*experiment_.schedule, start, experiment_.controllers, observed().control.leader());
+      Schedule played = *experiment_.schedule;
+      for (ScheduleStep& step : played.steps) step.at = experiment_.cuts.played(step.at);
+      schedule_.emplace(std::move(played), start, experiment_.controllers, observed().control.leader());
     }
     poller_.follow(start);
     stagehand_.begin_trace(start);
   }
 
   Time inject_faults(Time now) {
-    for (const Fault& fault : faults_.inject_due(now - ending_.start, observed().control.leader())) {
+    for (const Fault& fault : faults_.inject_due(trace_time(now), observed().control.leader())) {
       if (fault.target->role == Role::kController) observed().control.note_disturbance();
       if (!faults_.down(*fault.target)) poller_.ask_now(*fault.target);
       watch_outages(now);
     }
     const Fault* next = faults_.next();
     if (next == nullptr) return kNever;
-    const Time due = ending_.start + next->at;
+    const Time due = ending_.start + experiment_.cuts.played(next->at);
     if (now < due - kLookBeforeFault) return due - kLookBeforeFault;
     if (std::exchange(looked_before_, next) != next) look_before(*next);
     return due > now ? due : next_review_;

@@ -42,6 +42,10 @@ class Director : public Node {
   // Since the trace began, as of the latest polls.
   virtual const ByteTotals& totals() = 0;
 
+  // Whether no byte has moved and no host has recorded an event for a while. Bytes may stay behind only if
+  // there are faults to explain it.
+  [[nodiscard]] virtual bool at_rest(Time now) = 0;
+
   // Scores the run and writes the remaining files, summary.json last. This takes a while and needs no
   // cluster. The members of `extras`, such as {"digest": ...}, join the summary that is written and returned.
   // A broken promise is not an error here: see check_promises().

@@ -8,6 +8,7 @@
 #include "fabric/layout.h"
 #include "fabric/schedule.h"
 #include "protocol/node.h"
+#include "report/idle_cuts.h"
 #include "trace/faults_file.h"
 #include "trace/trace.h"
 
@@ -27,7 +28,9 @@ struct Experiment {
   std::vector<NodeId> controllers;
   // An agreed instant for the trace to begin. The director then does not wait past it for slow nodes.
   std::optional<Time> start;
+  IdleCuts cuts;  // A rehearsal sets them for itself.
 
+  [[nodiscard]] Duration played_length() const { return cuts.played(trace.length()); }
   [[nodiscard]] std::filesystem::path result(std::string_view name) const {
     return out.empty() ? out : out / name;
   }

@@ -4,6 +4,7 @@
 
 #include "report/director.h"
 #include "roles/make_node.h"
+#include "sim/idle_time.h"
 #include "sim/rehearsed_network.h"
 #include "sim/simulator.h"
 #include "sim/thread_count.h"
@@ -12,12 +13,13 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kProgressEvery = 5s;
+constexpr std::int64_t kMoreSlack = 3;
 constexpr NodeId kDirector{Role::kClient, 0};
 constexpr NodeId feeder_of(HostId host) { return {Role::kClient, 1U + host.value}; }
 
 class Rehearsal : public Stagehand {
  public:
-  Rehearsal(const Experiment& experiment, const RehearsalOptions& options)
+  Rehearsal(const Experiment& experiment, const RehearsalOptions& options, std::int64_t slack)
       : experiment_(experiment),
         options_(options),
         site_(experiment.fabric, experiment.layout),
@@ -25,9 +27,11 @@ class Rehearsal : public Stagehand {
         threads_(thread_count(experiment.layout, options.threads, usable_cores())),
         simulator_(network_, options.seed, threads_) {
     site_.virtual_time = true;
+    if (options.skip_idle_time) experiment_.cuts = find_idle_cuts(experiment, site_, slack);
   }
 
-  Result<Json> run() {
+  // Empty if the fabric was still at work where idle time was to be cut out.
+  Result<std::optional<Json>> run() {
     std::unique_ptr<Director> created =
         HELIO_TRY(Director::create(site_, experiment_, *this, simulator_.now(), threads_ > 1));
     Director& director = *created;
@@ -36,14 +40,22 @@ class Rehearsal : public Stagehand {
     add_nodes(Role::kCollector, site_.layout.collectors);
     add_nodes(Role::kSwitch, site_.fabric.spine_count());
     simulator_.add_conductor(kDirector, [&](const Boot& /*boot*/) { return std::move(created); });
-    while (!director.finished()) {
+    const IdleCuts& cuts = experiment_.cuts;
+    for (auto cut = cuts.all().begin(); !director.finished();) {
       simulator_.step();
-      if (begun_ && options_.stop_when && options_.stop_when(simulator_.now() - start_, director.totals()))
-        return Json();
+      if (!begun_) continue;
+      const Duration played = simulator_.now() - start_;
+      for (; cut != cuts.all().end() && played >= cut->played_at; ++cut) {
+        if (!director.at_rest(simulator_.now())) return std::optional<Json>();
+      }
+      if (options_.stop_when && options_.stop_when(cuts.traced(played), director.totals()))
+        return std::optional(Json());
     }
     if (!experiment_.out.empty()) write_log();
-    return director.conclude(
-        {{"seed", options_.seed}, {"digest", fmt::format("{:016x}", simulator_.digest())}}, threads_);
+    const Json extras = {{"seed", options_.seed},
+                         {"digest", fmt::format("{:016x}", digest())},
+                         {"idle_ms_skipped", cuts.skipped() / 1ms}};
+    return std::optional(HELIO_TRY(director.conclude(extras, threads_)));
   }
 
   void begin_trace(Time start) override {
@@ -55,7 +67,7 @@ class Rehearsal : public Stagehand {
     for (const HostId host : site_.layout.all_hosts()) {
       simulator_.add(feeder_of(host), [this, host](const Boot& /*boot*/) {
         auto rows = experiment_.trace.rows(site_.layout.first_tor(host), site_.layout.end_tor(host));
-        return std::make_unique<Feeder>(site_, host, std::move(rows), start_);
+        return std::make_unique<Feeder>(site_, host, played_rows(std::move(rows), experiment_.cuts), start_);
       });
     }
   }
@@ -107,14 +119,22 @@ class Rehearsal : public Stagehand {
     }
   }
 
+  [[nodiscard]] std::uint64_t digest() const {
+    Digest all;
+    all.add(simulator_.digest());
+    for (const IdleCuts::Cut& cut : experiment_.cuts.all()) all.add(cut.skipped.count());
+    return all.value();
+  }
+
   void write_log() const {
     auto log = fmt::output_file((experiment_.out / "nodes.log").string());
     for (const Note& note : simulator_.notes())
-      log.print("{:.3f} ms {} {}\n", in_ms(note.at - start_), note.node.name(), note.text);
+      log.print("{:.3f} ms {} {}\n", in_ms(experiment_.cuts.traced(note.at - start_)), note.node.name(),
+                note.text);
     log.close();
   }
 
-  const Experiment& experiment_;
+  Experiment experiment_;
   const RehearsalOptions& options_;
   Site site_;
   RehearsedNetwork network_;
@@ -136,7 +156,10 @@ Layout rehearsed_layout(const Fabric& fabric) {
 }
 
 Result<Json> rehearse(const Experiment& experiment, const RehearsalOptions& options) {
-  return Rehearsal(experiment, options).run();
+  for (std::int64_t slack = 1;; slack *= kMoreSlack) {
+    if (std::optional<Json> summary = HELIO_TRY(Rehearsal(experiment, options, slack).run()))
+      return *std::move(summary);
+  }
 }
 
 }  // namespace heliostat

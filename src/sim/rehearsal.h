@@ -14,6 +14,7 @@ struct RehearsalOptions {
   // At most this many, and no more than there are cores. 0 chooses by the size of the fabric.
   std::size_t threads = 0;
   std::string name;  // For progress, if rehearsals run side by side.
+  bool skip_idle_time = true;
   // Asked after each step. If it says yes the rehearsal ends there, and its summary is null.
   std::function<bool(Duration since_start, const ByteTotals& totals)> stop_when;
 };

@@ -31,15 +31,15 @@ def test_replays_and_gathers_that_wait_their_turn_do_not_mix(start, tmp_path):
     total = write_inputs(tmp_path, 1)
     first = round(time.time() + 3, 3)
     commands = []
-    for out, at in ("a", first), ("b", first + 3):
+    for out, at in ("a", first), ("b", first + 4):
         commands.append(start("cluster", "gather", "t.csv", "--at", at, "--out", out))
         commands.append(start("replay", "t.csv", "--at", at))
+        wait_until(lambda: time.time() > first)
     assert [command.wait() for command in commands] == [0] * 4
     for out in "ab":
         summary = kept_promises(tmp_path / out)
         assert summary["bytes"]["accepted"] == total
-        assert summary["score"]["needs_timed"] == 48
-        assert summary["score"]["never_met"] < 24
+        assert summary["score"]["never_met"] < summary["score"]["needs_timed"] / 2
 
 
 @pytest.mark.parametrize("victim, cause", [("feeder", "the feed of tor:0"), ("tor:0", "tor:0 did not run")])

@@ -8,12 +8,12 @@ constexpr Duration kGiveUpAfter = 10s;
 
 }  // namespace
 
-ScheduleSender::ScheduleSender(const Schedule& schedule, Time start, std::vector<NodeId> replicas,
+ScheduleSender::ScheduleSender(Schedule schedule, Time start, std::vector<NodeId> replicas,
                                std::optional<NodeId> leader)
-    : schedule_(schedule),
+    : schedule_(std::move(schedule)),
       start_(start),
       replicas_(std::move(replicas)),
-      patience_(lead_time(schedule)),
+      patience_(lead_time(schedule_)),
       id_(start.time_since_epoch().count()),
       asking_(leader.value_or(replicas_.front()).index) {}
 

@@ -10,9 +10,8 @@ namespace heliostat {
 // Every attempt bears the same id, so the schedule takes effect once.
 class ScheduleSender {
  public:
-  // The schedule outlives the sender, and begins at `start`. `replicas` are in order.
-  ScheduleSender(const Schedule& schedule, Time start, std::vector<NodeId> replicas,
-                 std::optional<NodeId> leader);
+  // The schedule begins at `start`. `replicas` are in order.
+  ScheduleSender(Schedule schedule, Time start, std::vector<NodeId> replicas, std::optional<NodeId> leader);
 
   // How long before its start a live cluster should get a schedule, so as to have committed it by then.
   static Duration lead_time(const Schedule& schedule);
@@ -27,7 +26,7 @@ class ScheduleSender {
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
  private:
-  const Schedule& schedule_;
+  Schedule schedule_;
   Time start_;
   std::vector<NodeId> replicas_;
   Duration patience_;

@@ -10,8 +10,8 @@ constexpr std::size_t kRowsPerSortedRun = 1
 
 }  // namespace
 
-CircuitLog::CircuitLog(const std::filesystem::path& path, const Layout& layout)
-    : hosts_(layout.hosts), file_(path), rows_(kRowsPerSortedRun) {
+CircuitLog::CircuitLog(const std::filesystem::path& path, const Layout& layout, const IdleCuts& cuts)
+    : cuts_(cuts), hosts_(layout.hosts), file_(path), rows_(kRowsPerSortedRun) {
   file_.write(kCircuitsHeader);
 }
 
@@ -71,8 +71,9 @@ Result<Score> CircuitLog::commit_and_score(const Fabric& fabric, const Trace& tr
 void CircuitLog::add_row(Time origin, const CircuitUp& event, Time down_at) {
   if (down_at < origin) return;
   const auto [spine, src, dst] = event.circuit;
-  CircuitRow row{whole_us(event.at - origin), whole_us(down_at - origin), spine, src, dst, event.epoch};
-  if (event.needed_at != kNever) row.needed_us = whole_us(event.needed_at - origin);
+  const auto trace_us = [&](Time at) { return whole_us(cuts_.traced(at - origin)); };
+  CircuitRow row{trace_us(event.at), trace_us(down_at), spine, src, dst, event.epoch};
+  if (event.needed_at != kNever) row.needed_us = trace_us(event.needed_at);
   file_.fail_if(rows_.add(row));
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "protocol/record.h"
+#include "report/idle_cuts.h"
 #include "report/result_files.h"
 #include "report/score/scorer.h"
 
@@ -12,7 +13,8 @@ namespace heliostat {
 // Pairs the hosts' events into the rows of circuits.csv. All times are by the clock of the host named.
 class CircuitLog {
  public:
-  CircuitLog(const std::filesystem::path& path, const Layout& layout);
+  // `cuts` outlives the log.
+  CircuitLog(const std::filesystem::path& path, const Layout& layout, const IdleCuts& cuts);
 
   // Rows count from here. Until it is set, and before it, circuits that end are passed over.
   void set_origin(HostId host, Time trace_start) { hosts_[host].origin = trace_start; }
@@ -41,6 +43,7 @@ class CircuitLog {
   static Port port_of(const Circuit& circuit) { return {circuit.spine, circuit.src}; }
   void add_row(Time origin, const CircuitUp& event, Time down_at);
 
+  const IdleCuts& cuts_;
   IdVector<HostId, Host> hosts_;
   ResultFile file_;
   CircuitSorter rows_;

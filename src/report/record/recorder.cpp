@@ -12,8 +12,8 @@ constexpr Duration kLastBaselineLead = 20ms;
 
 Observations::Observations(const Site& site, const Experiment& experiment)
     : accounts(site),
-      circuits(experiment.result(kCircuitsFile), site.layout),
-      stages(experiment.result(kScheduleFile), site.fabric),
+      circuits(experiment.result(kCircuitsFile), site.layout, experiment.cuts),
+      stages(experiment.result(kScheduleFile), site.fabric, experiment.cuts),
       flows(experiment.result(kFlowsFile), site.layout),
       hosts(site.layout),
       completeness(experiment) {}
@@ -28,7 +28,7 @@ void Recorder::begin(Time trace_start) {
   start_ = trace_start;
   office_.post([this, trace_start] { observed_.stages.begin(trace_start); });
   observed_.control.begin(start_,
-                          std::max(experiment_.trace.length(), experiment_.fabric.control.report_period));
+                          std::max(experiment_.played_length(), experiment_.fabric.control.report_period));
 }
 
 // A recorder may wait through other replays for its own, so its baseline moves on until that is about to
@@ -45,6 +45,7 @@ bool Recorder::precedes_run(Time now, const Arrival& arrival, const Record& reco
 void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record) {
   Process& process = processes_[node];
   const bool is_baseline = precedes_run(now, arrival, record);
+  if (record.host && !record.events.empty()) active_at_ = now;
   if (node.role == Role::kTor && record.host)
     take_host(HostId(node.index), process, arrival, is_baseline, record);
   const Record counters{.as_of = record.as_of,
@@ -58,7 +59,13 @@ void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record
   }
 
   if (node.role == Role::kTor || node.role == Role::kSwitch) {
+    const auto moved = [&] {
+      return std::pair(observed_.totals.accepted,
+                       observed_.totals.all_delivered() + observed_.totals.all_dropped());
+    };
+    const auto before = moved();
     observed_.totals.add_growth(process.last.ledger, record.ledger);
+    if (moved() != before) active_at_ = now;
     observed_.accounts.take(node, record, is_baseline);
   } else {
     observed_.control.take(node, process.last, record);
@@ -106,24 +113,24 @@ void Recorder::take_host(HostId host, Process& process, const Arrival& arrival, 
 void Recorder::take_host_events(HostId host, Time origin, const std::vector<Event>& events) {
   // The needs of time zero are seen by then. The score leaves them out, and so do the steps.
   const Time first_seen = origin == kNever ? kNever : origin + experiment_.fabric.data_plane.short_step();
-  const Overloaded take_event{[&](const CircuitUp& up) {
-                                observed_.circuits.up(host, up);
-                                if (up.at < origin) return;
-                                observed_.stages.expect(up.epoch);
-                                if (up.needed_at > first_seen) observed_.steps.add(up);
-                                dark_ += up.times.dark;
-                              },
-                              [&](const CircuitDown& down) { observed_.circuits.down(host, down); },
-                              [&](const FlowFinished& finished) {
-                                if (finished.at >= origin)
-                                  observed_.flows.finished(finished.flow, finished.at - origin);
-                              },
-                              [&](const HostStalled& stall) {
-                                if (stall.at > origin)
-                                  observed_.completeness.note_stall(host,
-                                                                    std::min(stall.span, stall.at - origin));
-                              },
-                              [](const auto& /*not from a host*/) {}};
+  const Overloaded take_event{
+      [&](const CircuitUp& up) {
+        observed_.circuits.up(host, up);
+        if (up.at < origin) return;
+        observed_.stages.expect(up.epoch);
+        if (up.needed_at > first_seen) observed_.steps.add(up);
+        dark_ += up.times.dark;
+      },
+      [&](const CircuitDown& down) { observed_.circuits.down(host, down); },
+      [&](const FlowFinished& finished) {
+        if (finished.at >= origin)
+          observed_.flows.finished(finished.flow, experiment_.cuts.traced(finished.at - origin));
+      },
+      [&](const HostStalled& stall) {
+        if (stall.at > origin)
+          observed_.completeness.note_stall(host, std::min(stall.span, stall.at - origin));
+      },
+      [](const auto& /*not from a host*/) {}};
   for (const Event& event : events) std::visit(take_event, event);
 }
 
@@ -146,11 +153,11 @@ void Recorder::take_stages(Time now, NodeId node, const Arrival& arrival, Record
 
 Time Recorder::sample(Time now) {
   if (now - start_ >= samples_.next_at()) {
-    TimeSeries::Sample sample{.at = now - start_,
+    TimeSeries::Sample sample{.at = experiment_.cuts.traced(now - start_),
                               .bytes = observed_.totals,
                               .buffered = observed_.hosts.buffered(),
                               .fullest_buffer = observed_.hosts.take_fullest()};
-    samples_.sampled(sample.at);
+    samples_.sampled(now - start_);
     office_.post([this, sample]() mutable {
       sample.dark = dark_;
       sample.lit_circuits = observed_.circuits.lit_count();

@@ -50,6 +50,8 @@ class Recorder {
   // Ends the circuits that are still lit, each when its host was last heard.
   void end_circuits();
 
+  // When a record last brought news of traffic, or a host's events.
+  [[nodiscard]] Time active_at() const { return active_at_; }
   Observations& observed() { return observed_; }
 
  private:
@@ -70,7 +72,8 @@ class Recorder {
   std::map<NodeId, Process> processes_;
   Time start_ = kNever;
   Time earliest_start_ = kNever;  // By our clock. A feeder whose clock is ahead starts sooner.
-  Epoch applied_;                 // The highest by any switch.
+  Time active_at_ = kLongAgo;
+  Epoch applied_;  // The highest by any switch.
   Duration dark_{};
   BackOffice office_;  // Last, so that it stops first.
 };

@@ -9,8 +9,8 @@ constexpr Duration kLongestLull = 100ms;
 
 }  // namespace
 
-ScheduleLog::ScheduleLog(const std::filesystem::path& path, const Fabric& fabric)
-    : file_(path), writer_(fabric) {
+ScheduleLog::ScheduleLog(const std::filesystem::path& path, const Fabric& fabric, IdleCuts cuts)
+    : cuts_(std::move(cuts)), file_(path), writer_(fabric) {
   file_.write(schedule_header(true));
 }
 
@@ -88,7 +88,7 @@ void ScheduleLog::write_first() {
   if (stage.changes.empty()) return;
   ++stages_;
   last_at_ = std::max(last_at_, at - start_);  // Offsets are known only to within a round trip.
-  file_.write(writer_.lines({last_at_, std::move(stage)}));
+  file_.write(writer_.lines({cuts_.traced(last_at_), std::move(stage)}));
 }
 
 }  // namespace heliostat

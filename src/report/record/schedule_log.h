@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "report/idle_cuts.h"
 #include "report/record/epoch_ranges.h"
 #include "report/record/stage_clocks.h"
 #include "report/result_files.h"
@@ -13,7 +14,7 @@ namespace heliostat {
 // that as the switches applied it. Stages are held back for a while, since reports come in any order.
 class ScheduleLog {
  public:
-  ScheduleLog(const std::filesystem::path& path, const Fabric& fabric);
+  ScheduleLog(const std::filesystem::path& path, const Fabric& fabric, IdleCuts cuts = {});
 
   // Steps count from here. Stages proposed earlier are left out.
   void begin(Time trace_start) { start_ = trace_start; }
@@ -48,6 +49,7 @@ class ScheduleLog {
   void write_due();
   void write_first();
 
+  IdleCuts cuts_;
   ResultFile file_;
   ScheduleWriter writer_;
   StageClocks clocks_;
