@@ -148,7 +148,10 @@ Time SwitchLinks::watch_for_stall(Time now, SpineId spine, Outbox& out) {
   }
   const StallWatch::Step step = stalls_.advance(now, spine, link.status.settled < link.sent);
   if (step.ask) queue_.send(spine, command_for(spine), out);
-  if (step.stalled && planner_ != nullptr) planner_->set_stalled(spine, true);
+  if (step.stalled) {
+    out.notes.push_back(fmt::format("{} has stalled; its moves go to other spines", node_of(spine).name()));
+    if (planner_ != nullptr) planner_->set_stalled(spine, true);
+  }
   return step.next;
 }
 

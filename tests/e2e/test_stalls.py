@@ -3,6 +3,7 @@
 import csv
 import json
 import os
+import re
 import subprocess
 
 import pytest
@@ -33,11 +34,13 @@ def rehearse(request, heliostat, tmp_path):
 
 @pytest.mark.parametrize("nodes", [["collector:0"], ["switch:48"], ["collector:1", "switch:49"]])
 @pytest.mark.parametrize("action, mend", [("pause", "resume"), ("isolate", "heal")])
-def test_needs_go_around_a_stalled_machine_within_60_ms(heliostat, rehearse, nodes, action, mend):
+def test_needs_go_around_a_stalled_machine_within_60_ms(heliostat, rehearse, tmp_path, nodes, action, mend):
     heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", 0.8, "--out", "t.csv")
     score = rehearse(64, *((301, action, node) for node in nodes), *((551, mend, node) for node in nodes))
     assert score["never_met"] == 0
     assert 25 < score["max_ms"] <= 60, "some need met the stall, and none waited it out"
+    blamed = re.findall(r"(\S+) has stalled", (tmp_path / "r" / "nodes.log").read_text())
+    assert blamed == [node for node in nodes if node.startswith("switch")]
 
 
 @pytest.mark.parametrize("also", [[], [(700, "kill", "leader")]])
