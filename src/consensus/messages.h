@@ -92,7 +92,7 @@ struct Append {
   std::uint64_t round = 0;    // A new round is answered at once, without waiting for the disk.
   std::uint64_t attempt = 0;  // Rises when the leader backs up, so that it can ignore older rejections.
   Duration grace{};           // How much longer than usual the leader may be silent.
-  Duration timeout{};         // The usual silence to bear, going by the stalls that the leader knows of.
+  Duration wary_for{};        // How much longer followers should bear the whole election timeout.
   bool take_over = false;     // The leader has resigned, and asks the receiver to stand at once.
 };
 

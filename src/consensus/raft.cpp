@@ -56,14 +56,12 @@ Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarn
   flush_storage();
 }
 
-void Raft::advance_clock(Time now) { pacer_.advance(now, leadership_ && pacer_.now() >= grace_until_); }
-
 void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   if (failure_ || from == self_ || !IdLimits::allows(from)) return;
-  advance_clock(now);
+  pacer_.advance(now);
   peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now()};
   if (message.term < term_ && message.receiver == incarnation_) pacer_.heard_from_earlier_term();
-  pacer_.heard_from(from);
+  pacer_.gauge().heard_from(pacer_.now(), from);
   observe_term(message.term);
   const bool for_this_boot_and_term = message.receiver == incarnation_ && message.term == term_;
   std::visit(Overloaded{
@@ -83,16 +81,16 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
 
 void Raft::disk_done(Time now, const DiskDone& done) {
   if (failure_) return;
-  advance_clock(now);
+  pacer_.advance(now);
   // After a failed sync the kernel may have dropped the pages, so a retry would prove nothing.
   if (!done.error.empty()) return fail(fmt::format("a write to the log failed: {}", done.error));
   storage_.done(done.id);
 }
 
 void Raft::peer_disconnected(Time now, ReplicaId peer) {
-  advance_clock(now);
+  pacer_.advance(now);
   if (leadership_ || leader() != peer) return;
-  pacer_.forget_leader();
+  pacer_.gauge().forget_leader();
   following_->lost = true;
   following_->disconnected_at = pacer_.now();
   loyal_until_ = kLongAgo;
@@ -117,7 +115,7 @@ void Raft::enter_term(Token term) {
 
 Time Raft::tick(Time now, StateMachine& machine) {
   if (failure_) return kNever;
-  advance_clock(now);
+  pacer_.advance(now);
   if (!leadership_) campaign();
   if (leadership_) lead();
   apply(machine);

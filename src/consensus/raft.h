@@ -148,7 +148,6 @@ class Raft {
        Recovered recovered, const DiskImage& disk, const Surroundings& surroundings);
 
   // raft.cpp
-  void advance_clock(Time now);
   void enter_term(Token term);
   void apply(StateMachine& machine);
   void flush_storage();

@@ -91,7 +91,7 @@ void Raft::on_vote_request(ReplicaId from, const RaftMessage& message, const Vot
     wait_for_turn(pacer_.patience());
     return;
   }
-  if (verdict == Verdict::kGranted && request.invited) pacer_.forget_leader();
+  if (verdict == Verdict::kGranted && request.invited) pacer_.gauge().forget_leader();
   if (verdict == Verdict::kGranted) make_way_for(from, message.standing, request.last);
   send(from, message.sender, VoteReply{request.trial, message.term, verdict, waiver_});
 }

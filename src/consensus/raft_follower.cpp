@@ -35,7 +35,7 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
   waiver_ = {};
   pacer_.leader_is_working();
   grace = std::clamp(grace, Duration::zero(), kMostGrace);
-  pacer_.heard_leader(from, grace);
+  pacer_.gauge().await(from, pacer_.now() + grace);
   loyal_until_ = pacer_.now() + std::min(pacer_.loyalty(), pacer_.leader_timeout() * 3 / 4) + grace;
   wait_for_turn(pacer_.leader_timeout() + grace);
   return true;
@@ -44,7 +44,7 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
 void Raft::on_append(ReplicaId from, const RaftMessage& message, Append& append) {
   const bool proposal =
       !append.entries.empty() && std::holds_alternative<Fragment>(append.entries.back().content);
-  pacer_.saw_append(proposal, append.timeout);
+  pacer_.gauge().saw_append(pacer_.now(), proposal, append.wary_for);
   if (!follow(from, message, append.grace)) return;
   following_->round = std::max(following_->round, append.round);
   if (append.take_over && message.receiver == incarnation_ && !std::exchange(following_->resigned, true))

@@ -22,7 +22,7 @@ void Raft::take_office(const Ballot& ballot) {
   election_.reset();
   waiver_ = {};
   last_leader_ = self_;
-  pacer_.forget_leader();
+  pacer_.gauge().forget_leader();
   broadcast_at_ = pacer_.now() + pacer_.heartbeat();
 }
 
@@ -81,7 +81,7 @@ void Raft::replicate() {
       send(id, receiver, storage_.snapshot());
     if (std::optional<Append> append = leadership_->next_append(id, log_, commit_)) {
       append->grace = grace;
-      append->timeout = pacer_.gauged_timeout();
+      append->wary_for = pacer_.gauge().wary_for(pacer_.now());
       send(id, receiver, *std::move(append));
     }
   }

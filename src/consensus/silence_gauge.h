@@ -2,50 +2,53 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
+#include "base/ids.h"
 #include "base/units.h"
 
 namespace heliostat {
 
 // The election timeout must outlast the stalls of a busy machine, and on a quiet one most of it is wasted. A
-// long stall seldom comes without shorter ones, so a follower waits only the shortest timeout while its
-// leader has been punctual, and longer for a while after it has been late.
+// long stall seldom comes without shorter ones. So the timeout is three times the longest recent silence,
+// between `shortest` and `longest`. It is `longest` unless the log is growing steadily: in an idle cluster
+// nobody waits for an election, and a sudden burst is when a leader stalls.
 class SilenceGauge {
  public:
   SilenceGauge(Duration heartbeat, Duration shortest, Duration longest)
       : heartbeat_(heartbeat), shortest_(shortest), longest_(longest) {}
 
-  // The leader was silent for this long, until `now`. A stall that even the longest timeout is too short for
-  // teaches nothing.
-  void saw_silence(Time now, Duration silence) {
-    if (silence <= heartbeat_ || silence > longest_ + heartbeat_) return;
-    // If it outlasted the timeout, it may have cost an election, which the next must not.
-    if (silence >= timeout(now)) wary_until_ = now + kWaryFor;
-    const Duration wanted = std::min(kMargin * silence, longest_);
-    if (wanted < timeout(now)) return;
-    raised_to_ = wanted;
-    raised_at_ = now;
-  }
+  // Times the leader's silence from `since` until it is next heard from.
+  void await(ReplicaId leader, Time since) { awaited_ = {leader, since}; }
+  // Takes any message, since a leader that was deposed in a stall shows only afterwards how long that was.
+  void heard_from(Time now, ReplicaId peer);
+  void saw_append(Time now, bool has_proposal, Duration wary_for);
+  // It has died or resigned, so its silence is no stall.
+  void forget_leader() { awaited_.reset(); }
+  void term_changed();
 
-  [[nodiscard]] Duration timeout(Time now) const {
-    if (now < wary_until_) return longest_;
-    const std::int64_t steps_left = std::max<std::int64_t>(0, kSteps - (now - raised_at_) / kStep);
-    return std::max(shortest_, raised_to_ * steps_left / kSteps);
-  }
+  // After a needless election, the timeout is `longest` for a while. Leaders pass that on.
+  [[nodiscard]] Duration wary_for(Time now) const { return std::max(now, wary_until_) - now; }
+  [[nodiscard]] Duration timeout(Time now) const;
 
  private:
-  static constexpr int kMargin = 3;
-  // A raised timeout sinks to nothing in so many steps.
-  static constexpr std::int64_t kSteps = 100;
-  static constexpr Duration kStep = 100ms;
-  static constexpr Duration kWaryFor = 10min;
+  struct Awaited {
+    ReplicaId leader;
+    Time since;
+  };
+
+  [[nodiscard]] Duration by_record(Time now) const;
 
   Duration heartbeat_;
   Duration shortest_;
   Duration longest_;
+  std::optional<Awaited> awaited_;
+  std::optional<Awaited> deposed_;
   Duration raised_to_{};
   Time raised_at_;
   Time wary_until_;
+  Time proposal_at_ = kLongAgo;
+  Time busy_since_;
 };
 
 }  // namespace heliostat

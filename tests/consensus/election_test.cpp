@@ -36,16 +36,23 @@ class Busy : public Five {
     }
   }
   void stall_leader(Duration span) {
-    work_for(100ms);
+    work_for(400ms);
     pause(leader(), span);
     run_for(span + 50ms);
   }
 };
 
-TEST_F(Busy, ElectsAfterHalfATimeoutIfTheLeaderHasBeenPunctual) {
-  work_for(100ms);
+TEST_F(Busy, ElectsSoonerIfTheLeaderHasBeenPunctual) {
+  work_for(400ms);
   isolate({0});
-  EXPECT_LT(time_until_successor(), 17ms);
+  EXPECT_LT(time_until_successor(), 14ms);
+}
+
+TEST_F(Busy, KeepsALeaderThatStallsAtTheStartOfABurst) {
+  work_for(20ms);
+  pause(0, 24ms);
+  run_for(100ms);
+  EXPECT_EQ(referee.elections(), 1);
 }
 
 TEST_F(Busy, ShortStallsBuyPatienceForLongerOnesUntilTheyAreForgotten) {
@@ -53,7 +60,7 @@ TEST_F(Busy, ShortStallsBuyPatienceForLongerOnesUntilTheyAreForgotten) {
   EXPECT_EQ(referee.elections(), 1);
   work_for(10s);
   isolate({0});
-  EXPECT_LT(time_until_successor(), 17ms);
+  EXPECT_LT(time_until_successor(), 14ms);
 }
 
 TEST_F(Busy, AStallThatCostANeedlessElectionDoesNotCostAnother) {

@@ -63,6 +63,7 @@ class Trial {
       return operator_->last_outcome() == Outcome::kDone ? difference : "a new schedule is not done";
     });
     bytes_.count_drop_causes();
+    count_notes();
   }
 
   [[nodiscard]] Simulator& simulator() { return cluster_.simulator(); }
@@ -127,6 +128,15 @@ class Trial {
     if (!std::ranges::all_of(feeders_, [](const Feeder* feeder) { return feeder->totals().finished; }))
       return "a feeder has not finished";
     return bytes_.unsettled();
+  }
+
+  void count_notes() {
+    for (const Note& note : simulator().notes()) {
+      for (const auto& [words, rare] : {std::pair{"vouches for the disk", Rare::kTrustedByMemo},
+                                        {"gone back in time", Rare::kOldDiskNoticed},
+                                        {"takes over", Rare::kHandOver}})
+        coverage_.rare[rare] += note.text.contains(words) ? 1 : 0;
+    }
   }
 
   void require_no_node_gave_up() {

@@ -9,14 +9,14 @@ struct ConsensusSettings {
   std::size_t replicas = 5;
   Duration election_timeout = 30ms;
   std::size_t snapshot_every_kib = 4096;
-  std::int64_t quick_timeout_percent = 50;
+  std::int64_t quick_timeout_percent = 40;
 
   static void keys(auto& self, auto& key) {
     key("replicas", self.replicas, 1, 9, "Number of controller replicas at first start");
     key("election_timeout_ms", self.election_timeout, 5ms, 60s,
         "Silence from the leader that starts an election");
     key("quick_timeout_percent", self.quick_timeout_percent, 40, 100,
-        "Share of that which is enough while the leader has been punctual");
+        "Share of that which is enough while a busy leader has been punctual");
     key("snapshot_every_kib", self.snapshot_every_kib, 1, 65536, "Growth of the log between snapshots");
   }
 };
