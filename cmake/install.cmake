@@ -3,6 +3,7 @@ include(GNUInstallDirs)
 
 install(TARGETS heliostat)
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/heliostat)
+install(PROGRAMS examples/training_loop.py DESTINATION ${CMAKE_INSTALL_DATADIR}/heliostat)
 install(FILES packaging/heliostat.service DESTINATION lib/systemd/system)
 install(FILES packaging/heliostat.sysusers DESTINATION lib/sysusers.d RENAME heliostat.conf)
 install(DIRECTORY docs TYPE DOC)

@@ -22,6 +22,7 @@ class CapacityCommand final : public Command {
   Usage usage() override {
     std::vector<Option> options = {
         {"--trace", &trace_, "Traffic to scale (CSV)", true},
+        notices_option(notices_),
         {"--fabric", &fabrics_, "Fabrics (TOML), on each of which every policy is tried"},
         {"--tors", &tors_, "Number of ToRs, in place of each fabric's"},
         {"--policy", &policies_, "Policies to try", false, all_policy_names()},
@@ -114,7 +115,10 @@ class CapacityCommand final : public Command {
 
   // The trace is read once, for the smallest fabric, since it must fit them all.
   [[nodiscard]] Result<std::vector<CapacityCandidate>> load_experiments() const {
-    const Trace trace = HELIO_TRY(Trace::load(trace_, std::ranges::min(chosen_, {}, &Fabric::tors).tors));
+    const std::size_t tors = std::ranges::min(chosen_, {}, &Fabric::tors).tors;
+    const Trace trace = HELIO_TRY(Trace::load(trace_, tors));
+    const Duration flight = std::ranges::max(chosen_, {}, &Fabric::flight_time).flight_time();
+    const NoticeFile notices = HELIO_TRY(NoticeFile::load(notices_, tors, flight));
     if (trace.bytes() == Bytes())
       return bad_input("{}: no bytes in it enter the fabric, so there is nothing to scale", trace_);
     if (!out_.empty()) HELIO_TRY(check_out());
@@ -125,6 +129,7 @@ class CapacityCommand final : public Command {
                             {.fabric = fabric,
                              .layout = rehearsed_layout(fabric),
                              .trace = trace,
+                             .notices = notices,
                              .controllers = first_replicas(fabric.consensus.replicas)}});
     }
     if (fabrics_.front().empty() && !tors_ && sweep_.key != "tors")
@@ -135,7 +140,7 @@ class CapacityCommand final : public Command {
   [[nodiscard]] Result<> check_out() const {
     HELIO_TRY(check_results_folder(out_, {}));
     for (const std::string_view name : {kCapacityFile, kCapacityPage}) {
-      HELIO_TRY(refuse_to_replace(trace_, in_out(name)));
+      for (const std::string& input : {trace_, notices_}) HELIO_TRY(refuse_to_replace(input, in_out(name)));
       for (const std::string& fabric : fabrics_) HELIO_TRY(refuse_to_replace(fabric, in_out(name)));
     }
     return {};
@@ -159,6 +164,7 @@ class CapacityCommand final : public Command {
   }
 
   std::string trace_;
+  std::string notices_;
   std::vector<std::string> fabrics_;
   std::optional<std::int64_t> tors_;
   std::vector<std::string> policies_;

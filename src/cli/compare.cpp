@@ -23,6 +23,7 @@ class Compare final : public Command {
     std::vector<Option> options = {
         {"--trace", &shared_.trace, "Traffic to replay (CSV)", true},
         {"--out", &shared_.out, "Folder for the results", true},
+        notices_option(shared_.notices),
         {"--policy", &policies_, "Policies to try", false, all_policy_names()},
         {"--schedule", &schedules_, "Schedules to try (JSON lines)"},
         {"--fabric", &fabrics_, "Fabrics (TOML), on each of which every policy and schedule is tried"},
@@ -99,7 +100,7 @@ class Compare final : public Command {
   Result<> check_inputs() {
     if (policies_.empty() && schedules_.empty() && fabrics_.size() < 2) policies_ = all_policy_names();
     if (fabrics_.empty()) fabrics_.emplace_back();
-    std::vector<fs::path> inputs = {shared_.trace, shared_.faults};
+    std::vector<fs::path> inputs = {shared_.trace, shared_.notices, shared_.faults};
     inputs.insert(inputs.end(), schedules_.begin(), schedules_.end());
     if (fabrics_.size() > 1) {
       for (const fs::path& input : inputs) HELIO_TRY(refuse_pipe(input));

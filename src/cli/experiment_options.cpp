@@ -16,6 +16,7 @@ std::vector<Option> ExperimentOptions::options() {
   std::vector<Option> all = {{"--trace", &trace, "Traffic to replay (CSV)", true},
                              {"--out", &out, "Folder for the results", true}};
   std::ranges::move(fabric_options(), std::back_inserter(all));
+  all.push_back(notices_option(notices));
   all.push_back({"--schedule", &schedule, "Follow this schedule (JSON lines) instead of a policy"});
   all.push_back({"--faults", &faults, "Faults to inject (TOML)"});
   all.push_back({"--json", &json, "Print the summary as JSON"});
@@ -38,11 +39,14 @@ Result<Experiment> ExperimentOptions::load(Fabric settled_fabric, const Layout& 
   std::vector<Fault> to_inject;
   if (!faults.empty()) to_inject = HELIO_TRY(load_faults(faults, settled_fabric, layout));
   Trace rows = HELIO_TRY(Trace::load(trace, settled_fabric.tors));
-  HELIO_TRY(check_results_folder(out, {trace, fabric, schedule, faults}));
+  NoticeFile announced =
+      HELIO_TRY(NoticeFile::load(notices, settled_fabric.tors, settled_fabric.flight_time()));
+  HELIO_TRY(check_results_folder(out, {trace, notices, fabric, schedule, faults}));
   std::vector<NodeId> controllers = first_replicas(settled_fabric.consensus.replicas);
   return Experiment{.fabric = std::move(settled_fabric),
                     .layout = layout,
                     .trace = std::move(rows),
+                    .notices = std::move(announced),
                     .schedule = std::move(steps),
                     .faults = std::move(to_inject),
                     .out = out,

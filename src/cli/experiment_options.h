@@ -13,8 +13,13 @@ inline Layout on_one_machine(const Fabric& fabric) { return Layout::for_one_mach
 // Idle ToRs still report, so a small trace on the default fabric takes far longer than it need. Says so.
 void suggest_size(const Experiment& experiment);
 
+inline Option notices_option(std::string& path) {
+  return {"--notices", &path, "What job schedulers announce of the trace, and when (CSV)"};
+}
+
 struct ExperimentOptions : FabricOptions {
   std::string trace;
+  std::string notices;
   std::string out;
   std::string schedule;
   std::string faults;

@@ -1,5 +1,6 @@
 #include "cli/cluster_option.h"
 #include "cli/standing_experiment.h"
+#include "report/notice_summary.h"
 
 namespace heliostat {
 namespace {
@@ -10,6 +11,7 @@ class Replay : public Command {
     return {"replay",
             "Feed a trace to a running cluster, in real time",
             {{"TRACE", &experiment_.trace, "Traffic to replay (CSV)", true},
+             notices_option(experiment_.notices),
              {"--out", &experiment_.out, "Also record the replay, and write its results in this folder"},
              {"--host", &host_, "Feed only the ToRs on this machine of the cluster file"},
              start_option(at_, false),
@@ -34,12 +36,17 @@ class Replay : public Command {
   static constexpr Duration kTimeToConnect = 300ms;
 
   [[nodiscard]] Result<> feed(const Cluster& cluster, const std::vector<HostId>& hosts) const {
-    const Trace trace = HELIO_TRY(Trace::load(experiment_.trace, cluster.site->fabric.tors));
+    const Fabric& fabric = cluster.site->fabric;
+    const Trace trace = HELIO_TRY(Trace::load(experiment_.trace, fabric.tors));
     Feeders feeders = HELIO_TRY(Feeders::create(cluster, trace, hosts));
+    NoticeFile announced =
+        HELIO_TRY(NoticeFile::load(experiment_.notices, fabric.tors, fabric.flight_time()));
+    const auto notices = HELIO_TRY(NoticeFeed::create(cluster, std::move(announced), hosts));
     const Time start = start_time(at_).value_or(clock_now() + kTimeToConnect);
     if (const Duration late = clock_now() - start; late > 0s)
       return bad_input("--at: that was {:.0f} ms ago; leave time to load the trace", in_ms(late));
     feeders.start(start);
+    notices->start(start);
     feeders.wait();
 
     Bytes accepted;
@@ -48,8 +55,10 @@ class Replay : public Command {
       for (const FeederTotals::Accepted& part : totals.accepted) accepted += part.bytes;
       refused += totals.refused;
     }
+    Json outcome{{"accepted", accepted.value}, {"refused", refused.value}};
+    add_notices(notices->stop(), outcome);
     if (experiment_.json) {
-      fmt::print("{}\n", Json{{"accepted", accepted.value}, {"refused", refused.value}}.dump());
+      fmt::print("{}\n", outcome.dump());
     } else {
       fmt::print("{} bytes accepted and {} refused, by {} ToR hosts\n", accepted.value, refused.value,
                  hosts.size());

@@ -10,6 +10,7 @@
 #include "protocol/node.h"
 #include "report/idle_cuts.h"
 #include "trace/faults_file.h"
+#include "trace/notice_file.h"
 #include "trace/trace.h"
 
 namespace heliostat {
@@ -19,6 +20,7 @@ struct Experiment {
   Fabric fabric;
   Layout layout;
   Trace trace;
+  NoticeFile notices;
   std::optional<Schedule> schedule;
   std::vector<Fault> faults;
   std::filesystem::path out;  // If empty, no files are written.

@@ -19,6 +19,7 @@ double fraction(Bytes part, Bytes whole) {
 // Every input that counts bytes is scaled here.
 Result<Experiment> at_scale(Experiment experiment, double scale) {
   experiment.trace = HELIO_TRY(scaled(experiment.trace, scale, experiment.fabric.tors));
+  experiment.notices = HELIO_TRY(experiment.notices.scaled(scale));
   return experiment;
 }
 

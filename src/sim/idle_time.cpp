@@ -82,9 +82,20 @@ class CutFinder {
     return std::min(span, kMaxTraceLength / slack_) * slack_;
   }
 
+  // From when each is told until its traffic, true or false, would be over. Those that overlap are merged.
+  [[nodiscard]] std::vector<BusySpan> notice_spans() const {
+    std::vector<BusySpan> spans;
+    for (NoticeFile::Cursor rows(experiment_.notices); const std::optional<NoticeRow> row = rows.next();) {
+      if (spans.empty() || row->told > spans.back().until) spans.push_back({row->told, row->told});
+      const Duration over = std::max(row->told, row->start + row->duration);
+      spans.back().until = std::max(spans.back().until, over + padded(std::max(margin_, kForecastMemory)));
+    }
+    return spans;
+  }
+
   // In order of `from`.
   [[nodiscard]] std::vector<BusySpan> other_events() const {
-    std::vector<BusySpan> spans;
+    std::vector<BusySpan> spans = notice_spans();
     spans.reserve(experiment_.faults.size());
     for (const Fault& fault : experiment_.faults) spans.push_back({fault.at, fault.at + padded(margin_)});
     if (experiment_.schedule) {
@@ -165,6 +176,18 @@ IdleCuts find_idle_cuts(const Experiment& experiment, const Site& site, std::int
 
 std::unique_ptr<TraceCursor> played_rows(std::unique_ptr<TraceCursor> rows, const IdleCuts& cuts) {
   return std::make_unique<PlayedRows>(std::move(rows), cuts);
+}
+
+// The start of a late notice may lie within a cut, so it keeps its distance from the telling.
+NoticePlayer::Supply played_notices(const NoticeFile& notices, const IdleCuts& cuts) {
+  return [rows = NoticeFile::Cursor(notices), &cuts]() mutable {
+    std::optional<NoticeRow> row = rows.next();
+    if (!row) return row;
+    const Duration skipped = row->told - cuts.played(row->told);
+    row->told -= skipped;
+    row->start -= skipped;
+    return row;
+  };
 }
 
 }  // namespace heliostat

@@ -3,6 +3,7 @@
 #include <fmt/os.h>
 
 #include "report/director.h"
+#include "report/notice_summary.h"
 #include "roles/make_node.h"
 #include "sim/idle_time.h"
 #include "sim/rehearsed_network.h"
@@ -52,9 +53,11 @@ class Rehearsal : public Stagehand {
         return std::optional(Json());
     }
     if (!experiment_.out.empty()) write_log();
-    const Json extras = {{"seed", options_.seed},
-                         {"digest", fmt::format("{:016x}", digest())},
-                         {"idle_ms_skipped", cuts.skipped() / 1ms}};
+    Json extras = {{"seed", options_.seed},
+                   {"digest", fmt::format("{:016x}", digest())},
+                   {"idle_ms_skipped", cuts.skipped() / 1ms}};
+    if (!experiment_.notices.empty())
+      add_notices(dynamic_cast<const NoticePlayer&>(*simulator_.node(scheduler())).tally(), extras);
     return std::optional(HELIO_TRY(director.conclude(extras, threads_)));
   }
 
@@ -70,6 +73,12 @@ class Rehearsal : public Stagehand {
         return std::make_unique<Feeder>(site_, host, played_rows(std::move(rows), experiment_.cuts), start_);
       });
     }
+    if (experiment_.notices.empty()) return;
+    simulator_.add(scheduler(), [this](const Boot& boot) {
+      return std::make_unique<NoticePlayer>(
+          first_replicas(site_.fabric.consensus.replicas), experiment_.notices.jobs(),
+          played_notices(experiment_.notices, experiment_.cuts), start_, boot.incarnation);
+    });
   }
 
   void inject(FaultAction action, NodeId target) override {
@@ -112,6 +121,8 @@ class Rehearsal : public Stagehand {
   }
 
  private:
+  [[nodiscard]] NodeId scheduler() const { return feeder_of(HostId(site_.layout.hosts)); }
+
   void add_nodes(Role role, std::size_t count) {
     for (std::uint32_t index = 0; index < count; ++index) {
       const NodeId id{role, index};

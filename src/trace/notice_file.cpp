@@ -92,16 +92,17 @@ Result<JobNotices> read_job_notices(LineReader lines, std::size_t tors, std::str
   return notices;
 }
 
-Result<NoticeFile> NoticeFile::load(const std::filesystem::path& path, const Fabric& fabric) {
+Result<NoticeFile> NoticeFile::load(const std::filesystem::path& path, std::size_t tors, Duration flight) {
+  if (path.empty()) return NoticeFile();
   LineReader lines = HELIO_TRY(LineReader::open(path));
   CsvReader csv = HELIO_TRY(open_notices(std::move(lines), true));
-  const Duration horizon = std::max(kLeastHorizon, kFlightsInHorizon * fabric.flight_time());
+  const Duration horizon = std::max(kLeastHorizon, kFlightsInHorizon * flight);
   NoticeFile file;
   std::map<std::string, std::uint32_t, std::less<>> job_numbers;
   ExternalSorter<NoticeRow> sorter;
   while (HELIO_TRY(csv.next())) {
     const Duration told = 1us * HELIO_TRY(csv.parse(kToldColumn, parse_whole, whole_us(kMaxTraceLength)));
-    std::optional<NoticeRow> row = HELIO_TRY(parse_notice(csv, fabric.tors));
+    std::optional<NoticeRow> row = HELIO_TRY(parse_notice(csv, tors));
     if (!row) continue;
     const std::string_view job = csv.text(kJobColumn).empty() ? kDefaultJob : csv.text(kJobColumn);
     auto known = job_numbers.find(job);

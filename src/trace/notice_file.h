@@ -3,7 +3,6 @@
 
 #include <memory>
 
-#include "fabric/fabric.h"
 #include "fabric/notice.h"
 #include "trace/text/line_reader.h"
 #include "trace/trace_row.h"
@@ -57,7 +56,8 @@ class NoticeFile {
     std::size_t taken_ = 0;
   };
 
-  static Result<NoticeFile> load(const std::filesystem::path& path, const Fabric& fabric);
+  // An empty path gives no notices. `flight` is Fabric::flight_time().
+  static Result<NoticeFile> load(const std::filesystem::path& path, std::size_t tors, Duration flight);
   // With `scale` times the bytes.
   [[nodiscard]] Result<NoticeFile> scaled(double scale) const;
 

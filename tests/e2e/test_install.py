@@ -16,7 +16,8 @@ def output(*command, **options):
 
 def check_installation(prefix, work):
     for name in ["share/heliostat/alerts.yml", "share/doc/heliostat/docs/install.md", "lib/sysusers.d/heliostat.conf",
-                 "lib/systemd/system/heliostat.service", "share/bash-completion/completions/heliostat"]:
+                 "lib/systemd/system/heliostat.service", "share/bash-completion/completions/heliostat",
+                 "share/heliostat/training_loop.py"]:
         assert (prefix / name).stat().st_size > 0
     assert str(ROOT) not in output("ldd", prefix / "bin" / "heliostat")
     work.mkdir()

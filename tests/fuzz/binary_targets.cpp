@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "consensus/disk_format.h"
 #include "consensus/recovery.h"
+#include "controller/notice_handler.h"
 #include "controller/stored_form.h"
 #include "fuzz/arbitrary.h"
 #include "fuzz/target.h"
@@ -114,10 +115,42 @@ bool run_snapshot(std::string_view bytes) {
   return true;
 }
 
+// A session with one replica: requests that decode, each followed by the forecaster's turn.
+struct NoticeStep {
+  RequestId id;
+  NoticeRequest request;
+  std::uint16_t pause_ms = 0;
+};
+
+std::string notice_session_bytes(std::array<NoticeStep, 3> steps) {
+  for (NoticeStep& step : steps) step.request.job = step.request.job.empty() ? "a" : "b";
+  steps[0].request.action = NoticeAction::kAnnounce;
+  steps[0].request.notices = {{Time(20ms), 5ms, mib(400), TorId(0), TorId(1)}};
+  return encode(steps);
+}
+
+bool run_notice_session(std::string_view bytes) {
+  const auto steps = decode<std::array<NoticeStep, 3>>(bytes, kLimits);
+  if (!steps) return false;
+  const CommittedState state(kFabric);
+  Forecaster forecaster(kFabric);
+  NoticeHandler handler(kFabric, state, forecaster);
+  Time now;
+  for (const auto& [id, request, pause_ms] : *steps) {
+    const OperatorReply reply = handler.serve(now, id, request, nullptr);
+    HELIO_CHECK(reply.id == id && run_message(message_bytes(reply)));
+    HELIO_CHECK(reply.text.empty() == (reply.outcome == Outcome::kDone));
+    now += 1ms * pause_ms;
+    forecaster.advance(now, [](TorId) { return RowView(); });
+  }
+  return true;
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> binary_targets() {
   return {target_of<Message>("wire", message_bytes, run_message),
+          target_of<std::array<NoticeStep, 3>>("notice_messages", notice_session_bytes, run_notice_session),
           target_of<Records>("raft_files", disk_bytes, run_disk),
           target_of<Records>("raft_records", encode<Records>, run_records),
           target_of<Entry>("controller_entry", encode_entry, run_entry),

@@ -3,6 +3,7 @@
 #include "fuzz/target.h"
 #include "trace/faults_file.h"
 #include "trace/import/import.h"
+#include "trace/notice_file.h"
 #include "trace/sample_files.h"
 #include "trace/schedule_file.h"
 #include "trace/stats.h"
@@ -45,6 +46,27 @@ bool run_trace(std::string_view bytes) {
   }
   HELIO_CHECK(totals.bytes == trace->bytes() && totals.tors <= kTors);
   HELIO_CHECK(measure_trace(*trace, kTors, gbps(1)).busiest_sender.bytes <= totals.bytes);
+  return true;
+}
+
+bool run_notices(std::string_view bytes) {
+  const Result<NoticeFile> file = NoticeFile::load(as_file(bytes), kTors, 10ms);
+  if (!accepted(file)) return false;
+  Duration told{};
+  for (NoticeFile::Cursor rows(*file); const std::optional<NoticeRow> row = rows.next();) {
+    HELIO_CHECK(row->counted_from(Time()).well_formed() && row->told >= told);
+    HELIO_CHECK(std::max(row->src, row->dst).value < kTors && is_job_name(file->jobs().at(row->job)));
+    told = row->told;
+  }
+  return true;
+}
+
+bool run_job_notices(std::string_view bytes) {
+  const auto read = read_job_notices(LineReader::from_text(folder().path("body"), bytes), kTors, "a", 4);
+  if (!accepted(read)) return false;
+  HELIO_CHECK(read->rows.size() <= 4);
+  for (const NoticeRow& row : read->rows)
+    HELIO_CHECK(row.counted_from(Time()).well_formed() && row.start <= kMaxNoticeSpan);
   return true;
 }
 
@@ -114,11 +136,17 @@ std::string flow_records(std::string_view header, std::string (*line)(const Samp
 
 std::vector<FuzzTarget> text_targets() {
   const std::string flows = flow_records("", goflow2_line);
+  const std::vector<std::string> notices = {
+      "notice_us,start_us,src,dst,bytes,duration_us\n9,50,1,*,9000,70\n7,900000,3,4,1500000,99000000000\n1,0,"
+      "3,4,7,\n",
+      "Title\r\n\"dst\";src;job;bytes;start_us;notice_us\r\n1;2;\"a\";1e3;7.0;2\r\n;;;;;\r\n"};
   return {
       {"trace",
        {"start_us,src,dst,bytes,duration_us\n50,1,*,9000,70\n0,3,4,1500000,100\n10,3,4,77,\n5,2,2,1,1\n",
         "Title\r\n\"dst\";src;note;bytes;start_us\r\n1;2;\"a;\r\nb\";1e3;7.0\r\n;;;;\r\n"},
        run_trace},
+      {"notices", notices, run_notices},
+      {"job_notices", notices, run_job_notices},
       {"schedule",
        {R"({"version": 1, "staged": false}
 {"at_us": 0, "spine": 48, "connect": [[0, 7], [7, 0]]}

@@ -2,6 +2,7 @@
 #include "live/cluster/credentials.h"
 #include "live/live_fixture.h"
 #include "live/net/doorway.h"
+#include "live/net/permissions.h"
 
 namespace heliostat {
 namespace {
@@ -144,10 +145,10 @@ TEST_F(RefusalTest, AHostCannotSpeakAsAControllerGatewayOrOperator) {
 class CredentialTest : public RefusalTest {
  protected:
   // Sends one of everything that a client can, and returns the names of what got through.
-  std::vector<std::string> accepted_with(Permission permission) {
+  std::vector<std::string> accepted_with(Permission permission, NodeId target = kHost) {
     needed_ = permission;
-    target_ = kHost;
-    Endpoint& host = start(kHost);
+    target_ = target;
+    Endpoint& host = start(target);
     std::vector<std::string> accepted;
     host.transport->handlers.restart = [] {};
     const auto offer = [&](const std::string& name, FrameKind kind, const std::string& payload) {
@@ -164,6 +165,7 @@ class CredentialTest : public RefusalTest {
         {"optics", ReadOptics{}},
         {"status", OperatorRequest{.body = ShowStatus{}}},
         {"pause", OperatorRequest{.body = SetPaused{true}}},
+        {"notice", OperatorRequest{.body = NoticeRequest{}}},
         {"command", SwitchCommand{}}};
     for (const auto& [name, message] : messages) offer(name, FrameKind::kMessage, encoded(message));
     EXPECT_EQ(host.heard.size(), accepted.size());
@@ -177,14 +179,20 @@ TEST_F(CredentialTest, AFeederOnlyFeeds) {
   EXPECT_THAT(accepted_with(Permission::kFeed), testing::ElementsAre("hello", "batch"));
 }
 
+TEST_F(CredentialTest, ASchedulerOnlyNotifies) {
+  EXPECT_THAT(accepted_with(Permission::kNotify, node_of(ReplicaId(0))), testing::ElementsAre("notice"));
+  for (const Role role : {Role::kCollector, Role::kSwitch, Role::kTor, Role::kGateway})
+    EXPECT_FALSE(has_business_at(role, Credential::kScheduler));
+}
+
 TEST_F(CredentialTest, AViewerOnlyReads) {
   EXPECT_THAT(accepted_with(Permission::kView), testing::ElementsAre("record", "optics", "status", "usage"));
 }
 
 TEST_F(CredentialTest, AnOperatorDoesAllThatAClientMay) {
   EXPECT_THAT(accepted_with(Permission::kOperate),
-              testing::ElementsAre("hello", "batch", "probe", "record", "optics", "status", "pause", "usage",
-                                   "restart"));
+              testing::ElementsAre("hello", "batch", "probe", "record", "optics", "status", "pause", "notice",
+                                   "usage", "restart"));
 }
 
 TEST_F(CredentialTest, AFeederReachesOnlyToRHosts) {

@@ -1,6 +1,7 @@
 #include "live/ops/live_stage.h"
 
 #include "live/system/process.h"
+#include "report/notice_summary.h"
 
 namespace heliostat {
 
@@ -9,11 +10,13 @@ LiveStage::LiveStage(const Cluster& cluster, const Experiment& experiment, std::
 
 Result<Json> LiveStage::perform() {
   feeders_.emplace(HELIO_TRY(Feeders::create(cluster_, experiment_.trace, fed_hosts_)));
+  notices_ = HELIO_TRY(NoticeFeed::create(cluster_, experiment_.notices, fed_hosts_));
   const auto director = HELIO_TRY(Director::create(*cluster_.site, experiment_, *this, clock_now()));
   survey_.emplace(cluster_, HELIO_TRY(Runtime::create(cluster_, Permission::kView)));
   const Result<> directed = direct(*director);
   feeders_.reset();
   Json extras = survey_->finish();
+  add_notices(notices_->stop(), extras);
   tear_down(extras);
   HELIO_TRY(directed);
   return director->conclude(extras, allowed_cores().size());
@@ -31,6 +34,7 @@ Result<> LiveStage::direct(Director& director) {
 
 void LiveStage::begin_trace(Time start) {
   feeders_->start(start);
+  notices_->start(start);
   survey_->cover(start, experiment_.trace.length());
 }
 

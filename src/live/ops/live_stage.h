@@ -1,6 +1,7 @@
 #pragma once
 
 #include "live/ops/feeders.h"
+#include "live/ops/notice_feed.h"
 #include "live/ops/usage_survey.h"
 #include "report/director.h"
 
@@ -37,6 +38,7 @@ class LiveStage : public Stagehand {
   const Experiment& experiment_;
   std::vector<HostId> fed_hosts_;
   std::optional<Feeders> feeders_;
+  std::unique_ptr<NoticeFeed> notices_;
   std::optional<UsageSurvey> survey_;
   Result<> health_;
   Duration shown_{};

@@ -1,0 +1,60 @@
+# Bringing notices to the replicas
+
+## The problem
+
+Notices must reach every replica, at 200,000 rows a second, from schedulers whose clocks may be wrong. They arrive on the
+thread that also commits retargets. A 40 MB file sent as one message would stop that thread for over 100 ms, at the 130 ns a
+row that was measured afterwards.
+
+## Who copies them
+
+| Option | Verdict |
+|---|---|
+| The log | Not built. A sync for each hint, in front of the stages, and hints in every snapshot |
+| The leader forwards them | Not built. It would pay five times for each row, and nothing could be sent during an election |
+| The sender writes to each replica | Chosen. The leader pays once, and an election changes nothing |
+
+The price is that a restarted replica lacks what it missed. Fetching it from a peer was left out: most notices live for
+under a second, and a lost one costs only the dark time.
+
+One state machine, `NoticeSender`, serves rehearsals, replays, the command and the API. The API's other routes open
+connections for each call, and keep two sets idle. With many jobs that would put a TLS handshake on the leader's loop for
+most requests, so all of a replica's notice requests share one sender. That also gives one place for the pace: messages of
+1,024 rows, three in flight, 500 ns a row, and jobs in turn. In virtual time, a job's call takes under 5 ms in the middle of another's million rows.
+
+The first design waited for each message's answer before the job's next. On paper it failed for a trace, which makes a
+call each millisecond: any round trip above that builds a backlog without end. Messages are now pipelined, and each
+names its predecessor, so a refusal still leaves exactly the first so many rows taken.
+
+## Clocks
+
+Sending "starts in 40 ms" needs no clocks, but the time in a queue or in a paused replica's socket is then added to the
+start. Sending Unix time trusts NTP. Instead each answer carries the replica's time, which bounds the offset from both
+sides, and the estimate moves only as far as a bound forces it. Equal clocks so stay exactly equal, which keeps a
+rehearsal exact, and drift is followed with no timer. A test runs a sender 30 hours ahead and 200 ms behind.
+
+## Files that tell everything at once
+
+A file with `notice_us` 0 on every row is the obvious way to try an oracle. Played literally, it passes the quota of a
+million rows and the limit of 24 hours, and it leaves no idle time to skip. The forecaster does nothing with a notice
+until four flights before its start, so the player holds each back until eight, or half a second.
+
+## Ready
+
+The committed wiring would say "ready" a dark time too soon. A spine's last epoch would almost never say it, as a busy spine
+always has a port on the move. So each replica notes the epoch of each port's last change, and a circuit counts once its
+switch has settled that epoch. A stuck port therefore delays "ready" for later circuits on its spine, which errs on the safe side.
+
+## The credential
+
+Set-up throws the authority's key away, so a folder from 0.3.0 can never get a new certificate. It can get a token. The
+token's file is read whenever a request shows a token that is not one of the other two, so issuing and revoking need no restart.
+Jobs share the token, so the rate and the requests in progress are counted for each job's name. That protects jobs from
+each other's mistakes, but not from a scheduler that lies about names.
+
+## Measured
+
+The figures are in docs/notices.md. Requests of 1,000 rows or more gave 438,000 to 1,095,000 rows a second on an overloaded
+machine, and cost the leader's loop 121 to 172 ns a row, which is about 3% of it at 200,000 a second. Requests of 200 rows
+gave 120,000, which misses the target: that is 600 connections a second from one Python process, and it was not settled
+whether the client or the server was the limit.

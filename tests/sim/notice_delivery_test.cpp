@@ -1,0 +1,204 @@
+// How notices reach the replicas, and what a job is told of its circuits.
+#include "client/notice_player.h"
+#include "forecast/notice_book.h"
+#include "sim/operating.h"
+
+namespace heliostat::operating {
+namespace {
+
+// A scheduler's machine, whose clock may be wrong.
+class Scheduler final : public Node {
+ public:
+  Scheduler(std::shared_ptr<NoticeSender> sender, Duration clock_ahead)
+      : sender_(std::move(sender)), ahead_(clock_ahead) {}
+
+  void receive(Time now, NodeId from, Message message, Outbox& out) override {
+    sender_->receive(now + ahead_, from, std::move(message), out);
+  }
+  void disconnected(Time now, NodeId peer) override { sender_->disconnected(now + ahead_, peer); }
+  // The test submits calls between ticks.
+  Time tick(Time now, Outbox& out) override {
+    return std::min(sender_->tick(now + ahead_, out), now + ahead_ + 1ms) - ahead_;
+  }
+
+ private:
+  std::shared_ptr<NoticeSender> sender_;
+  Duration ahead_;
+};
+
+class NoticeDelivery : public Operating {
+ protected:
+  NoticeDelivery() { set_clock(0s); }
+
+  void set_clock(Duration ahead) {
+    ahead_ = ahead;
+    sender_ = std::make_shared<NoticeSender>(replicas_);
+    start(Scheduler(sender_, ahead));
+  }
+
+  // Each is for a whole link.
+  NoticeCall announcing(std::string job, Duration starts_in, std::size_t count = 1, int src = 0) {
+    const Notice notice{simulator_.now() + ahead_ + starts_in, 1s, site_.fabric.link * 900ms, TorId(src),
+                        TorId(7)};
+    return {.id = next_id(), .job = std::move(job), .notices = std::vector(count, notice)};
+  }
+  RequestId next_id() { return RequestId(++calls_ << 32); }
+
+  const std::optional<NoticeResult>& submit(NoticeCall call) {
+    std::optional<NoticeResult>& slot = results_.emplace_back();
+    sender_->submit(simulator_.now() + ahead_, std::move(call),
+                    [&slot](NoticeResult result) { slot = std::move(result); });
+    return slot;
+  }
+  NoticeResult await(const std::optional<NoticeResult>& result) {
+    for (const Time limit = simulator_.now() + 5s; !result && simulator_.now() < limit;) wait(100us);
+    return result.value();
+  }
+  NoticeResult call(NoticeCall call) { return await(submit(std::move(call))); }
+  NoticeResult withdraw(std::string job) {
+    return call({next_id(), NoticeAction::kWithdraw, std::move(job)});
+  }
+  JobReadiness readiness(std::string job) {
+    return call({next_id(), NoticeAction::kAskReady, std::move(job)}).readiness.value();
+  }
+
+  // Empties that replica alone, to see what it held.
+  std::uint64_t take_from(NodeId id, std::string job) {
+    const OperatorRequest request{next_id(), NoticeRequest{NoticeAction::kWithdraw, std::move(job)}};
+    return ask<OperatorReply>(id, request).receipt.value().withdrawn;
+  }
+  NodeId leader() { return node_of(ask<OperatorReply>(replica(0), OperatorRequest{}).leader.value()); }
+  NodeId standby() { return replica(leader() == replica(0) ? 1 : 0); }
+  std::size_t circuits_lit() { return lit(2).size() + lit(3).size(); }
+
+  Duration ahead_{};
+  std::shared_ptr<NoticeSender> sender_;
+  std::deque<std::optional<NoticeResult>> results_;
+  std::uint64_t calls_ = 0;
+};
+
+TEST_F(NoticeDelivery, AJobIsReadyOnlyOnceTheOpticsAreLit) {
+  EXPECT_FALSE(readiness("a").known);
+  const Time starts = simulator_.now() + 300ms;
+  EXPECT_EQ(call(announcing("a", 300ms)).replicas, 3);
+  EXPECT_EQ(readiness("a").notices_ahead, 1);
+  while (readiness("a").circuits_wanted == 0) ASSERT_LT(simulator_.now(), starts);
+  const Time wanted_at = simulator_.now();
+  while (readiness("a").circuits_lit == 0) ASSERT_LT(simulator_.now(), starts);
+  EXPECT_GE(simulator_.now() - wanted_at, site_.fabric.demand_aware.reconfiguration - 1ms);
+  EXPECT_EQ(circuits_lit(), 1);
+}
+
+TEST_F(NoticeDelivery, TheSendersClockDoesNotMatter) {
+  int src = 0;
+  for (const Duration ahead : {Duration(30h), Duration(-200ms)}) {
+    set_clock(ahead);
+    const std::string job = fmt::to_string(++src);
+    call(announcing(job, 300ms, 1, src));
+    wait(200ms);
+    EXPECT_EQ(readiness(job).circuits_wanted, 0);
+    wait(90ms);
+    EXPECT_EQ(readiness(job).circuits_lit, 1);
+    wait(2s);
+  }
+}
+
+TEST_F(NoticeDelivery, ANewLeaderActsOnNoticesThatNeverEnteredTheLog) {
+  const NodeId first = leader();
+  const DiskImage disk = simulator_.disk(first);
+  call(announcing("a", 2s));
+  EXPECT_EQ(simulator_.disk(first), disk);
+  simulator_.kill(first);
+  wait(1990ms);
+  EXPECT_EQ(circuits_lit(), 1);
+}
+
+TEST_F(NoticeDelivery, WithdrawingTouchesOnlyThatJob) {
+  call(announcing("a", 300ms, 1, 1));
+  call(announcing("b", 300ms, 1, 2));
+  EXPECT_EQ(withdraw("a").withdrawn, 1);
+  wait(280ms);
+  EXPECT_EQ(circuits_lit(), 1);
+  EXPECT_EQ(readiness("b").circuits_lit, 1);
+}
+
+TEST_F(NoticeDelivery, ARepeatCountsOnceAndAReplacementStartsAfresh) {
+  const NoticeCall first = announcing("a", 1h, 3000);
+  EXPECT_EQ(call(first).accepted, 3000);
+  EXPECT_EQ(call(first).accepted, 3000);
+  NoticeCall second = announcing("a", 1h, 1025);
+  second.replace = true;
+  EXPECT_EQ(call(second).withdrawn, 3000);
+  for (const NodeId id : replicas_) EXPECT_EQ(take_from(id, "a"), 1025);
+}
+
+TEST_F(NoticeDelivery, AFloodStopsAtItsQuotaAndDoesNotHoldUpAnotherJob) {
+  const auto& flood = submit(announcing("flood", 1h, kMaxJobNotices + 2000));
+  wait(10ms);
+  const Time asked = simulator_.now();
+  EXPECT_EQ(call(announcing("a", 1h)).accepted, 1);
+  EXPECT_LT(simulator_.now() - asked, 5ms);
+  const NoticeResult refused = await(flood);
+  EXPECT_EQ(refused.outcome, Outcome::kRefused);
+  EXPECT_THAT(refused.text, testing::HasSubstr("the limit is 1000000"));
+  EXPECT_EQ(call(announcing("a", 1h)).accepted, 1);
+  EXPECT_EQ(withdraw("flood").withdrawn, refused.accepted);
+}
+
+TEST_F(NoticeDelivery, NothingAfterARefusedMessageIsTaken) {
+  NoticeCall mixed = announcing("a", 1h, 3 * kMaxNoticesPerMessage);
+  mixed.notices[kMaxNoticesPerMessage].start += 24h;
+  const NoticeResult result = call(mixed);
+  EXPECT_EQ(result.outcome, Outcome::kInvalid);
+  EXPECT_EQ(result.accepted, kMaxNoticesPerMessage);
+  EXPECT_EQ(withdraw("a").withdrawn, kMaxNoticesPerMessage);
+}
+
+TEST_F(NoticeDelivery, APausedReplicaDelaysOneCallAndThenCatchesUp) {
+  const NodeId paused = standby();
+  call(announcing("a", 1h));
+  simulator_.pause(paused);
+  EXPECT_EQ(call(announcing("a", 1h)).replicas, 2);
+  wait(10ms);
+  const Time asked = simulator_.now();
+  EXPECT_EQ(call(announcing("a", 1h)).replicas, 2);
+  EXPECT_LT(simulator_.now() - asked, 5ms);
+  simulator_.resume(paused);
+  wait(1s);
+  EXPECT_EQ(take_from(paused, "a"), 3);
+}
+
+TEST_F(NoticeDelivery, ARestartedReplicaGetsOnlyRecentCalls) {
+  const NodeId lost = standby();
+  simulator_.kill(lost);
+  call(announcing("old", 1h));
+  wait(NoticeSender::kKeptFor + 1s);
+  call(announcing("new", 1h));
+  simulator_.restart(lost);
+  wait(1s);
+  EXPECT_EQ(take_from(lost, "old"), 0);
+  EXPECT_EQ(take_from(lost, "new"), 1);
+}
+
+TEST_F(NoticeDelivery, WithoutAnyReplicaACallSoonEnds) {
+  for (const NodeId id : replicas_) simulator_.pause(id);
+  const Time asked = simulator_.now();
+  EXPECT_EQ(call(announcing("a", 1h)).outcome, Outcome::kUnknown);
+  EXPECT_LT(simulator_.now() - asked, 2 * NoticeSender::kPatience);
+}
+
+TEST_F(NoticeDelivery, APlayerTellsANoticeAtItsTimeAndNoSooner) {
+  const Time begins = simulator_.now() + 20ms;
+  std::optional<NoticeRow> row = NoticeRow{100ms, 400ms, 1s, mib(1), TorId(0), TorId(1)};
+  const auto rows = [row]() mutable { return std::exchange(row, std::nullopt); };
+  const NoticePlayer& player = start(NoticePlayer(replicas_, {"a"}, rows, begins, Incarnation(1)));
+  simulator_.run_until(begins + 100ms);
+  EXPECT_EQ(player.tally().told, 0);
+  wait(1us);
+  EXPECT_EQ(player.tally().told, 1);
+  wait(1ms);
+  for (const NodeId id : replicas_) EXPECT_EQ(take_from(id, "a"), 1);
+}
+
+}  // namespace
+}  // namespace heliostat::operating
