@@ -81,7 +81,8 @@ def test_compare_and_capacity_take_notices(heliostat, tmp_path):
     assert told > 1.1 * plain
 
 
-@pytest.mark.parametrize("command", ["run --trace t.csv --fabric f.toml --out r", "replay t.csv --out r", "replay t.csv"])
+@pytest.mark.parametrize("command", ["run --trace t.csv --fabric f.toml --out r", "replay t.csv --out r",
+                                     "replay t.csv"])
 def test_live_runs_send_their_notices(heliostat, request, tmp_path, command):
     if command.startswith("replay"):
         request.getfixturevalue("local")
