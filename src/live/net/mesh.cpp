@@ -106,8 +106,11 @@ Time Mesh::flush(Time now) {
   const std::uint64_t frames_before = counters_.frames_out;
   settling_.clear();
   settling_.swap(unsettled_);
-  // Each write takes microseconds, so those that something waits on go first.
-  std::ranges::partition(settling_, &Peer::queued_urgent);
+  // Each write takes microseconds, so those that something waits on go first. Replicas lead them, since the
+  // slowest moves wait for a commit.
+  const auto others = std::ranges::partition(settling_, &Peer::queued_urgent);
+  std::ranges::partition(settling_.begin(), others.begin(),
+                         [](const Peer* peer) { return peer->id.role == Role::kController; });
   for (Peer* peer : settling_) {
     peer->listed = false;
     const Time due = settle(*peer, now);
