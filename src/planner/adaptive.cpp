@@ -16,6 +16,7 @@ Adaptive::Adaptive(Board& board, Staging& staging)
       search_(board),
       trades_(board, search_),
       evidence_(board.fabric(), board.flight_time()),
+      steadiness_(board.flight_time()),
       idle_(board),
       notes_(board.shards()),
       sifting_(board.shards()),
@@ -25,6 +26,7 @@ Adaptive::Adaptive(Board& board, Staging& staging)
       vacant_(board.fabric().tors, board.shards()) {}
 
 bool Adaptive::draft(Effort& effort) {
+  follow_steadiness(effort);
   for (; timers_.next() <= effort.now && !effort.spent(); effort.work += kWorkPerNeed) {
     const TorPair pair = timers_.pop();
     if (const Worth worth = board_.demand().unmet(pair); worth > 0) on_need({pair, worth});
@@ -49,6 +51,22 @@ bool Adaptive::draft(Effort& effort) {
   idle_.release(effort);
   effort.resume_at(effort.spent() ? effort.now : timers_.next());
   return false;
+}
+
+// Pairs that were turned away get another look when the margins shrink.
+void Adaptive::follow_steadiness(Effort& effort) {
+  const DemandBook::Churn churn = board_.demand().churn();
+  steadiness_.update(effort.now, churn);
+  const Duration period = board_.flight_time() / 4;
+  // Steady demand brings no news, but grows steadier.
+  if (margin_percent_ > Steadiness::kSteadiest && churn.wanted > 0) effort.resume_at(effort.now + period);
+  const int percent = steadiness_.margin_percent();
+  if (percent == margin_percent_ || effort.now < steadiness_due_) return;
+  steadiness_due_ = effort.now + period;
+  search_.scale_margins(percent);
+  if (std::exchange(margin_percent_, percent) < percent) return;
+  for (const End end : parked_.ids()) on_eased(end);
+  effort.work += std::ssize(parked_) / kNotesPerWork;
 }
 
 bool Adaptive::has_new_needs() const {
@@ -78,11 +96,12 @@ void Adaptive::set_paused(bool paused) {
   }
 }
 
-// A pair far below the default threshold repays a search for chains and trades only while most of its
-// sender's circuits are still drafts, which move for nothing.
+// A pair far below the default threshold repays a search for chains and trades only if demand is steady, or
+// while most of its sender's circuits are still drafts, which move for nothing.
 inline bool Adaptive::repays_search(Need need) const {
   return (int{need.worth >= kSmallPair} | int{is_guess(need.worth)} |
-          int{board_.log().mostly_drafted(need.pair.src)}) != 0;
+          int{margin_percent_ == Steadiness::kSteadiest} | int{board_.log().mostly_drafted(need.pair.src)}) !=
+         0;
 }
 
 // In each round, a part takes the needs from its own senders to the receivers of one shard, and no two parts
@@ -367,7 +386,7 @@ std::string Adaptive::why_waiting(Time now, TorPair pair) const {
         "than "
         "it evicts at both ends.",
         at_sender ? "transmit" : "receive", at_sender ? pair.src : pair.dst,
-        board_.fabric().planner.gain_percent);
+        board_.fabric().planner.gain_percent * margin_percent_ / 100);
   }
   const std::optional<Proposal> proposal = propose(now, {pair, worth}, kLongAgo);
   search_.take_steps();  // An explanation must not change what the next stage holds.

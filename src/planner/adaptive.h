@@ -6,6 +6,7 @@
 #include "planner/idle_circuits.h"
 #include "planner/need_queue.h"
 #include "planner/staging.h"
+#include "planner/steadiness.h"
 #include "planner/strategy.h"
 #include "planner/trade_search.h"
 
@@ -56,6 +57,7 @@ class Adaptive final : public Strategy {
   [[nodiscard]] bool hopeful(Need need) const { return board_.floor(need.pair) < search_.budget(need.worth); }
   [[nodiscard]] bool repays_search(Need need) const;
   [[nodiscard]] bool has_new_needs() const;
+  void follow_steadiness(Effort& effort);
   void read_notes(Effort& effort);
   void sift_new_needs(Effort& effort, bool in_turn);
   std::int64_t sift(Time now, Need need, bool in_turn, std::size_t part, std::size_t parts);
@@ -83,6 +85,9 @@ class Adaptive final : public Strategy {
   mutable ChainSearch search_;  // Leaves the board as it was, so explanations may use it.
   TradeSearch trades_;
   Evidence evidence_;
+  Steadiness steadiness_;
+  int margin_percent_ = Steadiness::kUsual;
+  Time steadiness_due_ = kLongAgo;
   IdleCircuits idle_;
   bool paused_ = false;
 

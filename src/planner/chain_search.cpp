@@ -10,10 +10,15 @@ constexpr std::int64_t kLeastSteps = 48;
 }  // namespace
 
 ChainSearch::ChainSearch(Board& board)
-    : board_(board),
-      ports_(board.ports_for_trial()),
-      settings_(board.fabric().planner),
-      budget_scale_(static_cast<int>((100 << kScaleBits) / (100 + settings_.gain_percent))) {}
+    : board_(board), ports_(board.ports_for_trial()), settings_(board.fabric().planner) {
+  scale_margins(100);
+}
+
+void ChainSearch::scale_margins(int percent) {
+  budget_scale_ = static_cast<int>((100 << kScaleBits) / (100 + (settings_.gain_percent * percent / 100)));
+  charge_percent_ =
+      static_cast<int>(std::clamp<std::int64_t>(settings_.chain_charge_percent * percent / 100, 1, 100));
+}
 
 std::optional<Proposal> ChainSearch::place(Time now, TorPair pair, Worth budget) {
   return search(now, pair, budget, paid_shifts_for(pair));

@@ -19,6 +19,9 @@ class ChainSearch {
  public:
   explicit ChainSearch(Board& board);
 
+  // Sets the gain that a move needs, and the charge for a shift, to this percentage of their settings.
+  void scale_margins(int percent);
+
   // The best proposal found that costs less than `budget`.
   std::optional<Proposal> place(Time now, TorPair pair, Worth budget);
 
@@ -27,9 +30,7 @@ class ChainSearch {
 
   // The most that a move which adds `worth` may cost.
   [[nodiscard]] Worth budget(Worth worth) const { return (worth * budget_scale_) >> kScaleBits; }
-  [[nodiscard]] Worth lit_shift_charge(Worth worth) const {
-    return 1 + (worth * static_cast<Worth>(settings_.chain_charge_percent) / 100);
-  }
+  [[nodiscard]] Worth lit_shift_charge(Worth worth) const { return 1 + (worth * charge_percent_ / 100); }
   std::int64_t take_steps() { return std::exchange(steps_, 0); }
 
  private:
@@ -50,7 +51,8 @@ class ChainSearch {
   const Board& board_;
   PortTable& ports_;
   const PlannerSettings& settings_;
-  int budget_scale_;
+  int budget_scale_ = 0;
+  int charge_percent_ = 0;
 
   Time now_;
   bool for_guess_ = false;

@@ -62,6 +62,12 @@ class DemandBook {
     ShortRate unplanned;
   };
 
+  // The circuits that are wanted now, and how often so far the demand for one has fallen.
+  struct Churn {
+    std::int64_t wanted = 0;
+    std::int64_t falls = 0;
+  };
+
   DemandBook(const Fabric& fabric, const Shards& shards);
 
   // The worth of a pair's `k`-th circuit, from 1.
@@ -108,6 +114,7 @@ class DemandBook {
 
   // How many circuits all pairs at an end want.
   [[nodiscard]] std::int64_t wanted(End end) const { return sums_[end].wanted; }
+  [[nodiscard]] Churn churn() const { return {total(&Totals::wanted), total(&Totals::falls)}; }
   // Traffic of named pairs beyond their lit circuits.
   [[nodiscard]] Rate unserved(End end) const { return sums_[end].unserved; }
   [[nodiscard]] Rate total_unserved() const { return total(&Totals::unserved); }
@@ -210,6 +217,8 @@ class DemandBook {
     Rate unplanned;
     Rate detoured;
     Rate remainder;
+    std::int64_t wanted = 0;
+    std::int64_t falls = 0;
   };
 
   // Whether a new demand could change a decision.
@@ -219,8 +228,9 @@ class DemandBook {
            std::abs(known.share - fresh.share) * kRateSteps > known.share ||
            surely_wanted(known) != surely_wanted(fresh);
   }
-  [[nodiscard]] Rate total(Rate Totals::* part) const {
-    Rate sum;
+  template <class T>
+  [[nodiscard]] T total(T Totals::* part) const {
+    T sum{};
     for (const Totals& totals : totals_.all()) sum += totals.*part;
     return sum;
   }
@@ -331,6 +341,8 @@ inline DemandBook::ReceiverChange DemandBook::store_at_sender(Place place, const
       .unserved = after.demand.beyond(link_, after.lit) - before.demand.beyond(link_, before.lit),
       .unplanned = unplanned - unplanned_before};
   Totals& totals = totals_[shards_.of(place.pair.src)];
+  totals.wanted += change.wanted;
+  totals.falls += after.demand.mean() < before.demand.mean() ? before.wanted : 0;
   totals.unserved += change.unserved;
   totals.unplanned += change.unplanned;
   totals.detoured += std::max(unplanned, direct_) - std::max(unplanned_before, direct_);

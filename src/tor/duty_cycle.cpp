@@ -8,6 +8,8 @@ namespace {
 constexpr int kPausedBelow = 4;          // A pair has paused once its rate has fallen by this factor.
 constexpr int kLongestPauseFlights = 8;  // After that it counts as a new pair.
 constexpr int kOverdueFactor = 3;        // A phase so much longer than usual has broken the pattern.
+// Any pair may come back by chance. It takes this many returns, or two bursts of one length, to be expected.
+constexpr int kReturnsOfPattern = 3;
 
 Duration blend(Duration usual, Duration latest) { return usual == 0s ? latest : (3 * usual + latest) / 4; }
 
@@ -17,6 +19,8 @@ void DutyCycle::add(Rate sample, Time start, Time end, Duration flight) {
   const bool sending = sample * kPausedBelow > level_;
   if (sending != sending_ && !forgotten()) {
     Duration& usual = sending ? usual_pause_ : usual_burst_;
+    const bool as_before = !sending && std::chrono::abs(phase_ - usual) <= usual / 8;
+    returns_ = std::min(returns_ + (as_before ? kReturnsOfPattern : int{sending}), kReturnsOfPattern);
     usual = blend(usual, phase_);
   }
   if (std::exchange(sending_, sending) != sending) phase_ = 0s;
@@ -33,7 +37,7 @@ void DutyCycle::add(Rate sample, Time start, Time end, Duration flight) {
 }
 
 std::optional<Demand> DutyCycle::demand(Duration flight) const {
-  if (usual_pause_ == 0s) return std::nullopt;
+  if (returns_ < kReturnsOfPattern) return std::nullopt;
   const Duration there_and_back = 2 * flight;
   const bool followed = usual_burst_ > there_and_back;
   const Duration usual = sending_ ? usual_burst_ : usual_pause_;

@@ -26,9 +26,10 @@ class DutyCycle {
   Duration level_known_for_{};
   bool sending_ = false;
   Duration phase_{};  // So far.
-  // Moving averages. There is no pause until the pair has come back from one.
+  // Moving averages.
   Duration usual_burst_{};
   Duration usual_pause_{};
+  int returns_ = 0;  // Up to the number that makes a pattern.
 };
 
 }  // namespace heliostat

@@ -59,3 +59,8 @@ def test_a_policy_is_not_behind_itself_and_a_failed_rehearsal_is_no_pass(binary)
     broken = search(binary, *alone, "--set", "no_such_key=1")
     assert broken.returncode == 1
     assert "no_such_key" in broken.stdout
+
+
+def test_the_default_policy_is_not_behind_the_policies_that_see_only_the_past(binary):
+    done = search(binary, "--rivals", "greedy", "none", "--first", 1001, "--seeds", 16)
+    assert done.returncode == 0, done.stdout + done.stderr

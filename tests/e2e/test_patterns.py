@@ -1,0 +1,54 @@
+"""The default policy on traffic that is not a few hot pairs, against a fabric with rotors in place of circuits."""
+
+import json
+import subprocess
+
+import pytest
+
+TORS = 128
+
+
+@pytest.fixture
+def rehearse(binary, tmp_path):
+    (tmp_path / "rotors.toml").write_text("[rotor]\nspines = 48\n[demand_aware]\nspines = 0\n")
+    (tmp_path / "default.toml").write_text("")
+
+    def run(*args):
+        return subprocess.run([binary, *map(str, args)], cwd=tmp_path, capture_output=True, text=True, check=True)
+
+    def rehearse(shape, *options, fabric="default", tors=TORS):
+        run("trace", "generate", shape, "--tors", tors, "--seconds", 0.5, "--out", "trace.csv", *options)
+        done = run("rehearse", "--trace", "trace.csv", "--tors", tors, "--fabric", f"{fabric}.toml", "--json",
+                   "--out", fabric)
+        return json.loads(done.stdout)
+
+    return rehearse
+
+
+def dropped_share(summary):
+    return sum(summary["bytes"]["dropped"].values()) / summary["bytes"]["accepted"]
+
+
+def test_steady_all_to_all_fills_the_ports_and_leaves_them(rehearse):
+    circuits = rehearse("alltoall", tors=256)
+    assert 0.97 * 16 * 256 <= circuits["score"]["circuits"] <= 1.5 * 16 * 256
+    assert dropped_share(circuits) < dropped_share(rehearse("alltoall", fabric="rotors", tors=256))
+
+
+def test_pairs_under_half_a_link_get_circuits_when_the_rotors_are_full(rehearse):
+    summary = rehearse("warm")
+    assert summary["score"]["direct_share"] > 0.9
+    assert dropped_share(summary) < 0.005
+
+
+@pytest.mark.parametrize("period_ms", [8, 24, 60])
+def test_pairs_that_take_turns_keep_their_circuits(rehearse, period_ms):
+    assert rehearse("flap", "--period-ms", period_ms)["score"]["direct_share"] >= 0.85
+
+
+def test_a_sender_with_more_peers_than_a_report_names_keeps_its_circuits(rehearse):
+    assert rehearse("fanout", "--width", 200, "--pair-gbps", 30, tors=256)["score"]["circuits"] == 16
+
+
+def test_even_traffic_with_room_on_the_rotors_moves_nothing(rehearse):
+    assert rehearse("uniform")["score"]["circuits"] == 0

@@ -1,0 +1,101 @@
+// What earns a circuit as the rotors and static spines fill, and as demand holds or pauses.
+#include <gmock/gmock.h>
+
+#include "planner/support/rig.h"
+
+namespace heliostat {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int kWorthTors = 256;
+
+// Every ToR sends `rate` to each of the next `peers`, and spreads `background` over all.
+void report_rings(Rig& rig, int peers, Rate rate, Rate background) {
+  std::vector<DemandRow> rows = rig.rows();
+  const int tors = static_cast<int>(rows.size());
+  for (DemandRow& row : rows) {
+    row.remainder = background;
+    row.pairs.clear();
+    for (int peer = 1; peer <= peers; ++peer)
+      row.pairs.push_back({TorId((row.src.value + peer) % tors), rate});
+    std::ranges::sort(row.pairs, {}, &PairDemand::dst);
+  }
+  rig.report(rows);
+}
+
+TEST(Bar, LightPairsGetCircuitsOnlyOnceTheRotorsFill) {
+  Rig rig(fabric_of(kWorthTors, 16));
+  report_rings(rig, 4, gbps(10), gbps(1000));
+  rig.run(100ms);
+  EXPECT_EQ(rig.changes(), 0);
+  report_rings(rig, 4, gbps(10), gbps(3100));
+  rig.run(3ms);
+  EXPECT_EQ(rig.connections(), 4 * kWorthTors);
+  EXPECT_THAT(rig.explain(0, 1), HasSubstr("has lowered the bar from 50.0"));
+  report_rings(rig, 4, gbps(10), Rate());
+  rig.run(100ms);
+  EXPECT_EQ(rig.changes(), 4 * kWorthTors) << "a circuit that carries traffic stays";
+}
+
+TEST(Bar, EvenTrafficThatFitsItsOwnRotorSlotsMovesNothing) {
+  Rig rig(fabric_of(49, 16));
+  report_rings(rig, 48, gbps(45), Rate());
+  rig.run(100ms);
+  EXPECT_EQ(rig.changes(), 0);
+}
+
+TEST(Bar, ACrowdedReceiverGivesItsPortsToLightSenders) {
+  for (const auto& [rate, circuits] : {std::pair{gbps(5), 0U}, {gbps(20), 16U}}) {
+    Rig rig(fabric_of(kWorthTors, 16));
+    for (int src = 1; src <= 200; ++src) rig.demand(src, 0, rate);
+    rig.run(100ms);
+    EXPECT_EQ(rig.changes(), circuits);
+  }
+}
+
+TEST(Bar, AStandingQueueLowersItAtThatSenderAlone) {
+  Rig rig(fabric_of(kWorthTors, 16));
+  rig.demand(2, 3, gbps(10));
+  rig.report(DemandRow{TorId(0), Rate(), mib(128), {{TorId(1), gbps(10)}}, true});
+  rig.run(3ms);
+  EXPECT_EQ(rig.circuits(0, 1), 1);
+  EXPECT_EQ(rig.changes(), 1);
+}
+
+TEST(Bar, NeedsThatAreAboutToBeMetDoNotLowerIt) {
+  Rig rig(fabric_of(kWorthTors, 16));
+  report_rings(rig, 1, gbps(1200), gbps(1000));
+  rig.demand(0, 9, gbps(10));
+  rig.run(100ms);
+  EXPECT_EQ(rig.circuits(0, 1), 12);
+  EXPECT_EQ(rig.circuits(0, 9), 0);
+}
+
+TEST(Share, EachCircuitIsWorthWhatItCarriesOnAverage) {
+  Rig rig(fabric_of(kWorthTors, 2));
+  rig.report(DemandRow{TorId(0), Rate(), mib(128), {{TorId(1), gbps(200), 60}, {TorId(2), gbps(900), 20}}});
+  rig.run(20ms);
+  EXPECT_EQ(rig.circuits(0, 1), 2);
+  EXPECT_THAT(rig.explain(0, 2), HasSubstr("during 20% of the time, under"));
+}
+
+// Whether a pair of 95 Gb/s takes the only port from one of 75, beside a pair that is steady or not.
+bool takes_port_for_a_small_gain(bool restless) {
+  Rig rig(fabric_of(kWorthTors, 1), {{0, 0, 1}});
+  rig.demand(0, 1, gbps(75));
+  for (int step = 0; step < 40; ++step) {
+    if (step == 4) rig.demand(0, 2, gbps(95));
+    rig.demand(4, 5, gbps(restless && step % 2 == 1 ? 60 : 90));
+    rig.run(10ms);
+  }
+  return rig.has({0, 0, 2});
+}
+
+TEST(Steadiness, ASmallGainIsWorthAMoveOnlyWhileDemandHolds) {
+  EXPECT_TRUE(takes_port_for_a_small_gain(false));
+  EXPECT_FALSE(takes_port_for_a_small_gain(true));
+}
+
+}  // namespace
+}  // namespace heliostat
