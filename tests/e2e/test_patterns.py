@@ -36,9 +36,9 @@ def test_steady_all_to_all_fills_the_ports_and_leaves_them(rehearse):
 
 
 def test_pairs_under_half_a_link_get_circuits_when_the_rotors_are_full(rehearse):
-    summary = rehearse("warm")
+    summary = rehearse("warm", tors=256)
     assert summary["score"]["direct_share"] > 0.9
-    assert dropped_share(summary) < 0.005
+    assert dropped_share(summary) < 0.001
 
 
 @pytest.mark.parametrize("period_ms", [8, 24, 60])
