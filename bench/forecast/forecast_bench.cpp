@@ -91,10 +91,11 @@ void once(benchmark::internal::Benchmark* bench) {
   bench->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
 }
 
-BENCHMARK_CAPTURE(forecast, drift, Shape::kDrift, Learning::kSequence, false)->Apply(once);
-BENCHMARK_CAPTURE(forecast, training, Shape::kTraining, Learning::kSequence, false)->Apply(once);
+BENCHMARK_CAPTURE(forecast, drift, Shape::kDrift, Learning::kBoth, false)->Apply(once);
+BENCHMARK_CAPTURE(forecast, training, Shape::kTraining, Learning::kBoth, false)->Apply(once);
+BENCHMARK_CAPTURE(forecast, training_by_sequence, Shape::kTraining, Learning::kSequence, false)->Apply(once);
 BENCHMARK_CAPTURE(forecast, training_by_period, Shape::kTraining, Learning::kPeriod, false)->Apply(once);
-BENCHMARK_CAPTURE(forecast, training_with_notices, Shape::kTraining, Learning::kSequence, true)->Apply(once);
+BENCHMARK_CAPTURE(forecast, training_with_notices, Shape::kTraining, Learning::kBoth, true)->Apply(once);
 BENCHMARK_CAPTURE(forecast, notices_alone, Shape::kTraining, Learning::kNone, true)->Apply(once);
 
 }  // namespace

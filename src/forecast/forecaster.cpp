@@ -22,10 +22,9 @@ constexpr std::int64_t kWorkPerChange = 20;
 constexpr std::int64_t kWorkPerNotice = 15;
 constexpr std::int64_t kTorsPerWork = 32;  // That a pass skips.
 
-Learner learner_of(const PlannerSettings& settings) {
-  if (settings.policy != Policy::kAdaptive || settings.learning == Learning::kNone) return nullptr;
-  return settings.learning == Learning::kSequence ? learn_by_sequence : learn_by_period;
-}
+constexpr std::size_t kBySequence = 0;
+// Where the sequence foresees this many of a ToR's rises, periods are not worth their CPU time.
+constexpr int kWellForeseenPercent = 90;
 
 }  // namespace
 
@@ -33,10 +32,16 @@ Forecaster::Forecaster(const Fabric& fabric)
     : fabric_(fabric),
       flight_(fabric.flight_time()),
       lead_(kLeadFlights * flight_),
-      learner_(learner_of(fabric.planner)),
-      learner_score_{.source = std::string(name_of(fabric.planner.learning))},
       tors_(fabric.tors),
-      due_(fabric.tors, kNever) {}
+      due_(fabric.tors, kNever) {
+  const PlannerSettings& settings = fabric.planner;
+  if (settings.policy != Policy::kAdaptive) return;
+  for (const auto& [kind, learn] : {std::pair<Learning, Learner>(Learning::kSequence, learn_by_sequence),
+                                    {Learning::kPeriod, learn_by_period}}) {
+    if (settings.learning == kind || settings.learning == Learning::kBoth)
+      learners_[static_cast<std::size_t>(kind)] = {learn, {.source = std::string(name_of(kind))}};
+  }
+}
 
 Result<> Forecaster::announce(Time now, std::string_view job, std::span<const Notice> notices) {
   const JobId id = HELIO_TRY(notices_.find_or_add(job, [&](JobId idle) { forget(now, idle); }));
@@ -108,7 +113,7 @@ void Forecaster::visit_some(Time now, const RowReader& rows, Slice& slice) {
     tors_[tor].history.prefetch();
     prefetch(tors_[tor].guesses.guesses());
     prefetch(tors_[tor].guesses.published());
-    prefetch(std::span(tors_[tor].forecast.ahead));
+    for (const Forecast& forecast : tors_[tor].forecasts) prefetch(std::span(forecast.ahead));
   }
   for (const auto& [tor, row] : visits) {
     slice.work += visit(now, tor, row);
@@ -172,22 +177,34 @@ std::int64_t Forecaster::visit(Time now, TorId id, const RowView& row) {
   count_unjudged(tor, -1);
   PairList rises;
   const bool changed = tor.history.take(fabric_, now, row, rises);
-  for (const PairCircuits& pair : rises) tor.guesses.rose(pair, judging);
+  for (const PairCircuits& pair : rises) {
+    const bool foreseen = std::ranges::any_of(tor.guesses.guesses(), [&](const Guess& guess) {
+      return guess.job == kLearners[kBySequence] && guess.pair.dst == pair.dst && guess.asked > 0;
+    });
+    tor.foreseen.add(now, foreseen ? 1 : 0, foreseen ? 0 : 1);
+    tor.guesses.rose(pair, judging);
+  }
   std::int64_t work = kWorkPerVisit + (changed ? kWorkPerChange : 0);
-  if (learner_ != nullptr && (changed || tor.forecast.review_at <= now))
-    work += learner_(tor.history, now, flight_, tor.forecast);
-  const Time next_opening = open_predictions(now, tor);
+  Time next = kNever;
+  for (std::size_t learner = 0; learner < learners_.size(); ++learner) {
+    Forecast& forecast = tor.forecasts[learner];
+    if (learners_[learner].learn != nullptr && (changed || forecast.review_at <= now) &&
+        (learner == kBySequence || tor.foreseen.percent(0, 1) < kWellForeseenPercent))
+      work += learners_[learner].learn(tor.history, now, flight_, forecast);
+    next = std::min({next, open_predictions(now, tor, learner), forecast.review_at});
+  }
   tor.guesses.expire(fabric_, now, row, judging);
   count_unjudged(tor, 1);
-  due_[id] = std::min({next_opening, tor.forecast.review_at, tor.guesses.next_expiry()});
+  due_[id] = std::min(next, tor.guesses.next_expiry());
   return work + std::ssize(tor.guesses.guesses());
 }
 
 // The further ahead a prediction reaches, the wider its window. A grade's record over the whole fabric stands
 // in for the ToR's own until that has one. Returns when the next window opens.
-Time Forecaster::open_predictions(Time now, Tor& tor) {
+Time Forecaster::open_predictions(Time now, Tor& tor, std::size_t learner) {
+  const LearnerState& state = learners_[learner];
   Time next_opening = kNever;
-  std::erase_if(tor.forecast.ahead, [&](const Prediction& next) {
+  std::erase_if(tor.forecasts[learner].ahead, [&](const Prediction& next) {
     const Duration reach = std::max<Duration>(next.earliest - next.seen, 0s);
     const Time opens = next.earliest - lead_ - std::min(reach / 16, kLongestWait);
     const Time until = next.latest + lead_ + std::min(reach / 4, kLongestWait);
@@ -198,12 +215,13 @@ Time Forecaster::open_predictions(Time now, Tor& tor) {
     }
     const auto grade = static_cast<std::size_t>(next.grade);
     // Open guesses count as wrong, or the first few lucky ones would earn trust before any could fail.
-    const int fabric_wide = grade_records_[grade].percent(0, 1 + unjudged_[grade]);
-    const int confidence = tor.records[grade].percent(fabric_wide, 4);
+    const int fabric_wide = state.grades[grade].percent(0, 1 + state.unjudged[grade]);
+    const int confidence = tor.grades[learner][grade].percent(fabric_wide, 4);
     tor.guesses.open({.start = next.likeliest,
                       .until = until,
                       .seen = next.seen,
                       .pair = next.pair,
+                      .job = kLearners[learner],
                       .grade = next.grade,
                       .confidence = static_cast<std::uint8_t>(confidence),
                       .asked = confidence >= kTrustedPercent ? next.pair.circuits : std::uint8_t{0}},
@@ -215,28 +233,31 @@ Time Forecaster::open_predictions(Time now, Tor& tor) {
 
 void Forecaster::count_unjudged(const Tor& tor, int sign) {
   for (const Guess& guess : tor.guesses.guesses()) {
-    if (guess.job == kLearner)
-      unjudged_[static_cast<std::size_t>(guess.grade)] += std::int64_t{sign} * guess.pair.circuits;
+    if (is_learner(guess.job))
+      learners_[learner_index(guess.job)].unjudged[static_cast<std::size_t>(guess.grade)] +=
+          std::int64_t{sign} * guess.pair.circuits;
   }
 }
 
 void Forecaster::judge(Time now, Tor& tor, const Guess& guess) {
   const std::uint8_t right = guess.came;
   const auto wrong = static_cast<std::uint8_t>(guess.pair.circuits - right);
-  GuessScore& score = guess.job == kLearner ? learner_score_ : notices_.jobs()[guess.job].score;
+  GuessScore& score =
+      is_learner(guess.job) ? learners_[learner_index(guess.job)].score : notices_.jobs()[guess.job].score;
   score.right += right;
   score.wrong += wrong;
   if (guess.asked > 0) {
     score.acted_right += right;
     score.acted_wrong += wrong;
   }
-  if (guess.job != kLearner) return notices_.jobs()[guess.job].record.add(now, right, wrong);
+  if (!is_learner(guess.job)) return notices_.jobs()[guess.job].record.add(now, right, wrong);
   const auto grade = static_cast<std::size_t>(guess.grade);
   // A popular pair rises within any wide window, so only a timely rise is to the learner's credit.
   const std::uint8_t credit = abs(now - guess.start) <= (guess.until - guess.start) / 3 ? right : 0;
-  tor.records[grade].add(now, credit, wrong);
-  grade_records_[grade].add(now, credit, wrong);
-  learner_record_.add(now, right, wrong);
+  const std::size_t learner = learner_index(guess.job);
+  tor.grades[learner][grade].add(now, credit, wrong);
+  learners_[learner].grades[grade].add(now, credit, wrong);
+  learners_[learner].record.add(now, right, wrong);
 }
 
 }  // namespace heliostat

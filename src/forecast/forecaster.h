@@ -63,7 +63,7 @@ class Forecaster {
   [[nodiscard]] std::vector<Expectation> expected() const;
   // Counts the circuits of a stage that this replica has committed as leader.
   void count_lit(const Stage& stage, const RowReader& rows);
-  // The sources are the learner, if there is one, and then the jobs.
+  // The sources are the learners that are switched on, and then the jobs.
   [[nodiscard]] GuessTotals totals() const;
   // In plain words, which sources expect the pair to send, and how they have fared. Empty if none does.
   [[nodiscard]] std::string explain(TorId src, TorId dst) const;
@@ -80,18 +80,27 @@ class Forecaster {
     forecasting::JobId job;
   };
 
+  struct LearnerState {
+    forecasting::Learner learn = nullptr;  // Null if it is switched off.
+    GuessScore score;
+    forecasting::TrackRecord record;
+    GradeRecords grades;
+    std::array<std::int64_t, forecasting::kGrades> unjudged{};  // Circuits of its open guesses.
+  };
+
   struct Tor {
     forecasting::BurstHistory history;
     forecasting::GuessList guesses;
-    forecasting::Forecast forecast;
+    std::array<forecasting::Forecast, 2> forecasts;
+    forecasting::TrackRecord foreseen;  // Which of its rises the sequence had lit circuits for.
     std::vector<Stream> streams;
-    GradeRecords records;
+    std::array<GradeRecords, 2> grades;
   };
 
   void open_notice(Time now, forecasting::JobId id, const Notice& notice);
   void visit_some(Time now, const RowReader& rows, Slice& slice);
   std::int64_t visit(Time now, TorId id, const RowView& row);
-  Time open_predictions(Time now, Tor& tor);
+  Time open_predictions(Time now, Tor& tor, std::size_t learner);
   void count_unjudged(const Tor& tor, int sign);
   void judge(Time now, Tor& tor, const forecasting::Guess& guess);
   std::size_t forget(Time now, forecasting::JobId id);
@@ -99,12 +108,8 @@ class Forecaster {
 
   const Fabric& fabric_;
   Duration flight_;
-  Duration lead_;  // How long before its traffic a circuit is asked for.
-  forecasting::Learner learner_;
-  GuessScore learner_score_;
-  forecasting::TrackRecord learner_record_;
-  GradeRecords grade_records_;
-  std::array<std::int64_t, forecasting::kGrades> unjudged_{};  // The learner's open circuits.
+  Duration lead_;                         // How long before its traffic a circuit is asked for.
+  std::array<LearnerState, 2> learners_;  // In the order of kLearners.
   std::uint64_t lit_on_guess_ = 0;
   std::uint64_t lit_otherwise_ = 0;
   std::size_t expected_pairs_ = 0;

@@ -12,7 +12,7 @@ constexpr std::size_t kMostGuesses = 256;
 
 void GuessList::open(const Guess& guess, Duration same_start) {
   const auto same_event = [&](const Guess& other) {
-    return guess.job == kLearner && other.seen == guess.seen;
+    return is_learner(guess.job) && other.seen == guess.seen;
   };
   const auto known = std::ranges::find_if(guesses_, [&](const Guess& other) {
     return other.job == guess.job && other.pair.dst == guess.pair.dst &&
@@ -52,7 +52,7 @@ void GuessList::expire(const Fabric& fabric, Time now, const RowView& row, const
   std::erase_if(guesses_, [&](Guess& guess) {
     if (guess.until > now) return false;
     const auto pair = std::ranges::find(row.pairs, guess.pair.dst, &PairDemand::dst);
-    if (guess.job != kLearner && pair != row.pairs.end())
+    if (!is_learner(guess.job) && pair != row.pairs.end())
       guess.came = std::max(guess.came, std::min(circuits_for(fabric, pair->rate), guess.pair.circuits));
     judge(guess);
     changed_ = true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <vector>
 
@@ -9,7 +10,11 @@
 namespace heliostat::forecasting {
 
 using JobId = Id<struct JobTag, std::uint16_t>;
-inline constexpr JobId kLearner{0xffff};  // In place of a job.
+
+// Numbers that stand in place of a job's.
+inline constexpr std::array kLearners = {JobId(0xfffd), JobId(0xfffe)};  // By sequence, and by period.
+constexpr bool is_learner(JobId source) { return source >= kLearners[0]; }
+constexpr std::size_t learner_index(JobId source) { return source.value - kLearners[0].value; }
 
 // That a pair will come to want some circuits between now and `until`.
 struct Guess {
@@ -17,7 +22,7 @@ struct Guess {
   Time until;
   Time seen = kNever;  // For a learner, as in its Prediction.
   PairCircuits pair;
-  JobId job = kLearner;
+  JobId job;
   Grade grade = Grade::kOnce;
   std::uint8_t confidence = 0;
   std::uint8_t asked = 0;  // The circuits that the planner is asked for. None if the source is not trusted.

@@ -62,7 +62,6 @@ std::pair<JobId, Notice> NoticeBook::take() {
   job.held.pop_back();
   --held_;
   job.tors.insert(notice.src);
-  if (job.held.capacity() > kReservedJobNotices + 4 * job.held.size()) job.held.shrink_to_fit();
   if (!job.held.empty()) {
     place.value().first = job.held.front().start;
     queue_.insert(std::move(place));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_set.hpp>
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -24,7 +25,7 @@ struct Job {
   GuessScore score;
   TrackRecord record;
   Time heard_at;
-  std::vector<Notice> held;                // A heap, with the earliest start on top.
+  std::deque<Notice> held;                 // A heap, with the earliest start on top.
   boost::container::flat_set<TorId> tors;  // The senders of the notices that have left it.
 
   // A new job has the benefit of the doubt, so that its first notices count.

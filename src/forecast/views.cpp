@@ -46,9 +46,10 @@ void Forecaster::count_lit(const Stage& stage, const RowReader& rows) {
 
 GuessTotals Forecaster::totals() const {
   GuessTotals totals{lit_on_guess_, lit_otherwise_};
-  if (learner_ != nullptr) {
-    totals.sources.push_back(learner_score_);
-    totals.sources.back().confidence_percent = static_cast<std::uint8_t>(learner_record_.percent(0, 1));
+  for (const LearnerState& learner : learners_) {
+    if (learner.learn == nullptr) continue;
+    totals.sources.push_back(learner.score);
+    totals.sources.back().confidence_percent = static_cast<std::uint8_t>(learner.record.percent(0, 1));
   }
   for (const Job& job : notices_.jobs()) totals.sources.push_back(score_of(job));
   return totals;
@@ -58,7 +59,8 @@ std::string Forecaster::explain(TorId src, TorId dst) const {
   std::string text;
   for (const Guess& guess : tors_[src].guesses.guesses()) {
     if (guess.pair.dst != dst) continue;
-    const GuessScore& score = guess.job == kLearner ? learner_score_ : notices_.jobs()[guess.job].score;
+    const GuessScore& score =
+        is_learner(guess.job) ? learners_[learner_index(guess.job)].score : notices_.jobs()[guess.job].score;
     text += fmt::format(" {} {} expects it to need {}, and has been right about {} of {} circuits.",
                         score.job ? "Job" : "Learning by", score.source, guess.pair.circuits, score.right,
                         score.right + score.wrong);

@@ -26,7 +26,8 @@ class EitherLearner : public testing::TestWithParam<Learning> {
  protected:
   ForecastRig rig_{GetParam()};
 };
-INSTANTIATE_TEST_SUITE_P(Learning, EitherLearner, testing::Values(Learning::kSequence, Learning::kPeriod));
+INSTANTIATE_TEST_SUITE_P(Learning, EitherLearner,
+                         testing::Values(Learning::kSequence, Learning::kPeriod, Learning::kBoth));
 
 TEST_P(EitherLearner, ExpectsEachPhaseBeforeItBeginsAndNoLongerOnceItHas) {
   send_rounds(rig_, 0ms, 7);
@@ -35,7 +36,7 @@ TEST_P(EitherLearner, ExpectsEachPhaseBeforeItBeginsAndNoLongerOnceItHas) {
     EXPECT_THAT(rig_.expected_at(1800ms + n * 100ms + 10ms), IsEmpty());
   }
   const GuessScore score = rig_.forecaster.totals().sources.at(0);
-  EXPECT_EQ(score.source, name_of(GetParam()));
+  EXPECT_EQ(score.source, GetParam() == Learning::kPeriod ? "period" : "sequence");
   EXPECT_GE(score.acted_right, 9);
   EXPECT_EQ(score.wrong, 0);
 }
@@ -124,6 +125,16 @@ TEST(Sequence, LearnsASinglePairThatComesEveryFewSeconds) {
   ForecastRig rig;
   for (int round = 0; round < 10; ++round) rig.send(round * 3s, 100ms, 7);
   EXPECT_EQ(rig.expected_at(27s - 25ms), Expected({{7, 1}}));
+}
+
+TEST(BothLearners, ForeseeJobsThatShareAToRAtTheirOwnPaces) {
+  ForecastRig rig(Learning::kBoth);
+  const std::array<Duration, 3> periods = {310ms, 470ms, 730ms};
+  for (int job = 0; job < 3; ++job) {
+    for (int round = 0; round < 40; ++round) rig.send(round * periods.at(job), 80ms, job + 1);
+  }
+  for (int round = 8; round < 16; ++round)
+    EXPECT_TRUE(rig.expected_at(round * 730ms - 25ms).contains(3)) << round;
 }
 
 TEST(NoLearner, ExpectsNothing) {

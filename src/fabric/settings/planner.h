@@ -21,9 +21,9 @@ constexpr auto enum_names(RolloutMode) {
 enum class EvidenceMode : std::uint8_t { kAdaptive, kFixed };
 constexpr auto enum_names(EvidenceMode) { return std::to_array<std::string_view>({"adaptive", "fixed"}); }
 
-enum class Learning : std::uint8_t { kSequence, kPeriod, kNone };
+enum class Learning : std::uint8_t { kSequence, kPeriod, kBoth, kNone };
 constexpr auto enum_names(Learning) {
-  return std::to_array<std::string_view>({"sequence", "period", "none"});
+  return std::to_array<std::string_view>({"sequence", "period", "both", "none"});
 }
 inline constexpr std::size_t kMaxPlannerThreads = 16;
 
@@ -38,7 +38,7 @@ struct PlannerSettings {
   std::size_t threads = 8;
   Duration idle_sweep = 5ms;
   Duration idle_release = 0us;
-  Learning learning = Learning::kSequence;
+  Learning learning = Learning::kBoth;
   std::int64_t work_per_stage = 15'000;
   RolloutMode rollout = RolloutMode::kLoadAware;
   std::int64_t dark_ports_per_tor = 4;
