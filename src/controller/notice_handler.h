@@ -1,7 +1,7 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <map>
 
 #include "controller/switch_links.h"
 #include "forecast/forecaster.h"
@@ -32,7 +32,7 @@ class NoticeHandler {
 
   const CommittedState& state_;
   Forecaster& forecaster_;
-  boost::unordered_flat_map<RequestId, std::uint64_t> done_;  // With what change() returned.
+  std::map<RequestId, std::uint64_t> done_;  // With what change() returned. A rehash would stall the loop.
   std::deque<RequestId> done_in_order_;
   IdVector<SpineId, IdVector<TorId, Epoch>> changed_in_;  // Each transmit port's last change, or later.
 };

@@ -7,11 +7,13 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 from conftest import ROOT
 from live_support import SMALL_FABRIC, kept_promises, wait_until
 from test_credentials import keep_only
+from test_http_api import open_request
 
 HEADER = "start_us,src,dst,bytes,duration_us\n"
 LINK_BYTES_PER_US = 12_000
@@ -141,6 +143,22 @@ def test_jobs_send_at_once_and_each_has_its_own_quota(rig, tmp_path):
     replaced = rig.post(f"/v1/notices?job=full&replace=true&at={time.time() + 600}", HEADER + row(0, 0, 1)).body
     assert (replaced["withdrawn"], replaced["accepted"]) == (1_000_000, 1)
     assert ask(rig, "full").body["state"] == "early"
+
+
+def test_a_job_whose_requests_stall_keeps_no_other_out(rig):
+    def stalled(job):
+        head = f"Authorization: Bearer {rig.token('scheduler')}\r\nContent-Length: 9\r\nExpect: 100-continue"
+        return open_request(held, rig, f"POST /v1/notices?job={job} HTTP/1.1\r\n{head}\r\n\r\n").recv(1000)
+
+    with ExitStack() as held:
+        assert all(stalled("a").startswith(b"HTTP/1.1 100") for _ in range(8))
+        assert ask(rig, "a") == (429, {"error": "this job has 8 requests in progress"})
+        assert ask(rig, "b").code == 200
+        for number in range(248):
+            wait_until(lambda: stalled(f"j{number}").startswith(b"HTTP/1.1 100"))
+        assert ask(rig, "c") == (429, {"error": "this token's jobs have 256 requests in progress"})
+        assert rig.post("/v1/pause").code == 200
+    wait_until(lambda: ask(rig, "a").code == 200)
 
 
 def test_bad_requests_are_named_and_have_no_effect(rig):
