@@ -28,3 +28,22 @@ are started by hand have none. A replica's disk threads keep to five cores and d
 The fourth row looked free on an idle machine, and was on the main branch for an hour. Counting departures showed about 240 in a run
 of `squeeze`, against 75 for the last row: a burst keeps processes waiting for 2.5 ms by itself, and those that then roamed got in the others' way.
 Beside it, in the same twelve runs, never leaving gave 19.0 to 22.7, and once 30.
+
+## A session for each node
+
+Roaming did not cure the cause: twelve busy loops still left up to 15,980 needs unmet. A node that roams onto a loop's core has a
+small part of one session's weight, wherever it goes. Each node now starts its own session, and so weighs as much as a loop.
+
+`squeeze` at 256 ToRs, 2 s, about 16,800 needs, kept to eight cores with three busy loops. Compilers were running too, at a load average of about 60.
+The three programs took turns.
+
+| | Needs unmet, seven runs | p50 ms |
+|---|---|---|
+| 0.3.0 | 2,252, 3,646, 2,822, 113, 24, 65, 3,194 | 34 to 116 |
+| Today's code in one session | 4, 0, 5,912, 139, 4,061, 7,813, 21 | 29 to 201 |
+| **A session each** | 0, 11, 0, 0, 0, 2, 2 | 22 to 26 |
+
+With two loops on six cores, three runs of each did not separate the last two rows. Raising `stale_after_ms` to 300 did not remove the last unmet needs.
+Real-time priority was not tried, as it needs privilege. A cluster under `nice` keeps to one session, or `nice` would do nothing. Under systemd
+the service's control group takes the place of sessions, so the unit sets `CPUWeight`; that was not measured. A machine with no core to spare
+still leaves needs unmet.
