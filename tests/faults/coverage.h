@@ -57,6 +57,10 @@ enum class Rare : std::uint8_t {
   kBytesLostOnLink,
   kBytesOnClosedSession,
   kBytesDiedWithProcess,
+  kLitOnGuess,
+  kNoticeRight,
+  kLearnedRight,
+  kGuessWrong,
   kReplayed,
 };
 constexpr auto enum_names(Rare) {
@@ -107,6 +111,10 @@ constexpr auto enum_names(Rare) {
                                           "seeds with bytes lost on a link",
                                           "seeds with bytes on a closed session",
                                           "processes that died holding bytes",
+                                          "circuits lit on a guess",
+                                          "notices acted on and right",
+                                          "predictions acted on and right",
+                                          "guesses acted on and wrong",
                                           "seeds replayed"});
 }
 

@@ -14,6 +14,7 @@
 #include "faults/narrator.h"
 #include "faults/nemesis.h"
 #include "faults/scenario.h"
+#include "faults/scheduler.h"
 #include "faults/violation.h"
 
 namespace heliostat::faults {
@@ -23,6 +24,9 @@ constexpr Time kHealAt = Simulator::kStart + kHealing;
 constexpr Duration kTimeToConverge = 1s;
 constexpr std::uint64_t kReplayEvery = 32;
 constexpr std::uint64_t kOutgrowEvery = 4;
+
+// Every other seed has a second trial, of another kind.
+enum class TrialKind : std::uint8_t { kPlain, kOutgrows, kLooksAhead };
 
 class Trial {
  public:
@@ -51,9 +55,9 @@ class Trial {
   // Makes print_story() tell of every rollout.
   void narrate() { witnesses_.join(narrator_); }
 
-  void run() {
+  void run(TrialKind kind) {
     cluster_.boot();
-    add_clients();
+    add_clients(kind);
     run_until(kHealAt + Inspector::kPeriod / 2);
     await([&] { return unsettled(); });
     operator_->apply_last_schedule();
@@ -79,8 +83,21 @@ class Trial {
   }
 
  private:
-  void add_clients() {
-    const Trace trace = Trace::from_rows(draw_traffic(random_, site_.fabric), site_.fabric.tors).value();
+  // The hot spots become fewer, or they would hide the traffic that recurs.
+  void add_training(std::vector<TraceRow>& rows) {
+    std::erase_if(rows, [&](const TraceRow& row) { return row.duration > 0s && random_.chance(0.8); });
+    std::ranges::copy(draw_recurring_traffic(random_, site_.fabric), std::back_inserter(rows));
+    std::uint64_t line = 1;
+    for (TraceRow& row : rows) row.line = ++line;
+    simulator().add(Scheduler::kNode, [this, rows](const Boot& boot) {
+      return std::make_unique<Scheduler>(site_.fabric, staffing_.controllers, rows, coverage_, boot);
+    });
+  }
+
+  void add_clients(TrialKind kind) {
+    std::vector<TraceRow> traffic = draw_traffic(random_, site_.fabric);
+    if (kind == TrialKind::kLooksAhead) add_training(traffic);
+    const Trace trace = Trace::from_rows(traffic, site_.fabric.tors).value();
     for (const HostId host : site_.layout.all_hosts()) {
       cluster_.add_watched(feeder_of(host), [this, trace, host](const Boot& boot) {
         auto rows = trace.rows(site_.layout.first_tor(host), site_.layout.end_tor(host));
@@ -167,17 +184,17 @@ class Trial {
 };
 
 // The digest of the run, or what it broke.
-Result<std::uint64_t> run_once(std::uint64_t seed, bool outgrows, bool verbose, Coverage& coverage) {
+Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose, Coverage& coverage) {
   Random random(seed);
   Fabric fabric = draw_fabric(random);
-  const Staffing staffing = draw_staffing(random, outgrows, fabric);
+  const Staffing staffing = draw_staffing(random, kind == TrialKind::kOutgrows, fabric);
   Site site(fabric, draw_layout(random, fabric));
   site.virtual_time = true;
   Trial trial(random, site, staffing, coverage);
   if (verbose) trial.narrate();
   Result<std::uint64_t> outcome;
   try {
-    trial.run();
+    trial.run(kind);
     outcome = trial.simulator().digest();
   } catch (const Violation& violation) {
     outcome =
@@ -187,22 +204,23 @@ Result<std::uint64_t> run_once(std::uint64_t seed, bool outgrows, bool verbose, 
   return outcome;
 }
 
-std::string run_trial(std::uint64_t seed, bool outgrows, bool verbose, Coverage& coverage) {
-  const Result<std::uint64_t> digest = run_once(seed, outgrows, verbose, coverage);
+std::string run_trial(std::uint64_t seed, TrialKind kind, bool verbose, Coverage& coverage) {
+  const Result<std::uint64_t> digest = run_once(seed, kind, verbose, coverage);
   if (!digest) return digest.error().message;
   if (seed % kReplayEvery != 0) return {};
   ++coverage.rare[Rare::kReplayed];
   Coverage uncounted;
-  if (run_once(seed, outgrows, false, uncounted).value_or(0) == *digest) return {};
+  if (run_once(seed, kind, false, uncounted).value_or(0) == *digest) return {};
   return fmt::format("[{}] a second run had another digest", name_of(Check::kReplay));
 }
 
 }  // namespace
 
 std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
-  std::string broken = run_trial(seed, false, verbose, coverage);
-  if (!broken.empty() || seed % kOutgrowEvery != 0) return broken;
-  broken = run_trial(seed, true, verbose, coverage);
+  std::string broken = run_trial(seed, TrialKind::kPlain, verbose, coverage);
+  if (!broken.empty() || seed % 2 != 0) return broken;
+  broken = run_trial(seed, seed % kOutgrowEvery == 0 ? TrialKind::kOutgrows : TrialKind::kLooksAhead, verbose,
+                     coverage);
   return broken.empty() ? broken : broken + ", in the seed's second trial";
 }
 

@@ -1,0 +1,109 @@
+"""Circuits lit ahead of their traffic, by learning and from notices, in rehearsals of the whole cluster."""
+
+import csv
+import json
+
+import pytest
+
+TORS = 32
+NO_LEARNING = '[planner]\nlearning = "none"\n'
+
+
+@pytest.fixture
+def rehearse(heliostat, tmp_path):
+    def run(out, trace, *args, fabric=""):
+        (tmp_path / "fabric.toml").write_text(f"tors = {TORS}\n{fabric}")
+        heliostat("rehearse", "--trace", trace, "--fabric", "fabric.toml", "--out", out, *args)
+        return json.loads((tmp_path / out / "summary.json").read_text())
+
+    return run
+
+
+@pytest.fixture
+def training(heliostat):
+    def generate(*args, seconds=3):
+        heliostat("trace", "generate", "training", "--tors", TORS, "--seconds", seconds, "--width", 16,
+                  "--notices", "n.csv", "--out", "t.csv", *args)
+
+    return generate
+
+
+def read_rows(path):
+    with open(path, newline="") as file:
+        return list(csv.DictReader(file))
+
+
+def write_rows(path, rows):
+    with open(path, "w", newline="") as file:
+        writer = csv.DictWriter(file, rows[0].keys())
+        writer.writeheader()
+        writer.writerows(rows)
+
+
+def source(summary, kind):
+    return next(each for each in summary["control"]["guesses"]["sources"] if each["kind"] == kind)
+
+
+def ready_share(heliostat, out, first_ms, last_ms):
+    done = heliostat("score", "t.csv", f"{out}/circuits.csv", "--from-ms", first_ms, "--to-ms", last_ms)
+    return json.loads(done.stdout)["ready_share"]
+
+
+def test_learning_is_on_by_default_and_a_new_leader_predicts_at_once(heliostat, training, rehearse, tmp_path):
+    training()
+    (tmp_path / "faults.toml").write_text('[[fault]]\nat_ms = 2200\naction = "kill"\ntarget = "leader"\n')
+    learned = rehearse("learned", "t.csv", "--faults", "faults.toml")
+    reacting = rehearse("reacting", "t.csv", fabric=NO_LEARNING)
+    assert learned["control"]["term_changes"] > 0
+    assert ready_share(heliostat, "learned", 2300, 2700) > 0.85 > 0.6 > ready_share(heliostat, "reacting", 2300, 2700)
+    assert 0 < learned["control"]["guesses"]["circuits_lit"] < learned["score"]["circuits"]
+    assert source(learned, "learner")["right"] > 10 * source(learned, "learner")["wrong"]
+    assert reacting["control"]["guesses"] == {"circuits_lit": 0, "sources": []}
+
+
+def test_notices_make_the_first_round_ready(training, rehearse):
+    training(seconds=1)
+    told = rehearse("told", "t.csv", "--notices", "n.csv", fabric=NO_LEARNING)
+    assert told["score"]["ready_share"] > 0.95
+    assert source(told, "job")["acted_right"] > 20 * source(told, "job")["wrong"]
+
+
+def test_notices_that_are_mostly_bad_cost_few_moves_and_no_bytes(training, rehearse):
+    training("--bad-notices", 0.67, "--rough", "changes")
+    misled = rehearse("misled", "t.csv", "--notices", "n.csv", fabric=NO_LEARNING)
+    reacting = rehearse("reacting", "t.csv", fabric=NO_LEARNING)
+    assert misled["score"]["missed_share"] <= reacting["score"]["missed_share"]
+    assert misled["score"]["circuits"] <= 1.5 * reacting["score"]["circuits"]
+    assert source(misled, "job")["acted_wrong"] < source(misled, "job")["wrong"] / 2
+
+
+@pytest.mark.parametrize("shape", ["drift", "shift"])
+def test_traffic_that_does_not_recur_gets_next_to_no_guesses(heliostat, rehearse, shape):
+    heliostat("trace", "generate", shape, "--tors", TORS, "--seconds", 10, "--out", "slow.csv")
+    heliostat("trace", "import", "slow.csv", "--format", "trace", "--speed", 5, "--scale", 0.2, "--out", "t.csv")
+    summary = rehearse("out", "t.csv")
+    assert summary["control"]["guesses"]["circuits_lit"] <= summary["score"]["circuits"] / 100
+
+
+def test_nothing_sees_the_future(training, rehearse, tmp_path):
+    """Rows that start after the cut go, as do notices given after it. Then rows that span it last longer too."""
+    training("--rough", "stragglers", "lookalikes", "--bad-notices", 0.2, seconds=2)
+    rows, notices = read_rows(tmp_path / "t.csv"), read_rows(tmp_path / "n.csv")
+    assert rehearse("whole", "t.csv", "--notices", "n.csv")["control"]["guesses"]["circuits_lit"] > 0
+
+    def stages(out, before_us):
+        lines = (tmp_path / out / "schedule.jsonl").read_text().splitlines()[1:]
+        return [line for line in lines if json.loads(line)["at_us"] < before_us]
+
+    def doubled(row, cut_us):
+        if int(row["start_us"]) + int(row["duration_us"]) <= cut_us:
+            return row
+        return {**row, "bytes": 2 * int(row["bytes"]), "duration_us": 2 * int(row["duration_us"])}
+
+    for cut_us, stretch in [(333_333, False), (1_234_567, True), (1_700_001, False)]:
+        kept = [row for row in rows if int(row["start_us"]) < cut_us]
+        write_rows(tmp_path / "cut.csv", [doubled(row, cut_us) for row in kept] if stretch else kept)
+        write_rows(tmp_path / "cut-n.csv", [row for row in notices if int(row["notice_us"]) < cut_us])
+        rehearse("cut", "cut.csv", "--notices", "cut-n.csv")
+        assert stages("cut", cut_us) == stages("whole", cut_us) != []
+        assert stages("cut", cut_us + 200_000) != stages("whole", cut_us + 200_000)
