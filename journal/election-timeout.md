@@ -44,3 +44,52 @@ The default stays at 30 ms. At 10, the cluster's own load is enough to cause ele
 100 ms, and its calm shows only on a machine too starved to meet needs anyway. 20 was as calm as 30
 until starved, and fails over 10 ms sooner, so it suits dedicated machines. But these runs last seconds, which says little
 about rare stalls, and 30 already meets the goal twice over.
+
+## Noticing sooner
+
+That left the longest wait at 46 ms on one machine, against a goal of 35, and needs unmet on 128 machines. The table above rules out
+simply halving the timeout. A paused leader and a stalled one look alike, so any gain has to come from knowing when a stall is unlikely.
+
+Five replicas ran in virtual time with a proposal every 2 ms, while each was stalled by a script. *Recorded* is a minute of the delays of
+five small processes on a 32-core machine with a load average near 60. The others are ten minutes of stalls from a Pareto law (2 ms at least,
+exponent 1.5, 400 ms at most), at a rate for each replica. A cell is the number of elections.
+
+| Design | Recorded | 0.1 a second | 1 a second | 10 a second |
+|---|---|---|---|---|
+| Fixed, 30 ms | 0 | 0 | 7 | 89 |
+| Fixed, 15 ms | 3 | 2 | 25 | 289 |
+| Fixed, 12 ms | 3 | 4 | 31 | 421 |
+| Three times the longest recent silence, from 12 to 30 ms. Any silence past the timeout restores 30 for ten minutes | 0 | 2 | 9 | 89 |
+| The same, but only an election restores it, and only the replicas that saw why | 0 | 3 | 13 | 85 |
+| The same, and leaders pass that on (taken) | 0 | 2 | 9 | 89 |
+
+So it is not free: it costs up to two more elections in ten minutes, where stalls are too rare to warn of each other. And it gains nothing
+on a machine that stalls often, where it ends up at the full timeout. The first adaptive design was as calm, but one slow moment while a
+cluster starts would have turned it off for ten minutes.
+
+The short timeout applies only once the log has grown for 300 ms without a lull. The first version used it always, and deposed an idle leader that
+blocked for 20 ms, which gained nobody anything. The start of a burst is also when a leader is most likely to stall.
+
+Starting the pre-vote early, to hide its round trip, was considered and not built. A word from the leader already cancels a pre-vote under
+way, so that is only a shorter timeout by another name.
+
+Rehearsed at 4,096 ToRs, with the fault at 1.2 s. A cell is the longest wait in ms of needs from 20 ms before it to 300 ms after, on `drift` / `squeeze`, from one run each.
+On `drift`, a leader that was cut off gave the same figures as a paused one.
+
+| Leader | Defaults | `bench/far.toml` | `bench/128-machines.toml` |
+|---|---|---|---|
+| No fault | 23 / 25 | 26 / 50 | 59 / 48 |
+| Paused, fixed timeout | 46 / 48 | 2 / 9 needs unmet | 1 / 2 needs unmet |
+| Paused | 28 / 41 | 60 / 71 | 74 / 88 |
+| Killed | 17 / 25 | 32 / 38 | 36 / 42 |
+| Stopped on purpose | 17 / 26 | 32 / 38 | 37 / 52 |
+
+With jitter the successor was elected after 47 ms, not 31: the leader had been late, and the timeout was still raised. With the fault at 3.2 s it took
+45 and 31 ms, and the longest waits were 89 and 70. What follows an election, 15 to 45 ms, is the dark time and the new planner's backlog.
+
+## Handing over
+
+A leader that is told to stop sends its whole log, names the follower that is furthest on, and stops appending. That follower stands at once, and the
+others do not wait out their loyalty. The old leader stays to vote, for 250 ms at most. In rehearsal this is no quicker than a kill, since there a dead
+process's connections close at once. It differs where the old leader's vote is needed for a majority, and it does not wait for the kernel to tear
+down a large process.

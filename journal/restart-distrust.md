@@ -14,7 +14,7 @@ replica can forget three things: an entry that it acknowledged, a vote, and a te
 | Distrust only an empty disk | An old disk looks like a sound one. Not built |
 | Distrust every boot, and resume with a majority of whoever is there | Two leaders within 2,877 states |
 | Distrust every boot, and resume only with every voter | Taken. Holds over 17.4 million states: 3 replicas, 3 terms, 3 entries, 3 restarts |
-| Use the switches as witnesses | Would lift the price below, but needs a model of its own. Not built |
+| Use the switches as witnesses | Not safe without a sync at the switches in every commit; see `resuming.md` |
 
 ## Why it is safe
 
@@ -55,7 +55,8 @@ The first statement of the assumption was "a minority of the voters". With chang
 the limit was simply extended to every membership that a replica could still believe in. `stale-membership.md` tells how the
 leader came to enforce it, and `docs/storage.md` has the full list.
 
-With two of five dead, restarting a third stalls new schedules, where plain Raft would go on. In a cluster of two, any restart
+With two of five dead, restarting a third stalled new schedules, where plain Raft would go on. Since `resuming.md`, that takes a
+restart of its machine. In a cluster of two, any restart
 needs an election. A rolling restart must wait for each replica to be trusted, which takes a few round trips and syncs once it has
 caught up.
 

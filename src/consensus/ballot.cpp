@@ -100,12 +100,13 @@ std::string Ballot::explain() const {
         "files, or force a resume (`heliostat replica force-resume`) to go on with what is left",
         name_replicas(with(Standing::kDamaged)));
   }
-  const bool by_majority = members_.has_majority(with(Standing::kTrusted));
+  const ReplicaSet sound = with(Standing::kTrusted) | with(Standing::kVouched);
+  const bool by_majority = members_.has_majority(sound);
   if (silent.empty() && !by_majority && !objection_.empty() && !waiver().given) return objection_;
   if (silent.empty() || by_majority) return "an election is under way";
 
   const std::string remedy = remedy_for_silent(silent);
-  const ReplicaSet restarted = heard - with(Standing::kTrusted);
+  const ReplicaSet restarted = heard - sound;
   if (!members_.former.empty()) {
     return fmt::format(
         "no majority: the voters were changing from {} to {}, so an election needs a majority of each that "
@@ -118,7 +119,7 @@ std::string Ballot::explain() const {
   }
   return fmt::format(
       "no majority: {} restarted and cannot vouch for what is on disk, so an election needs {} "
-      "replicas that stayed up, or else all {}. {}",
+      "replicas that can, or else all {}. {}",
       name_replicas(restarted), members_.majority(), members_.voters.size(), remedy);
 }
 

@@ -53,10 +53,11 @@ struct Snapshot {
 enum class Standing : std::uint8_t {
   kRestarted,  // Its disk may be old, so it counts only in a unanimous election.
   kDamaged,    // The same, and it knows that its disk has lost something.
+  kVouched,    // The same as the first, but its memo will let it trust itself if it finds no leader.
   kTrusted,
 };
 constexpr auto enum_names(Standing) {
-  return std::to_array<std::string_view>({"restarted", "damaged", "trusted"});
+  return std::to_array<std::string_view>({"restarted", "damaged", "vouched", "trusted"});
 }
 
 struct VoteRequest {

@@ -48,7 +48,9 @@ Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarn
   if (standing_ == Standing::kDamaged) {
     note(fmt::format("the disk is damaged: {}; the log is kept up to entry {}", recovered.damage,
                      log_.last().index));
-  } else if (memo_.stored && !sound_from_) {
+  } else if (sound_from_) {
+    standing_ = Standing::kVouched;
+  } else if (memo_.stored) {
     note(fmt::format("the disk has gone back in time: this replica had stored entry {} in term {}",
                      memo_.stored->last.index, memo_.stored->term));
   }

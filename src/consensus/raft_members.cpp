@@ -122,9 +122,8 @@ std::string Raft::resume_risk() const {
   const std::size_t voters = members.voters.size();
   if (voters < members.fewest) {
     return fmt::format(
-        "with fewer than {} voters, this cluster needs `heliostat replica force-resume` after a voter's "
-        "machine "
-        "restarts. Add replicas; or to stay this small, {}",
+        "with fewer than {} voters, this cluster needs `heliostat replica force-resume` after a power cut. "
+        "Add replicas; or to stay this small, {}",
         members.fewest, how_to_clone(voters));
   }
   if (voters <= 2 * founders_) return "";

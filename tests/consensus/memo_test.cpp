@@ -11,7 +11,11 @@ TEST_F(Five, ResumesWithTwoDeadAndAThirdRestarted) {
   ASSERT_TRUE(commit("a"));
   for (const int id : {4, 3, 2}) kill(id);
   start(2);
-  EXPECT_TRUE(run_until([&] { return raft(2).trusted(); }, 2s) && settle(200ms) && commit("b"));
+  const auto trusted = [&] {
+    EXPECT_THAT(raft(2).why_unavailable(), testing::Not(HasSubstr("cannot vouch")));
+    return raft(2).trusted();
+  };
+  EXPECT_TRUE(run_until(trusted, 2s) && settle(200ms) && commit("b"));
   EXPECT_THAT(history(2).payloads, ElementsAre("a", "b"));
 }
 

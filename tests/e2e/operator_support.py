@@ -6,6 +6,8 @@ import signal
 import subprocess
 import tomllib
 from collections import namedtuple
+from contextlib import suppress
+from pathlib import Path
 
 from live_support import alive, pids, wait_until
 
@@ -70,6 +72,15 @@ class Rig:
         for name in names:
             self.signal(name, signal.SIGKILL)
         wait_until(lambda: not any(alive(self.pids[name]) for name in names))
+
+    def cut_power(self, *names):
+        """Kills these controllers, and takes away their memos, each of which names its data folder."""
+        self.kill(*names)
+        folders = [bytes(self.folder / "data" / name.replace(":", "-")) for name in names]
+        for memo in Path(f"/dev/shm/heliostat-{os.geteuid()}").iterdir():
+            with suppress(FileNotFoundError):
+                if any(folder in memo.read_bytes() for folder in folders):
+                    memo.unlink()
 
     def start(self, name):
         role, index = name.split(":")

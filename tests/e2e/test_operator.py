@@ -187,7 +187,7 @@ def test_adding_a_replica_that_is_not_running_can_be_taken_back(heliostat, rig):
 def test_force_resume_goes_on_without_a_replica_that_is_gone_for_good(heliostat, rig, apply):
     apply(connect(6, [0, 1]))
     assert "nothing needs forcing" in heliostat("replica", "force-resume", 2, status=1).stderr
-    rig.kill("controller:1", "controller:2")
+    rig.cut_power("controller:1", "controller:2")
     rig.status_when(lambda status: status["leader"] is None)
     rig.start("controller:1")
     rig.status_when(lambda status: states(status)[1] != "missing" and "force-resume" in status["refusal"])

@@ -20,6 +20,16 @@ def test_a_majority_resumes_by_itself_after_every_replica_was_killed(heliostat, 
     assert rig.circuits("pins") == {(6, 0, 1), (7, 2, 3)}
 
 
+def test_after_a_power_cut_they_wait_for_the_last_one(rig):
+    rig.healthy()
+    rig.cut_power(*CONTROLLERS)
+    for name in CONTROLLERS[1:]:
+        rig.start(name)
+    rig.status_when(lambda status: "replicas 1, 2 restarted and cannot vouch" in status["refusal"])
+    rig.start("controller:0")
+    rig.healthy()
+
+
 def test_a_replica_restored_from_a_backup_does_not_make_a_majority(heliostat, rig, tmp_path):
     rig.healthy()
     rig.kill("controller:2")
