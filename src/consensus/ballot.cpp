@@ -110,7 +110,7 @@ std::string Ballot::explain() const {
   if (!members_.former.empty()) {
     return fmt::format(
         "no majority: the voters were changing from {} to {}, so an election needs a majority of each that "
-        "stayed up, or else all of them. {}",
+        "can vouch for its disks, or else all of them. {}",
         name_replicas(members_.former), name_replicas(members_.voters), remedy);
   }
   if (restarted.empty()) {

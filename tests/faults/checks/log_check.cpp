@@ -75,6 +75,7 @@ bool LogCheck::note_entry(LogPosition position, const LogEntry& entry, Token pre
 void LogCheck::sent(Time /*now*/, Life from, NodeId /*to*/, const Message& message) {
   if (from.node.role != Role::kController) return;
   if (const auto* raft = std::get_if<RaftMessage>(&message)) {
+    if (raft->standing == Standing::kVouched) require_forgot_nothing(ReplicaId(from.node.index));
     std::visit(Overloaded{
                    [&](const Append& append) { appended(from, *raft, append); },
                    [&](const AppendReply& reply) {
@@ -101,6 +102,16 @@ void LogCheck::sent(Time /*now*/, Life from, NodeId /*to*/, const Message& messa
   } else if (const auto* record = std::get_if<Record>(&message)) {
     for (const Event& event : record->events)
       require_committed(from, std::get<StageCommitted>(event).epoch, "applied");
+  }
+}
+
+void LogCheck::require_forgot_nothing(ReplicaId replica) const {
+  for (const auto& [term, reign] : reigns_) {
+    const auto acknowledged = reign.stored.find(replica);
+    const LogIndex index =
+        acknowledged == reign.stored.end() ? 0 : std::min(acknowledged->second, committed());
+    require(index == 0 || committed_[index - 1].term != term || has_stored(replica, index), Check::kLog,
+            "replica {} vouches for a disk that lacks entry {}, which it acknowledged", replica, index);
   }
 }
 

@@ -64,6 +64,7 @@ class LogCheck : public Witness {
   // Every copy of an entry, sent or stored, must be the same. Returns whether this is the first.
   bool note_entry(LogPosition position, const LogEntry& entry, Token previous_term);
   void acknowledged(ReplicaId replica, Token term, LogIndex stored);
+  void require_forgot_nothing(ReplicaId replica) const;
   void require_committed(Life replica, Epoch epoch, std::string_view deed);
   void require_keeps_committed(Token term, LogPosition position) const;
   // The uncommitted end of a leader's log, as far back as it is known, in rising order.
