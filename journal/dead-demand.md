@@ -23,5 +23,5 @@ The first version let the planner count from when a ToR became stale. In rehears
 knows when the host was last heard, so it now decides. It does so half of `stuck_after_ms` early, so that the move waits at the switch.
 The switch used to see the end of a lease only at its next sweep, up to 31 ms late, and now has a timer.
 
-Over five times of death, for a kill, a pause and a partition, with and without a change of leader, the ports moved after 1,034 to 1,041 ms, by
+Over five times of death, for a kill, a pause, a partition, and a kill followed by a change of leader, the ports moved after 1,034 to 1,041 ms, by
 default and with `bench/far.toml`. Of that, 1,031 is the switch's lease. In 0.3.0 they never did.

@@ -66,5 +66,5 @@ run, in both. The faults were in the command:
 - It took the controllers in order, so the lead could move five times. The leader now goes last.
 - A collector said that it was ready as soon as it ran. The next was then stopped while no replica had yet asked the first for rows.
 
-The shared machine could not settle the result. Of 22 live restarts after the change, 11 left no need unmet, the best with a longest
-wait of 34 ms. The others left 1 to 206, at a load average of 55 to 88, where runs with no restart left up to 311.
+The shared machine could not settle the result. Of 22 live restarts after the change, 10 left no need unmet; five of those replayed a trace
+that the forecaster had seen. The others left 1 to 206, at a load average of 55 to 88, where runs with no restart left up to 311.
