@@ -21,7 +21,7 @@ Feeder::Feeder(const Site& site, HostId host, Supply supply, Time start)
 Feeder::Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start)
     : Feeder(site, host,
              std::bind_front(&BatchMaker::next_stretch,
-                             std::make_unique<BatchMaker>(site, host, std::move(rows))),
+                             std::make_unique<BatchMaker>(site, host, std::move(rows), start)),
              start) {}
 
 void Feeder::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {

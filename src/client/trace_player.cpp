@@ -13,177 +13,168 @@ static_assert(kMaxRowBytes <= kMaxFlowBytes && kMaxTraceLength < kMaxTraceTime);
 constexpr int kFraction = 32;
 constexpr std::size_t kBatchItems = 16384;
 
-// A change of less than this part of a link cannot matter much to a circuit, and waits for its step to end.
-constexpr std::int64_t kLargeChangeDivisor = 8;
-constexpr Duration kRestlessFor = 20ms;
+Bytes whole_bytes(auto fine) { return Bytes(static_cast<std::int64_t>(fine >> kFraction)); }
 
 }  // namespace
 
-TracePlayer::TracePlayer(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows)
+TracePlayer::TracePlayer(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start)
     : first_(site.layout.first_tor(host)),
-      longest_step_(site.fabric.data_plane.longest_step()),
-      short_step_(site.fabric.data_plane.short_step()),
-      large_change_((Fine{site.fabric.link.value} << kFraction) / kRateNanosPerByte / kLargeChangeDivisor),
+      start_(start),
+      finder_(site, host),
+      heavy_rate_((Fine{finder_.least_heavy().value} << kFraction) / kRateNanosPerByte),
       rows_(std::move(rows)),
       next_row_(rows_->next()),
       sources_(site.layout.tors_of(host).size()) {
-  phase_ends_.fill(Duration::max());
+  turns_.fill(kNever);
 }
 
-void TracePlayer::play(Duration until, ArrivalBatch& batch) {
-  while (batch.steps.size() + batch.runs.size() + batch.flows.size() < kBatchItems) {
-    const std::optional<Duration> due = next_due();
-    if (!due || *due > until) return;
-    play_instant(*due, batch);
+std::optional<Time> TracePlayer::next_due() const {
+  if (!ending_.empty()) return read_end_;
+  if (!follow_ups_.empty() || !next_suspects_.empty()) return read_end_ + schedule().period();
+  Time due = std::ranges::min(turns_);
+  if (next_row_) due = std::min(due, schedule().read_after(start_ + next_row_->start));
+  if (const Duration end = row_ends_.next_due(); end != Duration::max())
+    due = std::min(due, schedule().read_after(start_ + end - 1ns));
+  return due == kNever ? std::nullopt : std::optional(due);
+}
+
+void TracePlayer::play(ArrivalBatch& batch) {
+  if (ending_.empty()) read(*next_due());
+  while (!ending_.empty() && batch.steps.size() + batch.runs.size() + batch.flows.size() < kBatchItems) {
+    if (ending_.size() > 1) prefetch(std::span(source(ending_[1]).pairs));
+    close_steps(ending_.front(), batch);
+    ending_.pop_front();
   }
 }
 
-std::optional<Duration> TracePlayer::next_due() const {
-  Duration due = next_row_ ? next_row_->start : Duration::max();
-  due = std::min(due, row_ends_.next_due());
-  if (!short_ends_.empty()) due = std::min(due, short_ends_.front().first);
-  due = std::min(due, std::ranges::min(phase_ends_));
-  return due == Duration::max() ? std::nullopt : std::optional(due);
+void TracePlayer::read(Time end) {
+  read_end_ = end;
+  suspects_.swap(next_suspects_);
+  next_suspects_.clear();
+  for (; next_row_ && start_ + next_row_->start < end; next_row_ = rows_->next()) begin_row(*next_row_);
+  while (row_ends_.next_due() <= end - start_) {
+    for (const RowEnd& row : row_ends_.take_due()) end_row(row);
+  }
+  for (const auto& [src, dst] : suspects_) check(src, dst);
+  for (const TorId src : follow_ups_) end_at_this_read(src);
+  follow_ups_.clear();
+  for (std::size_t turn = 0; turn < turns_.size(); ++turn) {
+    if (turns_[turn] != end) continue;
+    turns_[turn] = kNever;
+    for (std::size_t index = turn; index < sources_.size(); index += turns_.size())
+      end_at_this_read(TorId(first_.value + index));
+  }
 }
 
-TracePlayer::Pair& TracePlayer::pair(TorId src, TorId dst) {
+// Brings the pair's counter up to this read, at the rate that it had before.
+void TracePlayer::count(Pair& pair) const {
+  if (pair.read_at == read_end_) return;
+  pair.untold += pair.rate * (read_start() - std::exchange(pair.read_at, read_end_)).count();
+  pair.earlier = whole_bytes(pair.untold);
+  pair.untold += pair.rate * schedule().period().count();
+}
+
+TracePlayer::Pair& TracePlayer::change_rate(TorId src, TorId dst, Duration at, Fine rate) {
   std::vector<Pair>& pairs = source(src).pairs;
-  const auto found = first_from(pairs, dst, &Pair::dst);
-  return found != pairs.end() && found->dst == dst ? *found : *pairs.insert(found, {.dst = dst});
-}
-
-// Rates are judged after all of an instant's rows, so a row that takes over from another is no change.
-void TracePlayer::play_instant(Duration at, ArrivalBatch& batch) {
-  if (row_ends_.next_due() == at) {
-    for (const RowEnd& end : row_ends_.take_due()) end_row(end);
+  prefetch(std::span(pairs));  // Or the search would wait for one line after another.
+  auto pair = first_from(pairs, dst, &Pair::dst);
+  if (pair == pairs.end() || pair->dst != dst) pair = pairs.insert(pair, {.dst = dst, .read_at = read_end_});
+  count(*pair);
+  pair->untold += rate * (read_end_ - (start_ + at)).count();
+  pair->rate += rate;
+  pair->heavy |= pair->rate >= heavy_rate_;
+  pair->changed = true;
+  if (pair->heavy) {
+    suspects_.emplace_back(src, dst);
+    next_suspects_.emplace_back(src, dst);
   }
-  for (; next_row_ && next_row_->start == at; next_row_ = rows_->next()) begin_row(*next_row_);
-  std::erase_if(changed_, [&](const auto& ends) { return !judge_change(pair(ends.first, ends.second), at); });
-  for (const auto& [src, dst] : changed_) notice(src, at, batch);
-  changed_.clear();
-  for (const TraceRow& row : new_flows_) begin_flow(row, batch);
-  new_flows_.clear();
-  for (; !short_ends_.empty() && short_ends_.front().first == at; short_ends_.pop_front()) {
-    const TorId src = short_ends_.front().second;
-    if (source(src).short_end == at) close_step(src, at, batch);
-  }
-  for (std::size_t phase = 0; phase < kPhases; ++phase) {
-    if (phase_ends_[phase] == at) close_phase(phase, at, batch);
-  }
+  return *pair;
 }
 
-// A ToR averages a rate that keeps swinging, so a further swing can wait unless it doubles or halves the
-// rate.
-bool TracePlayer::judge_change(Pair& changed, Duration at) const {
-  const auto [low, high] = std::minmax(changed.rate, changed.rate_at_step_start);
-  if (high - low < large_change_) return false;
-  return at - std::exchange(changed.swung_at, at) >= kRestlessFor || 2 * low <= high;
-}
-
-void TracePlayer::begin_flow(const TraceRow& row, ArrivalBatch& batch) {
-  Source& from = source(row.src);
-  if (from.open && from.step_start < row.start) close_step(row.src, row.start, batch);
-  if (!from.open) open_step(row.src, row.start);
-  from.flows.push_back({row.line, row.dst, row.bytes, row.servers});
-  shorten_step(row.src, row.start);
-}
-
+// Only the host can tell what a flow brings, so its first read is told whatever its size.
 void TracePlayer::begin_row(const TraceRow& row) {
+  if (source(row.src).step_start == kNever) open_step(row.src, read_start());
   if (row.duration == 0ns) {
-    new_flows_.push_back(row);
-    return;
+    source(row.src).flows.push_back(
+        {row.line, row.dst, row.bytes, row.servers, start_ + row.start - read_start()});
+    return end_at_this_read(row.src);
   }
-  if (!source(row.src).open) open_step(row.src, row.start);
-  Pair& joined = pair(row.src, row.dst);
-  joined.count_to(row.start);
-  joined.rate += (Fine{row.bytes.value} << kFraction) / row.duration.count();
-  ++joined.rows;
+  ++change_rate(row.src, row.dst, row.start, (Fine{row.bytes.value} << kFraction) / row.duration.count())
+        .rows;
   row_ends_.push({row.start + row.duration, row.src, row.dst, row.duration, row.bytes});
-  changed_.emplace_back(row.src, row.dst);
 }
 
 void TracePlayer::end_row(const RowEnd& end) {
-  prefetch(std::span(source(end.src).pairs));  // Or the search would wait for one line after another.
-  Pair& left = pair(end.src, end.dst);
   const Fine bytes = Fine{end.bytes.value} << kFraction;
   const Fine rate = bytes / end.duration.count();
-  left.count_to(end.at);
-  left.rate -= rate;
+  Pair& left = change_rate(end.src, end.dst, end.at, -rate);
   left.untold += bytes - rate * end.duration.count();  // What rounding the rate has left out.
   --left.rows;
-  changed_.emplace_back(end.src, end.dst);
 }
 
-// Makes the next short step show the rates as they are from `at` on.
-void TracePlayer::notice(TorId src, Duration at, ArrivalBatch& batch) {
+void TracePlayer::check(TorId src, TorId dst) {
   Source& from = source(src);
-  const Duration age = at - from.step_start;
-  if (age >= short_step_ / 4) {
-    close_step(src, at, batch);
-    if (!from.open) open_step(src, at);
-  } else if (age > 0ns) {
-    from.blurred = true;
+  ChangeFinder::Counted counted{dst};
+  if (const auto pair = first_from(from.pairs, dst, &Pair::dst);
+      pair != from.pairs.end() && pair->dst == dst) {
+    count(*pair);
+    counted = {dst, pair->earlier, whole_bytes(pair->untold) - pair->earlier};
   }
-  shorten_step(src, at);
+  if (from.step_start == kNever || !finder_.stands_out(src, from.step_start, read_end_, counted)) return;
+  from.stood_out.push_back(dst);
+  end_at_this_read(src);
 }
 
-void TracePlayer::open_step(TorId src, Duration at) {
+void TracePlayer::open_step(TorId src, Time start) {
+  source(src).step_start = start;
+  Time& turn = turns_[schedule().turn_of(src)];
+  if (turn == kNever) turn = schedule().turn_after(src, start);
+}
+
+void TracePlayer::end_at_this_read(TorId src) {
   Source& from = source(src);
-  from.open = true;
-  from.step_start = at;
-  const std::size_t phase = (src.value - first_.value) % kPhases;
-  if (phase_ends_[phase] != Duration::max()) return;
-  const Duration offset =
-      longest_step_ * static_cast<std::int64_t>(phase) / static_cast<std::int64_t>(kPhases);
-  phase_ends_[phase] = next_multiple(Time(at), longest_step_, offset).time_since_epoch();
+  if (from.step_start != kNever && !std::exchange(from.ending, true)) ending_.push_back(src);
 }
 
-void TracePlayer::shorten_step(TorId src, Duration now) {
-  if (source(src).short_end != Duration::max()) return;
-  source(src).short_end = now + short_step_;
-  short_ends_.emplace_back(now + short_step_, src);
-}
-
-void TracePlayer::close_phase(std::size_t phase, Duration at, ArrivalBatch& batch) {
-  phase_ends_[phase] = Duration::max();
-  for (std::size_t index = phase; index < sources_.size(); index += kPhases)
-    prefetch(std::span(&sources_[index], 1));
-  for (std::size_t index = phase; index < sources_.size(); index += kPhases) {
-    if (index + kPhases < sources_.size()) prefetch(std::span(sources_[index + kPhases].pairs));
-    if (!sources_[index].open) continue;
-    const TorId src(first_.value + index);
-    if (sources_[index].step_start < at) {
-      close_step(src, at, batch);
-    } else {
-      open_step(src, at);  // It has only just begun, and lasts until the next time.
-    }
-  }
-}
-
-void TracePlayer::close_step(TorId src, Duration at, ArrivalBatch& batch) {
+bool TracePlayer::add_step(TorId src, Time end, auto&& part_of, ArrivalBatch& batch) {
   Source& from = source(src);
-  prefetch(std::span(from.pairs));
-  from.short_end = Duration::max();
   const std::size_t runs_before = batch.runs.size();
-  for (Pair& each : from.pairs) {
-    each.count_to(at);
-    each.rate_at_step_start = each.rate;
-    const Bytes whole(static_cast<std::int64_t>(each.untold >> kFraction));
-    each.untold -= Fine{whole.value} << kFraction;
-    if (whole > Bytes()) batch.runs.emplace_back(each.dst, std::min(whole, kMaxRunBytes));
-    if (whole > kMaxRunBytes) batch.excess.push_back({src, whole - kMaxRunBytes});
+  for (Pair& pair : from.pairs) {
+    count(pair);
+    const Bytes bytes = part_of(pair);
+    pair.untold -= Fine{bytes.value} << kFraction;
+    if (bytes > Bytes()) batch.runs.emplace_back(pair.dst, std::min(bytes, kMaxRunBytes));
+    if (bytes > kMaxRunBytes) batch.excess.push_back({src, bytes - kMaxRunBytes});
   }
-  std::erase_if(from.pairs, [](const Pair& each) { return each.rows == 0 && each.untold == 0; });
-  const auto runs = static_cast<std::uint32_t>(batch.runs.size() - runs_before);
-  // After the last run comes a step with none, which tells the ToR that its pairs have stopped.
-  from.open = runs > 0 || !from.pairs.empty();
-  batch.steps.push_back(
-      {src, from.open, from.step_start, at, runs, static_cast<std::uint32_t>(from.flows.size())});
+  const auto runs = std::span(batch.runs).subspan(runs_before);
+  const Time start = std::exchange(from.step_start, end);
+  finder_.take_sample(src, start, end, runs, end == read_end_ ? from.stood_out : std::span<const TorId>());
+  batch.steps.push_back({src, true, start - start_, end - start_, static_cast<std::uint32_t>(runs.size())});
+  return !runs.empty();
+}
+
+void TracePlayer::close_steps(TorId src, ArrivalBatch& batch) {
+  Source& from = source(src);
+  const bool alone = !from.stood_out.empty() || !from.flows.empty();
+  if (alone && from.step_start < read_start())
+    add_step(src, read_start(), [](const Pair& pair) { return pair.earlier; }, batch);
+  const bool any = add_step(src, read_end_, [](const Pair& pair) { return whole_bytes(pair.untold); }, batch);
+  batch.steps.back().flows = static_cast<std::uint32_t>(from.flows.size());
   batch.flows.insert(batch.flows.end(), from.flows.begin(), from.flows.end());
   from.flows.clear();
-  if (!from.open) return;
-  open_step(src, at);
-  if (std::exchange(from.blurred, false)) shorten_step(src, at);
+  from.stood_out.clear();
+  from.ending = false;
+  if (alone) follow_ups_.push_back(src);
+
+  // The next read is compared with this step's mean, which a pair that changed during it does not have.
+  for (Pair& pair : from.pairs) {
+    if (std::exchange(pair.changed, false) && pair.heavy) next_suspects_.emplace_back(src, pair.dst);
+  }
+  std::erase_if(from.pairs, [](const Pair& pair) { return pair.rows == 0 && pair.untold == 0; });
+  // After the last run comes a step with none, which tells the ToR that its pairs have stopped.
+  if (alone || any || !from.pairs.empty()) return open_step(src, read_end_);
+  from.step_start = kNever;
+  batch.steps.back().continues = false;
 }
 
 }  // namespace heliostat

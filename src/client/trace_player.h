@@ -4,52 +4,45 @@
 #include <deque>
 #include <memory>
 #include <optional>
-
 #include <vector>
 
 #include "client/agenda.h"
-#include "protocol/node.h"
+#include "protocol/change_finder.h"
 #include "trace/trace.h"
 
 namespace heliostat {
 
-// Turns one host's trace rows into steps of arrivals. Like a network card that moderates its interrupts, it
-// ends a ToR's step early when a pair's rate changes much, and follows it with a short one; otherwise steps
-// end on a grid. Times count from the start of the trace. The steps depend only on the trace, not on when
-// play() is called.
+// Turns one host's trace rows into what its ToRs' counters gain from read to read. Every step begins and ends
+// at a read. Reads in which a ToR would find no large change are joined into one step, up to the ToR's turn.
+// The steps depend only on the trace and its start.
 class TracePlayer {
  public:
-  TracePlayer(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows);
+  TracePlayer(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start);
 
-  // Adds the steps that end by `until`, or as many as make a batch of reasonable size.
-  void play(Duration until, ArrivalBatch& batch);
-  // When there is next something to do; nothing once the trace is over.
-  [[nodiscard]] std::optional<Duration> next_due() const;
-  // About how many ToRs have had a large change whose short step has not ended yet.
-  [[nodiscard]] std::size_t changes_untold() const { return short_ends_.size(); }
+  // The next read at which a step may end; nothing once the trace is over.
+  [[nodiscard]] std::optional<Time> next_due() const;
+  // Adds the steps that the read of next_due() ends, or as many as make a batch of reasonable size.
+  void play(ArrivalBatch& batch);
 
  private:
-  static constexpr std::size_t kPhases = 8;
   __extension__ using Fine = __int128;  // Bytes, or bytes a nanosecond, with 32 bits after the point.
 
   struct Pair {
     TorId dst;
+    bool heavy = false;    // It has been fast enough to stand out.
+    bool changed = false;  // Its rate has, in this step.
     std::uint32_t rows = 0;
-    Duration counted_to{};
-    Duration swung_at = -1h;  // The last large change.
+    Time read_at;
+    Bytes earlier;  // Of the whole bytes in `untold`, those from before the read that ended at `read_at`.
     Fine rate = 0;
-    Fine rate_at_step_start = 0;
     Fine untold = 0;
-
-    void count_to(Duration time) { untold += rate * (time - std::exchange(counted_to, time)).count(); }
   };
   struct Source {
     std::vector<Pair> pairs;  // In order of destination.
+    Time step_start = kNever;
+    bool ending = false;  // Its step, at this read.
+    std::vector<TorId> stood_out;
     std::vector<ArrivalFlow> flows;
-    bool open = false;
-    bool blurred = false;  // A rate changed too early in this step to end it.
-    Duration step_start{};
-    Duration short_end = Duration::max();
   };
   struct RowEnd {
     Duration at;
@@ -58,34 +51,41 @@ class TracePlayer {
     Duration duration;
     Bytes bytes;
   };
+  using Ends = std::pair<TorId, TorId>;
 
   Source& source(TorId tor) { return sources_[tor.value - first_.value]; }
-  Pair& pair(TorId src, TorId dst);
-  void play_instant(Duration at, ArrivalBatch& batch);
-  // Notes a change of rate, and returns whether the ToR should hear of it at once.
-  bool judge_change(Pair& changed, Duration at) const;
-  void begin_flow(const TraceRow& row, ArrivalBatch& batch);
+  [[nodiscard]] const ReadSchedule& schedule() const { return finder_.schedule(); }
+  [[nodiscard]] Time read_start() const { return read_end_ - schedule().period(); }
+
+  void read(Time end);
+  void count(Pair& pair) const;
+  // Adds `rate`, which may be negative, from `at` on.
+  Pair& change_rate(TorId src, TorId dst, Duration at, Fine rate);
   void begin_row(const TraceRow& row);
   void end_row(const RowEnd& end);
-  void notice(TorId src, Duration at, ArrivalBatch& batch);
-  void open_step(TorId src, Duration at);
-  void shorten_step(TorId src, Duration now);
-  void close_phase(std::size_t phase, Duration at, ArrivalBatch& batch);
-  void close_step(TorId src, Duration at, ArrivalBatch& batch);
+  void check(TorId src, TorId dst);
+  void open_step(TorId src, Time start);
+  void end_at_this_read(TorId src);
+  void close_steps(TorId src, ArrivalBatch& batch);
+  // Tells the bytes that `part_of(pair)` picks, and returns whether there were any.
+  bool add_step(TorId src, Time end, auto&& part_of, ArrivalBatch& batch);
 
   TorId first_;
-  Duration longest_step_;
-  Duration short_step_;
-  Fine large_change_;
+  Time start_;
+  ChangeFinder finder_;
+  Fine heavy_rate_;
   std::unique_ptr<TraceCursor> rows_;
   std::optional<TraceRow> next_row_;
   std::vector<Source> sources_;
   Agenda<RowEnd> row_ends_;
-  std::deque<std::pair<Duration, TorId>> short_ends_;  // Some are of steps that have ended sooner.
-  // ToRs take turns: a step ends on the grid when its ToR's phase comes round.
-  std::array<Duration, kPhases> phase_ends_;      // Duration::max() for a phase with no open step.
-  std::vector<std::pair<TorId, TorId>> changed_;  // At this instant.
-  std::vector<TraceRow> new_flows_;
+  Time read_end_;
+  std::array<Time, ReadSchedule::kTurns> turns_;  // kNever for a turn with no open step.
+  // The pairs that can stand out in this read and the next. Any other has the rate that it is compared with,
+  // or was already found to be close enough.
+  std::vector<Ends> suspects_;
+  std::vector<Ends> next_suspects_;
+  std::vector<TorId> follow_ups_;  // Whose next read is a step of its own.
+  std::deque<TorId> ending_;
 };
 
 }  // namespace heliostat

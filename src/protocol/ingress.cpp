@@ -18,10 +18,16 @@ bool ArrivalBatch::well_formed() const {
   std::span<const ArrivalFlow> flows_left = flows;
   for (const ArrivalStep& step : steps) {
     if (step.runs > runs_left.size() || step.flows > flows_left.size()) return false;
+    if (!step.well_formed()) return false;
     const auto own_runs = runs_left.first(step.runs);
+    const auto own_flows = flows_left.first(step.flows);
+    const auto misplaced = [&](const ArrivalFlow& flow) {
+      return flow.dst == step.src || flow.delay < 0ns || flow.delay >= step.end - step.start;
+    };
     if (std::ranges::adjacent_find(own_runs, std::greater_equal{}, &ArrivalRun::dst) != own_runs.end() ||
         std::ranges::count(own_runs, step.src, &ArrivalRun::dst) > 0 ||
-        std::ranges::count(flows_left.first(step.flows), step.src, &ArrivalFlow::dst) > 0) {
+        std::ranges::any_of(own_flows, misplaced) ||
+        !std::ranges::is_sorted(own_flows, {}, &ArrivalFlow::delay)) {
       return false;
     }
     runs_left = runs_left.subspan(step.runs);

@@ -43,17 +43,19 @@ struct ArrivalExcess {
   [[nodiscard]] bool well_formed() const { return is_tor(src) && bytes > Bytes(); }
 };
 
-// A flow with no duration, which begins to wait at its servers when its step starts.
+// A flow with no duration, which begins to wait at its servers during its step.
 struct ArrivalFlow {
   std::uint64_t flow = 0;
   TorId dst;  // May be kAllTors.
   Bytes bytes;
   ServerEnds servers;
+  Duration delay{};  // From the start of the step. It does not fall from one of a step's flows to the next.
 
   [[nodiscard]] bool well_formed() const { return dst != kNoTor && in_range(bytes, kMaxFlowBytes); }
 };
 
-// All that reached one ToR in a stretch of the past. Times count from the start of the trace.
+// All that reached one ToR between two reads of its counters. Times count from the start of the trace, which
+// may lie within the first step.
 struct ArrivalStep {
   TorId src;
   bool continues = false;  // Another step will follow without a gap, so the ToR should wait for it.
@@ -63,7 +65,7 @@ struct ArrivalStep {
   std::uint32_t flows = 0;
 
   [[nodiscard]] bool well_formed() const {
-    return is_tor(src) && start >= 0ns && start < end && end <= kMaxTraceTime;
+    return is_tor(src) && start >= -kMaxFrameSpan && start < end && end <= kMaxTraceTime;
   }
 };
 

@@ -1,14 +1,16 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/units.h"
 
 namespace heliostat {
 
-// The arrival rate of one pair. A step in traffic that had been steady is believed at once, as are the end of
-// a lone burst and a level that has lasted; anything more restless is averaged. `memory` is how long counts
-// as steady, and the time constant of the average.
+// The arrival rate of one pair. A step in traffic that had been steady is believed at once, as are a level
+// that has lasted, and the end of a lone burst or of traffic that had no break; anything more restless is
+// averaged. A change falls between two reads of a counter, so the sample after a step may complete it.
+// `memory` is how long counts as steady, and the time constant of the average.
 class RateEstimate {
  public:
   void add(Bytes bytes, Time start, Time end, Duration memory) {
@@ -30,12 +32,20 @@ class RateEstimate {
   }
 
  private:
+  // A change that the last sample may have shown only in part.
+  enum class Edge : std::uint8_t { kNone, kUp, kDown };
+
   void add_sample(Rate sample, Time start, Time end, Duration memory) {
     seen_until_ = std::max(seen_until_, end);
-    if (std::abs(sample.value - level_.value) > level_.value / 8) {
+    const Edge edge = std::exchange(edge_, Edge::kNone);
+    if ((edge == Edge::kUp && sample > level_) || (edge == Edge::kDown && sample < level_)) {
+      level_ = sample;
+      mean_since_ = start;
+    } else if (std::abs(sample.value - level_.value) > level_.value / 8) {
       const bool was_steady = start - level_since_ >= memory;
-      if (was_steady || (lone_burst_ && sample == Rate())) mean_since_ = start;
-      lone_burst_ = was_steady && stopped();
+      if (was_steady || (sample == Rate() && start - sending_since_ >= memory)) mean_since_ = start;
+      if (was_steady) edge_ = sample > level_ ? Edge::kUp : Edge::kDown;
+      if (stopped()) sending_since_ = was_steady ? kLongAgo : start;
       level_ = sample;
       level_since_ = start;
     }
@@ -50,7 +60,8 @@ class RateEstimate {
 
   Rate mean_;
   Rate level_;
-  bool lone_burst_ = false;  // The level is the first after a steady silence.
+  Edge edge_ = Edge::kNone;
+  Time sending_since_ = kLongAgo;  // Without a break. Long ago for a lone burst.
   Time mean_since_ = kLongAgo;
   Time level_since_ = kLongAgo;
   Time seen_until_ = kLongAgo;

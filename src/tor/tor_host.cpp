@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "tor/circuit_table.h"
+#include "tor/counter_watch.h"
 #include "tor/reporter.h"
 #include "tor/spine_sessions.h"
 
@@ -15,7 +16,8 @@ class TorHost final : public Node, private LeaseListener {
         boot_(boot.incarnation),
         sessions_(site, host, boot.incarnation, *this, ledger_),
         meter_(site, host),
-        data_plane_(site, host, boot, sessions_, meter_, ledger_, events_),
+        counters_(site, host, meter_),
+        data_plane_(site, host, boot, sessions_, counters_, ledger_, events_),
         circuits_(site, host, data_plane_, meter_, events_),
         reporter_(site, host, boot, meter_, data_plane_) {}
 
@@ -100,6 +102,7 @@ class TorHost final : public Node, private LeaseListener {
   EventLog events_;
   SpineSessions sessions_;
   DemandMeter meter_;
+  CounterWatch counters_;
   DataPlane data_plane_;
   CircuitTable circuits_;
   Reporter reporter_;

@@ -25,8 +25,8 @@ class ArrivalListener {
   virtual ~ArrivalListener() = default;
 
   // `runs`, in order of destination, are all that came from the servers between `start` and `end`, which are
-  // in the past. A ToR's steps follow each other in time. The first after a large change of rate is short,
-  // and is told promptly, even if it has no runs. Returns whether the step brought news that should not wait.
+  // in the past. A ToR's steps follow each other in time. A read of the counters that shows a large change is
+  // a step of its own, even if it has no runs. Returns whether the step brought news that should not wait.
   virtual bool arrived(TorId src, Time start, Time end, std::span<const ArrivalRun> runs) = 0;
   // A hint that a step of `src` is about to be told.
   virtual void expect(TorId /*src*/) const {}

@@ -16,7 +16,7 @@ class BatchMakerTest : public testing::Test {
 
   std::vector<Stretch> make() {
     trace_ = Trace::from_rows(rows_, kTors).value();
-    BatchMaker maker(site_, HostId(0), trace_->rows(TorId(0), TorId(kTors / 2)));
+    BatchMaker maker(site_, HostId(0), trace_->rows(TorId(0), TorId(kTors / 2)), kStart);
     std::vector<Stretch> all;
     for (Stretch next; !(next = maker.next_stretch()).empty();) all.push_back(next);
     return all;
@@ -24,11 +24,13 @@ class BatchMakerTest : public testing::Test {
 
   static constexpr int kTors = 64;
   const Site site_{Fabric{.tors = kTors}, {.tors = kTors, .hosts = 2}};
+  static constexpr Time kStart{1000s};
+  const ReadSchedule schedule_{site_, HostId(0)};
   std::vector<TraceRow> rows_;
   std::optional<Trace> trace_;
 };
 
-TEST_F(BatchMakerTest, EveryByteIsDueOnceItsStepHasEndedAndWithinTheNotice) {
+TEST_F(BatchMakerTest, StepsRunFromReadToReadAndAreDueWithinOneRead) {
   Random random(1);
   for (int row = 0; row < 2000; ++row) {
     offer(1us * random.between(0, 300'000), 1us * random.between(1, 50'000), row % 32, 32 + row % 7);
@@ -43,17 +45,19 @@ TEST_F(BatchMakerTest, EveryByteIsDueOnceItsStepHasEndedAndWithinTheNotice) {
       bytes += batch_bytes;
       for (const ArrivalStep& step : batch.steps) {
         EXPECT_LE(step.end, due);
-        EXPECT_LE(due - step.end, site_.fabric.data_plane.arrival_notice);
+        EXPECT_LE(due - step.end, 250us);
+        for (const Duration edge : {step.start, step.end})
+          EXPECT_EQ(schedule_.read_after(kStart + edge - 1ns), kStart + edge);
       }
     }
   }
   EXPECT_EQ(bytes, trace_->bytes());
 }
 
-TEST_F(BatchMakerTest, ManyRowsThatStartTogetherAreToldAfterOneShortStep) {
-  for (int src = 0; src < 32; ++src) offer(1h + 30us, 10ms, src, 40);
+TEST_F(BatchMakerTest, ManyRowsThatStartTogetherAreToldAtTheNextRead) {
+  for (int src = 0; src < 32; ++src) offer(1h + 10us, 10ms, src, 40);
   const DueBatch first = make().at(0).at(0);
-  EXPECT_EQ(first.due, 1h + 30us + site_.fabric.data_plane.short_step());
+  EXPECT_EQ(first.due, 1h + 62'500ns);
   EXPECT_EQ(first.batch.steps.size(), 32);
 }
 
@@ -66,7 +70,8 @@ TEST_F(BatchMakerTest, APairThatKeepsSwingingCutsAStepOnlyIfItsRateDoublesOrHalv
   for (const Stretch& stretch : make()) {
     for (const DueBatch& due : stretch) {
       for (const ArrivalStep& step : due.batch.steps) {
-        if (step.end - step.start == site_.fabric.data_plane.short_step()) cuts.push_back(step.start);
+        const Duration near = std::chrono::round<std::chrono::milliseconds>(step.start);
+        if (step.end - step.start == 250us && !std::ranges::count(cuts, near)) cuts.push_back(near);
       }
     }
   }

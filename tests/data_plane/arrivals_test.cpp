@@ -6,7 +6,7 @@
 namespace heliostat {
 namespace {
 
-constexpr Duration kNotice = 300us;  // The notice below, and the short step that it waits for.
+constexpr Duration kRead = 125us;  // Half the notice below.
 
 Fabric prompt_fabric() {
   Fabric fabric = fabric_of(16, 2, 8);
@@ -24,31 +24,34 @@ Rig::Run first_run_after(const Rig& rig, int dst, Duration time) {
 
 double gbps_of(const Rig::Run& run) { return ratio(run.bytes, gbps(1) * (run.end - run.start)); }
 
-TEST(Arrivals, AStartAChangeAndAStopAreEachToldPromptlyAndExactly) {
-  Rig rig(prompt_fabric(), {stream(0, 3, gbps(2), 100ms), stream(0, 9, gbps(70), 60ms, 11'111us),
+// The read that shows a whole change begins at or after it, and is told as it ends.
+void expect_whole_read_after(const Rig& rig, Duration change, double rate_gbps) {
+  const Rig::Run run = first_run_after(rig, 9, change + kRead - 1ns);
+  EXPECT_EQ(run.start % kRead, 0ns);
+  EXPECT_EQ(run.end, run.start + kRead);
+  EXPECT_EQ(run.told_at, run.end);
+  EXPECT_NEAR(gbps_of(run), rate_gbps, 0.01);
+}
+
+TEST(Arrivals, AStartAChangeAndAStopAreEachToldAtTheNextTwoReads) {
+  Rig rig(prompt_fabric(), {stream(0, 3, gbps(2), 100ms), stream(0, 9, gbps(70), 60ms, 11'050us),
                             stream(0, 9, gbps(90), 20ms, 32'222us)});
   rig.drain();
-  for (const auto& [at, rate] : {std::pair(11'111us, 70), {32'222us, 160}, {52'222us, 70}, {71'111us, 0}}) {
-    const Rig::Run run = first_run_after(rig, 9, at);
-    EXPECT_EQ(run.start, at);
-    EXPECT_LE(run.told_at, at + kNotice);
-    EXPECT_NEAR(gbps_of(run), rate, 0.01);
-  }
+  EXPECT_NEAR(gbps_of(first_run_after(rig, 9, 11'050us)), 70 * 75.0 / 125, 0.01);
+  for (const auto& [at, rate] : {std::pair(11'050us, 70), {32'222us, 160}, {52'222us, 70}, {71'050us, 0}})
+    expect_whole_read_after(rig, at, rate);
 }
 
 TEST(Arrivals, SmallRowsThatAddUpToALargeChangeAreToldPromptly) {
   Rig rig(prompt_fabric(), std::vector<TraceRow>(20, stream(0, 9, gbps(4), 50ms, 1ms)));
   rig.drain();
-  EXPECT_LE(first_run_after(rig, 9, 0ns).told_at, 1ms + kNotice);
-  EXPECT_NEAR(gbps_of(first_run_after(rig, 9, 0ns)), 80, 0.01);
+  expect_whole_read_after(rig, 1ms, 80);
 }
 
-TEST(Arrivals, AChangeHardOnTheHeelsOfAnotherStillGetsAnExactRun) {
-  Rig rig(prompt_fabric(), {stream(0, 3, gbps(80), 50ms, 1000us), stream(0, 9, gbps(80), 50ms, 1010us)});
+TEST(Arrivals, AChangeHardOnTheHeelsOfAnotherStillGetsAWholeRead) {
+  Rig rig(prompt_fabric(), {stream(0, 3, gbps(80), 50ms, 1000us), stream(0, 9, gbps(80), 50ms, 1135us)});
   rig.drain();
-  const Rig::Run run = first_run_after(rig, 9, 1060us);
-  EXPECT_LE(run.told_at, 1010us + kNotice + 50us);
-  EXPECT_NEAR(gbps_of(run), 80, 0.01);
+  expect_whole_read_after(rig, 1135us, 80);
 }
 
 TEST(Arrivals, RunsLieInThePastFollowEachOtherAndAddUp) {
@@ -76,6 +79,29 @@ TEST(Arrivals, AFlowShowsOnlyTheRateAtWhichItIsServed) {
   rig.run_until(50ms);
   for (const Rig::Run& run : rig.runs()) EXPECT_NEAR(gbps_of(run), 90, 3);
   EXPECT_EQ(rig.plane_of(0).backlog(TorId(0), TorId(9)), mib(1));
+}
+
+TEST(Arrivals, AFlowsFirstReadShowsOnlyWhatWasSentInIt) {
+  Rig rig(fabric_of(16, 0, 1), {flow(0, 9, mib(100), 1200us)});
+  rig.run_until(5ms);
+  const Rig::Run run = first_run_after(rig, 9, 0ns);
+  EXPECT_EQ(run.start, 1000us);
+  EXPECT_EQ(run.end, 1250us);
+  EXPECT_EQ(run.bytes, rig.site().fabric.rotor_link() * 50us);
+}
+
+TEST(Arrivals, NothingThatAToRSeesTellsAFlowsSizeBeforeItsEnd) {
+  const auto seen_of = [](Bytes size) {
+    Fabric fabric = fabric_of(1024, 4, 1);
+    fabric.data_plane.frame_period = 100ms;
+    Rig rig(fabric, {flow(0, 9, size, 30us)});
+    rig.run_until(15ms);
+    std::vector seen{rig.plane_of(0).backlog(TorId(0), TorId(9)), rig.plane_of(0).free_buffer(TorId(0))};
+    for (const Rig::Run& run : rig.runs()) seen.push_back(run.bytes);
+    return seen;
+  };
+  EXPECT_GT(seen_of(mib(1000)).size(), 4);
+  EXPECT_EQ(seen_of(mib(1000)), seen_of(mib(1'000'000)));
 }
 
 TEST(Arrivals, AnIdleHourSendsNothing) {

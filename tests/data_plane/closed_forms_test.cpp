@@ -134,12 +134,14 @@ TEST(Rotors, BytesRelayedToACrowdedReceiverLeaveNoDirectSlots) {
   EXPECT_LT(ratio(rig.delivered(Path::kRotorDirect), rig.delivered()), 0.005);
 }
 
-// With one rotor, the slot from ToR 0 to ToR d is number d - 1 of 64, and a cycle starts with the trace.
+// With one rotor, the slot from ToR 0 to ToR d is number d - 1 of 64, and the flow starts with a cycle.
 TEST(Rotors, AFlowThatFitsItsOwnSlotEndsInThatSlot) {
   for (const int dst : {5, 33, 60}) {
-    Rig rig(fabric_of(65, 0, 1), {flow(0, dst, kRotorLink * 2us)});
+    Rig rig(fabric_of(65, 0, 1), {});
+    const Duration start = next_multiple(rig.trace_start() + 1ms, 320us) - rig.trace_start();
+    rig.replay({flow(0, dst, kRotorLink * 2us, start - 1ms)});
     rig.drain();
-    EXPECT_NEAR(in_ms(rig.finish_times().at(1)) * 1000, (dst - 1) * 5 + 2, 0.1);
+    EXPECT_NEAR(in_ms(rig.finish_times().at(1) - start) * 1000, (dst - 1) * 5 + 2, 0.1);
   }
 }
 

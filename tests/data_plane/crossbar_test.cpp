@@ -18,6 +18,7 @@ class Bench final : DownlinkPorts {
  public:
   explicit Bench(SpineId spine) : crossbar_(site, spine, &optics_, *this, ledger) {
     optics_.connect(kStart - 15ms, TorId(1), TorId(6));
+    optics_.unblock(kStart - 15ms, TorId(1));
   }
 
   void forward(int from, Traffic traffic) {

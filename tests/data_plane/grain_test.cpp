@@ -14,7 +14,7 @@ std::vector<TraceRow> busy_rows() {
   for (int src = 0; src < kTors; ++src) {
     rows.push_back(stream(src, kAllTors, gbps(240), 400ms));
     rows.push_back(stream(src, (src + 3) % kTors, gbps(200), 400ms));
-    rows.push_back(stream(src, (src + 70) % kTors, gbps(90), 400ms));
+    rows.push_back(stream(src, (src + 70) % kTors, gbps(90), 400ms, 1ms));
   }
   return rows;
 }

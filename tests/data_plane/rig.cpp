@@ -34,7 +34,8 @@ struct Rig::Host final : UplinkPorts, ArrivalListener {
       told[run.dst] = {};
     for (const ArrivalRun& run : runs) told[run.dst] = run.bytes;
     for (const auto& [dst, bytes] : told)
-      rig.runs_.push_back({src, dst, bytes, start - kTraceStart, end - kTraceStart, rig.now_ - kTraceStart});
+      rig.runs_.push_back(
+          {src, dst, bytes, start - rig.trace_start_, end - rig.trace_start_, rig.now_ - rig.trace_start_});
     return true;
   }
 
@@ -62,10 +63,12 @@ struct Rig::Spine final : DownlinkPorts {
 };
 
 Rig::Rig(const Fabric& fabric, std::vector<TraceRow> rows, std::size_t hosts)
-    : site_(fabric, {fabric.tors, std::min(hosts, fabric.tors)}), dead_(no_outages(fabric)) {
+    : site_(fabric, {fabric.tors, std::min(hosts, fabric.tors)}),
+      trace_start_(ReadSchedule(site_, HostId(0)).turn_after(TorId(0), Time(1000s))),
+      dead_(no_outages(fabric)) {
   for (const HostId host : site_.layout.all_hosts()) hosts_.push_back(std::make_unique<Host>(*this, host));
   for (const SpineId spine : fabric.spines()) spines_.push_back(std::make_unique<Spine>(*this, spine));
-  feed(std::move(rows), kTraceStart);
+  feed(std::move(rows), trace_start_);
   run_until(0ns);
 }
 
@@ -83,14 +86,14 @@ void Rig::feed(std::vector<TraceRow> rows, Time start) {
 
 Duration Rig::replay(std::vector<TraceRow> rows) {
   feed(std::move(rows), now_ + 1ms);
-  return now_ + 1ms - kTraceStart;
+  return now_ + 1ms - trace_start_;
 }
 
 Rig::~Rig() = default;
 
 void Rig::run_until(Duration until) {
-  while (next_due() <= kTraceStart + until) tick();
-  now_ = kTraceStart + until;
+  while (next_due() <= trace_start_ + until) tick();
+  now_ = trace_start_ + until;
 }
 
 void Rig::drain() {
@@ -107,6 +110,7 @@ Result<PingReply> Rig::ping(int src, int dst, ProbeVia via) {
 void Rig::connect(int index, int src, int dst) {
   const Circuit lit = circuit(index, src, dst);
   spines_[lit.spine]->optics.connect(now_ - site_.fabric.demand_aware.reconfiguration, lit.src, lit.dst);
+  spines_[lit.spine]->optics.unblock(now_, lit.src);
   hosts_[site_.layout.host_of(lit.src)]->plane.circuit_up(now_, lit, Epoch(1));
 }
 
@@ -167,7 +171,7 @@ std::map<std::uint64_t, Duration> Rig::finish_times() const {
   std::map<std::uint64_t, Duration> times;
   for (const Event& event : record.events) {
     const auto& finished = std::get<FlowFinished>(event);
-    HELIO_CHECK(times.emplace(finished.flow.line, finished.at - kTraceStart).second);
+    HELIO_CHECK(times.emplace(finished.flow.line, finished.at - trace_start_).second);
   }
   return times;
 }

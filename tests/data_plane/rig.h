@@ -23,7 +23,7 @@ TraceRow flow(int src, int dst, Bytes bytes, Duration start = 0ns);
 
 // Feeders, data planes and crossbars, wired together with no delay, no sessions and no controller. Every
 // message goes through the codec. The rows are numbered from 1, as their lines. Times count from the start of
-// the trace.
+// the trace, at which ToR 0 has a turn.
 class Rig {
  public:
   struct Run {
@@ -54,8 +54,9 @@ class Rig {
   void revive(SpineId spine) { dead_.spines[spine] = false; }
   void announce_outages();
   // The feeders do not run until then.
-  void stall_feeders(Duration until) { stalled_until_ = kTraceStart + until; }
+  void stall_feeders(Duration until) { stalled_until_ = trace_start_ + until; }
 
+  [[nodiscard]] Time trace_start() const { return trace_start_; }
   [[nodiscard]] const Site& site() const { return site_; }
   [[nodiscard]] const DataPlane& plane_of(int tor) const;
   [[nodiscard]] Bytes offered() const { return offered_; }
@@ -73,7 +74,6 @@ class Rig {
   [[nodiscard]] std::size_t uplink_frames() const { return uplink_frames_; }
 
  private:
-  static constexpr Time kTraceStart{1000s};
   struct Host;
   struct Spine;
 
@@ -88,7 +88,8 @@ class Rig {
   void answer(Host& host, Outbox& out);
 
   Site site_;
-  Time now_ = kTraceStart - 1ms;
+  Time trace_start_;
+  Time now_ = trace_start_ - 1ms;
   Time stalled_until_;
   Ledger ledger_;  // One for all.
   EventLog events_;

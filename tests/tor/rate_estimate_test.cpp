@@ -30,6 +30,22 @@ TEST_F(Estimate, BelievesTheEndOfALoneBurst) {
   EXPECT_EQ(gbps_after(0, 200us), 0);
 }
 
+TEST_F(Estimate, BelievesAStepThatOneReadShowsOnlyInPart) {
+  EXPECT_EQ(gbps_after(30, 250us), 30);
+  EXPECT_EQ(gbps_after(80, 250us), 80);
+  EXPECT_LT(gbps_after(160, 250us), 160);
+  gbps_after(80, 20ms);
+  EXPECT_EQ(gbps_after(60, 250us), 60);
+  EXPECT_EQ(gbps_after(20, 250us), 20);
+}
+
+TEST_F(Estimate, BelievesTheEndOfRestlessTrafficThatHadNoBreak) {
+  gbps_after(100, 1ms);
+  gbps_after(0, 1ms);
+  for (int i = 0; i < 12; ++i) gbps_after(i % 2 == 0 ? 160 : 40, 1ms);
+  EXPECT_EQ(gbps_after(0, 250us), 0);
+}
+
 TEST_F(Estimate, AveragesRestlessTraffic) {
   for (int i = 0; i < 20; ++i) gbps_after(i % 2 == 0 ? 160 : 0, 1ms);
   for (int i = 0; i < 20; ++i) EXPECT_NEAR(gbps_after(i % 2 == 0 ? 160 : 0, 1ms), 80, 10);

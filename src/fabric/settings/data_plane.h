@@ -16,15 +16,18 @@ struct DataPlaneSettings {
   // The longest stretch of time over which a ToR's queues are settled at once.
   [[nodiscard]] Duration longest_step() const { return std::min(arrival_period, frame_period); }
 
-  // The step that follows a large change of rate.
-  [[nodiscard]] Duration short_step() const { return std::min(arrival_notice / 5, longest_step()); }
+  // How often a ToR reads its counters. The second read after a change shows the whole new rate.
+  [[nodiscard]] Duration counter_period() const { return std::min(arrival_notice / 2, longest_step()); }
+
+  [[nodiscard]] Duration short_step() const { return arrival_notice; }
 
   static void keys(auto& self, auto& key) {
     key("frame_period_us", self.frame_period, 10us, 100ms, "Usual span of traffic that one frame stands for");
     key("arrival_period_us", self.arrival_period, 10us, 100ms,
-        "How often a ToR counts steady arrivals, if more often than once a frame");
+        "Longest sample of steady arrivals, if shorter than a frame");
     key("arrival_notice_us", self.arrival_notice, 10us, 100ms,
-        "Time within which a ToR learns that a pair's rate has changed");
+        "Time within which a ToR learns that a pair's rate has changed. It reads its counters twice in this "
+        "time");
     key("packet_bytes", self.packet, Bytes(64), Bytes(65536), "Size of a packet");
   }
 };

@@ -80,7 +80,8 @@ void Feeders::feed(const Cluster& cluster, const Trace& trace, Time trace_start,
   for (const HostId host : team.hosts) {
     auto rows = trace.rows(site.layout.first_tor(host), site.layout.end_tor(host));
     node.feeders.emplace_back(
-        site, host, MadeAhead(std::make_shared<BatchMaker>(site, host, std::move(rows))), trace_start);
+        site, host, MadeAhead(std::make_shared<BatchMaker>(site, host, std::move(rows), trace_start)),
+        trace_start);
   }
   set_urgency(Urgency::kControl);
   const std::vector<int> cores = allowed_cores();

@@ -22,6 +22,7 @@ class PairFlows {
   [[nodiscard]] bool full() const { return FlowShare::full_at(count_, waiting_); }
   [[nodiscard]] bool empty() const { return count_ == 0; }
   [[nodiscard]] Bytes waiting() const { return waiting_; }
+  [[nodiscard]] Bytes served() const { return served_ - ByteCounter(); }
 
   void add(FlowId id, Bytes bytes, ServerEnds servers, Rate link) {
     const int server = servers.named() ? servers.src : kWholeRack;
@@ -77,6 +78,7 @@ class PairFlows {
     }
     const auto finished = std::ranges::remove_if(sources_, &FlowShare::empty, &Source::flows);
     sources_.erase(finished.begin(), finished.end());
+    served_ += waiting_before - waiting_;
     return waiting_before - waiting_;
   }
 
@@ -95,6 +97,7 @@ class PairFlows {
   std::int64_t count_ = 0;
   Bytes waiting_;
   Bytes offered_;
+  ByteCounter served_;
 };
 
 }  // namespace heliostat

@@ -49,7 +49,7 @@ std::size_t Sender::take(Time now, const Arrivals& arrivals) {
   joined_end_ = arrivals.end;
   waiting_since_ = arrivals.continues ? std::optional(now) : std::nullopt;
   admit(arrivals.runs);
-  for (const ArrivalFlow& flow : arrivals.flows) admit(arrivals.start, flow);
+  context_.new_flows = arrivals.flows;
   const bool may_grow = told && arrivals.continues && joined_steps_ < kMostJoinedSteps &&
                         joined_end_ - joined_start_ < context_.grain.least_step();
   return may_grow ? work : work + settle_joined(now, !told);
@@ -161,23 +161,38 @@ void Sender::admit(std::span<const ArrivalRun> runs) {
   }
 }
 
+// No queue may move during a step.
+void Sender::expect_flows() {
+  flows_ += context_.new_flows.size();
+  for (const ArrivalFlow& flow : context_.new_flows) {
+    const auto queue = first_from(queues_, flow.dst, &SendQueue::dst);
+    if (queue == queues_.end() || queue->dst != flow.dst) queues_.insert(queue, new_queue(flow.dst));
+  }
+}
+
+Time Sender::begin_flows(Time step_start, Time at) {
+  for (auto& flows = context_.new_flows; !flows.empty(); flows = flows.subspan(1)) {
+    const Time start = step_start + flows.front().delay;
+    if (start > at) return start;
+    admit(start, flows.front());
+  }
+  return kNever;
+}
+
 void Sender::admit(Time start, const ArrivalFlow& flow) {
-  auto queue = first_from(queues_, flow.dst, &SendQueue::dst);
-  if (queue == queues_.end() || queue->dst != flow.dst) queue = queues_.insert(queue, new_queue(flow.dst));
+  SendQueue* queue = find_queue(flow.dst);
   if (!flow_counts_) flow_counts_ = std::make_unique<PairFlows::FlowCounts>();
   if (!queue->flows) queue->flows = std::make_unique<PairFlows>(*flow_counts_);
   totals_.accepted += flow.bytes;
   if (queue->flows->full()) {
     totals_.dropped += flow.bytes;
     context_.ledger.dropped[DropCause::kBufferOverflow] += flow.bytes;
+    --flows_;
     return;
   }
   const FlowId id{flow.flow, start};
   queue->flows->add(id, flow.bytes, flow.servers, server_link(context_.site.fabric, flow.servers));
-  ++flows_;
   if (flow.dst == kAllTors) return;
-  if (queue->static_links == 0 && queue->flows->waiting() >= context_.grain.piece())
-    queue->static_links = static_cast<std::uint16_t>(context_.paths.static_fan(tor_, flow.dst).downlinks);
   context_.dispatcher.send(
       FlowNote{.flow = id, .dst = flow.dst, .at = start, .bytes = flow.bytes, .servers = flow.servers});
 }
@@ -196,6 +211,7 @@ std::size_t Sender::step(Time now, Time start, Time end, bool tell) {
   rotor_transit_ = context_.rotor_transit.charge(index_, now, end - start);
   static_transit_ = context_.static_transit.charge(index_, now, end - start);
 
+  expect_flows();
   std::vector<ArrivalRun>& runs = context_.runs;
   const bool was_active = tell && std::ranges::any_of(queues_, &SendQueue::active);
   if (tell) {
@@ -257,8 +273,8 @@ void Sender::send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports) {
   bytes = ports_.send_frames(ports, circuit_frames_start_, clock_, bytes, queue.patient);
 }
 
-// Only what was sent at one rate may gather for longer than a frame, or a receiver could not tell when it was
-// sent. Spread bytes that go direct join their round's total at once.
+// Bytes whose timing is well known leave in a frame of their own when the rate changes, or a receiver could
+// not tell when they were sent. Spread bytes that go direct join their round's total at once.
 void Sender::gather(SendQueue& queue, const Slice& slice, EnumArray<Path, Bytes> sent) {
   queue.unframed[Path::kCircuit] += sent[Path::kCircuit];
   if (queue.dst == kAllTors && sent[Path::kRotorDirect] > Bytes()) {
@@ -271,7 +287,10 @@ void Sender::gather(SendQueue& queue, const Slice& slice, EnumArray<Path, Bytes>
   if (on_rotors + on_statics == Bytes()) return;
   const SendSpan::Sent rates{slice.start, slice.end(), on_rotors / slice.span,
                              on_statics == Bytes() ? Rate() : on_statics / slice.span};
-  if (queue.sent.start() < frames_start_ && !queue.sent.continued_by(rates)) send_other_frames(queue);
+  if (const SendSpan& before = queue.sent; !before.empty() && !before.continued_by(rates)) {
+    const bool brief = before.end() - before.start() <= context_.site.fabric.data_plane.arrival_notice;
+    if (before.steady() || brief) send_other_frames(queue);
+  }
   queue.sent.add(rates);
   for (const Path path : kOffCircuit) queue.unframed[path] += sent[path];
 }

@@ -22,7 +22,7 @@ struct SendQueue {
   bool active = false;        // Bytes arrived in the last step.
   bool patient = false;       // Has had flows since its last frames.
   std::uint16_t static_links =
-      0;  // That its routes can fill. 0 unless a large flow has made it worth finding out.
+      0;  // That its routes can fill. 0 unless its flows have sent enough to make it worth finding out.
   std::int32_t rotor_slots = 0;
   DetourLoad::Share detours = 0;
   Bytes incoming;  // Still to arrive in this step.
@@ -50,6 +50,7 @@ struct SenderContext {
   std::vector<SendQueue*> open;       // The queues that need more than their circuits.
   std::vector<Allotment> allotments;  // One for each of those.
   std::vector<ArrivalRun> runs;
+  std::span<const ArrivalFlow> new_flows;  // Those that have yet to begin.
 };
 
 // The sending side of one ToR: a fluid queue for each destination, in a shared buffer. It has its own clock,
@@ -112,6 +113,9 @@ class alignas(64) Sender {
   SendQueue* find_queue(TorId dst);
   void link_circuits(SendQueue& queue) const;
   void admit(std::span<const ArrivalRun> runs);
+  void expect_flows();
+  // Begins the step's flows that are due `at`, and returns when the next is.
+  Time begin_flows(Time step_start, Time at);
   void admit(Time start, const ArrivalFlow& flow);
   std::size_t settle_joined(Time now, bool tell);
   std::size_t step(Time now, Time start, Time end, bool tell);

@@ -30,7 +30,7 @@ std::size_t Sender::serve(Time start, Time end) {
   Duration shortest = 20ns;
   for (Time at = start; at < end; work += 1 + context_.open.size()) {
     raise_ports(at);
-    Slice slice{at, std::min(ports_.next_up(), end) - at, end - at};
+    Slice slice{at, std::min({ports_.next_up(), begin_flows(start, at), end}) - at, end - at};
     plan(slice);
     const Duration span = std::max(std::min(until_a_flow_ends(slice), until_backlog_clears(slice)), shortest);
     const bool cut = span < slice.span;
@@ -191,7 +191,12 @@ Bytes Sender::pull_flows(SendQueue& queue, Allotment& allotment, Time end) {
   queue.queued += pulled;
   queue.active |= pulled > Bytes();
   queue.patient = true;
-  if (!queue.flows->empty()) return pulled;
+  if (!queue.flows->empty()) {
+    // Going by what has been sent, and not by what waits, keeps the rate from telling a flow's size.
+    if (queue.static_links == 0 && queue.dst != kAllTors && queue.flows->served() >= context_.grain.piece())
+      queue.static_links = static_cast<std::uint16_t>(context_.paths.static_fan(tor_, queue.dst).downlinks);
+    return pulled;
+  }
   queue.flows.reset();
   if (queue.circuits != 0) return pulled;
   // The last bytes, as many as the pair's own slots hold, do not take a detour.

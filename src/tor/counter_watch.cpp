@@ -1,0 +1,93 @@
+#include "tor/counter_watch.h"
+
+#include "base/prefetch.h"
+#include "base/search.h"
+
+namespace heliostat {
+namespace {
+
+Bytes bytes_for(std::span<const ArrivalRun> runs, TorId dst) {
+  const auto run = first_from(runs, dst, &ArrivalRun::dst);
+  return run != runs.end() && run->dst == dst ? run->bytes : Bytes();
+}
+
+}  // namespace
+
+CounterWatch::CounterWatch(const Site& site, HostId host, ArrivalListener& samples)
+    : samples_(samples),
+      finder_(site, host),
+      first_(site.layout.first_tor(host)),
+      sources_(site.layout.tors_of(host).size()) {}
+
+void CounterWatch::expect(TorId src) const {
+  prefetch(std::span(&sources_[src.value - first_.value], 1));
+  prefetch(finder_.levels(src));
+  samples_.expect(src);
+}
+
+bool CounterWatch::arrived(TorId src, Time start, Time end, std::span<const ArrivalRun> runs) {
+  Source& source = sources_[src.value - first_.value];
+  const ReadSchedule& schedule = finder_.schedule();
+  bool news = false;
+  const bool idle = source.silent && source.runs.empty() && !source.follows_change;
+  if (start != source.read_until || idle) {
+    news |= !idle && end_sample(src, source);
+    source.sample_start = source.read_until = start;
+  }
+  changed_.clear();
+  if (end - start == schedule.period()) find_changes(src, source, end, runs);
+  if (!changed_.empty()) news |= end_sample(src, source);
+  source.read_until = end;
+
+  const bool ends = std::exchange(source.follows_change, !changed_.empty()) || !changed_.empty() ||
+                    end - start > schedule.period() || schedule.turn_after(src, start) <= end;
+  if (ends && source.runs.empty()) return pass_on(src, source, runs, changed_) || news;
+  add_to_sample(source, runs);
+  return (ends && end_sample(src, source)) || news;
+}
+
+// Only a pair that is heavy in this read, or was before it, can stand out.
+void CounterWatch::find_changes(TorId src, const Source& source, Time end, std::span<const ArrivalRun> runs) {
+  const Bytes least = finder_.least_heavy() * finder_.schedule().period();
+  const auto check = [&](TorId dst, Bytes newest) {
+    if (finder_.stands_out(src, source.sample_start, end, {dst, bytes_for(source.runs, dst), newest}))
+      changed_.push_back(dst);
+  };
+  const auto check_if_light = [&](TorId dst) {
+    if (const Bytes newest = bytes_for(runs, dst); newest < least) check(dst, newest);
+  };
+  for (const ArrivalRun& run : runs) {
+    if (run.bytes >= least) check(run.dst, run.bytes);
+  }
+  for (const ArrivalRun& run : source.runs) {
+    if (run.bytes >= least) check_if_light(run.dst);
+  }
+  if (source.sample_start < source.read_until) return;
+  for (const ChangeFinder::Level& level : finder_.levels(src)) check_if_light(level.dst);
+}
+
+void CounterWatch::add_to_sample(Source& source, std::span<const ArrivalRun> runs) {
+  merged_.clear();
+  std::ranges::merge(source.runs, runs, std::back_inserter(merged_), {}, &ArrivalRun::dst, &ArrivalRun::dst);
+  source.runs.clear();
+  for (const ArrivalRun& run : merged_) {
+    if (source.runs.empty() || source.runs.back().dst != run.dst) source.runs.push_back({run.dst});
+    source.runs.back().bytes = std::min(source.runs.back().bytes + run.bytes, kMaxRunBytes);
+  }
+}
+
+bool CounterWatch::end_sample(TorId src, Source& source) {
+  const bool news = source.sample_start < source.read_until && pass_on(src, source, source.runs, {});
+  source.runs.clear();
+  return news;
+}
+
+bool CounterWatch::pass_on(TorId src, Source& source, std::span<const ArrivalRun> runs,
+                           std::span<const TorId> changed) {
+  const Time start = std::exchange(source.sample_start, source.read_until);
+  if (std::exchange(source.silent, runs.empty()) && runs.empty()) return false;
+  finder_.take_sample(src, start, source.read_until, runs, changed);
+  return samples_.arrived(src, start, source.read_until, runs);
+}
+
+}  // namespace heliostat
