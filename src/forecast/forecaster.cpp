@@ -86,7 +86,7 @@ Forecaster::Slice Forecaster::advance(Time now, const RowReader& rows) {
   // Notices get half of a slice at most, so that a flood of them cannot hold up the visits.
   const auto notice_due = [&] { return notices_.first_start() <= *pass_ + lead_; };
   for (; notice_due() && slice.work < kWorkPerSlice / 2; slice.work += kWorkPerNotice) {
-    const auto [job, notice] = notices_.take();
+    const auto [job, notice] = notices_.take(*pass_ + lead_);
     open_notice(now, job, notice);
   }
   while (cursor_ < tors_.size() && slice.work < kWorkPerSlice) visit_some(now, rows, slice);

@@ -53,9 +53,9 @@ void NoticeBook::clear(JobId id) {
   jobs_[id].tors.clear();
 }
 
-std::pair<JobId, Notice> NoticeBook::take() {
+std::pair<JobId, Notice> NoticeBook::take(Time horizon) {
   auto place = queue_.extract(queue_.begin());
-  const JobId id = place.value().second;
+  const JobId id = place.value().job;
   Job& job = jobs_[id];
   std::ranges::pop_heap(job.held, std::greater(), &Notice::start);
   const Notice notice = job.held.back();
@@ -63,18 +63,21 @@ std::pair<JobId, Notice> NoticeBook::take() {
   --held_;
   job.tors.insert(notice.src);
   if (!job.held.empty()) {
-    place.value().first = job.held.front().start;
+    place.value() = job.turn = {std::max(job.held.front().start, horizon), ++tickets_, id};
     queue_.insert(std::move(place));
   }
   return {id, notice};
 }
 
 void NoticeBook::enqueue(JobId id) {
-  if (!jobs_[id].held.empty()) queue_.emplace(jobs_[id].held.front().start, id);
+  Job& job = jobs_[id];
+  if (job.held.empty()) return;
+  job.turn = {job.held.front().start, ++tickets_, id};
+  queue_.insert(job.turn);
 }
 
 void NoticeBook::dequeue(JobId id) {
-  if (!jobs_[id].held.empty()) queue_.erase({jobs_[id].held.front().start, id});
+  if (!jobs_[id].held.empty()) queue_.erase(jobs_[id].turn);
 }
 
 }  // namespace heliostat::forecasting

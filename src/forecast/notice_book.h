@@ -21,7 +21,17 @@ inline constexpr std::size_t kReservedJobNotices = 1'024;  // each may still hol
 
 namespace forecasting {
 
+// A job's place among those that hold notices.
+struct JobTurn {
+  Time start;
+  std::uint64_t ticket = 0;
+  JobId job;
+
+  friend auto operator<=>(const JobTurn&, const JobTurn&) = default;
+};
+
 struct Job {
+  JobTurn turn;
   GuessScore score;
   TrackRecord record;
   Time heard_at;
@@ -43,9 +53,9 @@ class NoticeBook {
   Result<> add(Time now, JobId id, std::span<const Notice> notices);
   void clear(JobId id);
 
-  [[nodiscard]] Time first_start() const { return queue_.empty() ? kNever : queue_.begin()->first; }
-  // The notice that starts first.
-  std::pair<JobId, Notice> take();
+  [[nodiscard]] Time first_start() const { return queue_.empty() ? kNever : queue_.begin()->start; }
+  // A notice that starts by `horizon`, which there must be. Jobs that have some take turns.
+  std::pair<JobId, Notice> take(Time horizon);
 
   [[nodiscard]] IdVector<JobId, Job>& jobs() { return jobs_; }
   [[nodiscard]] const IdVector<JobId, Job>& jobs() const { return jobs_; }
@@ -56,7 +66,8 @@ class NoticeBook {
 
   IdVector<JobId, Job> jobs_;
   std::map<std::string, JobId, std::less<>> names_;
-  std::set<std::pair<Time, JobId>> queue_;  // The first start of each job that holds any.
+  std::set<JobTurn> queue_;
+  std::uint64_t tickets_ = 0;
   std::size_t held_ = 0;
 };
 

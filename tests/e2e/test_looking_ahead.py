@@ -1,9 +1,12 @@
-"""Circuits lit ahead of their traffic, by learning and from notices, in rehearsals of the whole cluster."""
+"""Circuits lit ahead of their traffic, by learning and from notices, and how that is shown."""
 
 import csv
 import json
 
 import pytest
+from live_support import wait_until
+from test_notices import HEADER, SLOW_OPTICS, row
+from test_report import first_column, show, text
 
 TORS = 32
 NO_LEARNING = '[planner]\nlearning = "none"\n'
@@ -68,6 +71,32 @@ def test_notices_make_the_first_round_ready(training, rehearse):
     assert source(told, "job")["acted_right"] > 20 * source(told, "job")["wrong"]
 
 
+def test_the_report_lists_each_source(training, rehearse, browser, tmp_path):
+    training(seconds=1.5)
+    lit = rehearse("r", "t.csv", "--notices", "n.csv")["control"]["guesses"]["circuits_lit"]
+    show(browser, tmp_path / "r" / "report.html")
+    assert {"learning by sequence", "job trace"} <= set(first_column(browser, "#guesses"))
+    assert f"{lit:,}" in text(browser, "#guesses-note")
+
+
+def test_explain_and_the_metrics_of_a_running_cluster_show_a_guess(request, monkeypatch, heliostat):
+    monkeypatch.setattr("live_support.SMALL_FABRIC", SLOW_OPTICS)
+    rig = request.getfixturevalue("rig")
+    rig.healthy()
+    rig.post("/v1/notices?job=train", HEADER + row(1_500_000, 1, 9, 20_000_000), holder="scheduler")
+
+    def explained():
+        words = heliostat("explain", 1, 9).stdout
+        return "lit on a guess" in words and "Job train expects it to need 1" in words
+
+    def metrics():
+        return "".join(rig.curl("/metrics", node=f"controller:{replica}", holder="viewer")[1] for replica in range(3))
+
+    wait_until(explained)
+    assert 'controller_circuits_total{cause="guess"} 1' in metrics()
+    wait_until(lambda: metrics().count('controller_guesses_wrong_total{source="job:train"} 1') == 3)
+
+
 def test_notices_that_are_mostly_bad_cost_few_moves_and_no_bytes(training, rehearse):
     training("--bad-notices", 0.67, "--rough", "changes")
     misled = rehearse("misled", "t.csv", "--notices", "n.csv", fabric=NO_LEARNING)
@@ -95,15 +124,15 @@ def test_nothing_sees_the_future(training, rehearse, tmp_path):
         lines = (tmp_path / out / "schedule.jsonl").read_text().splitlines()[1:]
         return [line for line in lines if json.loads(line)["at_us"] < before_us]
 
-    def doubled(row, cut_us):
-        if int(row["start_us"]) + int(row["duration_us"]) <= cut_us:
-            return row
-        return {**row, "bytes": 2 * int(row["bytes"]), "duration_us": 2 * int(row["duration_us"])}
+    def doubled(each, cut_us):
+        if int(each["start_us"]) + int(each["duration_us"]) <= cut_us:
+            return each
+        return {**each, "bytes": 2 * int(each["bytes"]), "duration_us": 2 * int(each["duration_us"])}
 
     for cut_us, stretch in [(333_333, False), (1_234_567, True), (1_700_001, False)]:
-        kept = [row for row in rows if int(row["start_us"]) < cut_us]
-        write_rows(tmp_path / "cut.csv", [doubled(row, cut_us) for row in kept] if stretch else kept)
-        write_rows(tmp_path / "cut-n.csv", [row for row in notices if int(row["notice_us"]) < cut_us])
+        kept = [each for each in rows if int(each["start_us"]) < cut_us]
+        write_rows(tmp_path / "cut.csv", [doubled(each, cut_us) for each in kept] if stretch else kept)
+        write_rows(tmp_path / "cut-n.csv", [each for each in notices if int(each["notice_us"]) < cut_us])
         rehearse("cut", "cut.csv", "--notices", "cut-n.csv")
         assert stages("cut", cut_us) == stages("whole", cut_us) != []
         assert stages("cut", cut_us + 200_000) != stages("whole", cut_us + 200_000)

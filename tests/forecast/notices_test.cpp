@@ -111,6 +111,27 @@ TEST_F(Announced, JobsThatFillTheBookLeaveRoomForOthers) {
   EXPECT_EQ(expected_at(30ms), Expected({{2, 1}}));
 }
 
+TEST_F(Announced, AFloodOfNoticesDoesNotHoldUpAnotherJobs) {
+  ASSERT_TRUE(announce("flood", std::vector(100'000, notice(10ms, 1s, 1, 0.001))));
+  ASSERT_TRUE(announce("a", {notice(20ms, 1s, 2)}));
+  EXPECT_GT(forecaster.advance(now, [](TorId) { return RowView(); }).work, 0);
+  EXPECT_EQ(forecaster.outlook("a").value().notices_ahead, 0);
+  EXPECT_GT(forecaster.outlook("flood").value().notices_ahead, 99'000);
+}
+
+TEST_F(Announced, AnExplanationNamesTheJobAndSaysIfItIsNotTrusted) {
+  play_rounds("liar", 4, 0);
+  const Duration start = now.time_since_epoch() + 40ms;
+  ASSERT_TRUE(announce("liar", {notice(start, 80ms, 1)}));
+  ASSERT_TRUE(announce("new", {notice(start, 80ms, 2, 2)}));
+  run_to(start - 20ms);
+  EXPECT_THAT(forecaster.explain(TorId(0), TorId(1)),
+              HasSubstr("right about 0 of 24 circuits. Nothing is lit"));
+  EXPECT_EQ(forecaster.explain(TorId(0), TorId(2)),
+            " Job new expects it to need 2, and has been right about 0 of 0 circuits.");
+  EXPECT_EQ(forecaster.explain(TorId(0), TorId(3)), "");
+}
+
 TEST_F(Announced, ANewJobReplacesAnIdleOneButNoneThatHoldsNotices) {
   for (std::size_t job = 0; job < kMaxJobs; ++job)
     ASSERT_TRUE(announce(std::to_string(job), {notice(1h, 1s, 1)}));
