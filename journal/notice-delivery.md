@@ -56,5 +56,19 @@ each other's mistakes, but not from a scheduler that lies about names.
 
 The figures are in docs/notices.md. Requests of 1,000 rows or more gave 438,000 to 1,095,000 rows a second on an overloaded
 machine, and cost the leader's loop 121 to 172 ns a row, which is about 3% of it at 200,000 a second. Requests of 200 rows
-gave 120,000, which misses the target: that is 600 connections a second from one Python process, and it was not settled
-whether the client or the server was the limit.
+gave 120,000, which misses the target. The first guess was the one Python client, but eight processes reached only 133,000.
+The server's accepting thread used 0.2 ms a request, and waited four times as long for a core: it yields to other work, and the
+load average was over 70. It has not been measured on a quiet machine.
+
+The mean cost hid a stall. A job's held notices were a heap in a vector, and near a million its regrowth took 11 to 17 ms
+and its shrinking 8 ms, which is a whole dark time for every retarget behind it. In a deque the worst message takes 0.6 ms
+and the mean 25 to 65 µs. Withdrawing a million at once still takes 2 ms.
+
+Live replays of some 4,400 to 5,100 needs each on 256 ToRs, alternately without and with 250,000 rows a second over HTTP:
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| Without | 12.1, 12.9, 13.6 | 21.2, 30.8, 23.8 |
+| With | 13.0, 13.6, 12.8 | 24.2, 26.2, 26.9 |
+
+The ranges overlap, but on that machine a difference below a millisecond or so at p50 could not have shown.

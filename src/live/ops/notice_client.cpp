@@ -31,9 +31,9 @@ Time origin_of(const NoticeOptions& options) {
   return clock_now() + (at - std::chrono::system_clock::now().time_since_epoch());
 }
 
-NoticeAnswer answer_of(const std::string& job, const NoticeResult& result, std::string done,
+NoticeAnswer answer_of(const std::string& job, const NoticeResult& result, const std::string& done,
                        const nlohmann::ordered_json& facts) {
-  NoticeAnswer answer{result.outcome, result.outcome == Outcome::kDone ? std::move(done) : result.text};
+  NoticeAnswer answer{result.outcome, result.outcome == Outcome::kDone ? done : result.text};
   answer.json = {{"outcome", name_of(answer.outcome)}, {"job", job}};
   answer.json.update(facts);
   answer.json["text"] = answer.text;
@@ -77,7 +77,7 @@ Result<NoticeAnswer> NoticeClient::send(const std::string& job, LineReader csv,
   if (result.accepted > 0) result.text += fmt::format("; the first {} notices were taken", result.accepted);
   std::string done = fmt::format("{} replicas took {} notices", result.replicas, result.accepted);
   if (read.ignored > 0) done += fmt::format("; {} more rows name no circuit", read.ignored);
-  return answer_of(job, result, std::move(done),
+  return answer_of(job, result, done,
                    {{"accepted", result.accepted},
                     {"ignored", read.ignored},
                     {"withdrawn", result.withdrawn},
