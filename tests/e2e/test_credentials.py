@@ -38,7 +38,8 @@ def keep_only(folder, copy, *keys):
 
 
 def test_a_share_has_only_what_its_machine_needs(folder):
-    extras = {"controller": {"operator.pem", "operator.token", "scheduler.token"}, "tor": {"feeder.pem"}}
+    extras = {"controller": {"operator.pem", "operator.token", "scheduler.pem", "scheduler.token"},
+              "tor": {"feeder.pem"}}
     expected = {}
     for node in nodes_of(folder):
         role, index = node["name"].split(":")

@@ -36,7 +36,10 @@ void add_credentials_of(const Cluster& cluster, NodeId node, FileNames& names) {
   };
   offer(identity_file({}, Credential::kViewer));
   if (node.role == Role::kTor) offer(identity_file({}, Credential::kFeeder));
-  if (node.role == Role::kController) offer(token_file({}, Credential::kScheduler));
+  if (node.role == Role::kController) {
+    offer(identity_file({}, Credential::kScheduler));
+    offer(token_file({}, Credential::kScheduler));
+  }
 }
 
 // Nothing is synced: a share can be written again, and a thousand of them have some 7,000 files.
