@@ -148,6 +148,19 @@ def test_each_cost_of_virtual_time_lengthens_its_step(rehearse, setting, step, l
     assert slow["retarget_steps"][step]["p50_ms"] >= usual["retarget_steps"][step]["p50_ms"] + least_added_ms
 
 
+def test_a_prepare_hides_the_commit_and_the_steps_say_so(rehearse, tmp_path):
+    network = "[rehearsal]\nhop_us = 1000\ndisk_sync_us = 1000\n[control]\n"
+    plain = rehearse("plain", fabric=network + "prepare_moves = false\n")
+    prepared = rehearse("prepared", fabric=network)
+    assert plain["retarget_steps"]["overlap"]["max_ms"] == 0
+    assert prepared["retarget_steps"]["overlap"]["p50_ms"] >= 3
+    assert prepared["score"]["p50_ms"] <= plain["score"]["p50_ms"] - 2.5
+    steps = {name: step["p50_ms"] for name, step in prepared["retarget_steps"].items()}
+    assert sum(steps.values()) - 2 * steps["overlap"] == pytest.approx(prepared["score"]["p50_ms"], abs=0.5)
+    grants = [(row["spine"], row["src"], row["epoch"]) for row in circuits(tmp_path / "prepared")]
+    assert len(set(grants)) == len(grants), "without faults, no circuit is given back"
+
+
 def test_a_calibrated_network_is_exact_on_any_number_of_threads(rehearse):
     network = "[rehearsal]\nhop_jitter_us = 200\ndisk_jitter_us = 200\npacket_budget = 25000\ntor_hosts = 9\n"
     one = rehearse("one", "--threads", "1", fabric=network)

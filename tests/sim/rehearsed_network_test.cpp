@@ -86,7 +86,7 @@ TEST(RehearsedNetwork, MessagesThatComeFasterThanThePaceShareWrites) {
   ASSERT_EQ(times.size(), 10'000);
   times.erase(std::ranges::unique(times).begin(), times.end());
   const Duration gap = write_gap({25'000, 4, 2}, Fabric(), Role::kController);
-  EXPECT_NEAR(times.size(), 1s / gap + Pace::kBurst, 2);
+  EXPECT_NEAR(times.size(), 1.0s / gap + Pace::kBurst, 2);
 }
 
 TEST(RehearsedNetwork, JitterHasItsMeanAndALongTailAndFollowsTheSeed) {
@@ -98,7 +98,7 @@ TEST(RehearsedNetwork, JitterHasItsMeanAndALongTailAndFollowsTheSeed) {
   std::ranges::transform(late, sent, late.begin(), [](auto came, auto left) { return came - left - 100; });
   std::ranges::sort(late);
   EXPECT_GE(late.front(), 0);
-  EXPECT_NEAR(std::reduce(late.begin(), late.end()) / std::ssize(late), 300, 30);
+  EXPECT_NEAR(std::reduce(late.begin(), late.end(), 0.0) / static_cast<double>(late.size()), 300, 30);
   EXPECT_GT(late[late.size() * 99 / 100], 1500);
 }
 
