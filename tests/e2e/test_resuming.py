@@ -1,10 +1,14 @@
 """Replicas that are killed, restored or stopped on purpose, in a live cluster of three."""
 
+import json
 import os
 import shutil
 import signal
+import subprocess
+import tomllib
+from contextlib import contextmanager
 
-from live_support import alive, pids, wait_until
+from live_support import SMALL_FABRIC, alive, pids, wait_until
 
 CONTROLLERS = ["controller:0", "controller:1", "controller:2"]
 
@@ -63,3 +67,46 @@ def test_a_leader_hands_over_before_it_is_terminated_or_restarted(heliostat, rig
     assert hand_overs() == 2
     rig.status_when(lambda status: status["leader"] not in (None, old))
     wait_until(lambda: f"controller:{old}" not in pids(rig.folder))  # It did not ask to be started again.
+
+
+def test_a_cluster_of_several_machines_is_cloned_larger_and_a_stopped_machine_hands_over(heliostat, binary, tmp_path):
+    hosts = [f"127.{200 + os.getpid() // 256 % 50}.{os.getpid() % 256}.{number}" for number in range(1, 4)]
+    (tmp_path / "hosts").write_text("\n".join(hosts))
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("replicas = 3", "replicas = 1"))
+    heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--spare-controllers", 0)
+
+    @contextmanager
+    def serving(folder):
+        with open(tmp_path / "log", "w") as log:
+            supervisors = {
+                host: subprocess.Popen([binary, "cluster", "serve", "--cluster", tmp_path / folder, "--host", host,
+                                        "--data", tmp_path / host / folder], stderr=log)
+                for host in hosts
+            }
+        try:
+            heliostat("cluster", "wait", "--cluster", folder)
+            yield supervisors
+        finally:
+            for supervisor in supervisors.values():
+                supervisor.terminate()
+                supervisor.wait(60)
+
+    def host_of(folder, replica):
+        nodes = tomllib.loads((tmp_path / folder / "cluster.toml").read_text())["nodes"]
+        return next(node["host"] for node in nodes if node["name"] == f"controller:{replica}")
+
+    with serving("heliostat-cluster"):
+        heliostat("schedule", "pin", 6, 0, 1)
+    old_data = tmp_path / host_of("heliostat-cluster", 0) / "heliostat-cluster"
+    heliostat("cluster", "clone", "larger", "--replicas", 3, "--data", old_data)
+    assert {host_of("larger", replica) for replica in range(3)} == set(hosts)
+    for host in hosts:
+        shutil.copytree(tmp_path / "larger" / "data", tmp_path / host / "larger" / "data")
+
+    with serving("larger") as supervisors:
+        status = json.loads(heliostat("status", "--json", "--cluster", "larger").stdout)
+        assert (len(status["replicas"]), status["pins"]) == (3, 1)
+        stopped = supervisors[host_of("larger", status["leader"])]
+        stopped.terminate()
+        assert stopped.wait(60) == 0
+        assert "this replica is stopping, and replica" in (tmp_path / "log").read_text()
