@@ -180,10 +180,21 @@ def test_losing_the_leader_costs_only_time(rehearse, tmp_path, hurt, mend):
     assert "controller:0 following replica" in (tmp_path / "r" / "nodes.log").read_text()
 
 
-def test_a_kill_is_noticed_at_once_and_a_silence_only_after_a_timeout(rehearse):
-    killed = rehearse("killed", faults=[(100, "kill", "leader")])
-    silent = rehearse("silent", faults=[(100, "isolate", "leader")])
-    assert killed["score"]["p99_ms"] + 15 < silent["score"]["p99_ms"]
+@pytest.mark.parametrize(
+    "action, at_ms, soonest_ms, latest_ms",
+    [
+        ("kill", 100, 0, 3),
+        ("stop", 100, 0, 3),
+        ("isolate", 100, 25, 33),  # The log has only just begun to grow, so the whole timeout applies.
+        ("isolate", 450, 7, 15),
+    ],
+)
+def test_a_lost_leader_is_replaced_at_once_or_after_a_timeout(rehearse, tmp_path, action, at_ms, soonest_ms, latest_ms):
+    summary = rehearse("r", faults=[(at_ms, action, "leader")])
+    log = (tmp_path / "r" / "nodes.log").read_text().splitlines()
+    [elected] = [line for line in log if "elected in term 2" in line]
+    assert soonest_ms < float(elected.split()[0]) - at_ms < latest_ms
+    assert summary["score"]["never_met"] == 0
 
 
 def test_circuits_outlive_every_replica(rehearse, tmp_path):
