@@ -68,10 +68,13 @@ Result<MemoFile> MemoFile::open(const fs::path& folder, std::string_view identit
   const std::optional<MemoRecord> record = read_memo_record(made.path_);
   if (record && record->machine_boot == made.machine_boot_) made.found_ = record->memo;
 
-  Result<Descriptor> file = open_file(made.path_, O_WRONLY | O_CREAT);
-  if (file) made.file_ = *std::move(file);
-  // This write takes the page, so later ones need no room. A memo that cannot be kept current must not stay.
-  if (const Result<> written = file ? made.write(made.found_) : std::unexpected(file.error()); !written) {
+  // The first write takes the page, so later ones need no room.
+  const auto start = [&]() -> Result<> {
+    made.file_ = HELIO_TRY(open_file(made.path_, O_WRONLY | O_CREAT));
+    return made.write(made.found_);
+  };
+  if (const Result<> written = start(); !written) {
+    // A memo that cannot be kept current must not stay.
     unlink(made.path_.c_str());
     return std::unexpected(written.error());
   }

@@ -70,7 +70,7 @@ def test_a_leader_hands_over_before_it_is_terminated_or_restarted(heliostat, rig
 
 
 def test_a_cluster_of_several_machines_is_cloned_larger_and_a_stopped_machine_hands_over(heliostat, binary, tmp_path):
-    hosts = [f"127.{200 + os.getpid() // 256 % 50}.{os.getpid() % 256}.{number}" for number in range(1, 4)]
+    hosts = [f"127.{200 + os.getpid() // 256 % 50}.{os.getpid() % 256}.{number}" for number in range(1, 5)]
     (tmp_path / "hosts").write_text("\n".join(hosts))
     (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("replicas = 3", "replicas = 1"))
     heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--spare-controllers", 0)
@@ -99,7 +99,7 @@ def test_a_cluster_of_several_machines_is_cloned_larger_and_a_stopped_machine_ha
         heliostat("schedule", "pin", 6, 0, 1)
     old_data = tmp_path / host_of("heliostat-cluster", 0) / "heliostat-cluster"
     heliostat("cluster", "clone", "larger", "--replicas", 3, "--data", old_data)
-    assert {host_of("larger", replica) for replica in range(3)} == set(hosts)
+    assert len({host_of("larger", replica) for replica in range(3)}) == 3
     for host in hosts:
         shutil.copytree(tmp_path / "larger" / "data", tmp_path / host / "larger" / "data")
 
