@@ -41,7 +41,10 @@ std::optional<Time> TracePlayer::next_due() const {
 void TracePlayer::play(ArrivalBatch& batch) {
   if (ending_.empty()) read(*next_due());
   while (!ending_.empty() && batch.steps.size() + batch.runs.size() + batch.flows.size() < kBatchItems) {
-    if (ending_.size() > 1) prefetch(std::span(source(ending_[1]).pairs));
+    if (ending_.size() > 1) {
+      prefetch(std::span(source(ending_[1]).pairs));
+      finder_.prefetch(ending_[1]);
+    }
     close_steps(ending_.front(), batch);
     ending_.pop_front();
   }

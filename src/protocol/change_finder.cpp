@@ -10,7 +10,21 @@ namespace {
 // A change of less than this part of a link cannot matter much to a circuit, and waits for the ToR's turn.
 constexpr std::int64_t kLargeChangeDivisor = 8;
 constexpr Duration kRestlessFor = 20ms;
-constexpr Rate kFastestLevel{INT32_MAX};
+
+// Turns bytes into rates for one stretch of time, with no division for each pair.
+class RatesOver {
+ public:
+  explicit RatesOver(Duration span) : factor_((kRateNanosPerByte << kFraction) / span.count()) {}
+
+  Rate operator()(Bytes bytes) const {
+    const __int128 rate = (static_cast<__int128>(bytes.value) * factor_) >> kFraction;
+    return Rate(static_cast<std::int64_t>(std::min<__int128>(rate, INT32_MAX)));
+  }
+
+ private:
+  static constexpr int kFraction = 48;
+  std::int64_t factor_;
+};
 
 }  // namespace
 
@@ -25,9 +39,9 @@ bool ChangeFinder::stands_out(TorId src, Time sample_start, Time end, const Coun
   const std::span<const Level> known = levels(src);
   const auto found = first_from(known, pair.dst, &Level::dst);
   const Level level = found != known.end() && found->dst == pair.dst ? *found : Level();
-  const Rate before = sample_start < start ? pair.earlier / (start - sample_start) : Rate(level.rate);
-  const auto [low, high] = std::minmax({before < least_heavy() ? Rate() : std::min(before, kFastestLevel),
-                                        std::min(pair.newest / schedule_.period(), kFastestLevel)});
+  const Rate before = sample_start < start ? RatesOver(start - sample_start)(pair.earlier) : Rate(level.rate);
+  const auto [low, high] =
+      std::minmax({before < least_heavy() ? Rate() : before, RatesOver(schedule_.period())(pair.newest)});
   // The read after a change shows the rest of that change.
   if (high - low < large_change_ || level.changed_at == start) return false;
   // A rate that keeps swinging is averaged anyway, so a further swing can wait unless it doubles or halves
@@ -37,20 +51,23 @@ bool ChangeFinder::stands_out(TorId src, Time sample_start, Time end, const Coun
 
 void ChangeFinder::take_sample(TorId src, Time start, Time end, std::span<const ArrivalRun> runs,
                                std::span<const TorId> changed) {
-  std::vector<Level>& known = levels_[src.value - first_.value];
-  const Duration span = std::max<Duration>(end - start, 1us);
-  const Bytes least = (least_heavy() - Rate(1)) * span;  // Spares most pairs the division.
-  scratch_.clear();
-  auto old = known.begin();
+  Levels& known = levels_[src.value - first_.value];
+  const RatesOver rate_of(end - start);
+  // Which pairs are heavy is close to random, so they are picked out without a branch.
+  if (heavy_.size() < runs.size()) heavy_.resize(runs.size());
+  std::size_t count = 0;
   for (const ArrivalRun& run : runs) {
-    if (run.bytes < least) continue;
-    const Rate rate = std::min(run.bytes / span, kFastestLevel);
-    if (rate < least_heavy()) continue;
-    while (old != known.end() && old->dst < run.dst) ++old;
-    scratch_.push_back(
-        {run.dst, rate, old != known.end() && old->dst == run.dst ? old->changed_at : kLongAgo});
+    const Rate rate = rate_of(run.bytes);
+    heavy_[count] = {run.dst, rate};
+    count += std::size_t{rate >= least_heavy()};
   }
-  known = scratch_;
+  auto kept = known.begin();
+  for (const Level& level : std::span(heavy_).first(count)) {
+    while (kept != known.end() && kept->dst < level.dst) kept = known.erase(kept);
+    if (kept == known.end() || kept->dst != level.dst) kept = known.insert(kept, level);
+    (kept++)->rate = level.rate;
+  }
+  known.erase(kept, known.end());
   for (const TorId dst : changed) {
     const auto level = first_from(known, dst, &Level::dst);
     if (level != known.end() && level->dst == dst) level->changed_at = end;

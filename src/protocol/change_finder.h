@@ -1,8 +1,10 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "protocol/ingress.h"
 #include "protocol/read_schedule.h"
 
@@ -30,7 +32,11 @@ class ChangeFinder {
   [[nodiscard]] const ReadSchedule& schedule() const { return schedule_; }
   // A pair that is slower than this counts as silent.
   [[nodiscard]] Rate least_heavy() const { return large_change_ / 2; }
-  [[nodiscard]] std::span<const Level> levels(TorId src) const { return levels_[src.value - first_.value]; }
+  [[nodiscard]] std::span<const Level> levels(TorId src) const {
+    const Levels& known = levels_[src.value - first_.value];
+    return {known.data(), known.size()};
+  }
+  void prefetch(TorId src) const { heliostat::prefetch(std::span(&levels_[src.value - first_.value], 1)); }
 
   // Whether the read that ends at `end` differs much from the earlier ones since `sample_start`, or if there
   // are none, from the last sample.
@@ -40,11 +46,13 @@ class ChangeFinder {
                    std::span<const TorId> changed = {});
 
  private:
+  using Levels = boost::container::small_vector<Level, 14>;  // In order of destination.
+
   ReadSchedule schedule_;
   Rate large_change_;
   TorId first_;
-  std::vector<std::vector<Level>> levels_;  // Of each ToR, in order of destination.
-  std::vector<Level> scratch_;
+  std::vector<Levels> levels_;  // By ToR.
+  std::vector<Level> heavy_;    // Scratch space.
 };
 
 }  // namespace heliostat

@@ -21,7 +21,7 @@ CounterWatch::CounterWatch(const Site& site, HostId host, ArrivalListener& sampl
 
 void CounterWatch::expect(TorId src) const {
   prefetch(std::span(&sources_[src.value - first_.value], 1));
-  prefetch(finder_.levels(src));
+  finder_.prefetch(src);
   samples_.expect(src);
 }
 

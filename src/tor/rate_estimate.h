@@ -7,10 +7,11 @@
 
 namespace heliostat {
 
-// The arrival rate of one pair. A step in traffic that had been steady is believed at once, as are a level
-// that has lasted, and the end of a lone burst or of traffic that had no break; anything more restless is
-// averaged. A change falls between two reads of a counter, so the sample after a step may complete it.
-// `memory` is how long counts as steady, and the time constant of the average.
+// The arrival rate of one pair. A step in traffic that had been steady is believed at once, and so are
+// further steps in the same direction, a level that has lasted, and the end of a lone burst or of traffic
+// that had no break. Anything more restless is averaged. A change falls between two reads of a counter, so
+// the sample after a step may complete it. `memory` is how long counts as steady, and the time constant of
+// the average.
 class RateEstimate {
  public:
   void add(Bytes bytes, Time start, Time end, Duration memory) {
@@ -32,19 +33,19 @@ class RateEstimate {
   }
 
  private:
-  // A change that the last sample may have shown only in part.
-  enum class Edge : std::uint8_t { kNone, kUp, kDown };
+  enum class Direction : std::uint8_t { kNone, kUp, kDown };
 
   void add_sample(Rate sample, Time start, Time end, Duration memory) {
     seen_until_ = std::max(seen_until_, end);
-    const Edge edge = std::exchange(edge_, Edge::kNone);
-    if ((edge == Edge::kUp && sample > level_) || (edge == Edge::kDown && sample < level_)) {
+    const Direction direction = sample > level_ ? Direction::kUp : Direction::kDown;
+    if (std::exchange(partial_, false) && sample != level_ && direction == trend_) {
       level_ = sample;
       mean_since_ = start;
     } else if (std::abs(sample.value - level_.value) > level_.value / 8) {
       const bool was_steady = start - level_since_ >= memory;
-      if (was_steady || (sample == Rate() && start - sending_since_ >= memory)) mean_since_ = start;
-      if (was_steady) edge_ = sample > level_ ? Edge::kUp : Edge::kDown;
+      partial_ = was_steady || direction == trend_;
+      trend_ = partial_ ? direction : Direction::kNone;
+      if (partial_ || (sample == Rate() && start - sending_since_ >= memory)) mean_since_ = start;
       if (stopped()) sending_since_ = was_steady ? kLongAgo : start;
       level_ = sample;
       level_since_ = start;
@@ -60,7 +61,8 @@ class RateEstimate {
 
   Rate mean_;
   Rate level_;
-  Edge edge_ = Edge::kNone;
+  Direction trend_ = Direction::kNone;  // Of every step since the rate was last steady.
+  bool partial_ = false;           // The last sample was such a step, and may have shown only part of it.
   Time sending_since_ = kLongAgo;  // Without a break. Long ago for a lone burst.
   Time mean_since_ = kLongAgo;
   Time level_since_ = kLongAgo;

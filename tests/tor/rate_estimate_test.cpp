@@ -33,10 +33,15 @@ TEST_F(Estimate, BelievesTheEndOfALoneBurst) {
 TEST_F(Estimate, BelievesAStepThatOneReadShowsOnlyInPart) {
   EXPECT_EQ(gbps_after(30, 250us), 30);
   EXPECT_EQ(gbps_after(80, 250us), 80);
-  EXPECT_LT(gbps_after(160, 250us), 160);
   gbps_after(80, 20ms);
   EXPECT_EQ(gbps_after(60, 250us), 60);
   EXPECT_EQ(gbps_after(20, 250us), 20);
+}
+
+TEST_F(Estimate, FollowsARampUntilItTurns) {
+  for (const int rate : {20, 40, 60, 80, 100}) EXPECT_EQ(gbps_after(rate, 2ms), rate);
+  EXPECT_GT(gbps_after(40, 2ms), 40);
+  EXPECT_LT(gbps_after(160, 2ms), 160);
 }
 
 TEST_F(Estimate, BelievesTheEndOfRestlessTrafficThatHadNoBreak) {
