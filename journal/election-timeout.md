@@ -87,9 +87,18 @@ On `drift`, a leader that was cut off gave the same figures as a paused one.
 With jitter the successor was elected after 47 ms, not 31: the leader had been late, and the timeout was still raised. With the fault at 3.2 s it took
 45 and 31 ms, and the longest waits were 89 and 70. What follows an election, 15 to 45 ms, is the dark time and the new planner's backlog.
 
+Live, on `drift` at 512 ToRs with the fault at 4 s, on the 32-core machine at a load average of 24 to 38. No run had a needless election or an unmet need.
+
+| Leader | Longest wait, ms |
+|---|---|
+| Paused, fixed timeout | 48.5, 53.1, 49.5 |
+| Paused | 30.1, 32.0, 28.0 |
+| Killed | 24.6, 28.4, 25.1 |
+| Stopped on purpose | 19.5, 18.5, 19.2 |
+
 ## Handing over
 
 A leader that is told to stop sends its whole log, names the follower that is furthest on, and stops appending. That follower stands at once, and the
 others do not wait out their loyalty. The old leader stays to vote, for 250 ms at most. In rehearsal this is no quicker than a kill, since there a dead
-process's connections close at once. It differs where the old leader's vote is needed for a majority, and it does not wait for the kernel to tear
-down a large process.
+process's connections close at once. Live it is 5 to 10 ms quicker, probably because the kernel closes them only after it has torn
+down the process. It also keeps the old leader's vote, which a bare majority needs.
