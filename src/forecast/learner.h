@@ -29,6 +29,8 @@ struct Forecast {
   std::ptrdiff_t bursts_seen = 0;
   std::ptrdiff_t anchor = BurstHistory::kNone;  // The burst whose end may change the times.
   Time anchor_end;                              // That the times suppose.
+  int likeness = 0;                             // Of the anchor to its earlier rounds.
+  Time next_phase = kLongAgo;
   Time review_at = kNever;
 };
 

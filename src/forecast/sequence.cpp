@@ -11,8 +11,8 @@ constexpr Index kNoBurst = BurstHistory::kNone;
 constexpr Index kAnchorsTried = 6;  // The latest bursts may be one-off traffic.
 constexpr Index kContext = 8;
 constexpr Index kDisorder = 8;  // How far a burst's place among its neighbours may differ between rounds.
-constexpr std::size_t kCandidates = 12;
-constexpr std::size_t kRounds = 3;
+constexpr std::size_t kCandidates = 20;
+constexpr std::size_t kRounds = 5;
 constexpr int kPhasesAhead = 3;
 constexpr std::size_t kMostFollowers = 32;
 constexpr int kWidestSpreadFlights = 4;
@@ -40,15 +40,19 @@ class SequenceSearch {
 
   [[nodiscard]] std::int64_t work() const { return work_; }
 
-  // Returns false, and changes nothing, if the burst has no earlier rounds.
+  // Returns false, and changes nothing, if the burst has no earlier rounds. Likewise if it comes before the
+  // next phase is due and fits the past less well than the last anchor, as one-off traffic does.
   bool predict_from(Index anchor, Forecast& forecast) {
     const Rounds rounds = find_rounds(anchor);
-    if (rounds.empty()) return false;
+    const bool untimely = history_[anchor].start < forecast.next_phase - 2 * flight_;
+    const bool is_new = history_.forgotten() + anchor != forecast.anchor;
+    if (rounds.empty() || (is_new && untimely && best_ < forecast.likeness)) return false;
+    forecast.likeness = best_;
     for (std::size_t round = 0; round < rounds.size(); ++round) follow(anchor, rounds[round], round);
     const Burst& burst = history_[anchor];
     const Burst& then = history_[rounds.front()];
     forecast.ahead.clear();
-    conclude(burst, rounds.size(), forecast.ahead);
+    forecast.next_phase = conclude(burst, rounds.size(), forecast.ahead);
     forecast.anchor = burst.end == kNever ? history_.forgotten() + anchor : kNoBurst;
     forecast.anchor_end = burst.start + (then.end - then.start);
     const bool waits = burst.end == kNever && now_ < forecast.anchor_end + kLongestOverrunFlights * flight_;
@@ -62,20 +66,20 @@ class SequenceSearch {
     const TorId dst = history_[anchor].dst;
     const auto perfect = static_cast<int>(2 * (history_.size() - std::max<Index>(anchor - kContext, 0)) - 1);
     boost::container::static_vector<std::pair<Index, int>, kCandidates> candidates;
-    int best = 0;
+    best_ = 0;
     std::size_t perfect_rounds = 0;
     work_ += kWorkPerSearch;
     for (Index earlier = history_.last_before(anchor, dst); earlier != kNoBurst;
          earlier = history_.last_before(earlier, dst)) {
       const int score = likeness(anchor, earlier);
       candidates.emplace_back(earlier, score);
-      best = std::max(best, score);
+      best_ = std::max(best_, score);
       perfect_rounds += score * 6 >= perfect * 5 ? 1 : 0;
       if (candidates.size() == kCandidates || perfect_rounds == kRounds) break;
     }
     Rounds rounds;
     for (const auto& [earlier, score] : candidates) {
-      if (score > 0 && score * 3 >= best * 2 && rounds.size() < kRounds) rounds.push_back(earlier);
+      if (score > 0 && score * 4 >= best_ * 3 && rounds.size() < kRounds) rounds.push_back(earlier);
     }
     return rounds;
   }
@@ -144,7 +148,8 @@ class SequenceSearch {
   }
 
   // Looks no further than the first phase that most rounds had, so a job that has ended costs one phase.
-  void conclude(const Burst& anchor, std::size_t rounds, std::vector<Prediction>& out) {
+  // Returns when that is due.
+  Time conclude(const Burst& anchor, std::size_t rounds, std::vector<Prediction>& out) {
     const Duration spread = kWidestSpreadFlights * flight_;
     Time horizon = kNever;
     for (Follower& follower : followers_) {
@@ -162,6 +167,7 @@ class SequenceSearch {
                      .likeliest = usual + follower.overrun,
                      .latest = std::min(follower.starts.back(), usual + spread) + follower.overrun});
     }
+    return horizon == kNever ? kLongAgo : horizon - spread;
   }
 
   [[nodiscard]] bool has_come(TorId dst, Time expected) const {
@@ -185,6 +191,7 @@ class SequenceSearch {
   Time now_;
   Duration flight_;
   boost::container::static_vector<Follower, kMostFollowers> followers_;
+  int best_ = 0;  // The highest likeness in the last search for rounds.
   std::int64_t work_ = 0;
 };
 
@@ -201,11 +208,14 @@ std::int64_t learn_by_sequence(const BurstHistory& history, Time now, Duration f
   // Nothing new is known, so the times change only if the anchor has ended out of time, or is overdue.
   const Index anchor = forecast.anchor - history.forgotten();
   if (anchor >= 0 && history[anchor].end == kNever && now < forecast.review_at) return search.work();
-  forecast.anchor = kNoBurst;
-  forecast.review_at = kNever;
-  if (anchor >= 0 &&
-      (history[anchor].end == kNever || abs(history[anchor].end - forecast.anchor_end) > flight / 2))
-    search.predict_from(anchor, forecast);
+  const bool renewed =
+      anchor >= 0 &&
+      (history[anchor].end == kNever || abs(history[anchor].end - forecast.anchor_end) > flight / 2) &&
+      search.predict_from(anchor, forecast);
+  if (!renewed) {
+    forecast.anchor = kNoBurst;
+    forecast.review_at = kNever;
+  }
   return search.work();
 }
 
