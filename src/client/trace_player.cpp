@@ -67,6 +67,7 @@ void TracePlayer::read(Time end) {
     for (std::size_t index = turn; index < sources_.size(); index += turns_.size())
       end_at_this_read(TorId(first_.value + index));
   }
+  std::ranges::sort(ending_);
 }
 
 // Brings the pair's counter up to this read, at the rate that it had before.

@@ -6,6 +6,10 @@
 namespace heliostat {
 namespace {
 
+// A read is a burst once so many ToRs, and one in so many of the host's, have found a change in it.
+constexpr std::size_t kLeastBurst = 4;
+constexpr std::size_t kBurstShare = 16;
+
 Bytes bytes_for(std::span<const ArrivalRun> runs, TorId dst) {
   const auto run = first_from(runs, dst, &ArrivalRun::dst);
   return run != runs.end() && run->dst == dst ? run->bytes : Bytes();
@@ -28,22 +32,33 @@ void CounterWatch::expect(TorId src) const {
 bool CounterWatch::arrived(TorId src, Time start, Time end, std::span<const ArrivalRun> runs) {
   Source& source = sources_[src.value - first_.value];
   const ReadSchedule& schedule = finder_.schedule();
-  bool news = false;
   const bool idle = source.silent && source.runs.empty() && !source.follows_change;
-  if (start != source.read_until || idle) {
-    news |= !idle && end_sample(src, source);
+  bool news = false;
+  if (idle || source.follows_change || start != source.read_until) {
+    news = !idle && end_sample(src, source);
     source.sample_start = source.read_until = start;
   }
   changed_.clear();
   if (end - start == schedule.period()) find_changes(src, source, end, runs);
   if (!changed_.empty()) news |= end_sample(src, source);
   source.read_until = end;
+  if (!changed_.empty() && !source.follows_change && joins_burst(end)) {
+    finder_.take_sample(src, start, end, runs, changed_);
+    add_to_sample(source, runs);
+    source.follows_change = true;
+    return news;
+  }
 
   const bool ends = std::exchange(source.follows_change, !changed_.empty()) || !changed_.empty() ||
                     end - start > schedule.period() || schedule.turn_after(src, start) <= end;
   if (ends && source.runs.empty()) return pass_on(src, source, runs, changed_) || news;
   add_to_sample(source, runs);
   return (ends && end_sample(src, source)) || news;
+}
+
+bool CounterWatch::joins_burst(Time read_end) {
+  if (std::exchange(newest_change_, read_end) != read_end) tors_changed_ = 0;
+  return ++tors_changed_ > std::max(kLeastBurst, sources_.size() / kBurstShare);
 }
 
 // Only a pair that is heavy in this read, or was before it, can stand out.

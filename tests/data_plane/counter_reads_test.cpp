@@ -9,7 +9,7 @@
 namespace heliostat {
 namespace {
 
-constexpr int kWatchedTors = 4;
+constexpr int kWatchedTors = 8;
 constexpr Time kWatchStart{1000s + 77us};
 
 // The demand side of one host. It notes every sample, and after every read, every row.
@@ -116,6 +116,8 @@ TEST_P(CounterReads, ThoseThatAFeederLeavesOutChangeNoReport) {
                  1us * random_.between(1, std::int64_t{64} << random_.below(11)),
                  1us * random_.between(0, 100'000));
   }
+  for (std::size_t row = 0; GetParam() % 3 == 0 && row < rows.size(); row += 2)
+    rows[row].start = rows[row].start / 30ms * 30ms;  // Bursts.
   const Rig idle(fabric_, {});
   WatchedHost skipping(idle);
   WatchedHost reading(idle);
@@ -143,6 +145,21 @@ TEST_P(CounterReads, AStartAStepAndAStopAreReportedWithinTwoReadsAndNeverOversta
   }
   EXPECT_GT(host.first_report(0ns, [&](Rate reported) { return reported > first + Rate(1); }), step);
   EXPECT_EQ(host.first_report(0ns, [&](Rate reported) { return reported > second + Rate(1); }), 1h);
+}
+
+TEST_P(CounterReads, InABurstTheLaterToRsReportOnlyTheWholeRate) {
+  const Duration start = 1us * random_.between(0, 5000);
+  std::vector<TraceRow> rows;
+  for (int src = 0; src < kWatchedTors; ++src) rows.push_back(stream(src, 9, gbps(380), 20ms, start));
+  const Rig idle(fabric_, {});
+  WatchedHost host(idle);
+  host.play(rows, 40ms);
+  std::vector<Rate> urgent_rates;
+  for (const auto& [at, src, urgent, remainder, pairs] : host.reports) {
+    if (urgent && src == kWatchedTors - 1 && Duration(at) < start + 750us)
+      urgent_rates.emplace_back(pairs.at(0).rate);
+  }
+  EXPECT_EQ(urgent_rates, std::vector{gbps(380)});
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CounterReads, testing::Range(0, 60));
