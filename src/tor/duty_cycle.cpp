@@ -40,6 +40,8 @@ std::optional<Demand> DutyCycle::demand(Duration flight) const {
   if (returns_ < kReturnsOfPattern) return std::nullopt;
   const Duration there_and_back = 2 * flight;
   const bool followed = usual_burst_ > there_and_back;
+  // So long a burst repays a move, and its pause leaves time for one. Its ports may serve the next phase.
+  if (usual_burst_ > 2 * there_and_back && usual_pause_ > flight) return std::nullopt;
   const Duration usual = sending_ ? usual_burst_ : usual_pause_;
   if (phase_ > std::max(kOverdueFactor * usual, flight / 2)) return std::nullopt;
   if (sending_ && (followed || phase_ > there_and_back)) return std::nullopt;

@@ -38,6 +38,12 @@ TEST_F(DutyCycleTest, LongPhasesAreFollowedAndKeepAPriceInAPause) {
   EXPECT_EQ(demand(), (Demand{gbps(200), 25}));
 }
 
+TEST_F(DutyCycleTest, StillLongerPhasesGiveUpTheirPortsInAPauseThatFitsAMove) {
+  take_turns(90ms, 25ms, 3);
+  run(Rate(), 1ms);
+  EXPECT_EQ(demand(), std::nullopt);
+}
+
 TEST_F(DutyCycleTest, OneReturnIsNoPatternUnlessTheBurstsAreAlike) {
   take_turns(30ms, 10ms, 1);
   take_turns(60ms, 10ms, 1);
