@@ -106,6 +106,18 @@ def test_notices_that_are_mostly_bad_cost_few_moves_and_no_bytes(training, rehea
     assert source(misled, "job")["acted_wrong"] < source(misled, "job")["wrong"] / 2
 
 
+def test_no_busy_circuit_is_broken_for_a_guess(rehearse, tmp_path):
+    """Each false notice comes from a new job, which is trusted."""
+    busy = [(src, (src + step) % TORS) for src in range(TORS) for step in range(1, 15)]
+    (tmp_path / "t.csv").write_text(HEADER + "".join(row(0, *pair, 600_000) for pair in busy))
+    false = [f"j{n},{n * 500},{row(100_000 + n * 500, n % TORS, (n + 15 + n % 17) % TORS)}" for n in range(800)]
+    (tmp_path / "n.csv").write_text("job,notice_us," + HEADER + "".join(false))
+    assert rehearse("r", "t.csv", "--notices", "n.csv")["control"]["guesses"]["circuits_lit"] > 100
+    kept = [each for each in read_rows(tmp_path / "r" / "circuits.csv") if (int(each["src"]), int(each["dst"])) in busy]
+    assert len(kept) == len(busy)
+    assert min(int(each["down_us"]) for each in kept) >= 600_000
+
+
 @pytest.mark.parametrize("shape", ["drift", "shift"])
 def test_traffic_that_does_not_recur_gets_next_to_no_guesses(heliostat, rehearse, shape):
     heliostat("trace", "generate", shape, "--tors", TORS, "--seconds", 10, "--out", "slow.csv")
