@@ -35,6 +35,9 @@ Rehearsed, 4,096 ToRs, 2 s, one seed, with one planner in the leader. Each cell 
 
 The last three rows of `far.toml` are from a slightly later planner, which gave 15.9 / 19.8, 18.4 / 25.3 and 20.5 / 21.6 without them.
 
+Live on one busy 32-core machine, at 512 ToRs, two pairs of runs of `drift` gave 12.2 / 17.2 and 12.0 / 15.8 with prepares, and 13.1 / 18.7 and
+12.7 / 17.7 without. The controllers wrote 16% more often, and they and the switches used up to 0.12 of a core more.
+
 A move onto free ports gains the whole commit. One that evicts gains only the release, and p99 is made of those. On `far.toml` it cannot
 beat the time to its proposal plus 15 ms: a commit of 3, a command, the dark time and a confirmation.
 
