@@ -35,7 +35,11 @@ Result<Experiment> ExperimentOptions::load(Layout (*layout_for)(const Fabric&)) 
 
 Result<Experiment> ExperimentOptions::load(Fabric settled_fabric, const Layout& layout) const {
   std::optional<Schedule> steps;
-  if (!schedule.empty()) steps = HELIO_TRY(load_schedule(schedule, settled_fabric));
+  if (!schedule.empty()) {
+    ScheduleHeader header;
+    steps = HELIO_TRY(load_schedule(schedule, settled_fabric, &header));
+    settled_fabric.control.planner_shards &= header.planner_shards;
+  }
   std::vector<Fault> to_inject;
   if (!faults.empty()) to_inject = HELIO_TRY(load_faults(faults, settled_fabric, layout));
   Trace rows = HELIO_TRY(Trace::load(trace, settled_fabric.tors));

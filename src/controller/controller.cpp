@@ -9,7 +9,9 @@
 #include "controller/rollout.h"
 #include "controller/stored_form.h"
 #include "controller/token_guard.h"
+#include "controller/wiring_feed.h"
 #include "protocol/event_log.h"
+#include "protocol/report_routes.h"
 
 namespace heliostat {
 namespace {
@@ -21,12 +23,15 @@ struct Leadership {
       : term(raft.term()),
         switches(site, now, term, state, proposer),
         rollout(site, now, state, demand, switches, proposer, planners),
-        desk(raft, state, switches, rollout, proposer) {}
+        desk(raft, state, switches, rollout, proposer) {
+    if (uses_planner_shards(site)) shards.emplace(site, term, state.wiring());
+  }
 
   Token term;
   SwitchLinks switches;
   Rollout rollout;
   OperatorDesk desk;
+  std::optional<WiringFeed> shards;
 };
 
 class Controller final : public Node, private StateMachine, private Proposer {
@@ -48,7 +53,11 @@ class Controller final : public Node, private StateMachine, private Proposer {
                      if (from.index < kMaxReplicas)
                        raft_.receive(now, ReplicaId(from.index), std::move(raft));
                    },
-                   [&](DemandUpdate& update) { demand_.take(now, from.index, update); },
+                   [&](DemandUpdate& update) {
+                     demand_.take(now, from.index, update);
+                     if (update.wants_wiring && leader_ && leader_->shards)
+                       leader_->shards->asked(now, from.index);
+                   },
                    [&](Reports& reports) { demand_.take(now, HostId(from.index), reports); },
                    [&](SwitchStatus& status) {
                      const SpineId spine(from.index);
@@ -94,7 +103,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     std::ranges::move(output.disk, std::back_inserter(out.disk));
     std::ranges::move(output.notes, std::back_inserter(out.notes));
     if (output.memo) out.memo = std::move(output.memo);
-    return next;
+    return std::min(next, feed_shards(now, out));
   }
 
   void measure(Time now, std::vector<Metric>& metrics) const override {
@@ -136,10 +145,23 @@ class Controller final : public Node, private StateMachine, private Proposer {
     leader_.reset();
   }
 
+  // Shards prepare circuits while the policy plans, or while a schedule stands in for it.
+  Time feed_shards(Time now, Outbox& out) {
+    if (!leader_ || !leader_->shards) return kNever;
+    const CommittedFacts& facts = state_.facts();
+    const bool scripted = facts.schedule && facts.schedule->schedule.staged;
+    const bool wanted =
+        !facts.paused && facts.halted.empty() && scripted == (site_.fabric.planner.policy == Policy::kNone);
+    return leader_->shards->advance(
+        now, [&](SpineId spine) { return wanted && leader_->switches.open(spine); }, out);
+  }
+
   void propose(const Entry& entry) override {
     raft_.propose(encode_entry(entry));
-    if (const auto* staged = std::get_if<StageEntry>(&entry))
-      leader_->switches.proposed(turn_.now, staged->stage, *turn_.out);
+    const auto* staged = std::get_if<StageEntry>(&entry);
+    if (staged == nullptr) return;
+    leader_->switches.proposed(turn_.now, staged->stage, *turn_.out);
+    if (leader_->shards) leader_->shards->proposed(turn_.now, staged->stage);
   }
 
   Result<> apply(LogPosition position, std::string_view payload) override {

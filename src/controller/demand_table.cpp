@@ -31,6 +31,7 @@ void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& up
   if (update.whole) source.owes_rows = false;
 
   for (const HostAge& report : update.ages) choose_boot(now, report);
+  if (planner_ != nullptr && !update.prepared.empty()) planner_->suggest(now, update.prepared);
   auto stamp = update.stamps.begin();
   for_each_ahead<kRowsAhead>(
       update.rows, [&](const RowView& row) { rows_[row.src].prefetch(); },
@@ -65,9 +66,11 @@ void DemandTable::take_age(Time now, const HostAge& report, Source& source) {
 }
 
 void DemandTable::take(Time now, HostId host, const Reports& reports) {
-  for (const RowView row : reports.rows.views()) {
-    if (site_.layout.host_of(row.src) == host) take_row(reports.stamp, row);
-  }
+  for_each_ahead<kRowsAhead>(
+      reports.rows, [&](const RowView& row) { rows_[row.src].prefetch(); },
+      [&](const RowView& row) {
+        if (site_.layout.host_of(row.src) == host) take_row(reports.stamp, row);
+      });
   tell_planner(now);
 }
 

@@ -34,6 +34,8 @@ class SwitchLinks {
   [[nodiscard]] Time survey_deadline() const { return survey_deadline_; }
   // Whether the switch is known to hold what `epoch`, or a later one, asked of every port.
   [[nodiscard]] bool holds(SpineId spine, Epoch epoch) const;
+  // Whether new circuits may go on the spine.
+  [[nodiscard]] bool open(SpineId spine) const { return links_[spine].usable && !stalls_.stalled(spine); }
   // The highest epoch that any switch holds.
   [[nodiscard]] Epoch highest_epoch() const;
   [[nodiscard]] std::vector<SwitchView> views() const;

@@ -21,15 +21,19 @@ constexpr Duration kLinger = 1ms;
 
 // The inputs that come in bulk. Their order matters only within each kind.
 struct News {
-  [[nodiscard]] std::size_t size() const { return rows.size() + lit.size() + guesses.size(); }
+  [[nodiscard]] std::size_t size() const {
+    return rows.size() + lit.size() + guesses.size() + suggested.size();
+  }
 
   void move_into(Planner& planner) {
     planner.lit(lit);
     planner.set_expected(heard_at, guesses);
+    planner.suggest(heard_at, suggested);
     for (const RowView row : rows.views()) views.push_back(row);
     planner.set_demand(heard_at, views);
     lit.clear();
     guesses.clear();
+    suggested.clear();
     views.clear();
     rows.heads.clear();
     rows.pairs.clear();
@@ -37,6 +41,7 @@ struct News {
 
   std::vector<Circuit> lit;
   std::vector<Expectation> guesses;
+  std::vector<Circuit> suggested;
   DemandRows rows;
   Time heard_at;
   std::vector<RowView> views;  // Scratch.
@@ -66,6 +71,12 @@ class ThreadedPlanner final : public Planner {
   void set_expected(Time now, std::span<const Expectation> guesses) override {
     add_news([&] {
       news_.guesses.insert(news_.guesses.end(), guesses.begin(), guesses.end());
+      news_.heard_at = now;
+    });
+  }
+  void suggest(Time now, std::span<const Circuit> circuits) override {
+    add_news([&] {
+      news_.suggested.insert(news_.suggested.end(), circuits.begin(), circuits.end());
       news_.heard_at = now;
     });
   }

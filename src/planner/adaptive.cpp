@@ -18,6 +18,7 @@ Adaptive::Adaptive(Board& board, Staging& staging)
       evidence_(board.fabric(), board.flight_time()),
       steadiness_(board.flight_time()),
       idle_(board),
+      suggestions_(board.fabric().tors, board.flight_time() / 2),
       notes_(board.shards()),
       sifting_(board.shards()),
       sifted_(board.shards()),
@@ -27,6 +28,7 @@ Adaptive::Adaptive(Board& board, Staging& staging)
 
 bool Adaptive::draft(Effort& effort) {
   follow_steadiness(effort);
+  suggestions_.expire(effort.now);
   for (; timers_.next() <= effort.now && !effort.spent(); effort.work += kWorkPerNeed) {
     const TorPair pair = timers_.pop();
     if (const Worth worth = board_.demand().unmet(pair); worth > 0) on_need({pair, worth});
@@ -187,7 +189,7 @@ inline std::int64_t Adaptive::sift(Time now, Need need, bool in_turn, std::size_
 inline Lane Adaptive::best_lane(TorPair pair, LaneSet idle) const {
   const LaneSet from = idle & board_.ports().empty(sender(pair.src));
   const LaneSet to = idle & board_.ports().empty(receiver(pair.dst));
-  return first((from & to) != 0 ? from & to : (from | to) != 0 ? from | to : idle);
+  return first((from & to) != 0 ? suggestions_.narrow(pair, from & to) : (from | to) != 0 ? from | to : idle);
 }
 
 // Pairs compete for a port by what they would gain, so one that needs no shift beats a slightly heavier one.

@@ -8,6 +8,7 @@
 #include "planner/staging.h"
 #include "planner/steadiness.h"
 #include "planner/strategy.h"
+#include "planner/suggestions.h"
 #include "planner/trade_search.h"
 
 namespace heliostat::planning {
@@ -19,6 +20,7 @@ class Adaptive final : public Strategy {
   Adaptive(Board& board, Staging& staging);
 
   bool draft(Effort& effort) override;
+  void suggest(Time now, Wire wire) override { suggestions_.add(now, wire); }
   void set_paused(bool paused) override;
   [[nodiscard]] std::string why_waiting(Time now, TorPair pair) const override;
 
@@ -89,6 +91,7 @@ class Adaptive final : public Strategy {
   int margin_percent_ = Steadiness::kUsual;
   Time steadiness_due_ = kLongAgo;
   IdleCircuits idle_;
+  Suggestions suggestions_;
   bool paused_ = false;
 
   PerShard<Notes> notes_;

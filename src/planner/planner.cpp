@@ -56,6 +56,10 @@ class StagedPlanner final : public Planner {
     if (fabric_.planner.policy != Policy::kAdaptive || guesses.empty()) return;
     work_on_news_ += board_.set_expected(now, guesses);
   }
+  void suggest(Time now, std::span<const Circuit> circuits) override {
+    for (const Wire& wire : wires_of(circuits)) strategy_->suggest(now, wire);
+    work_on_news_ += std::ssize(circuits);
+  }
   void set_stale(TorId tor, bool stale) override {
     if (board_.stale(tor) != stale)
       board_.set_freshness(kLongAgo, tor, stale ? Freshness::kStale : Freshness::kFresh);

@@ -90,6 +90,8 @@ struct Site {
   const Fabric fabric;
   const Layout layout;
   const Topology topology;
+  // Packets a second, each way, that no process should pass. 0 means any. Live, the cluster file sets it.
+  std::int64_t packet_budget = fabric.rehearsal.packet_budget;
   bool virtual_time = false;  // Whether computing takes no time, so that planning must be charged for.
 };
 

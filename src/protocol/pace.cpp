@@ -14,10 +14,10 @@ std::size_t busy_connections(const PacketBudget& budget, const Fabric& fabric, R
   const std::size_t spines = fabric.demand_aware.spines + (fabric.statics.spines + fabric.rotors.spines) / 4;
   switch (role) {
     case Role::kController:
-      return collectors + fabric.demand_aware.spines + fabric.consensus.replicas +
-             (fabric.control.urgent_to_leader ? hosts : 0);
+      return collectors + fabric.demand_aware.spines + fabric.consensus.replicas;
     case Role::kCollector:
-      return hosts / collectors + 2;
+      // Its planner shard's prepares fall on about half of the spines.
+      return hosts / collectors + 2 + (fabric.control.planner_shards ? fabric.demand_aware.spines / 2 : 0);
     case Role::kSwitch:
       return (gateways > 0 ? gateways : hosts) + 1;
     case Role::kTor:

@@ -38,8 +38,9 @@ Conditions::Delays RehearsedNetwork::carry(Time now, NodeId from, NodeId to, con
 Conditions::Handling RehearsedNetwork::handling(NodeId from, NodeId to, const Message& message) const {
   if (with_client(from, to) || is_raft_upkeep(message)) return {};
   const auto whole = [](Duration span) { return std::chrono::round<std::chrono::microseconds>(span); };
-  return {whole(settings().message),
-          whole(settings().message + settings().demand_row * demand_rows_in(message))};
+  // A replica only stores a row. A collector also compares it, and writes it out for each replica.
+  const Duration row = to.role == Role::kController ? settings().demand_row / 2 : settings().demand_row;
+  return {whole(settings().message), whole(settings().message + row * demand_rows_in(message))};
 }
 
 Pace RehearsedNetwork::pace(NodeId from, NodeId to) const {

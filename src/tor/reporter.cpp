@@ -20,7 +20,7 @@ Duration patience(const ControlSettings& control) {
 }
 
 // What the parts of a Reports encode to.
-constexpr std::size_t kHeadBytes = 37;
+constexpr std::size_t kHeadBytes = 38;
 std::size_t encoded_bytes(const RowView& row) { return 19 + (7 * row.pairs.size()); }
 
 }  // namespace
@@ -37,6 +37,7 @@ Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter&
                          : std::clamp<std::size_t>(site.layout.tors_of(host).size() / kRowsPerSlice, 1, 10)),
       home_(static_cast<std::uint32_t>(host.value % site.layout.collectors)),
       collector_(home_),
+      allowance_(site, host),
       stamp_{boot.incarnation},
       slice_due_(boot.now),
       give_up_at_(boot.now + patience(control_)),
@@ -52,7 +53,7 @@ void Reporter::heard_by(Time now, std::uint32_t collector, const ReportsHeard& h
     return;
   }
   connected_ = true;
-  if (control_.urgent_to_leader) leader_ = heard.leader;
+  if (reports_to_leader(site_)) leader_ = heard.leader;
   give_up_at_ = kNever;
   unanswered_ = {};
   consider_leaving(now, heard.cut_off);
@@ -116,7 +117,8 @@ Time Reporter::advance(Time now, Outbox& out) {
   probe(now, out);
   search(now, out);
   const bool has_changes = control_.urgent_reports && !in_rounds_ && !meter_.changed().empty();
-  if (has_changes && now >= changes_due_) {
+  if (has_changes &&
+      (now >= changes_due_ || (leader_ && allowance_.covers_burst(now, meter_.changed().size())))) {
     report_changes(now, out);
   } else if (has_changes && changes_due_ < slice_due_) {
     return changes_due_;
@@ -126,12 +128,13 @@ Time Reporter::advance(Time now, Outbox& out) {
 }
 
 void Reporter::report_changes(Time now, Outbox& out) {
-  Reports reports{.urgent = true};
+  Reports reports{.urgent = true, .copied = leader_ && allowance_.spend(now, meter_.changed().size())};
   reports.rows.reserve(meter_.changed().size());
   meter_.changed().drain([&](TorId tor) { reports.rows.add(meter_.row(now, tor, queues_).view()); });
   send_rows(std::move(reports), out);
   // Counted from when this one was due, or else one late report would delay all that follow it.
-  changes_due_ = std::max(changes_due_, now - control_.batch / 2) + control_.batch;
+  const Duration gap = urgent_report_gap(site_);
+  changes_due_ = std::clamp(changes_due_, now - gap / 2, now) + gap;
 }
 
 // Sends every slice that is due, so that a late tick delays rows but skips none.
@@ -158,11 +161,12 @@ void Reporter::report_periodic(Time now, Outbox& out) {
 // Each datagram is a report of its own, so that a loss costs only its rows.
 void Reporter::send_rows(Reports reports, Outbox& out) {
   if (!control_.report_datagrams) return send(std::move(reports), collector_, out);
-  Reports piece{.urgent = reports.urgent};
+  const Reports empty{.urgent = reports.urgent, .copied = reports.copied};
+  Reports piece = empty;
   std::size_t bytes = kHeadBytes;
   for (const RowView row : reports.rows.views()) {
     if (bytes + encoded_bytes(row) > kMaxDatagramReportBytes) {
-      send(std::exchange(piece, {.urgent = reports.urgent}), collector_, out);
+      send(std::exchange(piece, empty), collector_, out);
       bytes = kHeadBytes;
     }
     bytes += encoded_bytes(row);
@@ -175,7 +179,7 @@ void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
   ++stamp_.sequence;
   reports.stamp = stamp_;
   reports.told_others = told_others_;
-  if (reports.urgent && leader_) {
+  if (reports.copied) {
     out.send(node_of(*leader_), reports);
     told_others_ = stamp_.sequence;
   }

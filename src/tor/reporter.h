@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/node.h"
+#include "protocol/report_routes.h"
 #include "tor/demand_meter.h"
 
 namespace heliostat {
@@ -48,7 +49,8 @@ class Reporter {
   std::uint32_t home_;
   std::uint32_t collector_;
   bool connected_ = false;
-  std::optional<ReplicaId> leader_;  // Only with `urgent_to_leader`.
+  std::optional<ReplicaId> leader_;  // Only if hosts may report to it.
+  DirectAllowance allowance_;
   ReportStamp stamp_;
   std::uint64_t told_others_ = 0;
   std::size_t next_slice_ = 0;

@@ -8,8 +8,10 @@ namespace {
 
 using simdjson::dom::element;
 
-enum class HeaderKey : std::uint8_t { kVersion, kStaged };
-constexpr auto enum_names(HeaderKey) { return std::to_array<std::string_view>({"version", "staged"}); }
+enum class HeaderKey : std::uint8_t { kVersion, kStaged, kPlannerShards };
+constexpr auto enum_names(HeaderKey) {
+  return std::to_array<std::string_view>({"version", "staged", "planner_shards"});
+}
 
 enum class LineKey : std::uint8_t { kAt, kSpine, kConnect, kDisconnect, kStage, kBlackout };
 constexpr auto enum_names(LineKey) {
@@ -74,7 +76,7 @@ Result<std::vector<ScheduleLine::Pair>> pairs(const ValuesByKey<LineKey>& values
 
 }  // namespace
 
-Result<bool> parse_schedule_header(simdjson::dom::object object) {
+Result<ScheduleHeader> parse_schedule_header(simdjson::dom::object object) {
   element version;
   if (object["version"].get(version) != simdjson::SUCCESS) {
     return bad_input(R"(the first line must be a header, such as {{"version": 1, "staged": false}})");
@@ -84,7 +86,8 @@ Result<bool> parse_schedule_header(simdjson::dom::object object) {
     return bad_input("the file has version {}, and this program reads version {}", number, kScheduleVersion);
   }
   const auto values = HELIO_TRY(values_by_key<HeaderKey>(object));
-  return flag(values[HeaderKey::kStaged], "staged");
+  const bool staged = HELIO_TRY(flag(values[HeaderKey::kStaged], "staged"));
+  return ScheduleHeader{staged, HELIO_TRY(flag(values[HeaderKey::kPlannerShards], "planner_shards"))};
 }
 
 Result<ScheduleLine> parse_schedule_line(simdjson::dom::object object, const Fabric& fabric) {

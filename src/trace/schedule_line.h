@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "fabric/fabric.h"
+#include "trace/schedule_file.h"
 #include "trace/text/json_line.h"
 
 namespace heliostat {
@@ -25,8 +26,8 @@ struct ScheduleLine {
   std::vector<Pair> disconnect;
 };
 
-// Errors name the cause only. The header gives whether the schedule is staged.
-Result<bool> parse_schedule_header(simdjson::dom::object object);
+// Errors name the cause only.
+Result<ScheduleHeader> parse_schedule_header(simdjson::dom::object object);
 Result<ScheduleLine> parse_schedule_line(simdjson::dom::object object, const Fabric& fabric);
 
 }  // namespace heliostat

@@ -19,7 +19,8 @@ class ScheduleLoader {
     const auto header = HELIO_TRY(lines_.next());
     if (!header) return bad_input("{}:1: the file is empty, but needs at least a header", lines_.path());
     const auto object = HELIO_TRY(lines_.locate(parse_json_line(parser_, *header)));
-    schedule_.staged = HELIO_TRY(lines_.locate(parse_schedule_header(object)));
+    header_ = HELIO_TRY(lines_.locate(parse_schedule_header(object)));
+    schedule_.staged = header_.staged;
 
     while (const auto text = HELIO_TRY(lines_.next())) {
       if (const Result<> added = add_line(*text); !added) problem("{}", added.error().message);
@@ -34,6 +35,7 @@ class ScheduleLoader {
     close_step();
     return std::move(schedule_);
   }
+  [[nodiscard]] ScheduleHeader header() const { return header_; }
 
  private:
   // A line of the file that used a port, and the ToR at the other end.
@@ -155,6 +157,7 @@ class ScheduleLoader {
   LineReader lines_;
   const Fabric& fabric_;
   simdjson::dom::parser parser_;
+  ScheduleHeader header_;
   Schedule schedule_;
   std::size_t size_ = 0;  // Changes, with an empty line counted as one.
   std::vector<std::string> problems_;
@@ -169,8 +172,12 @@ class ScheduleLoader {
 
 }  // namespace
 
-Result<Schedule> load_schedule(const std::filesystem::path& path, const Fabric& fabric) {
-  return load_schedule(HELIO_TRY(LineReader::open(path)), fabric);
+Result<Schedule> load_schedule(const std::filesystem::path& path, const Fabric& fabric,
+                               ScheduleHeader* header) {
+  ScheduleLoader loader(HELIO_TRY(LineReader::open(path)), fabric);
+  Result<Schedule> schedule = loader.load();
+  if (header != nullptr) *header = loader.header();
+  return schedule;
 }
 
 Result<Schedule> load_schedule(LineReader lines, const Fabric& fabric) {

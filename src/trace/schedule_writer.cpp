@@ -14,8 +14,9 @@ void append_pair(TorId src, TorId dst, std::string& list) {
 
 }  // namespace
 
-std::string schedule_header(bool staged) {
-  return fmt::format("{{\"version\": {}, \"staged\": {}}}\n", kScheduleVersion, staged);
+std::string schedule_header(bool staged, bool planner_shards) {
+  return fmt::format("{{\"version\": {}, \"staged\": {}{}}}\n", kScheduleVersion, staged,
+                     planner_shards ? R"(, "planner_shards": true)" : "");
 }
 
 ScheduleWriter::ScheduleWriter(const Fabric& fabric) : wiring_(fabric), touched_at_(fabric.tors) {}

@@ -41,7 +41,7 @@ class Collector : public testing::Test {
   }
 
   Site site_{tiny_fabric(), kTinyLayout};
-  Driver collector_{make_collector(site_, {kStart, Incarnation(9)})};
+  Driver collector_{make_collector(site_, 0, {kStart, Incarnation(9)})};
   std::uint64_t sequence_ = 0;
 };
 
@@ -115,7 +115,7 @@ TEST_F(Collector, LeavesOutTheRowsOfAHostsEarlierBoot) {
 
 TEST_F(Collector, IsReadyOnlyWhileALeaderHearsIt) {
   EXPECT_TRUE(collector_.record().ready);
-  Driver restarted(make_collector(site_, {kStart, Incarnation(10)}));
+  Driver restarted(make_collector(site_, 0, {kStart, Incarnation(10)}));
   restarted.deliver(kStandby, DemandInterest{});
   restarted.deliver(kLeader, DemandInterest{.leading = true, .unheard = true});
   EXPECT_FALSE(restarted.record().ready);

@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from live_support import SMALL_FABRIC, kept_promises, write_inputs
 from operator_support import Rig
 
@@ -15,15 +16,31 @@ def count(rig, role, metric):
                if line.startswith(f"heliostat_{metric} "))
 
 
-def test_urgent_reports_to_the_leader_save_a_hop(heliostat, tmp_path):
-    write_inputs(tmp_path, 1)
+@pytest.mark.parametrize(
+    "setting, other", [("urgent_to_leader", "planner_shards"), ("planner_shards", "urgent_to_leader")]
+)
+def test_either_route_saves_a_hop(heliostat, tmp_path, setting, other):
+    heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", 0.6, "--out", "t.csv")
     p50_ms = {}
     for direct in ("false", "true"):
-        settings = f"urgent_to_leader = {direct}\n[rehearsal]\nhop_us = 1000\n"
-        (tmp_path / "f.toml").write_text(SMALL_FABRIC + settings)
+        settings = f"{setting} = {direct}\n{other} = false\n[rehearsal]\nhop_us = 1000\n"
+        (tmp_path / "f.toml").write_text("tors = 64\n[control]\n" + settings)
         heliostat("rehearse", *INPUTS)
         p50_ms[direct] = json.loads((tmp_path / "r" / "summary.json").read_text())["score"]["p50_ms"]
     assert p50_ms["true"] < p50_ms["false"] - 0.5
+
+
+@pytest.mark.parametrize("policy, with_shards", [("greedy", False)])
+def test_a_schedule_recorded_under_a_packet_budget_repeats_its_circuits(heliostat, tmp_path, policy, with_shards):
+    heliostat("trace", "generate", "squeeze", "--tors", 64, "--seconds", 0.6, "--out", "t.csv")
+    (tmp_path / "f.toml").write_text("tors = 64\n[rehearsal]\npacket_budget = 4000\nhop_jitter_us = 100\n")
+    heliostat("rehearse", *INPUTS, "--policy", policy)
+    heliostat("rehearse", *INPUTS[:-1], "again", "--schedule", "r/schedule.jsonl")
+    header = json.loads((tmp_path / "r" / "schedule.jsonl").read_text().splitlines()[0])
+    assert header.get("planner_shards", False) == with_shards
+    circuits = (tmp_path / "r" / "circuits.csv").read_text().splitlines()
+    assert len(circuits) > 64
+    assert (tmp_path / "again" / "circuits.csv").read_text().splitlines() == circuits
 
 
 def test_circuits_follow_reports_that_come_as_datagrams(heliostat, binary, tmp_path):

@@ -45,19 +45,20 @@ class BusyHost {
   Driver driver{make_tor_host(site_, HostId(0), {kStart, Incarnation(1)})};
 };
 
-TEST(Reporter, TellsOnlyItsCollectorByDefault) {
-  BusyHost host({});
+TEST(Reporter, TellsOnlyItsCollectorWithoutUrgentToLeader) {
+  BusyHost host({.urgent_to_leader = false});
   EXPECT_THAT(take_sent<Reports>(host.driver.out, node_of(kLeading)), IsEmpty());
   EXPECT_TRUE(take_sent<Reports>(host.driver.out, kOwnCollector).at(0).urgent);
 }
 
 TEST(Reporter, CopiesUrgentReportsToTheLeaderAndSaysSoInLaterOnes) {
-  BusyHost host({.urgent_to_leader = true});
+  BusyHost host({});
   const std::vector<Reports> direct = take_sent<Reports>(host.driver.out, node_of(kLeading));
   const std::vector<Reports> all = take_sent<Reports>(host.driver.out, kOwnCollector);
   ASSERT_EQ(std::ssize(direct), std::ranges::count(all, true, &Reports::urgent));
   EXPECT_EQ(direct.at(0).rows.size(), kHostTors);
   EXPECT_EQ(direct.at(0).stamp.sequence, all.at(0).stamp.sequence);
+  EXPECT_TRUE(all.at(0).copied);
   EXPECT_FALSE(all.at(1).urgent);
   EXPECT_EQ(all.at(1).told_others, direct.at(0).stamp.sequence);
 }

@@ -8,7 +8,8 @@ namespace heliostat {
 struct ControlSettings {
   Duration report_period = 10ms;
   bool urgent_reports = true;
-  bool urgent_to_leader = false;
+  bool urgent_to_leader = true;
+  bool planner_shards = true;
   bool report_datagrams = false;
   Duration stale_after = 40ms;
   Duration lease = 1000ms;
@@ -27,7 +28,9 @@ struct ControlSettings {
     key("urgent_reports", self.urgent_reports,
         "Whether a ToR also reports at once when a pair's need changes");
     key("urgent_to_leader", self.urgent_to_leader,
-        "Whether urgent reports also go straight to the leader, ahead of the collector");
+        "Whether urgent reports also go straight to the leader, while its packet budget allows");
+    key("planner_shards", self.planner_shards,
+        "Whether collectors choose spines and prepare circuits for the other reports");
     key("report_datagrams", self.report_datagrams,
         "Whether reports go over UDP where they would go over TCP");
     key("stale_after_ms", self.stale_after, 1ms, 60s, "Age at which a ToR's demand is no longer acted on");
@@ -38,7 +41,7 @@ struct ControlSettings {
         "Wait for a release after which the planner goes around it; and for a commit, after which a prepare "
         "is undone");
     key("batch_us", self.batch, 0us, 100ms,
-        "Least time between two urgent reports of a process, or two stages");
+        "Least time between two stages; a host's urgent reports may come twice as often");
     key("prepare_moves", self.prepare_moves,
         "Whether mirrors turn, and releases are requested, while their stage commits");
   }

@@ -183,7 +183,9 @@ Result<Cluster> load_cluster(const fs::path& path) {
   check_counts(cluster, fabric, root["nodes"]);
   HELIO_TRY(file.finish());
   const Layout layout{fabric.tors, cluster.count(Role::kTor), cluster.count(Role::kCollector)};
-  cluster.site = std::make_shared<const Site>(std::move(fabric), layout);
+  auto site = std::make_shared<Site>(std::move(fabric), layout);
+  site->packet_budget = cluster.packet_budget;
+  cluster.site = std::move(site);
   return cluster;
 }
 

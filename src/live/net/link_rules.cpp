@@ -1,5 +1,7 @@
 #include "live/net/link_rules.h"
 
+#include "protocol/report_routes.h"
+
 namespace heliostat {
 namespace {
 
@@ -30,10 +32,10 @@ std::vector<NodeId> standing_peers(const Cluster& cluster, NodeId self) {
   const auto wanted = [&](NodeId peer) {
     if (self.role == Role::kGateway) return peer.role == Role::kSwitch;
     if (self.role == Role::kTor) {  // Whichever leads, it need not stop for every host's handshake.
-      return cluster.site->fabric.control.urgent_to_leader && peer.role == Role::kController &&
-             !cluster.find(peer)->spare;
+      return reports_to_leader(*cluster.site) && peer.role == Role::kController && !cluster.find(peer)->spare;
     }
-    if (self.role != Role::kController) return false;
+    const bool prepares = self.role == Role::kCollector && uses_planner_shards(*cluster.site);
+    if (self.role != Role::kController && !prepares) return false;
     // A standby's too, so that a new leader need not wait for handshakes.
     return peer.role != Role::kSwitch ||
            cluster.site->fabric.kind_of(SpineId(peer.index)) == SpineKind::kDemandAware;

@@ -1,6 +1,7 @@
 #include "report/record/recorder.h"
 
 #include "base/overloaded.h"
+#include "protocol/report_routes.h"
 
 namespace heliostat {
 namespace {
@@ -13,7 +14,7 @@ constexpr Duration kLastBaselineLead = 20ms;
 Observations::Observations(const Site& site, const Experiment& experiment)
     : accounts(site),
       circuits(experiment.result(kCircuitsFile), site.layout, experiment.cuts),
-      stages(experiment.result(kScheduleFile), site.fabric, experiment.cuts),
+      stages(experiment.result(kScheduleFile), site.fabric, experiment.cuts, uses_planner_shards(site)),
       flows(experiment.result(kFlowsFile), site.layout),
       hosts(site.layout),
       completeness(experiment) {}

@@ -9,9 +9,10 @@ constexpr Duration kLongestLull = 100ms;
 
 }  // namespace
 
-ScheduleLog::ScheduleLog(const std::filesystem::path& path, const Fabric& fabric, IdleCuts cuts)
+ScheduleLog::ScheduleLog(const std::filesystem::path& path, const Fabric& fabric, IdleCuts cuts,
+                         bool planner_shards)
     : cuts_(std::move(cuts)), file_(path), writer_(fabric) {
-  file_.write(schedule_header(true));
+  file_.write(schedule_header(true, planner_shards));
 }
 
 void ScheduleLog::add(Time now, Duration ahead, StageCommitted event) {

@@ -1,0 +1,2 @@
+add_executable(intake_bench intake_bench.cpp)
+target_link_libraries(intake_bench PRIVATE heliostat_controller benchmark::benchmark_main)
