@@ -150,8 +150,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (!leader_ || !leader_->shards) return kNever;
     const CommittedFacts& facts = state_.facts();
     const bool scripted = facts.schedule && facts.schedule->schedule.staged;
-    const bool wanted =
-        !facts.paused && facts.halted.empty() && scripted == (site_.fabric.planner.policy == Policy::kNone);
+    const bool plans = site_.fabric.planner.policy != Policy::kNone;
+    const bool wanted = facts.halted.empty() && (plans ? !facts.paused && !scripted : scripted);
     return leader_->shards->advance(
         now, [&](SpineId spine) { return wanted && leader_->switches.open(spine); }, out);
   }

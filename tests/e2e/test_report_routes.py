@@ -30,7 +30,7 @@ def test_either_route_saves_a_hop(heliostat, tmp_path, setting, other):
     assert p50_ms["true"] < p50_ms["false"] - 0.5
 
 
-@pytest.mark.parametrize("policy, with_shards", [("greedy", False)])
+@pytest.mark.parametrize("policy, with_shards", [("adaptive", True), ("greedy", False)])
 def test_a_schedule_recorded_under_a_packet_budget_repeats_its_circuits(heliostat, tmp_path, policy, with_shards):
     heliostat("trace", "generate", "squeeze", "--tors", 64, "--seconds", 0.6, "--out", "t.csv")
     (tmp_path / "f.toml").write_text("tors = 64\n[rehearsal]\npacket_budget = 4000\nhop_jitter_us = 100\n")
