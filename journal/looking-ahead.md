@@ -15,6 +15,7 @@ Both learners read one history: the latest bursts of each ToR.
 
 Missed share from 3 s on, rehearsed, one seed each. The first six rows have 512 ToRs and the last two 256. Look-alikes are
 scored on the traffic that recurs. "Reacting" is 0.3.0, or for the last three rows `learning = "none"`.
+These are the first versions of both learners.
 
 | Workload | Reacting | Period | Sequence | Both |
 |---|---|---|---|---|
@@ -90,4 +91,6 @@ anything that counted as traffic, and the next phase then had to evict it. At 2.
 
 The first change alone raised the load carried to 1.20 times that of the rotors, and both to 1.21. Applied to all bursts over
 24 ms, it lit ten times the circuits on `flap` with a period of 60 ms. As chosen, `flap` at 100 ms misses 12.1% and not 17.8%.
+At 4,096 ToRs the load carried is only 1.09 times that of the rotors. There, at 2.45 times the load, the first two seconds drop
+18 TB; with the second change, 10.5 TB; with the bar never lowered, 2.8 TB; and with a dark time of 0.1 ms, 2.3 TB.
 Pairs that pause at random pay for it: they miss 34.7% and not 33.8% on a crowded fabric, with 17% more moves.
