@@ -16,7 +16,7 @@ The first plan sent each pair's runs on its own timer, heavy pairs more often th
 paper: light runs would reach a ToR after it had settled the time they belong to, and look like bursts. Instead a step
 covers all of a ToR's pairs, so runs need no times of their own, and a ToR's clock is simply the end of its last step.
 A large change of rate ends the step and is followed by a short one. Detection takes 0.05 ms of trace time, and up
-to 0.25 ms more in the feeder's batch.
+to 0.25 ms more in the feeder's batch. That used the trace's true rates, and gave way to [counter reads](counter-reads.md).
 
 The price is that a circuit released under load loses the step in progress. Steps of 10 ms would be cheaper, but
 would lengthen a 10 ms dark time by half on average, mostly for the baselines; 5 ms was chosen. It was not measured

@@ -1,5 +1,7 @@
 # Feeding a live cluster
 
+This page measures the feeders of 0.3.0. They now send at each [read of the counters](counter-reads.md).
+
 ## The problem
 
 A feeder tells its host of arrivals every 0.5 ms, so its lateness is part of every retarget time, and its CPU is taken from

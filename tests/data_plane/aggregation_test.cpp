@@ -43,7 +43,7 @@ class FittingTraffic {
   std::vector<TraceRow> rows;
 
  private:
-  std::int64_t up_to_power_of_two(std::size_t highest) {
+  std::int64_t up_to_power_of_two(std::int64_t highest) {
     return random_.between(1, std::int64_t{2} << random_.between(highest / 2, highest - 1));
   }
 
@@ -125,6 +125,7 @@ TEST_P(AggregationAtFullSize, NoBufferHoldsMoreThanWasOffered) {
 
 TEST_P(Aggregation, ABookAdmitsTheSameBytesInAnyOrder) {
   std::vector<std::pair<std::int64_t, Bytes>> frames;
+  frames.reserve(200);
   for (int frame = 0; frame < 200; ++frame)
     frames.emplace_back(random_.between(1, 40), Bytes(random_.between(1, 500)));
   std::ranges::sort(frames);
@@ -170,6 +171,7 @@ TEST(FanIn, ManySmallStreamsThatDoNotFitLoseTheExcessAtAnyGrain) {
 TEST(Relays, SendersThatShareAHostAreNotTakenForTheWholeFabric) {
   for (const int stride : {1, 16}) {
     std::vector<TraceRow> rows;
+    rows.reserve(256);
     for (int job = 0; job < 256; ++job)
       rows.push_back(stream(job * stride, job * 8 + 2049, gbps(2500), 100ms));
     Rig rig(fabric_of(4096, 0, 32), rows, 16);
@@ -181,6 +183,7 @@ TEST(Relays, SendersThatShareAHostAreNotTakenForTheWholeFabric) {
 // Each needs 2,000 Gb/s for itself and as much for transit, and has 2,842.
 TEST(Relays, AShortBurstFromEveryToRIsHeldBackBeforeItsTransitFramesCome) {
   std::vector<TraceRow> rows;
+  rows.reserve(1024);
   for (int src = 0; src < 1024; ++src) rows.push_back(stream(src, (src + 300) % 1024, gbps(2000), 20ms));
   Rig rig(fabric_of(1024, 0, 32), rows, 16);
   rig.drain();

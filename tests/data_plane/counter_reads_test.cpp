@@ -150,6 +150,7 @@ TEST_P(CounterReads, AStartAStepAndAStopAreReportedWithinTwoReadsAndNeverOversta
 TEST_P(CounterReads, InABurstTheLaterToRsReportOnlyTheWholeRate) {
   const Duration start = 1us * random_.between(0, 5000);
   std::vector<TraceRow> rows;
+  rows.reserve(kWatchedTors);
   for (int src = 0; src < kWatchedTors; ++src) rows.push_back(stream(src, 9, gbps(380), 20ms, start));
   const Rig idle(fabric_, {});
   WatchedHost host(idle);

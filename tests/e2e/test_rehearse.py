@@ -268,3 +268,12 @@ def test_the_bound_on_bytes_lost_with_a_process_is_close_to_the_loss(rehearse, t
     faults = [(200, first, target)] + ([(550, "kill", target)] if first == "pause" else [])
     (death,) = rehearse("r", faults=faults)["bytes"]["died_with"]
     assert 0 < death["bytes"] <= death["bound"] <= 2 * death["bytes"]
+
+
+@pytest.mark.parametrize("notice_us", [500, 2000])
+def test_needs_are_found_by_reads_of_the_counters(rehearse, notice_us):
+    """A pair starts anywhere between two reads, and the first may show too little of its rate."""
+    detect = rehearse("r", fabric=f"[data_plane]\narrival_notice_us = {notice_us}\n")["retarget_steps"]["detect"]
+    read_ms = notice_us / 2000
+    assert 0.9 * read_ms < detect["p50_ms"] < 1.4 * read_ms
+    assert 1.5 * read_ms < detect["p99_ms"] <= 2.2 * read_ms
