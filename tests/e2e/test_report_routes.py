@@ -31,9 +31,9 @@ def test_either_route_saves_a_hop(heliostat, tmp_path, setting, other):
 
 
 @pytest.mark.parametrize("policy, with_shards", [("adaptive", True), ("greedy", False)])
-def test_a_schedule_recorded_under_a_packet_budget_repeats_its_circuits(heliostat, tmp_path, policy, with_shards):
+def test_a_schedule_repeats_its_circuits_with_or_without_shards(heliostat, tmp_path, policy, with_shards):
     heliostat("trace", "generate", "squeeze", "--tors", 64, "--seconds", 0.6, "--out", "t.csv")
-    (tmp_path / "f.toml").write_text("tors = 64\n[rehearsal]\npacket_budget = 4000\nhop_jitter_us = 100\n")
+    (tmp_path / "f.toml").write_text("tors = 64\n[control]\nurgent_to_leader = false\n")
     heliostat("rehearse", *INPUTS, "--policy", policy)
     heliostat("rehearse", *INPUTS[:-1], "again", "--schedule", "r/schedule.jsonl")
     header = json.loads((tmp_path / "r" / "schedule.jsonl").read_text().splitlines()[0])
