@@ -2,6 +2,7 @@
 include(GNUInstallDirs)
 
 install(TARGETS heliostat)
+install(TARGETS heliostat_grpc LIBRARY DESTINATION lib/heliostat)
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/heliostat)
 install(PROGRAMS examples/training_loop.py DESTINATION ${CMAKE_INSTALL_DATADIR}/heliostat)
 install(FILES packaging/heliostat.service DESTINATION lib/systemd/system)

@@ -7,7 +7,9 @@
  * Two of the host's ports compete for one receiver, so a move can evict the sender's circuit or its rival's.
  * The switch may recall or move any port at any time, which covers every sequence of epochs. A message stays
  * in its slot until a later one takes it, and may be delivered at any time, often, or never. Every uplink
- * carries a frame on each installed circuit. Either side may restart. The host's clock may lose one tick.
+ * carries a frame on each installed circuit. Either side may restart. With DEVICE_OUTLIVES_AGENT
+ * the optics keep their circuit meanwhile: the new agent may confirm it at once, and it stays lit under old leases.
+ * The host's clock may lose one tick.
  * An earlier boot of the host may run on, unheard, and keep its circuits until its lease ends.
  * Left out: the epoch in a release, which the order of a session makes redundant, and refusals, which do no
  * more than a host that gives up by itself.
@@ -240,7 +242,12 @@ inline switch_restart() {
     boot++;
     predecessor_wait = 0;
     switch_void();
-    s_session = 0; pointed = 0; lit = false;
+    s_session = 0;
+#if !defined(DEVICE_OUTLIVES_AGENT) || defined(CLEAR_THE_DEVICE_AT_BOOT)
+    pointed = 0; lit = false;
+#else
+    pointed = (lit -> pointed : 0);  /* What is not tuned is removed. */
+#endif
     for (i : 0 .. HOST_BOOTS) { newest_session[i] = 0 };
 #ifndef NO_WAIT_AFTER_BOOT
     boot_wait = LEASE_AT_SWITCH;
@@ -269,6 +276,12 @@ inline host_clock() {
   if :: h_boot != 0 && h_lease == 0 -> host_close() :: else fi
 }
 
+#ifdef DEVICE_OUTLIVES_AGENT
+#define WENT_WITH_ITS_AGENT(b) false
+#else
+#define WENT_WITH_ITS_AGENT(b) (b != boot)
+#endif
+
 active proctype link() {
   do
   :: host_ask() :: host_restart()
@@ -282,7 +295,7 @@ active proctype link() {
   :: switch_restart()
   :: d_step { host_clock(); switch_clock(); skip }
   :: d_step { may_lose_tick; may_lose_tick = false; switch_clock(); skip }
-  :: assert(installed == 0 || h_boot != boot || installed == pointed && lit)
-  :: assert(old_installed == 0 || old_boot != boot || old_installed == pointed && lit)
+  :: assert(installed == 0 || WENT_WITH_ITS_AGENT(h_boot) || installed == pointed && lit)
+  :: assert(old_installed == 0 || WENT_WITH_ITS_AGENT(old_boot) || old_installed == pointed && lit)
   od
 }

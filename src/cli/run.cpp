@@ -12,6 +12,9 @@ class Run : public Command {
     std::vector<Option> options = experiment_.options();
     options.push_back(
         {"--tcp", &tcp_, "Send everything by TCP and TLS, as between machines, and not over Unix sockets"});
+    options.push_back(
+        {"--gnmi", &gnmi_,
+         "Drive each demand-aware spine over gNMI, as an emulated device in a process of its own"});
     return {"run",
             "Start a whole cluster on this machine, replay a trace in real time, and stop it",
             options,
@@ -21,7 +24,7 @@ class Run : public Command {
 
   Result<> run() override {
     const Experiment experiment = HELIO_TRY(experiment_.load());
-    const LocalRun finished = HELIO_TRY(run_locally(experiment, !tcp_, [](const Cluster& cluster) {
+    const LocalRun finished = HELIO_TRY(run_locally(experiment, {!tcp_, gnmi_}, [](const Cluster& cluster) {
       fmt::print(stderr, "{}", offer_live_page(cluster).value_or(""));
     }));
     const Result<> promises = experiment_.present(finished.summary);
@@ -31,6 +34,7 @@ class Run : public Command {
  private:
   ExperimentOptions experiment_;
   bool tcp_ = false;
+  bool gnmi_ = false;
 };
 
 const RegisterCommand<Run> kRegisteredRun;

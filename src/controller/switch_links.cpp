@@ -202,7 +202,7 @@ std::vector<SwitchView> SwitchLinks::views() const {
   for (const SpineId spine : state_.wiring().spines()) {
     const SwitchStatus& status = links_[spine].status;
     all.push_back({spine, links_[spine].usable, state_.spine(spine).last.epoch, status.settled, status.moving,
-                   static_cast<std::uint32_t>(status.stuck.size())});
+                   static_cast<std::uint32_t>(status.stuck.size()), status.failed});
   }
   return all;
 }

@@ -28,6 +28,15 @@ struct Change {
   friend auto operator<=>(const Change&, const Change&) = default;
 };
 
+// On one spine, the port that a ToR transmits to, or the one that it receives from.
+struct SwitchPort {
+  TorId tor;
+  bool receives = false;
+
+  [[nodiscard]] bool well_formed() const { return is_tor(tor); }
+  friend auto operator<=>(const SwitchPort&, const SwitchPort&) = default;
+};
+
 // Changes that commit together, as one epoch, and apply in order.
 struct Stage {
   std::vector<Change> changes;

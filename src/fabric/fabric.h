@@ -68,7 +68,7 @@ struct Fabric {
   // From the planning of a move until its circuit should be lit.
   [[nodiscard]] Duration flight_time() const {
     constexpr Duration kControlDelay = 2ms;
-    return (demand_aware.overlapping_moves ? 1 : 2) * demand_aware.reconfiguration + kControlDelay;
+    return (demand_aware.overlapping_moves ? 1 : 2) * demand_aware.longest_dark() + kControlDelay;
   }
 
   // Whether a ToR's servers take all that its downlinks can bring.

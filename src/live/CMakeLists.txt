@@ -1,7 +1,7 @@
 find_package(OpenSSL 3 REQUIRED GLOBAL)
 find_package(Threads REQUIRED GLOBAL)
-heliostat_library(live heliostat_client heliostat_operator heliostat_report heliostat_roles OpenSSL::SSL
-                  Threads::Threads xxhash)
+heliostat_library(live heliostat_client heliostat_drivers heliostat_operator heliostat_report heliostat_roles
+                  OpenSSL::SSL Threads::Threads xxhash)
 
 # The thread sanitizer cannot follow Asio's fences. Without them it sees the mutex that also orders handlers.
 if(HELIOSTAT_SANITIZE STREQUAL thread)

@@ -6,6 +6,8 @@
 
 #include "base/thread_pool.h"
 #include "controller/controller.h"
+#include "drivers/gnmi/gnmi_driver.h"
+#include "drivers/gnmi/load_grpc.h"
 #include "live/cluster/credentials.h"
 #include "live/core_plan.h"
 #include "live/runtime.h"
@@ -13,6 +15,7 @@
 #include "live/system/process.h"
 #include "live/threaded_planner.h"
 #include "roles/make_node.h"
+#include "switch/switch_node.h"
 
 namespace heliostat {
 namespace {
@@ -41,9 +44,26 @@ Urgency urgency_of(const Fabric& fabric, NodeId id) {
   return bulk ? Urgency::kBulk : Urgency::kControl;
 }
 
-Result<std::unique_ptr<Node>> make_live_node(const Site& site, NodeId id, const Boot& boot,
+// A spine that the devices file does not list has emulated optics.
+Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId spine, const Boot& boot,
+                                               Runtime& runtime) {
+  const Site& site = *cluster.site;
+  auto devices = HELIO_TRY(load_devices(cluster.folder / kDevicesFileName, site.fabric));
+  if (!devices.contains(spine)) return make_node(site, node_of(spine), boot);
+  DeviceSettings& device = devices.at(spine);
+  const GnmiEndpoint endpoint = HELIO_TRY(load_endpoint(device));
+  const GrpcModule grpc = HELIO_TRY(load_grpc());
+  return make_driven_switch(site, spine, boot,
+                            make_gnmi_driver(std::move(device), site.fabric.demand_aware,
+                                             grpc.connect(endpoint), [&] { runtime.post([] {}); }));
+}
+
+Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, const Boot& boot,
                                              const CoreChoice& planner_cores, ThreadPool& planner_pool,
                                              Runtime& runtime) {
+  const Site& site = *cluster.site;
+  if (id.role == Role::kSwitch && site.fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware)
+    return make_live_switch(cluster, SpineId(id.index), boot, runtime);
   if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(runtime.transport(), boot.incarnation);
   if (id.role != Role::kController) return make_node(site, id, boot);
   return make_controller(site, ReplicaId(id.index), boot,
@@ -104,7 +124,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   }
   boot.now = clock_now();
   const std::unique_ptr<Node> node =
-      HELIO_TRY(make_live_node(*cluster.site, id, boot, planner_cores, planner_pool, *runtime));
+      HELIO_TRY(make_live_node(cluster, id, boot, planner_cores, planner_pool, *runtime));
   runtime->post([&] { runtime->keep_to({cores.loop, all_cores}); });  // Once the other threads have started.
   HELIO_TRY(drive(cluster, id, *runtime, *node));
   // A supervisor takes a clean exit as a request to be started again.

@@ -34,6 +34,23 @@ void judge_drops(const Json& view, Sentences& troubles) {
                                  drops.at("main_cause").get<std::string>()));
 }
 
+void judge_ports(const Json& view, Sentences& troubles) {
+  constexpr std::size_t kMostNamed = 8;
+  Sentences names;
+  for (const Json& spine : view.at("switches")) {
+    for (const Json& port : spine.at("failed_ports")) {
+      names.push_back(fmt::format("spine {} {} ToR {}", spine.at("spine").dump(),
+                                  port.at("side") == "receive" ? "to" : "from", port.at("tor").dump()));
+    }
+  }
+  const std::size_t count = names.size();
+  if (count > kMostNamed) {
+    names.resize(kMostNamed);
+    names.emplace_back("and more");
+  }
+  add_count(troubles, count, "switch port", fmt::format("failed: {}", fmt::join(names, ", ")));
+}
+
 void judge_voters(const Json& view, Sentences& troubles, Sentences& notes) {
   if (view.at("voters").is_null()) return;
   const std::uint64_t voters = view.at("voters");
@@ -83,6 +100,7 @@ void judge_health(Json& view) {
   judge_drops(view, troubles);
   add_count(troubles, view.at("stale").size(), "ToR host", "with stale demand");
   add_count(troubles, std::ranges::count_if(view.at("switches"), idle), "demand-aware spine", "not serving");
+  judge_ports(view, troubles);
   add_count(troubles, std::ranges::count_if(view.at("replicas"), out_of_step), "replica", "out of step");
   if (view.at("planning_paused") == true)
     notes.emplace_back("Automatic planning is paused. `heliostat schedule resume` starts it");

@@ -61,13 +61,17 @@ Json switches_json(const ControllerStatus& best, const Survey& survey) {
   for (const SwitchView& view : best.switches) {
     // What the leader last heard may be older than what the switch has told a client since.
     const auto* own = survey.answer<Record>(node_of(view.spine));
+    Json failed = Json::array();
+    for (const SwitchPort port : view.failed)
+      failed.push_back({{"tor", port.tor.value}, {"side", port.receives ? "receive" : "transmit"}});
     all.push_back({{"spine", view.spine.value},
                    {"serving", view.serving},
                    {"committed_epoch", view.committed.value},
                    {"applied_epoch", own != nullptr ? Json(own->applied.value) : Json()},
                    {"settled_epoch", view.settled.value},
                    {"moving_ports", view.moving},
-                   {"stuck_ports", view.stuck}});
+                   {"stuck_ports", view.stuck},
+                   {"failed_ports", std::move(failed)}});
   }
   return all;
 }

@@ -206,8 +206,30 @@ void Board::mark_lane(LaneSet& marked, Lane lane, bool mark) {
 
 void Board::set_stuck(TorId dst, Lane lane, bool stuck) {
   assign(tors_[dst].stuck_receivers, lane, stuck);
-  ever_stuck_ |= only(lane);
+  ever_barred_ |= only(lane);
   reprice(receiver(dst), lane);
+}
+
+void Board::set_failed(Port port, bool failed) {
+  assign(failed_[port.end], port.lane, failed);
+  ends_with_failures_.insert(port.end);
+  if (failed_[port.end] == 0) ends_with_failures_.erase(port.end);
+  ever_barred_ |= only(port.lane);
+  reprice(port.end, port.lane);
+}
+
+void Board::clear_failed_ports() {
+  for (const End end : ends_with_failures_) {
+    for_each_lane(failed_[end], [&](Lane lane) {
+      const std::optional<Wire> wire = ports_.holder(end, lane);
+      if (wire && usable(lane) && !holds(tors_[wire->src].pinned | tors_[wire->src].ordered, lane))
+        connect({lane, wire->src, kNoTor});
+    });
+  }
+}
+
+inline LaneSet Board::barred(End end) const {
+  return failed_[end] | (sends(end) ? 0 : tors_[tor_of(end)].stuck_receivers);
 }
 
 void Board::set_pinned(Wire wire, bool pinned) {
@@ -271,7 +293,8 @@ std::int64_t Board::finish_connecting(std::size_t parts) {
 
 LaneSet Board::working(TorPair pair, LaneSet lanes) const {
   if (stalled_ != 0) lanes &= ~stalled_ | log_.lit(pair.src);
-  return lanes & ~down_ & ~((lanes & ever_stuck_) == 0 ? 0 : tors_[pair.dst].stuck_receivers);
+  return lanes & ~down_ &
+         ~((lanes & ever_barred_) == 0 ? 0 : barred(sender(pair.src)) | barred(receiver(pair.dst)));
 }
 
 // Does the accounts of a circuit that is about to be displaced, and empties its port at `freed`.
@@ -362,9 +385,8 @@ void Board::reprice(End end, Lane lane) {
 }
 
 void Board::price_free_port(End end, Lane lane) {
-  const bool stuck =
-      holds(ever_stuck_, lane) && !sends(end) && holds(tors_[tor_of(end)].stuck_receivers, lane);
-  set_costs(end, only(lane), usable(lane) && !stuck ? 0 : kLocked);
+  const bool closed = holds(ever_barred_, lane) && holds(barred(end), lane);
+  set_costs(end, only(lane), usable(lane) && !closed ? 0 : kLocked);
 }
 
 inline void Board::set_costs(End end, LaneSet lanes, Worth cost) {

@@ -1,6 +1,7 @@
 // The state that every policy plans on: the draft wiring, priced by the demand it serves.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <span>
 #include <vector>
 
@@ -64,6 +65,9 @@ class Board {
   [[nodiscard]] bool lit(Wire wire) const { return holds(log_.lit(wire.src), wire.lane); }
   [[nodiscard]] bool pinned(Wire wire) const { return holds(tors_[wire.src].pinned, wire.lane); }
   [[nodiscard]] bool stuck(Wire wire) const { return holds(tors_[wire.dst].stuck_receivers, wire.lane); }
+  [[nodiscard]] bool failed(Wire wire) const {
+    return holds(failed_[sender(wire.src)] | failed_[receiver(wire.dst)], wire.lane);
+  }
   // The traffic that would have to go another way if a circuit of the draft went dark.
   [[nodiscard]] Rate load(Wire wire) const {
     return holds(tors_[wire.src].demanded, wire.lane) ? load_of_demanded(wire) : Rate();
@@ -124,6 +128,10 @@ class Board {
   void set_usable(Lane lane, bool usable);
   void set_stalled(Lane lane, bool stalled);
   void set_stuck(TorId dst, Lane lane, bool stuck);
+  // A circuit on a failed port counts for nothing, and no other is put there.
+  void set_failed(Port port, bool failed);
+  // Disconnects those circuits, which frees their other ports. An operator's stay, and wait for the repair.
+  void clear_failed_ports();
   // Both lock a circuit of the draft: a pinned one for good, and one that an operator ordered until it is
   // lit.
   void set_pinned(Wire wire, bool pinned);
@@ -175,6 +183,7 @@ class Board {
   std::int64_t for_senders(const auto& items, std::int64_t work_each, auto&& load, auto&& visit);
   [[nodiscard]] Rate load_of_demanded(Wire wire) const;
   void mark_lane(LaneSet& marked, Lane lane, bool mark);
+  [[nodiscard]] LaneSet barred(End end) const;
   [[nodiscard]] LaneSet working(TorPair pair, LaneSet lanes) const;
   [[nodiscard]] int wanted(TorPair pair, Demand demand) const;
   [[nodiscard]] ReceiverUpdate change_demand(Time now, Place place, Demand demand);
@@ -211,10 +220,13 @@ class Board {
   Exchange<Displaced> displaced_;
   PerShard<std::vector<std::uint32_t>> items_;  // Scratch.
   IdVector<End, std::int16_t> floors_;
+  IdVector<End, LaneSet> failed_ = IdVector<End, LaneSet>(floors_.size(), 0);
+  boost::container::flat_set<End> ends_with_failures_;
   LaneSet down_ = 0;
   LaneSet stalled_ = 0;
   Lane usable_lanes_ = lanes();
-  LaneSet ever_stuck_ = 0;  // Saves looking receivers up for the other lanes.
+  LaneSet ever_barred_ =
+      0;  // Lanes that have had a stuck or failed port. Saves looking ports up for the others.
 };
 
 }  // namespace heliostat::planning

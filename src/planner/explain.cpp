@@ -8,6 +8,7 @@ double in_gbps(Rate rate) { return static_cast<double>(rate.value) / static_cast
 std::string_view condition_of(const Board& board, Wire wire) {
   if (board.down(wire.lane)) return "carries nothing, as the spine is out of use";
   if (!board.usable(wire.lane) && !board.lit(wire)) return "waits for a switch that does not answer";
+  if (board.failed(wire)) return "carries nothing, as one of its ports has failed";
   if (board.stuck(wire)) return "is stuck behind a ToR that has not released the port";
   if (holds(board.log().drafted(wire.src), wire.lane)) return "waits for its stage";
   if (board.gone(wire.src) || board.gone(wire.dst))

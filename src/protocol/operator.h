@@ -84,6 +84,7 @@ struct SwitchView {
   Epoch settled;
   std::uint32_t moving = 0;
   std::uint32_t stuck = 0;
+  std::vector<SwitchPort> failed;
 };
 
 // Any replica gives one. Only the leader's covers the switches.

@@ -50,12 +50,15 @@ struct SwitchStatus {
   EpochStamp applied;  // Epoch 0 until this boot has been given a whole matching.
   Epoch settled;       // Every port holds what this epoch, or a later one, asked of it.
   bool wants_whole = false;
-  bool serving = false;        // Admitted, and past the lease that it waits out after a boot.
-  std::uint32_t moving = 0;    // Ports that do not hold their target yet.
-  std::vector<Circuit> lit;    // Since the last status.
-  std::vector<Circuit> stuck;  // All that have waited too long for a release from another ToR. Sorted.
+  bool serving = false;            // Admitted, and past the lease that it waits out after a boot.
+  std::uint32_t moving = 0;        // Ports that do not hold their target yet.
+  std::vector<Circuit> lit;        // Since the last status.
+  std::vector<Circuit> stuck;      // All that have waited too long for a release from another ToR. Sorted.
+  std::vector<SwitchPort> failed;  // Sorted.
 
-  [[nodiscard]] bool well_formed() const { return std::ranges::is_sorted(stuck); }
+  [[nodiscard]] bool well_formed() const {
+    return std::ranges::is_sorted(stuck) && std::ranges::is_sorted(failed);
+  }
 };
 
 }  // namespace heliostat

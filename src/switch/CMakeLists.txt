@@ -1,1 +1,1 @@
-heliostat_library(switch heliostat_protocol)
+heliostat_library(switch heliostat_agents heliostat_protocol)

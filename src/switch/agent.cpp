@@ -12,15 +12,17 @@ constexpr std::size_t kCommandsKept = 1 << 13;
 
 }  // namespace
 
-Agent::Agent(const Site& site, SpineId spine, const Boot& boot, Mover& mover)
+Agent::Agent(const Site& site, SpineId spine, const Boot& boot, SwitchDriver& driver, HostSessions& sessions)
     : control_(site.fabric.control),
       tors_(site.fabric.tors),
       spine_(spine),
       boot_(boot.incarnation),
-      mover_(mover),
+      moves_from_(boot.now + control_.lease_at_switch()),
+      mover_(site, spine, driver, sessions, moves_from_),
       gate_(boot.incarnation),
-      events_(kCommandsKept),
-      dark_until_(boot.now + control_.lease_at_switch()) {}
+      events_(kCommandsKept) {
+  sessions.lease_circuits(mover_);
+}
 
 void Agent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out) {
   if (std::ranges::any_of(command.changes, [&](const Change& change) { return change.spine != spine_; }))
@@ -35,6 +37,7 @@ void Agent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out) {
   leader_ = from;
   if (verdict != EpochGate::Verdict::kApply || command.whole) owes_answer_ = true;
   if (verdict != EpochGate::Verdict::kApply) return;
+  if (admitted_ == Epoch()) admitted_ = command.stamp.epoch;
   const Time began = mover_.retarget(now, command);
   remember(began, std::move(command));
 }
@@ -59,7 +62,9 @@ void Agent::remember(Time began, SwitchCommand command) {
 }
 
 Time Agent::advance(Time now, Outbox& out) {
-  const Time next = now < dark_until_ ? dark_until_ : mover_.advance(now);
+  Time next = gate_.admitted() ? mover_.advance(now, {admitted_, gate_.token()}) : kNever;
+  if (now < moves_from_) next = std::min(next, moves_from_);
+  for (std::string& note : mover_.take_notes()) out.notes.push_back(std::move(note));
   if (!leader_) return next;
   const Time news_due = mover_.has_news() ? reported_at_ + control_.batch * kBatchesPerStatus : kNever;
   if (now < news_due && !owes_answer_ && said_serving_ == serving(now)) return std::min(next, news_due);
@@ -79,14 +84,15 @@ SwitchStatus Agent::status(Time now) const {
           .token = gate_.token(),
           .applied = gate_.applied(),
           .wants_whole = gate_.wants_whole(),
-          .serving = serving(now)};
+          .serving = serving(now),
+          .failed = mover_.failed_ports()};
 }
 
-void Agent::measure(std::vector<Metric>& metrics) const {
+void Agent::measure(Time now, std::vector<Metric>& metrics) const {
   metrics.push_back(Metric::gauge("switch_epoch", "The last epoch applied", applied().value));
   metrics.push_back(
       Metric::counter("switch_fenced_commands_total", "Commands refused for a stale token", fenced_));
-  mover_.measure(metrics);
+  mover_.measure(now, metrics);
 }
 
 }  // namespace heliostat

@@ -6,21 +6,24 @@
 
 namespace heliostat {
 
-// The part of a demand-aware switch that obeys the leader and reports to it.
+// The agent of a demand-aware switch: it obeys the leader and reports to it. After a boot it leaves the
+// device alone until the log has admitted it, and moves nothing until the leases of the boot before have run
+// out.
 class Agent {
  public:
   // The arguments outlive this.
-  Agent(const Site& site, SpineId spine, const Boot& boot, Mover& mover);
+  Agent(const Site& site, SpineId spine, const Boot& boot, SwitchDriver& driver, HostSessions& sessions);
 
   void obey(Time now, NodeId from, SwitchCommand command, Outbox& out);
   void prepare(Time now, NodeId from, const SwitchPrepare& prepare);
   Time advance(Time now, Outbox& out);
 
-  [[nodiscard]] bool serving(Time now) const { return gate_.admitted() && now >= dark_until_; }
+  [[nodiscard]] bool serving(Time now) const { return mover_.can_move(now); }
+  [[nodiscard]] Mover& mover() { return mover_; }
   [[nodiscard]] Epoch applied() const { return gate_.applied().epoch; }
   // The last commands applied, for an observer to whom no replica has reported their stages.
   [[nodiscard]] const EventLog& events() const { return events_; }
-  void measure(std::vector<Metric>& metrics) const;
+  void measure(Time now, std::vector<Metric>& metrics) const;
 
  private:
   [[nodiscard]] SwitchStatus status(Time now) const;
@@ -30,10 +33,11 @@ class Agent {
   std::size_t tors_;
   SpineId spine_;
   Incarnation boot_;
-  Mover& mover_;
+  Time moves_from_;  // Leases from the boot before this one may run until then.
+  Mover mover_;
   EpochGate gate_;
   EventLog events_;
-  Time dark_until_;  // Leases from the boot before this one may run until then.
+  Epoch admitted_;
   std::optional<NodeId> leader_;
   bool owes_answer_ = false;
   bool said_serving_ = false;

@@ -12,12 +12,11 @@ constexpr Bytes kMostGathered{std::int64_t{1} << 46};  // Times the number of To
 
 }  // namespace
 
-Crossbar::Crossbar(const Site& site, SpineId spine, const Optics* optics, DownlinkPorts& ports,
-                   Ledger& ledger)
+Crossbar::Crossbar(const Site& site, SpineId spine, const Light* light, DownlinkPorts& ports, Ledger& ledger)
     : site_(site),
       spine_(spine),
       kind_(site.fabric.kind_of(spine)),
-      optics_(optics),
+      light_(light),
       ports_(ports),
       ledger_(ledger),
       stage_(site.layout.hosts, spine.value, [&](HostId) { return message_period(site, kind_); }),
@@ -69,7 +68,7 @@ bool Crossbar::joins(HostId sender, TorId src, TorId dst, Time since) const {
       return std::ranges::count(site_.topology.rotor_links(src, dst), spine_, &Topology::RotorLink::spine) >
              0;
     case SpineKind::kDemandAware:
-      return optics_->carried(src, dst, since);
+      return light_->carried(src, dst, since);
   }
   return false;
 }
@@ -83,7 +82,8 @@ void Crossbar::meet_dark(Bytes bytes) {
 void Crossbar::pass(Time now, HostId from, CircuitFrame frame) {
   const Time began = now - frame.span * (100 - kDriftPercent) / 100;
   if (kind_ != SpineKind::kDemandAware || !joins(from, frame.src, frame.dst, began)) {
-    meet_dark(frame.bytes);
+    if (light_ == nullptr || !light_->cut(frame.src, frame.dst)) return meet_dark(frame.bytes);
+    ledger_.dropped[DropCause::kSwitchDown] += frame.bytes;
     return;
   }
   const Bytes carried = std::min(frame.bytes, site_.fabric.link * frame.span);
@@ -96,7 +96,7 @@ void Crossbar::pass(Time now, HostId from, Probe probe) {
   const ProbeHop hop = probe.route[probe.hop];
   if (hop.spine == spine_ && joins(from, probe.from(), hop.to, now)) {
     ports_.traffic_for(site_.layout.host_of(hop.to)).probes.push_back(std::move(probe));
-  } else {
+  } else if (light_ == nullptr || !light_->cut(probe.from(), hop.to)) {
     ++ledger_.dark_link_packets;
   }
 }

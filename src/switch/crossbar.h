@@ -5,7 +5,7 @@
 #include "protocol/node.h"
 #include "protocol/relay_load_news.h"
 #include "protocol/traffic_stage.h"
-#include "switch/optics.h"
+#include "switch/light.h"
 
 namespace heliostat {
 
@@ -23,10 +23,10 @@ class DownlinkPorts {
 // its capacity. Everything passed to the constructor outlives it.
 class Crossbar {
  public:
-  // `optics` is null unless the spine is demand-aware.
-  Crossbar(const Site& site, SpineId spine, const Optics* optics, DownlinkPorts& ports, Ledger& ledger);
+  // `light` is null unless the spine is demand-aware.
+  Crossbar(const Site& site, SpineId spine, const Light* light, DownlinkPorts& ports, Ledger& ledger);
 
-  // Judges the frames against the optics as they stand now; sending them on may wait for advance().
+  // Judges the frames against the light as it stands now; sending them on may wait for advance().
   void forward(Time now, HostId from, Traffic traffic);
   // The host is about to get a message anyway, so its frames go with that.
   void ride_along(Time now, HostId host) { stage_.ride_along(now, host, ports_); }
@@ -54,7 +54,7 @@ class Crossbar {
   const Site& site_;
   SpineId spine_;
   SpineKind kind_;
-  const Optics* optics_;
+  const Light* light_;
   DownlinkPorts& ports_;
   Ledger& ledger_;
   TrafficStage<HostId> stage_;

@@ -2,7 +2,7 @@
 
 #include "base/work_list.h"
 #include "protocol/link_accounts.h"
-#include "switch/crossbar.h"
+#include "protocol/node.h"
 
 namespace heliostat {
 
@@ -16,7 +16,7 @@ class SessionListener {
 };
 
 // A switch's end of its sessions with the ToR hosts: order, leases and heartbeats.
-class HostSessions : public DownlinkPorts {
+class HostSessions {
  public:
   // The arguments outlive this.
   HostSessions(const Site& site, Incarnation boot, Ledger& ledger);
@@ -39,7 +39,6 @@ class HostSessions : public DownlinkPorts {
   // The message that the host gets at the next flush.
   Downlink& pending(HostId host);
   [[nodiscard]] const std::vector<HostId>& pending_hosts() const { return to_send_.ids(); }
-  Traffic& traffic_for(HostId host) override { return pending(host).traffic; }
 
   [[nodiscard]] std::size_t quiet_hosts() const { return quiet_.size(); }
   [[nodiscard]] const LinkAccounts& accounts() const { return accounts_; }

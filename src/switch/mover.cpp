@@ -2,15 +2,16 @@
 
 namespace heliostat {
 
-Mover::Mover(const Site& site, SpineId spine, Optics& optics, HostSessions& sessions)
+Mover::Mover(const Site& site, SpineId spine, SwitchDriver& driver, HostSessions& sessions, Time moves_from)
     : site_(site),
       spine_(spine),
-      optics_(optics),
+      moves_from_(moves_from),
       sessions_(sessions),
       target_(site.fabric.tors),
       ports_(site.fabric.tors),
       to_step_(site.fabric.tors),
-      awaiting_optics_(site.fabric.tors),
+      awaiting_device_(site.fabric.tors),
+      device_(site.fabric, driver, to_step_),
       prepared_(site.fabric, target_, to_step_) {}
 
 Time Mover::retarget(Time now, const SwitchCommand& command) {
@@ -43,7 +44,7 @@ Time Mover::aim(Time now, TorId src, TorId dst) {
   if (before == dst) return now;
   Port& port = ports_[src];
   port.prepared_at = dst == kNoTor ? kNever : prepared_.commit(src, dst);
-  port.turned_ahead = optics_.blocked(src) && optics_.matching().dst_of(src) == dst;
+  port.turned_ahead = device_.blocked(src) && device_.matching().dst_of(src) == dst;
   if (const TorId displaced = target_.connect(src, dst); displaced != kNoTor) unsettle(now, displaced);
   unsettle(now, src);
   step_claimants(before);
@@ -87,7 +88,7 @@ void Mover::free_port(TorId src) {
   ports_[src].grant = Grant::kNone;
   to_step_.add(src);
   if (stuck_.erase(src) > 0) news_ = true;
-  step_claimants(optics_.matching().dst_of(src));
+  step_claimants(device_.matching().dst_of(src));
 }
 
 // Steps the ports that may have been waiting for this receive port.
@@ -98,27 +99,34 @@ void Mover::step_claimants(TorId dst) {
   }
 }
 
-Time Mover::advance(Time now) {
+Time Mover::advance(Time now, Authority authority) {
   const Time prepare_overdue = prepared_.expire(now);
-  for (; !lighting_.empty() && lighting_.front().at <= now; lighting_.pop_front())
-    to_step_.add(lighting_.front().src);
-  if (optics_.can_move(now)) awaiting_optics_.drain([&](TorId src) { to_step_.add(src); });
-  to_step_.drain([&](TorId src) { step(now, src); });
+  const Time idle_at = std::max(moves_from_, device_.idle_at());
+  if (now >= idle_at) awaiting_device_.drain([&](TorId src) { to_step_.add(src); });
+  Time news_due;
+  do {  // An emulated device may answer at once.
+    news_due = device_.poll(now);
+    to_step_.drain([&](TorId src) { step(now, src); });
+  } while (device_.flush(now, authority));
+  if (device_.take_failures_changed()) news_ = true;
   find_stuck(now);
-  return std::min({prepare_overdue, lighting_.empty() ? kNever : lighting_.front().at,
-                   recalls_.empty() ? kNever : recalls_.front().at,
-                   awaiting_optics_.empty() ? kNever : optics_.idle_at()});
+  return std::min({prepare_overdue, news_due, recalls_.empty() ? kNever : recalls_.front().at,
+                   awaiting_device_.empty() ? kNever : std::max(moves_from_, device_.idle_at())});
 }
 
 // Does the next thing that the port needs. Whatever it then waits for steps it again.
 void Mover::step(Time now, TorId src) {
   Port& port = ports_[src];
   const TorId dst = target_.dst_of(src);
-  if (dst == kNoTor) return step_free_port(now, src);
-  if (dst != optics_.matching().dst_of(src) || port.must_move) return move(now, src, dst);
+  if (!device_.lit(now, src)) vacate(now, src);  // The device no longer vouches for it.
+  if (!device_.in_contact()) return;
+  if (dst == kNoTor || dst != device_.matching().dst_of(src) || port.must_move) {
+    if (now < moves_from_) return awaiting_device_.add(src);
+    return dst == kNoTor ? step_free_port(now, src) : move(now, src, dst);
+  }
 
-  optics_.unblock(now, src);
-  if (now < optics_.lit_at(src) || port.grant == Grant::kRecalled) return;
+  device_.unblock(src);
+  if (!device_.lit(now, src) || port.grant == Grant::kRecalled) return;
   if (!port.settled) lit_.push_back({spine_, src, dst});
   settle(src);
   if (prepared_.evicts(src, dst)) {
@@ -136,38 +144,36 @@ void Mover::step_free_port(Time now, TorId src) {
   settle(src);
   const TorId dst = prepared_.matching().dst_of(src);
   // Where moves cannot overlap, one that is undone would hold up the committed ones.
-  if (dst == kNoTor || target_.src_of(dst) != kNoTor || !optics_.moves_overlap())
-    return optics_.disconnect(src);
+  if (dst == kNoTor || target_.src_of(dst) != kNoTor || !device_.moves_overlap())
+    return device_.disconnect(src);
 
-  const TorId rival = optics_.matching().src_of(dst);
+  const TorId rival = device_.matching().src_of(dst);
   if (rival == src) {
-    if (!optics_.blocked(src)) port.moved_at = now;
-    optics_.block(src);
+    if (!device_.blocked(src)) port.moved_at = now;
+    device_.block(src);
   } else if (rival == kNoTor || vacate(now, rival)) {
-    turn(now, src, dst);
+    turn(now, src, dst, true);
   } else {
-    optics_.disconnect(src);
+    device_.disconnect(src);
   }
 }
 
 void Mover::move(Time now, TorId src, TorId dst) {
-  if (optics_.blocked(src)) optics_.disconnect(src);
-  const TorId rival = optics_.matching().src_of(dst);
+  if (device_.blocked(src)) device_.disconnect(src);
+  const TorId rival = device_.matching().src_of(dst);
   const bool sender_free = vacate(now, src);
   const bool receiver_free = rival == kNoTor || vacate(now, rival);
   if (!receiver_free && now >= ports_[rival].recalled_at + site_.fabric.control.stuck_after)
     note_stuck_behind(rival);
   if (!sender_free || !receiver_free) return;
-  if (!optics_.can_move(now)) return awaiting_optics_.add(src);
+  if (!device_.can_move(now)) return awaiting_device_.add(src);
 
-  turn(now, src, dst);
-  optics_.unblock(now, src);
+  turn(now, src, dst, false);
   ports_[src].must_move = ports_[src].turned_ahead = false;
 }
 
-void Mover::turn(Time now, TorId src, TorId dst) {
-  optics_.connect(now, src, dst);
-  lighting_.push_back({optics_.turned_at(src), src});
+void Mover::turn(Time now, TorId src, TorId dst, bool blocked) {
+  device_.connect(now, src, dst, blocked);
   ports_[src].moved_at = now;
   ++moves_;
 }
@@ -214,7 +220,7 @@ void Mover::find_stuck(Time now) {
 }
 
 void Mover::note_stuck_behind(TorId holder) {
-  const TorId dst = optics_.matching().dst_of(holder);
+  const TorId dst = device_.matching().dst_of(holder);
   const TorId waiter = target_.src_of(dst);
   if (waiter == kNoTor || waiter == holder) return;
   stuck_[holder] = {spine_, waiter, dst};
@@ -231,19 +237,29 @@ void Mover::take_news(SwitchStatus& status) {
 }
 
 void Mover::read_optics(Time now, OpticsView& view) const {
+  if (!device_.in_contact()) return;
   for (const TorId src : target_.tors()) {
-    const TorId dst = optics_.matching().dst_of(src);
-    if (dst != kNoTor && optics_.carried(src, dst, now)) view.lit.push_back({spine_, src, dst});
-    if (optics_.blocked(src)) view.blocked.push_back({spine_, src, dst});
+    const TorId dst = device_.matching().dst_of(src);
+    if (device_.lit(now, src)) view.lit.push_back({spine_, src, dst});
+    if (device_.blocked(src)) view.blocked.push_back({spine_, src, dst});
   }
 }
 
-void Mover::measure(std::vector<Metric>& metrics) const {
+void Mover::measure(Time now, std::vector<Metric>& metrics) const {
   prepared_.measure(metrics);
+  const auto lit = std::ranges::count_if(target_.tors(), [&](TorId src) { return device_.lit(now, src); });
+  metrics.push_back(Metric::gauge("switch_lit_circuits", "Circuits that the device vouches for", lit));
   metrics.push_back(Metric::counter("switch_moves_total", "Circuits moved", moves_));
   metrics.push_back(Metric::gauge("switch_moving_ports", "Ports that do not hold their target yet", moving_));
   metrics.push_back(
       Metric::gauge("switch_stuck_ports", "Ports that wait for an overdue release", stuck_.size()));
+  metrics.push_back(Metric::gauge("switch_failed_ports", "Ports that the device reports as failed",
+                                  device_.failed().size()));
+  metrics.push_back(Metric::gauge("switch_device_reachable",
+                                  "1 while the agent is in contact with its device", device_.in_contact()));
+  metrics.push_back(Metric::counter("switch_repeated_moves_total",
+                                    "Moves made again, after a fault of the device",
+                                    device_.repeated_moves()));
 }
 
 }  // namespace heliostat

@@ -3,10 +3,10 @@
 #include <boost/container/flat_map.hpp>
 #include <deque>
 
+#include "agents/device_view.h"
 #include "base/work_list.h"
 #include "protocol/switch_control.h"
 #include "switch/host_sessions.h"
-#include "switch/optics.h"
 #include "switch/prepared.h"
 
 namespace heliostat {
@@ -16,8 +16,9 @@ namespace heliostat {
 // far as it can without lighting or darkening anything.
 class Mover : public SessionListener {
  public:
-  // The arguments outlive this.
-  Mover(const Site& site, SpineId spine, Optics& optics, HostSessions& sessions);
+  // Until `moves_from`, it only confirms the committed circuits that the device already holds. The arguments
+  // outlive this.
+  Mover(const Site& site, SpineId spine, SwitchDriver& driver, HostSessions& sessions, Time moves_from);
 
   // Takes a command that has passed the epoch gate. Returns when the first mirror began to turn for it, or
   // `now`.
@@ -29,15 +30,19 @@ class Mover : public SessionListener {
   void session_opened(HostId host) override;
   void session_voided(HostId host) override;
 
-  Time advance(Time now);
+  // `authority` is that of the last command.
+  Time advance(Time now, Authority authority);
 
-  // Whether the next status would tell of a circuit newly lit, or newly stuck or freed.
+  [[nodiscard]] bool can_move(Time now) const { return now >= moves_from_ && device_.in_contact(); }
+  std::vector<std::string> take_notes() { return device_.take_notes(); }
+  [[nodiscard]] const std::vector<SwitchPort>& failed_ports() const { return device_.failed(); }
+  // Whether the next status would tell of a circuit newly lit, newly stuck or freed, or of a failed port.
   [[nodiscard]] bool has_news() const { return !lit_.empty() || news_; }
   // Sets the fields that concern ports. `status.applied` must be set.
   void take_news(SwitchStatus& status);
   // Sets the fields that list circuits.
   void read_optics(Time now, OpticsView& view) const;
-  void measure(std::vector<Metric>& metrics) const;
+  void measure(Time now, std::vector<Metric>& metrics) const;
 
  private:
   // What the port's ToR may believe.
@@ -68,7 +73,7 @@ class Mover : public SessionListener {
   void step(Time now, TorId src);
   void step_free_port(Time now, TorId src);
   void move(Time now, TorId src, TorId dst);
-  void turn(Time now, TorId src, TorId dst);
+  void turn(Time now, TorId src, TorId dst, bool blocked);
   void confirm(Time now, TorId src, TorId dst);
   bool vacate(Time now, TorId src);
   void free_port(TorId src);
@@ -78,16 +83,16 @@ class Mover : public SessionListener {
 
   const Site& site_;
   SpineId spine_;
-  Optics& optics_;
+  Time moves_from_;
   HostSessions& sessions_;
   Matching target_;
   Epoch first_epoch_;  // The epochs that the last command covered.
   Epoch last_epoch_;
   IdVector<TorId, Port> ports_;
   WorkList<TorId> to_step_;
-  WorkList<TorId> awaiting_optics_;
+  WorkList<TorId> awaiting_device_;
+  DeviceView device_;
   PreparedCircuits prepared_;
-  std::deque<Timer> lighting_;
   std::deque<Timer> recalls_;
   boost::container::flat_map<Epoch, std::uint32_t> unsettled_;  // Ports by `unsettled_since`.
   boost::container::flat_map<TorId, Circuit> stuck_;            // By the ToR that owes a release.

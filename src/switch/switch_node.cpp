@@ -4,44 +4,35 @@
 #include "switch/agent.h"
 #include "switch/crossbar.h"
 #include "switch/host_sessions.h"
+#include "switch/optics.h"
+#include "switch/reported_light.h"
 
 namespace heliostat {
 namespace {
 
-// What only a demand-aware spine has.
-struct Steering {
-  Steering(const Site& site, SpineId spine, const Boot& boot, HostSessions& sessions)
-      : optics(site.fabric), mover(site, spine, optics, sessions), agent(site, spine, boot, mover) {}
-
-  Optics optics;
-  Mover mover;
-  Agent agent;
-};
-
-class SwitchNode final : public Node {
+class SwitchNode final : public Node, DownlinkPorts {
  public:
-  SwitchNode(const Site& site, SpineId spine, const Boot& boot)
+  // `device` is null unless the spine is demand-aware.
+  template <class Device>
+  SwitchNode(const Site& site, SpineId spine, const Boot& boot, std::shared_ptr<Device> device)
       : layout_(site.layout),
         boot_(boot.incarnation),
+        driver_(device),
         sessions_(site, boot.incarnation, ledger_),
-        steering_(site.fabric.kind_of(spine) == SpineKind::kDemandAware
-                      ? std::make_unique<Steering>(site, spine, boot, sessions_)
-                      : nullptr),
-        crossbar_(site, spine, steering_ ? &steering_->optics : nullptr, sessions_, ledger_) {
-    if (steering_) sessions_.lease_circuits(steering_->mover);
-  }
+        agent_(device ? std::make_unique<Agent>(site, spine, boot, *device, sessions_) : nullptr),
+        crossbar_(site, spine, device.get(), *this, ledger_) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     std::visit(Overloaded{
                    [&](Uplink& uplink) { take(now, HostId(from.index), uplink, out); },
                    [&](SwitchCommand& command) {
-                     if (steering_) steering_->agent.obey(now, from, std::move(command), out);
+                     if (agent_) agent_->obey(now, from, std::move(command), out);
                    },
                    [&](SwitchPrepare& prepare) {
-                     if (steering_) steering_->agent.prepare(now, from, prepare);
+                     if (agent_) agent_->prepare(now, from, prepare);
                    },
                    [&](ReadOptics&) {
-                     if (steering_) optics_readers_.push_back(from);
+                     if (agent_) optics_readers_.push_back(from);
                    },
                    [&](RecordRequest& request) { observers_.emplace_back(from, request); },
                    [](auto&) {},
@@ -55,7 +46,7 @@ class SwitchNode final : public Node {
 
   Time tick(Time now, Outbox& out) override {
     sessions_.sweep(now);
-    const Time moves_due = steering_ ? steering_->agent.advance(now, out) : kNever;
+    const Time moves_due = agent_ ? agent_->advance(now, out) : kNever;
     for (const HostId host : sessions_.pending_hosts()) crossbar_.ride_along(now, host);
     const Time frames_due = crossbar_.advance(now);
     const Time sweep_due = sessions_.flush(now, out);
@@ -63,45 +54,48 @@ class SwitchNode final : public Node {
     for (const auto& [observer, request] : std::exchange(observers_, {}))
       out.send(observer, record(now, request));
     for (const NodeId reader : std::exchange(optics_readers_, {})) {
-      OpticsView view{steering_->agent.applied()};
-      steering_->mover.read_optics(now, view);
+      OpticsView view{agent_->applied()};
+      agent_->mover().read_optics(now, view);
       out.send(reader, std::move(view));
     }
     return std::min({moves_due, frames_due, sweep_due});
   }
 
-  void measure(Time /*now*/, std::vector<Metric>& metrics) const override {
+  void measure(Time now, std::vector<Metric>& metrics) const override {
     sessions_.accounts().measure(metrics);
     metrics.push_back(Metric::gauge("switch_quiet_hosts", "ToR hosts that this spine cannot reach",
                                     sessions_.quiet_hosts()));
-    if (steering_) steering_->agent.measure(metrics);
+    if (agent_) agent_->measure(now, metrics);
   }
 
  private:
+  Traffic& traffic_for(HostId host) override { return sessions_.pending(host).traffic; }
+
   void take(Time now, HostId host, Uplink& uplink, Outbox& out) {
     if (host.value >= layout_.hosts || !sessions_.admit(now, host, uplink, out)) return;
     if (!uplink.traffic.empty()) crossbar_.forward(now, host, std::move(uplink.traffic));
     for (const PortEpoch& release : uplink.releases) {
-      if (steering_ && layout_.host_of(release.src) == host) steering_->mover.released(release);
+      if (agent_ && layout_.host_of(release.src) == host) agent_->mover().released(release);
     }
   }
 
   [[nodiscard]] Record record(Time now, const RecordRequest& request) const {
     Record record{.incarnation = boot_,
                   .as_of = now,
-                  .ready = !steering_ || steering_->agent.serving(now),
-                  .applied = steering_ ? steering_->agent.applied() : Epoch(),
+                  .ready = !agent_ || agent_->serving(now),
+                  .applied = agent_ ? agent_->applied() : Epoch(),
                   .held = crossbar_.held()};
     sessions_.accounts().describe(record);
-    if (steering_ && request.known) steering_->agent.events().fill(request, record);
+    if (agent_ && request.known) agent_->events().fill(request, record);
     return record;
   }
 
   const Layout& layout_;
   Incarnation boot_;
+  std::shared_ptr<SwitchDriver> driver_;
   Ledger ledger_;
   HostSessions sessions_;
-  std::unique_ptr<Steering> steering_;
+  std::unique_ptr<Agent> agent_;
   Crossbar crossbar_;
   std::vector<std::pair<NodeId, RecordRequest>> observers_;
   std::vector<NodeId> optics_readers_;
@@ -110,7 +104,21 @@ class SwitchNode final : public Node {
 }  // namespace
 
 std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& boot) {
-  return std::make_unique<SwitchNode>(site, spine, boot);
+  if (site.fabric.kind_of(spine) != SpineKind::kDemandAware)
+    return std::make_unique<SwitchNode>(site, spine, boot, std::shared_ptr<Optics>());
+  return make_switch(site, spine, boot, std::make_shared<Optics>(site.fabric, spine.value));
+}
+
+std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& boot,
+                                  std::shared_ptr<Optics> optics) {
+  optics->attach(boot.now);
+  return std::make_unique<SwitchNode>(site, spine, boot, std::move(optics));
+}
+
+std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,
+                                         std::unique_ptr<SwitchDriver> driver) {
+  return std::make_unique<SwitchNode>(site, spine, boot,
+                                      std::make_shared<ReportedLight>(site.fabric, std::move(driver)));
 }
 
 }  // namespace heliostat

@@ -4,6 +4,7 @@
 
 #include "data_plane/rig.h"
 #include "support/driver.h"
+#include "switch/optics.h"
 
 namespace heliostat {
 namespace {

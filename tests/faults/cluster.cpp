@@ -2,6 +2,7 @@
 
 #include "faults/scenario.h"
 #include "roles/make_node.h"
+#include "switch/switch_node.h"
 
 namespace heliostat::faults {
 namespace {
@@ -19,11 +20,12 @@ SkewedClock draw_clock(Random& random, Time now) {
 }  // namespace
 
 Cluster::Cluster(const Site& site, std::size_t controllers, Random& random, const Witnesses& witnesses,
-                 Coverage& coverage)
+                 Devices& devices, Coverage& coverage)
     : site_(site),
       controllers_(controllers),
       random_(random),
       witnesses_(witnesses),
+      devices_(devices),
       weather_(site.fabric.rehearsal, random, witnesses, coverage),
       simulator_(weather_, random.next()) {}
 
@@ -33,7 +35,10 @@ void Cluster::boot() {
         std::pair{Role::kSwitch, site_.fabric.spine_count()}, std::pair{Role::kTor, site_.layout.hosts}}) {
     for (std::uint32_t index = 0; index < count; ++index) {
       const NodeId id = nodes_.emplace_back(role, index);
-      add_watched(id, [this, id](const Boot& boot) { return make_node(site_, id, boot); });
+      add_watched(id, [this, id](const Boot& boot) -> Result<std::unique_ptr<Node>> {
+        if (id.role != Role::kSwitch || is_path_spine(id)) return make_node(site_, id, boot);
+        return make_switch(site_, SpineId(id.index), boot, devices_.optics_for(SpineId(id.index)));
+      });
     }
   }
 }

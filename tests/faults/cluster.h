@@ -1,5 +1,6 @@
 #pragma once
 
+#include "faults/devices.h"
 #include "faults/watched_node.h"
 #include "faults/weather.h"
 #include "sim/simulator.h"
@@ -12,7 +13,7 @@ class Cluster {
  public:
   // `site` and the others outlive it.
   Cluster(const Site& site, std::size_t controllers, Random& random, const Witnesses& witnesses,
-          Coverage& coverage);
+          Devices& devices, Coverage& coverage);
 
   // Boots every node, the controllers that are not members too.
   void boot();
@@ -34,6 +35,7 @@ class Cluster {
   void step(Time limit);
 
   [[nodiscard]] Simulator& simulator() { return simulator_; }
+  [[nodiscard]] const Devices& devices() const { return devices_; }
   [[nodiscard]] const Site& site() const { return site_; }
   [[nodiscard]] std::size_t controllers() const { return controllers_; }
   [[nodiscard]] const std::vector<NodeId>& nodes() const { return nodes_; }
@@ -55,6 +57,7 @@ class Cluster {
   std::size_t controllers_;
   Random& random_;
   const Witnesses& witnesses_;
+  Devices& devices_;
   Weather weather_;
   Simulator simulator_;
   std::vector<NodeId> nodes_;

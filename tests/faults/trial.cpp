@@ -30,25 +30,27 @@ enum class TrialKind : std::uint8_t { kPlain, kOutgrows, kLooksAhead };
 
 class Trial {
  public:
-  Trial(Random& random, const Site& site, Staffing staffing, Coverage& coverage)
+  Trial(Random& random, const Site& site, Staffing staffing, Devices& devices, Coverage& coverage)
       : random_(random),
         site_(site),
         staffing_(staffing),
         coverage_(coverage),
-        cluster_(site, staffing.controllers, random, witnesses_, coverage),
+        devices_(devices),
+        cluster_(site, staffing.controllers, random, witnesses_, devices, coverage),
         history_(site),
         log_(site.fabric.consensus.replicas, history_, coverage),
-        circuits_(site, coverage),
+        circuits_(site, devices, coverage),
         epochs_(history_, coverage),
-        prepares_(site, history_, coverage),
+        prepares_(site, history_, devices, coverage),
         majority_(cluster_, log_, history_, coverage),
         bytes_(site.layout, coverage),
         convergence_(log_, history_, coverage),
         nemesis_(cluster_, log_, random, coverage, kHealAt) {
     for (Witness* witness :
          std::initializer_list<Witness*>{&history_, &log_, &circuits_, &epochs_, &prepares_, &majority_,
-                                         &bytes_, &convergence_, &nemesis_})
+                                         &devices_, &bytes_, &convergence_, &nemesis_})
       witnesses_.join(*witness);
+    devices.watch(site, history_, kHealAt);
     if (staffing.outgrows) nemesis_.hunt_earlier_memberships();
   }
 
@@ -122,7 +124,7 @@ class Trial {
 
   void run_until(Time end) {
     while (simulator().now() < end) {
-      const Time next_fault = nemesis_.act();
+      const Time next_fault = std::min(nemesis_.act(), devices_.act(simulator().now()));
       majority_.review(simulator().now());
       cluster_.step(std::min(end, next_fault));
     }
@@ -168,6 +170,7 @@ class Trial {
   Staffing staffing_;
   Coverage& coverage_;
   Witnesses witnesses_;
+  Devices& devices_;
   Cluster cluster_;
   History history_;
   LogCheck log_;
@@ -188,9 +191,10 @@ Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose,
   Random random(seed);
   Fabric fabric = draw_fabric(random);
   const Staffing staffing = draw_staffing(random, kind == TrialKind::kOutgrows, fabric);
+  Devices devices(seed, fabric, coverage);
   Site site(fabric, draw_layout(random, fabric));
   site.virtual_time = true;
-  Trial trial(random, site, staffing, coverage);
+  Trial trial(random, site, staffing, devices, coverage);
   if (verbose) trial.narrate();
   Result<std::uint64_t> outcome;
   try {

@@ -42,12 +42,27 @@ struct DemandAwareSpines {
   std::size_t spines = 16;
   Duration reconfiguration = 10ms;
   bool overlapping_moves = true;
+  Duration lock{};
+  Duration move_jitter{};
+  std::int64_t failed_moves_percent = 0;
+  Duration port_failure_period{};
+  Duration port_repair = 1s;
+
+  // From the start of a move until its circuit carries traffic, unless the move fails.
+  [[nodiscard]] Duration longest_dark() const { return reconfiguration + move_jitter + lock; }
 
   static void keys(auto& self, auto& key) {
     key("spines", self.spines, 0, kMaxDemandAwareSpines, "Number of demand-aware spines");
     key("reconfiguration_us", self.reconfiguration, 1us, 10s, "How long a moved circuit is dark");
     key("overlapping_moves", self.overlapping_moves,
         "Whether a switch may start a move while another is under way");
+    key("lock_us", self.lock, 0us, 60s, "Further time that transceivers take to lock, once they have light");
+    key("move_jitter_us", self.move_jitter, 0us, 10s, "Most that a move takes beyond `reconfiguration_us`");
+    key("failed_moves_percent", self.failed_moves_percent, 0, 90,
+        "Chance that an emulated move fails, while the rest of its batch succeeds");
+    key("port_failure_period_ms", self.port_failure_period, 0ms, 24h,
+        "Mean time between port failures on each emulated spine; 0 for none");
+    key("port_repair_ms", self.port_repair, 1ms, 24h, "How long such a port stays failed");
   }
 };
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "drivers/gnmi/devices_file.h"
 #include "live/cluster/credentials.h"
 #include "live/cluster/tokens.h"
 #include "live/system/files.h"
@@ -71,6 +72,8 @@ Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileN
   }
   for (const std::string_view name : {Cluster::kFabricFileName, Cluster::kFileName})
     HELIO_TRY(copy_into_share(cluster.folder / name, folder / name, kPublicFile));
+  if (may_exist(cluster.folder / kDevicesFileName))
+    return copy_into_share(cluster.folder / kDevicesFileName, folder / kDevicesFileName, kPublicFile);
   return {};
 }
 

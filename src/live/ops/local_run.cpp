@@ -8,6 +8,7 @@
 
 #include "live/cluster/placement.h"
 #include "live/ops/live_stage.h"
+#include "live/ops/local_devices.h"
 #include "live/ops/node_pool.h"
 
 namespace heliostat {
@@ -66,8 +67,8 @@ bool crashed(int wait_status) {
 // A stage that owns its cluster's processes.
 class LocalStage : public LiveStage {
  public:
-  LocalStage(const Cluster& cluster, const Experiment& experiment)
-      : LiveStage(cluster, experiment, hosts_among(cluster.working_nodes())) {}
+  LocalStage(const Cluster& cluster, const Experiment& experiment, bool gnmi)
+      : LiveStage(cluster, experiment, hosts_among(cluster.working_nodes())), gnmi_(gnmi) {}
 
   [[nodiscard]] const Result<>& crashes() const { return crashes_; }
 
@@ -77,6 +78,7 @@ class LocalStage : public LiveStage {
 
   Result<> set_up(Runtime& runtime) override {
     log_ = HELIO_TRY(open_file(log_path(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND, kPublicFile));
+    if (gnmi_) devices_ = HELIO_TRY(LocalDevices::start(cluster(), log_.get()));
     pool_.emplace(cluster(), cluster().folder, log_.get());
     runtime.on_signal(SIGCHLD, [this] { report_exits(); });
     for (const NodeId id : cluster().working_nodes()) HELIO_TRY(pool_->start(id));
@@ -86,6 +88,7 @@ class LocalStage : public LiveStage {
   void tear_down(Json& extras) override {
     if (pool_) report_exits();
     pool_.reset();
+    devices_.reset();
     extras["unbidden_exits"] = exits_;
   }
 
@@ -143,7 +146,9 @@ class LocalStage : public LiveStage {
     return pool_->publish(experiment().out);
   }
 
+  bool gnmi_;
   Descriptor log_;
+  std::optional<LocalDevices> devices_;
   std::optional<NodePool> pool_;
   bool begun_ = false;
   std::vector<std::string> exits_;
@@ -152,15 +157,15 @@ class LocalStage : public LiveStage {
 
 }  // namespace
 
-Result<LocalRun> run_locally(const Experiment& experiment, bool local_sockets,
+Result<LocalRun> run_locally(const Experiment& experiment, const LocalRunOptions& options,
                              const std::function<void(const Cluster&)>& on_created) {
   const auto folder = HELIO_TRY(ScratchFolder::create(experiment.out));
   fs::remove(experiment.out / "nodes.json");
   LocalPlacement placed = HELIO_TRY(place_locally(experiment.fabric, experiment.layout));
-  placed.roster.local_sockets = local_sockets;
+  placed.roster.local_sockets = options.local_sockets;
   const Cluster cluster = HELIO_TRY(create_cluster(folder->path(), experiment.fabric, placed.roster));
   on_created(cluster);
-  LocalStage stage(cluster, experiment);
+  LocalStage stage(cluster, experiment, options.gnmi);
   Json summary = HELIO_TRY(stage.perform());
   return LocalRun{std::move(summary), stage.crashes()};
 }

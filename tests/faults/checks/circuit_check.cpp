@@ -46,7 +46,8 @@ void CircuitCheck::confirmed(Time now, SpineId spine, const LinkHeader& header,
       site_.fabric.demand_aware.reconfiguration * 99 / 100;  // The switch's clock may be fast.
   for (Grant& old : grants_[spine]) {
     const bool shares_a_port = old.circuit.src == circuit.src || old.circuit.dst == circuit.dst;
-    const bool lit_all_along = old.circuit == circuit && old.switch_boot == header.sender;
+    const bool lit_all_along =
+        old.circuit == circuit && (old.switch_boot == header.sender || devices_.outlive_agents());
     if (old.displaced || !shares_a_port || lit_all_along) continue;
     require(old.last_used <= now - least_dark || lease_was_cut_short(spine, old.last_used), Check::kCircuits,
             "spine {} moved for {}->{} while {}->{} was still in use", spine, circuit.src, circuit.dst,

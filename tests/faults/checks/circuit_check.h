@@ -3,6 +3,7 @@
 #include <map>
 
 #include "faults/coverage.h"
+#include "faults/devices.h"
 #include "faults/witness.h"
 
 namespace heliostat::faults {
@@ -14,7 +15,8 @@ namespace heliostat::faults {
 // so no circuit that held either port may have been used since then.
 class CircuitCheck : public Witness {
  public:
-  CircuitCheck(const Site& site, Coverage& coverage) : site_(site), coverage_(coverage) {}
+  CircuitCheck(const Site& site, const Devices& devices, Coverage& coverage)
+      : site_(site), devices_(devices), coverage_(coverage) {}
 
   void clock_jumped(Time now, NodeId node) override;
   void sent(Time now, Life from, NodeId to, const Message& message) override;
@@ -42,6 +44,7 @@ class CircuitCheck : public Witness {
   Grant* find(SpineId spine, TorId src, Incarnation host, std::uint64_t session, Epoch epoch);
 
   const Site& site_;
+  const Devices& devices_;
   Coverage& coverage_;
   std::map<SpineId, std::vector<Grant>> grants_;
   std::map<NodeId, Time> jumped_at_;

@@ -66,6 +66,8 @@ void MajorityCheck::sent(Time now, Life from, NodeId /*to*/, const Message& mess
     if (!up->traffic.circuit_frames.empty() && now - cluster_.site().fabric.control.lease > lost_since_)
       ++coverage_.rare[Rare::kCircuitKeptWithoutMajority];
   } else if (const auto* view = std::get_if<OpticsView>(&message)) {
+    if (cluster_.devices().harmed(SpineId(from.node.index)))
+      return;  // Devices checks that by the optics themselves.
     for (const auto& [src, confirmation] : confirmed_[from]) {
       const Circuit circuit{SpineId(from.node.index), src, confirmation.dst};
       require(std::ranges::count(view->lit, circuit) == 1 || !history_.keeps(circuit, confirmation.epoch),

@@ -65,7 +65,8 @@ void PrepareCheck::told_host(Life from, Switch& state, const Downlink& downlink)
     if (each.times.head_start > 0s) ++coverage_.rare[Rare::kTurnedOnHint];
   }
   const auto may_be_withheld = [&](const Port& port) {
-    return state.leader_needs_ports_of(port.circuit) || !history_.keeps(port.circuit, port.epoch);
+    return state.leader_needs_ports_of(port.circuit) || !history_.keeps(port.circuit, port.epoch) ||
+           devices_.harmed(port.circuit.spine);
   };
   for (const PortEpoch& request : downlink.release_requests) {
     const Port& port = state.ports[request.src];

@@ -4,6 +4,7 @@
 
 #include "faults/checks/history.h"
 #include "faults/coverage.h"
+#include "faults/devices.h"
 
 namespace heliostat::faults {
 
@@ -12,8 +13,8 @@ namespace heliostat::faults {
 // back afterwards. The other checks see to it that what is lit or confirmed has committed, and stays lit.
 class PrepareCheck : public Witness {
  public:
-  PrepareCheck(const Site& site, const History& history, Coverage& coverage)
-      : site_(site), history_(history), coverage_(coverage) {}
+  PrepareCheck(const Site& site, const History& history, const Devices& devices, Coverage& coverage)
+      : site_(site), history_(history), devices_(devices), coverage_(coverage) {}
 
   void received(Time now, Life to, NodeId from, const Message& message) override;
   void sent(Time now, Life from, NodeId to, const Message& message) override;
@@ -48,6 +49,7 @@ class PrepareCheck : public Witness {
 
   const Site& site_;
   const History& history_;
+  const Devices& devices_;
   Coverage& coverage_;
   std::map<Life, Switch> switches_;
 };

@@ -1,0 +1,1 @@
+heliostat_library(agents heliostat_fabric)

@@ -1,0 +1,85 @@
+#include <csignal>
+
+#include "cli/command.h"
+#include "drivers/gnmi/devices_file.h"
+#include "drivers/gnmi/load_grpc.h"
+#include "emulation/gnmi_device.h"
+#include "emulation/ocs_config.h"
+#include "fabric/fabric_file.h"
+#include "live/system/log.h"
+#include "live/system/process.h"
+
+namespace heliostat {
+namespace {
+
+class RunDevice : public Command {
+ public:
+  Usage usage() override {
+    return {"device",
+            "Run an emulated optical switch that speaks gNMI",
+            {{"--listen", &listen_, "HOST:PORT to serve on", true},
+             {"--fabric", &fabric_,
+              "Fabric file (TOML), for the number of ports and the [demand_aware] settings"},
+             {"--tors", &tors_, "Number of ports on each side, in place of the fabric's ToRs"},
+             {"--failed-port", &failed_, "A port that does not work, such as 3A; may be repeated"},
+             {"--seed", &seed_, "Seed of the move times and faults"},
+             {"--cert", &certificate_, "The device's certificate (PEM), for TLS"},
+             {"--key", &key_, "Its private key (PEM)"},
+             {"--ca", &authority_, "The authority (PEM) that must have signed each client's certificate"},
+             {"--plaintext", &plaintext_, "Serve beyond this machine without TLS, to anyone"}},
+            {"heliostat device --listen 127.0.0.1:9339 --tors 64",
+             "heliostat device --listen 127.0.0.1:9339 --fabric fabric.toml --failed-port 3A"}};
+  }
+
+  Result<> run() override {
+    const Fabric fabric = HELIO_TRY(load_fabric(fabric_, tors_));
+    DeviceOptions options{.seed = static_cast<std::uint64_t>(seed_)};
+    for (const std::string& name : failed_) {
+      const std::optional<SwitchPort> port = parse_port_name(name, fabric.tors);
+      if (!port)
+        return bad_input("--failed-port: {} is not one of 1A to {}A, or 1B to {}B", name, fabric.tors,
+                         fabric.tors);
+      options.failed.push_back(*port);
+    }
+    if (certificate_.empty() != key_.empty() || certificate_.empty() != authority_.empty())
+      return bad_input("--cert, --key and --ca go together");
+    HELIO_TRY(check_device_address(listen_, plaintext_ || !key_.empty()));
+    const GnmiEndpoint endpoint =
+        HELIO_TRY(load_endpoint({.address = listen_, .tls = {authority_, certificate_, key_}}));
+    return serve(fabric, options, endpoint);
+  }
+
+ private:
+  static Result<> serve(const Fabric& fabric, const DeviceOptions& options, const GnmiEndpoint& endpoint) {
+    sigset_t stops;
+    sigemptyset(&stops);
+    for (const int signal : {SIGINT, SIGTERM}) sigaddset(&stops, signal);
+    pthread_sigmask(SIG_BLOCK, &stops, nullptr);  // Before any thread starts.
+    set_urgency(Urgency::kControl);
+
+    const GrpcModule grpc = HELIO_TRY(load_grpc());
+    const std::unique_ptr<GnmiTarget> device = make_gnmi_device(fabric, options);
+    const std::unique_ptr<GnmiServer> server = grpc.serve(endpoint, *device);
+    if (!server) return failed("cannot serve on {}; gRPC has logged why", endpoint.address);
+    log_line("device",
+             fmt::format("serving {} by {} ports on {}", fabric.tors, fabric.tors, endpoint.address));
+    int signal = 0;
+    sigwait(&stops, &signal);
+    return {};
+  }
+
+  std::string listen_;
+  std::string fabric_;
+  std::optional<std::int64_t> tors_;
+  std::vector<std::string> failed_;
+  std::int64_t seed_ = 0;
+  std::string certificate_;
+  std::string key_;
+  std::string authority_;
+  bool plaintext_ = false;
+};
+
+const RegisterCommand<RunDevice> kRegisteredDevice;
+
+}  // namespace
+}  // namespace heliostat

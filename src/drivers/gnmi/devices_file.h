@@ -1,0 +1,51 @@
+// Reads the file that says which device each demand-aware spine is. docs/switches.md describes it.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "base/result.h"
+#include "drivers/gnmi/ocs_model.h"
+#include "drivers/gnmi/transport.h"
+#include "fabric/fabric.h"
+
+namespace heliostat {
+
+inline constexpr std::string_view kDevicesFileName = "devices.toml";
+
+// The names of the two ports of a device that one ToR is cabled to.
+struct Cable {
+  std::string a;  // Takes the ToR's light.
+  std::string b;
+};
+using Cabling = IdVector<TorId, Cable>;
+
+// ToR 0 is on 1A and 1B, and so on.
+Cabling straight_cabling(std::size_t tors);
+
+// Files of PEM text. Each may be empty.
+struct TlsFiles {
+  std::filesystem::path authority;
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+};
+
+struct DeviceSettings {
+  std::string address;
+  TlsFiles tls;
+  std::string username;
+  std::filesystem::path password_file;
+  Duration timeout = 5s;
+  Cabling cabling;
+  OcsModel model;
+};
+
+// Empty if there is no such file. The files that it names are not read, since only one agent may have them.
+Result<std::map<SpineId, DeviceSettings>> load_devices(const std::filesystem::path& path,
+                                                       const Fabric& fabric);
+Result<GnmiEndpoint> load_endpoint(const DeviceSettings& device);
+
+// Refuses what is not HOST:PORT, and an address beyond this machine unless `may_be_remote`.
+Result<> check_device_address(std::string_view address, bool may_be_remote);
+
+}  // namespace heliostat

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace heliostat {
+
+// Where a device keeps its cross-connects and the state of its ports. The defaults are SONiC's OCS model;
+// another is a [model] table in the devices file. {a} is the port that light enters, {b} the one that it
+// leaves, {id} the connection's name and {port} any port.
+struct OcsModel {
+  std::string connection_id = "{a}-{b}";
+  std::string connection_path =
+      "/sonic-ocs:sonic-ocs/OCS_CROSS_CONNECT/OCS_CROSS_CONNECT_LIST[cross_connect_id={id}]";
+  std::string connection_value =
+      R"({"sonic-ocs:cross_connect_id":"{id}","sonic-ocs:a_side":"{a}","sonic-ocs:b_side":"{b}"})";
+  // Empty if the device cannot block a port. Its mirrors then wait for the commit.
+  std::string block_path = "/sonic-ocs:sonic-ocs/OCS_PORT/OCS_PORT_LIST[simplex_port_id={port}]/state";
+  std::string block_value = R"("force_blocked")";
+  std::string unblock_value = R"("normal")";
+  std::string status_path =
+      "/sonic-ocs:sonic-ocs/OCS_PORT_TABLE/OCS_PORT_LIST[simplex_port_id={port}]/oper_status";
+  std::string peer_path =
+      "/sonic-ocs:sonic-ocs/OCS_PORT_TABLE/OCS_PORT_LIST[simplex_port_id={port}]/target_simplex_port_id";
+  std::string tuning = "tuning";
+  std::string tuned = "tuned";
+  std::string failed = "failed";
+
+  // Calls `key` with each name, its field, and what the field must contain.
+  static void keys(auto& self, auto&& key) {
+    key("connection_id", self.connection_id, "{a}");
+    key("connection_path", self.connection_path, "{id}");
+    key("connection_value", self.connection_value, "{b}");
+    key("block_path", self.block_path, self.block_path.empty() ? "" : "{port}");
+    key("block_value", self.block_value, "");
+    key("unblock_value", self.unblock_value, "");
+    key("status_path", self.status_path, "{port}");
+    key("peer_path", self.peer_path, "{port}");
+    key("tuning", self.tuning, "");
+    key("tuned", self.tuned, "");
+    key("failed", self.failed, "");
+  }
+
+  // One of the two connection patterns, filled in.
+  [[nodiscard]] std::string for_connection(std::string pattern, std::string_view a, std::string_view b) const;
+};
+
+std::string for_port(std::string pattern, std::string_view port);
+
+// Devices differ in whether they write "module:name" or "name" for the elements of a path.
+std::string without_modules(std::string_view path);
+
+// Recognises the paths that a pattern with one {placeholder} stands for.
+class PathPattern {
+ public:
+  explicit PathPattern(std::string_view pattern);
+
+  // What takes the place of the placeholder in a path without modules.
+  [[nodiscard]] std::optional<std::string_view> match(std::string_view path) const;
+
+ private:
+  std::string before_;
+  std::string after_;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,110 @@
+// gNMI as plain values. This is all that the program and its gRPC module share.
+//
+// A path is text, as in "/ports/port[name=1A]/status". A value is JSON.
+#pragma once
+
+#include <chrono>
+#include <compare>
+#include <cstdint>
+#include <expected>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace heliostat {
+
+struct GnmiError {
+  // The values are gRPC's. Others may occur.
+  enum class Code : std::uint8_t {
+    kInvalidArgument = 3,
+    kNotFound = 5,
+    kPermissionDenied = 7,
+    kResourceExhausted = 8,
+    kUnavailable = 14
+  };
+  Code code = Code::kUnavailable;
+  std::string message;
+};
+
+template <class T = void>
+using GnmiResult = std::expected<T, GnmiError>;
+
+struct ElectionId {
+  std::uint64_t high = 0;
+  std::uint64_t low = 0;
+
+  friend auto operator<=>(const ElectionId&, const ElectionId&) = default;
+};
+
+struct GnmiUpdate {
+  std::string path;
+  std::string value;
+
+  friend bool operator==(const GnmiUpdate&, const GnmiUpdate&) = default;
+};
+
+struct GnmiSet {
+  std::optional<ElectionId> election;
+  std::vector<std::string> deletes;
+  std::vector<GnmiUpdate> updates;
+};
+
+using GnmiTime = std::int64_t;  // Nanoseconds, by the device's clock.
+
+struct GnmiNotification {
+  GnmiTime time = 0;
+  std::vector<std::string> deletes;
+  std::vector<GnmiUpdate> updates;
+  bool synced = false;  // Every value has now been sent once. Such a notification has nothing else.
+};
+
+// The answers to a subscription. One thread reads, and any may cancel.
+class GnmiStream {
+ public:
+  virtual ~GnmiStream() = default;
+
+  // Waits. After an error, the stream has ended.
+  virtual GnmiResult<GnmiNotification> read() = 0;
+  virtual void cancel() = 0;
+};
+
+// A device, as its own server or as a client's connection to one. Any thread may call it.
+class GnmiTarget {
+ public:
+  virtual ~GnmiTarget() = default;
+
+  // Waits, and returns when the device took the transaction.
+  virtual GnmiResult<GnmiTime> set(const GnmiSet& request) = 0;
+  // To every value at or below the paths, and then to their changes. The stream must not outlive this.
+  virtual std::unique_ptr<GnmiStream> subscribe(const std::vector<std::string>& paths) = 0;
+};
+
+// Where a device listens, and one end's credentials. Certificates and keys are PEM text.
+struct GnmiEndpoint {
+  std::string address;
+  bool tls = false;
+  std::string authority;  // Signs the other end. A server that has one demands a certificate of its clients.
+  std::string certificate;
+  std::string key;
+  std::string username;  // These three are for clients.
+  std::string password;
+  std::chrono::milliseconds timeout{5000};
+};
+
+// Serves until it is destroyed.
+class GnmiServer {
+ public:
+  virtual ~GnmiServer() = default;
+};
+
+struct GrpcModule {
+  static constexpr const char* kSymbol = "kHeliostatGrpc1";
+
+  // Connects when it is first used, and again as needed.
+  std::unique_ptr<GnmiTarget> (*connect)(const GnmiEndpoint& endpoint);
+  // Null if it cannot listen. The target outlives the server.
+  std::unique_ptr<GnmiServer> (*serve)(const GnmiEndpoint& endpoint, GnmiTarget& target);
+};
+
+}  // namespace heliostat

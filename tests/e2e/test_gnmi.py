@@ -1,0 +1,124 @@
+"""Switch agents that drive `heliostat device` processes over gNMI."""
+
+import socket
+import subprocess
+
+import pytest
+from live_support import kept_promises, wait_until, write_inputs
+from operator_support import connect, schedule
+
+SPINE = 6
+AGENT = f"switch:{SPINE}"
+PAIRS = [[0, 1], [2, 3]]
+CIRCUITS = {(SPINE, *pair) for pair in PAIRS}
+
+
+class Device:
+    def __init__(self, binary, folder):
+        self.holder = socket.socket()  # Keeps the port ours while the device is down.
+        self.holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self.holder.bind(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self.holder.getsockname()[1]}"
+        self.command = [binary, "device", "--listen", self.address, "--fabric", folder / "f.toml"]
+        self.folder = folder
+        self.process = None
+
+    def start(self, *options):
+        self.process = subprocess.Popen([*self.command, *options], cwd=self.folder)
+
+    def kill(self):
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+
+
+@pytest.fixture
+def device(binary, tmp_path):
+    made = Device(binary, tmp_path)
+    yield made
+    made.kill()
+    made.holder.close()
+
+
+def write_devices(rig, device, more=""):
+    (rig.folder / "devices.toml").write_text(
+        f'version = 1\n[[device]]\nspine = {SPINE}\naddress = "{device.address}"\n{more}')
+
+
+def restart_agent(rig):
+    rig.kill(AGENT)
+    rig.start(AGENT)
+
+
+def metric(rig, name):
+    lines = rig.curl("/metrics", node=AGENT).body.splitlines()
+    return next((float(line.split()[-1]) for line in lines if line.startswith(f"heliostat_switch_{name}")), None)
+
+
+def light(rig):
+    rig.healthy()
+    rig.heliostat("schedule", "pause")
+    (rig.folder.parent / "s.jsonl").write_text(schedule(connect(SPINE, *PAIRS)))
+    rig.heliostat("schedule", "apply", "s.jsonl")
+    assert rig.circuits("lit") == CIRCUITS
+
+
+def test_a_run_with_every_spine_behind_gnmi_keeps_the_promises(heliostat, tmp_path):
+    write_inputs(tmp_path, 1)
+    fabric = tmp_path / "f.toml"
+    rough = "[demand_aware]\nlock_us = 2000\nmove_jitter_us = 3000\nfailed_moves_percent = 20"
+    fabric.write_text(fabric.read_text().replace("[demand_aware]", rough))
+    heliostat("run", "--gnmi", "--trace", "t.csv", "--fabric", "f.toml", "--out", "r")
+    kept_promises(tmp_path / "r")
+    assert (tmp_path / "r" / "nodes.log").read_text().count("is in contact with the device") >= 2
+
+
+def test_circuits_survive_the_agent_and_come_back_after_the_device_reboots(rig, device):
+    device.start()
+    write_devices(rig, device)
+    restart_agent(rig)
+    wait_until(lambda: metric(rig, "device_reachable") == 1)
+    light(rig)
+
+    restart_agent(rig)
+    wait_until(lambda: metric(rig, "device_reachable") == 1)
+    rig.healthy()
+    assert rig.circuits("lit") == CIRCUITS
+    assert metric(rig, "moves_total") == metric(rig, "repeated_moves_total") == 0
+
+    rig.kill("controller:0", "controller:1", "controller:2")
+    device.kill()
+    wait_until(lambda: metric(rig, "device_reachable") == 0)
+    device.start()
+    wait_until(lambda: metric(rig, "lit_circuits") == len(PAIRS))
+    assert metric(rig, "repeated_moves_total") >= len(PAIRS)
+
+
+def test_status_names_a_failed_port_by_the_cabling_over_tls(rig, device, tmp_path):
+    for name in ["device", "agent"]:
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+                        "-subj", f"/CN={name}", "-addext", "subjectAltName=IP:127.0.0.1",
+                        "-keyout", f"{name}.key", "-out", f"{name}.pem"], cwd=tmp_path, check=True)
+    device.start("--failed-port", "1B", "--cert", "device.pem", "--key", "device.key", "--ca", "agent.pem")
+    cables = ", ".join(f'{{ tor = {tor}, a = "{tor + 1}A", b = "{16 - tor}B" }}' for tor in range(16))
+    files = 'ca = "../device.pem"\ncert = "../agent.pem"\nkey = "../agent.key"'
+    write_devices(rig, device, f'{files}\ncabling = [{cables}]')
+    restart_agent(rig)
+    status = rig.status_when(lambda status: status["troubles"] == [f"1 switch port failed: spine {SPINE} to ToR 15"])
+    assert status["switches"][0]["failed_ports"] == [{"tor": 15, "side": "receive"}]
+
+
+@pytest.mark.parametrize("entry, complaint", [
+    ('spine = 0\naddress = "127.0.0.1:1"', "devices.toml:3: device.spine"),
+    ('spine = 6\naddress = "127.0.0.1"', "is not HOST:PORT"),
+    ('spine = 6\naddress = "127.0.0.1:1"\ncabling = [{ tor = 0, a = "1A", b = "1B" }]', "ToR 1 is not listed"),
+    ('spine = 6\naddress = "127.0.0.1:1"\ncabling = [{ tor = 0, a = "1A", b = "1A" }]', "port 1A is listed twice"),
+    ('spine = 6\naddress = "127.0.0.1:1"\nmodel.status_path = "/status"', "must contain {port}"),
+    ('spine = 6\naddress = "127.0.0.1:1"\nusername = "admin"\npassword_file = "p"', "needed to send credentials"),
+])
+def test_a_bad_devices_file_is_explained(heliostat, tmp_path, entry, complaint):
+    write_inputs(tmp_path, 1)
+    (tmp_path / "hosts").write_text("".join(f"127.0.0.{last}\n" for last in range(1, 9)))
+    heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--cluster", "c")
+    (tmp_path / "c" / "devices.toml").write_text(f"version = 1\n[[device]]\n{entry}\n")
+    assert complaint in heliostat("switch", "--id", SPINE, "--cluster", "c", status=2, timeout=60).stderr

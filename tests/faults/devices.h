@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "faults/checks/history.h"
+#include "faults/coverage.h"
+#include "switch/optics.h"
+
+namespace heliostat::faults {
+
+// The optics of the demand-aware spines: their faults, and the checks that look at them.
+//
+// In some seeds they go with their agent's process. In the others they outlive it, as a real device does, and
+// in most of those they also vary their times, fail moves and ports, reboot, and lose contact.
+class Devices : public Witness {
+ public:
+  // Draws the settings of the optics into the fabric. Has random numbers of its own.
+  Devices(std::uint64_t seed, Fabric& fabric, Coverage& coverage);
+  // Both outlive this.
+  void watch(const Site& site, const History& history, Time heal_at);
+
+  // For an agent that boots.
+  std::shared_ptr<Optics> optics_for(SpineId spine);
+  // Does what is due, and returns when more is. By `heal_at` everything has been undone.
+  Time act(Time now);
+
+  [[nodiscard]] bool outlive_agents() const { return outlive_; }
+  // Whether the spine's optics have had a fault, which is a reason to recall a circuit.
+  [[nodiscard]] bool harmed(SpineId spine) const { return harmed_.contains(spine); }
+
+  void clock_jumped(Time now, NodeId node) override;
+  void sent(Time now, Life from, NodeId to, const Message& message) override;
+
+ private:
+  struct Grant {
+    Confirmation confirmation;
+    Incarnation switch_boot;
+    std::pair<Incarnation, std::uint64_t> session;
+    bool recalled = false;
+  };
+
+  void strike(Time now);
+  void told_host(Life from, const Downlink& downlink);
+  [[nodiscard]] bool is_lit(SpineId spine, TorId src, TorId dst) const;
+
+  Random random_;
+  Coverage& coverage_;
+  bool outlive_;
+  bool faulty_;
+  const Site* site_ = nullptr;
+  const History* history_ = nullptr;
+  Time heal_at_;
+  Time next_strike_ = kNever;
+  std::multimap<Time, std::function<void()>> repairs_;
+  std::map<SpineId, std::shared_ptr<Optics>> optics_;
+  std::map<SpineId, std::map<TorId, Grant>> grants_;  // The latest for each port, by any boot.
+  std::set<SpineId> harmed_;
+  std::set<NodeId> jumped_;
+};
+
+}  // namespace heliostat::faults

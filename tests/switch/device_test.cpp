@@ -1,0 +1,137 @@
+// The agent against optics that are slow, fail, reboot, and outlive it.
+#include "switch/handshake.h"
+#include "switch/optics.h"
+
+namespace heliostat::handshake {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+class WithDevice : public Handshake {
+ protected:
+  explicit WithDevice(Fabric fabric = tiny_fabric()) : Handshake(std::move(fabric)) { boot(); }
+
+  void boot() {
+    const Time now = switch_.now;
+    switch_ = Driver(make_switch(site_, kSpine, {now, kSwitchBoot}, optics_));
+    switch_.now = now;
+  }
+  void restart(const std::vector<Pair>& committed) {
+    boot();
+    open(0);
+    open(1);
+    command(committed, true);
+  }
+  void run(Duration span) {
+    for (; span > 0s; span -= 10ms) {
+      send(1, {});
+      keep_alive(0, 10ms);
+    }
+  }
+  [[nodiscard]] bool shines(int src, int dst) const {
+    return optics_->carried(TorId(src), TorId(dst), switch_.now);
+  }
+  SwitchStatus status() { return take_sent<SwitchStatus>(switch_.out, kLeader).back(); }
+
+  std::shared_ptr<Optics> optics_ = std::make_shared<Optics>(site_.fabric);
+};
+
+TEST_F(WithDevice, ARestartedAgentConfirmsCommittedCircuitsWithoutMovingThem) {
+  light({{0, 1}, {4, 5}});
+  restart({{0, 1}, {4, 5}});
+  EXPECT_THAT(confirmed(), UnorderedElementsAre(Pair(0, 1), Pair(4, 5)));
+  EXPECT_TRUE(shines(0, 1) && shines(4, 5));
+}
+
+TEST_F(WithDevice, ARestartedAgentMovesNothingUntilOldLeasesHaveRunOut) {
+  light({{0, 1}, {4, 5}});
+  restart({{0, 2}});
+  run(site_.fabric.control.lease);
+  EXPECT_THAT(confirmed(), IsEmpty());
+  EXPECT_TRUE(shines(0, 1) && shines(4, 5));
+  run(100ms);
+  EXPECT_THAT(confirmed(), ElementsAre(Pair(0, 2)));
+  EXPECT_FALSE(shines(4, 5));
+}
+
+TEST_F(WithDevice, AnAgentThatNoLeaderHasAdmittedLeavesTheDeviceAlone) {
+  light({{0, 1}});
+  boot();
+  open(0);
+  open(1);
+  run(3s);
+  EXPECT_THAT(confirmed(), IsEmpty());
+  EXPECT_TRUE(shines(0, 1));
+}
+
+TEST_F(WithDevice, ARestartedAgentRemovesMirrorsThatWereOnlyPrepared) {
+  switch_.deliver(kLeader, SwitchPrepare{Token(1), epoch_, {{kSpine, TorId(0), TorId(1)}}});
+  ASSERT_EQ(optics_->matching().dst_of(TorId(0)), TorId(1));
+  restart({});
+  EXPECT_EQ(optics_->matching().dst_of(TorId(0)), kNoTor);
+}
+
+TEST_F(WithDevice, ARebootedDeviceGetsItsMatchingBackWithNoWordFromALeader) {
+  light({{0, 1}, {4, 5}});
+  optics_->reboot();
+  run(10ms);
+  EXPECT_EQ(release(0), 1);
+  EXPECT_FALSE(status().serving);
+  optics_->set_reachable(true);
+  run(20ms);
+  EXPECT_THAT(confirmed(), ElementsAre(Pair(0, 1)));
+  EXPECT_TRUE(shines(4, 5));
+  EXPECT_TRUE(status().serving);
+}
+
+TEST_F(WithDevice, AFailedPortIsRecalledNamedAndLitAgainOnceRepaired) {
+  light({{0, 1}, {4, 5}});
+  const SwitchPort port{TorId(1), true};
+  optics_->set_failed(port, true);
+  send_frame(0, 1);
+  EXPECT_EQ(switch_.record().ledger.dropped[DropCause::kSwitchDown].value, 3000);
+  EXPECT_EQ(dark_packets(), 0);
+  EXPECT_EQ(release(0), 1);
+  EXPECT_EQ(release(1), 0);
+  run(50ms);
+  EXPECT_THAT(status().failed, ElementsAre(port));
+  EXPECT_THAT(confirmed(), IsEmpty());
+
+  optics_->set_failed(port, false);
+  run(20ms);
+  EXPECT_THAT(confirmed(), ElementsAre(Pair(0, 1)));
+  EXPECT_THAT(status().failed, IsEmpty());
+}
+
+class WithSlowDevice : public WithDevice {
+ protected:
+  WithSlowDevice()
+      : WithDevice([] {
+          Fabric fabric = tiny_fabric();
+          fabric.demand_aware.lock = 5ms;
+          fabric.demand_aware.move_jitter = 4ms;
+          fabric.demand_aware.failed_moves_percent = 50;
+          return fabric;
+        }()) {}
+};
+
+TEST_F(WithSlowDevice, EachCircuitOfABatchIsConfirmedAsSoonAsItCarriesTraffic) {
+  command({{0, 1}, {1, 2}, {2, 3}, {3, 4}, {4, 5}, {5, 6}, {6, 7}, {7, 0}});
+  const Time start = switch_.now;
+  std::map<int, Duration> took;
+  while (took.size() < 8 && switch_.now < start + 500ms) {
+    switch_.wait(100us);
+    for (const auto& [src, dst] : confirmed()) took[src] = switch_.now - start;
+    for (int src = 0; src < 8; ++src) ASSERT_EQ(took.contains(src), shines(src, (src + 1) % 8));
+  }
+  ASSERT_EQ(took.size(), 8);
+  const auto [first, last] = std::ranges::minmax(took | std::views::values);
+  EXPECT_GT(first, 15ms);
+  EXPECT_LE(first, 19ms);
+  EXPECT_GT(last, 25ms);  // It was made twice.
+}
+
+}  // namespace
+}  // namespace heliostat::handshake
