@@ -73,6 +73,7 @@ in slices of about 50 µs. Cores at 4,096 ToRs by `forecast_bench`, on a machine
 | Search again at every start, end and deadline; follow links between a pair's bursts | 0.22 | 0.51 |
 | Search once a phase; scan an array of receivers; load eight ToRs at once | 0.08 | 0.15 |
 | Both learners, on a quieter machine | 0.06 | 0.14 |
+| Five rounds and not three, on a busy one (chosen) | 0.09 | 0.21 |
 
 Nearly all of it was cache misses. A rehearsal charges the work as planning time and not as time that the process is busy,
 so that a recorded schedule replays exactly even without its notices.
@@ -93,4 +94,7 @@ The first change alone raised the load carried to 1.20 times that of the rotors,
 24 ms, it lit ten times the circuits on `flap` with a period of 60 ms. As chosen, `flap` at 100 ms misses 12.1% and not 17.8%.
 At 4,096 ToRs the load carried is only 1.09 times that of the rotors. There, at 2.45 times the load, the first two seconds drop
 18 TB; with the second change, 10.5 TB; with the bar never lowered, 2.8 TB; and with a dark time of 0.1 ms, 2.3 TB.
-Pairs that pause at random pay for it: they miss 34.7% and not 33.8% on a crowded fabric, with 17% more moves.
+On those two seconds the rotors carry 2.08 times the trace, this design 2.30, the short dark time 2.32, and a bar that is
+never lowered 2.42. So the bar limits it more than the dark time does.
+
+As for the first change, pairs that pause at random pay for it: they miss 34.7% and not 33.8% on a crowded fabric, with 17% more moves.
