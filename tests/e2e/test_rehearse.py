@@ -137,7 +137,7 @@ def test_traffic_after_a_long_silence_enters_the_time_series_within_a_poll(rehea
         ("hop_jitter_us = 1000", "confirm", 0.3),
         ("disk_jitter_us = 3000", "commit", 1),
         ("message_us = 60", "confirm", 0.1),
-        ("demand_row_ns = 20000", "report_and_plan", 0.1),
+        ("demand_row_ns = 100000", "report_and_plan", 0.1),
         ("packet_budget = 1500", "confirm", 0.2),
         ("planning_step_ns = 20000", "report_and_plan", 0.2),
     ],
