@@ -4,11 +4,11 @@
 
 namespace heliostat {
 
-CircuitTable::CircuitTable(const Site& site, HostId host, DataPlane& data_plane, DemandMeter& meter,
+CircuitTable::CircuitTable(const Site& site, HostId host, TorDriver& driver, DemandMeter& meter,
                            EventLog& events)
     : site_(site),
       host_(host),
-      data_plane_(data_plane),
+      driver_(driver),
       meter_(meter),
       events_(events),
       ports_(site.layout.tors_of(host).size() * site.fabric.demand_aware.spines) {}
@@ -26,7 +26,7 @@ void CircuitTable::install(Time now, SpineId spine, const Confirmation& confirma
   if (port == nullptr) return;
   remove(now, spine, confirmation.src);
   const Circuit circuit{spine, confirmation.src, confirmation.dst};
-  data_plane_.circuit_up(now, circuit, confirmation.epoch);
+  driver_.circuit_up(now, circuit, confirmation.epoch);
 
   const Time needed_at = meter_.gained_circuit(circuit.src, circuit.dst);
   *port = {circuit, confirmation.epoch, now, needed_at, confirmation.times};
@@ -41,7 +41,7 @@ void CircuitTable::remove(Time at, SpineId spine, TorId src) {
   if (port == nullptr || !*port) return;
   const Circuit circuit = std::exchange(*port, std::nullopt)->circuit;
   meter_.lost_circuit(circuit.src, circuit.dst);
-  data_plane_.circuit_down(at, circuit);
+  driver_.circuit_down(at, circuit);
   events_.add(CircuitDown{circuit, at});
 }
 

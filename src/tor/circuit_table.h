@@ -1,20 +1,20 @@
 #pragma once
 
+#include "agents/tor_driver.h"
 #include "protocol/event_log.h"
-#include "tor/data_plane/data_plane.h"
 #include "tor/demand_meter.h"
 
 namespace heliostat {
 
-// The demand-aware circuits that a host's ToRs have installed. Only this class gives the data plane a
+// The demand-aware circuits that a host's ToRs have installed. Only this class gives the driver a
 // circuit or takes one away, and only on a switch's word or at the end of its lease: promise 1.
 class CircuitTable {
  public:
   // The arguments outlive this.
-  CircuitTable(const Site& site, HostId host, DataPlane& data_plane, DemandMeter& meter, EventLog& events);
+  CircuitTable(const Site& site, HostId host, TorDriver& driver, DemandMeter& meter, EventLog& events);
 
   void install(Time now, SpineId spine, const Confirmation& confirmation);
-  // The circuit's last frame is pending when this returns, so a release may follow it.
+  // A release may follow once the driver has drained the port.
   void remove(Time at, SpineId spine, TorId src);
   void remove_all(Time at, SpineId spine);
 
@@ -28,7 +28,7 @@ class CircuitTable {
 
   const Site& site_;
   HostId host_;
-  DataPlane& data_plane_;
+  TorDriver& driver_;
   DemandMeter& meter_;
   EventLog& events_;
   std::vector<std::optional<CircuitUp>> ports_;  // By ToR, then spine.

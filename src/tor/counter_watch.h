@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "agents/tor_driver.h"
 #include "protocol/change_finder.h"
-#include "tor/uplink_ports.h"
 
 namespace heliostat {
 

@@ -115,7 +115,7 @@ void DemandMeter::name_heaviest(TorId src, Source& source) const {
   for (const auto& [rank, pair] : ranked | std::views::take(kMaxRowEntries)) pair->named = true;
 }
 
-DemandRow DemandMeter::row(Time now, TorId src, const DataPlane& queues) {
+DemandRow DemandMeter::row(Time now, TorId src, const TorDriver& queues) {
   Source& source = sources_[index(src)];
   const Time counted = counted_until(now);
   forget_stopped(source, counted);

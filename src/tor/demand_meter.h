@@ -1,11 +1,12 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <vector>
 
+#include "agents/tor_driver.h"
 #include "base/prefetch.h"
 #include "base/work_list.h"
 #include "fabric/demand.h"
-#include "tor/data_plane/data_plane.h"
 #include "tor/duty_cycle.h"
 #include "tor/rate_estimate.h"
 
@@ -22,7 +23,7 @@ class DemandMeter : public ArrivalListener {
   // The ToRs at which some pair has come to want a different number of circuits, or the lighter pairs have
   // changed by a link between them.
   WorkList<TorId>& changed() { return changed_; }
-  DemandRow row(Time now, TorId src, const DataPlane& queues);
+  DemandRow row(Time now, TorId src, const TorDriver& queues);
   // Returns when the pair last came to want another circuit. kNever if it wants none, or has lost one since:
   // this is then only a replacement, as when a chain moves it to another spine.
   Time gained_circuit(TorId src, TorId dst);

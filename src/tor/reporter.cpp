@@ -26,7 +26,7 @@ std::size_t encoded_bytes(const RowView& row) { return 19 + (7 * row.pairs.size(
 }  // namespace
 
 Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter& meter,
-                   const DataPlane& queues)
+                   const TorDriver& queues)
     : site_(site),
       control_(site.fabric.control),
       host_(host),

@@ -11,7 +11,7 @@ namespace heliostat {
 class Reporter {
  public:
   // The arguments outlive this.
-  Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter& meter, const DataPlane& queues);
+  Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter& meter, const TorDriver& queues);
 
   void heard_by(Time now, std::uint32_t collector, const ReportsHeard& heard);
   void disconnected(Time now, std::uint32_t collector);
@@ -43,7 +43,7 @@ class Reporter {
   const ControlSettings& control_;
   HostId host_;
   DemandMeter& meter_;
-  const DataPlane& queues_;
+  const TorDriver& queues_;
   bool in_rounds_;
   std::size_t slices_;  // Each period's rows go in this many messages, spread over the period.
   std::uint32_t home_;

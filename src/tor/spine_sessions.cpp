@@ -51,6 +51,7 @@ bool SpineSessions::admit(Time now, SpineId spine, Downlink& downlink) {
     session.lease_end = lease_end;
     session.patience = {};
     earliest_lease_end_ = std::min(earliest_lease_end_, lease_end);
+    listener_.lease_extended(spine, lease_end);
     return true;
   }
   if (fresh) ledger_.dropped[DropCause::kLeaseExpired] += downlink.traffic.bytes();
@@ -92,7 +93,7 @@ bool SpineSessions::sweep(Time now, Outbox& out) {
     const Session& session = sessions_[spine];
     if (session.open) {
       if (now > session.sent_at + interval) to_send_.add(spine);
-    } else if (now >= session.ask_at) {
+    } else if (now >= session.ask_at && !listener_.draining(spine)) {
       ask(now, spine, out);
     }
   }

@@ -10,8 +10,11 @@ class LeaseListener {
  public:
   virtual ~LeaseListener() = default;
 
+  virtual void lease_extended(SpineId spine, Time end) = 0;
   // No circuit of the spine may be used after `at`, which can be in the past.
   virtual void lease_ended(Time at, SpineId spine) = 0;
+  // A switch takes a request for a session as the release of every port, so none is sent while this holds.
+  [[nodiscard]] virtual bool draining(SpineId spine) const = 0;
 };
 
 // A ToR host's end of its sessions with the switches: order, leases, heartbeats, and what is reachable.

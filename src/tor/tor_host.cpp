@@ -1,119 +1,15 @@
 #include "tor/tor_host.h"
 
-#include "base/overloaded.h"
-#include "tor/circuit_table.h"
-#include "tor/counter_watch.h"
-#include "tor/reporter.h"
-#include "tor/spine_sessions.h"
+#include "tor/data_plane/data_plane.h"
+#include "tor/tor_agent.h"
 
 namespace heliostat {
-namespace {
-
-class TorHost final : public Node, private LeaseListener {
- public:
-  TorHost(const Site& site, HostId host, const Boot& boot)
-      : spines_(site.fabric.spine_count()),
-        boot_(boot.incarnation),
-        sessions_(site, host, boot.incarnation, *this, ledger_),
-        meter_(site, host),
-        counters_(site, host, meter_),
-        data_plane_(site, host, boot, sessions_, counters_, ledger_, events_),
-        circuits_(site, host, data_plane_, meter_, events_),
-        reporter_(site, host, boot, meter_, data_plane_) {}
-
-  void receive(Time now, NodeId from, Message message, Outbox& out) override {
-    sessions_.expire(now);
-    std::visit(Overloaded{
-                   [&](Downlink& downlink) { take(now, SpineId(from.index), downlink, out); },
-                   [&](IngressRequest& request) { data_plane_.serve(now, from, std::move(request), out); },
-                   [&](ReportsHeard& heard) { reporter_.heard_by(now, from.index, heard); },
-                   [&](RecordRequest& request) { observers_.emplace_back(from, request); },
-                   [](auto&) {},
-               },
-               message);
-  }
-
-  void disconnected(Time now, NodeId peer) override {
-    sessions_.expire(now);
-    if (peer.role == Role::kSwitch && peer.index < spines_) sessions_.disconnected(now, SpineId(peer.index));
-    if (peer.role == Role::kCollector) reporter_.disconnected(now, peer.index);
-    if (peer.role == Role::kClient) data_plane_.client_left(peer);
-  }
-
-  Time tick(Time now, Outbox& out) override {
-    if (due_ <= now - kShortestStall) events_.add(HostStalled{now, now - due_});
-    sessions_.expire(now);
-    if (sessions_.sweep(now, out)) data_plane_.outages_changed(now);
-    const Time frames_due = data_plane_.advance(now, out);
-    const Time reports_due = reporter_.advance(now, out);
-    const Time sessions_due = sessions_.flush(now, out);
-    // After the flush, when no bytes are between the queues and the link accounts.
-    for (const auto& [observer, request] : std::exchange(observers_, {})) answer(now, observer, request, out);
-    return due_ = std::max(now, std::min({frames_due, reports_due, sessions_due}));
-  }
-
-  void measure(Time /*now*/, std::vector<Metric>& metrics) const override {
-    sessions_.accounts().measure(metrics);
-    circuits_.measure(metrics);
-    metrics.push_back(
-        Metric::gauge("tor_held_bytes", "Bytes queued in this host's ToRs", data_plane_.held().value));
-    metrics.push_back(Metric::gauge("tor_unusable_spines", "Spines that this host cannot use",
-                                    sessions_.unusable_spines().size()));
-  }
-
- private:
-  void lease_ended(Time at, SpineId spine) override { circuits_.remove_all(at, spine); }
-
-  void take(Time now, SpineId spine, Downlink& downlink, Outbox& out) {
-    if (spine.value >= spines_ || !sessions_.admit(now, spine, downlink)) return;
-    for (const Confirmation& confirmation : downlink.confirmations)
-      circuits_.install(now, spine, confirmation);
-    for (const PortEpoch& request : downlink.release_requests) {
-      circuits_.remove(now, spine, request.src);
-      sessions_.pending(spine).releases.push_back(request);
-    }
-    if (!downlink.traffic.empty()) data_plane_.arrive(now, spine, std::move(downlink.traffic), out);
-  }
-
-  void answer(Time now, NodeId observer, const RecordRequest& request, Outbox& out) {
-    Record reply = record(now, request);
-    if (request.events && request.feed != 0) events_.keep_for(observer, now, reply.first_event);
-    out.send(observer, std::move(reply));
-  }
-
-  [[nodiscard]] Record record(Time now, const RecordRequest& request) const {
-    Record record{.incarnation = boot_,
-                  .as_of = now,
-                  .ready = sessions_.whole() && reporter_.connected(),
-                  .held = data_plane_.held(),
-                  .host = HostRecord{.feed = data_plane_.feed(request.feed),
-                                     .unusable_spines = sessions_.unusable_spines(),
-                                     .retargets = circuits_.retargets()}};
-    sessions_.accounts().describe(record);
-    data_plane_.describe(request.details, *record.host);
-    if (request.details) record.host->lit = circuits_.lit();
-    events_.fill(request, record);
-    return record;
-  }
-
-  std::size_t spines_;
-  Incarnation boot_;
-  Ledger ledger_;
-  EventLog events_;
-  SpineSessions sessions_;
-  DemandMeter meter_;
-  CounterWatch counters_;
-  DataPlane data_plane_;
-  CircuitTable circuits_;
-  Reporter reporter_;
-  std::vector<std::pair<NodeId, RecordRequest>> observers_;
-  Time due_ = kNever;  // Of the next tick.
-};
-
-}  // namespace
 
 std::unique_ptr<Node> make_tor_host(const Site& site, HostId host, const Boot& boot) {
-  return std::make_unique<TorHost>(site, host, boot);
+  return make_tor_agent(site, host, boot, [&](const TorAgentParts& agent) {
+    return std::make_unique<DataPlane>(site, host, boot, agent.uplinks, agent.arrivals, agent.ledger,
+                                       agent.events);
+  });
 }
 
 }  // namespace heliostat

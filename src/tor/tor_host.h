@@ -6,7 +6,7 @@
 
 namespace heliostat {
 
-// One process's range of ToRs.
+// A ToR agent with emulated queues.
 std::unique_ptr<Node> make_tor_host(const Site& site, HostId host, const Boot& boot);
 
 }  // namespace heliostat

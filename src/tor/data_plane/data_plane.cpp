@@ -169,6 +169,11 @@ Bytes DataPlane::held() const {
 
 std::optional<FeedRecord> DataPlane::feed(std::uint64_t id) const { return parts_->ingress.feed(id); }
 
+void DataPlane::describe(const RecordRequest& request, HostRecord& record) const {
+  record.feed = feed(request.feed);
+  describe(request.details, record);
+}
+
 void DataPlane::describe(bool details, HostRecord& record) const {
   record.buffered = record.fullest_buffer = Bytes();
   record.queueing_mib_us = 0;

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "agents/tor_driver.h"
 #include "protocol/event_log.h"
 #include "protocol/node.h"
 #include "tor/uplink_ports.h"
@@ -9,29 +10,33 @@
 namespace heliostat {
 
 // The queues and forwarding of all ToRs on one host. Everything passed to the constructor outlives it.
-class DataPlane {
+class DataPlane final : public TorDriver, public InBandTraffic {
  public:
   DataPlane(const Site& site, HostId host, const Boot& boot, UplinkPorts& ports, ArrivalListener& arrivals,
             Ledger& ledger, EventLog& events);
-  ~DataPlane();
+  ~DataPlane() override;
 
-  void serve(Time now, NodeId client, IngressRequest request, Outbox& out);
-  void client_left(NodeId client);
-  void arrive(Time now, SpineId spine, Traffic traffic, Outbox& out);
+  void serve(Time now, NodeId client, IngressRequest request, Outbox& out) override;
+  void client_left(NodeId client) override;
+  void arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) override;
 
-  // The circuit may carry bytes from `at` on.
-  void circuit_up(Time at, const Circuit& circuit, Epoch epoch);
-  // It may carry none after `at`. Its last frame is in the spine's traffic when this returns.
-  void circuit_down(Time at, const Circuit& circuit);
-  void outages_changed(Time now);
+  // Nothing is sent while the agent does not run, so the agent's own watch on its leases is enough.
+  void extend_lease(SpineId /*spine*/, Time /*end*/) override {}
+  void circuit_up(Time at, const Circuit& circuit, Epoch epoch) override;
+  // The circuit's last frame is in the spine's traffic when this returns, ahead of any release.
+  void circuit_down(Time at, const Circuit& circuit) override;
+  [[nodiscard]] bool draining(SpineId /*spine*/, TorId /*src*/) const override { return false; }
+  void outages_changed(Time now) override;
 
   // Does a short slice of the work that is due, so that the handshake never waits long behind it.
-  Time advance(Time now, Outbox& out);
+  Time advance(Time now, Outbox& out) override;
 
-  [[nodiscard]] Bytes backlog(TorId src, TorId dst) const;  // Beyond what only waits for its rotor slot.
-  [[nodiscard]] Bytes free_buffer(TorId tor) const;
-  [[nodiscard]] Bytes held() const;
-  // Sets everything but the unusable spines.
+  // Beyond what only waits for its rotor slot.
+  [[nodiscard]] Bytes backlog(TorId src, TorId dst) const override;
+  [[nodiscard]] Bytes free_buffer(TorId tor) const override;
+  [[nodiscard]] Bytes held() const override;
+  InBandTraffic* in_band() override { return this; }
+  void describe(const RecordRequest& request, HostRecord& record) const override;
   void describe(bool details, HostRecord& record) const;
   [[nodiscard]] std::optional<FeedRecord> feed(std::uint64_t id) const;
 

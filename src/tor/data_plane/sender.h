@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "agents/tor_driver.h"
 #include "protocol/event_log.h"
 #include "protocol/ingress.h"
 #include "tor/data_plane/circuit_ports.h"

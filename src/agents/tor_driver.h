@@ -1,0 +1,66 @@
+// What a ToR agent needs of the ToRs that it serves.
+#pragma once
+
+#include <span>
+
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// Told what a switch chip's counters would show.
+class ArrivalListener {
+ public:
+  virtual ~ArrivalListener() = default;
+
+  // `runs`, in order of destination, are all that came from the servers between `start` and `end`, which are
+  // in the past. A ToR's steps follow each other in time. A read of the counters that shows a large change is
+  // a step of its own, even if it has no runs. Returns whether the step brought news that should not wait.
+  virtual bool arrived(TorId src, Time start, Time end, std::span<const ArrivalRun> runs) = 0;
+  // A hint that a step of `src` is about to be told.
+  virtual void expect(TorId /*src*/) const {}
+};
+
+// The side of a driver whose traffic travels in the agent's own messages.
+class InBandTraffic {
+ public:
+  virtual ~InBandTraffic() = default;
+
+  virtual void serve(Time now, NodeId client, IngressRequest request, Outbox& out) = 0;
+  virtual void client_left(NodeId client) = 0;
+  virtual void arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) = 0;
+  virtual void outages_changed(Time now) = 0;
+  // Sets what the record says of buffers and feeds.
+  virtual void describe(const RecordRequest& request, HostRecord& record) const = 0;
+};
+
+// A driver starts with no circuits. No call waits for a queue to drain. One thread at a time.
+class TorDriver {
+ public:
+  virtual ~TorDriver() = default;
+
+  // The spine's circuits may be used until `end`. A driver whose traffic would go on without the agent must
+  // see that it stops by then, whatever becomes of the agent. Comes before the spine's first circuit.
+  virtual void extend_lease(SpineId spine, Time end) = 0;
+  // The circuit may carry bytes from `at` on. Its port has no other.
+  virtual void circuit_up(Time at, const Circuit& circuit, Epoch epoch) = 0;
+  // Begins to stop it. `at` is in the past if a lease ended then.
+  virtual void circuit_down(Time at, const Circuit& circuit) = 0;
+  // Whether something from a circuit that was taken down on this port may yet enter the link.
+  [[nodiscard]] virtual bool draining(SpineId spine, TorId src) const = 0;
+
+  // Does the work that is due, which includes telling the agent's ArrivalListener what the counters show.
+  // Follows the calls above in the same tick, and returns when to call it next.
+  virtual Time advance(Time now, Outbox& out) = 0;
+
+  [[nodiscard]] virtual Bytes backlog(TorId src, TorId dst) const = 0;
+  [[nodiscard]] virtual Bytes free_buffer(TorId tor) const = 0;
+  // Bytes that the agent's ledger has taken in and not yet given out.
+  [[nodiscard]] virtual Bytes held() const { return {}; }
+
+  // Set once the driver cannot go on.
+  [[nodiscard]] virtual std::optional<Error> failure() const { return std::nullopt; }
+  // Null if the traffic has links of its own.
+  virtual InBandTraffic* in_band() { return nullptr; }
+};
+
+}  // namespace heliostat
