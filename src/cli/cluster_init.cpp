@@ -28,7 +28,9 @@ class ClusterInit : public Command {
         number("--gateways", &placement_.gateways,
                "Number of gateways; by default none up to about 150 machines", 0, kMaxTors),
         number("--packet-budget", &placement_.packet_budget,
-               "Packets a second, each way, for one process; 0 for no limit", 0, kMaxPacketBudget)};
+               "Packets a second, each way, for one process; 0 for no limit", 0, kMaxPacketBudget),
+        {"--no-emulation", &placement_.no_emulation,
+         "The ToRs are real, so static and rotor spines need no process"}};
     std::ranges::move(fabric_.fabric_options(), std::back_inserter(options));
     return {
         "cluster init",

@@ -43,6 +43,8 @@ struct Layout {
   std::size_t tors = 0;
   std::size_t hosts = 1;
   std::size_t collectors = 2;
+  // Spines below this have no process. Static and rotor spines need one only to carry emulated traffic.
+  std::size_t first_switch = 0;
 
   // For a cluster on one machine, live or rehearsed. Depends on the fabric only, so that results do too.
   static Layout for_one_machine(std::size_t tors) {

@@ -113,7 +113,7 @@ const ControllerStatus* best_status(std::span<const NodeId> replicas, const Surv
 
 void ask_for_status(const Site& site, std::span<const NodeId> replicas, Survey& survey) {
   ask_replicas(replicas, survey);
-  for (const SpineId spine : site.fabric.spines()) survey.ask(node_of(spine), RecordRequest{});
+  for (const SpineId spine : site.switches()) survey.ask(node_of(spine), RecordRequest{});
 }
 
 Json status_json(const Site& site, std::span<const NodeId> replicas, const Survey& survey) {
@@ -127,7 +127,7 @@ Json status_json(const Site& site, std::span<const NodeId> replicas, const Surve
   for (const std::uint32_t index : best.silent_collectors)
     missing.push_back(NodeId{Role::kCollector, index}.name());
   std::uint64_t dark_link_packets = 0;
-  for (const SpineId spine : site.fabric.spines()) {
+  for (const SpineId spine : site.switches()) {
     const auto* record = survey.answer<Record>(node_of(spine));
     if (record == nullptr) missing.push_back(node_of(spine).name());
     if (record != nullptr) dark_link_packets += record->ledger.dark_link_packets;

@@ -9,7 +9,7 @@ using Json = nlohmann::ordered_json;
 
 std::vector<NodeId> carriers(const Site& site) {
   std::vector<NodeId> nodes;
-  for (const SpineId spine : site.fabric.spines()) nodes.push_back(node_of(spine));
+  for (const SpineId spine : site.switches()) nodes.push_back(node_of(spine));
   for (const HostId host : site.layout.all_hosts()) nodes.push_back(node_of(host));
   return nodes;
 }

@@ -84,6 +84,8 @@ struct Site {
   Site& operator=(const Site&) = delete;
 
   [[nodiscard]] IdLimits id_limits() const { return {fabric.tors, fabric.spine_count(), layout.hosts}; }
+  // The spines that have a process.
+  [[nodiscard]] auto switches() const { return id_range<SpineId>(layout.first_switch, fabric.spine_count()); }
   // How many pairs of the other ToRs have no static or rotor path while these nodes are down.
   [[nodiscard]] std::uint64_t unreachable_pairs(std::span<const NodeId> down) const;
 

@@ -55,7 +55,7 @@ class Session : public testing::Test {
 
 TEST_F(Session, WritesSonicsModel) {
   start();
-  const std::string state = "/sonic-ocs:sonic-ocs/OCS_PORT/OCS_PORT_LIST[simplex_port_id=1A]/state";
+  const std::string state = "/sonic-ocs:sonic-ocs/OCS_PORT/OCS_PORT_LIST[simplex_port_id=1A]/config_status";
   EXPECT_THAT(
       set(10, 1, true).updates,
       ElementsAre(
@@ -83,19 +83,19 @@ TEST_F(Session, ALateWordOnAnEarlierMoveToTheSamePeerDoesNotCount) {
   set(10, 1);
   set(30, 2);
   set(40, 1);
-  say(20, "1A", "tuned", "2B");
+  say(20, "1A", "connected", "2B");
   EXPECT_THAT(poll().ports, IsEmpty());
   say(40, "1A", "tuning", "2B");
-  say(50, "1A", "tuned", "2B");
+  say(50, "1A", "connected", "2B");
   EXPECT_THAT(poll().ports, ElementsAre(PortReport{kFirst, true}));
 }
 
 TEST_F(Session, APeerThatChangesBeforeTheStatusDoesIsNotTuned) {
   start();
   set(10, 1);
-  say(20, "1A", "tuned", "2B");
+  say(20, "1A", "connected", "2B");
   set(30, 2);
-  say(31, "1A", "tuned", "3B");
+  say(31, "1A", "connected", "3B");
   EXPECT_THAT(poll().ports, IsEmpty());
 }
 
@@ -121,14 +121,14 @@ TEST_F(Session, AMoveWithNoResultFails) {
 }
 
 TEST_F(Session, ReadsBackCircuitsAndFailuresAndNoticesALoss) {
-  say(1, "1A", "tuned", "3B");
+  say(1, "1A", "connected", "3B");
   say(1, "2B", "failed", "");
   sync();
   const DeviceNews news = poll();
   EXPECT_THAT(*news.contents, ElementsAre(PortSetting{kFirst, TorId(2)}));
   EXPECT_THAT(*news.failed, ElementsAre(SwitchPort{TorId(1), true}));
   EXPECT_THAT(news.ports, IsEmpty());
-  say(2, "1A", "tuned", "");
+  say(2, "1A", "connected", "");
   EXPECT_THAT(poll().ports, ElementsAre(PortReport{kFirst, false}));
 }
 

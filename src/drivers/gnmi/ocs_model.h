@@ -16,7 +16,8 @@ struct OcsModel {
   std::string connection_value =
       R"({"sonic-ocs:cross_connect_id":"{id}","sonic-ocs:a_side":"{a}","sonic-ocs:b_side":"{b}"})";
   // Empty if the device cannot block a port. Its mirrors then wait for the commit.
-  std::string block_path = "/sonic-ocs:sonic-ocs/OCS_PORT/OCS_PORT_LIST[simplex_port_id={port}]/state";
+  std::string block_path =
+      "/sonic-ocs:sonic-ocs/OCS_PORT/OCS_PORT_LIST[simplex_port_id={port}]/config_status";
   std::string block_value = R"("force_blocked")";
   std::string unblock_value = R"("normal")";
   std::string status_path =
@@ -24,7 +25,7 @@ struct OcsModel {
   std::string peer_path =
       "/sonic-ocs:sonic-ocs/OCS_PORT_TABLE/OCS_PORT_LIST[simplex_port_id={port}]/target_simplex_port_id";
   std::string tuning = "tuning";
-  std::string tuned = "tuned";
+  std::string tuned = "connected";
   std::string failed = "failed";
 
   // Calls `key` with each name, its field, and what the field must contain.

@@ -60,7 +60,9 @@ std::vector<Member> read_members(const TomlValue& list) {
   }
   for (const NodeId id : ids) {
     const NodeId before{id.role, id.index - 1};
-    if (id.index > 0 && !ids.contains(before)) list.reject(fmt::format("{} is missing", before.name()));
+    const bool first_switch = id.role == Role::kSwitch && id == *ids.lower_bound({Role::kSwitch, 0});
+    if (id.index > 0 && !first_switch && !ids.contains(before))
+      list.reject(fmt::format("{} is missing", before.name()));
   }
   std::ranges::sort(members, {}, &Member::id);
   return members;
@@ -75,6 +77,12 @@ void read_roster(const TomlValue& root, Roster& roster) {
   roster.members = read_members(root["nodes"].required());
 }
 
+std::size_t first_switch(const Roster& roster, const Fabric& fabric) {
+  const auto first =
+      std::ranges::find(roster.members, Role::kSwitch, [](const Member& member) { return member.id.role; });
+  return first == roster.members.end() ? fabric.spine_count() : first->id.index;
+}
+
 void check_counts(const Roster& roster, const Fabric& fabric, const TomlValue& list) {
   const auto require = [&](Role role, std::size_t fewest, std::size_t most) {
     const std::size_t count = roster.count(role);
@@ -84,7 +92,11 @@ void check_counts(const Roster& roster, const Fabric& fabric, const TomlValue& l
   };
   require(Role::kController, fabric.consensus.replicas, kMaxReplicas);
   require(Role::kCollector, 1, fabric.tors);
-  require(Role::kSwitch, fabric.spine_count(), fabric.spine_count());
+  const std::size_t first = first_switch(roster, fabric);
+  if (first != 0 && first != fabric.first_spine(SpineKind::kDemandAware))
+    list.reject(
+        fmt::format("switch:{} is missing. List every spine, or only the demand-aware ones", first - 1));
+  require(Role::kSwitch, fabric.spine_count() - first, fabric.spine_count() - first);
   require(Role::kTor, 1, fabric.tors);
   require(Role::kGateway, 0, fabric.tors);
 }
@@ -182,7 +194,8 @@ Result<Cluster> load_cluster(const fs::path& path) {
   Fabric fabric = HELIO_TRY(load_fabric(cluster.folder / Cluster::kFabricFileName));
   check_counts(cluster, fabric, root["nodes"]);
   HELIO_TRY(file.finish());
-  const Layout layout{fabric.tors, cluster.count(Role::kTor), cluster.count(Role::kCollector)};
+  const Layout layout{fabric.tors, cluster.count(Role::kTor), cluster.count(Role::kCollector),
+                      first_switch(cluster, fabric)};
   auto site = std::make_shared<Site>(std::move(fabric), layout);
   site->packet_budget = cluster.packet_budget;
   cluster.site = std::move(site);

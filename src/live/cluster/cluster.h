@@ -24,7 +24,8 @@ struct Roster {
   std::string listen;              // The address on which every process listens. Empty means loopback.
   std::int64_t packet_budget = 0;  // Packets a second, each way, that no process should pass. 0 means any.
   bool local_sockets = true;       // Whether processes on one machine talk over Unix sockets, not TCP.
-  std::vector<Member> members;     // In order of id. Each role's indexes count from 0 without a gap.
+  std::vector<Member> members;     // In order of id. Each role's indexes count from 0 without a gap,
+                                   // but switches may start at the first demand-aware spine.
 
   // Null if there is none, as for any client.
   [[nodiscard]] const Member* find(NodeId id) const;

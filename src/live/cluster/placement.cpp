@@ -42,8 +42,9 @@ std::size_t tier_size(std::size_t hosts, double factor) {
 std::vector<NodeId> core_nodes(const Fabric& fabric, std::size_t hosts, const PlacementOptions& options) {
   const std::size_t collectors = std::min(hosts, std::max<std::size_t>(4, tier_size(hosts, 0.7)));
   const std::size_t gateways = hosts > kMostDirectHosts ? tier_size(hosts, 1.5) : 0;
+  const std::size_t first_switch = options.no_emulation ? fabric.first_spine(SpineKind::kDemandAware) : 0;
   std::vector<NodeId> nodes;
-  for (const auto& group : {nodes_of(Role::kSwitch, 0, fabric.spine_count()),
+  for (const auto& group : {nodes_of(Role::kSwitch, first_switch, fabric.spine_count()),
                             nodes_of(Role::kCollector, 0, options.collectors.value_or(collectors)),
                             nodes_of(Role::kGateway, 0, options.gateways.value_or(gateways))}) {
     nodes.insert(nodes.end(), group.begin(), group.end());

@@ -28,6 +28,7 @@ struct PlacementOptions {
   std::int64_t spare_controllers = 2;
   std::int64_t first_port = 7400;
   std::int64_t packet_budget = 25'000;
+  bool no_emulation = false;  // Static and rotor spines then get no process.
 };
 
 // Refuses a placement in which losing one machine would cost the majority, or cut a pair of other ToRs off.
