@@ -115,6 +115,7 @@ function drawNodes(view) {
 /** @type {(spine: Spine) => Node} */
 function switchState(spine) {
   if (!spine.serving) return badge("bad", "not serving");
+  if (spine.failed_ports.length > 0) return badge("bad", `${whole(spine.failed_ports.length)} failed`);
   if (spine.stuck_ports > 0) return badge("wary", `${whole(spine.stuck_ports)} stuck`);
   const moving = spine.moving_ports > 0 || spine.settled_epoch < spine.committed_epoch;
   return moving ? badge("busy", "rolling out") : badge("good", "settled");

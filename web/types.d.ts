@@ -51,6 +51,7 @@ interface Spine {
   settled_epoch: number;
   moving_ports: number;
   stuck_ports: number;
+  failed_ports: {tor: number, side: string}[];
 }
 
 interface View {

@@ -25,6 +25,9 @@ class Replay : public Command {
       return bad_input(
           "--out records a whole replay; with --host, record it with `heliostat cluster gather`");
     const Cluster cluster = HELIO_TRY(cluster_.load());
+    if (cluster.site->layout.first_switch > 0)
+      return bad_input(
+          "this cluster's static and rotor spines have no processes, so it cannot carry a trace");
     const std::vector<HostId> hosts =
         hosts_among(host_.empty() ? cluster.working_nodes()
                                   : cluster.working_nodes(HELIO_TRY(cluster.machine_named(host_))));

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from live_support import kept_promises, wait_until, write_inputs
-from operator_support import connect, schedule
+from operator_support import Rig, connect, schedule
 
 SPINE = 6
 AGENT = f"switch:{SPINE}"
@@ -122,3 +122,17 @@ def test_a_bad_devices_file_is_explained(heliostat, tmp_path, entry, complaint):
     heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--cluster", "c")
     (tmp_path / "c" / "devices.toml").write_text(f"version = 1\n[[device]]\n{entry}\n")
     assert complaint in heliostat("switch", "--id", SPINE, "--cluster", "c", status=2, timeout=60).stderr
+
+
+def test_without_emulation_only_demand_aware_spines_have_processes(heliostat, binary, tmp_path):
+    write_inputs(tmp_path, 1)
+    (tmp_path / "hosts").write_text("".join(f"127.0.0.{last}\n" for last in range(31, 35)))
+    heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--no-emulation", "--first-port", 23400)
+    heliostat("up")
+    try:
+        rig = Rig(heliostat, binary, tmp_path / "heliostat-cluster")
+        assert [name for name in rig.pids if name.startswith("switch")] == ["switch:6", "switch:7"]
+        light(rig)
+        assert "cannot carry a trace" in heliostat("replay", "--trace", "t.csv", status=2).stderr
+    finally:
+        heliostat("down")

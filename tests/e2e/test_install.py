@@ -17,12 +17,13 @@ def output(*command, **options):
 def check_installation(prefix, work):
     for name in ["share/heliostat/alerts.yml", "share/doc/heliostat/docs/install.md", "lib/sysusers.d/heliostat.conf",
                  "lib/systemd/system/heliostat.service", "share/bash-completion/completions/heliostat",
-                 "share/heliostat/training_loop.py"]:
+                 "share/heliostat/training_loop.py", "lib/heliostat/heliostat-grpc.so"]:
         assert (prefix / name).stat().st_size > 0
     assert str(ROOT) not in output("ldd", prefix / "bin" / "heliostat")
+    assert "libgrpc" not in output("ldd", prefix / "bin" / "heliostat")
     work.mkdir()
     total = write_inputs(work, 1)
-    output("heliostat", "run", "--trace", "t.csv", "--fabric", "f.toml", "--out", "r",
+    output("heliostat", "run", "--gnmi", "--trace", "t.csv", "--fabric", "f.toml", "--out", "r",
            cwd=work, env={"PATH": str(prefix / "bin")})
     assert kept_promises(work / "r")["bytes"]["accepted"] == total
     assert "Chart.js" in (work / "r" / "report.html").read_text()
@@ -38,7 +39,7 @@ def test_the_package(heliostat, binary, tmp_path):
     (package,) = tmp_path.glob("heliostat_*.deb")
     assert heliostat("--version").stdout == "heliostat " + output("dpkg-deb", "--field", package, "Version")
     depends = output("dpkg-deb", "--field", package, "Depends")
-    assert all(name in depends for name in ["libc6", "libssl3", "libprometheus-cpp-core"])
+    assert all(name in depends for name in ["libc6", "libssl3", "libgrpc++", "libprometheus-cpp-core"])
     output("dpkg-deb", "--extract", package, tmp_path / "root")
     check_installation(tmp_path / "root" / "usr", tmp_path / "work")
 
