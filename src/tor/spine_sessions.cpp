@@ -89,7 +89,7 @@ bool SpineSessions::sweep(Time now, Outbox& out) {
   if (now < next_sweep_) return false;
   const Duration interval = control_.heartbeat() / 2;
   next_sweep_ = next_multiple(now, interval, site_.layout.stagger(host_, interval));
-  for (const SpineId spine : sessions_.ids()) {
+  for (const SpineId spine : site_.switches()) {
     const Session& session = sessions_[spine];
     if (session.open) {
       if (now > session.sent_at + interval) to_send_.add(spine);
@@ -152,13 +152,13 @@ void SpineSessions::send(Time now, SpineId spine, Outbox& out) {
 
 std::vector<SpineId> SpineSessions::unusable_spines() const {
   std::vector<SpineId> spines;
-  std::ranges::copy_if(sessions_.ids(), std::back_inserter(spines),
+  std::ranges::copy_if(site_.switches(), std::back_inserter(spines),
                        [&](SpineId spine) { return outages_.down(spine); });
   return spines;
 }
 
 bool SpineSessions::whole() const {
-  return std::ranges::all_of(sessions_.ids(), [&](SpineId spine) {
+  return std::ranges::all_of(site_.switches(), [&](SpineId spine) {
     return !outages_.down(spine) && sessions_[spine].quiet_hosts.empty();
   });
 }
