@@ -133,6 +133,6 @@ def test_without_emulation_only_demand_aware_spines_have_processes(heliostat, bi
         rig = Rig(heliostat, binary, tmp_path / "heliostat-cluster")
         assert [name for name in rig.pids if name.startswith("switch")] == ["switch:6", "switch:7"]
         light(rig)
-        assert "cannot carry a trace" in heliostat("replay", "--trace", "t.csv", status=2).stderr
+        assert "cannot carry a trace" in heliostat("replay", "t.csv", status=2).stderr
     finally:
         heliostat("down")
