@@ -61,6 +61,9 @@ all-to-all exchange on 512 ToRs finished in 174 ms at p99, from 181.
 A partial read made a pair's first and last frame unsteady, so a receiver could place their bytes anywhere in 10 ms. An incast of 30 ms got 47% more through the
 rotors than in the packet engine. A steady or brief span now leaves in its own frame when the rate changes, which is within 5% again.
 
+A burst of 1 µs was spread over two reads, so its source seemed to send two buffers' worth that it would have dropped. A read in which a ToR's rates may
+exceed its rotors and static spines is now sent in parts, cut at the true times. Only the queues see the parts.
+
 A flow's size reached demand by a side door. A pair's own static routes were looked up only if enough bytes waited, so the rate of its first read
 depended on the flow's size. It now depends on the bytes already sent.
 

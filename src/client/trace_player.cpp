@@ -22,6 +22,9 @@ TracePlayer::TracePlayer(const Site& site, HostId host, std::unique_ptr<TraceCur
       start_(start),
       finder_(site, host),
       heavy_rate_((Fine{finder_.least_heavy().value} << kFraction) / kRateNanosPerByte),
+      uplinks_rate_((Fine{site.fabric.rotor_link().value} * site.fabric.rotors.spines +
+                     Fine{site.fabric.link.value} * site.fabric.statics.spines) *
+                    (Fine{1} << kFraction) / kRateNanosPerByte),
       rows_(std::move(rows)),
       next_row_(rows_->next()),
       sources_(site.layout.tors_of(host).size()) {
@@ -91,6 +94,9 @@ TracePlayer::Pair& TracePlayer::change_rate(TorId src, TorId dst, Duration at, F
   if (pair->heavy) {
     suspects_.emplace_back(src, dst);
     next_suspects_.emplace_back(src, dst);
+    std::vector<Edge>& edges = source(src).edges;
+    if (!edges.empty() && edges.back().at <= read_start()) edges.clear();
+    if (start_ + at > read_start() && start_ + at < read_end_) edges.push_back({start_ + at, dst, rate});
   }
   return *pair;
 }
@@ -157,12 +163,60 @@ bool TracePlayer::add_step(TorId src, Time end, auto&& part_of, ArrivalBatch& ba
   return !runs.empty();
 }
 
+bool TracePlayer::may_overload(const Source& from) const {
+  if (from.edges.empty() || from.edges.back().at <= read_start()) return false;
+  Fine peak = 0;
+  for (const Pair& pair : from.pairs) peak += pair.rate;
+  for (const Edge& edge : from.edges) peak -= std::min<Fine>(edge.change, 0);
+  return peak > uplinks_rate_;
+}
+
+// Replaces the batch's last step, a single read, by one for each stretch of constant rates.
+void TracePlayer::cut_at_edges(Source& from, ArrivalBatch& batch) const {
+  const ArrivalStep whole = batch.steps.back();
+  std::vector<ArrivalRun> left(batch.runs.end() - whole.runs, batch.runs.end());
+  batch.steps.pop_back();
+  batch.runs.resize(batch.runs.size() - whole.runs);
+  std::vector<Fine> rates;
+  rates.reserve(left.size());
+  for (const ArrivalRun& run : left) rates.push_back(first_from(from.pairs, run.dst, &Pair::dst)->rate);
+  const auto apply = [&](const Edge& edge, int sign) {
+    const auto run = first_from(left, edge.dst, &ArrivalRun::dst);
+    if (run != left.end() && run->dst == edge.dst) rates[run - left.begin()] += edge.change * sign;
+  };
+  for (const Edge& edge : from.edges) apply(edge, -1);
+
+  Time start = read_start();
+  const auto add_part = [&](Time end) {
+    batch.steps.push_back({whole.src, true, start - start_, end - start_});
+    for (std::size_t index = 0; index < left.size(); ++index) {
+      const Fine sent = (rates[index] * (end - start).count()) >> kFraction;
+      Bytes& rest = left[index].bytes;
+      const Bytes bytes =
+          end == read_end_ ? rest : Bytes(static_cast<std::int64_t>(std::clamp<Fine>(sent, 0, rest.value)));
+      if (bytes == Bytes()) continue;
+      rest -= bytes;
+      batch.runs.emplace_back(left[index].dst, bytes);
+      ++batch.steps.back().runs;
+    }
+    start = end;
+  };
+  std::ranges::sort(from.edges, {}, &Edge::at);
+  for (const Edge& edge : from.edges) {
+    if (edge.at > start) add_part(edge.at);
+    apply(edge, 1);
+  }
+  add_part(read_end_);
+}
+
 void TracePlayer::close_steps(TorId src, ArrivalBatch& batch) {
   Source& from = source(src);
   const bool alone = !from.stood_out.empty() || !from.flows.empty();
   if (alone && from.step_start < read_start())
     add_step(src, read_start(), [](const Pair& pair) { return pair.earlier; }, batch);
   const bool any = add_step(src, read_end_, [](const Pair& pair) { return whole_bytes(pair.untold); }, batch);
+  const bool one_read = start_ + batch.steps.back().start == read_start();
+  if (one_read && from.flows.empty() && may_overload(from)) cut_at_edges(from, batch);
   batch.steps.back().flows = static_cast<std::uint32_t>(from.flows.size());
   batch.flows.insert(batch.flows.end(), from.flows.begin(), from.flows.end());
   from.flows.clear();

@@ -12,9 +12,10 @@
 
 namespace heliostat {
 
-// Turns one host's trace rows into what its ToRs' counters gain from read to read. Every step begins and ends
-// at a read. Reads in which a ToR would find no large change are joined into one step, up to the ToR's turn.
-// The steps depend only on the trace and its start.
+// Turns one host's trace rows into what its ToRs' counters gain from read to read. Reads in which a ToR would
+// find no large change are joined into one step, up to the ToR's turn. A read in which a ToR may be
+// overloaded goes in parts, so that its queues meet a short burst whole. The steps depend only on the trace
+// and its start.
 class TracePlayer {
  public:
   TracePlayer(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start);
@@ -37,11 +38,17 @@ class TracePlayer {
     Fine rate = 0;
     Fine untold = 0;
   };
+  struct Edge {
+    Time at;
+    TorId dst;
+    Fine change;  // Of rate.
+  };
   struct Source {
     std::vector<Pair> pairs;  // In order of destination.
     Time step_start = kNever;
     bool ending = false;  // Its step, at this read.
     std::vector<TorId> stood_out;
+    std::vector<Edge> edges;  // Of heavy pairs, in the newest read that had any.
     std::vector<ArrivalFlow> flows;
   };
   struct RowEnd {
@@ -69,11 +76,14 @@ class TracePlayer {
   void close_steps(TorId src, ArrivalBatch& batch);
   // Tells the bytes that `part_of(pair)` picks, and returns whether there were any.
   bool add_step(TorId src, Time end, auto&& part_of, ArrivalBatch& batch);
+  [[nodiscard]] bool may_overload(const Source& from) const;
+  void cut_at_edges(Source& from, ArrivalBatch& batch) const;
 
   TorId first_;
   Time start_;
   ChangeFinder finder_;
   Fine heavy_rate_;
+  Fine uplinks_rate_;  // Of the rotors and static spines.
   std::unique_ptr<TraceCursor> rows_;
   std::optional<TraceRow> next_row_;
   std::vector<Source> sources_;

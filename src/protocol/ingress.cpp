@@ -5,6 +5,17 @@
 
 namespace heliostat {
 
+void add_runs(std::vector<ArrivalRun>& sums, std::span<const ArrivalRun> runs,
+              std::vector<ArrivalRun>& scratch) {
+  scratch.clear();
+  std::ranges::merge(sums, runs, std::back_inserter(scratch), {}, &ArrivalRun::dst, &ArrivalRun::dst);
+  sums.clear();
+  for (const ArrivalRun& run : scratch) {
+    if (sums.empty() || sums.back().dst != run.dst) sums.push_back({run.dst});
+    sums.back().bytes = std::min(sums.back().bytes + run.bytes, kMaxRunBytes);
+  }
+}
+
 Bytes ArrivalBatch::bytes() const {
   ByteCounter total;
   for (const ArrivalRun& run : runs) total += run.bytes;

@@ -1,6 +1,7 @@
 // Between a ToR host and the clients that feed it traffic or send probes. See docs/data-plane.md.
 #pragma once
 
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -35,6 +36,10 @@ struct ArrivalRun {
   [[nodiscard]] bool well_formed() const { return dst != kNoTor && in_range(bytes, kMaxRunBytes); }
 };
 
+// Adds `runs` to `sums`, up to kMaxRunBytes each. Both are in order of destination.
+void add_runs(std::vector<ArrivalRun>& sums, std::span<const ArrivalRun> runs,
+              std::vector<ArrivalRun>& scratch);
+
 // What a run had beyond kMaxRunBytes. No buffer or link comes near that, so it is dropped as it is accepted.
 struct ArrivalExcess {
   TorId src;
@@ -54,8 +59,8 @@ struct ArrivalFlow {
   [[nodiscard]] bool well_formed() const { return dst != kNoTor && in_range(bytes, kMaxFlowBytes); }
 };
 
-// All that reached one ToR between two reads of its counters. Times count from the start of the trace, which
-// may lie within the first step.
+// All that reached one ToR in one or more reads of its counters, or part of one. Times count from the start
+// of the trace, which may lie within the first step.
 struct ArrivalStep {
   TorId src;
   bool continues = false;  // Another step will follow without a gap, so the ToR should wait for it.

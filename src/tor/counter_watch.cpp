@@ -82,13 +82,7 @@ void CounterWatch::find_changes(TorId src, const Source& source, Time end, std::
 }
 
 void CounterWatch::add_to_sample(Source& source, std::span<const ArrivalRun> runs) {
-  merged_.clear();
-  std::ranges::merge(source.runs, runs, std::back_inserter(merged_), {}, &ArrivalRun::dst, &ArrivalRun::dst);
-  source.runs.clear();
-  for (const ArrivalRun& run : merged_) {
-    if (source.runs.empty() || source.runs.back().dst != run.dst) source.runs.push_back({run.dst});
-    source.runs.back().bytes = std::min(source.runs.back().bytes + run.bytes, kMaxRunBytes);
-  }
+  add_runs(source.runs, runs, merged_);
 }
 
 bool CounterWatch::end_sample(TorId src, Source& source) {

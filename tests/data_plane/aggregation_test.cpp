@@ -190,6 +190,21 @@ TEST(Relays, AShortBurstFromEveryToRIsHeldBackBeforeItsTransitFramesCome) {
   EXPECT_NEAR(ratio(rig.delivered(), (gbps(1421) * 20ms + mib(128)) * 1024), 1, 0.1);
 }
 
+TEST_P(Aggregation, ABurstLosesWhatItsSourceCannotHoldWhereverTheReadsFall) {
+  Fabric fabric = fabric_of(65, 0, 8);
+  fabric.buffer = mib(4);
+  const Duration length = 1us * random_.between(40, 600);
+  const Duration start = 1us * random_.between(1000, 7000);
+  Rig rig(fabric, {stream(0, kAllTors, gbps(300), 20ms), stream(0, kAllTors, gbps(3000), length, start)});
+  rig.drain();
+  const Bytes room = fabric.buffer - all_rotors(fabric) * 20us;  // Half a rotor cycle waits for its slots.
+  const Bytes excess = (gbps(3300) - all_rotors(fabric)) * length - room;
+  // The last read of a longer burst is averaged, unless it halves the rate.
+  const Bytes averaged = length > 250us ? (all_rotors(fabric) - gbps(300)) * 125us : Bytes();
+  EXPECT_LE(rig.dropped(), excess + excess / 1000);
+  EXPECT_GE(rig.dropped(), excess - excess / 1000 - averaged);
+}
+
 TEST(Buffers, OneSmallFlowTakesNoMoreThanItsSize) {
   Rig rig(Fabric(), {flow(0, 1, Bytes(72))}, 16);
   rig.drain();

@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "data_plane/rig.h"
 #include "tor/counter_watch.h"
+#include "tor/data_plane/whole_reads.h"
 #include "tor/demand_meter.h"
 
 namespace heliostat {
@@ -80,7 +81,7 @@ class WatchedHost : private ArrivalListener {
   void take(const ArrivalBatch& batch) {
     std::span<const ArrivalRun> runs = batch.runs;
     for (const ArrivalStep& step : batch.steps) {
-      watch_.arrived(step.src, kWatchStart + step.start, kWatchStart + step.end, runs.first(step.runs));
+      whole_.arrived(step.src, kWatchStart + step.start, kWatchStart + step.end, runs.first(step.runs));
       runs = runs.subspan(step.runs);
       ++steps;
     }
@@ -97,6 +98,7 @@ class WatchedHost : private ArrivalListener {
   const Rig& idle_;
   DemandMeter meter_;
   CounterWatch watch_{idle_.site(), HostId(0), *this};
+  WholeReads whole_{idle_.site(), HostId(0), watch_};
   ReadSchedule schedule_{idle_.site(), HostId(0)};
   Time now_;
 };

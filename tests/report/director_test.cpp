@@ -297,7 +297,7 @@ TEST_F(DirectorTest, SplitsRetargetTimeIntoStepsThatAddUp) {
 
 TEST_F(DirectorTest, TimesTheStepsOnlyOfNeedsThatBeganAfterTimeZero) {
   carry(0, Bytes(1000), false);
-  const Duration first_step = site.fabric.data_plane.short_step();
+  const Duration first_step = site.fabric.data_plane.arrival_notice;
   const Json summary = perform([&](Duration elapsed) {
                          if (elapsed == 12ms) commit(0, 1, 10ms);
                          if (elapsed != 29ms) return;

@@ -19,8 +19,6 @@ struct DataPlaneSettings {
   // How often a ToR reads its counters. The second read after a change shows the whole new rate.
   [[nodiscard]] Duration counter_period() const { return std::min(arrival_notice / 2, longest_step()); }
 
-  [[nodiscard]] Duration short_step() const { return arrival_notice; }
-
   static void keys(auto& self, auto& key) {
     key("frame_period_us", self.frame_period, 10us, 100ms, "Usual span of traffic that one frame stands for");
     key("arrival_period_us", self.arrival_period, 10us, 100ms,

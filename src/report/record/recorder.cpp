@@ -113,7 +113,7 @@ void Recorder::take_host(HostId host, Process& process, const Arrival& arrival, 
 
 void Recorder::take_host_events(HostId host, Time origin, const std::vector<Event>& events) {
   // The needs of time zero are seen by then. The score leaves them out, and so do the steps.
-  const Time first_seen = origin == kNever ? kNever : origin + experiment_.fabric.data_plane.short_step();
+  const Time first_seen = origin == kNever ? kNever : origin + experiment_.fabric.data_plane.arrival_notice;
   const Overloaded take_event{
       [&](const CircuitUp& up) {
         observed_.circuits.up(host, up);

@@ -6,6 +6,7 @@
 #include "tor/data_plane/probe_desk.h"
 #include "tor/data_plane/receivers.h"
 #include "tor/data_plane/sender.h"
+#include "tor/data_plane/whole_reads.h"
 
 namespace heliostat {
 namespace {
@@ -33,8 +34,9 @@ struct DataPlane::Parts {
                        paths.static_relays_percent(), RelayLoadNews::margin(site.fabric)),
         relay_news(site),
         detours(site.fabric, site.layout.tors_of(host).size()),
-        context{site,           grain,   paths,    dispatcher, rotor_transit,
-                static_transit, detours, arrivals, ledger,     events},
+        whole_reads(site, host, arrivals),
+        context{site,           grain,   paths,       dispatcher, rotor_transit,
+                static_transit, detours, whole_reads, ledger,     events},
         receivers(site, host, grain.piece(), dispatcher, rotor_transit, static_transit, ledger, events),
         ingress(site, host, boot.incarnation, ledger),
         probes(site, host, paths, ports) {
@@ -77,6 +79,7 @@ struct DataPlane::Parts {
   TransitLoad static_transit;
   RelayLoadNews relay_news;
   DetourLoad detours;
+  WholeReads whole_reads;
   SenderContext context;
   std::vector<Sender> senders;
   Receivers receivers;

@@ -40,7 +40,11 @@ void Sender::prefetch() const {
 std::size_t Sender::take(Time now, const Arrivals& arrivals) {
   const bool told = told_steps_ > 0;
   std::size_t work = 1 + arrivals.runs.size() / 4;
-  if (joined_steps_ == 0 || !told || arrivals.start != joined_end_) {
+  // A read comes in parts only where their timing matters.
+  const bool joins =
+      told && (context_.grain.coarse() ||
+               arrivals.end - arrivals.start >= context_.site.fabric.data_plane.counter_period());
+  if (joined_steps_ == 0 || !joins || arrivals.start != joined_end_) {
     work += coast(now, arrivals.start);
     joined_start_ = arrivals.start;
   }
@@ -50,7 +54,7 @@ std::size_t Sender::take(Time now, const Arrivals& arrivals) {
   waiting_since_ = arrivals.continues ? std::optional(now) : std::nullopt;
   admit(arrivals.runs);
   context_.new_flows = arrivals.flows;
-  const bool may_grow = told && arrivals.continues && joined_steps_ < kMostJoinedSteps &&
+  const bool may_grow = joins && arrivals.continues && joined_steps_ < kMostJoinedSteps &&
                         joined_end_ - joined_start_ < context_.grain.least_step();
   return may_grow ? work : work + settle_joined(now, !told);
 }
