@@ -63,6 +63,11 @@ class Leader {
     plan_ = planner_->plan(now_);
     work_ += plan_.work;
     until_stage_ += std::chrono::steady_clock::now() - fed_at;
+    // A burst is staged first, and entered in a second turn.
+    if (plan_.next > now_) return;
+    const Plan rest = planner_->plan(now_);
+    work_ += rest.work;
+    std::ranges::copy(rest.stage.changes, std::back_inserter(plan_.stage.changes));
   }
   // Applies the last step's stage. Returns the circuits that it leaves alone, which stay lit.
   Wiring settle() {

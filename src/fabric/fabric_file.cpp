@@ -138,7 +138,6 @@ Result<Fabric> read_fabric(const TomlFile& file, std::optional<std::int64_t> tor
   }
   read_keys(root, fabric);
   Fabric::sections(fabric, [&](std::string_view name, auto& settings) { read_keys(root[name], settings); });
-  root["planner"]["burst_fill_percent"].ignore();  // Files of 0.3.0 have it.
   if (tors) fabric.tors = static_cast<std::size_t>(*tors);
   read_own_matchings(root, fabric);
   refuse_contradictions(root, fabric);

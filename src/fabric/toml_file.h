@@ -33,8 +33,6 @@ class TomlValue {
   [[nodiscard]] TomlValue operator[](std::string_view key) const;
   // The elements of an array, be it [1, 2] or a run of [[tables]].
   [[nodiscard]] std::vector<TomlValue> items() const;
-  // For a key that has no effect.
-  void ignore() const {}
   // Makes absence an error.
   [[nodiscard]] TomlValue required() const;
 

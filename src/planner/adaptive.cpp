@@ -106,8 +106,6 @@ inline bool Adaptive::repays_search(Need need) const {
          0;
 }
 
-// In each round, a part takes the needs from its own senders to the receivers of one shard, and no two parts
-// take the same shard.
 void Adaptive::sift_new_needs(Effort& effort, bool in_turn) {
   constexpr std::int64_t kWorkEach = kWorkPerSiftedNeed + kWorkPerIdleWire;
   const Shards& shards = board_.shards();
@@ -126,21 +124,14 @@ void Adaptive::sift_new_needs(Effort& effort, bool in_turn) {
       dealt += some;
     }
   };
-  for (std::size_t round = 0; round < parts; ++round) {
-    effort.work += shards.run(parts, [&](std::size_t part) HELIO_INNER_LAMBDA {
-      if (round == 0) deal(part);
-      std::vector<Need>& needs = sifting_.list(part, (part + round) % parts);
-      const auto load = [&](Need need) {
-        board_.prefetch_sender(need.pair.src);
-        board_.prefetch_receiver(need.pair.dst);
-      };
-      std::int64_t work = 0;
-      for_each_ahead<kSoon>(needs, load,
-                            [&](Need need) { work += sift(effort.now, need, in_turn, part, parts); });
-      needs.clear();
-      return work;
-    });
-  }
+  const auto sift_all = [&](std::size_t part, std::span<const Need> needs) HELIO_INNER_LAMBDA {
+    std::int64_t work = 0;
+    for_each_ahead<kSoon>(
+        needs, [&](Need need) { board_.prefetch_pair(need.pair); },
+        [&](Need need) { work += sift(effort.now, need, in_turn, part, parts); });
+    return work;
+  };
+  effort.work += sifting_.work_through(shards, parts, deal, sift_all);
   effort.work += board_.finish_connecting(parts);
   for (std::size_t part = 0; part < parts; ++part) {
     Sifted& sifted = sifted_[part];
@@ -186,9 +177,9 @@ inline std::int64_t Adaptive::sift(Time now, Need need, bool in_turn, std::size_
 
 // A port that holds an idle circuit must be released first, and that circuit's pair may come back. Among
 // equals the lowest lane is taken, which keeps the high ones free at both ends of later pairs.
-inline Lane Adaptive::best_lane(TorPair pair, LaneSet idle) const {
-  const LaneSet from = idle & board_.ports().empty(sender(pair.src));
-  const LaneSet to = idle & board_.ports().empty(receiver(pair.dst));
+Lane Adaptive::choose_lane(TorPair pair, LaneSet idle, LaneSet from, LaneSet to) const {
+  from &= idle;
+  to &= idle;
   return first((from & to) != 0 ? suggestions_.narrow(pair, from & to) : (from | to) != 0 ? from | to : idle);
 }
 
@@ -204,8 +195,7 @@ inline std::optional<Worth> Adaptive::priority(Need need) const {
 
 HELIO_INNER_LOOP void Adaptive::serve_blocked(Effort& effort) {
   if (const Need* later = blocked_.peek(kLater)) {
-    board_.prefetch_sender(later->pair.src);
-    board_.prefetch_receiver(later->pair.dst);
+    board_.prefetch_pair(later->pair);
   }
   if (const Need* soon = blocked_.peek(kSoon)) prefetch_move(soon->pair);
   serve(blocked_.pop(), effort);
@@ -274,8 +264,7 @@ std::optional<Proposal> Adaptive::propose(Time now, Need need, Time since) const
 // nothing.
 HELIO_INNER_LOOP void Adaptive::prefetch_queued() const {
   if (const Need* later = needs_.peek(kLater); later != nullptr && hopeful(*later)) {
-    board_.prefetch_sender(later->pair.src);
-    board_.prefetch_receiver(later->pair.dst);
+    board_.prefetch_pair(later->pair);
   }
   if (const Need* soon = needs_.peek(kSoon); soon != nullptr && hopeful(*soon)) {
     if (repays_search(*soon)) return prefetch_move(soon->pair);
@@ -358,8 +347,7 @@ bool Adaptive::make(const Proposal& proposal, Need need, Time since, Effort& eff
     return false;
   }
   for (const Wire& wire : proposal.move | std::views::drop(1)) {
-    board_.prefetch_sender(wire.src);
-    board_.prefetch_receiver(wire.dst);
+    board_.prefetch_pair(wire.pair());
   }
   if (!staging_.admit(effort.now, {proposal.move.data(), proposal.move.size()}, since)) {
     look_again(effort.now + staging_.retry_after(), need);

@@ -22,6 +22,10 @@ class Adaptive final : public Strategy {
   bool draft(Effort& effort) override;
   void suggest(Time now, Wire wire) override { suggestions_.add(now, wire); }
   void set_paused(bool paused) override;
+  [[nodiscard]] bool places_at_once(TorId src) const override {
+    return !paused_ && evidence_.required(src, 0) == 0s;
+  }
+  [[nodiscard]] Lane choose_lane(TorPair pair, LaneSet idle, LaneSet from, LaneSet to) const override;
   [[nodiscard]] std::string why_waiting(Time now, TorPair pair) const override;
 
   void on_need(Need need) override {
@@ -63,7 +67,9 @@ class Adaptive final : public Strategy {
   void read_notes(Effort& effort);
   void sift_new_needs(Effort& effort, bool in_turn);
   std::int64_t sift(Time now, Need need, bool in_turn, std::size_t part, std::size_t parts);
-  [[nodiscard]] Lane best_lane(TorPair pair, LaneSet idle) const;
+  [[nodiscard]] Lane best_lane(TorPair pair, LaneSet idle) const {
+    return choose_lane(pair, idle, board_.empty(sender(pair.src)), board_.empty(receiver(pair.dst)));
+  }
   [[nodiscard]] std::optional<Worth> priority(Need need) const;
   void serve_queued(Effort& effort);
   void serve_blocked(Effort& effort);

@@ -1,5 +1,7 @@
 #include "planner/bars.h"
 
+#include "planner/effort.h"
+
 namespace heliostat::planning {
 namespace {
 
@@ -16,6 +18,8 @@ Bars::Bars(const Fabric& fabric)
     : paths_(fabric),
       threshold_(fabric.planner.threshold(fabric.link)),
       lowest_(fabric.planner.lowest_bar(fabric.link)),
+      beside_guesses_(std::min(fabric.link / 8, threshold_)),
+      expecting_(fabric.tors),
       bars_(2 * fabric.tors, threshold_),
       fills_(2 * fabric.tors) {}
 
@@ -25,7 +29,13 @@ Rate Bars::bar_at_fill(std::int64_t fill) const {
   return std::clamp(bar, lowest_, threshold_);
 }
 
-void Bars::update(const DemandBook& demand, std::vector<TorId>& to_review) {
+std::int64_t Bars::update(Time now, DemandBook& demand, std::vector<TorId>& to_review) {
+  if (now >= next_second_) {
+    next_second_ = now + 1s;
+    for (const TorId tor : expecting_.ids()) {
+      if (expecting_[tor] > 0 && --expecting_[tor] == 0) to_review.push_back(tor);
+    }
+  }
   const auto fill_of = [](Rate load, Rate capacity) {
     const Rate usable = capacity * kUsablePercent / 100;
     return load >= usable ? kFull : load * kFull / usable;
@@ -38,6 +48,21 @@ void Bars::update(const DemandBook& demand, std::vector<TorId>& to_review) {
                                            paths_.rotors + paths_.statics * 200 / paths_.static_hops_percent);
   const Rate uplinks = paths_.rotors + paths_.statics;
   const Rate as_full_as_fabric = uplinks * kUsablePercent / 100 * fabric_fill / kFull;
+
+  const std::int64_t shared_fill = fill_of(spread + relayed, uplinks);
+  const bool all = std::max(std::abs(fabric_fill - fabric_fill_), std::abs(shared_fill - shared_fill_)) >=
+                       kFull / kFillSteps / 2 ||
+                   (fabric_fill == kFull && fabric_fill_ != kFull);
+  if (all) {
+    fabric_fill_ = fabric_fill;
+    shared_fill_ = shared_fill;
+  }
+  std::int64_t looked_at = 0;
+  const auto due = [&](End end) {
+    const bool changed = demand.take_changed(end) || all;
+    looked_at += changed ? 1 : 0;
+    return changed;
+  };
 
   // Returns the end's bar if that has fallen.
   const auto follow = [&](End end, Rate load, bool congested) {
@@ -54,14 +79,17 @@ void Bars::update(const DemandBook& demand, std::vector<TorId>& to_review) {
   Rate at_receivers = kMaxDemand;
   for (const TorId tor : id_range<TorId>(0, tors)) {
     const End end = receiver(tor);
-    at_receivers = std::min(at_receivers, follow(end, spread + relayed + demand.unplanned(end), false));
+    if (due(end))
+      at_receivers = std::min(at_receivers, follow(end, spread + relayed + demand.unplanned(end), false));
   }
   for (const TorId tor : id_range<TorId>(0, tors)) {
     const End end = sender(tor);
+    if (!due(end) && at_receivers == kMaxDemand) continue;
     const Rate load = demand.remainder(tor) + relayed + demand.unplanned(end);
     if (demand.heaviest_unwanted(tor) >= std::min(at_receivers, follow(end, load, demand.congested(tor))))
       to_review.push_back(tor);
   }
+  return (looked_at + (tors / kNotesPerWork)) / kNotesPerWork;
 }
 
 }  // namespace heliostat::planning

@@ -14,10 +14,18 @@ class Bars {
   explicit Bars(const Fabric& fabric);
 
   [[nodiscard]] Rate at(End end) const { return bars_[end]; }
-  [[nodiscard]] Rate of(TorPair pair) const { return std::min(at(sender(pair.src)), at(receiver(pair.dst))); }
+  [[nodiscard]] Rate of(TorPair pair) const {
+    const Rate least = (expecting_[pair.src] | expecting_[pair.dst]) != 0 ? beside_guesses_ : Rate();
+    return std::max(std::min(at(sender(pair.src)), at(receiver(pair.dst))), least);
+  }
+
+  // A light pair that takes a port between two phases of a job keeps the next phase from being lit ahead. So
+  // for a second or two after a guess, the bar at its ToRs is no lower than what that costs.
+  void expect_traffic(TorPair pair) { expecting_[pair.src] = expecting_[pair.dst] = 2; }
 
   // Follows the load that the planned circuits leave. Adds the senders that may now have a pair over its bar.
-  void update(const DemandBook& demand, std::vector<TorId>& to_review);
+  // Returns the work.
+  std::int64_t update(Time now, DemandBook& demand, std::vector<TorId>& to_review);
 
  private:
   static constexpr std::int64_t kFull = 1024;
@@ -27,6 +35,12 @@ class Bars {
   PacketPaths paths_;
   Rate threshold_;
   Rate lowest_;
+  Rate beside_guesses_;
+  IdVector<TorId, std::uint8_t> expecting_;  // For so many more seconds.
+  Time next_second_ = kLongAgo;
+  // The loads that all ends share, when every end was last looked at.
+  std::int64_t fabric_fill_ = 0;
+  std::int64_t shared_fill_ = 0;
   IdVector<End, ShortRate> bars_;
   IdVector<End, std::int16_t> fills_;  // From which each bar was set, out of kFull.
 };

@@ -31,10 +31,12 @@ Board::Board(const Fabric& fabric, const Wiring& wiring, Time now, ParallelFor p
       bars_(fabric),
       ports_(fabric.tors, lanes()),
       log_(fabric, shards_, wiring, now),
+      emptied_(fabric.tors, flight_time_ / 4),
       tors_(fabric.tors),
       freshness_(fabric.tors),
       updates_(shards_),
       displaced_(shards_),
+      adopting_(shards_),
       items_(shards_),
       floors_(2 * fabric.tors, lanes() > 0 ? 0 : kLocked) {
   for (const TorId tor : tors_.ids()) {
@@ -102,6 +104,7 @@ std::int64_t Board::set_demand(Time now, std::span<const RowView> rows) {
 }
 
 std::int64_t Board::set_expected(Time now, std::span<const Expectation> guesses) {
+  for (const Expectation& each : guesses) bars_.expect_traffic({each.src, each.dst});
   const auto load = [&](const Expectation& each) { prefetch_sender(each.src); };
   return for_senders(guesses, kWorkPerLit, load, [&](const Expectation& each, const auto& pass_on) {
     if (each.src == each.dst) return 0;
@@ -143,8 +146,7 @@ bool Board::review_bars(Effort& effort) {
     }
     load_changed_ = false;
     bars_due_ = effort.now + std::max(kBarsPeriod, kBarsPeriodPerTor * std::ssize(tors_));
-    bars_.update(demand_, to_review_);
-    effort.work += std::ssize(tors_) / kNotesPerWork;
+    effort.work += bars_.update(effort.now, demand_, to_review_);
   }
   struct Sender {
     TorId src;
@@ -251,6 +253,7 @@ inline void Board::take_ports(Wire wire) {
 
 inline void Board::clear_port(Port port) {
   ports_.set_peer(port.end, port.lane, kNoTor);
+  emptied_.add(port);
   if (sends(port.end)) log_.draft({port.lane, tor_of(port.end), kNoTor});
 }
 
@@ -262,6 +265,7 @@ HELIO_INNER_LOOP void Board::connect(Wire wire) {
   // A port that is about to be taken keeps its price, so that nobody is woken for it.
   if (old_dst != kNoTor) vacate(receiver(old_dst), {lane, src, old_dst});
   if (old_src != kNoTor) vacate(sender(old_src), {lane, old_src, dst});
+  if (dst == kNoTor) emptied_.add({sender(src), lane});
   take_ports(wire);
   dst == kNoTor ? price_free_port(sender(src), lane) : recount(wire.pair());
 }
@@ -276,6 +280,35 @@ void Board::connect_over_idle(Place place, Lane lane, std::size_t part, std::siz
   PairState state = demand_.state(place);
   ++state.circuits;
   update_receiver(update_sender(place, state, lanes));
+}
+
+std::int64_t Board::adopt(Time staged_at, std::span<const Wire> wires) {
+  const std::size_t parts = shards_.parts_for(kWorkPerIdleWire * std::ssize(wires), shards_.count() + 1);
+  for (const Wire wire : wires)
+    adopting_.list(shards_.part_of(wire.src, parts), shards_.part_of(wire.dst, parts)).push_back(wire);
+  PerShard<std::vector<Wire>> overtaken(shards_);  // By rows that came later.
+  const auto adopt_all = [&](std::size_t part, std::span<const Wire> some) HELIO_INNER_LAMBDA {
+    for_each_ahead<4>(
+        some, [&](Wire wire) { prefetch_pair(wire.pair()); },
+        [&](Wire wire) {
+          const Place place = demand_.find(wire.pair());
+          if (demand_.unmet(demand_.state(place)) == 0 || !holds(ports_.free_for(place.pair), wire.lane))
+            return overtaken[part].push_back(wire);
+          connect_over_idle(place, wire.lane, part, parts);
+          note_need(place.pair, demand_.state(place));
+        });
+    return (kWorkPerIdleWire + 1) * std::ssize(some);
+  };
+  std::int64_t work = adopting_.work_through(shards_, parts, [](std::size_t) {}, adopt_all);
+  work += finish_connecting(parts) + (std::ssize(wires) / kNotesPerWork);
+  for (const std::vector<Wire>& some : overtaken.all()) {
+    for (const Wire wire : some) connect(wire);
+    work += kWorkPerWire * std::ssize(some);
+  }
+  Stage staged;
+  work += flush(staged_at, log_.touched_lanes(), staged);
+  HELIO_CHECK(staged.changes.size() == wires.size());
+  return work;
 }
 
 std::int64_t Board::finish_connecting(std::size_t parts) {

@@ -8,6 +8,7 @@
 #include "planner/bars.h"
 #include "planner/demand_book.h"
 #include "planner/effort.h"
+#include "planner/emptied_ports.h"
 #include "planner/planner.h"
 #include "planner/port_table.h"
 #include "planner/stage_log.h"
@@ -56,6 +57,8 @@ class Board {
   [[nodiscard]] Worth floor(TorPair pair) const {
     return floor(sender(pair.src)) + floor(receiver(pair.dst));
   }
+  // The ports of an end that have held no circuit for a while.
+  [[nodiscard]] LaneSet empty(End end) const { return ports_.empty(end) & ~emptied_.at(end); }
   [[nodiscard]] bool stale(TorId tor) const { return freshness_[tor] != Freshness::kFresh; }
   [[nodiscard]] bool gone(TorId tor) const { return freshness_[tor] == Freshness::kGone; }
   // Whether ports may move there.
@@ -91,6 +94,12 @@ class Board {
     demand_.prefetch_sums(receiver(dst));
     log_.prefetch_receiver(dst);
   }
+  void prefetch_pair(TorPair pair) const {
+    prefetch_sender(pair.src);
+    prefetch_receiver(pair.dst);
+    emptied_.prefetch(sender(pair.src));
+    emptied_.prefetch(receiver(pair.dst));
+  }
   // For displacing what holds a port. Reads the ports of `end`.
   void prefetch_holder(End end, Lane lane) const {
     const TorId peer = ports_.peer(end, lane);
@@ -119,6 +128,8 @@ class Board {
   std::int64_t set_demand(Time now, std::span<const RowView> rows);
   std::int64_t set_expected(Time now, std::span<const Expectation> guesses);
   std::int64_t confirm(std::span<const Wire> lit);
+  // Call before each plan. Returns the work.
+  std::int64_t pass_time(Time now) { return emptied_.forget_old(now) / (4 * kNotesPerWork); }
   void park(Need need) { demand_.park(need); }
   // Brings the bars up to date, and what pairs want with them, a little at a time. Until the first call every
   // bar is at the threshold. Returns false if there was nothing to do yet.
@@ -144,7 +155,9 @@ class Board {
   // ends of the idle circuits in the way are left for finish_connecting(), which must come before anything
   // else.
   void connect_over_idle(Place place, Lane lane, std::size_t part, std::size_t parts);
-  // Both return their work.
+  // These three return their work. The first takes in wires that were staged without the board, on ports that
+  // were idle; the draft must be flushed.
+  std::int64_t adopt(Time staged_at, std::span<const Wire> wires);
   std::int64_t finish_connecting(std::size_t parts);
   std::int64_t flush(Time now, LaneSet lanes, Stage& stage) {
     return log_.flush(now, lanes, ports_, stage.changes);
@@ -214,10 +227,12 @@ class Board {
   std::vector<TorId> to_review_;
   PortTable ports_;
   StageLog log_;
+  EmptiedPorts emptied_;
   IdVector<TorId, TorState> tors_;
   IdVector<TorId, Freshness> freshness_;
   Exchange<ReceiverUpdate> updates_;
   Exchange<Displaced> displaced_;
+  Exchange<Wire> adopting_;
   PerShard<std::vector<std::uint32_t>> items_;  // Scratch.
   IdVector<End, std::int16_t> floors_;
   IdVector<End, LaneSet> failed_ = IdVector<End, LaneSet>(floors_.size(), 0);

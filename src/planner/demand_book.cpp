@@ -11,6 +11,7 @@ DemandBook::DemandBook(const Fabric& fabric, const Shards& shards)
       exact_(fabric.planner.plans_in_rounds()),
       parked_to_(fabric.tors),
       sums_(2 * fabric.tors),
+      changed_(2 * fabric.tors),
       totals_(shards) {
   Row empty{.free_buffer = fabric.buffer};
   empty.dsts.fill(kNoTor);

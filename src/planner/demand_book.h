@@ -125,6 +125,8 @@ class DemandBook {
   [[nodiscard]] Rate total_detoured() const { return total(&Totals::detoured); }
   // At least what any circuit of this sender would carry that is not wanted.
   [[nodiscard]] Rate heaviest_unwanted(TorId src) const { return sums_[sender(src)].heaviest_unwanted; }
+  // Whether any sum of this end may have changed since the last call.
+  bool take_changed(End end) { return changed_[end] != 0 && std::exchange(changed_[end], 0) != 0; }
   [[nodiscard]] bool congested(TorId tor) const { return sums_[sender(tor)].congested; }
   [[nodiscard]] Rate remainder(TorId tor) const { return sums_[sender(tor)].remainder; }
   [[nodiscard]] Rate total_remainder() const { return total(&Totals::remainder); }
@@ -245,6 +247,7 @@ class DemandBook {
   IdVector<TorId, Row> rows_;
   IdVector<TorId, std::vector<Waiter>> parked_to_;
   IdVector<End, Sums> sums_;
+  IdVector<End, std::uint8_t> changed_;
   PerShard<Totals> totals_;  // By sender.
 };
 
@@ -274,6 +277,7 @@ void DemandBook::set_row(const RowView& fresh, auto&& revise) {
   totals_[shards_.of(fresh.src)].remainder +=
       fresh.remainder - std::exchange(sums.remainder, fresh.remainder);
   sums.congested = fresh.congested;
+  changed_[sender(fresh.src)] = 1;
   row.free_buffer = fresh.free_buffer;
 
   // Which pairs have changed is hard to predict, so they are picked out without a branch.
@@ -327,6 +331,7 @@ inline void DemandBook::store_at_receiver(const ReceiverChange& change) {
   sums.unserved += change.unserved;
   sums.unplanned += change.unplanned;
   sums.wanted += change.wanted;
+  changed_[receiver(change.pair.dst)] = 1;
   if (change.unparked) unpark(change.pair);
 }
 
@@ -350,6 +355,7 @@ inline DemandBook::ReceiverChange DemandBook::store_at_sender(Place place, const
   sums.unserved += change.unserved;
   sums.unplanned += change.unplanned;
   sums.wanted += change.wanted;
+  changed_[sender(place.pair.src)] = 1;
   sums.heaviest_unwanted =
       std::max<Rate>(sums.heaviest_unwanted, after.demand.carried(link_, after.wanted + 1));
 

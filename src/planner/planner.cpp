@@ -4,6 +4,7 @@
 #include "planner/baselines/greedy.h"
 #include "planner/baselines/helios.h"
 #include "planner/baselines/none.h"
+#include "planner/burst_path.h"
 #include "planner/explain.h"
 #include "planner/targets.h"
 
@@ -11,9 +12,8 @@ namespace heliostat {
 namespace planning {
 namespace {
 
-// Fewer rows than this wait for the next plan, so that those of several messages are split among threads
-// together.
-constexpr std::size_t kManyRows = 1024;
+// News waits for the next plan, so that many messages of it are split among threads together.
+constexpr std::size_t kMostUnread = 1 << 18;
 
 std::unique_ptr<Strategy> make_strategy(Board& board, Staging& staging) {
   switch (board.fabric().planner.policy) {
@@ -39,53 +39,61 @@ class StagedPlanner final : public Planner {
         staging_(board_),
         targets_(board_, staging_),
         strategy_(make_strategy(board_, staging_)),
+        bursts_(board_, *strategy_),
         next_turn_(now) {
     board_.listen(*strategy_);
   }
 
   void set_demand(Time now, std::span<const RowView> rows) override {
-    heard_at_ = now;
-    if (unread_.empty() && rows.size() >= kManyRows) {
-      work_on_news_ += board_.set_demand(now, rows);
-      return;
-    }
-    for (const RowView& row : rows) unread_.add(row);
-    if (unread_.size() >= fabric_.tors) read_news();
+    bursts_.take(now, rows);
+    if (bursts_.overdue()) catch_up();
   }
   void set_expected(Time now, std::span<const Expectation> guesses) override {
     if (fabric_.planner.policy != Policy::kAdaptive || guesses.empty()) return;
-    work_on_news_ += board_.set_expected(now, guesses);
+    unread_guesses_.insert(unread_guesses_.end(), guesses.begin(), guesses.end());
+    guessed_at_ = now;
+    if (unread_guesses_.size() >= kMostUnread) catch_up();
   }
   void suggest(Time now, std::span<const Circuit> circuits) override {
     for (const Wire& wire : wires_of(circuits)) strategy_->suggest(now, wire);
     work_on_news_ += std::ssize(circuits);
   }
   void set_stale(TorId tor, bool stale) override {
+    catch_up();
     if (board_.stale(tor) != stale)
       board_.set_freshness(kLongAgo, tor, stale ? Freshness::kStale : Freshness::kFresh);
   }
-  void set_gone(Time now, TorId tor) override { board_.set_freshness(now, tor, Freshness::kGone); }
+  void set_gone(Time now, TorId tor) override {
+    catch_up();
+    board_.set_freshness(now, tor, Freshness::kGone);
+  }
   void set_usable(SpineId spine, bool usable) override {
+    catch_up();
     if (is_lane(spine)) board_.set_usable(board_.log().lane_of(spine), usable);
   }
   void set_stalled(SpineId spine, bool stalled) override {
-    read_news();  // What has lit there stays.
+    catch_up();
     if (is_lane(spine)) board_.set_stalled(board_.log().lane_of(spine), stalled);
   }
   void lit(std::span<const Circuit> circuits) override {
     std::ranges::copy(wires_of(circuits), std::back_inserter(unread_lit_));
-    if (unread_lit_.size() >= fabric_.tors) read_news();
+    if (unread_lit_.size() >= kMostUnread) catch_up();
   }
   void set_stuck(Time /*now*/, const Circuit& circuit, bool stuck) override {
+    catch_up();
     if (is_lane(circuit.spine)) board_.set_stuck(circuit.dst, wire_of(circuit).lane, stuck);
   }
 
   void set_paused(bool paused) override {
-    paused_ = paused;
+    if (std::exchange(paused_, paused) != paused) catch_up();
     strategy_->set_paused(paused);
   }
-  void set_pins(Time now, std::span<const Circuit> pins) override { targets_.set_pins(now, wires_of(pins)); }
+  void set_pins(Time now, std::span<const Circuit> pins) override {
+    catch_up();
+    targets_.set_pins(now, wires_of(pins));
+  }
   void add_target(Time now, std::span<const Change> changes) override {
+    catch_up();
     for (const Wire& wire : wires_of(changes)) targets_.add(now, wire);
   }
   [[nodiscard]] std::size_t target_left() const override { return targets_.left(); }
@@ -93,14 +101,18 @@ class StagedPlanner final : public Planner {
   Plan plan(Time now) override {
     Effort effort{now, fabric_.planner.work_per_stage};
     Plan plan{.began = now};
-    draft(effort, plan.stage);
+    work_on_news_ += board_.pass_time(now) + bursts_.advance(effort, plan.stage);
+    if (bursts_.caught_up()) {
+      catch_up();
+      if (plan.stage.changes.empty()) draft(effort, plan.stage);
+    }
     plan.work = static_cast<std::uint64_t>(effort.work + std::exchange(work_on_news_, 0));
     plan.next = effort.next;
     return plan;
   }
 
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) override {
-    read_news();
+    catch_up();
     const TorPair pair{src, dst};
     std::string text = describe_pair(board_, pair);
     if (targets_.awaits(pair)) text += " An operator's circuit for the pair waits for its stage.";
@@ -109,23 +121,19 @@ class StagedPlanner final : public Planner {
   }
 
  private:
-  void read_news() {
+  // Brings the board up to date, as it must be before anything else changes or reads it.
+  void catch_up() {
+    work_on_news_ += bursts_.catch_up();
     for (const Wire wire : unread_lit_) {
       if (staging_.awaits(wire) && board_.log().awaited(wire)) staging_.lit(wire);
     }
     work_on_news_ += board_.confirm(unread_lit_) + (std::ssize(unread_lit_) / kNotesPerWork);
     unread_lit_.clear();
-
-    std::vector<RowView> views;
-    views.reserve(unread_.size());
-    std::ranges::copy(unread_.views(), std::back_inserter(views));
-    work_on_news_ += board_.set_demand(heard_at_, views);
-    unread_.heads.clear();
-    unread_.pairs.clear();
+    work_on_news_ += board_.set_expected(guessed_at_, unread_guesses_);
+    unread_guesses_.clear();
   }
 
   void draft(Effort& effort, Stage& stage) {
-    read_news();
     // Targets get half the work at most, so that a long rollout cannot starve the policy.
     const std::int64_t limit = std::exchange(effort.limit, (effort.work + effort.limit) / 2);
     targets_.advance(effort);
@@ -191,9 +199,10 @@ class StagedPlanner final : public Planner {
   Staging staging_;
   Targets targets_;
   std::unique_ptr<Strategy> strategy_;
-  DemandRows unread_;
+  BurstPath bursts_;
+  std::vector<Expectation> unread_guesses_;
   std::vector<Wire> unread_lit_;
-  Time heard_at_;
+  Time guessed_at_;
   std::int64_t work_on_news_ = 0;  // Since the last plan.
   bool paused_ = false;
 

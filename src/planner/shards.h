@@ -36,16 +36,18 @@ class Shards {
   }
   [[nodiscard]] std::size_t part_of(TorId tor, std::size_t parts) const { return parts == 1 ? 0 : of(tor); }
 
-  // One round. `part` takes its number and returns its work. Returns the work of the slowest.
+  // One round. `part` takes its number and returns its work. Returns what the slowest costs.
   std::int64_t run(std::size_t parts, auto&& part) const {
     if (parts == 1) return part(std::size_t{0});
     std::array<std::int64_t, kMaxPlannerThreads> work{};
     parallel_(parts, [&](std::size_t index) { work.at(index) = part(index); });
-    return kWorkPerRound + std::ranges::max(work);
+    return kWorkPerRound + (kSharingFactor * std::ranges::max(work));
   }
 
  private:
   static constexpr std::int64_t kWorkPerRound = 200;
+  // Work is this much slower when its cache lines move between cores.
+  static constexpr std::int64_t kSharingFactor = 2;
   static constexpr std::int64_t kWorkToWake = 2000;
 
   std::size_t count_;
@@ -89,6 +91,22 @@ class Exchange {
       each.clear();
     }
     return items;
+  }
+  // For items that concern a sender of the part that lists them, and a receiver of the part that they are
+  // listed for. In each round every part takes one of its own lists, and no two take those for the same
+  // receivers. `fill` is called for each part first, and `take` returns its work.
+  std::int64_t work_through(const Shards& shards, std::size_t parts, auto&& fill, auto&& take) {
+    std::int64_t work = 0;
+    for (std::size_t round = 0; round < parts; ++round) {
+      work += shards.run(parts, [&](std::size_t part) {
+        if (round == 0) fill(part);
+        std::vector<T>& items = list(part, (part + round) % parts);
+        const std::int64_t done = take(part, std::span<const T>(items));
+        items.clear();
+        return done;
+      });
+    }
+    return work;
   }
 
  private:

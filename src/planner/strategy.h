@@ -15,6 +15,13 @@ class Strategy : public BoardListener {
   virtual void suggest(Time /*now*/, Wire /*wire*/) {}
   // While paused, draft() is not called, and nothing may pile up.
   virtual void set_paused(bool /*paused*/) {}
+  // Whether a new pair of this sender would be given idle ports at once.
+  [[nodiscard]] virtual bool places_at_once(TorId /*src*/) const { return false; }
+  // Which of the `idle` lanes it would be given, if these are the empty ports of its sender and its receiver.
+  [[nodiscard]] virtual Lane choose_lane(TorPair /*pair*/, LaneSet idle, LaneSet /*from*/,
+                                         LaneSet /*to*/) const {
+    return first(idle);
+  }
   // Why a pair whose ToRs are not stale still waits for a circuit, as a sentence.
   [[nodiscard]] virtual std::string why_waiting(Time now, TorPair pair) const = 0;
 };

@@ -43,6 +43,17 @@ TEST(Adaptive, GivesOneCircuitPerLinkOfDemandRoundedAtTheThreshold) {
   EXPECT_EQ(rig.circuits(5, 6), 16);
 }
 
+TEST(Adaptive, PrefersAPortThatHasBeenEmptyForAWhile) {
+  for (const auto& [later, spine] : {std::pair{1ms, 2}, {20ms, 1}}) {
+    Rig rig(fabric_of(8, 3), {{0, 0, 4}, {1, 0, 5}});
+    rig.target({{1, 0, kNoTor.value}});
+    rig.run(later);
+    rig.demand(0, 1, kBusy);
+    rig.run(100us);
+    EXPECT_TRUE(rig.has({spine, 0, 1}));
+  }
+}
+
 TEST(Adaptive, ReusesACircuitThatWasLeftIdle) {
   Rig rig(fabric_of(4, 2), {{1, 0, 1}});
   rig.run(100ms);
@@ -327,7 +338,7 @@ TEST(Adaptive, CatchesUpAfterAPause) {
 
 TEST(Adaptive, SplitsALargeShiftIntoStages) {
   Fabric fabric = fabric_of(256, 4);
-  fabric.planner.work_per_stage = 200;
+  fabric.planner.work_per_stage = 100;
   Rig rig(fabric);
   for (int src = 0; src < 256; ++src) rig.demand(src, (src + 1) % 256, gbps(190));
   rig.run(5ms);

@@ -96,6 +96,33 @@ TEST_F(BurstTest, NothingIsBuiltWhilePausedOrForAStaleTorOrOnAnUnusableSpine) {
   }
 }
 
+TEST(BurstSetting, LimitsHowFullTheFabricMayBe) {
+  const auto staged_at_once = [](std::int64_t percent, const std::vector<int>& distances) {
+    Fabric fabric = slow_fabric();
+    fabric.planner.threads = 1;
+    fabric.planner.burst_fill_percent = percent;
+    Rig rig(fabric);
+    rig.report(rings(distances, gbps(190)));
+    rig.run(100us);
+    return rig.connections() == 2 * distances.size() * kBurstTors;
+  };
+  EXPECT_TRUE(staged_at_once(50, {1, 2, 3, 4}));
+  EXPECT_FALSE(staged_at_once(0, {1, 2, 3, 4}));
+  EXPECT_FALSE(staged_at_once(50, {1, 2, 3, 4, 5}));
+  EXPECT_TRUE(staged_at_once(100, {1, 2, 3, 4, 5}));
+}
+
+TEST_F(BurstTest, ARowThatGrowsDuringABurstIsStagedWithIt) {
+  const std::size_t before = rig_.connections();
+  std::vector<DemandRow> rows = rings({7, 8, 9});
+  std::ranges::copy(rings({7, 8, 9, 10}), std::back_inserter(rows));
+  rig_.report(rows);
+  rig_.run(100us);
+  EXPECT_EQ(rig_.connections() - before, 4 * kBurstTors);
+  rig_.run(100ms);
+  EXPECT_EQ(rig_.connections() - before, 4 * kBurstTors);
+}
+
 // Bursts of uneven demand, much of it contested, with guesses beside it.
 std::vector<std::vector<Change>> stages_of_bursts(const ParallelFor& parallel) {
   constexpr int kTors = 1024;

@@ -72,6 +72,16 @@ TEST(Bar, NeedsThatAreAboutToBeMetDoNotLowerIt) {
   EXPECT_EQ(rig.circuits(0, 9), 0);
 }
 
+TEST(Bar, StaysHigherAtATorWhoseTrafficIsPredicted) {
+  Rig rig(fabric_of(kWorthTors, 16));
+  rig.planner().set_expected(rig.now(), std::array{Expectation{TorId(0), TorId(9), 1, 90}});
+  rig.run(1ms);
+  report_rings(rig, 1, gbps(10), gbps(3100));
+  rig.run(3ms);
+  EXPECT_EQ(rig.circuits(0, 1), 0);
+  EXPECT_EQ(rig.circuits(2, 3), 1);
+}
+
 TEST(Share, EachCircuitIsWorthWhatItCarriesOnAverage) {
   Rig rig(fabric_of(kWorthTors, 2));
   rig.report(DemandRow{TorId(0), Rate(), mib(128), {{TorId(1), gbps(200), 60}, {TorId(2), gbps(900), 20}}});

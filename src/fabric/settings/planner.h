@@ -35,6 +35,7 @@ struct PlannerSettings {
   std::int64_t chain_charge_percent = 20;
   EvidenceMode evidence = EvidenceMode::kAdaptive;
   Duration evidence_time = 400us;
+  std::int64_t burst_fill_percent = 50;
   std::size_t threads = 8;
   Duration idle_sweep = 5ms;
   Duration idle_release = 0us;
@@ -58,6 +59,8 @@ struct PlannerSettings {
     key("evidence", self.evidence, "Whether the wait before a move follows its cost and recent bursts");
     key("evidence_us", self.evidence_time, 0us, 10s,
         "Wait before every move if fixed; least wait before breaking a busy circuit if adaptive");
+    key("burst_fill_percent", self.burst_fill_percent, 0, 100,
+        "Most ports that ToRs may want for a burst of their needs to be staged early; 0 for never");
     key("threads", self.threads, 1, kMaxPlannerThreads,
         "Parts into which a burst of work is split; as many run at once as the leader has cores for");
     key("idle_sweep_us", self.idle_sweep, 0us, 3600s,
