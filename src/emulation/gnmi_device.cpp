@@ -21,19 +21,16 @@ Time steady_now() { return Time(std::chrono::steady_clock::now().time_since_epoc
 
 // Whether `path` is at or below `wanted`, in which a key may be * or left out. Neither names modules.
 bool is_under(std::string_view path, std::string_view wanted) {
-  while (!wanted.empty()) {
+  for (;;) {
+    const auto same = std::ranges::mismatch(path, wanted).in1 - path.begin();
+    path.remove_prefix(same);
+    wanted.remove_prefix(same);
+    if (wanted.empty()) return path.empty() || path.starts_with('/') || path.starts_with('[');
     const bool any_key = wanted.starts_with("*]");
-    if (any_key || (path.starts_with('[') && wanted.starts_with('/'))) {
-      path.remove_prefix(std::min(path.size(), path.find(']') + 1));
-      wanted.remove_prefix(any_key ? 2 : 0);
-    } else if (path.starts_with(wanted.front())) {
-      path.remove_prefix(1);
-      wanted.remove_prefix(1);
-    } else {
-      return false;
-    }
+    if (!any_key && !(path.starts_with('[') && wanted.starts_with('/'))) return false;
+    path.remove_prefix(std::min(path.size(), path.find(']') + 1));
+    wanted.remove_prefix(any_key ? 2 : 0);
   }
-  return path.empty() || path.starts_with('/') || path.starts_with('[');
 }
 
 // What one subscriber has yet to read.
@@ -92,6 +89,7 @@ class GnmiDevice final : public GnmiTarget {
         config_(fabric.tors),
         optics_(fabric, options.seed),
         gave_up_(fabric.tors, false),
+        published_(fabric.tors),
         forwarded_(fabric.tors, kNoTor),
         touched_(fabric.tors) {
     for (const SwitchPort port : options.failed) optics_.set_failed(port, true);
@@ -123,7 +121,7 @@ class GnmiDevice final : public GnmiTarget {
     const std::scoped_lock lock(mutex_);
     GnmiNotification some{.time = stamp_};
     for (const TorId tor : forwarded_.ids()) {
-      describe_a(tor, some);
+      describe_a(tor, {}, some);
       describe_b(tor, some);
       if ((tor.value + 1) % kPortsPerNotification == 0)
         stream->subscriber->add(std::exchange(some, {.time = stamp_}));
@@ -135,6 +133,12 @@ class GnmiDevice final : public GnmiTarget {
   }
 
  private:
+  // Of a port on side A. By default, unlike any real one.
+  struct State {
+    TorId peer = kAllTors;
+    std::string_view status;
+  };
+
   void keep_time(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     while (!stop.stop_requested()) {
@@ -169,7 +173,7 @@ class GnmiDevice final : public GnmiTarget {
     GnmiNotification notification;
     std::vector<Forwarder::Path> paths;
     touched_.drain([&](TorId src) {
-      describe_a(src, notification);
+      describe_a(src, std::exchange(published_[src], state_of(src)), notification);
       const TorId lit = optics_.tuned(src) ? optics_.matching().dst_of(src) : kNoTor;
       if (std::exchange(forwarded_[src], lit) != lit) paths.push_back({src, lit});
     });
@@ -186,15 +190,20 @@ class GnmiDevice final : public GnmiTarget {
     });
   }
 
-  void describe_a(TorId src, GnmiNotification& notification) const {
+  [[nodiscard]] State state_of(TorId src) const {
     const PortSetting setting = config_.setting(src);
     std::string_view status = optics_.tuned(src) ? model_.tuned : model_.tuning;
     if (setting.dst == kNoTor || setting.blocked || (gave_up_[src] && !optics_.tuned(src)))
       status = "blocked";
     if (optics_.has_failed({src, false})) status = model_.failed;
-    add_leaf(model_.peer_path, {src, false}, setting.dst == kNoTor ? "" : port_name({setting.dst, true}),
-             notification);
-    add_leaf(model_.status_path, {src, false}, status, notification);
+    return {setting.dst, status};
+  }
+  // The leaves that differ from `known`.
+  void describe_a(TorId src, State known, GnmiNotification& notification) const {
+    const auto [peer, status] = state_of(src);
+    if (peer != known.peer)
+      add_leaf(model_.peer_path, {src, false}, peer == kNoTor ? "" : port_name({peer, true}), notification);
+    if (status != known.status) add_leaf(model_.status_path, {src, false}, status, notification);
   }
   // The state of a circuit shows on side A. Side B is "blocked" unless it has failed.
   void describe_b(TorId dst, GnmiNotification& notification) const {
@@ -213,6 +222,7 @@ class GnmiDevice final : public GnmiTarget {
   OcsConfig config_;
   Optics optics_;
   IdVector<TorId, bool> gave_up_;
+  IdVector<TorId, State> published_;
   IdVector<TorId, TorId> forwarded_;
   std::vector<SwitchPort> failed_;
   std::vector<SwitchPort> flipped_;  // These two are yet to be published.

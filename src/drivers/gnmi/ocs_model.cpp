@@ -1,31 +1,38 @@
 #include "drivers/gnmi/ocs_model.h"
 
-#include <boost/algorithm/string/replace.hpp>
-
 namespace heliostat {
+namespace {
+
+void fill_in(std::string& pattern, std::string_view placeholder, std::string_view text) {
+  for (std::size_t at = pattern.find(placeholder); at != std::string::npos;
+       at = pattern.find(placeholder, at + text.size()))
+    pattern.replace(at, placeholder.size(), text);
+}
+
+}  // namespace
 
 std::string OcsModel::for_connection(std::string pattern, std::string_view a, std::string_view b) const {
-  boost::replace_all(pattern, "{id}", connection_id);
-  boost::replace_all(pattern, "{a}", a);
-  boost::replace_all(pattern, "{b}", b);
+  fill_in(pattern, "{id}", connection_id);
+  fill_in(pattern, "{a}", a);
+  fill_in(pattern, "{b}", b);
   return pattern;
 }
 
 std::string for_port(std::string pattern, std::string_view port) {
-  boost::replace_all(pattern, "{port}", port);
+  fill_in(pattern, "{port}", port);
   return pattern;
 }
 
 std::string without_modules(std::string_view path) {
-  std::string plain;
-  plain.reserve(path.size());
-  bool in_key = false;
-  for (const char letter : path) {
-    if (letter == '[' || letter == ']') in_key = letter == '[';
-    if (letter == ':' && !in_key) {
-      plain.resize(plain.rfind('/') + 1);
+  std::string plain(path);
+  for (std::size_t colon = plain.find(':'); colon != std::string::npos; colon = plain.find(':', colon)) {
+    const std::size_t bracket = plain.find_last_of("[]", colon);
+    if (bracket != std::string::npos && plain[bracket] == '[') {
+      ++colon;
     } else {
-      plain += letter;
+      const std::size_t name = plain.rfind('/', colon) + 1;
+      plain.erase(name, colon + 1 - name);
+      colon = name;
     }
   }
   return plain;

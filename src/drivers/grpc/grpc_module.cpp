@@ -1,5 +1,6 @@
 // gNMI over gRPC. It is built as a module, and may use only the standard library and
 // drivers/gnmi/transport.h.
+#include <absl/synchronization/mutex.h>
 #include <gnmi.grpc.pb.h>
 #include <grpcpp/grpcpp.h>
 
@@ -17,8 +18,8 @@ using namespace std::chrono_literals;
 
 constexpr int kMostMessageBytes = 64 << 20;
 
-std::string_view take_until(std::string_view& text, std::string_view ends) {
-  const std::string_view taken = text.substr(0, text.find_first_of(ends));
+std::string_view take_until(std::string_view& text, auto... ends) {
+  const std::string_view taken = text.substr(0, std::min({text.find(ends)...}));
   text.remove_prefix(taken.size());
   return taken;
 }
@@ -32,52 +33,76 @@ bool skip(std::string_view& text, char letter) {
 void encode(std::string_view text, gnmi::Path& path) {
   while (skip(text, '/')) {
     gnmi::PathElem& element = *path.add_elem();
-    element.set_name(std::string(take_until(text, "/[")));
+    *element.mutable_name() = take_until(text, '/', '[');
     while (skip(text, '[')) {
-      const std::string key(take_until(text, "="));
+      gnmi::PathElem::Key& key = *element.add_key();
+      *key.mutable_key() = take_until(text, '=');
       skip(text, '=');
-      (*element.mutable_key())[key] = take_until(text, "]");
+      *key.mutable_value() = take_until(text, ']');
       skip(text, ']');
     }
   }
 }
 
-void encode(const GnmiUpdate& update, gnmi::Update& encoded) {
-  encode(update.path, *encoded.mutable_path());
-  encoded.mutable_val()->set_json_ietf_val(update.value);
+// Into a SetRequest or a Notification, whose prefix stands for so many letters of each path.
+void encode_changes(const auto& changes, std::size_t prefix, auto& message) {
+  for (const std::string_view path : changes.deletes) encode(path.substr(prefix), *message.add_delete_());
+  for (const GnmiUpdate& update : changes.updates) {
+    gnmi::Update& encoded = *message.add_update();
+    encode(std::string_view(update.path).substr(prefix), *encoded.mutable_path());
+    *encoded.mutable_val()->mutable_json_ietf_val() = update.value;
+  }
 }
 
-// Into a SetRequest or a Notification.
-void encode_changes(const auto& changes, auto& message) {
-  for (const std::string& path : changes.deletes) encode(path, *message.add_delete_());
-  for (const GnmiUpdate& update : changes.updates) encode(update, *message.add_update());
+// The elements without keys that all of its paths start with.
+std::string_view common_prefix(const GnmiNotification& notification) {
+  if (notification.updates.empty() || !notification.deletes.empty()) return {};
+  std::string_view first = notification.updates.front().path;
+  std::string_view prefix = take_until(first, '[');
+  for (const GnmiUpdate& update : notification.updates) {
+    while (!update.path.starts_with(prefix)) prefix.remove_suffix(1);
+  }
+  return prefix.contains('/') ? prefix.substr(0, prefix.rfind('/')) : std::string_view();
 }
 
-std::string decode(const gnmi::Path& prefix, const gnmi::Path& path) {
+std::string decode(std::string_view prefix, const gnmi::Path& path) {
+  constexpr std::size_t kUsualLetters = 128;
   std::string text;
-  for (const gnmi::Path* part : {&prefix, &path}) {
-    for (const gnmi::PathElem& element : part->elem()) {
-      text.append("/").append(element.name());
-      std::vector<std::pair<std::string, std::string>> keys(element.key().begin(), element.key().end());
-      std::ranges::sort(keys);
-      for (const auto& [key, value] : keys)
-        text.append("[").append(key).append("=").append(value).append("]");
-    }
+  text.reserve(kUsualLetters);
+  text = prefix;
+  for (const gnmi::PathElem& element : path.elem()) {
+    text.append("/").append(element.name());
+    std::vector<const gnmi::PathElem::Key*> keys(element.key().pointer_begin(), element.key().pointer_end());
+    std::ranges::sort(keys, {}, &gnmi::PathElem::Key::key);
+    for (const auto* key : keys)
+      text.append("[").append(key->key()).append("=").append(key->value()).append("]");
   }
   return text;
 }
 
-GnmiUpdate decode(const gnmi::Path& prefix, const gnmi::Update& update) {
+GnmiUpdate decode(std::string_view prefix, const gnmi::Update& update) {
   const gnmi::TypedValue& value = update.val();
   return {decode(prefix, update.path()),
           value.has_string_val() ? '"' + value.string_val() + '"' : value.json_ietf_val() + value.json_val()};
 }
 
 void decode_changes(const auto& message, auto& changes) {
-  for (const gnmi::Path& path : message.delete_()) changes.deletes.push_back(decode(message.prefix(), path));
-  for (const gnmi::Update& update : message.update())
-    changes.updates.push_back(decode(message.prefix(), update));
+  const std::string prefix = decode("", message.prefix());
+  for (const gnmi::Path& path : message.delete_()) changes.deletes.push_back(decode(prefix, path));
+  for (const gnmi::Update& update : message.update()) changes.updates.push_back(decode(prefix, update));
 }
+
+// A message whose many small parts are allocated together.
+template <class Message>
+class InArena {
+ public:
+  Message* get() { return message_; }
+  Message* operator->() { return message_; }
+
+ private:
+  google::protobuf::Arena arena_;
+  Message* message_ = google::protobuf::Arena::CreateMessage<Message>(&arena_);
+};
 
 std::unexpected<GnmiError> error_of(const grpc::Status& status) {
   if (status.ok()) return std::unexpected(GnmiError{.message = "it ended the subscription"});
@@ -114,10 +139,11 @@ class ClientStream final : public GnmiStream {
       call_ = stub_.Subscribe(&context_);
       call_->Write(request_);
     }
-    gnmi::SubscribeResponse response;
-    if (!call_->Read(&response)) return error_of(call_->Finish());
-    GnmiNotification notification{.time = response.update().timestamp(), .synced = response.sync_response()};
-    decode_changes(response.update(), notification);
+    InArena<gnmi::SubscribeResponse> response;
+    if (!call_->Read(response.get())) return error_of(call_->Finish());
+    GnmiNotification notification{.time = response->update().timestamp(),
+                                  .synced = response->sync_response()};
+    decode_changes(response->update(), notification);
     return notification;
   }
   void cancel() override { context_.TryCancel(); }
@@ -144,20 +170,20 @@ class Client final : public GnmiTarget {
   }
 
   GnmiResult<GnmiTime> set(const GnmiSet& set) override {
-    gnmi::SetRequest request;
-    encode_changes(set, request);
+    InArena<gnmi::SetRequest> request;
+    encode_changes(set, 0, *request.get());
     if (set.election) {
-      gnmi::Uint128& id = *request.add_extension()->mutable_master_arbitration()->mutable_election_id();
+      gnmi::Uint128& id = *request->add_extension()->mutable_master_arbitration()->mutable_election_id();
       id.set_high(set.election->high);
       id.set_low(set.election->low);
     }
     grpc::ClientContext context;
     log_in(endpoint_, context);
     context.set_deadline(std::chrono::system_clock::now() + endpoint_.timeout);
-    gnmi::SetResponse response;
-    if (const grpc::Status status = stub_->Set(&context, request, &response); !status.ok())
+    InArena<gnmi::SetResponse> response;
+    if (const grpc::Status status = stub_->Set(&context, *request.get(), response.get()); !status.ok())
       return error_of(status);
-    return response.timestamp();
+    return response->timestamp();
   }
 
   std::unique_ptr<GnmiStream> subscribe(const std::vector<std::string>& paths) override {
@@ -189,13 +215,15 @@ class Server final : public GnmiServer, gnmi::gNMI::Service {
                                               : GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
     tls.pem_root_certs = endpoint.authority;
     tls.pem_key_cert_pairs.push_back({endpoint.key, endpoint.certificate});
-    server_ = grpc::ServerBuilder()
-                  .AddListeningPort(endpoint.address, endpoint.tls ? grpc::SslServerCredentials(tls)
-                                                                   : grpc::InsecureServerCredentials())
-                  .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
-                  .SetMaxReceiveMessageSize(kMostMessageBytes)
-                  .RegisterService(this)
-                  .BuildAndStart();
+    server_ =
+        grpc::ServerBuilder()
+            .AddListeningPort(endpoint.address, endpoint.tls ? grpc::SslServerCredentials(tls)
+                                                             : grpc::InsecureServerCredentials())
+            .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
+            .SetMaxReceiveMessageSize(kMostMessageBytes)
+            .SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 4)  // Fewer start a thread for most calls.
+            .RegisterService(this)
+            .BuildAndStart();
   }
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
@@ -210,7 +238,7 @@ class Server final : public GnmiServer, gnmi::gNMI::Service {
                    gnmi::SetResponse* response) override {
     GnmiSet set;
     for (const gnmi::Update& update : request->replace())
-      set.updates.push_back(decode(request->prefix(), update));
+      set.updates.push_back(decode(decode("", request->prefix()), update));
     decode_changes(*request, set);
     for (const gnmi::Extension& extension : request->extension()) {
       const gnmi::Uint128& id = extension.master_arbitration().election_id();
@@ -244,21 +272,24 @@ class Server final : public GnmiServer, gnmi::gNMI::Service {
       return {grpc::StatusCode::UNIMPLEMENTED, "the mode must be STREAM or ONCE"};
     std::vector<std::string> paths;
     for (const gnmi::Subscription& each : list.subscription())
-      paths.push_back(decode(list.prefix(), each.path()));
+      paths.push_back(decode(decode("", list.prefix()), each.path()));
 
     const std::unique_ptr<GnmiStream> stream = target_.subscribe(paths);
     const std::jthread watcher = cancel_when_abandoned(*context, *stream);
     for (;;) {
       const GnmiResult<GnmiNotification> notification = stream->read();
       if (!notification) return status_of(notification.error());
-      gnmi::SubscribeResponse response;
+      InArena<gnmi::SubscribeResponse> response;
       if (notification->synced) {
-        response.set_sync_response(true);
+        response->set_sync_response(true);
       } else {
-        response.mutable_update()->set_timestamp(notification->time);
-        encode_changes(*notification, *response.mutable_update());
+        gnmi::Notification& encoded = *response->mutable_update();
+        const std::string_view prefix = common_prefix(*notification);
+        encoded.set_timestamp(notification->time);
+        encode(prefix, *encoded.mutable_prefix());
+        encode_changes(*notification, prefix.size(), encoded);
       }
-      if (!call->Write(response) || (once && notification->synced)) return grpc::Status::OK;
+      if (!call->Write(*response.get()) || (once && notification->synced)) return grpc::Status::OK;
     }
   }
 
@@ -266,11 +297,16 @@ class Server final : public GnmiServer, gnmi::gNMI::Service {
   std::unique_ptr<grpc::Server> server_;
 };
 
+// Debian builds Abseil with a check of lock order that takes a global lock.
+void skip_lock_order_check() { absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore); }
+
 std::unique_ptr<GnmiTarget> make_client(const GnmiEndpoint& endpoint) {
+  skip_lock_order_check();
   return std::make_unique<Client>(endpoint);
 }
 
 std::unique_ptr<GnmiServer> make_server(const GnmiEndpoint& endpoint, GnmiTarget& target) {
+  skip_lock_order_check();
   auto server = std::make_unique<Server>(endpoint, target);
   return server->listening() ? std::move(server) : nullptr;
 }
