@@ -61,6 +61,10 @@ void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& befo
       if (!std::ranges::binary_search(before.stuck, circuit)) planner_->set_stuck(now, circuit, true);
     }
   }
+  std::vector<SwitchPort> flipped;
+  std::ranges::set_symmetric_difference(before.failed, status.failed, std::back_inserter(flipped));
+  for (const SwitchPort port : flipped)
+    planner_->set_failed(spine, port, std::ranges::binary_search(status.failed, port));
   planner_->lit(status.lit);
 
   // A lost status may have told of lit circuits, and the planner must not wait for them for ever.
@@ -178,6 +182,7 @@ void SwitchLinks::feed(Time now, Planner* planner) {
     planner->set_usable(spine, links_[spine].usable);
     planner->set_stalled(spine, stalls_.stalled(spine));
     for (const Circuit& circuit : links_[spine].status.stuck) planner->set_stuck(now, circuit, true);
+    for (const SwitchPort port : links_[spine].status.failed) planner->set_failed(spine, port, true);
   }
 }
 

@@ -91,6 +91,9 @@ class ThreadedPlanner final : public Planner {
   void set_stuck(Time now, const Circuit& circuit, bool stuck) override {
     Interruption(*this)->set_stuck(now, circuit, stuck);
   }
+  void set_failed(SpineId spine, SwitchPort port, bool failed) override {
+    Interruption(*this)->set_failed(spine, port, failed);
+  }
   void set_paused(bool paused) override {
     if (std::exchange(paused_, paused) != paused) Interruption(*this)->set_paused(paused);
   }

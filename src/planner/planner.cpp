@@ -83,6 +83,11 @@ class StagedPlanner final : public Planner {
     catch_up();
     if (is_lane(circuit.spine)) board_.set_stuck(circuit.dst, wire_of(circuit).lane, stuck);
   }
+  void set_failed(SpineId spine, SwitchPort port, bool failed) override {
+    catch_up();
+    const End end = port.receives ? receiver(port.tor) : sender(port.tor);
+    if (is_lane(spine)) board_.set_failed({end, board_.log().lane_of(spine)}, failed);
+  }
 
   void set_paused(bool paused) override {
     if (std::exchange(paused_, paused) != paused) catch_up();
@@ -134,6 +139,7 @@ class StagedPlanner final : public Planner {
   }
 
   void draft(Effort& effort, Stage& stage) {
+    if (!paused_ && fabric_.planner.policy != Policy::kNone) board_.clear_failed_ports();
     // Targets get half the work at most, so that a long rollout cannot starve the policy.
     const std::int64_t limit = std::exchange(effort.limit, (effort.work + effort.limit) / 2);
     targets_.advance(effort);

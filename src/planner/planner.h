@@ -59,6 +59,8 @@ class Planner {
   // A planned circuit waits for a release from a ToR that does not answer; its demand is better served
   // elsewhere. Its receive port stays out of use until the call is repeated with `stuck` false.
   virtual void set_stuck(Time now, const Circuit& circuit, bool stuck) = 0;
+  // Nothing is put on a failed port, and a circuit there is replaced. An operator's stays, for the repair.
+  virtual void set_failed(SpineId spine, SwitchPort port, bool failed) = 0;
 
   // While paused, only targets and pins change the wiring.
   virtual void set_paused(bool paused) = 0;

@@ -28,6 +28,7 @@ class PlannedAhead final : public Planner {
   void set_stalled(SpineId /*spine*/, bool /*stalled*/) override {}
   void lit(std::span<const Circuit> /*circuits*/) override {}
   void set_stuck(Time /*now*/, const Circuit& /*circuit*/, bool /*stuck*/) override {}
+  void set_failed(SpineId /*spine*/, SwitchPort /*port*/, bool /*failed*/) override {}
   void set_paused(bool /*paused*/) override {}
   void set_pins(Time /*now*/, std::span<const Circuit> /*pins*/) override {}
   void add_target(Time /*now*/, std::span<const Change> /*changes*/) override {}
