@@ -7,6 +7,10 @@
  * A replica that has been trusted leaves a memo of its term and log in its machine's memory. If the next boot finds
  * all of that on the disk, it is vouched for, and may trust itself at any time. A power cut erases the memo.
  *
+ * With MOVES, a replica may also leave its disk and memo on a machine that stays up, run elsewhere, and come back
+ * to them. An entry that admits a replica without a current memo starts a new lineage for it, named by the entry's
+ * index. Whoever holds that entry does not count a replica whose trust rests on an earlier lineage.
+ *
  * A vote or an acknowledgement is written straight into its receiver's tally, and acted on in a later step. So
  * it can be counted long after its sender has restarted and forgotten it, as a message in flight can.
  * Pre-votes only rule elections out, so any replica may campaign at any time. Membership is fixed here; see
@@ -47,6 +51,31 @@ byte vouched = ALL;  /* The replicas whose memo describes their disk. */
 byte witnessed;      /* How long a committed log the switches have on their disks. */
 #endif
 
+#ifdef MOVES
+#define ENTRY(t, index) (((t) - 1) * ENTRIES + (index) - 1)
+byte renews[TERMS * ENTRIES];  /* By ENTRY: the replicas for which it starts a lineage. */
+byte lineage[N];               /* What each replica's memo names. */
+byte with_memo[N];             /* A tally: the voters whose memo the candidate believes. */
+byte mover = N, left_term, left_log, left_length, left_lineage;
+#define TERM_AT(r, index) ((log[r] >> (2 * ((index) - 1))) & 3)
+#define RENEWS(r, index, of) (length[r] >= index && HAS(renews[ENTRY(TERM_AT(r, index), index)], of))
+#define LOGGED(r, of) (RENEWS(r, 4, of) -> 4 : (RENEWS(r, 3, of) -> 3 : (RENEWS(r, 2, of) -> 2 : RENEWS(r, 1, of))))
+#define IF_MOVES(step) step
+#else
+#define IF_MOVES(step) skip
+#endif
+
+#if !defined(MOVES) || defined(ANY_LINEAGE_VOTES)
+#define VOTE_IS_CURRENT(r, of) true
+#else
+#define VOTE_IS_CURRENT(r, of) (lineage[of] >= LOGGED(r, of))
+#endif
+#if !defined(MOVES) || defined(ANY_LINEAGE_ACKS)
+#define IS_CURRENT(r, of) true
+#else
+#define IS_CURRENT(r, of) (lineage[of] >= LOGGED(r, of))
+#endif
+
 /* A candidate's tallies. */
 byte up_throughout[N];  /* Voters whose incarnation is the one that it knew when it began. */
 byte trusted_votes[N];
@@ -56,6 +85,8 @@ byte all_votes[N];
 byte stored[N * N];
 byte admitted_by[N * N];
 byte founders[N];
+byte awaited[N];  /* After a unanimous election, the voters that have yet to store its entry. */
+byte opening[N];  /* That entry. */
 byte commit[N];
 
 /* Known only to the checker. */
@@ -66,6 +97,7 @@ hidden byte i, holders;
 inline stand_down(r) {
   role[r] = follower;
   up_throughout[r] = 0; trusted_votes[r] = 0; all_votes[r] = 0; founders[r] = 0; commit[r] = 0;
+  awaited[r] = 0; opening[r] = 0; IF_MOVES(with_memo[r] = 0);
   for (i : 0 .. N - 1) { stored[PAIR(r, i)] = 0; admitted_by[PAIR(r, i)] = 0 }
 }
 
@@ -75,7 +107,13 @@ inline append(l) {
   stored[PAIR(l, l)] = length[l]
 }
 
-inline trust(r) { trusted = trusted | BIT(r); vouched = vouched | BIT(r); lost = lost & ~BIT(r) }
+inline trust(r, l) {
+  trusted = trusted | BIT(r); vouched = vouched | BIT(r); lost = lost & ~BIT(r);
+  IF_MOVES(lineage[r] = LOGGED(l, r))
+}
+
+/* The sets of replicas, with r alone or empty, that a candidate takes to be trusted or to have a memo. */
+#define BELIEVED(set, c, r) (VOTE_IS_CURRENT(c, r) -> (set) & BIT(r) : 0)
 
 inline campaign(c) {
   d_step {
@@ -86,7 +124,8 @@ inline campaign(c) {
     voted = voted | BIT(c);
     up_throughout[c] = ALL;
     all_votes[c] = BIT(c);
-    trusted_votes[c] = trusted & BIT(c)
+    IF_MOVES(with_memo[c] = BELIEVED(trusted | vouched, c, c));
+    trusted_votes[c] = BELIEVED(trusted, c, c)
   }
 }
 
@@ -99,14 +138,15 @@ inline vote(v, c) {
     if
     :: UP_TO_DATE(c, v) ->
       voted = voted | BIT(v);
-      trusted_votes[c] = trusted_votes[c] | (trusted & BIT(v));
-      all_votes[c] = all_votes[c] | ((trusted | up_throughout[c]) & BIT(v))
+      IF_MOVES(with_memo[c] = with_memo[c] | BELIEVED(trusted | vouched, c, v));
+      trusted_votes[c] = trusted_votes[c] | BELIEVED(trusted, c, v);
+      all_votes[c] = all_votes[c] | BELIEVED(trusted, c, v) | (up_throughout[c] & BIT(v))
     :: else
     fi
   }
 }
 
-#define WON_BY_MAJORITY(c) (HAS(trusted, c) && MAJORITY(trusted_votes[c]))
+#define WON_BY_MAJORITY(c) (HAS(trusted, c) && VOTE_IS_CURRENT(c, c) && MAJORITY(trusted_votes[c]))
 #ifdef MAJORITY_FOR_UNANIMITY
 #define WON_UNANIMOUSLY(c) MAJORITY(all_votes[c])
 #else
@@ -120,18 +160,50 @@ inline take_office(c) {
     assert(term[c] < chosen_term || PREFIX(log[c], chosen_length) == chosen);
     terms_won = terms_won | BIT(term[c]);
     holders = (WON_BY_MAJORITY(c) -> 0 : all_votes[c] & up_throughout[c]);
+    IF_MOVES(renews[ENTRY(term[c], length[c] + 1)] = (holders == 0 -> 0 : ALL & ~with_memo[c]));
     stand_down(c);
     role[c] = leader;
     founders[c] = holders & ~BIT(c);
-    trust(c);
-    append(c)
+    append(c);
+    if
+    :: holders != 0 -> awaited[c] = ALL & ~BIT(c); opening[c] = length[c]
+    :: else
+    fi
   }
 }
+
+#ifdef A_MAJORITY_FOUNDS
+#define FOUNDED(l) MAJORITY(ALL & ~awaited[l])
+#else
+#define FOUNDED(l) (awaited[l] == 0)
+#endif
+
+inline commit_through(l, index) {
+  commit[l] = index;
+  if
+  :: commit[l] <= chosen_length -> assert(PREFIX(log[l], commit[l]) == PREFIX(chosen, commit[l]))
+  :: else ->
+    assert(PREFIX(log[l], chosen_length) == chosen);
+    chosen = PREFIX(log[l], commit[l]); chosen_length = commit[l]; chosen_term = term[l]
+  fi
+}
+
+inline found(l) {
+  d_step {
+    role[l] == leader && opening[l] != 0 && FOUNDED(l);
+    commit_through(l, opening[l]);
+    opening[l] = 0;
+    trust(l, l)
+  }
+}
+
+#define TRUSTS(l, f) (HAS(trusted, f) && IS_CURRENT(l, f))
 
 /* The leader hears of a new incarnation, and appends an entry for it. */
 inline admit(f, l) {
   d_step {
-    role[l] == leader && !HAS(trusted | founders[l], f) && admitted_by[PAIR(l, f)] == 0 && length[l] < ENTRIES;
+    role[l] == leader && !TRUSTS(l, f) && !HAS(founders[l], f) && admitted_by[PAIR(l, f)] == 0 && length[l] < ENTRIES;
+    IF_MOVES(renews[ENTRY(term[l], length[l] + 1)] = (HAS(vouched, f) && IS_CURRENT(l, f) -> 0 : BIT(f)));
     append(l);
     admitted_by[PAIR(l, f)] = length[l]
   }
@@ -143,9 +215,9 @@ inline admit(f, l) {
 #define ADMITTED(f, l) (admitted_by[PAIR(l, f)] != 0 && admitted_by[PAIR(l, f)] <= commit[l])
 #endif
 #ifdef COUNT_UNTRUSTED_ACKS
-#define COUNTS(f) true
+#define COUNTS(l, f) true
 #else
-#define COUNTS(f) HAS(trusted, f)
+#define COUNTS(l, f) TRUSTS(l, f)
 #endif
 
 inline replicate(f, l) {
@@ -159,24 +231,19 @@ inline replicate(f, l) {
     :: else
     fi;
     if
-    :: HAS(founders[l], f) || ADMITTED(f, l) -> trust(f)
+    :: HAS(founders[l], f) && commit[l] > 0 || ADMITTED(f, l) -> trust(f, l)
     :: else
     fi;
-    stored[PAIR(l, f)] = (COUNTS(f) -> length[l] : 0)
+    awaited[l] = awaited[l] & ~(founders[l] & BIT(f));
+    stored[PAIR(l, f)] = (COUNTS(l, f) -> length[l] : 0)
   }
 }
 
 /* Every acknowledged index is in the leader's own term, and the leader itself holds them all. */
 inline advance_commit(f, l) {
   d_step {
-    role[l] == leader && stored[PAIR(l, f)] > commit[l];
-    commit[l] = stored[PAIR(l, f)];
-    if
-    :: commit[l] <= chosen_length -> assert(PREFIX(log[l], commit[l]) == PREFIX(chosen, commit[l]))
-    :: else ->
-      assert(PREFIX(log[l], chosen_length) == chosen);
-      chosen = PREFIX(log[l], commit[l]); chosen_length = commit[l]; chosen_term = term[l]
-    fi
+    role[l] == leader && opening[l] == 0 && stored[PAIR(l, f)] > commit[l];
+    commit_through(l, stored[PAIR(l, f)])
   }
 }
 
@@ -240,6 +307,22 @@ inline restart(r) {
 #endif
       voted = voted | BIT(r)
     };
+#ifdef MOVES
+    if
+    :: d_step {
+      mover == N && HAS(vouched, r);
+      mover = r; left_term = term[r]; left_log = log[r]; left_length = length[r]; left_lineage = lineage[r];
+      vouched = vouched & ~BIT(r)
+    }
+    :: d_step {
+      mover == r && MAY_LOSE(r);
+      term[r] = left_term; log[r] = left_log; length[r] = left_length; lineage[r] = left_lineage;
+      mover = N; left_term = 0; left_log = 0; left_length = 0; left_lineage = 0;
+      vouched = vouched | BIT(r); lost = lost | BIT(r)
+    }
+    :: skip
+    fi;
+#endif
     do
     :: MAY_LOSE(r) && length[r] > 0 -> length[r]--; log[r] = PREFIX(log[r], length[r]); lose(r, SEES_THE_LOG)
     :: MAY_LOSE(r) && term[r] > LAST_TERM(r) -> term[r]--; lose(r, SEES_THE_TERM)
@@ -250,7 +333,7 @@ inline restart(r) {
 }
 
 #define BETWEEN(a, b) vote(a, b) :: admit(a, b) :: replicate(a, b) :: advance_commit(a, b)
-#define STEPS(r, a, b) campaign(r) :: take_office(r) :: restart(r) :: trust_itself(r) :: BETWEEN(a, r) :: BETWEEN(b, r)
+#define STEPS(r, a, b) campaign(r) :: take_office(r) :: found(r) :: restart(r) :: trust_itself(r) :: BETWEEN(a, r) :: BETWEEN(b, r)
 
 active proctype cluster() {
 end:

@@ -4,6 +4,17 @@
 namespace heliostat {
 namespace {
 
+// No message can tell replicas that are cut off that they were given up, so the operator has to.
+void warn_of_their_return(const Cluster& cluster, const std::vector<ReplicaId>& gone) {
+  for (const ReplicaId replica : gone) {
+    fmt::print(stderr,
+               "note: make sure that controller {} is stopped. Before it starts again, copy {} to {} or "
+               "empty its data folder, so that it cannot help elect a second leader\n",
+               replica, (cluster.folder / Cluster::kFileName).string(),
+               cluster.find(node_of(replica))->address.host);
+  }
+}
+
 class ReplicaForceResume final : public OperatorCommand {
  public:
   Usage usage() override {
@@ -32,6 +43,7 @@ class ReplicaForceResume final : public OperatorCommand {
     HELIO_TRY(present(
         outcome, "The remaining replicas may now elect a leader; `heliostat status` shows when they have."));
     for (const ReplicaId replica : request.gone) note_spare(cluster, replica, true);
+    if (!request.gone.empty()) warn_of_their_return(cluster, request.gone);
     return {};
   }
 

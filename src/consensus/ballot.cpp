@@ -63,10 +63,13 @@ Incarnations Ballot::backers() const {
   return backers;
 }
 
-Membership Ballot::members_after() const {
+Membership Ballot::members_after(LogIndex first) const {
   if (won_by_majority()) return members_;
   const ReplicaSet gone = waiver().gone - granted();
   Membership after = members_;
+  for (const ReplicaId id : granted().ids()) {
+    if (!has_memo(votes_.at(id).standing)) after.lineage[id.value] = first;
+  }
   after.learners = after.learners - gone;
   if ((members_.electorate() & gone).empty()) return after;
   after = after.with_voters((members_.voters & granted()).empty() ? granted() : members_.voters & granted());

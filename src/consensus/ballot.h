@@ -35,8 +35,9 @@ class Ballot {
   [[nodiscard]] bool won_by_majority() const;
   // The incarnation of each voter that granted its vote, and 0 for the rest.
   [[nodiscard]] Incarnations backers() const;
-  // The membership for the winner to start with: without any voters that it had to do without.
-  [[nodiscard]] Membership members_after() const;
+  // The winner's first entry, at index `first`. It drops any voters that the winner had to do without, and
+  // gives a new lineage to those of a unanimous election that have no memo.
+  [[nodiscard]] Membership members_after(LogIndex first) const;
   // Why it has not been won, and what would help.
   [[nodiscard]] std::string explain() const;
 

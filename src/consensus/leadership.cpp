@@ -12,14 +12,26 @@ constexpr std::size_t kWindowBytes = 2 << 20;
 
 }  // namespace
 
-Leadership::Leadership(ReplicaId self, LogIndex first, const Incarnations& founders, Time now)
-    : self_(self), first_(first), elected_at_(now) {
-  for (std::size_t i = 0; i < kMaxReplicas; ++i) {
-    followers_[i].resume_after(first - 1);
-    if (founders[i] != Incarnation()) {
-      followers_[i].boot = {.incarnation = founders[i], .founder = true, .admitted_by = first};
-    }
+Leadership::Leadership(ReplicaId self, const RaftLog& log, const Incarnations& founders, Time now)
+    : self_(self), first_(log.last().index), elected_at_(now) {
+  for (Follower& follower : followers_) follower.resume_after(first_ - 1);
+  const Membership members = log.members();
+  for (const ReplicaId id : members.electorate().ids()) {
+    if (founders[id.value] == Incarnation()) continue;
+    followers_[id.value].boot = {.incarnation = founders[id.value],
+                                 .founder = true,
+                                 .admitted_by = first_,
+                                 .lineage = members.lineage[id.value]};
+    awaited_.add(id);
+    unanimous_ = true;
   }
+}
+
+LogIndex Leadership::append_admission(ReplicaId id, const RaftMessage& message, RaftLog& log) {
+  if (has_memo(message.standing)) return log.append({.term = message.term});
+  Membership members = log.members();
+  members.lineage[id.value] = log.last().index + 1;
+  return log.append({message.term, members});
 }
 
 void Leadership::Follower::resume_after(LogIndex index) {
@@ -36,7 +48,10 @@ void Leadership::hear(Time now, ReplicaId from, const RaftMessage& message, cons
   // admission.
   if (boot.incarnation != message.sender) boot = {.incarnation = message.sender};
   boot.trusted = boot.trusted || message.standing == Standing::kTrusted;
-  if (!boot.trusted && boot.admitted_by == 0) boot.admitted_by = log.append({.term = message.term});
+  if (!boot.trusted && boot.admitted_by == 0) {
+    boot.admitted_by = append_admission(from, message, log);
+    boot.lineage = log.members().lineage[from.value];
+  }
   // A repeated or overtaken reply may be from a follower that has since died.
   if (reply.stored > boot.stored || reply.round > boot.round) boot.heard_at = now;
   boot.stored = std::max(boot.stored, reply.stored);
@@ -70,9 +85,10 @@ std::optional<Append> Leadership::next_append(ReplicaId to, const RaftLog& log, 
   return Append{.previous = log.position(after),
                 .entries = log.copy(after, follower.sent),
                 .commit = commit,
-                .trust_at = boot.founder || boot.admitted_by <= commit ? boot.admitted_by : 0,
+                .trust_at = boot.admitted_by <= commit ? boot.admitted_by : 0,
                 .round = round_,
-                .attempt = follower.attempt};
+                .attempt = follower.attempt,
+                .lineage = boot.lineage};
 }
 
 std::uint64_t Leadership::agreed(Membership members, std::uint64_t own, std::uint64_t Boot::* field) const {
@@ -94,9 +110,17 @@ std::uint64_t Leadership::agreed(ReplicaSet voters, std::uint64_t own, std::uint
   return values[voters.majority() - 1];
 }
 
-LogIndex Leadership::committed(Membership members, LogIndex own_durable) const {
+LogIndex Leadership::committed(Membership members, LogIndex own_durable) {
+  for (const ReplicaId id : awaited_.ids()) {
+    // Only the boot that voted will do. A later one may have forgotten a later term.
+    const Boot& boot = followers_[id.value].boot;
+    if (id == self_ ? own_durable >= first_ : boot.founder && boot.stored >= first_)
+      awaited_ = awaited_ - ReplicaSet::of(id);
+  }
+  if (!awaited_.empty()) return 0;
   // An entry of an earlier term can still be overwritten, however many replicas hold it.
   const LogIndex stored = agreed(members, own_durable, &Boot::stored);
+  if (unanimous_) return std::max(stored, first_);
   return stored >= first_ ? stored : 0;
 }
 
@@ -122,7 +146,8 @@ ReplicaSet Leadership::holders(LogIndex index, LogIndex own_durable) const {
 }
 
 bool Leadership::has_quorum(Membership members, Time since) const {
-  return elected_at_ >= since || members.has_majority(sound(since));
+  const ReplicaSet heard = sound(since);
+  return elected_at_ >= since || (members.has_majority(heard) && (awaited_ - heard).empty());
 }
 
 std::optional<ReplicaId> Leadership::best_follower(ReplicaSet among, Time since) const {

@@ -12,9 +12,9 @@ namespace heliostat {
 
 class Leadership {
  public:
-  // `first` is the entry that opened the term. The `founders` of a unanimous election are trusted as soon as
-  // they have stored it, since no trusted majority exists to commit it without them.
-  Leadership(ReplicaId self, LogIndex first, const Incarnations& founders, Time now);
+  // The last entry of `log` opens the term. After a unanimous election, no trusted majority exists to commit
+  // it. It commits once all the `founders` have stored it, and admits them.
+  Leadership(ReplicaId self, const RaftLog& log, const Incarnations& founders, Time now);
 
   // May append an entry to admit the sender.
   void hear(Time now, ReplicaId from, const RaftMessage& message, const AppendReply& reply, RaftLog& log);
@@ -27,9 +27,9 @@ class Leadership {
   std::uint64_t start_round() { return ++round_; }
 
   // The last index that this term has committed, or 0.
-  [[nodiscard]] LogIndex committed(Membership members, LogIndex own_durable) const;
+  [[nodiscard]] LogIndex committed(Membership members, LogIndex own_durable);
   [[nodiscard]] std::uint64_t confirmed_round(Membership members) const;
-  // Whether a majority has answered since then, or the term is younger.
+  // Whether a majority and every awaited founder have answered since then, or the term is younger.
   [[nodiscard]] bool has_quorum(Membership members, Time since) const;
   // The trusted replicas that have answered since then, and the leader.
   [[nodiscard]] ReplicaSet sound(Time since) const;
@@ -50,6 +50,7 @@ class Leadership {
     bool trusted = false;
     bool founder = false;
     LogIndex admitted_by = 0;  // An entry appended after this incarnation was first heard.
+    LogIndex lineage = 0;      // As of that entry.
     LogIndex stored = 0;
     std::uint64_t round = 0;
     Time heard_at = kLongAgo;
@@ -65,6 +66,7 @@ class Leadership {
     void resume_after(LogIndex index);
   };
 
+  static LogIndex append_admission(ReplicaId id, const RaftMessage& message, RaftLog& log);
   // The highest value that a majority has reached, counting only trusted followers.
   [[nodiscard]] std::uint64_t agreed(Membership members, std::uint64_t own,
                                      std::uint64_t Boot::* field) const;
@@ -72,6 +74,8 @@ class Leadership {
 
   ReplicaId self_;
   LogIndex first_;
+  bool unanimous_ = false;
+  ReplicaSet awaited_;  // Founders that have yet to store the first entry.
   Time elected_at_;
   std::uint64_t round_ = 1;
   std::array<Follower, kMaxReplicas> followers_;

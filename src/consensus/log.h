@@ -29,7 +29,7 @@ class RaftLog {
   [[nodiscard]] std::vector<LogEntry> copy(LogIndex after, LogIndex through) const;
 
   // A membership is in force as soon as it is appended.
-  [[nodiscard]] Membership members() const { return memberships_.rbegin()->second; }
+  [[nodiscard]] const Membership& members() const { return memberships_.rbegin()->second; }
   [[nodiscard]] LogIndex members_index() const { return memberships_.rbegin()->first; }
   [[nodiscard]] Membership members_at(LogIndex index) const;
   // The electorate of the membership in force at `index`, and of every later one.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <ranges>
@@ -9,6 +10,8 @@
 #include "base/id_limits.h"
 
 namespace heliostat {
+
+using LogIndex = std::uint64_t;  // Counts entries from 1.
 
 struct ReplicaSet {
   std::uint16_t bits = 0;
@@ -54,6 +57,8 @@ struct Membership {
   std::uint8_t unaware_among = 0;  // The fewest voters of those memberships; 0 if nobody is unaware.
   // The fewest voters that may ever have won a unanimous election. It never rises. 0 until a leader sets it.
   std::uint8_t fewest = 0;
+  // By replica: the last entry that admitted it without a current memo. Its memos from before are void.
+  std::array<LogIndex, kMaxReplicas> lineage{};
 
   [[nodiscard]] ReplicaSet electorate() const { return voters | former; }
   // These are known to have been the voters, even if this entry never commits.
@@ -81,11 +86,12 @@ struct Membership {
   // What follows this membership once it has committed, and is on the disks of `stored`.
   [[nodiscard]] Membership settled(ReplicaSet stored) const {
     stored = stored - (former - voters);  // One that is being removed still votes under this entry.
-    Membership next{
-        .voters = voters, .learners = learners, .unaware = (unaware | former) - stored, .fewest = fewest};
+    Membership next = *this;
+    next.former = {};
+    next.unaware = (unaware | former) - stored;
     std::size_t among = (unaware - stored).empty() ? kMaxReplicas : unaware_among;
     if (!(former - stored).empty()) among = std::min(among, (former & voters).size());
-    if (!next.unaware.empty()) next.unaware_among = static_cast<std::uint8_t>(among);
+    next.unaware_among = static_cast<std::uint8_t>(next.unaware.empty() ? 0 : among);
     return next;
   }
 

@@ -5,7 +5,7 @@
 namespace heliostat {
 namespace {
 
-constexpr char kMemoVersion = 1;
+constexpr char kMemoVersion = 2;
 
 }  // namespace
 

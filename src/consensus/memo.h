@@ -1,5 +1,6 @@
 // What a replica leaves in its machine's memory for its next boot. No backup holds it, so it cannot go back
-// in time with the disk: it is current, or it is gone.
+// in time with the disk: it is the last word of its machine, or it is gone. If the replica has been trusted
+// elsewhere since, the log names a later lineage.
 #pragma once
 
 #include <optional>
@@ -15,6 +16,7 @@ struct Memo {
   struct Stored {
     Token term;
     LogPosition last;
+    LogIndex lineage = 0;
 
     friend bool operator==(const Stored&, const Stored&) = default;
   };

@@ -13,8 +13,6 @@
 
 namespace heliostat {
 
-using LogIndex = std::uint64_t;  // Counts entries from 1.
-
 // Terms and indexes never get near this, so counting on from one that was decoded cannot overflow.
 inline constexpr std::uint64_t kMostCount = std::uint64_t{1} << 62;
 
@@ -35,7 +33,8 @@ struct Fragment {
   friend bool operator==(const Fragment&, const Fragment&) = default;
 };
 
-// Every term opens with a Membership. An empty entry serves to admit a restarted replica.
+// Every term opens with a Membership. A restarted replica is admitted by an empty entry, or if it needs a
+// new lineage, by a Membership.
 struct LogEntry {
   Token term;
   std::variant<std::monostate, Fragment, Membership> content;
@@ -59,6 +58,8 @@ enum class Standing : std::uint8_t {
 constexpr auto enum_names(Standing) {
   return std::to_array<std::string_view>({"restarted", "damaged", "vouched", "trusted"});
 }
+
+constexpr bool has_memo(Standing standing) { return standing >= Standing::kVouched; }
 
 struct VoteRequest {
   bool trial = false;  // A pre-vote: asks about the term after the sender's, and changes nothing.
@@ -95,6 +96,7 @@ struct Append {
   Duration grace{};           // How much longer than usual the leader may be silent.
   Duration wary_for{};        // How much longer followers should bear the whole election timeout.
   bool take_over = false;     // The leader has resigned, and asks the receiver to stand at once.
+  LogIndex lineage = 0;       // Which the receiver takes when it reaches `trust_at`.
 };
 
 struct AppendReply {
@@ -113,6 +115,7 @@ struct RaftMessage {
   Incarnation receiver;  // The last one heard from, or 0. Replies count only with the one they name.
   Standing standing = Standing::kRestarted;
   Body body;
+  LogIndex lineage = 0;  // On which the standing rests.
 
   [[nodiscard]] bool well_formed() const { return term.value < kMostCount; }
 };

@@ -50,6 +50,7 @@ Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarn
                      log_.last().index));
   } else if (sound_from_) {
     standing_ = Standing::kVouched;
+    lineage_ = memo_.stored->lineage;
   } else if (memo_.stored) {
     note(fmt::format("the disk has gone back in time: this replica had stored entry {} in term {}",
                      memo_.stored->last.index, memo_.stored->term));
@@ -61,6 +62,7 @@ Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarn
 void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   if (failure_ || from == self_ || !IdLimits::allows(from)) return;
   pacer_.advance(now);
+  message.standing = standing_of(from, message.standing, message.lineage);
   peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now()};
   if (message.term < term_ && message.receiver == incarnation_) pacer_.heard_from_earlier_term();
   pacer_.gauge().heard_from(pacer_.now(), from);
@@ -154,7 +156,7 @@ void Raft::update_memo() {
   if (!sound_from_ || durable < std::min(*sound_from_, log_.last().index)) {
     memo.stored.reset();
   } else if (durable >= log_.base().index) {
-    memo = {Memo::Stored{storage_.durable_term(), log_.position(durable)},
+    memo = {Memo::Stored{storage_.durable_term(), log_.position(durable), lineage_},
             static_cast<std::uint8_t>(log_.members().voters.size())};
     sound_from_ = 0;
   } else if (memo.stored) {  // The log has given way to a snapshot that is still being written.
@@ -164,7 +166,7 @@ void Raft::update_memo() {
 }
 
 void Raft::send(ReplicaId to, Incarnation receiver, RaftMessage::Body body) {
-  out_.messages.push_back({to, {term_, incarnation_, receiver, standing_, std::move(body)}});
+  out_.messages.push_back({to, {term_, incarnation_, receiver, standing(), std::move(body), lineage_}});
 }
 
 void Raft::fail(std::string why) {
@@ -179,6 +181,10 @@ std::optional<ReplicaId> Raft::leader() const {
   if (leadership_) return self_;
   if (following_ && !following_->lost) return following_->leader;
   return std::nullopt;
+}
+
+Standing Raft::standing_of(ReplicaId id, Standing claimed, LogIndex lineage) const {
+  return has_memo(claimed) && lineage < log_.members().lineage[id.value] ? Standing::kRestarted : claimed;
 }
 
 Raft::Peer Raft::peer(ReplicaId id) const {
@@ -198,7 +204,7 @@ std::vector<MemberView> Raft::members() const {
 std::string Raft::why_unavailable() const {
   if (failure_) return fmt::format("this replica has stopped: {}", failure_->message);
   if (leadership_ && !leading())
-    return "this replica was just elected, and waits for a majority to store its log";
+    return "this replica was just elected, and waits for the voters to store its log";
   if (leader()) return "";
   if (!may_campaign())
     return "this replica is not a voter and hears no leader: ask a voter, or add this one as a member";

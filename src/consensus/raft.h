@@ -8,6 +8,9 @@
 // no majority. It is trusted again once it has stored an entry that the leader appended after hearing its new
 // incarnation, and committed without it. If there is no leader, it trusts itself when its Memo shows that the
 // disk has lost nothing. When too few are trusted even so, an election needs every voter.
+//
+// A replica that is admitted without a memo starts a new lineage, which the log records. Whoever has that
+// entry disregards a memo of an earlier lineage, such as one left on a machine that the replica moved from.
 #pragma once
 
 #include <optional>
@@ -105,7 +108,7 @@ class Raft {
   [[nodiscard]] bool leading() const;
   [[nodiscard]] Token term() const { return term_; }
   [[nodiscard]] std::optional<ReplicaId> leader() const;
-  [[nodiscard]] bool trusted() const { return standing_ == Standing::kTrusted; }
+  [[nodiscard]] bool trusted() const { return standing() == Standing::kTrusted; }
   [[nodiscard]] LogIndex applied_index() const { return applier_.applied(); }
   // As of the last change that is complete.
   [[nodiscard]] Membership committed_members() const;
@@ -132,6 +135,7 @@ class Raft {
     Incarnation incarnation;
     LogIndex matched = 0;  // The log in memory is the leader's up to here.
     LogIndex trust_at = 0;
+    LogIndex lineage = 0;
     std::uint64_t round = 0;
     AppendReply reported;
     bool lost = false;  // It has gone silent, or its process has died.
@@ -155,6 +159,9 @@ class Raft {
   void send(ReplicaId to, Incarnation receiver, RaftMessage::Body body);
   void note(std::string text) { out_.notes.push_back(std::move(text)); }
   void fail(std::string why);
+  // What a replica claims, unless the log shows that its lineage has ended.
+  [[nodiscard]] Standing standing_of(ReplicaId id, Standing claimed, LogIndex lineage) const;
+  [[nodiscard]] Standing standing() const { return standing_of(self_, standing_, lineage_); }
   // As last heard. It may be this replica.
   [[nodiscard]] Peer peer(ReplicaId id) const;
 
@@ -181,7 +188,7 @@ class Raft {
   void reject(const Append& append);
   bool overwrite_from(LogIndex index);
   void acknowledge();
-  void become_trusted(LogIndex once_stored);
+  void become_trusted(LogIndex once_stored, LogIndex lineage);
   [[nodiscard]] LogIndex stored_for_leader() const;
 
   // raft_leader.cpp
@@ -200,6 +207,7 @@ class Raft {
   ReplicaId self_;
   Incarnation incarnation_;
   Standing standing_;
+  LogIndex lineage_ = 0;
   Memo memo_;
   // Once the disk holds this entry, it has all that the replica ever promised. Empty until that is known.
   std::optional<LogIndex> sound_from_;

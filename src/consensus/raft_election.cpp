@@ -8,7 +8,7 @@ namespace heliostat {
 bool Raft::may_campaign() const { return log_.voters_from(commit_).has(self_); }
 
 Ballot::Vote Raft::own_vote() const {
-  return {Verdict::kGranted, standing_, incarnation_, waiver_, pacer_.now()};
+  return {Verdict::kGranted, standing(), incarnation_, waiver_, pacer_.now()};
 }
 
 Ballot Raft::new_ballot() const {
@@ -18,7 +18,7 @@ Ballot Raft::new_ballot() const {
     const std::size_t voters = members.proven_voters().size();
     members.fewest = static_cast<std::uint8_t>(std::max(std::min(founders_, voters), (voters + 1) / 2));
   }
-  return {members, standing_, objection_to_unanimity()};
+  return {members, standing(), objection_to_unanimity()};
 }
 
 // Candidates take turns in order of id, the trusted ones first, so that votes rarely split.
@@ -57,9 +57,9 @@ void Raft::campaign() {
 // The memo alone would do for safety. Looking for a leader first keeps replicas that a forced resume gave up
 // from electing one of their own, if they can reach the rest.
 void Raft::trust_itself_if_leaderless() {
-  if (trusted() || !sound_from_ || pacer_.now() - pacer_.search_time() < leaderless_since_) return;
+  if (standing() != Standing::kVouched || pacer_.now() - pacer_.search_time() < leaderless_since_) return;
   note("there is no leader, and this machine's memory vouches for the disk");
-  become_trusted(0);
+  become_trusted(0, lineage_);
   trial_ = new_ballot();
   broadcast_at_ = pacer_.now();
 }

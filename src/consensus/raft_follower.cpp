@@ -49,7 +49,10 @@ void Raft::on_append(ReplicaId from, const RaftMessage& message, Append& append)
   following_->round = std::max(following_->round, append.round);
   if (append.take_over && message.receiver == incarnation_ && !std::exchange(following_->resigned, true))
     campaign_at_ = pacer_.now();
-  if (message.receiver == incarnation_ && append.trust_at != 0) following_->trust_at = append.trust_at;
+  if (message.receiver == incarnation_ && append.trust_at > following_->trust_at) {
+    following_->trust_at = append.trust_at;
+    following_->lineage = append.lineage;
+  }
   if (!log_.holds(append.previous)) return reject(append);
 
   LogIndex index = append.previous.index;
@@ -117,17 +120,19 @@ LogIndex Raft::stored_for_leader() const { return std::min(following_->matched, 
 // life.
 void Raft::acknowledge() {
   const AppendReply reply{stored_for_leader(), following_->round};
-  const bool caught_up = !trusted() && following_->trust_at != 0 && reply.stored >= following_->trust_at;
+  const bool waiting = standing_ != Standing::kTrusted || lineage_ < following_->lineage;
+  const bool caught_up = waiting && following_->trust_at != 0 && reply.stored >= following_->trust_at;
   if (caught_up) standing_ = Standing::kRestarted;  // Repaired; the next write takes the mark off the disk.
   const bool admitted = caught_up && !storage_.marked_damaged();
-  if (admitted) become_trusted(reply.stored);
+  if (admitted) become_trusted(reply.stored, following_->lineage);
   if (!admitted && reply.stored == following_->reported.stored && reply.round == following_->reported.round)
     return;
   following_->reported = reply;
   send(following_->leader, following_->incarnation, reply);
 }
 
-void Raft::become_trusted(LogIndex once_stored) {
+void Raft::become_trusted(LogIndex once_stored, LogIndex lineage) {
+  lineage_ = lineage;
   if (!sound_from_) sound_from_ = once_stored;
   standing_ = Standing::kTrusted;
   note(fmt::format("trusted from term {}", term_));

@@ -14,10 +14,9 @@ constexpr Duration kGracePerByte = 10ns;
 
 void Raft::take_office(const Ballot& ballot) {
   const bool unanimous = !ballot.won_by_majority();
-  const LogIndex first = log_.append({term_, ballot.members_after()});
-  leadership_.emplace(self_, first, unanimous ? ballot.backers() : Incarnations{}, pacer_.now());
+  log_.append({term_, ballot.members_after(log_.last().index + 1)});
+  leadership_.emplace(self_, log_, unanimous ? ballot.backers() : Incarnations{}, pacer_.now());
   note(fmt::format("elected in term {}{}", term_, unanimous ? ", unanimously" : ""));
-  if (!trusted()) become_trusted(first - 1);
   trial_.reset();
   election_.reset();
   waiver_ = {};
@@ -50,6 +49,8 @@ void Raft::step_down(std::string_view why) {
 
 void Raft::lead() {
   commit_ = std::max(commit_, leadership_->committed(log_.members(), storage_.durable_index()));
+  if (!trusted() && commit_ >= leadership_->first_index())
+    become_trusted(leadership_->first_index(), log_.members().lineage[self_.value]);
   if (pacer_.now() >= grace_until_ && !leadership_->has_quorum(log_.members(), pacer_.recently())) {
     return step_down("a majority of trusted replicas no longer answers");
   }

@@ -8,7 +8,8 @@ namespace {
 TEST(Leadership, OnlyAReplyWithNewsShowsThatAFollowerIsAlive) {
   const Membership members{.voters = ReplicaSet::first(3)};
   RaftLog log({}, members);
-  Leadership leadership(ReplicaId(0), log.append({.term = Token(1)}), {}, Time());
+  log.append({.term = Token(1)});
+  Leadership leadership(ReplicaId(0), log, {}, Time());
   const auto hear = [&](Duration at, AppendReply reply) {
     const RaftMessage message{.term = Token(1), .sender = Incarnation(7), .standing = Standing::kTrusted};
     leadership.hear(Time(at), ReplicaId(1), message, reply, log);

@@ -89,6 +89,89 @@ TEST_F(Doubted, NorIsAnyAfterAPowerCut) {
   expect_to_wait_for_replica_0();
 }
 
+// What a replica leaves on a machine that stays up.
+struct LeftBehind {
+  DiskImage disk;
+  std::string memo;
+};
+
+LeftBehind move_away(Cluster& cluster, int id) {
+  cluster.kill(id);
+  LeftBehind left{cluster.machine(id).disk, std::exchange(cluster.machine(id).memo, "")};
+  cluster.start(id);
+  return left;
+}
+
+void move_back(Cluster& cluster, int id, const LeftBehind& left) {
+  cluster.kill(id);
+  cluster.machine(id).disk = left.disk;
+  cluster.machine(id).memo = left.memo;
+  cluster.start(id);
+}
+
+// Cuts off the side that has committed "a". The rest must not elect a leader without it.
+void expect_to_wait_for(Cluster& cluster, const std::vector<int>& side, int lagging) {
+  cluster.heal();
+  cluster.isolate(side);
+  const auto rest_lead = [&] {
+    return cluster.leader() >= 0 && std::ranges::count(side, cluster.leader()) == 0;
+  };
+  EXPECT_FALSE(cluster.run_until(rest_lead, 2s));
+  cluster.heal();
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_THAT(cluster.history(lagging).payloads, ElementsAre("a"));
+}
+
+TEST_F(Three, AMemoLeftOnAnotherMachineVouchesForNothing) {
+  const LeftBehind left = move_away(*this, 1);
+  ASSERT_TRUE(settle());
+  isolate({2});
+  ASSERT_TRUE(commit("a"));
+  move_back(*this, 1, left);
+  expect_to_wait_for(*this, {0}, 2);
+}
+
+TEST_F(Five, NorDoTwoWithAThirdReplicaThatHeardOfNeitherMove) {
+  isolate({4});
+  const LeftBehind first = move_away(*this, 1);
+  ASSERT_TRUE(run_until([&] { return raft(1).trusted(); }));
+  const LeftBehind second = move_away(*this, 2);
+  ASSERT_TRUE(run_until([&] { return raft(2).trusted(); }) && commit("a"));
+  move_back(*this, 1, first);
+  move_back(*this, 2, second);
+  expect_to_wait_for(*this, {0, 3}, 4);
+}
+
+TEST_F(Three, AUnanimousElectionAdmitsNobodyUntilEveryVoterHasItsEntry) {
+  network = [&](int, int to, const RaftMessage& message) {
+    return to == 2 && std::holds_alternative<Append>(message.body) ? std::vector<Duration>()
+                                                                   : std::vector{hop};
+  };
+  kill(2);
+  const LeftBehind left = move_away(*this, 1);
+  restart(0);
+  start(2);
+  ASSERT_TRUE(run_until([&] { return raft(1).leader() == ReplicaId(0); }));
+  EXPECT_FALSE(run_until([&] { return raft(0).trusted() || raft(1).trusted(); }, 40ms));
+  network = nullptr;
+  ASSERT_TRUE(settle() && leader() == 0);
+  isolate({2});
+  ASSERT_TRUE(commit("a"));
+  move_back(*this, 1, left);
+  expect_to_wait_for(*this, {0}, 2);
+}
+
+TEST_F(Three, AReplicaThatMovedBackIsVouchedForOnceALeaderHasAdmittedIt) {
+  const LeftBehind left = move_away(*this, 1);
+  ASSERT_TRUE(settle() && commit("a"));
+  move_back(*this, 1, left);
+  ASSERT_TRUE(settle());
+  for (const int id : {0, 1, 2}) kill(id);
+  for (const int id : {1, 2}) start(id);
+  ASSERT_TRUE(settle(2s));
+  EXPECT_THAT(history(1).payloads, ElementsAre("a"));
+}
+
 TEST_F(Three, ADiskThatLacksOnlyATermIsNotVouchedFor) {
   isolate({0});
   isolate({1});

@@ -14,6 +14,7 @@ constexpr int kShards = 4;
 enum class Past : std::uint8_t {
   kNone,
   kOutgrown,  // An operator keeps trying to more than double the cluster, and earlier memberships come back.
+  kMoved,     // Replicas move to other machines, and back to what they left.
 };
 
 std::size_t draw_first_members(Random& random, Past past) {
@@ -40,6 +41,7 @@ class Storm {
       return delays;
     };
     if (past == Past::kOutgrown) plan_growth();
+    moves_ = past == Past::kMoved;
   }
 
   // Returns what went wrong, if anything did.
@@ -51,6 +53,7 @@ class Storm {
       if (!eras_.empty()) grow_and_go_back();
       if (cluster_.now() < next_fault) continue;
       strike();
+      if (moves_ && random_.chance(0.3)) move(any());
       next_fault = cluster_.now() + random_.between(0ms, 2 * mean_gap_);
     }
     converge();
@@ -63,6 +66,11 @@ class Storm {
   struct Read {
     Raft::Ticket ticket;
     Token committed_before;
+  };
+
+  struct Home {
+    DiskImage disk;
+    std::string memo;
   };
 
   // The disks of a membership's voters, as they were while it lasted.
@@ -118,7 +126,7 @@ class Storm {
     if (!cluster_.up(id) || cluster_.machine(id).process->paused_until > cluster_.now()) return;
     Raft& raft = cluster_.raft(id);
     cluster_.referee.require(!raft.failure(), "a replica stopped");
-    if (raft.trusted() && (raft.leading() || raft.leader() != ReplicaId(id)))
+    if (raft.trusted() && (raft.leading() || raft.leader() != ReplicaId(id)) && !on_an_old_memo(id))
       lost_ = lost_ - ReplicaSet::of(ReplicaId(id));
     if (!raft.leading()) return;
     std::optional<Read>& read = reads_[id];
@@ -225,8 +233,36 @@ class Storm {
     reboot(id, std::move(disk));
   }
 
+  // To another machine, or back to the folder and the memo that it left on one.
+  void move(int id) {
+    const ReplicaSet lost = lost_ | ReplicaSet::of(ReplicaId(id));
+    Cluster::Machine& machine = cluster_.machine(id);
+    std::optional<Home>& left = left_[id];
+    if (left && 2 * lost.size() >= smallest_membership_) return;
+    cluster_.kill(id);
+    if (left) {
+      lost_ = lost;
+      machine.disk = left->disk;
+      machine.memo = left->memo;
+      old_lineage_[id] = lineage(id);
+      left.reset();
+      cluster_.notes.push_back(fmt::format("replica {} has moved back", id));
+      if (random_.chance(0.5)) strand_leader();
+    } else {
+      left = {machine.disk, std::exchange(machine.memo, "")};
+    }
+    cluster_.start(id);
+  }
+
+  LogIndex lineage(int id) {
+    return Memo::read(cluster_.machine(id).memo).stored.value_or(Memo::Stored()).lineage;
+  }
+  // It may trust itself, and is still without its data.
+  bool on_an_old_memo(int id) { return old_lineage_[id] != 0 && lineage(id) <= old_lineage_[id]; }
+
   void restart_all() {
-    for (int id = 0; id < static_cast<int>(machines_); ++id) stop(id);
+    const bool power_cut = random_.chance(0.5);  // Of all at once, which stop() alone would rarely give.
+    for (int id = 0; id < static_cast<int>(machines_); ++id) power_cut ? cluster_.crash(id) : stop(id);
     revive();
   }
 
@@ -272,10 +308,13 @@ class Storm {
   bool changes_members_;
   std::size_t machines_;
   Duration mean_gap_;
+  bool moves_ = false;
   ReplicaSet lost_;
   std::size_t grow_to_ = 0;
   std::map<std::uint16_t, Era> eras_;  // By the bits of their voters.
   std::array<DiskImage, kMaxReplicas> backups_;
+  std::array<std::optional<Home>, kMaxReplicas> left_;
+  std::array<LogIndex, kMaxReplicas> old_lineage_{};
   std::array<std::optional<Read>, kMaxReplicas> reads_;
   std::size_t proposals_ = 0;
 };
@@ -298,6 +337,7 @@ class RandomFaults : public testing::TestWithParam<int> {};
 
 TEST_P(RandomFaults, KeepSafetyAndConvergeAfterHealing) { run_shard(GetParam(), Past::kNone); }
 TEST_P(RandomFaults, DoSoInAClusterThatIsAskedToMoreThanDouble) { run_shard(GetParam(), Past::kOutgrown); }
+TEST_P(RandomFaults, DoSoWhileReplicasMoveAwayAndBack) { run_shard(GetParam(), Past::kMoved); }
 INSTANTIATE_TEST_SUITE_P(Shard, RandomFaults, testing::Range(0, kShards));
 
 TEST(Storms, ReachTheRarePaths) {

@@ -223,6 +223,15 @@ def test_a_replica_left_alone_resumes_from_a_backup_only_when_told_to(heliostat,
     assert set(states(rig.status_when(lambda status: status["leader"] == 0))) == {0}
 
 
+def test_a_command_that_changed_no_member_changes_no_mark(heliostat, rig):
+    rig.kill("controller:1", "controller:2")
+    rig.status_when(lambda status: "force-resume 1 2" in status["refusal"])
+    heliostat("replica", "remove", 2, status=1)
+    heliostat("replica", "add", 3, status=1)
+    heliostat("replica", "force-resume")
+    assert spares(rig.folder) == {3, 4}
+
+
 def test_a_recording_has_the_stage_that_clears_a_halt(heliostat, rig, apply, tmp_path):
     heliostat("schedule", "pause")
     write_inputs(tmp_path, 12)

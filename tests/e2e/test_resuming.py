@@ -53,6 +53,20 @@ def test_a_replica_restored_from_a_backup_does_not_make_a_majority(heliostat, ri
     assert rig.circuits("pins") == {(6, 0, 1)}
 
 
+def test_a_majority_that_a_forced_resume_gave_up_does_not_resume_by_itself(heliostat, rig):
+    rig.healthy()
+    rig.kill(*CONTROLLERS[1:])
+    rig.status_when(lambda status: "force-resume 1 2" in status["refusal"])
+    assert "make sure that controller 2 is stopped" in heliostat("replica", "force-resume", 1, 2).stderr
+    rig.status_when(lambda status: status["accepting_schedules"])
+    heliostat("schedule", "pin", 6, 0, 1)
+    rig.kill("controller:0")
+    for name in CONTROLLERS[1:]:
+        rig.start(name)
+    rig.status_when(lambda status: "replicas 1, 2 restarted and cannot vouch" in status["refusal"])
+    heliostat("schedule", "pin", 7, 2, 3, status=1)
+
+
 def test_a_leader_hands_over_before_it_is_terminated_or_restarted(heliostat, rig):
     def hand_overs():
         return (rig.folder / "nodes.log").read_text().count("this replica is stopping, and replica")
