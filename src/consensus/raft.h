@@ -138,6 +138,7 @@ class Raft {
     LogIndex lineage = 0;
     std::uint64_t round = 0;
     AppendReply reported;
+    Time due_at;        // When its silence will have lasted too long.
     bool lost = false;  // It has gone silent, or its process has died.
     Time disconnected_at = kLongAgo;
     bool resigned = false;  // In this replica's favour.

@@ -37,7 +37,8 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
   grace = std::clamp(grace, Duration::zero(), kMostGrace);
   pacer_.gauge().await(from, pacer_.now() + grace);
   loyal_until_ = pacer_.now() + std::min(pacer_.loyalty(), pacer_.leader_timeout() * 3 / 4) + grace;
-  wait_for_turn(pacer_.leader_timeout() + grace);
+  following_->due_at = pacer_.now() + pacer_.leader_timeout() + grace;
+  wait_for_turn(following_->due_at - pacer_.now());
   return true;
 }
 
@@ -124,7 +125,11 @@ void Raft::acknowledge() {
   const bool caught_up = waiting && following_->trust_at != 0 && reply.stored >= following_->trust_at;
   if (caught_up) standing_ = Standing::kRestarted;  // Repaired; the next write takes the mark off the disk.
   const bool admitted = caught_up && !storage_.marked_damaged();
-  if (admitted) become_trusted(reply.stored, following_->lineage);
+  if (admitted) {
+    become_trusted(reply.stored, following_->lineage);
+    // Its turn was behind those of the trusted.
+    if (!following_->lost && !following_->resigned) wait_for_turn(following_->due_at - pacer_.now());
+  }
   if (!admitted && reply.stored == following_->reported.stored && reply.round == following_->reported.round)
     return;
   following_->reported = reply;

@@ -116,7 +116,8 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
     const Result<std::string> memo = open_memo(cluster, id, data_folder, *runtime);
     if (!memo)
       log_line(id.name(), "keeps no memo, so a restart counts as a power cut: " + memo.error().message);
-    boot.memo = memo.value_or("");
+    // A forced resume marks the replicas that it gives up, which must not elect a leader of their own.
+    if (!cluster.find(id)->spare) boot.memo = memo.value_or("");
     runtime->on_signal(SIGTERM, [&] {
       terminated = true;
       runtime->retire();

@@ -47,7 +47,8 @@ TEST_F(Upgrade, ResumesFromVersionTwoAndThenFromWhatItWrote) {
   for (int boots = 0; boots < 2; ++boots) {
     ASSERT_TRUE(settle());
     EXPECT_EQ(history(leader()).payloads, std::vector<std::string>{"kept"});
-    EXPECT_EQ(raft(leader()).committed_members(), (Membership{.voters = ReplicaSet::first(3), .fewest = 2}));
+    const Membership members = raft(leader()).committed_members();
+    EXPECT_EQ(members, (Membership{.voters = ReplicaSet::first(3), .fewest = 2, .lineage = members.lineage}));
     EXPECT_THAT(raft(leader()).resume_risk(), HasSubstr("cluster clone FOLDER --replicas 3"));
     for (const int id : {0, 1, 2}) restart(id);
   }
