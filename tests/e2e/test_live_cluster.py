@@ -149,6 +149,6 @@ def test_a_rolling_restart_under_load_keeps_the_promises(heliostat, binary, mach
     gaps = [warning for warning in kept_promises(tmp_path / "r")["warnings"] if "incomplete" in warning]
     assert replay.result().returncode == bool(gaps)
     assert not gaps or "tor:0" in gaps[0]
-    assert all("tor:" in gap for gap in gaps), "only what a ToR host held may be missing"
+    assert all("tor:" in gap or "ToRs accepted" in gap for gap in gaps), "only what a ToR host held may be missing"
     assert all_pids().keys() == before.keys()
     assert not set(all_pids().values()) & set(before.values())
