@@ -10,7 +10,7 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 EPISODES = (
     "leader_mid_rollout majority paused_leader lost_disks_behind_cut_off_leader "
-    "spine host restart_all_replicas replace_replica full_disk"
+    "spine host restart_all_replicas replace_replica full_disk majority_returns power_cut"
 ).split()
 CIRCUIT_BYTES = 'delivered_bytes_total{path="circuit"}'
 
@@ -123,6 +123,38 @@ def blame_a_lease(forgery):
     update(forgery.of("fault"), type="ignored")
 
 
+def fail_replays(*gaps):
+    """A forgery in which every replay exits 1, with these causes of an incomplete record."""
+
+    def forge(forgery):
+        update(forgery.of("replay"), code=1)
+        warnings = [f"the record is incomplete: {gap}" for gap in gaps]
+        update(forgery.replies("replay"), complete=False, warnings=warnings)
+
+    return forge
+
+
+def fail_spoilt_replays(forgery, **fields):
+    """Changes only the replays whose gaps are explained, so that nothing else can break the check."""
+    update([summary for summary in forgery.replies("replay") if not summary["complete"]], **fields)
+
+
+def ready_answers(forgery):
+    return [event["reply"] for event in forgery.of("notices") if event["verb"] == "ready" and event["reply"]]
+
+
+def evict_for_a_lie(forgery):
+    """Stages put a busy pair's only circuit on a spine, and then give its port to each false notice."""
+    for replay in forgery.of("replay"):
+        replay.update(stages=[], circuits=[], hot=[])
+        for call in forgery.of("notices"):
+            at_us = (call["end"] - replay["start"]) * 1e6
+            for _, src, dst, _, _ in call["rows"][:1]:
+                replay["hot"].append([at_us - 200_000, src, src, 1, 300_000])
+                replay["circuits"].append(dict(spine=0, src=src, dst=src, epoch=1, up_us=at_us - 1, down_us=at_us + 1))
+                replay["stages"] += [{"at_us": at_us, "spine": 0, "connect": [[src, to]]} for to in (src, dst)]
+
+
 # A fault that the product might have, the check that must catch it, and the forgery.
 FORGERIES = [
     ("a dark packet", "no_dark_packets", lambda f: update(values(f)[-1:], dark_link_packets_total=1)),
@@ -155,14 +187,26 @@ FORGERIES = [
     ("restless switches", "matchings_frozen", lambda f: count_up(values(f), "switch_epoch")),
     ("idle circuits", "circuits_carry", lambda f: update(values(f), **{CIRCUIT_BYTES: 0})),
     ("dropped circuits", "circuits_stay", lambda f: update(f.of("probe"), code=1)),
+    ("a majority that waits", "majority_resumes", lambda f: update(f.replies("status"), accepting_schedules=False)),
+    ("trusted old disks", "unvouched_disks_wait", lambda f: update(f.replies("status"), leader=0, epoch=1)),
     ("a slow return", "service_resumes", slow_down),
     ("no convergence", "converges", lambda f: update(f.spines("lit")[-1:], lit=[])),
     ("a crash", "converges", lambda f: update(f.of("usage")[:1], type="crash", node="tor:0", code=-6)),
     ("a lost byte", "bytes_balance", lose_a_byte),
     ("bytes never taken", "bytes_balance", lambda f: update(f.of("replay"), offered_bytes=2**62)),
+    ("a gap with no cause", "bytes_balance", fail_replays()),
+    ("a gap at a host that was not hit", "bytes_balance", fail_replays("tor:0 restarted")),
+    ("a stall that never was", "bytes_balance", fail_replays("tor:0 did not run for up to 900000 ms")),
+    ("bytes from nowhere", "bytes_balance", fail_replays("7 bytes came from another client")),
+    ("a complete record that fails", "bytes_balance", lambda f: fail_spoilt_replays(f, complete=True)),
+    ("a promise broken in a fault", "bytes_balance", lambda f: fail_spoilt_replays(f, broken_promises=[{}])),
     ("a false death", "deaths_charged", lambda f: update(f.of("fault"), type="ignored")),
     ("needless drops", "drops_have_cause", blame_a_lease),
     ("another digest", "rehearsals_repeat", lambda f: f.of("rehearsals")[0]["summaries"][0].update(digest="")),
+    ("lost notices", "notices_kept", lambda f: update(ready_answers(f), notices_ahead=0)),
+    ("a new leader that knows no notices", "notices_inherited", lambda f: update(ready_answers(f), notices_ahead=0)),
+    ("a guess that evicts", "guesses_spare_traffic", evict_for_a_lie),
+    ("shards that never rest", "shards_obey_pauses", lambda f: count_up(values(f), "collector_prepares_total")),
     ("a leak", "resources_flat", leak),
 ]
 

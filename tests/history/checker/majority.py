@@ -142,6 +142,29 @@ def service_resumes(history):
             yield expect(resumed, (statuses or [history.setup])[-1], f"still refusing {RESUME_S} s after {start:.3f}")
 
 
+def statuses_while_short(history, name):
+    """Each episode of this name, with the statuses from its last kill to its last restart."""
+    for episode in (episode for episode in history["episode"] if episode["name"] == name):
+        if kills := [outage for outage in history.outages if episode["start"] <= outage.start < episode["end"]]:
+            yield episode, history.within("status", max(out.hit for out in kills), max(out.mending for out in kills))
+
+
+@check(4)
+def majority_resumes(history):
+    """A majority that was restarted with its disks and memos leads again while the other replicas are still down."""
+    for episode, statuses in statuses_while_short(history, "majority_returns"):
+        resumed = any(status["reply"] and status["reply"]["accepting_schedules"] for status in statuses)
+        yield expect(resumed, episode, "schedules were refused until the last replica had returned")
+
+
+@check(4)
+def unvouched_disks_wait(history):
+    """After a power cut of every replica, none leads until all are back."""
+    for _, statuses in statuses_while_short(history, "power_cut"):
+        for status in statuses:
+            yield expect((status["reply"] or {}).get("leader") is None, status, "a replica leads")
+
+
 @check(4)
 def converges(history):
     """The run reaches its end, no process ends by itself, and the optics then hold exactly what is committed."""

@@ -13,6 +13,7 @@ RECONNECT_S = 2
 PROBE_S = 2
 # A running replica has reported a stage to the recorder within this time of applying it.
 REPORT_S = 1
+INCOMPLETE = "the record is incomplete: "
 FAULT_CAUSES = ("lease_expired", "switch_down", "tor_down", "link_lost", "no_route")
 
 
@@ -164,11 +165,29 @@ def probes_intact(history):
         yield expect(sound, probe, f"it arrived as {probe['reply']}")
 
 
+def explains_gap(history, replay, gap):
+    """Whether a fault, or a machine that stood still, accounts for one cause of an incomplete record."""
+    span = replay["start"] - RECONNECT_S, replay["end"]
+    hit = history.disturbed(*span)
+    if gap.startswith("the ToRs accepted"):
+        return any(node.startswith("tor") for node in hit)
+    if gap.startswith("schedule.jsonl lacks"):
+        return any(node.startswith("controller") for node in history.disturbed(*span, ["kill"]))
+    if stood := re.search(r"for up to (\d+) ms", gap):
+        longest_s = max((stall["end"] - stall["start"] for stall in history.within("stall", *span)), default=0)
+        if longest_s >= int(stood[1]) / 2000:
+            return True
+    named = set(re.findall(r"tor:\d+", gap))
+    return bool(named) and named <= hit
+
+
 def spoilt_by_faults(history, replay):
-    """Whether it failed only for gaps in its record, while a node was hit or the machine stood still."""
-    reply, span = replay["reply"], (replay["start"] - RECONNECT_S, replay["end"])
-    only_gaps = replay["code"] == 1 and reply and not reply["complete"] and not reply["broken_promises"]
-    return bool(only_gaps and (history.disturbed(*span) or history.stalled_s(*span)))
+    """Whether it failed only for gaps in its record, each of which is explained."""
+    reply = replay["reply"]
+    if replay["code"] != 1 or not reply or reply["complete"] or reply["broken_promises"]:
+        return False
+    gaps = [warning.removeprefix(INCOMPLETE) for warning in reply["warnings"] if warning.startswith(INCOMPLETE)]
+    return bool(gaps) and all(explains_gap(history, replay, gap) for gap in gaps)
 
 
 @check(5)

@@ -1,6 +1,6 @@
 """Runs every check on a history."""
 
-from . import majority, resources, schedules, traffic  # noqa: F401 (importing them registers their checks)
+from . import hints, majority, resources, schedules, traffic  # noqa: F401 (importing them registers their checks)
 from .check import CHECKS
 from .history import History
 

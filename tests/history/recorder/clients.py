@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from .cluster import PATIENCE_S, wait_until
+from .schedulers import Scheduler
 from .writers import PinWriter, ScheduleWriter
 
 PROBE_TIMEOUT_MS = 5000
@@ -15,9 +16,9 @@ STALL_S = 0.02
 
 def parse_metrics(text):
     samples = (line.rsplit(" ", 1) for line in text.splitlines() if line.startswith("heliostat_"))
-    wanted = ("controller_", "switch_", "dark_link_", 'delivered_bytes_total{path="circuit"}')
+    wanted = ("controller_", "collector_prepares", "switch_", "dark_link_", 'delivered_bytes_total{path="circuit"}')
     values = {name.removeprefix("heliostat_"): value for name, value in samples}
-    return {name: float(value) for name, value in values.items() if name.startswith(wanted)}
+    return {name: float(value) for name, value in values.items() if name.startswith(wanted) and "source=" not in name}
 
 
 def in_step(status):
@@ -53,6 +54,10 @@ class Clients:
             self.repeat(via, partial(self._probe, via, self._rng(via)), 0.3)
         for name in ("show", "show too"):
             self.repeat(name, partial(self._show_somewhere, self._rng(name)), 0.2)
+        scheduler = Scheduler(self._cluster, self._log, self._rng("scheduler"))
+        self.repeat("announce", scheduler.announce, 1)
+        self.repeat("ask", scheduler.ask, 0.15)
+        self.repeat("lie", scheduler.lie, 0.3)
         self.repeat("status", self.status, 0.4)
         self.repeat("metrics", self.scrape, 0.4)
         self.repeat("stalls", self._note_stall, 0)
@@ -123,7 +128,7 @@ class Clients:
             if answer["code"] == 200:
                 self._log.add("metrics", start, node=name, values=answer["reply"])
 
-        list(self._pool.map(scrape_node, [name for name in self._cluster.nodes if not name.startswith("collector")]))
+        list(self._pool.map(scrape_node, self._cluster.nodes))
 
     def _rng(self, name):
         return random.Random(f"{self._seed} {name}")

@@ -30,8 +30,8 @@ class Cluster:
         layout = tomllib.loads((folder / "cluster.toml").read_text())
         self.nodes = {node["name"]: node for node in layout["nodes"]}
         self._tokens = {
-            method: (folder / f"credentials/{holder}.token").read_text().strip()
-            for method, holder in (("GET", "viewer"), ("POST", "operator"))
+            holder: (folder / f"credentials/{holder}.token").read_text().strip()
+            for holder in ("viewer", "operator", "scheduler")
         }
         self._tls = None
         if "listen" in layout:
@@ -46,10 +46,12 @@ class Cluster:
     def named(self, role):
         return [name for name in self.nodes if name.startswith(role + ":")]
 
-    def command(self, *words, on=None):
-        """With `on`, it has only the keys of that node's machine."""
-        folder = self.folder / "machines" / self.nodes[on]["host"] if on else self.folder
-        return [self.binary, *map(str, words), "--cluster", folder]
+    def share(self, name):
+        """The folder that has only the keys of that node's machine."""
+        return self.folder / "machines" / self.nodes[name]["host"]
+
+    def command(self, *words, folder=None):
+        return [self.binary, *map(str, words), "--cluster", folder or self.folder]
 
     def run(self, *words, text=None, limit_s=COMMAND_LIMIT_S):
         """Runs a command with `text` as its input, and returns the fields of its event."""
@@ -69,8 +71,9 @@ class Cluster:
             connection = http.client.HTTPSConnection(*address, timeout=limit_s, context=self._tls)
         else:
             connection = http.client.HTTPConnection(*address, timeout=limit_s)
+        holder = "scheduler" if path.startswith("/v1/notices") else "viewer" if method == "GET" else "operator"
         try:
-            connection.request(method, path, text, {"Authorization": f"Bearer {self._tokens[method]}"})
+            connection.request(method, path, text, {"Authorization": f"Bearer {self._tokens[holder]}"})
             response = connection.getresponse()
             return {"through": name, "code": response.status, "reply": parse(response.read().decode()), "error": ""}
         except (OSError, http.client.HTTPException) as error:

@@ -19,6 +19,12 @@ EPISODES = (
     "storm",
     "freezes",
     "full_disk",
+    "hand_over",
+    "hiccups",
+    "majority_returns",
+    "forgetful_majority",
+    "power_cut",
+    "backups_from_before_growth",
 )
 
 
@@ -84,9 +90,68 @@ class Nemesis:
         self._hold(WRITERS)
 
     def restart_all_replicas(self):
-        for name in self._voters:
-            self._break(name, "kill")
+        self._kill_voters()
         time.sleep(self._rng.uniform(0, 2))
+
+    def majority_returns(self):
+        self._kill_voters()
+        self._mend(self._rng.sample(self._voters, 3), lost_disks=0)
+        self._await_new_leader()
+
+    def forgetful_majority(self):
+        """Three replicas commit, and all five die. The other two return, with one of the three on an old disk."""
+        leader = self._leader()
+        behind = self._rng.sample([name for name in self._voters if name != leader], 2)
+        for name in behind:
+            self._break(name, "kill")
+        self._clients.await_turns(WRITERS)
+        ahead = [name for name in self._voters if name not in behind]
+        self._kill_voters()
+        self._restore([self._rng.choice(ahead)])
+        self._mend(behind, lost_disks=0)
+        self._hold(WRITERS)
+        self._mend(lost_disks=0)
+
+    def power_cut(self):
+        self._kill_voters()
+        for name in self._voters:
+            self._processes.forget_memo(name)
+        self._mend(self._rng.sample(self._voters, 4))
+        self._hold((*WRITERS, "status"))
+        self._mend(lost_disks=0)
+
+    def backups_from_before_growth(self):
+        """Three grow to five, and all die. Two of the three return first, with backups in which they are a majority."""
+        for _ in range(2):
+            self._remove(self._rng.choice(self._voters))
+        restored = self._rng.sample(self._voters, 2)
+        for name in self._rng.sample(self._spares(), 2):
+            self._add(name, back_up=False)
+        self._clients.await_turns(WRITERS)
+        self._kill_voters()
+        for name in restored:
+            self._processes.forget_memo(name)
+        self._restore(restored)
+        self._hold(WRITERS)
+        self._mend(lost_disks=0)
+        self._clients.await_service()
+        self._back_up()
+
+    def hand_over(self):
+        leader = self._leader(self._clients.await_rollout())
+        self._hit[leader] = "kill"
+        self._processes.stop(leader, leader=True)
+        self._await_new_leader()
+
+    def hiccups(self):
+        """Pauses nodes for about as long as it takes to suspect them, so that they wake while being replaced."""
+        others = [*self._cluster.named("collector"), *(f"switch:{n}" for n in self._cluster.spines["demand_aware"])]
+        for _ in range(6):
+            for name in (self._leader(), self._rng.choice(others)):
+                self._break(name, "pause")
+                time.sleep(self._rng.uniform(0.01, 0.08))
+                self._mend([name])
+            time.sleep(self._rng.uniform(0, 0.3))
 
     def replace_replica(self):
         self._add(self._rng.choice(self._spares()))
@@ -144,6 +209,16 @@ class Nemesis:
         for name in self._rng.sample(self._voters, count):
             self._break(name, self._rng.choice(ways), leader=name == leader)
 
+    def _kill_voters(self):
+        for name in self._voters:
+            if name not in self._hit:
+                self._break(name, "kill")
+
+    def _restore(self, names):
+        for name in names:
+            del self._hit[name]
+            self._processes.restart(name, "old")
+
     def _way_for(self, name):
         return self._rng.choice(WAYS[1:] if name in self._elders else WAYS)
 
@@ -180,12 +255,15 @@ class Nemesis:
     def _spares(self):
         return [name for name in self._cluster.named("controller") if name not in self._voters]
 
-    def _add(self, name):
+    def _add(self, name, back_up=True):
         self._processes.restart(name, "empty")
         self._change_voters("add", name, [*self._voters, name])
+        if back_up:
+            self._back_up()
 
     def _remove(self, name):
         self._change_voters("remove", name, [voter for voter in self._voters if voter != name])
+        self._back_up()
         self._processes.inject("kill", name)
 
     def _change_voters(self, verb, name, voters):
@@ -194,8 +272,6 @@ class Nemesis:
         self._log.add("voters", start, voters=voters)
         self._voters = voters
         self._clients.await_service()
-        # A copy from an earlier membership would count against that membership's majority.
-        self._back_up()
 
     def _back_up(self):
         for name in self._voters:

@@ -1,5 +1,6 @@
 """Runs a cluster's processes on this machine, and does to them what the nemesis asks."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -35,6 +36,14 @@ def create_folder(binary, out):
     return out / "cluster"
 
 
+def share_without_copies(share, folder):
+    """A ToR host that runs from it sends the leader no urgent reports, so its collector prepares its circuits."""
+    shutil.copytree(share, folder, dirs_exist_ok=True)
+    fabric = folder / "fabric.toml"
+    fabric.write_text(fabric.read_text().replace("urgent_to_leader = true", "urgent_to_leader = false"))
+    return folder
+
+
 def usage_of(pid, disk):
     proc = Path("/proc", str(pid))
     return {
@@ -59,8 +68,12 @@ class Processes:
     def start(self, name):
         role, number = name.split(":")
         data = ["--data", self._disk(name)] if role == "controller" else []
+        share = self._cluster.share(name)
+        if role == "tor" and int(number) % 2:
+            share = share_without_copies(share, self._out / "shares" / name)
+        words = self._cluster.command(role, "--id", number, *data, folder=share)
         # setpriv ends the process with this one, even if it is paused and this one is killed.
-        command = ["setpriv", "--pdeathsig", "KILL", *self._cluster.command(role, "--id", number, *data, on=name)]
+        command = ["setpriv", "--pdeathsig", "KILL", *words]
         self._running[name] = subprocess.Popen(command, stdout=self._output, stderr=self._output)
 
     def inject(self, action, name, **notes):
@@ -72,6 +85,22 @@ class Processes:
             del self._running[name]
             process.wait()
         self._log.add("fault", start, action=action, nodes=[name], **notes)
+
+    def stop(self, name, **notes):
+        """Asks a process to end, so that a leader hands over first."""
+        start = time.time()
+        self._running[name].terminate()
+        if self._running[name].wait(PATIENCE_S) not in (0, -signal.SIGTERM):
+            self._note_crashes()
+        del self._running[name]
+        self._log.add("fault", start, action="kill", nodes=[name], signal="TERM", **notes)
+
+    def forget_memo(self, name):
+        """Does to a dead replica what a boot of its machine would. A memo names its data folder."""
+        for memo in Path(f"/dev/shm/heliostat-{os.geteuid()}").glob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                if bytes(self._disk(name)) in memo.read_bytes():
+                    memo.unlink()
 
     def fill_disk(self, name, **notes):
         """Makes every write to a replica's log fail for want of space, and waits for it to stop by itself."""
@@ -114,6 +143,8 @@ class Processes:
         for process in self._running.values():
             process.kill()
             process.wait()
+        for name in self._cluster.named("controller"):
+            self.forget_memo(name)
         self._output.close()
 
     def _note_crashes(self):

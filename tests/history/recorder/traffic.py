@@ -10,6 +10,8 @@ from .cluster import COMMAND_LIMIT_S, wait_until
 
 BLOCK = 8  # Schedules and pins rewire ToRs within blocks of this many.
 BYTES_PER_GBPS_US = 125
+COLUMNS = ("start_us", "src", "dst", "bytes", "duration_us")
+NOTICE_US = 50_000
 LEADS_S = (1.5, 3, 6, 12, 24)
 REHEARSED_FAULTS = "".join(
     f'[[fault]]\nat_ms = {at_ms}\naction = "{action}"\ntarget = "{target}"\n'
@@ -33,12 +35,16 @@ def rows_of(rng, tors, length_us, src):
         start_us += span_us
 
 
-def write_trace(path, rng, tors, seconds):
-    """Returns the number of bytes in the trace."""
-    rows = [row for src in range(tors) for row in rows_of(rng, tors, seconds * 10**6, src)]
+def write_csv(path, columns, rows):
     with path.open("w") as file:
-        csv.writer(file).writerows([("start_us", "src", "dst", "bytes", "duration_us"), *rows])
-    return sum(row[3] for row in rows)
+        csv.writer(file).writerows([columns, *rows])
+
+
+def write_trace(path, rng, tors, seconds):
+    """Returns the trace's rows."""
+    rows = [row for src in range(tors) for row in rows_of(rng, tors, seconds * 10**6, src)]
+    write_csv(path, COLUMNS, rows)
+    return rows
 
 
 def read_results(folder):
@@ -60,12 +66,18 @@ def start_replay(pool, cluster, log, folder, rng, seconds):
     """Returns a replay's future and its end, once bytes flow. One that is not ready in time gets a longer lead."""
     folder.mkdir()
     trace = folder / "trace.csv"
-    offered = write_trace(trace, rng, cluster.fabric["tors"], seconds)
+    rows = write_trace(trace, rng, cluster.fabric["tors"], seconds)
+    hot = [row for row in rows if 0 < row[4] < seconds * 10**6]
+    offered = {"offered_bytes": sum(row[3] for row in rows), "hot": hot}
+    # A quarter of the ToRs announce their hot spots.
+    notices = [(max(0, row[0] - NOTICE_US), *row) for row in hot if row[1] % 4 == 0]
+    write_csv(folder / "notices.csv", ("notice_us", *COLUMNS), notices)
 
     def replay(start):
-        answer = cluster.run("replay", trace, "--out", folder, "--at", start, limit_s=seconds + COMMAND_LIMIT_S)
+        words = ["--notices", folder / "notices.csv", "--out", folder, "--at", start]
+        answer = cluster.run("replay", trace, *words, limit_s=seconds + COMMAND_LIMIT_S)
         if "did not come up" not in answer["error"]:
-            log.add("replay", start, seconds=seconds, offered_bytes=offered, **answer, **read_results(folder))
+            log.add("replay", start, seconds=seconds, **offered, **answer, **read_results(folder))
 
     for lead_s in LEADS_S:
         before = wait_until(lambda: accepted_bytes(cluster))
