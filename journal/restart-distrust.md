@@ -29,8 +29,8 @@ back, and it votes in no term whose leader it knows. If X stored the admission f
 before R's boot.
 
 *Unanimity.* The winner's log has been compared with every other, so one surviving copy of a commit is enough, and its term
-is above all that any replica remembers. Its voters are trusted as soon as they store its first entry, since nobody could
-commit that without them.
+is above all that any replica remembers. Its voters are trusted once they have all stored its first entry, since nobody could
+commit that without them (`resuming.md` says why it takes all).
 
 One more rule came out of writing this argument down. A unanimous election must count only incarnations that were up before it
 began, which the pre-vote establishes. Without it, C votes for L in term 1, C and R go on to term 2, R restarts empty, and then

@@ -239,19 +239,42 @@ class Storm {
     Cluster::Machine& machine = cluster_.machine(id);
     std::optional<Home>& left = left_[id];
     if (left && 2 * lost.size() >= smallest_membership_) return;
-    cluster_.kill(id);
-    if (left) {
-      lost_ = lost;
-      machine.disk = left->disk;
-      machine.memo = left->memo;
-      old_lineage_[id] = lineage(id);
-      left.reset();
-      cluster_.notes.push_back(fmt::format("replica {} has moved back", id));
-      if (random_.chance(0.5)) strand_leader();
-    } else {
+    if (!left) {
+      cluster_.kill(id);
       left = {machine.disk, std::exchange(machine.memo, "")};
+      cluster_.start(id);
+      cluster_.heal();
+      cluster_.run_until([&] { return cluster_.raft(id).trusted(); }, random_.between(0ms, 150ms));
+      return;
     }
+    std::vector<int> side = fall_behind(id);
+    cluster_.kill(id);
+    lost_ = lost;
+    machine.disk = left->disk;
+    machine.memo = left->memo;
+    old_lineage_[id] = lineage(id);
+    left.reset();
+    cluster_.notes.push_back(fmt::format("replica {} has moved back", id));
     cluster_.start(id);
+    side.push_back(id);
+    cluster_.heal();
+    cluster_.isolate(side);
+    cluster_.run_for(random_.between(0ms, 300ms));
+  }
+
+  // Lets the leader commit without some replicas that would make a majority with `id`, and returns those.
+  std::vector<int> fall_behind(int id) {
+    const int leader = cluster_.leader();
+    std::vector<int> side;
+    for (int each = 0; each < static_cast<int>(machines_); ++each) {
+      if (each != id && each != leader) side.push_back(each);
+    }
+    random_.shuffle(side);
+    side.resize(std::min(side.size(), smallest_membership_ / 2));
+    cluster_.heal();
+    cluster_.isolate(side);
+    cluster_.commit(fmt::to_string(++proposals_), 20ms);
+    return side;
   }
 
   LogIndex lineage(int id) {
