@@ -31,7 +31,7 @@ Board::Board(const Fabric& fabric, const Wiring& wiring, Time now, ParallelFor p
       bars_(fabric),
       ports_(fabric.tors, lanes()),
       log_(fabric, shards_, wiring, now),
-      emptied_(fabric.tors, flight_time_ / 4),
+      emptied_(fabric.tors, flight_time_ * 3 / 8),
       tors_(fabric.tors),
       freshness_(fabric.tors),
       updates_(shards_),

@@ -4,18 +4,17 @@ namespace heliostat::planning {
 namespace {
 
 // A circuit that so many sweeps have missed stays up.
-constexpr int kSweepsOffered = 4;
+constexpr int kSweepsOffered = 10;
+// Pairs that take longer to come back mostly do so by chance, or else are predicted.
+constexpr int kLatelyFlights = 10;
 
 }  // namespace
 
 IdleCircuits::IdleCircuits(Board& board)
     : board_(board),
       sweep_period_(board.fabric().planner.idle_sweep),
-      release_after_(board.fabric().planner.idle_release) {
-  RecentPeers nobody;
-  nobody.fill(kNoTor);
-  given_up_.assign(board.fabric().tors, nobody);
-}
+      release_after_(board.fabric().planner.idle_release),
+      given_up_(board.fabric().tors) {}
 
 void IdleCircuits::note(Time now, TorPair pair, LaneSet lanes, bool idle) {
   if (idle && (lanes & ~board_.log().lit(pair.src)) != 0) {
@@ -77,11 +76,14 @@ void IdleCircuits::release_overdue(Effort& effort) {
 void IdleCircuits::give_up(TorPair pair, LaneSet among, Effort& effort) {
   const LaneSet lanes = idle_lanes(pair) & among;
   if (lanes == 0) return;
+  if (board_.demand().find(pair).has_demand()) return disconnect_idle(pair, lanes, effort);
   RecentPeers& recent = given_up_[pair.src];
-  const auto known = std::find(recent.begin(), recent.end() - 1, pair.dst);
-  const bool comes_back = *known == pair.dst;
+  const auto tick = static_cast<std::uint16_t>(effort.now.time_since_epoch() / board_.flight_time());
+  const auto known = std::ranges::find(recent.begin(), recent.end() - 1, pair.dst, &GivenUp::peer);
+  const bool comes_back =
+      known->peer == pair.dst && static_cast<std::uint16_t>(tick - known->tick) <= kLatelyFlights;
   std::shift_right(recent.begin(), known + 1, 1);
-  recent.front() = pair.dst;
+  recent.front() = {pair.dst, tick};
   if (!comes_back) disconnect_idle(pair, lanes, effort);
 }
 

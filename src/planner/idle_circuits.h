@@ -24,7 +24,11 @@ class IdleCircuits {
   void release(Effort& effort);
 
  private:
-  using RecentPeers = std::array<TorId, 32>;  // Newest first.
+  struct GivenUp {
+    TorId peer = kNoTor;
+    std::uint16_t tick = 0;  // Counts flight times, and wraps.
+  };
+  using RecentPeers = std::array<GivenUp, 16>;  // Newest first.
 
   void sweep(Effort& effort);
   void release_overdue(Effort& effort);

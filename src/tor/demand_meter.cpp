@@ -61,8 +61,10 @@ bool DemandMeter::measure(Pair& pair, Bytes bytes, Time start, Time end) const {
   const Time seen_until = pair.estimate.seen_until();
   if (start > seen_until) pair.duty.add(Rate(), seen_until, start, flight_);
   pair.duty.add(bytes / std::max<Duration>(end - start, 1us), start, end, flight_);
+  const bool was_falling = pair.estimate.falling();
   pair.estimate.add(bytes, start, end, memory_);
-  return update_demand(pair);
+  // Told half way, the end of a pair would leave a remnant that is no news, and keep its circuit in use.
+  return (was_falling || !pair.estimate.falling()) && update_demand(pair);
 }
 
 bool DemandMeter::update_demand(Pair& pair) const {

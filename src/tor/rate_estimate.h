@@ -27,6 +27,8 @@ class RateEstimate {
   [[nodiscard]] Rate rate() const { return mean_; }
   [[nodiscard]] Time seen_until() const { return seen_until_; }
   [[nodiscard]] bool stopped() const { return level_ == Rate(); }
+  // Whether the rate has just fallen, and the next sample may show that it fell further.
+  [[nodiscard]] bool falling() const { return partial_ && trend_ == Direction::kDown && !stopped(); }
   // Whether it has been silent for so long that a new estimate would behave the same.
   [[nodiscard]] bool forgotten(Duration memory) const {
     return stopped() && seen_until_ - level_since_ >= memory;

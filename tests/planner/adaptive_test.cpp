@@ -90,7 +90,9 @@ void run_among_moves(Rig& rig, int milliseconds) {
 }
 
 TEST(Adaptive, SweepsAnIdleCircuitAwayButKeepsItForAPairThatCameBack) {
-  Rig rig(fabric_of(256, 2));
+  Fabric fabric = fabric_of(256, 2);
+  fabric.planner.idle_sweep = 5ms;
+  Rig rig(fabric);
   for (const int circuits_after : {0, 1, 1}) {
     rig.demand(0, 1, kBusy);
     run_among_moves(rig, 20);
@@ -99,6 +101,17 @@ TEST(Adaptive, SweepsAnIdleCircuitAwayButKeepsItForAPairThatCameBack) {
     EXPECT_EQ(rig.circuits(0, 1), 1) << "a short pause costs nothing";
     run_among_moves(rig, 20);
     EXPECT_EQ(rig.circuits(0, 1), circuits_after);
+  }
+}
+
+TEST(Adaptive, SweepsEveryCircuitOfAPairThatEndsInStepsOrCameBackLongAfter) {
+  Rig rig(fabric_of(1024, 2));
+  for (int turn = 0; turn < 2; ++turn) {
+    for (const auto& [rate, circuits] : {std::pair{gbps(190), 2}, {kBusy, 1}, {Rate(), 0}}) {
+      rig.demand(0, 1, rate);
+      run_among_moves(rig, 100);
+      EXPECT_EQ(rig.circuits(0, 1), circuits);
+    }
   }
 }
 

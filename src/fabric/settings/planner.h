@@ -37,7 +37,7 @@ struct PlannerSettings {
   Duration evidence_time = 400us;
   std::int64_t burst_fill_percent = 50;
   std::size_t threads = 8;
-  Duration idle_sweep = 5ms;
+  Duration idle_sweep = 2ms;
   Duration idle_release = 0us;
   Learning learning = Learning::kBoth;
   std::int64_t work_per_stage = 15'000;
