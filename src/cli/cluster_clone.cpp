@@ -1,5 +1,6 @@
 #include "cli/cluster_option.h"
 #include "consensus/clone.h"
+#include "drivers/gnmi/devices_file.h"
 #include "live/cluster/placement.h"
 #include "live/cluster/shares.h"
 #include "live/data_folder.h"
@@ -37,6 +38,8 @@ class ClusterClone : public Command {
     // The cluster file comes last, so that a clone which was cut short cannot start without its state.
     HELIO_TRY(make_private_folder(folder_));
     for (const ReplicaId id : ReplicaSet::first(replicas).ids()) HELIO_TRY(write_disk(id, disk));
+    if (const fs::path devices = old.folder / kDevicesFileName; fs::exists(devices))
+      fs::copy_file(devices, fs::path(folder_) / kDevicesFileName);
     const Cluster clone = HELIO_TRY(create_cluster(folder_, fabric, roster));
     if (fs::exists(shares_folder(old), ignored)) HELIO_TRY(write_shares(clone));
     fmt::print(

@@ -14,7 +14,7 @@ class SwitchNode final : public Node, DownlinkPorts {
  public:
   // `device` is null unless the spine is demand-aware.
   template <class Device>
-  SwitchNode(const Site& site, SpineId spine, const Boot& boot, std::shared_ptr<Device> device)
+  SwitchNode(const Site& site, SpineId spine, const Boot& boot, const std::shared_ptr<Device>& device)
       : layout_(site.layout),
         boot_(boot.incarnation),
         driver_(device),
@@ -110,9 +110,9 @@ std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& b
 }
 
 std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& boot,
-                                  std::shared_ptr<Optics> optics) {
+                                  const std::shared_ptr<Optics>& optics) {
   optics->attach(boot.now);
-  return std::make_unique<SwitchNode>(site, spine, boot, std::move(optics));
+  return std::make_unique<SwitchNode>(site, spine, boot, optics);
 }
 
 std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,

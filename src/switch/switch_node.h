@@ -13,7 +13,7 @@ class SwitchDriver;
 std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& boot);
 // A demand-aware spine whose emulated optics may outlive it.
 std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& boot,
-                                  std::shared_ptr<Optics> optics);
+                                  const std::shared_ptr<Optics>& optics);
 // A demand-aware spine whose device is outside this process.
 std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,
                                          std::unique_ptr<SwitchDriver> driver);

@@ -20,7 +20,7 @@ std::string connection(std::string_view id) {
 class Session : public testing::Test {
  protected:
   void sync() {
-    for (const std::string_view port : {"2A", "3A"}) say(1, port, "blocked", "");
+    for (const std::string_view port : {"2A", "3A", "1B", "2B", "3B"}) say(1, port, "blocked", "");
     ASSERT_TRUE(session_.take({.synced = true}));
   }
   void start() {
@@ -122,8 +122,8 @@ TEST_F(Session, AMoveWithNoResultFails) {
 
 TEST_F(Session, ReadsBackCircuitsAndFailuresAndNoticesALoss) {
   say(1, "1A", "connected", "3B");
-  say(1, "2B", "failed", "");
   sync();
+  say(1, "2B", "failed", "");
   const DeviceNews news = poll();
   EXPECT_THAT(*news.contents, ElementsAre(PortSetting{kFirst, TorId(2)}));
   EXPECT_THAT(*news.failed, ElementsAre(SwitchPort{TorId(1), true}));
@@ -134,7 +134,7 @@ TEST_F(Session, ReadsBackCircuitsAndFailuresAndNoticesALoss) {
 
 TEST_F(Session, NamesACabledPortThatTheDeviceLacks) {
   say(1, "1A", "blocked", "");
-  EXPECT_THAT(session_.take({.synced = true}).error().message, HasSubstr("[simplex_port_id=2A]"));
+  EXPECT_THAT(session_.take({.synced = true}).error().message, HasSubstr("[simplex_port_id=1B]"));
 }
 
 }  // namespace

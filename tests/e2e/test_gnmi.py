@@ -40,8 +40,8 @@ def device(binary, tmp_path):
     made.holder.close()
 
 
-def write_devices(rig, device, more=""):
-    (rig.folder / "devices.toml").write_text(
+def write_devices(folder, device, more=""):
+    (folder / "devices.toml").write_text(
         f'version = 1\n[[device]]\nspine = {SPINE}\naddress = "{device.address}"\n{more}')
 
 
@@ -75,7 +75,7 @@ def test_a_run_with_every_spine_behind_gnmi_keeps_the_promises(heliostat, tmp_pa
 
 def test_circuits_survive_the_agent_and_come_back_after_the_device_reboots(rig, device):
     device.start()
-    write_devices(rig, device)
+    write_devices(rig.folder, device)
     restart_agent(rig)
     wait_until(lambda: metric(rig, "device_reachable") == 1)
     light(rig)
@@ -102,7 +102,7 @@ def test_status_names_a_failed_port_by_the_cabling_over_tls(rig, device, tmp_pat
     device.start("--failed-port", "1B", "--cert", "device.pem", "--key", "device.key", "--ca", "agent.pem")
     cables = ", ".join(f'{{ tor = {tor}, a = "{tor + 1}A", b = "{16 - tor}B" }}' for tor in range(16))
     files = 'ca = "../device.pem"\ncert = "../agent.pem"\nkey = "../agent.key"'
-    write_devices(rig, device, f'{files}\ncabling = [{cables}]')
+    write_devices(rig.folder, device, f'{files}\ncabling = [{cables}]')
     restart_agent(rig)
     status = rig.status_when(lambda status: status["troubles"] == [f"1 switch port failed: spine {SPINE} to ToR 15"])
     assert status["switches"][0]["failed_ports"] == [{"tor": 15, "side": "receive"}]
@@ -124,14 +124,19 @@ def test_a_bad_devices_file_is_explained(heliostat, tmp_path, entry, complaint):
     assert complaint in heliostat("switch", "--id", SPINE, "--cluster", "c", status=2, timeout=60).stderr
 
 
-def test_without_emulation_only_demand_aware_spines_have_processes(heliostat, binary, tmp_path):
+def test_without_emulation_only_demand_aware_spines_have_processes(heliostat, binary, device, tmp_path):
     write_inputs(tmp_path, 1)
+    fabric = tmp_path / "f.toml"
+    fabric.write_text(fabric.read_text().replace("spines = 2", "spines = 1"))
     (tmp_path / "hosts").write_text("".join(f"127.0.0.{last}\n" for last in range(31, 35)))
     heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--no-emulation", "--first-port", 23400)
+    assert "lists no device" in heliostat("switch", "--id", SPINE, status=2, timeout=60).stderr
+    device.start()
+    write_devices(tmp_path / "heliostat-cluster", device)
     heliostat("up")
     try:
         rig = Rig(heliostat, binary, tmp_path / "heliostat-cluster")
-        assert [name for name in rig.pids if name.startswith("switch")] == ["switch:6", "switch:7"]
+        assert [name for name in rig.pids if name.startswith("switch")] == [AGENT]
         light(rig)
         assert "cannot carry a trace" in heliostat("replay", "t.csv", status=2).stderr
     finally:

@@ -10,6 +10,7 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kRetryPause = 100ms;
+constexpr Duration kLongestPause = 5s;
 // An empty Set this often shows that the device still answers, and still takes us for its master.
 constexpr Duration kProbePeriod = 1s;
 constexpr int kContactBits = 24;
@@ -46,8 +47,14 @@ class GnmiDriver final : public SwitchDriver {
   void keep_contact(const std::stop_token& stop) {
     Lock lock(mutex_);
     changed_.wait(lock, stop, [&] { return authority_ != Authority(); });
+    Duration backoff = kRetryPause;
     while (!stop.stop_requested()) {
+      const auto began = std::chrono::steady_clock::now();
       const Result<> outcome = hold_contact(lock, stop);
+      if (std::chrono::steady_clock::now() - began > kLongestPause) backoff = kRetryPause;
+      // A device that answers, and then refuses what we ask, is read again less and less often.
+      const Duration pause =
+          session_ ? std::exchange(backoff, std::min(2 * backoff, kLongestPause)) : kRetryPause;
       if (session_) {
         lost_ = lost_ || session_->synced();
         ++contacts_;
@@ -57,7 +64,7 @@ class GnmiDriver final : public SwitchDriver {
         note(fmt::format("has no contact with the device at {}: {}", device_.address,
                          outcome.error().message));
       wake_();
-      changed_.wait_for(lock, stop, kRetryPause, [] { return false; });
+      changed_.wait_for(lock, stop, pause, [] { return false; });
     }
   }
 

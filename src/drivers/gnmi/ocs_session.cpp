@@ -17,6 +17,7 @@ OcsSession::OcsSession(const DeviceSettings& device, Duration patience)
   for (const TorId tor : cabling_.ids()) {
     by_name_[cabling_[tor].a] = {tor, false};
     by_name_[cabling_[tor].b] = {tor, true};
+    unheard_.insert({{tor, false}, {tor, true}});
   }
 }
 
@@ -55,6 +56,7 @@ void OcsSession::take_leaf(std::string_view path, std::string_view value,
 }
 
 void OcsSession::take_status(SwitchPort which, Status status, GnmiTime time) {
+  unheard_.erase(which);
   if (status == Status::kFailed ? failed_.insert(which).second : failed_.erase(which) > 0)
     failures_changed_ = true;
   Port& port = ports_[which.tor];
@@ -66,12 +68,10 @@ void OcsSession::take_status(SwitchPort which, Status status, GnmiTime time) {
 }
 
 Result<> OcsSession::check_cabling() const {
-  for (const TorId tor : ports_.ids()) {
-    if (ports_[tor].status == Status::kUnheard)
-      return failed("it has nothing at {}, for ToR {}; check the cabling and the model",
-                    for_port(model_.status_path, cabling_[tor].a), tor);
-  }
-  return {};
+  if (unheard_.empty()) return {};
+  const auto [tor, receives] = *unheard_.begin();
+  return failed("it has nothing at {}, for ToR {}; check the cabling and the model",
+                for_port(model_.status_path, receives ? cabling_[tor].b : cabling_[tor].a), tor);
 }
 
 std::vector<PortSetting> OcsSession::adopt() {

@@ -39,7 +39,7 @@ class OcsSession {
   void set_done(GnmiTime time);
 
  private:
-  enum class Status : std::uint8_t { kUnheard, kDark, kTuning, kTuned, kFailed };
+  enum class Status : std::uint8_t { kDark, kTuning, kTuned, kFailed };
   enum class Progress : std::uint8_t { kIdle, kQueued, kAwaited, kTuned };
 
   // A port that light enters.
@@ -54,7 +54,7 @@ class OcsSession {
     GnmiTime news_after = 0;
 
     std::string peer;  // What the device says.
-    Status status = Status::kUnheard;
+    Status status = Status::kDark;
     GnmiTime changed_at = 0;
     std::string changed_peer;  // The peer when the status last changed.
     bool gave_up = false;      // It went from tuning to dark.
@@ -76,6 +76,7 @@ class OcsSession {
   PathPattern peer_path_;
   boost::unordered_flat_map<std::string_view, SwitchPort> by_name_;
   IdVector<TorId, Port> ports_;
+  std::set<SwitchPort> unheard_;
   std::set<SwitchPort> failed_;
   WorkList<TorId> to_send_;
   WorkList<TorId> to_judge_;
