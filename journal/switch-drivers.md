@@ -22,6 +22,9 @@ wait for old leases. So an upgrade darkens nothing, but ToRs do stop sending fro
 An agent that loses contact recalls its circuits. Keeping them suits a restart of the gNMI server, but during a reboot of
 minutes it would send traffic into the dark, and the agent cannot tell the two apart.
 
+With the default settings, rehearsed p50 and p99 at 4,096 ToRs were the same before and after the agent moved to the driver:
+11.12 / 11.82 ms on `drift`, 11.43 / 14.58 on `squeeze` and 12.96 / 13.72 on `shift`.
+
 ## Which "tuned" counts
 
 Notifications and Sets are separate calls. After 1A-2B, 1A-3B, 1A-2B, a late "tuned to 2B" would confirm a dark circuit.

@@ -49,6 +49,10 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
                                                Runtime& runtime) {
   const Site& site = *cluster.site;
   auto devices = HELIO_TRY(load_devices(cluster.folder / kDevicesFileName, site.fabric));
+  if (!devices.contains(spine) && site.layout.first_switch > 0) {
+    return bad_input("{} lists no device for spine {}, and real ToRs cannot send through emulated optics",
+                     (cluster.folder / kDevicesFileName).string(), spine);
+  }
   if (!devices.contains(spine)) return make_node(site, node_of(spine), boot);
   DeviceSettings& device = devices.at(spine);
   const GnmiEndpoint endpoint = HELIO_TRY(load_endpoint(device));
