@@ -22,14 +22,14 @@ Take three replicas, and switches that learn of each commit after it has happene
 stored that, the power goes. A stays down, and B comes back with a copy of its disk from just before the entry. B and C are as
 new as anything the switches know of, so they elect a leader, and the entry is lost with one old disk of three. Five replicas
 lose it with one down and two old. From where B and C stand, this is the same as a power cut in which nothing was committed or restored.
-So a witness has to know of a commit before it counts, and then it is one more replica. Spin finds a failure of this design in 60,772 states.
+So a witness has to know of a commit before it counts, and then it is one more replica. Spin finds a failure of this design in 61,047 states.
 
 ## The memo
 
 It holds the term and the last entry that are on the disk, and is written before any message that rests on them. A disk that has both has
 forgotten no vote and no acknowledgement, which is all that plain Raft asks. It costs one write to memory for each sync.
 
-`spec/restart.pml` holds over 16 million states with three terms, and 10 million with three restarts. It fails without each of these:
+`spec/restart.pml` holds over 16.6 million states with three terms, and 10.9 million with three restarts. It fails without each of these:
 
 | Safeguard | Variant | Without it |
 |---|---|---|

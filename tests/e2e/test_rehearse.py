@@ -194,6 +194,7 @@ def test_a_lost_leader_is_replaced_at_once_or_after_a_timeout(rehearse, tmp_path
     log = (tmp_path / "r" / "nodes.log").read_text().splitlines()
     [elected] = [line for line in log if "elected in term 2" in line]
     assert soonest_ms < float(elected.split()[0]) - at_ms < latest_ms
+    assert summary["score"]["p99_ms"] < latest_ms + 13, "then a need waits for little more than the dark time"
     assert summary["score"]["never_met"] == 0
 
 
