@@ -10,8 +10,8 @@ constexpr std::size_t kMostItemsInStretch = 1 << 18;
 }  // namespace
 
 // All hosts' stretches end together, so that a rehearsal works them out in parallel.
-Stretch BatchMaker::next_stretch() {
-  Stretch stretch;
+DueBatches BatchMaker::next_stretch() {
+  DueBatches stretch;
   std::size_t items = 0;
   for (auto due = player_.next_due(); due && items < kMostItemsInStretch; due = player_.next_due()) {
     if (!stretch.empty() && *due > next_multiple(start_ + stretch.front().due, kStretch)) break;

@@ -12,7 +12,7 @@ struct DueBatch {
   ArrivalBatch batch;
 };
 // Batches in the order that they are due.
-using Stretch = std::deque<DueBatch>;
+using DueBatches = std::deque<DueBatch>;
 
 // Puts the steps that one read of a host's counters ends into a batch, due at that read. That depends only on
 // the trace and its start, so it can be worked out ahead, and on any one thread.
@@ -23,7 +23,7 @@ class BatchMaker {
       : start_(start), player_(site, host, std::move(rows), start) {}
 
   // The batches of the next few milliseconds that have any. Empty once the trace is over.
-  Stretch next_stretch();
+  DueBatches next_stretch();
 
  private:
   Time start_;

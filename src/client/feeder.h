@@ -30,7 +30,7 @@ inline std::uint64_t feed_starting_at(Time start) {
 // what they sent, and a change of thousands of rows takes a millisecond.
 class Feeder : public Node {
  public:
-  using Supply = std::move_only_function<Stretch()>;  // As BatchMaker::next_stretch().
+  using Supply = std::move_only_function<DueBatches()>;  // As BatchMaker::next_stretch().
 
   // The trace begins at `start`, by the feeder's clock. It greets the host before then.
   Feeder(const Site& site, HostId host, Supply supply, Time start);
@@ -64,7 +64,7 @@ class Feeder : public Node {
   Time start_;
   std::uint64_t feed_;
   Supply supply_;
-  Stretch unsent_batches_;
+  DueBatches unsent_batches_;
   bool all_offered_ = false;
   std::optional<Session> session_;
   Incarnation newest_boot_;

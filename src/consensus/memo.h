@@ -11,18 +11,18 @@
 
 namespace heliostat {
 
+// The term and the last entry on the disk, which bound every vote and acknowledgement that has left.
+struct DiskMark {
+  Token term;
+  LogPosition last;
+  LogIndex lineage = 0;
+
+  friend bool operator==(const DiskMark&, const DiskMark&) = default;
+};
+
 struct Memo {
-  // The term and the last entry on the disk, which bound every vote and acknowledgement that has left.
-  struct Stored {
-    Token term;
-    LogPosition last;
-    LogIndex lineage = 0;
-
-    friend bool operator==(const Stored&, const Stored&) = default;
-  };
-
-  std::optional<Stored> stored;  // Empty while the replica's own disk is in doubt.
-  std::uint8_t voters = 0;       // When it was last not in doubt.
+  std::optional<DiskMark> stored;  // Empty while the replica's own disk is in doubt.
+  std::uint8_t voters = 0;         // When it was last not in doubt.
 
   // One that cannot be read, as from another version, says nothing.
   static Memo read(std::string_view bytes);

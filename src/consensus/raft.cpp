@@ -156,7 +156,7 @@ void Raft::update_memo() {
   if (!sound_from_ || durable < std::min(*sound_from_, log_.last().index)) {
     memo.stored.reset();
   } else if (durable >= log_.base().index) {
-    memo = {Memo::Stored{storage_.durable_term(), log_.position(durable), lineage_},
+    memo = {DiskMark{storage_.durable_term(), log_.position(durable), lineage_},
             static_cast<std::uint8_t>(log_.members().voters.size())};
     sound_from_ = 0;
   } else if (memo.stored) {  // The log has given way to a snapshot that is still being written.

@@ -33,7 +33,8 @@ std::int64_t Bars::update(Time now, DemandBook& demand, std::vector<TorId>& to_r
   if (now >= next_second_) {
     next_second_ = now + 1s;
     for (const TorId tor : expecting_.ids()) {
-      if (expecting_[tor] > 0 && --expecting_[tor] == 0) to_review.push_back(tor);
+      if (expecting_[tor] == 1) to_review.push_back(tor);
+      if (expecting_[tor] > 0) --expecting_[tor];
     }
   }
   const auto fill_of = [](Rate load, Rate capacity) {

@@ -14,11 +14,11 @@ class BatchMakerTest : public testing::Test {
     rows_.push_back({start, length, rate * length, rows_.size(), TorId(src), TorId(dst)});
   }
 
-  std::vector<Stretch> make() {
+  std::vector<DueBatches> make() {
     trace_ = Trace::from_rows(rows_, kTors).value();
     BatchMaker maker(site_, HostId(0), trace_->rows(TorId(0), TorId(kTors / 2)), kStart);
-    std::vector<Stretch> all;
-    for (Stretch next; !(next = maker.next_stretch()).empty();) all.push_back(next);
+    std::vector<DueBatches> all;
+    for (DueBatches next; !(next = maker.next_stretch()).empty();) all.push_back(next);
     return all;
   }
 
@@ -37,7 +37,7 @@ TEST_F(BatchMakerTest, StepsRunFromReadToReadAndAreDueWithinOneRead) {
   }
   Bytes bytes;
   Duration before{};
-  for (const Stretch& stretch : make()) {
+  for (const DueBatches& stretch : make()) {
     EXPECT_LE(stretch.back().due - stretch.front().due, 20ms);
     for (const auto& [due, batch_bytes, batch] : stretch) {
       EXPECT_GE(due, std::exchange(before, due));
@@ -67,7 +67,7 @@ TEST_F(BatchMakerTest, APairThatKeepsSwingingCutsAStepOnlyIfItsRateDoublesOrHalv
   for (std::size_t at = 0; at + 1 < levels.size(); ++at)
     offer(levels[at].first, levels[at + 1].first - levels[at].first, 0, 40, gbps(levels[at].second));
   std::vector<Duration> cuts;
-  for (const Stretch& stretch : make()) {
+  for (const DueBatches& stretch : make()) {
     for (const DueBatch& due : stretch) {
       for (const ArrivalStep& step : due.batch.steps) {
         const Duration near = std::chrono::round<std::chrono::milliseconds>(step.start);

@@ -278,7 +278,7 @@ class Storm {
   }
 
   LogIndex lineage(int id) {
-    return Memo::read(cluster_.machine(id).memo).stored.value_or(Memo::Stored()).lineage;
+    return Memo::read(cluster_.machine(id).memo).stored.value_or(DiskMark()).lineage;
   }
   // It may trust itself, and is still without its data.
   bool on_an_old_memo(int id) { return old_lineage_[id] != 0 && lineage(id) <= old_lineage_[id]; }

@@ -20,14 +20,14 @@ class MadeAhead {
     office_->post([] { set_urgency(Urgency::kBulk); });
   }
 
-  Stretch operator()() {
+  DueBatches operator()() {
     while (ordered_.size() <= kStretchesAhead) {
-      const auto job =
-          std::make_shared<std::packaged_task<Stretch()>>(std::bind_front(&BatchMaker::next_stretch, maker_));
+      const auto job = std::make_shared<std::packaged_task<DueBatches()>>(
+          std::bind_front(&BatchMaker::next_stretch, maker_));
       ordered_.push_back(job->get_future());
       office_->post([job] { (*job)(); });
     }
-    Stretch next = ordered_.front().get();
+    DueBatches next = ordered_.front().get();
     ordered_.pop_front();
     return next;
   }
@@ -35,7 +35,7 @@ class MadeAhead {
  private:
   std::unique_ptr<BackOffice> office_ = std::make_unique<BackOffice>(true);
   std::shared_ptr<BatchMaker> maker_;
-  std::list<std::future<Stretch>> ordered_;
+  std::list<std::future<DueBatches>> ordered_;
 };
 
 // Several hosts' feeders as one node. Each heeds only its own host.
