@@ -5,7 +5,7 @@ heliostat_library(live heliostat_client heliostat_drivers heliostat_operator hel
 
 # The thread sanitizer cannot follow Asio's fences. Without them it sees the mutex that also orders handlers.
 if(HELIOSTAT_SANITIZE STREQUAL thread)
-  set_source_files_properties(system/errands.cpp PROPERTIES COMPILE_DEFINITIONS BOOST_ASIO_DISABLE_FENCED_BLOCK)
+  target_compile_definitions(heliostat_live PUBLIC BOOST_ASIO_DISABLE_FENCED_BLOCK)
 endif()
 
 # Asio brings in the C library's TCP header, which clashes with the kernel's.
