@@ -4,6 +4,7 @@
 #include "drivers/gnmi/devices_file.h"
 #include "drivers/gnmi/load_grpc.h"
 #include "emulation/gnmi_device.h"
+#include "emulation/kernel_forwarder.h"
 #include "emulation/ocs_config.h"
 #include "fabric/fabric_file.h"
 #include "live/system/log.h"
@@ -15,20 +16,22 @@ namespace {
 class RunDevice : public Command {
  public:
   Usage usage() override {
-    return {"device",
-            "Run an emulated optical switch that speaks gNMI",
-            {{"--listen", &listen_, "HOST:PORT to serve on", true},
-             {"--fabric", &fabric_,
-              "Fabric file (TOML), for the number of ports and the [demand_aware] settings"},
-             {"--tors", &tors_, "Number of ports on each side, in place of the fabric's ToRs"},
-             {"--failed-port", &failed_, "A port that does not work, such as 3A; may be repeated"},
-             {"--seed", &seed_, "Seed of the move times and faults"},
-             {"--cert", &certificate_, "The device's certificate (PEM), for TLS"},
-             {"--key", &key_, "Its private key (PEM)"},
-             {"--ca", &authority_, "The authority (PEM) that must have signed each client's certificate"},
-             {"--plaintext", &plaintext_, "Serve beyond this machine without TLS, to anyone"}},
-            {"heliostat device --listen 127.0.0.1:9339 --tors 64",
-             "heliostat device --listen 127.0.0.1:9339 --fabric fabric.toml --failed-port 3A"}};
+    return {
+        "device",
+        "Run an emulated optical switch that speaks gNMI",
+        {{"--listen", &listen_, "HOST:PORT to serve on", true},
+         {"--fabric", &fabric_,
+          "Fabric file (TOML), for the number of ports and the [demand_aware] settings"},
+         {"--tors", &tors_, "Number of ports on each side, in place of the fabric's ToRs"},
+         {"--failed-port", &failed_, "A port that does not work, such as 3A; may be repeated"},
+         {"--seed", &seed_, "Seed of the move times and faults"},
+         {"--forward", &forward_, "Carry real frames between the network interfaces NAME1, NAME2 and so on"},
+         {"--cert", &certificate_, "The device's certificate (PEM), for TLS"},
+         {"--key", &key_, "Its private key (PEM)"},
+         {"--ca", &authority_, "The authority (PEM) that must have signed each client's certificate"},
+         {"--plaintext", &plaintext_, "Serve beyond this machine without TLS, to anyone"}},
+        {"heliostat device --listen 127.0.0.1:9339 --tors 64",
+         "heliostat device --listen 127.0.0.1:9339 --fabric fabric.toml --failed-port 3A"}};
   }
 
   Result<> run() override {
@@ -46,6 +49,9 @@ class RunDevice : public Command {
     HELIO_TRY(check_device_address(listen_, plaintext_ || !key_.empty()));
     const GnmiEndpoint endpoint =
         HELIO_TRY(load_endpoint({.address = listen_, .tls = {authority_, certificate_, key_}}));
+    std::unique_ptr<Forwarder> forwarder;
+    if (!forward_.empty()) forwarder = HELIO_TRY(make_kernel_forwarder(forward_, fabric.tors));
+    options.forwarder = forwarder.get();
     return serve(fabric, options, endpoint);
   }
 
@@ -73,6 +79,7 @@ class RunDevice : public Command {
   std::optional<std::int64_t> tors_;
   std::vector<std::string> failed_;
   std::int64_t seed_ = 0;
+  std::string forward_;
   std::string certificate_;
   std::string key_;
   std::string authority_;

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "drivers/gnmi/devices_file.h"
+#include "drivers/linux/tors_file.h"
 #include "live/cluster/credentials.h"
 #include "live/cluster/tokens.h"
 #include "live/system/files.h"
@@ -72,8 +73,10 @@ Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileN
   }
   for (const std::string_view name : {Cluster::kFabricFileName, Cluster::kFileName})
     HELIO_TRY(copy_into_share(cluster.folder / name, folder / name, kPublicFile));
-  if (may_exist(cluster.folder / kDevicesFileName))
-    return copy_into_share(cluster.folder / kDevicesFileName, folder / kDevicesFileName, kPublicFile);
+  for (const std::string_view name : {kDevicesFileName, kTorsFileName}) {
+    if (may_exist(cluster.folder / name))
+      HELIO_TRY(copy_into_share(cluster.folder / name, folder / name, kPublicFile));
+  }
   return {};
 }
 

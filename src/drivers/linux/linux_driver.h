@@ -1,0 +1,18 @@
+#pragma once
+
+#include <functional>
+
+#include "agents/tor_driver.h"
+#include "drivers/linux/tors_file.h"
+
+namespace heliostat {
+
+// Called once. The listener outlives the driver.
+using StartLinuxDriver = std::function<std::unique_ptr<TorDriver>(ArrivalListener&)>;
+
+// Takes over the network namespace of the calling thread as one ToR, which stops any circuits that it had.
+// `clock` reads the agent's clock. `site` outlives the driver, and so do circuits, until their leases end.
+Result<StartLinuxDriver> open_linux_driver(const Site& site, const LinuxTors& tors, TorId self,
+                                           const std::function<Time()>& clock);
+
+}  // namespace heliostat

@@ -1,0 +1,116 @@
+#include "drivers/linux/netlink.h"
+
+#include <libmnl/libmnl.h>
+#include <linux/pkt_sched.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/files.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kLargestNetlinkAnswer = 32768;
+
+const nlattr* find_among(const void* start, std::size_t bytes, int type) {
+  const char* end = static_cast<const char*>(start) + bytes;
+  for (const auto* each = static_cast<const nlattr*>(start);
+       mnl_attr_ok(each, static_cast<int>(end - reinterpret_cast<const char*>(each)));
+       each = mnl_attr_next(each)) {
+    if (mnl_attr_get_type(each) == type) return each;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+Result<Netlink> Netlink::open(int bus) {
+  mnl_socket* socket = mnl_socket_open2(bus, SOCK_CLOEXEC);
+  if (socket == nullptr) return system_failure("open", "a netlink socket");
+  Netlink link;
+  link.socket_.reset(socket, mnl_socket_close);
+  link.answer_.resize(kLargestNetlinkAnswer);
+  if (mnl_socket_bind(socket, 0, MNL_SOCKET_AUTOPID) != 0) return system_failure("bind", "a netlink socket");
+  return link;
+}
+
+Result<> Netlink::tell(std::span<const char> messages) {
+  if (mnl_socket_sendto(socket_.get(), messages.data(), messages.size()) < 0)
+    return system_failure("write to", "the kernel");
+  Result<> outcome;
+  ssize_t size = 0;
+  while ((size = recv(mnl_socket_get_fd(socket_.get()), answer_.data(), answer_.size(), MSG_DONTWAIT)) > 0) {
+    if (outcome && mnl_cb_run(answer_.data(), size, 0, 0, nullptr, nullptr) == MNL_CB_ERROR)
+      outcome = system_failure("change", "the kernel's rules");
+  }
+  if (outcome && errno != EAGAIN) return system_failure("read from", "the kernel");
+  return outcome;
+}
+
+Result<> Netlink::dump(const nlmsghdr& request, std::function<void(const nlmsghdr&)> each) {
+  if (mnl_socket_sendto(socket_.get(), &request, request.nlmsg_len) < 0)
+    return system_failure("write to", "the kernel");
+  while (true) {
+    const ssize_t size = mnl_socket_recvfrom(socket_.get(), answer_.data(), answer_.size());
+    if (size < 0) return system_failure("read from", "the kernel");
+    // Not mnl_cb_run(), which gives up on a dump whenever anyone changes any table during it.
+    auto left = static_cast<int>(size);
+    for (const auto* message = reinterpret_cast<const nlmsghdr*>(answer_.data()); mnl_nlmsg_ok(message, left);
+         message = mnl_nlmsg_next(message, &left)) {
+      if (message->nlmsg_type >= NLMSG_MIN_TYPE) {
+        each(*message);
+        continue;
+      }
+      errno = -*static_cast<const int*>(mnl_nlmsg_get_payload(message));  // In an error, and in the end mark.
+      return errno == 0 ? Result<>() : system_failure("read", "the kernel's counters");
+    }
+  }
+}
+
+const nlattr* find_attribute(const nlmsghdr& message, std::size_t header_bytes, int type) {
+  return find_among(mnl_nlmsg_get_payload_offset(&message, header_bytes),
+                    mnl_nlmsg_get_payload_len(&message) - MNL_ALIGN(header_bytes), type);
+}
+
+const nlattr* find_attribute(const nlattr& nest, int type) {
+  return find_among(mnl_attr_get_payload(&nest), mnl_attr_get_payload_len(&nest), type);
+}
+
+Result<std::map<unsigned, Bytes>> read_queue_depths(Netlink& route) {
+  struct Request {
+    nlmsghdr header{sizeof(Request), RTM_GETQDISC, NLM_F_REQUEST | NLM_F_DUMP};
+    tcmsg filter{};
+  };
+  const Request request;
+  std::map<unsigned, Bytes> depths;
+  HELIO_TRY(route.dump(request.header, [&](const nlmsghdr& message) {
+    const auto* queue = static_cast<const tcmsg*>(mnl_nlmsg_get_payload(&message));
+    const nlattr* found = find_attribute(message, sizeof(tcmsg), TCA_STATS);
+    if (queue->tcm_parent != TC_H_ROOT || found == nullptr) return;
+    tc_stats stats{};
+    std::memcpy(&stats, mnl_attr_get_payload(found),
+                std::min<std::size_t>(sizeof(stats), mnl_attr_get_payload_len(found)));
+    depths[queue->tcm_ifindex] = Bytes(std::max(stats.backlog, stats.qlen));  // Some count only packets.
+  }));
+  return depths;
+}
+
+bool is_interface_name(std::string_view name) {
+  return !name.empty() && name.size() < IF_NAMESIZE &&
+         std::ranges::all_of(
+             name,
+             [](unsigned char letter) {
+               return std::isalnum(letter) != 0 || letter == '_' || letter == '-' || letter == '.';
+             });
+}
+
+Result<unsigned> interface_index(const std::string& name) {
+  const unsigned index = is_interface_name(name) ? if_nametoindex(name.c_str()) : 0;
+  if (index == 0) return bad_input("this machine has no network interface \"{}\"", name);
+  return index;
+}
+
+}  // namespace heliostat

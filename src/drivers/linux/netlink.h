@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+struct mnl_socket;
+struct nlattr;
+struct nlmsghdr;
+
+namespace heliostat {
+
+// A netlink socket, in the network namespace of the thread that opened it. One thread at a time.
+class Netlink {
+ public:
+  static Result<Netlink> open(int bus);
+
+  // Sends messages that ask for no answer. The kernel has acted on them when this returns.
+  Result<> tell(std::span<const char> messages);
+  // Sends a request for a dump, and passes on each answer.
+  Result<> dump(const nlmsghdr& request, std::function<void(const nlmsghdr&)> each);
+
+ private:
+  std::shared_ptr<mnl_socket> socket_;
+  std::vector<char> answer_;
+};
+
+// Both return null if there is none. `header_bytes` is the size of the bus's own header.
+const nlattr* find_attribute(const nlmsghdr& message, std::size_t header_bytes, int type);
+const nlattr* find_attribute(const nlattr& nest, int type);
+
+// What waits in the queueing discipline of each interface, by its index. `route` is on NETLINK_ROUTE.
+Result<std::map<unsigned, Bytes>> read_queue_depths(Netlink& route);
+
+// Whether Linux would take the name, and it needs no escaping in a rule.
+bool is_interface_name(std::string_view name);
+Result<unsigned> interface_index(const std::string& name);
+
+}  // namespace heliostat

@@ -1,0 +1,201 @@
+// The Linux driver against the kernel, in a network namespace of the test's own.
+#include "drivers/linux/linux_driver.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <netdb.h>
+#include <netpacket/packet.h>
+#include <poll.h>
+#include <sched.h>
+
+#include <set>
+#include <thread>
+
+#include "base/files.h"
+#include "drivers/linux/netlink.h"
+#include "support/driver.h"
+
+namespace heliostat {
+namespace {
+
+class LinuxDriverTest : public testing::Test, public ArrivalListener {
+ protected:
+  static constexpr std::array kLinks{"static", "first", "second"};
+  static constexpr Circuit kFirst{SpineId(2), TorId(0), TorId(1)};
+  static constexpr Circuit kSecond{SpineId(3), TorId(0), TorId(1)};
+  static constexpr std::size_t kPayload = 1000;
+
+  void SetUp() override {
+    home_ = open_file("/proc/thread-self/ns/net", O_RDONLY).value();
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "network namespaces cannot be had here";
+    for (const std::string link : kLinks) {
+      shell(
+          fmt::format("ip link add name {0} type veth peer name {0}-far && for end in {0} {0}-far; do "
+                      "ip link set $end arp off addrgenmode none && ip link set $end up; done",
+                      link));
+      const sockaddr_ll far{AF_PACKET, htons(3), static_cast<int>(interface_index(link + "-far").value())};
+      taps_.emplace_back(socket(AF_PACKET, SOCK_DGRAM, 0));
+      ASSERT_EQ(bind(taps_.back().get(), reinterpret_cast<const sockaddr*>(&far), sizeof(far)), 0);
+    }
+    shell("ip address add 10.0.0.1/8 dev static && ip address add fd00::1/16 dev static nodad");
+    for (const TorId tor : tors_.ids())
+      tors_[tor].prefixes = {fmt::format("10.{}.0.0/16", tor), fmt::format("fd00:{}::/32", tor)};
+    restart();
+  }
+  void TearDown() override { setns(home_.get(), CLONE_NEWNET); }
+
+  static void shell(const std::string& command) {
+    ASSERT_EQ(std::system(command.c_str()), 0) << command;  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+  }
+  Result<StartLinuxDriver> open() {
+    return open_linux_driver(site_, tors_, TorId(0), [this] { return std::exchange(now_, now_ + pause_); });
+  }
+  void restart() {
+    const Result<StartLinuxDriver> start = open();
+    ASSERT_TRUE(start) << start.error().message;
+    driver_ = (*start)(*this);
+  }
+  void light(const Circuit& circuit, Duration lease = 1h) {
+    driver_->extend_lease(circuit.spine, now_ + lease);
+    driver_->circuit_up(now_, circuit, Epoch(1));
+  }
+  void pass(Duration span) {
+    Outbox out;
+    for (const Time end = now_ + span; now_ < end;) now_ = std::min(end, driver_->advance(now_, out));
+    driver_->advance(now_, out);
+  }
+
+  // Each is a flow of its own.
+  static void send(const char* address) {
+    const addrinfo hints{.ai_flags = AI_NUMERICHOST, .ai_socktype = SOCK_DGRAM};
+    addrinfo* found = nullptr;
+    ASSERT_EQ(getaddrinfo(address, "9", &hints, &found), 0);
+    const Descriptor sender(socket(found->ai_family, SOCK_DGRAM, 0));
+    const std::array<char, kPayload> payload{};
+    EXPECT_GT(sendto(sender.get(), payload.data(), payload.size(), 0, found->ai_addr, found->ai_addrlen), 0);
+    freeaddrinfo(found);
+  }
+  // The link by which a packet leaves.
+  std::string link_to(const char* address) {
+    send(address);
+    std::vector<pollfd> taps;
+    for (const Descriptor& tap : taps_) taps.push_back({tap.get(), POLLIN});
+    while (poll(taps.data(), taps.size(), 10'000) > 0) {
+      const auto tap = std::ranges::find(taps, POLLIN, &pollfd::revents);
+      if (std::cmp_greater(recv(tap->fd, nullptr, 0, MSG_TRUNC), kPayload)) return kLinks[tap - taps.begin()];
+    }
+    return "none";
+  }
+  std::set<std::string> links_to(const char* address) {
+    std::set<std::string> links;
+    for (int flow = 0; flow < 100; ++flow) links.insert(link_to(address));
+    return links;
+  }
+
+  bool arrived(TorId /*src*/, Time /*start*/, Time /*end*/, std::span<const ArrivalRun> runs) override {
+    for (const ArrivalRun& run : runs) counted_[run.dst] += run.bytes;
+    return false;
+  }
+
+  Site site_{tiny_fabric(), {.tors = 8, .hosts = 8}};
+  LinuxTors tors_{8, {.static_interfaces = {"static"}, .circuit_interfaces = {"first", "second"}}};
+  Time now_ = kStart;
+  Duration pause_{};  // After each reading of the clock.
+  Descriptor home_;
+  std::vector<Descriptor> taps_;
+  std::unique_ptr<TorDriver> driver_;
+  std::map<TorId, Bytes> counted_;
+};
+
+TEST_F(LinuxDriverTest, DivertsOnlyTheCircuitsDestinationAndOnlyWhileItIsUp) {
+  EXPECT_EQ(link_to("10.1.2.3"), "static");
+  light(kSecond);
+  EXPECT_EQ(link_to("10.1.2.3"), "second");
+  EXPECT_EQ(link_to("fd00:1::3"), "second");
+  EXPECT_EQ(link_to("10.2.2.3"), "static");
+  EXPECT_EQ(link_to("10.99.2.3"), "static");
+  driver_->circuit_down(now_, kSecond);
+  EXPECT_EQ(link_to("10.1.2.3"), "static");
+  EXPECT_EQ(link_to("fd00:1::3"), "static");
+}
+
+TEST_F(LinuxDriverTest, SpreadsFlowsOverAPairsCircuits) {
+  light(kFirst);
+  light(kSecond);
+  EXPECT_THAT(links_to("10.1.0.1"), testing::ElementsAre("first", "second"));
+  driver_->circuit_down(now_, kFirst);
+  EXPECT_THAT(links_to("10.1.0.1"), testing::ElementsAre("second"));
+}
+
+TEST_F(LinuxDriverTest, CountsBytesByDestinationOnEveryPath) {
+  light(kFirst);
+  pass(10ms);
+  for (const char* address : {"10.1.0.1", "10.1.0.2", "fd00:5::1", "10.99.0.1"}) link_to(address);
+  pass(10ms);
+  EXPECT_THAT(counted_, testing::ElementsAre(testing::Pair(TorId(1), Bytes(2 * (kPayload + 42))),
+                                             testing::Pair(TorId(5), Bytes(kPayload + 62))));
+}
+
+TEST_F(LinuxDriverTest, TheKernelEndsALeaseWithNoAgent) {
+  light(kFirst, 1s);
+  light({SpineId(3), TorId(0), TorId(2)});
+  driver_.reset();
+  std::this_thread::sleep_for(1s);
+  EXPECT_EQ(link_to("10.1.0.1"), "static");
+  EXPECT_EQ(link_to("10.2.0.1"), "second");
+}
+
+TEST_F(LinuxDriverTest, ARenewalKeepsTheCircuit) {
+  light(kFirst, 200ms);
+  driver_->extend_lease(kFirst.spine, now_ + 1h);
+  std::this_thread::sleep_for(200ms);
+  EXPECT_EQ(link_to("10.1.0.1"), "first");
+}
+
+TEST_F(LinuxDriverTest, DoesNotUseALeaseThatItWasFrozenWhileWriting) {
+  pause_ = 2h;
+  light(kFirst);
+  EXPECT_EQ(link_to("10.1.0.1"), "static");
+  pause_ = {};
+  driver_->extend_lease(kFirst.spine, now_ + 1h);
+  EXPECT_EQ(link_to("10.1.0.1"), "first");
+}
+
+TEST_F(LinuxDriverTest, ANewAgentStopsTheOldOnesCircuits) {
+  light(kFirst);
+  restart();
+  EXPECT_EQ(link_to("10.1.0.1"), "static");
+}
+
+TEST_F(LinuxDriverTest, DrainsUntilTheQueueHasBeenEmptyForTheDrainTime) {
+  shell("tc qdisc add dev first root tbf rate 8bit burst 1100 limit 10000");
+  light(kFirst);
+  for (int packet = 0; packet < 3; ++packet) send("10.1.0.1");
+  driver_->circuit_down(now_, kFirst);
+  pass(50ms);
+  EXPECT_TRUE(driver_->draining(kFirst.spine, TorId(0)));
+  EXPECT_FALSE(driver_->draining(kSecond.spine, TorId(0)));
+  EXPECT_EQ(driver_->free_buffer(TorId(0)), site_.fabric.buffer - Bytes(2 * (kPayload + 42)));
+  shell("tc qdisc delete dev first root");
+  pass(900us);
+  EXPECT_TRUE(driver_->draining(kFirst.spine, TorId(0)));
+  pass(1ms);
+  EXPECT_FALSE(driver_->draining(kFirst.spine, TorId(0)));
+}
+
+TEST_F(LinuxDriverTest, FailsAndReportsNoStopIfItsRulesAreGone) {
+  light(kFirst);
+  shell("nft delete table netdev heliostat_tor0");
+  driver_->circuit_down(now_, kFirst);
+  pass(50ms);
+  EXPECT_THAT(driver_->failure().value_or(Error()).message, testing::HasSubstr("table heliostat_tor0"));
+  EXPECT_TRUE(driver_->draining(kFirst.spine, TorId(0)));
+}
+
+TEST_F(LinuxDriverTest, NamesAMissingInterface) {
+  tors_[TorId(0)].circuit_interfaces[1] = "third";
+  EXPECT_THAT(open().error().message, testing::HasSubstr("no network interface \"third\""));
+}
+
+}  // namespace
+}  // namespace heliostat
