@@ -8,7 +8,6 @@
 #include "controller/controller.h"
 #include "drivers/gnmi/gnmi_driver.h"
 #include "drivers/gnmi/load_grpc.h"
-#include "drivers/linux/linux_driver.h"
 #include "live/cluster/credentials.h"
 #include "live/core_plan.h"
 #include "live/runtime.h"
@@ -17,7 +16,6 @@
 #include "live/threaded_planner.h"
 #include "roles/make_node.h"
 #include "switch/switch_node.h"
-#include "tor/tor_agent.h"
 
 namespace heliostat {
 namespace {
@@ -64,23 +62,12 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
                                              grpc.connect(endpoint), [&] { runtime.post([] {}); }));
 }
 
-// Without a ToRs file, the queues are emulated.
-Result<std::unique_ptr<Node>> make_live_tor(const Cluster& cluster, HostId host, const Boot& boot) {
-  const Site& site = *cluster.site;
-  const LinuxTors tors = HELIO_TRY(load_linux_tors(cluster.folder / kTorsFileName, site));
-  if (tors.empty()) return make_node(site, node_of(host), boot);
-  const StartLinuxDriver start =
-      HELIO_TRY(open_linux_driver(site, tors, site.layout.first_tor(host), clock_now));
-  return make_tor_agent(site, host, boot, [&](const TorAgentParts& agent) { return start(agent.arrivals); });
-}
-
 Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, const Boot& boot,
                                              const CoreChoice& planner_cores, ThreadPool& planner_pool,
                                              Runtime& runtime) {
   const Site& site = *cluster.site;
   if (id.role == Role::kSwitch && site.fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware)
     return make_live_switch(cluster, SpineId(id.index), boot, runtime);
-  if (id.role == Role::kTor) return make_live_tor(cluster, HostId(id.index), boot);
   if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(runtime.transport(), boot.incarnation);
   if (id.role != Role::kController) return make_node(site, id, boot);
   return make_controller(site, ReplicaId(id.index), boot,
