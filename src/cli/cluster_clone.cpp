@@ -1,6 +1,7 @@
 #include "cli/cluster_option.h"
 #include "consensus/clone.h"
 #include "drivers/gnmi/devices_file.h"
+#include "drivers/linux/tors_file.h"
 #include "live/cluster/placement.h"
 #include "live/cluster/shares.h"
 #include "live/data_folder.h"
@@ -38,8 +39,9 @@ class ClusterClone : public Command {
     // The cluster file comes last, so that a clone which was cut short cannot start without its state.
     HELIO_TRY(make_private_folder(folder_));
     for (const ReplicaId id : ReplicaSet::first(replicas).ids()) HELIO_TRY(write_disk(id, disk));
-    if (const fs::path devices = old.folder / kDevicesFileName; fs::exists(devices))
-      fs::copy_file(devices, fs::path(folder_) / kDevicesFileName);
+    for (const std::string_view name : {kDevicesFileName, kTorsFileName}) {
+      if (fs::exists(old.folder / name)) fs::copy_file(old.folder / name, fs::path(folder_) / name);
+    }
     const Cluster clone = HELIO_TRY(create_cluster(folder_, fabric, roster));
     if (fs::exists(shares_folder(old), ignored)) HELIO_TRY(write_shares(clone));
     fmt::print(

@@ -10,6 +10,7 @@
 #include "drivers/gnmi/load_grpc.h"
 #include "live/cluster/credentials.h"
 #include "live/core_plan.h"
+#include "live/live_tor.h"
 #include "live/runtime.h"
 #include "live/system/log.h"
 #include "live/system/process.h"
@@ -68,6 +69,7 @@ Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, 
   const Site& site = *cluster.site;
   if (id.role == Role::kSwitch && site.fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware)
     return make_live_switch(cluster, SpineId(id.index), boot, runtime);
+  if (id.role == Role::kTor) return make_live_tor(cluster, HostId(id.index), boot);
   if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(runtime.transport(), boot.incarnation);
   if (id.role != Role::kController) return make_node(site, id, boot);
   return make_controller(site, ReplicaId(id.index), boot,
