@@ -21,7 +21,7 @@ class WatchedHost : private ArrivalListener {
   void play(const std::vector<TraceRow>& rows, Duration length) {
     const Trace trace = Trace::from_rows(rows, idle_.site().fabric.tors).value();
     BatchMaker maker(idle_.site(), HostId(0), trace.rows(TorId(0), TorId(kWatchedTors)), kWatchStart);
-    Stretch stretch = maker.next_stretch();
+    DueBatches stretch = maker.next_stretch();
     each_read(length, [&] {
       while (!stretch.empty() && kWatchStart + stretch.front().due == now_) {
         take(stretch.front().batch);

@@ -132,7 +132,7 @@ std::vector<std::vector<Change>> stages_of_bursts(const ParallelFor& parallel) {
     std::vector<DemandRow> rows;
     std::vector<Expectation> guesses;
     for (int src = 0; src < kTors; ++src) {
-      DemandRow& row = rows.emplace_back(TorId(src), gbps(1000 * burst), mib(128));
+      DemandRow& row = rows.emplace_back(TorId(src), gbps(1000L * burst), mib(128));
       for (int dst = any_below(random, 150); dst < kTors; dst += 1 + any_below(random, 200)) {
         if (dst != src) row.pairs.push_back({TorId(dst), Rate(random.between(2'000, 220'000))});
       }

@@ -286,7 +286,7 @@ TEST_F(DirectorTest, SplitsRetargetTimeIntoStepsThatAddUp) {
   const Json summary = perform([&](Duration elapsed) {
                          if (elapsed == 12ms) commit(0, 1, 10ms);
                          if (elapsed == 29ms)
-                           host(0).events.add(CircuitUp{kCircuit, Epoch(1), now, *start + 9ms, 3ms, 10ms});
+                           host(0).events.add(CircuitUp{kCircuit, Epoch(1), now, *start + 9ms, {3ms, 10ms}});
                        }).value();
   std::vector<double> medians;
   for (const char* step : {"report_and_plan", "commit", "release", "dark", "confirm"}) {

@@ -145,8 +145,9 @@ Result<> EventLoop::listen(const Address& address, std::function<void(Descriptor
 
 bool EventLoop::listen_locally(std::string_view name, std::function<void(Descriptor)> on_accept) {
   std::optional<Descriptor> socket = open_local_listener(name);
-  if (socket) listeners_.emplace_back(*this, *std::move(socket), std::move(on_accept));
-  return socket.has_value();
+  if (!socket) return false;
+  listeners_.emplace_back(*this, *std::move(socket), std::move(on_accept));
+  return true;
 }
 
 void EventLoop::connect(const Address& address, Duration patience,
