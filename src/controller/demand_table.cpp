@@ -15,6 +15,7 @@ DemandTable::DemandTable(const Site& site)
     : site_(site),
       control_(site.fabric.control),
       rows_(site.fabric.tors),
+      heard_directly_(site.fabric.tors, kLongAgo),
       hosts_(site.layout.hosts),
       collectors_(site.layout.collectors),
       forecaster_(site.fabric) {}
@@ -47,7 +48,10 @@ void DemandTable::choose_boot(Time now, const HostAge& report) {
   if (report.stamp.incarnation == host.vouched.incarnation || now <= host.rows_from + control_.stale_after)
     return;
   host.vouched = {report.stamp.incarnation};
-  for (const TorId tor : site_.layout.tors_of(report.host)) rows_[tor].stamp = {};
+  for (const TorId tor : site_.layout.tors_of(report.host)) {
+    rows_[tor].stamp = {};
+    heard_directly_[tor] = kLongAgo;
+  }
   set_stale(report.host, true);
 }
 
@@ -71,6 +75,17 @@ void DemandTable::take(Time now, HostId host, const Reports& reports) {
       [&](const RowView& row) {
         if (site_.layout.host_of(row.src) == host) take_row(reports.stamp, row);
       });
+  tell_planner(now);
+  if (reports.urgent || host.value >= hosts_.size() ||
+      reports.stamp.incarnation != hosts_[host].vouched.incarnation)
+    return;
+  for (const DemandRows::Head& head : reports.rows.heads) {
+    if (site_.layout.host_of(head.src) == host) heard_directly_[head.src] = now;
+  }
+  Time oldest = now;
+  for (const TorId tor : site_.layout.tors_of(host)) oldest = std::min(oldest, heard_directly_[tor]);
+  hosts_[host].rows_from = std::max(hosts_[host].rows_from, oldest);
+  if (now <= oldest + control_.stale_after) set_stale(host, false);
   tell_planner(now);
 }
 

@@ -9,14 +9,14 @@ namespace heliostat {
 // The newest demand row of every ToR, how old it is, and the forecast. Every replica keeps one, so that a new
 // leader can plan at once. None of it goes in the log.
 //
-// Nothing says which of two boots of a host is the later. So the table follows one boot for as long as a
-// collector vouches for it, and ignores the rows of any other until then.
+// Nothing says which of two boots of a host is the later. So the table follows one boot for as long as its
+// rows are fresh, and ignores the rows of any other until then.
 class DemandTable {
  public:
   explicit DemandTable(const Site& site);
 
   void take(Time now, std::uint32_t collector, const DemandUpdate& update);
-  // Rows straight from their host. Only a collector vouches for their age.
+  // Rows straight from their host. They keep the boot that is followed fresh, but choose no other.
   void take(Time now, HostId host, const Reports& reports);
   void disconnected(std::uint32_t collector);
   // Keeps the collectors sending, and finds the hosts that have gone stale.
@@ -68,6 +68,7 @@ class DemandTable {
   const Site& site_;
   const ControlSettings& control_;
   IdVector<TorId, StampedRow> rows_;
+  IdVector<TorId, Time> heard_directly_;  // Of the boot that is followed.
   IdVector<HostId, Host> hosts_;
   std::vector<Source> collectors_;
   Forecaster forecaster_;

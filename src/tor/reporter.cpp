@@ -151,6 +151,9 @@ void Reporter::report_periodic(Time now, Outbox& out) {
       reports.rows.add(meter_.row(now, tors[static_cast<std::ptrdiff_t>(i)], queues_).view());
     }
   }
+  // While its collector is late, the leader would otherwise find the host stale.
+  const bool unheard = !connected_ || unanswered_ >= 2 * control_.report_period;
+  reports.copied = unheard && leader_ && allowance_.spend(now, reports.rows.size());
   send_rows(std::move(reports), out);
   // Counted in reports sent, so that a host that was itself held up does not blame its collector.
   unanswered_ += interval;

@@ -65,6 +65,24 @@ TEST_F(DemandTableTest, RowsOfAnotherBootDoNotReplaceThoseOfALiveOne) {
   EXPECT_THAT(explanation(), testing::HasSubstr("73"));
 }
 
+TEST_F(DemandTableTest, EveryRowOfTheFollowedBootHeardDirectlyKeepsAHostFresh) {
+  const auto report = [&](ReportStamp stamp, std::size_t tors) {
+    Reports reports{.stamp = stamp, .copied = true};
+    for (const TorId tor : id_range<TorId>(0, tors)) reports.rows.add({.src = tor});
+    table_.take(now_, HostId(0), reports);
+  };
+  update(0, {kNewBoot, 1}, 73);
+  wait(50ms);
+  report({kOldBoot, 900}, 4);
+  report({kNewBoot, 2}, 3);
+  EXPECT_THAT(stale_hosts(), ElementsAre(HostId(0)));
+  report({kNewBoot, 3}, 4);
+  wait(30ms);
+  EXPECT_THAT(stale_hosts(), IsEmpty());
+  wait(20ms);
+  EXPECT_THAT(stale_hosts(), ElementsAre(HostId(0)));
+}
+
 TEST_F(DemandTableTest, AnOldBootOrReportDoesNotKeepAHostFresh) {
   update(0, {kNewBoot, 50}, 73);
   wait(30ms);

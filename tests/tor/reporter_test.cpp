@@ -63,6 +63,21 @@ TEST(Reporter, CopiesUrgentReportsToTheLeaderAndSaysSoInLaterOnes) {
   EXPECT_EQ(all.at(1).told_others, direct.at(0).stamp.sequence);
 }
 
+TEST(Reporter, CopiesPeriodicReportsOnlyWhileItsCollectorIsSilent) {
+  BusyHost host({});
+  const auto periodic_copies = [&] {
+    return std::ranges::count(take_sent<Reports>(host.driver.out, node_of(kLeading)), false,
+                              &Reports::urgent);
+  };
+  for (int period = 0; period < 5; ++period) {
+    host.driver.deliver(kOwnCollector, ReportsHeard{kLeading});
+    host.driver.wait(10ms);
+  }
+  EXPECT_EQ(periodic_copies(), 0);
+  host.driver.wait(50ms);
+  EXPECT_GE(periodic_copies(), 3);
+}
+
 TEST(Reporter, MakesANewCollectorPassOnEveryRow) {
   BusyHost host({});
   const std::uint64_t last = take_sent<Reports>(host.driver.out, kOwnCollector).back().stamp.sequence;
