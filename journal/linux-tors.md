@@ -61,6 +61,19 @@ These runs shared 32 cores with builds, at a load of 50 to 75, so only the media
 The guess that a higher threshold would help, by ending the second circuits, was wrong. More spines did. The likely reason is that with
 two, a flow that has just stopped still seems to need both ports. The lab has four, reads every 0.5 ms and drains for 0.5 ms.
 
+## Agents in other languages
+
+The question was what to publish. Publishing the sessions themselves would have made every outside agent implement TLS identities, gateways,
+collector failover and the demand estimator, and would have frozen a wire that changes with each release. That was not built. Instead the
+outside agent is one more `TorDriver`, on a local socket, with eight messages. The price is a `heliostat tor` process beside each agent,
+and up to one counter period of delay each way, as the socket is polled.
+
+A lease crosses that socket as a time on the agent's own clock, counted from a reading that the agent sent. The first draft granted it in
+the tick that read the message. But a tick's time is taken before its reads, so a process that was held up between the two would have
+stretched the lease by the delay. The grant waits for the next tick.
+
+The C++ side uses protozero, because the gRPC module loads its own libprotobuf into the same program.
+
 ## What is still wrong
 
 TCP sends what its path takes, so a pair on a slow static path never shows the demand that it has. The operator must set the threshold

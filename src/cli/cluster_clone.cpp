@@ -1,7 +1,7 @@
 #include "cli/cluster_option.h"
 #include "consensus/clone.h"
 #include "drivers/gnmi/devices_file.h"
-#include "drivers/linux/tors_file.h"
+#include "drivers/tors_file.h"
 #include "live/cluster/placement.h"
 #include "live/cluster/shares.h"
 #include "live/data_folder.h"

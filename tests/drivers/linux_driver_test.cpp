@@ -79,6 +79,7 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
   std::string link_to(const char* address) {
     send(address);
     std::vector<pollfd> taps;
+    taps.reserve(taps_.size());
     for (const Descriptor& tap : taps_) taps.push_back({tap.get(), POLLIN});
     while (poll(taps.data(), taps.size(), 10'000) > 0) {
       const auto tap = std::ranges::find(taps, POLLIN, &pollfd::revents);
@@ -98,7 +99,7 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
   }
 
   Site site_{tiny_fabric(), {.tors = 8, .hosts = 8}};
-  LinuxTors tors_{8, {.static_interfaces = {"static"}, .circuit_interfaces = {"first", "second"}}};
+  RealTors tors_{8, {.static_interfaces = {"static"}, .circuit_interfaces = {"first", "second"}}};
   Time now_ = kStart;
   Duration pause_{};  // After each reading of the clock.
   Descriptor home_;

@@ -1,4 +1,4 @@
-#include "drivers/linux/tors_file.h"
+#include "drivers/tors_file.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>
@@ -12,32 +12,39 @@ namespace heliostat {
 namespace {
 
 // Loads a file for 8 ToRs, with one piece of its text replaced.
-Result<LinuxTors> load_tors_with(const std::string& find, const std::string& replace, std::size_t hosts = 8,
-                                 const Fabric& fabric = tiny_fabric()) {
+Result<RealTors> load_tors_with(const std::string& find, const std::string& replace, std::size_t hosts = 8,
+                                const Fabric& fabric = tiny_fabric()) {
   std::string text = "version = 1\nstatic_interfaces = ['eth0']\ncircuit_interfaces = ['ocs0', 'ocs1']\n";
   for (int tor = 0; tor < 8; ++tor)
     text += fmt::format("[[tor]]\nid = {0}\nprefixes = ['10.{0}.0.0/16']\n", tor);
   boost::replace_first(text, find, replace);
   const std::string path = fmt::format("{}tors-{}.toml", testing::TempDir(), getpid());
   std::ofstream(path) << text;
-  Result<LinuxTors> tors = load_linux_tors(path, Site(fabric, {.tors = 8, .hosts = hosts}));
+  Result<RealTors> tors = load_tors(path, Site(fabric, {.tors = 8, .hosts = hosts}));
   std::filesystem::remove(path);
   return tors;
 }
 
-std::string refusal_of(const Result<LinuxTors>& tors) { return tors ? "accepted" : tors.error().message; }
+std::string refusal_of(const Result<RealTors>& tors) { return tors ? "accepted" : tors.error().message; }
 
 TEST(TorsFile, WithoutOneNoTorIsReal) {
-  EXPECT_TRUE(load_linux_tors("/nowhere/tors.toml", Site(tiny_fabric(), kTinyLayout)).value().empty());
+  EXPECT_TRUE(load_tors("/nowhere/tors.toml", Site(tiny_fabric(), kTinyLayout)).value().empty());
 }
 
 TEST(TorsFile, ATorMayHaveLinksOfItsOwn) {
-  const LinuxTors tors =
+  const RealTors tors =
       load_tors_with("id = 3", "id = 3\ncircuit_interfaces = ['a', 'b']\ndrain_us = 200").value();
   EXPECT_THAT(tors[TorId(3)].circuit_interfaces, testing::ElementsAre("a", "b"));
   EXPECT_THAT(tors[TorId(3)].static_interfaces, testing::ElementsAre("eth0"));
   EXPECT_EQ(tors[TorId(3)].drain, 200us);
   EXPECT_THAT(tors[TorId(4)].circuit_interfaces, testing::ElementsAre("ocs0", "ocs1"));
+}
+
+TEST(TorsFile, AnOutsideAgentsSocketIsInTheFilesFolder) {
+  const RealTors tors =
+      load_tors_with("id = 3", "id = 3\nsocket = 'a.sock'\ncircuit_interfaces = []").value();
+  EXPECT_EQ(tors[TorId(3)].socket, testing::TempDir() + "a.sock");
+  EXPECT_TRUE(tors[TorId(4)].socket.empty());
 }
 
 TEST(TorsFile, NamesEachMistake) {

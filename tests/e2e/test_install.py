@@ -17,6 +17,7 @@ def output(*command, **options):
 def check_installation(prefix, work):
     for name in ["share/heliostat/alerts.yml", "share/doc/heliostat/docs/install.md", "lib/sysusers.d/heliostat.conf",
                  "lib/systemd/system/heliostat.service", "share/bash-completion/completions/heliostat",
+                 "share/heliostat/tor.proto", "share/heliostat/tor_agent.py",
                  "share/heliostat/training_loop.py", "lib/heliostat/heliostat-grpc.so"]:
         assert (prefix / name).stat().st_size > 0
     assert str(ROOT) not in output("ldd", prefix / "bin" / "heliostat")

@@ -2,8 +2,8 @@
 
 #include <linux/netlink.h>
 
+#include "drivers/counter_steps.h"
 #include "drivers/linux/steering.h"
-#include "protocol/read_schedule.h"
 
 namespace heliostat {
 namespace {
@@ -32,13 +32,11 @@ class LinuxDriver final : public TorDriver {
       : fabric_(site.fabric),
         self_(self),
         drain_(drain),
-        schedule_(site, site.layout.host_of(self)),
         kernel_(std::move(kernel)),
-        arrivals_(arrivals),
         clock_(std::move(clock)),
         sent_(fabric_.tors, ByteCounter()),
         read_at_(clock_()),
-        told_until_(schedule_.read_after(read_at_) - schedule_.period()) {}
+        steps_(site, self, arrivals, read_at_) {}
 
   // The kernel's timeout comes an eighth of a lease early, so that the queue has drained by the end.
   void extend_lease(SpineId spine, Time end) override {
@@ -81,7 +79,7 @@ class LinuxDriver final : public TorDriver {
 
   // Queues are kept by interface, so a pair is charged with those that it is sending into.
   [[nodiscard]] Bytes backlog(TorId /*src*/, TorId dst) const override {
-    if (!std::ranges::binary_search(runs_, dst, {}, &ArrivalRun::dst)) return {};
+    if (!steps_.sending_to(dst)) return {};
     const std::vector<std::uint32_t> circuits = uplinks_to(dst);
     Bytes bytes = circuits.empty() ? static_queued() : Bytes();
     for (const std::uint32_t uplink : circuits) bytes += queued(kernel_.uplinks[uplink].interface);
@@ -120,24 +118,19 @@ class LinuxDriver final : public TorDriver {
   }
 
   // A read that follows a late one too closely would show mostly noise.
-  [[nodiscard]] Time counters_due() const { return schedule_.read_after(read_at_ + schedule_.period() / 2); }
+  [[nodiscard]] Time counters_due() const {
+    return steps_.schedule().read_after(read_at_ + steps_.schedule().period() / 2);
+  }
 
-  // No read is exactly on time. The listener is told the measured rates, over the steps of the schedule.
   void read_counters() {
     counted_ = sent_;
     check(kernel_.steering.read_counters(sent_));
-    const Time now = clock_();
-    const Duration measured = now - std::exchange(read_at_, now);
-    const Time end = schedule_.read_after(now) - schedule_.period();
-    const Time start = std::exchange(told_until_, end);
-    runs_.clear();
     for (const TorId dst : sent_.ids()) {
       const Bytes bytes = sent_[dst] - counted_[dst];  // Negative if someone has reset the counters.
-      if (bytes <= Bytes()) continue;
-      const Bytes scaled(mul_div(bytes.value, (end - start).count(), measured.count()));
-      runs_.push_back({dst, std::min(scaled, kMaxRunBytes)});
+      if (bytes > Bytes()) steps_.count(dst, bytes);
     }
-    arrivals_.arrived(self_, start, end, runs_);
+    const Time before = std::exchange(read_at_, clock_());
+    steps_.end_read(read_at_, read_at_ - before);
   }
 
   // A packet may have passed the rule and not be in the queue yet, or have left the queue and not the card.
@@ -166,15 +159,12 @@ class LinuxDriver final : public TorDriver {
   const Fabric& fabric_;
   TorId self_;
   Duration drain_;
-  ReadSchedule schedule_;
   Kernel kernel_;
-  ArrivalListener& arrivals_;
   std::function<Time()> clock_;
   IdVector<TorId, ByteCounter> sent_;
   IdVector<TorId, ByteCounter> counted_;  // At the read before.
   Time read_at_;
-  Time told_until_;
-  std::vector<ArrivalRun> runs_;  // Of the last read.
+  CounterSteps steps_;
   std::map<unsigned, Bytes> queues_;
   Time queues_due_ = kLongAgo;
   std::optional<Error> failure_;
@@ -182,7 +172,7 @@ class LinuxDriver final : public TorDriver {
 
 }  // namespace
 
-Result<StartLinuxDriver> open_linux_driver(const Site& site, const LinuxTors& tors, TorId self,
+Result<StartLinuxDriver> open_linux_driver(const Site& site, const RealTors& tors, TorId self,
                                            const std::function<Time()>& clock) {
   std::vector<unsigned> statics;
   std::vector<LinuxDriver::Uplink> uplinks;

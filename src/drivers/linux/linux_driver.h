@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "agents/tor_driver.h"
-#include "drivers/linux/tors_file.h"
+#include "drivers/tors_file.h"
 
 namespace heliostat {
 
@@ -12,7 +12,7 @@ using StartLinuxDriver = std::function<std::unique_ptr<TorDriver>(ArrivalListene
 
 // Takes over the network namespace of the calling thread as one ToR, which stops any circuits that it had.
 // `clock` reads the agent's clock. `site` outlives the driver, and so do circuits, until their leases end.
-Result<StartLinuxDriver> open_linux_driver(const Site& site, const LinuxTors& tors, TorId self,
+Result<StartLinuxDriver> open_linux_driver(const Site& site, const RealTors& tors, TorId self,
                                            const std::function<Time()>& clock);
 
 }  // namespace heliostat

@@ -50,7 +50,7 @@ Result<> Netlink::tell(std::span<const char> messages) {
   return outcome;
 }
 
-Result<> Netlink::dump(const nlmsghdr& request, std::function<void(const nlmsghdr&)> each) {
+Result<> Netlink::dump(const nlmsghdr& request, const std::function<void(const nlmsghdr&)>& each) {
   if (mnl_socket_sendto(socket_.get(), &request, request.nlmsg_len) < 0)
     return system_failure("write to", "the kernel");
   while (true) {

@@ -23,7 +23,7 @@ class Netlink {
   // Sends messages that ask for no answer. The kernel has acted on them when this returns.
   Result<> tell(std::span<const char> messages);
   // Sends a request for a dump, and passes on each answer.
-  Result<> dump(const nlmsghdr& request, std::function<void(const nlmsghdr&)> each);
+  Result<> dump(const nlmsghdr& request, const std::function<void(const nlmsghdr&)>& each);
 
  private:
   std::shared_ptr<mnl_socket> socket_;

@@ -15,7 +15,7 @@ std::string nft_map(std::string_view name, std::string_view declaration, const s
 }
 
 // The maps from an address to its ToR and to that ToR's counter. `family` is "ip" or "ip6".
-std::string address_maps(const LinuxTors& tors, TorId self, const std::string& family) {
+std::string address_maps(const RealTors& tors, TorId self, const std::string& family) {
   const bool six = family == "ip6";
   std::string numbers;
   std::string counters;
@@ -35,7 +35,7 @@ std::string address_maps(const LinuxTors& tors, TorId self, const std::string& f
 //
 // A circuit runs one way, so no neighbour can be resolved over it. Frames go to the broadcast address, and
 // the receiver takes them as its own.
-std::string steering_rules(const LinuxTors& tors, TorId self) {
+std::string steering_rules(const RealTors& tors, TorId self) {
   std::string text;
   for (const TorId tor : tors.ids()) text += fmt::format("counter {}{} {{}}\n", kCounterPrefix, tor);
   std::string interfaces;
@@ -68,7 +68,7 @@ std::string steering_rules(const LinuxTors& tors, TorId self) {
 
 }  // namespace
 
-Result<Steering> Steering::create(const LinuxTors& tors, TorId self) {
+Result<Steering> Steering::create(const RealTors& tors, TorId self) {
   return Steering(
       HELIO_TRY(NftTable::create(fmt::format("heliostat_tor{}", self), steering_rules(tors, self))));
 }

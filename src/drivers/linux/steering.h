@@ -1,17 +1,17 @@
 #pragma once
 
 #include "drivers/linux/nft_table.h"
-#include "drivers/linux/tors_file.h"
+#include "drivers/tors_file.h"
 
 namespace heliostat {
 
 // The nftables rules of one Linux ToR. They count each packet that is routed to a static interface, and
 // divert it to a circuit's interface if its destination has a circuit whose lease the kernel has not timed
-// out. Uplinks are numbered as in LinuxTor::circuit_interfaces.
+// out. Uplinks are numbered as in RealTor::circuit_interfaces.
 class Steering {
  public:
   // Starts with no circuits.
-  static Result<Steering> create(const LinuxTors& tors, TorId self);
+  static Result<Steering> create(const RealTors& tors, TorId self);
 
   // Spreads the flows to `dst` over these uplinks. With none, they follow their routes again.
   Result<> steer(TorId dst, std::span<const std::uint32_t> uplinks);

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "drivers/gnmi/devices_file.h"
-#include "drivers/linux/tors_file.h"
+#include "drivers/tors_file.h"
 #include "live/cluster/credentials.h"
 #include "live/cluster/tokens.h"
 #include "live/system/files.h"

@@ -1,4 +1,4 @@
-#include "drivers/linux/tors_file.h"
+#include "drivers/tors_file.h"
 
 #include <arpa/inet.h>
 
@@ -34,19 +34,20 @@ std::optional<std::string> prefix_bits(const std::string& prefix) {
 }
 
 // `known` has the prefixes so far, by their bits.
-void read_prefixes(const TomlValue& list, LinuxTor& tor, std::map<std::string, std::string>& known) {
-  for (const TomlValue& item : list.required().items()) {
+void read_prefixes(const TomlValue& list, RealTor& tor, std::map<std::string, std::string>& known) {
+  for (const TomlValue& item : list.items()) {
     std::string& prefix = tor.prefixes.emplace_back();
     item.read(prefix);
     const std::optional<std::string> bits = prefix_bits(prefix);
     if (!bits) return item.reject(fmt::format("\"{}\" is not a network, such as 10.1.0.0/16", prefix));
-    auto other = known.lower_bound(*bits);
-    const bool contains = other != known.end() && other->first.starts_with(*bits);
-    if (contains || (other != known.begin() && bits->starts_with((--other)->first)))
+    const auto refuse = [&](auto other) {
       item.reject(fmt::format("{} overlaps {}", prefix, other->second));
+    };
+    const auto next = known.lower_bound(*bits);
+    if (next != known.end() && next->first.starts_with(*bits)) refuse(next);
+    if (next != known.begin() && bits->starts_with(std::prev(next)->first)) refuse(std::prev(next));
     known.emplace(*bits, prefix);
   }
-  if (tor.prefixes.empty()) list.reject("needs at least one network");
 }
 
 void read_interfaces(const TomlValue& list, std::vector<std::string>& names) {
@@ -58,13 +59,13 @@ void read_interfaces(const TomlValue& list, std::vector<std::string>& names) {
   }
 }
 
-void read_links(const TomlValue& table, LinuxTor& tor) {
+void read_links(const TomlValue& table, RealTor& tor) {
   read_interfaces(table["static_interfaces"], tor.static_interfaces);
   read_interfaces(table["circuit_interfaces"], tor.circuit_interfaces);
   table["drain_us"].read(tor.drain, 100us, 10ms);
 }
 
-void check_links(const TomlValue& entry, const LinuxTor& tor, std::size_t spines) {
+void check_links(const TomlValue& entry, const RealTor& tor, std::size_t spines) {
   if (tor.static_interfaces.empty()) entry["static_interfaces"].reject("needs at least one interface");
   if (tor.circuit_interfaces.size() != spines)
     entry["circuit_interfaces"].reject(
@@ -79,38 +80,45 @@ void check_links(const TomlValue& entry, const LinuxTor& tor, std::size_t spines
 
 }  // namespace
 
-Result<LinuxTors> load_linux_tors(const std::filesystem::path& path, const Site& site) {
+Result<RealTors> load_tors(const std::filesystem::path& path, const Site& site) {
   std::error_code ignored;
   if (std::filesystem::symlink_status(path, ignored).type() == std::filesystem::file_type::not_found)
-    return LinuxTors();
+    return RealTors();
   const Fabric& fabric = site.fabric;
   const TomlFile file = HELIO_TRY(TomlFile::load(path));
   const TomlValue root = file.root();
   std::int64_t version = 0;
   root["version"].required().read(version, kTorsFileVersion, kTorsFileVersion);
-  LinuxTor shared;
+  RealTor shared;
   read_links(root, shared);
 
-  LinuxTors tors(fabric.tors, LinuxTor());
+  RealTors tors(fabric.tors, RealTor());
   std::map<std::string, std::string> prefixes;
+  std::set<TorId> listed;
   for (const TomlValue& entry : root["tor"].required().items()) {
     std::size_t id = 0;
     entry["id"].required().read(id, 0, fabric.tors - 1);
-    LinuxTor& tor = tors[TorId(id)];
-    if (!tor.prefixes.empty()) entry["id"].reject(fmt::format("ToR {} is listed twice", id));
+    RealTor& tor = tors[TorId(id)];
+    if (!listed.emplace(id).second) entry["id"].reject(fmt::format("ToR {} is listed twice", id));
     tor = shared;
     read_prefixes(entry["prefixes"], tor, prefixes);
     read_links(entry, tor);
-    check_links(entry, tor, fabric.demand_aware.spines);
+    std::string socket;
+    entry["socket"].read(socket);
+    if (socket.empty()) check_links(entry, tor, fabric.demand_aware.spines);
+    if (!socket.empty()) tor.socket = path.parent_path() / socket;
   }
   HELIO_TRY(file.finish());
+  const bool any_linux = std::ranges::any_of(listed, [&](TorId id) { return tors[id].socket.empty(); });
   for (const TorId id : tors.ids()) {
-    if (tors[id].prefixes.empty()) return bad_input("{}: ToR {} is not listed", path.string(), id);
+    if (!listed.contains(id)) return bad_input("{}: ToR {} is not listed", path.string(), id);
+    if (any_linux && tors[id].prefixes.empty())
+      return bad_input("{}: ToR {} needs at least one network in prefixes", path.string(), id);
   }
   if (site.layout.hosts != fabric.tors)
-    return bad_input("{}: each Linux ToR runs an agent of its own, so the cluster needs --tor-hosts {}",
+    return bad_input("{}: each real ToR runs an agent of its own, so the cluster needs --tor-hosts {}",
                      path.string(), fabric.tors);
-  if (fabric.control.lease < kShortestKernelLease)
+  if (any_linux && fabric.control.lease < kShortestKernelLease)
     return bad_input("{}: Linux ToRs need a control.lease_ms of at least {}", path.string(),
                      in_ms(kShortestKernelLease));
   return tors;

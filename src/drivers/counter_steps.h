@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+
+#include "agents/tor_driver.h"
+#include "protocol/read_schedule.h"
+
+namespace heliostat {
+
+// No read of a real counter is exactly on time. This tells a listener the rates that were measured, over the
+// steps of the ToR's read schedule.
+class CounterSteps {
+ public:
+  // `arrivals` outlives this.
+  CounterSteps(const Site& site, TorId self, ArrivalListener& arrivals, Time now)
+      : schedule_(site, site.layout.host_of(self)),
+        self_(self),
+        arrivals_(arrivals),
+        told_until_(step_end(now)) {}
+
+  [[nodiscard]] const ReadSchedule& schedule() const { return schedule_; }
+  void count(TorId dst, Bytes bytes) { counted_[dst] = std::min(counted_[dst] + bytes, kMaxRunBytes); }
+
+  // Ends a read, which covered `span`. It is added to the next if no step has ended since the last.
+  void end_read(Time now, Duration span) {
+    measured_ += span;
+    const Time end = step_end(now);
+    if (end == told_until_ || measured_ <= Duration()) return;
+    const Time start = std::exchange(told_until_, end);
+    // After a silence, what has been counted is not stretched over it.
+    const Duration told = std::min(end - start, measured_ + 2 * schedule_.period());
+    runs_.clear();
+    for (const auto& [dst, bytes] : std::exchange(counted_, {})) {
+      const __int128 scaled = static_cast<__int128>(bytes.value) * told.count() / measured_.count();
+      runs_.push_back(
+          {dst, Bytes(static_cast<std::int64_t>(std::min<__int128>(scaled, kMaxRunBytes.value)))});
+    }
+    measured_ = {};
+    arrivals_.arrived(self_, end - told, end, runs_);
+  }
+
+  [[nodiscard]] bool sending_to(TorId dst) const {
+    return std::ranges::binary_search(runs_, dst, {}, &ArrivalRun::dst);
+  }
+
+ private:
+  [[nodiscard]] Time step_end(Time now) const { return schedule_.read_after(now) - schedule_.period(); }
+
+  ReadSchedule schedule_;
+  TorId self_;
+  ArrivalListener& arrivals_;
+  Time told_until_;
+  std::map<TorId, Bytes> counted_;
+  Duration measured_{};
+  std::vector<ArrivalRun> runs_;  // Of the last step.
+};
+
+}  // namespace heliostat

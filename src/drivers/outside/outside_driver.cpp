@@ -1,0 +1,190 @@
+#include "drivers/outside/outside_driver.h"
+
+#include "base/overloaded.h"
+#include "drivers/counter_steps.h"
+#include "drivers/outside/tor_messages.h"
+
+namespace heliostat {
+namespace {
+
+using tor_api::ToAgent;
+
+constexpr std::uint64_t kAgentClockLimit = std::uint64_t{1} << 53;
+constexpr int kMostPacketsAtOnce = 64;
+
+class OutsideDriver final : public TorDriver {
+ public:
+  OutsideDriver(const Site& site, TorId self, AgentSocket socket, ArrivalListener& arrivals, Time now)
+      : fabric_(site.fabric),
+        self_(self),
+        socket_(std::move(socket)),
+        steps_(site, self, arrivals, now),
+        ports_(fabric_.demand_aware.spines) {}
+
+  void extend_lease(SpineId spine, Time end) override {
+    if (port_of(spine) < ports_.size()) ports_[port_of(spine)].lease_end = end;
+  }
+
+  void circuit_up(Time /*at*/, const Circuit& circuit, Epoch /*epoch*/) override {
+    Port& port = ports_[port_of(circuit.spine)];
+    port.dst = circuit.dst;
+    port.circuit = ++last_circuit_;
+    confirm(port_of(circuit.spine));
+  }
+
+  // A lease that is granted later follows the request on the socket, and so cannot prolong this circuit.
+  void circuit_down(Time /*at*/, const Circuit& circuit) override {
+    Port& port = ports_[port_of(circuit.spine)];
+    port.dst = kNoTor;
+    port.unreleased_until = port.granted_until;
+    port.earlier_until = port.earlier_granted_until;
+    if (greeted_) socket_.send(encode(ToAgent::kReleaseRequest, {port_of(circuit.spine), port.circuit}));
+  }
+
+  [[nodiscard]] bool draining(SpineId spine, TorId src) const override {
+    if (src != self_ || port_of(spine) >= ports_.size()) return false;
+    const Port& port = ports_[port_of(spine)];
+    return now_ < std::max(port.unreleased_until, port.earlier_until);
+  }
+
+  Time advance(Time now, Outbox& out) override {
+    now_ = now;
+    if (std::exchange(asked_, false) && agent_clock_) grant_leases(*agent_clock_);
+    if (!socket_.connected()) {
+      if (greeted_) out.notes.emplace_back("the outside agent has gone");
+      forget_agent();
+      socket_.accept();
+    }
+    for (int taken = 0; taken < kMostPacketsAtOnce; ++taken) {
+      const std::optional<std::string_view> packet = socket_.receive();
+      if (!packet) return steps_.schedule().read_after(now);
+      if (const Result<> outcome = take(*packet); !outcome) {
+        out.notes.push_back("refused the outside agent: " + outcome.error().message);
+        socket_.send(tor_api::encode_refusal(outcome.error().message));
+        socket_.hang_up();
+      }
+    }
+    return now;
+  }
+
+  [[nodiscard]] Bytes backlog(TorId /*src*/, TorId dst) const override {
+    return steps_.sending_to(dst) ? queued_ : Bytes();
+  }
+  [[nodiscard]] Bytes free_buffer(TorId /*tor*/) const override { return fabric_.buffer - queued_; }
+
+ private:
+  // All times are by our clock.
+  struct Port {
+    TorId dst = kNoTor;
+    std::uint64_t circuit = 0;
+    Time lease_end = kLongAgo;              // Ours.
+    Time granted_until = kLongAgo;          // The most that the agent has been given.
+    Time earlier_granted_until = kLongAgo;  // The same for agents that have gone, whose rules may live on.
+    // How long each of those two may still send on a circuit that is down.
+    Time unreleased_until = kLongAgo;
+    Time earlier_until = kLongAgo;
+  };
+
+  // Out of range for a spine of another kind.
+  [[nodiscard]] std::size_t port_of(SpineId spine) const {
+    return spine.value - fabric_.first_spine(SpineKind::kDemandAware);
+  }
+
+  void confirm(std::size_t index) {
+    const Port& port = ports_[index];
+    if (greeted_ && port.dst != kNoTor)
+      socket_.send(encode(ToAgent::kConfirmation, {index, port.dst.value, port.circuit}));
+  }
+
+  void forget_agent() {
+    greeted_ = false;
+    agent_clock_.reset();
+    queued_ = {};
+    for (Port& port : ports_) {
+      port.earlier_granted_until =
+          std::max(port.earlier_granted_until, std::exchange(port.granted_until, kLongAgo));
+      port.earlier_until = std::max(port.earlier_until, std::exchange(port.unreleased_until, kLongAgo));
+    }
+  }
+
+  Result<> take(std::string_view packet) {
+    if (packet.size() > AgentSocket::kLargestPacket)
+      return bad_input("a packet has at most {} bytes", AgentSocket::kLargestPacket);
+    const tor_api::FromAgent message = HELIO_TRY(tor_api::decode(packet));
+    if (greeted_ == std::holds_alternative<tor_api::Hello>(message))
+      return bad_input("Hello comes first, and only once");
+    return std::visit(
+        Overloaded{[](std::monostate) { return Result<>(); }, [&](const auto& body) { return act_on(body); }},
+        message);
+  }
+
+  Result<> act_on(const tor_api::Hello& hello) {
+    if (hello.version != tor_api::kVersion)
+      return bad_input("this program speaks version {}, not {}", tor_api::kVersion, hello.version);
+    greeted_ = true;
+    socket_.send(
+        encode(ToAgent::kWelcome,
+               {self_.value, fabric_.tors, ports_.size(), static_cast<std::uint64_t>(fabric_.link.value),
+                static_cast<std::uint64_t>(whole_us(steps_.schedule().period()))}));
+    for (std::size_t index = 0; index < ports_.size(); ++index) confirm(index);
+    return {};
+  }
+
+  Result<> act_on(const tor_api::Release& release) {
+    if (release.port >= ports_.size()) return bad_input("there is no port {}", release.port);
+    Port& port = ports_[release.port];
+    if (release.circuit == port.circuit) port.unreleased_until = kLongAgo;
+    return {};
+  }
+
+  Result<> act_on(const tor_api::Demand& demand) {
+    const std::uint64_t before = agent_clock_.value_or(demand.clock_us);
+    if (demand.clock_us < before || demand.clock_us >= kAgentClockLimit)
+      return bad_input("clock_us must not fall, and must be below 2^53");
+    for (const tor_api::Demand::Pair& pair : demand.pairs) {
+      if (pair.dst >= fabric_.tors || pair.dst == self_.value)
+        return bad_input("{} is not another ToR", pair.dst);
+      if (agent_clock_ && pair.bytes > 0)
+        steps_.count(TorId(pair.dst), Bytes(std::min<std::uint64_t>(pair.bytes, kMaxRunBytes.value)));
+    }
+    agent_clock_ = demand.clock_us;
+    asked_ = true;
+    steps_.end_read(now_, std::min<Duration>(std::chrono::microseconds(demand.clock_us - before), 24h));
+    queued_ = Bytes(std::min<std::uint64_t>(demand.queued_bytes, fabric_.buffer.value));
+    return {};
+  }
+
+  // What is left of our lease is counted from the agent's reading of its clock, which must be before `now_`.
+  // A Demand that is taken in this tick may be later than that, if we were held up, so it serves in the next.
+  void grant_leases(std::uint64_t clock_us) {
+    for (std::size_t index = 0; index < ports_.size(); ++index) {
+      Port& port = ports_[index];
+      const Duration left = port.lease_end - now_;
+      if (left <= Duration() || port.lease_end < port.granted_until + fabric_.control.lease / 8) continue;
+      port.granted_until = port.lease_end;
+      const auto margin_for_clocks = left / 32;
+      socket_.send(encode(ToAgent::kLease, {index, clock_us + whole_us(left - margin_for_clocks)}));
+    }
+  }
+
+  const Fabric& fabric_;
+  TorId self_;
+  AgentSocket socket_;
+  CounterSteps steps_;
+  std::vector<Port> ports_;
+  std::uint64_t last_circuit_ = 0;
+  Time now_ = kLongAgo;
+  bool greeted_ = false;
+  std::optional<std::uint64_t> agent_clock_;  // In its last Demand.
+  bool asked_ = false;                        // A Demand has come since leases were last granted.
+  Bytes queued_;
+};
+
+}  // namespace
+
+std::unique_ptr<TorDriver> make_outside_driver(const Site& site, TorId self, AgentSocket socket,
+                                               ArrivalListener& arrivals, Time now) {
+  return std::make_unique<OutsideDriver>(site, self, std::move(socket), arrivals, now);
+}
+
+}  // namespace heliostat

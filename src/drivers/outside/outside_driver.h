@@ -1,0 +1,13 @@
+#pragma once
+
+#include "agents/tor_driver.h"
+#include "drivers/outside/agent_socket.h"
+
+namespace heliostat {
+
+// Leaves one ToR to another program, which speaks api/tor.proto on the socket. `site` and `arrivals` outlive
+// the driver.
+std::unique_ptr<TorDriver> make_outside_driver(const Site& site, TorId self, AgentSocket socket,
+                                               ArrivalListener& arrivals, Time now);
+
+}  // namespace heliostat

@@ -1,0 +1,25 @@
+// Reads the file that says which driver each real ToR has. docs/tors.md describes it.
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+inline constexpr std::string_view kTorsFileName = "tors.toml";
+
+struct RealTor {
+  std::filesystem::path socket;                // Of an outside agent. If empty, the ToR has the Linux driver.
+  std::vector<std::string> prefixes;           // Of its servers, such as 10.1.0.0/16. No two overlap.
+  std::vector<std::string> static_interfaces;  // Where its routes send what is for other ToRs.
+  std::vector<std::string> circuit_interfaces;  // One for each demand-aware spine.
+  Duration drain = 1ms;  // The longest from a packet's leaving the queue to the switch.
+};
+using RealTors = IdVector<TorId, RealTor>;
+
+// Empty if there is no such file. Otherwise it has every ToR, and each has a host of its own.
+Result<RealTors> load_tors(const std::filesystem::path& path, const Site& site);
+
+}  // namespace heliostat

@@ -1,0 +1,152 @@
+// The bytes here are version 1 of api/tor.proto. Agents depend on them, so they must not change.
+#include "drivers/outside/outside_driver.h"
+
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <boost/algorithm/hex.hpp>
+
+#include "support/driver.h"
+
+namespace heliostat {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class OutsideDriverTest : public testing::Test, public ArrivalListener {
+ protected:
+  static constexpr Circuit kCircuit{SpineId(3), TorId(2), TorId(6)};
+  static constexpr const char* kHello = "0A020801";
+  static constexpr const char* kWelcome =
+      "0A0D08021008180220A08D0628FA01";  // ToR 2 of 8, 2 ports, 100 Gb/s, 250 us.
+  static constexpr const char* kIdleAt5s = "120508C096B102";
+  static constexpr const char* kConfirmation = "1A06080110061801";  // Port 1 to ToR 6, circuit 1.
+  static constexpr const char* kRequest = "220408011001";
+  static constexpr const char* kRelease = "1A0408011001";
+
+  void SetUp() override { connect_agent(); }
+  void TearDown() override { std::filesystem::remove(path_); }
+
+  void connect_agent() {
+    agent_ = Descriptor(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0));
+    sockaddr_un address{.sun_family = AF_UNIX};
+    path_.copy(address.sun_path, sizeof(address.sun_path) - 1);
+    ASSERT_EQ(connect(agent_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
+    pass(0s);
+  }
+  void pass(Duration span) {
+    now_ += span;
+    for (int tick = 0; tick < 2; ++tick) driver_->advance(now_, out_);
+  }
+  void say(const std::string& hex) {
+    const std::string bytes = boost::algorithm::unhex(hex);
+    ASSERT_GT(send(agent_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), 0);
+    pass(0s);
+  }
+  std::vector<std::string> heard() {
+    std::vector<std::string> packets;
+    std::array<char, 256> bytes{};
+    for (ssize_t size = 0; (size = recv(agent_.get(), bytes.data(), bytes.size(), 0)) > 0;)
+      packets.push_back(boost::algorithm::hex(std::string(bytes.data(), size)));
+    return packets;
+  }
+  void light() {
+    say(kHello);
+    driver_->extend_lease(kCircuit.spine, now_ + 960ms);
+    driver_->circuit_up(now_, kCircuit, Epoch(9));
+    say(kIdleAt5s);
+  }
+  [[nodiscard]] bool draining() const { return driver_->draining(kCircuit.spine, kCircuit.src); }
+
+  bool arrived(TorId /*src*/, Time start, Time end, std::span<const ArrivalRun> runs) override {
+    for (const ArrivalRun& run : runs) rates_.emplace_back(run.dst, run.bytes / (end - start));
+    return false;
+  }
+
+  Site site_{tiny_fabric(), {.tors = 8, .hosts = 8}};
+  std::string path_ = fmt::format("{}tor-{}.sock", testing::TempDir(), getpid());
+  Time now_ = kStart;
+  Outbox out_;
+  std::unique_ptr<TorDriver> driver_ =
+      make_outside_driver(site_, kCircuit.src, AgentSocket::listen(path_).value(), *this, now_);
+  Descriptor agent_;
+  std::vector<std::pair<TorId, Rate>> rates_;
+};
+
+TEST_F(OutsideDriverTest, WelcomesConfirmsAndLeasesByTheAgentsClock) {
+  light();
+  EXPECT_THAT(heard(), ElementsAre(kWelcome, kConfirmation, "120708011090F8E902"));  // Until 5.93 s.
+}
+
+TEST_F(OutsideDriverTest, MeasuresRatesByTheAgentsClock) {
+  light();
+  pass(500us);
+  say("120F08A89EB1021206080610C8D0071840");  // 125,000 bytes to ToR 6 by 5.001 s; 64 are queued.
+  EXPECT_THAT(rates_, ElementsAre(std::pair(TorId(6), gbps(1))));
+  EXPECT_EQ(driver_->free_buffer(kCircuit.src), site_.fabric.buffer - Bytes(64));
+}
+
+TEST_F(OutsideDriverTest, DrainsUntilTheReleaseOfThatCircuit) {
+  light();
+  heard();
+  driver_->circuit_down(now_, kCircuit);
+  EXPECT_THAT(heard(), ElementsAre(kRequest));
+  say("1A0408011007");
+  EXPECT_TRUE(draining());
+  say(kRelease);
+  EXPECT_FALSE(draining());
+}
+
+TEST_F(OutsideDriverTest, WaitsOutTheLeaseOfASilentAgent) {
+  light();
+  driver_->circuit_down(now_, kCircuit);
+  driver_->extend_lease(kCircuit.spine, now_ + 1h);
+  pass(959ms);
+  EXPECT_TRUE(draining());
+  pass(1ms);
+  EXPECT_FALSE(draining());
+}
+
+TEST_F(OutsideDriverTest, ANewAgentGetsTheCircuitsButCannotReleaseForTheOldOne) {
+  light();
+  connect_agent();
+  say(kHello);
+  driver_->circuit_down(now_, kCircuit);
+  EXPECT_THAT(heard(), ElementsAre(kWelcome, kConfirmation, kRequest));
+  say(kRelease);
+  pass(959ms);
+  EXPECT_TRUE(draining());
+  pass(1ms);
+  EXPECT_FALSE(draining());
+}
+
+TEST_F(OutsideDriverTest, SkipsWhatALaterRevisionAdds) {
+  say("0A0408017805");
+  say("7A020801");
+  EXPECT_THAT(heard(), ElementsAre(kWelcome));
+}
+
+TEST_F(OutsideDriverTest, RefusesEachMistakeAndServesTheNextAgent) {
+  const std::vector<std::pair<std::vector<std::string>, std::string>> mistakes{
+      {{"0A020802"}, "speaks version 1, not 2"},
+      {{kIdleAt5s}, "Hello comes first"},
+      {{kHello, kHello}, "only once"},
+      {{kHello, "12FF"}, "not a FromAgent message"},
+      {{kHello, std::string(140'000, '0')}, "at most 65536 bytes"},
+      {{kHello, "1A020802"}, "no port 2"},
+      {{kHello, "120412020808"}, "8 is not another ToR"},
+      {{kHello, "120412020802"}, "2 is not another ToR"},
+      {{kHello, kIdleAt5s, "12020801"}, "must not fall"}};
+  for (const auto& [packets, reason] : mistakes) {
+    for (const std::string& packet : packets) say(packet);
+    const std::string refusal = heard().back();
+    EXPECT_THAT(refusal, testing::StartsWith("2A"));
+    EXPECT_THAT(boost::algorithm::unhex(refusal), HasSubstr(reason));
+    connect_agent();
+  }
+}
+
+}  // namespace
+}  // namespace heliostat

@@ -1,0 +1,54 @@
+"""The reference agent, with code generated from api/tor.proto, against a running cluster."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from conftest import ROOT
+from live_support import SMALL_FABRIC, wait_until
+
+
+@pytest.fixture
+def start_agent(heliostat, tmp_path):
+    subprocess.run(["protoc", "-I", ROOT / "api", f"--python_out={tmp_path}", "tor.proto"], check=True)
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("tors = 16", "tors = 4").replace("spines = 2", "spines = 1"))
+    heliostat("up", "--fabric", "f.toml")
+    agents = []
+
+    def start(tor, *options):
+        output = tmp_path / f"agent{len(agents)}.txt"
+        with output.open("w") as file:
+            agents.append(subprocess.Popen(
+                [sys.executable, ROOT / "examples/tor_agent.py", f"heliostat-cluster/{tor}.sock", *map(str, options)],
+                cwd=tmp_path, stdout=file, stderr=file, env={**os.environ, "PYTHONPATH": str(tmp_path)}))
+        return agents[-1], output.read_text
+
+    try:
+        (tmp_path / "heliostat-cluster/tors.toml").write_text(
+            "version = 1\n" + "".join(f'[[tor]]\nid = {tor}\nsocket = "{tor}.sock"\n' for tor in range(4)))
+        for tor in range(4):
+            heliostat("cluster", "restart", f"tor:{tor}")
+        yield start
+    finally:
+        for agent in agents:
+            agent.kill()
+            agent.wait()
+        heliostat("down")
+
+
+def test_circuits_follow_the_reference_agents_demand(start_agent):
+    agent, printed = start_agent(0, "--to", 1, 2)
+    wait_until(lambda: "to ToR 1" in printed() and "to ToR 2" in printed() or agent.poll() is not None)
+    assert agent.poll() is None, printed()
+    steps = [line.partition(" for ")[0] for line in printed().splitlines()]
+    moves = set(zip(steps, steps[1:]))
+    assert "port 0 has stopped" in steps
+    assert not moves & {(f"port 0 sends to ToR {a}", f"port 0 sends to ToR {b}") for a, b in [(1, 2), (2, 1)]}
+
+    agent.kill()
+    _, printed = start_agent(3, "--to", 1)
+    wait_until(lambda: "port 0 sends to ToR 1" in printed())
+
+    agent, printed = start_agent(1, "--to", 9)
+    assert agent.wait(60) == 1 and printed().startswith("heliostat-cluster/1.sock: ")
