@@ -41,16 +41,16 @@ ThreadPool::~ThreadPool() {
   round_.notify_all();
 }
 
-void ThreadPool::run(std::size_t count, const Work& work) {
+Duration ThreadPool::run(std::size_t count, const Work& work) {
   counted_.resize(count);
   std::iota(counted_.begin(), counted_.end(), 0);
-  run(counted_, work);
+  return run(counted_, work);
 }
 
-void ThreadPool::run(std::span<const std::size_t> jobs, const Work& work) {
+Duration ThreadPool::run(std::span<const std::size_t> jobs, const Work& work) {
   if (threads_.empty() || jobs.size() <= 1) {
     for (const std::size_t job : jobs) work(job);
-    return;
+    return {};
   }
   work_ = &work;
   for (Share& share : shares_) share.jobs.clear();
@@ -60,7 +60,9 @@ void ThreadPool::run(std::span<const std::size_t> jobs, const Work& work) {
   ++round_;
   round_.notify_all();
   take_part(0);
+  const auto idle_from = std::chrono::steady_clock::now();
   await(unfinished_, sleep_after_, [](std::uint32_t left) { return left == 0; });
+  return std::chrono::steady_clock::now() - idle_from;
 }
 
 void ThreadPool::serve(std::size_t thread) {

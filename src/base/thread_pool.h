@@ -25,11 +25,12 @@ class ThreadPool {
   ThreadPool(std::size_t threads, Duration sleep_after);
   ~ThreadPool();
 
-  // Returns when all are done. Each thread starts with its lowest job, so number long jobs first.
+  // Returns, when all are done, how long the caller was left waiting for other threads.
+  // Each thread starts with its lowest job, so number long jobs first.
   // `jobs` is in rising order, and `work` must not throw. One caller at a time.
-  void run(std::span<const std::size_t> jobs, const Work& work);
+  Duration run(std::span<const std::size_t> jobs, const Work& work);
   // The same for jobs 0 to `count` - 1.
-  void run(std::size_t count, const Work& work);
+  Duration run(std::size_t count, const Work& work);
 
  private:
   struct alignas(kCacheLineBytes) Share {

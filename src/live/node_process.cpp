@@ -74,11 +74,8 @@ Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, 
   if (id.role != Role::kController) return make_node(site, id, boot);
   return make_controller(site, ReplicaId(id.index), boot,
                          [&](const Fabric& fabric, const Wiring& wiring, Time now) {
-                           const auto parallel = [&](std::size_t parts, const ThreadPool::Work& part) {
-                             planner_pool.run(parts, part);
-                           };
                            return on_own_thread(
-                               make_parallel_planner(fabric, wiring, now, parallel),
+                               make_parallel_planner(fabric, wiring, now, on_pool(planner_pool)),
                                [&] { runtime.post([] {}); }, planner_cores);
                          });
 }

@@ -18,20 +18,25 @@ constexpr std::size_t kMostNews = 1 << 16;
 constexpr std::size_t kMostStagesAhead = 8;
 // After a stage, the thread keeps its core for about two batches.
 constexpr Duration kLinger = 1ms;
+// A helper that is this late has lost its core, and the planner then works alone for a while.
+constexpr Duration kLongestWaitForHelpers = 1ms;
+constexpr Duration kWorkAloneFor = 1s;
 
-// The inputs that come in bulk. Their order matters only within each kind.
+// The inputs that need no answer. Their order matters only within each kind.
 struct News {
   [[nodiscard]] std::size_t size() const {
-    return rows.size() + lit.size() + guesses.size() + suggested.size();
+    return rows.size() + lit.size() + guesses.size() + suggested.size() + conditions.size();
   }
 
   void move_into(Planner& planner) {
     planner.lit(lit);
+    for (const auto& set : conditions) set(planner);
     planner.set_expected(heard_at, guesses);
     planner.suggest(heard_at, suggested);
     for (const RowView row : rows.views()) views.push_back(row);
     planner.set_demand(heard_at, views);
     lit.clear();
+    conditions.clear();
     guesses.clear();
     suggested.clear();
     views.clear();
@@ -40,6 +45,7 @@ struct News {
   }
 
   std::vector<Circuit> lit;
+  std::vector<std::function<void(Planner&)>> conditions;  // Of ToRs, spines and ports.
   std::vector<Expectation> guesses;
   std::vector<Circuit> suggested;
   DemandRows rows;
@@ -84,16 +90,19 @@ class ThreadedPlanner final : public Planner {
     add_news([&] { news_.lit.insert(news_.lit.end(), circuits.begin(), circuits.end()); });
   }
 
-  void set_stale(TorId tor, bool stale) override { Interruption(*this)->set_stale(tor, stale); }
-  void set_gone(Time now, TorId tor) override { Interruption(*this)->set_gone(now, tor); }
-  void set_usable(SpineId spine, bool usable) override { Interruption(*this)->set_usable(spine, usable); }
-  void set_stalled(SpineId spine, bool stalled) override { Interruption(*this)->set_stalled(spine, stalled); }
+  void set_stale(TorId tor, bool stale) override { add_condition(&Planner::set_stale, tor, stale); }
+  void set_gone(Time now, TorId tor) override { add_condition(&Planner::set_gone, now, tor); }
+  void set_usable(SpineId spine, bool usable) override { add_condition(&Planner::set_usable, spine, usable); }
+  void set_stalled(SpineId spine, bool stalled) override {
+    add_condition(&Planner::set_stalled, spine, stalled);
+  }
   void set_stuck(Time now, const Circuit& circuit, bool stuck) override {
-    Interruption(*this)->set_stuck(now, circuit, stuck);
+    add_condition(&Planner::set_stuck, now, circuit, stuck);
   }
   void set_failed(SpineId spine, SwitchPort port, bool failed) override {
-    Interruption(*this)->set_failed(spine, port, failed);
+    add_condition(&Planner::set_failed, spine, port, failed);
   }
+
   void set_paused(bool paused) override {
     if (std::exchange(paused_, paused) != paused) Interruption(*this)->set_paused(paused);
   }
@@ -160,6 +169,11 @@ class ThreadedPlanner final : public Planner {
     ThreadedPlanner& owner_;
     std::unique_lock<std::mutex> lock_;
   };
+
+  // These come when the machine is in trouble. Waiting for the planner then would cost the leader its term.
+  void add_condition(auto set, auto... arguments) {
+    add_news([&] { news_.conditions.emplace_back([=](Planner& planner) { (planner.*set)(arguments...); }); });
+  }
 
   void add_news(const auto& add) {
     std::unique_lock lock(mutex_);
@@ -229,6 +243,13 @@ class ThreadedPlanner final : public Planner {
 };
 
 }  // namespace
+
+ParallelFor on_pool(ThreadPool& pool) {
+  return [&pool, alone_until = kLongAgo](std::size_t parts, const ThreadPool::Work& part) mutable {
+    if (clock_now() < alone_until) return one_at_a_time(parts, part);
+    if (pool.run(parts, part) > kLongestWaitForHelpers) alone_until = clock_now() + kWorkAloneFor;
+  };
+}
 
 std::unique_ptr<Planner> on_own_thread(std::unique_ptr<Planner> planner, std::function<void()> wake,
                                        CoreChoice cores) {
