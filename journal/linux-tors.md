@@ -61,6 +61,9 @@ These runs shared 32 cores with builds, at a load of 50 to 75, so only the media
 The guess that a higher threshold would help, by ending the second circuits, was wrong. More spines did. The likely reason is that with
 two, a flow that has just stopped still seems to need both ports. The lab has four, reads every 0.5 ms and drains for 0.5 ms.
 
+With those settings, four runs of 8 racks at a load of 50 to 90 had a p99 of 32 to 56 ms, and a gain of 2.8 to 4.0. 16 racks
+that moved every 100 ms had 54 ms and 1.5. None put a packet into a dark link, and none met the aim of 20 ms.
+
 ## Agents in other languages
 
 The question was what to publish. Publishing the sessions themselves would have made every outside agent implement TLS identities, gateways,
