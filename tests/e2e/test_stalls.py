@@ -10,7 +10,7 @@ import pytest
 from live_support import pids, write_inputs
 
 NETWORKS = {
-    "near": "",
+    "near": "[control]\n",
     "far": "[rehearsal]\nhop_us = 1000\ndisk_sync_us = 1000\n[consensus]\nelection_timeout_ms = 70\n"
     "[control]\nstale_after_ms = 100\nstuck_after_ms = 60\n",
 }
@@ -19,9 +19,9 @@ NETWORKS = {
 @pytest.fixture(params=NETWORKS)
 def rehearse(request, heliostat, tmp_path):
     """Rehearses t.csv with the faults (at_ms, action, target), and returns the score."""
-    (tmp_path / "f.toml").write_text(NETWORKS[request.param])
 
-    def run(tors, *faults):
+    def run(tors, *faults, control=""):
+        (tmp_path / "f.toml").write_text(NETWORKS[request.param] + control)
         (tmp_path / "faults.toml").write_text(
             "".join(f'[[fault]]\nat_ms = {at}\naction = "{action}"\ntarget = "{who}"\n' for at, action, who in faults)
         )
@@ -32,13 +32,20 @@ def rehearse(request, heliostat, tmp_path):
     return run
 
 
-@pytest.mark.parametrize("nodes", [["collector:0"], ["switch:48"], ["collector:1", "switch:49"]])
+@pytest.mark.parametrize("nodes, control, at_least_ms", [
+    (["collector:0"], "", 0),  # Urgent reports that go straight to the leader need not meet the stall.
+    (["collector:0"], "urgent_to_leader = false", 25),
+    (["switch:48"], "", 25),
+    (["collector:1", "switch:49"], "", 25),
+])
 @pytest.mark.parametrize("action, mend", [("pause", "resume"), ("isolate", "heal")])
-def test_needs_go_around_a_stalled_machine_within_60_ms(heliostat, rehearse, tmp_path, nodes, action, mend):
+def test_needs_go_around_a_stalled_machine_within_60_ms(heliostat, rehearse, tmp_path, nodes, control, at_least_ms,
+                                                        action, mend):
     heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", 0.8, "--out", "t.csv")
-    score = rehearse(64, *((301, action, node) for node in nodes), *((551, mend, node) for node in nodes))
+    faults = [*((301, action, node) for node in nodes), *((551, mend, node) for node in nodes)]
+    score = rehearse(64, *faults, control=control)
     assert score["never_met"] == 0
-    assert 25 < score["max_ms"] <= 60, "some need met the stall, and none waited it out"
+    assert at_least_ms < score["max_ms"] <= 60, "some need met the stall, and none waited it out"
     blamed = re.findall(r"(\S+) has stalled", (tmp_path / "r" / "nodes.log").read_text())
     assert blamed == [node for node in nodes if node.startswith("switch")]
 
