@@ -108,11 +108,11 @@ TEST_F(DatagramTest, RefusesWhatIsDamagedCutRepeatedOrOvertaken) {
 }
 
 TEST_F(DatagramTest, HostsThatReportToTheLeaderStayConnectedToEveryReplica) {
-  EXPECT_THAT(standing_peers(cluster_, kHost), testing::IsEmpty());
   Fabric fabric = cluster_.site->fabric;
-  fabric.control.urgent_to_leader = true;
-  cluster_.site = std::make_shared<Site>(fabric, cluster_.site->layout);
   EXPECT_EQ(standing_peers(cluster_, kHost).size(), fabric.consensus.replicas);
+  fabric.control.urgent_to_leader = false;
+  cluster_.site = std::make_shared<Site>(fabric, cluster_.site->layout);
+  EXPECT_THAT(standing_peers(cluster_, kHost), testing::IsEmpty());
 }
 
 TEST_F(DatagramTest, TheStreamReplacesItsKeysAndLosesNeitherFramesNorDatagrams) {
