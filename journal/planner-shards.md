@@ -70,3 +70,16 @@ Rehearsal now charges a replica 150 ns, which allows as much again for the socke
 
 A shard starts a mirror before the stage exists, so a schedule's times alone no longer give its circuits. Recording each head start would have changed the log's entries. Instead the replay runs
 the same shards on the same reports, and the header says whether to. The first attempt failed because a replay pauses planning, which closed the shards.
+
+## A host that the leader hears, and takes for stale
+
+With copies on by default, the example of lost reports got worse than with no staleness at all: a direct share of 65% against 72%. Only collectors vouched for rows, so the leader ignored
+urgent reports that it was still getting. A host whose collector is silent now copies its periodic reports too, and those count.
+
+## Not known
+
+None of this has run on several machines: three attempts to get them failed. The comparison rests on a network fitted to a design with other messages, whose price
+for a row is eight times the measured one. The cores that the shards cost, and the acknowledgements that come on top of the leader's 21,600 writes a second, are unmeasured.
+
+In two of three rehearsals of `squeeze`, one need was never met. The one that I traced waited 68 ms, and was lit too near the trace's end to count. With both
+shortcuts off, the same traces had waits of 67 and 73 ms, so that tail does not come from them.

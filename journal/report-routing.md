@@ -5,7 +5,7 @@
 Report and plan is the largest step of a retarget after the dark time: 1.4 of 12.6 ms at the median in rehearsal. A report
 goes from host to collector to leader, on streams. The collector adds a hop and a second wait for `batch_us`, and on a
 stream one lost packet holds up every report behind it. Both alternatives were built, as `control.urgent_to_leader` and
-`control.report_datagrams`. Both are off by default.
+`control.report_datagrams`. Both were off by default. [Rationing by tokens](planner-shards.md) later turned the first on.
 
 Live figures are from `bench/measure.py` on `drift`: 512 ToRs on 4 hosts, 2 s traces, the variants alternating on each
 seed. The 32-core machine was shared with builds (load average 165 to 245), and the runs had priority over them. Compare
