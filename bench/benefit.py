@@ -2,8 +2,9 @@
 """Prints, as a Markdown table, what 16 demand-aware spines and 32 rotors buy against 48 rotors.
 
 A case is TRAFFIC[,KEY=VALUE...]. TRAFFIC is a shape of `heliostat trace generate`, or the path of a trace.
-A key that starts with -- goes to the generator, `max-completion-ms` to `heliostat capacity`, and any other is a
-fabric setting. With no cases it runs the built-in ones; `all` stands for those among others.
+A key that starts with -- goes to the generator, and `max-completion-ms` to `heliostat capacity`. `notices` is the path
+of a trace's notices, or `on` for those that the generator writes. Any other key is a fabric setting.
+With no cases it runs the built-in ones; `all` stands for those among others.
 
     bench/benefit.py --tors 512
     bench/benefit.py all flap,--period-ms=8 drift,--weights=pairs.csv ours.csv,tors=108,link_gbps=10
@@ -20,7 +21,8 @@ from pathlib import Path
 from typing import Any
 
 BUILT_IN = ["drift", "shift", "squeeze", "overload", "uniform", "alltoall", "alltoall,--width=32,--pair-gbps=100",
-            "warm", "flap", "fanin", "fanout", "collective", "collective,--width=32", "flows", "incast"]
+            "warm", "flap", "fanin", "fanout", "collective", "collective,--width=32", "flows", "incast",
+            "training", "training,notices=on"]
 SPLITS = {"with": (32, 16), "without": (48, 0)}
 HEADER = ["Traffic", "ToRs", "Load carried, with", "Without", "Gain", "Dropped, with", "Without",
           "Completion p50 / p99 / slowest, ms, with", "Without"]
@@ -48,19 +50,23 @@ def measure(options: argparse.Namespace, case: str, folder: Path) -> list[str]:
     traffic, *pairs = case.split(",")
     settings = dict(pair.split("=", 1) for pair in pairs if not pair.startswith("--"))
     limit = ["--max-completion-ms", settings.pop("max-completion-ms")] if "max-completion-ms" in settings else []
+    notices = ["--notices", settings.pop("notices")] if "notices" in settings else []
     trace = Path(traffic)
     if trace.is_file():
         settings.setdefault("tors", json.loads(heliostat(options, "trace", "stats", trace, "--json"))["tors"])
     else:
         trace = folder / "trace.csv"
+        if notices:
+            notices[1] = str(folder / "notices.csv")
         heliostat(options, "trace", "generate", traffic, "--tors", settings.setdefault("tors", options.tors),
-                  "--seconds", options.seconds, "--out", trace, *(pair for pair in pairs if pair.startswith("--")))
+                  "--seconds", options.seconds, "--seed", options.seed, "--out", trace, *notices,
+                  *(pair for pair in pairs if pair.startswith("--")))
     for name, (rotors, demand_aware) in SPLITS.items():
         spines = {"rotor.spines": rotors, "demand_aware.spines": demand_aware}
         lines = (f"{key} = {value}\n" for key, value in (settings | spines).items())
         (folder / f"{name}.toml").write_text("".join(lines))
 
-    both = ["--trace", trace, "--json", "--fabric", *(folder / f"{name}.toml" for name in SPLITS),
+    both = ["--trace", trace, *notices, "--json", "--fabric", *(folder / f"{name}.toml" for name in SPLITS),
             *(["--threads", options.threads] if options.threads else [])]
     carried = json.loads(heliostat(options, "capacity", *both, *limit))
     runs = [each["summary"] for each in json.loads(heliostat(options, "compare", *both, "--out", folder))["candidates"]]
@@ -77,6 +83,7 @@ def main() -> None:
     parser.add_argument("cases", nargs="*", default=["all"], metavar="CASE")
     parser.add_argument("--tors", type=int, default=4096, help="of generated traffic")
     parser.add_argument("--seconds", type=float, default=1, help="of generated traffic")
+    parser.add_argument("--seed", type=int, default=1, help="of generated traffic")
     parser.add_argument("--threads", type=int)
     parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build/heliostat")
     options = parser.parse_args()

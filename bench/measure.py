@@ -5,6 +5,7 @@ A case is WORKLOAD[,KEY=VALUE...]. A key is a fabric setting such as control.bat
   policy=P             as --policy
   fault=ACTION@TARGET  two fifths into the trace; adds the figures of the needs in the next 300 ms
   flag=F               passes --F
+  fabric=FILE          adds the sections of a fabric file, such as bench/far.toml
   watch=on             with Prometheus scraping, and the live page's data fetched, each second
   mode=rehearse        in virtual time
 """
@@ -51,7 +52,7 @@ class Bench:
 
     def run(self, case: str, trace: Path) -> str:
         command, flags, settings = "run", [], [f"tors = {self.options.tors}"]
-        fault, watcher = "", None
+        fault, sections, watcher = "", "", None
         for key, value in (option.split("=", 1) for option in case.split(",")[1:]):
             if key == "mode":
                 command = value
@@ -59,6 +60,8 @@ class Bench:
                 flags += ["--policy", value]
             elif key == "flag":
                 flags.append(f"--{value}")
+            elif key == "fabric":
+                sections = Path(value).read_text()
             elif key == "watch":
                 watch = [Path(__file__).resolve().with_name("watch"), self.options.binary.resolve(), "out/cluster"]
                 watcher = subprocess.Popen(watch, cwd=self.folder, stdout=subprocess.PIPE, text=True)
@@ -68,7 +71,7 @@ class Bench:
             else:
                 literal = value[0].isdigit() or value in ("true", "false")
                 settings.append(f"{key} = {value if literal else json.dumps(value)}")
-        (self.folder / "fabric.toml").write_text("\n".join(settings))
+        (self.folder / "fabric.toml").write_text("\n".join([*settings, sections]))
         began, taken_before = time.monotonic(), seconds_taken()
         try:
             self.heliostat(command, "--trace", trace, "--out", "out", "--fabric", "fabric.toml", *flags)
@@ -129,14 +132,15 @@ def main() -> None:
     parser.add_argument("--tors", type=int, default=4096)
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--seed", type=int, help="of the first run's traces; by default each run draws one")
     parser.add_argument("--generator", help="a command to use in place of `heliostat trace generate`")
     parser.add_argument("--verbose", action="store_true", help="also show the steps of a retarget, and cores")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as pool:
         bench = Bench(options, Path(folder))
         workloads = sorted({case.split(",")[0] for case in options.cases})
-        for _ in range(options.runs):
-            seed = random.randrange(1 << 30)
+        for run in range(options.runs):
+            seed = random.randrange(1 << 30) if options.seed is None else options.seed + run
             traces = dict(zip(workloads, pool.map(bench.generate, workloads, [seed] * len(workloads))))
             print(f"seed {seed}")
             for case in options.cases:
