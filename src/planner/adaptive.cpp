@@ -42,10 +42,9 @@ bool Adaptive::draft(Effort& effort) {
       serve_blocked(effort);
     } else if (!needs_.empty()) {
       serve_queued(effort);
-    } else if (vacant_.any()) {
-      fill_by_trade(vacant_.pop(), effort);
     } else if (!board_.review_bars(effort)) {
-      break;
+      if (!vacant_.any()) break;
+      fill_by_trade(vacant_.pop(), effort);
     }
     effort.work += kWorkPerSearchStep * search_.take_steps();
   }

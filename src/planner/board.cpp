@@ -151,7 +151,7 @@ bool Board::review_bars(Effort& effort) {
   struct Sender {
     TorId src;
   };
-  constexpr std::size_t kSendersAtOnce = 512;
+  constexpr std::size_t kSendersAtOnce = 4096;
   std::vector<Sender> some;
   for (; !to_review_.empty() && some.size() < kSendersAtOnce; to_review_.pop_back())
     some.push_back({to_review_.back()});
@@ -159,6 +159,9 @@ bool Board::review_bars(Effort& effort) {
   effort.work += for_senders(some, kWorkPerRow, load, [&](Sender each, const auto& pass_on) {
     std::int64_t work = 0;
     demand_.review(each.src, [&](Place place, Demand demand) {
+      ++work;
+      const PairState state = demand_.state(place);
+      if (wanted(place.pair, demand) <= state.wanted) return demand_.note_unwanted(each.src, state);
       pass_on(change_demand(effort.now, place, demand));
       work += kWorkPerChangedPair;
     });

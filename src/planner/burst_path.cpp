@@ -20,6 +20,7 @@ BurstPath::BurstPath(Board& board, const Strategy& strategy)
       empty_(idle_.size()),
       open_(idle_.size()),
       senders_(board.fabric().tors),
+      rows_kept_(board.fabric().tors),
       staged_to_(board.fabric().tors * board.lanes()) {}
 
 std::size_t BurstPath::rows_of_burst() const { return std::max(board_.fabric().tors / 16, kRowsSampled); }
@@ -30,7 +31,10 @@ void BurstPath::take(Time now, std::span<const RowView> rows) {
   Batch& batch = kept_.back();
   batch.at = now;
   if (batch.rows.empty()) batch.rows.reserve(rows.size());
-  for (const RowView& row : rows) batch.rows.add(row);
+  for (const RowView& row : rows) {
+    batch.rows.add(row);
+    ++rows_kept_[row.src];
+  }
   rows_taken_ += rows.size();
 }
 
@@ -177,8 +181,10 @@ std::int64_t BurstPath::enter_some() {
 std::int64_t BurstPath::enter_rows() {
   Batch& batch = kept_.front();
   views_.clear();
-  while (batch.entered < batch.rows.size() && views_.size() < kRowsAtOnce)
-    views_.push_back(batch.rows[batch.entered++]);
+  while (batch.entered < batch.rows.size() && views_.size() < kRowsAtOnce) {
+    const RowView row = batch.rows[batch.entered++];
+    if (--rows_kept_[row.src] == 0) views_.push_back(row);
+  }
   const std::int64_t work = board_.set_demand(batch.at, views_);
   if (batch.entered == batch.rows.size()) kept_.pop_front();
   return work;

@@ -20,7 +20,7 @@ class BurstPath {
   // Keeps the rows for the next advance() or catch_up(), so that those of several messages go together.
   void take(Time now, std::span<const RowView> rows);
   // Whether so many are kept that the caller should catch up, or other needs might wait for ever.
-  [[nodiscard]] bool overdue() const { return rows_taken_ > 2 * board_.fabric().tors; }
+  [[nodiscard]] bool overdue() const { return rows_taken_ > (begun_ ? 2 : 16) * board_.fabric().tors; }
 
   // Both return work done on news, which does not count toward a stage.
   // In a burst, fills the empty `stage`, and unless that is a lot, goes on to update the board. Otherwise it
@@ -72,6 +72,7 @@ class BurstPath {
   bool begun_ = false;
   std::size_t rows_taken_ = 0;  // Since it was last caught up.
   std::deque<Batch> kept_;
+  IdVector<TorId, std::uint32_t> rows_kept_;  // The board needs only the last.
   std::vector<Wire> staged_;
   std::vector<TorId> staged_to_;  // By sender, then lane.
   Time staged_at_;

@@ -147,8 +147,13 @@ class DemandBook {
   // Takes a new row. For each pair whose demand has moved enough to matter, calls `revise(place, demand)`,
   // which must store that demand.
   void set_row(const RowView& row, auto&& revise);
-  // The same for every pair of a sender, with the demand that it has.
+  // The same for every pair of a sender, with the demand that it has. Here `revise` may call note_unwanted()
+  // instead, for a pair that stays as it is.
   void review(TorId src, auto&& revise);
+  void note_unwanted(TorId src, const PairState& state) {
+    ShortRate& heaviest = sums_[sender(src)].heaviest_unwanted;
+    heaviest = std::max<Rate>(heaviest, state.demand.carried(link_, state.wanted + 1));
+  }
   // Does nothing if the sender's row is full. Otherwise calls `revise` as above, with the demand that the
   // pair has.
   void set_guess(TorPair pair, Guess guess, auto&& revise);
@@ -226,7 +231,7 @@ class DemandBook {
   // Whether a new demand could change a decision.
   [[nodiscard]] bool matters(Demand known, Demand fresh) const {
     const Rate step(std::abs(known.rate.value - fresh.rate.value));
-    return exact_ || step * kRateSteps > std::min(known.rate, link_) ||
+    return exact_ || step * kRateSteps > std::min(known.rate * 4, link_ * 2) ||
            std::abs(known.share - fresh.share) * kRateSteps > known.share ||
            surely_wanted(known) != surely_wanted(fresh);
   }
@@ -356,8 +361,7 @@ inline DemandBook::ReceiverChange DemandBook::store_at_sender(Place place, const
   sums.unplanned += change.unplanned;
   sums.wanted += change.wanted;
   changed_[sender(place.pair.src)] = 1;
-  sums.heaviest_unwanted =
-      std::max<Rate>(sums.heaviest_unwanted, after.demand.carried(link_, after.wanted + 1));
+  note_unwanted(place.pair.src, after);
 
   Row& row = rows_[place.pair.src];
   Slot& slot = row.slots[place.slot];

@@ -22,6 +22,7 @@ DemandMeter::DemandMeter(const Site& site, HostId host)
       threshold_(site.fabric.planner.threshold(link_)),
       named_from_(site.fabric.planner.lowest_bar(link_)),
       memory_(std::clamp<Duration>(site.fabric.demand_aware.reconfiguration, 1ms, 20ms)),
+      most_light_(std::min(kMaxRowEntries, 8 + site.fabric.demand_aware.spines)),
       flight_(site.fabric.flight_time()),
       longest_gap_(2 * site.fabric.data_plane.frame_period + site.fabric.control.stale_after),
       first_(site.layout.first_tor(host)),
@@ -112,9 +113,13 @@ void DemandMeter::name_heaviest(TorId src, Source& source) const {
     const std::uint64_t lot = boost::hash_value(std::pair(src.value, pair.dst.value));
     ranked.push_back({{std::ranges::count(source.circuits, pair.dst) > 0, coarse(weight), lot}, &pair});
   }
-  std::ranges::nth_element(ranked, ranked.begin() + kMaxRowEntries, std::greater{},
-                           [](const auto& entry) { return entry.first; });
-  for (const auto& [rank, pair] : ranked | std::views::take(kMaxRowEntries)) pair->named = true;
+  std::ranges::sort(ranked, std::greater{}, [](const auto& entry) { return entry.first; });
+  std::size_t named = 0;
+  for (const auto& [rank, pair] : ranked) {
+    const bool light = pair->wanted == 0 && !std::get<0>(rank);
+    pair->named = named < (light ? most_light_ : kMaxRowEntries);
+    named += pair->named ? 1 : 0;
+  }
 }
 
 DemandRow DemandMeter::row(Time now, TorId src, const TorDriver& queues) {
@@ -130,8 +135,8 @@ DemandRow DemandMeter::row(Time now, TorId src, const TorDriver& queues) {
   const auto heavy = [&](const Pair& pair) {
     return pair.dst != kAllTors && pair.demand.mean() >= named_from_;
   };
-  const bool crowded = source.pairs.size() > kMaxRowEntries &&
-                       std::cmp_greater(std::ranges::count_if(source.pairs, heavy), kMaxRowEntries);
+  const bool crowded = source.pairs.size() > most_light_ &&
+                       std::cmp_greater(std::ranges::count_if(source.pairs, heavy), most_light_);
   if (crowded) name_heaviest(src, source);
   bool backlog = false;
   for (Pair& pair : source.pairs) {

@@ -64,6 +64,9 @@ class DemandMeter : public ArrivalListener {
   Rate threshold_;
   Rate named_from_;
   Duration memory_;
+  // Pairs under the threshold are named only until a row has this many, which is enough to fill its ports.
+  // Each that waits is work for the planner.
+  std::size_t most_light_;
   Duration flight_;
   Duration longest_gap_;  // Between the runs of a pair that has not stopped.
   TorId first_;
