@@ -48,3 +48,24 @@ before it is known to. With hops of 1 ms they gain 0.2 to 0.3.
 The first version swept whenever a circuit was idle. It emptied a fabric whose traffic had ended, which two end-to-end tests
 noticed and an operator would have too. A sweep only helps later moves, so it now needs other circuits to be moving. It is also
 bounded, to a quarter of a circuit for each ToR, because after a `shift` all 24,000 fall idle together.
+
+## Once mirrors turn ahead of the commit
+
+A move onto ports that are free in the committed wiring is 3.5 ms quicker on the far network than one that evicts. So `drift`'s p99
+is set by whether 99% of needs find such ports. Rehearsed at 4,096 ToRs, each row adding to the one before:
+
+| Change | p99 ms |
+|---|---|
+| Prefer empty ports to idle circuits | 18.3 |
+| Pass over ports emptied in the last 3 to 6 ms, which the switch does not yet hold as free | 18.2 |
+| Keep a circuit only for a pair that came back within ten flight times | 18.1 |
+| Report a falling rate at its second read, and do not take a pair that shrinks in steps for one that came back | 16.6 |
+| Sweep every 2 ms, not 5. Every 1 ms gave the same | 16.1 |
+| Pass ports over for 4.5 to 9 ms | 15.3 |
+
+I guessed wrong three times before looking at how long circuits really outlived their traffic: 19% did so by over 20 ms. A pair
+that ended between two counter reads was reported at part of its rate. The rest of the fall changed no circuit count, so it was no news.
+
+I also expected to gain by steering quiet ToRs to the high spines, to keep the low ones free for busy ones. In a model of ports alone, none
+of nine such rules beat the lowest free spine by more than 0.04% of needs, and several doubled the misses. In that model 22 to 31% of
+`squeeze`'s needs and 36% of `shift`'s must evict or shift under any rule, so their p99 always includes the commit.
