@@ -43,7 +43,9 @@ def test_pairs_under_half_a_link_get_circuits_when_the_rotors_are_full(rehearse)
 
 @pytest.mark.parametrize("period_ms", [8, 24, 60])
 def test_pairs_that_take_turns_keep_their_circuits(rehearse, period_ms):
-    assert rehearse("flap", "--period-ms", period_ms)["score"]["direct_share"] >= 0.85
+    summary = rehearse("flap", "--period-ms", period_ms)
+    assert summary["score"]["direct_share"] >= 0.85
+    assert (summary["retarget_steps"]["report_and_plan"]["p50_ms"] or 0) >= 0
 
 
 def test_a_sender_with_more_peers_than_a_report_names_keeps_its_circuits(rehearse):

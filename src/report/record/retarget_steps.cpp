@@ -23,7 +23,8 @@ void RetargetSteps::join(Time give_up_before) {
     const CircuitUp& circuit = waiting_.front();
     const StageTimes& stage = slot(circuit.epoch);
     if (stage.epoch < circuit.epoch && circuit.at >= give_up_before) return;
-    if (stage.epoch != circuit.epoch) continue;
+    // A circuit that was planned before its need, on a guess or for an earlier burst, took no steps for it.
+    if (stage.epoch != circuit.epoch || stage.proposed_at < circuit.needed_at) continue;
     report_and_plan_.add(whole_us(stage.proposed_at - circuit.needed_at));
     const MoveTimes& move = circuit.times;
     const Duration commit = stage.applied_at - stage.proposed_at;
