@@ -71,6 +71,23 @@ The target, never behind, is missed. What remains is of four kinds.
 - **p50 against p99.** A wiring that serves a few pairs to the end has the better p50 on a collective, by up to 14%.
 - **Phases that need different shares.** Worth is a mean over time, but drops happen in the phase that has too few circuits.
 
+## A collective at 4,096 ToRs
+
+The rule was settled at 512 ToRs. At 4,096 the same collective finished later than with 48 rotors, whose p50 and p99 are 189 and 192 ms.
+No circuit was lit for its first 60 ms. With planning made free, 14 of a ToR's 16 were lit after 20, and fixed evidence or no learning changed
+nothing, so the cause was the planner's time. There, 196,000 light pairs change their rates all the time, and it needed 50 ms to fill the ports.
+
+| Each added to the last | p50, p99 in ms |
+|---|---|
+| At first | 226, 260 |
+| Only a ToR's newest row is entered, and a rate counts as changed at a quarter | 253, 260: trades then starved the review of the bars |
+| Bars are reviewed before trades | 208, 232 |
+| A row names only 24 light pairs | 198, 230 |
+| All senders are reviewed at once (chosen) | 201, 225 |
+
+It is still a loss. The first 25 ms go on rows that show 70 Gb/s a pair and then 30. The changes also cost something at 512 ToRs, where
+133 and 172 ms became 156 and 175, against the rotors' 175 and 179.
+
 ## Wrong guesses
 
 - I expected the failures to come from imperfect matchings, and planned an exact solver for cold starts. Most wirings were within 2% of
