@@ -96,5 +96,7 @@ At 4,096 ToRs the load carried is only 1.09 times that of the rotors. There, at 
 18 TB; with the second change, 10.5 TB; with the bar never lowered, 2.8 TB; and with a dark time of 0.1 ms, 2.3 TB.
 On those two seconds the rotors carry 2.08 times the trace, this design 2.30, the short dark time 2.32, and a bar that is
 never lowered 2.42. So the bar limits it more than the dark time does.
+Keeping the bar at an eighth of a link or more at a predicted ToR was then adopted, and I expected it to close that gap. It did not: on two seconds
+of a fresh seed the rotors carry 2.06 and this design 2.30, or 1.12 times as much.
 
 As for the first change, pairs that pause at random pay for it: they miss 34.7% and not 33.8% on a crowded fabric, with 17% more moves.
