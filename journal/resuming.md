@@ -101,3 +101,9 @@ Live, five replicas with default timeouts, on a machine with a load average near
 |---|---|---|
 | Two dead, and a third killed and started | Never | 0.22 to 0.27 s |
 | Two dead, and the other three killed and started | Never | 0.27 to 0.28 s |
+
+## A leader that could never commit
+
+The first entry after a unanimous election waits for the very boots that voted. In two of about 100,000 seeds of the fault simulation, one of
+those voters restarted before storing it, and came back trusted by its memo. The leader heard it, so it kept its term, and waited for ever.
+It now steps down unless each awaited voter is heard in the boot that voted.

@@ -147,7 +147,12 @@ ReplicaSet Leadership::holders(LogIndex index, LogIndex own_durable) const {
 
 bool Leadership::has_quorum(Membership members, Time since) const {
   const ReplicaSet heard = sound(since);
-  return elected_at_ >= since || (members.has_majority(heard) && (awaited_ - heard).empty());
+  // Once an awaited voter has booted again, nothing can commit in this term.
+  const auto may_yet_store = [&](ReplicaId id) {
+    return id == self_ || (followers_[id.value].boot.founder && heard.has(id));
+  };
+  return elected_at_ >= since ||
+         (members.has_majority(heard) && std::ranges::all_of(awaited_.ids(), may_yet_store));
 }
 
 std::optional<ReplicaId> Leadership::best_follower(ReplicaSet among, Time since) const {

@@ -22,5 +22,22 @@ TEST(Leadership, OnlyAReplyWithNewsShowsThatAFollowerIsAlive) {
   EXPECT_TRUE(hear(4s, {.stored = 1, .round = round}));
 }
 
+TEST(Leadership, EndsIfAVoterOfAUnanimousElectionRestartsBeforeStoringItsFirstEntry) {
+  const Membership members{.voters = ReplicaSet::first(3)};
+  RaftLog log({}, members);
+  log.append({.term = Token(1)});
+  Leadership leadership(ReplicaId(0), log, {Incarnation(5), Incarnation(6), Incarnation(7)}, Time());
+  const auto hear = [&](Duration at, int from, int boot) {
+    const RaftMessage message{.term = Token(1), .sender = Incarnation(boot), .standing = Standing::kTrusted};
+    leadership.hear(Time(at), ReplicaId(from), message, {.round = leadership.start_round()}, log);
+  };
+  hear(1s, 1, 6);
+  hear(1s, 2, 7);
+  EXPECT_TRUE(leadership.has_quorum(members, Time(1s)));
+  hear(2s, 1, 6);
+  hear(2s, 2, 8);
+  EXPECT_FALSE(leadership.has_quorum(members, Time(2s)));
+}
+
 }  // namespace
 }  // namespace heliostat
