@@ -43,3 +43,29 @@ Processor seconds, user and system, with no compiler cache, on a 32-core machine
 | 5,000 fault seeds | 141 |
 | Spin | 50 |
 | All four lanes | 5,485 |
+
+## The cost in 0.4.0
+
+Processor seconds again, on the same machine at a load of 50 to 120, which inflates them. The ordinary build had some
+help from a compiler cache, so its figure is a lower bound.
+
+| Step | Seconds |
+|---|---|
+| Lint | 2,360 |
+| Address and undefined-behaviour sanitizers: build, and tests that are not live | 2,140 and 640 |
+| Thread sanitizer: the same | 1,010 and 1,630 |
+| Ordinary build, with tests | 1,700 |
+| Debug check | 400 |
+| Mutants | 390 |
+| 5,000 fault seeds | 330 |
+| Spin | 270 |
+| End-to-end files that only rehearse | 110 |
+| All four lanes | about 11,000 |
+
+That is about six minutes of 32 cores. The live tests cost little processor time but run one at a time, for about eleven
+minutes, so they are where a saving counts. Eight end-to-end files only rehearse, and moved into a lane, which took 76 s
+off that queue. The fuzz targets are more than half of the thread sanitizer's test time. They stayed, since removing
+them would save half a minute of the whole.
+
+Checking only what one has touched missed a whole class of errors. Two types with one name in different folders met in
+the unit of `src/cli`, and Asio's fences broke only the thread sanitizer's build. The ordinary build shows neither.
