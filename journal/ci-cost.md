@@ -46,8 +46,8 @@ Processor seconds, user and system, with no compiler cache, on a 32-core machine
 
 ## The cost in 0.4.0
 
-Processor seconds again, on the same machine at a load of 50 to 120, which inflates them. The ordinary build had some
-help from a compiler cache, so its figure is a lower bound.
+Processor seconds again, on the same machine at a load of 50 to 120, which inflates them. The builds' figures are
+somewhat low: a compiler cache helped, and one or two units of each unity build stopped at an error.
 
 | Step | Seconds |
 |---|---|
