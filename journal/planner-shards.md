@@ -76,10 +76,39 @@ the same shards on the same reports, and the header says whether to. The first a
 With copies on by default, the example of lost reports got worse than with no staleness at all: a direct share of 65% against 72%. Only collectors vouched for rows, so the leader ignored
 urgent reports that it was still getting. A host whose collector is silent now copies its periodic reports too, and those count.
 
-## Not known
+## On real machines
 
-None of this has run on several machines: three attempts to get them failed. The comparison rests on a network fitted to a design with other messages, whose price
-for a row is eight times the measured one. The cores that the shards cost, and the acknowledgements that come on top of the leader's 21,600 writes a second, are unmeasured.
+The design was chosen in rehearsal, and met real machines only once, at the end: 102 of them, as in [docs/scale.md](../docs/scale.md). Each cell is one run, as p50 / p99 in ms.
+The leader differs between runs, and runs of one setting differ by up to 5 ms at p99.
+
+| First seed | `drift` | `squeeze` | `shift` |
+|---|---|---|---|
+| 0.3.0 | 18.9 / 27.7 | 20.3 / 34.3 | 25.8 / 34.8 |
+| Neither route | 17.0 / 24.3 | 20.1 / 41.4 | 24.1 / 35.3 |
+| Straight, by tokens | 17.6 / 24.6 | 20.5 / 41.9 | 26.7 / 35.6 |
+| Shards | 14.7 / 25.0 | 20.8 / 47.4 | 27.7 / 36.5 |
+| Both | 14.2 / 23.3 | 18.7 / 40.9 | 29.2 / 40.6 |
+
+| Second seed | `squeeze` | `shift` | Commit in `shift`, p50 |
+|---|---|---|---|
+| 0.3.0 | 20.9 / 35.3 | 24.3 / 32.0 | 3.1 |
+| Both routes | 18.8 / 37.9 | 27.7 / 39.4 | 6.7 |
+| Both, and a burst's wiring news held for 20 ms in place of 5 | Not read | 28.2 / 36.4 | 6.7 |
+| Both, with one planner thread | 19.8 / 39.3 | 28.1 / 38.1 | 7.0 |
+| That, without learning | 19.5 / 46.7 | 26.6 / 36.1 | 6.0 |
+| That, and the news held for 20 ms | 18.8 / 40.4 | 24.3 / 32.3 | 5.0 |
+| The same, with shards only | 17.9 / 39.0 | 26.6 / 35.5 | 3.9 |
+| Neither route, one thread, no learning | 19.0 / 36.9 | 23.7 / 30.2 | 3.9 |
+| That, without prepares | Not read | 26.0 / 34.6 | 3.7 |
+
+Shards gave what rehearsal said on `drift`: about 2.8 ms at p50, and little at p99. Rehearsal was wrong about bursts. It had straight copies gain 2 ms on `shift`, and live they
+gained nothing. The commit slows as more passes through the leader's machine. My reading is that the bytes are the cause: each row now comes twice, and each change goes out
+to six collectors as well as twice to its switch, through a tunnel on the same four cores. Rehearsal charges nothing for bytes, and my measurement of a row left the socket out.
+The next things to try are holding back the collector's second copy of a burst, and the longer hold of the news.
+
+`squeeze` is slower at p99 than in 0.3.0 with neither route too, so that has another cause, which I did not find. Its tail is in report and plan.
+
+## Needs never met
 
 In two of three rehearsals of `squeeze`, one need was never met. The one that I traced waited 68 ms, and was lit too near the trace's end to count. With both
 shortcuts off, the same traces had waits of 67 and 73 ms, so that tail does not come from them.
