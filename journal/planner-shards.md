@@ -93,13 +93,13 @@ The leader differs between runs, and runs of one setting differ by up to 5 ms at
 |---|---|---|---|
 | 0.3.0 | 20.9 / 35.3 | 24.3 / 32.0 | 3.1 |
 | Both routes | 18.8 / 37.9 | 27.7 / 39.4 | 6.7 |
-| Both, and a burst's wiring news held for 20 ms in place of 5 | Not read | 28.2 / 36.4 | 6.7 |
+| Both, and a burst's wiring news held for 20 ms in place of 5 | 18.8 / 37.3 | 28.2 / 36.4 | 6.7 |
 | Both, with one planner thread | 19.8 / 39.3 | 28.1 / 38.1 | 7.0 |
 | That, without learning | 19.5 / 46.7 | 26.6 / 36.1 | 6.0 |
 | That, and the news held for 20 ms | 18.8 / 40.4 | 24.3 / 32.3 | 5.0 |
 | The same, with shards only | 17.9 / 39.0 | 26.6 / 35.5 | 3.9 |
 | Neither route, one thread, no learning | 19.0 / 36.9 | 23.7 / 30.2 | 3.9 |
-| That, without prepares | Not read | 26.0 / 34.6 | 3.7 |
+| That, without prepares | 21.2 / 41.0 | 26.0 / 34.6 | 3.7 |
 
 Shards gave what rehearsal said on `drift`: about 2.8 ms at p50, and little at p99. Rehearsal was wrong about bursts. It had straight copies gain 2 ms on `shift`, and live they
 gained nothing. The commit slows as more passes through the leader's machine. My reading is that the bytes are the cause: each row now comes twice, and each change goes out
