@@ -55,3 +55,20 @@ With a fifth of the machine's time taken by its hypervisor, leaders lost 7 to 11
 From reading, two things make that worse. A helper thread that loses its core holds its round up. And news of a stale host made the
 leader's loop wait for the planner, which is when it misses heartbeats. Such news is now queued, and the planner works alone for
 a second after a helper has been 1 ms late.
+
+## Live bursts got slower, and the cause is not found
+
+Three runs in turn on a quiet machine, p99 in ms:
+
+| | `drift` | `squeeze` | `shift` |
+|---|---|---|---|
+| 0.3.0 | 15.7, 15.2, 14.9 | 20.4, 19.0, 22.1 | 20.7, 19.6, 19.4 |
+| With all of this version's changes | 13.9, 14.7, 14.1 | 29.4, 29.3, 41.0 | 24.0, 24.3, 22.9 |
+
+Rehearsal shows a gain on `squeeze`, so it misses the cost. On another machine, where 0.3.0 gave 16.5 to 17.3 and this version 22 to 27, no single
+switch brought it back: one planner thread 23.5, no learning 21.5, no direct reports or shards 25.5, no prepares 24.9, all but the first together 27.7, naming pairs
+only from a twelfth of a link 24.1 to 24.7, counters read every 500 µs 23.7, sweeps every 5 ms 24.4, and one session for all nodes 24.7 to 26.7.
+
+What is known: hosts use 9 to 10 cores where they used 6 to 7; the leader's loop is busy for about two thirds of the time, much of it in system calls,
+while the planner's thread works for a quarter; and a burst's stages leave 1.3 ms apart, some in bunches, from 2 ms after it begins. The next step is to
+time a burst through the feeder, the host and the loop, or to bisect on a quiet machine.

@@ -34,6 +34,12 @@ Result<> Raft::add_member(ReplicaId id) {
   if (!IdLimits::allows(id)) return bad_input("replica ids are below {}", kMaxReplicas);
   Membership members = log_.members();
   if (members.voters.has(id)) return {};
+  if (members.fewest == 1 && members.voters.size() == 1) {
+    return failed(
+        "a cluster that began with one replica cannot grow: from a backup, that replica would take writes by "
+        "itself that the others would undo. To grow, {}, which makes a new cluster with the same state",
+        how_to_clone(3));
+  }
   if ((members.voters | members.learners | ReplicaSet::of(id)).size() > members.most_voters())
     return failed("{}", why_full(members));
   const bool any_silent = std::ranges::any_of(members.unaware.ids(), [&](ReplicaId each) {

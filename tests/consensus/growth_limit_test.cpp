@@ -42,10 +42,9 @@ using FromOne = ClusterOf<1, GrowthLimit>;
 using FromThree = ClusterOf<3, GrowthLimit>;
 using FromFive = ClusterOf<5, GrowthLimit>;
 
-TEST_F(FromOne, AThirdVoterIsRefusedWithTheWayToOne) {
-  EXPECT_THAT(grow_to(3),
-              AllOf(HasSubstr("at most 2 voters"), HasSubstr("cluster clone FOLDER --replicas 3")));
-  EXPECT_EQ(voters(), 2);
+TEST_F(FromOne, ASecondVoterIsRefusedWithTheWayToMore) {
+  EXPECT_THAT(grow_to(3), AllOf(HasSubstr("cannot grow"), HasSubstr("cluster clone FOLDER --replicas 3")));
+  EXPECT_EQ(voters(), 1);
 }
 
 TEST_F(FromFive, ALearnerDoesNotPassALimitThatFellWhileItWaited) {

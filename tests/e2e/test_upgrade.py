@@ -71,8 +71,7 @@ def test_one_replica_becomes_more_by_a_clone_that_its_backup_cannot_harm(heliost
     old = start()
     assert old.healthy()["resume_risk"] == "" and old.circuits("pins") == PINS
     old.start("controller:1")
-    heliostat("replica", "add", 1)
-    assert "cluster clone FOLDER --replicas 3" in heliostat("replica", "add", 2, status=1).stderr
+    assert "cluster clone FOLDER --replicas 3" in heliostat("replica", "add", 1, status=1).stderr
     assert "Stop the cluster" in heliostat("cluster", "clone", "larger", "--replicas", replicas, status=1).stderr
     old.kill("controller:1")
     heliostat("down")

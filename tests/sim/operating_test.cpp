@@ -187,10 +187,9 @@ TEST_F(OperatingOneReplica, ItResumesByItselfWithItsCircuits) {
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1), circuit(2, 2, 3)));
 }
 
-TEST_F(OperatingOneReplica, AThirdReplicaIsRefused) {
+TEST_F(OperatingOneReplica, ASecondReplicaIsRefused) {
   start_controllers(3);
-  EXPECT_EQ(outcome_of(ChangeMembers{ReplicaId(1), true}), Outcome::kDone);
-  const OperatorReply refusal = end(begin(ChangeMembers{ReplicaId(2), true}));
+  const OperatorReply refusal = end(begin(ChangeMembers{ReplicaId(1), true}));
   EXPECT_EQ(refusal.outcome, Outcome::kRefused);
   EXPECT_THAT(refusal.text, HasSubstr("heliostat cluster clone"));
 }
