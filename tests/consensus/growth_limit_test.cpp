@@ -59,7 +59,8 @@ TEST_F(FromFive, ALearnerDoesNotPassALimitThatFellWhileItWaited) {
 
 TEST_F(FromThree, SixVotersOutlastTwoOfTheFirstThreeGoingBack) {
   const DiskImage old = machine(0).disk;
-  EXPECT_THAT(grow_to(7), HasSubstr("at most 6 voters"));
+  EXPECT_THAT(grow_to(7),
+              AllOf(HasSubstr("at most 6 voters"), HasSubstr("cluster clone FOLDER --replicas 7")));
   ASSERT_EQ(voters(), 6);
   ASSERT_TRUE(commit("kept"));
   expect_no_leader_among({{0, old}, {1, {}}, {2, machine(2).disk}});
