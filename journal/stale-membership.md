@@ -64,6 +64,10 @@ and careful edits by three commands. **The wrong guess** was that operators woul
 The price is a stop to go from one replica to three. The clone rewrites every membership in the log. Appending a new one
 would have left a prefix that names the lone voter, and a wiped replica passes through every prefix as it catches up.
 
+The limit of twice the fewest voters still let one replica grow to two, and that was a mistake. The first replica could be restored
+from a backup, elect itself, and acknowledge writes that the second then undid. So a cluster that began with one replica does not
+grow at all. The other choice was to allow two and warn, which leaves a lost write behind an ordinary restore.
+
 Three more holes showed as soon as the model lost the file's help. All need a spell with one or two voters.
 
 | Counterexample | Rule | Variant that keeps it |
