@@ -8,6 +8,7 @@ set(HELIOSTAT_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,u
 include(cmake/toolchain.cmake)
 include(cmake/targets.cmake)
 
+add_custom_target(check_layers COMMAND ${CMAKE_COMMAND} -P ${PROJECT_SOURCE_DIR}/cmake/check_layers.cmake)
 heliostat_add_subfolders(src)
 include(cmake/install.cmake)
 if(HELIOSTAT_TESTS)

@@ -1,7 +1,7 @@
 # One folder is one target. These functions turn the current folder's sources into it.
 
 function(heliostat_add_subfolders parent)
-  file(GLOB lists CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  file(GLOB_RECURSE lists CONFIGURE_DEPENDS ${parent}/CMakeLists.txt)
   foreach(list ${lists})
     cmake_path(GET list PARENT_PATH folder)
     add_subdirectory(${folder})
@@ -11,9 +11,14 @@ function(heliostat_add_subfolders parent)
   endforeach()
 endfunction()
 
-# heliostat_library(NAME dependency...) defines heliostat_NAME.
+# heliostat_library(NAME dependency...) defines heliostat_NAME. It leaves out subfolders that are targets themselves.
 function(heliostat_library name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
+  file(GLOB inner RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */CMakeLists.txt)
+  foreach(list ${inner})
+    cmake_path(GET list PARENT_PATH folder)
+    list(FILTER sources EXCLUDE REGEX "^${folder}/")
+  endforeach()
   add_library(heliostat_${name} STATIC ${sources})
   target_include_directories(heliostat_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(heliostat_${name} PUBLIC ${ARGN})

@@ -1,5 +1,5 @@
 /*
- * The circuit handshake with leases, between a ToR host (src/tor) and a demand-aware switch (src/switch).
+ * The circuit handshake with leases, between a ToR host (src/agents/tor) and a demand-aware switch (src/agents/switch).
  *
  * Checked: a circuit that the host has installed is lit; no port moves under a circuit that the host may still
  * use, even one from before the switch restarted; every frame that the switch admits finds its circuit lit.

@@ -1,5 +1,5 @@
 /*
- * Changes of membership among replicas that may go back to any disk that they ever had, as src/consensus does it.
+ * Changes of membership among replicas that may go back to any disk that they ever had, as src/control/consensus does it.
  *
  * Checked: no earlier log, committed or abandoned, can win a unanimous election once a later entry has committed.
  * Its voters refuse it if they have stored anything newer, so winning must take the loss of more disks than a

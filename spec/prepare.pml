@@ -1,5 +1,5 @@
 /*
- * Turning mirrors while their stage commits, in one demand-aware switch (src/switch/mover.cpp, prepared.cpp).
+ * Turning mirrors while their stage commits, in one demand-aware switch (src/agents/switch/mover.cpp, prepared.cpp).
  *
  * Checked at every step: only a committed circuit is unblocked or confirmed; what a ToR sends on is lit; no
  * committed circuit goes dark; only a commit or the leader's prepare takes a circuit from a ToR; no prepare

@@ -1,5 +1,5 @@
 /*
- * Raft among replicas that may restart with an old disk, as src/consensus does it.
+ * Raft among replicas that may restart with an old disk, as src/control/consensus does it.
  *
  * Checked: a term has one leader; no two commits disagree; a leader holds all that earlier terms committed.
  * Assumed: fewer than half of the replicas have lost data and not been trusted since.

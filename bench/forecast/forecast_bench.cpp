@@ -4,8 +4,8 @@
 #include <ctime>
 #include <map>
 
-#include "forecast/forecaster.h"
-#include "trace/generate/generate.h"
+#include "control/forecast/forecaster.h"
+#include "experiment/trace/generate/generate.h"
 
 namespace heliostat {
 namespace {

@@ -5,12 +5,12 @@
 
 #include "base/check.h"
 #include "base/random.h"
-#include "trace/generate/generate.h"
-#include "trace/import/import.h"
+#include "experiment/trace/generate/generate.h"
+#include "experiment/trace/import/import.h"
+#include "formats/schedule_file.h"
+#include "formats/trace.h"
+#include "formats/trace_file.h"
 #include "trace/sample_files.h"
-#include "trace/schedule_file.h"
-#include "trace/trace.h"
-#include "trace/trace_file.h"
 
 namespace heliostat {
 namespace {

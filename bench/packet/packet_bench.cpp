@@ -1,7 +1,7 @@
 // Packets a second through the packet engine, from source to destination, with every ToR sending.
 #include <benchmark/benchmark.h>
 
-#include "packet/engine.h"
+#include "emulation/packet/engine.h"
 
 namespace heliostat::packet {
 namespace {

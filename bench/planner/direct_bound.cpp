@@ -3,9 +3,9 @@
 //   direct_bound TRACE    takes the exact optimum every 10 ms
 #include <map>
 
+#include "formats/trace.h"
 #include "planner/support/exact_bound.h"
 #include "planner/support/rig.h"
-#include "trace/trace.h"
 
 namespace heliostat {
 namespace {

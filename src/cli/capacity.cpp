@@ -1,4 +1,4 @@
-#include "sim/capacity.h"
+#include "experiment/sim/capacity.h"
 
 #include <ctime>
 
@@ -6,10 +6,10 @@
 #include "cli/candidate_names.h"
 #include "cli/experiment_options.h"
 #include "cli/rehearsal_flags.h"
+#include "experiment/results/present/capacity_report.h"
+#include "experiment/results/result_files.h"
 #include "fabric/survey.h"
 #include "fabric/sweep.h"
-#include "report/present/capacity_report.h"
-#include "report/result_files.h"
 
 namespace heliostat {
 namespace {

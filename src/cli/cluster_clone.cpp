@@ -1,11 +1,11 @@
 #include "cli/cluster_option.h"
-#include "consensus/clone.h"
+#include "control/consensus/clone.h"
+#include "deploy/node_pool.h"
+#include "deploy/placement.h"
+#include "deploy/shares.h"
 #include "drivers/gnmi/devices_file.h"
 #include "drivers/tors_file.h"
-#include "live/cluster/placement.h"
-#include "live/cluster/shares.h"
-#include "live/data_folder.h"
-#include "live/ops/node_pool.h"
+#include "runtime/data_folder.h"
 
 namespace heliostat {
 namespace {

@@ -1,9 +1,9 @@
 #include "cli/cluster_option.h"
 #include "cli/fabric_options.h"
 #include "cli/refuse_pipe.h"
-#include "live/cluster/placement.h"
-#include "live/cluster/shares.h"
-#include "live/net/link_rules.h"
+#include "deploy/placement.h"
+#include "deploy/shares.h"
+#include "runtime/net/link_rules.h"
 
 namespace heliostat {
 namespace {

@@ -4,7 +4,7 @@
 #include <cstdlib>
 
 #include "cli/command.h"
-#include "live/cluster/cluster.h"
+#include "runtime/cluster/cluster.h"
 
 namespace heliostat {
 

@@ -1,8 +1,8 @@
 #include "cli/cluster_option.h"
-#include "http/endpoint.h"
-#include "live/cluster/credentials.h"
-#include "live/cluster/tokens.h"
-#include "report/result_files.h"
+#include "experiment/results/result_files.h"
+#include "runtime/cluster/credentials.h"
+#include "runtime/cluster/tokens.h"
+#include "runtime/http/endpoint.h"
 
 namespace heliostat {
 namespace {

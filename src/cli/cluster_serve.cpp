@@ -3,8 +3,8 @@
 #include <climits>
 
 #include "cli/cluster_option.h"
-#include "live/cluster/shares.h"
-#include "live/ops/supervisor.h"
+#include "deploy/shares.h"
+#include "deploy/supervisor.h"
 
 namespace heliostat {
 namespace {

@@ -1,5 +1,5 @@
 #include "cli/cluster_option.h"
-#include "live/cluster/shares.h"
+#include "deploy/shares.h"
 
 namespace heliostat {
 namespace {

@@ -1,5 +1,5 @@
 #include "cli/cluster_option.h"
-#include "live/ops/readiness.h"
+#include "deploy/readiness.h"
 
 namespace heliostat {
 namespace {

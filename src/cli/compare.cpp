@@ -4,10 +4,10 @@
 #include "cli/experiment_options.h"
 #include "cli/refuse_pipe.h"
 #include "cli/rehearsal_flags.h"
+#include "experiment/results/present/report_page.h"
+#include "experiment/results/result_files.h"
 #include "fabric/fabric_file.h"
-#include "report/present/report_page.h"
-#include "report/result_files.h"
-#include "trace/schedule_file.h"
+#include "formats/schedule_file.h"
 
 namespace heliostat {
 namespace {

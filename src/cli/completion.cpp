@@ -4,7 +4,7 @@
 #include <span>
 
 #include "cli/command.h"
-#include "trace/text/fields.h"
+#include "formats/text/fields.h"
 
 namespace heliostat {
 namespace {

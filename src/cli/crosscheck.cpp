@@ -1,9 +1,9 @@
-#include "packet/crosscheck.h"
+#include "experiment/crosscheck/crosscheck.h"
 
 #include <unistd.h>
 
 #include "cli/command.h"
-#include "report/result_files.h"
+#include "experiment/results/result_files.h"
 
 namespace heliostat {
 namespace {

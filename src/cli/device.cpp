@@ -3,12 +3,12 @@
 #include "cli/command.h"
 #include "drivers/gnmi/devices_file.h"
 #include "drivers/gnmi/load_grpc.h"
-#include "emulation/gnmi_device.h"
-#include "emulation/kernel_forwarder.h"
-#include "emulation/ocs_config.h"
+#include "emulation/device/gnmi_device.h"
+#include "emulation/device/kernel_forwarder.h"
+#include "emulation/device/ocs_config.h"
 #include "fabric/fabric_file.h"
-#include "live/system/log.h"
-#include "live/system/process.h"
+#include "runtime/system/log.h"
+#include "runtime/system/process.h"
 
 namespace heliostat {
 namespace {

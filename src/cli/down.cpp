@@ -1,5 +1,5 @@
 #include "cli/cluster_option.h"
-#include "live/ops/supervisor.h"
+#include "deploy/supervisor.h"
 
 namespace heliostat {
 namespace {

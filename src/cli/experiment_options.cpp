@@ -1,7 +1,7 @@
 #include "cli/experiment_options.h"
 
-#include "report/result_files.h"
-#include "trace/schedule_file.h"
+#include "experiment/results/result_files.h"
+#include "formats/schedule_file.h"
 
 namespace heliostat {
 

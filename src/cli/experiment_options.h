@@ -3,8 +3,8 @@
 
 #include "cli/command.h"
 #include "cli/fabric_options.h"
-#include "report/experiment.h"
-#include "report/summary.h"
+#include "experiment/results/experiment.h"
+#include "experiment/results/summary.h"
 
 namespace heliostat {
 

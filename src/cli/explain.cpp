@@ -1,5 +1,5 @@
 #include "cli/operator_command.h"
-#include "operator/requests.h"
+#include "control/operator/requests.h"
 
 namespace heliostat {
 namespace {

@@ -1,8 +1,8 @@
 // The commands that run one process of a cluster, one for each role.
 #include "cli/cluster_option.h"
-#include "http/endpoint.h"
-#include "live/node_process.h"
-#include "live/ops/node_pool.h"
+#include "cli/node_process.h"
+#include "deploy/node_pool.h"
+#include "runtime/http/endpoint.h"
 
 namespace heliostat {
 namespace {

@@ -2,8 +2,8 @@
 #include <thread>
 
 #include "cli/cluster_option.h"
-#include "live/ops/notice_client.h"
-#include "live/ops/operator_client.h"
+#include "runtime/clients/notice_client.h"
+#include "runtime/clients/operator_client.h"
 
 namespace heliostat {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/cluster_option.h"
-#include "live/cluster/shares.h"
-#include "live/cluster/tokens.h"
+#include "deploy/shares.h"
+#include "runtime/cluster/tokens.h"
 
 namespace heliostat {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/operator_command.h"
 
-#include "operator/operator_call.h"
+#include "control/operator/operator_call.h"
 
 namespace heliostat {
 

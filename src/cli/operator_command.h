@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/cluster_option.h"
-#include "live/ops/operator_client.h"
+#include "runtime/clients/operator_client.h"
 
 namespace heliostat {
 

@@ -1,8 +1,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster_option.h"
-#include "client/pinger.h"
-#include "live/runtime.h"
+#include "emulation/feeders/pinger.h"
+#include "runtime/runtime.h"
 
 namespace heliostat {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "sim/rehearsal.h"
+#include "experiment/sim/rehearsal.h"
 
 namespace heliostat {
 

@@ -1,6 +1,6 @@
 #include "cli/cluster_option.h"
 #include "cli/standing_experiment.h"
-#include "report/notice_summary.h"
+#include "experiment/results/notice_summary.h"
 
 namespace heliostat {
 namespace {

@@ -1,5 +1,5 @@
 #include "cli/operator_command.h"
-#include "live/cluster/spare_marks.h"
+#include "deploy/spare_marks.h"
 
 namespace heliostat {
 namespace {

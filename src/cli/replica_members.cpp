@@ -1,6 +1,6 @@
 // `replica add` and `replica remove`.
 #include "cli/operator_command.h"
-#include "live/cluster/spare_marks.h"
+#include "deploy/spare_marks.h"
 
 namespace heliostat {
 namespace {

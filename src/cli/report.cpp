@@ -1,7 +1,7 @@
 #include "cli/command.h"
-#include "report/present/report_page.h"
-#include "report/result_files.h"
-#include "trace/text/output_file.h"
+#include "experiment/results/present/report_page.h"
+#include "experiment/results/result_files.h"
+#include "formats/text/output_file.h"
 
 namespace heliostat {
 namespace {

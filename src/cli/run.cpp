@@ -1,7 +1,7 @@
 #include "cli/command.h"
 #include "cli/experiment_options.h"
-#include "http/endpoint.h"
-#include "live/ops/local_run.h"
+#include "experiment/runner/local_run.h"
+#include "runtime/http/endpoint.h"
 
 namespace heliostat {
 namespace {

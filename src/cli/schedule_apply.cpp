@@ -1,5 +1,5 @@
 #include "cli/operator_command.h"
-#include "trace/schedule_file.h"
+#include "formats/schedule_file.h"
 
 namespace heliostat {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/command.h"
 #include "fabric/fabric_file.h"
-#include "trace/schedule_file.h"
+#include "formats/schedule_file.h"
 
 namespace heliostat {
 namespace {

@@ -1,6 +1,6 @@
 // `schedule pin` and `schedule unpin`.
 #include "cli/operator_command.h"
-#include "operator/requests.h"
+#include "control/operator/requests.h"
 
 namespace heliostat {
 namespace {

@@ -1,8 +1,8 @@
 #include "cli/command.h"
+#include "experiment/results/result_files.h"
+#include "experiment/results/score/circuits_file.h"
 #include "fabric/fabric_file.h"
-#include "live/system/process.h"
-#include "report/result_files.h"
-#include "report/score/circuits_file.h"
+#include "runtime/system/process.h"
 
 namespace heliostat {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/experiment_options.h"
-#include "live/ops/live_stage.h"
+#include "experiment/runner/live_stage.h"
 
 namespace heliostat {
 

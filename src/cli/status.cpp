@@ -1,5 +1,5 @@
 #include "cli/operator_command.h"
-#include "operator/views.h"
+#include "control/operator/views.h"
 
 namespace heliostat {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "base/id_limits.h"
 #include "cli/command.h"
-#include "trace/generate/generate.h"
-#include "trace/trace_file.h"
+#include "experiment/trace/generate/generate.h"
+#include "formats/trace_file.h"
 
 namespace heliostat {
 namespace {

@@ -3,9 +3,9 @@
 
 #include "base/id_limits.h"
 #include "cli/command.h"
-#include "trace/import/import.h"
-#include "trace/import/timeline.h"
-#include "trace/text/output_file.h"
+#include "experiment/trace/import/import.h"
+#include "experiment/trace/import/timeline.h"
+#include "formats/text/output_file.h"
 
 namespace heliostat {
 namespace {

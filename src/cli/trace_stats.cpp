@@ -2,7 +2,7 @@
 
 #include "base/id_limits.h"
 #include "cli/command.h"
-#include "trace/stats.h"
+#include "experiment/trace/stats.h"
 
 namespace heliostat {
 namespace {

@@ -1,10 +1,10 @@
 #include "cli/cluster_option.h"
 #include "cli/fabric_options.h"
-#include "http/endpoint.h"
-#include "live/cluster/placement.h"
-#include "live/cluster/shares.h"
-#include "live/ops/background.h"
-#include "live/ops/supervisor.h"
+#include "deploy/background.h"
+#include "deploy/placement.h"
+#include "deploy/shares.h"
+#include "deploy/supervisor.h"
+#include "runtime/http/endpoint.h"
 
 namespace heliostat {
 namespace {

@@ -7,7 +7,7 @@ find_program(GRPC_PLUGIN grpc_cpp_plugin REQUIRED)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "/grpc/[^/]*$")
 add_library(heliostat_drivers STATIC ${sources})
-target_link_libraries(heliostat_drivers PUBLIC heliostat_agents heliostat_protocol Threads::Threads mnl ${CMAKE_DL_LIBS})
+target_link_libraries(heliostat_drivers PUBLIC heliostat_switch heliostat_tor Threads::Threads mnl ${CMAKE_DL_LIBS})
 
 # Generated now, and not during the build, so that clang-tidy needs no build.
 set(proto ${PROJECT_SOURCE_DIR}/api/gnmi.proto)

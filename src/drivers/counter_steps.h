@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "agents/tor_driver.h"
+#include "agents/tor/tor_driver.h"
 #include "protocol/read_schedule.h"
 
 namespace heliostat {

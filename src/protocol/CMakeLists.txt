@@ -1,1 +1,1 @@
-heliostat_library(protocol heliostat_consensus)
+heliostat_library(protocol heliostat_fabric)

@@ -7,10 +7,10 @@
 
 #include "base/id_limits.h"
 #include "base/result.h"
-#include "consensus/messages.h"
 #include "protocol/ingress.h"
 #include "protocol/link.h"
 #include "protocol/operator.h"
+#include "protocol/raft_messages.h"
 #include "protocol/record.h"
 #include "protocol/reports.h"
 #include "protocol/switch_control.h"

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "base/enum_names.h"
-#include "consensus/membership.h"
 #include "fabric/schedule.h"
 #include "fabric/setting_list.h"
+#include "protocol/membership.h"
 #include "protocol/notices.h"
 
 namespace heliostat {

@@ -5,12 +5,12 @@
 #include <variant>
 #include <vector>
 
-#include "consensus/membership.h"
 #include "fabric/circuit.h"
 #include "fabric/notice.h"
 #include "protocol/flow_id.h"
 #include "protocol/ledger.h"
 #include "protocol/link.h"
+#include "protocol/membership.h"
 #include "protocol/retarget_histogram.h"
 #include "protocol/switch_control.h"
 

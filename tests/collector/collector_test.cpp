@@ -1,4 +1,4 @@
-#include "collector/collector.h"
+#include "control/collector/collector.h"
 
 #include <gmock/gmock.h>
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "collector/collector.h"
+#include "control/collector/collector.h"
 #include "support/driver.h"
 
 namespace heliostat {

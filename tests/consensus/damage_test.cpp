@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 #include <xxhash.h>
 
-#include "consensus/disk_format.h"
 #include "consensus/scripted_replica.h"
+#include "control/consensus/disk_format.h"
 
 namespace heliostat {
 namespace {

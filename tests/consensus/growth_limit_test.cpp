@@ -1,6 +1,6 @@
 // The log alone keeps an earlier membership from coming back, by limiting how far a cluster may grow.
 #include "consensus/changing_cluster.h"
-#include "consensus/clone.h"
+#include "control/consensus/clone.h"
 
 namespace heliostat {
 namespace {

@@ -1,4 +1,4 @@
-#include "consensus/leadership.h"
+#include "control/consensus/leadership.h"
 
 #include <gtest/gtest.h>
 

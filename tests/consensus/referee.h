@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "consensus/raft.h"
+#include "control/consensus/raft.h"
 
 namespace heliostat {
 

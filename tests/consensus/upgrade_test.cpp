@@ -4,7 +4,7 @@
 #include <xxhash.h>
 
 #include "consensus/cluster.h"
-#include "consensus/disk_format.h"
+#include "control/consensus/disk_format.h"
 
 namespace heliostat {
 namespace {

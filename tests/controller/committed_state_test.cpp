@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "controller/request_checks.h"
-#include "controller/stored_form.h"
+#include "control/controller/request_checks.h"
+#include "control/controller/stored_form.h"
 #include "support/driver.h"
 
 namespace heliostat {

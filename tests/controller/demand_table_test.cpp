@@ -1,4 +1,4 @@
-#include "controller/demand_table.h"
+#include "control/controller/demand_table.h"
 
 #include <gmock/gmock.h>
 

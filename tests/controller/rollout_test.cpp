@@ -1,4 +1,4 @@
-#include "controller/rollout.h"
+#include "control/controller/rollout.h"
 
 #include <gmock/gmock.h>
 

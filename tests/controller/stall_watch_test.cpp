@@ -1,4 +1,4 @@
-#include "controller/stall_watch.h"
+#include "control/controller/stall_watch.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "controller/wiring_feed.h"
+#include "control/controller/wiring_feed.h"
 
 #include <gmock/gmock.h>
 

@@ -5,7 +5,7 @@
 
 #include "base/random.h"
 #include "data_plane/rig.h"
-#include "tor/data_plane/capacity_book.h"
+#include "emulation/data_plane/capacity_book.h"
 
 namespace heliostat {
 namespace {

@@ -1,11 +1,11 @@
 // What a ToR makes of the reads of its counters, and that the reads which a feeder leaves out add nothing.
 #include <gtest/gtest.h>
 
+#include "agents/tor/counter_watch.h"
+#include "agents/tor/demand_meter.h"
 #include "base/random.h"
 #include "data_plane/rig.h"
-#include "tor/counter_watch.h"
-#include "tor/data_plane/whole_reads.h"
-#include "tor/demand_meter.h"
+#include "emulation/data_plane/whole_reads.h"
 
 namespace heliostat {
 namespace {

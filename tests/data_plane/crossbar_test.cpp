@@ -1,10 +1,10 @@
-#include "switch/crossbar.h"
+#include "emulation/switch/crossbar.h"
 
 #include <gtest/gtest.h>
 
 #include "data_plane/rig.h"
+#include "emulation/switch/optics.h"
 #include "support/driver.h"
-#include "switch/optics.h"
 
 namespace heliostat {
 namespace {

@@ -1,7 +1,7 @@
 #include "data_plane/rig.h"
 
 #include "base/check.h"
-#include "switch/optics.h"
+#include "emulation/switch/optics.h"
 
 namespace heliostat {
 namespace {

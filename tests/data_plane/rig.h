@@ -6,11 +6,11 @@
 #include <ostream>
 #include <vector>
 
-#include "client/feeder.h"
-#include "client/pinger.h"
+#include "emulation/data_plane/data_plane.h"
+#include "emulation/feeders/feeder.h"
+#include "emulation/feeders/pinger.h"
+#include "emulation/switch/crossbar.h"
 #include "fabric/random_fabric.h"
-#include "switch/crossbar.h"
-#include "tor/data_plane/data_plane.h"
 
 namespace heliostat {
 

@@ -1,1 +1,1 @@
-heliostat_test(drivers heliostat_drivers heliostat_emulation)
+heliostat_test(drivers heliostat_device)

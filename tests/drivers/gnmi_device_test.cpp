@@ -1,5 +1,5 @@
 // The driver and the emulated device, with their threads but without gRPC between them.
-#include "emulation/gnmi_device.h"
+#include "emulation/device/gnmi_device.h"
 
 #include <gmock/gmock.h>
 
@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "drivers/gnmi/gnmi_driver.h"
-#include "emulation/ocs_config.h"
+#include "emulation/device/ocs_config.h"
 
 namespace heliostat {
 namespace {

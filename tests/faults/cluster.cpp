@@ -1,8 +1,8 @@
 #include "faults/cluster.h"
 
+#include "emulation/roles/make_node.h"
+#include "emulation/switch/switch_node.h"
 #include "faults/scenario.h"
-#include "roles/make_node.h"
-#include "switch/switch_node.h"
 
 namespace heliostat::faults {
 namespace {

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "experiment/sim/simulator.h"
 #include "faults/devices.h"
 #include "faults/watched_node.h"
 #include "faults/weather.h"
-#include "sim/simulator.h"
 
 namespace heliostat::faults {
 

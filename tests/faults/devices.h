@@ -4,9 +4,9 @@
 #include <map>
 #include <set>
 
+#include "emulation/switch/optics.h"
 #include "faults/checks/history.h"
 #include "faults/coverage.h"
-#include "switch/optics.h"
 
 namespace heliostat::faults {
 

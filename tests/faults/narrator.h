@@ -1,7 +1,7 @@
 #pragma once
 
+#include "experiment/sim/process.h"
 #include "faults/witness.h"
-#include "sim/process.h"
 
 namespace heliostat::faults {
 

@@ -6,7 +6,7 @@
 #include "base/random.h"
 #include "fabric/fabric.h"
 #include "fabric/layout.h"
-#include "trace/trace.h"
+#include "formats/trace.h"
 
 namespace heliostat::faults {
 

@@ -1,6 +1,6 @@
 #include "faults/trial.h"
 
-#include "client/feeder.h"
+#include "emulation/feeders/feeder.h"
 #include "fabric/fabric_file.h"
 #include "faults/checks/byte_check.h"
 #include "faults/checks/circuit_check.h"

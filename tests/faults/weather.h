@@ -4,9 +4,9 @@
 #include <map>
 
 #include "base/random.h"
+#include "experiment/sim/conditions.h"
 #include "faults/coverage.h"
 #include "faults/witness.h"
-#include "sim/conditions.h"
 
 namespace heliostat::faults {
 

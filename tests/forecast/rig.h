@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "forecast/forecaster.h"
+#include "control/forecast/forecaster.h"
 
 namespace heliostat {
 

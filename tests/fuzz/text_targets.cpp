@@ -1,12 +1,12 @@
 // The files that users write.
+#include "experiment/trace/faults_file.h"
+#include "experiment/trace/import/import.h"
+#include "experiment/trace/stats.h"
 #include "fabric/fabric_file.h"
+#include "formats/notice_file.h"
+#include "formats/schedule_file.h"
 #include "fuzz/target.h"
-#include "trace/faults_file.h"
-#include "trace/import/import.h"
-#include "trace/notice_file.h"
 #include "trace/sample_files.h"
-#include "trace/schedule_file.h"
-#include "trace/stats.h"
 
 namespace heliostat {
 namespace {

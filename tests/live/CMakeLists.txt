@@ -1,1 +1,1 @@
-heliostat_test(live heliostat_live)
+heliostat_test(live heliostat_runner heliostat_roles)

@@ -1,8 +1,8 @@
 #include <boost/algorithm/string/replace.hpp>
 
-#include "live/cluster/credentials.h"
 #include "live/live_fixture.h"
-#include "live/net/link_rules.h"
+#include "runtime/cluster/credentials.h"
+#include "runtime/net/link_rules.h"
 
 namespace heliostat {
 namespace {

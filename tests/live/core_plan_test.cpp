@@ -1,4 +1,4 @@
-#include "live/core_plan.h"
+#include "deploy/core_plan.h"
 
 #include <gmock/gmock.h>
 

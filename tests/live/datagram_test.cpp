@@ -1,7 +1,7 @@
 #include <arpa/inet.h>
 
 #include "live/live_fixture.h"
-#include "live/net/mesh.h"
+#include "runtime/net/mesh.h"
 
 namespace heliostat {
 namespace {

@@ -1,4 +1,4 @@
-#include "live/system/event_loop.h"
+#include "runtime/system/event_loop.h"
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -9,7 +9,7 @@
 #include <csignal>
 
 #include "live/live_fixture.h"
-#include "live/net/local_socket.h"
+#include "runtime/net/local_socket.h"
 
 namespace heliostat {
 namespace {

@@ -1,5 +1,5 @@
 #include "live/live_fixture.h"
-#include "live/net/gateway_choice.h"
+#include "runtime/net/gateway_choice.h"
 
 namespace heliostat {
 namespace {

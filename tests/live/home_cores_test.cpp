@@ -1,10 +1,10 @@
-#include "live/system/home_cores.h"
+#include "runtime/system/home_cores.h"
 
 #include <gtest/gtest.h>
 
 #include <thread>
 
-#include "live/system/process.h"
+#include "runtime/system/process.h"
 
 namespace heliostat {
 namespace {

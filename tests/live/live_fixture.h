@@ -7,8 +7,8 @@
 #include <numeric>
 #include <thread>
 
-#include "live/cluster/placement.h"
-#include "live/runtime.h"
+#include "deploy/placement.h"
+#include "runtime/runtime.h"
 
 namespace heliostat {
 

@@ -1,11 +1,11 @@
 // Which socket two processes of one machine end up on.
-#include "live/net/local_socket.h"
+#include "runtime/net/local_socket.h"
 
 #include <fstream>
 #include <set>
 
 #include "live/live_fixture.h"
-#include "live/net/frame.h"
+#include "runtime/net/frame.h"
 
 namespace heliostat {
 namespace {

@@ -1,4 +1,4 @@
-#include "live/memo_file.h"
+#include "runtime/memo_file.h"
 
 #include <sys/stat.h>
 #include <unistd.h>

@@ -1,8 +1,8 @@
 // What a node does with peers and frames that it should not trust.
-#include "live/cluster/credentials.h"
 #include "live/live_fixture.h"
-#include "live/net/doorway.h"
-#include "live/net/permissions.h"
+#include "runtime/cluster/credentials.h"
+#include "runtime/net/doorway.h"
+#include "runtime/net/permissions.h"
 
 namespace heliostat {
 namespace {

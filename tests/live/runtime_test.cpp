@@ -1,7 +1,7 @@
+#include "deploy/readiness.h"
+#include "experiment/runner/usage_tally.h"
 #include "live/live_fixture.h"
-#include "live/ops/client_thread.h"
-#include "live/ops/readiness.h"
-#include "live/ops/usage_tally.h"
+#include "runtime/clients/client_thread.h"
 
 namespace heliostat {
 namespace {

@@ -1,4 +1,4 @@
-#include "live/cluster/spare_marks.h"
+#include "deploy/spare_marks.h"
 
 #include <sys/stat.h>
 #include <unistd.h>

@@ -7,7 +7,7 @@
 #include <csignal>
 
 #include "live/live_fixture.h"
-#include "live/system/log.h"
+#include "runtime/system/log.h"
 
 namespace heliostat {
 namespace {

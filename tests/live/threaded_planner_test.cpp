@@ -1,11 +1,11 @@
-#include "live/threaded_planner.h"
+#include "runtime/threaded_planner.h"
 
 #include <gmock/gmock.h>
 
 #include <semaphore>
 #include <thread>
 
-#include "live/system/clock.h"
+#include "runtime/system/clock.h"
 
 namespace heliostat {
 namespace {

@@ -1,5 +1,5 @@
 #include "live/live_fixture.h"
-#include "live/net/mesh.h"
+#include "runtime/net/mesh.h"
 
 namespace heliostat {
 namespace {

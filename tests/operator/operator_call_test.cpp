@@ -1,4 +1,4 @@
-#include "operator/operator_call.h"
+#include "control/operator/operator_call.h"
 
 #include <gmock/gmock.h>
 

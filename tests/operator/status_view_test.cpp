@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "operator/views.h"
+#include "control/operator/views.h"
 #include "support/driver.h"
 
 namespace heliostat {

@@ -1,4 +1,4 @@
-#include "operator/traffic_view.h"
+#include "control/operator/traffic_view.h"
 
 #include <gtest/gtest.h>
 

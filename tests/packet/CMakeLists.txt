@@ -1,1 +1,1 @@
-heliostat_test(packet heliostat_packet)
+heliostat_test(packet heliostat_crosscheck)

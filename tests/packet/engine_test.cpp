@@ -1,6 +1,6 @@
 // The engine against closed forms. With the default fabric a packet takes 120 ns on a link, so the 4.5 us
 // that a rotor slot is lit hold 37 of them.
-#include "packet/engine.h"
+#include "emulation/packet/engine.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,9 +1,9 @@
 // A collector that its hosts can reach and the replicas cannot, in a whole cluster in virtual time.
 #include <gmock/gmock.h>
 
-#include "operator/survey.h"
-#include "roles/make_node.h"
-#include "sim/simulator.h"
+#include "control/operator/survey.h"
+#include "emulation/roles/make_node.h"
+#include "experiment/sim/simulator.h"
 #include "support/driver.h"
 
 namespace heliostat {

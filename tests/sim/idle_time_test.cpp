@@ -1,12 +1,12 @@
-#include "sim/idle_time.h"
+#include "experiment/sim/idle_time.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>
 
 #include <fstream>
 
-#include "report/result_files.h"
-#include "sim/rehearsal.h"
+#include "experiment/results/result_files.h"
+#include "experiment/sim/rehearsal.h"
 #include "support/driver.h"
 
 namespace heliostat {

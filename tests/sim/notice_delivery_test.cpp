@@ -1,6 +1,6 @@
 // How notices reach the replicas, and what a job is told of its circuits.
-#include "client/notice_player.h"
-#include "forecast/notice_book.h"
+#include "control/forecast/notice_book.h"
+#include "emulation/feeders/notice_player.h"
 #include "sim/operating.h"
 
 namespace heliostat::operating {

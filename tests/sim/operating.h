@@ -5,10 +5,10 @@
 
 #include <set>
 
-#include "operator/operator_call.h"
-#include "operator/survey.h"
-#include "roles/make_node.h"
-#include "sim/simulator.h"
+#include "control/operator/operator_call.h"
+#include "control/operator/survey.h"
+#include "emulation/roles/make_node.h"
+#include "experiment/sim/simulator.h"
 #include "support/driver.h"
 
 namespace heliostat::operating {

@@ -1,7 +1,7 @@
 // An operator's commands against a whole cluster in virtual time, judged by what the optics end up holding.
 #include "sim/operating.h"
 
-#include "client/feeder.h"
+#include "emulation/feeders/feeder.h"
 
 namespace heliostat::operating {
 namespace {

@@ -1,11 +1,11 @@
-#include "sim/rehearsed_network.h"
+#include "experiment/sim/rehearsed_network.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
 
-#include "sim/simulator.h"
+#include "experiment/sim/simulator.h"
 
 namespace heliostat {
 namespace {

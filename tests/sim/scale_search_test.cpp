@@ -1,4 +1,4 @@
-#include "sim/scale_search.h"
+#include "experiment/sim/scale_search.h"
 
 #include <gtest/gtest.h>
 

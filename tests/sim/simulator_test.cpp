@@ -1,4 +1,4 @@
-#include "sim/simulator.h"
+#include "experiment/sim/simulator.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "sim/thread_count.h"
+#include "experiment/sim/thread_count.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

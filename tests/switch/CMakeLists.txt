@@ -1,1 +1,1 @@
-heliostat_test(switch heliostat_switch)
+heliostat_test(switch heliostat_emulated_switch)

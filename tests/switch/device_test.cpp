@@ -1,6 +1,6 @@
 // The agent against optics that are slow, fail, reboot, and outlive it.
+#include "emulation/switch/optics.h"
 #include "switch/handshake.h"
-#include "switch/optics.h"
 
 namespace heliostat::handshake {
 namespace {

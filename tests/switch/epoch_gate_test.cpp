@@ -1,4 +1,4 @@
-#include "switch/epoch_gate.h"
+#include "agents/switch/epoch_gate.h"
 
 #include <gtest/gtest.h>
 

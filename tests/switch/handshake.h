@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "emulation/switch/switch_node.h"
 #include "support/driver.h"
-#include "switch/switch_node.h"
 
 namespace heliostat::handshake {
 

@@ -1,1 +1,1 @@
-heliostat_test(tor heliostat_tor)
+heliostat_test(tor heliostat_data_plane)

@@ -1,4 +1,4 @@
-#include "tor/duty_cycle.h"
+#include "agents/tor/duty_cycle.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "tor/rate_estimate.h"
+#include "agents/tor/rate_estimate.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 // A ToR host's reports, under the settings that send them some other way.
 #include <gmock/gmock.h>
 
+#include "emulation/data_plane/tor_host.h"
 #include "support/driver.h"
-#include "tor/tor_host.h"
 
 namespace heliostat {
 namespace {

@@ -1,5 +1,5 @@
 // A ToR agent whose driver takes its time to stop a circuit.
-#include "tor/tor_agent.h"
+#include "agents/tor/tor_agent.h"
 
 #include <gmock/gmock.h>
 

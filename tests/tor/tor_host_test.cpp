@@ -1,5 +1,5 @@
 // A ToR host, with the test playing one demand-aware switch and the collectors.
-#include "tor/tor_host.h"
+#include "emulation/data_plane/tor_host.h"
 
 #include <gmock/gmock.h>
 

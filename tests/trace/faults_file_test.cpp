@@ -1,4 +1,4 @@
-#include "trace/faults_file.h"
+#include "experiment/trace/faults_file.h"
 
 #include "trace/file_fixture.h"
 

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "formats/trace.h"
 #include "trace/sample_files.h"
-#include "trace/trace.h"
 
 namespace heliostat {
 

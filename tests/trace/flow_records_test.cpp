@@ -1,6 +1,6 @@
 // Importing from nfdump and goflow2.
 #include "base/random.h"
-#include "trace/import/prefix_map.h"
+#include "experiment/trace/import/prefix_map.h"
 #include "trace/import_fixture.h"
 
 namespace heliostat {

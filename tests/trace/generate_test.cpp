@@ -1,11 +1,11 @@
-#include "trace/generate/generate.h"
+#include "experiment/trace/generate/generate.h"
 
 #include <map>
 #include <set>
 
+#include "experiment/trace/generate/portable_power.h"
+#include "experiment/trace/stats.h"
 #include "trace/file_fixture.h"
-#include "trace/generate/portable_power.h"
-#include "trace/stats.h"
 
 namespace heliostat {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "experiment/trace/import/import.h"
 #include "trace/file_fixture.h"
-#include "trace/import/import.h"
 
 namespace heliostat {
 

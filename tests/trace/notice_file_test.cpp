@@ -1,4 +1,4 @@
-#include "trace/notice_file.h"
+#include "formats/notice_file.h"
 
 #include "trace/file_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "trace/schedule_file.h"
+#include "formats/schedule_file.h"
 
 #include <set>
 

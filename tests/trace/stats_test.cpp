@@ -1,4 +1,4 @@
-#include "trace/stats.h"
+#include "experiment/trace/stats.h"
 
 #include "trace/file_fixture.h"
 

@@ -1,10 +1,10 @@
 #include <zlib.h>
 #include <zstd.h>
 
+#include "formats/text/fields.h"
+#include "formats/text/line_reader.h"
+#include "formats/text/output_file.h"
 #include "trace/file_fixture.h"
-#include "trace/text/fields.h"
-#include "trace/text/line_reader.h"
-#include "trace/text/output_file.h"
 
 namespace heliostat {
 namespace {

@@ -1,7 +1,7 @@
 #include "base/random.h"
+#include "formats/store/external_sorter.h"
+#include "formats/store/slab_store.h"
 #include "trace/file_fixture.h"
-#include "trace/store/external_sorter.h"
-#include "trace/store/slab_store.h"
 
 namespace heliostat {
 namespace {

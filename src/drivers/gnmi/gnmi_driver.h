@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "agents/switch_driver.h"
+#include "agents/switch/switch_driver.h"
 #include "drivers/gnmi/devices_file.h"
 
 namespace heliostat {

@@ -4,7 +4,7 @@
 #include <deque>
 #include <set>
 
-#include "agents/switch_driver.h"
+#include "agents/switch/switch_driver.h"
 #include "base/work_list.h"
 #include "drivers/gnmi/devices_file.h"
 

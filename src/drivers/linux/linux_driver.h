@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "agents/tor_driver.h"
+#include "agents/tor/tor_driver.h"
 #include "drivers/tors_file.h"
 
 namespace heliostat {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "agents/tor_driver.h"
+#include "agents/tor/tor_driver.h"
 #include "drivers/outside/agent_socket.h"
 
 namespace heliostat {

@@ -1,7 +1,7 @@
 #include "faults/checks/log_check.h"
 
 #include "base/overloaded.h"
-#include "consensus/disk_format.h"
+#include "control/consensus/disk_format.h"
 #include "faults/violation.h"
 
 namespace heliostat::faults {

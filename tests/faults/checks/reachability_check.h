@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/pinger.h"
+#include "emulation/feeders/pinger.h"
 #include "faults/cluster.h"
 
 namespace heliostat::faults {

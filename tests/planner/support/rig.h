@@ -4,7 +4,7 @@
 #include <deque>
 #include <initializer_list>
 
-#include "planner/planner.h"
+#include "control/planner/planner.h"
 
 namespace heliostat {
 

@@ -1,1 +1,0 @@
-heliostat_library(agents heliostat_fabric)

@@ -1,0 +1,1 @@
+heliostat_library(switch heliostat_protocol)

@@ -1,0 +1,120 @@
+#include "agents/switch/device_view.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace heliostat {
+
+DeviceView::DeviceView(const Fabric& fabric, SwitchDriver& driver, WorkList<TorId>& changed)
+    : spines_(fabric.demand_aware),
+      driver_(driver),
+      changed_(changed),
+      matching_(fabric.tors),
+      ports_(fabric.tors) {}
+
+void DeviceView::connect(Time now, TorId src, TorId dst, bool blocked) {
+  if (const TorId rival = matching_.src_of(dst); rival != kNoTor) disconnect(rival);
+  matching_.connect(src, dst);
+  ports_[src].blocked = blocked;
+  last_start_ = now;
+  send(src);
+}
+
+void DeviceView::disconnect(TorId src) {
+  if (matching_.dst_of(src) == kNoTor) return;
+  matching_.connect(src, kNoTor);
+  send(src);
+}
+
+void DeviceView::set_blocked(TorId src, bool blocked) {
+  if (std::exchange(ports_[src].blocked, blocked) != blocked) send(src);
+}
+
+// A device may refuse a whole batch that names a failed port.
+void DeviceView::send(TorId src) {
+  ports_[src].lit_at = kNever;
+  ports_[src].unsent = true;
+  batch_.push_back(can_light(src) ? PortSetting{src, matching_.dst_of(src), ports_[src].blocked}
+                                  : PortSetting{src, kNoTor});
+}
+
+bool DeviceView::can_light(TorId src) const {
+  const TorId dst = matching_.dst_of(src);
+  return dst != kNoTor && !std::ranges::binary_search(failed_, SwitchPort{src, false}) &&
+         !std::ranges::binary_search(failed_, SwitchPort{dst, true});
+}
+
+bool DeviceView::flush(Time now, Authority authority) {
+  if (std::exchange(authority_, authority) == authority && batch_.empty()) return false;
+  driver_.apply(now, authority, batch_);
+  for (const PortSetting& setting : batch_) ports_[setting.src].unsent = false;
+  batch_.clear();
+  return true;
+}
+
+Time DeviceView::poll(Time now) {
+  const Time next = driver_.poll(now, news_);
+  if (std::exchange(news_.lost, false)) {
+    in_contact_ = false;
+    for (const TorId src : ports_.ids()) darken(src);
+  }
+  if (auto failed = std::exchange(news_.failed, std::nullopt)) take_failed(*std::move(failed));
+  if (const auto contents = std::exchange(news_.contents, std::nullopt)) take_contents(now, *contents);
+  for (const PortReport report : news_.ports) take_report(now, report);
+  news_.ports.clear();
+  for (; !locking_.empty() && locking_.front().first <= now; locking_.pop_front())
+    changed_.add(locking_.front().second);
+  return locking_.empty() ? next : std::min(next, locking_.front().first);
+}
+
+// An earlier agent may have confirmed any circuit that is tuned, so those stay. Nobody can be using the
+// others.
+void DeviceView::take_contents(Time now, std::span<const PortSetting> contents) {
+  in_contact_ = true;
+  const bool adopting = !std::exchange(adopted_, true);
+  IdVector<TorId, bool> tuned(ports_.size(), false);
+  for (const PortSetting& held : contents) {
+    if (adopting && !held.blocked) matching_.connect(held.src, held.dst);
+    tuned[held.src] = !held.blocked && !blocked(held.src) && matching_.dst_of(held.src) == held.dst;
+    if (!tuned[held.src]) batch_.push_back({held.src, kNoTor});
+  }
+  for (const TorId src : ports_.ids()) {
+    darken(src);
+    if (can_light(src)) take_report(now, {src, tuned[src]});
+  }
+}
+
+void DeviceView::take_failed(std::vector<SwitchPort> failed) {
+  std::vector<SwitchPort> flipped;
+  std::ranges::set_symmetric_difference(failed_, failed, std::back_inserter(flipped));
+  failed_ = std::move(failed);
+  for (const SwitchPort port : flipped) {
+    failures_changed_ = true;
+    news_.notes.push_back(
+        fmt::format("the port that ToR {} {} {}", port.tor, port.receives ? "receives from" : "transmits to",
+                    std::ranges::binary_search(failed_, port) ? "has failed" : "works again"));
+    const TorId src = port.receives ? matching_.src_of(port.tor) : port.tor;
+    if (src == kNoTor) continue;
+    darken(src);
+    if (in_contact_ && can_light(src)) send(src);
+  }
+}
+
+void DeviceView::take_report(Time now, PortReport report) {
+  if (!in_contact_ || ports_[report.src].unsent || !can_light(report.src)) return;
+  if (report.tuned) {
+    ports_[report.src].lit_at = now + spines_.lock;
+    locking_.emplace_back(now + spines_.lock, report.src);
+  } else {
+    ++repeated_moves_;
+    darken(report.src);
+    send(report.src);
+  }
+}
+
+void DeviceView::darken(TorId src) {
+  ports_[src].lit_at = kNever;
+  changed_.add(src);
+}
+
+}  // namespace heliostat

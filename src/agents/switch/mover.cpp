@@ -1,0 +1,265 @@
+#include "agents/switch/mover.h"
+
+namespace heliostat {
+
+Mover::Mover(const Site& site, SpineId spine, SwitchDriver& driver, HostSessions& sessions, Time moves_from)
+    : site_(site),
+      spine_(spine),
+      moves_from_(moves_from),
+      sessions_(sessions),
+      target_(site.fabric.tors),
+      ports_(site.fabric.tors),
+      to_step_(site.fabric.tors),
+      awaiting_device_(site.fabric.tors),
+      device_(site.fabric, driver, to_step_),
+      prepared_(site.fabric, target_, to_step_) {}
+
+Time Mover::retarget(Time now, const SwitchCommand& command) {
+  // A whole matching stands for every epoch that was missed.
+  first_epoch_ = command.whole ? last_epoch_.next() : command.stamp.epoch;
+  last_epoch_ = command.stamp.epoch;
+  Time began = now;
+  if (command.whole) {
+    Matching wanted(site_.fabric.tors);
+    for (const Change& change : command.changes) wanted.connect(change.src, change.dst);
+    for (const TorId src : wanted.tors()) began = std::min(began, aim(now, src, wanted.dst_of(src)));
+  } else {
+    for (const Change& change : command.changes) began = std::min(began, aim(now, change.src, change.dst));
+  }
+  if (!command.blackout) return began;
+  for (const TorId src : target_.tors()) {
+    if (target_.dst_of(src) == kNoTor) continue;
+    ports_[src].must_move = true;
+    unsettle(now, src);
+  }
+  return began;
+}
+
+void Mover::prepare(Time now, std::span<const Circuit> circuits, bool from_leader) {
+  for (const Circuit& circuit : circuits) prepared_.add(now, circuit.src, circuit.dst, from_leader);
+}
+
+Time Mover::aim(Time now, TorId src, TorId dst) {
+  const TorId before = target_.dst_of(src);
+  if (before == dst) return now;
+  Port& port = ports_[src];
+  port.prepared_at = dst == kNoTor ? kNever : prepared_.commit(src, dst);
+  port.turned_ahead = device_.blocked(src) && device_.matching().dst_of(src) == dst;
+  if (const TorId displaced = target_.connect(src, dst); displaced != kNoTor) unsettle(now, displaced);
+  unsettle(now, src);
+  step_claimants(before);
+  return port.turned_ahead ? port.moved_at : now;
+}
+
+void Mover::unsettle(Time now, TorId src) {
+  Port& port = ports_[src];
+  port.target_epoch = last_epoch_;
+  port.commanded_at = now;
+  to_step_.add(src);
+  if (!std::exchange(port.settled, false)) return;
+  port.unsettled_since = first_epoch_;
+  ++unsettled_[first_epoch_];
+  ++moving_;
+}
+
+void Mover::settle(TorId src) {
+  Port& port = ports_[src];
+  if (std::exchange(port.settled, true)) return;
+  const auto count = unsettled_.find(port.unsettled_since);
+  if (--count->second == 0) unsettled_.erase(count);
+  if (--moving_ == 0) news_ = true;
+}
+
+void Mover::released(const PortEpoch& release) {
+  const Port& port = ports_[release.src];
+  if (!sessions_.speaks_for_circuits(site_.layout.host_of(release.src))) return;
+  if (port.grant == Grant::kRecalled && port.granted_epoch == release.epoch) free_port(release.src);
+}
+
+void Mover::session_opened(HostId host) {
+  for (const TorId src : site_.layout.tors_of(host)) to_step_.add(src);
+}
+
+void Mover::session_voided(HostId host) {
+  for (const TorId src : site_.layout.tors_of(host)) free_port(src);
+}
+
+void Mover::free_port(TorId src) {
+  ports_[src].grant = Grant::kNone;
+  to_step_.add(src);
+  if (stuck_.erase(src) > 0) news_ = true;
+  step_claimants(device_.matching().dst_of(src));
+}
+
+// Steps the ports that may have been waiting for this receive port.
+void Mover::step_claimants(TorId dst) {
+  if (dst == kNoTor) return;
+  for (const TorId src : {target_.src_of(dst), prepared_.matching().src_of(dst)}) {
+    if (src != kNoTor) to_step_.add(src);
+  }
+}
+
+Time Mover::advance(Time now, Authority authority) {
+  const Time prepare_overdue = prepared_.expire(now);
+  const Time idle_at = std::max(moves_from_, device_.idle_at());
+  if (now >= idle_at) awaiting_device_.drain([&](TorId src) { to_step_.add(src); });
+  Time news_due;
+  do {  // An emulated device may answer at once.
+    news_due = device_.poll(now);
+    to_step_.drain([&](TorId src) { step(now, src); });
+  } while (device_.flush(now, authority));
+  if (device_.take_failures_changed()) news_ = true;
+  find_stuck(now);
+  return std::min({prepare_overdue, news_due, recalls_.empty() ? kNever : recalls_.front().at,
+                   awaiting_device_.empty() ? kNever : std::max(moves_from_, device_.idle_at())});
+}
+
+// Does the next thing that the port needs. Whatever it then waits for steps it again.
+void Mover::step(Time now, TorId src) {
+  Port& port = ports_[src];
+  const TorId dst = target_.dst_of(src);
+  if (!device_.lit(now, src)) vacate(now, src);  // The device no longer vouches for it.
+  if (!device_.in_contact()) return;
+  if (dst == kNoTor || dst != device_.matching().dst_of(src) || port.must_move) {
+    if (now < moves_from_) return awaiting_device_.add(src);
+    return dst == kNoTor ? step_free_port(now, src) : move(now, src, dst);
+  }
+
+  device_.unblock(src);
+  if (!device_.lit(now, src) || port.grant == Grant::kRecalled) return;
+  if (!port.settled) lit_.push_back({spine_, src, dst});
+  settle(src);
+  if (prepared_.evicts(src, dst)) {
+    vacate(now, src);  // The circuit stays lit, and is confirmed again if the prepare is undone.
+  } else if (port.grant == Grant::kNone) {
+    confirm(now, src, dst);
+  }
+}
+
+// The committed matching has no circuit on the port, so a prepare may have it.
+void Mover::step_free_port(Time now, TorId src) {
+  if (!vacate(now, src)) return;
+  Port& port = ports_[src];
+  port.must_move = false;
+  settle(src);
+  const TorId dst = prepared_.matching().dst_of(src);
+  // Where moves cannot overlap, one that is undone would hold up the committed ones.
+  if (dst == kNoTor || target_.src_of(dst) != kNoTor || !device_.moves_overlap())
+    return device_.disconnect(src);
+
+  const TorId rival = device_.matching().src_of(dst);
+  if (rival == src) {
+    if (!device_.blocked(src)) port.moved_at = now;
+    device_.block(src);
+  } else if (rival == kNoTor || vacate(now, rival)) {
+    turn(now, src, dst, true);
+  } else {
+    device_.disconnect(src);
+  }
+}
+
+void Mover::move(Time now, TorId src, TorId dst) {
+  if (device_.blocked(src)) device_.disconnect(src);
+  const TorId rival = device_.matching().src_of(dst);
+  const bool sender_free = vacate(now, src);
+  const bool receiver_free = rival == kNoTor || vacate(now, rival);
+  if (!receiver_free && now >= ports_[rival].recalled_at + site_.fabric.control.stuck_after)
+    note_stuck_behind(rival);
+  if (!sender_free || !receiver_free) return;
+  if (!device_.can_move(now)) return awaiting_device_.add(src);
+
+  turn(now, src, dst, false);
+  ports_[src].must_move = ports_[src].turned_ahead = false;
+}
+
+void Mover::turn(Time now, TorId src, TorId dst, bool blocked) {
+  device_.connect(now, src, dst, blocked);
+  ports_[src].moved_at = now;
+  ++moves_;
+}
+
+// Returns whether the ToR has no claim on the port's circuit, and asks for a release if it has.
+bool Mover::vacate(Time now, TorId src) {
+  Port& port = ports_[src];
+  if (port.grant == Grant::kHeld) {
+    port.grant = Grant::kRecalled;
+    port.recalled_at = now;
+    recalls_.push_back({now + site_.fabric.control.stuck_after, src});
+    const HostId host = site_.layout.host_of(src);
+    if (sessions_.speaks_for_circuits(host))
+      sessions_.pending(host).release_requests.push_back({src, port.granted_epoch});
+  }
+  return port.grant == Grant::kNone;
+}
+
+void Mover::confirm(Time now, TorId src, TorId dst) {
+  const HostId host = site_.layout.host_of(src);
+  if (!sessions_.speaks_for_circuits(host)) return;
+  Port& port = ports_[src];
+  port.grant = Grant::kHeld;
+  port.granted_epoch = port.target_epoch;
+  const bool prepared = port.turned_ahead && port.prepared_at != kNever;
+  const Time asked_at = prepared ? port.prepared_at : port.commanded_at;
+  const Time moved_at = port.turned_ahead ? port.moved_at : std::max(port.moved_at, asked_at);
+  const MoveTimes times{.release_wait = std::max(moved_at, asked_at) - asked_at,
+                        .dark = now - moved_at,
+                        .head_start = asked_at - std::min(moved_at, asked_at),
+                        .prepared = prepared};
+  sessions_.pending(host).confirmations.push_back({src, dst, port.target_epoch, times});
+}
+
+void Mover::find_stuck(Time now) {
+  for (; !recalls_.empty(); recalls_.pop_front()) {
+    const auto [due, src] = recalls_.front();
+    const Port& port = ports_[src];
+    if (port.grant != Grant::kRecalled || port.recalled_at + site_.fabric.control.stuck_after != due)
+      continue;
+    if (now < due) return;
+    note_stuck_behind(src);
+  }
+}
+
+void Mover::note_stuck_behind(TorId holder) {
+  const TorId dst = device_.matching().dst_of(holder);
+  const TorId waiter = target_.src_of(dst);
+  if (waiter == kNoTor || waiter == holder) return;
+  stuck_[holder] = {spine_, waiter, dst};
+  news_ = true;
+}
+
+void Mover::take_news(SwitchStatus& status) {
+  status.settled = unsettled_.empty() ? status.applied.epoch : Epoch(unsettled_.begin()->first.value - 1);
+  status.moving = moving_;
+  status.lit = std::exchange(lit_, {});
+  for (const auto& [holder, circuit] : stuck_) status.stuck.push_back(circuit);
+  std::ranges::sort(status.stuck);
+  news_ = false;
+}
+
+void Mover::read_optics(Time now, OpticsView& view) const {
+  if (!device_.in_contact()) return;
+  for (const TorId src : target_.tors()) {
+    const TorId dst = device_.matching().dst_of(src);
+    if (device_.lit(now, src)) view.lit.push_back({spine_, src, dst});
+    if (device_.blocked(src)) view.blocked.push_back({spine_, src, dst});
+  }
+}
+
+void Mover::measure(Time now, std::vector<Metric>& metrics) const {
+  prepared_.measure(metrics);
+  const auto lit = std::ranges::count_if(target_.tors(), [&](TorId src) { return device_.lit(now, src); });
+  metrics.push_back(Metric::gauge("switch_lit_circuits", "Circuits that the device vouches for", lit));
+  metrics.push_back(Metric::counter("switch_moves_total", "Circuits moved", moves_));
+  metrics.push_back(Metric::gauge("switch_moving_ports", "Ports that do not hold their target yet", moving_));
+  metrics.push_back(
+      Metric::gauge("switch_stuck_ports", "Ports that wait for an overdue release", stuck_.size()));
+  metrics.push_back(Metric::gauge("switch_failed_ports", "Ports that the device reports as failed",
+                                  device_.failed().size()));
+  metrics.push_back(Metric::gauge("switch_device_reachable",
+                                  "1 while the agent is in contact with its device", device_.in_contact()));
+  metrics.push_back(Metric::counter("switch_repeated_moves_total",
+                                    "Moves made again, after a fault of the device",
+                                    device_.repeated_moves()));
+}
+
+}  // namespace heliostat

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <deque>
+
+#include "agents/switch/device_view.h"
+#include "agents/switch/host_sessions.h"
+#include "agents/switch/prepared.h"
+#include "base/work_list.h"
+#include "protocol/switch_control.h"
+
+namespace heliostat {
+
+// Brings each port of a demand-aware spine to its newest target: has the circuits in the way released,
+// moves the optics, and confirms once they are lit. Ports proceed independently. A prepared circuit goes as
+// far as it can without lighting or darkening anything.
+class Mover : public SessionListener {
+ public:
+  // Until `moves_from`, it only confirms the committed circuits that the device already holds. The arguments
+  // outlive this.
+  Mover(const Site& site, SpineId spine, SwitchDriver& driver, HostSessions& sessions, Time moves_from);
+
+  // Takes a command that has passed the epoch gate. Returns when the first mirror began to turn for it, or
+  // `now`.
+  Time retarget(Time now, const SwitchCommand& command);
+  // Takes a prepare that has passed it too.
+  void prepare(Time now, std::span<const Circuit> circuits, bool from_leader);
+  void undo_prepares() { prepared_.undo_all(); }
+  void released(const PortEpoch& release);
+  void session_opened(HostId host) override;
+  void session_voided(HostId host) override;
+
+  // `authority` is that of the last command.
+  Time advance(Time now, Authority authority);
+
+  [[nodiscard]] bool can_move(Time now) const { return now >= moves_from_ && device_.in_contact(); }
+  std::vector<std::string> take_notes() { return device_.take_notes(); }
+  [[nodiscard]] const std::vector<SwitchPort>& failed_ports() const { return device_.failed(); }
+  // Whether the next status would tell of a circuit newly lit, newly stuck or freed, or of a failed port.
+  [[nodiscard]] bool has_news() const { return !lit_.empty() || news_; }
+  // Sets the fields that concern ports. `status.applied` must be set.
+  void take_news(SwitchStatus& status);
+  // Sets the fields that list circuits.
+  void read_optics(Time now, OpticsView& view) const;
+  void measure(Time now, std::vector<Metric>& metrics) const;
+
+ private:
+  // What the port's ToR may believe.
+  enum class Grant : std::uint8_t { kNone, kHeld, kRecalled };
+
+  struct Port {
+    Epoch target_epoch;
+    Epoch unsettled_since;  // The oldest epoch whose demand it may not have met.
+    Epoch granted_epoch;
+    Time commanded_at;
+    Time prepared_at = kNever;  // When the leader prepared its target.
+    Time moved_at;
+    Time recalled_at;
+    Grant grant = Grant::kNone;
+    bool settled = true;
+    bool turned_ahead = false;  // The mirror was on its way when the command came.
+    bool must_move = false;     // Even if it already points at its target.
+  };
+
+  struct Timer {
+    Time at;
+    TorId src;
+  };
+
+  Time aim(Time now, TorId src, TorId dst);
+  void unsettle(Time now, TorId src);
+  void settle(TorId src);
+  void step(Time now, TorId src);
+  void step_free_port(Time now, TorId src);
+  void move(Time now, TorId src, TorId dst);
+  void turn(Time now, TorId src, TorId dst, bool blocked);
+  void confirm(Time now, TorId src, TorId dst);
+  bool vacate(Time now, TorId src);
+  void free_port(TorId src);
+  void step_claimants(TorId dst);
+  void find_stuck(Time now);
+  void note_stuck_behind(TorId holder);
+
+  const Site& site_;
+  SpineId spine_;
+  Time moves_from_;
+  HostSessions& sessions_;
+  Matching target_;
+  Epoch first_epoch_;  // The epochs that the last command covered.
+  Epoch last_epoch_;
+  IdVector<TorId, Port> ports_;
+  WorkList<TorId> to_step_;
+  WorkList<TorId> awaiting_device_;
+  DeviceView device_;
+  PreparedCircuits prepared_;
+  std::deque<Timer> recalls_;
+  boost::container::flat_map<Epoch, std::uint32_t> unsettled_;  // Ports by `unsettled_since`.
+  boost::container::flat_map<TorId, Circuit> stuck_;            // By the ToR that owes a release.
+  std::vector<Circuit> lit_;
+  bool news_ = false;
+  std::uint32_t moving_ = 0;
+  std::uint64_t moves_ = 0;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,192 @@
+#include "agents/tor/reporter.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kRowsPerSlice = 64;
+constexpr Duration kProbeEvery = 1s;
+constexpr Duration kMostExtraPatience = 1s;
+// With no leader at all, every host searches, and each collector that it asks costs a connection.
+constexpr std::size_t kMostSearched = 3;
+
+// How long a collector may stay silent. It answers once a period; `stale_after` is raised for a slow network.
+Duration longest_silence(const ControlSettings& control) {
+  return std::max(3 * control.report_period, control.stale_after / 4);
+}
+
+// How long a collector may take over its first answer, for which a connection may have to be opened.
+Duration patience(const ControlSettings& control) {
+  return std::max(longest_silence(control), control.stale_after * 3 / 4);
+}
+
+// What the parts of a Reports encode to.
+constexpr std::size_t kHeadBytes = 38;
+std::size_t encoded_bytes(const RowView& row) { return 19 + (7 * row.pairs.size()); }
+
+}  // namespace
+
+Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter& meter,
+                   const TorDriver& queues)
+    : site_(site),
+      control_(site.fabric.control),
+      host_(host),
+      meter_(meter),
+      queues_(queues),
+      in_rounds_(site.fabric.planner.plans_in_rounds()),
+      slices_(in_rounds_ ? 1
+                         : std::clamp<std::size_t>(site.layout.tors_of(host).size() / kRowsPerSlice, 1, 10)),
+      home_(static_cast<std::uint32_t>(host.value % site.layout.collectors)),
+      collector_(home_),
+      allowance_(site, host),
+      stamp_{boot.incarnation},
+      slice_due_(boot.now),
+      give_up_at_(boot.now + patience(control_)),
+      probe_at_(boot.now + kProbeEvery / 2 + site.layout.stagger(host, kProbeEvery / 2)) {}
+
+void Reporter::heard_by(Time now, std::uint32_t collector, const ReportsHeard& heard) {
+  if (collector == home_ && collector_ != home_ && !(heard.cut_off && connected_)) move_to(now, home_);
+  if (collector != collector_) {
+    if (search_ && !search_->found && !heard.cut_off) {
+      search_->found = collector;
+      search_->found_at = now;
+    }
+    return;
+  }
+  connected_ = true;
+  if (reports_to_leader(site_)) leader_ = heard.leader;
+  give_up_at_ = kNever;
+  unanswered_ = {};
+  consider_leaving(now, heard.cut_off);
+}
+
+void Reporter::consider_leaving(Time now, bool cut_off) {
+  if (!cut_off) return search_.reset();
+  if (!search_) search_ = Search{.ask_at = now};
+  // A new leader may just have reached the other first.
+  if (!search_->found || now < search_->found_at + control_.heartbeat()) return;
+  move_to(now, *search_->found);
+  connected_ = true;
+}
+
+void Reporter::search(Time now, Outbox& out) {
+  const std::size_t collectors = site_.layout.collectors;
+  if (!search_ || search_->found || now < search_->ask_at || collectors == 1) return;
+  const std::size_t nth = (host_.value / collectors) + (search_->asked++ % kMostSearched);
+  send({}, static_cast<std::uint32_t>((collector_ + 1 + (nth % (collectors - 1))) % collectors), out);
+  search_->pause = std::min(search_->pause + patience(control_), kProbeEvery);
+  search_->ask_at = now + search_->pause;
+}
+
+void Reporter::disconnected(Time now, std::uint32_t collector) {
+  if (collector == collector_ && connected_) give_up_at_ = now;
+}
+
+void Reporter::move_to(Time now, std::uint32_t collector) {
+  if (collector_ == home_) probe_at_ = now;
+  collector_ = collector;
+  search_.reset();
+  told_others_ = ++stamp_.sequence;  // A number that no collector has heard.
+  // Each move may cost a handshake, so a host that no collector answers slows down.
+  extra_patience_ = connected_ ? 0s : std::min(2 * extra_patience_ + patience(control_), kMostExtraPatience);
+  connected_ = false;
+  unanswered_ = {};
+  give_up_at_ = now + patience(control_) + extra_patience_;
+  // The last reports may have been lost with the old collector.
+  for (const TorId tor : site_.layout.tors_of(host_)) meter_.changed().add(tor);
+}
+
+// The hosts of one collector start their search at different others, and each then tries them all.
+std::uint32_t Reporter::next_collector() const {
+  const std::size_t collectors = site_.layout.collectors;
+  const std::size_t step =
+      collector_ == home_ && collectors > 1 ? 1 + (host_.value / collectors % (collectors - 1)) : 1;
+  const std::size_t next = (collector_ + step) % collectors;
+  return static_cast<std::uint32_t>(next == home_ && collectors > 2 ? (next + 1) % collectors : next);
+}
+
+// Finds out whether the home collector is back. At home, keeps a connection open to the one that would be
+// next.
+void Reporter::probe(Time now, Outbox& out) {
+  if (now < probe_at_ || site_.layout.collectors == 1) return;
+  probe_at_ = now + kProbeEvery;
+  send({}, collector_ == home_ ? next_collector() : home_, out);
+}
+
+Time Reporter::advance(Time now, Outbox& out) {
+  if (now >= give_up_at_) move_to(now, next_collector());
+  probe(now, out);
+  search(now, out);
+  const bool has_changes = control_.urgent_reports && !in_rounds_ && !meter_.changed().empty();
+  if (has_changes &&
+      (now >= changes_due_ || (leader_ && allowance_.covers_burst(now, meter_.changed().size())))) {
+    report_changes(now, out);
+  } else if (has_changes && changes_due_ < slice_due_) {
+    return changes_due_;
+  }
+  if (now >= slice_due_) report_periodic(now, out);
+  return std::min(slice_due_, give_up_at_);
+}
+
+void Reporter::report_changes(Time now, Outbox& out) {
+  Reports reports{.urgent = true, .copied = leader_ && allowance_.spend(now, meter_.changed().size())};
+  reports.rows.reserve(meter_.changed().size());
+  meter_.changed().drain([&](TorId tor) { reports.rows.add(meter_.row(now, tor, queues_).view()); });
+  send_rows(std::move(reports), out);
+  // Counted from when this one was due, or else one late report would delay all that follow it.
+  const Duration gap = urgent_report_gap(site_);
+  changes_due_ = std::clamp(changes_due_, now - gap / 2, now) + gap;
+}
+
+// Sends every slice that is due, so that a late tick delays rows but skips none.
+void Reporter::report_periodic(Time now, Outbox& out) {
+  const Duration interval = std::chrono::floor<std::chrono::microseconds>(control_.report_period /
+                                                                          static_cast<std::int64_t>(slices_));
+  const auto tors = site_.layout.tors_of(host_);
+  const std::size_t due = std::min<std::size_t>(1 + (now - slice_due_) / interval, slices_);
+  Reports reports;
+  reports.rows.reserve(due * (tors.size() / slices_ + 1));
+  for (std::size_t sent = 0; sent < due; ++sent, next_slice_ = (next_slice_ + 1) % slices_) {
+    for (std::size_t i = next_slice_; i < tors.size(); i += slices_) {
+      if (i + slices_ < tors.size()) meter_.expect(tors[static_cast<std::ptrdiff_t>(i + slices_)]);
+      reports.rows.add(meter_.row(now, tors[static_cast<std::ptrdiff_t>(i)], queues_).view());
+    }
+  }
+  // While its collector is late, the leader would otherwise find the host stale.
+  const bool unheard = !connected_ || unanswered_ >= 2 * control_.report_period;
+  reports.copied = unheard && leader_ && allowance_.spend(now, reports.rows.size());
+  send_rows(std::move(reports), out);
+  // Counted in reports sent, so that a host that was itself held up does not blame its collector.
+  unanswered_ += interval;
+  if (connected_ && unanswered_ >= longest_silence(control_)) give_up_at_ = now;
+  slice_due_ = next_multiple(now, interval, in_rounds_ ? Duration() : site_.layout.stagger(host_, interval));
+}
+
+// Each datagram is a report of its own, so that a loss costs only its rows.
+void Reporter::send_rows(Reports reports, Outbox& out) {
+  if (!control_.report_datagrams) return send(std::move(reports), collector_, out);
+  const Reports empty{.urgent = reports.urgent, .copied = reports.copied};
+  Reports piece = empty;
+  std::size_t bytes = kHeadBytes;
+  for (const RowView row : reports.rows.views()) {
+    if (bytes + encoded_bytes(row) > kMaxDatagramReportBytes) {
+      send(std::exchange(piece, empty), collector_, out);
+      bytes = kHeadBytes;
+    }
+    bytes += encoded_bytes(row);
+    piece.rows.add(row);
+  }
+  send(std::move(piece), collector_, out);
+}
+
+void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
+  ++stamp_.sequence;
+  reports.stamp = stamp_;
+  reports.told_others = told_others_;
+  if (reports.copied) {
+    out.send(node_of(*leader_), reports);
+    told_others_ = stamp_.sequence;
+  }
+  out.send({Role::kCollector, collector}, std::move(reports));
+}
+
+}  // namespace heliostat

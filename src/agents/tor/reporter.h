@@ -1,0 +1,66 @@
+#pragma once
+
+#include "agents/tor/demand_meter.h"
+#include "protocol/node.h"
+#include "protocol/report_routes.h"
+
+namespace heliostat {
+
+// Sends a host's demand rows to a collector, each period and whenever a need changes, and moves to another
+// collector when its own fails, or has lost the leader and the other has not.
+class Reporter {
+ public:
+  // The arguments outlive this.
+  Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter& meter, const TorDriver& queues);
+
+  void heard_by(Time now, std::uint32_t collector, const ReportsHeard& heard);
+  void disconnected(Time now, std::uint32_t collector);
+  Time advance(Time now, Outbox& out);
+
+  [[nodiscard]] bool connected() const { return connected_; }
+
+ private:
+  // While our collector is cut off from the leader, the search for one that is not.
+  struct Search {
+    Time ask_at;
+    Duration pause{};
+    std::size_t asked = 0;
+    std::optional<std::uint32_t> found;
+    Time found_at;
+  };
+
+  void consider_leaving(Time now, bool cut_off);
+  void probe(Time now, Outbox& out);
+  void search(Time now, Outbox& out);
+  [[nodiscard]] std::uint32_t next_collector() const;
+  void move_to(Time now, std::uint32_t collector);
+  void report_periodic(Time now, Outbox& out);
+  void report_changes(Time now, Outbox& out);
+  void send_rows(Reports reports, Outbox& out);
+  void send(Reports reports, std::uint32_t collector, Outbox& out);
+
+  const Site& site_;
+  const ControlSettings& control_;
+  HostId host_;
+  DemandMeter& meter_;
+  const TorDriver& queues_;
+  bool in_rounds_;
+  std::size_t slices_;  // Each period's rows go in this many messages, spread over the period.
+  std::uint32_t home_;
+  std::uint32_t collector_;
+  bool connected_ = false;
+  std::optional<ReplicaId> leader_;  // Only if hosts may report to it.
+  DirectAllowance allowance_;
+  ReportStamp stamp_;
+  std::uint64_t told_others_ = 0;
+  std::size_t next_slice_ = 0;
+  Time slice_due_;
+  Time changes_due_ = kLongAgo;
+  Time give_up_at_;
+  Duration extra_patience_{};
+  Duration unanswered_{};  // The time that the periodic reports since the last answer stand for.
+  Time probe_at_;
+  std::optional<Search> search_;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,139 @@
+#include "cli/node_process.h"
+
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/thread_pool.h"
+#include "cli/live_tor.h"
+#include "control/controller/controller.h"
+#include "deploy/core_plan.h"
+#include "drivers/gnmi/gnmi_driver.h"
+#include "drivers/gnmi/load_grpc.h"
+#include "emulation/roles/make_node.h"
+#include "emulation/switch/switch_node.h"
+#include "runtime/cluster/credentials.h"
+#include "runtime/runtime.h"
+#include "runtime/system/log.h"
+#include "runtime/system/process.h"
+#include "runtime/threaded_planner.h"
+
+namespace heliostat {
+namespace {
+
+// The transport does a gateway's work. This only tells observers whether it has reached every switch.
+class GatewayNode : public Node {
+ public:
+  GatewayNode(Transport& transport, Incarnation incarnation)
+      : transport_(transport), incarnation_(incarnation) {}
+
+  void receive(Time now, NodeId from, Message message, Outbox& out) override {
+    if (!std::holds_alternative<RecordRequest>(message)) return;
+    out.send(
+        from,
+        Record{.incarnation = incarnation_, .as_of = now, .ready = transport_.usage().net.unreached == 0});
+  }
+  Time tick(Time /*now*/, Outbox& /*out*/) override { return kNever; }
+
+ private:
+  Transport& transport_;
+  Incarnation incarnation_;
+};
+
+Urgency urgency_of(const Fabric& fabric, NodeId id) {
+  const bool bulk = id.role == Role::kSwitch && fabric.kind_of(SpineId(id.index)) != SpineKind::kDemandAware;
+  return bulk ? Urgency::kBulk : Urgency::kControl;
+}
+
+// A spine that the devices file does not list has emulated optics.
+Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId spine, const Boot& boot,
+                                               Runtime& runtime) {
+  const Site& site = *cluster.site;
+  auto devices = HELIO_TRY(load_devices(cluster.folder / kDevicesFileName, site.fabric));
+  if (!devices.contains(spine) && site.layout.first_switch > 0) {
+    return bad_input("{} lists no device for spine {}, and real ToRs cannot send through emulated optics",
+                     (cluster.folder / kDevicesFileName).string(), spine);
+  }
+  if (!devices.contains(spine)) return make_node(site, node_of(spine), boot);
+  DeviceSettings& device = devices.at(spine);
+  const GnmiEndpoint endpoint = HELIO_TRY(load_endpoint(device));
+  const GrpcModule grpc = HELIO_TRY(load_grpc());
+  return make_driven_switch(site, spine, boot,
+                            make_gnmi_driver(std::move(device), site.fabric.demand_aware,
+                                             grpc.connect(endpoint), [&] { runtime.post([] {}); }));
+}
+
+Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, const Boot& boot,
+                                             const CoreChoice& planner_cores, ThreadPool& planner_pool,
+                                             Runtime& runtime) {
+  const Site& site = *cluster.site;
+  if (id.role == Role::kSwitch && site.fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware)
+    return make_live_switch(cluster, SpineId(id.index), boot, runtime);
+  if (id.role == Role::kTor) return make_live_tor(cluster, HostId(id.index), boot);
+  if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(runtime.transport(), boot.incarnation);
+  if (id.role != Role::kController) return make_node(site, id, boot);
+  return make_controller(site, ReplicaId(id.index), boot,
+                         [&](const Fabric& fabric, const Wiring& wiring, Time now) {
+                           return on_own_thread(
+                               make_parallel_planner(fabric, wiring, now, on_pool(planner_pool)),
+                               [&] { runtime.post([] {}); }, planner_cores);
+                         });
+}
+
+// The authority names the cluster, wherever its folder is copied or restored to.
+Result<std::string> open_memo(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder,
+                              Runtime& runtime) {
+  const std::string identity = HELIO_TRY(read_whole_file(authority_file(cluster.credentials()))) + id.name();
+  MemoFile file = HELIO_TRY(MemoFile::open(MemoFile::usual_folder(), identity, data_folder));
+  std::string found = file.found();
+  runtime.keep_memo_in(std::move(file));
+  return found;
+}
+
+}  // namespace
+
+Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder,
+                  const NodeDriver& drive) {
+  const std::vector<int> all_cores = allowed_cores();
+  const CoreShare cores = cores_for(cluster, id, all_cores);
+  const CoreChoice planner_cores{cores.planner, all_cores};
+  // Its threads may run on any core, as they work only in bursts. One core is left to the node's own loop.
+  const std::size_t planner_threads =
+      id.role == Role::kController ? std::min(cluster.site->fabric.planner.threads, all_cores.size() - 1) : 1;
+  ThreadPool planner_pool(std::max<std::size_t>(planner_threads, 1), 100us);
+  keep_to_cores(cores.helpers);
+  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, id));
+  set_urgency(urgency_of(cluster.site->fabric, id));
+  Transport& transport = runtime->transport();
+  runtime->on_signal(isolate_signal(), [&] { transport.set_isolated(true); });
+  runtime->on_signal(heal_signal(), [&] { transport.set_isolated(false); });
+  transport.handlers.restart = [&] {
+    log_line(id.name(), "restarting, as an operator asked");
+    runtime->retire();
+  };
+
+  Boot boot{.incarnation = fresh_incarnation(), .controllers_started = cluster.started_controllers().size()};
+  bool terminated = false;
+  if (id.role == Role::kController) {
+    boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
+    const Result<std::string> memo = open_memo(cluster, id, data_folder, *runtime);
+    if (!memo)
+      log_line(id.name(), "keeps no memo, so a restart counts as a power cut: " + memo.error().message);
+    // A forced resume marks the replicas that it gives up, which must not elect a leader of their own.
+    if (!cluster.find(id)->spare) boot.memo = memo.value_or("");
+    runtime->on_signal(SIGTERM, [&] {
+      terminated = true;
+      runtime->retire();
+    });
+  }
+  boot.now = clock_now();
+  const std::unique_ptr<Node> node =
+      HELIO_TRY(make_live_node(cluster, id, boot, planner_cores, planner_pool, *runtime));
+  runtime->post([&] { runtime->keep_to({cores.loop, all_cores}); });  // Once the other threads have started.
+  HELIO_TRY(drive(cluster, id, *runtime, *node));
+  // A supervisor takes a clean exit as a request to be started again.
+  if (terminated && std::signal(SIGTERM, SIG_DFL) != SIG_ERR) kill(getpid(), SIGTERM);
+  return {};
+}
+
+}  // namespace heliostat

@@ -1,1 +1,0 @@
-heliostat_library(client heliostat_protocol heliostat_trace)

@@ -1,1 +1,0 @@
-heliostat_library(consensus heliostat_fabric xxhash)

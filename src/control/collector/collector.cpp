@@ -1,0 +1,233 @@
+#include "control/collector/collector.h"
+
+#include <map>
+
+#include "base/overloaded.h"
+#include "base/work_list.h"
+#include "control/collector/planner_shard.h"
+#include "control/collector/row_change.h"
+#include "protocol/report_routes.h"
+
+namespace heliostat {
+namespace {
+
+// Every row is passed on this often, news or not, which mends whatever a reordering between collectors broke.
+constexpr Duration kRefreshEvery = 1s;
+// A minor change waits this long after the row was last passed on, as a major one will often take it along.
+constexpr int kPeriodsPerMinorChange = 8;
+// A replica that has not asked for this many heartbeats gets nothing more.
+constexpr int kHeartbeatsOfInterest = 16;
+
+// A few collectors need not wait a whole batch, as long as the leader gets no more updates than this in one.
+constexpr std::int64_t kUpdatesPerBatch = 8;
+constexpr std::size_t kRowsAhead = 6;
+
+class Collector final : public Node {
+ public:
+  Collector(const Site& site, std::uint32_t index, const Boot& boot)
+      : site_(site),
+        control_(site.fabric.control),
+        pause_(control_.batch *
+               std::min<std::int64_t>(static_cast<std::int64_t>(site.layout.collectors), kUpdatesPerBatch) /
+               kUpdatesPerBatch),
+        boot_(boot.incarnation),
+        rows_(site.fabric.tors),
+        passed_on_(site.fabric.tors),
+        hosts_(site.layout.hosts),
+        shard_(site.fabric, index),
+        booted_at_(boot.now) {}
+
+  void receive(Time now, NodeId from, Message message, Outbox& out) override {
+    std::visit(Overloaded{
+                   [&](Reports& reports) { take(now, HostId(from.index), reports, out); },
+                   [&](DemandInterest& interest) { subscribe(now, from, interest); },
+                   [&](WiringNews& news) { shard_.take(now, news); },
+                   [&](RecordRequest&) {
+                     out.send(from, Record{.incarnation = boot_,
+                                           .as_of = now,
+                                           .ready = !cut_off(now, false),
+                                           .reports_taken = taken_});
+                   },
+                   [](auto&) {},
+               },
+               message);
+  }
+
+  Time tick(Time now, Outbox& out) override {
+    std::erase_if(feeds_, [&](const auto& entry) {
+      return now > entry.second.asked_at + kHeartbeatsOfInterest * control_.heartbeat();
+    });
+    shard_.flush(out, prepared_);
+    if (!leader_ || !feeds_.contains(node_of(*leader_))) prepared_.clear();
+    Time next = kNever;
+    for (auto& [replica, feed] : feeds_) {
+      if (now >= feed.due()) send(now, replica, feed, out);
+      next = std::min(next, feed.due());
+    }
+    return next;
+  }
+
+  void measure(Time /*now*/, std::vector<Metric>& metrics) const override {
+    metrics.push_back(Metric::counter("collector_reports_total", "Demand rows taken from ToRs", taken_));
+    metrics.push_back(Metric::counter("collector_changes_total", "Demand rows passed on", changes_));
+    shard_.measure(metrics);
+  }
+
+ private:
+  struct Row {
+    Time heard_at = kLongAgo;
+    Time refresh_at = kLongAgo;
+    Time minor_change_at = kLongAgo;  // From when one is passed on.
+  };
+
+  struct Host {
+    ReportStamp stamp;
+    Time heard_at = kLongAgo;
+    Time answered_at = kLongAgo;
+  };
+
+  // What one replica has yet to be sent.
+  struct Feed {
+    explicit Feed(std::size_t tors) : changed(tors) {}
+    [[nodiscard]] Time due() const {
+      return leading && !changed.empty() ? std::min(changes_due, ages_due) : ages_due;
+    }
+
+    WorkList<TorId> changed;
+    bool leading = false;
+    bool whole = false;
+    std::uint64_t sequence = 0;
+    Time asked_at;
+    Time changes_due = kLongAgo;
+    Time ages_due = kLongAgo;
+  };
+
+  void take(Time now, HostId id, const Reports& reports, Outbox& out) {
+    if (id.value >= hosts_.size()) return;
+    Host& host = hosts_[id];
+    const bool same_boot = reports.stamp.incarnation == host.stamp.incarnation;
+    if (same_boot && reports.stamp.sequence <= host.stamp.sequence) return;
+    if (!same_boot) {
+      for (const TorId tor : site_.layout.tors_of(id)) rows_[tor] = {};
+    } else if (reports.told_others > host.stamp.sequence) {
+      for (const TorId tor : site_.layout.tors_of(id)) rows_[tor].refresh_at = kLongAgo;
+    }
+    host.stamp = reports.stamp;
+    if (!reports.rows.empty()) host.heard_at = now;
+    if (now >= host.answered_at + control_.report_period * 3 / 4) {
+      host.answered_at = now;
+      out.send(node_of(id), ReportsHeard{leader_, cut_off(now, !reports.rows.empty())});
+    }
+    for_each_ahead<kRowsAhead>(
+        reports.rows, [&](const RowView& row) { passed_on_[row.src].prefetch(); },
+        [&](const RowView& row) {
+          if (site_.layout.host_of(row.src) == id) take_row(now, reports, row);
+        });
+  }
+
+  void take_row(Time now, const Reports& reports, const RowView& report) {
+    const TorId tor = report.src;
+    Row& row = rows_[tor];
+    // A whole update may have left the row out while it was stale.
+    const bool replicas_have_it = is_fresh(now, row) && now < row.refresh_at;
+    row.heard_at = now;
+    ++taken_;
+    const RowChange enough = now < row.minor_change_at ? RowChange::kMajor : RowChange::kMinor;
+    if (replicas_have_it && compare_rows(site_.fabric, passed_on_[tor].row.view(), report) < enough) return;
+    row.minor_change_at = now + kPeriodsPerMinorChange * control_.report_period;
+    // The leader's own prepare for a copied row is already as far on its way.
+    if (!reports.copied && !cut_off(now, false)) shard_.place(now, passed_on_[tor].row.view(), report);
+    passed_on_[tor].stamp = reports.stamp;
+    passed_on_[tor].row.assign(report);
+    row.refresh_at = next_multiple(now, kRefreshEvery, kRefreshEvery * tor.value / std::ssize(rows_));
+    ++changes_;
+    for (auto& [replica, feed] : feeds_) feed.changed.add(tor);
+  }
+
+  void subscribe(Time now, NodeId replica, const DemandInterest& interest) {
+    if (interest.leading != (leader_ == ReplicaId(replica.index))) shard_.forget();
+    if (leader_ == ReplicaId(replica.index)) leader_.reset();
+    if (interest.leading) leader_ = ReplicaId(replica.index);
+    if (interest.leading && !interest.unheard) heard_by_leader_at_ = now;
+    const auto [entry, is_new] = feeds_.try_emplace(replica, rows_.size());
+    Feed& feed = entry->second;
+    feed.asked_at = now;
+    if (std::exchange(feed.leading, interest.leading) != interest.leading) feed.ages_due = now;
+    if (!is_new && !interest.wants_whole) return;
+    feed.whole = true;
+    feed.ages_due = now;
+    for (const TorId tor : rows_.ids()) {
+      if (is_fresh(now, rows_[tor])) feed.changed.add(tor);
+    }
+  }
+
+  [[nodiscard]] bool is_fresh(Time now, const Row& row) const {
+    return now <= row.heard_at + control_.stale_after;
+  }
+
+  // A new collector keeps the hosts that it serves while it waits for a leader, but draws no others.
+  // A replica's heartbeats fall on its report periods, and so may be one late.
+  [[nodiscard]] bool cut_off(Time now, bool serves_host) const {
+    const Time since = std::max(heard_by_leader_at_, serves_host ? booted_at_ : kLongAgo);
+    return now > since + control_.quiet_after + control_.report_period;
+  }
+
+  void send(Time now, NodeId replica, Feed& feed, Outbox& out) {
+    DemandUpdate update{
+        .collector = boot_, .sequence = ++feed.sequence, .whole = std::exchange(feed.whole, false)};
+    update.rows.reserve(feed.changed.size());
+    update.stamps.reserve(feed.changed.size());
+    feed.changed.drain([&](TorId tor) {
+      update.rows.add(passed_on_[tor].row.view());
+      update.stamps.push_back(passed_on_[tor].stamp);
+    });
+    if (leader_ == ReplicaId(replica.index)) {
+      update.prepared = std::exchange(prepared_, {});
+      update.wants_wiring = !shard_.informed() && uses_planner_shards(site_);
+    }
+    if (!update.rows.empty()) feed.changes_due = now + pause_;
+    if (now >= feed.ages_due) {
+      update.ages = ages(now);
+      // The standbys take turns, or their updates together would hold up the leader's.
+      const Duration period = control_.report_period;
+      feed.ages_due = feed.leading ? next_multiple(now, period / 2)
+                                   : next_multiple(now, period, period * (2 * replica.index + 1) / 10);
+    }
+    out.send(replica, std::move(update));
+  }
+
+  [[nodiscard]] std::vector<HostAge> ages(Time now) const {
+    std::vector<HostAge> all;
+    for (const HostId host : hosts_.ids()) {
+      if (now > hosts_[host].heard_at + control_.stale_after) continue;
+      Time oldest = now;
+      for (const TorId tor : site_.layout.tors_of(host)) oldest = std::min(oldest, rows_[tor].heard_at);
+      if (now <= oldest + control_.stale_after) all.push_back({host, hosts_[host].stamp, now - oldest});
+    }
+    return all;
+  }
+
+  const Site& site_;
+  const ControlSettings& control_;
+  Duration pause_;  // Between two updates to the leader.
+  Incarnation boot_;
+  IdVector<TorId, Row> rows_;
+  IdVector<TorId, StampedRow> passed_on_;
+  IdVector<HostId, Host> hosts_;
+  std::map<NodeId, Feed> feeds_;
+  std::optional<ReplicaId> leader_;
+  PlannerShard shard_;
+  std::vector<Circuit> prepared_;  // By the shard, and not yet told to the leader.
+  Time booted_at_;
+  Time heard_by_leader_at_ = kLongAgo;
+  std::uint64_t taken_ = 0;
+  std::uint64_t changes_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> make_collector(const Site& site, std::uint32_t index, const Boot& boot) {
+  return std::make_unique<Collector>(site, index, boot);
+}
+
+}  // namespace heliostat

@@ -1,0 +1,1 @@
+heliostat_library(consensus heliostat_protocol xxhash)

@@ -1,0 +1,35 @@
+// Feeds committed entries to the state machine, and takes its snapshots.
+#pragma once
+
+#include <string>
+
+#include "control/consensus/log.h"
+#include "control/consensus/state_machine.h"
+#include "control/consensus/storage.h"
+
+namespace heliostat {
+
+class Applier {
+ public:
+  explicit Applier(std::size_t snapshot_every_bytes) : snapshot_every_bytes_(snapshot_every_bytes) {}
+
+  // Restores `snapshot` first if it is ahead.
+  Result<> apply_through(LogIndex commit, const RaftLog& log, const Snapshot& snapshot,
+                         StateMachine& machine);
+  void snapshot_if_due(const StateMachine& machine, RaftLog& log, Storage& storage) const;
+
+  [[nodiscard]] LogIndex applied() const { return applied_; }
+
+ private:
+  Result<> apply(LogPosition position, const LogEntry& entry, StateMachine& machine);
+
+  std::size_t snapshot_every_bytes_;
+  LogIndex applied_ = 0;
+  std::string partial_;  // The fragments so far of a large payload.
+};
+
+// Appends a payload as one or more entries, and returns the index of the last. Fragments keep each message
+// and write short, so that heartbeats flow while a large payload is replicated.
+LogIndex append_payload(Token term, std::string payload, RaftLog& log);
+
+}  // namespace heliostat

@@ -1,0 +1,63 @@
+// The count of one election or pre-vote.
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+
+#include "protocol/raft_messages.h"
+
+namespace heliostat {
+
+using Incarnations = std::array<Incarnation, kMaxReplicas>;
+
+// A trusted candidate wins with a majority of trusted voters. Any candidate wins with all the voters: then
+// the log of every replica has been compared with its own, so one sound disk among those that acknowledged an
+// entry is enough to keep it. During a change of voters, both rules cover the former voters too.
+class Ballot {
+ public:
+  struct Vote {
+    Verdict verdict = Verdict::kGranted;
+    Standing standing = Standing::kRestarted;
+    Incarnation voter;
+    Waiver waiver;
+    Time at;
+  };
+
+  // If `objection` is not empty, it says why a unanimous election needs an operator's leave.
+  Ballot(Membership members, Standing candidate, std::string objection)
+      : members_(members), candidate_(candidate), objection_(std::move(objection)) {}
+
+  void record(ReplicaId from, const Vote& vote) { votes_[from] = vote; }
+  void forget_before(Time time);
+
+  [[nodiscard]] bool won() const { return won_by_majority() || won_unanimously(); }
+  [[nodiscard]] bool won_by_majority() const;
+  // The incarnation of each voter that granted its vote, and 0 for the rest.
+  [[nodiscard]] Incarnations backers() const;
+  // The winner's first entry, at index `first`. It drops any voters that the winner had to do without, and
+  // gives a new lineage to those of a unanimous election that have no memo.
+  [[nodiscard]] Membership members_after(LogIndex first) const;
+  // Why it has not been won, and what would help.
+  [[nodiscard]] std::string explain() const;
+
+ private:
+  template <class Test>
+  [[nodiscard]] ReplicaSet voters_where(Test test) const;
+  [[nodiscard]] ReplicaSet granted() const;
+  [[nodiscard]] ReplicaSet with(Standing standing) const;
+  [[nodiscard]] Waiver waiver() const;
+  [[nodiscard]] bool too_damaged() const;
+  [[nodiscard]] bool won_unanimously() const;
+  [[nodiscard]] std::string remedy_for_silent(ReplicaSet silent) const;
+
+  Membership members_;
+  Standing candidate_;
+  std::string objection_;
+  std::map<ReplicaId, Vote> votes_;
+};
+
+// Such as "replica 3" or "replicas 0, 2".
+std::string name_replicas(ReplicaSet set);
+
+}  // namespace heliostat

@@ -1,0 +1,176 @@
+#include "control/consensus/leadership.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace heliostat {
+namespace {
+
+// Sent to one follower but not yet on its disk. Bounds what a slow or dead one costs, and how long a
+// heartbeat queues behind entries.
+constexpr std::size_t kWindowBytes = 2 << 20;
+
+}  // namespace
+
+Leadership::Leadership(ReplicaId self, const RaftLog& log, const Incarnations& founders, Time now)
+    : self_(self), first_(log.last().index), elected_at_(now) {
+  for (Follower& follower : followers_) follower.resume_after(first_ - 1);
+  const Membership members = log.members();
+  for (const ReplicaId id : members.electorate().ids()) {
+    if (founders[id.value] == Incarnation()) continue;
+    followers_[id.value].boot = {.incarnation = founders[id.value],
+                                 .founder = true,
+                                 .admitted_by = first_,
+                                 .lineage = members.lineage[id.value]};
+    awaited_.add(id);
+    unanimous_ = true;
+  }
+}
+
+LogIndex Leadership::append_admission(ReplicaId id, const RaftMessage& message, RaftLog& log) {
+  if (has_memo(message.standing)) return log.append({.term = message.term});
+  Membership members = log.members();
+  members.lineage[id.value] = log.last().index + 1;
+  return log.append({message.term, members});
+}
+
+void Leadership::Follower::resume_after(LogIndex index) {
+  sent = resumed_after = index;
+  ++attempt;
+}
+
+void Leadership::hear(Time now, ReplicaId from, const RaftMessage& message, const AppendReply& reply,
+                      RaftLog& log) {
+  if (reply.stored > log.last().index || reply.round > round_) return;
+  Follower& follower = followers_[from.value];
+  Boot& boot = follower.boot;
+  // Incarnations have no order, so a late reply can bring back an old one. That costs only a second
+  // admission.
+  if (boot.incarnation != message.sender) boot = {.incarnation = message.sender};
+  boot.trusted = boot.trusted || message.standing == Standing::kTrusted;
+  if (!boot.trusted && boot.admitted_by == 0) {
+    boot.admitted_by = append_admission(from, message, log);
+    boot.lineage = log.members().lineage[from.value];
+  }
+  // A repeated or overtaken reply may be from a follower that has since died.
+  if (reply.stored > boot.stored || reply.round > boot.round) boot.heard_at = now;
+  boot.stored = std::max(boot.stored, reply.stored);
+  boot.round = std::max(boot.round, reply.round);
+
+  follower.sent = std::max(follower.sent, boot.stored);
+  if (reply.rejected && reply.attempt == follower.attempt) {
+    follower.resume_after(std::clamp(reply.retry_after, boot.stored, log.last().index));
+    follower.needs_snapshot = follower.sent < log.base().index;
+  }
+}
+
+bool Leadership::take_snapshot_request(ReplicaId to, LogIndex snapshot_index) {
+  Follower& follower = followers_[to.value];
+  if (!std::exchange(follower.needs_snapshot, false)) return false;
+  follower.resume_after(snapshot_index);
+  return true;
+}
+
+std::optional<Append> Leadership::next_append(ReplicaId to, const RaftLog& log, LogIndex commit) {
+  Follower& follower = followers_[to.value];
+  const Boot& boot = follower.boot;
+  // One that has fallen off the log gets heartbeats, and a snapshot only when it answers them.
+  const LogIndex after = std::max(follower.sent, log.base().index);
+  const LogIndex window_start = std::max(boot.stored, follower.resumed_after);
+  if (window_start >= log.base().index) {
+    follower.sent = std::max(after, log.reach(window_start, kWindowBytes));
+  }
+  if (follower.sent <= after && follower.sent_round == round_) return std::nullopt;
+  follower.sent_round = round_;
+  return Append{.previous = log.position(after),
+                .entries = log.copy(after, follower.sent),
+                .commit = commit,
+                .trust_at = boot.admitted_by <= commit ? boot.admitted_by : 0,
+                .round = round_,
+                .attempt = follower.attempt,
+                .lineage = boot.lineage};
+}
+
+std::uint64_t Leadership::agreed(Membership members, std::uint64_t own, std::uint64_t Boot::* field) const {
+  const std::uint64_t value = agreed(members.voters, own, field);
+  return members.former.empty() ? value : std::min(value, agreed(members.former, own, field));
+}
+
+std::uint64_t Leadership::agreed(ReplicaSet voters, std::uint64_t own, std::uint64_t Boot::* field) const {
+  std::array<std::uint64_t, kMaxReplicas> values{};
+  for (const ReplicaId id : voters.ids()) {
+    const Boot& boot = followers_[id.value].boot;
+    if (id == self_) {
+      values[id.value] = own;
+    } else if (boot.trusted) {
+      values[id.value] = boot.*field;
+    }
+  }
+  std::ranges::sort(values, std::greater());
+  return values[voters.majority() - 1];
+}
+
+LogIndex Leadership::committed(Membership members, LogIndex own_durable) {
+  for (const ReplicaId id : awaited_.ids()) {
+    // Only the boot that voted will do. A later one may have forgotten a later term.
+    const Boot& boot = followers_[id.value].boot;
+    if (id == self_ ? own_durable >= first_ : boot.founder && boot.stored >= first_)
+      awaited_ = awaited_ - ReplicaSet::of(id);
+  }
+  if (!awaited_.empty()) return 0;
+  // An entry of an earlier term can still be overwritten, however many replicas hold it.
+  const LogIndex stored = agreed(members, own_durable, &Boot::stored);
+  if (unanimous_) return std::max(stored, first_);
+  return stored >= first_ ? stored : 0;
+}
+
+std::uint64_t Leadership::confirmed_round(Membership members) const {
+  return agreed(members, round_, &Boot::round);
+}
+
+ReplicaSet Leadership::sound(Time since) const {
+  ReplicaSet set = ReplicaSet::of(self_);
+  for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) {
+    const Boot& boot = followers_[id.value].boot;
+    if ((boot.trusted || boot.founder) && boot.heard_at >= since) set.add(id);
+  }
+  return set;
+}
+
+ReplicaSet Leadership::holders(LogIndex index, LogIndex own_durable) const {
+  ReplicaSet set;
+  for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) {
+    if ((id == self_ ? own_durable : followers_[id.value].boot.stored) >= index) set.add(id);
+  }
+  return set;
+}
+
+bool Leadership::has_quorum(Membership members, Time since) const {
+  const ReplicaSet heard = sound(since);
+  // Once an awaited voter has booted again, nothing can commit in this term.
+  const auto may_yet_store = [&](ReplicaId id) {
+    return id == self_ || (followers_[id.value].boot.founder && heard.has(id));
+  };
+  return elected_at_ >= since ||
+         (members.has_majority(heard) && std::ranges::all_of(awaited_.ids(), may_yet_store));
+}
+
+std::optional<ReplicaId> Leadership::best_follower(ReplicaSet among, Time since) const {
+  const auto rank = [&](ReplicaId id) {
+    const Boot& boot = followers_[id.value].boot;
+    return std::pair(boot.round, boot.stored);
+  };
+  std::optional<ReplicaId> best;
+  for (const ReplicaId id : ((among & sound(since)) - ReplicaSet::of(self_)).ids()) {
+    if (followers_[id.value].boot.trusted && (!best || rank(id) > rank(*best))) best = id;
+  }
+  return best;
+}
+
+bool Leadership::caught_up(ReplicaId id, const RaftLog& log) const {
+  const Boot& boot = followers_[id.value].boot;
+  return boot.trusted && boot.stored >= std::max(log.base().index, log.members_index()) &&
+         log.bytes_between(boot.stored, log.last().index) <= kWindowBytes;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,84 @@
+// What a leader knows of its followers during one term, and what it sends them.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "control/consensus/ballot.h"
+#include "control/consensus/log.h"
+#include "control/consensus/pacer.h"
+
+namespace heliostat {
+
+class Leadership {
+ public:
+  // The last entry of `log` opens the term. After a unanimous election, no trusted majority exists to commit
+  // it. It commits once all the `founders` have stored it, and admits them.
+  Leadership(ReplicaId self, const RaftLog& log, const Incarnations& founders, Time now);
+
+  // May append an entry to admit the sender.
+  void hear(Time now, ReplicaId from, const RaftMessage& message, const AppendReply& reply, RaftLog& log);
+
+  // A snapshot that `to` needs before its next append.
+  bool take_snapshot_request(ReplicaId to, LogIndex snapshot_index);
+  // Empty if there is nothing new to say.
+  std::optional<Append> next_append(ReplicaId to, const RaftLog& log, LogIndex commit);
+  // The next append to every follower will be answered at once.
+  std::uint64_t start_round() { return ++round_; }
+
+  // The last index that this term has committed, or 0.
+  [[nodiscard]] LogIndex committed(Membership members, LogIndex own_durable);
+  [[nodiscard]] std::uint64_t confirmed_round(Membership members) const;
+  // Whether a majority and every awaited founder have answered since then, or the term is younger.
+  [[nodiscard]] bool has_quorum(Membership members, Time since) const;
+  // The trusted replicas that have answered since then, and the leader.
+  [[nodiscard]] ReplicaSet sound(Time since) const;
+  // The replicas that have stored this entry, trusted or not.
+  [[nodiscard]] ReplicaSet holders(LogIndex index, LogIndex own_durable) const;
+  // The trusted one among these, other than the leader, that answered the latest round and has stored the
+  // most.
+  [[nodiscard]] std::optional<ReplicaId> best_follower(ReplicaSet among, Time since) const;
+  [[nodiscard]] bool caught_up(ReplicaId id, const RaftLog& log) const;
+
+  [[nodiscard]] LogIndex first_index() const { return first_; }
+  [[nodiscard]] Incarnation incarnation(ReplicaId id) const { return followers_[id.value].boot.incarnation; }
+
+ private:
+  // What holds for one incarnation only.
+  struct Boot {
+    Incarnation incarnation;
+    bool trusted = false;
+    bool founder = false;
+    LogIndex admitted_by = 0;  // An entry appended after this incarnation was first heard.
+    LogIndex lineage = 0;      // As of that entry.
+    LogIndex stored = 0;
+    std::uint64_t round = 0;
+    Time heard_at = kLongAgo;
+  };
+  struct Follower {
+    Boot boot;
+    LogIndex sent = 0;
+    LogIndex resumed_after = 0;  // Where the current attempt began.
+    std::uint64_t attempt = 0;
+    std::uint64_t sent_round = 0;
+    bool needs_snapshot = false;
+
+    void resume_after(LogIndex index);
+  };
+
+  static LogIndex append_admission(ReplicaId id, const RaftMessage& message, RaftLog& log);
+  // The highest value that a majority has reached, counting only trusted followers.
+  [[nodiscard]] std::uint64_t agreed(Membership members, std::uint64_t own,
+                                     std::uint64_t Boot::* field) const;
+  [[nodiscard]] std::uint64_t agreed(ReplicaSet voters, std::uint64_t own, std::uint64_t Boot::* field) const;
+
+  ReplicaId self_;
+  LogIndex first_;
+  bool unanimous_ = false;
+  ReplicaSet awaited_;  // Founders that have yet to store the first entry.
+  Time elected_at_;
+  std::uint64_t round_ = 1;
+  std::array<Follower, kMaxReplicas> followers_;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,58 @@
+// The entries that a replica holds in memory.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "protocol/raft_messages.h"
+
+namespace heliostat {
+
+// Holds the entries after base(). An index passed to it must be from base() to last(), both included.
+class RaftLog {
+ public:
+  RaftLog(LogPosition base, Membership members) : base_(base), memberships_{{base.index, members}} {}
+
+  [[nodiscard]] LogPosition base() const { return base_; }
+  [[nodiscard]] LogPosition last() const { return position(base_.index + slots_.size()); }
+  [[nodiscard]] LogPosition position(LogIndex index) const;
+  // Takes any position. The base counts as held.
+  [[nodiscard]] bool holds(LogPosition wanted) const;
+  // Requires an index after the base.
+  [[nodiscard]] const LogEntry& at(LogIndex index) const { return slot(index).entry; }
+
+  // Roughly the encoded size of the entries after `after`, up to `through`.
+  [[nodiscard]] std::size_t bytes_between(LogIndex after, LogIndex through) const;
+  // The first index from `after` on at which the entries reach `bytes`, or else the last.
+  [[nodiscard]] LogIndex reach(LogIndex after, std::size_t bytes) const;
+  [[nodiscard]] std::vector<LogEntry> copy(LogIndex after, LogIndex through) const;
+
+  // A membership is in force as soon as it is appended.
+  [[nodiscard]] const Membership& members() const { return memberships_.rbegin()->second; }
+  [[nodiscard]] LogIndex members_index() const { return memberships_.rbegin()->first; }
+  [[nodiscard]] Membership members_at(LogIndex index) const;
+  // The electorate of the membership in force at `index`, and of every later one.
+  [[nodiscard]] ReplicaSet voters_from(LogIndex index) const;
+
+  LogIndex append(LogEntry entry);
+  void truncate_after(LogIndex index);
+  // Makes `index` the base.
+  void compact(LogIndex index);
+
+ private:
+  struct Slot {
+    LogEntry entry;
+    std::uint64_t end_bytes = 0;  // A running total that includes this entry.
+  };
+
+  [[nodiscard]] const Slot& slot(LogIndex index) const;
+  [[nodiscard]] std::uint64_t end_bytes(LogIndex index) const;
+
+  LogPosition base_;
+  std::uint64_t base_bytes_ = 0;
+  std::deque<Slot> slots_;
+  std::map<LogIndex, Membership> memberships_;  // The first is at or before the base.
+};
+
+}  // namespace heliostat

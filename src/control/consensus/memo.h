@@ -1,0 +1,36 @@
+// What a replica leaves in its machine's memory for its next boot. No backup holds it, so it cannot go back
+// in time with the disk: it is the last word of its machine, or it is gone. If the replica has been trusted
+// elsewhere since, the log names a later lineage.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "control/consensus/recovery.h"
+
+namespace heliostat {
+
+// The term and the last entry on the disk, which bound every vote and acknowledgement that has left.
+struct DiskMark {
+  Token term;
+  LogPosition last;
+  LogIndex lineage = 0;
+
+  friend bool operator==(const DiskMark&, const DiskMark&) = default;
+};
+
+struct Memo {
+  std::optional<DiskMark> stored;  // Empty while the replica's own disk is in doubt.
+  std::uint8_t voters = 0;         // When it was last not in doubt.
+
+  // One that cannot be read, as from another version, says nothing.
+  static Memo read(std::string_view bytes);
+  [[nodiscard]] std::string bytes() const;
+  // Whether the disk has lost nothing that the replica promised.
+  [[nodiscard]] bool vouches_for(const Recovered& disk) const;
+
+  friend bool operator==(const Memo&, const Memo&) = default;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,215 @@
+// The turn of a replica: inputs, timers and output. Each role has a file of its own.
+#include "control/consensus/raft.h"
+
+#include <utility>
+
+#include "base/overloaded.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kMostLogBytes = std::size_t{1} << 30;
+
+// Replicas differ, so that they do not all stop for a snapshot at the same entry.
+std::size_t snapshot_every_bytes(const ConsensusSettings& settings, ReplicaId self) {
+  const std::size_t bytes = settings.snapshot_every_kib << 10;
+  return bytes - bytes * self.value / (4 * kMaxReplicas);
+}
+
+// Leaves room for what arrives while a snapshot is written.
+std::size_t log_file_bytes(const ConsensusSettings& settings) {
+  return (settings.snapshot_every_kib << 10) * 5 / 4;
+}
+
+}  // namespace
+
+Result<Raft> Raft::open(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation, Time now,
+                        const DiskImage& disk, const Surroundings& surroundings) {
+  Recovered recovered = HELIO_TRY(recover(disk, {.voters = ReplicaSet::first(settings.replicas)}));
+  return Raft(settings, self, incarnation, now, std::move(recovered), disk, surroundings);
+}
+
+Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation, Time now,
+           Recovered recovered, const DiskImage& disk, const Surroundings& surroundings)
+    : self_(self),
+      incarnation_(incarnation),
+      standing_(recovered.damage.empty() ? Standing::kRestarted : Standing::kDamaged),
+      memo_(Memo::read(surroundings.memo)),
+      sound_from_(memo_.vouches_for(recovered) ? std::optional<LogIndex>(0) : std::nullopt),
+      founders_(settings.replicas),
+      started_(std::max<std::size_t>(surroundings.started, memo_.voters)),
+      term_(recovered.term),
+      vote_(Vote{self, incarnation}),  // Votes are not stored: the stored term counts as voted in.
+      storage_(recovered, disk, log_file_bytes(settings)),
+      log_(std::move(recovered.log)),
+      commit_(log_.base().index),
+      applier_(snapshot_every_bytes(settings, self)),
+      pacer_(settings, now, incarnation.value) {
+  if (standing_ == Standing::kDamaged) {
+    note(fmt::format("the disk is damaged: {}; the log is kept up to entry {}", recovered.damage,
+                     log_.last().index));
+  } else if (sound_from_) {
+    standing_ = Standing::kVouched;
+    lineage_ = memo_.stored->lineage;
+  } else if (memo_.stored) {
+    note(fmt::format("the disk has gone back in time: this replica had stored entry {} in term {}",
+                     memo_.stored->last.index, memo_.stored->term));
+  }
+  wait_for_turn(pacer_.patience());
+  flush_storage();
+}
+
+void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
+  if (failure_ || from == self_ || !IdLimits::allows(from)) return;
+  pacer_.advance(now);
+  message.standing = standing_of(from, message.standing, message.lineage);
+  peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now()};
+  if (message.term < term_ && message.receiver == incarnation_) pacer_.heard_from_earlier_term();
+  pacer_.gauge().heard_from(pacer_.now(), from);
+  observe_term(message.term);
+  const bool for_this_boot_and_term = message.receiver == incarnation_ && message.term == term_;
+  std::visit(Overloaded{
+                 [&](const VoteRequest& request) { on_vote_request(from, message, request); },
+                 [&](Append& append) { on_append(from, message, append); },
+                 [&](Snapshot& snapshot) { on_snapshot(from, message, snapshot); },
+                 [&](const VoteReply& reply) {
+                   if (for_this_boot_and_term) on_vote_reply(from, message, reply);
+                 },
+                 [&](const AppendReply& reply) {
+                   if (for_this_boot_and_term && leadership_)
+                     leadership_->hear(pacer_.now(), from, message, reply, log_);
+                 },
+             },
+             message.body);
+}
+
+void Raft::disk_done(Time now, const DiskDone& done) {
+  if (failure_) return;
+  pacer_.advance(now);
+  // After a failed sync the kernel may have dropped the pages, so a retry would prove nothing.
+  if (!done.error.empty()) return fail(fmt::format("a write to the log failed: {}", done.error));
+  storage_.done(done.id);
+}
+
+void Raft::peer_disconnected(Time now, ReplicaId peer) {
+  pacer_.advance(now);
+  if (leadership_ || leader() != peer) return;
+  pacer_.gauge().forget_leader();
+  following_->lost = true;
+  following_->disconnected_at = pacer_.now();
+  loyal_until_ = kLongAgo;
+  wait_for_turn(Duration::zero());
+}
+
+void Raft::observe_term(Token token) {
+  if (token <= term_) return;
+  if (leadership_) step_down(fmt::format("term {} has begun", token));
+  enter_term(token);
+}
+
+void Raft::enter_term(Token term) {
+  term_ = term;
+  vote_.reset();
+  following_.reset();
+  trial_.reset();
+  election_.reset();
+  made_way_ = false;
+  pacer_.term_changed();
+}
+
+Time Raft::tick(Time now, StateMachine& machine) {
+  if (failure_) return kNever;
+  pacer_.advance(now);
+  if (!leadership_) campaign();
+  if (leadership_) lead();
+  apply(machine);
+  if (failure_) return kNever;
+  if (leadership_ || trial_) return pacer_.real_time_to_wake(broadcast_at_);
+  return pacer_.real_time_to_wake(election_ ? std::min(broadcast_at_, campaign_at_) : campaign_at_);
+}
+
+void Raft::apply(StateMachine& machine) {
+  if (const Result<> done = applier_.apply_through(commit_, log_, storage_.snapshot(), machine); !done) {
+    return fail(fmt::format("committed state cannot be applied: {}", done.error().message));
+  }
+  applier_.snapshot_if_due(machine, log_, storage_);
+  if (log_.bytes_between(log_.base().index, log_.last().index) > kMostLogBytes) {
+    fail("the disk does not keep up: 1 GiB of log is waiting for a snapshot");
+  }
+}
+
+RaftOutput Raft::take_output() {
+  if (!failure_) {
+    if (leadership_) replicate();
+    if (following_) acknowledge();
+    flush_storage();
+    update_memo();
+  }
+  return std::exchange(out_, {});
+}
+
+void Raft::flush_storage() { storage_.flush(term_, standing_ == Standing::kDamaged, log_, out_.disk); }
+
+void Raft::update_memo() {
+  const LogIndex durable = storage_.durable_index();
+  Memo memo = memo_;
+  if (!sound_from_ || durable < std::min(*sound_from_, log_.last().index)) {
+    memo.stored.reset();
+  } else if (durable >= log_.base().index) {
+    memo = {DiskMark{storage_.durable_term(), log_.position(durable), lineage_},
+            static_cast<std::uint8_t>(log_.members().voters.size())};
+    sound_from_ = 0;
+  } else if (memo.stored) {  // The log has given way to a snapshot that is still being written.
+    memo.stored->term = storage_.durable_term();
+  }
+  if (std::exchange(memo_, memo) != memo) out_.memo = memo.bytes();
+}
+
+void Raft::send(ReplicaId to, Incarnation receiver, RaftMessage::Body body) {
+  out_.messages.push_back({to, {term_, incarnation_, receiver, standing(), std::move(body), lineage_}});
+}
+
+void Raft::fail(std::string why) {
+  failure_ = Error{.message = std::move(why)};
+  leadership_.reset();
+  following_.reset();
+  out_.messages.clear();
+  out_.disk.clear();
+}
+
+std::optional<ReplicaId> Raft::leader() const {
+  if (leadership_) return self_;
+  if (following_ && !following_->lost) return following_->leader;
+  return std::nullopt;
+}
+
+Standing Raft::standing_of(ReplicaId id, Standing claimed, LogIndex lineage) const {
+  return has_memo(claimed) && lineage < log_.members().lineage[id.value] ? Standing::kRestarted : claimed;
+}
+
+Raft::Peer Raft::peer(ReplicaId id) const {
+  return id == self_ ? Peer{incarnation_, trusted(), pacer_.now()} : peers_[id.value];
+}
+
+std::vector<MemberView> Raft::members() const {
+  const Membership members = log_.members();
+  std::vector<MemberView> views;
+  const ReplicaSet leaving = leading() ? committed_members().all() : ReplicaSet();
+  for (const ReplicaId id : (members.all() | leaving).ids()) {
+    views.push_back({id, members.voters.has(id), peer(id).trusted, peer(id).heard_at >= pacer_.recently()});
+  }
+  return views;
+}
+
+std::string Raft::why_unavailable() const {
+  if (failure_) return fmt::format("this replica has stopped: {}", failure_->message);
+  if (leadership_ && !leading())
+    return "this replica was just elected, and waits for the voters to store its log";
+  if (leader()) return "";
+  if (!may_campaign())
+    return "this replica is not a voter and hears no leader: ask a voter, or add this one as a member";
+  if (storage_.durable_term() < term_) return "an election is waiting for this replica's disk";
+  return trial_ ? trial_->explain() : "no leader has been heard from yet; an election is about to start";
+}
+
+}  // namespace heliostat

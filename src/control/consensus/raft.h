@@ -1,0 +1,251 @@
+// One replica of the replicated log: Raft, with every restart distrusted. No I/O, clock or outside
+// randomness; one thread at a time.
+//
+// Each turn, the owner hands over its inputs, calls tick(), proposes what it likes, then carries out
+// take_output(). Messages may be lost, repeated, reordered or late.
+//
+// A disk cannot show that it is not old, so after a boot a replica's votes and acknowledgements count toward
+// no majority. It is trusted again once it has stored an entry that the leader appended after hearing its new
+// incarnation, and committed without it. If there is no leader, it trusts itself when its Memo shows that the
+// disk has lost nothing. When too few are trusted even so, an election needs every voter.
+//
+// A replica that is admitted without a memo starts a new lineage, which the log records. Whoever has that
+// entry disregards a memo of an earlier lineage, such as one left on a machine that the replica moved from.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/disk.h"
+#include "control/consensus/applier.h"
+#include "control/consensus/ballot.h"
+#include "control/consensus/leadership.h"
+#include "control/consensus/memo.h"
+#include "control/consensus/pacer.h"
+#include "control/consensus/state_machine.h"
+#include "control/consensus/storage.h"
+#include "fabric/settings/consensus.h"
+#include "protocol/raft_messages.h"
+
+namespace heliostat {
+
+struct RaftEnvelope {
+  ReplicaId to;
+  RaftMessage message;
+};
+
+// Messages need not wait for the disk operations: whatever rests on a write is held back until it is done.
+struct RaftOutput {
+  std::vector<RaftEnvelope> messages;
+  std::vector<DiskOp> disk;
+  std::vector<std::string> notes;
+  std::optional<std::string> memo;  // To replace the last one, before any of the messages leaves.
+};
+
+// What a boot knows apart from its disk.
+struct Surroundings {
+  std::string_view memo;  // The last RaftOutput::memo, unless the machine has restarted since.
+  // How many controllers the cluster file starts. Matters only while the log lacks Membership::fewest.
+  std::size_t started = 0;
+};
+
+struct MemberView {
+  ReplicaId id;
+  bool voter = false;
+  bool trusted = false;  // When last heard.
+  bool heard = false;    // Recently. A follower hears only its leader.
+};
+
+class Raft {
+ public:
+  // Fails only on a disk of an unknown format version.
+  static Result<Raft> open(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation,
+                           Time now, const DiskImage& disk, const Surroundings& surroundings = {});
+
+  void receive(Time now, ReplicaId from, RaftMessage message);
+  void disk_done(Time now, const DiskDone& done);
+  // A hint that the peer's process died. If it led, an election starts at once.
+  void peer_disconnected(Time now, ReplicaId peer);
+  // Runs timers and applies what has committed. Returns when to tick next.
+  Time tick(Time now, StateMachine& machine);
+  // Batches everything since the last call into one message a peer and one write.
+  RaftOutput take_output();
+
+  // Requires leading(). The payload has committed when it is applied at the returned index in this term. If
+  // leading() ends first, it may or may not commit later.
+  LogIndex propose(std::string payload);
+  // Asks followers to bear this much extra silence. Send the output before starting the long work.
+  void expect_pause(Duration pause);
+
+  // For a replica that is about to be stopped. It stands in no more elections, and if it leads, hands over to
+  // the follower that is furthest on. retired() turns true once no successor needs its vote.
+  void retire();
+  [[nodiscard]] bool retired() const { return retiring_ && !leadership_ && !(handed_over_ && !following_); }
+
+  // The read barrier. Requires leading(). confirmed() turns true once a majority has accepted this leader
+  // after the ticket was taken, which costs one round trip and no sync. It is false in any other term.
+  struct Ticket {
+    Token term;
+    std::uint64_t round = 0;
+  };
+  Ticket request_confirmation();
+  [[nodiscard]] bool confirmed(Ticket ticket) const;
+
+  // Takes note of a fencing token met elsewhere. If it is higher, steps down and later campaigns above it.
+  void observe_term(Token token);
+
+  // Both require leading(), succeed if there is nothing to do, and otherwise start the change or say why not.
+  // An added replica learns first, and becomes a voter by itself once it has caught up. The change is done
+  // when committed_members() shows it. A leader that removes itself then steps down.
+  Result<> add_member(ReplicaId id);
+  Result<> remove_member(ReplicaId id);
+  // Lets the other replicas elect a leader without `gone`, which it then removes if they are members. May
+  // lose committed entries.
+  Result<> force_resume(const std::vector<ReplicaId>& gone);
+
+  // True once this replica leads and has applied an entry of its own term, and so every earlier one.
+  [[nodiscard]] bool leading() const;
+  [[nodiscard]] Token term() const { return term_; }
+  [[nodiscard]] std::optional<ReplicaId> leader() const;
+  [[nodiscard]] bool trusted() const { return standing() == Standing::kTrusted; }
+  [[nodiscard]] LogIndex applied_index() const { return applier_.applied(); }
+  // As of the last change that is complete.
+  [[nodiscard]] Membership committed_members() const;
+  // One that is being removed is listed, as no voter, until that is complete.
+  [[nodiscard]] std::vector<MemberView> members() const;
+  // Why no leader is known to serve, and what would fix it. Empty if one is.
+  [[nodiscard]] std::string why_unavailable() const;
+  // Why no learner may become a voter, and what would fix it. Empty if none is held back.
+  [[nodiscard]] std::string why_learner_waits() const;
+  // What the present voters would not come through by themselves, and what would fix it. Empty if nothing.
+  [[nodiscard]] std::string resume_risk() const;
+  // Set once the replica cannot go on, as after a failed write. It then does nothing more.
+  [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
+
+ private:
+  struct Peer {
+    Incarnation incarnation;
+    bool trusted = false;
+    Time heard_at = kLongAgo;
+  };
+  // This replica's dealings with the leader of its term.
+  struct Following {
+    ReplicaId leader;
+    Incarnation incarnation;
+    LogIndex matched = 0;  // The log in memory is the leader's up to here.
+    LogIndex trust_at = 0;
+    LogIndex lineage = 0;
+    std::uint64_t round = 0;
+    AppendReply reported;
+    Time due_at;        // When its silence will have lasted too long.
+    bool lost = false;  // It has gone silent, or its process has died.
+    Time disconnected_at = kLongAgo;
+    bool resigned = false;  // In this replica's favour.
+  };
+  struct Vote {
+    ReplicaId candidate;
+    Incarnation incarnation;
+    bool owed = false;  // To be cast once the term is durable.
+  };
+
+  Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation, Time now,
+       Recovered recovered, const DiskImage& disk, const Surroundings& surroundings);
+
+  // raft.cpp
+  void enter_term(Token term);
+  void apply(StateMachine& machine);
+  void flush_storage();
+  void update_memo();
+  void send(ReplicaId to, Incarnation receiver, RaftMessage::Body body);
+  void note(std::string text) { out_.notes.push_back(std::move(text)); }
+  void fail(std::string why);
+  // What a replica claims, unless the log shows that its lineage has ended.
+  [[nodiscard]] Standing standing_of(ReplicaId id, Standing claimed, LogIndex lineage) const;
+  [[nodiscard]] Standing standing() const { return standing_of(self_, standing_, lineage_); }
+  // As last heard. It may be this replica.
+  [[nodiscard]] Peer peer(ReplicaId id) const;
+
+  // raft_election.cpp
+  void campaign();
+  void trust_itself_if_leaderless();
+  void ask_for_votes();
+  void on_vote_request(ReplicaId from, const RaftMessage& message, const VoteRequest& request);
+  void on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteReply& reply);
+  void make_way_for(ReplicaId rival, Standing standing, LogPosition last);
+  bool lets_rival_stand_first();
+  void cast_vote();
+  void count_votes();
+  void wait_for_turn(Duration delay);
+  [[nodiscard]] Verdict judge(ReplicaId from, Token term, const VoteRequest& request) const;
+  [[nodiscard]] bool may_campaign() const;
+  [[nodiscard]] Ballot::Vote own_vote() const;
+  [[nodiscard]] Ballot new_ballot() const;
+
+  // raft_follower.cpp
+  bool follow(ReplicaId from, const RaftMessage& message, Duration grace);
+  void on_append(ReplicaId from, const RaftMessage& message, Append& append);
+  void on_snapshot(ReplicaId from, const RaftMessage& message, Snapshot& snapshot);
+  void reject(const Append& append);
+  bool overwrite_from(LogIndex index);
+  void acknowledge();
+  void become_trusted(LogIndex once_stored, LogIndex lineage);
+  [[nodiscard]] LogIndex stored_for_leader() const;
+
+  // raft_leader.cpp
+  void take_office(const Ballot& ballot);
+  void lead();
+  void replicate();
+  void hand_over(std::string_view why);
+  void step_down(std::string_view why);
+
+  // raft_members.cpp
+  void promote_learner();
+  void settle_members();
+  Result<> change_members(Membership members);
+  [[nodiscard]] std::string objection_to_unanimity() const;
+
+  ReplicaId self_;
+  Incarnation incarnation_;
+  Standing standing_;
+  LogIndex lineage_ = 0;
+  Memo memo_;
+  // Once the disk holds this entry, it has all that the replica ever promised. Empty until that is known.
+  std::optional<LogIndex> sound_from_;
+  std::size_t founders_;
+  std::size_t started_;
+  Token term_;
+  std::optional<Vote> vote_;
+  Storage storage_;
+  RaftLog log_;
+  LogIndex commit_;
+  Applier applier_;
+  std::array<Peer, kMaxReplicas> peers_;
+
+  // At most one of these is set, except that a trial can overlap an undecided election or a lost leader.
+  std::optional<Following> following_;
+  std::optional<Ballot> trial_;
+  std::optional<Ballot> election_;
+  std::optional<Leadership> leadership_;
+
+  Incarnations electorate_{};  // As last heard before election_ began.
+  std::optional<ReplicaId> last_leader_;
+  bool made_way_ = false;
+  bool retiring_ = false;
+  bool handed_over_ = false;
+  Time leaderless_since_ = kNever;  // When it began to ask for votes, with no word of a leader since.
+  Time rival_heard_at_ = kLongAgo;  // Of one that outranks us.
+  Time stand_by_ = kNever;          // When a trial that has passed waits for it no longer.
+  Waiver waiver_;
+
+  Pacer pacer_;  // The times below are on its clock.
+  Time campaign_at_;
+  Time broadcast_at_;  // Of the next heartbeat or request for votes.
+  Time loyal_until_;
+  Time grace_until_;
+
+  RaftOutput out_;
+  std::optional<Error> failure_;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,176 @@
+// Choosing a leader. A trial (pre-vote) comes first and changes nothing, so a replica that could not win
+// never raises the term. It is repeated every heartbeat until it passes or a leader is heard.
+#include "control/consensus/raft.h"
+
+namespace heliostat {
+
+// One that does not know its removal to be committed may hold the only log that can win.
+bool Raft::may_campaign() const { return log_.voters_from(commit_).has(self_); }
+
+Ballot::Vote Raft::own_vote() const {
+  return {Verdict::kGranted, standing(), incarnation_, waiver_, pacer_.now()};
+}
+
+Ballot Raft::new_ballot() const {
+  Membership members = log_.members();
+  // The first leader sets it. Voters that 0.3.0 let outgrow the founders must still be replaceable.
+  if (members.fewest == 0) {
+    const std::size_t voters = members.proven_voters().size();
+    members.fewest = static_cast<std::uint8_t>(std::max(std::min(founders_, voters), (voters + 1) / 2));
+  }
+  return {members, standing(), objection_to_unanimity()};
+}
+
+// Candidates take turns in order of id, the trusted ones first, so that votes rarely split.
+void Raft::wait_for_turn(Duration delay) {
+  const ReplicaSet rivals =
+      log_.members().electorate() - (last_leader_ ? ReplicaSet::of(*last_leader_) : ReplicaSet());
+  std::size_t turn = last_leader_ == self_ ? rivals.size() : (rivals & ReplicaSet::first(self_.value)).size();
+  if (!trusted()) turn += rivals.size();
+  campaign_at_ = pacer_.now() + delay + pacer_.stagger() * static_cast<int>(turn) + pacer_.jitter();
+  trial_.reset();
+}
+
+void Raft::campaign() {
+  if (vote_ && vote_->owed && storage_.durable_term() == term_) cast_vote();
+  if (leadership_) return;
+  if (!trial_ && pacer_.now() >= campaign_at_) {
+    if (following_) following_->lost = true;
+    if (may_campaign() && !retiring_ && storage_.durable_term() == term_) {
+      leaderless_since_ = std::min(leaderless_since_, pacer_.now());
+      trial_ = new_ballot();
+      broadcast_at_ = pacer_.now();
+      stand_by_ = kNever;
+    } else {
+      wait_for_turn(pacer_.heartbeat());
+    }
+  }
+  if (trial_) {
+    trust_itself_if_leaderless();
+    trial_->forget_before(pacer_.recently());
+    trial_->record(self_, own_vote());
+    count_votes();
+  }
+  if ((trial_ || election_) && pacer_.now() >= broadcast_at_) ask_for_votes();
+}
+
+// The memo alone would do for safety. Looking for a leader first keeps replicas that a forced resume gave up
+// from electing one of their own, if they can reach the rest.
+void Raft::trust_itself_if_leaderless() {
+  if (standing() != Standing::kVouched || pacer_.now() - pacer_.search_time() < leaderless_since_) return;
+  note("there is no leader, and this machine's memory vouches for the disk");
+  become_trusted(0, lineage_);
+  trial_ = new_ballot();
+  broadcast_at_ = pacer_.now();
+}
+
+void Raft::ask_for_votes() {
+  const bool invited = following_ && following_->resigned;
+  for (const ReplicaId id : (log_.members().electorate() - ReplicaSet::of(self_)).ids())
+    send(id, peers_[id.value].incarnation, VoteRequest{trial_.has_value(), log_.last(), invited});
+  broadcast_at_ = pacer_.now() + pacer_.heartbeat();
+}
+
+Verdict Raft::judge(ReplicaId from, Token term, const VoteRequest& request) const {
+  if (term < term_) return Verdict::kTermTaken;
+  if (request.trial) {
+    const bool loyal = !request.invited && pacer_.now() < loyal_until_;
+    if (leadership_ || (leader() && loyal)) return Verdict::kHasLeader;
+    if (vote_ && (vote_->owed || loyal)) return Verdict::kTermTaken;
+  } else if (following_ || (vote_ && vote_->candidate != from)) {
+    // Knowing a term's leader stands in for any vote in it that an earlier incarnation cast.
+    return Verdict::kTermTaken;
+  }
+  return request.last < log_.last() ? Verdict::kLogBehind : Verdict::kGranted;
+}
+
+void Raft::on_vote_request(ReplicaId from, const RaftMessage& message, const VoteRequest& request) {
+  const Verdict verdict = judge(from, message.term, request);
+  if (verdict == Verdict::kGranted && !request.trial) {
+    vote_ = Vote{from, message.sender, true};
+    wait_for_turn(pacer_.patience());
+    return;
+  }
+  if (verdict == Verdict::kGranted && request.invited) pacer_.gauge().forget_leader();
+  if (verdict == Verdict::kGranted) make_way_for(from, message.standing, request.last);
+  send(from, message.sender, VoteReply{request.trial, message.term, verdict, waiver_});
+}
+
+// Only once for each lost leader or term, or a rival that can send but not hear would hold everyone back.
+void Raft::make_way_for(ReplicaId rival, Standing standing, LogPosition last) {
+  const bool rival_trusted = standing == Standing::kTrusted;
+  const bool outranks =
+      rival_trusted != trusted() ? rival_trusted : !trial_ || last > log_.last() || rival < self_;
+  if (outranks) rival_heard_at_ = pacer_.now();
+  if (made_way_ || !outranks) return;
+  made_way_ = true;
+  const Time planned = campaign_at_;
+  wait_for_turn(pacer_.loyalty());
+  campaign_at_ = std::max(campaign_at_, planned);
+}
+
+// Two trials that waited on the same voter pass together, and a unanimous election cannot survive a split
+// vote. So a rival that outranks us, and is still asking, gets a short start.
+bool Raft::lets_rival_stand_first() {
+  const Duration start = 2 * pacer_.heartbeat();
+  if (trial_->won_by_majority() || pacer_.now() >= rival_heard_at_ + start) return false;
+  stand_by_ = std::min(stand_by_, pacer_.now() + start);
+  return pacer_.now() < stand_by_;
+}
+
+// The wait for the result starts here, so a slow sync does not use it up.
+void Raft::cast_vote() {
+  vote_->owed = false;
+  loyal_until_ = pacer_.now() + pacer_.loyalty();
+  if (election_) {
+    wait_for_turn(pacer_.loyalty());
+    election_->record(self_, own_vote());
+    count_votes();
+  } else if (vote_->candidate != self_ && !following_) {
+    wait_for_turn(pacer_.patience());
+    send(vote_->candidate, vote_->incarnation, VoteReply{false, term_, Verdict::kGranted, waiver_});
+  }
+}
+
+void Raft::on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteReply& reply) {
+  std::optional<Ballot>& ballot = reply.trial ? trial_ : election_;
+  if (!ballot || reply.asked_in != term_) return;
+  if (reply.verdict == Verdict::kHasLeader) leaderless_since_ = pacer_.now();
+  // An untrusted voter must have been up since before the election began. Otherwise an earlier incarnation
+  // could have voted in a later term, after the other voters answered, and nobody would report that term.
+  const bool up_throughout = message.sender == electorate_[from.value];
+  if (!reply.trial && message.standing != Standing::kTrusted && !up_throughout) return;
+  ballot->record(from, {reply.verdict, message.standing, message.sender, reply.waiver, pacer_.now()});
+  count_votes();
+}
+
+void Raft::count_votes() {
+  if (election_ && election_->won()) return take_office(Ballot(*election_));
+  if (!trial_ || !trial_->won() || lets_rival_stand_first()) return;
+  electorate_ = trial_->backers();
+  enter_term(term_.next());
+  vote_ = Vote{self_, incarnation_, true};
+  election_ = new_ballot();
+  wait_for_turn(pacer_.loyalty());
+  ask_for_votes();
+}
+
+Result<> Raft::force_resume(const std::vector<ReplicaId>& gone) {
+  if (leader())
+    return failed("replica {} is leading, so nothing needs forcing: remove the member instead", *leader());
+  if (!may_campaign()) return failed("this replica is not a voter: ask one that is");
+  Waiver waiver{.given = true};
+  for (const ReplicaId id : gone) {
+    if (!IdLimits::allows(id) || !log_.members().all().has(id))
+      return bad_input("replica {} is not a member", id);
+    if (peer(id).heard_at >= pacer_.recently()) {
+      return failed("replica {} is not gone: it has just been heard from", id);
+    }
+    waiver.gone.add(id);
+  }
+  waiver_ = waiver;
+  note("an operator forced a resume" + (gone.empty() ? "" : " without " + name_replicas(waiver.gone)));
+  return {};
+}
+
+}  // namespace heliostat

@@ -1,0 +1,146 @@
+// Taking entries and snapshots from a leader, and earning trust.
+#include <algorithm>
+
+#include "control/consensus/raft.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kMostGrace = 10s;
+
+}  // namespace
+
+// Returns whether the sender is the leader of the current term.
+bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
+  if (message.term < term_) {
+    send(from, message.sender, AppendReply{.rejected = true});  // Tells it of the newer term.
+    return false;
+  }
+  if (leadership_ || (following_ && following_->incarnation != message.sender)) {
+    // Only the loss of most disks can give one term two leaders. Neither may go on in it.
+    observe_term(term_.next());
+    return false;
+  }
+  if (!following_) {
+    following_ = Following{from, message.sender};
+    note(fmt::format("following replica {} in term {}", from, term_));
+  }
+  // What was in flight when the leader's process died is no sign of life.
+  if (following_->resigned || pacer_.now() < following_->disconnected_at + pacer_.heartbeat()) return true;
+  following_->lost = false;
+  leaderless_since_ = kNever;
+  last_leader_ = from;
+  election_.reset();
+  made_way_ = false;
+  waiver_ = {};
+  pacer_.leader_is_working();
+  grace = std::clamp(grace, Duration::zero(), kMostGrace);
+  pacer_.gauge().await(from, pacer_.now() + grace);
+  loyal_until_ = pacer_.now() + std::min(pacer_.loyalty(), pacer_.leader_timeout() * 3 / 4) + grace;
+  following_->due_at = pacer_.now() + pacer_.leader_timeout() + grace;
+  wait_for_turn(following_->due_at - pacer_.now());
+  return true;
+}
+
+void Raft::on_append(ReplicaId from, const RaftMessage& message, Append& append) {
+  const bool proposal =
+      !append.entries.empty() && std::holds_alternative<Fragment>(append.entries.back().content);
+  pacer_.gauge().saw_append(pacer_.now(), proposal, append.wary_for);
+  if (!follow(from, message, append.grace)) return;
+  following_->round = std::max(following_->round, append.round);
+  if (append.take_over && message.receiver == incarnation_ && !std::exchange(following_->resigned, true))
+    campaign_at_ = pacer_.now();
+  if (message.receiver == incarnation_ && append.trust_at > following_->trust_at) {
+    following_->trust_at = append.trust_at;
+    following_->lineage = append.lineage;
+  }
+  if (!log_.holds(append.previous)) return reject(append);
+
+  LogIndex index = append.previous.index;
+  for (LogEntry& entry : append.entries) {
+    if (log_.holds({entry.term, ++index})) continue;
+    if (!overwrite_from(index)) return;
+    log_.append(std::move(entry));
+  }
+  following_->matched = std::max(following_->matched, index);
+  // Entries past `matched` may be left from another term, whatever the leader has committed.
+  commit_ = std::max(commit_, std::min(append.commit, following_->matched));
+}
+
+void Raft::reject(const Append& append) {
+  const LogIndex index = append.previous.index;
+  LogIndex retry_after = log_.last().index;
+  if (index < log_.base().index) {
+    retry_after = commit_;
+  } else if (index <= log_.last().index) {
+    // Skips the whole of the conflicting term, to spare round trips.
+    const Token conflicting = log_.position(index).term;
+    if (!overwrite_from(index)) return;
+    for (retry_after = index - 1; retry_after > commit_ && log_.at(retry_after).term == conflicting;)
+      --retry_after;
+  }
+  send(following_->leader, following_->incarnation,
+       AppendReply{stored_for_leader(), following_->round, append.attempt, true, retry_after});
+}
+
+// Drops the entries from `index` on, which the leader contradicts. Stops the replica if any had committed.
+bool Raft::overwrite_from(LogIndex index) {
+  if (index <= commit_) {
+    fail(fmt::format(
+        "the leader lacks entry {}, which this replica holds as committed, as can happen after a forced "
+        "resume: move this replica's data folder away and restart it",
+        index));
+    return false;
+  }
+  if (index <= log_.last().index) {
+    log_.truncate_after(index - 1);
+    storage_.truncated_after(index - 1);
+    following_->matched = std::min(following_->matched, index - 1);
+  }
+  return true;
+}
+
+void Raft::on_snapshot(ReplicaId from, const RaftMessage& message, Snapshot& snapshot) {
+  // The append that follows a snapshot draws the answer.
+  if (!follow(from, message, pacer_.patience()) || snapshot.last.index <= commit_) return;
+  const LogPosition last = snapshot.last;
+  if (!log_.holds(last)) {
+    note(fmt::format("catching up from a snapshot at entry {}", last.index));
+    storage_.truncated_after(commit_);
+    log_ = RaftLog(last, snapshot.members);
+    following_->matched = 0;
+    storage_.save(std::move(snapshot));
+  }
+  commit_ = last.index;
+  following_->matched = std::max(following_->matched, last.index);
+}
+
+LogIndex Raft::stored_for_leader() const { return std::min(following_->matched, storage_.durable_index()); }
+
+// Entries are answered once, after their sync. A new round is answered at once, so a slow disk still shows
+// life.
+void Raft::acknowledge() {
+  const AppendReply reply{stored_for_leader(), following_->round};
+  const bool waiting = standing_ != Standing::kTrusted || lineage_ < following_->lineage;
+  const bool caught_up = waiting && following_->trust_at != 0 && reply.stored >= following_->trust_at;
+  if (caught_up) standing_ = Standing::kRestarted;  // Repaired; the next write takes the mark off the disk.
+  const bool admitted = caught_up && !storage_.marked_damaged();
+  if (admitted) {
+    become_trusted(reply.stored, following_->lineage);
+    // Its turn was behind those of the trusted.
+    if (!following_->lost && !following_->resigned) wait_for_turn(following_->due_at - pacer_.now());
+  }
+  if (!admitted && reply.stored == following_->reported.stored && reply.round == following_->reported.round)
+    return;
+  following_->reported = reply;
+  send(following_->leader, following_->incarnation, reply);
+}
+
+void Raft::become_trusted(LogIndex once_stored, LogIndex lineage) {
+  lineage_ = lineage;
+  if (!sound_from_) sound_from_ = once_stored;
+  standing_ = Standing::kTrusted;
+  note(fmt::format("trusted from term {}", term_));
+}
+
+}  // namespace heliostat

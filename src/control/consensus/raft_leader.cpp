@@ -1,0 +1,115 @@
+// Leading: proposals, commitment and the read barrier.
+#include <algorithm>
+
+#include "base/check.h"
+#include "control/consensus/raft.h"
+
+namespace heliostat {
+namespace {
+
+// Every replica blocks for a while to copy and apply a large payload, so the timeouts stretch with it.
+constexpr Duration kGracePerByte = 10ns;
+
+}  // namespace
+
+void Raft::take_office(const Ballot& ballot) {
+  const bool unanimous = !ballot.won_by_majority();
+  log_.append({term_, ballot.members_after(log_.last().index + 1)});
+  leadership_.emplace(self_, log_, unanimous ? ballot.backers() : Incarnations{}, pacer_.now());
+  note(fmt::format("elected in term {}{}", term_, unanimous ? ", unanimously" : ""));
+  trial_.reset();
+  election_.reset();
+  waiver_ = {};
+  last_leader_ = self_;
+  pacer_.gauge().forget_leader();
+  broadcast_at_ = pacer_.now() + pacer_.heartbeat();
+}
+
+void Raft::retire() { retiring_ = true; }
+
+// The successor is sent the whole log first, and nothing is appended after that, so no voter has a better
+// one.
+void Raft::hand_over(std::string_view why) {
+  const std::optional<ReplicaId> successor =
+      leadership_->best_follower(log_.members().voters, pacer_.recently());
+  leadership_->start_round();
+  replicate();
+  for (auto& [to, message] : out_.messages) {
+    if (auto* append = std::get_if<Append>(&message.body)) append->take_over = to == successor;
+  }
+  handed_over_ = successor.has_value();
+  step_down(successor ? fmt::format("{}, and replica {} takes over", why, *successor) : std::string(why));
+}
+
+void Raft::step_down(std::string_view why) {
+  note(fmt::format("no longer leading term {}: {}", term_, why));
+  leadership_.reset();
+  wait_for_turn(pacer_.patience());
+}
+
+void Raft::lead() {
+  commit_ = std::max(commit_, leadership_->committed(log_.members(), storage_.durable_index()));
+  if (!trusted() && commit_ >= leadership_->first_index())
+    become_trusted(leadership_->first_index(), log_.members().lineage[self_.value]);
+  if (pacer_.now() >= grace_until_ && !leadership_->has_quorum(log_.members(), pacer_.recently())) {
+    return step_down("a majority of trusted replicas no longer answers");
+  }
+  if (commit_ >= log_.members_index() && !log_.members().electorate().has(self_)) {
+    return hand_over("this replica was removed");
+  }
+  if (retiring_) return hand_over("this replica is stopping");
+  settle_members();
+  if (leading()) {
+    pacer_.leader_is_working();
+    promote_learner();
+  }
+  if (pacer_.now() >= broadcast_at_) {
+    leadership_->start_round();
+    broadcast_at_ = pacer_.now() + pacer_.heartbeat();
+  }
+}
+
+void Raft::replicate() {
+  const LogIndex settled = std::max(applier_.applied(), log_.base().index);
+  const auto unapplied_bytes = static_cast<std::int64_t>(log_.bytes_between(settled, log_.last().index));
+  const Duration grace = std::max(grace_until_ - pacer_.now(), unapplied_bytes * kGracePerByte);
+  // A member hears of its removal, until that has committed.
+  const Membership committed = log_.members_at(commit_);
+  const ReplicaSet audience = log_.members().all() | committed.all() | committed.unaware;
+  for (const ReplicaId id : (audience - ReplicaSet::of(self_)).ids()) {
+    const Incarnation receiver = leadership_->incarnation(id);
+    if (leadership_->take_snapshot_request(id, storage_.snapshot().last.index))
+      send(id, receiver, storage_.snapshot());
+    if (std::optional<Append> append = leadership_->next_append(id, log_, commit_)) {
+      append->grace = grace;
+      append->wary_for = pacer_.gauge().wary_for(pacer_.now());
+      send(id, receiver, *std::move(append));
+    }
+  }
+}
+
+bool Raft::leading() const { return leadership_ && applier_.applied() >= leadership_->first_index(); }
+
+LogIndex Raft::propose(std::string payload) {
+  HELIO_CHECK(leading());
+  const Duration cost = static_cast<std::int64_t>(payload.size()) * kGracePerByte;
+  if (cost > pacer_.heartbeat()) expect_pause(2 * cost);
+  return append_payload(term_, std::move(payload), log_);
+}
+
+void Raft::expect_pause(Duration pause) {
+  if (!leadership_) return;
+  grace_until_ = std::max(grace_until_, pacer_.now() + pause);
+  leadership_->start_round();
+}
+
+Raft::Ticket Raft::request_confirmation() {
+  HELIO_CHECK(leading());
+  return {term_, leadership_->start_round()};
+}
+
+bool Raft::confirmed(Ticket ticket) const {
+  return leadership_ && ticket.term == term_ && leadership_->confirmed_round(log_.members()) >= ticket.round;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,101 @@
+#include "control/consensus/recovery.h"
+
+#include <algorithm>
+
+#include "control/consensus/disk_format.h"
+
+namespace heliostat {
+namespace {
+
+using LogFrames = std::array<std::vector<DiskFrame>, kLogFiles.size()>;
+
+Result<std::vector<DiskFrame>> frames_of(const DiskImage& disk, const char* name) {
+  const auto file = disk.find(name);
+  return find_frames(name, file == disk.end() ? std::string_view() : file->second);
+}
+
+// 0 if the file does not start with an intact frame.
+std::uint64_t generation_of(const std::vector<DiskFrame>& frames) {
+  return frames.empty() || frames.front().offset != 0 ? 0 : frames.front().generation;
+}
+
+void read_snapshot(const std::vector<DiskFrame>& frames, Recovered& state) {
+  std::optional<SnapshotRecord> record = frames.empty() ? std::nullopt : read_snapshot_record(frames.front());
+  if (!record) {
+    state.damage = "the snapshot fails its checksum";
+    return;
+  }
+  state.term = record->term;
+  state.snapshot = std::move(record->snapshot);
+}
+
+// Replays the unbroken run of records at the start of a file into `log`, and returns how many there were.
+std::size_t replay(const std::vector<DiskFrame>& frames, std::optional<RaftLog>& log, Recovered& state) {
+  std::size_t count = 0;
+  std::size_t end = 0;
+  bool damaged = false;
+  for (const DiskFrame& frame : frames) {
+    if (frame.offset != end || frame.generation != generation_of(frames)) break;
+    std::optional<LogRecord> record = read_log_record(frame);
+    if (!record) break;
+    if (!log) log.emplace(record->previous, state.snapshot.members);
+    if (!log->holds(record->previous)) break;
+    log->truncate_after(record->previous.index);
+    for (LogEntry& entry : record->entries) log->append(std::move(entry));
+    state.term = std::max(state.term, record->term);
+    damaged = record->damaged;
+    end = frame.end;
+    ++count;
+  }
+  if (damaged) state.damage = "it has not been repaired since an earlier boot";
+  return count;
+}
+
+// A write starts only once the one before it is durable, so a power cut leaves nothing intact after a tear.
+void look_for_stranded_records(const LogFrames& files, std::uint64_t generation, std::size_t replayed,
+                               Recovered& state) {
+  std::size_t recent = 0;
+  for (const DiskFrame& frame : files | std::views::join) {
+    if (frame.generation >= generation) ++recent;
+    state.generation = std::max(state.generation, frame.generation);
+  }
+  if (recent > replayed) state.damage = "a record in the middle of the log fails its checksum";
+}
+
+// A log that ends before the snapshot, or disagrees with it, was overtaken by one from the leader.
+void join_to_snapshot(std::optional<RaftLog> log, Recovered& state) {
+  const Snapshot& snapshot = state.snapshot;
+  if (log && log->holds(snapshot.last)) {
+    log->compact(snapshot.last.index);
+    state.log = *std::move(log);
+    return;
+  }
+  state.log = RaftLog(snapshot.last, snapshot.members);
+  if (log && log->base().index > snapshot.last.index && state.damage.empty()) {
+    state.damage = "the snapshot that the log builds on is missing";
+  }
+}
+
+}  // namespace
+
+Result<Recovered> recover(const DiskImage& disk, Membership initial_members) {
+  Recovered state{.snapshot = {.members = initial_members}, .log = RaftLog({}, initial_members)};
+  if (disk.contains(kSnapshotFile)) read_snapshot(HELIO_TRY(frames_of(disk, kSnapshotFile)), state);
+
+  LogFrames files;
+  for (std::size_t i = 0; i < files.size(); ++i) files[i] = HELIO_TRY(frames_of(disk, kLogFiles[i]));
+  const std::size_t newest = generation_of(files[0]) > generation_of(files[1]) ? 0 : 1;
+  state.spare_file = 1 - newest;
+
+  std::optional<RaftLog> log;
+  const std::size_t replayed = replay(files[newest], log, state);
+  // The first log file appears whole, and before any other file.
+  const bool expected =
+      disk.contains(kLogFiles[0]) || disk.contains(kLogFiles[1]) || disk.contains(kSnapshotFile);
+  if (!log && expected) state.damage = "no log file can be read";
+  look_for_stranded_records(files, generation_of(files[newest]), replayed, state);
+  join_to_snapshot(std::move(log), state);
+  return state;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,25 @@
+// Reads a replica's files at boot.
+#pragma once
+
+#include <string>
+
+#include "base/disk.h"
+#include "base/result.h"
+#include "control/consensus/log.h"
+
+namespace heliostat {
+
+struct Recovered {
+  Token term;
+  Snapshot snapshot;             // At index 0 if there is none.
+  RaftLog log;                   // Based on the snapshot.
+  std::string damage;            // What was lost, beyond what a power cut explains. Empty if nothing was.
+  std::uint64_t generation = 0;  // The highest on the disk.
+  std::size_t spare_file = 0;    // The log file that holds nothing of the above.
+};
+
+// Whatever has happened to the files, the log is a prefix of one that this replica once held, so damage is no
+// worse than an old disk. Fails only on an unknown format version.
+Result<Recovered> recover(const DiskImage& disk, Membership initial_members);
+
+}  // namespace heliostat

@@ -1,0 +1,200 @@
+#include "control/controller/committed_state.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kTermsKept = 1024;
+constexpr std::size_t kRequestsKept = 1024;
+
+template <class T>
+void push_bounded(std::vector<T>& items, T item, std::size_t most) {
+  if (items.size() == most) items.erase(items.begin());
+  items.push_back(item);
+}
+
+}  // namespace
+
+CommittedState::CommittedState(const Fabric& fabric)
+    : fabric_(fabric),
+      facts_{.shape = {fabric.tors, fabric.first_spine(SpineKind::kDemandAware), fabric.demand_aware.spines},
+             .spines = std::vector<SpineState>(fabric.demand_aware.spines)},
+      wiring_(fabric),
+      target_connections_(fabric) {}
+
+Result<> CommittedState::apply(Token term, const Entry& entry) {
+  return std::visit([&](const auto& body) { return take(term, body); }, entry);
+}
+
+Result<> CommittedState::take(Token term, const StageEntry& entry) {
+  next_epoch(term);
+  for (const Change& change : entry.stage.changes) {
+    HELIO_TRY(check_spine(change.spine));
+    wiring_.apply(change);
+    stamp(change.spine, term);
+  }
+  if (!entry.step) return {};
+  finish_step(*entry.step);
+  // What is left of an earlier schedule's target is rolled out after this one, and must not undo it.
+  return has_target() ? add_target(entry.stage.changes) : Result<>();
+}
+
+Result<> CommittedState::take(Token term, const AdmitEntry& entry) {
+  HELIO_TRY(check_shape(entry.shape));
+  HELIO_TRY(check_spine(entry.spine));
+  next_epoch(term);
+  stamp(entry.spine, term);
+  facts_.spines[entry.spine.value - facts_.shape.first_spine].boot = entry.boot;
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const TargetEntry& entry) {
+  finish_step(entry.step);
+  return add_target(entry.changes);
+}
+
+Result<> CommittedState::take(Token /*term*/, const TargetReachedEntry& /*entry*/) {
+  clear_target();
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
+  const auto before = std::ranges::find(facts_.requests, facts_.last_schedule, &RememberedRequest::id);
+  if (before != facts_.requests.end()) before->replaced = facts_.schedule || has_target();
+  remember(entry.request);
+  facts_.last_schedule = entry.request;
+  facts_.paused |= entry.pause_planning;
+  facts_.schedule.reset();
+  if (entry.schedule.steps.empty()) {
+    clear_target();
+  } else {
+    facts_.schedule = {entry.request, entry.start, entry.schedule, entry.proposed_at};
+  }
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const SettingEntry& entry) {
+  remember(entry.request);
+  std::visit(Overloaded{[&](const SetPins& change) { facts_.pins = pins_after(facts_.pins, change); },
+                        [&](const SetPaused& change) { facts_.paused = change.paused; }},
+             entry.change);
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const HaltEntry& entry) {
+  facts_.halted = entry.reason;
+  return {};
+}
+
+// Every switch then sees a gap, and asks for the whole matching.
+Result<> CommittedState::take(Token term, const ClearHaltEntry& entry) {
+  remember(entry.request);
+  facts_.halted.clear();
+  facts_.epoch = std::max(facts_.epoch, entry.above);
+  facts_.term_starts.clear();
+  next_epoch(term);
+  for (const SpineId spine : wiring_.spines()) stamp(spine, term);
+  return {};
+}
+
+void CommittedState::next_epoch(Token term) {
+  facts_.epoch = facts_.epoch.next();
+  if (facts_.term_starts.empty() || facts_.term_starts.back().term != term) {
+    push_bounded(facts_.term_starts, {facts_.epoch, term}, kTermsKept);
+  }
+}
+
+void CommittedState::stamp(SpineId id, Token term) {
+  SpineState& spine = facts_.spines[id.value - facts_.shape.first_spine];
+  if (spine.last.epoch == facts_.epoch) return;
+  spine.previous = spine.last.epoch;
+  spine.last = {facts_.epoch, term};
+}
+
+void CommittedState::finish_step(const StepOf& step) {
+  if (!facts_.schedule || facts_.schedule->request != step.schedule) return;
+  facts_.schedule->next_step = step.step + 1;
+  if (facts_.schedule->next_step >= facts_.schedule->schedule.steps.size()) facts_.schedule.reset();
+}
+
+void CommittedState::remember(RequestId id) { push_bounded(facts_.requests, {id}, kRequestsKept); }
+
+// A source whose new receiver a later change takes stays in the target, now to be disconnected.
+Result<> CommittedState::add_target(std::span<const Change> changes) {
+  for (const Change& change : changes) {
+    HELIO_TRY(check_spine(change.spine));
+    target_connections_.apply(change);
+    target_.emplace(change.spine, change.src);
+  }
+  return {};
+}
+
+void CommittedState::clear_target() {
+  for (const auto& [spine, src] : std::exchange(target_, {})) target_connections_.apply({spine, src, kNoTor});
+}
+
+Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> circuits,
+                                 std::span<const Change> target) {
+  HELIO_TRY(check_shape(facts.shape));
+  if (facts.spines.size() != facts.shape.spines) return failed("the stored state does not cover every spine");
+  facts_ = std::move(facts);
+  wiring_ = target_connections_ = Wiring(fabric_);
+  target_.clear();
+  for (const Circuit& circuit : circuits) {
+    HELIO_TRY(check_spine(circuit.spine));
+    wiring_.apply({circuit.spine, circuit.src, circuit.dst});
+  }
+  return add_target(target);
+}
+
+std::vector<Change> CommittedState::target() const {
+  std::vector<Change> changes;
+  changes.reserve(target_.size());
+  for (const auto& [spine, src] : target_)
+    changes.push_back({spine, src, target_connections_[spine].dst_of(src)});
+  return changes;
+}
+
+const RememberedRequest* CommittedState::find_request(RequestId id) const {
+  const auto found = std::ranges::find(facts_.requests, id, &RememberedRequest::id);
+  return found == facts_.requests.end() ? nullptr : &*found;
+}
+
+bool CommittedState::contains(EpochStamp stamp) const {
+  if (stamp.epoch > facts_.epoch) return false;
+  const auto after = std::ranges::upper_bound(facts_.term_starts, stamp.epoch, {}, &EpochStamp::epoch);
+  return after == facts_.term_starts.begin() || std::prev(after)->term == stamp.term;
+}
+
+Result<> CommittedState::check_shape(const FabricShape& stored) const {
+  const FabricShape& ours = facts_.shape;
+  if (stored == ours) return {};
+  return bad_input(
+      "the log is for {} ToRs and {} demand-aware spines from number {}, but the fabric has {} and {} from "
+      "number {}",
+      stored.tors, stored.spines, stored.first_spine, ours.tors, ours.spines, ours.first_spine);
+}
+
+Result<> CommittedState::check_spine(SpineId id) const {
+  if (steers(id)) return {};
+  return bad_input("the log moves spine {}, which is not demand-aware in this fabric", id);
+}
+
+std::string halt_refusal(const std::string& reason) {
+  return fmt::format(
+      "the controller has halted because {}. Accept the loss, and rewire the switches to the log, with "
+      "`heliostat replica clear-halt`",
+      reason);
+}
+
+std::vector<Circuit> pins_after(const std::vector<Circuit>& pins, const SetPins& change) {
+  std::set<Circuit> after(pins.begin(), pins.end());
+  for (const Circuit& circuit : change.unpin) after.erase(circuit);
+  after.insert(change.pin.begin(), change.pin.end());
+  return {after.begin(), after.end()};
+}
+
+}  // namespace heliostat

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "control/controller/entries.h"
+#include "fabric/wiring.h"
+#include "protocol/switch_control.h"
+
+namespace heliostat {
+
+struct SpineState {
+  Incarnation boot;  // The admitted boot of its switch, or 0.
+  EpochStamp last;   // The last epoch that concerned it,
+  Epoch previous;    // and the one before.
+};
+
+struct RememberedRequest {
+  RequestId id;
+  bool replaced = false;  // A schedule that another replaced before it had finished.
+};
+
+struct RunningSchedule {
+  RequestId request;
+  Time start;
+  Schedule schedule;
+  Time proposed_at;
+  std::uint64_t next_step = 0;
+};
+
+// All of the committed state but the wiring and the target, in the form that a snapshot stores.
+struct CommittedFacts {
+  FabricShape shape;
+  Epoch epoch;
+  std::vector<SpineState> spines;
+  std::vector<EpochStamp> term_starts;  // The first epoch of each recent term.
+  std::vector<RememberedRequest> requests;
+  std::optional<RunningSchedule> schedule;  // Until its last step has come due.
+  RequestId last_schedule;
+  std::vector<Circuit> pins;  // Sorted.
+  bool paused = false;
+  std::string halted;  // Why, or empty.
+};
+
+// What the committed entries add up to. The same on every replica.
+class CommittedState {
+ public:
+  explicit CommittedState(const Fabric& fabric);
+
+  // Both fail if what was stored belongs to another fabric.
+  Result<> apply(Token term, const Entry& entry);
+  Result<> restore(CommittedFacts facts, std::span<const Circuit> circuits, std::span<const Change> target);
+
+  [[nodiscard]] const CommittedFacts& facts() const { return facts_; }
+  [[nodiscard]] const Wiring& wiring() const { return wiring_; }
+  [[nodiscard]] const SpineState& spine(SpineId id) const {
+    return facts_.spines[id.value - facts_.shape.first_spine];
+  }
+  // Changes that operators have asked for, and that stages may not all have carried yet.
+  [[nodiscard]] std::vector<Change> target() const;
+  [[nodiscard]] bool has_target() const { return !target_.empty(); }
+  [[nodiscard]] const RememberedRequest* find_request(RequestId id) const;
+  // Whether the log holds this epoch from this term, or is too new to tell.
+  [[nodiscard]] bool contains(EpochStamp stamp) const;
+  [[nodiscard]] bool steers(SpineId id) const {
+    return id.value - facts_.shape.first_spine < facts_.shape.spines;
+  }
+
+ private:
+  Result<> take(Token term, const StageEntry& entry);
+  Result<> take(Token term, const AdmitEntry& entry);
+  Result<> take(Token term, const TargetEntry& entry);
+  Result<> take(Token term, const TargetReachedEntry& entry);
+  Result<> take(Token term, const ScheduleEntry& entry);
+  Result<> take(Token term, const SettingEntry& entry);
+  Result<> take(Token term, const HaltEntry& entry);
+  Result<> take(Token term, const ClearHaltEntry& entry);
+
+  void next_epoch(Token term);
+  void stamp(SpineId id, Token term);
+  void finish_step(const StepOf& step);
+  void remember(RequestId id);
+  Result<> add_target(std::span<const Change> changes);
+  void clear_target();
+  [[nodiscard]] Result<> check_shape(const FabricShape& stored) const;
+  [[nodiscard]] Result<> check_spine(SpineId id) const;
+
+  const Fabric& fabric_;
+  CommittedFacts facts_;
+  Wiring wiring_;
+  Wiring target_connections_;
+  std::set<std::pair<SpineId, TorId>> target_;  // The transmit ports that the target names.
+};
+
+// What an operator is told while the controller is halted for `reason`.
+std::string halt_refusal(const std::string& reason);
+
+// The pins after a change, sorted.
+std::vector<Circuit> pins_after(const std::vector<Circuit>& pins, const SetPins& change);
+
+}  // namespace heliostat

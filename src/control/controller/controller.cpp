@@ -1,0 +1,289 @@
+#include "control/controller/controller.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "control/controller/guess_metrics.h"
+#include "control/controller/notice_handler.h"
+#include "control/controller/operator_desk.h"
+#include "control/controller/rollout.h"
+#include "control/controller/stored_form.h"
+#include "control/controller/token_guard.h"
+#include "control/controller/wiring_feed.h"
+#include "protocol/event_log.h"
+#include "protocol/report_routes.h"
+
+namespace heliostat {
+namespace {
+
+// All that exists only while a replica leads, and only for one term.
+struct Leadership {
+  Leadership(const Site& site, Time now, Raft& raft, const CommittedState& state, DemandTable& demand,
+             Proposer& proposer, const PlannerMaker& planners)
+      : term(raft.term()),
+        switches(site, now, term, state, proposer),
+        rollout(site, now, state, demand, switches, proposer, planners),
+        desk(raft, state, switches, rollout, proposer) {
+    if (uses_planner_shards(site)) shards.emplace(site, term, state.wiring());
+  }
+
+  Token term;
+  SwitchLinks switches;
+  Rollout rollout;
+  OperatorDesk desk;
+  std::optional<WiringFeed> shards;
+};
+
+class Controller final : public Node, private StateMachine, private Proposer {
+ public:
+  Controller(const Site& site, ReplicaId id, Incarnation boot, Raft raft, PlannerMaker planners)
+      : site_(site),
+        id_(id),
+        boot_(boot),
+        raft_(std::move(raft)),
+        planners_(std::move(planners)),
+        state_(site.fabric),
+        demand_(site),
+        notices_(site.fabric, state_, demand_.forecaster()) {}
+
+  void receive(Time now, NodeId from, Message message, Outbox& out) override {
+    end_lost_leadership(out);
+    std::visit(Overloaded{
+                   [&](RaftMessage& raft) {
+                     if (from.index < kMaxReplicas)
+                       raft_.receive(now, ReplicaId(from.index), std::move(raft));
+                   },
+                   [&](DemandUpdate& update) {
+                     demand_.take(now, from.index, update);
+                     if (update.wants_wiring && leader_ && leader_->shards)
+                       leader_->shards->asked(now, from.index);
+                   },
+                   [&](Reports& reports) { demand_.take(now, HostId(from.index), reports); },
+                   [&](SwitchStatus& status) {
+                     const SpineId spine(from.index);
+                     if (!leader_ || !state_.steers(spine)) return;
+                     if (status.token > raft_.term()) return tokens_.take(raft_, spine, status.token, out);
+                     leader_->switches.take(now, spine, status);
+                   },
+                   [&](OperatorRequest& request) { serve(now, from, std::move(request), out); },
+                   [&](RecordRequest& request) { out.send(from, record(now, request)); },
+                   [](auto&) {},
+               },
+               message);
+  }
+
+  void disconnected(Time now, NodeId peer) override {
+    if (peer.role == Role::kController && peer.index < kMaxReplicas)
+      raft_.peer_disconnected(now, ReplicaId(peer.index));
+    if (peer.role == Role::kCollector) demand_.disconnected(peer.index);
+    if (leader_ && peer.role == Role::kSwitch) leader_->switches.disconnected(now, SpineId(peer.index));
+    if (leader_ && peer.role == Role::kClient) leader_->desk.client_left(peer);
+  }
+
+  void disk_done(Time now, const DiskDone& done) override { raft_.disk_done(now, done); }
+  void prepare_to_stop() override { raft_.retire(); }
+  [[nodiscard]] bool ready_to_stop() const override { return raft_.retired(); }
+
+  Time tick(Time now, Outbox& out) override {
+    turn_ = {now, &out};
+    Time next = raft_.tick(now, *this);
+    tokens_.advance(raft_);
+    end_lost_leadership(out);
+    if (!leader_ && raft_.leading())
+      leader_.emplace(site_, now, raft_, state_, demand_, static_cast<Proposer&>(*this), planners_);
+    next = std::min(next, demand_.advance(now, leader_.has_value(), out));
+    if (leader_) {
+      next = std::min(next, leader_->switches.advance(now, out));
+      next = std::min(next, leader_->rollout.advance(now));
+      leader_->desk.advance(now, out);
+    }
+    next = std::min(next, demand_.look_ahead(now));
+    RaftOutput output = raft_.take_output();
+    for (auto& [to, message] : output.messages) out.send(node_of(to), std::move(message));
+    std::ranges::move(output.disk, std::back_inserter(out.disk));
+    std::ranges::move(output.notes, std::back_inserter(out.notes));
+    if (output.memo) out.memo = std::move(output.memo);
+    return std::min(next, feed_shards(now, out));
+  }
+
+  void measure(Time now, std::vector<Metric>& metrics) const override {
+    const ControllerStatus view = status(now);
+    metrics.push_back(Metric::gauge("controller_leading", "Whether this replica leads", view.leading));
+    metrics.push_back(Metric::gauge("controller_trusted", "Whether this replica may vote", raft_.trusted()));
+    metrics.push_back(
+        Metric::gauge("controller_refusing", "Whether new schedules are refused", !view.refusal.empty()));
+    metrics.push_back(Metric::gauge("controller_term", "The Raft term, and fencing token", view.term.value));
+    metrics.push_back(Metric::gauge("controller_epoch", "The last committed epoch", view.epoch.value));
+    metrics.push_back(
+        Metric::gauge("controller_planning_paused", "Whether automatic planning is paused", view.paused));
+    metrics.push_back(Metric::gauge("controller_voters", "Replicas that are voters",
+                                    std::ranges::count_if(view.replicas, &ReplicaView::voter)));
+    metrics.push_back(
+        Metric::gauge("controller_voters_wanted", "The setting consensus.replicas", view.voters_wanted));
+    metrics.push_back(Metric::gauge("controller_settings_checksum",
+                                    "Equal on replicas with the same settings", checksum_of(settings_)));
+    metrics.push_back(Metric::gauge("controller_stale_hosts", "ToR hosts whose demand is stale or missing",
+                                    view.stale_hosts.size() + view.missing_hosts.size()));
+    measure_guesses(demand_.forecaster().totals(), metrics);
+  }
+
+  [[nodiscard]] std::optional<Error> failure() const override { return raft_.failure(); }
+
+ private:
+  // The tick within which Raft calls apply(), and the rollout proposes stages.
+  struct Turn {
+    Time now;
+    Outbox* out = nullptr;
+  };
+
+  // `leader_` outlasts the leadership until the next message or tick.
+  [[nodiscard]] bool leads() const { return leader_ && raft_.leading() && raft_.term() == leader_->term; }
+
+  void end_lost_leadership(Outbox& out) {
+    if (!leader_ || leads()) return;
+    leader_->desk.close(out);
+    leader_.reset();
+  }
+
+  // Shards prepare circuits while the policy plans, or while a schedule stands in for it.
+  Time feed_shards(Time now, Outbox& out) {
+    if (!leader_ || !leader_->shards) return kNever;
+    const CommittedFacts& facts = state_.facts();
+    const bool scripted = facts.schedule && facts.schedule->schedule.staged;
+    const bool plans = site_.fabric.planner.policy != Policy::kNone;
+    const bool wanted = facts.halted.empty() && (plans ? !facts.paused && !scripted : scripted);
+    return leader_->shards->advance(
+        now, [&](SpineId spine) { return wanted && leader_->switches.open(spine); }, out);
+  }
+
+  void propose(const Entry& entry) override {
+    raft_.propose(encode_entry(entry));
+    const auto* staged = std::get_if<StageEntry>(&entry);
+    if (staged == nullptr) return;
+    leader_->switches.proposed(turn_.now, staged->stage, *turn_.out);
+    if (leader_->shards) leader_->shards->proposed(turn_.now, staged->stage);
+  }
+
+  Result<> apply(LogPosition position, std::string_view payload) override {
+    end_lost_leadership(*turn_.out);
+    Entry entry = HELIO_TRY(decode_entry(payload, site_.id_limits()));
+    const Epoch before = state_.facts().epoch;
+    HELIO_TRY(state_.apply(position.term, entry));
+    auto* staged = std::get_if<StageEntry>(&entry);
+    if (staged != nullptr) notices_.committed(staged->stage);
+    if (leader_) {
+      leader_->rollout.committed(turn_.now, entry);
+      if (staged != nullptr) leader_->switches.committed(staged->stage, *turn_.out);
+    }
+    if (const auto* halt = std::get_if<HaltEntry>(&entry))
+      turn_.out->notes.push_back(halt_refusal(halt->reason));
+    if (state_.facts().epoch == before) return {};
+    StageEntry epoch = staged != nullptr ? std::move(*staged) : StageEntry{turn_.now, turn_.now};
+    events_.add(StageCommitted{state_.facts().epoch, epoch.planned_at, epoch.proposed_at, turn_.now,
+                               std::move(epoch.stage), position.term,
+                               std::holds_alternative<ClearHaltEntry>(entry)});
+    return {};
+  }
+
+  [[nodiscard]] std::string snapshot() const override { return encode_snapshot(state_); }
+
+  Result<> restore(std::string_view snapshot) override {
+    end_lost_leadership(*turn_.out);
+    HELIO_TRY(restore_snapshot(snapshot, site_.id_limits(), state_));
+    notices_.restored();
+    return {};
+  }
+
+  void serve(Time now, NodeId client, OperatorRequest request, Outbox& out) {
+    OperatorReply reply{.id = request.id, .leader = raft_.leader()};
+    if (std::holds_alternative<ShowStatus>(request.body)) {
+      reply.status = status(now);
+    } else if (const auto* notice = std::get_if<NoticeRequest>(&request.body)) {
+      reply = notices_.serve(now, request.id, *notice, leader_ ? &leader_->switches : nullptr);
+    } else if (const auto* force = std::get_if<ForceResume>(&request.body)) {
+      if (const Result<> forced = raft_.force_resume(force->gone); !forced) {
+        reply.outcome = Outcome::kRefused;
+        reply.text = forced.error().message;
+      } else {
+        tokens_ = {};  // Terms may be lost again.
+      }
+    } else if (!leader_) {
+      reply.outcome = Outcome::kNotLeader;
+      reply.text = raft_.why_unavailable();
+    } else if (const auto* pair = std::get_if<Explain>(&request.body)) {
+      reply.text = leader_->rollout.explain(now, pair->src, pair->dst);
+    } else {
+      return leader_->desk.take(client, std::move(request), out);
+    }
+    out.send(client, std::move(reply));
+  }
+
+  [[nodiscard]] ControllerStatus status(Time now) const {
+    const CommittedFacts& facts = state_.facts();
+    ControllerStatus view{
+        .replica = id_,
+        .term = raft_.term(),
+        .leading = leads(),
+        .refusal = facts.halted.empty() ? raft_.why_unavailable() : halt_refusal(facts.halted),
+        .learner_waits = raft_.why_learner_waits(),
+        .resume_risk = leads() ? raft_.resume_risk() : "",
+        .epoch = facts.epoch,
+        .paused = facts.paused,
+        .pins = facts.pins.size()};
+    if (facts.schedule)
+      view.schedule_steps_left = facts.schedule->schedule.steps.size() - facts.schedule->next_step;
+    for (const MemberView& member : raft_.members())
+      view.replicas.push_back({member.id, member.voter, member.trusted, member.heard});
+    view.settings = settings_;
+    view.voters_wanted = site_.fabric.consensus.replicas;
+    demand_.describe(now, view);
+    if (leads()) {
+      view.switches = leader_->switches.views();
+      view.target_changes_left = leader_->rollout.target_left();
+    }
+    return view;
+  }
+
+  [[nodiscard]] Record record(Time now, const RecordRequest& request) const {
+    Record record{.incarnation = boot_,
+                  .as_of = now,
+                  .ready = raft_.trusted() && raft_.leader().has_value(),
+                  .leading = leads(),
+                  .planning_paused = state_.facts().paused,
+                  .term = raft_.term(),
+                  .row_ages = demand_.row_ages(),
+                  .guesses = demand_.forecaster().totals()};
+    if (leads()) {
+      record.ready = std::ranges::all_of(leader_->switches.views(), &SwitchView::serving);
+      for (const MemberView& member : raft_.members()) record.members.add(member.id);
+    }
+    events_.fill(request, record);
+    return record;
+  }
+
+  const Site& site_;
+  ReplicaId id_;
+  Incarnation boot_;
+  Raft raft_;
+  PlannerMaker planners_;
+  std::vector<Setting> settings_ = list_settings(site_.fabric);
+  CommittedState state_;
+  DemandTable demand_;
+  NoticeHandler notices_;
+  TokenGuard tokens_;
+  EventLog events_;
+  Turn turn_;
+  std::optional<Leadership> leader_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> make_controller(const Site& site, ReplicaId id, const Boot& boot,
+                                              PlannerMaker planners) {
+  const ConsensusSettings& settings = site.fabric.consensus;
+  Raft raft = HELIO_TRY(
+      Raft::open(settings, id, boot.incarnation, boot.now, boot.disk, {boot.memo, boot.controllers_started}));
+  return std::make_unique<Controller>(site, id, boot.incarnation, std::move(raft), std::move(planners));
+}
+
+}  // namespace heliostat

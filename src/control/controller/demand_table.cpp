@@ -1,0 +1,203 @@
+#include "control/controller/demand_table.h"
+
+#include <algorithm>
+
+#include "base/prefetch.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kRowsAhead = 8;
+
+}  // namespace
+
+DemandTable::DemandTable(const Site& site)
+    : site_(site),
+      control_(site.fabric.control),
+      rows_(site.fabric.tors),
+      heard_directly_(site.fabric.tors, kLongAgo),
+      hosts_(site.layout.hosts),
+      collectors_(site.layout.collectors),
+      forecaster_(site.fabric) {}
+
+void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& update) {
+  if (collector >= collectors_.size()) return;
+  Source& source = collectors_[collector];
+  const bool same_boot = update.collector == source.boot;
+  if (same_boot && update.sequence <= source.sequence && !update.whole) return;
+  source.has_gap = !update.whole && (source.has_gap || !same_boot || update.sequence != source.sequence + 1);
+  source.boot = update.collector;
+  source.sequence = update.sequence;
+  source.heard_at = now;
+  if (update.whole) source.owes_rows = false;
+
+  for (const HostAge& report : update.ages) choose_boot(now, report);
+  if (planner_ != nullptr && !update.prepared.empty()) planner_->suggest(now, update.prepared);
+  auto stamp = update.stamps.begin();
+  for_each_ahead<kRowsAhead>(
+      update.rows, [&](const RowView& row) { rows_[row.src].prefetch(); },
+      [&](const RowView& row) { take_row(*stamp++, row); });
+  tell_planner(now);
+  if (source.has_gap) return;  // The ages speak of rows that we may not have.
+  for (const HostAge& report : update.ages) take_age(now, report, source);
+  tell_planner(now);
+}
+
+void DemandTable::choose_boot(Time now, const HostAge& report) {
+  Host& host = hosts_[report.host];
+  if (report.stamp.incarnation == host.vouched.incarnation || now <= host.rows_from + control_.stale_after)
+    return;
+  host.vouched = {report.stamp.incarnation};
+  for (const TorId tor : site_.layout.tors_of(report.host)) {
+    rows_[tor].stamp = {};
+    heard_directly_[tor] = kLongAgo;
+  }
+  set_stale(report.host, true);
+}
+
+void DemandTable::take_age(Time now, const HostAge& report, Source& source) {
+  Host& host = hosts_[report.host];
+  const Incarnation boot = host.vouched.incarnation;
+  if (report.stamp.incarnation != boot || report.stamp.sequence < host.vouched.sequence) return;
+  const auto of_this_boot = [&](TorId tor) { return rows_[tor].stamp.incarnation == boot; };
+  if (host.stale && !std::ranges::all_of(site_.layout.tors_of(report.host), of_this_boot)) {
+    source.owes_rows = true;
+    return;
+  }
+  host.vouched = report.stamp;
+  host.rows_from = std::max(host.rows_from, now - report.age);
+  if (report.age <= control_.stale_after) set_stale(report.host, false);
+}
+
+void DemandTable::take(Time now, HostId host, const Reports& reports) {
+  for_each_ahead<kRowsAhead>(
+      reports.rows, [&](const RowView& row) { rows_[row.src].prefetch(); },
+      [&](const RowView& row) {
+        if (site_.layout.host_of(row.src) == host) take_row(reports.stamp, row);
+      });
+  tell_planner(now);
+  if (reports.urgent || host.value >= hosts_.size() ||
+      reports.stamp.incarnation != hosts_[host].vouched.incarnation)
+    return;
+  for (const DemandRows::Head& head : reports.rows.heads) {
+    if (site_.layout.host_of(head.src) == host) heard_directly_[head.src] = now;
+  }
+  Time oldest = now;
+  for (const TorId tor : site_.layout.tors_of(host)) oldest = std::min(oldest, heard_directly_[tor]);
+  hosts_[host].rows_from = std::max(hosts_[host].rows_from, oldest);
+  if (now <= oldest + control_.stale_after) set_stale(host, false);
+  tell_planner(now);
+}
+
+void DemandTable::take_row(ReportStamp stamp, const RowView& row) {
+  Host& host = hosts_[site_.layout.host_of(row.src)];
+  Incarnation& followed = host.vouched.incarnation;
+  if (followed == Incarnation()) followed = stamp.incarnation;
+  if (stamp.incarnation != followed) return;
+  StampedRow& known = rows_[row.src];
+  if (stamp.incarnation == known.stamp.incarnation && stamp.sequence <= known.stamp.sequence) return;
+  known.stamp = stamp;
+  known.row.assign(row);
+  forecaster_.heard(row.src);
+  if (planner_ != nullptr && !host.gone) news_.push_back(row);
+}
+
+void DemandTable::tell_planner(Time now) {
+  if (!news_.empty()) planner_->set_demand(now, news_);
+  news_.clear();
+}
+
+void DemandTable::disconnected(std::uint32_t collector) {
+  if (collector < collectors_.size()) collectors_[collector].heard_at = kLongAgo;
+}
+
+Time DemandTable::advance(Time now, bool leading, Outbox& out) {
+  const bool role_changed = std::exchange(leading_, leading) != leading;
+  if (now < next_sweep_ && !role_changed) return next_sweep_;
+  next_sweep_ = next_multiple(now, control_.report_period);
+  find_stale(now);
+  for (std::uint32_t index = 0; index < collectors_.size(); ++index) {
+    Source& source = collectors_[index];
+    const bool silent = now > source.heard_at + control_.stale_after;
+    const bool wants_whole = source.has_gap || source.owes_rows;
+    Duration pause = control_.heartbeat();
+    // One that has restarted passes nothing on until it is asked.
+    if (silent) pause = control_.report_period;
+    if (wants_whole) pause = control_.stale_after / 2;
+    if (now < source.asked_at + pause && !role_changed) continue;
+    source.asked_at = now;
+    out.send({Role::kCollector, index}, DemandInterest{leading, wants_whole, silent});
+  }
+  return next_sweep_;
+}
+
+Time DemandTable::look_ahead(Time now) {
+  if (now < busy_until_) return busy_until_;
+  const Forecaster::Slice slice = forecaster_.advance(now, reader());
+  const Duration cost = site_.virtual_time ? site_.fabric.rehearsal.planning_step * slice.work : 0s;
+  busy_until_ = now + std::chrono::floor<std::chrono::microseconds>(cost);
+  if (planner_ == nullptr || slice.news.empty()) return std::max(slice.next, busy_until_);
+  planner_->set_expected(now, slice.news);
+  return busy_until_;
+}
+
+void DemandTable::find_stale(Time now) {
+  // A little early, so that the move is waiting at the switch when the lease ends, but is not yet called
+  // stuck.
+  const Duration gone_after =
+      std::max(control_.lease_at_switch() - control_.stuck_after / 2, control_.lease / 2);
+  first_sweep_ = std::min(first_sweep_, now);
+  for (const HostId host : hosts_.ids()) {
+    const Duration age = now - hosts_[host].rows_from;
+    if (age > control_.stale_after) set_stale(host, true);
+    if (hosts_[host].stale && std::min(age, now - first_sweep_) >= gone_after) set_gone(now, host);
+    if (!leading_ || hosts_[host].rows_from == kLongAgo) continue;
+    const std::size_t tors = site_.layout.tors_of(host).size();
+    row_ages_.sampled += tors;
+    if (age >= 3 * control_.report_period) row_ages_.over_three_periods += tors;
+  }
+}
+
+void DemandTable::set_stale(HostId host, bool stale) {
+  if (!stale) hosts_[host].gone = false;
+  if (std::exchange(hosts_[host].stale, stale) == stale || planner_ == nullptr) return;
+  for (const TorId tor : site_.layout.tors_of(host)) {
+    planner_->set_stale(tor, stale);
+    if (!stale) news_.push_back(rows_[tor].row.view());  // The planner forgets a ToR that is gone.
+  }
+}
+
+void DemandTable::set_gone(Time now, HostId host) {
+  if (std::exchange(hosts_[host].gone, true) || planner_ == nullptr) return;
+  for (const TorId tor : site_.layout.tors_of(host)) planner_->set_gone(now, tor);
+}
+
+void DemandTable::feed(Time now, Planner* planner) {
+  planner_ = planner;
+  if (planner == nullptr) return;
+  for (const TorId tor : rows_.ids()) {
+    const Host& host = hosts_[site_.layout.host_of(tor)];
+    if (host.stale) planner->set_stale(tor, true);
+    if (host.gone) planner->set_gone(now, tor);
+    if (!host.gone && rows_[tor].stamp.incarnation != Incarnation()) news_.push_back(rows_[tor].row.view());
+  }
+  tell_planner(now);
+  planner->set_expected(now, forecaster_.expected());
+}
+
+void DemandTable::describe(Time now, ControllerStatus& status) const {
+  for (const HostId host : hosts_.ids()) {
+    if (hosts_[host].rows_from == kLongAgo) {
+      status.missing_hosts.push_back(host);
+    } else if (hosts_[host].stale) {
+      status.stale_hosts.push_back(host);
+    } else if (now - hosts_[host].rows_from >= 3 * control_.report_period) {
+      status.slow_hosts.push_back(host);
+    }
+  }
+  for (std::uint32_t index = 0; index < collectors_.size(); ++index) {
+    if (now > collectors_[index].heard_at + control_.stale_after) status.silent_collectors.push_back(index);
+  }
+}
+
+}  // namespace heliostat

@@ -1,0 +1,84 @@
+#pragma once
+
+#include "control/forecast/forecaster.h"
+#include "control/planner/planner.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// The newest demand row of every ToR, how old it is, and the forecast. Every replica keeps one, so that a new
+// leader can plan at once. None of it goes in the log.
+//
+// Nothing says which of two boots of a host is the later. So the table follows one boot for as long as its
+// rows are fresh, and ignores the rows of any other until then.
+class DemandTable {
+ public:
+  explicit DemandTable(const Site& site);
+
+  void take(Time now, std::uint32_t collector, const DemandUpdate& update);
+  // Rows straight from their host. They keep the boot that is followed fresh, but choose no other.
+  void take(Time now, HostId host, const Reports& reports);
+  void disconnected(std::uint32_t collector);
+  // Keeps the collectors sending, and finds the hosts that have gone stale.
+  Time advance(Time now, bool leading, Outbox& out);
+
+  // Runs one slice of the forecaster. Call it after the planner has had its turn.
+  Time look_ahead(Time now);
+  void count_lit(const Stage& stage) { forecaster_.count_lit(stage, reader()); }
+  // In virtual time, when the last slice has been paid for. Nothing is planned before then.
+  [[nodiscard]] Time busy_until() const { return busy_until_; }
+  [[nodiscard]] Forecaster& forecaster() { return forecaster_; }
+  [[nodiscard]] const Forecaster& forecaster() const { return forecaster_; }
+
+  // Tells the planner all that is known, and from then on every change. Null detaches it.
+  void feed(Time now, Planner* planner);
+
+  [[nodiscard]] RowAges row_ages() const { return row_ages_; }
+  // Sets the fields about hosts and collectors.
+  void describe(Time now, ControllerStatus& status) const;
+
+ private:
+  struct Host {
+    ReportStamp vouched;        // The boot that is followed, and its newest report that an age has named.
+    Time rows_from = kLongAgo;  // Its oldest row is no older.
+    bool stale = true;
+    bool gone = false;  // Stale for so long that its lease has all but run out.
+  };
+
+  struct Source {
+    Incarnation boot;
+    std::uint64_t sequence = 0;
+    bool has_gap = true;
+    bool owes_rows = false;  // It vouches for a boot whose rows were ignored when they came.
+    Time heard_at = kLongAgo;
+    Time asked_at = kLongAgo;
+  };
+
+  [[nodiscard]] Forecaster::RowReader reader() const {
+    return [this](TorId tor) { return rows_[tor].row.view(); };
+  }
+  void take_row(ReportStamp stamp, const RowView& row);
+  void choose_boot(Time now, const HostAge& report);
+  void take_age(Time now, const HostAge& report, Source& source);
+  void tell_planner(Time now);
+  void set_stale(HostId host, bool stale);
+  void set_gone(Time now, HostId host);
+  void find_stale(Time now);
+
+  const Site& site_;
+  const ControlSettings& control_;
+  IdVector<TorId, StampedRow> rows_;
+  IdVector<TorId, Time> heard_directly_;  // Of the boot that is followed.
+  IdVector<HostId, Host> hosts_;
+  std::vector<Source> collectors_;
+  Forecaster forecaster_;
+  Time busy_until_ = kLongAgo;
+  Planner* planner_ = nullptr;
+  std::vector<RowView> news_;  // Rows of the message in hand that the planner is to get.
+  bool leading_ = false;
+  Time next_sweep_ = kLongAgo;
+  Time first_sweep_ = kNever;  // The silence of a host that was never heard counts from here.
+  RowAges row_ages_;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,88 @@
+#include "control/controller/notice_handler.h"
+
+#include <boost/container/small_vector.hpp>
+
+namespace heliostat {
+
+NoticeHandler::NoticeHandler(const Fabric& fabric, const CommittedState& state, Forecaster& forecaster)
+    : state_(state), forecaster_(forecaster), changed_in_(fabric.spine_count()) {
+  for (const SpineId spine : state.wiring().spines()) changed_in_[spine].resize(fabric.tors);
+}
+
+OperatorReply NoticeHandler::serve(Time now, RequestId id, const NoticeRequest& request,
+                                   const SwitchLinks* switches) {
+  NoticeReceipt receipt{.asked_at = request.asked_at, .replica_time = now, .leading = switches != nullptr};
+  OperatorReply reply{.id = id};
+  if (request.action == NoticeAction::kAskReady) {
+    if (switches != nullptr) receipt.readiness = readiness(request.job, *switches);
+  } else if (request.action != NoticeAction::kReadClock) {
+    const Result<std::uint64_t> withdrawn = change(now, id, request);
+    receipt.withdrawn = withdrawn.value_or(0);
+    if (!withdrawn) {
+      const bool invalid = withdrawn.error().kind == Error::Kind::kBadInput;
+      reply.outcome = invalid ? Outcome::kInvalid : Outcome::kRefused;
+      reply.text = withdrawn.error().message;
+    }
+  }
+  reply.receipt = std::move(receipt);
+  return reply;
+}
+
+Result<std::uint64_t> NoticeHandler::change(Time now, RequestId id, const NoticeRequest& request) {
+  if (const auto repeat = done_.find(id); repeat != done_.end()) return repeat->second;
+  if (request.continues && !done_.contains(RequestId(id.value - 1)))
+    return failed("the replica lacks the notices that came before these");
+  std::uint64_t withdrawn = 0;
+  if (request.action == NoticeAction::kWithdraw) {
+    withdrawn = forecaster_.withdraw(now, request.job);
+  } else {
+    const auto too_far = [now](const Notice& notice) { return notice.start > now + kMaxNoticeSpan; };
+    if (std::ranges::any_of(request.notices, too_far))
+      return bad_input("a notice may start {} hours ahead at most", kMaxNoticeSpan / 1h);
+    HELIO_TRY(forecaster_.announce(now, request.job, request.notices));
+  }
+  if (done_in_order_.size() == kRemembered) {
+    done_.erase(done_in_order_.front());
+    done_in_order_.pop_front();
+  }
+  done_.emplace(id, withdrawn);
+  done_in_order_.push_back(id);
+  return withdrawn;
+}
+
+void NoticeHandler::committed(const Stage& stage) {
+  if (stage.blackout) return restored();
+  for (const Change& each : stage.changes) changed_in_[each.spine][each.src] = state_.facts().epoch;
+}
+
+void NoticeHandler::restored() {
+  for (const SpineId spine : state_.wiring().spines())
+    std::ranges::fill(changed_in_[spine], state_.spine(spine).last.epoch);
+}
+
+// A committed circuit counts once its switch has said that it holds the epoch which set it up.
+JobReadiness NoticeHandler::readiness(std::string_view job, const SwitchLinks& switches) const {
+  const std::optional<JobOutlook> outlook = forecaster_.outlook(job);
+  if (!outlook) return {};
+  JobReadiness ready{.known = true,
+                     .trusted = outlook->trusted,
+                     .notices_ahead = outlook->notices_ahead,
+                     .score = outlook->score};
+  const Wiring& wiring = state_.wiring();
+  TorId src = kNoTor;
+  boost::container::small_vector<TorId, 64> lit;  // Where the circuits of `src` lead.
+  for (const AwaitedPair& pair : outlook->awaited) {
+    if (std::exchange(src, pair.src) != pair.src) {
+      lit.clear();
+      for (const SpineId spine : wiring.spines()) {
+        const TorId dst = wiring[spine].dst_of(src);
+        if (dst != kNoTor && switches.holds(spine, changed_in_[spine][src])) lit.push_back(dst);
+      }
+    }
+    ready.circuits_wanted += pair.circuits;
+    ready.circuits_lit += std::min<std::int64_t>(pair.circuits, std::ranges::count(lit, pair.dst));
+  }
+  return ready;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,200 @@
+#include "control/controller/operator_desk.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "control/controller/request_checks.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kMostCases = 64;
+
+constexpr Duration kLongJobPause = 500ms;
+
+// Whether checking and logging it would keep the leader silent for more than a few milliseconds.
+bool is_long_job(const OperatorRequest& request) {
+  constexpr std::size_t kManyChanges = 100'000;
+  const auto* apply = std::get_if<ApplySchedule>(&request.body);
+  return apply != nullptr && apply->schedule.size() > kManyChanges;
+}
+
+bool steers_circuits(const OperatorRequest& request) {
+  return std::holds_alternative<ApplySchedule>(request.body) ||
+         std::holds_alternative<SetPins>(request.body) || std::holds_alternative<SetPaused>(request.body);
+}
+
+std::map<SpineId, Epoch> spines_changed(const OperatorRequest& request) {
+  std::map<SpineId, Epoch> spines;
+  if (const auto* apply = std::get_if<ApplySchedule>(&request.body)) {
+    for (const ScheduleStep& step : apply->schedule.steps) {
+      for (const Change& change : step.stage.changes) spines[change.spine];
+    }
+  } else if (const auto* pins = std::get_if<SetPins>(&request.body)) {
+    for (const Circuit& pin : pins->pin) spines[pin.spine];
+  }
+  return spines;
+}
+
+}  // namespace
+
+OperatorDesk::OperatorDesk(Raft& raft, const CommittedState& state, const SwitchLinks& switches,
+                           const Rollout& rollout, Proposer& proposer)
+    : raft_(raft), state_(state), switches_(switches), rollout_(rollout), proposer_(proposer) {}
+
+void OperatorDesk::take(NodeId client, OperatorRequest request, Outbox& out) {
+  const auto same = std::ranges::find_if(
+      cases_, [&](const Case& open) { return open.client == client && open.request.id == request.id; });
+  if (same != cases_.end()) {
+    if (same->phase >= Phase::kRollingOut) out.send(client, OperatorReply{request.id, Outcome::kCommitted});
+  } else if (cases_.size() < kMostCases) {
+    if (is_long_job(request)) raft_.expect_pause(kLongJobPause);  // Travels with the confirmation round.
+    cases_.push_back({client, std::move(request), raft_.request_confirmation()});
+  } else {
+    // A request that took effect earlier is not "refused", however busy we are.
+    const Outcome outcome =
+        state_.find_request(request.id) != nullptr ? Outcome::kUnknown : Outcome::kRefused;
+    out.send(
+        client,
+        OperatorReply{request.id, outcome, {}, fmt::format("{} other requests are still open", kMostCases)});
+  }
+}
+
+// A case that is committing stays, as the next must be checked against it.
+void OperatorDesk::client_left(NodeId client) {
+  for (Case& open : cases_) {
+    if (open.client == client) open.client.reset();
+  }
+}
+
+void OperatorDesk::advance(Time now, Outbox& out) {
+  bool log_busy = false;
+  for (auto open = cases_.begin(); open != cases_.end();) {
+    std::optional<OperatorReply> reply;
+    if (open->phase != Phase::kConfirming || !log_busy) reply = progress(now, *open, out);
+    const bool answered = reply.has_value();
+    if (answered && open->client) {
+      reply->id = open->request.id;
+      out.send(*open->client, *std::move(reply));
+    }
+    const bool committing = !answered && open->phase == Phase::kCommitting;
+    // Raft takes one change of members at a time by itself, and a new member may be slow to come.
+    log_busy |= committing && !std::holds_alternative<ChangeMembers>(open->request.body);
+    const bool abandoned = !open->client && !(committing && log_busy);
+    open = answered || abandoned ? cases_.erase(open) : std::next(open);
+  }
+}
+
+std::optional<OperatorReply> OperatorDesk::progress(Time now, Case& open, Outbox& out) {
+  if (open.phase == Phase::kConfirming) {
+    if (!raft_.confirmed(open.ticket) || !switches_.checked(now)) return std::nullopt;
+    if (auto reply = begin(now, open)) return reply;
+    open.phase = Phase::kCommitting;
+  }
+  if (open.phase == Phase::kCommitting) {
+    if (!is_committed(open.request)) return std::nullopt;
+    open.phase = Phase::kRollingOut;
+    if (open.client && !open.awaited.empty())
+      out.send(*open.client, OperatorReply{open.request.id, Outcome::kCommitted});
+  }
+  return await_switches(open);
+}
+
+std::optional<OperatorReply> OperatorDesk::begin(Time now, Case& open) {
+  if (std::holds_alternative<ShowWiring>(open.request.body)) return OperatorReply{.wiring = wiring_view()};
+  open.awaited = spines_changed(open.request);
+  if (is_committed(open.request)) {
+    std::erase_if(open.awaited, [&](const auto& entry) { return !state_.steers(entry.first); });
+    return std::nullopt;
+  }
+  const Result<> submitted = submit(now, open.request);
+  if (submitted) return std::nullopt;
+  const bool invalid = submitted.error().kind == Error::Kind::kBadInput;
+  return OperatorReply{.outcome = invalid ? Outcome::kInvalid : Outcome::kRefused,
+                       .text = submitted.error().message};
+}
+
+Result<> OperatorDesk::submit(Time now, OperatorRequest& request) {
+  const std::string& halted = state_.facts().halted;
+  if (!halted.empty() && steers_circuits(request)) return failed("{}", halt_refusal(halted));
+  return std::visit(
+      Overloaded{
+          [&](ApplySchedule& apply) -> Result<> {
+            HELIO_TRY(check_request(state_, apply));
+            proposer_.propose(ScheduleEntry{request.id, apply.start.value_or(now), apply.pause_planning,
+                                            std::move(apply.schedule), now});
+            return {};
+          },
+          [&](SetPins& pins) -> Result<> {
+            HELIO_TRY(check_request(state_, pins));
+            proposer_.propose(SettingEntry{request.id, pins});
+            return {};
+          },
+          [&](SetPaused& paused) -> Result<> {
+            proposer_.propose(SettingEntry{request.id, paused});
+            return {};
+          },
+          [&](ClearHalt&) -> Result<> {
+            if (halted.empty()) return bad_input("the controller is not halted");
+            proposer_.propose(ClearHaltEntry{request.id, switches_.highest_epoch()});
+            return {};
+          },
+          [&](ChangeMembers& change) {
+            return change.add ? raft_.add_member(change.replica) : raft_.remove_member(change.replica);
+          },
+          [](auto&) -> Result<> { return bad_input("this request changes nothing"); },
+      },
+      request.body);
+}
+
+bool OperatorDesk::is_committed(const OperatorRequest& request) const {
+  const auto* change = std::get_if<ChangeMembers>(&request.body);
+  if (change == nullptr) return state_.find_request(request.id) != nullptr;
+  const Membership members = raft_.committed_members();
+  return change->add ? members.voters.has(change->replica) : !members.all().has(change->replica);
+}
+
+bool OperatorDesk::is_rolled_out(const OperatorRequest& request) const {
+  const CommittedFacts& facts = state_.facts();
+  if (std::holds_alternative<SetPaused>(request.body)) return !rollout_.winding_down();
+  if (const auto* pins = std::get_if<SetPins>(&request.body)) {
+    return !rollout_.winding_down() && std::ranges::all_of(pins->pin, [&](const Circuit& pin) {
+      return !std::ranges::binary_search(facts.pins, pin) || state_.wiring().has(pin);
+    });
+  }
+  return facts.last_schedule != request.id || (!facts.schedule && !state_.has_target());
+}
+
+std::optional<OperatorReply> OperatorDesk::await_switches(Case& open) {
+  const RememberedRequest* remembered = state_.find_request(open.request.id);
+  if (remembered != nullptr && remembered->replaced) {
+    return OperatorReply{.outcome = Outcome::kReplaced,
+                         .text = "another schedule replaced it before it had finished"};
+  }
+  if (open.phase == Phase::kRollingOut) {
+    if (!is_rolled_out(open.request)) return std::nullopt;
+    for (auto& [spine, epoch] : open.awaited) epoch = state_.spine(spine).last.epoch;
+    open.phase = Phase::kLighting;
+  }
+  const bool held = std::ranges::all_of(
+      open.awaited, [&](const auto& entry) { return switches_.holds(entry.first, entry.second); });
+  return held ? std::optional(OperatorReply{}) : std::nullopt;
+}
+
+WiringView OperatorDesk::wiring_view() const {
+  WiringView view{state_.facts().epoch, state_.wiring().circuits(), state_.facts().pins, state_.target()};
+  std::erase_if(view.target, [&](const Change& change) {
+    return state_.wiring()[change.spine].dst_of(change.src) == change.dst;
+  });
+  return view;
+}
+
+void OperatorDesk::close(Outbox& out) {
+  for (const Case& open : std::exchange(cases_, {})) {
+    if (!open.client) continue;
+    const Outcome outcome = open.phase == Phase::kConfirming ? Outcome::kNotLeader : Outcome::kUnknown;
+    out.send(*open.client, OperatorReply{open.request.id, outcome, raft_.leader(), raft_.why_unavailable()});
+  }
+}
+
+}  // namespace heliostat

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "control/consensus/raft.h"
+#include "control/controller/rollout.h"
+
+namespace heliostat {
+
+// Sees the operator requests that need a leader through to their answer. Each first waits until a majority
+// has confirmed the leader, so that without one it is refused, and never reaches the log. Requests that
+// change something then go in one at a time, each checked against all before it.
+class OperatorDesk {
+ public:
+  // The arguments outlive this.
+  OperatorDesk(Raft& raft, const CommittedState& state, const SwitchLinks& switches, const Rollout& rollout,
+               Proposer& proposer);
+
+  void take(NodeId client, OperatorRequest request, Outbox& out);
+  void client_left(NodeId client);
+  void advance(Time now, Outbox& out);
+  // Answers everyone who is still waiting, when the leadership has ended.
+  void close(Outbox& out);
+
+ private:
+  enum class Phase { kConfirming, kCommitting, kRollingOut, kLighting };
+
+  struct Case {
+    std::optional<NodeId> client;
+    OperatorRequest request;
+    Raft::Ticket ticket;
+    Phase phase = Phase::kConfirming;
+    std::map<SpineId, Epoch> awaited;  // The spines that it changes, and in the end the epoch each must hold.
+  };
+
+  // Each returns the final answer, or nothing if the case goes on.
+  std::optional<OperatorReply> progress(Time now, Case& open, Outbox& out);
+  std::optional<OperatorReply> begin(Time now, Case& open);
+  std::optional<OperatorReply> await_switches(Case& open);
+  Result<> submit(Time now, OperatorRequest& request);
+  [[nodiscard]] bool is_committed(const OperatorRequest& request) const;
+  [[nodiscard]] bool is_rolled_out(const OperatorRequest& request) const;
+  [[nodiscard]] WiringView wiring_view() const;
+
+  Raft& raft_;
+  const CommittedState& state_;
+  const SwitchLinks& switches_;
+  const Rollout& rollout_;
+  Proposer& proposer_;
+  std::deque<Case> cases_;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,81 @@
+#include "control/controller/request_checks.h"
+
+#include <map>
+
+namespace heliostat {
+namespace {
+
+// Finds the pin that a change would displace.
+class PinnedPorts {
+ public:
+  void add(const Circuit& pin) {
+    by_src_[{pin.spine, pin.src}] = pin;
+    by_dst_[{pin.spine, pin.dst}] = pin;
+  }
+
+  // Null unless another circuit is pinned to one of the change's ports.
+  [[nodiscard]] const Circuit* in_way_of(const Change& change) const {
+    for (const auto& [pins, tor] : {std::pair{&by_src_, change.src}, std::pair{&by_dst_, change.dst}}) {
+      const auto found = pins->find({change.spine, tor});
+      if (found != pins->end() && (found->second.src != change.src || found->second.dst != change.dst))
+        return &found->second;
+    }
+    return nullptr;
+  }
+
+ private:
+  std::map<std::pair<SpineId, TorId>, Circuit> by_src_;
+  std::map<std::pair<SpineId, TorId>, Circuit> by_dst_;
+};
+
+Result<> check_change(const CommittedState& state, const PinnedPorts& pinned, const Change& change) {
+  if (!state.steers(change.spine)) return bad_input("spine {} is not demand-aware", change.spine);
+  const Circuit* pin = pinned.in_way_of(change);
+  if (pin == nullptr) return {};
+  return bad_input("it would displace the pinned circuit from ToR {} to ToR {} on spine {}; unpin that first",
+                   pin->src, pin->dst, pin->spine);
+}
+
+// Unpinning a circuit that is not pinned is a harmless repeat, unless one of its ports stays pinned.
+Result<> check_unpins(const CommittedState& state, const SetPins& request) {
+  PinnedPorts staying;
+  for (const Circuit& pin : pins_after(state.facts().pins, {.unpin = request.unpin})) staying.add(pin);
+  for (const Circuit& named : request.unpin) {
+    const Circuit* pin = staying.in_way_of({named.spine, named.src, named.dst});
+    if (pin == nullptr) continue;
+    return bad_input(
+        "on spine {0} the pinned circuit is from ToR {1} to ToR {2}, not from {3} to {4}. "
+        "`heliostat schedule unpin {0} {1} {2}` frees it",
+        pin->spine, pin->src, pin->dst, named.src, named.dst);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> check_request(const CommittedState& state, const ApplySchedule& request) {
+  if (request.start && !is_plausible(*request.start)) return bad_input("its start time is out of range");
+  PinnedPorts pinned;
+  for (const Circuit& pin : state.facts().pins) pinned.add(pin);
+  if (request.schedule.size() > kMaxScheduleChanges)
+    return bad_input("it has more than {} changes", kMaxScheduleChanges);
+  for (const ScheduleStep& step : request.schedule.steps) {
+    for (const Change& change : step.stage.changes) HELIO_TRY(check_change(state, pinned, change));
+  }
+  return {};
+}
+
+Result<> check_request(const CommittedState& state, const SetPins& request) {
+  if (!request.pin.empty() && (state.facts().schedule || state.has_target())) {
+    return bad_input("a schedule is running, and could displace the pin; wait for it, or apply an empty one");
+  }
+  HELIO_TRY(check_unpins(state, request));
+  PinnedPorts pinned;
+  for (const Circuit& pin : pins_after(state.facts().pins, request)) {
+    HELIO_TRY(check_change(state, pinned, {pin.spine, pin.src, pin.dst}));
+    pinned.add(pin);
+  }
+  return {};
+}
+
+}  // namespace heliostat

@@ -1,0 +1,11 @@
+// Whether an operator's request makes sense for the committed state.
+#pragma once
+
+#include "control/controller/committed_state.h"
+
+namespace heliostat {
+
+Result<> check_request(const CommittedState& state, const ApplySchedule& request);
+Result<> check_request(const CommittedState& state, const SetPins& request);
+
+}  // namespace heliostat

@@ -1,0 +1,174 @@
+#include "control/controller/rollout.h"
+
+#include "base/overloaded.h"
+
+namespace heliostat {
+namespace {
+
+// Planning pauses here, so that a log that has stalled is not buried under plans for traffic that has gone.
+constexpr std::size_t kMostUncommitted = 256;
+
+}  // namespace
+
+Rollout::Rollout(const Site& site, Time now, const CommittedState& state, DemandTable& demand,
+                 SwitchLinks& switches, Proposer& proposer, const PlannerMaker& planners)
+    : site_(site),
+      state_(state),
+      demand_(demand),
+      switches_(switches),
+      proposer_(proposer),
+      planners_(planners),
+      target_open_(state.has_target()) {
+  adopt_schedule(now, true);
+}
+
+Rollout::~Rollout() { stop_planner(); }
+
+void Rollout::committed(Time now, const Entry& entry) {
+  std::visit(Overloaded{
+                 [&](const StageEntry& staged) {
+                   count_committed();
+                   demand_.count_lit(staged.stage);
+                 },
+                 [&](const TargetEntry&) { count_committed(); },
+                 [&](const TargetReachedEntry&) { count_committed(); },
+                 [&](const ScheduleEntry& apply) {
+                   if (apply.schedule.steps.empty()) forget_withdrawn_changes();
+                   adopt_schedule(now, false);
+                 },
+                 [&](const SettingEntry& setting) {
+                   const auto* pins = std::get_if<SetPins>(&setting.change);
+                   if (pins != nullptr && !pins->unpin.empty()) forget_withdrawn_changes();
+                   // Stages that are planned but not yet proposed must not follow a pause or a pin.
+                   if (pins == nullptr ? state_.facts().paused : !pins->pin.empty()) stop_planner();
+                   if (planner_) planner_->set_pins(now, state_.facts().pins);
+                 },
+                 [](const auto&) {},
+             },
+             entry);
+}
+
+void Rollout::count_committed() {
+  --uncommitted_;
+  if (orphans_ > 0) --orphans_;
+}
+
+// A planner never gives up on a change, even one for a dead switch. The next starts from what has committed.
+void Rollout::forget_withdrawn_changes() {
+  if (target_left() > 0) stop_planner();
+}
+
+void Rollout::adopt_schedule(Time now, bool inherited) {
+  const std::optional<RunningSchedule>& running = state_.facts().schedule;
+  if (!running) return;
+  next_step_ = running->next_step;
+  schedule_start_ = running->start;
+  // The start is by another leader's clock. If ours is behind it, go by what has already happened.
+  if (!inherited) return;
+  const Duration reached =
+      next_step_ > 0 ? running->schedule.steps[next_step_ - 1].at : running->proposed_at - running->start;
+  schedule_start_ = std::min(schedule_start_, now - reached);
+}
+
+Time Rollout::advance(Time now) {
+  if (!switches_.surveyed(now)) return switches_.survey_deadline();
+  const CommittedFacts& facts = state_.facts();
+  const bool scripted = facts.schedule && facts.schedule->schedule.staged;
+  if (scripted || !facts.halted.empty()) {
+    stop_planner();
+  } else if (!planner_ && uncommitted_ == 0) {
+    start_planner(now);
+  }
+  if (!facts.halted.empty() || (!scripted && !planner_)) return kNever;
+  const Time step_due = start_due_steps(now);
+  if (!planner_) return step_due;
+  // Stages that are ready together share their messages and their sync.
+  Time next = plan(now);
+  while (std::exchange(more_ready_, false)) next = plan(plan_from_);
+  return std::min(step_due, next);
+}
+
+Time Rollout::start_due_steps(Time now) {
+  const std::optional<RunningSchedule>& running = state_.facts().schedule;
+  for (; running && next_step_ < running->schedule.steps.size() && uncommitted_ < kMostUncommitted;
+       ++next_step_) {
+    const ScheduleStep& step = running->schedule.steps[next_step_];
+    if (now < schedule_start_ + step.at) return schedule_start_ + step.at;
+    const StepOf step_of{running->request, next_step_};
+    if (running->schedule.staged) {
+      propose(StageEntry{now, now, step.stage, step_of});
+    } else {
+      propose(TargetEntry{step_of, step.stage.changes});
+      planner_->add_target(now, step.stage.changes);
+      target_open_ = true;
+    }
+  }
+  return kNever;
+}
+
+Time Rollout::plan(Time now) {
+  if (!being_planned_) plan_from_ = std::max(plan_from_, demand_.busy_until());
+  if (now < plan_from_) return plan_from_;
+  if (uncommitted_ >= kMostUncommitted) return kNever;
+  Time next = kNever;
+  if (!being_planned_) {
+    planner_->set_paused(state_.facts().paused);
+    Plan plan = planner_->plan(now);
+    next = plan.next;
+    behind_ = next <= now;
+    more_ready_ = plan.more_ready;
+    if (!plan.stage.changes.empty())
+      being_planned_ = {.planned_at = plan.began, .stage = std::move(plan.stage)};
+    const Duration cost = site_.fabric.rehearsal.planning_step * static_cast<std::int64_t>(plan.work);
+    if (site_.virtual_time && cost >= 1us && (being_planned_ || next <= now)) {
+      plan_from_ = now + std::chrono::floor<std::chrono::microseconds>(cost);
+      return plan_from_;
+    }
+  }
+  if (being_planned_) {
+    being_planned_->proposed_at = now;
+    // At least a microsecond, so that no two stages of a recorded schedule share a time.
+    next = plan_from_ =
+        std::max(being_planned_->planned_at + (behind_ ? 0s : site_.fabric.control.batch), now + 1us);
+    propose(*std::exchange(being_planned_, std::nullopt));
+  }
+  if (target_open_ && planner_->target_left() == 0) {
+    target_open_ = false;
+    propose(TargetReachedEntry{});
+  }
+  return next;
+}
+
+void Rollout::propose(const Entry& entry) {
+  ++uncommitted_;
+  proposer_.propose(entry);
+}
+
+void Rollout::start_planner(Time now) {
+  planner_ = planners_(site_.fabric, state_.wiring(), now);
+  planner_->set_paused(state_.facts().paused);
+  switches_.feed(now, planner_.get());
+  demand_.feed(now, planner_.get());
+  planner_->set_pins(now, state_.facts().pins);
+  planner_->add_target(now, state_.target());
+  target_open_ = state_.has_target();
+}
+
+void Rollout::stop_planner() {
+  if (planner_) orphans_ = uncommitted_;
+  switches_.feed(kLongAgo, nullptr);
+  demand_.feed(kLongAgo, nullptr);
+  planner_.reset();
+  being_planned_.reset();
+}
+
+std::string Rollout::explain(Time now, TorId src, TorId dst) const {
+  if (planner_) return planner_->explain(now, src, dst) + demand_.forecaster().explain(src, dst);
+  if (!state_.facts().halted.empty()) return "Planning is halted: " + state_.facts().halted + ".";
+  return state_.facts().schedule ? "A staged schedule is setting the circuits."
+                                 : "The leader has not begun to plan yet.";
+}
+
+std::size_t Rollout::target_left() const { return planner_ ? planner_->target_left() : 0; }
+
+}  // namespace heliostat

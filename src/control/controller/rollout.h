@@ -1,0 +1,57 @@
+#pragma once
+
+#include "control/controller/demand_table.h"
+#include "control/controller/switch_links.h"
+
+namespace heliostat {
+
+// Decides what one leader proposes as stages: it runs the planner, and starts a schedule's steps on time.
+// The planner runs ahead of the log, on the assumption that its stages commit. If they do not, the leader
+// has been replaced, and this object goes with it.
+class Rollout {
+ public:
+  // The arguments outlive this.
+  Rollout(const Site& site, Time now, const CommittedState& state, DemandTable& demand, SwitchLinks& switches,
+          Proposer& proposer, const PlannerMaker& planners);
+  Rollout(const Rollout&) = delete;
+  Rollout& operator=(const Rollout&) = delete;
+  ~Rollout();
+
+  // Call right after the state has applied an entry of this term.
+  void committed(Time now, const Entry& entry);
+  Time advance(Time now);
+
+  [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) const;
+  [[nodiscard]] std::size_t target_left() const;
+  // Whether stages of a planner that has been stopped may still commit.
+  [[nodiscard]] bool winding_down() const { return orphans_ > 0; }
+
+ private:
+  void count_committed();
+  void forget_withdrawn_changes();
+  void adopt_schedule(Time now, bool inherited);
+  Time start_due_steps(Time now);
+  Time plan(Time now);
+  void propose(const Entry& entry);
+  void start_planner(Time now);
+  void stop_planner();
+
+  const Site& site_;
+  const CommittedState& state_;
+  DemandTable& demand_;
+  SwitchLinks& switches_;
+  Proposer& proposer_;
+  const PlannerMaker& planners_;
+  std::unique_ptr<Planner> planner_;         // Null while a staged schedule sets the wiring.
+  std::optional<StageEntry> being_planned_;  // In virtual time, until its cost has passed.
+  bool behind_ = false;  // The last plan left work in hand, so the next does not wait for a batch.
+  bool more_ready_ = false;
+  Time plan_from_ = kLongAgo;
+  std::size_t uncommitted_ = 0;
+  std::size_t orphans_ = 0;  // The first of those, from before the planner was last stopped.
+  bool target_open_;         // The log holds a target, and no entry yet that says it was reached.
+  Time schedule_start_;
+  std::uint64_t next_step_ = 0;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,17 @@
+// The bytes of log entries and snapshots. Each starts with a format version.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "control/controller/committed_state.h"
+
+namespace heliostat {
+
+std::string encode_entry(const Entry& entry);
+Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits);
+
+std::string encode_snapshot(const CommittedState& state);
+Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state);
+
+}  // namespace heliostat

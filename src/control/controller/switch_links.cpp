@@ -1,0 +1,215 @@
+#include "control/controller/switch_links.h"
+
+#include <algorithm>
+
+namespace heliostat {
+
+SwitchLinks::SwitchLinks(const Site& site, Time now, Token token, const CommittedState& state,
+                         Proposer& proposer)
+    : control_(site.fabric.control),
+      token_(token),
+      state_(state),
+      proposer_(proposer),
+      links_(site.fabric.spine_count()),
+      queue_(site, token, state),
+      stalls_(site.fabric),
+      survey_deadline_(now + control_.stuck_after) {}
+
+void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
+  const auto foreign = [&](const Circuit& circuit) { return circuit.spine != spine; };
+  if (!state_.steers(spine) || std::ranges::any_of(status.lit, foreign) ||
+      std::ranges::any_of(status.stuck, foreign))
+    return;
+  Link& link = links_[spine];
+  if (status.boot == link.status.boot && status.sequence <= link.status.sequence) return;
+  const SwitchStatus before = std::exchange(link.status, status);
+  link.status.lit.clear();
+  link.heard_at = now;
+  verify(spine, link);
+  update_usable(now, spine);
+  if (planner_ != nullptr) pass_on_news(now, spine, before, status);
+  end_stall(spine);
+}
+
+// A leader has applied every entry that committed before its term, and a switch is sent only committed
+// entries. So if a switch holds an epoch that we lack, the log has lost a commit.
+void SwitchLinks::verify(SpineId spine, Link& link) {
+  const EpochStamp held = link.status.applied;
+  const bool was_verified = std::exchange(link.verified, state_.contains(held));
+  if (!link.verified) {
+    if (!state_.facts().halted.empty() || std::exchange(halting_, true)) return;
+    proposer_.propose(HaltEntry{fmt::format("switch {} holds epoch {} of term {}, which the log has lost",
+                                            spine, held.epoch, held.term)});
+    return;
+  }
+  if (!was_verified) link.sent = held.epoch;
+  const Incarnation boot = link.status.boot;
+  if (boot == state_.spine(spine).boot) {
+    link.admitting = Incarnation();
+  } else if (std::exchange(link.admitting, boot) != boot) {
+    proposer_.propose(AdmitEntry{state_.facts().shape, spine, boot});
+  }
+}
+
+void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& before,
+                               const SwitchStatus& status) {
+  if (before.stuck != status.stuck) {
+    for (const Circuit& circuit : before.stuck) {
+      if (!std::ranges::binary_search(status.stuck, circuit)) planner_->set_stuck(now, circuit, false);
+    }
+    for (const Circuit& circuit : status.stuck) {
+      if (!std::ranges::binary_search(before.stuck, circuit)) planner_->set_stuck(now, circuit, true);
+    }
+  }
+  std::vector<SwitchPort> flipped;
+  std::ranges::set_symmetric_difference(before.failed, status.failed, std::back_inserter(flipped));
+  for (const SwitchPort port : flipped)
+    planner_->set_failed(spine, port, std::ranges::binary_search(status.failed, port));
+  planner_->lit(status.lit);
+
+  // A lost status may have told of lit circuits, and the planner must not wait for them for ever.
+  if (before.sequence == 0 || (before.boot == status.boot && status.sequence == before.sequence + 1)) return;
+  const Matching& matching = state_.wiring()[spine];
+  std::vector<Circuit> all;
+  for (const TorId src : matching.tors()) {
+    if (matching.dst_of(src) != kNoTor) all.push_back({spine, src, matching.dst_of(src)});
+  }
+  planner_->lit(all);
+}
+
+void SwitchLinks::disconnected(Time now, SpineId spine) {
+  if (!state_.steers(spine)) return;
+  links_[spine].heard_at = kLongAgo;
+  update_usable(now, spine);
+}
+
+void SwitchLinks::update_usable(Time now, SpineId spine) {
+  Link& link = links_[spine];
+  const bool usable = link.status.serving && commandable(spine) && now < link.heard_at + control_.quiet_after;
+  if (std::exchange(link.usable, usable) != usable && planner_ != nullptr)
+    planner_->set_usable(spine, usable);
+}
+
+bool SwitchLinks::commandable(SpineId spine) const {
+  return links_[spine].verified && links_[spine].status.boot == state_.spine(spine).boot;
+}
+
+// A heartbeat, until changes are added.
+SwitchCommand SwitchLinks::command_for(SpineId spine) const {
+  if (!commandable(spine)) return {.token = token_};
+  const SpineState& state = state_.spine(spine);
+  return {.token = token_, .boot = state.boot, .stamp = state.last, .previous = state.last.epoch};
+}
+
+void SwitchLinks::proposed(Time now, const Stage& stage, Outbox& out) {
+  const auto follows = [&](SpineId spine) {
+    return commandable(spine) && links_[spine].sent == state_.spine(spine).last.epoch;
+  };
+  queue_.proposed(now, stage, follows, out);
+}
+
+void SwitchLinks::committed(const Stage& stage, Outbox& out) {
+  queue_.committed();
+  for (const Change& change : stage.changes) links_[change.spine].changes.push_back(change);
+  for (const SpineId spine : state_.wiring().spines()) {
+    Link& link = links_[spine];
+    if (link.changes.empty()) continue;
+    SwitchCommand command = command_for(spine);
+    command.previous = state_.spine(spine).previous;
+    command.blackout = stage.blackout;
+    command.changes = std::exchange(link.changes, {});
+    if (!commandable(spine) || link.sent != command.previous)
+      continue;  // advance() sends the whole matching.
+    link.sent = command.stamp.epoch;
+    queue_.send_or_hold(spine, std::move(command), out);
+  }
+}
+
+Time SwitchLinks::advance(Time now, Outbox& out) {
+  if (!state_.facts().halted.empty()) halting_ = false;
+  Time next = queue_.advance(now, out);
+  for (const SpineId spine : state_.wiring().spines()) {
+    Link& link = links_[spine];
+    const bool asks_again = link.status.wants_whole && link.heard_at > link.whole_at + control_.report_period;
+    if (commandable(spine) && (link.sent != state_.spine(spine).last.epoch || asks_again))
+      send_whole(now, spine, out);
+    if (now >= next_multiple(link.probed_at, control_.heartbeat())) {
+      link.probed_at = now;
+      queue_.send(spine, command_for(spine), out);
+      update_usable(now, spine);
+    }
+    next = std::min(
+        {next, next_multiple(link.probed_at, control_.heartbeat()), watch_for_stall(now, spine, out)});
+  }
+  return next;
+}
+
+Time SwitchLinks::watch_for_stall(Time now, SpineId spine, Outbox& out) {
+  const Link& link = links_[spine];
+  if (!link.usable) {
+    end_stall(spine);  // To leave room for another.
+    return kNever;
+  }
+  const StallWatch::Step step = stalls_.advance(now, spine, link.status.settled < link.sent);
+  if (step.ask) queue_.send(spine, command_for(spine), out);
+  if (step.stalled) {
+    out.notes.push_back(fmt::format("{} has stalled; its moves go to other spines", node_of(spine).name()));
+    if (planner_ != nullptr) planner_->set_stalled(spine, true);
+  }
+  return step.next;
+}
+
+void SwitchLinks::end_stall(SpineId spine) {
+  if (stalls_.reset(spine) && planner_ != nullptr) planner_->set_stalled(spine, false);
+}
+
+void SwitchLinks::send_whole(Time now, SpineId spine, Outbox& out) {
+  SwitchCommand command = command_for(spine);
+  command.whole = true;
+  const Matching& matching = state_.wiring()[spine];
+  for (const TorId src : matching.tors()) {
+    if (matching.dst_of(src) != kNoTor) command.changes.push_back({spine, src, matching.dst_of(src)});
+  }
+  links_[spine].sent = command.stamp.epoch;
+  links_[spine].whole_at = now;
+  queue_.send(spine, std::move(command), out);
+}
+
+void SwitchLinks::feed(Time now, Planner* planner) {
+  planner_ = planner;
+  if (planner == nullptr) return;
+  for (const SpineId spine : state_.wiring().spines()) {
+    planner->set_usable(spine, links_[spine].usable);
+    planner->set_stalled(spine, stalls_.stalled(spine));
+    for (const Circuit& circuit : links_[spine].status.stuck) planner->set_stuck(now, circuit, true);
+    for (const SwitchPort port : links_[spine].status.failed) planner->set_failed(spine, port, true);
+  }
+}
+
+bool SwitchLinks::surveyed(Time now) const {
+  return now >= survey_deadline_ || std::ranges::all_of(state_.wiring().spines(), [&](SpineId spine) {
+           return links_[spine].status.sequence > 0;
+         });
+}
+
+bool SwitchLinks::holds(SpineId spine, Epoch epoch) const {
+  return links_[spine].usable && links_[spine].status.settled >= epoch;
+}
+
+Epoch SwitchLinks::highest_epoch() const {
+  Epoch highest;
+  for (const Link& link : links_) highest = std::max(highest, link.status.applied.epoch);
+  return highest;
+}
+
+std::vector<SwitchView> SwitchLinks::views() const {
+  std::vector<SwitchView> all;
+  for (const SpineId spine : state_.wiring().spines()) {
+    const SwitchStatus& status = links_[spine].status;
+    all.push_back({spine, links_[spine].usable, state_.spine(spine).last.epoch, status.settled, status.moving,
+                   static_cast<std::uint32_t>(status.stuck.size()), status.failed});
+  }
+  return all;
+}
+
+}  // namespace heliostat

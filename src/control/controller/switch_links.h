@@ -1,0 +1,77 @@
+#pragma once
+
+#include "control/controller/committed_state.h"
+#include "control/controller/stall_watch.h"
+#include "control/controller/switch_queue.h"
+#include "control/planner/planner.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// One leader's dealings with the demand-aware switches: it admits their boots, checks their history against
+// the log, prepares each stage, and commands what has committed and nothing else.
+class SwitchLinks {
+ public:
+  // The arguments outlive this.
+  SwitchLinks(const Site& site, Time now, Token token, const CommittedState& state, Proposer& proposer);
+
+  // The status must carry no token above ours.
+  void take(Time now, SpineId spine, const SwitchStatus& status);
+  void disconnected(Time now, SpineId spine);
+  void proposed(Time now, const Stage& stage, Outbox& out);
+  // Call right after the state has applied the stage.
+  void committed(const Stage& stage, Outbox& out);
+  Time advance(Time now, Outbox& out);
+
+  // Tells the planner all that is known, and from then on every change. Null detaches it.
+  void feed(Time now, Planner* planner);
+
+  // Whether every switch has answered this leader, or has had time to.
+  [[nodiscard]] bool surveyed(Time now) const;
+  // The same, and a halt that the answers called for has committed. Until then the log may not be the true
+  // one.
+  [[nodiscard]] bool checked(Time now) const { return surveyed(now) && !halting_; }
+  [[nodiscard]] Time survey_deadline() const { return survey_deadline_; }
+  // Whether the switch is known to hold what `epoch`, or a later one, asked of every port.
+  [[nodiscard]] bool holds(SpineId spine, Epoch epoch) const;
+  // Whether new circuits may go on the spine.
+  [[nodiscard]] bool open(SpineId spine) const { return links_[spine].usable && !stalls_.stalled(spine); }
+  // The highest epoch that any switch holds.
+  [[nodiscard]] Epoch highest_epoch() const;
+  [[nodiscard]] std::vector<SwitchView> views() const;
+
+ private:
+  struct Link {
+    SwitchStatus status;    // The newest, without its lit circuits.
+    bool verified = false;  // Its history agrees with the log.
+    bool usable = false;
+    Epoch sent;
+    Incarnation admitting;
+    Time heard_at = kLongAgo;
+    Time probed_at = kLongAgo;
+    Time whole_at = kLongAgo;
+    std::vector<Change> changes;  // Scratch, for splitting a stage by spine.
+  };
+
+  void verify(SpineId spine, Link& link);
+  void pass_on_news(Time now, SpineId spine, const SwitchStatus& before, const SwitchStatus& status);
+  void update_usable(Time now, SpineId spine);
+  Time watch_for_stall(Time now, SpineId spine, Outbox& out);
+  void end_stall(SpineId spine);
+  [[nodiscard]] bool commandable(SpineId spine) const;
+  [[nodiscard]] SwitchCommand command_for(SpineId spine) const;
+  void send_whole(Time now, SpineId spine, Outbox& out);
+
+  const ControlSettings& control_;
+  Token token_;
+  const CommittedState& state_;
+  Proposer& proposer_;
+  Planner* planner_ = nullptr;
+  IdVector<SpineId, Link> links_;
+  SwitchQueue queue_;
+  StallWatch stalls_;
+  Time survey_deadline_;
+  bool halting_ = false;
+};
+
+}  // namespace heliostat

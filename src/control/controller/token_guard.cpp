@@ -1,0 +1,24 @@
+#include "control/controller/token_guard.h"
+
+namespace heliostat {
+
+void TokenGuard::take(Raft& raft, SpineId spine, Token token, Outbox& out) {
+  Credit& credit = credits_[spine];
+  if (credit == Credit::kUnused && token.value - raft.term().value <= kLongestJump) {
+    if (!claim_) claim_ = {spine, token, raft.request_confirmation()};
+  } else if (std::exchange(credit, Credit::kRefused) != Credit::kRefused) {
+    out.notes.push_back(fmt::format(
+        "switch {} claims token {} in term {}, and is not believed; if it stays out of service, restart it",
+        spine, token, raft.term()));
+  }
+}
+
+void TokenGuard::advance(Raft& raft) {
+  if (claim_ && raft.confirmed(claim_->ticket)) {
+    credits_[claim_->spine] = Credit::kUsed;
+    raft.observe_term(claim_->token);
+  }
+  if (!raft.leading()) claim_.reset();
+}
+
+}  // namespace heliostat

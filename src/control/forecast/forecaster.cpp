@@ -1,0 +1,263 @@
+#include "control/forecast/forecaster.h"
+
+#include <boost/container/static_vector.hpp>
+
+#include "base/prefetch.h"
+
+namespace heliostat {
+
+using namespace forecasting;
+
+namespace {
+
+constexpr int kLeadFlights = 4;
+constexpr int kPassesAFlight = 6;
+constexpr Duration kLongestWait = 1s;      // Beyond the lead, for traffic that may be early or late.
+constexpr std::size_t kMostStreams = 256;  // Of one ToR.
+
+constexpr std::size_t kVisitsAtOnce = 8;
+constexpr std::int64_t kWorkPerSlice = 2500;
+constexpr std::int64_t kWorkPerVisit = 12;
+constexpr std::int64_t kWorkPerChange = 20;
+constexpr std::int64_t kWorkPerNotice = 15;
+constexpr std::int64_t kTorsPerWork = 32;  // That a pass skips.
+
+constexpr std::size_t kBySequence = 0;
+// Where the sequence foresees this many of a ToR's rises, periods are not worth their CPU time.
+constexpr int kWellForeseenPercent = 90;
+
+}  // namespace
+
+Forecaster::Forecaster(const Fabric& fabric)
+    : fabric_(fabric),
+      flight_(fabric.flight_time()),
+      lead_(kLeadFlights * flight_),
+      tors_(fabric.tors),
+      due_(fabric.tors, kNever) {
+  const PlannerSettings& settings = fabric.planner;
+  if (settings.policy != Policy::kAdaptive) return;
+  for (const auto& [kind, learn] : {std::pair<Learning, Learner>(Learning::kSequence, learn_by_sequence),
+                                    {Learning::kPeriod, learn_by_period}}) {
+    if (settings.learning == kind || settings.learning == Learning::kBoth)
+      learners_[static_cast<std::size_t>(kind)] = {learn, {.source = std::string(name_of(kind))}};
+  }
+}
+
+Result<> Forecaster::announce(Time now, std::string_view job, std::span<const Notice> notices) {
+  const JobId id = HELIO_TRY(notices_.find_or_add(job, [&](JobId idle) { forget(now, idle); }));
+  return notices_.add(now, id, notices);
+}
+
+std::size_t Forecaster::withdraw(Time now, std::string_view job) {
+  const std::optional<JobId> id = notices_.find(job);
+  return id ? forget(now, *id) : 0;
+}
+
+std::size_t Forecaster::forget(Time now, JobId id) {
+  const Job& job = notices_.jobs()[id];
+  std::size_t unstarted = job.held.size();
+  for (const TorId tor : job.tors) {
+    tors_[tor].guesses.withdraw(id);
+    std::erase_if(tors_[tor].streams, [&](const Stream& stream) {
+      unstarted += stream.job == id && stream.start > now ? 1 : 0;
+      return stream.job == id;
+    });
+    heard(tor);
+  }
+  notices_.clear(id);
+  return unstarted;
+}
+
+Forecaster::Slice Forecaster::advance(Time now, const RowReader& rows) {
+  Slice slice;
+  const auto next_due = [&] {
+    const Time start = notices_.first_start();
+    return std::max(next_pass_, std::min(first_due_, start == kNever ? kNever : start - lead_));
+  };
+  if (!pass_) {
+    slice.next = next_due();
+    if (now < slice.next) return slice;
+    pass_ = now;
+    next_pass_ = now + flight_ / kPassesAFlight;
+    first_due_ = kNever;
+    cursor_ = 0;
+    slice.work = std::ssize(tors_) / kTorsPerWork;
+  }
+  // Notices get half of a slice at most, so that a flood of them cannot hold up the visits.
+  const auto notice_due = [&] { return notices_.first_start() <= *pass_ + lead_; };
+  for (; notice_due() && slice.work < kWorkPerSlice / 2; slice.work += kWorkPerNotice) {
+    const auto [job, notice] = notices_.take(*pass_ + lead_);
+    open_notice(now, job, notice);
+  }
+  while (cursor_ < tors_.size() && slice.work < kWorkPerSlice) visit_some(now, rows, slice);
+  if (cursor_ == tors_.size() && (!notice_due() || now >= next_pass_)) pass_.reset();
+  slice.next = pass_ ? now : next_due();
+  return slice;
+}
+
+// A visit takes little computing but many cache misses, so those of several are overlapped.
+void Forecaster::visit_some(Time now, const RowReader& rows, Slice& slice) {
+  boost::container::static_vector<std::pair<TorId, RowView>, kVisitsAtOnce> visits;
+  for (; cursor_ < tors_.size() && visits.size() < kVisitsAtOnce; ++cursor_) {
+    const TorId tor(cursor_);
+    if (due_[tor] > now) {
+      first_due_ = std::min(first_due_, due_[tor]);
+      continue;
+    }
+    prefetch(std::span(&tors_[tor], 1));
+    visits.emplace_back(tor, RowView());
+  }
+  for (auto& [tor, row] : visits) row = rows(tor);
+  for (const auto& [tor, row] : visits) {
+    prefetch(row.pairs);
+    tors_[tor].history.prefetch();
+    prefetch(tors_[tor].guesses.guesses());
+    prefetch(tors_[tor].guesses.published());
+    for (const Forecast& forecast : tors_[tor].forecasts) prefetch(std::span(forecast.ahead));
+  }
+  for (const auto& [tor, row] : visits) {
+    slice.work += visit(now, tor, row);
+    GuessList& guesses = tors_[tor].guesses;
+    expected_pairs_ -= guesses.published().size();
+    guesses.publish(tor, slice.news);
+    expected_pairs_ += guesses.published().size();
+    first_due_ = std::min(first_due_, due_[tor]);
+  }
+}
+
+// A job is judged by its own rate for the pair. The planner is asked for what all trusted jobs announce.
+void Forecaster::open_notice(Time now, JobId id, const Notice& notice) {
+  Job& job = notices_.jobs()[id];
+  Tor& tor = tors_[notice.src];
+  const Duration length = notice.duration > 0s ? std::max<Duration>(notice.duration, 1us) : flight_;
+  const Stream stream{notice.start, notice.start + length,
+                      std::min(notice.bytes, kMaxDemand * length) / length, notice.dst, id};
+  std::erase_if(tor.streams, [&](const Stream& other) { return other.end <= now; });
+
+  // Far enough in that a stream which ends as this one starts is not added to it.
+  const Time instant = stream.start + std::min(length / 2, flight_);
+  Rate own = stream.rate;
+  Rate others;
+  for (const Stream& other : tor.streams) {
+    if (other.dst != stream.dst || other.start > instant || other.end <= instant) continue;
+    if (other.job == id) {
+      own += other.rate;
+    } else if (notices_.jobs()[other.job].trusted()) {
+      others += other.rate;
+    }
+  }
+  if (tor.streams.size() == kMostStreams)
+    tor.streams.erase(std::ranges::min_element(tor.streams, {}, &Stream::rate));
+  tor.streams.push_back(stream);
+
+  // A size is seldom exact, and a circuit too many costs less than one too few.
+  const std::uint8_t asked = circuits_for(fabric_, (own + others) * 17 / 16);
+  const std::uint8_t claimed = std::max<std::uint8_t>(circuits_for(fabric_, own), 1);
+  if (asked == 0) return;
+  const Time until = stream.start + std::clamp(length / 2, lead_, lead_ + kLongestWait);
+  if (stream.start <= now &&
+      (std::min(stream.end, until) <= now || tor.history.circuits(stream.dst) >= claimed)) {
+    job.score.late += claimed;
+    return;
+  }
+  tor.guesses.open({.start = stream.start,
+                    .until = until,
+                    .pair = {stream.dst, claimed},
+                    .job = id,
+                    .confidence = static_cast<std::uint8_t>(job.confidence()),
+                    .asked = job.trusted() ? asked : std::uint8_t{0}},
+                   flight_);
+  heard(notice.src);
+}
+
+std::int64_t Forecaster::visit(Time now, TorId id, const RowView& row) {
+  Tor& tor = tors_[id];
+  const auto judge_here = [&](const Guess& guess) { judge(now, tor, guess); };
+  const GuessList::Judge judging = std::cref(judge_here);
+  count_unjudged(tor, -1);
+  PairList rises;
+  const bool changed = tor.history.take(fabric_, now, row, rises);
+  for (const PairCircuits& pair : rises) {
+    const bool foreseen = std::ranges::any_of(tor.guesses.guesses(), [&](const Guess& guess) {
+      return guess.job == kLearners[kBySequence] && guess.pair.dst == pair.dst && guess.asked > 0;
+    });
+    tor.foreseen.add(now, foreseen ? 1 : 0, foreseen ? 0 : 1);
+    tor.guesses.rose(pair, judging);
+  }
+  std::int64_t work = kWorkPerVisit + (changed ? kWorkPerChange : 0);
+  Time next = kNever;
+  for (std::size_t learner = 0; learner < learners_.size(); ++learner) {
+    Forecast& forecast = tor.forecasts[learner];
+    if (learners_[learner].learn != nullptr && (changed || forecast.review_at <= now) &&
+        (learner == kBySequence || tor.foreseen.percent(0, 1) < kWellForeseenPercent))
+      work += learners_[learner].learn(tor.history, now, flight_, forecast);
+    next = std::min({next, open_predictions(now, tor, learner), forecast.review_at});
+  }
+  tor.guesses.expire(fabric_, now, row, judging);
+  count_unjudged(tor, 1);
+  due_[id] = std::min(next, tor.guesses.next_expiry());
+  return work + std::ssize(tor.guesses.guesses());
+}
+
+// The further ahead a prediction reaches, the wider its window. A grade's record over the whole fabric stands
+// in for the ToR's own until that has one. Returns when the next window opens.
+Time Forecaster::open_predictions(Time now, Tor& tor, std::size_t learner) {
+  const LearnerState& state = learners_[learner];
+  Time next_opening = kNever;
+  std::erase_if(tor.forecasts[learner].ahead, [&](const Prediction& next) {
+    const Duration reach = std::max<Duration>(next.earliest - next.seen, 0s);
+    const Time opens = next.earliest - lead_ - std::min(reach / 16, kLongestWait);
+    const Time until = next.latest + lead_ + std::min(reach / 4, kLongestWait);
+    if (until <= now) return true;
+    if (opens > now + flight_ / 2) {
+      next_opening = std::min(next_opening, opens);
+      return false;
+    }
+    const auto grade = static_cast<std::size_t>(next.grade);
+    // Open guesses count as wrong, or the first few lucky ones would earn trust before any could fail.
+    const int fabric_wide = state.grades[grade].percent(0, 1 + state.unjudged[grade]);
+    const int confidence = tor.grades[learner][grade].percent(fabric_wide, 4);
+    tor.guesses.open({.start = next.likeliest,
+                      .until = until,
+                      .seen = next.seen,
+                      .pair = next.pair,
+                      .job = kLearners[learner],
+                      .grade = next.grade,
+                      .confidence = static_cast<std::uint8_t>(confidence),
+                      .asked = confidence >= kTrustedPercent ? next.pair.circuits : std::uint8_t{0}},
+                     2 * flight_);
+    return true;
+  });
+  return next_opening;
+}
+
+void Forecaster::count_unjudged(const Tor& tor, int sign) {
+  for (const Guess& guess : tor.guesses.guesses()) {
+    if (is_learner(guess.job))
+      learners_[learner_index(guess.job)].unjudged[static_cast<std::size_t>(guess.grade)] +=
+          std::int64_t{sign} * guess.pair.circuits;
+  }
+}
+
+void Forecaster::judge(Time now, Tor& tor, const Guess& guess) {
+  const std::uint8_t right = guess.came;
+  const auto wrong = static_cast<std::uint8_t>(guess.pair.circuits - right);
+  GuessScore& score =
+      is_learner(guess.job) ? learners_[learner_index(guess.job)].score : notices_.jobs()[guess.job].score;
+  score.right += right;
+  score.wrong += wrong;
+  if (guess.asked > 0) {
+    score.acted_right += right;
+    score.acted_wrong += wrong;
+  }
+  if (!is_learner(guess.job)) return notices_.jobs()[guess.job].record.add(now, right, wrong);
+  const auto grade = static_cast<std::size_t>(guess.grade);
+  // A popular pair rises within any wide window, so only a timely rise is to the learner's credit.
+  const std::uint8_t credit = abs(now - guess.start) <= (guess.until - guess.start) / 3 ? right : 0;
+  const std::size_t learner = learner_index(guess.job);
+  tor.grades[learner][grade].add(now, credit, wrong);
+  learners_[learner].grades[grade].add(now, credit, wrong);
+  learners_[learner].record.add(now, right, wrong);
+}
+
+}  // namespace heliostat

@@ -1,0 +1,127 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "control/forecast/notice_book.h"
+
+namespace heliostat {
+
+// So long after the last traffic and the last start of a notice, no guess is open and no burst remembered.
+inline constexpr Duration kForecastMemory = forecasting::kLongestPause + 2s;
+
+// A pair whose announced traffic is about to start.
+struct AwaitedPair {
+  TorId src;
+  TorId dst;
+  int circuits = 0;
+};
+
+struct JobOutlook {
+  GuessScore score;
+  bool trusted = false;              // Whether its notices are acted on. They are judged either way.
+  std::size_t notices_ahead = 0;     // Held, as they start too far ahead to be given circuits yet.
+  std::vector<AwaitedPair> awaited;  // The job is ready when each of these has so many circuits lit.
+};
+
+// Turns notices and past demand into circuits that the planner should light ahead of need. Every replica
+// keeps one. Has no I/O, clock or randomness, and is not thread-safe.
+//
+// Both kinds of source make guesses, and every guess is judged against the reports. Only those of a source
+// that has mostly been right go to the planner.
+class Forecaster {
+ public:
+  using RowReader = std::function<RowView(TorId)>;
+
+  struct Slice {
+    std::int64_t work = 0;  // Units of about 20 ns each, as in a Plan.
+    Time next = kNever;
+    std::vector<Expectation> news;
+  };
+
+  // `fabric` outlives this.
+  explicit Forecaster(const Fabric& fabric);
+
+  // Takes all of the notices or, with an error that names the limit, none. They are well formed, and their
+  // times are by this replica's clock. A repeat counts twice, so the caller drops repeated messages.
+  Result<> announce(Time now, std::string_view job, std::span<const Notice> notices);
+  // Forgets all notices of the job, but not its score. Returns how many had yet to start.
+  std::size_t withdraw(Time now, std::string_view job);
+  // Empty for a job that is not known.
+  [[nodiscard]] std::optional<JobOutlook> outlook(std::string_view job) const;
+
+  // The ToR has a new row. It is read later, so this costs next to nothing.
+  void heard(TorId tor) { due_[tor] = first_due_ = kLongAgo; }
+  // Does about 50 µs of work at most, and sets `next` to now if more is left. Call it after any input.
+  Slice advance(Time now, const RowReader& rows);
+
+  // The sum of all news so far.
+  [[nodiscard]] std::vector<Expectation> expected() const;
+  // Counts the circuits of a stage that this replica has committed as leader.
+  void count_lit(const Stage& stage, const RowReader& rows);
+  // The sources are the learners that are switched on, and then the jobs.
+  [[nodiscard]] GuessTotals totals() const;
+  // In plain words, which sources expect the pair to send, and how they have fared. Empty if none does.
+  [[nodiscard]] std::string explain(TorId src, TorId dst) const;
+
+ private:
+  using GradeRecords = std::array<forecasting::TrackRecord, forecasting::kGrades>;
+
+  // Traffic that a job has announced, and that is about to start or has yet to end.
+  struct Stream {
+    Time start;
+    Time end;
+    ShortRate rate;
+    TorId dst;
+    forecasting::JobId job;
+  };
+
+  struct LearnerState {
+    forecasting::Learner learn = nullptr;  // Null if it is switched off.
+    GuessScore score;
+    forecasting::TrackRecord record;
+    GradeRecords grades;
+    std::array<std::int64_t, forecasting::kGrades> unjudged{};  // Circuits of its open guesses.
+  };
+
+  struct Tor {
+    forecasting::BurstHistory history;
+    forecasting::GuessList guesses;
+    std::array<forecasting::Forecast, 2> forecasts;
+    forecasting::TrackRecord foreseen;  // Which of its rises the sequence had lit circuits for.
+    std::vector<Stream> streams;
+    std::array<GradeRecords, 2> grades;
+  };
+
+  void open_notice(Time now, forecasting::JobId id, const Notice& notice);
+  void visit_some(Time now, const RowReader& rows, Slice& slice);
+  std::int64_t visit(Time now, TorId id, const RowView& row);
+  Time open_predictions(Time now, Tor& tor, std::size_t learner);
+  void count_unjudged(const Tor& tor, int sign);
+  void judge(Time now, Tor& tor, const forecasting::Guess& guess);
+  std::size_t forget(Time now, forecasting::JobId id);
+  static GuessScore score_of(const forecasting::Job& job);
+
+  const Fabric& fabric_;
+  Duration flight_;
+  Duration lead_;                         // How long before its traffic a circuit is asked for.
+  std::array<LearnerState, 2> learners_;  // In the order of kLearners.
+  std::uint64_t lit_on_guess_ = 0;
+  std::uint64_t lit_otherwise_ = 0;
+  std::size_t expected_pairs_ = 0;
+  forecasting::NoticeBook notices_;
+  IdVector<TorId, Tor> tors_;
+
+  // The ToRs that are due are visited in passes, so that a phase's rows and guesses come in one batch.
+  IdVector<TorId, Time> due_;
+  Time first_due_ = kNever;
+  Time next_pass_ = kLongAgo;
+  std::optional<Time> pass_;  // When the one in hand began.
+  std::size_t cursor_ = 0;
+};
+
+}  // namespace heliostat

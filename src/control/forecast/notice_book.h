@@ -1,0 +1,75 @@
+#pragma once
+
+#include <boost/container/flat_set.hpp>
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/result.h"
+#include "control/forecast/guess_list.h"
+#include "control/forecast/track_record.h"
+#include "fabric/notice.h"
+
+namespace heliostat {
+
+inline constexpr std::size_t kMaxJobs = 4096;  // A job that holds no notices makes room for a new one.
+// A notice is held from its arrival until shortly before its start.
+inline constexpr std::size_t kMaxJobNotices = 1'000'000;
+inline constexpr std::size_t kSharedNotices = 2'000'000;   // Once all jobs together hold this many,
+inline constexpr std::size_t kReservedJobNotices = 1'024;  // each may still hold this many.
+
+namespace forecasting {
+
+// A job's place among those that hold notices.
+struct JobTurn {
+  Time start;
+  std::uint64_t ticket = 0;
+  JobId job;
+
+  friend auto operator<=>(const JobTurn&, const JobTurn&) = default;
+};
+
+struct Job {
+  JobTurn turn;
+  GuessScore score;
+  TrackRecord record;
+  Time heard_at;
+  std::deque<Notice> held;                 // A heap, with the earliest start on top.
+  boost::container::flat_set<TorId> tors;  // The senders of the notices that have left it.
+
+  // A new job has the benefit of the doubt, so that its first notices count.
+  [[nodiscard]] int confidence() const { return record.percent(100, 16); }
+  [[nodiscard]] bool trusted() const { return confidence() >= kTrustedPercent; }
+};
+
+// The jobs, and their notices in order of start.
+class NoticeBook {
+ public:
+  [[nodiscard]] std::optional<JobId> find(std::string_view name) const;
+  // Fails if there is no room. A new job may get the number of an idle one, which `forget` is given first.
+  Result<JobId> find_or_add(std::string_view name, const std::function<void(JobId)>& forget);
+  // Takes all or none.
+  Result<> add(Time now, JobId id, std::span<const Notice> notices);
+  void clear(JobId id);
+
+  [[nodiscard]] Time first_start() const { return queue_.empty() ? kNever : queue_.begin()->start; }
+  // A notice that starts by `horizon`, which there must be. Jobs that have some take turns.
+  std::pair<JobId, Notice> take(Time horizon);
+
+  [[nodiscard]] IdVector<JobId, Job>& jobs() { return jobs_; }
+  [[nodiscard]] const IdVector<JobId, Job>& jobs() const { return jobs_; }
+
+ private:
+  void enqueue(JobId id);
+  void dequeue(JobId id);
+
+  IdVector<JobId, Job> jobs_;
+  std::map<std::string, JobId, std::less<>> names_;
+  std::set<JobTurn> queue_;
+  std::uint64_t tickets_ = 0;
+  std::size_t held_ = 0;
+};
+
+}  // namespace forecasting
+}  // namespace heliostat

@@ -1,0 +1,74 @@
+// What the forecaster shows of itself.
+#include "control/forecast/forecaster.h"
+
+namespace heliostat {
+
+using namespace forecasting;
+
+std::optional<JobOutlook> Forecaster::outlook(std::string_view name) const {
+  const std::optional<JobId> id = notices_.find(name);
+  if (!id) return std::nullopt;
+  const Job& job = notices_.jobs()[*id];
+  JobOutlook outlook{score_of(job), job.trusted(), job.held.size()};
+  for (const TorId tor : job.tors) {
+    for (const Guess& guess : tors_[tor].guesses.guesses()) {
+      if (guess.job == *id) outlook.awaited.push_back({tor, guess.pair.dst, guess.pair.circuits});
+    }
+  }
+  return outlook;
+}
+
+std::vector<Expectation> Forecaster::expected() const {
+  std::vector<Expectation> all;
+  for (const Tor& tor : tors_) std::ranges::copy(tor.guesses.published(), std::back_inserter(all));
+  return all;
+}
+
+GuessScore Forecaster::score_of(const Job& job) {
+  GuessScore score = job.score;
+  score.confidence_percent = static_cast<std::uint8_t>(job.confidence());
+  return score;
+}
+
+void Forecaster::count_lit(const Stage& stage, const RowReader& rows) {
+  const auto is_guess = [&](const Change& change) {
+    const std::span<const Expectation> published = tors_[change.src].guesses.published();
+    const auto expected = std::ranges::find(published, change.dst, &Expectation::dst);
+    if (expected == published.end()) return false;
+    const std::span<const PairDemand> pairs = rows(change.src).pairs;
+    const auto pair = std::ranges::find(pairs, change.dst, &PairDemand::dst);
+    return pair == pairs.end() || circuits_for(fabric_, pair->demand().mean()) < expected->circuits;
+  };
+  for (const Change& change : stage.changes) {
+    if (change.dst != kNoTor) ++(expected_pairs_ > 0 && is_guess(change) ? lit_on_guess_ : lit_otherwise_);
+  }
+}
+
+GuessTotals Forecaster::totals() const {
+  GuessTotals totals{lit_on_guess_, lit_otherwise_};
+  for (const LearnerState& learner : learners_) {
+    if (learner.learn == nullptr) continue;
+    totals.sources.push_back(learner.score);
+    totals.sources.back().confidence_percent = static_cast<std::uint8_t>(learner.record.percent(0, 1));
+  }
+  for (const Job& job : notices_.jobs()) totals.sources.push_back(score_of(job));
+  return totals;
+}
+
+std::string Forecaster::explain(TorId src, TorId dst) const {
+  std::string text;
+  for (const Guess& guess : tors_[src].guesses.guesses()) {
+    if (guess.pair.dst != dst) continue;
+    const GuessScore& score =
+        is_learner(guess.job) ? learners_[learner_index(guess.job)].score : notices_.jobs()[guess.job].score;
+    text += fmt::format(" {} {} expects it to need {}, and has been right about {} of {} circuits.",
+                        score.job ? "Job" : "Learning by", score.source, guess.pair.circuits, score.right,
+                        score.right + score.wrong);
+    if (guess.asked > 0) continue;
+    text += fmt::format(" Nothing is lit for that, as the confidence in it is {}%, and {}% is needed.",
+                        guess.confidence, kTrustedPercent);
+  }
+  return text;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,33 @@
+#include "control/operator/requests.h"
+
+namespace heliostat {
+namespace {
+
+Result<TorId> tor_id(const Fabric& fabric, std::int64_t number) {
+  if (number < 0 || std::cmp_greater_equal(number, fabric.tors))
+    return bad_input("there is no ToR {}: they run from 0 to {}", number, fabric.tors - 1);
+  return TorId(number);
+}
+
+}  // namespace
+
+Result<Explain> explain_request(const Fabric& fabric, std::int64_t src, std::int64_t dst) {
+  const Explain pair{HELIO_TRY(tor_id(fabric, src)), HELIO_TRY(tor_id(fabric, dst))};
+  if (pair.src == pair.dst) return bad_input("a ToR needs no circuit to itself");
+  return pair;
+}
+
+Result<SetPins> pin_request(const Fabric& fabric, bool pin, std::int64_t spine, std::int64_t src,
+                            std::int64_t dst) {
+  const std::size_t first = fabric.first_spine(SpineKind::kDemandAware);
+  if (std::cmp_less(spine, first) || std::cmp_greater_equal(spine, fabric.spine_count())) {
+    return bad_input("spine {} is not demand-aware: this fabric has {} of those, from number {}", spine,
+                     fabric.demand_aware.spines, first);
+  }
+  const Explain pair = HELIO_TRY(explain_request(fabric, src, dst));
+  SetPins request;
+  (pin ? request.pin : request.unpin).push_back({SpineId(spine), pair.src, pair.dst});
+  return request;
+}
+
+}  // namespace heliostat

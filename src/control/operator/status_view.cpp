@@ -1,0 +1,174 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "control/operator/health.h"
+#include "control/operator/views.h"
+
+namespace heliostat {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::string_view kPolicy = "planner.policy";
+
+const ControllerStatus* status_of(const Survey& survey, NodeId replica) {
+  const auto* reply = survey.answer<OperatorReply>(replica);
+  return reply != nullptr && reply->status ? &*reply->status : nullptr;
+}
+
+// As when it has just woken from a pause, and has not heard of the election that it slept through.
+bool is_deposed(const ControllerStatus& status, const Survey& survey) {
+  return status.leading && std::ranges::any_of(status.replicas, [&](const ReplicaView& member) {
+           const ControllerStatus* other = status_of(survey, node_of(member.id));
+           return other != nullptr && other->term > status.term;
+         });
+}
+
+Json settings_unlike_leader(const std::vector<Setting>& settings, const ControllerStatus& best) {
+  Json unlike = Json::object();
+  if (!best.leading) return unlike;
+  for (const auto& [name, value] : settings_unlike(settings, best.settings)) unlike[name] = value;
+  return unlike;
+}
+
+Json replicas_json(const ControllerStatus& best, const Survey& survey, Json& missing) {
+  Json all = Json::array();
+  for (const ReplicaView& member : best.replicas) {
+    const ControllerStatus* own = status_of(survey, node_of(member.id));
+    const char* state = member.trusted ? "follower" : "catching up";
+    if (!member.voter) state = "learner";
+    if (best.leading && !member.heard && member.id != best.replica) state = "cut off";
+    if (!best.leading) state = "waiting";
+    if (best.leading && member.id == best.replica) state = "leader";
+    if (own == nullptr) {
+      state = "missing";
+      missing.push_back(node_of(member.id).name());
+    }
+    all.push_back(
+        {{"id", member.id.value},
+         {"state", state},
+         {"term", own != nullptr ? Json(own->term.value) : Json()},
+         {"epoch", own != nullptr ? Json(own->epoch.value) : Json()},
+         {"policy", own != nullptr ? Json(value_of(own->settings, kPolicy)) : Json()},
+         {"other_settings", own != nullptr ? settings_unlike_leader(own->settings, best) : Json::object()}});
+  }
+  return all;
+}
+
+Json switches_json(const ControllerStatus& best, const Survey& survey) {
+  Json all = Json::array();
+  for (const SwitchView& view : best.switches) {
+    // What the leader last heard may be older than what the switch has told a client since.
+    const auto* own = survey.answer<Record>(node_of(view.spine));
+    Json failed = Json::array();
+    for (const SwitchPort port : view.failed)
+      failed.push_back({{"tor", port.tor.value}, {"side", port.receives ? "receive" : "transmit"}});
+    all.push_back({{"spine", view.spine.value},
+                   {"serving", view.serving},
+                   {"committed_epoch", view.committed.value},
+                   {"applied_epoch", own != nullptr ? Json(own->applied.value) : Json()},
+                   {"settled_epoch", view.settled.value},
+                   {"moving_ports", view.moving},
+                   {"stuck_ports", view.stuck},
+                   {"failed_ports", std::move(failed)}});
+  }
+  return all;
+}
+
+void add_hosts(const Layout& layout, const std::vector<HostId>& hosts, Json& names) {
+  for (const HostId host : hosts) {
+    names.push_back(fmt::format("{} (ToRs {}-{})", node_of(host).name(), layout.first_tor(host),
+                                layout.end_tor(host).value - 1));
+  }
+}
+
+// Why nothing is known, with the transport's reason for the first replica that has one.
+std::string why_nobody_answers(std::span<const NodeId> replicas, const Survey& survey) {
+  for (const NodeId replica : replicas) {
+    if (const std::string why = survey.why_silent(replica); !why.empty())
+      return fmt::format("no controller replica answers ({}: {})", replica.name(), why);
+  }
+  return "no controller replica answers";
+}
+
+}  // namespace
+
+void ask_replicas(std::span<const NodeId> replicas, Survey& survey) {
+  for (const NodeId replica : replicas) survey.ask(replica, OperatorRequest{.body = ShowStatus{}});
+}
+
+const ControllerStatus* best_status(std::span<const NodeId> replicas, const Survey& survey) {
+  const auto rank = [](const ControllerStatus& status) {
+    return std::tuple(status.leading, !status.refusal.empty(), status.term, status.epoch);
+  };
+  const ControllerStatus* best = nullptr;
+  for (const NodeId replica : replicas) {
+    const ControllerStatus* status = status_of(survey, replica);
+    if (status == nullptr || is_deposed(*status, survey)) continue;
+    if (best == nullptr || rank(*status) > rank(*best)) best = status;
+  }
+  return best;
+}
+
+void ask_for_status(const Site& site, std::span<const NodeId> replicas, Survey& survey) {
+  ask_replicas(replicas, survey);
+  for (const SpineId spine : site.switches()) survey.ask(node_of(spine), RecordRequest{});
+}
+
+Json status_json(const Site& site, std::span<const NodeId> replicas, const Survey& survey) {
+  const ControllerStatus nobody{.refusal = why_nobody_answers(replicas, survey)};
+  const ControllerStatus* found = best_status(replicas, survey);
+  const ControllerStatus& best = found != nullptr ? *found : nobody;
+  Json missing = Json::array();
+  Json stale = Json::array();
+  Json slow = Json::array();
+  Json members = replicas_json(best, survey, missing);
+  for (const std::uint32_t index : best.silent_collectors)
+    missing.push_back(NodeId{Role::kCollector, index}.name());
+  std::uint64_t dark_link_packets = 0;
+  for (const SpineId spine : site.switches()) {
+    const auto* record = survey.answer<Record>(node_of(spine));
+    if (record == nullptr) missing.push_back(node_of(spine).name());
+    if (record != nullptr) dark_link_packets += record->ledger.dark_link_packets;
+  }
+  add_hosts(site.layout, best.missing_hosts, missing);
+  add_hosts(site.layout, best.stale_hosts, stale);
+  add_hosts(site.layout, best.slow_hosts, slow);
+
+  const std::string refusal =
+      best.leading || !best.refusal.empty() ? best.refusal : "the leader does not answer this client";
+  // Any other replica may be far behind, or have just restarted.
+  const auto if_led = [&](const auto& value) { return best.leading ? Json(value) : Json(); };
+  Json view = {{"healthy", false},
+               {"troubles", Json::array()},
+               {"notes", Json::array()},
+               {"accepting_schedules", refusal.empty()},
+               {"refusal", refusal},
+               {"leader", if_led(best.replica.value)},
+               {"term", found != nullptr ? Json(best.term.value) : Json()},
+               {"epoch", if_led(best.epoch.value)},
+               {"policy", if_led(value_of(best.settings, kPolicy))},
+               {"unused_settings", settings_unlike_leader(list_settings(site.fabric), best)},
+               {"planning_paused", if_led(best.paused)},
+               {"pins", if_led(best.pins)},
+               {"schedule_steps_left", if_led(best.schedule_steps_left)},
+               {"target_changes_left", if_led(best.target_changes_left)},
+               {"voters", if_led(std::ranges::count_if(best.replicas, &ReplicaView::voter))},
+               {"voters_wanted", if_led(best.voters_wanted)},
+               {"tors", site.fabric.tors},
+               {"hosts", site.layout.hosts},
+               {"dark_link_packets", dark_link_packets},
+               {"replicas", std::move(members)},
+               {"learner_waits", best.learner_waits},
+               {"spare_voters", ""},  // Programs written for 0.3.0 read it.
+               {"resume_risk", best.resume_risk},
+               {"switches", switches_json(best, survey)},
+               {"missing", std::move(missing)},
+               {"stale", std::move(stale)},
+               {"slow", std::move(slow)}};
+  judge_health(view);
+  return view;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,69 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "control/operator/views.h"
+
+namespace heliostat {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// The [src, dst] pairs on one spine. A port that is to be disconnected has a null `dst`.
+Json pairs_on(SpineId spine, const auto& circuits) {
+  Json pairs = Json::array();
+  for (const auto& circuit : circuits) {
+    if (circuit.spine != spine) continue;
+    pairs.push_back({circuit.src.value, circuit.dst == kNoTor ? Json() : Json(circuit.dst.value)});
+  }
+  return pairs;
+}
+
+std::string count_of(const Json& pairs) { return pairs.is_null() ? "?" : std::to_string(pairs.size()); }
+
+}  // namespace
+
+void ask_for_optics(const Site& site, Survey& survey) {
+  for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware))
+    survey.ask(node_of(spine), ReadOptics{});
+}
+
+Json wiring_json(const Site& site, const OperatorReply& reply, const Survey& survey) {
+  const std::optional<WiringView>& view = reply.wiring;
+  Json spines = Json::array();
+  for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {
+    const auto* optics = survey.answer<OpticsView>(node_of(spine));
+    spines.push_back({{"spine", spine.value},
+                      {"committed", view ? pairs_on(spine, view->committed) : Json()},
+                      {"target", view ? pairs_on(spine, view->target) : Json()},
+                      {"pins", view ? pairs_on(spine, view->pins) : Json()},
+                      {"applied_epoch", optics != nullptr ? Json(optics->applied.value) : Json()},
+                      {"lit", optics != nullptr ? pairs_on(spine, optics->lit) : Json()}});
+  }
+  return {{"epoch", view ? Json(view->epoch.value) : Json()}, {"spines", std::move(spines)}};
+}
+
+std::string wiring_text(const Json& wiring, bool every_circuit) {
+  constexpr auto kRow = "{:>5} {:>10} {:>6} {:>7} {:>7} {:>14}\n";
+  std::string text = wiring.at("epoch").is_null()
+                         ? "No leader can say what is committed.\n"
+                         : fmt::format("Committed up to epoch {}.\n", wiring.at("epoch").dump());
+  text += fmt::format(kRow, "spine", "committed", "lit", "target", "pinned", "applied epoch");
+  for (const Json& spine : wiring.at("spines")) {
+    const Json& applied = spine.at("applied_epoch");
+    text += fmt::format(kRow, spine.at("spine").dump(), count_of(spine.at("committed")),
+                        count_of(spine.at("lit")), count_of(spine.at("target")), count_of(spine.at("pins")),
+                        applied.is_null() ? "no answer" : applied.dump());
+    if (!every_circuit) continue;
+    for (const char* kind : {"committed", "lit", "target", "pins"}) {
+      if (!spine.at(kind).empty()) text += fmt::format("      {}: {}\n", kind, spine.at(kind).dump());
+    }
+  }
+  return text;
+}
+
+Json outcome_json(const OperatorReply& reply) {
+  return {{"outcome", name_of(reply.outcome)}, {"request_id", reply.id.value}, {"text", reply.text}};
+}
+
+}  // namespace heliostat

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "control/planner/baselines/rounds.h"
+#include "control/planner/need_queue.h"
+
+namespace heliostat::planning {
+
+// Each round keeps the circuits that are still wanted, and gives each waiting pair, heaviest first, the first
+// spine on which neither port holds such a circuit. It has no chains, evidence or staging. Rows that miss
+// the start of their round are planned for as they come.
+class Greedy final : public RoundStrategy {
+ public:
+  explicit Greedy(Board& board)
+      : RoundStrategy(board.fabric(), board.fabric().control.report_period), board_(board) {}
+
+  bool draft(Effort& effort) override;
+  void on_need(Need /*need*/) override { has_news_ = true; }
+  void on_eased(End /*end*/) override { has_news_ = true; }
+
+ private:
+  void first_fit(Effort& effort);
+
+  Board& board_;
+  NeedQueue needs_;
+  bool has_news_ = false;
+};
+
+}  // namespace heliostat::planning

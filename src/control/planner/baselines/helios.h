@@ -1,0 +1,48 @@
+#pragma once
+
+#include "control/planner/baselines/assignment.h"
+#include "control/planner/baselines/rounds.h"
+
+namespace heliostat::planning {
+
+// Each period, gives one spine after another the exact maximum-weight matching of the demand that is left,
+// with no regard for the wiring before. The spines that change go dark together. The solving is spread over
+// many calls, on the demand as it was at the start, so that the leader keeps answering meanwhile.
+class Helios final : public RoundStrategy {
+ public:
+  explicit Helios(Board& board)
+      : RoundStrategy(board.fabric(), board.fabric().planner.blackout_period),
+        board_(board),
+        candidates_(board.fabric().tors),
+        left_(board.fabric().tors) {}
+
+  bool draft(Effort& effort) override;
+  void set_paused(bool paused) override {
+    if (paused) solving_.reset();
+  }
+
+ private:
+  struct Left {
+    TorId dst;
+    PairState state;  // With the circuits given so far in this round.
+  };
+
+  void begin_solving(Effort& effort);
+  void begin_lane();
+  // Returns whether every lane now has its matching.
+  bool solve(Effort& effort);
+  void connect_all(Effort& effort);
+  [[nodiscard]] bool locked(End end, Lane lane) const;
+  void gather_demand(TorId src);
+  void gather_candidates(TorId src, Lane lane);
+  void serve(TorPair pair);
+
+  Board& board_;
+  Candidates candidates_;
+  IdVector<TorId, std::vector<Left>> left_;
+  std::vector<Matching> solved_;       // By lane.
+  std::optional<Assignment> solving_;  // The next lane, while a round is under way.
+  std::size_t senders_added_ = 0;
+};
+
+}  // namespace heliostat::planning

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "control/planner/board.h"
+
+namespace heliostat::planning {
+
+// In sentences: what a pair wants, and the state of each circuit that it has.
+std::string describe_pair(const Board& board, TorPair pair);
+
+}  // namespace heliostat::planning

@@ -1,0 +1,1 @@
+heliostat_library(deploy heliostat_drivers heliostat_runtime)

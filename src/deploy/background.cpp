@@ -1,0 +1,91 @@
+#include "deploy/background.h"
+
+#include <fcntl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <set>
+
+#include "deploy/placement.h"
+#include "deploy/readiness.h"
+#include "deploy/supervisor.h"
+#include "runtime/system/log.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kPatience = 120s;
+
+// Keeps none of the caller's files open: a script may be waiting for one of them to close.
+Result<> detach_and_supervise(const Cluster& cluster, bool revive, int log) {
+  if (setsid() < 0 || chdir("/") != 0 || dup2(log, STDOUT_FILENO) < 0 || dup2(log, STDERR_FILENO) < 0 ||
+      dup2(open("/dev/null", O_RDONLY), STDIN_FILENO) < 0) {
+    return system_failure("detach", "the supervisor");
+  }
+  closefrom(STDERR_FILENO + 1);
+  // Held throughout, so that no outgoing connection is given the port of a node that is restarting.
+  const std::vector<ReservedPort> ports = HELIO_TRY(reserve_again(cluster));
+  return supervise(cluster, {.state_folder = cluster.folder, .revive = revive});
+}
+
+// Follows the nodes' log from its present end, for the errors with which they exit.
+class ExitWatch {
+ public:
+  ExitWatch(const std::filesystem::path& path, bool revive) : log_(path, std::ios::ate), revive_(revive) {}
+
+  // Fails once a node has exited and will stay down, or has exited twice for the same reason.
+  Result<> check() {
+    constexpr std::string_view kErrorPrefix = "heliostat: ";  // As main() writes it.
+    log_.clear();
+    for (std::string line; std::getline(log_, line);) {
+      if (!line.starts_with(kErrorPrefix)) continue;
+      if (!revive_ || !seen_.insert(line).second) return failed("{}", line.substr(kErrorPrefix.size()));
+    }
+    return {};
+  }
+
+ private:
+  std::ifstream log_;
+  bool revive_;
+  std::set<std::string> seen_;
+};
+
+Result<> await_cluster(const Cluster& cluster, pid_t supervisor, ExitWatch& exits) {
+  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
+  runtime->stop_on_interrupt();
+  const auto all_live = [&]() -> Result<> {
+    HELIO_TRY(exits.check());
+    siginfo_t ended{};
+    waitid(P_PID, static_cast<id_t>(supervisor), &ended, WEXITED | WNOHANG | WNOWAIT);
+    return ended.si_pid == 0 ? Result<>() : failed("the supervisor has stopped");
+  };
+  HELIO_TRY(await_ready(*runtime, any_boot(cluster.working_nodes()), kPatience, all_live));
+  return {};
+}
+
+}  // namespace
+
+Result<> start_in_background(const Cluster& cluster, bool revive) {
+  if (const std::optional<pid_t> running = find_supervisor(cluster.folder))
+    return failed("{}: is already up, under process {}", cluster.folder.string(), *running);
+  HELIO_TRY(reserve_again(cluster));  // Here, where the user sees why it fails.
+  const std::filesystem::path log_path = cluster.folder / "nodes.log";
+  const Descriptor log = HELIO_TRY(open_file(log_path, O_WRONLY | O_CREAT | O_APPEND, kPublicFile));
+  ExitWatch exits(log_path, revive);
+  const pid_t supervisor = fork();
+  if (supervisor < 0) return system_failure("start", "the supervisor");
+  if (supervisor == 0) {
+    const Result<> outcome = detach_and_supervise(cluster, revive, log.get());
+    if (!outcome) log_line("supervisor", outcome.error().message);
+    _exit(outcome ? 0 : 1);
+  }
+  const Result<> ready = await_cluster(cluster, supervisor, exits);
+  if (ready) return {};
+  kill(supervisor, SIGTERM);
+  TEMP_FAILURE_RETRY(waitpid(supervisor, nullptr, 0));
+  return failed("{}; see {}", ready.error().message, log_path.string());
+}
+
+}  // namespace heliostat

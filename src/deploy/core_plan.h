@@ -1,0 +1,25 @@
+// Which cores the processes of a large cluster on one machine keep to. Left to itself, the scheduler moves a
+// hundred busy processes about, and each wakes with cold caches or behind another's bulk work.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "runtime/cluster/cluster.h"
+
+namespace heliostat {
+
+// An empty list changes nothing.
+struct CoreShare {
+  std::vector<int> loop;  // For the thread that runs the node.
+  // A replica's other threads. With no cores of their own, each follower that the leader wakes may take the
+  // leader's.
+  std::vector<int> helpers;
+  std::vector<int> planner;
+};
+
+// The node's share of `cores`. Empty unless this machine has all the nodes and they need most of it: a small
+// cluster gains nothing, and would crowd others that made the same choice.
+CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> cores);
+
+}  // namespace heliostat

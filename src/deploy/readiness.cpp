@@ -1,0 +1,129 @@
+#include "deploy/readiness.h"
+
+#include "control/operator/survey.h"
+#include "protocol/known_members.h"
+
+namespace heliostat {
+namespace {
+
+class ReadinessProbe : public Node {
+ public:
+  explicit ReadinessProbe(const Boots& excluded) {
+    for (const auto& [id, boot] : excluded) awaited_[id] = {.excluded = boot};
+  }
+
+  void receive(Time now, NodeId from, Message message, Outbox& /*out*/) override {
+    const auto* record = std::get_if<Record>(&message);
+    const auto found = awaited_.find(from);
+    if (record == nullptr || found == awaited_.end()) return;
+    found->second.ask_at = now + kPause;
+    members_.take(*record);
+    if (record->incarnation == found->second.excluded) return;
+    if (!record->ready && !members_.leave_out(from)) return;
+    ready_[from] = record->incarnation;
+    if (from.role != Role::kController) awaited_.erase(found);  // A controller may yet tell of new members.
+  }
+
+  void disconnected(Time now, NodeId peer) override {
+    if (const auto found = awaited_.find(peer); found != awaited_.end()) found->second.ask_at = now + kPause;
+  }
+
+  Time tick(Time now, Outbox& out) override {
+    for (auto& [id, node] : awaited_) {
+      if (now < node.ask_at) continue;
+      out.send(id, RecordRequest{.events = false});
+      node.ask_at = now + 1s;
+    }
+    return now + kPause;
+  }
+
+  [[nodiscard]] bool finished() const {
+    return std::ranges::all_of(awaited_, [&](const auto& node) { return ready_.contains(node.first); });
+  }
+  [[nodiscard]] const Boots& ready() const { return ready_; }
+
+  [[nodiscard]] std::string laggards(const Transport& transport) const {
+    constexpr std::size_t kMostNamed = 8;
+    std::vector<std::string> names;
+    std::size_t late = 0;
+    for (const auto& [id, node] : awaited_) {
+      if (ready_.contains(id) || ++late > kMostNamed) continue;
+      const std::string trouble = transport.trouble(id);
+      names.push_back(trouble.empty() ? id.name() : fmt::format("{} ({})", id.name(), trouble));
+    }
+    if (late > kMostNamed) names.push_back(fmt::format("{} more", late - kMostNamed));
+    return fmt::to_string(fmt::join(names, ", "));
+  }
+
+ private:
+  static constexpr Duration kPause = 50ms;
+
+  struct Awaited {
+    Incarnation excluded;
+    Time ask_at;
+  };
+
+  std::map<NodeId, Awaited> awaited_;
+  Boots ready_;
+  KnownMembers members_;
+};
+
+// Moves the leader behind the other controllers, so that the lead is handed over only once.
+Result<> put_leader_last(Runtime& runtime, std::vector<NodeId>& nodes) {
+  const auto is_controller = [](NodeId id) { return id.role == Role::kController; };
+  Survey survey;
+  for (const NodeId id : nodes | std::views::filter(is_controller))
+    survey.ask(id, RecordRequest{.events = false});
+  HELIO_TRY(runtime.run(survey, [&] { return survey.finished(); }));
+  const auto controllers_end = std::find_if(nodes.rbegin(), nodes.rend(), is_controller).base();
+  std::stable_partition(nodes.begin(), controllers_end, [&](NodeId id) {
+    const auto* record = survey.answer<Record>(id);
+    return record == nullptr || !record->leading;
+  });
+  return {};
+}
+
+}  // namespace
+
+Boots any_boot(const std::vector<NodeId>& nodes) {
+  Boots boots;
+  for (const NodeId id : nodes) boots[id] = Incarnation();
+  return boots;
+}
+
+Result<Boots> await_ready(Runtime& runtime, const Boots& excluded, Duration patience,
+                          const std::function<Result<>()>& check) {
+  ReadinessProbe probe(excluded);
+  const Time deadline = clock_now() + patience;
+  Result<> checked;
+  HELIO_TRY(runtime.run(probe, [&] {
+    if (check) checked = check();
+    return probe.finished() || !checked || clock_now() >= deadline;
+  }));
+  HELIO_TRY(checked);
+  if (runtime.stopped()) return failed("interrupted");
+  if (!probe.finished())
+    return failed("not ready after {} s: {}", patience / 1s, probe.laggards(runtime.transport()));
+  return probe.ready();
+}
+
+Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Duration patience,
+                         const std::function<void(NodeId, Duration)>& on_back) {
+  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
+  const Boots everyone = any_boot(cluster.working_nodes());
+  Boots ready = HELIO_TRY(await_ready(*runtime, everyone, patience));
+  HELIO_TRY(put_leader_last(*runtime, nodes));
+  for (const NodeId id : nodes) {
+    const Time asked_at = clock_now();
+    runtime->transport().ask_restart(id);
+    // Only the leader can say that a controller is no member.
+    Boots restarted = id.role == Role::kController ? everyone : Boots();
+    restarted[id] = ready.at(id);
+    HELIO_TRY(await_ready(*runtime, restarted, patience));
+    ready = HELIO_TRY(await_ready(*runtime, everyone, patience));
+    on_back(id, clock_now() - asked_at);
+  }
+  return {};
+}
+
+}  // namespace heliostat

@@ -1,0 +1,123 @@
+#include "deploy/shares.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <map>
+#include <set>
+
+#include "drivers/gnmi/devices_file.h"
+#include "drivers/tors_file.h"
+#include "runtime/cluster/credentials.h"
+#include "runtime/cluster/tokens.h"
+#include "runtime/system/files.h"
+
+namespace heliostat {
+namespace {
+
+namespace fs = std::filesystem;
+
+using FileNames = std::set<fs::path>;  // In `credentials`.
+
+// A file that cannot be looked at may be there, and opening it will give the cause.
+bool may_exist(const fs::path& path) {
+  std::error_code error;
+  return fs::exists(path, error) || error;
+}
+
+void add_credentials_of(const Cluster& cluster, NodeId node, FileNames& names) {
+  // Every process checks the viewers' token.
+  names.insert({authority_file({}), identity_file({}, node), token_file({}, Credential::kViewer)});
+  // A replica serves the HTTP API by calling the leader as an operator.
+  if (node.role == Role::kController)
+    names.insert({identity_file({}, Credential::kOperator), token_file({}, Credential::kOperator)});
+  // A folder from 0.3.0 has none of these.
+  const auto offer = [&](const fs::path& name) {
+    if (may_exist(cluster.credentials() / name)) names.insert(name);
+  };
+  offer(identity_file({}, Credential::kViewer));
+  if (node.role == Role::kTor) offer(identity_file({}, Credential::kFeeder));
+  if (node.role == Role::kController) {
+    offer(identity_file({}, Credential::kScheduler));
+    offer(token_file({}, Credential::kScheduler));
+  }
+}
+
+// Nothing is synced: a share can be written again, and a thousand of them have some 7,000 files.
+Result<> copy_into_share(const fs::path& from, const fs::path& to, mode_t mode) {
+  const std::string bytes = HELIO_TRY(read_whole_file(from));
+  const fs::path unfinished = to.string() + ".new";
+  unlink(unfinished.c_str());
+  const Descriptor file = HELIO_TRY(open_file(unfinished, O_WRONLY | O_CREAT | O_EXCL, mode));
+  HELIO_TRY(write_at(file, to, 0, bytes));
+  if (rename(unfinished.c_str(), to.c_str()) != 0) return system_failure("write", to.string());
+  return {};
+}
+
+Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileNames& names) {
+  const fs::path credentials = Cluster{.folder = folder}.credentials();
+  for (const fs::path& made : {folder, credentials}) {
+    if (mkdir(made.c_str(), S_IRWXU) != 0 && errno != EEXIST) return system_failure("create", made.string());
+  }
+  std::error_code error;
+  for (const fs::path& held : fs::directory_iterator(credentials, error)) {
+    // The key of a process that has moved away. What the cluster's folder lacks is not ours to delete.
+    const bool stale = !names.contains(held.filename()) && may_exist(cluster.credentials() / held.filename());
+    if (stale && unlink(held.c_str()) != 0) return system_failure("remove", held.string());
+  }
+  if (error) return failed("cannot list {}: {}", credentials.string(), error.message());
+  for (const fs::path& name : names) {
+    HELIO_TRY(copy_into_share(cluster.credentials() / name, credentials / name,
+                              name == authority_file({}) ? kPublicFile : kPrivateFile));
+  }
+  for (const std::string_view name : {Cluster::kFabricFileName, Cluster::kFileName})
+    HELIO_TRY(copy_into_share(cluster.folder / name, folder / name, kPublicFile));
+  for (const std::string_view name : {kDevicesFileName, kTorsFileName}) {
+    if (may_exist(cluster.folder / name))
+      HELIO_TRY(copy_into_share(cluster.folder / name, folder / name, kPublicFile));
+  }
+  return {};
+}
+
+}  // namespace
+
+fs::path shares_folder(const Cluster& cluster) { return cluster.folder / "machines"; }
+
+Result<std::size_t> write_shares(const Cluster& cluster) {
+  std::map<std::string, FileNames> shares;
+  for (const Member& member : cluster.members) {
+    const std::string& host = member.address.host;
+    if (host.empty() || host.starts_with('.') || host.contains('/'))
+      return bad_input("{} is on \"{}\", which is not a host name or address", member.id.name(), host);
+    HELIO_TRY(require_keys(cluster, {&member.id, 1}));
+    add_credentials_of(cluster, member.id, shares[host]);
+  }
+  HELIO_TRY(make_private_folder(shares_folder(cluster)));
+  for (const auto& [host, names] : shares)
+    HELIO_TRY(write_share(cluster, shares_folder(cluster) / host, names));
+  return shares.size();
+}
+
+std::optional<std::string> machine_of_share(const Cluster& cluster) {
+  std::set<std::string> machines;
+  for (const Member& member : cluster.members) {
+    if (may_exist(identity_file(cluster.credentials(), member.id))) machines.insert(member.address.host);
+  }
+  return machines.size() == 1 ? std::optional(*machines.begin()) : std::nullopt;
+}
+
+Result<> require_keys(const Cluster& cluster, std::span<const NodeId> nodes) {
+  for (const NodeId node : nodes) {
+    const fs::path key = identity_file(cluster.credentials(), node);
+    if (may_exist(key)) continue;
+    const std::optional<std::string> owner = machine_of_share(cluster);
+    return bad_input(
+        "{} is missing{}. The key of {} is in the folder that `cluster init` wrote, and in its machines/{}",
+        key.string(), owner ? fmt::format(": this is the share of {}", *owner) : "", node.name(),
+        cluster.find(node)->address.host);
+  }
+  return {};
+}
+
+}  // namespace heliostat

@@ -1,0 +1,171 @@
+#include "deploy/supervisor.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "deploy/node_pool.h"
+#include "runtime/system/clock.h"
+#include "runtime/system/event_loop.h"
+#include "runtime/system/log.h"
+
+namespace heliostat {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A POSIX lock names its holder and dies with it, so there is never a stale pid.
+fs::path lock_file(const fs::path& state_folder) { return state_folder / "supervisor.lock"; }
+constexpr struct flock kWholeFile{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+
+Result<Descriptor> take_lock(const fs::path& state_folder) {
+  HELIO_TRY(make_private_folder(state_folder));
+  Descriptor file = HELIO_TRY(open_file(lock_file(state_folder), O_RDWR | O_CREAT));
+  if (fcntl(file.get(), F_SETLK, &kWholeFile) != 0)
+    return failed("{}: another supervisor is using this folder", state_folder.string());
+  return file;
+}
+
+void say(std::string_view text) { log_line("supervisor", text); }
+
+class Supervisor {
+ public:
+  Supervisor(const Cluster& cluster, const SupervisorOptions& options)
+      : cluster_(cluster), options_(options), pool_(cluster, options.state_folder, STDERR_FILENO) {}
+
+  void run() {
+    for (const int signal : {SIGINT, SIGTERM}) loop_.on_signal(signal, [this] { stopping_ = true; });
+    loop_.on_signal(SIGCHLD, [this] { bury(); });
+    loop_.on_signal(SIGHUP, [this] { reload(); });
+    want(cluster_.working_nodes(options_.host));
+    while (!stopping_) loop_.wait(start_due());
+    say("stopping");
+    if (options_.host) retire_controllers();
+  }
+
+ private:
+  // A node that keeps dying young waits twice as long each time.
+  static constexpr Duration kFirstPause = 50ms;
+  static constexpr Duration kLongestPause = 5s;
+  static constexpr Duration kTimeToHandOver = 500ms;
+
+  struct Slot {
+    Time start_at;  // kNever while it runs, or is left dead.
+    Time started_at;
+    Duration pause{};
+  };
+
+  void want(const std::vector<NodeId>& nodes) {
+    std::erase_if(slots_, [&](const auto& slot) {
+      if (std::ranges::binary_search(nodes, slot.first)) return false;
+      pool_.stop(slot.first);
+      return true;
+    });
+    for (const NodeId id : nodes) {
+      if (cluster_.find(id) != nullptr && !pool_.running(id)) slots_[id] = {};
+    }
+    changed_ = true;
+  }
+
+  // The rest of the cluster goes on, so a leader here hands over before everything is killed.
+  void retire_controllers() {
+    auto controllers = slots_ | std::views::keys |
+                       std::views::filter([](NodeId id) { return id.role == Role::kController; });
+    for (const NodeId id : controllers) pool_.signal(id, SIGTERM);
+    const Time deadline = clock_now() + kTimeToHandOver;
+    while (clock_now() < deadline &&
+           std::ranges::any_of(controllers, [&](NodeId id) { return pool_.running(id); }))
+      loop_.wait(deadline);
+  }
+
+  void reload() {
+    const Result<Cluster> reloaded = load_cluster(cluster_.folder);
+    reloaded ? want(reloaded->working_nodes(options_.host)) : say(reloaded.error().message);
+  }
+
+  void bury() {
+    for (const NodePool::Exit& exit : pool_.reap()) {
+      say(exit.text());
+      changed_ = true;
+      if (exit.wait_status == 0) {
+        slots_[exit.node] = {};  // An operator asked for a restart.
+      } else if (options_.revive) {
+        back_off(slots_[exit.node]);
+      }
+    }
+  }
+
+  static void back_off(Slot& slot) {
+    const Time now = clock_now();
+    slot.pause = now - slot.started_at > kLongestPause
+                     ? kFirstPause
+                     : std::clamp(2 * slot.pause, kFirstPause, kLongestPause);
+    slot.start_at = now + slot.pause;
+  }
+
+  Time start_due() {
+    Time next = kNever;
+    for (auto& [id, slot] : slots_) {
+      if (slot.start_at <= clock_now()) start(id, slot);
+      next = std::min(next, slot.start_at);
+    }
+    if (std::exchange(changed_, false)) {
+      if (const Result<> published = pool_.publish(options_.state_folder); !published)
+        say(published.error().message);
+    }
+    return next;
+  }
+
+  void start(NodeId id, Slot& slot) {
+    slot.started_at = clock_now();
+    slot.start_at = kNever;
+    changed_ = true;
+    if (const Result<> started = pool_.start(id); !started) {
+      say(started.error().message);
+      back_off(slot);
+    }
+  }
+
+  const Cluster& cluster_;
+  const SupervisorOptions& options_;
+  EventLoop loop_;
+  NodePool pool_;
+  std::map<NodeId, Slot> slots_;
+  bool changed_ = false;  // Since nodes.json was written.
+  bool stopping_ = false;
+};
+
+}  // namespace
+
+Result<> supervise(const Cluster& cluster, const SupervisorOptions& options) {
+  const Descriptor lock = HELIO_TRY(take_lock(options.state_folder));
+  Supervisor(cluster, options).run();
+  unlink((options.state_folder / "nodes.json").c_str());
+  return {};
+}
+
+std::optional<pid_t> find_supervisor(const fs::path& state_folder) {
+  const Result<Descriptor> file = open_file(lock_file(state_folder), O_RDONLY);
+  struct flock holder = kWholeFile;
+  if (!file || fcntl(file->get(), F_GETLK, &holder) != 0 || holder.l_type == F_UNLCK) return std::nullopt;
+  return holder.l_pid;
+}
+
+Result<> stop_supervisor(const fs::path& state_folder) {
+  const std::optional<pid_t> pid = find_supervisor(state_folder);
+  if (!pid) return {};
+  if (*pid <= 0)
+    return failed("the supervisor runs in another container, or on another machine; stop it there");
+  if (kill(*pid, SIGTERM) != 0) return system_failure("stop process", std::to_string(*pid));
+  kill(*pid, SIGCONT);
+  const Time deadline = clock_now() + 60s;
+  while (find_supervisor(state_folder) == pid) {
+    if (clock_now() > deadline) return failed("the supervisor, process {}, has not stopped", *pid);
+    std::this_thread::sleep_for(10ms);
+  }
+  return {};
+}
+
+}  // namespace heliostat

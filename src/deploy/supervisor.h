@@ -1,0 +1,27 @@
+// Keeps one machine's share of a cluster running.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "runtime/cluster/cluster.h"
+
+namespace heliostat {
+
+struct SupervisorOptions {
+  std::filesystem::path state_folder;  // For the controllers' disks, nodes.json and the lock.
+  std::optional<std::string> host;     // Empty means every host's share.
+  bool revive = true;                  // Whether a node that dies is started again.
+};
+
+// Runs until SIGINT or SIGTERM, and then stops the nodes. On SIGHUP it reads the cluster file again, and
+// starts or stops controllers whose `spare` has changed.
+Result<> supervise(const Cluster& cluster, const SupervisorOptions& options);
+
+// The process that supervises from this folder, if one does.
+std::optional<pid_t> find_supervisor(const std::filesystem::path& state_folder);
+// Returns once it and its nodes are gone.
+Result<> stop_supervisor(const std::filesystem::path& state_folder);
+
+}  // namespace heliostat

@@ -1,2 +1,0 @@
-find_package(nlohmann_json REQUIRED GLOBAL)
-heliostat_library(emulation heliostat_drivers heliostat_switch nlohmann_json::nlohmann_json)

@@ -1,0 +1,1 @@
+heliostat_library(data_plane heliostat_tor)

@@ -1,0 +1,252 @@
+#include "emulation/data_plane/data_plane.h"
+
+#include "base/overloaded.h"
+#include "emulation/data_plane/ingress_desk.h"
+#include "emulation/data_plane/probe_desk.h"
+#include "emulation/data_plane/receivers.h"
+#include "emulation/data_plane/sender.h"
+#include "emulation/data_plane/whole_reads.h"
+#include "protocol/relay_load_news.h"
+
+namespace heliostat {
+namespace {
+
+// Each some 50 microseconds.
+constexpr std::int64_t kWorkPerAdvance = 1000;  // In the senders' units.
+constexpr std::size_t kRunsAnnouncedAtOnce = 4096;
+// Slices grow only when so much waits that a host must be spending all its time between them.
+constexpr std::size_t kMostSlicesInBacklog = 128;
+
+}  // namespace
+
+struct DataPlane::Parts {
+  Parts(const Site& cluster, HostId host, const Boot& boot, UplinkPorts& uplinks, ArrivalListener& arrivals,
+        Ledger& ledger, EventLog& events)
+      : site(cluster),
+        first(site.layout.first_tor(host)),
+        ports(uplinks),
+        grain(site, host),
+        paths(site, host),
+        dispatcher(site, host, grain, paths, ports, ledger),
+        rotor_transit(site.layout.tors_of(host).size(), Rounds(site.fabric).length() * steady_periods(site),
+                      100, RelayLoadNews::margin(site.fabric)),
+        static_transit(site.layout.tors_of(host).size(), Rounds(site.fabric).length(),
+                       paths.static_relays_percent(), RelayLoadNews::margin(site.fabric)),
+        relay_news(site),
+        detours(site.fabric, site.layout.tors_of(host).size()),
+        whole_reads(site, host, arrivals),
+        context{site,           grain,   paths,       dispatcher, rotor_transit,
+                static_transit, detours, whole_reads, ledger,     events},
+        receivers(site, host, grain.piece(), dispatcher, rotor_transit, static_transit, ledger, events),
+        ingress(site, host, boot.incarnation, ledger),
+        probes(site, host, paths, ports) {
+    for (const TorId tor : site.layout.tors_of(host)) senders.emplace_back(context, tor, senders.size());
+  }
+
+  [[nodiscard]] std::size_t index_of(TorId tor) const { return tor.value - first.value; }
+  Sender& sender(TorId tor) { return senders[index_of(tor)]; }
+
+  // The ports may not be ready to answer while they and we are being constructed.
+  void learn_outages() {
+    if (std::exchange(knows_outages, true)) return;
+    const std::optional<SpineId> told = paths.first_spine();
+    paths.set_outages(ports.outages());
+    if (paths.first_spine() != told) relay_news.forget();
+    for (Sender& each : senders) each.paths_changed();
+  }
+
+  Time tell_relay_load(Time now) {
+    return relay_news.advance(now, {rotor_transit.mean_sending(), static_transit.mean_sending()},
+                              [&](RelayLoad load) {
+                                if (const auto spine = paths.first_spine())
+                                  ports.traffic_for(*spine).relay_load = load;
+                              });
+  }
+
+  void hear_relay_load(RelayLoad load) {
+    rotor_transit.set_most_sending(RelayLoadNews::margin(site.fabric) + load.rotors);
+    static_transit.set_most_sending(RelayLoadNews::margin(site.fabric) + load.statics);
+  }
+
+  const Site& site;
+  TorId first;
+  UplinkPorts& ports;
+  bool knows_outages = false;
+  Grain grain;
+  Paths paths;
+  Dispatcher dispatcher;
+  TransitLoad rotor_transit;
+  TransitLoad static_transit;
+  RelayLoadNews relay_news;
+  DetourLoad detours;
+  WholeReads whole_reads;
+  SenderContext context;
+  std::vector<Sender> senders;
+  Receivers receivers;
+  IngressDesk ingress;
+  ProbeDesk probes;
+};
+
+DataPlane::DataPlane(const Site& site, HostId host, const Boot& boot, UplinkPorts& ports,
+                     ArrivalListener& arrivals, Ledger& ledger, EventLog& events)
+    : parts_(std::make_unique<Parts>(site, host, boot, ports, arrivals, ledger, events)) {}
+
+DataPlane::~DataPlane() = default;
+
+void DataPlane::serve(Time now, NodeId client, IngressRequest request, Outbox& out) {
+  const auto reply = [&](auto body) { out.send(client, IngressReply{std::move(body)}); };
+  std::visit(Overloaded{
+                 [&](IngressHello& hello) { reply(parts_->ingress.greet(now, hello)); },
+                 [&](ArrivalBatch& batch) {
+                   const bool wants_answer = batch.wants_answer;
+                   const ArrivalAck ack = parts_->ingress.accept(now, std::move(batch));
+                   if (wants_answer || !ack.known) reply(ack);
+                 },
+                 [&](AwaitProbe& await) {
+                   parts_->probes.await(client, await.id);
+                   reply(ProbeAwaited{await.id});
+                 },
+                 [&](SendProbe& probe) {
+                   const ProbeRefused refusal{probe.id};
+                   if (!send_probe(std::move(probe))) reply(refusal);
+                 },
+             },
+             request.body);
+}
+
+void DataPlane::client_left(NodeId client) { parts_->probes.client_left(client); }
+
+void DataPlane::arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) {
+  parts_->learn_outages();
+  parts_->receivers.arrive(now, spine, traffic);
+  if (traffic.relay_load) parts_->hear_relay_load(*traffic.relay_load);
+  for (Probe& probe : traffic.probes) parts_->probes.arrive(std::move(probe), out);
+}
+
+void DataPlane::circuit_up(Time at, const Circuit& circuit, Epoch epoch) {
+  parts_->sender(circuit.src).circuit_up(at, circuit, epoch);
+}
+
+// A sender's clock is never ahead of the host's, so all that it has sent was sent before now.
+void DataPlane::circuit_down(Time at, const Circuit& circuit) {
+  parts_->sender(circuit.src).circuit_down(at, circuit.spine);
+  answer_waits_ = true;
+  parts_->dispatcher.ride_along(at, circuit.spine);
+}
+
+void DataPlane::outages_changed(Time /*now*/) { parts_->knows_outages = false; }
+
+Time DataPlane::advance(Time now, Outbox& /*out*/) {
+  parts_->learn_outages();
+  const std::size_t share_of_backlog = parts_->ingress.waiting() / kMostSlicesInBacklog;
+  answer_waits_ |= announce(std::max(kRunsAnnouncedAtOnce, share_of_backlog));
+  gave_way_ = std::exchange(answer_waits_, false) && !gave_way_ && parts_->ingress.waiting() > 0;
+  if (gave_way_) return now;
+  const std::int64_t budget =
+      settle(now, std::max(kWorkPerAdvance, static_cast<std::int64_t>(share_of_backlog)));
+  const bool caught_up =
+      budget > 0 && parts_->ingress.waiting() == 0 && (sweep_at_ > now || sweep(now, budget));
+  const Time next = std::min(
+      {parts_->dispatcher.advance(now), parts_->receivers.advance(now), parts_->tell_relay_load(now)});
+  return caught_up ? std::min(next, sweep_at_) : now;
+}
+
+Bytes DataPlane::backlog(TorId src, TorId dst) const { return parts_->sender(src).backlog(dst); }
+
+Bytes DataPlane::free_buffer(TorId tor) const {
+  return parts_->site.fabric.buffer - parts_->sender(tor).buffered();
+}
+
+Bytes DataPlane::held() const {
+  ByteCounter held;
+  parts_->ingress.count_held(held);
+  const std::vector<Sender>& senders = parts_->senders;
+  for (std::size_t index = 0; index < senders.size(); ++index) {
+    if (index + 1 < senders.size()) senders[index + 1].prefetch();
+    senders[index].count_held(held);
+  }
+  parts_->dispatcher.count_held(held);
+  parts_->receivers.count_held(held);
+  return held - ByteCounter();
+}
+
+std::optional<FeedRecord> DataPlane::feed(std::uint64_t id) const { return parts_->ingress.feed(id); }
+
+void DataPlane::describe(const RecordRequest& request, HostRecord& record) const {
+  record.feed = feed(request.feed);
+  describe(request.details, record);
+}
+
+void DataPlane::describe(bool details, HostRecord& record) const {
+  record.buffered = record.fullest_buffer = Bytes();
+  record.queueing_mib_us = 0;
+  record.tors.clear();
+  TorId tor = parts_->first;
+  for (const Sender& sender : parts_->senders) {
+    record.buffered += sender.buffered();
+    record.fullest_buffer = std::max(record.fullest_buffer, sender.buffered());
+    record.queueing_mib_us += sender.queueing_kib_us() >> 10;
+    if (details) {
+      record.tors.push_back(sender.totals());
+      record.tors.back().dropped += parts_->receivers.dropped(tor) - ByteCounter();
+      record.tors.back().accepted += parts_->ingress.dropped(tor);
+      record.tors.back().dropped += parts_->ingress.dropped(tor);
+    }
+    tor = tor.next();
+  }
+}
+
+bool DataPlane::send_probe(SendProbe request) {
+  if (parts_->index_of(request.src) >= parts_->senders.size()) return false;
+  parts_->learn_outages();
+  const std::optional<SpineId> circuit = parts_->sender(request.src).circuit_to(request.dst);
+  return parts_->probes.launch(std::move(request), circuit);
+}
+
+// A ToR's state has left the cache since its last step, and fetching it takes longer than the step. So both
+// passes ask for it ahead.
+bool DataPlane::announce(std::size_t enough) {
+  bool news = false;
+  std::size_t runs = 0;
+  while (const std::optional<IngressDesk::Step> step = parts_->ingress.next_to_announce()) {
+    if (step->upcoming.size() > 1) {
+      prefetch(std::span(&parts_->sender(step->upcoming[1].src), 1));
+      parts_->context.arrivals.expect(step->upcoming[1].src);
+    }
+    news |= parts_->sender(step->src).announce(step->arrivals);
+    runs += 1 + step->arrivals.runs.size();
+    if (runs >= enough && step->upcoming.empty()) break;
+  }
+  return news;
+}
+
+std::int64_t DataPlane::settle(Time now, std::int64_t budget) {
+  while (budget > 0) {
+    const std::optional<IngressDesk::Step> step = parts_->ingress.next_to_settle();
+    if (!step) break;
+    if (!step->upcoming.empty()) parts_->sender(step->upcoming.front().src).prefetch();
+    parts_->grain.keep_pace(now, step->due);
+    budget -= static_cast<std::int64_t>(parts_->sender(step->src).take(now, step->arrivals));
+    sweep_at_ = std::min(sweep_at_, now + parts_->site.fabric.data_plane.longest_step());
+  }
+  return budget;
+}
+
+bool DataPlane::sweep(Time now, std::int64_t budget) {
+  const Fabric& fabric = parts_->site.fabric;
+  // Stay behind what a feed may yet tell us.
+  const Time until = now - 2 * (fabric.data_plane.arrival_notice + fabric.rehearsal.hop);
+  const Duration patience = fabric.control.quiet_after + fabric.data_plane.longest_step();
+  std::vector<Sender>& senders = parts_->senders;
+  for (; swept_ < senders.size(); ++swept_) {
+    if (budget <= 0) return false;
+    Sender& sender = senders[swept_];
+    const std::optional<Time> since = sender.waiting_since();
+    if (!since || now - *since > patience) budget -= static_cast<std::int64_t>(sender.coast(now, until));
+  }
+  swept_ = 0;
+  sweep_at_ = std::ranges::all_of(senders, &Sender::idle) ? kNever : now + fabric.data_plane.longest_step();
+  return true;
+}
+
+}  // namespace heliostat

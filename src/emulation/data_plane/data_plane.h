@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+
+#include "agents/tor/tor_driver.h"
+#include "agents/tor/uplink_ports.h"
+#include "protocol/event_log.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// The queues and forwarding of all ToRs on one host. Everything passed to the constructor outlives it.
+class DataPlane final : public TorDriver, public InBandTraffic {
+ public:
+  DataPlane(const Site& site, HostId host, const Boot& boot, UplinkPorts& ports, ArrivalListener& arrivals,
+            Ledger& ledger, EventLog& events);
+  ~DataPlane() override;
+
+  void serve(Time now, NodeId client, IngressRequest request, Outbox& out) override;
+  void client_left(NodeId client) override;
+  void arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) override;
+
+  // Nothing is sent while the agent does not run, so the agent's own watch on its leases is enough.
+  void extend_lease(SpineId /*spine*/, Time /*end*/) override {}
+  void circuit_up(Time at, const Circuit& circuit, Epoch epoch) override;
+  // The circuit's last frame is in the spine's traffic when this returns, ahead of any release.
+  void circuit_down(Time at, const Circuit& circuit) override;
+  [[nodiscard]] bool draining(SpineId /*spine*/, TorId /*src*/) const override { return false; }
+  void outages_changed(Time now) override;
+
+  // Does a short slice of the work that is due, so that the handshake never waits long behind it.
+  Time advance(Time now, Outbox& out) override;
+
+  // Beyond what only waits for its rotor slot.
+  [[nodiscard]] Bytes backlog(TorId src, TorId dst) const override;
+  [[nodiscard]] Bytes free_buffer(TorId tor) const override;
+  [[nodiscard]] Bytes held() const override;
+  InBandTraffic* in_band() override { return this; }
+  void describe(const RecordRequest& request, HostRecord& record) const override;
+  void describe(bool details, HostRecord& record) const;
+  [[nodiscard]] std::optional<FeedRecord> feed(std::uint64_t id) const;
+
+ private:
+  struct Parts;
+
+  [[nodiscard]] bool send_probe(SendProbe request);
+  // Tells the listener of whole batches of new arrivals, until they add up to `enough` runs. Returns whether
+  // it found news in them.
+  bool announce(std::size_t enough);
+  // Returns how much of `budget` is left.
+  std::int64_t settle(Time now, std::int64_t budget);
+  // Drains the ToRs that no feed is driving. Returns false if it ran out of `budget` first.
+  bool sweep(Time now, std::int64_t budget);
+
+  std::unique_ptr<Parts> parts_;
+  bool answer_waits_ = false;  // A report or a release is about to leave.
+  bool gave_way_ = false;      // The last advance() left the queues alone, so that it could.
+  Time sweep_at_ = kNever;
+  std::size_t swept_ = 0;  // ToRs, in the sweep that is under way.
+};
+
+}  // namespace heliostat

@@ -1,0 +1,124 @@
+#include "emulation/data_plane/dispatcher.h"
+
+#include <algorithm>
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kHopsBetweenShortcuts = 16;
+
+}  // namespace
+
+Dispatcher::Dispatcher(const Site& site, HostId host, const Grain& grain, Paths& paths, UplinkPorts& ports,
+                       Ledger& ledger)
+    : site_(site),
+      grain_(grain),
+      paths_(paths),
+      ports_(ports),
+      ledger_(ledger),
+      stage_(site.fabric.spine_count(), host.value,
+             [&](SpineId spine) { return message_period(site, site.fabric.kind_of(spine)); }) {}
+
+void Dispatcher::send(TorId src, Path path, Cargo cargo) {
+  const bool spread = cargo.dst == kAllTors;
+  if (spread && path == Path::kRotorDirect) {
+    if (!spread_spine_) spread_spine_ = paths_.any_spine(SpineKind::kRotor);
+    if (spread_spine_) {
+      Traffic& traffic = stage_[*spread_spine_];
+      cargo.rounds.divide(cargo.bytes, [&](Round round, Bytes part) { traffic.add_spread(round, part); });
+      return;
+    }
+  }
+  for (Bytes left = cargo.bytes; left > Bytes(); left -= cargo.bytes) {
+    cargo.bytes = std::min(left, grain_.piece());
+    if (spread) cargo.dst = paths_.any_tor_but(src);
+    send_piece(src, path, cargo);
+  }
+}
+
+void Dispatcher::send(const FlowNote& note) {
+  for (const SpineKind kind : all_values<SpineKind>()) {
+    if (const auto spine = paths_.any_spine(kind)) {
+      stage_[*spine].flow_notes.push_back(note);
+      return;
+    }
+  }
+}
+
+void Dispatcher::relay(const RotorFrame& frame) {
+  const Cargo& cargo = frame.cargo;
+  if (const auto spine = paths_.rotor_spine(frame.to, cargo.dst)) {
+    stage_[*spine].rotor_frames.emplace_back(frame.to, cargo.dst, true, cargo);
+  } else {
+    send_static(frame.to, paths_.shortest_route(frame.to, cargo.dst), cargo, true);
+  }
+}
+
+void Dispatcher::relay(StaticFrame frame) {
+  const TorId here = frame.to;
+  // A route chosen while few spines were up can run to thousands of hops, and each takes a frame period.
+  if (!frame.onward.empty() && frame.onward.size() % kHopsBetweenShortcuts == 0) {
+    const StaticRoute shortest = paths_.shortest_route(here, frame.cargo.dst);
+    if (!shortest.empty() && shortest.size() < frame.onward.size())
+      frame.onward.assign(shortest.rbegin(), shortest.rend());
+  }
+  if (!frame.onward.empty() && site_.fabric.kind_of(frame.onward.back()) == SpineKind::kStatic) {
+    const SpineId spine = frame.onward.back();
+    const TorId next = site_.topology.static_dst(spine, here);
+    if (next != kNoTor && !paths_.outages().down(spine) && !paths_.outages().down(next)) {
+      frame.from = here;
+      frame.to = next;
+      frame.onward.pop_back();
+      stage_[spine].static_frames.push_back(std::move(frame));
+      return;
+    }
+  }
+  send_static(here, frame.rerouted ? StaticRoute() : paths_.shortest_route(here, frame.cargo.dst),
+              frame.cargo, true);
+}
+
+Time Dispatcher::advance(Time now) {
+  spread_spine_.reset();
+  return stage_.advance(now, ports_);
+}
+
+void Dispatcher::send_piece(TorId src, Path path, const Cargo& cargo) {
+  if (paths_.outages().down(cargo.dst)) {
+    drop(cargo);
+    return;
+  }
+  const auto direct = [&] {
+    const auto spine = paths_.rotor_spine(src, cargo.dst);
+    if (spine) stage_[*spine].rotor_frames.emplace_back(src, cargo.dst, false, cargo);
+    return spine.has_value();
+  };
+  const auto relayed = [&] {
+    const auto detour = paths_.rotor_detour(src, cargo.dst);
+    if (detour) stage_[detour->first].rotor_frames.emplace_back(src, detour->relay, false, cargo);
+    return detour.has_value();
+  };
+  if (path == Path::kRotorDirect && direct()) return;
+  if (path != Path::kStatic && relayed()) return;
+  const StaticRoute route = paths_.sprayed_route(src, cargo.dst);
+  if (route.empty() && (direct() || relayed())) return;
+  send_static(src, route, cargo, false);
+}
+
+void Dispatcher::send_static(TorId from, const StaticRoute& route, const Cargo& cargo, bool rerouted) {
+  if (route.empty()) {
+    drop(cargo);
+    return;
+  }
+  stage_[route.front()].static_frames.push_back({from,
+                                                 site_.topology.static_dst(route.front(), from),
+                                                 rerouted,
+                                                 cargo,
+                                                 {route.rbegin(), route.rend() - 1}});
+}
+
+void Dispatcher::drop(const Cargo& cargo) {
+  ledger_.dropped[paths_.outages().down(cargo.dst) ? DropCause::kTorDown : DropCause::kNoRoute] +=
+      cargo.bytes;
+}
+
+}  // namespace heliostat

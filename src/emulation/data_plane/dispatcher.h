@@ -1,0 +1,43 @@
+#pragma once
+
+#include "agents/tor/uplink_ports.h"
+#include "emulation/data_plane/grain.h"
+#include "emulation/data_plane/paths.h"
+#include "protocol/traffic_stage.h"
+
+namespace heliostat {
+
+// Turns the bytes that a host's ToRs have sent into frames on real paths, and holds the frames until their
+// spine's next message. Bytes for which no path works are dropped here.
+class Dispatcher {
+ public:
+  Dispatcher(const Site& site, HostId host, const Grain& grain, Paths& paths, UplinkPorts& ports,
+             Ledger& ledger);
+
+  // `cargo` may be of any size, and for kAllTors. Falls back on a later kind of path if need be.
+  void send(TorId src, Path path, Cargo cargo);
+  void send(SpineId spine, const CircuitFrame& frame) { stage_[spine].circuit_frames.push_back(frame); }
+  void send(const FlowNote& note);
+  // Passes on a frame that has reached a ToR other than its destination.
+  void relay(const RotorFrame& frame);
+  void relay(StaticFrame frame);
+
+  void ride_along(Time now, SpineId spine) { stage_.ride_along(now, spine, ports_); }
+  Time advance(Time now);
+  void count_held(ByteCounter& held) const { stage_.count_held(held); }
+
+ private:
+  void send_piece(TorId src, Path path, const Cargo& cargo);
+  void send_static(TorId from, const StaticRoute& route, const Cargo& cargo, bool rerouted);
+  void drop(const Cargo& cargo);
+
+  const Site& site_;
+  const Grain& grain_;
+  Paths& paths_;
+  UplinkPorts& ports_;
+  Ledger& ledger_;
+  TrafficStage<SpineId> stage_;
+  std::optional<SpineId> spread_spine_;  // Takes all spread traffic until the next advance().
+};
+
+}  // namespace heliostat

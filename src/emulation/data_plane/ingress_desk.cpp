@@ -1,0 +1,126 @@
+#include "emulation/data_plane/ingress_desk.h"
+
+#include <algorithm>
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kFarthestStep = 24h;  // From now, either way.
+constexpr std::size_t kMostFeeds = 64;
+constexpr std::size_t kMostWaitingItems = std::size_t{1} << 24;
+
+std::size_t items_in(const ArrivalBatch& batch) {
+  return 1 + batch.steps.size() + batch.runs.size() + batch.flows.size();
+}
+
+}  // namespace
+
+IngressDesk::IngressDesk(const Site& site, HostId host, Incarnation incarnation, Ledger& ledger)
+    : site_(site), host_(host), incarnation_(incarnation), ledger_(ledger) {}
+
+IngressWelcome IngressDesk::greet(Time now, const IngressHello& hello) {
+  auto feed = std::ranges::find(feeds_, hello.feed, &Feed::id);
+  if (feed == feeds_.end()) {
+    if (feeds_.size() == kMostFeeds) feeds_.pop_front();
+    feed = feeds_.insert(feeds_.end(), {.id = hello.feed});
+  }
+  return {incarnation_, hello.asked_at, now, feed->accepted};
+}
+
+ArrivalAck IngressDesk::accept(Time now, ArrivalBatch batch) {
+  const auto feed = std::ranges::find(feeds_, batch.feed, &Feed::id);
+  if (feed == feeds_.end() || batch.host != incarnation_) return {.host = incarnation_};
+  const bool fresh = batch.sequence > feed->sequence;
+  feed->sequence = std::max(feed->sequence, batch.sequence);
+  if (fresh && can_take(now, batch)) {
+    const Bytes bytes = batch.bytes();
+    feed->accepted += bytes;
+    ledger_.accepted += bytes;
+    feed->trace_start = batch.trace_start;
+    const std::vector<ArrivalExcess> excess = std::exchange(batch.excess, {});
+    for (const ArrivalExcess& each : excess) {
+      excess_[each.src] += each.bytes;
+      ledger_.dropped[DropCause::kBufferOverflow] += each.bytes;
+    }
+    // Nothing may arrive in our future, or a circuit would be used at a time when it may be down.
+    if (!batch.steps.empty()) {
+      const Duration end = std::ranges::max(batch.steps, {}, &ArrivalStep::end).end;
+      feed->ahead = std::max(feed->ahead, batch.trace_start + end - now);
+      batch.trace_start -= feed->ahead;
+      feed->note_delay(now - (batch.trace_start + end));
+      const Time due = batch.trace_start + end + feed->least_delay;
+      waiting_items_ += items_in(batch);
+      const Bytes kept = excess.empty() ? bytes : batch.bytes();
+      waiting_.push_back({std::move(batch), kept, due});
+    }
+  }
+  return {incarnation_, true, feed->sequence, feed->accepted};
+}
+
+void IngressDesk::Feed::note_delay(Duration delay) {
+  least_delay = std::min(least_delay, delay);
+  longest_delay = std::max(longest_delay, delay);
+  longest_stall = std::max(longest_stall, delay - std::exchange(last_delay, delay));
+}
+
+std::optional<FeedRecord> IngressDesk::feed(std::uint64_t id) const {
+  const auto found = std::ranges::find(feeds_, id, &Feed::id);
+  if (found == feeds_.end() || !found->trace_start) return std::nullopt;
+  return FeedRecord{*found->trace_start, found->accepted, found->longest_delay, found->longest_stall};
+}
+
+IngressDesk::Step IngressDesk::Cursor::next(const Waiting& waiting) {
+  const ArrivalBatch& batch = waiting.batch;
+  const ArrivalStep& step = batch.steps[steps++];
+  const Sender::Arrivals arrivals{batch.trace_start + step.start, batch.trace_start + step.end,
+                                  step.continues, std::span(batch.runs).subspan(runs, step.runs),
+                                  std::span(batch.flows).subspan(flows, step.flows)};
+  runs += step.runs;
+  flows += step.flows;
+  return {step.src, waiting.due, arrivals, std::span(batch.steps).subspan(steps)};
+}
+
+std::optional<IngressDesk::Step> IngressDesk::next_to_announce() {
+  if (announced_batches_ == waiting_.size()) return std::nullopt;
+  const Step step = announced_.next(waiting_[announced_batches_]);
+  if (step.upcoming.empty()) {
+    ++announced_batches_;
+    announced_ = {};
+  }
+  return step;
+}
+
+std::optional<IngressDesk::Step> IngressDesk::next_to_settle() {
+  if (announced_batches_ > 0 && settled_.steps == waiting_.front().batch.steps.size()) {
+    waiting_items_ -= items_in(waiting_.front().batch);
+    waiting_.pop_front();
+    --announced_batches_;
+    settled_ = {};
+  }
+  if (announced_batches_ == 0) return std::nullopt;
+  return settled_.next(waiting_.front());
+}
+
+Bytes IngressDesk::dropped(TorId tor) const {
+  const auto found = excess_.find(tor);
+  return found == excess_.end() ? Bytes() : found->second - ByteCounter();
+}
+
+void IngressDesk::count_held(ByteCounter& held) const {
+  if (waiting_.empty()) return;
+  const ArrivalBatch& first = waiting_.front().batch;
+  for (const ArrivalRun& run : std::span(first.runs).subspan(settled_.runs)) held += run.bytes;
+  for (const ArrivalFlow& flow : std::span(first.flows).subspan(settled_.flows)) held += flow.bytes;
+  for (const Waiting& waiting : waiting_ | std::views::drop(1)) held += waiting.bytes;
+}
+
+bool IngressDesk::can_take(Time now, const ArrivalBatch& batch) const {
+  const auto fits = [&](const ArrivalStep& step) {
+    return site_.layout.host_of(step.src) == host_ &&
+           std::chrono::abs(batch.trace_start + step.end - now) <= kFarthestStep &&
+           step.end - step.start <= site_.fabric.data_plane.frame_period;
+  };
+  return waiting_items_ + items_in(batch) <= kMostWaitingItems && std::ranges::all_of(batch.steps, fits);
+}
+
+}  // namespace heliostat

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "emulation/data_plane/sender.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// A host's end of its feeds: accepts and acknowledges batches, and hands out their steps one at a time.
+class IngressDesk {
+ public:
+  struct Step {
+    TorId src;
+    Time due;  // When its batch would have come, had nothing held it up.
+    Sender::Arrivals arrivals;
+    std::span<const ArrivalStep> upcoming;  // The steps that follow it in its batch.
+  };
+
+  IngressDesk(const Site& site, HostId host, Incarnation incarnation, Ledger& ledger);
+
+  IngressWelcome greet(Time now, const IngressHello& hello);
+  ArrivalAck accept(Time now, ArrivalBatch batch);
+
+  // Each hands out every step once, in order: first to be announced, and some time after that to be settled.
+  // The step's spans are valid until the next call.
+  std::optional<Step> next_to_announce();
+  std::optional<Step> next_to_settle();
+  // Steps, runs and flows in the batches that have not been handed out in full.
+  [[nodiscard]] std::size_t waiting() const { return waiting_items_; }
+  [[nodiscard]] std::optional<FeedRecord> feed(std::uint64_t id) const;
+  // Of the excess that came for one ToR.
+  [[nodiscard]] Bytes dropped(TorId tor) const;
+  void count_held(ByteCounter& held) const;
+
+ private:
+  struct Feed {
+    std::uint64_t id = 0;
+    std::uint64_t sequence = 0;
+    ByteCounter accepted;
+    Duration ahead{};                        // How far its clock has been seen to run ahead of ours.
+    Duration least_delay = Duration::max();  // From the end of a batch's steps until it came.
+    Duration last_delay{};
+    Duration longest_delay{};
+    Duration longest_stall{};
+    std::optional<Time> trace_start;
+
+    void note_delay(Duration delay);
+  };
+  struct Waiting {
+    ArrivalBatch batch;
+    Bytes bytes;
+    Time due;
+  };
+  // How much of a batch has been handed out.
+  struct Cursor {
+    std::size_t steps = 0;
+    std::size_t runs = 0;
+    std::size_t flows = 0;
+
+    Step next(const Waiting& waiting);
+  };
+
+  [[nodiscard]] bool can_take(Time now, const ArrivalBatch& batch) const;
+
+  const Site& site_;
+  HostId host_;
+  Incarnation incarnation_;
+  Ledger& ledger_;
+  std::deque<Feed> feeds_;
+  std::deque<Waiting> waiting_;  // None is without steps.
+  Cursor settled_;               // In the first batch.
+  std::size_t announced_batches_ = 0;
+  Cursor announced_;  // In the batch after those.
+  std::size_t waiting_items_ = 0;
+  std::map<TorId, ByteCounter> excess_;
+};
+
+}  // namespace heliostat

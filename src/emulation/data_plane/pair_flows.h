@@ -1,0 +1,103 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <vector>
+
+#include "base/server_ends.h"
+#include "emulation/data_plane/flow_share.h"
+
+namespace heliostat {
+
+// The flows that wait at one ToR's servers for one destination. All of a server's flows, to any destination,
+// share its link equally. Where the fabric takes less than the servers offer, each gives up the same part.
+class PairFlows {
+ public:
+  // How many flows each server of the ToR has.
+  using FlowCounts = std::vector<std::int64_t>;
+
+  // `counts` outlives this.
+  explicit PairFlows(FlowCounts& counts) : counts_(counts) {}
+
+  [[nodiscard]] bool full() const { return FlowShare::full_at(count_, waiting_); }
+  [[nodiscard]] bool empty() const { return count_ == 0; }
+  [[nodiscard]] Bytes waiting() const { return waiting_; }
+  [[nodiscard]] Bytes served() const { return served_ - ByteCounter(); }
+
+  void add(FlowId id, Bytes bytes, ServerEnds servers, Rate link) {
+    const int server = servers.named() ? servers.src : kWholeRack;
+    auto source = std::ranges::find(sources_, server, &Source::server);
+    if (source == sources_.end()) source = sources_.insert(source, {.server = server, .link = link});
+    source->flows.add(id, bytes);
+    ++count_;
+    waiting_ += bytes;
+    if (server == kWholeRack) return;
+    counts_.resize(std::max<std::size_t>(counts_.size(), server + 1));
+    ++counts_[server];
+  }
+
+  // What the servers could bring in `span`, whatever the flows' sizes. The next two divide service by it.
+  Bytes offer(Duration span) {
+    offered_ = Bytes();
+    for (Source& source : sources_) {
+      source.offered = source.link * span;
+      if (source.server != kWholeRack)
+        source.offered = Bytes(mul_div(source.offered.value, source.flows.count(), counts_[source.server]));
+      offered_ += source.offered;
+    }
+    return offered_;
+  }
+
+  // The service after which the next flow is done, or all that is offered if that is less.
+  [[nodiscard]] Bytes until_next() const {
+    Bytes first = offered_;
+    for (const Source& source : sources_) {
+      if (const Bytes needed = source.flows.until_next(); needed < source.offered)
+        first = std::min(first, Bytes(mul_div(needed.value, offered_.value, source.offered.value)));
+    }
+    return first;
+  }
+
+  // Serves up to `bytes`, calls `done(id, size)` for each flow that this finishes, and returns what it
+  // served.
+  Bytes serve(Bytes bytes, auto&& done) {
+    const Bytes waiting_before = waiting_;
+    Bytes offers_left = offered_;
+    for (Source& source : sources_) {
+      if (source.offered == Bytes()) continue;
+      const Bytes part(mul_div(bytes.value, source.offered.value, offers_left.value));
+      const Bytes served = std::min(part, source.flows.waiting());
+      offers_left -= source.offered;
+      bytes -= part;
+      waiting_ -= served;
+      source.flows.serve(served, [&](FlowId id, Bytes size) {
+        --count_;
+        if (source.server != kWholeRack) --counts_[source.server];
+        done(id, size);
+      });
+    }
+    const auto finished = std::ranges::remove_if(sources_, &FlowShare::empty, &Source::flows);
+    sources_.erase(finished.begin(), finished.end());
+    served_ += waiting_before - waiting_;
+    return waiting_before - waiting_;
+  }
+
+ private:
+  static constexpr int kWholeRack = -1;
+
+  struct Source {
+    int server = kWholeRack;
+    Rate link;
+    Bytes offered;
+    FlowShare flows;
+  };
+
+  FlowCounts& counts_;
+  boost::container::small_vector<Source, 1> sources_;
+  std::int64_t count_ = 0;
+  Bytes waiting_;
+  Bytes offered_;
+  ByteCounter served_;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,164 @@
+#include "emulation/data_plane/paths.h"
+
+#include <algorithm>
+#include <bitset>
+
+namespace heliostat {
+namespace {
+
+constexpr std::int64_t kSamples = 100;  // Of destinations, to judge static routes by.
+
+// Where slots do not divide evenly among the peers, a spare one serves a pair only if the relay has one
+// onward too.
+Rate through_relays(Rate rotors, const RotorReach& reach) {
+  if (reach.slots == 0) return {};
+  const std::int64_t spare = reach.slots % reach.peers;
+  return rotors * (reach.slots - spare + spare * spare / reach.peers) / reach.slots;
+}
+
+}  // namespace
+
+Paths::Paths(const Site& site, HostId host)
+    : site_(site),
+      first_(site.layout.first_tor(host)),
+      router_(site.topology),
+      uplinks_(site.layout.tors_of(host).size()),
+      turn_(first_.value * 0x85ebca6bU) {
+  pair_share_percent_ = sample_pair_share_percent();
+  survey_uplinks();
+  for (std::int64_t sample = 0; sample < kSamples; ++sample) {
+    static_relays_percent_ +=
+        std::max<std::int64_t>(std::ssize(sprayed_route(first_, any_tor_but(first_))) - 1, 0);
+  }
+}
+
+void Paths::set_outages(const Outages& outages) {
+  const bool same_spines = outages.spines == outages_.spines;
+  outages_ = outages;
+  router_.set_outages(outages);
+  if (!same_spines) survey_uplinks();
+}
+
+std::int64_t Paths::rotor_slots(TorId src, TorId dst) const {
+  return std::ranges::count_if(site_.topology.rotor_links(src, dst),
+                               [&](const Topology::RotorLink& link) { return !outages_.down(link.spine); });
+}
+
+std::optional<SpineId> Paths::rotor_spine(TorId src, TorId dst) {
+  const Topology::RotorLinks links = site_.topology.rotor_links(src, dst);
+  const std::size_t start = links.size() > 1 ? draw(links.size()) : 0;
+  for (std::size_t tried = start; tried < start + links.size(); ++tried) {
+    const SpineId spine = links[tried < links.size() ? tried : tried - links.size()].spine;
+    if (!outages_.down(spine)) return spine;
+  }
+  return std::nullopt;
+}
+
+std::optional<Paths::Detour> Paths::rotor_detour(TorId src, TorId dst) {
+  const std::vector<SpineId>& spines = working_[SpineKind::kRotor];
+  const std::size_t slots = site_.topology.rotor_slots();
+  const std::size_t choices = spines.size() * slots;
+  // A few draws first: the slots that follow an unusable one mostly lead to the same dead host.
+  constexpr std::size_t kDraws = 4;
+  std::size_t choice = 0;
+  for (std::size_t tried = 0; choices > 0 && tried < kDraws + choices; ++tried) {
+    choice = tried < kDraws ? draw(choices) : (choice + 1) % choices;
+    const SpineId first = spines[choice / slots];
+    const TorId relay = site_.topology.rotor_dst(first, choice % slots, src);
+    if (relay == kNoTor || relay == dst || outages_.down(relay)) continue;
+    if (const auto second = rotor_spine(relay, dst)) return Detour{first, relay, *second};
+  }
+  return std::nullopt;
+}
+
+StaticRoute Paths::sprayed_route(TorId src, TorId dst) {
+  const std::optional<SpineId> first = any_spine(SpineKind::kStatic);
+  if (!first) return {};
+  StaticRoute route = router_.route_via(src, *first, dst);
+  if (route.empty()) return router_.route(src, dst);
+  return route;
+}
+
+std::optional<SpineId> Paths::any_spine(SpineKind kind) {
+  const std::vector<SpineId>& spines = working_[kind];
+  if (spines.empty()) return std::nullopt;
+  return spines[draw(spines.size())];
+}
+
+TorId Paths::any_tor_but(TorId tor) {
+  const std::uint32_t drawn = draw(site_.fabric.tors - 1);
+  return TorId(drawn < tor.value ? drawn : drawn + 1);
+}
+
+RotorReach Paths::survey_rotors(TorId tor) const {
+  IdVector<TorId, std::int64_t> slots_to(site_.fabric.tors);
+  for (const SpineId spine : working_[SpineKind::kRotor]) {
+    for (std::size_t slot = 0; slot < site_.topology.rotor_slots(); ++slot) {
+      if (const TorId dst = site_.topology.rotor_dst(spine, slot, tor); dst != kNoTor) ++slots_to[dst];
+    }
+  }
+  RotorReach reach;
+  for (const std::int64_t slots : slots_to) {
+    if (slots == 0) continue;
+    reach.fewest_slots = reach.peers == 0 ? slots : std::min(reach.fewest_slots, slots);
+    reach.slots += slots;
+    ++reach.peers;
+  }
+  reach.poorest = reach.peers == 0 ? 0 : std::ranges::count(slots_to, reach.fewest_slots);
+  return reach;
+}
+
+Paths::StaticFan Paths::static_fan(TorId src, TorId dst) {
+  StaticFan fan;
+  std::bitset<kMaxStaticSpines> last_hops;
+  for (const SpineId spine : site_.topology.static_spines()) {
+    const StaticRoute route = router_.route_via(src, spine, dst);
+    if (route.empty()) continue;
+    ++fan.routes;
+    last_hops.set(route.back().value);
+  }
+  fan.downlinks = static_cast<std::int64_t>(last_hops.count());
+  return fan;
+}
+
+std::int64_t Paths::sample_pair_share_percent() {
+  StaticFan all;
+  for (std::int64_t sample = 0; sample < kSamples; ++sample) {
+    const StaticFan fan = static_fan(first_, any_tor_but(first_));
+    all.routes += fan.routes;
+    all.downlinks += fan.downlinks;
+  }
+  return all.routes == 0 ? 100 : all.downlinks * 100 / all.routes;
+}
+
+void Paths::survey_uplinks() {
+  const Fabric& fabric = site_.fabric;
+  working_ = {};
+  for (const SpineId spine : fabric.spines()) {
+    if (!outages_.down(spine)) working_[fabric.kind_of(spine)].push_back(spine);
+  }
+  const Duration cycle = fabric.rotors.slot * static_cast<std::int64_t>(site_.topology.rotor_slots());
+  // Bytes wait half a cycle for their slot, so the buffer limits the rate too.
+  const Rate buffer_allows = fabric.buffer / (cycle / 2);
+  TorId tor = first_;
+  for (Uplinks& uplinks : uplinks_) {
+    const bool like_first = site_.topology.rotors_generated() && tor != first_;
+    uplinks.reach = like_first ? uplinks_.front().reach : survey_rotors(tor);
+    uplinks.rotor = std::min(buffer_allows, fabric.rotor_link() * uplinks.reach.slots /
+                                                static_cast<std::int64_t>(site_.topology.rotor_slots()));
+    uplinks.statics = fabric.link * std::ranges::count_if(working_[SpineKind::kStatic], [&](SpineId spine) {
+                        return site_.topology.static_dst(spine, tor) != kNoTor;
+                      });
+    uplinks.pair_relayed = through_relays(uplinks.rotor, uplinks.reach);
+    uplinks.pair_statics = uplinks.statics * pair_share_percent_ / 100;
+    tor = tor.next();
+  }
+}
+
+// Steps by the golden ratio, which covers any number of choices evenly.
+std::uint32_t Paths::draw(std::size_t choices) {
+  turn_ += 0x9e3779b9U;
+  return static_cast<std::uint32_t>((std::uint64_t{turn_} * choices) >> 32);
+}
+
+}  // namespace heliostat

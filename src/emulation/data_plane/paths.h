@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "emulation/data_plane/allotment.h"
+#include "fabric/static_router.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// The rotor and static paths that one host's ToRs can use, around whatever is down. Where there is a choice,
+// successive calls choose differently, so that a few frames stand for packets sprayed over all paths.
+class Paths {
+ public:
+  // What one ToR's working uplinks offer.
+  struct Uplinks {
+    RotorReach reach;
+    Rate rotor;
+    Rate statics;
+    Rate pair_relayed;  // What an average pair can get of each.
+    Rate pair_statics;
+  };
+  struct Detour {
+    SpineId first;
+    TorId relay;
+    SpineId second;
+  };
+
+  Paths(const Site& site, HostId host);
+
+  void set_outages(const Outages& outages);
+  [[nodiscard]] const Outages& outages() const { return outages_; }
+  [[nodiscard]] const Uplinks& uplinks(TorId tor) const { return uplinks_[tor.value - first_.value]; }
+  // Working rotor slots a cycle from `src` straight to `dst`.
+  [[nodiscard]] std::int64_t rotor_slots(TorId src, TorId dst) const;
+  // Relays on a sprayed static route, in hundredths, from a sample.
+  [[nodiscard]] std::int64_t static_relays_percent() const { return static_relays_percent_; }
+
+  // A pair's routes leave by different uplinks, but many arrive by the same downlink, and so share it.
+  struct StaticFan {
+    std::int64_t routes = 0;
+    std::int64_t downlinks = 0;
+  };
+  StaticFan static_fan(TorId src, TorId dst);
+
+  std::optional<SpineId> rotor_spine(TorId src, TorId dst);
+  std::optional<Detour> rotor_detour(TorId src, TorId dst);
+  StaticRoute shortest_route(TorId src, TorId dst) { return router_.route(src, dst); }
+  StaticRoute sprayed_route(TorId src, TorId dst);
+  std::optional<SpineId> any_spine(SpineKind kind);
+  // The static or rotor spine that every host tells of its relay load.
+  [[nodiscard]] std::optional<SpineId> first_spine() const {
+    const auto& spines =
+        working_[working_[SpineKind::kStatic].empty() ? SpineKind::kRotor : SpineKind::kStatic];
+    return spines.empty() ? std::nullopt : std::optional(spines.front());
+  }
+  TorId any_tor_but(TorId tor);
+
+ private:
+  [[nodiscard]] RotorReach survey_rotors(TorId tor) const;
+  [[nodiscard]] std::int64_t sample_pair_share_percent();
+  void survey_uplinks();
+  std::uint32_t draw(std::size_t choices);
+
+  const Site& site_;
+  TorId first_;
+  Outages outages_;
+  StaticRouter router_;
+  EnumArray<SpineKind, std::vector<SpineId>> working_;
+  std::vector<Uplinks> uplinks_;
+  std::int64_t static_relays_percent_ = 0;
+  std::int64_t pair_share_percent_ = 100;
+  std::uint32_t turn_;
+};
+
+}  // namespace heliostat

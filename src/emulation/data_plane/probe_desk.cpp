@@ -1,0 +1,73 @@
+#include "emulation/data_plane/probe_desk.h"
+
+#include <algorithm>
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kMostAwaited = 1024;
+
+}  // namespace
+
+void ProbeDesk::await(NodeId client, std::uint64_t id) {
+  if (std::ranges::count(awaited_, Awaited{client, id}) > 0) return;
+  if (awaited_.size() == kMostAwaited) awaited_.pop_front();
+  awaited_.push_back({client, id});
+}
+
+void ProbeDesk::client_left(NodeId client) {
+  std::erase_if(awaited_, [&](const Awaited& awaited) { return awaited.client == client; });
+}
+
+bool ProbeDesk::launch(SendProbe request, std::optional<SpineId> circuit) {
+  std::vector<ProbeHop> route;
+  if (request.via == ProbeVia::kStatic) route = static_route(request);
+  if (request.via == ProbeVia::kRotor) route = rotor_route(request);
+  if (request.via == ProbeVia::kDirect && circuit) route = {{*circuit, request.dst}};
+  if (route.empty()) return false;
+  Traffic& traffic = ports_.traffic_for(route.front().spine);
+  traffic.probes.push_back({request.id, request.src, std::move(route), 0, std::move(request.payload)});
+  return true;
+}
+
+void ProbeDesk::arrive(Probe probe, Outbox& out) {
+  if (site_.layout.host_of(probe.route[probe.hop].to) != host_) return;
+  if (probe.hop + 1 < probe.route.size()) {
+    // Only a probe's own source knows that a circuit is up, so a relay never uses one.
+    const SpineId spine = probe.route[++probe.hop].spine;
+    if (site_.fabric.kind_of(spine) == SpineKind::kDemandAware) return;
+    ports_.traffic_for(spine).probes.push_back(std::move(probe));
+    return;
+  }
+  for (const Awaited& awaited : awaited_) {
+    if (awaited.id == probe.id) out.send(awaited.client, IngressReply{ProbeArrived{probe}});
+  }
+}
+
+// A detour goes by way of some other ToR, since all the short routes may share the link that has failed.
+std::vector<ProbeHop> ProbeDesk::static_route(const SendProbe& request) {
+  const TorId waypoint = request.detour ? paths_.any_tor_but(request.src) : request.dst;
+  std::vector<ProbeHop> route;
+  TorId at = request.src;
+  for (const TorId goal : {waypoint, request.dst}) {
+    for (const SpineId spine : paths_.shortest_route(at, goal)) {
+      at = site_.topology.static_dst(spine, at);
+      route.push_back({spine, at});
+      if (at == request.dst) return route;
+    }
+  }
+  return {};
+}
+
+std::vector<ProbeHop> ProbeDesk::rotor_route(const SendProbe& request) {
+  const std::optional<SpineId> direct = paths_.rotor_spine(request.src, request.dst);
+  if (request.detour || !direct) {
+    if (const auto detour = paths_.rotor_detour(request.src, request.dst)) {
+      return {{detour->first, detour->relay}, {detour->second, request.dst}};
+    }
+  }
+  if (!direct) return {};
+  return {{*direct, request.dst}};
+}
+
+}  // namespace heliostat

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "agents/tor/uplink_ports.h"
+#include "emulation/data_plane/paths.h"
+
+namespace heliostat {
+
+// Launches and relays a host's probes, and hands those that arrive to the client that awaits them.
+class ProbeDesk {
+ public:
+  ProbeDesk(const Site& site, HostId host, Paths& paths, UplinkPorts& ports)
+      : site_(site), host_(host), paths_(paths), ports_(ports) {}
+
+  void await(NodeId client, std::uint64_t id);
+  void client_left(NodeId client);
+  // `circuit` is a spine on which the pair has a circuit installed. Returns whether there was a path.
+  bool launch(SendProbe request, std::optional<SpineId> circuit);
+  void arrive(Probe probe, Outbox& out);
+
+ private:
+  struct Awaited {
+    NodeId client;
+    std::uint64_t id = 0;
+    friend bool operator==(const Awaited&, const Awaited&) = default;
+  };
+
+  std::vector<ProbeHop> static_route(const SendProbe& request);
+  std::vector<ProbeHop> rotor_route(const SendProbe& request);
+
+  const Site& site_;
+  HostId host_;
+  Paths& paths_;
+  UplinkPorts& ports_;
+  std::deque<Awaited> awaited_;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,58 @@
+#include "emulation/data_plane/rotor_wait.h"
+
+#include <algorithm>
+
+namespace heliostat {
+namespace {
+
+// The relays of one slot mostly have their onward slots together, so a few stand for all.
+constexpr std::int64_t kSampledSlots = 8;
+
+// When a rotor link that is given `work` at time `from` has sent it. That is at most a slot's worth.
+Time sent_at(const Site& site, Topology::RotorLink link, Time from, Duration work) {
+  const Duration slot = site.fabric.rotors.slot;
+  const Duration cycle = rotor_cycle(site);
+  const Time slot_end = next_multiple(from, cycle, slot * (link.slot + 1));
+  const Time done = std::max(from, slot_end - slot) + work;
+  return done <= slot_end ? done : done + cycle - slot;
+}
+
+// For what `src` sent to a relay between two times in one slot.
+Time relayed_at(const Site& site, SpineId spine, TorId src, TorId dst, Time start, Time end) {
+  const auto slot = static_cast<std::size_t>(start.time_since_epoch() / site.fabric.rotors.slot);
+  const TorId relay = site.topology.rotor_dst(spine, slot % site.topology.rotor_slots(), src);
+  if (relay == kNoTor) return end;
+  Time first = kNever;
+  for (const Topology::RotorLink link : site.topology.rotor_links(relay, dst))
+    first = std::min(first, sent_at(site, link, start, end - start));
+  return first == kNever ? end : first;
+}
+
+}  // namespace
+
+Duration rotor_wait(const Site& site, TorId src, TorId dst, Bytes size, Time end) {
+  if (dst == kAllTors) return rotor_cycle(site);
+  const Fabric& fabric = site.fabric;
+  const Duration slot = fabric.rotors.slot;
+  Time last = end;
+
+  // The last bytes, as many as the pair's own slots hold, wait for those.
+  const Topology::RotorLinks links = site.topology.rotor_links(src, dst);
+  const Bytes direct = std::min(size, fabric.rotor_link() * slot * std::ssize(links));
+  for (const Topology::RotorLink link : links)
+    last = std::max(last, sent_at(site, link, end, direct / std::ssize(links) / fabric.rotor_link()));
+
+  const auto spines = site.topology.rotor_spines();
+  const Rate rotors = fabric.rotor_link() * std::ssize(spines);
+  const Time began = end - std::min(size - direct, rotors * rotor_cycle(site)) / rotors;
+  const Duration stride = slot * ((end - began) / (slot * kSampledSlots) + 1);
+  for (Time until = end; until > began;) {
+    const Time slot_start = next_multiple(until - 1ns, slot) - slot;
+    for (const SpineId spine : {spines.front(), spines.back()})
+      last = std::max(last, relayed_at(site, spine, src, dst, std::max(slot_start, began), until));
+    until = slot_start + slot - stride;
+  }
+  return last - end;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,313 @@
+// A sender's queues and frames. How they are served during a step is in sender_step.cpp.
+#include "emulation/data_plane/sender.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/search.h"
+#include "fabric/server_link.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kLongestCoast = 1s;  // A host that was frozen for longer does not make up for all of it.
+constexpr Bytes kFlowWindow =
+    mib(1);  // What the flows of a pair keep in the buffer, if its paths hold them back.
+constexpr std::size_t kMostJoinedSteps = 64;  // Keeps their sum in range.
+constexpr std::array kOffCircuit{Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic};
+
+}  // namespace
+
+Sender::Sender(SenderContext& context, TorId tor, std::size_t index)
+    : context_(context), tor_(tor), index_(index), ports_(context.site.fabric, tor, context.dispatcher) {}
+
+bool Sender::announce(const Arrivals& arrivals) {
+  if (untold_steps_ > 0 || flows_ > 0 || !arrivals.flows.empty()) {
+    ++untold_steps_;
+    return false;
+  }
+  ++told_steps_;
+  return context_.arrivals.arrived(tor_, arrivals.start, arrivals.end, arrivals.runs);
+}
+
+void Sender::prefetch() const {
+  heliostat::prefetch(std::span(queues_));
+  ports_.prefetch();
+  context_.rotor_transit.prefetch(index_);
+  context_.static_transit.prefetch(index_);
+}
+
+std::size_t Sender::take(Time now, const Arrivals& arrivals) {
+  const bool told = told_steps_ > 0;
+  std::size_t work = 1 + arrivals.runs.size() / 4;
+  // A read comes in parts only where their timing matters.
+  const bool joins =
+      told && (context_.grain.coarse() ||
+               arrivals.end - arrivals.start >= context_.site.fabric.data_plane.counter_period());
+  if (joined_steps_ == 0 || !joins || arrivals.start != joined_end_) {
+    work += coast(now, arrivals.start);
+    joined_start_ = arrivals.start;
+  }
+  --(told ? told_steps_ : untold_steps_);
+  ++joined_steps_;
+  joined_end_ = arrivals.end;
+  waiting_since_ = arrivals.continues ? std::optional(now) : std::nullopt;
+  admit(arrivals.runs);
+  context_.new_flows = arrivals.flows;
+  const bool may_grow = joins && arrivals.continues && joined_steps_ < kMostJoinedSteps &&
+                        joined_end_ - joined_start_ < context_.grain.least_step();
+  return may_grow ? work : work + settle_joined(now, !told);
+}
+
+std::size_t Sender::coast(Time now, Time until) {
+  std::size_t work = settle_joined(now, false);
+  waiting_since_.reset();
+  const Duration longest =
+      std::max(context_.site.fabric.data_plane.longest_step(), context_.grain.least_step());
+  while (!idle() && clock_ < until) {
+    const Time start = std::max(clock_, until - kLongestCoast);
+    work += step(now, start, std::min(until, start + longest), told_steps_ == 0);
+  }
+  return work;
+}
+
+void Sender::circuit_up(Time at, const Circuit& circuit, Epoch epoch) {
+  circuit_down(at, circuit.spine);
+  ports_.up(at, circuit, epoch);
+}
+
+void Sender::circuit_down(Time at, SpineId spine) {
+  const TorId dst = ports_.dst_of(spine);
+  if (dst == kNoTor) return;
+  prefetch();
+  if (joined_steps_ > 0 && find_queue(dst) != nullptr) settle_joined(at, false);
+  SendQueue* queue = find_queue(dst);
+  if (queue != nullptr) send_circuit_frames(*queue, ports_.usable_to(dst) & ports_.only(spine));
+  ports_.down(spine);
+  if (queue != nullptr) link_circuits(*queue);
+}
+
+std::optional<SpineId> Sender::circuit_to(TorId dst) const {
+  const CircuitPorts::Set ports = ports_.leading_to(dst);
+  return ports == 0 ? std::nullopt : std::optional(ports_.first_spine(ports));
+}
+
+void Sender::paths_changed() {
+  for (SendQueue& queue : queues_) send_circuit_frames(queue, ports_.usable_to(queue.dst));
+  uplinks_ = context_.paths.uplinks(tor_);
+  ports_.avoid(context_.paths.outages());
+  for (SendQueue& queue : queues_) {
+    const SendQueue fresh = new_queue(queue.dst);
+    queue.rotor_slots = fresh.rotor_slots;
+    queue.circuits = fresh.circuits;
+    queue.static_links = 0;
+  }
+}
+
+Bytes Sender::backlog(TorId dst) const {
+  if (flows_ == 0 && queued_ == Bytes()) return {};
+  const auto queue = first_from(queues_, dst, &SendQueue::dst);
+  if (queue == queues_.end() || queue->dst != dst) return {};
+  if (!queue->flows || !queue->crowded) return queue->queued;
+  return queue->queued + std::min(queue->flows->waiting(), kFlowWindow);
+}
+
+void Sender::count_held(ByteCounter& held) const {
+  for (const SendQueue& queue : queues_) {
+    held += queue.incoming + queue.queued;
+    for (const Bytes bytes : queue.unframed.items) held += bytes;
+    if (queue.flows) held += queue.flows->waiting();
+  }
+}
+
+SendQueue Sender::new_queue(TorId dst) const {
+  SendQueue queue{.dst = dst};
+  if (dst == kAllTors) return queue;
+  queue.rotor_slots = static_cast<std::int32_t>(context_.paths.rotor_slots(tor_, dst));
+  link_circuits(queue);
+  return queue;
+}
+
+SendQueue* Sender::find_queue(TorId dst) {
+  const auto queue = first_from(queues_, dst, &SendQueue::dst);
+  return queue != queues_.end() && queue->dst == dst ? &*queue : nullptr;
+}
+
+void Sender::link_circuits(SendQueue& queue) const {
+  queue.circuits = static_cast<std::uint8_t>(std::popcount(ports_.usable_to(queue.dst)));
+}
+
+void Sender::admit(std::span<const ArrivalRun> runs) {
+  std::vector<ArrivalRun>& unknown = context_.runs;
+  unknown.clear();
+  Bytes total;
+  auto queue = queues_.begin();
+  for (const ArrivalRun& run : runs) {
+    while (queue != queues_.end() && queue->dst < run.dst) ++queue;
+    if (queue != queues_.end() && queue->dst == run.dst) {
+      (queue++)->incoming += run.bytes;
+    } else {
+      unknown.push_back(run);
+    }
+    total += run.bytes;
+  }
+  totals_.accepted += total;
+  if (unknown.empty()) return;
+
+  // Merges from the back, so that no queue moves twice.
+  std::size_t known = queues_.size();
+  queues_.resize(known + unknown.size());
+  std::size_t free = queues_.size();
+  for (const ArrivalRun& run : unknown | std::views::reverse) {
+    while (known > 0 && queues_[known - 1].dst > run.dst) queues_[--free] = std::move(queues_[--known]);
+    queues_[--free] = new_queue(run.dst);
+    queues_[free].incoming = run.bytes;
+  }
+}
+
+// No queue may move during a step.
+void Sender::expect_flows() {
+  flows_ += context_.new_flows.size();
+  for (const ArrivalFlow& flow : context_.new_flows) {
+    const auto queue = first_from(queues_, flow.dst, &SendQueue::dst);
+    if (queue == queues_.end() || queue->dst != flow.dst) queues_.insert(queue, new_queue(flow.dst));
+  }
+}
+
+Time Sender::begin_flows(Time step_start, Time at) {
+  for (auto& flows = context_.new_flows; !flows.empty(); flows = flows.subspan(1)) {
+    const Time start = step_start + flows.front().delay;
+    if (start > at) return start;
+    admit(start, flows.front());
+  }
+  return kNever;
+}
+
+void Sender::admit(Time start, const ArrivalFlow& flow) {
+  SendQueue* queue = find_queue(flow.dst);
+  if (!flow_counts_) flow_counts_ = std::make_unique<PairFlows::FlowCounts>();
+  if (!queue->flows) queue->flows = std::make_unique<PairFlows>(*flow_counts_);
+  totals_.accepted += flow.bytes;
+  if (queue->flows->full()) {
+    totals_.dropped += flow.bytes;
+    context_.ledger.dropped[DropCause::kBufferOverflow] += flow.bytes;
+    --flows_;
+    return;
+  }
+  const FlowId id{flow.flow, start};
+  queue->flows->add(id, flow.bytes, flow.servers, server_link(context_.site.fabric, flow.servers));
+  if (flow.dst == kAllTors) return;
+  context_.dispatcher.send(
+      FlowNote{.flow = id, .dst = flow.dst, .at = start, .bytes = flow.bytes, .servers = flow.servers});
+}
+
+std::size_t Sender::settle_joined(Time now, bool tell) {
+  return std::exchange(joined_steps_, 0) == 0 ? 0 : step(now, joined_start_, joined_end_, tell);
+}
+
+// With `tell`, the listener hears what arrived, flows included.
+std::size_t Sender::step(Time now, Time start, Time end, bool tell) {
+  const Duration frame = context_.grain.frame();
+  if (start != clock_ || (frames_start_ != kNever && end - frames_start_ > frame))
+    send_frames(start != clock_);
+  frames_start_ = std::min(frames_start_, start);
+  circuit_frames_start_ = std::min(circuit_frames_start_, std::max(start, clock_));
+  rotor_transit_ = context_.rotor_transit.charge(index_, now, end - start);
+  static_transit_ = context_.static_transit.charge(index_, now, end - start);
+
+  expect_flows();
+  std::vector<ArrivalRun>& runs = context_.runs;
+  const bool was_active = tell && std::ranges::any_of(queues_, &SendQueue::active);
+  if (tell) {
+    runs.clear();
+    for (const SendQueue& queue : queues_) runs.push_back({queue.dst, queue.incoming});
+  }
+  const std::size_t work = serve(start, end);
+  clock_ = std::max(clock_, end);
+  if (tell) {
+    std::erase_if(runs, [](const ArrivalRun& run) { return run.bytes == Bytes(); });
+    if (was_active || !runs.empty()) context_.arrivals.arrived(tor_, start, end, runs);
+  }
+
+  if (end - frames_start_ >= frame || std::ranges::none_of(queues_, &SendQueue::busy)) send_frames(false);
+  if (idle()) {
+    buffered_ = Bytes();
+    context_.rotor_transit.set_sending(index_, Rate());
+    context_.static_transit.set_sending(index_, Rate());
+  }
+  return work;
+}
+
+void Sender::send_frames(bool on_all_circuits) {
+  if (circuit_frames_start_ == kNever && frames_start_ == kNever) return;
+  const Grain& grain = context_.grain;
+  on_all_circuits |= clock_ - circuit_frames_start_ + grain.frame() > grain.circuit_frame();
+  const Bytes trickle = grain.trickle();
+  const Time oldest_kept = clock_ + grain.frame() - grain.trickle_span();
+  bool any_done = false;
+  for (SendQueue& queue : queues_) {
+    const bool steady = queue.active && !queue.patient;
+    if ((on_all_circuits || !steady) && queue.unframed[Path::kCircuit] > Bytes()) {
+      send_circuit_frames(queue, ports_.usable_to(queue.dst));
+      HELIO_CHECK(queue.unframed[Path::kCircuit] == Bytes());
+    }
+    if (const SendSpan& sent = queue.sent; !sent.empty()) {
+      const Bytes most = std::max({queue.unframed[Path::kRotorDirect], queue.unframed[Path::kRotorRelayed],
+                                   queue.unframed[Path::kStatic]});
+      const bool may_wait =
+          steady && most <= trickle && sent.steady() && sent.end() == clock_ && sent.start() >= oldest_kept;
+      if (!may_wait) send_other_frames(queue);
+    }
+    queue.patient = false;
+    any_done |= !queue.busy();
+  }
+  if (any_done) {
+    std::erase_if(queues_, [&](const SendQueue& queue) {
+      if (queue.busy() || queue.incoming > Bytes()) return false;
+      context_.detours.stop_sending(queue.dst, queue.detours);
+      return true;
+    });
+  }
+  frames_start_ = kNever;
+  if (on_all_circuits || idle()) circuit_frames_start_ = kNever;
+}
+
+void Sender::send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports) {
+  Bytes& bytes = queue.unframed[Path::kCircuit];
+  bytes = ports_.send_frames(ports, circuit_frames_start_, clock_, bytes, queue.patient);
+}
+
+// Bytes whose timing is well known leave in a frame of their own when the rate changes, or a receiver could
+// not tell when they were sent. Spread bytes that go direct join their round's total at once.
+void Sender::gather(SendQueue& queue, const Slice& slice, EnumArray<Path, Bytes> sent) {
+  queue.unframed[Path::kCircuit] += sent[Path::kCircuit];
+  if (queue.dst == kAllTors && sent[Path::kRotorDirect] > Bytes()) {
+    const RoundSpan rounds = Rounds(context_.site.fabric).span(slice.start, slice.end(), true);
+    context_.dispatcher.send(tor_, Path::kRotorDirect,
+                             {kAllTors, rounds, queue.patient, std::exchange(sent[Path::kRotorDirect], {})});
+  }
+  const Bytes on_rotors = sent[Path::kRotorDirect] + sent[Path::kRotorRelayed];
+  const Bytes on_statics = sent[Path::kStatic];
+  if (on_rotors + on_statics == Bytes()) return;
+  const SendSpan::Sent rates{slice.start, slice.end(), on_rotors / slice.span,
+                             on_statics == Bytes() ? Rate() : on_statics / slice.span};
+  if (const SendSpan& before = queue.sent; !before.empty() && !before.continued_by(rates)) {
+    const bool brief = before.end() - before.start() <= context_.site.fabric.data_plane.arrival_notice;
+    if (before.steady() || brief) send_other_frames(queue);
+  }
+  queue.sent.add(rates);
+  for (const Path path : kOffCircuit) queue.unframed[path] += sent[path];
+}
+
+void Sender::send_other_frames(SendQueue& queue) {
+  const SendSpan& sent = queue.sent;
+  Cargo cargo{queue.dst, Rounds(context_.site.fabric).span(sent.start(), sent.end(), sent.steady()),
+              queue.patient};
+  for (const Path path : kOffCircuit) {
+    cargo.bytes = std::exchange(queue.unframed[path], Bytes());
+    if (cargo.bytes > Bytes()) context_.dispatcher.send(tor_, path, cargo);
+  }
+  queue.sent.clear();
+}
+
+}  // namespace heliostat

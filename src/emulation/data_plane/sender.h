@@ -1,0 +1,169 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "agents/tor/tor_driver.h"
+#include "emulation/data_plane/circuit_ports.h"
+#include "emulation/data_plane/detour_load.h"
+#include "emulation/data_plane/pair_flows.h"
+#include "emulation/data_plane/send_span.h"
+#include "emulation/data_plane/transit_load.h"
+#include "protocol/event_log.h"
+#include "protocol/ingress.h"
+
+namespace heliostat {
+
+// What one ToR has for one destination.
+struct SendQueue {
+  TorId dst;
+  std::uint8_t circuits = 0;  // That are usable.
+  bool crowded = false;       // The paths last took less than it had, or its servers offered.
+  bool active = false;        // Bytes arrived in the last step.
+  bool patient = false;       // Has had flows since its last frames.
+  std::uint16_t static_links =
+      0;  // That its routes can fill. 0 unless its flows have sent enough to make it worth finding out.
+  std::int32_t rotor_slots = 0;
+  DetourLoad::Share detours = 0;
+  Bytes incoming;  // Still to arrive in this step.
+  Bytes queued;
+  std::unique_ptr<PairFlows> flows;  // At the servers.
+  EnumArray<Path, Bytes> unframed;   // Sent, and not yet in a frame.
+  SendSpan sent;                     // Of those bytes, but for the circuits'.
+
+  [[nodiscard]] bool busy() const { return active || flows || queued > Bytes(); }
+};
+
+// What the senders of one host have in common.
+struct SenderContext {
+  const Site& site;
+  const Grain& grain;
+  Paths& paths;
+  Dispatcher& dispatcher;
+  TransitLoad& rotor_transit;
+  TransitLoad& static_transit;
+  DetourLoad& detours;
+  ArrivalListener& arrivals;
+  Ledger& ledger;
+  EventLog& events;
+  // Scratch space for one step.
+  std::vector<SendQueue*> open;       // The queues that need more than their circuits.
+  std::vector<Allotment> allotments;  // One for each of those.
+  std::vector<ArrivalRun> runs;
+  std::span<const ArrivalFlow> new_flows;  // Those that have yet to begin.
+};
+
+// The sending side of one ToR: a fluid queue for each destination, in a shared buffer. It has its own clock,
+// which follows the arrivals that it has been told of, a little behind the host's.
+class alignas(64) Sender {
+ public:
+  // One step of arrivals, by the host's clock.
+  struct Arrivals {
+    Time start;
+    Time end;
+    bool continues = false;
+    std::span<const ArrivalRun> runs;
+    std::span<const ArrivalFlow> flows;
+  };
+
+  // `index` is the ToR's place in its host.
+  Sender(SenderContext& context, TorId tor, std::size_t index);
+
+  // Tells the listener of a step that take() will be given later, so that demand need not wait for the
+  // queues. What flows bring is known only once they are served, so take() tells of steps that have any.
+  // Returns whether the listener found news in it.
+  bool announce(const Arrivals& arrivals);
+  // A hint that a step is about to come.
+  void prefetch() const;
+  // Both return a measure of the work done, about one for each queue and slice of a step.
+  std::size_t take(Time now, const Arrivals& arrivals);
+  // Drains the queues up to `until`, with no more arrivals.
+  std::size_t coast(Time now, Time until);
+
+  // When it was told to wait for more arrivals, if it is waiting.
+  [[nodiscard]] std::optional<Time> waiting_since() const { return waiting_since_; }
+  [[nodiscard]] bool idle() const { return queues_.empty(); }
+
+  void circuit_up(Time at, const Circuit& circuit, Epoch epoch);
+  void circuit_down(Time at, SpineId spine);
+  [[nodiscard]] std::optional<SpineId> circuit_to(TorId dst) const;
+  void paths_changed();
+
+  [[nodiscard]] Bytes backlog(TorId dst) const;
+  [[nodiscard]] Bytes buffered() const { return buffered_; }
+  [[nodiscard]] const TorTotals& totals() const { return totals_; }
+  [[nodiscard]] std::uint64_t queueing_kib_us() const { return queueing_kib_us_; }
+  void count_held(ByteCounter& held) const;
+
+ private:
+  // A stretch of a step in which every rate is constant.
+  struct Slice {
+    Time start;
+    Duration span;
+    Duration step_left;
+
+    [[nodiscard]] Time end() const { return start + span; }
+    [[nodiscard]] Bytes part_of(Bytes incoming) const {
+      return span == step_left ? incoming : Bytes(mul_div(incoming.value, span.count(), step_left.count()));
+    }
+  };
+
+  // sender.cpp: queues, steps and frames.
+  [[nodiscard]] SendQueue new_queue(TorId dst) const;
+  SendQueue* find_queue(TorId dst);
+  void link_circuits(SendQueue& queue) const;
+  void admit(std::span<const ArrivalRun> runs);
+  void expect_flows();
+  // Begins the step's flows that are due `at`, and returns when the next is.
+  Time begin_flows(Time step_start, Time at);
+  void admit(Time start, const ArrivalFlow& flow);
+  std::size_t settle_joined(Time now, bool tell);
+  std::size_t step(Time now, Time start, Time end, bool tell);
+  void send_frames(bool on_all_circuits);
+  void send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports);
+  void gather(SendQueue& queue, const Slice& slice, EnumArray<Path, Bytes> sent);
+  void send_other_frames(SendQueue& queue);
+
+  // sender_step.cpp: how the queues are served during a step.
+  std::size_t serve(Time start, Time end);
+  void raise_ports(Time at);
+  [[nodiscard]] Bytes circuit_capacity(Time start, Time end) const;
+  void open_queues(Time start, Time end);
+  [[nodiscard]] UplinkBudget budget(Duration span) const;
+  void plan(const Slice& slice);
+  void limit_to_servers(const Slice& slice);
+  [[nodiscard]] Duration until_a_flow_ends(const Slice& slice) const;
+  [[nodiscard]] Duration until_backlog_clears(const Slice& slice) const;
+  void carry_out(const Slice& slice);
+  Bytes pull_flows(SendQueue& queue, Allotment& allotment, Time end);
+  void finish_flow(TorId dst, FlowId flow, Bytes size, Time at, bool on_rotors);
+  void fit_buffer(Duration span, Bytes sent_direct, Bytes queued);
+
+  SenderContext& context_;
+  TorId tor_;
+  std::uint16_t joined_steps_ = 0;  // Taken and not yet settled.
+  // Steps announced and not yet taken. Those that the listener has been told of come first.
+  std::uint32_t told_steps_ = 0;
+  std::uint32_t untold_steps_ = 0;
+  std::size_t flows_ = 0;
+  Bytes queued_;  // In all queues.
+  Bytes buffered_;
+  std::vector<SendQueue> queues_;  // In order of destination, so the spread queue is last.
+  std::size_t index_;
+  Time clock_;
+  Time joined_start_;
+  Time joined_end_;
+  Time frames_start_ = kNever;
+  Time circuit_frames_start_ = kNever;
+  std::optional<Time> waiting_since_;
+  Paths::Uplinks uplinks_;  // A copy, which comes into the cache with the rest.
+  Rate rotor_transit_;      // During this step.
+  Rate static_transit_;
+  TorTotals totals_;
+  std::uint64_t queueing_kib_us_ = 0;
+  CircuitPorts ports_;
+  std::unique_ptr<PairFlows::FlowCounts> flow_counts_;  // From the first flow on.
+};
+
+}  // namespace heliostat

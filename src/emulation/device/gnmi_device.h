@@ -1,0 +1,19 @@
+#pragma once
+
+#include "drivers/gnmi/transport.h"
+#include "emulation/device/forwarder.h"
+#include "fabric/fabric.h"
+
+namespace heliostat {
+
+struct DeviceOptions {
+  std::uint64_t seed = 0;
+  std::vector<SwitchPort> failed;  // For good.
+  Forwarder* forwarder = nullptr;  // Outlives the device. Without one, the device only keeps state.
+};
+
+// Emulated optics behind SONiC's OCS model, in real time, with ports 1A and 1B for ToR 0 and so on. Like a
+// device that keeps nothing over a reboot, it starts with no circuits and no master.
+std::unique_ptr<GnmiTarget> make_gnmi_device(const Fabric& fabric, const DeviceOptions& options);
+
+}  // namespace heliostat

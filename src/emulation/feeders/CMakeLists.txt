@@ -1,0 +1,1 @@
+heliostat_library(feeders heliostat_formats heliostat_operator)

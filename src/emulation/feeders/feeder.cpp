@@ -1,0 +1,149 @@
+#include "emulation/feeders/feeder.h"
+
+#include <algorithm>
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kAnswerPeriod = 5ms;
+constexpr Duration kRetryPeriod = 20ms;
+constexpr Duration kQuickWelcome = 5ms;
+
+}  // namespace
+
+Feeder::Feeder(const Site& site, HostId host, Supply supply, Time start)
+    : site_(site),
+      host_(node_of(host)),
+      start_(start),
+      feed_(feed_starting_at(start)),
+      supply_(std::move(supply)) {}
+
+Feeder::Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start)
+    : Feeder(site, host,
+             std::bind_front(&BatchMaker::next_stretch,
+                             std::make_unique<BatchMaker>(site, host, std::move(rows), start)),
+             start) {}
+
+void Feeder::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
+  const auto* reply = std::get_if<IngressReply>(&message);
+  if (reply == nullptr || from != host_) return;
+  if (const auto* welcome = std::get_if<IngressWelcome>(&reply->body)) welcomed(now, *welcome);
+  if (const auto* ack = std::get_if<ArrivalAck>(&reply->body)) acknowledged(now, *ack);
+}
+
+void Feeder::disconnected(Time /*now*/, NodeId peer) {
+  if (peer == host_) connected_ = false;
+}
+
+Time Feeder::tick(Time now, Outbox& out) {
+  restock();
+  const Duration patience = site_.fabric.control.lease;
+  if (owed_since_ != kNever && now - owed_since_ >= patience) {
+    connected_ = false;
+    owed_since_ = kNever;
+  }
+  if (!connected_ && now >= ask_at_) {
+    out.send(host_, IngressRequest{IngressHello{feed_, now}});
+    ask_at_ = now + kRetryPeriod;
+  }
+  // A host that is slow to give its first welcome gets the traffic late rather than not at all.
+  const Time first_play = start_ + patience;
+  Time next = all_offered_ ? kNever : first_play;
+  if (session_ || now >= first_play) next = play(now, out);
+  const bool overdue = owed_since_ != kNever && now >= ask_at_;
+  // An empty batch tells the host when the trace starts, or draws an answer if the last one was lost.
+  if (connected_ && (overdue || (!announced_ && owed_since_ == kNever))) offer(now, {}, out);
+  // Even after the last row, as only the host can say what became of batches that it never answered.
+  if (owed_since_ != kNever || !connected_) next = std::min(next, ask_at_);
+  return next;
+}
+
+FeederTotals Feeder::totals() const {
+  FeederTotals totals{.accepted = accepted_, .refused = unsent_};
+  totals.finished = all_offered_ && owed_since_ == kNever;
+  if (owed_since_ == kNever) {
+    totals.refused += offered_;
+    for (const FeederTotals::Accepted& accepted : accepted_) totals.refused -= accepted.bytes;
+  }
+  return totals;
+}
+
+// One that is far behind stops after each stretch, to let that leave.
+Time Feeder::play(Time now, Outbox& out) {
+  for (std::size_t left = unsent_batches_.size(); left > 0 && start_ + unsent_batches_.front().due <= now;
+       --left) {
+    DueBatch next = std::move(unsent_batches_.front());
+    unsent_batches_.pop_front();
+    restock();
+    offer(now, std::move(next), out);
+  }
+  return all_offered_ ? kNever : start_ + unsent_batches_.front().due;
+}
+
+void Feeder::restock() {
+  if (all_offered_ || !unsent_batches_.empty()) return;
+  unsent_batches_ = supply_();
+  all_offered_ = unsent_batches_.empty();
+}
+
+void Feeder::welcomed(Time now, const IngressWelcome& welcome) {
+  count_accepted(welcome.host, welcome.accepted);
+  if (connected_) return;
+  // A hello that waited for its connection hides a large offset between clocks. The next may do better.
+  const Duration round_trip = now - welcome.asked_at;
+  if (round_trip > kQuickWelcome &&
+      (now + round_trip + 2 * kRetryPeriod < start_ || ask_new_boot_again(now, welcome)))
+    return;
+  if (!session_ || session_->host != welcome.host) {
+    // If the clocks may be equal, they are taken to be. Otherwise the start is put as early on the host's
+    // clock as it can be, so that no time that the host measures from it comes out too short.
+    const bool agree = welcome.asked_at <= welcome.host_time && welcome.host_time <= now;
+    session_ = {welcome.host, agree ? start_ : start_ + (welcome.host_time - now)};
+    owed_since_ = kNever;
+  }
+  // The empty batch that follows also makes the host refuse any older one that is still on its way.
+  announced_ = false;
+  connected_ = true;
+}
+
+// In mid-run there is time for only one more hello, over the connection that is now up.
+bool Feeder::ask_new_boot_again(Time now, const IngressWelcome& welcome) {
+  if (!session_ || session_->host == welcome.host) return false;
+  if (std::exchange(newest_boot_, welcome.host) != welcome.host) ask_at_ = newest_boot_heard_at_ = now;
+  return welcome.asked_at < newest_boot_heard_at_;
+}
+
+void Feeder::acknowledged(Time now, const ArrivalAck& ack) {
+  if (!ack.known) {
+    connected_ = false;
+    return;
+  }
+  count_accepted(ack.host, ack.accepted);
+  if (!session_ || ack.host != session_->host) return;
+  announced_ = ack.sequence == sequence_;
+  if (owed_since_ != kNever) owed_since_ = ack.sequence == sequence_ ? kNever : now;
+}
+
+void Feeder::count_accepted(Incarnation by, ByteCounter accepted) {
+  auto known = std::ranges::find(accepted_, by, &FeederTotals::Accepted::by);
+  if (known == accepted_.end()) known = accepted_.insert(known, {by, Bytes()});
+  known->bytes = std::max(known->bytes, accepted - ByteCounter());
+}
+
+void Feeder::offer(Time now, DueBatch next, Outbox& out) {
+  (connected_ ? offered_ : unsent_) += next.bytes;
+  if (!connected_) return;
+  ArrivalBatch& batch = next.batch;
+  batch.feed = feed_;
+  batch.host = session_->host;
+  batch.sequence = ++sequence_;
+  batch.trace_start = session_->trace_start;
+  // An answer costs as much as a batch, and one covers all before it.
+  batch.wants_answer = batch.steps.empty() || all_offered_ || now - answer_wanted_at_ >= kAnswerPeriod;
+  if (batch.wants_answer) answer_wanted_at_ = now;
+  out.send(host_, IngressRequest{std::move(batch)});
+  owed_since_ = std::min(owed_since_, now);
+  ask_at_ = now + kRetryPeriod;
+}
+
+}  // namespace heliostat

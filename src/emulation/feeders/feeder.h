@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "emulation/feeders/batch_maker.h"
+#include "formats/trace.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// What one feeder has been told, in total.
+struct FeederTotals {
+  struct Accepted {
+    Incarnation by;
+    Bytes bytes;
+  };
+  std::vector<Accepted> accepted;  // Acknowledged, by each incarnation of the host.
+  Bytes refused;                   // Offered while the host was down, or never acknowledged.
+  bool finished = false;           // Every row has been offered, and answered or given up on.
+};
+
+// Every feeder of one replay, and its recorder, name it by the start that they were given.
+inline std::uint64_t feed_starting_at(Time start) {
+  return static_cast<std::uint64_t>(start.time_since_epoch().count());
+}
+
+// Plays the servers of one host's ToRs: a client that turns trace rows into the bytes that have arrived.
+// Its batches are made ahead, and it sends each once its steps have ended. Servers take no time to work out
+// what they sent, and a change of thousands of rows takes a millisecond.
+class Feeder : public Node {
+ public:
+  using Supply = std::move_only_function<DueBatches()>;  // As BatchMaker::next_stretch().
+
+  // The trace begins at `start`, by the feeder's clock. It greets the host before then.
+  Feeder(const Site& site, HostId host, Supply supply, Time start);
+  // Makes the batches itself.
+  Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start);
+
+  void receive(Time now, NodeId from, Message message, Outbox& out) override;
+  void disconnected(Time now, NodeId peer) override;
+  Time tick(Time now, Outbox& out) override;
+
+  [[nodiscard]] FeederTotals totals() const;
+
+ private:
+  // An incarnation of the host that has welcomed us.
+  struct Session {
+    Incarnation host;
+    Time trace_start;  // By its clock.
+  };
+
+  // Returns when there is next something to send.
+  Time play(Time now, Outbox& out);
+  void restock();
+  void welcomed(Time now, const IngressWelcome& welcome);
+  bool ask_new_boot_again(Time now, const IngressWelcome& welcome);
+  void acknowledged(Time now, const ArrivalAck& ack);
+  void count_accepted(Incarnation by, ByteCounter accepted);
+  void offer(Time now, DueBatch next, Outbox& out);
+
+  const Site& site_;
+  NodeId host_;
+  Time start_;
+  std::uint64_t feed_;
+  Supply supply_;
+  DueBatches unsent_batches_;
+  bool all_offered_ = false;
+  std::optional<Session> session_;
+  Incarnation newest_boot_;
+  Time newest_boot_heard_at_;
+  bool connected_ = false;
+  bool announced_ = false;  // The host has acknowledged a batch, and so knows when the trace starts.
+  Time ask_at_;             // When to say hello, or ask for an answer, again.
+  Time answer_wanted_at_;
+  std::uint64_t sequence_ = 0;
+  Time owed_since_ = kNever;  // Since when the host has owed us an answer, and given none.
+  Bytes offered_;
+  Bytes unsent_;
+  std::vector<FeederTotals::Accepted> accepted_;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,1 @@
+heliostat_library(packet heliostat_formats)

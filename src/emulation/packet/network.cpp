@@ -1,0 +1,225 @@
+#include "emulation/packet/network.h"
+
+namespace heliostat::packet {
+
+static_assert(kMaxEngineTors <= RoundRobin::kSize && kMaxSpines <= RoundRobin::kSize);
+
+Network::Network(const Fabric& fabric, EventQueue& events, PacketListener& listener)
+    : fabric_(fabric),
+      events_(events),
+      listener_(listener),
+      topology_(fabric),
+      routes_(topology_),
+      packet_time_(time_to_send(fabric.data_plane.packet, fabric.link)),
+      downlinks_queue_(!fabric.servers_keep_up()) {
+  stations_.reserve(fabric.tors);
+  for (const TorId id : id_range<TorId>(0, fabric.tors)) {
+    Station& station = stations_.emplace_back(Tor(fabric, topology_, id));
+    station.uplinks.resize(fabric.spine_count());
+    station.direct.resize(fabric.tors);
+    for (const TorId dst : station.direct.ids()) station.direct[dst].rotors = topology_.rotor_links(id, dst);
+    for (const SpineId spine : topology_.static_spines()) {
+      station.uplinks[spine].peer = topology_.static_dst(spine, id);
+      station.idle[SpineKind::kStatic].set(spine.value, station.uplinks[spine].peer != kNoTor);
+    }
+  }
+}
+
+void Network::accept(TorId src, const Packet& packet, bool spread) {
+  ++packets_inside_;
+  if (!slots_running_) schedule_slot(events_.now() / fabric_.rotors.slot);
+  Station& station = stations_[src];
+  station.tor.add_own(packet, spread);
+  admitted(src);
+  for (const SpineId spine : station.direct[packet.dst].circuits) wake(src, spine);
+  wake_direct_rotors(src, packet.dst);
+  if (station.tor.wants_relays(packet.dst)) wake_one(src, SpineKind::kRotor);
+  if (station.tor.wants_static(packet.dst)) wake_one(src, SpineKind::kStatic);
+}
+
+void Network::circuit_up(const LitCircuit& lit) {
+  const auto [spine, src, dst] = lit.circuit;
+  Station& station = stations_[src];
+  station.uplinks[spine] = {.peer = dst, .last_start = lit.down - packet_time_};
+  station.direct[dst].circuits.push_back(spine);
+  station.tor.change_circuits(dst, 1);
+  station.idle[SpineKind::kDemandAware].set(spine.value, true);
+  wake(src, spine);
+}
+
+void Network::circuit_down(const Circuit& circuit) {
+  Station& station = stations_[circuit.src];
+  auto& circuits = station.direct[circuit.dst].circuits;
+  circuits.erase(std::ranges::find(circuits, circuit.spine));
+  station.tor.change_circuits(circuit.dst, -1);
+  station.idle[SpineKind::kDemandAware].set(circuit.spine.value, false);
+  wake_all(circuit.src);
+}
+
+void Network::uplink_done(std::size_t subject) {
+  const TorId id(subject / kMaxSpines);
+  const SpineId spine(subject % kMaxSpines);
+  Station& station = stations_[id];
+  arrive(station.uplinks[spine].peer, station.uplinks[spine].packet);
+  station.idle[fabric_.kind_of(spine)].set(spine.value, true);
+  wake(id, spine);
+}
+
+void Network::downlink_done(TorId id) {
+  deliver(*std::exchange(stations_[id].downlink, std::nullopt));
+  feed_downlink(id);
+}
+
+// This is also when an uplink whose flows had to yield looks again.
+void Network::slot_lit() {
+  slot_ = events_.now() / fabric_.rotors.slot;
+  slot_in_cycle_ = static_cast<std::size_t>(slot_) % topology_.rotor_slots();
+  slots_running_ = false;
+  if (packets_inside_ > 0) schedule_slot(slot_ + 1);
+  for (const TorId id : stations_.ids()) point_rotors(id);
+  const std::size_t first = static_cast<std::size_t>(slot_) / topology_.rotor_slots();
+  for (std::size_t turn = 0; turn < fabric_.tors; ++turn) {
+    const TorId id((first + turn) % fabric_.tors);
+    if (tor(id).held() > Bytes()) wake_all(id);
+  }
+}
+
+void Network::schedule_slot(std::int64_t slot) {
+  slots_running_ = true;
+  events_.add(std::max<Picos>(events_.now(), fabric_.rotors.slot * slot + fabric_.rotors.dark),
+              EventKind::kSlotLit);
+}
+
+void Network::point_rotors(TorId id) {
+  Station& station = stations_[id];
+  for (const SpineId spine : topology_.rotor_spines()) {
+    Uplink& uplink = station.uplinks[spine];
+    const Picos last_start = fabric_.rotors.slot * (slot_ + 1) - packet_time_;
+    if (uplink.last_start == last_start) return;  // The fabric emptied and filled again within this slot.
+    uplink.peer = topology_.rotor_dst(spine, slot_in_cycle_, id);
+    uplink.last_start = last_start;
+    station.idle[SpineKind::kRotor].set(spine.value, uplink.peer != kNoTor);
+  }
+}
+
+void Network::admitted(TorId id) {
+  while (const std::optional<Packet> packet = tor(id).shed()) drop(*packet);
+  peak_buffer_ = std::max(peak_buffer_, tor(id).held());
+}
+
+void Network::wake_direct_rotors(TorId id, TorId dst) {
+  for (const Topology::RotorLink link : stations_[id].direct[dst].rotors) {
+    if (link.slot == slot_in_cycle_ && wake(id, link.spine)) return;
+  }
+}
+
+void Network::wake_one(TorId id, SpineKind kind) {
+  const RoundRobin idle = stations_[id].idle[kind];
+  idle.offer(stations_[id].idle_cursor[kind], [&](std::size_t spine) { return wake(id, SpineId(spine)); });
+}
+
+void Network::wake_all(TorId id) {
+  for (const SpineKind kind : {SpineKind::kDemandAware, SpineKind::kRotor, SpineKind::kStatic}) {
+    const RoundRobin idle = stations_[id].idle[kind];
+    // Each uplink that finds a packet moves the cursor on, so a few packets do not always take the same ones.
+    RoundRobin::Cursor& cursor = stations_[id].idle_cursor[kind];
+    const auto start = [&](std::size_t spine) {
+      if (wake(id, SpineId(spine))) cursor = static_cast<RoundRobin::Cursor>(spine + 1);
+    };
+    idle.for_each(start, cursor);
+  }
+}
+
+// Starts a packet if the uplink is free and there is one for it.
+bool Network::wake(TorId id, SpineId spine) {
+  RoundRobin& idle = stations_[id].idle[fabric_.kind_of(spine)];
+  Uplink& uplink = stations_[id].uplinks[spine];
+  if (!idle.contains(spine.value)) return false;
+  if (events_.now() > uplink.last_start) {
+    idle.set(spine.value, false);
+    return false;
+  }
+  const std::optional<Packet> packet = next_packet(id, spine);
+  if (!packet) return false;
+  idle.set(spine.value, false);
+  uplink.packet = *packet;
+  events_.add(events_.now() + time_to_send(packet->bytes(), fabric_.link), EventKind::kUplinkDone,
+              id.value * kMaxSpines + spine.value);
+  if (packet->of_flow()) listener_.pull_flows(id);
+  return true;
+}
+
+std::optional<Packet> Network::next_packet(TorId id, SpineId spine) {
+  Uplink& uplink = stations_[id].uplinks[spine];
+  const SpineKind kind = fabric_.kind_of(spine);
+  if (kind == SpineKind::kStatic) return next_for_static(id, spine);
+  if (kind == SpineKind::kRotor) return next_for_rotor(id, uplink);
+  return tor(id).next_for_circuit(uplink.peer, way_into(uplink.peer));
+}
+
+std::optional<Packet> Network::next_for_rotor(TorId id, Uplink& uplink) {
+  if (auto packet = tor(id).next_for_rotor_peer(uplink.peer, way_into(uplink.peer))) return packet;
+  const Station& relay = stations_[uplink.peer];
+  return tor(id).next_for_relay(uplink.cursor, [&](TorId dst) {
+    if (relay.direct[dst].rotors.empty()) return Way::kNone;
+    return relay.tor.relay_has_room(dst) ? way_into(dst) : Way::kStreamsOnly;
+  });
+}
+
+std::optional<Packet> Network::next_for_static(TorId id, SpineId spine) {
+  if (auto packet = tor(id).next_in_transit(spine)) return packet;
+  std::span<const RouteTable::Hop> route;
+  std::optional<Packet> packet = tor(id).next_for_static(stations_[id].uplinks[spine].cursor, [&](TorId dst) {
+    route = routes_.route(id, spine, dst);
+    if (route.empty()) return Way::kNone;
+    const auto has_room = [&](const RouteTable::Hop& hop) {
+      return tor(hop.from).static_has_room(hop.spine);
+    };
+    return std::ranges::all_of(route, has_room) ? way_into(dst) : Way::kStreamsOnly;
+  });
+  if (packet) packet->next_hop = routes_.place_of(route.front()) + 1;
+  return packet;
+}
+
+Way Network::way_into(TorId dst) const {
+  return !downlinks_queue_ || stations_[dst].tor.servers_keep_up() ? Way::kOpen : Way::kStreamsOnly;
+}
+
+void Network::arrive(TorId id, Packet packet) {
+  if (packet.dst == id && !downlinks_queue_) return deliver(packet);
+  if (packet.dst == id) {
+    tor(id).add_arrived(packet);
+    admitted(id);
+    feed_downlink(id);
+  } else if (packet.path == Path::kStatic) {
+    const SpineId spine = routes_.spine_at(packet.next_hop++);
+    if (!tor(id).add_static(spine, packet)) return drop(packet);
+    admitted(id);
+    wake(id, spine);
+  } else {
+    if (!tor(id).add_relayed(packet)) return drop(packet);
+    admitted(id);
+    wake_direct_rotors(id, packet.dst);
+  }
+}
+
+void Network::feed_downlink(TorId id) {
+  std::optional<Packet>& downlink = stations_[id].downlink;
+  if (downlink) return;
+  downlink = tor(id).next_for_servers();
+  if (!downlink) return;
+  events_.add(events_.now() + time_to_send(downlink->bytes(), fabric_.servers), EventKind::kDownlinkDone,
+              id.value);
+}
+
+void Network::deliver(const Packet& packet) {
+  --packets_inside_;
+  listener_.delivered(packet);
+}
+
+void Network::drop(const Packet& packet) {
+  --packets_inside_;
+  listener_.dropped(packet);
+}
+
+}  // namespace heliostat::packet

@@ -1,0 +1,92 @@
+// The ToRs and the links between them. A link sends one packet at a time, and has no propagation delay.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "emulation/packet/engine.h"
+#include "emulation/packet/event_queue.h"
+#include "emulation/packet/route_table.h"
+#include "emulation/packet/tor.h"
+
+namespace heliostat::packet {
+
+// Hears what becomes of packets. It must not hand the network another until its next event.
+class PacketListener {
+ public:
+  virtual ~PacketListener() = default;
+  // The ToR may have room for more of its servers' flows.
+  virtual void pull_flows(TorId src) = 0;
+  virtual void delivered(const Packet& packet) = 0;
+  virtual void dropped(const Packet& packet) = 0;
+};
+
+class Network {
+ public:
+  // The arguments outlive the network.
+  Network(const Fabric& fabric, EventQueue& events, PacketListener& listener);
+
+  [[nodiscard]] Tor& tor(TorId id) { return stations_[id].tor; }
+  [[nodiscard]] Bytes peak_buffer() const { return peak_buffer_; }
+
+  void accept(TorId src, const Packet& packet, bool spread);
+  void circuit_up(const LitCircuit& lit);
+  void circuit_down(const Circuit& circuit);
+
+  // One for each event that the network schedules.
+  void uplink_done(std::size_t subject);
+  void downlink_done(TorId id);
+  void slot_lit();
+
+ private:
+  struct Uplink {
+    Packet packet;  // The one on the wire.
+    TorId peer = kNoTor;
+    RoundRobin::Cursor cursor = 0;
+    Picos last_start = Picos::max();  // After this, a full-size packet would not be through before the dark.
+  };
+  struct Direct {
+    Topology::RotorLinks rotors;
+    boost::container::small_vector<SpineId, 4> circuits;
+  };
+  struct Station {
+    Tor tor;
+    IdVector<SpineId, Uplink> uplinks;
+    IdVector<TorId, Direct> direct;
+    EnumArray<SpineKind, RoundRobin> idle;  // Uplinks that are lit and free.
+    EnumArray<SpineKind, RoundRobin::Cursor> idle_cursor;
+    std::optional<Packet> downlink;  // The packet on its way to the servers.
+  };
+
+  void admitted(TorId id);
+  void wake_direct_rotors(TorId id, TorId dst);
+  void wake_one(TorId id, SpineKind kind);
+  void wake_all(TorId id);
+  bool wake(TorId id, SpineId spine);
+  std::optional<Packet> next_packet(TorId id, SpineId spine);
+  std::optional<Packet> next_for_rotor(TorId id, Uplink& uplink);
+  std::optional<Packet> next_for_static(TorId id, SpineId spine);
+  [[nodiscard]] Way way_into(TorId dst) const;
+  void arrive(TorId id, Packet packet);
+  void feed_downlink(TorId id);
+  void deliver(const Packet& packet);
+  void drop(const Packet& packet);
+  void schedule_slot(std::int64_t slot);
+  void point_rotors(TorId id);
+
+  const Fabric& fabric_;
+  EventQueue& events_;
+  PacketListener& listener_;
+  Topology topology_;
+  RouteTable routes_;
+  IdVector<TorId, Station> stations_;
+  Picos packet_time_;
+  bool downlinks_queue_;  // False if the servers outrun all uplinks together.
+
+  std::int64_t slot_ = 0;  // Counted from the start of the trace.
+  std::size_t slot_in_cycle_ = 0;
+  bool slots_running_ = false;  // They stop while the fabric is empty.
+  std::uint64_t packets_inside_ = 0;
+  Bytes peak_buffer_;
+};
+
+}  // namespace heliostat::packet

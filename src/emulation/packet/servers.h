@@ -1,0 +1,78 @@
+// The servers under all ToRs: they turn a trace's rows into packets, and count what becomes of them.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "emulation/packet/grants.h"
+#include "emulation/packet/network.h"
+
+namespace heliostat::packet {
+
+class Servers final : private PacketListener {
+ public:
+  // The arguments outlive the servers.
+  Servers(const Fabric& fabric, EventQueue& events);
+
+  [[nodiscard]] Network& network() { return network_; }
+  [[nodiscard]] Bytes accepted() const { return outcome_.accepted; }
+  [[nodiscard]] Outcome outcome() &&;
+
+  void start(const TraceRow& row);
+
+  // One for each event that the servers schedule.
+  void send_stream_packet(std::size_t subject);
+  void leave_server(std::uint32_t flow);
+  void deal_grants(TorId dst);
+  void send_flow_packet(TorId src);
+
+ private:
+  struct Stream {
+    TraceRow row;
+    Bytes sent;
+    std::uint64_t turn = 0;  // Picks the destination of a `*` row's next packet.
+  };
+  struct Flow {
+    TraceRow row;
+    Bytes undelivered;
+    Bytes at_server;  // That its servers' links have yet to carry, if it names servers.
+  };
+  // Bytes of a flow that have yet to enter its ToR.
+  struct Unsent {
+    std::uint32_t flow;
+    Bytes bytes;
+  };
+  struct Rack {
+    IdVector<TorId, std::deque<Unsent>> unsent;  // The flows of a pair take turns.
+    bool sending = false;
+    Grants grants;
+    bool granting = false;
+    // Until when each server's link is taken, each way.
+    std::map<std::uint16_t, Picos> sending_until;
+    std::map<std::uint16_t, Picos> receiving_until;
+  };
+
+  void start_stream(const TraceRow& row);
+  void schedule_stream(std::size_t subject);
+  void start_flow(const TraceRow& row);
+  void queue_for_server_links(std::uint32_t flow);
+  void hold(TorId src, TorId dst, Unsent unsent);
+  [[nodiscard]] TorId other_tor(TorId src, std::uint64_t turn) const;
+  [[nodiscard]] Packet accept(TorId dst, Bytes unsent);
+
+  void pull_flows(TorId src) override;
+  void delivered(const Packet& packet) override;
+  void dropped(const Packet& packet) override;
+
+  const Fabric& fabric_;
+  EventQueue& events_;
+  Network network_;
+  std::vector<Stream> streams_;
+  std::vector<std::size_t> ended_streams_;  // Places to use again.
+  std::vector<Flow> flows_;
+  IdVector<TorId, Rack> racks_;
+  Outcome outcome_;
+  __int128 byte_picos_ = 0;  // Each delivered byte's delay, summed.
+};
+
+}  // namespace heliostat::packet

@@ -1,0 +1,168 @@
+#include "emulation/packet/tor.h"
+
+namespace heliostat::packet {
+namespace {
+
+constexpr Bytes kFlowBytesPerPair = mib(1);
+constexpr std::int64_t kTransitSlots = 4;
+
+std::optional<Packet> on_path(std::optional<Packet> packet, Path path) {
+  if (packet) packet->path = path;
+  return packet;
+}
+
+}  // namespace
+
+Tor::Tor(const Fabric& fabric, const Topology& topology, TorId id)
+    : buffer_size_(fabric.buffer),
+      packet_(fabric.data_plane.packet),
+      rotor_in_slot_(std::max(packet_, fabric.rotor_link() * fabric.rotors.slot)),
+      rotors_in_slot_(rotor_in_slot_ * static_cast<std::int64_t>(fabric.rotors.spines)),
+      link_in_slot_(fabric.link * fabric.rotors.slot),
+      link_in_cycle_(link_in_slot_ * static_cast<std::int64_t>(topology.rotor_slots())),
+      servers_in_slot_(fabric.servers * fabric.rotors.slot),
+      pairs_(fabric.tors),
+      statics_(fabric.statics.spines) {
+  for (const TorId dst : pairs_.ids()) pairs_[dst].rotor_slots = std::ssize(topology.rotor_links(id, dst));
+}
+
+void Tor::add_own(const Packet& packet, bool spread) {
+  Pair& pair = pairs_[packet.dst];
+  if (packet.of_flow()) {
+    buffer_.push(pair.flows, packet);
+    pair.at_servers -= packet.bytes();
+    pair.granted = std::max(pair.granted - packet.bytes(), Bytes());
+    own_flows_ += packet.bytes();
+  } else {
+    add_droppable(spread && pair.rotor_slots > 0 ? pair.spread : pair.streams, packet);
+  }
+  review(packet.dst);
+}
+
+bool Tor::add_relayed(const Packet& packet) {
+  Pair& pair = pairs_[packet.dst];
+  if (!add_transit(pair.relayed, packet)) return false;
+  if (pair.backlog() > Bytes()) review(packet.dst);
+  return true;
+}
+
+bool Tor::add_transit(PacketQueue& queue, const Packet& packet) {
+  if (!packet.of_flow() && queue.bytes() >= rotor_in_slot_ * kTransitSlots) return false;
+  add_droppable(queue, packet);
+  return true;
+}
+
+void Tor::add_droppable(PacketQueue& queue, const Packet& packet) {
+  buffer_.push(queue, packet);
+  if (longest_ == nullptr || queue.bytes() > longest_->bytes()) longest_ = &queue;
+}
+
+std::optional<Packet> Tor::shed() {
+  if (held() <= buffer_size_) return std::nullopt;
+  if (longest_->empty()) longest_ = &find_longest();
+  const Packet packet = buffer_.pop_newest(*longest_);
+  review(packet.dst);
+  return packet;
+}
+
+// Own flows fill little more than half the buffer, so in a full one some other queue holds a packet.
+PacketQueue& Tor::find_longest() {
+  std::vector<PacketQueue*> queues = {&arrived_};
+  for (Pair& pair : pairs_) queues.insert(queues.end(), {&pair.streams, &pair.spread, &pair.relayed});
+  for (PacketQueue& queue : statics_) queues.push_back(&queue);
+  return *std::ranges::max(queues, {}, &PacketQueue::bytes);
+}
+
+void Tor::change_circuits(TorId dst, std::int64_t more) {
+  pairs_[dst].circuits += more;
+  review(dst);
+}
+
+void Tor::change_waiting_at_servers(TorId dst, Bytes more) {
+  pairs_[dst].at_servers += more;
+  review(dst);
+}
+
+bool Tor::grant(TorId dst) {
+  Pair& pair = pairs_[dst];
+  if (pair.granted >= pair.at_servers || pair.flows.bytes() + pair.granted + packet_ > kFlowBytesPerPair)
+    return false;
+  pair.granted = std::min(pair.granted + packet_, pair.at_servers);
+  want_pull_.set(dst.value, true);
+  return true;
+}
+
+std::optional<TorId> Tor::next_flow_to_pull() {
+  std::optional<TorId> found;
+  if (own_flows_ >= buffer_size_ / 2) return found;
+  want_pull_.offer(pull_cursor_, [&](std::size_t dst) {
+    found = TorId(dst);
+    return true;
+  });
+  return found;
+}
+
+std::optional<Packet> Tor::next_for_circuit(TorId dst, Way way) {
+  return take_named(dst, way, Path::kCircuit);
+}
+
+std::optional<Packet> Tor::next_for_rotor_peer(TorId peer, Way way) {
+  Pair& pair = pairs_[peer];
+  if (const std::optional<Packet> packet = take(pair.relayed)) {
+    if (pair.excess > Bytes()) review(peer);
+    return packet;
+  }
+  if (!pair.spread.empty()) return take_spread(peer, Path::kRotorDirect);
+  if (pair.backlog() <= link_in_slot_ * pair.circuits) return std::nullopt;
+  return take_named(peer, way, Path::kRotorDirect);
+}
+
+std::optional<Packet> Tor::take_excess(TorId dst, Way way, Path path) {
+  if (way == Way::kNone) return std::nullopt;
+  if (spread_overflows(pairs_[dst])) return take_spread(dst, path);
+  return take_named(dst, way, path);
+}
+
+// A queue that its slots keep up with peaks at one cycle's worth.
+bool Tor::spread_overflows(const Pair& pair) const {
+  return pair.spread.bytes() > rotor_in_slot_ * pair.rotor_slots * 2;
+}
+
+std::optional<Packet> Tor::take(PacketQueue& queue) {
+  if (queue.empty()) return std::nullopt;
+  return buffer_.pop_oldest(queue);
+}
+
+std::optional<Packet> Tor::take_spread(TorId dst, Path path) {
+  const std::optional<Packet> packet = take(pairs_[dst].spread);
+  review(dst);
+  return on_path(packet, path);
+}
+
+// A pair's flows get what its streams leave.
+std::optional<Packet> Tor::take_named(TorId dst, Way way, Path path) {
+  if (way == Way::kNone) return std::nullopt;
+  Pair& pair = pairs_[dst];
+  const bool flow = way == Way::kOpen && pair.streams.empty();
+  const std::optional<Packet> packet = take(flow ? pair.flows : pair.streams);
+  if (!packet) return std::nullopt;
+  if (flow) own_flows_ -= packet->bytes();
+  review(dst);
+  return on_path(packet, path);
+}
+
+void Tor::review(TorId dst) {
+  Pair& pair = pairs_[dst];
+  const Bytes own_slots = std::max(rotor_in_slot_ * pair.rotor_slots - pair.relayed.bytes(), Bytes());
+  const Bytes direct = link_in_cycle_ * pair.circuits + own_slots;
+  const Bytes excess = std::max(pair.backlog() - direct, Bytes());
+  excess_ += excess - pair.excess;
+  pair.excess = excess;
+  const bool overflows = excess > Bytes();
+  want_relays_.set(dst.value, overflows || spread_overflows(pair));
+  want_static_.set(dst.value,
+                   spread_overflows(pair) || (overflows && (!pair.flows.empty() || pair.rotor_slots == 0)));
+  want_pull_.set(dst.value, pair.granted > Bytes());
+}
+
+}  // namespace heliostat::packet

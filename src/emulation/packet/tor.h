@@ -1,0 +1,131 @@
+// One ToR's shared buffer, and its choice of the next packet for each uplink.
+#pragma once
+
+#include <optional>
+
+#include "emulation/packet/packet_buffer.h"
+#include "emulation/packet/round_robin.h"
+#include "fabric/topology.h"
+
+namespace heliostat::packet {
+
+// What the way to a destination will take right now. Flows yield to congestion ahead; streams do not.
+enum class Way : std::uint8_t { kNone, kStreamsOnly, kOpen };
+
+// The add functions may overfill the buffer: call shed() after each, until it returns nothing.
+class Tor {
+ public:
+  Tor(const Fabric& fabric, const Topology& topology, TorId id);
+  Tor(const Tor&) = delete;
+  Tor(Tor&&) = default;
+
+  // From its own servers. `spread` marks a packet of a `*` row.
+  void add_own(const Packet& packet, bool spread);
+  // For another ToR, by rotor or on a static uplink. False if a stream's packet finds that queue at its
+  // limit.
+  [[nodiscard]] bool add_relayed(const Packet& packet);
+  [[nodiscard]] bool add_static(SpineId spine, const Packet& packet) {
+    return add_transit(statics_[spine], packet);
+  }
+  // For its own servers.
+  void add_arrived(const Packet& packet) { add_droppable(arrived_, packet); }
+  // If the buffer is over its size, pushes out the newest packet of the longest queue.
+  std::optional<Packet> shed();
+
+  void change_circuits(TorId dst, std::int64_t more);
+  void change_waiting_at_servers(TorId dst, Bytes more);
+  // The receiver lets one more packet of the pair's flows in. False if the pair has no room for it.
+  bool grant(TorId dst);
+  [[nodiscard]] std::int64_t circuits_to(TorId dst) const { return pairs_[dst].circuits; }
+  // The next destination whose flows wait at the servers, and have been granted a packet.
+  std::optional<TorId> next_flow_to_pull();
+
+  // Each removes and returns the packet that a free link should send. `way(dst)` says what may go there.
+  std::optional<Packet> next_for_circuit(TorId dst, Way way);
+  std::optional<Packet> next_for_rotor_peer(TorId peer, Way way);
+  std::optional<Packet> next_for_relay(RoundRobin::Cursor& cursor, auto&& way);
+  std::optional<Packet> next_in_transit(SpineId spine) { return take(statics_[spine]); }
+  std::optional<Packet> next_for_static(RoundRobin::Cursor& cursor, auto&& way);
+  std::optional<Packet> next_for_servers() { return take(arrived_); }
+
+  // Whether more waits for `dst` than its circuits and its own rotor slots will soon carry.
+  [[nodiscard]] bool wants_relays(TorId dst) const { return want_relays_.contains(dst.value); }
+  [[nodiscard]] bool wants_static(TorId dst) const {
+    return want_static_.contains(dst.value) || (rotors_behind() && wants_relays(dst));
+  }
+
+  // Whether flows may add to a queue: only while it would be gone within one visit of its uplink.
+  [[nodiscard]] bool relay_has_room(TorId dst) const { return pairs_[dst].relayed.bytes() < rotor_in_slot_; }
+  [[nodiscard]] bool static_has_room(SpineId spine) const { return statics_[spine].bytes() < link_in_slot_; }
+  [[nodiscard]] bool servers_keep_up() const { return arrived_.bytes() < servers_in_slot_; }
+  [[nodiscard]] Bytes held() const { return buffer_.held(); }
+
+ private:
+  struct Pair {
+    PacketQueue streams;
+    PacketQueue flows;
+    PacketQueue spread;
+    PacketQueue relayed;
+    Bytes at_servers;
+    Bytes granted;  // Of those.
+    std::int64_t circuits = 0;
+    std::int64_t rotor_slots = 0;  // In a cycle.
+    Bytes excess;                  // Of its backlog, over what its direct paths carry in a cycle.
+
+    [[nodiscard]] Bytes backlog() const { return streams.bytes() + flows.bytes() + at_servers; }
+  };
+
+  [[nodiscard]] bool rotors_behind() const { return excess_ > rotors_in_slot_; }
+  [[nodiscard]] bool spread_overflows(const Pair& pair) const;
+  bool add_transit(PacketQueue& queue, const Packet& packet);
+  void add_droppable(PacketQueue& queue, const Packet& packet);
+  PacketQueue& find_longest();
+  std::optional<Packet> take(PacketQueue& queue);
+  std::optional<Packet> take_named(TorId dst, Way way, Path path);
+  std::optional<Packet> take_spread(TorId dst, Path path);
+  std::optional<Packet> take_excess(TorId dst, Way way, Path path);
+  void review(TorId dst);
+
+  Bytes buffer_size_;
+  Bytes packet_;
+  Bytes rotor_in_slot_;   // What one rotor uplink carries in a slot.
+  Bytes rotors_in_slot_;  // And all of them.
+  Bytes link_in_slot_;
+  Bytes link_in_cycle_;
+  Bytes servers_in_slot_;
+
+  PacketBuffer buffer_;
+  IdVector<TorId, Pair> pairs_;
+  IdVector<SpineId, PacketQueue> statics_;
+  PacketQueue arrived_;
+  // The longest of the queues that were added to lately, which is how switch chips approximate the longest.
+  PacketQueue* longest_ = nullptr;
+  Bytes own_flows_;  // The part of the buffer that cannot be pushed out.
+  Bytes excess_;     // Of all pairs.
+
+  // Sets of destinations, which review() keeps current.
+  RoundRobin want_relays_;
+  RoundRobin want_static_;  // Even while the rotors keep up with the ToR as a whole.
+  RoundRobin want_pull_;
+  RoundRobin::Cursor pull_cursor_ = 0;
+};
+
+std::optional<Packet> Tor::next_for_relay(RoundRobin::Cursor& cursor, auto&& way) {
+  std::optional<Packet> packet;
+  want_relays_.offer(cursor, [&](std::size_t dst) {
+    packet = take_excess(TorId(dst), way(TorId(dst)), Path::kRotorRelayed);
+    return packet.has_value();
+  });
+  return packet;
+}
+
+std::optional<Packet> Tor::next_for_static(RoundRobin::Cursor& cursor, auto&& way) {
+  std::optional<Packet> packet;
+  (rotors_behind() ? want_static_ | want_relays_ : want_static_).offer(cursor, [&](std::size_t dst) {
+    packet = take_excess(TorId(dst), way(TorId(dst)), Path::kStatic);
+    return packet.has_value();
+  });
+  return packet;
+}
+
+}  // namespace heliostat::packet

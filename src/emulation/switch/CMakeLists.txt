@@ -1,0 +1,1 @@
+heliostat_library(emulated_switch heliostat_switch)

@@ -1,0 +1,150 @@
+#include "emulation/switch/crossbar.h"
+
+#include <algorithm>
+
+namespace heliostat {
+namespace {
+
+// The sender's clock may run this much faster than ours, which stretches its spans.
+constexpr std::int64_t kDriftPercent = 1;
+constexpr std::size_t kMostOpenRounds = 32;
+constexpr Bytes kMostGathered{std::int64_t{1} << 46};  // Times the number of ToRs, it still fits.
+
+}  // namespace
+
+Crossbar::Crossbar(const Site& site, SpineId spine, const Light* light, DownlinkPorts& ports, Ledger& ledger)
+    : site_(site),
+      spine_(spine),
+      kind_(site.fabric.kind_of(spine)),
+      light_(light),
+      ports_(ports),
+      ledger_(ledger),
+      stage_(site.layout.hosts, spine.value, [&](HostId) { return message_period(site, kind_); }),
+      relay_loads_(site.layout.hosts),
+      relay_news_(site) {}
+
+void Crossbar::forward(Time now, HostId from, Traffic traffic) {
+  const Layout& layout = site_.layout;
+  for (const CircuitFrame& frame : traffic.circuit_frames) pass(now, from, frame);
+  for (const RotorFrame& frame : traffic.rotor_frames) {
+    if (kind_ == SpineKind::kRotor && joins(from, frame.from, frame.to, now)) {
+      stage_[layout.host_of(frame.to)].rotor_frames.push_back(frame);
+    } else {
+      meet_dark(frame.cargo.bytes);
+    }
+  }
+  for (StaticFrame& frame : traffic.static_frames) {
+    if (kind_ == SpineKind::kStatic && joins(from, frame.from, frame.to, now)) {
+      stage_[layout.host_of(frame.to)].static_frames.push_back(std::move(frame));
+    } else {
+      meet_dark(frame.cargo.bytes);
+    }
+  }
+  for (const SpreadFrame& frame : traffic.spread_frames) gather(from, frame);
+  for (const FlowNote& note : traffic.flow_notes) stage_[layout.host_of(note.dst)].flow_notes.push_back(note);
+  for (Probe& probe : traffic.probes) pass(now, from, std::move(probe));
+  if (traffic.relay_load) note_relay_load(from, *traffic.relay_load);
+}
+
+Time Crossbar::advance(Time now) {
+  if (!spreads_.empty() && deal_at_ == kNever) deal_at_ = stage_.next_turn(now);
+  if (deal_at_ <= now) deal_spread();
+  return std::min({deal_at_, stage_.advance(now, ports_), tell_relay_load(now)});
+}
+
+Bytes Crossbar::held() const {
+  ByteCounter held;
+  stage_.count_held(held);
+  for (const Spread& spread : spreads_) held += spread.total;
+  return held - ByteCounter();
+}
+
+bool Crossbar::joins(HostId sender, TorId src, TorId dst, Time since) const {
+  if (site_.layout.host_of(src) != sender) return false;
+  switch (kind_) {
+    case SpineKind::kStatic:
+      return site_.topology.static_dst(spine_, src) == dst;
+    case SpineKind::kRotor:
+      return std::ranges::count(site_.topology.rotor_links(src, dst), spine_, &Topology::RotorLink::spine) >
+             0;
+    case SpineKind::kDemandAware:
+      return light_->carried(src, dst, since);
+  }
+  return false;
+}
+
+void Crossbar::meet_dark(Bytes bytes) {
+  const Bytes packet = site_.fabric.data_plane.packet;
+  ledger_.dropped[DropCause::kDarkLink] += bytes;
+  ledger_.dark_link_packets += (bytes + packet - Bytes(1)) / packet;
+}
+
+void Crossbar::pass(Time now, HostId from, CircuitFrame frame) {
+  const Time began = now - frame.span * (100 - kDriftPercent) / 100;
+  if (kind_ != SpineKind::kDemandAware || !joins(from, frame.src, frame.dst, began)) {
+    if (light_ == nullptr || !light_->cut(frame.src, frame.dst)) return meet_dark(frame.bytes);
+    ledger_.dropped[DropCause::kSwitchDown] += frame.bytes;
+    return;
+  }
+  const Bytes carried = std::min(frame.bytes, site_.fabric.link * frame.span);
+  ledger_.dropped[DropCause::kOverCapacity] += frame.bytes - carried;
+  frame.bytes = carried;
+  stage_[site_.layout.host_of(frame.dst)].circuit_frames.push_back(frame);
+}
+
+void Crossbar::pass(Time now, HostId from, Probe probe) {
+  const ProbeHop hop = probe.route[probe.hop];
+  if (hop.spine == spine_ && joins(from, probe.from(), hop.to, now)) {
+    ports_.traffic_for(site_.layout.host_of(hop.to)).probes.push_back(std::move(probe));
+  } else if (light_ == nullptr || !light_->cut(probe.from(), hop.to)) {
+    ++ledger_.dark_link_packets;
+  }
+}
+
+void Crossbar::gather(HostId from, const SpreadFrame& frame) {
+  if (kind_ != SpineKind::kRotor) {
+    meet_dark(frame.bytes);
+    return;
+  }
+  auto spread = std::ranges::find(spreads_, frame.round, &Spread::round);
+  if (spread == spreads_.end()) {
+    spread = spreads_.insert(spread, {frame.round, Bytes(), IdVector<HostId, Bytes>(site_.layout.hosts)});
+  }
+  spread->from[from] += frame.bytes;
+  spread->total += frame.bytes;
+  if (spread->total > kMostGathered || spreads_.size() > kMostOpenRounds) deal_spread();
+}
+
+// Each ToR gets an equal part of what every other ToR sent. Rounding the running sum loses no byte.
+void Crossbar::deal_spread() {
+  const Layout& layout = site_.layout;
+  for (const Spread& spread : spreads_) {
+    Bytes claims;
+    Bytes dealt;
+    for (const HostId host : layout.all_hosts()) {
+      claims +=
+          spread.total * (layout.end_tor(host).value - layout.first_tor(host).value) - spread.from[host];
+      const Bytes part = claims / static_cast<std::int64_t>(layout.tors - 1) - dealt;
+      if (part > Bytes()) stage_[host].add_spread(spread.round, part);
+      dealt += part;
+    }
+  }
+  spreads_.clear();
+  deal_at_ = kNever;
+}
+
+void Crossbar::note_relay_load(HostId from, RelayLoad load) {
+  const RelayLoad before = std::exchange(relay_loads_[from], load);
+  const std::int64_t tors = std::ssize(site_.layout.tors_of(from));
+  all_on_rotors_ += (Rate(load.rotors) - Rate(before.rotors)) * tors;
+  all_on_statics_ += (Rate(load.statics) - Rate(before.statics)) * tors;
+}
+
+Time Crossbar::tell_relay_load(Time now) {
+  const auto tors = static_cast<std::int64_t>(site_.layout.tors);
+  return relay_news_.advance(now, {all_on_rotors_ / tors, all_on_statics_ / tors}, [&](RelayLoad load) {
+    for (const HostId host : site_.layout.all_hosts()) ports_.traffic_for(host).relay_load = load;
+  });
+}
+
+}  // namespace heliostat

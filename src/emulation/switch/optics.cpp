@@ -1,0 +1,150 @@
+#include "emulation/switch/optics.h"
+
+namespace heliostat {
+
+Optics::Optics(const Fabric& fabric, std::uint64_t seed)
+    : spines_(fabric.demand_aware),
+      random_(seed),
+      matching_(fabric.tors),
+      ports_(fabric.tors),
+      cut_(fabric.tors, kNoTor) {}
+
+void Optics::attach(Time now) {
+  claimed_ = in_contact_ = contact_lost_ = false;
+  last_start_ = busy_until_ = kLongAgo;
+  next_failure_ = kNever;
+  moves_ = {};
+  for (; !repairs_.empty(); repairs_.pop()) set_failed(repairs_.front().second, false);
+  for (const TorId src : ports_.ids()) {
+    Port& port = ports_[src];
+    if (port.turned_at == kNever) continue;
+    port.turned_at = port.tuned ? kLongAgo : now + spines_.reconfiguration;
+    if (port.unblocked_at == kNever) continue;
+    port.unblocked_at = kLongAgo;
+    if (!port.tuned) moves_.push({port.due(), timers_made_++, src});
+  }
+}
+
+void Optics::apply(Time now, Authority /*authority*/, std::span<const PortSetting> batch) {
+  claimed_ = true;
+  if (!in_contact_) return;
+  for (const PortSetting& setting : batch) set(now, setting);
+}
+
+void Optics::set(Time now, const PortSetting& setting) {
+  const auto [src, dst, blocked] = setting;
+  if (dst == kNoTor) return disconnect(src);
+  Port& port = ports_[src];
+  if (matching_.dst_of(src) != dst || blocked == (port.unblocked_at == kNever)) connect(now, src, dst);
+  port.unblocked_at = kNever;
+  port.tuned = false;
+  if (!blocked) unblock(now, src);
+}
+
+void Optics::connect(Time now, TorId src, TorId dst) {
+  if (const TorId rival = matching_.connect(src, dst); rival != kNoTor) ports_[rival] = {};
+  if (cut_[src] != dst) cut_[src] = kNoTor;
+  if (spines_.overlapping_moves || now >= busy_until_) {
+    last_start_ = now;
+  } else if (now > last_start_) {
+    last_start_ = busy_until_;
+  }
+  const Duration extra = spines_.move_jitter > 0s ? random_.between(0s, spines_.move_jitter) : 0s;
+  const bool fails =
+      spines_.failed_moves_percent > 0 && random_.between(1, 100) <= spines_.failed_moves_percent;
+  ports_[src] = {.turned_at = last_start_ + spines_.reconfiguration + extra,
+                 .spoiled = fails || has_failed({src, false}) || has_failed({dst, true})};
+  busy_until_ = std::max(busy_until_, ports_[src].turned_at);
+}
+
+void Optics::disconnect(TorId src) {
+  matching_.connect(src, kNoTor);
+  ports_[src] = {};
+}
+
+void Optics::unblock(Time now, TorId src) {
+  ports_[src].unblocked_at = now;
+  moves_.push({ports_[src].due(), timers_made_++, src});
+}
+
+void Optics::spoil(TorId src) {
+  if (src == kNoTor || matching_.dst_of(src) == kNoTor) return;
+  if (std::exchange(ports_[src].tuned, false)) cut_[src] = matching_.dst_of(src);
+  ports_[src].spoiled = true;
+}
+
+void Optics::set_failed(SwitchPort port, bool failed) {
+  if (has_failed(port) == failed) return;
+  failures_changed_ = true;
+  const TorId src = port.receives ? matching_.src_of(port.tor) : port.tor;
+  if (failed) {
+    failed_.insert(port);
+    return spoil(src);
+  }
+  failed_.erase(port);
+  // The agent may never have heard of the failure, so its circuit is reported lost.
+  if (src != kNoTor && ports_[src].due() != kNever) moves_.push({ports_[src].due(), timers_made_++, src});
+}
+
+void Optics::set_reachable(bool reachable) {
+  reachable_ = reachable;
+  if (!reachable && std::exchange(in_contact_, false)) contact_lost_ = true;
+}
+
+void Optics::reboot() {
+  set_reachable(false);
+  for (const TorId src : ports_.ids()) {
+    spoil(src);
+    disconnect(src);
+  }
+}
+
+Time Optics::poll(Time now, DeviceNews& news) {
+  const Time next_fault = draw_failures(now);
+  const Time next_move = finish_moves(now, news.ports);
+  news.lost = std::exchange(contact_lost_, false);
+  if (!in_contact_) news.ports.clear();
+  if (!in_contact_ && claimed_ && reachable_) {
+    in_contact_ = failures_changed_ = true;
+    news.contents = contents();
+  }
+  if (in_contact_ && std::exchange(failures_changed_, false))
+    news.failed.emplace(failed_.begin(), failed_.end());
+  return std::min(next_fault, next_move);
+}
+
+Time Optics::finish_moves(Time now, std::vector<PortReport>& reports) {
+  for (; !moves_.empty(); moves_.pop()) {
+    const Timer timer = moves_.top();
+    Port& port = ports_[timer.src];
+    if (port.due() != timer.at || port.tuned) continue;
+    if (now < timer.at) return timer.at;
+    port.tuned = !port.spoiled;
+    reports.push_back({timer.src, port.tuned});
+  }
+  return kNever;
+}
+
+Time Optics::draw_failures(Time now) {
+  if (spines_.port_failure_period == 0s) return kNever;
+  for (; !repairs_.empty() && repairs_.front().first <= now; repairs_.pop())
+    set_failed(repairs_.front().second, false);
+  if (now >= next_failure_) {
+    const SwitchPort port{TorId(random_.below(ports_.size())), random_.below(2) == 0};
+    if (!has_failed(port)) repairs_.emplace(now + spines_.port_repair, port);
+    set_failed(port, true);
+    next_failure_ = kNever;
+  }
+  if (next_failure_ == kNever) next_failure_ = now + random_.between(1us, 2 * spines_.port_failure_period);
+  return repairs_.empty() ? next_failure_ : std::min(next_failure_, repairs_.front().first);
+}
+
+std::vector<PortSetting> Optics::contents() const {
+  std::vector<PortSetting> held;
+  for (const TorId src : ports_.ids()) {
+    if (matching_.dst_of(src) != kNoTor) held.push_back({src, matching_.dst_of(src), !ports_[src].tuned});
+  }
+  return held;
+}
+
+}  // namespace heliostat

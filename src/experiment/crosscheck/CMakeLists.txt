@@ -1,0 +1,1 @@
+heliostat_library(crosscheck heliostat_packet heliostat_results)

@@ -1,0 +1,183 @@
+#include "experiment/results/conclusion.h"
+
+#include "experiment/results/figures.h"
+#include "experiment/results/present/report_page.h"
+#include "fabric/fabric_file.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kMostDiscrepanciesListed = 10;
+
+template <class E>
+Json by_name(const EnumArray<E, Bytes>& bytes) {
+  Json object;
+  for (const E key : all_values<E>()) object[std::string(name_of(key))] = bytes[key].value;
+  return object;
+}
+
+Json describe_setup(const Experiment& experiment) {
+  const Fabric& fabric = experiment.fabric;
+  Json spines;
+  for (const SpineKind kind : all_values<SpineKind>())
+    spines[std::string(name_of(kind))] = fabric.spine_count(kind);
+  return {{"policy", experiment.schedule ? "schedule" : name_of(fabric.planner.policy)},
+          {"tors", fabric.tors},
+          {"hosts", experiment.layout.hosts},
+          {"spines", spines},
+          {"buffer_bytes", fabric.buffer.value},
+          {"dark_ms", in_ms(fabric.demand_aware.reconfiguration)},
+          {"trace_rows", experiment.trace.row_count()},
+          {"trace_bytes", experiment.trace.bytes().value},
+          {"trace_ms", in_ms(experiment.trace.length())}};
+}
+
+Json describe_bytes(const ByteAudit& audit, const Ending& ending, const Trace& trace) {
+  Bytes refused;
+  for (const FeederTotals& feeder : ending.feeders) refused += feeder.refused;
+  Json losses = Json::array();
+  for (const auto& [process, bytes, bound] : audit.losses) {
+    losses.push_back({{"node", process.node.name()},
+                      {"incarnation", fmt::format("{:016x}", process.incarnation)},
+                      {"bytes", bytes.value},
+                      {"bound", bound.value}});
+  }
+  return {{"accepted", audit.totals.accepted.value},
+          {"delivered", audit.totals.all_delivered().value},
+          {"dropped", by_name(audit.totals.dropped)},
+          {"delivered_by_path", by_name(audit.totals.delivered)},
+          {"queued", audit.queued.value},
+          {"refused", ending.feeders.empty() ? Json() : Json(refused.value)},
+          {"local", trace.local_bytes().value},
+          {"died_with", losses}};
+}
+
+Json list_broken_promises(const ByteAudit& audit, const Score& score, const Ending& ending, bool shared) {
+  Json broken = Json::array();
+  const auto add = [&](int promise, const std::string& text) {
+    broken.push_back({{"promise", promise}, {"text", text}});
+  };
+  if (audit.totals.dark_link_packets > 0) {
+    add(1, fmt::format("{} packets were sent into dark links", audit.totals.dark_link_packets));
+  }
+  for (const std::string& example : score.first_impossibilities) add(2, "impossible circuit: " + example);
+  if (ending.unreachable_pairs > 0) {
+    add(3, fmt::format("{} pairs of ToRs had no static or rotor path", ending.unreachable_pairs));
+  }
+  if (shared) return broken;  // The other client's bytes may be on their way still.
+  if (audit.queued != Bytes())
+    add(5, fmt::format("{} bytes were neither delivered nor dropped", audit.queued.value));
+  for (const std::string& text : audit.discrepancies | std::views::take(kMostDiscrepanciesListed))
+    add(5, text);
+  return broken;
+}
+
+// Faults would explain it, and a short trace spans too few rounds of reports to tell.
+bool lacks_reports(const Experiment& experiment, const ControlTally& control) {
+  const Duration period = experiment.fabric.control.report_period;
+  if (!experiment.faults.empty() || experiment.trace.length() < 50 * period) return false;
+  const auto due =
+      mul_div(static_cast<std::int64_t>(experiment.fabric.tors), Duration(1s).count(), period.count());
+  return control.reports_per_second() < due * 4 / 5;
+}
+
+Completeness::Findings judge_record(const Experiment& experiment, const Observations& observed,
+                                    const ByteAudit& audit, const Ending& ending) {
+  Completeness::Findings findings = observed.completeness.judge(audit.totals.accepted, ending.gone);
+  if (const EpochRanges& epochs = observed.stages.missing(); !epochs.empty()) {
+    (experiment.faults.empty() ? findings.gaps : findings.cautions)
+        .push_back(fmt::format("{} lacks {}, which no node reported", kScheduleFile, epochs.describe()));
+  }
+  return findings;
+}
+
+// Leaves only the counts of what was recorded, so that no program can take a part for the whole.
+void withhold_score(Json& summary, Json& charts) {
+  const auto blank = [](Json& figures, std::initializer_list<std::string_view> kept) {
+    for (const auto& [name, value] : figures.items()) {
+      if (std::ranges::count(kept, name) == 0) value = nullptr;
+    }
+  };
+  blank(summary["score"], {"circuits", "impossible"});
+  blank(summary["flows"], {"count"});
+  for (Json& step : summary["retarget_steps"]) step = Distribution().digest();
+  for (Json& time : charts["percentiles"]["ms"]) time = nullptr;
+  charts["waits"] = charts["worst_pairs"] = Json::array();
+}
+
+std::vector<std::string> warnings(const Experiment& experiment, const Observations& observed,
+                                  const ByteAudit& audit, const Completeness::Findings& findings,
+                                  const Ending& ending) {
+  std::vector<std::string> all;
+  all.reserve(findings.gaps.size());
+  for (const std::string& gap : findings.gaps) all.push_back(fmt::format("{}{}", kIncomplete, gap));
+  std::ranges::copy(ending.warnings, std::back_inserter(all));
+  std::ranges::copy(findings.cautions, std::back_inserter(all));
+  if (const EpochRanges& epochs = observed.stages.from_switches(); !epochs.empty()) {
+    all.push_back(fmt::format("{} has {} from the switches alone", kScheduleFile, epochs.describe()));
+  }
+  if (audit.queued_at_start > Bytes()) {
+    all.push_back(fmt::format("{} bytes of an earlier replay were still in the fabric at the start",
+                              count(audit.queued_at_start.value)));
+  }
+  if (experiment.standing_cluster && observed.control.planning_paused())
+    all.emplace_back("automatic planning is paused; `heliostat schedule resume` starts it");
+  if (!ending.rehearsed && lacks_reports(experiment, observed.control)) {
+    all.emplace_back(
+        "over a fifth of the ToRs' reports did not arrive: the machine was too busy, or a node was down");
+  }
+  return all;
+}
+
+Result<> write_charts(const std::filesystem::path& out, const Observations& observed, Json& charts) {
+  charts["series"] = observed.series.columns();
+  charts["worst_tors"] = observed.hosts.worst_tors();
+  charts["version"] = kResultsVersion;
+  HELIO_TRY(write_whole_file(out / kSeriesFile, to_csv(charts["series"])));
+  return write_whole_file(out / kChartsFile, to_text(charts, -1));
+}
+
+}  // namespace
+
+Result<Json> write_results(const Experiment& experiment, Observations& observed, const Ending& ending,
+                           const Json& extras, std::size_t threads) {
+  HELIO_TRY(observed.stages.commit(ending.end));
+  const Json flows = HELIO_TRY(observed.flows.commit(experiment.trace));
+  Score scored = HELIO_TRY(observed.circuits.commit_and_score(
+      experiment.fabric, experiment.trace, {.threads = threads, .skew = ending.clock_error}));
+  const ByteAudit audit = observed.accounts.audit(ending.gone, ending.feeders);
+  const Completeness::Findings findings = judge_record(experiment, observed, audit, ending);
+
+  Json summary = {{"version", kResultsVersion},
+                  {"kind", ending.rehearsed ? "rehearsal" : "run"},
+                  {"complete", findings.gaps.empty()},
+                  {"broken_promises", list_broken_promises(audit, scored, ending, findings.shared)},
+                  {"warnings", warnings(experiment, observed, audit, findings, ending)},
+                  {"setup", describe_setup(experiment)},
+                  {"bytes", describe_bytes(audit, ending, experiment.trace)},
+                  {"dark_link_packets", audit.totals.dark_link_packets},
+                  {"unreachable_pairs", ending.unreachable_pairs},
+                  {"reports_per_second", observed.control.reports_per_second()},
+                  {"score", scored.measures},
+                  {"retarget_steps", observed.steps.finish(scored.detection)},
+                  {"stages", observed.stages.stages()},
+                  {"mean_queueing_us", observed.hosts.mean_queueing_us(audit.totals.all_delivered())},
+                  {"peak_buffer_bytes", observed.hosts.peak_buffer().value},
+                  {"flows", flows},
+                  {"control", observed.control.to_json()},
+                  {"faults", ending.faults},
+                  {"clock_error_us", whole_us(ending.clock_error)},
+                  {"length_ms", rounded(in_ms(experiment.cuts.traced(ending.end - ending.start)), 3)}};
+  if (!findings.gaps.empty()) withhold_score(summary, scored.charts);
+  if (extras.is_object()) summary.update(extras);
+  if (experiment.out.empty()) return summary;
+
+  HELIO_TRY(write_whole_file(experiment.out / kSettingsFile, to_toml(experiment.fabric)));
+  HELIO_TRY(write_charts(experiment.out, observed, scored.charts));
+  HELIO_TRY(write_whole_file(experiment.out / kReportFile,
+                             report_page({{.summary = summary, .charts = scored.charts}})));
+  HELIO_TRY(write_whole_file(experiment.out / kSummaryFile, to_text(summary)));
+  return summary;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "experiment/results/experiment.h"
+#include "experiment/results/record/recorder.h"
+
+namespace heliostat {
+
+// What the director knows at the end, beyond what the nodes recorded.
+struct Ending {
+  bool rehearsed = false;
+  Time start;
+  Time end;
+  std::set<NodeId> gone;
+  std::vector<FeederTotals> feeders;
+  Json faults;
+  std::uint64_t unreachable_pairs = 0;
+  Duration clock_error{};
+  std::vector<std::string> warnings;
+};
+
+// Scores the run, audits its bytes, and writes every result file, the summary last. Returns the summary.
+Result<Json> write_results(const Experiment& experiment, Observations& observed, const Ending& ending,
+                           const Json& extras, std::size_t threads);
+
+}  // namespace heliostat

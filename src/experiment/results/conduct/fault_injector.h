@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "experiment/results/director.h"
+
+namespace heliostat {
+
+// Carries out a list of faults, and remembers the state that they left each node in.
+class FaultInjector {
+ public:
+  // Both outlive the injector.
+  FaultInjector(std::span<const Fault> faults, Stagehand& stagehand) : left_(faults), stagehand_(stagehand) {}
+
+  // Injects what is due `elapsed` into the trace, and returns it with the targets that were hit. A fault
+  // on the leader waits for there to be one, but is skipped rather than hold up the faults after it.
+  std::vector<Fault> inject_due(Duration elapsed, std::optional<NodeId> leader);
+  // Resumes and heals every running node, so that its counters can be read. Returns those nodes.
+  std::vector<NodeId> lift_all();
+
+  // Null once all are done.
+  [[nodiscard]] const Fault* next() const { return left_.empty() ? nullptr : &left_.front(); }
+  [[nodiscard]] bool killed(NodeId node) const;
+  // Killed, paused or isolated.
+  [[nodiscard]] bool down(NodeId node) const;
+  // What was done and when, for the summary.
+  [[nodiscard]] const Json& history() const { return history_; }
+
+ private:
+  struct State {
+    bool killed = false;
+    bool paused = false;
+    bool isolated = false;
+  };
+
+  [[nodiscard]] std::optional<NodeId> resolve(const Fault& fault, std::optional<NodeId> leader) const;
+  [[nodiscard]] bool may_wait(Duration elapsed) const;
+  void inject(FaultAction action, NodeId target);
+
+  std::span<const Fault> left_;
+  Stagehand& stagehand_;
+  std::map<NodeId, State> states_;
+  std::optional<NodeId> last_leader_hit_;
+  Json history_ = Json::array();
+};
+
+}  // namespace heliostat

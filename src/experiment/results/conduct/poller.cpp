@@ -1,0 +1,218 @@
+#include "experiment/results/conduct/poller.h"
+
+#include <algorithm>
+
+#include "emulation/feeders/feeder.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kShortestPeriod = 20ms;
+constexpr std::int64_t kHostsPerShortestPeriod = 100;  // Keeps the director near 5,000 polls a second.
+constexpr std::int64_t kPhases = 10;
+constexpr Duration kSoonestProbe = 100ms;
+constexpr Duration kLatestProbe = 1s;
+constexpr Duration kDetailsPeriod = 1s;
+constexpr int kIdlePollsBeforeRest = 25;
+constexpr int kPeriodsOfRest = 20;
+
+ByteCounter bytes_moved(const Record& record) {
+  ByteCounter moved = record.ledger.accepted;
+  for (const ByteCounter dropped : record.ledger.dropped.items) moved.value += dropped.value;
+  for (const PeerBytes& peer : record.peers) moved.value += peer.sent.value + peer.received.value;
+  return moved;
+}
+
+}  // namespace
+
+Poller::Poller(const Site& site, std::span<const NodeId> controllers, Time now)
+    : period_(kShortestPeriod *
+              (1 + (static_cast<std::int64_t>(site.layout.hosts) - 1) / kHostsPerShortestPeriod)),
+      stages_(period_),
+      may_rest_(site.virtual_time),
+      next_due_(now) {
+  const auto add = [&](NodeId id) {
+    const Duration phase = period_ / kPhases * (std::ssize(targets_) % kPhases);
+    targets_.push_back({.id = id, .phase = phase, .due = next_multiple(now, period_, phase)});
+  };
+  const auto add_all = [&](Role role, std::size_t count) {
+    for (std::uint32_t index = 0; index < count; ++index) add({role, index});
+  };
+  std::ranges::for_each(controllers, add);
+  add_all(Role::kCollector, site.layout.collectors);
+  add_all(Role::kSwitch, site.fabric.spine_count());
+  add_all(Role::kTor, site.layout.hosts);
+}
+
+Time Poller::tick(Time now, Outbox& out) {
+  if (now < next_due_) return next_due_;
+  next_due_ = kNever;
+  for (Target& target : targets_) {
+    if (target.due <= now) ask(now, target, out);
+    next_due_ = std::min(next_due_, target.due);
+  }
+  return next_due_;
+}
+
+void Poller::ask(Time now, Target& target, Outbox& out) {
+  const bool is_probe = target.asked_at.has_value();
+  const bool heard = target.incarnation != Incarnation();
+  RecordRequest request{.incarnation = target.incarnation,
+                        .next_event = target.next_event,
+                        .details = !is_probe && wants_details(now, target),
+                        .events = !is_probe,
+                        .asked_at = now,
+                        .skip_history = !heard && !start_,
+                        .feed = start_ ? feed_starting_at(*start_) : 0};
+  if (target.id.role == Role::kSwitch || (target.id.role == Role::kController && !target.leading))
+    request.known = stages_.known(now, !closely_);
+  out.send(target.id, request);
+  target.asked_at = target.asked_at.value_or(now);
+  target.unanswered_since = target.unanswered_since.value_or(now);
+  const Duration patience =
+      heard && !target.disconnected ? std::max(2 * target.latency, now - *target.asked_at) : 0s;
+  target.due = next_multiple(now + std::clamp(patience, kSoonestProbe, kLatestProbe), period_, target.phase);
+}
+
+// Totals by ToR are large. They have to be current only as the trace begins and as the run ends.
+bool Poller::wants_details(Time now, const Target& target) const {
+  if (target.more_events) return false;
+  const bool matter = closely_ || now < start_.value_or(kNever);
+  return target.details_due <= now || (matter && target.moved != target.moved_at_details);
+}
+
+// A node without events echoes nothing, and any of its replies is as good as another.
+bool Poller::is_answer(Time now, Target& target, const Record& record) {
+  if (!target.asked_at) return false;
+  const Time asked_at = record.asked_at.value_or(*target.asked_at);
+  if (asked_at <= *target.asked_at) return asked_at == *target.asked_at;
+  target.asked_at.reset();
+  plan(target, now);
+  return false;
+}
+
+std::optional<Arrival> Poller::receive(Time now, NodeId from, Record& record) {
+  Target* target = find(from);
+  if (target == nullptr || std::ranges::count(target->retired, record.incarnation) > 0) return std::nullopt;
+  if (!is_answer(now, *target, record)) return std::nullopt;
+  Arrival arrival{.first_of_node = target->incarnation == Incarnation(),
+                  .first_of_incarnation = record.incarnation != target->incarnation};
+  if (arrival.first_of_incarnation) {
+    target->retired.push_back(std::exchange(target->incarnation, record.incarnation));
+    target->next_event = 0;
+    // A process takes the date when it starts. A host's offset only bounds an error, and so is kept.
+    if (from.role != Role::kTor) target->round_trip = Duration::max();
+  } else if (record.as_of < target->as_of) {
+    return std::nullopt;
+  }
+
+  const std::uint64_t end = record.first_event + record.events.size();
+  if (end < target->next_event) return std::nullopt;
+  if (record.first_event > target->next_event) {
+    arrival.events_lost = record.first_event - target->next_event;
+  } else {
+    const auto seen = static_cast<std::ptrdiff_t>(target->next_event - record.first_event);
+    record.events.erase(record.events.begin(), record.events.begin() + seen);
+  }
+  target->next_event = end;
+
+  note_reply(now, *target, record);
+  if (from.role == Role::kController) stages_.take(now, record);
+  if (std::chrono::abs(target->clock_ahead) > target->round_trip / 2)
+    arrival.clock_ahead = target->clock_ahead;
+  if (arrival.events_lost > 0) target->details_due = now;
+  if (record.more_events) {
+    plan(*target, now);
+  } else {
+    plan_next(now, *target);
+  }
+  return arrival;
+}
+
+void Poller::note_reply(Time now, Target& target, const Record& record) {
+  target.latency = now - std::exchange(target.asked_at, std::nullopt).value_or(now);
+  const std::optional<Time> asked = std::exchange(target.unanswered_since, std::nullopt);
+  if (asked && !record.more_events) target.complete_since = *asked;
+  if (record.asked_at && *record.asked_at <= now && now - *record.asked_at < target.round_trip) {
+    target.round_trip = now - *record.asked_at;
+    target.clock_ahead = record.as_of - (*record.asked_at + target.round_trip / 2);
+  }
+  const ByteCounter moved = bytes_moved(record);
+  if (record.host && !record.host->tors.empty() && !record.more_events) {
+    target.details_due = now + kDetailsPeriod;
+    target.moved_at_details = moved;
+  }
+  const bool idle = record.ready && record.events.empty() && record.held == Bytes() && moved == target.moved;
+  target.idle_polls = idle ? std::min(target.idle_polls + 1, kIdlePollsBeforeRest) : 0;
+  target.moved = moved;
+  target.as_of = record.as_of;
+  target.ready = record.ready;
+  target.leading = record.leading;
+  target.more_events = record.more_events;
+  target.heard_at = now;
+  target.disconnected = false;
+}
+
+void Poller::plan_next(Time now, Target& target) {
+  // Traffic that came to a resting host would enter the time series late, and all at once.
+  const bool rests =
+      may_rest_ && !closely_ && target.id.role != Role::kTor && target.idle_polls == kIdlePollsBeforeRest;
+  plan(target, next_multiple(now, rests ? period_ * kPeriodsOfRest : period_, target.phase));
+}
+
+void Poller::plan(Target& target, Time due) {
+  target.due = due;
+  next_due_ = std::min(next_due_, due);
+}
+
+void Poller::disconnected(NodeId peer) {
+  Target* target = find(peer);
+  if (target != nullptr) target->disconnected = true;
+}
+
+void Poller::follow(Time start) {
+  start_ = start;
+  end_rest();
+}
+
+void Poller::ask_now(NodeId node) {
+  Target* target = find(node);
+  if (target == nullptr) return;
+  target->details_due = Time::min();
+  target->idle_polls = 0;
+  target->asked_at.reset();
+  target->unanswered_since.reset();
+  target->disconnected = false;
+  plan(*target, Time::min());
+}
+
+void Poller::end_rest() {
+  for (Target& target : targets_) {
+    if (std::exchange(target.idle_polls, 0) == kIdlePollsBeforeRest && !target.unanswered_since) {
+      plan(target, next_multiple(target.heard_at, period_, target.phase));
+    }
+  }
+}
+
+void Poller::watch_closely() {
+  closely_ = true;
+  end_rest();
+}
+
+Duration Poller::clock_error() const {
+  Duration most_ahead = Duration::min();
+  Duration most_behind = Duration::max();
+  for (const Target& target : targets_) {
+    if (target.id.role != Role::kTor || target.round_trip == Duration::max()) continue;
+    most_ahead = std::max(most_ahead, target.clock_ahead + target.round_trip / 2);
+    most_behind = std::min(most_behind, target.clock_ahead - target.round_trip / 2);
+  }
+  return most_ahead < most_behind ? 0s : most_ahead - most_behind;
+}
+
+Poller::Target* Poller::find(NodeId node) {
+  const auto found = std::ranges::lower_bound(targets_, node, {}, &Target::id);
+  return found != targets_.end() && found->id == node ? &*found : nullptr;
+}
+
+}  // namespace heliostat

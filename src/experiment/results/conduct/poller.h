@@ -1,0 +1,97 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "experiment/results/conduct/stage_watch.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// What a record is to the ones before it from the same node.
+struct Arrival {
+  bool first_of_node = false;
+  bool first_of_incarnation = false;
+  std::uint64_t events_lost = 0;  // Forgotten by the node before they were read, or not asked of it.
+  Duration clock_ahead{};         // Of the node. Zero unless the polls prove that it differs from ours.
+};
+
+// Asks every node for its record, over and over, and turns replies that may be lost, repeated or late into
+// one ordered stream for each node. Polls fall on fixed instants, so a rehearsal repeats them exactly.
+//
+// A node has one poll to answer at a time. If its reply is overdue, it is sent a probe, which asks for no
+// events. The poll is repeated only when the probe's reply comes first, so a slow link carries nothing twice.
+class Poller {
+ public:
+  struct Target {
+    NodeId id;
+    Duration phase{};
+    Time due;
+    std::optional<Time> asked_at;  // The poll whose reply is awaited.
+    std::optional<Time> unanswered_since;
+    Duration latency{};                 // Of the last poll.
+    Time complete_since = Time::min();  // All that happened before this has been read.
+    Time heard_at;
+    Time details_due;
+    bool disconnected = false;  // Since it was last heard.
+    bool ready = false;
+    bool leading = false;
+    bool more_events = false;
+    Incarnation incarnation;
+    std::vector<Incarnation> retired;
+    Time as_of;
+    std::uint64_t next_event = 0;
+    ByteCounter moved;  // Changes whenever the node handles traffic.
+    ByteCounter moved_at_details;
+    int idle_polls = 0;
+    // The shortest round trip, and how far the node's clock then seemed to be ahead of ours.
+    Duration round_trip = Duration::max();
+    Duration clock_ahead{};
+
+    [[nodiscard]] Duration silence(Time now) const { return now - unanswered_since.value_or(now); }
+  };
+
+  // `controllers` are in order.
+  Poller(const Site& site, std::span<const NodeId> controllers, Time now);
+
+  // Sends the polls that are due, and returns when the next is.
+  Time tick(Time now, Outbox& out);
+  // Removes from `record` the events that were seen before. Empty if the whole record should be ignored.
+  std::optional<Arrival> receive(Time now, NodeId from, Record& record);
+  void disconnected(NodeId peer);
+
+  // Hosts are asked about the replay that begins at `start`, and keep its events until they are read.
+  void follow(Time start);
+  // Polls out of turn, for details too, and forgets that the node was silent.
+  void ask_now(NodeId node);
+  // From now on, polls ask for any details that have changed and for the newest stages, and idle nodes get no
+  // rest.
+  void watch_closely();
+
+  [[nodiscard]] Duration period() const { return period_; }
+  [[nodiscard]] const std::vector<Target>& targets() const { return targets_; }
+  // How far the clocks of two hosts can differ, given when their replies came.
+  [[nodiscard]] Duration clock_error() const;
+
+ private:
+  Target* find(NodeId node);
+  void ask(Time now, Target& target, Outbox& out);
+  [[nodiscard]] bool wants_details(Time now, const Target& target) const;
+  // Whether the record answers the poll that is awaited.
+  bool is_answer(Time now, Target& target, const Record& record);
+  // Idle nodes other than hosts are polled rarely in a rehearsal. This restores their pace for a while.
+  void end_rest();
+  void plan(Target& target, Time due);
+  void plan_next(Time now, Target& target);
+  void note_reply(Time now, Target& target, const Record& record);
+
+  Duration period_;
+  StageWatch stages_;
+  bool may_rest_;
+  bool closely_ = false;
+  std::optional<Time> start_;
+  std::vector<Target> targets_;  // In order of id.
+  Time next_due_;
+};
+
+}  // namespace heliostat

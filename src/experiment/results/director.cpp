@@ -1,0 +1,329 @@
+#include "experiment/results/director.h"
+
+#include "experiment/results/conclusion.h"
+#include "experiment/results/conduct/fault_injector.h"
+#include "experiment/results/conduct/outage_watch.h"
+#include "experiment/results/conduct/schedule_sender.h"
+#include "protocol/known_members.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kLongestWaitForCluster = 120s;
+constexpr Duration kRoundInstant = 100ms;
+constexpr Duration kLiveLead = 300ms;  // For the feeders to start and greet their hosts.
+constexpr Duration kVirtualLead = 20ms;
+constexpr Duration kLookBeforeFault = 2ms;
+constexpr Duration kProgressPeriod = 100ms;
+// A node that is silent for this long is taken to be gone: sooner if its connection broke as well.
+constexpr Duration kGoneAfter = 5s;
+constexpr Duration kGoneAfterDisconnect = 500ms;
+constexpr Duration kAtRestAfter = 250ms;
+constexpr Duration kStalledAfter = 10s;
+constexpr std::int64_t kFramesToFinishFlow = 4;  // A flow's end may be announced this long after its bytes.
+
+using Target = Poller::Target;
+
+class PollingDirector final : public Director {
+ public:
+  PollingDirector(const Site& site, const Experiment& experiment, Stagehand& stagehand, Time now,
+                  bool spare_thread)
+      : site_(site),
+        experiment_(experiment),
+        stagehand_(stagehand),
+        poller_(site, experiment.controllers, now),
+        recorder_(site, experiment, poller_.period(), spare_thread),
+        faults_(experiment.faults, stagehand),
+        outages_(site),
+        created_at_(now),
+        next_review_(now) {}
+
+  void receive(Time now, NodeId from, Message message, Outbox& /*out*/) override {
+    if (const auto* reply = std::get_if<OperatorReply>(&message); reply && schedule_)
+      schedule_->receive(now, *reply);
+    auto* record = std::get_if<Record>(&message);
+    if (record == nullptr || finished() || !matters(from)) return;
+    const std::optional<Arrival> arrival = poller_.receive(now, from, *record);
+    if (!arrival) return;
+    members_.take(*record);
+    if (phase_ == Phase::kClosing && from.role == Role::kSwitch)
+      return recorder_.take_stages(now, from, *arrival, *record);
+    if (from.role == Role::kTor && record->host) outages_.take(HostId(from.index), *record->host);
+    recorder_.take(now, from, *arrival, std::move(*record));
+  }
+
+  void disconnected(Time /*now*/, NodeId peer) override {
+    poller_.disconnected(peer);
+    if (peer.role == Role::kController && phase_ != Phase::kWaiting) observed().control.note_disturbance();
+  }
+
+  Time tick(Time now, Outbox& out) override {
+    if (!finished() && now >= next_review_) review(now);
+    if (finished()) return kNever;
+    Time next = next_review_;
+    if (phase_ == Phase::kPlaying) next = std::min(next, inject_faults(now));
+    if (phase_ == Phase::kPlaying || phase_ == Phase::kDraining) next = std::min(next, recorder_.sample(now));
+    if (schedule_) next = std::min(next, schedule_->tick(now, out));
+    return std::min(next, poller_.tick(now, out));
+  }
+
+  [[nodiscard]] bool finished() const override { return phase_ == Phase::kFinished; }
+
+  const ByteTotals& totals() override { return observed().totals; }
+
+  [[nodiscard]] bool at_rest(Time now) override {
+    const ByteTotals& all = totals();
+    const bool empty = all.accepted == all.all_delivered() + all.all_dropped();
+    return now > recorder_.active_at() + std::max(kAtRestAfter, 2 * poller_.period()) &&
+           (empty || !experiment_.faults.empty());
+  }
+
+  Result<Json> conclude(const Json& extras, std::size_t threads) override {
+    if (error_) return std::unexpected(*error_);
+    if (!finished()) return failed("the run was cut short, and has no results");
+    recorder_.end_circuits();
+    ending_.rehearsed = site_.virtual_time;
+    ending_.faults = faults_.history();
+    ending_.unreachable_pairs = outages_.most_unreachable_pairs();
+    if (experiment_.standing_cluster) ending_.clock_error = poller_.clock_error();
+    return write_results(experiment_, observed(), ending_, extras, threads);
+  }
+
+ private:
+  // While closing it reads only stages, so that every circuit recorded has its stage recorded too.
+  enum class Phase { kWaiting, kPlaying, kDraining, kClosing, kFinished };
+
+  Observations& observed() { return recorder_.observed(); }
+
+  [[nodiscard]] bool matters(NodeId node) const {
+    return phase_ != Phase::kClosing || node.role == Role::kController || node.role == Role::kSwitch;
+  }
+
+  [[nodiscard]] Duration trace_time(Time now) const { return experiment_.cuts.traced(now - ending_.start); }
+
+  void give_up(Error error) {
+    error_ = std::move(error);
+    phase_ = Phase::kFinished;
+  }
+
+  void review(Time now) {
+    next_review_ = next_multiple(now, poller_.period());
+    if (schedule_ && schedule_->failure()) return give_up(*schedule_->failure());
+    if (phase_ == Phase::kWaiting) return await_cluster(now);
+    if (phase_ == Phase::kClosing) return await_stages(now);
+    watch_outages(now);
+    if (now >= next_progress_) {
+      const Duration length = experiment_.trace.length();
+      stagehand_.show_progress(std::clamp<Duration>(trace_time(now), 0s, length), length);
+      next_progress_ = now + kProgressPeriod;
+    }
+    if (phase_ == Phase::kDraining) return await_drain(now);
+    if (now >= ending_.start + experiment_.played_length() && faults_.next() == nullptr) begin_drain(now);
+  }
+
+  void await_cluster(Time now) {
+    std::vector<std::string> late;
+    for (const Target& target : poller_.targets()) {
+      if (!target.ready && !members_.leave_out(target.id)) late.push_back(target.id.name());
+    }
+    const bool has_leader = observed().control.leader().has_value();
+    if (late.empty() && has_leader) return begin_trace(experiment_.start.value_or(choose_start(now)));
+
+    // A cluster that is not whole is worth recording all the same. But a host or switch that has not said
+    // what it carried before would have all of that counted as this run's.
+    const bool has_baselines = std::ranges::none_of(poller_.targets(), [](const Target& target) {
+      return (target.id.role == Role::kTor || target.id.role == Role::kSwitch) &&
+             target.incarnation == Incarnation();
+    });
+    const std::string trouble = late.empty() ? "no replica leads" : "not ready: " + name_some(late);
+    const bool must_start = experiment_.start
+                                ? now + kLiveLead >= *experiment_.start
+                                : experiment_.standing_cluster && now > created_at_ + kGoneAfter;
+    if (must_start && has_baselines) {
+      ending_.warnings.push_back("at the start, " + trouble);
+      begin_trace(experiment_.start.value_or(choose_start(now)));
+    } else if (must_start || (!experiment_.start && now > created_at_ + kLongestWaitForCluster)) {
+      give_up(failed("the cluster did not come up in {:.0f} s; {}", in_ms(now - created_at_) / 1000, trouble)
+                  .error());
+    }
+  }
+
+  // In a rehearsal it does not depend on the schedule, so that a recorded one meets the same conditions.
+  [[nodiscard]] Time choose_start(Time now) const {
+    if (site_.virtual_time) return next_multiple(now + kVirtualLead, kRoundInstant);
+    const Duration for_schedule =
+        experiment_.schedule ? ScheduleSender::lead_time(*experiment_.schedule) : 0s;
+    return next_multiple(now + kLiveLead + for_schedule, kRoundInstant);
+  }
+
+  void begin_trace(Time start) {
+    phase_ = Phase::kPlaying;
+    ending_.start = start;
+    recorder_.begin(start);
+    if (experiment_.schedule) {
+      Schedule played = *experiment_.schedule;
+      for (ScheduleStep& step : played.steps) step.at = experiment_.cuts.played(step.at);
+      schedule_.emplace(std::move(played), start, experiment_.controllers, observed().control.leader());
+    }
+    poller_.follow(start);
+    stagehand_.begin_trace(start);
+  }
+
+  Time inject_faults(Time now) {
+    for (const Fault& fault : faults_.inject_due(trace_time(now), observed().control.leader())) {
+      if (fault.target->role == Role::kController) observed().control.note_disturbance();
+      if (!faults_.down(*fault.target)) poller_.ask_now(*fault.target);
+      watch_outages(now);
+    }
+    const Fault* next = faults_.next();
+    if (next == nullptr) return kNever;
+    const Time due = ending_.start + experiment_.cuts.played(next->at);
+    if (now < due - kLookBeforeFault) return due - kLookBeforeFault;
+    if (std::exchange(looked_before_, next) != next) look_before(*next);
+    return due > now ? due : next_review_;
+  }
+
+  // A last look at the victim leaves less of its work unrecorded, and finds a leader that has just changed.
+  void look_before(const Fault& fault) {
+    for (const Target& target : poller_.targets()) {
+      const bool concerned = fault.target ? target.id == *fault.target : target.id.role == Role::kController;
+      if (concerned && !faults_.down(target.id)) poller_.ask_now(target.id);
+    }
+  }
+
+  void watch_outages(Time now) {
+    std::vector<NodeId> down;
+    for (const Target& target : poller_.targets()) {
+      if (target.id.role != Role::kSwitch && target.id.role != Role::kTor) continue;
+      if (target.unanswered_since) {
+        observed().accounts.note_unanswered(target.id, *target.unanswered_since - target.heard_at);
+      }
+      const bool quiet =
+          target.silence(now) > site_.fabric.control.quiet_after && outages_.shunned(target.id);
+      if (faults_.down(target.id) || target.disconnected || quiet) down.push_back(target.id);
+    }
+    outages_.note(std::move(down));
+  }
+
+  [[nodiscard]] bool gone(Time now, const Target& target) const {
+    return faults_.killed(target.id) ||
+           target.silence(now) > (target.disconnected ? kGoneAfterDisconnect : kGoneAfter);
+  }
+
+  // Whether every node that matters now, and is not gone, has answered in full since the round began.
+  [[nodiscard]] bool round_complete(Time now) const {
+    return std::ranges::all_of(poller_.targets(), [&](const Target& target) {
+      return !matters(target.id) || target.complete_since >= round_began_ || gone(now, target);
+    });
+  }
+
+  void begin_drain(Time now) {
+    phase_ = Phase::kDraining;
+    round_began_ = progress_at_ = stirred_at_ = now;
+    for (const NodeId node : faults_.lift_all()) poller_.ask_now(node);
+    poller_.watch_closely();
+  }
+
+  // The fabric has drained once rounds of polls have found it empty and still for a while.
+  void await_drain(Time now) {
+    if (!round_complete(now)) return;
+    const Time round_began = std::exchange(round_began_, now);
+    ending_.feeders = stagehand_.feeder_totals();
+    ending_.gone.clear();
+    for (const Target& target : poller_.targets()) {
+      if (gone(now, target)) ending_.gone.insert(target.id);
+    }
+    const bool moved = note_progress(now);
+    const bool empty = std::ranges::all_of(ending_.feeders, &FeederTotals::finished) &&
+                       observed().accounts.drained(ending_.gone);
+    if (moved || !empty) stirred_at_ = now;
+    const bool drained =
+        round_began > stirred_at_ + kFramesToFinishFlow * site_.fabric.data_plane.frame_period;
+    if (drained && schedule_over(now, round_began)) return close(now);
+
+    const Time idle_since = schedule_ ? std::max(progress_at_, schedule_->last_step_at()) : progress_at_;
+    if (now > idle_since + kStalledAfter + 2 * site_.fabric.control.lease) {
+      ending_.warnings.emplace_back(drained ? "the switches never came to hold the whole schedule"
+                                            : "the run was ended before the fabric had drained");
+      close(now);
+    }
+  }
+
+  // Returns whether any bytes have moved. Those of other clients are no reason to go on waiting.
+  bool note_progress(Time now) {
+    const ByteTotals& totals = observed().totals;
+    const std::pair moved(totals.accepted, totals.all_delivered() + totals.all_dropped());
+    if (std::exchange(moved_, moved) == moved) return false;
+    if (totals.accepted <= experiment_.trace.bytes()) progress_at_ = now;
+    return true;
+  }
+
+  // A recording ends where its run did, with its last stages still under way, and so must its replay.
+  bool schedule_over(Time now, Time round_began) {
+    if (!schedule_) return true;
+    schedule_outlasts_traffic_ |= now < schedule_->last_step_at();
+    const bool replayed =
+        experiment_.schedule->staged && !schedule_outlasts_traffic_ && schedule_->committed_at();
+    // When the switches are done, their confirmations have yet to reach the ToRs, and the ToRs to be polled.
+    const std::optional<Time> done_at = schedule_->done_at();
+    return replayed || (done_at && round_began > *done_at + poller_.period());
+  }
+
+  void close(Time now) {
+    phase_ = Phase::kClosing;
+    ending_.end = now;
+    for (const NodeId node : ending_.gone) {
+      if (node.role != Role::kTor && !faults_.killed(node))
+        ending_.warnings.push_back(node.name() + " stopped answering");
+    }
+    if (schedule_ && schedule_->committed_at() > ending_.start) {
+      ending_.warnings.push_back(fmt::format("the schedule was committed {:.1f} ms after the trace began",
+                                             in_ms(*schedule_->committed_at() - ending_.start)));
+    }
+    schedule_.reset();
+  }
+
+  void await_stages(Time now) {
+    if (round_complete(now)) phase_ = Phase::kFinished;
+  }
+
+  const Site& site_;
+  const Experiment& experiment_;
+  Stagehand& stagehand_;
+  Poller poller_;
+  Recorder recorder_;
+  FaultInjector faults_;
+  OutageWatch outages_;
+  KnownMembers members_;
+  std::optional<ScheduleSender> schedule_;
+
+  Phase phase_ = Phase::kWaiting;
+  Time created_at_;
+  Time next_review_;
+  Time next_progress_;
+  const Fault* looked_before_ = nullptr;
+  Time round_began_;
+  Time progress_at_;
+  std::pair<Bytes, Bytes> moved_;  // In and out, as of the last round.
+  Time stirred_at_;                // When a round last found bytes held or moved.
+  bool schedule_outlasts_traffic_ = false;
+  Ending ending_;
+  std::optional<Error> error_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Director>> Director::create(const Site& site, const Experiment& experiment,
+                                                   Stagehand& stagehand, Time now, bool spare_thread) {
+  if (experiment.start && *experiment.start <= now) {
+    return bad_input("the start was {:.0f} ms ago, and recording must begin before it",
+                     in_ms(now - *experiment.start));
+  }
+  if (!experiment.out.empty()) {
+    HELIO_TRY(check_results_folder(experiment.out, {}));
+    HELIO_TRY(remove_results(experiment.out));
+  }
+  return std::make_unique<PollingDirector>(site, experiment, stagehand, now, spare_thread);
+}
+
+}  // namespace heliostat

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+
+#include "emulation/feeders/feeder.h"
+#include "experiment/results/experiment.h"
+#include "experiment/results/record/byte_totals.h"
+#include "experiment/results/summary.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// What a director needs from the live runtime or the simulator. Called from within the director's tick.
+class Stagehand {
+ public:
+  virtual ~Stagehand() = default;
+
+  // The cluster is ready. Starts a feeder for each host, and copies the replicas' disks for `restart-old`.
+  virtual void begin_trace(Time start) = 0;
+  // Does nothing if the target is already in that state. A restart kills a target that is still running.
+  virtual void inject(FaultAction action, NodeId target) = 0;
+  // One for each host, or none if the feeders run elsewhere. Asked only after the trace's length has passed.
+  virtual std::vector<FeederTotals> feeder_totals() = 0;
+  // Called about ten times for each second of the trace.
+  virtual void show_progress(Duration done, Duration total) = 0;
+};
+
+// A client that conducts an experiment, live or in virtual time: it waits for the cluster, starts the trace,
+// applies the schedule, injects the faults, records, and waits for the fabric to drain. It talks to every
+// controller, collector, switch and host, and is never the target of a fault.
+//
+// Drive it until finished(), then call conclude(). Its failure() stays empty: conclude() gives the error.
+class Director : public Node {
+ public:
+  // The arguments outlive the director. Removes earlier results, and fails if new ones cannot be written.
+  // With `spare_thread`, it writes them on a thread of its own.
+  static Result<std::unique_ptr<Director>> create(const Site& site, const Experiment& experiment,
+                                                  Stagehand& stagehand, Time now, bool spare_thread = false);
+
+  // It has recorded everything, or has given up.
+  [[nodiscard]] virtual bool finished() const = 0;
+  // Since the trace began, as of the latest polls.
+  virtual const ByteTotals& totals() = 0;
+
+  // Whether no byte has moved and no host has recorded an event for a while. Bytes may stay behind only if
+  // there are faults to explain it.
+  [[nodiscard]] virtual bool at_rest(Time now) = 0;
+
+  // Scores the run and writes the remaining files, summary.json last. This takes a while and needs no
+  // cluster. The members of `extras`, such as {"digest": ...}, join the summary that is written and returned.
+  // A broken promise is not an error here: see check_promises().
+  virtual Result<Json> conclude(const Json& extras, std::size_t threads) = 0;
+};
+
+}  // namespace heliostat

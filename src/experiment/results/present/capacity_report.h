@@ -1,0 +1,36 @@
+// The answer of `heliostat capacity`, for programs, terminals and browsers.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "experiment/results/capacity.h"
+
+namespace heliostat {
+
+inline constexpr std::string_view kCapacityFile = "capacity.json";
+inline constexpr std::string_view kCapacityPage = "capacity.html";
+
+struct CapacityReport {
+  struct Entry {
+    std::string name;
+    std::string series;  // The policy and fabric, which the entries of one sweep share.
+    std::string value;   // Of the swept setting.
+    Trials trials;
+  };
+
+  CapacityLimits limits;
+  double flow_share = 0;  // Of the trace's bytes, those in rows with no duration.
+  std::string swept_key;  // Empty if nothing was swept.
+  std::vector<Entry> entries;
+  std::vector<std::string> warnings;
+
+  [[nodiscard]] Json to_json() const;
+  [[nodiscard]] std::string describe() const;
+  [[nodiscard]] std::string page() const;
+};
+
+// As in "2.5 times drops too much".
+std::string describe_trial(const Trial& trial);
+
+}  // namespace heliostat

@@ -1,0 +1,185 @@
+#include "experiment/results/present/comparison.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "experiment/results/figures.h"
+#include "experiment/results/present/ranking.h"
+#include "experiment/results/result_files.h"
+
+namespace heliostat {
+namespace {
+
+std::string outcome(const Candidate& only) {
+  const Json& summary = only.summary;
+  if (!is_complete(summary) && broken_promises(summary).empty())
+    return "The record is incomplete, so there is no score.";
+  if (!only.passes()) return only.over_limits.empty() ? "A promise was broken." : "A limit was exceeded.";
+  std::string text = "Every promise was kept. ";
+  const std::optional<double> p99 = p99_retarget_ms(summary);
+  if (!p99) {
+    text += "No pair had to wait for a circuit";
+  } else if (std::isinf(*p99)) {
+    text += fmt::format("{} of {} needs never got a circuit", count(summary.at("score").at("never_met")),
+                        count(summary.at("score").at("needs_timed")));
+  } else {
+    text += "99% of needs had a circuit within " + milliseconds(*p99);
+  }
+  const std::int64_t dropped = dropped_bytes(summary);
+  return fmt::format("{}, and {} was dropped.", text, dropped == 0 ? "nothing" : size(dropped));
+}
+
+void list_troubles(const Candidate& candidate, const std::string& prefix, Judgement& verdict) {
+  for (const std::string& text : broken_promises(candidate.summary))
+    verdict.failures.push_back(prefix + text);
+  for (const std::string& text : candidate.over_limits) verdict.failures.push_back(prefix + text);
+  for (const std::string text : candidate.summary.at("warnings"))
+    (text.starts_with(kIncomplete) ? verdict.failures : verdict.warnings).push_back(prefix + text);
+}
+
+Result<Candidate> load_run(const std::filesystem::path& folder) {
+  Json summary = HELIO_TRY(read_result_file(folder / kSummaryFile));
+  Json charts = HELIO_TRY(read_result_file(folder / kChartsFile));
+  return Candidate{.name = folder.string(), .summary = std::move(summary), .charts = std::move(charts)};
+}
+
+}  // namespace
+
+std::vector<std::string> Limits::exceeded_by(const Json& summary) const {
+  std::vector<std::string> exceeded;
+  const Json& score = summary.at("score");
+  const auto check = [&](bool is_beyond, std::string_view measure, const std::string& value,
+                         const std::string& limit) {
+    if (is_beyond) exceeded.push_back(fmt::format("{} is {}, and the limit is {}", measure, value, limit));
+  };
+  if (const std::int64_t dropped = dropped_bytes(summary); most_dropped_bytes) {
+    check(dropped > *most_dropped_bytes, "the number of bytes dropped", count(dropped),
+          count(*most_dropped_bytes));
+  }
+  if (most_p99_ms) {
+    check(p99_retarget_ms(summary) > *most_p99_ms, "p99 retarget time", retarget_time(score, "p99_ms"),
+          milliseconds(*most_p99_ms));
+  }
+  if (const Json& share = score.at("missed_share"); most_missed_share && share.is_number()) {
+    check(share > *most_missed_share, "the missed share", percent(share), percent(*most_missed_share));
+  }
+  if (const Json& share = score.at("direct_share"); least_direct_share && share.is_number()) {
+    check(share < *least_direct_share, "the direct share", percent(share), percent(*least_direct_share));
+  }
+  return exceeded;
+}
+
+Judgement judge(std::span<const Candidate> candidates) {
+  Judgement verdict;
+  const auto trace_of = [](const Candidate& candidate) {
+    const Json& setup = candidate.summary.at("setup");
+    return std::pair(setup.at("trace_rows"), setup.at("trace_bytes"));
+  };
+  std::vector<Entrant> entrants;
+  std::vector<std::size_t> passing;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.passes()) {
+      entrants.push_back({candidate.name, &candidate.summary});
+      passing.push_back(&candidate - candidates.data());
+    }
+    list_troubles(candidate, candidates.size() > 1 ? candidate.name + ": " : "", verdict);
+    if (trace_of(candidate) != trace_of(candidates.front())) {
+      verdict.warnings.push_back(
+          fmt::format("{} and {} ran different traces", candidates.front().name, candidate.name));
+    }
+  }
+  verdict.leaders = passing;
+  if (candidates.size() == 1) {
+    verdict.headline = outcome(candidates.front());
+  } else if (entrants.empty()) {
+    verdict.headline = "No candidate passes.";
+  } else if (entrants.size() == 1) {
+    verdict.headline = fmt::format("{} is the only candidate that passes.", entrants.front().name);
+  } else {
+    const Ranking ranking = rank(entrants);
+    verdict.headline = ranking.reason;
+    verdict.leaders.clear();
+    for (const std::size_t leader : ranking.leaders) verdict.leaders.push_back(passing[leader]);
+  }
+  return verdict;
+}
+
+Json main_measures(const Json& summary) {
+  Json measures = Json::array();
+  const auto add = [&](std::string_view label, const std::string& text) {
+    measures.push_back({{"label", label}, {"text", text}});
+  };
+  const Json& score = summary.at("score");
+  add("p50 retarget", retarget_time(score, "p50_ms"));
+  add("p99 retarget", retarget_time(score, "p99_ms"));
+  add("needs never met", count(score.at("never_met")));
+  add("missed share", percent(score.at("missed_share")));
+  add("direct share", percent(score.at("direct_share")));
+  add("moves per need", number(score.at("moves_per_need")));
+  add("circuits lit in vain", count(score.at("circuits_in_vain")));
+  add("stale circuits", count(score.value("circuits_stale", Json())));  // Older results lack it.
+  add("delivered", size(summary.at("bytes").at("delivered")));
+  add("dropped", size(dropped_bytes(summary)));
+  add("mean queueing", microseconds(summary.at("mean_queueing_us")));
+  add("fullest buffer", size(summary.at("peak_buffer_bytes")));
+  add("p50 flow completion", milliseconds(summary.at("flows").at("p50_ms")));
+  add("p99 flow completion", milliseconds(summary.at("flows").at("p99_ms")));
+  add("slowest flow", milliseconds(summary.at("flows").at("max_ms")));
+  return measures;
+}
+
+std::string describe_comparison(std::span<const Candidate> candidates) {
+  constexpr std::size_t kLeastWidth = 10;
+  std::vector<std::string> lines = {fmt::format("{:20}", "")};
+  for (const Json& measure : main_measures(candidates.front().summary)) {
+    lines.push_back(fmt::format("{:20}", measure.at("label").get<std::string>()));
+  }
+  for (const Candidate& candidate : candidates) {
+    auto line = lines.begin();
+    const auto add_cell = [&](const std::string& text) {
+      *line++ += fmt::format("  {:>{}}", text, std::max(kLeastWidth, candidate.name.size()));
+    };
+    add_cell(candidate.name);
+    for (const Json& measure : main_measures(candidate.summary)) add_cell(measure.at("text"));
+  }
+  const Judgement verdict = judge(candidates);
+  lines.emplace_back();
+  for (const std::string& warning : verdict.warnings) lines.push_back("warning: " + warning);
+  return fmt::format("{}\n{}\n", fmt::join(lines, "\n"), verdict.headline);
+}
+
+Json comparison_json(std::span<const Candidate> candidates) {
+  const Judgement verdict = judge(candidates);
+  Json entries = Json::array();
+  for (const Candidate& candidate : candidates) {
+    entries.push_back({{"name", candidate.name},
+                       {"folder", candidate.folder},
+                       {"passes", candidate.passes()},
+                       {"over_limits", candidate.over_limits},
+                       {"summary", candidate.summary}});
+  }
+  Json leaders = Json::array();
+  for (const std::size_t leader : verdict.leaders) leaders.push_back(candidates[leader].name);
+  return {{"version", kResultsVersion},
+          {"verdict", verdict.headline},
+          {"best", leaders.empty() ? Json() : leaders.front()},
+          {"tied", leaders.size() > 1 ? leaders : Json::array()},
+          {"candidates", entries}};
+}
+
+Result<std::vector<Candidate>> load_candidates(const std::filesystem::path& folder) {
+  std::error_code ignored;
+  if (!exists(folder / kComparisonFile, ignored)) return std::vector{HELIO_TRY(load_run(folder))};
+  const Json comparison = HELIO_TRY(read_result_file(folder / kComparisonFile));
+  std::vector<Candidate> candidates;
+  for (const Json& entry : comparison.at("candidates")) {
+    Candidate candidate = HELIO_TRY(load_run(folder / entry.at("folder").get<std::string>()));
+    candidate.name = entry.at("name");
+    candidate.over_limits = entry.at("over_limits");
+    candidates.push_back(std::move(candidate));
+  }
+  if (candidates.empty()) return bad_input("{}: it has no candidates", (folder / kComparisonFile).string());
+  return candidates;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,158 @@
+#include "experiment/results/present/ranking.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <limits>
+#include <numeric>
+
+#include "experiment/results/figures.h"
+
+namespace heliostat {
+namespace {
+
+using Figure = std::optional<double>;
+
+Figure figure(const Json& value) { return value.is_null() ? Figure() : value.get<double>(); }
+
+std::int64_t refused_bytes(const Json& summary) {
+  return static_cast<std::int64_t>(figure(summary.at("bytes").at("refused")).value_or(0));
+}
+
+Figure lost_share(const Json& summary) {
+  const double offered = std::max(1.0, summary.at("setup").at("trace_bytes").get<double>());
+  return static_cast<double>(dropped_bytes(summary) + refused_bytes(summary)) / offered;
+}
+
+std::string lost_text(const Json& summary) {
+  const std::int64_t refused = refused_bytes(summary);
+  const std::int64_t lost = dropped_bytes(summary) + refused;
+  return (lost == 0 ? "nothing" : size(lost)) + (refused == 0 ? "" : " (refused bytes included)");
+}
+
+// The geometric mean, so that a tenth off either percentile counts alike. Times are given to 0.01 ms, and
+// the offset keeps that rounding from deciding.
+Figure completion_ms(const Json& summary) {
+  constexpr double kOffsetMs = 0.5;
+  const Figure p50 = figure(summary.at("flows").at("p50_ms"));
+  const Figure p99 = figure(summary.at("flows").at("p99_ms"));
+  return p50 && p99 ? std::sqrt((*p50 + kOffsetMs) * (*p99 + kOffsetMs)) : Figure();
+}
+
+std::string completion_text(const Json& summary) {
+  const Json& flows = summary.at("flows");
+  return fmt::format("{} at p50 and {} at p99", milliseconds(flows.at("p50_ms")),
+                     milliseconds(flows.at("p99_ms")));
+}
+
+Figure buffer_share(const Json& summary) {
+  return summary.at("peak_buffer_bytes").get<double>() / summary.at("setup").at("buffer_bytes").get<double>();
+}
+
+std::string retarget_text(const Json& summary) {
+  const Json& score = summary.at("score");
+  if (!score.at("p99_ms").is_null()) return milliseconds(score.at("p99_ms"));
+  return fmt::format("{} of {} needs never met", count(score.at("never_met")),
+                     count(score.at("needs_timed")));
+}
+
+// Less is better. A figure is clearly behind if it exceeds the best by more than both margins.
+struct Measure {
+  std::string_view claim;
+  Figure (*value)(const Json& summary);
+  std::string (*text)(const Json& summary);
+  double least_gap;
+  double least_gap_share;
+  bool needs_same_spines = false;
+
+  [[nodiscard]] bool behind(double own, double best) const {
+    return own > best + std::max(least_gap, best * least_gap_share);
+  }
+};
+
+constexpr std::array kMeasures = {
+    Measure{"it drops", lost_share, lost_text, 1e-5, 0.02},
+    Measure{"its unfinished flows number",
+            [](const Json& s) { return figure(s.at("flows").at("unfinished")); },
+            [](const Json& s) { return count(s.at("flows").at("unfinished")); }, 0, 0.02},
+    Measure{"its flows finish in", completion_ms, completion_text, 0, 0.02},
+    Measure{"its slowest flow takes", [](const Json& s) { return figure(s.at("flows").at("max_ms")); },
+            [](const Json& s) { return milliseconds(s.at("flows").at("max_ms")); }, 0.5, 0.05},
+    Measure{"its mean queueing delay is", [](const Json& s) { return figure(s.at("mean_queueing_us")); },
+            [](const Json& s) { return microseconds(s.at("mean_queueing_us")); }, 20, 0.1},
+    Measure{"its fullest buffer reaches", buffer_share,
+            [](const Json& s) { return percent(*buffer_share(s)); }, 0.1, 0},
+    // Trading rotors for demand-aware spines shortens it even where that costs headroom.
+    Measure{"its p99 retarget time is", p99_retarget_ms, retarget_text, 1, 0.05, true},
+};
+
+struct Defeat {
+  const Measure* measure = nullptr;
+  std::size_t winner = 0;
+  std::size_t loser = 0;
+};
+
+// Takes from `field` those that are clearly behind, and tells of the nearest of them.
+std::optional<Defeat> narrow(std::vector<std::size_t>& field, const Measure& measure,
+                             std::span<const Entrant> entrants) {
+  const auto value = [&](std::size_t i) { return measure.value(*entrants[i].summary); };
+  const auto spines = [&](std::size_t i) { return entrants[i].summary->at("setup").at("spines"); };
+  std::vector<Defeat> defeats;
+  for (const std::size_t each : field) {
+    std::vector<std::size_t> peers = field;
+    if (measure.needs_same_spines)
+      std::erase_if(peers, [&](std::size_t i) { return spines(i) != spines(each); });
+    const std::size_t best = std::ranges::min(peers, {}, value);  // An empty figure is the least.
+    if (const Figure least = value(best); least && measure.behind(value(each).value_or(0), *least))
+      defeats.push_back({&measure, best, each});
+  }
+  if (defeats.empty()) return std::nullopt;
+  for (const Defeat& defeat : defeats) std::erase(field, defeat.loser);
+  return std::ranges::min(defeats, {}, [&](const Defeat& defeat) { return value(defeat.loser); });
+}
+
+std::string tell(const Defeat& defeat, std::span<const Entrant> entrants) {
+  const Measure& measure = *defeat.measure;
+  return fmt::format("{} {}, against {} for {}.", measure.claim,
+                     measure.text(*entrants[defeat.winner].summary),
+                     measure.text(*entrants[defeat.loser].summary), entrants[defeat.loser].name);
+}
+
+}  // namespace
+
+Ranking rank(std::span<const Entrant> entrants) {
+  std::vector<std::size_t> field(entrants.size());
+  std::iota(field.begin(), field.end(), 0);
+  std::optional<Defeat> last;
+  for (const Measure& measure : kMeasures) {
+    if (const std::optional<Defeat> defeat = narrow(field, measure, entrants)) last = defeat;
+  }
+  if (last && field.size() == 1)
+    return {field, fmt::format("{} is best: {}", entrants[last->winner].name, tell(*last, entrants))};
+
+  std::vector<std::string> names;
+  names.reserve(field.size());
+  for (const std::size_t i : field) names.push_back(entrants[i].name);
+  std::string reason = fmt::format(
+      "{} tie on this traffic; `heliostat capacity` shows which can carry more of it.", in_a_sentence(names));
+  if (last)
+    reason +=
+        fmt::format(" The rest are behind. For {}, {}", entrants[last->winner].name, tell(*last, entrants));
+  std::ranges::stable_sort(field, {}, [&](std::size_t i) { return buffer_share(*entrants[i].summary); });
+  return {field, reason};
+}
+
+std::optional<double> p99_retarget_ms(const Json& summary) {
+  const Json& score = summary.at("score");
+  if (score.at("needs_timed") == 0) return std::nullopt;
+  return figure(score.at("p99_ms")).value_or(std::numeric_limits<double>::infinity());
+}
+
+std::string in_a_sentence(std::span<const std::string> names) {
+  if (names.size() == 1) return names.front();
+  return fmt::format("{} and {}", fmt::join(names.first(names.size() - 1), ", "), names.back());
+}
+
+}  // namespace heliostat

@@ -1,0 +1,34 @@
+// Which of several runs served its traffic best.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "experiment/results/summary.h"
+
+namespace heliostat {
+
+struct Entrant {
+  std::string name;
+  const Json* summary = nullptr;
+};
+
+struct Ranking {
+  // Indices of the entrants that no measure tells apart, the one with most buffer to spare first.
+  std::vector<std::size_t> leaders;
+  std::string reason;  // Whole sentences.
+};
+
+// Goes through the measures from the gravest, bytes lost, to the slightest. Each puts out the entrants that
+// are clearly behind the best one left. A measure that one of them lacks is passed over. Needs two entrants.
+Ranking rank(std::span<const Entrant> entrants);
+
+// Infinite if over 1% of needs were never met, and empty if there were none.
+std::optional<double> p99_retarget_ms(const Json& summary);
+
+// "a", "a and b", "a, b and c".
+std::string in_a_sentence(std::span<const std::string> names);
+
+}  // namespace heliostat

@@ -1,0 +1,80 @@
+#include "experiment/results/record/circuit_log.h"
+
+#include <fmt/compile.h>
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kRowsPerSortedRun = 1
+                                          << 15;  // Few, as a live director polls nobody while it sorts them.
+
+}  // namespace
+
+CircuitLog::CircuitLog(const std::filesystem::path& path, const Layout& layout, const IdleCuts& cuts)
+    : cuts_(cuts), hosts_(layout.hosts), file_(path), rows_(kRowsPerSortedRun) {
+  file_.write(kCircuitsHeader);
+}
+
+void CircuitLog::up(HostId host, const CircuitUp& event) {
+  hosts_[host].last_event_at = event.at;
+  const auto [entry, was_free] = hosts_[host].open.try_emplace(port_of(event.circuit), event);
+  if (was_free) return;
+  add_row(hosts_[host].origin, entry->second, event.at);
+  entry->second = event;
+}
+
+void CircuitLog::down(HostId host, const CircuitDown& event) {
+  hosts_[host].last_event_at = std::max(hosts_[host].last_event_at, event.at);
+  auto& open = hosts_[host].open;
+  const auto entry = open.find(port_of(event.circuit));
+  if (entry == open.end()) return;
+  add_row(hosts_[host].origin, entry->second, event.at);
+  open.erase(entry);
+}
+
+void CircuitLog::adopt(HostId host, std::span<const CircuitUp> lit) {
+  for (CircuitUp event : lit) {
+    event.at = std::max(event.at, hosts_[host].ended_at);
+    hosts_[host].open.try_emplace(port_of(event.circuit), event);
+  }
+}
+
+void CircuitLog::end_all(HostId host, Time at) {
+  Host& ended = hosts_[host];
+  at = std::max(at, ended.last_event_at);
+  for (const auto& [port, event] : ended.open) add_row(ended.origin, event, std::max(at, event.at));
+  if (!ended.open.empty() && at >= ended.origin) ended.ended_at = at;
+  ended.open.clear();
+}
+
+std::int64_t CircuitLog::lit_count() const {
+  std::int64_t count = 0;
+  for (const Host& host : hosts_) count += std::ssize(host.open);
+  return count;
+}
+
+Result<Score> CircuitLog::commit_and_score(const Fabric& fabric, const Trace& trace,
+                                           const ScoreOptions& options) {
+  const auto write = [&](std::span<const CircuitRow> rows) {
+    for (const CircuitRow& row : rows) {
+      std::array<char, 96> line;  // Three 64-bit numbers, a spine and two ToRs need 81.
+      const char* end = fmt::format_to(line.data(), FMT_COMPILE("{},{},{},{},{},{}\n"), row.spine.value,
+                                       row.src.value, row.dst.value, row.epoch.value, row.up_us, row.down_us);
+      file_.write({line.data(), end});
+    }
+  };
+  Score scored = HELIO_TRY(score(fabric, trace, rows_, options, write));
+  HELIO_TRY(file_.commit());
+  return scored;
+}
+
+void CircuitLog::add_row(Time origin, const CircuitUp& event, Time down_at) {
+  if (down_at < origin) return;
+  const auto [spine, src, dst] = event.circuit;
+  const auto trace_us = [&](Time at) { return whole_us(cuts_.traced(at - origin)); };
+  CircuitRow row{trace_us(event.at), trace_us(down_at), spine, src, dst, event.epoch};
+  if (event.needed_at != kNever) row.needed_us = trace_us(event.needed_at);
+  file_.fail_if(rows_.add(row));
+}
+
+}  // namespace heliostat

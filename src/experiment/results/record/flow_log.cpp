@@ -1,0 +1,46 @@
+#include "experiment/results/record/flow_log.h"
+
+#include "base/id_limits.h"
+#include "experiment/results/distribution.h"
+
+namespace heliostat {
+
+void FlowLog::finished(FlowId flow, Duration at) {
+  file_.fail_if(entries_.add({.line = flow.line, .at = at, .began = flow.began}));
+}
+
+Result<Json> FlowLog::commit(const Trace& trace) {
+  const auto rows = trace.rows(TorId(0), TorId(layout_.tors));
+  while (const std::optional<TraceRow> row = rows->next()) {
+    if (row->duration == 0s)
+      HELIO_TRY(entries_.add({row->line, true, row->start, row->bytes, row->src, row->dst}));
+  }
+
+  file_.write("line,src,dst,bytes,start_us,completion_us\n");
+  Distribution completions;
+  std::vector<Entry> finishes;  // Of one line, in order of time.
+  HELIO_TRY(entries_.drain([&](const Entry& entry) -> Result<> {
+    if (!finishes.empty() && finishes.back().line != entry.line) finishes.clear();
+    if (!entry.is_start) {
+      finishes.push_back(entry);
+      return {};
+    }
+    std::erase_if(finishes, [&](const Entry& finish) {
+      return finish.began < earlier_until_[layout_.host_of(entry.src)];
+    });
+    const bool done = !finishes.empty();
+    const std::int64_t taken_us = done ? whole_us(finishes.back().at - entry.at) : Distribution::kInfinite;
+    completions.add(taken_us);
+    file_.print("{},{},{},{},{},{}\n", entry.line, entry.src,
+                is_tor(entry.dst) ? fmt::to_string(entry.dst) : "*", entry.bytes.value, whole_us(entry.at),
+                done ? fmt::to_string(taken_us) : "");
+    return {};
+  }));
+  HELIO_TRY(file_.commit());
+
+  Json summary = completions.digest();
+  summary["unfinished"] = completions.count() - completions.count_below(Distribution::kInfinite);
+  return summary;
+}
+
+}  // namespace heliostat

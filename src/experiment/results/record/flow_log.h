@@ -1,0 +1,44 @@
+#pragma once
+
+#include "experiment/results/result_files.h"
+#include "fabric/layout.h"
+#include "formats/store/external_sorter.h"
+#include "formats/trace.h"
+#include "protocol/flow_id.h"
+
+namespace heliostat {
+
+// Writes flows.csv: each trace row with no duration, and when its last byte arrived.
+class FlowLog {
+ public:
+  FlowLog(const std::filesystem::path& path, const Layout& layout)
+      : layout_(layout), earlier_until_(layout.hosts, kLongAgo), file_(path) {}
+
+  // Flows that began at this host before `at`, by its clock, are an earlier replay's.
+  void set_baseline(HostId host, Time at) { earlier_until_[host] = at; }
+  // `at` counts from the start of the trace.
+  void finished(FlowId flow, Duration at);
+  // Returns the "flows" part of the summary.
+  Result<Json> commit(const Trace& trace);
+
+ private:
+  // A flow's finishes, of which one to all ToRs may have several, sort just before its start.
+  struct Entry {
+    std::uint64_t line = 0;
+    bool is_start = false;
+    Duration at{};
+    Bytes bytes;
+    TorId src;
+    TorId dst;
+    Time began;
+
+    friend auto operator<=>(const Entry&, const Entry&) = default;
+  };
+
+  Layout layout_;
+  IdVector<HostId, Time> earlier_until_;
+  ResultFile file_;
+  ExternalSorter<Entry> entries_{std::size_t{1} << 15};
+};
+
+}  // namespace heliostat

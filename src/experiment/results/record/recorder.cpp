@@ -1,0 +1,179 @@
+#include "experiment/results/record/recorder.h"
+
+#include "base/overloaded.h"
+#include "protocol/report_routes.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kJobsWorthWaking = 32;
+constexpr Duration kLastBaselineLead = 20ms;
+
+}  // namespace
+
+Observations::Observations(const Site& site, const Experiment& experiment)
+    : accounts(site),
+      circuits(experiment.result(kCircuitsFile), site.layout, experiment.cuts),
+      stages(experiment.result(kScheduleFile), site.fabric, experiment.cuts, uses_planner_shards(site)),
+      flows(experiment.result(kFlowsFile), site.layout),
+      hosts(site.layout),
+      completeness(experiment) {}
+
+Recorder::Recorder(const Site& site, const Experiment& experiment, Duration poll_period, bool spare_thread)
+    : experiment_(experiment),
+      observed_(site, experiment),
+      samples_(poll_period),
+      office_(spare_thread, kJobsWorthWaking) {}
+
+void Recorder::begin(Time trace_start) {
+  start_ = trace_start;
+  office_.post([this, trace_start] { observed_.stages.begin(trace_start); });
+  observed_.control.begin(start_,
+                          std::max(experiment_.played_length(), experiment_.fabric.control.report_period));
+}
+
+// A recorder may wait through other replays for its own, so its baseline moves on until that is about to
+// begin.
+bool Recorder::precedes_run(Time now, const Arrival& arrival, const Record& record) {
+  if (!experiment_.standing_cluster) return false;
+  if (record.host && record.host->feed) {
+    const Time named = record.asked_at.value_or(now) + (record.host->feed->trace_start - record.as_of);
+    earliest_start_ = std::min(earliest_start_, named);
+  }
+  return now < (arrival.first_of_node ? start_ : std::min(start_, earliest_start_) - kLastBaselineLead);
+}
+
+void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record) {
+  Process& process = processes_[node];
+  const bool is_baseline = precedes_run(now, arrival, record);
+  if (record.host && !record.events.empty()) active_at_ = now;
+  if (node.role == Role::kTor && record.host)
+    take_host(HostId(node.index), process, arrival, is_baseline, record);
+  const Record counters{.as_of = record.as_of,
+                        .ledger = record.ledger,
+                        .reports_taken = record.reports_taken,
+                        .row_ages = record.row_ages};
+  if (is_baseline) {
+    process.last = counters;
+  } else if (arrival.first_of_incarnation) {
+    process.last = {.as_of = arrival.first_of_node ? record.as_of : process.last.as_of};
+  }
+
+  if (node.role == Role::kTor || node.role == Role::kSwitch) {
+    const auto moved = [&] {
+      return std::pair(observed_.totals.accepted,
+                       observed_.totals.all_delivered() + observed_.totals.all_dropped());
+    };
+    const auto before = moved();
+    observed_.totals.add_growth(process.last.ledger, record.ledger);
+    if (moved() != before) active_at_ = now;
+    observed_.accounts.take(node, record, is_baseline);
+  } else {
+    observed_.control.take(node, process.last, record);
+  }
+  if (node.role != Role::kTor) take_stages(now, node, arrival, record);
+  applied_ = std::max(applied_, record.applied);
+  process.last = counters;
+}
+
+void Recorder::take_host(HostId host, Process& process, const Arrival& arrival, bool is_baseline,
+                         Record& record) {
+  if (arrival.first_of_incarnation || arrival.events_lost > 0) {
+    office_.post([this, host, arrival, at = process.read_until, in_run = start_ != kNever && !is_baseline] {
+      observed_.circuits.end_all(host, at);
+      if (!in_run) return;
+      observed_.completeness.note_events_lost(host, arrival.events_lost);
+      if (arrival.first_of_incarnation && !arrival.first_of_node) observed_.completeness.note_restart(host);
+    });
+  }
+  if (arrival.first_of_incarnation) {
+    observed_.hosts.restart(host);
+    process.feed.reset();
+  }
+  observed_.hosts.take(host, *record.host, is_baseline);
+
+  const ByteCounter fed_before = process.feed.value_or(FeedRecord()).accepted;
+  if (record.host->feed) process.feed = record.host->feed;
+  if (record.more_events) {
+    record.host->lit.clear();
+  } else {
+    process.read_until = record.as_of;
+  }
+  office_.post([this, host, is_baseline, fed_before, feed = process.feed, as_of = record.as_of,
+                start = start_, events = std::move(record.events), lit = std::move(record.host->lit)] {
+    const Time origin = feed ? feed->trace_start : start;
+    if (is_baseline) observed_.flows.set_baseline(host, as_of);
+    if (feed)
+      observed_.completeness.note_feed(host, *feed, is_baseline ? Bytes() : feed->accepted - fed_before);
+    observed_.circuits.set_origin(host, origin);
+    take_host_events(host, origin, events);
+    observed_.circuits.adopt(host, lit);
+  });
+}
+
+void Recorder::take_host_events(HostId host, Time origin, const std::vector<Event>& events) {
+  // The needs of time zero are seen by then. The score leaves them out, and so do the steps.
+  const Time first_seen = origin == kNever ? kNever : origin + experiment_.fabric.data_plane.arrival_notice;
+  const Overloaded take_event{
+      [&](const CircuitUp& up) {
+        observed_.circuits.up(host, up);
+        if (up.at < origin) return;
+        observed_.stages.expect(up.epoch);
+        if (up.needed_at > first_seen) observed_.steps.add(up);
+        dark_ += up.times.dark;
+      },
+      [&](const CircuitDown& down) { observed_.circuits.down(host, down); },
+      [&](const FlowFinished& finished) {
+        if (finished.at >= origin)
+          observed_.flows.finished(finished.flow, experiment_.cuts.traced(finished.at - origin));
+      },
+      [&](const HostStalled& stall) {
+        if (stall.at > origin)
+          observed_.completeness.note_stall(host, std::min(stall.span, stall.at - origin));
+      },
+      [](const auto& /*not from a host*/) {}};
+  for (const Event& event : events) std::visit(take_event, event);
+}
+
+void Recorder::take_stages(Time now, NodeId node, const Arrival& arrival, Record& record) {
+  const bool is_replica = node.role == Role::kController;
+  if (!is_replica && record.events.empty()) return;
+  const Duration ahead = experiment_.standing_cluster ? arrival.clock_ahead : 0s;
+  const std::optional<Token> leads = record.leading ? std::optional(record.term) : std::nullopt;
+  office_.post([this, now, is_replica, ahead, leads, events = std::move(record.events)]() mutable {
+    if (is_replica) observed_.stages.clocks().note_replica(ahead, leads);
+    const Overloaded take_event{[&](StageCommitted& committed) {
+                                  if (leads) observed_.steps.add(committed);
+                                  observed_.stages.add(now, ahead, std::move(committed));
+                                },
+                                [&](StageApplied& applied) { observed_.stages.add(now, ahead, applied); },
+                                [](auto& /*only from a host*/) {}};
+    for (Event& event : events) std::visit(take_event, event);
+  });
+}
+
+Time Recorder::sample(Time now) {
+  if (now - start_ >= samples_.next_at()) {
+    TimeSeries::Sample sample{.at = experiment_.cuts.traced(now - start_),
+                              .bytes = observed_.totals,
+                              .buffered = observed_.hosts.buffered(),
+                              .fullest_buffer = observed_.hosts.take_fullest()};
+    samples_.sampled(now - start_);
+    office_.post([this, sample]() mutable {
+      sample.dark = dark_;
+      sample.lit_circuits = observed_.circuits.lit_count();
+      observed_.series.add(sample);
+    });
+  }
+  return start_ + samples_.next_at();
+}
+
+void Recorder::end_circuits() {
+  office_.catch_up();
+  observed_.stages.expect(applied_);
+  for (const HostId host : experiment_.layout.all_hosts()) {
+    observed_.circuits.end_all(host, processes_[node_of(host)].read_until);
+  }
+}
+
+}  // namespace heliostat

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+
+#include "experiment/results/conduct/poller.h"
+#include "experiment/results/experiment.h"
+#include "experiment/results/record/back_office.h"
+#include "experiment/results/record/byte_accounts.h"
+#include "experiment/results/record/circuit_log.h"
+#include "experiment/results/record/completeness.h"
+#include "experiment/results/record/control_tally.h"
+#include "experiment/results/record/flow_log.h"
+#include "experiment/results/record/host_tally.h"
+#include "experiment/results/record/retarget_steps.h"
+#include "experiment/results/record/schedule_log.h"
+#include "experiment/results/record/time_series.h"
+
+namespace heliostat {
+
+// All that has been learned from the nodes' records.
+struct Observations {
+  Observations(const Site& site, const Experiment& experiment);
+
+  ByteTotals totals;  // Of all ledgers so far, without what died with a process.
+  ByteAccounts accounts;
+  CircuitLog circuits;
+  ScheduleLog stages;
+  FlowLog flows;
+  RetargetSteps steps;
+  ControlTally control;
+  HostTally hosts;
+  TimeSeries series;
+  Completeness completeness;
+};
+
+// Hands each part of a record to whatever keeps track of it.
+class Recorder {
+ public:
+  // The site and the experiment outlive the recorder. With a spare thread, events are logged on that, and so
+  // the circuits, stages, flows, steps, series and completeness observed may be read only after
+  // end_circuits().
+  Recorder(const Site& site, const Experiment& experiment, Duration poll_period, bool spare_thread);
+
+  void begin(Time trace_start);
+  void take(Time now, NodeId node, const Arrival& arrival, Record record);
+  // Takes only the stages from the record of a replica or a switch.
+  void take_stages(Time now, NodeId node, const Arrival& arrival, Record& record);
+  // Adds to the time series if that is due, and returns when it next will be.
+  Time sample(Time now);
+  // Ends the circuits that are still lit, each when its host was last heard.
+  void end_circuits();
+
+  // When a record last brought news of traffic, or a host's events.
+  [[nodiscard]] Time active_at() const { return active_at_; }
+  Observations& observed() { return observed_; }
+
+ private:
+  struct Process {
+    Record last;                     // Only its time and counters.
+    Time read_until;                 // Its events have all been taken up to here.
+    std::optional<FeedRecord> feed;  // Of this run.
+  };
+
+  // Whether the record is from before the run, so that all that it counts is to be left out.
+  bool precedes_run(Time now, const Arrival& arrival, const Record& record);
+  void take_host(HostId host, Process& process, const Arrival& arrival, bool is_baseline, Record& record);
+  void take_host_events(HostId host, Time origin, const std::vector<Event>& events);
+
+  const Experiment& experiment_;
+  Observations observed_;
+  SampleClock samples_;
+  std::map<NodeId, Process> processes_;
+  Time start_ = kNever;
+  Time earliest_start_ = kNever;  // By our clock. A feeder whose clock is ahead starts sooner.
+  Time active_at_ = kLongAgo;
+  Epoch applied_;  // The highest by any switch.
+  Duration dark_{};
+  BackOffice office_;  // Last, so that it stops first.
+};
+
+}  // namespace heliostat

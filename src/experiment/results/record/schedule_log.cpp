@@ -1,0 +1,95 @@
+#include "experiment/results/record/schedule_log.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kHoldBack = 1s;
+constexpr Duration kHoldBackInDoubt = 10s;  // Past a redial of a node that was out of reach.
+constexpr Duration kLongestLull = 100ms;
+
+}  // namespace
+
+ScheduleLog::ScheduleLog(const std::filesystem::path& path, const Fabric& fabric, IdleCuts cuts,
+                         bool planner_shards)
+    : cuts_(std::move(cuts)), file_(path), writer_(fabric) {
+  file_.write(schedule_header(true, planner_shards));
+}
+
+void ScheduleLog::add(Time now, Duration ahead, StageCommitted event) {
+  Held* held = hold(now, {event.term, event.epoch}, event.applied_at - ahead);
+  if (held != nullptr && !held->committed) held->committed = std::move(event);
+  write_due();
+}
+
+void ScheduleLog::add(Time now, Duration ahead, const StageApplied& event) {
+  if (Held* held = hold(now, {event.stamp.term, event.stamp.epoch}, event.at - ahead)) {
+    std::ranges::copy(event.stage.changes, std::back_inserter(held->applied.changes));
+    held->applied.blackout |= event.stage.blackout;
+  }
+  write_due();
+}
+
+ScheduleLog::Held* ScheduleLog::hold(Time now, Key key, Time applied_at) {
+  if (key <= last_) return nullptr;
+  busy_ += now - std::max(heard_at_, now - kLongestLull);
+  heard_at_ = now;
+  Held& held = held_.try_emplace(key, Held{.since = busy_}).first->second;
+  held.first_applied_at = std::min(held.first_applied_at, applied_at);
+  return &held;
+}
+
+// An epoch without changes, such as a switch's admission, was given no time by its proposer.
+Time ScheduleLog::time_of(const Held& held) const {
+  if (!held.committed || held.committed->stage.changes.empty()) return held.first_applied_at;
+  return clocks_.proposed_at(*held.committed, held.first_applied_at);
+}
+
+void ScheduleLog::write_due() {
+  while (!held_.empty()) {
+    const auto& [key, held] = *held_.begin();
+    const bool follows = last_ == Key() || key == Key(last_.first, last_.second.next());
+    if (busy_ < held.since + (follows && held.committed ? kHoldBack : kHoldBackInDoubt)) return;
+    write_first();
+  }
+}
+
+Result<> ScheduleLog::commit(Time end) {
+  while (!held_.empty()) {
+    const auto& [key, held] = *held_.rbegin();
+    if (time_of(held) <= end || key.second <= expected_) break;
+    held_.erase(std::prev(held_.end()));
+  }
+  while (!held_.empty()) write_first();
+  if (highest_ != Epoch()) missing_.add(highest_.next(), expected_);
+  return file_.commit();
+}
+
+void ScheduleLog::write_first() {
+  auto first = held_.extract(held_.begin());
+  Held& held = first.mapped();
+  const Epoch epoch = first.key().second;
+  const Epoch previous = std::exchange(last_, first.key()).second;
+  const Epoch highest = std::exchange(highest_, std::max(highest_, epoch));
+  const Time at = time_of(held);
+  if (at < start_) return;
+  if (highest != Epoch()) {
+    missing_.add(highest.next(), Epoch(epoch.value - 1));
+    unbroken_ &= epoch == previous.next();
+  }
+  if (!held.committed) {
+    from_switches_.add(epoch, epoch);
+    unbroken_ = false;
+  } else if (held.committed->clears_halt) {
+    unbroken_ = false;  // Its number follows those that the log lost, but its wiring does not.
+  }
+
+  Stage stage = held.committed ? std::move(held.committed->stage) : Stage{.blackout = held.applied.blackout};
+  // After a break, a switch's whole matching is all that tells what it gained or gave up.
+  if (!unbroken_) std::ranges::copy(held.applied.changes, std::back_inserter(stage.changes));
+  if (stage.changes.empty()) return;
+  ++stages_;
+  last_at_ = std::max(last_at_, at - start_);  // Offsets are known only to within a round trip.
+  file_.write(writer_.lines({cuts_.traced(last_at_), std::move(stage)}));
+}
+
+}  // namespace heliostat

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+
+#include "experiment/results/idle_cuts.h"
+#include "experiment/results/record/epoch_ranges.h"
+#include "experiment/results/record/stage_clocks.h"
+#include "experiment/results/result_files.h"
+#include "formats/schedule_file.h"
+
+namespace heliostat {
+
+// Writes schedule.jsonl: each stage once and in the order committed, as a replica reported it, or failing
+// that as the switches applied it. Stages are held back for a while, since reports come in any order.
+class ScheduleLog {
+ public:
+  ScheduleLog(const std::filesystem::path& path, const Fabric& fabric, IdleCuts cuts = {},
+              bool planner_shards = false);
+
+  // Steps count from here. Stages proposed earlier are left out.
+  void begin(Time trace_start) { start_ = trace_start; }
+  StageClocks& clocks() { return clocks_; }
+  // `ahead` is how far the reporting node's clock is ahead of ours.
+  void add(Time now, Duration ahead, StageCommitted event);
+  void add(Time now, Duration ahead, const StageApplied& event);
+  // A switch or a ToR has acted on this epoch within the recording.
+  void expect(Epoch epoch) { expected_ = std::max(expected_, epoch); }
+  // Leaves out what was proposed after `end`, unless it is expected.
+  Result<> commit(Time end);
+
+  [[nodiscard]] std::int64_t stages() const { return stages_; }
+  // Reported by no replica and no switch.
+  [[nodiscard]] const EpochRanges& missing() const { return missing_; }
+  // Reported by switches alone.
+  [[nodiscard]] const EpochRanges& from_switches() const { return from_switches_; }
+
+ private:
+  // A forced resume gives up epochs, and a later term uses their numbers again.
+  using Key = std::pair<Token, Epoch>;
+  struct Held {
+    Duration since{};  // By `busy_`.
+    Time first_applied_at = kNever;
+    std::optional<StageCommitted> committed;
+    Stage applied;  // The switches' parts.
+  };
+
+  // Null if it is too late for this stage.
+  Held* hold(Time now, Key key, Time applied_at);
+  [[nodiscard]] Time time_of(const Held& held) const;
+  void write_due();
+  void write_first();
+
+  IdleCuts cuts_;
+  ResultFile file_;
+  ScheduleWriter writer_;
+  StageClocks clocks_;
+  Time start_ = kNever;
+  std::map<Key, Held> held_;
+  Time heard_at_ = kLongAgo;
+  Duration busy_{};  // Time in which stages were heard of. An outage must not use up the wait for one.
+  Key last_;
+  Epoch highest_;  // Of those written, or left out as too early.
+  Epoch expected_;
+  bool unbroken_ = true;  // Each epoch so far was the next, came from a replica, and was kept.
+  Duration last_at_{};
+  std::int64_t stages_ = 0;
+  EpochRanges missing_;
+  EpochRanges from_switches_;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,68 @@
+#include "experiment/results/record/time_series.h"
+
+#include "experiment/results/distribution.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kMostIntervals = 1000;
+
+}  // namespace
+
+void SampleClock::sampled(Duration at) {
+  if (++kept_ > kMostIntervals) {
+    kept_ = kMostIntervals / 2 + 1;
+    interval_ *= 2;
+  }
+  next_at_ = interval_ * (at / interval_ + 1);
+}
+
+void TimeSeries::add(const Sample& sample) {
+  samples_.push_back(sample);
+  if (samples_.size() <= kMostIntervals) return;
+  for (std::size_t kept = 1; kept <= kMostIntervals / 2; ++kept) {
+    const Bytes fullest = std::max(samples_[2 * kept - 1].fullest_buffer, samples_[2 * kept].fullest_buffer);
+    samples_[kept] = samples_[2 * kept];
+    samples_[kept].fullest_buffer = fullest;
+  }
+  samples_.resize(kMostIntervals / 2 + 1);
+}
+
+Json TimeSeries::columns() const {
+  Json columns = Json::object();
+  for (std::size_t i = 1; i < samples_.size(); ++i) {
+    const Sample& before = samples_[i - 1];
+    const Sample& after = samples_[i];
+    const Duration span = after.at - before.at;
+    const auto add_rate = [&](std::string_view name, Bytes bytes) {
+      columns[fmt::format("{}_gbps", name)].push_back(static_cast<double>((bytes / span).value) / 1000);
+    };
+    columns["time_ms"].push_back(rounded(in_ms(after.at), 1));
+    add_rate("accepted", after.bytes.accepted - before.bytes.accepted);
+    for (const Path path : all_values<Path>()) {
+      add_rate(name_of(path), after.bytes.delivered[path] - before.bytes.delivered[path]);
+    }
+    for (const DropCause cause : all_values<DropCause>()) {
+      add_rate(fmt::format("dropped_{}", name_of(cause)),
+               after.bytes.dropped[cause] - before.bytes.dropped[cause]);
+    }
+    columns["lit_circuits"].push_back(after.lit_circuits);
+    columns["dark_circuits"].push_back(rounded(in_ms(after.dark - before.dark) / in_ms(span), 1));
+    columns["buffered_bytes"].push_back(after.buffered.value);
+    columns["fullest_buffer_bytes"].push_back(after.fullest_buffer.value);
+  }
+  return columns;
+}
+
+std::string to_csv(const Json& columns) {
+  std::vector<std::string> lines;
+  for (const auto& [name, values] : columns.items()) {
+    const char* separator = lines.empty() ? "" : ",";
+    lines.resize(values.size() + 1);
+    lines[0] += separator + name;
+    for (std::size_t row = 0; row < values.size(); ++row) lines[row + 1] += separator + values[row].dump();
+  }
+  return fmt::format("{}\n", fmt::join(lines, "\n"));
+}
+
+}  // namespace heliostat

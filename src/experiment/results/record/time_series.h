@@ -1,0 +1,48 @@
+#pragma once
+
+#include <vector>
+
+#include "experiment/results/record/byte_totals.h"
+#include "experiment/results/summary.h"
+
+namespace heliostat {
+
+// Says when to take samples. A long run gets a longer interval rather than more of them.
+class SampleClock {
+ public:
+  explicit SampleClock(Duration interval) : interval_(interval) {}
+
+  [[nodiscard]] Duration next_at() const { return next_at_; }
+  void sampled(Duration at);
+
+ private:
+  Duration interval_;
+  Duration next_at_{};
+  std::size_t kept_ = 0;  // By the series.
+};
+
+// The state of the fabric over time. It drops every other sample whenever the clock's interval doubles.
+class TimeSeries {
+ public:
+  struct Sample {
+    Duration at{};
+    ByteTotals bytes;  // So far.
+    Duration dark{};   // So far, summed over all circuits.
+    std::int64_t lit_circuits = 0;
+    Bytes buffered;
+    Bytes fullest_buffer;  // The most seen since the sample before.
+  };
+
+  void add(const Sample& sample);
+
+  // Columns by name, with a value for each interval between two samples.
+  [[nodiscard]] Json columns() const;
+
+ private:
+  std::vector<Sample> samples_;
+};
+
+// `columns` is an object of arrays of numbers, all of one length.
+std::string to_csv(const Json& columns);
+
+}  // namespace heliostat

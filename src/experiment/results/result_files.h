@@ -1,0 +1,61 @@
+// The files of a results folder, and how they are written.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <string_view>
+
+#include "base/result.h"
+#include "experiment/results/summary.h"
+#include "formats/text/output_file.h"
+
+namespace heliostat {
+
+inline constexpr std::string_view kSummaryFile = "summary.json";
+inline constexpr std::string_view kComparisonFile = "comparison.json";
+inline constexpr std::string_view kChartsFile = "charts.json";
+inline constexpr std::string_view kCircuitsFile = "circuits.csv";
+inline constexpr std::string_view kScheduleFile = "schedule.jsonl";
+inline constexpr std::string_view kFlowsFile = "flows.csv";
+inline constexpr std::string_view kSeriesFile = "timeseries.csv";
+inline constexpr std::string_view kSettingsFile = "settings.toml";
+inline constexpr std::string_view kReportFile = "report.html";
+
+// Creates the folder if need be, and checks that results can be written there without replacing one of
+// `inputs`. Changes no existing file.
+Result<> check_results_folder(const std::filesystem::path& folder,
+                              const std::vector<std::filesystem::path>& inputs);
+
+// Removes the files named above, the summary first, and no others.
+Result<> remove_results(const std::filesystem::path& folder);
+
+// A file written piece by piece, which appears under its name only once committed. The first error is
+// kept, so that a recorder need not check each row.
+class ResultFile {
+ public:
+  // With an empty path, what is written is discarded.
+  explicit ResultFile(const std::filesystem::path& path);
+
+  void write(std::string_view text);
+  template <class... Args>
+  void print(fmt::format_string<Args...> format, Args&&... args) {
+    line_.clear();
+    fmt::format_to(fmt::appender(line_), format, std::forward<Args>(args)...);
+    write({line_.data(), line_.size()});
+  }
+  void fail_if(Result<> outcome);
+  Result<> commit();
+
+ private:
+  Result<std::unique_ptr<OutputFile>> file_;
+  fmt::memory_buffer line_;
+};
+
+// Readers see the whole file or none of it.
+Result<> write_whole_file(const std::filesystem::path& path, std::string_view text);
+
+// One of the JSON files above, of this version.
+Result<Json> read_result_file(const std::filesystem::path& path);
+
+}  // namespace heliostat

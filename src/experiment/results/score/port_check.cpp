@@ -1,0 +1,42 @@
+#include "experiment/results/score/port_check.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kMostExamples = 5;
+
+std::string describe(const CircuitRow& row) {
+  return fmt::format("{}->{} on spine {} in epoch {} from {} to {} us", row.src, row.dst, row.spine,
+                     row.epoch, row.up_us, row.down_us);
+}
+
+}  // namespace
+
+void PortCheck::add(const CircuitRow& row) {
+  const bool on_demand_aware =
+      row.spine.value < fabric_.spine_count() && fabric_.kind_of(row.spine) == SpineKind::kDemandAware;
+  if (row.down_us < row.up_us || row.src == row.dst || !on_demand_aware) object("malformed", nullptr, row);
+  follow(transmit_, row.src, 0, row);
+  follow(receive_, row.dst, skew_us_, row);
+}
+
+void PortCheck::follow(LastByPort& last, TorId port, std::int64_t slack_us, const CircuitRow& row) {
+  const auto [entry, is_first] = last.try_emplace({row.spine, port}, row);
+  if (is_first) return;
+  CircuitRow& before = entry->second;
+  const bool moved = before.src != row.src || before.dst != row.dst;
+  const std::int64_t dark_us = moved ? whole_us(fabric_.demand_aware.reconfiguration) : 0;
+  if (row.up_us + slack_us < before.down_us + dark_us) object("port reused too soon", &before, row);
+  if (moved ? row.epoch <= before.epoch : row.epoch < before.epoch)
+    object("epoch did not advance", &before, row);
+  before = row;
+}
+
+void PortCheck::object(std::string_view why, const CircuitRow* before, const CircuitRow& row) {
+  ++impossible_;
+  if (examples_.size() == kMostExamples) return;
+  examples_.push_back(
+      fmt::format("{}: {}{}", why, before != nullptr ? describe(*before) + ", then " : "", describe(row)));
+}
+
+}  // namespace heliostat

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <string>
+#include <vector>
+
+#include "experiment/results/score/circuit_row.h"
+#include "fabric/fabric.h"
+
+namespace heliostat {
+
+// Finds circuits that no switch could have given: a port holds one circuit at a time, is dark between two
+// different ones, and never goes back an epoch.
+class PortCheck {
+ public:
+  // `skew` is how far the clocks of two ToRs may differ. The fabric outlives the check.
+  PortCheck(const Fabric& fabric, Duration skew) : fabric_(fabric), skew_us_(whole_us(skew)) {}
+
+  // Rows must come in sorted order.
+  void add(const CircuitRow& row);
+
+  [[nodiscard]] std::int64_t impossible() const { return impossible_; }
+  [[nodiscard]] const std::vector<std::string>& first_examples() const { return examples_; }
+
+ private:
+  using LastByPort = boost::unordered_flat_map<std::pair<SpineId, TorId>, CircuitRow>;
+
+  void follow(LastByPort& last, TorId port, std::int64_t slack_us, const CircuitRow& row);
+  void object(std::string_view why, const CircuitRow* before, const CircuitRow& row);
+
+  const Fabric& fabric_;
+  std::int64_t skew_us_;
+  LastByPort transmit_;
+  LastByPort receive_;
+  std::int64_t impossible_ = 0;
+  std::vector<std::string> examples_;
+};
+
+}  // namespace heliostat

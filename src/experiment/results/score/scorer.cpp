@@ -1,0 +1,128 @@
+#include "experiment/results/score/scorer.h"
+
+#include <atomic>
+#include <future>
+
+#include "experiment/results/score/port_check.h"
+#include "experiment/results/score/sweep.h"
+#include "fabric/layout.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kRowsPerBatch = 1 << 17;
+constexpr std::int64_t kReadyWithinUs = 1000;
+
+// Deals circuits to sweeps by their source, a batch at a time. The shards depend on the fabric only, so the
+// score does not depend on the threads.
+class Scorer {
+ public:
+  Scorer(const Fabric& fabric, const Trace& trace, const ScoreOptions& options, const SeeRows& see)
+      : shards_(Layout::for_one_machine(fabric.tors)),
+        threads_(std::min(options.threads, shards_.hosts + kWholeBatchJobs)),
+        dark_us_(whole_us(fabric.demand_aware.reconfiguration)),
+        see_(see),
+        ports_(fabric, options.skew),
+        tally_(fabric.tors, trace.length()) {
+    for (const HostId shard : shards_.all_hosts()) {
+      sweeps_.emplace_back(fabric, trace, shards_.first_tor(shard), shards_.end_tor(shard), options);
+    }
+  }
+
+  void add(const CircuitRow& row) {
+    batch_.push_back(row);
+    if (++circuits_ % kRowsPerBatch == 0) share_batch(false);
+  }
+
+  Score finish() {
+    share_batch(true);
+    for (const Sweep& sweep : sweeps_) tally_.add(sweep.tally());
+    return {measures(), ports_.first_examples(), tally_.detection, charts()};
+  }
+
+ private:
+  static constexpr std::size_t kWholeBatchJobs = 2;
+
+  void share_batch(bool is_last) {
+    std::atomic<std::size_t> taken = 0;
+    const auto work = [&] {
+      for (std::size_t job = taken++; job < kWholeBatchJobs + sweeps_.size(); job = taken++)
+        do_job(job, is_last);
+    };
+    std::vector<std::future<void>> others;
+    while (others.size() + 1 < threads_) others.push_back(std::async(std::launch::async, work));
+    work();
+    for (std::future<void>& other : others) other.get();
+    batch_.clear();
+  }
+
+  void do_job(std::size_t job, bool is_last) {
+    if (job == 0) {
+      for (const CircuitRow& row : batch_) ports_.add(row);
+    } else if (job == 1) {
+      if (see_) see_(batch_);
+    } else {
+      Sweep& sweep = sweeps_[job - kWholeBatchJobs];
+      sweep.add(batch_);
+      if (is_last) sweep.finish();
+    }
+  }
+
+  [[nodiscard]] Json measures() const {
+    const Distribution& waits = tally_.waits;
+    const Json percentiles = waits.percentiles_ms({0.5, 0.99, 0.999, 1});
+    return {{"needs_timed", waits.count()},
+            {"never_met", waits.count() - waits.count_below(Distribution::kInfinite)},
+            {"p50_ms", percentiles[0]},
+            {"p99_ms", percentiles[1]},
+            {"p999_ms", percentiles[2]},
+            {"max_ms", percentiles[3]},
+            {"missed_share", ratio(tally_.missed, tally_.wanted)},
+            {"floor_share", ratio(tally_.unavoidable, tally_.wanted)},
+            {"direct_share", ratio(tally_.direct, tally_.offered)},
+            {"moves_per_need", ratio(circuits_, tally_.needs)},
+            {"busy_breaks", ratio(tally_.breaks, tally_.needs)},
+            {"early_share", ratio(waits.count_below(dark_us_), waits.count())},
+            {"ready_share", ratio(tally_.lit_already + waits.count_below(kReadyWithinUs + 1),
+                                  tally_.lit_already + waits.count())},
+            {"reactive_share", ratio(tally_.reactive, tally_.wanted)},
+            {"impossible", ports_.impossible()},
+            {"circuits", circuits_},
+            // The trace does not say when a flow with no duration uses a circuit.
+            {"circuits_in_vain", tally_.flows > 0 ? Json() : Json(tally_.circuits_in_vain)},
+            {"circuits_stale", tally_.flows > 0 ? Json() : Json(tally_.circuits_stale)}};
+  }
+
+  [[nodiscard]] Json charts() const {
+    const std::vector<double> shares = {0.001, 0.01,  0.1,   0.2,   0.3,    0.4,   0.5,  0.6,
+                                        0.7,   0.8,   0.85,  0.9,   0.93,   0.95,  0.97, 0.98,
+                                        0.99,  0.995, 0.998, 0.999, 0.9995, 0.9999};
+    Json charts = tally_.charts.to_json();
+    charts["percentiles"] = {{"share", shares}, {"ms", tally_.waits.percentiles_ms(shares)}};
+    return charts;
+  }
+
+  Layout shards_;
+  std::size_t threads_;
+  std::int64_t dark_us_;
+  const SeeRows& see_;
+  PortCheck ports_;
+  std::vector<Sweep> sweeps_;
+  std::vector<CircuitRow> batch_;
+  std::size_t circuits_ = 0;
+  ScoreTally tally_;
+};
+
+}  // namespace
+
+Result<Score> score(const Fabric& fabric, const Trace& trace, CircuitSorter& circuits,
+                    const ScoreOptions& options, const SeeRows& see) {
+  Scorer scorer(fabric, trace, options, see);
+  HELIO_TRY(circuits.drain([&](const CircuitRow& row) -> Result<> {
+    scorer.add(row);
+    return {};
+  }));
+  return scorer.finish();
+}
+
+}  // namespace heliostat

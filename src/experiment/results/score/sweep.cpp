@@ -1,0 +1,121 @@
+#include "experiment/results/score/sweep.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::int64_t kStaleAfterUs = 100'000;
+
+}  // namespace
+
+Sweep::Sweep(const Fabric& fabric, const Trace& trace, TorId first, TorId end, const ScoreOptions& options)
+    : first_(first),
+      end_(end),
+      link_{fabric.link.value, whole_us(fabric.demand_aware.reconfiguration)},
+      options_(options),
+      traffic_(trace.rows(first, end)),
+      next_traffic_(traffic_->next()),
+      tally_(fabric.tors, trace.length()) {}
+
+void Sweep::add(std::span<const CircuitRow> rows) {
+  for (const CircuitRow& row : rows) {
+    const Pair pair(row.src, row.dst);
+    if (row.src < first_ || row.src >= end_ || row.down_us < row.up_us || excluded(pair)) continue;
+    start_traffic_up_to(row.up_us);
+    PairTimeline& timeline = open(pair, row.up_us);
+    ++timeline.lit;
+    timeline.last_needed_us = row.needed_us;
+    endings_.push({.at_us = row.down_us,
+                   .carried_at_start = static_cast<std::uint64_t>(timeline.carried_each),
+                   .pair = pair,
+                   .is_circuit = true,
+                   .was_stale = timeline.due(link_) == 0 && !lately_due(pair, row.up_us)});
+  }
+}
+
+void Sweep::finish() {
+  start_traffic_up_to(Distribution::kInfinite);
+  end_before(Distribution::kInfinite);
+}
+
+bool Sweep::excluded(Pair pair) const {
+  const auto is_out = [&](TorId tor) {
+    return options_.excluded_first <= tor && tor <= options_.excluded_last;
+  };
+  return is_out(pair.first) || is_out(pair.second);
+}
+
+void Sweep::start_traffic_up_to(std::int64_t at_us) {
+  for (; next_traffic_ && whole_us(next_traffic_->start) <= at_us; next_traffic_ = traffic_->next()) {
+    const TraceRow& row = *next_traffic_;
+    const Pair pair(row.src, row.dst);
+    if (row.duration == 0s) ++tally_.flows;
+    if (row.duration == 0s || row.dst == kAllTors || excluded(pair)) continue;
+    const std::int64_t rate = (row.bytes / row.duration).value;
+    open(pair, whole_us(row.start)).rate += rate;
+    endings_.push({.at_us = whole_us(row.start + row.duration), .rate = rate, .pair = pair});
+  }
+}
+
+// Rows start before others end at the same instant, so a pair is never forgotten in the middle of a need.
+PairTimeline& Sweep::open(Pair pair, std::int64_t at_us) {
+  end_before(at_us);
+  PairTimeline& timeline = pairs_.try_emplace(pair, PairTimeline{.now_us = at_us}).first->second;
+  timeline.advance(at_us, link_, ended_);
+  count_ended(pair);
+  ++timeline.rows_open;
+  return timeline;
+}
+
+void Sweep::end_before(std::int64_t at_us) {
+  for (; !endings_.empty() && endings_.top().at_us < at_us; endings_.pop()) end(endings_.top());
+}
+
+void Sweep::end(const Ending& ending) {
+  const auto entry = pairs_.find(ending.pair);
+  PairTimeline& timeline = entry->second;
+  timeline.advance(ending.at_us, link_, ended_);
+  const bool was_due = timeline.due(link_) > 0;
+  timeline.rate -= ending.rate;
+  if (was_due && timeline.due(link_) == 0) note_due(ending.pair, ending.at_us);
+  if (ending.is_circuit) {
+    --timeline.lit;
+    const std::uint64_t carried = static_cast<std::uint64_t>(timeline.carried_each) - ending.carried_at_start;
+    if (std::cmp_less(carried, link_.rate * link_.dark_us / 2)) {
+      ++tally_.circuits_in_vain;
+      if (ending.was_stale) ++tally_.circuits_stale;
+    }
+  }
+  if (--timeline.rows_open == 0) {
+    timeline.end_needs_above(0, ended_);
+    tally_.add_traffic(ending.pair.first, ending.pair.second, timeline);
+    pairs_.erase(entry);
+  }
+  count_ended(ending.pair);
+}
+
+void Sweep::note_due(Pair pair, std::int64_t until_us) {
+  if (until_us >= forget_at_us_) {
+    std::swap(due_until_us_[0], due_until_us_[1]);
+    due_until_us_[0].clear();
+    forget_at_us_ = until_us + kStaleAfterUs;
+  }
+  due_until_us_[0][pair] = until_us;
+}
+
+bool Sweep::lately_due(Pair pair, std::int64_t at_us) const {
+  return std::ranges::any_of(due_until_us_, [&](const auto& times) {
+    const auto found = times.find(pair);
+    return found != times.end() && at_us - found->second < kStaleAfterUs;
+  });
+}
+
+void Sweep::count_ended(Pair pair) {
+  for (const ScoredNeed& need : ended_) {
+    const bool timed =
+        need.onset_us > whole_us(options_.window_from) && need.onset_us <= whole_us(options_.window_to);
+    tally_.add_need(pair.first, pair.second, need, timed);
+  }
+  ended_.clear();
+}
+
+}  // namespace heliostat

@@ -1,0 +1,34 @@
+// The contents of summary.json. docs/results.md describes each field.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "formats/text/json_text.h"
+
+namespace heliostat {
+
+inline constexpr int kResultsVersion = 1;
+// Begins each warning that says why a record is not complete.
+inline constexpr std::string_view kIncomplete = "the record is incomplete: ";
+
+// Whether the record holds all of its run and nothing else. If not, the summary's score is null.
+inline bool is_complete(const Json& summary) { return summary.value("complete", true); }
+
+// Of all causes.
+std::int64_t dropped_bytes(const Json& summary);
+
+// A few lines for a person to read.
+std::string describe_summary(const Json& summary);
+
+// A sentence for each.
+std::vector<std::string> broken_promises(const Json& summary);
+
+// The warnings that say why the record is not complete.
+std::vector<std::string> record_gaps(const Json& summary);
+
+// Fails, naming each, if the summary lists broken promises or its record has gaps.
+Result<> check_promises(const Json& summary);
+
+}  // namespace heliostat

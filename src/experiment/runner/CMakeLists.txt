@@ -1,0 +1,1 @@
+heliostat_library(runner heliostat_deploy heliostat_results)

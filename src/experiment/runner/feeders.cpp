@@ -1,0 +1,118 @@
+#include "experiment/runner/feeders.h"
+
+#include "base/check.h"
+#include "deploy/core_plan.h"
+#include "experiment/results/record/back_office.h"
+#include "runtime/system/process.h"
+
+namespace heliostat {
+namespace {
+
+// Waking a thread costs more than sending a batch, but the last host of a team waits for the others' sends.
+constexpr std::size_t kHostsPerTeam = 4;
+constexpr std::size_t kStretchesAhead = 4;
+
+// Keeps a maker at work on a thread of its own, some stretches ahead of those that are taken. Rates that
+// change every few milliseconds would fill a core if several hosts shared one.
+class MadeAhead {
+ public:
+  explicit MadeAhead(std::shared_ptr<BatchMaker> maker) : maker_(std::move(maker)) {
+    office_->post([] { set_urgency(Urgency::kBulk); });
+  }
+
+  DueBatches operator()() {
+    while (ordered_.size() <= kStretchesAhead) {
+      const auto job = std::make_shared<std::packaged_task<DueBatches()>>(
+          std::bind_front(&BatchMaker::next_stretch, maker_));
+      ordered_.push_back(job->get_future());
+      office_->post([job] { (*job)(); });
+    }
+    DueBatches next = ordered_.front().get();
+    ordered_.pop_front();
+    return next;
+  }
+
+ private:
+  std::unique_ptr<BackOffice> office_ = std::make_unique<BackOffice>(true);
+  std::shared_ptr<BatchMaker> maker_;
+  std::list<std::future<DueBatches>> ordered_;
+};
+
+// Several hosts' feeders as one node. Each heeds only its own host.
+struct FeederTeam final : Node {
+  void receive(Time now, NodeId from, Message message, Outbox& out) override {
+    for (Feeder& feeder : feeders) feeder.receive(now, from, message, out);
+  }
+  void disconnected(Time now, NodeId peer) override {
+    for (Feeder& feeder : feeders) feeder.disconnected(now, peer);
+  }
+  Time tick(Time now, Outbox& out) override {
+    Time next = kNever;
+    for (Feeder& feeder : feeders) next = std::min(next, feeder.tick(now, out));
+    return next;
+  }
+
+  std::list<Feeder> feeders;
+};
+
+}  // namespace
+
+Result<Feeders> Feeders::create(const Cluster& cluster, const Trace& trace,
+                                const std::vector<HostId>& hosts) {
+  Feeders feeders(cluster, trace);
+  for (std::size_t first = 0; first < hosts.size(); first += kHostsPerTeam) {
+    const auto fed = std::span(hosts).subspan(first, std::min(kHostsPerTeam, hosts.size() - first));
+    feeders.teams_.emplace_back(fed, HELIO_TRY(Runtime::create(cluster, Permission::kFeed)));
+  }
+  return feeders;
+}
+
+void Feeders::start(Time trace_start) {
+  for (Team& team : teams_)
+    team.thread.start(
+        std::bind_front(feed, std::cref(cluster_), std::cref(trace_), trace_start, std::ref(team)));
+}
+
+void Feeders::feed(const Cluster& cluster, const Trace& trace, Time trace_start, Team& team,
+                   Runtime& runtime) {
+  const Site& site = *cluster.site;
+  FeederTeam node;
+  for (const HostId host : team.hosts) {
+    auto rows = trace.rows(site.layout.first_tor(host), site.layout.end_tor(host));
+    node.feeders.emplace_back(
+        site, host, MadeAhead(std::make_shared<BatchMaker>(site, host, std::move(rows), trace_start)),
+        trace_start);
+  }
+  set_urgency(Urgency::kControl);
+  const std::vector<int> cores = allowed_cores();
+  runtime.keep_to({cores_for(cluster, {Role::kClient}, cores).loop, cores});  // The makers may use any.
+  const Result<> ran = runtime.run(node, [&] {
+    const std::lock_guard lock(team.mutex);
+    std::ranges::transform(node.feeders, team.totals.begin(), &Feeder::totals);
+    return std::ranges::all_of(team.totals, &FeederTotals::finished);
+  });
+  HELIO_CHECK(ran.has_value());  // A feeder has no way to fail.
+}
+
+void Feeders::wait() {
+  for (Team& team : teams_) team.thread.wait();
+}
+
+std::vector<FeederTotals> Feeders::totals() const {
+  std::vector<FeederTotals> all;
+  for (const Team& team : teams_) {
+    const std::lock_guard lock(team.mutex);
+    all.insert(all.end(), team.totals.begin(), team.totals.end());
+  }
+  return all;
+}
+
+std::vector<HostId> hosts_among(const std::vector<NodeId>& nodes) {
+  std::vector<HostId> hosts;
+  for (const NodeId id : nodes) {
+    if (id.role == Role::kTor) hosts.emplace_back(id.index);
+  }
+  return hosts;
+}
+
+}  // namespace heliostat

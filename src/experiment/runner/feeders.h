@@ -1,0 +1,47 @@
+#pragma once
+
+#include <list>
+#include <mutex>
+
+#include "emulation/feeders/feeder.h"
+#include "runtime/clients/client_thread.h"
+
+namespace heliostat {
+
+// Feeds a trace to some of a cluster's ToR hosts. Each has a thread that works its batches out ahead, and a
+// few share one that only sends each batch when it is due.
+class Feeders {
+ public:
+  // The cluster and the trace outlive the feeders.
+  static Result<Feeders> create(const Cluster& cluster, const Trace& trace, const std::vector<HostId>& hosts);
+
+  void start(Time trace_start);
+  // Returns once all have finished.
+  void wait();
+  // In the order of `hosts`.
+  [[nodiscard]] std::vector<FeederTotals> totals() const;
+
+ private:
+  struct Team {
+    Team(std::span<const HostId> fed, std::unique_ptr<Runtime> runtime)
+        : hosts(fed.begin(), fed.end()), totals(fed.size()), thread(std::move(runtime)) {}
+
+    std::vector<HostId> hosts;
+    mutable std::mutex mutex;
+    std::vector<FeederTotals> totals;
+    ClientThread thread;
+  };
+
+  Feeders(const Cluster& cluster, const Trace& trace) : cluster_(cluster), trace_(trace) {}
+  static void feed(const Cluster& cluster, const Trace& trace, Time trace_start, Team& team,
+                   Runtime& runtime);
+
+  const Cluster& cluster_;
+  const Trace& trace_;
+  std::list<Team> teams_;
+};
+
+// The ToR hosts among `nodes`.
+std::vector<HostId> hosts_among(const std::vector<NodeId>& nodes);
+
+}  // namespace heliostat

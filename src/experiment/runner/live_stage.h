@@ -1,0 +1,47 @@
+#pragma once
+
+#include "experiment/results/director.h"
+#include "experiment/runner/feeders.h"
+#include "experiment/runner/notice_feed.h"
+#include "experiment/runner/usage_survey.h"
+
+namespace heliostat {
+
+// Serves a director on a running cluster: feeds the trace, shows progress and measures what each role costs.
+class LiveStage : public Stagehand {
+ public:
+  // Feeds the given hosts, which are all or none. The first two arguments outlive the stage.
+  LiveStage(const Cluster& cluster, const Experiment& experiment, std::vector<HostId> fed_hosts);
+
+  // Runs the experiment, writes its results and returns the summary. Call it once.
+  Result<Json> perform();
+
+ protected:
+  void begin_trace(Time start) override;
+  // Only an owner of the processes can, so an experiment on a standing cluster has no faults.
+  void inject(FaultAction action, NodeId target) override;
+
+  // Before the director starts, and after it has finished. The latter may add to the summary.
+  virtual Result<> set_up(Runtime& /*runtime*/) { return {}; }
+  virtual void tear_down(Json& /*extras*/) {}
+  // Ends the experiment, without results, if `outcome` is an error.
+  void require(Result<> outcome);
+  [[nodiscard]] const Cluster& cluster() const { return cluster_; }
+  [[nodiscard]] const Experiment& experiment() const { return experiment_; }
+
+ private:
+  std::vector<FeederTotals> feeder_totals() override { return feeders_->totals(); }
+  void show_progress(Duration done, Duration total) override;
+  Result<> direct(Director& director);
+
+  const Cluster& cluster_;
+  const Experiment& experiment_;
+  std::vector<HostId> fed_hosts_;
+  std::optional<Feeders> feeders_;
+  std::unique_ptr<NoticeFeed> notices_;
+  std::optional<UsageSurvey> survey_;
+  Result<> health_;
+  Duration shown_{};
+};
+
+}  // namespace heliostat

@@ -1,0 +1,107 @@
+#include "experiment/sim/capacity.h"
+
+#include <atomic>
+#include <future>
+
+#include "experiment/sim/thread_count.h"
+#include "formats/scaling.h"
+
+namespace heliostat {
+namespace {
+
+// Longer than bytes that have left their ToR can take to be counted as delivered.
+constexpr double kCountingSlackMs = 2000;
+
+double fraction(Bytes part, Bytes whole) {
+  return static_cast<double>(part.value) / static_cast<double>(std::max<std::int64_t>(whole.value, 1));
+}
+
+// Every input that counts bytes is scaled here.
+Result<Experiment> at_scale(Experiment experiment, double scale) {
+  experiment.trace = HELIO_TRY(scaled(experiment.trace, scale, experiment.fabric.tors));
+  experiment.notices = HELIO_TRY(experiment.notices.scaled(scale));
+  return experiment;
+}
+
+Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& candidate, double scale,
+                        std::size_t threads) {
+  const Experiment experiment = HELIO_TRY(at_scale(candidate.experiment, scale));
+  const CapacityLimits& limits = search.limits;
+  const Bytes offered = experiment.trace.bytes();
+  const double overdue_ms =
+      in_ms(experiment.trace.length()) + limits.most_completion_ms.value_or(0) + kCountingSlackMs;
+  Trial trial{.scale = scale};
+
+  RehearsalOptions options = search.rehearsal;
+  options.threads = thread_count(experiment.layout, 0, threads);
+  options.name = fmt::format("{} at {} times", candidate.name, scale);
+  options.stop_when = [&](Duration elapsed, const ByteTotals& totals) {
+    const Bytes dropped = totals.all_dropped();
+    const bool flows_overdue = search.load.flow_share > 0 && in_ms(elapsed) > overdue_ms &&
+                               totals.all_delivered() + dropped < offered;
+    trial.dropped_share = fraction(dropped, totals.accepted);
+    if (fraction(dropped, offered) > limits.most_dropped_share) {
+      trial.verdict = Trial::Verdict::kDrops;
+    } else if (flows_overdue && limits.most_completion_ms) {
+      trial.verdict = Trial::Verdict::kSlowFlows;
+    }
+    return !trial.carried() || flows_overdue;
+  };
+  trial.summary = HELIO_TRY(rehearse(experiment, options));
+  if (trial.summary.is_null()) return trial;
+
+  if (const Result<> kept = check_promises(trial.summary); !kept)
+    return failed("{}: {}", options.name, kept.error().message);
+  trial.dropped_share = fraction(Bytes(dropped_bytes(trial.summary)), offered);
+  const Json& flows = trial.summary.at("flows");
+  if (trial.dropped_share > limits.most_dropped_share) {
+    trial.verdict = Trial::Verdict::kDrops;
+  } else if (limits.most_completion_ms &&
+             (flows.at("unfinished") != 0 || trial.slowest_flow_ms() > limits.most_completion_ms)) {
+    trial.verdict = Trial::Verdict::kSlowFlows;
+  }
+  return trial;
+}
+
+}  // namespace
+
+TraceLoad TraceLoad::of(const Trace& trace) {
+  Bytes of_flows;
+  Bytes largest;
+  const auto rows = trace.rows(TorId(0), TorId(trace.tors_named()));
+  while (const std::optional<TraceRow> row = rows->next()) {
+    if (row->duration == 0s) of_flows += row->bytes;
+    largest = std::max(largest, row->bytes);
+  }
+  const double most = std::min(fraction(kMaxRowBytes, largest), fraction(kMaxTraceBytes, trace.bytes()));
+  return {fraction(of_flows, trace.bytes()), {fraction(Bytes(1), trace.bytes()), most * 0.99}};
+}
+
+Result<std::vector<Trials>> CapacitySearch::run(std::span<const CapacityCandidate> candidates) const {
+  const std::size_t cores =
+      rehearsal.threads == 0 ? usable_cores() : std::min(rehearsal.threads, usable_cores());
+  const std::size_t worker_count = std::min(cores, candidates.size());
+  std::vector<Trials> found(candidates.size());
+  std::atomic<std::size_t> next = 0;
+  std::atomic<std::size_t> working = worker_count;  // One that ends leaves its cores to the others.
+  std::atomic<bool> given_up = false;
+
+  const auto work = [&]() -> Result<> {
+    for (std::size_t i = next++; i < candidates.size(); i = next++) {
+      while (const std::optional<double> scale = next_scale(found[i], limits, load.scales)) {
+        if (given_up) return {};
+        Result<Trial> trial = try_scale(*this, candidates[i], *scale, cores / working);
+        if (!trial) given_up = true;
+        on_trial(candidates[i], found[i].all.emplace_back(HELIO_TRY(std::move(trial))));
+      }
+    }
+    --working;
+    return {};
+  };
+  std::vector<std::future<Result<>>> workers(worker_count);
+  for (auto& worker : workers) worker = std::async(std::launch::async, work);
+  for (auto& worker : workers) HELIO_TRY(worker.get());
+  return found;
+}
+
+}  // namespace heliostat

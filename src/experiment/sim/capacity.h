@@ -1,0 +1,39 @@
+// Finds the largest multiple of a trace that each of several fabrics carries.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "experiment/results/capacity.h"
+#include "experiment/sim/rehearsal.h"
+#include "experiment/sim/scale_search.h"
+
+namespace heliostat {
+
+// What the search needs to know of a trace.
+struct TraceLoad {
+  double flow_share = 0;  // Of the bytes, those in rows with no duration. Congestion never drops them.
+  ScaleRange scales;      // From one byte in all, to what a trace can hold.
+
+  // The trace has some bytes.
+  static TraceLoad of(const Trace& trace);
+};
+
+struct CapacityCandidate {
+  std::string name;
+  Experiment experiment;  // At a scale of 1.
+};
+
+struct CapacitySearch {
+  CapacityLimits limits;
+  TraceLoad load;
+  RehearsalOptions rehearsal;  // Its threads are for all candidates together; 0 is every core.
+  std::function<void(const CapacityCandidate&, const Trial&)>
+      on_trial;  // Called from several threads at once.
+
+  // Candidates are searched side by side, and the results do not depend on the threads. Writes no files.
+  // Fails if any trial breaks a promise.
+  [[nodiscard]] Result<std::vector<Trials>> run(std::span<const CapacityCandidate> candidates) const;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,176 @@
+#include "experiment/sim/rehearsal.h"
+
+#include <fmt/os.h>
+
+#include "emulation/roles/make_node.h"
+#include "experiment/results/director.h"
+#include "experiment/results/notice_summary.h"
+#include "experiment/sim/idle_time.h"
+#include "experiment/sim/rehearsed_network.h"
+#include "experiment/sim/simulator.h"
+#include "experiment/sim/thread_count.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kProgressEvery = 5s;
+constexpr std::int64_t kMoreSlack = 3;
+constexpr NodeId kDirector{Role::kClient, 0};
+constexpr NodeId feeder_of(HostId host) { return {Role::kClient, 1U + host.value}; }
+
+class Rehearsal : public Stagehand {
+ public:
+  Rehearsal(const Experiment& experiment, const RehearsalOptions& options, std::int64_t slack)
+      : experiment_(experiment),
+        options_(options),
+        site_(experiment.fabric, experiment.layout),
+        network_(site_, options.seed),
+        threads_(thread_count(experiment.layout, options.threads, usable_cores())),
+        simulator_(network_, options.seed, threads_) {
+    site_.virtual_time = true;
+    if (options.skip_idle_time) experiment_.cuts = find_idle_cuts(experiment, site_, slack);
+  }
+
+  // Empty if the fabric was still at work where idle time was to be cut out.
+  Result<std::optional<Json>> run() {
+    std::unique_ptr<Director> created =
+        HELIO_TRY(Director::create(site_, experiment_, *this, simulator_.now(), threads_ > 1));
+    Director& director = *created;
+    add_nodes(Role::kController, site_.fabric.consensus.replicas);
+    add_nodes(Role::kTor, site_.layout.hosts);
+    add_nodes(Role::kCollector, site_.layout.collectors);
+    add_nodes(Role::kSwitch, site_.fabric.spine_count());
+    simulator_.add_conductor(kDirector, [&](const Boot& /*boot*/) { return std::move(created); });
+    const IdleCuts& cuts = experiment_.cuts;
+    for (auto cut = cuts.all().begin(); !director.finished();) {
+      simulator_.step();
+      if (!begun_) continue;
+      const Duration played = simulator_.now() - start_;
+      for (; cut != cuts.all().end() && played >= cut->played_at; ++cut) {
+        if (!director.at_rest(simulator_.now())) return std::optional<Json>();
+      }
+      if (options_.stop_when && options_.stop_when(cuts.traced(played), director.totals()))
+        return std::optional(Json());
+    }
+    if (!experiment_.out.empty()) write_log();
+    Json extras = {{"seed", options_.seed},
+                   {"digest", fmt::format("{:016x}", digest())},
+                   {"idle_ms_skipped", cuts.skipped() / 1ms}};
+    if (!experiment_.notices.empty())
+      add_notices(dynamic_cast<const NoticePlayer&>(*simulator_.node(scheduler())).tally(), extras);
+    return std::optional(HELIO_TRY(director.conclude(extras, threads_)));
+  }
+
+  void begin_trace(Time start) override {
+    start_ = start;
+    begun_ = true;
+    network_.begin_trace(start);
+    for (const ReplicaId replica : id_range<ReplicaId>(0, site_.fabric.consensus.replicas))
+      old_disks_[node_of(replica)] = simulator_.disk(node_of(replica));
+    for (const HostId host : site_.layout.all_hosts()) {
+      simulator_.add(feeder_of(host), [this, host](const Boot& /*boot*/) {
+        auto rows = experiment_.trace.rows(site_.layout.first_tor(host), site_.layout.end_tor(host));
+        return std::make_unique<Feeder>(site_, host, played_rows(std::move(rows), experiment_.cuts), start_);
+      });
+    }
+    if (experiment_.notices.empty()) return;
+    simulator_.add(scheduler(), [this](const Boot& boot) {
+      return std::make_unique<NoticePlayer>(
+          first_replicas(site_.fabric.consensus.replicas), experiment_.notices.jobs(),
+          played_notices(experiment_.notices, experiment_.cuts), start_, boot.incarnation);
+    });
+  }
+
+  void inject(FaultAction action, NodeId target) override {
+    switch (action) {
+      case FaultAction::kKill:
+        return simulator_.kill(target);
+      case FaultAction::kStop:
+        return simulator_.retire(target);
+      case FaultAction::kPause:
+        return simulator_.pause(target);
+      case FaultAction::kResume:
+        return simulator_.resume(target);
+      case FaultAction::kIsolate:
+        return network_.isolate(target);
+      case FaultAction::kHeal:
+        return network_.heal(target);
+      case FaultAction::kRestart:
+        return simulator_.restart(target);
+      case FaultAction::kRestartEmpty:
+      case FaultAction::kRestartOld:
+        simulator_.replace_disk(target,
+                                action == FaultAction::kRestartOld ? old_disks_[target] : DiskImage());
+        return simulator_.restart(target);
+    }
+  }
+
+  std::vector<FeederTotals> feeder_totals() override {
+    std::vector<FeederTotals> totals;
+    for (const HostId host : site_.layout.all_hosts())
+      totals.push_back(dynamic_cast<const Feeder&>(*simulator_.node(feeder_of(host))).totals());
+    return totals;
+  }
+
+  void show_progress(Duration done, Duration total) override {
+    const auto wall_time = std::chrono::steady_clock::now();
+    if (wall_time < progress_shown_at_ + kProgressEvery || done >= total) return;
+    progress_shown_at_ = wall_time;
+    fmt::print(stderr, "{}{}{:.1f} of {:.1f} s rehearsed\n", options_.name, options_.name.empty() ? "" : ": ",
+               in_ms(done) / 1000, in_ms(total) / 1000);
+  }
+
+ private:
+  [[nodiscard]] NodeId scheduler() const { return feeder_of(HostId(site_.layout.hosts)); }
+
+  void add_nodes(Role role, std::size_t count) {
+    for (std::uint32_t index = 0; index < count; ++index) {
+      const NodeId id{role, index};
+      simulator_.add(id, [this, id](const Boot& boot) { return make_node(site_, id, boot); });
+    }
+  }
+
+  [[nodiscard]] std::uint64_t digest() const {
+    Digest all;
+    all.add(simulator_.digest());
+    for (const IdleCuts::Cut& cut : experiment_.cuts.all()) all.add(cut.skipped.count());
+    return all.value();
+  }
+
+  void write_log() const {
+    auto log = fmt::output_file((experiment_.out / "nodes.log").string());
+    for (const Note& note : simulator_.notes())
+      log.print("{:.3f} ms {} {}\n", in_ms(experiment_.cuts.traced(note.at - start_)), note.node.name(),
+                note.text);
+    log.close();
+  }
+
+  Experiment experiment_;
+  const RehearsalOptions& options_;
+  Site site_;
+  RehearsedNetwork network_;
+  Time start_ = Simulator::kStart;
+  bool begun_ = false;
+  std::map<NodeId, DiskImage> old_disks_;
+  std::chrono::steady_clock::time_point progress_shown_at_ = std::chrono::steady_clock::now();
+  std::size_t threads_;
+  Simulator simulator_;
+};
+
+}  // namespace
+
+Layout rehearsed_layout(const Fabric& fabric) {
+  Layout layout = Layout::for_one_machine(fabric.tors);
+  if (fabric.rehearsal.tor_hosts > 0) layout.hosts = std::min(fabric.rehearsal.tor_hosts, fabric.tors);
+  if (fabric.rehearsal.collectors > 0) layout.collectors = std::min(fabric.rehearsal.collectors, fabric.tors);
+  return layout;
+}
+
+Result<Json> rehearse(const Experiment& experiment, const RehearsalOptions& options) {
+  for (std::int64_t slack = 1;; slack *= kMoreSlack) {
+    if (std::optional<Json> summary = HELIO_TRY(Rehearsal(experiment, options, slack).run()))
+      return *std::move(summary);
+  }
+}
+
+}  // namespace heliostat

@@ -1,0 +1,91 @@
+#include "experiment/sim/rehearsed_network.h"
+
+#include <cmath>
+
+#include "experiment/sim/digest.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kStallSpan = 2ms;
+constexpr double kLongestDelayInMeans = 100;
+
+bool with_client(NodeId from, NodeId to) { return from.role == Role::kClient || to.role == Role::kClient; }
+
+// Heartbeats and acknowledgements between replicas. Their timing depends on what else is in the log, and
+// a recorded schedule must meet the same delays as the run that wrote it.
+bool is_raft_upkeep(const Message& message) {
+  const auto* raft = std::get_if<RaftMessage>(&message);
+  if (raft == nullptr) return false;
+  const auto* append = std::get_if<Append>(&raft->body);
+  return append == nullptr || append->entries.empty();
+}
+
+std::int64_t demand_rows_in(const Message& message) {
+  if (const auto* reports = std::get_if<Reports>(&message)) return std::ssize(reports->rows);
+  if (const auto* update = std::get_if<DemandUpdate>(&message)) return std::ssize(update->rows);
+  return 0;
+}
+
+}  // namespace
+
+Conditions::Delays RehearsedNetwork::carry(Time now, NodeId from, NodeId to, const Message* message) {
+  if (!with_client(from, to) && (isolated_.contains(from) || isolated_.contains(to))) return {};
+  if (std::get_if<Reports>(message) != nullptr && unheard(now, from, to)) return {};
+  return Conditions::carry(now, from, to, message);
+}
+
+Conditions::Handling RehearsedNetwork::handling(NodeId from, NodeId to, const Message& message) const {
+  if (with_client(from, to) || is_raft_upkeep(message)) return {};
+  const auto whole = [](Duration span) { return std::chrono::round<std::chrono::microseconds>(span); };
+  // A replica only stores a row. A collector also compares it, and writes it out for each replica.
+  const Duration row = to.role == Role::kController ? settings().demand_row / 2 : settings().demand_row;
+  return {whole(settings().message), whole(settings().message + row * demand_rows_in(message))};
+}
+
+Pace RehearsedNetwork::pace(NodeId from, NodeId to) const {
+  return {{settings().packet_budget, site_.layout.hosts, site_.layout.collectors},
+          site_.fabric,
+          from.role,
+          to.role};
+}
+
+// A third of it is the machine's, and is the same for all that the sender writes for a while.
+Duration RehearsedNetwork::jitter(Time now, NodeId from, NodeId to) const {
+  if (with_client(from, to)) return 0ns;
+  const Duration third = settings().hop_jitter / 3;
+  return draw_delay(third, from, from, now.time_since_epoch() / kStallSpan) +
+         draw_delay(2 * third, from, to, now.time_since_epoch().count());
+}
+
+Duration RehearsedNetwork::sync_time(Time now, NodeId node) {
+  return settings().disk_sync +
+         draw_delay(settings().disk_jitter, node, node, now.time_since_epoch().count());
+}
+
+// A Pareto distribution of shape 2, moved to begin at zero: the median is 0.4 of the mean, p99 is 9 times it
+// and p99.9 is 31 times. Square roots are exact, so every machine draws the same.
+Duration RehearsedNetwork::draw_delay(Duration mean, NodeId from, NodeId to, std::int64_t moment) const {
+  if (mean == 0ns) return mean;
+  Digest draw;
+  draw.add(seed_);
+  draw.add(hash_value(from));
+  draw.add(hash_value(to));
+  draw.add(moment);
+  const double share = static_cast<double>((draw.value() >> 11) + 1) * 0x1p-53;
+  return std::chrono::round<std::chrono::microseconds>(
+      mean * std::min(1 / std::sqrt(share) - 1, kLongestDelayInMeans));
+}
+
+// A hash rather than a stream of random numbers, which would depend on which thread drew first.
+bool RehearsedNetwork::unheard(Time now, NodeId host, NodeId by) const {
+  if (settings().lost_reports_percent == 0 || now < start_) return false;
+  Digest draw;
+  draw.add(seed_);
+  draw.add(host.index);
+  draw.add(hash_value(by));
+  draw.add((now - start_) / settings().lost_reports_span);
+  return std::cmp_less(draw.value() % 100, settings().lost_reports_percent);
+}
+
+}  // namespace heliostat

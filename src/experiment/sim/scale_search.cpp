@@ -1,0 +1,59 @@
+#include "experiment/sim/scale_search.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace heliostat {
+namespace {
+
+constexpr double kStep = 1.01 + 1e-9;      // The slack is for 1.01 / 1.00 in binary.
+constexpr std::size_t kMostEstimates = 8;  // After as many trials it only bisects, which always ends.
+
+// The nearest number of three significant digits, or the nearest below or above.
+double three_digits(double scale, double (*round)(double) = std::round) {
+  const int exponent = static_cast<int>(std::floor(std::log10(scale))) - 2;
+  return std::stod(fmt::format("{}e{}", round(scale / std::pow(10.0, exponent)), exponent));
+}
+
+// Completion times grow about as a power of the bytes. Drops follow no such law, and are bisected.
+std::optional<double> estimate(const Trials& trials, const CapacityLimits& limits) {
+  const Trial* low = trials.largest_carried();
+  const Trial* high = trials.smallest_not_carried();
+  if (!limits.most_completion_ms || trials.all.size() >= kMostEstimates) return std::nullopt;
+  if (high != nullptr &&
+      (high->verdict == Trial::Verdict::kDrops || high->slowest_flow_ms() <= limits.most_completion_ms))
+    return std::nullopt;
+
+  const double limit_ms = *limits.most_completion_ms;
+  const double low_ms = low != nullptr ? low->slowest_flow_ms().value_or(0) : 0;
+  if (high == nullptr) return low_ms > 0 ? low->scale * limit_ms / low_ms : std::optional<double>();
+  const double high_ms = high->slowest_flow_ms().value_or(0);
+  if (low_ms == 0) return high->scale * limit_ms / high_ms;
+  return low->scale *
+         std::pow(high->scale / low->scale, std::log(limit_ms / low_ms) / std::log(high_ms / low_ms));
+}
+
+}  // namespace
+
+std::optional<double> next_scale(const Trials& trials, const CapacityLimits& limits, ScaleRange range) {
+  if (trials.all.empty()) return three_digits(std::min(1.0, range.most));
+  const Trial* low = trials.largest_carried();
+  const Trial* high = trials.smallest_not_carried();
+  const double bottom = low != nullptr ? low->scale : three_digits(range.least);
+  const double top = high != nullptr ? high->scale : three_digits(range.most);
+  if (top <= bottom * kStep) return std::nullopt;
+
+  const double stride = std::pow(2.0, trials.all.size());
+  const double blind = high == nullptr  ? bottom * stride
+                       : low == nullptr ? top / stride
+                                        : std::sqrt(bottom * top);
+  // A trial closer than 1% to either end would teach less than one at that distance.
+  const double lowest = three_digits(bottom * kStep, std::floor);
+  const double highest = three_digits(top / kStep, std::ceil);
+  const double wanted = std::clamp(estimate(trials, limits).value_or(blind), bottom, top);
+  return lowest >= highest ? lowest : std::clamp(three_digits(wanted), lowest, highest);
+}
+
+}  // namespace heliostat

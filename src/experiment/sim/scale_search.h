@@ -1,0 +1,17 @@
+// Chooses the multiples of a trace to rehearse, so that few are needed.
+#pragma once
+
+#include "experiment/results/capacity.h"
+
+namespace heliostat {
+
+struct ScaleRange {
+  double least = 0;  // Above 0.
+  double most = 0;
+};
+
+// The next scale to try, of three significant digits. Empty once a scale that was carried lies within 1% of
+// one that was not, or the range has run out.
+std::optional<double> next_scale(const Trials& trials, const CapacityLimits& limits, ScaleRange range);
+
+}  // namespace heliostat

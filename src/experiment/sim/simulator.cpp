@@ -1,0 +1,75 @@
+#include "experiment/sim/simulator.h"
+
+#include "base/check.h"
+
+namespace heliostat {
+
+Simulator::Simulator(Conditions& conditions, std::uint64_t seed, std::size_t threads)
+    : conditions_(conditions), incarnations_(seed), pool_(threads, 500us) {}
+
+void Simulator::add(NodeId id, NodeFactory factory) {
+  processes_.push_back(std::make_unique<VirtualProcess>(id, std::move(factory), directory_, conditions_));
+  const bool is_new = by_id_.emplace(id, processes_.back().get()).second;
+  HELIO_CHECK(is_new);
+  directory_.emplace(id, &processes_.back()->mailbox());
+  restart(id);
+}
+
+void Simulator::add_conductor(NodeId id, NodeFactory factory) {
+  HELIO_CHECK(conductor_ == nullptr);
+  add(id, std::move(factory));
+  conductor_ = &process(id);
+}
+
+void Simulator::restart(NodeId id) {
+  kill(id);
+  process(id).boot(now_, Incarnation(incarnations_.next() | 1));
+}
+
+void Simulator::replace_disk(NodeId id, DiskImage disk) {
+  kill(id);
+  process(id).disk() = std::move(disk);
+}
+
+void Simulator::pause(NodeId id) {
+  if (node(id) != nullptr) process(id).pause();
+}
+
+void Simulator::step(Time limit) {
+  HELIO_CHECK(limit >= now_);
+  due_.resize(processes_.size());
+  std::ranges::transform(processes_, due_.begin(), &VirtualProcess::due);
+  now_ = limit;
+  for (const Time due : due_) now_ = std::min(now_, due);
+  if (now_ == limit) return;
+
+  const Time conductor_due = conductor_ != nullptr ? conductor_->due() : kNever;
+  if (conductor_due == now_) return conductor_->run_until(now_ + 1ns);
+
+  window_end_ = std::min({now_ + conditions_.hop(), conductor_due, limit});
+  jobs_.clear();
+  for (std::size_t job = 0; job < due_.size(); ++job) {
+    if (due_[job] < window_end_) jobs_.push_back(job);
+  }
+  pool_.run(jobs_, [this](std::size_t job) { processes_[job]->run_until(window_end_); });
+  now_ = window_end_;
+}
+
+void Simulator::run_until(Time limit) {
+  while (now_ < limit) step(limit);
+}
+
+std::uint64_t Simulator::digest() const {
+  Digest all;
+  for (const auto& each : processes_) all.add(each->digest());
+  return all.value();
+}
+
+std::vector<Note> Simulator::notes() const {
+  std::vector<Note> all;
+  for (const auto& each : processes_) all.insert(all.end(), each->notes().begin(), each->notes().end());
+  std::ranges::stable_sort(all, {}, &Note::at);
+  return all;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,93 @@
+#include "experiment/sim/virtual_links.h"
+
+#include "base/check.h"
+
+namespace heliostat {
+
+VirtualLinks::Link& VirtualLinks::link_to(NodeId peer) {
+  const auto [place, is_new] = links_.try_emplace(peer);
+  if (is_new) {
+    const auto feeds = [](Role from, Role to) {
+      return from == Role::kCollector || (from == Role::kTor && steers(to));
+    };
+    place->second.pace = conditions_.pace(owner_, peer);
+    place->second.carries_demand = feeds(owner_.role, peer.role) || feeds(peer.role, owner_.role);
+  }
+  return place->second;
+}
+
+Time VirtualLinks::receive(Time now, Parcel& parcel) {
+  Link& link = link_to(parcel.from);
+  link.open |= parcel.message != nullptr;
+  if (!link.carries_demand || std::exchange(parcel.handled, true)) return now;
+  return demand_free_at_ = std::max(demand_free_at_, parcel.arrives) + std::exchange(parcel.handling, 0ns);
+}
+
+void VirtualLinks::queue(NodeId to, Message message) {
+  Link& link = link_to(to);
+  if (link.queued.empty()) waiting_.push_back(to);
+  link.open = true;
+  link.urgent |= is_urgent(message);
+  link.queued.push_back(std::make_unique<Message>(std::move(message)));
+}
+
+Time VirtualLinks::flush(Time now, Time free_at) {
+  due_ = kNever;
+  // A recorded stage lists its changes in another order, and must still reach each peer at the same time.
+  std::ranges::sort(waiting_);
+  std::erase_if(waiting_, [&](NodeId peer) {
+    Link& link = links_.at(peer);
+    if (const Time due = link.pace.due(link.urgent); now < due) {
+      due_ = std::min(due_, on_whole_microsecond(due));
+      return false;
+    }
+    link.pace.wrote(now);
+    if (link.carries_demand) {
+      demand_free_at_ = write(std::max(demand_free_at_, now), peer, link);
+    } else {
+      free_at = write(free_at, peer, link);
+    }
+    return true;
+  });
+  return free_at;
+}
+
+Time VirtualLinks::write(Time free_at, NodeId to, Link& link) {
+  const Duration jitter = conditions_.jitter(free_at, owner_, to);
+  for (std::unique_ptr<Message>& message : link.queued) {
+    const Conditions::Handling handling = conditions_.handling(owner_, to, *message);
+    free_at += handling.sender;
+    link.held_until = std::max(link.held_until, free_at + jitter);
+    post(link.held_until, to, std::move(message), handling.receiver);
+  }
+  link.queued.clear();
+  link.urgent = false;
+  return free_at;
+}
+
+void VirtualLinks::close(Time now) {
+  for (auto& [peer, link] : links_) {
+    link.queued.clear();
+    link.urgent = false;
+    if (std::exchange(link.open, false)) post(std::max(now, link.held_until), peer, nullptr, 0ns);
+  }
+  waiting_.clear();
+  due_ = kNever;
+}
+
+void VirtualLinks::post(Time sets_out, NodeId to, std::unique_ptr<Message> message, Duration handling) {
+  const auto found = directory_.find(to);
+  if (found == directory_.end()) return;
+  const Conditions::Delays delays = conditions_.carry(sets_out, owner_, to, message.get());
+  if (delays.empty()) return;
+  const auto deliver = [&](Duration delay, std::unique_ptr<Message> copy) {
+    HELIO_CHECK(delay >= 0ns);
+    found->second->post(
+        {sets_out + conditions_.hop() + delay, owner_, parcels_sent_++, std::move(copy), handling});
+  };
+  for (const Duration delay : delays | std::views::drop(1))
+    deliver(delay, message ? std::make_unique<Message>(*message) : nullptr);
+  deliver(delays.front(), std::move(message));
+}
+
+}  // namespace heliostat

@@ -1,0 +1,75 @@
+#include "experiment/trace/faults_file.h"
+
+#include <algorithm>
+
+#include "fabric/toml_file.h"
+#include "formats/text/fields.h"
+#include "formats/trace_file.h"
+
+namespace heliostat {
+namespace {
+
+using Target = std::optional<NodeId>;
+
+Result<Target> parse_target(std::string_view text, const Fabric& fabric, const Layout& layout) {
+  if (text == "leader") return std::nullopt;
+  const std::size_t colon = text.find(':');
+  const Result<Role> role = parse_enum<Role>(text.substr(0, colon));
+  if (colon == std::string_view::npos || !role || *role == Role::kGateway || *role == Role::kClient) {
+    return bad_input("{} is not leader, controller:N, collector:N, switch:N or tor:N", in_quotes(text));
+  }
+  const std::string_view number = trim(text.substr(colon + 1));
+  if (*role == Role::kTor) return node_of(layout.host_of(HELIO_TRY(parse_tor(number, fabric.tors))));
+
+  const EnumArray<Role, std::size_t> counts{
+      {fabric.consensus.replicas, layout.collectors, fabric.spine_count()}};
+  const auto index = static_cast<std::uint32_t>(HELIO_TRY(parse_whole(number, UINT32_MAX)));
+  if (index >= counts[*role]) {
+    return bad_input("there is no {}; the cluster has {}, numbered from 0", text, counts[*role]);
+  }
+  return NodeId{*role, index};
+}
+
+Fault read_fault(const TomlValue& entry, const Fabric& fabric, const Layout& layout) {
+  Fault fault;
+  entry["at_ms"].required().read(fault.at, 0ms, kMaxTraceLength);
+  entry["action"].required().read(fault.action);
+  std::string target = "leader";
+  entry["target"].required().read(target);
+  if (const Result<Target> parsed = parse_target(target, fabric, layout)) {
+    fault.target = *parsed;
+  } else {
+    entry["target"].reject(parsed.error().message);
+  }
+  return fault;
+}
+
+}  // namespace
+
+Result<std::vector<Fault>> load_faults(const std::filesystem::path& path, const Fabric& fabric,
+                                       const Layout& layout) {
+  const TomlFile file = HELIO_TRY(TomlFile::load(path));
+  std::vector<std::pair<Fault, TomlValue>> entries;
+  for (const TomlValue& entry : file.root()["fault"].items()) {
+    entries.emplace_back(read_fault(entry, fabric, layout), entry);
+  }
+  std::ranges::stable_sort(entries, {}, [](const auto& entry) { return entry.first.at; });
+
+  std::vector<Fault> faults;
+  bool leader_was_hit = false;
+  for (const auto& [fault, entry] : entries) {
+    faults.push_back(fault);
+    if (fault.target) continue;
+    const bool undoes = fault.action == FaultAction::kResume || fault.action == FaultAction::kHeal;
+    if (undoes && !leader_was_hit) {
+      entry["target"].reject(fmt::format(
+          "in {}, leader means the replica that an earlier fault on leader hit, and there is none",
+          name_of(fault.action)));
+    }
+    leader_was_hit = true;
+  }
+  HELIO_TRY(file.finish());
+  return faults;
+}
+
+}  // namespace heliostat

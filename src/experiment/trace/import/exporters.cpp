@@ -1,0 +1,47 @@
+#include "experiment/trace/import/exporters.h"
+
+#include "experiment/trace/import/timeline.h"
+
+namespace heliostat {
+
+void Exporters::add(std::uint64_t exporter, const ExporterClue& clue, std::uint64_t line) {
+  Seen& seen = seen_.try_emplace(exporter, Seen{.first_line = line}).first->second;
+  seen.same_bytes += clue.reply == ExporterClue::Reply::kSameBytes ? 1 : 0;
+  seen.other_bytes |= clue.reply == ExporterClue::Reply::kOtherBytes;
+  if (!clue.lag) return;
+  const Duration lag =
+      std::clamp(*clue.lag, Duration::min() / 2, Duration::max() / 2);  // So two can be subtracted.
+  seen.least_lag = std::min(lag, seen.least_lag.value_or(lag));
+}
+
+std::vector<std::string> Exporters::warnings() const {
+  std::vector<std::uint64_t> mirroring;
+  std::vector<std::pair<Duration, std::uint64_t>> lags;
+  for (const auto& [exporter, seen] : seen_) {
+    if (seen.mirrors()) mirroring.push_back(seen.first_line);
+    if (seen.least_lag) lags.emplace_back(*seen.least_lag, seen.first_line);
+  }
+  std::vector<std::string> found;
+  if (!mirroring.empty()) {
+    found.push_back(
+        fmt::format("the exporter of line {} always gives out-bytes equal to its in-bytes, so they were "
+                    "taken for a copy and "
+                    "not for replies (exporters that do so: {})",
+                    std::ranges::min(mirroring), mirroring.size()));
+  }
+  if (lags.empty()) return found;
+  // Only differences count, since every lag is long in a capture that was replayed to the collector. An
+  // exporter may hold all its records for some minutes.
+  constexpr Duration kLongestHold = std::chrono::minutes(10);
+  const auto [ahead, behind] = std::ranges::minmax(lags);
+  if (behind.first - ahead.first > kLongestHold) {
+    found.push_back(
+        fmt::format("going by when their records were received, the clock of the exporter of line {} is {} "
+                    "behind that of "
+                    "line {}; their traffic is shifted by as much, and a flow that both saw counts twice",
+                    behind.second, rough_length(behind.first - ahead.first), ahead.second));
+  }
+  return found;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,61 @@
+// What the formats of routers and switches share: addresses to map, and flows that were seen twice.
+#pragma once
+
+#include "experiment/trace/import/duplicates.h"
+#include "experiment/trace/import/exporters.h"
+#include "experiment/trace/import/prefix_map.h"
+
+namespace heliostat {
+
+struct FlowRecord {
+  Duration start{};  // Since 1970. Zero if the record has no time.
+  Duration duration{};
+  Bytes bytes;        // Multiplied by the sampling rate already.
+  IpAddress src = 0;  // Each address is 0 if the record lacks it.
+  IpAddress dst = 0;
+  IpAddress exporter = 0;
+  std::uint64_t transport = 0;  // From hash_transport(). 0 if the file has no ports.
+  std::uint64_t vantage = 0;    // Tells apart two places in one exporter, such as ingress and egress.
+  std::optional<std::int64_t> sampling_rate;  // As the record gives it, if its format has one.
+  ExporterClue clue;
+  bool is_reply = false;  // Made from the reply bytes of the record before it.
+};
+
+// Never 0. Each part is a number, or the hash of a text.
+std::uint64_t hash_transport(std::uint64_t protocol, std::uint64_t src_port, std::uint64_t dst_port);
+std::uint64_t hash_text(std::string_view text);
+
+// Gathers the records of one chunk of a file, on one thread.
+class FlowBatch {
+ public:
+  // A record with its ToRs looked up.
+  struct Placed {
+    Sighting sighting;
+    std::uint64_t exporter = 0;
+    ExporterClue clue;
+    std::optional<SkipCause> skip;
+    bool is_reply = false;
+    bool may_be_duplicate = false;
+    bool sampled = false;  // And the map names no exporter for it.
+    bool lacks_rate = false;
+  };
+
+  explicit FlowBatch(const PrefixMap& map) : map_(&map) {}
+
+  // The record is from the line that `lines` has in hand.
+  Result<> add(const FlowRecord& record, const LineReader& lines);
+  void add_malformed(const Error& error) { records_.emplace_back(std::unexpected(error)); }
+  [[nodiscard]] const std::vector<Result<Placed>>& records() const { return records_; }
+
+ private:
+  const PrefixMap* map_;
+  std::vector<Result<Placed>> records_;
+};
+
+// Several threads call it at once, each with a chunk of its own.
+using ChunkParser = std::function<Result<>(LineReader chunk, FlowBatch& batch)>;
+
+// Reads the rest of `lines`, and hands the intake each flow once. Threads do not affect the result.
+Result<> read_flow_records(LineReader& lines, const ChunkParser& parse, Intake& intake);
+
+}  // namespace heliostat

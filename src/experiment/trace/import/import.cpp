@@ -1,0 +1,99 @@
+#include "experiment/trace/import/import.h"
+
+#include "base/id_limits.h"
+#include "experiment/trace/import/readers.h"
+#include "experiment/trace/import/reshaper.h"
+
+namespace heliostat {
+namespace {
+
+// An option that would be ignored is an error, as its user expects an effect.
+Result<> check_options(const ImportOptions& options) {
+  const std::string_view format = name_of(options.format);
+  const bool has_addresses = holds_flow_records(options.format);
+  if (has_addresses && options.map.empty()) {
+    return bad_input(
+        "--format {} needs --map FILE: a CSV with the header prefix,tor and rows like 10.0.7.0/24,7", format);
+  }
+  if (!has_addresses && !options.map.empty())
+    return bad_input("--map does not apply: {} files hold no addresses", format);
+  if ((has_addresses || options.format == ImportFormat::kTrace) && options.hosts_per_tor != 1) {
+    return bad_input("--hosts-per-tor does not apply: {} files do not number hosts", format);
+  }
+  if (options.sampling_rate && options.format != ImportFormat::kGoflow2) {
+    return bad_input("--sampling-rate is for goflow2 only: the bytes in {} files are scaled already", format);
+  }
+  if (options.skip_malformed && options.format == ImportFormat::kTrace) {
+    return bad_input("--skip-malformed does not apply to trace files");
+  }
+  if (options.max_gap && options.format == ImportFormat::kTrace) {
+    return bad_input("--max-gap does not apply to trace files, which may hold any gap");
+  }
+  const Reshaping& reshaping = options.reshaping;
+  if (reshaping.to && *reshaping.to <= reshaping.from) return bad_input("--to must be later than --from");
+  return {};
+}
+
+Result<> read_trace(Intake& intake) {
+  // The sink's own errors name the line already, so they must not pass through the reader.
+  Result<> taken;
+  const Result<> read = read_trace_file(intake.options().input, kMaxTors, [&](const TraceRow& row) {
+    taken = intake.count(row);
+    return taken ? intake.keep(row) : taken;
+  });
+  return taken ? read : taken;
+}
+
+Result<> write_rows(Intake& intake, TraceWriter& writer) {
+  const bool flow_records = holds_flow_records(intake.options().format);
+  std::optional<Reshaper> reshaper;
+  return intake.drain_in_time_order([&](TraceRow row) {
+    if (!reshaper) reshaper.emplace(intake, flow_records ? row.start : 0s, writer);
+    // These bytes were on the wire then. With no duration they would instead wait at their servers.
+    if (flow_records && row.duration == 0s) row.duration = intake.grain().instant();
+    return reshaper->add(row);
+  });
+}
+
+std::unexpected<Error> nothing_to_write(const ImportOptions& options, const ImportReport& report) {
+  std::string causes;
+  for (const SkipCause cause : all_values<SkipCause>()) {
+    if (const auto records = report.skipped[cause].records)
+      causes += fmt::format(", {} {}", records, name_of(cause));
+  }
+  return bad_input("{}: no traffic is left to import; records: {} read{}", options.input.string(),
+                   report.read.records, causes);
+}
+
+}  // namespace
+
+Result<ImportReport> import_trace(const ImportOptions& options, const std::filesystem::path& output) {
+  HELIO_TRY(check_options(options));
+  HELIO_TRY(refuse_to_replace(options.input, output));
+  HELIO_TRY(refuse_to_replace(options.map, output));
+  TraceWriter writer = HELIO_TRY(TraceWriter::create(output));
+
+  constexpr EnumArray<ImportFormat, Result<> (*)(Intake&)> kReaders{
+      {read_coflow, read_htsim, read_connections, read_nfdump, read_goflow2, read_trace}};
+  Intake intake(options);
+  HELIO_TRY(kReaders[options.format](intake));
+  HELIO_TRY(intake.check_times());
+  if (intake.tors() * options.reshaping.tiles > kMaxTors) {
+    return bad_input("{} tiles of {} ToRs would pass the limit of {} ToRs", options.reshaping.tiles,
+                     intake.tors(), kMaxTors);
+  }
+  if (intake.names_servers()) writer.name_servers();
+  HELIO_TRY(write_rows(intake, writer));
+
+  ImportReport& report = intake.report();
+  report.written = writer.totals();
+  report.written.tors = intake.tors() * options.reshaping.tiles;
+  if (report.written.rows == 0) return nothing_to_write(options, report);
+  if (holds_flow_records(options.format)) {
+    std::ranges::move(intake.grain().warnings(), std::back_inserter(report.warnings));
+  }
+  HELIO_TRY(writer.commit());
+  return report;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,87 @@
+// Turns other tools' recordings into traces.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/enum_names.h"
+#include "formats/trace_row.h"
+
+namespace heliostat {
+
+enum class ImportFormat : std::uint8_t { kCoflow, kHtsim, kConnections, kNfdump, kGoflow2, kTrace };
+constexpr auto enum_names(ImportFormat) {
+  return std::to_array<std::string_view>({"coflow", "htsim", "connections", "nfdump", "goflow2", "trace"});
+}
+
+// From routers and switches, with addresses and the time of day.
+constexpr bool holds_flow_records(ImportFormat format) {
+  return format == ImportFormat::kNfdump || format == ImportFormat::kGoflow2;
+}
+
+// Applied in this order.
+struct Reshaping {
+  Duration from{};  // Flow records count from the first one kept, the other formats from their own zero.
+  std::optional<Duration> to;
+  double speed = 1;       // Divides times. Bytes stay, so rates grow.
+  double scale = 1;       // Multiplies bytes.
+  std::size_t tiles = 1;  // Copies of the recording, side by side on ToRs of their own.
+};
+
+struct ImportOptions {
+  std::filesystem::path input;
+  ImportFormat format = ImportFormat::kTrace;
+  std::filesystem::path map;  // From prefixes to ToRs, for the formats that hold addresses.
+  std::size_t hosts_per_tor = 1;
+  std::optional<std::int64_t> sampling_rate;  // For goflow2 records that give none.
+  bool skip_malformed = false;
+  // A record that lasts longer, or lies further from the recording, has a wrong time. A day unless given.
+  std::optional<Duration> max_gap;
+  Reshaping reshaping;
+};
+
+enum class SkipCause : std::uint8_t {
+  kSameTor,
+  kUnmappedSource,
+  kUnmappedDestination,
+  kDuplicate,      // Another record of the same traffic was kept.
+  kOtherExporter,  // The map names a different exporter for the source.
+  kNoBytes,
+  kNoAddress,
+  kNoTime,
+  kTriggered,  // It starts when another flow ends, which only a simulation can tell.
+  kOutsideCut,
+  kMalformed,
+  kMirrored,  // A reply whose bytes are only the exporter's copy of the request's.
+};
+constexpr auto enum_names(SkipCause) {
+  return std::to_array<std::string_view>({"same_tor", "unmapped_source", "unmapped_destination", "duplicate",
+                                          "other_exporter", "no_bytes", "no_address", "no_time", "triggered",
+                                          "outside_cut", "malformed", "mirrored"});
+}
+
+struct RecordCount {
+  std::uint64_t records = 0;
+  Bytes bytes;
+
+  void add(Bytes record_bytes) {
+    ++records;
+    bytes += record_bytes;
+  }
+};
+
+// A record is one flow in one direction. Bytes here are after sampling rates and before reshaping, and
+// `read` is `kept` plus all of `skipped`, though each is counted on its own.
+struct ImportReport {
+  RecordCount read;
+  RecordCount kept;
+  EnumArray<SkipCause, RecordCount> skipped;
+  TraceTotals written;
+  std::vector<std::string> warnings;
+};
+
+// Writes the trace in time order. On an error, or if no record is left, `output` stays as it was.
+Result<ImportReport> import_trace(const ImportOptions& options, const std::filesystem::path& output);
+
+}  // namespace heliostat

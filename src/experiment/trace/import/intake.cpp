@@ -1,0 +1,102 @@
+#include "experiment/trace/import/intake.h"
+
+namespace heliostat {
+
+Result<> Intake::count(const TraceRow& row) {
+  if (report_.read.bytes + row.bytes > kMaxTraceBytes) {
+    return error_at(
+        row, bad_input("the recording holds more than {} bytes, which is the limit", kMaxTraceBytes.value)
+                 .error());
+  }
+  report_.read.add(row.bytes);
+  return {};
+}
+
+std::unexpected<Error> Intake::error_at(const TraceRow& row, const Error& error) const {
+  if (error.kind != Error::Kind::kBadInput) return std::unexpected(error);
+  return bad_input("{}:{}: {}", options_.input.string(), row.line, error.message);
+}
+
+Result<> Intake::keep(const TraceRow& row) {
+  span_tors(tors_named_by(row));
+  names_servers_ |= row.servers.named();
+  if (row.src == row.dst || row.bytes == Bytes(0)) {
+    skip(row.src == row.dst ? SkipCause::kSameTor : SkipCause::kNoBytes, row.bytes);
+    return {};
+  }
+  timeline_.add(row);
+  return rows_.add(row);
+}
+
+Result<> Intake::malformed(const Error& error) {
+  if (!options_.skip_malformed)
+    return bad_input("{} (--skip-malformed counts such records and carries on)", error.message);
+  if (report_.skipped[SkipCause::kMalformed].records == 0) {
+    report_.warnings.push_back("the first malformed record: " + error.message);
+  }
+  skip(SkipCause::kMalformed, Bytes(0));
+  report_.read.add(Bytes(0));
+  return {};
+}
+
+Duration Intake::max_gap() const {
+  return options_.format == ImportFormat::kTrace ? Duration::max() : options_.max_gap.value_or(24h);
+}
+
+Result<> Intake::wrong_time(const TraceRow& row, const std::string& cause, bool warn) {
+  const std::string message = error_at(row, bad_input("{}", cause).error()).error().message;
+  if (!options_.skip_malformed) {
+    return bad_input("{} (--skip-malformed skips such records; if the time is right, raise --max-gap)",
+                     message);
+  }
+  if (warn) report_.warnings.push_back("skipped as malformed: " + message);
+  return {};
+}
+
+Result<bool> Intake::check_duration(const TraceRow& row) {
+  if (row.duration <= max_gap()) return true;
+  HELIO_TRY(wrong_time(
+      row, fmt::format("the record lasts {}, so its start or end is wrong", rough_length(row.duration)),
+      !std::exchange(warned_of_duration_, true)));
+  skip(SkipCause::kMalformed, row.bytes);
+  return false;
+}
+
+Result<> Intake::check_times() {
+  std::vector<Stretch> strays = timeline_.stretches(max_gap());
+  if (strays.empty()) return {};
+  recording_ = main_stretch(strays);
+  std::erase_if(strays, [&](const Stretch& stretch) { return recording_.holds(stretch.first); });
+  if (holds_flow_records(options_.format)) warn_of_silence();
+  if (strays.empty()) return {};
+
+  std::uint64_t records = 0;
+  for (const Stretch& stray : strays) records += stray.records;
+  const TraceRow row = std::ranges::min(strays, {}, [](const Stretch& stray) {
+                         return stray.first_in_file.line;
+                       }).first_in_file;
+  const bool early = row.start < recording_.first.start;
+  return wrong_time(
+      row,
+      fmt::format(
+          "the record starts {} {} the rest of the recording, so its time is wrong; such records: {} of {}",
+          rough_length(early ? recording_.first.start - row.start : row.start - recording_.end),
+          early ? "before" : "after", records, records + recording_.records),
+      true);
+}
+
+// Too short to prove a time wrong: the collector may have been down.
+void Intake::warn_of_silence() {
+  const std::vector<Stretch> parts = timeline_.stretches(Timeline::kResolution);
+  for (std::size_t next = 1; next < parts.size(); ++next) {
+    if (!recording_.holds(parts[next - 1].first) || !recording_.holds(parts[next].first)) continue;
+    report_.warnings.push_back(
+        fmt::format("there is no traffic in the {} before the record of line {}; if there should be, check "
+                    "the exporters' "
+                    "clocks and time zones",
+                    rough_length(parts[next].first.start - parts[next - 1].end), parts[next].first.line));
+    return;
+  }
+}
+
+}  // namespace heliostat

@@ -1,1 +1,0 @@
-heliostat_library(packet heliostat_report)

@@ -1,7 +1,0 @@
-find_package(nlohmann_json REQUIRED GLOBAL)
-find_package(Threads REQUIRED GLOBAL)
-heliostat_library(report heliostat_client heliostat_protocol heliostat_trace nlohmann_json::nlohmann_json Threads::Threads)
-
-include(${PROJECT_SOURCE_DIR}/cmake/embed_page.cmake)
-heliostat_embed_page(heliostat_report kReportTemplate report)
-heliostat_embed_page(heliostat_report kCapacityTemplate capacity)

@@ -1,1 +1,0 @@
-heliostat_library(roles heliostat_controller heliostat_collector heliostat_switch heliostat_tor)

@@ -1,0 +1,76 @@
+#include "runtime/clients/operator_client.h"
+
+#include <xxhash.h>
+
+#include "base/codec.h"
+#include "control/operator/operator_call.h"
+#include "runtime/net/permissions.h"
+
+namespace heliostat {
+namespace {
+
+// The controller knows a repeat by its id alone. A different request under a used id must not pass for one,
+// or it would be reported done without being carried out.
+RequestId bound_to_content(const OperatorRequest& request) {
+  const std::string bytes = encode(request);
+  return RequestId(XXH3_64bits(bytes.data(), bytes.size()) | 1U);
+}
+
+Result<OperatorReply> await_reply(Runtime& runtime, OperatorCall& call, const std::stop_token& abandoned) {
+  const std::stop_callback abandon(abandoned, [&] { runtime.stop(); });
+  HELIO_TRY(runtime.run(call, [&] { return call.result().has_value(); }));
+  std::optional<OperatorReply> result = call.result();
+  if (!result) return failed("the call was abandoned");
+  return *std::move(result);
+}
+
+}  // namespace
+
+std::vector<NodeId> replicas_of(const Cluster& cluster) {
+  return first_replicas(cluster.count(Role::kController));
+}
+
+Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorRequest::body) body,
+                                      const CallOptions& options) {
+  auto timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.timeout_s));
+  if (const auto* apply = std::get_if<ApplySchedule>(&body);
+      apply != nullptr && !apply->schedule.steps.empty())
+    timeout += apply->schedule.steps.back().at;
+  const RequestId id(options.request_id.value_or(
+      1 + static_cast<std::int64_t>(fresh_incarnation().value % CallOptions::kMostRequestId)));
+  OperatorRequest request{id, std::move(body)};
+  request.id = bound_to_content(request);
+  const Permission needed = permission_for(request);
+  OperatorCall call(replicas_of(cluster), std::move(request), timeout);
+
+  std::unique_ptr<Runtime> runtime =
+      HELIO_TRY(options.idle != nullptr ? options.idle->take() : Runtime::create(cluster, needed));
+  OperatorReply reply = HELIO_TRY(await_reply(*runtime, call, options.abandoned));
+  // Hanging up closes the leader's case, whose answer a repeat of the request would take for its own.
+  const bool still_open = reply.outcome == Outcome::kUnknown || reply.outcome == Outcome::kCommitted;
+  if (options.idle != nullptr && !still_open) options.idle->give_back(std::move(runtime));
+  reply.id = id;
+  return reply;
+}
+
+Result<> conduct(const Cluster& cluster, Survey& survey) {
+  const bool only_reads = std::ranges::all_of(survey.unanswered(), [](const auto& question) {
+    return permission_for(question.second) == Permission::kView;
+  });
+  const std::unique_ptr<Runtime> runtime =
+      HELIO_TRY(Runtime::create(cluster, only_reads ? Permission::kView : Permission::kOperate));
+  HELIO_TRY(runtime->run(survey, [&] { return survey.finished(); }));
+  survey.explain_silence([&](NodeId node) { return runtime->transport().trouble(node); });
+  return {};
+}
+
+Result<WiringReading> read_wiring(const Cluster& cluster, const CallOptions& options) {
+  WiringReading reading{HELIO_TRY(call_controller(cluster, ShowWiring{}, options))};
+  Survey survey;
+  ask_for_optics(*cluster.site, survey);
+  HELIO_TRY(conduct(cluster, survey));
+  reading.wiring = wiring_json(*cluster.site, reading.reply, survey);
+  return reading;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,39 @@
+// An operator's errands on a running cluster, for the command line and the HTTP API alike.
+#pragma once
+
+#include <stop_token>
+
+#include "control/operator/views.h"
+#include "runtime/clients/idle_runtimes.h"
+
+namespace heliostat {
+
+struct CallOptions {
+  // The largest integer that every reader of JSON holds exactly.
+  static constexpr std::int64_t kMostRequestId = (1LL << 53) - 1;
+  static constexpr double kLeastTimeoutSeconds = 0.01;
+  static constexpr double kMostTimeoutSeconds = 86400;
+
+  double timeout_s = 30;                   // Beyond a schedule's own length.
+  std::optional<std::int64_t> request_id;  // Without it, a random one.
+  std::stop_token abandoned;               // Ends the call early, with an error.
+  IdleRuntimes* idle = nullptr;            // For a caller that makes many calls.
+};
+
+// Every controller in the cluster file, spares included.
+std::vector<NodeId> replicas_of(const Cluster& cluster);
+
+// Takes the request to the leader. The reply may have any outcome.
+Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorRequest::body) body,
+                                      const CallOptions& options);
+
+Result<> conduct(const Cluster& cluster, Survey& survey);
+
+// What is committed and what is lit. Without a leader, `reply` says so and `wiring` has only the latter.
+struct WiringReading {
+  OperatorReply reply;
+  nlohmann::ordered_json wiring;
+};
+Result<WiringReading> read_wiring(const Cluster& cluster, const CallOptions& options);
+
+}  // namespace heliostat

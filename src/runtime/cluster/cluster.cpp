@@ -1,0 +1,230 @@
+#include "runtime/cluster/cluster.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <charconv>
+#include <set>
+
+#include "fabric/fabric_file.h"
+#include "fabric/toml_file.h"
+#include "runtime/cluster/credentials.h"
+#include "runtime/system/files.h"
+
+namespace heliostat {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::int64_t kClusterFileVersion = 1;
+constexpr std::size_t kMaxPort = 65535;
+
+fs::path file_of(const fs::path& path) {
+  return path.filename() == Cluster::kFileName ? path : path / Cluster::kFileName;
+}
+
+std::uint16_t read_port(const TomlValue& value) {
+  std::size_t port = 0;
+  value.read(port, 1, kMaxPort);
+  return static_cast<std::uint16_t>(port);
+}
+
+Member read_member(const TomlValue& entry) {
+  Member member;
+  std::string name;
+  entry["name"].required().read(name);
+  if (const std::optional<NodeId> id = parse_node_name(name); id && id->role != Role::kClient) {
+    member.id = *id;
+  } else {
+    entry["name"].reject("must be a role and a number, such as \"controller:0\"");
+  }
+  entry["host"].required().read(member.address.host);
+  member.address.port = read_port(entry["port"].required());
+  member.http_port = read_port(entry["http_port"]);
+  entry["spare"].read(member.spare);
+  if (member.spare && member.id.role != Role::kController) entry["spare"].reject("is only for controllers");
+  return member;
+}
+
+std::vector<Member> read_members(const TomlValue& list) {
+  std::vector<Member> members;
+  std::set<NodeId> ids;
+  std::set<Address> addresses;
+  for (const TomlValue& entry : list.items()) {
+    const Member& member = members.emplace_back(read_member(entry));
+    if (!ids.insert(member.id).second) entry.reject(fmt::format("{} is listed twice", member.id.name()));
+    for (const std::uint16_t port : {member.address.port, member.http_port}) {
+      const Address address{member.address.host, port};
+      if (port != 0 && !addresses.insert(address).second)
+        entry.reject(fmt::format("{} is used twice", address.text()));
+    }
+  }
+  for (const NodeId id : ids) {
+    const NodeId before{id.role, id.index - 1};
+    const bool first_switch = id.role == Role::kSwitch && id == *ids.lower_bound({Role::kSwitch, 0});
+    if (id.index > 0 && !first_switch && !ids.contains(before))
+      list.reject(fmt::format("{} is missing", before.name()));
+  }
+  std::ranges::sort(members, {}, &Member::id);
+  return members;
+}
+
+void read_roster(const TomlValue& root, Roster& roster) {
+  std::int64_t version = 0;
+  root["version"].required().read(version, kClusterFileVersion, kClusterFileVersion);
+  root["listen"].read(roster.listen);
+  root["local_sockets"].read(roster.local_sockets);
+  root["packet_budget"].read(roster.packet_budget, 0, kMaxPacketBudget);
+  roster.members = read_members(root["nodes"].required());
+}
+
+std::size_t first_switch(const Roster& roster, const Fabric& fabric) {
+  const auto first =
+      std::ranges::find(roster.members, Role::kSwitch, [](const Member& member) { return member.id.role; });
+  return first == roster.members.end() ? fabric.spine_count() : first->id.index;
+}
+
+void check_counts(const Roster& roster, const Fabric& fabric, const TomlValue& list) {
+  const auto require = [&](Role role, std::size_t fewest, std::size_t most) {
+    const std::size_t count = roster.count(role);
+    if (count >= fewest && count <= most) return;
+    list.reject(fmt::format("has {} of role {}, and the fabric needs {}", count, name_of(role),
+                            fewest == most ? fmt::to_string(most) : fmt::format("{} to {}", fewest, most)));
+  };
+  require(Role::kController, fabric.consensus.replicas, kMaxReplicas);
+  require(Role::kCollector, 1, fabric.tors);
+  const std::size_t first = first_switch(roster, fabric);
+  if (first != 0 && first != fabric.first_spine(SpineKind::kDemandAware))
+    list.reject(
+        fmt::format("switch:{} is missing. List every spine, or only the demand-aware ones", first - 1));
+  require(Role::kSwitch, fabric.spine_count() - first, fabric.spine_count() - first);
+  require(Role::kTor, 1, fabric.tors);
+  require(Role::kGateway, 0, fabric.tors);
+}
+
+std::string roster_text(const Roster& roster) {
+  std::string text = fmt::format("version = {}\n", kClusterFileVersion);
+  if (!roster.listen.empty()) text += fmt::format("listen = \"{}\"\n", roster.listen);
+  text += fmt::format("packet_budget = {}\nlocal_sockets = {}\nnodes = [\n", roster.packet_budget,
+                      roster.local_sockets);
+  for (const Member& member : roster.members) {
+    text += fmt::format(R"(  {{ name = "{}", host = "{}", port = {})", member.id.name(), member.address.host,
+                        member.address.port);
+    if (member.http_port != 0) text += fmt::format(", http_port = {}", member.http_port);
+    text += member.spare ? ", spare = true },\n" : " },\n";
+  }
+  return text + "]\n";
+}
+
+}  // namespace
+
+const Member* Roster::find(NodeId id) const {
+  const auto found = std::ranges::lower_bound(members, id, {}, &Member::id);
+  return found != members.end() && found->id == id ? &*found : nullptr;
+}
+
+std::size_t Roster::count(Role role) const {
+  return std::ranges::equal_range(members, role, {}, [](const Member& member) { return member.id.role; })
+      .size();
+}
+
+Address Roster::listen_address(const Member& member) const {
+  if (!listen.empty()) return {listen, member.address.port};
+  return member.address.is_loopback() ? member.address : Address{std::string(kLoopback), member.address.port};
+}
+
+Result<std::string> Roster::machine_named(std::string_view name) const {
+  std::set<std::string> short_for;
+  for (const Member& member : members) {
+    const std::string& host = member.address.host;
+    if (boost::iequals(host, name)) return host;
+    if (boost::iequals(host.substr(0, host.find('.')), name)) short_for.insert(host);
+  }
+  if (short_for.size() == 1) return *short_for.begin();
+  return bad_input("the cluster file has no machine called \"{}\"; give --host a name from it, such as {}",
+                   name, members.front().address.host);
+}
+
+std::vector<NodeId> Roster::working_nodes(std::optional<std::string_view> host) const {
+  std::vector<NodeId> nodes;
+  for (const Member& member : members) {
+    if (!member.spare && (!host || member.address.host == *host)) nodes.push_back(member.id);
+  }
+  return nodes;
+}
+
+ReplicaSet Roster::started_controllers() const {
+  ReplicaSet set;
+  for (const NodeId id : working_nodes()) {
+    if (id.role == Role::kController && id.index < kMaxReplicas) set.add(ReplicaId(id.index));
+  }
+  return set;
+}
+
+std::optional<NodeId> parse_node_name(std::string_view name) {
+  const std::size_t colon = name.find(':');
+  const Result<Role> role = parse_enum<Role>(name.substr(0, colon));
+  if (!role || colon == std::string_view::npos) return std::nullopt;
+  NodeId id{*role};
+  const auto [end, error] = std::from_chars(name.begin() + colon + 1, name.end(), id.index);
+  if (error != std::errc() || end != name.end()) return std::nullopt;
+  return id;
+}
+
+bool cluster_exists(const fs::path& path) {
+  std::error_code ignored;
+  return fs::exists(file_of(path), ignored);
+}
+
+Result<fs::path> find_cluster_folder(const fs::path& path) {
+  if (!cluster_exists(path)) {
+    return bad_input("{}: no cluster here. Name one with --cluster, or make one with `heliostat up`",
+                     path.string());
+  }
+  return fs::canonical(fs::absolute(file_of(path)).parent_path());
+}
+
+Result<Cluster> load_cluster(const fs::path& path) {
+  Cluster cluster;
+  cluster.folder = HELIO_TRY(find_cluster_folder(path));
+  const TomlFile file = HELIO_TRY(TomlFile::load(file_of(path)));
+  const TomlValue root = file.root();
+  read_roster(root, cluster);
+  HELIO_TRY(file.finish());
+
+  Fabric fabric = HELIO_TRY(load_fabric(cluster.folder / Cluster::kFabricFileName));
+  check_counts(cluster, fabric, root["nodes"]);
+  HELIO_TRY(file.finish());
+  const Layout layout{fabric.tors, cluster.count(Role::kTor), cluster.count(Role::kCollector),
+                      first_switch(cluster, fabric)};
+  auto site = std::make_shared<Site>(std::move(fabric), layout);
+  site->packet_budget = cluster.packet_budget;
+  cluster.site = std::move(site);
+  return cluster;
+}
+
+Result<Roster> parse_roster(std::string_view text, std::string name) {
+  const TomlFile file = HELIO_TRY(TomlFile::parse(text, std::move(name)));
+  Roster roster;
+  read_roster(file.root(), roster);
+  HELIO_TRY(file.finish());
+  return roster;
+}
+
+Result<Cluster> create_cluster(const fs::path& folder, const Fabric& fabric, const Roster& roster) {
+  if (cluster_exists(folder)) return bad_input("{}: already holds a cluster", folder.string());
+  HELIO_TRY(make_private_folder(folder));
+  HELIO_TRY(issue_credentials(Cluster{.folder = folder}.credentials(), roster.members));
+  HELIO_TRY(replace_whole_file(folder / Cluster::kFabricFileName, to_toml(fabric), kPublicFile));
+  HELIO_TRY(save_roster(folder, roster));
+  return load_cluster(folder);
+}
+
+Result<> save_roster(const fs::path& folder, const Roster& roster) {
+  const fs::path path = folder / Cluster::kFileName;
+  if (cluster_exists(folder))
+    return edit_whole_file(path, [&](const std::string&) { return roster_text(roster); });
+  HELIO_TRY(replace_whole_file(path, roster_text(roster), kPublicFile));
+  return sync_path(folder);
+}
+
+}  // namespace heliostat

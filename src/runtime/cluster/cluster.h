@@ -1,0 +1,73 @@
+// Where each process of a cluster runs. docs/cluster.md describes the file.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "protocol/node.h"
+#include "runtime/system/address.h"
+
+namespace heliostat {
+
+struct Member {
+  NodeId id;
+  Address address;
+  std::uint16_t http_port = 0;  // On the same host. 0 means none.
+  bool spare = false;           // A place for a controller that supervisors do not start.
+};
+
+inline constexpr std::int64_t kMaxPacketBudget = 100'000'000;
+
+// The contents of a cluster file.
+struct Roster {
+  std::string listen;              // The address on which every process listens. Empty means loopback.
+  std::int64_t packet_budget = 0;  // Packets a second, each way, that no process should pass. 0 means any.
+  bool local_sockets = true;       // Whether processes on one machine talk over Unix sockets, not TCP.
+  std::vector<Member> members;     // In order of id. Each role's indexes count from 0 without a gap,
+                                   // but switches may start at the first demand-aware spine.
+
+  // Null if there is none, as for any client.
+  [[nodiscard]] const Member* find(NodeId id) const;
+  [[nodiscard]] std::size_t count(Role role) const;
+  // Where a member listens.
+  [[nodiscard]] Address listen_address(const Member& member) const;
+  // The members' host that has this name, in any letter case, or that has it before its first dot.
+  [[nodiscard]] Result<std::string> machine_named(std::string_view name) const;
+  // All but the spares; or only those on one host.
+  [[nodiscard]] std::vector<NodeId> working_nodes(std::optional<std::string_view> host = {}) const;
+  // The controllers that are not spare.
+  [[nodiscard]] ReplicaSet started_controllers() const;
+};
+
+// A cluster's folder, loaded. Immutable, so threads may share one.
+struct Cluster : Roster {
+  static constexpr std::string_view kFileName = "cluster.toml";
+  static constexpr std::string_view kFabricFileName = "fabric.toml";
+
+  std::filesystem::path folder;  // Absolute.
+  std::shared_ptr<const Site> site;
+
+  [[nodiscard]] std::filesystem::path credentials() const { return folder / "credentials"; }
+};
+
+// A name for files, such as "controller-2".
+inline std::string file_stem(NodeId id) { return fmt::format("{}-{}", name_of(id.role), id.index); }
+
+// The inverse of NodeId::name().
+std::optional<NodeId> parse_node_name(std::string_view name);
+
+// `path` is a cluster's folder, or the cluster file in it.
+Result<Cluster> load_cluster(const std::filesystem::path& path);
+// The text of a cluster file, not checked against any fabric. `name` stands for the file in errors.
+Result<Roster> parse_roster(std::string_view text, std::string name);
+bool cluster_exists(const std::filesystem::path& path);
+Result<std::filesystem::path> find_cluster_folder(const std::filesystem::path& path);
+
+// Writes the cluster file, the fabric file and fresh credentials. Refuses a folder that holds a cluster.
+Result<Cluster> create_cluster(const std::filesystem::path& folder, const Fabric& fabric,
+                               const Roster& roster);
+// Replaces the cluster file.
+Result<> save_roster(const std::filesystem::path& folder, const Roster& roster);
+
+}  // namespace heliostat

@@ -1,0 +1,137 @@
+#include "runtime/cluster/credentials.h"
+
+#include <fcntl.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+#include <unistd.h>
+
+#include "runtime/cluster/openssl.h"
+#include "runtime/cluster/tokens.h"
+#include "runtime/system/files.h"
+
+namespace heliostat {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Valid from well before now, so that a machine with a wrong clock can still join.
+constexpr int kValidFromDays = -365;
+constexpr int kValidUntilDays = 20 * 365;
+
+struct Identity {
+  Owned<EVP_PKEY, EVP_PKEY_free> key{EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")};
+  Owned<X509, X509_free> certificate{X509_new()};
+};
+
+struct Extension {
+  int id = 0;
+  std::string value;
+};
+
+bool describe(const Identity& subject, const std::string& name) {
+  X509* certificate = subject.certificate.get();
+  std::uint64_t serial = 0;
+  return subject.key && certificate != nullptr &&
+         RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1 &&
+         ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial | 1) == 1 &&
+         X509_set_version(certificate, X509_VERSION_3) == 1 &&
+         X509_time_adj_ex(X509_getm_notBefore(certificate), kValidFromDays, 0, nullptr) != nullptr &&
+         X509_time_adj_ex(X509_getm_notAfter(certificate), kValidUntilDays, 0, nullptr) != nullptr &&
+         X509_set_pubkey(certificate, subject.key.get()) == 1 &&
+         X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_ASC,
+                                    reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) == 1;
+}
+
+bool sign(const Identity& subject, const Identity& issuer, const std::vector<Extension>& extensions) {
+  X509* certificate = subject.certificate.get();
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer.certificate.get(), certificate, nullptr, nullptr, 0);
+  for (const auto& [id, value] : extensions) {
+    const Owned<X509_EXTENSION, X509_EXTENSION_free> made(
+        X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()));
+    if (!made || X509_add_ext(certificate, made.get(), -1) != 1) return false;
+  }
+  return X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) == 1 &&
+         X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0;
+}
+
+Result<> write_pem(const fs::path& path, const Identity& identity, bool with_key) {
+  unlink(path.c_str());  // A leftover would keep its old mode.
+  const Descriptor file =
+      HELIO_TRY(open_file(path, O_WRONLY | O_CREAT | O_EXCL, with_key ? kPrivateFile : kPublicFile));
+  const Owned<BIO, BIO_free> out(BIO_new_fd(file.get(), BIO_NOCLOSE));
+  if (out && PEM_write_bio_X509(out.get(), identity.certificate.get()) == 1 &&
+      (!with_key ||
+       PEM_write_bio_PrivateKey(out.get(), identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr) == 1)) {
+    return sync_data(file, path);
+  }
+  return failed("cannot write {}: {}", path.string(), take_openssl_error());
+}
+
+// So that HTTPS clients, which know a node by its host, can check the same certificate.
+std::string host_names(const std::string& host) {
+  const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> numeric(a2i_IPADDRESS(host.c_str()));
+  return fmt::format("{}:{},DNS:localhost,IP:{}", numeric ? "IP" : "DNS", host, kLoopback);
+}
+
+Result<> issue(const fs::path& path, const std::string& name, std::vector<Extension> extensions,
+               const Identity& authority) {
+  extensions.push_back({NID_basic_constraints, "critical,CA:FALSE"});
+  extensions.push_back({NID_authority_key_identifier, "keyid"});
+  const Identity identity;
+  if (!describe(identity, name) || !sign(identity, authority, extensions))
+    return failed("cannot make a certificate for {}: {}", name, take_openssl_error());
+  return write_pem(path, identity, true);
+}
+
+}  // namespace
+
+fs::path authority_file(const fs::path& credentials) { return credentials / "ca.pem"; }
+
+fs::path identity_file(const fs::path& credentials, NodeId id) {
+  return credentials / fmt::format("{}.pem", file_stem(id));
+}
+
+fs::path identity_file(const fs::path& credentials, Credential kind) {
+  return credentials / fmt::format("{}.pem", name_of(kind));
+}
+
+Result<fs::path> client_identity_file(const fs::path& credentials, Permission needed) {
+  std::vector<std::string> wanted;
+  for (const Credential kind : all_values<Credential>()) {
+    if (!allows(kind, needed)) continue;
+    fs::path file = identity_file(credentials, kind);
+    if (access(file.c_str(), R_OK) == 0) return file;
+    wanted.push_back(fmt::format("{} ({})", file.filename().string(), std::system_category().message(errno)));
+  }
+  return bad_input("{}: this command needs permission to {}, from {}", credentials.string(), name_of(needed),
+                   fmt::join(wanted, " or "));
+}
+
+Result<> issue_credentials(const fs::path& credentials, std::span<const Member> members) {
+  HELIO_TRY(make_private_folder(credentials));
+  const Identity authority;
+  if (!describe(authority, "Heliostat cluster authority") ||
+      !sign(authority, authority,
+            {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+             {NID_key_usage, "critical,keyCertSign"},
+             {NID_subject_key_identifier, "hash"}})) {
+    return failed("cannot make a certificate authority: {}", take_openssl_error());
+  }
+  HELIO_TRY(write_pem(authority_file(credentials), authority, false));
+  for (const Credential kind : all_values<Credential>()) {
+    HELIO_TRY(issue(identity_file(credentials, kind), std::string(name_of(kind)),
+                    {{NID_ext_key_usage, "clientAuth"}}, authority));
+  }
+  for (const Member& member : members) {
+    HELIO_TRY(issue(identity_file(credentials, member.id), member.id.name(),
+                    {{NID_ext_key_usage, "serverAuth,clientAuth"},
+                     {NID_subject_alt_name, host_names(member.address.host)}},
+                    authority));
+  }
+  HELIO_TRY(issue_tokens(credentials));
+  return sync_path(credentials);
+}
+
+}  // namespace heliostat

@@ -1,0 +1,25 @@
+// The certificates by which a cluster's processes and operators know each other.
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "runtime/cluster/access.h"
+#include "runtime/cluster/cluster.h"
+
+namespace heliostat {
+
+// The certificate of the authority that signed all the others.
+std::filesystem::path authority_file(const std::filesystem::path& credentials);
+// A private key and its certificate. Its common name is NodeId::name(), or the name of the kind.
+std::filesystem::path identity_file(const std::filesystem::path& credentials, NodeId id);
+std::filesystem::path identity_file(const std::filesystem::path& credentials, Credential kind);
+// The weakest identity in the folder that has the permission.
+Result<std::filesystem::path> client_identity_file(const std::filesystem::path& credentials,
+                                                   Permission needed);
+
+// Makes an authority, and an identity for each member and each kind of client. The authority's key is not
+// kept, so nobody can sign another.
+Result<> issue_credentials(const std::filesystem::path& credentials, std::span<const Member> members);
+
+}  // namespace heliostat

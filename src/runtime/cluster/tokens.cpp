@@ -1,0 +1,44 @@
+#include "runtime/cluster/tokens.h"
+
+#include <openssl/rand.h>
+
+#include <boost/algorithm/string/trim.hpp>
+
+#include "runtime/cluster/openssl.h"
+#include "runtime/system/files.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kRandomBytes = 32;
+
+}  // namespace
+
+std::filesystem::path token_file(const std::filesystem::path& credentials, Credential kind) {
+  return credentials / fmt::format("{}.token", name_of(kind));
+}
+
+Result<> issue_token(const std::filesystem::path& credentials, Credential kind) {
+  std::array<unsigned char, kRandomBytes> secret{};
+  if (RAND_bytes(secret.data(), secret.size()) != 1)
+    return failed("cannot make a token: {}", take_openssl_error());
+  return replace_whole_file(token_file(credentials, kind), fmt::format("{:02x}\n", fmt::join(secret, "")),
+                            kPrivateFile);
+}
+
+Result<> issue_tokens(const std::filesystem::path& credentials) {
+  for (const Credential kind : all_values<Credential>()) {
+    if (kCredentialRules[kind].has_token) HELIO_TRY(issue_token(credentials, kind));
+  }
+  return {};
+}
+
+Result<std::string> read_token(const std::filesystem::path& credentials, Credential kind) {
+  const std::filesystem::path path = token_file(credentials, kind);
+  std::string token = boost::trim_copy(HELIO_TRY(read_whole_file(path)));
+  if (token.size() < kRandomBytes || !std::ranges::all_of(token, boost::is_alnum()))
+    return bad_input("{}:1: a token is {} or more letters and digits", path.string(), kRandomBytes);
+  return token;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,17 @@
+// The secrets that HTTP clients show.
+#pragma once
+
+#include <filesystem>
+
+#include "runtime/cluster/access.h"
+
+namespace heliostat {
+
+std::filesystem::path token_file(const std::filesystem::path& credentials, Credential kind);
+// Writes a random token, which only its owner can read.
+Result<> issue_token(const std::filesystem::path& credentials, Credential kind);
+// The same for each kind that has one.
+Result<> issue_tokens(const std::filesystem::path& credentials);
+Result<std::string> read_token(const std::filesystem::path& credentials, Credential kind);
+
+}  // namespace heliostat

@@ -1,0 +1,92 @@
+#include "runtime/http/endpoint.h"
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "formats/text/json_text.h"
+#include "runtime/cluster/credentials.h"
+#include "runtime/http/api.h"
+#include "runtime/http/metrics.h"
+#include "runtime/http/server.h"
+#include "runtime/system/log.h"
+
+namespace heliostat {
+
+// web/live.html, with its style, its script and the charting library in place. The build defines it.
+extern const std::string_view kLivePage;
+
+namespace {
+
+// The page holds nothing of the cluster: its script fetches that with a token.
+Route page_route() {
+  const auto page = [](const HttpRequest& /*request*/) {
+    return HttpResponse{
+        .body = std::string(kLivePage),
+        .content_type = "text/html; charset=utf-8",
+        .headers = {
+            {"Content-Security-Policy",
+             "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; img-src data:; "
+             "connect-src 'self'; form-action 'none'; frame-ancestors 'none'"}}};
+  };
+  return {.method = "GET", .path = "/", .access = std::nullopt, .answer = page};
+}
+
+Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const Member& self,
+                                                 Runtime& runtime) {
+  EnumArray<Credential, std::string> tokens;
+  tokens[Credential::kViewer] = HELIO_TRY(read_token(cluster.credentials(), Credential::kViewer));
+  // Only controllers' machines need to hold it.
+  const Result<std::string> operators = read_token(cluster.credentials(), Credential::kOperator);
+  tokens[Credential::kOperator] = operators.value_or("");
+  std::vector<Route> routes;
+  if (self.id.role == Role::kController) {
+    HELIO_TRY(operators);
+    routes = api_routes(cluster);
+    routes.push_back(page_route());
+  }
+  routes.push_back(metrics_route(runtime));
+  return HttpServer::start(
+      {cluster.listen_address(self).host, self.http_port},
+      uses_https(cluster) ? std::optional(identity_file(cluster.credentials(), self.id)) : std::nullopt,
+      std::make_unique<Router>(std::move(tokens), cluster.credentials(), std::move(routes)));
+}
+
+}  // namespace
+
+Result<> run_with_http(const Cluster& cluster, NodeId id, Runtime& runtime, Node& node) {
+  const Member& self = *cluster.find(id);
+  if (self.http_port == 0) return runtime.run(node);
+  const Result<std::unique_ptr<HttpServer>> server = start_server(cluster, self, runtime);
+  if (!server) log_line(id.name(), "serves no HTTP: " + server.error().message);
+  return runtime.run(node);
+}
+
+bool uses_https(const Cluster& cluster) {
+  return !cluster.listen.empty() && !Address{cluster.listen}.is_loopback();
+}
+
+Address http_address(const Cluster& cluster, const Member& member) {
+  return {uses_https(cluster) ? member.address.host : cluster.listen_address(member).host, member.http_port};
+}
+
+std::string http_url(const Cluster& cluster, const Member& member) {
+  return fmt::format("{}://{}", uses_https(cluster) ? "https" : "http", http_address(cluster, member).text());
+}
+
+Result<std::string> offer_live_page(const Cluster& cluster) {
+  const auto replica = std::ranges::find_if(cluster.members, [](const Member& member) {
+    return member.id.role == Role::kController && member.http_port != 0 && !member.spare;
+  });
+  if (replica == cluster.members.end()) return failed("the cluster file gives no controller an http_port");
+  const std::string url = http_url(cluster, *replica);
+  // A browser does not send the part after '#'.
+  const Json signed_in = url + "/#" + HELIO_TRY(read_token(cluster.credentials(), Credential::kViewer));
+  const std::filesystem::path launcher = cluster.folder / "live.html";
+  HELIO_TRY(replace_whole_file(launcher,
+                               fmt::format("<!DOCTYPE html>\n<script>location.replace({})</script>\n",
+                                           boost::replace_all_copy(signed_in.dump(), "<", "\\u003c")),
+                               kPrivateFile));
+  return fmt::format("The live page and the API are at {}\nTo see the page signed in, open {}\n", url,
+                     launcher.string());
+}
+
+}  // namespace heliostat

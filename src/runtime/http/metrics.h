@@ -1,0 +1,14 @@
+#pragma once
+
+#include "runtime/http/router.h"
+#include "runtime/runtime.h"
+
+namespace heliostat {
+
+// Prometheus's text format.
+std::string metrics_text(const std::vector<Metric>& metrics);
+
+// GET /metrics. The node's loop only copies its figures out. The runtime outlives the route.
+Route metrics_route(Runtime& runtime);
+
+}  // namespace heliostat

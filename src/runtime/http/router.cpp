@@ -1,0 +1,125 @@
+#include "runtime/http/router.h"
+
+#include <openssl/crypto.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "formats/notice_file.h"
+#include "runtime/system/clock.h"
+
+namespace heliostat {
+namespace {
+
+HttpResponse with_header(HttpResponse response, std::string name, std::string value) {
+  response.headers.emplace_back(std::move(name), std::move(value));
+  return response;
+}
+
+bool is_cross_site(const HttpRequest& request) {
+  return !request.origin.empty() && request.origin != "http://" + request.host &&
+         request.origin != "https://" + request.host;
+}
+
+Result<> check_parameters(const Route& route, const HttpRequest& request) {
+  for (const auto& [name, value] : request.query) {
+    if (std::ranges::count(route.parameters, name) == 0) {
+      return bad_input("{} has no parameter \"{}\"; it takes [{}]", route.path, name,
+                       fmt::join(route.parameters, ", "));
+    }
+    if (request.query.count(name) > 1) return bad_input("{} is given twice", name);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::string> job_of(const HttpRequest& request) {
+  const auto job = request.query.find("job");
+  if (job == request.query.end()) return bad_input("the parameter job is missing");
+  HELIO_TRY(check_job_name(job->second));
+  return job->second;
+}
+
+Screening Router::screen(const HttpRequest& head) {
+  using enum HttpStatus;
+  using std::unexpected;
+  if (is_cross_site(head)) return unexpected(http_error(kForbidden, "requests from other sites are refused"));
+  const Route* route = find(head);
+  if (route == nullptr) return unexpected(no_route(head));
+  const std::optional<Credential> shown = credential_of(head.authorization);
+  if (route->access && !(shown && allows(*shown, *route->access))) {
+    const std::string text =
+        fmt::format("this needs the header \"Authorization: Bearer TOKEN\", with the token in {}",
+                    token_file("credentials", weakest_with(*route->access)).string());
+    return unexpected(shown ? http_error(kForbidden, text)
+                            : with_header(http_error(kUnauthorized, text), "WWW-Authenticate", "Bearer"));
+  }
+  Caller caller{std::string(shown ? name_of(*shown) : "")};
+  if (route->access == Permission::kNotify) {
+    const Result<std::string> job = job_of(head);
+    if (!job) return unexpected(http_error(kBadRequest, job.error().message));
+    caller.job = *job;
+  }
+  if (!charge(shown ? caller.name() : head.address, route->cost))
+    return unexpected(too_many_requests("too many requests; slow down"));
+  if (const Result<> checked = check_parameters(*route, head); !checked)
+    return unexpected(http_error(kBadRequest, checked.error().message));
+  return caller;
+}
+
+HttpResponse Router::answer(const HttpRequest& request) {
+  Result<HttpResponse> response = find(request)->answer(request);
+  if (response) return *std::move(response);
+  const bool bad = response.error().kind == Error::Kind::kBadInput;
+  return http_error(bad ? HttpStatus::kBadRequest : HttpStatus::kUnavailable, response.error().message);
+}
+
+const Route* Router::find(const HttpRequest& request) const {
+  const auto found = std::ranges::find_if(routes_, [&](const Route& route) {
+    return route.path == request.path && route.method == request.method;
+  });
+  return found == routes_.end() ? nullptr : &*found;
+}
+
+HttpResponse Router::no_route(const HttpRequest& request) const {
+  std::vector<std::string_view> methods;
+  std::vector<std::string> offered;
+  for (const Route& route : routes_) {
+    if (route.path == request.path) methods.push_back(route.method);
+    offered.push_back(fmt::format("{} {}", route.method, route.path));
+  }
+  const HttpResponse response =
+      http_error(methods.empty() ? HttpStatus::kNotFound : HttpStatus::kMethodNotAllowed,
+                 fmt::format("this node serves {}", fmt::join(offered, ", ")));
+  return methods.empty() ? response
+                         : with_header(response, "Allow", fmt::to_string(fmt::join(methods, ", ")));
+}
+
+std::optional<Credential> Router::credential_of(std::string_view authorization) const {
+  constexpr std::string_view kScheme = "Bearer ";
+  if (!boost::istarts_with(authorization, kScheme)) return std::nullopt;
+  const std::string_view shown = authorization.substr(kScheme.size());
+  const auto matches = [shown](const std::string& token) {
+    return !token.empty() && shown.size() == token.size() &&
+           CRYPTO_memcmp(shown.data(), token.data(), token.size()) == 0;
+  };
+  std::optional<Credential> strongest;
+  for (const Credential credential : all_values<Credential>()) {
+    if (matches(tokens_[credential])) strongest = credential;
+  }
+  if (!strongest && matches(read_token(credentials_, Credential::kScheduler).value_or("")))
+    return Credential::kScheduler;
+  return strongest;
+}
+
+bool Router::charge(const std::string& payer, Duration cost) {
+  const std::scoped_lock lock(mutex_);
+  const Time now = clock_now();
+  std::erase_if(paid_until_, [now](const auto& account) { return account.second <= now; });
+  Time& paid_until = paid_until_.try_emplace(payer, now).first->second;
+  if (paid_until + cost - now > kBurst) return false;
+  paid_until += cost;
+  return true;
+}
+
+}  // namespace heliostat

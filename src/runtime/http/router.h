@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+
+#include "base/units.h"
+#include "runtime/cluster/tokens.h"
+#include "runtime/http/message.h"
+
+namespace heliostat {
+
+struct Route {
+  std::string_view method;
+  std::string_view path;
+  std::optional<Permission> access = Permission::kOperate;  // Without it, anyone may ask.
+  // Its share of its caller's time: 10 ms allows 100 requests a second.
+  Duration cost = 10ms;
+  std::vector<std::string_view> parameters;  // Any other is an error.
+  // Bad input becomes status 400, and any other error 503.
+  std::function<Result<HttpResponse>(const HttpRequest&)> answer;
+};
+
+// Every route that needs Permission::kNotify takes this parameter.
+Result<std::string> job_of(const HttpRequest& request);
+
+// Lets a request reach its route if it comes from no other site, shows a token that suffices, and is within
+// the rate allowed to that token or its job, or without one, to its address.
+class Router final : public HttpService {
+ public:
+  // How much cost a caller may run up at once.
+  static constexpr Duration kBurst = 5s;
+
+  // An empty token is one that nobody holds. The schedulers' is read from `credentials` whenever it is
+  // needed, so that it can be issued and replaced while the cluster runs.
+  Router(EnumArray<Credential, std::string> tokens, std::filesystem::path credentials,
+         std::vector<Route> routes)
+      : tokens_(std::move(tokens)), credentials_(std::move(credentials)), routes_(std::move(routes)) {}
+
+  Screening screen(const HttpRequest& head) override;
+  HttpResponse answer(const HttpRequest& request) override;
+
+ private:
+  [[nodiscard]] const Route* find(const HttpRequest& request) const;
+  [[nodiscard]] HttpResponse no_route(const HttpRequest& request) const;
+  [[nodiscard]] std::optional<Credential> credential_of(std::string_view authorization) const;
+  bool charge(const std::string& payer, Duration cost);
+
+  const EnumArray<Credential, std::string> tokens_;
+  const std::filesystem::path credentials_;
+  const std::vector<Route> routes_;
+  std::mutex mutex_;
+  std::map<std::string, Time> paid_until_;  // By caller or address, while it is in debt.
+};
+
+}  // namespace heliostat

@@ -1,0 +1,89 @@
+#include "runtime/memo_file.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include "base/codec.h"
+
+namespace heliostat {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct MemoRecord {
+  std::string data_folder;
+  std::string machine_boot;  // In case something saves the folder and puts it back.
+  std::string memo;
+};
+
+// The record is wrapped in a string, so that a shorter one may overwrite a longer.
+std::optional<MemoRecord> read_memo_record(const fs::path& path) {
+  const std::string file = read_whole_file(path).value_or("");
+  std::uint32_t length = 0;
+  if (file.size() < sizeof length) return std::nullopt;
+  std::memcpy(&length, file.data(), sizeof length);
+  Result<MemoRecord> record = decode<MemoRecord>(std::string_view(file).substr(sizeof length, length));
+  return record ? std::optional(*std::move(record)) : std::nullopt;
+}
+
+Result<> make_folder_in_memory(const fs::path& folder) {
+  if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST)
+    return system_failure("create", folder.native());
+  struct stat status{};
+  struct statfs system{};
+  if (lstat(folder.c_str(), &status) != 0 || statfs(folder.c_str(), &system) != 0)
+    return system_failure("inspect", folder.native());
+  if (!S_ISDIR(status.st_mode) || status.st_uid != geteuid() || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0)
+    return failed("{}: is not a folder that only this user can write", folder.string());
+  if (system.f_type != TMPFS_MAGIC) return failed("{}: is not in memory (tmpfs)", folder.string());
+  return {};
+}
+
+// A lost memo costs no safety.
+void delete_orphans(const fs::path& folder, const fs::path& own) {
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, ignored)) {
+    const std::optional<MemoRecord> record = read_memo_record(entry.path());
+    if (entry.path() != own && record && access(record->data_folder.c_str(), F_OK) != 0 && errno == ENOENT)
+      unlink(entry.path().c_str());
+  }
+}
+
+}  // namespace
+
+fs::path MemoFile::usual_folder() { return fmt::format("/dev/shm/heliostat-{}", geteuid()); }
+
+Result<MemoFile> MemoFile::open(const fs::path& folder, std::string_view identity,
+                                const fs::path& data_folder) {
+  HELIO_TRY(make_folder_in_memory(folder));
+  MemoFile made;
+  made.path_ = folder / fmt::format("{:016x}", XXH3_64bits(identity.data(), identity.size()));
+  made.data_folder_ = fs::absolute(data_folder);
+  made.machine_boot_ = read_whole_file("/proc/sys/kernel/random/boot_id").value_or("");
+  delete_orphans(folder, made.path_);
+  const std::optional<MemoRecord> record = read_memo_record(made.path_);
+  if (record && record->machine_boot == made.machine_boot_) made.found_ = record->memo;
+
+  // The first write takes the page, so later ones need no room.
+  const auto start = [&]() -> Result<> {
+    made.file_ = HELIO_TRY(open_file(made.path_, O_WRONLY | O_CREAT));
+    return made.write(made.found_);
+  };
+  if (const Result<> written = start(); !written) {
+    // A memo that cannot be kept current must not stay.
+    unlink(made.path_.c_str());
+    return std::unexpected(written.error());
+  }
+  return made;
+}
+
+Result<> MemoFile::write(std::string_view memo) const {
+  return write_at(file_, path_, 0,
+                  encode(encode(MemoRecord{data_folder_, machine_boot_, std::string(memo)})));
+}
+
+}  // namespace heliostat

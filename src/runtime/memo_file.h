@@ -1,0 +1,36 @@
+// Where a controller keeps Boot::memo: a file in memory, which outlives its process but not the machine's
+// boot.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "runtime/system/files.h"
+
+namespace heliostat {
+
+class MemoFile {
+ public:
+  // This user's, in /dev/shm.
+  static std::filesystem::path usual_folder();
+
+  // `identity` is the same for every process that acts as this replica, whichever copy of its data it has.
+  // Fails unless `folder` is in memory and only this user may write there. Deletes other memos whose
+  // `data_folder` no longer exists.
+  static Result<MemoFile> open(const std::filesystem::path& folder, std::string_view identity,
+                               const std::filesystem::path& data_folder);
+
+  // As the last process left it. Empty if there was none since the machine started.
+  [[nodiscard]] const std::string& found() const { return found_; }
+  // In one step, even if the process is killed.
+  Result<> write(std::string_view memo) const;
+
+ private:
+  std::filesystem::path path_;
+  Descriptor file_;
+  std::string data_folder_;
+  std::string machine_boot_;
+  std::string found_;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,58 @@
+#include "runtime/net/link_rules.h"
+
+#include "protocol/report_routes.h"
+
+namespace heliostat {
+namespace {
+
+int dialling_rank(Role role) {
+  constexpr std::array kOrder{Role::kSwitch,  Role::kCollector, Role::kController,
+                              Role::kGateway, Role::kTor,       Role::kClient};
+  return static_cast<int>(std::ranges::find(kOrder, role) - kOrder.begin());
+}
+
+PacketBudget budget_of(const Roster& roster) {
+  return {roster.packet_budget, roster.count(Role::kTor), roster.count(Role::kCollector),
+          roster.count(Role::kGateway)};
+}
+
+}  // namespace
+
+bool dials(NodeId self, NodeId peer) {
+  if (self.role == peer.role) return self.role == Role::kController && self.index > peer.index;
+  return dialling_rank(self.role) > dialling_rank(peer.role);
+}
+
+bool on_control_path(Role one, Role other) {
+  const auto feeds = [](Role from, Role to) { return from == Role::kClient && to == Role::kTor; };
+  return steers(one) || steers(other) || feeds(one, other) || feeds(other, one);
+}
+
+std::vector<NodeId> standing_peers(const Cluster& cluster, NodeId self) {
+  const auto wanted = [&](NodeId peer) {
+    if (self.role == Role::kGateway) return peer.role == Role::kSwitch;
+    if (self.role == Role::kTor) {  // Whichever leads, it need not stop for every host's handshake.
+      return reports_to_leader(*cluster.site) && peer.role == Role::kController && !cluster.find(peer)->spare;
+    }
+    const bool prepares = self.role == Role::kCollector && uses_planner_shards(*cluster.site);
+    if (self.role != Role::kController && !prepares) return false;
+    // A standby's too, so that a new leader need not wait for handshakes.
+    return peer.role != Role::kSwitch ||
+           cluster.site->fabric.kind_of(SpineId(peer.index)) == SpineKind::kDemandAware;
+  };
+  std::vector<NodeId> peers;
+  for (const Member& member : cluster.members) {
+    if (dials(self, member.id) && wanted(member.id)) peers.push_back(member.id);
+  }
+  return peers;
+}
+
+Duration write_gap(const Roster& roster, const Fabric& fabric, Role role) {
+  return write_gap(budget_of(roster), fabric, role);
+}
+
+Pace pace_between(const Cluster& cluster, Role one, Role other) {
+  return {budget_of(cluster), cluster.site->fabric, one, other};
+}
+
+}  // namespace heliostat

@@ -1,0 +1,253 @@
+#include "runtime/net/mesh.h"
+
+#include "runtime/net/permissions.h"
+#include "runtime/system/clock.h"
+#include "runtime/system/log.h"
+
+namespace heliostat {
+namespace {
+
+// Under the kernel's own 1 s wait for an answer, so that a healed partition is found sooner.
+constexpr Duration kConnectPatience = 500ms;
+
+// Two ticks of a 250 Hz kernel, which refuses less.
+constexpr Duration kQuickResend = 8ms;
+
+// Short while a peer may be restarting, and longer once it has stayed away.
+Duration pause_between_dials(Duration down_for) { return std::clamp<Duration>(down_for / 100, 10ms, 250ms); }
+
+}  // namespace
+
+Mesh::Mesh(EventLoop& loop, const Cluster& cluster, NodeId self, const TlsContext& tls, Listener& listener)
+    : loop_(loop),
+      cluster_(cluster),
+      self_(self),
+      tls_(tls),
+      listener_(listener),
+      doorway_(loop, tls, counters_, [this](auto& connection) { return admit(connection); }) {}
+
+Result<> Mesh::listen(const Address& address) {
+  HELIO_TRY(doorway_.listen(address));
+  if (cluster_.local_sockets) doorway_.listen_locally();
+  return {};
+}
+
+Mesh::Peer& Mesh::peer_of(NodeId id) {
+  std::unique_ptr<Peer>& peer = peers_[id];
+  if (!peer) peer = std::make_unique<Peer>(id, pace_between(cluster_, self_.role, id.role));
+  return *peer;
+}
+
+void Mesh::keep_connected(NodeId id) {
+  Peer& peer = peer_of(id);
+  peer.standing = true;
+  list(peer);
+}
+
+void Mesh::hang_up(NodeId id) { reset(peer_of(id)); }
+
+bool Mesh::connected(NodeId id) const {
+  const auto found = peers_.find(id);
+  return found != peers_.end() && found->second->established;
+}
+
+bool Mesh::permits(NodeId id, Permission permission) const {
+  const auto found = peers_.find(id);
+  if (found == peers_.end()) return false;
+  const std::optional<Credential> credential = found->second->credential;
+  return credential && allows(*credential, permission);
+}
+
+DatagramSession* Mesh::datagrams(NodeId id) {
+  return !isolated_ && connected(id) ? peer_of(id).connection->datagrams() : nullptr;
+}
+
+std::string Mesh::trouble(NodeId id) const {
+  const auto found = peers_.find(id);
+  return found != peers_.end() ? found->second->trouble : "";
+}
+
+NetCounters Mesh::count() {
+  counters_.unreached = 0;
+  for (const auto& [id, peer] : peers_) {
+    if (peer->connection) peer->connection->count_packets();
+    if (peer->standing && !peer->established) ++counters_.unreached;
+  }
+  return counters_;
+}
+
+Mesh::Peer* Mesh::reachable(NodeId id) {
+  if (isolated_ && id.role != Role::kClient) return nullptr;
+  if (const auto found = peers_.find(id); found != peers_.end() && found->second->established)
+    return found->second.get();
+  return dials(self_, id) && cluster_.find(id) != nullptr ? &peer_of(id) : nullptr;
+}
+
+void Mesh::finish_frame(Peer& peer, std::size_t start, FrameHeader header) {
+  const std::size_t payload_bytes = peer.queued.size() - start - sizeof header;
+  if (payload_bytes > kMaxMessageBytes) {
+    refuse(Refusal::kOversized);
+    return peer.queued.resize(start);
+  }
+  header.payload_bytes = static_cast<std::uint32_t>(payload_bytes);
+  std::memcpy(peer.queued.data() + start, &header, sizeof header);
+  peer.queued_urgent |= header.urgent != 0;
+  peer.largest_frame = std::max(peer.largest_frame, payload_bytes);
+  ++counters_.frames_out;
+  list(peer);
+}
+
+void Mesh::list(Peer& peer) {
+  if (!std::exchange(peer.listed, true)) unsettled_.push_back(&peer);
+}
+
+Time Mesh::flush(Time now) {
+  Time next = doorway_.end_turn(now);
+  const std::uint64_t frames_before = counters_.frames_out;
+  settling_.clear();
+  settling_.swap(unsettled_);
+  // Each write takes microseconds, so those that something waits on go first. Replicas lead them, since the
+  // slowest moves wait for a commit.
+  const auto others = std::ranges::partition(settling_, &Peer::queued_urgent);
+  std::ranges::partition(settling_.begin(), others.begin(),
+                         [](const Peer* peer) { return peer->id.role == Role::kController; });
+  for (Peer* peer : settling_) {
+    peer->listed = false;
+    const Time due = settle(*peer, now);
+    if (due != kNever) list(*peer);
+    next = std::min(next, due);
+  }
+  return counters_.frames_out == frames_before ? next : now;  // The listener may have answered a loss.
+}
+
+Time Mesh::settle(Peer& peer, Time now) {
+  const std::size_t unsent = peer.connection ? peer.connection->unsent_bytes() : 0;
+  if (unsent + peer.queued.size() > kMostBacklog + peer.largest_frame) {
+    ++counters_.overflowed;
+    lose(peer, "it fell too far behind");
+    return now;
+  }
+  if (peer.established) return write(peer, now);
+  if (peer.credential) {
+    --clients_[*peer.credential];
+    peers_.erase(NodeId(peer.id));
+    return kNever;
+  }
+  const bool opening = peer.connection || peer.query;
+  if (peer.dialling || (!opening && !peer.standing && peer.queued.empty())) return kNever;
+  if (now < peer.deadline) return peer.deadline;
+  opening ? lose(peer, "it did not finish the handshake") : dial(peer);
+  return peer.dialling ? kNever : now;
+}
+
+Time Mesh::write(Peer& peer, Time now) {
+  if (peer.queued.empty()) return kNever;
+  const Time due = peer.pace.due(peer.queued_urgent);
+  if (now < due) return due;
+  if (Result<> sent = peer.connection->send(peer.queued); !sent) {
+    lose(peer, std::move(sent.error().message));
+    return now;
+  }
+  recycle(peer.queued);
+  peer.queued_urgent = false;
+  peer.pace.wrote(now);
+  if (peer.connection->unsent_bytes() == 0) peer.largest_frame = 0;
+  return kNever;
+}
+
+void Mesh::dial(Peer& peer) {
+  peer.dialling = true;
+  const auto on_done = [this, &peer](Result<Descriptor> socket) {
+    peer.dialling = false;
+    if (!socket || !cluster_.local_sockets || !is_within_machine(*socket))
+      return open(peer, std::move(socket));
+    peer.query = std::make_unique<LocalQuery>(loop_, *std::move(socket),
+                                              std::bind_front(&Mesh::open, this, std::ref(peer)));
+    peer.deadline = clock_now() + Doorway::kHandshakePatience;
+    list(peer);
+  };
+  loop_.connect(cluster_.find(peer.id)->address, kConnectPatience, on_done);
+}
+
+void Mesh::open(Peer& peer, Result<Descriptor> socket) {
+  peer.query.reset();
+  if (!socket) return lose(peer, std::move(socket.error().message));
+  attach(peer, std::make_unique<Connection>(loop_, *std::move(socket), tls_, true, counters_));
+}
+
+Result<> Mesh::admit(std::unique_ptr<Connection>& connection) {
+  auto [id, credential] = *connection->peer();
+  if (credential) {
+    if (!has_business_at(self_.role, *credential))
+      return failed("a {} has no business here", name_of(*credential));
+    if (clients_[*credential] == kMostClients) return failed("too many clients");
+    ++clients_[*credential];
+    id.index = next_client_++;
+  } else if (cluster_.find(id) == nullptr || !dials(id, self_)) {
+    return failed("{} has no business here", id.name());
+  }
+  Peer& peer = peer_of(id);
+  if (peer.established) lose(peer, "it connected again");
+  peer.credential = credential;
+  peer.established = true;
+  peer.trouble.clear();
+  attach(peer, std::move(connection));
+  return {};
+}
+
+void Mesh::attach(Peer& peer, std::unique_ptr<Connection> connection) {
+  const auto on_ready = [this, &peer] {
+    if (Result<> served = serve(peer); !served) lose(peer, std::move(served.error().message));
+  };
+  peer.connection = std::move(connection);
+  peer.connection->on_ready(on_ready);
+  if (on_control_path(self_.role, peer.id.role)) peer.connection->resend_after(kQuickResend);
+  peer.deadline = clock_now() + Doorway::kHandshakePatience;
+  list(peer);
+  on_ready();  // The dialler speaks first, and frames may have come in with the end of the handshake.
+}
+
+Result<> Mesh::serve(Peer& peer) {
+  Connection& connection = *peer.connection;
+  HELIO_TRY(connection.exchange());
+  if (!peer.established) {
+    if (!connection.peer()) return {};
+    if (connection.peer()->id != peer.id)
+      return failed("{} answered in its place", connection.peer()->id.name());
+    peer.established = true;
+    peer.down_since = kNever;
+    peer.trouble.clear();
+  }
+  while (const std::optional<Frame> frame = HELIO_TRY(connection.next_frame())) {
+    if (!isolated_ || peer.id.role == Role::kClient) listener_.on_frame(peer.id, *frame);
+  }
+  return {};
+}
+
+void Mesh::reset(Peer& peer) {
+  const Time now = clock_now();
+  if (peer.established) ++counters_.broken;
+  peer.query.reset();
+  peer.connection.reset();
+  peer.established = peer.queued_urgent = false;
+  recycle(peer.queued);
+  peer.largest_frame = 0;
+  peer.down_since = std::min(peer.down_since, now);
+  peer.deadline = now + pause_between_dials(now - peer.down_since);
+  list(peer);
+}
+
+void Mesh::lose(Peer& peer, std::string why) {
+  const bool frames_lost = peer.established || !peer.queued.empty();
+  // Processes start in any order, so a first dial that fails is not news.
+  const bool news = peer.established || (!peer.trouble_logged && clock_now() - 1s > peer.down_since);
+  if (news && self_.role != Role::kClient && peer.id.role != Role::kClient) {
+    log_line(self_.name(), fmt::format("no connection to {}: {}", peer.id.name(), why));
+    peer.trouble_logged = !peer.established;
+  }
+  peer.trouble = std::move(why);
+  reset(peer);
+  if (frames_lost) listener_.on_lost(peer.id);
+}
+
+}  // namespace heliostat

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstring>
+
+#include "runtime/net/doorway.h"
+#include "runtime/net/link_rules.h"
+#include "runtime/net/local_socket.h"
+
+namespace heliostat {
+
+// One process's connections, by peer. Frames to a peer arrive once and in order, except that some may be lost
+// when on_lost() is called. Belongs to its loop's thread.
+class Mesh {
+ public:
+  // Bytes that may wait for one peer, beside the largest frame. A peer that is further behind is cut off.
+  static constexpr std::size_t kMostBacklog = 16 << 20;
+  static constexpr std::size_t kMostClients = 512;  // For each kind of credential.
+
+  // May call send(), and nothing else that changes the mesh.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_frame(NodeId from, const Frame& frame) = 0;
+    // The connection broke, or could not be opened for frames that were waiting.
+    virtual void on_lost(NodeId peer) = 0;
+  };
+
+  // The arguments outlive the mesh.
+  Mesh(EventLoop& loop, const Cluster& cluster, NodeId self, const TlsContext& tls, Listener& listener);
+
+  Result<> listen(const Address& address);
+  // Dials the peer now, and again whenever the connection breaks.
+  void keep_connected(NodeId id);
+  // Closes the connection, and tells the listener nothing.
+  void hang_up(NodeId id);
+  // While isolated, frames to and from every peer but clients vanish.
+  void set_isolated(bool isolated) { isolated_ = isolated; }
+
+  // Queues a frame whose payload `append` adds to a string. It is dropped if the peer cannot be reached.
+  void send(NodeId to, FrameHeader header, std::invocable<std::string&> auto&& append) {
+    Peer* peer = reachable(to);
+    if (peer == nullptr) return;
+    const std::size_t start = peer->queued.size();
+    peer->queued.append(sizeof header, '\0');
+    append(peer->queued);
+    finish_frame(*peer, start, header);
+  }
+  void send(NodeId to, FrameHeader header, std::string_view payload = {}) {
+    send(to, header, [&](std::string& out) { out += payload; });
+  }
+  // Writes what is due, once to each peer, and dials. Returns when to call it again.
+  Time flush(Time now);
+
+  [[nodiscard]] bool connected(NodeId id) const;
+  // Whether the peer is a client whose credential allows it.
+  [[nodiscard]] bool permits(NodeId id, Permission permission) const;
+  // Null unless frames can pass to and from the peer, over TCP.
+  DatagramSession* datagrams(NodeId id);
+  // Why the last connection to a peer failed. Empty once there is a new one.
+  [[nodiscard]] std::string trouble(NodeId id) const;
+  void refuse(Refusal cause) { ++counters_.refused[cause]; }
+  // Costs a system call for each connection.
+  NetCounters count();
+
+ private:
+  struct Peer {
+    NodeId id;
+    Pace pace;
+    std::optional<Credential> credential;  // Of a client.
+    std::unique_ptr<LocalQuery> query;     // Comes before the connection, on one machine.
+    std::unique_ptr<Connection> connection;
+    bool established = false;  // The handshake is done, and named this peer.
+    bool standing = false;
+    bool dialling = false;
+    bool listed = false;  // In `unsettled_`.
+    std::string queued;
+    bool queued_urgent = false;
+    std::size_t largest_frame = 0;  // Since the backlog was last empty.
+    Time deadline;  // Of the handshake; with no connection, the end of the pause between dials.
+    Time down_since = kNever;
+    std::string trouble;
+    bool trouble_logged = false;
+  };
+
+  Peer& peer_of(NodeId id);
+  Peer* reachable(NodeId id);
+  void finish_frame(Peer& peer, std::size_t start, FrameHeader header);
+  void list(Peer& peer);
+  Time settle(Peer& peer, Time now);
+  Time write(Peer& peer, Time now);
+  void dial(Peer& peer);
+  void open(Peer& peer, Result<Descriptor> socket);
+  void attach(Peer& peer, std::unique_ptr<Connection> connection);
+  Result<> admit(std::unique_ptr<Connection>& connection);
+  Result<> serve(Peer& peer);
+  void reset(Peer& peer);
+  void lose(Peer& peer, std::string why);
+
+  EventLoop& loop_;
+  const Cluster& cluster_;
+  NodeId self_;
+  const TlsContext& tls_;
+  Listener& listener_;
+  NetCounters counters_;
+  Doorway doorway_;
+  boost::unordered_flat_map<NodeId, std::unique_ptr<Peer>> peers_;
+  std::vector<Peer*> unsettled_;  // Those that flush() has to look at.
+  std::vector<Peer*> settling_;
+  EnumArray<Credential, std::size_t> clients_;
+  std::uint32_t next_client_ = 0;
+  bool isolated_ = false;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,135 @@
+#include "runtime/net/transport.h"
+
+#include "runtime/net/datagram_port.h"
+#include "runtime/net/permissions.h"
+#include "runtime/net/routing.h"
+#include "runtime/system/clock.h"
+
+namespace heliostat {
+namespace {
+
+class MeshTransport final : public Transport, private Mesh::Listener {
+ public:
+  MeshTransport(EventLoop& loop, const Cluster& cluster, NodeId self, std::unique_ptr<TlsContext> tls)
+      : limits_(cluster.site->id_limits()),
+        tls_(std::move(tls)),
+        mesh_(loop, cluster, self, *tls_, *this),
+        routing_(make_routing(cluster, self,
+                              {mesh_, [this](NodeId from, std::string_view bytes) { deliver(from, bytes); },
+                               [this](NodeId peer) { handlers.disconnected(peer); }})) {
+    for (const NodeId peer : standing_peers(cluster, self)) mesh_.keep_connected(peer);
+  }
+
+  Result<> listen(const Address& address) { return mesh_.listen(address); }
+
+  Result<> open_datagrams(EventLoop& loop, const Address& address, NodeId self) {
+    datagrams_ = HELIO_TRY(DatagramPort::open(
+        loop, address, self, mesh_, [this](NodeId from, std::string_view bytes) { deliver(from, bytes); }));
+    return {};
+  }
+
+  void send(NodeId to, const Message& message) override {
+    if (datagrams_ && datagrams_->send(to, message)) return;
+    const NodeId hop = routing_->next_hop(to);
+    FrameHeader header{.urgent = is_urgent(message)};
+    if (hop != to) {
+      header.kind = FrameKind::kRelayed;
+      header.far_end = static_cast<std::uint16_t>(to.index);
+    }
+    mesh_.send(hop, header, [&](std::string& out) { encode_message(message, out); });
+  }
+
+  void ask_usage(NodeId node) override {
+    const auto now = std::bit_cast<std::array<char, sizeof(Time)>>(clock_now());
+    mesh_.send(node, {.kind = FrameKind::kUsageRequest}, std::string_view(now.data(), now.size()));
+  }
+
+  void ask_restart(NodeId node) override { mesh_.send(node, {.kind = FrameKind::kRestart}); }
+
+  Time flush(Time now) override {
+    const Time routing_due = routing_->tick(now);
+    return std::min(routing_due, mesh_.flush(now));
+  }
+
+  void set_isolated(bool isolated) override { mesh_.set_isolated(isolated); }
+  [[nodiscard]] std::string trouble(NodeId peer) const override { return mesh_.trouble(peer); }
+  ProcessUsage usage() override {
+    NetCounters counters = mesh_.count();
+    if (datagrams_) datagrams_->add_to(counters);
+    return own_usage(started_at_, counters);
+  }
+
+ private:
+  void on_frame(NodeId from, const Frame& frame) override {
+    switch (frame.header.kind) {
+      case FrameKind::kMessage:
+        routing_->heard_directly(from);
+        return deliver(from, frame.payload);
+      case FrameKind::kRelayed:
+      case FrameKind::kPeerGone:
+      case FrameKind::kHeartbeat:
+        if (!routing_->take(from, frame)) mesh_.refuse(Refusal::kForbidden);
+        return;
+      case FrameKind::kUsageRequest:
+        return mesh_.permits(from, Permission::kView) ? answer_usage(from, frame.payload)
+                                                      : mesh_.refuse(Refusal::kForbidden);
+      case FrameKind::kUsage:
+        return handlers.usage ? take_usage(from, frame.payload) : mesh_.refuse(Refusal::kForbidden);
+      case FrameKind::kRestart:
+        return mesh_.permits(from, Permission::kOperate) && handlers.restart
+                   ? handlers.restart()
+                   : mesh_.refuse(Refusal::kForbidden);
+    }
+    mesh_.refuse(Refusal::kMalformed);
+  }
+
+  void on_lost(NodeId peer) override {
+    routing_->lost(peer);
+    if (peer.role != Role::kGateway) handlers.disconnected(peer);
+  }
+
+  void deliver(NodeId from, std::string_view bytes) {
+    Result<Message> message = decode_message(bytes, limits_);
+    if (!message) return mesh_.refuse(Refusal::kMalformed);
+    if (!may_send(from.role, *message)) return mesh_.refuse(Refusal::kForbidden);
+    if (from.role == Role::kClient && !mesh_.permits(from, permission_for(*message)))
+      return mesh_.refuse(Refusal::kForbidden);
+    handlers.message(from, *std::move(message));
+  }
+
+  void answer_usage(NodeId client, std::string_view asked_at) {
+    if (asked_at.size() != sizeof(Time)) return mesh_.refuse(Refusal::kMalformed);
+    ProcessUsage answer = usage();
+    std::memcpy(&answer.asked_at, asked_at.data(), sizeof(Time));
+    mesh_.send(client, {.kind = FrameKind::kUsage}, encode_usage(answer));
+  }
+
+  void take_usage(NodeId from, std::string_view bytes) {
+    const Result<ProcessUsage> answer = decode_usage(bytes);
+    answer ? handlers.usage(from, *answer) : mesh_.refuse(Refusal::kMalformed);
+  }
+
+  Time started_at_ = clock_now();
+  IdLimits limits_;
+  std::unique_ptr<TlsContext> tls_;
+  Mesh mesh_;
+  std::unique_ptr<Routing> routing_;
+  std::unique_ptr<DatagramPort> datagrams_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Transport>> Transport::create(EventLoop& loop, const Cluster& cluster, NodeId self,
+                                                     Permission needed) {
+  const Member* member = cluster.find(self);
+  if (member == nullptr && self.role != Role::kClient)
+    return bad_input("{}: has no {}", (cluster.folder / Cluster::kFileName).string(), self.name());
+  auto tls = HELIO_TRY(TlsContext::create(cluster, self, needed));
+  auto transport = std::make_unique<MeshTransport>(loop, cluster, self, std::move(tls));
+  if (member != nullptr) HELIO_TRY(transport->listen(cluster.listen_address(*member)));
+  if (member != nullptr && uses_datagrams(cluster.site->fabric.control, self.role))
+    HELIO_TRY(transport->open_datagrams(loop, cluster.listen_address(*member), self));
+  return transport;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "runtime/cluster/access.h"
+#include "runtime/cluster/cluster.h"
+#include "runtime/net/usage.h"
+#include "runtime/system/event_loop.h"
+
+namespace heliostat {
+
+// Carries one node's messages: encodes and routes them, and lets in only those that decode and that their
+// sender may send. Belongs to its loop's thread.
+class Transport {
+ public:
+  // Called from the loop or from flush(). The last two may be empty.
+  struct Handlers {
+    std::function<void(NodeId from, Message message)> message;
+    std::function<void(NodeId peer)> disconnected;
+    std::function<void()> restart;
+    std::function<void(NodeId from, const ProcessUsage& usage)> usage;
+  };
+
+  // Listens, unless `self` is a client, which takes a credential with the permission. The loop and the
+  // cluster outlive the transport.
+  static Result<std::unique_ptr<Transport>> create(EventLoop& loop, const Cluster& cluster, NodeId self,
+                                                   Permission needed = Permission::kOperate);
+  virtual ~Transport() = default;
+
+  virtual void send(NodeId to, const Message& message) = 0;
+  // For clients. The answer goes to `handlers.usage`.
+  virtual void ask_usage(NodeId node) = 0;
+  virtual void ask_restart(NodeId node) = 0;
+  // Writes what is due. Returns when to call it again.
+  virtual Time flush(Time now) = 0;
+
+  // While isolated, messages to and from every peer but clients vanish.
+  virtual void set_isolated(bool isolated) = 0;
+  // Why a peer cannot be reached, if that is known.
+  [[nodiscard]] virtual std::string trouble(NodeId peer) const = 0;
+  virtual ProcessUsage usage() = 0;
+
+  Handlers handlers;
+};
+
+}  // namespace heliostat

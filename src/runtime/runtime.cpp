@@ -1,0 +1,124 @@
+#include "runtime/runtime.h"
+
+#include <csignal>
+#include <random>
+
+#include "base/check.h"
+#include "runtime/system/log.h"
+#include "runtime/system/process.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Time kAtOnce{};
+constexpr Duration kTimeToRetire = 250ms;
+
+}  // namespace
+
+Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId self) {
+  return create(cluster, self, Permission::kOperate);
+}
+
+Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, Permission needed) {
+  return create(cluster, {Role::kClient}, needed);
+}
+
+Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId self, Permission needed) {
+  raise_descriptor_limit();
+  std::unique_ptr<Runtime> made(new Runtime(self));
+  Runtime& runtime = *made;
+  runtime.transport_ = HELIO_TRY(Transport::create(runtime.loop_, cluster, self, needed));
+  runtime.transport_->handlers.message = [&runtime](NodeId from, Message message) {
+    runtime.node_->receive(clock_now(), from, std::move(message), runtime.outbox_);
+    runtime.tick_at_ = kAtOnce;
+  };
+  runtime.transport_->handlers.disconnected = [&runtime](NodeId peer) {
+    runtime.node_->disconnected(clock_now(), peer);
+    runtime.tick_at_ = kAtOnce;
+  };
+  return made;
+}
+
+Result<DiskImage> Runtime::open_disk(const std::filesystem::path& folder) {
+  disk_ = HELIO_TRY(DataFolder::open(folder, [this](std::vector<DiskDone> batch) {
+    post([this, batch = std::move(batch)] {
+      for (const DiskDone& done : batch) node_->disk_done(clock_now(), done);
+    });
+  }));
+  return disk_->read_image();
+}
+
+Result<> Runtime::run(Node& node, const std::function<bool()>& done) {
+  node_ = &node;
+  tick_at_ = kAtOnce;
+  while (!stopped_) {
+    const bool due = tick_at_ <= clock_now();
+    if (due) HELIO_TRY(tick());
+    const Time now = clock_now();
+    const Time flush_at = transport_->flush(now);
+    cores_.review(now);
+    if (std::optional<Error> failure = node.failure()) return std::unexpected(*std::move(failure));
+    if (due && done && done()) break;
+    if (stop_by_ != kNever && (node.ready_to_stop() || now >= stop_by_)) stop();
+    loop_.wait(std::min({tick_at_, flush_at, stop_by_}));
+  }
+  return {};
+}
+
+Result<> Runtime::tick() {
+  tick_at_ = node_->tick(clock_now(), outbox_);
+  if (!outbox_.disk.empty()) {  // First, so that the sync runs while the messages go out.
+    HELIO_CHECK(disk_ != nullptr);
+    disk_->submit(outbox_.disk);
+  }
+  if (const auto memo = std::exchange(outbox_.memo, std::nullopt); memo && memo_)
+    HELIO_TRY(memo_->write(*memo));
+  for (const Envelope& envelope : outbox_.messages) transport_->send(envelope.peer, envelope.message);
+  outbox_.messages.clear();
+  for (const std::string& note : outbox_.notes) log_line(self_.name(), note);
+  outbox_.notes.clear();
+  return {};
+}
+
+void Runtime::post(std::function<void()> work) {
+  loop_.post([this, work = std::move(work)] {
+    work();
+    tick_at_ = kAtOnce;
+  });
+}
+
+void Runtime::stop() {
+  stopped_ = true;
+  loop_.post([] {});
+}
+
+void Runtime::retire() {
+  node_->prepare_to_stop();
+  stop_by_ = std::min(stop_by_, clock_now() + kTimeToRetire);
+  tick_at_ = kAtOnce;
+}
+
+void Runtime::on_signal(int signal, std::function<void()> handler) {
+  loop_.on_signal(signal, [this, handler = std::move(handler)] {
+    handler();
+    tick_at_ = kAtOnce;
+  });
+}
+
+void Runtime::stop_on_interrupt() {
+  for (const int signal : {SIGINT, SIGTERM}) on_signal(signal, [this] { stop(); });
+}
+
+std::vector<Metric> Runtime::measure() {
+  std::vector<Metric> metrics;
+  node_->measure(clock_now(), metrics);
+  add_metrics(transport_->usage(), metrics);
+  return metrics;
+}
+
+Incarnation fresh_incarnation() {
+  std::random_device entropy;
+  return Incarnation(std::uniform_int_distribution<std::uint64_t>(1)(entropy));
+}
+
+}  // namespace heliostat

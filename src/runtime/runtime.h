@@ -1,0 +1,85 @@
+// Drives one Node with real sockets, a real disk and the real time.
+//
+// A client that runs until it has its answer:
+//
+//   const Cluster cluster = HELIO_TRY(load_cluster(path));
+//   MyClient client(*cluster.site);
+//   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
+//   HELIO_TRY(runtime->run(client, [&] { return client.finished(); }));
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+
+#include "runtime/cluster/cluster.h"
+#include "runtime/data_folder.h"
+#include "runtime/memo_file.h"
+#include "runtime/net/transport.h"
+#include "runtime/system/clock.h"
+#include "runtime/system/event_loop.h"
+#include "runtime/system/home_cores.h"
+
+namespace heliostat {
+
+// Each turn hands the node all input that is ready, ticks it once, and writes once to each peer. Belongs to
+// one thread at a time, except for post() and stop().
+class Runtime {
+ public:
+  // The cluster outlives the runtime.
+  static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster, NodeId self);
+  // A client, with the weakest credential in the cluster's folder that has the permission.
+  static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster,
+                                                 Permission needed = Permission::kOperate);
+
+  // Gives the node a disk, and returns what it holds.
+  Result<DiskImage> open_disk(const std::filesystem::path& folder);
+
+  // Keeps the node's memo there.
+  void keep_memo_in(MemoFile file) { memo_ = std::move(file); }
+
+  // Returns once `done` holds after a tick, stop() is called, or the node fails. May be called again, with
+  // the same node or another; the connections stay.
+  Result<> run(Node& node, const std::function<bool()>& done = nullptr);
+
+  // For the calling thread, which must be the one that runs the node.
+  void keep_to(CoreChoice cores) { cores_ = HomeCores(std::move(cores)); }
+
+  // From any thread. The work runs inside run(), where it may use the node, and a tick follows.
+  void post(std::function<void()> work);
+  // From any thread, and for good.
+  void stop();
+  // Stops once the node is ready to, or has had a quarter of a second. Only inside run().
+  void retire();
+  [[nodiscard]] bool stopped() const { return stopped_; }
+  // The handler runs as posted work does.
+  void on_signal(int signal, std::function<void()> handler);
+  // Makes SIGINT and SIGTERM call stop().
+  void stop_on_interrupt();
+
+  // The node's metrics and the runtime's own. Only inside run().
+  std::vector<Metric> measure();
+  Transport& transport() { return *transport_; }
+
+ private:
+  explicit Runtime(NodeId self) : self_(self) {}
+  static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster, NodeId self, Permission needed);
+  Result<> tick();
+
+  NodeId self_;
+  HomeCores cores_;
+  EventLoop loop_;
+  std::unique_ptr<Transport> transport_;
+  std::unique_ptr<DataFolder> disk_;
+  std::optional<MemoFile> memo_;
+  Node* node_ = nullptr;
+  Outbox outbox_;
+  Time tick_at_;
+  Time stop_by_ = kNever;
+  std::atomic<bool> stopped_ = false;
+};
+
+// A nonce from the system's source of randomness.
+Incarnation fresh_incarnation();
+
+}  // namespace heliostat

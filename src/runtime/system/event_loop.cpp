@@ -1,0 +1,163 @@
+#include "runtime/system/event_loop.h"
+
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+#include <sys/timerfd.h>
+
+#include <csignal>
+#include <span>
+#include <system_error>
+
+#include "runtime/system/clock.h"
+#include "runtime/system/tcp.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kMostEventsPerTurn = 256;  // The kernel hands out the rest first in the next.
+constexpr Duration kPauseAfterFailedAccept = 50ms;
+
+}  // namespace
+
+EventLoop::Watch::Watch(EventLoop& loop, Descriptor socket, Callback on_ready)
+    : loop_(loop), socket_(std::move(socket)), on_ready_(std::move(on_ready)) {
+  loop_.control(EPOLL_CTL_ADD, socket_, events_, this);
+}
+
+EventLoop::Watch::~Watch() {
+  // Closing is not enough: a child that is starting may hold the socket open.
+  epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, socket_.get(), nullptr);
+  for (epoll_event& event : std::span(loop_.ready_).first(loop_.ready_count_)) {
+    if (event.data.ptr == this) event.data.ptr = nullptr;
+  }
+}
+
+void EventLoop::Watch::await_room() { ask_for(EPOLLIN | EPOLLOUT); }
+
+void EventLoop::Watch::ask_for(std::uint32_t events) {
+  if (std::exchange(events_, events) != events) loop_.control(EPOLL_CTL_MOD, socket_, events, this);
+}
+
+void EventLoop::Watch::notify(std::uint32_t events) {
+  if ((events & EPOLLOUT) != 0) ask_for(EPOLLIN);
+  Callback{on_ready_}();  // A copy, since it may destroy the watch.
+}
+
+struct EventLoop::Listener {
+  Listener(EventLoop& loop, Descriptor socket, std::function<void(Descriptor)> callback)
+      : watch(loop, std::move(socket), [this] { accept(); }), on_accept(std::move(callback)) {}
+
+  void accept() {
+    Descriptor accepted(accept4(watch.socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (accepted.get() >= 0) return has_given_up(accepted.get()) ? void() : on_accept(std::move(accepted));
+    if (errno == EAGAIN || errno == ECONNABORTED) return;
+    watch.ask_for(0);  // Most likely out of descriptors, so trying again at once would spin.
+    resume_at = clock_now() + kPauseAfterFailedAccept;
+  }
+
+  Watch watch;
+  std::function<void(Descriptor)> on_accept;
+  Time resume_at = kNever;
+};
+
+EventLoop::EventLoop()
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)),
+      bell_(eventfd(0, EFD_CLOEXEC)),
+      ready_(kMostEventsPerTurn) {
+  // Each ring is an edge, so neither has to be read.
+  control(EPOLL_CTL_ADD, timer_, EPOLLIN | EPOLLET, &timer_);
+  control(EPOLL_CTL_ADD, bell_, EPOLLIN | EPOLLET, &bell_);
+}
+
+EventLoop::~EventLoop() = default;
+
+void EventLoop::control(int operation, const Descriptor& file, std::uint32_t events, void* tag) {
+  epoll_event event{.events = events, .data = {.ptr = tag}};
+  if (epoll_ctl(epoll_.get(), operation, file.get(), &event) != 0)
+    throw std::system_error(errno, std::system_category(), "cannot watch a descriptor");
+}
+
+void EventLoop::wait(Time until) {
+  const Time now = clock_now();
+  for (Listener& listener : listeners_) {
+    if (now >= listener.resume_at) {
+      listener.resume_at = kNever;
+      listener.watch.ask_for(EPOLLIN);
+    }
+    until = std::min(until, listener.resume_at);
+  }
+  if (until > now) ring_by(until, now);
+  const int count = epoll_wait(epoll_.get(), ready_.data(), kMostEventsPerTurn, until > now ? -1 : 0);
+  ready_count_ = static_cast<std::size_t>(std::max(count, 0));
+  for (const epoll_event& event : std::span(ready_).first(ready_count_)) {
+    if (event.data.ptr == &timer_) {
+      rings_at_ = kNever;
+    } else if (event.data.ptr == &bell_) {
+      run_posted();
+    } else if (event.data.ptr != nullptr) {
+      static_cast<Watch*>(event.data.ptr)->notify(event.events);
+    }
+  }
+  ready_count_ = 0;
+}
+
+// Setting a timer is slow in a virtual machine, so an earlier setting is left to ring for nothing. A timeout
+// on epoll_wait() would set one each turn.
+void EventLoop::ring_by(Time until, Time now) {
+  if (until >= rings_at_) return;
+  rings_at_ = until;
+  const Duration delay = until - now;
+  const itimerspec setting{.it_value = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()}};
+  timerfd_settime(timer_.get(), 0, &setting, nullptr);
+}
+
+void EventLoop::post(Callback work) {
+  std::unique_lock lock(mutex_);
+  posted_.push_back(std::move(work));
+  if (posted_.size() > 1) return;
+  lock.unlock();
+  eventfd_write(bell_.get(), 1);
+}
+
+void EventLoop::run_posted() {
+  std::unique_lock lock(mutex_);
+  const std::vector<Callback> batch = std::exchange(posted_, {});
+  lock.unlock();
+  for (const Callback& work : batch) work();
+}
+
+Errands& EventLoop::errands() { return errands_ ? *errands_ : errands_.emplace(); }
+
+void EventLoop::on_signal(int signal, Callback handler) {
+  errands().on_signal(signal, [this, handler = std::move(handler)] { post(handler); });
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, signal);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
+Result<> EventLoop::listen(const Address& address, std::function<void(Descriptor)> on_accept) {
+  Descriptor socket = HELIO_TRY(open_listener(address));
+  listeners_.emplace_back(*this, std::move(socket), std::move(on_accept));
+  return {};
+}
+
+bool EventLoop::listen_locally(std::string_view name, std::function<void(Descriptor)> on_accept) {
+  std::optional<Descriptor> socket = open_local_listener(name);
+  if (!socket) return false;
+  listeners_.emplace_back(*this, *std::move(socket), std::move(on_accept));
+  return true;
+}
+
+void EventLoop::connect(const Address& address, Duration patience,
+                        std::function<void(Result<Descriptor>)> on_done) {
+  const auto finish = [this, on_done = std::move(on_done)](Result<Descriptor> socket) {
+    post([on_done, held = std::make_shared<Result<Descriptor>>(std::move(socket))] {
+      on_done(std::move(*held));
+    });
+  };
+  errands().dial(address, patience, finish);
+}
+
+}  // namespace heliostat

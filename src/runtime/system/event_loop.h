@@ -1,0 +1,81 @@
+// Waits for sockets, signals, time and other threads, with one system call a turn.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <list>
+#include <mutex>
+#include <vector>
+
+#include "runtime/system/errands.h"
+
+namespace heliostat {
+
+// Callbacks run inside wait(), so what they refer to must live until its last call. Only post() may be called
+// from another thread. Sockets are non-blocking.
+class EventLoop {
+ public:
+  using Callback = std::function<void()>;
+
+  // Owns a socket, and calls back for as long as it has input. May be destroyed from within its callback, and
+  // must be before its loop.
+  class Watch {
+   public:
+    Watch(EventLoop& loop, Descriptor socket, Callback on_ready);
+    Watch(const Watch&) = delete;
+    Watch& operator=(const Watch&) = delete;
+    ~Watch();
+
+    // Also calls back, once, when the socket has room for output.
+    void await_room();
+
+   private:
+    friend class EventLoop;
+    void ask_for(std::uint32_t events);
+    void notify(std::uint32_t events);
+
+    EventLoop& loop_;
+    Descriptor socket_;
+    Callback on_ready_;
+    std::uint32_t events_ = EPOLLIN;
+  };
+
+  EventLoop();
+  ~EventLoop();
+
+  // Blocks until something happens or the time comes, then runs the callbacks of all that is ready. May
+  // return early.
+  void wait(Time until);
+  void post(Callback work);
+  // Also unblocks the signal.
+  void on_signal(int signal, Callback handler);
+
+  // The host must be numeric. Takes one connection a wait(), so that a crowd queues in the kernel. Those
+  // that gave up in that queue, as they do while a process is paused, are closed unread.
+  Result<> listen(const Address& address, std::function<void(Descriptor)> on_accept);
+  // The same on a Unix socket. False if the name cannot be had.
+  bool listen_locally(std::string_view name, std::function<void(Descriptor)> on_accept);
+  // Over TCP. Calls back exactly once.
+  void connect(const Address& address, Duration patience, std::function<void(Result<Descriptor>)> on_done);
+
+ private:
+  struct Listener;
+
+  void control(int operation, const Descriptor& file, std::uint32_t events, void* tag);
+  void ring_by(Time until, Time now);
+  void run_posted();
+  Errands& errands();
+
+  Descriptor epoll_;
+  Descriptor timer_;
+  Descriptor bell_;  // Rung when work is posted.
+  Time rings_at_ = kNever;
+  std::vector<epoll_event> ready_;
+  std::size_t ready_count_ = 0;
+  std::list<Listener> listeners_;
+  std::mutex mutex_;
+  std::vector<Callback> posted_;
+  std::optional<Errands> errands_;  // Last, because its thread posts.
+};
+
+}  // namespace heliostat

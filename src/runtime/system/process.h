@@ -1,0 +1,66 @@
+// Starting other processes, and adjusting this one.
+#pragma once
+
+#include <sys/types.h>
+
+#include <csignal>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "runtime/system/files.h"
+
+namespace heliostat {
+
+// These cut a node off from all but clients, and join it again, as a partition would.
+inline int isolate_signal() { return SIGRTMIN + 1; }
+inline int heal_signal() { return SIGRTMIN + 2; }
+
+// A process that cannot outlive this object, nor the thread that started it, even if it is paused and this
+// process is killed.
+class ChildProcess {
+ public:
+  // `command` starts with the program's path. Its output goes to `log`. It starts with real-time signals
+  // blocked, so that they wait for its handlers, and in a session of its own, out of reach of Ctrl-C.
+  // Under `nice` it gets only a process group.
+  static Result<ChildProcess> start(const std::vector<std::string>& command, int log);
+
+  ChildProcess() = default;
+  ChildProcess(ChildProcess&& other) noexcept : pid_(std::exchange(other.pid_, 0)) {}
+  ChildProcess& operator=(ChildProcess&& other) noexcept {
+    std::swap(pid_, other.pid_);
+    return *this;
+  }
+  // Kills it and waits.
+  ~ChildProcess();
+
+  // 0 once it is known to have ended.
+  [[nodiscard]] pid_t pid() const { return pid_; }
+  void signal(int number) const;
+  // The wait status, once, if it has ended.
+  std::optional<int> reap();
+
+ private:
+  pid_t pid_ = 0;
+};
+
+// Such as "exited with status 1".
+std::string describe_wait_status(int status);
+
+std::filesystem::path own_program();
+// The cores that this process may run on.
+std::vector<int> allowed_cores();
+// Keeps the calling thread to these cores. An empty list changes nothing.
+void keep_to_cores(std::span<const int> cores);
+// To the most that the system allows.
+void raise_descriptor_limit();
+
+// How soon the calling thread, and those that it starts, should run when cores are short. Needs no privilege.
+enum class Urgency {
+  kControl,  // A retarget waits on it.
+  kBulk,
+};
+void set_urgency(Urgency urgency);
+
+}  // namespace heliostat

@@ -1,0 +1,259 @@
+#include "runtime/threaded_planner.h"
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "runtime/system/linger.h"
+
+namespace heliostat {
+namespace {
+
+// So many rows are a burst, which does not wait to be asked for.
+constexpr std::size_t kRowsOfBurst = 256;
+// Past this much news the caller takes it in itself, and so stops reading.
+constexpr std::size_t kMostNews = 1 << 16;
+constexpr std::size_t kMostStagesAhead = 8;
+// After a stage, the thread keeps its core for about two batches.
+constexpr Duration kLinger = 1ms;
+// A helper that is this late has lost its core, and the planner then works alone for a while.
+constexpr Duration kLongestWaitForHelpers = 1ms;
+constexpr Duration kWorkAloneFor = 1s;
+
+// The inputs that need no answer. Their order matters only within each kind.
+struct News {
+  [[nodiscard]] std::size_t size() const {
+    return rows.size() + lit.size() + guesses.size() + suggested.size() + conditions.size();
+  }
+
+  void move_into(Planner& planner) {
+    planner.lit(lit);
+    for (const auto& set : conditions) set(planner);
+    planner.set_expected(heard_at, guesses);
+    planner.suggest(heard_at, suggested);
+    for (const RowView row : rows.views()) views.push_back(row);
+    planner.set_demand(heard_at, views);
+    lit.clear();
+    conditions.clear();
+    guesses.clear();
+    suggested.clear();
+    views.clear();
+    rows.heads.clear();
+    rows.pairs.clear();
+  }
+
+  std::vector<Circuit> lit;
+  std::vector<std::function<void(Planner&)>> conditions;  // Of ToRs, spines and ports.
+  std::vector<Expectation> guesses;
+  std::vector<Circuit> suggested;
+  DemandRows rows;
+  Time heard_at;
+  std::vector<RowView> views;  // Scratch.
+};
+
+class ThreadedPlanner final : public Planner {
+ public:
+  ThreadedPlanner(std::unique_ptr<Planner> planner, std::function<void()> wake, CoreChoice cores)
+      : wake_(std::move(wake)),
+        planner_(std::move(planner)),
+        thread_(&ThreadedPlanner::work, this, std::move(cores)) {}
+
+  ~ThreadedPlanner() override {
+    {
+      const std::lock_guard lock(mutex_);
+      stopping_ = true;
+    }
+    changed_.notify_all();
+  }
+
+  void set_demand(Time now, std::span<const RowView> rows) override {
+    add_news([&] {
+      for (const RowView& row : rows) news_.rows.add(row);
+      news_.heard_at = now;
+    });
+  }
+  void set_expected(Time now, std::span<const Expectation> guesses) override {
+    add_news([&] {
+      news_.guesses.insert(news_.guesses.end(), guesses.begin(), guesses.end());
+      news_.heard_at = now;
+    });
+  }
+  void suggest(Time now, std::span<const Circuit> circuits) override {
+    add_news([&] {
+      news_.suggested.insert(news_.suggested.end(), circuits.begin(), circuits.end());
+      news_.heard_at = now;
+    });
+  }
+  void lit(std::span<const Circuit> circuits) override {
+    add_news([&] { news_.lit.insert(news_.lit.end(), circuits.begin(), circuits.end()); });
+  }
+
+  void set_stale(TorId tor, bool stale) override { add_condition(&Planner::set_stale, tor, stale); }
+  void set_gone(Time now, TorId tor) override { add_condition(&Planner::set_gone, now, tor); }
+  void set_usable(SpineId spine, bool usable) override { add_condition(&Planner::set_usable, spine, usable); }
+  void set_stalled(SpineId spine, bool stalled) override {
+    add_condition(&Planner::set_stalled, spine, stalled);
+  }
+  void set_stuck(Time now, const Circuit& circuit, bool stuck) override {
+    add_condition(&Planner::set_stuck, now, circuit, stuck);
+  }
+  void set_failed(SpineId spine, SwitchPort port, bool failed) override {
+    add_condition(&Planner::set_failed, spine, port, failed);
+  }
+
+  void set_paused(bool paused) override {
+    if (std::exchange(paused_, paused) != paused) Interruption(*this)->set_paused(paused);
+  }
+  void set_pins(Time now, std::span<const Circuit> pins) override {
+    const Interruption planner(*this);
+    planner->set_pins(now, pins);
+    count_targets();
+  }
+  void add_target(Time now, std::span<const Change> changes) override {
+    const Interruption planner(*this);
+    planner->add_target(now, changes);
+    count_targets();
+  }
+  [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) override {
+    return Interruption(*this)->explain(now, src, dst);
+  }
+
+  [[nodiscard]] std::size_t target_left() const override {
+    const std::lock_guard lock(mutex_);
+    return target_left_ + stages_for_targets_;
+  }
+
+  Plan plan(Time now) override {
+    std::unique_lock lock(mutex_);
+    Plan plan{.began = now, .next = asked_ || busy_ ? kNever : next_};
+    if (!stages_.empty()) {
+      plan = std::move(stages_.front());
+      stages_.pop_front();
+      stages_for_targets_ -= std::min<std::size_t>(stages_for_targets_, 1);
+      plan.more_ready = !stages_.empty();
+      plan.next = plan.more_ready || asked_ || busy_ ? now : next_;
+      if (stages_.size() + 1 < kMostStagesAhead) return plan;
+    } else if (!busy_ && (now >= next_ || news_.size() > 0)) {
+      asked_ = true;
+      plan.next = kNever;
+    } else {
+      return plan;
+    }
+    lock.unlock();
+    changed_.notify_all();
+    return plan;
+  }
+
+ private:
+  // Lends the planner to the caller's thread, with all news taken in. Waits for one stage at most.
+  class Interruption {
+   public:
+    explicit Interruption(ThreadedPlanner& owner) : owner_(owner), lock_(owner.mutex_) {
+      owner.interrupted_ = true;
+      owner.changed_.wait(lock_, [&] { return !owner.busy_; });
+      owner.news_.move_into(*owner.planner_);
+    }
+    Interruption(const Interruption&) = delete;
+    Interruption& operator=(const Interruption&) = delete;
+    ~Interruption() {
+      owner_.interrupted_ = false;
+      owner_.next_ = kLongAgo;
+      if (owner_.asked_) owner_.changed_.notify_all();
+    }
+
+    Planner* operator->() const { return owner_.planner_.get(); }
+
+   private:
+    ThreadedPlanner& owner_;
+    std::unique_lock<std::mutex> lock_;
+  };
+
+  // These come when the machine is in trouble. Waiting for the planner then would cost the leader its term.
+  void add_condition(auto set, auto... arguments) {
+    add_news([&] { news_.conditions.emplace_back([=](Planner& planner) { (planner.*set)(arguments...); }); });
+  }
+
+  void add_news(const auto& add) {
+    std::unique_lock lock(mutex_);
+    add();
+    const bool too_much = news_.size() > kMostNews;
+    const bool burst = news_.rows.size() >= kRowsOfBurst && !asked_.exchange(true);
+    lock.unlock();
+    if (burst) changed_.notify_all();
+    if (too_much) const Interruption taken_in(*this);
+  }
+
+  // Any stage that has not been returned yet may carry a change that the planner counts as done.
+  void count_targets() {
+    target_left_ = planner_->target_left();
+    stages_for_targets_ = stages_.size();
+  }
+
+  void work(const CoreChoice& cores) {
+    HomeCores home(cores);
+    News news;
+    Linger linger(!cores.home.empty());
+    std::unique_lock lock(mutex_);
+    while (true) {
+      changed_.wait(
+          lock, [&] { return stopping_ || (asked_ && !interrupted_ && stages_.size() < kMostStagesAhead); });
+      if (stopping_) return;
+      std::swap(news, news_);
+      asked_ = false;
+      busy_ = true;
+      lock.unlock();
+
+      news.move_into(*planner_);
+      const Time now = clock_now();
+      Plan plan = planner_->plan(now);
+      const bool active = !plan.stage.changes.empty();
+
+      lock.lock();
+      busy_ = false;
+      next_ = plan.next;
+      if (plan.next <= now) asked_ = true;
+      if (active) stages_.push_back(std::move(plan));
+      if (target_left_ > 0) count_targets();
+      lock.unlock();
+      changed_.notify_all();
+      wake_();
+      home.review(now);
+      if (!active || !linger.until([&] { return asked_ && lock.try_lock(); }, kLinger)) lock.lock();
+    }
+  }
+
+  const std::function<void()> wake_;
+  const std::unique_ptr<Planner> planner_;  // The other thread's while `busy_`, and else guarded as below.
+  bool paused_ = false;                     // The caller's thread only.
+
+  mutable std::mutex mutex_;  // Guards what follows.
+  std::condition_variable changed_;
+  News news_;
+  Time next_ = kLongAgo;  // When to plan again without news.
+  bool interrupted_ = false;
+  std::atomic<bool> asked_ = false;  // May be peeked at without the mutex.
+  bool busy_ = false;
+  bool stopping_ = false;
+  std::deque<Plan> stages_;
+  std::size_t target_left_ = 0;
+  std::size_t stages_for_targets_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+ParallelFor on_pool(ThreadPool& pool) {
+  return [&pool, alone_until = kLongAgo](std::size_t parts, const ThreadPool::Work& part) mutable {
+    if (clock_now() < alone_until) return one_at_a_time(parts, part);
+    if (pool.run(parts, part) > kLongestWaitForHelpers) alone_until = clock_now() + kWorkAloneFor;
+  };
+}
+
+std::unique_ptr<Planner> on_own_thread(std::unique_ptr<Planner> planner, std::function<void()> wake,
+                                       CoreChoice cores) {
+  return std::make_unique<ThreadedPlanner>(std::move(planner), std::move(wake), std::move(cores));
+}
+
+}  // namespace heliostat

@@ -1,1 +1,0 @@
-heliostat_library(switch heliostat_agents heliostat_protocol)

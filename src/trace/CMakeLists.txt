@@ -1,7 +1,0 @@
-find_package(PkgConfig REQUIRED)
-find_package(Threads REQUIRED)
-find_package(ZLIB REQUIRED)
-find_package(simdjson REQUIRED GLOBAL)
-pkg_check_modules(zstd REQUIRED IMPORTED_TARGET GLOBAL libzstd)
-heliostat_library(trace heliostat_fabric)
-target_link_libraries(heliostat_trace PRIVATE csv simdjson::simdjson PkgConfig::zstd Threads::Threads ZLIB::ZLIB)

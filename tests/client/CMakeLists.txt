@@ -1,1 +1,0 @@
-heliostat_test(client heliostat_client heliostat_trace)

@@ -1,0 +1,1 @@
+heliostat_test(feeders heliostat_feeders heliostat_trace)

@@ -1,1 +1,0 @@
-heliostat_test(report heliostat_report)

@@ -1,0 +1,1 @@
+heliostat_test(results heliostat_results)

@@ -1,0 +1,86 @@
+#include "experiment/results/present/ranking.h"
+
+#include <gtest/gtest.h>
+
+namespace heliostat {
+namespace {
+
+// Ranks runs named a, b and so on, each an ordinary one with the changes given.
+Ranking rank_changed(const std::vector<std::string>& changes) {
+  const Json ordinary = Json::parse(R"({
+    "setup": {"trace_bytes": 1e12, "buffer_bytes": 1e8, "spines": {"rotor": 32}},
+    "bytes": {"dropped": {"buffer_overflow": 0}, "refused": 0},
+    "flows": {"unfinished": 0, "p50_ms": 100, "p99_ms": 200, "max_ms": 300},
+    "score": {"needs_timed": 500, "never_met": 0, "p99_ms": 12.9},
+    "mean_queueing_us": 100, "peak_buffer_bytes": 2e7})");
+  std::vector<Json> summaries(changes.size(), ordinary);
+  std::vector<Entrant> entrants;
+  for (std::size_t i = 0; i < changes.size(); ++i) {
+    summaries[i].update(Json::parse("{" + changes[i] + "}"), true);
+    entrants.push_back({std::string(1, static_cast<char>('a' + i)), &summaries[i]});
+  }
+  return rank(entrants);
+}
+
+TEST(Ranking, DropsOutweighEverythingElse) {
+  EXPECT_EQ(
+      rank_changed({R"("bytes": {"dropped": {"no_route": 2000000000}}, "flows": {"p50_ms": 1})", ""}).reason,
+      "b is best: it drops nothing, against 2 GB for a.");
+}
+
+TEST(Ranking, RefusedBytesAreLostToo) {
+  EXPECT_EQ(rank_changed({R"("bytes": {"refused": 2000000000})", ""}).reason,
+            "b is best: it drops nothing, against 2 GB (refused bytes included) for a.");
+}
+
+TEST(Ranking, CompletionOutweighsQueueing) {
+  EXPECT_EQ(rank_changed({R"("flows": {"p50_ms": 109, "p99_ms": 218}, "mean_queueing_us": 2)", ""}).reason,
+            "b is best: its flows finish in 100 ms at p50 and 200 ms at p99, "
+            "against 109 ms at p50 and 218 ms at p99 for a.");
+}
+
+TEST(Ranking, ALargeLossAtOnePercentileOutweighsASmallGainAtTheOther) {
+  EXPECT_EQ(rank_changed({R"("flows": {"p50_ms": 150, "p99_ms": 190})", ""}).leaders.front(), 1);
+  EXPECT_EQ(rank_changed({R"("flows": {"p50_ms": 95, "p99_ms": 300})", ""}).leaders.front(), 1);
+}
+
+TEST(Ranking, BufferToSpareOutweighsRetargetTime) {
+  EXPECT_EQ(rank_changed({R"("peak_buffer_bytes": 4e7, "score": {"p99_ms": 11})", ""}).reason,
+            "b is best: its fullest buffer reaches 20.00%, against 40.00% for a.");
+}
+
+TEST(Ranking, SlightDifferencesAreATieThatPutsTheRoomiestFirst) {
+  const Ranking ranking =
+      rank_changed({R"("score": {"p99_ms": 12.88}, "mean_queueing_us": 98, "peak_buffer_bytes": 2.5e7)", ""});
+  EXPECT_EQ(ranking.reason,
+            "a and b tie on this traffic; `heliostat capacity` shows which can carry more of it.");
+  EXPECT_EQ(ranking.leaders, (std::vector<std::size_t>{1, 0}));
+}
+
+TEST(Ranking, ATieSaysWhyTheRestAreBehind) {
+  EXPECT_EQ(rank_changed({"", R"("score": {"p99_ms": null, "never_met": 40})", ""}).reason,
+            "a and c tie on this traffic; `heliostat capacity` shows which can carry more of it. "
+            "The rest are behind. For a, "
+            "its p99 retarget time is 12.9 ms, against 40 of 500 needs never met for b.");
+}
+
+TEST(Ranking, RetargetTimeDecidesOnlyAmongTheSameSpines) {
+  const std::string fewer_rotors = R"("setup": {"spines": {"rotor": 24}}, "score": {"p99_ms": 11})";
+  EXPECT_EQ(rank_changed({"", fewer_rotors, R"("score": {"p99_ms": 20})"}).leaders,
+            (std::vector<std::size_t>{0, 1}));
+}
+
+TEST(Ranking, AMeasureThatOneLacksDecidesNothing) {
+  const std::string lacking = R"("score": {"needs_timed": 0, "p99_ms": null}, "mean_queueing_us": null)";
+  EXPECT_EQ(rank_changed({lacking, ""}).leaders.size(), 2);
+}
+
+TEST(Ranking, TheReasonIsTheOneThatPutOutTheRunnerUp) {
+  EXPECT_EQ(rank_changed({R"("flows": {"unfinished": 3})", R"("mean_queueing_us": 900)",
+                          R"("mean_queueing_us": 400)", ""})
+                .reason,
+            "d is best: its mean queueing delay is 100 us, against 400 us for c.");
+}
+
+}  // namespace
+}  // namespace heliostat

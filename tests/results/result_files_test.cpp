@@ -1,0 +1,57 @@
+#include "experiment/results/result_files.h"
+
+#include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <set>
+
+#include "results/scripted_cluster.h"
+
+namespace fs = std::filesystem;
+
+namespace {
+
+// What a power loss would leave of each folder: its entries when it was last synced.
+std::map<fs::path, std::set<std::string>>& durable_entries() {
+  static std::map<fs::path, std::set<std::string>> entries;
+  return entries;
+}
+
+}  // namespace
+
+// Takes the place of the C library's, in this test program.
+extern "C" int fsync(int fd) {
+  const fs::path path = fs::read_symlink(fmt::format("/proc/self/fd/{}", fd));
+  if (fs::is_directory(path)) {
+    std::set<std::string>& entries = durable_entries()[path] = {};
+    for (const fs::path& entry : fs::directory_iterator(path)) entries.insert(entry.filename());
+  }
+  return static_cast<int>(syscall(SYS_fsync, fd));
+}
+
+namespace heliostat {
+namespace {
+
+using testing::Contains;
+using testing::IsSupersetOf;
+using testing::Not;
+
+class ResultFiles : public testing::Test, protected ScriptedCluster {};
+
+TEST_F(ResultFiles, OutliveAPowerLossOnceTheRunHasEnded) {
+  ASSERT_TRUE(perform());
+  const fs::path folder = canonical(experiment.out);
+  EXPECT_THAT(durable_entries()[folder.parent_path()], Contains(folder.filename()));
+  EXPECT_THAT(durable_entries()[folder], IsSupersetOf({kSummaryFile, kCircuitsFile, kReportFile}));
+}
+
+TEST_F(ResultFiles, AnEarlierSummaryIsGoneForGoodBeforeAnythingIsRecorded) {
+  ASSERT_TRUE(perform());
+  ASSERT_TRUE(perform([&](Duration /*elapsed*/) {
+    ASSERT_THAT(durable_entries()[canonical(experiment.out)], Not(Contains(kSummaryFile)));
+  }));
+}
+
+}  // namespace
+}  // namespace heliostat

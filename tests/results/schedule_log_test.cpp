@@ -1,0 +1,56 @@
+#include "experiment/results/record/schedule_log.h"
+
+#include <gmock/gmock.h>
+
+#include "results/scripted_cluster.h"
+
+namespace heliostat {
+namespace {
+
+class ScheduleLogTest : public testing::Test, protected ScriptedCluster {
+ protected:
+  ScheduleLogTest() { log_.begin(kStart); }
+
+  std::filesystem::path path() {
+    std::filesystem::create_directories(experiment.out);
+    return experiment.out / kScheduleFile;
+  }
+  void hear(Duration heard, int epoch, Duration proposed) {
+    log_.add(kStart + heard, 0s,
+             {.epoch = Epoch(epoch),
+              .proposed_at = kStart + proposed,
+              .applied_at = kStart + heard,
+              .stage = {{{SpineId(2), TorId(0), TorId(1 + epoch % 7)}}},
+              .term = Token(1)});
+  }
+
+  ScheduleLog log_{path(), site.fabric};
+};
+
+TEST_F(ScheduleLogTest, AfterAnOutageAStageThatOneReplicasSnapshotHidesComesFromAnother) {
+  hear(20ms, 1, 1ms);
+  hear(5s, 3, 30ms);
+  hear(5s, 4, 5s);
+  hear(5s + 20ms, 2, 25ms);
+  ASSERT_TRUE(log_.commit(kStart + 6s));
+  EXPECT_EQ(log_.stages(), 4);
+  EXPECT_TRUE(log_.missing().empty());
+}
+
+TEST_F(ScheduleLogTest, AStageKeepsItsTimeWhenItIsReportedAgainUnderALeaderWithAnotherClock) {
+  hear(20ms, 1, 1ms);
+  hear(5s, 1, 27ms);
+  ASSERT_TRUE(log_.commit(kStart + 6s));
+  EXPECT_THAT(read(kScheduleFile), testing::ContainsRegex(R"("at_us": ?1000,)"));
+}
+
+TEST_F(ScheduleLogTest, GivesUpOnAStageInTheEndAndNamesIt) {
+  for (int epoch = 1; epoch < 1500; ++epoch) {
+    if (epoch != 3 && (epoch < 6 || epoch > 8)) hear(epoch * 10ms, epoch, epoch * 10ms);
+  }
+  EXPECT_EQ(log_.missing().describe(), "epochs 3, 6 to 8");
+  EXPECT_GT(log_.stages(), 1300);
+}
+
+}  // namespace
+}  // namespace heliostat
