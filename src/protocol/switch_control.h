@@ -25,6 +25,7 @@ struct SwitchCommand {
   bool whole = false;  // The changes are the whole matching, and `previous` does not matter.
   bool blackout = false;
   std::vector<Change> changes;
+  Duration earlier_lease{};  // The longest lease that an earlier boot may have granted, by the log.
 };
 
 // Circuits that a stage is expected to connect. It is a hint, and may be wrong, late, lost or repeated: it is
@@ -55,6 +56,7 @@ struct SwitchStatus {
   std::vector<Circuit> lit;        // Since the last status.
   std::vector<Circuit> stuck;      // All that have waited too long for a release from another ToR. Sorted.
   std::vector<SwitchPort> failed;  // Sorted.
+  Duration lease{};                // What this boot grants. The entry that admits the boot records it.
 
   [[nodiscard]] bool well_formed() const {
     return std::ranges::is_sorted(stuck) && std::ranges::is_sorted(failed);
