@@ -21,7 +21,7 @@ std::vector<std::string> warnings(const Fabric& fabric, const FabricSurvey& foun
   return texts;
 }
 
-void print_json(const Fabric& fabric, const FabricSurvey& found) {
+void print_json(const Fabric& fabric, const FabricSurvey& found, const std::vector<std::string>& notes) {
   const nlohmann::ordered_json json = {
       {"tors", fabric.tors},
       {"static_hops", {{"mean", found.mean_static_hops}, {"most", found.most_static_hops}}},
@@ -30,11 +30,12 @@ void print_json(const Fabric& fabric, const FabricSurvey& found) {
         {"cycle_ns", found.rotor_cycle.count()},
         {"mbps", found.rotor_rate.value},
         {"waiting_bytes", found.rotor_waiting.value}}},
-      {"warnings", warnings(fabric, found)}};
+      {"warnings", warnings(fabric, found)},
+      {"notes", notes}};
   fmt::print("{}\n", json.dump(2));
 }
 
-void print_text(const Fabric& fabric, const FabricSurvey& found) {
+void print_text(const Fabric& fabric, const FabricSurvey& found, const std::vector<std::string>& notes) {
   fmt::print("{} ToRs; every pair has a static or rotor path.\n", fabric.tors);
   const EnumArray<SpineKind, std::string> details = {
       {fmt::format("paths of {:.2f} hops on average, {} at most", found.mean_static_hops,
@@ -51,6 +52,7 @@ void print_text(const Fabric& fabric, const FabricSurvey& found) {
     }
   }
   for (const std::string& text : warnings(fabric, found)) fmt::print("Warning: {}.\n", text);
+  for (const std::string& text : notes) fmt::print("Note: {}.\n", text);
 }
 
 class FabricCheck : public FabricCommand {
@@ -65,8 +67,9 @@ class FabricCheck : public FabricCommand {
   }
 
   Result<> run() override {
-    const Fabric fabric = HELIO_TRY(load());
-    (json_ ? print_json : print_text)(fabric, survey(fabric));
+    std::vector<std::string> notes;
+    const Fabric fabric = HELIO_TRY(load(&notes));
+    (json_ ? print_json : print_text)(fabric, survey(fabric), notes);
     return {};
   }
 

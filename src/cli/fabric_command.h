@@ -12,7 +12,9 @@ class FabricCommand : public Command {
     return {{"FILE", &path_, "Fabric file; without one, the defaults"},
             {"--tors", &tors_, "Number of ToRs, in place of the file's"}};
   }
-  [[nodiscard]] Result<Fabric> load() const { return load_fabric(path_, tors_); }
+  [[nodiscard]] Result<Fabric> load(std::vector<std::string>* notes = nullptr) const {
+    return load_fabric(path_, tors_, notes);
+  }
 
  private:
   std::string path_;

@@ -3,6 +3,7 @@
 
 #include <limits>
 
+#include "fabric/retired_keys.h"
 #include "fabric/toml_file.h"
 #include "fabric/topology.h"
 
@@ -125,7 +126,16 @@ void refuse_unreachable_pairs(const TomlValue& root, const Fabric& fabric) {
       fmt::format("{} pairs of ToRs have no static path, and no rotor path of one or two hops", pairs));
 }
 
-Result<Fabric> read_fabric(const TomlFile& file, std::optional<std::int64_t> tors) {
+void ignore_retired_keys(const TomlValue& root, std::vector<std::string>* notes) {
+  for (const auto& [section, name, instead] : retired_keys()) {
+    if (root[section].ignore(name) && notes != nullptr)
+      notes->push_back(
+          fmt::format("{}.{} is no longer a setting, and is ignored: {}", section, name, instead));
+  }
+}
+
+Result<Fabric> read_fabric(const TomlFile& file, std::optional<std::int64_t> tors,
+                           std::vector<std::string>* notes) {
   if (tors && (*tors < 2 || *tors > static_cast<std::int64_t>(kMaxTors))) {
     return bad_input("the number of ToRs, {}, is not between 2 and {}", *tors, kMaxTors);
   }
@@ -136,6 +146,7 @@ Result<Fabric> read_fabric(const TomlFile& file, std::optional<std::int64_t> tor
   if (version != kFabricFileVersion) {
     root["version"].reject(fmt::format("this build reads only version {}", kFabricFileVersion));
   }
+  ignore_retired_keys(root, notes);
   read_keys(root, fabric);
   Fabric::sections(fabric, [&](std::string_view name, auto& settings) { read_keys(root[name], settings); });
   if (tors) fabric.tors = static_cast<std::size_t>(*tors);
@@ -149,12 +160,14 @@ Result<Fabric> read_fabric(const TomlFile& file, std::optional<std::int64_t> tor
 
 }  // namespace
 
-Result<Fabric> load_fabric(const std::filesystem::path& path, std::optional<std::int64_t> tors) {
-  return read_fabric(HELIO_TRY(path.empty() ? TomlFile::parse("", "defaults") : TomlFile::load(path)), tors);
+Result<Fabric> load_fabric(const std::filesystem::path& path, std::optional<std::int64_t> tors,
+                           std::vector<std::string>* notes) {
+  return read_fabric(HELIO_TRY(path.empty() ? TomlFile::parse("", "defaults") : TomlFile::load(path)), tors,
+                     notes);
 }
 
 Result<Fabric> parse_fabric(std::string_view text, std::string name) {
-  return read_fabric(HELIO_TRY(TomlFile::parse(text, std::move(name))), {});
+  return read_fabric(HELIO_TRY(TomlFile::parse(text, std::move(name))), {}, nullptr);
 }
 
 }  // namespace heliostat

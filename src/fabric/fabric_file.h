@@ -14,7 +14,9 @@ inline constexpr std::int64_t kFabricFileVersion = 1;
 
 // An empty path gives the defaults. `tors` overrides the file's size. Refuses unknown keys, values out of
 // range, settings that contradict each other, and a fabric in which some pair has no static or rotor path.
-Result<Fabric> load_fabric(const std::filesystem::path& path, std::optional<std::int64_t> tors = {});
+// Adds to `notes` a line for each retired key that the file holds.
+Result<Fabric> load_fabric(const std::filesystem::path& path, std::optional<std::int64_t> tors = {},
+                           std::vector<std::string>* notes = nullptr);
 // The same for text in memory. `name` stands for the file in errors.
 Result<Fabric> parse_fabric(std::string_view text, std::string name);
 

@@ -17,6 +17,7 @@ struct TomlDocument {
   struct Asked {
     std::string prefix;
     std::set<std::string, std::less<>> keys;
+    std::set<std::string, std::less<>> ignored;
   };
 
   std::string name;
@@ -93,6 +94,13 @@ TomlValue TomlValue::operator[](std::string_view key) const {
     reject(fmt::format("must be a table, as in [{}]", name_));
   }
   return {*document_, member, member_name(name_, key), line_};
+}
+
+bool TomlValue::ignore(std::string_view key) const {
+  const toml::table* table = present() ? as_node(node_).as_table() : nullptr;
+  if (table == nullptr || !table->contains(key)) return false;
+  document_->asked[table].ignored.emplace(key);
+  return true;
 }
 
 std::vector<TomlValue> TomlValue::items() const {
@@ -176,7 +184,7 @@ Result<> TomlFile::finish() const {
   std::map<toml::source_position, std::string> unknown;
   for (const auto& [table, asked] : document_->asked) {
     for (const auto& [key, value] : *table) {
-      if (asked.keys.contains(key.str())) continue;
+      if (asked.keys.contains(key.str()) || asked.ignored.contains(key.str())) continue;
       unknown[key.source().begin] =
           fmt::format("unknown key \"{}\"; the keys here are: {}", member_name(asked.prefix, key.str()),
                       fmt::join(asked.keys, ", "));

@@ -31,6 +31,8 @@ class TomlValue {
   [[nodiscard]] bool present() const { return node_ != nullptr; }
   // A member of a table. Asking for it makes the key known.
   [[nodiscard]] TomlValue operator[](std::string_view key) const;
+  // Lets a table hold this key, which nobody reads, and says whether it does.
+  [[nodiscard]] bool ignore(std::string_view key) const;
   // The elements of an array, be it [1, 2] or a run of [[tables]].
   [[nodiscard]] std::vector<TomlValue> items() const;
   // Makes absence an error.

@@ -2,7 +2,9 @@
 
 import json
 import re
+import tomllib
 
+import pytest
 from conftest import ROOT
 
 
@@ -49,3 +51,15 @@ def test_the_examples_in_the_manual_load(heliostat, tmp_path):
     for example in examples:
         (tmp_path / "example.toml").write_text(example)
         heliostat("fabric", "check", "example.toml")
+
+
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+def test_every_key_of_an_earlier_release_is_in_force_or_noted(heliostat, release):
+    def keys(text):
+        tables = {name: table for name, table in tomllib.loads(text).items() if isinstance(table, dict)}
+        return {f"{name}.{key}" for name, table in tables.items() for key in table}
+
+    old = ROOT / "tests" / "e2e" / f"stored_by_{release}" / "fabric.toml"
+    notes = json.loads(heliostat("fabric", "check", old, "--json").stdout)["notes"]
+    gone = keys(old.read_text()) - keys(heliostat("fabric", "show", old).stdout)
+    assert {note.split()[0] for note in notes} == gone
