@@ -35,6 +35,12 @@ struct Ledger {
   std::uint64_t dark_link_packets = 0;
 };
 
+// What became of bytes in the last seconds.
+struct RecentBytes {
+  ByteCounter delivered;
+  EnumArray<DropCause, ByteCounter> dropped;
+};
+
 // Traffic exchanged with one incarnation of a peer. `received` includes what was found to be lost on the
 // way, which the receiver also enters in its ledger. So for any live process,
 // accepted + all received = all sent + delivered + dropped + held.

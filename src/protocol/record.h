@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -125,6 +126,9 @@ struct Record {
   Token term;
   Epoch applied;  // By a demand-aware switch.
   Ledger ledger;
+  RecentBytes recent;
+  // What is wrong with the node's device now, a clause each. Any of them makes the cluster unhealthy.
+  std::vector<std::string> faults;
   Bytes held;  // Accepted or received, and not yet sent on, delivered or dropped. Counted, not derived.
   std::vector<PeerBytes> peers;
   std::uint64_t reports_taken = 0;  // By a collector: one for each row.

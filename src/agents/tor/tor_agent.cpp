@@ -5,6 +5,7 @@
 #include "agents/tor/reporter.h"
 #include "agents/tor/spine_sessions.h"
 #include "base/overloaded.h"
+#include "protocol/recent_ledger.h"
 
 namespace heliostat {
 namespace {
@@ -46,6 +47,7 @@ class TorAgent final : public Node, private LeaseListener {
   }
 
   Time tick(Time now, Outbox& out) override {
+    recent_.note(now, ledger_);
     if (due_ <= now - kShortestStall) events_.add(HostStalled{now, now - due_});
     sessions_.expire(now);
     if (sessions_.sweep(now, out) && in_band_ != nullptr) in_band_->outages_changed(now);
@@ -115,6 +117,7 @@ class TorAgent final : public Node, private LeaseListener {
                   .host = HostRecord{.unusable_spines = sessions_.unusable_spines(),
                                      .retargets = circuits_.retargets()}};
     sessions_.accounts().describe(record);
+    record.recent = recent_.growth(ledger_);
     if (in_band_ != nullptr) in_band_->describe(request, *record.host);
     if (request.details) record.host->lit = circuits_.lit();
     events_.fill(request, record);
@@ -126,6 +129,7 @@ class TorAgent final : public Node, private LeaseListener {
   std::size_t spines_;
   Incarnation boot_;
   Ledger ledger_;
+  RecentLedger recent_;
   EventLog events_;
   SpineSessions sessions_;
   DemandMeter meter_;

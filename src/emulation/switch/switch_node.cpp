@@ -6,6 +6,7 @@
 #include "emulation/switch/crossbar.h"
 #include "emulation/switch/optics.h"
 #include "emulation/switch/reported_light.h"
+#include "protocol/recent_ledger.h"
 
 namespace heliostat {
 namespace {
@@ -45,6 +46,7 @@ class SwitchNode final : public Node, DownlinkPorts {
   }
 
   Time tick(Time now, Outbox& out) override {
+    recent_.note(now, ledger_);
     sessions_.sweep(now);
     const Time moves_due = agent_ ? agent_->advance(now, out) : kNever;
     for (const HostId host : sessions_.pending_hosts()) crossbar_.ride_along(now, host);
@@ -86,6 +88,7 @@ class SwitchNode final : public Node, DownlinkPorts {
                   .applied = agent_ ? agent_->applied() : Epoch(),
                   .held = crossbar_.held()};
     sessions_.accounts().describe(record);
+    record.recent = recent_.growth(ledger_);
     if (agent_ && request.known) agent_->events().fill(request, record);
     return record;
   }
@@ -94,6 +97,7 @@ class SwitchNode final : public Node, DownlinkPorts {
   Incarnation boot_;
   std::shared_ptr<SwitchDriver> driver_;
   Ledger ledger_;
+  RecentLedger recent_;
   HostSessions sessions_;
   std::unique_ptr<Agent> agent_;
   Crossbar crossbar_;

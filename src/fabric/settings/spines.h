@@ -49,7 +49,9 @@ struct DemandAwareSpines {
   Duration port_repair = 1s;
 
   // From the start of a move until its circuit carries traffic, unless the move fails.
-  [[nodiscard]] Duration longest_dark() const { return reconfiguration + move_jitter + lock; }
+  // The least time in which a moved circuit can carry traffic again: the floor of retarget time.
+  [[nodiscard]] Duration shortest_dark() const { return reconfiguration + lock; }
+  [[nodiscard]] Duration longest_dark() const { return shortest_dark() + move_jitter; }
 
   static void keys(auto& self, auto& key) {
     key("spines", self.spines, 0, kMaxDemandAwareSpines, "Number of demand-aware spines");
