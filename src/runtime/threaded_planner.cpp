@@ -22,35 +22,41 @@ constexpr Duration kLinger = 1ms;
 constexpr Duration kLongestWaitForHelpers = 1ms;
 constexpr Duration kWorkAloneFor = 1s;
 
-// The inputs that need no answer. Their order matters only within each kind.
-struct News {
-  [[nodiscard]] std::size_t size() const {
-    return rows.size() + lit.size() + guesses.size() + suggested.size() + conditions.size();
+// The inputs that need no answer, in the order given.
+class News {
+ public:
+  using Input = std::function<void(Planner&)>;
+
+  [[nodiscard]] std::size_t size() const { return rows_.size() + inputs_.size(); }
+  [[nodiscard]] std::size_t rows() const { return rows_.size(); }
+
+  void add(Input input) { inputs_.emplace_back(rows_.size(), std::move(input)); }
+  void add(Time now, std::span<const RowView> rows) {
+    for (const RowView& row : rows) rows_.add(row);
+    heard_at_ = now;
   }
 
   void move_into(Planner& planner) {
-    planner.lit(lit);
-    for (const auto& set : conditions) set(planner);
-    planner.set_expected(heard_at, guesses);
-    planner.suggest(heard_at, suggested);
-    for (const RowView row : rows.views()) views.push_back(row);
-    planner.set_demand(heard_at, views);
-    lit.clear();
-    conditions.clear();
-    guesses.clear();
-    suggested.clear();
-    views.clear();
-    rows.heads.clear();
-    rows.pairs.clear();
+    std::size_t given = 0;
+    const auto give_rows = [&](std::size_t end) {
+      for (views_.clear(); given < end; ++given) views_.push_back(rows_[given]);
+      planner.set_demand(heard_at_, views_);
+    };
+    for (const auto& [rows_before, input] : inputs_) {
+      give_rows(rows_before);
+      input(planner);
+    }
+    give_rows(rows_.size());
+    inputs_.clear();
+    rows_.heads.clear();
+    rows_.pairs.clear();
   }
 
-  std::vector<Circuit> lit;
-  std::vector<std::function<void(Planner&)>> conditions;  // Of ToRs, spines and ports.
-  std::vector<Expectation> guesses;
-  std::vector<Circuit> suggested;
-  DemandRows rows;
-  Time heard_at;
-  std::vector<RowView> views;  // Scratch.
+ private:
+  std::vector<std::pair<std::size_t, Input>> inputs_;  // Each comes after so many of the rows.
+  DemandRows rows_;
+  Time heard_at_;
+  std::vector<RowView> views_;  // Scratch.
 };
 
 class ThreadedPlanner final : public Planner {
@@ -69,38 +75,26 @@ class ThreadedPlanner final : public Planner {
   }
 
   void set_demand(Time now, std::span<const RowView> rows) override {
-    add_news([&] {
-      for (const RowView& row : rows) news_.rows.add(row);
-      news_.heard_at = now;
-    });
+    add_news([&] { news_.add(now, rows); });
   }
   void set_expected(Time now, std::span<const Expectation> guesses) override {
-    add_news([&] {
-      news_.guesses.insert(news_.guesses.end(), guesses.begin(), guesses.end());
-      news_.heard_at = now;
-    });
+    add_input(&Planner::set_expected, now, std::vector(guesses.begin(), guesses.end()));
   }
   void suggest(Time now, std::span<const Circuit> circuits) override {
-    add_news([&] {
-      news_.suggested.insert(news_.suggested.end(), circuits.begin(), circuits.end());
-      news_.heard_at = now;
-    });
+    add_input(&Planner::suggest, now, std::vector(circuits.begin(), circuits.end()));
   }
   void lit(std::span<const Circuit> circuits) override {
-    add_news([&] { news_.lit.insert(news_.lit.end(), circuits.begin(), circuits.end()); });
+    if (!circuits.empty()) add_input(&Planner::lit, std::vector(circuits.begin(), circuits.end()));
   }
-
-  void set_stale(TorId tor, bool stale) override { add_condition(&Planner::set_stale, tor, stale); }
-  void set_gone(Time now, TorId tor) override { add_condition(&Planner::set_gone, now, tor); }
-  void set_usable(SpineId spine, bool usable) override { add_condition(&Planner::set_usable, spine, usable); }
-  void set_stalled(SpineId spine, bool stalled) override {
-    add_condition(&Planner::set_stalled, spine, stalled);
-  }
+  void set_stale(TorId tor, bool stale) override { add_input(&Planner::set_stale, tor, stale); }
+  void set_gone(Time now, TorId tor) override { add_input(&Planner::set_gone, now, tor); }
+  void set_usable(SpineId spine, bool usable) override { add_input(&Planner::set_usable, spine, usable); }
+  void set_stalled(SpineId spine, bool stalled) override { add_input(&Planner::set_stalled, spine, stalled); }
   void set_stuck(Time now, const Circuit& circuit, bool stuck) override {
-    add_condition(&Planner::set_stuck, now, circuit, stuck);
+    add_input(&Planner::set_stuck, now, circuit, stuck);
   }
   void set_failed(SpineId spine, SwitchPort port, bool failed) override {
-    add_condition(&Planner::set_failed, spine, port, failed);
+    add_input(&Planner::set_failed, spine, port, failed);
   }
 
   void set_paused(bool paused) override {
@@ -170,16 +164,18 @@ class ThreadedPlanner final : public Planner {
     std::unique_lock<std::mutex> lock_;
   };
 
-  // These come when the machine is in trouble. Waiting for the planner then would cost the leader its term.
-  void add_condition(auto set, auto... arguments) {
-    add_news([&] { news_.conditions.emplace_back([=](Planner& planner) { (planner.*set)(arguments...); }); });
+  // Some come when the machine is in trouble. Waiting for the planner then would cost the leader its term.
+  void add_input(auto set, auto... arguments) {
+    add_news([&] {
+      news_.add([set, ... kept = std::move(arguments)](Planner& planner) { (planner.*set)(kept...); });
+    });
   }
 
   void add_news(const auto& add) {
     std::unique_lock lock(mutex_);
     add();
     const bool too_much = news_.size() > kMostNews;
-    const bool burst = news_.rows.size() >= kRowsOfBurst && !asked_.exchange(true);
+    const bool burst = news_.rows() >= kRowsOfBurst && !asked_.exchange(true);
     lock.unlock();
     if (burst) changed_.notify_all();
     if (too_much) const Interruption taken_in(*this);

@@ -137,7 +137,6 @@ def test_traffic_after_a_long_silence_enters_the_time_series_within_a_poll(rehea
         ("hop_jitter_us = 1000", "confirm", 0.3),
         ("disk_jitter_us = 3000", "commit", 1),
         ("message_us = 60", "confirm", 0.1),
-        ("demand_row_ns = 100000", "report_and_plan", 0.1),
         ("packet_budget = 1500", "confirm", 0.2),
         ("planning_step_ns = 20000", "report_and_plan", 0.2),
     ],
@@ -146,6 +145,14 @@ def test_each_cost_of_virtual_time_lengthens_its_step(rehearse, setting, step, l
     usual = rehearse("usual")
     slow = rehearse("slow", fabric=f"[rehearsal]\n{setting}\n")
     assert slow["retarget_steps"][step]["p50_ms"] >= usual["retarget_steps"][step]["p50_ms"] + least_added_ms
+
+
+def test_each_row_of_a_burst_is_charged_for(rehearse):
+    """Where rows come one at a time, their cost is lost in the wait for a batch. Here a host sends 16 at once."""
+    usual = rehearse("usual", shape="shift")
+    slow = rehearse("slow", shape="shift", fabric="[rehearsal]\ndemand_row_ns = 20000\n")
+    steps = [run["retarget_steps"]["report_and_plan"]["p50_ms"] for run in (usual, slow)]
+    assert steps[1] >= steps[0] + 0.15
 
 
 def test_a_prepare_hides_the_commit_and_the_steps_say_so(rehearse, tmp_path):

@@ -86,6 +86,14 @@ TEST_F(ThreadedPlannerTest, AConditionTakesEffectWithoutOtherNews) {
   plan_until([&] { return ring_circuits(1) == 2 * kTors; });
 }
 
+TEST_F(ThreadedPlannerTest, AQueuedRowDoesNotOutliveItsTorsDeath) {
+  const DemandRow row{TorId(0), Rate(), fabric_.buffer, {{TorId(1), gbps(190)}}};
+  planner_->set_demand(clock_now(), std::array{row.view()});
+  planner_->set_gone(clock_now(), TorId(0));
+  planner_->set_stale(TorId(0), false);
+  EXPECT_THAT(planner_->explain(clock_now(), TorId(0), TorId(1)), testing::HasSubstr("reports 0.0 Gb/s"));
+}
+
 TEST(PlannerPool, IsLeftAloneOnceAHelperHasKeptThePlannerWaiting) {
   ThreadPool pool(2, 100us);
   const ParallelFor parallel = on_pool(pool);

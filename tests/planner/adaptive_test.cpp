@@ -293,6 +293,17 @@ TEST(Adaptive, KeepsTheCircuitsOfASilentTorThatNobodyNeeds) {
   EXPECT_THAT(rig.explain(0, 1), HasSubstr("dead ToR"));
 }
 
+TEST(Adaptive, DoesNotSayThatASilentTorReports) {
+  Rig rig(fabric_of(4, 1));
+  rig.demand(0, 1, kBusy);
+  rig.planner().set_stale(TorId(0), true);
+  EXPECT_THAT(rig.explain(0, 1), HasSubstr("ToR 0 has stopped reporting. It last reported 90.0 Gb/s"));
+  rig.planner().set_gone(rig.now(), TorId(0));
+  EXPECT_THAT(rig.explain(0, 1),
+              testing::AllOf(HasSubstr("ToR 0 has stopped reporting, and is taken for dead"),
+                             testing::Not(HasSubstr("Gb/s"))));
+}
+
 TEST(Adaptive, ReplacesTheCircuitsOfAnUnusableSpine) {
   Rig rig(fabric_of(4, 2), {{0, 0, 1}});
   rig.demand(0, 1, kBusy);

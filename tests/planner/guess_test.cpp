@@ -76,5 +76,30 @@ TEST(Guess, GivesUpItsPlaceInAFullRow) {
   EXPECT_EQ(rig.circuits(0, 48), 2);
 }
 
+// The circuit that the pair is meant to keep may be the later one to light.
+TEST(Guess, LeavesABusyPairItsOnlyLitCircuit) {
+  Rig rig(fabric_of(4, 2));
+  rig.demand(0, 1, gbps(190));
+  rig.run(9ms);
+  rig.demand(0, 1, gbps(90));
+  expect(rig, 0, 2, 1);
+  rig.planner().lit(std::array{rig.circuit({1, 0, 1})});
+  rig.run(500us);
+  EXPECT_TRUE(rig.has({1, 0, 1}));
+  rig.run(5ms);
+  EXPECT_EQ(rig.circuits(0, 1), 1);
+  EXPECT_EQ(rig.circuits(0, 2), 1);
+}
+
+TEST(Guess, TakesNothingFromABusyPairWhileANewLeaderCannotTellWhatIsLit) {
+  Rig rig(fabric_of(4, 2), {{0, 0, 1}, {1, 0, 1}});
+  rig.demand(0, 1, gbps(90));
+  expect(rig, 0, 2, 1);
+  rig.run(rig.fabric().flight_time());
+  EXPECT_EQ(rig.circuits(0, 1), 2);
+  rig.run(2 * rig.fabric().flight_time());
+  EXPECT_EQ(rig.circuits(0, 2), 1);
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -113,6 +113,23 @@ TEST(Staging, WithoutSpareCapacityMovesOnePortPerTorPastTheDeadline) {
   expect_reached(rig, respined());
 }
 
+// Neither sender fills its rotors, so nothing reaches the receiver over static spines.
+TEST(Staging, CountsNoStaticDownlinksThatTheSendersLeaveUnused) {
+  const auto first_step = [](std::size_t rotors) {
+    Fabric fabric = fabric_of(64, 4);
+    fabric.planner.policy = Policy::kNone;
+    fabric.statics.spines = 48 - rotors + 16;
+    fabric.rotors.spines = rotors;
+    Rig rig(fabric, {{0, 20, 0}, {1, 20, 0}, {2, 40, 0}, {3, 40, 0}});
+    for (const int src : {20, 40}) rig.demand(src, 0, gbps(1500));
+    rig.target({{0, 20, 1}, {1, 20, 1}, {2, 40, 2}, {3, 40, 2}});
+    while (rig.changes() == 0) rig.run(1ms);
+    return rig.changes();
+  };
+  EXPECT_EQ(first_step(32), 1);
+  EXPECT_EQ(first_step(0), 4) << "without rotors, all of it is static";
+}
+
 TEST(Staging, HoldsBackTheChainsOfThePolicyToo) {
   Rig rig(fabric_of(8, 2), {{0, 0, 1}, {1, 2, 3}});
   for (const TorId tor : id_range<TorId>(0, 8)) rig.report({tor, gbps(4400), Bytes()});

@@ -132,13 +132,10 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out) {
 }
 
 Time DemandTable::look_ahead(Time now) {
-  if (now < busy_until_) return busy_until_;
   const Forecaster::Slice slice = forecaster_.advance(now, reader());
-  const Duration cost = site_.virtual_time ? site_.fabric.rehearsal.planning_step * slice.work : 0s;
-  busy_until_ = now + std::chrono::floor<std::chrono::microseconds>(cost);
-  if (planner_ == nullptr || slice.news.empty()) return std::max(slice.next, busy_until_);
+  if (planner_ == nullptr || slice.news.empty()) return slice.next;
   planner_->set_expected(now, slice.news);
-  return busy_until_;
+  return now;
 }
 
 void DemandTable::find_stale(Time now) {

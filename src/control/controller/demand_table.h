@@ -25,8 +25,6 @@ class DemandTable {
   // Runs one slice of the forecaster. Call it after the planner has had its turn.
   Time look_ahead(Time now);
   void count_lit(const Stage& stage) { forecaster_.count_lit(stage, reader()); }
-  // In virtual time, when the last slice has been paid for. Nothing is planned before then.
-  [[nodiscard]] Time busy_until() const { return busy_until_; }
   [[nodiscard]] Forecaster& forecaster() { return forecaster_; }
   [[nodiscard]] const Forecaster& forecaster() const { return forecaster_; }
 
@@ -72,7 +70,6 @@ class DemandTable {
   IdVector<HostId, Host> hosts_;
   std::vector<Source> collectors_;
   Forecaster forecaster_;
-  Time busy_until_ = kLongAgo;
   Planner* planner_ = nullptr;
   std::vector<RowView> news_;  // Rows of the message in hand that the planner is to get.
   bool leading_ = false;

@@ -107,7 +107,6 @@ Time Rollout::start_due_steps(Time now) {
 }
 
 Time Rollout::plan(Time now) {
-  if (!being_planned_) plan_from_ = std::max(plan_from_, demand_.busy_until());
   if (now < plan_from_) return plan_from_;
   if (uncommitted_ >= kMostUncommitted) return kNever;
   Time next = kNever;

@@ -26,6 +26,7 @@ LaneSet best_of(LaneSet lanes, LaneSet lit, int most) {
 Board::Board(const Fabric& fabric, const Wiring& wiring, Time now, ParallelFor parallel)
     : fabric_(fabric),
       flight_time_(fabric.flight_time()),
+      settles_at_(now + 2 * flight_time_),
       shards_(fabric, std::move(parallel)),
       demand_(fabric, shards_),
       bars_(fabric),
@@ -44,8 +45,21 @@ Board::Board(const Fabric& fabric, const Wiring& wiring, Time now, ParallelFor p
       const Matching& matching = wiring[log_.spine_of(lane)];
       ports_.set(sender(tor), lane, matching.dst_of(tor), 0);
       ports_.set(receiver(tor), lane, matching.src_of(tor), 0);
+      settled_ = settled_ && matching.dst_of(tor) == kNoTor;
     }
   }
+}
+
+std::int64_t Board::pass_time(Effort& effort) {
+  if (!settled_ && effort.now < settles_at_) effort.resume_at(settles_at_);
+  if (effort.now >= settles_at_ && !std::exchange(settled_, true)) {
+    for (const TorId src : tors_.ids()) {
+      for_each_lane(
+          ports_.cheaper_than(sender(src), kLeastTraffic + 1) & ~ports_.cheaper_than(sender(src), 1),
+          [&](Lane lane) { reprice(sender(src), lane); });
+    }
+  }
+  return emptied_.forget_old(effort.now) / (4 * kNotesPerWork);
 }
 
 Rate Board::load_of_demanded(Wire wire) const {
@@ -126,8 +140,8 @@ std::int64_t Board::confirm(std::span<const Wire> lit) {
     const Place place = demand_.find(wire.pair());
     const LaneSet lanes = ports_.lanes_of(wire.pair());
     const PairState state = counted(place, lanes);
-    // Only an operator's circuit changes its price by being lit.
-    if (LaneSet& ordered = tors_[wire.src].ordered; holds(ordered, wire.lane) || stalled_ != 0) {
+    if (LaneSet& ordered = tors_[wire.src].ordered;
+        holds(ordered, wire.lane) || stalled_ != 0 || count(lanes) > 1) {
       ordered &= ~log_.lit(wire.src);
       pass_on(update_sender(place, state, lanes));
     } else {
@@ -394,6 +408,12 @@ inline Board::Price Board::price_of(TorPair pair, const PairState& state, LaneSe
   if (gone(pair.src) || gone(pair.dst)) {
     price.busy = open;
     price.busy_worth = kLeastTraffic;
+  }
+  // Until the circuits that a pair keeps are known to be lit, any of its others may be carrying the traffic.
+  if (in_use > 0 && (!settled_ || count(good & lit) < in_use) && price.busy != open) {
+    price.guessed = open & ~price.busy;
+    price.guess_worth = kLeastTraffic;
+    return price;
   }
   price.guessed =
       best_of(open & ~price.busy, lit, std::max(state.guess.circuits - std::max(in_use, fixed), 0));

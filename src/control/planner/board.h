@@ -129,7 +129,7 @@ class Board {
   std::int64_t set_expected(Time now, std::span<const Expectation> guesses);
   std::int64_t confirm(std::span<const Wire> lit);
   // Call before each plan. Returns the work.
-  std::int64_t pass_time(Time now) { return emptied_.forget_old(now) / (4 * kNotesPerWork); }
+  std::int64_t pass_time(Effort& effort);
   void park(Need need) { demand_.park(need); }
   // Brings the bars up to date, and what pairs want with them, a little at a time. Until the first call every
   // bar is at the threshold. Returns false if there was nothing to do yet.
@@ -217,6 +217,8 @@ class Board {
 
   const Fabric& fabric_;
   Duration flight_time_;
+  Time settles_at_;  // Until then, circuits that an earlier planner staged may still be dark.
+  bool settled_ = true;
   BoardListener nobody_;
   BoardListener* listener_ = &nobody_;
   Shards shards_;

@@ -21,13 +21,16 @@ std::string_view condition_of(const Board& board, Wire wire) {
   return "is lit";
 }
 
-}  // namespace
-
-std::string describe_pair(const Board& board, TorPair pair) {
+std::string describe_demand(const Board& board, TorPair pair) {
+  if (board.gone(pair.src))
+    return fmt::format("ToR {} has stopped reporting, and is taken for dead. Its demand is unknown.",
+                       pair.src);
   const Fabric& fabric = board.fabric();
   const PairState state = board.demand().state(pair);
   std::string text =
-      fmt::format("ToR {} reports {:.1f} Gb/s for ToR {}", pair.src, in_gbps(state.demand.rate), pair.dst);
+      fmt::format("ToR {} {} {:.1f} Gb/s for ToR {}", pair.src,
+                  board.stale(pair.src) ? "has stopped reporting. It last reported" : "reports",
+                  in_gbps(state.demand.rate), pair.dst);
   if (state.demand.share != kAlways) text += fmt::format(" during {}% of the time", state.demand.share);
   const Rate bar = board.bars().of(pair);
   text += state.wanted == 0
@@ -39,6 +42,13 @@ std::string describe_pair(const Board& board, TorPair pair) {
   }
   if (state.guess.circuits > state.wanted)
     text += fmt::format(" It is expected to need {} soon.", state.guess.circuits);
+  return text;
+}
+
+}  // namespace
+
+std::string describe_pair(const Board& board, TorPair pair) {
+  std::string text = describe_demand(board, pair);
   const LaneSet lanes = board.ports().lanes_of(pair);
   if (lanes == 0) text += " The pair has no circuit.";
   for_each_lane(lanes, [&](Lane lane) {

@@ -8,6 +8,14 @@ namespace heliostat::planning {
 struct PacketPaths {
   explicit PacketPaths(const Fabric& fabric);
 
+  // A sender turns to static spines only for what its rotors cannot take, so a receiver's static downlinks
+  // may be no help. This is what its rotors cannot take of `received`, if every ToR has `rotor_room`, and
+  // each of its senders has `sent` to place.
+  static Rate rotor_overflow(Rate received, Rate sent, Rate rotor_room) {
+    const Rate room = std::max(rotor_room, Rate());
+    return (sent > room ? Rate(mul_div(received.value, room.value, sent.value)) : received) - room;
+  }
+
   Rate rotors;
   Rate statics;
   Rate direct;  // Of `rotors`, the slots that lead straight to one other ToR. The rest take two hops.

@@ -106,7 +106,7 @@ class StagedPlanner final : public Planner {
   Plan plan(Time now) override {
     Effort effort{now, fabric_.planner.work_per_stage};
     Plan plan{.began = now};
-    work_on_news_ += board_.pass_time(now) + bursts_.advance(effort, plan.stage);
+    work_on_news_ += board_.pass_time(effort) + bursts_.advance(effort, plan.stage);
     if (bursts_.caught_up()) {
       catch_up();
       if (plan.stage.changes.empty()) draft(effort, plan.stage);

@@ -32,7 +32,8 @@ struct Expectation {
 // Has no I/O, clock or randomness, and is not thread-safe. A new leader builds one from the committed
 // wiring and feeds it every row it has, so both steps are on the path of a failover.
 //
-// Inputs may repeat, and may name circuits that the planner has since moved.
+// Inputs take effect in the order of the calls. They may repeat, and may name circuits that the planner has
+// since moved.
 class Planner {
  public:
   virtual ~Planner() = default;

@@ -100,12 +100,14 @@ bool Staging::fits(bool overdue) const {
   const auto fits_at = [&](End end) {
     std::int64_t ports = 0;
     Rate load;
+    Rate at_sender = kMaxDemand;
     for (const Victim& victim : victims_) {
       if (sender(victim.wire.src) != end && receiver(victim.wire.dst) != end) continue;
       ++ports;
       load += victim.load;
+      at_sender = std::min(at_sender, board_.demand().unserved(sender(victim.wire.src)) + victim.load);
     }
-    return dark_ports_[end] + ports <= settings_.dark_ports_per_tor && has_room(end, load, shared);
+    return dark_ports_[end] + ports <= settings_.dark_ports_per_tor && has_room(end, load, at_sender, shared);
   };
   Rate total;
   bool all_fit = true;
@@ -136,15 +138,19 @@ Staging::Spare Staging::spare() const {
   const DemandBook& demand = board_.demand();
   const auto tors = static_cast<std::int64_t>(board_.fabric().tors);
   const Rate relayed = demand.total_unserved() / tors * (paths_.static_hops_percent - 100) / 100;
-  return {paths_.rotors + paths_.statics - relayed, demand.total_remainder() / tors};
+  const Rate spread = demand.total_remainder() / tors;
+  return {paths_.rotors + paths_.statics - relayed, paths_.rotors - spread, spread};
 }
 
 // What the uplinks cannot take must fit in the buffer.
-bool Staging::has_room(End end, Rate load, const Spare& spare) const {
+bool Staging::has_room(End end, Rate load, Rate at_sender, const Spare& spare) const {
   const DemandBook& demand = board_.demand();
   const Rate spread = sends(end) ? demand.remainder(tor_of(end)) : spare.mean_remainder;
-  const Rate excess =
-      load + demand.unserved(end) - std::max(Rate(), spare.uplinks - spread) * kCapacityPercent / 100;
+  load += demand.unserved(end);
+  Rate excess = load - std::max(Rate(), spare.uplinks - spread) * kCapacityPercent / 100;
+  if (!sends(end))
+    excess =
+        std::max(excess, PacketPaths::rotor_overflow(load, at_sender, spare.rotors * kCapacityPercent / 100));
   if (excess <= Rate()) return true;
   const Bytes buffer = std::min(demand.free_buffer(tor_of(end)), board_.fabric().buffer);
   return excess <= buffer * kBufferPercent / 100 / board_.flight_time();

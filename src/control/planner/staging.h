@@ -43,6 +43,7 @@ class Staging {
   // What every ToR has to spare, before its own traffic and buffer count.
   struct Spare {
     Rate uplinks;
+    Rate rotors;  // Of those, after the mean remainder.
     Rate mean_remainder;
   };
 
@@ -51,7 +52,7 @@ class Staging {
   [[nodiscard]] bool fits(bool overdue) const;
   [[nodiscard]] Rate fabric_room() const;
   [[nodiscard]] Spare spare() const;
-  [[nodiscard]] bool has_room(End end, Rate load, const Spare& spare) const;
+  [[nodiscard]] bool has_room(End end, Rate load, Rate at_sender, const Spare& spare) const;
   [[nodiscard]] std::uint32_t& first_hold(Port port);
   void close(Hold& hold);
   void expire_holds(Time now);
