@@ -14,8 +14,18 @@ row that was measured afterwards.
 | The leader forwards them | Not built. It would pay five times for each row, and nothing could be sent during an election |
 | The sender writes to each replica | Chosen. The leader pays once, and an election changes nothing |
 
-The price is that a restarted replica lacks what it missed. Fetching it from a peer was left out: most notices live for
-under a second, and a lost one costs only the dark time.
+The price is that a replica can miss a notice. The first guess was that this costs little, as most notices live for under a
+second. But a replica that was paused for one second while `notices send` ran, and then led, lacked a job's whole plan.
+
+| Catching up | Verdict |
+|---|---|
+| The sender waits longer | Not built. A command must end, and a restart loses the notices afterwards anyway |
+| The sender asks the leader to relay | Not built. It does not cover a restart, and dies with that leader |
+| Compare a digest of each job | Not built. A job that sends all the time never has equal digests |
+| Each replica keeps the requests that still matter, in order, and others pull the ids | Chosen. Ten small questions a second, and only missing requests cross |
+
+The awkward case is a withdrawal that is fetched after a later announcement has come directly: it sweeps that away too. So
+what a fetched withdrawal removes counts as missing again, and the rest of the same list brings back what came after it.
 
 One state machine, `NoticeSender`, serves rehearsals, replays, the command and the API. The API's other routes open
 connections for each call, and keep two sets idle. With many jobs that would put a TLS handshake on the leader's loop for

@@ -30,7 +30,9 @@ Result<> OperatorCommand::change(const Cluster& cluster, Body body, std::string_
 Result<> OperatorCommand::present(const OperatorReply& reply, std::string_view done) const {
   if (json_) fmt::print("{}\n", outcome_json(reply).dump());
   HELIO_TRY(check_outcome(reply));
-  if (!json_) fmt::print("{}\n", done);
+  if (json_) return {};
+  fmt::print("{}\n", done);
+  if (!reply.text.empty()) fmt::print("Note: {}.\n", reply.text);
   return {};
 }
 

@@ -20,8 +20,10 @@ class ReplicaMembers final : public OperatorCommand {
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const ReplicaId replica = HELIO_TRY(replica_id(cluster, id_));
-    HELIO_TRY(change(cluster, ChangeMembers{replica, kAdd},
-                     fmt::format("Controller {} is {} replica.", id_, kAdd ? "a voting" : "no longer a")));
+    const OperatorReply reply = HELIO_TRY(call_controller(cluster, ChangeMembers{replica, kAdd}, call_));
+    if (!reply.text.empty()) return present(reply, "This request was carried out earlier.");
+    HELIO_TRY(
+        present(reply, fmt::format("Controller {} is {} replica.", id_, kAdd ? "a voting" : "no longer a")));
     note_spare(cluster, replica, !kAdd);
     return {};
   }

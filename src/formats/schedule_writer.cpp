@@ -43,8 +43,9 @@ void ScheduleWriter::append_spine(std::span<const Change> changes, std::string& 
   const SpineId spine = changes.front().spine;
   const Matching& matching = wiring_[spine];
   touched_.clear();
+  // First, so that the line keeps their order.
+  for (const Change& change : changes) touch(change.src, matching.dst_of(change.src), true);
   for (const Change& change : changes) {
-    touch(change.src, matching.dst_of(change.src), true);
     if (change.dst != kNoTor && matching.src_of(change.dst) != kNoTor) {
       touch(matching.src_of(change.dst), change.dst, false);
     }

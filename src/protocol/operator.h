@@ -108,6 +108,7 @@ struct ControllerStatus {
   std::vector<HostId> slow_hosts;  // Not stale, but their rows are older than three periods.
   std::vector<std::uint32_t> silent_collectors;
   std::vector<Setting> settings;  // Those that this replica runs with.
+  std::string schedule_waits;     // Why a step that is due has not started.
 };
 
 // From a leader that has confirmed its majority since the request arrived.

@@ -8,6 +8,8 @@
 
 namespace heliostat {
 
+inline constexpr Duration kLongestLease = 60s;
+
 // An epoch, and the term of the log entry that committed it.
 struct EpochStamp {
   Epoch epoch;
@@ -59,7 +61,8 @@ struct SwitchStatus {
   Duration lease{};                // What this boot grants. The entry that admits the boot records it.
 
   [[nodiscard]] bool well_formed() const {
-    return std::ranges::is_sorted(stuck) && std::ranges::is_sorted(failed);
+    return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(stuck) &&
+           std::ranges::is_sorted(failed);
   }
 };
 

@@ -57,8 +57,27 @@ TEST_F(State, RemembersThatAnUnfinishedScheduleWasReplaced) {
   commit(1, ScheduleEntry{.request = RequestId(1), .schedule = one_step(change(2, 0, 1))});
   commit(1, ScheduleEntry{.request = RequestId(2)});
   commit(1, ScheduleEntry{.request = RequestId(3)});
-  EXPECT_TRUE(state_.find_request(RequestId(1))->replaced);
-  EXPECT_FALSE(state_.find_request(RequestId(2))->replaced);
+  EXPECT_TRUE(state_.find_request(RequestId(1))->unfinished);
+  EXPECT_FALSE(state_.find_request(RequestId(2))->unfinished);
+}
+
+TEST_F(State, NeverForgetsTheLastSchedule) {
+  commit(1, ScheduleEntry{.request = RequestId(1), .schedule = one_step(change(2, 0, 1))});
+  for (int id = 2; id < 3000; ++id) commit(1, SettingEntry{RequestId(id), SetPaused{true}});
+  EXPECT_NE(state_.find_request(RequestId(1)), nullptr);
+  EXPECT_EQ(state_.find_request(RequestId(2)), nullptr);
+  EXPECT_NE(state_.find_request(RequestId(3000 - 1024)), nullptr);
+}
+
+TEST_F(State, CarriesALeaseForwardUntilABootHasWaitedItOut) {
+  const auto admit = [&](int boot, Duration lease, int served) {
+    commit(1, AdmitEntry{state_.facts().shape, SpineId(2), Incarnation(boot), lease, Incarnation(served)});
+    return state_.spine(SpineId(2)).earlier_lease;
+  };
+  EXPECT_EQ(admit(1, 5s, 0), 0s);
+  EXPECT_EQ(admit(2, 200ms, 1), 5s);
+  EXPECT_EQ(admit(3, 100ms, 1), 5s);
+  EXPECT_EQ(admit(4, 300ms, 3), 100ms);
 }
 
 TEST_F(State, ASnapshotHoldsEverything) {
@@ -80,7 +99,7 @@ TEST_F(State, RefusesASnapshotOfAnotherFabricOrFormat) {
   CommittedState other(larger);
   std::string snapshot = encode_snapshot(state_);
   EXPECT_THAT(restore_snapshot(snapshot, {}, other).error().message, HasSubstr("is for 8 ToRs"));
-  snapshot[0] = 2;
+  snapshot[0] = 3;
   EXPECT_THAT(restore_snapshot(snapshot, {}, state_).error().message, HasSubstr("format"));
 }
 

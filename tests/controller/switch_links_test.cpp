@@ -52,6 +52,23 @@ class Links : public testing::Test, public Proposer {
   std::uint64_t statuses_ = 0;
 };
 
+TEST_F(Links, AnImpossibleEpochHaltsNothingAndIsNoFloorForLaterOnes) {
+  hear({Epoch(std::numeric_limits<std::uint64_t>::max()), kTerm});
+  EXPECT_THAT(proposed_, IsEmpty());
+  EXPECT_EQ(links_.highest_epoch(), Epoch());
+  EXPECT_THAT(commands(), IsEmpty());
+  EXPECT_THAT(out_.notes, testing::ElementsAre(testing::HasSubstr("is not believed")));
+}
+
+TEST_F(Links, TellsANewBootTheLeaseOfTheLast) {
+  links_.take(now_, kSpine, {.boot = Incarnation(7), .sequence = 1, .token = kTerm, .lease = 3s});
+  commit_proposed();
+  EXPECT_EQ(commands().at(0).earlier_lease, 0s);
+  hear({});
+  commit_proposed();
+  EXPECT_EQ(commands().at(0).earlier_lease, 3s);
+}
+
 TEST_F(Links, SendsNothingUntilTheBootIsCommittedThenTheWholeMatching) {
   commit_stage(0, 1);
   hear({});

@@ -81,6 +81,7 @@ def test_a_recorded_schedule_repeats_its_circuits_and_bytes(rehearse, tmp_path, 
     assert len(circuits(tmp_path / "first")) > TORS
     assert files(tmp_path / "again")["circuits.csv"] == files(tmp_path / "first")["circuits.csv"]
     assert again["bytes"] == first["bytes"]
+    assert stage_lines(tmp_path / "again") == stage_lines(tmp_path / "first")
 
 
 def test_a_written_schedule_is_lit_a_dark_time_after_it_is_due(rehearse, tmp_path):

@@ -94,7 +94,7 @@ TEST_F(Announced, WithdrawalLeavesOtherJobsAlone) {
 
 TEST_F(Announced, AnyRateGivesAtMostACircuitASpine) {
   const Bytes most(std::numeric_limits<std::int64_t>::max());
-  ASSERT_TRUE(announce("a", {{Time(50ms), 1ns, most, TorId(0), TorId(1)},
+  ASSERT_TRUE(announce("a", {{Time(50ms), 5ms, most, TorId(0), TorId(1)},
                              {Time(50ms), 0s, most, TorId(0), TorId(2)},
                              {Time(50ms), kMaxNoticeSpan, most, TorId(0), TorId(3)}}));
   EXPECT_EQ(expected_at(40ms), Expected({{1, 16}, {2, 16}, {3, 16}}));

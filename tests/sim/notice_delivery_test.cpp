@@ -168,7 +168,7 @@ TEST_F(NoticeDelivery, APausedReplicaDelaysOneCallAndThenCatchesUp) {
   EXPECT_EQ(take_from(paused, "a"), 3);
 }
 
-TEST_F(NoticeDelivery, ARestartedReplicaGetsOnlyRecentCalls) {
+TEST_F(NoticeDelivery, ARestartedReplicaGetsEachCallOnce) {
   const NodeId lost = standby();
   simulator_.kill(lost);
   call(announcing("old", 1h));
@@ -176,7 +176,7 @@ TEST_F(NoticeDelivery, ARestartedReplicaGetsOnlyRecentCalls) {
   call(announcing("new", 1h));
   simulator_.restart(lost);
   wait(1s);
-  EXPECT_EQ(take_from(lost, "old"), 0);
+  EXPECT_EQ(take_from(lost, "old"), 1);
   EXPECT_EQ(take_from(lost, "new"), 1);
 }
 

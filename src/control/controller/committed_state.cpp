@@ -47,7 +47,10 @@ Result<> CommittedState::take(Token term, const AdmitEntry& entry) {
   HELIO_TRY(check_spine(entry.spine));
   next_epoch(term);
   stamp(entry.spine, term);
-  facts_.spines[entry.spine.value - facts_.shape.first_spine].boot = entry.boot;
+  SpineState& spine = facts_.spines[entry.spine.value - facts_.shape.first_spine];
+  spine.earlier_lease = std::max(spine.lease, entry.served == spine.boot ? 0s : spine.earlier_lease);
+  spine.lease = entry.lease;
+  spine.boot = entry.boot;
   return {};
 }
 
@@ -62,16 +65,15 @@ Result<> CommittedState::take(Token /*term*/, const TargetReachedEntry& /*entry*
 }
 
 Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
-  const auto before = std::ranges::find(facts_.requests, facts_.last_schedule, &RememberedRequest::id);
-  if (before != facts_.requests.end()) before->replaced = facts_.schedule || has_target();
+  const RequestId before = std::exchange(facts_.last_schedule, entry.request);
+  if (find_request(before) != nullptr) remember(before, facts_.schedule || has_target());
   remember(entry.request);
-  facts_.last_schedule = entry.request;
   facts_.paused |= entry.pause_planning;
   facts_.schedule.reset();
   if (entry.schedule.steps.empty()) {
     clear_target();
   } else {
-    facts_.schedule = {entry.request, entry.start, entry.schedule, entry.proposed_at};
+    facts_.schedule = {entry.request, entry.schedule, entry.proposed_at - entry.start};
   }
   return {};
 }
@@ -100,6 +102,18 @@ Result<> CommittedState::take(Token term, const ClearHaltEntry& entry) {
   return {};
 }
 
+Result<> CommittedState::take(Token /*term*/, const ProgressEntry& entry) {
+  if (!facts_.schedule || facts_.schedule->request != entry.schedule) return {};
+  facts_.schedule->elapsed = entry.elapsed;
+  facts_.schedule->unlit_from = std::min(entry.unlit_from, facts_.schedule->next_step);
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const MembersEntry& entry) {
+  remember(entry.request, !entry.complete);
+  return {};
+}
+
 void CommittedState::next_epoch(Token term) {
   facts_.epoch = facts_.epoch.next();
   if (facts_.term_starts.empty() || facts_.term_starts.back().term != term) {
@@ -116,11 +130,20 @@ void CommittedState::stamp(SpineId id, Token term) {
 
 void CommittedState::finish_step(const StepOf& step) {
   if (!facts_.schedule || facts_.schedule->request != step.schedule) return;
-  facts_.schedule->next_step = step.step + 1;
-  if (facts_.schedule->next_step >= facts_.schedule->schedule.steps.size()) facts_.schedule.reset();
+  RunningSchedule& running = *facts_.schedule;
+  if (step.step >= running.schedule.steps.size() - 1) return facts_.schedule.reset();
+  running.next_step = std::max(running.next_step, step.step + 1);
+  running.elapsed = running.schedule.steps[step.step].at;
 }
 
-void CommittedState::remember(RequestId id) { push_bounded(facts_.requests, {id}, kRequestsKept); }
+// The last schedule is never forgotten, as its client may wait for as long as it runs.
+void CommittedState::remember(RequestId id, bool unfinished) {
+  std::vector<RememberedRequest>& requests = facts_.requests;
+  std::erase_if(requests, [&](const RememberedRequest& known) { return known.id == id; });
+  if (requests.size() > kRequestsKept)
+    requests.erase(requests.begin() + (requests.front().id == facts_.last_schedule ? 1 : 0));
+  requests.push_back({id, unfinished});
+}
 
 // A source whose new receiver a later change takes stays in the target, now to be disconnected.
 Result<> CommittedState::add_target(std::span<const Change> changes) {

@@ -13,19 +13,27 @@ struct SpineState {
   Incarnation boot;  // The admitted boot of its switch, or 0.
   EpochStamp last;   // The last epoch that concerned it,
   Epoch previous;    // and the one before.
+  Duration lease{};  // That the admitted boot grants.
+  Duration
+      earlier_lease{};  // The longest that an earlier boot granted, and that may not have been waited out.
 };
 
 struct RememberedRequest {
   RequestId id;
-  bool replaced = false;  // A schedule that another replaced before it had finished.
+  bool unfinished =
+      false;  // A schedule that another replaced midway, or a change of members not seen complete.
 };
 
 struct RunningSchedule {
   RequestId request;
-  Time start;
   Schedule schedule;
-  Time proposed_at;
+  Duration elapsed{};  // When the last entry about it was proposed. Negative before its start.
   std::uint64_t next_step = 0;
+  std::uint64_t unlit_from = 0;
+
+  [[nodiscard]] bool well_formed() const {
+    return unlit_from <= next_step && next_step < schedule.steps.size();
+  }
 };
 
 // All of the committed state but the wiring and the target, in the form that a snapshot stores.
@@ -51,6 +59,7 @@ class CommittedState {
   Result<> apply(Token term, const Entry& entry);
   Result<> restore(CommittedFacts facts, std::span<const Circuit> circuits, std::span<const Change> target);
 
+  [[nodiscard]] const Fabric& fabric() const { return fabric_; }
   [[nodiscard]] const CommittedFacts& facts() const { return facts_; }
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
   [[nodiscard]] const SpineState& spine(SpineId id) const {
@@ -75,11 +84,13 @@ class CommittedState {
   Result<> take(Token term, const SettingEntry& entry);
   Result<> take(Token term, const HaltEntry& entry);
   Result<> take(Token term, const ClearHaltEntry& entry);
+  Result<> take(Token term, const ProgressEntry& entry);
+  Result<> take(Token term, const MembersEntry& entry);
 
   void next_epoch(Token term);
   void stamp(SpineId id, Token term);
   void finish_step(const StepOf& step);
-  void remember(RequestId id);
+  void remember(RequestId id, bool unfinished = false);
   Result<> add_target(std::span<const Change> changes);
   void clear_target();
   [[nodiscard]] Result<> check_shape(const FabricShape& stored) const;

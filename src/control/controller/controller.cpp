@@ -18,11 +18,11 @@ namespace {
 
 // All that exists only while a replica leads, and only for one term.
 struct Leadership {
-  Leadership(const Site& site, Time now, Raft& raft, const CommittedState& state, DemandTable& demand,
-             Proposer& proposer, const PlannerMaker& planners)
+  Leadership(const Site& site, Time now, Time progress_at, Raft& raft, const CommittedState& state,
+             DemandTable& demand, Proposer& proposer, const PlannerMaker& planners)
       : term(raft.term()),
         switches(site, now, term, state, proposer),
-        rollout(site, now, state, demand, switches, proposer, planners),
+        rollout(site, progress_at, state, demand, switches, proposer, planners),
         desk(raft, state, switches, rollout, proposer) {
     if (uses_planner_shards(site)) shards.emplace(site, term, state.wiring());
   }
@@ -33,6 +33,12 @@ struct Leadership {
   OperatorDesk desk;
   std::optional<WiringFeed> shards;
 };
+
+bool tells_progress(const Entry& entry) {
+  if (const auto* staged = std::get_if<StageEntry>(&entry)) return staged->step.has_value();
+  return std::holds_alternative<ScheduleEntry>(entry) || std::holds_alternative<TargetEntry>(entry) ||
+         std::holds_alternative<ProgressEntry>(entry);
+}
 
 class Controller final : public Node, private StateMachine, private Proposer {
  public:
@@ -90,7 +96,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     tokens_.advance(raft_);
     end_lost_leadership(out);
     if (!leader_ && raft_.leading())
-      leader_.emplace(site_, now, raft_, state_, demand_, static_cast<Proposer&>(*this), planners_);
+      leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
+                      planners_);
     next = std::min(next, demand_.advance(now, leader_.has_value(), out));
     if (leader_) {
       next = std::min(next, leader_->switches.advance(now, out));
@@ -169,6 +176,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     Entry entry = HELIO_TRY(decode_entry(payload, site_.id_limits()));
     const Epoch before = state_.facts().epoch;
     HELIO_TRY(state_.apply(position.term, entry));
+    if (tells_progress(entry)) progress_at_ = turn_.now;
     auto* staged = std::get_if<StageEntry>(&entry);
     if (staged != nullptr) notices_.committed(staged->stage);
     if (leader_) {
@@ -190,6 +198,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   Result<> restore(std::string_view snapshot) override {
     end_lost_leadership(*turn_.out);
     HELIO_TRY(restore_snapshot(snapshot, site_.id_limits(), state_));
+    progress_at_ = turn_.now;
     notices_.restored();
     return {};
   }
@@ -240,6 +249,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (leads()) {
       view.switches = leader_->switches.views();
       view.target_changes_left = leader_->rollout.target_left();
+      view.schedule_waits = leader_->rollout.why_schedule_waits();
     }
     return view;
   }
@@ -273,6 +283,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   TokenGuard tokens_;
   EventLog events_;
   Turn turn_;
+  Time progress_at_;  // When the log last said how far a schedule has run.
   std::optional<Leadership> leader_;
 };
 

@@ -37,6 +37,8 @@ struct AdmitEntry {
   FabricShape shape;
   SpineId spine;
   Incarnation boot;
+  Duration lease{};    // That this boot grants.
+  Incarnation served;  // An earlier boot that is known to have waited out the leases of those before it.
 };
 
 // A step of an unstaged schedule has come due, and joins the target.
@@ -71,8 +73,21 @@ struct ClearHaltEntry {
   Epoch above;
 };
 
+// How far the running schedule has come.
+struct ProgressEntry {
+  RequestId schedule;
+  Duration elapsed{};
+  std::uint64_t unlit_from = 0;  // The switches have lit what the steps before this one connect.
+};
+
+// Follows the change of members that a request began, and comes again once that is complete.
+struct MembersEntry {
+  RequestId request;
+  bool complete = false;
+};
+
 using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
-                           SettingEntry, HaltEntry, ClearHaltEntry>;
+                           SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry>;
 
 // Where a leader's entries go. Each commits in this term, in order, or the leader is replaced.
 class Proposer {

@@ -24,18 +24,6 @@ bool steers_circuits(const OperatorRequest& request) {
          std::holds_alternative<SetPins>(request.body) || std::holds_alternative<SetPaused>(request.body);
 }
 
-std::map<SpineId, Epoch> spines_changed(const OperatorRequest& request) {
-  std::map<SpineId, Epoch> spines;
-  if (const auto* apply = std::get_if<ApplySchedule>(&request.body)) {
-    for (const ScheduleStep& step : apply->schedule.steps) {
-      for (const Change& change : step.stage.changes) spines[change.spine];
-    }
-  } else if (const auto* pins = std::get_if<SetPins>(&request.body)) {
-    for (const Circuit& pin : pins->pin) spines[pin.spine];
-  }
-  return spines;
-}
-
 }  // namespace
 
 OperatorDesk::OperatorDesk(Raft& raft, const CommittedState& state, const SwitchLinks& switches,
@@ -78,11 +66,31 @@ void OperatorDesk::advance(Time now, Outbox& out) {
       out.send(*open->client, *std::move(reply));
     }
     const bool committing = !answered && open->phase == Phase::kCommitting;
-    // Raft takes one change of members at a time by itself, and a new member may be slow to come.
-    log_busy |= committing && !std::holds_alternative<ChangeMembers>(open->request.body);
-    const bool abandoned = !open->client && !(committing && log_busy);
+    log_busy |= committing;
+    const bool abandoned = !open->client && !committing;
     open = answered || abandoned ? cases_.erase(open) : std::next(open);
   }
+}
+
+std::map<SpineId, OperatorDesk::Awaited> OperatorDesk::spines_changed(const OperatorRequest& request) const {
+  std::map<SpineId, Awaited> spines;
+  if (const auto* pins = std::get_if<SetPins>(&request.body)) {
+    for (const Circuit& pin : pins->pin) {
+      if (state_.steers(pin.spine)) spines[pin.spine].needed = true;
+    }
+  }
+  const auto* apply = std::get_if<ApplySchedule>(&request.body);
+  if (apply == nullptr) return spines;
+  Wiring outcome(state_.fabric());
+  for (const ScheduleStep& step : apply->schedule.steps) {
+    for (const Change& change : step.stage.changes) {
+      if (!state_.steers(change.spine)) continue;
+      spines[change.spine];
+      outcome.apply(change);
+    }
+  }
+  for (const Circuit& circuit : outcome.circuits()) spines[circuit.spine].needed = true;
+  return spines;
 }
 
 std::optional<OperatorReply> OperatorDesk::progress(Time now, Case& open, Outbox& out) {
@@ -97,16 +105,15 @@ std::optional<OperatorReply> OperatorDesk::progress(Time now, Case& open, Outbox
     if (open.client && !open.awaited.empty())
       out.send(*open.client, OperatorReply{open.request.id, Outcome::kCommitted});
   }
-  return await_switches(open);
+  if (const auto* change = std::get_if<ChangeMembers>(&open.request.body))
+    return await_members(open, *change);
+  return await_switches(now, open);
 }
 
 std::optional<OperatorReply> OperatorDesk::begin(Time now, Case& open) {
   if (std::holds_alternative<ShowWiring>(open.request.body)) return OperatorReply{.wiring = wiring_view()};
   open.awaited = spines_changed(open.request);
-  if (is_committed(open.request)) {
-    std::erase_if(open.awaited, [&](const auto& entry) { return !state_.steers(entry.first); });
-    return std::nullopt;
-  }
+  if (is_committed(open.request)) return std::nullopt;
   const Result<> submitted = submit(now, open.request);
   if (submitted) return std::nullopt;
   const bool invalid = submitted.error().kind == Error::Kind::kBadInput;
@@ -139,8 +146,10 @@ Result<> OperatorDesk::submit(Time now, OperatorRequest& request) {
             proposer_.propose(ClearHaltEntry{request.id, switches_.highest_epoch()});
             return {};
           },
-          [&](ChangeMembers& change) {
-            return change.add ? raft_.add_member(change.replica) : raft_.remove_member(change.replica);
+          [&](ChangeMembers& change) -> Result<> {
+            HELIO_TRY(change.add ? raft_.add_member(change.replica) : raft_.remove_member(change.replica));
+            proposer_.propose(MembersEntry{request.id});
+            return {};
           },
           [](auto&) -> Result<> { return bad_input("this request changes nothing"); },
       },
@@ -148,10 +157,27 @@ Result<> OperatorDesk::submit(Time now, OperatorRequest& request) {
 }
 
 bool OperatorDesk::is_committed(const OperatorRequest& request) const {
-  const auto* change = std::get_if<ChangeMembers>(&request.body);
-  if (change == nullptr) return state_.find_request(request.id) != nullptr;
+  return state_.find_request(request.id) != nullptr;
+}
+
+// The change is never begun again, since a later request may have undone it.
+std::optional<OperatorReply> OperatorDesk::await_members(Case& open, const ChangeMembers& change) {
   const Membership members = raft_.committed_members();
-  return change->add ? members.voters.has(change->replica) : !members.all().has(change->replica);
+  const bool holds = change.add ? members.voters.has(change.replica) : !members.all().has(change.replica);
+  const RememberedRequest* remembered = state_.find_request(open.request.id);
+  if (remembered == nullptr || !remembered->unfinished)
+    return OperatorReply{.text = holds ? "" : "a later change of members has undone it"};
+  if (open.phase == Phase::kLighting) return std::nullopt;
+  if (holds) {
+    open.phase = Phase::kLighting;
+    proposer_.propose(MembersEntry{open.request.id, true});
+    return std::nullopt;
+  }
+  const bool under_way = std::ranges::any_of(raft_.members(), [&](const MemberView& member) {
+    return member.id == change.replica && (change.add || !member.voter);
+  });
+  if (under_way) return std::nullopt;
+  return OperatorReply{.outcome = Outcome::kReplaced, .text = "a later change of members has undone it"};
 }
 
 bool OperatorDesk::is_rolled_out(const OperatorRequest& request) const {
@@ -165,20 +191,27 @@ bool OperatorDesk::is_rolled_out(const OperatorRequest& request) const {
   return facts.last_schedule != request.id || (!facts.schedule && !state_.has_target());
 }
 
-std::optional<OperatorReply> OperatorDesk::await_switches(Case& open) {
+std::optional<OperatorReply> OperatorDesk::await_switches(Time now, Case& open) {
   const RememberedRequest* remembered = state_.find_request(open.request.id);
-  if (remembered != nullptr && remembered->replaced) {
+  if (remembered != nullptr && remembered->unfinished) {
     return OperatorReply{.outcome = Outcome::kReplaced,
                          .text = "another schedule replaced it before it had finished"};
   }
   if (open.phase == Phase::kRollingOut) {
     if (!is_rolled_out(open.request)) return std::nullopt;
-    for (auto& [spine, epoch] : open.awaited) epoch = state_.spine(spine).last.epoch;
+    for (auto& [spine, awaited] : open.awaited) awaited.epoch = state_.spine(spine).last.epoch;
     open.phase = Phase::kLighting;
   }
-  const bool held = std::ranges::all_of(
-      open.awaited, [&](const auto& entry) { return switches_.holds(entry.first, entry.second); });
-  return held ? std::optional(OperatorReply{}) : std::nullopt;
+  std::vector<SpineId> down;
+  for (const auto& [spine, awaited] : open.awaited) {
+    if (switches_.holds(spine, awaited.epoch)) continue;
+    if (awaited.needed || !switches_.down(now, spine)) return std::nullopt;
+    down.push_back(spine);
+  }
+  if (down.empty()) return OperatorReply{};
+  return OperatorReply{
+      .text = fmt::format("these switches are down, and hear of their disconnects when they return: {}",
+                          fmt::join(down, ", "))};
 }
 
 WiringView OperatorDesk::wiring_view() const {

@@ -26,18 +26,25 @@ class OperatorDesk {
  private:
   enum class Phase { kConfirming, kCommitting, kRollingOut, kLighting };
 
+  struct Awaited {
+    bool needed = false;  // The request leaves a circuit on the spine, so its switch must be up.
+    Epoch epoch;          // In the end, what the switch must hold.
+  };
+
   struct Case {
     std::optional<NodeId> client;
     OperatorRequest request;
     Raft::Ticket ticket;
     Phase phase = Phase::kConfirming;
-    std::map<SpineId, Epoch> awaited;  // The spines that it changes, and in the end the epoch each must hold.
+    std::map<SpineId, Awaited> awaited;  // The spines that it changes.
   };
 
   // Each returns the final answer, or nothing if the case goes on.
   std::optional<OperatorReply> progress(Time now, Case& open, Outbox& out);
   std::optional<OperatorReply> begin(Time now, Case& open);
-  std::optional<OperatorReply> await_switches(Case& open);
+  std::optional<OperatorReply> await_switches(Time now, Case& open);
+  std::optional<OperatorReply> await_members(Case& open, const ChangeMembers& change);
+  [[nodiscard]] std::map<SpineId, Awaited> spines_changed(const OperatorRequest& request) const;
   Result<> submit(Time now, OperatorRequest& request);
   [[nodiscard]] bool is_committed(const OperatorRequest& request) const;
   [[nodiscard]] bool is_rolled_out(const OperatorRequest& request) const;

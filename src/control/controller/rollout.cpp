@@ -1,6 +1,7 @@
 #include "control/controller/rollout.h"
 
 #include "base/overloaded.h"
+#include "control/controller/stage_order.h"
 
 namespace heliostat {
 namespace {
@@ -10,7 +11,7 @@ constexpr std::size_t kMostUncommitted = 256;
 
 }  // namespace
 
-Rollout::Rollout(const Site& site, Time now, const CommittedState& state, DemandTable& demand,
+Rollout::Rollout(const Site& site, Time progress_at, const CommittedState& state, DemandTable& demand,
                  SwitchLinks& switches, Proposer& proposer, const PlannerMaker& planners)
     : site_(site),
       state_(state),
@@ -18,9 +19,8 @@ Rollout::Rollout(const Site& site, Time now, const CommittedState& state, Demand
       switches_(switches),
       proposer_(proposer),
       planners_(planners),
-      target_open_(state.has_target()) {
-  adopt_schedule(now, true);
-}
+      target_open_(state.has_target()),
+      player_(site.fabric, state, switches, proposer, progress_at) {}
 
 Rollout::~Rollout() { stop_planner(); }
 
@@ -31,10 +31,13 @@ void Rollout::committed(Time now, const Entry& entry) {
                    demand_.count_lit(staged.stage);
                  },
                  [&](const TargetEntry&) { count_committed(); },
-                 [&](const TargetReachedEntry&) { count_committed(); },
+                 [&](const TargetReachedEntry&) {
+                   count_committed();
+                   --reaching_;
+                 },
                  [&](const ScheduleEntry& apply) {
                    if (apply.schedule.steps.empty()) forget_withdrawn_changes();
-                   adopt_schedule(now, false);
+                   player_.begin(apply.start);
                  },
                  [&](const SettingEntry& setting) {
                    const auto* pins = std::get_if<SetPins>(&setting.change);
@@ -58,18 +61,6 @@ void Rollout::forget_withdrawn_changes() {
   if (target_left() > 0) stop_planner();
 }
 
-void Rollout::adopt_schedule(Time now, bool inherited) {
-  const std::optional<RunningSchedule>& running = state_.facts().schedule;
-  if (!running) return;
-  next_step_ = running->next_step;
-  schedule_start_ = running->start;
-  // The start is by another leader's clock. If ours is behind it, go by what has already happened.
-  if (!inherited) return;
-  const Duration reached =
-      next_step_ > 0 ? running->schedule.steps[next_step_ - 1].at : running->proposed_at - running->start;
-  schedule_start_ = std::min(schedule_start_, now - reached);
-}
-
 Time Rollout::advance(Time now) {
   if (!switches_.surveyed(now)) return switches_.survey_deadline();
   const CommittedFacts& facts = state_.facts();
@@ -90,11 +81,12 @@ Time Rollout::advance(Time now) {
 
 Time Rollout::start_due_steps(Time now) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
-  for (; running && next_step_ < running->schedule.steps.size() && uncommitted_ < kMostUncommitted;
-       ++next_step_) {
-    const ScheduleStep& step = running->schedule.steps[next_step_];
-    if (now < schedule_start_ + step.at) return schedule_start_ + step.at;
-    const StepOf step_of{running->request, next_step_};
+  while (uncommitted_ < kMostUncommitted) {
+    const bool target_open = target_open_ || reaching_ > 0 || state_.has_target();
+    const std::optional<std::uint64_t> due = player_.take_due(now, target_open);
+    if (!due || !running) return player_.next();
+    const ScheduleStep& step = running->schedule.steps[*due];
+    const StepOf step_of{running->request, *due};
     if (running->schedule.staged) {
       propose(StageEntry{now, now, step.stage, step_of});
     } else {
@@ -117,7 +109,7 @@ Time Rollout::plan(Time now) {
     behind_ = next <= now;
     more_ready_ = plan.more_ready;
     if (!plan.stage.changes.empty())
-      being_planned_ = {.planned_at = plan.began, .stage = std::move(plan.stage)};
+      being_planned_ = {.planned_at = plan.began, .stage = in_recorded_order(site_.fabric, plan.stage)};
     const Duration cost = site_.fabric.rehearsal.planning_step * static_cast<std::int64_t>(plan.work);
     if (site_.virtual_time && cost >= 1us && (being_planned_ || next <= now)) {
       plan_from_ = now + std::chrono::floor<std::chrono::microseconds>(cost);
@@ -133,6 +125,7 @@ Time Rollout::plan(Time now) {
   }
   if (target_open_ && planner_->target_left() == 0) {
     target_open_ = false;
+    ++reaching_;
     propose(TargetReachedEntry{});
   }
   return next;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/controller/demand_table.h"
-#include "control/controller/switch_links.h"
+#include "control/controller/schedule_player.h"
 
 namespace heliostat {
 
@@ -10,9 +10,9 @@ namespace heliostat {
 // has been replaced, and this object goes with it.
 class Rollout {
  public:
-  // The arguments outlive this.
-  Rollout(const Site& site, Time now, const CommittedState& state, DemandTable& demand, SwitchLinks& switches,
-          Proposer& proposer, const PlannerMaker& planners);
+  // `progress_at` is as for SchedulePlayer. The references outlive this.
+  Rollout(const Site& site, Time progress_at, const CommittedState& state, DemandTable& demand,
+          SwitchLinks& switches, Proposer& proposer, const PlannerMaker& planners);
   Rollout(const Rollout&) = delete;
   Rollout& operator=(const Rollout&) = delete;
   ~Rollout();
@@ -23,13 +23,13 @@ class Rollout {
 
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) const;
   [[nodiscard]] std::size_t target_left() const;
+  [[nodiscard]] std::string why_schedule_waits() const { return player_.why_held(); }
   // Whether stages of a planner that has been stopped may still commit.
   [[nodiscard]] bool winding_down() const { return orphans_ > 0; }
 
  private:
   void count_committed();
   void forget_withdrawn_changes();
-  void adopt_schedule(Time now, bool inherited);
   Time start_due_steps(Time now);
   Time plan(Time now);
   void propose(const Entry& entry);
@@ -48,10 +48,10 @@ class Rollout {
   bool more_ready_ = false;
   Time plan_from_ = kLongAgo;
   std::size_t uncommitted_ = 0;
-  std::size_t orphans_ = 0;  // The first of those, from before the planner was last stopped.
-  bool target_open_;         // The log holds a target, and no entry yet that says it was reached.
-  Time schedule_start_;
-  std::uint64_t next_step_ = 0;
+  std::size_t orphans_ = 0;   // The first of those, from before the planner was last stopped.
+  bool target_open_;          // The log holds a target, and no entry yet that says it was reached.
+  std::size_t reaching_ = 0;  // Such entries that have not committed.
+  SchedulePlayer player_;
 };
 
 }  // namespace heliostat

@@ -1,17 +1,92 @@
 #include "control/controller/stored_form.h"
 
 #include "base/codec.h"
+#include "base/overloaded.h"
 
 namespace heliostat {
 namespace {
 
-constexpr char kVersion = 1;
+constexpr char kVersion = 2;
 
 struct StoredState {
   CommittedFacts facts;
   std::vector<Circuit> circuits;
   std::vector<Change> target;
 };
+
+// What 0.3.0 and 0.4.0 wrote, where it differs.
+namespace version1 {
+
+constexpr char kVersion = 1;
+constexpr Duration kLease = 1s;  // They logged none. This was the default.
+
+struct Admit {
+  FabricShape shape;
+  SpineId spine;
+  Incarnation boot;
+};
+using Entry = std::variant<StageEntry, Admit, TargetEntry, TargetReachedEntry, ScheduleEntry, SettingEntry,
+                           HaltEntry, ClearHaltEntry>;
+
+struct Spine {
+  Incarnation boot;
+  EpochStamp last;
+  Epoch previous;
+};
+struct Running {
+  RequestId request;
+  Time start;
+  Schedule schedule;
+  Time proposed_at;
+  std::uint64_t next_step = 0;
+
+  [[nodiscard]] bool well_formed() const { return next_step < schedule.steps.size(); }
+};
+struct State {
+  FabricShape shape;
+  Epoch epoch;
+  std::vector<Spine> spines;
+  std::vector<EpochStamp> term_starts;
+  std::vector<RememberedRequest> requests;
+  std::optional<Running> schedule;
+  RequestId last_schedule;
+  std::vector<Circuit> pins;
+  bool paused = false;
+  std::string halted;
+  std::vector<Circuit> circuits;
+  std::vector<Change> target;
+};
+
+heliostat::Entry upgrade(Entry old) {
+  return std::visit(Overloaded{[](Admit& admit) -> heliostat::Entry {
+                                 return AdmitEntry{admit.shape, admit.spine, admit.boot, kLease};
+                               },
+                               [](auto& same) -> heliostat::Entry { return std::move(same); }},
+                    old);
+}
+
+StoredState upgrade(State old) {
+  CommittedFacts facts{old.shape,
+                       old.epoch,
+                       {},
+                       std::move(old.term_starts),
+                       std::move(old.requests),
+                       {},
+                       old.last_schedule,
+                       std::move(old.pins),
+                       old.paused,
+                       std::move(old.halted)};
+  for (const auto& [boot, last, previous] : old.spines)
+    facts.spines.push_back({boot, last, previous, boot == Incarnation() ? 0s : kLease});
+  if (old.schedule) {
+    auto& [request, start, schedule, proposed_at, next_step] = *old.schedule;
+    const Duration elapsed = next_step > 0 ? schedule.steps[next_step - 1].at : proposed_at - start;
+    facts.schedule = {request, std::move(schedule), elapsed, next_step};
+  }
+  return {std::move(facts), std::move(old.circuits), std::move(old.target)};
+}
+
+}  // namespace version1
 
 template <class T>
 std::string encode_versioned(const T& value) {
@@ -21,12 +96,18 @@ std::string encode_versioned(const T& value) {
 }
 
 template <class T>
-Result<T> decode_versioned(std::string_view bytes, const IdLimits& limits) {
-  if (!bytes.starts_with(kVersion))
-    return bad_input("the log was written in a format that this version cannot read");
+Result<T> decode_body(std::string_view bytes, const IdLimits& limits) {
   Result<T> value = decode<T>(bytes.substr(1), limits);
   if (!value) return bad_input("the log does not fit this fabric: {}", value.error().message);
   return value;
+}
+
+template <class T, class Version1>
+Result<T> decode_versioned(std::string_view bytes, const IdLimits& limits) {
+  if (bytes.starts_with(kVersion)) return decode_body<T>(bytes, limits);
+  if (bytes.starts_with(version1::kVersion))
+    return version1::upgrade(HELIO_TRY(decode_body<Version1>(bytes, limits)));
+  return bad_input("the log was written in a format that this version cannot read");
 }
 
 }  // namespace
@@ -34,7 +115,7 @@ Result<T> decode_versioned(std::string_view bytes, const IdLimits& limits) {
 std::string encode_entry(const Entry& entry) { return encode_versioned(entry); }
 
 Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits) {
-  return decode_versioned<Entry>(bytes, limits);
+  return decode_versioned<Entry, version1::Entry>(bytes, limits);
 }
 
 std::string encode_snapshot(const CommittedState& state) {
@@ -42,7 +123,7 @@ std::string encode_snapshot(const CommittedState& state) {
 }
 
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state) {
-  StoredState snapshot = HELIO_TRY(decode_versioned<StoredState>(bytes, limits));
+  StoredState snapshot = HELIO_TRY(decode_versioned<StoredState, version1::State>(bytes, limits));
   return state.restore(std::move(snapshot.facts), snapshot.circuits, snapshot.target);
 }
 

@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace heliostat {
+namespace {
+
+// More epochs than a century at the fastest pace. Clearing a halt goes on from the switch's epoch, so one
+// that was believed without limit could use them all up.
+constexpr std::uint64_t kMostLostEpochs = std::uint64_t{1} << 44;
+
+}  // namespace
 
 SwitchLinks::SwitchLinks(const Site& site, Time now, Token token, const CommittedState& state,
                          Proposer& proposer)
@@ -25,6 +32,7 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
   const SwitchStatus before = std::exchange(link.status, status);
   link.status.lit.clear();
   link.heard_at = now;
+  if (status.serving) link.served = status.boot;
   verify(spine, link);
   update_usable(now, spine);
   if (planner_ != nullptr) pass_on_news(now, spine, before, status);
@@ -36,6 +44,14 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
 void SwitchLinks::verify(SpineId spine, Link& link) {
   const EpochStamp held = link.status.applied;
   const bool was_verified = std::exchange(link.verified, state_.contains(held));
+  if (!believable(held.epoch)) {
+    if (!std::exchange(link.doubted, true)) {
+      notes_.push_back(fmt::format(
+          "switch {} claims epoch {}, and is not believed; if it stays out of service, restart it", spine,
+          held.epoch));
+    }
+    return;
+  }
   if (!link.verified) {
     if (!state_.facts().halted.empty() || std::exchange(halting_, true)) return;
     proposer_.propose(HaltEntry{fmt::format("switch {} holds epoch {} of term {}, which the log has lost",
@@ -47,8 +63,12 @@ void SwitchLinks::verify(SpineId spine, Link& link) {
   if (boot == state_.spine(spine).boot) {
     link.admitting = Incarnation();
   } else if (std::exchange(link.admitting, boot) != boot) {
-    proposer_.propose(AdmitEntry{state_.facts().shape, spine, boot});
+    proposer_.propose(AdmitEntry{state_.facts().shape, spine, boot, link.status.lease, link.served});
   }
+}
+
+bool SwitchLinks::believable(Epoch epoch) const {
+  return epoch <= state_.facts().epoch || epoch.value - state_.facts().epoch.value <= kMostLostEpochs;
 }
 
 void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& before,
@@ -98,7 +118,11 @@ bool SwitchLinks::commandable(SpineId spine) const {
 SwitchCommand SwitchLinks::command_for(SpineId spine) const {
   if (!commandable(spine)) return {.token = token_};
   const SpineState& state = state_.spine(spine);
-  return {.token = token_, .boot = state.boot, .stamp = state.last, .previous = state.last.epoch};
+  return {.token = token_,
+          .boot = state.boot,
+          .stamp = state.last,
+          .previous = state.last.epoch,
+          .earlier_lease = state.earlier_lease};
 }
 
 void SwitchLinks::proposed(Time now, const Stage& stage, Outbox& out) {
@@ -127,6 +151,7 @@ void SwitchLinks::committed(const Stage& stage, Outbox& out) {
 
 Time SwitchLinks::advance(Time now, Outbox& out) {
   if (!state_.facts().halted.empty()) halting_ = false;
+  std::ranges::move(std::exchange(notes_, {}), std::back_inserter(out.notes));
   Time next = queue_.advance(now, out);
   for (const SpineId spine : state_.wiring().spines()) {
     Link& link = links_[spine];
@@ -196,9 +221,15 @@ bool SwitchLinks::holds(SpineId spine, Epoch epoch) const {
   return links_[spine].usable && links_[spine].status.settled >= epoch;
 }
 
+bool SwitchLinks::down(Time now, SpineId spine) const {
+  return surveyed(now) && now >= links_[spine].heard_at + control_.quiet_after;
+}
+
 Epoch SwitchLinks::highest_epoch() const {
   Epoch highest;
-  for (const Link& link : links_) highest = std::max(highest, link.status.applied.epoch);
+  for (const Link& link : links_) {
+    if (believable(link.status.applied.epoch)) highest = std::max(highest, link.status.applied.epoch);
+  }
   return highest;
 }
 

@@ -34,6 +34,8 @@ class SwitchLinks {
   [[nodiscard]] Time survey_deadline() const { return survey_deadline_; }
   // Whether the switch is known to hold what `epoch`, or a later one, asked of every port.
   [[nodiscard]] bool holds(SpineId spine, Epoch epoch) const;
+  // Whether it has gone silent, or its connection has broken.
+  [[nodiscard]] bool down(Time now, SpineId spine) const;
   // Whether new circuits may go on the spine.
   [[nodiscard]] bool open(SpineId spine) const { return links_[spine].usable && !stalls_.stalled(spine); }
   // The highest epoch that any switch holds.
@@ -44,9 +46,11 @@ class SwitchLinks {
   struct Link {
     SwitchStatus status;    // The newest, without its lit circuits.
     bool verified = false;  // Its history agrees with the log.
+    bool doubted = false;
     bool usable = false;
     Epoch sent;
     Incarnation admitting;
+    Incarnation served;  // The last boot that said it was serving.
     Time heard_at = kLongAgo;
     Time probed_at = kLongAgo;
     Time whole_at = kLongAgo;
@@ -54,6 +58,7 @@ class SwitchLinks {
   };
 
   void verify(SpineId spine, Link& link);
+  [[nodiscard]] bool believable(Epoch epoch) const;
   void pass_on_news(Time now, SpineId spine, const SwitchStatus& before, const SwitchStatus& status);
   void update_usable(Time now, SpineId spine);
   Time watch_for_stall(Time now, SpineId spine, Outbox& out);
@@ -72,6 +77,7 @@ class SwitchLinks {
   StallWatch stalls_;
   Time survey_deadline_;
   bool halting_ = false;
+  std::vector<std::string> notes_;
 };
 
 }  // namespace heliostat

@@ -108,6 +108,8 @@ void judge_health(Json& view) {
     notes.emplace_back("The policy is none, so no circuit follows the traffic");
   judge_voters(view, troubles, notes);
   judge_settings(view, troubles, notes);
+  if (const std::string why = view.at("schedule_waits"); !why.empty())
+    notes.push_back("The schedule is held: " + why);
   if (const std::string why = view.at("learner_waits"); !why.empty())
     notes.push_back("A learner waits: " + why);
   if (const std::string why = view.at("resume_risk"); !why.empty())

@@ -160,6 +160,7 @@ Json status_json(const Site& site, std::span<const NodeId> replicas, const Surve
                {"hosts", site.layout.hosts},
                {"dark_link_packets", dark_link_packets},
                {"replicas", std::move(members)},
+               {"schedule_waits", best.schedule_waits},
                {"learner_waits", best.learner_waits},
                {"spare_voters", ""},  // Programs written for 0.3.0 read it.
                {"resume_risk", best.resume_risk},

@@ -112,7 +112,7 @@ bool Targets::try_draft(Time now, Wire wire, Time since) {
   if (!board_.ports().has(wire)) {
     // The load of a stale ToR is unknown, so it is taken not to fit.
     const bool overdue = now - since >= board_.fabric().planner.stage_deadline;
-    if (!board_.usable(wire.lane) || (touches_stale(wire) && !overdue)) return false;
+    if ((wire.dst != kNoTor && !board_.usable(wire.lane)) || (touches_stale(wire) && !overdue)) return false;
     if (!staging_.admit(now, {&wire, 1}, since)) return false;
     board_.connect(wire);
   }

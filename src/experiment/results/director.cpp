@@ -243,7 +243,7 @@ class PollingDirector final : public Director {
 
     const Time idle_since = schedule_ ? std::max(progress_at_, schedule_->last_step_at()) : progress_at_;
     if (now > idle_since + kStalledAfter + 2 * site_.fabric.control.lease) {
-      ending_.warnings.emplace_back(drained ? "the switches never came to hold the whole schedule"
+      ending_.warnings.emplace_back(drained ? kScheduleUnfinished
                                             : "the run was ended before the fabric had drained");
       close(now);
     }

@@ -12,6 +12,8 @@ namespace heliostat {
 inline constexpr int kResultsVersion = 1;
 // Begins each warning that says why a record is not complete.
 inline constexpr std::string_view kIncomplete = "the record is incomplete: ";
+// A warning that fails a comparison.
+inline constexpr std::string_view kScheduleUnfinished = "the switches never came to hold the whole schedule";
 
 // Whether the record holds all of its run and nothing else. If not, the summary's score is null.
 inline bool is_complete(const Json& summary) { return summary.value("complete", true); }

@@ -33,8 +33,10 @@ void list_troubles(const Candidate& candidate, const std::string& prefix, Judgem
   for (const std::string& text : broken_promises(candidate.summary))
     verdict.failures.push_back(prefix + text);
   for (const std::string& text : candidate.over_limits) verdict.failures.push_back(prefix + text);
-  for (const std::string text : candidate.summary.at("warnings"))
-    (text.starts_with(kIncomplete) ? verdict.failures : verdict.warnings).push_back(prefix + text);
+  for (const std::string text : candidate.summary.at("warnings")) {
+    const bool fails = text.starts_with(kIncomplete) || text == kScheduleUnfinished;
+    (fails ? verdict.failures : verdict.warnings).push_back(prefix + text);
+  }
 }
 
 Result<Candidate> load_run(const std::filesystem::path& folder) {

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/controller/switch_links.h"
+
+namespace heliostat {
+
+// Decides when one leader starts each step of the running schedule.
+//
+// Replicas' clocks may differ by any amount, so no time passes between them. The log says how far the
+// schedule has run, and each replica counts on from the moment at which it applied that. A step can thus be
+// late, but never early, and one that is late takes the later ones with it.
+class SchedulePlayer {
+ public:
+  // `heard_at` is when this replica learned of the running schedule's `elapsed`. The references outlive this.
+  SchedulePlayer(const Fabric& fabric, const CommittedState& state, const SwitchLinks& switches,
+                 Proposer& proposer, Time heard_at);
+
+  // Call right after the state has applied a schedule that this leader proposed.
+  void begin(Time start);
+  // The step to propose now, if any. `target_open` is whether a step's changes may yet be in no stage.
+  std::optional<std::uint64_t> take_due(Time now, bool target_open);
+  // When to call take_due() again, apart from after any input.
+  [[nodiscard]] Time next() const { return next_; }
+  // Why the step that is due does not start. Empty unless one is held.
+  [[nodiscard]] std::string why_held() const;
+
+ private:
+  void await_circuits_of(const ScheduleStep& step);
+  void note_committed_circuits(bool target_open);
+  void note_spines_left_by(const ScheduleStep& step);
+  [[nodiscard]] bool removes_circuits(const ScheduleStep& step) const;
+  [[nodiscard]] std::optional<SpineId> unlit_spine() const;
+  Time log_progress_until(Time now, Time due);
+  void log_progress(Time now, Duration elapsed);
+
+  const CommittedState& state_;
+  const SwitchLinks& switches_;
+  Proposer& proposer_;
+  Duration tolerance_;  // A step that is later than this moves the later ones.
+  Time start_;
+  Time logged_at_;
+  Time next_ = kNever;
+  std::uint64_t next_step_ = 0;
+  bool interrupted_ = true;  // By a change of leader or a wait for circuits, since the last step.
+  bool held_ = false;
+
+  // What the steps from `unlit_from_` on connect: first as circuits, then as the epoch that each spine needs.
+  std::uint64_t unlit_from_ = 0;
+  std::vector<Circuit> uncommitted_;
+  std::map<SpineId, Epoch> lighting_;
+  std::set<SpineId> leaving_;  // Where the step that is due disconnects. It does not wait for those that die.
+};
+
+}  // namespace heliostat

@@ -1,0 +1,33 @@
+"""What a written schedule does in rehearsal when a leader or a switch fails."""
+
+import json
+
+import pytest
+
+HEADER = "start_us,src,dst,bytes,duration_us\n"
+
+
+def write_case(folder, rows, steps, fault):
+    (folder / "t.csv").write_text(HEADER + "".join(",".join(map(str, row)) + "\n" for row in rows))
+    lines = [{"at_us": 1000 * at_ms, "spine": spine, verb: [pair]} for at_ms, spine, verb, pair in steps]
+    (folder / "plan.jsonl").write_text("".join(json.dumps(line) + "\n" for line in [{"version": 1}, *lines]))
+    (folder / "f.toml").write_text('[[fault]]\nat_ms = {}\naction = "{}"\ntarget = "{}"\n'.format(*fault))
+    return ["--trace", "t.csv", "--schedule", "plan.jsonl", "--faults", "f.toml", "--out", "r"]
+
+
+@pytest.mark.parametrize("fault", [(199, "pause", "leader"), (150, "kill", "switch:52")])
+def test_old_circuits_stay_until_the_new_ones_are_lit(heliostat, tmp_path, fault):
+    pairs = [[20, 0], [20, 0], [40, 0], [40, 0]]
+    moves = [(0, 48, "connect"), (200, 52, "connect"), (230, 48, "disconnect")]
+    steps = [(at, first + n, verb, pair) for at, first, verb in moves for n, pair in enumerate(pairs)]
+    rows = [(40_000, src, 0, 75 * 10**9, 400_000) for src in (20, 40)]
+    done = heliostat("rehearse", *write_case(tmp_path, rows, steps, fault), "--tors", 64, "--json")
+    assert sum(json.loads(done.stdout)["bytes"]["dropped"].values()) == 0
+
+
+@pytest.mark.parametrize("fault, status", [((200, "stop", "switch:48"), 0), ((10, "kill", "switch:49"), 1)])
+def test_a_comparison_fails_only_if_a_switch_that_is_still_needed_is_down(heliostat, tmp_path, fault, status):
+    steps = [(0, 48, "connect", [0, 1]), (50, 48, "disconnect", [0, 1]), (300, 49, "connect", [0, 1])]
+    inputs = write_case(tmp_path, [(0, 0, 1, 10**6, 400_000)], steps, fault)
+    done = heliostat("compare", *inputs, "--tors", 8, "--max-dropped", 0, status=status)
+    assert ("never came to hold" in done.stdout + done.stderr) == (status == 1)
