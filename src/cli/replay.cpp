@@ -54,17 +54,22 @@ class Replay : public Command {
 
     Bytes accepted;
     Bytes refused;
+    Bytes unanswered;
     for (const FeederTotals& totals : feeders.totals()) {
       for (const FeederTotals::Accepted& part : totals.accepted) accepted += part.bytes;
       refused += totals.refused;
+      unanswered += totals.unanswered;
     }
-    Json outcome{{"accepted", accepted.value}, {"refused", refused.value}};
+    Json outcome{{"accepted", accepted.value}, {"refused", refused.value}, {"unanswered", unanswered.value}};
     add_notices(notices->stop(), outcome);
     if (experiment_.json) {
       fmt::print("{}\n", outcome.dump());
     } else {
       fmt::print("{} bytes accepted and {} refused, by {} ToR hosts\n", accepted.value, refused.value,
                  hosts.size());
+      if (unanswered > Bytes())
+        fmt::print("{} of the refused bytes got no answer; a host that is only paused will still take them\n",
+                   unanswered.value);
     }
     if (accepted == Bytes() && refused > Bytes())
       return failed("no ToR host took any traffic; is the cluster up?");

@@ -16,7 +16,12 @@ inline constexpr Duration kMaxTraceTime = 24h * 365 * 20;
 
 // Opens a feed, or finds out what became of one.
 struct IngressHello {
-  std::uint64_t feed = 0;  // Chosen by the client, and kept if it has to connect again.
+  std::uint64_t feed = 0;    // Names the replay, for its recorder.
+  std::uint64_t feeder = 0;  // Drawn at random, since two replays may have one name.
+  // What the feeder knows, for a host that has forgotten it meanwhile.
+  Incarnation host;
+  std::uint64_t sequence = 0;
+  ByteCounter accepted;
   Time asked_at;           // By the client's clock.
 };
 struct IngressWelcome {
@@ -76,6 +81,7 @@ struct ArrivalStep {
 
 struct ArrivalBatch {
   std::uint64_t feed = 0;
+  std::uint64_t feeder = 0;
   Incarnation host;            // Any other incarnation refuses the batch.
   std::uint64_t sequence = 0;  // Rises within a feed. A host ignores a batch that does not.
   bool wants_answer = true;

@@ -72,6 +72,7 @@ struct FeedRecord {
   ByteCounter accepted;
   Duration longest_delay{};  // From the end of a batch's steps until it came.
   Duration longest_stall{};  // The most by which that delay grew from one batch to the next.
+  bool several_feeders = false;  // Other replays had the same start, and the figures are of all together.
 };
 
 struct HostRecord {

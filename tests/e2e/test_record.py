@@ -82,3 +82,40 @@ def test_a_burst_of_huge_rows_is_dropped_at_once(heliostat, tmp_path):
     worst = json.loads((tmp_path / "r/charts.json").read_text())["worst_tors"][0]
     assert (worst["tor"], worst["accepted_bytes"]) == (0, 400 * 10**16)
     assert worst["dropped_bytes"] > 399 * 10**16
+
+
+def one_row(folder, name, gigabytes, seconds, start_us=0):
+    row = f"{start_us},1,9,{gigabytes * 10**9},{int(seconds * 1e6)}\n"
+    (folder / name).write_text("start_us,src,dst,bytes,duration_us\n" + row)
+
+
+def replay_beside(binary, folder, *words):
+    return subprocess.Popen([binary, "replay", *map(str, words), "--json"], cwd=folder, stdout=subprocess.PIPE)
+
+
+def test_two_replays_with_one_start_are_counted_apart(local, start, binary, tmp_path):
+    one_row(tmp_path, "1.csv", 1, 1)
+    one_row(tmp_path, "7.csv", 7, 1)
+    at = round(time.time() + 3, 3)
+    gather = start("cluster", "gather", "7.csv", "--at", at, "--out", "r")
+    replays = [replay_beside(binary, tmp_path, name, "--at", at) for name in ["1.csv", "7.csv"]]
+    told = [json.loads(replay.communicate()[0]) for replay in replays]
+    assert [(each["accepted"], each["refused"]) for each in told] == [(10**9, 0), (7 * 10**9, 0)]
+    assert gather.wait() == 1
+    summary = json.loads((tmp_path / "r/summary.json").read_text())
+    assert (summary["bytes"]["accepted"], summary["broken_promises"]) == (8 * 10**9, [])
+    assert "more than one replay with this --at" in " ".join(summary["warnings"])
+
+
+@pytest.mark.parametrize("record", [[], ["--out", "r"]])
+def test_bytes_that_a_paused_host_takes_after_the_last_row_are_not_refused(local, binary, tmp_path, record):
+    one_row(tmp_path, "6.csv", 6, 1)
+    at = round(time.time() + 3, 3)
+    replay = replay_beside(binary, tmp_path, "6.csv", "--at", at, *record)
+    wait_until(lambda: time.time() > at + 0.2)
+    os.kill(pids(local)["tor:0"], signal.SIGSTOP)
+    time.sleep(1.5)
+    os.kill(pids(local)["tor:0"], signal.SIGCONT)
+    told = json.loads(replay.communicate()[0])
+    counts = told["bytes"] if record else told
+    assert (counts["accepted"], counts["refused"]) == (6 * 10**9, 0)

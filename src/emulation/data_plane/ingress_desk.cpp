@@ -6,7 +6,7 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kFarthestStep = 24h;  // From now, either way.
-constexpr std::size_t kMostFeeds = 64;
+constexpr std::size_t kMostFeeds = 1024;  // The one that has been silent longest makes room.
 constexpr std::size_t kMostWaitingItems = std::size_t{1} << 24;
 
 std::size_t items_in(const ArrivalBatch& batch) {
@@ -19,17 +19,20 @@ IngressDesk::IngressDesk(const Site& site, HostId host, Incarnation incarnation,
     : site_(site), host_(host), incarnation_(incarnation), ledger_(ledger) {}
 
 IngressWelcome IngressDesk::greet(Time now, const IngressHello& hello) {
-  auto feed = std::ranges::find(feeds_, hello.feed, &Feed::id);
-  if (feed == feeds_.end()) {
-    if (feeds_.size() == kMostFeeds) feeds_.pop_front();
-    feed = feeds_.insert(feeds_.end(), {.id = hello.feed});
-  }
-  return {incarnation_, hello.asked_at, now, feed->accepted};
+  const auto [feed, is_new] = feeds_.try_emplace({hello.feed, hello.feeder});
+  if (is_new && hello.host == incarnation_) feed->second = {.sequence = hello.sequence, .accepted = hello.accepted};
+  feed->second.heard_at = now;
+  const IngressWelcome welcome{incarnation_, hello.asked_at, now, feed->second.accepted};
+  if (feeds_.size() > kMostFeeds)
+    feeds_.erase(std::ranges::min_element(feeds_, {}, [](const auto& each) { return each.second.heard_at; }));
+  return welcome;
 }
 
 ArrivalAck IngressDesk::accept(Time now, ArrivalBatch batch) {
-  const auto feed = std::ranges::find(feeds_, batch.feed, &Feed::id);
-  if (feed == feeds_.end() || batch.host != incarnation_) return {.host = incarnation_};
+  const auto found = feeds_.find({batch.feed, batch.feeder});
+  if (found == feeds_.end() || batch.host != incarnation_) return {.host = incarnation_};
+  Feed* const feed = &found->second;
+  feed->heard_at = now;
   const bool fresh = batch.sequence > feed->sequence;
   feed->sequence = std::max(feed->sequence, batch.sequence);
   if (fresh && can_take(now, batch)) {
@@ -64,9 +67,18 @@ void IngressDesk::Feed::note_delay(Duration delay) {
 }
 
 std::optional<FeedRecord> IngressDesk::feed(std::uint64_t id) const {
-  const auto found = std::ranges::find(feeds_, id, &Feed::id);
-  if (found == feeds_.end() || !found->trace_start) return std::nullopt;
-  return FeedRecord{*found->trace_start, found->accepted, found->longest_delay, found->longest_stall};
+  std::optional<FeedRecord> record;
+  for (auto at = feeds_.lower_bound({id, 0}); at != feeds_.end() && at->first.first == id; ++at) {
+    const Feed& feed = at->second;
+    if (!feed.trace_start) continue;
+    if (record) {
+      record->accepted.value += feed.accepted.value;
+      record->several_feeders = true;
+    } else {
+      record = {*feed.trace_start, feed.accepted, feed.longest_delay, feed.longest_stall};
+    }
+  }
+  return record;
 }
 
 IngressDesk::Step IngressDesk::Cursor::next(const Waiting& waiting) {

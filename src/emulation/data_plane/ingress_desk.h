@@ -38,7 +38,7 @@ class IngressDesk {
 
  private:
   struct Feed {
-    std::uint64_t id = 0;
+    Time heard_at;
     std::uint64_t sequence = 0;
     ByteCounter accepted;
     Duration ahead{};                        // How far its clock has been seen to run ahead of ours.
@@ -70,7 +70,7 @@ class IngressDesk {
   HostId host_;
   Incarnation incarnation_;
   Ledger& ledger_;
-  std::deque<Feed> feeds_;
+  std::map<std::pair<std::uint64_t, std::uint64_t>, Feed> feeds_;  // By feed and feeder.
   std::deque<Waiting> waiting_;  // None is without steps.
   Cursor settled_;               // In the first batch.
   std::size_t announced_batches_ = 0;

@@ -11,18 +11,18 @@ constexpr Duration kQuickWelcome = 5ms;
 
 }  // namespace
 
-Feeder::Feeder(const Site& site, HostId host, Supply supply, Time start)
+Feeder::Feeder(const Site& site, HostId host, Supply supply, Time start, std::uint64_t id)
     : site_(site),
       host_(node_of(host)),
       start_(start),
-      feed_(feed_starting_at(start)),
+      id_(id),
       supply_(std::move(supply)) {}
 
 Feeder::Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start)
     : Feeder(site, host,
              std::bind_front(&BatchMaker::next_stretch,
                              std::make_unique<BatchMaker>(site, host, std::move(rows), start)),
-             start) {}
+             start, 0) {}
 
 void Feeder::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
   const auto* reply = std::get_if<IngressReply>(&message);
@@ -43,7 +43,7 @@ Time Feeder::tick(Time now, Outbox& out) {
     owed_since_ = kNever;
   }
   if (!connected_ && now >= ask_at_) {
-    out.send(host_, IngressRequest{IngressHello{feed_, now}});
+    out.send(host_, IngressRequest{hello(now)});
     ask_at_ = now + kRetryPeriod;
   }
   // A host that is slow to give its first welcome gets the traffic late rather than not at all.
@@ -62,10 +62,25 @@ FeederTotals Feeder::totals() const {
   FeederTotals totals{.accepted = accepted_, .refused = unsent_};
   totals.finished = all_offered_ && owed_since_ == kNever;
   if (owed_since_ == kNever) {
-    totals.refused += offered_;
-    for (const FeederTotals::Accepted& accepted : accepted_) totals.refused -= accepted.bytes;
+    totals.refused += unacknowledged();
+    if (!connected_) totals.unanswered = std::max(unacknowledged() - declined_, Bytes());
   }
   return totals;
+}
+
+Bytes Feeder::unacknowledged() const {
+  Bytes left = offered_;
+  for (const FeederTotals::Accepted& accepted : accepted_) left -= accepted.bytes;
+  return left;
+}
+
+IngressHello Feeder::hello(Time now) const {
+  IngressHello hello{.feed = feed_starting_at(start_), .feeder = id_, .sequence = sequence_, .asked_at = now};
+  if (session_) {
+    hello.host = session_->host;
+    hello.accepted += std::ranges::find(accepted_, hello.host, &FeederTotals::Accepted::by)->bytes;
+  }
+  return hello;
 }
 
 // One that is far behind stops after each stretch, to let that leave.
@@ -104,6 +119,7 @@ void Feeder::welcomed(Time now, const IngressWelcome& welcome) {
   // The empty batch that follows also makes the host refuse any older one that is still on its way.
   announced_ = false;
   connected_ = true;
+  declined_ = unacknowledged();
 }
 
 // In mid-run there is time for only one more hello, over the connection that is now up.
@@ -134,7 +150,8 @@ void Feeder::offer(Time now, DueBatch next, Outbox& out) {
   (connected_ ? offered_ : unsent_) += next.bytes;
   if (!connected_) return;
   ArrivalBatch& batch = next.batch;
-  batch.feed = feed_;
+  batch.feed = feed_starting_at(start_);
+  batch.feeder = id_;
   batch.host = session_->host;
   batch.sequence = ++sequence_;
   batch.trace_start = session_->trace_start;

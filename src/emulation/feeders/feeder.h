@@ -17,6 +17,7 @@ struct FeederTotals {
   };
   std::vector<Accepted> accepted;  // Acknowledged, by each incarnation of the host.
   Bytes refused;                   // Offered while the host was down, or never acknowledged.
+  Bytes unanswered;  // Of those, the ones that a host has yet to answer for. It may only be paused.
   bool finished = false;           // Every row has been offered, and answered or given up on.
 };
 
@@ -32,9 +33,10 @@ class Feeder : public Node {
  public:
   using Supply = std::move_only_function<DueBatches()>;  // As BatchMaker::next_stretch().
 
-  // The trace begins at `start`, by the feeder's clock. It greets the host before then.
-  Feeder(const Site& site, HostId host, Supply supply, Time start);
-  // Makes the batches itself.
+  // The trace begins at `start`, by the feeder's clock. It greets the host before then. No other feeder of
+  // the host has this `id`.
+  Feeder(const Site& site, HostId host, Supply supply, Time start, std::uint64_t id);
+  // The host's only feeder, which makes the batches itself.
   Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start);
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
@@ -56,13 +58,15 @@ class Feeder : public Node {
   void welcomed(Time now, const IngressWelcome& welcome);
   bool ask_new_boot_again(Time now, const IngressWelcome& welcome);
   void acknowledged(Time now, const ArrivalAck& ack);
+  [[nodiscard]] IngressHello hello(Time now) const;
+  [[nodiscard]] Bytes unacknowledged() const;
   void count_accepted(Incarnation by, ByteCounter accepted);
   void offer(Time now, DueBatch next, Outbox& out);
 
   const Site& site_;
   NodeId host_;
   Time start_;
-  std::uint64_t feed_;
+  std::uint64_t id_;
   Supply supply_;
   DueBatches unsent_batches_;
   bool all_offered_ = false;
@@ -77,6 +81,7 @@ class Feeder : public Node {
   Time owed_since_ = kNever;  // Since when the host has owed us an answer, and given none.
   Bytes offered_;
   Bytes unsent_;
+  Bytes declined_;  // Of those offered, what a welcome has shown that no host will take.
   std::vector<FeederTotals::Accepted> accepted_;
 };
 

@@ -33,8 +33,6 @@ Json describe_setup(const Experiment& experiment) {
 }
 
 Json describe_bytes(const ByteAudit& audit, const Ending& ending, const Trace& trace) {
-  Bytes refused;
-  for (const FeederTotals& feeder : ending.feeders) refused += feeder.refused;
   Json losses = Json::array();
   for (const auto& [process, bytes, bound] : audit.losses) {
     losses.push_back({{"node", process.node.name()},
@@ -47,7 +45,7 @@ Json describe_bytes(const ByteAudit& audit, const Ending& ending, const Trace& t
           {"dropped", by_name(audit.totals.dropped)},
           {"delivered_by_path", by_name(audit.totals.delivered)},
           {"queued", audit.queued.value},
-          {"refused", ending.feeders.empty() ? Json() : Json(refused.value)},
+          {"refused", ending.feeders.empty() ? Json() : Json(audit.refused.value)},
           {"local", trace.local_bytes().value},
           {"died_with", losses}};
 }

@@ -11,6 +11,8 @@ namespace {
 // Waking a thread costs more than sending a batch, but the last host of a team waits for the others' sends.
 constexpr std::size_t kHostsPerTeam = 4;
 constexpr std::size_t kStretchesAhead = 4;
+constexpr Duration kLookPeriod = 10ms;
+constexpr Duration kWaitForSilentHost = 5s;
 
 // Keeps a maker at work on a thread of its own, some stretches ahead of those that are taken. Rates that
 // change every few milliseconds would fill a core if several hosts shared one.
@@ -81,7 +83,7 @@ void Feeders::feed(const Cluster& cluster, const Trace& trace, Time trace_start,
     auto rows = trace.rows(site.layout.first_tor(host), site.layout.end_tor(host));
     node.feeders.emplace_back(
         site, host, MadeAhead(std::make_shared<BatchMaker>(site, host, std::move(rows), trace_start)),
-        trace_start);
+        trace_start, fresh_incarnation().value);
   }
   set_urgency(Urgency::kControl);
   const std::vector<int> cores = allowed_cores();
@@ -89,13 +91,16 @@ void Feeders::feed(const Cluster& cluster, const Trace& trace, Time trace_start,
   const Result<> ran = runtime.run(node, [&] {
     const std::lock_guard lock(team.mutex);
     std::ranges::transform(node.feeders, team.totals.begin(), &Feeder::totals);
-    return std::ranges::all_of(team.totals, &FeederTotals::finished);
+    return false;
   });
   HELIO_CHECK(ran.has_value());  // A feeder has no way to fail.
 }
 
-void Feeders::wait() {
-  for (Team& team : teams_) team.thread.wait();
+void Feeders::wait() const {
+  while (!std::ranges::all_of(totals(), &FeederTotals::finished)) std::this_thread::sleep_for(kLookPeriod);
+  const auto answered = [](const FeederTotals& each) { return each.unanswered == Bytes(); };
+  const Time deadline = clock_now() + kWaitForSilentHost;
+  while (!std::ranges::all_of(totals(), answered) && clock_now() < deadline) std::this_thread::sleep_for(kLookPeriod);
 }
 
 std::vector<FeederTotals> Feeders::totals() const {

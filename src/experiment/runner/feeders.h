@@ -16,8 +16,9 @@ class Feeders {
   static Result<Feeders> create(const Cluster& cluster, const Trace& trace, const std::vector<HostId>& hosts);
 
   void start(Time trace_start);
-  // Returns once all have finished.
-  void wait();
+  // Returns once all have finished, and their hosts have answered or stayed silent for some seconds more.
+  // The feeders go on asking until they are destroyed.
+  void wait() const;
   // In the order of `hosts`.
   [[nodiscard]] std::vector<FeederTotals> totals() const;
 

@@ -17,6 +17,8 @@ class ByteAccounts::Auditor {
     for (const HostId host : id_range<HostId>(0, feeders_.size())) enter_feeder(host, feeders_[host.value]);
     for (auto& [process, estate] : estates_) cover_deficit(process, estate);
     for (const auto& [process, estate] : estates_) charge(process, estate);
+    for (const HostId host : id_range<HostId>(0, feeders_.size()))
+      audit_.refused += std::max(unacknowledged_room_[host], Bytes());
 
     const ByteTotals& totals = audit_.totals;
     const Bytes missing = totals.accepted + audit_.queued_at_start - totals.all_delivered() -

@@ -23,6 +23,7 @@ Completeness::Completeness(const Experiment& experiment)
 void Completeness::note_feed(HostId host, const FeedRecord& feed, Bytes accepted) {
   Host& known = hosts_[host];
   known.fed = true;
+  known.fed_twice |= feed.several_feeders;
   known.feed_delay = std::max(known.feed_delay, feed.longest_delay);
   known.feed_stall = std::max(known.feed_stall, feed.longest_stall);
   fed_ += accepted;
@@ -83,6 +84,10 @@ void Completeness::judge_timing(Findings& findings) const {
 }
 
 void Completeness::judge_traffic(Bytes accepted, const std::set<NodeId>& gone, Findings& findings) const {
+  if (const auto twice = names_of([&](HostId host) { return hosts_[host].fed_twice; }); !twice.empty()) {
+    findings.shared = true;
+    return findings.gaps.push_back("more than one replay with this --at fed " + name_some(twice));
+  }
   const bool faulted = std::ranges::any_of(hosts_, &Host::faulted);
   const Bytes offered = experiment_.trace.bytes();
   // A host that died may have accepted more of this feed than it ever told.

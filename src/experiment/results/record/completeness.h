@@ -37,6 +37,7 @@ class Completeness {
   struct Host {
     bool faulted = false;
     bool fed = false;
+    bool fed_twice = false;
     bool restarted = false;
     std::uint64_t events_lost = 0;
     Duration stall{};
