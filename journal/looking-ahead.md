@@ -100,3 +100,16 @@ Keeping the bar at an eighth of a link or more at a predicted ToR was then adopt
 of a fresh seed the rotors carry 2.06 and this design 2.30, or 1.12 times as much.
 
 As for the first change, pairs that pause at random pay for it: they miss 34.7% and not 33.8% on a crowded fabric, with 17% more moves.
+
+## Judging notices fairly
+
+Three kinds of honest job lost their trust, and one dishonest kind never did. Each was seen in a rehearsal of 32 or 64 ToRs.
+
+| Case | Cause | Rule now | Ready share, before and after |
+|---|---|---|---|
+| One transfer announced in four pieces | A piece that needs no rise was checked 48 ms after its start, when the traffic had ended | It is checked while it should be under way | 0.25, 1 |
+| Bursts of 0.4 ms, then one large transfer | The forecaster reads a ToR every 2 ms, and never saw most of them | Under 4 ms there is no guess and no verdict. Under 24 ms, any rise is right | 0, 1 |
+| A wrong job with a new name at each step | Each name had the benefit of the doubt | A new name starts from the record of first notices at its sending ToR | 0.63, 0.96 for an honest job beside it |
+
+Acting on short bursts without judging them was rejected, since a job that announced only those could never be distrusted. One
+record of new jobs for the whole fabric was rejected too: on paper it costs every honest job its first round once any job has lied.

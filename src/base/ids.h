@@ -29,6 +29,8 @@ using HostId = Id<struct HostTag, std::uint16_t>;    // A process that hosts a r
 using ReplicaId = Id<struct ReplicaTag, std::uint16_t>;
 using Epoch = Id<struct EpochTag, std::uint64_t>;              // Counts committed stages, from 1.
 using Token = Id<struct TokenTag, std::uint64_t>;              // The fencing token: a leader's Raft term.
+// Chosen by the client. The controller remembers recent ones, so a repeated command takes effect once.
+using RequestId = Id<struct RequestTag, std::uint64_t>;
 using Incarnation = Id<struct IncarnationTag, std::uint64_t>;  // A random nonce per boot. Unordered, never 0.
 
 inline constexpr TorId kNoTor{0xffff};

@@ -22,7 +22,7 @@ struct IngressHello {
   Incarnation host;
   std::uint64_t sequence = 0;
   ByteCounter accepted;
-  Time asked_at;           // By the client's clock.
+  Time asked_at;  // By the client's clock.
 };
 struct IngressWelcome {
   Incarnation host;

@@ -21,7 +21,7 @@ namespace heliostat {
 using Message =
     std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest, SwitchCommand,
                  SwitchStatus, RaftMessage, IngressRequest, IngressReply, OperatorRequest, OperatorReply,
-                 ReadOptics, OpticsView, RecordRequest, Record, SwitchPrepare, WiringNews>;
+                 ReadOptics, OpticsView, RecordRequest, Record, SwitchPrepare, WiringNews, NoticeSync>;
 
 inline constexpr std::uint32_t kWireVersion = 7;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;

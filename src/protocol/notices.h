@@ -1,10 +1,12 @@
-// Between a job's scheduler and every replica. None of it enters the log.
+// Between a job's scheduler and every replica, and among the replicas. None of it enters the log.
 #pragma once
 
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "base/enum_names.h"
+#include "base/ids.h"
 #include "fabric/notice.h"
 
 namespace heliostat {
@@ -50,6 +52,34 @@ struct NoticeReceipt {
   std::optional<JobReadiness> readiness;  // From the leader, if it was asked.
 
   [[nodiscard]] bool well_formed() const { return is_plausible(asked_at) && is_plausible(replica_time); }
+};
+
+// Asks another replica which of the requests that it has carried out still matter. It numbers them in order.
+struct NoticeQuery {
+  Incarnation boot;  // Of that replica, to which `first` refers. Any other boot starts from its oldest.
+  std::uint64_t first = 0;
+  bool wants_request = false;  // The first that is listed.
+  Time asked_at;
+};
+
+struct NoticeList {
+  struct Item {
+    std::uint64_t number = 0;
+    RequestId id;
+  };
+  Incarnation boot;
+  Time asked_at;
+  Time replica_time;
+  std::vector<Item> items;
+  std::optional<NoticeRequest> request;
+
+  [[nodiscard]] bool well_formed() const {
+    return is_plausible(asked_at) && is_plausible(replica_time) && (!request || !items.empty());
+  }
+};
+
+struct NoticeSync {
+  std::variant<NoticeQuery, NoticeList> body;
 };
 
 }  // namespace heliostat

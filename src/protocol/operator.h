@@ -14,9 +14,6 @@
 
 namespace heliostat {
 
-// Chosen by the client. The controller remembers recent ones, so a repeated command takes effect once.
-using RequestId = Id<struct RequestTag, std::uint64_t>;
-
 // Replaces any schedule that is still running. Done once the switches hold its last step.
 struct ApplySchedule {
   Schedule schedule;

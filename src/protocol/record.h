@@ -70,8 +70,8 @@ struct TorTotals {
 struct FeedRecord {
   Time trace_start;
   ByteCounter accepted;
-  Duration longest_delay{};  // From the end of a batch's steps until it came.
-  Duration longest_stall{};  // The most by which that delay grew from one batch to the next.
+  Duration longest_delay{};      // From the end of a batch's steps until it came.
+  Duration longest_stall{};      // The most by which that delay grew from one batch to the next.
   bool several_feeders = false;  // Other replays had the same start, and the figures are of all together.
 };
 

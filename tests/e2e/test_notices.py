@@ -3,6 +3,7 @@
 import csv
 import json
 import re
+import signal
 import subprocess
 import sys
 import time
@@ -225,3 +226,23 @@ def test_the_example_announces_its_phases_and_finds_them_ready(slow_rig):
     assert done.stdout == "step 0: ready\nstep 1: ready\n", done.stderr
     assert {(3, 5), (4, 3), (5, 4)} <= {circuit[1:] for circuit in rig.circuits("lit")}
     assert ask(rig, "example", node=alive).body["state"] == "idle"
+
+
+@pytest.mark.parametrize("fault", ["pause", "restart"])
+def test_a_replica_that_missed_notices_fetches_them(rig, tmp_path, fault):
+    leader = f"controller:{rig.healthy()['leader']}"
+    absent, other = (name for name in ["controller:0", "controller:1", "controller:2"] if name != leader)
+    (tmp_path / "n.csv").write_text(HEADER + row(HOUR_US, 1, 9) + row(HOUR_US, 2, 9))
+    rig.json("notices", "send", "n.csv", "--job", "gone")
+    rig.signal(absent, signal.SIGSTOP)
+    assert rig.json("notices", "send", "n.csv", "--job", "kept")["replicas"] == 2
+    rig.json("notices", "withdraw", "--job", "gone")
+    if fault == "restart":
+        rig.kill(absent)
+        rig.start(absent)
+    rig.signal(absent, signal.SIGCONT)
+    wait_until(lambda: 'source="kept"' in rig.curl("/metrics", node=absent, holder="viewer").body)
+    rig.healthy()
+    time.sleep(0.5)
+    rig.kill(leader, other)
+    assert [rig.json("notices", "withdraw", "--job", job)["withdrawn"] for job in ["kept", "gone"]] == [2, 0]

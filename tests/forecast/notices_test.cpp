@@ -142,5 +142,45 @@ TEST_F(Announced, ANewJobReplacesAnIdleOneButNoneThatHoldsNotices) {
   EXPECT_EQ(forecaster.totals().sources.size(), kMaxJobs);
 }
 
+TEST_F(Announced, ALongNoticeOfFewBytesGetsNoCircuit) {
+  for (const Duration length : {Duration(1h), Duration(21h), kMaxNoticeSpan})
+    ASSERT_TRUE(announce("a", {{Time(50ms), length, Bytes(1000), TorId(0), TorId(1)}}));
+  EXPECT_THAT(expected_at(40ms), IsEmpty());
+}
+
+class AnnouncedInPieces : public Announced, public testing::WithParamInterface<Duration> {};
+
+TEST_P(AnnouncedInPieces, ATrueTransferIsExpectedAndNeverWrong) {
+  for (int dst = 1; dst <= 10; ++dst) {
+    const Duration start = now.time_since_epoch() + 100ms;
+    for (Duration piece = start; piece < start + 80ms; piece += GetParam())
+      ASSERT_TRUE(announce("a", {notice(piece, GetParam(), dst, 3)}));
+    send(start, 80ms, dst, 3);
+    EXPECT_EQ(expected_at(start - 20ms), Expected({{dst, 3}}));
+    run_to(start + 200ms);
+  }
+  EXPECT_EQ(score("a").wrong, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Lengths, AnnouncedInPieces, testing::Values(400us, 2ms, 5ms, 20ms, 40ms));
+
+TEST_F(Announced, TrueNoticesOfTransfersTooShortForACircuitCostNeitherCircuitsNorTrust) {
+  for (Duration start = 100ms; start < 3s; start += 160ms)
+    ASSERT_TRUE(announce("a", {notice(start, 400us, 1, 20)}));
+  ASSERT_TRUE(announce("a", {notice(3500ms, 100ms, 2, 2)}));
+  run_to(3400ms);
+  EXPECT_EQ(asked, 0);
+  EXPECT_EQ(expected_at(3480ms), Expected({{2, 2}}));
+}
+
+TEST_F(Announced, AWrongJobIsDistrustedUnderAnyNameAndARightOneEarnsTrustBack) {
+  for (int step = 0; step < 5; ++step) play_rounds("wrong-" + std::to_string(step), 1, 0);
+  const int before = asked;
+  for (int step = 5; step < 20; ++step) play_rounds("wrong-" + std::to_string(step), 1, 0);
+  EXPECT_EQ(asked, before);
+  for (int step = 0; step < 20; ++step) play_rounds("right-" + std::to_string(step), 1, 6);
+  EXPECT_GT(asked, before);
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -134,7 +134,7 @@ bool run_notice_session(std::string_view bytes) {
   if (!steps) return false;
   const CommittedState state(kFabric);
   Forecaster forecaster(kFabric);
-  NoticeHandler handler(kFabric, state, forecaster);
+  NoticeHandler handler(kFabric, state, forecaster, Incarnation(1));
   Time now;
   for (const auto& [id, request, pause_ms] : *steps) {
     const OperatorReply reply = handler.serve(now, id, request, nullptr);

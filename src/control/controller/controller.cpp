@@ -50,7 +50,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
         planners_(std::move(planners)),
         state_(site.fabric),
         demand_(site),
-        notices_(site.fabric, state_, demand_.forecaster()) {}
+        notices_(site.fabric, state_, demand_.forecaster(), boot) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     end_lost_leadership(out);
@@ -70,6 +70,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
                      if (!leader_ || !state_.steers(spine)) return;
                      if (status.token > raft_.term()) return tokens_.take(raft_, spine, status.token, out);
                      leader_->switches.take(now, spine, status);
+                   },
+                   [&](NoticeSync& sync) {
+                     if (from.index < kMaxReplicas)
+                       notices_.receive(now, ReplicaId(from.index), std::move(sync), out);
                    },
                    [&](OperatorRequest& request) { serve(now, from, std::move(request), out); },
                    [&](RecordRequest& request) { out.send(from, record(now, request)); },
@@ -105,6 +109,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       leader_->desk.advance(now, out);
     }
     next = std::min(next, demand_.look_ahead(now));
+    next = std::min(next, ask_for_notices(now, out));
     RaftOutput output = raft_.take_output();
     for (auto& [to, message] : output.messages) out.send(node_of(to), std::move(message));
     std::ranges::move(output.disk, std::back_inserter(out.disk));
@@ -163,6 +168,16 @@ class Controller final : public Node, private StateMachine, private Proposer {
         now, [&](SpineId spine) { return wanted && leader_->switches.open(spine); }, out);
   }
 
+  Time ask_for_notices(Time now, Outbox& out) {
+    if (now < notices_.ask_at()) return notices_.ask_at();
+    std::vector<ReplicaId> others;
+    for (const MemberView& member : raft_.members()) {
+      if (member.id != id_) others.push_back(member.id);
+    }
+    notices_.ask_next(now, others, out);
+    return notices_.ask_at();
+  }
+
   void propose(const Entry& entry) override {
     raft_.propose(encode_entry(entry));
     const auto* staged = std::get_if<StageEntry>(&entry);
@@ -207,8 +222,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     OperatorReply reply{.id = request.id, .leader = raft_.leader()};
     if (std::holds_alternative<ShowStatus>(request.body)) {
       reply.status = status(now);
-    } else if (const auto* notice = std::get_if<NoticeRequest>(&request.body)) {
-      reply = notices_.serve(now, request.id, *notice, leader_ ? &leader_->switches : nullptr);
+    } else if (auto* notice = std::get_if<NoticeRequest>(&request.body)) {
+      reply = notices_.serve(now, request.id, std::move(*notice), leader_ ? &leader_->switches : nullptr);
     } else if (const auto* force = std::get_if<ForceResume>(&request.body)) {
       if (const Result<> forced = raft_.force_resume(force->gone); !forced) {
         reply.outcome = Outcome::kRefused;

@@ -3,20 +3,27 @@
 #include <boost/container/small_vector.hpp>
 
 namespace heliostat {
+namespace {
 
-NoticeHandler::NoticeHandler(const Fabric& fabric, const CommittedState& state, Forecaster& forecaster)
-    : state_(state), forecaster_(forecaster), changed_in_(fabric.spine_count()) {
+constexpr Duration kAskPeriod = 100ms;
+constexpr Duration kLongestSoundRoundTrip = 1s;  // A slower answer says too little about the other's clock.
+
+}  // namespace
+
+NoticeHandler::NoticeHandler(const Fabric& fabric, const CommittedState& state, Forecaster& forecaster,
+                             Incarnation boot)
+    : state_(state), forecaster_(forecaster), boot_(boot), changed_in_(fabric.spine_count()) {
   for (const SpineId spine : state.wiring().spines()) changed_in_[spine].resize(fabric.tors);
 }
 
-OperatorReply NoticeHandler::serve(Time now, RequestId id, const NoticeRequest& request,
+OperatorReply NoticeHandler::serve(Time now, RequestId id, NoticeRequest request,
                                    const SwitchLinks* switches) {
   NoticeReceipt receipt{.asked_at = request.asked_at, .replica_time = now, .leading = switches != nullptr};
   OperatorReply reply{.id = id};
   if (request.action == NoticeAction::kAskReady) {
     if (switches != nullptr) receipt.readiness = readiness(request.job, *switches);
   } else if (request.action != NoticeAction::kReadClock) {
-    const Result<std::uint64_t> withdrawn = change(now, id, request);
+    const Result<std::uint64_t> withdrawn = change(now, id, std::move(request), false);
     receipt.withdrawn = withdrawn.value_or(0);
     if (!withdrawn) {
       const bool invalid = withdrawn.error().kind == Error::Kind::kBadInput;
@@ -28,9 +35,9 @@ OperatorReply NoticeHandler::serve(Time now, RequestId id, const NoticeRequest& 
   return reply;
 }
 
-Result<std::uint64_t> NoticeHandler::change(Time now, RequestId id, const NoticeRequest& request) {
-  if (const auto repeat = done_.find(id); repeat != done_.end()) return repeat->second;
-  if (request.continues && !done_.contains(RequestId(id.value - 1)))
+Result<std::uint64_t> NoticeHandler::change(Time now, RequestId id, NoticeRequest request, bool fetched) {
+  if (const auto repeat = done_.find(id); !fetched && repeat != done_.end()) return repeat->second;
+  if (!fetched && request.continues && !done_.contains(RequestId(id.value - 1)))
     return failed("the replica lacks the notices that came before these");
   std::uint64_t withdrawn = 0;
   if (request.action == NoticeAction::kWithdraw) {
@@ -45,9 +52,60 @@ Result<std::uint64_t> NoticeHandler::change(Time now, RequestId id, const Notice
     done_.erase(done_in_order_.front());
     done_in_order_.pop_front();
   }
-  done_.emplace(id, withdrawn);
-  done_in_order_.push_back(id);
+  if (done_.emplace(id, withdrawn).second) done_in_order_.push_back(id);
+  undone_.erase(id);
+  const std::vector<RequestId> replaced = journal_.add(now, id, std::move(request));
+  if (fetched) undone_.insert(replaced.begin(), replaced.end());
   return withdrawn;
+}
+
+void NoticeHandler::receive(Time now, ReplicaId from, NoticeSync message, Outbox& out) {
+  if (const auto* query = std::get_if<NoticeQuery>(&message.body))
+    return out.send(node_of(from), NoticeSync{journal_.list(now, boot_, *query)});
+  auto& list = std::get<NoticeList>(message.body);
+  if (from == asked_ && list.asked_at == queries_[from].asked_at &&
+      now - list.asked_at <= kLongestSoundRoundTrip)
+    catch_up(now, std::move(list), out);
+}
+
+void NoticeHandler::ask_next(Time now, std::span<const ReplicaId> others, Outbox& out) {
+  ask_at_ = now + kAskPeriod;
+  if (others.empty()) return;
+  const auto next = std::ranges::find_if(others, [&](ReplicaId other) { return other > asked_; });
+  asked_ = next != others.end() ? *next : others.front();
+  undone_.clear();
+  ask(now, false, out);
+}
+
+void NoticeHandler::ask(Time now, bool wants_request, Outbox& out) {
+  NoticeQuery& query = queries_[asked_];
+  query.wants_request = wants_request;
+  query.asked_at = now;
+  out.send(node_of(asked_), NoticeSync{query});
+  ask_at_ = now + kAskPeriod;
+}
+
+bool NoticeHandler::lacks(RequestId id) const {
+  return undone_.contains(id) || (!done_.contains(id) && !journal_.has(id));
+}
+
+void NoticeHandler::catch_up(Time now, NoticeList list, Outbox& out) {
+  NoticeQuery& query = queries_[asked_];
+  if (std::exchange(query.boot, list.boot) != list.boot) query.first = 0;
+  for (const auto& [number, id] : list.items) {
+    query.first = number;
+    std::optional<NoticeRequest> request = std::exchange(list.request, std::nullopt);
+    if (lacks(id)) {
+      if (!request) return ask(now, true, out);
+      // Clocks that may be equal are taken to be.
+      const Duration ahead =
+          std::clamp(Duration(), list.replica_time - now, list.replica_time - list.asked_at);
+      for (Notice& notice : request->notices) notice.start -= ahead;
+      std::ignore = change(now, id, std::move(*request), true);  // Over a quota, it stays missed.
+    }
+    query.first = number + 1;
+  }
+  if (list.items.size() == NoticeJournal::kMostListed) ask(now, false, out);
 }
 
 void NoticeHandler::committed(const Stage& stage) {

@@ -130,16 +130,23 @@ void Forecaster::open_notice(Time now, JobId id, const Notice& notice) {
   Job& job = notices_.jobs()[id];
   Tor& tor = tors_[notice.src];
   const Duration length = notice.duration > 0s ? std::max<Duration>(notice.duration, 1us) : flight_;
-  const Stream stream{notice.start, notice.start + length,
-                      std::min(notice.bytes, kMaxDemand * length) / length, notice.dst, id};
+  const bool boundless = static_cast<__int128>(notice.bytes.value) * kRateNanosPerByte >
+                         static_cast<__int128>(kMaxDemand.value) * length.count();
+  Stream stream{notice.start, notice.start + length,
+                notice.start, boundless ? kMaxDemand : notice.bytes / length,
+                notice.dst,   id};
   std::erase_if(tor.streams, [&](const Stream& other) { return other.end <= now; });
 
   // Far enough in that a stream which ends as this one starts is not added to it.
   const Time instant = stream.start + std::min(length / 2, flight_);
   Rate own = stream.rate;
   Rate others;
+  const Duration pass = flight_ / kPassesAFlight;
   for (const Stream& other : tor.streams) {
-    if (other.dst != stream.dst || other.start > instant || other.end <= instant) continue;
+    if (other.dst != stream.dst || other.start > instant) continue;
+    if (other.job == id && other.end + length / 8 >= stream.start)
+      stream.begun = std::min(stream.begun, other.begun);
+    if (other.end <= instant) continue;
     if (other.job == id) {
       own += other.rate;
     } else if (notices_.jobs()[other.job].trusted()) {
@@ -153,19 +160,24 @@ void Forecaster::open_notice(Time now, JobId id, const Notice& notice) {
   // A size is seldom exact, and a circuit too many costs less than one too few.
   const std::uint8_t asked = circuits_for(fabric_, (own + others) * 17 / 16);
   const std::uint8_t claimed = std::max<std::uint8_t>(circuits_for(fabric_, own), 1);
-  if (asked == 0) return;
+  // What two passes could miss can be neither checked nor worth a dark time.
+  if (asked == 0 || stream.end - stream.begun < 2 * pass) return;
   const Time until = stream.start + std::clamp(length / 2, lead_, lead_ + kLongestWait);
   if (stream.start <= now &&
       (std::min(stream.end, until) <= now || tor.history.circuits(stream.dst) >= claimed)) {
     job.score.late += claimed;
     return;
   }
+  job.presumed_percent = tor.new_jobs.percent(100, kBenefitOfTheDoubt);
   tor.guesses.open({.start = stream.start,
                     .until = until,
+                    .under_way = std::max(now, std::min(instant, stream.end - pass)),
                     .pair = {stream.dst, claimed},
                     .job = id,
                     .confidence = static_cast<std::uint8_t>(job.confidence()),
-                    .asked = job.trusted() ? asked : std::uint8_t{0}},
+                    .asked = job.trusted() ? asked : std::uint8_t{0},
+                    .first = job.score.right + job.score.wrong == 0,
+                    .brief = stream.end - stream.begun < 2 * flight_},
                    flight_);
   heard(notice.src);
 }
@@ -250,6 +262,7 @@ void Forecaster::judge(Time now, Tor& tor, const Guess& guess) {
     score.acted_right += right;
     score.acted_wrong += wrong;
   }
+  if (guess.first) tor.new_jobs.add(now, right, wrong);
   if (!is_learner(guess.job)) return notices_.jobs()[guess.job].record.add(now, right, wrong);
   const auto grade = static_cast<std::size_t>(guess.grade);
   // A popular pair rises within any wide window, so only a timely rise is to the learner's credit.

@@ -75,6 +75,7 @@ class Forecaster {
   struct Stream {
     Time start;
     Time end;
+    Time begun;  // The start of the first of its job's streams that lead up to it without a gap.
     ShortRate rate;
     TorId dst;
     forecasting::JobId job;
@@ -93,6 +94,7 @@ class Forecaster {
     forecasting::GuessList guesses;
     std::array<forecasting::Forecast, 2> forecasts;
     forecasting::TrackRecord foreseen;  // Which of its rises the sequence had lit circuits for.
+    forecasting::TrackRecord new_jobs;  // Their first guesses. A new name is no way to shed a bad record.
     std::vector<Stream> streams;
     std::array<GradeRecords, 2> grades;
   };

@@ -39,7 +39,7 @@ void GuessList::rose(PairCircuits pair, const Judge& judge) {
   std::erase_if(guesses_, [&](Guess& guess) {
     if (guess.pair.dst != pair.dst || std::ranges::count(answered, guess.job) > 0) return false;
     answered.push_back(guess.job);
-    guess.came = std::max(guess.came, std::min(pair.circuits, guess.pair.circuits));
+    guess.saw(pair.circuits);
     if (guess.came < guess.pair.circuits) return false;
     judge(guess);
     changed_ = true;
@@ -50,10 +50,11 @@ void GuessList::rose(PairCircuits pair, const Judge& judge) {
 // A job is also right about a pair that was sending all along. A learner is not: it predicted a rise.
 void GuessList::expire(const Fabric& fabric, Time now, const RowView& row, const Judge& judge) {
   std::erase_if(guesses_, [&](Guess& guess) {
-    if (guess.until > now) return false;
+    if (std::min(guess.under_way, guess.until) > now) return false;
+    guess.under_way = kNever;
     const auto pair = std::ranges::find(row.pairs, guess.pair.dst, &PairDemand::dst);
-    if (!is_learner(guess.job) && pair != row.pairs.end())
-      guess.came = std::max(guess.came, std::min(circuits_for(fabric, pair->rate), guess.pair.circuits));
+    if (!is_learner(guess.job) && pair != row.pairs.end()) guess.saw(circuits_for(fabric, pair->rate));
+    if (guess.until > now && guess.came < guess.pair.circuits) return false;
     judge(guess);
     changed_ = true;
     return true;
@@ -86,7 +87,7 @@ void GuessList::publish(TorId src, std::vector<Expectation>& news) {
 
 Time GuessList::next_expiry() const {
   Time next = kNever;
-  for (const Guess& guess : guesses_) next = std::min(next, guess.until);
+  for (const Guess& guess : guesses_) next = std::min({next, guess.under_way, guess.until});
   return next;
 }
 

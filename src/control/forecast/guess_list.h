@@ -20,13 +20,20 @@ constexpr std::size_t learner_index(JobId source) { return source.value - kLearn
 struct Guess {
   Time start;  // When it most likely will.
   Time until;
-  Time seen = kNever;  // For a learner, as in its Prediction.
+  Time seen = kNever;       // For a learner, as in its Prediction.
+  Time under_way = kNever;  // For a job: when to look whether the pair sends, as it may never have to rise.
   PairCircuits pair;
   JobId job;
   Grade grade = Grade::kOnce;
   std::uint8_t confidence = 0;
   std::uint8_t asked = 0;  // The circuits that the planner is asked for. None if the source is not trusted.
-  std::uint8_t came = 0;   // The most circuits that the pair has risen to meanwhile.
+  bool first = false;      // Its job had yet to be judged on any.
+  bool brief = false;     // Over before a ToR is sure of its rate, so that any circuit makes all of it right.
+  std::uint8_t came = 0;  // The most circuits that the pair has risen to meanwhile.
+
+  void saw(std::uint8_t circuits) {
+    came = std::max(came, brief && circuits > 0 ? pair.circuits : std::min(circuits, pair.circuits));
+  }
 };
 
 // The open guesses about one ToR's pairs, from all sources.

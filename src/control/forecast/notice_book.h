@@ -21,6 +21,9 @@ inline constexpr std::size_t kReservedJobNotices = 1'024;  // each may still hol
 
 namespace forecasting {
 
+// A record starts as if so many circuits had been judged, so that a job's first notices count.
+inline constexpr std::int64_t kBenefitOfTheDoubt = 16;
+
 // A job's place among those that hold notices.
 struct JobTurn {
   Time start;
@@ -38,8 +41,9 @@ struct Job {
   std::deque<Notice> held;                 // A heap, with the earliest start on top.
   boost::container::flat_set<TorId> tors;  // The senders of the notices that have left it.
 
-  // A new job has the benefit of the doubt, so that its first notices count.
-  [[nodiscard]] int confidence() const { return record.percent(100, 16); }
+  int presumed_percent = 100;  // How right other jobs' first notices were at the sender of its latest one.
+
+  [[nodiscard]] int confidence() const { return record.percent(presumed_percent, kBenefitOfTheDoubt); }
   [[nodiscard]] bool trusted() const { return confidence() >= kTrustedPercent; }
 };
 

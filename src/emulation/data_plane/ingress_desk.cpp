@@ -5,7 +5,7 @@
 namespace heliostat {
 namespace {
 
-constexpr Duration kFarthestStep = 24h;  // From now, either way.
+constexpr Duration kFarthestStep = 24h;   // From now, either way.
 constexpr std::size_t kMostFeeds = 1024;  // The one that has been silent longest makes room.
 constexpr std::size_t kMostWaitingItems = std::size_t{1} << 24;
 
@@ -20,7 +20,8 @@ IngressDesk::IngressDesk(const Site& site, HostId host, Incarnation incarnation,
 
 IngressWelcome IngressDesk::greet(Time now, const IngressHello& hello) {
   const auto [feed, is_new] = feeds_.try_emplace({hello.feed, hello.feeder});
-  if (is_new && hello.host == incarnation_) feed->second = {.sequence = hello.sequence, .accepted = hello.accepted};
+  if (is_new && hello.host == incarnation_)
+    feed->second = {.sequence = hello.sequence, .accepted = hello.accepted};
   feed->second.heard_at = now;
   const IngressWelcome welcome{incarnation_, hello.asked_at, now, feed->second.accepted};
   if (feeds_.size() > kMostFeeds)

@@ -71,8 +71,8 @@ class IngressDesk {
   Incarnation incarnation_;
   Ledger& ledger_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Feed> feeds_;  // By feed and feeder.
-  std::deque<Waiting> waiting_;  // None is without steps.
-  Cursor settled_;               // In the first batch.
+  std::deque<Waiting> waiting_;                                    // None is without steps.
+  Cursor settled_;                                                 // In the first batch.
   std::size_t announced_batches_ = 0;
   Cursor announced_;  // In the batch after those.
   std::size_t waiting_items_ = 0;

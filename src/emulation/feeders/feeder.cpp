@@ -12,11 +12,7 @@ constexpr Duration kQuickWelcome = 5ms;
 }  // namespace
 
 Feeder::Feeder(const Site& site, HostId host, Supply supply, Time start, std::uint64_t id)
-    : site_(site),
-      host_(node_of(host)),
-      start_(start),
-      id_(id),
-      supply_(std::move(supply)) {}
+    : site_(site), host_(node_of(host)), start_(start), id_(id), supply_(std::move(supply)) {}
 
 Feeder::Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start)
     : Feeder(site, host,

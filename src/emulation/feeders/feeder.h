@@ -17,8 +17,8 @@ struct FeederTotals {
   };
   std::vector<Accepted> accepted;  // Acknowledged, by each incarnation of the host.
   Bytes refused;                   // Offered while the host was down, or never acknowledged.
-  Bytes unanswered;  // Of those, the ones that a host has yet to answer for. It may only be paused.
-  bool finished = false;           // Every row has been offered, and answered or given up on.
+  Bytes unanswered;       // Of those, the ones that a host has yet to answer for. It may only be paused.
+  bool finished = false;  // Every row has been offered, and answered or given up on.
 };
 
 // Every feeder of one replay, and its recorder, name it by the start that they were given.

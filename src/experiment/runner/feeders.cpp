@@ -100,7 +100,8 @@ void Feeders::wait() const {
   while (!std::ranges::all_of(totals(), &FeederTotals::finished)) std::this_thread::sleep_for(kLookPeriod);
   const auto answered = [](const FeederTotals& each) { return each.unanswered == Bytes(); };
   const Time deadline = clock_now() + kWaitForSilentHost;
-  while (!std::ranges::all_of(totals(), answered) && clock_now() < deadline) std::this_thread::sleep_for(kLookPeriod);
+  while (!std::ranges::all_of(totals(), answered) && clock_now() < deadline)
+    std::this_thread::sleep_for(kLookPeriod);
 }
 
 std::vector<FeederTotals> Feeders::totals() const {

@@ -29,7 +29,8 @@ struct ByteAudit {
   ByteTotals totals;  // The losses are among its drops.
   Bytes queued_at_start;
   Bytes queued;  // In running processes, or between them.
-  Bytes refused;  // What the feeders were never told that a host took, less what its ledger shows that it did.
+  Bytes
+      refused;  // What the feeders were never told that a host took, less what its ledger shows that it did.
   std::vector<Loss> losses;
   std::vector<std::string> discrepancies;  // Any of these breaks the promise.
 };
