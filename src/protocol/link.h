@@ -36,8 +36,9 @@ struct PortEpoch {
 struct MoveTimes {
   Duration release_wait{};  // From then to the start of the move.
   Duration dark{};          // From that start until the confirmation was sent.
-  Duration head_start{};    // How long the mirror had been turning by then, on another process's hint.
+  Time asked_at;            // "Then", by the switch's clock.
   bool prepared = false;    // The leader prepared it, and the mirror turned before the command came.
+  bool hinted = false;  // The mirror was turning already, on an earlier prepare. The times count from that.
 };
 
 struct Confirmation {

@@ -94,7 +94,7 @@ struct Site {
   const Topology topology;
   // Packets a second, each way, that no process should pass. 0 means any. Live, the cluster file sets it.
   std::int64_t packet_budget = fabric.rehearsal.packet_budget;
-  bool virtual_time = false;  // Whether computing takes no time, so that planning must be charged for.
+  bool virtual_time = false;  // For observers. No role may behave differently because of it.
 };
 
 // What differs each time a node starts.

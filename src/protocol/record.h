@@ -29,6 +29,11 @@ struct CircuitDown {
   Circuit circuit;
   Time at;
 };
+struct ReportHeard {
+  HostId host;
+  Time sent_at;  // By the host's clock.
+  Time heard_at;
+};
 // From the leader that proposed it, or any replica that applied it; the times are the proposer's.
 struct StageCommitted {
   Epoch epoch;
@@ -38,6 +43,9 @@ struct StageCommitted {
   Stage stage;
   Token term;  // Of the proposer. After a forced resume, two terms can each have had this epoch.
   bool clears_halt = false;  // The log has lost epochs, and the switches are rewired to what it has.
+  // From the proposer only: its last sync, and the reports that have reached it since the stage before.
+  Duration sync{};
+  std::vector<ReportHeard> reports;
 };
 // From a demand-aware switch: its own part of a stage.
 struct StageApplied {

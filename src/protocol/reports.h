@@ -14,6 +14,7 @@ namespace heliostat {
 struct ReportStamp {
   Incarnation incarnation;
   std::uint64_t sequence = 0;
+  Time sent_at;  // By the host's clock. Only for timing the hop.
 };
 
 // The most that a Reports encodes to with `report_datagrams`. It leaves 100 bytes of an Ethernet packet.

@@ -204,6 +204,7 @@ class ThreadedPlanner final : public Planner {
       news.move_into(*planner_);
       const Time now = clock_now();
       Plan plan = planner_->plan(now);
+      plan.work = 0;  // It has taken its time already.
       const bool active = !plan.stage.changes.empty();
 
       lock.lock();

@@ -156,6 +156,16 @@ def test_each_row_of_a_burst_is_charged_for(rehearse):
     assert steps[1] >= steps[0] + 0.15
 
 
+def test_each_hop_is_timed_and_together_they_make_the_p99(rehearse):
+    summary = rehearse("r", shape="shift", fabric="[rehearsal]\nhop_us = 700\ndisk_sync_us = 2000\n")
+    hops = summary["retarget_hops"]
+    for name in ("report", "prepare", "confirm"):
+        assert 0.7 <= hops[name]["p50_ms"] < 1.3, name
+    assert summary["log_sync"]["p50_ms"] == 2
+    unseen = summary["score"]["p99_ms"] - sum(hop["of_p99_ms"] for hop in hops.values())
+    assert abs(unseen - summary["retarget_steps"]["detect"]["p50_ms"]) < 0.5
+
+
 def test_a_prepare_hides_the_commit_and_the_steps_say_so(rehearse, tmp_path):
     network = "[rehearsal]\nhop_us = 1000\ndisk_sync_us = 1000\n[control]\n"
     plain = rehearse("plain", fabric=network + "prepare_moves = false\n")

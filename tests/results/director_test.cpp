@@ -283,16 +283,19 @@ TEST_F(DirectorTest, DoesNotTakeAFlowOfAnEarlierReplayForItsOwn) {
 
 TEST_F(DirectorTest, SplitsRetargetTimeIntoStepsThatAddUp) {
   carry(0, Bytes(1000), false);
-  const Json summary = perform([&](Duration elapsed) {
-                         if (elapsed == 12ms) commit(0, 1, 10ms);
-                         if (elapsed == 29ms)
-                           host(0).events.add(CircuitUp{kCircuit, Epoch(1), now, *start + 9ms, {3ms, 10ms}});
-                       }).value();
+  const Json summary =
+      perform([&](Duration elapsed) {
+        if (elapsed == 12ms) commit(0, 1, 10ms);
+        if (elapsed == 29ms)
+          host(0).events.add(CircuitUp{kCircuit, Epoch(1), now, *start + 9ms, {3ms, 10ms, *start + 13ms}});
+      }).value();
   std::vector<double> medians;
   for (const char* step : {"report_and_plan", "commit", "release", "dark", "confirm"}) {
     medians.push_back(summary["retarget_steps"][step]["p50_ms"]);
   }
   EXPECT_THAT(medians, ElementsAre(1, 2, 3, 10, 4));
+  EXPECT_EQ(summary["retarget_hops"]["command"]["p50_ms"], 1);
+  EXPECT_EQ(summary["retarget_hops"]["confirm"]["of_p99_ms"], 3);
 }
 
 TEST_F(DirectorTest, TimesTheStepsOnlyOfNeedsThatBeganAfterTimeZero) {

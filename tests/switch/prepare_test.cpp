@@ -139,7 +139,7 @@ TEST_F(Prepare, AHintStartsTheMirrorBeforeTheLeaderDoes) {
   command({{0, 5}});
   switch_.wait(5ms);
   EXPECT_THAT(confirmed(), ElementsAre(Pair(0, 5)));
-  EXPECT_EQ(last_times_.head_start, 2ms);
+  EXPECT_TRUE(last_times_.hinted);
 }
 
 TEST_F(Prepare, AHintLosesToAllThatCameBeforeAndToTheLeader) {

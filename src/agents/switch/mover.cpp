@@ -203,8 +203,9 @@ void Mover::confirm(Time now, TorId src, TorId dst) {
   const Time moved_at = port.turned_ahead ? port.moved_at : std::max(port.moved_at, asked_at);
   const MoveTimes times{.release_wait = std::max(moved_at, asked_at) - asked_at,
                         .dark = now - moved_at,
-                        .head_start = asked_at - std::min(moved_at, asked_at),
-                        .prepared = prepared};
+                        .asked_at = std::min(moved_at, asked_at),
+                        .prepared = prepared,
+                        .hinted = moved_at < asked_at};
   sessions_.pending(host).confirmations.push_back({src, dst, port.target_epoch, times});
 }
 

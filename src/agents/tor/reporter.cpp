@@ -113,6 +113,7 @@ void Reporter::probe(Time now, Outbox& out) {
 }
 
 Time Reporter::advance(Time now, Outbox& out) {
+  stamp_.sent_at = now;
   if (now >= give_up_at_) move_to(now, next_collector());
   probe(now, out);
   search(now, out);

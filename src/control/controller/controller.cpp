@@ -7,6 +7,7 @@
 #include "control/controller/notice_handler.h"
 #include "control/controller/operator_desk.h"
 #include "control/controller/rollout.h"
+#include "control/controller/stage_times.h"
 #include "control/controller/stored_form.h"
 #include "control/controller/token_guard.h"
 #include "control/controller/wiring_feed.h"
@@ -54,6 +55,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     end_lost_leadership(out);
+    if (leader_) time_reports(now, from, message);
     std::visit(Overloaded{
                    [&](RaftMessage& raft) {
                      if (from.index < kMaxReplicas)
@@ -90,7 +92,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (leader_ && peer.role == Role::kClient) leader_->desk.client_left(peer);
   }
 
-  void disk_done(Time now, const DiskDone& done) override { raft_.disk_done(now, done); }
+  void disk_done(Time now, const DiskDone& done) override {
+    times_.written(now, done);
+    raft_.disk_done(now, done);
+  }
   void prepare_to_stop() override { raft_.retire(); }
   [[nodiscard]] bool ready_to_stop() const override { return raft_.retired(); }
 
@@ -112,6 +117,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     next = std::min(next, ask_for_notices(now, out));
     RaftOutput output = raft_.take_output();
     for (auto& [to, message] : output.messages) out.send(node_of(to), std::move(message));
+    times_.writing(now, output.disk);
     std::ranges::move(output.disk, std::back_inserter(out.disk));
     std::ranges::move(output.notes, std::back_inserter(out.notes));
     if (output.memo) out.memo = std::move(output.memo);
@@ -136,6 +142,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
                                     "Equal on replicas with the same settings", checksum_of(settings_)));
     metrics.push_back(Metric::gauge("controller_stale_hosts", "ToR hosts whose demand is stale or missing",
                                     view.stale_hosts.size() + view.missing_hosts.size()));
+    times_.measure(metrics);
     measure_guesses(demand_.forecaster().totals(), metrics);
   }
 
@@ -150,6 +157,15 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   // `leader_` outlasts the leadership until the next message or tick.
   [[nodiscard]] bool leads() const { return leader_ && raft_.leading() && raft_.term() == leader_->term; }
+
+  void time_reports(Time now, NodeId from, const Message& message) {
+    if (const auto* reports = std::get_if<Reports>(&message)) {
+      times_.heard(now, HostId(from.index), reports->stamp.sent_at);
+    } else if (const auto* update = std::get_if<DemandUpdate>(&message)) {
+      for (std::size_t row = 0; row < update->stamps.size(); ++row)
+        times_.heard(now, site_.layout.host_of(update->rows.heads[row].src), update->stamps[row].sent_at);
+    }
+  }
 
   void end_lost_leadership(Outbox& out) {
     if (!leader_ || leads()) return;
@@ -202,9 +218,15 @@ class Controller final : public Node, private StateMachine, private Proposer {
       turn_.out->notes.push_back(halt_refusal(halt->reason));
     if (state_.facts().epoch == before) return {};
     StageEntry epoch = staged != nullptr ? std::move(*staged) : StageEntry{turn_.now, turn_.now};
-    events_.add(StageCommitted{state_.facts().epoch, epoch.planned_at, epoch.proposed_at, turn_.now,
-                               std::move(epoch.stage), position.term,
-                               std::holds_alternative<ClearHaltEntry>(entry)});
+    StageCommitted event{state_.facts().epoch,
+                         epoch.planned_at,
+                         epoch.proposed_at,
+                         turn_.now,
+                         std::move(epoch.stage),
+                         position.term,
+                         std::holds_alternative<ClearHaltEntry>(entry)};
+    if (leader_ && staged != nullptr) times_.committed(event);
+    events_.add(std::move(event));
     return {};
   }
 
@@ -297,6 +319,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   NoticeHandler notices_;
   TokenGuard tokens_;
   EventLog events_;
+  StageTimes times_{site_.layout.hosts};
   Turn turn_;
   Time progress_at_;  // When the log last said how far a schedule has run.
   std::optional<Leadership> leader_;

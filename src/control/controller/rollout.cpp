@@ -111,7 +111,7 @@ Time Rollout::plan(Time now) {
     if (!plan.stage.changes.empty())
       being_planned_ = {.planned_at = plan.began, .stage = in_recorded_order(site_.fabric, plan.stage)};
     const Duration cost = site_.fabric.rehearsal.planning_step * static_cast<std::int64_t>(plan.work);
-    if (site_.virtual_time && cost >= 1us && (being_planned_ || next <= now)) {
+    if (cost >= 1us && (being_planned_ || next <= now)) {
       plan_from_ = now + std::chrono::floor<std::chrono::microseconds>(cost);
       return plan_from_;
     }

@@ -99,6 +99,7 @@ void withhold_score(Json& summary, Json& charts) {
   blank(summary["score"], {"circuits", "impossible"});
   blank(summary["flows"], {"count"});
   for (Json& step : summary["retarget_steps"]) step = Distribution().digest();
+  summary["retarget_hops"] = RetargetSteps().hops();
   for (Json& time : charts["percentiles"]["ms"]) time = nullptr;
   charts["waits"] = charts["worst_pairs"] = Json::array();
 }
@@ -158,6 +159,8 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
                   {"reports_per_second", observed.control.reports_per_second()},
                   {"score", scored.measures},
                   {"retarget_steps", observed.steps.finish(scored.detection)},
+                  {"retarget_hops", observed.steps.hops()},
+                  {"log_sync", observed.steps.syncs()},
                   {"stages", observed.stages.stages()},
                   {"mean_queueing_us", observed.hosts.mean_queueing_us(audit.totals.all_delivered())},
                   {"peak_buffer_bytes", observed.hosts.peak_buffer().value},

@@ -62,7 +62,7 @@ void PrepareCheck::told_host(Life from, Switch& state, const Downlink& downlink)
     if (before.released && before.session == session && before.epoch == each.epoch)
       ++coverage_.rare[Rare::kConfirmedAgain];
     if (each.times.prepared) ++coverage_.rare[Rare::kTurnedAhead];
-    if (each.times.head_start > 0s) ++coverage_.rare[Rare::kTurnedOnHint];
+    if (each.times.hinted) ++coverage_.rare[Rare::kTurnedOnHint];
   }
   const auto may_be_withheld = [&](const Port& port) {
     return state.leader_needs_ports_of(port.circuit) || !history_.keeps(port.circuit, port.epoch) ||

@@ -119,7 +119,7 @@ void Recorder::take_host_events(HostId host, Time origin, const std::vector<Even
         observed_.circuits.up(host, up);
         if (up.at < origin) return;
         observed_.stages.expect(up.epoch);
-        if (up.needed_at > first_seen) observed_.steps.add(up);
+        if (up.needed_at > first_seen) observed_.steps.add(host, up);
         dark_ += up.times.dark;
       },
       [&](const CircuitDown& down) { observed_.circuits.down(host, down); },
