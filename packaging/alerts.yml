@@ -5,6 +5,14 @@ groups:
       - record: job:heliostat_tor_retarget_seconds:p99
         expr: histogram_quantile(0.99, sum by (job, le) (rate(heliostat_tor_retarget_seconds_bucket[1m])))
 
+      # The verdict of `heliostat status`, by any replica that gives one. The other alerts name causes, or warn earlier.
+      - alert: HeliostatUnhealthy
+        expr: min by (job) (heliostat_cluster_healthy) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster is not healthy. `heliostat status` says why
+
       - alert: HeliostatDarkLinkPackets
         expr: heliostat_dark_link_packets_total > 0
         labels: {severity: critical}
@@ -78,13 +86,12 @@ groups:
         annotations:
           summary: "Ports of {{ $labels.instance }} keep waiting for ToRs to release them"
 
-      # The threshold suits the default dark time of 10 ms.
       - alert: HeliostatSlowRetargets
-        expr: job:heliostat_tor_retarget_seconds:p99 > 0.04
+        expr: job:heliostat_tor_retarget_seconds:p99 > max by (job) (heliostat_tor_retarget_floor_seconds) + 0.03
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Over 1% of retargets take more than 40 ms
+          summary: Over 1% of retargets take 30 ms more than the dark time and the time to lock
 
       - alert: HeliostatDrops
         expr: >

@@ -15,12 +15,13 @@ class Status final : public OperatorCommand {
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
-    Survey survey;
-    ask_for_status(*cluster.site, replicas_of(cluster), survey);
+    Survey survey = status_survey(all_nodes_of(cluster));
     HELIO_TRY(conduct(cluster, survey));
-    const auto status = status_json(*cluster.site, replicas_of(cluster), survey);
+    const auto status = status_json(*cluster.site, all_nodes_of(cluster), survey);
     fmt::print("{}", json_ ? status.dump(2) + "\n" : status_text(status));
-    if (status.at("replicas").empty()) return failed("no controller replica answers");
+    if (status.at("replicas").empty())
+      return failed("{}", status.at("other_version").is_null() ? "no controller replica answers"
+                                                               : "the cluster runs another version");
     if (check_ && status.at("healthy") == false) return failed("the cluster is not healthy");
     return {};
   }

@@ -1,7 +1,8 @@
 #include "deploy/readiness.h"
 
-#include "control/operator/survey.h"
+#include "control/operator/health.h"
 #include "protocol/known_members.h"
+#include "runtime/clients/operator_client.h"
 
 namespace heliostat {
 namespace {
@@ -83,6 +84,15 @@ Result<> put_leader_last(Runtime& runtime, std::vector<NodeId>& nodes) {
   return {};
 }
 
+// Versions that cannot talk to each other cannot take turns either.
+Result<> refuse_other_version(const Cluster& cluster, Runtime& runtime) {
+  Survey survey = status_survey(cluster.working_nodes());
+  HELIO_TRY(conduct(cluster, survey, runtime));
+  const OtherVersion& other = survey.other_version();
+  if (other.nodes.empty()) return {};
+  return failed("nothing was restarted: {}", other_version_advice(other.nodes.size(), other.release));
+}
+
 }  // namespace
 
 Boots any_boot(const std::vector<NodeId>& nodes) {
@@ -110,6 +120,7 @@ Result<Boots> await_ready(Runtime& runtime, const Boots& excluded, Duration pati
 Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Duration patience,
                          const std::function<void(NodeId, Duration)>& on_back) {
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
+  HELIO_TRY(refuse_other_version(cluster, *runtime));
   const Boots everyone = any_boot(cluster.working_nodes());
   Boots ready = HELIO_TRY(await_ready(*runtime, everyone, patience));
   HELIO_TRY(put_leader_last(*runtime, nodes));

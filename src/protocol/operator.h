@@ -106,6 +106,7 @@ struct ControllerStatus {
   std::vector<std::uint32_t> silent_collectors;
   std::vector<Setting> settings;  // Those that this replica runs with.
   std::string schedule_waits;     // Why a step that is due has not started.
+  bool disk_stalled = false;      // Its own disk has a write that is long overdue.
 };
 
 // From a leader that has confirmed its majority since the request arrived.

@@ -8,7 +8,7 @@
 
 namespace heliostat {
 
-// Counts retarget times by how far they exceed the dark time, which is their floor.
+// Counts retarget times by how far they exceed their floor, `dark`: DemandAwareSpines::shortest_dark().
 struct RetargetHistogram {
   // The most that a time in each bucket exceeds it by. One more bucket takes the rest.
   static constexpr auto kExcess =

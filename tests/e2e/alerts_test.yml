@@ -6,6 +6,8 @@ tests:
     input_series:
       - {series: 'up{job="h", role="controller", instance="controller:0"}', values: 1x80}
       - {series: 'up{job="h", role="tor", instance="tor:0"}', values: 1x10 0 1x28 0x40}
+      - {series: 'heliostat_cluster_healthy{job="h", instance="controller:0"}', values: 1x10 0 1x28 0x40}
+      - {series: 'heliostat_tor_retarget_floor_seconds{job="h", instance="tor:1"}', values: 0.01x80}
       - {series: 'heliostat_controller_leading{job="h", instance="controller:0"}', values: 1x80}
       - {series: 'heliostat_controller_refusing{job="h", instance="controller:0"}', values: 0x40 1x40}
       - {series: 'heliostat_controller_trusted{job="h", instance="controller:1"}', values: 0x4 1x35 0x40}
@@ -30,6 +32,7 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 18m
         exp_samples:
+          - {labels: '{alertname="HeliostatUnhealthy"}', value: 1}
           - {labels: '{alertname="HeliostatDarkLinkPackets"}', value: 1}
           - {labels: '{alertname="HeliostatSchedulesRefused"}', value: 1}
           - {labels: '{alertname="HeliostatNodeDown"}', value: 1}

@@ -78,7 +78,7 @@ TEST_F(RefusalTest, ANodeWithAnotherFabric) {
   fabric.tors = 12;
   other_cluster_ = cluster_;
   other_cluster_.site = std::make_shared<Site>(fabric, Layout{12, 4, 1});
-  EXPECT_THAT(host_is_turned_away(), HasSubstr("another wire version"));
+  EXPECT_THAT(host_is_turned_away(), HasSubstr("another version of Heliostat"));
 }
 
 TEST_F(RefusalTest, ANodeThatAnswersAtAnothersAddress) {

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "control/operator/path_view.h"
 #include "control/operator/views.h"
+#include "protocol/recent_ledger.h"
 #include "support/driver.h"
 
 namespace heliostat {
@@ -8,20 +10,19 @@ namespace {
 
 class StatusViewTest : public testing::Test {
  protected:
-  StatusViewTest() { ask_for_status(site_, replicas_, survey_); }
-
   // Replicas 0 and 1 are the members.
   void replica_says(std::uint32_t index, ControllerStatus status) {
     status.replica = ReplicaId(index);
     status.replicas = {{ReplicaId(0), true, true, true}, {ReplicaId(1), true, true, true}};
-    survey_.receive(kStart, replicas_[index], OperatorReply{.status = std::move(status)}, out_);
+    survey_.receive(kStart, node_of(ReplicaId(index)), OperatorReply{.status = std::move(status)}, out_);
   }
   void switch_says(SpineId spine, Epoch applied) {
     survey_.receive(kStart, node_of(spine), Record{.applied = applied}, out_);
   }
-  // Every node answers, and the first `voters` replicas are the members.
+  void says(NodeId node, const Record& record) { survey_.receive(kStart, node, record, out_); }
+  // Every other node answers, and the first `voters` replicas are the members.
   nlohmann::ordered_json status_with(std::uint32_t voters, std::uint64_t wanted) {
-    for (const SpineId spine : site_.fabric.spines()) switch_says(spine, Epoch(1));
+    for (const NodeId node : switches_and_hosts(site_)) says(node, {.host = HostRecord{}});
     for (const ReplicaId id : id_range<ReplicaId>(0, voters)) {
       ControllerStatus own{.replica = id, .leading = id.value == 0, .voters_wanted = wanted};
       for (const ReplicaId member : id_range<ReplicaId>(0, voters))
@@ -31,12 +32,16 @@ class StatusViewTest : public testing::Test {
     }
     return status();
   }
-  nlohmann::ordered_json status() { return status_json(site_, replicas_, survey_); }
+  nlohmann::ordered_json status() { return status_json(site_, nodes_, survey_); }
 
  private:
   Site site_{tiny_fabric(), kTinyLayout};
-  std::vector<NodeId> replicas_{node_of(ReplicaId(0)), node_of(ReplicaId(1)), node_of(ReplicaId(2))};
-  Survey survey_;
+  std::vector<NodeId> nodes_ = [this] {
+    std::vector<NodeId> all = switches_and_hosts(site_);
+    std::ranges::copy(first_replicas(3), std::back_inserter(all));
+    return all;
+  }();
+  Survey survey_ = status_survey(nodes_);
   Outbox out_;
 };
 
@@ -72,6 +77,44 @@ TEST_F(StatusViewTest, ALoneVoterIsHealthyIfNoMoreAreWanted) {
   const auto view = status_with(1, 1);
   EXPECT_EQ(view["healthy"], true);
   EXPECT_EQ(view["notes"].dump(), "[]");
+}
+
+TEST_F(StatusViewTest, ASpineThatAnswersButThatNoHostCanUseIsCutOff) {
+  for (const HostId host : kTinyLayout.all_hosts())
+    says(node_of(host), {.host = HostRecord{.unusable_spines = {SpineId(0), SpineId(1)}}});
+  const auto view = status_with(1, 1);
+  EXPECT_EQ(view["trouble_kinds"].dump(), R"(["no_path","cut_off"])");
+  EXPECT_EQ(view["cut_off"][1], "switch:1 from 2 of 2 ToR hosts");
+}
+
+TEST_F(StatusViewTest, AHostThatAloneReachesNoSpineIsTheOneCutOff) {
+  says(node_of(HostId(1)),
+       {.host = HostRecord{.unusable_spines = {SpineId(0), SpineId(1), SpineId(2), SpineId(3)}}});
+  EXPECT_EQ(status_with(1, 1)["cut_off"].dump(), R"j(["tor:1 (ToRs 4-7) from every spine"])j");
+}
+
+TEST_F(StatusViewTest, AFaultOfADeviceIsATrouble) {
+  says(node_of(SpineId(2)), {.faults = {"its device does not answer"}});
+  EXPECT_EQ(status_with(1, 1)["troubles"].dump(), R"(["switch:2: its device does not answer"])");
+}
+
+TEST_F(StatusViewTest, AStalledDiskIsATroubleThoughItsReplicaFollows) {
+  replica_says(1, {.disk_stalled = true});
+  EXPECT_THAT(status_with(3, 3)["troubles"].dump(), testing::HasSubstr("The disk of controller:1"));
+}
+
+TEST_F(StatusViewTest, DropsAreAShareOfWhatWasDeliveredOrDroppedInTheWindow) {
+  Ledger ledger;
+  RecentLedger recent;
+  ledger.accepted += mib(1000);
+  ledger.dropped[DropCause::kNoRoute] += mib(500);
+  for (Duration time{}; time <= RecentLedger::kWindow; time += 500ms) recent.note(kStart + time, ledger);
+  ledger.delivered[Path::kStatic] += mib(150);
+  ledger.dropped[DropCause::kBufferOverflow] += mib(50);
+  says(node_of(HostId(0)), {.recent = recent.growth(ledger)});
+  const auto view = status_with(1, 1);
+  EXPECT_EQ(view["drops"].dump(), R"({"share":0.25,"main_cause":"buffer_overflow"})");
+  EXPECT_EQ(view["healthy"], false);
 }
 
 TEST_F(StatusViewTest, TheTermOfAReplicaThatIsNoMemberDeposesNobody) {

@@ -9,12 +9,14 @@ namespace {
 
 class TrafficViewTest : public testing::Test {
  protected:
+  explicit TrafficViewTest(const Fabric& fabric = tiny_fabric()) : site_(fabric, kTinyLayout) {}
+
   // Every switch answers, and so does the first host, with `host_`.
   nlohmann::ordered_json look_after(Duration span) {
     host_.as_of += span;
     Survey survey;
     Outbox out;
-    view_.ask(survey);
+    survey.ask(node_of(HostId(0)), RecordRequest{});
     survey.receive(host_.as_of, node_of(HostId(0)), host_, out);
     for (const SpineId spine : site_.fabric.spines()) {
       survey.ask(node_of(spine), RecordRequest{});
@@ -26,10 +28,10 @@ class TrafficViewTest : public testing::Test {
   void retarget(int times, Duration time) {
     if (!host_.host) host_.host.emplace();
     for (int i = 0; i < times; ++i)
-      host_.host->retargets.add(time, site_.fabric.demand_aware.reconfiguration);
+      host_.host->retargets.add(time, site_.fabric.demand_aware.shortest_dark());
   }
 
-  Site site_{tiny_fabric(), kTinyLayout};
+  Site site_;
   TrafficView view_{site_};
   Record host_{.incarnation = Incarnation(1), .as_of = kStart, .host = HostRecord{}};
 };
@@ -51,19 +53,6 @@ TEST_F(TrafficViewTest, ARestartedHostAddsNothingUntilItsSecondSurvey) {
   EXPECT_EQ(view["retargets"]["count"], 0);
 }
 
-TEST_F(TrafficViewTest, DropsCoverOnlyTheWindow) {
-  host_.ledger.dropped[DropCause::kNoRoute] += mib(500);
-  EXPECT_TRUE(look_after(1s)["drops"].is_null());
-  host_.ledger.accepted += mib(100);
-  host_.ledger.dropped[DropCause::kBufferOverflow] += mib(50);
-  look_after(1s);
-  host_.ledger.accepted += mib(100);
-  const auto drops = look_after(1s)["drops"];
-  EXPECT_EQ(drops["share"], 0.25);
-  EXPECT_EQ(drops["main_cause"], "buffer_overflow");
-  EXPECT_EQ(look_after(TrafficView::kWindow)["drops"]["share"], 0);
-}
-
 TEST_F(TrafficViewTest, RetargetTimesCoverOnlyTheWindow) {
   retarget(1000, 1s);
   look_after(1s);
@@ -74,6 +63,26 @@ TEST_F(TrafficViewTest, RetargetTimesCoverOnlyTheWindow) {
   EXPECT_NEAR(recent["p50_ms"].get<double>(), 11.8, 0.3);
   EXPECT_NEAR(recent["p99_ms"].get<double>(), 35, 5);
   EXPECT_TRUE(look_after(TrafficView::kWindow)["retargets"]["p50_ms"].is_null());
+}
+
+class SlowLockTest : public TrafficViewTest {
+ protected:
+  SlowLockTest() : TrafficViewTest(slow_to_lock()) {}
+
+  static Fabric slow_to_lock() {
+    Fabric fabric = tiny_fabric();
+    fabric.demand_aware.reconfiguration = 25ms;
+    fabric.demand_aware.lock = 100ms;
+    return fabric;
+  }
+};
+
+TEST_F(SlowLockTest, TheFineBucketsStartAfterTheLock) {
+  look_after(1s);
+  retarget(100, 126ms);
+  const auto recent = look_after(1s)["retargets"];
+  EXPECT_NEAR(recent["p50_ms"].get<double>(), 126, 0.5);
+  EXPECT_EQ(recent["dark_ms"], 125);
 }
 
 }  // namespace

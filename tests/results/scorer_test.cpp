@@ -22,8 +22,8 @@ class ScorerTest : public testing::Test {
   }
   void add(const CircuitRow& row) { ASSERT_TRUE(circuits_.add(row)); }
 
-  Score scored(const ScoreOptions& options = {}) {
-    return score(tiny_fabric(), Trace::from_rows(rows_, 8).value(), circuits_, options).value();
+  Score scored(const ScoreOptions& options = {}, const Fabric& fabric = tiny_fabric()) {
+    return score(fabric, Trace::from_rows(rows_, 8).value(), circuits_, options).value();
   }
 
  private:
@@ -31,6 +31,14 @@ class ScorerTest : public testing::Test {
   CircuitSorter circuits_{2};
   int epoch_ = 0;
 };
+
+TEST_F(ScorerTest, TheFloorIncludesTheTimeToLock) {
+  Fabric fabric = tiny_fabric();
+  fabric.demand_aware.lock = 30ms;
+  offer(100, 200, 80);
+  light(142, 300);
+  EXPECT_EQ(scored({}, fabric).measures["floor_share"], 0.4);
+}
 
 TEST_F(ScorerTest, TimesANeedFromItsOnsetUntilItsCircuit) {
   offer(100, 200, 80);

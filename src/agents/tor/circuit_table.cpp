@@ -32,7 +32,7 @@ void CircuitTable::install(Time now, SpineId spine, const Confirmation& confirma
   *port = {circuit, confirmation.epoch, now, needed_at, confirmation.times};
   events_.add(**port);
   if (needed_at == kNever) return;
-  retargets_.add(now - needed_at, site_.fabric.demand_aware.reconfiguration);
+  retargets_.add(now - needed_at, site_.fabric.demand_aware.shortest_dark());
   retarget_time_ += now - needed_at;
 }
 
@@ -62,7 +62,9 @@ void CircuitTable::measure(std::vector<Metric>& metrics) const {
                                   std::ranges::count_if(ports_, &std::optional<CircuitUp>::has_value)));
   Metric times{Metric::Kind::kHistogram, "tor_retarget_seconds",
                "Time from a ToR seeing a need until it has the circuit", in_ms(retarget_time_) / 1000};
-  const Duration dark = site_.fabric.demand_aware.reconfiguration;
+  const Duration dark = site_.fabric.demand_aware.shortest_dark();
+  metrics.push_back(
+      Metric::gauge("tor_retarget_floor_seconds", "The dark time and the time to lock", in_ms(dark) / 1000));
   for (std::size_t i = 0; const Duration excess : RetargetHistogram::kExcess)
     times.buckets.emplace_back(std::chrono::duration<double>(dark + excess).count(), retargets_.counts[i++]);
   times.buckets.emplace_back(std::numeric_limits<double>::infinity(), retargets_.counts.back());

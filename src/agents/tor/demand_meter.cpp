@@ -69,11 +69,11 @@ bool DemandMeter::measure(Pair& pair, Bytes bytes, Time start, Time end) const {
 }
 
 bool DemandMeter::update_demand(Pair& pair) const {
+  pair.needs.set_rate(pair.estimate.seen_until(), pair.estimate.rate(), link_);
   const Demand demand =
       pair.duty.demand(flight_).value_or(Demand{std::min(pair.estimate.rate(), kMaxDemand)});
   if (std::exchange(pair.demand, demand) == demand || pair.dst == kAllTors) return false;
   const int wanted = demand.circuits_wanted(link_, threshold_);
-  if (wanted > pair.wanted) pair.needed_at = pair.estimate.seen_until();
   return std::exchange(pair.wanted, wanted) != wanted;
 }
 
@@ -163,15 +163,16 @@ DemandMeter::Pair* DemandMeter::find(TorId src, TorId dst) {
 }
 
 Time DemandMeter::gained_circuit(TorId src, TorId dst) {
-  sources_[index(src)].circuits.push_back(dst);
-  const Pair* pair = find(src, dst);
-  return pair != nullptr && pair->wanted > 0 ? pair->needed_at : kNever;
+  auto& circuits = sources_[index(src)].circuits;
+  circuits.push_back(dst);
+  Pair* pair = find(src, dst);
+  return pair != nullptr ? pair->needs.meet(std::ranges::count(circuits, dst)) : kNever;
 }
 
 void DemandMeter::lost_circuit(TorId src, TorId dst) {
   auto& circuits = sources_[index(src)].circuits;
+  if (Pair* pair = find(src, dst)) pair->needs.meet(std::ranges::count(circuits, dst));
   circuits.erase(std::ranges::find(circuits, dst));
-  if (Pair* pair = find(src, dst)) pair->needed_at = kNever;
 }
 
 }  // namespace heliostat

@@ -9,6 +9,7 @@
 #include "base/prefetch.h"
 #include "base/work_list.h"
 #include "fabric/demand.h"
+#include "fabric/need.h"
 
 namespace heliostat {
 
@@ -24,8 +25,7 @@ class DemandMeter : public ArrivalListener {
   // changed by a link between them.
   WorkList<TorId>& changed() { return changed_; }
   DemandRow row(Time now, TorId src, const TorDriver& queues);
-  // Returns when the pair last came to want another circuit. kNever if it wants none, or has lost one since:
-  // this is then only a replacement, as when a chain moves it to another spine.
+  // Returns when the need that it meets began, or kNever if it meets none.
   Time gained_circuit(TorId src, TorId dst);
   void lost_circuit(TorId src, TorId dst);
 
@@ -34,7 +34,7 @@ class DemandMeter : public ArrivalListener {
     TorId dst;
     bool named = false;  // In the last row.
     std::int32_t wanted = 0;
-    Time needed_at = kNever;
+    PairNeeds needs;
     Demand demand;
     Rate reported;  // The mean of `demand` at the last row.
     RateEstimate estimate;

@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
-#include "control/operator/traffic_view.h"
+#include "protocol/recent_ledger.h"
 
 namespace heliostat {
 namespace {
@@ -12,12 +13,20 @@ namespace {
 using Json = nlohmann::ordered_json;
 using Sentences = std::vector<std::string>;
 
-constexpr double kMostDroppedShare = 0.001;  // As in the HeliostatDrops alert.
+constexpr double kMostDroppedShare = 0.001;
 constexpr std::uint64_t kVotersToSurviveOneLoss = 3;
 
-void add_count(Sentences& list, std::uint64_t count, std::string_view noun, std::string_view predicate) {
-  if (count > 0) list.push_back(fmt::format("{} {}", counted(count, noun), predicate));
-}
+struct Verdict {
+  EnumArray<Trouble, Sentences> troubles;
+  Sentences notes;
+
+  void count(Trouble kind, std::uint64_t count, std::string_view noun, std::string_view predicate) {
+    if (count > 0) troubles[kind].push_back(fmt::format("{} {}", counted(count, noun), predicate));
+  }
+  void name(Trouble kind, const Sentences& names, std::string_view noun, std::string_view predicate) {
+    count(kind, names.size(), noun, fmt::format("{}: {}", predicate, first_names(names)));
+  }
+};
 
 std::string setting_words(const Json& settings) {
   Sentences each;
@@ -26,55 +35,96 @@ std::string setting_words(const Json& settings) {
   return fmt::to_string(fmt::join(each, ", "));
 }
 
-void judge_drops(const Json& view, Sentences& troubles) {
-  const Json drops = view.value("drops", Json());
-  if (drops.is_null() || drops.at("share") <= kMostDroppedShare) return;
-  troubles.push_back(fmt::format("{:.3g}% of the traffic of the last {} s was dropped, mostly as {}",
-                                 100 * drops.at("share").get<double>(), TrafficView::kWindow / 1s,
-                                 drops.at("main_cause").get<std::string>()));
+void judge_traffic(const Json& view, Verdict& verdict) {
+  verdict.count(Trouble::kDarkLink, view.at("dark_link_packets"), "packet",
+                "met a dark link, which breaks a promise");
+  verdict.count(Trouble::kNoPath, view.at("unreachable_pairs"), "pair",
+                "of ToRs with no static or rotor path");
+  const Json& drops = view.at("drops");
+  if (drops.at("share") <= kMostDroppedShare) return;
+  verdict.troubles[Trouble::kDrops].push_back(
+      fmt::format("{:.3g}% of the traffic of the last {} s was dropped, mostly as {}",
+                  100 * drops.at("share").get<double>(), RecentLedger::kWindow / 1s,
+                  drops.at("main_cause").get<std::string>()));
 }
 
-void judge_ports(const Json& view, Sentences& troubles) {
-  constexpr std::size_t kMostNamed = 8;
-  Sentences names;
+void judge_nodes(const Json& view, Verdict& verdict) {
+  if (const Json& other = view.at("other_version"); !other.is_null()) {
+    verdict.troubles[Trouble::kOtherVersion].push_back(
+        other_version_advice(other.at("nodes").size(), other.at("release").get<std::string>()));
+  }
+  verdict.name(Trouble::kMissing, view.at("missing"), "node", "missing");
+  verdict.name(Trouble::kCutOff, view.at("cut_off"), "node", "running but cut off");
+  verdict.name(Trouble::kStale, view.at("stale"), "ToR host", "with stale demand");
+  if (!view.at("faults").empty())
+    verdict.troubles[Trouble::kDevice].push_back(first_names(view.at("faults")));
+}
+
+void judge_switches(const Json& view, Verdict& verdict) {
+  Sentences idle;
+  Sentences failed_ports;
   for (const Json& spine : view.at("switches")) {
+    if (spine.at("serving") == false) idle.push_back("switch:" + spine.at("spine").dump());
     for (const Json& port : spine.at("failed_ports")) {
-      names.push_back(fmt::format("spine {} {} ToR {}", spine.at("spine").dump(),
-                                  port.at("side") == "receive" ? "to" : "from", port.at("tor").dump()));
+      failed_ports.push_back(fmt::format("spine {} {} ToR {}", spine.at("spine").dump(),
+                                         port.at("side") == "receive" ? "to" : "from",
+                                         port.at("tor").dump()));
     }
   }
-  const std::size_t count = names.size();
-  if (count > kMostNamed) {
-    names.resize(kMostNamed);
-    names.emplace_back("and more");
-  }
-  add_count(troubles, count, "switch port", fmt::format("failed: {}", fmt::join(names, ", ")));
+  verdict.name(Trouble::kNotServing, idle, "demand-aware spine", "not serving");
+  verdict.name(Trouble::kFailedPorts, failed_ports, "switch port", "failed");
 }
 
-void judge_voters(const Json& view, Sentences& troubles, Sentences& notes) {
+void judge_replicas(const Json& view, Verdict& verdict) {
+  if (view.at("accepting_schedules") == false)
+    verdict.troubles[Trouble::kRefusing].push_back("Schedules are refused: " +
+                                                   view.at("refusal").get<std::string>());
+  Sentences out_of_step;
+  for (const Json& replica : view.at("replicas")) {
+    const std::string name = "controller:" + replica.at("id").dump();
+    const std::string state = replica.at("state");
+    if (state == "catching up" || state == "learner" || state == "cut off")
+      out_of_step.push_back(fmt::format("{} ({})", name, state));
+    if (replica.at("disk_stalled") == true) {
+      verdict.troubles[Trouble::kDisk].push_back(fmt::format(
+          "The disk of {} does not finish its writes. Mend the disk, or replace the replica", name));
+    }
+    if (replica.at("other_settings").empty()) continue;
+    verdict.troubles[Trouble::kSettings].push_back(
+        fmt::format("{} has {}, unlike the leader. Give the replicas one fabric.toml, then run "
+                    "`heliostat cluster restart controller`",
+                    name, setting_words(replica.at("other_settings"))));
+  }
+  verdict.name(Trouble::kOutOfStep, out_of_step, "replica", "out of step");
+}
+
+void judge_voters(const Json& view, Verdict& verdict) {
   if (view.at("voters").is_null()) return;
   const std::uint64_t voters = view.at("voters");
   const std::uint64_t wanted = view.at("voters_wanted");
   if (voters >= wanted) return;
   const bool fragile = voters < kVotersToSurviveOneLoss;
-  (fragile ? troubles : notes)
+  (fragile ? verdict.troubles[Trouble::kFewVoters] : verdict.notes)
       .push_back(fmt::format(
           "Only {} of the {} that consensus.replicas asks for{}. `heliostat replica add` adds one",
           counted(voters, "voter"), wanted, fragile ? ": one more failure stops the controller" : ""));
 }
 
-void judge_settings(const Json& view, Sentences& troubles, Sentences& notes) {
-  for (const Json& replica : view.at("replicas")) {
-    if (replica.at("other_settings").empty()) continue;
-    troubles.push_back(
-        fmt::format("controller:{} has {}, unlike the leader. Give the replicas one fabric.toml, then run "
-                    "`heliostat cluster restart controller`",
-                    replica.at("id").dump(), setting_words(replica.at("other_settings"))));
-  }
+void add_notes(const Json& view, Sentences& notes) {
+  if (view.at("planning_paused") == true)
+    notes.emplace_back("Automatic planning is paused. `heliostat schedule resume` starts it");
+  if (view.at("policy") == "none")
+    notes.emplace_back("The policy is none, so no circuit follows the traffic");
   if (const Json& unused = view.at("unused_settings"); !unused.empty()) {
     notes.push_back(fmt::format("The fabric.toml read here has {}, which the leader does not use",
                                 setting_words(unused)));
   }
+  if (const std::string why = view.at("schedule_waits"); !why.empty())
+    notes.push_back("The schedule is held: " + why);
+  if (const std::string why = view.at("learner_waits"); !why.empty())
+    notes.push_back("A learner waits: " + why);
+  if (const std::string why = view.at("resume_risk"); !why.empty())
+    notes.push_back("Resuming is at risk: " + why);
 }
 
 }  // namespace
@@ -83,40 +133,32 @@ std::string counted(std::uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
+std::string first_names(const std::vector<std::string>& names, std::size_t most) {
+  const std::string shown = fmt::to_string(fmt::join(names | std::views::take(most), ", "));
+  return names.size() <= most ? shown : fmt::format("{}, and {} more", shown, names.size() - most);
+}
+
+std::string other_version_advice(std::size_t processes, std::string_view release) {
+  return fmt::format(
+      "{} {}, which this version cannot talk to. Install one version on every machine. Then run `systemctl "
+      "restart heliostat` on each, or `heliostat down` and `heliostat up`",
+      processes == 1 ? "1 process runs" : fmt::format("{} processes run", processes), release);
+}
+
 void judge_health(Json& view) {
-  const auto idle = [](const Json& spine) { return spine.at("serving") == false; };
-  const auto out_of_step = [](const Json& replica) {
-    const Json& state = replica.at("state");
-    return state != "leader" && state != "follower" && state != "missing" && state != "waiting";
-  };
-  Sentences troubles;
-  Sentences notes;
-  add_count(troubles, view.at("dark_link_packets"), "packet", "met a dark link, which breaks a promise");
-  add_count(troubles, view.value("unreachable_pairs", std::uint64_t{0}), "pair",
-            "of ToRs with no static or rotor path");
-  if (view.at("accepting_schedules") == false)
-    troubles.push_back(std::string(kRefusedTrouble) + view.at("refusal").get<std::string>());
-  add_count(troubles, view.at("missing").size(), "node", "missing");
-  judge_drops(view, troubles);
-  add_count(troubles, view.at("stale").size(), "ToR host", "with stale demand");
-  add_count(troubles, std::ranges::count_if(view.at("switches"), idle), "demand-aware spine", "not serving");
-  judge_ports(view, troubles);
-  add_count(troubles, std::ranges::count_if(view.at("replicas"), out_of_step), "replica", "out of step");
-  if (view.at("planning_paused") == true)
-    notes.emplace_back("Automatic planning is paused. `heliostat schedule resume` starts it");
-  if (view.at("policy") == "none")
-    notes.emplace_back("The policy is none, so no circuit follows the traffic");
-  judge_voters(view, troubles, notes);
-  judge_settings(view, troubles, notes);
-  if (const std::string why = view.at("schedule_waits"); !why.empty())
-    notes.push_back("The schedule is held: " + why);
-  if (const std::string why = view.at("learner_waits"); !why.empty())
-    notes.push_back("A learner waits: " + why);
-  if (const std::string why = view.at("resume_risk"); !why.empty())
-    notes.push_back("Resuming is at risk: " + why);
-  view["healthy"] = troubles.empty();
-  view["troubles"] = troubles;
-  view["notes"] = notes;
+  Verdict verdict;
+  add_notes(view, verdict.notes);
+  for (const auto judge : {judge_traffic, judge_nodes, judge_switches, judge_replicas, judge_voters})
+    judge(view, verdict);
+  view["troubles"] = view["trouble_kinds"] = Json::array();
+  for (const Trouble kind : all_values<Trouble>()) {
+    for (const std::string& sentence : verdict.troubles[kind]) {
+      view["troubles"].push_back(sentence);
+      view["trouble_kinds"].push_back(name_of(kind));
+    }
+  }
+  view["healthy"] = view["troubles"].empty();
+  view["notes"] = verdict.notes;
 }
 
 }  // namespace heliostat

@@ -1,17 +1,45 @@
-// The one verdict on a cluster, which the `status` command, the API and the live page all give.
+// The one verdict on a cluster. `status`, the API, the live page, the metrics and the alerts all give it.
 #pragma once
 
 #include <nlohmann/json.hpp>
 
+#include "base/enum_names.h"
+
 namespace heliostat {
 
-inline constexpr std::string_view kRefusedTrouble = "Schedules are refused: ";
+// The gravest first.
+enum class Trouble : std::uint8_t {
+  kOtherVersion,
+  kDarkLink,
+  kNoPath,
+  kRefusing,
+  kMissing,
+  kCutOff,
+  kDisk,
+  kDevice,
+  kDrops,
+  kStale,
+  kNotServing,
+  kFailedPorts,
+  kOutOfStep,
+  kFewVoters,
+  kSettings,
+};
+constexpr auto enum_names(Trouble) {
+  return std::to_array<std::string_view>({"other_version", "dark_link", "no_path", "refusing", "missing",
+                                          "cut_off", "disk", "device", "drops", "stale", "not_serving",
+                                          "failed_ports", "out_of_step", "few_voters", "settings"});
+}
 
-// Sets `troubles` (the gravest first), `healthy` (there are none) and `notes` from the other fields of a
-// status_json(), and from those of TrafficView if it has them.
+// Sets `troubles`, `trouble_kinds`, `healthy` and `notes` from the other fields of a status_json().
 void judge_health(nlohmann::ordered_json& view);
+
+// What to do about processes of another release, such as "Heliostat 0.3.0".
+std::string other_version_advice(std::size_t processes, std::string_view release);
 
 // "1 pin", "2 pins".
 std::string counted(std::uint64_t count, std::string_view noun);
+// The first few, and how many more there are.
+std::string first_names(const std::vector<std::string>& names, std::size_t most = 4);
 
 }  // namespace heliostat

@@ -11,11 +11,7 @@ using Json = nlohmann::ordered_json;
 constexpr std::size_t kMostNamesShown = 12;
 
 std::string name_list(const Json& names) {
-  const auto all = names.get<std::vector<std::string>>();
-  if (all.empty()) return "none";
-  const std::string shown = fmt::format("{}", fmt::join(all | std::views::take(kMostNamesShown), ", "));
-  return all.size() <= kMostNamesShown ? shown
-                                       : fmt::format("{}, and {} more", shown, all.size() - kMostNamesShown);
+  return names.empty() ? "none" : first_names(names, kMostNamesShown);
 }
 
 std::string replicas_text(const Json& status) {
@@ -59,9 +55,10 @@ std::string status_text(const Json& status) {
   const bool answered = !status.at("replicas").empty();
   line("Cluster", fmt::format("{}; {} on {}", status.at("healthy") == true ? "healthy" : "NOT healthy",
                               counted(status.at("tors"), "ToR"), counted(status.at("hosts"), "host")));
-  for (const std::string trouble : status.at("troubles")) {
-    if (!trouble.starts_with(kRefusedTrouble)) line("Trouble", trouble);
+  for (std::size_t i = 0; const std::string trouble : status.at("troubles")) {
+    if (status.at("trouble_kinds")[i++] != name_of(Trouble::kRefusing)) line("Trouble", trouble);
   }
+  if (!answered && !status.at("other_version").is_null()) return text;  // No more is known.
   for (const std::string note : status.at("notes")) line("Note", note);
   line("Schedules", status.at("accepting_schedules") == true
                         ? "accepted"

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/operator/health.h"
+#include "control/operator/path_view.h"
 #include "control/operator/views.h"
 
 namespace heliostat {
@@ -32,7 +33,7 @@ Json settings_unlike_leader(const std::vector<Setting>& settings, const Controll
   return unlike;
 }
 
-Json replicas_json(const ControllerStatus& best, const Survey& survey, Json& missing) {
+Json replicas_json(const ControllerStatus& best, const Survey& survey) {
   Json all = Json::array();
   for (const ReplicaView& member : best.replicas) {
     const ControllerStatus* own = status_of(survey, node_of(member.id));
@@ -41,17 +42,16 @@ Json replicas_json(const ControllerStatus& best, const Survey& survey, Json& mis
     if (best.leading && !member.heard && member.id != best.replica) state = "cut off";
     if (!best.leading) state = "waiting";
     if (best.leading && member.id == best.replica) state = "leader";
-    if (own == nullptr) {
-      state = "missing";
-      missing.push_back(node_of(member.id).name());
-    }
+    if (own == nullptr)
+      state = survey.other_version().nodes.contains(node_of(member.id)) ? "other version" : "missing";
     all.push_back(
         {{"id", member.id.value},
          {"state", state},
          {"term", own != nullptr ? Json(own->term.value) : Json()},
          {"epoch", own != nullptr ? Json(own->epoch.value) : Json()},
          {"policy", own != nullptr ? Json(value_of(own->settings, kPolicy)) : Json()},
-         {"other_settings", own != nullptr ? settings_unlike_leader(own->settings, best) : Json::object()}});
+         {"other_settings", own != nullptr ? settings_unlike_leader(own->settings, best) : Json::object()},
+         {"disk_stalled", own != nullptr && own->disk_stalled}});
   }
   return all;
 }
@@ -76,28 +76,49 @@ Json switches_json(const ControllerStatus& best, const Survey& survey) {
   return all;
 }
 
-void add_hosts(const Layout& layout, const std::vector<HostId>& hosts, Json& names) {
-  for (const HostId host : hosts) {
-    names.push_back(fmt::format("{} (ToRs {}-{})", node_of(host).name(), layout.first_tor(host),
-                                layout.end_tor(host).value - 1));
+Json hosts_json(const Layout& layout, const std::vector<HostId>& hosts) {
+  Json names = Json::array();
+  for (const HostId host : hosts) names.push_back(described(layout, node_of(host)));
+  return names;
+}
+
+// Those that are silent to us, or to the leader. A controller counts only if it is a member.
+Json missing_json(const Layout& layout, const ControllerStatus& best, const Survey& survey) {
+  std::set<NodeId> missing;
+  for (const NodeId node : survey.silent()) {
+    if (node.role != Role::kController) missing.insert(node);
   }
+  for (const ReplicaView& member : best.replicas) {
+    if (status_of(survey, node_of(member.id)) == nullptr) missing.insert(node_of(member.id));
+  }
+  for (const std::uint32_t index : best.silent_collectors) missing.insert({Role::kCollector, index});
+  for (const HostId host : best.missing_hosts) missing.insert(node_of(host));
+  Json names = Json::array();
+  for (const NodeId node : missing) {
+    if (!survey.other_version().nodes.contains(node)) names.push_back(described(layout, node));
+  }
+  return names;
+}
+
+Json other_version_json(const OtherVersion& other) {
+  if (other.nodes.empty()) return nullptr;
+  Json names = Json::array();
+  for (const NodeId node : other.nodes) names.push_back(node.name());
+  return {{"release", other.release}, {"nodes", std::move(names)}};
 }
 
 // Why nothing is known, with the transport's reason for the first replica that has one.
 std::string why_nobody_answers(std::span<const NodeId> replicas, const Survey& survey) {
   for (const NodeId replica : replicas) {
+    if (survey.other_version().nodes.contains(replica))
+      return "the replicas run " + survey.other_version().release;
     if (const std::string why = survey.why_silent(replica); !why.empty())
       return fmt::format("no controller replica answers ({}: {})", replica.name(), why);
   }
   return "no controller replica answers";
 }
 
-}  // namespace
-
-void ask_replicas(std::span<const NodeId> replicas, Survey& survey) {
-  for (const NodeId replica : replicas) survey.ask(replica, OperatorRequest{.body = ShowStatus{}});
-}
-
+// The leader's; or without one, that of the replica that knows most. Null if none answered.
 const ControllerStatus* best_status(std::span<const NodeId> replicas, const Survey& survey) {
   const auto rank = [](const ControllerStatus& status) {
     return std::tuple(status.leading, !status.refusal.empty(), status.term, status.epoch);
@@ -111,37 +132,31 @@ const ControllerStatus* best_status(std::span<const NodeId> replicas, const Surv
   return best;
 }
 
-void ask_for_status(const Site& site, std::span<const NodeId> replicas, Survey& survey) {
-  ask_replicas(replicas, survey);
-  for (const SpineId spine : site.switches()) survey.ask(node_of(spine), RecordRequest{});
+}  // namespace
+
+Survey status_survey(std::span<const NodeId> nodes) {
+  constexpr Duration kHandshake = 1ms;
+  Survey survey(1s + kHandshake * std::ssize(nodes));
+  for (const NodeId node : nodes) {
+    survey.ask(node, node.role == Role::kController ? Message(OperatorRequest{.body = ShowStatus{}})
+                                                    : Message(RecordRequest{.events = false}));
+  }
+  return survey;
 }
 
-Json status_json(const Site& site, std::span<const NodeId> replicas, const Survey& survey) {
+Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& survey) {
+  std::vector<NodeId> replicas(nodes.begin(), nodes.end());
+  std::erase_if(replicas, [](NodeId node) { return node.role != Role::kController; });
   const ControllerStatus nobody{.refusal = why_nobody_answers(replicas, survey)};
   const ControllerStatus* found = best_status(replicas, survey);
   const ControllerStatus& best = found != nullptr ? *found : nobody;
-  Json missing = Json::array();
-  Json stale = Json::array();
-  Json slow = Json::array();
-  Json members = replicas_json(best, survey, missing);
-  for (const std::uint32_t index : best.silent_collectors)
-    missing.push_back(NodeId{Role::kCollector, index}.name());
-  std::uint64_t dark_link_packets = 0;
-  for (const SpineId spine : site.switches()) {
-    const auto* record = survey.answer<Record>(node_of(spine));
-    if (record == nullptr) missing.push_back(node_of(spine).name());
-    if (record != nullptr) dark_link_packets += record->ledger.dark_link_packets;
-  }
-  add_hosts(site.layout, best.missing_hosts, missing);
-  add_hosts(site.layout, best.stale_hosts, stale);
-  add_hosts(site.layout, best.slow_hosts, slow);
-
   const std::string refusal =
       best.leading || !best.refusal.empty() ? best.refusal : "the leader does not answer this client";
   // Any other replica may be far behind, or have just restarted.
   const auto if_led = [&](const auto& value) { return best.leading ? Json(value) : Json(); };
   Json view = {{"healthy", false},
                {"troubles", Json::array()},
+               {"trouble_kinds", Json::array()},
                {"notes", Json::array()},
                {"accepting_schedules", refusal.empty()},
                {"refusal", refusal},
@@ -158,16 +173,17 @@ Json status_json(const Site& site, std::span<const NodeId> replicas, const Surve
                {"voters_wanted", if_led(best.voters_wanted)},
                {"tors", site.fabric.tors},
                {"hosts", site.layout.hosts},
-               {"dark_link_packets", dark_link_packets},
-               {"replicas", std::move(members)},
+               {"replicas", replicas_json(best, survey)},
                {"schedule_waits", best.schedule_waits},
                {"learner_waits", best.learner_waits},
                {"spare_voters", ""},  // Programs written for 0.3.0 read it.
                {"resume_risk", best.resume_risk},
                {"switches", switches_json(best, survey)},
-               {"missing", std::move(missing)},
-               {"stale", std::move(stale)},
-               {"slow", std::move(slow)}};
+               {"missing", missing_json(site.layout, best, survey)},
+               {"other_version", other_version_json(survey.other_version())},
+               {"stale", hosts_json(site.layout, best.stale_hosts)},
+               {"slow", hosts_json(site.layout, best.slow_hosts)}};
+  view.update(paths_json(site, survey));
   judge_health(view);
   return view;
 }

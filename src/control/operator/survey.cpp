@@ -24,8 +24,15 @@ Time Survey::tick(Time now, Outbox& out) {
   return finished_ ? kNever : *deadline_;
 }
 
-void Survey::explain_silence(const std::function<std::string(NodeId)>& trouble_with) {
+void Survey::explain_silence(const std::function<std::string(NodeId)>& trouble_with,
+                             OtherVersion other_version) {
+  other_version_ = std::move(other_version);
   for (auto& [node, why] : silent_) why = trouble_with(node);
+}
+
+std::vector<NodeId> Survey::silent() const {
+  const auto nodes = std::views::keys(silent_);
+  return {nodes.begin(), nodes.end()};
 }
 
 std::string Survey::why_silent(NodeId node) const {

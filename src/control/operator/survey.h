@@ -2,10 +2,17 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "protocol/node.h"
 
 namespace heliostat {
+
+// Nodes that run, but cannot be talked to.
+struct OtherVersion {
+  std::string release;  // Such as "Heliostat 0.3.0".
+  std::set<NodeId> nodes;
+};
 
 // A client that puts a question to each of several nodes, and collects the answers that come in time.
 class Survey : public Node {
@@ -28,7 +35,9 @@ class Survey : public Node {
   }
 
   // Once it has finished, takes from `trouble_with` why each node that gave no answer could not be reached.
-  void explain_silence(const std::function<std::string(NodeId)>& trouble_with);
+  void explain_silence(const std::function<std::string(NodeId)>& trouble_with, OtherVersion other_version);
+  [[nodiscard]] const OtherVersion& other_version() const { return other_version_; }
+  [[nodiscard]] std::vector<NodeId> silent() const;
   // Empty if nothing is known.
   [[nodiscard]] std::string why_silent(NodeId node) const;
 
@@ -37,6 +46,7 @@ class Survey : public Node {
   std::map<NodeId, Message> open_;
   std::map<NodeId, Message> answers_;
   std::map<NodeId, std::string> silent_;
+  OtherVersion other_version_;
   std::optional<Time> deadline_;
   bool finished_ = false;
 };

@@ -1,18 +1,11 @@
 #include "control/operator/traffic_view.h"
 
-#include <algorithm>
+#include "control/operator/path_view.h"
 
 namespace heliostat {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-std::vector<NodeId> carriers(const Site& site) {
-  std::vector<NodeId> nodes;
-  for (const SpineId spine : site.switches()) nodes.push_back(node_of(spine));
-  for (const HostId host : site.layout.all_hosts()) nodes.push_back(node_of(host));
-  return nodes;
-}
 
 // Ledgers summed over nodes, in floating point, as a fabric's totals outgrow any integer.
 class LedgerSum {
@@ -27,9 +20,6 @@ class LedgerSum {
     for (const DropCause cause : all_values<DropCause>())
       dropped_[cause] += growth(ledger.dropped[cause], since.dropped[cause]);
   }
-
-  [[nodiscard]] double accepted() const { return accepted_; }
-  [[nodiscard]] const EnumArray<DropCause, double>& dropped() const { return dropped_; }
 
   [[nodiscard]] Json json() const {
     Json sum = {{"accepted", accepted_}};
@@ -50,20 +40,14 @@ void add_growth(const RetargetHistogram& to, const RetargetHistogram& from, Reta
 
 }  // namespace
 
-void TrafficView::ask(Survey& survey) const {
-  for (const HostId host : site_.layout.all_hosts())
-    survey.ask(node_of(host), RecordRequest{.events = false});
-}
-
 Json TrafficView::take(Time now, const Survey& survey) {
   const bool continues = now - taken_at_ <= kWindow;
   const std::map<NodeId, Record> before = std::exchange(last_, {});
   Interval interval{std::exchange(taken_at_, now)};
   LedgerSum bytes;
   LedgerSum gbps;
-  LedgerSum growth;
   Bytes held;
-  for (const NodeId node : carriers(site_)) {
+  for (const NodeId node : switches_and_hosts(site_)) {
     const auto* record = survey.answer<Record>(node);
     if (record == nullptr) continue;
     last_[node] = {.incarnation = record->incarnation,
@@ -77,45 +61,22 @@ Json TrafficView::take(Time now, const Survey& survey) {
     const Record& old = found->second;
     if (old.incarnation != record->incarnation || old.as_of >= record->as_of) continue;
     gbps.add(record->ledger, old.ledger, 8 / static_cast<double>((record->as_of - old.as_of).count()));
-    growth.add(record->ledger, old.ledger, 1);
     if (record->host && old.host)
       add_growth(record->host->retargets, old.host->retargets, interval.retargets);
   }
-  interval.accepted = growth.accepted();
-  interval.dropped = growth.dropped();
   intervals_.push_back(interval);
   std::erase_if(intervals_, [&](const Interval& old) { return now - old.start > kWindow; });
 
   Json totals = bytes.json();
   totals["held"] = held.value;
   return {{"at_ms", whole_us(now.time_since_epoch()) / 1000},
-          {"unreachable_pairs", unreachable_pairs(survey)},
           {"bytes", std::move(totals)},
           {"gbps", continues ? gbps.json() : Json()},
-          {"drops", continues ? drops_json() : Json()},
           {"retargets", retargets_json(now)}};
 }
 
-Json TrafficView::drops_json() const {
-  double accepted = 0;
-  double dropped = 0;
-  EnumArray<DropCause, double> by_cause;
-  for (const Interval& interval : intervals_) {
-    accepted += interval.accepted;
-    for (const DropCause cause : all_values<DropCause>()) {
-      dropped += interval.dropped[cause];
-      by_cause[cause] += interval.dropped[cause];
-    }
-  }
-  if (dropped == 0) return {{"share", 0}, {"main_cause", nullptr}};
-  const DropCause main_cause =
-      std::ranges::max(all_values<DropCause>(), {}, [&](DropCause cause) { return by_cause[cause]; });
-  // Bytes that were accepted before the window may be dropped within it.
-  return {{"share", dropped / std::max(accepted, dropped)}, {"main_cause", name_of(main_cause)}};
-}
-
 Json TrafficView::retargets_json(Time now) const {
-  const Duration dark = site_.fabric.demand_aware.reconfiguration;
+  const Duration dark = site_.fabric.demand_aware.shortest_dark();
   RetargetHistogram recent;
   for (const Interval& interval : intervals_) add_growth(interval.retargets, {}, recent);
   const auto quantile_ms = [&](double share) {
@@ -127,15 +88,6 @@ Json TrafficView::retargets_json(Time now) const {
           {"p50_ms", quantile_ms(0.5)},
           {"p99_ms", quantile_ms(0.99)},
           {"dark_ms", in_ms(dark)}};
-}
-
-std::uint64_t TrafficView::unreachable_pairs(const Survey& survey) {
-  std::vector<NodeId> silent = carriers(site_);
-  std::erase_if(silent, [&](NodeId node) { return survey.answer<Record>(node) != nullptr; });
-  if (silent == silent_) return unreachable_;
-  silent_ = std::move(silent);
-  unreachable_ = site_.unreachable_pairs(silent_);
-  return unreachable_;
 }
 
 }  // namespace heliostat

@@ -9,14 +9,9 @@
 
 namespace heliostat {
 
-// Adds the questions whose answers best_status() needs.
-void ask_replicas(std::span<const NodeId> replicas, Survey& survey);
-// The leader's; or without one, that of the replica that knows most. Null if none answered.
-const ControllerStatus* best_status(std::span<const NodeId> replicas, const Survey& survey);
-
-// Adds the questions whose answers status_json() needs. ToR hosts are not asked: the leader knows of them.
-void ask_for_status(const Site& site, std::span<const NodeId> replicas, Survey& survey);
-nlohmann::ordered_json status_json(const Site& site, std::span<const NodeId> replicas, const Survey& survey);
+// Asks what status_json() and TrafficView need. `nodes` are all those of the cluster, spares included.
+Survey status_survey(std::span<const NodeId> nodes);
+nlohmann::ordered_json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& survey);
 std::string status_text(const nlohmann::ordered_json& status);
 
 // Adds the questions whose answers wiring_json() needs.

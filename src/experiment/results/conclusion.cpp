@@ -26,7 +26,7 @@ Json describe_setup(const Experiment& experiment) {
           {"hosts", experiment.layout.hosts},
           {"spines", spines},
           {"buffer_bytes", fabric.buffer.value},
-          {"dark_ms", in_ms(fabric.demand_aware.reconfiguration)},
+          {"dark_ms", in_ms(fabric.demand_aware.shortest_dark())},
           {"trace_rows", experiment.trace.row_count()},
           {"trace_bytes", experiment.trace.bytes().value},
           {"trace_ms", in_ms(experiment.trace.length())}};

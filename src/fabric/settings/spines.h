@@ -48,9 +48,9 @@ struct DemandAwareSpines {
   Duration port_failure_period{};
   Duration port_repair = 1s;
 
-  // From the start of a move until its circuit carries traffic, unless the move fails.
   // The least time in which a moved circuit can carry traffic again: the floor of retarget time.
   [[nodiscard]] Duration shortest_dark() const { return reconfiguration + lock; }
+  // From the start of a move until its circuit carries traffic, unless the move fails.
   [[nodiscard]] Duration longest_dark() const { return shortest_dark() + move_jitter; }
 
   static void keys(auto& self, auto& key) {

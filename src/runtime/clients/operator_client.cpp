@@ -3,7 +3,9 @@
 #include <xxhash.h>
 
 #include "base/codec.h"
+#include "control/operator/health.h"
 #include "control/operator/operator_call.h"
+#include "runtime/clients/version_probe.h"
 #include "runtime/net/permissions.h"
 
 namespace heliostat {
@@ -30,6 +32,12 @@ std::vector<NodeId> replicas_of(const Cluster& cluster) {
   return first_replicas(cluster.count(Role::kController));
 }
 
+std::vector<NodeId> all_nodes_of(const Cluster& cluster) {
+  std::vector<NodeId> nodes;
+  std::ranges::transform(cluster.members, std::back_inserter(nodes), &Member::id);
+  return nodes;
+}
+
 Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorRequest::body) body,
                                       const CallOptions& options) {
   auto timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.timeout_s));
@@ -46,6 +54,11 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
   std::unique_ptr<Runtime> runtime =
       HELIO_TRY(options.idle != nullptr ? options.idle->take() : Runtime::create(cluster, needed));
   OperatorReply reply = HELIO_TRY(await_reply(*runtime, call, options.abandoned));
+  if (reply.outcome == Outcome::kRefused) {
+    if (const OtherVersion other = find_other_version(cluster, runtime->transport(), replicas_of(cluster));
+        !other.nodes.empty())
+      reply.text += ". Of the replicas, " + other_version_advice(other.nodes.size(), other.release);
+  }
   // Hanging up closes the leader's case, whose answer a repeat of the request would take for its own.
   const bool still_open = reply.outcome == Outcome::kUnknown || reply.outcome == Outcome::kCommitted;
   if (options.idle != nullptr && !still_open) options.idle->give_back(std::move(runtime));
@@ -59,8 +72,13 @@ Result<> conduct(const Cluster& cluster, Survey& survey) {
   });
   const std::unique_ptr<Runtime> runtime =
       HELIO_TRY(Runtime::create(cluster, only_reads ? Permission::kView : Permission::kOperate));
-  HELIO_TRY(runtime->run(survey, [&] { return survey.finished(); }));
-  survey.explain_silence([&](NodeId node) { return runtime->transport().trouble(node); });
+  return conduct(cluster, survey, *runtime);
+}
+
+Result<> conduct(const Cluster& cluster, Survey& survey, Runtime& runtime) {
+  HELIO_TRY(runtime.run(survey, [&] { return survey.finished(); }));
+  survey.explain_silence([&](NodeId node) { return runtime.transport().trouble(node); },
+                         find_other_version(cluster, runtime.transport(), survey.silent()));
   return {};
 }
 

@@ -23,11 +23,16 @@ struct CallOptions {
 // Every controller in the cluster file, spares included.
 std::vector<NodeId> replicas_of(const Cluster& cluster);
 
+// And every other process.
+std::vector<NodeId> all_nodes_of(const Cluster& cluster);
+
 // Takes the request to the leader. The reply may have any outcome.
 Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorRequest::body) body,
                                       const CallOptions& options);
 
+// Runs the survey to its end, and finds out why nodes were silent.
 Result<> conduct(const Cluster& cluster, Survey& survey);
+Result<> conduct(const Cluster& cluster, Survey& survey, Runtime& runtime);
 
 // What is committed and what is lit. Without a leader, `reply` says so and `wiring` has only the latter.
 struct WiringReading {

@@ -115,6 +115,27 @@ std::string roster_text(const Roster& roster) {
   return text + "]\n";
 }
 
+// A link counts even if it leads nowhere.
+bool is_taken(const fs::path& path) {
+  std::error_code ignored;
+  return fs::exists(fs::symlink_status(path, ignored));
+}
+
+Result<> refuse_what_is_in_the_way(const fs::path& folder, const Fabric& fabric, const Roster& roster) {
+  std::vector<fs::path> written = credential_files(Cluster{.folder = folder}.credentials(), roster.members);
+  for (const char* name : {"machines", "live.html", "nodes.json", "cluster.toml"})
+    written.push_back(folder / name);
+  const fs::path fabric_file = folder / Cluster::kFabricFileName;
+  if (const Result<Fabric> own = load_fabric(fabric_file); !own || to_toml(*own) != to_toml(fabric))
+    written.push_back(fabric_file);
+  const auto taken = std::ranges::find_if(written, is_taken);
+  if (taken == written.end()) return {};
+  return bad_input(
+      "{}: a new cluster would replace this. Name another folder with --cluster, or move it away. If the "
+      "folder has lost its cluster.toml, put that back",
+      taken->string());
+}
+
 }  // namespace
 
 const Member* Roster::find(NodeId id) const {
@@ -212,9 +233,11 @@ Result<Roster> parse_roster(std::string_view text, std::string name) {
 
 Result<Cluster> create_cluster(const fs::path& folder, const Fabric& fabric, const Roster& roster) {
   if (cluster_exists(folder)) return bad_input("{}: already holds a cluster", folder.string());
+  HELIO_TRY(refuse_what_is_in_the_way(folder, fabric, roster));
   HELIO_TRY(make_private_folder(folder));
   HELIO_TRY(issue_credentials(Cluster{.folder = folder}.credentials(), roster.members));
-  HELIO_TRY(replace_whole_file(folder / Cluster::kFabricFileName, to_toml(fabric), kPublicFile));
+  if (!is_taken(folder / Cluster::kFabricFileName))
+    HELIO_TRY(replace_whole_file(folder / Cluster::kFabricFileName, to_toml(fabric), kPublicFile));
   HELIO_TRY(save_roster(folder, roster));
   return load_cluster(folder);
 }

@@ -64,7 +64,8 @@ Result<Roster> parse_roster(std::string_view text, std::string name);
 bool cluster_exists(const std::filesystem::path& path);
 Result<std::filesystem::path> find_cluster_folder(const std::filesystem::path& path);
 
-// Writes the cluster file, the fabric file and fresh credentials. Refuses a folder that holds a cluster.
+// Writes the cluster file, the fabric file and fresh credentials. Replaces nothing: it refuses a folder
+// with any file that a cluster writes, but for a fabric file that says the same.
 Result<Cluster> create_cluster(const std::filesystem::path& folder, const Fabric& fabric,
                                const Roster& roster);
 // Replaces the cluster file.

@@ -57,7 +57,6 @@ bool sign(const Identity& subject, const Identity& issuer, const std::vector<Ext
 }
 
 Result<> write_pem(const fs::path& path, const Identity& identity, bool with_key) {
-  unlink(path.c_str());  // A leftover would keep its old mode.
   const Descriptor file =
       HELIO_TRY(open_file(path, O_WRONLY | O_CREAT | O_EXCL, with_key ? kPrivateFile : kPublicFile));
   const Owned<BIO, BIO_free> out(BIO_new_fd(file.get(), BIO_NOCLOSE));
@@ -107,6 +106,14 @@ Result<fs::path> client_identity_file(const fs::path& credentials, Permission ne
   }
   return bad_input("{}: this command needs permission to {}, from {}", credentials.string(), name_of(needed),
                    fmt::join(wanted, " or "));
+}
+
+std::vector<fs::path> credential_files(const fs::path& credentials, std::span<const Member> members) {
+  std::vector files{authority_file(credentials)};
+  for (const Credential kind : all_values<Credential>())
+    files.insert(files.end(), {identity_file(credentials, kind), token_file(credentials, kind)});
+  for (const Member& member : members) files.push_back(identity_file(credentials, member.id));
+  return files;
 }
 
 Result<> issue_credentials(const fs::path& credentials, std::span<const Member> members) {

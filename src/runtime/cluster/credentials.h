@@ -18,6 +18,10 @@ std::filesystem::path identity_file(const std::filesystem::path& credentials, Cr
 Result<std::filesystem::path> client_identity_file(const std::filesystem::path& credentials,
                                                    Permission needed);
 
+// The files that issue_credentials() writes. None may exist before.
+std::vector<std::filesystem::path> credential_files(const std::filesystem::path& credentials,
+                                                    std::span<const Member> members);
+
 // Makes an authority, and an identity for each member and each kind of client. The authority's key is not
 // kept, so nobody can sign another.
 Result<> issue_credentials(const std::filesystem::path& credentials, std::span<const Member> members);

@@ -7,7 +7,6 @@
 #include "formats/text/json_text.h"
 #include "runtime/clients/notice_client.h"
 #include "runtime/clients/operator_client.h"
-#include "runtime/http/observer.h"
 
 namespace heliostat {
 namespace {
@@ -130,7 +129,7 @@ Route notice_route(std::shared_ptr<NoticeClient> client, std::string_view method
 
 }  // namespace
 
-std::vector<Route> api_routes(const Cluster& cluster) {
+std::vector<Route> api_routes(const Cluster& cluster, const std::shared_ptr<Observer>& observer) {
   const auto idle = std::make_shared<IdleRuntimes>(cluster);
   const auto notices = std::make_shared<NoticeClient>(cluster);
   const auto calling = [&](Result<Body> (*read)(const Fabric&, const HttpRequest&)) {
@@ -145,16 +144,15 @@ std::vector<Route> api_routes(const Cluster& cluster) {
     parameters.insert(parameters.end(), {"request_id", "timeout"});
     return Route{"POST", path, Permission::kOperate, kCallCost, std::move(parameters), calling(read)};
   };
-  const auto observing = [&cluster](std::string_view path, Observer::Scope scope) {
-    auto look = [observer =
-                     std::make_shared<Observer>(cluster, scope)](const HttpRequest&) -> Result<HttpResponse> {
-      return HttpResponse{.body = HELIO_TRY(observer->look())};
+  const auto observing = [&observer](std::string_view path, Result<std::string> (Observer::*view)()) {
+    auto look = [observer, view](const HttpRequest&) -> Result<HttpResponse> {
+      return HttpResponse{.body = HELIO_TRY(std::invoke(view, *observer))};
     };
     return Route{.method = "GET", .path = path, .access = Permission::kView, .answer = std::move(look)};
   };
   return {
-      observing("/v1/status", Observer::Scope::kStatus),
-      observing("/v1/live", Observer::Scope::kTraffic),
+      observing("/v1/status", &Observer::status),
+      observing("/v1/live", &Observer::live),
       {"GET", "/v1/explain", Permission::kView, kCallCost, {"src", "dst"}, calling(explain)},
       {"GET",
        "/v1/schedule",

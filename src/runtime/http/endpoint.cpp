@@ -38,12 +38,14 @@ Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const M
   const Result<std::string> operators = read_token(cluster.credentials(), Credential::kOperator);
   tokens[Credential::kOperator] = operators.value_or("");
   std::vector<Route> routes;
+  std::shared_ptr<Observer> observer;
   if (self.id.role == Role::kController) {
     HELIO_TRY(operators);
-    routes = api_routes(cluster);
+    observer = std::make_shared<Observer>(cluster);
+    routes = api_routes(cluster, observer);
     routes.push_back(page_route());
   }
-  routes.push_back(metrics_route(runtime));
+  routes.push_back(metrics_route(runtime, observer));
   return HttpServer::start(
       {cluster.listen_address(self).host, self.http_port},
       uses_https(cluster) ? std::optional(identity_file(cluster.credentials(), self.id)) : std::nullopt,

@@ -27,13 +27,15 @@ prometheus::ClientMetric sample_of(const Metric& metric) {
   return sample;
 }
 
-Result<HttpResponse> scrape(Runtime& runtime) {
+Result<HttpResponse> scrape(Runtime& runtime, Observer* observer) {
   const auto measured = std::make_shared<std::promise<std::vector<Metric>>>();
   std::future<std::vector<Metric>> metrics = measured->get_future();
   runtime.post([&runtime, measured] { measured->set_value(runtime.measure()); });
   if (metrics.wait_for(kPatience) != std::future_status::ready)
     return failed("the node is too busy to answer");
-  return HttpResponse{.body = metrics_text(metrics.get()), .content_type = "text/plain; version=0.0.4"};
+  std::vector<Metric> all = metrics.get();
+  if (observer != nullptr) std::ranges::move(HELIO_TRY(observer->metrics()), std::back_inserter(all));
+  return HttpResponse{.body = metrics_text(all), .content_type = "text/plain; version=0.0.4"};
 }
 
 }  // namespace
@@ -50,11 +52,13 @@ std::string metrics_text(const std::vector<Metric>& metrics) {
   return prometheus::TextSerializer().Serialize(families);
 }
 
-Route metrics_route(Runtime& runtime) {
+Route metrics_route(Runtime& runtime, std::shared_ptr<Observer> observer) {
   return {.method = "GET",
           .path = "/metrics",
           .access = Permission::kView,
-          .answer = [&runtime](const HttpRequest& /*request*/) { return scrape(runtime); }};
+          .answer = [&runtime, observer = std::move(observer)](const HttpRequest& /*request*/) {
+            return scrape(runtime, observer.get());
+          }};
 }
 
 }  // namespace heliostat

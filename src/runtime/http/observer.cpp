@@ -10,7 +10,8 @@ namespace {
 
 constexpr Duration kLeastGap = 100ms;
 constexpr Duration kLeastRest = 2ms;
-constexpr Duration kTrafficSharedFor = 900ms;
+constexpr Duration kSharedFor = 900ms;
+constexpr Duration kScrapeWaits = 300ms;
 
 // Discards the answers that came too late for one survey, which the next would take for its own.
 class Rest final : public Node {
@@ -34,34 +35,75 @@ void add_urls(const Cluster& cluster, Json& replicas) {
 
 }  // namespace
 
-Result<std::string> Observer::look() {
-  const Time asked_at = clock_now();
-  const std::scoped_lock lock(mutex_);
-  if (asked_at > fresh_until_) HELIO_TRY(refresh());
+Result<std::string> Observer::status() {
+  const auto findings = await(clock_now());
+  return to_text(HELIO_TRY(Result<Json>(findings->status)), -1);
+}
+
+Result<std::string> Observer::live() {
+  const auto findings = await(clock_now() - kSharedFor);
+  if (!findings->status) return std::unexpected(findings->status.error());
+  return findings->live;
+}
+
+Result<std::vector<Metric>> Observer::metrics() {
+  const Time now = clock_now();
+  auto findings = await(now - kLeastGap, now + kScrapeWaits);
+  if (!findings->status || !findings->status->contains("healthy") || findings->status->at("healthy") == true)
+    findings = await(now - kLeastGap);
+  if (!findings->status) return std::unexpected(findings->status.error());
+  const Json& kinds = findings->status->at("trouble_kinds");
+  std::vector metrics{Metric::gauge("cluster_healthy", "The verdict of `heliostat status`", kinds.empty())};
+  for (const Trouble kind : all_values<Trouble>()) {
+    metrics.push_back(Metric::gauge("cluster_troubles", "The troubles that `heliostat status` lists",
+                                    std::ranges::count(kinds, Json(name_of(kind))))
+                          .with("kind", name_of(kind)));
+  }
+  return metrics;
+}
+
+std::shared_ptr<const Observer::Findings> Observer::await(Time since, Time until) {
+  std::unique_lock lock(mutex_);
+  if (!thread_.joinable()) thread_ = std::jthread([this](const std::stop_token& stop) { serve(stop); });
+  wanted_since_ = std::max(wanted_since_, since);
+  changed_.notify_all();
+  const auto fresh = [&] { return latest_->began >= since; };
+  until == kNever ? changed_.wait(lock, fresh) : void(changed_.wait_for(lock, until - clock_now(), fresh));
   return latest_;
 }
 
-Result<> Observer::refresh() {
+void Observer::serve(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [&] { return latest_->began < wanted_since_; })) {
+    auto findings = std::make_shared<Findings>(latest_->began);
+    lock.unlock();
+    // Running out of memory or descriptors here must not end the node.
+    try {
+      if (const Result<> done = survey(*findings); !done)
+        *findings = {clock_now(), std::unexpected(done.error())};
+    } catch (const std::exception& error) {
+      *findings = {clock_now(), failed("{}", error.what())};
+      runtime_.reset();
+    }
+    lock.lock();
+    latest_ = std::move(findings);
+    changed_.notify_all();
+  }
+}
+
+Result<> Observer::survey(Findings& findings) {
   if (!runtime_) runtime_ = HELIO_TRY(Runtime::create(cluster_));
-  Rest rest(std::max(surveyed_at_ + kLeastGap, clock_now() + kLeastRest));
+  Rest rest(std::max(findings.began + kLeastGap, clock_now() + kLeastRest));
   HELIO_TRY(runtime_->run(rest, [&] { return rest.over(); }));
 
-  const std::vector<NodeId> replicas = replicas_of(cluster_);
-  Survey survey;
-  ask_for_status(*cluster_.site, replicas, survey);
-  if (scope_ == Scope::kTraffic) traffic_.ask(survey);
-  surveyed_at_ = clock_now();
-  HELIO_TRY(runtime_->run(survey, [&] { return survey.finished(); }));
-
-  Json view = status_json(*cluster_.site, replicas, survey);
-  fresh_until_ = surveyed_at_;
-  if (scope_ == Scope::kTraffic) {
-    add_urls(cluster_, view["replicas"]);
-    view.update(traffic_.take(surveyed_at_, survey));
-    judge_health(view);
-    fresh_until_ += kTrafficSharedFor;
-  }
-  latest_ = to_text(view, -1);
+  findings.began = clock_now();
+  Survey survey = status_survey(all_nodes_of(cluster_));
+  HELIO_TRY(conduct(cluster_, survey, *runtime_));
+  Json view = status_json(*cluster_.site, all_nodes_of(cluster_), survey);
+  findings.status = view;
+  add_urls(cluster_, view["replicas"]);
+  view.update(traffic_.take(findings.began, survey));
+  findings.live = to_text(view, -1);
   return {};
 }
 

@@ -1,37 +1,50 @@
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
+#include <thread>
 
 #include "control/operator/traffic_view.h"
 #include "runtime/runtime.h"
 
 namespace heliostat {
 
-// Surveys the cluster when asked to, and shares each survey among all who ask. Any thread may call it.
+// Surveys the cluster on a thread of its own, only when asked to, and shares each survey among all who ask.
+// Any thread may call it.
 class Observer {
  public:
-  enum class Scope {
-    kStatus,   // As `heliostat status` shows it, from a survey that began after the question.
-    kTraffic,  // That and the figures of TrafficView, up to a second old.
-  };
-
   // The cluster outlives this.
-  Observer(const Cluster& cluster, Scope scope) : cluster_(cluster), scope_(scope), traffic_(*cluster.site) {}
+  explicit Observer(const Cluster& cluster) : cluster_(cluster), traffic_(*cluster.site) {}
 
-  // JSON text.
-  Result<std::string> look();
+  // As `heliostat status --json` shows it, from a survey that began after the question.
+  Result<std::string> status();
+  // That and the figures of TrafficView, up to a second old.
+  Result<std::string> live();
+  // The verdict. A survey waits a second for a silent node, which may be longer than a scrape does, so a slow
+  // survey is stood in for by the last one, if that found trouble. Good news is never old.
+  Result<std::vector<Metric>> metrics();
 
  private:
-  Result<> refresh();
+  struct Findings {
+    Time began = kLongAgo;
+    Result<nlohmann::ordered_json> status;
+    std::string live;
+  };
+
+  // Those of a survey that began after `since`; or at `until`, the last.
+  std::shared_ptr<const Findings> await(Time since, Time until = kNever);
+  void serve(const std::stop_token& stop);
+  Result<> survey(Findings& findings);
 
   const Cluster& cluster_;
-  const Scope scope_;
-  std::mutex mutex_;
   std::unique_ptr<Runtime> runtime_;  // Kept, as every handshake takes time from a node's loop.
   TrafficView traffic_;
-  Time surveyed_at_ = kLongAgo;
-  Time fresh_until_ = kLongAgo;
-  std::string latest_;
+
+  std::mutex mutex_;  // Guards the rest.
+  std::condition_variable_any changed_;
+  Time wanted_since_ = kLongAgo;
+  std::shared_ptr<const Findings> latest_ = std::make_shared<Findings>();
+  std::jthread thread_;  // Started by the first question.
 };
 
 }  // namespace heliostat

@@ -10,11 +10,14 @@ namespace {
 constexpr std::size_t kReadAheadBytes = 64 << 10;
 
 // Peers must agree on the wire version, and on all that gives ids their meaning.
-std::string protocol_name(const Cluster& cluster) {
+std::basic_string<unsigned char> protocol_list(const Cluster& cluster, std::uint32_t wire_version) {
   const Fabric& fabric = cluster.site->fabric;
   const Layout& layout = cluster.site->layout;
-  return fmt::format("heliostat/{}/{}-{}-{}-{}-{}-{}", kWireVersion, fabric.tors, fabric.statics.spines,
-                     fabric.rotors.spines, fabric.demand_aware.spines, layout.hosts, layout.collectors);
+  std::string name =
+      fmt::format("heliostat/{}/{}-{}-{}-{}-{}-{}", wire_version, fabric.tors, fabric.statics.spines,
+                  fabric.rotors.spines, fabric.demand_aware.spines, layout.hosts, layout.collectors);
+  name.insert(name.begin(), static_cast<char>(name.size()));
+  return {name.begin(), name.end()};
 }
 
 Result<Holder> holder_of(const X509* certificate) {
@@ -52,9 +55,7 @@ Result<> load_identity(SSL_CTX* context, const Cluster& cluster, NodeId self, Pe
 Result<std::unique_ptr<TlsContext>> TlsContext::create(const Cluster& cluster, NodeId self,
                                                        Permission needed) {
   std::unique_ptr<TlsContext> tls(new TlsContext);
-  const std::string protocol = protocol_name(cluster);
-  tls->protocols_.push_back(static_cast<unsigned char>(protocol.size()));
-  tls->protocols_.append(protocol.begin(), protocol.end());
+  tls->protocols_ = protocol_list(cluster, kWireVersion);
 
   tls->context_.reset(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = tls->context_.get();
@@ -98,11 +99,16 @@ Result<Holder> TlsContext::identify(const SSL& session) const {
   return holder_of(SSL_get0_peer_certificate(&session));
 }
 
+void offer_wire_version(SSL& session, const Cluster& cluster, std::uint32_t wire_version) {
+  const auto protocols = protocol_list(cluster, wire_version);
+  HELIO_CHECK(SSL_set_alpn_protos(&session, protocols.data(), protocols.size()) == 0);
+}
+
 std::string take_tls_error() {
   const int reason = ERR_GET_REASON(ERR_peek_error());
   const std::string text = take_openssl_error();
   if (reason == SSL_R_NO_APPLICATION_PROTOCOL || reason == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL)
-    return "it has another wire version, or another number of ToRs, spines, hosts or collectors";
+    return std::string(kOtherProtocol);
   if (reason == SSL_R_CERTIFICATE_VERIFY_FAILED)
     return "its certificate is not from this cluster's authority";
   return "TLS: " + text;

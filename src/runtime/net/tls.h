@@ -37,6 +37,11 @@ class TlsContext {
   std::basic_string<unsigned char> protocols_;  // An ALPN list with one name.
 };
 
+// For a dialling session that only asks whether its peer has that version.
+void offer_wire_version(SSL& session, const Cluster& cluster, std::uint32_t wire_version);
+
+inline constexpr std::string_view kOtherProtocol =
+    "it runs another version of Heliostat, or has another number of ToRs, spines, hosts or collectors";
 // Why a session failed, after a call on it has.
 std::string take_tls_error();
 

@@ -6,6 +6,7 @@
 
 #include "experiment/results/distribution.h"
 #include "experiment/results/score/circuit_row.h"
+#include "fabric/need.h"
 
 namespace heliostat {
 
@@ -45,9 +46,7 @@ struct PairTimeline {
   std::vector<ScoredNeed> needs;  // In rising order of `k`.
 
   // How many circuits the present rate deserves.
-  [[nodiscard]] std::int64_t due(const LinkModel& link) const {
-    return static_cast<std::int64_t>((rate + link.rate / 2) / link.rate);
-  }
+  [[nodiscard]] std::int64_t due(const LinkModel& link) const { return circuits_due(rate, link.rate); }
   // Lets time pass at the present rate and number of circuits. Appends the needs that turn out to have
   // ended at `now_us`, if they lasted long enough to count.
   void advance(std::int64_t until_us, const LinkModel& link, std::vector<ScoredNeed>& ended);

@@ -20,7 +20,7 @@ class Scorer {
   Scorer(const Fabric& fabric, const Trace& trace, const ScoreOptions& options, const SeeRows& see)
       : shards_(Layout::for_one_machine(fabric.tors)),
         threads_(std::min(options.threads, shards_.hosts + kWholeBatchJobs)),
-        dark_us_(whole_us(fabric.demand_aware.reconfiguration)),
+        dark_us_(whole_us(fabric.demand_aware.shortest_dark())),
         see_(see),
         ports_(fabric, options.skew),
         tally_(fabric.tors, trace.length()) {

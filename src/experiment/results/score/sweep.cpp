@@ -10,7 +10,7 @@ constexpr std::int64_t kStaleAfterUs = 100'000;
 Sweep::Sweep(const Fabric& fabric, const Trace& trace, TorId first, TorId end, const ScoreOptions& options)
     : first_(first),
       end_(end),
-      link_{fabric.link.value, whole_us(fabric.demand_aware.reconfiguration)},
+      link_{fabric.link.value, whole_us(fabric.demand_aware.shortest_dark())},
       options_(options),
       traffic_(trace.rows(first, end)),
       next_traffic_(traffic_->next()),

@@ -1,0 +1,105 @@
+#include "control/operator/path_view.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace heliostat {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Of the bytes whose fate is known. Those accepted in the same seconds would be no measure at a run's end.
+Json drops_json(const std::vector<const Record*>& records) {
+  double delivered = 0;
+  double dropped = 0;
+  EnumArray<DropCause, double> by_cause;
+  for (const Record* record : records) {
+    delivered += static_cast<double>(record->recent.delivered.value);
+    for (const DropCause cause : all_values<DropCause>()) {
+      dropped += static_cast<double>(record->recent.dropped[cause].value);
+      by_cause[cause] += static_cast<double>(record->recent.dropped[cause].value);
+    }
+  }
+  if (dropped == 0) return {{"share", 0}, {"main_cause", nullptr}};
+  const DropCause main_cause =
+      std::ranges::max(all_values<DropCause>(), {}, [&](DropCause cause) { return by_cause[cause]; });
+  return {{"share", dropped / (delivered + dropped)}, {"main_cause", name_of(main_cause)}};
+}
+
+struct CutOff {
+  std::vector<std::string> names;
+  std::vector<NodeId> useless;  // Those of them that carry nothing for most ToRs.
+};
+
+// A broken link has two ends. It is put down to the host if that reaches no spine while another host does,
+// and otherwise to the spine.
+CutOff find_cut_off(const Site& site, const Survey& survey) {
+  std::vector<NodeId> alone;
+  std::map<SpineId, std::size_t> hosts_lost;
+  std::size_t hosts = 0;
+  for (const HostId host : site.layout.all_hosts()) {
+    const auto* record = survey.answer<Record>(node_of(host));
+    if (record == nullptr || !record->host) continue;
+    if (record->host->unusable_spines.size() == site.switches().size()) {
+      alone.push_back(node_of(host));
+      continue;
+    }
+    ++hosts;
+    for (const SpineId spine : record->host->unusable_spines) ++hosts_lost[spine];
+  }
+  if (hosts == 0 && !alone.empty()) {
+    hosts = std::exchange(alone, {}).size();
+    for (const SpineId spine : site.switches()) hosts_lost[spine] = hosts;
+  }
+
+  CutOff cut{.useless = alone};
+  for (const NodeId host : alone) cut.names.push_back(described(site.layout, host) + " from every spine");
+  for (const auto& [spine, lost] : hosts_lost) {
+    if (survey.answer<Record>(node_of(spine)) == nullptr) continue;  // It is missing.
+    cut.names.push_back(fmt::format("{} from {} of {} ToR hosts", node_of(spine).name(), lost, hosts));
+    if (2 * lost > hosts) cut.useless.push_back(node_of(spine));
+  }
+  return cut;
+}
+
+}  // namespace
+
+std::vector<NodeId> switches_and_hosts(const Site& site) {
+  std::vector<NodeId> nodes;
+  for (const SpineId spine : site.switches()) nodes.push_back(node_of(spine));
+  for (const HostId host : site.layout.all_hosts()) nodes.push_back(node_of(host));
+  return nodes;
+}
+
+std::string described(const Layout& layout, NodeId node) {
+  if (node.role != Role::kTor) return node.name();
+  const HostId host(node.index);
+  return fmt::format("{} (ToRs {}-{})", node.name(), layout.first_tor(host), layout.end_tor(host).value - 1);
+}
+
+Json paths_json(const Site& site, const Survey& survey) {
+  CutOff cut = find_cut_off(site, survey);
+  std::vector<NodeId> down = std::move(cut.useless);
+  std::vector<const Record*> records;
+  std::vector<std::string> faults;
+  std::uint64_t dark_link_packets = 0;
+  for (const NodeId node : switches_and_hosts(site)) {
+    const auto* record = survey.answer<Record>(node);
+    if (record == nullptr) {
+      if (!survey.other_version().nodes.contains(node)) down.push_back(node);
+      continue;
+    }
+    records.push_back(record);
+    dark_link_packets += record->ledger.dark_link_packets;
+    for (const std::string& fault : record->faults)
+      faults.push_back(fmt::format("{}: {}", node.name(), fault));
+  }
+  return {{"dark_link_packets", dark_link_packets},
+          {"drops", drops_json(records)},
+          {"faults", faults},
+          {"cut_off", cut.names},
+          {"unreachable_pairs", down.empty() ? 0 : site.unreachable_pairs(down)}};
+}
+
+}  // namespace heliostat

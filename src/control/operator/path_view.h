@@ -1,0 +1,19 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "control/operator/survey.h"
+
+namespace heliostat {
+
+// The fields of a status that only the switches and ToR hosts can tell: `dark_link_packets`, `drops`,
+// `faults`, `cut_off` and `unreachable_pairs`.
+nlohmann::ordered_json paths_json(const Site& site, const Survey& survey);
+
+// The switches, and then the ToR hosts.
+std::vector<NodeId> switches_and_hosts(const Site& site);
+
+// A ToR host's name comes with its ToRs.
+std::string described(const Layout& layout, NodeId node);
+
+}  // namespace heliostat

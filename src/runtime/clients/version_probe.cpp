@@ -1,0 +1,72 @@
+#include "runtime/clients/version_probe.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <future>
+
+#include "runtime/net/tls.h"
+#include "runtime/system/errands.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kProbePatience = 500ms;
+constexpr std::uint32_t kLaterVersionsTried = 8;
+
+std::string release_with(std::uint32_t wire_version) {
+  if (wire_version == 5) return "Heliostat 0.3.0";
+  if (wire_version == 6) return "Heliostat 0.4.0";
+  return wire_version < kWireVersion ? "an earlier Heliostat" : "a later Heliostat";
+}
+
+// An error if the peer gives no answer either way.
+Result<bool> speaks(Errands& errands, const Cluster& cluster, const TlsContext& tls, NodeId node,
+                    std::uint32_t wire_version) {
+  const auto dialled = std::make_shared<std::promise<Result<Descriptor>>>();
+  errands.dial(cluster.find(node)->address, kProbePatience,
+               [dialled](Result<Descriptor> socket) { dialled->set_value(std::move(socket)); });
+  const Descriptor socket = HELIO_TRY(dialled->get_future().get());
+  const TlsSession session = tls.new_session(true);
+  offer_wire_version(*session, cluster, wire_version);
+  // Written through memory, so that a peer that has closed cannot raise SIGPIPE.
+  BIO* hello = BIO_new(BIO_s_mem());
+  SSL_set_bio(session.get(), BIO_new_socket(socket.get(), BIO_NOCLOSE), hello);
+  ERR_clear_error();
+  for (bool sent = false; SSL_do_handshake(session.get()) != 1; sent = true) {
+    if (ERR_peek_error() != 0)
+      return take_tls_error() == kOtherProtocol ? Result<bool>(false) : failed("refused");
+    char* bytes = nullptr;
+    if (const auto size = BIO_get_mem_data(hello, &bytes); !sent)
+      send(socket.get(), bytes, static_cast<std::size_t>(size), MSG_NOSIGNAL);
+    pollfd input{socket.get(), POLLIN};
+    if (!SSL_want_read(session.get()) || BIO_eof(SSL_get_rbio(session.get())) != 0 ||
+        poll(&input, 1, kProbePatience / 1ms) != 1)
+      return failed("no answer");
+  }
+  return true;
+}
+
+}  // namespace
+
+OtherVersion find_other_version(const Cluster& cluster, const Transport& transport,
+                                std::span<const NodeId> nodes) {
+  OtherVersion other;
+  for (const NodeId node : nodes) {
+    if (transport.trouble(node) == kOtherProtocol) other.nodes.insert(node);
+  }
+  if (other.nodes.empty()) return {};
+  const auto tls = TlsContext::create(cluster, {Role::kClient}, Permission::kView);
+  if (!tls) return {};
+  Errands errands;
+  for (std::uint32_t version = 1; version <= kWireVersion + kLaterVersionsTried; ++version) {
+    if (version == kWireVersion) continue;
+    const Result<bool> spoken = speaks(errands, cluster, **tls, *other.nodes.begin(), version);
+    if (!spoken) break;
+    other.release = release_with(version);
+    if (*spoken) return other;
+  }
+  return {};
+}
+
+}  // namespace heliostat
