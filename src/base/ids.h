@@ -27,8 +27,8 @@ using TorId = Id<struct TorTag, std::uint16_t>;
 using SpineId = Id<struct SpineTag, std::uint16_t>;  // Static first, then rotor, then demand-aware.
 using HostId = Id<struct HostTag, std::uint16_t>;    // A process that hosts a range of ToRs.
 using ReplicaId = Id<struct ReplicaTag, std::uint16_t>;
-using Epoch = Id<struct EpochTag, std::uint64_t>;              // Counts committed stages, from 1.
-using Token = Id<struct TokenTag, std::uint64_t>;              // The fencing token: a leader's Raft term.
+using Epoch = Id<struct EpochTag, std::uint64_t>;  // Counts committed stages, from 1.
+using Token = Id<struct TokenTag, std::uint64_t>;  // The fencing token: a leader's Raft term.
 // Chosen by the client. The controller remembers recent ones, so a repeated command takes effect once.
 using RequestId = Id<struct RequestTag, std::uint64_t>;
 using Incarnation = Id<struct IncarnationTag, std::uint64_t>;  // A random nonce per boot. Unordered, never 0.

@@ -241,7 +241,7 @@ def test_a_replica_that_missed_notices_fetches_them(rig, tmp_path, fault):
         rig.kill(absent)
         rig.start(absent)
     rig.signal(absent, signal.SIGCONT)
-    wait_until(lambda: 'source="kept"' in rig.curl("/metrics", node=absent, holder="viewer").body)
+    wait_until(lambda: 'source="job:kept"' in rig.curl("/metrics", node=absent, holder="viewer").body)
     rig.healthy()
     time.sleep(0.5)
     rig.kill(leader, other)

@@ -12,6 +12,7 @@ namespace {
 
 constexpr int kLeadFlights = 4;
 constexpr int kPassesAFlight = 6;
+constexpr Duration kLongestPassPeriod = 2ms;
 constexpr Duration kLongestWait = 1s;      // Beyond the lead, for traffic that may be early or late.
 constexpr std::size_t kMostStreams = 256;  // Of one ToR.
 
@@ -32,6 +33,7 @@ Forecaster::Forecaster(const Fabric& fabric)
     : fabric_(fabric),
       flight_(fabric.flight_time()),
       lead_(kLeadFlights * flight_),
+      pass_period_(std::min(flight_ / kPassesAFlight, kLongestPassPeriod)),
       tors_(fabric.tors),
       due_(fabric.tors, kNever) {
   const PlannerSettings& settings = fabric.planner;
@@ -78,7 +80,7 @@ Forecaster::Slice Forecaster::advance(Time now, const RowReader& rows) {
     slice.next = next_due();
     if (now < slice.next) return slice;
     pass_ = now;
-    next_pass_ = now + flight_ / kPassesAFlight;
+    next_pass_ = now + pass_period_;
     first_due_ = kNever;
     cursor_ = 0;
     slice.work = std::ssize(tors_) / kTorsPerWork;
@@ -141,7 +143,6 @@ void Forecaster::open_notice(Time now, JobId id, const Notice& notice) {
   const Time instant = stream.start + std::min(length / 2, flight_);
   Rate own = stream.rate;
   Rate others;
-  const Duration pass = flight_ / kPassesAFlight;
   for (const Stream& other : tor.streams) {
     if (other.dst != stream.dst || other.start > instant) continue;
     if (other.job == id && other.end + length / 8 >= stream.start)
@@ -161,7 +162,7 @@ void Forecaster::open_notice(Time now, JobId id, const Notice& notice) {
   const std::uint8_t asked = circuits_for(fabric_, (own + others) * 17 / 16);
   const std::uint8_t claimed = std::max<std::uint8_t>(circuits_for(fabric_, own), 1);
   // What two passes could miss can be neither checked nor worth a dark time.
-  if (asked == 0 || stream.end - stream.begun < 2 * pass) return;
+  if (asked == 0 || stream.end - stream.begun < 2 * pass_period_) return;
   const Time until = stream.start + std::clamp(length / 2, lead_, lead_ + kLongestWait);
   if (stream.start <= now &&
       (std::min(stream.end, until) <= now || tor.history.circuits(stream.dst) >= claimed)) {
@@ -171,7 +172,7 @@ void Forecaster::open_notice(Time now, JobId id, const Notice& notice) {
   job.presumed_percent = tor.new_jobs.percent(100, kBenefitOfTheDoubt);
   tor.guesses.open({.start = stream.start,
                     .until = until,
-                    .under_way = std::max(now, std::min(instant, stream.end - pass)),
+                    .under_way = std::max(now, std::min(instant, stream.end - pass_period_)),
                     .pair = {stream.dst, claimed},
                     .job = id,
                     .confidence = static_cast<std::uint8_t>(job.confidence()),

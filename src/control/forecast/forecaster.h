@@ -110,7 +110,8 @@ class Forecaster {
 
   const Fabric& fabric_;
   Duration flight_;
-  Duration lead_;                         // How long before its traffic a circuit is asked for.
+  Duration lead_;  // How long before its traffic a circuit is asked for.
+  Duration pass_period_;
   std::array<LearnerState, 2> learners_;  // In the order of kLearners.
   std::uint64_t lit_on_guess_ = 0;
   std::uint64_t lit_otherwise_ = 0;
