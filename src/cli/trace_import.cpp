@@ -51,6 +51,7 @@ class TraceImport final : public Command {
  public:
   Usage usage() override {
     const auto formats = enum_names(ImportFormat{});
+    const auto counters = enum_names(Counters{});
     const std::pair<double, double> any_second{0, kMaxTraceLength / 1s};
     return {
         .words = "trace import",
@@ -72,6 +73,12 @@ class TraceImport final : public Command {
               false,
               {},
               {{1, 1e9}}},
+             {"--counters",
+              &counters_,
+              "What a record counts that covers earlier ones of its connection",
+              false,
+              {counters.begin(), counters.end()}},
+             {"--utc", &utc_, "nfdump ran with TZ=UTC, so no hour comes twice"},
              {"--from", &from_, "Cut: the first second to keep", false, {}, any_second},
              {"--to", &to_, "Cut: the second at which to stop", false, {}, any_second},
              {"--speed", &speed_, "Send the same bytes this many times as fast", false, {}, {{1e-6, 1e9}}},
@@ -97,11 +104,13 @@ class TraceImport final : public Command {
                           .map = map_,
                           .hosts_per_tor = static_cast<std::size_t>(hosts_per_tor_),
                           .sampling_rate = sampling_rate_,
+                          .utc = utc_,
                           .skip_malformed = skip_malformed_,
                           .reshaping = {.from = as_time(from_),
                                         .speed = speed_,
                                         .scale = scale_,
                                         .tiles = static_cast<std::size_t>(tiles_)}};
+    if (!counters_.empty()) options.counters = HELIO_TRY(parse_enum<Counters>(counters_));
     if (max_gap_) options.max_gap = as_time(*max_gap_);
     if (to_) options.reshaping.to = as_time(*to_);
     const ImportReport report = HELIO_TRY(import_trace(options, out_));
@@ -118,6 +127,8 @@ class TraceImport final : public Command {
   std::string map_;
   std::int64_t hosts_per_tor_ = 1;
   std::optional<std::int64_t> sampling_rate_;
+  std::string counters_;
+  bool utc_ = false;
   double from_ = 0;
   std::optional<double> to_;
   double speed_ = 1;

@@ -196,5 +196,109 @@ TEST_F(ExporterFaultsTest, BytesThatAnExporterAlwaysMirrorsAreNoReplies) {
   EXPECT_THAT(report_.warnings, Contains(HasSubstr("the exporter of line 3 always gives out-bytes equal")));
 }
 
+TEST_F(ExporterFaultsTest, ARecordWithOnlyTheTimeOfReceiptIsPlacedThere) {
+  EXPECT_THAT(
+      import_rows(
+          kNfdump,
+          "ts,te,td,sa,da,ibyt,obyt,tr\n"
+          "2024-05-01 02:00:00.001,2024-05-01 02:00:01,1,10.0.1.1,10.0.2.1,7,0,\n"
+          "1970-01-01 00:00:00,1970-01-01 00:00:00,0.000,10.0.1.1,10.0.2.1,200,15,2024-05-01 02:00:00.395\n"),
+      ElementsAre("0,1,2,7,1000000", "394000,1,2,200,10000", "394000,2,1,15,10000"));
+}
+
+TEST_F(ExporterFaultsTest, ATotalAfterTheUpdatesAddsNothing) {
+  const Records records = {{.start = 117ms, .duration = 412ms, .bytes = 400},
+                           {.start = 529ms, .duration = 207ms, .bytes = 500},
+                           {.start = 117ms, .duration = 619ms, .bytes = 900}};
+  EXPECT_THAT(import_rows(kGoflow2, text_of(kGoflow2, records)),
+              ElementsAre("0,1,2,400,412000", "412000,1,2,500,207000"));
+  EXPECT_THAT(report_.warnings, Not(Contains(HasSubstr("overlaps"))));
+  import_rows(kNfdump, text_of(kNfdump, records));  // Whose starts are whole seconds.
+  EXPECT_EQ(report_.kept.bytes, Bytes(900));
+  import_rows(kNfdump, text_of(kNfdump, {records[0], {.start = 529ms, .duration = 207ms, .bytes = 100}}));
+  EXPECT_EQ(report_.kept.bytes, Bytes(500));
+}
+
+TEST_F(ExporterFaultsTest, IncrementsThatBearTheFirstStartEachGetTheirOwnTime) {
+  for (const char* exporter : {"192.0.2.1", "0.0.0.0"}) {
+    // The first connection's counts happen to rise. The second shows what the exporter counts.
+    const Records records = {{.duration = 60s, .bytes = 200, .exporter = exporter},
+                             {.duration = 120s, .bytes = 201, .exporter = exporter},
+                             {.duration = 60s, .bytes = 50, .exporter = exporter, .src_port = 2},
+                             {.duration = 120s, .bytes = 49, .exporter = exporter, .src_port = 2},
+                             {.duration = 121s, .bytes = 1, .exporter = exporter, .src_port = 2}};
+    EXPECT_THAT(import_rows(kNfdump, text_of(kNfdump, records)),
+                ElementsAre("0,1,2,200,60000000", "0,1,2,50,60000000", "60000000,1,2,201,60000000",
+                            "60000000,1,2,49,60000000", "120000000,1,2,1,1000000"));
+    EXPECT_THAT(report_.warnings, Not(Contains(HasSubstr("overlaps"))));
+  }
+}
+
+TEST_F(ExporterFaultsTest, CountsThatNeverFallAreTotalsUnlessTheUserSaysOtherwise) {
+  const std::string text = text_of(
+      kGoflow2,
+      {{.duration = 60s, .bytes = 200}, {.duration = 120s, .bytes = 500}, {.duration = 180s, .bytes = 510}});
+  EXPECT_THAT(import_rows(kGoflow2, text),
+              ElementsAre("0,1,2,200,60000000", "60000000,1,2,300,60000000", "120000000,1,2,10,60000000"));
+  EXPECT_THAT(report_.warnings, Contains(HasSubstr("line 3 overlaps earlier ones")));
+  for (const auto& [counters, bytes] : {std::pair(Counters::kTotals, 510), {Counters::kIncrements, 1210}}) {
+    options_.counters = counters;
+    import_rows(kGoflow2, text);
+    EXPECT_EQ(report_.kept.bytes, Bytes(bytes));
+    EXPECT_THAT(report_.warnings, Not(Contains(HasSubstr("overlaps"))));
+  }
+}
+
+TEST_F(ExporterFaultsTest, NamesARecordThatNoRackCouldSend) {
+  for (const ImportFormat format : {kNfdump, kGoflow2}) {
+    expect_wrong(format, text_of(format, {{}, {.bytes = 700'000'000'000'000, .src_port = 2}}),
+                 "in:3: the record has 700000000000000 bytes in 0.5 s, which no rack can send", SizeIs(1));
+  }
+}
+
+TEST_F(ExporterFaultsTest, AnIpv6PrefixCoversNoIpv4Address) {
+  const std::string text = text_of(kNfdump, {{.dst = "203.0.113.20"}, {.dst = "2001:db8::1"}});
+  options_.map = folder_.write("map.csv", "prefix,tor\n10.0.1.0/24,1\n::/0,3\n");
+  EXPECT_THAT(import_rows(kNfdump, text), ElementsAre("0,1,3,1000,500000"));
+  EXPECT_EQ(skipped(SkipCause::kUnmappedDestination), 1);
+  options_.map = folder_.write("map.csv", "prefix,tor\n10.0.1.0/24,1\n::/0,3\n0.0.0.0/0,4\n");
+  EXPECT_THAT(import_rows(kNfdump, text), ElementsAre("0,1,4,1000,500000", "0,1,3,1000,500000"));
+}
+
+TEST_F(ExporterFaultsTest, AnExporterIsTheSameHoweverItsAddressIsWritten) {
+  options_.map = folder_.write("map.csv", "prefix,tor,exporter\n10.0.1.0/24,1,192.0.2.10\n10.0.2.0/24,2,\n");
+  for (const char* exporter : {"::192.0.2.10", "::ffff:192.0.2.10", "::c000:20a"})
+    EXPECT_THAT(import_rows(kNfdump, text_of(kNfdump, {{.exporter = exporter}})), SizeIs(1)) << exporter;
+}
+
+TEST_F(ExporterFaultsTest, RefusesLocalTimesThatStepBackWithTheClocks) {
+  const auto night = [](std::string_view first, std::string_view second) {
+    return fmt::format("ts,td,sa,da,ibyt\n{},1,10.0.1.1,10.0.2.1,7\n{},1,10.0.1.1,10.0.2.1,8\n", first,
+                       second);
+  };
+  for (const std::string& text : {night("2024-10-27 02:59:58", "2024-10-27 02:00:01"),
+                                  night("2025-11-02 01:50:00", "2025-11-02 01:10:00")}) {
+    options_.utc = false;
+    EXPECT_THAT(refusal(try_import(kNfdump, text)),
+                AllOf(HasSubstr("in:3: the time steps back"), HasSubstr("TZ=UTC")));
+    options_.utc = true;
+    EXPECT_THAT(import_rows(kNfdump, text), SizeIs(2));
+  }
+  options_.utc = false;
+  import_rows(kNfdump, night("2024-10-27 02:00:01", "2024-10-27 02:00:02"));  // Perhaps it has been sorted.
+  EXPECT_THAT(report_.warnings, Contains(HasSubstr("an hour that comes twice")));
+  for (const std::string& text : {night("2024-10-20 02:59:58", "2024-10-20 02:00:01"),
+                                  night("2024-10-27T02:59:58+02:00", "2024-10-27T02:00:01+01:00")}) {
+    import_rows(kNfdump, text);
+    EXPECT_THAT(report_.warnings, Not(Contains(HasSubstr("clocks go back"))));
+  }
+}
+
+TEST_F(ExporterFaultsTest, WarnsOfRecordsThatLieHoursFromTheirReceipt) {
+  import_rows(kNfdump,
+              "ts,td,sa,da,ibyt,tr\n2024-05-01 14:00:00,1,10.0.1.1,10.0.2.1,7,2024-05-01 02:00:01\n");
+  EXPECT_THAT(report_.warnings, Contains(HasSubstr("line 2 ends 12.0 hours after it was received")));
+}
+
 }  // namespace
 }  // namespace heliostat

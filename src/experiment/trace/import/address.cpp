@@ -9,8 +9,6 @@
 namespace heliostat {
 namespace {
 
-constexpr IpAddress kMappedIpv4 = IpAddress{0xffff} << 32U;
-
 bool is_ipv6(std::string_view text) { return text.contains(':'); }
 
 }  // namespace
@@ -20,9 +18,12 @@ Result<IpAddress> parse_address(std::string_view text) {
   std::array<std::uint64_t, 2> ipv6{};
   std::uint32_t ipv4 = 0;
   if (text.size() < terminated.size()) text.copy(terminated.data(), text.size());
-  if (inet_pton(AF_INET, terminated.data(), &ipv4) == 1) return kMappedIpv4 | ntohl(ipv4);
-  if (inet_pton(AF_INET6, terminated.data(), ipv6.data()) == 1)
-    return IpAddress{be64toh(ipv6[0])} << 64U | be64toh(ipv6[1]);
+  if (inet_pton(AF_INET, terminated.data(), &ipv4) == 1) return kAllIpv4.first | ntohl(ipv4);
+  if (inet_pton(AF_INET6, terminated.data(), ipv6.data()) == 1) {
+    const IpAddress address = IpAddress{be64toh(ipv6[0])} << 64U | be64toh(ipv6[1]);
+    const bool is_ipv4 = address >> 32U == 0 && address >> 24U != 0;  // As in ::192.0.2.10, but not ::1.
+    return is_ipv4 ? kAllIpv4.first | address : address;
+  }
   return bad_input("{} is not an IP address{}", in_quotes(text),
                    is_ipv6(text) && text.contains("..") ? "; nfdump prints IPv6 in full if given -6" : "");
 }

@@ -14,6 +14,8 @@ struct IpRange {
   IpAddress last = 0;
 };
 
+inline constexpr IpRange kAllIpv4{IpAddress{0xffff} << 32U, (IpAddress{1} << 48U) - 1};
+
 // Errors name the cause only.
 Result<IpAddress> parse_address(std::string_view text);
 // "10.1.0.0/16", "2001:db8::/32", or a single address.

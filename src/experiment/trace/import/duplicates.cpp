@@ -6,19 +6,9 @@
 namespace heliostat {
 namespace {
 
-constexpr Duration kClockSlack = 2s;      // Between exporters, some of which give only whole seconds.
 constexpr Duration kSampleSilence = 60s;  // A flow can live this long between two samples of it.
 constexpr std::size_t kMaxEpisodeSightings = std::size_t{1} << 20;
 constexpr std::size_t kMaxInferredObservers = 16;
-
-Duration end_of(const Sighting& sighting) { return sighting.row.start + sighting.row.duration; }
-
-// Whether they are one exporter's records of the same packets at two of its interfaces. Two samples of a
-// flow, or two connections whose ports are not given, can be alike by chance.
-bool repeats(const Sighting& a, const Sighting& b) {
-  return a.flow % 2 == 1 && a.row.duration > 0s && a.row.start == b.row.start &&
-         a.row.duration == b.row.duration && a.row.bytes == b.row.bytes;
-}
 
 // What one observer saw of an episode.
 struct Account {
@@ -28,19 +18,34 @@ struct Account {
 
 using Accounts = boost::container::small_vector<Account, 4>;
 
-// The fullest account first.
-Accounts accounts_of(std::vector<Sighting>& episode) {
-  std::ranges::sort(episode, [](const Sighting& a, const Sighting& b) {
-    return a.observer != b.observer ? a.observer < b.observer : InTimeOrder()(a.row, b.row);
-  });
-  Accounts accounts;
-  for (auto first = episode.begin(); first != episode.end();) {
-    const auto end = std::ranges::upper_bound(first, episode.end(), first->observer, {}, &Sighting::observer);
-    Account& account = accounts.emplace_back(Account{.sightings = std::span(first, end)});
-    for (const Sighting* last = nullptr; first != end; last = &*first++) {
-      if (last == nullptr || !repeats(*last, *first)) account.bytes += first->row.bytes;
-    }
+// Calls `take` with each observer's sightings, which must lie together.
+void for_each_observer(std::span<Sighting> all, auto&& take) {
+  for (auto first = all.begin(); first != all.end();) {
+    const auto end = std::ranges::upper_bound(first, all.end(), first->observer, {}, &Sighting::observer);
+    take(std::span(first, end));
+    first = end;
   }
+}
+
+// Whether records that start at one instant are one exporter's, each reaching further. Two exporters may
+// agree on a start too, but each then goes on where its own record ended. `all` is in order of start.
+bool extends(const Sighting& earlier, const Sighting& later, std::span<const Sighting> all) {
+  if (later.row.start != earlier.row.start || later.end() <= earlier.end()) return false;
+  if (later.end() <= earlier.end() + kClockSlack)  // As when the flow ends soon after an update.
+    return earlier.row.duration > kClockSlack && later.row.bytes < earlier.row.bytes / 2;
+  const auto next =
+      std::ranges::lower_bound(all, std::max(earlier.end() - kClockSlack, earlier.row.start + 1ns), {},
+                               [](const Sighting& each) { return each.row.start; });
+  return next == all.end() || next->row.start > earlier.end() + kClockSlack;
+}
+
+// The fullest account first.
+Accounts accounts_of(std::span<Sighting> by_observer) {
+  Accounts accounts;
+  for_each_observer(by_observer, [&](std::span<const Sighting> sightings) {
+    Account& account = accounts.emplace_back(Account{.sightings = sightings});
+    for (const Sighting& sighting : sightings) account.bytes += sighting.row.bytes;
+  });
   std::ranges::sort(accounts, [](const Account& a, const Account& b) {
     return a.bytes != b.bytes ? a.bytes > b.bytes : InTimeOrder()(a.sightings[0].row, b.sightings[0].row);
   });
@@ -56,7 +61,23 @@ Result<> DuplicateFilter::add(const Sighting& sighting) {
                          episode_.size() < kMaxEpisodeSightings;
   if (!continues) HELIO_TRY(flush());
   episode_.push_back(sighting);
-  episode_end_ = std::max(episode_end_, end_of(sighting));
+  episode_end_ = std::max(episode_end_, sighting.end());
+  return {};
+}
+
+Result<> DuplicateFilter::finish() {
+  HELIO_TRY(flush());
+  exporters_known_ = true;
+  HELIO_TRY(postponed_.drain([&](const Sighting& sighting) { return add(sighting); }));
+  HELIO_TRY(flush());
+  if (!first_line_taken_as_total_) return {};
+  intake_.report().warnings.push_back(
+      fmt::format("the record of line {} overlaps earlier ones of its connection, and may count their bytes "
+                  "again or only new ones. "
+                  "Its exporter's counts never fall, so they were taken as running totals; --counters totals "
+                  "or --counters "
+                  "increments settles it",
+                  *first_line_taken_as_total_));
   return {};
 }
 
@@ -65,43 +86,76 @@ Result<> DuplicateFilter::flush() {
     HELIO_TRY(intake_.keep(episode_.front().row));
   } else {
     infer_observers();
-    HELIO_TRY(keep_best_observers());
+    if (resolve_overlaps()) {
+      HELIO_TRY(keep_best_observers());
+    } else {
+      for (const Sighting& sighting : episode_) HELIO_TRY(postponed_.add(sighting));
+    }
   }
   episode_.clear();
   episode_end_ = 0s;
   return {};
 }
 
-// One exporter's records of a flow follow one another, so records that overlap are from different exporters.
+// One exporter's records of a flow follow one another, or extend one another. Others that overlap are from
+// different exporters.
 void DuplicateFilter::infer_observers() {
-  std::array<Duration, kMaxInferredObservers> busy_until{};
-  for (Sighting& sighting : episode_) {
+  observed_ = episode_;
+  std::ranges::sort(observed_, {}, [](const Sighting& each) {
+    return std::tuple(each.row.start, each.end(), each.row.line);
+  });
+  std::array<const Sighting*, kMaxInferredObservers> latest{};
+  for (Sighting& sighting : observed_) {
     if (sighting.observer != kUnknownObserver) continue;
     const Duration well_begun = sighting.row.start + sighting.row.duration / 4;  // Allows for rounded times.
-    std::size_t observer = 0;
-    while (observer + 1 < busy_until.size() && busy_until[observer] > well_begun) ++observer;
-    busy_until[observer] = end_of(sighting);
-    sighting.observer = 2 * observer;  // Even, unlike those of named exporters.
+    const auto* observer = std::find_if(latest.begin(), latest.end() - 1, [&](const Sighting* before) {
+      return before == nullptr || before->end() <= well_begun || extends(*before, sighting, observed_);
+    });
+    const auto index = static_cast<std::size_t>(observer - latest.data());
+    latest[index] = &sighting;
+    sighting.observer = 2 * index;  // Even, unlike those of named exporters.
   }
+  std::ranges::sort(observed_, {}, [](const Sighting& each) {
+    return std::tuple(each.observer, each.end(), each.row.duration, each.row.line);
+  });
+}
+
+bool DuplicateFilter::resolve_overlaps() {
+  const std::optional<Counters> given = intake_.options().counters;
+  bool resolved = true;
+  for_each_observer(observed_, [&](std::span<Sighting> records) {
+    const std::uint64_t exporter =
+        records.front().observer % 2 == 1 ? records.front().observer : kUnknownObserver;
+    const Counters counters =
+        given.value_or(counts_increments_.contains(exporter) ? Counters::kIncrements : Counters::kTotals);
+    const Overlaps found = remove_overlaps(records, counters);
+    if (given || counters == Counters::kIncrements) return;
+    if (found.counts_fell) counts_increments_.insert(exporter);
+    if (!exporters_known_) {
+      resolved &= !found.counts_fell && !found.doubtful_line;
+    } else if (found.doubtful_line) {
+      first_line_taken_as_total_ =
+          std::min(*found.doubtful_line, first_line_taken_as_total_.value_or(UINT64_MAX));
+    }
+  });
+  return resolved;
 }
 
 Result<> DuplicateFilter::keep_best_observers() {
   Duration covered_from = Duration::max();
   Duration covered_to = Duration::min();
-  for (const Account& account : accounts_of(episode_)) {
+  for (const Account& account : accounts_of(observed_)) {
     const auto [from, to] = std::pair(covered_from, covered_to);
-    const Sighting* last = nullptr;
     for (const Sighting& sighting : account.sightings) {
+      intake_.report().skipped[SkipCause::kDuplicate].bytes += sighting.repeated;
       const Duration middle = sighting.row.start + sighting.row.duration / 2;
-      const bool repeated = last != nullptr && repeats(*last, sighting);
-      last = &sighting;
-      if (repeated || (middle >= from && middle <= to)) {
+      if (sighting.row.bytes == Bytes(0) || (middle >= from && middle <= to)) {
         intake_.skip(SkipCause::kDuplicate, sighting.row.bytes);
         continue;
       }
       HELIO_TRY(intake_.keep(sighting.row));
       covered_from = std::min(covered_from, sighting.row.start - kClockSlack);
-      covered_to = std::max(covered_to, end_of(sighting) + kClockSlack);
+      covered_to = std::max(covered_to, sighting.end() + kClockSlack);
     }
   }
   return {};

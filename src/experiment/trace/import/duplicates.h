@@ -2,21 +2,16 @@
 //
 // Their records need not match: each exporter has its own clock, cuts a long flow at its own instants, and
 // may sample other packets. So the exporter that saw the most bytes speaks for the flow over the whole time
-// that it saw it, and the others count only outside that time, as after a change of path. One exporter may
-// also record a flow twice, as it enters and as it leaves.
+// that it saw it, and the others count only outside that time, as after a change of path. overlaps.h has the
+// rule for the records of one exporter.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "experiment/trace/import/intake.h"
+#include "experiment/trace/import/overlaps.h"
 
 namespace heliostat {
-
-inline constexpr std::uint64_t kUnknownObserver = 0;
-
-struct Sighting {
-  std::uint64_t flow = 0;      // A hash of addresses, protocol and ports. Odd if the record has ports.
-  std::uint64_t observer = 0;  // An odd hash of the exporter, or kUnknownObserver.
-  TraceRow row;
-};
 
 struct ByFlowThenTime {
   bool operator()(const Sighting& a, const Sighting& b) const {
@@ -31,15 +26,24 @@ class DuplicateFilter {
 
   // Sightings come in the order of ByFlowThenTime.
   Result<> add(const Sighting& sighting);
-  Result<> flush();
+  Result<> finish();
 
  private:
+  Result<> flush();
   void infer_observers();
+  // Takes out of each observer's records what it had counted before. False if that has to wait.
+  bool resolve_overlaps();
   Result<> keep_best_observers();
 
   Intake& intake_;
   std::vector<Sighting> episode_;  // Of one flow, with no long silence between them.
   Duration episode_end_{};
+  std::vector<Sighting> observed_;  // The episode, by observer.
+  // Episodes that wait until every exporter has shown what it counts.
+  ExternalSorter<Sighting, ByFlowThenTime> postponed_{std::size_t{1} << 17};
+  bool exporters_known_ = false;
+  boost::unordered_flat_set<std::uint64_t> counts_increments_;
+  std::optional<std::uint64_t> first_line_taken_as_total_;
 };
 
 }  // namespace heliostat

@@ -12,14 +12,14 @@ void Exporters::add(std::uint64_t exporter, const ExporterClue& clue, std::uint6
   const Duration lag =
       std::clamp(*clue.lag, Duration::min() / 2, Duration::max() / 2);  // So two can be subtracted.
   seen.least_lag = std::min(lag, seen.least_lag.value_or(lag));
+  constexpr Duration kLongestHonestLag = 50min;
+  if (std::chrono::abs(lag) > kLongestHonestLag && far_from_receipt_++ == 0) first_far_ = {lag, line};
 }
 
 std::vector<std::string> Exporters::warnings() const {
   std::vector<std::uint64_t> mirroring;
-  std::vector<std::pair<Duration, std::uint64_t>> lags;
   for (const auto& [exporter, seen] : seen_) {
     if (seen.mirrors()) mirroring.push_back(seen.first_line);
-    if (seen.least_lag) lags.emplace_back(*seen.least_lag, seen.first_line);
   }
   std::vector<std::string> found;
   if (!mirroring.empty()) {
@@ -29,7 +29,25 @@ std::vector<std::string> Exporters::warnings() const {
                     "not for replies (exporters that do so: {})",
                     std::ranges::min(mirroring), mirroring.size()));
   }
-  if (lags.empty()) return found;
+  warn_of_lags(found);
+  return found;
+}
+
+void Exporters::warn_of_lags(std::vector<std::string>& found) const {
+  if (far_from_receipt_ > 0) {
+    const auto [lag, line] = first_far_;
+    found.push_back(fmt::format(
+        "the record of line {} ends {} {} it was received (such records: {}). Its own times were used, which "
+        "is right "
+        "for a capture that was replayed to the collector; otherwise the exporter's time or time zone is "
+        "wrong",
+        line, rough_length(std::chrono::abs(lag)), lag > 0s ? "before" : "after", far_from_receipt_));
+  }
+  std::vector<std::pair<Duration, std::uint64_t>> lags;
+  for (const auto& [exporter, seen] : seen_) {
+    if (seen.least_lag) lags.emplace_back(*seen.least_lag, seen.first_line);
+  }
+  if (lags.empty()) return;
   // Only differences count, since every lag is long in a capture that was replayed to the collector. An
   // exporter may hold all its records for some minutes.
   constexpr Duration kLongestHold = std::chrono::minutes(10);
@@ -41,7 +59,6 @@ std::vector<std::string> Exporters::warnings() const {
                     "line {}; their traffic is shifted by as much, and a flow that both saw counts twice",
                     behind.second, rough_length(behind.first - ahead.first), ahead.second));
   }
-  return found;
 }
 
 }  // namespace heliostat

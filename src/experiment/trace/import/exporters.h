@@ -16,6 +16,7 @@ struct ExporterClue {
 
   Reply reply = Reply::kUnknown;  // Against the bytes of the request.
   std::optional<Duration> lag;    // From the flow's end, by the exporter's clock, to the record's receipt.
+  std::optional<Duration> local_time;  // When it was received or ended, if the file gives that with no zone.
 };
 
 // An `exporter` is a hash of its address. All records that name none count as from one exporter.
@@ -40,7 +41,11 @@ class Exporters {
     [[nodiscard]] bool mirrors() const { return same_bytes > 1 && !other_bytes; }
   };
 
+  void warn_of_lags(std::vector<std::string>& found) const;
+
   boost::unordered_flat_map<std::uint64_t, Seen> seen_;
+  std::uint64_t far_from_receipt_ = 0;            // Records that ended hours before or after it.
+  std::pair<Duration, std::uint64_t> first_far_;  // The lag and line of the first.
 };
 
 }  // namespace heliostat

@@ -3,6 +3,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "experiment/trace/import/timestamp.h"
 #include "formats/text/chunks.h"
 
 namespace heliostat {
@@ -50,7 +51,7 @@ class FlowCollector {
     }));
     DuplicateFilter filter(intake_);
     HELIO_TRY(sightings_.drain([&](const Sighting& sighting) { return filter.add(sighting); }));
-    HELIO_TRY(filter.flush());
+    HELIO_TRY(filter.finish());
     ImportReport& report = intake_.report();
     std::ranges::move(exporters_.warnings(), std::back_inserter(report.warnings));
     if (sampled_ && report.skipped[SkipCause::kDuplicate].records > 0) {
@@ -72,13 +73,38 @@ class FlowCollector {
     const TraceRow& row = record.sighting.row;
     HELIO_TRY(intake_.count(row));
     if (!record.is_reply) exporters_.add(record.exporter, record.clue, row.line);
+    if (record.clue.local_time && !intake_.options().utc)
+      HELIO_TRY(follow_local_time(*record.clue.local_time, row));
     if (record.skip) {
       intake_.skip(*record.skip, row.bytes);
       return {};
     }
-    if (!HELIO_TRY(intake_.check_duration(row))) return {};
+    if (!HELIO_TRY(intake_.check_duration(row)) || !HELIO_TRY(intake_.check_rate(row))) return {};
     return record.is_reply && exporters_.may_mirror(record.exporter) ? doubtful_replies_.add(record)
                                                                      : take(record);
+  }
+
+  // A collector writes records in about the order in which they end.
+  Result<> follow_local_time(Duration time, const TraceRow& row) {
+    constexpr Duration kLongestHold = 10min;
+    const Duration back = latest_local_time_ - time;
+    latest_local_time_ = std::max(latest_local_time_, time);
+    if (!hour_may_repeat(time)) return {};
+    constexpr std::string_view kRemedy = "export it again with TZ=UTC, or give --utc if that was done";
+    if (back > kLongestHold && back < 1h + kLongestHold) {
+      return intake_.error_at(
+          row, bad_input("the time steps back by {} on a night when clocks go back, so two hours of local "
+                         "time cannot be told apart; {}",
+                         rough_length(back), kRemedy)
+                   .error());
+    }
+    if (!std::exchange(warned_of_local_time_, true)) {
+      intake_.report().warnings.push_back(
+          fmt::format("line {} has a local time in an hour that comes twice where clocks go back, and the "
+                      "two would be merged; {}",
+                      row.line, kRemedy));
+    }
+    return {};
   }
 
   Result<> take(const FlowBatch::Placed& record) {
@@ -91,6 +117,8 @@ class FlowCollector {
   ExternalSorter<Sighting, ByFlowThenTime> sightings_;
   Exporters exporters_;
   ExternalSorter<FlowBatch::Placed, ByLine> doubtful_replies_{std::size_t{1} << 17};
+  Duration latest_local_time_{};
+  bool warned_of_local_time_ = false;
   bool sampled_ = false;
   std::uint64_t records_without_rate_ = 0;
 };

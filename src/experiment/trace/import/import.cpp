@@ -23,6 +23,9 @@ Result<> check_options(const ImportOptions& options) {
   if (options.sampling_rate && options.format != ImportFormat::kGoflow2) {
     return bad_input("--sampling-rate is for goflow2 only: the bytes in {} files are scaled already", format);
   }
+  if (options.counters && !has_addresses)
+    return bad_input("--counters does not apply: {} files hold no flow records", format);
+  if (options.utc && options.format != ImportFormat::kNfdump) return bad_input("--utc is for nfdump only");
   if (options.skip_malformed && options.format == ImportFormat::kTrace) {
     return bad_input("--skip-malformed does not apply to trace files");
   }

@@ -29,12 +29,18 @@ struct Reshaping {
   std::size_t tiles = 1;  // Copies of the recording, side by side on ToRs of their own.
 };
 
+// What a record counts, if its time covers that of earlier records of its connection.
+enum class Counters : std::uint8_t { kTotals, kIncrements };
+constexpr auto enum_names(Counters) { return std::to_array<std::string_view>({"totals", "increments"}); }
+
 struct ImportOptions {
   std::filesystem::path input;
   ImportFormat format = ImportFormat::kTrace;
   std::filesystem::path map;  // From prefixes to ToRs, for the formats that hold addresses.
   std::size_t hosts_per_tor = 1;
   std::optional<std::int64_t> sampling_rate;  // For goflow2 records that give none.
+  std::optional<Counters> counters;           // Unless given, found out for each exporter.
+  bool utc = false;                           // Times with no zone are known not to be local ones.
   bool skip_malformed = false;
   // A record that lasts longer, or lies further from the recording, has a wrong time. A day unless given.
   std::optional<Duration> max_gap;

@@ -62,6 +62,23 @@ Result<bool> Intake::check_duration(const TraceRow& row) {
   return false;
 }
 
+Result<bool> Intake::check_rate(const TraceRow& row) {
+  constexpr double kMostTerabitsPerSecond = 100;  // What the largest switch chips forward.
+  const double terabits = static_cast<double>(row.bytes.value) * 8e-12;
+  const double seconds = in_ms(row.duration) / 1000;
+  if (terabits <= kMostTerabitsPerSecond * std::max(seconds, 1.0)) return true;  // Times may be rounded.
+  const Error error =
+      error_at(row, bad_input("the record has {} bytes in {} s, which no rack can send: it is over {} Tb/s",
+                              row.bytes.value, seconds, kMostTerabitsPerSecond)
+                        .error())
+          .error();
+  if (!options_.skip_malformed) return bad_input("{} (--skip-malformed skips such records)", error.message);
+  if (!std::exchange(warned_of_rate_, true))
+    report_.warnings.push_back("skipped as malformed: " + error.message);
+  skip(SkipCause::kMalformed, row.bytes);
+  return false;
+}
+
 Result<> Intake::check_times() {
   std::vector<Stretch> strays = timeline_.stretches(max_gap());
   if (strays.empty()) return {};

@@ -25,6 +25,8 @@ class Intake {
   Result<> malformed(const Error& error);
   // The same for a counted row that lasts too long to be true. False if it was skipped.
   Result<bool> check_duration(const TraceRow& row);
+  // The same for one that no rack could send in its time.
+  Result<bool> check_rate(const TraceRow& row);
   // The same for the kept rows that lie far from the rest. Call it once, after the last keep().
   Result<> check_times();
 
@@ -58,6 +60,7 @@ class Intake {
   Stretch recording_;
   bool names_servers_ = false;
   bool warned_of_duration_ = false;
+  bool warned_of_rate_ = false;
   ExternalSorter<TraceRow, InTimeOrder> rows_;
 };
 

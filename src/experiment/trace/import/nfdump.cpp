@@ -61,7 +61,10 @@ Result<Duration> parse_duration(const CsvReader& csv, Duration start) {
   }
   const Duration end = HELIO_TRY(parse_time(csv, kEnd));
   if (end == 0s) return 0s;
-  if (end < start) return csv.lines().error("the flow ends before it starts");
+  if (end < start)
+    return csv.lines().error(
+        "the flow ends before it starts{}",
+        hour_may_repeat(end) ? "; if the clocks went back then, export it again with TZ=UTC" : "");
   return end - start;
 }
 
@@ -76,9 +79,17 @@ Result<BothWays> parse_record(const CsvReader& csv) {
   FlowRecord& record = both.request;
   record.start = HELIO_TRY(parse_time(csv, kStart));
   record.duration = HELIO_TRY(parse_duration(csv, record.start));
-  // Only a clue, so it need not be readable.
-  if (const Duration received = parse_time(csv, kReceived).value_or(0s); received > 0s && record.start > 0s)
+  const Duration received =
+      parse_time(csv, kReceived).value_or(0s);  // Seldom needed, so it may be unreadable.
+  if (record.start == 0s) {
+    const Duration end = parse_time(csv, kEnd).value_or(0s);
+    record.start = end > 0s ? end : received;
+  } else if (received > 0s) {
     record.clue.lag = received - record.start - record.duration;
+  }
+  const Column dated_by = received > 0s ? kReceived : kStart;
+  if (may_be_local_time(csv.text(dated_by)))
+    record.clue.local_time = received > 0s ? received : record.start + record.duration;
   record.src = HELIO_TRY(csv.parse(kSrc, parse_known_address));
   record.dst = HELIO_TRY(csv.parse(kDst, parse_known_address));
   record.bytes = Bytes(HELIO_TRY(csv.parse(kBytes, parse_whole, kMaxRowBytes.value)));

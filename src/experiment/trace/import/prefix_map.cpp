@@ -46,6 +46,9 @@ Result<PrefixMap> PrefixMap::load(const std::filesystem::path& path) {
     return bad_input("{}:{}: line {} gives the same prefix another ToR or exporter", path.string(),
                      clash[1].line, clash[0].line);
   }
+  // An IPv6 prefix such as ::/0 covers no IPv4 address.
+  const Entry no_ipv4{.range = kAllIpv4};
+  entries.insert(std::ranges::lower_bound(entries, outer_first(no_ipv4), {}, outer_first), no_ipv4);
   map.flatten(entries);
   return map;
 }
