@@ -3,8 +3,9 @@
 /** @typedef {{ scale: number, dropped_share: number, slowest_flow_ms: Figure }} Trial */
 /** @typedef {{ name: string, scale: number, limited_by: string, series: string, value: string | null,
  *   trials: Trial[] }} Carrier */
-/** @type {{ verdict: string, criterion: string, warnings: string[], sweep: string | null, table: string[][],
- *   max_dropped_share: number, max_completion_ms: number | null, candidates: Carrier[] }} */
+/** @type {{ verdict: string, carried: boolean, subject: string, criterion: string, warnings: string[],
+ *   sweep: string | null, table: string[][], max_dropped_share: number, max_completion_ms: number | null,
+ *   candidates: Carrier[] }} */
 const capacity = JSON.parse(byId("data").textContent ?? "");
 
 /** @type {Format} */
@@ -67,6 +68,8 @@ function trialChart() {
   });
 }
 
+byId("verdict").classList.toggle("failed", !capacity.carried);
+fill("setup", `Heliostat capacity · ${capacity.subject}`);
 fill("headline", capacity.verdict);
 fill("criterion", capacity.criterion);
 fill("troubles", ...capacity.warnings.map((text) => element("li", "", text)));

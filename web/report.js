@@ -43,9 +43,8 @@ const noNeeds = ({ score }, reason) => (score.needs_timed === null ? "The record
 // Each further nine gets the same width, so that the tail can be seen.
 /** @type {(id: string, runs: Run[]) => void} */
 function percentileChart(id, runs) {
-  if (runs.every((run) => run.summary.score.needs_timed === 0)) return nothing(id, "No pair had to wait for a circuit.");
   if (runs.every((run) => run.charts.percentiles.ms[0] === null)) {
-    return nothing(id, noNeeds(runs[0].summary, "No need was met."));
+    return nothing(id, noNeeds(runs[0].summary, runs[0].summary.score.never_met ? "No need was met." : "No pair needed a circuit."));
   }
   const labels = runs[0].charts.percentiles.share.map((share) => Math.min(4, -Math.log10(1 - share)));
   const datasets = runs.map((run, i) =>
@@ -249,7 +248,7 @@ function accountTables({ summary }) {
 function guessTable({ summary }) {
   const { circuits_lit, sources } = summary.control.guesses ?? { circuits_lit: 0, sources: [] };
   fill("guesses-note", `Circuits lit on a guess: ${whole(circuits_lit)}.`);
-  if (sources.length === 0) return nothing("guesses", "No traffic was announced or predicted.");
+  if (sources.length === 0) return nothing("guesses", "No notice or prediction was acted on.");
   table("guesses", ["source", "right", "wrong", "late", "acted on", "of which right"], sources.map((source) => {
     const acted = source.acted_right + source.acted_wrong;
     return [`${source.kind === "job" ? "job" : "learning by"} ${source.name}`, whole(source.right), whole(source.wrong),

@@ -7,6 +7,7 @@
 #include "cli/experiment_options.h"
 #include "cli/rehearsal_flags.h"
 #include "experiment/results/present/capacity_report.h"
+#include "experiment/results/present/ranking.h"
 #include "experiment/results/result_files.h"
 #include "fabric/survey.h"
 #include "fabric/sweep.h"
@@ -56,6 +57,8 @@ class CapacityCommand final : public Command {
     const auto began = std::chrono::steady_clock::now();
     HELIO_TRY(choose_fabrics());
     const std::vector<CapacityCandidate> candidates = HELIO_TRY(load_experiments());
+    const std::shared_ptr<ResultsFolder> claim = HELIO_TRY(claim_out());
+    report_.subject = describe_inputs();
     const TraceLoad load = TraceLoad::of(candidates.front().experiment.trace);
     report_.flow_share = load.flow_share;
     CapacityLimits& limits = report_.limits;
@@ -121,7 +124,6 @@ class CapacityCommand final : public Command {
     const NoticeFile notices = HELIO_TRY(NoticeFile::load(notices_, tors, flight));
     if (trace.bytes() == Bytes())
       return bad_input("{}: no bytes in it enter the fabric, so there is nothing to scale", trace_);
-    if (!out_.empty()) HELIO_TRY(check_out());
     std::vector<CapacityCandidate> candidates;
     candidates.reserve(chosen_.size());
     for (const Fabric& fabric : chosen_) {
@@ -137,13 +139,18 @@ class CapacityCommand final : public Command {
     return candidates;
   }
 
-  [[nodiscard]] Result<> check_out() const {
-    HELIO_TRY(check_results_folder(out_, {}));
-    for (const std::string_view name : {kCapacityFile, kCapacityPage}) {
-      for (const std::string& input : {trace_, notices_}) HELIO_TRY(refuse_to_replace(input, in_out(name)));
-      for (const std::string& fabric : fabrics_) HELIO_TRY(refuse_to_replace(fabric, in_out(name)));
-    }
-    return {};
+  [[nodiscard]] std::string describe_inputs() const {
+    const auto [fewest, most] = std::ranges::minmax(chosen_ | std::views::transform(&Fabric::tors));
+    return fmt::format("{}{} on {}, with {}{} ToRs", trace_, notices_.empty() ? "" : " and " + notices_,
+                       fabrics_.front().empty() ? "the default fabric" : in_a_sentence(fabrics_), fewest,
+                       most > fewest ? fmt::format(" to {}", most) : "");
+  }
+
+  [[nodiscard]] Result<std::shared_ptr<ResultsFolder>> claim_out() const {
+    if (out_.empty()) return nullptr;
+    std::vector<std::filesystem::path> inputs = {trace_, notices_};
+    inputs.insert(inputs.end(), fabrics_.begin(), fabrics_.end());
+    return ResultsFolder::claim(out_, ResultsFolder::Use::kCapacity, inputs);
   }
 
   [[nodiscard]] std::filesystem::path in_out(std::string_view name) const {

@@ -66,7 +66,7 @@ class Compare final : public Command {
   Result<> run() override {
     HELIO_TRY(check_inputs());
     const fs::path out = shared_.out;
-    HELIO_TRY(remove_results(out));
+    HELIO_TRY(folder_->clear());
     for (std::size_t i = 0; i < candidates_.size(); ++i) HELIO_TRY(try_candidate(i));
 
     const Judgement verdict = judge(candidates_);
@@ -108,13 +108,15 @@ class Compare final : public Command {
     for (const std::string& fabric : fabrics_) HELIO_TRY(add_candidates_on(fabric));
 
     inputs.insert(inputs.end(), fabrics_.begin(), fabrics_.end());
-    for (const Experiment& experiment : experiments_) HELIO_TRY(check_results_folder(experiment.out, inputs));
-    return check_results_folder(shared_.out, inputs);
+    folder_ = HELIO_TRY(ResultsFolder::claim(shared_.out, ResultsFolder::Use::kComparison, inputs));
+    for (Experiment& experiment : experiments_)
+      experiment.folder = HELIO_TRY(ResultsFolder::claim(experiment.out, ResultsFolder::Use::kRun, inputs));
+    return {};
   }
 
   Result<> add_candidates_on(const std::string& fabric) {
     shared_.fabric = fabric;
-    const Experiment plain = HELIO_TRY(shared_.load(rehearsed_layout));
+    const Experiment plain = HELIO_TRY(shared_.read(rehearsed_layout));
     const std::string suffix = on_fabric(fabric, fabrics_);
     if (policies_.empty() && schedules_.empty()) add(short_name(fabric, fabrics_), plain);
     for (const std::string& policy : policies_) {
@@ -152,6 +154,7 @@ class Compare final : public Command {
   std::vector<std::string> schedules_;
   std::vector<std::string> fabrics_;
   Limits limits_;
+  std::shared_ptr<ResultsFolder> folder_;
   std::vector<Candidate> candidates_;
   std::vector<Experiment> experiments_;  // One for each candidate.
 };

@@ -1,6 +1,5 @@
 #include "cli/experiment_options.h"
 
-#include "experiment/results/result_files.h"
 #include "formats/schedule_file.h"
 
 namespace heliostat {
@@ -24,16 +23,29 @@ std::vector<Option> ExperimentOptions::options() {
 }
 
 Result<Experiment> ExperimentOptions::load(Layout (*layout_for)(const Fabric&)) const {
+  return claim_folder(HELIO_TRY(read(layout_for)), ResultsFolder::Use::kRun);
+}
+
+Result<Experiment> ExperimentOptions::load(Fabric settled_fabric, const Layout& layout) const {
+  return claim_folder(HELIO_TRY(read(std::move(settled_fabric), layout)), ResultsFolder::Use::kRecording);
+}
+
+Result<Experiment> ExperimentOptions::claim_folder(Experiment experiment, ResultsFolder::Use use) const {
+  experiment.folder = HELIO_TRY(ResultsFolder::claim(out, use, {trace, notices, fabric, schedule, faults}));
+  return experiment;
+}
+
+Result<Experiment> ExperimentOptions::read(Layout (*layout_for)(const Fabric&)) const {
   if (!policy.empty() && !schedule.empty()) return bad_input("give --policy or --schedule, not both");
   Fabric loaded = HELIO_TRY(chosen_fabric());
   if (!schedule.empty()) loaded.planner.policy = Policy::kNone;
   const Layout layout = layout_for(loaded);
-  Experiment experiment = HELIO_TRY(load(std::move(loaded), layout));
+  Experiment experiment = HELIO_TRY(read(std::move(loaded), layout));
   if (fabric.empty() && !tors) suggest_size(experiment);
   return experiment;
 }
 
-Result<Experiment> ExperimentOptions::load(Fabric settled_fabric, const Layout& layout) const {
+Result<Experiment> ExperimentOptions::read(Fabric settled_fabric, const Layout& layout) const {
   std::optional<Schedule> steps;
   if (!schedule.empty()) {
     ScheduleHeader header;
@@ -45,7 +57,6 @@ Result<Experiment> ExperimentOptions::load(Fabric settled_fabric, const Layout& 
   Trace rows = HELIO_TRY(Trace::load(trace, settled_fabric.tors));
   NoticeFile announced =
       HELIO_TRY(NoticeFile::load(notices, settled_fabric.tors, settled_fabric.flight_time()));
-  HELIO_TRY(check_results_folder(out, {trace, notices, fabric, schedule, faults}));
   std::vector<NodeId> controllers = first_replicas(settled_fabric.consensus.replicas);
   return Experiment{.fabric = std::move(settled_fabric),
                     .layout = layout,

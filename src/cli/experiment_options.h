@@ -28,13 +28,19 @@ struct ExperimentOptions : FabricOptions {
   // Bound to the members above.
   std::vector<Option> options();
 
-  // Checks every input, and that the output folder can be written. Earlier results stay as they are.
+  // Checks every input, and claims the output folder. Earlier results stay as they are.
   [[nodiscard]] Result<Experiment> load(Layout (*layout_for)(const Fabric&) = on_one_machine) const;
   // The same for a cluster whose fabric and layout are settled; ignores `fabric`, `tors` and `policy`.
   [[nodiscard]] Result<Experiment> load(Fabric settled_fabric, const Layout& layout) const;
+  // Only checks the inputs.
+  [[nodiscard]] Result<Experiment> read(Layout (*layout_for)(const Fabric&)) const;
 
   // Prints what Director::conclude() returned, and fails if a promise was broken.
   [[nodiscard]] Result<> present(const Json& summary) const;
+
+ private:
+  [[nodiscard]] Result<Experiment> read(Fabric settled_fabric, const Layout& layout) const;
+  [[nodiscard]] Result<Experiment> claim_folder(Experiment experiment, ResultsFolder::Use use) const;
 };
 
 }  // namespace heliostat

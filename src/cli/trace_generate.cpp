@@ -91,8 +91,9 @@ class TraceGenerate final : public Command {
 
  private:
   Result<> generate_with_notices(const Workload& workload, const RowSink& rows) const {
-    const std::unique_ptr<OutputFile> file = HELIO_TRY(OutputFile::create(notices_));
     std::string text = "notice_us,start_us,src,dst,bytes,duration_us\n";
+    HELIO_TRY(refuse_to_replace_other(notices_, "a file of notices", "^" + text));
+    const std::unique_ptr<OutputFile> file = HELIO_TRY(OutputFile::create(notices_));
     HELIO_TRY(generate_trace(workload, rows, [&](const TraceNotice& notice) {
       const TraceRow& row = notice.row;
       fmt::format_to(std::back_inserter(text), "{},{},{},{},{},{}\n", whole_us(notice.at),

@@ -121,6 +121,8 @@ Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, co
 }
 
 Result<TraceWriter> TraceWriter::create(const std::filesystem::path& path) {
+  HELIO_TRY(refuse_to_replace_other(
+      path, "a trace", "^start_us,src,dst,bytes,duration_us(,src_server,dst_server,servers_per_tor)?\n"));
   return TraceWriter(HELIO_TRY(OutputFile::create(path)));
 }
 

@@ -46,6 +46,7 @@ struct StageCommitted {
   // From the proposer only: its last sync, and the reports that have reached it since the stage before.
   Duration sync{};
   std::vector<ReportHeard> reports;
+  std::vector<std::uint32_t> guesses;  // From a leader: which of the changes are for traffic yet to come.
 };
 // From a demand-aware switch: its own part of a stage.
 struct StageApplied {

@@ -52,6 +52,28 @@ def test_the_scale_is_carried_and_one_within_a_hundredth_above_is_not(heliostat,
             assert dropped_share(rehearsed_at(heliostat, scale, *policy)) > limit
 
 
+def test_every_lighter_load_is_carried_too(heliostat, tmp_path):
+    # `greedy` lights a circuit only for half a link or more, and two rotors cannot carry a little less.
+    (tmp_path / "small.toml").write_text("tors = 16\nbuffer_mib = 512\nstatic.spines = 0\nrotor.spines = 2\n"
+                                         "demand_aware.spines = 4\nplanner.policy = 'greedy'\n")
+    (tmp_path / "t.csv").write_text(HEADER + "".join(
+        f"0,{tor},{(tor + step) % 16},7000000000,1000000\n" for tor in range(16) for step in (1, 2, 3)))
+    assert dropped_share(rehearsed_at(heliostat, 1)) <= 0.0001 < dropped_share(rehearsed_at(heliostat, 0.8))
+    result = found(heliostat, "--policy", "greedy")
+    scale = result["candidates"][0]["scale"]
+    assert 0.3 < scale < 0.8 and "is carried too, but" in result["warnings"][0]
+    for part in 1, 0.9, 0.7:
+        assert dropped_share(rehearsed_at(heliostat, scale * part)) <= 0.0001
+
+
+def test_the_page_is_red_if_no_candidate_carries_the_trace(heliostat, browser, tmp_path):
+    (tmp_path / "small.toml").write_text("servers_gbps = 50\nbuffer_mib = 1\n" + SMALL)
+    found(heliostat, "--policy", "none", "--out", "c")
+    show(browser, tmp_path / "c/capacity.html")
+    assert text(browser, "header.failed h1").startswith("Every candidate falls short")
+    assert "t.csv on small.toml, with 16 ToRs" in text(browser, "#setup")
+
+
 def test_it_finds_a_limit_that_is_known_and_names_its_cause(heliostat, tmp_path):
     (tmp_path / "small.toml").write_text("servers_gbps = 50\nbuffer_mib = 1\n" + SMALL)
     result = found(heliostat, "--policy", "adaptive")

@@ -1,9 +1,13 @@
-"""What `--out` does with links, in every command that writes a file or a folder."""
+"""What `--out` does with links and with files that exist, in every command that writes a file or a folder."""
 
 import os
 import subprocess
+import tarfile
+from pathlib import Path
 
 import pytest
+
+from live_support import wait_until
 
 FILE_COMMANDS = {
     "generate": ["trace", "generate", "drift", "--tors", "8", "--seconds", "0.1"],
@@ -64,3 +68,68 @@ def test_a_dangling_link_is_refused_as_a_folder(heliostat, tmp_path, link, name,
     refusal = heliostat(*FOLDER_COMMANDS[name], "--out", out, status=2).stderr
     assert "link: is a link to unmounted, which is not an existing folder" in refusal
     assert link.is_symlink() and not (tmp_path / "unmounted").exists()
+
+
+@pytest.mark.parametrize("name", ["flows.csv", "settings.toml", "schedule.jsonl", "summary.json", "nodes.log"])
+@pytest.mark.parametrize("command", ["rehearse", "run"])
+def test_a_users_file_is_not_replaced_by_results(heliostat, tmp_path, link, command, name):
+    (tmp_path / name).write_text("version = 1\ntors = 8\n")
+    before = sorted(tmp_path.iterdir())
+    assert f"{name}: the results would replace this file" in heliostat(
+        *FOLDER_COMMANDS[command], "--out", ".", status=2).stderr
+    assert sorted(tmp_path.iterdir()) == before and (tmp_path / name).read_text() == "version = 1\ntors = 8\n"
+
+
+def test_a_users_file_is_not_replaced_by_a_named_output(heliostat, tmp_path, file_command):
+    (tmp_path / "mine").write_text("firstSeen,duration\n")
+    assert "mine: this file is not" in heliostat(*file_command, "--out", "mine", status=2).stderr
+    assert (tmp_path / "mine").read_text() == "firstSeen,duration\n"
+    for _ in range(2):
+        heliostat(*file_command, "--out", "new")
+
+
+def test_notices_and_capacity_spare_a_users_file(heliostat, tmp_path, link):
+    (tmp_path / "capacity.json").write_text("{}")
+    heliostat("trace", "generate", "training", "--tors", "8", "--notices", "capacity.json", status=2)
+    heliostat("capacity", "--trace", "t.csv", "--tors", "8", "--out", ".", status=2)
+    assert (tmp_path / "capacity.json").read_text() == "{}"
+
+
+def test_files_that_the_command_does_not_write_are_left_alone(heliostat, tmp_path, link):
+    (tmp_path / "flows.csv").write_text("mine")
+    for _ in range(2):
+        heliostat(*FOLDER_COMMANDS["compare"], "--out", ".")
+    assert (tmp_path / "flows.csv").read_text() == "mine"
+
+
+def test_results_are_replaced_until_one_is_edited(heliostat, tmp_path, link):
+    for command in ["run", "compare", "rehearse", "rehearse"]:
+        heliostat(*FOLDER_COMMANDS[command], "--out", "r")
+        heliostat("report", "r")
+    with open(tmp_path / "r/settings.toml", "a") as settings:
+        settings.write("# An hour's tuning.\n")
+    assert "settings.toml" in heliostat(*FOLDER_COMMANDS["rehearse"], "--out", "r", status=2).stderr
+    assert (tmp_path / "r/summary.json").exists()
+
+
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0"])
+def test_results_of_earlier_releases_are_read_and_replaced(heliostat, tmp_path, link, version):
+    with tarfile.open(Path(__file__).parent / f"stored_by_{version}/results.tar.gz") as stored:
+        stored.extractall(tmp_path)
+    heliostat("report", "run", "compare", "--out", "both.html")
+    for command in ["run", "compare"]:
+        heliostat(*FOLDER_COMMANDS[command], "--out", command)
+
+
+@pytest.mark.parametrize("second", FOLDER_COMMANDS)
+def test_a_folder_takes_one_run_at_a_time_and_another_after_a_kill(binary, heliostat, tmp_path, link, second):
+    (tmp_path / "long.csv").write_text("start_us,src,dst,bytes,duration_us\n0,0,1,1000000000000,86400000000\n")
+    with subprocess.Popen([binary, "rehearse", "--trace", "long.csv", "--tors", "8", "--out", "r", "--threads", "1"],
+                          cwd=tmp_path) as first:
+        try:
+            wait_until(lambda: list((tmp_path / "r").glob("*.partial-*")))
+            assert "another run is writing here" in heliostat(*FOLDER_COMMANDS[second], "--out", "r", status=1).stderr
+        finally:
+            first.kill()
+    heliostat(*FOLDER_COMMANDS[second], "--out", "r")
+    assert not list((tmp_path / "r").glob("*.partial-*"))

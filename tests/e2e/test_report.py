@@ -79,7 +79,7 @@ def test_the_page_leads_with_the_verdict_and_draws_the_results(rehearse, browser
     show(browser, tmp_path / "alone.html")
 
     assert text(browser, "h1").startswith("Every promise was kept.")
-    assert summary["score"]["p50_ms"] in plotted(browser, "percentiles")["retarget time"]
+    assert summary["score"]["all_needs"]["p50_ms"] in plotted(browser, "percentiles")["retarget time"]
     for chart, line in [("steps", "p99"), ("waits", "longest"), ("paths", "circuit"), ("dark", "dark"),
                         ("drops", "tor down"), ("buffers", "fullest ToR")]:
         assert any(plotted(browser, chart)[line]), chart

@@ -61,14 +61,15 @@ def test_a_trace_on_standard_output_has_nothing_mixed_in(binary, heliostat, tmp_
 
 def test_a_killed_import_leaves_the_old_trace(binary, tmp_path):
     old = tmp_path / "t.csv"
-    old.write_text("old")
+    trace = "start_us,src,dst,bytes,duration_us\n0,0,1,5,0\n"
+    old.write_text(trace)
     os.mkfifo(tmp_path / "flows")
     command = [binary, *"trace import flows --format htsim --out t.csv".split()]
     with subprocess.Popen(command, cwd=tmp_path) as importer, open(tmp_path / "flows", "wb", 0) as pipe:
         pipe.write(b"0 1 1000 5000\n" * 100_000)
         importer.kill()
         importer.wait()
-    assert old.read_text() == "old"
+    assert old.read_text() == trace
 
 
 @pytest.mark.parametrize(

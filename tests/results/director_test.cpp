@@ -50,6 +50,7 @@ TEST_F(DirectorTest, NamesTheNodesThatNeverGetReadyAndLeavesNoEarlierSummary) {
   actors[{Role::kSwitch, 3}].record.ready = false;
   host(1).answers = false;
   EXPECT_THAT(perform().error().message, EndsWith("not ready: switch:3, tor:1"));
+  experiment.folder.reset();
   EXPECT_TRUE(is_empty(experiment.out));
 }
 

@@ -30,7 +30,7 @@ class PollerTest : public testing::Test {
   }
 
   void answer(const RecordRequest& request) {
-    Record record{.incarnation = Incarnation(1), .as_of = now + delay / 2};
+    Record record{.incarnation = boot, .as_of = now + delay / 2 + clock_ahead};
     log.fill(request, record);
     events_sent += record.events.size();
     if (!record.events.empty() && std::exchange(lose_next, false)) return;
@@ -51,6 +51,8 @@ class PollerTest : public testing::Test {
   EventLog log;
   Time now = kStart;
   Duration delay = 2ms;
+  Incarnation boot{1};
+  Duration clock_ahead{};
   Duration each_event{};
   bool lose_next = false;
   Time link_free_at;
@@ -91,6 +93,16 @@ TEST_F(PollerTest, ALateReplyIsNotTimedAgainstALaterRequest) {
   run_for(1s);
   EXPECT_EQ(host().round_trip, 2ms);
   EXPECT_EQ(host().clock_ahead, 0ms);
+}
+
+TEST_F(PollerTest, TheClockErrorCoversAHostsEarlierAndLaterProcesses) {
+  run_for(100ms);
+  EXPECT_EQ(poller.clock_error(true), 0ms);
+  boot = Incarnation(2);
+  clock_ahead = 13ms;
+  run_for(100ms);
+  EXPECT_EQ(poller.clock_error(true), 13ms + delay);
+  EXPECT_EQ(poller.clock_error(false), 13ms + delay);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ Ranking rank_changed(const std::vector<std::string>& changes) {
     "setup": {"trace_bytes": 1e12, "buffer_bytes": 1e8, "spines": {"rotor": 32}},
     "bytes": {"dropped": {"buffer_overflow": 0}, "refused": 0},
     "flows": {"unfinished": 0, "p50_ms": 100, "p99_ms": 200, "max_ms": 300},
-    "score": {"needs_timed": 500, "never_met": 0, "p99_ms": 12.9},
+    "score": {"needs_timed": 500, "never_met": 0, "p99_ms": 12.9, "missed_share": 0.05},
     "mean_queueing_us": 100, "peak_buffer_bytes": 2e7})");
   std::vector<Json> summaries(changes.size(), ordinary);
   std::vector<Entrant> entrants;
@@ -61,7 +61,22 @@ TEST(Ranking, ATieSaysWhyTheRestAreBehind) {
   EXPECT_EQ(rank_changed({"", R"("score": {"p99_ms": null, "never_met": 40})", ""}).reason,
             "a and c tie on this traffic; `heliostat capacity` shows which can carry more of it. "
             "The rest are behind. For a, "
-            "its p99 retarget time is 12.9 ms, against 40 of 500 needs never met for b.");
+            "its needs never met are 0 of 500, against 40 of 500 for b.");
+}
+
+TEST(Ranking, ARunWithEveryCircuitReadyBeatsOneThatLitNone) {
+  const std::string ready = R"("score": {"needs_timed": 0, "p99_ms": null, "missed_share": 0,
+                                        "all_needs": {"count": 500, "p99_ms": 0}})";
+  const std::string none = R"("score": {"never_met": 500, "p99_ms": null, "missed_share": 1})";
+  EXPECT_EQ(rank_changed({none, ready}).reason,
+            "b is best: its missed share is 0.00%, against 100.00% for a.");
+}
+
+TEST(Ranking, FewerUnmetNeedsWinWhereNoP99IsFinite) {
+  EXPECT_EQ(rank_changed({R"("score": {"p99_ms": null, "never_met": 80}, "peak_buffer_bytes": 1.9e7)",
+                          R"("score": {"p99_ms": null, "never_met": 40})"})
+                .leaders,
+            std::vector<std::size_t>{1});
 }
 
 TEST(Ranking, RetargetTimeDecidesOnlyAmongTheSameSpines) {

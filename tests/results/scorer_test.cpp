@@ -166,6 +166,18 @@ TEST_F(ScorerTest, SkewExcusesOnlyAReceivePort) {
   EXPECT_EQ(scored({.skew = 1ms}).measures["impossible"], 1);
 }
 
+TEST_F(ScorerTest, AReceivePortsCircuitsGoByTheirEpochsWithinTheSkew) {
+  add({100'000, 101'000, SpineId(2), TorId(0), TorId(1), Epoch(5)});
+  add({98'000, 200'000, SpineId(2), TorId(3), TorId(1), Epoch(6)});  // By a clock that is 13 ms behind.
+  EXPECT_EQ(scored({.skew = 13ms}).measures["impossible"], 0);
+}
+
+TEST_F(ScorerTest, SkewDoesNotExcuseAnEpochThatGoesBackLater) {
+  add({50'000, 60'000, SpineId(2), TorId(3), TorId(1), Epoch(6)});
+  add({100'000, 101'000, SpineId(2), TorId(0), TorId(1), Epoch(5)});
+  EXPECT_THAT(scored({.skew = 13ms}).first_impossibilities, ElementsAre(StartsWith("epoch did not")));
+}
+
 TEST_F(ScorerTest, FindsAMoveWithinOneEpochAndACircuitOnARotor) {
   add({0, 1000, SpineId(2), TorId(0), TorId(1), Epoch(5)});
   add({20'000, 30'000, SpineId(2), TorId(0), TorId(2), Epoch(5)});

@@ -27,11 +27,14 @@ ScriptedCluster::ScriptedCluster()
 }
 
 ScriptedCluster::~ScriptedCluster() {
+  experiment.folder.reset();
   std::error_code ignored;
   remove_all(experiment.out, ignored);
 }
 
 Result<Json> ScriptedCluster::perform(const std::function<void(Duration)>& script) {
+  experiment.folder.reset();
+  experiment.folder = HELIO_TRY(ResultsFolder::claim(experiment.out, ResultsFolder::Use::kRun, {}));
   const auto director = HELIO_TRY(Director::create(site, experiment, *this, now));
   Outbox out;
   std::vector<Envelope> replies;

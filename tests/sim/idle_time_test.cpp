@@ -34,6 +34,7 @@ class IdleTimeTest : public testing::Test {
             .schedule = schedule,
             .faults = faults,
             .out = folder_ / name,
+            .folder = ResultsFolder::claim(folder_ / name, ResultsFolder::Use::kRun, {}).value(),
             .controllers = first_replicas(fabric.consensus.replicas)};
   }
 

@@ -225,7 +225,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
                          std::move(epoch.stage),
                          position.term,
                          std::holds_alternative<ClearHaltEntry>(entry)};
-    if (leader_ && staged != nullptr) times_.committed(event);
+    if (leader_ && staged != nullptr) {
+      times_.committed(event);
+      event.guesses = demand_.count_lit(event.stage);
+    }
     events_.add(std::move(event));
     return {};
   }

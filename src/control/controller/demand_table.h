@@ -24,7 +24,7 @@ class DemandTable {
 
   // Runs one slice of the forecaster. Call it after the planner has had its turn.
   Time look_ahead(Time now);
-  void count_lit(const Stage& stage) { forecaster_.count_lit(stage, reader()); }
+  std::vector<std::uint32_t> count_lit(const Stage& stage) { return forecaster_.count_lit(stage, reader()); }
   [[nodiscard]] Forecaster& forecaster() { return forecaster_; }
   [[nodiscard]] const Forecaster& forecaster() const { return forecaster_; }
 

@@ -26,10 +26,7 @@ Rollout::~Rollout() { stop_planner(); }
 
 void Rollout::committed(Time now, const Entry& entry) {
   std::visit(Overloaded{
-                 [&](const StageEntry& staged) {
-                   count_committed();
-                   demand_.count_lit(staged.stage);
-                 },
+                 [&](const StageEntry&) { count_committed(); },
                  [&](const TargetEntry&) { count_committed(); },
                  [&](const TargetReachedEntry&) {
                    count_committed();

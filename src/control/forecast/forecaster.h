@@ -61,8 +61,8 @@ class Forecaster {
 
   // The sum of all news so far.
   [[nodiscard]] std::vector<Expectation> expected() const;
-  // Counts the circuits of a stage that this replica has committed as leader.
-  void count_lit(const Stage& stage, const RowReader& rows);
+  // Counts the circuits of a stage that this replica has committed as leader. Returns which are guesses.
+  std::vector<std::uint32_t> count_lit(const Stage& stage, const RowReader& rows);
   // The sources are the learners that are switched on, and then the jobs.
   [[nodiscard]] GuessTotals totals() const;
   // In plain words, which sources expect the pair to send, and how they have fared. Empty if none does.

@@ -30,7 +30,7 @@ GuessScore Forecaster::score_of(const Job& job) {
   return score;
 }
 
-void Forecaster::count_lit(const Stage& stage, const RowReader& rows) {
+std::vector<std::uint32_t> Forecaster::count_lit(const Stage& stage, const RowReader& rows) {
   const auto is_guess = [&](const Change& change) {
     const std::span<const Expectation> published = tors_[change.src].guesses.published();
     const auto expected = std::ranges::find(published, change.dst, &Expectation::dst);
@@ -39,9 +39,18 @@ void Forecaster::count_lit(const Stage& stage, const RowReader& rows) {
     const auto pair = std::ranges::find(pairs, change.dst, &PairDemand::dst);
     return pair == pairs.end() || circuits_for(fabric_, pair->demand().mean()) < expected->circuits;
   };
-  for (const Change& change : stage.changes) {
-    if (change.dst != kNoTor) ++(expected_pairs_ > 0 && is_guess(change) ? lit_on_guess_ : lit_otherwise_);
+  const bool acts_on_guesses = expected_pairs_ > 0 && fabric_.planner.policy == Policy::kAdaptive;
+  std::vector<std::uint32_t> guesses;
+  for (std::uint32_t index = 0; index < stage.changes.size(); ++index) {
+    if (stage.changes[index].dst == kNoTor) continue;
+    if (acts_on_guesses && is_guess(stage.changes[index])) {
+      guesses.push_back(index);
+    } else {
+      ++lit_otherwise_;
+    }
   }
+  lit_on_guess_ += guesses.size();
+  return guesses;
 }
 
 GuessTotals Forecaster::totals() const {

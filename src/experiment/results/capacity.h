@@ -31,19 +31,35 @@ struct Trial {
   }
 };
 
-// Each trial lies above all earlier ones that were carried, and below all that were not.
+// In the order in which they were made. A heavier load may be carried where a lighter one is not.
 struct Trials {
   std::vector<Trial> all;
+  std::vector<Trial> without_circuits;  // Under the policy `none`.
 
   // Null if there is none.
-  [[nodiscard]] const Trial* largest_carried() const { return latest(true); }
-  [[nodiscard]] const Trial* smallest_not_carried() const { return latest(false); }
-  [[nodiscard]] double scale() const { return largest_carried() != nullptr ? largest_carried()->scale : 0; }
+  [[nodiscard]] const Trial* smallest_not_carried() const {
+    const Trial* found = nullptr;
+    for (const Trial& trial : all) {
+      if (!trial.carried() && (found == nullptr || trial.scale < found->scale)) found = &trial;
+    }
+    return found;
+  }
+  // Of those that are lighter than all that were not carried.
+  [[nodiscard]] const Trial* largest_carried() const { return heaviest_below(smallest_not_carried()); }
+  [[nodiscard]] double scale() const { return scale_of(largest_carried()); }
+  [[nodiscard]] double heaviest_carried() const { return scale_of(heaviest_below(nullptr)); }
 
  private:
-  [[nodiscard]] const Trial* latest(bool carried) const {
-    const auto found = std::ranges::find(all.rbegin(), all.rend(), carried, &Trial::carried);
-    return found == all.rend() ? nullptr : &*found;
+  static double scale_of(const Trial* trial) { return trial != nullptr ? trial->scale : 0; }
+
+  [[nodiscard]] const Trial* heaviest_below(const Trial* limit) const {
+    const Trial* found = nullptr;
+    for (const Trial& trial : all) {
+      if (trial.carried() && trial.scale > scale_of(found) &&
+          (limit == nullptr || trial.scale < limit->scale))
+        found = &trial;
+    }
+    return found;
   }
 };
 

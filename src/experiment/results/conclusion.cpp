@@ -70,6 +70,14 @@ Json list_broken_promises(const ByteAudit& audit, const Score& score, const Endi
   return broken;
 }
 
+Json describe_control(const Experiment& experiment, Observations& observed) {
+  Json control = observed.control.to_json();
+  control["guesses"]["circuits_lit"] = observed.guessed.lit();
+  // The replicas judge guesses under any policy, but only this one acts on them.
+  if (experiment.fabric.planner.policy != Policy::kAdaptive) control["guesses"]["sources"].clear();
+  return control;
+}
+
 // Faults would explain it, and a short trace spans too few rounds of reports to tell.
 bool lacks_reports(const Experiment& experiment, const ControlTally& control) {
   const Duration period = experiment.fabric.control.report_period;
@@ -165,7 +173,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
                   {"mean_queueing_us", observed.hosts.mean_queueing_us(audit.totals.all_delivered())},
                   {"peak_buffer_bytes", observed.hosts.peak_buffer().value},
                   {"flows", flows},
-                  {"control", observed.control.to_json()},
+                  {"control", describe_control(experiment, observed)},
                   {"faults", ending.faults},
                   {"clock_error_us", whole_us(ending.clock_error)},
                   {"length_ms", rounded(in_ms(experiment.cuts.traced(ending.end - ending.start)), 3)}};

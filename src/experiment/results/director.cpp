@@ -85,7 +85,7 @@ class PollingDirector final : public Director {
     ending_.rehearsed = site_.virtual_time;
     ending_.faults = faults_.history();
     ending_.unreachable_pairs = outages_.most_unreachable_pairs();
-    if (experiment_.standing_cluster) ending_.clock_error = poller_.clock_error();
+    ending_.clock_error = poller_.clock_error(!experiment_.standing_cluster);
     return write_results(experiment_, observed(), ending_, extras, threads);
   }
 
@@ -319,10 +319,7 @@ Result<std::unique_ptr<Director>> Director::create(const Site& site, const Exper
     return bad_input("the start was {:.0f} ms ago, and recording must begin before it",
                      in_ms(now - *experiment.start));
   }
-  if (!experiment.out.empty()) {
-    HELIO_TRY(check_results_folder(experiment.out, {}));
-    HELIO_TRY(remove_results(experiment.out));
-  }
+  if (experiment.folder) HELIO_TRY(experiment.folder->clear());
   return std::make_unique<PollingDirector>(site, experiment, stagehand, now, spare_thread);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "experiment/results/idle_cuts.h"
+#include "experiment/results/results_folder.h"
 #include "experiment/trace/faults_file.h"
 #include "fabric/fabric.h"
 #include "fabric/layout.h"
@@ -23,7 +24,8 @@ struct Experiment {
   NoticeFile notices;
   std::optional<Schedule> schedule;
   std::vector<Fault> faults;
-  std::filesystem::path out;  // If empty, no files are written.
+  std::filesystem::path out;              // If empty, no files are written.
+  std::shared_ptr<ResultsFolder> folder;  // The claim on `out`, if there is one.
   // The cluster was up beforehand, so what its nodes had counted by the first poll is left out.
   bool standing_cluster = false;
   // In order. On a standing cluster, some of the first may have been replaced.

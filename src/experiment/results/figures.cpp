@@ -39,8 +39,16 @@ std::string size(const Json& bytes) {
   return fmt::format("{:.3g} EB", amount);
 }
 
+Json all_needs(const Json& score) {
+  if (score.contains("all_needs") && !score.at("all_needs").is_null()) return score.at("all_needs");
+  Json timed = score;
+  timed["count"] = score.at("needs_timed");
+  return timed;
+}
+
 std::string retarget_time(const Json& score, const std::string& key) {
-  return score.at(key).is_null() && score.at("needs_timed") > 0 ? "never" : milliseconds(score.at(key));
+  const Json needs = all_needs(score);
+  return needs.at(key).is_null() && needs.at("count") > 0 ? "never" : milliseconds(needs.at(key));
 }
 
 }  // namespace heliostat

@@ -1,9 +1,5 @@
 #include "experiment/results/result_files.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
-#include <array>
 #include <fstream>
 
 namespace heliostat {
@@ -14,44 +10,7 @@ namespace fs = std::filesystem;
 constexpr std::uintmax_t kMostJsonBytes = 64 << 20;
 constexpr int kMostJsonDepth = 32;
 
-constexpr std::array kAllFiles = {kSummaryFile,  kComparisonFile, kReportFile, kChartsFile,  kCircuitsFile,
-                                  kScheduleFile, kFlowsFile,      kSeriesFile, kSettingsFile};
-
 }  // namespace
-
-Result<> check_results_folder(const fs::path& folder, const std::vector<fs::path>& inputs) {
-  Result<> usable = make_folder(folder, ACCESSPERMS);
-  if (usable && ::access(folder.c_str(), W_OK | X_OK) != 0)
-    usable = system_failure("write in", folder.native());
-  if (!usable)
-    return bad_input("{}: cannot write results there: {}", folder.string(), usable.error().message);
-  std::error_code error;
-  for (const std::string_view name : kAllFiles) {
-    const fs::path result = folder / name;
-    if (fs::is_directory(result, error)) return bad_input("{}: a folder is in the way", result.string());
-    for (const fs::path& input : inputs) {
-      if (fs::equivalent(input, result, error)) {
-        return bad_input("{}: the results would replace this input; choose another --out", input.string());
-      }
-    }
-  }
-  return {};
-}
-
-Result<> remove_results(const fs::path& folder) {
-  for (const std::string_view name : kAllFiles) {
-    std::error_code error;
-    fs::remove(folder / name, error);
-    if (error) return failed("{}: cannot remove it: {}", (folder / name).string(), error.message());
-  }
-  std::error_code ignored;
-  for (const fs::path& file : fs::directory_iterator(folder, ignored)) {
-    const bool half_written =
-        file.extension().string().starts_with(".partial-");  // By a run that was killed.
-    if (half_written && std::ranges::count(kAllFiles, file.stem().string()) > 0) fs::remove(file, ignored);
-  }
-  return sync_folder_of(folder / kSummaryFile);  // Or a power loss could leave the old one among new files.
-}
 
 ResultFile::ResultFile(const fs::path& path) {
   if (!path.empty()) file_ = OutputFile::create(path);

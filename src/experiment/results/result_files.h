@@ -21,14 +21,13 @@ inline constexpr std::string_view kFlowsFile = "flows.csv";
 inline constexpr std::string_view kSeriesFile = "timeseries.csv";
 inline constexpr std::string_view kSettingsFile = "settings.toml";
 inline constexpr std::string_view kReportFile = "report.html";
+inline constexpr std::string_view kLogFile = "nodes.log";
+inline constexpr std::string_view kNodesFile = "nodes.json";
+inline constexpr std::string_view kCapacityFile = "capacity.json";
+inline constexpr std::string_view kCapacityPage = "capacity.html";
 
-// Creates the folder if need be, and checks that results can be written there without replacing one of
-// `inputs`. Changes no existing file.
-Result<> check_results_folder(const std::filesystem::path& folder,
-                              const std::vector<std::filesystem::path>& inputs);
-
-// Removes the files named above, the summary first, and no others.
-Result<> remove_results(const std::filesystem::path& folder);
+// How the pages begin, for begins_like().
+inline constexpr std::string_view kPagePattern = "<title>Heliostat (report|capacity)</title>";
 
 // A file written piece by piece, which appears under its name only once committed. The first error is
 // kept, so that a recorder need not check each row.

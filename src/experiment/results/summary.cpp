@@ -40,14 +40,21 @@ std::string shares(const Json& parts, std::int64_t whole) {
 void describe_retargets(const Json& summary, Lines& lines) {
   if (!is_complete(summary)) return add(lines, "retarget", "no score, as the record is incomplete");
   const Json& score = summary.at("score");
-  if (score.at("needs_timed") == 0) {
+  const Json needs = all_needs(score).at("count");
+  if (needs == 0) {
     add(lines, "retarget", "no needs to time");
   } else {
     add(lines, "retarget",
-        fmt::format("p50 {}, p99 {}, p99.9 {}, max {}; {} needs, {} never met",
+        fmt::format("p50 {}, p99 {}, p99.9 {}, max {}; {} needs, {} ready, {} never met",
                     retarget_time(score, "p50_ms"), retarget_time(score, "p99_ms"),
-                    retarget_time(score, "p999_ms"), retarget_time(score, "max_ms"),
-                    count(score.at("needs_timed")), count(score.at("never_met"))));
+                    retarget_time(score, "p999_ms"), retarget_time(score, "max_ms"), count(needs),
+                    percent(score.at("ready_share")), count(score.at("never_met"))));
+    if (score.at("needs_timed") != needs && !score.at("p99_ms").is_null()) {
+      add(lines, "",
+          fmt::format("of the {} whose circuit was not lit already, p50 {}, p99 {}",
+                      count(score.at("needs_timed")), milliseconds(score.at("p50_ms")),
+                      milliseconds(score.at("p99_ms"))));
+    }
   }
   Lines steps;
   for (const auto& [name, step] : summary.at("retarget_steps").items()) {

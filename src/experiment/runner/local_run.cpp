@@ -1,7 +1,6 @@
 #include "experiment/runner/local_run.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -9,6 +8,7 @@
 #include "deploy/local_devices.h"
 #include "deploy/node_pool.h"
 #include "deploy/placement.h"
+#include "experiment/results/result_files.h"
 #include "experiment/runner/live_stage.h"
 
 namespace heliostat {
@@ -20,10 +20,6 @@ namespace fs = std::filesystem;
 class ScratchFolder {
  public:
   static Result<std::unique_ptr<ScratchFolder>> create(const fs::path& results) {
-    fs::create_directories(results);
-    Descriptor lock = HELIO_TRY(open_file(results, O_RDONLY | O_DIRECTORY));
-    if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0)
-      return failed("{}: another run is writing here", results.string());
     const fs::path path = results / "cluster";
     const fs::path marker = path / "made-by-run";
     if (fs::exists(path) && !fs::exists(marker))
@@ -31,10 +27,10 @@ class ScratchFolder {
     fs::remove_all(path);
     HELIO_TRY(make_private_folder(path));
     HELIO_TRY(open_file(marker, O_WRONLY | O_CREAT));
-    return std::make_unique<ScratchFolder>(path, std::move(lock));
+    return std::make_unique<ScratchFolder>(path);
   }
 
-  ScratchFolder(fs::path path, Descriptor lock) : path_(std::move(path)), lock_(std::move(lock)) {}
+  explicit ScratchFolder(fs::path path) : path_(std::move(path)) {}
   ~ScratchFolder() {
     std::error_code ignored;
     fs::remove_all(path_, ignored);
@@ -43,7 +39,6 @@ class ScratchFolder {
 
  private:
   fs::path path_;
-  Descriptor lock_;
 };
 
 // A running replica may rename or remove a file meanwhile, and then the copy starts over.
@@ -73,7 +68,7 @@ class LocalStage : public LiveStage {
   [[nodiscard]] const Result<>& crashes() const { return crashes_; }
 
  private:
-  [[nodiscard]] fs::path log_path() const { return experiment().out / "nodes.log"; }
+  [[nodiscard]] fs::path log_path() const { return experiment().result(kLogFile); }
   [[nodiscard]] fs::path old_disk(NodeId id) const { return cluster().folder / ("old-" + file_stem(id)); }
 
   Result<> set_up(Runtime& runtime) override {
@@ -160,7 +155,6 @@ class LocalStage : public LiveStage {
 Result<LocalRun> run_locally(const Experiment& experiment, const LocalRunOptions& options,
                              const std::function<void(const Cluster&)>& on_created) {
   const auto folder = HELIO_TRY(ScratchFolder::create(experiment.out));
-  fs::remove(experiment.out / "nodes.json");
   LocalPlacement placed = HELIO_TRY(place_locally(experiment.fabric, experiment.layout));
   placed.roster.local_sockets = options.local_sockets;
   const Cluster cluster = HELIO_TRY(create_cluster(folder->path(), experiment.fabric, placed.roster));

@@ -33,7 +33,7 @@ Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& c
   Trial trial{.scale = scale};
 
   RehearsalOptions options = search.rehearsal;
-  options.threads = thread_count(experiment.layout, 0, threads);
+  options.threads = thread_count(experiment.layout, 0, std::max<std::size_t>(threads, 1));
   options.name = fmt::format("{} at {} times", candidate.name, scale);
   options.stop_when = [&](Duration elapsed, const ByteTotals& totals) {
     const Bytes dropped = totals.all_dropped();
@@ -63,6 +63,60 @@ Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& c
   return trial;
 }
 
+// Searches for one candidate's capacity.
+class CandidateSearch {
+ public:
+  // `threads` gives those for the next trial, or 0 to give up.
+  CandidateSearch(const CapacitySearch& search, const CapacityCandidate& candidate,
+                  std::function<std::size_t()> threads)
+      : search_(search), candidate_(candidate), threads_(std::move(threads)) {}
+
+  Result<Trials> run() {
+    HELIO_TRY(find_edge());
+    const Fabric& fabric = candidate_.experiment.fabric;
+    if (fabric.planner.policy != Policy::kNone && fabric.demand_aware.spines > 0 &&
+        search_.load.flow_share < 1) {
+      HELIO_TRY(try_lighter_loads());
+      HELIO_TRY(find_edge());
+    }
+    return std::move(trials_);
+  }
+
+ private:
+  Result<> find_edge() {
+    while (const std::optional<double> scale = next_scale(trials_, search_.limits, search_.load.scales)) {
+      if (threads_() == 0) break;
+      HELIO_TRY(try_load(*scale));
+    }
+    return {};
+  }
+
+  // A policy may light fewer circuits for lighter pairs, and so drop more. That cannot matter at loads which
+  // the fabric carries with no circuits at all. Trials that fail are cheap, as they are stopped early.
+  Result<> try_lighter_loads() {
+    CapacityCandidate unplanned = candidate_;
+    unplanned.experiment.fabric.planner.policy = Policy::kNone;
+    for (const double scale : lighter_scales(trials_.scale(), search_.load.scales)) {
+      if (threads_() == 0) break;
+      trials_.without_circuits.push_back(HELIO_TRY(try_scale(search_, unplanned, scale, threads_())));
+      if (trials_.without_circuits.back().carried()) break;
+      if (std::ranges::count(trials_.all, scale, &Trial::scale) == 0) HELIO_TRY(try_load(scale));
+    }
+    return {};
+  }
+
+  Result<> try_load(double scale) {
+    trials_.all.push_back(HELIO_TRY(try_scale(search_, candidate_, scale, threads_())));
+    search_.on_trial(candidate_, trials_.all.back());
+    return {};
+  }
+
+  const CapacitySearch& search_;
+  const CapacityCandidate& candidate_;
+  std::function<std::size_t()> threads_;
+  Trials trials_;
+};
+
 }  // namespace
 
 TraceLoad TraceLoad::of(const Trace& trace) {
@@ -88,12 +142,10 @@ Result<std::vector<Trials>> CapacitySearch::run(std::span<const CapacityCandidat
 
   const auto work = [&]() -> Result<> {
     for (std::size_t i = next++; i < candidates.size(); i = next++) {
-      while (const std::optional<double> scale = next_scale(found[i], limits, load.scales)) {
-        if (given_up) return {};
-        Result<Trial> trial = try_scale(*this, candidates[i], *scale, cores / working);
-        if (!trial) given_up = true;
-        on_trial(candidates[i], found[i].all.emplace_back(HELIO_TRY(std::move(trial))));
-      }
+      Result<Trials> trials =
+          CandidateSearch(*this, candidates[i], [&] { return given_up ? 0 : cores / working; }).run();
+      if (!trials) given_up = true;
+      found[i] = HELIO_TRY(std::move(trials));
     }
     --working;
     return {};

@@ -5,6 +5,7 @@
 #include "emulation/roles/make_node.h"
 #include "experiment/results/director.h"
 #include "experiment/results/notice_summary.h"
+#include "experiment/results/result_files.h"
 #include "experiment/sim/idle_time.h"
 #include "experiment/sim/rehearsed_network.h"
 #include "experiment/sim/simulator.h"
@@ -138,7 +139,7 @@ class Rehearsal : public Stagehand {
   }
 
   void write_log() const {
-    auto log = fmt::output_file((experiment_.out / "nodes.log").string());
+    auto log = fmt::output_file(experiment_.result(kLogFile).string());
     for (const Note& note : simulator_.notes())
       log.print("{:.3f} ms {} {}\n", in_ms(experiment_.cuts.traced(note.at - start_)), note.node.name(),
                 note.text);

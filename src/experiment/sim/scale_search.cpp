@@ -56,4 +56,13 @@ std::optional<double> next_scale(const Trials& trials, const CapacityLimits& lim
   return lowest >= highest ? lowest : std::clamp(three_digits(wanted), lowest, highest);
 }
 
+std::vector<double> lighter_scales(double answer, ScaleRange range) {
+  std::vector<double> scales;
+  for (const int percent : {95, 90, 85, 80, 75, 70, 65, 60, 55, 50, 45, 40, 35, 30, 25, 20, 16, 12}) {
+    if (const double scale = answer * percent / 100; scale > range.least)
+      scales.push_back(three_digits(scale));
+  }
+  return scales;
+}
+
 }  // namespace heliostat

@@ -14,4 +14,7 @@ struct ScaleRange {
 // one that was not, or the range has run out.
 std::optional<double> next_scale(const Trials& trials, const CapacityLimits& limits, ScaleRange range);
 
+// The loads below an answer that have to be tried too, heaviest first: 5% apart at first, down to an eighth.
+std::vector<double> lighter_scales(double answer, ScaleRange range);
+
 }  // namespace heliostat

@@ -100,8 +100,9 @@ std::optional<Arrival> Poller::receive(Time now, NodeId from, Record& record) {
   if (arrival.first_of_incarnation) {
     target->retired.push_back(std::exchange(target->incarnation, record.incarnation));
     target->next_event = 0;
-    // A process takes the date when it starts. A host's offset only bounds an error, and so is kept.
-    if (from.role != Role::kTor) target->round_trip = Duration::max();
+    // A process takes the date when it starts.
+    ended_clocks_.include(*target);
+    target->round_trip = Duration::max();
   } else if (record.as_of < target->as_of) {
     return std::nullopt;
   }
@@ -199,15 +200,18 @@ void Poller::watch_closely() {
   end_rest();
 }
 
-Duration Poller::clock_error() const {
-  Duration most_ahead = Duration::min();
-  Duration most_behind = Duration::max();
-  for (const Target& target : targets_) {
-    if (target.id.role != Role::kTor || target.round_trip == Duration::max()) continue;
-    most_ahead = std::max(most_ahead, target.clock_ahead + target.round_trip / 2);
-    most_behind = std::min(most_behind, target.clock_ahead - target.round_trip / 2);
-  }
-  return most_ahead < most_behind ? 0s : most_ahead - most_behind;
+void Poller::ClockRange::include(const Target& target) {
+  if (target.id.role != Role::kTor || target.round_trip == Duration::max()) return;
+  most_ahead = std::max(most_ahead, target.clock_ahead + target.round_trip / 2);
+  most_behind = std::min(most_behind, target.clock_ahead - target.round_trip / 2);
+  differs_from_ours |= std::chrono::abs(target.clock_ahead) > target.round_trip / 2;
+}
+
+Duration Poller::clock_error(bool one_machine) const {
+  ClockRange all = ended_clocks_;
+  for (const Target& target : targets_) all.include(target);
+  if (all.most_ahead < all.most_behind || (one_machine && !all.differs_from_ours)) return 0s;
+  return all.most_ahead - all.most_behind;
 }
 
 Poller::Target* Poller::find(NodeId node) {

@@ -70,10 +70,19 @@ class Poller {
 
   [[nodiscard]] Duration period() const { return period_; }
   [[nodiscard]] const std::vector<Target>& targets() const { return targets_; }
-  // How far the clocks of two hosts can differ, given when their replies came.
-  [[nodiscard]] Duration clock_error() const;
+  // How far the clocks of two hosts' processes, past or present, can differ, given when their replies came.
+  // On one machine they are taken to agree unless the replies prove otherwise.
+  [[nodiscard]] Duration clock_error(bool one_machine) const;
 
  private:
+  struct ClockRange {
+    Duration most_ahead = Duration::min();
+    Duration most_behind = Duration::max();
+    bool differs_from_ours = false;
+
+    void include(const Target& target);
+  };
+
   Target* find(NodeId node);
   void ask(Time now, Target& target, Outbox& out);
   [[nodiscard]] bool wants_details(Time now, const Target& target) const;
@@ -90,6 +99,7 @@ class Poller {
   bool may_rest_;
   bool closely_ = false;
   std::optional<Time> start_;
+  ClockRange ended_clocks_;
   std::vector<Target> targets_;  // In order of id.
   Time next_due_;
 };

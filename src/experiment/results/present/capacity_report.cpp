@@ -59,8 +59,9 @@ std::string capacity_verdict(const std::vector<Entry>& entries) {
       next = &entry;
     }
   }
-  const std::string lead = fmt::format("{} {} {} times this traffic", in_a_sentence(leaders),
-                                       leaders.size() == 1 ? "carries" : "tie, at about", most);
+  const std::string lead =
+      fmt::format("{}{} {} {} times this traffic", most < 1 ? "Every candidate falls short: " : "",
+                  in_a_sentence(leaders), leaders.size() == 1 ? "carries" : "tie, at about", most);
   if (next == nullptr || scale(*next) == 0) return lead + ".";
   return fmt::format("{}, {:.0f}% more than {}.", lead, 100 * (most / scale(*next) - 1), next->name);
 }
@@ -68,6 +69,10 @@ std::string capacity_verdict(const std::vector<Entry>& entries) {
 std::vector<std::string> all_warnings(const CapacityReport& report) {
   std::vector<std::string> all = report.warnings;
   for (const Entry& entry : report.entries) {
+    if (const double heavier = entry.trials.heaviest_carried(); heavier > entry.trials.scale()) {
+      all.push_back(fmt::format("{}: {} times is carried too, but {} times is not", entry.name, heavier,
+                                entry.trials.smallest_not_carried()->scale));
+    }
     if (const Json summary = summary_at_capacity(entry); !summary.is_null()) {
       for (const Json& text : summary.at("warnings"))
         all.push_back(entry.name + ": " + text.get<std::string>());
@@ -85,9 +90,9 @@ Table capacity_table(const CapacityReport& report) {
   if (report.flow_share > 0) shown = {"p50 flow completion", "slowest flow"};
   Table rows = {{"", "scale", "limited by", shown[0], shown[1], "rehearsals"}};
   for (const Entry& entry : report.entries) {
-    auto& row = rows.emplace_back(std::vector<std::string>{entry.name, fmt::to_string(entry.trials.scale()),
-                                                           limited_by(entry.trials), "-", "-",
-                                                           fmt::to_string(entry.trials.all.size())});
+    auto& row = rows.emplace_back(std::vector<std::string>{
+        entry.name, fmt::to_string(entry.trials.scale()), limited_by(entry.trials), "-", "-",
+        fmt::to_string(entry.trials.all.size() + entry.trials.without_circuits.size())});
     const Json summary = summary_at_capacity(entry);
     for (const Json& measure : summary.is_null() ? Json::array() : main_measures(summary)) {
       const auto column = std::ranges::find(rows.front(), measure.at("label").get<std::string>());
@@ -113,6 +118,7 @@ Json entry_json(const Entry& entry) {
           {"series", entry.series},
           {"value", entry.value.empty() ? Json() : Json(entry.value)},
           {"trials", trials},
+          {"trials_without_circuits", entry.trials.without_circuits.size()},
           {"summary", summary_at_capacity(entry)}};
 }
 
@@ -121,14 +127,17 @@ Json entry_json(const Entry& entry) {
 Json CapacityReport::to_json() const {
   Json candidates = Json::array();
   for (const Entry& entry : entries) candidates.push_back(entry_json(entry));
-  return {{"version", kResultsVersion},
-          {"verdict", capacity_verdict(entries)},
-          {"criterion", criterion(*this)},
-          {"max_dropped_share", limits.most_dropped_share},
-          {"max_completion_ms", limits.most_completion_ms ? Json(*limits.most_completion_ms) : Json()},
-          {"sweep", swept_key.empty() ? Json() : Json(swept_key)},
-          {"warnings", all_warnings(*this)},
-          {"candidates", candidates}};
+  return {
+      {"version", kResultsVersion},
+      {"verdict", capacity_verdict(entries)},
+      {"carried", std::ranges::any_of(entries, [](const Entry& each) { return each.trials.scale() >= 1; })},
+      {"subject", subject},
+      {"criterion", criterion(*this)},
+      {"max_dropped_share", limits.most_dropped_share},
+      {"max_completion_ms", limits.most_completion_ms ? Json(*limits.most_completion_ms) : Json()},
+      {"sweep", swept_key.empty() ? Json() : Json(swept_key)},
+      {"warnings", all_warnings(*this)},
+      {"candidates", candidates}};
 }
 
 std::string CapacityReport::describe() const {

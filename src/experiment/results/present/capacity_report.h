@@ -8,9 +8,6 @@
 
 namespace heliostat {
 
-inline constexpr std::string_view kCapacityFile = "capacity.json";
-inline constexpr std::string_view kCapacityPage = "capacity.html";
-
 struct CapacityReport {
   struct Entry {
     std::string name;
@@ -19,6 +16,7 @@ struct CapacityReport {
     Trials trials;
   };
 
+  std::string subject;  // Names the trace and the fabrics.
   CapacityLimits limits;
   double flow_share = 0;  // Of the trace's bytes, those in rows with no duration.
   std::string swept_key;  // Empty if nothing was swept.

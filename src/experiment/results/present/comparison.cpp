@@ -18,10 +18,12 @@ std::string outcome(const Candidate& only) {
   std::string text = "Every promise was kept. ";
   const std::optional<double> p99 = p99_retarget_ms(summary);
   if (!p99) {
-    text += "No pair had to wait for a circuit";
+    text += "No pair needed a circuit";
+  } else if (*p99 == 0) {
+    text += "99% of needs found their circuit lit";
   } else if (std::isinf(*p99)) {
     text += fmt::format("{} of {} needs never got a circuit", count(summary.at("score").at("never_met")),
-                        count(summary.at("score").at("needs_timed")));
+                        count(all_needs(summary.at("score")).at("count")));
   } else {
     text += "99% of needs had a circuit within " + milliseconds(*p99);
   }
@@ -114,6 +116,7 @@ Json main_measures(const Json& summary) {
   const Json& score = summary.at("score");
   add("p50 retarget", retarget_time(score, "p50_ms"));
   add("p99 retarget", retarget_time(score, "p99_ms"));
+  add("needs ready", percent(score.value("ready_share", Json())));  // Results of 0.3.0 lack it.
   add("needs never met", count(score.at("never_met")));
   add("missed share", percent(score.at("missed_share")));
   add("direct share", percent(score.at("direct_share")));

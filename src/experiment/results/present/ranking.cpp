@@ -51,11 +51,14 @@ Figure buffer_share(const Json& summary) {
   return summary.at("peak_buffer_bytes").get<double>() / summary.at("setup").at("buffer_bytes").get<double>();
 }
 
-std::string retarget_text(const Json& summary) {
+Figure unmet_share(const Json& summary) {
+  const Figure needs = figure(all_needs(summary.at("score")).at("count"));
+  return needs > 0 ? summary.at("score").at("never_met").get<double>() / *needs : Figure();
+}
+
+std::string unmet_text(const Json& summary) {
   const Json& score = summary.at("score");
-  if (!score.at("p99_ms").is_null()) return milliseconds(score.at("p99_ms"));
-  return fmt::format("{} of {} needs never met", count(score.at("never_met")),
-                     count(score.at("needs_timed")));
+  return fmt::format("{} of {}", count(score.at("never_met")), count(all_needs(score).at("count")));
 }
 
 // Less is better. A figure is clearly behind if it exceeds the best by more than both margins.
@@ -84,8 +87,12 @@ constexpr std::array kMeasures = {
             [](const Json& s) { return microseconds(s.at("mean_queueing_us")); }, 20, 0.1},
     Measure{"its fullest buffer reaches", buffer_share,
             [](const Json& s) { return percent(*buffer_share(s)); }, 0.1, 0},
-    // Trading rotors for demand-aware spines shortens it even where that costs headroom.
-    Measure{"its p99 retarget time is", p99_retarget_ms, retarget_text, 1, 0.05, true},
+    // Trading rotors for demand-aware spines improves these even where that costs headroom.
+    Measure{"its missed share is", [](const Json& s) { return figure(s.at("score").at("missed_share")); },
+            [](const Json& s) { return percent(s.at("score").at("missed_share")); }, 0.005, 0.05, true},
+    Measure{"its needs never met are", unmet_share, unmet_text, 0.001, 0.1, true},
+    Measure{"its p99 retarget time is", p99_retarget_ms,
+            [](const Json& s) { return retarget_time(s.at("score"), "p99_ms"); }, 1, 0.05, true},
 };
 
 struct Defeat {
@@ -145,9 +152,9 @@ Ranking rank(std::span<const Entrant> entrants) {
 }
 
 std::optional<double> p99_retarget_ms(const Json& summary) {
-  const Json& score = summary.at("score");
-  if (score.at("needs_timed") == 0) return std::nullopt;
-  return figure(score.at("p99_ms")).value_or(std::numeric_limits<double>::infinity());
+  const Json needs = all_needs(summary.at("score"));
+  if (needs.at("count") == 0) return std::nullopt;
+  return figure(needs.at("p99_ms")).value_or(std::numeric_limits<double>::infinity());
 }
 
 std::string in_a_sentence(std::span<const std::string> names) {

@@ -25,7 +25,8 @@ struct Ranking {
 // are clearly behind the best one left. A measure that one of them lacks is passed over. Needs two entrants.
 Ranking rank(std::span<const Entrant> entrants);
 
-// Infinite if over 1% of needs were never met, and empty if there were none.
+// Over all needs, those that were ready too. Infinite if over 1% of them were never met, and empty if there
+// were none.
 std::optional<double> p99_retarget_ms(const Json& summary);
 
 // "a", "a and b", "a, b and c".

@@ -48,7 +48,7 @@ Json ControlTally::to_json() const {
   return {{"fresh_row_share", ratio(rows_sampled_ - rows_old_, rows_sampled_)},
           {"term_changes", term_changes_},
           {"needless_elections", needless_elections_},
-          {"guesses", guesses_.to_json()}};
+          {"guesses", {{"circuits_lit", 0}, {"sources", guesses_.to_json()}}}};
 }
 
 }  // namespace heliostat

@@ -12,7 +12,6 @@ void GuessTally::take(NodeId replica, const Record& record, bool in_run) {
     if (counts) sum += now >= before ? now - before : now;
     before = now;
   };
-  follow(run_.lit_on_guess, last.lit_on_guess, record.guesses.lit_on_guess);
   for (const GuessScore& score : record.guesses.sources) {
     const std::pair key(score.job, score.source);
     GuessScore& sum = run_.sources[key];
@@ -35,7 +34,34 @@ Json GuessTally::to_json() const {
                        {"acted_right", score.acted_right},
                        {"acted_wrong", score.acted_wrong}});
   }
-  return {{"circuits_lit", run_.lit_on_guess}, {"sources", sources}};
+  return sources;
+}
+
+void GuessedCircuits::add(const StageCommitted& event) {
+  newest_stage_ = std::max(newest_stage_, event.epoch);
+  for (const std::uint32_t index : event.guesses) {
+    if (index >= event.stage.changes.size()) continue;
+    guessed_.emplace(event.epoch, event.stage.changes[index].spine, event.stage.changes[index].src);
+  }
+}
+
+void GuessedCircuits::add(const CircuitUp& event) {
+  constexpr Duration kLongestWaitForStage = 1s;
+  unmatched_.emplace_back(event.at, Key(event.epoch, event.circuit.spine, event.circuit.src));
+  match(event.at - kLongestWaitForStage);
+}
+
+std::int64_t GuessedCircuits::lit() {
+  match(kNever);
+  return lit_;
+}
+
+void GuessedCircuits::match(Time give_up_before) {
+  for (; !unmatched_.empty(); unmatched_.pop_front()) {
+    const auto& [at, key] = unmatched_.front();
+    if (std::get<Epoch>(key) > newest_stage_ && at >= give_up_before) return;
+    lit_ += static_cast<std::int64_t>(guessed_.erase(key));
+  }
 }
 
 }  // namespace heliostat

@@ -119,6 +119,7 @@ void Recorder::take_host_events(HostId host, Time origin, const std::vector<Even
         observed_.circuits.up(host, up);
         if (up.at < origin) return;
         observed_.stages.expect(up.epoch);
+        observed_.guessed.add(up);
         if (up.needed_at > first_seen) observed_.steps.add(host, up);
         dark_ += up.times.dark;
       },
@@ -144,6 +145,7 @@ void Recorder::take_stages(Time now, NodeId node, const Arrival& arrival, Record
     if (is_replica) observed_.stages.clocks().note_replica(ahead, leads);
     const Overloaded take_event{[&](StageCommitted& committed) {
                                   if (leads) observed_.steps.add(committed);
+                                  if (leads || !committed.guesses.empty()) observed_.guessed.add(committed);
                                   observed_.stages.add(now, ahead, std::move(committed));
                                 },
                                 [&](StageApplied& applied) { observed_.stages.add(now, ahead, applied); },

@@ -27,6 +27,7 @@ struct Observations {
   ScheduleLog stages;
   FlowLog flows;
   RetargetSteps steps;
+  GuessedCircuits guessed;
   ControlTally control;
   HostTally hosts;
   TimeSeries series;

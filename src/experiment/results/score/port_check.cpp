@@ -1,5 +1,7 @@
 #include "experiment/results/score/port_check.h"
 
+#include <algorithm>
+
 namespace heliostat {
 namespace {
 
@@ -17,7 +19,28 @@ void PortCheck::add(const CircuitRow& row) {
       row.spine.value < fabric_.spine_count() && fabric_.kind_of(row.spine) == SpineKind::kDemandAware;
   if (row.down_us < row.up_us || row.src == row.dst || !on_demand_aware) object("malformed", nullptr, row);
   follow(transmit_, row.src, 0, row);
-  follow(receive_, row.dst, skew_us_, row);
+  if (skew_us_ == 0) return follow(receive_, row.dst, 0, row);
+  receive_up_to(row.up_us - skew_us_);
+  recent_.push_back(row);
+  std::vector<CircuitRow>& rows = recent_by_port_[{row.spine, row.dst}];
+  auto place = rows.end();
+  while (place != rows.begin() && place[-1].epoch > row.epoch) --place;
+  rows.insert(place, row);
+}
+
+void PortCheck::finish() { receive_up_to(std::numeric_limits<std::int64_t>::max()); }
+
+// Checks the rows that came up before then, each after the rows of earlier epochs that its port has.
+void PortCheck::receive_up_to(std::int64_t up_us) {
+  for (; !recent_.empty() && recent_.front().up_us < up_us; recent_.pop_front()) {
+    const CircuitRow& due = recent_.front();
+    std::vector<CircuitRow>& rows = recent_by_port_[{due.spine, due.dst}];
+    const auto last = std::ranges::find(rows, due);
+    if (last == rows.end()) continue;
+    std::for_each(rows.begin(), last + 1,
+                  [&](const CircuitRow& row) { follow(receive_, row.dst, skew_us_, row); });
+    rows.erase(rows.begin(), last + 1);
+  }
 }
 
 void PortCheck::follow(LastByPort& last, TorId port, std::int64_t slack_us, const CircuitRow& row) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,7 @@ class PortCheck {
 
   // Rows must come in sorted order.
   void add(const CircuitRow& row);
+  void finish();
 
   [[nodiscard]] std::int64_t impossible() const { return impossible_; }
   [[nodiscard]] const std::vector<std::string>& first_examples() const { return examples_; }
@@ -25,6 +27,7 @@ class PortCheck {
  private:
   using LastByPort = boost::unordered_flat_map<std::pair<SpineId, TorId>, CircuitRow>;
 
+  void receive_up_to(std::int64_t up_us);
   void follow(LastByPort& last, TorId port, std::int64_t slack_us, const CircuitRow& row);
   void object(std::string_view why, const CircuitRow* before, const CircuitRow& row);
 
@@ -32,6 +35,9 @@ class PortCheck {
   std::int64_t skew_us_;
   LastByPort transmit_;
   LastByPort receive_;
+  // A receive port's rows bear the times of different clocks, so those within the skew go by their epochs.
+  std::deque<CircuitRow> recent_;
+  boost::unordered_flat_map<std::pair<SpineId, TorId>, std::vector<CircuitRow>> recent_by_port_;
   std::int64_t impossible_ = 0;
   std::vector<std::string> examples_;
 };

@@ -59,6 +59,7 @@ class Scorer {
   void do_job(std::size_t job, bool is_last) {
     if (job == 0) {
       for (const CircuitRow& row : batch_) ports_.add(row);
+      if (is_last) ports_.finish();
     } else if (job == 1) {
       if (see_) see_(batch_);
     } else {
@@ -68,23 +69,36 @@ class Scorer {
     }
   }
 
+  [[nodiscard]] Distribution waits_of_all_needs() const {
+    Distribution all = tally_.waits;
+    if (tally_.lit_already > 0) all.add(0, tally_.lit_already);
+    return all;
+  }
+
   [[nodiscard]] Json measures() const {
     const Distribution& waits = tally_.waits;
     const Json percentiles = waits.percentiles_ms({0.5, 0.99, 0.999, 1});
+    const Distribution all = waits_of_all_needs();
+    const Json of_all = all.percentiles_ms({0.5, 0.99, 0.999, 1});
     return {{"needs_timed", waits.count()},
             {"never_met", waits.count() - waits.count_below(Distribution::kInfinite)},
             {"p50_ms", percentiles[0]},
             {"p99_ms", percentiles[1]},
             {"p999_ms", percentiles[2]},
             {"max_ms", percentiles[3]},
+            {"all_needs",
+             {{"count", all.count()},
+              {"p50_ms", of_all[0]},
+              {"p99_ms", of_all[1]},
+              {"p999_ms", of_all[2]},
+              {"max_ms", of_all[3]}}},
             {"missed_share", ratio(tally_.missed, tally_.wanted)},
             {"floor_share", ratio(tally_.unavoidable, tally_.wanted)},
             {"direct_share", ratio(tally_.direct, tally_.offered)},
             {"moves_per_need", ratio(circuits_, tally_.needs)},
             {"busy_breaks", ratio(tally_.breaks, tally_.needs)},
             {"early_share", ratio(waits.count_below(dark_us_), waits.count())},
-            {"ready_share", ratio(tally_.lit_already + waits.count_below(kReadyWithinUs + 1),
-                                  tally_.lit_already + waits.count())},
+            {"ready_share", ratio(all.count_below(kReadyWithinUs + 1), all.count())},
             {"reactive_share", ratio(tally_.reactive, tally_.wanted)},
             {"impossible", ports_.impossible()},
             {"circuits", circuits_},
@@ -98,7 +112,7 @@ class Scorer {
                                         0.7,   0.8,   0.85,  0.9,   0.93,   0.95,  0.97, 0.98,
                                         0.99,  0.995, 0.998, 0.999, 0.9995, 0.9999};
     Json charts = tally_.charts.to_json();
-    charts["percentiles"] = {{"share", shares}, {"ms", tally_.waits.percentiles_ms(shares)}};
+    charts["percentiles"] = {{"share", shares}, {"ms", waits_of_all_needs().percentiles_ms(shares)}};
     return charts;
   }
 

@@ -1,0 +1,46 @@
+// A folder that one command has to itself, and in which it replaces only what Heliostat wrote.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "base/files.h"
+
+namespace heliostat {
+
+// A hidden file lists the checksums of what the last run left. Where it lists none, as after a kill or in a
+// folder of 0.4.0, a file is known by how it begins. Not thread-safe.
+class ResultsFolder {
+ public:
+  // What will be written.
+  enum class Use : std::uint8_t {
+    kRecording,  // Of a cluster that is already up.
+    kRun,        // The same, with the nodes' log.
+    kComparison,
+    kCapacity,  // Leaves the results of the other uses alone.
+  };
+
+  // Creates the folder if need be, and locks it until destruction. Fails if the use would replace one of
+  // `inputs`, or a file of the user's. Changes no existing file.
+  static Result<std::shared_ptr<ResultsFolder>> claim(const std::filesystem::path& folder, Use use,
+                                                      const std::vector<std::filesystem::path>& inputs);
+
+  ResultsFolder(std::filesystem::path path, Descriptor lock)
+      : path_(std::move(path)), lock_(std::move(lock)) {}
+  ResultsFolder(const ResultsFolder&) = delete;
+  // Lists what has been written since clear().
+  ~ResultsFolder();
+
+  // Removes the earlier results, the summary first. A second call does nothing.
+  Result<> clear();
+
+ private:
+  std::filesystem::path path_;
+  Descriptor lock_;
+  std::vector<std::filesystem::path> earlier_;
+  std::vector<std::string_view> to_write_;
+  bool cleared_ = false;
+};
+
+}  // namespace heliostat
