@@ -14,7 +14,7 @@ constexpr auto enum_names(Path) {
 
 enum class DropCause : std::uint8_t {
   kBufferOverflow,  // A source, relay or receiver had no room.
-  kLeaseExpired,    // Sent in time, on a session that closed before they arrived.
+  kLeaseExpired,    // For a spine whose link had closed, or too late to be checked against their grant.
   kSwitchDown,      // Held by, or sent to, a switch process that died; or sent to a port that had failed.
   kTorDown,         // Held by, or bound for, a ToR whose host died or fell silent.
   kLinkLost,        // In a message that the network lost.

@@ -1,12 +1,12 @@
-// The session between a ToR host and a switch. One ordered channel each way carries frames and the
-// handshake together, which is what puts a release behind the last frame of its circuit.
+// The session between a ToR agent and the agent of a demand-aware switch: leases, confirmations and
+// releases. It carries no traffic.
 #pragma once
 
-#include <optional>
 #include <vector>
 
+#include "base/units.h"
 #include "fabric/circuit.h"
-#include "protocol/traffic.h"
+#include "protocol/grant.h"
 
 namespace heliostat {
 
@@ -18,15 +18,13 @@ struct LinkHeader {
   // Going up, when the host sent this. Going down, the newest such time that the switch has heard: the
   // host's lease runs from it.
   Time host_time;
-  ByteCounter bytes_before;  // All traffic that `sender` sent to `receiver` before, in any session.
 
   [[nodiscard]] bool well_formed() const { return sender != Incarnation() && is_plausible(host_time); }
 };
 
-// One transmit port's circuit, in the epoch that the switch confirmed it.
-struct PortEpoch {
+struct PortGrant {
   TorId src;
-  Epoch epoch;
+  GrantId grant;
 
   [[nodiscard]] bool well_formed() const { return is_tor(src); }
 };
@@ -45,27 +43,27 @@ struct Confirmation {
   TorId src;
   TorId dst;
   Epoch epoch;
+  GrantId grant;
   MoveTimes times;
 
   [[nodiscard]] bool well_formed() const { return is_tor(src) && is_tor(dst) && src != dst; }
 };
 
-// Host to switch. The traffic comes before the releases.
+// Host to switch. Nothing is sent under a released grant after `header.host_time`.
 struct Uplink {
   LinkHeader header;
-  Traffic traffic;
-  std::vector<PortEpoch> releases;
+  std::vector<PortGrant> releases;
 };
 
 // Switch to host. The confirmations come before the release requests.
 struct Downlink {
   LinkHeader header;
   bool closed = false;  // The switch does not have this session open, and never will.
-  Traffic traffic;
+  Duration lease{};     // The host may use its circuits for this long after `header.host_time`.
   std::vector<Confirmation> confirmations;
-  std::vector<PortEpoch> release_requests;
-  std::optional<std::vector<HostId>>
-      quiet_hosts;  // The hosts that this spine cannot reach, when that changes.
+  std::vector<PortGrant> release_requests;
+
+  [[nodiscard]] bool well_formed() const { return lease >= 0s && lease <= 1h; }
 };
 
 }  // namespace heliostat

@@ -28,9 +28,9 @@ bool may_send(Role role, const Message& message) {
     case Role::kCollector:
       return is_one_of<ReportsHeard, DemandUpdate, SwitchPrepare>(message);
     case Role::kSwitch:
-      return is_one_of<Downlink, SwitchStatus, OpticsView>(message);
+      return is_one_of<Downlink, Frames, SwitchStatus, OpticsView>(message);
     case Role::kTor:
-      return is_one_of<Uplink, Reports, IngressReply>(message);
+      return is_one_of<Uplink, Frames, Reports, IngressReply>(message);
     case Role::kClient:
       return is_one_of<IngressRequest, OperatorRequest, ReadOptics>(message);
     case Role::kGateway:
@@ -40,15 +40,14 @@ bool may_send(Role role, const Message& message) {
 }
 
 bool is_urgent(const Message& message) {
-  return std::visit(Overloaded{
-                        [](const Uplink& up) { return !up.releases.empty() || up.traffic.urgent(); },
-                        [](const Downlink& down) {
-                          return !down.confirmations.empty() || !down.release_requests.empty() ||
-                                 down.traffic.urgent();
-                        },
-                        [](const auto& /*other*/) { return true; },
-                    },
-                    message);
+  return std::visit(
+      Overloaded{
+          [](const Uplink& up) { return !up.releases.empty(); },
+          [](const Downlink& down) { return !down.confirmations.empty() || !down.release_requests.empty(); },
+          [](const Frames& frames) { return frames.traffic.urgent(); },
+          [](const auto& /*other*/) { return true; },
+      },
+      message);
 }
 
 }  // namespace heliostat

@@ -14,14 +14,15 @@
 #include "protocol/record.h"
 #include "protocol/reports.h"
 #include "protocol/switch_control.h"
+#include "protocol/traffic.h"
 
 namespace heliostat {
 
 // The position of an alternative is its number on the wire.
-using Message =
-    std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest, SwitchCommand,
-                 SwitchStatus, RaftMessage, IngressRequest, IngressReply, OperatorRequest, OperatorReply,
-                 ReadOptics, OpticsView, RecordRequest, Record, SwitchPrepare, WiringNews, NoticeSync>;
+using Message = std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest,
+                             SwitchCommand, SwitchStatus, RaftMessage, IngressRequest, IngressReply,
+                             OperatorRequest, OperatorReply, ReadOptics, OpticsView, RecordRequest, Record,
+                             SwitchPrepare, WiringNews, NoticeSync, Frames>;
 
 inline constexpr std::uint32_t kWireVersion = 7;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;

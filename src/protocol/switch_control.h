@@ -28,6 +28,8 @@ struct SwitchCommand {
   bool blackout = false;
   std::vector<Change> changes;
   Duration earlier_lease{};  // The longest lease that an earlier boot may have granted, by the log.
+
+  [[nodiscard]] bool well_formed() const { return earlier_lease >= 0s && earlier_lease <= kLongestLease; }
 };
 
 // Circuits that a stage is expected to connect. It is a hint, and may be wrong, late, lost or repeated: it is

@@ -10,6 +10,7 @@
 #include "base/server_ends.h"
 #include "base/units.h"
 #include "protocol/flow_id.h"
+#include "protocol/grant.h"
 #include "protocol/ledger.h"
 
 namespace heliostat {
@@ -51,19 +52,20 @@ struct RoundSpan {
   }
 };
 
-// A run of packets on one demand-aware circuit. Its span ends no later than its message was sent.
+// A run of packets on one demand-aware circuit.
 struct CircuitFrame {
   TorId src;
   TorId dst;
-  Epoch epoch;  // In which the sender had the circuit installed.
+  GrantId grant;
   Bytes bytes;
+  Time start;  // By the sender's clock.
   Duration span{};
   RoundSpan rounds;
   bool patient = false;  // Of flows with no duration, which wait where other bytes would be dropped.
 
   [[nodiscard]] bool well_formed() const {
-    return is_tor(src) && is_tor(dst) && in_range(bytes, kMaxFrameBytes) && span >= 0ns &&
-           span <= kMaxFrameSpan;
+    return is_tor(src) && is_tor(dst) && in_range(bytes, kMaxFrameBytes) && is_plausible(start) &&
+           span >= 0ns && span <= kMaxFrameSpan;
   }
 };
 
@@ -150,10 +152,12 @@ struct Probe {
   std::vector<ProbeHop> route;
   std::uint32_t hop = 0;  // The one that it is crossing.
   std::string payload;
+  GrantId grant;  // If its first hop is a circuit.
+  Time sent_at;   // By the clock of its source.
 
   [[nodiscard]] TorId from() const { return hop == 0 ? src : route[hop - 1].to; }
   [[nodiscard]] bool well_formed() const {
-    return is_tor(src) && hop < route.size() && route.size() <= kMaxTors &&
+    return is_tor(src) && is_plausible(sent_at) && hop < route.size() && route.size() <= kMaxTors &&
            payload.size() <= kMaxProbePayload;
   }
 };
@@ -177,6 +181,19 @@ struct Traffic {
   void add_spread(Round round, Bytes amount);
   // Appends all of `other`, and leaves it empty.
   void take(Traffic& other);
+};
+
+// Between the emulated ToRs of a host and an emulated spine, either way. It keeps no order with respect to
+// the agents' messages, and may lag far behind them.
+struct Frames {
+  Incarnation sender;
+  Incarnation receiver;        // 0 if the sender knows of none, and so asks for an answer.
+  std::uint64_t sequence = 0;  // Rises from 1 with each message of `sender` to this node.
+  ByteCounter bytes_before;    // All traffic that `sender` has sent to `receiver` before.
+  Traffic traffic;
+  std::vector<HostId> quiet_hosts;  // From a spine: those that it cannot reach.
+
+  [[nodiscard]] bool well_formed() const { return sender != Incarnation(); }
 };
 
 }  // namespace heliostat

@@ -28,7 +28,6 @@ class TrafficStage {
   // Processes with different values of `turn` send at different times.
   TrafficStage(std::size_t peers, std::size_t turn, auto&& period_of)
       : staged_(peers),
-        rode_at_(peers, kLongAgo),
         group_size_(std::max(kLeastGroup, peers / kMostGroups)),
         groups_((peers + group_size_ - 1) / group_size_) {
     for (const Peer peer : staged_.ids()) {
@@ -52,8 +51,9 @@ class TrafficStage {
       Group& group = groups_[index];
       if (group.filled && group.due == kNever) group.due = next_multiple(now, group.period, group.phase);
       if (group.due <= now) {
-        group.filled = flush_group(now, index, ports);
-        group.due = group.filled ? next_multiple(now, group.period, group.phase) : kNever;
+        flush_group(index, ports);
+        group.filled = false;
+        group.due = kNever;
       }
       next = std::min(next, group.due);
     }
@@ -65,13 +65,6 @@ class TrafficStage {
     Time next = kNever;
     for (const Group& group : groups_) next = std::min(next, next_multiple(now, group.period, group.phase));
     return next;
-  }
-
-  // Puts the peer's frames into a message that is about to leave anyway. That spares it a message of frames
-  // alone, if one falls due within half a period.
-  void ride_along(Time now, Peer peer, auto& ports) {
-    rode_at_[peer] = now;
-    flush(peer, ports);
   }
 
   void count_held(ByteCounter& held) const {
@@ -90,23 +83,14 @@ class TrafficStage {
     bool filled = false;
   };
 
-  void flush(Peer peer, auto& ports) {
-    if (!staged_[peer].empty()) ports.traffic_for(peer).take(staged_[peer]);
-  }
-
-  // Returns whether it left any frames for the next time.
-  bool flush_group(Time now, std::size_t index, auto& ports) {
+  void flush_group(std::size_t index, auto& ports) {
     const std::size_t first = index * group_size_;
-    bool left = false;
     for (const Peer peer : id_range<Peer>(first, std::min(first + group_size_, staged_.size()))) {
-      if (now - rode_at_[peer] >= groups_[index].period / 2) flush(peer, ports);
-      left |= !staged_[peer].empty();
+      if (!staged_[peer].empty()) ports.traffic_for(peer).take(staged_[peer]);
     }
-    return left;
   }
 
   IdVector<Peer, Traffic> staged_;
-  IdVector<Peer, Time> rode_at_;
   std::size_t group_size_;
   std::vector<Group> groups_;
 };

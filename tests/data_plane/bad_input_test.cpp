@@ -111,16 +111,16 @@ TEST_F(OneHost, TheLargestRunsInTheShortestAndOddestStepsAddUp) {
     huge.steps.push_back({.src = TorId(1), .start = start, .end = start + length, .runs = 2});
     huge.runs.insert(huge.runs.end(), {{TorId(6), kMaxRunBytes}, {kAllTors, kMaxRunBytes}});
   }
-  plane_.circuit_up(kStart - 1s, {SpineId(2), TorId(1), TorId(6)}, Epoch(1));
+  plane_.circuit_up(kStart - 1s, {SpineId(2), TorId(1), TorId(6)}, GrantId(1));
   offer(huge);
   EXPECT_EQ(drain(), kMaxRunBytes * 8);
-  EXPECT_TRUE(decodes(Uplink{.header = {kBoot}, .traffic = sent_}));
+  EXPECT_TRUE(decodes(Frames{.sender = kBoot, .traffic = sent_}));
 }
 
 TEST_F(OneHost, MisdirectedFramesAreCountedAndGoNoFurtherThanTheyShould) {
   const Cargo cargo{.dst = TorId(6), .bytes = Bytes(100)};
   const Traffic traffic{
-      .circuit_frames = {{TorId(1), TorId(6), Epoch(1), Bytes(100)}},
+      .circuit_frames = {{TorId(1), TorId(6), GrantId(1), Bytes(100)}},
       .rotor_frames = {{TorId(1), TorId(5), false, cargo}},
       .static_frames = {{TorId(4), TorId(1), true, cargo, {}},
                         {TorId(4), TorId(1), true, cargo, {SpineId(3)}}},

@@ -1,6 +1,7 @@
 #include "data_plane/rig.h"
 
 #include "base/check.h"
+#include "emulation/switch/grant_audit.h"
 #include "emulation/switch/optics.h"
 
 namespace heliostat {
@@ -52,12 +53,18 @@ struct Rig::Host final : UplinkPorts, ArrivalListener {
 
 struct Rig::Spine final : DownlinkPorts {
   Spine(Rig& rig, SpineId spine)
-      : id(spine), optics(rig.site_.fabric), crossbar(rig.site_, id, &optics, *this, rig.ledger_) {}
+      : id(spine),
+        optics(rig.site_.fabric),
+        audit(rig.site_, kRigBoot, optics, rig.ledger_),
+        crossbar(rig.site_, id, *this, rig.ledger_) {}
 
   Traffic& traffic_for(HostId host) override { return pending[host]; }
 
   SpineId id;
   Optics optics;
+  GrantAudit audit;
+  std::map<TorId, GrantId> grants;
+  std::uint32_t grants_given = 0;
   Crossbar crossbar;
   std::map<HostId, Traffic> pending;
   Time due;
@@ -110,17 +117,25 @@ Result<PingReply> Rig::ping(int src, int dst, ProbeVia via) {
 
 void Rig::connect(int index, int src, int dst) {
   const Circuit lit = circuit(index, src, dst);
-  spines_[lit.spine]->optics.connect(now_ - site_.fabric.demand_aware.reconfiguration, lit.src, lit.dst);
-  spines_[lit.spine]->optics.unblock(now_, lit.src);
-  hosts_[site_.layout.host_of(lit.src)]->plane.circuit_up(now_, lit, Epoch(1));
+  Spine& spine = *spines_[lit.spine];
+  spine.optics.connect(now_ - site_.fabric.demand_aware.reconfiguration, lit.src, lit.dst);
+  spine.optics.unblock(now_, lit.src);
+  const HostId host = site_.layout.host_of(lit.src);
+  const GrantId grant = spine.grants[lit.src] = grant_id(kRigBoot, ++spine.grants_given);
+  const LinkHeader header{kRigBoot, kRigBoot, 1, 0, now_};
+  spine.audit.heard(now_, host, {header});
+  spine.audit.told(now_, host, {header, false, 1h, {{lit.src, lit.dst, Epoch(1), grant}}});
+  hosts_[host]->plane.circuit_up(now_, lit, grant);
 }
 
 void Rig::release(int index, int src, int dst) {
   const Circuit lit = circuit(index, src, dst);
   Host& host = *hosts_[site_.layout.host_of(lit.src)];
   host.plane.circuit_down(now_, lit);
-  tick(host);
-  spines_[lit.spine]->optics.disconnect(lit.src);
+  host.due = now_;
+  Spine& spine = *spines_[lit.spine];
+  spine.audit.heard(now_, host.id, {{kRigBoot, kRigBoot, 1, 0, now_}, {{lit.src, spine.grants[lit.src]}}});
+  spine.optics.disconnect(lit.src);
 }
 
 void Rig::kill(HostId host) {
@@ -219,8 +234,10 @@ void Rig::tick(Host& host) {
       ledger_.dropped[DropCause::kSwitchDown] += traffic.bytes();
       continue;
     }
-    Message sent = through_codec(Uplink{.header = {kRigBoot}, .traffic = std::move(traffic)});
-    spines_[spine]->crossbar.forward(now_, host.id, std::get<Uplink>(std::move(sent)).traffic);
+    Frames sent = std::get<Frames>(through_codec(Frames{.sender = kRigBoot, .traffic = std::move(traffic)}));
+    if (site_.fabric.kind_of(spine) == SpineKind::kDemandAware)
+      spines_[spine]->audit.screen(now_, host.id, sent);
+    spines_[spine]->crossbar.forward(host.id, std::move(sent.traffic));
     spines_[spine]->due = now_;
   }
 }
@@ -233,8 +250,8 @@ void Rig::tick(Spine& spine) {
       continue;
     }
     Outbox out;
-    Message sent = through_codec(Downlink{.header = {kRigBoot}, .traffic = std::move(traffic)});
-    hosts_[id]->plane.arrive(now_, spine.id, std::get<Downlink>(std::move(sent)).traffic, out);
+    Message sent = through_codec(Frames{.sender = kRigBoot, .traffic = std::move(traffic)});
+    hosts_[id]->plane.arrive(now_, spine.id, std::get<Frames>(std::move(sent)).traffic, out);
     answer(*hosts_[id], out);
   }
 }

@@ -56,8 +56,8 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
     driver_ = (*start)(*this);
   }
   void light(const Circuit& circuit, Duration lease = 1h) {
-    driver_->extend_lease(circuit.spine, now_ + lease);
-    driver_->circuit_up(now_, circuit, Epoch(1));
+    driver_->extend_lease(circuit.spine, now_ + lease, 1s);
+    driver_->circuit_up(now_, circuit, GrantId(1));
   }
   void pass(Duration span) {
     Outbox out;
@@ -148,7 +148,7 @@ TEST_F(LinuxDriverTest, TheKernelEndsALeaseWithNoAgent) {
 
 TEST_F(LinuxDriverTest, ARenewalKeepsTheCircuit) {
   light(kFirst, 200ms);
-  driver_->extend_lease(kFirst.spine, now_ + 1h);
+  driver_->extend_lease(kFirst.spine, now_ + 1h, 1s);
   std::this_thread::sleep_for(200ms);
   EXPECT_EQ(link_to("10.1.0.1"), "first");
 }
@@ -158,7 +158,7 @@ TEST_F(LinuxDriverTest, DoesNotUseALeaseThatItWasFrozenWhileWriting) {
   light(kFirst);
   EXPECT_EQ(link_to("10.1.0.1"), "static");
   pause_ = {};
-  driver_->extend_lease(kFirst.spine, now_ + 1h);
+  driver_->extend_lease(kFirst.spine, now_ + 1h, 1s);
   EXPECT_EQ(link_to("10.1.0.1"), "first");
 }
 

@@ -54,8 +54,8 @@ class OutsideDriverTest : public testing::Test, public ArrivalListener {
   }
   void light() {
     say(kHello);
-    driver_->extend_lease(kCircuit.spine, now_ + 960ms);
-    driver_->circuit_up(now_, kCircuit, Epoch(9));
+    driver_->extend_lease(kCircuit.spine, now_ + 960ms, 1s);
+    driver_->circuit_up(now_, kCircuit, GrantId(9));
     say(kIdleAt5s);
   }
   [[nodiscard]] bool draining() const { return driver_->draining(kCircuit.spine, kCircuit.src); }
@@ -102,7 +102,7 @@ TEST_F(OutsideDriverTest, DrainsUntilTheReleaseOfThatCircuit) {
 TEST_F(OutsideDriverTest, WaitsOutTheLeaseOfASilentAgent) {
   light();
   driver_->circuit_down(now_, kCircuit);
-  driver_->extend_lease(kCircuit.spine, now_ + 1h);
+  driver_->extend_lease(kCircuit.spine, now_ + 1h, 1s);
   pass(959ms);
   EXPECT_TRUE(draining());
   pass(1ms);

@@ -48,6 +48,7 @@ void Cluster::add_watched(NodeId id, NodeFactory factory) {
     const Life life{id, boot.incarnation};
     const SkewedClock clock = draw_clock(random_, boot.now);
     witnesses_.tell(&Witness::booted, boot.now, life, boot.disk);
+    witnesses_.tell(&Witness::clock_set, boot.now, life, clock);
     boot.now = clock.own_time(boot.now);
     return std::make_unique<WatchedNode>(site_, life, HELIO_TRY(factory(std::move(boot))), clock, witnesses_);
   });

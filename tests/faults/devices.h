@@ -7,6 +7,7 @@
 #include "emulation/switch/optics.h"
 #include "faults/checks/history.h"
 #include "faults/coverage.h"
+#include "faults/true_times.h"
 
 namespace heliostat::faults {
 
@@ -18,8 +19,8 @@ class Devices : public Witness {
  public:
   // Draws the settings of the optics into the fabric. Has random numbers of its own.
   Devices(std::uint64_t seed, Fabric& fabric, Coverage& coverage);
-  // Both outlive this.
-  void watch(const Site& site, const History& history, Time heal_at);
+  // The first three outlive this.
+  void watch(const Site& site, const History& history, const TrueTimes& times, Time heal_at);
 
   // For an agent that boots.
   std::shared_ptr<Optics> optics_for(SpineId spine);
@@ -27,10 +28,12 @@ class Devices : public Witness {
   Time act(Time now);
 
   [[nodiscard]] bool outlive_agents() const { return outlive_; }
-  // Whether the spine's optics have had a fault, which is a reason to recall a circuit.
-  [[nodiscard]] bool harmed(SpineId spine) const { return harmed_.contains(spine); }
+  // Whether a fault has struck this port's circuit, and the agent cannot vouch for the port again yet. That
+  // is a reason to recall the circuit, and to withhold it.
+  [[nodiscard]] bool harmed(SpineId spine, TorId src) const { return harmed_.contains({spine, src}); }
 
   void clock_jumped(Time now, NodeId node) override;
+  void ticked(Time now, Life life) override;
   void sent(Time now, Life from, NodeId to, const Message& message) override;
 
  private:
@@ -39,9 +42,13 @@ class Devices : public Witness {
     Incarnation switch_boot;
     std::pair<Incarnation, std::uint64_t> session;
     bool recalled = false;
+    Time lit_until = kNever;
+    bool cut = false;  // It was a fault that ended its light.
   };
 
   void strike(Time now);
+  void harm(Time now, SpineId spine, TorId src);
+  void used(Life host, SpineId spine, const CircuitFrame& frame) const;
   void told_host(Life from, const Downlink& downlink);
   [[nodiscard]] bool is_lit(SpineId spine, TorId src, TorId dst) const;
 
@@ -51,12 +58,15 @@ class Devices : public Witness {
   bool faulty_;
   const Site* site_ = nullptr;
   const History* history_ = nullptr;
+  const TrueTimes* times_ = nullptr;
   Time heal_at_;
   Time next_strike_ = kNever;
   std::multimap<Time, std::function<void()>> repairs_;
   std::map<SpineId, std::shared_ptr<Optics>> optics_;
-  std::map<SpineId, std::map<TorId, Grant>> grants_;  // The latest for each port, by any boot.
-  std::set<SpineId> harmed_;
+  std::map<GrantId, Grant> grants_;
+  std::map<SpineId, std::map<TorId, Grant*>> latest_;  // For each port, by any boot.
+  std::map<SpineId, std::vector<Grant*>> lit_;         // Those whose light has stayed so far.
+  std::map<std::pair<SpineId, TorId>, Time> harmed_;   // With when the agent first found it well again.
   std::set<NodeId> jumped_;
 };
 

@@ -71,12 +71,12 @@ void Narrator::sent(Time now, Life from, NodeId to, const Message& message) {
                  [&](const Downlink& down) {
                    for (const Confirmation& each : down.confirmations)
                      tell(fmt::format("confirms {}->{} in epoch {}", each.src, each.dst, each.epoch));
-                   for (const PortEpoch& each : down.release_requests)
+                   for (const PortGrant& each : down.release_requests)
                      tell(fmt::format("recalls the circuit of {}", each.src));
                    if (down.closed) tell(fmt::format("session {} is closed", down.header.session));
                  },
                  [&](const Uplink& up) {
-                   for (const PortEpoch& each : up.releases)
+                   for (const PortGrant& each : up.releases)
                      tell(fmt::format("releases the circuit of {}", each.src));
                    if (up.header.sequence == 0) tell(fmt::format("asks for session {}", up.header.session));
                  },

@@ -39,7 +39,7 @@ class Trial {
         cluster_(site, staffing.controllers, random, witnesses_, devices, coverage),
         history_(site),
         log_(site.fabric.consensus.replicas, history_, coverage),
-        circuits_(site, devices, coverage),
+        circuits_(site, devices, times_, coverage),
         epochs_(history_, coverage),
         prepares_(site, history_, devices, coverage),
         majority_(cluster_, log_, history_, coverage),
@@ -47,10 +47,10 @@ class Trial {
         convergence_(log_, history_, coverage),
         nemesis_(cluster_, log_, random, coverage, kHealAt) {
     for (Witness* witness :
-         std::initializer_list<Witness*>{&history_, &log_, &circuits_, &epochs_, &prepares_, &majority_,
-                                         &devices_, &bytes_, &convergence_, &nemesis_})
+         std::initializer_list<Witness*>{&times_, &history_, &log_, &circuits_, &epochs_, &prepares_,
+                                         &majority_, &devices_, &bytes_, &convergence_, &nemesis_})
       witnesses_.join(*witness);
-    devices.watch(site, history_, kHealAt);
+    devices.watch(site, history_, times_, kHealAt);
     if (staffing.outgrows) nemesis_.hunt_earlier_memberships();
   }
 
@@ -170,6 +170,7 @@ class Trial {
   Staffing staffing_;
   Coverage& coverage_;
   Witnesses witnesses_;
+  TrueTimes times_;
   Devices& devices_;
   Cluster cluster_;
   History history_;

@@ -18,6 +18,7 @@ void WatchedNode::receive(Time now, NodeId from, Message message, Outbox& out) {
 Time WatchedNode::tick(Time now, Outbox& out) {
   const Time own_now = clock_.own_time(now);
   const Time next = inner_->tick(own_now, out);
+  witnesses_.tell(&Witness::ticked, now, life_);
   for (const Envelope& envelope : out.messages)
     witnesses_.tell(&Witness::sent, now, life_, envelope.peer, envelope.message);
   return next <= own_now ? now : clock_.true_time(next);
@@ -26,6 +27,7 @@ Time WatchedNode::tick(Time now, Outbox& out) {
 void WatchedNode::jump_clock(Time now, Duration forward) {
   clock_.jump(forward);
   witnesses_.tell(&Witness::clock_jumped, now, life_.node);
+  witnesses_.tell(&Witness::clock_set, now, life_, clock_);
 }
 
 void WatchedNode::take_last_words(Time now) {

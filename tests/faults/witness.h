@@ -1,5 +1,6 @@
 #pragma once
 
+#include "faults/skewed_clock.h"
 #include "protocol/node.h"
 
 namespace heliostat::faults {
@@ -23,6 +24,10 @@ class Witness {
   virtual void died(Time /*now*/, Life /*life*/, const Record& /*last*/) {}
   virtual void synced(NodeId /*node*/, const DiskOp& /*op*/) {}
   virtual void clock_jumped(Time /*now*/, NodeId /*node*/) {}
+  // At boot, and after each jump.
+  virtual void clock_set(Time /*now*/, Life /*life*/, const SkewedClock& /*clock*/) {}
+  // After each tick, before the messages that it sent are shown.
+  virtual void ticked(Time /*now*/, Life /*life*/) {}
   virtual void sent(Time /*now*/, Life /*from*/, NodeId /*to*/, const Message& /*message*/) {}
   virtual void received(Time /*now*/, Life /*to*/, NodeId /*from*/, const Message& /*message*/) {}
 };

@@ -93,7 +93,7 @@ TEST_F(GatewayTest, KeepsUrgentMessagesBehindThoseItHolds) {
   connect(host_, spine_);
   for (const std::uint64_t number : first_numbers(100)) {
     Uplink uplink = numbered<Uplink>(number);
-    if (number % 7 == 0) uplink.releases.push_back({TorId(0), Epoch(1)});
+    if (number % 7 == 0) uplink.releases.push_back({TorId(0), GrantId(1)});
     host_.transport->send(kSwitch, uplink);
     ASSERT_TRUE(eventually([] { return true; }));
   }

@@ -121,7 +121,7 @@ TEST_F(RefusalTest, AnOversizedFrameEndsTheConnection) {
 
 TEST_F(RefusalTest, MalformedFramesAreSkipped) {
   Uplink out_of_range = numbered<Uplink>(1);
-  out_of_range.releases.push_back({TorId(8), Epoch(1)});
+  out_of_range.releases.push_back({TorId(8), GrantId(1)});
   send_raw(kHost, {}, "nonsense");
   send_raw(kHost, {}, encoded(out_of_range));
   send_raw(kHost, {.kind = std::bit_cast<FrameKind>(std::uint8_t{200})}, "");

@@ -20,6 +20,7 @@ class WithDevice : public Handshake {
   }
   void restart(const std::vector<Pair>& committed) {
     boot();
+    last_frames_ = {};
     open(0);
     open(1);
     command(committed, true);
@@ -56,6 +57,46 @@ TEST_F(WithDevice, ARestartedAgentMovesNothingUntilOldLeasesHaveRunOut) {
   EXPECT_FALSE(shines(4, 5));
 }
 
+TEST_F(WithDevice, ARestartedAgentWaitsOutALongerLeaseOfAnEarlierBoot) {
+  light({{0, 1}});
+  earlier_lease_ = 3 * site_.fabric.control.lease;
+  restart({{0, 2}});
+  run(earlier_lease_);
+  EXPECT_TRUE(shines(0, 1));
+  const SwitchStatus waiting = status();
+  EXPECT_FALSE(waiting.serving);
+  EXPECT_EQ(waiting.lease, site_.fabric.control.lease);
+  run(earlier_lease_ / 16);
+  EXPECT_THAT(confirmed(), ElementsAre(Pair(0, 2)));
+}
+
+TEST_F(WithDevice, AFaultExcusesOnlyTheGrantThatItCut) {
+  light({{0, 1}});
+  optics_->set_failed({TorId(0), false}, true);
+  run(10ms);
+  release(0);
+  optics_->set_failed({TorId(0), false}, false);
+  run(20ms);
+  command({{0, kNoTor.value}});
+  ASSERT_EQ(release(0), 1);
+  switch_.wait(1ms);
+  send_frame(0, 1);
+  EXPECT_EQ(dark_packets(), 2);
+}
+
+TEST_F(WithDevice, FramesAreDarkIfTheMirrorLeavesBeforeTheirGrantEnds) {
+  light({{0, 1}});
+  switch_.wait(1ms);
+  const CircuitFrame in_time = frame(0, 1);
+  run(10ms);
+  optics_->disconnect(TorId(0));
+  run(10ms);
+  send_frame(in_time);
+  EXPECT_EQ(dark_packets(), 0);
+  send_frame(0, 1);
+  EXPECT_EQ(dark_packets(), 2);
+}
+
 TEST_F(WithDevice, AnAgentThatNoLeaderHasAdmittedLeavesTheDeviceAlone) {
   light({{0, 1}});
   boot();
@@ -89,6 +130,7 @@ TEST_F(WithDevice, ARebootedDeviceGetsItsMatchingBackWithNoWordFromALeader) {
 TEST_F(WithDevice, AFailedPortIsRecalledNamedAndLitAgainOnceRepaired) {
   light({{0, 1}, {4, 5}});
   const SwitchPort port{TorId(1), true};
+  switch_.wait(1ms);
   optics_->set_failed(port, true);
   send_frame(0, 1);
   EXPECT_EQ(switch_.record().ledger.dropped[DropCause::kSwitchDown].value, 3000);

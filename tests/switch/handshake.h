@@ -29,18 +29,20 @@ class Handshake : public testing::Test {
     hosts_[host] = {.sender = Incarnation(boot), .session = hosts_[host].session + 1};
     send(host, {});
     hosts_[host].receiver = kSwitchBoot;
+    if (last_frames_[host].sender != Incarnation(boot)) last_frames_[host] = {Incarnation(boot), kSwitchBoot};
+    send_traffic(host, {});
   }
 
   void send(int host, Uplink uplink) {
     uplink.header = hosts_[host];
     uplink.header.host_time = switch_.now;
     ++hosts_[host].sequence;
-    hosts_[host].bytes_before += uplink.traffic.bytes();
     switch_.deliver(node_of(HostId(host)), std::move(uplink));
   }
 
   void command(const std::vector<Pair>& pairs, bool whole = false, bool blackout = false) {
     SwitchCommand next{Token(1), kSwitchBoot, {epoch_.next(), Token(1)}, epoch_, whole, blackout};
+    next.earlier_lease = earlier_lease_;
     epoch_ = epoch_.next();
     for (const auto& [src, dst] : pairs) next.changes.push_back({kSpine, TorId(src), TorId(dst)});
     switch_.deliver(kLeader, next);
@@ -65,6 +67,7 @@ class Handshake : public testing::Test {
         for (const Confirmation& c : down.confirmations) {
           confirmed_.emplace_back(c.src.value, c.dst.value);
           last_times_ = c.times;
+          grants_[c.src.value] = c.grant;
         }
         std::ranges::copy(down.release_requests, std::back_inserter(recalls_[host]));
       }
@@ -81,21 +84,33 @@ class Handshake : public testing::Test {
     send(host, {.releases = std::exchange(recalls_[host], {})});
     return count;
   }
-  void send_frame(int src, int dst) {
-    Uplink uplink;
-    uplink.traffic.circuit_frames.push_back(
-        {.src = TorId(src), .dst = TorId(dst), .epoch = epoch_, .bytes = Bytes(3000), .span = 1us});
-    send(src / 4, std::move(uplink));
+  void send_traffic(int host, Traffic traffic) {
+    Frames& frames = last_frames_[host];
+    ++frames.sequence;
+    frames.bytes_before += std::exchange(frames.traffic, std::move(traffic)).bytes();
+    switch_.deliver(node_of(HostId(host)), frames);
   }
+  // Two packets, in the microsecond before now, under the ToR's last grant.
+  CircuitFrame frame(int src, int dst) {
+    read_downlinks();
+    return {TorId(src), TorId(dst), grants_[src], Bytes(3000), switch_.now - 1us, 1us};
+  }
+  void send_frame(const CircuitFrame& frame) {
+    send_traffic(frame.src.value / 4, {.circuit_frames = {frame}});
+  }
+  void send_frame(int src, int dst) { send_frame(frame(src, dst)); }
   std::uint64_t dark_packets() { return switch_.record().ledger.dark_link_packets; }
 
   Site site_;
   Driver switch_{make_switch(site_, kSpine, {kStart, kSwitchBoot})};
   std::array<LinkHeader, 2> hosts_;
-  std::array<std::vector<PortEpoch>, 2> recalls_;
+  std::array<std::vector<PortGrant>, 2> recalls_;
   std::vector<Pair> confirmed_;
+  std::array<GrantId, 8> grants_;  // The last that each ToR has read.
+  std::array<Frames, 2> last_frames_;
   MoveTimes last_times_;
   Epoch epoch_;
+  Duration earlier_lease_{};
 };
 
 }  // namespace heliostat::handshake

@@ -129,7 +129,7 @@ TEST_F(Handshake, ARestartedHostIsReachedAtOnceButCannotReleaseItsPredecessorsCi
   switch_.wait(1ms);
   send_frame(0, 6);
   command({{1, 5}});
-  send(1, {.releases = {{TorId(4), Epoch(2)}}});
+  send(1, {.releases = {{TorId(4), grants_[4]}}});
   switch_.wait(50ms);
   EXPECT_THAT(confirmed(), IsEmpty());
   EXPECT_THAT(switch_.record().peers,
@@ -166,17 +166,10 @@ TEST_F(Handshake, ARepeatOfAnOldBootsRequestDoesNotReviveItsSession) {
   EXPECT_THAT(confirmed(), IsEmpty());
 }
 
-TEST_F(Handshake, AFrameStampedAfterItsLeaseIsDark) {
-  light({{0, 1}});
-  switch_.wait(site_.fabric.control.lease);
-  send_frame(0, 1);
-  EXPECT_EQ(dark_packets(), 2);
-}
-
 TEST_F(Handshake, BytesInALostMessageAreCounted) {
-  hosts_[0].bytes_before += Bytes(77);
-  ++hosts_[0].sequence;
-  send(0, {});
+  last_frames_[0].bytes_before += Bytes(77);
+  ++last_frames_[0].sequence;
+  send_traffic(0, {});
   EXPECT_EQ(switch_.record().ledger.dropped[DropCause::kLinkLost].value, 77);
 }
 

@@ -18,9 +18,10 @@ class SlowTorDriver final : public TorDriver {
  public:
   explicit SlowTorDriver(SlowTor& tor) : tor_(tor) {}
 
-  void extend_lease(SpineId /*spine*/, Time end) override { tor_.lease_end = end; }
-  void circuit_up(Time /*at*/, const Circuit& /*circuit*/, Epoch /*epoch*/) override {
+  void extend_lease(SpineId /*spine*/, Time end, Duration /*length*/) override { tor_.lease_end = end; }
+  Time circuit_up(Time at, const Circuit& /*circuit*/, GrantId /*grant*/) override {
     tor_.lease_at_circuit_up = tor_.lease_end;
+    return at + 700us;
   }
   void circuit_down(Time /*at*/, const Circuit& /*circuit*/) override { tor_.draining = true; }
   [[nodiscard]] bool draining(SpineId /*spine*/, TorId src) const override {
@@ -34,7 +35,7 @@ class SlowTorDriver final : public TorDriver {
   SlowTor& tor_;
 };
 
-class TorAgent : public testing::Test {
+class SlowTorAgent : public testing::Test {
  protected:
   static constexpr NodeId kSpine = node_of(SpineId(2));
 
@@ -45,6 +46,7 @@ class TorAgent : public testing::Test {
   }
   void send(Downlink downlink) {
     downlink.header = header_;
+    downlink.lease = site_.fabric.control.lease;
     ++header_.sequence;
     agent_.deliver(kSpine, std::move(downlink));
   }
@@ -52,7 +54,7 @@ class TorAgent : public testing::Test {
   std::vector<TorId> released() {
     std::vector<TorId> ports;
     for (const Uplink& uplink : sent()) {
-      for (const PortEpoch& release : uplink.releases) ports.push_back(release.src);
+      for (const PortGrant& release : uplink.releases) ports.push_back(release.src);
     }
     return ports;
   }
@@ -64,12 +66,16 @@ class TorAgent : public testing::Test {
   LinkHeader header_;
 };
 
-TEST_F(TorAgent, TellsItsDriverTheLeaseBeforeTheCircuit) {
+TEST_F(SlowTorAgent, TellsItsDriverTheLeaseBeforeTheCircuit) {
   EXPECT_EQ(tor_.lease_at_circuit_up, kStart + site_.fabric.control.lease);
 }
 
-TEST_F(TorAgent, ReleasesEachPortOnceItHasDrained) {
-  send({.release_requests = {{TorId(1), Epoch(4)}, {TorId(2), Epoch(4)}}});
+TEST_F(SlowTorAgent, DatesACircuitFromWhenItsDriverHadInstalledIt) {
+  EXPECT_EQ(std::get<CircuitUp>(agent_.record().events.at(0)).at, kStart + 700us);
+}
+
+TEST_F(SlowTorAgent, ReleasesEachPortOnceItHasDrained) {
+  send({.release_requests = {{TorId(1)}, {TorId(2)}}});
   agent_.wait(100ms);
   EXPECT_THAT(released(), testing::ElementsAre(TorId(2)));
   tor_.draining = false;
@@ -77,7 +83,7 @@ TEST_F(TorAgent, ReleasesEachPortOnceItHasDrained) {
   EXPECT_THAT(released(), testing::ElementsAre(TorId(1)));
 }
 
-TEST_F(TorAgent, AsksForNoNewSessionUntilTheOldOnesPortsHaveDrained) {
+TEST_F(SlowTorAgent, AsksForNoNewSessionUntilTheOldOnesPortsHaveDrained) {
   sent();
   agent_.disconnect(kSpine);
   agent_.wait(500ms);

@@ -27,6 +27,7 @@ class TorHost : public testing::Test {
 
   void send(Downlink downlink) {
     downlink.header = header_;
+    downlink.lease = lease_;
     ++header_.sequence;
     host_.deliver(kSwitch, std::move(downlink));
   }
@@ -44,12 +45,13 @@ class TorHost : public testing::Test {
   Site site_{tiny_fabric(), kTinyLayout};
   Driver host_{make_tor_host(site_, HostId(0), {kStart, Incarnation(1)})};
   LinkHeader header_;
+  Duration lease_ = site_.fabric.control.lease;
 };
 
 TEST_F(TorHost, GivesUpACircuitBeforeItSendsTheRelease) {
   EXPECT_EQ(times<CircuitUp>(), std::vector<Duration>{3ms});
   host_.wait(2ms);
-  send({.release_requests = {{TorId(1), Epoch(4)}}});
+  send({.release_requests = {{TorId(1)}}});
   EXPECT_THAT(take_sent<Uplink>(host_.out, kSwitch).back().releases, SizeIs(1));
   EXPECT_EQ(times<CircuitDown>(), std::vector<Duration>{5ms});
 }
@@ -57,6 +59,16 @@ TEST_F(TorHost, GivesUpACircuitBeforeItSendsTheRelease) {
 TEST_F(TorHost, CountsItsLeaseFromWhenItAsked) {
   host_.wait(5s);
   EXPECT_EQ(times<CircuitDown>(), std::vector<Duration>{site_.fabric.control.lease});
+}
+
+TEST_F(TorHost, KeepsToTheLeaseThatItsSwitchStates) {
+  lease_ = 40ms;
+  send({});
+  host_.out.messages.clear();
+  host_.wait(30ms);
+  EXPECT_THAT(take_sent<Uplink>(host_.out, kSwitch), SizeIs(testing::Ge(2)));
+  host_.wait(5s);
+  EXPECT_EQ(times<CircuitDown>(), std::vector<Duration>{40ms});
 }
 
 TEST_F(TorHost, NoRenewalRevivesALeaseThatEndedDuringAPause) {
@@ -68,7 +80,7 @@ TEST_F(TorHost, NoRenewalRevivesALeaseThatEndedDuringAPause) {
 }
 
 TEST_F(TorHost, IgnoresAConfirmationThatAReleaseHasOvertaken) {
-  send({.release_requests = {{TorId(1), Epoch(4)}}});
+  send({.release_requests = {{TorId(1)}}});
   header_.sequence = 0;
   send({.confirmations = {kConfirmation}});
   EXPECT_THAT(times<CircuitUp>(), SizeIs(1));
@@ -94,7 +106,7 @@ TEST_F(TorHost, ACircuitThatReplacesOneLostSinceTheNeedWasSeenMeetsNoNeed) {
   for (Epoch epoch(5); const TorId dst : {TorId(5), TorId(7), TorId(5)}) {
     host_.wait(1ms);
     send({.confirmations = {{TorId(2), dst, epoch}}});
-    send({.release_requests = {{TorId(2), epoch}}});
+    send({.release_requests = {{TorId(2)}}});
     epoch = epoch.next();
   }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/overloaded.h"
+
 namespace heliostat {
 namespace {
 
@@ -12,19 +14,43 @@ constexpr std::size_t kCommandsKept = 1 << 13;
 
 }  // namespace
 
-Agent::Agent(const Site& site, SpineId spine, const Boot& boot, SwitchDriver& driver, HostSessions& sessions)
+SwitchAgent::SwitchAgent(const Site& site, SpineId spine, const Boot& boot,
+                         std::shared_ptr<SwitchDriver> driver)
     : control_(site.fabric.control),
-      tors_(site.fabric.tors),
+      layout_(site.layout),
       spine_(spine),
       boot_(boot.incarnation),
-      moves_from_(boot.now + control_.lease_at_switch()),
-      mover_(site, spine, driver, sessions, moves_from_),
+      booted_at_(boot.now),
+      driver_(std::move(driver)),
+      mover_(site, spine, *driver_, sessions_),
+      sessions_(site, boot.incarnation, mover_),
       gate_(boot.incarnation),
-      events_(kCommandsKept) {
-  sessions.lease_circuits(mover_);
+      events_(kCommandsKept) {}
+
+void SwitchAgent::receive(Time now, NodeId from, Message message, Outbox& out) {
+  std::visit(Overloaded{
+                 [&](Uplink& uplink) { take(now, HostId(from.index), uplink, out); },
+                 [&](SwitchCommand& command) { obey(now, from, std::move(command), out); },
+                 [&](SwitchPrepare& hint) { prepare(now, from, hint); },
+                 [&](ReadOptics&) { optics_readers_.push_back(from); },
+                 [&](RecordRequest& request) { observers_.emplace_back(from, request); },
+                 [](auto&) {},
+             },
+             message);
 }
 
-void Agent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out) {
+void SwitchAgent::disconnected(Time /*now*/, NodeId peer) {
+  if (peer.role == Role::kTor && peer.index < layout_.hosts) sessions_.disconnected(HostId(peer.index));
+}
+
+void SwitchAgent::take(Time now, HostId host, const Uplink& uplink, Outbox& out) {
+  if (host.value >= layout_.hosts || !sessions_.admit(now, host, uplink.header, out)) return;
+  for (const PortGrant& release : uplink.releases) {
+    if (layout_.host_of(release.src) == host) mover_.released(release);
+  }
+}
+
+void SwitchAgent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out) {
   if (std::ranges::any_of(command.changes, [&](const Change& change) { return change.spine != spine_; }))
     return;
   if (command.token > gate_.token()) mover_.undo_prepares();
@@ -38,20 +64,22 @@ void Agent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out) {
   if (verdict != EpochGate::Verdict::kApply || command.whole) owes_answer_ = true;
   if (verdict != EpochGate::Verdict::kApply) return;
   if (admitted_ == Epoch()) admitted_ = command.stamp.epoch;
+  const Duration longest_lease = std::max(control_.lease, command.earlier_lease);
+  mover_.move_nothing_before(booted_at_ + ControlSettings::honoured(longest_lease));
   const Time began = mover_.retarget(now, command);
   remember(began, std::move(command));
 }
 
-void Agent::prepare(Time now, NodeId from, const SwitchPrepare& prepare) {
+void SwitchAgent::prepare(Time now, NodeId from, const SwitchPrepare& prepare) {
   const bool from_leader = from.role == Role::kController;
   const auto ours = [&](const Circuit& circuit) { return circuit.spine == spine_; };
   if (serving(now) && gate_.lets_through(prepare, from_leader) && std::ranges::all_of(prepare.circuits, ours))
     mover_.prepare(now, prepare.circuits, from_leader);
 }
 
-void Agent::remember(Time began, SwitchCommand command) {
+void SwitchAgent::remember(Time began, SwitchCommand command) {
   if (command.whole) {
-    IdVector<TorId, bool> named(tors_, false);
+    IdVector<TorId, bool> named(layout_.tors, false);
     for (const Change& change : command.changes) named[change.src] = true;
     for (const TorId src : named.ids()) {
       if (!named[src]) command.changes.push_back({spine_, src, kNoTor});
@@ -61,37 +89,62 @@ void Agent::remember(Time began, SwitchCommand command) {
       StageApplied{command.stamp, began, command.whole, {std::move(command.changes), command.blackout}});
 }
 
-Time Agent::advance(Time now, Outbox& out) {
+Time SwitchAgent::tick(Time now, Outbox& out) {
+  sessions_.sweep(now);
   Time next = gate_.admitted() ? mover_.advance(now, {admitted_, gate_.token()}) : kNever;
-  if (now < moves_from_) next = std::min(next, moves_from_);
+  if (now < mover_.moves_from()) next = std::min(next, mover_.moves_from());
+  next = std::min({next, sessions_.flush(now, out), report(now, out)});
   for (std::string& note : mover_.take_notes()) out.notes.push_back(std::move(note));
-  if (!leader_) return next;
-  const Time news_due = mover_.has_news() ? reported_at_ + control_.batch * kBatchesPerStatus : kNever;
-  if (now < news_due && !owes_answer_ && said_serving_ == serving(now)) return std::min(next, news_due);
-
-  SwitchStatus report = status(now);
-  report.sequence = ++reports_;
-  mover_.take_news(report);
-  out.send(*leader_, std::move(report));
-  owes_answer_ = false;
-  said_serving_ = serving(now);
-  reported_at_ = now;
+  answer_observers(now, out);
   return next;
 }
 
-SwitchStatus Agent::status(Time now) const {
+void SwitchAgent::answer_observers(Time now, Outbox& out) {
+  for (const auto& [observer, request] : std::exchange(observers_, {}))
+    out.send(observer, record(now, request));
+  for (const NodeId reader : std::exchange(optics_readers_, {})) {
+    OpticsView view{applied()};
+    mover_.read_optics(now, view);
+    out.send(reader, std::move(view));
+  }
+}
+
+Record SwitchAgent::record(Time now, const RecordRequest& request) const {
+  Record record{.incarnation = boot_, .as_of = now, .ready = serving(now), .applied = applied()};
+  if (request.known) events_.fill(request, record);
+  return record;
+}
+
+Time SwitchAgent::report(Time now, Outbox& out) {
+  if (!leader_) return kNever;
+  const Time news_due = mover_.has_news() ? reported_at_ + control_.batch * kBatchesPerStatus : kNever;
+  if (now < news_due && !owes_answer_ && said_serving_ == serving(now)) return news_due;
+
+  SwitchStatus news = status(now);
+  news.sequence = ++reports_;
+  mover_.take_news(news);
+  out.send(*leader_, std::move(news));
+  owes_answer_ = false;
+  said_serving_ = serving(now);
+  reported_at_ = now;
+  return kNever;
+}
+
+SwitchStatus SwitchAgent::status(Time now) const {
   return {.boot = boot_,
           .token = gate_.token(),
           .applied = gate_.applied(),
           .wants_whole = gate_.wants_whole(),
           .serving = serving(now),
-          .failed = mover_.failed_ports()};
+          .failed = mover_.failed_ports(),
+          .lease = control_.lease};
 }
 
-void Agent::measure(Time now, std::vector<Metric>& metrics) const {
+void SwitchAgent::measure(Time now, std::vector<Metric>& metrics) const {
   metrics.push_back(Metric::gauge("switch_epoch", "The last epoch applied", applied().value));
   metrics.push_back(
       Metric::counter("switch_fenced_commands_total", "Commands refused for a stale token", fenced_));
+  metrics.push_back(quiet_hosts_metric(sessions_.quiet_hosts(now)));
   mover_.measure(now, metrics);
 }
 

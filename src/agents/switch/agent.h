@@ -7,34 +7,43 @@
 namespace heliostat {
 
 // The agent of a demand-aware switch: it obeys the leader and reports to it. After a boot it leaves the
-// device alone until the log has admitted it, and moves nothing until the leases of the boot before have run
+// device alone until the log has admitted it, and moves nothing until the leases of earlier boots have run
 // out.
-class Agent {
+class SwitchAgent final : public Node {
  public:
-  // The arguments outlive this.
-  Agent(const Site& site, SpineId spine, const Boot& boot, SwitchDriver& driver, HostSessions& sessions);
+  // The site outlives this.
+  SwitchAgent(const Site& site, SpineId spine, const Boot& boot, std::shared_ptr<SwitchDriver> driver);
 
-  void obey(Time now, NodeId from, SwitchCommand command, Outbox& out);
-  void prepare(Time now, NodeId from, const SwitchPrepare& prepare);
-  Time advance(Time now, Outbox& out);
+  void receive(Time now, NodeId from, Message message, Outbox& out) override;
+  void disconnected(Time now, NodeId peer) override;
+  Time tick(Time now, Outbox& out) override;
+  void measure(Time now, std::vector<Metric>& metrics) const override;
 
-  [[nodiscard]] bool serving(Time now) const { return mover_.can_move(now); }
-  [[nodiscard]] Mover& mover() { return mover_; }
-  [[nodiscard]] Epoch applied() const { return gate_.applied().epoch; }
-  // The last commands applied, for an observer to whom no replica has reported their stages.
-  [[nodiscard]] const EventLog& events() const { return events_; }
-  void measure(Time now, std::vector<Metric>& metrics) const;
+  // The answer to an observer. Its events are the last commands applied, in case no replica reports them.
+  [[nodiscard]] Record record(Time now, const RecordRequest& request) const;
+  static Metric quiet_hosts_metric(std::size_t hosts) {
+    return Metric::gauge("switch_quiet_hosts", "ToR hosts that this spine cannot reach", hosts);
+  }
 
  private:
+  void obey(Time now, NodeId from, SwitchCommand command, Outbox& out);
+  void prepare(Time now, NodeId from, const SwitchPrepare& prepare);
+  void take(Time now, HostId host, const Uplink& uplink, Outbox& out);
+  Time report(Time now, Outbox& out);
+  void answer_observers(Time now, Outbox& out);
+  [[nodiscard]] bool serving(Time now) const { return mover_.can_move(now); }
+  [[nodiscard]] Epoch applied() const { return gate_.applied().epoch; }
   [[nodiscard]] SwitchStatus status(Time now) const;
   void remember(Time began, SwitchCommand command);
 
   const ControlSettings& control_;
-  std::size_t tors_;
+  const Layout& layout_;
   SpineId spine_;
   Incarnation boot_;
-  Time moves_from_;  // Leases from the boot before this one may run until then.
+  Time booted_at_;
+  std::shared_ptr<SwitchDriver> driver_;
   Mover mover_;
+  HostSessions sessions_;
   EpochGate gate_;
   EventLog events_;
   Epoch admitted_;
@@ -44,6 +53,8 @@ class Agent {
   Time reported_at_ = kLongAgo;
   std::uint64_t reports_ = 0;
   std::uint64_t fenced_ = 0;
+  std::vector<std::pair<NodeId, RecordRequest>> observers_;
+  std::vector<NodeId> optics_readers_;
 };
 
 }  // namespace heliostat

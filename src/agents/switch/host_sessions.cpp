@@ -1,59 +1,60 @@
 #include "agents/switch/host_sessions.h"
 
-namespace heliostat {
+#include <algorithm>
 
-HostSessions::HostSessions(const Site& site, Incarnation boot, Ledger& ledger)
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kHostBootsKept = 16;
+
+}  // namespace
+
+HostSessions::HostSessions(const Site& site, Incarnation boot, SessionListener& listener)
     : control_(site.fabric.control),
-      packet_(site.fabric.data_plane.packet),
       boot_(boot),
-      ledger_(ledger),
-      accounts_(Role::kTor, site.layout.hosts, ledger),
+      listener_(listener),
       sessions_(site.layout.hosts),
+      opened_(site.layout.hosts),
       to_send_(site.layout.hosts) {}
 
-bool HostSessions::admit(Time now, HostId host, const Uplink& uplink, Outbox& out) {
-  const LinkHeader& header = uplink.header;
+bool HostSessions::admit(Time now, HostId host, const LinkHeader& header, Outbox& out) {
   Session& session = sessions_[host];
   end_leases(now, host);
   if (header.receiver == Incarnation()) {
-    open(now, host, header);
+    if (is_new_session(host, header)) open(now, host, header);
     return false;
   }
-  if (header.receiver != boot_) {  // Its bytes are charged to the process that they were sent to.
-    refuse(host, header, out);
-    return false;
+  if (header.receiver == boot_ && header.sender == session.host && header.session == session.number) {
+    if (header.sequence < session.next_in) return false;
+    if (session.state == State::kOpen && header.sequence == session.next_in &&
+        header.host_time < session.granted_at + control_.lease) {
+      ++session.next_in;
+      session.heard_at = now;
+      session.asked_at = header.host_time;
+      return true;
+    }
+    disconnected(host);
   }
-
-  const bool current = header.sender == session.host && header.session == session.number;
-  if (current && header.sequence < session.next_in) return false;
-  if (!accounts_.receiving(host.value, header, uplink.traffic.bytes())) return false;
-  if (current && header.host_time >= session.granted_at + control_.lease && listener_ != nullptr) {
-    count_lapsed(uplink.traffic);
-  } else if (current && session.state == State::kOpen && header.sequence == session.next_in) {
-    ++session.next_in;
-    session.heard_at = now;
-    session.asked_at = header.host_time;
-    return true;
-  } else {
-    ledger_.dropped[DropCause::kLeaseExpired] += uplink.traffic.bytes();
-  }
-  if (current) disconnected(host);
-  refuse(host, header, out);
+  out.send(node_of(host), Downlink{.header = {boot_, header.sender, header.session}, .closed = true});
   return false;
 }
 
-// Stamped after the last lease that the host can have had, so sent on circuits that it no longer held.
-void HostSessions::count_lapsed(const Traffic& traffic) {
-  const Bytes bytes = traffic.bytes();
-  ledger_.dropped[DropCause::kDarkLink] += bytes;
-  ledger_.dark_link_packets += static_cast<std::uint64_t>((bytes + packet_ - Bytes(1)) / packet_);
+bool HostSessions::is_new_session(HostId host, const LinkHeader& header) {
+  std::vector<Opened>& boots = opened_[host];
+  auto known = std::ranges::find(boots, header.sender, &Opened::boot);
+  if (known == boots.end()) {
+    if (boots.size() == kHostBootsKept) boots.erase(boots.begin());
+    known = boots.insert(boots.end(), {header.sender});
+  }
+  if (header.session <= known->session) return false;
+  known->session = header.session;
+  return true;
 }
 
 void HostSessions::open(Time now, HostId host, const LinkHeader& header) {
   Session& session = sessions_[host];
-  if (!accounts_.opening(host.value, header)) return;
   // A host gives up its circuits before it asks for a new session. But another incarnation may still be
-  // running, so its circuits stand until its lease ends, and the new session only carries frames till then.
+  // running, so its circuits stand until its lease ends, and the new session gets none till then.
   if (header.sender != session.host && session.state != State::kVoid && !session.predecessor_until) {
     session.predecessor_until = lease_end(session);
   }
@@ -65,16 +66,15 @@ void HostSessions::open(Time now, HostId host, const LinkHeader& header) {
              .heard_at = now,
              .asked_at = header.host_time,
              .granted_at = header.host_time,
-             .predecessor_until = session.predecessor_until,
-             .pending = {.traffic = std::move(session.pending.traffic)}};
+             .predecessor_until = session.predecessor_until};
   to_send_.add(host);
   next_sweep_ = std::min(next_sweep_, now + control_.report_period);
-  if (listener_ != nullptr) listener_->session_opened(host);
+  listener_.session_opened(host);
 }
 
 void HostSessions::void_session(HostId host) {
   if (std::exchange(sessions_[host].state, State::kVoid) == State::kVoid) return;
-  if (listener_ != nullptr && !sessions_[host].predecessor_until) listener_->session_voided(host);
+  if (!sessions_[host].predecessor_until) listener_.session_voided(host);
 }
 
 void HostSessions::end_leases(Time now, HostId host) {
@@ -82,20 +82,13 @@ void HostSessions::end_leases(Time now, HostId host) {
   if (now >= lease_end(session)) void_session(host);
   if (!session.predecessor_until || now < *session.predecessor_until) return;
   session.predecessor_until.reset();
-  if (listener_ != nullptr) listener_->session_voided(host);
+  listener_.session_voided(host);
 }
 
 void HostSessions::disconnected(HostId host) {
   if (!is_open(host)) return;
   sessions_[host].state = State::kBroken;
   next_sweep_ = kLongAgo;
-}
-
-void HostSessions::refuse(HostId host, const LinkHeader& header, Outbox& out) {
-  Downlink refusal{.header = {.sender = boot_, .receiver = header.sender, .session = header.session},
-                   .closed = true};
-  accounts_.sending(host.value, refusal.header, Bytes());
-  out.send(node_of(host), std::move(refusal));
 }
 
 void HostSessions::sweep(Time now) {
@@ -108,28 +101,14 @@ void HostSessions::sweep(Time now) {
     const Session& session = sessions_[host];
     if (session.state != State::kVoid) next_sweep_ = std::min(next_sweep_, lease_end(session));
     next_sweep_ = std::min(next_sweep_, session.predecessor_until.value_or(kNever));
-  }
-  find_quiet_hosts(now);
-  for (const HostId host : sessions_.ids()) {
-    const Session& session = sessions_[host];
-    const bool news = session.quiet_version_told != quiet_version_;
-    if (is_open(host) && (news || now > session.sent_at + interval)) to_send_.add(host);
+    if (is_open(host) && now > session.sent_at + interval) to_send_.add(host);
   }
 }
 
-void HostSessions::find_quiet_hosts(Time now) {
-  std::vector<HostId> quiet;
-  for (const HostId host : sessions_.ids()) {
-    if (!is_open(host) || now >= sessions_[host].heard_at + control_.quiet_after) quiet.push_back(host);
-  }
-  if (quiet == quiet_) return;
-  quiet_ = std::move(quiet);
-  ++quiet_version_;
-}
-
-Downlink& HostSessions::pending(HostId host) {
-  to_send_.add(host);
-  return sessions_[host].pending;
+std::size_t HostSessions::quiet_hosts(Time now) const {
+  return std::ranges::count_if(sessions_, [&](const Session& session) {
+    return session.state != State::kOpen || now >= session.heard_at + control_.quiet_after;
+  });
 }
 
 Time HostSessions::flush(Time now, Outbox& out) {
@@ -140,14 +119,9 @@ Time HostSessions::flush(Time now, Outbox& out) {
 void HostSessions::send(Time now, HostId host, Outbox& out) {
   Session& session = sessions_[host];
   Downlink downlink = std::exchange(session.pending, {});
-  if (session.state != State::kOpen) {
-    ledger_.dropped[DropCause::kTorDown] += downlink.traffic.bytes();
-    return;
-  }
+  if (session.state != State::kOpen) return;
   downlink.header = {boot_, session.host, session.number, session.next_out++, session.asked_at};
-  accounts_.sending(host.value, downlink.header, downlink.traffic.bytes());
-  if (std::exchange(session.quiet_version_told, quiet_version_) != quiet_version_)
-    downlink.quiet_hosts = quiet_;
+  downlink.lease = control_.lease;
   session.granted_at = session.asked_at;
   session.sent_at = now;
   out.send(node_of(host), std::move(downlink));

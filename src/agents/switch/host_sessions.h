@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/work_list.h"
-#include "protocol/link_accounts.h"
 #include "protocol/node.h"
 
 namespace heliostat {
@@ -19,13 +18,10 @@ class SessionListener {
 class HostSessions {
  public:
   // The arguments outlive this.
-  HostSessions(const Site& site, Incarnation boot, Ledger& ledger);
-  // For a demand-aware spine, whose sessions are also leases on circuits.
-  void lease_circuits(SessionListener& listener) { listener_ = &listener; }
+  HostSessions(const Site& site, Incarnation boot, SessionListener& listener);
 
-  // Returns true if the uplink is the next of an open session, and so may be acted on. If not, its traffic
-  // has been counted as dropped.
-  bool admit(Time now, HostId host, const Uplink& uplink, Outbox& out);
+  // Returns true if the message is the next of an open session, and so may be acted on.
+  bool admit(Time now, HostId host, const LinkHeader& header, Outbox& out);
   void disconnected(HostId host);
   // Ends the leases that have run out, and queues heartbeats.
   void sweep(Time now);
@@ -37,11 +33,13 @@ class HostSessions {
     return is_open(host) && !sessions_[host].predecessor_until;
   }
   // The message that the host gets at the next flush.
-  Downlink& pending(HostId host);
-  [[nodiscard]] const std::vector<HostId>& pending_hosts() const { return to_send_.ids(); }
+  Downlink& pending(HostId host) {
+    to_send_.add(host);
+    return sessions_[host].pending;
+  }
+  GrantId new_grant() { return grant_id(boot_, ++grants_); }
 
-  [[nodiscard]] std::size_t quiet_hosts() const { return quiet_.size(); }
-  [[nodiscard]] const LinkAccounts& accounts() const { return accounts_; }
+  [[nodiscard]] std::size_t quiet_hosts(Time now) const;
 
  private:
   enum class State {
@@ -62,16 +60,19 @@ class HostSessions {
     Time asked_at;                          // By the host's clock: the newest uplink.
     Time granted_at;                        // By the host's clock: the newest that we have echoed.
     std::optional<Time> predecessor_until;  // While an earlier incarnation may hold the host's circuits.
-    std::uint64_t quiet_version_told = 0;
     Downlink pending;
   };
 
+  // The last session that one boot of a host has opened.
+  struct Opened {
+    Incarnation boot;
+    std::uint64_t session = 0;
+  };
+
   void open(Time now, HostId host, const LinkHeader& header);
+  bool is_new_session(HostId host, const LinkHeader& header);
   void void_session(HostId host);
   void end_leases(Time now, HostId host);
-  void refuse(HostId host, const LinkHeader& header, Outbox& out);
-  void count_lapsed(const Traffic& traffic);
-  void find_quiet_hosts(Time now);
   void send(Time now, HostId host, Outbox& out);
   [[nodiscard]] bool is_open(HostId host) const { return sessions_[host].state == State::kOpen; }
   [[nodiscard]] Time lease_end(const Session& session) const {
@@ -79,16 +80,13 @@ class HostSessions {
   }
 
   const ControlSettings& control_;
-  Bytes packet_;
   Incarnation boot_;
-  SessionListener* listener_ = nullptr;
-  Ledger& ledger_;
-  LinkAccounts accounts_;
+  SessionListener& listener_;
   IdVector<HostId, Session> sessions_;
+  IdVector<HostId, std::vector<Opened>> opened_;  // Newest boot last.
   WorkList<HostId> to_send_;
-  std::vector<HostId> quiet_;
-  std::uint64_t quiet_version_ = 1;
   Time next_sweep_ = kLongAgo;
+  std::uint32_t grants_ = 0;
 };
 
 }  // namespace heliostat

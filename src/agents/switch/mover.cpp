@@ -2,10 +2,9 @@
 
 namespace heliostat {
 
-Mover::Mover(const Site& site, SpineId spine, SwitchDriver& driver, HostSessions& sessions, Time moves_from)
+Mover::Mover(const Site& site, SpineId spine, SwitchDriver& driver, HostSessions& sessions)
     : site_(site),
       spine_(spine),
-      moves_from_(moves_from),
       sessions_(sessions),
       target_(site.fabric.tors),
       ports_(site.fabric.tors),
@@ -70,10 +69,10 @@ void Mover::settle(TorId src) {
   if (--moving_ == 0) news_ = true;
 }
 
-void Mover::released(const PortEpoch& release) {
+void Mover::released(const PortGrant& release) {
   const Port& port = ports_[release.src];
   if (!sessions_.speaks_for_circuits(site_.layout.host_of(release.src))) return;
-  if (port.grant == Grant::kRecalled && port.granted_epoch == release.epoch) free_port(release.src);
+  if (port.grant == Grant::kRecalled && port.grant_id == release.grant) free_port(release.src);
 }
 
 void Mover::session_opened(HostId host) {
@@ -187,7 +186,7 @@ bool Mover::vacate(Time now, TorId src) {
     recalls_.push_back({now + site_.fabric.control.stuck_after, src});
     const HostId host = site_.layout.host_of(src);
     if (sessions_.speaks_for_circuits(host))
-      sessions_.pending(host).release_requests.push_back({src, port.granted_epoch});
+      sessions_.pending(host).release_requests.push_back({src, port.grant_id});
   }
   return port.grant == Grant::kNone;
 }
@@ -197,7 +196,7 @@ void Mover::confirm(Time now, TorId src, TorId dst) {
   if (!sessions_.speaks_for_circuits(host)) return;
   Port& port = ports_[src];
   port.grant = Grant::kHeld;
-  port.granted_epoch = port.target_epoch;
+  port.grant_id = sessions_.new_grant();
   const bool prepared = port.turned_ahead && port.prepared_at != kNever;
   const Time asked_at = prepared ? port.prepared_at : port.commanded_at;
   const Time moved_at = port.turned_ahead ? port.moved_at : std::max(port.moved_at, asked_at);
@@ -206,7 +205,7 @@ void Mover::confirm(Time now, TorId src, TorId dst) {
                         .asked_at = std::min(moved_at, asked_at),
                         .prepared = prepared,
                         .hinted = moved_at < asked_at};
-  sessions_.pending(host).confirmations.push_back({src, dst, port.target_epoch, times});
+  sessions_.pending(host).confirmations.push_back({src, dst, port.target_epoch, port.grant_id, times});
 }
 
 void Mover::find_stuck(Time now) {

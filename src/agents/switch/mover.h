@@ -16,9 +16,12 @@ namespace heliostat {
 // far as it can without lighting or darkening anything.
 class Mover : public SessionListener {
  public:
-  // Until `moves_from`, it only confirms the committed circuits that the device already holds. The arguments
-  // outlive this.
-  Mover(const Site& site, SpineId spine, SwitchDriver& driver, HostSessions& sessions, Time moves_from);
+  // The arguments outlive this.
+  Mover(const Site& site, SpineId spine, SwitchDriver& driver, HostSessions& sessions);
+
+  // Until then, it only confirms the committed circuits that the device already holds.
+  void move_nothing_before(Time at) { moves_from_ = std::max(moves_from_, at); }
+  [[nodiscard]] Time moves_from() const { return moves_from_; }
 
   // Takes a command that has passed the epoch gate. Returns when the first mirror began to turn for it, or
   // `now`.
@@ -26,7 +29,7 @@ class Mover : public SessionListener {
   // Takes a prepare that has passed it too.
   void prepare(Time now, std::span<const Circuit> circuits, bool from_leader);
   void undo_prepares() { prepared_.undo_all(); }
-  void released(const PortEpoch& release);
+  void released(const PortGrant& release);
   void session_opened(HostId host) override;
   void session_voided(HostId host) override;
 
@@ -51,7 +54,7 @@ class Mover : public SessionListener {
   struct Port {
     Epoch target_epoch;
     Epoch unsettled_since;  // The oldest epoch whose demand it may not have met.
-    Epoch granted_epoch;
+    GrantId grant_id;
     Time commanded_at;
     Time prepared_at = kNever;  // When the leader prepared its target.
     Time moved_at;
@@ -83,7 +86,7 @@ class Mover : public SessionListener {
 
   const Site& site_;
   SpineId spine_;
-  Time moves_from_;
+  Time moves_from_ = kLongAgo;
   HostSessions& sessions_;
   Matching target_;
   Epoch first_epoch_;  // The epochs that the last command covered.

@@ -26,23 +26,24 @@ void CircuitTable::install(Time now, SpineId spine, const Confirmation& confirma
   if (port == nullptr) return;
   remove(now, spine, confirmation.src);
   const Circuit circuit{spine, confirmation.src, confirmation.dst};
-  driver_.circuit_up(now, circuit, confirmation.epoch);
+  const Time up_at = driver_.circuit_up(now, circuit, confirmation.grant);
 
   const Time needed_at = meter_.gained_circuit(circuit.src, circuit.dst);
-  *port = {circuit, confirmation.epoch, now, needed_at, confirmation.times};
+  *port = {circuit, confirmation.epoch, up_at, needed_at, confirmation.times};
   events_.add(**port);
   if (needed_at == kNever) return;
-  retargets_.add(now - needed_at, site_.fabric.demand_aware.shortest_dark());
-  retarget_time_ += now - needed_at;
+  retargets_.add(up_at - needed_at, site_.fabric.demand_aware.shortest_dark());
+  retarget_time_ += up_at - needed_at;
 }
 
 void CircuitTable::remove(Time at, SpineId spine, TorId src) {
   std::optional<CircuitUp>* port = installed(spine, src);
   if (port == nullptr || !*port) return;
-  const Circuit circuit = std::exchange(*port, std::nullopt)->circuit;
+  const Circuit circuit = (*port)->circuit;
+  const Time up_at = std::exchange(*port, std::nullopt)->at;
   meter_.lost_circuit(circuit.src, circuit.dst);
   driver_.circuit_down(at, circuit);
-  events_.add(CircuitDown{circuit, at});
+  events_.add(CircuitDown{circuit, std::max(at, up_at)});
 }
 
 void CircuitTable::remove_all(Time at, SpineId spine) {

@@ -3,24 +3,66 @@
 #include <functional>
 #include <memory>
 
-#include "agents/tor/tor_driver.h"
-#include "agents/tor/uplink_ports.h"
-#include "protocol/event_log.h"
+#include "agents/tor/circuit_table.h"
+#include "agents/tor/counter_watch.h"
+#include "agents/tor/reporter.h"
+#include "agents/tor/spine_sessions.h"
 
 namespace heliostat {
 
-// The parts of an agent that its driver may use. They outlive the driver. Only in-band traffic needs any but
-// the first.
+// The parts of an agent that its driver may use. They outlive the driver.
 struct TorAgentParts {
   ArrivalListener& arrivals;
-  UplinkPorts& uplinks;
-  Ledger& ledger;
   EventLog& events;
 };
 using MakeTorDriver = std::function<std::unique_ptr<TorDriver>(const TorAgentParts&)>;
 
 // Reports the demand of one process's range of ToRs, and holds their leases and circuits.
-std::unique_ptr<Node> make_tor_agent(const Site& site, HostId host, const Boot& boot,
-                                     const MakeTorDriver& make_driver);
+class TorAgent final : public Node, private LeaseListener {
+ public:
+  // The site outlives this.
+  TorAgent(const Site& site, HostId host, const Boot& boot, const MakeTorDriver& make_driver);
+
+  void receive(Time now, NodeId from, Message message, Outbox& out) override;
+  void disconnected(Time now, NodeId peer) override;
+  Time tick(Time now, Outbox& out) override;
+  void measure(Time now, std::vector<Metric>& metrics) const override;
+  [[nodiscard]] std::optional<Error> failure() const override { return driver_->failure(); }
+
+  // Takes from the driver the circuits whose lease has run out. Each call above begins with it.
+  void expire_leases(Time now) { sessions_.expire(now); }
+  // The answer to an observer.
+  Record record(Time now, NodeId observer, const RecordRequest& request);
+
+ private:
+  void lease_extended(SpineId spine, Time end, Duration length) override {
+    driver_->extend_lease(spine, end, length);
+  }
+  void lease_ended(Time at, SpineId spine) override;
+  [[nodiscard]] bool draining(SpineId spine) const override;
+  [[nodiscard]] bool is_demand_aware_switch(NodeId node) const;
+  void take(Time now, SpineId spine, const Downlink& downlink);
+  // Returns false if it is too early.
+  bool release(SpineId spine, PortGrant port);
+
+  const Site& site_;
+  HostId host_;
+  Incarnation boot_;
+  EventLog events_;
+  SpineSessions sessions_;
+  DemandMeter meter_;
+  CounterWatch counters_;
+  std::unique_ptr<TorDriver> driver_;
+  CircuitTable circuits_;
+  Reporter reporter_;
+  std::vector<std::pair<NodeId, RecordRequest>> observers_;
+  std::vector<std::pair<SpineId, PortGrant>> unreleased_;  // Asked for, and still draining.
+  Time due_ = kNever;                                      // Of the next tick.
+};
+
+inline std::unique_ptr<Node> make_tor_agent(const Site& site, HostId host, const Boot& boot,
+                                            const MakeTorDriver& make_driver) {
+  return std::make_unique<TorAgent>(site, host, boot, make_driver);
+}
 
 }  // namespace heliostat

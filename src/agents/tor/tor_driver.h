@@ -20,19 +20,6 @@ class ArrivalListener {
   virtual void expect(TorId /*src*/) const {}
 };
 
-// The side of a driver whose traffic travels in the agent's own messages.
-class InBandTraffic {
- public:
-  virtual ~InBandTraffic() = default;
-
-  virtual void serve(Time now, NodeId client, IngressRequest request, Outbox& out) = 0;
-  virtual void client_left(NodeId client) = 0;
-  virtual void arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) = 0;
-  virtual void outages_changed(Time now) = 0;
-  // Sets what the record says of buffers and feeds.
-  virtual void describe(const RecordRequest& request, HostRecord& record) const = 0;
-};
-
 // A driver starts with no circuits. No call waits for a queue to drain. One thread at a time.
 class TorDriver {
  public:
@@ -40,9 +27,11 @@ class TorDriver {
 
   // The spine's circuits may be used until `end`. A driver whose traffic would go on without the agent must
   // see that it stops by then, whatever becomes of the agent. Comes before the spine's first circuit.
-  virtual void extend_lease(SpineId spine, Time end) = 0;
-  // The circuit may carry bytes from `at` on. Its port has no other.
-  virtual void circuit_up(Time at, const Circuit& circuit, Epoch epoch) = 0;
+  // `length` is that of the leases which the switch grants, and may differ from this host's setting.
+  virtual void extend_lease(SpineId spine, Time end, Duration length) = 0;
+  // The circuit may carry bytes from `at` on. Its port has no other. Returns when the ToR could first send on
+  // it, which is later by as long as installing it took.
+  virtual Time circuit_up(Time at, const Circuit& circuit, GrantId grant) = 0;
   // Begins to stop it. `at` is in the past if a lease ended then.
   virtual void circuit_down(Time at, const Circuit& circuit) = 0;
   // Whether something from a circuit that was taken down on this port may yet enter the link.
@@ -54,13 +43,9 @@ class TorDriver {
 
   [[nodiscard]] virtual Bytes backlog(TorId src, TorId dst) const = 0;
   [[nodiscard]] virtual Bytes free_buffer(TorId tor) const = 0;
-  // Bytes that the agent's ledger has taken in and not yet given out.
-  [[nodiscard]] virtual Bytes held() const { return {}; }
 
   // Set once the driver cannot go on.
   [[nodiscard]] virtual std::optional<Error> failure() const { return std::nullopt; }
-  // Null if the traffic has links of its own.
-  virtual InBandTraffic* in_band() { return nullptr; }
 };
 
 }  // namespace heliostat

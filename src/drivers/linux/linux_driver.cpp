@@ -39,8 +39,8 @@ class LinuxDriver final : public TorDriver {
         steps_(site, self, arrivals, read_at_) {}
 
   // The kernel's timeout comes an eighth of a lease early, so that the queue has drained by the end.
-  void extend_lease(SpineId spine, Time end) override {
-    const Duration eighth = fabric_.control.lease / 8;
+  void extend_lease(SpineId spine, Time end, Duration length) override {
+    const Duration eighth = length / 8;
     const std::uint32_t uplink = uplink_of(spine);
     if (uplink >= kernel_.uplinks.size() || end < kernel_.uplinks[uplink].lease_end + eighth) return;
     const Time before = clock_();
@@ -50,10 +50,11 @@ class LinuxDriver final : public TorDriver {
       kernel_.uplinks[uplink].lease_end = end;
   }
 
-  void circuit_up(Time /*at*/, const Circuit& circuit, Epoch /*epoch*/) override {
+  Time circuit_up(Time /*at*/, const Circuit& circuit, GrantId /*grant*/) override {
     kernel_.uplinks[uplink_of(circuit.spine)].dst = circuit.dst;
     kernel_.uplinks[uplink_of(circuit.spine)].draining = false;
     steer(circuit.dst);
+    return clock_();
   }
 
   void circuit_down(Time /*at*/, const Circuit& circuit) override {

@@ -21,15 +21,17 @@ class OutsideDriver final : public TorDriver {
         steps_(site, self, arrivals, now),
         ports_(fabric_.demand_aware.spines) {}
 
-  void extend_lease(SpineId spine, Time end) override {
-    if (port_of(spine) < ports_.size()) ports_[port_of(spine)].lease_end = end;
+  void extend_lease(SpineId spine, Time end, Duration length) override {
+    ports_[port_of(spine)].lease_end = end;
+    ports_[port_of(spine)].lease = length;
   }
 
-  void circuit_up(Time /*at*/, const Circuit& circuit, Epoch /*epoch*/) override {
+  Time circuit_up(Time at, const Circuit& circuit, GrantId /*grant*/) override {
     Port& port = ports_[port_of(circuit.spine)];
     port.dst = circuit.dst;
     port.circuit = ++last_circuit_;
     confirm(port_of(circuit.spine));
+    return at;  // The outside agent does not acknowledge it.
   }
 
   // A lease that is granted later follows the request on the socket, and so cannot prolong this circuit.
@@ -77,6 +79,7 @@ class OutsideDriver final : public TorDriver {
   struct Port {
     TorId dst = kNoTor;
     std::uint64_t circuit = 0;
+    Duration lease{};
     Time lease_end = kLongAgo;              // Ours.
     Time granted_until = kLongAgo;          // The most that the agent has been given.
     Time earlier_granted_until = kLongAgo;  // The same for agents that have gone, whose rules may live on.
@@ -160,7 +163,7 @@ class OutsideDriver final : public TorDriver {
     for (std::size_t index = 0; index < ports_.size(); ++index) {
       Port& port = ports_[index];
       const Duration left = port.lease_end - now_;
-      if (left <= Duration() || port.lease_end < port.granted_until + fabric_.control.lease / 8) continue;
+      if (left <= Duration() || port.lease_end < port.granted_until + port.lease / 8) continue;
       port.granted_until = port.lease_end;
       const auto margin_for_clocks = left / 32;
       socket_.send(encode(ToAgent::kLease, {index, clock_us + whole_us(left - margin_for_clocks)}));

@@ -11,9 +11,9 @@ CircuitPorts::CircuitPorts(const Fabric& fabric, TorId tor, Dispatcher& dispatch
       rounds_(fabric),
       dispatcher_(dispatcher) {}
 
-void CircuitPorts::up(Time at, const Circuit& circuit, Epoch epoch) {
+void CircuitPorts::up(Time at, const Circuit& circuit, GrantId grant) {
   dsts_[index_of(circuit.spine)] = circuit.dst;
-  ports_[index_of(circuit.spine)] = {epoch, at};
+  ports_[index_of(circuit.spine)] = {grant, at};
   rising_ |= only(circuit.spine);
   next_up_ = std::min(next_up_, at);
 }
@@ -38,7 +38,7 @@ Bytes CircuitPorts::send_frames(Set ports, Time start, Time end, Bytes bytes, bo
     const Time from = std::max(start, port.free_from);
     if (from >= end) continue;
     const Bytes taken = std::min(bytes, link_ * (end - from));
-    dispatcher_.send(SpineId(first_spine_ + index), {tor_, dsts_[index], port.epoch, taken, end - from,
+    dispatcher_.send(SpineId(first_spine_ + index), {tor_, dsts_[index], port.grant, taken, from, end - from,
                                                      rounds_.span(from, end, false), patient});
     port.free_from = end;
     bytes -= taken;

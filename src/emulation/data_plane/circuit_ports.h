@@ -21,7 +21,7 @@ class CircuitPorts {
   CircuitPorts(const Fabric& fabric, TorId tor, Dispatcher& dispatcher);
 
   // The port is usable once the sender's clock has come to `at`.
-  void up(Time at, const Circuit& circuit, Epoch epoch);
+  void up(Time at, const Circuit& circuit, GrantId grant);
   void down(SpineId spine) { dsts_[index_of(spine)] = kNoTor; }
   // Circuits on a spine that has gone quiet stay installed until their lease ends, but carry nothing.
   void avoid(const Outages& outages);
@@ -46,8 +46,8 @@ class CircuitPorts {
   [[nodiscard]] Set only(SpineId spine) const { return Set{1} << index_of(spine); }
   [[nodiscard]] Set leading_to(TorId dst) const;
   [[nodiscard]] Set usable_to(TorId dst) const { return leading_to(dst) & ~rising_; }
-  [[nodiscard]] SpineId first_spine(Set ports) const {
-    return SpineId(first_spine_ + std::countr_zero(ports));
+  [[nodiscard]] GrantedPort first_of(Set ports) const {
+    return {SpineId(first_spine_ + std::countr_zero(ports)), ports_[std::countr_zero(ports)].grant};
   }
 
   // Puts as many of `bytes` into frames as these usable ports can have carried between two times, and returns
@@ -57,7 +57,7 @@ class CircuitPorts {
 
  private:
   struct Port {
-    Epoch epoch;
+    GrantId grant;
     Time free_from;
   };
 

@@ -108,7 +108,7 @@ void DataPlane::serve(Time now, NodeId client, IngressRequest request, Outbox& o
                  },
                  [&](SendProbe& probe) {
                    const ProbeRefused refusal{probe.id};
-                   if (!send_probe(std::move(probe))) reply(refusal);
+                   if (!send_probe(now, std::move(probe))) reply(refusal);
                  },
              },
              request.body);
@@ -123,15 +123,15 @@ void DataPlane::arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) {
   for (Probe& probe : traffic.probes) parts_->probes.arrive(std::move(probe), out);
 }
 
-void DataPlane::circuit_up(Time at, const Circuit& circuit, Epoch epoch) {
-  parts_->sender(circuit.src).circuit_up(at, circuit, epoch);
+Time DataPlane::circuit_up(Time at, const Circuit& circuit, GrantId grant) {
+  parts_->sender(circuit.src).circuit_up(at, circuit, grant);
+  return at;
 }
 
 // A sender's clock is never ahead of the host's, so all that it has sent was sent before now.
 void DataPlane::circuit_down(Time at, const Circuit& circuit) {
   parts_->sender(circuit.src).circuit_down(at, circuit.spine);
   answer_waits_ = true;
-  parts_->dispatcher.ride_along(at, circuit.spine);
 }
 
 void DataPlane::outages_changed(Time /*now*/) { parts_->knows_outages = false; }
@@ -196,11 +196,11 @@ void DataPlane::describe(bool details, HostRecord& record) const {
   }
 }
 
-bool DataPlane::send_probe(SendProbe request) {
+bool DataPlane::send_probe(Time now, SendProbe request) {
   if (parts_->index_of(request.src) >= parts_->senders.size()) return false;
   parts_->learn_outages();
-  const std::optional<SpineId> circuit = parts_->sender(request.src).circuit_to(request.dst);
-  return parts_->probes.launch(std::move(request), circuit);
+  const std::optional<GrantedPort> circuit = parts_->sender(request.src).circuit_to(request.dst);
+  return parts_->probes.launch(now, std::move(request), circuit);
 }
 
 // A ToR's state has left the cache since its last step, and fetching it takes longer than the step. So both

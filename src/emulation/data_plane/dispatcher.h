@@ -1,8 +1,8 @@
 #pragma once
 
-#include "agents/tor/uplink_ports.h"
 #include "emulation/data_plane/grain.h"
 #include "emulation/data_plane/paths.h"
+#include "emulation/data_plane/uplink_ports.h"
 #include "protocol/traffic_stage.h"
 
 namespace heliostat {
@@ -22,7 +22,6 @@ class Dispatcher {
   void relay(const RotorFrame& frame);
   void relay(StaticFrame frame);
 
-  void ride_along(Time now, SpineId spine) { stage_.ride_along(now, spine, ports_); }
   Time advance(Time now);
   void count_held(ByteCounter& held) const { stage_.count_held(held); }
 

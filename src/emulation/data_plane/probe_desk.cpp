@@ -19,14 +19,15 @@ void ProbeDesk::client_left(NodeId client) {
   std::erase_if(awaited_, [&](const Awaited& awaited) { return awaited.client == client; });
 }
 
-bool ProbeDesk::launch(SendProbe request, std::optional<SpineId> circuit) {
+bool ProbeDesk::launch(Time now, SendProbe request, std::optional<GrantedPort> circuit) {
   std::vector<ProbeHop> route;
   if (request.via == ProbeVia::kStatic) route = static_route(request);
   if (request.via == ProbeVia::kRotor) route = rotor_route(request);
-  if (request.via == ProbeVia::kDirect && circuit) route = {{*circuit, request.dst}};
+  if (request.via == ProbeVia::kDirect && circuit) route = {{circuit->spine, request.dst}};
   if (route.empty()) return false;
   Traffic& traffic = ports_.traffic_for(route.front().spine);
-  traffic.probes.push_back({request.id, request.src, std::move(route), 0, std::move(request.payload)});
+  traffic.probes.push_back({request.id, request.src, std::move(route), 0, std::move(request.payload),
+                            circuit.value_or(GrantedPort()).grant, now});
   return true;
 }
 

@@ -3,8 +3,8 @@
 #include <deque>
 #include <optional>
 
-#include "agents/tor/uplink_ports.h"
 #include "emulation/data_plane/paths.h"
+#include "emulation/data_plane/uplink_ports.h"
 
 namespace heliostat {
 
@@ -16,8 +16,8 @@ class ProbeDesk {
 
   void await(NodeId client, std::uint64_t id);
   void client_left(NodeId client);
-  // `circuit` is a spine on which the pair has a circuit installed. Returns whether there was a path.
-  bool launch(SendProbe request, std::optional<SpineId> circuit);
+  // `circuit` is a port on which the pair has a circuit installed. Returns whether there was a path.
+  bool launch(Time now, SendProbe request, std::optional<GrantedPort> circuit);
   void arrive(Probe probe, Outbox& out);
 
  private:

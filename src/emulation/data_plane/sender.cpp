@@ -71,9 +71,9 @@ std::size_t Sender::coast(Time now, Time until) {
   return work;
 }
 
-void Sender::circuit_up(Time at, const Circuit& circuit, Epoch epoch) {
+void Sender::circuit_up(Time at, const Circuit& circuit, GrantId grant) {
   circuit_down(at, circuit.spine);
-  ports_.up(at, circuit, epoch);
+  ports_.up(at, circuit, grant);
 }
 
 void Sender::circuit_down(Time at, SpineId spine) {
@@ -87,9 +87,9 @@ void Sender::circuit_down(Time at, SpineId spine) {
   if (queue != nullptr) link_circuits(*queue);
 }
 
-std::optional<SpineId> Sender::circuit_to(TorId dst) const {
+std::optional<GrantedPort> Sender::circuit_to(TorId dst) const {
   const CircuitPorts::Set ports = ports_.leading_to(dst);
-  return ports == 0 ? std::nullopt : std::optional(ports_.first_spine(ports));
+  return ports == 0 ? std::nullopt : std::optional(ports_.first_of(ports));
 }
 
 void Sender::paths_changed() {

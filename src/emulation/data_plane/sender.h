@@ -85,9 +85,9 @@ class alignas(64) Sender {
   [[nodiscard]] std::optional<Time> waiting_since() const { return waiting_since_; }
   [[nodiscard]] bool idle() const { return queues_.empty(); }
 
-  void circuit_up(Time at, const Circuit& circuit, Epoch epoch);
+  void circuit_up(Time at, const Circuit& circuit, GrantId grant);
   void circuit_down(Time at, SpineId spine);
-  [[nodiscard]] std::optional<SpineId> circuit_to(TorId dst) const;
+  [[nodiscard]] std::optional<GrantedPort> circuit_to(TorId dst) const;
   void paths_changed();
 
   [[nodiscard]] Bytes backlog(TorId dst) const;

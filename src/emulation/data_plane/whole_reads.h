@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "agents/tor/uplink_ports.h"
+#include "emulation/data_plane/uplink_ports.h"
 #include "protocol/node.h"
 
 namespace heliostat {

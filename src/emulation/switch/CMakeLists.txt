@@ -1,1 +1,1 @@
-heliostat_library(emulated_switch heliostat_switch)
+heliostat_library(emulated_switch heliostat_switch heliostat_links)

@@ -5,36 +5,33 @@
 namespace heliostat {
 namespace {
 
-// The sender's clock may run this much faster than ours, which stretches its spans.
-constexpr std::int64_t kDriftPercent = 1;
 constexpr std::size_t kMostOpenRounds = 32;
 constexpr Bytes kMostGathered{std::int64_t{1} << 46};  // Times the number of ToRs, it still fits.
 
 }  // namespace
 
-Crossbar::Crossbar(const Site& site, SpineId spine, const Light* light, DownlinkPorts& ports, Ledger& ledger)
+Crossbar::Crossbar(const Site& site, SpineId spine, DownlinkPorts& ports, Ledger& ledger)
     : site_(site),
       spine_(spine),
       kind_(site.fabric.kind_of(spine)),
-      light_(light),
       ports_(ports),
       ledger_(ledger),
       stage_(site.layout.hosts, spine.value, [&](HostId) { return message_period(site, kind_); }),
       relay_loads_(site.layout.hosts),
       relay_news_(site) {}
 
-void Crossbar::forward(Time now, HostId from, Traffic traffic) {
+void Crossbar::forward(HostId from, Traffic traffic) {
   const Layout& layout = site_.layout;
-  for (const CircuitFrame& frame : traffic.circuit_frames) pass(now, from, frame);
+  for (const CircuitFrame& frame : traffic.circuit_frames) pass(from, frame);
   for (const RotorFrame& frame : traffic.rotor_frames) {
-    if (kind_ == SpineKind::kRotor && joins(from, frame.from, frame.to, now)) {
+    if (kind_ == SpineKind::kRotor && joins(from, frame.from, frame.to)) {
       stage_[layout.host_of(frame.to)].rotor_frames.push_back(frame);
     } else {
       meet_dark(frame.cargo.bytes);
     }
   }
   for (StaticFrame& frame : traffic.static_frames) {
-    if (kind_ == SpineKind::kStatic && joins(from, frame.from, frame.to, now)) {
+    if (kind_ == SpineKind::kStatic && joins(from, frame.from, frame.to)) {
       stage_[layout.host_of(frame.to)].static_frames.push_back(std::move(frame));
     } else {
       meet_dark(frame.cargo.bytes);
@@ -42,7 +39,7 @@ void Crossbar::forward(Time now, HostId from, Traffic traffic) {
   }
   for (const SpreadFrame& frame : traffic.spread_frames) gather(from, frame);
   for (const FlowNote& note : traffic.flow_notes) stage_[layout.host_of(note.dst)].flow_notes.push_back(note);
-  for (Probe& probe : traffic.probes) pass(now, from, std::move(probe));
+  for (Probe& probe : traffic.probes) pass(from, std::move(probe));
   if (traffic.relay_load) note_relay_load(from, *traffic.relay_load);
 }
 
@@ -59,7 +56,7 @@ Bytes Crossbar::held() const {
   return held - ByteCounter();
 }
 
-bool Crossbar::joins(HostId sender, TorId src, TorId dst, Time since) const {
+bool Crossbar::joins(HostId sender, TorId src, TorId dst) const {
   if (site_.layout.host_of(src) != sender) return false;
   switch (kind_) {
     case SpineKind::kStatic:
@@ -68,35 +65,29 @@ bool Crossbar::joins(HostId sender, TorId src, TorId dst, Time since) const {
       return std::ranges::count(site_.topology.rotor_links(src, dst), spine_, &Topology::RotorLink::spine) >
              0;
     case SpineKind::kDemandAware:
-      return light_->carried(src, dst, since);
+      return true;
   }
   return false;
 }
 
 void Crossbar::meet_dark(Bytes bytes) {
-  const Bytes packet = site_.fabric.data_plane.packet;
   ledger_.dropped[DropCause::kDarkLink] += bytes;
-  ledger_.dark_link_packets += (bytes + packet - Bytes(1)) / packet;
+  ledger_.dark_link_packets += packets_in(site_.fabric, bytes);
 }
 
-void Crossbar::pass(Time now, HostId from, CircuitFrame frame) {
-  const Time began = now - frame.span * (100 - kDriftPercent) / 100;
-  if (kind_ != SpineKind::kDemandAware || !joins(from, frame.src, frame.dst, began)) {
-    if (light_ == nullptr || !light_->cut(frame.src, frame.dst)) return meet_dark(frame.bytes);
-    ledger_.dropped[DropCause::kSwitchDown] += frame.bytes;
-    return;
-  }
+void Crossbar::pass(HostId from, CircuitFrame frame) {
+  if (kind_ != SpineKind::kDemandAware || !joins(from, frame.src, frame.dst)) return meet_dark(frame.bytes);
   const Bytes carried = std::min(frame.bytes, site_.fabric.link * frame.span);
   ledger_.dropped[DropCause::kOverCapacity] += frame.bytes - carried;
   frame.bytes = carried;
   stage_[site_.layout.host_of(frame.dst)].circuit_frames.push_back(frame);
 }
 
-void Crossbar::pass(Time now, HostId from, Probe probe) {
+void Crossbar::pass(HostId from, Probe probe) {
   const ProbeHop hop = probe.route[probe.hop];
-  if (hop.spine == spine_ && joins(from, probe.from(), hop.to, now)) {
+  if (hop.spine == spine_ && joins(from, probe.from(), hop.to)) {
     ports_.traffic_for(site_.layout.host_of(hop.to)).probes.push_back(std::move(probe));
-  } else if (light_ == nullptr || !light_->cut(probe.from(), hop.to)) {
+  } else {
     ++ledger_.dark_link_packets;
   }
 }

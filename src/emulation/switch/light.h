@@ -1,7 +1,9 @@
 #pragma once
 
-#include "base/ids.h"
+#include <utility>
+
 #include "base/units.h"
+#include "base/work_list.h"
 
 namespace heliostat {
 
@@ -9,12 +11,28 @@ namespace heliostat {
 // so it can referee what the agent and the ToRs do.
 class Light {
  public:
+  enum class Cause : std::uint8_t { kNone, kMove, kFault };
+
+  explicit Light(std::size_t ports) : causes_(ports, Cause::kNone), darkened_(ports) {}
   virtual ~Light() = default;
 
   // Whether traffic from `src` has reached `dst` all the time from `since` until now.
   [[nodiscard]] virtual bool carried(TorId src, TorId dst, Time since) const = 0;
-  // Whether a fault of the device has cut this circuit while it was lit, and the port has had no other since.
-  [[nodiscard]] virtual bool cut(TorId src, TorId dst) const = 0;
+
+  // Calls `visit(src, cause)` for each port that has lost its light since the last call.
+  void take_darkened(auto&& visit) {
+    darkened_.drain([&](TorId src) { visit(src, std::exchange(causes_[src], Cause::kNone)); });
+  }
+
+ protected:
+  void went_dark(TorId src, Cause cause) {
+    if (causes_[src] == Cause::kNone) causes_[src] = cause;
+    darkened_.add(src);
+  }
+
+ private:
+  IdVector<TorId, Cause> causes_;
+  WorkList<TorId> darkened_;
 };
 
 }  // namespace heliostat

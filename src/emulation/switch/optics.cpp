@@ -3,11 +3,11 @@
 namespace heliostat {
 
 Optics::Optics(const Fabric& fabric, std::uint64_t seed)
-    : spines_(fabric.demand_aware),
+    : Light(fabric.tors),
+      spines_(fabric.demand_aware),
       random_(seed),
       matching_(fabric.tors),
-      ports_(fabric.tors),
-      cut_(fabric.tors, kNoTor) {}
+      ports_(fabric.tors) {}
 
 void Optics::attach(Time now) {
   claimed_ = in_contact_ = contact_lost_ = false;
@@ -37,13 +37,16 @@ void Optics::set(Time now, const PortSetting& setting) {
   Port& port = ports_[src];
   if (matching_.dst_of(src) != dst || blocked == (port.unblocked_at == kNever)) connect(now, src, dst);
   port.unblocked_at = kNever;
-  port.tuned = false;
+  darken(src, Cause::kMove);
   if (!blocked) unblock(now, src);
 }
 
 void Optics::connect(Time now, TorId src, TorId dst) {
-  if (const TorId rival = matching_.connect(src, dst); rival != kNoTor) ports_[rival] = {};
-  if (cut_[src] != dst) cut_[src] = kNoTor;
+  if (const TorId rival = matching_.connect(src, dst); rival != kNoTor) {
+    darken(rival, Cause::kMove);
+    ports_[rival] = {};
+  }
+  darken(src, Cause::kMove);
   if (spines_.overlapping_moves || now >= busy_until_) {
     last_start_ = now;
   } else if (now > last_start_) {
@@ -59,6 +62,7 @@ void Optics::connect(Time now, TorId src, TorId dst) {
 
 void Optics::disconnect(TorId src) {
   matching_.connect(src, kNoTor);
+  darken(src, Cause::kMove);
   ports_[src] = {};
 }
 
@@ -67,9 +71,13 @@ void Optics::unblock(Time now, TorId src) {
   moves_.push({ports_[src].due(), timers_made_++, src});
 }
 
+void Optics::darken(TorId src, Cause cause) {
+  if (std::exchange(ports_[src].tuned, false)) went_dark(src, cause);
+}
+
 void Optics::spoil(TorId src) {
   if (src == kNoTor || matching_.dst_of(src) == kNoTor) return;
-  if (std::exchange(ports_[src].tuned, false)) cut_[src] = matching_.dst_of(src);
+  darken(src, Cause::kFault);
   ports_[src].spoiled = true;
 }
 

@@ -40,7 +40,7 @@ class Optics final : public SwitchDriver, public Light {
   [[nodiscard]] bool carried(TorId src, TorId dst, Time since) const override {
     return matching_.dst_of(src) == dst && !ports_[src].spoiled && ports_[src].due() <= since - spines_.lock;
   }
-  [[nodiscard]] bool cut(TorId src, TorId dst) const override { return cut_[src] == dst; }
+  [[nodiscard]] bool in_contact() const { return in_contact_; }
 
  private:
   struct Port {
@@ -60,6 +60,7 @@ class Optics final : public SwitchDriver, public Light {
   };
 
   void set(Time now, const PortSetting& setting);
+  void darken(TorId src, Cause cause);
   void spoil(TorId src);
   Time finish_moves(Time now, std::vector<PortReport>& reports);
   Time draw_failures(Time now);
@@ -69,7 +70,6 @@ class Optics final : public SwitchDriver, public Light {
   Random random_;
   Matching matching_;
   IdVector<TorId, Port> ports_;
-  IdVector<TorId, TorId> cut_;
   boost::container::flat_set<SwitchPort> failed_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> moves_;
   std::queue<std::pair<Time, SwitchPort>> repairs_;

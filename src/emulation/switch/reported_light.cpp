@@ -6,28 +6,30 @@ namespace heliostat {
 
 void ReportedLight::apply(Time now, Authority authority, std::span<const PortSetting> batch) {
   for (const PortSetting& setting : batch) {
-    Port& port = ports_[setting.src];
-    port = {.dst = setting.dst, .cut = setting.dst == kNoTor || setting.dst == port.cut ? port.cut : kNoTor};
+    darken(setting.src, Cause::kMove);
+    ports_[setting.src].dst = setting.dst;
   }
   driver_->apply(now, authority, batch);
 }
 
 Time ReportedLight::poll(Time now, DeviceNews& news) {
   const Time next = driver_->poll(now, news);
-  if (news.lost) std::ranges::for_each(ports_, &Port::lose_light);
+  if (news.lost) {
+    for (const TorId src : ports_.ids()) darken(src, Cause::kFault);
+  }
   for (const PortSetting& held : news.contents.value_or(std::vector<PortSetting>())) {
     ports_[held.src].dst = held.dst;
     ports_[held.src].lit_at = held.blocked ? kNever : now + lock_;
   }
   for (const PortReport report : news.ports) {
-    ports_[report.src].lose_light();
+    darken(report.src, Cause::kFault);
     if (report.tuned) ports_[report.src].lit_at = now + lock_;
   }
   if (!news.failed) return next;
   for (const TorId src : ports_.ids()) {
     if (std::ranges::binary_search(*news.failed, SwitchPort{src, false}) ||
         std::ranges::binary_search(*news.failed, SwitchPort{ports_[src].dst, true}))
-      ports_[src].lose_light();
+      darken(src, Cause::kFault);
   }
   return next;
 }

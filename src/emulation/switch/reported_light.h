@@ -13,7 +13,10 @@ namespace heliostat {
 class ReportedLight final : public SwitchDriver, public Light {
  public:
   ReportedLight(const Fabric& fabric, std::unique_ptr<SwitchDriver> driver)
-      : lock_(fabric.demand_aware.lock), driver_(std::move(driver)), ports_(fabric.tors) {}
+      : Light(fabric.tors),
+        lock_(fabric.demand_aware.lock),
+        driver_(std::move(driver)),
+        ports_(fabric.tors) {}
 
   void apply(Time now, Authority authority, std::span<const PortSetting> batch) override;
   Time poll(Time now, DeviceNews& news) override;
@@ -21,18 +24,16 @@ class ReportedLight final : public SwitchDriver, public Light {
   [[nodiscard]] bool carried(TorId src, TorId dst, Time since) const override {
     return ports_[src].dst == dst && ports_[src].lit_at <= since;
   }
-  [[nodiscard]] bool cut(TorId src, TorId dst) const override { return ports_[src].cut == dst; }
 
  private:
   struct Port {
     TorId dst = kNoTor;
-    TorId cut = kNoTor;
     Time lit_at = kNever;
-
-    void lose_light() {
-      if (std::exchange(lit_at, kNever) != kNever) cut = dst;
-    }
   };
+
+  void darken(TorId src, Cause cause) {
+    if (std::exchange(ports_[src].lit_at, kNever) != kNever) went_dark(src, cause);
+  }
 
   Duration lock_;
   std::unique_ptr<SwitchDriver> driver_;

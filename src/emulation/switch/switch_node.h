@@ -14,7 +14,7 @@ std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& b
 // A demand-aware spine whose emulated optics may outlive it.
 std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& boot,
                                   const std::shared_ptr<Optics>& optics);
-// A demand-aware spine whose device is outside this process.
+// A demand-aware spine whose device is outside this process. With real ToRs it is the bare agent.
 std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,
                                          std::unique_ptr<SwitchDriver> driver);
 

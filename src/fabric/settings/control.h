@@ -19,7 +19,8 @@ struct ControlSettings {
   bool prepare_moves = true;
 
   // How long a switch honours a lease. The margin covers clocks whose rates are each up to 1% off.
-  [[nodiscard]] Duration lease_at_switch() const { return lease + lease / 32; }
+  static Duration honoured(Duration granted) { return granted + granted / 32; }
+  [[nodiscard]] Duration lease_at_switch() const { return honoured(lease); }
   // The longest that either end of a link session, or of the leader's link to a switch, stays silent.
   [[nodiscard]] Duration heartbeat() const { return std::min(lease, quiet_after) / 4; }
 

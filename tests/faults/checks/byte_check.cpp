@@ -27,16 +27,14 @@ Bytes carried_by(const Traffic& traffic, const auto& counts) {
 }
 
 struct Load {
-  const LinkHeader* header = nullptr;
+  const Frames* frames = nullptr;
   Bytes bytes;
 };
 
 Load load_of(const Message& message) {
   const auto any = [](TorId /*dst*/) { return true; };
-  if (const auto* up = std::get_if<Uplink>(&message)) return {&up->header, carried_by(up->traffic, any)};
-  if (const auto* down = std::get_if<Downlink>(&message))
-    return {&down->header, carried_by(down->traffic, any)};
-  return {};
+  const auto* frames = std::get_if<Frames>(&message);
+  return {frames, frames == nullptr ? Bytes() : carried_by(frames->traffic, any)};
 }
 
 }  // namespace
@@ -52,7 +50,7 @@ void ByteCheck::died(Time /*now*/, Life life, const Record& last) {
 
 void ByteCheck::sent(Time /*now*/, Life from, NodeId to, const Message& message) {
   if (const Load load = load_of(message); load.bytes > Bytes()) {
-    links_[{from, {to, load.header->receiver}}].sent += load.bytes;
+    links_[{from, {to, load.frames->receiver}}].sent += load.bytes;
   } else if (const auto* reply = std::get_if<IngressReply>(&message)) {
     if (const auto* ack = std::get_if<ArrivalAck>(&reply->body); ack != nullptr && ack->known)
       books_.at(from).acknowledged = ack->accepted;
@@ -64,13 +62,13 @@ void ByteCheck::sent(Time /*now*/, Life from, NodeId to, const Message& message)
 }
 
 void ByteCheck::received(Time /*now*/, Life to, NodeId from, const Message& message) {
-  if (const Load load = load_of(message); load.bytes > Bytes() && load.header->receiver == to.incarnation) {
-    links_[{{from, load.header->sender}, to}].arrived += load.bytes;
-    if (const auto* down = std::get_if<Downlink>(&message)) {
+  if (const Load load = load_of(message); load.bytes > Bytes() && load.frames->receiver == to.incarnation) {
+    links_[{{from, load.frames->sender}, to}].arrived += load.bytes;
+    if (to.node.role == Role::kTor) {
       const auto is_here = [&](TorId dst) {
         return dst == kAllTors || node_of(layout_.host_of(dst)) == to.node;
       };
-      books_.at(to).at_destination += carried_by(down->traffic, is_here);
+      books_.at(to).at_destination += carried_by(load.frames->traffic, is_here);
     }
   } else if (const auto* request = std::get_if<IngressRequest>(&message)) {
     if (const auto* batch = std::get_if<ArrivalBatch>(&request->body))

@@ -62,14 +62,14 @@ void MajorityCheck::sent(Time now, Life from, NodeId /*to*/, const Message& mess
     answered(from, *reply);
   } else if (const auto* down = std::get_if<Downlink>(&message)) {
     told_hosts(from, *down);
-  } else if (const auto* up = std::get_if<Uplink>(&message)) {
-    if (!up->traffic.circuit_frames.empty() && now - cluster_.site().fabric.control.lease > lost_since_)
+  } else if (const auto* frames = std::get_if<Frames>(&message)) {
+    if (from.node.role == Role::kTor && !frames->traffic.circuit_frames.empty() &&
+        now - cluster_.site().fabric.control.lease > lost_since_)
       ++coverage_.rare[Rare::kCircuitKeptWithoutMajority];
   } else if (const auto* view = std::get_if<OpticsView>(&message)) {
-    if (cluster_.devices().harmed(SpineId(from.node.index)))
-      return;  // Devices checks that by the optics themselves.
     for (const auto& [src, confirmation] : confirmed_[from]) {
       const Circuit circuit{SpineId(from.node.index), src, confirmation.dst};
+      if (cluster_.devices().harmed(circuit.spine, src)) continue;
       require(std::ranges::count(view->lit, circuit) == 1 || !history_.keeps(circuit, confirmation.epoch),
               Check::kNoMajority, "{} let {}->{} go dark with no committed change", from.node, src,
               circuit.dst);

@@ -34,8 +34,9 @@ void PrepareCheck::take_releases(Switch& state, const Uplink& uplink) {
   const Session session{uplink.header.sender, uplink.header.session};
   if (uplink.header.sequence != state.next_uplink[session]) return;
   ++state.next_uplink[session];
-  for (const PortEpoch& release : uplink.releases) {
-    if (Port& port = state.ports[release.src]; port.session == session) port.released = true;
+  for (const PortGrant& release : uplink.releases) {
+    if (Port& port = state.ports[release.src]; port.session == session && port.grant == release.grant)
+      port.released = true;
   }
 }
 
@@ -57,8 +58,9 @@ void PrepareCheck::sent(Time now, Life from, NodeId /*to*/, const Message& messa
 void PrepareCheck::told_host(Life from, Switch& state, const Downlink& downlink) {
   const Session session{downlink.header.receiver, downlink.header.session};
   for (const Confirmation& each : downlink.confirmations) {
-    const Port before = std::exchange(state.ports[each.src],
-                                      {{SpineId(from.node.index), each.src, each.dst}, each.epoch, session});
+    const Port before =
+        std::exchange(state.ports[each.src],
+                      {{SpineId(from.node.index), each.src, each.dst}, each.epoch, each.grant, session});
     if (before.released && before.session == session && before.epoch == each.epoch)
       ++coverage_.rare[Rare::kConfirmedAgain];
     if (each.times.prepared) ++coverage_.rare[Rare::kTurnedAhead];
@@ -66,9 +68,9 @@ void PrepareCheck::told_host(Life from, Switch& state, const Downlink& downlink)
   }
   const auto may_be_withheld = [&](const Port& port) {
     return state.leader_needs_ports_of(port.circuit) || !history_.keeps(port.circuit, port.epoch) ||
-           devices_.harmed(port.circuit.spine);
+           devices_.harmed(port.circuit.spine, port.circuit.src);
   };
-  for (const PortEpoch& request : downlink.release_requests) {
+  for (const PortGrant& request : downlink.release_requests) {
     const Port& port = state.ports[request.src];
     require(may_be_withheld(port), Check::kNoMajority,
             "{} recalled {}->{} with no committed change, and no prepare from its leader", from.node,

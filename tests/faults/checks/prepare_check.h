@@ -31,6 +31,7 @@ class PrepareCheck : public Witness {
   struct Port {
     Circuit circuit;  // The last that was confirmed.
     Epoch epoch;
+    GrantId grant;
     Session session;
     bool released = false;
   };

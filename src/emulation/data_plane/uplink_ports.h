@@ -5,14 +5,20 @@
 
 namespace heliostat {
 
+// A ToR's port on a demand-aware spine, and the grant under which it may send.
+struct GrantedPort {
+  SpineId spine;
+  GrantId grant;
+};
+
 // A host's links to the spines, as its data plane sees them.
 class UplinkPorts {
  public:
   virtual ~UplinkPorts() = default;
 
-  // Spines with no open session or that have gone quiet, and ToRs that the spines cannot reach.
+  // Spines whose link is closed or that have gone quiet, and ToRs that the spines cannot reach.
   [[nodiscard]] virtual const Outages& outages() const = 0;
-  // What is added here leaves in one message at the end of this tick. If the session is closed by then,
+  // What is added here leaves in one message at the end of this tick. If the link is closed by then,
   // the link layer counts it as dropped.
   virtual Traffic& traffic_for(SpineId spine) = 0;
 };

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "emulation/data_plane/uplink_ports.h"
+#include "emulation/links/frame_links.h"
+
+namespace heliostat {
+
+// The emulated links from a host's ToRs to the spines, and what can be reached over them.
+class SpineLinks final : public UplinkPorts {
+ public:
+  // The arguments outlive this.
+  SpineLinks(const Site& site, HostId host, Incarnation boot, Ledger& ledger);
+
+  // Returns whether the message's traffic may be taken.
+  bool admit(Time now, SpineId spine, Frames& frames);
+  void disconnected(SpineId spine);
+  // Queues heartbeats. Returns whether outages() has changed.
+  bool sweep(Time now);
+  // Sends what is pending, and returns when to sweep next.
+  Time flush(Time now, Outbox& out);
+
+  Traffic& traffic_for(SpineId spine) override { return links_.pending(FrameLinks::Peer(spine.value)); }
+  [[nodiscard]] const Outages& outages() const override { return outages_; }
+  // Adds the byte accounts and the unusable spines. A host is ready only if every spine reaches every host.
+  void describe(Record& record) const;
+  void measure(std::vector<Metric>& metrics) const { links_.measure(metrics); }
+
+ private:
+  struct Spine {
+    Time usable_until = kLongAgo;
+    std::vector<HostId> quiet_hosts;
+  };
+
+  bool find_outages(Time now);
+
+  const Site& site_;
+  HostId host_;
+  FrameLinks links_;
+  IdVector<SpineId, Spine> spines_;
+  Outages outages_;
+  bool reach_changed_ = true;
+  Time next_sweep_ = kLongAgo;
+};
+
+}  // namespace heliostat

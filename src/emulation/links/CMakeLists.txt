@@ -1,0 +1,1 @@
+heliostat_library(links heliostat_protocol)

@@ -1,0 +1,118 @@
+#include "emulation/links/frame_links.h"
+
+#include <algorithm>
+
+namespace heliostat {
+namespace {
+
+// Older incarnations are merged into one account, with incarnation 0.
+constexpr std::size_t kIncarnationsKept = 16;
+
+}  // namespace
+
+FrameLinks::FrameLinks(const Site& site, Role peer_role, Incarnation boot, Ledger& ledger)
+    : control_(site.fabric.control),
+      peer_role_(peer_role),
+      boot_(boot),
+      ledger_(ledger),
+      links_(calls() ? site.fabric.spine_count() : site.layout.hosts),
+      to_send_(links_.size()) {}
+
+FrameLinks::Account& FrameLinks::account(Peer peer, Incarnation incarnation) {
+  std::vector<Account>& accounts = links_[peer].accounts;
+  const auto known =
+      std::ranges::find(accounts.rbegin(), accounts.rend(), incarnation, &PeerBytes::incarnation);
+  if (known != accounts.rend()) return *known;
+  if (accounts.size() == kIncarnationsKept) {
+    accounts[0].incarnation = Incarnation();
+    accounts[0].sent += accounts[1].sent - ByteCounter();
+    accounts[0].received += accounts[1].received - ByteCounter();
+    accounts.erase(accounts.begin() + 1);
+  }
+  return accounts.emplace_back(PeerBytes{{peer_role_, peer.value}, incarnation});
+}
+
+bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
+  Account& sender = account(peer, frames.sender);
+  if (frames.sequence <= sender.last_sequence) return false;
+  if (frames.receiver == boot_) {
+    const Bytes lost = frames.bytes_before - sender.received;
+    if (lost < Bytes()) return false;
+    ledger_.dropped[DropCause::kLinkLost] += lost;
+    sender.received += lost;
+    sender.received += frames.traffic.bytes();
+  } else {
+    frames.traffic = {};
+    to_send_.add(peer);
+  }
+  sender.last_sequence = frames.sequence;
+  links_[peer].peer = frames.sender;
+  links_[peer].heard_at = now;
+  return true;
+}
+
+void FrameLinks::close(Peer peer) {
+  links_[peer].peer = Incarnation();
+  links_[peer].heard_at = kLongAgo;
+}
+
+void FrameLinks::sweep(Time now, Peer peer) {
+  const Link& link = links_[peer];
+  if (now >= link.heard_at + control_.lease) close(peer);
+  if (is_open(peer) ? now > link.sent_at + sweep_period() : calls() && now >= link.sent_at + sweep_period())
+    to_send_.add(peer);
+}
+
+void FrameLinks::drop_pending(Link& link) {
+  const DropCause cause = calls() ? DropCause::kLeaseExpired : DropCause::kTorDown;
+  ledger_.dropped[cause] += std::exchange(link.pending, {}).bytes();
+}
+
+void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, Outbox& out) {
+  to_send_.drain([&](Peer peer) {
+    Link& link = links_[peer];
+    ByteCounter before;
+    if (is_open(peer)) {
+      ByteCounter& sent = account(peer, link.peer).sent;
+      before = sent;
+      sent += link.pending.bytes();
+    } else {
+      drop_pending(link);
+      if (!calls()) return;
+    }
+    link.sent_at = now;
+    out.send({peer_role_, peer.value}, Frames{boot_,
+                                              link.peer,
+                                              ++link.last_sequence,
+                                              before,
+                                              std::exchange(link.pending, {}),
+                                              {quiet_hosts.begin(), quiet_hosts.end()}});
+  });
+  recent_.note(now, ledger_);
+}
+
+void FrameLinks::describe(Record& record) const {
+  record.ledger = ledger_;
+  record.recent = recent_.growth(ledger_);
+  for (const Link& link : links_)
+    record.peers.insert(record.peers.end(), link.accounts.begin(), link.accounts.end());
+}
+
+void FrameLinks::measure(std::vector<Metric>& metrics) const {
+  metrics.push_back(
+      Metric::counter("accepted_bytes_total", "Bytes taken from servers", ledger_.accepted.value));
+  for (const Path path : all_values<Path>()) {
+    metrics.push_back(
+        Metric::counter("delivered_bytes_total", "Bytes handed to servers", ledger_.delivered[path].value)
+            .with("path", name_of(path)));
+  }
+  for (const DropCause cause : all_values<DropCause>()) {
+    metrics.push_back(Metric::counter("dropped_bytes_total", "Bytes dropped", ledger_.dropped[cause].value)
+                          .with("cause", name_of(cause)));
+  }
+  metrics.push_back(Metric::counter("dark_link_packets_total",
+                                    "Packets sent into a dark link; any breaks a promise",
+                                    ledger_.dark_link_packets));
+}
+
+}  // namespace heliostat

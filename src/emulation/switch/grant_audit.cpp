@@ -1,0 +1,150 @@
+#include "emulation/switch/grant_audit.h"
+
+#include <algorithm>
+
+#include "emulation/switch/crossbar.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kHoldersKept = 16;
+constexpr std::size_t kPastGrantsKept = 1 << 15;  // Several seconds of the busiest switch.
+
+// Each of two clocks may be 1% off.
+Duration least_on_other_clock(Duration span) { return span - span / 50; }
+
+}  // namespace
+
+Time GrantAudit::Reading::least_at(Time now) const {
+  return at == kLongAgo ? kLongAgo : shown + least_on_other_clock(now - at);
+}
+
+GrantAudit::GrantAudit(const Site& site, Incarnation boot, Light& light, Ledger& ledger)
+    : site_(site),
+      boot_(boot),
+      light_(light),
+      ledger_(ledger),
+      holders_(site.layout.hosts),
+      latest_(site.fabric.tors) {}
+
+GrantAudit::Holder* GrantAudit::find_holder(HostId host, Incarnation boot) {
+  const auto found = std::ranges::find(holders_[host], boot, &Holder::boot);
+  return found == holders_[host].end() ? nullptr : &*found;
+}
+
+void GrantAudit::heard(Time now, HostId host, const Uplink& uplink) {
+  const LinkHeader& header = uplink.header;
+  Holder* holder = find_holder(host, header.sender);
+  if (holder == nullptr) {
+    if (holders_[host].size() == kHoldersKept) holders_[host].erase(holders_[host].begin());
+    holder = &holders_[host].emplace_back(header.sender);
+  }
+  if (header.host_time >= holder->newest.shown) holder->newest = {header.host_time, now};
+  if (header.host_time > holder->furthest.least_at(now)) holder->furthest = {header.host_time, now};
+
+  if (header.session > holder->session) {
+    for (const TorId src : site_.layout.tors_of(host)) end(latest_[src], *holder, header.host_time);
+    holder->session = header.session;
+    holder->lease_end = kLongAgo;
+  }
+  for (const PortGrant& release : uplink.releases) {
+    if (latest_[release.src].id == release.grant) end(latest_[release.src], *holder, header.host_time);
+  }
+}
+
+void GrantAudit::told(Time now, HostId host, const Downlink& downlink) {
+  const LinkHeader& header = downlink.header;
+  Holder* holder = find_holder(host, header.receiver);
+  if (downlink.closed || holder == nullptr || header.session != holder->session) return;
+  holder->lease_end = header.host_time + downlink.lease;
+  for (const Confirmation& confirmation : downlink.confirmations) begin(now, *holder, confirmation);
+}
+
+void GrantAudit::begin(Time now, const Holder& holder, const Confirmation& confirmation) {
+  const TorId src = confirmation.src;
+  lose_light(now, src, Light::Cause::kMove);
+  past_.push_back(latest_[src]);
+  if (past_.size() > kPastGrantsKept) {
+    past_.pop_front();
+    ++forgotten_;
+  }
+  latest_[src] = {.id = confirmation.grant,
+                  .holder = holder.boot,
+                  .from = holder.newest.least_at(now),
+                  .until = light_.carried(src, confirmation.dst, now) ? kNever : kLongAgo,
+                  .earlier = forgotten_ + past_.size(),
+                  .dst = confirmation.dst};
+}
+
+// A frame may have come before the news that ends its grant. Its bytes have gone on, but it is still counted.
+void GrantAudit::end(Grant& grant, const Holder& holder, Time host_time) {
+  if (grant.holder != holder.boot || grant.until != kNever) return;
+  grant.until = std::min(host_time, holder.lease_end);
+  if (grant.used_until > grant.until) ledger_.dark_link_packets += grant.last_packets;
+}
+
+void GrantAudit::watch_light(Time now) {
+  light_.take_darkened([&](TorId src, Light::Cause cause) { lose_light(now, src, cause); });
+}
+
+void GrantAudit::lose_light(Time now, TorId src, Light::Cause cause) {
+  Grant& grant = latest_[src];
+  if (grant.until != kNever) return;
+  const Holder* holder = find_holder(site_.layout.host_of(src), grant.holder);
+  if (holder == nullptr) return;
+  const Time host_time = holder->furthest.least_at(now);
+  if (cause == Light::Cause::kFault) {
+    grant.cut_at = std::min(grant.cut_at, host_time);
+  } else {
+    end(grant, *holder, host_time);
+  }
+}
+
+std::optional<DropCause> GrantAudit::judge(Time now, const Holder* holder, const CircuitFrame& frame) {
+  // What an earlier boot granted went with it.
+  if (const std::uint32_t tag = boot_tag(frame.grant); tag != 0 && tag != boot_tag(boot_))
+    return DropCause::kSwitchDown;
+  Grant* grant = &latest_[frame.src];
+  while (grant->id != frame.grant) {
+    if (grant->earlier == 0) return DropCause::kDarkLink;
+    if (grant->earlier <= forgotten_) {
+      return frame.grant < grant->id && frame.grant != GrantId() ? DropCause::kLeaseExpired
+                                                                 : DropCause::kDarkLink;
+    }
+    grant = &past_[grant->earlier - forgotten_ - 1];
+  }
+  if (holder == nullptr || grant->holder != holder->boot || grant->dst != frame.dst)
+    return DropCause::kDarkLink;
+
+  const bool open = grant->until == kNever;
+  const Time end = frame.start + frame.span;
+  if (frame.start < grant->from || end > (open ? holder->lease_end : grant->until))
+    return DropCause::kDarkLink;
+  if (end >= grant->used_until) {
+    grant->used_until = end;
+    grant->last_packets = static_cast<std::uint32_t>(packets_in(site_.fabric, frame.bytes));
+  }
+  // A device may light the circuit again before its agent has recalled it.
+  if (end >= grant->cut_at && !(open && light_.carried(frame.src, frame.dst, now - frame.span)))
+    return DropCause::kSwitchDown;
+  return std::nullopt;
+}
+
+void GrantAudit::screen(Time now, HostId host, Frames& frames) {
+  watch_light(now);
+  const Holder* holder = find_holder(host, frames.sender);
+  std::erase_if(frames.traffic.circuit_frames, [&](const CircuitFrame& frame) {
+    const std::optional<DropCause> cause = judge(now, holder, frame);
+    if (cause) ledger_.dropped[*cause] += frame.bytes;
+    if (cause == DropCause::kDarkLink) ledger_.dark_link_packets += packets_in(site_.fabric, frame.bytes);
+    return cause.has_value();
+  });
+  std::erase_if(frames.traffic.probes, [&](const Probe& probe) {
+    const std::optional<DropCause> cause =
+        judge(now, holder, {probe.from(), probe.route[probe.hop].to, probe.grant, Bytes(1), probe.sent_at});
+    if (cause == DropCause::kDarkLink) ++ledger_.dark_link_packets;
+    return cause.has_value();
+  });
+}
+
+}  // namespace heliostat

@@ -1,0 +1,43 @@
+#include "emulation/switch/host_links.h"
+
+namespace heliostat {
+namespace {
+
+// Hosts that start together are announced together.
+constexpr Duration kWaitForMoreHosts = 10ms;
+
+}  // namespace
+
+bool HostLinks::admit(Time now, HostId host, Frames& frames) {
+  if (!links_.admit(now, FrameLinks::Peer(host.value), frames)) return false;
+  if (std::erase(quiet_, host) > 0) {
+    quiet_changed_ = true;
+    next_sweep_ = std::min(next_sweep_, now + kWaitForMoreHosts);
+  }
+  return true;
+}
+
+void HostLinks::disconnected(HostId host) {
+  links_.close(FrameLinks::Peer(host.value));
+  next_sweep_ = kLongAgo;
+}
+
+void HostLinks::sweep(Time now) {
+  next_sweep_ = next_multiple(now, links_.sweep_period());
+  std::vector<HostId> quiet;
+  for (const HostId host : layout_.all_hosts()) {
+    links_.sweep(now, FrameLinks::Peer(host.value));
+    if (links_.is_quiet(now, FrameLinks::Peer(host.value))) quiet.push_back(host);
+  }
+  if (!std::exchange(quiet_changed_, false) && quiet == quiet_) return;
+  quiet_ = std::move(quiet);
+  for (const HostId host : layout_.all_hosts()) traffic_for(host);
+}
+
+Time HostLinks::flush(Time now, Outbox& out) {
+  if (now >= next_sweep_) sweep(now);
+  links_.flush(now, quiet_, out);
+  return next_sweep_;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "emulation/links/frame_links.h"
+#include "emulation/switch/crossbar.h"
+
+namespace heliostat {
+
+// The emulated links from a spine to the ToR hosts. Every message tells which hosts the spine cannot reach.
+class HostLinks final : public DownlinkPorts {
+ public:
+  // The arguments outlive this.
+  HostLinks(const Site& site, Incarnation boot, Ledger& ledger)
+      : layout_(site.layout), links_(site, Role::kTor, boot, ledger) {}
+
+  // Returns whether the message's traffic may be taken.
+  bool admit(Time now, HostId host, Frames& frames);
+  void disconnected(HostId host);
+  // Sends what is pending, and heartbeats. Returns when to call it next.
+  Time flush(Time now, Outbox& out);
+
+  Traffic& traffic_for(HostId host) override { return links_.pending(FrameLinks::Peer(host.value)); }
+  [[nodiscard]] std::size_t quiet_hosts() const { return quiet_.size(); }
+  [[nodiscard]] const FrameLinks& accounts() const { return links_; }
+
+ private:
+  void sweep(Time now);
+
+  const Layout& layout_;
+  FrameLinks links_;
+  std::vector<HostId> quiet_;
+  bool quiet_changed_ = false;  // Since all hosts were told.
+  Time next_sweep_ = kLongAgo;
+};
+
+}  // namespace heliostat
