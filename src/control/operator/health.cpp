@@ -16,7 +16,7 @@ using Sentences = std::vector<std::string>;
 constexpr double kMostDroppedShare = 0.001;
 constexpr std::uint64_t kVotersToSurviveOneLoss = 3;
 
-struct Verdict {
+struct Findings {
   EnumArray<Trouble, Sentences> troubles;
   Sentences notes;
 
@@ -35,7 +35,7 @@ std::string setting_words(const Json& settings) {
   return fmt::to_string(fmt::join(each, ", "));
 }
 
-void judge_traffic(const Json& view, Verdict& verdict) {
+void judge_traffic(const Json& view, Findings& verdict) {
   verdict.count(Trouble::kDarkLink, view.at("dark_link_packets"), "packet",
                 "met a dark link, which breaks a promise");
   verdict.count(Trouble::kNoPath, view.at("unreachable_pairs"), "pair",
@@ -48,7 +48,7 @@ void judge_traffic(const Json& view, Verdict& verdict) {
                   drops.at("main_cause").get<std::string>()));
 }
 
-void judge_nodes(const Json& view, Verdict& verdict) {
+void judge_nodes(const Json& view, Findings& verdict) {
   if (const Json& other = view.at("other_version"); !other.is_null()) {
     verdict.troubles[Trouble::kOtherVersion].push_back(
         other_version_advice(other.at("nodes").size(), other.at("release").get<std::string>()));
@@ -60,7 +60,7 @@ void judge_nodes(const Json& view, Verdict& verdict) {
     verdict.troubles[Trouble::kDevice].push_back(first_names(view.at("faults")));
 }
 
-void judge_switches(const Json& view, Verdict& verdict) {
+void judge_switches(const Json& view, Findings& verdict) {
   Sentences idle;
   Sentences failed_ports;
   for (const Json& spine : view.at("switches")) {
@@ -75,7 +75,7 @@ void judge_switches(const Json& view, Verdict& verdict) {
   verdict.name(Trouble::kFailedPorts, failed_ports, "switch port", "failed");
 }
 
-void judge_replicas(const Json& view, Verdict& verdict) {
+void judge_replicas(const Json& view, Findings& verdict) {
   if (view.at("accepting_schedules") == false)
     verdict.troubles[Trouble::kRefusing].push_back("Schedules are refused: " +
                                                    view.at("refusal").get<std::string>());
@@ -98,7 +98,7 @@ void judge_replicas(const Json& view, Verdict& verdict) {
   verdict.name(Trouble::kOutOfStep, out_of_step, "replica", "out of step");
 }
 
-void judge_voters(const Json& view, Verdict& verdict) {
+void judge_voters(const Json& view, Findings& verdict) {
   if (view.at("voters").is_null()) return;
   const std::uint64_t voters = view.at("voters");
   const std::uint64_t wanted = view.at("voters_wanted");
@@ -146,7 +146,7 @@ std::string other_version_advice(std::size_t processes, std::string_view release
 }
 
 void judge_health(Json& view) {
-  Verdict verdict;
+  Findings verdict;
   add_notes(view, verdict.notes);
   for (const auto judge : {judge_traffic, judge_nodes, judge_switches, judge_replicas, judge_voters})
     judge(view, verdict);
