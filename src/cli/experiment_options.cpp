@@ -47,11 +47,7 @@ Result<Experiment> ExperimentOptions::read(Layout (*layout_for)(const Fabric&)) 
 
 Result<Experiment> ExperimentOptions::read(Fabric settled_fabric, const Layout& layout) const {
   std::optional<Schedule> steps;
-  if (!schedule.empty()) {
-    ScheduleHeader header;
-    steps = HELIO_TRY(load_schedule(schedule, settled_fabric, &header));
-    settled_fabric.control.planner_shards &= header.planner_shards;
-  }
+  if (!schedule.empty()) steps = HELIO_TRY(load_schedule(schedule, settled_fabric));
   std::vector<Fault> to_inject;
   if (!faults.empty()) to_inject = HELIO_TRY(load_faults(faults, settled_fabric, layout));
   Trace rows = HELIO_TRY(Trace::load(trace, settled_fabric.tors));

@@ -17,17 +17,15 @@ inline constexpr std::int64_t kScheduleVersion = 1;
 
 struct ScheduleHeader {
   bool staged = false;
-  bool planner_shards = false;  // It was recorded with them, and repeats its circuits only with them.
 };
 
 // Lines with the same time and stage number make one step, whose disconnects come before its connects.
 // The error names every conflict by line, one a line, up to 100.
-Result<Schedule> load_schedule(const std::filesystem::path& path, const Fabric& fabric,
-                               ScheduleHeader* header = nullptr);
+Result<Schedule> load_schedule(const std::filesystem::path& path, const Fabric& fabric);
 Result<Schedule> load_schedule(LineReader lines, const Fabric& fabric);
 
 // A file is this header followed by its steps. Both end in a newline.
-std::string schedule_header(bool staged, bool planner_shards = false);
+std::string schedule_header(bool staged);
 
 // Loading what it writes gives back steps that have the same times, the same number of stages, and the same
 // effect on every port. It follows the wiring from empty, as a file must name both ends of a disconnect.

@@ -87,7 +87,9 @@ Result<ScheduleHeader> parse_schedule_header(simdjson::dom::object object) {
   }
   const auto values = HELIO_TRY(values_by_key<HeaderKey>(object));
   const bool staged = HELIO_TRY(flag(values[HeaderKey::kStaged], "staged"));
-  return ScheduleHeader{staged, HELIO_TRY(flag(values[HeaderKey::kPlannerShards], "planner_shards"))};
+  HELIO_TRY(
+      flag(values[HeaderKey::kPlannerShards], "planner_shards"));  // Written by 0.4.0, and of no effect.
+  return ScheduleHeader{staged};
 }
 
 Result<ScheduleLine> parse_schedule_line(simdjson::dom::object object, const Fabric& fabric) {

@@ -35,7 +35,6 @@ class ScheduleLoader {
     close_step();
     return std::move(schedule_);
   }
-  [[nodiscard]] ScheduleHeader header() const { return header_; }
 
  private:
   // A line of the file that used a port, and the ToR at the other end.
@@ -172,12 +171,8 @@ class ScheduleLoader {
 
 }  // namespace
 
-Result<Schedule> load_schedule(const std::filesystem::path& path, const Fabric& fabric,
-                               ScheduleHeader* header) {
-  ScheduleLoader loader(HELIO_TRY(LineReader::open(path)), fabric);
-  Result<Schedule> schedule = loader.load();
-  if (header != nullptr) *header = loader.header();
-  return schedule;
+Result<Schedule> load_schedule(const std::filesystem::path& path, const Fabric& fabric) {
+  return load_schedule(HELIO_TRY(LineReader::open(path)), fabric);
 }
 
 Result<Schedule> load_schedule(LineReader lines, const Fabric& fabric) {

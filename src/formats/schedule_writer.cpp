@@ -14,9 +14,8 @@ void append_pair(TorId src, TorId dst, std::string& list) {
 
 }  // namespace
 
-std::string schedule_header(bool staged, bool planner_shards) {
-  return fmt::format("{{\"version\": {}, \"staged\": {}{}}}\n", kScheduleVersion, staged,
-                     planner_shards ? R"(, "planner_shards": true)" : "");
+std::string schedule_header(bool staged) {
+  return fmt::format("{{\"version\": {}, \"staged\": {}}}\n", kScheduleVersion, staged);
 }
 
 ScheduleWriter::ScheduleWriter(const Fabric& fabric) : wiring_(fabric), touched_at_(fabric.tors) {}

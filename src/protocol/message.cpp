@@ -23,8 +23,8 @@ bool may_send(Role role, const Message& message) {
   if (is_one_of<RecordRequest, Record>(message)) return true;
   switch (role) {
     case Role::kController:
-      return is_one_of<DemandInterest, WiringNews, SwitchCommand, SwitchPrepare, RaftMessage, OperatorReply,
-                       NoticeSync>(message);
+      return is_one_of<DemandInterest, SwitchCommand, SwitchPrepare, RaftMessage, OperatorReply, NoticeSync>(
+          message);
     case Role::kCollector:
       return is_one_of<ReportsHeard, DemandUpdate, SwitchPrepare>(message);
     case Role::kSwitch:

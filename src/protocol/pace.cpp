@@ -16,8 +16,7 @@ std::size_t busy_connections(const PacketBudget& budget, const Fabric& fabric, R
     case Role::kController:
       return collectors + fabric.demand_aware.spines + fabric.consensus.replicas;
     case Role::kCollector:
-      // Its planner shard's prepares fall on about half of the spines.
-      return hosts / collectors + 2 + (fabric.control.planner_shards ? fabric.demand_aware.spines / 2 : 0);
+      return hosts / collectors + 2;
     case Role::kSwitch:
       return (gateways > 0 ? gateways : hosts) + 1;
     case Role::kTor:

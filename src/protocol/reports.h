@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/prefetch.h"
-#include "fabric/circuit.h"
 #include "fabric/demand.h"
 
 namespace heliostat {
@@ -17,17 +16,14 @@ struct ReportStamp {
   Time sent_at;  // By the host's clock. Only for timing the hop.
 };
 
-// The most that a Reports encodes to with `report_datagrams`. It leaves 100 bytes of an Ethernet packet.
-inline constexpr std::size_t kMaxDatagramReportBytes = 1400;
-
-// Host to collector. Urgent ones go to the leader too, while its budget allows. Any may be lost.
+// Host to collector, or first to the leader: see report_routes.h. Any may be lost.
 struct Reports {
   ReportStamp stamp;
   // A collector that has not heard this sequence number, or a later one, may have missed rows that reached a
   // replica some other way. Other gaps are mere losses, which the next period mends.
   std::uint64_t told_others = 0;
   bool urgent = false;  // Sent because a need changed, not because a period passed.
-  bool copied = false;  // To the leader.
+  bool copied = false;  // The leader has been sent it too.
   DemandRows rows;
 };
 
@@ -62,9 +58,6 @@ struct DemandUpdate {
   DemandRows rows;
   std::vector<ReportStamp> stamps;  // Of `rows`.
   std::vector<HostAge> ages;        // Of every host that reports to the collector; sent once a period.
-  // For the leader only.
-  std::vector<Circuit> prepared;  // What the collector's planner shard has chosen for these rows.
-  bool wants_wiring = false;
 
   [[nodiscard]] bool well_formed() const { return stamps.size() == rows.size(); }
 };
@@ -74,15 +67,6 @@ struct DemandInterest {
   bool leading = false;  // The leader gets changes at once, and the others once a period.
   bool wants_whole = false;
   bool unheard = false;  // The collector's updates are not arriving.
-};
-
-// Leader to collector: the stages that it has proposed since its last news, for the planner shard.
-struct WiringNews {
-  Token token;
-  std::uint64_t sequence = 0;
-  bool whole = false;         // The changes start from an empty wiring, and so mend any gap.
-  std::vector<SpineId> open;  // Where the shard may prepare circuits.
-  std::vector<Change> changes;
 };
 
 }  // namespace heliostat

@@ -80,9 +80,6 @@ class ThreadedPlanner final : public Planner {
   void set_expected(Time now, std::span<const Expectation> guesses) override {
     add_input(&Planner::set_expected, now, std::vector(guesses.begin(), guesses.end()));
   }
-  void suggest(Time now, std::span<const Circuit> circuits) override {
-    add_input(&Planner::suggest, now, std::vector(circuits.begin(), circuits.end()));
-  }
   void lit(std::span<const Circuit> circuits) override {
     if (!circuits.empty()) add_input(&Planner::lit, std::vector(circuits.begin(), circuits.end()));
   }

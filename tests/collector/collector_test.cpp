@@ -25,10 +25,11 @@ class Collector : public testing::Test {
   }
 
   // ToR 1's demand toward ToR 6.
-  void report(std::int64_t rate_gbps, std::uint64_t told_others = 0) {
+  void report(std::int64_t rate_gbps, std::uint64_t told_others = 0, bool copied = false) {
     collector_.deliver(node_of(HostId(0)),
                        Reports{.stamp = {Incarnation(1), ++sequence_},
                                .told_others = told_others,
+                               .copied = copied,
                                .rows = packed({{.src = TorId(1), .pairs = {{TorId(6), gbps(rate_gbps)}}}})});
   }
 
@@ -41,7 +42,7 @@ class Collector : public testing::Test {
   }
 
   Site site_{tiny_fabric(), kTinyLayout};
-  Driver collector_{make_collector(site_, 0, {kStart, Incarnation(9)})};
+  Driver collector_{make_collector(site_, {kStart, Incarnation(9)})};
   std::uint64_t sequence_ = 0;
 };
 
@@ -59,6 +60,13 @@ TEST_F(Collector, TellsTheLeaderOfANewNeedAtOnceAndAStandbyWithinAPeriod) {
   EXPECT_THAT(passed_to(kStandby), IsEmpty());
   collector_.wait(10ms);
   EXPECT_THAT(passed_to(kStandby), ElementsAre(50));
+}
+
+TEST_F(Collector, DoesNotHurryARowThatTheLeaderHasBeenSent) {
+  report(50, 0, true);
+  EXPECT_THAT(passed_to(kLeader), IsEmpty());
+  collector_.wait(5ms);
+  EXPECT_THAT(passed_to(kLeader), ElementsAre(50)) << "in case it was lost";
 }
 
 TEST_F(Collector, TheNewestReportWins) {
@@ -115,7 +123,7 @@ TEST_F(Collector, LeavesOutTheRowsOfAHostsEarlierBoot) {
 
 TEST_F(Collector, IsReadyOnlyWhileALeaderHearsIt) {
   EXPECT_TRUE(collector_.record().ready);
-  Driver restarted(make_collector(site_, 0, {kStart, Incarnation(10)}));
+  Driver restarted(make_collector(site_, {kStart, Incarnation(10)}));
   restarted.deliver(kStandby, DemandInterest{});
   restarted.deliver(kLeader, DemandInterest{.leading = true, .unheard = true});
   EXPECT_FALSE(restarted.record().ready);

@@ -206,7 +206,6 @@ FORGERIES = [
     ("lost notices", "notices_kept", lambda f: update(ready_answers(f), notices_ahead=0)),
     ("a new leader that knows no notices", "notices_inherited", lambda f: update(ready_answers(f), notices_ahead=0)),
     ("a guess that evicts", "guesses_spare_traffic", evict_for_a_lie),
-    ("shards that never rest", "shards_obey_pauses", lambda f: count_up(values(f), "collector_prepares_total")),
     ("a leak", "resources_flat", leak),
 ]
 

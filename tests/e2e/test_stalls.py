@@ -10,8 +10,8 @@ import pytest
 from live_support import pids, write_inputs
 
 NETWORKS = {
-    "near": "[control]\n",
-    "far": "[rehearsal]\nhop_us = 1000\ndisk_sync_us = 1000\n[consensus]\nelection_timeout_ms = 70\n"
+    "near": "",
+    "far": "hop_us = 1000\ndisk_sync_us = 1000\n[consensus]\nelection_timeout_ms = 70\n"
     "[control]\nstale_after_ms = 100\nstuck_after_ms = 60\n",
 }
 
@@ -20,8 +20,8 @@ NETWORKS = {
 def rehearse(request, heliostat, tmp_path):
     """Rehearses t.csv with the faults (at_ms, action, target), and returns the score."""
 
-    def run(tors, *faults, control=""):
-        (tmp_path / "f.toml").write_text(NETWORKS[request.param] + control)
+    def run(tors, *faults, rehearsal=""):
+        (tmp_path / "f.toml").write_text(f"[rehearsal]\n{rehearsal}\n{NETWORKS[request.param]}")
         (tmp_path / "faults.toml").write_text(
             "".join(f'[[fault]]\nat_ms = {at}\naction = "{action}"\ntarget = "{who}"\n' for at, action, who in faults)
         )
@@ -32,18 +32,18 @@ def rehearse(request, heliostat, tmp_path):
     return run
 
 
-@pytest.mark.parametrize("nodes, control, at_least_ms", [
+@pytest.mark.parametrize("nodes, setting, at_least_ms", [
     (["collector:0"], "", 0),  # Urgent reports that go straight to the leader need not meet the stall.
-    (["collector:0"], "urgent_to_leader = false", 25),
+    (["collector:0"], "packet_budget = 100000000", 25),  # Under any budget they do.
     (["switch:48"], "", 25),
     (["collector:1", "switch:49"], "", 25),
 ])
 @pytest.mark.parametrize("action, mend", [("pause", "resume"), ("isolate", "heal")])
-def test_needs_go_around_a_stalled_machine_within_60_ms(heliostat, rehearse, tmp_path, nodes, control, at_least_ms,
+def test_needs_go_around_a_stalled_machine_within_60_ms(heliostat, rehearse, tmp_path, nodes, setting, at_least_ms,
                                                         action, mend):
     heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", 0.8, "--out", "t.csv")
     faults = [*((301, action, node) for node in nodes), *((551, mend, node) for node in nodes)]
-    score = rehearse(64, *faults, control=control)
+    score = rehearse(64, *faults, rehearsal=setting)
     assert score["never_met"] == 0
     assert at_least_ms < score["max_ms"] <= 60, "some need met the stall, and none waited it out"
     blamed = re.findall(r"(\S+) has stalled", (tmp_path / "r" / "nodes.log").read_text())

@@ -28,12 +28,11 @@ Fabric draw_fabric(Random& random) {
   if (random.chance(0.15)) fabric.planner.rollout = draw_from(random, all_values<RolloutMode>());
   if (random.chance(0.2)) fabric.planner.idle_release = 5ms;
   fabric.rehearsal.hop = 1us * random.between(20, 200);
-  // Of the other three quarters, most have so low a budget that reports take both routes.
+  // Without a budget, urgent reports go straight to the leader.
   const std::uint64_t route = random.below(8);
-  fabric.control.urgent_to_leader = route >= 2;
-  fabric.control.planner_shards = route != 0;
-  fabric.rehearsal.packet_budget = route >= 4 ? 500 * static_cast<std::int64_t>(route - 3) : 0;
-  fabric.control.report_datagrams = random.chance(0.25);
+  fabric.rehearsal.packet_budget = route >= 4   ? 500 * static_cast<std::int64_t>(route - 3)
+                                   : route == 0 ? 1'000'000
+                                                : 0;
   // By way of a file, so that only fabrics that a user could have are tested.
   Result<Fabric> checked = parse_fabric(to_toml(fabric), "the drawn fabric");
   if (!checked) throw std::logic_error(checked.error().message);

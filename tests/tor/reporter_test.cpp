@@ -17,7 +17,7 @@ constexpr std::size_t kHostTors = 32;
 // A host at which every ToR has just come to need circuits to all of the other host's ToRs.
 class BusyHost {
  public:
-  explicit BusyHost(const ControlSettings& control) : site_(fabric_with(control), {2 * kHostTors, 2, 2}) {
+  explicit BusyHost(std::int64_t packet_budget) : site_(fabric_with(packet_budget), {2 * kHostTors, 2, 2}) {
     driver.deliver(kOwnCollector, ReportsHeard{kLeading});
     driver.deliver(kFeeder, IngressRequest{IngressHello{.feed = 1, .asked_at = kStart}});
     driver.wait(1ms);
@@ -32,10 +32,10 @@ class BusyHost {
   }
 
  private:
-  static Fabric fabric_with(const ControlSettings& control) {
+  static Fabric fabric_with(std::int64_t packet_budget) {
     Fabric fabric = tiny_fabric();
     fabric.tors = 2 * kHostTors;
-    fabric.control = control;
+    fabric.rehearsal.packet_budget = packet_budget;
     return fabric;
   }
 
@@ -45,14 +45,14 @@ class BusyHost {
   Driver driver{make_tor_host(site_, HostId(0), {kStart, Incarnation(1)})};
 };
 
-TEST(Reporter, TellsOnlyItsCollectorWithoutUrgentToLeader) {
-  BusyHost host({.urgent_to_leader = false});
+TEST(Reporter, TellsOnlyItsCollectorUnderAPacketBudget) {
+  BusyHost host(25'000);
   EXPECT_THAT(take_sent<Reports>(host.driver.out, node_of(kLeading)), IsEmpty());
   EXPECT_TRUE(take_sent<Reports>(host.driver.out, kOwnCollector).at(0).urgent);
 }
 
 TEST(Reporter, CopiesUrgentReportsToTheLeaderAndSaysSoInLaterOnes) {
-  BusyHost host({});
+  BusyHost host(0);
   const std::vector<Reports> direct = take_sent<Reports>(host.driver.out, node_of(kLeading));
   const std::vector<Reports> all = take_sent<Reports>(host.driver.out, kOwnCollector);
   ASSERT_EQ(std::ssize(direct), std::ranges::count(all, true, &Reports::urgent));
@@ -64,7 +64,7 @@ TEST(Reporter, CopiesUrgentReportsToTheLeaderAndSaysSoInLaterOnes) {
 }
 
 TEST(Reporter, CopiesPeriodicReportsOnlyWhileItsCollectorIsSilent) {
-  BusyHost host({});
+  BusyHost host(0);
   const auto periodic_copies = [&] {
     return std::ranges::count(take_sent<Reports>(host.driver.out, node_of(kLeading)), false,
                               &Reports::urgent);
@@ -79,22 +79,10 @@ TEST(Reporter, CopiesPeriodicReportsOnlyWhileItsCollectorIsSilent) {
 }
 
 TEST(Reporter, MakesANewCollectorPassOnEveryRow) {
-  BusyHost host({});
+  BusyHost host(0);
   const std::uint64_t last = take_sent<Reports>(host.driver.out, kOwnCollector).back().stamp.sequence;
   host.driver.disconnect(kOwnCollector);
   EXPECT_GT(take_sent<Reports>(host.driver.out, {Role::kCollector, 1}).at(0).told_others, last);
-}
-
-TEST(Reporter, SplitsRowsAmongReportsThatEachFitADatagram) {
-  BusyHost host({.report_datagrams = true});
-  std::size_t urgent_pairs = 0;
-  for (const Reports& reports : take_sent<Reports>(host.driver.out, kOwnCollector)) {
-    std::string encoded;
-    encode_message(reports, encoded);
-    EXPECT_LE(encoded.size(), kMaxDatagramReportBytes);
-    for (const RowView row : reports.rows.views()) urgent_pairs += reports.urgent ? row.pairs.size() : 0;
-  }
-  EXPECT_EQ(urgent_pairs, kHostTors * kHostTors);
 }
 
 }  // namespace

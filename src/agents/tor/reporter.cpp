@@ -19,10 +19,6 @@ Duration patience(const ControlSettings& control) {
   return std::max(longest_silence(control), control.stale_after * 3 / 4);
 }
 
-// What the parts of a Reports encode to.
-constexpr std::size_t kHeadBytes = 38;
-std::size_t encoded_bytes(const RowView& row) { return 19 + (7 * row.pairs.size()); }
-
 }  // namespace
 
 Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter& meter,
@@ -37,7 +33,6 @@ Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter&
                          : std::clamp<std::size_t>(site.layout.tors_of(host).size() / kRowsPerSlice, 1, 10)),
       home_(static_cast<std::uint32_t>(host.value % site.layout.collectors)),
       collector_(home_),
-      allowance_(site, host),
       stamp_{boot.incarnation},
       slice_due_(boot.now),
       give_up_at_(boot.now + patience(control_)),
@@ -84,6 +79,7 @@ void Reporter::disconnected(Time now, std::uint32_t collector) {
 void Reporter::move_to(Time now, std::uint32_t collector) {
   if (collector_ == home_) probe_at_ = now;
   collector_ = collector;
+  held_.clear();
   search_.reset();
   told_others_ = ++stamp_.sequence;  // A number that no collector has heard.
   // Each move may cost a handshake, so a host that no collector answers slows down.
@@ -118,8 +114,8 @@ Time Reporter::advance(Time now, Outbox& out) {
   probe(now, out);
   search(now, out);
   const bool has_changes = control_.urgent_reports && !in_rounds_ && !meter_.changed().empty();
-  if (has_changes &&
-      (now >= changes_due_ || (leader_ && allowance_.covers_burst(now, meter_.changed().size())))) {
+  const std::size_t rows_of_burst = std::max<std::size_t>(8, site_.layout.tors_of(host_).size() / 4);
+  if (has_changes && (now >= changes_due_ || meter_.changed().size() >= rows_of_burst)) {
     report_changes(now, out);
   } else if (has_changes && changes_due_ < slice_due_) {
     return changes_due_;
@@ -129,10 +125,10 @@ Time Reporter::advance(Time now, Outbox& out) {
 }
 
 void Reporter::report_changes(Time now, Outbox& out) {
-  Reports reports{.urgent = true, .copied = leader_ && allowance_.spend(now, meter_.changed().size())};
+  Reports reports{.urgent = true, .copied = leader_.has_value()};
   reports.rows.reserve(meter_.changed().size());
   meter_.changed().drain([&](TorId tor) { reports.rows.add(meter_.row(now, tor, queues_).view()); });
-  send_rows(std::move(reports), out);
+  send(std::move(reports), collector_, out);
   // Counted from when this one was due, or else one late report would delay all that follow it.
   const Duration gap = urgent_report_gap(site_);
   changes_due_ = std::clamp(changes_due_, now - gap / 2, now) + gap;
@@ -154,29 +150,12 @@ void Reporter::report_periodic(Time now, Outbox& out) {
   }
   // While its collector is late, the leader would otherwise find the host stale.
   const bool unheard = !connected_ || unanswered_ >= 2 * control_.report_period;
-  reports.copied = unheard && leader_ && allowance_.spend(now, reports.rows.size());
-  send_rows(std::move(reports), out);
+  reports.copied = unheard && leader_;
+  send(std::move(reports), collector_, out);
   // Counted in reports sent, so that a host that was itself held up does not blame its collector.
   unanswered_ += interval;
   if (connected_ && unanswered_ >= longest_silence(control_)) give_up_at_ = now;
   slice_due_ = next_multiple(now, interval, in_rounds_ ? Duration() : site_.layout.stagger(host_, interval));
-}
-
-// Each datagram is a report of its own, so that a loss costs only its rows.
-void Reporter::send_rows(Reports reports, Outbox& out) {
-  if (!control_.report_datagrams) return send(std::move(reports), collector_, out);
-  const Reports empty{.urgent = reports.urgent, .copied = reports.copied};
-  Reports piece = empty;
-  std::size_t bytes = kHeadBytes;
-  for (const RowView row : reports.rows.views()) {
-    if (bytes + encoded_bytes(row) > kMaxDatagramReportBytes) {
-      send(std::exchange(piece, empty), collector_, out);
-      bytes = kHeadBytes;
-    }
-    bytes += encoded_bytes(row);
-    piece.rows.add(row);
-  }
-  send(std::move(piece), collector_, out);
 }
 
 void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
@@ -186,7 +165,10 @@ void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
   if (reports.copied) {
     out.send(node_of(*leader_), reports);
     told_others_ = stamp_.sequence;
+    if (reports.urgent && connected_) return held_.push_back(std::move(reports));
   }
+  for (Reports& earlier : std::exchange(held_, {}))
+    out.send({Role::kCollector, collector_}, std::move(earlier));
   out.send({Role::kCollector, collector}, std::move(reports));
 }
 

@@ -36,7 +36,6 @@ class Reporter {
   void move_to(Time now, std::uint32_t collector);
   void report_periodic(Time now, Outbox& out);
   void report_changes(Time now, Outbox& out);
-  void send_rows(Reports reports, Outbox& out);
   void send(Reports reports, std::uint32_t collector, Outbox& out);
 
   const Site& site_;
@@ -50,9 +49,9 @@ class Reporter {
   std::uint32_t collector_;
   bool connected_ = false;
   std::optional<ReplicaId> leader_;  // Only if hosts may report to it.
-  DirectAllowance allowance_;
   ReportStamp stamp_;
   std::uint64_t told_others_ = 0;
+  std::vector<Reports> held_;  // Sent to the leader, and not yet to the collector.
   std::size_t next_slice_ = 0;
   Time slice_due_;
   Time changes_due_ = kLongAgo;

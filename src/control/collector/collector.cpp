@@ -4,9 +4,7 @@
 
 #include "base/overloaded.h"
 #include "base/work_list.h"
-#include "control/collector/planner_shard.h"
 #include "control/collector/row_change.h"
-#include "protocol/report_routes.h"
 
 namespace heliostat {
 namespace {
@@ -24,7 +22,7 @@ constexpr std::size_t kRowsAhead = 6;
 
 class Collector final : public Node {
  public:
-  Collector(const Site& site, std::uint32_t index, const Boot& boot)
+  Collector(const Site& site, const Boot& boot)
       : site_(site),
         control_(site.fabric.control),
         pause_(control_.batch *
@@ -34,14 +32,12 @@ class Collector final : public Node {
         rows_(site.fabric.tors),
         passed_on_(site.fabric.tors),
         hosts_(site.layout.hosts),
-        shard_(site.fabric, index),
         booted_at_(boot.now) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     std::visit(Overloaded{
                    [&](Reports& reports) { take(now, HostId(from.index), reports, out); },
                    [&](DemandInterest& interest) { subscribe(now, from, interest); },
-                   [&](WiringNews& news) { shard_.take(now, news); },
                    [&](RecordRequest&) {
                      out.send(from, Record{.incarnation = boot_,
                                            .as_of = now,
@@ -57,8 +53,6 @@ class Collector final : public Node {
     std::erase_if(feeds_, [&](const auto& entry) {
       return now > entry.second.asked_at + kHeartbeatsOfInterest * control_.heartbeat();
     });
-    shard_.flush(out, prepared_);
-    if (!leader_ || !feeds_.contains(node_of(*leader_))) prepared_.clear();
     Time next = kNever;
     for (auto& [replica, feed] : feeds_) {
       if (now >= feed.due()) send(now, replica, feed, out);
@@ -70,7 +64,6 @@ class Collector final : public Node {
   void measure(Time /*now*/, std::vector<Metric>& metrics) const override {
     metrics.push_back(Metric::counter("collector_reports_total", "Demand rows taken from ToRs", taken_));
     metrics.push_back(Metric::counter("collector_changes_total", "Demand rows passed on", changes_));
-    shard_.measure(metrics);
   }
 
  private:
@@ -89,13 +82,12 @@ class Collector final : public Node {
   // What one replica has yet to be sent.
   struct Feed {
     explicit Feed(std::size_t tors) : changed(tors) {}
-    [[nodiscard]] Time due() const {
-      return leading && !changed.empty() ? std::min(changes_due, ages_due) : ages_due;
-    }
+    [[nodiscard]] Time due() const { return leading && awaited ? std::min(changes_due, ages_due) : ages_due; }
 
     WorkList<TorId> changed;
     bool leading = false;
     bool whole = false;
+    bool awaited = false;  // The leader has not had some of the changed rows from their hosts.
     std::uint64_t sequence = 0;
     Time asked_at;
     Time changes_due = kLongAgo;
@@ -135,17 +127,17 @@ class Collector final : public Node {
     const RowChange enough = now < row.minor_change_at ? RowChange::kMajor : RowChange::kMinor;
     if (replicas_have_it && compare_rows(site_.fabric, passed_on_[tor].row.view(), report) < enough) return;
     row.minor_change_at = now + kPeriodsPerMinorChange * control_.report_period;
-    // The leader's own prepare for a copied row is already as far on its way.
-    if (!reports.copied && !cut_off(now, false)) shard_.place(now, passed_on_[tor].row.view(), report);
     passed_on_[tor].stamp = reports.stamp;
     passed_on_[tor].row.assign(report);
     row.refresh_at = next_multiple(now, kRefreshEvery, kRefreshEvery * tor.value / std::ssize(rows_));
     ++changes_;
-    for (auto& [replica, feed] : feeds_) feed.changed.add(tor);
+    for (auto& [replica, feed] : feeds_) {
+      feed.changed.add(tor);
+      feed.awaited = feed.awaited || !reports.copied;
+    }
   }
 
   void subscribe(Time now, NodeId replica, const DemandInterest& interest) {
-    if (interest.leading != (leader_ == ReplicaId(replica.index))) shard_.forget();
     if (leader_ == ReplicaId(replica.index)) leader_.reset();
     if (interest.leading) leader_ = ReplicaId(replica.index);
     if (interest.leading && !interest.unheard) heard_by_leader_at_ = now;
@@ -181,11 +173,7 @@ class Collector final : public Node {
       update.rows.add(passed_on_[tor].row.view());
       update.stamps.push_back(passed_on_[tor].stamp);
     });
-    if (leader_ == ReplicaId(replica.index)) {
-      update.prepared = std::exchange(prepared_, {});
-      update.wants_wiring = !shard_.informed() && uses_planner_shards(site_);
-    }
-    if (!update.rows.empty()) feed.changes_due = now + pause_;
+    if (std::exchange(feed.awaited, false)) feed.changes_due = now + pause_;
     if (now >= feed.ages_due) {
       update.ages = ages(now);
       // The standbys take turns, or their updates together would hold up the leader's.
@@ -216,8 +204,6 @@ class Collector final : public Node {
   IdVector<HostId, Host> hosts_;
   std::map<NodeId, Feed> feeds_;
   std::optional<ReplicaId> leader_;
-  PlannerShard shard_;
-  std::vector<Circuit> prepared_;  // By the shard, and not yet told to the leader.
   Time booted_at_;
   Time heard_by_leader_at_ = kLongAgo;
   std::uint64_t taken_ = 0;
@@ -226,8 +212,8 @@ class Collector final : public Node {
 
 }  // namespace
 
-std::unique_ptr<Node> make_collector(const Site& site, std::uint32_t index, const Boot& boot) {
-  return std::make_unique<Collector>(site, index, boot);
+std::unique_ptr<Node> make_collector(const Site& site, const Boot& boot) {
+  return std::make_unique<Collector>(site, boot);
 }
 
 }  // namespace heliostat

@@ -10,9 +10,7 @@
 #include "control/controller/stage_times.h"
 #include "control/controller/stored_form.h"
 #include "control/controller/token_guard.h"
-#include "control/controller/wiring_feed.h"
 #include "protocol/event_log.h"
-#include "protocol/report_routes.h"
 
 namespace heliostat {
 namespace {
@@ -24,15 +22,12 @@ struct Leadership {
       : term(raft.term()),
         switches(site, now, term, state, proposer),
         rollout(site, progress_at, state, demand, switches, proposer, planners),
-        desk(raft, state, switches, rollout, proposer) {
-    if (uses_planner_shards(site)) shards.emplace(site, term, state.wiring());
-  }
+        desk(raft, state, switches, rollout, proposer) {}
 
   Token term;
   SwitchLinks switches;
   Rollout rollout;
   OperatorDesk desk;
-  std::optional<WiringFeed> shards;
 };
 
 bool tells_progress(const Entry& entry) {
@@ -61,11 +56,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
                      if (from.index < kMaxReplicas)
                        raft_.receive(now, ReplicaId(from.index), std::move(raft));
                    },
-                   [&](DemandUpdate& update) {
-                     demand_.take(now, from.index, update);
-                     if (update.wants_wiring && leader_ && leader_->shards)
-                       leader_->shards->asked(now, from.index);
-                   },
+                   [&](DemandUpdate& update) { demand_.take(now, from.index, update); },
                    [&](Reports& reports) { demand_.take(now, HostId(from.index), reports); },
                    [&](SwitchStatus& status) {
                      const SpineId spine(from.index);
@@ -121,7 +112,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     std::ranges::move(output.disk, std::back_inserter(out.disk));
     std::ranges::move(output.notes, std::back_inserter(out.notes));
     if (output.memo) out.memo = std::move(output.memo);
-    return std::min(next, feed_shards(now, out));
+    return next;
   }
 
   void measure(Time now, std::vector<Metric>& metrics) const override {
@@ -173,17 +164,6 @@ class Controller final : public Node, private StateMachine, private Proposer {
     leader_.reset();
   }
 
-  // Shards prepare circuits while the policy plans, or while a schedule stands in for it.
-  Time feed_shards(Time now, Outbox& out) {
-    if (!leader_ || !leader_->shards) return kNever;
-    const CommittedFacts& facts = state_.facts();
-    const bool scripted = facts.schedule && facts.schedule->schedule.staged;
-    const bool plans = site_.fabric.planner.policy != Policy::kNone;
-    const bool wanted = facts.halted.empty() && (plans ? !facts.paused && !scripted : scripted);
-    return leader_->shards->advance(
-        now, [&](SpineId spine) { return wanted && leader_->switches.open(spine); }, out);
-  }
-
   Time ask_for_notices(Time now, Outbox& out) {
     if (now < notices_.ask_at()) return notices_.ask_at();
     std::vector<ReplicaId> others;
@@ -199,7 +179,6 @@ class Controller final : public Node, private StateMachine, private Proposer {
     const auto* staged = std::get_if<StageEntry>(&entry);
     if (staged == nullptr) return;
     leader_->switches.proposed(turn_.now, staged->stage, *turn_.out);
-    if (leader_->shards) leader_->shards->proposed(turn_.now, staged->stage);
   }
 
   Result<> apply(LogPosition position, std::string_view payload) override {

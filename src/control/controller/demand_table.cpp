@@ -32,7 +32,6 @@ void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& up
   if (update.whole) source.owes_rows = false;
 
   for (const HostAge& report : update.ages) choose_boot(now, report);
-  if (planner_ != nullptr && !update.prepared.empty()) planner_->suggest(now, update.prepared);
   auto stamp = update.stamps.begin();
   for_each_ahead<kRowsAhead>(
       update.rows, [&](const RowView& row) { rows_[row.src].prefetch(); },

@@ -36,8 +36,6 @@ class SwitchLinks {
   [[nodiscard]] bool holds(SpineId spine, Epoch epoch) const;
   // Whether it has gone silent, or its connection has broken.
   [[nodiscard]] bool down(Time now, SpineId spine) const;
-  // Whether new circuits may go on the spine.
-  [[nodiscard]] bool open(SpineId spine) const { return links_[spine].usable && !stalls_.stalled(spine); }
   // The highest epoch that any switch holds.
   [[nodiscard]] Epoch highest_epoch() const;
   [[nodiscard]] std::vector<SwitchView> views() const;

@@ -18,7 +18,6 @@ Adaptive::Adaptive(Board& board, Staging& staging)
       evidence_(board.fabric(), board.flight_time()),
       steadiness_(board.flight_time()),
       idle_(board),
-      suggestions_(board.fabric().tors, board.flight_time() / 2),
       notes_(board.shards()),
       sifting_(board.shards()),
       sifted_(board.shards()),
@@ -28,7 +27,6 @@ Adaptive::Adaptive(Board& board, Staging& staging)
 
 bool Adaptive::draft(Effort& effort) {
   follow_steadiness(effort);
-  suggestions_.expire(effort.now);
   for (; timers_.next() <= effort.now && !effort.spent(); effort.work += kWorkPerNeed) {
     const TorPair pair = timers_.pop();
     if (const Worth worth = board_.demand().unmet(pair); worth > 0) on_need({pair, worth});
@@ -176,10 +174,10 @@ inline std::int64_t Adaptive::sift(Time now, Need need, bool in_turn, std::size_
 
 // A port that holds an idle circuit must be released first, and that circuit's pair may come back. Among
 // equals the lowest lane is taken, which keeps the high ones free at both ends of later pairs.
-Lane Adaptive::choose_lane(TorPair pair, LaneSet idle, LaneSet from, LaneSet to) const {
+Lane Adaptive::choose_lane(TorPair /*pair*/, LaneSet idle, LaneSet from, LaneSet to) const {
   from &= idle;
   to &= idle;
-  return first((from & to) != 0 ? suggestions_.narrow(pair, from & to) : (from | to) != 0 ? from | to : idle);
+  return first((from & to) != 0 ? from & to : (from | to) != 0 ? from | to : idle);
 }
 
 // Pairs compete for a port by what they would gain, so one that needs no shift beats a slightly heavier one.

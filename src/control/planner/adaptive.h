@@ -8,7 +8,6 @@
 #include "control/planner/staging.h"
 #include "control/planner/steadiness.h"
 #include "control/planner/strategy.h"
-#include "control/planner/suggestions.h"
 #include "control/planner/trade_search.h"
 
 namespace heliostat::planning {
@@ -20,7 +19,6 @@ class Adaptive final : public Strategy {
   Adaptive(Board& board, Staging& staging);
 
   bool draft(Effort& effort) override;
-  void suggest(Time now, Wire wire) override { suggestions_.add(now, wire); }
   void set_paused(bool paused) override;
   [[nodiscard]] bool places_at_once(TorId src) const override {
     return !paused_ && evidence_.required(src, 0) == 0s;
@@ -97,7 +95,6 @@ class Adaptive final : public Strategy {
   int margin_percent_ = Steadiness::kUsual;
   Time steadiness_due_ = kLongAgo;
   IdleCircuits idle_;
-  Suggestions suggestions_;
   bool paused_ = false;
 
   PerShard<Notes> notes_;

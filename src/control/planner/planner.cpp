@@ -54,10 +54,6 @@ class StagedPlanner final : public Planner {
     guessed_at_ = now;
     if (unread_guesses_.size() >= kMostUnread) catch_up();
   }
-  void suggest(Time now, std::span<const Circuit> circuits) override {
-    for (const Wire& wire : wires_of(circuits)) strategy_->suggest(now, wire);
-    work_on_news_ += std::ssize(circuits);
-  }
   void set_stale(TorId tor, bool stale) override {
     catch_up();
     if (board_.stale(tor) != stale)

@@ -43,8 +43,6 @@ class Planner {
   // Expected circuits get free and idle ports, the most confident first, and yield at once to any demand.
   // Only `adaptive` acts on them. A ToR's guesses are dropped if it has no room for them beside its row.
   virtual void set_expected(Time now, std::span<const Expectation> guesses) = 0;
-  // Mirrors are already turning for these circuits, so their pairs should get those spines if they are free.
-  virtual void suggest(Time /*now*/, std::span<const Circuit> /*circuits*/) {}
   // Nothing is built from or to a stale ToR, and the circuits that it sends on are not evicted.
   virtual void set_stale(TorId tor, bool stale) = 0;
   // The ToR's lease has run out. Until it stops being stale, its demand is forgotten, and all its circuits

@@ -12,7 +12,6 @@ class Strategy : public BoardListener {
  public:
   // Changes the board's draft. Returns whether the spines it changed go dark as a whole.
   virtual bool draft(Effort& effort) = 0;
-  virtual void suggest(Time /*now*/, Wire /*wire*/) {}
   // While paused, draft() is not called, and nothing may pile up.
   virtual void set_paused(bool /*paused*/) {}
   // Whether a new pair of this sender would be given idle ports at once.

@@ -8,9 +8,6 @@ namespace heliostat {
 struct ControlSettings {
   Duration report_period = 10ms;
   bool urgent_reports = true;
-  bool urgent_to_leader = true;
-  bool planner_shards = true;
-  bool report_datagrams = false;
   Duration stale_after = 40ms;
   Duration lease = 1000ms;
   Duration quiet_after = 250ms;
@@ -28,12 +25,6 @@ struct ControlSettings {
     key("report_period_us", self.report_period, 500us, 10s, "Time between a ToR's periodic reports");
     key("urgent_reports", self.urgent_reports,
         "Whether a ToR also reports at once when a pair's need changes");
-    key("urgent_to_leader", self.urgent_to_leader,
-        "Whether urgent reports also go straight to the leader, while its packet budget allows");
-    key("planner_shards", self.planner_shards,
-        "Whether collectors choose spines and prepare circuits for the other reports");
-    key("report_datagrams", self.report_datagrams,
-        "Whether reports go over UDP where they would go over TCP");
     key("stale_after_ms", self.stale_after, 1ms, 60s, "Age at which a ToR's demand is no longer acted on");
     key("lease_ms", self.lease, 20ms, 60s, "How long a ToR may keep sending without word from a switch");
     key("quiet_after_ms", self.quiet_after, 5ms, 60s,

@@ -205,11 +205,6 @@ void Connection::resend_after(Duration wait) const {
   if (!private_) resend_soon(socket_, wait);
 }
 
-DatagramSession* Connection::datagrams() {
-  if (!datagrams_ && !private_) datagrams_ = DatagramSession::create(*session_, socket_);
-  return datagrams_.get();
-}
-
 void Connection::count_packets() {
   const PacketCounts before = packets_;
   update_packet_counts(socket_, packets_);

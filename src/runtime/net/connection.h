@@ -4,7 +4,6 @@
 #include <string>
 
 #include "runtime/net/counters.h"
-#include "runtime/net/datagram_session.h"
 #include "runtime/net/frame.h"
 #include "runtime/net/tls.h"
 #include "runtime/system/event_loop.h"
@@ -46,9 +45,6 @@ class Connection {
   // Sets the least wait before a lost packet is sent again.
   void resend_after(Duration wait) const;
 
-  // After the handshake. Null on a Unix socket.
-  DatagramSession* datagrams();
-
   // Brings the packets in `counters` up to date.
   void count_packets();
 
@@ -72,7 +68,6 @@ class Connection {
   std::optional<Holder> peer_;
   std::size_t records_under_key_ = 0;
   PacketCounts packets_;
-  std::unique_ptr<DatagramSession> datagrams_;
 
   std::size_t read_allowance_ = 0;  // Bytes that may still be read before the loop's next turn.
   std::optional<Error> read_error_;

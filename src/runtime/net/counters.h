@@ -24,7 +24,6 @@ struct NetCounters {
   std::uint64_t bytes_in = 0;
   std::uint64_t bytes_out = 0;
   PacketCounts packets;
-  PacketCounts datagrams;  // Reports sent over UDP, and those received that were genuine.
   std::uint64_t key_updates = 0;
   std::uint64_t connections = 0;  // Open now.
   std::uint64_t unreached = 0;    // Peers that should be connected now, and are not.

@@ -34,8 +34,7 @@ std::vector<NodeId> standing_peers(const Cluster& cluster, NodeId self) {
     if (self.role == Role::kTor) {  // Whichever leads, it need not stop for every host's handshake.
       return reports_to_leader(*cluster.site) && peer.role == Role::kController && !cluster.find(peer)->spare;
     }
-    const bool prepares = self.role == Role::kCollector && uses_planner_shards(*cluster.site);
-    if (self.role != Role::kController && !prepares) return false;
+    if (self.role != Role::kController) return false;
     // A standby's too, so that a new leader need not wait for handshakes.
     return peer.role != Role::kSwitch ||
            cluster.site->fabric.kind_of(SpineId(peer.index)) == SpineKind::kDemandAware;

@@ -58,10 +58,6 @@ bool Mesh::permits(NodeId id, Permission permission) const {
   return credential && allows(*credential, permission);
 }
 
-DatagramSession* Mesh::datagrams(NodeId id) {
-  return !isolated_ && connected(id) ? peer_of(id).connection->datagrams() : nullptr;
-}
-
 std::string Mesh::trouble(NodeId id) const {
   const auto found = peers_.find(id);
   return found != peers_.end() ? found->second->trouble : "";

@@ -55,8 +55,6 @@ class Mesh {
   [[nodiscard]] bool connected(NodeId id) const;
   // Whether the peer is a client whose credential allows it.
   [[nodiscard]] bool permits(NodeId id, Permission permission) const;
-  // Null unless frames can pass to and from the peer, over TCP.
-  DatagramSession* datagrams(NodeId id);
   // Why the last connection to a peer failed. Empty once there is a new one.
   [[nodiscard]] std::string trouble(NodeId id) const;
   void refuse(Refusal cause) { ++counters_.refused[cause]; }

@@ -1,6 +1,5 @@
 #include "runtime/net/transport.h"
 
-#include "runtime/net/datagram_port.h"
 #include "runtime/net/permissions.h"
 #include "runtime/net/routing.h"
 #include "runtime/system/clock.h"
@@ -22,14 +21,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
   Result<> listen(const Address& address) { return mesh_.listen(address); }
 
-  Result<> open_datagrams(EventLoop& loop, const Address& address, NodeId self) {
-    datagrams_ = HELIO_TRY(DatagramPort::open(
-        loop, address, self, mesh_, [this](NodeId from, std::string_view bytes) { deliver(from, bytes); }));
-    return {};
-  }
-
   void send(NodeId to, const Message& message) override {
-    if (datagrams_ && datagrams_->send(to, message)) return;
     const NodeId hop = routing_->next_hop(to);
     FrameHeader header{.urgent = is_urgent(message)};
     if (hop != to) {
@@ -55,7 +47,6 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   [[nodiscard]] std::string trouble(NodeId peer) const override { return mesh_.trouble(peer); }
   ProcessUsage usage() override {
     NetCounters counters = mesh_.count();
-    if (datagrams_) datagrams_->add_to(counters);
     return own_usage(started_at_, counters);
   }
 
@@ -114,7 +105,6 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   std::unique_ptr<TlsContext> tls_;
   Mesh mesh_;
   std::unique_ptr<Routing> routing_;
-  std::unique_ptr<DatagramPort> datagrams_;
 };
 
 }  // namespace
@@ -127,8 +117,6 @@ Result<std::unique_ptr<Transport>> Transport::create(EventLoop& loop, const Clus
   auto tls = HELIO_TRY(TlsContext::create(cluster, self, needed));
   auto transport = std::make_unique<MeshTransport>(loop, cluster, self, std::move(tls));
   if (member != nullptr) HELIO_TRY(transport->listen(cluster.listen_address(*member)));
-  if (member != nullptr && uses_datagrams(cluster.site->fabric.control, self.role))
-    HELIO_TRY(transport->open_datagrams(loop, cluster.listen_address(*member), self));
   return transport;
 }
 

@@ -45,8 +45,6 @@ void add_metrics(const ProcessUsage& usage, std::vector<Metric>& metrics) {
   add_both_ways("net_calls_total", "Reads from and writes to sockets", net.reads, net.writes);
   add_both_ways("net_bytes_total", "Bytes of TLS on sockets", net.bytes_in, net.bytes_out);
   add_both_ways("net_packets_total", "TCP segments", net.packets.in, net.packets.out);
-  add_both_ways("net_datagrams_total", "Reports sent or accepted over UDP", net.datagrams.in,
-                net.datagrams.out);
   add(kCounter, "net_key_updates_total", "TLS keys for sending that were replaced", net.key_updates);
   add(kGauge, "net_connections", "Open connections", net.connections);
   add(kGauge, "net_unreached_peers", "Peers that should be connected and are not", net.unreached);

@@ -1,11 +1,9 @@
-"""Notices and collectors' prepares are hints: they outlast a leader, and never harm a circuit that is in use."""
+"""Notices are hints: they outlast a leader, and never harm a circuit that is in use."""
 
-import math
 from collections import defaultdict
 
 from .check import check, expect
 from .history import outcome
-from .registers import planner_writes
 
 # Every node that is in service has heard of a pause, a fault or a change of voters within this time.
 SPREAD_S = 2
@@ -121,15 +119,3 @@ def guesses_spare_traffic(history):
                     and [row["spine"] for row in lit[old] if row["up_us"] < at_us < row["down_us"]] == [stage["spine"]]
                 ]
                 yield expect(not busy, replay, f"{stage} broke {busy} for the guess {new}")
-
-
-@check("hint")
-def shards_obey_pauses(history):
-    """A collector that has prepared circuits prepares no more while planning is paused."""
-    runs = planner_writes(history)
-    for paused, resumed in zip((run.end for run in runs), [*(run.start for run in runs[1:]), math.inf]):
-        first = {}
-        for event in history.within("metrics", paused + SPREAD_S, resumed):
-            count, node = event["values"].get("collector_prepares_total"), event["node"]
-            if count and node not in history.disturbed(paused, event["end"]):
-                yield expect(first.setdefault(node, count) == count, event, f"{node} has prepared more circuits")

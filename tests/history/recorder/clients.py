@@ -16,7 +16,7 @@ STALL_S = 0.02
 
 def parse_metrics(text):
     samples = (line.rsplit(" ", 1) for line in text.splitlines() if line.startswith("heliostat_"))
-    wanted = ("controller_", "collector_prepares", "switch_", "dark_link_", 'delivered_bytes_total{path="circuit"}')
+    wanted = ("controller_", "switch_", "dark_link_", 'delivered_bytes_total{path="circuit"}')
     values = {name.removeprefix("heliostat_"): value for name, value in samples}
     return {name: float(value) for name, value in values.items() if name.startswith(wanted) and "source=" not in name}
 

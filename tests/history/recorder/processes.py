@@ -36,14 +36,6 @@ def create_folder(binary, out):
     return out / "cluster"
 
 
-def share_without_copies(share, folder):
-    """A ToR host that runs from it sends the leader no urgent reports, so its collector prepares its circuits."""
-    shutil.copytree(share, folder, dirs_exist_ok=True)
-    fabric = folder / "fabric.toml"
-    fabric.write_text(fabric.read_text().replace("urgent_to_leader = true", "urgent_to_leader = false"))
-    return folder
-
-
 def usage_of(pid, disk):
     proc = Path("/proc", str(pid))
     return {
@@ -68,10 +60,7 @@ class Processes:
     def start(self, name):
         role, number = name.split(":")
         data = ["--data", self._disk(name)] if role == "controller" else []
-        share = self._cluster.share(name)
-        if role == "tor" and int(number) % 2:
-            share = share_without_copies(share, self._out / "shares" / name)
-        words = self._cluster.command(role, "--id", number, *data, folder=share)
+        words = self._cluster.command(role, "--id", number, *data, folder=self._cluster.share(name))
         # setpriv ends the process with this one, even if it is paused and this one is killed.
         command = ["setpriv", "--pdeathsig", "KILL", *words]
         self._running[name] = subprocess.Popen(command, stdout=self._output, stderr=self._output)

@@ -1,7 +1,6 @@
 #include "experiment/results/record/recorder.h"
 
 #include "base/overloaded.h"
-#include "protocol/report_routes.h"
 
 namespace heliostat {
 namespace {
@@ -14,7 +13,7 @@ constexpr Duration kLastBaselineLead = 20ms;
 Observations::Observations(const Site& site, const Experiment& experiment)
     : accounts(site),
       circuits(experiment.result(kCircuitsFile), site.layout, experiment.cuts),
-      stages(experiment.result(kScheduleFile), site.fabric, experiment.cuts, uses_planner_shards(site)),
+      stages(experiment.result(kScheduleFile), site.fabric, experiment.cuts),
       flows(experiment.result(kFlowsFile), site.layout),
       hosts(site.layout),
       completeness(experiment) {}

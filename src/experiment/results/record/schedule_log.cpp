@@ -9,10 +9,9 @@ constexpr Duration kLongestLull = 100ms;
 
 }  // namespace
 
-ScheduleLog::ScheduleLog(const std::filesystem::path& path, const Fabric& fabric, IdleCuts cuts,
-                         bool planner_shards)
+ScheduleLog::ScheduleLog(const std::filesystem::path& path, const Fabric& fabric, IdleCuts cuts)
     : cuts_(std::move(cuts)), file_(path), writer_(fabric) {
-  file_.write(schedule_header(true, planner_shards));
+  file_.write(schedule_header(true));
 }
 
 void ScheduleLog::add(Time now, Duration ahead, StageCommitted event) {

@@ -14,8 +14,7 @@ namespace heliostat {
 // that as the switches applied it. Stages are held back for a while, since reports come in any order.
 class ScheduleLog {
  public:
-  ScheduleLog(const std::filesystem::path& path, const Fabric& fabric, IdleCuts cuts = {},
-              bool planner_shards = false);
+  ScheduleLog(const std::filesystem::path& path, const Fabric& fabric, IdleCuts cuts = {});
 
   // Steps count from here. Stages proposed earlier are left out.
   void begin(Time trace_start) { start_ = trace_start; }
