@@ -10,8 +10,6 @@ const capacity = JSON.parse(byId("data").textContent ?? "");
 
 /** @type {Format} */
 const multiple = (scale) => `${Number(scale.toPrecision(3))}×`;
-/** @type {(index: number) => string} */
-const colourOf = (index) => COLOURS[index % COLOURS.length];
 /** @type {(text: string) => object} */
 const titled = (text) => ({ title: { display: true, text } });
 
@@ -21,17 +19,24 @@ function scaleChart() {
   const series = sweep === null ? [""] : [...new Set(candidates.map((each) => each.series))];
   const groups = series.map((name) => candidates.filter((each) => sweep === null || each.series === name));
   const datasets = groups.map((group, i) =>
-    dataset(series[i] || "load carried", group.map((each) => each.scale), colourOf(i), { maxBarThickness: 64 }));
+    dataset(series[i] || "load carried", group.map((each) => each.scale), COLOURS[i % COLOURS.length],
+      { maxBarThickness: 36 }));
   /** @type {ChartPlugin["afterDatasetsDraw"]} */
   const afterDatasetsDraw = (drawn) => groups.forEach((group, i) => {
-    Object.assign(drawn.ctx, { textAlign: "center", fillStyle: "#1c2430" });
+    Object.assign(drawn.ctx, { textAlign: "left", textBaseline: "middle", fillStyle: "#1c2430" });
     drawn.getDatasetMeta(i).data.forEach(({ x, y }, j) => {
-      if (drawn.isDatasetVisible(i)) drawn.ctx.fillText(multiple(group[j].scale), x, y - 7);
+      if (drawn.isDatasetVisible(i)) drawn.ctx.fillText(`${multiple(group[j].scale)} ${series[i]}`, x + 5, y);
     });
   });
   const setting = sweep === "split" ? "demand-aware spines, in place of rotors" : sweep;
+  byId("scales").style.minHeight = `${70 + 20 * candidates.length}px`;
   chart("scales", "bar", { labels: groups[0].map((each) => each.value ?? each.name), datasets }, multiple, {
-    scales: { x: { grid: { display: false }, ...(setting ? titled(setting) : {}) }, y: axis(multiple, { grace: "8%" }) },
+    indexAxis: "y",
+    interaction: { axis: "y" },
+    scales: {
+      x: axis(multiple, { grace: series[0] ? "40%" : "10%" }),
+      y: { grid: { display: false }, ticks: { autoSkip: false }, ...(setting ? titled(setting) : {}) },
+    },
     plugins: [{ id: "figures", afterDatasetsDraw }],
   });
 }
@@ -48,7 +53,7 @@ function trialChart() {
     .sort((a, b) => a.x - b.x));
   const scales = lines.flat().map(({ x }) => x);
   if (scales.length === 0) return nothing("trials", "No load was carried.");
-  const datasets = lines.map((line, i) => dataset(candidates[i].name, line, colourOf(i), { pointRadius: 2.5 }));
+  const datasets = lines.map((line, i) => nthLine(candidates[i].name, line, i, { pointRadius: 2.5 }));
   const ends = [Math.min(...scales), Math.max(...scales)].map((x) => ({ x, y: limit }));
   if (limit > 0) datasets.push(dataset("limit", ends, "#9aa3b1", { borderDash: [4, 4], borderWidth: 1 }));
 

@@ -3,6 +3,7 @@
 
 const COLOURS = ["#1f66c1", "#e8912d", "#2a9d78", "#8e5bc4", "#c2352b", "#7a8494", "#b3a000", "#d0609b"];
 const [BLUE, ORANGE, , , RED] = COLOURS;
+const DASHES = [[], [7, 3], [2, 2], [9, 3, 2, 3]];
 
 // Numbers
 
@@ -51,7 +52,7 @@ function fill(id, ...children) {
 
 /** @type {(id: string, text: string) => void} */
 const nothing = (id, text) => fill(id, element("p", "nothing", text));
-/** @type {(name: string, value: string) => Node} */
+/** @type {(name: Content, value: string) => Node} */
 const tile = (name, value) => element("div", "", element("dt", "", name), element("dd", "", value));
 
 /** @type {(id: string, header: string[], rows: Cell[][], columnClass?: (column: number) => string) => void} */
@@ -79,22 +80,49 @@ Object.assign(Chart.defaults.plugins.legend.labels, { boxWidth: 10, boxHeight: 1
 /** @type {(label: string, data: Dataset["data"], colour: string, more?: object) => Dataset} */
 const dataset = (label, data, colour, more = {}) =>
   ({ label, data, borderColor: colour, backgroundColor: colour, ...more });
+// One of many lines. Where the colours run out, the dashes differ.
+/** @type {(label: string, data: Dataset["data"], index: number, more?: object) => Dataset} */
+const nthLine = (label, data, index, more = {}) => dataset(label, data, COLOURS[index % COLOURS.length],
+  { borderDash: DASHES[Math.floor(index / COLOURS.length) % DASHES.length], ...more });
 const area = { fill: "stack", borderWidth: 0 };
 /** @type {(format: Format, more?: object) => object} */
 const axis = (format, more = {}) =>
   ({ type: "linear", beginAtZero: true, ticks: { callback: format, maxTicksLimit: 6, includeBounds: false }, ...more });
+
+// Says in words what a chart shows: each bar, or the range of each line.
+/** @type {(type: string, data: { labels?: unknown[], datasets: Dataset[] }, format: Format) => string} */
+function describeChart(type, { labels = [], datasets }, format) {
+  return datasets.map(({ label, data, format: own = format }) => {
+    const values = data.map((point) => (typeof point === "object" && point !== null ? point.y : point));
+    const known = values.flatMap((value) => (typeof value === "number" ? [value] : []));
+    if (known.length === 0) return `${label}: no values.`;
+    if (type === "line") return `${label}: from ${own(Math.min(...known))} to ${own(Math.max(...known))}.`;
+    return `${label}: ${values.flatMap((value, i) => (value === null ? [] : `${labels[i]} ${own(value)}`)).join(", ")}.`;
+  }).join(" ");
+}
+
+/** @type {(canvas: HTMLCanvasElement, text: string) => void} */
+function labelPicture(canvas, text) {
+  canvas.setAttribute("role", "img");
+  canvas.setAttribute("aria-label", `${canvas.closest(".card")?.querySelector("h3")?.textContent ?? "Chart"}. ${text}`);
+}
+
+// A chart is a bitmap, which has to be drawn again for the width of the paper.
+matchMedia("print").addEventListener("change", () => Object.values(Chart.instances).forEach((each) => each.resize()));
 
 /** @type {(id: string, type: "line" | "bar", data: { labels?: unknown[], datasets: Dataset[] }, format: Format,
  *   settings: ChartSettings) => void} */
 function chart(id, type, data, format, { title, plugins = [], ...options }) {
   const canvas = element("canvas", "");
   fill(id, canvas);
+  labelPicture(canvas, describeChart(type, data, format));
   /** @type {(item: TooltipItem) => string} */
   const label = (item) => {
     const value = item.parsed[options.indexAxis === "y" ? "x" : "y"];
     return `${item.dataset.label}: ${(data.datasets[item.datasetIndex].format ?? format)(value)}`;
   };
   const callbacks = title ? { label, title } : { label };
-  const config = { type, data, plugins, options: { ...options, plugins: { tooltip: { callbacks } } } };
+  const legend = data.datasets.length > COLOURS.length ? { labels: { boxWidth: 26, boxHeight: 0 } } : {};
+  const config = { type, data, plugins, options: { ...options, plugins: { tooltip: { callbacks }, legend } } };
   new Chart(canvas, /** @type {import("chart.js").ChartConfiguration} */ (config));
 }

@@ -3,6 +3,25 @@
 /** @type {ReportData} */
 const report = JSON.parse(byId("data").textContent ?? "");
 
+/** @type {Record<string, string>} */
+const MEANINGS = {
+  "p50 retarget": "half of the needs had a circuit by then",
+  "p99 retarget": "99% had one by then",
+  "needs ready": "waited under 1 ms",
+  "needs never met": "ended with no circuit",
+  "missed share": "of the bytes that were due a circuit, had none",
+  "direct share": "of the bytes between named pairs, had a circuit",
+  "moves per need": "circuits lit for each need",
+  "circuits lit in vain": "carried next to nothing",
+  "stale circuits": "lit for traffic that had long gone",
+  "mean queueing": "a byte's wait in buffers",
+  "fullest buffer": "the most in any one ToR",
+  "p50 flow completion": "half of the flows took less",
+  "p99 flow completion": "99% took less",
+};
+/** @type {(label: string) => Node} */
+const explained = (label) => element("span", "", label, element("small", "", MEANINGS[label] ?? ""));
+
 // Each fault is a line, numbered as in the table at the foot of the page.
 /** @type {(faults: Fault[]) => ChartPlugin} */
 function faultMarks(faults) {
@@ -47,8 +66,7 @@ function percentileChart(id, runs) {
     return nothing(id, noNeeds(runs[0].summary, runs[0].summary.score.never_met ? "No need was met." : "No pair needed a circuit."));
   }
   const labels = runs[0].charts.percentiles.share.map((share) => Math.min(4, -Math.log10(1 - share)));
-  const datasets = runs.map((run, i) =>
-    dataset(runs.length > 1 ? run.name : "retarget time", run.charts.percentiles.ms, COLOURS[i % COLOURS.length]));
+  const datasets = runs.map((run, i) => nthLine(runs.length > 1 ? run.name : "retarget time", run.charts.percentiles.ms, i));
   const dark = runs[0].summary.setup.dark_ms;
   datasets.push(dataset("dark time", labels.map(() => dark), "#9aa3b1", { borderDash: [4, 4], borderWidth: 1 }));
   /** @type {Format} */
@@ -134,23 +152,47 @@ function heatMap(id, heat, { value, format, colour }) {
     context.fillRect(cell % heat.side, Math.floor(cell / heat.side), 1, 1);
   }
 
-  const reading = element("p", "reading", `A cell is ${heat.tors_per_cell} by ${heat.tors_per_cell} ToRs.`);
+  const reading = element("p", "reading", `A cell is ${heat.tors_per_cell} by ${heat.tors_per_cell} ToRs. ` +
+    "Point at one, or use the arrow keys.");
   /** @type {Format} */
   const tors = (index) => {
     const [first, last] = [index * heat.tors_per_cell, Math.min(heat.tors, (index + 1) * heat.tors_per_cell) - 1];
     return first === last ? `${first}` : `${first}–${last}`;
   };
-  canvas.addEventListener("pointermove", ({ offsetX, offsetY }) => {
-    /** @type {(offset: number) => number} */
-    const place = (offset) => Math.max(0, Math.min(heat.side - 1, Math.floor((offset / canvas.clientWidth) * heat.side)));
-    const cell = place(offsetY) * heat.side + place(offsetX);
-    reading.textContent = `ToR ${tors(place(offsetY))} to ${tors(place(offsetX))}: ` +
+  const cursor = element("i", "cursor");
+  let [row, column] = [0, 0];
+  /** @type {(toRow: number, toColumn: number) => void} */
+  const read = (toRow, toColumn) => {
+    [row, column] = [toRow, toColumn].map((index) => Math.max(0, Math.min(heat.side - 1, Math.floor(index))));
+    const cell = row * heat.side + column;
+    const [top, left, side] = [row, column, 1].map((count) => `${(100 * count) / heat.side}%`);
+    Object.assign(cursor.style, { top, left, width: side, height: side, display: "block" });
+    reading.textContent = `ToR ${tors(row)} to ${tors(column)}: ` +
       `${size(heat.offered_bytes[cell])} offered, ${size(heat.direct_bytes[cell])} on circuits`;
+  };
+  /** @type {(event: PointerEvent) => void} */
+  const point = ({ offsetX, offsetY }) =>
+    read((offsetY * heat.side) / canvas.clientHeight, (offsetX * heat.side) / canvas.clientWidth);
+  Object.assign(canvas, { tabIndex: 0, onpointermove: point, onpointerdown: point });
+  canvas.addEventListener("keydown", (event) => {
+    const step = { ArrowUp: [-1, 0], ArrowDown: [1, 0], ArrowLeft: [0, -1], ArrowRight: [0, 1] }[event.key];
+    if (!step) return;
+    event.preventDefault();
+    read(row + step[0], column + step[1]);
   });
+  reading.setAttribute("aria-live", "polite");
 
+  /** @type {(className: string, name: string) => Node} */
+  const scale = (className, name) =>
+    element("p", className, ...["0", name, whole(heat.tors - 1)].map((text) => element("span", "", text)));
+  const map = element("div", "heat-map", scale("across", "to ToR"), scale("down", "from ToR"),
+    element("div", "cells", canvas, cursor));
   const bar = element("i", "");
   bar.style.background = `linear-gradient(to right, ${[0, 0.25, 0.5, 0.75, 1].map(colour).join()})`;
-  fill(id, canvas, element("p", "key", format(low), bar, format(high)), reading);
+  fill(id, map, element("p", "key", format(low), bar, format(high)), reading);
+  const most = cells.reduce((a, b) => (value(b) > value(a) ? b : a));
+  labelPicture(canvas, `From ${format(low)} to ${format(high)}, which is for ToR ${tors(Math.floor(most / heat.side))} ` +
+    `to ${tors(most % heat.side)}. The arrow keys read each cell.`);
 }
 
 /** @type {(run: Run) => void} */
@@ -190,16 +232,22 @@ function worstTors({ summary, charts }) {
   const rows = [
     ...causes.filter(([cause]) => cause !== "buffer_overflow").map(([cause, dropped]) => ({
       dropped,
-      cells: [cause === "tor_down" ? torsDown(summary) : `on the way: ${words(cause)}`, "", size(dropped), ""],
+      cells: [cause === "tor_down" ? torsDown(summary) : `on the way: ${words(cause)}`, "", size(dropped), "", ""],
     })),
     ...tors.map((tor) => ({
       dropped: tor.dropped_bytes,
-      cells: [tor.tor, size(tor.accepted_bytes), size(tor.dropped_bytes), size(tor.peak_buffer_bytes)],
+      cells: [tor.tor, size(tor.accepted_bytes), size(tor.dropped_bytes), size(tor.dropped_as_receiver_bytes ?? null),
+        size(tor.peak_buffer_bytes)],
     })),
   ].sort((a, b) => b.dropped - a.dropped);
-  fill("worst-tors-note", causes.length > 0 ? "By bytes dropped." : "Nothing was dropped. These had the fullest buffers.");
+  /** @type {(values: number[]) => number} */
+  const sum = (values) => values.reduce((a, b) => a + b, 0);
+  const covered = sum(rows.map(({ dropped }) => dropped)) / sum(causes.map(([, bytes]) => bytes));
+  fill("worst-tors-note", causes.length === 0 ? "Nothing was dropped. These had the fullest buffers."
+    : `These account for ${percent(Math.min(1, covered))} of the bytes dropped. A sender drops what its buffer cannot ` +
+      "hold, and a receiver what arrives faster than it can take.");
   if (rows.length === 0) return nothing("worst-tors", "No ToR stands out.");
-  table("worst-tors", ["ToR", "accepted", "dropped", "fullest buffer"], rows.map(({ cells }) => cells));
+  table("worst-tors", ["ToR", "accepted", "dropped", "as receiver", "fullest buffer"], rows.map(({ cells }) => cells));
 }
 
 /** @type {(run: Run) => void} */
@@ -247,7 +295,8 @@ function accountTables({ summary }) {
 /** @type {(run: Run) => void} */
 function guessTable({ summary }) {
   const { circuits_lit, sources } = summary.control.guesses ?? { circuits_lit: 0, sources: [] };
-  fill("guesses-note", `Circuits lit on a guess: ${whole(circuits_lit)}.`);
+  fill("guesses-note", `Circuits lit on a guess: ${whole(circuits_lit)}. ` +
+    "A guess is traffic that a job announced, or that the controller predicted, before it came.");
   if (sources.length === 0) return nothing("guesses", "No notice or prediction was acted on.");
   table("guesses", ["source", "right", "wrong", "late", "acted on", "of which right"], sources.map((source) => {
     const acted = source.acted_right + source.acted_wrong;
@@ -261,7 +310,8 @@ function guessTable({ summary }) {
 /** @type {(run: Run) => void} */
 function showRun(run) {
   const measures = run.measures.filter(({ text }) => text !== "-");
-  fill("tiles", ...measures.map(({ label, text }) => tile(label, text)));
+  fill("tiles", ...measures.map(({ label, text }) => tile(explained(label), text)));
+  if (report.runs.length > 1) fill("shown", `In detail: ${run.name}`);
   percentileChart("percentiles", [run]);
   const parts = [stepChart, waitChart, trafficCharts, heatMaps, worstTors, worstPairs, accountTables, guessTable];
   for (const show of parts) show(run);
@@ -273,11 +323,14 @@ function showRun(run) {
 function showComparison(runs) {
   byId("comparison").hidden = false;
   const rows = runs[0].measures
-    .map(({ label }, i) => [label, ...runs.map((run) => run.measures[i].text)])
+    .map(({ label }, i) => [explained(label), ...runs.map((run) => run.measures[i].text)])
     .filter((cells) => cells.slice(1).some((text) => text !== "-"));
-  /** @type {(column: number) => string} */
+  /** @type {(column: number) => "best" | "fails" | ""} */
   const columnClass = (i) => (report.leaders.includes(i - 1) ? "best" : runs[i - 1]?.passes === false ? "fails" : "");
-  table("side-by-side", ["", ...runs.map((run) => run.name)], rows, columnClass);
+  const marks = { best: report.leaders.length > 1 ? "tied best" : "best", fails: "fails", "": "" };
+  const names = runs.map((run, i) => element("span", "", run.name, element("small", "", marks[columnClass(i + 1)])));
+  table("side-by-side", ["", ...names], rows, columnClass);
+  for (const card of byId("comparison").querySelectorAll(".card")) card.classList.toggle("wide", runs.length > 3);
   percentileChart("compared-percentiles", runs);
   fill("tabs", ...runs.map((run) => Object.assign(element("button", "", run.name), { onclick: () => showRun(run) })));
 }

@@ -160,7 +160,9 @@ interface Run {
     waits: WaitBin[];
     series: Record<string, number[]>;
     heat: Heat;
-    worst_tors: Record<"tor" | "accepted_bytes" | "dropped_bytes" | "peak_buffer_bytes", number>[];
+    worst_tors: (Record<"tor" | "accepted_bytes" | "dropped_bytes" | "peak_buffer_bytes", number> & {
+      dropped_as_receiver_bytes?: number;
+    })[];
     worst_pairs: (Record<"src" | "dst" | "circuit" | "onset_ms" | "breaks" | "missed_bytes", number> & {
       wait_ms: Figure;
     })[];

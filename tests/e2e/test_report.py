@@ -7,6 +7,7 @@ import shutil
 import pytest
 from selenium import webdriver
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 
 
 @pytest.fixture
@@ -108,6 +109,7 @@ def test_the_worst_tors_are_those_whose_bytes_were_dropped(heliostat, rehearse, 
     show(browser, tmp_path / "full/report.html")
     assert first_column(browser, "#worst-tors")[0] == "5"
     assert set(first_column(browser, "#worst-tors")) <= {"5", "9"}
+    assert text(browser, "#worst-tors-note").startswith("These account for 100% of the bytes dropped.")
 
 
 def test_a_broken_promise_comes_first(rehearse, browser, tmp_path):
@@ -135,10 +137,44 @@ def test_runs_go_side_by_side_and_their_names_stay_text(heliostat, rehearse, bro
 
     tabs = browser.find_elements(By.CSS_SELECTOR, "#tabs button")
     assert [tab.text for tab in tabs] == [name, "r"]
-    assert text(browser, "th.best") == "r"
+    assert text(browser, "th.best").split() == ["r", "best"]
     assert "circuit" in plotted(browser, "paths")
     tabs[0].click()
     assert "circuit" not in plotted(browser, "paths")
+
+
+def test_nine_candidates_stay_apart_on_screen_and_on_paper(heliostat, rehearse, browser, tmp_path):
+    fabrics = [f"dark-for-{ms}-milliseconds.toml" for ms in (5, 10, 20)]
+    for name in fabrics:
+        (tmp_path / name).write_text(f"demand_aware.reconfiguration_us = {name.split('-')[2]}000\n")
+    heliostat("compare", "--trace", "t.csv", "--tors", 64, "--out", "c", "--fabric", *fabrics,
+              "--policy", "adaptive", "greedy", "helios")
+    show(browser, tmp_path / "c/report.html")
+    looks = browser.execute_script("return Chart.getChart(document.querySelector('#compared-percentiles canvas'))"
+                                   ".data.datasets.map((line) => `${line.borderColor} ${line.borderDash}`)")
+    assert len(set(looks)) == len(looks) == 10
+    assert text(browser, "#shown") == "In detail: adaptive on dark-for-5-milliseconds"
+
+    browser.execute_cdp_cmd("Emulation.setEmulatedMedia", {"media": "print"})
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                            {"width": 700, "height": 990, "deviceScaleFactor": 1, "mobile": False})
+    try:
+        assert browser.execute_script("return Math.max(...[...document.querySelectorAll('canvas, table')]"
+                                      ".map((each) => each.getBoundingClientRect().right))") <= 700
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+        browser.execute_cdp_cmd("Emulation.setEmulatedMedia", {"media": ""})
+
+
+def test_the_page_can_be_read_without_eyes_or_a_mouse(rehearse, browser, tmp_path):
+    rehearse("r")
+    show(browser, tmp_path / "r/report.html")
+    labels = [canvas.accessible_name for canvas in browser.find_elements(By.CSS_SELECTOR, "canvas")]
+    assert len(labels) >= 8 and all(any(letter.isdigit() for letter in label) for label in labels)
+    assert any(label.startswith("By step. p50: detect ") for label in labels)
+    browser.find_element(By.CSS_SELECTOR, "#heat-demand canvas").send_keys(Keys.DOWN, Keys.DOWN, Keys.RIGHT)
+    assert text(browser, "#heat-demand .reading").startswith("ToR 2 to 1: ")
+    assert "ended with no circuit" in text(browser, "#tiles")
 
 
 def test_report_rebuilds_the_page_of_a_comparison(heliostat, rehearse, tmp_path):
