@@ -35,7 +35,7 @@ struct ExperimentOptions : FabricOptions {
   // Only checks the inputs.
   [[nodiscard]] Result<Experiment> read(Layout (*layout_for)(const Fabric&)) const;
 
-  // Prints what Director::conclude() returned, and fails if a promise was broken.
+  // Prints what ExperimentRunner::conclude() returned, and fails if a promise was broken.
   [[nodiscard]] Result<> present(const Json& summary) const;
 
  private:

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/experiment_options.h"
-#include "experiment/runner/live_stage.h"
+#include "experiment/runner/live_backend.h"
 
 namespace heliostat {
 
@@ -26,7 +26,7 @@ inline Result<> record_on(const Cluster& cluster, const ExperimentOptions& optio
   std::erase_if(experiment.controllers, [](NodeId node) { return node.role != Role::kController; });
   std::ranges::sort(experiment.controllers);
   experiment.start = start;
-  return options.present(HELIO_TRY(LiveStage(cluster, experiment, std::move(fed_hosts)).perform()));
+  return options.present(HELIO_TRY(LiveBackend(cluster, experiment, std::move(fed_hosts)).perform()));
 }
 
 }  // namespace heliostat

@@ -1,4 +1,4 @@
-// Which stages a director records, and at what times, when replicas fail and clocks differ.
+// Which stages a runner records, and at what times, when replicas fail and clocks differ.
 #include <gmock/gmock.h>
 
 #include "experiment/results/result_files.h"

@@ -35,20 +35,20 @@ ScriptedCluster::~ScriptedCluster() {
 Result<Json> ScriptedCluster::perform(const std::function<void(Duration)>& script) {
   experiment.folder.reset();
   experiment.folder = HELIO_TRY(ResultsFolder::claim(experiment.out, ResultsFolder::Use::kRun, {}));
-  const auto director = HELIO_TRY(Director::create(site, experiment, *this, now));
+  const auto runner = HELIO_TRY(ExperimentRunner::create(site, experiment, *this, now));
   Outbox out;
   std::vector<Envelope> replies;
-  for (; !director->finished(); now += kStep) {
+  for (; !runner->finished(); now += kStep) {
     if (start) script(now - *start);
     for (const Envelope& reply : std::exchange(replies, {}))
-      director->receive(now, reply.peer, reply.message, out);
-    director->tick(now, out);
+      runner->receive(now, reply.peer, reply.message, out);
+    runner->tick(now, out);
     for (const Envelope& request : std::exchange(out.messages, {})) {
       if (const auto reply = answer(request))
         replies.insert(replies.end(), copies_of_reply(), {request.peer, *reply});
     }
   }
-  return director->conclude({{"extra", 7}}, 2);
+  return runner->conclude({{"extra", 7}}, 2);
 }
 
 std::optional<Message> ScriptedCluster::answer(const Envelope& request) {

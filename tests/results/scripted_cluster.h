@@ -3,14 +3,14 @@
 #include <functional>
 #include <map>
 
-#include "experiment/results/director.h"
+#include "experiment/results/experiment_runner.h"
 #include "protocol/event_log.h"
 #include "support/driver.h"
 
 namespace heliostat {
 
-// Nodes that answer a director's polls with whatever a test has put in them. Replica 0 leads at first.
-class ScriptedCluster : public Stagehand {
+// Nodes that answer a runner's polls with whatever a test has put in them. Replica 0 leads at first.
+class ScriptedCluster : public Backend {
  public:
   struct Actor {
     Record record;
@@ -25,7 +25,7 @@ class ScriptedCluster : public Stagehand {
   ScriptedCluster();
   ~ScriptedCluster() override;
 
-  // Runs a director to its end. `script` is called every step once the start is known, with the time into
+  // Runs a runner to its end. `script` is called every step once the start is known, with the time into
   // the trace.
   Result<Json> perform(const std::function<void(Duration)>& script = [](Duration /*elapsed*/) {});
   [[nodiscard]] std::string read(std::string_view result_file) const;

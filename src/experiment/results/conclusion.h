@@ -5,7 +5,7 @@
 
 namespace heliostat {
 
-// What the director knows at the end, beyond what the nodes recorded.
+// What the runner knows at the end, beyond what the nodes recorded.
 struct Ending {
   bool rehearsed = false;
   Time start;

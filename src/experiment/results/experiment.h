@@ -30,7 +30,7 @@ struct Experiment {
   bool standing_cluster = false;
   // In order. On a standing cluster, some of the first may have been replaced.
   std::vector<NodeId> controllers;
-  // An agreed instant for the trace to begin. The director then does not wait past it for slow nodes.
+  // An agreed instant for the trace to begin. The runner then does not wait past it for slow nodes.
   std::optional<Time> start;
   IdleCuts cuts;  // A rehearsal sets them for itself.
 

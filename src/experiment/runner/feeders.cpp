@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "deploy/core_plan.h"
-#include "experiment/results/record/back_office.h"
+#include "experiment/results/record/work_queue.h"
 #include "runtime/system/process.h"
 
 namespace heliostat {
@@ -19,7 +19,7 @@ constexpr Duration kWaitForSilentHost = 5s;
 class MadeAhead {
  public:
   explicit MadeAhead(std::shared_ptr<BatchMaker> maker) : maker_(std::move(maker)) {
-    office_->post([] { set_urgency(Urgency::kBulk); });
+    queue_->post([] { set_urgency(Urgency::kBulk); });
   }
 
   DueBatches operator()() {
@@ -27,7 +27,7 @@ class MadeAhead {
       const auto job = std::make_shared<std::packaged_task<DueBatches()>>(
           std::bind_front(&BatchMaker::next_stretch, maker_));
       ordered_.push_back(job->get_future());
-      office_->post([job] { (*job)(); });
+      queue_->post([job] { (*job)(); });
     }
     DueBatches next = ordered_.front().get();
     ordered_.pop_front();
@@ -35,7 +35,7 @@ class MadeAhead {
   }
 
  private:
-  std::unique_ptr<BackOffice> office_ = std::make_unique<BackOffice>(true);
+  std::unique_ptr<WorkQueue> queue_ = std::make_unique<WorkQueue>(true);
   std::shared_ptr<BatchMaker> maker_;
   std::list<std::future<DueBatches>> ordered_;
 };

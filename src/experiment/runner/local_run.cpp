@@ -9,7 +9,7 @@
 #include "deploy/node_pool.h"
 #include "deploy/placement.h"
 #include "experiment/results/result_files.h"
-#include "experiment/runner/live_stage.h"
+#include "experiment/runner/live_backend.h"
 
 namespace heliostat {
 namespace {
@@ -59,11 +59,11 @@ bool crashed(int wait_status) {
   return std::ranges::count(kFromOutside, WTERMSIG(wait_status)) == 0;
 }
 
-// A stage that owns its cluster's processes.
-class LocalStage : public LiveStage {
+// A backend that owns its cluster's processes.
+class LocalBackend : public LiveBackend {
  public:
-  LocalStage(const Cluster& cluster, const Experiment& experiment, bool gnmi)
-      : LiveStage(cluster, experiment, hosts_among(cluster.working_nodes())), gnmi_(gnmi) {}
+  LocalBackend(const Cluster& cluster, const Experiment& experiment, bool gnmi)
+      : LiveBackend(cluster, experiment, hosts_among(cluster.working_nodes())), gnmi_(gnmi) {}
 
   [[nodiscard]] const Result<>& crashes() const { return crashes_; }
 
@@ -100,7 +100,7 @@ class LocalStage : public LiveStage {
 
   void begin_trace(Time start) override {
     begun_ = true;
-    LiveStage::begin_trace(start);
+    LiveBackend::begin_trace(start);
     require(pool_->publish(experiment().out));
     if (std::ranges::count(experiment().faults, FaultAction::kRestartOld, &Fault::action) == 0) return;
     for (const NodeId id : cluster().working_nodes()) {
@@ -159,9 +159,9 @@ Result<LocalRun> run_locally(const Experiment& experiment, const LocalRunOptions
   placed.roster.local_sockets = options.local_sockets;
   const Cluster cluster = HELIO_TRY(create_cluster(folder->path(), experiment.fabric, placed.roster));
   on_created(cluster);
-  LocalStage stage(cluster, experiment, options.gnmi);
-  Json summary = HELIO_TRY(stage.perform());
-  return LocalRun{std::move(summary), stage.crashes()};
+  LocalBackend backend(cluster, experiment, options.gnmi);
+  Json summary = HELIO_TRY(backend.perform());
+  return LocalRun{std::move(summary), backend.crashes()};
 }
 
 }  // namespace heliostat

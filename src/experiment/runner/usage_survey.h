@@ -6,7 +6,7 @@
 namespace heliostat {
 
 // Samples every process of a cluster about once a second while a trace plays. It has a thread and connections
-// of its own, so that a busy director does not spoil its round trips. Its own process counts as the "client".
+// of its own, so that a busy runner does not spoil its round trips. Its own process counts as the "client".
 class UsageSurvey : private Node {
  public:
   // The cluster outlives the survey.

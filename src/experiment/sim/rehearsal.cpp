@@ -3,7 +3,7 @@
 #include <fmt/os.h>
 
 #include "emulation/roles/make_node.h"
-#include "experiment/results/director.h"
+#include "experiment/results/experiment_runner.h"
 #include "experiment/results/notice_summary.h"
 #include "experiment/results/result_files.h"
 #include "experiment/sim/idle_time.h"
@@ -16,10 +16,10 @@ namespace {
 
 constexpr Duration kProgressEvery = 5s;
 constexpr std::int64_t kMoreSlack = 3;
-constexpr NodeId kDirector{Role::kClient, 0};
+constexpr NodeId kRunner{Role::kClient, 0};
 constexpr NodeId feeder_of(HostId host) { return {Role::kClient, 1U + host.value}; }
 
-class Rehearsal : public Stagehand {
+class Rehearsal : public Backend {
  public:
   Rehearsal(const Experiment& experiment, const RehearsalOptions& options, std::int64_t slack)
       : experiment_(experiment),
@@ -34,23 +34,23 @@ class Rehearsal : public Stagehand {
 
   // Empty if the fabric was still at work where idle time was to be cut out.
   Result<std::optional<Json>> run() {
-    std::unique_ptr<Director> created =
-        HELIO_TRY(Director::create(site_, experiment_, *this, simulator_.now(), threads_ > 1));
-    Director& director = *created;
+    std::unique_ptr<ExperimentRunner> created =
+        HELIO_TRY(ExperimentRunner::create(site_, experiment_, *this, simulator_.now(), threads_ > 1));
+    ExperimentRunner& runner = *created;
     add_nodes(Role::kController, site_.fabric.consensus.replicas);
     add_nodes(Role::kTor, site_.layout.hosts);
     add_nodes(Role::kCollector, site_.layout.collectors);
     add_nodes(Role::kSwitch, site_.fabric.spine_count());
-    simulator_.add_conductor(kDirector, [&](const Boot& /*boot*/) { return std::move(created); });
+    simulator_.add_conductor(kRunner, [&](const Boot& /*boot*/) { return std::move(created); });
     const IdleCuts& cuts = experiment_.cuts;
-    for (auto cut = cuts.all().begin(); !director.finished();) {
+    for (auto cut = cuts.all().begin(); !runner.finished();) {
       simulator_.step();
       if (!begun_) continue;
       const Duration played = simulator_.now() - start_;
       for (; cut != cuts.all().end() && played >= cut->played_at; ++cut) {
-        if (!director.at_rest(simulator_.now())) return std::optional<Json>();
+        if (!runner.at_rest(simulator_.now())) return std::optional<Json>();
       }
-      if (options_.stop_when && options_.stop_when(cuts.traced(played), director.totals()))
+      if (options_.stop_when && options_.stop_when(cuts.traced(played), runner.totals()))
         return std::optional(Json());
     }
     if (!experiment_.out.empty()) write_log();
@@ -59,7 +59,7 @@ class Rehearsal : public Stagehand {
                    {"idle_ms_skipped", cuts.skipped() / 1ms}};
     if (!experiment_.notices.empty())
       add_notices(dynamic_cast<const NoticePlayer&>(*simulator_.node(scheduler())).tally(), extras);
-    return std::optional(HELIO_TRY(director.conclude(extras, threads_)));
+    return std::optional(HELIO_TRY(runner.conclude(extras, threads_)));
   }
 
   void begin_trace(Time start) override {

@@ -7,7 +7,7 @@
 namespace heliostat {
 
 // The control network of a rehearsal, with the costs, pacing and jitter of the settings. It loses only what a
-// faults file or the settings ask it to. Servers and the director are outside it, and pay only the hop.
+// faults file or the settings ask it to. Servers and the runner are outside it, and pay only the hop.
 // Change it only while no node but the conductor runs.
 class RehearsedNetwork : public Conditions {
  public:
@@ -15,7 +15,7 @@ class RehearsedNetwork : public Conditions {
   RehearsedNetwork(const Site& site, std::uint64_t seed)
       : Conditions(site.fabric.rehearsal), site_(site), seed_(seed) {}
 
-  // An isolated node loses all that it exchanges with the cluster. Its servers and the director still reach
+  // An isolated node loses all that it exchanges with the cluster. Its servers and the runner still reach
   // it.
   void isolate(NodeId node) { isolated_.insert(node); }
   void heal(NodeId node) { isolated_.erase(node); }

@@ -44,7 +44,7 @@ bool FaultInjector::may_wait(Duration elapsed) const {
 }
 
 void FaultInjector::inject(FaultAction action, NodeId target) {
-  stagehand_.inject(action, target);
+  backend_.inject(action, target);
   State& state = states_[target];
   switch (action) {
     case FaultAction::kKill:

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "experiment/results/director.h"
+#include "experiment/results/experiment_runner.h"
 
 namespace heliostat {
 
@@ -13,7 +13,7 @@ namespace heliostat {
 class FaultInjector {
  public:
   // Both outlive the injector.
-  FaultInjector(std::span<const Fault> faults, Stagehand& stagehand) : left_(faults), stagehand_(stagehand) {}
+  FaultInjector(std::span<const Fault> faults, Backend& backend) : left_(faults), backend_(backend) {}
 
   // Injects what is due `elapsed` into the trace, and returns it with the targets that were hit. A fault
   // on the leader waits for there to be one, but is skipped rather than hold up the faults after it.
@@ -41,7 +41,7 @@ class FaultInjector {
   void inject(FaultAction action, NodeId target);
 
   std::span<const Fault> left_;
-  Stagehand& stagehand_;
+  Backend& backend_;
   std::map<NodeId, State> states_;
   std::optional<NodeId> last_leader_hit_;
   Json history_ = Json::array();

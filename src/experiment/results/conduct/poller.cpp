@@ -8,7 +8,7 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kShortestPeriod = 20ms;
-constexpr std::int64_t kHostsPerShortestPeriod = 100;  // Keeps the director near 5,000 polls a second.
+constexpr std::int64_t kHostsPerShortestPeriod = 100;  // Keeps the runner near 5,000 polls a second.
 constexpr std::int64_t kPhases = 10;
 constexpr Duration kSoonestProbe = 100ms;
 constexpr Duration kLatestProbe = 1s;

@@ -5,8 +5,7 @@
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kRowsPerSortedRun = 1
-                                          << 15;  // Few, as a live director polls nobody while it sorts them.
+constexpr std::size_t kRowsPerSortedRun = 1 << 15;  // Few, as a live runner polls nobody while it sorts them.
 
 }  // namespace
 

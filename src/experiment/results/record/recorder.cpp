@@ -22,11 +22,11 @@ Recorder::Recorder(const Site& site, const Experiment& experiment, Duration poll
     : experiment_(experiment),
       observed_(site, experiment),
       samples_(poll_period),
-      office_(spare_thread, kJobsWorthWaking) {}
+      queue_(spare_thread, kJobsWorthWaking) {}
 
 void Recorder::begin(Time trace_start) {
   start_ = trace_start;
-  office_.post([this, trace_start] { observed_.stages.begin(trace_start); });
+  queue_.post([this, trace_start] { observed_.stages.begin(trace_start); });
   observed_.control.begin(start_,
                           std::max(experiment_.played_length(), experiment_.fabric.control.report_period));
 }
@@ -78,7 +78,7 @@ void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record
 void Recorder::take_host(HostId host, Process& process, const Arrival& arrival, bool is_baseline,
                          Record& record) {
   if (arrival.first_of_incarnation || arrival.events_lost > 0) {
-    office_.post([this, host, arrival, at = process.read_until, in_run = start_ != kNever && !is_baseline] {
+    queue_.post([this, host, arrival, at = process.read_until, in_run = start_ != kNever && !is_baseline] {
       observed_.circuits.end_all(host, at);
       if (!in_run) return;
       observed_.completeness.note_events_lost(host, arrival.events_lost);
@@ -98,8 +98,8 @@ void Recorder::take_host(HostId host, Process& process, const Arrival& arrival, 
   } else {
     process.read_until = record.as_of;
   }
-  office_.post([this, host, is_baseline, fed_before, feed = process.feed, as_of = record.as_of,
-                start = start_, events = std::move(record.events), lit = std::move(record.host->lit)] {
+  queue_.post([this, host, is_baseline, fed_before, feed = process.feed, as_of = record.as_of, start = start_,
+               events = std::move(record.events), lit = std::move(record.host->lit)] {
     const Time origin = feed ? feed->trace_start : start;
     if (is_baseline) observed_.flows.set_baseline(host, as_of);
     if (feed)
@@ -140,7 +140,7 @@ void Recorder::take_stages(Time now, NodeId node, const Arrival& arrival, Record
   if (!is_replica && record.events.empty()) return;
   const Duration ahead = experiment_.standing_cluster ? arrival.clock_ahead : 0s;
   const std::optional<Token> leads = record.leading ? std::optional(record.term) : std::nullopt;
-  office_.post([this, now, is_replica, ahead, leads, events = std::move(record.events)]() mutable {
+  queue_.post([this, now, is_replica, ahead, leads, events = std::move(record.events)]() mutable {
     if (is_replica) observed_.stages.clocks().note_replica(ahead, leads);
     const Overloaded take_event{[&](StageCommitted& committed) {
                                   if (leads) observed_.steps.add(committed);
@@ -160,7 +160,7 @@ Time Recorder::sample(Time now) {
                               .buffered = observed_.hosts.buffered(),
                               .fullest_buffer = observed_.hosts.take_fullest()};
     samples_.sampled(now - start_);
-    office_.post([this, sample]() mutable {
+    queue_.post([this, sample]() mutable {
       sample.dark = dark_;
       sample.lit_circuits = observed_.circuits.lit_count();
       observed_.series.add(sample);
@@ -170,7 +170,7 @@ Time Recorder::sample(Time now) {
 }
 
 void Recorder::end_circuits() {
-  office_.catch_up();
+  queue_.catch_up();
   observed_.stages.expect(applied_);
   for (const HostId host : experiment_.layout.all_hosts()) {
     observed_.circuits.end_all(host, processes_[node_of(host)].read_until);

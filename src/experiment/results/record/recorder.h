@@ -4,7 +4,6 @@
 
 #include "experiment/results/conduct/poller.h"
 #include "experiment/results/experiment.h"
-#include "experiment/results/record/back_office.h"
 #include "experiment/results/record/byte_accounts.h"
 #include "experiment/results/record/circuit_log.h"
 #include "experiment/results/record/completeness.h"
@@ -14,6 +13,7 @@
 #include "experiment/results/record/retarget_steps.h"
 #include "experiment/results/record/schedule_log.h"
 #include "experiment/results/record/time_series.h"
+#include "experiment/results/record/work_queue.h"
 
 namespace heliostat {
 
@@ -76,7 +76,7 @@ class Recorder {
   Time active_at_ = kLongAgo;
   Epoch applied_;  // The highest by any switch.
   Duration dark_{};
-  BackOffice office_;  // Last, so that it stops first.
+  WorkQueue queue_;  // Last, so that it stops first.
 };
 
 }  // namespace heliostat

@@ -1,17 +1,17 @@
 #pragma once
 
-#include "experiment/results/director.h"
+#include "experiment/results/experiment_runner.h"
 #include "experiment/runner/feeders.h"
 #include "experiment/runner/notice_feed.h"
 #include "experiment/runner/usage_survey.h"
 
 namespace heliostat {
 
-// Serves a director on a running cluster: feeds the trace, shows progress and measures what each role costs.
-class LiveStage : public Stagehand {
+// Serves a runner on a running cluster: feeds the trace, shows progress and measures what each role costs.
+class LiveBackend : public Backend {
  public:
   // Feeds the given hosts, which are all or none. The first two arguments outlive the stage.
-  LiveStage(const Cluster& cluster, const Experiment& experiment, std::vector<HostId> fed_hosts);
+  LiveBackend(const Cluster& cluster, const Experiment& experiment, std::vector<HostId> fed_hosts);
 
   // Runs the experiment, writes its results and returns the summary. Call it once.
   Result<Json> perform();
@@ -21,7 +21,7 @@ class LiveStage : public Stagehand {
   // Only an owner of the processes can, so an experiment on a standing cluster has no faults.
   void inject(FaultAction action, NodeId target) override;
 
-  // Before the director starts, and after it has finished. The latter may add to the summary.
+  // Before the runner starts, and after it has finished. The latter may add to the summary.
   virtual Result<> set_up(Runtime& /*runtime*/) { return {}; }
   virtual void tear_down(Json& /*extras*/) {}
   // Ends the experiment, without results, if `outcome` is an error.
@@ -32,7 +32,7 @@ class LiveStage : public Stagehand {
  private:
   std::vector<FeederTotals> feeder_totals() override { return feeders_->totals(); }
   void show_progress(Duration done, Duration total) override;
-  Result<> direct(Director& director);
+  Result<> direct(ExperimentRunner& runner);
 
   const Cluster& cluster_;
   const Experiment& experiment_;

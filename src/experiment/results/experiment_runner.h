@@ -10,10 +10,10 @@
 
 namespace heliostat {
 
-// What a director needs from the live runtime or the simulator. Called from within the director's tick.
-class Stagehand {
+// What a runner needs from the live runtime or the simulator. Called from within the runner's tick.
+class Backend {
  public:
-  virtual ~Stagehand() = default;
+  virtual ~Backend() = default;
 
   // The cluster is ready. Starts a feeder for each host, and copies the replicas' disks for `restart-old`.
   virtual void begin_trace(Time start) = 0;
@@ -30,12 +30,13 @@ class Stagehand {
 // controller, collector, switch and host, and is never the target of a fault.
 //
 // Drive it until finished(), then call conclude(). Its failure() stays empty: conclude() gives the error.
-class Director : public Node {
+class ExperimentRunner : public Node {
  public:
-  // The arguments outlive the director. Removes earlier results, and fails if new ones cannot be written.
+  // The arguments outlive the runner. Removes earlier results, and fails if new ones cannot be written.
   // With `spare_thread`, it writes them on a thread of its own.
-  static Result<std::unique_ptr<Director>> create(const Site& site, const Experiment& experiment,
-                                                  Stagehand& stagehand, Time now, bool spare_thread = false);
+  static Result<std::unique_ptr<ExperimentRunner>> create(const Site& site, const Experiment& experiment,
+                                                          Backend& backend, Time now,
+                                                          bool spare_thread = false);
 
   // It has recorded everything, or has given up.
   [[nodiscard]] virtual bool finished() const = 0;

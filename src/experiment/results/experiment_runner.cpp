@@ -1,4 +1,4 @@
-#include "experiment/results/director.h"
+#include "experiment/results/experiment_runner.h"
 
 #include "experiment/results/conclusion.h"
 #include "experiment/results/conduct/fault_injector.h"
@@ -24,16 +24,15 @@ constexpr std::int64_t kFramesToFinishFlow = 4;  // A flow's end may be announce
 
 using Target = Poller::Target;
 
-class PollingDirector final : public Director {
+class PollingRunner final : public ExperimentRunner {
  public:
-  PollingDirector(const Site& site, const Experiment& experiment, Stagehand& stagehand, Time now,
-                  bool spare_thread)
+  PollingRunner(const Site& site, const Experiment& experiment, Backend& backend, Time now, bool spare_thread)
       : site_(site),
         experiment_(experiment),
-        stagehand_(stagehand),
+        backend_(backend),
         poller_(site, experiment.controllers, now),
         recorder_(site, experiment, poller_.period(), spare_thread),
-        faults_(experiment.faults, stagehand),
+        faults_(experiment.faults, backend),
         outages_(site),
         created_at_(now),
         next_review_(now) {}
@@ -114,7 +113,7 @@ class PollingDirector final : public Director {
     watch_outages(now);
     if (now >= next_progress_) {
       const Duration length = experiment_.trace.length();
-      stagehand_.show_progress(std::clamp<Duration>(trace_time(now), 0s, length), length);
+      backend_.show_progress(std::clamp<Duration>(trace_time(now), 0s, length), length);
       next_progress_ = now + kProgressPeriod;
     }
     if (phase_ == Phase::kDraining) return await_drain(now);
@@ -166,7 +165,7 @@ class PollingDirector final : public Director {
       schedule_.emplace(std::move(played), start, experiment_.controllers, observed().control.leader());
     }
     poller_.follow(start);
-    stagehand_.begin_trace(start);
+    backend_.begin_trace(start);
   }
 
   Time inject_faults(Time now) {
@@ -228,7 +227,7 @@ class PollingDirector final : public Director {
   void await_drain(Time now) {
     if (!round_complete(now)) return;
     const Time round_began = std::exchange(round_began_, now);
-    ending_.feeders = stagehand_.feeder_totals();
+    ending_.feeders = backend_.feeder_totals();
     ending_.gone.clear();
     for (const Target& target : poller_.targets()) {
       if (gone(now, target)) ending_.gone.insert(target.id);
@@ -289,7 +288,7 @@ class PollingDirector final : public Director {
 
   const Site& site_;
   const Experiment& experiment_;
-  Stagehand& stagehand_;
+  Backend& backend_;
   Poller poller_;
   Recorder recorder_;
   FaultInjector faults_;
@@ -313,14 +312,16 @@ class PollingDirector final : public Director {
 
 }  // namespace
 
-Result<std::unique_ptr<Director>> Director::create(const Site& site, const Experiment& experiment,
-                                                   Stagehand& stagehand, Time now, bool spare_thread) {
+Result<std::unique_ptr<ExperimentRunner>> ExperimentRunner::create(const Site& site,
+                                                                   const Experiment& experiment,
+                                                                   Backend& backend, Time now,
+                                                                   bool spare_thread) {
   if (experiment.start && *experiment.start <= now) {
     return bad_input("the start was {:.0f} ms ago, and recording must begin before it",
                      in_ms(now - *experiment.start));
   }
   if (experiment.folder) HELIO_TRY(experiment.folder->clear());
-  return std::make_unique<PollingDirector>(site, experiment, stagehand, now, spare_thread);
+  return std::make_unique<PollingRunner>(site, experiment, backend, now, spare_thread);
 }
 
 }  // namespace heliostat

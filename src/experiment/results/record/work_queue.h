@@ -10,13 +10,13 @@
 namespace heliostat {
 
 // Does jobs in the order given: on a thread of its own if it may have one, or else at once.
-class BackOffice {
+class WorkQueue {
  public:
   // The thread sleeps until `batch` jobs wait, since waking it takes the caller several microseconds.
-  explicit BackOffice(bool own_thread, std::size_t batch = 1) : batch_(batch) {
+  explicit WorkQueue(bool own_thread, std::size_t batch = 1) : batch_(batch) {
     if (own_thread) worker_ = std::jthread([this] { work(); });
   }
-  ~BackOffice() { push({}, 1); }
+  ~WorkQueue() { push({}, 1); }
 
   // Waits if the thread is far behind.
   void post(std::function<void()> job) {

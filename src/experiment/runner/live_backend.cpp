@@ -1,52 +1,52 @@
-#include "experiment/runner/live_stage.h"
+#include "experiment/runner/live_backend.h"
 
 #include "experiment/results/notice_summary.h"
 #include "runtime/system/process.h"
 
 namespace heliostat {
 
-LiveStage::LiveStage(const Cluster& cluster, const Experiment& experiment, std::vector<HostId> fed_hosts)
+LiveBackend::LiveBackend(const Cluster& cluster, const Experiment& experiment, std::vector<HostId> fed_hosts)
     : cluster_(cluster), experiment_(experiment), fed_hosts_(std::move(fed_hosts)) {}
 
-Result<Json> LiveStage::perform() {
+Result<Json> LiveBackend::perform() {
   feeders_.emplace(HELIO_TRY(Feeders::create(cluster_, experiment_.trace, fed_hosts_)));
   notices_ = HELIO_TRY(NoticeFeed::create(cluster_, experiment_.notices, fed_hosts_));
-  const auto director = HELIO_TRY(Director::create(*cluster_.site, experiment_, *this, clock_now()));
+  const auto runner = HELIO_TRY(ExperimentRunner::create(*cluster_.site, experiment_, *this, clock_now()));
   survey_.emplace(cluster_, HELIO_TRY(Runtime::create(cluster_, Permission::kView)));
-  const Result<> directed = direct(*director);
+  const Result<> directed = direct(*runner);
   feeders_.reset();
   Json extras = survey_->finish();
   add_notices(notices_->stop(), extras);
   tear_down(extras);
   HELIO_TRY(directed);
-  return director->conclude(extras, allowed_cores().size());
+  return runner->conclude(extras, allowed_cores().size());
 }
 
-Result<> LiveStage::direct(Director& director) {
+Result<> LiveBackend::direct(ExperimentRunner& runner) {
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(
       Runtime::create(cluster_, experiment_.standing_cluster ? Permission::kView : Permission::kOperate));
   runtime->stop_on_interrupt();
   HELIO_TRY(set_up(*runtime));
-  HELIO_TRY(runtime->run(director, [&] { return director.finished() || !health_; }));
+  HELIO_TRY(runtime->run(runner, [&] { return runner.finished() || !health_; }));
   if (runtime->stopped()) return failed("interrupted; the results are incomplete");
   return health_;
 }
 
-void LiveStage::begin_trace(Time start) {
+void LiveBackend::begin_trace(Time start) {
   feeders_->start(start);
   notices_->start(start);
   survey_->cover(start, experiment_.trace.length());
 }
 
-void LiveStage::inject(FaultAction action, NodeId target) {
+void LiveBackend::inject(FaultAction action, NodeId target) {
   require(failed("cannot {} {}: only `heliostat run` injects faults", name_of(action), target.name()));
 }
 
-void LiveStage::require(Result<> outcome) {
+void LiveBackend::require(Result<> outcome) {
   if (health_) health_ = std::move(outcome);
 }
 
-void LiveStage::show_progress(Duration done, Duration total) {
+void LiveBackend::show_progress(Duration done, Duration total) {
   constexpr Duration kEvery = 10s;
   if (done < shown_ + kEvery || done >= total) return;
   shown_ += kEvery;

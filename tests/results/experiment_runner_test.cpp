@@ -18,7 +18,7 @@ using testing::HasSubstr;
 constexpr Circuit kCircuit{SpineId(2), TorId(0), TorId(1)};
 constexpr NodeId kHost{Role::kTor, 0};
 
-class DirectorTest : public testing::Test, protected ScriptedCluster {
+class ExperimentRunnerTest : public testing::Test, protected ScriptedCluster {
  protected:
   void light(Epoch epoch) {
     host(0).events.add(CircuitUp{kCircuit, epoch, now + host(0).clock_ahead, kNever});
@@ -36,7 +36,7 @@ class DirectorTest : public testing::Test, protected ScriptedCluster {
   }
 };
 
-TEST_F(DirectorTest, StartsOnARoundInstantAndWritesTheSummaryThatItReturns) {
+TEST_F(ExperimentRunnerTest, StartsOnARoundInstantAndWritesTheSummaryThatItReturns) {
   carry(0, Bytes(1000), false);
   const Json summary = perform().value();
   EXPECT_EQ(start->time_since_epoch() % 100ms, 0s);
@@ -45,7 +45,7 @@ TEST_F(DirectorTest, StartsOnARoundInstantAndWritesTheSummaryThatItReturns) {
   EXPECT_TRUE(check_promises(summary));
 }
 
-TEST_F(DirectorTest, NamesTheNodesThatNeverGetReadyAndLeavesNoEarlierSummary) {
+TEST_F(ExperimentRunnerTest, NamesTheNodesThatNeverGetReadyAndLeavesNoEarlierSummary) {
   ASSERT_TRUE(perform());
   actors[{Role::kSwitch, 3}].record.ready = false;
   host(1).answers = false;
@@ -54,7 +54,7 @@ TEST_F(DirectorTest, NamesTheNodesThatNeverGetReadyAndLeavesNoEarlierSummary) {
   EXPECT_TRUE(is_empty(experiment.out));
 }
 
-TEST_F(DirectorTest, RecordsEachCircuitOnceThoughRepliesAreLostAndRepeated) {
+TEST_F(ExperimentRunnerTest, RecordsEachCircuitOnceThoughRepliesAreLostAndRepeated) {
   copies_of_reply = [random = std::minstd_rand(1)]() mutable { return static_cast<int>(random() % 3); };
   ASSERT_TRUE(perform([&](Duration elapsed) {
     if (elapsed == 10ms || elapsed == 90ms) light(Epoch(elapsed / 1ms));
@@ -63,7 +63,7 @@ TEST_F(DirectorTest, RecordsEachCircuitOnceThoughRepliesAreLostAndRepeated) {
   EXPECT_THAT(read(kCircuitsFile), EndsWith("down_us\n2,0,1,10,10000,50000\n2,0,1,90,90000,150000\n"));
 }
 
-TEST_F(DirectorTest, ACircuitEndsWhenItsHostWasLastSeenAlive) {
+TEST_F(ExperimentRunnerTest, ACircuitEndsWhenItsHostWasLastSeenAlive) {
   experiment.faults = {{55ms, FaultAction::kKill, kHost}, {100ms, FaultAction::kRestart, kHost}};
   ASSERT_TRUE(perform([&](Duration elapsed) {
     if (elapsed == 10ms) light(Epoch(1));
@@ -71,7 +71,7 @@ TEST_F(DirectorTest, ACircuitEndsWhenItsHostWasLastSeenAlive) {
   EXPECT_THAT(read(kCircuitsFile), testing::ContainsRegex("down_us\n2,0,1,1,10000,5[345]000\n$"));
 }
 
-TEST_F(DirectorTest, ResolvesTheLeaderAndLiftsPausesAtTheEnd) {
+TEST_F(ExperimentRunnerTest, ResolvesTheLeaderAndLiftsPausesAtTheEnd) {
   experiment.faults = {{10ms, FaultAction::kKill},
                        {20ms, FaultAction::kPause},
                        {150ms, FaultAction::kResume},
@@ -86,7 +86,7 @@ TEST_F(DirectorTest, ResolvesTheLeaderAndLiftsPausesAtTheEnd) {
   EXPECT_EQ(summary["control"]["needless_elections"], 0);
 }
 
-TEST_F(DirectorTest, SkipsAFaultOnTheLeaderRatherThanHoldUpTheNext) {
+TEST_F(ExperimentRunnerTest, SkipsAFaultOnTheLeaderRatherThanHoldUpTheNext) {
   experiment.faults = {
       {10ms, FaultAction::kKill}, {20ms, FaultAction::kKill}, {100ms, FaultAction::kRestart}};
   const Json summary = perform().value();
@@ -94,14 +94,14 @@ TEST_F(DirectorTest, SkipsAFaultOnTheLeaderRatherThanHoldUpTheNext) {
   EXPECT_EQ(summary["faults"][1]["target"], nullptr);
 }
 
-TEST_F(DirectorTest, CountsAnElectionWithNoFaultAsNeedless) {
+TEST_F(ExperimentRunnerTest, CountsAnElectionWithNoFaultAsNeedless) {
   const Json summary = perform([&](Duration elapsed) {
                          if (elapsed == 60ms) elect(3, 2);
                        }).value();
   EXPECT_EQ(summary["control"]["needless_elections"], 1);
 }
 
-TEST_F(DirectorTest, PiecesTheScheduleTogetherFromAllReplicas) {
+TEST_F(ExperimentRunnerTest, PiecesTheScheduleTogetherFromAllReplicas) {
   ASSERT_TRUE(perform([&](Duration elapsed) {
     if (elapsed == 30ms) commit(0, 1, 10ms), commit(0, 3, 30ms);
     if (elapsed == 90ms) commit(1, 1, 10ms), commit(1, 2, 20ms);
@@ -112,7 +112,7 @@ TEST_F(DirectorTest, PiecesTheScheduleTogetherFromAllReplicas) {
   EXPECT_THAT(schedule.steps, ElementsAre(at(10ms), at(20ms), at(30ms)));
 }
 
-TEST_F(DirectorTest, FollowsRedirectsWithOneIdAndOutlastsTheSchedule) {
+TEST_F(ExperimentRunnerTest, FollowsRedirectsWithOneIdAndOutlastsTheSchedule) {
   experiment.schedule = Schedule{.steps = {{.at = 900ms}}};
   std::set<RequestId> ids;
   answer_operator = [&](NodeId to, const OperatorRequest& request) -> std::optional<OperatorReply> {
@@ -127,7 +127,7 @@ TEST_F(DirectorTest, FollowsRedirectsWithOneIdAndOutlastsTheSchedule) {
   EXPECT_THAT(summary["warnings"].dump(), testing::Not(HasSubstr("schedule")));
 }
 
-TEST_F(DirectorTest, FailsIfTheScheduleIsRefusedForGood) {
+TEST_F(ExperimentRunnerTest, FailsIfTheScheduleIsRefusedForGood) {
   experiment.schedule = Schedule{};
   answer_operator = [](NodeId /*to*/, const OperatorRequest& request) {
     return OperatorReply{.id = request.id, .outcome = Outcome::kRefused, .text = "no majority"};
@@ -135,7 +135,7 @@ TEST_F(DirectorTest, FailsIfTheScheduleIsRefusedForGood) {
   EXPECT_EQ(perform().error().message, "the schedule was not committed: no majority");
 }
 
-TEST_F(DirectorTest, WaitsForAFlowThatOutlastsTheTraceForAsLongAsItMoves) {
+TEST_F(ExperimentRunnerTest, WaitsForAFlowThatOutlastsTheTraceForAsLongAsItMoves) {
   Record& record = host(0).record;
   const Json summary = perform([&](Duration elapsed) {
                          if (elapsed == 0s) record.ledger.accepted += record.held = Bytes(1000);
@@ -147,13 +147,13 @@ TEST_F(DirectorTest, WaitsForAFlowThatOutlastsTheTraceForAsLongAsItMoves) {
   EXPECT_EQ(summary["warnings"], Json::array());
 }
 
-TEST_F(DirectorTest, BytesThatNeverMoveBreakAPromise) {
+TEST_F(ExperimentRunnerTest, BytesThatNeverMoveBreakAPromise) {
   host(0).record.ledger.accepted += host(0).record.held = Bytes(1000);
   EXPECT_THAT(broken_promises(perform().value()),
               ElementsAre("promise 5 was broken: 1000 bytes were neither delivered nor dropped"));
 }
 
-TEST_F(DirectorTest, ChargesAHostThatFallsSilentWithNoNotice) {
+TEST_F(ExperimentRunnerTest, ChargesAHostThatFallsSilentWithNoNotice) {
   host(0).record.ledger.accepted += host(0).record.held = Bytes(1000);
   const Json summary = perform([&](Duration elapsed) { host(0).answers = elapsed < 100ms; }).value();
   EXPECT_EQ(summary["bytes"]["dropped"]["tor_down"], 1000);
@@ -161,7 +161,7 @@ TEST_F(DirectorTest, ChargesAHostThatFallsSilentWithNoNotice) {
   EXPECT_EQ(summary["broken_promises"], Json::array());
 }
 
-TEST_F(DirectorTest, DarkLinkPacketsAndLostPathsBreakPromises) {
+TEST_F(ExperimentRunnerTest, DarkLinkPacketsAndLostPathsBreakPromises) {
   actors[{Role::kSwitch, 2}].record.ledger.dark_link_packets = 3;
   experiment.faults = {{10ms, FaultAction::kKill, NodeId{Role::kSwitch, 0}},
                        {20ms, FaultAction::kPause, NodeId{Role::kSwitch, 1}},
@@ -170,13 +170,13 @@ TEST_F(DirectorTest, DarkLinkPacketsAndLostPathsBreakPromises) {
               ElementsAre(HasSubstr("3 packets were sent into dark links"), HasSubstr("56 pairs of ToRs")));
 }
 
-TEST_F(DirectorTest, CountsReportsOverTheSpanOfTheTraceOnly) {
+TEST_F(ExperimentRunnerTest, CountsReportsOverTheSpanOfTheTraceOnly) {
   const Json summary =
       perform([&](Duration /*elapsed*/) { actors[{Role::kCollector, 1}].record.reports_taken += 8; }).value();
   EXPECT_EQ(summary["reports_per_second"], 8000);
 }
 
-TEST_F(DirectorTest, OnAStandingClusterLeavesOutThePastButKeepsItsCircuits) {
+TEST_F(ExperimentRunnerTest, OnAStandingClusterLeavesOutThePastButKeepsItsCircuits) {
   experiment.standing_cluster = true;
   experiment.start = kStart + 1s;
   Record& record = host(0).record;
@@ -192,7 +192,7 @@ TEST_F(DirectorTest, OnAStandingClusterLeavesOutThePastButKeepsItsCircuits) {
   EXPECT_THAT(read(kCircuitsFile), EndsWith("down_us\n2,0,1,9,-3000000,40000\n"));
 }
 
-TEST_F(DirectorTest, TimesEachHostFromItsOwnStartAndStatesTheClockError) {
+TEST_F(ExperimentRunnerTest, TimesEachHostFromItsOwnStartAndStatesTheClockError) {
   experiment.standing_cluster = true;
   host(0).clock_ahead = 7ms;
   const Json summary = perform([&](Duration elapsed) {
@@ -203,7 +203,7 @@ TEST_F(DirectorTest, TimesEachHostFromItsOwnStartAndStatesTheClockError) {
   EXPECT_EQ(summary["clock_error_us"], whole_us(7ms + kStep));
 }
 
-TEST_F(DirectorTest, KeepsTheFirstAndLastStagesWhateverTheLeadersClockSays) {
+TEST_F(ExperimentRunnerTest, KeepsTheFirstAndLastStagesWhateverTheLeadersClockSays) {
   experiment.standing_cluster = true;
   for (const Duration ahead : {-56ms, 56ms}) {
     start.reset();
@@ -221,7 +221,7 @@ TEST_F(DirectorTest, KeepsTheFirstAndLastStagesWhateverTheLeadersClockSays) {
   }
 }
 
-TEST_F(DirectorTest, KeepsAnAgreedStartWithoutASilentReplicaOrCollector) {
+TEST_F(ExperimentRunnerTest, KeepsAnAgreedStartWithoutASilentReplicaOrCollector) {
   experiment.standing_cluster = true;
   experiment.start = kStart + 2s;
   replica(2).answers = actors[{Role::kCollector, 1}].answers = false;
@@ -230,7 +230,7 @@ TEST_F(DirectorTest, KeepsAnAgreedStartWithoutASilentReplicaOrCollector) {
   EXPECT_THAT(summary["warnings"], Contains("at the start, not ready: controller:2, collector:1"));
 }
 
-TEST_F(DirectorTest, KeepsAnAgreedStartWithoutTheNodesThatAreLate) {
+TEST_F(ExperimentRunnerTest, KeepsAnAgreedStartWithoutTheNodesThatAreLate) {
   experiment.standing_cluster = true;
   experiment.start = kStart + 2s;
   host(1).record.ready = false;
@@ -239,26 +239,26 @@ TEST_F(DirectorTest, KeepsAnAgreedStartWithoutTheNodesThatAreLate) {
   EXPECT_THAT(summary["warnings"], Contains("at the start, not ready: tor:1"));
 }
 
-TEST_F(DirectorTest, DoesNotStartWithoutAHostsEarlierTotals) {
+TEST_F(ExperimentRunnerTest, DoesNotStartWithoutAHostsEarlierTotals) {
   experiment.standing_cluster = true;
   experiment.start = kStart + 2s;
   host(1).answers = false;
   EXPECT_THAT(perform().error().message, HasSubstr("not ready: tor:1"));
 }
 
-TEST_F(DirectorTest, DoesNotStartWithoutASwitchsEarlierTotals) {
+TEST_F(ExperimentRunnerTest, DoesNotStartWithoutASwitchsEarlierTotals) {
   experiment.standing_cluster = true;
   actors[{Role::kSwitch, 1}].answers = false;
   EXPECT_THAT(perform().error().message, HasSubstr("not ready: switch:1"));
   EXPECT_FALSE(start);
 }
 
-TEST_F(DirectorTest, WarnsOfReportsThatDidNotArrive) {
+TEST_F(ExperimentRunnerTest, WarnsOfReportsThatDidNotArrive) {
   experiment.trace = Trace::from_rows({{0s, 1s, Bytes(70), 2, TorId(0), TorId(1)}}, 8).value();
   EXPECT_THAT(perform().value()["warnings"].dump(), HasSubstr("reports did not arrive"));
 }
 
-TEST_F(DirectorTest, ListsFlowsWithAndWithoutAnEnd) {
+TEST_F(ExperimentRunnerTest, ListsFlowsWithAndWithoutAnEnd) {
   experiment.trace =
       Trace::from_rows(
           {{5ms, 0s, Bytes(70), 3, TorId(0), TorId(1)}, {1ms, 0s, Bytes(9), 4, TorId(2), kAllTors}}, 8)
@@ -271,7 +271,7 @@ TEST_F(DirectorTest, ListsFlowsWithAndWithoutAnEnd) {
   EXPECT_EQ(summary["flows"]["unfinished"], 1);
 }
 
-TEST_F(DirectorTest, DoesNotTakeAFlowOfAnEarlierReplayForItsOwn) {
+TEST_F(ExperimentRunnerTest, DoesNotTakeAFlowOfAnEarlierReplayForItsOwn) {
   experiment.standing_cluster = true;
   experiment.trace = Trace::from_rows({{5ms, 0s, Bytes(70), 3, TorId(0), TorId(1)}}, 8).value();
   const auto finish_both = [&](Duration elapsed) {
@@ -282,7 +282,7 @@ TEST_F(DirectorTest, DoesNotTakeAFlowOfAnEarlierReplayForItsOwn) {
   EXPECT_THAT(read(kFlowsFile), EndsWith("completion_us\n3,0,1,70,5000,3000\n"));
 }
 
-TEST_F(DirectorTest, SplitsRetargetTimeIntoStepsThatAddUp) {
+TEST_F(ExperimentRunnerTest, SplitsRetargetTimeIntoStepsThatAddUp) {
   carry(0, Bytes(1000), false);
   const Json summary =
       perform([&](Duration elapsed) {
@@ -299,7 +299,7 @@ TEST_F(DirectorTest, SplitsRetargetTimeIntoStepsThatAddUp) {
   EXPECT_EQ(summary["retarget_hops"]["confirm"]["of_p99_ms"], 3);
 }
 
-TEST_F(DirectorTest, TimesTheStepsOnlyOfNeedsThatBeganAfterTimeZero) {
+TEST_F(ExperimentRunnerTest, TimesTheStepsOnlyOfNeedsThatBeganAfterTimeZero) {
   carry(0, Bytes(1000), false);
   const Duration first_step = site.fabric.data_plane.arrival_notice;
   const Json summary = perform([&](Duration elapsed) {
