@@ -55,7 +55,7 @@ const nothing = (id, text) => fill(id, element("p", "nothing", text));
 /** @type {(name: Content, value: string) => Node} */
 const tile = (name, value) => element("div", "", element("dt", "", name), element("dd", "", value));
 
-/** @type {(id: string, header: string[], rows: Cell[][], columnClass?: (column: number) => string) => void} */
+/** @type {(id: string, header: Cell[], rows: Cell[][], columnClass?: (column: number) => string) => void} */
 function table(id, header, rows, columnClass = () => "") {
   /** @type {(tag: "th" | "td", cells: Cell[]) => Node} */
   const row = (tag, cells) => element("tr", "", ...cells.map((cell, i) => element(tag, columnClass(i), cell)));
