@@ -7,7 +7,7 @@ that evicted then waited 2.1 more for a release. The switch was idle for all of 
 
 ## The design
 
-The leader sends a *prepare* as it proposes a stage; [the manual](../docs/architecture.md#preparing-a-move) has the rules. Three
+The leader sends a *prepare* as it proposes a stage; [the manual](../docs/internals/architecture.md#preparing-a-move) has the rules. Three
 choices keep it small.
 
 **A prepare lists only circuits to connect, and belongs to no stage.** The switch keeps them as a second matching beside the committed

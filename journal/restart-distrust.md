@@ -53,7 +53,7 @@ R also votes for L in term 1. `spec/check` removes this and five other safeguard
 The first statement of the assumption was "a minority of the voters". With changes of membership that is too weak. Grow
 {0, 1, 2} to five while 2 is cut off, then wipe 0 and 1: those three agree unanimously that they are a new cluster. For a time
 the limit was simply extended to every membership that a replica could still believe in. `stale-membership.md` tells how the
-leader came to enforce it, and `docs/storage.md` has the full list.
+leader came to enforce it, and `docs/internals/storage.md` has the full list.
 
 With two of five dead, restarting a third stalled new schedules, where plain Raft would go on. Since `resuming.md`, that takes a
 restart of its machine. In a cluster of two, any restart

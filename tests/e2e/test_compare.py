@@ -28,12 +28,13 @@ def test_tries_every_policy_by_default_and_says_why_one_is_best(heliostat, tmp_p
 
 
 def test_needs_that_were_ready_count_in_the_verdict_and_the_table(heliostat, tmp_path):
-    heliostat("trace", "generate", "training", "--tors", 32, "--seconds", 1.5, "--notices", "n.csv", "--out", "jobs.csv")
+    heliostat("trace", "generate", "training", "--tors", 32, "--seconds", 1.5, "--notices", "n.csv",
+              "--out", "jobs.csv")
     printed = heliostat("compare", "--trace", "jobs.csv", "--notices", "n.csv", "--tors", 32, "--out", "c",
                         "--policy", "none", "greedy", "adaptive").stdout
     assert "adaptive is best" in printed
     assert printed.splitlines()[1].startswith("p50 retarget") and printed.splitlines()[1].endswith(" 0 ms")
-    _, greedy, adaptive = (each["summary"] for each in json.loads((tmp_path / "c/comparison.json").read_text())["candidates"])
+    greedy, adaptive = (json.loads((tmp_path / f"c/{n}/summary.json").read_text()) for n in (2, 3))
     assert greedy["control"]["guesses"] == {"circuits_lit": 0, "sources": []}
     assert 0.8 < adaptive["control"]["guesses"]["circuits_lit"] / adaptive["score"]["circuits"] <= 1
 

@@ -9,7 +9,7 @@ from manual import PAGES, anchors, run_examples, tokens
 
 # test_failures_of_scale.py runs docs/rehearsal.md. The pages of measurements need whole machines.
 RUNNABLE = ["capacity", "cluster", "configuration", "file-formats", "importing", "monitoring", "notices",
-            "looking-ahead", "packet-engine", "results"]
+            "looking-ahead", "internals/packet-engine", "results"]
 
 
 def code(page):

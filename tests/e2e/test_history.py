@@ -1,4 +1,4 @@
-"""Records a real cluster under faults, checks the record, and shows that each check can fail. See docs/history.md."""
+"""Records a real cluster under faults, checks the record, and shows that each check can fail."""
 
 import json
 import subprocess

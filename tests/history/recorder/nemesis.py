@@ -1,4 +1,4 @@
-"""Episodes of faults. Each ends with everything mended, and keeps to the assumptions in docs/storage.md."""
+"""Episodes of faults. Each ends with everything mended, and keeps to the assumptions in docs/internals/storage.md."""
 
 import subprocess
 import time
