@@ -49,10 +49,19 @@ They are never dropped, so the largest load within a limit on drops is infinite.
 With any rows that have a duration, drops alone decide, unless a limit is given. A second, unasked limit would make the answer
 differ from what the option `--max-dropped-share` says.
 
-## Not solved
+## More traffic can drop less
 
-More traffic can drop less. With the planner of 0.3.0, `warm` on 128 ToRs dropped 11% at 1.07 times its load, and nothing at 1.14,
-where its pairs passed half a link and got circuits. No search of nine trials can rule that out.
+With the planner of 0.3.0, `warm` on 128 ToRs dropped 11% at 1.07 times its load, and nothing at 1.14, where its pairs passed half a link
+and got circuits. With that of 0.4.0, a trace on 64 ToRs was carried at 1 and from 0.95 down to 0.94, but dropped 8.6 times the limit at 0.9. The search answered 1.
+
+| Option | Outcome |
+|---|---|
+| Climb from a light load in small steps | About 60 whole rehearsals for each doubling |
+| Try a fixed ladder below the answer | Ten more rehearsals reach only half of it, and the half is arbitrary |
+| Go down the ladder until the fabric carries the load with no circuits at all | Chosen. Below that the policy cannot matter, and the trials with no circuits are stopped early until the last |
+
+The edge is then bisected again below the lightest failure. On that trace it takes 20 rehearsals in place of 8, and answers 0.833. A hole
+narrower than the ladder's 5% can still be missed.
 
 The edge is ragged too. Sixteen ToRs in a ring, under `none`, dropped nothing up to 2.66 times 100 Gb/s, 9 to 77 MB from 2.67 to
 2.72, nothing at 2.73, and ever more from 2.74. The search answered 2.65. My first test demanded drops at exactly 1.0101 times the

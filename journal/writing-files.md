@@ -23,3 +23,24 @@ The kernel is asked to follow the links before we do, so that its own refusals s
 Following links is not enough for a closed standard output. The first file that the program opens takes number 1, and
 then `/dev/stdout` names that file, which may be an input. So the program fills the numbers of closed streams at start-up,
 with descriptors that can be neither read nor written.
+
+## Replacing only our own files
+
+`rehearse --out .` replaced a recording named flows.csv, and two rehearsals with one `--out` left a mix of their files.
+
+| How to tell that a file is ours | Outcome |
+|---|---|
+| Refuse any folder that is not empty | Breaks every script that runs twice, and `--out .` |
+| The folder has our summary.json | A recording or an edited settings.toml put there later would still go |
+| No file is newer than the summary | `cp -r` and a checkout give files new times in any order |
+| An extended attribute | Lost in a copy, and missing on some file systems |
+| How the file begins | Enough for results, but a user's settings.toml or schedule.jsonl may begin just like ours |
+| A hidden list of checksums, and how the file begins where the list says nothing | Chosen |
+
+The list is empty while a run is under way, so a folder whose run was killed can be used again. A folder of 0.4.0 has no list, and
+there the summary vouches for the two files that users write too. `report.html` is never listed, since `report` writes it again.
+
+A file that the user names outright is judged by its beginning alone. A hand-written trace with exactly our header cannot be told from
+ours: a marker line would break every program that reads traces as plain CSV.
+
+The lock is `flock` on the folder itself. It leaves no file, and ends with the process.

@@ -50,3 +50,24 @@ bytes count once. Records with no duration are exempt, since two sampled packets
 One record with equal bytes both ways may be a ping. So the test is over an exporter's whole output: two or more records,
 all equal both ways. Replies wait in a scratch file until the end, or until their exporter shows one unequal record,
 which an honest one does almost at once. An exporter that saw nothing but pings loses its replies, and the warning says so.
+
+## One rule for records that overlap
+
+0.4.0 counted a firewall's updates and its final total twice, and skipped some of the increments of an exporter that gives every record
+the flow's first start. Running totals look just like such increments, except that they never fall.
+
+| Rule | Outcome |
+|---|---|
+| Keep the longest record | Right for totals, and loses three quarters of four increments |
+| Decide for each connection | Two increments that happen to rise are taken for totals, which halves a typical connection |
+| Decide by which reading gives the steadier rate | A guess about the traffic, and silent when wrong |
+| Decide for each exporter: one count that falls proves increments | Chosen. Connections in doubt wait in a scratch file until the end |
+
+Counts that never fall prove nothing, so that reading comes with a warning and an option. Where starts are whole seconds, records shorter than a
+second only seem to overlap, and are left alone unless their bytes add up exactly.
+
+## The night when clocks go back
+
+nfdump prints local time with no zone, so two hours fold into one. Unfolding by the order of the file would be silently wrong for a sorted
+one. Refusing every step back would refuse files sorted by size. So a step back is refused only within the hours that repeat in Europe, North
+America and Oceania, and any other record in such an hour draws a warning. The time zone database would add the rest, but a minimal system lacks it.
