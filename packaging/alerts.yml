@@ -86,6 +86,20 @@ groups:
         annotations:
           summary: "Ports of {{ $labels.instance }} keep waiting for ToRs to release them"
 
+      - alert: HeliostatDeviceLost
+        expr: heliostat_switch_device_reachable == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach its optical switch"
+
+      - alert: HeliostatFailedPorts
+        expr: heliostat_switch_failed_ports > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} failed ports. `heliostat status` names them"
+
       - alert: HeliostatSlowRetargets
         expr: job:heliostat_tor_retarget_seconds:p99 > max by (job) (heliostat_tor_retarget_floor_seconds) + 0.03
         for: 2m

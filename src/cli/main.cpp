@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "cli/command.h"
+#include "runtime/system/log.h"
 
 namespace heliostat {
 namespace {
@@ -133,6 +134,7 @@ int main(int argc, char** argv) {
     outcome = std::unexpected(heliostat::Error{.message = error.what()});
   }
   if (outcome) return 0;
+  heliostat::flush_log();
   // In one piece, since nodes share a log.
   std::cerr << "heliostat: " + heliostat::printable(outcome.error().message) + '\n';
   return static_cast<int>(outcome.error().kind);

@@ -131,6 +131,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
       HELIO_TRY(make_live_node(cluster, id, boot, planner_cores, planner_pool, *runtime));
   runtime->post([&] { runtime->keep_to({cores.loop, all_cores}); });  // Once the other threads have started.
   HELIO_TRY(drive(cluster, id, *runtime, *node));
+  flush_log();
   // A supervisor takes a clean exit as a request to be started again.
   if (terminated && std::signal(SIGTERM, SIG_DFL) != SIG_ERR) kill(getpid(), SIGTERM);
   return {};

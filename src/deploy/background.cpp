@@ -79,6 +79,7 @@ Result<> start_in_background(const Cluster& cluster, bool revive) {
   if (supervisor == 0) {
     const Result<> outcome = detach_and_supervise(cluster, revive, log.get());
     if (!outcome) log_line("supervisor", outcome.error().message);
+    flush_log();
     _exit(outcome ? 0 : 1);
   }
   const Result<> ready = await_cluster(cluster, supervisor, exits);

@@ -111,7 +111,8 @@ Result<> check_losing(const std::string& machine, const Roster& roster, const Si
 std::string wildcard_for(const Roster& roster) {
   const auto all = [&](auto holds) { return std::ranges::all_of(roster.members, holds, &Member::address); };
   if (all([](const Address& address) { return address.is_loopback(); })) return "";
-  return all([](const Address& address) { return !address.host.contains(':'); }) ? "0.0.0.0" : "::";
+  return all([](const Address& address) { return address.is_ipv4(); }) ? "0.0.0.0"
+                                                                       : std::string(kEveryAddress);
 }
 
 // On this machine, any that is free. On another, the next after those that the roster has there.

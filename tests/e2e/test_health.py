@@ -73,9 +73,8 @@ def serve_as_0_4_0(listener, identity):
     with suppress(OSError):
         while True:
             with listener.accept()[0] as peer, suppress(OSError):
-                if peer.recv(1, socket.MSG_PEEK) == b"?":  # For the name of a Unix socket.
-                    peer.recv(1)
-                    peer.sendall(bytes(32))
+                if peer.recv(1, socket.MSG_PEEK) == b"?":  # 0.3.0 has no Unix sockets, and hangs up.
+                    continue
                 if b"heliostat/6/" in peer.recv(4096, socket.MSG_PEEK):
                     context.wrap_socket(peer, server_side=True).close()
                 else:

@@ -111,7 +111,7 @@ TEST_P(PlacementTest, SpreadsEachRoleEvenlyAndUsesEveryMachine) {
                 (cluster_.count(role) + workers - 1) / workers);
     }
   }
-  EXPECT_EQ(cluster_.listen, "0.0.0.0");
+  EXPECT_EQ(cluster_.listen, "::");
   for (const Member& member : cluster_.members) EXPECT_LT(member.http_port, 16384);
 }
 

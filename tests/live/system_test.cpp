@@ -70,10 +70,26 @@ TEST_F(SystemTest, ASignalDoesNotFailAnOpenThatIsWaiting) {
   std::array<int, 2> ends{};
   if (pipe(ends.data()) != 0 || close(ends[0]) != 0 || dup2(ends[1], STDERR_FILENO) < 0) _exit(1);
   log_line("test", "is anybody there?");
+  flush_log();
   _exit(0);
 }
 
+[[noreturn]] void log_to_a_stuck_reader() {
+  std::array<int, 2> ends{};
+  if (pipe(ends.data()) != 0 || dup2(ends[1], STDERR_FILENO) < 0) _exit(1);
+  alarm(60);
+  for (int line = 0; line < 100'000; ++line) log_line("test", "one more line");
+  flush_log();
+  _exit(dropped_log_lines() > 50'000 ? 0 : 1);
+}
+
+TEST(LogDeathTest, LinesThatAStuckReaderHasNoRoomForAreDroppedAndCounted) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(log_to_a_stuck_reader(), testing::ExitedWithCode(0), "");
+}
+
 TEST(LogDeathTest, AProcessOutlivesTheReaderOfItsLog) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(log_to_nobody(), testing::ExitedWithCode(0), "");
 }
 

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "runtime/runtime.h"
+#include "runtime/system/process.h"
 
 namespace heliostat {
 
@@ -12,6 +13,14 @@ class IdleRuntimes {
  public:
   // The cluster outlives this.
   explicit IdleRuntimes(const Cluster& cluster) : cluster_(cluster) {}
+
+  // Counts a call until the result is destroyed. Fails if their runtimes would take too many descriptors.
+  Result<std::shared_ptr<void>> admit() {
+    const std::size_t most = share_of_descriptors(4 * kDescriptorsOfCall);
+    const std::shared_ptr<void> counted(nullptr, [this](void*) { --calls_; });
+    if (++calls_ <= most) return counted;
+    return failed("the limit on open files allows this replica {} calls at a time; try again", most);
+  }
 
   // Makes one if none is idle.
   Result<std::unique_ptr<Runtime>> take() {
@@ -32,8 +41,10 @@ class IdleRuntimes {
 
  private:
   static constexpr std::size_t kMostIdle = 2;
+  static constexpr std::size_t kDescriptorsOfCall = 24;
 
   const Cluster& cluster_;
+  std::atomic<std::size_t> calls_ = 0;
   std::mutex mutex_;
   std::vector<std::unique_ptr<Runtime>> idle_;
 };

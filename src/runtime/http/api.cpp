@@ -96,6 +96,7 @@ Result<Body> explain(const Fabric& fabric, const HttpRequest& request) {
 
 Result<HttpResponse> show_wiring(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
                                  const HttpRequest& request) {
+  const auto admitted = HELIO_TRY(idle->admit());
   const WiringReading reading =
       HELIO_TRY(read_wiring(cluster, {.abandoned = request.abandoned, .idle = idle.get()}));
   return HttpResponse{status_of(reading.reply.outcome), to_text(reading.wiring, -1)};
@@ -135,6 +136,7 @@ std::vector<Route> api_routes(const Cluster& cluster, const std::shared_ptr<Obse
   const auto calling = [&](Result<Body> (*read)(const Fabric&, const HttpRequest&)) {
     return [&cluster, idle, read](const HttpRequest& request) -> Result<HttpResponse> {
       const CallOptions options = HELIO_TRY(call_options(request, *idle));
+      const auto admitted = HELIO_TRY(idle->admit());
       Body body = HELIO_TRY(read(cluster.site->fabric, request));
       const OperatorReply reply = HELIO_TRY(call_controller(cluster, std::move(body), options));
       return HttpResponse{status_of(reply.outcome), to_text(outcome_json(reply), -1)};
@@ -148,7 +150,11 @@ std::vector<Route> api_routes(const Cluster& cluster, const std::shared_ptr<Obse
     auto look = [observer, view](const HttpRequest&) -> Result<HttpResponse> {
       return HttpResponse{.body = HELIO_TRY(std::invoke(view, *observer))};
     };
-    return Route{.method = "GET", .path = path, .access = Permission::kView, .answer = std::move(look)};
+    return Route{.method = "GET",
+                 .path = path,
+                 .access = Permission::kView,
+                 .answer = std::move(look),
+                 .own_allowance = true};
   };
   return {
       observing("/v1/status", &Observer::status),

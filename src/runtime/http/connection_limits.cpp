@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "runtime/system/process.h"
+
 namespace heliostat {
 
 ConnectionLimits::Slot::Slot(ConnectionLimits& limits, std::string address, std::function<void()> close)
@@ -46,13 +48,14 @@ void ConnectionLimits::close_all() {
 Result<> ConnectionLimits::check_room(const Caller& caller) const {
   const auto own = by_caller_.find(caller.name());
   const std::size_t open = own == by_caller_.end() ? 0 : own->second.size();
-  if (open == (caller.job.empty() ? kMostPerCaller : kMostPerJob))
+  if (open >= share_of_descriptors(32, caller.job.empty() ? kMostPerCaller : kMostPerJob))
     return failed("this {} has {} requests in progress", caller.job.empty() ? "token" : "job", open);
   if (caller.job.empty()) return {};
   const std::string prefix = caller.credential + "/";
   std::size_t for_jobs = 0;
   for (const auto& [name, group] : by_caller_) for_jobs += name.starts_with(prefix) ? group.size() : 0;
-  if (for_jobs == kMostForJobs) return failed("this token's jobs have {} requests in progress", for_jobs);
+  if (for_jobs >= share_of_descriptors(16, kMostForJobs))
+    return failed("this token's jobs have {} requests in progress", for_jobs);
   return {};
 }
 
@@ -67,7 +70,7 @@ void ConnectionLimits::make_room() {
       victim = group.front();
     }
   }
-  if (anonymous > kMostAnonymous) victim->close();
+  if (anonymous > share_of_descriptors(8, kMostAnonymous)) victim->close();
 }
 
 }  // namespace heliostat

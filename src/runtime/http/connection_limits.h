@@ -12,7 +12,7 @@ namespace heliostat {
 
 // Shares a server's connections out, so that no caller can take another's. Those that have shown no
 // credential compete only with each other, and each credential and each job has an allowance of its own.
-// Belongs to one thread.
+// All are smaller under a low limit on open files. Belongs to one thread.
 class ConnectionLimits {
  public:
   static constexpr std::size_t kMostAnonymous = 256;

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/units.h"
+#include "runtime/http/request_body.h"
 
 namespace heliostat {
 namespace {
@@ -25,16 +26,10 @@ constexpr Duration kBodyPatience = 120s;
 constexpr Duration kLinger = 1s;
 constexpr std::size_t kBodyBufferBytes = 64 << 10;
 
-HttpResponse too_large(const Caller& caller) {
-  return http_error(HttpStatus::kTooLarge,
-                    fmt::format("a request may have {} KiB of headers and {} MiB of body",
-                                kMaxHttpHeadBytes >> 10, caller.most_body_bytes() >> 20));
-}
-
 HttpResponse unreadable(beast::error_code error, const Caller& caller = {}) {
   const bool over_limit = error == http::error::header_limit || error == http::error::body_limit ||
                           error == http::error::buffer_overflow;
-  return over_limit ? too_large(caller)
+  return over_limit ? too_large(caller.most_body_bytes())
                     : http_error(HttpStatus::kBadRequest, "the request is malformed or cut short");
 }
 
@@ -59,6 +54,7 @@ class Exchange {
       if (error_) co_return;
     }
     HttpResponse response = co_await respond();
+    body_.reset();
     co_await send(std::move(response));
     if (!error_) co_await finish();
   }
@@ -80,8 +76,11 @@ class Exchange {
       co_return too_many_requests(room.error().message);
     patience_ = kBodyPatience;
     if (request_.method == "POST") {
-      if (parser_.content_length().value_or(0) > caller.most_body_bytes()) co_return too_large(caller);
-      co_await read_body(caller.most_body_bytes());
+      if (parser_.content_length().value_or(0) > caller.most_body_bytes())
+        co_return too_large(caller.most_body_bytes());
+      body_.emplace(context_.body_bytes[caller.credential], caller.most_body_bytes());
+      RequestBody::Done read = co_await read_body(caller.most_body_bytes());
+      if (!read) co_return std::move(read.error());
       if (error_) co_return unreadable(error_, caller);
     }
     co_return co_await answer_on_thread();
@@ -97,7 +96,7 @@ class Exchange {
     request_.authorization = head[http::field::authorization];
   }
 
-  awaitable<void> read_body(std::size_t most_bytes) {
+  awaitable<RequestBody::Done> read_body(std::size_t most_bytes) {
     socket_.expires_after(patience_);
     parser_.body_limit(most_bytes);
     buffer_.max_size(kBodyBufferBytes);
@@ -106,8 +105,17 @@ class Exchange {
       static constexpr std::string_view kGoOn = "HTTP/1.1 100 Continue\r\n\r\n";
       co_await asio::async_write(stream_, asio::buffer(kGoOn), noting_error());
     }
-    if (!error_) co_await http::async_read(stream_, buffer_, parser_, noting_error());
-    request_.body = parser_.get().body();
+    // The parser's own string would take at once all the memory that the client declares.
+    for (std::vector<char> block(kBodyBufferBytes); !error_ && !parser_.is_done();) {
+      auto& room = parser_.get().body();
+      room.data = block.data();
+      room.size = block.size();
+      co_await http::async_read(stream_, buffer_, parser_, noting_error());
+      if (error_ == http::error::need_buffer) error_.clear();
+      if (RequestBody::Done added = body_->append({block.data(), block.size() - room.size}); !added)
+        co_return added;
+    }
+    co_return RequestBody::Done();
   }
 
   awaitable<HttpResponse> answer_on_thread() {
@@ -130,6 +138,10 @@ class Exchange {
   // Running out of memory or descriptors in one request must not end the node.
   HttpResponse answer_or_explain() {
     try {
+      if (body_) {
+        if (RequestBody::Done unpacked = body_->unpack(); !unpacked) return std::move(unpacked.error());
+        request_.body = body_->text();
+      }
       return context_.service->answer(request_);
     } catch (const std::exception& error) {
       return http_error(HttpStatus::kInternalError, error.what());
@@ -166,7 +178,8 @@ class Exchange {
   ExchangeContext& context_;
   ConnectionLimits::Slot slot_;
   beast::flat_buffer buffer_{kMaxHttpHeadBytes};
-  http::request_parser<http::string_body> parser_;
+  http::request_parser<http::buffer_body> parser_;
+  std::optional<RequestBody> body_;
   HttpRequest request_;
   bool head_only_ = false;
   Duration patience_ = kHeadPatience;  // For the body, and again for the response.

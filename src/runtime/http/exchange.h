@@ -16,6 +16,7 @@ struct ExchangeContext {
   std::unique_ptr<HttpService> service;
   std::optional<boost::asio::ssl::context> tls;  // Empty for plain HTTP.
   ConnectionLimits limits;
+  std::map<std::string, std::atomic<std::size_t>> body_bytes;  // By credential.
   std::stop_source stopping;
 };
 

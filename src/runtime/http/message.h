@@ -61,8 +61,9 @@ HttpResponse too_many_requests(std::string_view text);
 struct Caller {
   std::string credential;  // Empty if the request showed none.
   std::string job;         // For which it asks, if any. Each job has limits of its own.
+  std::string route;       // If the request's has limits of its own.
 
-  [[nodiscard]] std::string name() const { return job.empty() ? credential : credential + "/" + job; }
+  [[nodiscard]] std::string name() const { return job.empty() ? credential + route : credential + "/" + job; }
   [[nodiscard]] std::size_t most_body_bytes() const {
     return job.empty() ? kMaxHttpBodyBytes : kMaxJobBodyBytes;
   }

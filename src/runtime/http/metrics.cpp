@@ -5,6 +5,8 @@
 
 #include <future>
 
+#include "runtime/system/log.h"
+
 namespace heliostat {
 namespace {
 
@@ -34,7 +36,9 @@ Result<HttpResponse> scrape(Runtime& runtime, Observer* observer) {
   if (metrics.wait_for(kPatience) != std::future_status::ready)
     return failed("the node is too busy to answer");
   std::vector<Metric> all = metrics.get();
-  if (observer != nullptr) std::ranges::move(HELIO_TRY(observer->metrics()), std::back_inserter(all));
+  all.push_back(Metric::counter("log_lines_dropped_total", "Lines that the log's reader did not take",
+                                dropped_log_lines()));
+  if (observer != nullptr) std::ranges::move(observer->metrics(), std::back_inserter(all));
   return HttpResponse{.body = metrics_text(all), .content_type = "text/plain; version=0.0.4"};
 }
 
@@ -56,9 +60,9 @@ Route metrics_route(Runtime& runtime, std::shared_ptr<Observer> observer) {
   return {.method = "GET",
           .path = "/metrics",
           .access = Permission::kView,
-          .answer = [&runtime, observer = std::move(observer)](const HttpRequest& /*request*/) {
-            return scrape(runtime, observer.get());
-          }};
+          .answer = [&runtime, observer = std::move(observer)](
+                        const HttpRequest& /*request*/) { return scrape(runtime, observer.get()); },
+          .own_allowance = true};
 }
 
 }  // namespace heliostat

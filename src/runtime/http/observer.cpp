@@ -4,6 +4,7 @@
 #include "formats/text/json_text.h"
 #include "runtime/clients/operator_client.h"
 #include "runtime/http/endpoint.h"
+#include "runtime/system/process.h"
 
 namespace heliostat {
 namespace {
@@ -46,14 +47,14 @@ Result<std::string> Observer::live() {
   return findings->live;
 }
 
-Result<std::vector<Metric>> Observer::metrics() {
+std::vector<Metric> Observer::metrics() {
   const Time now = clock_now();
   auto findings = await(now - kLeastGap, now + kScrapeWaits);
   if (!findings->status || !findings->status->contains("healthy") || findings->status->at("healthy") == true)
     findings = await(now - kLeastGap);
-  if (!findings->status) return std::unexpected(findings->status.error());
-  const Json& kinds = findings->status->at("trouble_kinds");
-  std::vector metrics{Metric::gauge("cluster_healthy", "The verdict of `heliostat status`", kinds.empty())};
+  const Json kinds = findings->status ? findings->status->at("trouble_kinds") : Json::array();
+  std::vector metrics{Metric::gauge("cluster_healthy", "The verdict of `heliostat status`",
+                                    findings->status && kinds.empty())};
   for (const Trouble kind : all_values<Trouble>()) {
     metrics.push_back(Metric::gauge("cluster_troubles", "The troubles that `heliostat status` lists",
                                     std::ranges::count(kinds, Json(name_of(kind))))
@@ -92,6 +93,9 @@ void Observer::serve(const std::stop_token& stop) {
 }
 
 Result<> Observer::survey(Findings& findings) {
+  if (share_of_descriptors(2) < cluster_.members.size())
+    return failed("a survey of {} processes needs twice as many open files. Raise this replica's limit",
+                  cluster_.members.size());
   if (!runtime_) runtime_ = HELIO_TRY(Runtime::create(cluster_));
   Rest rest(std::max(findings.began + kLeastGap, clock_now() + kLeastRest));
   HELIO_TRY(runtime_->run(rest, [&] { return rest.over(); }));

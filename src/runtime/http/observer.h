@@ -21,8 +21,9 @@ class Observer {
   // That and the figures of TrafficView, up to a second old.
   Result<std::string> live();
   // The verdict. A survey waits a second for a silent node, which may be longer than a scrape does, so a slow
-  // survey is stood in for by the last one, if that found trouble. Good news is never old.
-  Result<std::vector<Metric>> metrics();
+  // survey is stood in for by the last one, if that found trouble. Good news is never old, and a survey that
+  // fails counts as bad.
+  std::vector<Metric> metrics();
 
  private:
   struct Findings {

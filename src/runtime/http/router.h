@@ -18,6 +18,8 @@ struct Route {
   std::vector<std::string_view> parameters;  // Any other is an error.
   // Bad input becomes status 400, and any other error 503.
   std::function<Result<HttpResponse>(const HttpRequest&)> answer;
+  // A token's other requests do not count against this one's, so that they cannot starve monitoring.
+  bool own_allowance = false;
 };
 
 // Every route that needs Permission::kNotify takes this parameter.

@@ -11,6 +11,7 @@
 #include "runtime/cluster/openssl.h"
 #include "runtime/http/exchange.h"
 #include "runtime/system/errands.h"
+#include "runtime/system/log.h"
 #include "runtime/system/process.h"
 #include "runtime/system/tcp.h"
 
@@ -45,7 +46,7 @@ class HttpServer::Acceptor {
       set_urgency(Urgency::kBulk);
       setpriority(PRIO_PROCESS, 0,
                   getpriority(PRIO_PROCESS, 0) + kNiceness);  // On Linux, of this thread only.
-      io_.run();
+      serve();
     });
   }
 
@@ -59,6 +60,17 @@ class HttpServer::Acceptor {
   }
 
  private:
+  // An exchange that finds no memory ends, and the others and the node go on.
+  void serve() {
+    while (!io_.stopped()) {
+      try {
+        io_.run();
+      } catch (const std::bad_alloc&) {
+        log_line("http", "a request found no memory");
+      }
+    }
+  }
+
   void accept() {
     listener_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
       if (!listener_.is_open()) return;
@@ -66,9 +78,9 @@ class HttpServer::Acceptor {
         pause_.expires_after(kPauseAfterFailedAccept);
         return pause_.async_wait([this](boost::system::error_code) { accept(); });
       }
+      accept();
       if (!has_given_up(socket.native_handle()))
         asio::co_spawn(io_, serve_exchange(std::move(socket), context_), asio::detached);
-      accept();
     });
   }
 
@@ -85,7 +97,7 @@ Result<std::unique_ptr<HttpServer>> HttpServer::start(const Address& address,
   ExchangeContext context{.service = std::move(service)};
   if (identity) context.tls = HELIO_TRY(load_identity(*identity));
   Descriptor listener = HELIO_TRY(open_listener(address));
-  const tcp protocol = address.host.contains(':') ? tcp::v6() : tcp::v4();
+  const tcp protocol = domain_of(listener.get()) == AF_INET6 ? tcp::v6() : tcp::v4();
   return std::unique_ptr<HttpServer>(
       new HttpServer(std::make_unique<Acceptor>(protocol, std::move(listener), std::move(context))));
 }

@@ -2,6 +2,7 @@
 
 #include "runtime/net/local_socket.h"
 #include "runtime/system/clock.h"
+#include "runtime/system/process.h"
 
 namespace heliostat {
 
@@ -20,7 +21,7 @@ void Doorway::listen_locally() {
 
 void Doorway::accept(Descriptor socket) {
   // The oldest goes, not the newest, so that idle connections cannot keep real peers out.
-  if (waiting_.size() == kMostWaiting) refuse(waiting_.begin());
+  if (waiting_.size() >= share_of_descriptors(8, kMostWaiting)) refuse(waiting_.begin());
   const auto stranger = waiting_.insert(waiting_.end(), {nullptr, clock_now() + kHandshakePatience});
   stranger->connection = std::make_unique<Connection>(loop_, std::move(socket), tls_, false, counters_);
   stranger->connection->on_ready([this, stranger] { stranger->shaking ? serve(stranger) : greet(stranger); });

@@ -3,12 +3,15 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <random>
 
 namespace heliostat {
 namespace {
 
-constexpr char kLocalQuery = '?';  // No TLS record starts with it.
+// No TLS record starts with it. It is as long as a header, so that a peer that expects one refuses it at
+// once.
+constexpr std::string_view kLocalQuery = "?????";
 constexpr std::size_t kLocalNameBytes = 32;
 
 bool must_wait() { return errno == EAGAIN || errno == EINTR; }
@@ -25,22 +28,22 @@ std::string random_local_name() {
 Opening peek_opening(int socket) {
   char first = 0;
   const ssize_t count = recv(socket, &first, 1, MSG_PEEK);
-  if (count == 1) return first == kLocalQuery ? Opening::kQuery : Opening::kHandshake;
+  if (count == 1) return first == kLocalQuery.front() ? Opening::kQuery : Opening::kHandshake;
   return count < 0 && must_wait() ? Opening::kNothingYet : Opening::kClosed;
 }
 
 // A failure here or in asking shows when the socket is next read.
 void answer_local_query(int socket, std::string name) {
-  char query = 0;
+  std::array<char, kLocalQuery.size()> query{};
   name.resize(kLocalNameBytes);
-  if (recv(socket, &query, 1, 0) == 1) send(socket, name.data(), name.size(), MSG_NOSIGNAL);
+  if (recv(socket, query.data(), query.size(), 0) > 0) send(socket, name.data(), name.size(), MSG_NOSIGNAL);
 }
 
 LocalQuery::LocalQuery(EventLoop& loop, Descriptor tcp, Done on_done)
     : socket_(tcp.get()),
       on_done_(std::move(on_done)),
       watch_(loop, std::move(tcp), [this] { read_answer(); }) {
-  send(socket_, &kLocalQuery, 1, MSG_NOSIGNAL);
+  send(socket_, kLocalQuery.data(), kLocalQuery.size(), MSG_NOSIGNAL);
 }
 
 void LocalQuery::read_answer() {

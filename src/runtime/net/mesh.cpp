@@ -3,6 +3,7 @@
 #include "runtime/net/permissions.h"
 #include "runtime/system/clock.h"
 #include "runtime/system/log.h"
+#include "runtime/system/process.h"
 
 namespace heliostat {
 namespace {
@@ -132,7 +133,7 @@ Time Mesh::settle(Peer& peer, Time now) {
   const bool opening = peer.connection || peer.query;
   if (peer.dialling || (!opening && !peer.standing && peer.queued.empty())) return kNever;
   if (now < peer.deadline) return peer.deadline;
-  opening ? lose(peer, "it did not finish the handshake") : dial(peer);
+  opening ? lose(peer, "it did not finish the handshake") : dial(peer, cluster_.local_sockets);
   return peer.dialling ? kNever : now;
 }
 
@@ -151,12 +152,11 @@ Time Mesh::write(Peer& peer, Time now) {
   return kNever;
 }
 
-void Mesh::dial(Peer& peer) {
+void Mesh::dial(Peer& peer, bool may_move_to_local) {
   peer.dialling = true;
-  const auto on_done = [this, &peer](Result<Descriptor> socket) {
+  const auto on_done = [this, &peer, may_move_to_local](Result<Descriptor> socket) {
     peer.dialling = false;
-    if (!socket || !cluster_.local_sockets || !is_within_machine(*socket))
-      return open(peer, std::move(socket));
+    if (!socket || !may_move_to_local || !is_within_machine(*socket)) return open(peer, std::move(socket));
     peer.query = std::make_unique<LocalQuery>(loop_, *std::move(socket),
                                               std::bind_front(&Mesh::open, this, std::ref(peer)));
     peer.deadline = clock_now() + Doorway::kHandshakePatience;
@@ -166,7 +166,8 @@ void Mesh::dial(Peer& peer) {
 }
 
 void Mesh::open(Peer& peer, Result<Descriptor> socket) {
-  peer.query.reset();
+  // Some versions know no such query. Only a handshake tells them from a peer that has gone.
+  if (std::exchange(peer.query, nullptr) && !socket) return dial(peer, false);
   if (!socket) return lose(peer, std::move(socket.error().message));
   attach(peer, std::make_unique<Connection>(loop_, *std::move(socket), tls_, true, counters_));
 }
@@ -176,7 +177,7 @@ Result<> Mesh::admit(std::unique_ptr<Connection>& connection) {
   if (credential) {
     if (!has_business_at(self_.role, *credential))
       return failed("a {} has no business here", name_of(*credential));
-    if (clients_[*credential] == kMostClients) return failed("too many clients");
+    if (clients_[*credential] >= share_of_descriptors(8, kMostClients)) return failed("too many clients");
     ++clients_[*credential];
     id.index = next_client_++;
   } else if (cluster_.find(id) == nullptr || !dials(id, self_)) {
@@ -198,6 +199,7 @@ void Mesh::attach(Peer& peer, std::unique_ptr<Connection> connection) {
   peer.connection = std::move(connection);
   peer.connection->on_ready(on_ready);
   if (on_control_path(self_.role, peer.id.role)) peer.connection->resend_after(kQuickResend);
+  if (self_.role == Role::kClient || peer.id.role == Role::kClient) probe_seldom(peer.connection->socket());
   peer.deadline = clock_now() + Doorway::kHandshakePatience;
   list(peer);
   on_ready();  // The dialler speaks first, and frames may have come in with the end of the handshake.

@@ -87,7 +87,7 @@ class Mesh {
   void list(Peer& peer);
   Time settle(Peer& peer, Time now);
   Time write(Peer& peer, Time now);
-  void dial(Peer& peer);
+  void dial(Peer& peer, bool may_move_to_local);
   void open(Peer& peer, Result<Descriptor> socket);
   void attach(Peer& peer, std::unique_ptr<Connection> connection);
   Result<> admit(std::unique_ptr<Connection>& connection);

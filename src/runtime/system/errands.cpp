@@ -3,6 +3,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/v6_only.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
@@ -11,6 +12,7 @@
 #include <thread>
 #include <vector>
 
+#include "runtime/system/name_cache.h"
 #include "runtime/system/tcp.h"
 
 namespace heliostat {
@@ -51,27 +53,17 @@ struct SignalHandler {
 class Dial : public std::enable_shared_from_this<Dial> {
  public:
   Dial(asio::io_context& io, std::function<void(Result<Descriptor>)> on_done)
-      : resolver_(io), timer_(io), on_done_(std::move(on_done)) {}
+      : timer_(io), on_done_(std::move(on_done)) {}
 
-  void start(const Address& address, Duration patience) {
+  void start(const Result<NameCache::Addresses>& hosts, std::uint16_t port, Duration patience) {
+    if (!hosts) return finish(std::unexpected(hosts.error()));
     patience_ = patience;
-    error_code not_numeric;
-    const auto numeric = asio::ip::make_address(address.host, not_numeric);
-    if (!not_numeric) return connect(std::array{tcp::endpoint(numeric, address.port)});
-    // Asio looks names up on a thread of its own.
-    resolver_.async_resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service,
-                            [self = shared_from_this()](error_code error, const auto& endpoints) {
-                              error ? self->finish(failed("{}", error.message())) : self->connect(endpoints);
-                            });
+    for (const std::string& host : *hosts) endpoints_.emplace_back(asio::ip::make_address(host), port);
+    attempt_and_wait(kFirstInterval);
   }
 
  private:
   static constexpr Duration kFirstInterval = 30ms;
-
-  void connect(const auto& endpoints) {
-    endpoints_.assign(endpoints.begin(), endpoints.end());
-    attempt_and_wait(kFirstInterval);
-  }
 
   void attempt_and_wait(Duration interval) {
     if (patience_ <= 0s) return finish(failed("{}", error_code(asio::error::timed_out).message()));
@@ -105,7 +97,6 @@ class Dial : public std::enable_shared_from_this<Dial> {
     std::exchange(on_done_, nullptr)(std::move(outcome));
   }
 
-  tcp::resolver resolver_;
   asio::steady_timer timer_;
   std::function<void(Result<Descriptor>)> on_done_;  // Empty once it has been called.
   Duration patience_{};                              // What is left of it.
@@ -118,6 +109,11 @@ error_code bind_reusable(tcp::acceptor& socket, const Address& address) {
   error_code error;
   const tcp::endpoint endpoint(asio::ip::make_address(address.host, error), address.port);
   if (!error) error = socket.open(endpoint.protocol(), error);
+  if (address.host == kEveryAddress) {
+    if (error == asio::error::address_family_not_supported)
+      return bind_reusable(socket, {"0.0.0.0", address.port});
+    if (!error) error = socket.set_option(asio::ip::v6_only(false), error);
+  }
   if (!error) error = socket.set_option(tcp::acceptor::reuse_address(true), error);
   if (!error) error = socket.bind(endpoint, error);
   return error;
@@ -129,6 +125,7 @@ struct Errands::State {
   asio::io_context io{1};
   asio::executor_work_guard<asio::io_context::executor_type> work = asio::make_work_guard(io);
   std::list<SignalHandler> signal_handlers;
+  NameCache names;
   std::jthread thread{[this] { io.run(); }};
 };
 
@@ -141,9 +138,14 @@ void Errands::on_signal(int signal, std::function<void()> handler) {
 
 void Errands::dial(const Address& address, Duration patience,
                    std::function<void(Result<Descriptor>)> on_done) {
-  asio::post(state_->io, [=, dial = std::make_shared<Dial>(state_->io, std::move(on_done))] {
-    dial->start(address, patience);
-  });
+  const auto dial = std::make_shared<Dial>(state_->io, std::move(on_done));
+  const auto start = [&io = state_->io, dial, port = address.port,
+                      patience](Result<NameCache::Addresses> hosts) {
+    asio::post(io, [=] { dial->start(hosts, port, patience); });
+  };
+  error_code not_numeric;
+  asio::ip::make_address(address.host, not_numeric);
+  not_numeric ? state_->names.find(address.host, start) : start(NameCache::Addresses{address.host});
 }
 
 Result<Descriptor> open_listener(const Address& address) {

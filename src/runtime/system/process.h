@@ -55,6 +55,9 @@ std::vector<int> allowed_cores();
 void keep_to_cores(std::span<const int> cores);
 // To the most that the system allows.
 void raise_descriptor_limit();
+// The limit on open files divided by `parts`, but `most` at most. Each kind of client gets such a share, so
+// that the log and the peers always find a descriptor.
+std::size_t share_of_descriptors(std::size_t parts, std::size_t most = SIZE_MAX);
 
 // How soon the calling thread, and those that it starts, should run when cores are short. Needs no privilege.
 enum class Urgency {

@@ -40,6 +40,8 @@ void tune_tcp(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
 }
 
+void probe_seldom(int socket) { set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30); }
+
 void resend_soon(int socket, Duration least_wait) {
   set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);  // The first few waits do not double.
   set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(least_wait / 1us));
@@ -54,15 +56,19 @@ bool has_given_up(int socket) {
   return info && info->tcpi_last_data_recv >= kWhileMs;
 }
 
+int domain_of(int socket) {
+  int domain = AF_UNSPEC;
+  socklen_t size = sizeof domain;
+  getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size);
+  return domain;
+}
+
 bool is_private(int socket) {
   constexpr uid_t kUnmapped = 65534;  // Stands for every user of another namespace.
   ucred peer{};
   socklen_t size = sizeof peer;
-  int domain = 0;
-  socklen_t domain_size = sizeof domain;
-  return getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &domain_size) == 0 && domain == AF_UNIX &&
-         getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.uid == geteuid() &&
-         peer.uid != kUnmapped;
+  return domain_of(socket) == AF_UNIX && getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         peer.uid == geteuid() && peer.uid != kUnmapped;
 }
 
 void update_packet_counts(int socket, PacketCounts& counts) {

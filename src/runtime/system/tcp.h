@@ -10,6 +10,10 @@ namespace heliostat {
 // Sends without delay, and breaks after 2.5 s without an answer from the peer's kernel.
 void tune_tcp(int socket);
 
+// After tune_tcp(), for a connection that may stand idle and whose loss is no emergency. A thousand of them
+// would otherwise cost a machine a thousand packets a second.
+void probe_seldom(int socket);
+
 // Whether the peer has closed its end, and last sent anything a while ago. One that closes its end straight
 // after a request may still be waiting for the answer.
 bool has_given_up(int socket);
@@ -18,6 +22,9 @@ bool has_given_up(int socket);
 // starts from its own 200 ms and takes many round trips to come down. The wait also bounds the delay of
 // acknowledgements: under the default, they could not ride on 10 ms traffic.
 void resend_soon(int socket, Duration least_wait = 20ms);
+
+// Such as AF_UNIX.
+int domain_of(int socket);
 
 // Whether it is a Unix socket whose other end belongs to our own user. Nobody can read or alter such a stream
 // who could not also read our keys.
