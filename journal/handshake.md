@@ -1,5 +1,7 @@
 # The circuit handshake and its leases
 
+Since 0.5.0 frames travel apart from these messages: see `grants.md`.
+
 ## The problem
 
 A ToR must never send into a dark link, although the switch, the ToR and the controller can each die or pause at any

@@ -2,16 +2,17 @@
  * The circuit handshake with leases, between a ToR host (src/agents/tor) and a demand-aware switch (src/agents/switch).
  *
  * Checked: a circuit that the host has installed is lit; no port moves under a circuit that the host may still
- * use, even one from before the switch restarted; every frame that the switch admits finds its circuit lit.
+ * use, even one from before the switch restarted.
+ * Frames are not modelled: a host sends only on what it has installed, and frames keep no order with these messages.
  *
  * Two of the host's ports compete for one receiver, so a move can evict the sender's circuit or its rival's.
  * The switch may recall or move any port at any time, which covers every sequence of epochs. A message stays
- * in its slot until a later one takes it, and may be delivered at any time, often, or never. Every uplink
- * carries a frame on each installed circuit. Either side may restart. With DEVICE_OUTLIVES_AGENT
+ * in its slot until a later one takes it, and may be delivered at any time, often, or never.
+ * Either side may restart. With SHORTER_LEASE, later boots of the switch grant a tick less. With DEVICE_OUTLIVES_AGENT
  * the optics keep their circuit meanwhile: the new agent may confirm it at once, and it stays lit under old leases.
  * The host's clock may lose one tick.
  * An earlier boot of the host may run on, unheard, and keep its circuits until its lease ends.
- * Left out: the epoch in a release, which the order of a session makes redundant, and refusals, which do no
+ * Left out: the grant number in a release, which the order of a session makes redundant, and refusals, which do no
  * more than a host that gives up by itself.
  *
  * Each macro tested with #ifdef removes one safeguard; see spec/check.
@@ -31,10 +32,26 @@
 #ifndef LEASE
 #define LEASE 2
 #endif
-#ifdef NO_MARGIN
-#define LEASE_AT_SWITCH LEASE
+#ifdef SHORTER_LEASE
+#define CUT (boot > 1 -> 1 : 0)
 #else
-#define LEASE_AT_SWITCH (LEASE + 1)
+#define CUT 0
+#endif
+#ifdef NO_MARGIN
+#define MARGIN 0
+#else
+#define MARGIN 1
+#endif
+#define LEASE_AT_SWITCH (LEASE - CUT + MARGIN)
+#ifdef HOST_KEEPS_ITS_OWN_LEASE
+#define GRANTED(asked) asked
+#else
+#define GRANTED(asked) (asked > CUT -> asked - CUT : 0)
+#endif
+#ifdef WAIT_OUT_THE_NEW_LEASE
+#define BOOT_WAIT LEASE_AT_SWITCH
+#else
+#define BOOT_WAIT (LEASE + MARGIN)
 #endif
 
 #define PORTS 3  /* Sets of ports are masks: 1, 2, or both. */
@@ -45,7 +62,7 @@ typedef Message {
   unsigned boot : 2;     /* Of the switch. */
   unsigned sequence : 2;
   unsigned lease : 2;    /* What is left, on the host's clock, of a lease counted from the message's host_time. */
-  unsigned circuits : 2; /* Up: frames. Down: confirmations. */
+  unsigned circuits : 2; /* Down: confirmations. */
   unsigned releases : 2  /* Up: releases. Down: requests for them. */
 };
 Message up[2], down[2];
@@ -61,12 +78,12 @@ bool may_lose_tick = true;
 mtype = { void, open, broken };
 mtype state = void;
 byte boot = 1, s_session, s_in, s_out, s_lease, s_asked, boot_wait, held, recalled;
-byte predecessor_wait;  /* While above 0, `held` is an earlier boot's, and the session only carries frames. */
+byte predecessor_wait;  /* While above 0, `held` is an earlier boot's, and the session gets no circuits. */
 byte newest_session[HOST_BOOTS + 1];
 byte pointed;  /* The port that the optics join to the receiver, if any. */
 bool lit;
 
-hidden byte i, asked_back;
+hidden byte i, asked_back, granted;
 
 inline put(m, a_session, a_boot, a_sequence, a_lease, a_circuits, a_releases) {
   m.session = a_session; m.boot = a_boot; m.sequence = a_sequence; m.lease = a_lease;
@@ -104,7 +121,7 @@ inline host_restart() {
 inline host_send(m) {
   d_step {
     h_boot != 0 && h_out < MESSAGES;
-    put(m, h_session, h_boot, h_out, LEASE, installed | owed, owed);
+    put(m, h_session, h_boot, h_out, LEASE, 0, owed);
     h_out++;
     owed = 0
   }
@@ -175,7 +192,7 @@ inline switch_break() {
 #endif
 }
 
-#ifdef RELEASE_OVERTAKES_FRAMES
+#ifdef ANY_ORDER
 #define FRESH(m) true
 #define IN_ORDER(m) true
 #else
@@ -188,7 +205,6 @@ inline switch_receive(m) {
     state == open && m.session == s_session && m.boot == boot && FRESH(m);
     if
     :: IN_ORDER(m) ->
-      assert(m.circuits == 0 || m.circuits == pointed && lit);
       s_in = m.sequence + 1;
       s_lease = LEASE_AT_SWITCH;
       s_asked = m.lease;
@@ -212,7 +228,8 @@ inline switch_send(m, recall) {
     i = (SPEAKS_FOR_CIRCUITS -> CONFIRMABLE : 0);
     held = held | i;
     asked_back = (SPEAKS_FOR_CIRCUITS -> held & ~recalled & recall : 0);
-    put(m, s_session, boot, s_out, s_asked, i, asked_back);
+    granted = GRANTED(s_asked);
+    put(m, s_session, boot, s_out, granted, i, asked_back);
     recalled = recalled | (held & recall);
     s_out++
   }
@@ -250,7 +267,7 @@ inline switch_restart() {
 #endif
     for (i : 0 .. HOST_BOOTS) { newest_session[i] = 0 };
 #ifndef NO_WAIT_AFTER_BOOT
-    boot_wait = LEASE_AT_SWITCH;
+    boot_wait = BOOT_WAIT;
 #endif
     skip
   }

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 """Plants each bug of mutants.toml in turn, and shows that the fault simulation catches it.
+Some must also be caught by the switches of a live run.
 
 The source tree is never changed: a mutated copy of one file is compiled in a scratch folder, and linked
 ahead of the libraries of an existing build.
@@ -20,6 +21,21 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
+# Timing loose enough for a busy machine.
+LIVE_FABRIC = """
+tors = 8
+[static]
+spines = 2
+[rotor]
+spines = 2
+[demand_aware]
+spines = 1
+[consensus]
+replicas = 3
+election_timeout_ms = 300
+[control]
+stale_after_ms = 400
+"""
 
 
 class Escaped(Exception):
@@ -34,6 +50,7 @@ class Mutant:
     replace: str
     check: str
     unit: str | None = None
+    live: bool = False
 
     def source(self) -> str:
         pattern = r"\s+".join(map(re.escape, self.find.split()))
@@ -49,11 +66,16 @@ class Build:
     def __init__(self, folder: Path) -> None:
         self.folder = folder.resolve()
         self.program = self.folder / "fault_sim"
-        self.run(["ninja", "fault_sim"])
+        self.run(["ninja", "fault_sim", "heliostat"])
         entries = json.loads((self.folder / "compile_commands.json").read_text())
         self.compile_commands = {Path(entry["file"]): entry["command"] for entry in entries}
-        link = self.run(["ninja", "-t", "commands", "-s", "fault_sim"]).strip()
-        self.link_command = link.removeprefix(": && ").removesuffix(" && :")
+
+    def link(self, target: str, mutated: Path) -> None:
+        """Puts the program beside the mutated object."""
+        command = self.run(["ninja", "-t", "commands", "-s", target]).strip()
+        linker, *inputs = shlex.split(command.removeprefix(": && ").removesuffix(" && :"))
+        inputs[inputs.index("-o") + 1] = str(mutated.with_name(target))
+        self.run([linker, str(mutated), *inputs])
 
     def run(self, words: list[str]) -> str:
         done = subprocess.run(words, cwd=self.folder, capture_output=True, text=True)
@@ -71,9 +93,9 @@ class Build:
         mutated, program = scratch / "mutated.o", scratch / "fault_sim"
         flags = [f"-I{scratch}/src", *flags[: flags.index("-o")], "-w"]
         self.run([compiler, *flags, "-o", str(mutated), "-c", str(source)])
-        linker, *inputs = shlex.split(self.link_command)
-        inputs[inputs.index("-o") + 1] = str(program)
-        self.run([linker, str(mutated), *inputs])
+        self.link("fault_sim", mutated)
+        if mutant.live:
+            self.link("heliostat", mutated)
         return program
 
 
@@ -100,6 +122,22 @@ def catch(mutant: Mutant, program: Path, build: Build, seeds: int, jobs: int) ->
     raise Escaped(f"[{mutant.check}] passed {seeds} seeds; other checks that failed: {sorted(others)}")
 
 
+def catch_live(program: Path) -> str:
+    """Each ToR sends to a neighbour throughout. Midway, a heavier pair takes that circuit's port."""
+    folder = program.parent
+    (folder / "f.toml").write_text(LIVE_FABRIC)
+    rows = [f"0,{src},{(src + 1) % 8},20000000000,4000000\n" for src in range(8)]
+    rows += [f"2000000,{src},{(src + 2) % 8},24000000000,2000000\n" for src in range(8)]
+    (folder / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(rows))
+    words = [str(program), "run", "--trace", "t.csv", "--fabric", "f.toml", "--out", "out"]
+    done = subprocess.run(words, cwd=folder, capture_output=True, text=True)
+    summary = folder / "out" / "summary.json"
+    dark = json.loads(summary.read_text())["dark_link_packets"] if summary.exists() else 0
+    if done.returncode != 1 or dark == 0:
+        raise Escaped(f"a live run counted no dark-link packets:\n{done.stdout}{done.stderr}")
+    return f"live: {dark} dark-link packets"
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="only the mutants whose name holds one of these")
@@ -119,6 +157,8 @@ def main() -> int:
         for mutant, program in zip(mutants, programs):
             try:
                 verdict = catch(mutant, program.result(), build, args.seeds, args.jobs)
+                if mutant.live:
+                    verdict += "\n           " + catch_live(program.result().with_name("heliostat"))
                 print(f"caught   {mutant.name}\n           {verdict}", flush=True)
                 caught += 1
             except Escaped as reason:
