@@ -51,7 +51,7 @@ time since the host's last control message (1.2 ms at most, by default) is not s
 
 With `lease_ms` lowered from 1,000 to 200 on the switches alone, and one switch stalled for 0.6 s, 0.4.0 sent about 700,000 packets into dark links. Refusing a
 session whose settings differ would stop every circuit during a rolling restart. So each message down states the lease, and the host also quickens its heartbeats to fit.
-The Spin model fails if the host keeps its own lease, or if a new boot waits out only its own.
+A steady ring in that state counted 8.7 million (`tests/e2e/test_leases.py`), and now counts none. The Spin model fails if the host keeps its own lease, or if a new boot waits out only its own.
 
 ## The fault checks
 

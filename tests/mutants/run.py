@@ -123,13 +123,15 @@ def catch(mutant: Mutant, program: Path, build: Build, seeds: int, jobs: int) ->
 
 
 def catch_live(program: Path) -> str:
-    """Each ToR sends to a neighbour throughout. Midway, a heavier pair takes that circuit's port."""
+    """Each ToR sends to a neighbour throughout. Midway, a schedule takes that circuit away."""
     folder = program.parent
     (folder / "f.toml").write_text(LIVE_FABRIC)
-    rows = [f"0,{src},{(src + 1) % 8},20000000000,4000000\n" for src in range(8)]
-    rows += [f"2000000,{src},{(src + 2) % 8},24000000000,2000000\n" for src in range(8)]
+    rows = [f"0,{src},{(src + 1) % 8},10000000000,4000000\n" for src in range(8)]
+    steps = [{"at_us": at, "spine": 4, "connect": [[src, (src + far) % 8] for src in range(8)]}
+             for at, far in ((0, 1), (2000000, 2))]
+    (folder / "s.jsonl").write_text("".join(json.dumps(line) + "\n" for line in [{"version": 1}, *steps]))
     (folder / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(rows))
-    words = [str(program), "run", "--trace", "t.csv", "--fabric", "f.toml", "--out", "out"]
+    words = [str(program), "run", "--trace", "t.csv", "--fabric", "f.toml", "--schedule", "s.jsonl", "--out", "out"]
     done = subprocess.run(words, cwd=folder, capture_output=True, text=True)
     summary = folder / "out" / "summary.json"
     dark = json.loads(summary.read_text())["dark_link_packets"] if summary.exists() else 0
