@@ -115,6 +115,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   Boot boot{.incarnation = fresh_incarnation(), .controllers_started = cluster.started_controllers().size()};
   bool terminated = false;
   if (id.role == Role::kController) {
+    boot.cluster = HELIO_TRY(cluster_id(cluster.credentials()));
     boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
     const Result<std::string> memo = open_memo(cluster, id, data_folder, *runtime);
     if (!memo)

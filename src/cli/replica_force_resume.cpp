@@ -4,14 +4,16 @@
 namespace heliostat {
 namespace {
 
-// No message can tell replicas that are cut off that they were given up, so the operator has to.
+// The switches fence off the replicas that were given up, but a switch that restarts forgets to.
 void warn_of_their_return(const Cluster& cluster, const std::vector<ReplicaId>& gone) {
   for (const ReplicaId replica : gone) {
-    fmt::print(stderr,
-               "note: make sure that controller {} is stopped. Before it starts again, copy {} to {} or "
-               "empty its data folder, so that it cannot help elect a second leader\n",
-               replica, (cluster.folder / Cluster::kFileName).string(),
-               cluster.find(node_of(replica))->address.host);
+    fmt::print(
+        stderr,
+        "note: make sure that controller {} is stopped. Before it starts again, copy {} to {} or "
+        "empty its data folder. The switches refuse a second leader that it helps to elect, but not if "
+        "most of them restart out of reach of this one\n",
+        replica, (cluster.folder / Cluster::kFileName).string(),
+        cluster.find(node_of(replica))->address.host);
   }
 }
 
@@ -20,7 +22,8 @@ class ReplicaForceResume final : public OperatorCommand {
   Usage usage() override {
     return reading(
         {.words = "replica force-resume",
-         .summary = "Elect a leader without replicas that are gone for good. May lose committed schedules",
+         .summary = "Elect a leader without replicas that are gone for good. Switch those off first. May "
+                    "lose committed schedules",
          .options =
              {{"GONE", &gone_,
                "The numbers of the controllers that will never come back; none to accept damaged disks"}},

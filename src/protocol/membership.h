@@ -5,13 +5,27 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <optional>
 #include <ranges>
 
 #include "base/id_limits.h"
 
 namespace heliostat {
 
-using LogIndex = std::uint64_t;  // Counts entries from 1.
+using LogIndex = std::uint64_t;                          // Counts entries from 1.
+using ClusterId = Id<struct ClusterTag, std::uint64_t>;  // Follows from the credentials. 0 if there are none.
+
+// Terms and indexes never get near this, so counting on from one that was decoded cannot overflow.
+inline constexpr std::uint64_t kMostCount = std::uint64_t{1} << 62;
+
+// Ordered by how up to date a log that ends here is.
+struct LogPosition {
+  Token term;
+  LogIndex index = 0;
+
+  [[nodiscard]] bool well_formed() const { return term.value < kMostCount && index < kMostCount; }
+  friend auto operator<=>(const LogPosition&, const LogPosition&) = default;
+};
 
 struct ReplicaSet {
   std::uint16_t bits = 0;
@@ -59,6 +73,8 @@ struct Membership {
   std::uint8_t fewest = 0;
   // By replica: the last entry that admitted it without a current memo. Its memos from before are void.
   std::array<LogIndex, kMaxReplicas> lineage{};
+  // The last entry that 0.4.0 or earlier wrote; entry 0 if they wrote none. Empty until a later one has led.
+  std::optional<LogPosition> upgraded_after;
 
   [[nodiscard]] ReplicaSet electorate() const { return voters | former; }
   // These are known to have been the voters, even if this entry never commits.

@@ -71,7 +71,8 @@ struct ReplicaView {
   ReplicaId id;
   bool voter = false;
   bool trusted = false;
-  bool heard = false;  // Recently.
+  bool heard = false;         // Recently.
+  bool disk_stalled = false;  // A write to its log is long overdue.
 };
 
 struct SwitchView {

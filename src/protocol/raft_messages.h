@@ -13,18 +13,6 @@
 
 namespace heliostat {
 
-// Terms and indexes never get near this, so counting on from one that was decoded cannot overflow.
-inline constexpr std::uint64_t kMostCount = std::uint64_t{1} << 62;
-
-// Ordered by how up to date a log that ends here is.
-struct LogPosition {
-  Token term;
-  LogIndex index = 0;
-
-  [[nodiscard]] bool well_formed() const { return term.value < kMostCount && index < kMostCount; }
-  friend auto operator<=>(const LogPosition&, const LogPosition&) = default;
-};
-
 // A payload, or a piece of a large one. Its pieces are consecutive entries of one term.
 struct Fragment {
   std::string bytes;
@@ -33,8 +21,8 @@ struct Fragment {
   friend bool operator==(const Fragment&, const Fragment&) = default;
 };
 
-// Every term opens with a Membership. A restarted replica is admitted by an empty entry, or if it needs a
-// new lineage, by a Membership.
+// Every term opens with a Membership. Another admits a restarted replica, and names its new lineage. Only
+// earlier versions wrote empty entries.
 struct LogEntry {
   Token term;
   std::variant<std::monostate, Fragment, Membership> content;
@@ -52,14 +40,24 @@ struct Snapshot {
 enum class Standing : std::uint8_t {
   kRestarted,  // Its disk may be old, so it counts only in a unanimous election.
   kDamaged,    // The same, and it knows that its disk has lost something.
-  kVouched,    // The same as the first, but its memo will let it trust itself if it finds no leader.
-  kTrusted,
+  kTrusted,    // Its memo vouches for its disk, or a leader has admitted it.
 };
 constexpr auto enum_names(Standing) {
-  return std::to_array<std::string_view>({"restarted", "damaged", "vouched", "trusted"});
+  return std::to_array<std::string_view>({"restarted", "damaged", "trusted"});
 }
 
-constexpr bool has_memo(Standing standing) { return standing >= Standing::kVouched; }
+// Logs of 0.4.0 and earlier name no cluster. So that one is not mistaken for part of a history that it never
+// belonged to, each replica says how far that part of its log goes.
+struct Ancestry {
+  LogPosition last;
+  bool upgraded = false;  // The log has gone on in the present format, so that part will never grow.
+
+  // An upgrade starts from the best log of all the voters. A better one is from another cluster, or from
+  // going back to the earlier version.
+  [[nodiscard]] bool contradicts(const Ancestry& other) const {
+    return (upgraded && other.last > last) || (other.upgraded && last > other.last);
+  }
+};
 
 struct VoteRequest {
   bool trial = false;  // A pre-vote: asks about the term after the sender's, and changes nothing.
@@ -67,9 +65,10 @@ struct VoteRequest {
   bool invited = false;  // The leader has resigned in the sender's favour, so no voter need wait for it.
 };
 
-enum class Verdict : std::uint8_t { kGranted, kHasLeader, kLogBehind, kTermTaken };
+enum class Verdict : std::uint8_t { kGranted, kHasLeader, kLogBehind, kTermTaken, kDiskStalled };
 constexpr auto enum_names(Verdict) {
-  return std::to_array<std::string_view>({"granted", "has_leader", "log_behind", "term_taken"});
+  return std::to_array<std::string_view>(
+      {"granted", "has_leader", "log_behind", "term_taken", "disk_stalled"});
 }
 
 // An operator's leave to hold a unanimous election without some replicas.
@@ -116,6 +115,8 @@ struct RaftMessage {
   Standing standing = Standing::kRestarted;
   Body body;
   LogIndex lineage = 0;  // On which the standing rests.
+  Ancestry ancestry;
+  bool disk_stalled = false;
 
   [[nodiscard]] bool well_formed() const { return term.value < kMostCount; }
 };

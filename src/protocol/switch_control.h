@@ -28,6 +28,7 @@ struct SwitchCommand {
   bool blackout = false;
   std::vector<Change> changes;
   Duration earlier_lease{};  // The longest lease that an earlier boot may have granted, by the log.
+  std::uint64_t round = 0;   // Statuses repeat the highest of this token, to show that they came after it.
 
   [[nodiscard]] bool well_formed() const { return earlier_lease >= 0s && earlier_lease <= kLongestLease; }
 };
@@ -61,6 +62,7 @@ struct SwitchStatus {
   std::vector<Circuit> stuck;      // All that have waited too long for a release from another ToR. Sorted.
   std::vector<SwitchPort> failed;  // Sorted.
   Duration lease{};                // What this boot grants. The entry that admits the boot records it.
+  std::uint64_t round = 0;         // The highest heard with `token`.
 
   [[nodiscard]] bool well_formed() const {
     return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(stuck) &&

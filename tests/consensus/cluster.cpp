@@ -16,7 +16,7 @@ Cluster::Cluster(ConsensusSettings settings, std::uint64_t seed) : settings_(set
 void Cluster::start(int id) {
   const Incarnation incarnation(random_.next() | 1);
   Raft raft = Raft::open(settings_, ReplicaId(id), incarnation, now_, machine(id).disk,
-                         {machine(id).memo, started_by_file})
+                         {machine(id).memo, started_by_file, id_of_cluster})
                   .value();
   machine(id).process = std::make_unique<Process>(Process{std::move(raft), incarnation, History(referee)});
   turn(id);
@@ -71,6 +71,8 @@ void Cluster::propose(int id, std::string payload) {
 
 void Cluster::turn(int id) {
   Process& process = *machine(id).process;
+  process.history.term = process.raft.term();
+  if (process.raft.leader() == ReplicaId(id)) referee.saw_leader(process.raft.term(), process.incarnation);
   const Time wake_at = process.raft.tick(now_, process.history);
   if (process.raft.leader() == ReplicaId(id)) referee.saw_leader(process.raft.term(), process.incarnation);
   if (wake_at < process.wake_at) {

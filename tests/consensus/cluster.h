@@ -67,6 +67,7 @@ class Cluster {
 
   Referee referee;
   std::size_t started_by_file = 0;
+  ClusterId id_of_cluster;
   Duration hop = 100us;
   Network network;  // If empty, every message takes one hop.
   std::size_t messages_sent = 0;

@@ -21,7 +21,7 @@ class Damage : public ScriptedReplica {
       sync();
     }
   }
-  // Ends with a snapshot at entry 4, and entries 5 and 6 in the second generation.
+  // Ends with a snapshot at entry 4, and entries 5 and 6 in the second cycle.
   void take_snapshot() {
     append(1, 16 << 10);
     append(2);
@@ -105,7 +105,7 @@ TEST_F(Damage, FirstRecordOfAGenerationCorruptWithMoreBehindIt) {
   expect_log_to_end_at(4, "middle of the log");
 }
 
-TEST_F(Damage, RecordsLeftFromAnEarlierGeneration) {
+TEST_F(Damage, RecordsLeftFromAnEarlierCycle) {
   const LogRecord first{.term = Token(1)};
   const LogRecord stale{.term = Token(1), .entries = {entry(1, "stale")}};
   disk["log-0"] = write_frame(3, first) + write_frame(1, stale);
@@ -152,13 +152,13 @@ TEST_F(Damage, PowerCutAfterALeadersSnapshotOvertookTheLog) {
 
 TEST_F(Damage, UnknownVersionOfTheLog) {
   raise_version("log-0");
-  EXPECT_THAT(reopen().error().message, HasSubstr("log-0: the file has format version 4"));
+  EXPECT_THAT(reopen().error().message, HasSubstr("log-0: the file has format version 5"));
 }
 
 TEST_F(Damage, UnknownVersionOfTheSnapshot) {
   take_snapshot();
   raise_version(kSnapshotFile);
-  EXPECT_THAT(reopen().error().message, HasSubstr("snapshot: the file has format version 4"));
+  EXPECT_THAT(reopen().error().message, HasSubstr("snapshot: the file has format version 5"));
 }
 
 TEST_F(Damage, IsRememberedAcrossBootsUntilRepaired) {

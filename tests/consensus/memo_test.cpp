@@ -11,11 +11,8 @@ TEST_F(Five, ResumesWithTwoDeadAndAThirdRestarted) {
   ASSERT_TRUE(commit("a"));
   for (const int id : {4, 3, 2}) kill(id);
   start(2);
-  const auto trusted = [&] {
-    EXPECT_THAT(raft(2).why_unavailable(), testing::Not(HasSubstr("cannot vouch")));
-    return raft(2).trusted();
-  };
-  EXPECT_TRUE(run_until(trusted, 2s) && settle(200ms) && commit("b"));
+  EXPECT_TRUE(raft(2).trusted());
+  EXPECT_TRUE(settle(200ms) && commit("b") && settle(200ms));
   EXPECT_THAT(history(2).payloads, ElementsAre("a", "b"));
 }
 
@@ -25,7 +22,7 @@ TEST_F(Five, ABareMajorityResumesAgainAndAgainAfterEveryProcessWasKilled) {
     const std::uint64_t digest = history(leader()).digest;
     for (const int id : {0, 1, 2, 3, 4}) kill(id);
     for (const int id : {1, 3, 4}) start(id);
-    run_for(40ms);  // Too short to be trusted, which must not cost the memo.
+    run_for(20ms);  // Too short for an election, which must not cost the memo.
     for (const int id : {1, 3, 4}) kill(id);
     for (const int id : {1, 3, 4}) start(id);
     ASSERT_TRUE(settle(2s));
@@ -143,9 +140,10 @@ TEST_F(Five, NorDoTwoWithAThirdReplicaThatHeardOfNeitherMove) {
 }
 
 TEST_F(Three, AUnanimousElectionAdmitsNobodyUntilEveryVoterHasItsEntry) {
-  network = [&](int, int to, const RaftMessage& message) {
-    return to == 2 && std::holds_alternative<Append>(message.body) ? std::vector<Duration>()
-                                                                   : std::vector{hop};
+  network = [&](int from, int to, const RaftMessage& message) {
+    const bool lost = (to == 2 && std::holds_alternative<Append>(message.body)) ||
+                      (from == 2 && std::holds_alternative<VoteRequest>(message.body));
+    return lost ? std::vector<Duration>() : std::vector{hop};
   };
   kill(2);
   const LeftBehind left = move_away(*this, 1);
@@ -184,13 +182,14 @@ TEST_F(Three, ADiskThatLacksOnlyATermIsNotVouchedFor) {
   EXPECT_FALSE(run_until([&] { return raft(1).trusted(); }, 2s));
 }
 
-TEST_F(Three, ThoseThatAForcedResumeGaveUpDoNotElectALeaderOfTheirOwn) {
-  for (const int id : {1, 2}) kill(id);
-  run_for(200ms);
-  EXPECT_EQ(ask(0, [](Raft& raft) { return raft.force_resume({ReplicaId(1), ReplicaId(2)}); }), "");
-  ASSERT_TRUE(settle() && commit("a"));
-  for (const int id : {1, 2}) start(id);
-  EXPECT_FALSE(run_until([&] { return leader() != 0; }, 2s));
+// The copy holds the very term and entry that the memo names, and has still missed a commit.
+TEST_F(Three, AMemoDoesNotVouchForACopyThatHasRunElsewhere) {
+  const LeftBehind left = move_away(*this, 1);
+  ASSERT_TRUE(settle());
+  kill(1);
+  machine(1).memo = left.memo;
+  start(1);
+  EXPECT_FALSE(raft(1).trusted());
 }
 
 }  // namespace

@@ -15,6 +15,7 @@ enum class Past : std::uint8_t {
   kNone,
   kOutgrown,  // An operator keeps trying to more than double the cluster, and earlier memberships come back.
   kMoved,     // Replicas move to other machines, and back to what they left.
+  kForced,    // An operator forces resumes, on any side of any partition, and adds replicas back.
 };
 
 std::size_t draw_first_members(Random& random, Past past) {
@@ -42,6 +43,7 @@ class Storm {
     };
     if (past == Past::kOutgrown) plan_growth();
     moves_ = past == Past::kMoved;
+    forces_ = past == Past::kForced;
   }
 
   // Returns what went wrong, if anything did.
@@ -54,6 +56,7 @@ class Storm {
       if (cluster_.now() < next_fault) continue;
       strike();
       if (moves_ && random_.chance(0.3)) move(any());
+      if (forces_ && random_.chance(0.3)) force(victim());
       next_fault = cluster_.now() + random_.between(0ms, 2 * mean_gap_);
     }
     converge();
@@ -125,6 +128,8 @@ class Storm {
   void use(int id) {
     if (!cluster_.up(id) || cluster_.machine(id).process->paused_until > cluster_.now()) return;
     Raft& raft = cluster_.raft(id);
+    if (raft.failure() && forces_ && raft.failure()->message.contains("a forced resume has given it up"))
+      return cluster_.crash(id);
     cluster_.referee.require(!raft.failure(), "a replica stopped");
     if (raft.trusted() && (raft.leading() || raft.leader() != ReplicaId(id)) && !on_an_old_memo(id))
       lost_ = lost_ - ReplicaSet::of(ReplicaId(id));
@@ -221,7 +226,7 @@ class Storm {
   void spoil_disk(int id) {
     DiskImage disk = std::exchange(backups_[id], cluster_.machine(id).disk);
     const ReplicaSet lost = lost_ | ReplicaSet::of(ReplicaId(id));
-    if (2 * lost.size() >= smallest_membership_) return;
+    if (2 * lost.size() >= smallest_membership_ || forces_) return;  // A forced resume may leave one voter.
     lost_ = lost;
     if (random_.chance(0.3)) {
       // Each file may be old, current or corrupt, as after a careless copy.
@@ -231,6 +236,30 @@ class Storm {
       }
     }
     reboot(id, std::move(disk));
+  }
+
+  // Gives up whoever this replica does not hear. They may be running, and may be a majority.
+  void force(int id) {
+    cluster_.heal();
+    cluster_.isolate({id, any()});
+    cluster_.run_for(random_.between(60ms, 150ms));
+    if (!cluster_.up(id)) return;
+    std::vector<ReplicaId> gone;
+    for (const MemberView& member : cluster_.raft(id).members()) {
+      if (!member.heard) gone.push_back(member.id);
+    }
+    cluster_.with(id, [&](Raft& raft) { std::ignore = raft.force_resume(gone); });
+    cluster_.run_for(random_.between(0ms, 50ms));
+  }
+
+  // The operator does as the replicas advise: empties what was given up, and forces what has no leader.
+  void mend_after_forcing() {
+    for (int round = 0; round < 10 && !(cluster_.settle(2s) && cluster_.commit("mended")); ++round) {
+      for (int id = 0; id < static_cast<int>(machines_); ++id) {
+        if (cluster_.raft(id).failure()) cluster_.restart_with(id, {});
+        if (cluster_.leader() < 0) cluster_.with(id, [](Raft& raft) { std::ignore = raft.force_resume({}); });
+      }
+    }
   }
 
   // To another machine, or back to the folder and the memo that it left on one.
@@ -312,6 +341,7 @@ class Storm {
     revive();
     for (int id = 0; id < static_cast<int>(machines_); ++id) cluster_.machine(id).sync = 500us;
     cluster_.run_for(300ms);  // The stragglers arrive.
+    if (forces_) mend_after_forcing();
     Referee& referee = cluster_.referee;
     referee.require(cluster_.settle(20s) && cluster_.commit("last") && cluster_.settle(), "no convergence");
     for (int id = 0; id < static_cast<int>(machines_); ++id) {
@@ -320,7 +350,8 @@ class Storm {
     }
     if (!referee.breach().empty()) return;
     for (const MemberView& member : cluster_.raft(cluster_.leader()).members()) {
-      referee.require(cluster_.history(member.id.value).digest == referee.newest_digest(),
+      referee.require(cluster_.history(member.id.value).digest ==
+                          (forces_ ? cluster_.history(cluster_.leader()).digest : referee.newest_digest()),
                       "a member diverged");
     }
   }
@@ -332,6 +363,7 @@ class Storm {
   std::size_t machines_;
   Duration mean_gap_;
   bool moves_ = false;
+  bool forces_ = false;
   ReplicaSet lost_;
   std::size_t grow_to_ = 0;
   std::map<std::uint16_t, Era> eras_;  // By the bits of their voters.
@@ -361,6 +393,7 @@ class RandomFaults : public testing::TestWithParam<int> {};
 TEST_P(RandomFaults, KeepSafetyAndConvergeAfterHealing) { run_shard(GetParam(), Past::kNone); }
 TEST_P(RandomFaults, DoSoInAClusterThatIsAskedToMoreThanDouble) { run_shard(GetParam(), Past::kOutgrown); }
 TEST_P(RandomFaults, DoSoWhileReplicasMoveAwayAndBack) { run_shard(GetParam(), Past::kMoved); }
+TEST_P(RandomFaults, DoSoInEachGenerationWhileResumesAreForced) { run_shard(GetParam(), Past::kForced); }
 INSTANTIATE_TEST_SUITE_P(Shard, RandomFaults, testing::Range(0, kShards));
 
 TEST(Storms, ReachTheRarePaths) {
@@ -389,6 +422,19 @@ TEST(Storms, BringEarlierMembershipsBack) {
     reached += std::ranges::any_of(storm.cluster().notes, went_back) ? 1 : 0;
   }
   EXPECT_GT(reached, 30);
+}
+
+TEST(Storms, ForceResumesThatLeaveReplicasBehind) {
+  int reached = 0;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    Storm storm(seed, Past::kForced);
+    storm.run();
+    const auto left_behind = [](const std::string& note) {
+      return note.contains("a resume was forced, and");
+    };
+    reached += std::ranges::any_of(storm.cluster().notes, left_behind) ? 1 : 0;
+  }
+  EXPECT_GT(reached, 20);
 }
 
 TEST(Storms, ReplayExactlyFromTheirSeed) {

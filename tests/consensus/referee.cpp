@@ -9,6 +9,7 @@ void Referee::require(bool holds, std::string_view otherwise) {
 }
 
 void Referee::saw_leader(Token term, Incarnation leader) {
+  forced_ |= generation_of(term) != Generation();
   require(leaders_.try_emplace(term, leader).first->second == leader, "a term has two leaders");
 }
 
@@ -24,6 +25,8 @@ void Referee::saw_append(const Append& append) {
 }
 
 void Referee::saw_applied(LogPosition position, std::uint64_t digest_before, std::uint64_t digest) {
+  parents_[digest] = digest_before;
+  if (forced_) return;
   if (const auto known = digests_.find(position.index); known != digests_.end()) {
     return require(known->second == digest, "two replicas applied different histories");
   }
@@ -32,10 +35,22 @@ void Referee::saw_applied(LogPosition position, std::uint64_t digest_before, std
   newest_committed_term_ = position.term;
 }
 
+bool Referee::descends(std::uint64_t digest, std::uint64_t from) const {
+  while (digest != from && digest != 0) digest = parents_.at(digest);
+  return digest == from;
+}
+
+void Referee::saw_committed(Generation generation, std::uint64_t digest) {
+  std::uint64_t& tip = tips_[generation];
+  if (parents_.at(digest) != tip && descends(tip, digest)) return;
+  require(descends(digest, std::exchange(tip, digest)), "a generation lost one of its own commits");
+}
+
 Result<> History::apply(LogPosition position, std::string_view payload) {
   const std::uint64_t before = digest;
   digest = XXH3_64bits_withSeed(payload.data(), payload.size(), before + position.index);
   referee_.saw_applied(position, before, digest);
+  if (position.term == term) referee_.saw_committed(generation_of(term), digest);
   payloads.emplace_back(payload);
   return {};
 }

@@ -17,6 +17,8 @@ class Referee {
   // State machine safety: all replicas apply the same history. Since a digest covers all that came before, a
   // lost commit shows at the next entry that is applied.
   void saw_applied(LogPosition position, std::uint64_t digest_before, std::uint64_t digest);
+  // After a forced resume that holds within each generation. The entry was applied in its own term.
+  void saw_committed(Generation generation, std::uint64_t digest);
   void require(bool holds, std::string_view otherwise);
 
   [[nodiscard]] const std::string& breach() const { return breach_; }
@@ -28,6 +30,11 @@ class Referee {
   [[nodiscard]] Token newest_committed_term() const { return newest_committed_term_; }
 
  private:
+  [[nodiscard]] bool descends(std::uint64_t digest, std::uint64_t from) const;
+
+  bool forced_ = false;
+  std::map<std::uint64_t, std::uint64_t> parents_;  // Of digests.
+  std::map<Generation, std::uint64_t> tips_;
   std::map<Token, Incarnation> leaders_;
   std::map<LogPosition, std::pair<Token, LogEntry>> entries_;
   std::map<LogIndex, std::uint64_t> digests_;
@@ -47,6 +54,7 @@ class History : public StateMachine {
   std::uint64_t digest = 0;
   std::vector<std::string> payloads;  // Since the boot or the last restore.
   std::size_t restores = 0;
+  Token term;  // The replica's.
 
  private:
   Referee& referee_;

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "consensus/cluster.h"
+#include "control/consensus/clone.h"
 #include "control/consensus/disk_format.h"
 
 namespace heliostat {
@@ -17,15 +18,15 @@ std::string little_endian(std::uint64_t value, std::size_t bytes = 8) {
   return text;
 }
 
-std::string old_frame(std::uint64_t version, std::uint64_t generation, const std::string& body) {
+std::string old_frame(std::uint64_t version, std::uint64_t cycle, const std::string& body) {
   const std::string rest =
-      little_endian(version, 4) + little_endian(body.size(), 4) + little_endian(generation) + body;
+      little_endian(version, 4) + little_endian(body.size(), 4) + little_endian(cycle) + body;
   return "HELIOLOG" + little_endian(XXH3_64bits(rest.data(), rest.size())) + rest;
 }
 
 // A snapshot of one voter, then a log that names `voters` and holds a payload.
-DiskImage old_disk(ReplicaSet voters, std::uint64_t version = 2) {
-  const std::string term = little_endian(4);
+DiskImage old_disk(ReplicaSet voters, std::uint64_t version = 2, std::uint64_t last_term = 4) {
+  const std::string term = little_endian(last_term);
   const std::string position = term + little_endian(7);
   const auto members = [](std::uint16_t bits) { return little_endian(bits, 2) + little_endian(0, 7); };
   const std::string entries = term + little_endian(2, 4) + members(voters.bits) + term + little_endian(1, 4) +
@@ -48,7 +49,10 @@ TEST_F(Upgrade, ResumesFromVersionTwoAndThenFromWhatItWrote) {
     ASSERT_TRUE(settle());
     EXPECT_EQ(history(leader()).payloads, std::vector<std::string>{"kept"});
     const Membership members = raft(leader()).committed_members();
-    EXPECT_EQ(members, (Membership{.voters = ReplicaSet::first(3), .fewest = 2, .lineage = members.lineage}));
+    EXPECT_EQ(members, (Membership{.voters = ReplicaSet::first(3),
+                                   .fewest = 2,
+                                   .lineage = members.lineage,
+                                   .upgraded_after = LogPosition{Token(4), 9}}));
     EXPECT_THAT(raft(leader()).resume_risk(), HasSubstr("cluster clone FOLDER --replicas 3"));
     for (const int id : {0, 1, 2}) restart(id);
   }
@@ -76,6 +80,69 @@ TEST_F(Upgrade, NorWithItsOldClusterFileIfItsMachineHasStayedUp) {
     EXPECT_FALSE(run_until([&] { return raft(0).leading(); }, 2s));
     kill(0);
   }
+}
+
+TEST_F(Upgrade, AFolderOfAnotherHistoryIsKeptOutThoughItsTermIsHigher) {
+  ASSERT_TRUE(settle() && commit("new") && settle());
+  for (const int id : {0, 1, 2}) kill(id);
+  machine(0).disk = old_disk(ReplicaSet::first(3), 2, 40);
+  for (const int id : {0, 1, 2}) start(id);
+  run_for(2s);
+  ASSERT_GT(leader(), 0);
+  EXPECT_THAT(history(leader()).payloads, testing::ElementsAre("kept", "new"));
+  EXPECT_THAT(raft(0).why_unavailable(), HasSubstr("replicas 1, 2 have different histories"));
+
+  for (const int id : {0, 1, 2}) restart(id);
+  EXPECT_FALSE(run_until([&] { return leader() >= 0; }, 2s));
+  restart_with(0, {});
+  ASSERT_TRUE(settle());
+  EXPECT_THAT(history(0).payloads, testing::ElementsAre("kept", "new"));
+}
+
+// Going back to 0.3.0 reaches the same terms and indexes as the upgrade did, with other entries.
+TEST_F(Upgrade, NeitherAMemoNorAFolderOfAnUpgradeThatWasUndoneElectsALeader) {
+  ASSERT_TRUE(settle());
+  for (const int id : {0, 1, 2}) kill(id);
+  for (const int id : {1, 2}) machine(id).disk = old_disk(ReplicaSet::first(3), 2, 5);
+  for (const int id : {0, 1, 2}) start(id);
+  EXPECT_FALSE(run_until([&] { return leader() >= 0; }, 2s));
+  EXPECT_THAT(raft(2).why_unavailable(), HasSubstr("replica 0 have different histories"));
+}
+
+TEST(LoneVoter, OfVersionTwoOpensOnlyOnceAdopted) {
+  DiskImage disk = old_disk(ReplicaSet::first(1));
+  const Result<Raft> refused = Raft::open({.replicas = 1}, ReplicaId(0), Incarnation(1), Time(), disk);
+  EXPECT_THAT(refused.error().message, HasSubstr("`heliostat replica adopt 0`"));
+
+  const DiskImage files = adopt_log(disk, 1, ClusterId()).value();
+  for (const auto& [name, bytes] : files) disk[name] = bytes;
+  Cluster cluster({.replicas = 1});
+  cluster.restart_with(0, disk);
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_THAT(cluster.history(0).payloads, testing::ElementsAre("kept"));
+}
+
+TEST(AnotherCluster, RefusesAFolderOrAnyOneFileOfItUntilItIsAdopted) {
+  Cluster cluster({.replicas = 1, .snapshot_every_kib = 1});
+  cluster.id_of_cluster = ClusterId(1);
+  cluster.restart(0);
+  ASSERT_TRUE(cluster.settle() && cluster.commit(std::string(2000, 'a')) && cluster.commit("b"));
+  cluster.run_for(10ms);
+  const std::uint64_t digest = cluster.history(0).digest;
+  DiskImage disk = cluster.machine(0).disk;
+  for (const DiskImage& foreign :
+       {disk, DiskImage{*disk.find(kSnapshotFile)}, DiskImage{*disk.find(kLogFiles[0])}}) {
+    const Result<Raft> refused =
+        Raft::open({}, ReplicaId(0), Incarnation(1), Time(), foreign, {.cluster = ClusterId(2)});
+    EXPECT_THAT(refused.error().message, HasSubstr("a cluster with other credentials"));
+  }
+
+  cluster.id_of_cluster = ClusterId(2);
+  const DiskImage files = adopt_log(disk, 1, cluster.id_of_cluster).value();
+  for (const auto& [name, bytes] : files) disk[name] = bytes;
+  cluster.restart_with(0, disk);
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_EQ(cluster.history(0).digest, digest);
 }
 
 TEST(EarlierFormat, IsRefusedByName) {

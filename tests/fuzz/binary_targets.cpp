@@ -52,7 +52,7 @@ bool recover_from(const DiskImage& disk) {
 // The records of a disk, before checksums would stop a mutation from reaching the code behind them.
 struct Records {
   struct LogFile {
-    std::uint64_t generation = 0;
+    std::uint64_t cycle = 0;
     std::vector<LogRecord> records;
   };
 
@@ -65,7 +65,7 @@ DiskImage disk_of(const Records& records) {
   for (const auto& [term, snapshot] : records.snapshots) disk[kSnapshotFile] = write_frame(term, snapshot);
   for (std::size_t file = 0; file < std::min(kLogFiles.size(), records.logs.size()); ++file) {
     const Records::LogFile& log = records.logs[file];
-    for (const LogRecord& record : log.records) disk[kLogFiles[file]] += write_frame(log.generation, record);
+    for (const LogRecord& record : log.records) disk[kLogFiles[file]] += write_frame(log.cycle, record);
   }
   return disk;
 }

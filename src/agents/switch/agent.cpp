@@ -122,6 +122,7 @@ Time SwitchAgent::report(Time now, Outbox& out) {
 
   SwitchStatus news = status(now);
   news.sequence = ++reports_;
+  news.round = gate_.round();
   mover_.take_news(news);
   out.send(*leader_, std::move(news));
   owes_answer_ = false;

@@ -16,8 +16,10 @@ class EpochGate {
   explicit EpochGate(Incarnation boot) : boot_(boot) {}
 
   Verdict judge(const SwitchCommand& command) {
+    round_ = command.token > token_ ? 0 : round_;
     if (command.token < token_) return Verdict::kFenced;
     token_ = command.token;
+    round_ = std::max(round_, command.round);
     if (command.boot != boot_ || command.stamp.epoch <= applied_.epoch) return Verdict::kNothing;
     wants_whole_ = !command.whole && (!admitted() || command.previous != applied_.epoch);
     if (wants_whole_) return Verdict::kNothing;
@@ -30,6 +32,7 @@ class EpochGate {
   }
 
   [[nodiscard]] Token token() const { return token_; }
+  [[nodiscard]] std::uint64_t round() const { return round_; }
   [[nodiscard]] EpochStamp applied() const { return applied_; }
   [[nodiscard]] bool wants_whole() const { return wants_whole_; }
   // Whether a committed entry has named this boot. Until then the switch cannot know how old a command is.
@@ -38,6 +41,7 @@ class EpochGate {
  private:
   Incarnation boot_;
   Token token_;
+  std::uint64_t round_ = 0;
   EpochStamp applied_;
   bool wants_whole_ = false;
 };

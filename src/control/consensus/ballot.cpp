@@ -35,7 +35,7 @@ ReplicaSet Ballot::with(Standing standing) const {
 Waiver Ballot::waiver() const {
   Waiver all;
   for (const auto& [id, vote] : votes_) {
-    if (vote.waiver.given) all = {true, all.gone | vote.waiver.gone};
+    if (vote.waiver.given && heeds_waivers_) all = {true, all.gone | vote.waiver.gone};
   }
   return all;
 }
@@ -68,7 +68,7 @@ Membership Ballot::members_after(LogIndex first) const {
   const ReplicaSet gone = waiver().gone - granted();
   Membership after = members_;
   for (const ReplicaId id : granted().ids()) {
-    if (!has_memo(votes_.at(id).standing)) after.lineage[id.value] = first;
+    if (votes_.at(id).standing != Standing::kTrusted) after.lineage[id.value] = first;
   }
   after.learners = after.learners - gone;
   if ((members_.electorate() & gone).empty()) return after;
@@ -103,8 +103,16 @@ std::string Ballot::explain() const {
         "files, or force a resume (`heliostat replica force-resume`) to go on with what is left",
         name_replicas(with(Standing::kDamaged)));
   }
-  const ReplicaSet sound = with(Standing::kTrusted) | with(Standing::kVouched);
+  const ReplicaSet stalled =
+      voters_where([](const Vote& vote) { return vote.verdict == Verdict::kDiskStalled; });
+  const ReplicaSet sound = with(Standing::kTrusted) - stalled;
   const bool by_majority = members_.has_majority(sound);
+  if (!by_majority && !stalled.empty()) {
+    return fmt::format(
+        "no majority: the disk of {} has stopped answering, so nothing can commit. Mend it, or start the "
+        "replica on another disk",
+        name_replicas(stalled));
+  }
   if (silent.empty() && !by_majority && !objection_.empty() && !waiver().given) return objection_;
   if (silent.empty() || by_majority) return "an election is under way";
 

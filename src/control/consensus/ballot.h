@@ -28,11 +28,14 @@ class Ballot {
   Ballot(Membership members, Standing candidate, std::string objection)
       : members_(members), candidate_(candidate), objection_(std::move(objection)) {}
 
+  void disregard_waivers() { heeds_waivers_ = false; }
   void record(ReplicaId from, const Vote& vote) { votes_[from] = vote; }
   void forget_before(Time time);
 
   [[nodiscard]] bool won() const { return won_by_majority() || won_unanimously(); }
   [[nodiscard]] bool won_by_majority() const;
+  // Whether a win rests on an operator's leave, and so must start a generation.
+  [[nodiscard]] bool forced() const { return !won_by_majority() && waiver().given; }
   // The incarnation of each voter that granted its vote, and 0 for the rest.
   [[nodiscard]] Incarnations backers() const;
   // The winner's first entry, at index `first`. It drops any voters that the winner had to do without, and
@@ -54,6 +57,7 @@ class Ballot {
   Membership members_;
   Standing candidate_;
   std::string objection_;
+  bool heeds_waivers_ = true;
   std::map<ReplicaId, Vote> votes_;
 };
 

@@ -3,7 +3,7 @@
 #include <xxhash.h>
 
 #include "base/codec.h"
-#include "control/consensus/disk_format_v2.h"
+#include "control/consensus/earlier_formats.h"
 
 namespace heliostat {
 namespace {
@@ -16,7 +16,7 @@ struct DiskFrameHeader {
   std::uint64_t checksum = 0;  // Of all that follows it in the frame.
   std::uint32_t version = kDiskVersion;
   std::uint32_t body_bytes = 0;
-  std::uint64_t generation = 0;
+  std::uint64_t cycle = 0;
 };
 static_assert(std::has_unique_object_representations_v<DiskFrameHeader>);
 
@@ -25,11 +25,11 @@ std::uint64_t checksum_of(std::string_view frame) {
   return XXH3_64bits(frame.data(), frame.size());
 }
 
-std::string frame_of(std::uint64_t generation, const auto&... fields) {
+std::string frame_of(std::uint64_t cycle, const auto&... fields) {
   std::string frame(sizeof(DiskFrameHeader), '\0');
   (encode_to(frame, fields), ...);
   DiskFrameHeader header{.body_bytes = static_cast<std::uint32_t>(frame.size() - sizeof(DiskFrameHeader)),
-                         .generation = generation};
+                         .cycle = cycle};
   std::ranges::copy(kMagic, header.magic.begin());
   std::memcpy(frame.data(), &header, sizeof header);
   header.checksum = checksum_of(frame);
@@ -55,10 +55,10 @@ std::optional<Record> read_record(const DiskFrame& frame) {
 
 }  // namespace
 
-std::string write_frame(std::uint64_t generation, const LogRecord& record) {
-  return frame_of(generation, record);
+std::string write_frame(std::uint64_t cycle, const LogRecord& record) { return frame_of(cycle, record); }
+std::string write_frame(Token term, const Snapshot& snapshot, ClusterId cluster) {
+  return frame_of(0, term, snapshot, cluster);
 }
-std::string write_frame(Token term, const Snapshot& snapshot) { return frame_of(0, term, snapshot); }
 
 Result<std::vector<DiskFrame>> find_frames(std::string_view name, std::string_view file) {
   std::vector<DiskFrame> frames;
@@ -71,7 +71,7 @@ Result<std::vector<DiskFrame>> find_frames(std::string_view name, std::string_vi
       }
       const std::string_view body = file.substr(offset + sizeof(DiskFrameHeader), header->body_bytes);
       end = offset + sizeof(DiskFrameHeader) + body.size();
-      frames.push_back({header->generation, body, offset, end, header->version});
+      frames.push_back({header->cycle, body, offset, end, header->version});
     }
     offset = file.find(kMagic, end);
   }
@@ -79,10 +79,11 @@ Result<std::vector<DiskFrame>> find_frames(std::string_view name, std::string_vi
 }
 
 std::optional<LogRecord> read_log_record(const DiskFrame& frame) {
-  return frame.version == 2 ? read_v2_log_record(frame.body) : read_record<LogRecord>(frame);
+  return frame.version < kDiskVersion ? read_earlier_log_record(frame) : read_record<LogRecord>(frame);
 }
 std::optional<SnapshotRecord> read_snapshot_record(const DiskFrame& frame) {
-  return frame.version == 2 ? read_v2_snapshot_record(frame.body) : read_record<SnapshotRecord>(frame);
+  return frame.version < kDiskVersion ? read_earlier_snapshot_record(frame)
+                                      : read_record<SnapshotRecord>(frame);
 }
 
 }  // namespace heliostat

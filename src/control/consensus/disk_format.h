@@ -12,9 +12,14 @@
 
 namespace heliostat {
 
-inline constexpr std::uint32_t kDiskVersion = 3;  // Version 2 is still read.
+inline constexpr std::uint32_t kDiskVersion = 4;  // Versions 2 and 3 are still read.
 inline constexpr std::array<const char*, 2> kLogFiles = {"log-0", "log-1"};
 inline constexpr const char* kSnapshotFile = "snapshot";
+
+// Names one line of descent of a data folder. A boot keeps it if its memo vouches for the folder, and
+// otherwise draws another. So a copy that has run elsewhere, or under another version, is never taken for the
+// original.
+using FolderId = Id<struct FolderTag, std::uint64_t>;
 
 // Says that the log is now whatever led up to `previous`, followed by `entries`.
 struct LogRecord {
@@ -22,19 +27,22 @@ struct LogRecord {
   bool damaged = false;  // The replica found damage at a boot, and has not been trusted since.
   LogPosition previous;
   std::vector<LogEntry> entries;
+  ClusterId cluster;
+  FolderId folder;
 };
 
 struct SnapshotRecord {
   Token term;
   Snapshot snapshot;
+  ClusterId cluster;
 };
 
-// Each returns one frame. A generation is one filling of a log file, and counts from 1.
-std::string write_frame(std::uint64_t generation, const LogRecord& record);
-std::string write_frame(Token term, const Snapshot& snapshot);  // Holds a SnapshotRecord.
+// Each returns one frame. A cycle is one filling of a log file, and counts from 1.
+std::string write_frame(std::uint64_t cycle, const LogRecord& record);
+std::string write_frame(Token term, const Snapshot& snapshot, ClusterId cluster = {});  // A SnapshotRecord.
 
 struct DiskFrame {
-  std::uint64_t generation = 0;
+  std::uint64_t cycle = 0;
   std::string_view body;  // Points into the file.
   std::size_t offset = 0;
   std::size_t end = 0;

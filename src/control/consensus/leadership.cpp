@@ -28,7 +28,6 @@ Leadership::Leadership(ReplicaId self, const RaftLog& log, const Incarnations& f
 }
 
 LogIndex Leadership::append_admission(ReplicaId id, const RaftMessage& message, RaftLog& log) {
-  if (has_memo(message.standing)) return log.append({.term = message.term});
   Membership members = log.members();
   members.lineage[id.value] = log.last().index + 1;
   return log.append({message.term, members});
@@ -54,13 +53,14 @@ void Leadership::hear(Time now, ReplicaId from, const RaftMessage& message, cons
   }
   // A repeated or overtaken reply may be from a follower that has since died.
   if (reply.stored > boot.stored || reply.round > boot.round) boot.heard_at = now;
+  if (reply.round >= boot.round) boot.disk_stalled = message.disk_stalled;
   boot.stored = std::max(boot.stored, reply.stored);
   boot.round = std::max(boot.round, reply.round);
 
   follower.sent = std::max(follower.sent, boot.stored);
   if (reply.rejected && reply.attempt == follower.attempt) {
     follower.resume_after(std::clamp(reply.retry_after, boot.stored, log.last().index));
-    follower.needs_snapshot = follower.sent < log.base().index;
+    follower.needs_snapshot = follower.sent < log.base().index && !boot.disk_stalled;
   }
 }
 
@@ -132,7 +132,7 @@ ReplicaSet Leadership::sound(Time since) const {
   ReplicaSet set = ReplicaSet::of(self_);
   for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) {
     const Boot& boot = followers_[id.value].boot;
-    if ((boot.trusted || boot.founder) && boot.heard_at >= since) set.add(id);
+    if ((boot.trusted || boot.founder) && boot.heard_at >= since && !boot.disk_stalled) set.add(id);
   }
   return set;
 }

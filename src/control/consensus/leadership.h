@@ -31,7 +31,7 @@ class Leadership {
   [[nodiscard]] std::uint64_t confirmed_round(Membership members) const;
   // Whether a majority and every awaited founder have answered since then, or the term is younger.
   [[nodiscard]] bool has_quorum(Membership members, Time since) const;
-  // The trusted replicas that have answered since then, and the leader.
+  // The trusted replicas that have answered since then and whose disks work, and the leader.
   [[nodiscard]] ReplicaSet sound(Time since) const;
   // The replicas that have stored this entry, trusted or not.
   [[nodiscard]] ReplicaSet holders(LogIndex index, LogIndex own_durable) const;
@@ -49,6 +49,7 @@ class Leadership {
     Incarnation incarnation;
     bool trusted = false;
     bool founder = false;
+    bool disk_stalled = false;
     LogIndex admitted_by = 0;  // An entry appended after this incarnation was first heard.
     LogIndex lineage = 0;      // As of that entry.
     LogIndex stored = 0;

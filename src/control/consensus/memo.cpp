@@ -5,7 +5,7 @@
 namespace heliostat {
 namespace {
 
-constexpr char kMemoVersion = 2;
+constexpr char kMemoVersion = 3;
 
 }  // namespace
 
@@ -20,7 +20,7 @@ std::string Memo::bytes() const {
 }
 
 bool Memo::vouches_for(const Recovered& disk) const {
-  return stored && disk.damage.empty() && disk.term >= stored->term &&
+  return stored && disk.damage.empty() && disk.folder == stored->folder && disk.term >= stored->term &&
          (disk.log.holds(stored->last) || disk.log.base().index > stored->last.index);
 }
 

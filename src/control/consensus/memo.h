@@ -16,6 +16,7 @@ struct DiskMark {
   Token term;
   LogPosition last;
   LogIndex lineage = 0;
+  FolderId folder;
 
   friend bool operator==(const DiskMark&, const DiskMark&) = default;
 };
@@ -27,7 +28,7 @@ struct Memo {
   // One that cannot be read, as from another version, says nothing.
   static Memo read(std::string_view bytes);
   [[nodiscard]] std::string bytes() const;
-  // Whether the disk has lost nothing that the replica promised.
+  // Whether this is the folder that the memo was written for, and it has lost nothing that was promised.
   [[nodiscard]] bool vouches_for(const Recovered& disk) const;
 
   friend bool operator==(const Memo&, const Memo&) = default;

@@ -38,8 +38,7 @@ class Pacer {
   // How much silence from a leader starts an election.
   [[nodiscard]] Duration leader_timeout() const { return unrest_ > 1 ? patience() : gauge_.timeout(awake_); }
   SilenceGauge& gauge() { return gauge_; }
-  // How long a replica asks around before it concludes that there is no leader.
-  [[nodiscard]] Duration search_time() const { return 3 * timeout_; }
+  std::uint64_t draw() { return random_.next(); }
   // Between the turns of successive candidates.
   [[nodiscard]] Duration stagger() const { return patience() / 10; }
   // Breaks ties between turns, once an election has failed.

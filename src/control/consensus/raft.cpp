@@ -16,9 +16,40 @@ std::size_t snapshot_every_bytes(const ConsensusSettings& settings, ReplicaId se
   return bytes - bytes * self.value / (4 * kMaxReplicas);
 }
 
+std::string why_strangers(ReplicaSet strangers) {
+  return fmt::format(
+      "this replica's log and that of {} have different histories: one is from another cluster, or from an "
+      "upgrade that was later undone. Move away the data folder that is in the wrong place, and restart its "
+      "replica",
+      name_replicas(strangers));
+}
+
 // Leaves room for what arrives while a snapshot is written.
 std::size_t log_file_bytes(const ConsensusSettings& settings) {
   return (settings.snapshot_every_kib << 10) * 5 / 4;
+}
+
+Result<> check_belongs(const Recovered& disk, ReplicaId self, const Surroundings& surroundings) {
+  if (disk.clusters.size() > disk.clusters.count(surroundings.cluster)) {
+    return bad_input(
+        "the data folder of replica {0} was written by a cluster with other credentials. If it is here by "
+        "mistake, move it away, and the replica catches up from the others. If this cluster's credentials "
+        "were "
+        "replaced, run `heliostat replica adopt {0}`",
+        self);
+  }
+  // Where other controllers are known of, it can wait for their leader instead.
+  const bool alone = std::max<std::size_t>(surroundings.started, Memo::read(surroundings.memo).voters) <= 1;
+  if (alone && disk.log.lone_voter_may_have_grown() && disk.log.members().proven_voters().has(self)) {
+    return bad_input(
+        "0.3.0 wrote the data folder of replica {0} as the only voter, and it could be a backup of a cluster "
+        "that "
+        "has grown since. If so, use the grown cluster's cluster.toml. If this is still the only replica, "
+        "run "
+        "`heliostat replica adopt {0}`",
+        self);
+  }
+  return {};
 }
 
 }  // namespace
@@ -26,6 +57,7 @@ std::size_t log_file_bytes(const ConsensusSettings& settings) {
 Result<Raft> Raft::open(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation, Time now,
                         const DiskImage& disk, const Surroundings& surroundings) {
   Recovered recovered = HELIO_TRY(recover(disk, {.voters = ReplicaSet::first(settings.replicas)}));
+  HELIO_TRY(check_belongs(recovered, self, surroundings));
   return Raft(settings, self, incarnation, now, std::move(recovered), disk, surroundings);
 }
 
@@ -40,7 +72,8 @@ Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarn
       started_(std::max<std::size_t>(surroundings.started, memo_.voters)),
       term_(recovered.term),
       vote_(Vote{self, incarnation}),  // Votes are not stored: the stored term counts as voted in.
-      storage_(recovered, disk, log_file_bytes(settings)),
+      storage_(recovered, disk, log_file_bytes(settings), surroundings.cluster,
+               sound_from_ ? recovered.folder : FolderId(incarnation.value)),
       log_(std::move(recovered.log)),
       commit_(log_.base().index),
       applier_(snapshot_every_bytes(settings, self)),
@@ -49,11 +82,13 @@ Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarn
     note(fmt::format("the disk is damaged: {}; the log is kept up to entry {}", recovered.damage,
                      log_.last().index));
   } else if (sound_from_) {
-    standing_ = Standing::kVouched;
+    note("this machine's memory vouches for the disk");
+    standing_ = Standing::kTrusted;
     lineage_ = memo_.stored->lineage;
   } else if (memo_.stored) {
-    note(fmt::format("the disk has gone back in time: this replica had stored entry {} in term {}",
-                     memo_.stored->last.index, memo_.stored->term));
+    note(fmt::format(
+        "the disk has gone back in time, or is another copy: this replica had stored entry {} in term {}",
+        memo_.stored->last.index, term_count(memo_.stored->term)));
   }
   wait_for_turn(pacer_.patience());
   flush_storage();
@@ -62,8 +97,10 @@ Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarn
 void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   if (failure_ || from == self_ || !IdLimits::allows(from)) return;
   pacer_.advance(now);
+  if (!shares_history(from, message.ancestry)) return;
   message.standing = standing_of(from, message.standing, message.lineage);
-  peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now()};
+  peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now(),
+                        message.disk_stalled};
   if (message.term < term_ && message.receiver == incarnation_) pacer_.heard_from_earlier_term();
   pacer_.gauge().heard_from(pacer_.now(), from);
   observe_term(message.term);
@@ -83,12 +120,20 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
              message.body);
 }
 
+// Neither side can tell which is the right one, so they have nothing to do with each other.
+bool Raft::shares_history(ReplicaId from, const Ancestry& theirs) {
+  if (!log_.ancestry().contradicts(theirs)) return true;
+  if (std::exchange(peers_[from.value].contradicted_at, pacer_.now()) == kLongAgo)
+    note(why_strangers(ReplicaSet::of(from)));
+  return false;
+}
+
 void Raft::disk_done(Time now, const DiskDone& done) {
   if (failure_) return;
   pacer_.advance(now);
   // After a failed sync the kernel may have dropped the pages, so a retry would prove nothing.
   if (!done.error.empty()) return fail(fmt::format("a write to the log failed: {}", done.error));
-  storage_.done(done.id);
+  storage_.done(pacer_.now(), done.id);
 }
 
 void Raft::peer_disconnected(Time now, ReplicaId peer) {
@@ -103,7 +148,7 @@ void Raft::peer_disconnected(Time now, ReplicaId peer) {
 
 void Raft::observe_term(Token token) {
   if (token <= term_) return;
-  if (leadership_) step_down(fmt::format("term {} has begun", token));
+  if (leadership_) step_down(fmt::format("term {} has begun", term_count(token)));
   enter_term(token);
 }
 
@@ -148,7 +193,9 @@ RaftOutput Raft::take_output() {
   return std::exchange(out_, {});
 }
 
-void Raft::flush_storage() { storage_.flush(term_, standing_ == Standing::kDamaged, log_, out_.disk); }
+void Raft::flush_storage() {
+  storage_.flush(pacer_.now(), term_, standing_ == Standing::kDamaged, log_, out_.disk);
+}
 
 void Raft::update_memo() {
   const LogIndex durable = storage_.durable_index();
@@ -156,7 +203,7 @@ void Raft::update_memo() {
   if (!sound_from_ || durable < std::min(*sound_from_, log_.last().index)) {
     memo.stored.reset();
   } else if (durable >= log_.base().index) {
-    memo = {DiskMark{storage_.durable_term(), log_.position(durable), lineage_},
+    memo = {DiskMark{storage_.durable_term(), log_.position(durable), lineage_, storage_.folder()},
             static_cast<std::uint8_t>(log_.members().voters.size())};
     sound_from_ = 0;
   } else if (memo.stored) {  // The log has given way to a snapshot that is still being written.
@@ -166,7 +213,9 @@ void Raft::update_memo() {
 }
 
 void Raft::send(ReplicaId to, Incarnation receiver, RaftMessage::Body body) {
-  out_.messages.push_back({to, {term_, incarnation_, receiver, standing(), std::move(body), lineage_}});
+  out_.messages.push_back({to,
+                           {term_, incarnation_, receiver, standing(), std::move(body), lineage_,
+                            log_.ancestry(), disk_stalled()}});
 }
 
 void Raft::fail(std::string why) {
@@ -184,11 +233,12 @@ std::optional<ReplicaId> Raft::leader() const {
 }
 
 Standing Raft::standing_of(ReplicaId id, Standing claimed, LogIndex lineage) const {
-  return has_memo(claimed) && lineage < log_.members().lineage[id.value] ? Standing::kRestarted : claimed;
+  return claimed == Standing::kTrusted && lineage < log_.members().lineage[id.value] ? Standing::kRestarted
+                                                                                     : claimed;
 }
 
 Raft::Peer Raft::peer(ReplicaId id) const {
-  return id == self_ ? Peer{incarnation_, trusted(), pacer_.now()} : peers_[id.value];
+  return id == self_ ? Peer{incarnation_, trusted(), pacer_.now(), disk_stalled()} : peers_[id.value];
 }
 
 std::vector<MemberView> Raft::members() const {
@@ -196,7 +246,9 @@ std::vector<MemberView> Raft::members() const {
   std::vector<MemberView> views;
   const ReplicaSet leaving = leading() ? committed_members().all() : ReplicaSet();
   for (const ReplicaId id : (members.all() | leaving).ids()) {
-    views.push_back({id, members.voters.has(id), peer(id).trusted, peer(id).heard_at >= pacer_.recently()});
+    const Peer member = peer(id);
+    const bool heard = member.heard_at >= pacer_.recently();
+    views.push_back({id, members.voters.has(id), member.trusted, heard, heard && member.disk_stalled});
   }
   return views;
 }
@@ -206,6 +258,15 @@ std::string Raft::why_unavailable() const {
   if (leadership_ && !leading())
     return "this replica was just elected, and waits for the voters to store its log";
   if (leader()) return "";
+  if (disk_stalled())
+    return "this replica's disk has stopped answering, and it hears no leader. Mend the disk, or start the "
+           "replica on another";
+  ReplicaSet strangers;
+  for (const ReplicaId id : log_.members().all().ids()) {
+    if (peer(id).contradicted_at >= pacer_.recently()) strangers.add(id);
+  }
+  if (!strangers.empty()) return why_strangers(strangers);
+  if (left_behind() && !waiver_.given) return objection_to_unanimity();
   if (!may_campaign())
     return "this replica is not a voter and hears no leader: ask a voter, or add this one as a member";
   if (storage_.durable_term() < term_) return "an election is waiting for this replica's disk";

@@ -5,12 +5,15 @@
 // take_output(). Messages may be lost, repeated, reordered or late.
 //
 // A disk cannot show that it is not old, so after a boot a replica's votes and acknowledgements count toward
-// no majority. It is trusted again once it has stored an entry that the leader appended after hearing its new
-// incarnation, and committed without it. If there is no leader, it trusts itself when its Memo shows that the
-// disk has lost nothing. When too few are trusted even so, an election needs every voter.
+// no majority, unless its Memo shows that the disk has lost nothing. Otherwise it is trusted again once it
+// has stored an entry that the leader appended after hearing its new incarnation, and committed without it.
+// When too few are trusted, an election needs every voter.
 //
-// A replica that is admitted without a memo starts a new lineage, which the log records. Whoever has that
-// entry disregards a memo of an earlier lineage, such as one left on a machine that the replica moved from.
+// The entry that admits a replica starts a new lineage for it. Whoever has that entry disregards a memo of an
+// earlier lineage, such as one left on a machine that the replica moved from.
+//
+// A forced resume starts a generation (protocol/generation.h). Any message spreads its tokens, which stops
+// the leaders of earlier ones. But only a replica whose log is of that generation can be elected in it.
 #pragma once
 
 #include <optional>
@@ -26,6 +29,7 @@
 #include "control/consensus/state_machine.h"
 #include "control/consensus/storage.h"
 #include "fabric/settings/consensus.h"
+#include "protocol/generation.h"
 #include "protocol/raft_messages.h"
 
 namespace heliostat {
@@ -48,6 +52,7 @@ struct Surroundings {
   std::string_view memo;  // The last RaftOutput::memo, unless the machine has restarted since.
   // How many controllers the cluster file starts. Matters only while the log lacks Membership::fewest.
   std::size_t started = 0;
+  ClusterId cluster;
 };
 
 struct MemberView {
@@ -55,11 +60,12 @@ struct MemberView {
   bool voter = false;
   bool trusted = false;  // When last heard.
   bool heard = false;    // Recently. A follower hears only its leader.
+  bool disk_stalled = false;
 };
 
 class Raft {
  public:
-  // Fails only on a disk of an unknown format version.
+  // Fails on a disk of an unknown format version or of another cluster, or one that needs adopt_log().
   static Result<Raft> open(const ConsensusSettings& settings, ReplicaId self, Incarnation incarnation,
                            Time now, const DiskImage& disk, const Surroundings& surroundings = {});
 
@@ -101,14 +107,16 @@ class Raft {
   Result<> add_member(ReplicaId id);
   Result<> remove_member(ReplicaId id);
   // Lets the other replicas elect a leader without `gone`, which it then removes if they are members. May
-  // lose committed entries.
-  Result<> force_resume(const std::vector<ReplicaId>& gone);
+  // lose committed entries. The new generation outranks `above`, a token met elsewhere.
+  Result<> force_resume(const std::vector<ReplicaId>& gone, Token above = {});
 
   // True once this replica leads and has applied an entry of its own term, and so every earlier one.
   [[nodiscard]] bool leading() const;
   [[nodiscard]] Token term() const { return term_; }
   [[nodiscard]] std::optional<ReplicaId> leader() const;
   [[nodiscard]] bool trusted() const { return standing() == Standing::kTrusted; }
+  // While it is, this replica neither leads nor votes.
+  [[nodiscard]] bool disk_stalled() const { return storage_.stalled(pacer_.now()); }
   [[nodiscard]] LogIndex applied_index() const { return applier_.applied(); }
   // As of the last change that is complete.
   [[nodiscard]] Membership committed_members() const;
@@ -128,6 +136,8 @@ class Raft {
     Incarnation incarnation;
     bool trusted = false;
     Time heard_at = kLongAgo;
+    bool disk_stalled = false;
+    Time contradicted_at = kLongAgo;  // When it last spoke from a log of another history.
   };
   // This replica's dealings with the leader of its term.
   struct Following {
@@ -154,6 +164,7 @@ class Raft {
 
   // raft.cpp
   void enter_term(Token term);
+  bool shares_history(ReplicaId from, const Ancestry& theirs);
   void apply(StateMachine& machine);
   void flush_storage();
   void update_memo();
@@ -168,7 +179,7 @@ class Raft {
 
   // raft_election.cpp
   void campaign();
-  void trust_itself_if_leaderless();
+
   void ask_for_votes();
   void on_vote_request(ReplicaId from, const RaftMessage& message, const VoteRequest& request);
   void on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteReply& reply);
@@ -179,6 +190,8 @@ class Raft {
   void wait_for_turn(Duration delay);
   [[nodiscard]] Verdict judge(ReplicaId from, Token term, const VoteRequest& request) const;
   [[nodiscard]] bool may_campaign() const;
+  // Whether it has heard of a later generation than that of its log.
+  [[nodiscard]] bool left_behind() const { return generation_of(term_) > generation_of(log_.last().term); }
   [[nodiscard]] Ballot::Vote own_vote() const;
   [[nodiscard]] Ballot new_ballot() const;
 
@@ -233,7 +246,7 @@ class Raft {
   bool made_way_ = false;
   bool retiring_ = false;
   bool handed_over_ = false;
-  Time leaderless_since_ = kNever;  // When it began to ask for votes, with no word of a leader since.
+
   Time rival_heard_at_ = kLongAgo;  // Of one that outranks us.
   Time stand_by_ = kNever;          // When a trial that has passed waits for it no longer.
   Waiver waiver_;

@@ -8,7 +8,8 @@ namespace heliostat {
 bool Raft::may_campaign() const { return log_.voters_from(commit_).has(self_); }
 
 Ballot::Vote Raft::own_vote() const {
-  return {Verdict::kGranted, standing(), incarnation_, waiver_, pacer_.now()};
+  return {disk_stalled() ? Verdict::kDiskStalled : Verdict::kGranted, standing(), incarnation_, waiver_,
+          pacer_.now()};
 }
 
 Ballot Raft::new_ballot() const {
@@ -18,7 +19,9 @@ Ballot Raft::new_ballot() const {
     const std::size_t voters = members.proven_voters().size();
     members.fewest = static_cast<std::uint8_t>(std::max(std::min(founders_, voters), (voters + 1) / 2));
   }
-  return {members, standing(), objection_to_unanimity()};
+  if (!members.upgraded_after) members.upgraded_after = log_.last();
+  // No majority of its members counts any more: only an operator's leave can elect it.
+  return {members, left_behind() ? Standing::kRestarted : standing(), objection_to_unanimity()};
 }
 
 // Candidates take turns in order of id, the trusted ones first, so that votes rarely split.
@@ -37,7 +40,6 @@ void Raft::campaign() {
   if (!trial_ && pacer_.now() >= campaign_at_) {
     if (following_) following_->lost = true;
     if (may_campaign() && !retiring_ && storage_.durable_term() == term_) {
-      leaderless_since_ = std::min(leaderless_since_, pacer_.now());
       trial_ = new_ballot();
       broadcast_at_ = pacer_.now();
       stand_by_ = kNever;
@@ -46,22 +48,11 @@ void Raft::campaign() {
     }
   }
   if (trial_) {
-    trust_itself_if_leaderless();
     trial_->forget_before(pacer_.recently());
     trial_->record(self_, own_vote());
     count_votes();
   }
   if ((trial_ || election_) && pacer_.now() >= broadcast_at_) ask_for_votes();
-}
-
-// The memo alone would do for safety. Looking for a leader first keeps replicas that a forced resume gave up
-// from electing one of their own, if they can reach the rest.
-void Raft::trust_itself_if_leaderless() {
-  if (standing() != Standing::kVouched || pacer_.now() - pacer_.search_time() < leaderless_since_) return;
-  note("there is no leader, and this machine's memory vouches for the disk");
-  become_trusted(0, lineage_);
-  trial_ = new_ballot();
-  broadcast_at_ = pacer_.now();
 }
 
 void Raft::ask_for_votes() {
@@ -73,6 +64,7 @@ void Raft::ask_for_votes() {
 
 Verdict Raft::judge(ReplicaId from, Token term, const VoteRequest& request) const {
   if (term < term_) return Verdict::kTermTaken;
+  if (disk_stalled()) return Verdict::kDiskStalled;
   if (request.trial) {
     const bool loyal = !request.invited && pacer_.now() < loyal_until_;
     if (leadership_ || (leader() && loyal)) return Verdict::kHasLeader;
@@ -92,7 +84,8 @@ void Raft::on_vote_request(ReplicaId from, const RaftMessage& message, const Vot
     return;
   }
   if (verdict == Verdict::kGranted && request.invited) pacer_.gauge().forget_leader();
-  if (verdict == Verdict::kGranted) make_way_for(from, message.standing, request.last);
+  if (verdict == Verdict::kGranted && !message.disk_stalled)
+    make_way_for(from, message.standing, request.last);
   send(from, message.sender, VoteReply{request.trial, message.term, verdict, waiver_});
 }
 
@@ -135,7 +128,7 @@ void Raft::cast_vote() {
 void Raft::on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteReply& reply) {
   std::optional<Ballot>& ballot = reply.trial ? trial_ : election_;
   if (!ballot || reply.asked_in != term_) return;
-  if (reply.verdict == Verdict::kHasLeader) leaderless_since_ = pacer_.now();
+
   // An untrusted voter must have been up since before the election began. Otherwise an earlier incarnation
   // could have voted in a later term, after the other voters answered, and nobody would report that term.
   const bool up_throughout = message.sender == electorate_[from.value];
@@ -146,19 +139,24 @@ void Raft::on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteR
 
 void Raft::count_votes() {
   if (election_ && election_->won()) return take_office(Ballot(*election_));
-  if (!trial_ || !trial_->won() || lets_rival_stand_first()) return;
+  if (!trial_ || !trial_->won() || disk_stalled() || lets_rival_stand_first()) return;
   electorate_ = trial_->backers();
-  enter_term(term_.next());
+  const bool forced = trial_->forced();
+  if (forced && forced_resumes(term_) == kMostForcedResumes) return;
+  enter_term(forced ? start_generation(term_, self_, pacer_.draw()) : term_.next());
   vote_ = Vote{self_, incarnation_, true};
   election_ = new_ballot();
+  if (!forced) election_->disregard_waivers();
   wait_for_turn(pacer_.loyalty());
   ask_for_votes();
 }
 
-Result<> Raft::force_resume(const std::vector<ReplicaId>& gone) {
-  if (leader())
+Result<> Raft::force_resume(const std::vector<ReplicaId>& gone, Token above) {
+  if (leader() && generation_of(above) <= generation_of(term_))
     return failed("replica {} is leading, so nothing needs forcing: remove the member instead", *leader());
   if (!may_campaign()) return failed("this replica is not a voter: ask one that is");
+  if (forced_resumes(std::max(term_, above)) >= kMostForcedResumes)
+    return failed("a cluster can be forced to resume at most {} times", kMostForcedResumes);
   Waiver waiver{.given = true};
   for (const ReplicaId id : gone) {
     if (!IdLimits::allows(id) || !log_.members().all().has(id))
@@ -168,6 +166,7 @@ Result<> Raft::force_resume(const std::vector<ReplicaId>& gone) {
     }
     waiver.gone.add(id);
   }
+  observe_term(above);
   waiver_ = waiver;
   note("an operator forced a resume" + (gone.empty() ? "" : " without " + name_replicas(waiver.gone)));
   return {};

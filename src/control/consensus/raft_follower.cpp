@@ -23,12 +23,12 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
   }
   if (!following_) {
     following_ = Following{from, message.sender};
-    note(fmt::format("following replica {} in term {}", from, term_));
+    note(fmt::format("following replica {} in term {}", from, term_count(term_)));
   }
   // What was in flight when the leader's process died is no sign of life.
   if (following_->resigned || pacer_.now() < following_->disconnected_at + pacer_.heartbeat()) return true;
   following_->lost = false;
-  leaderless_since_ = kNever;
+
   last_leader_ = from;
   election_.reset();
   made_way_ = false;
@@ -87,8 +87,8 @@ void Raft::reject(const Append& append) {
 bool Raft::overwrite_from(LogIndex index) {
   if (index <= commit_) {
     fail(fmt::format(
-        "the leader lacks entry {}, which this replica holds as committed, as can happen after a forced "
-        "resume: move this replica's data folder away and restart it",
+        "the leader lacks entry {}, which this replica holds as committed: a forced resume has given it up. "
+        "To rejoin, move this replica's data folder away and restart it",
         index));
     return false;
   }
@@ -140,7 +140,7 @@ void Raft::become_trusted(LogIndex once_stored, LogIndex lineage) {
   lineage_ = lineage;
   if (!sound_from_) sound_from_ = once_stored;
   standing_ = Standing::kTrusted;
-  note(fmt::format("trusted from term {}", term_));
+  note(fmt::format("trusted from term {}", term_count(term_)));
 }
 
 }  // namespace heliostat

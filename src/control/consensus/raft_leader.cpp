@@ -16,7 +16,7 @@ void Raft::take_office(const Ballot& ballot) {
   const bool unanimous = !ballot.won_by_majority();
   log_.append({term_, ballot.members_after(log_.last().index + 1)});
   leadership_.emplace(self_, log_, unanimous ? ballot.backers() : Incarnations{}, pacer_.now());
-  note(fmt::format("elected in term {}{}", term_, unanimous ? ", unanimously" : ""));
+  note(fmt::format("elected in term {}{}", term_count(term_), unanimous ? ", unanimously" : ""));
   trial_.reset();
   election_.reset();
   waiver_ = {};
@@ -42,7 +42,7 @@ void Raft::hand_over(std::string_view why) {
 }
 
 void Raft::step_down(std::string_view why) {
-  note(fmt::format("no longer leading term {}: {}", term_, why));
+  note(fmt::format("no longer leading term {}: {}", term_count(term_), why));
   leadership_.reset();
   wait_for_turn(pacer_.patience());
 }
@@ -52,11 +52,12 @@ void Raft::lead() {
   if (!trusted() && commit_ >= leadership_->first_index())
     become_trusted(leadership_->first_index(), log_.members().lineage[self_.value]);
   if (pacer_.now() >= grace_until_ && !leadership_->has_quorum(log_.members(), pacer_.recently())) {
-    return step_down("a majority of trusted replicas no longer answers");
+    return step_down("a majority of trusted replicas with working disks no longer answers");
   }
   if (commit_ >= log_.members_index() && !log_.members().electorate().has(self_)) {
     return hand_over("this replica was removed");
   }
+  if (disk_stalled()) return hand_over("this replica's disk has stopped answering");
   if (retiring_) return hand_over("this replica is stopping");
   settle_members();
   if (leading()) {

@@ -111,9 +111,16 @@ std::string Raft::why_learner_waits() const {
 
 // Empty if the voters may elect a leader just by all agreeing.
 std::string Raft::objection_to_unanimity() const {
+  if (left_behind()) {
+    return "a resume was forced, and this replica's log is from before it. If that left this replica out, "
+           "stop it; "
+           "`heliostat replica add` takes it back with an empty data folder. If no leader came of it, run "
+           "`heliostat replica force-resume` again";
+  }
   const Membership members = log_.members();
   // 0.3.0 set no limit on growth, so an empty log, or one of its own, may have been outgrown.
-  const bool outgrown = members.fewest == 0 && started_ > 2 * members.proven_voters().size();
+  const bool outgrown = log_.lone_voter_may_have_grown() ||
+                        (members.fewest == 0 && started_ > 2 * members.proven_voters().size());
   if (!outgrown && members.proven_voters().size() >= members.fewest) return "";
   return fmt::format(
       "this log names only {} to vote, but {}, so a larger membership may be carrying on elsewhere. If so, "

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "control/consensus/disk_format.h"
-
 namespace heliostat {
 namespace {
 
@@ -15,8 +13,8 @@ Result<std::vector<DiskFrame>> frames_of(const DiskImage& disk, const char* name
 }
 
 // 0 if the file does not start with an intact frame.
-std::uint64_t generation_of(const std::vector<DiskFrame>& frames) {
-  return frames.empty() || frames.front().offset != 0 ? 0 : frames.front().generation;
+std::uint64_t cycle_of(const std::vector<DiskFrame>& frames) {
+  return frames.empty() || frames.front().offset != 0 ? 0 : frames.front().cycle;
 }
 
 void read_snapshot(const std::vector<DiskFrame>& frames, Recovered& state) {
@@ -26,6 +24,7 @@ void read_snapshot(const std::vector<DiskFrame>& frames, Recovered& state) {
     return;
   }
   state.term = record->term;
+  state.clusters.insert(record->cluster);
   state.snapshot = std::move(record->snapshot);
 }
 
@@ -35,7 +34,7 @@ std::size_t replay(const std::vector<DiskFrame>& frames, std::optional<RaftLog>&
   std::size_t end = 0;
   bool damaged = false;
   for (const DiskFrame& frame : frames) {
-    if (frame.offset != end || frame.generation != generation_of(frames)) break;
+    if (frame.offset != end || frame.cycle != cycle_of(frames)) break;
     std::optional<LogRecord> record = read_log_record(frame);
     if (!record) break;
     if (!log) log.emplace(record->previous, state.snapshot.members);
@@ -43,6 +42,8 @@ std::size_t replay(const std::vector<DiskFrame>& frames, std::optional<RaftLog>&
     log->truncate_after(record->previous.index);
     for (LogEntry& entry : record->entries) log->append(std::move(entry));
     state.term = std::max(state.term, record->term);
+    state.folder = record->folder;
+    state.clusters.insert(record->cluster);
     damaged = record->damaged;
     end = frame.end;
     ++count;
@@ -52,12 +53,12 @@ std::size_t replay(const std::vector<DiskFrame>& frames, std::optional<RaftLog>&
 }
 
 // A write starts only once the one before it is durable, so a power cut leaves nothing intact after a tear.
-void look_for_stranded_records(const LogFrames& files, std::uint64_t generation, std::size_t replayed,
+void look_for_stranded_records(const LogFrames& files, std::uint64_t cycle, std::size_t replayed,
                                Recovered& state) {
   std::size_t recent = 0;
   for (const DiskFrame& frame : files | std::views::join) {
-    if (frame.generation >= generation) ++recent;
-    state.generation = std::max(state.generation, frame.generation);
+    if (frame.cycle >= cycle) ++recent;
+    state.cycle = std::max(state.cycle, frame.cycle);
   }
   if (recent > replayed) state.damage = "a record in the middle of the log fails its checksum";
 }
@@ -84,7 +85,7 @@ Result<Recovered> recover(const DiskImage& disk, Membership initial_members) {
 
   LogFrames files;
   for (std::size_t i = 0; i < files.size(); ++i) files[i] = HELIO_TRY(frames_of(disk, kLogFiles[i]));
-  const std::size_t newest = generation_of(files[0]) > generation_of(files[1]) ? 0 : 1;
+  const std::size_t newest = cycle_of(files[0]) > cycle_of(files[1]) ? 0 : 1;
   state.spare_file = 1 - newest;
 
   std::optional<RaftLog> log;
@@ -93,8 +94,9 @@ Result<Recovered> recover(const DiskImage& disk, Membership initial_members) {
   const bool expected =
       disk.contains(kLogFiles[0]) || disk.contains(kLogFiles[1]) || disk.contains(kSnapshotFile);
   if (!log && expected) state.damage = "no log file can be read";
-  look_for_stranded_records(files, generation_of(files[newest]), replayed, state);
+  look_for_stranded_records(files, cycle_of(files[newest]), replayed, state);
   join_to_snapshot(std::move(log), state);
+  state.clusters.erase(ClusterId());
   return state;
 }
 

@@ -9,6 +9,7 @@
 #include "control/controller/rollout.h"
 #include "control/controller/stage_times.h"
 #include "control/controller/stored_form.h"
+#include "control/controller/switch_quorum.h"
 #include "control/controller/token_guard.h"
 #include "protocol/event_log.h"
 
@@ -22,11 +23,13 @@ struct Leadership {
       : term(raft.term()),
         switches(site, now, term, state, proposer),
         rollout(site, progress_at, state, demand, switches, proposer, planners),
-        desk(raft, state, switches, rollout, proposer) {}
+        quorum(site.fabric, now, term),
+        desk(raft, state, switches, quorum, rollout, proposer) {}
 
   Token term;
   SwitchLinks switches;
   Rollout rollout;
+  SwitchQuorum quorum;
   OperatorDesk desk;
 };
 
@@ -61,6 +64,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
                    [&](SwitchStatus& status) {
                      const SpineId spine(from.index);
                      if (!leader_ || !state_.steers(spine)) return;
+                     leader_->quorum.take(now, spine, status);
                      if (status.token > raft_.term()) return tokens_.take(raft_, spine, status.token, out);
                      leader_->switches.take(now, spine, status);
                    },
@@ -103,6 +107,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       next = std::min(next, leader_->switches.advance(now, out));
       next = std::min(next, leader_->rollout.advance(now));
       leader_->desk.advance(now, out);
+      leader_->quorum.advance(now, out);
     }
     next = std::min(next, demand_.look_ahead(now));
     next = std::min(next, ask_for_notices(now, out));
@@ -121,7 +126,11 @@ class Controller final : public Node, private StateMachine, private Proposer {
     metrics.push_back(Metric::gauge("controller_trusted", "Whether this replica may vote", raft_.trusted()));
     metrics.push_back(
         Metric::gauge("controller_refusing", "Whether new schedules are refused", !view.refusal.empty()));
-    metrics.push_back(Metric::gauge("controller_term", "The Raft term, and fencing token", view.term.value));
+    metrics.push_back(Metric::gauge("controller_term", "The Raft term", term_count(view.term)));
+    metrics.push_back(
+        Metric::gauge("controller_generation", "Resumes that were forced", forced_resumes(view.term)));
+    metrics.push_back(Metric::gauge("controller_disk_stalled", "Whether a write to the log is long overdue",
+                                    raft_.disk_stalled()));
     metrics.push_back(Metric::gauge("controller_epoch", "The last committed epoch", view.epoch.value));
     metrics.push_back(
         Metric::gauge("controller_planning_paused", "Whether automatic planning is paused", view.paused));
@@ -229,11 +238,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
     } else if (auto* notice = std::get_if<NoticeRequest>(&request.body)) {
       reply = notices_.serve(now, request.id, std::move(*notice), leader_ ? &leader_->switches : nullptr);
     } else if (const auto* force = std::get_if<ForceResume>(&request.body)) {
-      if (const Result<> forced = raft_.force_resume(force->gone); !forced) {
+      const Token above = leader_ ? leader_->quorum.outranked_by() : Token();
+      if (const Result<> forced = raft_.force_resume(force->gone, above); !forced) {
         reply.outcome = Outcome::kRefused;
         reply.text = forced.error().message;
-      } else {
-        tokens_ = {};  // Terms may be lost again.
       }
     } else if (!leader_) {
       reply.outcome = Outcome::kNotLeader;
@@ -246,22 +254,26 @@ class Controller final : public Node, private StateMachine, private Proposer {
     out.send(client, std::move(reply));
   }
 
+  [[nodiscard]] std::string refusal(Time now) const {
+    if (!state_.facts().halted.empty()) return halt_refusal(state_.facts().halted);
+    return leads() ? leader_->quorum.refusal(now) : raft_.why_unavailable();
+  }
+
   [[nodiscard]] ControllerStatus status(Time now) const {
     const CommittedFacts& facts = state_.facts();
-    ControllerStatus view{
-        .replica = id_,
-        .term = raft_.term(),
-        .leading = leads(),
-        .refusal = facts.halted.empty() ? raft_.why_unavailable() : halt_refusal(facts.halted),
-        .learner_waits = raft_.why_learner_waits(),
-        .resume_risk = leads() ? raft_.resume_risk() : "",
-        .epoch = facts.epoch,
-        .paused = facts.paused,
-        .pins = facts.pins.size()};
+    ControllerStatus view{.replica = id_,
+                          .term = raft_.term(),
+                          .leading = leads(),
+                          .refusal = refusal(now),
+                          .learner_waits = raft_.why_learner_waits(),
+                          .resume_risk = leads() ? raft_.resume_risk() : "",
+                          .epoch = facts.epoch,
+                          .paused = facts.paused,
+                          .pins = facts.pins.size()};
     if (facts.schedule)
       view.schedule_steps_left = facts.schedule->schedule.steps.size() - facts.schedule->next_step;
     for (const MemberView& member : raft_.members())
-      view.replicas.push_back({member.id, member.voter, member.trusted, member.heard});
+      view.replicas.push_back({member.id, member.voter, member.trusted, member.heard, member.disk_stalled});
     view.settings = settings_;
     view.voters_wanted = site_.fabric.consensus.replicas;
     demand_.describe(now, view);
@@ -312,8 +324,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
 Result<std::unique_ptr<Node>> make_controller(const Site& site, ReplicaId id, const Boot& boot,
                                               PlannerMaker planners) {
   const ConsensusSettings& settings = site.fabric.consensus;
-  Raft raft = HELIO_TRY(
-      Raft::open(settings, id, boot.incarnation, boot.now, boot.disk, {boot.memo, boot.controllers_started}));
+  Raft raft = HELIO_TRY(Raft::open(settings, id, boot.incarnation, boot.now, boot.disk,
+                                   {boot.memo, boot.controllers_started, boot.cluster}));
   return std::make_unique<Controller>(site, id, boot.incarnation, std::move(raft), std::move(planners));
 }
 

@@ -27,8 +27,13 @@ bool steers_circuits(const OperatorRequest& request) {
 }  // namespace
 
 OperatorDesk::OperatorDesk(Raft& raft, const CommittedState& state, const SwitchLinks& switches,
-                           const Rollout& rollout, Proposer& proposer)
-    : raft_(raft), state_(state), switches_(switches), rollout_(rollout), proposer_(proposer) {}
+                           SwitchQuorum& quorum, const Rollout& rollout, Proposer& proposer)
+    : raft_(raft),
+      state_(state),
+      switches_(switches),
+      quorum_(quorum),
+      rollout_(rollout),
+      proposer_(proposer) {}
 
 void OperatorDesk::take(NodeId client, OperatorRequest request, Outbox& out) {
   const auto same = std::ranges::find_if(
@@ -95,7 +100,11 @@ std::map<SpineId, OperatorDesk::Awaited> OperatorDesk::spines_changed(const Oper
 
 std::optional<OperatorReply> OperatorDesk::progress(Time now, Case& open, Outbox& out) {
   if (open.phase == Phase::kConfirming) {
-    if (!raft_.confirmed(open.ticket) || !switches_.checked(now)) return std::nullopt;
+    const bool writes = steers_circuits(open.request) && !is_committed(open.request);
+    if (writes && !open.round) open.round = quorum_.start_round(now);
+    const std::optional<Result<>> accepted = writes ? quorum_.outcome(now, *open.round) : Result<>();
+    if (!raft_.confirmed(open.ticket) || !switches_.checked(now) || !accepted) return std::nullopt;
+    if (!*accepted) return OperatorReply{.outcome = Outcome::kRefused, .text = accepted->error().message};
     if (auto reply = begin(now, open)) return reply;
     open.phase = Phase::kCommitting;
   }

@@ -5,6 +5,7 @@
 
 #include "control/consensus/raft.h"
 #include "control/controller/rollout.h"
+#include "control/controller/switch_quorum.h"
 
 namespace heliostat {
 
@@ -14,8 +15,8 @@ namespace heliostat {
 class OperatorDesk {
  public:
   // The arguments outlive this.
-  OperatorDesk(Raft& raft, const CommittedState& state, const SwitchLinks& switches, const Rollout& rollout,
-               Proposer& proposer);
+  OperatorDesk(Raft& raft, const CommittedState& state, const SwitchLinks& switches, SwitchQuorum& quorum,
+               const Rollout& rollout, Proposer& proposer);
 
   void take(NodeId client, OperatorRequest request, Outbox& out);
   void client_left(NodeId client);
@@ -37,6 +38,7 @@ class OperatorDesk {
     Raft::Ticket ticket;
     Phase phase = Phase::kConfirming;
     std::map<SpineId, Awaited> awaited;  // The spines that it changes.
+    std::optional<SwitchQuorum::Round> round;
   };
 
   // Each returns the final answer, or nothing if the case goes on.
@@ -53,6 +55,7 @@ class OperatorDesk {
   Raft& raft_;
   const CommittedState& state_;
   const SwitchLinks& switches_;
+  SwitchQuorum& quorum_;
   const Rollout& rollout_;
   Proposer& proposer_;
   std::deque<Case> cases_;

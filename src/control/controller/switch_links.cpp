@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/generation.h"
+
 namespace heliostat {
 namespace {
 
@@ -55,7 +57,7 @@ void SwitchLinks::verify(SpineId spine, Link& link) {
   if (!link.verified) {
     if (!state_.facts().halted.empty() || std::exchange(halting_, true)) return;
     proposer_.propose(HaltEntry{fmt::format("switch {} holds epoch {} of term {}, which the log has lost",
-                                            spine, held.epoch, held.term)});
+                                            spine, held.epoch, term_count(held.term))});
     return;
   }
   if (!was_verified) link.sent = held.epoch;

@@ -9,9 +9,10 @@
 namespace heliostat {
 
 // A token above the leader's term usually means that there is a newer leader, and then the replicas will say
-// so. Only if a majority still confirms this leader is the token from a term that they have lost, as in a
-// forced resume, and then the term must pass it. That is rare, so each switch is believed once, and only so
-// far: a faulty one can neither use up the terms nor keep deposing leaders.
+// so. Only if a majority still confirms this leader is the token from a term that they have lost, as when
+// every disk was emptied, and then the term must pass it. That is rare, so each switch is believed once, and
+// only so far: a faulty one can neither use up the terms nor keep deposing leaders. No switch can change the
+// generation: only an operator does.
 class TokenGuard {
  public:
   static constexpr std::uint64_t kLongestJump = 1 << 24;

@@ -5,6 +5,7 @@
 #include "control/operator/health.h"
 #include "control/operator/path_view.h"
 #include "control/operator/views.h"
+#include "protocol/generation.h"
 
 namespace heliostat {
 namespace {
@@ -47,7 +48,7 @@ Json replicas_json(const ControllerStatus& best, const Survey& survey) {
     all.push_back(
         {{"id", member.id.value},
          {"state", state},
-         {"term", own != nullptr ? Json(own->term.value) : Json()},
+         {"term", own != nullptr ? Json(term_count(own->term)) : Json()},
          {"epoch", own != nullptr ? Json(own->epoch.value) : Json()},
          {"policy", own != nullptr ? Json(value_of(own->settings, kPolicy)) : Json()},
          {"other_settings", own != nullptr ? settings_unlike_leader(own->settings, best) : Json::object()},
@@ -161,7 +162,8 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"accepting_schedules", refusal.empty()},
                {"refusal", refusal},
                {"leader", if_led(best.replica.value)},
-               {"term", found != nullptr ? Json(best.term.value) : Json()},
+               {"term", found != nullptr ? Json(term_count(best.term)) : Json()},
+               {"generation", found != nullptr ? Json(forced_resumes(best.term)) : Json()},
                {"epoch", if_led(best.epoch.value)},
                {"policy", if_led(value_of(best.settings, kPolicy))},
                {"unused_settings", settings_unlike_leader(list_settings(site.fabric), best)},

@@ -5,6 +5,7 @@
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include "runtime/cluster/openssl.h"
 #include "runtime/cluster/tokens.h"
@@ -87,6 +88,21 @@ Result<> issue(const fs::path& path, const std::string& name, std::vector<Extens
 }  // namespace
 
 fs::path authority_file(const fs::path& credentials) { return credentials / "ca.pem"; }
+
+Result<ClusterId> cluster_id(const fs::path& credentials) {
+  const fs::path path = authority_file(credentials);
+  const std::string text = HELIO_TRY(read_whole_file(path));
+  // By what the file means, since an editor or a transfer may have changed its line ends.
+  const std::unique_ptr<BIO, decltype(&BIO_free)> source(
+      BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free);
+  unsigned char* bytes = nullptr;
+  long size = 0;
+  if (PEM_bytes_read_bio(&bytes, &size, nullptr, PEM_STRING_X509, source.get(), nullptr, nullptr) != 1)
+    return bad_input("{}: holds no certificate", path.string());
+  const ClusterId id(XXH3_64bits(bytes, static_cast<std::size_t>(size)) | 1);
+  OPENSSL_free(bytes);
+  return id;
+}
 
 fs::path identity_file(const fs::path& credentials, NodeId id) {
   return credentials / fmt::format("{}.pem", file_stem(id));

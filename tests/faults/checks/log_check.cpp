@@ -24,7 +24,7 @@ void LogCheck::synced(NodeId node, const DiskOp& op) {
 void LogCheck::follow_sole_voter(Life writer, std::string_view bytes) {
   const std::vector<DiskFrame> frames = find_frames("", bytes).value();
   for (const DiskFrame& frame : frames) {
-    if (frame.generation == 0) continue;
+    if (frame.cycle == 0) continue;
     const LogRecord record = read_log_record(frame).value();
     LogPosition previous = record.previous;
     for (const LogEntry& entry : record.entries) {
@@ -47,7 +47,7 @@ void LogCheck::learn(ReplicaId replica, std::string_view file) {
   Stored& stored = stored_[replica];
   const std::vector<DiskFrame> frames = find_frames("", file).value();
   for (const DiskFrame& frame : frames) {
-    if (frame.generation == 0) {
+    if (frame.cycle == 0) {
       stored.snapshot = std::max(stored.snapshot, read_snapshot_record(frame).value().snapshot.last.index);
       furthest_snapshot_[replica] = std::max(furthest_snapshot_[replica], stored.snapshot);
       continue;
@@ -75,7 +75,9 @@ bool LogCheck::note_entry(LogPosition position, const LogEntry& entry, Token pre
 void LogCheck::sent(Time /*now*/, Life from, NodeId /*to*/, const Message& message) {
   if (from.node.role != Role::kController) return;
   if (const auto* raft = std::get_if<RaftMessage>(&message)) {
-    if (raft->standing == Standing::kVouched) require_forgot_nothing(ReplicaId(from.node.index));
+    // Only a memo can have a boot trusted from its first word.
+    if (has_spoken_.insert(from).second && raft->standing == Standing::kTrusted)
+      require_forgot_nothing(ReplicaId(from.node.index));
     std::visit(Overloaded{
                    [&](const Append& append) { appended(from, *raft, append); },
                    [&](const AppendReply& reply) {

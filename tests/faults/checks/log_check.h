@@ -84,6 +84,7 @@ class LogCheck : public Witness {
   std::vector<Committed> committed_;
   std::map<Token, Reign> reigns_;
   std::map<NodeId, Life> lives_;
+  std::set<Life> has_spoken_;
   std::map<Life, Token> last_led_;
   std::map<Life, Standing> stood_as_;  // In its last campaign.
   std::map<ReplicaId, Stored> stored_;

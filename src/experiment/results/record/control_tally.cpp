@@ -1,6 +1,7 @@
 #include "experiment/results/record/control_tally.h"
 
 #include "experiment/results/distribution.h"
+#include "protocol/generation.h"
 
 namespace heliostat {
 
@@ -25,7 +26,7 @@ void ControlTally::follow_leader(NodeId node, const Record& record) {
   if (!record.leading && leader_ == node) leader_.reset();
   if (!record.leading || record.term < term_) return;
   if (record.term > term_ && record.as_of >= start_) {
-    term_changes_ += record.term.value - term_.value;
+    term_changes_ += std::max<std::int64_t>(1, std::int64_t{term_count(record.term)} - term_count(term_));
     needless_elections_ += std::exchange(disturbed_, false) ? 0 : 1;
   }
   leader_ = node;

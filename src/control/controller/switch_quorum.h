@@ -1,0 +1,55 @@
+// Keeps a leader that a forced resume has replaced from taking operators' writes.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// The replicas that a forced resume gave up may be a majority, and still elect and confirm a leader. Only the
+// demand-aware switches hear both sides. So before each write, enough of them must say that they still accept
+// this leader's token: half in a cluster that was never forced, and more than half otherwise. Any two
+// generations then share a switch, which refuses the earlier.
+class SwitchQuorum {
+ public:
+  struct Round {
+    std::uint64_t number = 0;
+    Time deadline;
+  };
+
+  SwitchQuorum(const Fabric& fabric, Time now, Token token);
+
+  void take(Time now, SpineId spine, const SwitchStatus& status);
+  // Asks the switches that have not answered the last round.
+  void advance(Time now, Outbox& out);
+
+  Round start_round(Time now);
+  // Empty while it is too soon to say.
+  [[nodiscard]] std::optional<Result<>> outcome(Time now, Round round) const;
+  // Why a round would fail now, and what would fix it. Empty if it would not.
+  [[nodiscard]] std::string refusal(Time now) const;
+  // The highest credible token of a later generation that a switch holds, or 0.
+  [[nodiscard]] Token outranked_by() const;
+
+ private:
+  struct Answer {
+    Token token;
+    std::uint64_t round = 0;
+    Time at;
+  };
+
+  [[nodiscard]] bool outranks(const Answer& answer) const;
+  [[nodiscard]] std::string why_too_few(std::size_t accepting) const;
+
+  Token token_;
+  Duration heartbeat_;
+  Duration patience_;
+  std::size_t needed_;
+  std::map<SpineId, Answer> answers_;
+  Round last_;
+  Time ask_at_ = kNever;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,32 @@
+// The two parts of a fencing token. Each forced resume starts a generation, whose tokens outrank all those of
+// earlier ones, however many elections they go on to hold.
+//
+//   bits 61..50  forced resumes so far  \  the
+//   bits 49..32  who started it         /  generation
+//   bits 31..0   terms so far
+#pragma once
+
+#include "base/id_limits.h"
+
+namespace heliostat {
+
+using Generation = Id<struct GenerationTag, std::uint32_t>;
+
+inline constexpr int kTermBits = 32;
+inline constexpr int kStarterBits = 18;
+inline constexpr std::uint32_t kMostForcedResumes = (1 << 12) - 1;
+
+constexpr Generation generation_of(Token token) { return Generation(token.value >> kTermBits); }
+// These two are what people are shown.
+constexpr std::uint32_t term_count(Token token) { return static_cast<std::uint32_t>(token.value); }
+constexpr std::uint32_t forced_resumes(Token token) { return generation_of(token).value >> kStarterBits; }
+
+// The first token of a later generation. Resumes that are forced on both sides of a partition reach the same
+// count, so the candidate adds its id, and random bits in case it is restored and forced again.
+constexpr Token start_generation(Token last, ReplicaId candidate, std::uint64_t random) {
+  const std::uint64_t starter = (random * kMaxReplicas + candidate.value) % (1U << kStarterBits);
+  const std::uint64_t generation = (std::uint64_t{forced_resumes(last)} + 1) << kStarterBits | starter;
+  return Token(generation << kTermBits | term_count(last.next()));
+}
+
+}  // namespace heliostat

@@ -1,0 +1,76 @@
+// What the switches do for operators' writes once replicas have been forced out.
+#include "protocol/generation.h"
+#include "sim/operating.h"
+
+namespace heliostat::operating {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class SwitchRounds : public Operating {
+ protected:
+  SwitchRounds() : Operating(fabric_with(3, 3)) {}
+
+  // The answer to a pin by whichever of these leads.
+  OperatorReply pin_at(const std::vector<NodeId>& replicas, Circuit pin) {
+    return end(start(OperatorCall(replicas, {RequestId(clients_ + 1), SetPins{{pin}}}, kPatience)));
+  }
+  Outcome force(int id, std::vector<ReplicaId> gone) {
+    const Outcome outcome =
+        ask<OperatorReply>(replica(id), OperatorRequest{.body = ForceResume{std::move(gone)}}).outcome;
+    wait(1s);
+    return outcome;
+  }
+  ControllerStatus status_of(int id) {
+    return ask<OperatorReply>(replica(id), OperatorRequest{.body = ShowStatus{}}).status.value();
+  }
+  // Replica 2 is forced to go on alone, while replica 0 still leads the other two.
+  void force_out_a_working_majority() {
+    conditions_.side = {replica(0), replica(1)};
+    wait(1s);
+    ASSERT_EQ(force(2, {ReplicaId(0), ReplicaId(1)}), Outcome::kDone);
+    ASSERT_EQ(pin_at({replica(2)}, circuit(2, 0, 1)).outcome, Outcome::kDone);
+    ASSERT_TRUE(status_of(0).leading);
+  }
+};
+
+TEST_F(SwitchRounds, AWriteNeedsHalfOfTheSwitchesAndStatusSaysSo) {
+  simulator_.kill(spine(3));
+  EXPECT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  simulator_.kill(spine(4));
+  const OperatorReply reply = pin_at(replicas_, circuit(2, 2, 3));
+  EXPECT_EQ(reply.outcome, Outcome::kRefused);
+  EXPECT_THAT(reply.text, HasSubstr("only 1 of 3 demand-aware switches"));
+  EXPECT_EQ(status_of(0).refusal, reply.text);
+  simulator_.restart(spine(4));
+  EXPECT_EQ(pin_at(replicas_, circuit(2, 2, 3)).outcome, Outcome::kDone);
+  EXPECT_EQ(status_of(0).refusal, "");
+}
+
+TEST_F(SwitchRounds, ALeaderThatWasForcedOutTakesNoWriteWhetherOrNotItReachesThem) {
+  conditions_.from_switches = true;
+  force_out_a_working_majority();
+  EXPECT_EQ(pin_at({replica(0), replica(1)}, circuit(3, 2, 3)).outcome, Outcome::kRefused);
+  conditions_.from_switches = false;
+  EXPECT_THAT(pin_at({replica(0), replica(1)}, circuit(3, 2, 3)).text,
+              HasSubstr("A resume was forced without"));
+
+  conditions_.side.clear();
+  wait(1s);
+  EXPECT_FALSE(status_of(0).leading || status_of(1).leading);
+  EXPECT_EQ(outcome_of(SetPins{{circuit(2, 4, 5)}}), Outcome::kDone);
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1), circuit(2, 4, 5)));
+}
+
+TEST_F(SwitchRounds, ThoseThatWereForcedOutCanBeForcedBackPastTheSwitchesToken) {
+  force_out_a_working_majority();
+  simulator_.kill(replica(2));
+  ASSERT_EQ(force(0, {ReplicaId(2)}), Outcome::kDone);
+  EXPECT_EQ(forced_resumes(status_of(0).term), 2);
+  EXPECT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  EXPECT_EQ(outcome_of(SetPins{{circuit(3, 2, 3)}}), Outcome::kDone);
+}
+
+}  // namespace
+}  // namespace heliostat::operating
