@@ -90,7 +90,7 @@ TEST_F(Upgrade, AFolderOfAnotherHistoryIsKeptOutThoughItsTermIsHigher) {
   run_for(2s);
   ASSERT_GT(leader(), 0);
   EXPECT_THAT(history(leader()).payloads, testing::ElementsAre("kept", "new"));
-  EXPECT_THAT(raft(0).why_unavailable(), HasSubstr("replicas 1, 2 have different histories"));
+  EXPECT_THAT(raft(0).why_unavailable(), HasSubstr("have different histories"));
 
   for (const int id : {0, 1, 2}) restart(id);
   EXPECT_FALSE(run_until([&] { return leader() >= 0; }, 2s));

@@ -62,7 +62,8 @@ struct Records {
 
 DiskImage disk_of(const Records& records) {
   DiskImage disk;
-  for (const auto& [term, snapshot] : records.snapshots) disk[kSnapshotFile] = write_frame(term, snapshot);
+  for (const auto& [term, snapshot, cluster] : records.snapshots)
+    disk[kSnapshotFile] = write_frame(term, snapshot, cluster);
   for (std::size_t file = 0; file < std::min(kLogFiles.size(), records.logs.size()); ++file) {
     const Records::LogFile& log = records.logs[file];
     for (const LogRecord& record : log.records) disk[kLogFiles[file]] += write_frame(log.cycle, record);

@@ -7,7 +7,7 @@
 namespace heliostat {
 namespace {
 
-constexpr Duration kLeastPatience = 500ms;
+constexpr Duration kLeastPatience = 400ms;  // A client that hears nothing for 500 ms asks again.
 // So that a faulty switch cannot have an operator use up the generations.
 constexpr std::uint32_t kMostUnheardResumes = 64;
 
@@ -20,7 +20,7 @@ std::size_t switches_needed(std::size_t switches, Token token) {
 SwitchQuorum::SwitchQuorum(const Fabric& fabric, Time now, Token token)
     : token_(token),
       heartbeat_(fabric.control.heartbeat()),
-      patience_(std::max(kLeastPatience, 2 * fabric.control.quiet_after)),
+      patience_(std::max(kLeastPatience, fabric.control.quiet_after)),
       needed_(switches_needed(fabric.demand_aware.spines, token)) {
   for (const SpineId spine :
        id_range<SpineId>(fabric.spine_count() - fabric.demand_aware.spines, fabric.spine_count()))
