@@ -71,8 +71,7 @@ struct ReplicaView {
   ReplicaId id;
   bool voter = false;
   bool trusted = false;
-  bool heard = false;         // Recently.
-  bool disk_stalled = false;  // A write to its log is long overdue.
+  bool heard = false;  // Recently.
 };
 
 struct SwitchView {

@@ -20,11 +20,11 @@ class StalledDisk : public ClusterOf<3> {
 
 TEST_F(StalledDisk, IsNoticedInAnIdleClusterAndForgottenOnceItAnswers) {
   hang({2});
-  EXPECT_TRUE(raft(2).disk_stalled() && raft(0).members()[2].disk_stalled);
-  EXPECT_FALSE(raft(0).members()[1].disk_stalled);
+  EXPECT_TRUE(raft(2).disk_stalled());
+  EXPECT_FALSE(raft(1).disk_stalled());
   EXPECT_TRUE(commit("a"));
   run_for(kHang);
-  EXPECT_FALSE(raft(0).members()[2].disk_stalled);
+  EXPECT_FALSE(raft(2).disk_stalled());
   EXPECT_EQ(referee.elections(), 1);
 }
 

@@ -67,6 +67,70 @@ def test_a_majority_that_a_forced_resume_gave_up_does_not_resume_by_itself(helio
     heliostat("schedule", "pin", 7, 2, 3, status=1)
 
 
+def test_a_majority_that_was_forced_out_takes_no_write_whatever_its_cluster_file_says(heliostat, rig):
+    rig.healthy()
+    unedited = (rig.folder / "cluster.toml").read_text()
+    rig.kill(*CONTROLLERS[1:])
+    rig.status_when(lambda status: "force-resume 1 2" in status["refusal"])
+    heliostat("replica", "force-resume", 1, 2)
+    assert rig.status_when(lambda status: status["accepting_schedules"])["generation"] == 1
+    heliostat("schedule", "pin", 6, 0, 1)
+
+    rig.signal("controller:0", signal.SIGSTOP)
+    (rig.folder / "cluster.toml").write_text(unedited)
+    for name in CONTROLLERS[1:]:
+        rig.start(name)
+    rig.status_when(lambda status: "A resume was forced without these replicas" in status["refusal"])
+    assert "refused" in heliostat("schedule", "pin", 7, 2, 3, status=1).stderr
+
+    rig.signal("controller:0", signal.SIGCONT)
+    rig.status_when(lambda status: status["accepting_schedules"] and status["leader"] == 0)
+    assert rig.circuits("pins") == {(6, 0, 1)}
+
+
+def test_a_folder_of_other_credentials_opens_only_once_it_is_adopted(heliostat, rig):
+    heliostat("schedule", "pin", 6, 0, 1)
+    heliostat("down")
+    heliostat("up", "--fabric", "f.toml", "--cluster", "new")
+    assert "Stop the replica first" in heliostat("replica", "adopt", 0, "--cluster", "new", status=1).stderr
+    heliostat("down", "--cluster", "new")
+    shutil.copytree(rig.folder / "data", rig.folder.parent / "new" / "data", dirs_exist_ok=True)
+    assert "a cluster with other credentials" in heliostat("up", "--cluster", "new", status=1).stderr
+
+    for replica in range(3):
+        heliostat("replica", "adopt", replica, "--cluster", "new")
+    heliostat("up", "--cluster", "new")
+    try:
+        assert json.loads(heliostat("status", "--json", "--cluster", "new").stdout)["pins"] == 1
+    finally:
+        heliostat("down", "--cluster", "new")
+
+
+def test_a_hung_disk_is_reported_and_holds_nothing_up_until_a_majority_has_one(heliostat, rig, tmp_path):
+    def hang(replica):
+        """A write waits for ever to open a pipe that nobody reads."""
+        for name in ["log-0", "log-1"]:
+            os.mkfifo(tmp_path / "pipe")
+            os.replace(tmp_path / "pipe", rig.folder / "data" / f"controller-{replica}" / name)
+        assert not rig.status_when(lambda status: status["replicas"][replica]["disk_stalled"])["healthy"]
+
+    leader = rig.healthy()["leader"]
+    sick = [(leader + 1) % 3, (leader + 2) % 3]
+    try:
+        hang(sick[0])
+        rig.signal(CONTROLLERS[leader], signal.SIGTERM)
+        wait_until(lambda: not alive(rig.pids[CONTROLLERS[leader]]))
+        rig.start(CONTROLLERS[leader])
+        rig.status_when(lambda status: status["accepting_schedules"])
+        heliostat("schedule", "pin", 6, 0, 1)
+
+        hang(sick[1])
+        rig.status_when(lambda status: not status["accepting_schedules"] and "disk" in status["refusal"])
+        assert "refused" in heliostat("schedule", "pin", 7, 2, 3, status=1).stderr
+    finally:
+        rig.kill(*(CONTROLLERS[each] for each in sick))
+
+
 def test_a_leader_hands_over_before_it_is_terminated_or_restarted(heliostat, rig):
     def hand_overs():
         return (rig.folder / "nodes.log").read_text().count("this replica is stopping, and replica")

@@ -1,7 +1,8 @@
-"""Folders that 0.3.0 wrote, and the way from one replica to more.
+"""Folders that earlier versions wrote, and the way from one replica to more.
 
 `single` is a cluster of one replica with two pins. `grown` is the same one after 0.3.0 had added two replicas and a
-third pin, and paused planning. The archives hold no keys, so each test issues its own.
+third pin, and paused planning. `three` is from 0.4.0: two pins, one that was set as request 77 and then freed, and a
+schedule with a step to come. The archives hold no keys, so each test issues its own.
 """
 
 import shutil
@@ -12,7 +13,6 @@ import pytest
 from live_support import wait_until, write_inputs
 from operator_support import Rig
 
-STORED = Path(__file__).parent / "stored_by_0.3.0"
 PINS = {(6, 0, 1), (7, 2, 3)}
 
 
@@ -38,13 +38,46 @@ def unpack(heliostat, tmp_path):
     heliostat("down")
     folder = tmp_path / "heliostat-cluster"
 
-    def run(name):
+    def run(name, version="0.3.0"):
         shutil.rmtree(folder / "data")
-        with tarfile.open(STORED / f"{name}.tar.gz") as archive:
+        with tarfile.open(Path(__file__).parent / f"stored_by_{version}" / f"{name}.tar.gz") as archive:
             archive.extractall(folder)
         return folder
 
     return run
+
+
+def test_a_cluster_of_0_4_0_opens_whole_and_again_after_a_restart(heliostat, unpack, start):
+    unpack("three", "0.4.0")
+    for _ in range(2):
+        rig = start()
+        status = rig.healthy()
+        assert len(status["replicas"]) == 3 and status["planning_paused"] and status["epoch"] >= 7
+        heliostat("schedule", "pin", 6, 4, 5, "--request-id", 77)  # Remembered, so it does nothing.
+        assert rig.circuits("pins") == PINS
+        wait_until(lambda: rig.circuits("lit") >= PINS | {(7, 10, 11)})
+        assert status["schedule_steps_left"] == 1 or wait_until(lambda: (7, 12, 13) in rig.circuits("lit"))
+        heliostat("down")
+
+
+def test_a_folder_of_an_earlier_cluster_does_not_replace_this_ones_pins(heliostat, rig, tmp_path):
+    heliostat("schedule", "pin", 6, 8, 9)
+    controllers = ["controller:0", "controller:1", "controller:2"]
+    rig.cut_power(*controllers)
+    data = rig.folder / "data" / "controller-0"
+    shutil.rmtree(data)
+    with tarfile.open(Path(__file__).parent / "stored_by_0.4.0" / "three.tar.gz") as archive:
+        archive.extractall(tmp_path / "old")
+    shutil.move(tmp_path / "old" / "data" / "controller-0", data)
+    for name in controllers:
+        rig.start(name)
+    rig.status_when(lambda status: "different histories" in status["refusal"])
+
+    rig.kill("controller:0")
+    shutil.rmtree(data)
+    rig.start("controller:0")
+    rig.healthy()
+    assert rig.circuits("pins") == {(6, 8, 9)}
 
 
 def test_a_cluster_that_had_grown_opens_whole_and_its_first_replica_may_be_wiped(unpack, start):
@@ -68,6 +101,8 @@ def test_a_cluster_that_had_grown_opens_whole_and_its_first_replica_may_be_wiped
 @pytest.mark.parametrize("replicas", [3, 5])
 def test_one_replica_becomes_more_by_a_clone_that_its_backup_cannot_harm(heliostat, unpack, start, replicas):
     unpack("single")
+    assert "`heliostat replica adopt 0`" in heliostat("up", status=1).stderr
+    heliostat("replica", "adopt", 0)
     old = start()
     assert old.healthy()["resume_risk"] == "" and old.circuits("pins") == PINS
     old.start("controller:1")
@@ -88,6 +123,7 @@ def test_one_replica_becomes_more_by_a_clone_that_its_backup_cannot_harm(heliost
     new.kill(*controllers)
     unpack("single")
     shutil.copy(new.folder / "cluster.toml", old.folder)
+    heliostat("replica", "adopt", 0)
     old.start("controller:0")
     old.status_when(lambda status: status["replicas"] and "switch:6" in status["missing"])
     new.heliostat("schedule", "pin", 6, 10, 11, status=1)

@@ -99,8 +99,7 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   pacer_.advance(now);
   if (!shares_history(from, message.ancestry)) return;
   message.standing = standing_of(from, message.standing, message.lineage);
-  peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now(),
-                        message.disk_stalled};
+  peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now()};
   if (message.term < term_ && message.receiver == incarnation_) pacer_.heard_from_earlier_term();
   pacer_.gauge().heard_from(pacer_.now(), from);
   observe_term(message.term);
@@ -238,7 +237,7 @@ Standing Raft::standing_of(ReplicaId id, Standing claimed, LogIndex lineage) con
 }
 
 Raft::Peer Raft::peer(ReplicaId id) const {
-  return id == self_ ? Peer{incarnation_, trusted(), pacer_.now(), disk_stalled()} : peers_[id.value];
+  return id == self_ ? Peer{incarnation_, trusted(), pacer_.now()} : peers_[id.value];
 }
 
 std::vector<MemberView> Raft::members() const {
@@ -246,9 +245,7 @@ std::vector<MemberView> Raft::members() const {
   std::vector<MemberView> views;
   const ReplicaSet leaving = leading() ? committed_members().all() : ReplicaSet();
   for (const ReplicaId id : (members.all() | leaving).ids()) {
-    const Peer member = peer(id);
-    const bool heard = member.heard_at >= pacer_.recently();
-    views.push_back({id, members.voters.has(id), member.trusted, heard, heard && member.disk_stalled});
+    views.push_back({id, members.voters.has(id), peer(id).trusted, peer(id).heard_at >= pacer_.recently()});
   }
   return views;
 }

@@ -60,7 +60,6 @@ struct MemberView {
   bool voter = false;
   bool trusted = false;  // When last heard.
   bool heard = false;    // Recently. A follower hears only its leader.
-  bool disk_stalled = false;
 };
 
 class Raft {
@@ -136,7 +135,6 @@ class Raft {
     Incarnation incarnation;
     bool trusted = false;
     Time heard_at = kLongAgo;
-    bool disk_stalled = false;
     Time contradicted_at = kLongAgo;  // When it last spoke from a log of another history.
   };
   // This replica's dealings with the leader of its term.

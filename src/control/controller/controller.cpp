@@ -273,7 +273,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (facts.schedule)
       view.schedule_steps_left = facts.schedule->schedule.steps.size() - facts.schedule->next_step;
     for (const MemberView& member : raft_.members())
-      view.replicas.push_back({member.id, member.voter, member.trusted, member.heard, member.disk_stalled});
+      view.replicas.push_back({member.id, member.voter, member.trusted, member.heard});
+    view.disk_stalled = raft_.disk_stalled();
     view.settings = settings_;
     view.voters_wanted = site_.fabric.consensus.replicas;
     demand_.describe(now, view);
