@@ -27,6 +27,14 @@ def connect(spine, *pairs, at_us=0):
     return {"at_us": at_us, "spine": spine, "connect": pairs}
 
 
+def delete_memos(folder):
+    """Those of the data folders at or below this one. Each memo names its own."""
+    for memo in Path(f"/dev/shm/heliostat-{os.geteuid()}").iterdir():
+        with suppress(FileNotFoundError):
+            if bytes(folder) in memo.read_bytes():
+                memo.unlink()
+
+
 class Rig:
     """Drives the cluster in `folder`, whose supervisor leaves dead nodes dead."""
 
@@ -74,13 +82,9 @@ class Rig:
         wait_until(lambda: not any(alive(self.pids[name]) for name in names))
 
     def cut_power(self, *names):
-        """Kills these controllers, and takes away their memos, each of which names its data folder."""
         self.kill(*names)
-        folders = [bytes(self.folder / "data" / name.replace(":", "-")) for name in names]
-        for memo in Path(f"/dev/shm/heliostat-{os.geteuid()}").iterdir():
-            with suppress(FileNotFoundError):
-                if any(folder in memo.read_bytes() for folder in folders):
-                    memo.unlink()
+        for name in names:
+            delete_memos(self.folder / "data" / name.replace(":", "-"))
 
     def start(self, name):
         role, index = name.split(":")

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from live_support import wait_until, write_inputs
-from operator_support import Rig
+from operator_support import Rig, delete_memos
 
 PINS = {(6, 0, 1), (7, 2, 3)}
 
@@ -40,6 +40,7 @@ def unpack(heliostat, tmp_path):
 
     def run(name, version="0.3.0"):
         shutil.rmtree(folder / "data")
+        delete_memos(folder / "data")
         with tarfile.open(Path(__file__).parent / f"stored_by_{version}" / f"{name}.tar.gz") as archive:
             archive.extractall(folder)
         return folder
