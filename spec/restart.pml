@@ -5,7 +5,7 @@
  * Assumed: fewer than half of the replicas have lost data and not been trusted since.
  *
  * A replica that has been trusted leaves a memo of its term and log in its machine's memory. If the next boot finds
- * all of that on the disk, it is vouched for, and may trust itself at any time. A power cut erases the memo.
+ * all of that on the disk, it is trusted at once. A power cut erases the memo.
  *
  * With MOVES, a replica may also leave its disk and memo on a machine that stays up, run elsewhere, and come back
  * to them. An entry that admits a replica without a current memo starts a new lineage for it, named by the entry's
@@ -203,11 +203,18 @@ inline found(l) {
 inline admit(f, l) {
   d_step {
     role[l] == leader && !TRUSTS(l, f) && !HAS(founders[l], f) && admitted_by[PAIR(l, f)] == 0 && length[l] < ENTRIES;
-    IF_MOVES(renews[ENTRY(term[l], length[l] + 1)] = (HAS(vouched, f) && IS_CURRENT(l, f) -> 0 : BIT(f)));
+    IF_MOVES(renews[ENTRY(term[l], length[l] + 1)] = BIT(f));
     append(l);
     admitted_by[PAIR(l, f)] = length[l]
   }
 }
+
+/* Admissions are entries enough, except that a replica which moves back needs none. */
+#ifdef MOVES
+inline propose(l) { d_step { role[l] == leader && length[l] < ENTRIES && restarts == RESTARTS; append(l) } }
+#else
+inline propose(l) { false }
+#endif
 
 #ifdef ADMIT_BEFORE_COMMIT
 #define ADMITTED(f, l) (admitted_by[PAIR(l, f)] != 0)
@@ -290,7 +297,7 @@ inline lose(r, noticed) {
 #define IS_VOUCHED(r) HAS(vouched, r)
 #endif
 
-inline trust_itself(r) { d_step { !HAS(trusted, r) && IS_VOUCHED(r); trusted = trusted | BIT(r) } }
+
 
 inline restart(r) {
   atomic {
@@ -328,12 +335,13 @@ inline restart(r) {
     :: MAY_LOSE(r) && term[r] > LAST_TERM(r) -> term[r]--; lose(r, SEES_THE_TERM)
     :: HAS(vouched, r) -> vouched = vouched & ~BIT(r)
     :: break
-    od
+    od;
+    trusted = (IS_VOUCHED(r) -> trusted | BIT(r) : trusted)
   }
 }
 
 #define BETWEEN(a, b) vote(a, b) :: admit(a, b) :: replicate(a, b) :: advance_commit(a, b)
-#define STEPS(r, a, b) campaign(r) :: take_office(r) :: found(r) :: restart(r) :: trust_itself(r) :: BETWEEN(a, r) :: BETWEEN(b, r)
+#define STEPS(r, a, b) campaign(r) :: take_office(r) :: found(r) :: propose(r) :: restart(r)  :: BETWEEN(a, r) :: BETWEEN(b, r)
 
 active proctype cluster() {
 end:
@@ -346,7 +354,7 @@ end:
 #endif
 #ifdef DENY_MAJORITY
   /* Not a flaw: the counterexample shows that two of three resume after a restart, with no word from the third. */
-  :: trusted == BIT(2) && terms_won == 0 -> restarts = RESTARTS + 1
+  :: voted == 3 && term[0] + term[1] == 0 -> restarts = RESTARTS + 1
   :: assert(!(restarts > RESTARTS && chosen_length > 0 && term[2] == 0))
 #endif
 #ifdef DENY_RECOVERY

@@ -1,0 +1,178 @@
+/*
+ * Forced resumes, on any side of any partition, as src/control/consensus and controller/switch_quorum do them.
+ *
+ * Each forced resume starts a branch of the history. Checked: a branch keeps the writes that it acknowledged; the
+ * branch that it left never overwrites them; and once it has acknowledged one, no write that starts later is
+ * acknowledged by the branch that it left, or by one that was acknowledging before it.
+ *
+ * The replicas that were given up keep running, with their disks and their old membership. Restarts and old disks are
+ * left to restart.pml, so an election is one step here, and so is a commit. A write's round to the switches is not.
+ *
+ * Each macro tested with #ifdef removes one safeguard; see spec/check.
+ */
+#define N 3
+#ifndef SWITCHES
+#define SWITCHES 2
+#endif
+#ifndef ELECTIONS
+#define ELECTIONS 1
+#endif
+#define FORCES 2
+#define WRITES 3
+
+#define BIT(r) (1 << (r))
+#define HAS(set, r) (((set) >> (r)) & 1)
+#define SIZE(s) (HAS(s, 0) + HAS(s, 1) + HAS(s, 2))
+#define MOST_OF(group, set) (2 * SIZE((group) & (set)) > SIZE(group))
+
+/* A token is a count of forced resumes, who started the last, and a term. */
+#define GENERATION(token) ((token) >> 3)
+#define RESUMES(token) ((token) >> 5)
+#ifdef NO_GENERATION
+#define FORCED(token, c) ((token) + 1)
+#elif defined(NO_STARTER)
+#define FORCED(token, c) ((RESUMES(token) + 1) << 5 | ((token) & 7) + 1)
+#else
+#define FORCED(token, c) ((RESUMES(token) + 1) << 5 | (c) << 3 | ((token) & 7) + 1)
+#endif
+
+byte token[N] = 1, leaders = 1;
+byte last[N] = 1, writes[N], members[N] = 7;  /* A log: the term of its last entry, and what it holds. */
+byte fence[SWITCHES];
+byte writer = N, accepted;                    /* The leader with a write under way, and who has answered its round. */
+
+/* Known only to the checker. */
+byte branch[N], left[FORCES + 1], acknowledged[FORCES + 1], active_branches, retired, elections, forces, written;
+bool too_late;
+
+hidden byte i;
+
+inline adopt(r, heard) {
+  token[r] = heard;
+  leaders = leaders & ~BIT(r);
+  if
+  :: writer == r -> writer = N; accepted = 0; too_late = false
+  :: else
+  fi
+}
+
+/* Any message will do, a request for a vote included. */
+inline hear(r, from) { d_step { token[from] > token[r]; adopt(r, token[from]) } }
+
+#define BACKS(v, c, set) (!HAS(set, v) || token[v] <= token[c] && (last[v] < last[c] || last[v] == last[c] && writes[v] <= writes[c]))
+#define BACKED(c, set) (HAS(set, c) && ((set) & ~members[c]) == 0 && BACKS(0, c, set) && BACKS(1, c, set) && BACKS(2, c, set))
+#ifdef ADOPT_FROM_A_VOTE
+#define MAY_STAND(c) true
+#else
+#define MAY_STAND(c) (GENERATION(token[c]) == GENERATION(last[c]))
+#endif
+
+inline take_office(c, set, won) {
+  last[c] = won;
+  for (i : 0 .. N - 1) {
+    if
+    :: HAS(set, i) -> adopt(i, last[c])
+    :: else
+    fi
+  };
+  leaders = leaders | BIT(c)
+}
+
+inline elect(c, set) {
+  d_step {
+    elections < ELECTIONS && MAY_STAND(c) && BACKED(c, set) && MOST_OF(members[c], set);
+    elections++;
+    take_office(c, set, token[c] + 1)
+  }
+}
+
+inline force(c, set) {
+  d_step {
+    forces < FORCES && !HAS(leaders, c) && BACKED(c, set);
+    forces++;
+    left[forces] = left[branch[c]] | BIT(branch[c]);
+    branch[c] = forces;
+    members[c] = set;
+    take_office(c, set, FORCED(token[c], c))
+  }
+}
+
+inline copy_log(f, l) {
+  assert(!HAS(left[branch[f]], branch[l]) || (writes[f] & acknowledged[branch[f]]) == 0);
+  adopt(f, token[l]);
+  last[f] = last[l]; writes[f] = writes[l]; members[f] = members[l]; branch[f] = branch[l]
+}
+
+#define FOLLOWS(f, l) (HAS(members[l], f) && (token[f] < token[l] || token[f] == token[l] && !HAS(leaders, f)))
+inline replicate(f, l) { d_step { HAS(leaders, l) && FOLLOWS(f, l); copy_log(f, l) } }
+
+inline begin(l) {
+  d_step {
+    HAS(leaders, l) && written < WRITES;
+    accepted = 0;
+    writer = l;
+    too_late = HAS(retired, branch[l])
+  }
+}
+
+inline answer(s) {
+  d_step {
+    s < SWITCHES && writer != N && fence[s] <= token[writer];
+    fence[s] = token[writer];
+    accepted = accepted | BIT(s)
+  }
+}
+
+#ifdef NO_ROUND
+#define ENOUGH(l) true
+#elif defined(ONE_ROUND_A_TERM)
+#define ENOUGH(l) (2 * SIZE(accepted) > SWITCHES || writes[l] != 0 && elections == 0 && branch[l] == 0)
+#elif defined(HALF_AFTER_FORCING)
+#define ENOUGH(l) (2 * SIZE(accepted) >= SWITCHES)
+#else
+#define ENOUGH(l) (2 * SIZE(accepted) >= SWITCHES + (GENERATION(token[l]) != 0))
+#endif
+#define STORES(f, l, set) (f == l || !HAS(set, f) || FOLLOWS(f, l))
+
+inline commit(l, set) {
+  d_step {
+    writer == l && written < WRITES && ENOUGH(l) && HAS(set, l) && MOST_OF(members[l], set) &&
+      STORES(0, l, set) && STORES(1, l, set) && STORES(2, l, set);
+    assert(!too_late);
+    assert((acknowledged[branch[l]] & ~writes[l]) == 0);
+    writes[l] = writes[l] | BIT(written);
+    for (i : 0 .. N - 1) {
+      if
+      :: i != l && HAS(set, i) -> copy_log(i, l)
+      :: else
+      fi
+    };
+    acknowledged[branch[l]] = acknowledged[branch[l]] | BIT(written);
+    written++;
+    retired = (retired | left[branch[l]] | active_branches) & ~BIT(branch[l]);
+    active_branches = active_branches | BIT(branch[l]);
+    writer = N; accepted = 0;
+#ifdef DENY_FORCING
+    /* Not a flaw: the counterexample shows that a second forced resume can take over from a first. */
+    assert(active_branches != 7);
+#endif
+    skip
+  }
+}
+
+#define WITH(r, set) elect(r, set) :: force(r, set) :: commit(r, set)
+#define STEPS(r, a, b) begin(r) :: answer(r) :: hear(r, a) :: hear(r, b) :: replicate(a, r) :: replicate(b, r) :: \
+  WITH(r, BIT(r)) :: WITH(r, (BIT(r) | BIT(a))) :: WITH(r, (BIT(r) | BIT(b))) :: WITH(r, 7)
+
+active proctype cluster() {
+end:
+  do
+  :: STEPS(0, 1, 2)
+  :: STEPS(1, 0, 2)
+  :: STEPS(2, 0, 1)
+#ifdef SWITCHES_FORGET
+  /* What no rule covers, and why the command says to switch the other side off. */
+  :: fence[0] = 0
+#endif
+  od
+}
