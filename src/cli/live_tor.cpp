@@ -19,7 +19,7 @@ Result<std::unique_ptr<Node>> make_live_tor(const Cluster& cluster, HostId host,
       return make_outside_driver(site, self, std::move(socket), agent.arrivals, boot.now);
     });
   }
-  const StartLinuxDriver start = HELIO_TRY(open_linux_driver(site, tors, self, clock_now));
+  const StartLinuxDriver start = HELIO_TRY(open_linux_driver(site, tors, self, {clock_now}));
   return make_tor_agent(site, host, boot, [&](const TorAgentParts& agent) { return start(agent.arrivals); });
 }
 

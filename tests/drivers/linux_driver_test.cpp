@@ -28,15 +28,7 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
   void SetUp() override {
     home_ = open_file("/proc/thread-self/ns/net", O_RDONLY).value();
     if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "network namespaces cannot be had here";
-    for (const std::string link : kLinks) {
-      shell(
-          fmt::format("ip link add name {0} type veth peer name {0}-far && for end in {0} {0}-far; do "
-                      "ip link set $end arp off addrgenmode none && ip link set $end up; done",
-                      link));
-      const sockaddr_ll far{AF_PACKET, htons(3), static_cast<int>(interface_index(link + "-far").value())};
-      taps_.emplace_back(socket(AF_PACKET, SOCK_DGRAM, 0));
-      ASSERT_EQ(bind(taps_.back().get(), reinterpret_cast<const sockaddr*>(&far), sizeof(far)), 0);
-    }
+    for (const char* link : kLinks) add_link(link);
     shell("ip address add 10.0.0.1/8 dev static && ip address add fd00::1/16 dev static nodad");
     for (const TorId tor : tors_.ids())
       tors_[tor].prefixes = {fmt::format("10.{}.0.0/16", tor), fmt::format("fd00:{}::/32", tor)};
@@ -47,8 +39,19 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
   static void shell(const std::string& command) {
     ASSERT_EQ(std::system(command.c_str()), 0) << command;  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
   }
+  void add_link(const std::string& link) {
+    shell(
+        fmt::format("ip link add name {0} type veth peer name {0}-far && for end in {0} {0}-far; do "
+                    "ip link set $end arp off addrgenmode none && ip link set $end up; done",
+                    link));
+    const sockaddr_ll far{AF_PACKET, htons(3), static_cast<int>(interface_index(link + "-far").value())};
+    Descriptor& tap = taps_.at(std::ranges::find(kLinks, link) - kLinks.begin());
+    tap = Descriptor(socket(AF_PACKET, SOCK_DGRAM, 0));
+    ASSERT_EQ(bind(tap.get(), reinterpret_cast<const sockaddr*>(&far), sizeof(far)), 0);
+  }
   Result<StartLinuxDriver> open() {
-    return open_linux_driver(site_, tors_, TorId(0), [this] { return std::exchange(now_, now_ + pause_); });
+    return open_linux_driver(site_, tors_, TorId(0),
+                             {[this] { return now_; }, [this] { return read_date() + date_error_; }});
   }
   void restart() {
     const Result<StartLinuxDriver> start = open();
@@ -82,7 +85,7 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
     taps.reserve(taps_.size());
     for (const Descriptor& tap : taps_) taps.push_back({tap.get(), POLLIN});
     while (poll(taps.data(), taps.size(), 10'000) > 0) {
-      const auto tap = std::ranges::find(taps, POLLIN, &pollfd::revents);
+      const auto tap = std::ranges::find_if(taps, &pollfd::revents);
       if (std::cmp_greater(recv(tap->fd, nullptr, 0, MSG_TRUNC), kPayload)) return kLinks[tap - taps.begin()];
     }
     return "none";
@@ -101,9 +104,9 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
   Site site_{tiny_fabric(), {.tors = 8, .hosts = 8}};
   RealTors tors_{8, {.static_interfaces = {"static"}, .circuit_interfaces = {"first", "second"}}};
   Time now_ = kStart;
-  Duration pause_{};  // After each reading of the clock.
+  Duration date_error_{};  // So the kernel, by its own date, gets each write this much too early.
   Descriptor home_;
-  std::vector<Descriptor> taps_;
+  std::array<Descriptor, kLinks.size()> taps_;
   std::unique_ptr<TorDriver> driver_;
   std::map<TorId, Bytes> counted_;
 };
@@ -153,13 +156,96 @@ TEST_F(LinuxDriverTest, ARenewalKeepsTheCircuit) {
   EXPECT_EQ(link_to("10.1.0.1"), "first");
 }
 
-TEST_F(LinuxDriverTest, DoesNotUseALeaseThatItWasFrozenWhileWriting) {
-  pause_ = 2h;
+// As after a freeze between reading the clock and writing, or a suspend, during which timeouts stand still.
+TEST_F(LinuxDriverTest, ALeaseEndsByTheDateThoughItsTimeoutHasNotRun) {
+  date_error_ = -2h;
   light(kFirst);
   EXPECT_EQ(link_to("10.1.0.1"), "static");
-  pause_ = {};
+  date_error_ = {};
   driver_->extend_lease(kFirst.spine, now_ + 1h, 1s);
   EXPECT_EQ(link_to("10.1.0.1"), "first");
+}
+
+// As when the date is set back.
+TEST_F(LinuxDriverTest, ALeaseEndsByItsTimeoutThoughItsDateHasNotCome) {
+  date_error_ = 1s;
+  light(kFirst, 1s);
+  std::this_thread::sleep_for(1100ms);
+  EXPECT_EQ(link_to("10.1.0.1"), "static");
+}
+
+TEST_F(LinuxDriverTest, SavedRulesDivertNothingAndTheAgentReplacesThem) {
+  for (const std::string_view flush : {"flush ruleset", ""}) {
+    const std::string saved = testing::TempDir() + fmt::format("rules-{}.nft", getpid());
+    light(kFirst);
+    shell(fmt::format("(echo {}; nft list ruleset) > {}", flush, saved));
+    driver_->circuit_down(now_, kFirst);
+    const Circuit moved{kFirst.spine, TorId(0), TorId(2)};
+    light(moved);
+    shell(fmt::format("nft -f {0} && rm {0}", saved));
+    EXPECT_EQ(link_to("10.1.0.1"), "static");
+    pass(1ms);
+    EXPECT_EQ(link_to("10.1.0.1"), "static");
+    EXPECT_EQ(link_to("10.2.0.1"), "first");
+    driver_->circuit_down(now_, moved);
+  }
+  EXPECT_FALSE(driver_->failure());
+}
+
+TEST_F(LinuxDriverTest, RestoresItsRulesWhateverIsDoneToThem) {
+  light(kFirst);
+  for (const char* command :
+       {"flush table netdev heliostat_tor0", "flush ruleset", "flush map netdev heliostat_tor0 circuits"}) {
+    shell(fmt::format("nft {}", command));
+    EXPECT_EQ(link_to("10.1.0.1"), "static");
+    pass(10ms);
+    counted_.clear();
+    EXPECT_EQ(link_to("10.1.0.1"), "first") << command;
+    pass(10ms);
+    EXPECT_EQ(counted_[TorId(1)], Bytes(kPayload + 42)) << command;
+  }
+}
+
+TEST_F(LinuxDriverTest, LeavesItsRulesAloneWhenAnotherTableChanges) {
+  shell("nft add table netdev other");
+  Outbox out;
+  driver_->advance(now_ += 1ms, out);
+  EXPECT_THAT(out.notes, testing::IsEmpty());
+}
+
+TEST_F(LinuxDriverTest, GoesAroundACircuitInterfaceThatIsDownAndNamesIt) {
+  light(kFirst);
+  light(kSecond);
+  shell("ip link set first down");
+  pass(1ms);
+  EXPECT_THAT(links_to("10.1.0.1"), testing::ElementsAre("second"));
+  shell("ip link delete second");
+  pass(1ms);
+  EXPECT_EQ(link_to("10.1.0.1"), "static");
+  EXPECT_THAT(driver_->faults(), testing::ElementsAre("circuit interface first of ToR 0 is down",
+                                                      "circuit interface second of ToR 0 is missing"));
+  shell("ip link set first up");
+  add_link("second");
+  pass(1ms);
+  EXPECT_THAT(links_to("10.1.0.1"), testing::ElementsAre("first", "second"));
+  EXPECT_THAT(driver_->faults(), testing::IsEmpty());
+}
+
+TEST_F(LinuxDriverTest, CountsADestinationAgainAfterItsCounterHasGone) {
+  pass(10ms);
+  for (int round = 0; round < 2; ++round) {
+    link_to("10.1.0.1");
+    pass(10ms);
+    std::this_thread::sleep_for(kCounterLife + 50ms);
+    pass(kCounterLife);
+  }
+  EXPECT_EQ(counted_[TorId(1)], Bytes(2 * (kPayload + 42)));
+}
+
+TEST(LinuxKernel, MustHaveASoundEgressHook) {
+  EXPECT_THAT(check_kernel("5.18.19-arch1").error().message, testing::HasSubstr("needs Linux 5.19"));
+  EXPECT_TRUE(check_kernel("5.19.0"));
+  EXPECT_TRUE(check_kernel("6.1.0-13-amd64"));
 }
 
 TEST_F(LinuxDriverTest, ANewAgentStopsTheOldOnesCircuits) {
@@ -184,12 +270,16 @@ TEST_F(LinuxDriverTest, DrainsUntilTheQueueHasBeenEmptyForTheDrainTime) {
   EXPECT_FALSE(driver_->draining(kFirst.spine, TorId(0)));
 }
 
-TEST_F(LinuxDriverTest, FailsAndReportsNoStopIfItsRulesAreGone) {
+TEST_F(LinuxDriverTest, FailsAndReportsNoStopIfItCannotRestoreItsRules) {
   light(kFirst);
   shell("nft delete table netdev heliostat_tor0");
+  const std::string path = std::getenv("PATH");  // NOLINT(concurrency-mt-unsafe)
+  setenv("PATH", "/nowhere", 1);                 // NOLINT(concurrency-mt-unsafe)
   driver_->circuit_down(now_, kFirst);
   pass(50ms);
-  EXPECT_THAT(driver_->failure().value_or(Error()).message, testing::HasSubstr("table heliostat_tor0"));
+  setenv("PATH", path.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+  EXPECT_THAT(driver_->failure().value_or(Error()).message,
+              testing::HasSubstr("nft, of the nftables package"));
   EXPECT_TRUE(driver_->draining(kFirst.spine, TorId(0)));
 }
 

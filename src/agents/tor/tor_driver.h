@@ -44,6 +44,8 @@ class TorDriver {
   [[nodiscard]] virtual Bytes backlog(TorId src, TorId dst) const = 0;
   [[nodiscard]] virtual Bytes free_buffer(TorId tor) const = 0;
 
+  // What is wrong with the ToR's links now, a clause each.
+  [[nodiscard]] virtual std::vector<std::string> faults() const { return {}; }
   // Set once the driver cannot go on.
   [[nodiscard]] virtual std::optional<Error> failure() const { return std::nullopt; }
 };

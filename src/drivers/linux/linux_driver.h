@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "agents/tor/tor_driver.h"
-#include "drivers/tors_file.h"
+#include "drivers/linux/steering.h"
 
 namespace heliostat {
 
@@ -11,8 +11,8 @@ namespace heliostat {
 using StartLinuxDriver = std::function<std::unique_ptr<TorDriver>(ArrivalListener&)>;
 
 // Takes over the network namespace of the calling thread as one ToR, which stops any circuits that it had.
-// `clock` reads the agent's clock. `site` outlives the driver, and so do circuits, until their leases end.
+// `site` outlives the driver, and so do circuits, until their leases end.
 Result<StartLinuxDriver> open_linux_driver(const Site& site, const RealTors& tors, TorId self,
-                                           const std::function<Time()>& clock);
+                                           const TorClocks& clocks);
 
 }  // namespace heliostat

@@ -1,11 +1,13 @@
 #include "drivers/linux/netlink.h"
 
 #include <libmnl/libmnl.h>
+#include <linux/filter.h>
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "base/files.h"
@@ -27,14 +29,41 @@ const nlattr* find_among(const void* start, std::size_t bytes, int type) {
 
 }  // namespace
 
-Result<Netlink> Netlink::open(int bus) {
+Result<Netlink> Netlink::open(int bus, int group) {
   mnl_socket* socket = mnl_socket_open2(bus, SOCK_CLOEXEC);
   if (socket == nullptr) return system_failure("open", "a netlink socket");
   Netlink link;
   link.socket_.reset(socket, mnl_socket_close);
   link.answer_.resize(kLargestNetlinkAnswer);
   if (mnl_socket_bind(socket, 0, MNL_SOCKET_AUTOPID) != 0) return system_failure("bind", "a netlink socket");
+  if (group != 0 && mnl_socket_setsockopt(socket, NETLINK_ADD_MEMBERSHIP, &group, sizeof(group)) != 0)
+    return system_failure("listen to", "the kernel");
   return link;
+}
+
+Result<> Netlink::ignore(const Netlink& other) {
+  std::array<sock_filter, 4> steps{
+      {{BPF_LD | BPF_W | BPF_ABS, 0, 0, offsetof(nlmsghdr, nlmsg_pid)},
+       {BPF_JMP | BPF_JEQ | BPF_K, 0, 1, htobe32(mnl_socket_get_portid(other.socket_.get()))},
+       {BPF_RET | BPF_K, 0, 0, 0},
+       {BPF_RET | BPF_K, 0, 0, ~0U}}};
+  const sock_fprog filter{steps.size(), steps.data()};
+  if (setsockopt(mnl_socket_get_fd(socket_.get()), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)) !=
+      0)
+    return system_failure("filter", "a netlink socket");
+  return {};
+}
+
+bool Netlink::take_events(const std::function<void(const nlmsghdr&)>& each) {
+  for (bool whole = true;;) {
+    auto left = static_cast<int>(
+        recv(mnl_socket_get_fd(socket_.get()), answer_.data(), answer_.size(), MSG_DONTWAIT));
+    if (left < 0 && errno != ENOBUFS) return whole;
+    whole = whole && left >= 0;
+    for (const auto* message = reinterpret_cast<const nlmsghdr*>(answer_.data()); mnl_nlmsg_ok(message, left);
+         message = mnl_nlmsg_next(message, &left))
+      each(*message);
+  }
 }
 
 Result<> Netlink::tell(std::span<const char> messages) {
@@ -75,8 +104,13 @@ const nlattr* find_attribute(const nlmsghdr& message, std::size_t header_bytes, 
                     mnl_nlmsg_get_payload_len(&message) - MNL_ALIGN(header_bytes), type);
 }
 
-const nlattr* find_attribute(const nlattr& nest, int type) {
-  return find_among(mnl_attr_get_payload(&nest), mnl_attr_get_payload_len(&nest), type);
+const nlattr* find_attribute(const nlattr& nest, std::initializer_list<int> path) {
+  const nlattr* found = &nest;
+  for (const int type : path) {
+    if (found != nullptr)
+      found = find_among(mnl_attr_get_payload(found), mnl_attr_get_payload_len(found), type);
+  }
+  return found;
 }
 
 Result<std::map<unsigned, Bytes>> read_queue_depths(Netlink& route) {
@@ -96,6 +130,24 @@ Result<std::map<unsigned, Bytes>> read_queue_depths(Netlink& route) {
     depths[queue->tcm_ifindex] = Bytes(std::max(stats.backlog, stats.qlen));  // Some count only packets.
   }));
   return depths;
+}
+
+Result<std::map<std::string, LinkState>> read_links(Netlink& route) {
+  constexpr unsigned kCarrier = 1 << 16;  // IFF_LOWER_UP, whose header clashes with the C library's.
+  struct Request {
+    nlmsghdr header{sizeof(Request), RTM_GETLINK, NLM_F_REQUEST | NLM_F_DUMP};
+    ifinfomsg filter{};
+  };
+  const Request request;
+  std::map<std::string, LinkState> links;
+  HELIO_TRY(route.dump(request.header, [&](const nlmsghdr& message) {
+    const auto* link = static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(&message));
+    if (const nlattr* name = find_attribute(message, sizeof(ifinfomsg), IFLA_IFNAME)) {
+      links[mnl_attr_get_str(name)] = {static_cast<unsigned>(link->ifi_index),
+                                       (link->ifi_flags & IFF_UP) != 0, (link->ifi_flags & kCarrier) != 0};
+    }
+  }));
+  return links;
 }
 
 bool is_interface_name(std::string_view name) {

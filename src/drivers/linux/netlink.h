@@ -18,7 +18,13 @@ namespace heliostat {
 // A netlink socket, in the network namespace of the thread that opened it. One thread at a time.
 class Netlink {
  public:
-  static Result<Netlink> open(int bus);
+  // With a `group`, the socket is for take_events() only.
+  static Result<Netlink> open(int bus, int group = 0);
+
+  // Has the kernel drop the events that `other` causes.
+  Result<> ignore(const Netlink& other);
+  // Passes on the events that wait. Returns false if some were lost.
+  bool take_events(const std::function<void(const nlmsghdr&)>& each);
 
   // Sends messages that ask for no answer. The kernel has acted on them when this returns.
   Result<> tell(std::span<const char> messages);
@@ -32,10 +38,18 @@ class Netlink {
 
 // Both return null if there is none. `header_bytes` is the size of the bus's own header.
 const nlattr* find_attribute(const nlmsghdr& message, std::size_t header_bytes, int type);
-const nlattr* find_attribute(const nlattr& nest, int type);
+const nlattr* find_attribute(const nlattr& nest, std::initializer_list<int> path);
 
 // What waits in the queueing discipline of each interface, by its index. `route` is on NETLINK_ROUTE.
 Result<std::map<unsigned, Bytes>> read_queue_depths(Netlink& route);
+
+struct LinkState {
+  unsigned index = 0;  // 0 if there is no such interface.
+  bool up = false;
+  bool carrier = false;  // Without it, Linux discards what is sent.
+};
+// By name. `route` is on NETLINK_ROUTE.
+Result<std::map<std::string, LinkState>> read_links(Netlink& route);
 
 // Whether Linux would take the name, and it needs no escaping in a rule.
 bool is_interface_name(std::string_view name);

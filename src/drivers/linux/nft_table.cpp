@@ -1,54 +1,21 @@
 #include "drivers/linux/nft_table.h"
 
-#include <endian.h>
-#include <libmnl/libmnl.h>
-#include <linux/netfilter/nf_tables.h>
-#include <linux/netfilter/nfnetlink.h>
 #include <spawn.h>
 #include <sys/mman.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <array>
-#include <cstring>
+#include <charconv>
 
 #include "base/files.h"
+#include "drivers/linux/nft_message.h"
 
 namespace heliostat {
 namespace {
 
-constexpr std::uint8_t kNetdevFamily = 5;  // NFPROTO_NETDEV, whose header clashes with the C library's.
-
-// One message to nftables. Names are short, so it always fits.
-class NftMessage {
- public:
-  NftMessage(int type, int flags) : header_(mnl_nlmsg_put_header(bytes_.data())) {
-    header_->nlmsg_type = static_cast<std::uint16_t>(type);
-    header_->nlmsg_flags = static_cast<std::uint16_t>(NLM_F_REQUEST | flags);
-    *static_cast<nfgenmsg*>(mnl_nlmsg_put_extra_header(header_, sizeof(nfgenmsg))) = {
-        kNetdevFamily, NFNETLINK_V0, htobe16(NFNL_SUBSYS_NFTABLES)};
-  }
-  NftMessage(const NftMessage&) = delete;
-  NftMessage& operator=(const NftMessage&) = delete;
-
-  nlmsghdr* get() { return header_; }
-  void nest(std::uint16_t type, const auto& fill) {
-    nlattr* start = mnl_attr_nest_start(header_, type);
-    fill();
-    mnl_attr_nest_end(header_, start);
-  }
-  void put_data(std::uint16_t type, std::span<const std::uint32_t> words) {
-    nest(type, [&] { mnl_attr_put(header_, NFTA_DATA_VALUE, words.size_bytes(), words.data()); });
-  }
-  void append_to(std::vector<char>& batch) const {
-    batch.insert(batch.end(), bytes_.begin(), bytes_.begin() + header_->nlmsg_len);
-  }
-
- private:
-  alignas(nlmsghdr) std::array<char, 512> bytes_{};
-  nlmsghdr* header_;
-};
-
-constexpr int nft_message_type(int type) { return (NFNL_SUBSYS_NFTABLES << 8) | type; }
+// The egress hook's `fwd` corrupts frames in earlier kernels.
+constexpr std::pair kOldestKernel{5, 19};
 
 Result<> run_nft(std::string_view script) {
   const Descriptor input(memfd_create("rules", MFD_CLOEXEC));
@@ -69,37 +36,63 @@ Result<> run_nft(std::string_view script) {
   if (TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) < 0) return system_failure("wait for", "nft");
   if (status == 0) return {};
   const std::string said = read_whole_file(fmt::format("/proc/self/fd/{}", output.get())).value_or("");
-  return failed("nft could not load the rules, which need CAP_NET_ADMIN and Linux 5.17: {}",
+  return failed("nft could not load the rules, which need CAP_NET_ADMIN: {}",
                 said.substr(0, said.find('\n')));
 }
 
 }  // namespace
 
+Result<> check_kernel(std::string_view release) {
+  std::pair version{0, 0};
+  const char* dot = std::from_chars(release.begin(), release.end(), version.first).ptr;
+  if (dot != release.end()) std::from_chars(dot + 1, release.end(), version.second);
+  if (version >= kOldestKernel) return {};
+  return bad_input("steering packets needs Linux {}.{} or later, and this is {}", kOldestKernel.first,
+                   kOldestKernel.second, release);
+}
+
 Result<NftTable> NftTable::create(std::string name, std::string_view body) {
+  utsname system{};
+  uname(&system);
+  HELIO_TRY(check_kernel(system.release));
   HELIO_TRY(run_nft(
       fmt::format("table netdev {0}\ndelete table netdev {0}\ntable netdev {0} {{\n{1}}}\n", name, body)));
-  Netlink link = HELIO_TRY(Netlink::open(NETLINK_NETFILTER));
-  return NftTable(std::move(name), std::move(link));
+  NftTable table;
+  table.name_ = std::move(name);
+  table.link_ = HELIO_TRY(Netlink::open(NETLINK_NETFILTER));
+  return table;
 }
 
 void NftTable::remove(const char* map, const Element& element) { change(NFT_MSG_DELSETELEM, map, element); }
 void NftTable::add(const char* map, const Element& element) { change(NFT_MSG_NEWSETELEM, map, element); }
 
 void NftTable::change(int type, const char* map, const Element& element) {
-  if (batch_.empty()) NftMessage(NFNL_MSG_BATCH_BEGIN, 0).append_to(batch_);
   const bool adds = type == NFT_MSG_NEWSETELEM;
-  NftMessage message(nft_message_type(type), adds ? NLM_F_CREATE | NLM_F_EXCL : 0);
-  mnl_attr_put_strz(message.get(), NFTA_SET_ELEM_LIST_TABLE, name_.c_str());
-  mnl_attr_put_strz(message.get(), NFTA_SET_ELEM_LIST_SET, map);
+  NftMessage message(nft_message_type(type), adds ? NLM_F_CREATE : 0);
+  message.put_name(NFTA_SET_ELEM_LIST_TABLE, name_.c_str());
+  message.put_name(NFTA_SET_ELEM_LIST_SET, map);
   message.nest(NFTA_SET_ELEM_LIST_ELEMENTS, [&] {
     message.nest(NFTA_LIST_ELEM, [&] {
       message.put_data(NFTA_SET_ELEM_KEY, element.key);
-      if (adds) message.put_data(NFTA_SET_ELEM_DATA, std::span(&element.value, 1));
+      if (adds && element.value) message.put_data(NFTA_SET_ELEM_DATA, std::array{*element.value});
       if (element.timeout == Duration()) return;
       const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(element.timeout);
       mnl_attr_put_u64(message.get(), NFTA_SET_ELEM_TIMEOUT, htobe64(timeout.count()));
     });
   });
+  queue(message);
+}
+
+void NftTable::add_rule(const char* chain, const std::function<void(NftMessage&)>& put_expressions) {
+  NftMessage message(nft_message_type(NFT_MSG_NEWRULE), NLM_F_CREATE | NLM_F_APPEND);
+  message.put_name(NFTA_RULE_TABLE, name_.c_str());
+  message.put_name(NFTA_RULE_CHAIN, chain);
+  message.nest(NFTA_RULE_EXPRESSIONS, [&] { put_expressions(message); });
+  queue(message);
+}
+
+void NftTable::queue(const NftMessage& message) {
+  if (batch_.empty()) NftMessage(NFNL_MSG_BATCH_BEGIN, 0).append_to(batch_);
   message.append_to(batch_);
 }
 
@@ -111,15 +104,38 @@ Result<> NftTable::commit() {
   return {};
 }
 
-Result<> NftTable::read_counters(const std::function<void(std::string_view, ByteCounter)>& each) {
-  NftMessage request(nft_message_type(NFT_MSG_GETOBJ), NLM_F_DUMP);
-  mnl_attr_put_strz(request.get(), NFTA_OBJ_TABLE, name_.c_str());
-  mnl_attr_put_u32(request.get(), NFTA_OBJ_TYPE, htobe32(NFT_OBJECT_COUNTER));
+Result<> NftTable::watch() {
+  events_ = HELIO_TRY(Netlink::open(NETLINK_NETFILTER, NFNLGRP_NFTABLES));
+  return events_->ignore(link_);
+}
+
+// Every kind of object has its table's name as its first attribute. A generation has a number there.
+bool NftTable::disturbed() {
+  const bool whole = events_ && events_->take_events([&](const nlmsghdr& event) {
+    if (event.nlmsg_type == nft_message_type(NFT_MSG_NEWGEN)) return;
+    const nlattr* table = find_attribute(event, sizeof(nfgenmsg), NFTA_TABLE_NAME);
+    if (table != nullptr && name_ == mnl_attr_get_str(table)) disturbed_ = true;
+  });
+  return disturbed_ = disturbed_ || !whole;
+}
+
+Result<> NftTable::read_counters(const char* set,
+                                 const std::function<void(std::uint32_t, ByteCounter)>& each) {
+  NftMessage request(nft_message_type(NFT_MSG_GETSETELEM), NLM_F_DUMP);
+  request.put_name(NFTA_SET_ELEM_LIST_TABLE, name_.c_str());
+  request.put_name(NFTA_SET_ELEM_LIST_SET, set);
   return link_.dump(*request.get(), [&](const nlmsghdr& message) {
-    const nlattr* name = find_attribute(message, sizeof(nfgenmsg), NFTA_OBJ_NAME);
-    const nlattr* data = find_attribute(message, sizeof(nfgenmsg), NFTA_OBJ_DATA);
-    const nlattr* bytes = data != nullptr ? find_attribute(*data, NFTA_COUNTER_BYTES) : nullptr;
-    if (name != nullptr && bytes != nullptr) each(mnl_attr_get_str(name), {be64toh(mnl_attr_get_u64(bytes))});
+    const nlattr* list = find_attribute(message, sizeof(nfgenmsg), NFTA_SET_ELEM_LIST_ELEMENTS);
+    if (list == nullptr) return;
+    const char* end = static_cast<const char*>(mnl_attr_get_payload(list)) + mnl_attr_get_payload_len(list);
+    for (const auto* element = static_cast<const nlattr*>(mnl_attr_get_payload(list));
+         mnl_attr_ok(element, static_cast<int>(end - reinterpret_cast<const char*>(element)));
+         element = mnl_attr_next(element)) {
+      const nlattr* key = find_attribute(*element, {NFTA_SET_ELEM_KEY, NFTA_DATA_VALUE});
+      const nlattr* bytes =
+          find_attribute(*element, {NFTA_SET_ELEM_EXPR, NFTA_EXPR_DATA, NFTA_COUNTER_BYTES});
+      if (key != nullptr && bytes != nullptr) each(mnl_attr_get_u32(key), {be64toh(mnl_attr_get_u64(bytes))});
+    }
   });
 }
 

@@ -1,40 +1,54 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+#include <optional>
 #include <string>
 
 #include "drivers/linux/netlink.h"
 
 namespace heliostat {
 
+class NftMessage;
+
+// Refuses a kernel that is too old. `release` is as `uname -r` prints it.
+Result<> check_kernel(std::string_view release);
+
 // A table of nftables' netdev family, whose rules are fixed and whose maps change. The `nft` program loads
 // the rules; changes go straight over netlink. The table outlives the process. One thread at a time.
 class NftTable {
  public:
-  // Keys and values are marks or interface indexes.
   struct Element {
-    std::vector<std::uint32_t> key;
-    std::uint32_t value = 0;
-    Duration timeout{};  // Zero for none.
+    boost::container::static_vector<std::uint32_t, 4> key;
+    std::optional<std::uint32_t> value;  // In a map.
+    Duration timeout{};                  // Zero for none.
   };
 
   // Replaces any table of that name, in one step. `body` is what nft takes between the table's braces.
   static Result<NftTable> create(std::string name, std::string_view body);
 
-  // Both wait for commit(). An element that is removed must be there, and one that is added must not.
+  // These three wait for commit(). An element that is removed must be there, and one that is added must not
+  // be there with another value.
   void remove(const char* map, const Element& element);
   void add(const char* map, const Element& element);
-  // Packets see all of the changes or none. At most 1,000 at a time.
+  void add_rule(const char* chain, const std::function<void(NftMessage&)>& put_expressions);
+  // Packets see all of the changes or none. At most 1,100 at a time.
   Result<> commit();
 
-  // Passes on the name and the bytes of each named counter.
-  Result<> read_counters(const std::function<void(std::string_view, ByteCounter)>& each);
+  // Whether anyone else may have changed the table since watch().
+  Result<> watch();
+  bool disturbed();
+
+  // Passes on the key and the bytes of each element of a set whose elements have counters.
+  Result<> read_counters(const char* set, const std::function<void(std::uint32_t, ByteCounter)>& each);
 
  private:
-  NftTable(std::string name, Netlink link) : name_(std::move(name)), link_(std::move(link)) {}
   void change(int type, const char* map, const Element& element);
+  void queue(const NftMessage& message);
 
   std::string name_;
   Netlink link_;
+  std::optional<Netlink> events_;
+  bool disturbed_ = false;
   std::vector<char> batch_;
 };
 

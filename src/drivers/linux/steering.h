@@ -1,36 +1,74 @@
 #pragma once
 
-#include "drivers/linux/nft_table.h"
-#include "drivers/tors_file.h"
+#include "drivers/linux/steering_rules.h"
 
 namespace heliostat {
 
-// The nftables rules of one Linux ToR. They count each packet that is routed to a static interface, and
-// divert it to a circuit's interface if its destination has a circuit whose lease the kernel has not timed
-// out. Uplinks are numbered as in RealTor::circuit_interfaces.
+// Unix time, as the kernel has it. It may step.
+Duration read_date();
+
+struct TorClocks {
+  std::function<Time()> agent;
+  std::function<Duration()> date = read_date;
+};
+
+// Keeps the kernel's rules as one Linux ToR's circuits and leases need them, whatever others do to the table
+// or to the interfaces. Uplinks are numbered as in RealTor::circuit_interfaces. After an error, the rules are
+// unknown.
 class Steering {
  public:
   // Starts with no circuits.
-  static Result<Steering> create(const RealTors& tors, TorId self);
+  static Result<Steering> create(const RealTors& tors, TorId self, TorClocks clocks);
 
-  // Spreads the flows to `dst` over these uplinks. With none, they follow their routes again.
-  Result<> steer(TorId dst, std::span<const std::uint32_t> uplinks);
+  // Gives the uplink a share of the flows to `dst`, or none if that is kNoTor.
+  Result<> aim(std::uint32_t uplink, TorId dst);
+  // The kernel diverts nothing to the uplink after `end`. It is told only when that gains `least_gain`.
+  Result<> lease(std::uint32_t uplink, Time end, Duration least_gain);
+  // Follows what has happened to the table and the interfaces. It costs two system calls if nothing has.
+  Result<> mend();
+  // Passes on the bytes sent to each ToR since the last call, by any path. Idle ToRs cost nothing.
+  Result<> read_counters(const std::function<void(TorId, Bytes)>& each);
 
-  // A kernel timeout runs from when the kernel gets it, which may be long after it was worked out. So a lease
-  // is first added, and does nothing until the caller has looked at the clock and uses it.
-  Result<> add_lease(std::uint32_t uplink, Duration timeout);
-  Result<> use_last_lease(std::uint32_t uplink);
-
-  // Sets the bytes that have been sent to each ToR, by any path.
-  Result<> read_counters(IdVector<TorId, ByteCounter>& sent);
+  // Those that work.
+  [[nodiscard]] std::vector<std::uint32_t> uplinks_to(TorId dst) const;
+  [[nodiscard]] unsigned interface(std::uint32_t uplink) const { return uplinks_[uplink].link.index; }
+  [[nodiscard]] const std::vector<unsigned>& static_interfaces() const { return statics_; }
+  [[nodiscard]] std::vector<std::string> faults() const;
+  std::vector<std::string> take_notes() { return std::exchange(notes_, {}); }
 
  private:
-  explicit Steering(NftTable table) : table_(std::move(table)) {}
+  struct Uplink {
+    LinkState link;
+    TorId dst = kNoTor;
+    Time lease_end = kLongAgo;
+    std::int64_t slots_end = 0;  // The kernel has the lease's slots before this one.
+  };
+  struct Counter {
+    ByteCounter bytes;
+    Time changed_at = kLongAgo;
+    std::uint64_t seen_in = 0;  // A read's number.
+  };
 
+  Steering(const RealTors& tors, TorId self, TorClocks clocks);
+  Result<> follow_links();
+  Result<> reload();
+  Result<> commit();
+  void steer(TorId dst);
+  void add_slots(std::uint32_t uplink, Duration least_gain);
+
+  RealTors tors_;
+  TorId self_;
+  TorClocks clocks_;
   NftTable table_;
-  std::map<TorId, std::vector<std::uint32_t>> steered_;
-  std::map<std::uint32_t, std::uint32_t> lease_of_;  // By uplink.
-  std::uint32_t last_lease_ = 0;
+  Netlink route_;
+  Netlink link_events_;
+  std::map<std::string, LinkState> links_;
+  std::vector<unsigned> statics_;
+  std::vector<Uplink> uplinks_;
+  std::map<TorId, std::vector<std::uint32_t>> steered_;  // As the kernel has it.
+  IdVector<TorId, Counter> counters_;
+  std::uint64_t reads_ = 0;
+  std::vector<std::string> notes_;
 };
 
 }  // namespace heliostat

@@ -1,0 +1,144 @@
+#include "drivers/linux/steering_rules.h"
+
+#include <bit>
+
+#include "drivers/linux/nft_message.h"
+
+namespace heliostat {
+namespace {
+
+static_assert(kFlowBuckets >= kMaxDemandAwareSpines);
+constexpr std::uint64_t kAnyDate = ~std::uint64_t{0};
+constexpr std::uint64_t kAnyTimeInSlot = kLeaseSlot.count() - 1;
+
+std::array<std::uint32_t, 2> date_words(std::uint64_t date) {
+  return std::bit_cast<std::array<std::uint32_t, 2>>(date);
+}
+
+std::string nft_map(std::string_view name, std::string_view declaration, const std::string& elements) {
+  return fmt::format("map {} {{ {}; {} }}\n", name, declaration,
+                     elements.empty() ? "" : "elements = { " + elements + "}");
+}
+
+// From an address to its ToR. `family` is "ip" or "ip6".
+std::string address_map(const RealTors& tors, TorId self, const std::string& family) {
+  const bool six = family == "ip6";
+  std::string elements;
+  for (const TorId tor : tors.ids()) {
+    for (const std::string& prefix : tors[tor].prefixes) {
+      if (tor != self && prefix.contains(':') == six) elements += fmt::format("{} : {}, ", prefix, tor);
+    }
+  }
+  return nft_map(family + "_tors", fmt::format("type ipv{}_addr : mark; flags interval", six ? 6 : 4),
+                 elements);
+}
+
+// The packet's mark carries each lookup's result to the next, and a lookup that fails ends the rule.
+//
+// A circuit runs one way, so no neighbour can be resolved over it. Frames go to the broadcast address, and
+// the receiver takes them as its own.
+std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::string, LinkState>& links) {
+  std::string text = fmt::format(
+      "set {} {{ type mark; flags dynamic, timeout; timeout {}ms; }}\n"
+      "map {} {{ typeof meta time . meta mark . symhash mod {} : meta mark; }}\n"
+      "set {} {{ typeof meta time . meta mark; flags timeout; }}\n"
+      "chain divert {{}}\n",
+      kCountersSet, kCounterLife / 1ms, kCircuitsMap, kFlowBuckets, kLeasesSet);
+  std::string uplinks;
+  for (std::size_t uplink = 0; uplink < tors[self].circuit_interfaces.size(); ++uplink) {
+    if (const auto link = links.find(tors[self].circuit_interfaces[uplink]); link != links.end())
+      uplinks += fmt::format("{} : \"{}\", ", uplink, link->first);
+  }
+  text += nft_map("uplinks", "type mark : iface_index", uplinks);
+  std::string rules;
+  for (const std::string family : {"ip", "ip6"}) {
+    text += address_map(tors, self, family);
+    rules +=
+        fmt::format("meta mark set {0} daddr map @{0}_tors update @{1} {{ meta mark counter }} goto divert\n",
+                    family, kCountersSet);
+  }
+  const auto hook = [&](const std::vector<std::string>& names, std::string_view job, std::string_view kind,
+                        std::string_view body) {
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      if (!links.contains(names[index])) continue;
+      text += fmt::format("chain {}_{} {{ type filter hook {} device \"{}\" priority 0;\n{}}}\n", job, index,
+                          kind, names[index], body);
+    }
+  };
+  hook(tors[self].circuit_interfaces, "receive", "ingress", "meta pkttype set host\n");
+  hook(tors[self].static_interfaces, "send", "egress", rules);
+  return text;
+}
+
+// nft cannot write a fraction of a second, so this is the kernel's form of the rule
+//
+//   meta mark set meta time | kAnyDate . meta mark . symhash mod 64 map @circuits
+//   meta time | kAnyTimeInSlot . meta mark @leases
+//   @ll,0,48 set 0xffffffffffff fwd to meta mark map @uplinks
+void put_divert_rule(NftMessage& rule) {
+  using Numbers = std::initializer_list<std::pair<std::uint16_t, std::uint32_t>>;
+  const auto step = [&](
+                        const char* name, Numbers numbers, const std::function<void()>& put_more = [] {}) {
+    rule.nest(NFTA_LIST_ELEM, [&] {
+      rule.put_name(NFTA_EXPR_NAME, name);
+      rule.nest(NFTA_EXPR_DATA, [&] {
+        for (const auto& [type, number] : numbers) rule.put_number(type, number);
+        put_more();
+      });
+    });
+  };
+  const auto load_date_and_mark = [&](std::uint64_t set_bits) {
+    step("meta", {{NFTA_META_KEY, NFT_META_TIME_NS}, {NFTA_META_DREG, NFT_REG_1}});
+    step("bitwise", {{NFTA_BITWISE_SREG, NFT_REG_1}, {NFTA_BITWISE_DREG, NFT_REG_1}, {NFTA_BITWISE_LEN, 8}},
+         [&] {
+           rule.put_data(NFTA_BITWISE_MASK, date_words(~set_bits));
+           rule.put_data(NFTA_BITWISE_XOR, date_words(set_bits));
+         });
+    step("meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_DREG, NFT_REG32_02}});
+  };
+  const auto look_up = [&](const char* map) {
+    step("lookup", {{NFTA_LOOKUP_SREG, NFT_REG_1}, {NFTA_LOOKUP_DREG, NFT_REG_1}},
+         [&] { rule.put_name(NFTA_LOOKUP_SET, map); });
+  };
+  load_date_and_mark(kAnyDate);
+  step("hash",
+       {{NFTA_HASH_TYPE, NFT_HASH_SYM}, {NFTA_HASH_MODULUS, kFlowBuckets}, {NFTA_HASH_DREG, NFT_REG32_03}});
+  look_up(kCircuitsMap);
+  step("meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_SREG, NFT_REG_1}});
+  load_date_and_mark(kAnyTimeInSlot);
+  step("lookup", {{NFTA_LOOKUP_SREG, NFT_REG_1}}, [&] { rule.put_name(NFTA_LOOKUP_SET, kLeasesSet); });
+  constexpr std::array<std::uint8_t, 6> kBroadcast{0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
+  step("immediate", {{NFTA_IMMEDIATE_DREG, NFT_REG_1}},
+       [&] { rule.put_data(NFTA_IMMEDIATE_DATA, kBroadcast); });
+  step("payload", {{NFTA_PAYLOAD_SREG, NFT_REG_1},
+                   {NFTA_PAYLOAD_BASE, NFT_PAYLOAD_LL_HEADER},
+                   {NFTA_PAYLOAD_OFFSET, 0},
+                   {NFTA_PAYLOAD_LEN, kBroadcast.size()}});
+  step("meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_DREG, NFT_REG_1}});
+  look_up("uplinks");
+  step("fwd", {{NFTA_FWD_SREG_DEV, NFT_REG_1}});
+}
+
+}  // namespace
+
+NftTable::Element circuit_element(TorId dst, std::uint32_t bucket, std::uint32_t uplink) {
+  const auto date = date_words(kAnyDate);
+  return {{date[0], date[1], dst.value, bucket}, uplink};
+}
+
+NftTable::Element lease_element(std::int64_t slot, std::uint32_t uplink, Duration timeout) {
+  const auto date = date_words(static_cast<std::uint64_t>((slot * kLeaseSlot).count()) | kAnyTimeInSlot);
+  return {{date[0], date[1], uplink}, std::nullopt, timeout};
+}
+
+Result<NftTable> load_steering_rules(const RealTors& tors, TorId self,
+                                     const std::map<std::string, LinkState>& links) {
+  NftTable table =
+      HELIO_TRY(NftTable::create(fmt::format("heliostat_tor{}", self), fixed_rules(tors, self, links)));
+  HELIO_TRY(table.watch());
+  table.add_rule("divert", put_divert_rule);
+  HELIO_TRY(table.commit());
+  return table;
+}
+
+}  // namespace heliostat

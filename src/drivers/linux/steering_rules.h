@@ -1,0 +1,32 @@
+// The nftables table of one Linux ToR. It counts each packet that is routed to a static interface, and
+// diverts it to a circuit's interface if its destination has a circuit whose lease covers the present moment.
+//
+// Circuits and leases have a date in their keys, with its last digits set. nft lists dates in whole seconds,
+// so rules that were saved and are loaded again, as by a firewall, divert nothing.
+#pragma once
+
+#include "drivers/linux/nft_table.h"
+#include "drivers/tors_file.h"
+
+namespace heliostat {
+
+inline constexpr std::uint32_t kFlowBuckets = 64;
+// A lease is one element for each such slot of the date.
+inline constexpr Duration kLeaseSlot{1 << 24};
+// A destination's counter goes when it has been idle for this long.
+inline constexpr Duration kCounterLife = 500ms;
+
+inline constexpr const char* kCircuitsMap = "circuits";
+inline constexpr const char* kLeasesSet = "leases";
+inline constexpr const char* kCountersSet = "sent";  // By ToR.
+
+// Uplinks are numbered as in RealTor::circuit_interfaces.
+NftTable::Element circuit_element(TorId dst, std::uint32_t bucket, std::uint32_t uplink);
+// `slot` is a Unix time divided by kLeaseSlot.
+NftTable::Element lease_element(std::int64_t slot, std::uint32_t uplink, Duration timeout);
+
+// With no circuits, and without the interfaces that `links` lacks.
+Result<NftTable> load_steering_rules(const RealTors& tors, TorId self,
+                                     const std::map<std::string, LinkState>& links);
+
+}  // namespace heliostat
