@@ -1,31 +1,39 @@
 /*
  * A switch agent and one port of its gNMI device (src/drivers/gnmi). spec/handshake.pml takes it from there.
  *
- * Checked: whenever the agent takes the port for lit, the device has it tuned to the peer that the agent wants.
+ * Checked: whenever the agent takes the port for lit, the hardware has it tuned to the peer that the agent wants, and
+ * no Set that is on its way will change that.
  *
- * A Set may land at any time, even after its agent has died or given up on it. Notifications come in order, but
- * late, and not in order with Sets. The device tunes when it likes. An agent that makes contact adopts what it finds.
- * Left out: faults of the device, which cut a circuit whatever the agent does.
+ * A Set is checked against the election id on entry, and lands later, even after its agent has died or given up on
+ * it. The hardware follows the configuration when it likes, and may skip steps. The state follows the hardware in the
+ * same way, and its peer may be the configuration's. Notifications come in order, but late, and have no timestamps.
+ * Left out: faults of the device, which cut a circuit whatever the agent does; and a Set that waits between the check
+ * of its id and the device's write lock for as long as a whole new contact takes.
  *
  * Each macro tested with #ifdef removes one safeguard; see spec/check.
  */
-#define SETS 4
-#define CONTACTS 3
+#define SETS 5
+#define CONTACTS 2
+#define DARK 0
+#define TUNING 1
+#define TUNED 2
+#define ASKED 3
 
 /* The device. Peer 0 is none. */
-byte peer, master, clock;
-bool tuned;
-chan notifications = [2 * SETS] of { byte, byte };  /* "Tuned", to a peer, at a time. */
+byte config_peer, peer, status, shown_peer, shown_status, master;
+bool config_open, open, peer_first;
+chan orders = [SETS] of { byte, bool };
+chan notifications = [2] of { byte, byte };
 
-/* The Set that each contact has under way. */
-bool flying[CONTACTS];
+/* The Set that each contact has under way, and whether it is past the check of its id. */
+bool flying[CONTACTS], entered[CONTACTS], flying_open[CONTACTS];
 byte flying_peer[CONTACTS];
 
 /* The agent. A restart and a lost contact both start the next contact. */
-byte contact, sets, wanted, last_set_at, news_after;
-bool in_contact, lit;
+byte contact, sets, set_peer, light;
+bool in_contact, set_open, peer_shown, awaited, lit;
 
-hidden byte said_peer, said_at;
+hidden byte said_peer, said_status;
 
 #ifdef THE_TOKEN_ALONE_IS_THE_ID
 #define ELECTION_ID(c) 1
@@ -33,66 +41,102 @@ hidden byte said_peer, said_at;
 #define ELECTION_ID(c) (c + 1)
 #endif
 
+#ifdef CLAIM_WITH_AN_EMPTY_SET
+#define WRITES_ARE_OVER true
+#else
+#define WRITES_ARE_OVER !entered[0]
+#endif
+
 inline make_contact() {
   d_step {
-    !in_contact;
+    !in_contact && WRITES_ARE_OVER;
 #ifndef READ_BEFORE_CLAIMING
     master = ELECTION_ID(contact);
 #endif
     do :: nempty(notifications) -> notifications ? _, _ :: empty(notifications) -> break od;
-    in_contact = true; wanted = peer; last_set_at = clock; news_after = clock;
-#ifdef ADOPT_WHAT_IS_NOT_TUNED
-    lit = peer != 0
+#ifdef ADOPT_BY_THE_STATE_ALONE
+    set_peer = shown_peer; set_open = shown_status != DARK;
 #else
-    lit = tuned
+    set_peer = config_peer; set_open = config_open;
+#endif
+    in_contact = true; peer_shown = shown_peer == set_peer; awaited = false;
+    light = (shown_status == DARK && set_open -> ASKED : shown_status);
+#ifdef ADOPT_WHAT_IS_NOT_TUNED
+    lit = set_open
+#else
+    lit = set_open && peer_shown && light == TUNED
 #endif
   }
 }
 
-inline send_set(p) {
+#ifdef CHANGE_BEFORE_IT_HAS_SHOWN
+#define MAY_CHANGE true
+#else
+#define MAY_CHANGE (peer_shown && light != ASKED)
+#endif
+
+#ifdef OPEN_BEFORE_THE_LIGHT_HAS_ENDED
+#define MAY_OPEN true
+#else
+#define MAY_OPEN (light == DARK)
+#endif
+
+inline send_set(p, o) {
   d_step {
-    in_contact && !flying[contact] && sets < SETS && wanted != p;
-    sets++; wanted = p; lit = false; news_after = last_set_at;
-    flying[contact] = true; flying_peer[contact] = p
+    in_contact && !flying[contact] && sets < SETS && (p != set_peer || o != set_open) &&
+        (MAY_CHANGE || o && p == set_peer) && (!o || MAY_OPEN);
+    sets++; peer_shown = peer_shown && p == set_peer; set_peer = p; set_open = o; awaited = o; lit = false;
+    if :: o -> light = ASKED :: else fi;
+    flying[contact] = true; flying_peer[contact] = p; flying_open[contact] = o
+  }
+}
+
+inline enter_set(c) {
+  d_step {
+    flying[c] && !entered[c];
+    if :: ELECTION_ID(c) >= master -> master = ELECTION_ID(c); entered[c] = true :: else -> flying[c] = false fi
   }
 }
 
 inline land_set(c) {
   d_step {
-    flying[c];
-    flying[c] = false;
-    if
-    :: ELECTION_ID(c) >= master ->
-      master = ELECTION_ID(c); peer = flying_peer[c]; tuned = false; clock++;
-      if :: c == contact -> last_set_at = clock :: else fi
-    :: else
-    fi;
-    flying_peer[c] = 0
+    entered[c];
+    flying[c] = false; entered[c] = false; config_peer = flying_peer[c]; config_open = flying_open[c];
+    orders ! config_peer, config_open;
+    flying_peer[c] = 0; flying_open[c] = false
   }
 }
 
-#ifdef ANY_TUNED_COUNTS
-#define FRESH true
-#else
-#define FRESH (said_at > news_after)
-#endif
+#define STATE_PEER (peer_first -> config_peer : peer)
 
 inline take_notification() {
   d_step {
     nempty(notifications);
-    notifications ? said_peer, said_at;
-    if :: in_contact && said_peer == wanted && FRESH -> lit = true :: else fi
+    notifications ? said_peer, said_status;
+    peer_shown = peer_shown || said_peer == set_peer;
+    if
+    :: said_status == TUNED -> light = TUNED
+    :: said_status == TUNING -> light = (light == ASKED || light == TUNING -> TUNING : DARK)
+    :: said_status == DARK -> light = (light == ASKED -> ASKED : DARK)
+    fi;
+    if :: in_contact && awaited && light == TUNED && said_peer == set_peer -> lit = true :: else fi
   }
 }
 
 active proctype port() {
+  if :: peer_first = true :: skip fi;
   do
   :: make_contact()
   :: d_step { in_contact && contact < CONTACTS - 1; contact++; in_contact = false; lit = false }
-  :: send_set(0) :: send_set(1) :: send_set(2)
-  :: land_set(0) :: land_set(1) :: land_set(2)
-  :: d_step { peer != 0 && !tuned; tuned = true; clock++; notifications ! peer, clock }
+  :: send_set(0, false) :: send_set(1, false) :: send_set(1, true) :: send_set(2, false) :: send_set(2, true)
+  :: enter_set(0) :: enter_set(1) :: land_set(0) :: land_set(1)
+  :: d_step { nempty(orders); orders ? peer, open; status = (open -> TUNING : DARK) }
+  :: d_step { status == TUNING; status = TUNED }
+  :: d_step {
+       nfull(notifications) && (shown_peer != STATE_PEER || shown_status != status);
+       shown_peer = STATE_PEER; shown_status = status; notifications ! shown_peer, shown_status
+     }
   :: take_notification()
-  :: assert(!lit || tuned && peer == wanted)
+  :: assert(!lit || status == TUNED && peer == set_peer && config_peer == set_peer && config_open)
   od
 }

@@ -24,6 +24,8 @@ class RunDevice : public Command {
           "Fabric file (TOML), for the number of ports and the [demand_aware] settings"},
          {"--tors", &tors_, "Number of ports on each side, in place of the fabric's ToRs"},
          {"--failed-port", &failed_, "A port that does not work, such as 3A; may be repeated"},
+         {"--habit", &habits_,
+          "Behave as some real servers do: sonic, or one that docs/switches.md lists; may be repeated"},
          {"--seed", &seed_, "Seed of the move times and faults"},
          {"--forward", &forward_, "Carry real frames between the network interfaces NAME1, NAME2 and so on"},
          {"--cert", &certificate_, "The device's certificate (PEM), for TLS"},
@@ -44,6 +46,7 @@ class RunDevice : public Command {
                          fabric.tors);
       options.failed.push_back(*port);
     }
+    for (const std::string& name : habits_) HELIO_TRY(options.habits.add(name));
     if (certificate_.empty() != key_.empty() || certificate_.empty() != authority_.empty())
       return bad_input("--cert, --key and --ca go together");
     HELIO_TRY(check_device_address(listen_, plaintext_ || !key_.empty()));
@@ -78,6 +81,7 @@ class RunDevice : public Command {
   std::string fabric_;
   std::optional<std::int64_t> tors_;
   std::vector<std::string> failed_;
+  std::vector<std::string> habits_;
   std::int64_t seed_ = 0;
   std::string forward_;
   std::string certificate_;

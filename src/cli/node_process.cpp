@@ -56,11 +56,10 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
   }
   if (!devices.contains(spine)) return make_node(site, node_of(spine), boot);
   DeviceSettings& device = devices.at(spine);
-  const GnmiEndpoint endpoint = HELIO_TRY(load_endpoint(device));
-  const GrpcModule grpc = HELIO_TRY(load_grpc());
-  return make_driven_switch(site, spine, boot,
-                            make_gnmi_driver(std::move(device), site.fabric.demand_aware,
-                                             grpc.connect(endpoint), [&] { runtime.post([] {}); }));
+  ConnectToDevice connect = HELIO_TRY(connect_by_grpc(device));
+  return make_driven_switch(
+      site, spine, boot,
+      make_gnmi_driver(std::move(device), site.fabric, std::move(connect), [&] { runtime.post([] {}); }));
 }
 
 Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, const Boot& boot,

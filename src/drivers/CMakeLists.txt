@@ -1,4 +1,5 @@
 find_package(Threads REQUIRED GLOBAL)
+find_package(simdjson REQUIRED GLOBAL)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET grpc++ protobuf)
 find_program(PROTOC protoc REQUIRED)
@@ -8,6 +9,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "/grpc/[^/]*$")
 add_library(heliostat_drivers STATIC ${sources})
 target_link_libraries(heliostat_drivers PUBLIC heliostat_switch heliostat_tor Threads::Threads mnl ${CMAKE_DL_LIBS})
+target_link_libraries(heliostat_drivers PRIVATE heliostat_runtime simdjson::simdjson)
 
 # Generated now, and not during the build, so that clang-tidy needs no build.
 set(proto ${PROJECT_SOURCE_DIR}/api/gnmi.proto)
@@ -20,10 +22,10 @@ if(${proto} IS_NEWER_THAN ${generated}/gnmi.grpc.pb.cc)
 endif()
 
 # All that needs gRPC is in a module, which only the processes that speak gNMI load.
-add_library(heliostat_grpc MODULE grpc/grpc_module.cpp ${generated}/gnmi.pb.cc ${generated}/gnmi.grpc.pb.cc)
+add_library(heliostat_grpc MODULE grpc/client.cpp grpc/grpc_module.cpp grpc/server.cpp ${generated}/gnmi.pb.cc ${generated}/gnmi.grpc.pb.cc)
 set_target_properties(heliostat_grpc PROPERTIES PREFIX "" OUTPUT_NAME heliostat-grpc CXX_VISIBILITY_PRESET hidden
                                                 LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
-set_source_files_properties(grpc/grpc_module.cpp ${generated}/gnmi.pb.cc ${generated}/gnmi.grpc.pb.cc
+set_source_files_properties(${generated}/gnmi.pb.cc ${generated}/gnmi.grpc.pb.cc
                             PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 target_include_directories(heliostat_grpc PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_include_directories(heliostat_grpc SYSTEM PRIVATE ${generated})

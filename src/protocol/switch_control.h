@@ -61,6 +61,7 @@ struct SwitchStatus {
   std::vector<Circuit> lit;        // Since the last status.
   std::vector<Circuit> stuck;      // All that have waited too long for a release from another ToR. Sorted.
   std::vector<SwitchPort> failed;  // Sorted.
+  bool device_silent = false;      // Its device is slow to answer, so moves would wait.
   Duration lease{};                // What this boot grants. The entry that admits the boot records it.
   std::uint64_t round = 0;         // The highest heard with `token`.
 

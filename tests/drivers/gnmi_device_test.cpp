@@ -6,28 +6,66 @@
 #include <mutex>
 #include <thread>
 
+#include "base/random.h"
 #include "drivers/gnmi/gnmi_driver.h"
+#include "drivers/gnmi/ocs_codec.h"
 #include "emulation/device/ocs_config.h"
+#include "runtime/system/clock.h"
 
 namespace heliostat {
 namespace {
 
 using testing::ElementsAre;
 
+struct Mishaps {
+  std::atomic<int> sets_begun = 0;       // That write.
+  std::atomic<bool> sets_hang = false;   // After the device has checked their id.
+  std::atomic<int> stalled_streams = 0;  // The first so many.
+  std::atomic<int> streams = 0;
+  std::atomic<bool> no_get = false;
+};
+
 class SharedTarget final : public GnmiTarget {
  public:
-  explicit SharedTarget(GnmiTarget& target) : target_(target) {}
+  SharedTarget(GnmiTarget& target, Mishaps& mishaps) : target_(target), mishaps_(mishaps) {}
 
-  GnmiResult<GnmiTime> set(const GnmiSet& request) override { return target_.set(request); }
-  std::unique_ptr<GnmiStream> subscribe(const std::vector<std::string>& paths) override {
-    return target_.subscribe(paths);
+  GnmiResult<GnmiTime> set(const GnmiSet& request, const GnmiPatience& patience) override {
+    if (!request.updates.empty()) {
+      ++mishaps_.sets_begun;
+      while (mishaps_.sets_hang) std::this_thread::sleep_for(1ms);
+    }
+    return target_.set(request, patience);
+  }
+  GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
+                                   const GnmiPatience& patience) override {
+    if (mishaps_.no_get) return std::unexpected(GnmiError{GnmiError::Code::kUnimplemented, "no"});
+    return target_.get(scope, path, patience);
+  }
+  std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request,
+                                        const GnmiPatience& patience) override {
+    return std::make_unique<Stream>(target_.subscribe(request, patience), mishaps_);
   }
 
  private:
+  struct Stream final : GnmiStream {
+    Stream(std::unique_ptr<GnmiStream> real, Mishaps& all) : inner(std::move(real)), mishaps(all) {}
+    GnmiResult<GnmiNotification> read() override {
+      for (;;) {
+        GnmiResult<GnmiNotification> next = inner->read();
+        if (!next || number >= mishaps.stalled_streams) return next;
+      }
+    }
+
+    std::unique_ptr<GnmiStream> inner;
+    Mishaps& mishaps;
+    int number = mishaps.streams++;
+  };
+
   GnmiTarget& target_;
+  Mishaps& mishaps_;
 };
 
-class DriverAndDevice : public testing::Test, public Forwarder {
+class DriverAndDevice : public testing::TestWithParam<std::string_view>, public Forwarder {
  protected:
   void forward(std::span<const Path> changes) override {
     const std::scoped_lock lock(mutex_);
@@ -38,16 +76,24 @@ class DriverAndDevice : public testing::Test, public Forwarder {
     return std::exchange(forwarded_, {});
   }
 
+  // With habits that are joined by "+".
+  void power_on(std::string_view habits = "", std::vector<SwitchPort> failed = {}) {
+    DeviceOptions options{.failed = std::move(failed), .forwarder = this};
+    for (const auto name : std::views::split(habits, '+'))
+      ASSERT_TRUE(options.habits.add(std::string_view(name)));
+    device_ = make_gnmi_device(fabric_, options);
+  }
   std::unique_ptr<SwitchDriver> claim(Authority authority) {
-    auto driver = make_gnmi_driver({.timeout = 60s, .cabling = straight_cabling(fabric_.tors)},
-                                   fabric_.demand_aware, std::make_unique<SharedTarget>(*device_), [] {});
+    auto driver = make_gnmi_driver(
+        settings_, fabric_,
+        [this](const DeviceSettings&) { return std::make_unique<SharedTarget>(*device_, mishaps_); }, [] {});
     driver->apply({}, authority, {});
     return driver;
   }
-  static DeviceNews await(SwitchDriver& driver, bool (*wanted)(const DeviceNews&)) {
+  static DeviceNews await(SwitchDriver& driver, const std::function<bool(const DeviceNews&)>& wanted) {
     for (int tries = 0; tries < 60'000; ++tries) {
       DeviceNews news;
-      driver.poll({}, news);
+      driver.poll(clock_now(), news);
       if (wanted(news)) return news;
       std::this_thread::sleep_for(1ms);
     }
@@ -55,6 +101,8 @@ class DriverAndDevice : public testing::Test, public Forwarder {
   }
   static bool has_contents(const DeviceNews& news) { return news.contents.has_value(); }
   static bool has_reports(const DeviceNews& news) { return !news.ports.empty(); }
+  static bool is_lost(const DeviceNews& news) { return news.lost; }
+  static bool is_silent(const DeviceNews& news) { return news.silent_since != kNever; }
 
   static constexpr Authority kOld{Epoch(1), Token(9)};
   static constexpr Authority kNew{Epoch(2), Token(3)};
@@ -62,12 +110,14 @@ class DriverAndDevice : public testing::Test, public Forwarder {
 
   std::mutex mutex_;
   std::vector<Path> forwarded_;
-  Fabric fabric_{.tors = 4};
-  std::unique_ptr<GnmiTarget> device_ =
-      make_gnmi_device(fabric_, {.failed = {{TorId(3), true}}, .forwarder = this});
+  Fabric fabric_{.tors = 8};
+  DeviceSettings settings_{.timeout = 60s, .cabling = straight_cabling(fabric_.tors)};
+  Mishaps mishaps_;
+  std::unique_ptr<GnmiTarget> device_;
 };
 
 TEST_F(DriverAndDevice, ForwardsFromBeforeItSaysTunedUntilItMoves) {
+  power_on("", {{TorId(3), true}});
   const auto driver = claim(kOld);
   EXPECT_THAT(*await(*driver, has_contents).failed, ElementsAre(SwitchPort{TorId(3), true}));
   driver->apply({}, kOld, std::array{PortSetting{TorId(2), TorId(0), true}, kCircuit});
@@ -79,6 +129,7 @@ TEST_F(DriverAndDevice, ForwardsFromBeforeItSaysTunedUntilItMoves) {
 }
 
 TEST_F(DriverAndDevice, ALaterAgentReadsTheCircuitsAndShutsTheEarlierOneOut) {
+  power_on();
   const auto earlier = claim(kOld);
   await(*earlier, has_contents);
   earlier->apply({}, kOld, {&kCircuit, 1});
@@ -86,21 +137,140 @@ TEST_F(DriverAndDevice, ALaterAgentReadsTheCircuitsAndShutsTheEarlierOneOut) {
   const auto later = claim(kNew);
   EXPECT_THAT(*await(*later, has_contents).contents, ElementsAre(kCircuit));
   earlier->apply({}, kOld, std::array{PortSetting{TorId(0), kNoTor}});
-  await(*earlier, [](const DeviceNews& news) { return news.lost; });
+  await(*earlier, is_lost);
   EXPECT_THAT(forwarded(), ElementsAre(Path{TorId(0), TorId(1)}));
 }
 
-TEST(OcsConfig, ASetThatFailsChangesNothing) {
-  const OcsModel model;
-  const auto connect = [&](std::string_view a, std::string_view b) {
-    return GnmiUpdate{model.for_connection(model.connection_path, a, b),
-                      model.for_connection(model.connection_value, a, b)};
+// The move is in the device when the later agent comes, and shows only after it has read the state.
+TEST_F(DriverAndDevice, ALaterAgentDoesNotAdoptWhatASlowSetIsAboutToMove) {
+  power_on("slow-sets+acts-late");
+  const auto earlier = claim(kOld);
+  await(*earlier, has_contents);
+  earlier->apply({}, kOld, {&kCircuit, 1});
+  await(*earlier, has_reports);
+  earlier->apply({}, kOld, std::array{PortSetting{TorId(0), TorId(2)}});
+  while (mishaps_.sets_begun < 2) std::this_thread::sleep_for(1ms);
+  std::this_thread::sleep_for(10ms);
+  const PortSetting adopted = await(*claim(kNew), has_contents).contents->at(0);
+  std::this_thread::sleep_for(200ms);
+  EXPECT_TRUE(adopted.blocked || adopted.dst == forwarded().back().b);
+}
+
+TEST_F(DriverAndDevice, AFrozenDeviceIsSilentThenLostAndIsNotReadUntilItHasAnswered) {
+  power_on();
+  settings_.timeout = 500ms;
+  const auto driver = claim(kOld);
+  await(*driver, has_contents);
+  mishaps_.sets_hang = true;
+  driver->apply({}, kOld, {&kCircuit, 1});
+  await(*driver, is_silent);
+  await(*driver, is_lost);
+  std::this_thread::sleep_for(300ms);
+  mishaps_.sets_hang = false;
+  EXPECT_THAT(*await(*driver, has_contents).contents,
+              ElementsAre(testing::Field(&PortSetting::dst, TorId(1))));
+}
+
+TEST_F(DriverAndDevice, AStalledSubscriptionIsSilentThenReplaced) {
+  power_on();
+  const auto driver = claim(kOld);
+  await(*driver, has_contents);
+  mishaps_.stalled_streams = mishaps_.streams.load();
+  driver->apply({}, kOld, {&kCircuit, 1});
+  await(*driver, is_silent);
+  EXPECT_THAT(await(*driver, is_lost).notes,
+              testing::Contains(testing::HasSubstr("subscription has stalled")));
+  EXPECT_THAT(*await(*driver, has_contents).contents, ElementsAre(kCircuit));
+}
+
+TEST_F(DriverAndDevice, AModelWithYangStateAndNoGetWorks) {
+  power_on();
+  mishaps_.no_get = true;
+  settings_.timeout = 500ms;
+  settings_.model = {
+      .status_path = OcsModel::kYangStatusPath, .peer_path = OcsModel::kYangPeerPath, .state_target = ""};
+  const auto driver = claim(kOld);
+  await(*driver, has_contents);
+  driver->apply({}, kOld, {&kCircuit, 1});
+  await(*driver, has_reports);
+  EXPECT_THAT(*await(*claim(kNew), has_contents).contents, ElementsAre(kCircuit));
+}
+
+// Ports move at random, often back to where they were and before their last move is over.
+TEST_P(DriverAndDevice, LightPassesWhereverItSaysSoAndEveryMoveEnds) {
+  power_on(GetParam());
+  const auto driver = claim(kOld);
+  await(*driver, has_contents);
+  Random random(GetParam().size());
+  Matching wanted(fabric_.tors);
+  IdVector<TorId, bool> blocked(fabric_.tors, false);
+  IdVector<TorId, bool> confirmed(fabric_.tors, false);
+  IdVector<TorId, TorId> light(fabric_.tors, kNoTor);
+  const auto all_confirmed = [&](const DeviceNews& news) {
+    EXPECT_FALSE(news.lost) << testing::PrintToString(news.notes);
+    for (const Path path : forwarded()) {
+      EXPECT_FALSE(confirmed[path.a]) << "the light of " << path.a.value << " moved";
+      light[path.a] = path.b;
+    }
+    for (const PortReport report : news.ports) {
+      EXPECT_TRUE(report.tuned && !blocked[report.src]);
+      EXPECT_EQ(light[report.src], wanted.dst_of(report.src));
+      confirmed[report.src] = true;
+    }
+    return std::ranges::all_of(wanted.tors(), [&](TorId src) {
+      return confirmed[src] || blocked[src] || wanted.dst_of(src) == kNoTor;
+    });
   };
-  OcsConfig config(4);
-  ASSERT_TRUE(config.apply({.updates = {connect("1A", "2B")}}));
-  for (const GnmiUpdate& bad : {connect("4A", "2B"), connect("5A", "1B"), connect("4B", "1A"),
-                                GnmiUpdate{"/other", "1"}, GnmiUpdate{connect("4A", "1B").path, "{"}}) {
-    EXPECT_FALSE(config.apply({.deletes = {connect("1A", "2B").path}, .updates = {connect("3A", "2B"), bad}}))
+  const Duration span = GetParam().contains("sonic") || GetParam().contains("polls") ? 2s : 600ms;
+  for (const Time end = clock_now() + span; clock_now() < end; std::this_thread::sleep_for(span / 200)) {
+    const TorId src(random.below(fabric_.tors));
+    const TorId dst((src.value + 1 + random.below(2)) % fabric_.tors);
+    std::vector<PortSetting> batch;
+    if (const TorId rival = wanted.connect(src, dst); rival != kNoTor && rival != src)
+      batch.push_back({rival, kNoTor});
+    blocked[src] = random.below(4) == 0;
+    batch.push_back({src, dst, blocked[src]});
+    for (const PortSetting& setting : batch) confirmed[setting.src] = false;
+    driver->apply({}, kOld, batch);
+    await(*driver, [&](const DeviceNews& news) { return all_confirmed(news), true; });
+  }
+  await(*driver, all_confirmed);
+}
+
+INSTANTIATE_TEST_SUITE_P(Habits, DriverAndDevice,
+                         testing::Values("", "sonic",
+                                         "needs-target+needs-wrapping+no-set-time+stamps-backwards",
+                                         "acts-late+stamps-in-seconds", "slow-sets", "merges-updates",
+                                         "peer-first", "peer-first+acts-late",
+                                         "peer-first+acts-late+merges-updates"));
+
+TEST_F(DriverAndDevice, TheDeviceRefusesWhatItDoesNotDo) {
+  power_on("needs-target+needs-wrapping");
+  const auto first_answer = [&](const GnmiSubscription& request) {
+    return device_->subscribe(request, {})->read();
+  };
+  EXPECT_FALSE(first_answer({.paths = {for_port(OcsModel::kYangStatusPath, "*")}}));
+  EXPECT_FALSE(first_answer({{"STATE_DB"}, {"/PORT_TABLE"}}));
+  EXPECT_FALSE(first_answer({{"STATE_DB"}, {"/OCS_PORT_TABLE"}})->synced);
+  EXPECT_TRUE(first_answer({{"STATE_DB"}, {"/OCS_PORT_TABLE"}, true})->synced);
+  EXPECT_THAT(device_->get({"STATE_DB"}, "/OCS_PORT_TABLE/2A/oper_status", {})->updates,
+              ElementsAre(testing::Field(&GnmiUpdate::value, R"("blocked")")));
+  EXPECT_FALSE(device_->get({}, "/interfaces", {}));
+  EXPECT_FALSE(device_->set({.scope = {"STATE_DB"}}, {}));
+  EXPECT_FALSE(device_->set({.updates = {{for_port(OcsModel().block_path, "1A"), R"("normal")"}}}, {}));
+}
+
+TEST(OcsConfig, ASetThatFailsChangesNothing) {
+  const DeviceSettings device{.cabling = straight_cabling(5)};
+  const auto connect = [&](int a, int b) {
+    return make_ocs_codec(device)->write({.connect = {{TorId(a), TorId(b)}}}).updates.at(0);
+  };
+  OcsConfig config(4, true);
+  ASSERT_TRUE(config.apply({.updates = {connect(0, 1)}}));
+  for (const GnmiUpdate& bad :
+       {connect(3, 1), connect(4, 0), GnmiUpdate{connect(3, 0).path, connect(3, 2).value},
+        GnmiUpdate{"/other", "1"}, GnmiUpdate{connect(3, 0).path, "{"}}) {
+    EXPECT_FALSE(config.apply({.deletes = {connect(0, 1).path}, .updates = {connect(2, 1), bad}}))
         << bad.path;
     EXPECT_EQ(config.setting(TorId(0)).dst, TorId(1));
     EXPECT_EQ(config.setting(TorId(2)).dst, kNoTor);

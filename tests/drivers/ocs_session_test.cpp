@@ -1,5 +1,6 @@
 #include "drivers/gnmi/ocs_session.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 namespace heliostat {
@@ -8,133 +9,199 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using enum PortStatus;
 
-constexpr TorId kFirst{0};
-
-std::string connection(std::string_view id) {
-  return fmt::format("/sonic-ocs:sonic-ocs/OCS_CROSS_CONNECT/OCS_CROSS_CONNECT_LIST[cross_connect_id={}]",
-                     id);
-}
-
-// The test plays a device with three ToRs.
+// The test plays a device with four ToRs.
 class Session : public testing::Test {
  protected:
-  void sync() {
-    for (const std::string_view port : {"2A", "3A", "1B", "2B", "3B"}) say(1, port, "blocked", "");
-    ASSERT_TRUE(session_.take({.synced = true}));
+  static constexpr TorId kSrc{0};
+  static constexpr int kNone = -1;
+  static constexpr PortReport kLit{kSrc, true};
+  static constexpr PortReport kLost{kSrc, false};
+
+  static TorId tor(int id) { return id == kNone ? kNoTor : TorId(id); }
+  DeviceNews start() {
+    session_.emplace(settings_, config_, state_);
+    return poll();
   }
-  void start() {
-    say(1, "1A", "blocked", "");
-    sync();
-    poll();
+  void start_lit_to(int dst) {
+    config_[kSrc] = {{tor(dst)}, false};
+    state_[kSrc] = {{tor(dst)}, kTuned, kDark};
+    start();
   }
-  void say(GnmiTime time, std::string_view port, std::string_view status, std::string_view peer) {
-    const std::string entry =
-        fmt::format("/sonic-ocs/OCS_PORT_TABLE/OCS_PORT_LIST[simplex_port_id={}]/", port);
-    ASSERT_TRUE(
-        session_.take({.time = time,
-                       .updates = {{entry + "oper_status", fmt::format("\"{}\"", status)},
-                                   {entry + "target_simplex_port_id", fmt::format("\"{}\"", peer)}}}));
+  Result<> hear(PortStatus status, int peer) {
+    return session_->take(now_, {.peers = {{kSrc, {tor(peer)}}}, .statuses = {{{kSrc, false}, status}}});
   }
-  GnmiSet set(GnmiTime taken_at, int dst, bool blocked = false) {
-    session_.apply(now_, std::array{PortSetting{kFirst, TorId(dst), blocked}});
-    GnmiSet request = session_.next_set();
-    session_.set_done(taken_at);
-    return request;
+  std::vector<PortReport> say(PortStatus status, int peer) {
+    EXPECT_TRUE(hear(status, peer));
+    return poll().ports;
+  }
+  // The next Set, such as "-0>1 open0 +0>2".
+  std::string sent() {
+    const ConfigChanges changes = session_->next_set(now_);
+    std::vector<std::string> words;
+    for (const auto& [src, peer] : changes.disconnect) words.push_back(fmt::format("-{}>{}", src, peer.tor));
+    for (const auto& [src, blocked] : changes.block)
+      words.push_back(fmt::format("{}{}", blocked ? "block" : "open", src));
+    for (const auto& [src, dst] : changes.connect) words.push_back(fmt::format("+{}>{}", src, dst));
+    return fmt::to_string(fmt::join(words, " "));
+  }
+  std::string set(int dst, bool blocked = false, TorId src = kSrc) {
+    session_->apply(std::array{PortSetting{src, tor(dst), blocked}});
+    return sent();
   }
   DeviceNews poll() {
     DeviceNews news;
-    session_.poll(now_, news);
+    session_->poll(now_, news);
     return news;
   }
 
-  DeviceSettings device_{.cabling = straight_cabling(3)};
-  OcsSession session_{device_, 1s};
-  Time now_;
+  SessionSettings settings_{.dark = 10ms, .grace = 20ms, .patience = 5s};
+  DeviceConfig config_{4, PortConfig{.blocked = false}};
+  DeviceState state_{4, PortState{{}, kDark, kDark}};
+  std::optional<OcsSession> session_;
+  Time now_{1h};
 };
 
-TEST_F(Session, WritesSonicsModel) {
+TEST_F(Session, APreparedMirrorIsUnblockedWithoutAWait) {
   start();
-  const std::string state = "/sonic-ocs:sonic-ocs/OCS_PORT/OCS_PORT_LIST[simplex_port_id=1A]/config_status";
-  EXPECT_THAT(
-      set(10, 1, true).updates,
-      ElementsAre(
-          GnmiUpdate{state, R"("force_blocked")"},
-          GnmiUpdate{
-              connection("1A-2B"),
-              R"({"sonic-ocs:cross_connect_id":"1A-2B","sonic-ocs:a_side":"1A","sonic-ocs:b_side":"2B"})"}));
-  const GnmiSet unblocking = set(20, 1);
-  EXPECT_THAT(unblocking.deletes, IsEmpty());
-  EXPECT_THAT(unblocking.updates, ElementsAre(GnmiUpdate{state, R"("normal")"}));
-  const GnmiSet moving = set(30, 2);
-  EXPECT_THAT(moving.deletes, ElementsAre(connection("1A-2B")));
-  EXPECT_EQ(moving.updates.at(0).path, connection("1A-3B"));
+  EXPECT_EQ(set(1, true), "block0 +0>1");
+  EXPECT_EQ(set(1), "open0");
+  EXPECT_THAT(say(kTuned, 1), ElementsAre(kLit));
+  EXPECT_EQ(set(2), "-0>1 block0 +0>2");
+  EXPECT_THAT(say(kTuning, 2), IsEmpty());
+  EXPECT_EQ(sent(), "open0");
+  EXPECT_THAT(say(kTuned, 2), ElementsAre(kLit));
 }
 
 TEST_F(Session, ADeviceThatCannotBlockWaitsForTheCommit) {
-  device_.model.block_path.clear();
+  settings_.can_block = false;
   start();
-  EXPECT_THAT(set(10, 1, true).updates, IsEmpty());
-  EXPECT_THAT(set(20, 1).updates, ElementsAre(testing::Field(&GnmiUpdate::path, connection("1A-2B"))));
+  EXPECT_EQ(set(1, true), "");
+  EXPECT_EQ(set(1), "+0>1");
+  say(kTuned, 1);
+  EXPECT_EQ(set(2), "-0>1");
+  say(kDark, kNone);
+  EXPECT_EQ(sent(), "+0>2");
 }
 
 TEST_F(Session, ALateWordOnAnEarlierMoveToTheSamePeerDoesNotCount) {
   start();
-  set(10, 1);
-  set(30, 2);
-  set(40, 1);
-  say(20, "1A", "connected", "2B");
-  EXPECT_THAT(poll().ports, IsEmpty());
-  say(40, "1A", "tuning", "2B");
-  say(50, "1A", "connected", "2B");
-  EXPECT_THAT(poll().ports, ElementsAre(PortReport{kFirst, true}));
+  EXPECT_EQ(set(1), "+0>1");
+  EXPECT_EQ(set(2), "");
+  EXPECT_EQ(set(1), "");
+  EXPECT_THAT(say(kTuning, 1), IsEmpty());
+  EXPECT_EQ(sent(), "-0>1");
+  EXPECT_THAT(say(kTuned, 1), IsEmpty());
+  EXPECT_EQ(sent(), "");
+  EXPECT_THAT(say(kDark, kNone), IsEmpty());
+  EXPECT_EQ(sent(), "+0>1");
+  EXPECT_THAT(say(kTuned, 1), ElementsAre(kLit));
+}
+
+TEST_F(Session, AReceiverIsNotGivenAwayWhileItsSenderWaits) {
+  start();
+  set(1);
+  EXPECT_EQ(set(kNone), "");
+  EXPECT_EQ(set(1, false, TorId(2)), "");
+  say(kTuning, 1);
+  EXPECT_EQ(sent(), "-0>1 +2>1");
+}
+
+TEST_F(Session, ABlockMustShowBeforeThePortIsOpenedAgain) {
+  start_lit_to(1);
+  EXPECT_EQ(set(1, true), "block0");
+  EXPECT_EQ(set(1), "");
+  EXPECT_THAT(say(kTuned, 1), IsEmpty());
+  say(kDark, 1);
+  EXPECT_EQ(sent(), "open0");
+  EXPECT_THAT(say(kTuned, 1), ElementsAre(kLit));
 }
 
 TEST_F(Session, APeerThatChangesBeforeTheStatusDoesIsNotTuned) {
-  start();
-  set(10, 1);
-  say(20, "1A", "connected", "2B");
-  set(30, 2);
-  say(31, "1A", "connected", "3B");
-  EXPECT_THAT(poll().ports, IsEmpty());
+  start_lit_to(1);
+  set(2);
+  EXPECT_THAT(say(kTuned, 2), IsEmpty());
+  EXPECT_EQ(sent(), "");
+  EXPECT_THAT(say(kDark, 2), IsEmpty());
+  EXPECT_EQ(sent(), "open0");
+  EXPECT_THAT(say(kTuned, 2), ElementsAre(kLit));
 }
 
 TEST_F(Session, AMoveThatFailsIsMadeAgainInTwoSets) {
   start();
-  set(10, 1);
-  say(10, "1A", "tuning", "2B");
-  say(20, "1A", "blocked", "2B");
-  EXPECT_THAT(poll().ports, ElementsAre(PortReport{kFirst, false}));
-  const GnmiSet first = set(30, 1);
-  EXPECT_THAT(first.deletes, ElementsAre(connection("1A-2B")));
-  EXPECT_THAT(first.updates, IsEmpty());
-  EXPECT_EQ(session_.next_set().updates.at(0).path, connection("1A-2B"));
+  set(1);
+  say(kTuning, 1);
+  EXPECT_THAT(say(kDark, 1), ElementsAre(kLost));
+  EXPECT_EQ(set(1), "-0>1");
+  say(kDark, kNone);
+  EXPECT_EQ(sent(), "open0 +0>1");
 }
 
-TEST_F(Session, AMoveWithNoResultFails) {
+TEST_F(Session, AMoveWithNoResultFailsOnceTheStateIsKnownToBeCurrent) {
   start();
-  set(10, 1);
-  now_ += 999ms;
-  EXPECT_THAT(poll().ports, IsEmpty());
+  set(1);
+  now_ += 4999ms;
+  EXPECT_THAT(say(kDark, kNone), IsEmpty());
   now_ += 1ms;
-  EXPECT_THAT(poll().ports, ElementsAre(PortReport{kFirst, false}));
+  EXPECT_THAT(poll().ports, IsEmpty());
+  ASSERT_TRUE(session_->take(now_, {}));
+  EXPECT_THAT(poll().ports, ElementsAre(kLost));
 }
 
 TEST_F(Session, ReadsBackCircuitsAndFailuresAndNoticesALoss) {
-  say(1, "1A", "connected", "3B");
-  sync();
-  say(1, "2B", "failed", "");
-  const DeviceNews news = poll();
-  EXPECT_THAT(*news.contents, ElementsAre(PortSetting{kFirst, TorId(2)}));
+  config_[kSrc].peer = {TorId(2)};
+  state_[kSrc] = {{TorId(2)}, kTuned, kDark};
+  state_[TorId(1)].receive_status = kFailed;
+  const DeviceNews news = start();
+  EXPECT_THAT(*news.contents, ElementsAre(PortSetting{kSrc, TorId(2)}));
   EXPECT_THAT(*news.failed, ElementsAre(SwitchPort{TorId(1), true}));
   EXPECT_THAT(news.ports, IsEmpty());
-  say(2, "1A", "connected", "");
-  EXPECT_THAT(poll().ports, ElementsAre(PortReport{kFirst, false}));
+  EXPECT_THAT(say(kTuned, kNone), ElementsAre(kLost));
 }
 
-TEST_F(Session, NamesACabledPortThatTheDeviceLacks) {
-  say(1, "1A", "blocked", "");
-  EXPECT_THAT(session_.take({.synced = true}).error().message, HasSubstr("[simplex_port_id=1B]"));
+TEST_F(Session, DoesNotAdoptWhatTheConfigurationHasLeft) {
+  config_[kSrc].peer = {TorId(3)};
+  state_[kSrc] = {{TorId(2)}, kTuned, kDark};
+  config_[TorId(1)] = {{TorId(0)}, true};
+  state_[TorId(1)] = {{TorId(0)}, kTuned, kDark};
+  EXPECT_THAT(*start().contents,
+              ElementsAre(PortSetting{kSrc, TorId(3), true}, PortSetting{TorId(1), TorId(0), true}));
+  EXPECT_EQ(set(2), "");
+  EXPECT_THAT(say(kTuned, 2), IsEmpty());
+}
+
+TEST_F(Session, AMoveThatItDidNotAskForOrALostTableEndsIt) {
+  start_lit_to(1);
+  EXPECT_THAT(hear(kTuning, 2).error().message, HasSubstr("unasked"));
+  EXPECT_FALSE(session_->take(now_, {.all_gone = true}));
+}
+
+TEST_F(Session, ADeviceIsSilentWhileASetOrAMoveIsOverdue) {
+  start();
+  const Time began = now_;
+  set(1);
+  session_->set_sent(now_);
+  now_ += 19ms;
+  EXPECT_EQ(poll().silent_since, kNever);
+  now_ += 1ms;
+  EXPECT_EQ(poll().silent_since, began);
+  session_->set_done(now_);
+  EXPECT_EQ(poll().silent_since, kNever);
+  now_ += 10ms;
+  EXPECT_EQ(poll().silent_since, began + 10ms);
+  say(kTuned, 1);
+  EXPECT_EQ(poll().silent_since, kNever);
+}
+
+TEST_F(Session, ADeviceThatAlwaysTakesASecondIsNotSilent) {
+  start();
+  for (int move = 0; move < 20; ++move) {
+    set(move % 2 == 0 ? 1 : kNone);
+    now_ += 1s;
+    EXPECT_TRUE(poll().silent_since == kNever || move < 16) << move;
+    say(move % 2 == 0 ? kTuned : kDark, move % 2 == 0 ? 1 : kNone);
+  }
 }
 
 }  // namespace

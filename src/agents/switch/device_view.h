@@ -29,6 +29,7 @@ class DeviceView {
   void unblock(TorId src) { set_blocked(src, false); }
 
   [[nodiscard]] bool in_contact() const { return in_contact_; }
+  [[nodiscard]] Time silent_since() const { return in_contact_ ? news_.silent_since : kNever; }
   // Without overlapping moves, a move may start only together with the others of its batch.
   [[nodiscard]] bool can_move(Time now) const { return now == last_start_ || now >= idle_at(); }
   [[nodiscard]] bool moves_overlap() const { return spines_.overlapping_moves; }

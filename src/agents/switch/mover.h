@@ -37,6 +37,7 @@ class Mover : public SessionListener {
   Time advance(Time now, Authority authority);
 
   [[nodiscard]] bool can_move(Time now) const { return now >= moves_from_ && device_.in_contact(); }
+  [[nodiscard]] Time device_silent_since() const { return device_.silent_since(); }
   std::vector<std::string> take_notes() { return device_.take_notes(); }
   [[nodiscard]] const std::vector<SwitchPort>& failed_ports() const { return device_.failed(); }
   // Whether the next status would tell of a circuit newly lit, newly stuck or freed, or of a failed port.

@@ -44,6 +44,9 @@ struct DeviceNews {
   // blocked.
   std::optional<std::vector<PortSetting>> contents;
   std::vector<PortReport> ports;
+  // Since when the device has owed an answer, if that is longer than it should take. It stands until it is
+  // set again.
+  Time silent_since = kNever;
   std::vector<std::string> notes;  // For the log.
 };
 

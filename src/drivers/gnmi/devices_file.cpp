@@ -22,6 +22,15 @@ bool is_plain_name(std::string_view name) {
 }
 
 void read_model(const TomlValue& table, OcsModel& model) {
+  // State paths with keys are YANG's, and not in SONiC's state database.
+  std::string path;
+  for (const char* key : {"status_path", "peer_path"}) table[key].read(path);
+  if (path.contains('[') && model.status_path == OcsModel().status_path) {
+    model.status_path = OcsModel::kYangStatusPath;
+    model.peer_path = OcsModel::kYangPeerPath;
+    model.state_target.clear();
+    model.state_origin = model.origin;
+  }
   OcsModel::keys(model,
                  [&](std::string_view key, std::string& field, std::string_view) { table[key].read(field); });
   OcsModel::keys(model, [&](std::string_view key, const std::string& field, std::string_view needed) {

@@ -4,7 +4,9 @@
 #include <mutex>
 #include <thread>
 
+#include "drivers/gnmi/device_reading.h"
 #include "drivers/gnmi/ocs_session.h"
+#include "runtime/system/clock.h"
 
 namespace heliostat {
 namespace {
@@ -13,32 +15,39 @@ constexpr Duration kRetryPause = 100ms;
 constexpr Duration kLongestPause = 5s;
 // An empty Set this often shows that the device still answers, and still takes us for its master.
 constexpr Duration kProbePeriod = 1s;
+// A Set that is given up on may yet land, so the next contact waits for its answer for so many timeouts.
+constexpr int kTimeoutsForLateSet = 12;
 constexpr int kContactBits = 24;
 
 class GnmiDriver final : public SwitchDriver {
  public:
-  GnmiDriver(DeviceSettings device, const DemandAwareSpines& spines, std::unique_ptr<GnmiTarget> target,
-             std::function<void()> wake)
+  GnmiDriver(DeviceSettings device, const Fabric& fabric, ConnectToDevice connect, std::function<void()> wake)
       : device_(std::move(device)),
-        patience_(device_.timeout + (2 * spines.longest_dark())),
-        target_(std::move(target)),
+        settings_{.can_block = !device_.model.block_path.empty(),
+                  .dark = fabric.demand_aware.reconfiguration + fabric.demand_aware.move_jitter,
+                  .grace = fabric.control.stuck_after,
+                  .patience = device_.timeout + (2 * fabric.demand_aware.longest_dark())},
+        connect_(std::move(connect)),
         wake_(std::move(wake)),
-        writer_([this](const std::stop_token& stop) { keep_contact(stop); }) {}
+        keeper_([this](const std::stop_token& stop) { keep_contact(stop); }) {}
 
-  void apply(Time now, Authority authority, std::span<const PortSetting> batch) override {
-    {
-      const std::scoped_lock lock(mutex_);
-      authority_ = authority;
-      if (session_) session_->apply(now, batch);
-    }
-    changed_.notify_one();
+  void apply(Time /*now*/, Authority authority, std::span<const PortSetting> batch) override {
+    Lock lock(mutex_);
+    const bool first = std::exchange(authority_, authority) == Authority();
+    if (session_) session_->apply(batch);
+    lock.unlock();
+    (first ? keeper_wakes_ : writer_wakes_).notify_one();
   }
 
   Time poll(Time now, DeviceNews& news) override {
-    const std::scoped_lock lock(mutex_);
+    const Lock lock(mutex_);
+    const Time set_overdue =
+        session_ && session_->set_sent_at() != kNever ? session_->set_sent_at() + device_.timeout : kNever;
+    if (now >= set_overdue)
+      end_contact(failed("it has not answered a Set in {} ms", device_.timeout / 1ms).error());
     news.lost = std::exchange(lost_, false);
     std::ranges::move(std::exchange(notes_, {}), std::back_inserter(news.notes));
-    return session_ ? session_->poll(now, news) : kNever;
+    return next_poll_ = session_ ? std::min(session_->poll(now, news), set_overdue) : kNever;
   }
 
  private:
@@ -46,110 +55,198 @@ class GnmiDriver final : public SwitchDriver {
 
   void keep_contact(const std::stop_token& stop) {
     Lock lock(mutex_);
-    changed_.wait(lock, stop, [&] { return authority_ != Authority(); });
-    Duration backoff = kRetryPause;
-    while (!stop.stop_requested()) {
-      const auto began = std::chrono::steady_clock::now();
-      const Result<> outcome = hold_contact(lock, stop);
-      if (std::chrono::steady_clock::now() - began > kLongestPause) backoff = kRetryPause;
+    keeper_wakes_.wait(lock, stop, [&] { return authority_ != Authority(); });
+    for (Duration backoff = kRetryPause; !stop.stop_requested();) {
+      const Time began = clock_now();
+      const std::uint64_t contacts = contacts_;
+      contact_ = {};
+      lock.unlock();
+      hold_contact(stop);
+      lock.lock();
+      if (clock_now() - began > kProbePeriod) backoff = kRetryPause;
       // A device that answers, and then refuses what we ask, is read again less and less often.
       const Duration pause =
-          session_ ? std::exchange(backoff, std::min(2 * backoff, kLongestPause)) : kRetryPause;
-      if (session_) {
-        lost_ = lost_ || session_->synced();
-        ++contacts_;
-      }
-      session_.reset();
-      if (!outcome)
-        note(fmt::format("has no contact with the device at {}: {}", device_.address,
-                         outcome.error().message));
-      wake_();
-      changed_.wait_for(lock, stop, pause, [] { return false; });
+          contacts_ != contacts ? std::exchange(backoff, std::min(2 * backoff, kLongestPause)) : kRetryPause;
+      keeper_wakes_.wait_for(lock, stop, pause, [] { return false; });
     }
   }
 
-  // The claim comes first, so that no Set of an earlier agent or contact can land after the contents are
-  // read.
-  Result<> hold_contact(Lock& lock, const std::stop_token& stop) {
-    HELIO_TRY(send(lock, {}));
-    session_ = std::make_unique<OcsSession>(device_, patience_);
-    reading_ = {};
-    const std::unique_ptr<GnmiStream> stream = target_->subscribe(session_->subscription());
-    std::thread reader([&] { read(*stream); });
-    const Result<> outcome = write(lock, stop);
-    lock.unlock();
-    stream->cancel();
-    reader.join();
-    lock.lock();
-    return outcome;
+  void hold_contact(const std::stop_token& stop) {
+    const std::stop_callback end_with_driver(stop,
+                                             [contact = contact_]() mutable { contact.request_stop(); });
+    const Result<std::unique_ptr<GnmiTarget>> target = connect_(device_);
+    if (!holds(target)) return;
+    const DeviceReader reader{**target, *codec_, device_, contact_.get_token()};
+    if (!holds(reader.claim(election_id()))) return;
+    std::unique_ptr<GnmiStream> stream;
+    std::jthread listener;
+    std::jthread writer;
+    if (holds(open_session(reader, stream))) {
+      listener = std::jthread([&] { holds(listen(*stream)); });
+      writer = std::jthread([&] { holds(write(reader, stop)); });
+      holds(audit(reader));
+    }
+    const Lock lock(mutex_);
+    ++contacts_;
   }
 
-  Result<> write(Lock& lock, const std::stop_token& stop) {
-    if (!changed_.wait_for(lock, stop, device_.timeout, [&] { return session_->synced() || !reading_; }))
-      return failed("it has not sent the state of its ports");
-    HELIO_TRY(reading_);
+  Result<> open_session(const DeviceReader& reader, std::unique_ptr<GnmiStream>& stream) {
+    DeviceState state = HELIO_TRY(checked(reader.state()));
+    std::optional<DeviceConfig> config = HELIO_TRY(reader.config(state));
+    if (!config) pause(reader.stop, device_.timeout);  // For the state to show what earlier Sets have done.
+    stream = reader.target.subscribe(codec_->subscription(), {.stop = reader.stop});
+    {
+      const std::jthread deadline([&](const std::stop_token& synced) {
+        if (pause(synced, device_.timeout)) holds(Result<>(failed("it has not sent the state of its ports")));
+      });
+      state = HELIO_TRY(checked(read_until_synced(*stream, *codec_, device_.cabling.size())));
+    }
+    if (!config) {
+      config.emplace();
+      for (const PortState& port : state) config->push_back({port.peer});
+    }
+    const Lock lock(mutex_);
+    if (reader.stop.stop_requested()) return failed("stopped");
+    session_ = std::make_unique<OcsSession>(settings_, *config, std::move(state));
     note(fmt::format("is in contact with the device at {}", device_.address));
+    return {};
+  }
+
+  Result<DeviceState> checked(Result<DeviceState> state) const {
+    if (state) HELIO_TRY(codec_->check_cabling(*state));
+    return state;
+  }
+
+  Result<> listen(GnmiStream& stream) {
     for (;;) {
-      changed_.wait_for(lock, stop, kProbePeriod,
-                        [&] { return session_->has_work() || claimed_ != authority_ || !reading_; });
-      if (stop.stop_requested() || !reading_) return reading_;
-      session_->set_done(HELIO_TRY(send(lock, session_->next_set())));
-    }
-  }
-
-  Result<GnmiTime> send(Lock& lock, GnmiSet set) {
-    claimed_ = authority_;
-    set.election = {(claimed_.admitted.value << kContactBits) + contacts_, claimed_.token.value};
-    lock.unlock();
-    const GnmiResult<GnmiTime> time = target_->set(set);
-    lock.lock();
-    if (time) return *time;
-    const bool denied = time.error().code == GnmiError::Code::kPermissionDenied;
-    return failed("{}{}", denied ? "it denies us, as it does once another agent has claimed it: " : "",
-                  time.error().message);
-  }
-
-  void read(GnmiStream& stream) {
-    for (bool going = true; going;) {
       const GnmiResult<GnmiNotification> notification = stream.read();
+      if (!notification) return failed("{}", notification.error().message);
+      const StateChanges changes = HELIO_TRY(codec_->read_state(*notification));
       Lock lock(mutex_);
-      reading_ = notification ? session_->take(*notification) : failed("{}", notification.error().message);
-      going = reading_.has_value();
-      const bool news = session_->synced() && session_->has_news();
-      lock.unlock();
-      if (!going || notification->synced) changed_.notify_one();
-      if (news) wake_();
+      ++notifications_;
+      HELIO_TRY(take(lock, changes));
     }
+  }
+
+  // Unlocks.
+  Result<> take(Lock& lock, const StateChanges& changes) {
+    if (!session_) return failed("stopped");
+    HELIO_TRY(session_->take(clock_now(), changes));
+    const bool news = session_->has_news();
+    const bool work = session_->has_work();
+    lock.unlock();
+    if (news) wake_();
+    if (work) writer_wakes_.notify_one();
+    return {};
+  }
+
+  Result<> write(const DeviceReader& reader, const std::stop_token& stop) {
+    Lock lock(mutex_);
+    for (Time probe_at = clock_now() + kProbePeriod;;) {
+      writer_wakes_.wait_for(lock, reader.stop, probe_at - clock_now(),
+                             [&] { return !session_ || session_->has_work() || claimed_ != authority_; });
+      if (!session_ || reader.stop.stop_requested()) return {};
+      const Time now = clock_now();
+      const ConfigChanges changes = session_->next_set(now);
+      if (changes.empty() && now < probe_at && claimed_ == authority_) continue;
+      probe_at = now + kProbePeriod;
+      session_->set_sent(now);
+      const bool unwatched = next_poll_ > now + (2 * settings_.grace) + settings_.dark;
+      lock.unlock();
+      if (unwatched) wake_();
+      GnmiSet set = codec_->write(changes);
+      set.election = election_id();
+      const GnmiResult<GnmiTime> done = reader.target.set(
+          set, {device_.timeout * kTimeoutsForLateSet, changes.empty() ? reader.stop : stop});
+      if (!done) return set_failure(done.error());
+      lock.lock();
+      if (!session_) return {};
+      session_->set_done(clock_now());
+      if (session_->has_news()) wake_();
+    }
+  }
+
+  // A subscription that has stalled looks like a device with nothing to say, until the state is read again.
+  Result<> audit(const DeviceReader& reader) {
+    std::uint64_t heard = 0;
+    bool differed = false;
+    for (int quiet_rounds = 0; pause(reader.stop, kProbePeriod);) {
+      Lock lock(mutex_);
+      quiet_rounds = std::exchange(heard, notifications_) == notifications_ ? quiet_rounds + 1 : 0;
+      if (std::exchange(differed, false) && quiet_rounds > 0) return failed("its subscription has stalled");
+      if (quiet_rounds % 2 == 0) continue;
+      lock.unlock();
+      const DeviceState state = HELIO_TRY(reader.state());
+      lock.lock();
+      if (!session_ || heard != notifications_) continue;
+      differed = !std::ranges::equal(state, session_->state());
+      if (!differed) HELIO_TRY(take(lock, {}));
+    }
+    return {};
+  }
+
+  ElectionId election_id() {
+    const Lock lock(mutex_);
+    claimed_ = authority_;
+    return {(claimed_.admitted.value << kContactBits) + contacts_, claimed_.token.value};
+  }
+
+  // Returns false if it was stopped.
+  static bool pause(const std::stop_token& stop, Duration span) {
+    std::mutex mutex;
+    Lock lock(mutex);
+    std::condition_variable_any().wait_for(lock, stop, span, [] { return false; });
+    return !stop.stop_requested();
+  }
+
+  // Ends the contact if the outcome is an error.
+  template <class T>
+  bool holds(const Result<T>& outcome) {
+    if (outcome) return true;
+    Lock lock(mutex_);
+    end_contact(outcome.error());
+    return false;
+  }
+  // Only the first reason counts: the others follow from it.
+  void end_contact(const Error& reason) {
+    if (!contact_.request_stop()) return;
+    lost_ = lost_ || session_ != nullptr;
+    session_.reset();
+    note(fmt::format("has no contact with the device at {}: {}", device_.address, reason.message));
   }
 
   void note(std::string text) {
     if (std::exchange(last_note_, text) != text) notes_.push_back(std::move(text));
+    wake_();
   }
 
   const DeviceSettings device_;
-  const Duration patience_;
-  const std::unique_ptr<GnmiTarget> target_;
+  const SessionSettings settings_;
+  const std::unique_ptr<OcsCodec> codec_ = make_ocs_codec(device_);
+  const ConnectToDevice connect_;
   const std::function<void()> wake_;
 
-  std::mutex mutex_;  // Guards all that follows. Only the writer makes and drops sessions.
-  std::condition_variable_any changed_;
+  std::mutex mutex_;  // Guards all that follows.
+  std::condition_variable_any keeper_wakes_;
+  std::condition_variable_any writer_wakes_;
   Authority authority_;
   Authority claimed_;
   std::uint64_t contacts_ = 0;
+  std::uint64_t notifications_ = 0;
+  std::stop_source contact_;  // The keeper replaces it while no other thread of a contact runs.
   std::unique_ptr<OcsSession> session_;
-  Result<> reading_;
+  Time next_poll_ = kNever;
   bool lost_ = false;
   std::vector<std::string> notes_;
   std::string last_note_;
-  std::jthread writer_;
+  std::jthread keeper_;
 };
 
 }  // namespace
 
-std::unique_ptr<SwitchDriver> make_gnmi_driver(DeviceSettings device, const DemandAwareSpines& spines,
-                                               std::unique_ptr<GnmiTarget> target,
-                                               std::function<void()> wake) {
-  return std::make_unique<GnmiDriver>(std::move(device), spines, std::move(target), std::move(wake));
+std::unique_ptr<SwitchDriver> make_gnmi_driver(DeviceSettings device, const Fabric& fabric,
+                                               ConnectToDevice connect, std::function<void()> wake) {
+  return std::make_unique<GnmiDriver>(std::move(device), fabric, std::move(connect), std::move(wake));
 }
 
 }  // namespace heliostat

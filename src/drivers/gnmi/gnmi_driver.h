@@ -7,10 +7,12 @@
 
 namespace heliostat {
 
+// Called for each attempt at contact.
+using ConnectToDevice = std::function<Result<std::unique_ptr<GnmiTarget>>(const DeviceSettings&)>;
+
 // Drives a device from threads of its own, and makes contact again whenever it is lost. `wake` is called from
-// those threads when there is something to poll.
-std::unique_ptr<SwitchDriver> make_gnmi_driver(DeviceSettings device, const DemandAwareSpines& spines,
-                                               std::unique_ptr<GnmiTarget> target,
-                                               std::function<void()> wake);
+// those threads when there is something to poll. Poll it with the process's clock.
+std::unique_ptr<SwitchDriver> make_gnmi_driver(DeviceSettings device, const Fabric& fabric,
+                                               ConnectToDevice connect, std::function<void()> wake);
 
 }  // namespace heliostat

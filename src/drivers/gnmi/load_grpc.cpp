@@ -4,6 +4,8 @@
 
 #include <filesystem>
 
+#include "drivers/gnmi/certificate_check.h"
+
 namespace heliostat {
 
 Result<GrpcModule> load_grpc() {
@@ -16,6 +18,16 @@ Result<GrpcModule> load_grpc() {
   const void* entry = module == nullptr ? nullptr : dlsym(module, GrpcModule::kSymbol);
   if (entry == nullptr) return failed("gNMI needs {}, which comes with the program: {}", kFile, dlerror());
   return *static_cast<const GrpcModule*>(entry);
+}
+
+Result<ConnectToDevice> connect_by_grpc(const DeviceSettings& device) {
+  HELIO_TRY(load_endpoint(device));
+  return
+      [grpc = HELIO_TRY(load_grpc())](const DeviceSettings& settings) -> Result<std::unique_ptr<GnmiTarget>> {
+        const GnmiEndpoint endpoint = HELIO_TRY(load_endpoint(settings));
+        HELIO_TRY(check_certificate_dates(settings, endpoint));
+        return grpc.connect(endpoint);
+      };
 }
 
 }  // namespace heliostat

@@ -1,11 +1,15 @@
 #pragma once
 
 #include "base/result.h"
-#include "drivers/gnmi/transport.h"
+#include "drivers/gnmi/gnmi_driver.h"
 
 namespace heliostat {
 
 // Finds heliostat-grpc.so beside the program, or where it is installed. It stays loaded.
 Result<GrpcModule> load_grpc();
+
+// Each connection reads the device's credentials afresh, so a renewed certificate needs no restart. This
+// fails if they cannot be read now.
+Result<ConnectToDevice> connect_by_grpc(const DeviceSettings& device);
 
 }  // namespace heliostat

@@ -1,26 +1,29 @@
 #include "drivers/gnmi/ocs_model.h"
 
 namespace heliostat {
-namespace {
 
-void fill_in(std::string& pattern, std::string_view placeholder, std::string_view text) {
-  for (std::size_t at = pattern.find(placeholder); at != std::string::npos;
-       at = pattern.find(placeholder, at + text.size()))
-    pattern.replace(at, placeholder.size(), text);
+TextTemplate::TextTemplate(std::string_view text, std::string_view first, std::string_view second)
+    : letters_(text.size()) {
+  for (;;) {
+    const std::size_t at = std::min(text.find(first), second.empty() ? text.size() : text.find(second));
+    if (at >= text.size()) break;
+    const bool is_second = !text.substr(at).starts_with(first);
+    pieces_.emplace_back(text.substr(0, at), is_second);
+    text.remove_prefix(at + (is_second ? second : first).size());
+  }
+  rest_ = text;
 }
 
-}  // namespace
-
-std::string OcsModel::for_connection(std::string pattern, std::string_view a, std::string_view b) const {
-  fill_in(pattern, "{id}", connection_id);
-  fill_in(pattern, "{a}", a);
-  fill_in(pattern, "{b}", b);
-  return pattern;
+std::string TextTemplate::fill(std::string_view first, std::string_view second) const {
+  std::string text;
+  text.reserve(letters_ + (pieces_.size() * (first.size() + second.size())));
+  for (const auto& [piece, is_second] : pieces_) text.append(piece).append(is_second ? second : first);
+  text += rest_;
+  return text;
 }
 
-std::string for_port(std::string pattern, std::string_view port) {
-  fill_in(pattern, "{port}", port);
-  return pattern;
+std::string for_port(std::string_view pattern, std::string_view port) {
+  return TextTemplate(pattern, "{port}").fill(port);
 }
 
 std::string without_modules(std::string_view path) {

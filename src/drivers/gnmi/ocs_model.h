@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace heliostat {
 
@@ -20,13 +21,22 @@ struct OcsModel {
       "/sonic-ocs:sonic-ocs/OCS_PORT/OCS_PORT_LIST[simplex_port_id={port}]/config_status";
   std::string block_value = R"("force_blocked")";
   std::string unblock_value = R"("normal")";
-  std::string status_path =
-      "/sonic-ocs:sonic-ocs/OCS_PORT_TABLE/OCS_PORT_LIST[simplex_port_id={port}]/oper_status";
-  std::string peer_path =
-      "/sonic-ocs:sonic-ocs/OCS_PORT_TABLE/OCS_PORT_LIST[simplex_port_id={port}]/target_simplex_port_id";
+  // SONiC cannot subscribe to its own YANG modules, so the state is read from its database.
+  std::string status_path = "/OCS_PORT_TABLE/{port}/oper_status";
+  std::string peer_path = "/OCS_PORT_TABLE/{port}/target_simplex_port_id";
+  std::string state_target = "STATE_DB";
+  std::string state_origin;
+  std::string target;  // These two are for the configuration.
+  std::string origin = "openconfig";
   std::string tuning = "tuning";
   std::string tuned = "connected";
   std::string failed = "failed";
+
+  // The same leaves in the YANG model.
+  static constexpr const char* kYangStatusPath =
+      "/sonic-ocs:sonic-ocs/OCS_PORT_TABLE/OCS_PORT_LIST[simplex_port_id={port}]/oper_status";
+  static constexpr const char* kYangPeerPath =
+      "/sonic-ocs:sonic-ocs/OCS_PORT_TABLE/OCS_PORT_LIST[simplex_port_id={port}]/target_simplex_port_id";
 
   // Calls `key` with each name, its field, and what the field must contain.
   static void keys(auto& self, auto&& key) {
@@ -38,16 +48,32 @@ struct OcsModel {
     key("unblock_value", self.unblock_value, "");
     key("status_path", self.status_path, "{port}");
     key("peer_path", self.peer_path, "{port}");
+    key("state_target", self.state_target, "");
+    key("state_origin", self.state_origin, "");
+    key("target", self.target, "");
+    key("origin", self.origin, "");
     key("tuning", self.tuning, "");
     key("tuned", self.tuned, "");
     key("failed", self.failed, "");
   }
-
-  // One of the two connection patterns, filled in.
-  [[nodiscard]] std::string for_connection(std::string pattern, std::string_view a, std::string_view b) const;
 };
 
-std::string for_port(std::string pattern, std::string_view port);
+// Text with placeholders, read once and filled in often.
+class TextTemplate {
+ public:
+  // `first` and `second` are the placeholders, with their braces.
+  TextTemplate(std::string_view text, std::string_view first, std::string_view second = {});
+
+  [[nodiscard]] std::string fill(std::string_view first, std::string_view second = {}) const;
+
+ private:
+  std::vector<std::pair<std::string, bool>>
+      pieces_;  // Each is followed by a placeholder: the second, or not.
+  std::string rest_;
+  std::size_t letters_;
+};
+
+std::string for_port(std::string_view pattern, std::string_view port);
 
 // Devices differ in whether they write "module:name" or "name" for the elements of a path.
 std::string without_modules(std::string_view path);

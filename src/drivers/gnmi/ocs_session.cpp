@@ -5,175 +5,219 @@
 
 namespace heliostat {
 
-OcsSession::OcsSession(const DeviceSettings& device, Duration patience)
-    : model_(device.model),
-      cabling_(device.cabling),
-      patience_(patience),
-      status_path_(model_.status_path),
-      peer_path_(model_.peer_path),
-      ports_(cabling_.size()),
-      to_send_(cabling_.size()),
-      to_judge_(cabling_.size()) {
-  for (const TorId tor : cabling_.ids()) {
-    by_name_[cabling_[tor].a] = {tor, false};
-    by_name_[cabling_[tor].b] = {tor, true};
-    unheard_.insert({{tor, false}, {tor, true}});
+OcsSession::OcsSession(const SessionSettings& settings, const DeviceConfig& config, DeviceState state)
+    : settings_(settings),
+      state_(std::move(state)),
+      ports_(state_.size()),
+      sender_to_(state_.size(), kNoTor),
+      contents_(std::in_place),
+      to_send_(state_.size()),
+      held_(state_.size()),
+      to_observe_(state_.size()),
+      to_report_(state_.size()) {
+  for (const TorId src : ports_.ids()) {
+    Port& port = ports_[src];
+    port.config = config[src];
+    port.shown = state_[src].peer == port.config.peer;
+    const TorId dst = port.config.peer.tor;
+    const bool says_tuned = state_[src].status == PortStatus::kTuned;
+    const bool tuned = port.shown && says_tuned && port.open() && dst != kNoTor && dst != src;
+    if (port.open()) port.light = Light::kAsked;
+    if (state_[src].status == PortStatus::kTuning) port.light = Light::kTuning;
+    if (says_tuned) port.light = Light::kOn;
+    if (tuned) port.progress = Progress::kTuned;
+    if (tuned) port.config.blocked = false;
+    if (dst != kNoTor) sender_to_[dst] = src;
+    if (!port.config.peer.none()) port.wanted = contents_->emplace_back(src, dst, !tuned);
   }
 }
 
-std::vector<std::string> OcsSession::subscription() const {
-  return {for_port(model_.peer_path, "*"), for_port(model_.status_path, "*")};
+Result<> OcsSession::take(Time now, const StateChanges& changes) {
+  if (changes.all_gone) return failed("it has dropped the state of its ports");
+  heard_at_ = now;
+  for (const auto& [src, peer] : changes.peers) {
+    const Port& port = ports_[src];
+    if (port.shown && !peer.none() && peer != port.config.peer && peer != state_[src].peer)
+      return failed("it has moved the port of ToR {} unasked", src);
+    to_observe_.add(src);
+  }
+  for (const auto& [port, status] : changes.statuses) {
+    const PortStatus before = port.receives ? state_[port.tor].receive_status : state_[port.tor].status;
+    if (before != status && (before == PortStatus::kFailed || status == PortStatus::kFailed))
+      failures_changed_ = true;
+    if (!port.receives) to_observe_.add(port.tor);
+  }
+  update_state(state_, changes);
+  to_observe_.drain([&](TorId src) { observe(now, src); });
+  held_.drain([&](TorId src) { to_send_.add(src); });
+  return give_up_on_overdue(now);
 }
 
-Result<> OcsSession::take(const GnmiNotification& notification) {
-  std::vector<std::pair<SwitchPort, Status>> statuses;  // They wait for the peers that came with them.
-  for (const std::string& path : notification.deletes) take_leaf(without_modules(path), "", statuses);
-  for (const auto& [path, value] : notification.updates) take_leaf(without_modules(path), value, statuses);
-  for (const auto& [port, status] : statuses) take_status(port, status, notification.time);
-  if (!notification.synced) return {};
-  HELIO_TRY(check_cabling());
-  synced_ = true;
+void OcsSession::observe(Time now, TorId src) {
+  Port& port = ports_[src];
+  const auto& [peer, status, receive_status] = state_[src];
+  const bool was_unanswered = port.unanswered();
+  port.shown = port.shown || peer == port.config.peer;
+  if (status == PortStatus::kTuned) {
+    port.light = Light::kOn;
+  } else if (status == PortStatus::kTuning && (port.light == Light::kAsked || port.light == Light::kTuning)) {
+    port.light = Light::kTuning;
+  } else if (status == PortStatus::kFailed || port.light != Light::kAsked) {
+    port.light = Light::kOff;
+  }
+  const bool tuned = port.light == Light::kOn && peer == port.config.peer;
+  if (port.progress == Progress::kAwaited && tuned) report(src, Progress::kTuned);
+  if (port.progress == Progress::kTuned ? !tuned
+                                        : port.progress == Progress::kAwaited && port.light == Light::kOff)
+    report(src, Progress::kIdle);
+  if (!was_unanswered && port.unanswered()) note_sent(now, src);
+  if (was_unanswered && !port.unanswered() && port.config.blocked != true && port.sent_at != kLongAgo)
+    move_pace_.learn(now - port.sent_at - settings_.dark, settings_.grace);
+}
+
+// Only news from the device gets here, so a subscription that has stalled times nothing out.
+Result<> OcsSession::give_up_on_overdue(Time now) {
+  while (oldest(sent_) <= now - settings_.patience) {
+    const TorId src = sent_.front().second;
+    Port& port = ports_[src];
+    if (port.light == Light::kOn) return failed("it has not darkened the port of ToR {}", src);
+    port.shown = true;
+    port.light = Light::kOff;
+    if (port.progress == Progress::kAwaited) report(src, Progress::kIdle);
+  }
   return {};
 }
 
-void OcsSession::take_leaf(std::string_view path, std::string_view value,
-                           std::vector<std::pair<SwitchPort, Status>>& statuses) {
-  if (value.size() >= 2 && value.starts_with('"')) value = value.substr(1, value.size() - 2);
-  const std::optional<std::string_view> status_of = status_path_.match(path);
-  const auto found = by_name_.find(status_of ? *status_of : peer_path_.match(path).value_or(""));
-  if (found == by_name_.end()) return;
-  const SwitchPort port = found->second;
-  if (status_of) {
-    Status status = Status::kDark;
-    if (value == model_.tuning) status = Status::kTuning;
-    if (value == model_.tuned) status = Status::kTuned;
-    if (value == model_.failed) status = Status::kFailed;
-    statuses.emplace_back(port, status);
-  } else if (!port.receives) {
-    ports_[port.tor].peer = value;
-    to_judge_.add(port.tor);
-  }
-}
-
-void OcsSession::take_status(SwitchPort which, Status status, GnmiTime time) {
-  unheard_.erase(which);
-  if (status == Status::kFailed ? failed_.insert(which).second : failed_.erase(which) > 0)
-    failures_changed_ = true;
-  Port& port = ports_[which.tor];
-  if (which.receives || port.status == status) return;
-  port.gave_up = std::exchange(port.status, status) == Status::kTuning && status != Status::kTuned;
-  port.changed_at = time;
-  port.changed_peer = port.peer;
-  to_judge_.add(which.tor);
-}
-
-Result<> OcsSession::check_cabling() const {
-  if (unheard_.empty()) return {};
-  const auto [tor, receives] = *unheard_.begin();
-  return failed("it has nothing at {}, for ToR {}; check the cabling and the model",
-                for_port(model_.status_path, receives ? cabling_[tor].b : cabling_[tor].a), tor);
-}
-
-std::vector<PortSetting> OcsSession::adopt() {
-  std::vector<PortSetting> held;
-  for (const TorId src : ports_.ids()) {
-    Port& port = ports_[src];
-    port.set_peer = port.peer;
-    port.last_set_at = port.changed_at;
-    if (port.peer.empty()) continue;
-    const auto peer = by_name_.find(port.peer);
-    const TorId dst = peer != by_name_.end() && peer->second.receives ? peer->second.tor : kNoTor;
-    const bool tuned = port.status == Status::kTuned && dst != kNoTor && dst != src;
-    port.wanted = held.emplace_back(src, dst, !tuned);
-    if (!tuned) continue;
-    port.set_blocked = false;
-    port.progress = Progress::kTuned;
-  }
-  return held;
-}
-
-void OcsSession::apply(Time now, std::span<const PortSetting> batch) {
-  if (!announced_) return;
-  for (const PortSetting& setting : batch) {
-    Port& port = ports_[setting.src];
-    port.wanted = setting.blocked && model_.block_path.empty() ? PortSetting{setting.src, kNoTor} : setting;
-    port.progress = Progress::kQueued;
-    port.overdue_at = now + patience_;
-    to_send_.add(setting.src);
-    if (setting.dst != kNoTor && !setting.blocked) deadlines_.emplace_back(port.overdue_at, setting.src);
-  }
-}
-
-Time OcsSession::poll(Time now, DeviceNews& news) {
-  if (!synced_) return kNever;
-  if (!std::exchange(announced_, true)) {
-    news.contents = adopt();
-    failures_changed_ = true;
-  }
-  if (std::exchange(failures_changed_, false)) news.failed.emplace(failed_.begin(), failed_.end());
-  to_judge_.drain([&](TorId src) { judge(src, news.ports); });
-  for (; !deadlines_.empty(); deadlines_.pop_front()) {
-    const auto [due, src] = deadlines_.front();
-    Port& port = ports_[src];
-    if (port.overdue_at != due || port.progress == Progress::kTuned || port.progress == Progress::kIdle)
-      continue;
-    if (now < due) return due;
-    if (port.progress == Progress::kAwaited) port.progress = Progress::kIdle;
-    news.ports.push_back({src, false});
+Time OcsSession::oldest(SentPorts& sent) const {
+  for (; !sent.empty(); sent.pop_front()) {
+    const auto [at, src] = sent.front();
+    if (ports_[src].sent_at == at && ports_[src].unanswered()) return at;
   }
   return kNever;
 }
 
-void OcsSession::judge(TorId src, std::vector<PortReport>& reports) {
-  Port& port = ports_[src];
-  const bool tuned = port.status == Status::kTuned && port.peer == port.set_peer;
-  const bool fresh = port.progress == Progress::kAwaited && port.changed_at > port.news_after &&
-                     port.changed_peer == port.set_peer;
-  if (fresh && tuned) {
-    port.progress = Progress::kTuned;
-    reports.push_back({src, true});
-  } else if ((fresh && port.gave_up) || (port.progress == Progress::kTuned && !tuned)) {
-    port.progress = Progress::kIdle;
-    reports.push_back({src, false});
+void OcsSession::report(TorId src, Progress progress) {
+  ports_[src].progress = progress;
+  ports_[src].reportable = true;
+  if (progress != Progress::kTuned) ports_[src].config.blocked.reset();  // Someone else may have set it.
+  to_report_.add(src);
+}
+
+void OcsSession::queue(TorId src) {
+  ports_[src].progress = Progress::kQueued;
+  to_send_.add(src);
+}
+
+void OcsSession::apply(std::span<const PortSetting> batch) {
+  if (contents_) return;
+  for (const PortSetting& setting : batch) {
+    ports_[setting.src].wanted =
+        setting.blocked && !settings_.can_block ? PortSetting{setting.src, kNoTor} : setting;
+    ports_[setting.src].reportable = false;
+    queue(setting.src);
   }
 }
 
-GnmiSet OcsSession::next_set() {
-  GnmiSet set;
-  std::vector<TorId> unfinished;
-  in_last_set_ = to_send_.ids();
-  to_send_.drain([&](TorId src) {
-    if (!add_to_set(src, set)) unfinished.push_back(src);
+Time OcsSession::poll(Time now, DeviceNews& news) {
+  if (contents_) {
+    news.contents = std::exchange(contents_, std::nullopt);
+    for (PortSetting& held : *news.contents) held.blocked = ports_[held.src].progress != Progress::kTuned;
+    for (const TorId src : ports_.ids()) {
+      ports_[src].reportable = false;
+      if (ports_[src].unanswered()) note_sent(now, src);
+    }
+  }
+  if (std::exchange(failures_changed_, false)) {
+    news.failed.emplace();
+    for (const TorId tor : state_.ids()) {
+      if (state_[tor].status == PortStatus::kFailed) news.failed->push_back({tor, false});
+      if (state_[tor].receive_status == PortStatus::kFailed) news.failed->push_back({tor, true});
+    }
+    std::ranges::sort(*news.failed);
+  }
+  to_report_.drain([&](TorId src) {
+    if (ports_[src].reportable) news.ports.push_back({src, ports_[src].progress == Progress::kTuned});
   });
-  for (const TorId src : unfinished) to_send_.add(src);
-  return set;
+  return watch_pace(now, news);
 }
 
-bool OcsSession::add_to_set(TorId src, GnmiSet& set) {
-  Port& port = ports_[src];
-  const auto [_, dst, blocked] = port.wanted;
-  const std::string& a = cabling_[src].a;
-  const std::string_view b = dst == kNoTor ? std::string_view() : cabling_[dst].b;
-  // A device takes a transaction that deletes and adds the same connection for no change.
-  const bool again = !b.empty() && port.set_peer == b && port.set_blocked.value_or(blocked) == blocked;
-  if (!port.set_peer.empty() && (port.set_peer != b || again))
-    set.deletes.push_back(model_.for_connection(model_.connection_path, a, std::exchange(port.set_peer, {})));
-  if (again) return false;
-  port.progress = b.empty() || blocked ? Progress::kIdle : Progress::kAwaited;
-  port.news_after = std::max(port.last_set_at, port.changed_at);
-  if (b.empty()) return true;
-  if (std::exchange(port.set_blocked, blocked) != blocked && !model_.block_path.empty())
-    set.updates.push_back(
-        {for_port(model_.block_path, a), blocked ? model_.block_value : model_.unblock_value});
-  if (std::exchange(port.set_peer, b).empty()) {
-    set.updates.push_back({model_.for_connection(model_.connection_path, a, b),
-                           model_.for_connection(model_.connection_value, a, b)});
+// The device is silent if it is slow to answer a Set, or says nothing at all while a move is overdue.
+Time OcsSession::watch_pace(Time now, DeviceNews& news) {
+  const Time move_sent = oldest(sent_unblocked_);
+  const Time move_due = move_sent == kNever ? kNever : std::max(move_sent + settings_.dark, heard_at_);
+  Time next = has_work() ? now + settings_.grace : kNever;  // A Set is about to be sent.
+  news.silent_since = kNever;
+  for (const auto& [since, pace] : {std::pair{set_sent_at_, set_pace_}, {move_due, move_pace_}}) {
+    if (since == kNever) continue;
+    const Time late_at = since + pace.limit(settings_.grace);
+    if (now >= late_at) news.silent_since = std::min(news.silent_since, since);
+    if (now < late_at) next = std::min(next, late_at);
   }
-  return true;
+  said_silent_ = news.silent_since != kNever;
+  return next;
 }
 
-void OcsSession::set_done(GnmiTime time) {
-  for (const TorId src : std::exchange(in_last_set_, {})) ports_[src].last_set_at = time;
+void OcsSession::set_done(Time now) {
+  set_pace_.learn(now - std::exchange(set_sent_at_, kNever), settings_.grace);
+}
+
+ConfigChanges OcsSession::next_set(Time now) {
+  ConfigChanges changes;
+  for (const TorId src : to_send_.ids()) clear_port(now, src, changes);
+  to_send_.drain([&](TorId src) { set_port(now, src, changes); });
+  if (!changes.disconnect.empty()) held_.drain([&](TorId src) { to_send_.add(src); });
+  return changes;
+}
+
+void OcsSession::clear_port(Time now, TorId src, ConfigChanges& changes) {
+  Port& port = ports_[src];
+  if (port.progress != Progress::kQueued || port.config.peer.none() || !port.may_change()) return;
+  const auto [_, dst, blocked] = port.wanted;
+  if (dst != kNoTor && dst == port.config.peer.tor && port.config.blocked == !blocked) return;
+  port.shown = state_[src].peer.none();  // A device that has lost the circuit has no more to say.
+  port.leaving = port.config.peer.tor;
+  if (port.leaving != kNoTor) sender_to_[port.leaving] = kNoTor;
+  changes.disconnect.emplace_back(src, std::exchange(port.config.peer, {}));
+  note_sent(now, src);
+}
+
+// While its last light may still show, a port turns to its new peer blocked. So the wait costs no time.
+void OcsSession::set_port(Time now, TorId src, ConfigChanges& changes) {
+  Port& port = ports_[src];
+  if (port.progress != Progress::kQueued) return;
+  const TorId dst = port.wanted.dst;
+  const TorId left = std::exchange(port.leaving, kAllTors);
+  const bool connects = port.config.peer.none();
+  if (dst == kNoTor && connects) {
+    port.progress = Progress::kIdle;
+    return;
+  }
+  const bool blocked = port.wanted.blocked || port.light != Light::kOff;
+  // A device takes a transaction that deletes and adds the same connection for no change.
+  const bool ready = connects
+                         ? (port.shown || left != kAllTors) && left != dst && sender_to_[dst] == kNoTor
+                         : dst != kNoTor && port.config.peer.tor == dst && port.config.blocked == !blocked &&
+                               blocked == port.wanted.blocked && (port.may_change() || !blocked);
+  if (!ready || (blocked && !settings_.can_block)) return held_.add(src);
+
+  if (std::exchange(port.config.blocked, blocked) != blocked && settings_.can_block)
+    changes.block.emplace_back(src, blocked);
+  if (connects) {
+    changes.connect.emplace_back(src, dst);
+    port.config.peer = {dst};
+    port.shown = false;
+    sender_to_[dst] = src;
+  }
+  note_sent(now, src);
+  if (blocked != port.wanted.blocked) return held_.add(src);
+  port.progress = blocked ? Progress::kIdle : Progress::kAwaited;
+  if (!blocked) port.light = Light::kAsked;
+}
+
+void OcsSession::note_sent(Time now, TorId src) {
+  ports_[src].sent_at = now;
+  sent_.emplace_back(now, src);
+  if (!ports_[src].wanted.blocked) sent_unblocked_.emplace_back(now, src);
 }
 
 }  // namespace heliostat

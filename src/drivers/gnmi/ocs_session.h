@@ -1,90 +1,115 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <algorithm>
 #include <deque>
-#include <set>
 
 #include "agents/switch/switch_driver.h"
+#include "base/result.h"
 #include "base/work_list.h"
-#include "drivers/gnmi/devices_file.h"
+#include "drivers/gnmi/ocs_terms.h"
 
 namespace heliostat {
+
+struct SessionSettings {
+  bool can_block = true;
+  Duration dark;      // The longest that a move should take.
+  Duration grace;     // How much slower than usual the device may be before it counts as silent.
+  Duration patience;  // A change that has not shown after this never will.
+};
 
 // One unbroken contact with a gNMI device: turns settings into Sets, and notifications into news. It has no
 // I/O or clock, and is not thread-safe. One Set is under way at a time, and the next takes all that has
 // gathered.
 //
-// Notifications are not ordered with Sets, so "tuned" may speak of an earlier setting. It counts only if the
-// status has changed to it, with the wanted peer, later than the device took the port's Set before this one.
+// A device's state may trail its Sets, skip steps and bear any timestamp, and a port's peer may change before
+// its status does. Only the order of each is trusted. So a port is changed again only once the device has
+// shown the last change, and is opened only once its last light has been shown to end. "Tuned" can then mean
+// only one thing. spec/device.pml checks these rules.
 class OcsSession {
  public:
-  // The device's settings outlive this. A move that has no result after `patience` has failed.
-  OcsSession(const DeviceSettings& device, Duration patience);
+  // Starts from what the device holds and shows.
+  OcsSession(const SessionSettings& settings, const DeviceConfig& config, DeviceState state);
 
-  [[nodiscard]] std::vector<std::string> subscription() const;
-  // Fails if the device's ports are not the cabled ones.
-  Result<> take(const GnmiNotification& notification);
-  [[nodiscard]] bool synced() const { return synced_; }
+  // Fails if the device must be read afresh. With no changes, it means that the state is known to be current.
+  Result<> take(Time now, const StateChanges& changes);
+  [[nodiscard]] const DeviceState& state() const { return state_; }
 
   // These two are a SwitchDriver's. Settings count from the poll that has given the contents.
-  void apply(Time now, std::span<const PortSetting> batch);
+  void apply(std::span<const PortSetting> batch);
   Time poll(Time now, DeviceNews& news);
-  [[nodiscard]] bool has_news() const {
-    return (synced_ && !announced_) || failures_changed_ || !to_judge_.empty();
-  }
+  [[nodiscard]] bool has_news() const { return failures_changed_ || !to_report_.empty() || said_silent_; }
 
+  // There may be a Set to send. Ports that must wait for the device are left out of it.
   [[nodiscard]] bool has_work() const { return !to_send_.empty(); }
-  GnmiSet next_set();
-  // The device has taken the last Set.
-  void set_done(GnmiTime time);
+  ConfigChanges next_set(Time now);
+  // Call these around every Set, an empty one too.
+  void set_sent(Time now) { set_sent_at_ = now; }
+  void set_done(Time now);
+  [[nodiscard]] Time set_sent_at() const { return set_sent_at_; }
 
  private:
-  enum class Status : std::uint8_t { kDark, kTuning, kTuned, kFailed };
   enum class Progress : std::uint8_t { kIdle, kQueued, kAwaited, kTuned };
+  // What the status has shown since the port was last opened.
+  enum class Light : std::uint8_t { kOff, kAsked, kTuning, kOn };
 
   // A port that light enters.
   struct Port {
     PortSetting wanted;
+    PortConfig config;  // What the device has been told, or was found to hold.
+    Time sent_at = kLongAgo;
     Progress progress = Progress::kIdle;
-    Time overdue_at;
+    Light light = Light::kOff;
+    bool shown = true;         // The device has shown that peer.
+    bool reportable = false;   // No setting has come since its last result.
+    TorId leaving = kAllTors;  // The peer that the Set in the making takes it from, if it does.
 
-    std::string set_peer;  // What the device has been told, or was found to hold.
-    std::optional<bool> set_blocked;
-    GnmiTime last_set_at = 0;
-    GnmiTime news_after = 0;
-
-    std::string peer;  // What the device says.
-    Status status = Status::kDark;
-    GnmiTime changed_at = 0;
-    std::string changed_peer;  // The peer when the status last changed.
-    bool gave_up = false;      // It went from tuning to dark.
+    [[nodiscard]] bool open() const { return !config.peer.none() && config.blocked != true; }
+    [[nodiscard]] bool may_change() const { return shown && light != Light::kAsked; }
+    [[nodiscard]] bool unanswered() const {
+      return !shown || (light != Light::kOff && (light != Light::kOn || !open()));
+    }
   };
 
-  void take_leaf(std::string_view path, std::string_view value,
-                 std::vector<std::pair<SwitchPort, Status>>& statuses);
-  void take_status(SwitchPort which, Status status, GnmiTime time);
-  [[nodiscard]] Result<> check_cabling() const;
-  std::vector<PortSetting> adopt();
-  void judge(TorId src, std::vector<PortReport>& reports);
-  // Returns false if the port needs another Set.
-  bool add_to_set(TorId src, GnmiSet& set);
+  // How long the device usually takes. One long wait teaches it little.
+  struct Pace {
+    Duration usual{};
 
-  const OcsModel& model_;
-  const Cabling& cabling_;
-  Duration patience_;
-  PathPattern status_path_;
-  PathPattern peer_path_;
-  boost::unordered_flat_map<std::string_view, SwitchPort> by_name_;
+    [[nodiscard]] Duration limit(Duration grace) const { return grace + (4 * usual); }
+    void learn(Duration taken, Duration grace) {
+      usual += (std::clamp(taken, 0ns, 2 * limit(grace)) - usual) / 16;
+    }
+  };
+  using SentPorts = std::deque<std::pair<Time, TorId>>;
+
+  void observe(Time now, TorId src);
+  Result<> give_up_on_overdue(Time now);
+  void report(TorId src, Progress progress);
+  void queue(TorId src);
+  // When the oldest change that the device has not answered was sent.
+  Time oldest(SentPorts& sent) const;
+  Time watch_pace(Time now, DeviceNews& news);
+  // The two halves of a Set.
+  void clear_port(Time now, TorId src, ConfigChanges& changes);
+  void set_port(Time now, TorId src, ConfigChanges& changes);
+  void note_sent(Time now, TorId src);
+
+  SessionSettings settings_;
+  DeviceState state_;
   IdVector<TorId, Port> ports_;
-  std::set<SwitchPort> unheard_;
-  std::set<SwitchPort> failed_;
+  IdVector<TorId, TorId> sender_to_;  // By the configuration.
+  std::optional<std::vector<PortSetting>> contents_;
   WorkList<TorId> to_send_;
-  WorkList<TorId> to_judge_;
-  std::vector<TorId> in_last_set_;
-  std::deque<std::pair<Time, TorId>> deadlines_;
-  bool synced_ = false;
-  bool announced_ = false;
-  bool failures_changed_ = false;
+  WorkList<TorId> held_;
+  WorkList<TorId> to_observe_;
+  WorkList<TorId> to_report_;
+  SentPorts sent_;
+  SentPorts sent_unblocked_;
+  Pace set_pace_;
+  Pace move_pace_;
+  Time set_sent_at_ = kNever;
+  Time heard_at_ = kLongAgo;
+  bool said_silent_ = false;
+  bool failures_changed_ = true;
 };
 
 }  // namespace heliostat

@@ -9,6 +9,7 @@
 #include <expected>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -17,10 +18,12 @@ namespace heliostat {
 struct GnmiError {
   // The values are gRPC's. Others may occur.
   enum class Code : std::uint8_t {
+    kUnknown = 2,
     kInvalidArgument = 3,
     kNotFound = 5,
     kPermissionDenied = 7,
     kResourceExhausted = 8,
+    kUnimplemented = 12,
     kUnavailable = 14
   };
   Code code = Code::kUnavailable;
@@ -44,7 +47,27 @@ struct GnmiUpdate {
   friend bool operator==(const GnmiUpdate&, const GnmiUpdate&) = default;
 };
 
+// Which of a server's trees the paths of a request are in. Either may be empty.
+struct GnmiScope {
+  std::string target;
+  std::string origin;
+};
+
+// When a client gives up on a call.
+struct GnmiPatience {
+  std::chrono::nanoseconds timeout = std::chrono::nanoseconds::max();
+  std::stop_token stop;
+};
+
+// To every value at or below the paths, and then to their changes.
+struct GnmiSubscription {
+  GnmiScope scope;
+  std::vector<std::string> paths;
+  bool updates_only = false;
+};
+
 struct GnmiSet {
+  GnmiScope scope;
   std::optional<ElectionId> election;
   std::vector<std::string> deletes;
   std::vector<GnmiUpdate> updates;
@@ -59,14 +82,13 @@ struct GnmiNotification {
   bool synced = false;  // Every value has now been sent once. Such a notification has nothing else.
 };
 
-// The answers to a subscription. One thread reads, and any may cancel.
+// The answers to a subscription. One thread reads, until its patience ends.
 class GnmiStream {
  public:
   virtual ~GnmiStream() = default;
 
   // Waits. After an error, the stream has ended.
   virtual GnmiResult<GnmiNotification> read() = 0;
-  virtual void cancel() = 0;
 };
 
 // A device, as its own server or as a client's connection to one. Any thread may call it.
@@ -74,10 +96,13 @@ class GnmiTarget {
  public:
   virtual ~GnmiTarget() = default;
 
-  // Waits, and returns when the device took the transaction.
-  virtual GnmiResult<GnmiTime> set(const GnmiSet& request) = 0;
-  // To every value at or below the paths, and then to their changes. The stream must not outlive this.
-  virtual std::unique_ptr<GnmiStream> subscribe(const std::vector<std::string>& paths) = 0;
+  // Both wait. The first returns the device's timestamp, which may be 0.
+  virtual GnmiResult<GnmiTime> set(const GnmiSet& request, const GnmiPatience& patience) = 0;
+  virtual GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
+                                           const GnmiPatience& patience) = 0;
+  // The stream must not outlive this.
+  virtual std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request,
+                                                const GnmiPatience& patience) = 0;
 };
 
 // Where a device listens, and one end's credentials. Certificates and keys are PEM text.
@@ -89,7 +114,7 @@ struct GnmiEndpoint {
   std::string key;
   std::string username;  // These three are for clients.
   std::string password;
-  std::chrono::milliseconds timeout{5000};
+  std::chrono::milliseconds timeout{5000};  // Of a keepalive.
 };
 
 // Serves until it is destroyed.
@@ -99,9 +124,9 @@ class GnmiServer {
 };
 
 struct GrpcModule {
-  static constexpr const char* kSymbol = "kHeliostatGrpc1";
+  static constexpr const char* kSymbol = "kHeliostatGrpc2";
 
-  // Connects when it is first used, and again as needed.
+  // Connects when it is first used. It shares no connection, and no memory of failures, with other clients.
   std::unique_ptr<GnmiTarget> (*connect)(const GnmiEndpoint& endpoint);
   // Null if it cannot listen. The target outlives the server.
   std::unique_ptr<GnmiServer> (*serve)(const GnmiEndpoint& endpoint, GnmiTarget& target);

@@ -1,2 +1,2 @@
-find_package(nlohmann_json REQUIRED GLOBAL)
-heliostat_library(device heliostat_drivers heliostat_emulated_switch nlohmann_json::nlohmann_json)
+find_package(simdjson REQUIRED GLOBAL)
+heliostat_library(device heliostat_drivers heliostat_emulated_switch simdjson::simdjson)

@@ -1,142 +1,114 @@
 #include "emulation/device/gnmi_device.h"
 
-#include <condition_variable>
-#include <deque>
 #include <list>
-#include <mutex>
 #include <thread>
 
-#include "base/result.h"
 #include "base/work_list.h"
 #include "emulation/device/ocs_config.h"
+#include "emulation/device/subscriber.h"
 #include "emulation/switch/optics.h"
 
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kMostQueuedNotifications = 1 << 16;
-constexpr std::size_t kPortsPerNotification = 256;
+constexpr Duration kLateActing = 50ms;
+constexpr Duration kSlowSet = 50ms;
+constexpr Duration kPollPeriod = 1s;
+constexpr Duration kMergePeriod = 50ms;
 
 Time steady_now() { return Time(std::chrono::steady_clock::now().time_since_epoch()); }
 
-// Whether `path` is at or below `wanted`, in which a key may be * or left out. Neither names modules.
-bool is_under(std::string_view path, std::string_view wanted) {
-  for (;;) {
-    const auto same = std::ranges::mismatch(path, wanted).in1 - path.begin();
-    path.remove_prefix(same);
-    wanted.remove_prefix(same);
-    if (wanted.empty()) return path.empty() || path.starts_with('/') || path.starts_with('[');
-    const bool any_key = wanted.starts_with("*]");
-    if (!any_key && !(path.starts_with('[') && wanted.starts_with('/'))) return false;
-    path.remove_prefix(std::min(path.size(), path.find(']') + 1));
-    wanted.remove_prefix(any_key ? 2 : 0);
-  }
-}
-
-// What one subscriber has yet to read.
-class Subscriber {
- public:
-  explicit Subscriber(const std::vector<std::string>& paths) {
-    for (const std::string& path : paths) paths_.push_back(without_modules(path));
-  }
-
-  void add(GnmiNotification notification) {
-    std::erase_if(notification.updates, [&](const GnmiUpdate& update) {
-      const std::string path = without_modules(update.path);
-      return std::ranges::none_of(paths_, [&](const std::string& wanted) { return is_under(path, wanted); });
-    });
-    if (notification.updates.empty() && !notification.synced) return;
-    std::unique_lock lock(mutex_);
-    if (queue_.size() >= kMostQueuedNotifications)
-      end_ = {GnmiError::Code::kResourceExhausted, "the subscriber reads too slowly"};
-    if (!end_) queue_.push_back(std::move(notification));
-    lock.unlock();
-    changed_.notify_one();
-  }
-  GnmiResult<GnmiNotification> read() {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return end_ || !queue_.empty(); });
-    if (end_) return std::unexpected(*end_);
-    GnmiNotification first = std::move(queue_.front());
-    queue_.pop_front();
-    return first;
-  }
-  void cancel() {
-    const std::scoped_lock lock(mutex_);
-    end_ = GnmiError{.message = "cancelled"};
-    changed_.notify_one();
-  }
-
- private:
-  std::vector<std::string> paths_;
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  std::deque<GnmiNotification> queue_;
-  std::optional<GnmiError> end_;
-};
-
 struct SubscriberStream final : GnmiStream {
-  GnmiResult<GnmiNotification> read() override { return subscriber->read(); }
-  void cancel() override { subscriber->cancel(); }
+  SubscriberStream(GnmiResult<StateView> wanted, std::stop_token until)
+      : view(std::move(wanted)), stop(std::move(until)) {}
 
-  std::shared_ptr<Subscriber> subscriber;
+  GnmiResult<GnmiNotification> read() override {
+    if (!view) return std::unexpected(view.error());
+    for (;;) {
+      const std::shared_ptr<const Publication> news = HELIO_TRY(subscriber->take(stop));
+      if (!news) return GnmiNotification{.synced = true};
+      GnmiNotification notification{.time = news->time, .updates = view->describe(news->rows)};
+      if (!notification.updates.empty()) return notification;
+    }
+  }
+
+  GnmiResult<StateView> view;
+  std::stop_token stop;
+  std::shared_ptr<Subscriber> subscriber = std::make_shared<Subscriber>();
 };
 
 class GnmiDevice final : public GnmiTarget {
  public:
   GnmiDevice(const Fabric& fabric, const DeviceOptions& options)
-      : forwarder_(options.forwarder),
-        config_(fabric.tors),
+      : habits_(options.habits),
+        forwarder_(options.forwarder),
+        config_(fabric.tors, habits_.needs_wrapping),
         optics_(fabric, options.seed),
-        gave_up_(fabric.tors, false),
-        published_(fabric.tors),
-        forwarded_(fabric.tors, kNoTor),
-        touched_(fabric.tors) {
+        ports_(fabric.tors),
+        to_forward_(fabric.tors),
+        to_publish_(fabric.tors) {
     for (const SwitchPort port : options.failed) optics_.set_failed(port, true);
     optics_.apply(steady_now(), {}, {});
+    for (const TorId tor : ports_.ids()) to_publish_.add(tor);
     advance();
     timer_ = std::jthread([this](const std::stop_token& stop) { keep_time(stop); });
   }
 
-  GnmiResult<GnmiTime> set(const GnmiSet& request) override {
-    const std::scoped_lock lock(mutex_);
-    const Time now = steady_now();
-    const std::vector<PortSetting> changes = HELIO_TRY(config_.apply(request));
-    optics_.apply(now, {}, changes);
-    for (const PortSetting& change : changes) {
-      gave_up_[change.src] = false;
-      touched_.add(change.src);
+  // Like SONiC, it checks the id on entry, and only a Set that writes waits for others.
+  GnmiResult<GnmiTime> set(const GnmiSet& request, const GnmiPatience& /*patience*/) override {
+    std::unique_lock lock(mutex_);
+    HELIO_TRY(config_.admit(request));
+    std::unique_lock writing(writing_, std::defer_lock);
+    if (habits_.slow_sets && !(request.deletes.empty() && request.updates.empty())) {
+      lock.unlock();
+      writing.lock();
+      std::this_thread::sleep_for(kSlowSet);
+      lock.lock();
     }
-    publish();
-    const GnmiTime taken_at = stamp_;
+    std::vector<PortSetting> changes = HELIO_TRY(config_.apply(request));
+    if (habits_.peer_first) {
+      for (const PortSetting& change : changes) to_publish_.add(change.src);
+      publish(steady_now());
+    }
+    orders_.emplace_back(steady_now() + (habits_.acts_late ? kLateActing : 0s), std::move(changes));
     const Time was_due = due_;
     advance();
     if (due_ < was_due) changed_.notify_one();
-    return taken_at;
+    return habits_.no_set_time ? 0 : stamp();
   }
 
-  std::unique_ptr<GnmiStream> subscribe(const std::vector<std::string>& paths) override {
-    auto stream = std::make_unique<SubscriberStream>();
-    stream->subscriber = std::make_shared<Subscriber>(paths);
+  GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
+                                   const GnmiPatience& /*patience*/) override {
+    const GnmiResult<StateView> view = StateView::of(scope, {path}, false);
     const std::scoped_lock lock(mutex_);
-    GnmiNotification some{.time = stamp_};
-    for (const TorId tor : forwarded_.ids()) {
-      describe_a(tor, {}, some);
-      describe_b(tor, some);
-      if ((tor.value + 1) % kPortsPerNotification == 0)
-        stream->subscriber->add(std::exchange(some, {.time = stamp_}));
-    }
-    stream->subscriber->add(std::move(some));
-    stream->subscriber->add({.synced = true});
+    if (view) return GnmiNotification{.time = stamp(), .updates = view->describe(all_rows())};
+    if (!check_model_scope(scope)) return std::unexpected(view.error());
+    GnmiUpdate configured = HELIO_TRY(config_.get(path));
+    return GnmiNotification{.time = stamp(), .updates = {std::move(configured)}};
+  }
+
+  std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request,
+                                        const GnmiPatience& patience) override {
+    auto stream = std::make_unique<SubscriberStream>(
+        StateView::of(request.scope, request.paths, habits_.needs_target), patience.stop);
+    const std::scoped_lock lock(mutex_);
+    if (!request.updates_only)
+      stream->subscriber->add(std::make_shared<Publication>(Publication{stamp(), all_rows()}));
+    stream->subscriber->add(nullptr);
+    subscribers_.remove_if([](const std::weak_ptr<Subscriber>& each) { return each.expired(); });
     subscribers_.push_back(stream->subscriber);
     return stream;
   }
 
  private:
-  // Of a port on side A. By default, unlike any real one.
-  struct State {
-    TorId peer = kAllTors;
+  // Of one ToR. The state of a circuit shows on side A; side B is "blocked" unless it has failed.
+  struct Ports {
+    PortSetting ordered{kNoTor, kNoTor};  // What the hardware has been told.
+    bool gave_up = false;
+    TorId forwarded = kNoTor;
+    TorId peer = kNoTor;  // These three are as published.
     std::string_view status;
+    std::string_view receive_status;
   };
 
   void keep_time(const std::stop_token& stop) {
@@ -144,91 +116,124 @@ class GnmiDevice final : public GnmiTarget {
     while (!stop.stop_requested()) {
       const Time due = due_;
       const Time now = steady_now();
-      changed_.wait_for(lock, stop, std::min(due, now + 1h) - now, [&] { return due_ < due; });
-      advance();
+      if (!changed_.wait_for(lock, stop, std::min(due, now + 1h) - now, [&] { return due_ < due; }))
+        advance();
     }
   }
 
   void advance() {
+    const Time now = steady_now();
+    for (; !orders_.empty() && orders_.front().first <= now; orders_.pop_front()) {
+      optics_.apply(now, {}, orders_.front().second);
+      for (const PortSetting& order : orders_.front().second) {
+        ports_[order.src].ordered = order;
+        touch(order.src, false);
+      }
+    }
+    if (!to_forward_.empty()) publish(now);  // A mirror that had turned already is tuned at once.
     DeviceNews news;
-    due_ = optics_.poll(steady_now(), news);
-    for (const PortReport report : news.ports) {
-      gave_up_[report.src] = !report.tuned;
-      touched_.add(report.src);
-    }
-    if (news.failed) {
-      std::ranges::set_symmetric_difference(failed_, *news.failed, std::back_inserter(flipped_));
-      failed_ = *news.failed;
-    }
-    for (const SwitchPort port : flipped_) {
+    due_ = optics_.poll(now, news);
+    for (const PortReport report : news.ports) touch(report.src, !report.tuned);
+    if (news.failed) take_failures(*news.failed);
+    publish(now);
+    if (!orders_.empty()) due_ = std::min(due_, orders_.front().first);
+    if (!to_publish_.empty()) due_ = std::min(due_, publish_at_);
+  }
+
+  void touch(TorId src, bool gave_up) {
+    ports_[src].gave_up = gave_up;
+    to_forward_.add(src);
+    to_publish_.add(src);
+  }
+
+  void take_failures(const std::vector<SwitchPort>& failed) {
+    std::vector<SwitchPort> flipped;
+    std::ranges::set_symmetric_difference(std::exchange(failed_, failed), failed,
+                                          std::back_inserter(flipped));
+    for (const SwitchPort port : flipped) {
+      to_publish_.add(port.tor);
       const TorId src = port.receives ? optics_.matching().src_of(port.tor) : port.tor;
-      if (src == kNoTor) continue;
-      gave_up_[src] = true;
-      touched_.add(src);
+      if (src != kNoTor) touch(src, true);
     }
-    if (!touched_.empty() || !flipped_.empty()) publish();
   }
 
-  void publish() {
-    GnmiNotification notification;
+  void forward() {
     std::vector<Forwarder::Path> paths;
-    touched_.drain([&](TorId src) {
-      describe_a(src, std::exchange(published_[src], state_of(src)), notification);
+    to_forward_.drain([&](TorId src) {
       const TorId lit = optics_.tuned(src) ? optics_.matching().dst_of(src) : kNoTor;
-      if (std::exchange(forwarded_[src], lit) != lit) paths.push_back({src, lit});
+      if (std::exchange(ports_[src].forwarded, lit) != lit) paths.push_back({src, lit});
     });
-    for (const SwitchPort port : std::exchange(flipped_, {})) {
-      if (port.receives) describe_b(port.tor, notification);
-    }
     if (forwarder_ != nullptr && !paths.empty()) forwarder_->forward(paths);
-    const Duration unix_time = std::chrono::system_clock::now().time_since_epoch();
-    notification.time = stamp_ = std::max(stamp_ + 1, unix_time.count());
-    std::erase_if(subscribers_, [&](const std::weak_ptr<Subscriber>& each) {
-      const std::shared_ptr<Subscriber> subscriber = each.lock();
-      if (subscriber) subscriber->add(notification);
-      return !subscriber;
-    });
   }
 
-  [[nodiscard]] State state_of(TorId src) const {
-    const PortSetting setting = config_.setting(src);
-    std::string_view status = optics_.tuned(src) ? model_.tuned : model_.tuning;
-    if (setting.dst == kNoTor || setting.blocked || (gave_up_[src] && !optics_.tuned(src)))
-      status = "blocked";
-    if (optics_.has_failed({src, false})) status = model_.failed;
-    return {setting.dst, status};
+  void publish(Time now) {
+    forward();
+    if (habits_.polls || habits_.merges_updates) {
+      const Duration period = habits_.polls ? kPollPeriod : kMergePeriod;
+      const bool waits = publish_at_ != kLongAgo && (publish_at_ == kNever || now < publish_at_);
+      publish_at_ =
+          waits && !to_publish_.empty() ? std::min(publish_at_, next_multiple(now, period)) : kNever;
+      if (waits) return;
+    }
+    auto news = std::make_shared<Publication>();
+    to_publish_.drain([&](TorId tor) { update_rows(tor, news->rows); });
+    if (news->rows.empty()) return;
+    news->time = stamp();
+    for (const std::weak_ptr<Subscriber>& each : subscribers_) {
+      if (const std::shared_ptr<Subscriber> subscriber = each.lock()) subscriber->add(news);
+    }
   }
-  // The leaves that differ from `known`.
-  void describe_a(TorId src, State known, GnmiNotification& notification) const {
-    const auto [peer, status] = state_of(src);
-    if (peer != known.peer)
-      add_leaf(model_.peer_path, {src, false}, peer == kNoTor ? "" : port_name({peer, true}), notification);
-    if (status != known.status) add_leaf(model_.status_path, {src, false}, status, notification);
+
+  void update_rows(TorId tor, std::vector<PortRow>& rows) {
+    Ports& ports = ports_[tor];
+    const TorId peer = (habits_.peer_first ? config_.setting(tor) : ports.ordered).dst;
+    std::string_view status = model_.tuning;
+    if (ports.ordered.dst == kNoTor || ports.ordered.blocked || ports.gave_up) status = "blocked";
+    if (optics_.tuned(tor)) status = model_.tuned;
+    if (optics_.has_failed({tor, false})) status = model_.failed;
+    const PortRow row{{tor, false},
+                      peer,
+                      status,
+                      std::exchange(ports.peer, peer) != peer,
+                      std::exchange(ports.status, status) != status};
+    if (row.new_peer || row.new_status) rows.push_back(row);
+    status = optics_.has_failed({tor, true}) ? std::string_view(model_.failed) : "blocked";
+    if (std::exchange(ports.receive_status, status) != status)
+      rows.push_back({{tor, true}, kNoTor, status, false});
   }
-  // The state of a circuit shows on side A. Side B is "blocked" unless it has failed.
-  void describe_b(TorId dst, GnmiNotification& notification) const {
-    add_leaf(model_.status_path, {dst, true}, optics_.has_failed({dst, true}) ? model_.failed : "blocked",
-             notification);
+
+  [[nodiscard]] std::vector<PortRow> all_rows() const {
+    std::vector<PortRow> rows;
+    rows.reserve(2 * ports_.size());
+    for (const TorId tor : ports_.ids()) {
+      rows.push_back({{tor, false}, ports_[tor].peer, ports_[tor].status});
+      rows.push_back({{tor, true}, kNoTor, ports_[tor].receive_status});
+    }
+    return rows;
   }
-  static void add_leaf(const std::string& pattern, SwitchPort port, std::string_view text,
-                       GnmiNotification& notification) {
-    notification.updates.push_back({for_port(pattern, port_name(port)), fmt::format("\"{}\"", text)});
+
+  [[nodiscard]] GnmiTime stamp() const {
+    const auto now = std::chrono::system_clock::now();
+    const Duration time = (habits_.stamps_backwards ? started_ - (now - started_) : now).time_since_epoch();
+    return habits_.stamps_in_seconds ? time / 1s : time.count();
   }
 
   const OcsModel model_;
+  const Habits habits_;
+  const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
   Forwarder* forwarder_;
+  std::mutex writing_;
   std::mutex mutex_;  // Guards all that follows.
   std::condition_variable_any changed_;
   OcsConfig config_;
+  std::deque<std::pair<Time, std::vector<PortSetting>>> orders_;  // On their way to the hardware.
   Optics optics_;
-  IdVector<TorId, bool> gave_up_;
-  IdVector<TorId, State> published_;
-  IdVector<TorId, TorId> forwarded_;
+  IdVector<TorId, Ports> ports_;
   std::vector<SwitchPort> failed_;
-  std::vector<SwitchPort> flipped_;  // These two are yet to be published.
-  WorkList<TorId> touched_;
+  WorkList<TorId> to_forward_;
+  WorkList<TorId> to_publish_;
   std::list<std::weak_ptr<Subscriber>> subscribers_;
-  GnmiTime stamp_ = 0;
+  Time publish_at_ = kLongAgo;
   Time due_ = kNever;
   std::jthread timer_;
 };

@@ -2,6 +2,7 @@
 
 #include "drivers/gnmi/transport.h"
 #include "emulation/device/forwarder.h"
+#include "emulation/device/habits.h"
 #include "fabric/fabric.h"
 
 namespace heliostat {
@@ -9,6 +10,7 @@ namespace heliostat {
 struct DeviceOptions {
   std::uint64_t seed = 0;
   std::vector<SwitchPort> failed;  // For good.
+  Habits habits;
   Forwarder* forwarder = nullptr;  // Outlives the device. Without one, the device only keeps state.
 };
 

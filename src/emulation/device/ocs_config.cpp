@@ -1,25 +1,41 @@
 #include "emulation/device/ocs_config.h"
 
+#include <fmt/format.h>
+
 #include <charconv>
-#include <nlohmann/json.hpp>
 
 #include "base/result.h"
+#include "emulation/device/state_view.h"
 
 namespace heliostat {
 namespace {
+
+constexpr std::string_view kConnections = "/sonic-ocs/OCS_CROSS_CONNECT/OCS_CROSS_CONNECT_LIST";
+constexpr std::string_view kPortSettings = "/sonic-ocs/OCS_PORT/OCS_PORT_LIST";
+
+simdjson::simdjson_result<simdjson::dom::element> member_of(simdjson::dom::element value,
+                                                            std::string_view name) {
+  simdjson::dom::object object;
+  if (value.get(object) != simdjson::SUCCESS) return simdjson::NO_SUCH_FIELD;
+  for (auto [key, member] : object) {
+    if (key.substr(key.find(':') + 1) == name) return simdjson::dom::element(member);
+  }
+  return simdjson::NO_SUCH_FIELD;
+}
 
 std::unexpected<GnmiError> invalid(std::string message) {
   return std::unexpected(GnmiError{GnmiError::Code::kInvalidArgument, std::move(message)});
 }
 
 std::unexpected<GnmiError> no_such_path(std::string_view path) {
-  return std::unexpected(GnmiError{GnmiError::Code::kNotFound, fmt::format("cannot set {}", path)});
+  return std::unexpected(
+      GnmiError{GnmiError::Code::kNotFound, fmt::format("there is no configuration at {}", path)});
 }
 
 }  // namespace
 
 std::string port_name(SwitchPort port) {
-  return fmt::format("{}{}", port.tor.value + 1, port.receives ? 'B' : 'A');
+  return std::to_string(port.tor.value + 1) + (port.receives ? 'B' : 'A');
 }
 
 std::optional<SwitchPort> parse_port_name(std::string_view name, std::size_t ports) {
@@ -29,13 +45,32 @@ std::optional<SwitchPort> parse_port_name(std::string_view name, std::size_t por
   return number >= 1 && number <= ports && port_name(port) == name ? std::optional(port) : std::nullopt;
 }
 
-OcsConfig::OcsConfig(std::size_t ports) : matching_(ports), blocked_(ports, false) {}
+GnmiResult<> check_model_scope(const GnmiScope& scope) {
+  if (!scope.target.ends_with("_DB") && (scope.origin.empty() || scope.origin == OcsModel().origin))
+    return {};
+  return std::unexpected(GnmiError{
+      GnmiError::Code::kUnimplemented,
+      fmt::format("cannot do that in the target \"{}\" and the origin \"{}\"", scope.target, scope.origin)});
+}
 
-GnmiResult<std::vector<PortSetting>> OcsConfig::apply(const GnmiSet& set) {
+OcsConfig::OcsConfig(std::size_t ports, bool needs_wrapping)
+    : needs_wrapping_(needs_wrapping), matching_(ports), blocked_(ports, false), touched_(ports, false) {}
+
+GnmiResult<> OcsConfig::admit(const GnmiSet& set) {
   if (set.election < master_)
     return std::unexpected(
         GnmiError{GnmiError::Code::kPermissionDenied, "a higher election_id has been seen"});
   master_ = set.election;
+  return check_model_scope(set.scope);
+}
+
+void OcsConfig::remember(TorId src) {
+  if (!touched_[src]) before_.push_back(setting(src));
+  touched_[src] = true;
+}
+
+GnmiResult<std::vector<PortSetting>> OcsConfig::apply(const GnmiSet& set) {
+  for (const PortSetting& old : before_) touched_[old.src] = false;
   before_.clear();
   const auto change_all = [&]() -> GnmiResult<> {
     for (const std::string& path : set.deletes) HELIO_TRY(remove(path));
@@ -43,17 +78,19 @@ GnmiResult<std::vector<PortSetting>> OcsConfig::apply(const GnmiSet& set) {
     return {};
   };
   if (const GnmiResult<> done = change_all(); !done) {
-    for (const auto& [src, old] : before_) {
-      matching_.connect(src, old.dst);
-      blocked_[src] = old.blocked;
+    for (const auto& [src, dst, blocked] : before_) {
+      matching_.connect(src, dst);
+      blocked_[src] = blocked;
     }
     return std::unexpected(done.error());
   }
   std::vector<PortSetting> changed;
-  for (const auto& [src, old] : before_) {
+  for (const PortSetting& old : before_) {
+    const TorId src = old.src;
     if (old.dst != kNoTor && old.dst != matching_.dst_of(src)) changed.push_back({src, kNoTor});
   }
-  for (const auto& [src, old] : before_) {
+  for (const PortSetting& old : before_) {
+    const TorId src = old.src;
     if (matching_.dst_of(src) != kNoTor && old != setting(src)) changed.push_back(setting(src));
   }
   return changed;
@@ -62,7 +99,14 @@ GnmiResult<std::vector<PortSetting>> OcsConfig::apply(const GnmiSet& set) {
 GnmiResult<> OcsConfig::remove(const std::string& path) {
   const std::string plain = without_modules(path);
   const std::optional<std::string_view> id = connection_path_.match(plain);
-  if (!id) return no_such_path(path);
+  if (!id && !is_under(kConnections, plain)) return no_such_path(path);
+  if (!id) {
+    for (const TorId src : matching_.tors()) {
+      remember(src);
+      matching_.connect(src, kNoTor);
+    }
+    return {};
+  }
   const PortSetting named = HELIO_TRY(parse_id(*id));
   remember(named.src);
   if (matching_.dst_of(named.src) == named.dst) matching_.connect(named.src, kNoTor);
@@ -71,23 +115,61 @@ GnmiResult<> OcsConfig::remove(const std::string& path) {
 
 GnmiResult<> OcsConfig::update(const GnmiUpdate& change) {
   const std::string plain = without_modules(change.path);
-  if (const auto id = connection_path_.match(plain)) return connect(*id, change.value);
+  if (const auto id = connection_path_.match(plain)) return connect(*id, change);
   const std::optional<SwitchPort> port =
       parse_port_name(block_path_.match(plain).value_or(""), blocked_.size());
   if (!port || port->receives) return no_such_path(change.path);
-  if (change.value != model_.block_value && change.value != model_.unblock_value)
+  const std::string value = simdjson::minify(HELIO_TRY(unwrap(change, "config_status")));
+  if (value != model_.block_value && value != model_.unblock_value)
     return invalid(fmt::format("{} must be {} or {}", change.path, model_.block_value, model_.unblock_value));
   remember(port->tor);
-  blocked_[port->tor] = change.value == model_.block_value;
+  blocked_[port->tor] = value == model_.block_value;
   return {};
 }
 
-GnmiResult<> OcsConfig::connect(std::string_view id, const std::string& value) {
+GnmiResult<simdjson::dom::element> OcsConfig::unwrap(const GnmiUpdate& change, std::string_view name) {
+  simdjson::dom::element value;
+  if (parser_.parse(change.value).get(value) != simdjson::SUCCESS)
+    return invalid(fmt::format("the value of {} is not JSON", change.path));
+  simdjson::dom::element inner;
+  if (member_of(value, name).get(inner) != simdjson::SUCCESS) {
+    if (needs_wrapping_)
+      return invalid(fmt::format("the value of {} must be inside \"{}\"", change.path, name));
+    return value;
+  }
+  if (!change.path.ends_with(']')) return inner;
+  if (inner.at(0).get(value) == simdjson::SUCCESS) return value;
+  return invalid(fmt::format("{} must be an array", name));
+}
+
+GnmiResult<GnmiUpdate> OcsConfig::get(const std::string& path) const {
+  const std::string plain = without_modules(path);
+  const bool connections = is_under(kConnections, plain);
+  if (connections == is_under(kPortSettings, plain)) return no_such_path(path);
+  std::vector<std::string> entries;
+  for (const TorId src : matching_.tors()) {
+    const std::string a = port_name({src, false});
+    if (!connections) {
+      entries.push_back(fmt::format(R"({{"simplex_port_id":"{}","config_status":{}}})", a,
+                                    blocked_[src] ? model_.block_value : model_.unblock_value));
+    } else if (const TorId dst = matching_.dst_of(src); dst != kNoTor) {
+      entries.push_back(fmt::format(R"({{"cross_connect_id":"{0}-{1}","a_side":"{0}","b_side":"{1}"}})", a,
+                                    port_name({dst, true})));
+    }
+  }
+  const std::string_view table = connections ? "OCS_CROSS_CONNECT" : "OCS_PORT";
+  const std::string list = fmt::format("{}_LIST\":[{}]", table, fmt::join(entries, ","));
+  return GnmiUpdate{path, plain.ends_with("_LIST")
+                              ? fmt::format(R"({{"sonic-ocs:{}}})", list)
+                              : fmt::format(R"({{"sonic-ocs:{}":{{"{}}}}})", table, list)};
+}
+
+GnmiResult<> OcsConfig::connect(std::string_view id, const GnmiUpdate& change) {
   const PortSetting named = HELIO_TRY(parse_id(id));
-  const auto leaves = nlohmann::json::parse(value, nullptr, false);
-  const auto says = [&](const std::string& leaf, SwitchPort port) {
-    const auto found = leaves.find(leaves.contains(leaf) ? leaf : "sonic-ocs:" + leaf);
-    return found != leaves.end() && *found == port_name(port);
+  const simdjson::dom::element leaves = HELIO_TRY(unwrap(change, "OCS_CROSS_CONNECT_LIST"));
+  const auto says = [&](std::string_view leaf, SwitchPort port) {
+    std::string_view text;
+    return member_of(leaves, leaf).get(text) == simdjson::SUCCESS && text == port_name(port);
   };
   if (!says("a_side", {named.src, false}) || !says("b_side", {named.dst, true}))
     return invalid(fmt::format("{} needs an a_side and a b_side that match its name", id));

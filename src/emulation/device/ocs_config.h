@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <simdjson.h>
 
 #include "agents/switch/switch_driver.h"
 #include "drivers/gnmi/ocs_model.h"
@@ -13,29 +13,42 @@ namespace heliostat {
 std::string port_name(SwitchPort port);
 std::optional<SwitchPort> parse_port_name(std::string_view name, std::size_t ports);
 
+// Refuses SONiC's databases, and origins other than the default.
+GnmiResult<> check_model_scope(const GnmiScope& scope);
+
 // The configuration of an emulated device, in SONiC's OCS model. Not thread-safe.
 class OcsConfig {
  public:
-  explicit OcsConfig(std::size_t ports);
+  OcsConfig(std::size_t ports, bool needs_wrapping);
+
+  // Refuses a Set whose id is below one that it has admitted.
+  GnmiResult<> admit(const GnmiSet& set);
 
   // All or nothing. Returns the settings that have changed, with the disconnections first.
   GnmiResult<std::vector<PortSetting>> apply(const GnmiSet& set);
   [[nodiscard]] PortSetting setting(TorId src) const { return {src, matching_.dst_of(src), blocked_[src]}; }
+  // The cross-connects or the ports' settings, as JSON.
+  [[nodiscard]] GnmiResult<GnmiUpdate> get(const std::string& path) const;
 
  private:
   GnmiResult<> remove(const std::string& path);
   GnmiResult<> update(const GnmiUpdate& change);
-  GnmiResult<> connect(std::string_view id, const std::string& value);
+  GnmiResult<> connect(std::string_view id, const GnmiUpdate& change);
   [[nodiscard]] GnmiResult<PortSetting> parse_id(std::string_view id) const;
-  void remember(TorId src) { before_.try_emplace(src, setting(src)); }
+  // The value without its wrapping.
+  [[nodiscard]] GnmiResult<simdjson::dom::element> unwrap(const GnmiUpdate& change, std::string_view name);
+  void remember(TorId src);
 
   OcsModel model_;
+  bool needs_wrapping_;
   PathPattern connection_path_{model_.connection_path};
   PathPattern block_path_{model_.block_path};
+  simdjson::dom::parser parser_;
   Matching matching_;
   IdVector<TorId, bool> blocked_;
   std::optional<ElectionId> master_;
-  std::map<TorId, PortSetting> before_;  // Of the ports that this transaction has touched.
+  std::vector<PortSetting> before_;  // Of the ports that this transaction has touched.
+  IdVector<TorId, bool> touched_;
 };
 
 }  // namespace heliostat

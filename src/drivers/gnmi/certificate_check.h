@@ -1,0 +1,11 @@
+#pragma once
+
+#include "drivers/gnmi/devices_file.h"
+
+namespace heliostat {
+
+// Refuses the agent's certificate or the authority if it is not valid now. A device says no more of it than
+// that the connection has closed.
+Result<> check_certificate_dates(const DeviceSettings& device, const GnmiEndpoint& endpoint);
+
+}  // namespace heliostat

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "drivers/gnmi/devices_file.h"
+#include "drivers/gnmi/ocs_terms.h"
+
+namespace heliostat {
+
+// Translates between ToRs and one device's paths and values. Any number of threads may call it.
+class OcsCodec {
+ public:
+  virtual ~OcsCodec() = default;
+
+  [[nodiscard]] virtual GnmiSubscription subscription() const = 0;
+  [[nodiscard]] virtual Result<StateChanges> read_state(const GnmiNotification& notification) const = 0;
+  // Fails if the device's ports are not the cabled ones.
+  [[nodiscard]] virtual Result<> check_cabling(const DeviceState& state) const = 0;
+
+  // The branches that hold the cross-connects and the blocks. The second is empty if the model has none.
+  [[nodiscard]] virtual std::string connections_branch() const = 0;
+  [[nodiscard]] virtual std::string blocks_branch() const = 0;
+  // `state` names any peers that are not cabled.
+  [[nodiscard]] virtual Result<DeviceConfig> read_config(const GnmiNotification& connections,
+                                                         const GnmiNotification& blocks,
+                                                         const DeviceState& state) const = 0;
+
+  [[nodiscard]] virtual GnmiSet write(const ConfigChanges& changes) const = 0;
+};
+
+// The settings outlive it.
+std::unique_ptr<OcsCodec> make_ocs_codec(const DeviceSettings& device);
+
+}  // namespace heliostat

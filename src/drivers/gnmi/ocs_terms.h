@@ -1,0 +1,62 @@
+// What a device is told and what it says, by ToR and whatever its model.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "fabric/circuit.h"
+
+namespace heliostat {
+
+// The port that light leaves by. With neither field, there is none.
+struct Peer {
+  TorId tor = kNoTor;
+  std::string uncabled;  // Its name, if no ToR receives from it.
+
+  [[nodiscard]] bool none() const { return tor == kNoTor && uncabled.empty(); }
+  friend bool operator==(const Peer&, const Peer&) = default;
+};
+
+enum class PortStatus : std::uint8_t { kAbsent, kDark, kTuning, kTuned, kFailed };
+
+// What one notification says.
+struct StateChanges {
+  std::vector<std::pair<TorId, Peer>> peers;
+  std::vector<std::pair<SwitchPort, PortStatus>> statuses;
+  bool all_gone = false;
+};
+
+// What a device has said of one ToR's two ports.
+struct PortState {
+  Peer peer;
+  PortStatus status = PortStatus::kAbsent;
+  PortStatus receive_status = PortStatus::kAbsent;
+
+  friend bool operator==(const PortState&, const PortState&) = default;
+};
+using DeviceState = IdVector<TorId, PortState>;
+
+inline void update_state(DeviceState& state, const StateChanges& changes) {
+  for (const auto& [src, peer] : changes.peers) state[src].peer = peer;
+  for (const auto& [port, status] : changes.statuses)
+    (port.receives ? state[port.tor].receive_status : state[port.tor].status) = status;
+}
+
+// What a device's configuration asks of the port that a ToR transmits to.
+struct PortConfig {
+  Peer peer;
+  std::optional<bool> blocked;
+};
+using DeviceConfig = IdVector<TorId, PortConfig>;
+
+// One transaction, from top to bottom.
+struct ConfigChanges {
+  std::vector<std::pair<TorId, Peer>> disconnect;
+  std::vector<std::pair<TorId, bool>> block;
+  std::vector<std::pair<TorId, TorId>> connect;
+
+  [[nodiscard]] bool empty() const { return disconnect.empty() && block.empty() && connect.empty(); }
+};
+
+}  // namespace heliostat
