@@ -199,7 +199,7 @@ TEST_F(Session, ADeviceThatAlwaysTakesASecondIsNotSilent) {
   for (int move = 0; move < 20; ++move) {
     set(move % 2 == 0 ? 1 : kNone);
     now_ += 1s;
-    EXPECT_TRUE(poll().silent_since == kNever || move < 16) << move;
+    EXPECT_TRUE(poll().silent_since == kNever || move == 0) << move;
     say(move % 2 == 0 ? kTuned : kDark, move % 2 == 0 ? 1 : kNone);
   }
 }

@@ -1,5 +1,6 @@
 """Switch agents that drive `heliostat device` processes over gNMI."""
 
+import signal
 import socket
 import subprocess
 
@@ -73,8 +74,28 @@ def test_a_run_with_every_spine_behind_gnmi_keeps_the_promises(heliostat, tmp_pa
     assert (tmp_path / "r" / "nodes.log").read_text().count("is in contact with the device") >= 2
 
 
-def test_circuits_survive_the_agent_and_come_back_after_the_device_reboots(rig, device):
+def test_a_frozen_device_is_a_trouble_and_needs_go_around_it(rig, device):
     device.start()
+    write_devices(rig.folder, device, "timeout_ms = 600000")
+    restart_agent(rig)
+    wait_until(lambda: metric(rig, "device_reachable") == 1)
+    rig.healthy()
+    device.process.send_signal(signal.SIGSTOP)
+    rig.status_when(lambda status: any(f"{AGENT}: its device has not answered" in each for each in status["troubles"]))
+    rows = "".join(f"0,{tor},{tor + 8},75000000000,10000000\n" for tor in range(4))
+    (rig.folder.parent / "needs.csv").write_text("start_us,src,dst,bytes,duration_us\n" + rows)
+    with subprocess.Popen([device.command[0], "replay", "needs.csv", "--cluster", rig.folder], cwd=rig.folder.parent) as replay:
+        try:
+            wait_until(lambda: {(SPINE + 1, tor, tor + 8) for tor in range(4)} <= rig.circuits("lit"))
+        finally:
+            replay.kill()
+    device.process.send_signal(signal.SIGCONT)
+    rig.status_when(lambda status: not any("device" in each for each in status["troubles"]))
+
+
+@pytest.mark.parametrize("habits", [[], ["--habit", "sonic"]], ids=["prompt", "sonic"])
+def test_circuits_survive_the_agent_and_come_back_after_the_device_reboots(rig, device, habits):
+    device.start(*habits)
     write_devices(rig.folder, device)
     restart_agent(rig)
     wait_until(lambda: metric(rig, "device_reachable") == 1)
@@ -89,7 +110,7 @@ def test_circuits_survive_the_agent_and_come_back_after_the_device_reboots(rig, 
     rig.kill("controller:0", "controller:1", "controller:2")
     device.kill()
     wait_until(lambda: metric(rig, "device_reachable") == 0)
-    device.start()
+    device.start(*habits)
     wait_until(lambda: metric(rig, "lit_circuits") == len(PAIRS))
     assert metric(rig, "repeated_moves_total") >= len(PAIRS)
 

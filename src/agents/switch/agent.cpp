@@ -111,6 +111,10 @@ void SwitchAgent::answer_observers(Time now, Outbox& out) {
 
 Record SwitchAgent::record(Time now, const RecordRequest& request) const {
   Record record{.incarnation = boot_, .as_of = now, .ready = serving(now), .applied = applied()};
+  if (device_quiet(now)) {
+    record.faults.push_back(fmt::format("its device has not answered for {:.1f} s",
+                                        in_ms(now - mover_.device_silent_since()) / 1000));
+  }
   if (request.known) events_.fill(request, record);
   return record;
 }
@@ -118,7 +122,9 @@ Record SwitchAgent::record(Time now, const RecordRequest& request) const {
 Time SwitchAgent::report(Time now, Outbox& out) {
   if (!leader_) return kNever;
   const Time news_due = mover_.has_news() ? reported_at_ + control_.batch * kBatchesPerStatus : kNever;
-  if (now < news_due && !owes_answer_ && said_serving_ == serving(now)) return news_due;
+  const bool silent = mover_.device_silent_since() != kNever;
+  if (now < news_due && !owes_answer_ && said_serving_ == serving(now) && said_silent_ == silent)
+    return news_due;
 
   SwitchStatus news = status(now);
   news.sequence = ++reports_;
@@ -127,6 +133,7 @@ Time SwitchAgent::report(Time now, Outbox& out) {
   out.send(*leader_, std::move(news));
   owes_answer_ = false;
   said_serving_ = serving(now);
+  said_silent_ = silent;
   reported_at_ = now;
   return kNever;
 }
@@ -138,6 +145,7 @@ SwitchStatus SwitchAgent::status(Time now) const {
           .wants_whole = gate_.wants_whole(),
           .serving = serving(now),
           .failed = mover_.failed_ports(),
+          .device_silent = mover_.device_silent_since() != kNever,
           .lease = control_.lease};
 }
 

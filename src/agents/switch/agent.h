@@ -31,7 +31,10 @@ class SwitchAgent final : public Node {
   void take(Time now, HostId host, const Uplink& uplink, Outbox& out);
   Time report(Time now, Outbox& out);
   void answer_observers(Time now, Outbox& out);
-  [[nodiscard]] bool serving(Time now) const { return mover_.can_move(now); }
+  [[nodiscard]] bool serving(Time now) const { return mover_.can_move(now) && !device_quiet(now); }
+  [[nodiscard]] bool device_quiet(Time now) const {
+    return mover_.device_silent_since() <= now - control_.quiet_after;
+  }
   [[nodiscard]] Epoch applied() const { return gate_.applied().epoch; }
   [[nodiscard]] SwitchStatus status(Time now) const;
   void remember(Time began, SwitchCommand command);
@@ -50,6 +53,7 @@ class SwitchAgent final : public Node {
   std::optional<NodeId> leader_;
   bool owes_answer_ = false;
   bool said_serving_ = false;
+  bool said_silent_ = false;
   Time reported_at_ = kLongAgo;
   std::uint64_t reports_ = 0;
   std::uint64_t fenced_ = 0;

@@ -11,14 +11,16 @@ StallWatch::StallWatch(const Fabric& fabric)
       room_((fabric.demand_aware.spines + 2) / 4),
       switches_(fabric.spine_count()) {}
 
-StallWatch::Step StallWatch::advance(Time now, SpineId spine, bool busy) {
+StallWatch::Step StallWatch::advance(Time now, SpineId spine, bool busy, bool device_silent) {
   Silence& silence = switches_[spine];
   if (!busy || silence.stalled) return {};
-  if (silence.ask_at == kNever) silence.ask_at = now + ask_after_;
-  if (now < silence.ask_at) return {.next = silence.ask_at};
-  const bool ask = silence.overdue_at == kNever;
-  if (ask) silence.overdue_at = now + patience_;
-  if (now < silence.overdue_at) return {.ask = ask, .next = silence.overdue_at};
+  if (!device_silent) {
+    if (silence.ask_at == kNever) silence.ask_at = now + ask_after_;
+    if (now < silence.ask_at) return {.next = silence.ask_at};
+    const bool ask = silence.overdue_at == kNever;
+    if (ask) silence.overdue_at = now + patience_;
+    if (now < silence.overdue_at) return {.ask = ask, .next = silence.overdue_at};
+  }
   if (room_ == 0) return {};
   --room_;
   silence.stalled = true;

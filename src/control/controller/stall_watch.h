@@ -20,8 +20,9 @@ class StallWatch {
 
   explicit StallWatch(const Fabric& fabric);
 
-  // `busy` is whether the switch has been sent moves that it has not reported done.
-  Step advance(Time now, SpineId spine, bool busy);
+  // `busy` is whether the switch has been sent moves that it has not reported done. A switch that says that
+  // its device is silent has stalled at once.
+  Step advance(Time now, SpineId spine, bool busy, bool device_silent = false);
   // Call when the switch is heard, or out of use anyway. Returns whether it had counted as stalled.
   bool reset(SpineId spine);
   [[nodiscard]] bool stalled(SpineId spine) const { return switches_[spine].stalled; }

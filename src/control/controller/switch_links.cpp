@@ -38,7 +38,7 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
   verify(spine, link);
   update_usable(now, spine);
   if (planner_ != nullptr) pass_on_news(now, spine, before, status);
-  end_stall(spine);
+  if (!status.device_silent) end_stall(spine);
 }
 
 // A leader has applied every entry that committed before its term, and a switch is sent only committed
@@ -177,7 +177,8 @@ Time SwitchLinks::watch_for_stall(Time now, SpineId spine, Outbox& out) {
     end_stall(spine);  // To leave room for another.
     return kNever;
   }
-  const StallWatch::Step step = stalls_.advance(now, spine, link.status.settled < link.sent);
+  const StallWatch::Step step =
+      stalls_.advance(now, spine, link.status.settled < link.sent, link.status.device_silent);
   if (step.ask) queue_.send(spine, command_for(spine), out);
   if (step.stalled) {
     out.notes.push_back(fmt::format("{} has stalled; its moves go to other spines", node_of(spine).name()));

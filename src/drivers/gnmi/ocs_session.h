@@ -70,13 +70,14 @@ class OcsSession {
     }
   };
 
-  // How long the device usually takes. One long wait teaches it little.
+  // How long the device usually takes. After the first, one long wait teaches it little.
   struct Pace {
-    Duration usual{};
+    std::optional<Duration> usual;
 
-    [[nodiscard]] Duration limit(Duration grace) const { return grace + (4 * usual); }
+    [[nodiscard]] Duration limit(Duration grace) const { return grace + (4 * usual.value_or(0ns)); }
     void learn(Duration taken, Duration grace) {
-      usual += (std::clamp(taken, 0ns, 2 * limit(grace)) - usual) / 16;
+      taken = std::max(taken, 0ns);
+      usual = usual ? *usual + ((std::min(taken, 2 * limit(grace)) - *usual) / 16) : taken;
     }
   };
   using SentPorts = std::deque<std::pair<Time, TorId>>;
