@@ -7,11 +7,36 @@
 #include "runtime/system/clock.h"
 
 namespace heliostat {
+namespace {
+
+// For a cluster with no emulation whose real ToRs are not listed yet.
+class TorsWithNoTraffic final : public TorDriver {
+ public:
+  explicit TorsWithNoTraffic(Bytes buffer) : buffer_(buffer) {}
+
+  void extend_lease(SpineId /*spine*/, Time /*end*/, Duration /*length*/) override {}
+  Time circuit_up(Time at, const Circuit& /*circuit*/, GrantId /*grant*/) override { return at; }
+  void circuit_down(Time /*at*/, const Circuit& /*circuit*/) override {}
+  [[nodiscard]] bool draining(SpineId /*spine*/, TorId /*src*/) const override { return false; }
+  Time advance(Time /*now*/, Outbox& /*out*/) override { return kNever; }
+  [[nodiscard]] Bytes backlog(TorId /*src*/, TorId /*dst*/) const override { return {}; }
+  [[nodiscard]] Bytes free_buffer(TorId /*tor*/) const override { return buffer_; }
+
+ private:
+  Bytes buffer_;
+};
+
+}  // namespace
 
 Result<std::unique_ptr<Node>> make_live_tor(const Cluster& cluster, HostId host, const Boot& boot) {
   const Site& site = *cluster.site;
   const RealTors tors = HELIO_TRY(load_tors(cluster.folder / kTorsFileName, site));
-  if (tors.empty()) return make_tor_host(site, host, boot);
+  if (tors.empty() && site.layout.first_switch == 0) return make_tor_host(site, host, boot);
+  if (tors.empty()) {
+    return std::make_unique<TorAgent>(site, host, boot, [&](const TorAgentParts& /*agent*/) {
+      return std::make_unique<TorsWithNoTraffic>(site.fabric.buffer);
+    });
+  }
   const TorId self = site.layout.first_tor(host);
   if (!tors[self].socket.empty()) {
     AgentSocket socket = HELIO_TRY(AgentSocket::listen(tors[self].socket));
