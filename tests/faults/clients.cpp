@@ -16,8 +16,8 @@ Operator::Operator(const Site& site, Staffing staffing, const LogCheck& log, con
       history_(history),
       random_(random),
       stop_at_(stop_at),
-      longest_rest_(staffing.outgrows || random.chance(0.5) ? 10ms : 150ms),
-      changes_members_(random.chance(0.4)) {}
+      longest_rest_(staffing.outgrows || staffing.forced || random.chance(0.5) ? 10ms : 150ms),
+      changes_members_(random.chance(0.4) && !staffing.forced) {}
 
 void Operator::receive(Time now, NodeId /*from*/, Message message, Outbox& /*out*/) {
   const auto& reply = std::get<OperatorReply>(message);

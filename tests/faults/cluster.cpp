@@ -47,10 +47,11 @@ void Cluster::add_watched(NodeId id, NodeFactory factory) {
   simulator_.add(id, [this, id, factory = std::move(factory)](Boot boot) -> Result<std::unique_ptr<Node>> {
     const Life life{id, boot.incarnation};
     const SkewedClock clock = draw_clock(random_, boot.now);
-    witnesses_.tell(&Witness::booted, boot.now, life, boot.disk);
+    const Witnesses& witnesses = is_given_up(id) ? *given_up_.at(id) : witnesses_;
+    witnesses.tell(&Witness::booted, boot.now, life, boot.disk);
     witnesses_.tell(&Witness::clock_set, boot.now, life, clock);
     boot.now = clock.own_time(boot.now);
-    return std::make_unique<WatchedNode>(site_, life, HELIO_TRY(factory(std::move(boot))), clock, witnesses_);
+    return std::make_unique<WatchedNode>(site_, life, HELIO_TRY(factory(std::move(boot))), clock, witnesses);
   });
 }
 
@@ -68,9 +69,23 @@ void Cluster::cut_power(NodeId id) {
 }
 
 void Cluster::revive(NodeId id) {
-  if (watched(id) != nullptr) return;
+  if (watched(id) != nullptr || kept_off_.contains(id)) return;
   simulator_.restart(id);
   upset(id);
+}
+
+void Cluster::keep_off(NodeId id, bool off) {
+  if (off) {
+    kept_off_.insert(id);
+    kill(id);
+  } else {
+    kept_off_.erase(id);
+    revive(id);
+  }
+}
+
+void Cluster::give_up(const NodeSet& replicas, const Witnesses& witnesses) {
+  for (const NodeId id : replicas) given_up_[id] = &witnesses;
 }
 
 void Cluster::pause(NodeId id) {

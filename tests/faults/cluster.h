@@ -27,6 +27,11 @@ class Cluster {
   void retire(NodeId id) { simulator_.retire(id); }
   // Does nothing to a node that runs.
   void revive(NodeId id);
+  // Kills it, and lets nothing revive it; or ends that, and revives it.
+  void keep_off(NodeId id, bool off);
+  // From their next boots, only `witnesses` see these replicas' messages.
+  void give_up(const NodeSet& replicas, const Witnesses& witnesses);
+  [[nodiscard]] bool is_given_up(NodeId id) const { return given_up_.contains(id); }
   void pause(NodeId id);
   void resume(NodeId id);
   void jump_clock(NodeId id, Duration forward);
@@ -62,6 +67,8 @@ class Cluster {
   Simulator simulator_;
   std::vector<NodeId> nodes_;
   NodeSet paused_;
+  NodeSet kept_off_;
+  std::map<NodeId, const Witnesses*> given_up_;
   Time paths_calm_since_ = Simulator::kStart;
 };
 

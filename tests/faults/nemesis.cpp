@@ -146,6 +146,7 @@ void Nemesis::kill(NodeId victim, Time until) {
 }
 
 bool Nemesis::may_lose_data(const NodeSet& victims) {
+  if (spares_disks_) return false;
   std::erase_if(amnesiacs_, [&](const auto& entry) {
     return log_.committed() >= entry.second && cluster_.is_present(entry.first) &&
            log_.has_stored(ReplicaId(entry.first.index), log_.committed());

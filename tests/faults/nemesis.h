@@ -50,6 +50,8 @@ class Nemesis : public Witness {
   // as many of them back to it as may lose their data.
   void hunt_earlier_memberships();
 
+  void spare_disks() { spares_disks_ = true; }
+
   // Does what is due, and returns when more is. By `heal_at` everything has been undone.
   Time act();
   [[nodiscard]] const std::vector<Note>& diary() const { return diary_; }
@@ -108,6 +110,7 @@ class Nemesis : public Witness {
   std::map<NodeId, LogIndex> amnesiacs_;
   std::map<std::uint16_t, Era> eras_;  // By the bits of their voters.
   std::vector<Note> diary_;
+  bool spares_disks_ = false;
 };
 
 }  // namespace heliostat::faults

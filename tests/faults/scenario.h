@@ -19,6 +19,7 @@ struct Staffing {
   std::size_t controllers = 0;
   // The operator keeps trying to add them all, which would more than double the voters.
   bool outgrows = false;
+  bool forced = false;  // A resume is forced, and that is the only change of members.
 };
 
 // Leases and timeouts are short, so that many of them pass within a seed.

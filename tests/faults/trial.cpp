@@ -10,6 +10,7 @@
 #include "faults/checks/prepare_check.h"
 #include "faults/checks/reachability_check.h"
 #include "faults/clients.h"
+#include "faults/forcer.h"
 #include "faults/hinter.h"
 #include "faults/narrator.h"
 #include "faults/nemesis.h"
@@ -24,9 +25,10 @@ constexpr Time kHealAt = Simulator::kStart + kHealing;
 constexpr Duration kTimeToConverge = 1s;
 constexpr std::uint64_t kReplayEvery = 32;
 constexpr std::uint64_t kOutgrowEvery = 4;
+constexpr std::uint64_t kForceEvery = 8;
 
-// Every other seed has a second trial, of another kind.
-enum class TrialKind : std::uint8_t { kPlain, kOutgrows, kLooksAhead };
+// Five seeds in eight have a second trial, of another kind.
+enum class TrialKind : std::uint8_t { kPlain, kOutgrows, kLooksAhead, kForced };
 
 class Trial {
  public:
@@ -52,6 +54,9 @@ class Trial {
       witnesses_.join(*witness);
     devices.watch(site, history_, times_, kHealAt);
     if (staffing.outgrows) nemesis_.hunt_earlier_memberships();
+    if (!staffing.forced) return;
+    nemesis_.spare_disks();
+    witnesses_.join(forcer_.emplace(cluster_, log_, history_, random, coverage, kHealAt));
   }
 
   // Makes print_story() tell of every rollout.
@@ -124,7 +129,8 @@ class Trial {
 
   void run_until(Time end) {
     while (simulator().now() < end) {
-      const Time next_fault = std::min(nemesis_.act(), devices_.act(simulator().now()));
+      Time next_fault = std::min(nemesis_.act(), devices_.act(simulator().now()));
+      if (forcer_) next_fault = std::min(next_fault, forcer_->act());
       majority_.review(simulator().now());
       cluster_.step(std::min(end, next_fault));
     }
@@ -182,6 +188,7 @@ class Trial {
   ByteCheck bytes_;
   ConvergenceCheck convergence_;
   Nemesis nemesis_;
+  std::optional<Forcer> forcer_;
   Narrator narrator_;
   std::vector<const Feeder*> feeders_;
   Operator* operator_ = nullptr;
@@ -191,7 +198,8 @@ class Trial {
 Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose, Coverage& coverage) {
   Random random(seed);
   Fabric fabric = draw_fabric(random);
-  const Staffing staffing = draw_staffing(random, kind == TrialKind::kOutgrows, fabric);
+  Staffing staffing = draw_staffing(random, kind == TrialKind::kOutgrows, fabric);
+  staffing.forced = kind == TrialKind::kForced;
   Devices devices(seed, fabric, coverage);
   Site site(fabric, draw_layout(random, fabric));
   site.virtual_time = true;
@@ -223,9 +231,10 @@ std::string run_trial(std::uint64_t seed, TrialKind kind, bool verbose, Coverage
 
 std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   std::string broken = run_trial(seed, TrialKind::kPlain, verbose, coverage);
-  if (!broken.empty() || seed % 2 != 0) return broken;
-  broken = run_trial(seed, seed % kOutgrowEvery == 0 ? TrialKind::kOutgrows : TrialKind::kLooksAhead, verbose,
-                     coverage);
+  const bool forced = seed % kForceEvery == 1;
+  if (!broken.empty() || (seed % 2 != 0 && !forced)) return broken;
+  const TrialKind even = seed % kOutgrowEvery == 0 ? TrialKind::kOutgrows : TrialKind::kLooksAhead;
+  broken = run_trial(seed, forced ? TrialKind::kForced : even, verbose, coverage);
   return broken.empty() ? broken : broken + ", in the seed's second trial";
 }
 

@@ -74,8 +74,9 @@ void Raft::replicate() {
   const LogIndex settled = std::max(applier_.applied(), log_.base().index);
   const auto unapplied_bytes = static_cast<std::int64_t>(log_.bytes_between(settled, log_.last().index));
   const Duration grace = std::max(grace_until_ - pacer_.now(), unapplied_bytes * kGracePerByte);
-  // A member hears of its removal, until that has committed.
-  const Membership committed = log_.members_at(commit_);
+  // A member hears of its removal, until that has committed. One that a forced resume gave up is left alone.
+  const bool same_generation = generation_of(log_.position(commit_).term) == generation_of(term_);
+  const Membership committed = same_generation ? log_.members_at(commit_) : log_.members();
   const ReplicaSet audience = log_.members().all() | committed.all() | committed.unaware;
   for (const ReplicaId id : (audience - ReplicaSet::of(self_)).ids()) {
     const Incarnation receiver = leadership_->incarnation(id);

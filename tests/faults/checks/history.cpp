@@ -21,11 +21,13 @@ History::History(const Site& site) : site_(site), steps_{{.wiring = Wiring(site.
 
 void History::received(Time /*now*/, Life /*to*/, NodeId /*from*/, const Message& message) {
   const auto* request = std::get_if<OperatorRequest>(&message);
-  if (request == nullptr) return;
-  const auto& body = request->body;
-  if (std::holds_alternative<ApplySchedule>(body) || std::holds_alternative<SetPins>(body) ||
-      std::holds_alternative<SetPaused>(body))
-    ++unrefused_attempts_[request->id];
+  if (request != nullptr && is_write(*request)) ++unrefused_attempts_[request->id];
+}
+
+bool History::is_write(const OperatorRequest& request) {
+  const auto& body = request.body;
+  return std::holds_alternative<ApplySchedule>(body) || std::holds_alternative<SetPins>(body) ||
+         std::holds_alternative<SetPaused>(body);
 }
 
 void History::sent(Time /*now*/, Life /*from*/, NodeId /*to*/, const Message& message) {

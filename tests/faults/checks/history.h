@@ -32,7 +32,8 @@ class History : public Witness {
   // Whether nothing that has committed after `since` calls for the circuit to go dark.
   [[nodiscard]] bool keeps(const Circuit& circuit, Epoch since) const;
 
-  // Whether the request is of a kind that takes effect through the log.
+  // Both say whether the request is of a kind that takes effect through the log.
+  static bool is_write(const OperatorRequest& request);
   [[nodiscard]] bool needs_commit(RequestId id) const { return unrefused_attempts_.contains(id); }
   [[nodiscard]] bool has(RequestId id) const { return requests_.contains(id); }
   // Whether every circuit that a committed request ends with has been in the wiring since. If nothing

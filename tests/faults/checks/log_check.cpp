@@ -19,6 +19,10 @@ void LogCheck::booted(Time /*now*/, Life life, const DiskImage& disk) {
 void LogCheck::synced(NodeId node, const DiskOp& op) {
   follow_sole_voter(lives_.at(node), op.bytes);
   learn(ReplicaId(node.index), op.bytes);
+  // Nor does it tell anyone when the entry that left it alone has committed.
+  const Token term = last_led_[lives_.at(node)];
+  if (reigns_.contains(term) && reigns_.at(term).was_alone)
+    commit_until(term, [&] { return members_.voters.size() == 1; });
 }
 
 void LogCheck::follow_sole_voter(Life writer, std::string_view bytes) {

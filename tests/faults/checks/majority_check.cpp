@@ -37,7 +37,10 @@ void MajorityCheck::review(Time now) {
   const std::size_t least_majority = std::max(voters - 1, std::min<std::size_t>(voters, 3)) / 2 + 1;
   std::size_t present = 0;
   for (const ReplicaId id : members.all().ids()) present += cluster_.is_present(node_of(id)) ? 1 : 0;
-  lost_since_ = present < least_majority ? std::min(lost_since_, now) : kNever;
+  // Between a forced resume and its first commit, the log still names the replicas that it gave up.
+  const bool forcing = std::ranges::any_of(members.all().ids(),
+                                           [&](ReplicaId id) { return cluster_.is_given_up(node_of(id)); });
+  lost_since_ = present < least_majority && !forcing ? std::min(lost_since_, now) : kNever;
 
   std::erase_if(unanswered_, [&](const auto& entry) {
     return lost_since_ == kNever || !cluster_.is_present(entry.first.first);
