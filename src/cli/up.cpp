@@ -14,6 +14,12 @@ class Up : public Command {
   Usage usage() override {
     std::vector<Option> options = fabric_.fabric_options();
     options.push_back(cluster_.option());
+    options.push_back({"--tor-hosts",
+                       &tor_hosts_,
+                       "Number of ToR host processes of a new cluster; real ToRs need one each",
+                       false,
+                       {},
+                       {{1, kMaxTors}}});
     options.push_back({"--no-restart", &no_restart_, "Leave a node that dies dead"});
     return {"up",
             "Start a cluster on this machine, and leave it running",
@@ -35,7 +41,10 @@ class Up : public Command {
  private:
   Result<Cluster> create(std::vector<ReservedPort>& ports) const {
     const Fabric fabric = HELIO_TRY(fabric_.chosen_fabric());
-    LocalPlacement placed = HELIO_TRY(place_locally(fabric, Layout::for_one_machine(fabric.tors)));
+    Layout layout = Layout::for_one_machine(fabric.tors);
+    layout.hosts = tor_hosts_.value_or(layout.hosts);
+    if (layout.hosts > fabric.tors) return bad_input("--tor-hosts: the fabric has only {} ToRs", fabric.tors);
+    LocalPlacement placed = HELIO_TRY(place_locally(fabric, layout));
     ports = std::move(placed.ports);
     return create_cluster(cluster_.path, fabric, placed.roster);
   }
@@ -47,6 +56,11 @@ class Up : public Command {
           "{}: holds a cluster with another fabric. Name a new folder with --cluster, or remove this one",
           cluster.folder.string());
     }
+    if (tor_hosts_ && std::cmp_not_equal(*tor_hosts_, cluster.site->layout.hosts)) {
+      return bad_input(
+          "{}: holds a cluster of {} ToR hosts. Name a new folder with --cluster, or remove this one",
+          cluster.folder.string(), cluster.site->layout.hosts);
+    }
     HELIO_TRY(require_keys(cluster, cluster.working_nodes()));
     if (!find_supervisor(cluster.folder)) ports = HELIO_TRY(replace_lost_ports(cluster));
     return cluster;
@@ -54,6 +68,7 @@ class Up : public Command {
 
   FabricOptions fabric_;
   ClusterOption cluster_;
+  std::optional<std::int64_t> tor_hosts_;
   bool no_restart_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "deploy/readiness.h"
 
 #include "control/operator/health.h"
+#include "drivers/tors_file.h"
 #include "protocol/known_members.h"
 #include "runtime/clients/operator_client.h"
 
@@ -20,6 +21,7 @@ class ReadinessProbe : public Node {
     found->second.ask_at = now + kPause;
     members_.take(*record);
     if (record->incarnation == found->second.excluded) return;
+    answered_[from] = record->incarnation;
     if (!record->ready && !members_.leave_out(from)) return;
     ready_[from] = record->incarnation;
     if (from.role != Role::kController) awaited_.erase(found);  // A controller may yet tell of new members.
@@ -41,6 +43,7 @@ class ReadinessProbe : public Node {
   [[nodiscard]] bool finished() const {
     return std::ranges::all_of(awaited_, [&](const auto& node) { return ready_.contains(node.first); });
   }
+  [[nodiscard]] const Boots& answered() const { return answered_; }
   [[nodiscard]] const Boots& ready() const { return ready_; }
 
   [[nodiscard]] std::string laggards(const Transport& transport) const {
@@ -65,9 +68,35 @@ class ReadinessProbe : public Node {
   };
 
   std::map<NodeId, Awaited> awaited_;
+  Boots answered_;
   Boots ready_;
   KnownMembers members_;
 };
+
+struct Answers {
+  Boots answered;
+  Boots ready;
+};
+
+// Waits only for each node's first answer.
+Result<Answers> answers(Runtime& runtime, const std::vector<NodeId>& nodes, Duration patience) {
+  ReadinessProbe probe(any_boot(nodes));
+  const Time deadline = clock_now() + patience;
+  HELIO_TRY(
+      runtime.run(probe, [&] { return probe.answered().size() == nodes.size() || clock_now() >= deadline; }));
+  if (probe.answered().size() < nodes.size())
+    return failed("not ready after {} s: {}", patience / 1s, probe.laggards(runtime.transport()));
+  return Answers{probe.answered(), probe.ready()};
+}
+
+// The switch agents among `nodes` that answer and do not serve, as for want of a device.
+Result<Boots> idle_switches(Runtime& runtime, std::vector<NodeId> nodes, Duration patience) {
+  std::erase_if(nodes, [](NodeId id) { return id.role != Role::kSwitch; });
+  Answers found = HELIO_TRY(answers(runtime, nodes, patience));
+  Boots idle = std::move(found.answered);
+  std::erase_if(idle, [&](const auto& node) { return found.ready.contains(node.first); });
+  return idle;
+}
 
 // Moves the leader behind the other controllers, so that the lead is handed over only once.
 Result<> put_leader_last(Runtime& runtime, std::vector<NodeId>& nodes) {
@@ -121,7 +150,22 @@ Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Dura
                          const std::function<void(NodeId, Duration)>& on_back) {
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
   HELIO_TRY(refuse_other_version(cluster, *runtime));
-  const Boots everyone = any_boot(cluster.working_nodes());
+  // These have no circuits to lose, and the cluster may never be ready until they have read their files
+  // again.
+  for (const auto& [id, boot] : HELIO_TRY(idle_switches(*runtime, nodes, patience))) {
+    const Time asked_at = clock_now();
+    runtime->transport().ask_restart(id);
+    HELIO_TRY(await_ready(*runtime, {{id, boot}}, patience));
+    std::erase(nodes, id);
+    on_back(id, clock_now() - asked_at);
+  }
+  if (nodes.empty()) return {};
+  // An emulated host is not ready beside a real ToR, so ToRs that are becoming real do not wait for each
+  // other.
+  const bool becoming_real =
+      std::filesystem::exists(cluster.folder / kTorsFileName) && cluster.site->layout.first_switch == 0;
+  Boots everyone = any_boot(cluster.working_nodes());
+  if (becoming_real) std::erase_if(everyone, [](const auto& node) { return node.first.role == Role::kTor; });
   Boots ready = HELIO_TRY(await_ready(*runtime, everyone, patience));
   HELIO_TRY(put_leader_last(*runtime, nodes));
   for (const NodeId id : nodes) {
@@ -129,7 +173,8 @@ Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Dura
     runtime->transport().ask_restart(id);
     // Only the leader can say that a controller is no member.
     Boots restarted = id.role == Role::kController ? everyone : Boots();
-    restarted[id] = ready.at(id);
+    restarted[id] =
+        ready.contains(id) ? ready.at(id) : HELIO_TRY(answers(*runtime, {id}, patience)).answered[id];
     HELIO_TRY(await_ready(*runtime, restarted, patience));
     ready = HELIO_TRY(await_ready(*runtime, everyone, patience));
     on_back(id, clock_now() - asked_at);

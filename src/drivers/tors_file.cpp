@@ -116,7 +116,7 @@ Result<RealTors> load_tors(const std::filesystem::path& path, const Site& site) 
       return bad_input("{}: ToR {} needs at least one network in prefixes", path.string(), id);
   }
   if (site.layout.hosts != fabric.tors)
-    return bad_input("{}: each real ToR runs an agent of its own, so the cluster needs --tor-hosts {}",
+    return bad_input("{}: each real ToR runs an agent of its own, so make the cluster with --tor-hosts {}",
                      path.string(), fabric.tors);
   if (any_linux && fabric.control.lease < kShortestKernelLease)
     return bad_input("{}: Linux ToRs need a control.lease_ms of at least {}", path.string(),

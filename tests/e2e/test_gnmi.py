@@ -115,11 +115,49 @@ def test_circuits_survive_the_agent_and_come_back_after_the_device_reboots(rig, 
     assert metric(rig, "repeated_moves_total") >= len(PAIRS)
 
 
-def test_status_names_a_failed_port_by_the_cabling_over_tls(rig, device, tmp_path):
-    for name in ["device", "agent"]:
+def make_certificates(tmp_path, *names):
+    for name in names:
         subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
                         "-subj", f"/CN={name}", "-addext", "subjectAltName=IP:127.0.0.1",
                         "-keyout", f"{name}.key", "-out", f"{name}.pem"], cwd=tmp_path, check=True)
+
+
+def test_an_agent_with_no_device_can_be_restarted_to_read_a_corrected_file(heliostat, device, tmp_path):
+    write_inputs(tmp_path, 1)
+    folder = tmp_path / "heliostat-cluster"
+    device.start()
+    heliostat("up", "--fabric", "f.toml")
+    try:
+        write_devices(folder, device, 'model.status_path = "/OCS_PORT_TABLE/{port}/misspelt"')
+        heliostat("cluster", "restart", AGENT, "--timeout-s", 3, status=1)
+        wait_until(lambda: "check the cabling and the model" in (folder / "nodes.log").read_text())
+        write_devices(folder, device)
+        heliostat("cluster", "restart", AGENT)
+    finally:
+        heliostat("down")
+
+
+def test_an_expired_certificate_is_named_and_a_renewed_one_needs_no_restart(heliostat, device, tmp_path):
+    write_inputs(tmp_path, 1)
+    make_certificates(tmp_path, "device", "agent")
+    (tmp_path / "good.pem").write_bytes((tmp_path / "agent.pem").read_bytes())
+    subprocess.run(["openssl", "x509", "-in", "good.pem", "-key", "agent.key", "-days", "-1", "-out", "agent.pem"],
+                   cwd=tmp_path, check=True)
+    device.start("--cert", "device.pem", "--key", "device.key", "--ca", "good.pem")
+    folder = tmp_path / "heliostat-cluster"
+    heliostat("up", "--fabric", "f.toml")
+    try:
+        write_devices(folder, device, 'ca = "../device.pem"\ncert = "../agent.pem"\nkey = "../agent.key"')
+        heliostat("cluster", "restart", AGENT, "--timeout-s", 3, status=1)
+        wait_until(lambda: "agent.pem expired on" in (folder / "nodes.log").read_text())
+        (tmp_path / "good.pem").rename(tmp_path / "agent.pem")
+        wait_until(lambda: "is in contact with the device" in (folder / "nodes.log").read_text())
+    finally:
+        heliostat("down")
+
+
+def test_status_names_a_failed_port_by_the_cabling_over_tls(rig, device, tmp_path):
+    make_certificates(tmp_path, "device", "agent")
     device.start("--failed-port", "1B", "--cert", "device.pem", "--key", "device.key", "--ca", "agent.pem")
     cables = ", ".join(f'{{ tor = {tor}, a = "{tor + 1}A", b = "{16 - tor}B" }}' for tor in range(16))
     files = 'ca = "../device.pem"\ncert = "../agent.pem"\nkey = "../agent.key"'

@@ -12,8 +12,8 @@ from live_support import SMALL_FABRIC, wait_until
 @pytest.fixture
 def start_agent(heliostat, tmp_path):
     subprocess.run(["protoc", "-I", ROOT / "api", f"--python_out={tmp_path}", "tor.proto"], check=True)
-    (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("tors = 16", "tors = 4").replace("spines = 2", "spines = 1"))
-    heliostat("up", "--fabric", "f.toml")
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("tors = 16", "tors = 5").replace("spines = 2", "spines = 1"))
+    heliostat("up", "--fabric", "f.toml", "--tor-hosts", 5)
     agents = []
 
     def start(tor, *options):
@@ -26,8 +26,8 @@ def start_agent(heliostat, tmp_path):
 
     try:
         (tmp_path / "heliostat-cluster/tors.toml").write_text(
-            "version = 1\n" + "".join(f'[[tor]]\nid = {tor}\nsocket = "{tor}.sock"\n' for tor in range(4)))
-        for tor in range(4):
+            "version = 1\n" + "".join(f'[[tor]]\nid = {tor}\nsocket = "{tor}.sock"\n' for tor in range(5)))
+        for tor in range(5):
             heliostat("cluster", "restart", f"tor:{tor}")
         yield start
     finally:
