@@ -65,6 +65,9 @@ struct Fabric {
     return std::max((packets > 0 ? data_plane.packet * packets : lit) / rotors.slot, Rate(1));
   }
 
+  // What a relay keeps for any one next hop.
+  [[nodiscard]] Bytes relay_queue() const { return std::min(std::max(rotor_link() * rotors.slot, data_plane.packet) * 4, buffer); }
+
   // From the planning of a move until its circuit should be lit.
   [[nodiscard]] Duration flight_time() const {
     constexpr Duration kControlDelay = 2ms;

@@ -23,7 +23,7 @@ void move_all(std::vector<T>& from, std::vector<T>& to) {
 
 bool Traffic::empty() const {
   return circuit_frames.empty() && rotor_frames.empty() && static_frames.empty() && spread_frames.empty() &&
-         flow_notes.empty() && probes.empty() && !relay_load;
+         flow_notes.empty() && probes.empty() && !relay_load && loads.empty();
 }
 
 Bytes Traffic::bytes() const {
@@ -54,6 +54,7 @@ void Traffic::take(Traffic& other) {
   move_all(other.spread_frames, spread_frames);
   move_all(other.flow_notes, flow_notes);
   move_all(other.probes, probes);
+  move_all(other.loads, loads);
   if (other.relay_load) relay_load = std::exchange(other.relay_load, std::nullopt);
 }
 

@@ -75,6 +75,7 @@ struct Cargo {
   RoundSpan rounds;
   bool patient = false;  // As in a circuit frame.
   Bytes bytes;
+  bool lost = false;  // Found a full relay. It travels on only to be counted against its destination.
 
   [[nodiscard]] bool well_formed() const { return is_tor(dst) && in_range(bytes, kMaxFrameBytes); }
 };
@@ -137,6 +138,45 @@ struct RelayLoad {
   friend bool operator==(const RelayLoad&, const RelayLoad&) = default;
 };
 
+inline constexpr Rate kMostLoad = gbps(1'000'000);  // Above what any ToR's links carry.
+
+// A pair's steady rate beyond what its circuits carry.
+struct LoadRun {
+  TorId dst;  // May be kAllTors.
+  ShortRate rate;
+
+  [[nodiscard]] bool well_formed() const { return dst != kNoTor && rate.value >= 0; }
+};
+
+// A flow with no duration begins.
+struct LoadFlow {
+  TorId dst;  // May be kAllTors.
+  Bytes bytes;
+  ShortRate speed;   // Of its server's link.
+  Duration delay{};  // From the start of its step.
+
+  [[nodiscard]] bool well_formed() const {
+    return dst != kNoTor && in_range(bytes, kMaxFlowBytes) && speed.value > 0 && delay >= 0ns &&
+           delay <= kMaxFrameSpan;
+  }
+};
+
+// What one ToR of a small fabric had for its rotor and static uplinks. One switch passes it to all other hosts,
+// for their link models. It too is bookkeeping.
+struct LoadStep {
+  TorId src;
+  bool continues = false;  // Another will follow without a gap.
+  Time start;
+  Time end;
+  std::vector<TorId> circuits;  // Where each leads, from `start` on.
+  std::vector<LoadRun> runs;
+  std::vector<LoadFlow> flows;  // In order of time.
+
+  [[nodiscard]] bool well_formed() const {
+    return is_tor(src) && is_plausible(start) && is_plausible(end) && start <= end;
+  }
+};
+
 struct ProbeHop {
   SpineId spine;
   TorId to;
@@ -170,6 +210,7 @@ struct Traffic {
   std::vector<FlowNote> flow_notes;
   std::vector<Probe> probes;
   std::optional<RelayLoad> relay_load;
+  std::vector<LoadStep> loads;
 
   [[nodiscard]] bool empty() const;
   // Of every kind of frame.

@@ -1,6 +1,7 @@
 #include "emulation/data_plane/allotment.h"
 
 #include <algorithm>
+#include <utility>
 #include <boost/container/small_vector.hpp>
 
 namespace heliostat {
@@ -20,22 +21,30 @@ Bytes send_direct(std::span<Allotment> queues, const UplinkBudget& budget) {
     const Bytes offered = part_of(spread.unserved, reach.peers, budget.other_tors);
     const Bytes for_poorest = part_of(offered, reach.poorest, reach.peers);
     const Bytes room_for_poorest = part_of(budget.rotor, reach.fewest_slots * reach.poorest, reach.slots);
-    left -=
-        spread.send(Path::kRotorDirect, std::min(for_poorest, room_for_poorest) +
-                                            std::min(offered - for_poorest, budget.rotor - room_for_poorest));
-    spread_each = offered / reach.peers;
+    const Bytes room = spread.share != nullptr
+                           ? std::min(spread.share->direct * budget.span, left)
+                           : std::min(for_poorest, room_for_poorest) +
+                                 std::min(offered - for_poorest, budget.rotor - room_for_poorest);
+    left -= spread.send(Path::kRotorDirect, room);
+    spread_each = (spread.share != nullptr ? room : offered) / reach.peers;
     queues = queues.first(queues.size() - 1);
   }
   for (Allotment& queue : queues) {
     const Bytes room = budget.each_slot * queue.rotor_slots - spread_each - queue.slot_transit;
-    left -= queue.send(Path::kRotorDirect, std::min(std::max(room, Bytes()), left));
+    const Bytes assured = queue.share != nullptr ? queue.share->direct * budget.span : Bytes();
+    left -= queue.send(Path::kRotorDirect, std::min(std::max(room, assured), left));
   }
   return left;
 }
 
 // Returns whether every queue has been served in full.
-bool share(std::span<Allotment> queues, Path path, Bytes pool, const auto& most_for_pair) {
+bool share(std::span<Allotment> queues, Path path, Bytes pool, Duration span, const auto& most_for_pair) {
+  const PathShare PairShare::* const known = path == Path::kStatic ? &PairShare::statics : &PairShare::relayed;
+  for (Allotment& queue : queues) {
+    if (queue.share != nullptr) pool -= queue.send(path, std::min((queue.share->*known).assured * span, pool));
+  }
   const auto want = [&](const Allotment& queue) {
+    if (queue.share != nullptr) return std::min(queue.unserved, (queue.share->*known).most * span - queue.sent[path]);
     return queue.spread ? queue.unserved : std::min(queue.unserved, most_for_pair(queue));
   };
   Bytes wanted;
@@ -61,21 +70,25 @@ void allot(std::span<Allotment> queues, const UplinkBudget& budget) {
   if (budget.reach.slots > 0) {
     const Bytes left = send_direct(queues, budget);
     const auto most = [&](const Allotment& /*queue*/) { return budget.pair_relayed; };
-    if (budget.other_tors > 1 && share(queues, Path::kRotorRelayed, left, most)) return;
+    if (budget.other_tors > 1 && share(queues, Path::kRotorRelayed, left, budget.span, most)) return;
   }
-  share(queues, Path::kStatic, budget.statics, [&](const Allotment& queue) {
+  share(queues, Path::kStatic, budget.statics, budget.span, [&](const Allotment& queue) {
     return queue.static_links > 0 ? budget.static_link * queue.static_links : budget.pair_statics;
   });
 }
 
-Bytes fair_level(std::span<Bytes> amounts, Bytes pool) {
+Bytes fair_level(std::span<Bytes> amounts, Bytes pool, Bytes common, std::int64_t copies) {
   std::ranges::sort(amounts);
-  std::int64_t sharing = std::ssize(amounts);
+  std::int64_t sharing = std::ssize(amounts) + copies;
   Bytes left = pool;
-  for (const Bytes amount : amounts) {
-    if (amount * sharing > left) return left / sharing;
-    left -= amount;
-    --sharing;
+  while (sharing > 0) {
+    const bool common_next = copies > 0 && (amounts.empty() || common < amounts.front());
+    const Bytes amount = common_next ? common : amounts.front();
+    if (amount > left / sharing) return left / sharing;
+    const std::int64_t count = common_next ? std::exchange(copies, 0) : 1;
+    amounts = amounts.subspan(common_next ? 0 : 1);
+    left -= amount * count;
+    sharing -= count;
   }
   return pool;
 }

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "emulation/link_model/link_rates.h"
 #include "protocol/ledger.h"
 
 namespace heliostat {
@@ -26,6 +27,7 @@ struct UplinkBudget {
   Bytes static_link;
   RotorReach reach;
   std::int64_t other_tors = 1;
+  Duration span{};
 };
 
 // One queue's part in a step.
@@ -35,6 +37,7 @@ struct Allotment {
   std::int32_t rotor_slots = 0;  // How many those are.
   std::uint16_t static_links = 0;  // That its routes can fill, or 0 if that is not known.
   bool spread = false;             // Only the last queue may be.
+  const PairShare* share = nullptr;  // If the link model knows the pair.
   EnumArray<Path, Bytes> sent;
 
   Bytes send(Path path, Bytes most) {
@@ -45,10 +48,12 @@ struct Allotment {
   }
 };
 
-// Tries rotor direct, then rotor two-hop, then static. The last two are shared max-min fairly.
+// Tries rotor direct, then rotor two-hop, then static. The last two are shared max-min fairly,
+// once each pair has had what the link model assures it.
 void allot(std::span<Allotment> queues, const UplinkBudget& budget);
 
-// The highest level at which the amounts, each cut to it, fit into `pool`. Reorders them.
-Bytes fair_level(std::span<Bytes> amounts, Bytes pool);
+// The highest level at which the amounts, each cut to it, fit into `pool`. Reorders them. Besides them
+// there are so many `copies` of a `common` amount.
+Bytes fair_level(std::span<Bytes> amounts, Bytes pool, Bytes common = {}, std::int64_t copies = 0);
 
 }  // namespace heliostat

@@ -42,6 +42,8 @@ class CircuitPorts {
     }
   }
 
+  [[nodiscard]] Time change_after(Time) const { return kNever; }
+  [[nodiscard]] std::vector<TorId> dsts_at(Time) const { return {dsts_.begin(), dsts_.end()}; }
   [[nodiscard]] TorId dst_of(SpineId spine) const { return dsts_[index_of(spine)]; }
   [[nodiscard]] Set only(SpineId spine) const { return Set{1} << index_of(spine); }
   [[nodiscard]] Set leading_to(TorId dst) const;

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "emulation/data_plane/ingress_desk.h"
+#include "emulation/data_plane/load_exchange.h"
 #include "emulation/data_plane/probe_desk.h"
 #include "emulation/data_plane/receivers.h"
 #include "emulation/data_plane/sender.h"
@@ -34,9 +35,10 @@ struct DataPlane::Parts {
                        paths.static_relays_percent(), RelayLoadNews::margin(site.fabric)),
         relay_news(site),
         detours(site.fabric, site.layout.tors_of(host).size()),
+        loads(LinkModel::suits(site.fabric) ? std::make_unique<LoadExchange>(site, host) : nullptr),
         whole_reads(site, host, arrivals),
         context{site,           grain,   paths,       dispatcher, rotor_transit,
-                static_transit, detours, whole_reads, ledger,     events},
+                static_transit, detours, loads ? &loads->model() : nullptr, whole_reads, ledger,     events},
         receivers(site, host, grain.piece(), dispatcher, rotor_transit, static_transit, ledger, events),
         ingress(site, host, boot.incarnation, ledger),
         probes(site, host, paths, ports) {
@@ -51,11 +53,32 @@ struct DataPlane::Parts {
     if (std::exchange(knows_outages, true)) return;
     const std::optional<SpineId> told = paths.first_spine();
     paths.set_outages(ports.outages());
+    if (loads) loads->model().set_outages(ports.outages());
     if (paths.first_spine() != told) relay_news.forget();
     for (Sender& each : senders) each.paths_changed();
   }
 
+  Time exchange_loads(Time now) {
+    if (!loads) return kNever;
+    return loads->advance(now, [&](std::vector<LoadStep> steps) {
+      if (const auto spine = paths.first_spine()) ports.traffic_for(*spine).loads = std::move(steps);
+    });
+  }
+
+  // Steps tell the link model of circuits, but flows can outlast them.
+  void circuits_changed(Time at, TorId tor) {
+    if (const Sender& changed = sender(tor); loads && !changed.idle() && !changed.waiting_since() && !changed.has_steps_to_take())
+      loads->circuits_changed(tor, at, changed.ports());
+  }
+
+  // When the next step can be settled.
+  [[nodiscard]] Time next_step(Time now) const {
+    if (loads && all_announced) return loads->next_release(now);
+    return ingress.waiting() > 0 ? now : kNever;
+  }
+
   Time tell_relay_load(Time now) {
+    if (loads) return kNever;
     return relay_news.advance(now, {rotor_transit.mean_sending(), static_transit.mean_sending()},
                               [&](RelayLoad load) {
                                 if (const auto spine = paths.first_spine())
@@ -72,6 +95,7 @@ struct DataPlane::Parts {
   TorId first;
   UplinkPorts& ports;
   bool knows_outages = false;
+  bool all_announced = true;
   Grain grain;
   Paths paths;
   Dispatcher dispatcher;
@@ -79,6 +103,7 @@ struct DataPlane::Parts {
   TransitLoad static_transit;
   RelayLoadNews relay_news;
   DetourLoad detours;
+  std::unique_ptr<LoadExchange> loads;  // In a small fabric.
   WholeReads whole_reads;
   SenderContext context;
   std::vector<Sender> senders;
@@ -119,6 +144,7 @@ void DataPlane::client_left(NodeId client) { parts_->probes.client_left(client);
 void DataPlane::arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) {
   parts_->learn_outages();
   parts_->receivers.arrive(now, spine, traffic);
+  if (parts_->loads) parts_->loads->model().hear(now, std::move(traffic.loads), false);
   if (traffic.relay_load) parts_->hear_relay_load(*traffic.relay_load);
   for (Probe& probe : traffic.probes) parts_->probes.arrive(std::move(probe), out);
 }
@@ -142,12 +168,13 @@ Time DataPlane::advance(Time now, Outbox& /*out*/) {
   answer_waits_ |= announce(std::max(kRunsAnnouncedAtOnce, share_of_backlog));
   gave_way_ = std::exchange(answer_waits_, false) && !gave_way_ && parts_->ingress.waiting() > 0;
   if (gave_way_) return now;
+  const Time news_due = parts_->exchange_loads(now);
   const std::int64_t budget =
       settle(now, std::max(kWorkPerAdvance, static_cast<std::int64_t>(share_of_backlog)));
-  const bool caught_up =
-      budget > 0 && parts_->ingress.waiting() == 0 && (sweep_at_ > now || sweep(now, budget));
-  const Time next = std::min(
-      {parts_->dispatcher.advance(now), parts_->receivers.advance(now), parts_->tell_relay_load(now)});
+  const Time step_due = parts_->next_step(now);
+  const bool caught_up = budget > 0 && step_due > now && (sweep_at_ > now || sweep(now, budget));
+  const Time next = std::min({step_due, news_due, parts_->dispatcher.advance(now),
+                              parts_->receivers.advance(now), parts_->tell_relay_load(now)});
   return caught_up ? std::min(next, sweep_at_) : now;
 }
 
@@ -214,18 +241,21 @@ bool DataPlane::announce(std::size_t enough) {
       parts_->context.arrivals.expect(step->upcoming[1].src);
     }
     news |= parts_->sender(step->src).announce(step->arrivals);
+    if (parts_->loads) parts_->loads->announce(step->src, step->arrivals, parts_->sender(step->src).ports());
     runs += 1 + step->arrivals.runs.size();
     if (runs >= enough && step->upcoming.empty()) break;
   }
+  parts_->all_announced = runs < enough;
   return news;
 }
 
 std::int64_t DataPlane::settle(Time now, std::int64_t budget) {
-  while (budget > 0) {
+  const Duration lag = parts_->loads ? LinkModel::usual_lag(parts_->site) : 0ns;
+  while (budget > 0 && (!parts_->loads || parts_->loads->release_step())) {
     const std::optional<IngressDesk::Step> step = parts_->ingress.next_to_settle();
     if (!step) break;
     if (!step->upcoming.empty()) parts_->sender(step->upcoming.front().src).prefetch();
-    parts_->grain.keep_pace(now, step->due);
+    parts_->grain.keep_pace(now, step->due + lag);
     budget -= static_cast<std::int64_t>(parts_->sender(step->src).take(now, step->arrivals));
     sweep_at_ = std::min(sweep_at_, now + parts_->site.fabric.data_plane.longest_step());
   }
@@ -235,13 +265,15 @@ std::int64_t DataPlane::settle(Time now, std::int64_t budget) {
 bool DataPlane::sweep(Time now, std::int64_t budget) {
   const Fabric& fabric = parts_->site.fabric;
   // Stay behind what a feed may yet tell us.
-  const Time until = now - 2 * (fabric.data_plane.arrival_notice + fabric.rehearsal.hop);
+  const Time until = std::min(now - 3 * fabric.data_plane.arrival_notice,
+                              parts_->loads ? parts_->loads->model().known_until() : kNever);
   const Duration patience = fabric.control.quiet_after + fabric.data_plane.longest_step();
   std::vector<Sender>& senders = parts_->senders;
   for (; swept_ < senders.size(); ++swept_) {
     if (budget <= 0) return false;
     Sender& sender = senders[swept_];
     const std::optional<Time> since = sender.waiting_since();
+    if (sender.has_steps_to_take()) continue;
     if (!since || now - *since > patience) budget -= static_cast<std::int64_t>(sender.coast(now, until));
   }
   swept_ = 0;

@@ -21,7 +21,7 @@ Dispatcher::Dispatcher(const Site& site, HostId host, const Grain& grain, Paths&
 
 void Dispatcher::send(TorId src, Path path, Cargo cargo) {
   const bool spread = cargo.dst == kAllTors;
-  if (spread && path == Path::kRotorDirect) {
+  if (spread && path == Path::kRotorDirect && !cargo.lost) {
     if (!spread_spine_) spread_spine_ = paths_.any_spine(SpineKind::kRotor);
     if (spread_spine_) {
       Traffic& traffic = stage_[*spread_spine_];

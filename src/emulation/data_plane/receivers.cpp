@@ -2,10 +2,12 @@
 
 #include <bit>
 
+#include "emulation/link_model/link_model.h"
+
 namespace heliostat {
 namespace {
 
-constexpr std::int64_t kSlotsKeptByRelay = 4;  // For any one destination.
+constexpr Duration kLatestNote = 1s;
 constexpr std::int64_t kPiecesOfSlack = 4;     // A piece stands for packets that took many routes.
 
 // The ends of a frame's span are rounded, which must not cost it bytes.
@@ -20,8 +22,7 @@ Bytes nothing_reserved(std::int64_t /*round*/) { return {}; }
 CapacityBook rotor_book(const Fabric& fabric, std::size_t tors) {
   const RotorSpines& rotors = fabric.rotors;
   const Rate downlinks = fabric.rotor_link() * static_cast<std::int64_t>(rotors.spines);
-  const Bytes each_relay = std::min(fabric.rotor_link() * rotors.slot * kSlotsKeptByRelay, fabric.buffer);
-  return book_of(fabric, tors, downlinks, each_relay * static_cast<std::int64_t>(fabric.tors - 1));
+  return book_of(fabric, tors, downlinks, fabric.relay_queue() * static_cast<std::int64_t>(fabric.tors - 1));
 }
 
 CapacityBook static_book(const Fabric& fabric, std::size_t tors, Bytes piece, std::int64_t rounds_of_slack) {
@@ -34,12 +35,13 @@ CapacityBook server_book(const Fabric& fabric, std::size_t tors) {
   return book_of(fabric, tors, fabric.servers, fabric.buffer);
 }
 
-// How long after a flow begins its first note has surely come.
+// How long after a flow begins its first note has come, unless the network is slow.
 Duration note_delay(const Site& site) {
   const Fabric& fabric = site.fabric;
   const Duration period =
       message_period(site, fabric.statics.spines > 0 ? SpineKind::kStatic : SpineKind::kRotor);
-  return 2 * (period + fabric.data_plane.arrival_notice) + 4 * fabric.rehearsal.hop;
+  return 2 * period + 3 * fabric.data_plane.arrival_notice +
+         (LinkModel::suits(fabric) ? LinkModel::usual_lag(site) : 0ns);
 }
 
 }  // namespace
@@ -55,6 +57,7 @@ Receivers::Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dis
       ledger_(ledger),
       events_(events),
       rounds_(site.fabric),
+      note_delay_(note_delay(site)),
       servers_keep_up_(site.fabric.servers_keep_up()),
       dropped_(site.layout.tors_of(host).size()),
       rotors_(rotor_book(site.fabric, dropped_.size())),
@@ -73,7 +76,10 @@ void Receivers::arrive(Time now, SpineId spine, Traffic& traffic) {
   for (StaticFrame& frame : traffic.static_frames) take(now, std::move(frame));
   for (FlowNote& note : traffic.flow_notes) {
     // Its time is by the source's clock. Were that ahead of ours, the flow's bytes would wait here for it.
-    if (!note.ended) note.at = std::min(note.at, now);
+    if (!note.ended) {
+      note.at = std::min(note.at, now);
+      note_delay_ = std::max(note_delay_, std::min(now - note.at, kLatestNote));
+    }
     if (ours(note.dst, Bytes())) sink(note.dst).flows.note(note);
   }
 }
@@ -81,7 +87,7 @@ void Receivers::arrive(Time now, SpineId spine, Traffic& traffic) {
 Time Receivers::advance(Time now) {
   if (settle_at_ > now) return settle_at_;
   settle_at_ = kNever;
-  const Time until = now - note_delay(site_);
+  const Time until = now - note_delay_;
   for (auto& [tor, sink] : sinks_) {
     if (sink.flows.idle()) continue;
     if (sink.new_circuits != 0) sink.circuits = std::exchange(sink.new_circuits, 0);
@@ -146,7 +152,7 @@ void Receivers::take(Time now, StaticFrame frame) {
     deliver(Path::kStatic, frame.cargo);
     return;
   }
-  squeeze(frame.to, static_relays_, frame.cargo);
+  if (!LinkModel::suits(site_.fabric)) squeeze(frame.to, static_relays_, frame.cargo);
   if (frame.cargo.bytes == Bytes()) return;
   static_transit_.relayed(index_of(frame.to), now, frame.cargo.bytes);
   dispatcher_.relay(std::move(frame));
@@ -170,7 +176,9 @@ void Receivers::squeeze(TorId tor, CapacityBook& book, Cargo& cargo) {
     const std::int64_t first = Rounds::number_of(label, round_);
     excess += book.admit(index_of(tor), first, std::min(first + further_rounds, round_), bytes, spread);
   };
-  if (cargo.rounds.steady) {
+  if (cargo.lost) {
+    excess = cargo.bytes;
+  } else if (cargo.rounds.steady) {
     cargo.rounds.divide(cargo.bytes, [&](Round label, Bytes bytes) { charge(label, bytes, 0); });
   } else {
     charge(cargo.rounds.first, cargo.bytes, cargo.rounds.further_rounds());

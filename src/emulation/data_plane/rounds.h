@@ -8,9 +8,7 @@ namespace heliostat {
 // Cuts time into the rounds by which receivers charge their capacity.
 class Rounds {
  public:
-  // Never so short that the control network alone makes a frame many rounds late.
-  explicit Rounds(const Fabric& fabric)
-      : length_(std::max(fabric.data_plane.frame_period, 2 * fabric.rehearsal.hop)) {}
+  explicit Rounds(const Fabric& fabric) : length_(fabric.data_plane.frame_period) {}
 
   [[nodiscard]] Duration length() const { return length_; }
   [[nodiscard]] std::int64_t number_at(Time time) const { return time.time_since_epoch() / length_; }

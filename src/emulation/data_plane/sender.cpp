@@ -114,7 +114,7 @@ Bytes Sender::backlog(TorId dst) const {
 
 void Sender::count_held(ByteCounter& held) const {
   for (const SendQueue& queue : queues_) {
-    held += queue.incoming + queue.queued;
+    held += queue.incoming + queue.queued + queue.lost;
     for (const Bytes bytes : queue.unframed.items) held += bytes;
     if (queue.flows) held += queue.flows->waiting();
   }
@@ -212,8 +212,10 @@ std::size_t Sender::step(Time now, Time start, Time end, bool tell) {
     send_frames(start != clock_);
   frames_start_ = std::min(frames_start_, start);
   circuit_frames_start_ = std::min(circuit_frames_start_, std::max(start, clock_));
-  rotor_transit_ = context_.rotor_transit.charge(index_, now, end - start);
-  static_transit_ = context_.static_transit.charge(index_, now, end - start);
+  if (context_.links == nullptr) {
+    rotor_transit_ = context_.rotor_transit.charge(index_, now, end - start);
+    static_transit_ = context_.static_transit.charge(index_, now, end - start);
+  }
 
   expect_flows();
   std::vector<ArrivalRun>& runs = context_.runs;
@@ -255,7 +257,7 @@ void Sender::send_frames(bool on_all_circuits) {
       const Bytes most = std::max({queue.unframed[Path::kRotorDirect], queue.unframed[Path::kRotorRelayed],
                                    queue.unframed[Path::kStatic]});
       const bool may_wait =
-          steady && most <= trickle && sent.steady() && sent.end() == clock_ && sent.start() >= oldest_kept;
+          steady && most + queue.lost <= trickle && sent.steady() && sent.end() == clock_ && sent.start() >= oldest_kept;
       if (!may_wait) send_other_frames(queue);
     }
     queue.patient = false;
@@ -279,7 +281,8 @@ void Sender::send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports) {
 
 // Bytes whose timing is well known leave in a frame of their own when the rate changes, or a receiver could
 // not tell when they were sent. Spread bytes that go direct join their round's total at once.
-void Sender::gather(SendQueue& queue, const Slice& slice, EnumArray<Path, Bytes> sent) {
+void Sender::gather(SendQueue& queue, const Slice& slice, const Allotment& allotment) {
+  EnumArray<Path, Bytes> sent = allotment.sent;
   queue.unframed[Path::kCircuit] += sent[Path::kCircuit];
   if (queue.dst == kAllTors && sent[Path::kRotorDirect] > Bytes()) {
     const RoundSpan rounds = Rounds(context_.site.fabric).span(slice.start, slice.end(), true);
@@ -297,6 +300,12 @@ void Sender::gather(SendQueue& queue, const Slice& slice, EnumArray<Path, Bytes>
   }
   queue.sent.add(rates);
   for (const Path path : kOffCircuit) queue.unframed[path] += sent[path];
+  if (allotment.share == nullptr || queue.patient) return;
+  const Bytes by_relays = allotment.share->relayed.lost_of(sent[Path::kRotorRelayed]);
+  const Bytes by_statics = allotment.share->statics.lost_of(on_statics);
+  queue.unframed[Path::kRotorRelayed] -= by_relays;
+  queue.unframed[Path::kStatic] -= by_statics;
+  queue.lost += by_relays + by_statics;
 }
 
 void Sender::send_other_frames(SendQueue& queue) {
@@ -306,6 +315,10 @@ void Sender::send_other_frames(SendQueue& queue) {
   for (const Path path : kOffCircuit) {
     cargo.bytes = std::exchange(queue.unframed[path], Bytes());
     if (cargo.bytes > Bytes()) context_.dispatcher.send(tor_, path, cargo);
+  }
+  if (queue.lost > Bytes()) {
+    context_.dispatcher.send(tor_, Path::kRotorDirect,
+                             {queue.dst, cargo.rounds, false, std::exchange(queue.lost, Bytes()), true});
   }
   queue.sent.clear();
 }

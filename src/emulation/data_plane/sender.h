@@ -10,6 +10,7 @@
 #include "emulation/data_plane/pair_flows.h"
 #include "emulation/data_plane/send_span.h"
 #include "emulation/data_plane/transit_load.h"
+#include "emulation/link_model/link_model.h"
 #include "protocol/event_log.h"
 #include "protocol/ingress.h"
 
@@ -30,6 +31,7 @@ struct SendQueue {
   Bytes queued;
   std::unique_ptr<PairFlows> flows;  // At the servers.
   EnumArray<Path, Bytes> unframed;   // Sent, and not yet in a frame.
+  Bytes lost;                        // Besides those.
   SendSpan sent;                     // Of those bytes, but for the circuits'.
 
   [[nodiscard]] bool busy() const { return active || flows || queued > Bytes(); }
@@ -44,6 +46,7 @@ struct SenderContext {
   TransitLoad& rotor_transit;
   TransitLoad& static_transit;
   DetourLoad& detours;
+  const LinkModel* links;  // If there is one, it replaces those three estimates.
   ArrivalListener& arrivals;
   Ledger& ledger;
   EventLog& events;
@@ -51,6 +54,7 @@ struct SenderContext {
   std::vector<SendQueue*> open;       // The queues that need more than their circuits.
   std::vector<Allotment> allotments;  // One for each of those.
   std::vector<ArrivalRun> runs;
+  const TorRates* rates = nullptr;  // From the link model.
   std::span<const ArrivalFlow> new_flows;  // Those that have yet to begin.
 };
 
@@ -84,6 +88,8 @@ class alignas(64) Sender {
   // When it was told to wait for more arrivals, if it is waiting.
   [[nodiscard]] std::optional<Time> waiting_since() const { return waiting_since_; }
   [[nodiscard]] bool idle() const { return queues_.empty(); }
+  [[nodiscard]] bool has_steps_to_take() const { return told_steps_ + untold_steps_ > 0; }
+  [[nodiscard]] const CircuitPorts& ports() const { return ports_; }
 
   void circuit_up(Time at, const Circuit& circuit, GrantId grant);
   void circuit_down(Time at, SpineId spine);
@@ -122,12 +128,14 @@ class alignas(64) Sender {
   std::size_t step(Time now, Time start, Time end, bool tell);
   void send_frames(bool on_all_circuits);
   void send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports);
-  void gather(SendQueue& queue, const Slice& slice, EnumArray<Path, Bytes> sent);
+  void gather(SendQueue& queue, const Slice& slice, const Allotment& allotment);
   void send_other_frames(SendQueue& queue);
 
   // sender_step.cpp: how the queues are served during a step.
   std::size_t serve(Time start, Time end);
   void raise_ports(Time at);
+  // Returns until when the rates hold.
+  Time look_up_rates(Time at);
   [[nodiscard]] Bytes circuit_capacity(Time start, Time end) const;
   void open_queues(Time start, Time end);
   [[nodiscard]] UplinkBudget budget(Duration span) const;

@@ -30,7 +30,7 @@ std::size_t Sender::serve(Time start, Time end) {
   Duration shortest = 20ns;
   for (Time at = start; at < end; work += 1 + context_.open.size()) {
     raise_ports(at);
-    Slice slice{at, std::min({ports_.next_up(), begin_flows(start, at), end}) - at, end - at};
+    Slice slice{at, std::min({ports_.next_up(), begin_flows(start, at), look_up_rates(at), end}) - at, end - at};
     plan(slice);
     const Duration span = std::max(std::min(until_a_flow_ends(slice), until_backlog_clears(slice)), shortest);
     const bool cut = span < slice.span;
@@ -51,6 +51,15 @@ void Sender::raise_ports(Time at) {
   ports_.reach(at, [&](TorId dst) {
     if (SendQueue* queue = find_queue(dst)) link_circuits(*queue);
   });
+}
+
+Time Sender::look_up_rates(Time at) {
+  if (context_.links == nullptr) return kNever;
+  const auto [rates, end] = context_.links->rates_at(index_, at);
+  context_.rates = rates;
+  rotor_transit_ = rates->rotor_transit;
+  static_transit_ = rates->static_transit;
+  return end;
 }
 
 // Of one circuit. It has none in time that an earlier step has covered.
@@ -87,7 +96,8 @@ UplinkBudget Sender::budget(Duration span) const {
           .pair_statics = uplinks_.pair_statics * span,
           .static_link = context_.site.fabric.link * span,
           .reach = uplinks_.reach,
-          .other_tors = static_cast<std::int64_t>(context_.site.fabric.tors) - 1};
+          .other_tors = static_cast<std::int64_t>(context_.site.fabric.tors) - 1,
+          .span = span};
 }
 
 // Flows ask for all that the servers could bring, so that what they get is a rate, whatever their size.
@@ -99,12 +109,17 @@ void Sender::plan(const Slice& slice) {
     Bytes wanted = queue->queued + slice.part_of(queue->incoming);
     if (queue->flows) wanted += queue->flows->offer(slice.span);
     const Bytes carried = std::min(wanted, each_circuit * queue->circuits);
-    *allotment++ = {.unserved = wanted - carried,
+    *allotment = {.unserved = wanted - carried,
                     .slot_transit = detours.transit(queue->dst, queue->detours, wanted - carried),
                     .rotor_slots = queue->rotor_slots,
                     .static_links = queue->static_links,
                     .spread = queue->dst == kAllTors,
                     .sent = {{carried}}};
+    if (const TorRates* rates = context_.rates) {
+      allotment->slot_transit = rates->transit_to(queue->dst) * slice.span;
+      allotment->share = rates->share_of(queue->dst);
+    }
+    ++allotment;
   }
   allot(context_.allotments, budget(slice.span));
   if (flows_ > 0) limit_to_servers(slice);
@@ -169,7 +184,7 @@ void Sender::carry_out(const Slice& slice) {
       queue.queued -= bytes;
       sent.items[path] += bytes;
     }
-    gather(queue, slice, allotment.sent);
+    gather(queue, slice, allotment);
     queued += queue.queued;
     // The receiver of flows knows better what they crowd out.
     detours.set_sending(queue.dst, queue.detours,
@@ -219,7 +234,7 @@ void Sender::finish_flow(TorId dst, FlowId flow, Bytes size, Time at, bool on_ro
 }
 
 // Bytes that wait for a rotor slot hold their room: half a cycle's worth, once that much has come. What else
-// does not fit is cut from the longest queues.
+// does not fit is cut from the longest queues, of which spread traffic has one for each other ToR.
 void Sender::fit_buffer(Duration span, Bytes sent_direct, Bytes queued) {
   const Bytes buffer = context_.site.fabric.buffer;
   const Bytes at_this_rate =
@@ -227,11 +242,13 @@ void Sender::fit_buffer(Duration span, Bytes sent_direct, Bytes queued) {
   const Bytes awaiting_slots =
       std::min(at_this_rate, buffered_ - queued_ + sent_direct + rotor_transit_ * span);
   if (const Bytes room = buffer - awaiting_slots; queued > room) {
+    const auto others = static_cast<std::int64_t>(context_.site.fabric.tors) - 1;
     std::vector<Bytes> lengths(queues_.size());
     std::ranges::transform(queues_, lengths.begin(), &SendQueue::queued);
-    const Bytes level = fair_level(lengths, room);
+    const Bytes spread = queues_.back().dst == kAllTors ? std::exchange(lengths.back(), {}) : Bytes();
+    const Bytes level = fair_level(lengths, room, (spread + Bytes(others - 1)) / others, others);
     for (SendQueue& queue : queues_) {
-      const Bytes cut = std::max(queue.queued - level, Bytes());
+      const Bytes cut = std::max(queue.queued - level * (queue.dst == kAllTors ? others : 1), Bytes());
       queue.queued -= cut;
       queued -= cut;
       totals_.dropped += cut;

@@ -21,6 +21,7 @@ Tor::Tor(const Fabric& fabric, const Topology& topology, TorId id)
       link_in_slot_(fabric.link * fabric.rotors.slot),
       link_in_cycle_(link_in_slot_ * static_cast<std::int64_t>(topology.rotor_slots())),
       servers_in_slot_(fabric.servers * fabric.rotors.slot),
+      jitter_(id.value),
       pairs_(fabric.tors),
       statics_(fabric.statics.spines) {
   for (const TorId dst : pairs_.ids()) pairs_[dst].rotor_slots = std::ssize(topology.rotor_links(id, dst));
@@ -46,8 +47,11 @@ bool Tor::add_relayed(const Packet& packet) {
   return true;
 }
 
+// Links here run in exact step, so with a fixed limit the same input would take every place that falls free.
+// The limit therefore wanders, by up to a slot's worth.
 bool Tor::add_transit(PacketQueue& queue, const Packet& packet) {
-  if (!packet.of_flow() && queue.bytes() >= rotor_in_slot_ * kTransitSlots) return false;
+  const Bytes over = queue.bytes() - rotor_in_slot_ * kTransitSlots;
+  if (!packet.of_flow() && over >= Bytes() && over >= Bytes(jitter_.below(rotor_in_slot_.value))) return false;
   add_droppable(queue, packet);
   return true;
 }

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/random.h"
 #include "emulation/packet/packet_buffer.h"
 #include "emulation/packet/round_robin.h"
 #include "fabric/topology.h"
@@ -93,6 +94,7 @@ class Tor {
   Bytes link_in_slot_;
   Bytes link_in_cycle_;
   Bytes servers_in_slot_;
+  Random jitter_;
 
   PacketBuffer buffer_;
   IdVector<TorId, Pair> pairs_;

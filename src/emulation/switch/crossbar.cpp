@@ -41,12 +41,13 @@ void Crossbar::forward(HostId from, Traffic traffic) {
   for (const FlowNote& note : traffic.flow_notes) stage_[layout.host_of(note.dst)].flow_notes.push_back(note);
   for (Probe& probe : traffic.probes) pass(from, std::move(probe));
   if (traffic.relay_load) note_relay_load(from, *traffic.relay_load);
+  if (!traffic.loads.empty()) note_loads(from, traffic.loads);
 }
 
 Time Crossbar::advance(Time now) {
   if (!spreads_.empty() && deal_at_ == kNever) deal_at_ = stage_.next_turn(now);
   if (deal_at_ <= now) deal_spread();
-  return std::min({deal_at_, stage_.advance(now, ports_), tell_relay_load(now)});
+  return std::min({deal_at_, stage_.advance(now, ports_), tell_relay_load(now), tell_loads(now)});
 }
 
 Bytes Crossbar::held() const {
@@ -129,6 +130,22 @@ void Crossbar::note_relay_load(HostId from, RelayLoad load) {
   const std::int64_t tors = std::ssize(site_.layout.tors_of(from));
   all_on_rotors_ += (Rate(load.rotors) - Rate(before.rotors)) * tors;
   all_on_statics_ += (Rate(load.statics) - Rate(before.statics)) * tors;
+}
+
+void Crossbar::note_loads(HostId from, std::span<const LoadStep> steps) {
+  load_news_.resize(site_.layout.hosts, LoadNews(site_));
+  for (const HostId host : load_news_.ids()) {
+    if (host != from) load_news_[host].add(steps);
+  }
+}
+
+Time Crossbar::tell_loads(Time now) {
+  Time next = kNever;
+  for (const HostId host : load_news_.ids()) {
+    const auto tell = [&](std::vector<LoadStep> steps) { ports_.traffic_for(host).loads = std::move(steps); };
+    next = std::min(next, load_news_[host].advance(now, tell));
+  }
+  return next;
 }
 
 Time Crossbar::tell_relay_load(Time now) {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "protocol/load_news.h"
 #include "protocol/node.h"
 #include "protocol/relay_load_news.h"
 #include "protocol/traffic_stage.h"
@@ -50,6 +51,8 @@ class Crossbar {
   void deal_spread();
   void note_relay_load(HostId from, RelayLoad load);
   Time tell_relay_load(Time now);
+  void note_loads(HostId from, std::span<const LoadStep> steps);
+  Time tell_loads(Time now);
 
   const Site& site_;
   SpineId spine_;
@@ -63,6 +66,7 @@ class Crossbar {
   Rate all_on_rotors_;  // The sums of those over all ToRs.
   Rate all_on_statics_;
   RelayLoadNews relay_news_;
+  IdVector<HostId, LoadNews> load_news_;  // Empty until there is any.
 };
 
 }  // namespace heliostat

@@ -1,0 +1,1 @@
+heliostat_library(link_model heliostat_protocol)

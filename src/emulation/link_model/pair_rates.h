@@ -1,0 +1,50 @@
+// What the two solvers take and give. Rates are megabits a second, as floats: they only steer whole bytes.
+#pragma once
+
+#include <cmath>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace heliostat {
+
+inline float in_mbps(Rate rate) { return static_cast<float>(rate.value); }
+inline Rate rounded_up(float mbps) { return Rate(static_cast<std::int64_t>(std::ceil(mbps))); }
+inline float in_bits(Bytes bytes) { return static_cast<float>(bytes.value) * 8; }
+inline float in_us(Duration span) { return static_cast<float>(span.count()) / 1000; }
+
+// What a pair gets of one kind of path that has relays.
+struct RelayedRates {
+  float sent = 0;
+  float lost = 0;   // Of that, at full relays.
+  float spare = 0;  // What it could send besides.
+};
+
+// What one ToR has for one destination, beyond its circuits.
+struct PairRates {
+  TorId dst;  // May be kAllTors.
+  bool elastic = false;
+  float wanted = 0;
+  float static_room = 0;  // The share of what it would rather not keep waiting that static spines can take.
+
+  float direct = 0;
+  RelayedRates relayed;
+  RelayedRates statics;
+  bool has_path = false;
+
+  [[nodiscard]] float sent() const { return direct + relayed.sent + statics.sent; }
+};
+
+// By source.
+using Demands = IdVector<TorId, std::vector<PairRates>>;
+
+// The part of a demand for one ToR that better paths have left.
+struct Excess {
+  PairRates* demand = nullptr;
+  TorId dst;
+  float wanted = 0;
+};
+using Excesses = IdVector<TorId, std::vector<Excess>>;
+
+}  // namespace heliostat

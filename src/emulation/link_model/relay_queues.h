@@ -1,0 +1,50 @@
+#pragma once
+
+#include "emulation/link_model/sharing.h"
+
+namespace heliostat {
+
+// The transit that waits for each link. A link with too much of it drops none until its queue is full.
+class RelayQueues {
+ public:
+  RelayQueues(std::size_t links, Bytes longest) : longest_(in_bits(longest)), queued_(links) {}
+
+  // Set every link's load after this.
+  void forget_loads() { crowded_.clear(); }
+  // Returns the rate that the link drops during `span`.
+  float set_load(std::size_t link, float load, float capacity, Duration span) {
+    const float over = load - capacity;
+    if (over <= capacity * kRounding && (over >= 0 || queued_[link] == 0)) return 0;
+    Crowded& crowded = crowded_.emplace_back(link, over);
+    return crowded.dropping = dropped(crowded, span);
+  }
+
+  // Whether some link drops at another rate over `span` than it was last said to.
+  [[nodiscard]] bool change_within(Duration span) const {
+    return std::ranges::any_of(crowded_, [&](const Crowded& crowded) {
+      return std::abs(dropped(crowded, span) - crowded.dropping) > std::abs(crowded.over) * kRounding;
+    });
+  }
+
+  void pass(Duration span) {
+    for (const Crowded& crowded : crowded_)
+      queued_[crowded.link] = std::clamp(queued_[crowded.link] + crowded.over * in_us(span), 0.0F, longest_);
+  }
+
+ private:
+  struct Crowded {
+    std::size_t link = 0;
+    float over = 0;  // Negative while its queue drains.
+    float dropping = 0;
+  };
+
+  [[nodiscard]] float dropped(const Crowded& crowded, Duration span) const {
+    return std::max(crowded.over - (longest_ - queued_[crowded.link]) / in_us(span), 0.0F);
+  }
+
+  float longest_;
+  std::vector<float> queued_;  // In bits.
+  std::vector<Crowded> crowded_;
+};
+
+}  // namespace heliostat

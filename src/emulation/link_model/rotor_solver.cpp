@@ -1,0 +1,186 @@
+#include "emulation/link_model/rotor_solver.h"
+
+#include <numeric>
+
+namespace heliostat {
+namespace {
+
+constexpr float kTolerance = 0.004F;  // Of one slot a cycle.
+
+}  // namespace
+
+RotorSolver::RotorSolver(const Fabric& fabric, const Topology& topology)
+    : fabric_(fabric),
+      topology_(topology),
+      tors_(fabric.tors),
+      queues_(tors_ * tors_, fabric.relay_queue()),
+      lossy_(tors_),
+      free_(tors_) {
+  for (auto* links : {&capacity_, &transit_, &arriving_, &elastic_, &errors_, &loss_})
+    links->resize(tors_ * tors_);
+  set_outages({});
+}
+
+void RotorSolver::set_outages(const Outages& outages) {
+  const float slot = in_mbps(fabric_.rotor_link()) / static_cast<float>(topology_.rotor_slots());
+  std::ranges::fill(capacity_, 0.0F);
+  for (const SpineId spine : topology_.rotor_spines()) {
+    for (std::size_t turn = 0; turn < topology_.rotor_slots() && !outages.down(spine); ++turn) {
+      for (const TorId src : lossy_.ids()) {
+        const TorId dst = topology_.rotor_dst(spine, turn, src);
+        if (dst != kNoTor && !outages.down(src) && !outages.down(dst)) capacity_[at(src, dst)] += slot;
+      }
+    }
+  }
+  all_linked_ = std::ranges::count(capacity_, 0.0F) == std::ssize(free_);
+}
+
+std::size_t RotorSolver::solve(Demands& demands, Duration span, Excesses& left) {
+  work_ = 0;
+  std::fill(lossy_.begin(), lossy_.end(), false);
+  FixedPoint search(kTolerance * in_mbps(fabric_.rotor_link()) /
+                    static_cast<float>(topology_.rotor_slots()));
+  do {
+    send_all(demands, left);
+  } while (search.improve(transit_, arriving_, errors_));
+  if (find_losses(span)) send_all(demands, left);
+  return work_;
+}
+
+void RotorSolver::send_all(Demands& demands, Excesses& left) {
+  std::ranges::fill(arriving_, 0.0F);
+  std::ranges::fill(elastic_, 0.0F);
+  headroom_ = all_linked_ ? std::numeric_limits<float>::max() : 0;
+  work_ += capacity_.size() * 4;
+  for (const TorId src : demands.ids()) {
+    send_direct(src, demands[src], left[src]);
+    if (all_linked_) {
+      spray(left[src]);
+    } else {
+      spray_where_links_lead(src, left[src]);
+    }
+    std::erase_if(left[src], [](const Excess& queue) { return queue.wanted <= 0; });
+  }
+}
+
+void RotorSolver::send_direct(TorId src, std::span<PairRates> demands, std::vector<Excess>& left) {
+  for (const TorId to : lossy_.ids())
+    free_[to.value] = std::max(capacity_[at(src, to)] - transit_[at(src, to)], 0.0F);
+  left.clear();
+  const auto send = [&](PairRates& demand, TorId dst, float wanted) {
+    const float direct = std::min(wanted, free_[dst.value]);
+    free_[dst.value] -= direct;
+    demand.direct += direct;
+    demand.has_path |= capacity_[at(src, dst)] > 0;
+    if (direct < wanted) left.push_back({&demand, dst, wanted - direct});
+  };
+  for (PairRates& demand : demands) {
+    demand = {demand.dst, demand.elastic, demand.wanted, demand.static_room};
+    if (demand.dst != kAllTors) continue;
+    const float each = demand.wanted / static_cast<float>(tors_ - 1);
+    for (const TorId dst : lossy_.ids()) {
+      if (dst != src) send(demand, dst, each);
+    }
+  }
+  for (PairRates& demand : demands) {
+    if (demand.dst != kAllTors) send(demand, demand.dst, demand.wanted);
+  }
+}
+
+// A queue with an excess has filled the link to its own destination, so all links that have room are relays.
+void RotorSolver::spray(std::span<Excess> queues) {
+  const float pool = std::accumulate(free_.begin(), free_.end(), 0.0F);
+  const float level = water_level(queues, &Excess::wanted, pool);
+  float spare = pool;
+  for (Excess& queue : queues) {
+    if (pool == 0) break;
+    const float sent = std::min(queue.wanted, level);
+    const auto add_to = [&, part = sent / pool](std::span<float> links) {
+      for (std::size_t relay = 0; relay < tors_; ++relay) links[relay] += free_[relay] * part;
+    };
+    add_to(into(arriving_, queue.dst));
+    if (queue.demand->elastic) {
+      add_to(into(elastic_, queue.dst));
+    } else if (lossy_[queue.dst]) {
+      queue.demand->relayed.lost +=
+          std::inner_product(free_.begin(), free_.end(), into(loss_, queue.dst).begin(), 0.0F) * sent / pool;
+    }
+    queue.demand->relayed.sent += sent;
+    queue.wanted -= sent;
+    spare -= sent;
+  }
+  spare = std::max(spare, 0.0F);
+  for (const Excess& queue : queues) queue.demand->relayed.spare = spare;
+  headroom_ = std::min(headroom_, spare);
+  work_ += queues.size() * tors_ / 2;
+}
+
+// Bytes that have no slot of their own to wait for take a static uplink, if one is free and no relay is.
+void RotorSolver::spray_where_links_lead(TorId src, std::span<Excess> queues) {
+  for_statics_.clear();
+  for (Excess& queue : queues) {
+    const bool waits = queue.demand->dst != kAllTors && capacity_[at(src, queue.dst)] > 0;
+    const float room = waits ? 0 : queue.demand->static_room;
+    for_statics_.push_back(room == 0 ? 0 : (queue.wanted - without_waiting(src, queue.dst, queue.wanted)) * room);
+    queue.wanted -= for_statics_.back();
+  }
+  const auto leads = [&](const Excess& queue, std::size_t relay) {
+    return capacity_[at(TorId(relay), queue.dst)] > 0;
+  };
+  turns_.share(free_, queues, leads, [&](const Excess& queue, std::size_t relay, float rate) {
+    const std::size_t link = at(TorId(relay), queue.dst);
+    arriving_[link] += rate;
+    if (queue.demand->elastic) {
+      elastic_[link] += rate;
+    } else if (lossy_[queue.dst]) {
+      queue.demand->relayed.lost += rate * loss_[link];
+    }
+    queue.demand->relayed.sent += rate;
+    queue.demand->has_path = true;
+  });
+  for (std::size_t index = 0; index < queues.size(); ++index) queues[index].wanted += for_statics_[index];
+  for (const Excess& queue : queues) {
+    float spare = 0;
+    for (std::size_t relay = 0; relay < tors_; ++relay) spare += leads(queue, relay) ? free_[relay] : 0;
+    queue.demand->relayed.spare = std::max(queue.demand->relayed.spare, spare);
+  }
+  work_ += queues.size() * tors_ * 8;
+}
+
+float RotorSolver::without_waiting(TorId src, TorId dst, float rate) const {
+  const float link = in_mbps(fabric_.rotor_link());
+  float total = 0;
+  for (std::size_t slot = 0; slot < topology_.rotor_slots(); ++slot) {
+    float links_free = 0;
+    float time_free = 0;
+    for (const SpineId spine : topology_.rotor_spines()) {
+      const TorId relay = topology_.rotor_dst(spine, slot, src);
+      if (relay == kNoTor || free_[relay.value] == 0 || capacity_[at(relay, dst)] == 0) continue;
+      const float part = free_[relay.value] / capacity_[at(src, relay)];
+      links_free += part;
+      time_free = std::max(time_free, part);
+    }
+    total += std::min(rate * time_free * link / in_mbps(fabric_.link), link * links_free);
+  }
+  return total / static_cast<float>(topology_.rotor_slots());
+}
+
+bool RotorSolver::find_losses(Duration span) {
+  queues_.forget_loads();
+  bool any = false;
+  float least_room = std::numeric_limits<float>::max();
+  for (std::size_t link = 0; link < capacity_.size(); ++link) {
+    loss_[link] = 0;
+    if (capacity_[link] == 0) continue;
+    least_room = std::min(least_room, capacity_[link] - arriving_[link]);
+    const float streams = arriving_[link] - elastic_[link];
+    if (const float lost = queues_.set_load(link, streams, capacity_[link], span); lost > 0) {
+      loss_[link] = lost / streams;
+      lossy_[TorId(link / tors_)] = any = true;
+    }
+  }
+  headroom_ = std::min(headroom_, least_room * static_cast<float>(tors_ - 2));
+  return any;
+}
+
+}  // namespace heliostat
