@@ -73,6 +73,7 @@ struct TorTotals {
   ByteCounter accepted;
   ByteCounter dropped;
   Bytes peak_buffer;
+  ByteCounter dropped_as_receiver;  // The part of `dropped` that was on its way to this ToR, or through it.
 };
 
 // What one boot of a host has had from one replay. A host may know of several: past, playing and waiting.

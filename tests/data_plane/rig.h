@@ -71,6 +71,7 @@ class Rig {
   [[nodiscard]] std::map<std::uint64_t, Duration> finish_times() const;
   [[nodiscard]] const std::vector<Run>& runs() const { return runs_; }
   [[nodiscard]] std::size_t uplink_messages() const { return uplink_messages_; }
+  [[nodiscard]] std::size_t load_messages() const { return load_messages_; }  // That held no frame.
   [[nodiscard]] std::size_t uplink_frames() const { return uplink_frames_; }
 
  private:
@@ -102,6 +103,7 @@ class Rig {
   Bytes offered_;
   std::vector<Run> runs_;
   std::size_t uplink_messages_ = 0;
+  std::size_t load_messages_ = 0;
   std::size_t uplink_frames_ = 0;  // But for those of spread traffic.
 };
 

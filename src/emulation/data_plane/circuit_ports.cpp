@@ -11,11 +11,19 @@ CircuitPorts::CircuitPorts(const Fabric& fabric, TorId tor, Dispatcher& dispatch
       rounds_(fabric),
       dispatcher_(dispatcher) {}
 
-void CircuitPorts::up(Time at, const Circuit& circuit, GrantId grant) {
-  dsts_[index_of(circuit.spine)] = circuit.dst;
-  ports_[index_of(circuit.spine)] = {grant, at};
-  rising_ |= only(circuit.spine);
-  next_up_ = std::min(next_up_, at);
+void CircuitPorts::add_change(Time at, SpineId spine, TorId dst, GrantId grant) {
+  const auto port = static_cast<std::uint8_t>(spine.value - first_spine_);
+  changes_.push_back({changes_.empty() ? at : std::max(at, changes_.back().at), grant,
+                      port_at(port, kNever).first, dst, port});
+  next_change_ = changes_.front().at;
+}
+
+void CircuitPorts::make_next_change() {
+  const Change& change = changes_.front();
+  dsts_[change.port] = change.to;
+  ports_[change.port] = {change.grant, change.at};
+  changes_.erase(changes_.begin());
+  next_change_ = changes_.empty() ? kNever : changes_.front().at;
 }
 
 void CircuitPorts::avoid(const Outages& outages) {
@@ -25,10 +33,38 @@ void CircuitPorts::avoid(const Outages& outages) {
   }
 }
 
-CircuitPorts::Set CircuitPorts::leading_to(TorId dst) const {
+CircuitPorts::Set CircuitPorts::usable_to(TorId dst) const {
   Set ports = 0;
   for (std::size_t index = 0; index < dsts_.size(); ++index) ports |= Set{dsts_[index] == dst} << index;
   return ports & ~avoided_;
+}
+
+Time CircuitPorts::change_after(Time time) const {
+  const auto change = std::ranges::upper_bound(changes_, time, {}, &Change::at);
+  return change == changes_.end() ? kNever : change->at;
+}
+
+std::vector<TorId> CircuitPorts::dsts_at(Time time) const {
+  std::vector<TorId> dsts;
+  for (std::size_t port = 0; port < ports_.size(); ++port) {
+    if (const TorId dst = port_at(port, time).first; dst != kNoTor && !avoided(port)) dsts.push_back(dst);
+  }
+  return dsts;
+}
+
+std::optional<GrantedPort> CircuitPorts::newest_to(TorId dst) const {
+  for (std::size_t port = 0; port < ports_.size(); ++port) {
+    if (const auto [to, grant] = port_at(port, kNever); to == dst && !avoided(port))
+      return GrantedPort{SpineId(first_spine_ + port), grant};
+  }
+  return std::nullopt;
+}
+
+std::pair<TorId, GrantId> CircuitPorts::port_at(std::size_t port, Time time) const {
+  for (const Change& change : changes_ | std::views::reverse) {
+    if (change.port == port && change.at <= time) return {change.to, change.grant};
+  }
+  return {dsts_[port], ports_[port].grant};
 }
 
 Bytes CircuitPorts::send_frames(Set ports, Time start, Time end, Bytes bytes, bool patient) {

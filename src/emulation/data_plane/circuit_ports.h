@@ -11,46 +11,37 @@
 
 namespace heliostat {
 
-// One ToR's transmit ports on the demand-aware spines. The sender counts the bytes that a pair's circuits
-// carry together, and comes here only when circuits change or frames are due.
+// One ToR's transmit ports on the demand-aware spines, as they were at its sender's clock, and the changes since.
+// The sender counts the bytes that a pair's circuits carry together, and comes here only when circuits change or
+// frames are due.
 class CircuitPorts {
  public:
   using Set = std::uint64_t;  // Bit n is the n-th demand-aware spine.
   static_assert(kMaxDemandAwareSpines <= 64);
 
+  struct Change {
+    Time at;
+    GrantId grant;
+    TorId from;  // Either may be kNoTor.
+    TorId to;
+    std::uint8_t port = 0;
+  };
+
   CircuitPorts(const Fabric& fabric, TorId tor, Dispatcher& dispatcher);
 
-  // The port is usable once the sender's clock has come to `at`.
-  void up(Time at, const Circuit& circuit, GrantId grant);
-  void down(SpineId spine) { dsts_[index_of(spine)] = kNoTor; }
+  // The port leads to `dst`, or nowhere, once the sender's clock has come to `at`.
+  void add_change(Time at, SpineId spine, TorId dst, GrantId grant);
+  [[nodiscard]] std::span<const Change> changes() const { return changes_; }
+  [[nodiscard]] Time next_change() const { return next_change_; }
+  void make_next_change();
   // Circuits on a spine that has gone quiet stay installed until their lease ends, but carry nothing.
   void avoid(const Outages& outages);
 
-  // No port becomes usable before this.
-  [[nodiscard]] Time next_up() const { return next_up_; }
-  // Calls `became_usable(dst)` for each port that is up by `clock`, and was not before.
-  void reach(Time clock, auto&& became_usable) {
-    next_up_ = kNever;
-    for (Set left = rising_; left != 0; left &= left - 1) {
-      const int index = std::countr_zero(left);
-      if (ports_[index].free_from > clock) {
-        next_up_ = std::min(next_up_, ports_[index].free_from);
-        continue;
-      }
-      rising_ &= ~(Set{1} << index);
-      became_usable(dsts_[index]);
-    }
-  }
-
-  [[nodiscard]] Time change_after(Time) const { return kNever; }
-  [[nodiscard]] std::vector<TorId> dsts_at(Time) const { return {dsts_.begin(), dsts_.end()}; }
-  [[nodiscard]] TorId dst_of(SpineId spine) const { return dsts_[index_of(spine)]; }
-  [[nodiscard]] Set only(SpineId spine) const { return Set{1} << index_of(spine); }
-  [[nodiscard]] Set leading_to(TorId dst) const;
-  [[nodiscard]] Set usable_to(TorId dst) const { return leading_to(dst) & ~rising_; }
-  [[nodiscard]] GrantedPort first_of(Set ports) const {
-    return {SpineId(first_spine_ + std::countr_zero(ports)), ports_[std::countr_zero(ports)].grant};
-  }
+  [[nodiscard]] Set usable_to(TorId dst) const;
+  // These look through the changes.
+  [[nodiscard]] Time change_after(Time time) const;
+  [[nodiscard]] std::vector<TorId> dsts_at(Time time) const;
+  [[nodiscard]] std::optional<GrantedPort> newest_to(TorId dst) const;
 
   // Puts as many of `bytes` into frames as these usable ports can have carried between two times, and returns
   // the rest. No port is lent to a time before it was up, or lent twice.
@@ -63,13 +54,15 @@ class CircuitPorts {
     Time free_from;
   };
 
-  [[nodiscard]] std::size_t index_of(SpineId spine) const { return spine.value - first_spine_; }
+  // How a port was, or will be, at `time`.
+  [[nodiscard]] std::pair<TorId, GrantId> port_at(std::size_t port, Time time) const;
+  [[nodiscard]] bool avoided(std::size_t port) const { return (avoided_ >> port & 1) != 0; }
 
-  Time next_up_ = kNever;
-  Set rising_ = 0;  // Up, at a time that the sender has not come to.
+  Time next_change_ = kNever;
   Set avoided_ = 0;
   boost::container::small_vector<TorId, 16> dsts_;
   std::vector<Port> ports_;
+  std::vector<Change> changes_;
   Rate link_;
   std::size_t first_spine_;
   TorId tor_;

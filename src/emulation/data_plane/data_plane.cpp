@@ -65,10 +65,12 @@ struct DataPlane::Parts {
     });
   }
 
-  // Steps tell the link model of circuits, but flows can outlast them.
-  void circuits_changed(Time at, TorId tor) {
-    if (const Sender& changed = sender(tor); loads && !changed.idle() && !changed.waiting_since() && !changed.has_steps_to_take())
-      loads->circuits_changed(tor, at, changed.ports());
+  void change_circuit(Time at, const Circuit& circuit, GrantId grant) {
+    Sender& changed = sender(circuit.src);
+    changed.change_circuit(at, circuit.spine, circuit.dst, grant);
+    // Steps tell the link model of circuits, but flows can outlast them.
+    if (loads && !changed.idle() && !changed.waiting_since() && !changed.has_steps_to_take())
+      loads->circuits_changed(circuit.src, at, changed.ports());
   }
 
   // When the next step can be settled.
@@ -150,13 +152,12 @@ void DataPlane::arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) {
 }
 
 Time DataPlane::circuit_up(Time at, const Circuit& circuit, GrantId grant) {
-  parts_->sender(circuit.src).circuit_up(at, circuit, grant);
+  parts_->change_circuit(at, circuit, grant);
   return at;
 }
 
-// A sender's clock is never ahead of the host's, so all that it has sent was sent before now.
 void DataPlane::circuit_down(Time at, const Circuit& circuit) {
-  parts_->sender(circuit.src).circuit_down(at, circuit.spine);
+  parts_->change_circuit(at, {circuit.spine, circuit.src, kNoTor}, {});
   answer_waits_ = true;
 }
 
@@ -184,6 +185,12 @@ Bytes DataPlane::free_buffer(TorId tor) const {
   return parts_->site.fabric.buffer - parts_->sender(tor).buffered();
 }
 
+Bytes DataPlane::buffered() const {
+  Bytes total;
+  for (const Sender& sender : parts_->senders) total += sender.buffered();
+  return total;
+}
+
 Bytes DataPlane::held() const {
   ByteCounter held;
   parts_->ingress.count_held(held);
@@ -205,17 +212,18 @@ void DataPlane::describe(const RecordRequest& request, HostRecord& record) const
 }
 
 void DataPlane::describe(bool details, HostRecord& record) const {
-  record.buffered = record.fullest_buffer = Bytes();
+  record.buffered = buffered();
+  record.fullest_buffer = Bytes();
   record.queueing_mib_us = 0;
   record.tors.clear();
   TorId tor = parts_->first;
   for (const Sender& sender : parts_->senders) {
-    record.buffered += sender.buffered();
     record.fullest_buffer = std::max(record.fullest_buffer, sender.buffered());
     record.queueing_mib_us += sender.queueing_kib_us() >> 10;
     if (details) {
       record.tors.push_back(sender.totals());
       record.tors.back().dropped += parts_->receivers.dropped(tor) - ByteCounter();
+      record.tors.back().dropped_as_receiver = parts_->receivers.dropped(tor);
       record.tors.back().accepted += parts_->ingress.dropped(tor);
       record.tors.back().dropped += parts_->ingress.dropped(tor);
     }
@@ -226,7 +234,7 @@ void DataPlane::describe(bool details, HostRecord& record) const {
 bool DataPlane::send_probe(Time now, SendProbe request) {
   if (parts_->index_of(request.src) >= parts_->senders.size()) return false;
   parts_->learn_outages();
-  const std::optional<GrantedPort> circuit = parts_->sender(request.src).circuit_to(request.dst);
+  const std::optional<GrantedPort> circuit = parts_->sender(request.src).ports().newest_to(request.dst);
   return parts_->probes.launch(now, std::move(request), circuit);
 }
 

@@ -34,6 +34,8 @@ class DataPlane final : public TorDriver {
   // Beyond what only waits for its rotor slot.
   [[nodiscard]] Bytes backlog(TorId src, TorId dst) const override;
   [[nodiscard]] Bytes free_buffer(TorId tor) const override;
+  [[nodiscard]] Bytes buffered() const;
+  // Those bytes, and all others that the ledger has yet to count: at servers, in steps and in frames.
   [[nodiscard]] Bytes held() const;
   void describe(const RecordRequest& request, HostRecord& record) const;
   void describe(bool details, HostRecord& record) const;

@@ -71,29 +71,14 @@ std::size_t Sender::coast(Time now, Time until) {
   return work;
 }
 
-void Sender::circuit_up(Time at, const Circuit& circuit, GrantId grant) {
-  circuit_down(at, circuit.spine);
-  ports_.up(at, circuit, grant);
-}
-
-void Sender::circuit_down(Time at, SpineId spine) {
-  const TorId dst = ports_.dst_of(spine);
-  if (dst == kNoTor) return;
-  prefetch();
-  if (joined_steps_ > 0 && find_queue(dst) != nullptr) settle_joined(at, false);
-  SendQueue* queue = find_queue(dst);
-  if (queue != nullptr) send_circuit_frames(*queue, ports_.usable_to(dst) & ports_.only(spine));
-  ports_.down(spine);
-  if (queue != nullptr) link_circuits(*queue);
-}
-
-std::optional<GrantedPort> Sender::circuit_to(TorId dst) const {
-  const CircuitPorts::Set ports = ports_.leading_to(dst);
-  return ports == 0 ? std::nullopt : std::optional(ports_.first_of(ports));
+// An idle ToR has no clock to bring it to its changes.
+void Sender::change_circuit(Time at, SpineId spine, TorId dst, GrantId grant) {
+  if (idle() && !has_steps_to_take()) change_ports(at - kLongestCoast);
+  ports_.add_change(at, spine, dst, grant);
 }
 
 void Sender::paths_changed() {
-  for (SendQueue& queue : queues_) send_circuit_frames(queue, ports_.usable_to(queue.dst));
+  for (SendQueue& queue : queues_) send_circuit_frames(queue, ports_.usable_to(queue.dst), clock_);
   uplinks_ = context_.paths.uplinks(tor_);
   ports_.avoid(context_.paths.outages());
   for (SendQueue& queue : queues_) {
@@ -250,7 +235,7 @@ void Sender::send_frames(bool on_all_circuits) {
   for (SendQueue& queue : queues_) {
     const bool steady = queue.active && !queue.patient;
     if ((on_all_circuits || !steady) && queue.unframed[Path::kCircuit] > Bytes()) {
-      send_circuit_frames(queue, ports_.usable_to(queue.dst));
+      send_circuit_frames(queue, ports_.usable_to(queue.dst), clock_);
       HELIO_CHECK(queue.unframed[Path::kCircuit] == Bytes());
     }
     if (const SendSpan& sent = queue.sent; !sent.empty()) {
@@ -274,9 +259,9 @@ void Sender::send_frames(bool on_all_circuits) {
   if (on_all_circuits || idle()) circuit_frames_start_ = kNever;
 }
 
-void Sender::send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports) {
+void Sender::send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports, Time end) {
   Bytes& bytes = queue.unframed[Path::kCircuit];
-  bytes = ports_.send_frames(ports, circuit_frames_start_, clock_, bytes, queue.patient);
+  bytes = ports_.send_frames(ports, circuit_frames_start_, end, bytes, queue.patient);
 }
 
 // Bytes whose timing is well known leave in a frame of their own when the rate changes, or a receiver could

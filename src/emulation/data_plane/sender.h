@@ -23,8 +23,8 @@ struct SendQueue {
   bool crowded = false;       // The paths last took less than it had, or its servers offered.
   bool active = false;        // Bytes arrived in the last step.
   bool patient = false;       // Has had flows since its last frames.
-  std::uint16_t static_links =
-      0;  // That its routes can fill. 0 unless its flows have sent enough to make it worth finding out.
+  bool loses_circuit = false;  // During this step.
+  std::uint8_t static_links = 0;  // That its routes can fill. 0 unless its flows have sent enough to make it worth finding out.
   std::int32_t rotor_slots = 0;
   DetourLoad::Share detours = 0;
   Bytes incoming;  // Still to arrive in this step.
@@ -91,9 +91,8 @@ class alignas(64) Sender {
   [[nodiscard]] bool has_steps_to_take() const { return told_steps_ + untold_steps_ > 0; }
   [[nodiscard]] const CircuitPorts& ports() const { return ports_; }
 
-  void circuit_up(Time at, const Circuit& circuit, GrantId grant);
-  void circuit_down(Time at, SpineId spine);
-  [[nodiscard]] std::optional<GrantedPort> circuit_to(TorId dst) const;
+  // The spine's port leads to `dst`, or to kNoTor, from `at` on.
+  void change_circuit(Time at, SpineId spine, TorId dst, GrantId grant);
   void paths_changed();
 
   [[nodiscard]] Bytes backlog(TorId dst) const;
@@ -127,13 +126,13 @@ class alignas(64) Sender {
   std::size_t settle_joined(Time now, bool tell);
   std::size_t step(Time now, Time start, Time end, bool tell);
   void send_frames(bool on_all_circuits);
-  void send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports);
+  void send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports, Time end);
   void gather(SendQueue& queue, const Slice& slice, const Allotment& allotment);
   void send_other_frames(SendQueue& queue);
 
   // sender_step.cpp: how the queues are served during a step.
   std::size_t serve(Time start, Time end);
-  void raise_ports(Time at);
+  void change_ports(Time at);
   // Returns until when the rates hold.
   Time look_up_rates(Time at);
   [[nodiscard]] Bytes circuit_capacity(Time start, Time end) const;

@@ -24,13 +24,13 @@ void unsend(Allotment& allotment, Bytes bytes) {
 }  // namespace
 
 std::size_t Sender::serve(Time start, Time end) {
-  raise_ports(start);
+  change_ports(start);
   open_queues(start, end);
   std::size_t work = queues_.size() / 4;
   Duration shortest = 20ns;
   for (Time at = start; at < end; work += 1 + context_.open.size()) {
-    raise_ports(at);
-    Slice slice{at, std::min({ports_.next_up(), begin_flows(start, at), look_up_rates(at), end}) - at, end - at};
+    change_ports(at);
+    Slice slice{at, std::min({ports_.next_change(), begin_flows(start, at), look_up_rates(at), end}) - at, end - at};
     plan(slice);
     const Duration span = std::max(std::min(until_a_flow_ends(slice), until_backlog_clears(slice)), shortest);
     const bool cut = span < slice.span;
@@ -46,11 +46,19 @@ std::size_t Sender::serve(Time start, Time end) {
   return work;
 }
 
-void Sender::raise_ports(Time at) {
-  if (ports_.next_up() > at) return;
-  ports_.reach(at, [&](TorId dst) {
-    if (SendQueue* queue = find_queue(dst)) link_circuits(*queue);
-  });
+void Sender::change_ports(Time at) {
+  while (ports_.next_change() <= at) {
+    const CircuitPorts::Change change = ports_.changes().front();
+    SendQueue* losing = find_queue(change.from);
+    if (losing != nullptr) {
+      send_circuit_frames(*losing, ports_.usable_to(change.from) & CircuitPorts::Set{1} << change.port,
+                          std::max(at, clock_));
+    }
+    ports_.make_next_change();
+    for (SendQueue* queue : {losing, find_queue(change.to)}) {
+      if (queue != nullptr) link_circuits(*queue);
+    }
+  }
 }
 
 Time Sender::look_up_rates(Time at) {
@@ -71,12 +79,16 @@ Bytes Sender::circuit_capacity(Time start, Time end) const {
 // so the loop does not branch on it. Flows share the servers with all queues, and so open them all.
 void Sender::open_queues(Time start, Time end) {
   const Bytes each_circuit = circuit_capacity(start, end);
+  for (const CircuitPorts::Change& change : ports_.next_change() < end ? ports_.changes() : std::span<const CircuitPorts::Change>()) {
+    if (SendQueue* queue = find_queue(change.from)) queue->loses_circuit = true;
+  }
   std::vector<SendQueue*>& open = context_.open;
   open.resize(queues_.size());
   std::size_t opened = 0;
   for (SendQueue& queue : queues_) {
     const std::int64_t unfit = std::max(queue.incoming - each_circuit * queue.circuits, Bytes()).value;
-    const bool opens = (unfit | queue.queued.value | queue.detours | static_cast<std::int64_t>(flows_)) != 0;
+    const bool opens = (unfit | queue.queued.value | queue.detours | static_cast<std::int64_t>(flows_) |
+ std::int64_t{std::exchange(queue.loses_circuit, false)}) != 0;
     const Bytes carried = queue.incoming * std::int64_t{!opens};
     queue.active = queue.incoming > Bytes();
     queue.incoming -= carried;
@@ -209,7 +221,7 @@ Bytes Sender::pull_flows(SendQueue& queue, Allotment& allotment, Time end) {
   if (!queue.flows->empty()) {
     // Going by what has been sent, and not by what waits, keeps the rate from telling a flow's size.
     if (queue.static_links == 0 && queue.dst != kAllTors && queue.flows->served() >= context_.grain.piece())
-      queue.static_links = static_cast<std::uint16_t>(context_.paths.static_fan(tor_, queue.dst).downlinks);
+      queue.static_links = static_cast<std::uint8_t>(context_.paths.static_fan(tor_, queue.dst).downlinks);
     return pulled;
   }
   queue.flows.reset();

@@ -59,7 +59,7 @@ class EmulatedHost final : public Node {
     std::ranges::find(metrics, "tor_unusable_spines", &Metric::name)->value =
         static_cast<double>(std::ranges::count(links_.outages().spines, true));
     metrics.push_back(
-        Metric::gauge("tor_held_bytes", "Bytes queued in this host's ToRs", plane_->held().value));
+        Metric::gauge("tor_held_bytes", "Bytes in the buffers of this host's ToRs", plane_->buffered().value));
   }
 
  private:

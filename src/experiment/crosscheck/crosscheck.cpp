@@ -11,6 +11,9 @@ namespace {
 
 constexpr int kVersion = 1;
 constexpr double kBytesTolerance = 0.05;
+constexpr double kTotalTolerance = 0.03;
+constexpr double kDropsTolerance = 0.10;
+constexpr std::int64_t kDeliveredForSlightDrop = 10'000;
 constexpr double kCompletionTolerance = 0.10;
 // A path that has less of the delivered bytes than this, in both engines, is shown but not judged.
 constexpr double kLeastJudgedShare = 0.01;
@@ -28,6 +31,15 @@ Json compare(Json rate, Json packet, std::optional<double> tolerance = {}) {
     row["tolerance"] = *tolerance;
     row["agrees"] = !row["error"].is_null() && std::abs(row["error"].get<double>()) <= *tolerance;
   }
+  return row;
+}
+
+// Drops are the small difference of two large figures, so they are judged more loosely. But if only one engine
+// has any, it must be the packet engine, and they must be next to nothing.
+Json compare_drops(const Measures& rate, const Measures& packet) {
+  Json row = compare(rate.dropped.value, packet.dropped.value, kDropsTolerance);
+  const Bytes slight = packet.dropped == Bytes() ? Bytes() : packet.all_delivered() / kDeliveredForSlightDrop;
+  if (std::abs((rate.dropped - packet.dropped).value) <= slight.value) row["agrees"] = true;
   return row;
 }
 
@@ -50,8 +62,8 @@ Json compare(const Measures& rate, const Measures& packet) {
   for (const Path path : all_values<Path>())
     add_bytes(name_of(path), rate.delivered[path], packet.delivered[path]);
   add_bytes("all_rotor", rate.on_rotors(), packet.on_rotors());
-  add_bytes("delivered", rate.all_delivered(), packet.all_delivered());
-  rows["dropped_bytes"] = compare(rate.dropped.value, packet.dropped.value);
+  rows["delivered_bytes"] = compare(rate.all_delivered().value, packet.all_delivered().value, kTotalTolerance);
+  rows["dropped_bytes"] = compare_drops(rate, packet);
   rows["peak_buffer_bytes"] = compare(rate.peak_buffer.value, packet.peak_buffer.value);
   rows["mean_queueing_us"] = compare(rounded(rate.mean_queueing_us, 2), rounded(packet.mean_queueing_us, 2));
   rows["large_flows"] = compare(rate.large_flows_us.size(), packet.large_flows_us.size());
