@@ -66,7 +66,9 @@ struct Fabric {
   }
 
   // What a relay keeps for any one next hop.
-  [[nodiscard]] Bytes relay_queue() const { return std::min(std::max(rotor_link() * rotors.slot, data_plane.packet) * 4, buffer); }
+  [[nodiscard]] Bytes relay_queue() const {
+    return std::min(std::max(rotor_link() * rotors.slot, data_plane.packet) * 4, buffer);
+  }
 
   // From the planning of a move until its circuit should be lit.
   [[nodiscard]] Duration flight_time() const {

@@ -113,12 +113,16 @@ void refuse_contradictions(const TomlValue& root, const Fabric& fabric) {
   require_shorter("rotor", {"dark_ns", fabric.rotors.dark}, {"slot_ns", fabric.rotors.slot},
                   "rotors are never lit");
   if (const RotorSpines& rotors = fabric.rotors;
-      rotors.spines > 0 && rotors.dark < rotors.slot && fabric.data_plane.packet > fabric.link * (rotors.slot - rotors.dark)) {
+      rotors.spines > 0 && rotors.dark < rotors.slot &&
+      fabric.data_plane.packet > fabric.link * (rotors.slot - rotors.dark)) {
     const TomlValue packet = root["data_plane"]["packet_bytes"];
-    (packet.present() ? packet : root["rotor"]["slot_ns"].present() ? root["rotor"]["slot_ns"] : root["link_gbps"])
-        .reject(fmt::format("a packet of {} bytes takes {} ns at {} Gb/s, but a rotor slot is lit for only {} ns",
-                            fabric.data_plane.packet.value, (fabric.data_plane.packet / fabric.link).count(),
-                            in_unit(fabric.link.value, gbps(1).value), (rotors.slot - rotors.dark).count()));
+    (packet.present()                     ? packet
+     : root["rotor"]["slot_ns"].present() ? root["rotor"]["slot_ns"]
+                                          : root["link_gbps"])
+        .reject(
+            fmt::format("a packet of {} bytes takes {} ns at {} Gb/s, but a rotor slot is lit for only {} ns",
+                        fabric.data_plane.packet.value, (fabric.data_plane.packet / fabric.link).count(),
+                        in_unit(fabric.link.value, gbps(1).value), (rotors.slot - rotors.dark).count()));
   }
   require_shorter("control", {"quiet_after_ms", control.quiet_after}, {"lease_ms", control.lease},
                   "a lease ends before its switch is missed");

@@ -79,6 +79,17 @@ struct ArrivalStep {
   }
 };
 
+// The exact time at which a pair's rate changed, which steps blur. It comes no later than the step that it
+// falls in. Only the emulated links of a small fabric use it: no ToR sees it.
+struct ArrivalEdge {
+  TorId src;
+  TorId dst;  // May be kAllTors.
+  Duration at{};
+  ShortRate change;
+
+  [[nodiscard]] bool well_formed() const { return is_tor(src) && at >= 0ns && at <= kMaxTraceTime; }
+};
+
 struct ArrivalBatch {
   std::uint64_t feed = 0;
   std::uint64_t feeder = 0;
@@ -90,6 +101,7 @@ struct ArrivalBatch {
   std::vector<ArrivalRun> runs;  // In the order of the steps.
   std::vector<ArrivalFlow> flows;
   std::vector<ArrivalExcess> excess;
+  std::vector<ArrivalEdge> edges;
 
   [[nodiscard]] Bytes bytes() const;
   // The steps share out exactly the runs and flows, and none of them is from a ToR to itself.

@@ -138,7 +138,8 @@ struct RelayLoad {
   friend bool operator==(const RelayLoad&, const RelayLoad&) = default;
 };
 
-inline constexpr Rate kMostLoad = gbps(1'000'000);  // Above what any ToR's links carry.
+inline constexpr std::size_t kMaxSmallFabricTors = 256;  // The link model's work grows with their square.
+inline constexpr Rate kMostLoad = gbps(1'000'000);       // Above what any ToR's links carry.
 
 // A pair's steady rate beyond what its circuits carry.
 struct LoadRun {
@@ -161,8 +162,8 @@ struct LoadFlow {
   }
 };
 
-// What one ToR of a small fabric had for its rotor and static uplinks. One switch passes it to all other hosts,
-// for their link models. It too is bookkeeping.
+// What one ToR of a small fabric had for its rotor and static uplinks. One switch passes it to all other
+// hosts, for their link models. It too is bookkeeping.
 struct LoadStep {
   TorId src;
   bool continues = false;  // Another will follow without a gap.

@@ -9,20 +9,22 @@
 namespace heliostat {
 namespace {
 
-constexpr Duration kLength = 40ms;
+constexpr Duration kStreamsLength = 40ms;
 
 // Slow links keep the number of packets down.
 Fabric small_fabric(Random& random) {
   for (;;) {
     const std::size_t tors = 2 + random.below(random.chance(0.7) ? 16 : 48);
-    Fabric fabric = fabric_of(tors, random.chance(0.3) ? 0 : random.below(5), random.chance(0.3) ? 0 : random.below(9));
+    Fabric fabric =
+        fabric_of(tors, random.chance(0.3) ? 0 : random.below(5), random.chance(0.3) ? 0 : random.below(9));
     if (random.chance(0.3)) {
       fabric.statics.matchings.resize(fabric.statics.spines);
       for (PortMap& ports : fabric.statics.matchings) ports = partial_matching(tors, random);
     }
     if (random.chance(0.3)) {
       fabric.rotors.matchings.resize(fabric.rotors.spines, std::vector<PortMap>(1 + random.below(4)));
-      for (PortMap& ports : fabric.rotors.matchings | std::views::join) ports = partial_matching(tors, random);
+      for (PortMap& ports : fabric.rotors.matchings | std::views::join)
+        ports = partial_matching(tors, random);
     }
     fabric.link = gbps(4);
     fabric.rotors.slot = 50us;
@@ -46,13 +48,14 @@ std::vector<TraceRow> random_streams(const Fabric& fabric, Random& random) {
     const int pairs = src == tors - 1 || random.chance(senders) ? 1 + static_cast<int>(random.below(3)) : 0;
     for (int pair = 0; pair < pairs; ++pair) {
       const TorId dst = random.chance(spread) ? kAllTors : TorId(random.below(receivers));
-      const Rate rate(std::llround(static_cast<double>(uplinks.value) * load * (0.5 + random.fraction()) / pairs));
-      const Duration start(together ? 0 : random.below(kLength.count() / 2));
-      const Duration cut(together ? 0 : random.below(kLength.count() / 3));
-      if (dst != TorId(src)) rows.push_back(stream(src, dst, rate, kLength - start - cut, start));
+      const Rate rate(
+          std::llround(static_cast<double>(uplinks.value) * load * (0.5 + random.fraction()) / pairs));
+      const Duration start(together ? 0 : random.below(kStreamsLength.count() / 2));
+      const Duration cut(together ? 0 : random.below(kStreamsLength.count() / 3));
+      if (dst != TorId(src)) rows.push_back(stream(src, dst, rate, kStreamsLength - start - cut, start));
     }
   }
-  if (rows.empty()) rows.push_back(stream(0, 1, uplinks, kLength));
+  if (rows.empty()) rows.push_back(stream(0, 1, uplinks, kStreamsLength));
   return rows;
 }
 
@@ -62,13 +65,12 @@ TEST_P(AgainstPackets, DeliversWithin3PercentAndDropsOnlyIfTheyDo) {
   Random random(GetParam());
   const Fabric fabric = small_fabric(random);
   const std::vector<TraceRow> rows = random_streams(fabric, random);
-  const packet::Outcome packets = packet::simulate(fabric, Trace::from_rows(rows, fabric.tors).value(), {}).value();
-  if (getenv("DUMP")) { for (auto& r : rows) fmt::print("{}->{} {} Mb/s {}+{} ms\n", r.src, r.dst, (r.bytes / r.duration).value, in_ms(r.start), in_ms(r.duration));
-    Topology t(fabric); for (auto s : t.static_spines()) { for (size_t i = 0; i < fabric.tors; ++i) fmt::print("{} ", t.static_dst(s, TorId(i))); fmt::print("S\n"); }
-    if (!t.rotors_generated()) for (auto s : t.rotor_spines()) for (size_t k = 0; k < t.rotor_slots(); ++k) { for (size_t i = 0; i < fabric.tors; ++i) fmt::print("{} ", t.rotor_dst(s, k, TorId(i))); fmt::print("R slot {}\n", k); } }
+  const packet::Outcome packets =
+      packet::simulate(fabric, Trace::from_rows(rows, fabric.tors).value(), {}).value();
   Rig rig(fabric, rows, 1 + random.below(6));
   rig.drain();
-  SCOPED_TRACE(fmt::format("{} ToRs, {} static{}, {} rotor{}, {} rows, {} spread; offered {}; packets {} {} {}; rates {} {} {}", fabric.tors, fabric.statics.spines, fabric.statics.matchings.empty() ? "" : " own", fabric.rotors.spines, fabric.rotors.matchings.empty() ? "" : " own", rows.size(), std::ranges::count(rows, kAllTors, &TraceRow::dst), rig.offered().value / 100000, packets.delivered[Path::kRotorDirect].value / 100000, packets.delivered[Path::kRotorRelayed].value / 100000, packets.delivered[Path::kStatic].value / 100000, rig.delivered(Path::kRotorDirect).value / 100000, rig.delivered(Path::kRotorRelayed).value / 100000, rig.delivered(Path::kStatic).value / 100000));
+  SCOPED_TRACE(fmt::format("{} ToRs, {} static and {} rotor spines", fabric.tors, fabric.statics.spines,
+                           fabric.rotors.spines));
   EXPECT_EQ(rig.delivered() + rig.dropped(), rig.offered());
   EXPECT_NEAR(ratio(rig.delivered(), packet::total(packets.delivered)), 1, 0.03);
   if (packet::total(packets.dropped) == Bytes()) {

@@ -31,10 +31,13 @@ class FittingTraffic {
     for (std::size_t src = 0; spread > Rate() && src < fabric.tors; ++src)
       rows.push_back(stream(static_cast<int>(src), kAllTors, spread, kLength));
     const std::size_t first = random.below(fabric.tors - 2);
+    // Neither receiver can relay for the other, since the links into it are full.
+    const auto others = static_cast<std::int64_t>(fabric.tors) - 1;
+    const Rate usable = all_rotors(fabric) * (others - 1) / others;
     for (const TorId dst : id_range<TorId>(first, first + 2)) {
       for (Duration start = 0ns; start < kLength;) {
         const Duration length = std::min<Duration>(kLength - start, 1us * (100 + up_to_power_of_two(19)));
-        add_turn(dst, all_rotors(fabric) * random.between(90, 99) / 100 - spread, start, length);
+        add_turn(dst, usable * random.between(90, 99) / 100 - spread, start, length);
         start += length;
       }
     }
@@ -82,9 +85,11 @@ class Aggregation : public testing::TestWithParam<int> {
 };
 using AggregationAtFullSize = Aggregation;
 
+// In a small fabric every pair must have as many slots, or a relay with one more in than out overflows.
 TEST_P(Aggregation, TrafficWithinEveryCapacityIsNeverDropped) {
+  constexpr std::array<std::size_t, 6> kSizes{33, 65, 129, 225, 260, 400};
   Fabric fabric =
-      fabric_of(std::size_t{16} << random_.below(5), random_.below(2) * 16, 8 << random_.below(3));
+      fabric_of(kSizes[random_.below(kSizes.size())], random_.below(2) * 16, 8 << random_.below(3));
   fabric.data_plane.frame_period = 1ms * random_.between(2, 20);
   Rig rig(fabric, FittingTraffic(fabric, random_).rows, std::size_t{1} << random_.below(5));
   expect_all_carried(rig, random_.chance(0.3));

@@ -6,7 +6,7 @@
 namespace heliostat {
 namespace {
 
-constexpr int kTors = 256;
+constexpr int kTors = 249;  // Every pair has one slot of 8 rotors.
 
 // The rotors are 90% full, and each ToR has a circuit.
 std::vector<TraceRow> busy_rows() {

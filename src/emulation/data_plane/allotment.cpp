@@ -1,8 +1,8 @@
 #include "emulation/data_plane/allotment.h"
 
 #include <algorithm>
-#include <utility>
 #include <boost/container/small_vector.hpp>
+#include <utility>
 
 namespace heliostat {
 namespace {
@@ -39,12 +39,15 @@ Bytes send_direct(std::span<Allotment> queues, const UplinkBudget& budget) {
 
 // Returns whether every queue has been served in full.
 bool share(std::span<Allotment> queues, Path path, Bytes pool, Duration span, const auto& most_for_pair) {
-  const PathShare PairShare::* const known = path == Path::kStatic ? &PairShare::statics : &PairShare::relayed;
+  const PathShare PairShare::* const known =
+      path == Path::kStatic ? &PairShare::statics : &PairShare::relayed;
   for (Allotment& queue : queues) {
-    if (queue.share != nullptr) pool -= queue.send(path, std::min((queue.share->*known).assured * span, pool));
+    if (queue.share != nullptr)
+      pool -= queue.send(path, std::min((queue.share->*known).assured * span, pool));
   }
   const auto want = [&](const Allotment& queue) {
-    if (queue.share != nullptr) return std::min(queue.unserved, (queue.share->*known).most * span - queue.sent[path]);
+    if (queue.share != nullptr)
+      return std::min(queue.unserved, (queue.share->*known).most * span - queue.sent[path]);
     return queue.spread ? queue.unserved : std::min(queue.unserved, most_for_pair(queue));
   };
   Bytes wanted;

@@ -35,8 +35,8 @@ struct Allotment {
   Bytes unserved;                // Starts as all that the queue could send, and falls as paths take it.
   Bytes slot_transit;            // What others relay through the slots that lead straight to its destination.
   std::int32_t rotor_slots = 0;  // How many those are.
-  std::uint16_t static_links = 0;  // That its routes can fill, or 0 if that is not known.
-  bool spread = false;             // Only the last queue may be.
+  std::uint16_t static_links = 0;    // That its routes can fill, or 0 if that is not known.
+  bool spread = false;               // Only the last queue may be.
   const PairShare* share = nullptr;  // If the link model knows the pair.
   EnumArray<Path, Bytes> sent;
 

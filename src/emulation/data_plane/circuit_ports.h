@@ -11,9 +11,9 @@
 
 namespace heliostat {
 
-// One ToR's transmit ports on the demand-aware spines, as they were at its sender's clock, and the changes since.
-// The sender counts the bytes that a pair's circuits carry together, and comes here only when circuits change or
-// frames are due.
+// One ToR's transmit ports on the demand-aware spines, as they were at its sender's clock, and the changes
+// since. The sender counts the bytes that a pair's circuits carry together, and comes here only when circuits
+// change or frames are due.
 class CircuitPorts {
  public:
   using Set = std::uint64_t;  // Bit n is the n-th demand-aware spine.

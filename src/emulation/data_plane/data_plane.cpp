@@ -37,8 +37,9 @@ struct DataPlane::Parts {
         detours(site.fabric, site.layout.tors_of(host).size()),
         loads(LinkModel::suits(site.fabric) ? std::make_unique<LoadExchange>(site, host) : nullptr),
         whole_reads(site, host, arrivals),
-        context{site,           grain,   paths,       dispatcher, rotor_transit,
-                static_transit, detours, loads ? &loads->model() : nullptr, whole_reads, ledger,     events},
+        context{site,          grain,          paths,   dispatcher,
+                rotor_transit, static_transit, detours, loads ? &loads->model() : nullptr,
+                whole_reads,   ledger,         events},
         receivers(site, host, grain.piece(), dispatcher, rotor_transit, static_transit, ledger, events),
         ingress(site, host, boot.incarnation, ledger),
         probes(site, host, paths, ports) {
@@ -126,6 +127,7 @@ void DataPlane::serve(Time now, NodeId client, IngressRequest request, Outbox& o
                  [&](IngressHello& hello) { reply(parts_->ingress.greet(now, hello)); },
                  [&](ArrivalBatch& batch) {
                    const bool wants_answer = batch.wants_answer;
+                   if (parts_->loads) parts_->loads->note_edges(batch);
                    const ArrivalAck ack = parts_->ingress.accept(now, std::move(batch));
                    if (wants_answer || !ack.known) reply(ack);
                  },

@@ -8,7 +8,7 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kLatestNote = 1s;
-constexpr std::int64_t kPiecesOfSlack = 4;     // A piece stands for packets that took many routes.
+constexpr std::int64_t kPiecesOfSlack = 4;  // A piece stands for packets that took many routes.
 
 // The ends of a frame's span are rounded, which must not cost it bytes.
 CapacityBook book_of(const Fabric& fabric, std::size_t tors, Rate rate, Bytes queue) {

@@ -241,8 +241,8 @@ void Sender::send_frames(bool on_all_circuits) {
     if (const SendSpan& sent = queue.sent; !sent.empty()) {
       const Bytes most = std::max({queue.unframed[Path::kRotorDirect], queue.unframed[Path::kRotorRelayed],
                                    queue.unframed[Path::kStatic]});
-      const bool may_wait =
-          steady && most + queue.lost <= trickle && sent.steady() && sent.end() == clock_ && sent.start() >= oldest_kept;
+      const bool may_wait = steady && most + queue.lost <= trickle && sent.steady() && sent.end() == clock_ &&
+                            sent.start() >= oldest_kept;
       if (!may_wait) send_other_frames(queue);
     }
     queue.patient = false;

@@ -19,12 +19,13 @@ namespace heliostat {
 // What one ToR has for one destination.
 struct SendQueue {
   TorId dst;
-  std::uint8_t circuits = 0;  // That are usable.
-  bool crowded = false;       // The paths last took less than it had, or its servers offered.
-  bool active = false;        // Bytes arrived in the last step.
-  bool patient = false;       // Has had flows since its last frames.
+  std::uint8_t circuits = 0;   // That are usable.
+  bool crowded = false;        // The paths last took less than it had, or its servers offered.
+  bool active = false;         // Bytes arrived in the last step.
+  bool patient = false;        // Has had flows since its last frames.
   bool loses_circuit = false;  // During this step.
-  std::uint8_t static_links = 0;  // That its routes can fill. 0 unless its flows have sent enough to make it worth finding out.
+  std::uint8_t static_links =
+      0;  // That its routes can fill. 0 unless its flows have sent enough to make it worth finding out.
   std::int32_t rotor_slots = 0;
   DetourLoad::Share detours = 0;
   Bytes incoming;  // Still to arrive in this step.
@@ -54,7 +55,7 @@ struct SenderContext {
   std::vector<SendQueue*> open;       // The queues that need more than their circuits.
   std::vector<Allotment> allotments;  // One for each of those.
   std::vector<ArrivalRun> runs;
-  const TorRates* rates = nullptr;  // From the link model.
+  const TorRates* rates = nullptr;         // From the link model.
   std::span<const ArrivalFlow> new_flows;  // Those that have yet to begin.
 };
 

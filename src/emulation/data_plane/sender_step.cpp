@@ -30,7 +30,8 @@ std::size_t Sender::serve(Time start, Time end) {
   Duration shortest = 20ns;
   for (Time at = start; at < end; work += 1 + context_.open.size()) {
     change_ports(at);
-    Slice slice{at, std::min({ports_.next_change(), begin_flows(start, at), look_up_rates(at), end}) - at, end - at};
+    Slice slice{at, std::min({ports_.next_change(), begin_flows(start, at), look_up_rates(at), end}) - at,
+                end - at};
     plan(slice);
     const Duration span = std::max(std::min(until_a_flow_ends(slice), until_backlog_clears(slice)), shortest);
     const bool cut = span < slice.span;
@@ -79,7 +80,8 @@ Bytes Sender::circuit_capacity(Time start, Time end) const {
 // so the loop does not branch on it. Flows share the servers with all queues, and so open them all.
 void Sender::open_queues(Time start, Time end) {
   const Bytes each_circuit = circuit_capacity(start, end);
-  for (const CircuitPorts::Change& change : ports_.next_change() < end ? ports_.changes() : std::span<const CircuitPorts::Change>()) {
+  for (const CircuitPorts::Change& change :
+       ports_.next_change() < end ? ports_.changes() : std::span<const CircuitPorts::Change>()) {
     if (SendQueue* queue = find_queue(change.from)) queue->loses_circuit = true;
   }
   std::vector<SendQueue*>& open = context_.open;
@@ -88,7 +90,7 @@ void Sender::open_queues(Time start, Time end) {
   for (SendQueue& queue : queues_) {
     const std::int64_t unfit = std::max(queue.incoming - each_circuit * queue.circuits, Bytes()).value;
     const bool opens = (unfit | queue.queued.value | queue.detours | static_cast<std::int64_t>(flows_) |
- std::int64_t{std::exchange(queue.loses_circuit, false)}) != 0;
+                        std::int64_t{std::exchange(queue.loses_circuit, false)}) != 0;
     const Bytes carried = queue.incoming * std::int64_t{!opens};
     queue.active = queue.incoming > Bytes();
     queue.incoming -= carried;
@@ -122,11 +124,11 @@ void Sender::plan(const Slice& slice) {
     if (queue->flows) wanted += queue->flows->offer(slice.span);
     const Bytes carried = std::min(wanted, each_circuit * queue->circuits);
     *allotment = {.unserved = wanted - carried,
-                    .slot_transit = detours.transit(queue->dst, queue->detours, wanted - carried),
-                    .rotor_slots = queue->rotor_slots,
-                    .static_links = queue->static_links,
-                    .spread = queue->dst == kAllTors,
-                    .sent = {{carried}}};
+                  .slot_transit = detours.transit(queue->dst, queue->detours, wanted - carried),
+                  .rotor_slots = queue->rotor_slots,
+                  .static_links = queue->static_links,
+                  .spread = queue->dst == kAllTors,
+                  .sent = {{carried}}};
     if (const TorRates* rates = context_.rates) {
       allotment->slot_transit = rates->transit_to(queue->dst) * slice.span;
       allotment->share = rates->share_of(queue->dst);

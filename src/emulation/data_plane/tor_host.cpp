@@ -58,8 +58,8 @@ class EmulatedHost final : public Node {
     // The agent knows only of the demand-aware spines.
     std::ranges::find(metrics, "tor_unusable_spines", &Metric::name)->value =
         static_cast<double>(std::ranges::count(links_.outages().spines, true));
-    metrics.push_back(
-        Metric::gauge("tor_held_bytes", "Bytes in the buffers of this host's ToRs", plane_->buffered().value));
+    metrics.push_back(Metric::gauge("tor_held_bytes", "Bytes in the buffers of this host's ToRs",
+                                    plane_->buffered().value));
   }
 
  private:

@@ -20,6 +20,7 @@ Bytes whole_bytes(auto fine) { return Bytes(static_cast<std::int64_t>(fine >> kF
 TracePlayer::TracePlayer(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start)
     : first_(site.layout.first_tor(host)),
       start_(start),
+      tells_edges_(site.fabric.tors <= kMaxSmallFabricTors),
       finder_(site, host),
       heavy_rate_((Fine{finder_.least_heavy().value} << kFraction) / kRateNanosPerByte),
       uplinks_rate_((Fine{site.fabric.rotor_link().value} * site.fabric.rotors.spines +
@@ -51,6 +52,7 @@ void TracePlayer::play(ArrivalBatch& batch) {
     close_steps(ending_.front(), batch);
     ending_.pop_front();
   }
+  if (!batch.steps.empty()) batch.edges = std::exchange(untold_edges_, {});
 }
 
 void TracePlayer::read(Time end) {
@@ -91,6 +93,12 @@ TracePlayer::Pair& TracePlayer::change_rate(TorId src, TorId dst, Duration at, F
   pair->rate += rate;
   pair->heavy |= pair->rate >= heavy_rate_;
   pair->changed = true;
+  if (tells_edges_) {
+    const Fine mbps = (rate * kRateNanosPerByte + (Fine{1} << (kFraction - 1))) >> kFraction;
+    untold_edges_.push_back(
+        {src, dst, at,
+         Rate(static_cast<std::int64_t>(std::clamp<Fine>(mbps, -kMostLoad.value, kMostLoad.value)))});
+  }
   if (pair->heavy) {
     suspects_.emplace_back(src, dst);
     next_suspects_.emplace_back(src, dst);

@@ -81,6 +81,8 @@ class TracePlayer {
 
   TorId first_;
   Time start_;
+  bool tells_edges_;
+  std::vector<ArrivalEdge> untold_edges_;
   ChangeFinder finder_;
   Fine heavy_rate_;
   Fine uplinks_rate_;  // Of the rotors and static spines.

@@ -10,13 +10,15 @@ constexpr Duration kFarthestAhead = 1s;
 constexpr std::int64_t kStretchesInRead = 8;
 constexpr int kMostAttempts = 3;
 
-// A unit of the solvers' work takes about a nanosecond. Beyond a burst, stretches grow so that it takes at most
-// this share of the time that it covers.
+// A unit of the solvers' work takes about a nanosecond. Beyond a burst, stretches grow so that it takes at
+// most this share of the time that it covers.
 constexpr std::int64_t kNanosForEachUnit = 8;
 constexpr Duration kBurst = 200ms;
 
 // From a change of load until every host has heard of it, but for the network.
-Duration news_lag(const Site& site) { return site.fabric.data_plane.arrival_notice + 2 * LoadNews::gap(site); }
+Duration news_lag(const Site& site) {
+  return site.fabric.data_plane.arrival_notice + 2 * LoadNews::gap(site);
+}
 
 }  // namespace
 
@@ -54,7 +56,8 @@ void LinkModel::hear(Time now, std::vector<LoadStep> steps, bool own) {
   }
   constexpr std::int64_t kMemory = 16;  // In messages.
   if (!own && newest != kLongAgo)
-    news_delay_ += (std::clamp(now - newest - LoadNews::gap(site_), 0ns, kPatience / 2) - news_delay_) / kMemory;
+    news_delay_ +=
+        (std::clamp(now - newest - LoadNews::gap(site_), 0ns, kPatience / 2) - news_delay_) / kMemory;
 }
 
 void LinkModel::advance(Time now) {
@@ -92,10 +95,12 @@ Time LinkModel::horizon(Time now) const {
 
 Duration LinkModel::shortest_stretch() const {
   const DataPlaneSettings& settings = site_.fabric.data_plane;
-  return std::clamp(paid_until_ - clock_, settings.counter_period() / kStretchesInRead, settings.longest_step());
+  return std::clamp(paid_until_ - clock_, settings.counter_period() / kStretchesInRead,
+                    settings.longest_step());
 }
 
-// Solves the shortest stretch, unless the last solution will do, and carries on for as long as nothing changes.
+// Solves the shortest stretch, unless the last solution will do, and carries on for as long as nothing
+// changes.
 void LinkModel::run_stretch(Time horizon) {
   const Duration shortest = shortest_stretch();
   const Duration stale_after = site_.fabric.data_plane.longest_step();
@@ -172,7 +177,8 @@ void LinkModel::limit_flows_to_receivers() {
     }
   }
   for (const TorId dst : flows.ids()) {
-    const float level = water_level(flows[dst], &PairRates::wanted, std::max(room[dst], in_mbps(fabric.link)));
+    const float level =
+        water_level(flows[dst], &PairRates::wanted, std::max(room[dst], in_mbps(fabric.link)));
     for (PairRates* demand : flows[dst]) demand->wanted = std::min(demand->wanted, level);
   }
 }

@@ -13,13 +13,11 @@ namespace heliostat {
 // The load on every rotor and static link of a small fabric, a little in the past.
 //
 // A real ToR sees its transit at once, but frames bring it a period or more late. So hosts tell each other
-// their steps, and each works out from all of them what its own ToRs relayed, could send, and lost further on.
-// No bytes pass through here: news that is late or lost only makes the fabric seem less loaded.
+// their steps, and each works out from all of them what its own ToRs relayed, could send, and lost further
+// on. No bytes pass through here: news that is late or lost only makes the fabric seem less loaded.
 class LinkModel {
  public:
-  static constexpr std::size_t kMostTors = 256;  // Its work grows with their square.
-
-  static bool suits(const Fabric& fabric) { return fabric.tors <= kMostTors; }
+  static bool suits(const Fabric& fabric) { return fabric.tors <= kMaxSmallFabricTors; }
   // How far it usually stays behind the host's clock, at most.
   static Duration usual_lag(const Site& site);
 

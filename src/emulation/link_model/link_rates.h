@@ -31,7 +31,7 @@ struct TorRates {
   Rate rotor_transit;
   Rate static_transit;
   IdVector<TorId, ShortRate> slot_transit;  // On its rotor slots to each ToR. Empty if there is none.
-  std::vector<PairShare> shares;            // In order of destination. Only pairs that overflow their own slots.
+  std::vector<PairShare> shares;  // In order of destination. Only pairs that overflow their own slots.
 
   [[nodiscard]] Rate transit_to(TorId dst) const {
     return dst.value < slot_transit.size() ? slot_transit[dst] : ShortRate();

@@ -38,8 +38,7 @@ void RotorSolver::set_outages(const Outages& outages) {
 std::size_t RotorSolver::solve(Demands& demands, Duration span, Excesses& left) {
   work_ = 0;
   std::fill(lossy_.begin(), lossy_.end(), false);
-  FixedPoint search(kTolerance * in_mbps(fabric_.rotor_link()) /
-                    static_cast<float>(topology_.rotor_slots()));
+  FixedPoint search(kTolerance * in_mbps(fabric_.rotor_link()) / static_cast<float>(topology_.rotor_slots()));
   do {
     send_all(demands, left);
   } while (search.improve(transit_, arriving_, errors_));
@@ -121,7 +120,8 @@ void RotorSolver::spray_where_links_lead(TorId src, std::span<Excess> queues) {
   for (Excess& queue : queues) {
     const bool waits = queue.demand->dst != kAllTors && capacity_[at(src, queue.dst)] > 0;
     const float room = waits ? 0 : queue.demand->static_room;
-    for_statics_.push_back(room == 0 ? 0 : (queue.wanted - without_waiting(src, queue.dst, queue.wanted)) * room);
+    for_statics_.push_back(room == 0 ? 0
+                                     : (queue.wanted - without_waiting(src, queue.dst, queue.wanted)) * room);
     queue.wanted -= for_statics_.back();
   }
   const auto leads = [&](const Excess& queue, std::size_t relay) {

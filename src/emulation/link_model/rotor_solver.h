@@ -6,7 +6,8 @@
 namespace heliostat {
 
 // The rates on every rotor link of a fabric, where a link is all the slots from one ToR to another. A link
-// takes transit first, then what is for its own end, and last first hops. A relay drops what it cannot pass on.
+// takes transit first, then what is for its own end, and last first hops. A relay drops what it cannot pass
+// on.
 class RotorSolver {
  public:
   // The arguments outlive the solver.
@@ -14,7 +15,8 @@ class RotorSolver {
 
   void set_outages(const Outages& outages);
 
-  // Fills in what the demands get during `span`, and leaves the rest in `left`. Returns a measure of the work.
+  // Fills in what the demands get during `span`, and leaves the rest in `left`. Returns a measure of the
+  // work.
   std::size_t solve(Demands& demands, Duration span, Excesses& left);
   RelayQueues& queues() { return queues_; }
 
@@ -54,9 +56,9 @@ class RotorSolver {
   std::vector<float> loss_;  // A share of the rest.
   RelayQueues queues_;
 
-  IdVector<TorId, bool> lossy_;       // By destination.
-  std::vector<float> free_;           // Of the links from one ToR.
-  std::vector<float> for_statics_;    // Of its queues.
+  IdVector<TorId, bool> lossy_;     // By destination.
+  std::vector<float> free_;         // Of the links from one ToR.
+  std::vector<float> for_statics_;  // Of its queues.
   UplinkTurns turns_;
   float headroom_ = 0;
   std::size_t work_ = 0;

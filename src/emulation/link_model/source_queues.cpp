@@ -212,7 +212,8 @@ void SourceQueues::take_flows(LoadStep& step, Time start, Time end) {
     const double sent = static_cast<double>(in_mbps(flow.speed)) * in_us(std::max(start - at, 0ns));
     if (sent >= in_bits(flow.bytes)) continue;
     Queue& queue = queue_for(flow.dst, true);
-    queue.speed = std::min((queue.backlog > 0 ? queue.speed : 0) + in_mbps(flow.speed), in_mbps(fabric_.servers));
+    queue.speed =
+        std::min((queue.backlog > 0 ? queue.speed : 0) + in_mbps(flow.speed), in_mbps(fabric_.servers));
     queue.backlog += in_bits(flow.bytes) - sent;
   }
 }
@@ -228,7 +229,8 @@ void SourceQueues::note_changes(Changes& changes) {
     if (const float rise = queue.offered - queue.highest; rise > 0) {
       queue.highest = queue.offered;
       rise_ += rise;
-      changes.most_rise = std::max({changes.most_rise, rise_, dst == kAllTors ? 0 : changes.rise_to[dst] += rise});
+      changes.most_rise =
+          std::max({changes.most_rise, rise_, dst == kAllTors ? 0 : changes.rise_to[dst] += rise});
     }
     if (queue.arriving == 0 && queue.backlog == 0) continue;
     demands_[kept] = demands_[index];

@@ -14,7 +14,8 @@ namespace heliostat {
 class SourceQueues {
  public:
   // The fabric and `demands` outlive this, which keeps one demand there for each of its queues.
-  SourceQueues(const Fabric& fabric, TorId tor, std::vector<PairRates>& demands) : fabric_(fabric), tor_(tor), demands_(demands) {}
+  SourceQueues(const Fabric& fabric, TorId tor, std::vector<PairRates>& demands)
+      : fabric_(fabric), tor_(tor), demands_(demands) {}
 
   void hear(LoadStep step);
   // The end of what it has told, if more streams follow without a gap.

@@ -36,7 +36,8 @@ class StaticRoutes {
     first = static_cast<std::uint32_t>(routes_.size() + 1);
     for (const SpineId uplink : topology_.static_spines()) {
       const StaticRoute route = router_.route_via(src, uplink, dst);
-      routes_.push_back({static_cast<std::uint32_t>(links_.size()), static_cast<std::int32_t>(route.size()) - 1});
+      routes_.push_back(
+          {static_cast<std::uint32_t>(links_.size()), static_cast<std::int32_t>(route.size()) - 1});
       TorId tor = src;
       for (const SpineId spine : route) {
         if (tor != src) links_.push_back(static_cast<Link>(tor.value * spines_ + spine.value));

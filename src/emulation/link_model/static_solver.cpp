@@ -4,7 +4,7 @@ namespace heliostat {
 namespace {
 
 constexpr float kLinkTolerance = 0.002F;  // Of a link.
-constexpr float kQueueHops = 8;       // A relay's queue, in the time of one hop.
+constexpr float kQueueHops = 8;           // A relay's queue, in the time of one hop.
 
 }  // namespace
 
@@ -155,7 +155,8 @@ void StaticSolver::average_over_time(const Excesses& excesses) {
         queues[index].wanted += excesses[src][index].wanted;
       for (Pipe& pipe : pipes[src]) move_one_hop(pipe, weight);
     }
-    for (std::size_t link = 0; link < mean.size(); ++link) mean[link] += transit_[link] * passing_[link] * weight;
+    for (std::size_t link = 0; link < mean.size(); ++link)
+      mean[link] += transit_[link] * passing_[link] * weight;
     transit_.swap(arriving_);
   }
   transit_ = mean;

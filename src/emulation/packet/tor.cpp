@@ -51,7 +51,8 @@ bool Tor::add_relayed(const Packet& packet) {
 // The limit therefore wanders, by up to a slot's worth.
 bool Tor::add_transit(PacketQueue& queue, const Packet& packet) {
   const Bytes over = queue.bytes() - rotor_in_slot_ * kTransitSlots;
-  if (!packet.of_flow() && over >= Bytes() && over >= Bytes(jitter_.below(rotor_in_slot_.value))) return false;
+  if (!packet.of_flow() && over >= Bytes() && over >= Bytes(jitter_.below(rotor_in_slot_.value)))
+    return false;
   add_droppable(queue, packet);
   return true;
 }

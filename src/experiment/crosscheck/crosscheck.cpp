@@ -34,8 +34,8 @@ Json compare(Json rate, Json packet, std::optional<double> tolerance = {}) {
   return row;
 }
 
-// Drops are the small difference of two large figures, so they are judged more loosely. But if only one engine
-// has any, it must be the packet engine, and they must be next to nothing.
+// Drops are the small difference of two large figures, so they are judged more loosely. But if only one
+// engine has any, it must be the packet engine, and they must be next to nothing.
 Json compare_drops(const Measures& rate, const Measures& packet) {
   Json row = compare(rate.dropped.value, packet.dropped.value, kDropsTolerance);
   const Bytes slight = packet.dropped == Bytes() ? Bytes() : packet.all_delivered() / kDeliveredForSlightDrop;
@@ -62,7 +62,8 @@ Json compare(const Measures& rate, const Measures& packet) {
   for (const Path path : all_values<Path>())
     add_bytes(name_of(path), rate.delivered[path], packet.delivered[path]);
   add_bytes("all_rotor", rate.on_rotors(), packet.on_rotors());
-  rows["delivered_bytes"] = compare(rate.all_delivered().value, packet.all_delivered().value, kTotalTolerance);
+  rows["delivered_bytes"] =
+      compare(rate.all_delivered().value, packet.all_delivered().value, kTotalTolerance);
   rows["dropped_bytes"] = compare_drops(rate, packet);
   rows["peak_buffer_bytes"] = compare(rate.peak_buffer.value, packet.peak_buffer.value);
   rows["mean_queueing_us"] = compare(rounded(rate.mean_queueing_us, 2), rounded(packet.mean_queueing_us, 2));
