@@ -2,6 +2,7 @@
 
 import json
 import random
+import shutil
 
 import pytest
 
@@ -124,6 +125,7 @@ def test_results_that_cannot_be_compared_are_refused(heliostat, tmp_path):
     (tmp_path / "r" / "summary.json").unlink()
     assert "summary.json: cannot read" in crosscheck(heliostat, status=2).stderr
 
+    shutil.rmtree(tmp_path / "r")
     (tmp_path / "f.toml").write_text('[[fault]]\nat_ms = 1\naction = "kill"\ntarget = "collector:0"\n')
     rehearse(heliostat, tmp_path, [stream(0, 1, 2, 1, 5)], "--faults", "f.toml")
     assert "had faults" in crosscheck(heliostat, status=2).stderr

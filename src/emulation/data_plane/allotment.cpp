@@ -46,9 +46,12 @@ bool share(std::span<Allotment> queues, Path path, Bytes pool, Duration span, co
       pool -= queue.send(path, std::min((queue.share->*known).assured * span, pool));
   }
   const auto want = [&](const Allotment& queue) {
-    if (queue.share != nullptr)
-      return std::min(queue.unserved, (queue.share->*known).most * span - queue.sent[path]);
-    return queue.spread ? queue.unserved : std::min(queue.unserved, most_for_pair(queue));
+    if (queue.share == nullptr)
+      return queue.spread ? queue.unserved : std::min(queue.unserved, most_for_pair(queue));
+    Bytes most = (queue.share->*known).most * span;
+    if (!queue.spread && (queue.share->elastic || queue.sent[path] == Bytes()))
+      most = std::min(most, most_for_pair(queue));
+    return std::clamp(most - queue.sent[path], Bytes(), queue.unserved);
   };
   Bytes wanted;
   for (const Allotment& queue : queues) wanted += want(queue);

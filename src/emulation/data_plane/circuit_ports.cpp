@@ -13,8 +13,11 @@ CircuitPorts::CircuitPorts(const Fabric& fabric, TorId tor, Dispatcher& dispatch
 
 void CircuitPorts::add_change(Time at, SpineId spine, TorId dst, GrantId grant) {
   const auto port = static_cast<std::uint8_t>(spine.value - first_spine_);
-  changes_.push_back({changes_.empty() ? at : std::max(at, changes_.back().at), grant,
-                      port_at(port, kNever).first, dst, port});
+  // A lease may be found to have ended some time ago, before other ports' changes.
+  auto place = changes_.end();
+  while (place != changes_.begin() && place[-1].at > at && place[-1].port != port) --place;
+  if (place != changes_.begin()) at = std::max(at, place[-1].at);
+  changes_.insert(place, {at, grant, port_at(port, kNever).first, dst, port});
   next_change_ = changes_.front().at;
 }
 

@@ -7,7 +7,7 @@
 namespace heliostat {
 namespace {
 
-constexpr Duration kLatestNote = 1s;
+constexpr Duration kLatestNote = 400ms;
 constexpr std::int64_t kPiecesOfSlack = 4;  // A piece stands for packets that took many routes.
 
 // The ends of a frame's span are rounded, which must not cost it bytes.
@@ -78,7 +78,8 @@ void Receivers::arrive(Time now, SpineId spine, Traffic& traffic) {
     // Its time is by the source's clock. Were that ahead of ours, the flow's bytes would wait here for it.
     if (!note.ended) {
       note.at = std::min(note.at, now);
-      note_delay_ = std::max(note_delay_, std::min(now - note.at, kLatestNote));
+      note_delay_ =
+          std::max({note_delay(site_), note_delay_ - note_delay_ / 16, std::min(now - note.at, kLatestNote)});
     }
     if (ours(note.dst, Bytes())) sink(note.dst).flows.note(note);
   }

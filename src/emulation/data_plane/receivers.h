@@ -55,7 +55,7 @@ class Receivers {
   Ledger& ledger_;
   EventLog& events_;
   Rounds rounds_;
-  Duration note_delay_;   // The longest that a flow's first note takes.
+  Duration note_delay_;   // The longest that flows' first notes have lately taken.
   bool servers_keep_up_;  // Then their book stays empty.
   std::int64_t round_ = 0;
   std::vector<ByteCounter> dropped_;

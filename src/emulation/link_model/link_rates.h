@@ -22,6 +22,7 @@ struct PathShare {
 
 struct PairShare {
   TorId dst;
+  bool elastic = false;  // It has flows, which send only what their paths can pass on.
   Rate direct;
   PathShare relayed;
   PathShare statics;

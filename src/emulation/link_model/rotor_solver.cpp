@@ -75,6 +75,7 @@ void RotorSolver::send_direct(TorId src, std::span<PairRates> demands, std::vect
   };
   for (PairRates& demand : demands) {
     demand = {demand.dst, demand.elastic, demand.wanted, demand.static_room};
+    demand.statics.spare = in_mbps(fabric_.link * static_cast<std::int64_t>(fabric_.statics.spines));
     if (demand.dst != kAllTors) continue;
     const float each = demand.wanted / static_cast<float>(tors_ - 1);
     for (const TorId dst : lossy_.ids()) {

@@ -21,7 +21,7 @@ struct PathSum {
     sent += (rates.sent - refused) * part;
     streams += elastic ? 0 : rates.sent * part;
     lost += (rates.lost - refused) * part;
-    spare = std::min(spare, refused > 0 ? 0 : rates.spare);
+    spare = std::min(spare, refused > 0 ? rates.spare * (1 - refused / rates.sent) : rates.spare);
   }
   [[nodiscard]] PathShare share() const {
     const float loss = lost > streams * kRounding ? std::min(lost / streams, 1.0F) : 0;
@@ -31,6 +31,7 @@ struct PathSum {
 
 struct PairSum {
   bool overflows = false;  // Only then is its spare room known.
+  bool elastic = false;
   float direct = 0;
   PathSum relayed;
   PathSum statics;
@@ -39,11 +40,12 @@ struct PairSum {
     direct += demand.direct * part;
     if (part == 0 || !demand.has_path || demand.direct >= demand.wanted * (1 - kRounding)) return;
     overflows = true;
+    elastic |= demand.elastic;
     relayed.add(demand.relayed, demand.elastic, part);
     statics.add(demand.statics, demand.elastic, part);
   }
   void finish(TorId dst, std::vector<PairShare>& shares) const {
-    if (overflows) shares.push_back({dst, rounded_up(direct), relayed.share(), statics.share()});
+    if (overflows) shares.push_back({dst, elastic, rounded_up(direct), relayed.share(), statics.share()});
   }
 };
 
