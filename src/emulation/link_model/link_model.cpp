@@ -127,9 +127,12 @@ void LinkModel::run_stretch(Time horizon) {
 void LinkModel::solve(Duration span) {
   for (SourceQueues& source : sources_) source.offer();
   limit_flows_to_receivers();
-  for (PairRates& demand : demands_ | std::views::join) demand.static_room = 1;
+  for (PairRates& demand : demands_ | std::views::join) {
+    demand.static_room = site_.fabric.statics.spines > 0 ? 1 : 0;
+    demand.static_turns = 0;
+  }
   std::size_t work = 0;
-  for (int attempt = 0; attempt == 0 || (attempt < kMostAttempts && return_to_rotors()); ++attempt) {
+  for (int attempt = 0; attempt == 0 || (attempt < kMostAttempts && redivide(attempt == 1)); ++attempt) {
     work += rotors_.solve(demands_, span, excesses_);
     work += statics_.solve(excesses_, span);
   }
@@ -147,16 +150,31 @@ bool LinkModel::losses_change_within(Duration span) {
   return rotors_.queues().change_within(span) || statics_.queues().change_within(span);
 }
 
-// Returns whether any demand left more to the static spines than they took, while its relays had room.
-bool LinkModel::return_to_rotors() {
+// The solvers take the rotors first. This corrects that where a ToR's queues meet both kinds of uplink at
+// once, and returns whether it changed anything.
+bool LinkModel::redivide(bool first) {
+  const auto behind = [](const PairRates& demand) { return demand.sent() < demand.wanted * (1 - kRounding); };
+  const float statics = in_mbps(site_.fabric.link * static_cast<std::int64_t>(site_.fabric.statics.spines));
   bool any = false;
-  for (PairRates& demand : demands_ | std::views::join) {
-    if (demand.relayed.spare <= demand.wanted * kRounding || demand.static_room == 0 ||
-        demand.sent() >= demand.wanted * (1 - kRounding))
-      continue;
-    const float taken = demand.statics.sent / (demand.wanted - demand.direct - demand.relayed.sent);
-    demand.static_room = demand.static_room < 1 ? 0 : taken;
-    any = true;
+  for (const TorId src : demands_.ids()) {
+    if (statics == 0 || std::ranges::none_of(demands_[src], behind)) continue;
+    const float static_room = statics - statics_.transit(src);
+    float rotor_room = 0;
+    for (const PairRates& demand : demands_[src]) rotor_room += demand.relayed.sent;
+    for (PairRates& demand : demands_[src]) {
+      const float excess = demand.wanted - demand.direct;
+      if (!behind(demand)) {
+        if (!first || demand.relayed.sent == 0 || demand.statics.sent > 0) continue;
+        demand.static_turns = static_room / (static_room + rotor_room);
+      } else if (demand.static_turns > 0) {
+        demand.static_turns = std::min(demand.static_turns, demand.statics.sent / excess);
+      } else if (demand.relayed.spare > demand.wanted * kRounding && demand.static_room > 0) {
+        demand.static_room = first ? demand.statics.sent / (excess - demand.relayed.sent) : 0;
+      } else {
+        continue;
+      }
+      any = true;
+    }
   }
   return any;
 }

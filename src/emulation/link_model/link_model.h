@@ -51,7 +51,7 @@ class LinkModel {
   void run_stretch(Time horizon);
   void solve(Duration span);
   bool losses_change_within(Duration span);
-  bool return_to_rotors();
+  bool redivide(bool first);
   void limit_flows_to_receivers();
   void publish();
 

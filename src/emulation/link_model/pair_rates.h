@@ -26,7 +26,8 @@ struct PairRates {
   TorId dst;  // May be kAllTors.
   bool elastic = false;
   float wanted = 0;
-  float static_room = 0;  // The share of what it would rather not keep waiting that static spines can take.
+  float static_room = 0;   // The share of what it would rather not keep waiting that static spines can take.
+  float static_turns = 0;  // The share of its excess that they take while its ToR is behind.
 
   float direct = 0;
   RelayedRates relayed;

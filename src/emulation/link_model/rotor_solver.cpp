@@ -53,11 +53,15 @@ void RotorSolver::send_all(Demands& demands, Excesses& left) {
   work_ += capacity_.size() * 4;
   for (const TorId src : demands.ids()) {
     send_direct(src, demands[src], left[src]);
+    for_statics_.clear();
+    for (Excess& queue : left[src]) queue.wanted -= for_statics_.emplace_back(taken_by_statics(src, queue));
     if (all_linked_) {
       spray(left[src]);
     } else {
-      spray_where_links_lead(src, left[src]);
+      spray_where_links_lead(left[src]);
     }
+    for (std::size_t index = 0; index < for_statics_.size(); ++index)
+      left[src][index].wanted += for_statics_[index];
     std::erase_if(left[src], [](const Excess& queue) { return queue.wanted <= 0; });
   }
 }
@@ -74,7 +78,7 @@ void RotorSolver::send_direct(TorId src, std::span<PairRates> demands, std::vect
     if (direct < wanted) left.push_back({&demand, dst, wanted - direct});
   };
   for (PairRates& demand : demands) {
-    demand = {demand.dst, demand.elastic, demand.wanted, demand.static_room};
+    demand = {demand.dst, demand.elastic, demand.wanted, demand.static_room, demand.static_turns};
     demand.statics.spare = in_mbps(fabric_.link * static_cast<std::int64_t>(fabric_.statics.spines));
     if (demand.dst != kAllTors) continue;
     const float each = demand.wanted / static_cast<float>(tors_ - 1);
@@ -116,15 +120,15 @@ void RotorSolver::spray(std::span<Excess> queues) {
 }
 
 // Bytes that have no slot of their own to wait for take a static uplink, if one is free and no relay is.
-void RotorSolver::spray_where_links_lead(TorId src, std::span<Excess> queues) {
-  for_statics_.clear();
-  for (Excess& queue : queues) {
-    const bool waits = queue.demand->dst != kAllTors && capacity_[at(src, queue.dst)] > 0;
-    const float room = waits ? 0 : queue.demand->static_room;
-    for_statics_.push_back(room == 0 ? 0
-                                     : (queue.wanted - without_waiting(src, queue.dst, queue.wanted)) * room);
-    queue.wanted -= for_statics_.back();
-  }
+float RotorSolver::taken_by_statics(TorId src, const Excess& queue) const {
+  const PairRates& demand = *queue.demand;
+  const bool waits = all_linked_ || (demand.dst != kAllTors && capacity_[at(src, queue.dst)] > 0);
+  const float room = waits ? 0 : demand.static_room;
+  return std::max(queue.wanted * demand.static_turns,
+                  room == 0 ? 0 : (queue.wanted - without_waiting(src, queue.dst, queue.wanted)) * room);
+}
+
+void RotorSolver::spray_where_links_lead(std::span<Excess> queues) {
   const auto leads = [&](const Excess& queue, std::size_t relay) {
     return capacity_[at(TorId(relay), queue.dst)] > 0;
   };
@@ -139,7 +143,6 @@ void RotorSolver::spray_where_links_lead(TorId src, std::span<Excess> queues) {
     queue.demand->relayed.sent += rate;
     queue.demand->has_path = true;
   });
-  for (std::size_t index = 0; index < queues.size(); ++index) queues[index].wanted += for_statics_[index];
   for (const Excess& queue : queues) {
     float spare = 0;
     for (std::size_t relay = 0; relay < tors_; ++relay) spare += leads(queue, relay) ? free_[relay] : 0;

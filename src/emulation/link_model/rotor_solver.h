@@ -36,7 +36,8 @@ class RotorSolver {
   void send_all(Demands& demands, Excesses& left);
   void send_direct(TorId src, std::span<PairRates> demands, std::vector<Excess>& left);
   void spray(std::span<Excess> queues);
-  void spray_where_links_lead(TorId src, std::span<Excess> queues);
+  void spray_where_links_lead(std::span<Excess> queues);
+  [[nodiscard]] float taken_by_statics(TorId src, const Excess& queue) const;
   // How much of a rate finds a relay's slot at hand when it comes.
   [[nodiscard]] float without_waiting(TorId src, TorId dst, float rate) const;
   // Returns whether any link loses bytes.
