@@ -55,12 +55,15 @@ const nothing = (id, text) => fill(id, element("p", "nothing", text));
 /** @type {(name: Content, value: string) => Node} */
 const tile = (name, value) => element("div", "", element("dt", "", name), element("dd", "", value));
 
-/** @type {(id: string, header: Cell[], rows: Cell[][], columnClass?: (column: number) => string) => void} */
-function table(id, header, rows, columnClass = () => "") {
+/** @type {(header: Cell[], rows: Cell[][], columnClass?: (column: number) => string) => Node} */
+function tableOf(header, rows, columnClass = () => "") {
   /** @type {(tag: "th" | "td", cells: Cell[]) => Node} */
   const row = (tag, cells) => element("tr", "", ...cells.map((cell, i) => element(tag, columnClass(i), cell)));
-  fill(id, element("table", "", row("th", header), ...rows.map((cells) => row("td", cells))));
+  return element("table", "", row("th", header), ...rows.map((cells) => row("td", cells)));
 }
+
+/** @type {(id: string, ...parts: Parameters<typeof tableOf>) => void} */
+const table = (id, ...parts) => fill(id, tableOf(...parts));
 
 // Charts
 

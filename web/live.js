@@ -1,11 +1,12 @@
 // Draws /v1/live once a second, for as long as the page is visible.
 
 const PERIOD_MS = 1000;
-const PATIENCE_MS = 5000;
+const LATE_MS = 2000; // An answer takes a second if a node is silent.
+const PATIENCE_MS = 4000;
 const HISTORY_MS = 60000;
 const MOST_NAMES = 20;
 /** @type {Record<string, string>} */
-const TONES = { leader: "busy", follower: "good", missing: "bad", "cut off": "bad" };
+const TONES = { leader: "busy", follower: "good", missing: "bad", "cut off": "bad", "other version": "bad" };
 
 const tokenField = /** @type {HTMLInputElement} */ (byId("token"));
 
@@ -18,19 +19,45 @@ const plural = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"
 
 /** @type {View[]} */
 let views = []; // Those of the last minute, oldest first.
+let answeredAt = 0;
+let failing = false; // The verdict says why there are no fresh figures.
+
+// Changes only what differs, so that focus, a click in progress and selected text outlast a redraw.
+/** @type {(parent: Node, children: Node[]) => void} */
+function patch(parent, children) {
+  while (parent.childNodes.length > children.length) parent.lastChild?.remove();
+  children.forEach((wanted, i) => {
+    const node = parent.childNodes[i];
+    if (node === undefined) parent.appendChild(wanted);
+    else if (node.isEqualNode(wanted)) return;
+    else if (node instanceof Element && node.cloneNode().isEqualNode(wanted.cloneNode())) patch(node, [...wanted.childNodes]);
+    else node.replaceWith(wanted);
+  });
+}
+
+/** @type {(id: string, ...children: Content[]) => void} */
+const show = (id, ...children) => patch(byId(id), [...element("div", "", ...children).childNodes]);
+/** @type {(id: string, header: string[], rows: Cell[][]) => void} */
+const showTable = (id, header, rows) => show(id, tableOf(header, rows));
+/** @type {(id: string, text: string) => void} */
+const showNothing = (id, text) => show(id, element("p", "nothing", text));
 
 // The token comes after '#', which a browser never sends, and is kept for this tab only.
 function takeTokenFromAddress() {
-  if (location.hash.length > 1) sessionStorage.setItem("token", location.hash.slice(1));
+  if (!/^#[A-Za-z0-9]{32,}$/.test(location.hash)) return;
+  sessionStorage.setItem("token", location.hash.slice(1));
   history.replaceState(null, "", location.pathname);
 }
+
+/** @type {(replica: Replica) => string} */
+const signedIn = (replica) => `${replica.url}/#${sessionStorage.getItem("token")}`;
 
 /** @type {(replica: Replica) => Content} */
 function replicaLink(replica) {
   const name = `controller:${replica.id}`;
-  if (replica.url === null) return name;
+  if (replica.url === null || replica.state === "missing") return name;
   const link = element("a", "", name);
-  link.href = `${replica.url}/#${sessionStorage.getItem("token")}`;
+  link.href = signedIn(replica);
   return link;
 }
 
@@ -41,19 +68,18 @@ const withCode = (text) =>
 
 /** @type {(headline: string, tone: "" | "wary" | "failed" | "unknown", troubles?: Content[]) => void} */
 function drawVerdict(headline, tone, troubles = []) {
-  fill("headline", ...withCode(headline));
+  show("headline", ...withCode(headline));
   document.title = `Heliostat: ${headline}`;
   byId("verdict").className = tone;
-  fill("troubles", ...troubles.map((trouble) => element("li", "", ...withCode(trouble))));
+  show("troubles", ...troubles.map((trouble) => element("li", "", ...withCode(trouble))));
 }
 
 /** @type {(view: View) => void} */
 function drawHeader(view) {
   const policy = view.policy === null ? "" : `, policy ${view.policy}`;
-  fill("setup", `Heliostat, ${plural(view.tors, "ToR")} on ${plural(view.hosts, "host")}${policy}`);
+  show("setup", `Heliostat, ${plural(view.tors, "ToR")} on ${plural(view.hosts, "host")}${policy}`);
   const [gravest, ...others] = view.troubles;
   if (gravest) drawVerdict(gravest, "failed", [...others, ...view.notes]);
-  else if (view.drops === null) drawVerdict("Measuring traffic", "unknown", view.notes);
   else if (view.planning_paused) drawVerdict("Healthy, but planning is paused", "wary", view.notes);
   else drawVerdict("Healthy", view.notes.length > 0 ? "wary" : "", view.notes);
 }
@@ -70,10 +96,10 @@ function drawTiles({ retargets, gbps, ...view }) {
     ["delivered", gbps ? rate(delivered) : "-"],
     ["of it on circuits", percent(gbps && delivered ? gbps.delivered.circuit / delivered : null)],
     ["dropped", gbps ? rate(sum(Object.values(gbps.dropped))) : "-"],
-    ["leader", view.leader === null ? "none" : `controller:${view.leader}`],
+    ["leading replica", view.leader === null ? "none" : `${view.leader}`],
     ["committed epoch", whole(view.epoch)],
   ];
-  fill("tiles", ...tiles.map(([name, value]) => tile(name, value)));
+  show("tiles", ...tiles.map(([name, value]) => tile(name, value)));
 }
 
 /** @type {(view: View) => void} */
@@ -81,7 +107,7 @@ function drawPromises({ bytes, ...view }) {
   const drops = Object.entries(bytes.dropped).filter(([, count]) => count > 0);
   /** @type {(count: number) => Node} */
   const watched = (count) => badge(count === 0 ? "good" : "bad", whole(count));
-  table("promises", ["Counter", "Now"], [
+  showTable("promises", ["Counter", "Now"], [
     ["Packets into dark links", watched(view.dark_link_packets)],
     ["Pairs with no static or rotor path", watched(view.unreachable_pairs)],
     ["New schedules", view.accepting_schedules ? badge("good", "accepted") : badge("bad", "refused")],
@@ -95,7 +121,7 @@ function drawPromises({ bytes, ...view }) {
 
 /** @type {(view: View) => void} */
 function drawReplicas(view) {
-  table("replicas", ["Replica", "State", "Policy", "Term", "Epoch"], view.replicas.map((replica) =>
+  showTable("replicas", ["Replica", "State", "Policy", "Term", "Epoch"], view.replicas.map((replica) =>
     [replicaLink(replica), badge(TONES[replica.state] ?? "wary", replica.state), replica.policy ?? "-",
       whole(replica.term), whole(replica.epoch)]));
 }
@@ -105,11 +131,11 @@ function drawNodes(view) {
   /** @type {(all: string[]) => string} */
   const names = (all) =>
     all.slice(0, MOST_NAMES).join(", ") + (all.length > MOST_NAMES ? `, and ${all.length - MOST_NAMES} more` : "");
-  const rows = /** @type {const} */ ([["missing", "bad"], ["stale", "bad"], ["slow", "wary"]])
-    .filter(([kind]) => view[kind].length > 0)
-    .map(([kind, tone]) => [badge(tone, kind), names(view[kind])]);
-  if (rows.length === 0) nothing("nodes", "None is missing, and no ToR's demand is stale.");
-  else table("nodes", ["State", "Nodes"], rows);
+  const rows = /** @type {const} */ (["missing", "cut_off", "faults", "stale", "slow"])
+    .filter((kind) => view[kind].length > 0)
+    .map((kind) => [badge(kind === "slow" ? "wary" : "bad", words(kind)), names(view[kind])]);
+  if (rows.length === 0) showNothing("nodes", "None is missing, and no ToR's demand is stale.");
+  else showTable("nodes", ["State", "Nodes"], rows);
 }
 
 /** @type {(spine: Spine) => Node} */
@@ -123,12 +149,12 @@ function switchState(spine) {
 
 /** @type {(view: View) => void} */
 function drawSwitches(view) {
-  fill("rollout", view.leader === null ? "" :
+  show("rollout", view.leader === null ? "" :
     `${plural(view.pins, "pin")}. Of an operator's schedule, ${plural(view.schedule_steps_left, "step")} ` +
     `to come and ${plural(view.target_changes_left, "change")} waiting for a stage.`);
   if (view.switches.length === 0)
-    return nothing("switches", view.leader === null ? "Only a leader knows these." : "No spine is demand-aware.");
-  table("switches", ["Spine", "State", "Committed", "Applied", "Settled", "Ports moving"], view.switches.map((spine) =>
+    return showNothing("switches", view.leader === null ? "Only a leader knows these." : "No spine is demand-aware.");
+  showTable("switches", ["Spine", "State", "Committed", "Applied", "Settled", "Ports moving"], view.switches.map((spine) =>
     [spine.spine, switchState(spine),
       ...[spine.committed_epoch, spine.applied_epoch, spine.settled_epoch, spine.moving_ports].map(whole)]));
 }
@@ -168,7 +194,10 @@ function drawCharts(view) {
 /** @type {(view: View) => void} */
 function draw(view) {
   views = [...views.filter((past) => past.at_ms < view.at_ms && past.at_ms >= view.at_ms - HISTORY_MS), view];
-  Object.assign(byId("cluster"), { hidden: false, className: "" });
+  answeredAt = Date.now();
+  failing = false;
+  byId("cluster").hidden = false;
+  drawAge();
   byId("sign-in").hidden = true;
   for (const part of [drawHeader, drawTiles, drawPromises, drawReplicas, drawNodes, drawSwitches, drawCharts]) part(view);
 }
@@ -178,34 +207,53 @@ function askForToken(headline) {
   sessionStorage.removeItem("token");
   drawVerdict(headline, "failed");
   byId("cluster").hidden = true;
+  show("age");
   byId("sign-in").hidden = false;
   tokenField.focus();
 }
 
-/** @type {(cause: string) => void} */
-function showSilence(cause) {
+// Figures that nothing has confirmed lately are never shown as good.
+function drawAge() {
+  if (byId("cluster").hidden || document.hidden) return;
+  const age = Date.now() - answeredAt;
+  const old = failing || age > LATE_MS;
+  show("age", old ? `These figures are ${whole(Math.round(age / 1000))} s old.` : "Updated every second.");
+  byId("cluster").className = old ? "out-of-date" : "";
+  if (old && !failing) drawVerdict("Waiting for this replica", "unknown");
+}
+
+/** @type {(headline: string, advice: Content[]) => void} */
+function showFailure(headline, advice) {
+  failing = true;
+  drawVerdict(headline, "failed", [...advice, "`heliostat status` asks the cluster directly."]);
+  drawAge();
+}
+
+/** @type {(url: string, options: RequestInit) => Promise<Response>} */
+// @ts-expect-error: TypeScript 4.8 is older than AbortSignal.timeout.
+const ask = (url, options) => fetch(url, { ...options, signal: AbortSignal.timeout(PATIENCE_MS) });
+
+// A browser hides why a request failed. It may only distrust the others' certificates, so there are links too.
+async function moveToAnotherReplica() {
   const others = (views.at(-1)?.replicas ?? []).filter((replica) => replica.url && replica.url !== location.origin);
-  const links = others.flatMap((replica) => [" ", replicaLink(replica)]);
-  drawVerdict("This replica does not answer", "failed",
-    [cause, ...(others.length > 0 ? [element("span", "", "The figures below are old. Try", ...links)] : [])]);
-  byId("cluster").className = "out-of-date";
+  const links = others.filter((replica) => replica.state !== "missing").flatMap((replica) => [" ", replicaLink(replica)]);
+  showFailure("This replica does not answer", links.length > 0 ? [element("span", "", "Trying", ...links)] : []);
+  const answering = others.map((replica) => ask(`${replica.url}/`, { method: "HEAD", mode: "no-cors" }).then(() => replica));
+  await Promise.any(answering).then((replica) => location.replace(signedIn(replica)), () => {});
 }
 
 async function refresh() {
   const token = sessionStorage.getItem("token");
   if (token === null || document.hidden) return;
-  try {
-    // @ts-expect-error: TypeScript 4.8 is older than AbortSignal.timeout.
-    const signal = AbortSignal.timeout(PATIENCE_MS);
-    const response = await fetch("v1/live", { headers: { Authorization: `Bearer ${token}` }, signal });
-    const body = await response.json();
-    if (document.hidden) return;
-    if (response.status === 401) askForToken("This cluster has another token");
-    else if (response.ok) draw(body);
-    else showSilence(body.error);
-  } catch (error) {
-    showSilence(/** @type {Error} */ (error).message);
-  }
+  const answer = await ask("v1/live", { headers: { Authorization: `Bearer ${token}` } })
+    .then(async (response) => ({ status: response.status, body: await response.json() }))
+    .catch(() => null);
+  if (document.hidden || token !== sessionStorage.getItem("token")) return;
+  if (answer === null) await moveToAnotherReplica();
+  else if (answer.status === 200) draw(answer.body);
+  else if (answer.status === 401) askForToken("This cluster has another token");
+  else if (answer.status === 403) askForToken("That token may send notices, but not view the cluster");
+  else showFailure("This replica cannot show the cluster", [`It says: ${answer.body.error}.`]);
 }
 
 async function keepRefreshing() {
@@ -227,3 +275,4 @@ window.onhashchange = takeTokenFromAddress;
 takeTokenFromAddress();
 if (sessionStorage.getItem("token") === null) askForToken("Sign in");
 keepRefreshing();
+setInterval(drawAge, PERIOD_MS / 4);

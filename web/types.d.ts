@@ -74,11 +74,12 @@ interface View {
   replicas: Replica[];
   switches: Spine[];
   missing: string[];
+  cut_off: string[];
+  faults: string[];
   stale: string[];
   slow: string[];
   bytes: Ledger & { held: number };
   gbps: Ledger | null;
-  drops: { share: number } | null;
   retargets: { window_ms: number; count: number; p50_ms: Figure; p99_ms: Figure; dark_ms: number };
 }
 

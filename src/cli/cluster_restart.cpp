@@ -1,5 +1,6 @@
 #include "cli/cluster_option.h"
 #include "deploy/readiness.h"
+#include "runtime/http/endpoint.h"
 
 namespace heliostat {
 namespace {
@@ -24,6 +25,9 @@ class ClusterRestart : public Command {
                            [&](NodeId id) { return id.name() == name || name_of(id.role) == name; });
       if (nodes.size() == before) return bad_input("the cluster has no role or node called \"{}\"", name);
     }
+    // A restart is how a new token comes into force.
+    if (std::error_code ignored; exists(cluster.folder / kLauncherFileName, ignored))
+      std::ignore = offer_live_page(cluster);
     return rolling_restart(cluster, nodes, timeout_s_ * 1s, [](NodeId id, Duration took) {
       fmt::print("{} is back after {:.0f} ms\n", id.name(), in_ms(took));
       std::fflush(stdout);

@@ -27,6 +27,7 @@ def all_say(rig, kind, node="controller:0"):
     for path in ["/v1/status", "/v1/live"]:
         wait_until(lambda: kind in rig.curl(path, node=node).body["trouble_kinds"])
     wait_until(lambda: kind in kinds_in_metrics(rig, node))
+    assert rig.curl("/healthz", node=node, holder=None) == (503, {"healthy": False})
     return status
 
 
@@ -47,6 +48,7 @@ def test_every_node_that_is_cut_off_shows_everywhere(rig):
             rig.signal(node, HEAL)
         rig.healthy()
     wait_until(lambda: kinds_in_metrics(rig, "controller:0") == set())
+    wait_until(lambda: rig.curl("/healthz", holder=None).code == 200)
 
 
 def test_a_dead_or_hung_tor_host_is_missing(rig):
@@ -82,9 +84,15 @@ def serve_as_0_4_0(listener, identity):
                     peer.sendall(no_application_protocol)
 
 
+def listen_on(port):
+    """None while a thread of the killed process still holds it."""
+    with suppress(OSError):
+        return socket.create_server(("127.0.0.1", port))
+
+
 def test_a_process_of_another_version_is_named_with_the_step_to_take(rig, heliostat):
     rig.kill("switch:0")
-    with socket.create_server(("127.0.0.1", rig.nodes["switch:0"]["port"])) as listener:
+    with wait_until(lambda: listen_on(rig.nodes["switch:0"]["port"])) as listener:
         identity = rig.folder / "credentials" / "switch-0.pem"
         threading.Thread(target=serve_as_0_4_0, args=(listener, identity), daemon=True).start()
         status = rig.status_when(lambda status: status["other_version"])

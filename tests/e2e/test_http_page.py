@@ -1,14 +1,21 @@
 """The live page in a real browser."""
 
 import re
+import signal
+import socket
+import ssl
 import subprocess
+import time
 
+import pytest
 from live_support import wait_until, write_inputs
 from selenium.webdriver.common.by import By
 
+DAY = 86400
+
 
 def text(browser, selector):
-    """In one step, as the page replaces its elements every second."""
+    """In one step, as the page may replace the element at any time."""
     return browser.execute_script("return document.querySelector(arguments[0])?.innerText ?? ''", selector)
 
 
@@ -37,10 +44,63 @@ def test_it_follows_traffic_and_failures(browser, rig, binary, tmp_path):
     shows(browser, "#headline", "132 pairs of ToRs with no static or rotor path")
 
     rig.kill("controller:0")
-    shows(browser, "#headline", "does not answer")
-    browser.execute_script("document.querySelector('#troubles a').click()")
     shows(browser, "#replicas", r"controller:0\s+missing")
-    assert browser.current_url == rig.url("controller:1") + "/"
+    assert browser.current_url in [rig.url(f"controller:{index}") + "/" for index in [1, 2]]
+    assert "controller:0" not in [link.text for link in browser.find_elements(By.TAG_NAME, "a")]
+    browser.get((rig.folder / "live.html").as_uri())
+    shows(browser, "#replicas", r"controller:0\s+missing")
+
+
+def test_old_figures_are_never_green(browser, rig):
+    browser.get((rig.folder / "live.html").as_uri())
+    shows(browser, "#headline", "^Healthy$")
+    browser.execute_script("window.seen = []; setInterval(() => seen.push(headline.innerText), 20)")
+    for index in range(3):
+        rig.signal(f"controller:{index}", signal.SIGSTOP)
+    shows(browser, "#verdict", r"does not answer(.|\n)*heliostat status(.|\n)*figures are \d+ s old")
+    assert "Waiting for this replica" in browser.execute_script("return seen")
+    for index in range(3):
+        rig.signal(f"controller:{index}", signal.SIGCONT)
+    shows(browser, "#headline", "^Healthy$")
+
+
+def test_a_redraw_keeps_focus_and_selection_and_a_fragment_keeps_the_token(browser, rig, heliostat):
+    browser.get((rig.folder / "live.html").as_uri())
+    shows(browser, "#headline", "^Healthy$")
+    browser.execute_script("""document.querySelector('#replicas a').focus();
+                              getSelection().selectAllChildren(document.querySelector('#promises td'))""")
+    heliostat("schedule", "pin", 6, 1, 2)
+    shows(browser, "#rollout", "1 pin")
+    kept = browser.execute_script("return [document.activeElement.innerText, `${getSelection()}`]")
+    assert kept == ["controller:0", "Packets into dark links"]
+    browser.get(rig.url() + "/#promises")
+    browser.refresh()
+    shows(browser, "#headline", "^Healthy$")
+
+
+def test_the_launcher_follows_a_new_token(browser, heliostat, local):
+    (local / "credentials" / "viewer.token").write_text("n3w" * 11)
+    heliostat("cluster", "restart", "controller")
+    browser.get((local / "live.html").as_uri())
+    shows(browser, "#headline", "^Healthy$")
+
+
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="needs IPv6 sockets")
+def test_over_https_it_shows_a_certificate_short_enough_for_safari(browser, rig, heliostat):
+    heliostat("down")
+    file = rig.folder / "cluster.toml"
+    file.write_text('listen = "::ffff:127.0.0.1"\n' + file.read_text())  # Loopback, spelt so that it means HTTPS.
+    heliostat("up")
+    trusting = ssl.create_default_context(cafile=rig.folder / "credentials" / "ca.pem")
+    with trusting.wrap_socket(socket.socket(), server_hostname="127.0.0.1") as connection:
+        connection.connect(("127.0.0.1", rig.nodes["controller:0"]["http_port"]))
+        start, end = (ssl.cert_time_to_seconds(connection.getpeercert()[key]) for key in ["notBefore", "notAfter"])
+    assert end - start <= 825 * DAY and start + 100 * DAY < time.time() < end - 100 * DAY
+
+    browser.execute_cdp_cmd("Security.setIgnoreCertificateErrors", {"ignore": True})  # It lacks our authority.
+    browser.get((rig.folder / "live.html").as_uri())
+    shows(browser, "#headline", "^Healthy$")
+    assert browser.current_url.startswith("https:")
 
 
 def verdict(browser):
@@ -72,7 +132,8 @@ def test_it_is_green_only_while_all_is_well(browser, rig, heliostat, tmp_path):
 def test_it_asks_for_a_token(browser, rig):
     browser.get(rig.url("controller:2"))
     assert text(browser, "#headline") == "Sign in"
-    for token, headline in [("wrong", "another token"), (rig.token("viewer"), "Healthy")]:
+    tokens = [("wrong", "another token"), (rig.token("scheduler"), "not view"), (rig.token("viewer"), "Healthy")]
+    for token, headline in tokens:
         browser.find_element(By.ID, "token").send_keys(token + "\n")
         shows(browser, "#headline", headline)
     browser.refresh()

@@ -17,8 +17,13 @@ namespace {
 namespace fs = std::filesystem;
 
 // Valid from well before now, so that a machine with a wrong clock can still join.
-constexpr int kValidFromDays = -365;
-constexpr int kValidUntilDays = 20 * 365;
+struct Days {
+  int from = -365;
+  int until = 20 * 365;
+};
+// Safari takes no certificate that lasts over 825 days, and none can be signed later. So a replica also gets
+// a series of short ones for the same key, each half over when the next begins.
+constexpr int kBrowserDays = 800;
 
 struct Identity {
   Owned<EVP_PKEY, EVP_PKEY_free> key{EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")};
@@ -30,15 +35,15 @@ struct Extension {
   std::string value;
 };
 
-bool describe(const Identity& subject, const std::string& name) {
+bool describe(const Identity& subject, const std::string& name, Days days = {}) {
   X509* certificate = subject.certificate.get();
   std::uint64_t serial = 0;
   return subject.key && certificate != nullptr &&
          RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1 &&
          ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial | 1) == 1 &&
          X509_set_version(certificate, X509_VERSION_3) == 1 &&
-         X509_time_adj_ex(X509_getm_notBefore(certificate), kValidFromDays, 0, nullptr) != nullptr &&
-         X509_time_adj_ex(X509_getm_notAfter(certificate), kValidUntilDays, 0, nullptr) != nullptr &&
+         X509_time_adj_ex(X509_getm_notBefore(certificate), days.from, 0, nullptr) != nullptr &&
+         X509_time_adj_ex(X509_getm_notAfter(certificate), days.until, 0, nullptr) != nullptr &&
          X509_set_pubkey(certificate, subject.key.get()) == 1 &&
          X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_ASC,
                                     reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) == 1;
@@ -57,13 +62,17 @@ bool sign(const Identity& subject, const Identity& issuer, const std::vector<Ext
          X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0;
 }
 
-Result<> write_pem(const fs::path& path, const Identity& identity, bool with_key) {
+Result<> write_pem(const fs::path& path, const Identity& identity, bool with_key,
+                   std::span<const Identity> series = {}) {
   const Descriptor file =
       HELIO_TRY(open_file(path, O_WRONLY | O_CREAT | O_EXCL, with_key ? kPrivateFile : kPublicFile));
   const Owned<BIO, BIO_free> out(BIO_new_fd(file.get(), BIO_NOCLOSE));
   if (out && PEM_write_bio_X509(out.get(), identity.certificate.get()) == 1 &&
       (!with_key ||
-       PEM_write_bio_PrivateKey(out.get(), identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr) == 1)) {
+       PEM_write_bio_PrivateKey(out.get(), identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr) == 1) &&
+      std::ranges::all_of(series, [&](const Identity& each) {
+        return PEM_write_bio_X509(out.get(), each.certificate.get()) == 1;
+      })) {
     return sync_data(file, path);
   }
   return failed("cannot write {}: {}", path.string(), take_openssl_error());
@@ -76,13 +85,19 @@ std::string host_names(const std::string& host) {
 }
 
 Result<> issue(const fs::path& path, const std::string& name, std::vector<Extension> extensions,
-               const Identity& authority) {
+               const Identity& authority, bool for_browsers = false) {
   extensions.push_back({NID_basic_constraints, "critical,CA:FALSE"});
   extensions.push_back({NID_authority_key_identifier, "keyid"});
   const Identity identity;
-  if (!describe(identity, name) || !sign(identity, authority, extensions))
-    return failed("cannot make a certificate for {}: {}", name, take_openssl_error());
-  return write_pem(path, identity, true);
+  bool made = describe(identity, name) && sign(identity, authority, extensions);
+  std::vector<Identity> series;
+  for (int from = Days().from; made && for_browsers && from < Days().until; from += kBrowserDays / 2) {
+    series.push_back({.key = Owned<EVP_PKEY, EVP_PKEY_free>(EVP_PKEY_dup(identity.key.get()))});
+    made = describe(series.back(), name, {from, from + kBrowserDays}) &&
+           sign(series.back(), authority, extensions);
+  }
+  if (!made) return failed("cannot make a certificate for {}: {}", name, take_openssl_error());
+  return write_pem(path, identity, true, series);
 }
 
 }  // namespace
@@ -151,7 +166,7 @@ Result<> issue_credentials(const fs::path& credentials, std::span<const Member> 
     HELIO_TRY(issue(identity_file(credentials, member.id), member.id.name(),
                     {{NID_ext_key_usage, "serverAuth,clientAuth"},
                      {NID_subject_alt_name, host_names(member.address.host)}},
-                    authority));
+                    authority, member.id.role == Role::kController));
   }
   HELIO_TRY(issue_tokens(credentials));
   return sync_path(credentials);

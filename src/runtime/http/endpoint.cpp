@@ -17,6 +17,7 @@ extern const std::string_view kLivePage;
 namespace {
 
 // The page holds nothing of the cluster: its script fetches that with a token.
+// It may reach other hosts, to find a replica that still answers.
 Route page_route() {
   const auto page = [](const HttpRequest& /*request*/) {
     return HttpResponse{
@@ -25,10 +26,40 @@ Route page_route() {
         .headers = {
             {"Content-Security-Policy",
              "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; img-src data:; "
-             "connect-src 'self'; form-action 'none'; frame-ancestors 'none'"}}};
+             "connect-src http: https:; form-action 'none'; frame-ancestors 'none'"}}};
   };
   return {.method = "GET", .path = "/", .access = std::nullopt, .answer = page};
 }
+
+// For monitors that hold no token and read only the code, so it says no more than that.
+Route health_route(std::shared_ptr<Observer> observer) {
+  auto verdict = [observer = std::move(observer)](const HttpRequest& /*request*/) {
+    const bool healthy = observer->healthy();
+    return HttpResponse{healthy ? HttpStatus::kOk : HttpStatus::kUnavailable,
+                        to_text({{"healthy", healthy}}, -1)};
+  };
+  return {.method = "GET",
+          .path = "/healthz",
+          .access = std::nullopt,
+          .answer = std::move(verdict),
+          .own_allowance = true};
+}
+
+// It goes to the first replica that answers, or else to the first. A browser does not send the part after
+// '#'.
+constexpr std::string_view kLauncher = R"(<!DOCTYPE html>
+<meta charset="utf-8">
+<title>Heliostat</title>
+<p>Looking for a replica that answers. If none does, run <code>heliostat status</code>.</p>
+<script>
+const [urls, token] = {};
+const ask = (url) => fetch(url, {{method: "HEAD", mode: "no-cors", signal: AbortSignal.timeout(3000)}}).then(() => url);
+const asked = urls.map(ask);
+asked.reduce((earlier, later) => earlier.catch(() => later)).catch(() => urls[0])
+  .then((url) => location.replace(url + "/#" + token));
+asked.forEach((each) => each.catch(() => {{}}));
+</script>
+)";
 
 Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const Member& self,
                                                  Runtime& runtime) {
@@ -44,6 +75,7 @@ Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const M
     observer = std::make_shared<Observer>(cluster);
     routes = api_routes(cluster, observer);
     routes.push_back(page_route());
+    routes.push_back(health_route(observer));
   }
   routes.push_back(metrics_route(runtime, observer));
   return HttpServer::start(
@@ -75,20 +107,18 @@ std::string http_url(const Cluster& cluster, const Member& member) {
 }
 
 Result<std::string> offer_live_page(const Cluster& cluster) {
-  const auto replica = std::ranges::find_if(cluster.members, [](const Member& member) {
-    return member.id.role == Role::kController && member.http_port != 0 && !member.spare;
-  });
-  if (replica == cluster.members.end()) return failed("the cluster file gives no controller an http_port");
-  const std::string url = http_url(cluster, *replica);
-  // A browser does not send the part after '#'.
-  const Json signed_in = url + "/#" + HELIO_TRY(read_token(cluster.credentials(), Credential::kViewer));
-  const std::filesystem::path launcher = cluster.folder / "live.html";
-  HELIO_TRY(replace_whole_file(launcher,
-                               fmt::format("<!DOCTYPE html>\n<script>location.replace({})</script>\n",
-                                           boost::replace_all_copy(signed_in.dump(), "<", "\\u003c")),
-                               kPrivateFile));
-  return fmt::format("The live page and the API are at {}\nTo see the page signed in, open {}\n", url,
-                     launcher.string());
+  std::vector<std::string> urls;
+  for (const Member& member : cluster.members) {
+    if (member.id.role == Role::kController && member.http_port != 0 && !member.spare)
+      urls.push_back(http_url(cluster, member));
+  }
+  if (urls.empty()) return failed("the cluster file gives no controller an http_port");
+  const Json data = Json::array({urls, HELIO_TRY(read_token(cluster.credentials(), Credential::kViewer))});
+  const std::filesystem::path launcher = cluster.folder / kLauncherFileName;
+  HELIO_TRY(replace_whole_file(
+      launcher, fmt::format(kLauncher, boost::replace_all_copy(data.dump(), "<", "\\u003c")), kPrivateFile));
+  return fmt::format("The live page and the API are at {}\nTo see the page signed in, open {}\n",
+                     urls.front(), launcher.string());
 }
 
 }  // namespace heliostat

@@ -15,6 +15,7 @@ bool uses_https(const Cluster& cluster);
 Address http_address(const Cluster& cluster, const Member& member);
 std::string http_url(const Cluster& cluster, const Member& member);
 
+inline constexpr std::string_view kLauncherFileName = "live.html";
 // Writes a private file that opens the live page signed in, so that the token need not be printed. Returns
 // lines that tell the user where both are.
 Result<std::string> offer_live_page(const Cluster& cluster);

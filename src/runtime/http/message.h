@@ -59,7 +59,7 @@ HttpResponse http_error(HttpStatus status, std::string_view text);
 HttpResponse too_many_requests(std::string_view text);
 
 struct Caller {
-  std::string credential;  // Empty if the request showed none.
+  std::string credential;  // Empty if the request showed none, and its route has no limits of its own.
   std::string job;         // For which it asks, if any. Each job has limits of its own.
   std::string route;       // If the request's has limits of its own.
 

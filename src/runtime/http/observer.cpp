@@ -47,6 +47,11 @@ Result<std::string> Observer::live() {
   return findings->live;
 }
 
+bool Observer::healthy() {
+  const auto findings = await(clock_now() - kSharedFor);
+  return findings->status && findings->status->at("healthy") == true;
+}
+
 std::vector<Metric> Observer::metrics() {
   const Time now = clock_now();
   auto findings = await(now - kLeastGap, now + kScrapeWaits);

@@ -20,6 +20,8 @@ class Observer {
   Result<std::string> status();
   // That and the figures of TrafficView, up to a second old.
   Result<std::string> live();
+  // Up to a second old.
+  bool healthy();
   // The verdict. A survey waits a second for a silent node, which may be longer than a scrape does, so a slow
   // survey is stood in for by the last one, if that found trouble. Good news is never old, and a survey that
   // fails counts as bad.

@@ -55,7 +55,8 @@ Screening Router::screen(const HttpRequest& head) {
                             : with_header(http_error(kUnauthorized, text), "WWW-Authenticate", "Bearer"));
   }
   Caller caller{std::string(shown ? name_of(*shown) : "")};
-  if (route->own_allowance) caller.route = route->path;
+  if (route->own_allowance)
+    caller = {.credential = shown ? caller.credential : "anyone", .route = std::string(route->path)};
   if (route->access == Permission::kNotify) {
     const Result<std::string> job = job_of(head);
     if (!job) return unexpected(http_error(kBadRequest, job.error().message));

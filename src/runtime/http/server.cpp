@@ -8,8 +8,8 @@
 #include <boost/asio/steady_timer.hpp>
 #include <thread>
 
-#include "runtime/cluster/openssl.h"
 #include "runtime/http/exchange.h"
+#include "runtime/http/https_identity.h"
 #include "runtime/system/errands.h"
 #include "runtime/system/log.h"
 #include "runtime/system/process.h"
@@ -25,15 +25,6 @@ using asio::ip::tcp;
 // or a survey could take live nodes for missing.
 constexpr int kNiceness = 5;
 constexpr Duration kPauseAfterFailedAccept = 50ms;
-
-Result<asio::ssl::context> load_identity(const std::filesystem::path& identity) {
-  asio::ssl::context context(asio::ssl::context::tlsv13_server);
-  if (SSL_CTX_use_certificate_chain_file(context.native_handle(), identity.c_str()) == 1 &&
-      SSL_CTX_use_PrivateKey_file(context.native_handle(), identity.c_str(), SSL_FILETYPE_PEM) == 1) {
-    return context;
-  }
-  return failed("cannot load {}: {}", identity.string(), take_openssl_error());
-}
 
 }  // namespace
 
@@ -95,7 +86,7 @@ Result<std::unique_ptr<HttpServer>> HttpServer::start(const Address& address,
                                                       const std::optional<std::filesystem::path>& identity,
                                                       std::unique_ptr<HttpService> service) {
   ExchangeContext context{.service = std::move(service)};
-  if (identity) context.tls = HELIO_TRY(load_identity(*identity));
+  if (identity) context.tls = HELIO_TRY(load_https_identity(*identity));
   Descriptor listener = HELIO_TRY(open_listener(address));
   const tcp protocol = domain_of(listener.get()) == AF_INET6 ? tcp::v6() : tcp::v4();
   return std::unique_ptr<HttpServer>(
