@@ -30,7 +30,8 @@ function patch(parent, children) {
     const node = parent.childNodes[i];
     if (node === undefined) parent.appendChild(wanted);
     else if (node.isEqualNode(wanted)) return;
-    else if (node instanceof Element && node.cloneNode().isEqualNode(wanted.cloneNode())) patch(node, [...wanted.childNodes]);
+    else if (node instanceof Element && node.cloneNode().isEqualNode(wanted.cloneNode()))
+      patch(node, [...wanted.childNodes]);
     else node.replaceWith(wanted);
   });
 }
@@ -154,7 +155,8 @@ function drawSwitches(view) {
     `to come and ${plural(view.target_changes_left, "change")} waiting for a stage.`);
   if (view.switches.length === 0)
     return showNothing("switches", view.leader === null ? "Only a leader knows these." : "No spine is demand-aware.");
-  showTable("switches", ["Spine", "State", "Committed", "Applied", "Settled", "Ports moving"], view.switches.map((spine) =>
+  const header = ["Spine", "State", "Committed", "Applied", "Settled", "Ports moving"];
+  showTable("switches", header, view.switches.map((spine) =>
     [spine.spine, switchState(spine),
       ...[spine.committed_epoch, spine.applied_epoch, spine.settled_epoch, spine.moving_ports].map(whole)]));
 }
@@ -236,9 +238,10 @@ const ask = (url, options) => fetch(url, { ...options, signal: AbortSignal.timeo
 // A browser hides why a request failed. It may only distrust the others' certificates, so there are links too.
 async function moveToAnotherReplica() {
   const others = (views.at(-1)?.replicas ?? []).filter((replica) => replica.url && replica.url !== location.origin);
-  const links = others.filter((replica) => replica.state !== "missing").flatMap((replica) => [" ", replicaLink(replica)]);
+  const links = others.filter(({ state }) => state !== "missing").flatMap((replica) => [" ", replicaLink(replica)]);
   showFailure("This replica does not answer", links.length > 0 ? [element("span", "", "Trying", ...links)] : []);
-  const answering = others.map((replica) => ask(`${replica.url}/`, { method: "HEAD", mode: "no-cors" }).then(() => replica));
+  const answering = others.map((replica) =>
+    ask(`${replica.url}/`, { method: "HEAD", mode: "no-cors" }).then(() => replica));
   await Promise.any(answering).then((replica) => location.replace(signedIn(replica)), () => {});
 }
 

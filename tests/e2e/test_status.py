@@ -3,6 +3,7 @@
 import re
 
 import pytest
+from conftest import ROOT
 
 
 def edit(folder, key, value):
@@ -55,6 +56,13 @@ def test_status_does_not_blame_the_replicas_for_an_edited_file(heliostat, rig):
     said = heliostat("status", status=1).stdout
     edit(rig.folder, "tors", 16)
     assert "another number of ToRs" in said and "start them" not in said.lower()
+
+
+def test_the_manual_names_every_field_and_kind_of_trouble(rig):
+    status = rig.healthy()
+    kinds = re.findall(r'cluster_troubles{kind="(\w+)"', rig.curl("/metrics").body)
+    named = set(re.findall(r"`(\w+)`", (ROOT / "docs" / "operating.md").read_text()))
+    assert {*status, *status["replicas"][0], *status["switches"][0], *kinds} - named == set()
 
 
 def test_a_pause_shows_in_the_metrics(heliostat, rig):
