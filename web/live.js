@@ -201,7 +201,8 @@ function draw(view) {
   byId("cluster").hidden = false;
   drawAge();
   byId("sign-in").hidden = true;
-  for (const part of [drawHeader, drawTiles, drawPromises, drawReplicas, drawNodes, drawSwitches, drawCharts]) part(view);
+  for (const part of [drawHeader, drawTiles, drawPromises, drawReplicas, drawNodes, drawSwitches, drawCharts])
+    part(view);
 }
 
 /** @type {(headline: string) => void} */
