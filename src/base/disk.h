@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <string>
+#include <utility>
 
 namespace heliostat {
 
@@ -25,6 +27,13 @@ struct DiskOp {
   std::string file;
   std::uint64_t offset = 0;
   std::string bytes;
+  // If set, it makes the bytes, on any thread, so that a large file costs the node's own loop nothing.
+  std::function<std::string()> make_bytes;
+
+  // Whoever carries the operation out calls this first.
+  void prepare() {
+    if (make_bytes) bytes = std::exchange(make_bytes, nullptr)();
+  }
 };
 
 // Sent once for each operation. With no error, its effect is durable, the folder entry included.

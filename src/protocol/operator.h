@@ -14,11 +14,27 @@
 
 namespace heliostat {
 
+// A spine that a schedule changes.
+struct SpineUse {
+  SpineId spine;
+  bool keeps_circuits = false;  // Some circuit of the schedule is still there after its last step.
+};
+
 // Replaces any schedule that is still running. Done once the switches hold its last step.
 struct ApplySchedule {
   Schedule schedule;
   std::optional<Time> start;   // By the leader's clock. Empty means now.
   bool pause_planning = true;  // Stops the planner from undoing it, until planning is resumed.
+  // If the first steps went ahead in parts: how many, and the spines of the whole schedule.
+  std::uint64_t steps_ahead = 0;
+  std::vector<SpineUse> spines;
+};
+// Some steps of a large schedule, which have no effect until its ApplySchedule follows. Each part is checked
+// and logged in a turn of its own, so that none holds up the stages.
+struct SchedulePart {
+  RequestId of;
+  std::uint64_t steps_ahead = 0;
+  Schedule schedule;
 };
 struct SetPins {
   std::vector<Circuit> pin;
@@ -49,7 +65,7 @@ struct Explain {
 struct OperatorRequest {
   RequestId id;
   std::variant<ShowStatus, ShowWiring, Explain, ApplySchedule, SetPins, SetPaused, ChangeMembers, ForceResume,
-               ClearHalt, NoticeRequest>
+               ClearHalt, NoticeRequest, SchedulePart>
       body;
 };
 
@@ -125,6 +141,8 @@ struct OperatorReply {
   std::optional<ControllerStatus> status;
   std::optional<WiringView> wiring;
   std::optional<NoticeReceipt> receipt;
+  // Answers a SchedulePart, or an ApplySchedule whose parts are missing: the step to go on from.
+  std::optional<std::uint64_t> steps_held;
 };
 
 // A client reads back from a demand-aware switch what its optics hold.

@@ -113,6 +113,7 @@ class DataFolder::Lane {
     // After a failed sync the kernel may call the lost pages clean, so a later success would prove nothing.
     Result<> health;
     for (std::vector<DiskOp> batch = next_batch(); !batch.empty(); batch = next_batch()) {
+      for (DiskOp& operation : batch) operation.prepare();
       if (health) health = Batch(folder_).perform(batch);
       std::vector<DiskDone> done;
       done.reserve(batch.size());

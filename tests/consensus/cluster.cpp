@@ -26,7 +26,12 @@ void Cluster::crash(int id) {
   machine(id).memo.clear();
   if (!up(id)) return;
   for (const std::deque<DiskOp>& lane : machine(id).process->lanes) {
-    if (!lane.empty()) tear(lane.front(), machine(id).disk, random_);
+    // Writes that have queued up may share a sync, and so land in any order.
+    for (const DiskOp& op : lane) {
+      if (op.kind != DiskOp::Kind::kWrite && &op != &lane.front()) break;
+      tear(op, machine(id).disk, random_);
+      if (op.kind != DiskOp::Kind::kWrite) break;
+    }
   }
   machine(id).process.reset();
 }
@@ -82,6 +87,7 @@ void Cluster::turn(int id) {
     };
     events_.emplace(wake_at, Event{id, process.incarnation, alarm});
   }
+  process.raft.compact(process.history);
   RaftOutput output = process.raft.take_output();
   if (output.memo) machine(id).memo = *output.memo;
   for (const RaftEnvelope& envelope : output.messages) send(id, envelope);
@@ -89,6 +95,7 @@ void Cluster::turn(int id) {
     notes.push_back(fmt::format("{:.1f} ms, replica {}: {}", in_ms(now_.time_since_epoch()), id, note));
   }
   for (DiskOp& op : output.disk) {
+    op.prepare();
     const auto lane = static_cast<std::size_t>(op.lane);
     process.lanes[lane].push_back(std::move(op));
     if (process.lanes[lane].size() == 1) start_write(id, lane);

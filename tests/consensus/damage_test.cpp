@@ -85,6 +85,19 @@ TEST_F(Damage, AnyByteFlippedInAMiddleRecord) {
   }
 }
 
+TEST_F(Damage, EarlierOfTwoRecordsThatSharedASyncTorn) {
+  for (const LogIndex last : {3, 4}) hear(1, 1, Append{at(1, last), {entry(1, "queued")}});
+  ASSERT_EQ(writes.size(), 2);  // The second does not wait for the first.
+  const DiskOp first = writes.front();
+  sync();
+  disk[first.file][first.offset + 40] ^= 1;
+  expect_log_to_end_at(3);
+
+  hear(1, 1, Append{at(1, 5), {entry(1, "written once both were durable")}});
+  sync();
+  expect_log_to_end_at(3, "middle of the log");
+}
+
 TEST_F(Damage, RecordWrittenInTheWrongPlace) {
   const std::vector<DiskFrame> all = frames("log-0");
   std::string& file = disk["log-0"];
@@ -93,13 +106,13 @@ TEST_F(Damage, RecordWrittenInTheWrongPlace) {
   expect_log_to_end_at(1, "middle of the log");
 }
 
-TEST_F(Damage, FirstRecordOfAGenerationTorn) {
+TEST_F(Damage, FirstRecordOfACycleTorn) {
   take_snapshot();
   disk["log-1"].resize(20);
   expect_log_to_end_at(4);
 }
 
-TEST_F(Damage, FirstRecordOfAGenerationCorruptWithMoreBehindIt) {
+TEST_F(Damage, FirstRecordOfACycleCorruptWithMoreBehindIt) {
   take_snapshot();
   disk["log-1"][40] ^= 1;
   expect_log_to_end_at(4, "middle of the log");

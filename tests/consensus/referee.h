@@ -48,7 +48,7 @@ class History : public StateMachine {
   explicit History(Referee& referee) : referee_(referee) {}
 
   Result<> apply(LogPosition position, std::string_view payload) override;
-  [[nodiscard]] std::string snapshot() const override { return std::to_string(digest); }
+  [[nodiscard]] FrozenState snapshot() const override { return FrozenState::of(std::to_string(digest)); }
   Result<> restore(std::string_view snapshot) override;
 
   std::uint64_t digest = 0;

@@ -29,8 +29,10 @@ class ScriptedReplica : public testing::Test {
 
   void turn() {
     raft->tick(now, *history);
+    raft->compact(*history);
     RaftOutput output = raft->take_output();
     std::ranges::move(output.messages, std::back_inserter(sent_));
+    for (DiskOp& op : output.disk) op.prepare();
     std::ranges::move(output.disk, std::back_inserter(writes));
   }
 

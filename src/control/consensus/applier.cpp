@@ -15,10 +15,10 @@ LogIndex append_payload(Token term, std::string payload, RaftLog& log) {
   return log.last().index;
 }
 
-Result<> Applier::apply_through(LogIndex commit, const RaftLog& log, const Snapshot& snapshot,
+Result<> Applier::apply_through(LogIndex commit, const RaftLog& log, const FrozenSnapshot& snapshot,
                                 StateMachine& machine) {
   if (applied_ < snapshot.last.index) {
-    if (Result<> restored = machine.restore(snapshot.state); !restored) return restored;
+    if (Result<> restored = machine.restore(snapshot.state.encode()); !restored) return restored;
     applied_ = snapshot.last.index;
     partial_ = {};
   }
@@ -42,9 +42,9 @@ Result<> Applier::apply(LogPosition position, const LogEntry& entry, StateMachin
 
 void Applier::snapshot_if_due(const StateMachine& machine, RaftLog& log, Storage& storage) const {
   if (!partial_.empty() || !storage.snapshot_durable()) return;
-  const Snapshot& previous = storage.snapshot();
+  const FrozenSnapshot& previous = storage.snapshot();
   // A large state is saved less often, so that snapshots never write more than the log does.
-  const std::size_t due_bytes = std::max(snapshot_every_bytes_, previous.state.size());
+  const std::size_t due_bytes = std::max(snapshot_every_bytes_, previous.state.bytes);
   if (log.bytes_between(previous.last.index, applied_) < due_bytes) return;
   // Entries since the previous snapshot stay in memory, for followers that lag.
   log.compact(previous.last.index);

@@ -14,7 +14,7 @@ class Applier {
   explicit Applier(std::size_t snapshot_every_bytes) : snapshot_every_bytes_(snapshot_every_bytes) {}
 
   // Restores `snapshot` first if it is ahead.
-  Result<> apply_through(LogIndex commit, const RaftLog& log, const Snapshot& snapshot,
+  Result<> apply_through(LogIndex commit, const RaftLog& log, const FrozenSnapshot& snapshot,
                          StateMachine& machine);
   void snapshot_if_due(const StateMachine& machine, RaftLog& log, Storage& storage) const;
 

@@ -29,6 +29,7 @@ struct LogRecord {
   std::vector<LogEntry> entries;
   ClusterId cluster;
   FolderId folder;
+  std::uint64_t synced = 0;  // How much of this cycle was known to be durable when this record was begun.
 };
 
 struct SnapshotRecord {

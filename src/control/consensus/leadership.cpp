@@ -64,11 +64,9 @@ void Leadership::hear(Time now, ReplicaId from, const RaftMessage& message, cons
   }
 }
 
-bool Leadership::take_snapshot_request(ReplicaId to, LogIndex snapshot_index) {
-  Follower& follower = followers_[to.value];
-  if (!std::exchange(follower.needs_snapshot, false)) return false;
-  follower.resume_after(snapshot_index);
-  return true;
+void Leadership::sent_snapshot(ReplicaId to, LogIndex index) {
+  followers_[to.value].needs_snapshot = false;
+  followers_[to.value].resume_after(index);
 }
 
 std::optional<Append> Leadership::next_append(ReplicaId to, const RaftLog& log, LogIndex commit) {

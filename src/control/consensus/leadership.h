@@ -19,8 +19,9 @@ class Leadership {
   // May append an entry to admit the sender.
   void hear(Time now, ReplicaId from, const RaftMessage& message, const AppendReply& reply, RaftLog& log);
 
-  // A snapshot that `to` needs before its next append.
-  bool take_snapshot_request(ReplicaId to, LogIndex snapshot_index);
+  // Whether `to` needs a snapshot before its next append.
+  [[nodiscard]] bool needs_snapshot(ReplicaId to) const { return followers_[to.value].needs_snapshot; }
+  void sent_snapshot(ReplicaId to, LogIndex index);
   // Empty if there is nothing new to say.
   std::optional<Append> next_append(ReplicaId to, const RaftLog& log, LogIndex commit);
   // The next append to every follower will be answered at once.

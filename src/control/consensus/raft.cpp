@@ -176,10 +176,14 @@ void Raft::apply(StateMachine& machine) {
   if (const Result<> done = applier_.apply_through(commit_, log_, storage_.snapshot(), machine); !done) {
     return fail(fmt::format("committed state cannot be applied: {}", done.error().message));
   }
-  applier_.snapshot_if_due(machine, log_, storage_);
+
   if (log_.bytes_between(log_.base().index, log_.last().index) > kMostLogBytes) {
     fail("the disk does not keep up: 1 GiB of log is waiting for a snapshot");
   }
+}
+
+void Raft::compact(const StateMachine& machine) {
+  if (!failure_) applier_.snapshot_if_due(machine, log_, storage_);
 }
 
 RaftOutput Raft::take_output() {

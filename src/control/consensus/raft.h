@@ -74,6 +74,8 @@ class Raft {
   void peer_disconnected(Time now, ReplicaId peer);
   // Runs timers and applies what has committed. Returns when to tick next.
   Time tick(Time now, StateMachine& machine);
+  // Starts a snapshot if one is due. Nobody waits for that, so it comes last in a turn.
+  void compact(const StateMachine& machine);
   // Batches everything since the last call into one message a peer and one write.
   RaftOutput take_output();
 
@@ -207,6 +209,7 @@ class Raft {
   void take_office(const Ballot& ballot);
   void lead();
   void replicate();
+  bool announce_snapshot();
   void hand_over(std::string_view why);
   void step_down(std::string_view why);
 

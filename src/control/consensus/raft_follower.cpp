@@ -109,7 +109,7 @@ void Raft::on_snapshot(ReplicaId from, const RaftMessage& message, Snapshot& sna
     storage_.truncated_after(commit_);
     log_ = RaftLog(last, snapshot.members);
     following_->matched = 0;
-    storage_.save(std::move(snapshot));
+    storage_.save(FrozenSnapshot::of(std::move(snapshot)));
   }
   commit_ = last.index;
   following_->matched = std::max(following_->matched, last.index);

@@ -28,9 +28,8 @@ void read_snapshot(const std::vector<DiskFrame>& frames, Recovered& state) {
   state.snapshot = std::move(record->snapshot);
 }
 
-// Replays the unbroken run of records at the start of a file into `log`, and returns how many there were.
+// Replays the unbroken run of records at the start of a file into `log`, and returns where it ends.
 std::size_t replay(const std::vector<DiskFrame>& frames, std::optional<RaftLog>& log, Recovered& state) {
-  std::size_t count = 0;
   std::size_t end = 0;
   bool damaged = false;
   for (const DiskFrame& frame : frames) {
@@ -46,21 +45,25 @@ std::size_t replay(const std::vector<DiskFrame>& frames, std::optional<RaftLog>&
     state.clusters.insert(record->cluster);
     damaged = record->damaged;
     end = frame.end;
-    ++count;
   }
   if (damaged) state.damage = "it has not been repaired since an earlier boot";
-  return count;
+  return end;
 }
 
-// A write starts only once the one before it is durable, so a power cut leaves nothing intact after a tear.
-void look_for_stranded_records(const LogFrames& files, std::uint64_t cycle, std::size_t replayed,
+// Records that share a sync can land in any order. But a power cut cannot tear what was already durable, and
+// each record says how much that was. Earlier formats wrote one record at a time.
+void look_for_stranded_records(const LogFrames& files, std::size_t newest, std::size_t replayed_to,
                                Recovered& state) {
-  std::size_t recent = 0;
+  const std::uint64_t cycle = cycle_of(files[newest]);
   for (const DiskFrame& frame : files | std::views::join) {
-    if (frame.cycle >= cycle) ++recent;
     state.cycle = std::max(state.cycle, frame.cycle);
+    const std::size_t sound_to = frame.cycle == cycle ? replayed_to : 0;
+    if (frame.cycle < cycle || frame.offset < sound_to) continue;
+    const std::optional<LogRecord> record =
+        frame.version == kDiskVersion ? read_log_record(frame) : std::nullopt;
+    if (!record || record->synced > sound_to || frame.offset == sound_to)
+      state.damage = "a record in the middle of the log fails its checksum";
   }
-  if (recent > replayed) state.damage = "a record in the middle of the log fails its checksum";
 }
 
 // A log that ends before the snapshot, or disagrees with it, was overtaken by one from the leader.
@@ -89,12 +92,12 @@ Result<Recovered> recover(const DiskImage& disk, Membership initial_members) {
   state.spare_file = 1 - newest;
 
   std::optional<RaftLog> log;
-  const std::size_t replayed = replay(files[newest], log, state);
+  const std::size_t replayed_to = replay(files[newest], log, state);
   // The first log file appears whole, and before any other file.
   const bool expected =
       disk.contains(kLogFiles[0]) || disk.contains(kLogFiles[1]) || disk.contains(kSnapshotFile);
   if (!log && expected) state.damage = "no log file can be read";
-  look_for_stranded_records(files, cycle_of(files[newest]), replayed, state);
+  look_for_stranded_records(files, newest, replayed_to, state);
   join_to_snapshot(std::move(log), state);
   state.clusters.erase(ClusterId());
   return state;

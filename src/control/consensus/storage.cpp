@@ -8,7 +8,8 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kMostNewBytesPerWrite = 4 << 20;
-constexpr std::size_t kShrinkAboveTimes = 4;  // A file that a huge entry has stretched is made anew.
+constexpr std::size_t kMostWritesInFlight = 16;  // Behind these, entries gather into one.
+constexpr std::size_t kShrinkAboveTimes = 4;     // A file that a huge entry has stretched is made anew.
 
 // An idle log is written this often, so that a disk which hangs is known before anything depends on it.
 constexpr Duration kProbePeriod = 1s;
@@ -26,44 +27,49 @@ Storage::Storage(const Recovered& recovered, const DiskImage& disk, std::size_t 
       folder_(folder),
       file_(1 - recovered.spare_file),
       cycle_(recovered.cycle),
-      marked_damaged_(!recovered.damage.empty()),
-      snapshot_(recovered.snapshot),
+      snapshot_(FrozenSnapshot::of(recovered.snapshot)),
       durable_snapshot_(snapshot_.last.index),
-      durable_term_(recovered.term),
-      durable_index_(recovered.log.last().index) {
+      durable_{recovered.term, recovered.log.last().index, !recovered.damage.empty()} {
   for (std::size_t i = 0; i < sizes_.size(); ++i) {
     if (const auto file = disk.find(kLogFiles[i]); file != disk.end()) sizes_[i] = file->second.size();
   }
 }
 
 bool Storage::has_news(Token term, bool damaged, const RaftLog& log) const {
-  return durable_index_ < log.last().index || durable_term_ < term || damaged != marked_damaged_;
+  return written().through < log.last().index || written().term < term || damaged != written().damaged;
+}
+
+// A new cycle overwrites the one before last, so it waits until all of the last is durable.
+bool Storage::has_room() const {
+  if (cycle_base_ != durable_snapshot_) return log_writes_.empty();
+  return log_writes_.size() < kMostWritesInFlight && written().end - durable_.end < kMostNewBytesPerWrite;
 }
 
 void Storage::flush(Time now, Token term, bool damaged, const RaftLog& log, std::vector<DiskOp>& out) {
   // A log that was restarted from the leader's snapshot means nothing until that snapshot is durable.
   const bool has_footing = log.base().index <= durable_snapshot_;
-  const bool due = has_news(term, damaged, log) || !cycle_base_ || now >= written_at_ + kProbePeriod;
-  if (!log_write_ && has_footing && due) write_log(now, term, damaged, log, out);
+  const bool probe = log_writes_.empty() && now >= written_at_ + kProbePeriod;
+  if (has_footing && has_room() && (has_news(term, damaged, log) || !cycle_base_ || probe))
+    write_log(now, term, damaged, log, out);
   if (has_log_) write_background(now, term, out);
 }
 
 void Storage::write_log(Time now, Token term, bool damaged, const RaftLog& log, std::vector<DiskOp>& out) {
-  const LogIndex through = log.reach(durable_index_, kMostNewBytesPerWrite);
-  LogIndex after = durable_index_;
+  LogIndex after = written().through;
+  const LogIndex through = log.reach(after, kMostNewBytesPerWrite);
   if (cycle_base_ != durable_snapshot_) {
     file_ = 1 - file_;
-    offset_ = 0;
+    durable_.end = 0;
     ++cycle_;
     cycle_base_ = after = durable_snapshot_;
   }
-  DiskOp op{.id = ++last_id_, .file = kLogFiles[file_], .offset = offset_};
-  op.bytes =
-      write_frame(cycle_, {term, damaged, log.position(after), log.copy(after, through), cluster_, folder_});
-  log_write_ = Write{op.id, term, through, damaged, now, op.bytes.size()};
-  const std::size_t end = offset_ + op.bytes.size();
+  DiskOp op{.id = ++last_id_, .file = kLogFiles[file_], .offset = written().end};
+  op.bytes = write_frame(cycle_, {term, damaged, log.position(after), log.copy(after, through), cluster_,
+                                  folder_, durable_.end});
+  const std::size_t end = op.offset + op.bytes.size();
   // A probe says nothing new, so the next record takes its place.
-  if (offset_ == 0 || has_news(term, damaged, log)) offset_ = end;
+  const bool stays = op.offset == 0 || has_news(term, damaged, log);
+  log_writes_.push_back({op.id, {term, through, damaged, stays ? end : op.offset}, now, op.bytes.size()});
 
   std::size_t& size = sizes_[file_];
   if (op.offset == 0 && (size == 0 || size > kShrinkAboveTimes * file_bytes_)) {
@@ -76,51 +82,50 @@ void Storage::write_log(Time now, Token term, bool damaged, const RaftLog& log, 
 }
 
 void Storage::write_background(Time now, Token term, std::vector<DiskOp>& out) {
-  const auto replace = [&](const char* file, std::string bytes) {
-    out.push_back({++last_id_, DiskOp::Kind::kReplace, DiskOp::Lane::kBackground, file, 0, std::move(bytes)});
+  const auto replace = [&](const char* file, std::function<std::string()> make) {
+    out.push_back(
+        {++last_id_, DiskOp::Kind::kReplace, DiskOp::Lane::kBackground, file, 0, {}, std::move(make)});
   };
   // The spare is first used after a snapshot, which is behind this in its lane.
   if (const std::size_t spare = 1 - file_; sizes_[spare] == 0) {
     sizes_[spare] = file_bytes_;
-    replace(kLogFiles[spare], std::string(file_bytes_, '\0'));
+    replace(kLogFiles[spare], [bytes = file_bytes_] { return std::string(bytes, '\0'); });
   }
   if (!snapshot_write_ && !snapshot_durable()) {
-    replace(kSnapshotFile, write_frame(term, snapshot_, cluster_));
-    snapshot_write_ = Write{last_id_, term, snapshot_.last.index, false, now, snapshot_.state.size()};
+    replace(kSnapshotFile, [term, snapshot = snapshot_, cluster = cluster_] {
+      return write_frame(term, snapshot.encoded(), cluster);
+    });
+    snapshot_write_ = Write{last_id_, {.through = snapshot_.last.index}, now, snapshot_.state.bytes};
   }
 }
 
 void Storage::done(Time now, std::uint64_t id) {
-  if (log_write_ && log_write_->id == id) {
-    durable_term_ = log_write_->term;
-    durable_index_ = std::max(durable_index_, log_write_->through);
-    marked_damaged_ = log_write_->damaged;
+  if (!log_writes_.empty() && log_writes_.front().id == id) {
+    durable_ = log_writes_.front().leaves;
     has_log_ = true;
     written_at_ = now;
-    write_took_ = now - log_write_->started_at;
-    log_write_.reset();
+    write_took_ = now - log_writes_.front().started_at;
+    log_writes_.pop_front();
   } else if (snapshot_write_ && snapshot_write_->id == id) {
-    durable_snapshot_ = snapshot_write_->through;
-    durable_index_ = std::max(durable_index_, durable_snapshot_);
+    durable_snapshot_ = snapshot_write_->leaves.through;
     snapshot_write_.reset();
   }
+  durable_.through = std::max(durable_.through, durable_snapshot_);
 }
 
 bool Storage::stalled(Time now) const {
-  const auto overdue = [&](const std::optional<Write>& write, Duration allowed) {
-    return write &&
-           now > write->started_at + allowed + static_cast<std::int64_t>(write->bytes) * kStallPerByte;
+  const auto overdue = [&](const Write& write, Duration allowed) {
+    return now > write.started_at + allowed + static_cast<std::int64_t>(write.bytes) * kStallPerByte;
   };
   const Duration allowed = kLeastStall + kStallTimesLast * write_took_;
   // A snapshot takes two syncs, and may queue behind a new spare file.
-  return overdue(log_write_, allowed) || overdue(snapshot_write_, 10 * allowed);
+  return (!log_writes_.empty() && overdue(log_writes_.front(), allowed)) ||
+         (snapshot_write_ && overdue(*snapshot_write_, 10 * allowed));
 }
 
 void Storage::truncated_after(LogIndex index) {
-  durable_index_ = std::min(durable_index_, index);
-  if (log_write_) log_write_->through = std::min(log_write_->through, index);
+  durable_.through = std::min(durable_.through, index);
+  for (Write& write : log_writes_) write.leaves.through = std::min(write.leaves.through, index);
 }
-
-void Storage::save(Snapshot snapshot) { snapshot_ = std::move(snapshot); }
 
 }  // namespace heliostat

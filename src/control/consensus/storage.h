@@ -2,18 +2,31 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 #include <vector>
 
 #include "base/disk.h"
 #include "base/units.h"
 #include "control/consensus/recovery.h"
+#include "control/consensus/state_machine.h"
 
 namespace heliostat {
 
-// Two log files take turns: once a snapshot is durable, the entries after it start a new cycle in the
-// spare file. So nothing is deleted, and syncs overwrite space that is already allocated. One log write is in
-// flight at a time, and the next carries all that came meanwhile.
+struct FrozenSnapshot {
+  LogPosition last;
+  Membership members;
+  FrozenState state;
+
+  static FrozenSnapshot of(Snapshot snapshot) {
+    return {snapshot.last, snapshot.members, FrozenState::of(std::move(snapshot.state))};
+  }
+  [[nodiscard]] Snapshot encoded() const { return {last, members, state.encode()}; }
+};
+
+// Two log files take turns: once a snapshot is durable, the entries after it start a new cycle in the spare
+// file. So nothing is deleted, and syncs overwrite space that is already allocated. Each write is handed to
+// the disk at once, which starts it as soon as the last sync has ended.
 class Storage {
  public:
   // Each log file is created with room for `file_bytes`.
@@ -27,29 +40,38 @@ class Storage {
   // The log's entries after `index` have been dropped.
   void truncated_after(LogIndex index);
   // Requires one that is newer than snapshot().
-  void save(Snapshot snapshot);
+  void save(FrozenSnapshot snapshot) { snapshot_ = std::move(snapshot); }
 
-  [[nodiscard]] const Snapshot& snapshot() const { return snapshot_; }
+  [[nodiscard]] const FrozenSnapshot& snapshot() const { return snapshot_; }
   [[nodiscard]] bool snapshot_durable() const { return durable_snapshot_ == snapshot_.last.index; }
   // Whether a boot from this disk would count it as damaged.
-  [[nodiscard]] bool marked_damaged() const { return marked_damaged_; }
+  [[nodiscard]] bool marked_damaged() const { return durable_.damaged; }
   // Whether a write has taken far longer than it should.
   [[nodiscard]] bool stalled(Time now) const;
   [[nodiscard]] FolderId folder() const { return folder_; }
-  [[nodiscard]] Token durable_term() const { return durable_term_; }
-  [[nodiscard]] LogIndex durable_index() const { return durable_index_; }
+  [[nodiscard]] Token durable_term() const { return durable_.term; }
+  [[nodiscard]] LogIndex durable_index() const { return durable_.through; }
 
  private:
-  struct Write {
-    std::uint64_t id = 0;
+  // What the log file says, as of some write.
+  struct Contents {
     Token term;
     LogIndex through = 0;
     bool damaged = false;
+    std::size_t end = 0;  // Where the next record goes.
+  };
+  struct Write {
+    std::uint64_t id = 0;
+    Contents leaves;
     Time started_at;
     std::size_t bytes = 0;
   };
 
+  [[nodiscard]] const Contents& written() const {
+    return log_writes_.empty() ? durable_ : log_writes_.back().leaves;
+  }
   [[nodiscard]] bool has_news(Token term, bool damaged, const RaftLog& log) const;
+  [[nodiscard]] bool has_room() const;
   void write_log(Time now, Token term, bool damaged, const RaftLog& log, std::vector<DiskOp>& out);
   void write_background(Time now, Token term, std::vector<DiskOp>& out);
 
@@ -58,17 +80,14 @@ class Storage {
   FolderId folder_;
   std::array<std::size_t, 2> sizes_{};
   std::size_t file_;
-  std::size_t offset_ = 0;
   std::uint64_t cycle_;
   std::optional<LogIndex> cycle_base_;  // Empty until this boot has started a cycle.
   bool has_log_ = false;                // Whether a log write of this boot has finished.
-  bool marked_damaged_;
 
-  Snapshot snapshot_;
+  FrozenSnapshot snapshot_;
   LogIndex durable_snapshot_;
-  Token durable_term_;
-  LogIndex durable_index_;
-  std::optional<Write> log_write_;
+  Contents durable_;
+  std::deque<Write> log_writes_;
   std::optional<Write> snapshot_write_;
   std::uint64_t last_id_ = 0;
   Time written_at_;

@@ -26,6 +26,8 @@ CommittedState::CommittedState(const Fabric& fabric)
       target_connections_(fabric) {}
 
 Result<> CommittedState::apply(Token term, const Entry& entry) {
+  std::erase_if(to_free_, [](const StepList& steps) { return steps.empty(); });
+  if (!to_free_.empty()) to_free_.back().drop_last_part();
   return std::visit([&](const auto& body) { return take(term, body); }, entry);
 }
 
@@ -69,17 +71,23 @@ Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
   if (find_request(before) != nullptr) remember(before, facts_.schedule || has_target());
   remember(entry.request);
   facts_.paused |= entry.pause_planning;
-  facts_.schedule.reset();
+  end_schedule();
+  StepList steps = steps_held(entry.request) > 0 ? std::exchange(facts_.partial.steps, {}) : StepList();
+  drop_partial();
   if (entry.schedule.steps.empty()) {
     clear_target();
   } else {
-    facts_.schedule = {entry.request, entry.schedule, entry.proposed_at - entry.start};
+    steps.append(entry.schedule.steps);
+    facts_.schedule = {
+        entry.request, {entry.schedule.staged, std::move(steps)}, entry.proposed_at - entry.start};
   }
   return {};
 }
 
 Result<> CommittedState::take(Token /*term*/, const SettingEntry& entry) {
   remember(entry.request);
+  if (const auto* pins = std::get_if<SetPins>(&entry.change); pins != nullptr && !pins->pin.empty())
+    drop_partial();
   std::visit(Overloaded{[&](const SetPins& change) { facts_.pins = pins_after(facts_.pins, change); },
                         [&](const SetPaused& change) { facts_.paused = change.paused; }},
              entry.change);
@@ -114,6 +122,20 @@ Result<> CommittedState::take(Token /*term*/, const MembersEntry& entry) {
   return {};
 }
 
+Result<> CommittedState::take(Token /*term*/, const SchedulePart& entry) {
+  if (entry.steps_ahead == 0) drop_partial();
+  facts_.partial.request = entry.of;
+  facts_.partial.steps.append(entry.schedule.steps);
+  return {};
+}
+
+void CommittedState::drop_partial() { to_free_.push_back(std::exchange(facts_.partial, {}).steps); }
+
+void CommittedState::end_schedule() {
+  if (facts_.schedule) to_free_.push_back(std::move(facts_.schedule->schedule.steps));
+  facts_.schedule.reset();
+}
+
 void CommittedState::next_epoch(Token term) {
   facts_.epoch = facts_.epoch.next();
   if (facts_.term_starts.empty() || facts_.term_starts.back().term != term) {
@@ -131,7 +153,7 @@ void CommittedState::stamp(SpineId id, Token term) {
 void CommittedState::finish_step(const StepOf& step) {
   if (!facts_.schedule || facts_.schedule->request != step.schedule) return;
   RunningSchedule& running = *facts_.schedule;
-  if (step.step >= running.schedule.steps.size() - 1) return facts_.schedule.reset();
+  if (step.step >= running.schedule.steps.size() - 1) return end_schedule();
   running.next_step = std::max(running.next_step, step.step + 1);
   running.elapsed = running.schedule.steps[step.step].at;
 }

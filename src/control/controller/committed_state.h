@@ -4,6 +4,7 @@
 #include <span>
 
 #include "control/controller/entries.h"
+#include "control/controller/step_list.h"
 #include "fabric/wiring.h"
 #include "protocol/switch_control.h"
 
@@ -24,9 +25,21 @@ struct RememberedRequest {
       false;  // A schedule that another replaced midway, or a change of members not seen complete.
 };
 
+struct StoredSchedule {
+  bool staged = false;
+  StepList steps;
+};
+
+// The parts so far of a large schedule. Another schedule drops them, as does a pin that they were not checked
+// against.
+struct PartialSchedule {
+  RequestId request;
+  StepList steps;
+};
+
 struct RunningSchedule {
   RequestId request;
-  Schedule schedule;
+  StoredSchedule schedule;
   Duration elapsed{};  // When the last entry about it was proposed. Negative before its start.
   std::uint64_t next_step = 0;
   std::uint64_t unlit_from = 0;
@@ -48,6 +61,7 @@ struct CommittedFacts {
   std::vector<Circuit> pins;  // Sorted.
   bool paused = false;
   std::string halted;  // Why, or empty.
+  PartialSchedule partial;
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -69,6 +83,9 @@ class CommittedState {
   [[nodiscard]] std::vector<Change> target() const;
   [[nodiscard]] bool has_target() const { return !target_.empty(); }
   [[nodiscard]] const RememberedRequest* find_request(RequestId id) const;
+  [[nodiscard]] std::uint64_t steps_held(RequestId id) const {
+    return facts_.partial.request == id ? facts_.partial.steps.size() : 0;
+  }
   // Whether the log holds this epoch from this term, or is too new to tell.
   [[nodiscard]] bool contains(EpochStamp stamp) const;
   [[nodiscard]] bool steers(SpineId id) const {
@@ -86,10 +103,13 @@ class CommittedState {
   Result<> take(Token term, const ClearHaltEntry& entry);
   Result<> take(Token term, const ProgressEntry& entry);
   Result<> take(Token term, const MembersEntry& entry);
+  Result<> take(Token term, const SchedulePart& entry);
 
   void next_epoch(Token term);
   void stamp(SpineId id, Token term);
   void finish_step(const StepOf& step);
+  void end_schedule();
+  void drop_partial();
   void remember(RequestId id, bool unfinished = false);
   Result<> add_target(std::span<const Change> changes);
   void clear_target();
@@ -101,6 +121,7 @@ class CommittedState {
   Wiring wiring_;
   Wiring target_connections_;
   std::set<std::pair<SpineId, TorId>> target_;  // The transmit ports that the target names.
+  std::vector<StepList> to_free_;               // A part with each entry.
 };
 
 // What an operator is told while the controller is halted for `reason`.

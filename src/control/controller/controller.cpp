@@ -111,6 +111,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     }
     next = std::min(next, demand_.look_ahead(now));
     next = std::min(next, ask_for_notices(now, out));
+    raft_.compact(*this);
     RaftOutput output = raft_.take_output();
     for (auto& [to, message] : output.messages) out.send(node_of(to), std::move(message));
     times_.writing(now, output.disk);
@@ -221,7 +222,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     return {};
   }
 
-  [[nodiscard]] std::string snapshot() const override { return encode_snapshot(state_); }
+  [[nodiscard]] FrozenState snapshot() const override { return freeze(state_); }
 
   Result<> restore(std::string_view snapshot) override {
     end_lost_leadership(*turn_.out);

@@ -50,7 +50,8 @@ struct TargetEntry {
 // Stages have carried all of the target.
 struct TargetReachedEntry {};
 
-// Replaces the steps that have not come due. With no steps of its own, it also drops the target.
+// Replaces the steps that have not come due. With no steps of its own, it also drops the target. It goes on
+// from the parts of the same request, if there are any.
 struct ScheduleEntry {
   RequestId request;
   Time start;
@@ -86,8 +87,9 @@ struct MembersEntry {
   bool complete = false;
 };
 
-using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
-                           SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry>;
+using Entry =
+    std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry, SettingEntry,
+                 HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, SchedulePart>;
 
 // Where a leader's entries go. Each commits in this term, in order, or the leader is replaced.
 class Proposer {

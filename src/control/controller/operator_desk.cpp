@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "control/controller/request_checks.h"
+#include "protocol/spine_use.h"
 
 namespace heliostat {
 namespace {
@@ -11,12 +12,18 @@ namespace {
 constexpr std::size_t kMostCases = 64;
 
 constexpr Duration kLongJobPause = 500ms;
+constexpr Duration kPartsAbandonedAfter = 2s;
 
 // Whether checking and logging it would keep the leader silent for more than a few milliseconds.
 bool is_long_job(const OperatorRequest& request) {
   constexpr std::size_t kManyChanges = 100'000;
   const auto* apply = std::get_if<ApplySchedule>(&request.body);
   return apply != nullptr && apply->schedule.size() > kManyChanges;
+}
+
+OperatorReply refusal_for(const Error& error) {
+  return {.outcome = error.kind == Error::Kind::kBadInput ? Outcome::kInvalid : Outcome::kRefused,
+          .text = error.message};
 }
 
 bool steers_circuits(const OperatorRequest& request) {
@@ -86,19 +93,15 @@ std::map<SpineId, OperatorDesk::Awaited> OperatorDesk::spines_changed(const Oper
   }
   const auto* apply = std::get_if<ApplySchedule>(&request.body);
   if (apply == nullptr) return spines;
-  Wiring outcome(state_.fabric());
-  for (const ScheduleStep& step : apply->schedule.steps) {
-    for (const Change& change : step.stage.changes) {
-      if (!state_.steers(change.spine)) continue;
-      spines[change.spine];
-      outcome.apply(change);
-    }
+  for (const auto& [spine, keeps_circuits] :
+       apply->steps_ahead > 0 ? apply->spines : spines_used_by(apply->schedule)) {
+    if (state_.steers(spine)) spines[spine].needed = keeps_circuits;
   }
-  for (const Circuit& circuit : outcome.circuits()) spines[circuit.spine].needed = true;
   return spines;
 }
 
 std::optional<OperatorReply> OperatorDesk::progress(Time now, Case& open, Outbox& out) {
+  if (const auto* part = std::get_if<SchedulePart>(&open.request.body)) return log_part(now, open, *part);
   if (open.phase == Phase::kConfirming) {
     const bool writes = steers_circuits(open.request) && !is_committed(open.request);
     if (writes && !open.round) open.round = quorum_.start_round(now);
@@ -119,15 +122,33 @@ std::optional<OperatorReply> OperatorDesk::progress(Time now, Case& open, Outbox
   return await_switches(now, open);
 }
 
+// A part has no effect by itself, so it waits for nobody's confirmation.
+std::optional<OperatorReply> OperatorDesk::log_part(Time now, Case& open, const SchedulePart& part) {
+  const std::uint64_t held = state_.steps_held(part.of);
+  if (state_.find_request(part.of) != nullptr) return OperatorReply{.steps_held = kMaxScheduleChanges};
+  if (held != part.steps_ahead || part.schedule.steps.empty()) return OperatorReply{.steps_held = held};
+  if (open.phase == Phase::kCommitting) return std::nullopt;
+  if (held == 0 && !state_.facts().partial.steps.empty() && now < part_logged_at_ + kPartsAbandonedAfter)
+    return refusal_for({.message = "another large schedule is arriving: try again"});
+  if (const Result<> checked = check_request(state_, part); !checked) return refusal_for(checked.error());
+  proposer_.propose(part);
+  part_logged_at_ = now;
+  open.phase = Phase::kCommitting;
+  return std::nullopt;
+}
+
 std::optional<OperatorReply> OperatorDesk::begin(Time now, Case& open) {
   if (std::holds_alternative<ShowWiring>(open.request.body)) return OperatorReply{.wiring = wiring_view()};
   open.awaited = spines_changed(open.request);
   if (is_committed(open.request)) return std::nullopt;
+  const auto* apply = std::get_if<ApplySchedule>(&open.request.body);
+  if (const std::uint64_t held = state_.steps_held(open.request.id);
+      apply != nullptr && apply->steps_ahead != held)
+    return OperatorReply{
+        .outcome = Outcome::kRefused, .text = "its first steps are missing", .steps_held = held};
   const Result<> submitted = submit(now, open.request);
   if (submitted) return std::nullopt;
-  const bool invalid = submitted.error().kind == Error::Kind::kBadInput;
-  return OperatorReply{.outcome = invalid ? Outcome::kInvalid : Outcome::kRefused,
-                       .text = submitted.error().message};
+  return refusal_for(submitted.error());
 }
 
 Result<> OperatorDesk::submit(Time now, OperatorRequest& request) {

@@ -43,6 +43,7 @@ class OperatorDesk {
 
   // Each returns the final answer, or nothing if the case goes on.
   std::optional<OperatorReply> progress(Time now, Case& open, Outbox& out);
+  std::optional<OperatorReply> log_part(Time now, Case& open, const SchedulePart& part);
   std::optional<OperatorReply> begin(Time now, Case& open);
   std::optional<OperatorReply> await_switches(Time now, Case& open);
   std::optional<OperatorReply> await_members(Case& open, const ChangeMembers& change);
@@ -59,6 +60,7 @@ class OperatorDesk {
   const Rollout& rollout_;
   Proposer& proposer_;
   std::deque<Case> cases_;
+  Time part_logged_at_ = kLongAgo;
 };
 
 }  // namespace heliostat

@@ -51,18 +51,29 @@ Result<> check_unpins(const CommittedState& state, const SetPins& request) {
   return {};
 }
 
+Result<> check_steps(const CommittedState& state, const Schedule& schedule, std::uint64_t steps_ahead) {
+  const StepList& ahead = state.facts().partial.steps;
+  if (steps_ahead > 0 && (schedule.steps.empty() || schedule.steps.front().at < ahead[steps_ahead - 1].at))
+    return bad_input("a part of it is empty or out of order");
+  if (schedule.size() + (steps_ahead > 0 ? ahead.changes() : 0) > kMaxScheduleChanges)
+    return bad_input("it has more than {} changes", kMaxScheduleChanges);
+  PinnedPorts pinned;
+  for (const Circuit& pin : state.facts().pins) pinned.add(pin);
+  for (const ScheduleStep& step : schedule.steps) {
+    for (const Change& change : step.stage.changes) HELIO_TRY(check_change(state, pinned, change));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> check_request(const CommittedState& state, const ApplySchedule& request) {
   if (request.start && !is_plausible(*request.start)) return bad_input("its start time is out of range");
-  PinnedPorts pinned;
-  for (const Circuit& pin : state.facts().pins) pinned.add(pin);
-  if (request.schedule.size() > kMaxScheduleChanges)
-    return bad_input("it has more than {} changes", kMaxScheduleChanges);
-  for (const ScheduleStep& step : request.schedule.steps) {
-    for (const Change& change : step.stage.changes) HELIO_TRY(check_change(state, pinned, change));
-  }
-  return {};
+  return check_steps(state, request.schedule, request.steps_ahead);
+}
+
+Result<> check_request(const CommittedState& state, const SchedulePart& request) {
+  return check_steps(state, request.schedule, request.steps_ahead);
 }
 
 Result<> check_request(const CommittedState& state, const SetPins& request) {

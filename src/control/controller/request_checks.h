@@ -5,7 +5,9 @@
 
 namespace heliostat {
 
+// Both require that the state holds the steps that went ahead.
 Result<> check_request(const CommittedState& state, const ApplySchedule& request);
+Result<> check_request(const CommittedState& state, const SchedulePart& request);
 Result<> check_request(const CommittedState& state, const SetPins& request);
 
 }  // namespace heliostat

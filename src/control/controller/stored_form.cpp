@@ -4,6 +4,19 @@
 #include "base/overloaded.h"
 
 namespace heliostat {
+
+// As a vector of steps.
+void save(Encoder& out, const StepList& steps) {
+  out(cereal::make_size_tag(steps.size()));
+  for (std::size_t i = 0; i < steps.size(); ++i) out(steps[i]);
+}
+void load(Decoder& in, StepList& steps) {
+  Schedule schedule;
+  in(schedule.steps);
+  check_decoded(schedule, in.limits());
+  steps = StepList(std::move(schedule.steps));
+}
+
 namespace {
 
 constexpr char kVersion = 2;
@@ -81,7 +94,7 @@ StoredState upgrade(State old) {
   if (old.schedule) {
     auto& [request, start, schedule, proposed_at, next_step] = *old.schedule;
     const Duration elapsed = next_step > 0 ? schedule.steps[next_step - 1].at : proposed_at - start;
-    facts.schedule = {request, std::move(schedule), elapsed, next_step};
+    facts.schedule = {request, {schedule.staged, StepList(std::move(schedule.steps))}, elapsed, next_step};
   }
   return {std::move(facts), std::move(old.circuits), std::move(old.target)};
 }
@@ -118,8 +131,20 @@ Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits) {
   return decode_versioned<Entry, version1::Entry>(bytes, limits);
 }
 
-std::string encode_snapshot(const CommittedState& state) {
-  return encode_versioned(StoredState{state.facts(), state.wiring().circuits(), state.target()});
+FrozenState freeze(const CommittedState& state) {
+  struct Copy {
+    CommittedFacts facts;
+    Wiring wiring;
+    std::vector<Change> target;
+  };
+  const auto copy = std::make_shared<const Copy>(state.facts(), state.wiring(), state.target());
+  const CommittedFacts& facts = copy->facts;
+  const std::size_t changes = facts.shape.tors * facts.shape.spines + copy->target.size() +
+                              facts.partial.steps.changes() +
+                              (facts.schedule ? facts.schedule->schedule.steps.changes() : 0);
+  return {changes * sizeof(Change), [copy] {
+            return encode_versioned(StoredState{copy->facts, copy->wiring.circuits(), copy->target});
+          }};
 }
 
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "control/consensus/state_machine.h"
 #include "control/controller/committed_state.h"
 
 namespace heliostat {
@@ -11,7 +12,9 @@ namespace heliostat {
 std::string encode_entry(const Entry& entry);
 Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits);
 
-std::string encode_snapshot(const CommittedState& state);
+// Copies only the wiring and the target, and leaves the rest of the work to whoever encodes it.
+FrozenState freeze(const CommittedState& state);
+inline std::string encode_snapshot(const CommittedState& state) { return freeze(state).encode(); }
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state);
 
 }  // namespace heliostat

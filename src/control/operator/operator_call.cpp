@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/operator/schedule_parts.h"
+
 namespace heliostat {
 namespace {
 
@@ -25,7 +27,10 @@ bool is_from_voter(const ControllerStatus& status) {
 }  // namespace
 
 OperatorCall::OperatorCall(std::vector<NodeId> replicas, OperatorRequest request, Duration timeout)
-    : replicas_(std::move(replicas)), request_(std::move(request)), timeout_(timeout) {}
+    : replicas_(std::move(replicas)),
+      request_(std::move(request)),
+      parts_(split_off_parts(request_)),
+      timeout_(timeout) {}
 
 void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) {
   auto* reply = std::get_if<OperatorReply>(&message);
@@ -35,8 +40,17 @@ void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) 
     if (!started_ || reply->id != survey_id()) return;
     weigh_prospects(now, *reply);
     take_status(now, from, *reply->status, out);
+  } else if (reply->id == request_.id && reply->steps_held) {
+    if (unanswered_ > 0) --unanswered_;
+    go_on_from(now, from, *reply->steps_held, out);
   } else if (reply->id == request_.id) {
     take_answer(std::move(*reply));
+  } else if (reply->id == id_of_parts(request_.id) && next_part_ < parts_.size()) {
+    if (reply->steps_held) return go_on_from(now, from, *reply->steps_held, out);
+    part_unanswered_ = false;
+    if (reply->outcome != Outcome::kRefused && reply->outcome != Outcome::kInvalid) return;
+    if (in_doubt()) reply->outcome = Outcome::kUnknown;
+    result_ = {request_.id, reply->outcome, reply->leader, reply->text};
   }
 }
 
@@ -58,10 +72,30 @@ void OperatorCall::take_status(Time now, NodeId from, const ControllerStatus& st
   if (!status.leading || status.term < sent_in_term_ || (status.term == sent_in_term_ && now < resend_at_))
     return;
   sent_in_term_ = status.term;
+  send(now, from, out);
+}
+
+void OperatorCall::send(Time now, NodeId leader, Outbox& out) {
   resend_at_ = now + resend_pause_;
   resend_pause_ *= 2;
-  ++unanswered_;
-  out.send(from, request_);
+  part_unanswered_ = next_part_ < parts_.size();
+  if (!part_unanswered_) ++unanswered_;
+  out.send(leader, part_unanswered_ ? parts_[next_part_] : request_);
+}
+
+void OperatorCall::go_on_from(Time now, NodeId leader, std::uint64_t step, Outbox& out) {
+  const auto first_step = [](const OperatorRequest& part) {
+    return std::get<SchedulePart>(part.body).steps_ahead;
+  };
+  const auto part =
+      static_cast<std::size_t>(std::ranges::lower_bound(parts_, step, {}, first_step) - parts_.begin());
+  if (std::exchange(next_part_, part) == part) return;
+  if (part > furthest_part_) {
+    furthest_part_ = part;
+    timed_from_ = now;
+  }
+  resend_pause_ = kFirstResend;
+  send(now, leader, out);
 }
 
 void OperatorCall::take_answer(OperatorReply reply) {
@@ -96,13 +130,13 @@ bool OperatorCall::in_doubt() const {
 RequestId OperatorCall::survey_id() const { return RequestId(started_->time_since_epoch().count()); }
 
 Time OperatorCall::deadline() const {
-  if (unanswered_ > 0 || committed_) return *started_ + timeout_;
-  return std::min(*started_ + std::min(timeout_, kRefuseAfter),
+  if (unanswered_ > 0 || committed_ || part_unanswered_) return timed_from_ + timeout_;
+  return std::min(timed_from_ + std::min(timeout_, kRefuseAfter),
                   hopeless_since_ ? *hopeless_since_ + kRefuseHopelessAfter : kNever);
 }
 
 Time OperatorCall::tick(Time now, Outbox& out) {
-  if (!started_) started_ = now;
+  if (!started_) started_ = timed_from_ = now;
   if (!result_ && now >= deadline()) give_up();
   if (result_) return kNever;
   if (now >= survey_at_) {
@@ -118,7 +152,10 @@ void OperatorCall::give_up() {
   } else if (in_doubt()) {
     result_ = {request_.id, Outcome::kUnknown, {}, "no answer came in time"};
   } else {
-    result_ = {request_.id, Outcome::kRefused, {}, unanswered_ > 0 ? "no answer came in time" : refusal_};
+    result_ = {request_.id,
+               Outcome::kRefused,
+               {},
+               unanswered_ > 0 || part_unanswered_ ? "no answer came in time" : refusal_};
   }
 }
 

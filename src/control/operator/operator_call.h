@@ -10,6 +10,8 @@ namespace heliostat {
 //
 // It sends the request only to a replica that says it leads, and counts the copies that are unanswered. So
 // kRefused means that the request has had no effect and never will; any doubt gives kUnknown.
+//
+// A large schedule goes in parts, one at a time. The timeout starts again with each that is logged.
 class OperatorCall : public Node {
  public:
   // Without a leader, a request is refused after this long at the latest.
@@ -28,8 +30,12 @@ class OperatorCall : public Node {
   [[nodiscard]] const std::optional<OperatorReply>& result() const { return result_; }
 
  private:
+  static constexpr Duration kFirstResend = 500ms;
+
   void weigh_prospects(Time now, const OperatorReply& reply);
   void take_status(Time now, NodeId from, const ControllerStatus& status, Outbox& out);
+  void send(Time now, NodeId leader, Outbox& out);
+  void go_on_from(Time now, NodeId leader, std::uint64_t step, Outbox& out);
   void take_answer(OperatorReply reply);
   void give_up();
   [[nodiscard]] RequestId survey_id() const;
@@ -38,13 +44,18 @@ class OperatorCall : public Node {
 
   std::vector<NodeId> replicas_;
   OperatorRequest request_;
+  std::vector<OperatorRequest> parts_;
+  std::size_t next_part_ = 0;
+  std::size_t furthest_part_ = 0;
+  bool part_unanswered_ = false;
   Duration timeout_;
   std::optional<Time> started_;
+  Time timed_from_;
   std::optional<Time> hopeless_since_;
   std::set<NodeId> unreachable_;
   Time survey_at_ = kLongAgo;
   Time resend_at_ = kLongAgo;
-  Duration resend_pause_ = 500ms;
+  Duration resend_pause_ = kFirstResend;
   Token sent_in_term_;
   std::size_t unanswered_ = 0;
   bool committed_ = false;

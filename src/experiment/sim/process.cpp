@@ -105,7 +105,10 @@ void VirtualProcess::tick(Time now) {
   }
   out_.messages.clear();
   if (!out_.disk.empty()) {
-    for (const DiskOp& op : out_.disk) digest_.add(now, op);
+    for (DiskOp& op : out_.disk) {
+      op.prepare();
+      digest_.add(now, op);
+    }
     disk_.submit(free_at_, out_.disk);
   }
   free_at_ = links_.flush(now, free_at_);

@@ -14,7 +14,10 @@ namespace {
 // The controller knows a repeat by its id alone. A different request under a used id must not pass for one,
 // or it would be reported done without being carried out.
 RequestId bound_to_content(const OperatorRequest& request) {
-  const std::string bytes = encode(request);
+  std::string bytes = encode(request);
+  // The fields that OperatorCall fills in are left out, so that a repeat is known across an upgrade.
+  if (const auto* apply = std::get_if<ApplySchedule>(&request.body))
+    bytes.resize(bytes.size() - encode(apply->steps_ahead).size() - encode(apply->spines).size());
   return RequestId(XXH3_64bits(bytes.data(), bytes.size()) | 1U);
 }
 

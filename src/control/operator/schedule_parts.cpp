@@ -1,0 +1,35 @@
+#include "control/operator/schedule_parts.h"
+
+#include "protocol/spine_use.h"
+
+namespace heliostat {
+namespace {
+
+// About 100 kB, and 0.2 ms of the leader's time. A step is never split.
+constexpr std::size_t kChangesPerPart = 16'384;
+constexpr std::size_t kChangesLikeAStep = 16;  // Each step takes an allocation.
+
+}  // namespace
+
+std::vector<OperatorRequest> split_off_parts(OperatorRequest& request) {
+  std::vector<OperatorRequest> parts;
+  auto* apply = std::get_if<ApplySchedule>(&request.body);
+  if (apply == nullptr) return parts;
+  apply->spines = spines_used_by(apply->schedule);
+  Schedule& rest = apply->schedule;
+  std::size_t weight = 0;
+  for (ScheduleStep& step : std::exchange(rest.steps, {})) {
+    const std::size_t more = step.stage.changes.size() + kChangesLikeAStep;
+    if (weight > 0 && weight + more > kChangesPerPart) {
+      const std::uint64_t ahead = std::exchange(apply->steps_ahead, apply->steps_ahead + rest.steps.size());
+      parts.push_back({id_of_parts(request.id),
+                       SchedulePart{request.id, ahead, {rest.staged, std::exchange(rest.steps, {})}}});
+      weight = 0;
+    }
+    weight += more;
+    rest.steps.push_back(std::move(step));
+  }
+  return parts;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,96 @@
+// Schedules that reach the log in parts.
+#include "control/operator/schedule_parts.h"
+#include "sim/operating.h"
+
+namespace heliostat::operating {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+Fabric with_many_snapshots() {
+  Fabric fabric = fabric_with(3);
+  fabric.consensus.snapshot_every_kib = 16;
+  return fabric;
+}
+
+class LargeSchedule : public Operating {
+ protected:
+  static constexpr std::size_t kSteps = 20'000;
+
+  LargeSchedule() : Operating(with_many_snapshots()) {}
+
+  // Only its first step connects 0->1, only its middle one 2->3, and only its last 4->5.
+  static ApplySchedule large(Duration first_at = 0s) {
+    ApplySchedule apply{{true, std::vector<ScheduleStep>(kSteps, {.at = first_at})}};
+    for (const int i : {0, 1, 2})
+      apply.schedule.steps[i * (kSteps - 1) / 2].stage.changes = {
+          {SpineId(2), TorId(2 * i), TorId(2 * i + 1)}};
+    return apply;
+  }
+  void expect_it_whole() {
+    EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1), circuit(2, 2, 3), circuit(2, 4, 5)));
+  }
+  ControllerStatus status_of(int id) {
+    return ask<OperatorReply>(replica(id), OperatorRequest{.body = ShowStatus{}}).status.value();
+  }
+  // Returns while some of its parts, but not all, are in the log.
+  const OperatorCall& begin_upload() {
+    const OperatorCall& call = begin(large());
+    wait(3ms);
+    EXPECT_EQ(status_of(0).schedule_steps_left, 0);
+    return call;
+  }
+};
+
+TEST_F(LargeSchedule, GoesInPartsAndActsOnce) {
+  OperatorRequest request{RequestId(7), large()};
+  const OperatorCall call(replicas_, request, kPatience);
+  EXPECT_GT(split_off_parts(request).size(), 15);
+  EXPECT_EQ(end(start(call)).outcome, Outcome::kDone);
+  expect_it_whole();
+  const Epoch epoch = status_of(0).epoch;
+  EXPECT_EQ(end(start(call)).outcome, Outcome::kDone);
+  EXPECT_EQ(status_of(0).epoch, epoch);
+}
+
+TEST_F(LargeSchedule, OutlastsTheLeaderThatTookItsFirstParts) {
+  const OperatorCall& call = begin_upload();
+  simulator_.kill(replica(0));
+  EXPECT_EQ(end(call).outcome, Outcome::kDone);
+  expect_it_whole();
+}
+
+TEST_F(LargeSchedule, ReachesAnEmptyReplicaAndOutlastsARestartOfAll) {
+  simulator_.kill(replica(2));
+  simulator_.replace_disk(replica(2), {});
+  begin(large(2s));
+  wait(300ms);
+  simulator_.restart(replica(2));
+  wait(300ms);
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  wait(300ms);
+  EXPECT_EQ(status_of(2).schedule_steps_left, kSteps);
+  wait(4s);
+  expect_it_whole();
+}
+
+TEST_F(LargeSchedule, IsCheckedAgainstAPinThatCameBetweenItsParts) {
+  const OperatorCall& call = begin_upload();
+  EXPECT_EQ(outcome_of(SetPins{{circuit(2, 0, 7)}}), Outcome::kDone);
+  const OperatorReply reply = end(call);
+  EXPECT_EQ(reply.outcome, Outcome::kInvalid);
+  EXPECT_THAT(reply.text, HasSubstr("would displace the pinned circuit"));
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 7)));
+}
+
+TEST_F(LargeSchedule, IsRefusedWhileAnotherIsArriving) {
+  const OperatorCall& call = begin_upload();
+  const OperatorReply reply = end(begin(large(1s)));
+  EXPECT_EQ(reply.outcome, Outcome::kRefused);
+  EXPECT_THAT(reply.text, HasSubstr("another large schedule"));
+  EXPECT_EQ(end(call).outcome, Outcome::kDone);
+}
+
+}  // namespace
+}  // namespace heliostat::operating
