@@ -34,6 +34,14 @@ Result<> AtomicFile::append(std::string_view bytes) {
   return {};
 }
 
+Result<> AtomicFile::drain() {
+  // A failed write is reported only once, so commit() would not see it.
+  if (sync_file_range(file_.get(), 0, 0, SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0 &&
+      errno != ENOSYS && errno != EINTR)
+    return system_failure("write", path_.native());
+  return {};
+}
+
 Result<> AtomicFile::commit() {
   // fdatasync() may leave out the owner and mode.
   if (TEMP_FAILURE_RETRY(fsync(file_.get())) != 0) return system_failure("sync", path_.native());

@@ -24,6 +24,8 @@ class AtomicFile {
 
   Result<> take_owner_and_mode(const struct stat& model);
   Result<> append(std::string_view bytes);  // Unbuffered.
+  // Waits until the device has what was appended so far. That makes nothing durable.
+  Result<> drain();
   // The new name is durable once its folder is synced.
   Result<> commit();
 

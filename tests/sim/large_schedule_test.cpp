@@ -37,7 +37,7 @@ class LargeSchedule : public Operating {
   // Returns while some of its parts, but not all, are in the log.
   const OperatorCall& begin_upload() {
     const OperatorCall& call = begin(large());
-    wait(3ms);
+    wait(20ms);
     EXPECT_EQ(status_of(0).schedule_steps_left, 0);
     return call;
   }

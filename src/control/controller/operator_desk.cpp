@@ -12,6 +12,9 @@ namespace {
 constexpr std::size_t kMostCases = 64;
 
 constexpr Duration kLongJobPause = 500ms;
+// Leaves the disks free for stages most of the time, and bounds what is logged while a snapshot is written,
+// all of which must be written again.
+constexpr Duration kBetweenParts = 4ms;
 constexpr Duration kPartsAbandonedAfter = 2s;
 
 // Whether checking and logging it would keep the leader silent for more than a few milliseconds.
@@ -130,6 +133,7 @@ std::optional<OperatorReply> OperatorDesk::log_part(Time now, Case& open, const 
   if (open.phase == Phase::kCommitting) return std::nullopt;
   if (held == 0 && !state_.facts().partial.steps.empty() && now < part_logged_at_ + kPartsAbandonedAfter)
     return refusal_for({.message = "another large schedule is arriving: try again"});
+  if (now < part_logged_at_ + kBetweenParts) return std::nullopt;
   if (const Result<> checked = check_request(state_, part); !checked) return refusal_for(checked.error());
   proposer_.propose(part);
   part_logged_at_ = now;

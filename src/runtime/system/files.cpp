@@ -19,7 +19,13 @@ Result<> write_and_rename(const std::filesystem::path& path, std::string_view by
   // The kernel caches a file in pieces the size of the writes that made it, and later syncs walk a whole
   // piece.
   constexpr std::size_t kPiece = 8 << 10;
-  for (std::size_t at = 0; at < bytes.size(); at += kPiece) HELIO_TRY(file->append(bytes.substr(at, kPiece)));
+  // A sync of the log waits behind whatever the device has queued, so it is given no more than this at a
+  // time.
+  constexpr std::size_t kMostQueued = 256 << 10;
+  for (std::size_t at = 0; at < bytes.size(); at += kPiece) {
+    if (at > 0 && at % kMostQueued == 0) HELIO_TRY(file->drain());
+    HELIO_TRY(file->append(bytes.substr(at, kPiece)));
+  }
   return file->commit();
 }
 
