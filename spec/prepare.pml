@@ -2,12 +2,12 @@
  * Turning mirrors while their stage commits, in one demand-aware switch (src/agents/switch/mover.cpp, prepared.cpp).
  *
  * Checked at every step: only a committed circuit is unblocked or confirmed; what a ToR sends on is lit; no
- * committed circuit goes dark; only a commit or the leader's prepare takes a circuit from a ToR; no prepare
- * outlasts its token or its timeout; a hint from another process displaces nothing.
+ * committed circuit goes dark; only a commit or a prepare takes a circuit from a ToR; no prepare
+ * outlasts its token or its timeout.
  * Checked whenever the messages stop: every committed circuit is lit, whatever is still prepared; and once the
  * prepares have timed out, the mirrors hold nothing else and every ToR has its circuit back.
  *
- * Any commit, and any prepare with any token from the leader or from another process, may come at any time. That
+ * Any commit, and any prepare with any token, may come at any time. That
  * covers loss, repeats, reordering and stages that never commit. Ports step in any order. Leases and sessions
  * are in handshake.pml, whose switch may recall, confirm again or move any port at any time.
  *
@@ -24,7 +24,7 @@ byte target[N], prepared[N], mirror[N], sends_to[N];
 bool evicted[N];  /* The leader expects to evict the committed circuit. */
 bool blocked[N], turning[N];
 mtype grant[N] = none;
-byte prepared_under[N], evicted_under[N];  /* For the checks alone: the token, which is 0 for a hint's eviction, */
+byte prepared_under[N], evicted_under[N];  /* For the checks alone: the token, */
 bool overdue[N];                          /* and whether the prepare's time is up. */
 
 hidden byte i, j, round, rival, wanted;
@@ -68,26 +68,15 @@ inline new_leader() {
 #else
 #define FENCED(t) (t != token)
 #endif
-#ifdef HINT_EVICTS
-#define FREE(s, d) true
-#else
-#define FREE(s, d) (target[s] == 0 && !TAKEN(target, d))
-#endif
-#ifdef LAST_HINT_WINS
-#define UNCLAIMED(s, d) true
-#else
-#define UNCLAIMED(s, d) (prepared[s] == 0 && !TAKEN(prepared, d))
-#endif
 
-inline prepare(s, d, t, leader) {
+inline prepare(s, d, t) {
   if
-  :: d != 0 && !FENCED(t) && target[s] != d && (leader || FREE(s, d) && UNCLAIMED(s, d)) ->
-    assert(leader || prepared[s] == 0 && !TAKEN(prepared, d));
+  :: d != 0 && !FENCED(t) && target[s] != d ->
     forget_those_in_the_way(s, d);
     prepared[s] = d; prepared_under[s] = t;
     for (i : 0 .. N - 1) {
       if
-      :: target[i] != 0 && (i == s || target[i] == d) -> evicted[i] = true; evicted_under[i] = (leader -> t : 0)
+      :: target[i] != 0 && (i == s || target[i] == d) -> evicted[i] = true; evicted_under[i] = t
       :: else
       fi
     }
@@ -226,10 +215,8 @@ active proctype agent() {
       select (receiver : 0 .. N);
       if
       :: d_step { commit(port, receiver); skip }
-      :: d_step { prepare(port, receiver, 1, true); skip }
-      :: d_step { prepare(port, receiver, TOKENS, true); skip }
-      :: d_step { prepare(port, receiver, 1, false); skip }
-      :: d_step { prepare(port, receiver, TOKENS, false); skip }
+      :: d_step { prepare(port, receiver, 1); skip }
+      :: d_step { prepare(port, receiver, TOKENS); skip }
       :: d_step { receiver == 0 && token < TOKENS; new_leader(); skip }
       :: d_step { receiver == 0; time_out(port) }
       :: d_step { receiver == 0; spare(port) }

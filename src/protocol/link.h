@@ -29,14 +29,13 @@ struct PortGrant {
   [[nodiscard]] bool well_formed() const { return is_tor(src); }
 };
 
-// How a move spent its time at the switch. It counts from the leader's prepare if `prepared`, or else from
+// How a move spent its time at the switch. It counts from the first prepare if `prepared`, or else from
 // the command.
 struct MoveTimes {
   Duration release_wait{};  // From then to the start of the move.
   Duration dark{};          // From that start until the confirmation was sent.
   Time asked_at;            // "Then", by the switch's clock.
   bool prepared = false;    // The leader prepared it, and the mirror turned before the command came.
-  bool hinted = false;  // The mirror was turning already, on an earlier prepare. The times count from that.
 };
 
 struct Confirmation {

@@ -26,7 +26,7 @@ bool may_send(Role role, const Message& message) {
       return is_one_of<DemandInterest, SwitchCommand, SwitchPrepare, RaftMessage, OperatorReply, NoticeSync>(
           message);
     case Role::kCollector:
-      return is_one_of<ReportsHeard, DemandUpdate, SwitchPrepare>(message);
+      return is_one_of<ReportsHeard, DemandUpdate>(message);
     case Role::kSwitch:
       return is_one_of<Downlink, Frames, SwitchStatus, OpticsView>(message);
     case Role::kTor:

@@ -37,13 +37,11 @@ struct SwitchCommand {
 // no epoch, and nothing is lit or goes dark because of it. The switch turns the mirrors of free ports, and
 // keeps them blocked until they commit. It forgets each circuit when a commit connects either of its ports,
 // when a newer token comes, or after `stuck_after`.
-//
-// From the leader, it also replaces earlier prepares, and asks the ToRs to release the circuits in the way.
-// From any other process, a circuit counts only if both of its ports are free and nobody has prepared them.
+// It replaces earlier prepares of the same ports, and asks the ToRs to release the circuits in the way.
 struct SwitchPrepare {
   Token
       token;  // Ignored unless it is the highest that the switch has had in a command. It never raises that.
-  Epoch after;  // From the leader: ignored unless this is the last epoch that the switch has applied.
+  Epoch after;  // Ignored unless this is the last epoch that the switch has applied.
   std::vector<Circuit> circuits;
 };
 

@@ -11,7 +11,6 @@
 #include "faults/checks/reachability_check.h"
 #include "faults/clients.h"
 #include "faults/forcer.h"
-#include "faults/hinter.h"
 #include "faults/narrator.h"
 #include "faults/nemesis.h"
 #include "faults/scenario.h"
@@ -115,9 +114,6 @@ class Trial {
     }
     simulator().add(kInspector,
                     [this](const Boot&) { return std::make_unique<Inspector>(site_, cluster_.nodes()); });
-    simulator().add(Hinter::kNode, [this](const Boot& boot) {
-      return std::make_unique<Hinter>(site_.fabric, history_, boot);
-    });
     simulator().add(kProber, [this](const Boot&) {
       return std::make_unique<ReachabilityCheck>(cluster_, random_, coverage_);
     });

@@ -6,8 +6,6 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr NodeId kShard{Role::kCollector, 0};
-
 class Prepare : public Handshake {
  protected:
   using Handshake::Handshake;
@@ -131,22 +129,18 @@ TEST_F(Prepare, AReleasedCircuitIsNotGivenBackBetweenTwoStages) {
   EXPECT_THAT(confirmed(), IsEmpty());
 }
 
-TEST_F(Prepare, AHintStartsTheMirrorBeforeTheLeaderDoes) {
-  prepare({{0, 5}}, kShard);
+TEST_F(Prepare, ARepeatDoesNotRestartTheMirror) {
+  prepare({{0, 5}});
   switch_.wait(2ms);
   prepare({{0, 5}});
   switch_.wait(3ms);
   command({{0, 5}});
   switch_.wait(5ms);
   EXPECT_THAT(confirmed(), ElementsAre(Pair(0, 5)));
-  EXPECT_TRUE(last_times_.hinted);
 }
 
-TEST_F(Prepare, AHintLosesToAllThatCameBeforeAndToTheLeader) {
-  light({{4, 5}});
-  prepare({{0, 5}, {4, 6}, {1, 2}, {3, 2}, {1, 7}}, kShard);
-  EXPECT_EQ(release(1), 0);
-  EXPECT_THAT(turned(), ElementsAre(Pair(1, 2)));
+TEST_F(Prepare, ALaterOneTakesThePortOfAnEarlierOne) {
+  prepare({{1, 2}});
   prepare({{3, 2}});
   EXPECT_THAT(turned(), ElementsAre(Pair(3, 2)));
 }
@@ -162,7 +156,7 @@ class PrepareWithoutOverlap : public Prepare {
 };
 
 TEST_F(PrepareWithoutOverlap, NeverHoldsUpACommittedMove) {
-  prepare({{0, 1}}, kShard);
+  prepare({{0, 1}});
   switch_.wait(1ms);
   command({{4, 5}});
   switch_.wait(10ms);

@@ -31,7 +31,7 @@ void SwitchAgent::receive(Time now, NodeId from, Message message, Outbox& out) {
   std::visit(Overloaded{
                  [&](Uplink& uplink) { take(now, HostId(from.index), uplink, out); },
                  [&](SwitchCommand& command) { obey(now, from, std::move(command), out); },
-                 [&](SwitchPrepare& hint) { prepare(now, from, hint); },
+                 [&](SwitchPrepare& hint) { prepare(now, hint); },
                  [&](ReadOptics&) { optics_readers_.push_back(from); },
                  [&](RecordRequest& request) { observers_.emplace_back(from, request); },
                  [](auto&) {},
@@ -70,11 +70,10 @@ void SwitchAgent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out
   remember(began, std::move(command));
 }
 
-void SwitchAgent::prepare(Time now, NodeId from, const SwitchPrepare& prepare) {
-  const bool from_leader = from.role == Role::kController;
+void SwitchAgent::prepare(Time now, const SwitchPrepare& prepare) {
   const auto ours = [&](const Circuit& circuit) { return circuit.spine == spine_; };
-  if (serving(now) && gate_.lets_through(prepare, from_leader) && std::ranges::all_of(prepare.circuits, ours))
-    mover_.prepare(now, prepare.circuits, from_leader);
+  if (serving(now) && gate_.lets_through(prepare) && std::ranges::all_of(prepare.circuits, ours))
+    mover_.prepare(now, prepare.circuits);
 }
 
 void SwitchAgent::remember(Time began, SwitchCommand command) {

@@ -27,7 +27,7 @@ class SwitchAgent final : public Node {
 
  private:
   void obey(Time now, NodeId from, SwitchCommand command, Outbox& out);
-  void prepare(Time now, NodeId from, const SwitchPrepare& prepare);
+  void prepare(Time now, const SwitchPrepare& prepare);
   void take(Time now, HostId host, const Uplink& uplink, Outbox& out);
   Time report(Time now, Outbox& out);
   void answer_observers(Time now, Outbox& out);

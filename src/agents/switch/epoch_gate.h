@@ -27,8 +27,8 @@ class EpochGate {
     return Verdict::kApply;
   }
 
-  [[nodiscard]] bool lets_through(const SwitchPrepare& prepare, bool from_leader) const {
-    return prepare.token == token_ && (!from_leader || prepare.after == applied_.epoch);
+  [[nodiscard]] bool lets_through(const SwitchPrepare& prepare) const {
+    return prepare.token == token_ && prepare.after == applied_.epoch;
   }
 
   [[nodiscard]] Token token() const { return token_; }

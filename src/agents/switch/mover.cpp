@@ -34,8 +34,8 @@ Time Mover::retarget(Time now, const SwitchCommand& command) {
   return began;
 }
 
-void Mover::prepare(Time now, std::span<const Circuit> circuits, bool from_leader) {
-  for (const Circuit& circuit : circuits) prepared_.add(now, circuit.src, circuit.dst, from_leader);
+void Mover::prepare(Time now, std::span<const Circuit> circuits) {
+  for (const Circuit& circuit : circuits) prepared_.add(now, circuit.src, circuit.dst);
 }
 
 Time Mover::aim(Time now, TorId src, TorId dst) {
@@ -203,8 +203,7 @@ void Mover::confirm(Time now, TorId src, TorId dst) {
   const MoveTimes times{.release_wait = std::max(moved_at, asked_at) - asked_at,
                         .dark = now - moved_at,
                         .asked_at = std::min(moved_at, asked_at),
-                        .prepared = prepared,
-                        .hinted = moved_at < asked_at};
+                        .prepared = prepared};
   sessions_.pending(host).confirmations.push_back({src, dst, port.target_epoch, port.grant_id, times});
 }
 

@@ -27,7 +27,7 @@ class Mover : public SessionListener {
   // `now`.
   Time retarget(Time now, const SwitchCommand& command);
   // Takes a prepare that has passed it too.
-  void prepare(Time now, std::span<const Circuit> circuits, bool from_leader);
+  void prepare(Time now, std::span<const Circuit> circuits);
   void undo_prepares() { prepared_.undo_all(); }
   void released(const PortGrant& release);
   void session_opened(HostId host) override;
@@ -57,7 +57,7 @@ class Mover : public SessionListener {
     Epoch unsettled_since;  // The oldest epoch whose demand it may not have met.
     GrantId grant_id;
     Time commanded_at;
-    Time prepared_at = kNever;  // When the leader prepared its target.
+    Time prepared_at = kNever;  // When its target was prepared.
     Time moved_at;
     Time recalled_at;
     Grant grant = Grant::kNone;

@@ -7,26 +7,18 @@ PreparedCircuits::PreparedCircuits(const Fabric& fabric, const Matching& committ
       committed_(committed),
       to_step_(to_step),
       matching_(fabric.tors),
-      latest_(fabric.tors),
+      prepared_at_(fabric.tors),
       evictions_(fabric.tors) {}
 
-void PreparedCircuits::add(Time now, TorId src, TorId dst, bool from_leader) {
-  const bool known = matching_.dst_of(src) == dst;
-  if (committed_.dst_of(src) == dst || (known && !from_leader)) return;
-  const auto has_either_port = [&](const Matching& matching) {
-    return matching.dst_of(src) != kNoTor || matching.src_of(dst) != kNoTor;
-  };
-  if (!from_leader && (has_either_port(committed_) || has_either_port(matching_))) {
-    ++refused_;
-    return;
-  }
-  if (!known) {
+void PreparedCircuits::add(Time now, TorId src, TorId dst) {
+  if (committed_.dst_of(src) == dst) return;
+  if (matching_.dst_of(src) != dst) {
     undo(src);
     undo(matching_.src_of(dst));
     matching_.connect(src, dst);
     to_step_.add(src);
   }
-  latest_[src] = {now, from_leader};
+  prepared_at_[src] = now;
   timers_.push_back({now, src});
   evict(now, src);
   evict(now, committed_.src_of(dst));
@@ -48,7 +40,7 @@ Time PreparedCircuits::commit(TorId src, TorId dst) {
   }
   matching_.connect(src, kNoTor);
   ++kept_;
-  return latest_[src].from_leader ? latest_[src].at : kNever;
+  return prepared_at_[src];
 }
 
 void PreparedCircuits::undo_all() {
@@ -87,7 +79,6 @@ void PreparedCircuits::measure(std::vector<Metric>& metrics) const {
   };
   count("committed", kept_);
   count("undone", undone_);
-  count("refused", refused_);
   const auto waits = [&](TorId src) { return matching_.dst_of(src) != kNoTor; };
   metrics.push_back(Metric::gauge("switch_prepared_circuits", "Prepared circuits that wait for their commit",
                                   std::ranges::count_if(matching_.tors(), waits)));

@@ -16,8 +16,8 @@ class PreparedCircuits {
   // outlive this.
   PreparedCircuits(const Fabric& fabric, const Matching& committed, WorkList<TorId>& to_step);
 
-  void add(Time now, TorId src, TorId dst, bool from_leader);
-  // Call just before the circuit enters the committed matching. Returns when the leader's prepare for it
+  void add(Time now, TorId src, TorId dst);
+  // Call just before the circuit enters the committed matching. Returns when the prepare for it
   // came, or kNever.
   Time commit(TorId src, TorId dst);
   void undo_all();
@@ -31,10 +31,6 @@ class PreparedCircuits {
   void measure(std::vector<Metric>& metrics) const;
 
  private:
-  struct Prepare {
-    Time at;
-    bool from_leader = false;
-  };
   struct Eviction {
     Time at;
     TorId dst = kNoTor;
@@ -49,7 +45,7 @@ class PreparedCircuits {
   void undo(TorId src);
   void undo(const Timer& timer);
   [[nodiscard]] bool prepare_runs(const Timer& timer) const {
-    return matching_.dst_of(timer.src) != kNoTor && latest_[timer.src].at == timer.at;
+    return matching_.dst_of(timer.src) != kNoTor && prepared_at_[timer.src] == timer.at;
   }
   [[nodiscard]] bool eviction_runs(const Timer& timer) const {
     const Eviction& eviction = evictions_[timer.src];
@@ -60,12 +56,11 @@ class PreparedCircuits {
   const Matching& committed_;
   WorkList<TorId>& to_step_;
   Matching matching_;
-  IdVector<TorId, Prepare> latest_;
+  IdVector<TorId, Time> prepared_at_;
   IdVector<TorId, Eviction> evictions_;
   std::deque<Timer> timers_;  // Includes those that no longer run, until they reach the front.
   std::uint64_t kept_ = 0;
   std::uint64_t undone_ = 0;
-  std::uint64_t refused_ = 0;
 };
 
 }  // namespace heliostat

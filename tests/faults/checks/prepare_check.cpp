@@ -6,24 +6,22 @@ namespace heliostat::faults {
 
 bool PrepareCheck::Switch::leader_needs_ports_of(const Circuit& circuit) const {
   return std::ranges::any_of(prepares, [&](const Prepare& each) {
-    return each.from_leader && (each.circuit.src == circuit.src) != (each.circuit.dst == circuit.dst);
+    return (each.circuit.src == circuit.src) != (each.circuit.dst == circuit.dst);
   });
 }
 
-void PrepareCheck::received(Time now, Life to, NodeId from, const Message& message) {
+void PrepareCheck::received(Time now, Life to, NodeId /*from*/, const Message& message) {
   if (to.node.role != Role::kSwitch) return;
   Switch& state = switches_[to];
   if (const auto* command = std::get_if<SwitchCommand>(&message)) {
     if (command->token <= state.token) return;
     state.token = command->token;
-    if (std::ranges::any_of(std::exchange(state.prepares, {}), &Prepare::from_leader))
-      ++coverage_.rare[Rare::kPrepareOutlived];
+    if (!std::exchange(state.prepares, {}).empty()) ++coverage_.rare[Rare::kPrepareOutlived];
   } else if (const auto* prepare = std::get_if<SwitchPrepare>(&message)) {
     if (prepare->token < state.token) ++coverage_.rare[Rare::kStalePrepare];
     if (prepare->token != state.token) return;
     const Time until = now + site_.fabric.control.stuck_after * 102 / 100;  // The switch's clock may be slow.
-    for (const Circuit& circuit : prepare->circuits)
-      state.prepares.push_back({circuit, from.role == Role::kController, until});
+    for (const Circuit& circuit : prepare->circuits) state.prepares.push_back({circuit, until});
   } else if (const auto* uplink = std::get_if<Uplink>(&message)) {
     take_releases(state, *uplink);
   }
@@ -64,7 +62,6 @@ void PrepareCheck::told_host(Life from, Switch& state, const Downlink& downlink)
     if (before.released && before.session == session && before.epoch == each.epoch)
       ++coverage_.rare[Rare::kConfirmedAgain];
     if (each.times.prepared) ++coverage_.rare[Rare::kTurnedAhead];
-    if (each.times.hinted) ++coverage_.rare[Rare::kTurnedOnHint];
   }
   const auto may_be_withheld = [&](const Port& port) {
     return state.leader_needs_ports_of(port.circuit) || !history_.keeps(port.circuit, port.epoch) ||

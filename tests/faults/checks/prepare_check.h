@@ -9,7 +9,7 @@
 namespace heliostat::faults {
 
 // Promises 2 and 4, for prepares. One has an effect only until its timeout, and while its token is the
-// highest that the switch has heard. Only the leader's takes a committed circuit from its ToR, which gets it
+// highest that the switch has heard. It may take a committed circuit from its ToR, which gets it
 // back afterwards. The other checks see to it that what is lit or confirmed has committed, and stays lit.
 class PrepareCheck : public Witness {
  public:
@@ -24,7 +24,6 @@ class PrepareCheck : public Witness {
 
   struct Prepare {
     Circuit circuit;
-    bool from_leader = false;
     Time until;
   };
 

@@ -1,0 +1,2 @@
+add_executable(switch_bench switch_bench.cpp)
+target_link_libraries(switch_bench PRIVATE heliostat_emulated_switch benchmark::benchmark)
