@@ -1,5 +1,6 @@
 // What a move costs in a demand-aware switch with emulated optics, without sockets. Sixteen switches take
-// turns, so each finds its state out of the nearest caches, as it does live. Every move evicts a circuit.
+// turns, so each finds its state out of the nearest caches, as it does live. Every move evicts a circuit. The
+// figure for a phase is the time until its messages can be written.
 #include <benchmark/benchmark.h>
 
 #include "base/random.h"
@@ -11,6 +12,11 @@ namespace {
 constexpr NodeId kLeader = node_of(ReplicaId(0));
 constexpr Incarnation kBoot{1};
 constexpr std::array kPhases{"prepare", "release", "command", "confirm"};
+
+struct Cost {
+  Duration until_written{};
+  Duration in_all{};
+};
 
 class PlayedSwitch {
  public:
@@ -56,12 +62,13 @@ class PlayedSwitch {
     }
   }
 
-  // Returns how long the switch took.
-  Duration play() {
+  Cost play() {
     const auto start = std::chrono::steady_clock::now();
+    Cost took;
+    out_.on_flush = [&] { took.until_written = std::chrono::steady_clock::now() - start; };
     for (Envelope& input : inputs_) node_->receive(now_, input.peer, std::move(input.message), out_);
     node_->tick(now_, out_);
-    const Duration took = std::chrono::steady_clock::now() - start;
+    took.in_all = std::chrono::steady_clock::now() - start;
     for (const Envelope& sent : out_.messages) {
       const auto* downlink = std::get_if<Downlink>(&sent.message);
       if (downlink == nullptr) continue;
@@ -112,19 +119,27 @@ void move_circuits(benchmark::State& state) {
   for (const SpineId spine : fabric.spines(SpineKind::kDemandAware))
     switches.emplace_back(site, spine).confirmed = 0;
   std::array<Duration, kPhases.size()> spent{};
+  Duration in_all{};
   while (state.KeepRunning()) {
     for (std::size_t phase = 0; phase < kPhases.size(); ++phase) {
       for (PlayedSwitch& each : switches) each.set_up(phase, moves);
-      for (PlayedSwitch& each : switches) spent[phase] += each.play();
+      for (PlayedSwitch& each : switches) {
+        const Cost cost = each.play();
+        spent[phase] += cost.until_written;
+        in_all += cost.in_all;
+      }
     }
   }
   std::size_t confirmed = 0;
   for (const PlayedSwitch& each : switches) confirmed += each.confirmed;
   if (confirmed < switches.size() * moves * state.iterations())
     state.SkipWithError("not every move was confirmed");
+  const auto per_move = [&](Duration span) {
+    return static_cast<double>(span.count()) / static_cast<double>(confirmed);
+  };
   for (std::size_t phase = 0; phase < kPhases.size(); ++phase)
-    state.counters[fmt::format("{}_ns", kPhases[phase])] =
-        static_cast<double>(spent[phase].count()) / static_cast<double>(confirmed);
+    state.counters[fmt::format("{}_ns", kPhases[phase])] = per_move(spent[phase]);
+  state.counters["in_all_ns"] = per_move(in_all);
 }
 BENCHMARK(move_circuits)->Arg(32)->Arg(1500)->Iterations(50);
 

@@ -2,6 +2,7 @@
 // live runtime and the simulator drive the same ones.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <string_view>
@@ -28,6 +29,13 @@ struct Outbox {
   std::optional<std::string> memo;  // Replaces Boot::memo, before any of the messages leaves.
 
   void send(NodeId to, Message message) { messages.push_back({to, std::move(message)}); }
+  // Call before work that nobody waits for. A live process then starts the disk operations, replaces the
+  // memo, and writes the control messages in their order. It calls nothing of the node's.
+  void flush() const {
+    if (on_flush) on_flush();
+  }
+
+  std::function<void()> on_flush;
 };
 
 struct Metric {
@@ -52,11 +60,12 @@ struct Metric {
   }
 };
 
-// The runtime hands over every input that is waiting, then calls tick() once; it also calls tick() at the
+// The runtime hands over the input that is waiting, then calls tick() once; it also calls tick() at the
 // start, and when the time that tick() last returned has come. `now` never goes back. One thread at a time.
 //
-// Messages between two nodes normally arrive once and in order, but a node stays safe if they are lost,
-// repeated, reordered or late. Each has passed decode_message() and may_send(), or could have.
+// Messages of one class (see is_bulk()) between two nodes normally arrive once and in order, but a node stays
+// safe if they are lost, repeated, reordered or late. Each has passed decode_message() and may_send(), or
+// could have.
 class Node {
  public:
   virtual ~Node() = default;

@@ -10,10 +10,10 @@ class Prepare : public Handshake {
  protected:
   using Handshake::Handshake;
 
-  void prepare(const std::vector<Pair>& pairs, NodeId from = kLeader, Token token = Token(1)) {
+  void prepare(const std::vector<Pair>& pairs, Token token = Token(1)) {
     SwitchPrepare message{token, epoch_};
     for (const auto& [src, dst] : pairs) message.circuits.push_back({kSpine, TorId(src), TorId(dst)});
-    switch_.deliver(from, message);
+    switch_.deliver(kLeader, message);
   }
   std::vector<Pair> read(std::vector<Circuit> OpticsView::* list) {
     switch_.deliver({}, ReadOptics{});
@@ -89,7 +89,7 @@ TEST_F(Prepare, IsUndoneByANewerTokenAndThenFenced) {
 }
 
 TEST_F(Prepare, CannotRaiseTheToken) {
-  prepare({{0, 5}}, kShard, Token(9));
+  prepare({{0, 5}}, Token(9));
   EXPECT_THAT(turned(), IsEmpty());
   command({{1, 6}});
   EXPECT_EQ(switch_.record().applied, epoch_);

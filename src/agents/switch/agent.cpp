@@ -45,9 +45,7 @@ void SwitchAgent::disconnected(Time /*now*/, NodeId peer) {
 
 void SwitchAgent::take(Time now, HostId host, const Uplink& uplink, Outbox& out) {
   if (host.value >= layout_.hosts || !sessions_.admit(now, host, uplink.header, out)) return;
-  for (const PortGrant& release : uplink.releases) {
-    if (layout_.host_of(release.src) == host) mover_.released(release);
-  }
+  mover_.released(host, uplink.releases);
 }
 
 void SwitchAgent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out) {
@@ -89,10 +87,21 @@ void SwitchAgent::remember(Time began, SwitchCommand command) {
 }
 
 Time SwitchAgent::tick(Time now, Outbox& out) {
+  tell_hosts(now, out);
+  out.flush();
+  return finish_tick(now, out);
+}
+
+void SwitchAgent::tell_hosts(Time now, Outbox& out) {
   sessions_.sweep(now);
-  Time next = gate_.admitted() ? mover_.advance(now, {admitted_, gate_.token()}) : kNever;
+  if (gate_.admitted()) mover_.advance(now, {admitted_, gate_.token()});
+  sessions_.flush(now, out);
+}
+
+Time SwitchAgent::finish_tick(Time now, Outbox& out) {
+  Time next = std::min(mover_.tidy(now), sessions_.next_sweep());
   if (now < mover_.moves_from()) next = std::min(next, mover_.moves_from());
-  next = std::min({next, sessions_.flush(now, out), report(now, out)});
+  next = std::min(next, report(now, out));
   for (std::string& note : mover_.take_notes()) out.notes.push_back(std::move(note));
   answer_observers(now, out);
   return next;

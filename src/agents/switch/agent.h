@@ -19,6 +19,10 @@ class SwitchAgent final : public Node {
   Time tick(Time now, Outbox& out) override;
   void measure(Time now, std::vector<Metric>& metrics) const override;
 
+  // The two halves of tick(), between which the outbox is flushed. Only the first is on a need's path.
+  void tell_hosts(Time now, Outbox& out);
+  Time finish_tick(Time now, Outbox& out);
+
   // The answer to an observer. Its events are the last commands applied, in case no replica reports them.
   [[nodiscard]] Record record(Time now, const RecordRequest& request) const;
   static Metric quiet_hosts_metric(std::size_t hosts) {

@@ -60,11 +60,12 @@ Time DeviceView::poll(Time now) {
   }
   if (auto failed = std::exchange(news_.failed, std::nullopt)) take_failed(*std::move(failed));
   if (const auto contents = std::exchange(news_.contents, std::nullopt)) take_contents(now, *contents);
-  for (const PortReport report : news_.ports) take_report(now, report);
+  for_each_ahead<kPortsAhead>(
+      news_.ports, [&](PortReport report) { prefetch(report.src); },
+      [&](PortReport report) { take_report(now, report); });
   news_.ports.clear();
-  for (; !locking_.empty() && locking_.front().first <= now; locking_.pop_front())
-    changed_.add(locking_.front().second);
-  return locking_.empty() ? next : std::min(next, locking_.front().first);
+  locking_.take_due(now, [](TorId /*src*/) {}, [&](Time /*at*/, TorId src) { changed_.add(src); });
+  return std::min(next, locking_.next([](Time /*at*/, TorId /*src*/) { return true; }));
 }
 
 // An earlier agent may have confirmed any circuit that is tuned, so those stay. Nobody can be using the
@@ -104,7 +105,7 @@ void DeviceView::take_report(Time now, PortReport report) {
   if (!in_contact_ || ports_[report.src].unsent || !can_light(report.src)) return;
   if (report.tuned) {
     ports_[report.src].lit_at = now + spines_.lock;
-    locking_.emplace_back(now + spines_.lock, report.src);
+    locking_.add(now + spines_.lock, report.src);
   } else {
     ++repeated_moves_;
     darken(report.src);

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "agents/switch/port_timers.h"
 #include "agents/switch/switch_driver.h"
 #include "base/work_list.h"
 #include "fabric/fabric.h"
@@ -28,6 +27,7 @@ class DeviceView {
   void block(TorId src) { set_blocked(src, true); }
   void unblock(TorId src) { set_blocked(src, false); }
 
+  void prefetch(TorId src) const { prefetch_port(ports_, src); }
   [[nodiscard]] bool in_contact() const { return in_contact_; }
   [[nodiscard]] Time silent_since() const { return in_contact_ ? news_.silent_since : kNever; }
   // Without overlapping moves, a move may start only together with the others of its batch.
@@ -72,7 +72,7 @@ class DeviceView {
   Matching matching_;
   IdVector<TorId, Port> ports_;
   std::vector<SwitchPort> failed_;
-  std::deque<std::pair<Time, TorId>> locking_;
+  PortTimers locking_;
   std::vector<PortSetting> batch_;
   DeviceNews news_;
   Authority authority_;

@@ -111,9 +111,8 @@ std::size_t HostSessions::quiet_hosts(Time now) const {
   });
 }
 
-Time HostSessions::flush(Time now, Outbox& out) {
+void HostSessions::flush(Time now, Outbox& out) {
   to_send_.drain([&](HostId host) { send(now, host, out); });
-  return next_sweep_;
 }
 
 void HostSessions::send(Time now, HostId host, Outbox& out) {

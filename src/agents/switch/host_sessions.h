@@ -25,8 +25,9 @@ class HostSessions {
   void disconnected(HostId host);
   // Ends the leases that have run out, and queues heartbeats.
   void sweep(Time now);
-  // Sends what is pending, and returns when to sweep next.
-  Time flush(Time now, Outbox& out);
+  [[nodiscard]] Time next_sweep() const { return next_sweep_; }
+  // Sends what is pending.
+  void flush(Time now, Outbox& out);
 
   // Whether the open session is the one that holds the host's circuits, and so may be given or asked for one.
   [[nodiscard]] bool speaks_for_circuits(HostId host) const {

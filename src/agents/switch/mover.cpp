@@ -13,6 +13,12 @@ Mover::Mover(const Site& site, SpineId spine, SwitchDriver& driver, HostSessions
       device_(site.fabric, driver, to_step_),
       prepared_(site.fabric, target_, to_step_) {}
 
+[[gnu::always_inline]] inline void Mover::prefetch(TorId src) const {
+  prefetch_port(ports_, src);
+  device_.prefetch(src);
+  prepared_.prefetch(src);
+}
+
 Time Mover::retarget(Time now, const SwitchCommand& command) {
   // A whole matching stands for every epoch that was missed.
   first_epoch_ = command.whole ? last_epoch_.next() : command.stamp.epoch;
@@ -23,7 +29,9 @@ Time Mover::retarget(Time now, const SwitchCommand& command) {
     for (const Change& change : command.changes) wanted.connect(change.src, change.dst);
     for (const TorId src : wanted.tors()) began = std::min(began, aim(now, src, wanted.dst_of(src)));
   } else {
-    for (const Change& change : command.changes) began = std::min(began, aim(now, change.src, change.dst));
+    for_each_ahead<kPortsAhead>(
+        command.changes, [&](const Change& change) { prefetch(change.src); },
+        [&](const Change& change) { began = std::min(began, aim(now, change.src, change.dst)); });
   }
   if (!command.blackout) return began;
   for (const TorId src : target_.tors()) {
@@ -35,7 +43,12 @@ Time Mover::retarget(Time now, const SwitchCommand& command) {
 }
 
 void Mover::prepare(Time now, std::span<const Circuit> circuits) {
-  for (const Circuit& circuit : circuits) prepared_.add(now, circuit.src, circuit.dst);
+  const auto load = [&](const Circuit& circuit) {
+    prefetch(circuit.src);
+    if (const TorId rival = target_.src_of(circuit.dst); rival != kNoTor) prefetch(rival);
+  };
+  for_each_ahead<kPortsAhead>(circuits, load,
+                              [&](const Circuit& circuit) { prepared_.add(now, circuit.src, circuit.dst); });
 }
 
 Time Mover::aim(Time now, TorId src, TorId dst) {
@@ -69,10 +82,16 @@ void Mover::settle(TorId src) {
   if (--moving_ == 0) news_ = true;
 }
 
-void Mover::released(const PortGrant& release) {
-  const Port& port = ports_[release.src];
-  if (!sessions_.speaks_for_circuits(site_.layout.host_of(release.src))) return;
-  if (port.grant == Grant::kRecalled && port.grant_id == release.grant) free_port(release.src);
+void Mover::released(HostId host, std::span<const PortGrant> releases) {
+  if (!sessions_.speaks_for_circuits(host)) return;
+  for_each_ahead<kPortsAhead>(
+      releases, [&](const PortGrant& release) { prefetch(release.src); },
+      [&](const PortGrant& release) {
+        const Port& port = ports_[release.src];
+        if (port.grant == Grant::kRecalled && port.grant_id == release.grant &&
+            site_.layout.host_of(release.src) == host)
+          free_port(release.src);
+      });
 }
 
 void Mover::session_opened(HostId host) {
@@ -98,18 +117,20 @@ void Mover::step_claimants(TorId dst) {
   }
 }
 
-Time Mover::advance(Time now, Authority authority) {
-  const Time prepare_overdue = prepared_.expire(now);
+void Mover::advance(Time now, Authority authority) {
+  prepared_.expire(now);
   const Time idle_at = std::max(moves_from_, device_.idle_at());
   if (now >= idle_at) awaiting_device_.drain([&](TorId src) { to_step_.add(src); });
-  Time news_due;
   do {  // An emulated device may answer at once.
-    news_due = device_.poll(now);
+    device_due_ = device_.poll(now);
+    for (const TorId src : to_step_.ids()) prefetch(src);
     to_step_.drain([&](TorId src) { step(now, src); });
   } while (device_.flush(now, authority));
+}
+
+Time Mover::tidy(Time now) {
   if (device_.take_failures_changed()) news_ = true;
-  find_stuck(now);
-  return std::min({prepare_overdue, news_due, recalls_.empty() ? kNever : recalls_.front().at,
+  return std::min({prepared_.next_overdue(), device_due_, find_stuck(now),
                    awaiting_device_.empty() ? kNever : std::max(moves_from_, device_.idle_at())});
 }
 
@@ -183,7 +204,7 @@ bool Mover::vacate(Time now, TorId src) {
   if (port.grant == Grant::kHeld) {
     port.grant = Grant::kRecalled;
     port.recalled_at = now;
-    recalls_.push_back({now + site_.fabric.control.stuck_after, src});
+    recalls_.add(now + site_.fabric.control.stuck_after, src);
     const HostId host = site_.layout.host_of(src);
     if (sessions_.speaks_for_circuits(host))
       sessions_.pending(host).release_requests.push_back({src, port.grant_id});
@@ -207,15 +228,17 @@ void Mover::confirm(Time now, TorId src, TorId dst) {
   sessions_.pending(host).confirmations.push_back({src, dst, port.target_epoch, port.grant_id, times});
 }
 
-void Mover::find_stuck(Time now) {
-  for (; !recalls_.empty(); recalls_.pop_front()) {
-    const auto [due, src] = recalls_.front();
+Time Mover::find_stuck(Time now) {
+  const auto unanswered = [&](Time due, TorId src) {
     const Port& port = ports_[src];
-    if (port.grant != Grant::kRecalled || port.recalled_at + site_.fabric.control.stuck_after != due)
-      continue;
-    if (now < due) return;
-    note_stuck_behind(src);
-  }
+    return port.grant == Grant::kRecalled && port.recalled_at + site_.fabric.control.stuck_after == due;
+  };
+  recalls_.take_due(
+      now, [&](TorId src) { prefetch(src); },
+      [&](Time due, TorId src) {
+        if (unanswered(due, src)) note_stuck_behind(src);
+      });
+  return recalls_.next(unanswered);
 }
 
 void Mover::note_stuck_behind(TorId holder) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
-#include <deque>
 
 #include "agents/switch/device_view.h"
 #include "agents/switch/host_sessions.h"
@@ -29,12 +28,14 @@ class Mover : public SessionListener {
   // Takes a prepare that has passed it too.
   void prepare(Time now, std::span<const Circuit> circuits);
   void undo_prepares() { prepared_.undo_all(); }
-  void released(const PortGrant& release);
+  void released(HostId host, std::span<const PortGrant> releases);
   void session_opened(HostId host) override;
   void session_voided(HostId host) override;
 
-  // `authority` is that of the last command.
-  Time advance(Time now, Authority authority);
+  // Does all that a host or the device waits for. `authority` is that of the last command.
+  void advance(Time now, Authority authority);
+  // Does the rest, and returns when to advance next.
+  Time tidy(Time now);
 
   [[nodiscard]] bool can_move(Time now) const { return now >= moves_from_ && device_.in_contact(); }
   [[nodiscard]] Time device_silent_since() const { return device_.silent_since(); }
@@ -52,7 +53,7 @@ class Mover : public SessionListener {
   // What the port's ToR may believe.
   enum class Grant : std::uint8_t { kNone, kHeld, kRecalled };
 
-  struct Port {
+  struct alignas(kCacheLineBytes) Port {
     Epoch target_epoch;
     Epoch unsettled_since;  // The oldest epoch whose demand it may not have met.
     GrantId grant_id;
@@ -66,11 +67,7 @@ class Mover : public SessionListener {
     bool must_move = false;     // Even if it already points at its target.
   };
 
-  struct Timer {
-    Time at;
-    TorId src;
-  };
-
+  void prefetch(TorId src) const;
   Time aim(Time now, TorId src, TorId dst);
   void unsettle(Time now, TorId src);
   void settle(TorId src);
@@ -82,7 +79,7 @@ class Mover : public SessionListener {
   bool vacate(Time now, TorId src);
   void free_port(TorId src);
   void step_claimants(TorId dst);
-  void find_stuck(Time now);
+  Time find_stuck(Time now);
   void note_stuck_behind(TorId holder);
 
   const Site& site_;
@@ -97,7 +94,8 @@ class Mover : public SessionListener {
   WorkList<TorId> awaiting_device_;
   DeviceView device_;
   PreparedCircuits prepared_;
-  std::deque<Timer> recalls_;
+  PortTimers recalls_;
+  Time device_due_ = kNever;
   boost::container::flat_map<Epoch, std::uint32_t> unsettled_;  // Ports by `unsettled_since`.
   boost::container::flat_map<TorId, Circuit> stuck_;            // By the ToR that owes a release.
   std::vector<Circuit> lit_;

@@ -7,8 +7,7 @@ PreparedCircuits::PreparedCircuits(const Fabric& fabric, const Matching& committ
       committed_(committed),
       to_step_(to_step),
       matching_(fabric.tors),
-      prepared_at_(fabric.tors),
-      evictions_(fabric.tors) {}
+      ports_(fabric.tors) {}
 
 void PreparedCircuits::add(Time now, TorId src, TorId dst) {
   if (committed_.dst_of(src) == dst) return;
@@ -18,21 +17,22 @@ void PreparedCircuits::add(Time now, TorId src, TorId dst) {
     matching_.connect(src, dst);
     to_step_.add(src);
   }
-  prepared_at_[src] = now;
-  timers_.push_back({now, src});
+  ports_[src].prepared_at = now;
+  timers_.add(now + timeout_, src);
   evict(now, src);
   evict(now, committed_.src_of(dst));
 }
 
 void PreparedCircuits::evict(Time now, TorId src) {
   if (src == kNoTor || committed_.dst_of(src) == kNoTor) return;
-  evictions_[src] = {now, committed_.dst_of(src)};
-  timers_.push_back({now, src});
+  ports_[src].evicted_at = now;
+  ports_[src].evicted_dst = committed_.dst_of(src);
+  timers_.add(now + timeout_, src);
   to_step_.add(src);
 }
 
 Time PreparedCircuits::commit(TorId src, TorId dst) {
-  evictions_[src] = {};
+  ports_[src].evicted_dst = kNoTor;
   if (matching_.dst_of(src) != dst) {
     undo(src);
     undo(matching_.src_of(dst));
@@ -40,28 +40,22 @@ Time PreparedCircuits::commit(TorId src, TorId dst) {
   }
   matching_.connect(src, kNoTor);
   ++kept_;
-  return prepared_at_[src];
+  return ports_[src].prepared_at;
 }
 
-void PreparedCircuits::undo_all() {
-  for (const Timer& timer : std::exchange(timers_, {})) undo(timer);
+void PreparedCircuits::expire(Time now) {
+  timers_.take_due(
+      now, [&](TorId src) { prefetch(src); },
+      [&](Time due, TorId src) {
+        if (prepare_runs(due, src)) undo(src);
+        if (!eviction_runs(due, src)) return;
+        ports_[src].evicted_dst = kNoTor;
+        to_step_.add(src);
+      });
 }
 
-Time PreparedCircuits::expire(Time now) {
-  for (; !timers_.empty(); timers_.pop_front()) {
-    const Timer& oldest = timers_.front();
-    if (!prepare_runs(oldest) && !eviction_runs(oldest)) continue;
-    if (now < oldest.at + timeout_) return oldest.at + timeout_;
-    undo(oldest);
-  }
-  return kNever;
-}
-
-void PreparedCircuits::undo(const Timer& timer) {
-  if (prepare_runs(timer)) undo(timer.src);
-  if (!eviction_runs(timer)) return;
-  evictions_[timer.src] = {};
-  to_step_.add(timer.src);
+Time PreparedCircuits::next_overdue() {
+  return timers_.next([&](Time due, TorId src) { return prepare_runs(due, src) || eviction_runs(due, src); });
 }
 
 void PreparedCircuits::undo(TorId src) {

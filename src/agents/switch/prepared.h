@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "agents/switch/port_timers.h"
 #include "base/work_list.h"
 #include "fabric/matching.h"
 #include "protocol/node.h"
@@ -20,45 +19,42 @@ class PreparedCircuits {
   // Call just before the circuit enters the committed matching. Returns when the prepare for it
   // came, or kNever.
   Time commit(TorId src, TorId dst);
-  void undo_all();
-  // Undoes those whose commit is overdue, and returns when the next will be.
-  Time expire(Time now);
+  void undo_all() { expire(kNever); }
+  // Undoes those whose commit is overdue.
+  void expire(Time now);
+  Time next_overdue();
+  void prefetch(TorId src) const { prefetch_port(ports_, src); }
 
   [[nodiscard]] const Matching& matching() const { return matching_; }
   // Whether the leader expects to evict this committed circuit. That outlasts a prepare which another
   // replaces, since both of their stages will commit.
-  [[nodiscard]] bool evicts(TorId src, TorId dst) const { return evictions_[src].dst == dst; }
+  [[nodiscard]] bool evicts(TorId src, TorId dst) const { return ports_[src].evicted_dst == dst; }
   void measure(std::vector<Metric>& metrics) const;
 
  private:
-  struct Eviction {
-    Time at;
-    TorId dst = kNoTor;
-  };
-  // When a port was given a prepare or an eviction.
-  struct Timer {
-    Time at;
-    TorId src;
+  struct alignas(32) Port {
+    Time prepared_at;
+    Time evicted_at;
+    TorId evicted_dst = kNoTor;
   };
 
   void evict(Time now, TorId src);
   void undo(TorId src);
-  void undo(const Timer& timer);
-  [[nodiscard]] bool prepare_runs(const Timer& timer) const {
-    return matching_.dst_of(timer.src) != kNoTor && prepared_at_[timer.src] == timer.at;
+  [[nodiscard]] bool prepare_runs(Time due, TorId src) const {
+    return matching_.dst_of(src) != kNoTor && ports_[src].prepared_at + timeout_ == due;
   }
-  [[nodiscard]] bool eviction_runs(const Timer& timer) const {
-    const Eviction& eviction = evictions_[timer.src];
-    return eviction.dst != kNoTor && eviction.dst == committed_.dst_of(timer.src) && eviction.at == timer.at;
+  [[nodiscard]] bool eviction_runs(Time due, TorId src) const {
+    const Port& port = ports_[src];
+    return port.evicted_dst != kNoTor && port.evicted_dst == committed_.dst_of(src) &&
+           port.evicted_at + timeout_ == due;
   }
 
   Duration timeout_;
   const Matching& committed_;
   WorkList<TorId>& to_step_;
   Matching matching_;
-  IdVector<TorId, Time> prepared_at_;
-  IdVector<TorId, Eviction> evictions_;
-  std::deque<Timer> timers_;  // Includes those that no longer run, until they reach the front.
+  IdVector<TorId, Port> ports_;
+  PortTimers timers_;
   std::uint64_t kept_ = 0;
   std::uint64_t undone_ = 0;
 };

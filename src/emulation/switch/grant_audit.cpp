@@ -8,7 +8,9 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kHoldersKept = 16;
-constexpr std::size_t kPastGrantsKept = 1 << 15;  // Several seconds of the busiest switch.
+
+// Some seconds of the busiest switch.
+std::size_t past_grants_kept(const Fabric& fabric) { return std::max<std::size_t>(4 * fabric.tors, 4096); }
 
 // Each of two clocks may be 1% off.
 Duration least_on_other_clock(Duration span) { return span - span / 50; }
@@ -47,6 +49,7 @@ void GrantAudit::heard(Time now, HostId host, const Uplink& uplink) {
     holder->session = header.session;
     holder->lease_end = kLongAgo;
   }
+  for (const PortGrant& release : uplink.releases) prefetch_port(latest_, release.src);
   for (const PortGrant& release : uplink.releases) {
     if (latest_[release.src].id == release.grant) end(latest_[release.src], *holder, header.host_time);
   }
@@ -57,6 +60,7 @@ void GrantAudit::told(Time now, HostId host, const Downlink& downlink) {
   Holder* holder = find_holder(host, header.receiver);
   if (downlink.closed || holder == nullptr || header.session != holder->session) return;
   holder->lease_end = header.host_time + downlink.lease;
+  for (const Confirmation& confirmation : downlink.confirmations) prefetch_port(latest_, confirmation.src);
   for (const Confirmation& confirmation : downlink.confirmations) begin(now, *holder, confirmation);
 }
 
@@ -64,7 +68,7 @@ void GrantAudit::begin(Time now, const Holder& holder, const Confirmation& confi
   const TorId src = confirmation.src;
   lose_light(now, src, Light::Cause::kMove);
   past_.push_back(latest_[src]);
-  if (past_.size() > kPastGrantsKept) {
+  if (past_.size() > past_grants_kept(site_.fabric)) {
     past_.pop_front();
     ++forgotten_;
   }
@@ -84,6 +88,7 @@ void GrantAudit::end(Grant& grant, const Holder& holder, Time host_time) {
 }
 
 void GrantAudit::watch_light(Time now) {
+  for (const TorId src : light_.darkened()) prefetch_port(latest_, src);
   light_.take_darkened([&](TorId src, Light::Cause cause) { lose_light(now, src, cause); });
 }
 
@@ -133,6 +138,7 @@ std::optional<DropCause> GrantAudit::judge(Time now, const Holder* holder, const
 void GrantAudit::screen(Time now, HostId host, Frames& frames) {
   watch_light(now);
   const Holder* holder = find_holder(host, frames.sender);
+  for (const CircuitFrame& frame : frames.traffic.circuit_frames) prefetch_port(latest_, frame.src);
   std::erase_if(frames.traffic.circuit_frames, [&](const CircuitFrame& frame) {
     const std::optional<DropCause> cause = judge(now, holder, frame);
     if (cause) ledger_.dropped[*cause] += frame.bytes;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "agents/switch/port_timers.h"
 #include "emulation/switch/light.h"
 #include "protocol/node.h"
 
@@ -18,9 +19,9 @@ class GrantAudit {
   // The arguments outlive this.
   GrantAudit(const Site& site, Incarnation boot, Light& light, Ledger& ledger);
 
-  // For each message to the agent, before the agent acts on it.
+  // After each tick of the agent: for each message that it had received, then once, then for each that it
+  // sent.
   void heard(Time now, HostId host, const Uplink& uplink);
-  // After each tick of the agent, and then for each message that it sent.
   void watch_light(Time now);
   void told(Time now, HostId host, const Downlink& downlink);
 
@@ -47,7 +48,7 @@ class GrantAudit {
   };
 
   // Its times are by the host's clock.
-  struct Grant {
+  struct alignas(kCacheLineBytes) Grant {
     GrantId id;
     Incarnation holder;
     Time from;

@@ -19,6 +19,7 @@ class Light {
   // Whether traffic from `src` has reached `dst` all the time from `since` until now.
   [[nodiscard]] virtual bool carried(TorId src, TorId dst, Time since) const = 0;
 
+  [[nodiscard]] const std::vector<TorId>& darkened() const { return darkened_.ids(); }
   // Calls `visit(src, cause)` for each port that has lost its light since the last call.
   void take_darkened(auto&& visit) {
     darkened_.drain([&](TorId src) { visit(src, std::exchange(causes_[src], Cause::kNone)); });

@@ -13,7 +13,7 @@ void Optics::attach(Time now) {
   claimed_ = in_contact_ = contact_lost_ = false;
   last_start_ = busy_until_ = kLongAgo;
   next_failure_ = kNever;
-  moves_ = {};
+  moves_.clear();
   for (; !repairs_.empty(); repairs_.pop()) set_failed(repairs_.front().second, false);
   for (const TorId src : ports_.ids()) {
     Port& port = ports_[src];
@@ -21,14 +21,16 @@ void Optics::attach(Time now) {
     port.turned_at = port.tuned ? kLongAgo : now + spines_.reconfiguration;
     if (port.unblocked_at == kNever) continue;
     port.unblocked_at = kLongAgo;
-    if (!port.tuned) moves_.push({port.due(), timers_made_++, src});
+    if (!port.tuned) moves_.add(port.due(), src);
   }
 }
 
 void Optics::apply(Time now, Authority /*authority*/, std::span<const PortSetting> batch) {
   claimed_ = true;
   if (!in_contact_) return;
-  for (const PortSetting& setting : batch) set(now, setting);
+  for_each_ahead<kPortsAhead>(
+      batch, [&](const PortSetting& setting) { prefetch_port(ports_, setting.src); },
+      [&](const PortSetting& setting) { set(now, setting); });
 }
 
 void Optics::set(Time now, const PortSetting& setting) {
@@ -68,7 +70,7 @@ void Optics::disconnect(TorId src) {
 
 void Optics::unblock(Time now, TorId src) {
   ports_[src].unblocked_at = now;
-  moves_.push({ports_[src].due(), timers_made_++, src});
+  moves_.add(ports_[src].due(), src);
 }
 
 void Optics::darken(TorId src, Cause cause) {
@@ -91,7 +93,7 @@ void Optics::set_failed(SwitchPort port, bool failed) {
   }
   failed_.erase(port);
   // The agent may never have heard of the failure, so its circuit is reported lost.
-  if (src != kNoTor && ports_[src].due() != kNever) moves_.push({ports_[src].due(), timers_made_++, src});
+  if (src != kNoTor && ports_[src].due() != kNever) moves_.add(ports_[src].due(), src);
 }
 
 void Optics::set_reachable(bool reachable) {
@@ -122,15 +124,15 @@ Time Optics::poll(Time now, DeviceNews& news) {
 }
 
 Time Optics::finish_moves(Time now, std::vector<PortReport>& reports) {
-  for (; !moves_.empty(); moves_.pop()) {
-    const Timer timer = moves_.top();
-    Port& port = ports_[timer.src];
-    if (port.due() != timer.at || port.tuned) continue;
-    if (now < timer.at) return timer.at;
-    port.tuned = !port.spoiled;
-    reports.push_back({timer.src, port.tuned});
-  }
-  return kNever;
+  const auto runs = [&](Time at, TorId src) { return ports_[src].due() == at && !ports_[src].tuned; };
+  moves_.take_due(
+      now, [&](TorId src) { prefetch_port(ports_, src); },
+      [&](Time at, TorId src) {
+        if (!runs(at, src)) return;
+        ports_[src].tuned = !ports_[src].spoiled;
+        reports.push_back({src, ports_[src].tuned});
+      });
+  return moves_.next(runs);
 }
 
 Time Optics::draw_failures(Time now) {

@@ -3,6 +3,7 @@
 #include <boost/container/flat_set.hpp>
 #include <queue>
 
+#include "agents/switch/port_timers.h"
 #include "agents/switch/switch_driver.h"
 #include "base/random.h"
 #include "emulation/switch/light.h"
@@ -43,20 +44,13 @@ class Optics final : public SwitchDriver, public Light {
   [[nodiscard]] bool in_contact() const { return in_contact_; }
 
  private:
-  struct Port {
+  struct alignas(32) Port {
     Time turned_at = kNever;
     Time unblocked_at = kNever;
     bool spoiled = false;  // No light will pass until it is moved again.
     bool tuned = false;
 
     [[nodiscard]] Time due() const { return std::max(turned_at, unblocked_at); }
-  };
-  struct Timer {
-    Time at;
-    std::uint64_t order = 0;
-    TorId src;
-
-    friend auto operator<=>(const Timer&, const Timer&) = default;
   };
 
   void set(Time now, const PortSetting& setting);
@@ -71,9 +65,8 @@ class Optics final : public SwitchDriver, public Light {
   Matching matching_;
   IdVector<TorId, Port> ports_;
   boost::container::flat_set<SwitchPort> failed_;
-  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> moves_;
+  PortTimers moves_;
   std::queue<std::pair<Time, SwitchPort>> repairs_;
-  std::uint64_t timers_made_ = 0;
   Time next_failure_ = kNever;
   Time last_start_ = kLongAgo;
   Time busy_until_ = kLongAgo;

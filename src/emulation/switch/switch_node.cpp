@@ -32,7 +32,7 @@ class SwitchNode final : public Node {
       observers_.emplace_back(from, *request);
     } else if (agent_) {
       if (const auto* uplink = std::get_if<Uplink>(&message); uplink != nullptr && is_host(from))
-        audit_->heard(now, HostId(from.index), *uplink);
+        heard_.push_back({now, HostId(from.index), *uplink});
       agent_->receive(now, from, std::move(message), out);
     }
   }
@@ -59,25 +59,45 @@ class SwitchNode final : public Node {
   }
 
  private:
+  // For the audit, which no host should wait for.
+  template <class Link>
+  struct Copy {
+    Time at;
+    HostId host;
+    Link message;
+  };
+
   [[nodiscard]] bool is_host(NodeId node) const {
     return node.role == Role::kTor && node.index < layout_.hosts;
   }
 
   void take(Time now, HostId host, Frames& frames) {
     if (!links_.admit(now, host, frames) || frames.traffic.empty()) return;
-    if (audit_) audit_->screen(now, host, frames);
+    if (audit_) {
+      update_audit(now);
+      audit_->screen(now, host, frames);
+    }
     crossbar_.forward(host, std::move(frames.traffic));
   }
 
   Time tick_agent(Time now, Outbox& out) {
     const std::size_t before = out.messages.size();
-    const Time due = agent_->tick(now, out);
-    audit_->watch_light(now);
+    agent_->tell_hosts(now, out);
     for (const Envelope& sent : out.messages | std::views::drop(before)) {
       if (const auto* downlink = std::get_if<Downlink>(&sent.message))
-        audit_->told(now, HostId(sent.peer.index), *downlink);
+        told_.push_back({now, HostId(sent.peer.index), *downlink});
     }
-    return due;
+    out.flush();
+    update_audit(now);
+    return agent_->finish_tick(now, out);
+  }
+
+  void update_audit(Time now) {
+    for (const auto& [at, host, uplink] : heard_) audit_->heard(at, host, uplink);
+    audit_->watch_light(now);
+    for (const auto& [at, host, downlink] : told_) audit_->told(at, host, downlink);
+    heard_.clear();
+    told_.clear();
   }
 
   [[nodiscard]] Record record(Time now, const RecordRequest& request) const {
@@ -95,6 +115,8 @@ class SwitchNode final : public Node {
   Crossbar crossbar_;
   std::optional<SwitchAgent> agent_;
   std::optional<GrantAudit> audit_;
+  std::vector<Copy<Uplink>> heard_;
+  std::vector<Copy<Downlink>> told_;
   std::vector<std::pair<NodeId, RecordRequest>> observers_;
 };
 
