@@ -123,8 +123,7 @@ void Mover::advance(Time now, Authority authority) {
   if (now >= idle_at) awaiting_device_.drain([&](TorId src) { to_step_.add(src); });
   do {  // An emulated device may answer at once.
     device_due_ = device_.poll(now);
-    for (const TorId src : to_step_.ids()) prefetch(src);
-    to_step_.drain([&](TorId src) { step(now, src); });
+    drain_ahead(to_step_, [&](TorId src) { prefetch(src); }, [&](TorId src) { step(now, src); });
   } while (device_.flush(now, authority));
 }
 

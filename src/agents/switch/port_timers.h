@@ -6,6 +6,7 @@
 #include "base/ids.h"
 #include "base/prefetch.h"
 #include "base/units.h"
+#include "base/work_list.h"
 
 namespace heliostat {
 
@@ -15,6 +16,17 @@ template <class T>
 }
 // How many ports ahead a pass over a batch asks for their state, which is rarely in the cache.
 inline constexpr std::size_t kPortsAhead = 12;
+
+// As `list.drain(visit)`, with `load` called on each port a little earlier.
+void drain_ahead(WorkList<TorId>& list, auto&& load, auto&& visit) {
+  std::size_t loaded = 0;
+  std::size_t visited = 0;
+  list.drain([&](TorId src) {
+    const std::size_t end = std::min(++visited + kPortsAhead, list.size());
+    for (; loaded < end; ++loaded) load(list.ids()[loaded]);
+    visit(src);
+  });
+}
 
 // Timers for ports. Those set for the same time, as a whole batch's are, share one entry. None is ever
 // cancelled: the owner tells from a port's state whether its timer still runs.

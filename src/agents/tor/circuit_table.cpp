@@ -2,52 +2,71 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace heliostat {
 
 CircuitTable::CircuitTable(const Site& site, HostId host, TorDriver& driver, DemandMeter& meter,
                            EventLog& events)
     : site_(site),
-      host_(host),
+      first_(site.layout.first_tor(host)),
+      tors_(site.layout.tors_of(host).size()),
       driver_(driver),
       meter_(meter),
       events_(events),
-      ports_(site.layout.tors_of(host).size() * site.fabric.demand_aware.spines) {}
+      dsts_(tors_ * site.fabric.demand_aware.spines, kNoTor),
+      ports_(dsts_.size()) {}
 
-std::optional<CircuitUp>* CircuitTable::installed(SpineId spine, TorId src) {
-  const Fabric& fabric = site_.fabric;
-  if (fabric.kind_of(spine) != SpineKind::kDemandAware || site_.layout.host_of(src) != host_) return nullptr;
-  const std::size_t tor = src.value - site_.layout.first_tor(host_).value;
-  return &ports_[tor * fabric.demand_aware.spines + spine.value -
-                 fabric.first_spine(SpineKind::kDemandAware)];
+std::optional<std::uint32_t> CircuitTable::port_of(SpineId spine, TorId src) const {
+  const std::size_t first_spine = site_.fabric.first_spine(SpineKind::kDemandAware);
+  if (spine.value < first_spine || src < first_ || src.value >= first_.value + tors_) return std::nullopt;
+  return (spine.value - first_spine) * tors_ + src.value - first_.value;
 }
 
 void CircuitTable::install(Time now, SpineId spine, const Confirmation& confirmation) {
-  std::optional<CircuitUp>* port = installed(spine, confirmation.src);
-  if (port == nullptr) return;
-  remove(now, spine, confirmation.src);
+  const std::optional<std::uint32_t> port = port_of(spine, confirmation.src);
+  if (!port) return;
+  if (dsts_[*port] != kNoTor) remove(now, spine, confirmation.src);
+  dsts_[*port] = confirmation.dst;
   const Circuit circuit{spine, confirmation.src, confirmation.dst};
   const Time up_at = driver_.circuit_up(now, circuit, confirmation.grant);
-
-  const Time needed_at = meter_.gained_circuit(circuit.src, circuit.dst);
-  *port = {circuit, confirmation.epoch, up_at, needed_at, confirmation.times};
-  events_.add(**port);
-  if (needed_at == kNever) return;
-  retargets_.add(up_at - needed_at, site_.fabric.demand_aware.shortest_dark());
-  retarget_time_ += up_at - needed_at;
+  unbooked_.push_back({*port, true, {circuit, confirmation.epoch, up_at, kNever, confirmation.times}});
 }
 
 void CircuitTable::remove(Time at, SpineId spine, TorId src) {
-  std::optional<CircuitUp>* port = installed(spine, src);
-  if (port == nullptr || !*port) return;
-  const Circuit circuit = (*port)->circuit;
-  const Time up_at = std::exchange(*port, std::nullopt)->at;
-  meter_.lost_circuit(circuit.src, circuit.dst);
+  const std::optional<std::uint32_t> port = port_of(spine, src);
+  if (!port || dsts_[*port] == kNoTor) return;
+  const Circuit circuit{spine, src, std::exchange(dsts_[*port], kNoTor)};
   driver_.circuit_down(at, circuit);
-  events_.add(CircuitDown{circuit, std::max(at, up_at)});
+  unbooked_.push_back({*port, false, {.circuit = circuit, .at = at}});
 }
 
 void CircuitTable::remove_all(Time at, SpineId spine) {
-  for (const TorId src : site_.layout.tors_of(host_)) remove(at, spine, src);
+  for (const TorId src : id_range<TorId>(first_.value, first_.value + tors_)) remove(at, spine, src);
+}
+
+void CircuitTable::keep_books() {
+  constexpr std::size_t kAhead = 8;
+  for_each_ahead<kAhead>(
+      unbooked_, [&](const PortChange& change) { prefetch(std::span(&ports_[change.port], 1)); },
+      [&](const PortChange& change) { change.up ? book_up(change) : book_down(change); });
+  unbooked_.clear();
+}
+
+void CircuitTable::book_up(const PortChange& change) {
+  CircuitUp& up = ports_[change.port].emplace(change.event);
+  up.needed_at = meter_.gained_circuit(up.circuit.src, up.circuit.dst);
+  events_.add(up);
+  if (up.needed_at == kNever) return;
+  retargets_.add(up.at - up.needed_at, site_.fabric.demand_aware.shortest_dark());
+  retarget_time_ += up.at - up.needed_at;
+}
+
+void CircuitTable::book_down(const PortChange& change) {
+  const Circuit& circuit = change.event.circuit;
+  const Time up_at = std::exchange(ports_[change.port], std::nullopt).value_or(change.event).at;
+  meter_.lost_circuit(circuit.src, circuit.dst);
+  events_.add(CircuitDown{circuit, std::max(change.event.at, up_at)});
 }
 
 std::vector<CircuitUp> CircuitTable::lit() const {

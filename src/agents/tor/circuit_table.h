@@ -13,25 +13,40 @@ class CircuitTable {
   // The arguments outlive this.
   CircuitTable(const Site& site, HostId host, TorDriver& driver, DemandMeter& meter, EventLog& events);
 
+  // These three only tell the driver, since a sender or a switch waits for them.
   void install(Time now, SpineId spine, const Confirmation& confirmation);
   // A release may follow once the driver has drained the port.
   void remove(Time at, SpineId spine, TorId src);
   void remove_all(Time at, SpineId spine);
+  // Tells the meter and the event log of those changes. Comes before the meter's next reading, and before the
+  // calls below.
+  void keep_books();
 
   [[nodiscard]] std::vector<CircuitUp> lit() const;
   [[nodiscard]] const RetargetHistogram& retargets() const { return retargets_; }
   void measure(std::vector<Metric>& metrics) const;
 
  private:
-  // Null if the port is not a demand-aware one of this host.
-  std::optional<CircuitUp>* installed(SpineId spine, TorId src);
+  struct PortChange {
+    std::uint32_t port = 0;
+    bool up = false;
+    CircuitUp event;  // If it is not `up`, only the circuit and the time count.
+  };
+
+  // Empty if the port is not a demand-aware one of this host.
+  [[nodiscard]] std::optional<std::uint32_t> port_of(SpineId spine, TorId src) const;
+  void book_up(const PortChange& change);
+  void book_down(const PortChange& change);
 
   const Site& site_;
-  HostId host_;
+  TorId first_;
+  std::size_t tors_;
   TorDriver& driver_;
   DemandMeter& meter_;
   EventLog& events_;
-  std::vector<std::optional<CircuitUp>> ports_;  // By ToR, then spine.
+  std::vector<TorId> dsts_;  // As the driver has them. By spine, then ToR.
+  std::vector<PortChange> unbooked_;
+  std::vector<std::optional<CircuitUp>> ports_;  // As booked, in the same order.
   RetargetHistogram retargets_;
   Duration retarget_time_{};
 };

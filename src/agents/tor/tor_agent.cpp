@@ -38,6 +38,9 @@ Time TorAgent::tick(Time now, Outbox& out) {
   if (due_ <= now - kShortestStall) events_.add(HostStalled{now, now - due_});
   expire_leases(now);
   sessions_.sweep(now, out);
+  sessions_.flush(now, out);  // The releases that did not have to drain.
+  out.flush();
+  circuits_.keep_books();
   const Time driver_due = driver_->advance(now, out);
   std::erase_if(unreleased_, [&](const auto& port) { return release(port.first, port.second); });
   const Time sessions_due = sessions_.flush(now, out);
