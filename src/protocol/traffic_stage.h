@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-
+#include <utility>
 #include <vector>
 
 #include "protocol/node.h"
@@ -11,13 +11,17 @@ namespace heliostat {
 // For how many frame periods traffic that can afford to wait is gathered. Only a large cluster needs to.
 inline std::int64_t steady_periods(const Site& site) {
   constexpr std::size_t kManyHosts = 16;
-  return site.layout.hosts >= kManyHosts ? 3 : 1;
+  constexpr std::size_t kManyTors = 4096;
+  return site.layout.hosts >= kManyHosts || site.fabric.tors >= kManyTors ? 3 : 1;
 }
 
-// The time between two messages of frames, each way, between a host and a spine. The rotors' messages are
-// most of those, and their frames have two hops at most.
+// The time between two messages of frames, each way, between a host and a spine. Frames on static spines
+// cannot wait, as they have many hops. Nor can those on circuits if the receiver's servers may be too slow
+// for them.
 inline Duration message_period(const Site& site, SpineKind kind) {
-  return site.fabric.data_plane.frame_period * (kind == SpineKind::kRotor ? steady_periods(site) : 1);
+  const bool can_wait =
+      kind == SpineKind::kRotor || (kind == SpineKind::kDemandAware && site.fabric.servers_keep_up());
+  return site.fabric.data_plane.frame_period * (can_wait ? steady_periods(site) : 1);
 }
 
 // Collects frames for each peer, so that a peer gets one message a period. Peers are served in groups, evenly
@@ -52,8 +56,9 @@ class TrafficStage {
       if (group.filled && group.due == kNever) group.due = next_multiple(now, group.period, group.phase);
       if (group.due <= now) {
         flush_group(index, ports);
-        group.filled = false;
-        group.due = kNever;
+        // A group that had frames keeps its next turn, for those that are read only then.
+        group.due =
+            std::exchange(group.filled, false) ? next_multiple(now, group.period, group.phase) : kNever;
       }
       next = std::min(next, group.due);
     }
