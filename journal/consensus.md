@@ -50,9 +50,8 @@ Fresh segments, zeroed in the background, would get the second row by writing ev
 get it for nothing, and keep disk use flat. Recovery reads one file only, since a generation begins with every entry after
 the snapshot.
 
-Only one log write is in flight. A disk serves them in turn anyway, and it makes a sound record after a broken one proof
-of damage, where with several it could be a power cut. The cost is a trip through the event loop between syncs, which was
-not measured.
+At first only one log write was in flight, which made a sound record after a broken one proof of damage. The cost was a trip through the
+event loop between syncs; `commit-path.md` tells how that went.
 
 The first version started a new generation as soon as its snapshot was durable. A test of 1,000 commits expected
 700 ms (virtual) and got 714.7: entries queued behind that idle write. It now goes with the next entry.

@@ -55,6 +55,15 @@ TEST_F(Busy, KeepsALeaderThatStallsAtTheStartOfABurst) {
   EXPECT_EQ(referee.elections(), 1);
 }
 
+TEST_F(Busy, KeepsANewLeaderThatStallsOnItsBacklog) {
+  work_for(400ms);
+  kill(0);
+  work_for(6ms);
+  pause(leader(), 24ms);
+  run_for(100ms);
+  EXPECT_EQ(referee.elections(), 2);
+}
+
 TEST_F(Busy, ShortStallsBuyPatienceForLongerOnesUntilTheyAreForgotten) {
   for (const Duration span : {8ms, 16ms, 26ms}) stall_leader(span);
   EXPECT_EQ(referee.elections(), 1);

@@ -35,6 +35,7 @@ void SilenceGauge::saw_append(Time now, bool has_proposal, Duration wary_for) {
 }
 
 void SilenceGauge::term_changed() {
+  proposal_at_ = kLongAgo;  // A new leader has a backlog, so it has to earn the short timeout for itself.
   if (awaited_) deposed_ = std::exchange(awaited_, std::nullopt);
 }
 
