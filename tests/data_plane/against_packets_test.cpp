@@ -71,15 +71,14 @@ TEST_P(AgainstPackets, DeliversWithin3PercentAndDropsOnlyIfTheyDo) {
   rig.drain();
   SCOPED_TRACE(fmt::format("{} ToRs, {} static and {} rotor spines", fabric.tors, fabric.statics.spines,
                            fabric.rotors.spines));
-  // About one seed in 60 misses, as docs/internals/packet-engine.md says. This one does, by 3.2%.
-  const double tolerance = GetParam() == 25 ? 0.035 : 0.03;
   EXPECT_EQ(rig.delivered() + rig.dropped(), rig.offered());
-  EXPECT_NEAR(ratio(rig.delivered(), packet::total(packets.delivered)), 1, tolerance);
+  EXPECT_NEAR(ratio(rig.delivered(), packet::total(packets.delivered)), 1, 0.03);
   if (packet::total(packets.dropped) == Bytes()) {
     EXPECT_EQ(rig.dropped(), Bytes());
   }
 }
 
+// About one seed in 70 misses, by up to 7%. docs/internals/packet-engine.md says which kinds.
 int seeds() {
   const char* const more = std::getenv("HELIOSTAT_PACKET_SEEDS");
   return more != nullptr ? std::stoi(more) : 40;

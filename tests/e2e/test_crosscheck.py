@@ -129,3 +129,20 @@ def test_results_that_cannot_be_compared_are_refused(heliostat, tmp_path):
     (tmp_path / "f.toml").write_text('[[fault]]\nat_ms = 1\naction = "kill"\ntarget = "collector:0"\n')
     rehearse(heliostat, tmp_path, [stream(0, 1, 2, 1, 5)], "--faults", "f.toml")
     assert "had faults" in crosscheck(heliostat, status=2).stderr
+
+
+def test_the_engines_disagree_if_only_one_drops(heliostat, tmp_path):
+    rehearse(heliostat, tmp_path, [stream(0, 1, 2, 80, 5)])
+    path = tmp_path / "r" / "summary.json"
+    summary = json.loads(path.read_text())
+    summary["bytes"]["dropped"]["buffer_overflow"] = 1500
+    path.write_text(json.dumps(summary))
+    found = json.loads(crosscheck(heliostat, "--json").stdout)
+    assert not found["agrees"] and list(misses(found["measures"])) == ["dropped_bytes"]
+
+
+def test_a_packet_must_fit_in_a_rotor_slot(heliostat, tmp_path):
+    (tmp_path / "t.csv").write_text(HEADER + "0,1,2,5,0\n")
+    (tmp_path / "f.toml").write_text("tors = 8\nlink_gbps = 10\n[data_plane]\npacket_bytes = 9000\n")
+    refusal = heliostat("rehearse", "--trace", "t.csv", "--out", "r", "--fabric", "f.toml", status=2).stderr
+    assert "a packet of 9000 bytes takes 7200 ns at 10 Gb/s, but a rotor slot is lit for only 4500 ns" in refusal

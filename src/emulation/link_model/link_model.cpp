@@ -12,8 +12,8 @@ constexpr int kMostAttempts = 3;
 
 // A unit of the solvers' work takes about a nanosecond. Beyond a burst, stretches grow so that it takes at
 // most this share of the time that it covers.
-constexpr std::int64_t kNanosForEachUnit = 8;
-constexpr Duration kBurst = 200ms;
+constexpr std::int64_t kNanosForEachUnit = 16;
+constexpr Duration kBurst = 400ms;
 
 // From a change of load until every host has heard of it, but for the network.
 Duration news_lag(const Site& site) {
@@ -105,7 +105,7 @@ void LinkModel::run_stretch(Time horizon) {
   const Duration shortest = shortest_stretch();
   const Duration stale_after = site_.fabric.data_plane.longest_step();
   for (SourceQueues& source : sources_) source.review(clock_, clock_ + shortest, changes_);
-  const bool far_from_full = uncrowded_ && 4 * changes_.most_rise < rotors_.headroom();
+  const bool far_from_full = uncrowded_ && 3 * changes_.most_rise < rotors_.headroom();
   if ((changes_.any && (!far_from_full || clock_ - solved_at_ >= stale_after)) ||
       losses_change_within(shortest)) {
     solve(shortest);
@@ -203,17 +203,16 @@ void LinkModel::limit_flows_to_receivers() {
 
 void LinkModel::publish() {
   const Time oldest_needed = clock_ - kPatience - usual_lag(site_);
-  while (solutions_.size() > 1 && solutions_[1].start < oldest_needed) solutions_.pop_front();
-  Solution& solution = solutions_.emplace_back(clock_);
+  std::vector<TorRates> tors;
+  for (; solutions_.size() > 1 && solutions_[1].start < oldest_needed; solutions_.pop_front())
+    tors = std::move(solutions_.front().tors);
+  tors.resize(solutions_.back().tors.size());
+  auto next = solutions_.emplace_back(clock_, std::move(tors)).tors.begin();
   for (const TorId tor : site_.layout.tors_of(host_)) {
-    TorRates& rates = solution.tors.emplace_back();
+    TorRates& rates = *next++;
     rates.slot_transit.resize(site_.fabric.tors);
-    float on_rotors = 0;
-    for (const TorId to : rates.slot_transit.ids()) {
-      rates.slot_transit[to] = Rate(static_cast<std::int64_t>(rotors_.transit(tor, to)));
-      on_rotors += rotors_.transit(tor, to);
-    }
-    rates.rotor_transit = Rate(static_cast<std::int64_t>(on_rotors));
+    rotors_.transit(tor, rates.slot_transit);
+    rates.rotor_transit = std::accumulate(rates.slot_transit.begin(), rates.slot_transit.end(), Rate(), std::plus<Rate>());
     rates.static_transit = Rate(static_cast<std::int64_t>(statics_.transit(tor)));
     rates.shares = sources_[tor].shares();
   }

@@ -19,6 +19,7 @@ class RelayQueues {
     return crowded.dropping = dropped(crowded, span);
   }
 
+  [[nodiscard]] bool holds_any(std::size_t link) const { return queued_[link] > 0; }
   // Whether some link drops at another rate over `span` than it was last said to.
   [[nodiscard]] bool change_within(Duration span) const {
     return std::ranges::any_of(crowded_, [&](const Crowded& crowded) {

@@ -15,8 +15,8 @@ RotorSolver::RotorSolver(const Fabric& fabric, const Topology& topology)
       tors_(fabric.tors),
       queues_(tors_ * tors_, fabric.relay_queue()),
       lossy_(tors_),
-      free_(tors_) {
-  for (auto* links : {&capacity_, &transit_, &arriving_, &elastic_, &errors_, &loss_})
+      queued_for_(tors_) {
+  for (auto* links : {&capacity_, &transit_, &arriving_, &elastic_, &errors_, &room_, &loss_})
     links->resize(tors_ * tors_);
   set_outages({});
 }
@@ -32,18 +32,39 @@ void RotorSolver::set_outages(const Outages& outages) {
       }
     }
   }
-  all_linked_ = std::ranges::count(capacity_, 0.0F) == std::ssize(free_);
+  all_linked_ = std::ranges::count(capacity_, 0.0F) == std::ssize(lossy_);
 }
 
 std::size_t RotorSolver::solve(Demands& demands, Duration span, Excesses& left) {
   work_ = 0;
   std::fill(lossy_.begin(), lossy_.end(), false);
-  FixedPoint search(kTolerance * in_mbps(fabric_.rotor_link()) / static_cast<float>(topology_.rotor_slots()));
+  const float least_tolerance = kTolerance * in_mbps(fabric_.rotor_link()) / static_cast<float>(topology_.rotor_slots());
+  FixedPoint search;
+  // While every ToR has room to spare, so has each of its links, and a rough answer changes little.
   do {
     send_all(demands, left);
-  } while (search.improve(transit_, arriving_, errors_));
+  } while (search.improve(transit_, arriving_, errors_, std::max(least_tolerance, headroom_ / static_cast<float>(8 * tors_))));
   if (find_losses(span)) send_all(demands, left);
+  if (search.settled()) transit_ = arriving_;
   return work_;
+}
+
+void RotorSolver::transit(TorId from, std::span<ShortRate> rates) const {
+  for (const TorId to : lossy_.ids())
+    rates[to.value].value = static_cast<std::int32_t>(std::min(transit_[at(from, to)], capacity_[at(from, to)]));
+}
+
+// In tiles, since a column of 256 links falls into a few sets of the cache.
+void RotorSolver::find_room() {
+  constexpr std::size_t kTile = 8;
+  for (std::size_t first = 0; first < tors_; first += kTile) {
+    const std::size_t end = std::min(first + kTile, tors_);
+    for (std::size_t to = 0; to < tors_; ++to) {
+      for (std::size_t from = first; from < end; ++from)
+        room_[from * tors_ + to] = capacity_[to * tors_ + from] - transit_[to * tors_ + from];
+    }
+  }
+  for (float& room : room_) room = room > 0 ? room : 0;
 }
 
 void RotorSolver::send_all(Demands& demands, Excesses& left) {
@@ -51,6 +72,7 @@ void RotorSolver::send_all(Demands& demands, Excesses& left) {
   std::ranges::fill(elastic_, 0.0F);
   headroom_ = all_linked_ ? std::numeric_limits<float>::max() : 0;
   work_ += capacity_.size() * 4;
+  find_room();
   for (const TorId src : demands.ids()) {
     send_direct(src, demands[src], left[src]);
     for_statics_.clear();
@@ -67,8 +89,7 @@ void RotorSolver::send_all(Demands& demands, Excesses& left) {
 }
 
 void RotorSolver::send_direct(TorId src, std::span<PairRates> demands, std::vector<Excess>& left) {
-  for (const TorId to : lossy_.ids())
-    free_[to.value] = std::max(capacity_[at(src, to)] - transit_[at(src, to)], 0.0F);
+  free_ = std::span(room_).subspan(src.value * tors_, tors_);
   left.clear();
   const auto send = [&](PairRates& demand, TorId dst, float wanted) {
     const float direct = std::min(wanted, free_[dst.value]);
@@ -82,7 +103,15 @@ void RotorSolver::send_direct(TorId src, std::span<PairRates> demands, std::vect
     demand.statics.spare = in_mbps(fabric_.link * static_cast<std::int64_t>(fabric_.statics.spines));
     if (demand.dst != kAllTors) continue;
     const float each = demand.wanted / static_cast<float>(tors_ - 1);
-    for (const TorId dst : lossy_.ids()) {
+    free_[src.value] = each;
+    const bool fits = least_of(tors_, [&](std::size_t dst) { return free_[dst]; }) >= each;
+    if (fits) {
+      for (float& room : free_) room -= each;
+      demand.direct = demand.wanted;
+      demand.has_path = true;
+    }
+    free_[src.value] = 0;
+    for (const TorId dst : id_range<TorId>(0, fits ? 0 : tors_)) {
       if (dst != src) send(demand, dst, each);
     }
   }
@@ -93,21 +122,21 @@ void RotorSolver::send_direct(TorId src, std::span<PairRates> demands, std::vect
 
 // A queue with an excess has filled the link to its own destination, so all links that have room are relays.
 void RotorSolver::spray(std::span<Excess> queues) {
-  const float pool = std::accumulate(free_.begin(), free_.end(), 0.0F);
+  const float pool = sum_of(tors_, [&](std::size_t relay) { return free_[relay]; });
   const float level = water_level(queues, &Excess::wanted, pool);
   float spare = pool;
   for (Excess& queue : queues) {
     if (pool == 0) break;
     const float sent = std::min(queue.wanted, level);
-    const auto add_to = [&, part = sent / pool](std::span<float> links) {
-      for (std::size_t relay = 0; relay < tors_; ++relay) links[relay] += free_[relay] * part;
+    const auto add_to = [free = free_, part = sent / pool](std::span<float> links) {
+      for (std::size_t relay = 0; relay < free.size(); ++relay) links[relay] += free[relay] * part;
     };
     add_to(into(arriving_, queue.dst));
     if (queue.demand->elastic) {
       add_to(into(elastic_, queue.dst));
     } else if (lossy_[queue.dst]) {
-      queue.demand->relayed.lost +=
-          std::inner_product(free_.begin(), free_.end(), into(loss_, queue.dst).begin(), 0.0F) * sent / pool;
+      const std::span<const float> loss = into(loss_, queue.dst);
+      queue.demand->relayed.lost += sum_of(tors_, [&](std::size_t relay) { return free_[relay] * loss[relay]; }) * sent / pool;
     }
     queue.demand->relayed.sent += sent;
     queue.wanted -= sent;
@@ -172,18 +201,23 @@ float RotorSolver::without_waiting(TorId src, TorId dst, float rate) const {
 bool RotorSolver::find_losses(Duration span) {
   queues_.forget_loads();
   bool any = false;
-  float least_room = std::numeric_limits<float>::max();
-  for (std::size_t link = 0; link < capacity_.size(); ++link) {
-    loss_[link] = 0;
-    if (capacity_[link] == 0) continue;
-    least_room = std::min(least_room, capacity_[link] - arriving_[link]);
-    const float streams = arriving_[link] - elastic_[link];
-    if (const float lost = queues_.set_load(link, streams, capacity_[link], span); lost > 0) {
-      loss_[link] = lost / streams;
-      lossy_[TorId(link / tors_)] = any = true;
+  for (const TorId dst : lossy_.ids()) {
+    const std::size_t first = at(TorId(0), dst);
+    const auto room = [&](std::size_t relay) {
+      const float capacity = capacity_[first + relay];
+      return capacity > 0 ? capacity - arriving_[first + relay] : std::numeric_limits<float>::max();
+    };
+    const float least_room = least_of(tors_, room);
+    headroom_ = std::min(headroom_, least_room * static_cast<float>(tors_ - 2));
+    if (least_room >= 0 && std::exchange(queued_for_[dst], 0) == 0) continue;
+    for (std::size_t link = first; link < first + tors_; ++link) {
+      const float streams = arriving_[link] - elastic_[link];
+      const float lost = queues_.set_load(link, streams, capacity_[link], span);
+      loss_[link] = lost > 0 ? lost / streams : 0;
+      if (lost > 0) lossy_[dst] = any = true;
+      queued_for_[dst] |= static_cast<char>(streams > capacity_[link] || queues_.holds_any(link));
     }
   }
-  headroom_ = std::min(headroom_, least_room * static_cast<float>(tors_ - 2));
   return any;
 }
 

@@ -20,9 +20,8 @@ class RotorSolver {
   std::size_t solve(Demands& demands, Duration span, Excesses& left);
   RelayQueues& queues() { return queues_; }
 
-  [[nodiscard]] float transit(TorId from, TorId to) const {
-    return std::min(transit_[at(from, to)], capacity_[at(from, to)]);
-  }
+  // On the link from one ToR to each.
+  void transit(TorId from, std::span<ShortRate> rates) const;
   // How much more any one ToR could send, or be sent, before some link might be full.
   [[nodiscard]] float headroom() const { return headroom_; }
 
@@ -34,6 +33,7 @@ class RotorSolver {
   }
 
   void send_all(Demands& demands, Excesses& left);
+  void find_room();
   void send_direct(TorId src, std::span<PairRates> demands, std::vector<Excess>& left);
   void spray(std::span<Excess> queues);
   void spray_where_links_lead(std::span<Excess> queues);
@@ -54,11 +54,13 @@ class RotorSolver {
   std::vector<float> arriving_;  // The transit that follows from it.
   std::vector<float> elastic_;   // The part of that which would wait at its source.
   std::vector<float> errors_;
+  std::vector<float> room_;  // What transit leaves. Here the links out of a ToR lie together.
   std::vector<float> loss_;  // A share of the rest.
   RelayQueues queues_;
 
   IdVector<TorId, bool> lossy_;     // By destination.
-  std::vector<float> free_;         // Of the links from one ToR.
+  IdVector<TorId, char> queued_for_;  // Whether a relay may have a queue for it.
+  std::span<float> free_;         // Of the links from one ToR.
   std::vector<float> for_statics_;  // Of its queues.
   UplinkTurns turns_;
   float headroom_ = 0;

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <functional>
 #include <limits>
+#include <numeric>
 #include <span>
 #include <utility>
 #include <vector>
@@ -15,6 +17,23 @@ namespace heliostat {
 
 // A link that is over its capacity by less than this share is only rounding.
 inline constexpr float kRounding = 1e-3F;
+
+// Folds `term(index)` over the indices below `count`, in a fixed order that vector instructions can follow.
+float fold(std::size_t count, float none, auto&& join, auto&& term) {
+  std::array<float, 8> lanes{};
+  lanes.fill(none);
+  std::size_t index = 0;
+  for (; index + lanes.size() <= count; index += lanes.size()) {
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < lanes.size(); ++lane) lanes[lane] = join(lanes[lane], term(index + lane));
+  }
+  for (; index < count; ++index) none = join(none, term(index));
+  return std::accumulate(lanes.begin(), lanes.end(), none, join);
+}
+float sum_of(std::size_t count, auto&& term) { return fold(count, 0, std::plus(), term); }
+float least_of(std::size_t count, auto&& term) {
+  return fold(count, std::numeric_limits<float>::max(), [](float a, float b) { return b < a ? b : a; }, term);
+}
 
 // The highest level at which the amounts, each cut to it, fit into `pool`.
 float water_level(const auto& items, auto&& amount_of, float pool) {
@@ -81,21 +100,21 @@ class UplinkTurns {
 // led to, in steps that shrink whenever they overshoot.
 class FixedPoint {
  public:
-  explicit FixedPoint(float tolerance) : tolerance_(tolerance) {}
-
   // Returns false once `guess` is good enough, or will get no better.
-  bool improve(std::span<float> guess, std::span<const float> outcome, std::span<float> last_errors) {
-    float worst = 0;
-    float agreement = 0;
-    for (std::size_t link = 0; link < guess.size(); ++link) {
-      const float error = outcome[link] - guess[link];
-      worst = std::max(worst, std::abs(error));
-      agreement += error * std::exchange(last_errors[link], error);
-    }
-    settled_ = worst <= tolerance_ * (rounds_ == kMostRounds ? kSlack : 1);
+  bool improve(std::span<float> guess, std::span<const float> outcome, std::span<float> last_errors, float tolerance) {
+    const auto error = [&](std::size_t link) { return outcome[link] - guess[link]; };
+    const float worst = -least_of(guess.size(), [&](std::size_t link) { return -std::abs(error(link)); });
+    settled_ = worst <= tolerance * (rounds_ == kMostRounds ? kSlack : 1);
     if (settled_ || rounds_ == kMostRounds) return false;
-    if (rounds_++ > 0) step_ = agreement < 0 ? step_ / 2 : std::min(step_ * 1.25F, 1.0F);
-    for (std::size_t link = 0; link < guess.size(); ++link) guess[link] += last_errors[link] * step_;
+    if (rounds_++ > 0) {
+      const bool overshot = sum_of(guess.size(), [&](std::size_t link) { return error(link) * last_errors[link]; }) < 0;
+      step_ = overshot ? step_ / 2 : std::min(step_ * 1.25F, 1.0F);
+    }
+    const float step = step_;
+    for (std::size_t link = 0; link < guess.size(); ++link) {
+      last_errors[link] = error(link);
+      guess[link] += last_errors[link] * step;
+    }
     return true;
   }
 
@@ -105,7 +124,6 @@ class FixedPoint {
   static constexpr int kMostRounds = 48;
   static constexpr float kSlack = 5;  // In the last round.
 
-  float tolerance_;
   float step_ = 1;
   int rounds_ = 0;
   bool settled_ = false;

@@ -62,6 +62,7 @@ void SourceQueues::hear(LoadStep step) {
 
 void SourceQueues::review(Time start, Time end, Changes& changes) {
   if (next_input_ >= end && !backlogged_) return;
+  planned_ = false;
   if (next_input_ < end) take_steps(start, end);
   if (spread_parted_) part_spread();
   const float span = in_us(end - start);
@@ -97,6 +98,7 @@ void SourceQueues::offer() {
 bool SourceQueues::solved() {
   bool on_rotors = true;
   rise_ = 0;
+  planned_ = false;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     Queue& queue = queues_[index];
     const PairRates& demand = demands_[index];
@@ -126,6 +128,7 @@ std::vector<PairShare> SourceQueues::shares() const {
 }
 
 void SourceQueues::plan_service(Time start, bool in_full) {
+  if (std::exchange(planned_, true)) return;
   steady_until_ = next_input_;
   backlogged_ = false;
   for (Queue& queue : queues_) {

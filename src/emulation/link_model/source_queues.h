@@ -72,6 +72,7 @@ class SourceQueues {
   Time next_input_ = kNever;
   Time steady_until_ = kNever;
   float rise_ = 0;
+  bool planned_ = false;
   bool backlogged_ = false;
   bool spread_parted_ = false;  // It has backed up, and so is kept with each destination's own bytes.
 };

@@ -29,10 +29,10 @@ std::size_t StaticSolver::solve(const Excesses& excesses, Duration span) {
   for (const TorId src : excesses.ids()) {
     for (const Excess& queue : excesses[src]) routes_.find(src, queue.dst);
   }
-  FixedPoint search(kLinkTolerance * link_);
+  FixedPoint search;
   do {
     send_all(excesses);
-  } while (search.improve(transit_, arriving_, errors_));
+  } while (search.improve(transit_, arriving_, errors_, kLinkTolerance * link_));
   if (!search.settled()) {
     relay_queues_.forget_loads();
     average_over_time(excesses);
@@ -139,7 +139,9 @@ void StaticSolver::average_over_time(const Excesses& excesses) {
   std::vector<float> mean(transit_.size());
   std::ranges::fill(transit_, 0.0F);
   for (std::size_t hop = 0; hop < 2 * hops; ++hop) {
-    const float weight = hop < hops ? 0 : 1 / static_cast<float>(hops);
+    // Tapered, so that it does not matter where in a wave the mean begins and ends.
+    const float part = (static_cast<float>(hop) + 0.5F) / static_cast<float>(hops) - 1;
+    const float weight = std::max(6 * part * (1 - part), 0.0F) / static_cast<float>(hops);
     for (std::size_t link = 0; link < transit_.size(); ++link) {
       kept_[link] = transit_[link] > link_ * kQueueHops ? link_ * kQueueHops / transit_[link] : 1;
       transit_[link] *= kept_[link];
