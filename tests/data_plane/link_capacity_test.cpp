@@ -9,7 +9,8 @@ namespace {
 // Every `stride`-th ToR sends to the one `shift` further on.
 std::vector<TraceRow> shifted(int tors, int stride, int shift, Rate rate, Duration duration) {
   std::vector<TraceRow> rows;
-  for (int src = 0; src < tors; src += stride) rows.push_back(stream(src, (src + shift) % tors, rate, duration));
+  for (int src = 0; src < tors; src += stride)
+    rows.push_back(stream(src, (src + shift) % tors, rate, duration));
   return rows;
 }
 
@@ -42,7 +43,9 @@ TEST(LinkCapacity, HalfOfTheToRsGetThreeQuartersOfTheirRotors) {
 
 TEST(LinkCapacity, TwoToRsCanFillTheirRotorsWhetherOrNotTheyShareAHost) {
   for (const int other : {1, 5}) {
-    EXPECT_EQ(dropped(fabric_of(9, 0, 8), {stream(0, other, gbps(672), 100ms), stream(other, 0, gbps(672), 100ms)}), Bytes());
+    EXPECT_EQ(
+        dropped(fabric_of(9, 0, 8), {stream(0, other, gbps(672), 100ms), stream(other, 0, gbps(672), 100ms)}),
+        Bytes());
   }
 }
 
@@ -52,7 +55,8 @@ TEST(LinkCapacity, AnOverloadDropsTheSameWhereverItsToRsAre) {
     const auto from_every = [&](int stride) {
       std::vector<TraceRow> rows;
       for (int src = 0; src < tors / 4; ++src)
-        rows.push_back(stream(src * stride, (src + 1) % (tors / 4) * stride, fabric.rotor_link() * 24, 100ms));
+        rows.push_back(
+            stream(src * stride, (src + 1) % (tors / 4) * stride, fabric.rotor_link() * 24, 100ms));
       return dropped(fabric, rows);
     };
     EXPECT_NEAR(ratio(from_every(1), from_every(4)), 1, 0.02) << tors;

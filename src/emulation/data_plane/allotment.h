@@ -21,7 +21,7 @@ struct RotorReach {
 struct UplinkBudget {
   Bytes rotor;
   Bytes statics;
-  Bytes each_slot;     // What one slot of each cycle carries, transit included.
+  Bytes each_slot;     // What one slot of each cycle carries, before each queue's `slot_transit`.
   Bytes pair_relayed;  // The most for any one pair.
   Bytes pair_statics;  // Unless its own routes are known.
   Bytes static_link;

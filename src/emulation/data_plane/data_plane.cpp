@@ -30,16 +30,22 @@ struct DataPlane::Parts {
         paths(site, host),
         dispatcher(site, host, grain, paths, ports, ledger),
         rotor_transit(site.layout.tors_of(host).size(), Rounds(site.fabric).length() * steady_periods(site),
-                      100, RelayLoadNews::margin(site.fabric)),
+                      RelayLoadNews::margin(site.fabric)),
         static_transit(site.layout.tors_of(host).size(), Rounds(site.fabric).length(),
-                       paths.static_relays_percent(), RelayLoadNews::margin(site.fabric)),
+                       RelayLoadNews::margin(site.fabric)),
         relay_news(site),
-        detours(site.fabric, site.layout.tors_of(host).size()),
         loads(LinkModel::suits(site.fabric) ? std::make_unique<LoadExchange>(site, host) : nullptr),
         whole_reads(site, host, arrivals),
-        context{site,          grain,          paths,   dispatcher,
-                rotor_transit, static_transit, detours, loads ? &loads->model() : nullptr,
-                whole_reads,   ledger,         events},
+        context{site,
+                grain,
+                paths,
+                dispatcher,
+                rotor_transit,
+                static_transit,
+                loads ? &loads->model() : nullptr,
+                whole_reads,
+                ledger,
+                events},
         receivers(site, host, grain.piece(), dispatcher, rotor_transit, static_transit, ledger, events),
         ingress(site, host, boot.incarnation, ledger),
         probes(site, host, paths, ports) {
@@ -90,8 +96,8 @@ struct DataPlane::Parts {
   }
 
   void hear_relay_load(RelayLoad load) {
-    rotor_transit.set_most_sending(RelayLoadNews::margin(site.fabric) + load.rotors);
-    static_transit.set_most_sending(RelayLoadNews::margin(site.fabric) + load.statics);
+    rotor_transit.hear_mean(load.rotors);
+    static_transit.hear_mean(load.statics);
   }
 
   const Site& site;
@@ -105,7 +111,6 @@ struct DataPlane::Parts {
   TransitLoad rotor_transit;
   TransitLoad static_transit;
   RelayLoadNews relay_news;
-  DetourLoad detours;
   std::unique_ptr<LoadExchange> loads;  // In a small fabric.
   WholeReads whole_reads;
   SenderContext context;

@@ -79,6 +79,11 @@ StaticRoute Paths::sprayed_route(TorId src, TorId dst) {
   return route;
 }
 
+std::int64_t Paths::static_relays_percent(TorId src, TorId dst) {
+  if (dst == kAllTors) return static_relays_percent_;
+  return std::max<std::int64_t>(std::ssize(sprayed_route(src, dst)) - 1, 0) * 100;
+}
+
 std::optional<SpineId> Paths::any_spine(SpineKind kind) {
   const std::vector<SpineId>& spines = working_[kind];
   if (spines.empty()) return std::nullopt;

@@ -34,8 +34,8 @@ class Paths {
   [[nodiscard]] const Uplinks& uplinks(TorId tor) const { return uplinks_[tor.value - first_.value]; }
   // Working rotor slots a cycle from `src` straight to `dst`.
   [[nodiscard]] std::int64_t rotor_slots(TorId src, TorId dst) const;
-  // Relays on a sprayed static route, in hundredths, from a sample.
-  [[nodiscard]] std::int64_t static_relays_percent() const { return static_relays_percent_; }
+  // Relays on a sprayed static route, in hundredths, from a sample. `dst` may be kAllTors.
+  std::int64_t static_relays_percent(TorId src, TorId dst);
 
   // A pair's routes leave by different uplinks, but many arrive by the same downlink, and so share it.
   struct StaticFan {

@@ -86,6 +86,7 @@ void Sender::paths_changed() {
     queue.rotor_slots = fresh.rotor_slots;
     queue.circuits = fresh.circuits;
     queue.static_links = 0;
+    queue.static_relays = -1;
   }
 }
 
@@ -249,11 +250,7 @@ void Sender::send_frames(bool on_all_circuits) {
     any_done |= !queue.busy();
   }
   if (any_done) {
-    std::erase_if(queues_, [&](const SendQueue& queue) {
-      if (queue.busy() || queue.incoming > Bytes()) return false;
-      context_.detours.stop_sending(queue.dst, queue.detours);
-      return true;
-    });
+    std::erase_if(queues_, [](const SendQueue& queue) { return !queue.busy() && queue.incoming == Bytes(); });
   }
   frames_start_ = kNever;
   if (on_all_circuits || idle()) circuit_frames_start_ = kNever;

@@ -6,7 +6,6 @@
 
 #include "agents/tor/tor_driver.h"
 #include "emulation/data_plane/circuit_ports.h"
-#include "emulation/data_plane/detour_load.h"
 #include "emulation/data_plane/pair_flows.h"
 #include "emulation/data_plane/send_span.h"
 #include "emulation/data_plane/transit_load.h"
@@ -27,8 +26,8 @@ struct SendQueue {
   std::uint8_t static_links =
       0;  // That its routes can fill. 0 unless its flows have sent enough to make it worth finding out.
   std::int32_t rotor_slots = 0;
-  DetourLoad::Share detours = 0;
-  Bytes incoming;  // Still to arrive in this step.
+  std::int32_t static_relays = -1;  // On its routes, in hundredths, once it has used them.
+  Bytes incoming;                   // Still to arrive in this step.
   Bytes queued;
   std::unique_ptr<PairFlows> flows;  // At the servers.
   EnumArray<Path, Bytes> unframed;   // Sent, and not yet in a frame.
@@ -46,8 +45,7 @@ struct SenderContext {
   Dispatcher& dispatcher;
   TransitLoad& rotor_transit;
   TransitLoad& static_transit;
-  DetourLoad& detours;
-  const LinkModel* links;  // If there is one, it replaces those three estimates.
+  const LinkModel* links;  // If there is one, it replaces those two estimates.
   ArrivalListener& arrivals;
   Ledger& ledger;
   EventLog& events;
@@ -143,6 +141,7 @@ class alignas(64) Sender {
   void limit_to_servers(const Slice& slice);
   [[nodiscard]] Duration until_a_flow_ends(const Slice& slice) const;
   [[nodiscard]] Duration until_backlog_clears(const Slice& slice) const;
+  Bytes static_relaying(SendQueue& queue, Bytes sent);
   void carry_out(const Slice& slice);
   Bytes pull_flows(SendQueue& queue, Allotment& allotment, Time end);
   void finish_flow(TorId dst, FlowId flow, Bytes size, Time at, bool on_rotors);

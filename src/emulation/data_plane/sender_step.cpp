@@ -89,7 +89,7 @@ void Sender::open_queues(Time start, Time end) {
   std::size_t opened = 0;
   for (SendQueue& queue : queues_) {
     const std::int64_t unfit = std::max(queue.incoming - each_circuit * queue.circuits, Bytes()).value;
-    const bool opens = (unfit | queue.queued.value | queue.detours | static_cast<std::int64_t>(flows_) |
+    const bool opens = (unfit | queue.queued.value | static_cast<std::int64_t>(flows_) |
                         std::int64_t{std::exchange(queue.loses_circuit, false)}) != 0;
     const Bytes carried = queue.incoming * std::int64_t{!opens};
     queue.active = queue.incoming > Bytes();
@@ -103,9 +103,11 @@ void Sender::open_queues(Time start, Time end) {
 }
 
 UplinkBudget Sender::budget(Duration span) const {
-  return {.rotor = std::max(uplinks_.rotor - rotor_transit_, Rate()) * span,
+  const Bytes rotor = std::max(uplinks_.rotor - rotor_transit_, Rate()) * span;
+  return {.rotor = rotor,
           .statics = std::max(uplinks_.statics - static_transit_, Rate()) * span,
-          .each_slot = uplinks_.rotor * span / std::max<std::int64_t>(uplinks_.reach.slots, 1),
+          .each_slot = (context_.links != nullptr ? uplinks_.rotor * span : rotor) /
+                       std::max<std::int64_t>(uplinks_.reach.slots, 1),
           .pair_relayed = uplinks_.pair_relayed * span,
           .pair_statics = uplinks_.pair_statics * span,
           .static_link = context_.site.fabric.link * span,
@@ -117,14 +119,12 @@ UplinkBudget Sender::budget(Duration span) const {
 // Flows ask for all that the servers could bring, so that what they get is a rate, whatever their size.
 void Sender::plan(const Slice& slice) {
   const Bytes each_circuit = circuit_capacity(slice.start, slice.end());
-  const DetourLoad::Stretch detours(context_.detours, slice.span);
   auto allotment = context_.allotments.begin();
   for (const SendQueue* queue : context_.open) {
     Bytes wanted = queue->queued + slice.part_of(queue->incoming);
     if (queue->flows) wanted += queue->flows->offer(slice.span);
     const Bytes carried = std::min(wanted, each_circuit * queue->circuits);
     *allotment = {.unserved = wanted - carried,
-                  .slot_transit = detours.transit(queue->dst, queue->detours, wanted - carried),
                   .rotor_slots = queue->rotor_slots,
                   .static_links = queue->static_links,
                   .spread = queue->dst == kAllTors,
@@ -181,10 +181,18 @@ Duration Sender::until_backlog_clears(const Slice& slice) const {
   return Duration(mul_div(slice.span.count(), queued_.value, (queued_ + spare).value) + 1);
 }
 
+// What other ToRs pass on, of bytes that the queue sent on static spines.
+Bytes Sender::static_relaying(SendQueue& queue, Bytes sent) {
+  if (context_.links != nullptr) return {};
+  if (queue.static_relays < 0)
+    queue.static_relays = static_cast<std::int32_t>(context_.paths.static_relays_percent(tor_, queue.dst));
+  return sent * queue.static_relays / 100;
+}
+
 void Sender::carry_out(const Slice& slice) {
-  DetourLoad::Stretch detours(context_.detours, slice.span);
   EnumArray<Path, Bytes> sent;
   Bytes queued;
+  Bytes relaying;
   for (std::size_t index = 0; index < context_.open.size(); ++index) {
     SendQueue& queue = *context_.open[index];
     Allotment& allotment = context_.allotments[index];
@@ -200,12 +208,11 @@ void Sender::carry_out(const Slice& slice) {
     }
     gather(queue, slice, allotment);
     queued += queue.queued;
-    // The receiver of flows knows better what they crowd out.
-    detours.set_sending(queue.dst, queue.detours,
-                        queue.patient ? Bytes() : allotment.sent[Path::kRotorRelayed]);
+    if (allotment.sent[Path::kStatic] > Bytes())
+      relaying += static_relaying(queue, allotment.sent[Path::kStatic]);
   }
   context_.rotor_transit.set_sending(index_, sent[Path::kRotorRelayed] / slice.span);
-  context_.static_transit.set_sending(index_, sent[Path::kStatic] / slice.span);
+  context_.static_transit.set_sending(index_, std::min(relaying / slice.span, kMostLoad));
   fit_buffer(slice.span, sent[Path::kRotorDirect], queued);
 }
 

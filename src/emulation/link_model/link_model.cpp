@@ -212,7 +212,8 @@ void LinkModel::publish() {
     TorRates& rates = *next++;
     rates.slot_transit.resize(site_.fabric.tors);
     rotors_.transit(tor, rates.slot_transit);
-    rates.rotor_transit = std::accumulate(rates.slot_transit.begin(), rates.slot_transit.end(), Rate(), std::plus<Rate>());
+    rates.rotor_transit =
+        std::accumulate(rates.slot_transit.begin(), rates.slot_transit.end(), Rate(), std::plus<Rate>());
     rates.static_transit = Rate(static_cast<std::int64_t>(statics_.transit(tor)));
     rates.shares = sources_[tor].shares();
   }

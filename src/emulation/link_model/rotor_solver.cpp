@@ -38,12 +38,14 @@ void RotorSolver::set_outages(const Outages& outages) {
 std::size_t RotorSolver::solve(Demands& demands, Duration span, Excesses& left) {
   work_ = 0;
   std::fill(lossy_.begin(), lossy_.end(), false);
-  const float least_tolerance = kTolerance * in_mbps(fabric_.rotor_link()) / static_cast<float>(topology_.rotor_slots());
+  const float least_tolerance =
+      kTolerance * in_mbps(fabric_.rotor_link()) / static_cast<float>(topology_.rotor_slots());
   FixedPoint search;
   // While every ToR has room to spare, so has each of its links, and a rough answer changes little.
   do {
     send_all(demands, left);
-  } while (search.improve(transit_, arriving_, errors_, std::max(least_tolerance, headroom_ / static_cast<float>(8 * tors_))));
+  } while (search.improve(transit_, arriving_, errors_,
+                          std::max(least_tolerance, headroom_ / static_cast<float>(8 * tors_))));
   if (find_losses(span)) send_all(demands, left);
   if (search.settled()) transit_ = arriving_;
   return work_;
@@ -51,7 +53,8 @@ std::size_t RotorSolver::solve(Demands& demands, Duration span, Excesses& left) 
 
 void RotorSolver::transit(TorId from, std::span<ShortRate> rates) const {
   for (const TorId to : lossy_.ids())
-    rates[to.value].value = static_cast<std::int32_t>(std::min(transit_[at(from, to)], capacity_[at(from, to)]));
+    rates[to.value].value =
+        static_cast<std::int32_t>(std::min(transit_[at(from, to)], capacity_[at(from, to)]));
 }
 
 // In tiles, since a column of 256 links falls into a few sets of the cache.
@@ -136,7 +139,8 @@ void RotorSolver::spray(std::span<Excess> queues) {
       add_to(into(elastic_, queue.dst));
     } else if (lossy_[queue.dst]) {
       const std::span<const float> loss = into(loss_, queue.dst);
-      queue.demand->relayed.lost += sum_of(tors_, [&](std::size_t relay) { return free_[relay] * loss[relay]; }) * sent / pool;
+      queue.demand->relayed.lost +=
+          sum_of(tors_, [&](std::size_t relay) { return free_[relay] * loss[relay]; }) * sent / pool;
     }
     queue.demand->relayed.sent += sent;
     queue.wanted -= sent;

@@ -58,10 +58,10 @@ class RotorSolver {
   std::vector<float> loss_;  // A share of the rest.
   RelayQueues queues_;
 
-  IdVector<TorId, bool> lossy_;     // By destination.
+  IdVector<TorId, bool> lossy_;       // By destination.
   IdVector<TorId, char> queued_for_;  // Whether a relay may have a queue for it.
-  std::span<float> free_;         // Of the links from one ToR.
-  std::vector<float> for_statics_;  // Of its queues.
+  std::span<float> free_;             // Of the links from one ToR.
+  std::vector<float> for_statics_;    // Of its queues.
   UplinkTurns turns_;
   float headroom_ = 0;
   std::size_t work_ = 0;

@@ -25,7 +25,8 @@ float fold(std::size_t count, float none, auto&& join, auto&& term) {
   std::size_t index = 0;
   for (; index + lanes.size() <= count; index += lanes.size()) {
 #pragma GCC unroll 8
-    for (std::size_t lane = 0; lane < lanes.size(); ++lane) lanes[lane] = join(lanes[lane], term(index + lane));
+    for (std::size_t lane = 0; lane < lanes.size(); ++lane)
+      lanes[lane] = join(lanes[lane], term(index + lane));
   }
   for (; index < count; ++index) none = join(none, term(index));
   return std::accumulate(lanes.begin(), lanes.end(), none, join);
@@ -101,13 +102,15 @@ class UplinkTurns {
 class FixedPoint {
  public:
   // Returns false once `guess` is good enough, or will get no better.
-  bool improve(std::span<float> guess, std::span<const float> outcome, std::span<float> last_errors, float tolerance) {
+  bool improve(std::span<float> guess, std::span<const float> outcome, std::span<float> last_errors,
+               float tolerance) {
     const auto error = [&](std::size_t link) { return outcome[link] - guess[link]; };
     const float worst = -least_of(guess.size(), [&](std::size_t link) { return -std::abs(error(link)); });
     settled_ = worst <= tolerance * (rounds_ == kMostRounds ? kSlack : 1);
     if (settled_ || rounds_ == kMostRounds) return false;
     if (rounds_++ > 0) {
-      const bool overshot = sum_of(guess.size(), [&](std::size_t link) { return error(link) * last_errors[link]; }) < 0;
+      const bool overshot =
+          sum_of(guess.size(), [&](std::size_t link) { return error(link) * last_errors[link]; }) < 0;
       step_ = overshot ? step_ / 2 : std::min(step_ * 1.25F, 1.0F);
     }
     const float step = step_;
