@@ -13,11 +13,11 @@ namespace heliostat {
 class RelayLoadNews {
  public:
   explicit RelayLoadNews(const Site& site)
-      : least_change_(site.fabric.link / 2),
+      : least_change_(margin(site.fabric)),
         sustained_gap_(kGapForEachHost * static_cast<std::int64_t>(site.layout.hosts)) {}
 
-  // The most by which a load that was passed on twice can be too low.
-  static Rate margin(const Fabric& fabric) { return fabric.link; }
+  // The most by which a load can change without being told.
+  static Rate margin(const Fabric& fabric) { return fabric.link / 4; }
 
   // Calls `tell(load)` if that is due, and returns when to ask again.
   Time advance(Time now, RelayLoad load, auto&& tell) {

@@ -47,7 +47,8 @@ class TransitLoad {
     Account& account = tors_[tor];
     fade(account, now);
     // Until there is news, the fabric is taken to move as this host does.
-    const Rate expected = std::max(fabric_mean_ + std::min(mean_sending() - own_mean_then_, margin_), Rate());
+    const Rate expected = std::max(
+        fabric_mean_ + std::clamp(mean_sending() - own_mean_then_, Rate() - margin_, margin_), Rate());
     const Rate load = expected + account.unexpected / memory_;
     account.unexpected -= expected * span;
     return std::max(load, Rate());
