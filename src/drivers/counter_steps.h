@@ -1,8 +1,9 @@
 #pragma once
 
-#include <map>
+#include <algorithm>
 
 #include "agents/tor/tor_driver.h"
+#include "base/work_list.h"
 #include "protocol/read_schedule.h"
 
 namespace heliostat {
@@ -16,10 +17,15 @@ class CounterSteps {
       : schedule_(site, site.layout.host_of(self)),
         self_(self),
         arrivals_(arrivals),
-        told_until_(step_end(now)) {}
+        told_until_(step_end(now)),
+        counted_(site.fabric.tors),
+        active_(site.fabric.tors) {}
 
   [[nodiscard]] const ReadSchedule& schedule() const { return schedule_; }
-  void count(TorId dst, Bytes bytes) { counted_[dst] = std::min(counted_[dst] + bytes, kMaxRunBytes); }
+  void count(TorId dst, Bytes bytes) {
+    counted_[dst] = std::min(counted_[dst] + bytes, kMaxRunBytes);
+    active_.add(dst);
+  }
 
   // Ends a read, which covered `span`. It is added to the next if no step has ended since the last.
   void end_read(Time now, Duration span) {
@@ -30,11 +36,13 @@ class CounterSteps {
     // After a silence, what has been counted is not stretched over it.
     const Duration told = std::min(end - start, measured_ + 2 * schedule_.period());
     runs_.clear();
-    for (const auto& [dst, bytes] : std::exchange(counted_, {})) {
+    active_.drain([&](TorId dst) {
+      const Bytes bytes = std::exchange(counted_[dst], {});
       const __int128 scaled = static_cast<__int128>(bytes.value) * told.count() / measured_.count();
       runs_.push_back(
           {dst, Bytes(static_cast<std::int64_t>(std::min<__int128>(scaled, kMaxRunBytes.value)))});
-    }
+    });
+    std::ranges::sort(runs_, {}, &ArrivalRun::dst);
     measured_ = {};
     arrivals_.arrived(self_, end - told, end, runs_);
   }
@@ -50,7 +58,8 @@ class CounterSteps {
   TorId self_;
   ArrivalListener& arrivals_;
   Time told_until_;
-  std::map<TorId, Bytes> counted_;
+  IdVector<TorId, Bytes> counted_;
+  WorkList<TorId> active_;
   Duration measured_{};
   std::vector<ArrivalRun> runs_;  // Of the last step.
 };

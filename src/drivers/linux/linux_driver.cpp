@@ -7,6 +7,13 @@
 namespace heliostat {
 namespace {
 
+// A read of the counters costs about 50 us, and 1 us for each active destination; more for each of thousands.
+// Reads are spaced to match. journal/linux-tors.md has the figures.
+constexpr Duration kShortestReadGap = 1ms;
+constexpr Duration kReadGapPerDestination = 4us;
+constexpr std::int64_t kManyDestinations = 1024;
+constexpr int kGapsPerLongRead = 3;
+
 class LinuxDriver final : public TorDriver {
  public:
   LinuxDriver(const Site& site, TorId self, Duration drain, Steering steering, Netlink route,
@@ -46,10 +53,8 @@ class LinuxDriver final : public TorDriver {
   }
 
   Time advance(Time now, Outbox& out) override {
-    if (now >= counters_due()) {
-      check(steering_.mend());
-      read_counters();
-    }
+    check(steering_.mend());
+    if (now >= counters_due()) read_counters();
     std::ranges::move(steering_.take_notes(), std::back_inserter(out.notes));
     if (now >= queues_due_) read_queues();
     return std::min(counters_due(), queues_due_);
@@ -91,13 +96,22 @@ class LinuxDriver final : public TorDriver {
 
   // A read that follows a late one too closely would show mostly noise.
   [[nodiscard]] Time counters_due() const {
-    return steps_.schedule().read_after(read_at_ + steps_.schedule().period() / 2);
+    const Duration period = steps_.schedule().period();
+    return steps_.schedule().read_after(read_at_ + (period * std::max<std::int64_t>(read_gap_ / period, 1)) -
+                                        (period / 2));
   }
 
   void read_counters() {
-    check(steering_.read_counters([&](TorId dst, Bytes bytes) { steps_.count(dst, bytes); }));
+    const Time began = clock_();
+    std::int64_t active = 0;
+    check(steering_.read_counters([&](TorId dst, Bytes bytes) {
+      ++active;
+      if (bytes > Bytes()) steps_.count(dst, bytes);
+    }));
     const Time before = std::exchange(read_at_, clock_());
     steps_.end_read(read_at_, read_at_ - before);
+    read_gap_ = active < kManyDestinations ? kShortestReadGap + (active * kReadGapPerDestination)
+                                           : kGapsPerLongRead * (read_at_ - began);
   }
 
   // A packet may have passed the rule and not be in the queue yet, or have left the queue and not the card.
@@ -131,6 +145,7 @@ class LinuxDriver final : public TorDriver {
   std::function<Time()> clock_;
   std::vector<std::optional<Time>> drains_;  // For each uplink that drains, since when its queue is empty.
   Time read_at_;
+  Duration read_gap_{};
   CounterSteps steps_;
   std::map<unsigned, Bytes> queues_;
   Time queues_due_ = kLongAgo;

@@ -147,8 +147,7 @@ Result<> Steering::read_counters(const std::function<void(TorId, Bytes)>& each) 
         std::exchange(counter.seen_in, reads_) + 1 < reads_ && now > counter.changed_at + kCounterLife / 2;
     if (was_gone || bytes - counter.bytes < Bytes()) counter.bytes = {};
     const Bytes sent = bytes - std::exchange(counter.bytes, bytes);
-    if (sent == Bytes()) return;
-    counter.changed_at = now;
+    if (sent > Bytes()) counter.changed_at = now;
     each(TorId(dst), sent);
   });
   return read || table_.disturbed() ? Result<>() : read;

@@ -26,7 +26,7 @@ class Steering {
   Result<> lease(std::uint32_t uplink, Time end, Duration least_gain);
   // Follows what has happened to the table and the interfaces. It costs two system calls if nothing has.
   Result<> mend();
-  // Passes on the bytes sent to each ToR since the last call, by any path. Idle ToRs cost nothing.
+  // Passes on the bytes sent since the last call, by any path, to each ToR that has a counter.
   Result<> read_counters(const std::function<void(TorId, Bytes)>& each);
 
   // Those that work.

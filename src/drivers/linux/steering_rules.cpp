@@ -39,10 +39,10 @@ std::string address_map(const RealTors& tors, TorId self, const std::string& fam
 // the receiver takes them as its own.
 std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::string, LinkState>& links) {
   std::string text = fmt::format(
-      "set {} {{ type mark; flags dynamic, timeout; timeout {}ms; }}\n"
-      "map {} {{ typeof meta time . meta mark . symhash mod {} : meta mark; }}\n"
-      "set {} {{ typeof meta time . meta mark; flags timeout; }}\n"
-      "chain divert {{}}\n",
+      "set {0} {{ type mark; flags dynamic, timeout; timeout {1}ms; gc-interval 100ms; }}\n"
+      "map {2} {{ typeof meta time . meta mark . symhash mod {3} : meta mark; }}\n"
+      "set {4} {{ typeof meta time . meta mark; flags timeout; }}\n"
+      "chain divert {{ update @{0} {{ meta mark counter }}; }}\n",
       kCountersSet, kCounterLife / 1ms, kCircuitsMap, kFlowBuckets, kLeasesSet);
   std::string uplinks;
   for (std::size_t uplink = 0; uplink < tors[self].circuit_interfaces.size(); ++uplink) {
@@ -53,9 +53,7 @@ std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::st
   std::string rules;
   for (const std::string family : {"ip", "ip6"}) {
     text += address_map(tors, self, family);
-    rules +=
-        fmt::format("meta mark set {0} daddr map @{0}_tors update @{1} {{ meta mark counter }} goto divert\n",
-                    family, kCountersSet);
+    rules += fmt::format("meta mark set {0} daddr map @{0}_tors goto divert\n", family);
   }
   const auto hook = [&](const std::vector<std::string>& names, std::string_view job, std::string_view kind,
                         std::string_view body) {

@@ -14,7 +14,7 @@ inline constexpr std::uint32_t kFlowBuckets = 64;
 // A lease is one element for each such slot of the date.
 inline constexpr Duration kLeaseSlot{1 << 24};
 // A destination's counter goes when it has been idle for this long.
-inline constexpr Duration kCounterLife = 500ms;
+inline constexpr Duration kCounterLife = 40ms;
 
 inline constexpr const char* kCircuitsMap = "circuits";
 inline constexpr const char* kLeasesSet = "leases";
