@@ -36,6 +36,10 @@ Result<simdjson::dom::element> parse_value(const GnmiUpdate& update) {
   return failed("its value of {} is not JSON", update.path);
 }
 
+struct NameHash : std::hash<std::string_view> {
+  using is_transparent = void;
+};
+
 class Codec final : public OcsCodec {
  public:
   explicit Codec(const DeviceSettings& device) : model_(device.model), cabling_(device.cabling) {
@@ -113,6 +117,8 @@ class Codec final : public OcsCodec {
 
   [[nodiscard]] GnmiSet write(const ConfigChanges& changes) const override {
     GnmiSet set{.scope = {model_.target, model_.origin}};
+    set.deletes.reserve(changes.disconnect.size());
+    set.updates.reserve(changes.block.size() + changes.connect.size());
     for (const auto& [src, peer] : changes.disconnect) {
       set.deletes.push_back(
           connection_path_.fill(cabling_[src].a, peer.tor == kNoTor ? peer.uncabled : cabling_[peer.tor].b));
@@ -132,7 +138,7 @@ class Codec final : public OcsCodec {
     return found == by_name_.end() ? std::nullopt : std::optional(found->second);
   }
   [[nodiscard]] Peer peer_named(std::string_view name) const {
-    const std::optional<SwitchPort> port = port_named(name);
+    const std::optional<SwitchPort> port = name.empty() ? std::nullopt : port_named(name);
     return port && port->receives ? Peer{port->tor} : Peer{.uncabled = std::string(name)};
   }
   [[nodiscard]] PortStatus status_named(std::string_view name) const {
@@ -165,7 +171,7 @@ class Codec final : public OcsCodec {
 
   const OcsModel& model_;
   const Cabling& cabling_;
-  boost::unordered_flat_map<std::string_view, SwitchPort> by_name_;
+  boost::unordered_flat_map<std::string, SwitchPort, NameHash, std::equal_to<>> by_name_;
   const LeafFinder peers_{model_.peer_path};
   const LeafFinder statuses_{model_.status_path};
   const TextTemplate connection_path_ = connection_template(model_.connection_path);

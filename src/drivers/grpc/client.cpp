@@ -1,6 +1,9 @@
+#include <grpcpp/impl/client_unary_call.h>
+
 #include <functional>
 
 #include "drivers/grpc/messages.h"
+#include "drivers/grpc/set_bytes.h"
 
 namespace heliostat::grpc_module {
 namespace {
@@ -81,29 +84,26 @@ class Client final : public GnmiTarget {
     arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
     arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
     arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+    arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+    arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kWindowBytes);
+    arguments.SetInt(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kWindowBytes);
     arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveMs);
     arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, static_cast<int>(endpoint_.timeout.count()));
     arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
     const auto credentials =
         endpoint_.tls ? grpc::SslCredentials({endpoint_.authority, endpoint_.key, endpoint_.certificate})
                       : grpc::InsecureChannelCredentials();
-    stub_ = gnmi::gNMI::NewStub(grpc::CreateCustomChannel(endpoint_.address, credentials, arguments));
+    channel_ = grpc::CreateCustomChannel(endpoint_.address, credentials, arguments);
+    stub_ = gnmi::gNMI::NewStub(channel_);
   }
 
   GnmiResult<GnmiTime> set(const GnmiSet& set, const GnmiPatience& patience) override {
-    InArena<gnmi::SetRequest> request;
-    encode_scope(set.scope, *request.get());
-    encode_changes(set, 0, *request.get());
-    if (set.election) {
-      gnmi::Uint128& id = *request->add_extension()->mutable_master_arbitration()->mutable_election_id();
-      id.set_high(set.election->high);
-      id.set_low(set.election->low);
-    }
     Call call(endpoint_, patience);
-    InArena<gnmi::SetResponse> response;
-    if (const grpc::Status status = stub_->Set(call.get(), *request.get(), response.get()); !status.ok())
-      return error_of(status);
-    return response->timestamp();
+    grpc::ByteBuffer response;
+    const grpc::internal::RpcMethod method(kSetMethod, grpc::internal::RpcMethod::NORMAL_RPC);
+    const grpc::Status status =
+        grpc::internal::BlockingUnaryCall(channel_.get(), method, call.get(), encode_set(set), &response);
+    return status.ok() ? decode_set_time(response) : error_of(status);
   }
 
   GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
@@ -128,6 +128,7 @@ class Client final : public GnmiTarget {
 
  private:
   GnmiEndpoint endpoint_;
+  std::shared_ptr<grpc::Channel> channel_;
   std::unique_ptr<gnmi::gNMI::Stub> stub_;
 };
 

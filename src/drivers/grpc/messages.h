@@ -15,6 +15,8 @@ std::unique_ptr<GnmiTarget> make_client(const GnmiEndpoint& endpoint);
 std::unique_ptr<GnmiServer> make_server(const GnmiEndpoint& endpoint, GnmiTarget& target);
 
 inline constexpr int kMostMessageBytes = 64 << 20;
+// A burst fits in one window and one frame, so nothing waits for flow control or pings to measure it.
+inline constexpr int kWindowBytes = 4 << 20;
 
 inline std::string_view take_until(std::string_view& text, auto... ends) {
   const std::string_view taken = text.substr(0, std::min({text.find(ends)...}));
@@ -42,7 +44,7 @@ inline void encode(std::string_view text, gnmi::Path& path) {
   }
 }
 
-// Into a SetRequest or a Notification, whose prefix stands for so many letters of each path.
+// Into a Notification, whose prefix stands for so many letters of each path.
 void encode_changes(const auto& changes, std::size_t prefix, auto& message) {
   for (const std::string_view path : changes.deletes) encode(path.substr(prefix), *message.add_delete_());
   for (const GnmiUpdate& update : changes.updates) {

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "drivers/grpc/messages.h"
+#include "drivers/grpc/set_bytes.h"
 
 namespace heliostat::grpc_module {
 namespace {
@@ -53,6 +54,11 @@ std::jthread stop_when_abandoned(const grpc::ServerContext& context, std::stop_s
 class Server final : public GnmiServer, gnmi::gNMI::Service {
  public:
   Server(const GnmiEndpoint& endpoint, GnmiTarget& target) : target_(target) {
+    constexpr int kSetIndex = 2;  // Among the service's methods.
+    // NOLINTNEXTLINE(cppcoreguidelines-owning-memory): the service takes it.
+    MarkMethodStreamed(kSetIndex,
+                       new grpc::internal::StreamedUnaryHandler<grpc::ByteBuffer, grpc::ByteBuffer>(
+                           [this](grpc::ServerContext* /*context*/, auto* call) { return take_set(*call); }));
     grpc::SslServerCredentialsOptions tls(endpoint.authority.empty()
                                               ? GRPC_SSL_DONT_REQUEST_CLIENT_CERTIFICATE
                                               : GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
@@ -64,6 +70,9 @@ class Server final : public GnmiServer, gnmi::gNMI::Service {
                                                              : grpc::InsecureServerCredentials())
             .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
             .AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0)
+            .AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0)
+            .AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kWindowBytes)
+            .AddChannelArgument(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kWindowBytes)
             .SetMaxReceiveMessageSize(kMostMessageBytes)
             .SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 4)  // Fewer start a thread for most calls.
             .RegisterService(this)
@@ -102,32 +111,12 @@ class Server final : public GnmiServer, gnmi::gNMI::Service {
     return grpc::Status::OK;
   }
 
-  grpc::Status Set(grpc::ServerContext* /*context*/, const gnmi::SetRequest* request,
-                   gnmi::SetResponse* response) override {
-    if (!request->union_replace().empty()) return not_done("union_replace is not supported");
-    GnmiSet set;
-    take_scope(request->prefix(), request->update().empty() ? request->prefix() : request->update(0).path(),
-               set.scope);
-    for (const gnmi::Update& update : request->replace())
-      set.updates.push_back(decode(decode("", request->prefix()), update));
-    decode_changes(*request, set);
-    for (const gnmi::Extension& extension : request->extension()) {
-      const gnmi::Uint128& id = extension.master_arbitration().election_id();
-      if (extension.has_master_arbitration()) set.election = {id.high(), id.low()};
-    }
-    const GnmiResult<GnmiTime> time = target_.set(set, {});
-    if (!time) return status_of(time.error());
-
-    response->set_timestamp(*time);
-    if (request->has_prefix()) *response->mutable_prefix() = request->prefix();
-    const auto done = [&](const gnmi::Path& path, gnmi::UpdateResult::Operation operation) {
-      gnmi::UpdateResult& result = *response->add_response();
-      *result.mutable_path() = path;
-      result.set_op(operation);
-    };
-    for (const gnmi::Path& path : request->delete_()) done(path, gnmi::UpdateResult::DELETE);
-    for (const gnmi::Update& update : request->replace()) done(update.path(), gnmi::UpdateResult::REPLACE);
-    for (const gnmi::Update& update : request->update()) done(update.path(), gnmi::UpdateResult::UPDATE);
+  grpc::Status take_set(grpc::ServerUnaryStreamer<grpc::ByteBuffer, grpc::ByteBuffer>& call) {
+    grpc::ByteBuffer request;
+    if (!call.Read(&request)) return {grpc::StatusCode::INVALID_ARGUMENT, "a Set needs a request"};
+    const GnmiResult<grpc::ByteBuffer> response = answer_set(request, target_);
+    if (!response) return status_of(response.error());
+    call.WriteLast(*response, {});
     return grpc::Status::OK;
   }
 

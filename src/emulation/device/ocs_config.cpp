@@ -119,11 +119,12 @@ GnmiResult<> OcsConfig::update(const GnmiUpdate& change) {
   const std::optional<SwitchPort> port =
       parse_port_name(block_path_.match(plain).value_or(""), blocked_.size());
   if (!port || port->receives) return no_such_path(change.path);
-  const std::string value = simdjson::minify(HELIO_TRY(unwrap(change, "config_status")));
-  if (value != model_.block_value && value != model_.unblock_value)
+  const simdjson::dom::element value = HELIO_TRY(unwrap(change, "config_status"));
+  std::string_view word;
+  if (value.get(word) != simdjson::SUCCESS || (word != "force_blocked" && word != "normal"))
     return invalid(fmt::format("{} must be {} or {}", change.path, model_.block_value, model_.unblock_value));
   remember(port->tor);
-  blocked_[port->tor] = value == model_.block_value;
+  blocked_[port->tor] = word != "normal";
   return {};
 }
 

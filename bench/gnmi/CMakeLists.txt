@@ -1,0 +1,7 @@
+add_executable(gnmi_bench gnmi_bench.cpp)
+target_link_libraries(gnmi_bench PRIVATE heliostat_drivers heliostat_runtime benchmark::benchmark_main)
+if(MIMALLOC)
+  target_link_libraries(gnmi_bench PRIVATE ${MIMALLOC})
+endif()
+set_target_properties(gnmi_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+add_dependencies(gnmi_bench heliostat)

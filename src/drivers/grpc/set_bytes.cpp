@@ -1,0 +1,234 @@
+#include "drivers/grpc/set_bytes.h"
+
+#include <protozero/pbf_reader.hpp>
+#include <protozero/pbf_writer.hpp>
+
+#include "drivers/grpc/messages.h"
+
+namespace heliostat::grpc_module {
+namespace {
+
+using protozero::pbf_reader;
+using protozero::pbf_writer;
+using Request = gnmi::SetRequest;
+using Response = gnmi::SetResponse;
+
+constexpr std::size_t kUsualPathLetters = 112;
+constexpr std::size_t kParserPadding = 64;  // Spares simdjson a copy.
+
+grpc::ByteBuffer buffer_of(std::string bytes) {
+  auto* owner =
+      new std::string(std::move(bytes));  // NOLINT(cppcoreguidelines-owning-memory): the slice frees it.
+  const grpc::Slice slice(
+      owner->data(), owner->size(),
+      [](void* each) { std::default_delete<std::string>()(static_cast<std::string*>(each)); }, owner);
+  return {&slice, 1};
+}
+
+template <class T>
+GnmiResult<T> read_message(const grpc::ByteBuffer& buffer, const auto& read) {
+  grpc::Slice slice;
+  if (!buffer.TrySingleSlice(&slice).ok()) static_cast<void>(buffer.DumpToSingleSlice(&slice));
+  try {
+    return read(pbf_reader(reinterpret_cast<const char*>(slice.begin()), slice.size()));
+  } catch (const protozero::exception&) {
+    return std::unexpected(GnmiError{GnmiError::Code::kInvalidArgument, "a Set's message is malformed"});
+  }
+}
+
+// Moves to the next field that holds text or a message.
+bool next_bytes(pbf_reader& message, int& field, std::string_view& bytes) {
+  for (; message.next(); message.skip()) {
+    if (message.wire_type() != protozero::pbf_wire_type::length_delimited) continue;
+    field = static_cast<int>(message.tag());
+    const protozero::data_view view = message.get_view();
+    bytes = {view.data(), view.size()};
+    return true;
+  }
+  return false;
+}
+
+void each_field(pbf_reader message, const auto& take) {
+  std::string_view bytes;
+  for (int field = 0; next_bytes(message, field, bytes);) take(field, bytes);
+}
+void each_field(std::string_view message, const auto& take) {
+  each_field(pbf_reader(message.data(), message.size()), take);
+}
+
+// A field that holds `size` bytes, which follow.
+void open_field(std::string& out, int field, std::size_t size) {
+  out.push_back(static_cast<char>((field << 3) | 2));
+  protozero::add_varint_to_buffer(&out, size);
+}
+void put_field(std::string& out, int field, std::string_view bytes) {
+  open_field(out, field, bytes.size());
+  out.append(bytes);
+}
+std::size_t field_size(std::size_t size) { return 1 + protozero::length_of_varint(size) + size; }
+
+// Neighbouring paths mostly differ in one key's value, so the elements before it are encoded once.
+class PathWriter {
+ public:
+  std::string_view bytes_of(std::string_view path) {
+    const std::size_t branch = path.substr(0, path.find('[')).rfind('/');
+    if (path.empty()) return {};
+    if (path.substr(0, branch) != branch_) {
+      branch_ = path.substr(0, branch);
+      bytes_.clear();
+      add_elements(branch_);
+      branch_bytes_ = bytes_.size();
+    }
+    bytes_.resize(branch_bytes_);
+    add_elements(path.substr(branch));
+    return bytes_;
+  }
+
+ private:
+  void add_elements(std::string_view text) {
+    while (skip(text, '/')) {
+      element_.clear();
+      put_field(element_, gnmi::PathElem::kNameFieldNumber, take_until(text, '/', '['));
+      while (skip(text, '[')) {
+        const std::string_view key = take_until(text, '=');
+        skip(text, '=');
+        const std::string_view value = take_until(text, ']');
+        skip(text, ']');
+        open_field(element_, gnmi::PathElem::kKeyFieldNumber,
+                   field_size(key.size()) + field_size(value.size()));
+        put_field(element_, gnmi::PathElem::Key::kKeyFieldNumber, key);
+        put_field(element_, gnmi::PathElem::Key::kValueFieldNumber, value);
+      }
+      put_field(bytes_, gnmi::Path::kElemFieldNumber, element_);
+    }
+  }
+
+  std::string_view branch_;
+  std::size_t branch_bytes_ = 0;
+  std::string bytes_;
+  std::string element_;
+};
+
+// Keys stay in the order in which they came.
+std::string read_path(std::string_view prefix, std::string_view bytes, GnmiScope& scope) {
+  std::string text;
+  text.reserve(kUsualPathLetters);
+  text = prefix;
+  each_field(bytes, [&](int field, std::string_view element) {
+    if (field == gnmi::Path::kOriginFieldNumber) scope.origin = element;
+    if (field == gnmi::Path::kTargetFieldNumber) scope.target = element;
+    if (field != gnmi::Path::kElemFieldNumber) return;
+    text += '/';
+    const std::size_t name_at = text.size();
+    each_field(element, [&](int part, std::string_view value) {
+      if (part == gnmi::PathElem::kNameFieldNumber) text.insert(name_at, value);
+      if (part != gnmi::PathElem::kKeyFieldNumber) return;
+      std::array<std::string_view, 2> key;
+      each_field(value, [&](int half, std::string_view word) { key.at(half == 1 ? 0 : 1) = word; });
+      text.append(1, '[').append(key[0]).append(1, '=').append(key[1]).append(1, ']');
+    });
+  });
+  return text;
+}
+
+void put_result(std::string& response, std::string_view path, gnmi::UpdateResult::Operation operation) {
+  open_field(response, Response::kResponseFieldNumber, field_size(path.size()) + 2);
+  put_field(response, gnmi::UpdateResult::kPathFieldNumber, path);
+  pbf_writer(response).add_enum(gnmi::UpdateResult::kOpFieldNumber, operation);
+}
+
+void read_update(std::string_view prefix, std::string_view bytes, GnmiSet& set, std::string_view& path) {
+  GnmiUpdate& update = set.updates.emplace_back();
+  each_field(bytes, [&](int field, std::string_view part) {
+    if (field == gnmi::Update::kPathFieldNumber) path = part;
+    if (field != gnmi::Update::kValFieldNumber) return;
+    each_field(part, [&](int kind, std::string_view value) {
+      const char* quote = kind == gnmi::TypedValue::kStringValFieldNumber ? "\"" : "";
+      update.value.reserve(value.size() + kParserPadding);
+      update.value.assign(quote).append(value).append(quote);
+    });
+  });
+  update.path = read_path(prefix, path, set.scope);
+}
+
+GnmiResult<grpc::ByteBuffer> answer(pbf_reader request, GnmiTarget& target) {
+  GnmiSet set;
+  std::string prefix;
+  std::string response;
+  response.reserve(request.length());
+  bool unites = false;
+  each_field(request, [&](int field, std::string_view bytes) {
+    unites = unites || field == Request::kUnionReplaceFieldNumber;
+    if (field == Request::kPrefixFieldNumber) {
+      prefix = read_path("", bytes, set.scope);
+      put_field(response, Response::kPrefixFieldNumber, bytes);
+    }
+    if (field != Request::kExtensionFieldNumber) return;
+    if (gnmi::Extension extension; extension.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+                                   extension.has_master_arbitration()) {
+      const gnmi::Uint128& id = extension.master_arbitration().election_id();
+      set.election = {id.high(), id.low()};
+    }
+  });
+  if (unites)
+    return std::unexpected(GnmiError{GnmiError::Code::kUnimplemented, "union_replace is not supported"});
+  for (const auto& [wanted, operation] : {std::pair<int, gnmi::UpdateResult::Operation>{
+                                              Request::kDeleteFieldNumber, gnmi::UpdateResult::DELETE},
+                                          {Request::kReplaceFieldNumber, gnmi::UpdateResult::REPLACE},
+                                          {Request::kUpdateFieldNumber, gnmi::UpdateResult::UPDATE}}) {
+    each_field(request, [&](int field, std::string_view bytes) {
+      if (field != wanted) return;
+      std::string_view path;
+      if (operation == gnmi::UpdateResult::DELETE) {
+        set.deletes.push_back(read_path(prefix, path = bytes, set.scope));
+      } else {
+        read_update(prefix, bytes, set, path);
+      }
+      put_result(response, path, operation);
+    });
+  }
+  const GnmiResult<GnmiTime> time = target.set(set, {});
+  if (!time) return std::unexpected(time.error());
+  if (*time != 0) pbf_writer(response).add_int64(Response::kTimestampFieldNumber, *time);
+  return buffer_of(std::move(response));
+}
+
+}  // namespace
+
+grpc::ByteBuffer encode_set(const GnmiSet& set) {
+  Request rest;
+  encode_scope(set.scope, rest);
+  if (set.election) {
+    gnmi::Uint128& id = *rest.add_extension()->mutable_master_arbitration()->mutable_election_id();
+    id.set_high(set.election->high);
+    id.set_low(set.election->low);
+  }
+  std::string bytes = rest.SerializeAsString();
+  bytes.reserve((set.deletes.size() + (2 * set.updates.size()) + 1) * (kUsualPathLetters + 16));
+  PathWriter paths;
+  for (const std::string& path : set.deletes)
+    put_field(bytes, Request::kDeleteFieldNumber, paths.bytes_of(path));
+  for (const GnmiUpdate& update : set.updates) {
+    const std::string_view path = paths.bytes_of(update.path);
+    const std::size_t value_size = field_size(update.value.size());
+    open_field(bytes, Request::kUpdateFieldNumber, field_size(path.size()) + field_size(value_size));
+    put_field(bytes, gnmi::Update::kPathFieldNumber, path);
+    open_field(bytes, gnmi::Update::kValFieldNumber, value_size);
+    put_field(bytes, gnmi::TypedValue::kJsonIetfValFieldNumber, update.value);
+  }
+  return buffer_of(std::move(bytes));
+}
+
+GnmiResult<GnmiTime> decode_set_time(const grpc::ByteBuffer& response) {
+  return read_message<GnmiTime>(response, [](pbf_reader message) {
+    return message.next(Response::kTimestampFieldNumber, protozero::pbf_wire_type::varint)
+               ? message.get_int64()
+               : 0;
+  });
+}
+
+GnmiResult<grpc::ByteBuffer> answer_set(const grpc::ByteBuffer& request, GnmiTarget& target) {
+  return read_message<grpc::ByteBuffer>(request, [&](pbf_reader message) { return answer(message, target); });
+}
+
+}  // namespace heliostat::grpc_module
