@@ -27,6 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     for name, (usual, least, most, text) in limits.items():
         parser.add_argument("--" + name.replace("_", "-"), type=int, default=usual,
                             help=f"{text}, from {least} to {most} ({usual})")
+    parser.add_argument("--no-faults", action="store_true", help="only measure, and kill nothing")
     options = parser.parse_args()
     for name, (_, least, most, _) in limits.items():
         if not least <= getattr(options, name) <= most:
@@ -110,7 +111,7 @@ class Lab:
         self.wait_for_circuits()
         self.measure("All are back", self.round_s)
 
-    def run(self, seconds: int) -> bool:
+    def run(self, seconds: int, faults: bool) -> bool:
         print(f"{'':<32}{'Gb/s':>8}{'Into dark links':>18}{'To a wrong rack':>18}")
         without = self.measure("Without circuits", self.round_s)
         for name in self.cluster.nodes:
@@ -119,7 +120,8 @@ class Lab:
         start = time.time()
         gain = self.measure("With circuits", seconds) / without
         end = time.time()
-        self.survive_faults()
+        if faults:
+            self.survive_faults()
         self.traffic.stop()
 
         moves = self.stopwatch.retargets_ms(start, end)
@@ -139,7 +141,7 @@ class Lab:
 def main() -> int:
     options = parse_arguments()
     try:
-        return 0 if Lab(options).run(options.seconds) else 1
+        return 0 if Lab(options).run(options.seconds, not options.no_faults) else 1
     except (LabError, OSError) as error:
         print(f"The lab failed: {error}\nAny logs are in {options.out}", file=sys.stderr)
         return 1
