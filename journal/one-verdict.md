@@ -24,7 +24,7 @@ One survey asks every process one question, and one function judges the answers.
 | Question | Chosen | Instead of |
 |---|---|---|
 | Who knows recent drops | Each node keeps 11 copies of its ledger, a second apart | The observer remembering, which made the verdict depend on who had asked and when. Or two surveys in a row, which miss a burst between polls |
-| How hosts' troubles arrive | The client asks them, and waits 1 ms longer for each process | Through the leader, with the demand. That adds to its hottest path, and says nothing while there is no leader |
+| How hosts' troubles arrive | The client asks them, and waits 5 ms longer for each handshake (77 took 0.4 s of its time on a loaded machine) | Through the leader, with the demand. That adds to its hottest path, and says nothing while there is no leader |
 | The share dropped | Of bytes delivered or dropped | Of bytes accepted |
 | Whose fault a broken link is | The host's if it reaches no spine while another does; else the spine's | Naming each link: one cut-off host is 64 of them |
 | The alert | Each replica surveys when scraped, and exports the verdict | The same rules again in PromQL, which is how they drifted |

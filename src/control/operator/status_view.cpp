@@ -135,9 +135,9 @@ const ControllerStatus* best_status(std::span<const NodeId> replicas, const Surv
 
 }  // namespace
 
-Survey status_survey(std::span<const NodeId> nodes) {
-  constexpr Duration kHandshake = 1ms;
-  Survey survey(1s + kHandshake * std::ssize(nodes));
+Survey status_survey(std::span<const NodeId> nodes, bool connected) {
+  constexpr Duration kHandshake = 5ms;  // Of the client's own time, on a busy machine.
+  Survey survey(connected ? 1s : 1s + kHandshake * std::ssize(nodes));
   for (const NodeId node : nodes) {
     survey.ask(node, node.role == Role::kController ? Message(OperatorRequest{.body = ShowStatus{}})
                                                     : Message(RecordRequest{.events = false}));

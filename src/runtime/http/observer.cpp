@@ -101,12 +101,13 @@ Result<> Observer::survey(Findings& findings) {
   if (share_of_descriptors(2) < cluster_.members.size())
     return failed("a survey of {} processes needs twice as many open files. Raise this replica's limit",
                   cluster_.members.size());
-  if (!runtime_) runtime_ = HELIO_TRY(Runtime::create(cluster_));
+  const bool connected = runtime_ != nullptr;
+  if (!connected) runtime_ = HELIO_TRY(Runtime::create(cluster_));
   Rest rest(std::max(findings.began + kLeastGap, clock_now() + kLeastRest));
   HELIO_TRY(runtime_->run(rest, [&] { return rest.over(); }));
 
   findings.began = clock_now();
-  Survey survey = status_survey(all_nodes_of(cluster_));
+  Survey survey = status_survey(all_nodes_of(cluster_), connected);
   HELIO_TRY(conduct(cluster_, survey, *runtime_));
   Json view = status_json(*cluster_.site, all_nodes_of(cluster_), survey);
   findings.status = view;
