@@ -24,7 +24,7 @@ rotor = {{ spines = 0 }}
 demand_aware = {{ spines = {CIRCUIT_SPINES}, reconfiguration_us = {DARK_MS * 1000} }}
 control = {{ lease_ms = {LEASE_S * 1000} }}
 consensus = {{ replicas = 3 }}
-planner = {{ threshold_percent = 10, threads = 1 }}
+planner = {{ threshold_percent = 10 }}
 data_plane = {{ arrival_notice_us = 1000 }}
 """
 FIRST_DEVICE_PORT = 9339

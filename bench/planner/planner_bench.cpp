@@ -1,15 +1,11 @@
-// Times the adaptive planner, and sets its wiring against the exact optimum. Only `shift` uses several
-// threads.
+// Times the adaptive planner, and sets its wiring against the exact optimum.
 //
 //   planner_bench [benchmark options] [DIR]    also writes the instances to DIR, for other solvers
 #include <benchmark/benchmark.h>
 
-#include <boost/range/algorithm_ext/erase.hpp>
-
 #include <filesystem>
 #include <fstream>
 
-#include "base/thread_pool.h"
 #include "instance.h"
 #include "planner/support/exact_bound.h"
 #include "planner/support/rig.h"
@@ -20,14 +16,11 @@ namespace {
 constexpr Duration kStep = 10ms;
 constexpr int kSteps = 30;
 
-// The defaults, except that the planner does what a solver would: it counts every pair, acts at once, and
+// The defaults, except that the planner does what a solver would: it counts every pair, and
 // gives each step one stage.
-Fabric bench_fabric(std::int64_t threads = 1) {
+Fabric bench_fabric() {
   Fabric fabric = fabric_of(Instance::kTors, 16);
-  fabric.planner.threads = static_cast<std::size_t>(threads);
   fabric.planner.threshold_percent = 1;
-  fabric.planner.evidence = EvidenceMode::kFixed;
-  fabric.planner.evidence_time = 0s;
   fabric.planner.work_per_stage = 1'000'000'000;
   return fabric;
 }
@@ -35,39 +28,31 @@ Fabric bench_fabric(std::int64_t threads = 1) {
 // A planner, and the wiring that its stages add up to.
 class Leader {
  public:
-  explicit Leader(const Fabric& fabric)
-      : fabric_(fabric), pool_(fabric.planner.threads, 100us), wiring_(fabric) {
-    restart();
-  }
+  explicit Leader(const Fabric& fabric) : fabric_(fabric), wiring_(fabric) { restart(); }
 
-  void restart() {
-    planner_ = make_parallel_planner(
-        fabric_, wiring_, now_,
-        [&](std::size_t parts, const ThreadPool::Work& part) { pool_.run(parts, part); });
-  }
+  void restart() { planner_ = make_planner(fabric_, wiring_, now_); }
   void feed(const DemandRows& rows) {
     views_.clear();
     for (const RowView row : rows.views()) views_.push_back(row);
     planner_->set_demand(now_, views_);
   }
   // Confirms the circuits of the step before, takes in the rows, and plans.
-  void step(const DemandRows& rows, Duration after = kStep) {
-    now_ += after;
+  void step(const DemandRows& rows) {
+    now_ += kStep - 1ms;
     lit_.clear();
     for (const Change& change : plan_.stage.changes) {
       if (change.dst != kNoTor) lit_.push_back({change.spine, change.src, change.dst});
     }
     planner_->lit(lit_);
-    const auto fed_at = std::chrono::steady_clock::now();
     feed(rows);
     plan_ = planner_->plan(now_);
     work_ += plan_.work;
-    until_stage_ += std::chrono::steady_clock::now() - fed_at;
-    // A burst is staged first, and entered in a second turn.
-    if (plan_.next > now_) return;
-    const Plan rest = planner_->plan(now_);
-    work_ += rest.work;
-    std::ranges::copy(rest.stage.changes, std::back_inserter(plan_.stage.changes));
+    // The advisers wait for a burst to be staged, and a busy circuit is not broken at once.
+    for (int turn = 0; turn < 2; ++turn) {
+      const Plan rest = planner_->plan(now_ += 500us);
+      work_ += rest.work;
+      std::ranges::copy(rest.stage.changes, std::back_inserter(plan_.stage.changes));
+    }
   }
   // Applies the last step's stage. Returns the circuits that it leaves alone, which stay lit.
   Wiring settle() {
@@ -83,13 +68,10 @@ class Leader {
 
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
   double take_moves() { return std::exchange(moves_, 0); }
-  // From the rows until the first stage, over all steps.
-  [[nodiscard]] Duration until_stage() const { return until_stage_; }
   double take_work() { return static_cast<double>(std::exchange(work_, 0)); }
 
  private:
   const Fabric& fabric_;
-  ThreadPool pool_;
   Wiring wiring_;
   Time now_ = Rig::kStart;
   std::unique_ptr<Planner> planner_;
@@ -98,7 +80,6 @@ class Leader {
   Plan plan_;
   double moves_ = 0;
   std::uint64_t work_ = 0;
-  Duration until_stage_{};
 };
 
 double percent(Rate part, Rate whole) {
@@ -144,27 +125,6 @@ void moving_demand(benchmark::State& state, Weights weights) {
   state.counters["work"] = leader.take_work() / kSteps;
 }
 
-// Every pair ends at once, and as many start: six for each ToR.
-void shift(benchmark::State& state) {
-  const Fabric fabric = bench_fabric(state.range(0));
-  const Instance instance(Weights::kFlat);
-  std::vector<DemandRows> phases(4);
-  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
-    for (DemandRow row : instance.rows()) {
-      boost::remove_erase_if(row.pairs, [&](PairDemand pair) {
-        return (std::size_t{row.src.value} + pair.dst.value) % 16 / 3 != phase;
-      });
-      phases[phase].add(row.view());
-    }
-  }
-  Leader leader(fabric);
-  for (std::size_t step = 0; state.KeepRunning(); ++step) leader.step(phases[step % phases.size()], 300ms);
-  leader.settle();
-  state.counters["moves"] = leader.take_moves();
-  state.counters["work"] = leader.take_work() / static_cast<double>(state.iterations());
-  state.counters["until_stage_ms"] = in_ms(leader.until_stage()) / static_cast<double>(state.iterations());
-}
-
 // A new leader's planner takes in a full wiring and the rows of the pairs that it serves.
 void failover(benchmark::State& state) {
   const Fabric fabric = bench_fabric();
@@ -184,8 +144,6 @@ BENCHMARK_CAPTURE(cold_start, skewed, Weights::kSkewed)->Iterations(10)->Unit(be
 BENCHMARK_CAPTURE(cold_start, flat, Weights::kFlat)->Iterations(10)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(moving_demand, skewed, Weights::kSkewed)->Iterations(kSteps)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(moving_demand, flat, Weights::kFlat)->Iterations(kSteps)->Unit(benchmark::kMillisecond);
-BENCHMARK(shift)->ArgName("threads")->RangeMultiplier(2)->Range(1, 16)->UseRealTime()->Iterations(40)->Unit(
-    benchmark::kMillisecond);
 BENCHMARK(failover)->Iterations(20)->Unit(benchmark::kMillisecond);
 
 bool write_instance(const std::filesystem::path& folder, Weights weights) {

@@ -129,15 +129,11 @@ def assign_spines(pairs: list[Pair], spines: int) -> list[dict[int, int]]:
     return dst_of
 
 
-def schedule(fabric: Fabric, rows: list[Row], foresight: bool) -> str:
-    """Connects every circuit at time 0 or, without foresight, when its pair first sends."""
+def schedule(fabric: Fabric, rows: list[Row]) -> str:
+    """Connects every circuit at time 0."""
     chosen = Matching(candidates(fabric, rows), fabric.tors, fabric.demand_aware).chosen
-    first_byte_us = {} if foresight else {(row.src, row.dst): row.start_us for row in sorted(rows, reverse=True)}
-    steps: dict[tuple[int, int], list[Pair]] = defaultdict(list)
     wiring = assign_spines([(circuit.src, circuit.dst) for circuit in chosen], fabric.demand_aware)
-    for spine, matching in enumerate(wiring, fabric.static + fabric.rotor):
-        for pair in matching.items():
-            steps[first_byte_us.get(pair, 0), spine].append(pair)
     lines: list[object] = [{"version": 1, "staged": True}]
-    lines += ({"at_us": at, "spine": spine, "connect": pairs} for (at, spine), pairs in sorted(steps.items()))
+    lines += ({"at_us": 0, "spine": spine, "connect": list(matching.items())}
+              for spine, matching in enumerate(wiring, fabric.static + fabric.rotor) if matching)
     return "".join(json.dumps(line) + "\n" for line in lines)

@@ -55,7 +55,7 @@ class Fabric:
 
 @dataclass
 class Mix:
-    """Every part begins at time 0, so a wiring made at that time has no head start."""
+    """Traffic of one or more kinds, on one fabric."""
 
     rng: random.Random
     fabric: Fabric
@@ -69,6 +69,9 @@ class Mix:
         return (f"{fabric.tors} ToRs, {fabric.static}/{fabric.rotor}/{fabric.demand_aware} spines of "
                 f"{fabric.link_gbps} Gb/s, dark {fabric.dark_us / 1000:g} ms, {self.length_us // 1000} ms long, "
                 f"skew {self.skew:.1f}: {'; '.join(self.parts)}")
+
+    def never_changes(self) -> bool:
+        return all(row.start_us == 0 and row.duration_us == self.length_us for row in self.rows)
 
     def to_csv(self) -> str:
         lines = (f"{row.start_us},{row.src},{'*' if row.dst == ALL_TORS else row.dst},{row.bytes},{row.duration_us}\n"
@@ -170,6 +173,66 @@ def hot_pairs(mix: Mix, links: float) -> str:
     return f"{links:.1f} links a ToR, for {life_us / 1000:.0f} ms{', moving together' if together else ''}"
 
 
+def pausing(mix: Mix, links: float) -> str:
+    """Lasting pairs that stop and start at random."""
+    burst_us = log_uniform(mix.rng, 30_000, 300_000)
+    pause_us = burst_us * mix.rng.uniform(0.2, 2)
+    peers = min(mix.fabric.tors - 1, math.ceil(links * (1 + pause_us / burst_us / 2)))
+    for pair in itertools.chain(*mix.permutations(peers)):
+        start, rate = 0, mix.skewed(0.9)
+        while start < mix.length_us:
+            end = start + round(burst_us * mix.rng.uniform(0.3, 1.7))
+            mix.stream(pair, rate, start, end)
+            start = end + round(pause_us * mix.rng.uniform(0.05, 1.95))
+    return f"{peers} peers, {burst_us / 1000:.0f} ms on and {pause_us / 1000:.0f} off"
+
+
+def repeat_ring(mix: Mix, pairs: list[Pair], links: float) -> str:
+    period_us = round(log_uniform(mix.rng, 60_000, 400_000))
+    on_us = round(period_us * mix.rng.uniform(0.2, 0.7))
+    for start in range(mix.rng.randrange(period_us // 2), mix.length_us, period_us):
+        for pair in pairs:
+            mix.stream(pair, links, start, start + on_us)
+    return f"{links:.1f} links for {on_us // 1000} ms in {period_us // 1000}"
+
+
+def jobs(mix: Mix, links: float) -> str:
+    """Rings that share their ToRs, each with its own period."""
+    rings = mix.permutations(mix.rng.randint(2, 4))
+    return ", ".join(repeat_ring(mix, pairs, links * 1.5 / len(rings)) for pairs in rings)
+
+
+def stop_and_go(mix: Mix, links: float) -> str:
+    """A heavy ring that pauses, among steady light pairs that could take all of its ports."""
+    peers, each = mix.fabric.demand_aware, mix.rng.uniform(0.15, 0.5)
+    ring, *light = mix.permutations(1 + peers)
+    for pair in itertools.chain(*light):
+        mix.stream(pair, mix.skewed(each))
+    return f"{repeat_ring(mix, ring, max(1.0, links - peers * each))}, beside {peers} peers of {each:.2f}"
+
+
+def exchange(mix: Mix, links: float) -> str:
+    """Every ToR meets the others of its group in turn."""
+    size, turn_us = mix.width(4, mix.fabric.tors), round(log_uniform(mix.rng, 10_000, 60_000))
+    tors = mix.shuffled_tors()
+    groups = [tors[first:first + size] for first in range(0, len(tors) - size + 1, size)]
+    for turn, start in enumerate(range(0, mix.length_us, turn_us)):
+        shift = 1 + turn % (size - 1)
+        for group in groups:
+            for pair in zip(group, group[shift:] + group[:shift]):
+                mix.stream(pair, links, start, start + turn_us)
+    return f"groups of {size}, {links:.1f} links, new partners every {turn_us / 1000:.0f} ms"
+
+
+def incast(mix: Mix, _links: float) -> str:
+    """Everyone sends to a few ToRs, about as much as their rotor downlinks take."""
+    tors = mix.shuffled_tors()
+    hubs, total = mix.width(1, 3), mix.fabric.rotor * ROTOR_DUTY * mix.rng.uniform(0.8, 1.4)
+    for src, hub in itertools.product(tors[hubs:], tors[:hubs]):
+        mix.stream((src, hub), mix.skewed(total / (len(tors) - hubs)))
+    return f"{total:.1f} links into each of {hubs}"
+
+
 KINDS: dict[str, Callable[[Mix, float], str]] = {
     "alltoall": all_to_all,
     "collective": collective,
@@ -178,6 +241,11 @@ KINDS: dict[str, Callable[[Mix, float], str]] = {
     "fanin": lambda mix, links: fan(mix, links, inward=True),
     "fanout": lambda mix, links: fan(mix, links, inward=False),
     "hot": hot_pairs,
+    "pause": pausing,
+    "jobs": jobs,
+    "stopgo": stop_and_go,
+    "exchange": exchange,
+    "incast": incast,
 }
 
 

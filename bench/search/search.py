@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
-"""Looks for traffic on which `adaptive` is behind `greedy`, `none` or the best wiring that never moves.
+"""Looks for traffic on which `adaptive` is behind `greedy`, `none`, an earlier build or the best fixed wiring.
 
-Each seed draws a small fabric and a mix of traffic, and rehearses all four. Behind means half a point more of the
-bytes dropped, or flows that finish 3% later at p50 or p99. The exit status is 1 if any seed is behind.
+Each seed draws a small fabric and a mix of traffic, and rehearses each rival. Behind means half a point more of
+the bytes dropped, or flows that finish 3% later at p50 or p99. The fixed wiring is chosen with hindsight, so it is a
+rival only where the traffic never changes. The exit status is 1 if any seed is behind.
 
     bench/search/search.py --seeds 500
+    bench/search/search.py --rivals none old/heliostat            # `adaptive` of another build
     bench/search/search.py --first 17 --seeds 1 --keep folder    # that seed's inputs and results, in folder/17
 """
 
@@ -61,8 +63,11 @@ class RehearsalFailed(Exception):
 
 def rehearse(binary: Path, folder: Path, name: str) -> Outcome:
     wiring = ["--schedule", "fixed.jsonl"] if name == "fixed" else ["--policy", name]
+    if "/" in name:
+        binary, wiring = Path(name).resolve(), []
     command = [str(binary), "rehearse", "--trace", "trace.csv", "--fabric", "fabric.toml", "--threads", "1", "--json"]
-    done = subprocess.run([*command, *wiring, "--out", name], cwd=folder, capture_output=True, text=True)
+    out = name.replace("/", "_")
+    done = subprocess.run([*command, *wiring, "--out", out], cwd=folder, capture_output=True, text=True)
     if done.returncode != 0:
         raise RehearsalFailed(f"{name} ended with status {done.returncode}: {done.stderr.strip()}")
     summary = json.loads(done.stdout)
@@ -72,13 +77,13 @@ def rehearse(binary: Path, folder: Path, name: str) -> Outcome:
                    {name: math.inf if ms is None else ms for name, ms in times.items()}, summary["score"]["circuits"])
 
 
-def write_inputs(options: argparse.Namespace, drawn: mix.Mix, folder: Path) -> None:
+def write_inputs(options: argparse.Namespace, drawn: mix.Mix, rivals: list[str], folder: Path) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     settings = drawn.fabric.settings() | dict(options.set)
     (folder / "fabric.toml").write_text("".join(f"{key} = {value}\n" for key, value in settings.items()))
     (folder / "trace.csv").write_text(drawn.to_csv())
-    if "fixed" in options.rivals:
-        (folder / "fixed.jsonl").write_text(fixed_wiring.schedule(drawn.fabric, drawn.rows, not options.no_foresight))
+    if "fixed" in rivals:
+        (folder / "fixed.jsonl").write_text(fixed_wiring.schedule(drawn.fabric, drawn.rows))
 
 
 def try_seed(options: argparse.Namespace, seed: int) -> Finding:
@@ -86,15 +91,16 @@ def try_seed(options: argparse.Namespace, seed: int) -> Finding:
     lines = [f"seed {seed}: {drawn.describe()}"]
     with tempfile.TemporaryDirectory() as scratch:
         folder = options.keep / str(seed) if options.keep else Path(scratch)
-        write_inputs(options, drawn, folder)
+        rivals = [name for name in options.rivals if name != "fixed" or drawn.never_changes()]
+        write_inputs(options, drawn, rivals, folder)
         try:
             outcomes = {name: rehearse(options.binary.resolve(), folder, name)
-                        for name in (options.policy, *options.rivals)}
+                        for name in (options.policy, *rivals)}
         except RehearsalFailed as error:
             return Finding(f"{lines[0]}\n  {error}", [], failed=True)
     shortfalls = {name: outcomes[options.policy].shortfalls(outcome) for name, outcome in outcomes.items()}
     for name, outcome in outcomes.items():
-        lines.append(f"  {name:9}{outcome}" + (f"; AHEAD by {', '.join(shortfalls[name])}" if shortfalls[name] else ""))
+        lines.append(f"  {name:9} {outcome}" + (f"; AHEAD by {', '.join(shortfalls[name])}" if shortfalls[name] else ""))
     return Finding("\n".join(lines), [name for name, found in shortfalls.items() if found])
 
 
@@ -116,12 +122,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--jobs", type=positive, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[2] / "build/heliostat")
     parser.add_argument("--policy", default="adaptive", help="the one on trial")
-    parser.add_argument("--rivals", nargs="+", default=RIVALS, metavar="NAME", help="policies, or `fixed`")
+    parser.add_argument("--rivals", nargs="+", default=RIVALS, metavar="NAME",
+                        help="policies, `fixed`, or paths of other builds")
     parser.add_argument("--kinds", nargs="+", choices=mix.KINDS, default=list(mix.KINDS), help="draw only from these")
     parser.add_argument("--set", type=setting, action="append", default=[], metavar="KEY=VALUE",
                         help="a fabric setting, in TOML, such as control.batch_us=250")
-    parser.add_argument("--no-foresight", action="store_true",
-                        help="the fixed wiring connects each circuit only when its pair first sends")
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="leave each seed's inputs and results there")
     parser.add_argument("--verbose", action="store_true", help="print every seed")
     options = parser.parse_args()

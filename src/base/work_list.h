@@ -21,6 +21,14 @@ class WorkList {
   [[nodiscard]] const std::vector<I>& ids() const { return ids_; }
   [[nodiscard]] bool empty() const { return ids_.empty(); }
 
+  // Removes the newest.
+  I pop() {
+    const I id = ids_.back();
+    ids_.pop_back();
+    listed_[id] = 0;
+    return id;
+  }
+
   // Visits and removes every id, those that `visit` adds included.
   void drain(auto&& visit) {
     for (std::size_t i = 0; i < ids_.size(); ++i) {

@@ -4,7 +4,6 @@
 
 #include <csignal>
 
-#include "base/thread_pool.h"
 #include "cli/live_tor.h"
 #include "control/controller/controller.h"
 #include "deploy/core_plan.h"
@@ -63,20 +62,17 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
 }
 
 Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, const Boot& boot,
-                                             const CoreChoice& planner_cores, ThreadPool& planner_pool,
-                                             Runtime& runtime) {
+                                             const CoreChoice& planner_cores, Runtime& runtime) {
   const Site& site = *cluster.site;
   if (id.role == Role::kSwitch && site.fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware)
     return make_live_switch(cluster, SpineId(id.index), boot, runtime);
   if (id.role == Role::kTor) return make_live_tor(cluster, HostId(id.index), boot);
   if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(runtime.transport(), boot.incarnation);
   if (id.role != Role::kController) return make_node(site, id, boot);
-  return make_controller(site, ReplicaId(id.index), boot,
-                         [&](const Fabric& fabric, const Wiring& wiring, Time now) {
-                           return on_own_thread(
-                               make_parallel_planner(fabric, wiring, now, on_pool(planner_pool)),
-                               [&] { runtime.post([] {}); }, planner_cores);
-                         });
+  return make_controller(
+      site, ReplicaId(id.index), boot, [&](const Fabric& fabric, const Wiring& wiring, Time now) {
+        return on_own_thread(make_planner(fabric, wiring, now), [&] { runtime.post([] {}); }, planner_cores);
+      });
 }
 
 // The authority names the cluster, wherever its folder is copied or restored to.
@@ -96,10 +92,6 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   const std::vector<int> all_cores = allowed_cores();
   const CoreShare cores = cores_for(cluster, id, all_cores);
   const CoreChoice planner_cores{cores.planner, all_cores};
-  // Its threads may run on any core, as they work only in bursts. One core is left to the node's own loop.
-  const std::size_t planner_threads =
-      id.role == Role::kController ? std::min(cluster.site->fabric.planner.threads, all_cores.size() - 1) : 1;
-  ThreadPool planner_pool(std::max<std::size_t>(planner_threads, 1), 100us);
   keep_to_cores(cores.helpers);
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, id));
   set_urgency(urgency_of(cluster.site->fabric, id));
@@ -127,8 +119,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
     });
   }
   boot.now = clock_now();
-  const std::unique_ptr<Node> node =
-      HELIO_TRY(make_live_node(cluster, id, boot, planner_cores, planner_pool, *runtime));
+  const std::unique_ptr<Node> node = HELIO_TRY(make_live_node(cluster, id, boot, planner_cores, *runtime));
   runtime->post([&] { runtime->keep_to({cores.loop, all_cores}); });  // Once the other threads have started.
   HELIO_TRY(drive(cluster, id, *runtime, *node));
   flush_log();

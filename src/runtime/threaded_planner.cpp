@@ -18,9 +18,6 @@ constexpr std::size_t kMostNews = 1 << 16;
 constexpr std::size_t kMostStagesAhead = 8;
 // After a stage, the thread keeps its core for about two batches.
 constexpr Duration kLinger = 1ms;
-// A helper that is this late has lost its core, and the planner then works alone for a while.
-constexpr Duration kLongestWaitForHelpers = 1ms;
-constexpr Duration kWorkAloneFor = 1s;
 
 // The inputs that need no answer, in the order given.
 class News {
@@ -206,13 +203,14 @@ class ThreadedPlanner final : public Planner {
 
       lock.lock();
       busy_ = false;
-      next_ = plan.next;
-      if (plan.next <= now) asked_ = true;
+      const Time next = next_ = plan.next;
+      if (next <= now) asked_ = true;
       if (active) stages_.push_back(std::move(plan));
-      if (target_left_ > 0) count_targets();
+      const bool counted_targets = target_left_ > 0;
+      if (counted_targets) count_targets();
       lock.unlock();
       changed_.notify_all();
-      wake_();
+      if (active || next > now || counted_targets) wake_();
       home.review(now);
       if (!active || !linger.until([&] { return asked_ && lock.try_lock(); }, kLinger)) lock.lock();
     }
@@ -237,13 +235,6 @@ class ThreadedPlanner final : public Planner {
 };
 
 }  // namespace
-
-ParallelFor on_pool(ThreadPool& pool) {
-  return [&pool, alone_until = kLongAgo](std::size_t parts, const ThreadPool::Work& part) mutable {
-    if (clock_now() < alone_until) return one_at_a_time(parts, part);
-    if (pool.run(parts, part) > kLongestWaitForHelpers) alone_until = clock_now() + kWorkAloneFor;
-  };
-}
 
 std::unique_ptr<Planner> on_own_thread(std::unique_ptr<Planner> planner, std::function<void()> wake,
                                        CoreChoice cores) {

@@ -3,15 +3,10 @@
 #include <functional>
 #include <memory>
 
-#include "base/thread_pool.h"
 #include "control/planner/planner.h"
 #include "runtime/system/home_cores.h"
 
 namespace heliostat {
-
-// Runs a planner's parts on `pool`, which must outlive the result, except while the machine is short of
-// cores.
-ParallelFor on_pool(ThreadPool& pool);
 
 // Runs a planner on a thread of its own, so that the leader commits and sends one stage while the next is
 // planned. plan() never waits: it asks for a stage, and a later call returns it. `wake` is called from the

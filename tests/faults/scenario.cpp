@@ -26,7 +26,6 @@ Fabric draw_fabric(Random& random) {
   fabric.planner.blackout_period = 20ms;
   if (random.chance(0.15)) fabric.planner.policy = draw_from(random, all_values<Policy>());
   if (random.chance(0.15)) fabric.planner.rollout = draw_from(random, all_values<RolloutMode>());
-  if (random.chance(0.2)) fabric.planner.idle_release = 5ms;
   fabric.rehearsal.hop = 1us * random.between(20, 200);
   // Without a budget, urgent reports go straight to the leader.
   const std::uint64_t route = random.below(8);

@@ -94,25 +94,6 @@ TEST_F(ThreadedPlannerTest, AQueuedRowDoesNotOutliveItsTorsDeath) {
   EXPECT_THAT(planner_->explain(clock_now(), TorId(0), TorId(1)), testing::HasSubstr("reports 0.0 Gb/s"));
 }
 
-TEST(PlannerPool, IsLeftAloneOnceAHelperHasKeptThePlannerWaiting) {
-  ThreadPool pool(2, 100us);
-  const ParallelFor parallel = on_pool(pool);
-  const std::thread::id caller = std::this_thread::get_id();
-  std::atomic<int> helped = 0;
-  std::binary_semaphore both_running(0);
-  parallel(2, [&](std::size_t) {
-    if (std::this_thread::get_id() == caller) return both_running.acquire();
-    if (helped++ == 0) both_running.release();
-    std::this_thread::sleep_for(300ms);
-  });
-  helped = 0;
-  parallel(2, [&](std::size_t) {
-    helped += std::this_thread::get_id() == caller ? 0 : 1;
-    std::this_thread::sleep_for(20ms);
-  });
-  EXPECT_EQ(helped, 0);
-}
-
 TEST_F(ThreadedPlannerTest, AnInterruptionSeesTheRowsBeforeIt) {
   demand_ring(3);
   EXPECT_THAT(planner_->explain(clock_now(), TorId(kTors - 1), TorId(2)), testing::HasSubstr("190.0 Gb/s"));

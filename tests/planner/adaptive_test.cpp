@@ -62,24 +62,6 @@ TEST(Adaptive, ReusesACircuitThatWasLeftIdle) {
   EXPECT_EQ(rig.changes(), 0);
 }
 
-TEST(Adaptive, ReleasesOnlyTheCircuitsThatStayIdle) {
-  Fabric fabric = fabric_of(4, 4);
-  fabric.planner.idle_sweep = 0s;
-  fabric.planner.idle_release = 5ms;
-  Rig rig(fabric);
-  rig.demand(0, 1, gbps(290));
-  rig.demand(2, 3, kBusy);
-  rig.run(20ms);
-  rig.demand(0, 1, kBusy);
-  rig.demand(2, 3, Rate());
-  rig.run(4ms);
-  EXPECT_EQ(rig.circuits(0, 1), 3);
-  rig.demand(2, 3, kBusy);
-  rig.run(20ms);
-  EXPECT_EQ(rig.circuits(0, 1), 1);
-  EXPECT_EQ(rig.changes(), 4 + 2);
-}
-
 // Runs for a while, with a new need at some other ToR every millisecond.
 void run_among_moves(Rig& rig, int milliseconds) {
   for (int step = 0; step < milliseconds; ++step) {
@@ -90,14 +72,12 @@ void run_among_moves(Rig& rig, int milliseconds) {
 }
 
 TEST(Adaptive, SweepsAnIdleCircuitAwayButKeepsItForAPairThatCameBack) {
-  Fabric fabric = fabric_of(256, 2);
-  fabric.planner.idle_sweep = 5ms;
-  Rig rig(fabric);
-  for (const int circuits_after : {0, 1, 1}) {
+  Rig rig(fabric_of(256, 2));
+  for (const int circuits_after : {0, 0, 1, 1}) {
     rig.demand(0, 1, kBusy);
     run_among_moves(rig, 20);
     rig.demand(0, 1, Rate());
-    run_among_moves(rig, 4);
+    run_among_moves(rig, 2);
     EXPECT_EQ(rig.circuits(0, 1), 1) << "a short pause costs nothing";
     run_among_moves(rig, 20);
     EXPECT_EQ(rig.circuits(0, 1), circuits_after);
@@ -180,20 +160,8 @@ TEST(Adaptive, ShiftsTheLighterCircuitWhenFreePortsAreOnDifferentSpines) {
   EXPECT_EQ(rig.stages().size(), 1);
 }
 
-TEST(Adaptive, ShiftsNothingLitIfChainsAreOff) {
-  Fabric fabric = fabric_of(8, 2);
-  fabric.planner.chain_length = 0;
-  Crossed rig(fabric);
-  rig.demand(0, 3, gbps(60));
-  rig.run(50ms);
-  EXPECT_EQ(rig.changes(), 0);
-  EXPECT_THAT(rig.explain(0, 3), HasSubstr("different spines"));
-}
-
 TEST(Adaptive, ChainsWithinAStageCostNoExtraChange) {
-  Fabric fabric = fabric_of(8, 2);
-  fabric.planner.chain_length = 0;
-  Rig rig(fabric);
+  Rig rig(fabric_of(8, 2));
   // First fit in this order leaves the last pair with ports on different spines.
   rig.demand(2, 4, gbps(99));
   rig.demand(2, 3, gbps(90));
@@ -213,11 +181,8 @@ TEST(Adaptive, TradesOneCircuitForTwo) {
   EXPECT_TRUE(rig.has({0, 0, 3}) && rig.has({0, 2, 1}));
 }
 
-// Runs bursts that last 3 ms from ToR 0 to ToR 3, and returns how many changes the last ten caused.
-std::size_t changes_for_late_bursts(EvidenceMode mode) {
-  Fabric fabric = fabric_of(4, 1);
-  fabric.planner.evidence = mode;
-  Rig rig(fabric, {{0, 0, 1}});
+TEST(Adaptive, LearnsNotToBreakABusyCircuitForBriefNeeds) {
+  Rig rig(fabric_of(4, 1), {{0, 0, 1}});
   rig.demand(0, 1, gbps(55));
   std::size_t before = 0;
   for (int burst = 0; burst < 50; ++burst) {
@@ -227,20 +192,17 @@ std::size_t changes_for_late_bursts(EvidenceMode mode) {
     rig.demand(0, 3, Rate());
     rig.run(40ms);
   }
-  const std::size_t late = rig.changes() - before;
+  EXPECT_GT(before, 0);
+  EXPECT_EQ(rig.changes(), before);
   rig.demand(0, 3, gbps(99));
   rig.run(13ms);
   EXPECT_TRUE(rig.has({0, 0, 3})) << "a need that lasts must still be met";
-  return late;
 }
 
-TEST(Adaptive, LearnsNotToBreakABusyCircuitForBursts) {
-  EXPECT_EQ(changes_for_late_bursts(EvidenceMode::kAdaptive), 0);
-  EXPECT_EQ(changes_for_late_bursts(EvidenceMode::kFixed), 20);
-}
-
-TEST(Adaptive, WaitsForEvidenceBeforeBreakingABusyCircuit) {
-  Crossed rig;
+TEST(Adaptive, WaitsForOtherRowsBeforeEvictingABusyCircuit) {
+  Rig rig(fabric_of(4, 2), {{0, 1, 3}, {1, 2, 3}});
+  rig.demand(1, 3, gbps(55));
+  rig.demand(2, 3, kBusy);
   rig.demand(0, 3, kBusy);
   rig.run(100us);
   EXPECT_THAT(rig.explain(0, 3), HasSubstr("rule out a burst"));
@@ -391,18 +353,6 @@ TEST(Adaptive, ExplainsACircuitAsItLights) {
   rig.run(20ms);
   EXPECT_EQ(rig.explain(0, 1),
             "ToR 0 reports 90.0 Gb/s for ToR 1, which earns 1 circuit. Its circuit on spine 48 is lit.");
-}
-
-TEST(Adaptive, ASmallChangeOfRateCountsOnlyIfItChangesWhatIsWanted) {
-  Rig rig(fabric_of(4, 2));
-  rig.demand(0, 1, gbps(48));
-  rig.run(20ms);
-  rig.demand(0, 1, gbps(49));
-  rig.run(20ms);
-  EXPECT_THAT(rig.explain(0, 1), HasSubstr("48.0 Gb/s"));
-  rig.demand(0, 1, gbps(50));
-  rig.run(20ms);
-  EXPECT_EQ(rig.circuits(0, 1), 1);
 }
 
 }  // namespace

@@ -47,7 +47,7 @@ TEST(Helios, OneSpineGetsTheExactOptimum) {
     Random random(seed);
     Rig rig(under(Policy::kHelios, 2 + random.below(40), 1));
     add_random_demand(rig, random, random.below(150), gbps(50), gbps(100));
-    rig.run(1ms);
+    rig.run(2ms);
     // Worths are rounded, which may tip a choice by one unit for each circuit.
     const Rate rounding = gbps(100) / 8000 * static_cast<std::int64_t>(rig.fabric().tors);
     EXPECT_GE(carried(rig.fabric(), rig.rows(), rig.wiring()) + rounding,

@@ -1,7 +1,6 @@
-// Bursts of rows, which the planner splits among its shards.
+// Rows from many ToRs at once.
 #include <gtest/gtest.h>
 
-#include "base/thread_pool.h"
 #include "planner/support/exact_bound.h"
 #include "planner/support/random_demand.h"
 
@@ -96,22 +95,6 @@ TEST_F(BurstTest, NothingIsBuiltWhilePausedOrForAStaleTorOrOnAnUnusableSpine) {
   }
 }
 
-TEST(BurstSetting, LimitsHowFullTheFabricMayBe) {
-  const auto staged_at_once = [](std::int64_t percent, const std::vector<int>& distances) {
-    Fabric fabric = slow_fabric();
-    fabric.planner.threads = 1;
-    fabric.planner.burst_fill_percent = percent;
-    Rig rig(fabric);
-    rig.report(rings(distances, gbps(190)));
-    rig.run(100us);
-    return rig.connections() == 2 * distances.size() * kBurstTors;
-  };
-  EXPECT_TRUE(staged_at_once(50, {1, 2, 3, 4}));
-  EXPECT_FALSE(staged_at_once(0, {1, 2, 3, 4}));
-  EXPECT_FALSE(staged_at_once(50, {1, 2, 3, 4, 5}));
-  EXPECT_TRUE(staged_at_once(100, {1, 2, 3, 4, 5}));
-}
-
 TEST_F(BurstTest, ARowThatGrowsDuringABurstIsStagedWithIt) {
   const std::size_t before = rig_.connections();
   std::vector<DemandRow> rows = rings({7, 8, 9});
@@ -121,44 +104,6 @@ TEST_F(BurstTest, ARowThatGrowsDuringABurstIsStagedWithIt) {
   EXPECT_EQ(rig_.connections() - before, 4 * kBurstTors);
   rig_.run(100ms);
   EXPECT_EQ(rig_.connections() - before, 4 * kBurstTors);
-}
-
-// Bursts of uneven demand, much of it contested, with guesses beside it.
-std::vector<std::vector<Change>> stages_of_bursts(const ParallelFor& parallel) {
-  constexpr int kTors = 1024;
-  Random random(7);
-  Rig rig(fabric_of(kTors, 16), {}, parallel);
-  for (int burst = 0; burst < 4; ++burst) {
-    std::vector<DemandRow> rows;
-    std::vector<Expectation> guesses;
-    for (int src = 0; src < kTors; ++src) {
-      DemandRow& row = rows.emplace_back(TorId(src), gbps(1000L * burst), mib(128));
-      for (int dst = any_below(random, 150); dst < kTors; dst += 1 + any_below(random, 200)) {
-        if (dst != src) row.pairs.push_back({TorId(dst), Rate(random.between(2'000, 220'000))});
-      }
-      guesses.push_back({TorId(src), TorId(any_below(random, kTors)), 2, 80});
-    }
-    rig.report(rows);
-    rig.planner().set_expected(rig.now(), guesses);
-    rig.run(12ms);
-  }
-  std::vector<std::vector<Change>> stages;
-  for (const Rig::TimedStage& each : rig.stages()) stages.push_back(each.stage.changes);
-  return stages;
-}
-
-TEST(BurstThreads, PlansDoNotDependOnHowThePartsAreRun) {
-  std::size_t rounds = 0;
-  const auto backwards = stages_of_bursts([&](std::size_t parts, const ThreadPool::Work& part) {
-    ++rounds;
-    while (parts > 0) part(--parts);
-  });
-  EXPECT_GT(rounds, 50);
-  EXPECT_TRUE(stages_of_bursts(one_at_a_time) == backwards);
-  ThreadPool pool(3, 50us);
-  EXPECT_TRUE(stages_of_bursts([&](std::size_t parts, const ThreadPool::Work& part) {
-                pool.run(parts, part);
-              }) == backwards);
 }
 
 class BurstSeeded : public testing::TestWithParam<int> {};

@@ -130,16 +130,29 @@ TEST(Staging, CountsNoStaticDownlinksThatTheSendersLeaveUnused) {
   EXPECT_EQ(first_step(0), 4) << "without rotors, all of it is static";
 }
 
-TEST(Staging, HoldsBackTheChainsOfThePolicyToo) {
-  Rig rig(fabric_of(8, 2), {{0, 0, 1}, {1, 2, 3}});
-  for (const TorId tor : id_range<TorId>(0, 8)) rig.report({tor, gbps(4400), Bytes()});
-  rig.demand(0, 1, gbps(90));
-  rig.demand(2, 3, gbps(90));
-  rig.demand(0, 3, gbps(90));
-  rig.run(20ms);
-  EXPECT_THAT(rig.explain(0, 3), testing::HasSubstr("staging"));
-  rig.run(20ms);
-  EXPECT_EQ(rig.circuits(0, 3), 1);
+// ToR 0 gets its circuit to ToR 3 only by a shift, while one to ToR 4 is on its way.
+std::unique_ptr<Rig> crossed_beside(Rate background) {
+  auto rig = std::make_unique<Rig>(fabric_of(8, 2), std::vector<Rig::Link>{{0, 0, 1}, {1, 2, 3}});
+  for (const TorId tor : id_range<TorId>(0, 8)) rig->report({tor, background, Bytes()});
+  rig->demand(0, 1, gbps(90));
+  rig->demand(2, 3, gbps(90));
+  rig->demand(4, 5, gbps(190));
+  rig->demand(5, 6, gbps(190));
+  rig->run(1ms);
+  rig->demand(0, 3, gbps(90));
+  rig->run(2ms);
+  return rig;
+}
+
+TEST(Staging, HoldsBackAChainOfThePolicyUntilCircuitsOnTheirWayAreLit) {
+  const std::unique_ptr<Rig> rig = crossed_beside(gbps(3570));
+  EXPECT_THAT(rig->explain(0, 3), testing::HasSubstr("staging"));
+  rig->run(9ms);
+  EXPECT_EQ(rig->circuits(0, 3), 1);
+}
+
+TEST(Staging, DoesNotMakeThePolicyWaitForRoomThatNeverComes) {
+  EXPECT_EQ(crossed_beside(gbps(4400))->circuits(0, 3), 1);
 }
 
 TEST(Staging, FixedWavesIgnoreSpareCapacity) {

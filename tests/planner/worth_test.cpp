@@ -82,6 +82,64 @@ TEST(Bar, StaysHigherAtATorWhoseTrafficIsPredicted) {
   EXPECT_EQ(rig.circuits(2, 3), 1);
 }
 
+// Every ToR sends 40 Gb/s to each of the next 16, which fill its ports, and at times much more to one other.
+class StopAndGo : public testing::Test {
+ protected:
+  static constexpr int kTors = 128;
+  static constexpr int kRingStep = 37;
+
+  void run_phase(Rate ring, Duration length, Rate background = gbps(2200)) {
+    std::vector<DemandRow> rows = rig_.rows();
+    for (DemandRow& row : rows) {
+      row.remainder = background;
+      row.pairs.clear();
+      for (int peer = 1; peer <= 16; ++peer)
+        row.pairs.push_back({TorId((row.src.value + peer) % kTors), gbps(40)});
+      if (ring > Rate()) row.pairs.push_back({TorId((row.src.value + kRingStep) % kTors), ring});
+      std::ranges::sort(row.pairs, {}, &PairDemand::dst);
+    }
+    rig_.report(rows);
+    rig_.run(length);
+  }
+  [[nodiscard]] std::int64_t ring_circuits() const {
+    std::int64_t circuits = 0;
+    for (int src = 0; src < kTors; ++src) circuits += rig_.circuits(src, (src + kRingStep) % kTors);
+    return circuits;
+  }
+
+  Rig rig_{fabric_of(kTors, 16)};
+};
+
+TEST_F(StopAndGo, ARingTakesAllItsPortsFromLightPairsAtOnce) {
+  run_phase(Rate(), 50ms);
+  ASSERT_GT(rig_.connections(), 15 * kTors);
+  run_phase(gbps(1600), 5ms);
+  EXPECT_EQ(ring_circuits(), 16 * kTors);
+}
+
+TEST_F(StopAndGo, ItKeepsThemThroughAPauseButNotForEver) {
+  run_phase(gbps(1600), 100ms);
+  run_phase(Rate(), 200ms);
+  EXPECT_EQ(ring_circuits(), 16 * kTors);
+  EXPECT_THAT(rig_.explain(0, 1), HasSubstr("kept for heavier pairs"));
+  run_phase(Rate(), 1s);
+  EXPECT_EQ(rig_.circuits(0, 1), 1);
+}
+
+TEST_F(StopAndGo, ItYieldsThemInAPauseToPairsThatWouldOtherwiseQueue) {
+  run_phase(gbps(1600), 100ms);
+  run_phase(Rate(), 20ms, gbps(3400));
+  EXPECT_EQ(rig_.circuits(0, 1), 1);
+}
+
+// The senders' rotors have room, so the receiver's static downlinks stay empty.
+TEST(Bar, FallsAtAReceiverWhoseRotorsAloneAreFull) {
+  Rig rig(fabric_of(128, 16));
+  for (int src = 1; src < 128; ++src) rig.demand(src, 0, gbps(24));
+  rig.run(10ms);
+  EXPECT_EQ(rig.connections(), 16);
+}
+
 TEST(Share, EachCircuitIsWorthWhatItCarriesOnAverage) {
   Rig rig(fabric_of(kWorthTors, 2));
   rig.report(DemandRow{TorId(0), Rate(), mib(128), {{TorId(1), gbps(200), 60}, {TorId(2), gbps(900), 20}}});

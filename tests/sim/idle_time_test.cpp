@@ -93,14 +93,6 @@ TEST_F(IdleTimeTest, AJobThatPausesIsPredictedAsIfNothingWereCut) {
   expect_same_results(28s);
 }
 
-TEST_F(IdleTimeTest, AnIdleCircuitIsReleasedOnTime) {
-  fabric.planner.idle_release = 12s;
-  offer_hot_spot(0s, 0, 5);
-  offer_hot_spot(60s, 0, 5);
-  expect_same_results(30s);
-  EXPECT_THAT(read("cut", kCircuitsFile), testing::ContainsRegex(",12[0-9]{6}\n"));
-}
-
 TEST_F(IdleTimeTest, AScheduleStepInAGapKeepsItsTime) {
   fabric.planner.policy = Policy::kNone;
   schedule = {

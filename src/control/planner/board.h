@@ -1,249 +1,214 @@
-// The state that every policy plans on: the draft wiring, priced by the demand it serves.
+// The state that every policy plans on: who holds each port, priced by the newest rows.
 #pragma once
 
 #include <boost/container/flat_set.hpp>
 #include <span>
 #include <vector>
 
-#include "control/planner/bars.h"
-#include "control/planner/demand_book.h"
+#include "base/work_list.h"
+#include "control/planner/conditions.h"
+#include "control/planner/draft.h"
 #include "control/planner/effort.h"
-#include "control/planner/emptied_ports.h"
-#include "control/planner/planner.h"
-#include "control/planner/port_table.h"
-#include "control/planner/stage_log.h"
+#include "control/planner/rows.h"
 
 namespace heliostat::planning {
 
-// Hears what may call for a move. It is called in the middle of an update, so it may only take notes. Calls
-// about senders of different shards may come at once, and likewise about receivers.
-class BoardListener {
- public:
-  virtual ~BoardListener() = default;
-
-  // A pair wants another circuit, or may have a better case for it than before.
-  virtual void on_need(Need /*need*/) {}
-  // A pair of `src` wants fewer circuits, this long after it came to want more.
-  virtual void on_need_ended(TorId /*src*/, Duration /*lasted*/) {}
-  // A port of this end has become cheaper.
-  virtual void on_eased(End /*end*/) {}
-  // The demand of a pair with circuits on `lanes` has changed; `idle` if one of them now carries nothing.
-  virtual void on_use_changed(Time /*now*/, TorPair /*pair*/, LaneSet /*lanes*/, bool /*idle*/) {}
-};
-
-// How long ago a ToR last reported. One that is gone has been stale for a lease, and is taken to be dead.
-enum class Freshness : std::uint8_t { kFresh, kStale, kGone };
-
-// Both ports of a circuit cost what its pair would lose with one circuit fewer, or kLocked. A circuit that
-// its pair has no use for costs nothing, and taking it changes no account.
+// Both ports of a circuit cost what its pair would lose with one circuit fewer, or kLocked.
+//
+// The board keeps no state for a pair. Whatever changes about a sender only marks it, and a review then
+// prices all of its ports afresh from its row. So inputs cost next to nothing, and their order cannot matter.
 class Board {
  public:
-  Board(const Fabric& fabric, const Wiring& wiring, Time now, ParallelFor parallel);
+  // A circuit that has come to carry nothing, and what it was worth before.
+  struct Idled {
+    CrossConnect circuit;
+    Worth was = 0;
+  };
+  // What the board has noticed. Its readers remove what they have read.
+  struct Findings {
+    std::vector<Need> needs;    // Each circuit that a pair lacks and that would be worth the threshold.
+    std::vector<Need> waiting;  // From the ledger: pairs that have begun to wait, or have a better case.
+    std::vector<Idled> idled;
+    std::vector<Port> emptied;
+    WorkList<TorId> changed;  // Senders whose row or circuits have changed.
+    WorkList<Side> to_wake;   // Watched sides at which a port has become cheaper.
+  };
 
-  // The listener must outlive every later change.
-  void listen(BoardListener& listener) { listener_ = &listener; }
+  Board(const Fabric& fabric, const Wiring& wiring, Time now);
 
   [[nodiscard]] const Fabric& fabric() const { return fabric_; }
-  [[nodiscard]] Lane lanes() const { return static_cast<Lane>(fabric_.demand_aware.spines); }
-  [[nodiscard]] const Shards& shards() const { return shards_; }
-  [[nodiscard]] const DemandBook& demand() const { return demand_; }
-  [[nodiscard]] const Bars& bars() const { return bars_; }
-  [[nodiscard]] const StageLog& log() const { return log_; }
+  [[nodiscard]] Spine spines() const { return spines_; }
+  [[nodiscard]] SpineSet all_spines() const { return all_spines_; }
+  [[nodiscard]] const WorthScale& scale() const { return scale_; }
+  // The least that a circuit must be worth on an idle fabric.
+  [[nodiscard]] Worth threshold() const { return threshold_; }
+  // So many needs at once are a burst.
+  [[nodiscard]] std::int64_t burst() const { return std::max<std::int64_t>(std::ssize(rows_) / 16, 256); }
+  // From a stage until its circuits should be lit.
+  [[nodiscard]] Duration flight_time() const { return flight_time_; }
+  [[nodiscard]] const Row& row(TorId src) const { return rows_[src]; }
+  [[nodiscard]] const Conditions& conditions() const { return conditions_; }
+  [[nodiscard]] const Draft& draft() const { return draft_; }
   [[nodiscard]] const PortTable& ports() const { return ports_; }
   [[nodiscard]] PortTable& ports_for_trial() { return ports_; }
+  [[nodiscard]] Findings& findings() { return findings_; }
 
-  // The cost of an end's cheapest port; kLocked at a stale ToR.
-  [[nodiscard]] Worth floor(End end) const { return floors_[end]; }
+  // The cost of a side's cheapest port; kLocked at a stale ToR.
+  [[nodiscard]] Worth floor(Side side) const {
+    return conditions_.stale(tor_of(side)) ? kLocked : ports_.lowest_cost(side);
+  }
   [[nodiscard]] Worth floor(TorPair pair) const {
     return floor(sender(pair.src)) + floor(receiver(pair.dst));
   }
-  // The ports of an end that have held no circuit for a while.
-  [[nodiscard]] LaneSet empty(End end) const { return ports_.empty(end) & ~emptied_.at(end); }
-  [[nodiscard]] bool stale(TorId tor) const { return freshness_[tor] != Freshness::kFresh; }
-  [[nodiscard]] bool gone(TorId tor) const { return freshness_[tor] == Freshness::kGone; }
-  // Whether ports may move there.
-  [[nodiscard]] bool usable(Lane lane) const { return !holds(down_ | stalled_, lane); }
-  [[nodiscard]] bool down(Lane lane) const { return holds(down_, lane); }
-  [[nodiscard]] Lane usable_lanes() const { return usable_lanes_; }
-  [[nodiscard]] bool lit(Wire wire) const { return holds(log_.lit(wire.src), wire.lane); }
-  [[nodiscard]] bool pinned(Wire wire) const { return holds(tors_[wire.src].pinned, wire.lane); }
-  [[nodiscard]] bool stuck(Wire wire) const { return holds(tors_[wire.dst].stuck_receivers, wire.lane); }
-  [[nodiscard]] bool failed(Wire wire) const {
-    return holds(failed_[sender(wire.src)] | failed_[receiver(wire.dst)], wire.lane);
+  [[nodiscard]] bool lit(CrossConnect circuit) const { return holds(draft_.lit(circuit.src), circuit.spine); }
+  [[nodiscard]] bool pinned(CrossConnect circuit) const {
+    return holds(senders_[circuit.src].pinned, circuit.spine);
   }
-  // The traffic that would have to go another way if a circuit of the draft went dark.
-  [[nodiscard]] Rate load(Wire wire) const {
-    return holds(tors_[wire.src].demanded, wire.lane) ? load_of_demanded(wire) : Rate();
+  // The spines on which a sender has circuits that work, or will.
+  [[nodiscard]] SpineSet working(TorId src) const;
+  [[nodiscard]] int circuits(TorPair pair) const { return count(ports_.spines_of(pair) & working(pair.src)); }
+  // What a pair's circuit after the first `circuits` is worth, if that reaches `bar` or is guessed. Else 0.
+  [[nodiscard]] Worth next_worth(const PairEntry& pair, int circuits, Worth bar) const {
+    if (const Worth worth = scale_.claim(pair).worth(circuits + 1); worth >= bar)
+      return std::max(worth, kLeastTraffic);
+    return circuits < pair.guessed ? pair.guess_worth : 0;
   }
-  // From a stage until its circuits should be lit.
-  [[nodiscard]] Duration flight_time() const { return flight_time_; }
+  // The traffic that would have to go another way if a circuit went dark.
+  [[nodiscard]] Rate load(CrossConnect circuit) const;
+  // Whether nothing has changed about the need's sender since it was found.
+  [[nodiscard]] bool stands(Need need) const { return need.review == reviews_[need.pair.src]; }
 
-  // These start to load what a change will touch, so that cache misses overlap.
-  void prefetch_ports(TorId src) const {
-    ports_.prefetch(sender(src));
-    prefetch_line(tors_[src]);
-  }
-  void prefetch_sender(TorId src) const {
-    prefetch_ports(src);
-    demand_.prefetch_row(src);
-    demand_.prefetch_sums(sender(src));
-    log_.prefetch(src);
-  }
-  void prefetch_receiver(TorId dst) const {
-    ports_.prefetch(receiver(dst));
-    demand_.prefetch_sums(receiver(dst));
-    log_.prefetch_receiver(dst);
-  }
-  void prefetch_pair(TorPair pair) const {
-    prefetch_sender(pair.src);
-    prefetch_receiver(pair.dst);
-    emptied_.prefetch(sender(pair.src));
-    emptied_.prefetch(receiver(pair.dst));
-  }
-  // For displacing what holds a port. Reads the ports of `end`.
-  void prefetch_holder(End end, Lane lane) const {
-    const TorId peer = ports_.peer(end, lane);
-    if (sends(end)) log_.prefetch(tor_of(end), lane);
-    if (peer == kNoTor) return;
-    ports_.prefetch(facing(end, peer));
-    if (sends(end)) return;
-    log_.prefetch(peer);
-    log_.prefetch(peer, lane);
-    prefetch_line(tors_[peer]);
-  }
-  void prefetch_holders(Wire wire) const {
-    prefetch_holder(sender(wire.src), wire.lane);
-    prefetch_holder(receiver(wire.dst), wire.lane);
-  }
-
-  // For shifting what keeps a pair from the ports that one of its ends has free.
-  void prefetch_blockers(TorPair pair) const {
-    for (const End end : {sender(pair.src), receiver(pair.dst)}) {
-      const End other = sends(end) ? receiver(pair.dst) : sender(pair.src);
-      for_each_lane(ports_.cheaper_than(other, 1), [&](Lane lane) { prefetch_holder(end, lane); });
-    }
-  }
-
-  // These three return their work.
-  std::int64_t set_demand(Time now, std::span<const RowView> rows);
-  std::int64_t set_expected(Time now, std::span<const Expectation> guesses);
-  std::int64_t confirm(std::span<const Wire> lit);
-  // Call before each plan. Returns the work.
-  std::int64_t pass_time(Effort& effort);
-  void park(Need need) { demand_.park(need); }
-  // Brings the bars up to date, and what pairs want with them, a little at a time. Until the first call every
-  // bar is at the threshold. Returns false if there was nothing to do yet.
-  bool review_bars(Effort& effort);
+  void set_rows(Time now, std::span<const RowView> rows);
+  void set_guess(const Expectation& guess);
+  void confirm(CrossConnect lit);
   // A ToR that goes loses its demand.
   void set_freshness(Time now, TorId tor, Freshness freshness);
-  void set_usable(Lane lane, bool usable);
-  void set_stalled(Lane lane, bool stalled);
-  void set_stuck(TorId dst, Lane lane, bool stuck);
+  void set_usable(Spine spine, bool usable);
+  void set_stalled(Spine spine, bool stalled);
+  void set_stuck(TorId dst, Spine spine, bool stuck);
   // A circuit on a failed port counts for nothing, and no other is put there.
   void set_failed(Port port, bool failed);
   // Disconnects those circuits, which frees their other ports. An operator's stay, and wait for the repair.
   void clear_failed_ports();
-  // Both lock a circuit of the draft: a pinned one for good, and one that an operator ordered until it is
-  // lit.
-  void set_pinned(Wire wire, bool pinned);
-  void set_ordered(Wire wire);
-
-  // Changes the draft, whatever the ports cost.
-  void connect(Wire wire);
-  // The usual move, in a fraction of the time: gives a pair another circuit, on a lane where both ports cost
-  // nothing. Tells the listener of no need. It is for `part` of a round, which must own both ends; the other
-  // ends of the idle circuits in the way are left for finish_connecting(), which must come before anything
-  // else.
-  void connect_over_idle(Place place, Lane lane, std::size_t part, std::size_t parts);
-  // These three return their work. The first takes in wires that were staged without the board, on ports that
-  // were idle; the draft must be flushed.
-  std::int64_t adopt(Time staged_at, std::span<const Wire> wires);
-  std::int64_t finish_connecting(std::size_t parts);
-  std::int64_t flush(Time now, LaneSet lanes, Stage& stage) {
-    return log_.flush(now, lanes, ports_, stage.changes);
+  // Both lock a circuit: a pinned one for good, and one that an operator ordered until it is lit.
+  void set_pinned(CrossConnect circuit, bool pinned);
+  void set_ordered(CrossConnect circuit);
+  // Has the advisers look at the pairs that wait there, if the side is watched.
+  void wake(Side side) {
+    if (watched_[side] != 0) findings_.to_wake.add(side);
   }
+  void wake_all();
+  void watch(Side side, bool watched) { watched_[side] = watched ? 1 : 0; }
+
+  void mark(TorId src) {
+    ++reviews_[src];
+    unreviewed_.add(src);
+  }
+  void mark_all();
+  [[nodiscard]] bool has_news() const { return !unreviewed_.empty(); }
+  // Prices the ports of every marked sender, and finds its needs.
+  void review(Effort& effort);
+  // For when no adviser will read them.
+  void drop_findings();
+
+  // Takes both ports whatever they cost, and marks every sender concerned. The new circuit costs `worth`
+  // until the review.
+  void connect(CrossConnect circuit, Worth worth = kLocked);
+  // The same without marks, for the front, which keeps count itself of the circuits that its pairs lack.
+  void take_ports(CrossConnect circuit, Worth worth);
+  // For an idle circuit, whose sender need not be marked.
+  void disconnect(CrossConnect circuit) {
+    for (const Side side : {receiver(circuit.dst), sender(circuit.src)}) {
+      if (ports_.cost(side, circuit.spine) > kFreed) wake(side);
+      clear(side, circuit.spine);
+    }
+  }
+  // These concern spare ports only.
+  void set_idle_cost(CrossConnect circuit, Worth cost) {
+    set_costs(circuit.pair(), only(circuit.spine), cost);
+  }
+  void age_emptied(Port port) {
+    if (ports_.peer(port.side, port.spine) == kNoTor && ports_.cost(port.side, port.spine) == kFreed)
+      ports_.set(port.side, port.spine, kNoTor, kEmpty);
+  }
+  void flush(Time now, SpineSet spines, Stage& stage) { draft_.flush(now, spines, ports_, stage.changes); }
 
  private:
-  struct alignas(32) TorState {
-    LaneSet pinned = 0;   // Transmit ports.
-    LaneSet ordered = 0;  // Transmit ports with an operator's circuit that is not lit yet.
-    LaneSet stuck_receivers = 0;
-    LaneSet demanded = 0;  // Transmit ports whose pair has a use for them. Saves looking the others up.
+  struct Sender {
+    SpineSet pinned = 0;
+    SpineSet ordered = 0;       // With an operator's circuit that is not lit yet.
+    bool awaits_light = false;  // Some price will change when a circuit is lit.
   };
 
-  // What the ports of one pair cost at one of its ends.
-  struct Price {
-    std::int16_t busy_worth = 0;
-    std::int16_t guess_worth = 0;
-    LaneSet busy = 0;
-    LaneSet guessed = 0;
-    LaneSet idle = 0;
-    LaneSet locked = 0;
-  };
-
-  // What a change at a pair's sender leaves to do at its receiver.
-  struct ReceiverUpdate {
-    DemandBook::ReceiverChange change;
-    Price price;
-  };
-
-  // A port whose circuit has lost its other end.
-  struct Displaced {
-    Port port;
-    TorId peer;
-  };
-
-  std::int64_t for_senders(const auto& items, std::int64_t work_each, auto&& load, auto&& visit);
-  [[nodiscard]] Rate load_of_demanded(Wire wire) const;
-  void mark_lane(LaneSet& marked, Lane lane, bool mark);
-  [[nodiscard]] LaneSet barred(End end) const;
-  [[nodiscard]] LaneSet working(TorPair pair, LaneSet lanes) const;
-  [[nodiscard]] int wanted(TorPair pair, Demand demand) const;
-  [[nodiscard]] ReceiverUpdate change_demand(Time now, Place place, Demand demand);
-  void take_ports(Wire wire);
-  void clear_port(Port port);
-  void vacate(End freed, Wire old);
-  [[nodiscard]] PairState counted(Place place, LaneSet lanes) const;
-  void recount(TorPair pair) { recount(pair, ports_.lanes_of(pair)); }
-  void recount(TorPair pair, LaneSet lanes);
-  [[nodiscard]] ReceiverUpdate update_sender(Place place, const PairState& state, LaneSet lanes);
-  void update_receiver(const ReceiverUpdate& update);
-  [[nodiscard]] Price price_of(TorPair pair, const PairState& state, LaneSet lanes) const;
-  void apply(End end, const Price& price);
-  void note_need(TorPair pair, const PairState& state);
-  void reprice(End end, Lane lane);
-  void price_free_port(End end, Lane lane);
-  void set_costs(End end, LaneSet lanes, Worth cost);
+  void review(TorId src);
+  SpineSet price_pair(TorId src, const PairEntry& pair, SpineSet working, SpineSet open);
+  SpineSet price_gone(TorId src, SpineSet open);
+  void set_costs(TorPair pair, SpineSet spines, Worth cost);
+  void clear(Side side, Spine spine);
+  void set_spine(SpineSet& marked, Spine spine, bool member);
+  void reprice(Side side, Spine spine);
 
   const Fabric& fabric_;
+  Spine spines_;
+  SpineSet all_spines_;
+  WorthScale scale_;
+  Worth threshold_;
   Duration flight_time_;
-  Time settles_at_;  // Until then, circuits that an earlier planner staged may still be dark.
-  bool settled_ = true;
-  BoardListener nobody_;
-  BoardListener* listener_ = &nobody_;
-  Shards shards_;
-  DemandBook demand_;
-  Bars bars_;
-  bool load_changed_ = false;  // Since the bars were last brought up to date.
-  Time bars_due_ = kLongAgo;
-  std::vector<TorId> to_review_;
+  Time unsure_until_ = kLongAgo;  // Circuits that an earlier planner staged may still be dark.
   PortTable ports_;
-  StageLog log_;
-  EmptiedPorts emptied_;
-  IdVector<TorId, TorState> tors_;
-  IdVector<TorId, Freshness> freshness_;
-  Exchange<ReceiverUpdate> updates_;
-  Exchange<Displaced> displaced_;
-  Exchange<Wire> adopting_;
-  PerShard<std::vector<std::uint32_t>> items_;  // Scratch.
-  IdVector<End, std::int16_t> floors_;
-  IdVector<End, LaneSet> failed_ = IdVector<End, LaneSet>(floors_.size(), 0);
-  boost::container::flat_set<End> ends_with_failures_;
-  LaneSet down_ = 0;
-  LaneSet stalled_ = 0;
-  Lane usable_lanes_ = lanes();
-  LaneSet ever_barred_ =
-      0;  // Lanes that have had a stuck or failed port. Saves looking ports up for the others.
+  Draft draft_;
+  Conditions conditions_;
+  IdVector<TorId, Row> rows_;
+  IdVector<TorId, Sender> senders_;
+  IdVector<TorId, std::uint16_t> reviews_;
+  IdVector<Side, std::uint8_t> watched_;
+  WorkList<TorId> unreviewed_;
+  boost::container::flat_set<Port> failed_ports_;
+  Findings findings_;
 };
+
+inline SpineSet Board::working(TorId src) const {
+  SpineSet spines =
+      all_spines_ & ~ports_.empty(sender(src)) & ~conditions_.down & (~conditions_.stalled | draft_.lit(src));
+  for_each_spine(spines & conditions_.ever_barred, [&](Spine spine) {
+    const Side far = receiver(ports_.peer(sender(src), spine));
+    if (conditions_.barred(sender(src), spine) || conditions_.barred(far, spine)) spines &= ~only(spine);
+  });
+  return spines;
+}
+
+// A price of traffic stands until it is off by an eighth, so noise touches no receiver and wakes nobody.
+[[gnu::always_inline]] inline void Board::set_costs(TorPair pair, SpineSet spines, Worth cost) {
+  const Side from = sender(pair.src);
+  const Worth slack = cost > kLeastTraffic && cost != kLocked ? cost / kPriceSteps : 0;
+  const SpineSet dearer = spines & ~ports_.cheaper_than(from, cost + slack + 1);
+  const SpineSet cheaper =
+      spines & ports_.cheaper_than(from, std::max(cost - slack, std::min(cost, kLeastTraffic + 1)));
+  if ((dearer | cheaper) == 0) return;
+  for (const Side side : {from, receiver(pair.dst)}) {
+    ports_.set_costs(side, spines, cost);
+    if (dearer != 0 && watched_[side] != 0 && ports_.lowest_cost(side) == cost) wake(side);
+  }
+}
+
+inline void Board::clear(Side side, Spine spine) {
+  const bool closed = !conditions_.usable(spine) || conditions_.barred(side, spine);
+  if (!is_spare(ports_.cost(side, spine))) wake(side);
+  ports_.set(side, spine, kNoTor, closed ? kLocked : kFreed);
+  findings_.emptied.push_back({side, spine});
+  if (sends(side)) draft_.set({spine, tor_of(side), kNoTor});
+}
+
+inline void Board::take_ports(CrossConnect circuit, Worth worth) {
+  const auto [spine, src, dst] = circuit;
+  if (const TorId old_dst = ports_.peer(sender(src), spine); old_dst != kNoTor)
+    clear(receiver(old_dst), spine);
+  if (const TorId old_src = ports_.peer(receiver(dst), spine); old_src != kNoTor)
+    clear(sender(old_src), spine);
+  ports_.set(sender(src), spine, dst, worth);
+  ports_.set(receiver(dst), spine, src, worth);
+  draft_.set(circuit);
+  findings_.changed.add(src);
+}
 
 }  // namespace heliostat::planning

@@ -13,27 +13,27 @@ struct Effort {
   std::int64_t limit = 0;
   std::int64_t work = 0;
   Time next = kNever;
+  bool urgent = false;  // Something was drafted that must not wait for the work that is left.
 
   [[nodiscard]] bool spent() const { return work >= limit; }
   void resume_at(Time when) { next = std::min(next, std::max(when, now)); }
+  // For work that does not count toward the limit.
+  void add_overhead(std::int64_t units) {
+    work += units;
+    limit += units;
+  }
 };
 
-// What each step costs on a busy machine, where it is mostly cache misses.
-inline constexpr std::int64_t kWorkPerRow = 8;
-inline constexpr std::int64_t kWorkPerChangedPair = 3;
-inline constexpr std::int64_t kWorkPerLit = 4;
-inline constexpr std::int64_t kWorkPerReceiver = 1;  // To pass either of those on to its receiver.
-inline constexpr std::int64_t kWorkPerWake = 8;
-inline constexpr std::int64_t kWorkPerNeed = 5;
-inline constexpr std::int64_t kWorkPerSiftedNeed = 2;
-inline constexpr std::int64_t kWorkPerSearchStep = 3;
-inline constexpr std::int64_t kWorkPerTrade = 12;
-// Drafting a wire, and repricing what it displaces.
-inline constexpr std::int64_t kWorkPerWire = 9;
-// The same for a wire that displaces only idle circuits.
-inline constexpr std::int64_t kWorkPerIdleWire = 3;
-inline constexpr std::int64_t kWorkPerFlushedWire = 1;
-// Items that are copied from one list to another, or read in a pass over a table.
-inline constexpr std::int64_t kNotesPerWork = 4;
+// What each step costs, as planner_bench measures it.
+inline constexpr std::int64_t kWorkPerRow = 3;
+inline constexpr std::int64_t kWorkPerBookedRow = 4;
+inline constexpr std::int64_t kWorkPerFit = 1;
+inline constexpr std::int64_t kWorkPerSwap = 8;
+inline constexpr std::int64_t kWorkPerNeed = 3;
+inline constexpr std::int64_t kWorkPerSearchStep = 2;
+inline constexpr std::int64_t kWorkPerTrade = 8;
+inline constexpr std::int64_t kWorkPerCircuit = 2;
+// The pairs of a row, and items that are copied from one list to another.
+inline constexpr std::int64_t kItemsPerWork = 2;
 
 }  // namespace heliostat::planning

@@ -5,56 +5,60 @@ namespace {
 
 double in_gbps(Rate rate) { return static_cast<double>(rate.value) / static_cast<double>(gbps(1).value); }
 
-std::string_view condition_of(const Board& board, Wire wire) {
-  if (board.down(wire.lane)) return "carries nothing, as the spine is out of use";
-  if (!board.usable(wire.lane) && !board.lit(wire)) return "waits for a switch that does not answer";
-  if (board.failed(wire)) return "carries nothing, as one of its ports has failed";
-  if (board.stuck(wire)) return "is stuck behind a ToR that has not released the port";
-  if (holds(board.log().drafted(wire.src), wire.lane)) return "waits for its stage";
-  if (board.gone(wire.src) || board.gone(wire.dst))
+std::string_view condition_of(const Board& board, CrossConnect circuit) {
+  const Conditions& conditions = board.conditions();
+  if (holds(conditions.down, circuit.spine)) return "carries nothing, as the spine is out of use";
+  if (!conditions.usable(circuit.spine) && !board.lit(circuit))
+    return "waits for a switch that does not answer";
+  if (holds(conditions.failed[sender(circuit.src)] | conditions.failed[receiver(circuit.dst)], circuit.spine))
+    return "carries nothing, as one of its ports has failed";
+  if (holds(conditions.stuck[receiver(circuit.dst)], circuit.spine))
+    return "is stuck behind a ToR that has not released the port";
+  if (holds(board.draft().drafted(circuit.src), circuit.spine)) return "waits for its stage";
+  if (conditions.gone(circuit.src) || conditions.gone(circuit.dst))
     return "joins a dead ToR, and yields to any pair that needs it";
-  if (!board.lit(wire)) return "is dark while it moves";
-  if (board.ports().cost(sender(wire.src), wire.lane) == 0)
+  if (!board.lit(circuit)) return "is dark while it moves";
+  if (is_spare(board.ports().cost(sender(circuit.src), circuit.spine)))
     return "is lit, and free for any pair that needs it";
-  if (is_guess(board.ports().cost(sender(wire.src), wire.lane)))
+  if (is_guess(board.ports().cost(sender(circuit.src), circuit.spine)))
     return "is lit on a guess, and yields to any pair with traffic";
   return "is lit";
 }
 
-std::string describe_demand(const Board& board, TorPair pair) {
-  if (board.gone(pair.src))
+std::string describe_demand(const Board& board, Worth bar, TorPair pair) {
+  const Conditions& conditions = board.conditions();
+  if (conditions.gone(pair.src))
     return fmt::format("ToR {} has stopped reporting, and is taken for dead. Its demand is unknown.",
                        pair.src);
   const Fabric& fabric = board.fabric();
-  const PairState state = board.demand().state(pair);
+  const PairEntry entry = board.row(pair.src).find(pair.dst);
+  const int wanted = board.scale().claim(entry).wanted(bar);
   std::string text =
       fmt::format("ToR {} {} {:.1f} Gb/s for ToR {}", pair.src,
-                  board.stale(pair.src) ? "has stopped reporting. It last reported" : "reports",
-                  in_gbps(state.demand.rate), pair.dst);
-  if (state.demand.share != kAlways) text += fmt::format(" during {}% of the time", state.demand.share);
-  const Rate bar = board.bars().of(pair);
-  text += state.wanted == 0
-              ? fmt::format(", under the {:.1f} Gb/s that earns a circuit.", in_gbps(bar))
-              : fmt::format(", which earns {} circuit{}.", state.wanted, state.wanted == 1 ? "" : "s");
-  if (const Rate threshold = fabric.planner.threshold(fabric.link); bar < threshold) {
+                  conditions.stale(pair.src) ? "has stopped reporting. It last reported" : "reports",
+                  in_gbps(entry.rate), pair.dst);
+  if (entry.share != kAlways) text += fmt::format(" during {}% of the time", entry.share);
+  text += wanted == 0 ? fmt::format(", under the {:.1f} Gb/s that earns a circuit.",
+                                    in_gbps(board.scale().rate_of(bar)))
+                      : fmt::format(", which earns {} circuit{}.", wanted, wanted == 1 ? "" : "s");
+  if (bar < board.threshold()) {
     text += fmt::format(" The load on the other spines has lowered the bar from {:.1f} to {:.1f} Gb/s.",
-                        in_gbps(threshold), in_gbps(bar));
+                        in_gbps(fabric.planner.threshold(fabric.link)), in_gbps(board.scale().rate_of(bar)));
   }
-  if (state.guess.circuits > state.wanted)
-    text += fmt::format(" It is expected to need {} soon.", state.guess.circuits);
+  if (entry.guessed > wanted) text += fmt::format(" It is expected to need {} soon.", entry.guessed);
   return text;
 }
 
 }  // namespace
 
-std::string describe_pair(const Board& board, TorPair pair) {
-  std::string text = describe_demand(board, pair);
-  const LaneSet lanes = board.ports().lanes_of(pair);
-  if (lanes == 0) text += " The pair has no circuit.";
-  for_each_lane(lanes, [&](Lane lane) {
-    const Wire wire{lane, pair.src, pair.dst};
-    text += fmt::format(" Its {}circuit on spine {} {}.", board.pinned(wire) ? "pinned " : "",
-                        board.log().spine_of(lane), condition_of(board, wire));
+std::string describe_pair(const Board& board, Worth bar, TorPair pair) {
+  std::string text = describe_demand(board, bar, pair);
+  const SpineSet spines = board.ports().spines_of(pair);
+  if (spines == 0) text += " The pair has no circuit.";
+  for_each_spine(spines, [&](Spine spine) {
+    const CrossConnect circuit{spine, pair.src, pair.dst};
+    text += fmt::format(" Its {}circuit on spine {} {}.", board.pinned(circuit) ? "pinned " : "",
+                        board.draft().id_of(spine), condition_of(board, circuit));
   });
   return text;
 }

@@ -7,33 +7,9 @@
 #include <vector>
 
 #include "base/units.h"
-#include "control/planner/shards.h"
-#include "control/planner/wire.h"
+#include "control/planner/terms.h"
 
 namespace heliostat::planning {
-
-// Needs in the order that they came.
-class NeedLine {
- public:
-  [[nodiscard]] bool empty() const { return next_ == needs_.size(); }
-  // Empties `more`.
-  void append(std::vector<Need>& more) {
-    if (2 * next_ >= needs_.size()) {
-      needs_.erase(needs_.begin(), needs_.begin() + static_cast<std::ptrdiff_t>(std::exchange(next_, 0)));
-    }
-    needs_.insert(needs_.end(), more.begin(), more.end());
-    more.clear();
-  }
-  // The need that would come `ahead` pops after the next.
-  [[nodiscard]] const Need* peek(std::size_t ahead) const {
-    return next_ + ahead < needs_.size() ? &needs_[next_ + ahead] : nullptr;
-  }
-  Need pop() { return needs_[next_++]; }
-
- private:
-  std::vector<Need> needs_;
-  std::size_t next_ = 0;
-};
 
 // Gives the pair of highest priority first, to within about 5%, in constant time. Pairs of like priority keep
 // the order of their rows, which is kind to the caches. A pair may be in it more than once, and with a worth
@@ -55,14 +31,8 @@ class NeedQueue {
     return ahead < bucket.size() ? &bucket[bucket.size() - 1 - ahead] : nullptr;
   }
 
-  // How many needs share the highest priority. The queue must not be empty.
-  std::size_t top_size() {
-    while (buckets_[top_].empty()) --top_;
-    return buckets_[top_].size();
-  }
-
   Need pop() {
-    top_size();
+    while (buckets_[top_].empty()) --top_;
     const Need need = buckets_[top_].back();
     buckets_[top_].pop_back();
     --size_;
@@ -98,44 +68,6 @@ class PairTimers {
  private:
   using Entry = std::pair<Time, TorPair>;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> heap_;
-};
-
-// Ends to visit, each once however often it is added. A part of a round may add the ends that it owns.
-class EndSet {
- public:
-  EndSet(std::size_t tors, const Shards& shards)
-      : shards_(shards), member_(2 * tors), added_{PerShard<Ends>(shards), PerShard<Ends>(shards)} {}
-
-  void add(End end) {
-    if (std::exchange(member_[end], 1) == 0)
-      added_.at(sends(end) ? 0 : 1)[shards_.of(tor_of(end))].push_back(end);
-  }
-  // Whether there is an end to pop.
-  bool any() {
-    for (PerShard<Ends>& side : added_) {
-      for (Ends& ends : side.all()) {
-        if (ends.empty()) continue;
-        ends_.insert(ends_.end(), ends.begin(), ends.end());
-        ends.clear();
-      }
-    }
-    return !ends_.empty();
-  }
-  [[nodiscard]] const End* next() const { return ends_.empty() ? nullptr : &ends_.back(); }
-  End pop() {
-    const End end = ends_.back();
-    ends_.pop_back();
-    member_[end] = 0;
-    return end;
-  }
-
- private:
-  using Ends = std::vector<End>;
-
-  const Shards& shards_;
-  IdVector<End, std::uint8_t> member_;
-  std::array<PerShard<Ends>, 2> added_;
-  Ends ends_;
 };
 
 }  // namespace heliostat::planning

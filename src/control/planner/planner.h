@@ -16,7 +16,6 @@ struct Plan {
   Stage stage;  // May be empty. The planner takes it as done: it commits, or the planner is thrown away.
   Time began;
   std::uint64_t work = 0;   // Units of about 20 ns each, which a rehearsal charges for. Counted, never timed.
-                            // Of parts that can run at once, only the slowest counts.
   Time next = kNever;       // When to plan again even if nothing is heard.
   bool more_ready = false;  // The next call will return a stage that has been planned already.
 };
@@ -41,7 +40,7 @@ class Planner {
   // A ToR has no demand, and is not stale, until its first row.
   virtual void set_demand(Time now, std::span<const RowView> rows) = 0;
   // Expected circuits get free and idle ports, the most confident first, and yield at once to any demand.
-  // Only `adaptive` acts on them. A ToR's guesses are dropped if it has no room for them beside its row.
+  // Only `adaptive` acts on them.
   virtual void set_expected(Time now, std::span<const Expectation> guesses) = 0;
   // Nothing is built from or to a stale ToR, and the circuits that it sends on are not evicted.
   virtual void set_stale(TorId tor, bool stale) = 0;
@@ -77,17 +76,9 @@ class Planner {
   [[nodiscard]] virtual std::string explain(Time now, TorId src, TorId dst) = 0;
 };
 
-// Calls `part` with each number below `parts`, on any threads, and returns when all the calls have.
-using ParallelFor = std::function<void(std::size_t parts, const std::function<void(std::size_t)>& part)>;
-void one_at_a_time(std::size_t parts, const std::function<void(std::size_t)>& part);
-
 // The planner of `fabric.planner.policy`, with every circuit of `wiring` taken as lit. `fabric` must outlive
-// it. Its plans do not depend on `parallel`.
-std::unique_ptr<Planner> make_parallel_planner(const Fabric& fabric, const Wiring& wiring, Time now,
-                                               ParallelFor parallel);
-inline std::unique_ptr<Planner> make_planner(const Fabric& fabric, const Wiring& wiring, Time now) {
-  return make_parallel_planner(fabric, wiring, now, one_at_a_time);
-}
+// it.
+std::unique_ptr<Planner> make_planner(const Fabric& fabric, const Wiring& wiring, Time now);
 
 // How a leader gets its planner: make_planner(), or that with something around it.
 using PlannerMaker = std::function<std::unique_ptr<Planner>(const Fabric&, const Wiring&, Time)>;

@@ -7,169 +7,169 @@
 #include <vector>
 
 #include "control/planner/sixteen.h"
-#include "control/planner/wire.h"
+#include "control/planner/terms.h"
 
 namespace heliostat::planning {
 
-// Sixteen ports of one end share a cache line, so the queries below are a few vector instructions each.
+// Sixteen ports of one side share a cache line, so the queries below are a few vector instructions each.
 class PortTable {
  public:
   struct Offer {
-    Lane lane = 0;
+    Spine spine = 0;
     Worth cost = 0;
   };
 
   // Every port starts free.
-  PortTable(std::size_t tors, std::size_t lanes) : ends_(2 * tors), lanes_(lanes) {
-    for (std::size_t from = 0; from == 0 || from < lanes; from += kBlockLanes) {
+  PortTable(std::size_t tors, std::size_t spines) : sides_(2 * tors), spines_(spines) {
+    for (std::size_t from = 0; from == 0 || from < spines; from += kBlockSpines) {
       Block fresh{};
       fresh.peer.fill(kNoTor);
-      for (std::size_t at = 0; at < kBlockLanes; ++at) fresh.cost[at] = from + at < lanes ? 0 : kLocked;
-      blocks_.insert(blocks_.end(), ends_, fresh);
+      for (std::size_t at = 0; at < kBlockSpines; ++at) fresh.cost[at] = from + at < spines ? 0 : kLocked;
+      blocks_.insert(blocks_.end(), sides_, fresh);
     }
   }
 
-  [[nodiscard]] TorId peer(End end, Lane lane) const { return block(end, lane).peer[lane % kBlockLanes]; }
-  [[nodiscard]] Worth cost(End end, Lane lane) const { return block(end, lane).cost[lane % kBlockLanes]; }
-  [[nodiscard]] std::optional<Wire> holder(End end, Lane lane) const {
-    const TorId other = peer(end, lane);
+  [[nodiscard]] TorId peer(Side side, Spine spine) const {
+    return block(side, spine).peer[spine % kBlockSpines];
+  }
+  [[nodiscard]] Worth cost(Side side, Spine spine) const {
+    return block(side, spine).cost[spine % kBlockSpines];
+  }
+  [[nodiscard]] std::optional<CrossConnect> holder(Side side, Spine spine) const {
+    const TorId other = peer(side, spine);
     if (other == kNoTor) return std::nullopt;
-    const TorPair pair = pair_of(end, other);
-    return Wire{lane, pair.src, pair.dst};
+    const TorPair pair = pair_of(side, other);
+    return CrossConnect{spine, pair.src, pair.dst};
   }
-  [[nodiscard]] bool has(Wire wire) const { return peer(sender(wire.src), wire.lane) == wire.dst; }
-
-  void set(End end, Lane lane, TorId peer, Worth cost) {
-    Block& ports = blocks_[index(end, lane)];
-    ports.peer[lane % kBlockLanes] = peer;
-    ports.cost[lane % kBlockLanes] = static_cast<std::int16_t>(cost);
+  [[nodiscard]] bool has(CrossConnect circuit) const {
+    return peer(sender(circuit.src), circuit.spine) == circuit.dst;
   }
 
-  void set_peer(End end, Lane lane, TorId peer) { blocks_[index(end, lane)].peer[lane % kBlockLanes] = peer; }
-  // Returns the end's lowest cost afterwards.
-  Worth set_costs(End end, LaneSet lanes, Worth cost) {
-    return least([=, this](Lane lane) {
-      const Sixteen changed = costs(end, lane).with(lanes >> lane, cost);
-      changed.store(blocks_[index(end, lane)].cost.data());
-      return changed;
+  void set(Side side, Spine spine, TorId peer, Worth cost) {
+    Block& ports = blocks_[index(side, spine)];
+    ports.peer[spine % kBlockSpines] = peer;
+    ports.cost[spine % kBlockSpines] = static_cast<std::int16_t>(cost);
+  }
+
+  void set_costs(Side side, SpineSet spines, Worth cost) {
+    for (Spine spine = 0; spine < spines_; spine += kBlockSpines)
+      costs(side, spine).with(spines >> spine, cost).store(blocks_[index(side, spine)].cost.data());
+  }
+
+  void prefetch(Side side) const { prefetch_line(block(side, 0)); }
+
+  // The spines on which a pair has circuits.
+  [[nodiscard]] SpineSet spines_of(TorPair pair) const {
+    return select([=, this](Spine spine) {
+      return Sixteen::load(block(sender(pair.src), spine).peer.data()).equal_to(pair.dst.value);
     });
   }
-
-  void prefetch(End end) const { prefetch_line(block(end, 0)); }
-
-  // The lanes on which a pair has circuits.
-  [[nodiscard]] LaneSet lanes_of(TorPair pair) const {
-    return select([=, this](Lane lane) {
-      return Sixteen::load(block(sender(pair.src), lane).peer.data()).equal_to(pair.dst.value);
-    });
-  }
-  [[nodiscard]] LaneSet cheaper_than(End end, Worth limit) const {
-    return select([=, this](Lane lane) { return costs(end, lane).less_than(std::clamp(limit, 0, kLocked)); });
-  }
-  [[nodiscard]] Worth lowest_cost(End end) const {
-    return least([=, this](Lane lane) { return costs(end, lane); });
-  }
-  // The ports of an end that hold no circuit.
-  [[nodiscard]] LaneSet empty(End end) const {
+  [[nodiscard]] SpineSet cheaper_than(Side side, Worth limit) const {
     return select(
-        [=, this](Lane lane) { return Sixteen::load(block(end, lane).peer.data()).equal_to(kNoTor.value); });
+        [=, this](Spine spine) { return costs(side, spine).less_than(std::clamp(limit, 0, kLocked)); });
   }
-  // The lanes on which a pair's two ports cost nothing.
-  [[nodiscard]] LaneSet free_for(TorPair pair) const {
-    return select([=, this](Lane lane) { return costs(pair, lane).equal_to(0); });
+  [[nodiscard]] Worth lowest_cost(Side side) const {
+    return least([=, this](Spine spine) { return costs(side, spine); });
   }
-  // Whether a pair's two ports cost less than `limit` together on some lane.
-  [[nodiscard]] bool costs_under(TorPair pair, Worth limit) const {
-    return select([=, this](Lane lane) { return costs(pair, lane).less_than(limit); }) != 0;
+  // The ports of an side that hold no circuit.
+  [[nodiscard]] SpineSet empty(Side side) const {
+    return select([=, this](Spine spine) {
+      return Sixteen::load(block(side, spine).peer.data()).equal_to(kNoTor.value);
+    });
   }
+  [[nodiscard]] SpineSet costing(Side side, Worth cost) const {
+    return select([=, this](Spine spine) { return costs(side, spine).equal_to(cost); });
+  }
+  [[nodiscard]] SpineSet spare(Side side) const { return cheaper_than(side, kMostSpare + 1); }
   [[nodiscard]] Worth cheapest_cost(TorPair pair) const {
-    return least([=, this](Lane lane) { return costs(pair, lane); });
+    return least([=, this](Spine spine) { return costs(pair, spine); });
   }
-  // The lane on which a pair's two ports cost least together; the lowest such.
+  // The spine on which a pair's two ports cost least together; the lowest such.
   [[nodiscard]] Offer cheapest(TorPair pair) const {
     const Worth cost = cheapest_cost(pair);
-    return {first(select([=, this](Lane lane) { return costs(pair, lane).equal_to(cost); })), cost};
+    return {first(select([=, this](Spine spine) { return costs(pair, spine).equal_to(cost); })), cost};
   }
 
  private:
-  static constexpr std::size_t kBlockLanes = Sixteen::kSize;
+  static constexpr std::size_t kBlockSpines = Sixteen::kSize;
 
   struct alignas(64) Block {
-    std::array<std::int16_t, kBlockLanes> cost;
-    std::array<TorId, kBlockLanes> peer;
+    std::array<std::int16_t, kBlockSpines> cost;
+    std::array<TorId, kBlockSpines> peer;
   };
 
-  [[nodiscard]] std::size_t index(End end, Lane lane) const {
-    return end.value + (lane / kBlockLanes * ends_);
+  [[nodiscard]] std::size_t index(Side side, Spine spine) const {
+    return side.value + (spine / kBlockSpines * sides_);
   }
-  [[nodiscard]] const Block& block(End end, Lane lane) const { return blocks_[index(end, lane)]; }
-  [[nodiscard]] Sixteen costs(End end, Lane lane) const {
-    return Sixteen::load(block(end, lane).cost.data());
+  [[nodiscard]] const Block& block(Side side, Spine spine) const { return blocks_[index(side, spine)]; }
+  [[nodiscard]] Sixteen costs(Side side, Spine spine) const {
+    return Sixteen::load(block(side, spine).cost.data());
   }
-  [[nodiscard]] Sixteen costs(TorPair pair, Lane lane) const {
-    return costs(sender(pair.src), lane) + costs(receiver(pair.dst), lane);
+  [[nodiscard]] Sixteen costs(TorPair pair, Spine spine) const {
+    return costs(sender(pair.src), spine) + costs(receiver(pair.dst), spine);
   }
 
-  // Both take a function of the first lane of a block. Few fabrics have a second, so that code is kept apart.
-  [[nodiscard, gnu::always_inline]] LaneSet select(auto test) const {
-    return lanes_ <= kBlockLanes ? test(0) : select_from_all(test);
+  // Both take a function of the first spine of a block. Few fabrics have a second, so that code is kept
+  // apart.
+  [[nodiscard, gnu::always_inline]] SpineSet select(auto test) const {
+    return spines_ <= kBlockSpines ? test(0) : select_from_all(test);
   }
   [[nodiscard, gnu::always_inline]] Worth least(auto values) const {
-    return lanes_ <= kBlockLanes ? values(0).least() : least_of_all(values);
+    return spines_ <= kBlockSpines ? values(0).least() : least_of_all(values);
   }
-  [[nodiscard, gnu::noinline, gnu::cold]] LaneSet select_from_all(auto test) const {
-    LaneSet set = 0;
-    for (Lane lane = 0; lane < lanes_; lane += kBlockLanes) set |= test(lane) << lane;
+  [[nodiscard, gnu::noinline, gnu::cold]] SpineSet select_from_all(auto test) const {
+    SpineSet set = 0;
+    for (Spine spine = 0; spine < spines_; spine += kBlockSpines) set |= test(spine) << spine;
     return set;
   }
   [[nodiscard, gnu::noinline, gnu::cold]] Worth least_of_all(auto values) const {
     Worth low = values(0).least();
-    for (Lane lane = kBlockLanes; lane < lanes_; lane += kBlockLanes)
-      low = std::min(low, values(lane).least());
+    for (Spine spine = kBlockSpines; spine < spines_; spine += kBlockSpines)
+      low = std::min(low, values(spine).least());
     return low;
   }
 
-  std::size_t ends_;
-  std::size_t lanes_;
-  std::vector<Block> blocks_;  // The first sixteen lanes of every end, then the next.
+  std::size_t sides_;
+  std::size_t spines_;
+  std::vector<Block> blocks_;  // The first sixteen spines of every side, then the next.
 };
 
-// Tries wires out on a table, and puts everything back when it goes out of scope. Trials nest.
+// Tries circuits out on a table, and puts everything back when it goes out of scope. Trials nest.
 class Trial {
  public:
   explicit Trial(PortTable& ports) : ports_(ports) {}
   Trial(const Trial&) = delete;
   Trial& operator=(const Trial&) = delete;
   ~Trial() {
-    for (const Saved& old : saved_ | std::views::reverse) ports_.set(old.end, old.lane, old.peer, old.cost);
+    for (const Saved& old : saved_ | std::views::reverse) ports_.set(old.side, old.spine, old.peer, old.cost);
   }
 
-  // The wire's ports are locked for the rest of the trial.
-  void connect(Wire wire) {
-    vacate(sender(wire.src), wire.lane);
-    if (wire.dst == kNoTor) return;
-    vacate(receiver(wire.dst), wire.lane);
-    set(sender(wire.src), wire.lane, wire.dst, kLocked);
-    set(receiver(wire.dst), wire.lane, wire.src, kLocked);
+  // The circuit's ports are locked for the rest of the trial.
+  void connect(CrossConnect circuit) {
+    vacate(sender(circuit.src), circuit.spine);
+    if (circuit.dst == kNoTor) return;
+    vacate(receiver(circuit.dst), circuit.spine);
+    set(sender(circuit.src), circuit.spine, circuit.dst, kLocked);
+    set(receiver(circuit.dst), circuit.spine, circuit.src, kLocked);
   }
 
  private:
   struct Saved {
-    End end;
-    Lane lane;
+    Side side;
+    Spine spine;
     TorId peer;
     Worth cost;
   };
 
-  void vacate(End end, Lane lane) {
-    const TorId peer = ports_.peer(end, lane);
+  void vacate(Side side, Spine spine) {
+    const TorId peer = ports_.peer(side, spine);
     if (peer == kNoTor) return;
-    set(end, lane, kNoTor, 0);
-    set(facing(end, peer), lane, kNoTor, 0);
+    set(side, spine, kNoTor, 0);
+    set(facing(side, peer), spine, kNoTor, 0);
   }
-  void set(End end, Lane lane, TorId peer, Worth cost) {
-    saved_.push_back({end, lane, ports_.peer(end, lane), ports_.cost(end, lane)});
-    ports_.set(end, lane, peer, cost);
+  void set(Side side, Spine spine, TorId peer, Worth cost) {
+    saved_.push_back({side, spine, ports_.peer(side, spine), ports_.cost(side, spine)});
+    ports_.set(side, spine, peer, cost);
   }
 
   PortTable& ports_;

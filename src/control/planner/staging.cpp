@@ -11,156 +11,145 @@ constexpr std::int64_t kBufferPercent = 25;
 
 }  // namespace
 
-Staging::Staging(const Board& board)
+Staging::Staging(const Board& board, const Ledger& ledger)
     : board_(board),
+      loads_(ledger.loads()),
       settings_(board.fabric().planner),
       paths_(board.fabric()),
-      fabric_cap_(static_cast<std::int64_t>(board.fabric().tors) * board.lanes() *
+      fabric_cap_(static_cast<std::int64_t>(board.fabric().tors) * board.spines() *
                   settings_.dark_ports_percent / 100),
-      awaited_(board.fabric().tors),
-      first_holds_(board.fabric().tors * board.lanes()),
       dark_ports_(2 * board.fabric().tors) {}
 
-bool Staging::admit(Time now, std::span<const Wire> move, Time since) {
-  if (settings_.rollout != RolloutMode::kLoadAware && settings_.rollout != RolloutMode::kFixedWaves)
-    return true;
+HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover) {
+  if (settings_.by_whole_spines()) return true;
   find_victims(move);
   if (victims_.empty()) return true;
   if (settings_.rollout == RolloutMode::kFixedWaves) return join_wave(now, std::ssize(victims_));
 
-  expire_holds(now);
+  refill(now);
   // The less a move takes dark, the sooner waiting costs more than going ahead.
-  Rate heaviest;
-  for (const Victim& victim : victims_) heaviest = std::max(heaviest, victim.load);
+  const Rate heaviest = std::ranges::max(victims_, {}, &Victim::load).load;
   const Rate half_link = board_.fabric().link / 2;
-  const Duration deadline = settings_.stage_deadline * std::min(heaviest, half_link).value / half_link.value;
-  if (!fits(now - since >= deadline)) return false;
+  const bool overdue =
+      now - since >= settings_.stage_deadline * std::min(heaviest, half_link).value / half_link.value;
+  // A policy does not wait for room that will never come, nor spend the allowance on pairs under the
+  // threshold.
+  const bool by_policy = mover == Mover::kPolicy;
+  const bool counted = !by_policy || board_.scale().worth_of(heaviest) >= board_.threshold() - 1;
+  const bool fits = (!counted || within_allowance(settings_.dark_ports_per_tor)) &&
+                    (has_room(When::kNow) || (by_policy && !has_room(When::kOnceLit)));
+  if (!fits && !(overdue && within_allowance(0))) return false;
+  if (!counted) return true;
   // A disconnection is never reported lit, and a report can be lost with a switch, so holds also expire.
-  const Port awaited{sender(move.back().src), move.back().lane};
   const Time expires = now + (move.back().dst == kNoTor ? 1 : 3) * board_.flight_time();
-  awaited_[move.back().src] |= only(awaited.lane);
-  first_hold(awaited) = holds_gone_ + static_cast<std::uint32_t>(holds_.size());
   for (const Victim& victim : victims_) {
-    holds_.push_back({awaited, victim.wire.pair(), expires});
-    ++dark_ports_[sender(victim.wire.src)];
-    ++dark_ports_[receiver(victim.wire.dst)];
-    ++dark_circuits_;
+    holds_.push_back({move.back(), victim.circuit.pair(), expires});
+    ++dark_ports_[sender(victim.circuit.src)];
+    ++dark_ports_[receiver(victim.circuit.dst)];
   }
   return true;
 }
 
-std::uint32_t& Staging::first_hold(Port port) {
-  return first_holds_[(std::size_t{tor_of(port.end).value} * board_.lanes()) + port.lane];
+void Staging::refill(Time now) {
+  if (now < refill_at_) return;
+  refill_at_ = now + retry_after() / 2;
+  std::erase_if(holds_, [&](const Hold& hold) {
+    if (hold.expires > now && (hold.awaited.dst == kNoTor || !board_.lit(hold.awaited))) return false;
+    --dark_ports_[sender(hold.pair.src)];
+    --dark_ports_[receiver(hold.pair.dst)];
+    return true;
+  });
 }
 
-void Staging::lit(Wire wire) {
-  awaited_[wire.src] &= ~only(wire.lane);
-  const Port port{sender(wire.src), wire.lane};
-  for (std::uint32_t at = first_hold(port) - holds_gone_; at < holds_.size() && holds_[at].awaited == port;
-       ++at)
-    close(holds_[at]);
-}
-
-void Staging::expire_holds(Time now) {
-  for (; !holds_.empty() && (!holds_.front().open || holds_.front().expires <= now); ++holds_gone_) {
-    close(holds_.front());
-    holds_.pop_front();
-  }
-}
-
-void Staging::find_victims(std::span<const Wire> move) {
+void Staging::find_victims(std::span<const CrossConnect> move) {
   victims_.clear();
-  const auto add = [&](End end, Lane lane) {
-    const std::optional<Wire> old = board_.ports().holder(end, lane);
-    if (!old) return;
+  const auto add = [&](Side side, Spine spine) {
+    const std::optional<CrossConnect> old = board_.ports().holder(side, spine);
+    if (!old || is_guess(board_.ports().cost(side, spine))) return;
     const Rate load = board_.load(*old);
-    if (load > Rate() && std::ranges::count(victims_, *old, &Victim::wire) == 0)
+    if (load > Rate() && std::ranges::count(victims_, *old, &Victim::circuit) == 0)
       victims_.push_back({*old, load});
   };
-  for (const Wire& wire : move) {
-    add(sender(wire.src), wire.lane);
-    if (wire.dst != kNoTor) add(receiver(wire.dst), wire.lane);
+  for (const CrossConnect& circuit : move) {
+    add(sender(circuit.src), circuit.spine);
+    if (circuit.dst != kNoTor) add(receiver(circuit.dst), circuit.spine);
   }
 }
 
 bool Staging::join_wave(Time now, std::int64_t count) {
   if (now >= wave_ends_) {
     wave_ends_ = now + board_.flight_time();
-    dark_circuits_ = 0;
+    in_wave_ = 0;
   }
-  if (dark_circuits_ > 0 && dark_circuits_ + count > fabric_cap_) return false;
-  dark_circuits_ += count;
+  if (in_wave_ > 0 && in_wave_ + count > fabric_cap_) return false;
+  in_wave_ += count;
   return true;
 }
 
 // A move cannot be split, so one that alone exceeds a cap passes it when nothing else there is dark.
-bool Staging::fits(bool overdue) const {
-  if (dark_circuits_ > 0 && dark_circuits_ + std::ssize(victims_) > fabric_cap_) return false;
-  const Spare shared = spare();
-  const auto fits_at = [&](End end) {
-    std::int64_t ports = 0;
-    Rate load;
-    Rate at_sender = kMaxDemand;
-    for (const Victim& victim : victims_) {
-      if (sender(victim.wire.src) != end && receiver(victim.wire.dst) != end) continue;
-      ++ports;
-      load += victim.load;
-      at_sender = std::min(at_sender, board_.demand().unserved(sender(victim.wire.src)) + victim.load);
-    }
-    return dark_ports_[end] + ports <= settings_.dark_ports_per_tor && has_room(end, load, at_sender, shared);
-  };
-  Rate total;
-  bool all_fit = true;
-  bool first_everywhere = true;
+bool Staging::within_allowance(std::int64_t per_side) const {
+  if (!holds_.empty() && std::ssize(holds_) + std::ssize(victims_) > fabric_cap_) return false;
+  return std::ranges::all_of(victims_, [&](const Victim& victim) {
+    const auto allowed = [&](Side side) {
+      const auto ports = std::ranges::count_if(victims_, [&](const Victim& other) {
+        return sender(other.circuit.src) == side || receiver(other.circuit.dst) == side;
+      });
+      return dark_ports_[side] == 0 || dark_ports_[side] + ports <= per_side;
+    };
+    return allowed(sender(victim.circuit.src)) && allowed(receiver(victim.circuit.dst));
+  });
+}
+
+// The traffic of named pairs that would have no lit circuit at this side, with the victims'.
+Rate Staging::load_at(Side side, When when) const {
+  Rate load = loads_.unplanned[side];
   for (const Victim& victim : victims_) {
-    total += victim.load;
-    for (const End end : {sender(victim.wire.src), receiver(victim.wire.dst)}) {
-      all_fit = all_fit && fits_at(end);
-      first_everywhere = first_everywhere && dark_ports_[end] == 0;
-    }
+    if (sender(victim.circuit.src) == side || receiver(victim.circuit.dst) == side) load += victim.load;
   }
-  return (overdue && first_everywhere) || (all_fit && total <= fabric_room());
+  if (when == When::kOnceLit) return load;
+  const PortTable& ports = board_.ports();
+  SpineSet spines = ~ports.empty(side) & ~ports.cheaper_than(side, kLeastTraffic + 1);
+  if (sends(side)) spines &= ~board_.draft().lit(tor_of(side));
+  Worth dark = 0;
+  for_each_spine(spines & board_.all_spines(), [&](Spine spine) {
+    const TorId src = sends(side) ? tor_of(side) : ports.peer(side, spine);
+    dark += holds(board_.draft().lit(src), spine) ? 0 : std::min(ports.cost(side, spine), kFullLink);
+  });
+  return load + board_.scale().rate_of(dark);
 }
 
 // Evenly spread traffic takes one rotor hop. A pair's traffic takes two, or several static ones, and every
-// hop uses some ToR's uplink.
-Rate Staging::fabric_room() const {
-  const auto tors = static_cast<std::int64_t>(board_.fabric().tors);
-  const Rate rotor_left = paths_.rotors * tors - board_.demand().total_remainder();
+// hop uses some ToR's uplink. So a side has its own uplinks, less its share of what all ToRs relay for each
+// other, and what they cannot take must fit in its buffer. Rows do not say where their remainders go, so a
+// receiver is taken to get the mean.
+bool Staging::has_room(When when) const {
+  const Fabric& fabric = board_.fabric();
+  const auto tors = static_cast<std::int64_t>(fabric.tors);
+  Rate total = loads_.total_unplanned + fabric.link * (when == When::kNow ? board_.draft().awaited() : 0);
+  const Rate relayed = total / tors * (paths_.static_hops_percent - 100) / 100;
+  for (const Victim& victim : victims_) total += victim.load;
+  const Rate rotor_left = paths_.rotors * tors - loads_.total_remainder;
   const Rate spare = (rotor_left > Rate() ? rotor_left / kRotorHops : rotor_left) +
                      paths_.statics * tors * 100 / paths_.static_hops_percent;
-  return spare * kCapacityPercent / 100 - board_.demand().total_unserved();
-}
+  if (total > spare * kCapacityPercent / 100) return false;
 
-// An end has its own uplinks, less its share of what all ToRs relay for each other. Rows do not say where
-// their remainders go, so a receiver is taken to get the mean.
-Staging::Spare Staging::spare() const {
-  const DemandBook& demand = board_.demand();
-  const auto tors = static_cast<std::int64_t>(board_.fabric().tors);
-  const Rate relayed = demand.total_unserved() / tors * (paths_.static_hops_percent - 100) / 100;
-  const Rate spread = demand.total_remainder() / tors;
-  return {paths_.rotors + paths_.statics - relayed, paths_.rotors - spread, spread};
-}
-
-// What the uplinks cannot take must fit in the buffer.
-bool Staging::has_room(End end, Rate load, Rate at_sender, const Spare& spare) const {
-  const DemandBook& demand = board_.demand();
-  const Rate spread = sends(end) ? demand.remainder(tor_of(end)) : spare.mean_remainder;
-  load += demand.unserved(end);
-  Rate excess = load - std::max(Rate(), spare.uplinks - spread) * kCapacityPercent / 100;
-  if (!sends(end))
-    excess =
-        std::max(excess, PacketPaths::rotor_overflow(load, at_sender, spare.rotors * kCapacityPercent / 100));
-  if (excess <= Rate()) return true;
-  const Bytes buffer = std::min(demand.free_buffer(tor_of(end)), board_.fabric().buffer);
-  return excess <= buffer * kBufferPercent / 100 / board_.flight_time();
-}
-
-void Staging::close(Hold& hold) {
-  if (!std::exchange(hold.open, false)) return;
-  --dark_ports_[sender(hold.pair.src)];
-  --dark_ports_[receiver(hold.pair.dst)];
-  --dark_circuits_;
+  const Rate mean_spread = loads_.total_remainder / tors;
+  const auto room = [&](Rate spread) {
+    return std::max(Rate(), paths_.rotors + paths_.statics - relayed - spread) * kCapacityPercent / 100;
+  };
+  const auto buffered = [&](TorId tor, Rate excess) {
+    return excess <= Rate() || excess <= std::min(board_.row(tor).free_buffer, fabric.buffer) *
+                                             kBufferPercent / 100 / board_.flight_time();
+  };
+  return std::ranges::all_of(victims_, [&](const Victim& victim) {
+    const auto [src, dst] = victim.circuit.pair();
+    const Rate sent = load_at(sender(src), when);
+    const Rate received = load_at(receiver(dst), when);
+    const Rate rotor_room = (paths_.rotors - mean_spread) * kCapacityPercent / 100;
+    return buffered(src, sent - room(loads_.senders[src].remainder)) &&
+           buffered(dst, std::max(received - room(mean_spread),
+                                  PacketPaths::rotor_overflow(received, sent, rotor_room)));
+  });
 }
 
 }  // namespace heliostat::planning

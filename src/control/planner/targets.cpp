@@ -4,42 +4,43 @@
 
 namespace heliostat::planning {
 
-void Targets::add(Time now, Wire wire) {
-  if (crosses_pin(wire)) return;
+void Targets::add(Time now, CrossConnect circuit) {
+  if (crosses_pin(circuit)) return;
   // A change that is replaced before its turn must still clear the other port that it would have taken.
-  if (const auto earlier = pending_.find(Port{sender(wire.src), wire.lane});
+  if (const auto earlier = pending_.find(Port{sender(circuit.src), circuit.spine});
       earlier != pending_.end() && earlier->second.dst != kNoTor) {
-    if (earlier->second.dst == wire.dst) return;
-    const End given_up = receiver(earlier->second.dst);
-    claimed_by_.erase(Port{given_up, wire.lane});
-    const TorId holder = board_.ports().peer(given_up, wire.lane);
-    if (holder != kNoTor && !pending_.contains(Port{sender(holder), wire.lane})) {
-      enqueue(now, {wire.lane, holder, kNoTor});
+    if (earlier->second.dst == circuit.dst) return;
+    const Side given_up = receiver(earlier->second.dst);
+    claimed_by_.erase(Port{given_up, circuit.spine});
+    const TorId holder = board_.ports().peer(given_up, circuit.spine);
+    if (holder != kNoTor && !pending_.contains(Port{sender(holder), circuit.spine})) {
+      enqueue(now, {circuit.spine, holder, kNoTor});
     }
   }
-  if (wire.dst != kNoTor) {
-    const auto [claim, first] = claimed_by_.try_emplace(Port{receiver(wire.dst), wire.lane}, wire.src);
-    if (!first) enqueue(now, {wire.lane, std::exchange(claim->second, wire.src), kNoTor});
+  if (circuit.dst != kNoTor) {
+    const auto [claim, first] =
+        claimed_by_.try_emplace(Port{receiver(circuit.dst), circuit.spine}, circuit.src);
+    if (!first) enqueue(now, {circuit.spine, std::exchange(claim->second, circuit.src), kNoTor});
   }
-  enqueue(now, wire);
+  enqueue(now, circuit);
 }
 
-void Targets::set_pins(Time now, std::vector<Wire> pins) {
-  const std::vector<Wire> old_pins = std::exchange(pins_, std::move(pins));
+void Targets::set_pins(Time now, std::vector<CrossConnect> pins) {
+  const std::vector<CrossConnect> old_pins = std::exchange(pins_, std::move(pins));
   pinned_peer_.clear();
-  for (const Wire& pin : pins_) {
+  for (const CrossConnect& pin : pins_) {
     if (crosses_pin(pin)) continue;
-    pinned_peer_[Port{sender(pin.src), pin.lane}] = pin.dst;
-    pinned_peer_[Port{receiver(pin.dst), pin.lane}] = pin.src;
+    pinned_peer_[Port{sender(pin.src), pin.spine}] = pin.dst;
+    pinned_peer_[Port{receiver(pin.dst), pin.spine}] = pin.src;
   }
-  for (const Wire& old : old_pins) {
+  for (const CrossConnect& old : old_pins) {
     if (!is_pin(old) && board_.ports().has(old)) board_.set_pinned(old, false);
   }
-  for (const Wire& pin : pins_) {
+  for (const CrossConnect& pin : pins_) {
     if (!is_pin(pin)) continue;
     if (board_.ports().has(pin)) board_.set_pinned(pin, true);
-    const bool contested = pending_.contains(Port{sender(pin.src), pin.lane}) ||
-                           claimed_by_.contains(Port{receiver(pin.dst), pin.lane});
+    const bool contested = pending_.contains(Port{sender(pin.src), pin.spine}) ||
+                           claimed_by_.contains(Port{receiver(pin.dst), pin.spine});
     if (contested || !board_.ports().has(pin)) add(now, pin);
   }
 }
@@ -52,12 +53,12 @@ void Targets::advance(Effort& effort) {
     const Port key = queue_.front();
     queue_.pop_front();
     const Pending pending = pending_.at(key);
-    const Wire wire{key.lane, tor_of(key.end), pending.dst};
+    const CrossConnect circuit{key.spine, tor_of(key.side), pending.dst};
     effort.work += kWorkPerTurn;
-    if (try_draft(effort.now, wire, pending.since)) {
-      effort.work += kWorkPerWire;
+    if (try_draft(effort, circuit, pending.since)) {
+      effort.work += kWorkPerCircuit;
       pending_.erase(key);
-      if (wire.dst != kNoTor) claimed_by_.erase(Port{receiver(wire.dst), wire.lane});
+      if (circuit.dst != kNoTor) claimed_by_.erase(Port{receiver(circuit.dst), circuit.spine});
     } else {
       queue_.push_back(key);
     }
@@ -72,53 +73,61 @@ void Targets::advance(Effort& effort) {
   if (!queue_.empty()) effort.resume_at(next_pass_);
 }
 
-void Targets::flushed(LaneSet lanes) {
-  for_each_lane(lanes, [&](Lane lane) { drafted_[lane] = 0; });
+void Targets::flushed(SpineSet spines) {
+  for_each_spine(spines, [&](Spine spine) { drafted_[spine] = 0; });
 }
 
 std::size_t Targets::left() const { return std::reduce(drafted_.begin(), drafted_.end(), pending_.size()); }
 
 bool Targets::awaits(TorPair pair) const {
-  return std::ranges::any_of(std::views::iota(Lane{0}, board_.lanes()), [&](Lane lane) {
-    const auto found = pending_.find(Port{sender(pair.src), lane});
+  return std::ranges::any_of(std::views::iota(Spine{0}, board_.spines()), [&](Spine spine) {
+    const auto found = pending_.find(Port{sender(pair.src), spine});
     return found != pending_.end() && found->second.dst == pair.dst;
   });
 }
 
-bool Targets::is_pin(Wire wire) const {
-  const auto found = pinned_peer_.find(Port{sender(wire.src), wire.lane});
-  return found != pinned_peer_.end() && found->second == wire.dst;
+bool Targets::is_pin(CrossConnect circuit) const {
+  const auto found = pinned_peer_.find(Port{sender(circuit.src), circuit.spine});
+  return found != pinned_peer_.end() && found->second == circuit.dst;
 }
 
-bool Targets::crosses_pin(Wire wire) const {
-  return !is_pin(wire) && (pinned_peer_.contains(Port{sender(wire.src), wire.lane}) ||
-                           pinned_peer_.contains(Port{receiver(wire.dst), wire.lane}));
+bool Targets::crosses_pin(CrossConnect circuit) const {
+  return !is_pin(circuit) && (pinned_peer_.contains(Port{sender(circuit.src), circuit.spine}) ||
+                              pinned_peer_.contains(Port{receiver(circuit.dst), circuit.spine}));
 }
 
-bool Targets::touches_stale(Wire wire) const {
-  if (board_.stale(wire.src)) return true;
-  if (wire.dst == kNoTor) return false;
-  const TorId holder = board_.ports().peer(receiver(wire.dst), wire.lane);
-  return board_.stale(wire.dst) || (holder != kNoTor && board_.stale(holder));
+bool Targets::touches_stale(CrossConnect circuit) const {
+  if (board_.conditions().stale(circuit.src)) return true;
+  if (circuit.dst == kNoTor) return false;
+  const TorId holder = board_.ports().peer(receiver(circuit.dst), circuit.spine);
+  return board_.conditions().stale(circuit.dst) || (holder != kNoTor && board_.conditions().stale(holder));
 }
 
-void Targets::enqueue(Time now, Wire wire) {
-  const Port key = Port{sender(wire.src), wire.lane};
-  if (pending_.insert_or_assign(key, Pending{wire.dst, now}).second) queue_.push_back(key);
+void Targets::enqueue(Time now, CrossConnect circuit) {
+  const Port key = Port{sender(circuit.src), circuit.spine};
+  if (pending_.insert_or_assign(key, Pending{circuit.dst, now}).second) queue_.push_back(key);
   next_pass_ = Time::min();
 }
 
-bool Targets::try_draft(Time now, Wire wire, Time since) {
-  if (!board_.ports().has(wire)) {
+bool Targets::try_draft(Effort& effort, CrossConnect circuit, Time since) {
+  if (!board_.ports().has(circuit)) {
     // The load of a stale ToR is unknown, so it is taken not to fit.
-    const bool overdue = now - since >= board_.fabric().planner.stage_deadline;
-    if ((wire.dst != kNoTor && !board_.usable(wire.lane)) || (touches_stale(wire) && !overdue)) return false;
-    if (!staging_.admit(now, {&wire, 1}, since)) return false;
-    board_.connect(wire);
+    const bool overdue = effort.now - since >= board_.fabric().planner.stage_deadline;
+    if ((circuit.dst != kNoTor && !board_.conditions().usable(circuit.spine)) ||
+        (touches_stale(circuit) && !overdue))
+      return false;
+    // Staging needs the loads as the moves so far have left them, unless nothing goes dark.
+    const bool darkens =
+        board_.ports().peer(sender(circuit.src), circuit.spine) != kNoTor ||
+        (circuit.dst != kNoTor && board_.ports().peer(receiver(circuit.dst), circuit.spine) != kNoTor);
+    if (darkens) ledger_.catch_up(effort);
+    if (!staging_.admit(effort.now, {&circuit, 1}, since, Mover::kOperator)) return false;
+    board_.connect(circuit);
+    effort.urgent = true;
   }
-  if (wire.dst != kNoTor) board_.set_ordered(wire);
-  if (holds(board_.log().drafted(wire.src), wire.lane)) ++drafted_[wire.lane];
-  if (is_pin(wire)) board_.set_pinned(wire, true);
+  if (circuit.dst != kNoTor) board_.set_ordered(circuit);
+  if (holds(board_.draft().drafted(circuit.src), circuit.spine)) ++drafted_[circuit.spine];
+  if (is_pin(circuit)) board_.set_pinned(circuit, true);
   return true;
 }
 

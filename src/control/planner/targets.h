@@ -11,17 +11,18 @@
 
 namespace heliostat::planning {
 
-// However staging orders them, targets end in the wiring that applying them in turn would give, except
+// However staging orders them, targets side in the wiring that applying them in turn would give, except
 // that a target never displaces a pin.
 class Targets {
  public:
-  Targets(Board& board, Staging& staging) : board_(board), staging_(staging) {}
+  Targets(Board& board, Ledger& ledger, Staging& staging)
+      : board_(board), ledger_(ledger), staging_(staging) {}
 
-  void add(Time now, Wire wire);
-  void set_pins(Time now, std::vector<Wire> pins);
+  void add(Time now, CrossConnect circuit);
+  void set_pins(Time now, std::vector<CrossConnect> pins);
   // Drafts what staging admits.
   void advance(Effort& effort);
-  void flushed(LaneSet lanes);
+  void flushed(SpineSet spines);
 
   // Changes that no stage has carried yet.
   [[nodiscard]] std::size_t left() const;
@@ -36,15 +37,16 @@ class Targets {
     Time since;
   };
 
-  [[nodiscard]] bool is_pin(Wire wire) const;
-  [[nodiscard]] bool crosses_pin(Wire wire) const;
-  [[nodiscard]] bool touches_stale(Wire wire) const;
-  void enqueue(Time now, Wire wire);
-  bool try_draft(Time now, Wire wire, Time since);
+  [[nodiscard]] bool is_pin(CrossConnect circuit) const;
+  [[nodiscard]] bool crosses_pin(CrossConnect circuit) const;
+  [[nodiscard]] bool touches_stale(CrossConnect circuit) const;
+  void enqueue(Time now, CrossConnect circuit);
+  bool try_draft(Effort& effort, CrossConnect circuit, Time since);
 
   Board& board_;
+  Ledger& ledger_;
   Staging& staging_;
-  std::vector<Wire> pins_;
+  std::vector<CrossConnect> pins_;
   PortMap<TorId> pinned_peer_;  // For both ports of each pin.
   PortMap<Pending> pending_;    // By transmit port.
   PortMap<TorId> claimed_by_;   // The sender of the pending change that wants a receive port.

@@ -30,9 +30,10 @@ Duration settling_time(const Fabric& fabric) {
   const PlannerSettings& planner = fabric.planner;
   const Duration slowest =
       std::max({fabric.control.report_period, fabric.control.stale_after, fabric.data_plane.frame_period,
-                fabric.demand_aware.reconfiguration, fabric.rehearsal.hop, planner.idle_sweep,
+                fabric.demand_aware.reconfiguration, fabric.rehearsal.hop,
                 planner.plans_in_rounds() ? planner.blackout_period : planner.stage_deadline});
-  return std::max(kShortestSettling, kPeriodsToSettle * slowest);
+  return std::max(
+      {kShortestSettling, kPeriodsToSettle * slowest, (kIdleMemoryFlights + 18) * fabric.flight_time()});
 }
 
 // Cuts are multiples of this, so that periodic work resumes in the phase that it would have had.
@@ -41,7 +42,7 @@ Duration cut_unit(const Site& site) {
   Duration unit = kUsualCutUnit;
   for (const Duration period :
        {fabric.control.report_period, fabric.data_plane.longest_step(), fabric.data_plane.frame_period,
-        fabric.planner.plans_in_rounds() ? fabric.planner.blackout_period : fabric.planner.idle_sweep,
+        fabric.planner.plans_in_rounds() ? fabric.planner.blackout_period : kIdleSweepPeriod,
         fabric.control.heartbeat() / 2, rotor_cycle(site)}) {
     if (period == 0s) continue;
     const std::int64_t times = period.count() / std::gcd(unit.count(), period.count());
@@ -57,7 +58,7 @@ class CutFinder {
         fabric_(experiment.fabric),
         slack_(slack),
         unit_(cut_unit(site)),
-        margin_(settling_time(fabric_) + fabric_.planner.idle_release),
+        margin_(settling_time(fabric_)),
         sends_until_(fabric_.tors),
         receives_until_(fabric_.tors) {
     if (!experiment.faults.empty()) margin_ += kRecoveryBeyondLeases + 3 * fabric_.control.lease;

@@ -13,11 +13,10 @@ Fabric fabric_of(std::size_t tors, std::size_t spines) {
   return fabric;
 }
 
-Rig::Rig(Fabric fabric, const std::vector<Link>& lit, ParallelFor parallel)
-    : fabric_(std::move(fabric)), parallel_(std::move(parallel)), wiring_(fabric_) {
+Rig::Rig(Fabric fabric, const std::vector<Link>& lit) : fabric_(std::move(fabric)), wiring_(fabric_) {
   for (const TorId src : id_range<TorId>(0, fabric_.tors)) rows_.push_back({src, Rate(), fabric_.buffer});
   for (const Link& link : lit) wiring_.apply({spine(link.spine), TorId(link.src), TorId(link.dst)});
-  planner_ = make_parallel_planner(fabric_, wiring_, now_, parallel_);
+  planner_ = make_planner(fabric_, wiring_, now_);
 }
 
 void Rig::demand(int src, int dst, Rate rate) {
@@ -58,7 +57,7 @@ Planner& Rig::planner() {
 }
 
 void Rig::fail_over() {
-  planner_ = make_parallel_planner(fabric_, wiring_, now_, parallel_);
+  planner_ = make_planner(fabric_, wiring_, now_);
   report(std::vector(rows_));
 }
 

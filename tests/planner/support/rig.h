@@ -27,7 +27,7 @@ class Rig {
 
   static constexpr Time kStart = Time(1000s);
 
-  explicit Rig(Fabric fabric, const std::vector<Link>& lit = {}, ParallelFor parallel = one_at_a_time);
+  explicit Rig(Fabric fabric, const std::vector<Link>& lit = {});
 
   // Sets one pair's demand, and reports the sender's row.
   void demand(int src, int dst, Rate rate);
@@ -65,7 +65,6 @@ class Rig {
   void step();
 
   Fabric fabric_;
-  ParallelFor parallel_;
   Time now_ = kStart;
   Time next_plan_ = kStart;
   std::vector<DemandRow> rows_;

@@ -3,32 +3,35 @@
 namespace heliostat::planning {
 
 bool Greedy::draft(Effort& effort) {
-  if (begin_round(effort) || (has_news_ && round_still_arriving(effort.now))) {
-    first_fit(effort);
-    has_news_ = false;
-  }
+  const bool has_news = board_.has_news();
+  board_.review(effort);
+  board_.drop_findings();
+  if (begin_round(effort) || (has_news && round_still_arriving(effort.now))) first_fit(effort);
   return false;
 }
 
 void Greedy::first_fit(Effort& effort) {
-  const DemandBook& demand = board_.demand();
   const PortTable& ports = board_.ports();
+  const auto offer = [&](TorId src, const PairEntry& entry) {
+    const TorPair pair{src, entry.dst};
+    if (const Worth worth = board_.next_worth(entry, board_.circuits(pair), board_.threshold()); worth > 0)
+      needs_.push(need_of(pair, worth), worth);
+  };
   for (const TorId src : id_range<TorId>(0, board_.fabric().tors)) {
-    demand.for_each_pair(src, [&](TorPair pair, const PairState& state) {
-      if (const Worth worth = demand.unmet(state); worth > 0) needs_.push({pair, worth}, worth);
-    });
+    for (const PairEntry& entry : board_.row(src).pairs) offer(src, entry);
   }
   effort.work += static_cast<std::int64_t>(board_.fabric().tors / 8);
   while (!needs_.empty()) {
-    const TorPair pair = needs_.pop().pair;
+    const auto [pair, worth, review] = needs_.pop();
     ++effort.work;
-    const LaneSet open = ports.cheaper_than(sender(pair.src), demand.threshold()) &
-                         ports.cheaper_than(receiver(pair.dst), demand.threshold());
-    if (open == 0 || board_.stale(pair.src) || board_.stale(pair.dst)) continue;
-    board_.connect({first(open), pair.src, pair.dst});
-    effort.work += kWorkPerWire;
-    if (const Worth worth = demand.unmet(pair); worth > 0) needs_.push({pair, worth}, worth);
+    const SpineSet open = ports.cheaper_than(sender(pair.src), board_.threshold()) &
+                          ports.cheaper_than(receiver(pair.dst), board_.threshold());
+    if (open == 0 || board_.conditions().stale(pair)) continue;
+    board_.connect({first(open), pair.src, pair.dst}, worth);
+    effort.work += kWorkPerCircuit;
+    offer(pair.src, board_.row(pair.src).find(pair.dst));
   }
+  board_.review(effort);
 }
 
 }  // namespace heliostat::planning

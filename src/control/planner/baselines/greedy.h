@@ -14,15 +14,12 @@ class Greedy final : public RoundStrategy {
       : RoundStrategy(board.fabric(), board.fabric().control.report_period), board_(board) {}
 
   bool draft(Effort& effort) override;
-  void on_need(Need /*need*/) override { has_news_ = true; }
-  void on_eased(End /*end*/) override { has_news_ = true; }
 
  private:
   void first_fit(Effort& effort);
 
   Board& board_;
   NeedQueue needs_;
-  bool has_news_ = false;
 };
 
 }  // namespace heliostat::planning

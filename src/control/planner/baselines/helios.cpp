@@ -3,7 +3,9 @@
 namespace heliostat::planning {
 
 bool Helios::draft(Effort& effort) {
-  if (!solving_ && board_.lanes() > 0 && begin_round(effort)) begin_solving(effort);
+  board_.review(effort);
+  board_.drop_findings();
+  if (!solving_ && board_.spines() > 0 && begin_round(effort)) begin_solving(effort);
   if (!solving_) return false;
   effort.resume_at(effort.now);
   if (!solve(effort)) return false;
@@ -15,10 +17,10 @@ void Helios::begin_solving(Effort& effort) {
   for (const TorId src : left_.ids()) gather_demand(src);
   effort.work += kWorkPerRow * std::ssize(left_);
   solved_.clear();
-  begin_lane();
+  begin_spine();
 }
 
-void Helios::begin_lane() {
+void Helios::begin_spine() {
   solving_.emplace(candidates_);
   senders_added_ = 0;
 }
@@ -26,62 +28,63 @@ void Helios::begin_lane() {
 bool Helios::solve(Effort& effort) {
   while (!effort.spent()) {
     const TorId next(senders_added_++);
-    gather_candidates(next, static_cast<Lane>(solved_.size()));
+    gather_candidates(next, static_cast<Spine>(solved_.size()));
     effort.work += 1 + solving_->add(next);
     if (senders_added_ < left_.size()) continue;
     const Matching& matching = solved_.emplace_back(solving_->matching());
     for (const TorId src : left_.ids()) {
       if (matching.dst_of(src) != kNoTor) serve({src, matching.dst_of(src)});
     }
-    if (solved_.size() == board_.lanes()) {
+    if (solved_.size() == board_.spines()) {
       solving_.reset();
       return true;
     }
-    begin_lane();
+    begin_spine();
   }
   return false;
 }
 
-// A port may have been locked since its lane was solved.
+// A port may have been locked since its spine was solved.
 void Helios::connect_all(Effort& effort) {
-  for (Lane lane = 0; lane < board_.lanes(); ++lane) {
+  for (Spine spine = 0; spine < board_.spines(); ++spine) {
     for (const TorId src : left_.ids()) {
-      const TorId dst = solved_[lane].dst_of(src);
-      if (dst == kNoTor || locked(sender(src), lane) || locked(receiver(dst), lane)) continue;
-      board_.connect({lane, src, dst});
-      effort.work += kWorkPerWire;
+      const TorId dst = solved_[spine].dst_of(src);
+      if (dst == kNoTor || locked(sender(src), spine) || locked(receiver(dst), spine)) continue;
+      board_.connect({spine, src, dst});
+      effort.work += kWorkPerCircuit;
     }
   }
 }
 
-bool Helios::locked(End end, Lane lane) const {
-  return board_.ports().cost(end, lane) == kLocked || board_.stale(tor_of(end));
+bool Helios::locked(Side side, Spine spine) const {
+  return board_.ports().cost(side, spine) == kLocked || board_.conditions().stale(tor_of(side));
 }
 
 void Helios::gather_demand(TorId src) {
   left_[src].clear();
-  board_.demand().for_each_pair(src, [&](TorPair pair, PairState state) {
-    state.circuits = 0;
-    for_each_lane(board_.ports().lanes_of(pair), [&](Lane lane) {
-      if (board_.usable(lane) && board_.pinned({lane, src, pair.dst})) ++state.circuits;
+  for (const PairEntry& entry : board_.row(src).pairs) {
+    Left left{entry};
+    for_each_spine(board_.ports().spines_of({src, entry.dst}), [&](Spine spine) {
+      if (board_.conditions().usable(spine) && board_.pinned({spine, src, entry.dst})) ++left.circuits;
     });
-    if (board_.demand().unmet(state) > 0) left_[src].push_back({pair.dst, state});
-  });
+    if (worth(left) > 0) left_[src].push_back(left);
+  }
 }
 
-void Helios::gather_candidates(TorId src, Lane lane) {
+void Helios::gather_candidates(TorId src, Spine spine) {
   candidates_[src].clear();
-  if (locked(sender(src), lane)) return;
-  for (const auto& [dst, state] : left_[src]) {
-    if (locked(receiver(dst), lane)) continue;
-    candidates_[src].push_back({dst, static_cast<std::int16_t>(board_.demand().unmet(state))});
+  if (locked(sender(src), spine)) return;
+  for (const Left& left : left_[src]) {
+    if (!locked(receiver(left.pair.dst), spine))
+      candidates_[src].push_back({left.pair.dst, static_cast<std::int16_t>(worth(left))});
   }
 }
 
 void Helios::serve(TorPair pair) {
-  const auto left = std::ranges::find(left_[pair.src], pair.dst, &Left::dst);
-  ++left->state.circuits;
-  if (board_.demand().unmet(left->state) == 0) left_[pair.src].erase(left);
+  const auto left =
+      std::ranges::find(left_[pair.src], pair.dst, [](const Left& each) { return each.pair.dst; });
+  ++left->circuits;
+  if (worth(*left) == 0) left_[pair.src].erase(left);
 }
 
 }  // namespace heliostat::planning

@@ -23,25 +23,28 @@ class Helios final : public RoundStrategy {
 
  private:
   struct Left {
-    TorId dst;
-    PairState state;  // With the circuits given so far in this round.
+    PairEntry pair;
+    int circuits = 0;  // Given so far in this round.
   };
 
+  [[nodiscard]] Worth worth(const Left& left) const {
+    return board_.next_worth(left.pair, left.circuits, board_.threshold());
+  }
   void begin_solving(Effort& effort);
-  void begin_lane();
-  // Returns whether every lane now has its matching.
+  void begin_spine();
+  // Returns whether every spine now has its matching.
   bool solve(Effort& effort);
   void connect_all(Effort& effort);
-  [[nodiscard]] bool locked(End end, Lane lane) const;
+  [[nodiscard]] bool locked(Side side, Spine spine) const;
   void gather_demand(TorId src);
-  void gather_candidates(TorId src, Lane lane);
+  void gather_candidates(TorId src, Spine spine);
   void serve(TorPair pair);
 
   Board& board_;
   Candidates candidates_;
   IdVector<TorId, std::vector<Left>> left_;
-  std::vector<Matching> solved_;       // By lane.
-  std::optional<Assignment> solving_;  // The next lane, while a round is under way.
+  std::vector<Matching> solved_;       // By spine.
+  std::optional<Assignment> solving_;  // The next spine, while a round is under way.
   std::size_t senders_added_ = 0;
 };
 

@@ -1,0 +1,215 @@
+// What a need costs the planner, on hot pairs that come and go as in `trace generate`.
+//
+// ns_a_need counts all of the planner's time. burst_ms runs from a burst's rows, which come all at once and
+// find the caches cold, until 99% of its needs have been staged. ns_a_unit is what a unit of work really
+// took.
+#include <benchmark/benchmark.h>
+
+#include <boost/range/algorithm_ext/erase.hpp>
+#include <deque>
+
+#include "base/random.h"
+#include "control/planner/planner.h"
+
+namespace heliostat {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+struct Shape {
+  int mean_ports = 0;
+  int most_ports = 0;
+  double together = 0;  // The share of pairs that move in bursts.
+};
+
+constexpr Duration kTick = 500us;
+constexpr int kTicksOfLife = 600;
+
+class Traffic {
+ public:
+  Traffic(std::size_t tors, Shape shape) : shape_(shape), used_(2 * tors), changed_(tors, true) {
+    for (const TorId src : id_range<TorId>(0, tors)) {
+      rows_.push_back({src, gbps(1000), mib(128)});
+      for (int light = 0; light < 2; ++light) add(src, any_tor(), Rate(random_.between(1'600, 6'000)));
+    }
+    for (std::size_t ports = 0; ports < tors * static_cast<std::size_t>(shape.mean_ports);) {
+      const int width = random_.chance(0.7) ? 1 : random_.chance(0.6) ? 2 : 3;
+      (random_.chance(shape.together) ? together_ : apart_).push_back(start(width));
+      ports += static_cast<std::size_t>(width);
+    }
+  }
+
+  // Both return the new needs.
+  std::int64_t drift() {
+    std::int64_t needs = 0;
+    for (std::size_t ends = 0; ends < apart_.size() / kTicksOfLife; ++ends) {
+      Pair& pair = apart_[random_.below(apart_.size())];
+      end(pair);
+      needs += (pair = start(pair.width)).width;
+    }
+    return needs;
+  }
+  std::int64_t shift() {
+    std::int64_t needs = 0;
+    for (const Pair& pair : together_) end(pair);
+    for (Pair& pair : together_) needs += (pair = start(pair.width)).width;
+    return needs;
+  }
+
+  DemandRows take_changed() {
+    DemandRows rows;
+    for (const DemandRow& row : rows_) {
+      if (changed_[row.src.value]) rows.add(row.view());
+    }
+    changed_.assign(changed_.size(), false);
+    return rows;
+  }
+
+ private:
+  struct Pair {
+    TorId src;
+    TorId dst;
+    int width = 0;
+  };
+
+  // Low numbers are more popular, and are scattered by an odd multiplier.
+  TorId any_tor() {
+    return TorId(random_.below(1 + random_.below(rows_.size())) * 2'654'435'761 % rows_.size());
+  }
+  int& used(TorId tor, bool receives) { return used_[(2 * std::size_t{tor.value}) + (receives ? 1 : 0)]; }
+  TorId with_room(bool receives, int width) {
+    while (true) {
+      if (const TorId tor = any_tor(); used(tor, receives) + width <= shape_.most_ports) return tor;
+    }
+  }
+
+  bool add(TorId src, TorId dst, Rate rate) {
+    auto& pairs = rows_[src.value].pairs;
+    const auto place = std::ranges::lower_bound(pairs, dst, {}, &PairDemand::dst);
+    if (src == dst || (place != pairs.end() && place->dst == dst)) return false;
+    pairs.insert(place, {dst, rate});
+    changed_[src.value] = true;
+    return true;
+  }
+  Pair start(int width) {
+    while (true) {
+      const Pair pair{with_room(false, width), with_room(true, width), width};
+      if (!add(pair.src, pair.dst, gbps(100) * width - Rate(random_.between(2'000, 35'000)))) continue;
+      used(pair.src, false) += width;
+      used(pair.dst, true) += width;
+      return pair;
+    }
+  }
+  void end(Pair pair) {
+    boost::remove_erase_if(rows_[pair.src.value].pairs,
+                           [&](PairDemand each) { return each.dst == pair.dst; });
+    changed_[pair.src.value] = true;
+    used(pair.src, false) -= pair.width;
+    used(pair.dst, true) -= pair.width;
+  }
+
+  Shape shape_;
+  Random random_{1};
+  std::vector<DemandRow> rows_;
+  std::vector<int> used_;
+  std::vector<bool> changed_;
+  std::vector<Pair> apart_;
+  std::vector<Pair> together_;
+};
+
+// A planner whose switches light every circuit a dark time after its stage.
+class TimedPlanner {
+ public:
+  explicit TimedPlanner(const Fabric& fabric) : planner_(make_planner(fabric, Wiring(fabric), now_)) {}
+
+  // Returns how long it took to stage `awaited` circuits.
+  Duration tick(const DemandRows& rows, std::int64_t awaited = 0) {
+    now_ += kTick;
+    views_.clear();
+    for (const RowView row : rows.views()) views_.push_back(row);
+    const Duration before = busy;
+    Duration until_staged{};
+    timed([&] {
+      for (; !lighting_.empty() && lighting_.front().first <= now_; lighting_.pop_front())
+        planner_->lit(lighting_.front().second);
+      planner_->set_demand(now_, views_);
+    });
+    for (Time next = now_; next <= now_;) {
+      Plan plan;
+      timed([&] { plan = planner_->plan(now_); });
+      next = plan.next;
+      work += plan.work;
+      std::vector<Circuit>& circuits = lighting_.emplace_back(now_ + 10ms, std::vector<Circuit>()).second;
+      for (const auto [spine, src, dst] : plan.stage.changes) {
+        if (dst != kNoTor) circuits.push_back({spine, src, dst});
+      }
+      moves += std::ssize(circuits);
+      if (awaited > 0 && !circuits.empty()) until_staged = busy - before;
+      awaited -= std::ssize(circuits);
+    }
+    return until_staged;
+  }
+
+  Duration busy{};
+  std::uint64_t work = 0;
+  std::int64_t moves = 0;
+
+ private:
+  void timed(auto&& action) {
+    const Clock::time_point start = Clock::now();
+    action();
+    busy += Clock::now() - start;
+  }
+
+  Time now_{1000s};
+  std::unique_ptr<Planner> planner_;
+  std::vector<RowView> views_;
+  std::deque<std::pair<Time, std::vector<Circuit>>> lighting_;
+};
+
+void needs(benchmark::State& state, Shape shape) {
+  Fabric fabric;
+  fabric.tors = static_cast<std::size_t>(state.range());
+  Traffic traffic(fabric.tors, shape);
+  TimedPlanner planner(fabric);
+  for (int tick = 0; tick < kTicksOfLife; ++tick) {
+    traffic.drift();
+    planner.tick(traffic.take_changed());
+  }
+  planner.busy = {};
+  planner.work = 0;
+  planner.moves = 0;
+  std::int64_t needs = 0;
+  std::vector<Duration> bursts;
+  std::vector<char> other_data(4 << 20);
+  while (state.KeepRunning()) {
+    const std::int64_t burst = traffic.shift();
+    const DemandRows rows = traffic.take_changed();
+    std::ranges::fill(other_data, static_cast<char>(burst));
+    benchmark::DoNotOptimize(other_data);
+    // A need that swaps stages two circuits, so this waits for most of those too.
+    bursts.push_back(planner.tick(rows, burst + (shape.most_ports > 12 ? burst / 10 : -burst / 100)));
+    needs += burst;
+    for (int tick = 0; tick < kTicksOfLife; ++tick) {
+      needs += traffic.drift();
+      planner.tick(traffic.take_changed());
+    }
+  }
+  std::ranges::sort(bursts);
+  const auto per = [](auto total, auto count) {
+    return static_cast<double>(total) / static_cast<double>(count);
+  };
+  state.counters["ns_a_need"] = per(planner.busy.count(), needs);
+  state.counters["ns_a_unit"] = per(planner.busy.count(), planner.work);
+  state.counters["burst_ms"] = in_ms(bursts[bursts.size() / 2]);
+  state.counters["moves_a_need"] = per(planner.moves, needs);
+}
+
+BENCHMARK_CAPTURE(needs, drift, Shape{6, 12, 0})->Arg(4096)->Arg(16384)->Iterations(7);
+BENCHMARK_CAPTURE(needs, squeeze, Shape{11, 14, 0.2})->Arg(4096)->Arg(16384)->Iterations(7);
+BENCHMARK_CAPTURE(needs, shift, Shape{6, 12, 1})->Arg(4096)->Arg(16384)->Iterations(7);
+
+}  // namespace
+}  // namespace heliostat
+
+BENCHMARK_MAIN();

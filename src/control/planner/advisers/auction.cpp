@@ -1,0 +1,244 @@
+#include "control/planner/advisers/auction.h"
+
+namespace heliostat::planning {
+namespace {
+
+constexpr Worth kSmallPair = kFullLink / 4;
+
+}  // namespace
+
+Auction::Auction(Board& board, Ledger& ledger, Staging& staging)
+    : board_(board),
+      ledger_(ledger),
+      staging_(staging),
+      search_(board, ledger),
+      trades_(board, ledger, search_),
+      roomy_(2 * board.fabric().tors) {}
+
+inline bool Auction::hopeful(Need need) const {
+  return board_.floor(need.pair) < (heavy(need) ? need.worth : ledger_.margins().budget(need.worth));
+}
+
+// A pair far below the default threshold repays a search for chains and trades only if demand is steady, or
+// while most of its sender's circuits are still drafts, which move for nothing.
+inline bool Auction::repays_search(Need need) const {
+  return need.worth >= kSmallPair || is_guess(need.worth) || ledger_.margins().smallest() ||
+         board_.draft().mostly_drafted(need.pair.src);
+}
+
+// While the other spines carry a light pair without loss, a circuit for it saves nothing yet. An idle circuit
+// saves a dark time if its heavy pair returns, and that is when the other spines will be full.
+inline bool Auction::must_spare_idle(Need need) const {
+  if (heavy(need) || is_guess(need.worth) || ledger_.bars().overloaded(need.pair, ledger_.loads()))
+    return false;
+  const PortTable& ports = board_.ports();
+  const auto idle = [&](Side side) { return ports.spare(side) & ~ports.cheaper_than(side, kIdle); };
+  return (idle(sender(need.pair.src)) | idle(receiver(need.pair.dst))) != 0;
+}
+
+// Pairs compete for a port by what they would gain, so one that needs no shift beats a slightly heavier one.
+inline void Auction::offer(Need need) {
+  if (need.worth == 0) return ledger_.offer_again(need.pair);
+  if (!hopeful(need)) return turn_away(need);
+  const Worth direct = board_.ports().cheapest_cost(need.pair);
+  if (direct >= ledger_.margins().budget(need.worth) && !repays_search(need)) return;
+  const Worth by_shift = board_.floor(need.pair) + ledger_.margins().shift_charge(need.worth);
+  queue_.push(need, need.worth - (is_spare(direct) ? 0 : std::min(direct, by_shift)));
+}
+
+// The pair waits for a cheaper port, or for a trade at a side that has one to spare.
+inline void Auction::turn_away(Need need) {
+  if (!repays_search(need) || is_guess(need.worth)) return;
+  for (const Side side : {sender(need.pair.src), receiver(need.pair.dst)}) {
+    if (is_spare(board_.floor(side))) roomy_.add(side);
+  }
+}
+
+inline void Auction::wake(Side side, Effort& effort) {
+  const std::span<const Waiter> waiters = ledger_.waiters(side);
+  effort.work += 1 + (std::ssize(waiters) / kItemsPerWork);
+  for_each_ahead<4>(
+      waiters, [&](Waiter waiter) { board_.ports().prefetch(facing(side, waiter.peer)); },
+      [&](Waiter waiter) { offer({pair_of(side, waiter.peer), waiter.worth}); });
+}
+
+HELIO_INNER_LOOP bool Auction::serve_next(Effort& effort) {
+  constexpr std::size_t kAhead = 4;
+  if (timers_.next() <= effort.now) {
+    const TorPair pair = timers_.pop();
+    offer(need_of(pair, ledger_.lack(pair)));
+    effort.work += kWorkPerNeed;
+  } else if (std::vector<Need>& waiting = board_.findings().waiting; !waiting.empty()) {
+    if (waiting.size() > kAhead)
+      board_.ports().prefetch(receiver(waiting[waiting.size() - 1 - kAhead].pair.dst));
+    offer(waiting.back());
+    waiting.pop_back();
+    effort.work += std::ssize(waiting) % kItemsPerWork;
+  } else if (WorkList<Side>& to_wake = board_.findings().to_wake; !to_wake.empty()) {
+    wake(to_wake.pop(), effort);
+  } else if (!queue_.empty()) {
+    if (const Need* later = queue_.peek(kAhead)) {
+      board_.ports().prefetch(sender(later->pair.src));
+      board_.ports().prefetch(receiver(later->pair.dst));
+      if (later->worth >= queue_.peek(0)->worth / 2) board_.row(later->pair.src).prefetch();
+    }
+    const Need need = queue_.pop();
+    ++effort.work;
+    hopeful(need) ? serve(need, effort) : turn_away(need);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+[[gnu::noinline]] void Auction::serve(Need need, Effort& effort) {
+  effort.work += kWorkPerNeed;
+  const Need now_lacks = need_of(need.pair, ledger_.lack(need.pair));
+  if (now_lacks.worth == 0) return ledger_.offer_again(need.pair);
+  if (now_lacks.worth < need.worth - (need.worth / kPriceSteps)) return offer(now_lacks);
+  need = now_lacks;
+  const Time since = ledger_.since(need.pair);
+  const std::optional<Proposal> proposal = propose(effort.now, need, since);
+  effort.work += kWorkPerSearchStep * search_.take_steps();
+  if (proposal) {
+    if (make(*proposal, need, since, effort)) offer(need_of(need.pair, ledger_.lack(need.pair)));
+  } else if (const Time proven = since + ledger_.hold_down().to_break(need.pair.src, 1);
+             effort.now < proven) {
+    look_again(proven, need.pair);
+  } else if (need.worth >= kSmallPair && !must_spare_idle(need) &&
+             board_.floor(need.pair) < board_.threshold()) {
+    // Both sides have room, so a chain may open up through a change at any other ToR.
+    const Duration waited = std::min<Duration>(effort.now - since, 16 * board_.flight_time());
+    look_again(effort.now + std::max(staging_.retry_after(), waited / 4), need.pair);
+  } else {
+    turn_away(need);
+  }
+}
+
+std::optional<Proposal> Auction::propose(Time now, Need need, Time since) const {
+  const auto [src, dst] = need.pair;
+  const PortTable& ports = board_.ports();
+  if (must_spare_idle(need)) {
+    const SpineSet free = ports.cheaper_than(sender(src), kIdle) & ports.cheaper_than(receiver(dst), kIdle);
+    return free == 0 ? std::nullopt : std::optional(Proposal{{{first(free), src, dst}}, kEmpty});
+  }
+  const Worth budget = ledger_.margins().budget(need.worth);
+  const auto [spine, cost] = ports.cheapest(need.pair);
+  const Proposal direct{{{spine, src, dst}}, cost};
+  if (is_spare(cost) || !repays_search(need)) return cost < budget ? std::optional(direct) : std::nullopt;
+  // Until a need has lasted long enough to break a busy circuit, a search for such a chain would be wasted.
+  if (now < since + ledger_.hold_down().to_break(src, 1))
+    return search_.place_among_drafts(now, need.pair, budget);
+  if (std::optional<Proposal> found = search_.place(now, need.pair, budget)) return found;
+  // The gain that is missing here is made by the pair that takes the port which this move frees.
+  if (heavy(need) && cost < need.worth && frees_wanted_port(direct.move[0]))
+    return Proposal{direct.move, cost / 2};
+  return std::nullopt;
+}
+
+bool Auction::frees_wanted_port(CrossConnect circuit) const {
+  return std::ranges::any_of(std::array{sender(circuit.src), receiver(circuit.dst)}, [&](Side side) {
+    const TorId peer = board_.ports().peer(side, circuit.spine);
+    const Worth evicted = board_.ports().cost(side, circuit.spine);
+    return peer != kNoTor && !is_guess(evicted) &&
+           std::ranges::any_of(ledger_.waiters(facing(side, peer)),
+                               [&](Waiter waiter) { return waiter.worth >= 2 * evicted; });
+  });
+}
+
+bool Auction::trade_next(Effort& effort) {
+  if (roomy_.empty()) return false;
+  const Side side = roomy_.pop();
+  ++effort.work;
+  if (!is_spare(board_.floor(side))) return true;
+  for (const Waiter waiter : ledger_.waiters(side)) {
+    const Need need{pair_of(side, waiter.peer), waiter.worth};
+    if (!repays_search(need) || is_guess(need.worth) || must_spare_idle(need)) continue;
+    const std::optional<Proposal> proposal = trades_.find(effort.now, side, need);
+    effort.work += kWorkPerTrade + (kWorkPerSearchStep * search_.take_steps());
+    if (proposal && ledger_.lack(need.pair) >= need.worth - (need.worth / kPriceSteps) &&
+        make(*proposal, need, ledger_.since(need.pair), effort)) {
+      roomy_.add(side);
+      break;
+    }
+  }
+  return true;
+}
+
+// Undoing a circuit of the stage in hand costs nothing, so it is held down no longer than a spare port is. A
+// small gain pays only over a long time, so for that a need must first show itself as steady as what it
+// undoes.
+Time Auction::proven_at(Time now, const Proposal& proposal, Need need, Time since) const {
+  constexpr int kSteadyFlights = 16;
+  Duration oldest{};
+  const auto undo = [&](Side side, Spine spine) {
+    if (is_guess(board_.ports().cost(side, spine))) return;
+    oldest = std::max(oldest, board_.draft().age(now, *board_.ports().holder(side, spine)));
+  };
+  for (const CrossConnect circuit : proposal.move) {
+    undo(sender(circuit.src), circuit.spine);
+    if (circuit.dst != kNoTor) undo(receiver(circuit.dst), circuit.spine);
+  }
+  if (oldest == 0s) return since + ledger_.hold_down().to_connect(need.pair.src);
+  const Duration wait = ledger_.hold_down().to_break(need.pair.src, proposal.cost);
+  const bool trade = proposal.move.front().dst == kNoTor;
+  if (trade || Margins::clear_gain(need.worth, proposal.cost) || since == kLongAgo) return since + wait;
+  const Duration head_start = oldest - (now - since);
+  return since + std::max(wait, std::min(2 * head_start, kSteadyFlights * board_.flight_time()));
+}
+
+bool Auction::make(const Proposal& proposal, Need need, Time since, Effort& effort) {
+  if (const Time proven = proven_at(effort.now, proposal, need, since); effort.now < proven) {
+    look_again(proven, need.pair);
+    return false;
+  }
+  if (!staging_.admit(effort.now, {proposal.move.data(), proposal.move.size()}, since, Mover::kPolicy)) {
+    look_again(effort.now + staging_.retry_after(), need.pair);
+    return false;
+  }
+  for (const CrossConnect& circuit : proposal.move) {
+    // A circuit that only shifts keeps about its price until the review.
+    const Worth worth = circuit.dst == kNoTor || circuit.pair() == need.pair
+                            ? need.worth
+                            : board_.next_worth(board_.row(circuit.src).find(circuit.dst),
+                                                board_.circuits(circuit.pair()), 1);
+    board_.connect(circuit, std::max(worth, kFreed));
+  }
+  effort.work += kWorkPerCircuit * std::ssize(proposal.move);
+  effort.urgent = effort.urgent || heavy(need);
+  return true;
+}
+
+// Rounds up, so that the timers of a pair that is woken again and again merge.
+void Auction::look_again(Time when, TorPair pair) {
+  using Tick = std::chrono::duration<std::int64_t, std::ratio<1, 20'000>>;
+  timers_.set(std::chrono::ceil<Tick>(when), pair);
+}
+
+std::string Auction::why_waiting(Time now, TorPair pair) const {
+  const Need need = need_of(pair, ledger_.lack(pair));
+  if (!hopeful(need) ||
+      (board_.floor(pair) >= ledger_.margins().budget(need.worth) && !propose(now, need, kLongAgo))) {
+    search_.take_steps();
+    const bool at_sender = board_.floor(sender(pair.src)) >= board_.floor(receiver(pair.dst));
+    return fmt::format(
+        "Every {} port of ToR {} is pinned, out of use, or too busy to give up: a move must carry {}% more "
+        "than "
+        "it evicts at both ends.",
+        at_sender ? "transmit" : "receive", at_sender ? pair.src : pair.dst,
+        ledger_.margins().gain_percent());
+  }
+  const std::optional<Proposal> proposal = propose(now, need, kLongAgo);
+  search_.take_steps();  // An explanation must not change what the next stage holds.
+  if (!proposal && must_spare_idle(need))
+    return "The spare ports are kept for heavier pairs that have paused, while the other spines have room.";
+  if (!proposal)
+    return "Its ends have room only on different spines, and no short chain of moves pays for itself.";
+  const Duration wait = proven_at(now, *proposal, need, ledger_.since(pair)) - now;
+  if (wait > 0s)
+    return fmt::format("The need is new, and must last {:.1f} ms more to rule out a burst.", in_ms(wait));
+  if (is_guess(proposal->cost)) return "Ports are free, and the next stage will connect them.";
+  return "The move takes busy circuits dark, and waits until staging has room for their traffic.";
+}
+
+}  // namespace heliostat::planning

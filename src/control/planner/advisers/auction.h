@@ -1,0 +1,53 @@
+// Decides among the pairs that wait for ports.
+#pragma once
+
+#include "control/planner/advisers/trade_search.h"
+#include "control/planner/need_queue.h"
+#include "control/planner/staging.h"
+
+namespace heliostat::planning {
+
+// Serves the ledger's waiting pairs in order of net gain: those that the front could not place, light ones
+// and guesses. A pair that cannot have a circuit costs nothing until its sender changes or a port at one of
+// its sides gets cheaper. Every move raises the total worth, so steady demand leads to steady wiring.
+class Auction {
+ public:
+  // The arguments outlive this.
+  Auction(Board& board, Ledger& ledger, Staging& staging);
+
+  // Each does one step, and returns false if there was none to do.
+  bool serve_next(Effort& effort);
+  bool trade_next(Effort& effort);
+
+  [[nodiscard]] bool serving() const {
+    return !queue_.empty() || !board_.findings().waiting.empty() || !board_.findings().to_wake.empty();
+  }
+  [[nodiscard]] Time next_timer() const { return timers_.next(); }
+  [[nodiscard]] std::string why_waiting(Time now, TorPair pair) const;
+
+ private:
+  [[nodiscard]] bool heavy(Need need) const { return need.worth >= board_.threshold(); }
+  [[nodiscard]] bool hopeful(Need need) const;
+  [[nodiscard]] bool repays_search(Need need) const;
+  [[nodiscard]] bool must_spare_idle(Need need) const;
+  void wake(Side side, Effort& effort);
+  void offer(Need need);
+  void serve(Need need, Effort& effort);
+  [[nodiscard]] std::optional<Proposal> propose(Time now, Need need, Time since) const;
+  [[nodiscard]] bool frees_wanted_port(CrossConnect circuit) const;
+  [[nodiscard]] Time proven_at(Time now, const Proposal& proposal, Need need, Time since) const;
+  bool make(const Proposal& proposal, Need need, Time since, Effort& effort);
+  void look_again(Time when, TorPair pair);
+  void turn_away(Need need);
+
+  Board& board_;
+  Ledger& ledger_;
+  Staging& staging_;
+  mutable ChainSearch search_;  // Leaves the board as it was, so explanations may use it.
+  TradeSearch trades_;
+  NeedQueue queue_;
+  PairTimers timers_;
+  WorkList<Side> roomy_;  // Sides with a port to spare, where a pair waits because its other side has none.
+};
+
+}  // namespace heliostat::planning

@@ -1,0 +1,100 @@
+#include "control/planner/advisers/bars.h"
+
+namespace heliostat::planning {
+namespace {
+
+// Paths are never loaded evenly, so queues build before the mean load reaches their capacity.
+constexpr std::int64_t kUsablePercent = 85;
+// A bar moves only when the fill has changed by this fraction, so that noise starts no review.
+constexpr std::int64_t kFillSteps = 32;
+// A pair's own rotor slots cost no detour, and count in full until this fraction of the room is left.
+constexpr std::int64_t kSlotsScarceAt = 4;
+constexpr std::int64_t kSendersPerWork = 32;
+
+}  // namespace
+
+Bars::Bars(const Fabric& fabric)
+    : paths_(fabric),
+      link_(fabric.link),
+      scale_(link_),
+      threshold_(fabric.planner.threshold(link_)),
+      lowest_(fabric.planner.lowest_bar(link_)),
+      beside_guesses_(scale_.worth_of(std::min(link_ / 8, threshold_))),
+      expecting_(fabric.tors),
+      bars_(2 * fabric.tors, static_cast<std::int16_t>(scale_.worth_of(threshold_))),
+      fills_(2 * fabric.tors) {}
+
+std::int64_t Bars::fill_of(Rate load, Rate capacity) {
+  const Rate usable = capacity * kUsablePercent / 100;
+  return load >= usable ? kFull : load * kFull / usable;
+}
+
+Worth Bars::bar_at_fill(std::int64_t fill) const {
+  const std::int64_t room = kFull - fill;
+  const Rate bar = (threshold_ * room + paths_.direct * std::min(kSlotsScarceAt * room, kFull)) / kFull;
+  return std::max(scale_.worth_of(std::clamp(bar, lowest_, threshold_)), 1);
+}
+
+// Rows do not say where their remainders go, so a receiver is taken to get the mean.
+std::int64_t Bars::fill_at(Side side, const Loads& loads) const {
+  const Rate named = loads.unplanned[side];
+  Rate spread = shared_.spread;
+  if (sends(side)) {
+    if (loads.senders[tor_of(side)].congested) return kFull;
+    spread = shared_.relayed + loads.senders[tor_of(side)].remainder;
+  } else {
+    const Rate rotor_room = (paths_.rotors - spread) * kUsablePercent / 100;
+    if (PacketPaths::rotor_overflow(named, shared_.named, rotor_room) >= link_) return kFull;
+  }
+  return std::max(fill_of(spread + named, paths_.rotors + paths_.statics), shared_.fill);
+}
+
+void Bars::update(Effort& effort, Loads& loads, Board::Findings& findings) {
+  WorkList<TorId>& to_book = findings.changed;
+  if (effort.now >= next_second_) {
+    next_second_ = effort.now + 1s;
+    for (const TorId tor : expecting_.ids()) {
+      if (expecting_[tor] == 1) to_book.add(tor);
+      if (expecting_[tor] > 0) --expecting_[tor];
+    }
+  }
+  // The fabric's load is counted in rotor hops. A byte on a static path saves the two of a detour.
+  const std::int64_t tors = std::ssize(expecting_);
+  const Rate relayed = loads.total_detoured / tors;
+  shared_ = {relayed, (loads.total_remainder / tors) + relayed, loads.total_unplanned / tors};
+  shared_.fill = fill_of(shared_.spread + shared_.named,
+                         paths_.rotors + paths_.statics * 200 / paths_.static_hops_percent);
+  const std::int64_t shared_fill = fill_of(shared_.spread, paths_.rotors + paths_.statics);
+  if (std::max(std::abs(shared_.fill - fabric_fill_), std::abs(shared_fill - shared_fill_)) >=
+          kFull / kFillSteps / 2 ||
+      (shared_.fill == kFull) != (fabric_fill_ == kFull)) {
+    fabric_fill_ = shared_.fill;
+    shared_fill_ = shared_fill;
+    for (const Side side : bars_.ids()) loads.changed.add(side);
+  }
+
+  effort.work += std::ssize(loads.changed) / kItemsPerWork;
+  Worth at_receivers = kLocked;
+  loads.changed.drain([&](Side side) {
+    const std::int64_t fill = fill_at(side, loads);
+    const std::int64_t change = std::abs(fill - fills_[side]);
+    if (change == 0 || (change < kFull / kFillSteps && std::max<std::int64_t>(fill, fills_[side]) != kFull))
+      return;
+    const bool rises = fill > std::exchange(fills_[side], static_cast<std::int16_t>(fill));
+    bars_[side] = static_cast<std::int16_t>(bar_at_fill(fill));
+    if (!rises) return;
+    if (fill == kFull) findings.to_wake.add(side);
+    if (!sends(side)) {
+      at_receivers = std::min(at_receivers, at(side));
+    } else if (loads.senders[tor_of(side)].heaviest_unwanted >= at(side)) {
+      to_book.add(tor_of(side));
+    }
+  });
+  if (at_receivers == kLocked) return;
+  for (const TorId src : loads.senders.ids()) {
+    if (loads.senders[src].heaviest_unwanted >= at_receivers) to_book.add(src);
+  }
+  effort.work += tors / kSendersPerWork;
+}
+
+}  // namespace heliostat::planning

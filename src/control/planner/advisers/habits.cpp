@@ -1,0 +1,87 @@
+#include "control/planner/advisers/habits.h"
+
+namespace heliostat::planning {
+namespace {
+
+// How many needs each moving average remembers.
+constexpr int kTorMemory = 8;
+constexpr int kFabricMemory = 256;
+
+}  // namespace
+
+void HoldDown::need_ended(TorId src, Duration lasted) {
+  const bool brief = lasted < flight_;
+  const std::int64_t sample = brief ? kOne : 0;
+  brief_share_[src] += static_cast<std::int32_t>((sample - brief_share_[src]) / kTorMemory);
+  fabric_brief_share_ += (sample - fabric_brief_share_) / kFabricMemory;
+  if (brief) brief_length_ += (lasted - brief_length_) / kTorMemory;
+  // Twice the mean outlasts most brief needs, and a longer wait would tell little more.
+  longest_ = std::min(2 * brief_length_, flight_);
+}
+
+void Margins::scale(int divisor) {
+  divisor_ = divisor;
+  budget_scale_ = (100 << kScaleBits) / (100 + gain_percent());
+  charge_percent_ = kChargePercent / divisor;
+}
+
+bool Margins::update(Time now) {
+  constexpr std::int64_t kOne = 1 << 16;
+  constexpr int kMemoryFlights = 8;
+  constexpr std::int64_t kUsualFlights = 25;  // The full margins suit demand that holds for about this long.
+  if (now < due_) return false;
+  due_ = now + flight_ / 4;
+  const Duration span = std::min(now - std::exchange(counted_until_, now), kMemoryFlights * flight_);
+  held_ += mul_div(std::exchange(wanted_before_, wanted_) * kOne, span.count(), flight_.count());
+  falls_ += std::exchange(new_falls_, 0) * kOne;
+  remembered_ += span;
+  if (remembered_ >= kMemoryFlights * flight_) {
+    remembered_ /= 2;
+    held_ /= 2;
+    falls_ /= 2;
+  }
+  const std::int64_t flights = held_ / (falls_ + (kOne / kUsualFlights));
+  const int before = divisor_;
+  scale(flights < 2 * kUsualFlights ? 1 : flights < 4 * kUsualFlights ? 2 : kLargestDivisor);
+  return divisor_ > before;
+}
+
+// Shifting a circuit that is not lit yet loses only the time it has waited so far. But from part of the way
+// through its dark time until it has been of some use, a shift would double its pair's wait, and is dearer.
+Worth Margins::shift_charge(Worth worth, Duration age) const {
+  constexpr int kSettlingFactor = 2;
+  if (age == 0s) return 0;
+  const Worth charge = shift_charge(worth);
+  if (age >= 2 * flight_) return charge;
+  return 1 + static_cast<Worth>(kSettlingFactor * charge * std::min(2 * age, flight_) / flight_);
+}
+
+std::uint8_t Returns::started(Time now, TorPair pair) {
+  constexpr int kMostCounted = 3;
+  Sender& sender = senders_[pair.src];
+  int returns = 0;
+  if (const SpineSet found = sender.find(pair.dst); found != 0) {
+    const Stamped<std::uint16_t> last = sender.ends[first(found)];
+    sender.peers[first(found)] = kNoTor;
+    if (now - last.time() <= memory_) returns = std::min(last.value() + 1, kMostCounted);
+  }
+  returning_share_ += ((returns > 0 ? kOne : 0) - returning_share_) / kFabricMemory;
+  return static_cast<std::uint8_t>(returns);
+}
+
+void Returns::ended(Time now, TorPair pair, std::uint8_t returns) {
+  Sender& sender = senders_[pair.src];
+  const std::size_t place = next_[pair.src]++ % kRemembered;
+  sender.peers[place] = pair.dst;
+  sender.ends[place] = {returns, now};
+}
+
+Time Returns::ended_at(TorPair pair, int least_returns) const {
+  const Sender& sender = senders_[pair.src];
+  const SpineSet found = sender.find(pair.dst);
+  if (found == 0) return kLongAgo;
+  const Stamped<std::uint16_t> last = sender.ends[first(found)];
+  return last.value() >= least_returns ? last.time() : kLongAgo;
+}
+
+}  // namespace heliostat::planning

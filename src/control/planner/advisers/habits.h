@@ -1,0 +1,148 @@
+// What the needs so far have taught about the traffic.
+#pragma once
+
+#include <array>
+
+#include "control/planner/sixteen.h"
+#include "control/planner/stamped.h"
+#include "control/planner/terms.h"
+#include "fabric/fabric.h"
+
+namespace heliostat::planning {
+
+// How long a need must have lasted before the planner acts on it. One that ends before a circuit could be lit
+// is brief, and a move for it is wasted. Every need that ends teaches something, whether or not it was acted
+// on, so waiting does not hide the brief ones from view.
+class HoldDown {
+ public:
+  explicit HoldDown(const Fabric& fabric) : flight_(fabric.flight_time()), brief_share_(fabric.tors) {}
+
+  void need_ended(TorId src, Duration lasted);
+  // The wait before a move for `src` that takes only spare ports.
+  [[nodiscard]] Duration to_connect(TorId src) const {
+    const std::int64_t share = share_at(src);
+    const Duration wait = longest_ * (share * share / kOne) / (4 * kOne);
+    return wait < kShortestWait ? 0s : wait;
+  }
+  // The wait before the front's swap, which shifts a busy circuit at this cost.
+  [[nodiscard]] Duration to_swap(TorId src, Worth cost) const {
+    const Duration wait =
+        longest_ * std::min(kOne, share_at(src) * (kFullLink + (4 * cost)) / kFullLink) / kOne;
+    return wait < kWaitForNeighbours ? 0s : wait;
+  }
+  // The wait before any other move that takes traffic dark.
+  [[nodiscard]] Duration to_break(TorId src, Worth cost) const {
+    return std::max(to_swap(src, cost), kWaitForNeighbours);
+  }
+
+ private:
+  // When traffic shifts everywhere at once, a need can come just before the row that frees its port.
+  static constexpr Duration kWaitForNeighbours = 400us;
+  static constexpr std::int64_t kOne = 1 << 16;
+  // A shorter wait would filter out nothing, and still cost the need its place in the stage.
+  static constexpr Duration kShortestWait = 50us;
+
+  [[nodiscard]] std::int64_t share_at(TorId src) const {
+    return (brief_share_[src] + fabric_brief_share_) / 2;
+  }
+
+  Duration flight_;
+  // Moving averages. The shares are of recent needs that were brief, out of kOne.
+  IdVector<TorId, std::int32_t> brief_share_;
+  std::int64_t fabric_brief_share_ = 0;
+  Duration brief_length_{};
+  Duration longest_{};
+};
+
+// A move pays if its gain outlasts its dark time. So the longer demand holds, the smaller the gain that is
+// worth a move. This estimates how long it holds by Little's law, which is not misled by short needs ending
+// first.
+class Margins {
+ public:
+  explicit Margins(const Fabric& fabric) : flight_(fabric.flight_time()) { scale(1); }
+
+  // Circuits that are wanted, and those whose demand has just fallen.
+  void count(std::int64_t more_wanted, std::int64_t fallen) {
+    wanted_ += more_wanted;
+    new_falls_ += fallen;
+  }
+  // Returns whether the margins have shrunk.
+  bool update(Time now);
+  // When they might, even if nothing is heard.
+  [[nodiscard]] Time next_update() const { return !smallest() && wanted_ > 0 ? due_ : kNever; }
+
+  [[nodiscard]] bool smallest() const { return divisor_ == kLargestDivisor; }
+  [[nodiscard]] int gain_percent() const { return kGainPercent / divisor_; }
+  // Whether a move pays even at the full margin.
+  static bool clear_gain(Worth worth, Worth cost) { return cost * (100 + kGainPercent) < worth * 100; }
+  // The most that a move which adds `worth` may cost.
+  [[nodiscard]] Worth budget(Worth worth) const { return (worth * budget_scale_) >> kScaleBits; }
+  // For moving a circuit to another spine: one that has long been lit, and one staged `age` ago.
+  [[nodiscard]] Worth shift_charge(Worth worth) const { return 1 + (worth * charge_percent_ / 100); }
+  [[nodiscard]] Worth shift_charge(Worth worth, Duration age) const;
+
+ private:
+  static constexpr int kScaleBits = 12;
+  static constexpr int kGainPercent = 40;
+  static constexpr int kChargePercent = 20;
+  static constexpr int kLargestDivisor = 4;
+
+  void scale(int divisor);
+
+  Duration flight_;
+  int divisor_ = 1;
+  int budget_scale_ = 0;
+  int charge_percent_ = 0;
+  Time due_ = kLongAgo;
+  Time counted_until_ = kLongAgo;
+  std::int64_t wanted_ = 0;
+  std::int64_t wanted_before_ = 0;
+  std::int64_t new_falls_ = 0;
+  Duration remembered_{};
+  // Over about that time, in fixed point.
+  std::int64_t held_ = 0;  // Circuits times flight times.
+  std::int64_t falls_ = 0;
+};
+
+// Which pairs come back after their traffic has ended.
+class Returns {
+ public:
+  explicit Returns(const Fabric& fabric)
+      : memory_(kIdleMemoryFlights * fabric.flight_time()), senders_(fabric.tors), next_(fabric.tors) {}
+
+  // Returns how often in a row the pair has now come back, up to a few.
+  std::uint8_t started(Time now, TorPair pair);
+  void ended(Time now, TorPair pair, std::uint8_t returns);
+  // When the pair last ended, if it is likely to come back. Otherwise kLongAgo.
+  [[nodiscard]] Time awaited_since(TorPair pair) const {
+    // Any pair may come back once by chance, so one return counts only where returns are common.
+    return ended_at(pair, returning_share_ > kOne / 4 ? 1 : 2);
+  }
+  // The same, if it had come back so often in a row.
+  [[nodiscard]] Time ended_at(TorPair pair, int least_returns) const;
+  [[nodiscard]] Duration memory() const { return memory_; }
+  void prefetch(TorId src) const { prefetch_line(senders_[src]); }
+
+ private:
+  static constexpr std::size_t kRemembered = std::size_t{2} * Sixteen::kSize;
+  static constexpr std::int64_t kOne = 1 << 16;
+
+  // A ring of a sender's latest pairs to end.
+  struct alignas(64) Sender {
+    Sender() { peers.fill(kNoTor); }
+    [[nodiscard]] SpineSet find(TorId dst) const {
+      return Sixteen::load(peers.data()).equal_to(dst.value) |
+             (Sixteen::load(&peers[Sixteen::kSize]).equal_to(dst.value) << Sixteen::kSize);
+    }
+
+    std::array<TorId, kRemembered> peers;
+    std::array<Stamped<std::uint16_t>, kRemembered> ends;  // With the pair's returns.
+  };
+
+  Duration memory_;
+  IdVector<TorId, Sender> senders_;
+  IdVector<TorId, std::uint8_t> next_;  // Each ring's.
+  std::int64_t returning_share_ = 0;    // Of the fabric's recent starts, out of kOne.
+};
+
+}  // namespace heliostat::planning

@@ -1,0 +1,96 @@
+#include "control/planner/advisers/idle_circuits.h"
+
+namespace heliostat::planning {
+namespace {
+
+// When much traffic stops at once it may be a phase that will soon recur, so its circuits wait this long.
+constexpr int kAfterBurstFlights = 6;
+
+}  // namespace
+
+void IdleCircuits::count_needs(Time now, std::int64_t met) {
+  if (met == 0) return;
+  const auto ports = static_cast<std::int64_t>(board_.fabric().tors * board_.spines());
+  const bool lately = now < std::exchange(last_need_, now) + kAfterBurstFlights * board_.flight_time();
+  wanted_ = std::min((lately ? wanted_ : 0) + (2 * met), ports);
+}
+
+void IdleCircuits::take_idled(Effort& effort) {
+  std::vector<Board::Idled>& idled = board_.findings().idled;
+  if (std::ssize(idled) >= board_.burst()) burst_until_ = effort.now + kIdleSweepPeriod;
+  for (; !idled.empty() && !effort.spent(); idled.pop_back(), ++effort.work) {
+    const auto [circuit, was] = idled.back();
+    if (!idle(circuit)) continue;
+    // A pair whose bursts are all shorter than a dark time would never have a circuit if each were called
+    // off.
+    const bool lit = board_.lit(circuit);
+    const Time ended = lit ? returns_.awaited_since(circuit.pair()) : returns_.ended_at(circuit.pair(), 1);
+    if (ended >= effort.now - returns_.memory()) {
+      board_.set_idle_cost(circuit, kKept);
+      kept_.emplace_back(effort.now, circuit);
+    } else if (!lit) {
+      board_.disconnect(circuit);
+    } else {
+      if (was >= board_.threshold()) board_.set_idle_cost(circuit, kIdle);
+      (effort.now < burst_until_ ? from_bursts_ : to_sweep_).emplace_back(effort.now, circuit);
+    }
+  }
+}
+
+void IdleCircuits::advance(Effort& effort) {
+  age_emptied(effort);
+  for (Queue<CrossConnect>* queue : {&kept_, &to_sweep_, &from_bursts_}) expire(*queue, effort);
+  // A sweep is bounded, so that it holds up no need for long.
+  std::size_t most = 0;
+  if (effort.now >= next_sweep_) most = 16 + (board_.fabric().tors / 4);
+  next_sweep_ = next_multiple(effort.now, kIdleSweepPeriod);
+  sweep(to_sweep_, kIdleSweepPeriod, most, effort);
+  sweep(from_bursts_, kAfterBurstFlights * board_.flight_time(), most, effort);
+}
+
+// Needs that came before a circuit fell idle had no use for its ports, so a quiet fabric keeps its wiring.
+void IdleCircuits::sweep(Queue<CrossConnect>& queue, Duration wait, std::size_t& most, Effort& effort) {
+  constexpr std::size_t kAhead = 6;
+  for (; wanted_ > 0 && !queue.empty() && queue.front().first <= last_need_ + board_.flight_time(); --most) {
+    const auto [since, circuit] = queue.front();
+    if (most == 0 || effort.now < since + wait)
+      return effort.resume_at(std::max(next_sweep_, next_multiple(since + wait - 1ns, kIdleSweepPeriod)));
+    queue.pop_front();
+    if (queue.size() > kAhead) {
+      board_.ports().prefetch(sender(queue[kAhead].second.src));
+      board_.ports().prefetch(receiver(queue[kAhead].second.dst));
+    }
+    ++effort.work;
+    if (!idle(circuit) || board_.ports().cost(sender(circuit.src), circuit.spine) == kKept) continue;
+    board_.disconnect(circuit);
+    --wanted_;
+  }
+}
+
+// A pair that has stayed away has no more claim to its ports than any other.
+void IdleCircuits::expire(Queue<CrossConnect>& queue, Effort& effort) {
+  const Time forgotten = effort.now - returns_.memory();
+  for (; !queue.empty() && queue.front().first <= forgotten && !effort.spent();
+       queue.pop_front(), ++effort.work) {
+    const CrossConnect circuit = queue.front().second;
+    if (idle(circuit) && returns_.awaited_since(circuit.pair()) <= forgotten)
+      board_.set_idle_cost(circuit, kFreed);
+  }
+  if (!queue.empty()) effort.resume_at(queue.front().first + returns_.memory());
+}
+
+// A switch turns a mirror ahead of its stage only on a port that is empty in the committed wiring.
+void IdleCircuits::age_emptied(Effort& effort) {
+  for (const Port port : board_.findings().emptied) emptied_.emplace_back(effort.now, port);
+  board_.findings().emptied.clear();
+  const Duration committed_after = board_.flight_time() / 2;
+  std::int64_t aged = 0;
+  for (; !emptied_.empty() && emptied_.front().first + committed_after <= effort.now;
+       emptied_.pop_front(), ++aged)
+    board_.age_emptied(emptied_.front().second);
+  effort.work += aged / (2 * kItemsPerWork);
+  if (!emptied_.empty())
+    effort.resume_at(next_multiple(emptied_.front().first + committed_after, kIdleSweepPeriod));
+}
+
+}  // namespace heliostat::planning

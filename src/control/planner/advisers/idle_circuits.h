@@ -1,0 +1,48 @@
+// Decides which circuits that carry nothing stay, and which are disconnected ahead of any need for their
+// ports.
+#pragma once
+
+#include <deque>
+
+#include "control/planner/advisers/habits.h"
+#include "control/planner/board.h"
+
+namespace heliostat::planning {
+
+// An idle circuit saves a dark time if its pair returns. An empty port saves a new pair the commit and the
+// release, which is far less. So a circuit whose pair is likely to return stays, and of the others only as
+// many are disconnected as new needs are using ports. One that has yet to light is called off at once.
+class IdleCircuits {
+ public:
+  // The arguments outlive this.
+  IdleCircuits(Board& board, const Returns& returns) : board_(board), returns_(returns) {}
+
+  void count_needs(Time now, std::int64_t met);
+  // Prices the circuits that the board has found idle. The ledger must have booked their senders.
+  void take_idled(Effort& effort);
+  void advance(Effort& effort);
+
+ private:
+  template <class T>
+  using Queue = std::deque<std::pair<Time, T>>;
+
+  [[nodiscard]] bool idle(CrossConnect circuit) const {
+    return board_.ports().has(circuit) && is_spare(board_.ports().cost(sender(circuit.src), circuit.spine));
+  }
+  void sweep(Queue<CrossConnect>& queue, Duration wait, std::size_t& most, Effort& effort);
+  void expire(Queue<CrossConnect>& queue, Effort& effort);
+  void age_emptied(Effort& effort);
+
+  Board& board_;
+  const Returns& returns_;
+  Queue<CrossConnect> to_sweep_;
+  Queue<CrossConnect> from_bursts_;
+  Time burst_until_ = kLongAgo;
+  Queue<CrossConnect> kept_;
+  Queue<Port> emptied_;
+  std::int64_t wanted_ = 0;  // Ports that may be emptied.
+  Time last_need_ = kLongAgo;
+  Time next_sweep_ = kLongAgo;
+};
+
+}  // namespace heliostat::planning

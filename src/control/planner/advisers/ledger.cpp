@@ -1,0 +1,154 @@
+#include "control/planner/advisers/ledger.h"
+
+namespace heliostat::planning {
+namespace {
+
+constexpr Duration kBarsPeriod = 1ms;
+// A smaller fall in a pair's demand is noise.
+constexpr std::int64_t kFallSteps = 16;
+
+}  // namespace
+
+Ledger::Ledger(Board& board)
+    : board_(board),
+      direct_(PacketPaths(board.fabric()).direct),
+      loads_(board.fabric().tors),
+      bars_(board.fabric()),
+      hold_down_(board.fabric()),
+      margins_(board.fabric()),
+      returns_(board.fabric()),
+      accounts_(board.fabric().tors),
+      waiters_(2 * board.fabric().tors) {}
+
+Time Ledger::since(TorPair pair) const {
+  const auto found =
+      std::ranges::find(accounts_[pair.src], pair.dst, [](const Account& each) { return each.entry.dst; });
+  return found != accounts_[pair.src].end() && found->waiting != 0 ? found->since
+                                                                   : board_.row(pair.src).heard_at;
+}
+
+void Ledger::offer_again(TorPair pair) {
+  const auto found =
+      std::ranges::find(accounts_[pair.src], pair.dst, [](const Account& each) { return each.entry.dst; });
+  if (found != accounts_[pair.src].end()) found->offered = false;
+}
+
+void Ledger::begin_round() {
+  board_.findings().changed.drain([&](TorId src) { round_.push_back(src); });
+}
+
+[[gnu::noinline]] void Ledger::set_waiting(TorPair pair, Worth before, Worth after) {
+  for (const auto& [side, peer] : {std::pair{sender(pair.src), pair.dst}, {receiver(pair.dst), pair.src}}) {
+    std::vector<Waiter>& waiters = waiters_[side];
+    Waiter& waiter = before == 0 ? waiters.emplace_back() : *std::ranges::find(waiters, peer, &Waiter::peer);
+    waiter = after == 0 ? waiters.back() : Waiter{peer, static_cast<std::int16_t>(after)};
+    if (after == 0) waiters.pop_back();
+    board_.watch(side, !waiters.empty());
+  }
+}
+
+inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Account& account) {
+  const TorPair pair{src, entry.dst};
+  const Time heard_at = board_.row(src).heard_at;
+  const Claim claim = board_.scale().claim(entry);
+  const int circuits = count(spines);
+  const Worth bar = bars_.of(pair);
+  const int wanted = claim.wanted(bar);
+
+  const Rate mean = entry.demand().mean();
+  const bool falls = mean * kFallSteps < Rate(account.mean) * (kFallSteps - 1);
+  if (falls || mean > Rate(account.mean)) account.mean = mean;
+  margins_.count(wanted - account.wanted, falls ? account.wanted : 0);
+  // A need that finds its circuit lit calls for no move, and says nothing of how long needs last.
+  if (wanted > account.wanted)
+    account.since = count(spines & board_.draft().lit(src)) < wanted ? heard_at : kLongAgo;
+  if (wanted < account.wanted && falls) hold_down_.need_ended(src, heard_at - account.since);
+  account.wanted = static_cast<std::uint8_t>(wanted);
+  if (const bool heavy = claim.worth(1) >= board_.threshold(); std::exchange(account.heavy, heavy) != heavy) {
+    if (heavy) account.returns = returns_.started(heard_at, pair);
+    if (!heavy) returns_.ended(heard_at, pair, account.returns);
+  }
+
+  const Rate unplanned = entry.demand().beyond(board_.fabric().link, circuits);
+  const Rate before = account.entry.demand().beyond(board_.fabric().link, account.circuits);
+  account.entry = entry;
+  account.offered = account.offered && account.circuits == circuits;
+  account.circuits = static_cast<std::uint8_t>(circuits);
+  if (before != unplanned) {
+    for (const Side side : {sender(src), receiver(pair.dst)}) loads_.unplanned[side] += unplanned - before;
+    loads_.total_unplanned += unplanned - before;
+    loads_.total_detoured += std::max(unplanned, direct_) - std::max(before, direct_);
+    loads_.changed.add(receiver(pair.dst));
+  }
+  account.unwanted = static_cast<std::int16_t>(claim.worth(std::max(wanted, circuits) + 1));
+  const Worth waiting = board_.next_worth(entry, circuits, bar);
+  if (std::abs(waiting - account.waiting) * kPriceSteps > account.waiting) {
+    account.offered = account.offered && waiting < account.waiting;
+    set_waiting(pair, std::exchange(account.waiting, static_cast<std::int16_t>(waiting)), waiting);
+  }
+  if (!std::exchange(account.offered, waiting != 0) && waiting != 0)
+    board_.findings().waiting.push_back(need_of(pair, waiting));
+}
+
+inline void Ledger::book(TorId src) {
+  const Row& row = board_.row(src);
+  loads_.total_remainder += Rate(row.remainder) - loads_.senders[src].remainder;
+  loads_.senders[src] = {.remainder = row.remainder, .congested = row.congested};
+  loads_.changed.add(sender(src));
+  const SpineSet working = board_.working(src);
+  std::vector<Account>& accounts = accounts_[src];
+  std::int16_t unwanted = 0;
+  auto account = accounts.begin();
+  const auto close_before = [&](TorId dst) {
+    for (; account != accounts.end() && account->entry.dst < dst; account = accounts.erase(account))
+      book(src, {.dst = account->entry.dst}, 0, *account);
+  };
+  for (const PairEntry& entry : row.pairs) {
+    close_before(entry.dst);
+    if (account == accounts.end() || account->entry.dst != entry.dst)
+      account = accounts.insert(account, {.since = kLongAgo, .entry = {.dst = entry.dst}});
+    const TorPair pair{src, entry.dst};
+    const SpineSet spines = board_.ports().spines_of(pair) & working;
+    // Most pairs are as they were, and on the same side of their bar.
+    if (account->entry != entry || account->circuits != count(spines) ||
+        (account->waiting != 0 && !account->offered) ||
+        (account->unwanted != 0 && account->unwanted >= bars_.of(pair)))
+      book(src, entry, spines, *account);
+    unwanted = std::max(unwanted, account++->unwanted);
+  }
+  close_before(kNoTor);
+  loads_.senders[src].heaviest_unwanted = unwanted;
+}
+
+HELIO_INNER_LOOP void Ledger::book(Effort& effort) {
+  constexpr std::size_t kAhead = 3;
+  for (; !round_.empty() && !effort.spent(); round_.pop_back()) {
+    if (round_.size() > 2 * kAhead) prefetch_line(accounts_[round_[round_.size() - 1 - (2 * kAhead)]]);
+    if (round_.size() > kAhead) {
+      const TorId later = round_[round_.size() - 1 - kAhead];
+      board_.row(later).prefetch();
+      board_.ports().prefetch(sender(later));
+      prefetch(std::span(accounts_[later]));
+      board_.draft().prefetch(later);
+      returns_.prefetch(later);
+    }
+    const TorId src = round_.back();
+    book(src);
+    effort.work += kWorkPerBookedRow + std::ssize(accounts_[src]);
+  }
+}
+
+void Ledger::catch_up(Effort& effort) {
+  board_.review(effort);
+  begin_round();
+  Effort all{effort.now, std::numeric_limits<std::int64_t>::max()};
+  book(all);
+  effort.work += all.work;
+}
+
+void Ledger::update_bars(Effort& effort) {
+  bars_due_ = effort.now + kBarsPeriod;
+  bars_.update(effort, loads_, board_.findings());
+}
+
+}  // namespace heliostat::planning

@@ -1,0 +1,85 @@
+// The accounts that the advisers work from. They follow the board, a little behind it.
+#pragma once
+
+#include <vector>
+
+#include "control/planner/advisers/bars.h"
+#include "control/planner/advisers/habits.h"
+#include "control/planner/board.h"
+
+namespace heliostat::planning {
+
+// A pair that lacks a circuit, as seen from one of its sides.
+struct Waiter {
+  TorId peer;
+  std::int16_t worth = 0;
+};
+
+// Booking a sender compares its row and circuits with what was booked last. That gives the loads, who waits
+// where and since when, and the traffic's habits. No new circuit on spare ports waits for any of it.
+class Ledger {
+ public:
+  explicit Ledger(Board& board);
+
+  [[nodiscard]] const Loads& loads() const { return loads_; }
+  [[nodiscard]] Bars& bars() { return bars_; }
+  [[nodiscard]] const Bars& bars() const { return bars_; }
+  [[nodiscard]] const HoldDown& hold_down() const { return hold_down_; }
+  [[nodiscard]] Margins& margins() { return margins_; }
+  [[nodiscard]] const Margins& margins() const { return margins_; }
+  [[nodiscard]] const Returns& returns() const { return returns_; }
+
+  // By the newest row, booked or not: the worth of a pair's next circuit, or 0 if it wants none.
+  [[nodiscard]] Worth lack(TorPair pair) const {
+    return board_.next_worth(board_.row(pair.src).find(pair.dst), board_.circuits(pair), bars_.of(pair));
+  }
+  // When the pair last came to want more circuits.
+  [[nodiscard]] Time since(TorPair pair) const;
+  [[nodiscard]] std::span<const Waiter> waiters(Side side) const { return waiters_[side]; }
+
+  // The auction has dropped the pair, so it must hear of it again if it still waits at its next booking.
+  void offer_again(TorPair pair);
+
+  // A round books the senders that had changed when it began.
+  void begin_round();
+  [[nodiscard]] bool in_round() const { return !round_.empty(); }
+  // Books until the round or the effort ends.
+  void book(Effort& effort);
+  // Reviews and books all that has changed.
+  void catch_up(Effort& effort);
+  // The loads must have been booked after the last moves, or they would count traffic that has circuits.
+  void update_bars(Effort& effort);
+  [[nodiscard]] Time bars_due() const { return loads_.changed.empty() ? kNever : bars_due_; }
+
+ private:
+  struct Account {
+    Time since;
+    PairEntry entry;
+    ShortRate mean;             // Follows rises at once, but not noise downward.
+    std::int16_t unwanted = 0;  // The worth of the first circuit that it neither has nor wants.
+    std::int16_t waiting = 0;   // The worth of the circuit that it waits for.
+    std::uint8_t circuits = 0;
+    std::uint8_t wanted = 0;  // Circuits over its bar.
+    std::uint8_t returns = 0;
+    bool offered = false;  // The auction has heard of what it waits for.
+    bool heavy = false;    // It wants a circuit even on an idle fabric.
+  };
+
+  void book(TorId src);
+  void book(TorId src, const PairEntry& entry, SpineSet spines, Account& account);
+  void set_waiting(TorPair pair, Worth before, Worth after);
+
+  Board& board_;
+  Rate direct_;
+  Loads loads_;
+  Bars bars_;
+  Time bars_due_ = kLongAgo;
+  HoldDown hold_down_;
+  Margins margins_;
+  Returns returns_;
+  IdVector<TorId, std::vector<Account>> accounts_;  // In rising order of `dst`.
+  IdVector<Side, std::vector<Waiter>> waiters_;
+  std::vector<TorId> round_;
+};
+
+}  // namespace heliostat::planning

@@ -1,0 +1,28 @@
+// The traffic that planned circuits leave to the rotors and static spines.
+#pragma once
+
+#include "base/units.h"
+#include "base/work_list.h"
+#include "control/planner/terms.h"
+
+namespace heliostat::planning {
+
+struct Loads {
+  struct Sender {
+    ShortRate remainder;
+    std::int16_t heaviest_unwanted =
+        0;  // The most that any circuit is worth which it lacks and does not want.
+    bool congested = false;
+  };
+
+  explicit Loads(std::size_t tors) : unplanned(2 * tors), senders(tors), changed(2 * tors) {}
+
+  IdVector<Side, Rate> unplanned;  // Of named pairs, beyond all their circuits, lit or not.
+  IdVector<TorId, Sender> senders;
+  Rate total_unplanned;
+  Rate total_detoured;  // The part of that which the pairs' own rotor slots cannot take.
+  Rate total_remainder;
+  WorkList<Side> changed;  // Since the bars last looked.
+};
+
+}  // namespace heliostat::planning

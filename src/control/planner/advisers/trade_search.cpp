@@ -1,0 +1,89 @@
+#include "control/planner/advisers/trade_search.h"
+
+namespace heliostat::planning {
+namespace {
+
+constexpr Waiter kNoBid{TorId(0), 0};
+
+}  // namespace
+
+TradeSearch::TradeSearch(Board& board, const Ledger& ledger, ChainSearch& chains)
+    : board_(board), ledger_(ledger), chains_(chains), bids_(2 * board.fabric().tors, kNoBid) {}
+
+HELIO_INNER_LOOP std::optional<Proposal> TradeSearch::find(Time now, Side roomy, Need need) {
+  const Side full = sends(roomy) ? receiver(need.pair.dst) : sender(need.pair.src);
+  if (is_spare(board_.floor(full)) || board_.conditions().stale(tor_of(full))) return std::nullopt;
+  const Waiter bid{tor_of(roomy), need.worth};
+  if (bid.worth > bids_[full].worth || !stands(full)) bids_[full] = bid;
+
+  const Trade trade = best_trade(full, bid);
+  if (trade.budget == 0) return std::nullopt;
+  if (ledger_.lack(trade.second) < trade.second_worth - (trade.second_worth / kPriceSteps)) {
+    bids_[sends(full) ? receiver(trade.dropped.dst) : sender(trade.dropped.src)] = kNoBid;
+    return std::nullopt;
+  }
+  return place_both(now, need.pair, trade);
+}
+
+bool TradeSearch::stands(Side side) const {
+  const Waiter bid = bids_[side];
+  return bid.worth > 0 && is_spare(board_.floor(facing(side, bid.peer)));
+}
+
+// Both pairs take the dropped circuit's spine, so what holds it at their roomy ends must go or shift.
+Worth TradeSearch::likely_cost(Side roomy, Spine spine) const {
+  const Worth worth = board_.ports().cost(roomy, spine);
+  if (is_spare(worth) || holds(board_.draft().drafted(roomy), spine)) return 0;
+  return std::min(worth, ledger_.margins().shift_charge(worth));
+}
+
+TradeSearch::Trade TradeSearch::best_trade(Side full, Waiter bid) const {
+  const PortTable& ports = board_.ports();
+  Trade best;
+  // Few peers have a bid, and which ones is hard to predict, so they are picked out without a branch.
+  SpineSet bid_for = 0;
+  for_each_spine(ports.cheaper_than(full, kLocked) & ~ports.empty(full), [&](Spine spine) {
+    bid_for |= SpineSet{stands(facing(full, ports.peer(full, spine)))} << spine;
+  });
+  for_each_spine(bid_for, [&](Spine spine) {
+    const TorId peer = ports.peer(full, spine);
+    const Side freed = facing(full, peer);
+    const Waiter other = bids_[freed];
+    const Worth both = bid.worth + other.worth;
+    const Worth worth = ports.cost(full, spine);
+    if (ledger_.margins().budget(both) - worth <= best.gain) return;
+    if (peer == bid.peer || other.peer == tor_of(full) || board_.conditions().stale(peer)) return;
+    const CrossConnect dropped = *ports.holder(full, spine);
+    // Two ports go dark for the gain of one circuit, and the second costs as much as a shift.
+    const bool drafted = holds(board_.draft().drafted(dropped.src), spine);
+    const Worth budget =
+        ledger_.margins().budget(both) - worth - (drafted ? 0 : ledger_.margins().shift_charge(worth));
+    const Worth left = budget - likely_cost(facing(full, bid.peer), spine);
+    if (left <= best.gain) return;
+    const Worth gain = left - likely_cost(facing(freed, other.peer), spine);
+    if (gain > best.gain) best = {dropped, pair_of(freed, other.peer), other.worth, budget, gain};
+  });
+  return best;
+}
+
+[[gnu::noinline]] std::optional<Proposal> TradeSearch::place_both(Time now, TorPair first,
+                                                                  const Trade& trade) {
+  const CrossConnect drop{trade.dropped.spine, trade.dropped.src, kNoTor};
+  Proposal total{{drop}, board_.ports().cost(sender(drop.src), drop.spine)};
+  Worth budget = trade.budget;
+  Trial trial(board_.ports_for_trial());
+  trial.connect(drop);
+  for (const TorPair pair : {first, trade.second}) {
+    const std::optional<Proposal> part = chains_.place(now, pair, budget);
+    if (!part) return std::nullopt;
+    budget -= part->cost;
+    total.cost += part->cost;
+    for (const CrossConnect& circuit : part->move) {
+      trial.connect(circuit);
+      total.move.push_back(circuit);
+    }
+  }
+  return total;
+}
+
+}  // namespace heliostat::planning

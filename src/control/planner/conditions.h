@@ -1,0 +1,32 @@
+// What is known to be wrong with ToRs, spines and ports.
+#pragma once
+
+#include "control/planner/terms.h"
+
+namespace heliostat::planning {
+
+// How long ago a ToR last reported. One that is gone has been stale for a lease, and is taken to be dead.
+enum class Freshness : std::uint8_t { kFresh, kStale, kGone };
+
+struct Conditions {
+  explicit Conditions(std::size_t tors) : freshness(tors), failed(2 * tors), stuck(2 * tors) {}
+
+  [[nodiscard]] bool stale(TorId tor) const { return freshness[tor] != Freshness::kFresh; }
+  [[nodiscard]] bool stale(TorPair pair) const { return stale(pair.src) || stale(pair.dst); }
+  [[nodiscard]] bool gone(TorId tor) const { return freshness[tor] == Freshness::kGone; }
+  // Whether ports may move there.
+  [[nodiscard]] bool usable(Spine spine) const { return !holds(down | stalled, spine); }
+  [[nodiscard]] bool barred(Side side, Spine spine) const {
+    return holds(ever_barred, spine) && holds(failed[side] | stuck[side], spine);
+  }
+
+  IdVector<TorId, Freshness> freshness;
+  std::size_t tors_gone = 0;
+  SpineSet down = 0;
+  SpineSet stalled = 0;
+  IdVector<Side, SpineSet> failed;
+  IdVector<Side, SpineSet> stuck;  // Of receivers only.
+  SpineSet ever_barred = 0;        // Spines that have had such a port. Saves looking ports up for the others.
+};
+
+}  // namespace heliostat::planning

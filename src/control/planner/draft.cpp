@@ -1,0 +1,68 @@
+#include "control/planner/draft.h"
+
+#include "base/prefetch.h"
+
+namespace heliostat::planning {
+
+Draft::Draft(const Fabric& fabric, const Wiring& wiring, Time now)
+    : first_spine_(fabric.first_spine(SpineKind::kDemandAware)),
+      spines_(fabric.demand_aware.spines),
+      senders_(fabric.tors),
+      drafted_to_(fabric.tors),
+      groups_(2 * spines_) {
+  slots_.reserve(fabric.tors * spines_);
+  for (const TorId src : senders_.ids()) {
+    for (const SpineId spine : wiring.spines()) slots_.emplace_back(wiring[spine].dst_of(src), now - 1h);
+  }
+}
+
+bool Draft::confirm(CrossConnect circuit) {
+  Sender& state = senders_[circuit.src];
+  if (holds(state.confirmed, circuit.spine) || !staged(circuit)) return false;
+  state.confirmed |= only(circuit.spine);
+  awaited_ -= holds(state.awaited, circuit.spine) ? 1 : 0;
+  state.awaited &= ~only(circuit.spine);
+  return true;
+}
+
+HELIO_INNER_LOOP void Draft::flush(Time now, SpineSet spines, const PortTable& ports,
+                                   std::vector<Change>& changes) {
+  const auto load = [&](TorId src) {
+    prefetch(src, 0);
+    prefetch(src, static_cast<Spine>(spines_ - 1));
+    prefetch(src);
+    ports.prefetch(sender(src));
+  };
+  for_each_ahead<8>(touched_, load, [&](TorId src) {
+    Sender& state = senders_[src];
+    const SpineSet changed = state.drafted & spines;
+    for_each_spine(changed, [&](Spine spine) {
+      const TorId dst = ports.peer(sender(src), spine);
+      Slot& staged = slots_[index(src, spine)];
+      if (dst != kNoTor) {
+        groups_[(2 * spine) + 1].push_back({id_of(spine), src, dst});
+        drafted_to_[dst] &= ~only(spine);
+      } else if (ports.peer(receiver(staged.value()), spine) == kNoTor) {
+        // A circuit whose receive port goes to another sender is displaced without a word.
+        groups_[std::size_t{2} * spine].push_back({id_of(spine), src, dst});
+      }
+      staged = {dst, now};
+    });
+    const SpineSet for_traffic =
+        changed & ~ports.cheaper_than(sender(src), kLeastTraffic) & ~ports.empty(sender(src));
+    awaited_ += count(for_traffic) - count(state.awaited & changed);
+    state = {state.drafted & ~changed, state.confirmed & ~changed, (state.awaited & ~changed) | for_traffic};
+  });
+  std::erase_if(touched_, [&](TorId src) { return senders_[src].drafted == 0; });
+  touched_spines_ &= ~spines;
+
+  std::size_t total = 0;
+  for (const std::vector<Change>& group : groups_) total += group.size();
+  changes.reserve(total);
+  for (std::vector<Change>& group : groups_) {
+    changes.insert(changes.end(), group.begin(), group.end());
+    group.clear();
+  }
+}
+
+}  // namespace heliostat::planning

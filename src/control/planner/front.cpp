@@ -1,0 +1,117 @@
+#include "control/planner/front.h"
+
+namespace heliostat::planning {
+
+inline void Front::prefetch_ports(TorPair pair) const {
+  board_.ports().prefetch(sender(pair.src));
+  board_.ports().prefetch(receiver(pair.dst));
+  board_.draft().prefetch(pair.src);
+}
+
+inline void Front::prefetch_blockers(TorPair pair) const {
+  const PortTable& ports = board_.ports();
+  for (const auto& [staying, shifting] :
+       {std::pair{sender(pair.src), receiver(pair.dst)}, {receiver(pair.dst), sender(pair.src)}}) {
+    for_each_spine(ports.spare(staying) & ~ports.empty(shifting), [&](Spine spine) {
+      const TorId peer = ports.peer(shifting, spine);
+      ports.prefetch(facing(shifting, peer));
+      board_.draft().prefetch(pair_of(shifting, peer).src, spine);
+    });
+  }
+}
+
+// The cheapest spine is one whose ports are empty, if there is one. Among equals the lowest is taken, which
+// keeps the high ones free at both sides of later pairs.
+inline bool Front::fit(Need need) {
+  const auto [spine, cost] = board_.ports().cheapest(need.pair);
+  if (!is_spare(cost)) return false;
+  board_.take_ports({spine, need.pair.src, need.pair.dst}, need.worth);
+  return true;
+}
+
+inline void Front::find_swap(Time now, Side staying, Side shifting, Swap& best) const {
+  const PortTable& ports = board_.ports();
+  const SpineSet movable =
+      ports.cheaper_than(shifting, kLocked) & ~ports.cheaper_than(shifting, kLeastTraffic + 1);
+  for_each_spine(ports.spare(staying) & movable, [&](Spine spine) {
+    const TorPair pair = pair_of(shifting, ports.peer(shifting, spine));
+    const auto [other, cost] = ports.cheapest(pair);
+    if (!is_spare(cost) || board_.conditions().stale(pair)) return;
+    const CrossConnect blocker{spine, pair.src, pair.dst};
+    const Worth total =
+        cost + ports.cost(staying, spine) +
+        ledger_.margins().shift_charge(ports.cost(shifting, spine), board_.draft().age(now, blocker));
+    if (total < best.cost) best = {blocker, other, total};
+  });
+}
+
+inline bool Front::swap(Time now, Need need) {
+  const auto [src, dst] = need.pair;
+  const Worth budget = ledger_.margins().budget(need.worth);
+  Swap best{.cost = budget};
+  find_swap(now, sender(src), receiver(dst), best);
+  if (!is_spare(best.cost)) find_swap(now, receiver(dst), sender(src), best);
+  if (best.cost == budget) return false;
+  const std::array move{CrossConnect{best.blocker.spine, src, dst},
+                        CrossConnect{best.spine, best.blocker.src, best.blocker.dst}};
+  if (!is_spare(best.cost) && ledger_.hold_down().to_swap(src, best.cost) > 0s) return false;
+  if (!staging_.admit(now, move, now, Mover::kPolicy)) return false;
+  const Worth shifted = board_.ports().cost(sender(best.blocker.src), best.blocker.spine);
+  board_.take_ports(move[0], need.worth);
+  board_.take_ports(move[1], shifted);
+  return true;
+}
+
+// Tries the blocked needs from `from` on, and keeps those that another ToR's row may yet help.
+inline std::int64_t Front::unblock(Effort& effort, std::size_t from) {
+  constexpr std::size_t kLater = 4;
+  constexpr std::size_t kSoon = 2;
+  const PortTable& ports = board_.ports();
+  const Time too_old = effort.now - board_.flight_time() / 4;
+  std::int64_t met = 0;
+  std::size_t kept = from;
+  for (std::size_t at = from; at < blocked_.size(); ++at) {
+    if (at + kLater < blocked_.size()) prefetch_ports(blocked_[at + kLater].first.pair);
+    if (at + kSoon < blocked_.size()) prefetch_blockers(blocked_[at + kSoon].first.pair);
+    const auto [need, since] = blocked_[at];
+    ++effort.work;
+    if (since < too_old || !board_.stands(need) || board_.conditions().stale(need.pair) ||
+        ports.spare(sender(need.pair.src)) == 0)
+      continue;
+    if (ports.spare(receiver(need.pair.dst)) != 0) {
+      effort.work += kWorkPerSwap;
+      if (fit(need) || swap(effort.now, need)) {
+        ++met;
+        continue;
+      }
+    }
+    blocked_[kept++] = blocked_[at];
+  }
+  blocked_.resize(kept);
+  return met;
+}
+
+HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
+  constexpr std::size_t kAhead = 8;
+  const std::size_t tried = board_.has_news() ? 0 : blocked_.size();
+  board_.review(effort);
+  std::vector<Need>& found = board_.findings().needs;
+  for (const Need need : found) {
+    if (ledger_.hold_down().to_connect(need.pair.src) == 0s) queue_.push(need, need.worth);
+  }
+  found.clear();
+  std::int64_t met = 0;
+  for (; !queue_.empty() && !effort.spent(); effort.work += kWorkPerFit) {
+    if (const Need* later = queue_.peek(kAhead)) prefetch_ports(later->pair);
+    const Need need = queue_.pop();
+    if (!board_.stands(need) || board_.conditions().stale(need.pair)) continue;
+    if (fit(need)) {
+      ++met;
+    } else if (board_.ports().spare(sender(need.pair.src)) != 0) {
+      blocked_.emplace_back(need, effort.now);
+    }
+  }
+  return met + unblock(effort, tried);
+}
+
+}  // namespace heliostat::planning

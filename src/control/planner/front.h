@@ -1,0 +1,45 @@
+// Places the needs that cannot wait: first fit, and else one swap.
+#pragma once
+
+#include "control/planner/need_queue.h"
+#include "control/planner/staging.h"
+
+namespace heliostat::planning {
+
+// Serves pairs over the threshold, heaviest first, as soon as their rows have been reviewed. It reads a cache
+// line for each side of a ToR, and evicts no traffic. What it cannot place is left to the advisers, who find
+// it in the ledger.
+class Front {
+ public:
+  // The arguments outlive this.
+  Front(Board& board, const Ledger& ledger, Staging& staging)
+      : board_(board), ledger_(ledger), staging_(staging) {}
+
+  // Returns how many needs it met.
+  std::int64_t advance(Effort& effort);
+  [[nodiscard]] bool behind() const { return !queue_.empty(); }
+
+ private:
+  // Moving `blocker` to `spine` frees its own for a need.
+  struct Swap {
+    CrossConnect blocker;
+    Spine spine = 0;
+    Worth cost = 0;
+  };
+
+  bool fit(Need need);
+  bool swap(Time now, Need need);
+  void find_swap(Time now, Side staying, Side shifting, Swap& best) const;
+  void prefetch_ports(TorPair pair) const;
+  void prefetch_blockers(TorPair pair) const;
+  std::int64_t unblock(Effort& effort, std::size_t from);
+
+  Board& board_;
+  const Ledger& ledger_;
+  Staging& staging_;
+  NeedQueue queue_;
+  // Needs that are tried again with each new row for a while, as that may free their receivers' ports.
+  std::vector<std::pair<Need, Time>> blocked_;
+};
+
+}  // namespace heliostat::planning

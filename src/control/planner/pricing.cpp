@@ -1,0 +1,117 @@
+// The board's reviews: what each port costs, given its sender's row.
+#include "control/planner/board.h"
+
+namespace heliostat::planning {
+namespace {
+
+// Up to `most` of `spines`: lit ones before dark ones, and low ones before high.
+SpineSet best_of(SpineSet spines, SpineSet lit, int most) {
+  if (count(spines) <= most) return spines;
+  SpineSet best = 0;
+  for (; most > 0; --most) {
+    const SpineSet left = spines & ~best;
+    best |= only(first((left & lit) != 0 ? left & lit : left));
+  }
+  return best;
+}
+
+}  // namespace
+
+// For a pair that has more circuits than it uses, or some that cannot move. Returns those that are not idle.
+[[gnu::noinline]] SpineSet Board::price_pair(TorId src, const PairEntry& entry, SpineSet working,
+                                             SpineSet open) {
+  const TorPair pair{src, entry.dst};
+  const Claim claim = scale_.claim(entry);
+  const SpineSet lit = draft_.lit(src);
+  const int in_use = std::min(claim.in_use(), count(working));
+  // The traffic goes first to lit circuits that cannot move anyway.
+  const int fixed = count(working & ~open & lit);
+  const SpineSet busy = best_of(working & open, lit, std::max(in_use - fixed, 0));
+  const SpineSet surplus = working & open & ~busy;
+  set_costs(pair, busy, std::max(claim.worth(in_use), kLeastTraffic));
+  // Until the circuits that a pair keeps are known to be lit, any of its others may be carrying the traffic.
+  if (in_use > 0 && (unsure_until_ != kLongAgo || count(working & lit) < in_use)) {
+    senders_[src].awaits_light = true;
+    set_costs(pair, surplus, kLeastTraffic);
+    return busy | surplus;
+  }
+  const SpineSet guessed = best_of(surplus, lit, std::max(entry.guessed - std::max(in_use, fixed), 0));
+  set_costs(pair, guessed, entry.guess_worth);
+  return busy | guessed;
+}
+
+// A circuit from or to a ToR that is gone yields to any need, but stays until there is one: the ToR may only
+// be unable to report. Returns their spines.
+[[gnu::noinline]] SpineSet Board::price_gone(TorId src, SpineSet open) {
+  for_each_spine(open, [&](Spine spine) {
+    const TorId dst = ports_.peer(sender(src), spine);
+    if (conditions_.gone(src) || conditions_.gone(dst))
+      return set_costs({src, dst}, only(spine), kLeastTraffic);
+    open &= ~only(spine);
+  });
+  return open;
+}
+
+inline void Board::review(TorId src) {
+  const Side from = sender(src);
+  Sender& state = senders_[src];
+  const SpineSet good = working(src);
+  const bool unknown = conditions_.freshness[src] == Freshness::kStale;
+  SpineSet open = unknown ? 0 : good & ~conditions_.stalled & ~state.pinned & ~state.ordered;
+  state.awaits_light = (state.ordered | conditions_.stalled) != 0;
+  for_each_spine(ports_.cheaper_than(from, kLocked) & ~ports_.empty(from) & ~open,
+                 [&](Spine spine) { set_costs({src, ports_.peer(from, spine)}, only(spine), kLocked); });
+  if (conditions_.tors_gone > 0) open &= ~price_gone(src, open);
+
+  SpineSet idle = open & ~ports_.spare(from);
+  for (const PairEntry& entry : rows_[src].pairs) {
+    const TorPair pair{src, entry.dst};
+    const Claim claim = scale_.claim(entry);
+    const SpineSet spines = ports_.spines_of(pair) & good;
+    int circuits = count(spines);
+    if (circuits > claim.in_use() || (spines & ~open) != 0) {
+      idle &= ~price_pair(src, entry, spines, open);
+    } else if (circuits > 0) {
+      idle &= ~spines;
+      set_costs(pair, spines, std::max(claim.worth(circuits), kLeastTraffic));
+    }
+    for (Worth worth = 0;
+         std::cmp_less(circuits, spines_) && (worth = claim.worth(++circuits)) >= threshold_;)
+      findings_.needs.push_back(
+          {pair, static_cast<std::int16_t>(std::max(worth, kLeastTraffic)), reviews_[src]});
+  }
+  for_each_spine(idle, [&](Spine spine) {
+    const TorId dst = ports_.peer(from, spine);
+    findings_.idled.push_back({{spine, src, dst}, ports_.cost(from, spine)});
+    ports_.set(from, spine, dst, kFreed);
+    ports_.set(receiver(dst), spine, src, kFreed);
+    wake(from);
+    wake(receiver(dst));
+  });
+  findings_.changed.add(src);
+}
+
+HELIO_INNER_LOOP void Board::review(Effort& effort) {
+  if (unsure_until_ != kLongAgo) effort.resume_at(unsure_until_);
+  if (unsure_until_ != kLongAgo && effort.now >= unsure_until_) {
+    unsure_until_ = kLongAgo;
+    for (const TorId src : senders_.ids()) {
+      if (senders_[src].awaits_light) mark(src);
+    }
+  }
+  std::int64_t pairs = 0;
+  const auto load = [&](TorId src) {
+    rows_[src].prefetch();
+    ports_.prefetch(sender(src));
+    draft_.prefetch(src);
+    prefetch_line(senders_[src]);
+  };
+  for_each_ahead<4>(unreviewed_.ids(), load, [&](TorId src) {
+    pairs += std::ssize(rows_[src].pairs);
+    review(src);
+  });
+  effort.add_overhead((kWorkPerRow * std::ssize(unreviewed_)) + (pairs / kItemsPerWork));
+  unreviewed_.drain([](TorId) {});
+}
+
+}  // namespace heliostat::planning
