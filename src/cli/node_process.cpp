@@ -15,6 +15,7 @@
 #include "runtime/runtime.h"
 #include "runtime/system/log.h"
 #include "runtime/system/process.h"
+#include "runtime/threaded_forecasts.h"
 #include "runtime/threaded_planner.h"
 
 namespace heliostat {
@@ -69,10 +70,12 @@ Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, 
   if (id.role == Role::kTor) return make_live_tor(cluster, HostId(id.index), boot);
   if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(runtime.transport(), boot.incarnation);
   if (id.role != Role::kController) return make_node(site, id, boot);
-  return make_controller(
-      site, ReplicaId(id.index), boot, [&](const Fabric& fabric, const Wiring& wiring, Time now) {
-        return on_own_thread(make_planner(fabric, wiring, now), [&] { runtime.post([] {}); }, planner_cores);
-      });
+  const auto wake = [&runtime] { runtime.post([] {}); };
+  const auto planners = [&planner_cores, wake](const Fabric& fabric, const Wiring& wiring, Time now) {
+    return on_own_thread(make_planner(fabric, wiring, now), wake, planner_cores);
+  };
+  return make_controller(site, ReplicaId(id.index), boot, planners,
+                         forecast_on_own_thread(site.fabric, wake));
 }
 
 // The authority names the cluster, wherever its folder is copied or restored to.

@@ -15,16 +15,16 @@ class MissedNotices : public testing::Test {
         : id(own),
           ahead(clock_ahead),
           state(fabric),
-          forecaster(fabric),
-          handler(fabric, state, forecaster, Incarnation(1)) {}
-    [[nodiscard]] std::size_t held() const {
-      return forecaster.outlook("a").value_or(JobOutlook()).notices_ahead;
+          forecasts(fabric),
+          handler(fabric, state, forecasts, Incarnation(1)) {}
+    [[nodiscard]] std::size_t held() {
+      return forecasts.hold()->outlook("a").value_or(JobOutlook()).notices_ahead;
     }
 
     ReplicaId id;
     Duration ahead;
     CommittedState state;
-    Forecaster forecaster;
+    Forecasts forecasts;
     NoticeHandler handler;
   };
 
@@ -71,7 +71,7 @@ TEST_F(MissedNotices, AreFetchedOnceEachAndStartAtTheSameMomentOnAnotherClock) {
   settle();
   EXPECT_EQ(laggard_.held(), 1400);
   EXPECT_EQ(other_.held(), 1400);
-  const Time first = laggard_.forecaster.advance(now_ + laggard_.ahead, [](TorId) { return RowView(); }).next;
+  const Time first = laggard_.forecasts.advance(now_ + laggard_.ahead, [](TorId) { return RowView(); }).next;
   EXPECT_NEAR(in_ms(first - (kStart + laggard_.ahead + 10s)), -4 * in_ms(fabric_.flight_time()), 1);
 }
 

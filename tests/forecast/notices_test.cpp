@@ -32,7 +32,6 @@ TEST_F(Announced, CircuitsAreExpectedFromShortlyBeforeTheStartUntilTheTrafficCom
   EXPECT_EQ(forecaster.outlook("a").value().notices_ahead, 1);
   EXPECT_EQ(expected_at(960ms), Expected({{1, 3}}));
   EXPECT_EQ(forecaster.outlook("a").value().awaited.at(0).circuits, 3);
-  EXPECT_EQ(forecaster.expected().at(0).circuits, 3);
   EXPECT_THAT(expected_at(1005ms), IsEmpty());
   EXPECT_EQ(score("a").acted_right, 3);
 }

@@ -134,15 +134,15 @@ bool run_notice_session(std::string_view bytes) {
   const auto steps = decode<std::array<NoticeStep, 3>>(bytes, kLimits);
   if (!steps) return false;
   const CommittedState state(kFabric);
-  Forecaster forecaster(kFabric);
-  NoticeHandler handler(kFabric, state, forecaster, Incarnation(1));
+  Forecasts forecasts(kFabric);
+  NoticeHandler handler(kFabric, state, forecasts, Incarnation(1));
   Time now;
   for (const auto& [id, request, pause_ms] : *steps) {
     const OperatorReply reply = handler.serve(now, id, request, nullptr);
     HELIO_CHECK(reply.id == id && run_message(message_bytes(reply)));
     HELIO_CHECK(reply.text.empty() == (reply.outcome == Outcome::kDone));
     now += 1ms * pause_ms;
-    forecaster.advance(now, [](TorId) { return RowView(); });
+    forecasts.advance(now, [](TorId) { return RowView(); });
   }
   return true;
 }

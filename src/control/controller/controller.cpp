@@ -41,15 +41,16 @@ bool tells_progress(const Entry& entry) {
 
 class Controller final : public Node, private StateMachine, private Proposer {
  public:
-  Controller(const Site& site, ReplicaId id, Incarnation boot, Raft raft, PlannerMaker planners)
+  Controller(const Site& site, ReplicaId id, Incarnation boot, Raft raft, PlannerMaker planners,
+             std::unique_ptr<Forecasts> forecasts)
       : site_(site),
         id_(id),
         boot_(boot),
         raft_(std::move(raft)),
         planners_(std::move(planners)),
         state_(site.fabric),
-        demand_(site),
-        notices_(site.fabric, state_, demand_.forecaster(), boot) {}
+        demand_(site, std::move(forecasts)),
+        notices_(site.fabric, state_, demand_.forecasts(), boot) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     end_lost_leadership(out);
@@ -144,7 +145,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     metrics.push_back(Metric::gauge("controller_stale_hosts", "ToR hosts whose demand is stale or missing",
                                     view.stale_hosts.size() + view.missing_hosts.size()));
     times_.measure(metrics);
-    measure_guesses(demand_.forecaster().totals(), metrics);
+    measure_guesses(demand_.guess_totals(), metrics);
   }
 
   [[nodiscard]] std::optional<Error> failure() const override { return raft_.failure(); }
@@ -295,7 +296,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
                   .planning_paused = state_.facts().paused,
                   .term = raft_.term(),
                   .row_ages = demand_.row_ages(),
-                  .guesses = demand_.forecaster().totals()};
+                  .guesses = demand_.guess_totals()};
     if (leads()) {
       record.ready = std::ranges::all_of(leader_->switches.views(), &SwitchView::serving);
       for (const MemberView& member : raft_.members()) record.members.add(member.id);
@@ -324,11 +325,12 @@ class Controller final : public Node, private StateMachine, private Proposer {
 }  // namespace
 
 Result<std::unique_ptr<Node>> make_controller(const Site& site, ReplicaId id, const Boot& boot,
-                                              PlannerMaker planners) {
+                                              PlannerMaker planners, std::unique_ptr<Forecasts> forecasts) {
   const ConsensusSettings& settings = site.fabric.consensus;
   Raft raft = HELIO_TRY(Raft::open(settings, id, boot.incarnation, boot.now, boot.disk,
                                    {boot.memo, boot.controllers_started, boot.cluster}));
-  return std::make_unique<Controller>(site, id, boot.incarnation, std::move(raft), std::move(planners));
+  return std::make_unique<Controller>(site, id, boot.incarnation, std::move(raft), std::move(planners),
+                                      std::move(forecasts));
 }
 
 }  // namespace heliostat

@@ -11,14 +11,15 @@ constexpr std::size_t kRowsAhead = 8;
 
 }  // namespace
 
-DemandTable::DemandTable(const Site& site)
+DemandTable::DemandTable(const Site& site, std::unique_ptr<Forecasts> forecasts)
     : site_(site),
       control_(site.fabric.control),
       rows_(site.fabric.tors),
       heard_directly_(site.fabric.tors, kLongAgo),
       hosts_(site.layout.hosts),
       collectors_(site.layout.collectors),
-      forecaster_(site.fabric) {}
+      forecasts_(forecasts ? std::move(forecasts) : std::make_unique<Forecasts>(site.fabric)),
+      guesses_(site.fabric) {}
 
 void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& update) {
   if (collector >= collectors_.size()) return;
@@ -97,7 +98,7 @@ void DemandTable::take_row(ReportStamp stamp, const RowView& row) {
   if (stamp.incarnation == known.stamp.incarnation && stamp.sequence <= known.stamp.sequence) return;
   known.stamp = stamp;
   known.row.assign(row);
-  forecaster_.heard(row.src);
+  forecasts_->heard(row.src);
   if (planner_ != nullptr && !host.gone) news_.push_back(row);
 }
 
@@ -131,7 +132,8 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out) {
 }
 
 Time DemandTable::look_ahead(Time now) {
-  const Forecaster::Slice slice = forecaster_.advance(now, reader());
+  const Forecaster::Slice slice = forecasts_->advance(now, reader());
+  guesses_.take(slice.news);
   if (planner_ == nullptr || slice.news.empty()) return slice.next;
   planner_->set_expected(now, slice.news);
   return now;
@@ -178,7 +180,7 @@ void DemandTable::feed(Time now, Planner* planner) {
     if (!host.gone && rows_[tor].stamp.incarnation != Incarnation()) news_.push_back(rows_[tor].row.view());
   }
   tell_planner(now);
-  planner->set_expected(now, forecaster_.expected());
+  planner->set_expected(now, guesses_.all());
 }
 
 void DemandTable::describe(Time now, ControllerStatus& status) const {

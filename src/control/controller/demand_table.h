@@ -1,6 +1,7 @@
 #pragma once
 
-#include "control/forecast/forecaster.h"
+#include "control/forecast/forecasts.h"
+#include "control/forecast/standing_guesses.h"
 #include "control/planner/planner.h"
 #include "protocol/node.h"
 
@@ -13,7 +14,8 @@ namespace heliostat {
 // rows are fresh, and ignores the rows of any other until then.
 class DemandTable {
  public:
-  explicit DemandTable(const Site& site);
+  // Without `forecasts`, the forecaster runs within look_ahead().
+  explicit DemandTable(const Site& site, std::unique_ptr<Forecasts> forecasts = nullptr);
 
   void take(Time now, std::uint32_t collector, const DemandUpdate& update);
   // Rows straight from their host. They keep the boot that is followed fresh, but choose no other.
@@ -22,11 +24,11 @@ class DemandTable {
   // Keeps the collectors sending, and finds the hosts that have gone stale.
   Time advance(Time now, bool leading, Outbox& out);
 
-  // Runs one slice of the forecaster. Call it after the planner has had its turn.
+  // Gives the planner the forecaster's news. Call it after the planner has had its turn.
   Time look_ahead(Time now);
-  std::vector<std::uint32_t> count_lit(const Stage& stage) { return forecaster_.count_lit(stage, reader()); }
-  [[nodiscard]] Forecaster& forecaster() { return forecaster_; }
-  [[nodiscard]] const Forecaster& forecaster() const { return forecaster_; }
+  std::vector<std::uint32_t> count_lit(const Stage& stage) { return guesses_.count_lit(stage, reader()); }
+  [[nodiscard]] Forecasts& forecasts() const { return *forecasts_; }
+  [[nodiscard]] GuessTotals guess_totals() const { return guesses_.with_counts(forecasts_->totals()); }
 
   // Tells the planner all that is known, and from then on every change. Null detaches it.
   void feed(Time now, Planner* planner);
@@ -69,7 +71,8 @@ class DemandTable {
   IdVector<TorId, Time> heard_directly_;  // Of the boot that is followed.
   IdVector<HostId, Host> hosts_;
   std::vector<Source> collectors_;
-  Forecaster forecaster_;
+  std::unique_ptr<Forecasts> forecasts_;
+  StandingGuesses guesses_;
   Planner* planner_ = nullptr;
   std::vector<RowView> news_;  // Rows of the message in hand that the planner is to get.
   bool leading_ = false;

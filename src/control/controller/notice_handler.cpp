@@ -10,9 +10,9 @@ constexpr Duration kLongestSoundRoundTrip = 1s;  // A slower answer says too lit
 
 }  // namespace
 
-NoticeHandler::NoticeHandler(const Fabric& fabric, const CommittedState& state, Forecaster& forecaster,
+NoticeHandler::NoticeHandler(const Fabric& fabric, const CommittedState& state, Forecasts& forecasts,
                              Incarnation boot)
-    : state_(state), forecaster_(forecaster), boot_(boot), changed_in_(fabric.spine_count()) {
+    : state_(state), forecasts_(forecasts), boot_(boot), changed_in_(fabric.spine_count()) {
   for (const SpineId spine : state.wiring().spines()) changed_in_[spine].resize(fabric.tors);
 }
 
@@ -41,12 +41,12 @@ Result<std::uint64_t> NoticeHandler::change(Time now, RequestId id, NoticeReques
     return failed("the replica lacks the notices that came before these");
   std::uint64_t withdrawn = 0;
   if (request.action == NoticeAction::kWithdraw) {
-    withdrawn = forecaster_.withdraw(now, request.job);
+    withdrawn = forecasts_.hold()->withdraw(now, request.job);
   } else {
     const auto too_far = [now](const Notice& notice) { return notice.start > now + kMaxNoticeSpan; };
     if (std::ranges::any_of(request.notices, too_far))
       return bad_input("a notice may start {} hours ahead at most", kMaxNoticeSpan / 1h);
-    HELIO_TRY(forecaster_.announce(now, request.job, request.notices));
+    HELIO_TRY(forecasts_.hold()->announce(now, request.job, request.notices));
   }
   if (done_in_order_.size() == kRemembered) {
     done_.erase(done_in_order_.front());
@@ -120,7 +120,7 @@ void NoticeHandler::restored() {
 
 // A committed circuit counts once its switch has said that it holds the epoch which set it up.
 JobReadiness NoticeHandler::readiness(std::string_view job, const SwitchLinks& switches) const {
-  const std::optional<JobOutlook> outlook = forecaster_.outlook(job);
+  const std::optional<JobOutlook> outlook = forecasts_.hold()->outlook(job);
   if (!outlook) return {};
   JobReadiness ready{.known = true,
                      .trusted = outlook->trusted,

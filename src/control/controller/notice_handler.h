@@ -5,7 +5,7 @@
 
 #include "control/controller/notice_journal.h"
 #include "control/controller/switch_links.h"
-#include "control/forecast/forecaster.h"
+#include "control/forecast/forecasts.h"
 
 namespace heliostat {
 
@@ -17,7 +17,7 @@ class NoticeHandler {
   static constexpr std::size_t kRemembered = 1 << 16;
 
   // The arguments outlive this.
-  NoticeHandler(const Fabric& fabric, const CommittedState& state, Forecaster& forecaster, Incarnation boot);
+  NoticeHandler(const Fabric& fabric, const CommittedState& state, Forecasts& forecasts, Incarnation boot);
 
   // `switches` is null unless this replica leads.
   OperatorReply serve(Time now, RequestId id, NoticeRequest request, const SwitchLinks* switches);
@@ -40,7 +40,7 @@ class NoticeHandler {
   [[nodiscard]] JobReadiness readiness(std::string_view job, const SwitchLinks& switches) const;
 
   const CommittedState& state_;
-  Forecaster& forecaster_;
+  Forecasts& forecasts_;
   std::map<RequestId, std::uint64_t> done_;  // With what change() returned. A rehash would stall the loop.
   std::deque<RequestId> done_in_order_;
   Incarnation boot_;

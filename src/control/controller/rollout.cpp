@@ -152,7 +152,7 @@ void Rollout::stop_planner() {
 }
 
 std::string Rollout::explain(Time now, TorId src, TorId dst) const {
-  if (planner_) return planner_->explain(now, src, dst) + demand_.forecaster().explain(src, dst);
+  if (planner_) return planner_->explain(now, src, dst) + demand_.forecasts().hold()->explain(src, dst);
   if (!state_.facts().halted.empty()) return "Planning is halted: " + state_.facts().halted + ".";
   return state_.facts().schedule ? "A staged schedule is setting the circuits."
                                  : "The leader has not begun to plan yet.";

@@ -11,7 +11,6 @@ using namespace forecasting;
 namespace {
 
 constexpr int kLeadFlights = 4;
-constexpr int kPassesAFlight = 6;
 constexpr Duration kLongestPassPeriod = 2ms;
 constexpr Duration kLongestWait = 1s;      // Beyond the lead, for traffic that may be early or late.
 constexpr std::size_t kMostStreams = 256;  // Of one ToR.
@@ -119,10 +118,7 @@ void Forecaster::visit_some(Time now, const RowReader& rows, Slice& slice) {
   }
   for (const auto& [tor, row] : visits) {
     slice.work += visit(now, tor, row);
-    GuessList& guesses = tors_[tor].guesses;
-    expected_pairs_ -= guesses.published().size();
-    guesses.publish(tor, slice.news);
-    expected_pairs_ += guesses.published().size();
+    tors_[tor].guesses.publish(tor, slice.news);
     first_due_ = std::min(first_due_, due_[tor]);
   }
 }

@@ -35,6 +35,8 @@ struct JobOutlook {
 // that has mostly been right go to the planner.
 class Forecaster {
  public:
+  static constexpr int kPassesAFlight = 6;  // Over the ToRs that are due.
+
   using RowReader = std::function<RowView(TorId)>;
 
   struct Slice {
@@ -59,10 +61,6 @@ class Forecaster {
   // Does about 50 µs of work at most, and sets `next` to now if more is left. Call it after any input.
   Slice advance(Time now, const RowReader& rows);
 
-  // The sum of all news so far.
-  [[nodiscard]] std::vector<Expectation> expected() const;
-  // Counts the circuits of a stage that this replica has committed as leader. Returns which are guesses.
-  std::vector<std::uint32_t> count_lit(const Stage& stage, const RowReader& rows);
   // The sources are the learners that are switched on, and then the jobs.
   [[nodiscard]] GuessTotals totals() const;
   // In plain words, which sources expect the pair to send, and how they have fared. Empty if none does.
@@ -113,9 +111,6 @@ class Forecaster {
   Duration lead_;  // How long before its traffic a circuit is asked for.
   Duration pass_period_;
   std::array<LearnerState, 2> learners_;  // In the order of kLearners.
-  std::uint64_t lit_on_guess_ = 0;
-  std::uint64_t lit_otherwise_ = 0;
-  std::size_t expected_pairs_ = 0;
   forecasting::NoticeBook notices_;
   IdVector<TorId, Tor> tors_;
 

@@ -18,43 +18,14 @@ std::optional<JobOutlook> Forecaster::outlook(std::string_view name) const {
   return outlook;
 }
 
-std::vector<Expectation> Forecaster::expected() const {
-  std::vector<Expectation> all;
-  for (const Tor& tor : tors_) std::ranges::copy(tor.guesses.published(), std::back_inserter(all));
-  return all;
-}
-
 GuessScore Forecaster::score_of(const Job& job) {
   GuessScore score = job.score;
   score.confidence_percent = static_cast<std::uint8_t>(job.confidence());
   return score;
 }
 
-std::vector<std::uint32_t> Forecaster::count_lit(const Stage& stage, const RowReader& rows) {
-  const auto is_guess = [&](const Change& change) {
-    const std::span<const Expectation> published = tors_[change.src].guesses.published();
-    const auto expected = std::ranges::find(published, change.dst, &Expectation::dst);
-    if (expected == published.end()) return false;
-    const std::span<const PairDemand> pairs = rows(change.src).pairs;
-    const auto pair = std::ranges::find(pairs, change.dst, &PairDemand::dst);
-    return pair == pairs.end() || circuits_for(fabric_, pair->demand().mean()) < expected->circuits;
-  };
-  const bool acts_on_guesses = expected_pairs_ > 0 && fabric_.planner.policy == Policy::kAdaptive;
-  std::vector<std::uint32_t> guesses;
-  for (std::uint32_t index = 0; index < stage.changes.size(); ++index) {
-    if (stage.changes[index].dst == kNoTor) continue;
-    if (acts_on_guesses && is_guess(stage.changes[index])) {
-      guesses.push_back(index);
-    } else {
-      ++lit_otherwise_;
-    }
-  }
-  lit_on_guess_ += guesses.size();
-  return guesses;
-}
-
 GuessTotals Forecaster::totals() const {
-  GuessTotals totals{lit_on_guess_, lit_otherwise_};
+  GuessTotals totals;
   for (const LearnerState& learner : learners_) {
     if (learner.learn == nullptr) continue;
     totals.sources.push_back(learner.score);

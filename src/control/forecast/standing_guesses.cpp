@@ -1,0 +1,46 @@
+#include "control/forecast/standing_guesses.h"
+
+namespace heliostat {
+
+void StandingGuesses::take(std::span<const Expectation> news) {
+  for (const Expectation& guess : news) {
+    std::vector<Expectation>& guesses = by_sender_[guess.src];
+    count_ -= std::erase_if(guesses, [&](const Expectation& old) { return old.dst == guess.dst; });
+    if (guess.circuits == 0) continue;
+    guesses.push_back(guess);
+    ++count_;
+  }
+}
+
+std::vector<Expectation> StandingGuesses::all() const {
+  std::vector<Expectation> all;
+  for (const std::vector<Expectation>& guesses : by_sender_)
+    all.insert(all.end(), guesses.begin(), guesses.end());
+  return all;
+}
+
+std::vector<std::uint32_t> StandingGuesses::count_lit(const Stage& stage, const Forecaster::RowReader& rows) {
+  const auto is_guess = [&](const Change& change) {
+    const std::span<const Expectation> published = by_sender_[change.src];
+    const auto expected = std::ranges::find(published, change.dst, &Expectation::dst);
+    if (expected == published.end()) return false;
+    const std::span<const PairDemand> pairs = rows(change.src).pairs;
+    const auto pair = std::ranges::find(pairs, change.dst, &PairDemand::dst);
+    return pair == pairs.end() ||
+           forecasting::circuits_for(fabric_, pair->demand().mean()) < expected->circuits;
+  };
+  const bool acts_on_guesses = count_ > 0 && fabric_.planner.policy == Policy::kAdaptive;
+  std::vector<std::uint32_t> guesses;
+  for (std::uint32_t index = 0; index < stage.changes.size(); ++index) {
+    if (stage.changes[index].dst == kNoTor) continue;
+    if (acts_on_guesses && is_guess(stage.changes[index])) {
+      guesses.push_back(index);
+    } else {
+      ++lit_otherwise_;
+    }
+  }
+  lit_on_guess_ += guesses.size();
+  return guesses;
+}
+
+}  // namespace heliostat

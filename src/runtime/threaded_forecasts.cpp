@@ -1,0 +1,117 @@
+#include "runtime/threaded_forecasts.h"
+
+#include <atomic>
+#include <condition_variable>
+#include <thread>
+
+#include "base/work_list.h"
+#include "runtime/system/clock.h"
+#include "runtime/system/process.h"
+
+namespace heliostat {
+namespace {
+
+class ThreadedForecasts final : public Forecasts {
+ public:
+  ThreadedForecasts(const Fabric& fabric, std::function<void()> wake)
+      : Forecasts(fabric),
+        wake_(std::move(wake)),
+        period_(fabric.flight_time() / Forecaster::kPassesAFlight),
+        changed_(fabric.tors),
+        rows_(fabric.tors),
+        thread_([this](const std::stop_token& stop) { work(stop); }) {}
+
+  void heard(TorId tor) override { changed_.add(tor); }
+
+  // Rows go a period after the first of them changed, by when the loop has passed them to the planner.
+  Forecaster::Slice advance(Time now, const Forecaster::RowReader& rows) override {
+    if (due_ == kNever && !changed_.empty()) due_ = now + period_;
+    const bool hands_over = now >= due_;
+    const bool was_held = std::exchange(was_held_, false);
+    Forecaster::Slice slice{.next = due_};
+    if (!hands_over && !was_held && !has_news_) return slice;
+    std::unique_lock lock(mailbox_);
+    slice.news.swap(news_);
+    has_news_ = false;
+    if (!hands_over && !was_held) return slice;
+    // A thread that is behind gets only the newest rows, once it has caught up.
+    if (inbox_.empty()) changed_.drain([&](TorId tor) { inbox_.add(rows(tor)); });
+    slice.next = due_ = changed_.empty() ? kNever : now + period_;
+    asked_ = true;
+    lock.unlock();
+    mail_.notify_one();
+    return slice;
+  }
+
+  [[nodiscard]] GuessTotals totals() override {
+    if (const std::unique_lock lock(working_, std::try_to_lock); lock) totals_ = forecaster().totals();
+    return totals_;
+  }
+
+  Held hold() override {
+    was_held_ = wanted_ = true;
+    Held held{&forecaster(), std::unique_lock(working_)};
+    wanted_ = false;
+    return held;
+  }
+
+ private:
+  void work(const std::stop_token& stop) {
+    set_urgency(Urgency::kBulk);
+    DemandRows arrived;
+    Time next = kNever;
+    std::unique_lock lock(mailbox_);
+    while (!stop.stop_requested()) {
+      if (const Time now = clock_now(); now < next)
+        mail_.wait_for(lock, stop, std::min(next, now + 1s) - now, [&] { return asked_; });
+      asked_ = false;
+      std::swap(arrived, inbox_);
+      lock.unlock();
+      const Forecaster::Slice slice = run_slice(arrived);
+      next = slice.next;
+      lock.lock();
+      news_.insert(news_.end(), slice.news.begin(), slice.news.end());
+      if (!news_.empty() && !has_news_.exchange(true)) wake_();
+    }
+  }
+
+  // Empties `arrived`.
+  Forecaster::Slice run_slice(DemandRows& arrived) {
+    for (const RowView row : arrived.views()) rows_[row.src].assign(row);
+    while (wanted_) std::this_thread::yield();
+    const std::lock_guard lock(working_);
+    for (const DemandRows::Head& head : arrived.heads) forecaster().heard(head.src);
+    arrived.heads.clear();
+    arrived.pairs.clear();
+    return forecaster().advance(clock_now(), [&](TorId tor) { return rows_[tor].view(); });
+  }
+
+  const std::function<void()> wake_;
+  const Duration period_;
+
+  // The caller's thread only.
+  WorkList<TorId> changed_;
+  Time due_ = kNever;
+  bool was_held_ = false;
+  GuessTotals totals_;
+
+  IdVector<TorId, DemandRow> rows_;  // The other thread's only.
+  std::mutex working_;               // Guards the forecaster.
+  std::atomic<bool> wanted_ = false;
+
+  std::mutex mailbox_;  // Guards what follows.
+  std::condition_variable_any mail_;
+  DemandRows inbox_;
+  bool asked_ = false;
+  std::vector<Expectation> news_;
+  std::atomic<bool> has_news_ = false;  // May be peeked at without the mutex.
+  std::jthread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Forecasts> forecast_on_own_thread(const Fabric& fabric, std::function<void()> wake) {
+  return std::make_unique<ThreadedForecasts>(fabric, std::move(wake));
+}
+
+}  // namespace heliostat
