@@ -44,7 +44,7 @@ def test_every_circuit_gets_a_spine_when_all_ports_are_needed():
 
 
 def test_it_finds_that_lighting_nothing_is_behind_and_keeps_the_evidence(binary, tmp_path):
-    done = search(binary, "--policy", "none", "--rivals", "fixed", "--kinds", "incast", "--seeds", 2,
+    done = search(binary, "--policy", "none", "--rivals", "fixed", "--kinds", "warm", "--seeds", 2,
                   "--keep", tmp_path)
     assert done.returncode == 1, done.stdout + done.stderr
     assert "none is behind fixed in 2" in done.stdout

@@ -105,8 +105,9 @@ HELIO_INNER_LOOP bool Auction::serve_next(Effort& effort) {
   } else if (const Time proven = since + ledger_.hold_down().to_break(need.pair.src, 1);
              effort.now < proven) {
     look_again(proven, need.pair);
-  } else if (need.worth >= kSmallPair && !must_spare_idle(need) &&
-             board_.floor(need.pair) < board_.threshold()) {
+  } else if (must_spare_idle(need)) {
+    look_again(effort.now + board_.flight_time(), need.pair);  // The loads may have grown by then.
+  } else if (need.worth >= kSmallPair && board_.floor(need.pair) < board_.threshold()) {
     // Both sides have room, so a chain may open up through a change at any other ToR.
     const Duration waited = std::min<Duration>(effort.now - since, 16 * board_.flight_time());
     look_again(effort.now + std::max(staging_.retry_after(), waited / 4), need.pair);
@@ -129,11 +130,12 @@ std::optional<Proposal> Auction::propose(Time now, Need need, Time since) const 
   // Until a need has lasted long enough to break a busy circuit, a search for such a chain would be wasted.
   if (now < since + ledger_.hold_down().to_break(src, 1))
     return search_.place_among_drafts(now, need.pair, budget);
-  if (std::optional<Proposal> found = search_.place(now, need.pair, budget)) return found;
-  // The gain that is missing here is made by the pair that takes the port which this move frees.
-  if (heavy(need) && cost < need.worth && frees_wanted_port(direct.move[0]))
-    return Proposal{direct.move, cost / 2};
-  return std::nullopt;
+  std::optional<Proposal> found = search_.place(now, need.pair, budget);
+  // The pairs that take the ports which this move frees bear half of its cost.
+  if (!(found && Margins::clear_gain(need.worth, found->cost)) && heavy(need) && cost < need.worth &&
+      frees_wanted_port(direct.move[0]))
+    found = {direct.move, cost / 2};
+  return found;
 }
 
 bool Auction::frees_wanted_port(CrossConnect circuit) const {
@@ -180,11 +182,12 @@ Time Auction::proven_at(Time now, const Proposal& proposal, Need need, Time sinc
     if (circuit.dst != kNoTor) undo(receiver(circuit.dst), circuit.spine);
   }
   if (oldest == 0s) return since + ledger_.hold_down().to_connect(need.pair.src);
-  const Duration wait = ledger_.hold_down().to_break(need.pair.src, proposal.cost);
-  const bool trade = proposal.move.front().dst == kNoTor;
-  if (trade || Margins::clear_gain(need.worth, proposal.cost) || since == kLongAgo) return since + wait;
-  const Duration head_start = oldest - (now - since);
-  return since + std::max(wait, std::min(2 * head_start, kSteadyFlights * board_.flight_time()));
+  const HoldDown& hold_down = ledger_.hold_down();
+  const Duration wait = hold_down.to_break(need.pair.src, proposal.cost);
+  if (const bool trade = proposal.move.front().dst == kNoTor; trade || since == kLongAgo) return since + wait;
+  const Duration head_start = Margins::clear_gain(need.worth, proposal.cost) ? 0s : oldest - (now - since);
+  return since + std::max({wait, hold_down.to_repay(need.pair.src, need.worth, proposal.cost),
+                           std::min(2 * head_start, kSteadyFlights * board_.flight_time())});
 }
 
 bool Auction::make(const Proposal& proposal, Need need, Time since, Effort& effort) {

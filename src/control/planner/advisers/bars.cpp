@@ -15,6 +15,7 @@ constexpr std::int64_t kSendersPerWork = 32;
 
 Bars::Bars(const Fabric& fabric)
     : paths_(fabric),
+      rotor_hops_(paths_.rotors + paths_.statics * 200 / paths_.static_hops_percent),
       link_(fabric.link),
       scale_(link_),
       threshold_(fabric.planner.threshold(link_)),
@@ -24,10 +25,7 @@ Bars::Bars(const Fabric& fabric)
       bars_(2 * fabric.tors, static_cast<std::int16_t>(scale_.worth_of(threshold_))),
       fills_(2 * fabric.tors) {}
 
-std::int64_t Bars::fill_of(Rate load, Rate capacity) {
-  const Rate usable = capacity * kUsablePercent / 100;
-  return load >= usable ? kFull : load * kFull / usable;
-}
+std::int64_t Bars::fill_of(Rate load, Rate usable) { return load >= usable ? kFull : load * kFull / usable; }
 
 Worth Bars::bar_at_fill(std::int64_t fill) const {
   const std::int64_t room = kFull - fill;
@@ -35,22 +33,27 @@ Worth Bars::bar_at_fill(std::int64_t fill) const {
   return std::max(scale_.worth_of(std::clamp(bar, lowest_, threshold_)), 1);
 }
 
+// The fabric's load is counted in rotor hops. A byte on a static path saves the two of a detour.
+std::int64_t Bars::fabric_fill(std::int64_t usable_percent) const {
+  return fill_of(shared_.spread + shared_.named, rotor_hops_ * usable_percent / 100);
+}
+
 // Rows do not say where their remainders go, so a receiver is taken to get the mean.
-std::int64_t Bars::fill_at(Side side, const Loads& loads) const {
+std::int64_t Bars::fill_at(Side side, const Loads& loads, std::int64_t usable_percent) const {
   const Rate named = loads.unplanned[side];
   Rate spread = shared_.spread;
   if (sends(side)) {
     if (loads.senders[tor_of(side)].congested) return kFull;
     spread = shared_.relayed + loads.senders[tor_of(side)].remainder;
   } else {
-    const Rate rotor_room = (paths_.rotors - spread) * kUsablePercent / 100;
+    const Rate rotor_room = (paths_.rotors - spread) * usable_percent / 100;
     if (PacketPaths::rotor_overflow(named, shared_.named, rotor_room) >= link_) return kFull;
   }
-  return std::max(fill_of(spread + named, paths_.rotors + paths_.statics), shared_.fill);
+  return std::max(fill_of(spread + named, (paths_.rotors + paths_.statics) * usable_percent / 100),
+                  fabric_fill(usable_percent));
 }
 
-void Bars::update(Effort& effort, Loads& loads, Board::Findings& findings) {
-  WorkList<TorId>& to_book = findings.changed;
+void Bars::update(Effort& effort, Loads& loads, WorkList<TorId>& to_book) {
   if (effort.now >= next_second_) {
     next_second_ = effort.now + 1s;
     for (const TorId tor : expecting_.ids()) {
@@ -58,17 +61,16 @@ void Bars::update(Effort& effort, Loads& loads, Board::Findings& findings) {
       if (expecting_[tor] > 0) --expecting_[tor];
     }
   }
-  // The fabric's load is counted in rotor hops. A byte on a static path saves the two of a detour.
   const std::int64_t tors = std::ssize(expecting_);
   const Rate relayed = loads.total_detoured / tors;
   shared_ = {relayed, (loads.total_remainder / tors) + relayed, loads.total_unplanned / tors};
-  shared_.fill = fill_of(shared_.spread + shared_.named,
-                         paths_.rotors + paths_.statics * 200 / paths_.static_hops_percent);
-  const std::int64_t shared_fill = fill_of(shared_.spread, paths_.rotors + paths_.statics);
-  if (std::max(std::abs(shared_.fill - fabric_fill_), std::abs(shared_fill - shared_fill_)) >=
+  const std::int64_t fabric = fabric_fill(kUsablePercent);
+  const std::int64_t shared_fill =
+      fill_of(shared_.spread, (paths_.rotors + paths_.statics) * kUsablePercent / 100);
+  if (std::max(std::abs(fabric - fabric_fill_), std::abs(shared_fill - shared_fill_)) >=
           kFull / kFillSteps / 2 ||
-      (shared_.fill == kFull) != (fabric_fill_ == kFull)) {
-    fabric_fill_ = shared_.fill;
+      (fabric == kFull) != (fabric_fill_ == kFull)) {
+    fabric_fill_ = fabric;
     shared_fill_ = shared_fill;
     for (const Side side : bars_.ids()) loads.changed.add(side);
   }
@@ -76,14 +78,13 @@ void Bars::update(Effort& effort, Loads& loads, Board::Findings& findings) {
   effort.work += std::ssize(loads.changed) / kItemsPerWork;
   Worth at_receivers = kLocked;
   loads.changed.drain([&](Side side) {
-    const std::int64_t fill = fill_at(side, loads);
+    const std::int64_t fill = fill_at(side, loads, kUsablePercent);
     const std::int64_t change = std::abs(fill - fills_[side]);
     if (change == 0 || (change < kFull / kFillSteps && std::max<std::int64_t>(fill, fills_[side]) != kFull))
       return;
     const bool rises = fill > std::exchange(fills_[side], static_cast<std::int16_t>(fill));
     bars_[side] = static_cast<std::int16_t>(bar_at_fill(fill));
     if (!rises) return;
-    if (fill == kFull) findings.to_wake.add(side);
     if (!sends(side)) {
       at_receivers = std::min(at_receivers, at(side));
     } else if (loads.senders[tor_of(side)].heaviest_unwanted >= at(side)) {

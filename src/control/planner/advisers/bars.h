@@ -2,8 +2,9 @@
 #pragma once
 
 #include "control/planner/advisers/loads.h"
-#include "control/planner/board.h"
+#include "control/planner/effort.h"
 #include "control/planner/packet_paths.h"
+#include "control/planner/rows.h"
 
 namespace heliostat::planning {
 
@@ -19,17 +20,17 @@ class Bars {
     const Worth least = (expecting_[pair.src] | expecting_[pair.dst]) != 0 ? beside_guesses_ : 0;
     return std::max(std::min(at(sender(pair.src)), at(receiver(pair.dst))), least);
   }
-  // Whether the pair's traffic is queueing for lack of a circuit, or is about to.
+  // Whether the pair's traffic queues for lack of a circuit.
   [[nodiscard]] bool overloaded(TorPair pair, const Loads& loads) const {
-    return fill_at(sender(pair.src), loads) == kFull || fill_at(receiver(pair.dst), loads) == kFull;
+    return std::max(fill_at(sender(pair.src), loads, 100), fill_at(receiver(pair.dst), loads, 100)) == kFull;
   }
 
   // A light pair that takes a port between two phases of a job keeps the next phase from being lit ahead. So
   // for a second or two after a guess, the bar at its ToRs is no lower than what that costs.
   void expect_traffic(TorPair pair) { expecting_[pair.src] = expecting_[pair.dst] = 2; }
 
-  // Follows the loads. Senders that may now have a pair over its bar count as changed.
-  void update(Effort& effort, Loads& loads, Board::Findings& findings);
+  // Follows the loads. Adds the senders that may now have a pair over its bar.
+  void update(Effort& effort, Loads& loads, WorkList<TorId>& to_book);
 
  private:
   static constexpr std::int64_t kFull = 1024;
@@ -39,14 +40,15 @@ class Bars {
     Rate relayed;  // For others.
     Rate spread;   // With that.
     Rate named;
-    std::int64_t fill = 0;
   };
 
-  static std::int64_t fill_of(Rate load, Rate capacity);
-  [[nodiscard]] std::int64_t fill_at(Side side, const Loads& loads) const;
+  static std::int64_t fill_of(Rate load, Rate usable);
+  [[nodiscard]] std::int64_t fill_at(Side side, const Loads& loads, std::int64_t usable_percent) const;
+  [[nodiscard]] std::int64_t fabric_fill(std::int64_t usable_percent) const;
   [[nodiscard]] Worth bar_at_fill(std::int64_t fill) const;
 
   PacketPaths paths_;
+  Rate rotor_hops_;
   Rate link_;
   WorthScale scale_;
   Rate threshold_;

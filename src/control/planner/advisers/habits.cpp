@@ -19,6 +19,19 @@ void HoldDown::need_ended(TorId src, Duration lasted) {
   longest_ = std::min(2 * brief_length_, flight_);
 }
 
+void HoldDown::heavy_pair_ended(TorId src, Duration lasted) {
+  constexpr int kPairsRemembered = 4;
+  lasted = std::min(lasted, kIdleMemoryFlights * flight_);
+  Duration& usual = usual_length_[src];
+  usual = usual == 0s ? lasted : usual + ((lasted - usual) / kPairsRemembered);
+}
+
+Duration HoldDown::to_repay(TorId src, Worth worth, Worth cost) const {
+  const Duration usual = usual_length_[src];
+  const Duration needed = flight_ * (worth + cost) / std::max(worth - cost, 1);
+  return usual >= needed ? 0s : usual * 3 / 2;
+}
+
 void Margins::scale(int divisor) {
   divisor_ = divisor;
   budget_scale_ = (100 << kScaleBits) / (100 + gain_percent());

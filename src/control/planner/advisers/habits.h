@@ -15,9 +15,11 @@ namespace heliostat::planning {
 // on, so waiting does not hide the brief ones from view.
 class HoldDown {
  public:
-  explicit HoldDown(const Fabric& fabric) : flight_(fabric.flight_time()), brief_share_(fabric.tors) {}
+  explicit HoldDown(const Fabric& fabric)
+      : flight_(fabric.flight_time()), brief_share_(fabric.tors), usual_length_(fabric.tors) {}
 
   void need_ended(TorId src, Duration lasted);
+  void heavy_pair_ended(TorId src, Duration lasted);
   // The wait before a move for `src` that takes only spare ports.
   [[nodiscard]] Duration to_connect(TorId src) const {
     const std::int64_t share = share_at(src);
@@ -34,6 +36,10 @@ class HoldDown {
   [[nodiscard]] Duration to_break(TorId src, Worth cost) const {
     return std::max(to_swap(src, cost), kWaitForNeighbours);
   }
+  // A move pays if its need lasts long enough to make up for two dark times: its own, and that of what it
+  // undoes when that comes back. Where needs are usually shorter, this is the wait until one has outlasted
+  // them.
+  [[nodiscard]] Duration to_repay(TorId src, Worth worth, Worth cost) const;
 
  private:
   // When traffic shifts everywhere at once, a need can come just before the row that frees its port.
@@ -50,6 +56,7 @@ class HoldDown {
   // Moving averages. The shares are of recent needs that were brief, out of kOne.
   IdVector<TorId, std::int32_t> brief_share_;
   std::int64_t fabric_brief_share_ = 0;
+  IdVector<TorId, Duration> usual_length_;  // Of heavy needs. Zero until one has ended.
   Duration brief_length_{};
   Duration longest_{};
 };

@@ -64,9 +64,12 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
     account.since = count(spines & board_.draft().lit(src)) < wanted ? heard_at : kLongAgo;
   if (wanted < account.wanted && falls) hold_down_.need_ended(src, heard_at - account.since);
   account.wanted = static_cast<std::uint8_t>(wanted);
-  if (const bool heavy = claim.worth(1) >= board_.threshold(); std::exchange(account.heavy, heavy) != heavy) {
-    if (heavy) account.returns = returns_.started(heard_at, pair);
-    if (!heavy) returns_.ended(heard_at, pair, account.returns);
+  if (const bool heavy = claim.worth(1) >= board_.threshold(); heavy && account.heavy_since == kNever) {
+    account.heavy_since = heard_at;
+    account.returns = returns_.started(heard_at, pair);
+  } else if (!heavy && account.heavy_since != kNever) {
+    hold_down_.heavy_pair_ended(src, heard_at - std::exchange(account.heavy_since, kNever));
+    returns_.ended(heard_at, pair, account.returns);
   }
 
   const Rate unplanned = entry.demand().beyond(board_.fabric().link, circuits);
@@ -148,7 +151,7 @@ void Ledger::catch_up(Effort& effort) {
 
 void Ledger::update_bars(Effort& effort) {
   bars_due_ = effort.now + kBarsPeriod;
-  bars_.update(effort, loads_, board_.findings());
+  bars_.update(effort, loads_, board_.findings().changed);
 }
 
 }  // namespace heliostat::planning

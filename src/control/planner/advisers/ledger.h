@@ -54,6 +54,7 @@ class Ledger {
  private:
   struct Account {
     Time since;
+    Time heavy_since = kNever;  // While it wants a circuit even on an idle fabric.
     PairEntry entry;
     ShortRate mean;             // Follows rises at once, but not noise downward.
     std::int16_t unwanted = 0;  // The worth of the first circuit that it neither has nor wants.
@@ -62,7 +63,6 @@ class Ledger {
     std::uint8_t wanted = 0;  // Circuits over its bar.
     std::uint8_t returns = 0;
     bool offered = false;  // The auction has heard of what it waits for.
-    bool heavy = false;    // It wants a circuit even on an idle fabric.
   };
 
   void book(TorId src);
