@@ -149,10 +149,10 @@ def test_each_cost_of_virtual_time_lengthens_its_step(rehearse, setting, step, l
 
 
 def test_each_row_of_a_burst_is_charged_for(rehearse):
-    """Where rows come one at a time, their cost is lost in the wait for a batch. Here a host sends 16 at once."""
+    """A host sends 16 rows at once, and a replica is charged half the cost of each."""
     usual = rehearse("usual", shape="shift")
     slow = rehearse("slow", shape="shift", fabric="[rehearsal]\ndemand_row_ns = 20000\n")
-    steps = [run["retarget_steps"]["report_and_plan"]["p50_ms"] for run in (usual, slow)]
+    steps = [run["retarget_hops"]["report"]["p50_ms"] for run in (usual, slow)]
     assert steps[1] >= steps[0] + 0.15
 
 

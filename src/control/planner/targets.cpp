@@ -117,9 +117,10 @@ bool Targets::try_draft(Effort& effort, CrossConnect circuit, Time since) {
         (touches_stale(circuit) && !overdue))
       return false;
     // Staging needs the loads as the moves so far have left them, unless nothing goes dark.
+    board_.review(effort);
+    const auto loaded = [&](Side side) { return !is_guess(board_.ports().cost(side, circuit.spine)); };
     const bool darkens =
-        board_.ports().peer(sender(circuit.src), circuit.spine) != kNoTor ||
-        (circuit.dst != kNoTor && board_.ports().peer(receiver(circuit.dst), circuit.spine) != kNoTor);
+        loaded(sender(circuit.src)) || (circuit.dst != kNoTor && loaded(receiver(circuit.dst)));
     if (darkens) ledger_.catch_up(effort);
     if (!staging_.admit(effort.now, {&circuit, 1}, since, Mover::kOperator)) return false;
     board_.connect(circuit);
