@@ -11,6 +11,23 @@ bool is_one_of(const Message& message) {
   return (std::holds_alternative<Types>(message) || ...);
 }
 
+template <class... Types>
+constexpr std::uint64_t kinds_among() {
+  return []<std::size_t... kKind>(std::index_sequence<kKind...>) {
+    const auto listed = []<class Kind>(Kind* /*tag*/) { return (std::is_same_v<Kind, Types> || ...); };
+    return (
+        (std::uint64_t{listed(static_cast<std::variant_alternative_t<kKind, Message>*>(nullptr))} << kKind) |
+        ...);
+  }(std::make_index_sequence<std::variant_size_v<Message>>());
+}
+
+bool is_bulk_kind(std::size_t kind) {
+  constexpr std::uint64_t kBulk =
+      kinds_among<Frames, IngressRequest, IngressReply, OperatorRequest, OperatorReply, ReadOptics,
+                  OpticsView, RecordRequest, Record, NoticeSync>();
+  return kind < std::variant_size_v<Message> && ((kBulk >> kind) & 1U) != 0;
+}
+
 }  // namespace
 
 void encode_message(const Message& message, std::string& out) { encode_to(out, message); }
@@ -37,6 +54,13 @@ bool may_send(Role role, const Message& message) {
       return false;
   }
   return false;
+}
+
+bool is_bulk(const Message& message) { return is_bulk_kind(message.index()); }
+
+// An encoding starts with the number of its alternative, lowest byte first.
+bool is_bulk_encoded(std::string_view bytes) {
+  return !bytes.empty() && is_bulk_kind(static_cast<unsigned char>(bytes.front()));
 }
 
 bool is_urgent(const Message& message) {

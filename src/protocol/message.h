@@ -34,6 +34,12 @@ Result<Message> decode_message(std::string_view bytes, const IdLimits& limits);
 // Whether a node of this role may send such a message. A runtime refuses and counts the rest.
 bool may_send(Role role, const Message& message);
 
+// A live process reads and writes control before bulk, which no retarget waits for. Messages keep their order
+// only within a class.
+bool is_bulk(const Message& message);
+// The same, without decoding it.
+bool is_bulk_encoded(std::string_view bytes);
+
 // Whether a retarget or a probe waits on it. A relay may hold other messages back to share a packet.
 bool is_urgent(const Message& message);
 

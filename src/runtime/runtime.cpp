@@ -11,6 +11,7 @@ namespace heliostat {
 namespace {
 
 constexpr Time kAtOnce{};
+constexpr Duration kHeldUp = 10ms;
 constexpr Duration kTimeToRetire = 250ms;
 
 }  // namespace
@@ -28,6 +29,10 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
   std::unique_ptr<Runtime> made(new Runtime(self));
   Runtime& runtime = *made;
   runtime.transport_ = HELIO_TRY(Transport::create(runtime.loop_, cluster, self, needed));
+  runtime.outbox_.on_flush = [&runtime] {
+    runtime.send_control();
+    runtime.transport_->write_urgent(clock_now());
+  };
   runtime.transport_->handlers.message = [&runtime](NodeId from, Message message) {
     runtime.node_->receive(clock_now(), from, std::move(message), runtime.outbox_);
     runtime.tick_at_ = kAtOnce;
@@ -51,7 +56,9 @@ Result<DiskImage> Runtime::open_disk(const std::filesystem::path& folder) {
 Result<> Runtime::run(Node& node, const std::function<bool()>& done) {
   node_ = &node;
   tick_at_ = kAtOnce;
+  loop_.start_turn();
   while (!stopped_) {
+    transport_->serve_bulk(bulk_share(clock_now()));
     const bool due = tick_at_ <= clock_now();
     if (due) HELIO_TRY(tick());
     const Time now = clock_now();
@@ -60,24 +67,48 @@ Result<> Runtime::run(Node& node, const std::function<bool()>& done) {
     if (std::optional<Error> failure = node.failure()) return std::unexpected(*std::move(failure));
     if (due && done && done()) break;
     if (stop_by_ != kNever && (node.ready_to_stop() || now >= stop_by_)) stop();
-    loop_.wait(std::min({tick_at_, flush_at, stop_by_}));
+    turns_.add(loop_.woke_at(), clock_now());
+    loop_.wait(transport_->has_bulk() ? kAtOnce : std::min({tick_at_, flush_at, stop_by_}));
   }
   return {};
 }
 
+// A node that has been held up must first hear all that came meanwhile, or it would blame its peers for
+// silence.
+BulkShare Runtime::bulk_share(Time now) const {
+  if (now - kHeldUp > asked_for_) return BulkShare::kAll;
+  return tick_at_ <= now ? BulkShare::kLeast : BulkShare::kSome;
+}
+
 Result<> Runtime::tick() {
-  tick_at_ = node_->tick(clock_now(), outbox_);
-  if (!outbox_.disk.empty()) {  // First, so that the sync runs while the messages go out.
-    HELIO_CHECK(disk_ != nullptr);
-    disk_->submit(outbox_.disk);
-  }
-  if (const auto memo = std::exchange(outbox_.memo, std::nullopt); memo && memo_)
-    HELIO_TRY(memo_->write(*memo));
+  const Time now = clock_now();
+  tick_at_ = node_->tick(now, outbox_);
+  asked_for_ = std::max(tick_at_, now);
+  send_control();
+  if (memo_error_) return std::unexpected(*memo_error_);
+  if (!outbox_.messages.empty()) transport_->write_urgent(clock_now());
   for (const Envelope& envelope : outbox_.messages) transport_->send(envelope.peer, envelope.message);
   outbox_.messages.clear();
   for (const std::string& note : outbox_.notes) log_line(self_.name(), note);
   outbox_.notes.clear();
   return {};
+}
+
+// Leaves the bulk messages in the outbox.
+void Runtime::send_control() {
+  if (!outbox_.disk.empty()) {  // First, so that the sync runs while the messages go out.
+    HELIO_CHECK(disk_ != nullptr);
+    disk_->submit(outbox_.disk);
+  }
+  if (const auto memo = std::exchange(outbox_.memo, std::nullopt); memo && memo_) {
+    if (const Result<> written = memo_->write(*memo); !written) memo_error_ = written.error();
+  }
+  if (memo_error_) return;
+  std::erase_if(outbox_.messages, [this](const Envelope& envelope) {
+    if (is_bulk(envelope.message)) return false;
+    transport_->send(envelope.peer, envelope.message);
+    return true;
+  });
 }
 
 void Runtime::post(std::function<void()> work) {
@@ -112,6 +143,8 @@ void Runtime::stop_on_interrupt() {
 std::vector<Metric> Runtime::measure() {
   std::vector<Metric> metrics;
   node_->measure(clock_now(), metrics);
+  metrics.push_back(Metric::gauge("longest_turn_seconds", "The loop's longest turn in the last minute or two",
+                                  in_ms(turns_.longest(clock_now())) / 1000));
   add_metrics(transport_->usage(), metrics);
   return metrics;
 }

@@ -19,10 +19,12 @@
 #include "runtime/system/clock.h"
 #include "runtime/system/event_loop.h"
 #include "runtime/system/home_cores.h"
+#include "runtime/system/longest_turn.h"
 
 namespace heliostat {
 
-// Each turn hands the node all input that is ready, ticks it once, and writes once to each peer. Belongs to
+// Each turn hands the node the control messages that are ready, or else some bulk, ticks it once, and writes:
+// control first. Belongs to
 // one thread at a time, except for post() and stop().
 class Runtime {
  public:
@@ -64,7 +66,9 @@ class Runtime {
  private:
   explicit Runtime(NodeId self) : self_(self) {}
   static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster, NodeId self, Permission needed);
+  [[nodiscard]] BulkShare bulk_share(Time now) const;
   Result<> tick();
+  void send_control();
 
   NodeId self_;
   HomeCores cores_;
@@ -72,9 +76,12 @@ class Runtime {
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<DataFolder> disk_;
   std::optional<MemoFile> memo_;
+  std::optional<Error> memo_error_;
+  LongestTurn turns_;
   Node* node_ = nullptr;
   Outbox outbox_;
   Time tick_at_;
+  Time asked_for_ = kNever;  // By the last tick.
   Time stop_by_ = kNever;
   std::atomic<bool> stopped_ = false;
 };

@@ -69,6 +69,7 @@ struct Endpoint {
 
   void step() {
     loop.wait(Time());
+    transport->serve_bulk(BulkShare::kAll);
     transport->flush(clock_now());
   }
   [[nodiscard]] NetCounters counters() const { return transport->usage().net; }

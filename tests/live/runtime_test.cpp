@@ -57,6 +57,60 @@ TEST_F(RuntimeTest, AwaitingReadinessNamesWhoIsMissingAndWhy) {
   EXPECT_FALSE(await_ready(*client, {{kCollector, Incarnation(7)}}, 200ms));
 }
 
+TEST_F(RuntimeTest, ControlOvertakesBulkAndALossIsToldAfterBoth) {
+  Endpoint& host = start(kHost);
+  Endpoint& spine = start(kSwitch);
+  connect(host, spine);
+  host.transport->send(kSwitch, RecordRequest{});
+  host.transport->send(kSwitch, numbered<Uplink>(7));
+  host.step();
+  kill(host);
+  const Time give_up = clock_now() + 60s;
+  while (spine.counters().broken == 0 && clock_now() < give_up) spine.loop.wait(clock_now() + 1ms);
+  EXPECT_THAT(spine.numbers_from<Uplink>(kHost), testing::ElementsAre(7));
+  EXPECT_THAT(spine.lost, testing::IsEmpty());
+  spine.step();
+  EXPECT_TRUE(std::holds_alternative<RecordRequest>(spine.heard.back().message));
+  EXPECT_THAT(spine.lost, testing::ElementsAre(kHost));
+}
+
+TEST_F(RuntimeTest, AFlushWritesControlWhileTheTickGoesOn) {
+  struct Hasty : Node {
+    void receive(Time /*now*/, NodeId /*from*/, Message /*message*/, Outbox& /*out*/) override {}
+    Time tick(Time now, Outbox& out) override {
+      during_tick(out);
+      return now + 1ms;
+    }
+    std::function<void(Outbox&)> during_tick;
+  } node;
+  Endpoint& spine = start(kSwitch);
+  const auto runtime = must(Runtime::create(cluster_, kHost));
+  node.during_tick = [&](Outbox& out) {
+    out.send(kSwitch, numbered<Uplink>(0));
+    spine.step();
+  };
+  must(runtime->run(node, [&] { return !spine.heard.empty(); }));
+
+  node.during_tick = [&](Outbox& out) {
+    out.send(kSwitch, RecordRequest{});
+    auto release = numbered<Uplink>(1);
+    release.releases.push_back({TorId(0)});
+    out.send(kSwitch, release);
+    out.flush();
+    EXPECT_TRUE(eventually([&] { return spine.numbers_from<Uplink>(kHost).back() == 1; }));
+    EXPECT_THAT(out.messages, testing::SizeIs(1));
+  };
+  must(runtime->run(node, [] { return true; }));
+}
+
+TEST(LongestTurn, LastsForAtLeastAMinute) {
+  LongestTurn turns;
+  turns.add(Time(100s), Time(100s + 7ms));
+  turns.add(Time(159s), Time(159s + 1ms));
+  EXPECT_EQ(turns.longest(Time(161s)), 7ms);
+  EXPECT_EQ(turns.longest(Time(400s)), 0s);
+}
+
 TEST(Clock, StartsAtUnixTime) {
   const Duration before = std::chrono::system_clock::now().time_since_epoch();
   const Duration ours = clock_now().time_since_epoch();

@@ -10,7 +10,7 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
-constexpr std::size_t kMostReadPerTurn = 1 << 20;
+constexpr std::size_t kMostReadPerTurn = 256 << 10;
 constexpr std::size_t kMostKeptCapacity = 2 << 20;
 
 bool would_block() { return errno == EAGAIN || errno == EINTR; }
@@ -84,22 +84,26 @@ std::size_t Connection::read_socket(char* into, std::size_t room) {
   return count;
 }
 
-Result<> Connection::write_socket() {
-  if (unsent_bytes() == 0) return {};
+Result<std::size_t> Connection::write_some(std::string_view bytes) {
   ++counters_.writes;
-  const ssize_t result = ::send(socket_, output_.data() + output_sent_, unsent_bytes(), MSG_NOSIGNAL);
+  const ssize_t result = ::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (result < 0 && !would_block()) return socket_failure();
   const auto count = static_cast<std::size_t>(std::max<ssize_t>(result, 0));
   counters_.bytes_out += count;
   if (private_ && count > 0) ++counters_.packets.out;
-  output_sent_ += count;
+  if (count < bytes.size()) watch_.await_room();
+  return count;
+}
+
+Result<> Connection::write_socket() {
+  if (unsent_bytes() == 0) return {};
+  output_sent_ += HELIO_TRY(write_some(std::string_view(output_).substr(output_sent_)));
   if (unsent_bytes() == 0) {
     recycle(output_);
     output_sent_ = 0;
     return {};
   }
   if (output_sent_ >= unsent_bytes()) output_.erase(0, std::exchange(output_sent_, 0));
-  watch_.await_room();
   return {};
 }
 
@@ -194,10 +198,11 @@ Result<> Connection::encrypt(std::string_view frames) {
 Result<> Connection::send(std::string_view frames) {
   const bool socket_is_full = unsent_bytes() > 0;
   if (private_) {
+    if (!socket_is_full) frames.remove_prefix(HELIO_TRY(write_some(frames)));
     output_.append(frames);
-  } else {
-    HELIO_TRY(encrypt(frames));
+    return {};
   }
+  HELIO_TRY(encrypt(frames));
   return socket_is_full ? Result<>() : write_socket();
 }
 

@@ -51,6 +51,7 @@ class Connection {
  private:
   static const BIO_METHOD* bio_method();
   std::size_t read_socket(char* into, std::size_t room);
+  Result<std::size_t> write_some(std::string_view bytes);
   Result<> write_socket();
   Result<> shake_hands();
   Result<> encrypt(std::string_view frames);

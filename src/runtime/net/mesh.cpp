@@ -52,11 +52,14 @@ bool Mesh::connected(NodeId id) const {
   return found != peers_.end() && found->second->established;
 }
 
-bool Mesh::permits(NodeId id, Permission permission) const {
+std::optional<Credential> Mesh::credential(NodeId id) const {
   const auto found = peers_.find(id);
-  if (found == peers_.end()) return false;
-  const std::optional<Credential> credential = found->second->credential;
-  return credential && allows(*credential, permission);
+  return found == peers_.end() ? std::nullopt : found->second->credential;
+}
+
+bool Mesh::permits(NodeId id, Permission permission) const {
+  const std::optional<Credential> held = credential(id);
+  return held && allows(*held, permission);
 }
 
 std::string Mesh::trouble(NodeId id) const {
@@ -117,6 +120,12 @@ Time Mesh::flush(Time now) {
   return counters_.frames_out == frames_before ? next : now;  // The listener may have answered a loss.
 }
 
+void Mesh::write_urgent(Time now) {
+  for (Peer* peer : unsettled_) {
+    if (peer->established && peer->queued_urgent) write(*peer, now);
+  }
+}
+
 Time Mesh::settle(Peer& peer, Time now) {
   const std::size_t unsent = peer.connection ? peer.connection->unsent_bytes() : 0;
   if (unsent + peer.queued.size() > kMostBacklog + peer.largest_frame) {
@@ -124,7 +133,12 @@ Time Mesh::settle(Peer& peer, Time now) {
     lose(peer, "it fell too far behind");
     return now;
   }
-  if (peer.established) return write(peer, now);
+  if (peer.established) {
+    const Time due = write(peer, now);
+    if (!peer.write_error) return due;
+    lose(peer, std::move(peer.write_error->message));
+    return now;
+  }
   if (peer.credential) {
     --clients_[*peer.credential];
     peers_.erase(NodeId(peer.id));
@@ -138,11 +152,11 @@ Time Mesh::settle(Peer& peer, Time now) {
 }
 
 Time Mesh::write(Peer& peer, Time now) {
-  if (peer.queued.empty()) return kNever;
+  if (peer.queued.empty() || peer.write_error) return kNever;
   const Time due = peer.pace.due(peer.queued_urgent);
   if (now < due) return due;
   if (Result<> sent = peer.connection->send(peer.queued); !sent) {
-    lose(peer, std::move(sent.error().message));
+    peer.write_error = std::move(sent.error());
     return now;
   }
   recycle(peer.queued);
@@ -228,6 +242,7 @@ void Mesh::reset(Peer& peer) {
   peer.query.reset();
   peer.connection.reset();
   peer.established = peer.queued_urgent = false;
+  peer.write_error.reset();
   recycle(peer.queued);
   peer.largest_frame = 0;
   peer.down_since = std::min(peer.down_since, now);

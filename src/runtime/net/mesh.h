@@ -51,8 +51,11 @@ class Mesh {
   }
   // Writes what is due, once to each peer, and dials. Returns when to call it again.
   Time flush(Time now);
+  // Only the urgent writes of that, in the order of sending. It leaves any failure for flush() to report.
+  void write_urgent(Time now);
 
   [[nodiscard]] bool connected(NodeId id) const;
+  [[nodiscard]] std::optional<Credential> credential(NodeId id) const;
   // Whether the peer is a client whose credential allows it.
   [[nodiscard]] bool permits(NodeId id, Permission permission) const;
   // Why the last connection to a peer failed. Empty once there is a new one.
@@ -74,6 +77,7 @@ class Mesh {
     bool listed = false;  // In `unsettled_`.
     std::string queued;
     bool queued_urgent = false;
+    std::optional<Error> write_error;
     std::size_t largest_frame = 0;  // Since the backlog was last empty.
     Time deadline;  // Of the handshake; with no connection, the end of the pause between dials.
     Time down_since = kNever;

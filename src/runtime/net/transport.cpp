@@ -15,7 +15,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
         mesh_(loop, cluster, self, *tls_, *this),
         routing_(make_routing(cluster, self,
                               {mesh_, [this](NodeId from, std::string_view bytes) { deliver(from, bytes); },
-                               [this](NodeId peer) { handlers.disconnected(peer); }})) {
+                               [this](NodeId peer) { report_loss(peer); }})) {
     for (const NodeId peer : standing_peers(cluster, self)) mesh_.keep_connected(peer);
   }
 
@@ -42,6 +42,15 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     const Time routing_due = routing_->tick(now);
     return std::min(routing_due, mesh_.flush(now));
   }
+
+  void write_urgent(Time now) override { mesh_.write_urgent(now); }
+
+  void serve_bulk(BulkShare share) override {
+    bulk_.serve(share, [this](const BulkQueue::Sender& from, std::string_view bytes) {
+      bytes.empty() ? handlers.disconnected(from.id) : decode(from, bytes);
+    });
+  }
+  [[nodiscard]] bool has_bulk() const override { return !bulk_.empty(); }
 
   void set_isolated(bool isolated) override { mesh_.set_isolated(isolated); }
   [[nodiscard]] std::string trouble(NodeId peer) const override { return mesh_.trouble(peer); }
@@ -76,16 +85,27 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
   void on_lost(NodeId peer) override {
     routing_->lost(peer);
-    if (peer.role != Role::kGateway) handlers.disconnected(peer);
+    if (peer.role != Role::kGateway) report_loss(peer);
   }
 
-  void deliver(NodeId from, std::string_view bytes) {
+  // The news follows the peer's last messages. No bytes stand for it.
+  void report_loss(NodeId peer) {
+    bulk_.has_any_from(peer) ? bulk_.add(clock_now(), {peer}, {}) : handlers.disconnected(peer);
+  }
+
+  void deliver(NodeId id, std::string_view bytes) {
+    const BulkQueue::Sender from{id, id.role == Role::kClient ? mesh_.credential(id) : std::nullopt};
+    is_bulk_encoded(bytes) ? bulk_.add(clock_now(), from, bytes) : decode(from, bytes);
+  }
+
+  void decode(const BulkQueue::Sender& from, std::string_view bytes) {
     Result<Message> message = decode_message(bytes, limits_);
     if (!message) return mesh_.refuse(Refusal::kMalformed);
-    if (!may_send(from.role, *message)) return mesh_.refuse(Refusal::kForbidden);
-    if (from.role == Role::kClient && !mesh_.permits(from, permission_for(*message)))
+    if (!may_send(from.id.role, *message)) return mesh_.refuse(Refusal::kForbidden);
+    if (from.id.role == Role::kClient &&
+        !(from.credential && allows(*from.credential, permission_for(*message))))
       return mesh_.refuse(Refusal::kForbidden);
-    handlers.message(from, *std::move(message));
+    handlers.message(from.id, *std::move(message));
   }
 
   void answer_usage(NodeId client, std::string_view asked_at) {
@@ -103,6 +123,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   Time started_at_ = clock_now();
   IdLimits limits_;
   std::unique_ptr<TlsContext> tls_;
+  BulkQueue bulk_;
   Mesh mesh_;
   std::unique_ptr<Routing> routing_;
 };

@@ -5,6 +5,7 @@
 
 #include "runtime/cluster/access.h"
 #include "runtime/cluster/cluster.h"
+#include "runtime/net/bulk_queue.h"
 #include "runtime/net/usage.h"
 #include "runtime/system/event_loop.h"
 
@@ -14,7 +15,7 @@ namespace heliostat {
 // sender may send. Belongs to its loop's thread.
 class Transport {
  public:
-  // Called from the loop or from flush(). The last two may be empty.
+  // Called from the loop, flush() or serve_bulk(). The last two may be empty.
   struct Handlers {
     std::function<void(NodeId from, Message message)> message;
     std::function<void(NodeId peer)> disconnected;
@@ -34,6 +35,11 @@ class Transport {
   virtual void ask_restart(NodeId node) = 0;
   // Writes what is due. Returns when to call it again.
   virtual Time flush(Time now) = 0;
+  // Writes what is urgent and due, in the order of sending, and calls no handler.
+  virtual void write_urgent(Time now) = 0;
+  // Bulk messages reach the handler only from here, a few at a time.
+  virtual void serve_bulk(BulkShare share) = 0;
+  [[nodiscard]] virtual bool has_bulk() const = 0;
 
   // While isolated, messages to and from every peer but clients vanish.
   virtual void set_isolated(bool isolated) = 0;

@@ -89,6 +89,7 @@ void EventLoop::wait(Time until) {
   }
   if (until > now) ring_by(until, now);
   const int count = epoll_wait(epoll_.get(), ready_.data(), kMostEventsPerTurn, until > now ? -1 : 0);
+  start_turn();
   ready_count_ = static_cast<std::size_t>(std::max(count, 0));
   for (const epoll_event& event : std::span(ready_).first(ready_count_)) {
     if (event.data.ptr == &timer_) {
@@ -101,6 +102,8 @@ void EventLoop::wait(Time until) {
   }
   ready_count_ = 0;
 }
+
+void EventLoop::start_turn() { woke_at_ = clock_now(); }
 
 // Setting a timer is slow in a virtual machine, so an earlier setting is left to ring for nothing. A timeout
 // on epoll_wait() would set one each turn.

@@ -46,6 +46,9 @@ class EventLoop {
   // Blocks until something happens or the time comes, then runs the callbacks of all that is ready. May
   // return early.
   void wait(Time until);
+  // When the last wait() stopped blocking, or start_turn() was called.
+  [[nodiscard]] Time woke_at() const { return woke_at_; }
+  void start_turn();
   void post(Callback work);
   // Also unblocks the signal.
   void on_signal(int signal, Callback handler);
@@ -70,6 +73,7 @@ class EventLoop {
   Descriptor timer_;
   Descriptor bell_;  // Rung when work is posted.
   Time rings_at_ = kNever;
+  Time woke_at_;
   std::vector<epoll_event> ready_;
   std::size_t ready_count_ = 0;
   std::list<Listener> listeners_;
