@@ -98,42 +98,16 @@ class Prepares : public Links {
   std::vector<SwitchPrepare> prepares() { return take_sent<SwitchPrepare>(out_, node_of(kSpine)); }
 };
 
-TEST_F(Prepares, ACommandForFreePortsGoesAheadOfTheNextPrepare) {
+TEST_F(Prepares, GoWithTheProposalAndTheCommandWithTheCommit) {
   propose_stage(2, 3);
   EXPECT_THAT(prepares().at(0).circuits, testing::ElementsAre(Circuit{kSpine, TorId(2), TorId(3)}));
-  propose_stage(6, 7);
-  commit_stage(2, 3);
   EXPECT_THAT(commands(), IsEmpty());
   out_ = {};
+  commit_stage(2, 3);
   propose_stage(4, 5);
   ASSERT_THAT(out_.messages, SizeIs(2));
   EXPECT_EQ(std::get<SwitchCommand>(out_.messages[0].message).stamp.epoch,
             std::get<SwitchPrepare>(out_.messages[1].message).after);
-}
-
-TEST_F(Prepares, ACommandWaitsForHalfTheDarkTimeAtMost) {
-  propose_stage(2, 3);
-  propose_stage(6, 7);
-  commit_stage(2, 3);
-  EXPECT_EQ(links_.advance(now_, out_), now_ + 5ms);
-  now_ += 5ms;
-  EXPECT_THAT(commands(), SizeIs(1));
-}
-
-TEST_F(Prepares, TheCommandOfALoneStageDoesNotWait) {
-  propose_stage(2, 3);
-  commit_stage(2, 3);
-  EXPECT_THAT(commands(), SizeIs(1));
-}
-
-TEST_F(Prepares, NoCommandWaitsWhileAnEvictionDependsOnIt) {
-  propose_stage(2, 3);
-  propose_stage(4, 1);
-  propose_stage(6, 7);
-  commit_stage(2, 3);
-  EXPECT_THAT(commands(), SizeIs(1));
-  commit_stage(4, 1);
-  EXPECT_THAT(commands(), SizeIs(1));
 }
 
 TEST_F(Prepares, StopWhileACommitIsOverdue) {

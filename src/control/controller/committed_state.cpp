@@ -33,10 +33,13 @@ Result<> CommittedState::apply(Token term, const Entry& entry) {
 
 Result<> CommittedState::take(Token term, const StageEntry& entry) {
   next_epoch(term);
+  std::optional<SpineId> last;
   for (const Change& change : entry.stage.changes) {
-    HELIO_TRY(check_spine(change.spine));
+    if (std::exchange(last, change.spine) != change.spine) {
+      HELIO_TRY(check_spine(change.spine));
+      stamp(change.spine, term);
+    }
     wiring_.apply(change);
-    stamp(change.spine, term);
   }
   if (!entry.step) return {};
   finish_step(*entry.step);

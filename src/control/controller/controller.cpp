@@ -97,7 +97,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   Time tick(Time now, Outbox& out) override {
     turn_ = {now, &out};
+    if (!leader_) publish(out);  // A follower writes and acknowledges before it applies.
     Time next = raft_.tick(now, *this);
+    if (!applied_.empty() && leader_) publish(out);  // The commands.
     tokens_.advance(raft_);
     end_lost_leadership(out);
     if (!leader_ && raft_.leading())
@@ -107,18 +109,15 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (leader_) {
       next = std::min(next, leader_->switches.advance(now, out));
       next = std::min(next, leader_->rollout.advance(now));
+      send_proposals(out);
       leader_->desk.advance(now, out);
       leader_->quorum.advance(now, out);
     }
+    account_for_applied();
     next = std::min(next, demand_.look_ahead(now));
     next = std::min(next, ask_for_notices(now, out));
     raft_.compact(*this);
-    RaftOutput output = raft_.take_output();
-    for (auto& [to, message] : output.messages) out.send(node_of(to), std::move(message));
-    times_.writing(now, output.disk);
-    std::ranges::move(output.disk, std::back_inserter(out.disk));
-    std::ranges::move(output.notes, std::back_inserter(out.notes));
-    if (output.memo) out.memo = std::move(output.memo);
+    take_raft_output(out);
     return next;
   }
 
@@ -160,6 +159,41 @@ class Controller final : public Node, private StateMachine, private Proposer {
   // `leader_` outlasts the leadership until the next message or tick.
   [[nodiscard]] bool leads() const { return leader_ && raft_.leading() && raft_.term() == leader_->term; }
 
+  void take_raft_output(Outbox& out) {
+    RaftOutput output = raft_.take_output();
+    for (auto& [to, message] : output.messages) out.send(node_of(to), std::move(message));
+    times_.writing(turn_.now, output.disk);
+    std::ranges::move(output.disk, std::back_inserter(out.disk));
+    std::ranges::move(output.notes, std::back_inserter(out.notes));
+    if (output.memo) out.memo = std::move(output.memo);
+  }
+
+  // Commands rest on the memo that Raft's output holds, so nothing is flushed without it.
+  void publish(Outbox& out) {
+    take_raft_output(out);
+    out.flush();
+  }
+
+  // The slowest moves wait for the commit, so the appends go before the prepares.
+  void send_proposals(Outbox& out) {
+    take_raft_output(out);
+    std::ranges::move(prepares_.messages, std::back_inserter(out.messages));
+    prepares_.messages.clear();
+    out.flush();
+  }
+
+  void account_for_applied() {
+    for (auto& [event, proposed_here] : applied_) {
+      notices_.committed(event.epoch, event.stage);
+      if (proposed_here) {
+        times_.committed(event);
+        event.guesses = demand_.count_lit(event.stage);
+      }
+      events_.add(std::move(event));
+    }
+    applied_.clear();
+  }
+
   void time_reports(Time now, NodeId from, const Message& message) {
     if (const auto* reports = std::get_if<Reports>(&message)) {
       times_.heard(now, HostId(from.index), reports->stamp.sent_at);
@@ -189,7 +223,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     raft_.propose(encode_entry(entry));
     const auto* staged = std::get_if<StageEntry>(&entry);
     if (staged == nullptr) return;
-    leader_->switches.proposed(turn_.now, staged->stage, *turn_.out);
+    leader_->switches.proposed(turn_.now, staged->stage, prepares_);
   }
 
   Result<> apply(LogPosition position, std::string_view payload) override {
@@ -199,7 +233,6 @@ class Controller final : public Node, private StateMachine, private Proposer {
     HELIO_TRY(state_.apply(position.term, entry));
     if (tells_progress(entry)) progress_at_ = turn_.now;
     auto* staged = std::get_if<StageEntry>(&entry);
-    if (staged != nullptr) notices_.committed(staged->stage);
     if (leader_) {
       leader_->rollout.committed(turn_.now, entry);
       if (staged != nullptr) leader_->switches.committed(staged->stage, *turn_.out);
@@ -215,11 +248,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
                          std::move(epoch.stage),
                          position.term,
                          std::holds_alternative<ClearHaltEntry>(entry)};
-    if (leader_ && staged != nullptr) {
-      times_.committed(event);
-      event.guesses = demand_.count_lit(event.stage);
-    }
-    events_.add(std::move(event));
+    applied_.emplace_back(std::move(event), leader_ && staged != nullptr);
     return {};
   }
 
@@ -227,6 +256,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   Result<> restore(std::string_view snapshot) override {
     end_lost_leadership(*turn_.out);
+    account_for_applied();
     HELIO_TRY(restore_snapshot(snapshot, site_.id_limits(), state_));
     progress_at_ = turn_.now;
     notices_.restored();
@@ -318,6 +348,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
   EventLog events_;
   StageTimes times_{site_.layout.hosts};
   Turn turn_;
+  Outbox prepares_;
+  std::vector<std::pair<StageCommitted, bool>>
+      applied_;       // In this tick, and whether this replica proposed it.
   Time progress_at_;  // When the log last said how far a schedule has run.
   std::optional<Leadership> leader_;
 };

@@ -108,9 +108,9 @@ void NoticeHandler::catch_up(Time now, NoticeList list, Outbox& out) {
   if (list.items.size() == NoticeJournal::kMostListed) ask(now, false, out);
 }
 
-void NoticeHandler::committed(const Stage& stage) {
+void NoticeHandler::committed(Epoch epoch, const Stage& stage) {
   if (stage.blackout) return restored();
-  for (const Change& each : stage.changes) changed_in_[each.spine][each.src] = state_.facts().epoch;
+  for (const Change& each : stage.changes) changed_in_[each.spine][each.src] = epoch;
 }
 
 void NoticeHandler::restored() {

@@ -28,7 +28,7 @@ class NoticeHandler {
   void ask_next(Time now, std::span<const ReplicaId> others, Outbox& out);
 
   // Call these right after the state has applied a stage, or taken a snapshot's contents.
-  void committed(const Stage& stage);
+  void committed(Epoch epoch, const Stage& stage);
   void restored();
 
  private:

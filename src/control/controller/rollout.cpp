@@ -85,7 +85,7 @@ Time Rollout::start_due_steps(Time now) {
     const ScheduleStep& step = running->schedule.steps[*due];
     const StepOf step_of{running->request, *due};
     if (running->schedule.staged) {
-      propose(StageEntry{now, now, step.stage, step_of});
+      propose(StageEntry{now, now, in_recorded_order(site_.fabric, step.stage), step_of});
     } else {
       propose(TargetEntry{step_of, step.stage.changes});
       planner_->add_target(now, step.stage.changes);
@@ -106,7 +106,8 @@ Time Rollout::plan(Time now) {
     behind_ = next <= now;
     more_ready_ = plan.more_ready;
     if (!plan.stage.changes.empty())
-      being_planned_ = {.planned_at = plan.began, .stage = in_recorded_order(site_.fabric, plan.stage)};
+      being_planned_ = {.planned_at = plan.began,
+                        .stage = in_recorded_order(site_.fabric, std::move(plan.stage))};
     const Duration cost = site_.fabric.rehearsal.planning_step * static_cast<std::int64_t>(plan.work);
     if (cost >= 1us && (being_planned_ || next <= now)) {
       plan_from_ = now + std::chrono::floor<std::chrono::microseconds>(cost);

@@ -1,11 +1,16 @@
 #include "control/controller/stage_order.h"
 
+#include <algorithm>
 #include <numeric>
 
 namespace heliostat {
 
 // A counting sort. A disconnect stays behind an earlier connect of its own port.
-Stage in_recorded_order(const Fabric& fabric, const Stage& stage) {
+Stage in_recorded_order(const Fabric& fabric, Stage stage) {
+  const auto rank = [](const Change& change) {
+    return 2 * change.spine.value + (change.dst != kNoTor ? 1 : 0);
+  };
+  if (std::ranges::is_sorted(stage.changes, {}, rank)) return stage;
   const std::size_t first = fabric.first_spine(SpineKind::kDemandAware);
   std::vector<bool> connected(fabric.demand_aware.spines * fabric.tors);
   std::vector<std::uint16_t> groups;

@@ -11,6 +11,15 @@ namespace {
 // that was believed without limit could use them all up.
 constexpr std::uint64_t kMostLostEpochs = std::uint64_t{1} << 44;
 
+void for_each_spine(const Stage& stage, const auto& visit) {
+  for (std::span<const Change> rest = stage.changes; !rest.empty();) {
+    const SpineId spine = rest.front().spine;
+    const auto end = std::ranges::upper_bound(rest, spine, {}, &Change::spine);
+    visit(spine, std::span(rest.begin(), end));
+    rest = {end, rest.end()};
+  }
+}
+
 }  // namespace
 
 SwitchLinks::SwitchLinks(const Site& site, Time now, Token token, const CommittedState& state,
@@ -20,7 +29,6 @@ SwitchLinks::SwitchLinks(const Site& site, Time now, Token token, const Committe
       state_(state),
       proposer_(proposer),
       links_(site.fabric.spine_count()),
-      queue_(site, token, state),
       stalls_(site.fabric),
       survey_deadline_(now + control_.stuck_after) {}
 
@@ -128,33 +136,38 @@ SwitchCommand SwitchLinks::command_for(SpineId spine) const {
 }
 
 void SwitchLinks::proposed(Time now, const Stage& stage, Outbox& out) {
-  const auto follows = [&](SpineId spine) {
-    return commandable(spine) && links_[spine].sent == state_.spine(spine).last.epoch;
-  };
-  queue_.proposed(now, stage, follows, out);
+  uncommitted_.push_back(now);
+  // While commits are overdue, prepares would only take circuits from their ToRs and give them back.
+  if (!control_.prepare_moves || stage.blackout || now >= uncommitted_.front() + control_.stuck_after) return;
+  for_each_spine(stage, [&](SpineId spine, std::span<const Change> changes) {
+    SwitchPrepare prepare{token_, state_.spine(spine).last.epoch};
+    if (!commandable(spine) || links_[spine].sent != prepare.after) return;
+    prepare.circuits.reserve(changes.size());
+    for (const Change& change : changes) {
+      if (change.dst != kNoTor) prepare.circuits.push_back({spine, change.src, change.dst});
+    }
+    if (!prepare.circuits.empty()) out.send(node_of(spine), std::move(prepare));
+  });
 }
 
 void SwitchLinks::committed(const Stage& stage, Outbox& out) {
-  queue_.committed();
-  for (const Change& change : stage.changes) links_[change.spine].changes.push_back(change);
-  for (const SpineId spine : state_.wiring().spines()) {
-    Link& link = links_[spine];
-    if (link.changes.empty()) continue;
+  if (!uncommitted_.empty()) uncommitted_.pop_front();
+  for_each_spine(stage, [&](SpineId spine, std::span<const Change> changes) {
     SwitchCommand command = command_for(spine);
     command.previous = state_.spine(spine).previous;
+    // If not, advance() sends the whole matching.
+    if (!commandable(spine) || links_[spine].sent != command.previous) return;
     command.blackout = stage.blackout;
-    command.changes = std::exchange(link.changes, {});
-    if (!commandable(spine) || link.sent != command.previous)
-      continue;  // advance() sends the whole matching.
-    link.sent = command.stamp.epoch;
-    queue_.send_or_hold(spine, std::move(command), out);
-  }
+    command.changes.assign(changes.begin(), changes.end());
+    links_[spine].sent = command.stamp.epoch;
+    out.send(node_of(spine), std::move(command));
+  });
 }
 
 Time SwitchLinks::advance(Time now, Outbox& out) {
   if (!state_.facts().halted.empty()) halting_ = false;
   std::ranges::move(std::exchange(notes_, {}), std::back_inserter(out.notes));
-  Time next = queue_.advance(now, out);
+  Time next = kNever;
   for (const SpineId spine : state_.wiring().spines()) {
     Link& link = links_[spine];
     const bool asks_again = link.status.wants_whole && link.heard_at > link.whole_at + control_.report_period;
@@ -162,7 +175,7 @@ Time SwitchLinks::advance(Time now, Outbox& out) {
       send_whole(now, spine, out);
     if (now >= next_multiple(link.probed_at, control_.heartbeat())) {
       link.probed_at = now;
-      queue_.send(spine, command_for(spine), out);
+      out.send(node_of(spine), command_for(spine));
       update_usable(now, spine);
     }
     next = std::min(
@@ -179,7 +192,7 @@ Time SwitchLinks::watch_for_stall(Time now, SpineId spine, Outbox& out) {
   }
   const StallWatch::Step step =
       stalls_.advance(now, spine, link.status.settled < link.sent, link.status.device_silent);
-  if (step.ask) queue_.send(spine, command_for(spine), out);
+  if (step.ask) out.send(node_of(spine), command_for(spine));
   if (step.stalled) {
     out.notes.push_back(fmt::format("{} has stalled; its moves go to other spines", node_of(spine).name()));
     if (planner_ != nullptr) planner_->set_stalled(spine, true);
@@ -200,7 +213,7 @@ void SwitchLinks::send_whole(Time now, SpineId spine, Outbox& out) {
   }
   links_[spine].sent = command.stamp.epoch;
   links_[spine].whole_at = now;
-  queue_.send(spine, std::move(command), out);
+  out.send(node_of(spine), std::move(command));
 }
 
 void SwitchLinks::feed(Time now, Planner* planner) {

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <deque>
+
 #include "control/controller/committed_state.h"
 #include "control/controller/stall_watch.h"
-#include "control/controller/switch_queue.h"
 #include "control/planner/planner.h"
 #include "protocol/node.h"
 
@@ -18,6 +19,7 @@ class SwitchLinks {
   // The status must carry no token above ours.
   void take(Time now, SpineId spine, const SwitchStatus& status);
   void disconnected(Time now, SpineId spine);
+  // Call both for every stage of this term, which must be in order of spine.
   void proposed(Time now, const Stage& stage, Outbox& out);
   // Call right after the state has applied the stage.
   void committed(const Stage& stage, Outbox& out);
@@ -52,7 +54,6 @@ class SwitchLinks {
     Time heard_at = kLongAgo;
     Time probed_at = kLongAgo;
     Time whole_at = kLongAgo;
-    std::vector<Change> changes;  // Scratch, for splitting a stage by spine.
   };
 
   void verify(SpineId spine, Link& link);
@@ -71,7 +72,7 @@ class SwitchLinks {
   Proposer& proposer_;
   Planner* planner_ = nullptr;
   IdVector<SpineId, Link> links_;
-  SwitchQueue queue_;
+  std::deque<Time> uncommitted_;  // When each stage was proposed.
   StallWatch stalls_;
   Time survey_deadline_;
   bool halting_ = false;
