@@ -6,6 +6,8 @@ namespace {
 // Of the packet budget. Most acknowledgements ride on a busy connection's writes; the rest need the
 // remainder.
 constexpr std::int64_t kPacedPercent = 85;
+// However slow the network, a connection keeps a third of its share of the budget.
+constexpr std::int64_t kMostSlackInGaps = 2;
 
 // How many connections of a process may be busy at once. Those to static and rotor spines write about once a
 // frame period, and count for a quarter.
@@ -41,7 +43,9 @@ Pace::Pace(const PacketBudget& budget, const Fabric& fabric, Role one, Role othe
   if (one == Role::kController && other == Role::kController) {
     // Quicker than the batches, so that it holds only the stages of a planner that is too busy to wait for
     // them. However low the budget, a heartbeat must not wait for long.
-    gap_ = std::min(write_gap(budget, fabric, one) * 3 / 4, fabric.consensus.election_timeout / 12);
+    const Duration longest = fabric.consensus.election_timeout / 12;
+    gap_ = std::min(write_gap(budget, fabric, one) * 3 / 4, longest);
+    most_slack_ = std::min(kMostSlackInGaps * gap_, longest - gap_);
     return;
   }
   // Collectors' updates already come in batches, and would only wait twice.
@@ -50,6 +54,7 @@ Pace::Pace(const PacketBudget& budget, const Fabric& fabric, Role one, Role othe
     return steers(peer) ? 0s : write_gap(budget, fabric, role);
   };
   gap_ = std::max(gap_of(one, other), gap_of(other, one));
+  most_slack_ = kMostSlackInGaps * gap_;
   // A little under the period, so that a sender who keeps to the period is not held.
   if (gap_ > 0s || one == Role::kGateway || other == Role::kGateway)
     hold_ = fabric.data_plane.frame_period * 9 / 10;

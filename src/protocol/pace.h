@@ -30,17 +30,23 @@ class Pace {
   // collector, so those connections keep the pace of the leader or the collector.
   Pace(const PacketBudget& budget, const Fabric& fabric, Role one, Role other);
 
+  [[nodiscard]] bool adapts() const { return most_slack_ > 0s; }
+  // Widens the gap by the time for which packets queue on the way. Waiting here instead lets them merge.
+  void yield_to(Duration queueing) { slack_ = std::min(queueing, most_slack_); }
+
   [[nodiscard]] Time due(bool urgent) const {
-    const Time earliest = paid_until_ - (kBurst - 1) * gap_;
+    const Time earliest = paid_until_ - (kBurst - 1) * (gap_ + slack_);
     return urgent ? earliest : std::max(earliest, last_write_ + hold_);
   }
   void wrote(Time now) {
     last_write_ = now;
-    paid_until_ = std::max(paid_until_, now) + gap_;
+    paid_until_ = std::max(paid_until_, now) + gap_ + slack_;
   }
 
  private:
   Duration gap_{};
+  Duration slack_{};
+  Duration most_slack_{};
   Duration hold_{};  // After a write, for frames that are not urgent.
   Time last_write_;
   Time paid_until_;  // Each write costs one gap.

@@ -14,6 +14,7 @@ enum class FrameKind : std::uint8_t {
   kUsageRequest,  // From a client: the time by its clock.
   kUsage,         // An encoded ProcessUsage.
   kRestart,       // From a client: exit, for the supervisor to start the process again.
+  kStamp,         // A QueueGauge::Stamp, between the two ends of a paced connection.
 };
 
 // Little-endian on the wire, as in memory.

@@ -17,6 +17,12 @@ constexpr Duration kQuickResend = 8ms;
 // Short while a peer may be restarting, and longer once it has stayed away.
 Duration pause_between_dials(Duration down_for) { return std::clamp<Duration>(down_for / 100, 10ms, 250ms); }
 
+template <class T>
+std::string_view bytes_of(const T& value) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  return {static_cast<const char*>(static_cast<const void*>(&value)), sizeof value};
+}
+
 }  // namespace
 
 Mesh::Mesh(EventLoop& loop, const Cluster& cluster, NodeId self, const TlsContext& tls, Listener& listener)
@@ -155,6 +161,10 @@ Time Mesh::write(Peer& peer, Time now) {
   if (peer.queued.empty() || peer.write_error) return kNever;
   const Time due = peer.pace.due(peer.queued_urgent);
   if (now < due) return due;
+  if (const auto stamp = peer.pace.adapts() ? peer.gauge.stamp(now) : std::nullopt) {
+    peer.queued += bytes_of(FrameHeader{sizeof *stamp, FrameKind::kStamp});
+    peer.queued += bytes_of(*stamp);
+  }
   if (Result<> sent = peer.connection->send(peer.queued); !sent) {
     peer.write_error = std::move(sent.error());
     return now;
@@ -231,9 +241,22 @@ Result<> Mesh::serve(Peer& peer) {
     peer.trouble.clear();
   }
   while (const std::optional<Frame> frame = HELIO_TRY(connection.next_frame())) {
-    if (!isolated_ || peer.id.role == Role::kClient) listener_.on_frame(peer.id, *frame);
+    if (frame->header.kind == FrameKind::kStamp) {
+      take_stamp(peer, frame->payload);
+    } else if (!isolated_ || peer.id.role == Role::kClient) {
+      listener_.on_frame(peer.id, *frame);
+    }
   }
   return {};
+}
+
+void Mesh::take_stamp(Peer& peer, std::string_view bytes) {
+  std::array<char, sizeof(QueueGauge::Stamp)> raw{};
+  if (bytes.size() != raw.size()) return refuse(Refusal::kMalformed);
+  --counters_.frames_in;  // It is no message.
+  bytes.copy(raw.data(), raw.size());
+  peer.gauge.take(clock_now(), std::bit_cast<QueueGauge::Stamp>(raw));
+  peer.pace.yield_to(peer.gauge.queueing());
 }
 
 void Mesh::reset(Peer& peer) {

@@ -6,6 +6,7 @@
 #include "runtime/net/doorway.h"
 #include "runtime/net/link_rules.h"
 #include "runtime/net/local_socket.h"
+#include "runtime/net/queue_gauge.h"
 
 namespace heliostat {
 
@@ -68,6 +69,7 @@ class Mesh {
   struct Peer {
     NodeId id;
     Pace pace;
+    QueueGauge gauge;
     std::optional<Credential> credential;  // Of a client.
     std::unique_ptr<LocalQuery> query;     // Comes before the connection, on one machine.
     std::unique_ptr<Connection> connection;
@@ -96,6 +98,7 @@ class Mesh {
   void attach(Peer& peer, std::unique_ptr<Connection> connection);
   Result<> admit(std::unique_ptr<Connection>& connection);
   Result<> serve(Peer& peer);
+  void take_stamp(Peer& peer, std::string_view bytes);
   void reset(Peer& peer);
   void lose(Peer& peer, std::string why);
 

@@ -75,6 +75,8 @@ class MeshTransport final : public Transport, private Mesh::Listener {
                                                       : mesh_.refuse(Refusal::kForbidden);
       case FrameKind::kUsage:
         return handlers.usage ? take_usage(from, frame.payload) : mesh_.refuse(Refusal::kForbidden);
+      case FrameKind::kStamp:  // The mesh keeps those.
+        break;
       case FrameKind::kRestart:
         return mesh_.permits(from, Permission::kOperate) && handlers.restart
                    ? handlers.restart()
