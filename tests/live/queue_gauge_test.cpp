@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "protocol/pace.h"
+#include "runtime/net/link_rules.h"
 
 namespace heliostat {
 namespace {
@@ -47,6 +47,13 @@ Duration standing_queue(Duration per_packet, bool adapting) {
 TEST(QueueGauge, APaceThatYieldsKeepsASlowMachinesQueueShort) {
   EXPECT_GT(standing_queue(125us, false), 1s);
   EXPECT_LT(standing_queue(125us, true), 8ms);
+}
+
+TEST(ResendFloor, OutlastsTheSilencesOfAConnectionWhoseBurstsNeedItsWindow) {
+  const Fabric fabric{.consensus = {.election_timeout = 70ms}};
+  EXPECT_GT(resend_floor(fabric, Role::kController, Role::kController, true), 70ms / 3);
+  EXPECT_EQ(resend_floor(fabric, Role::kController, Role::kController, false), 8ms);
+  EXPECT_EQ(resend_floor(fabric, Role::kController, Role::kSwitch, true), 8ms);
 }
 
 TEST(QueueGauge, ALongPathOrOneLatePacketIsNoQueue) {

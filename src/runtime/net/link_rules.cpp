@@ -23,9 +23,18 @@ bool dials(NodeId self, NodeId peer) {
   return dialling_rank(self.role) > dialling_rank(peer.role);
 }
 
-bool on_control_path(Role one, Role other) {
+// Few connections carry arrivals, reports, consensus or commands, and a stall on one holds up many ToRs.
+std::optional<Duration> resend_floor(const Fabric& fabric, Role one, Role other, bool small_packets) {
+  constexpr Duration kQuickest = 8ms;  // Two ticks of a 250 Hz kernel, which refuses less.
+  // Linux shrinks the window of a connection that has been idle for that wait to ten packets. Those that
+  // carry whole bursts must outlast their silences, unless ten packets hold a burst.
+  if (steers(one) && steers(other) && small_packets) {
+    const Duration silence = std::max(fabric.control.report_period, fabric.consensus.election_timeout / 6);
+    return std::clamp<Duration>(2 * silence, kQuickest, 200ms);
+  }
   const auto feeds = [](Role from, Role to) { return from == Role::kClient && to == Role::kTor; };
-  return steers(one) || steers(other) || feeds(one, other) || feeds(other, one);
+  if (steers(one) || steers(other) || feeds(one, other) || feeds(other, one)) return kQuickest;
+  return std::nullopt;
 }
 
 std::vector<NodeId> standing_peers(const Cluster& cluster, NodeId self) {

@@ -1,6 +1,7 @@
 // Which processes connect to which, and how often they may write.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/pace.h"
@@ -12,9 +13,8 @@ namespace heliostat {
 // then.
 bool dials(NodeId self, NodeId peer);
 
-// Whether the connection carries arrivals, reports, consensus or commands. These are few, and a stall on one
-// holds up many ToRs.
-bool on_control_path(Role one, Role other);
+// The least wait before a lost packet is sent again. Empty for a connection that keeps the usual one.
+std::optional<Duration> resend_floor(const Fabric& fabric, Role one, Role other, bool small_packets);
 
 // The peers that `self` dials before it has anything to send, and again whenever the connection breaks.
 std::vector<NodeId> standing_peers(const Cluster& cluster, NodeId self);

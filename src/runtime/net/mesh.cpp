@@ -11,9 +11,6 @@ namespace {
 // Under the kernel's own 1 s wait for an answer, so that a healed partition is found sooner.
 constexpr Duration kConnectPatience = 500ms;
 
-// Two ticks of a 250 Hz kernel, which refuses less.
-constexpr Duration kQuickResend = 8ms;
-
 // Short while a peer may be restarting, and longer once it has stayed away.
 Duration pause_between_dials(Duration down_for) { return std::clamp<Duration>(down_for / 100, 10ms, 250ms); }
 
@@ -222,7 +219,9 @@ void Mesh::attach(Peer& peer, std::unique_ptr<Connection> connection) {
   };
   peer.connection = std::move(connection);
   peer.connection->on_ready(on_ready);
-  if (on_control_path(self_.role, peer.id.role)) peer.connection->resend_after(kQuickResend);
+  const bool small_packets = has_small_packets(peer.connection->socket());
+  if (const auto wait = resend_floor(cluster_.site->fabric, self_.role, peer.id.role, small_packets))
+    peer.connection->resend_after(*wait);
   if (self_.role == Role::kClient || peer.id.role == Role::kClient) probe_seldom(peer.connection->socket());
   peer.deadline = clock_now() + Doorway::kHandshakePatience;
   list(peer);

@@ -48,6 +48,12 @@ void resend_soon(int socket, Duration least_wait) {
   set_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 1000);
 }
 
+bool has_small_packets(int socket) {
+  constexpr std::uint32_t kLargeBytes = 16'000;
+  const std::optional<tcp_info> info = read_info(socket);
+  return info && info->tcpi_pmtu < kLargeBytes;
+}
+
 bool has_given_up(int socket) {
   constexpr std::uint32_t kWhileMs = 250;
   pollfd closed{socket, POLLRDHUP};

@@ -22,6 +22,8 @@ bool has_given_up(int socket);
 // starts from its own 200 ms and takes many round trips to come down. The wait also bounds the delay of
 // acknowledgements: under the default, they could not ride on 10 ms traffic.
 void resend_soon(int socket, Duration least_wait = 20ms);
+// Whether it is TCP, on a path with an ordinary MTU.
+bool has_small_packets(int socket);
 
 // Such as AF_UNIX.
 int domain_of(int socket);
