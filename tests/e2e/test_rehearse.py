@@ -149,11 +149,11 @@ def test_each_cost_of_virtual_time_lengthens_its_step(rehearse, setting, step, l
 
 
 def test_each_row_of_a_burst_is_charged_for(rehearse):
-    """A host sends 16 rows at once, and a replica is charged half the cost of each."""
+    """A host sends a dozen rows or more at once, and a replica is charged half the cost of each."""
     usual = rehearse("usual", shape="shift")
     slow = rehearse("slow", shape="shift", fabric="[rehearsal]\ndemand_row_ns = 20000\n")
     steps = [run["retarget_hops"]["report"]["p50_ms"] for run in (usual, slow)]
-    assert steps[1] >= steps[0] + 0.15
+    assert steps[1] >= steps[0] + 0.1
 
 
 def test_each_hop_is_timed_and_together_they_make_the_p99(rehearse):

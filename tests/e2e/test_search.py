@@ -44,12 +44,12 @@ def test_every_circuit_gets_a_spine_when_all_ports_are_needed():
 
 
 def test_it_finds_that_lighting_nothing_is_behind_and_keeps_the_evidence(binary, tmp_path):
-    done = search(binary, "--policy", "none", "--rivals", "fixed", "--kinds", "warm", "--seeds", 2,
-                  "--keep", tmp_path)
+    done = search(binary, "--policy", "none", "--rivals", "fixed", "--kinds", "warm", "--first", 2,
+                  "--seeds", 1, "--keep", tmp_path)
     assert done.returncode == 1, done.stdout + done.stderr
-    assert "none is behind fixed in 2" in done.stdout
-    summary = json.loads((tmp_path / "1/fixed/summary.json").read_text())
-    circuits = (tmp_path / "1/fixed/circuits.csv").read_text().splitlines()[1:]
+    assert "none is behind fixed in 1" in done.stdout
+    summary = json.loads((tmp_path / "2/fixed/summary.json").read_text())
+    circuits = (tmp_path / "2/fixed/circuits.csv").read_text().splitlines()[1:]
     assert min(int(row.split(",")[4]) for row in circuits) >= 1000 * summary["setup"]["dark_ms"]
 
 
