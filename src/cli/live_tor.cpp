@@ -3,7 +3,7 @@
 #include "agents/tor/tor_agent.h"
 #include "drivers/linux/linux_driver.h"
 #include "drivers/outside/outside_driver.h"
-#include "emulation/data_plane/tor_host.h"
+#include "emulation/host/tor_host.h"
 #include "runtime/system/clock.h"
 
 namespace heliostat {
@@ -19,7 +19,7 @@ class TorsWithNoTraffic final : public TorDriver {
   void circuit_down(Time /*at*/, const Circuit& /*circuit*/) override {}
   [[nodiscard]] bool draining(SpineId /*spine*/, TorId /*src*/) const override { return false; }
   Time advance(Time /*now*/, Outbox& /*out*/) override { return kNever; }
-  [[nodiscard]] Bytes backlog(TorId /*src*/, TorId /*dst*/) const override { return {}; }
+  [[nodiscard]] bool backlogged(TorId /*tor*/) const override { return false; }
   [[nodiscard]] Bytes free_buffer(TorId /*tor*/) const override { return buffer_; }
 
  private:

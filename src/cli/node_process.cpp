@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "cli/live_tor.h"
+#include "cli/threaded_host.h"
 #include "control/controller/controller.h"
 #include "deploy/core_plan.h"
 #include "drivers/gnmi/gnmi_driver.h"
@@ -88,23 +89,46 @@ Result<std::string> open_memo(const Cluster& cluster, NodeId id, const std::file
   return found;
 }
 
+void obey_operators(NodeId id, Runtime& runtime, const std::function<void(bool)>& set_isolated) {
+  runtime.on_signal(isolate_signal(), [set_isolated] { set_isolated(true); });
+  runtime.on_signal(heal_signal(), [set_isolated] { set_isolated(false); });
+  runtime.transport().handlers.restart = [id, &runtime] {
+    log_line(id.name(), "restarting, as an operator asked");
+    runtime.retire();
+  };
+}
+
+Result<> run_threaded_host(const Cluster& cluster, NodeId id, const CoreShare& cores,
+                           const std::vector<int>& all_cores, const NodeDriver& drive) {
+  const std::unique_ptr<Runtime> runtime =
+      HELIO_TRY(Runtime::create(cluster, id, Connections::kWithoutControl));
+  std::unique_ptr<ThreadedHost> node;
+  obey_operators(id, *runtime, [&](bool isolated) {
+    runtime->transport().set_isolated(isolated);
+    node->set_isolated(isolated);
+  });
+  const Boot boot{clock_now(), fresh_incarnation()};
+  node = HELIO_TRY(make_threaded_host(cluster, HostId(id.index), boot, *runtime, {cores.loop, all_cores}));
+  set_urgency(Urgency::kBulk);
+  runtime->post([&] { runtime->keep_to({cores.helpers, all_cores}); });
+  HELIO_TRY(drive(cluster, id, *runtime, *node));
+  flush_log();
+  return {};
+}
+
 }  // namespace
 
 Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder,
                   const NodeDriver& drive) {
   const std::vector<int> all_cores = allowed_cores();
   const CoreShare cores = cores_for(cluster, id, all_cores);
+  if (id.role == Role::kTor && wants_agent_thread(cluster, HostId(id.index), all_cores.size()))
+    return run_threaded_host(cluster, id, cores, all_cores, drive);
   const CoreChoice planner_cores{cores.planner, all_cores};
   keep_to_cores(cores.helpers);
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, id));
   set_urgency(urgency_of(cluster.site->fabric, id));
-  Transport& transport = runtime->transport();
-  runtime->on_signal(isolate_signal(), [&] { transport.set_isolated(true); });
-  runtime->on_signal(heal_signal(), [&] { transport.set_isolated(false); });
-  transport.handlers.restart = [&] {
-    log_line(id.name(), "restarting, as an operator asked");
-    runtime->retire();
-  };
+  obey_operators(id, *runtime, [&](bool isolated) { runtime->transport().set_isolated(isolated); });
 
   Boot boot{.incarnation = fresh_incarnation(), .controllers_started = cluster.started_controllers().size()};
   bool terminated = false;

@@ -60,7 +60,8 @@ class Replay : public Command {
       refused += totals.refused;
       unanswered += totals.unanswered;
     }
-    Json outcome{{"accepted", accepted.value}, {"refused", refused.value}, {"unanswered", unanswered.value}};
+    Json outcome{{"accepted", accepted.value}, {"refused", refused.value}};
+    if (unanswered > Bytes()) outcome["unanswered"] = unanswered.value;
     add_notices(notices->stop(), outcome);
     if (experiment_.json) {
       fmt::print("{}\n", outcome.dump());

@@ -47,9 +47,7 @@ class CounterSteps {
     arrivals_.arrived(self_, end - told, end, runs_);
   }
 
-  [[nodiscard]] bool sending_to(TorId dst) const {
-    return std::ranges::binary_search(runs_, dst, {}, &ArrivalRun::dst);
-  }
+  [[nodiscard]] bool sending() const { return !runs_.empty(); }
 
  private:
   [[nodiscard]] Time step_end(Time now) const { return schedule_.read_after(now) - schedule_.period(); }

@@ -68,6 +68,14 @@ void EventLog::add(Event event) {
   }
 }
 
+std::vector<Event> EventLog::drain() {
+  std::vector<Event> all(std::make_move_iterator(events_.begin()), std::make_move_iterator(events_.end()));
+  events_.clear();
+  first_ += all.size();
+  weight_ = 0;
+  return all;
+}
+
 void EventLog::fill(const RecordRequest& request, Record& record) const {
   record.asked_at = request.asked_at;
   if (!request.events) return;

@@ -19,6 +19,8 @@ class EventLog {
   explicit EventLog(std::size_t most_kept) : most_kept_(most_kept) {}
 
   void add(Event event);
+  // For a log that nobody polls: removes all its events.
+  std::vector<Event> drain();
   // Keeps the events from `next` on, until the reader moves on or has been silent for ten seconds.
   void keep_for(NodeId reader, Time now, std::uint64_t next);
   // Copies the events that `request` has not seen into `record`, whose incarnation and time must be set.

@@ -16,6 +16,14 @@ void add_runs(std::vector<ArrivalRun>& sums, std::span<const ArrivalRun> runs,
   }
 }
 
+void ArrivalBatch::clear() {
+  steps.clear();
+  runs.clear();
+  flows.clear();
+  excess.clear();
+  edges.clear();
+}
+
 Bytes ArrivalBatch::bytes() const {
   ByteCounter total;
   for (const ArrivalRun& run : runs) total += run.bytes;
@@ -44,7 +52,8 @@ bool ArrivalBatch::well_formed() const {
     runs_left = runs_left.subspan(step.runs);
     flows_left = flows_left.subspan(step.flows);
   }
-  return runs_left.empty() && flows_left.empty() && is_plausible(trace_start);
+  return runs_left.empty() && flows_left.empty() && is_plausible(trace_start) &&
+         (!read_at || (*read_at >= 0ns && *read_at <= kMaxTraceTime));
 }
 
 }  // namespace heliostat

@@ -1,6 +1,7 @@
 // Between a ToR host and the clients that feed it traffic or send probes. See docs/data-plane.md.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <variant>
@@ -64,7 +65,7 @@ struct ArrivalFlow {
   [[nodiscard]] bool well_formed() const { return dst != kNoTor && in_range(bytes, kMaxFlowBytes); }
 };
 
-// All that reached one ToR in one or more reads of its counters, or part of one. Times count from the start
+// All that reached one ToR in a stretch of time. Times count from the start
 // of the trace, which may lie within the first step.
 struct ArrivalStep {
   TorId src;
@@ -79,15 +80,21 @@ struct ArrivalStep {
   }
 };
 
-// The exact time at which a pair's rate changed, which steps blur. It comes no later than the step that it
-// falls in. Only the emulated links of a small fabric use it: no ToR sees it.
+// A change in a pair's rate, which steps blur. It comes with the read that it falls in, and so no later than
+// its step. The emulated counters and links use it: no ToR agent sees it.
 struct ArrivalEdge {
   TorId src;
   TorId dst;  // May be kAllTors.
   Duration at{};
   ShortRate change;
 
-  [[nodiscard]] bool well_formed() const { return is_tor(src) && at >= 0ns && at <= kMaxTraceTime; }
+  [[nodiscard]] std::uint32_t key() const { return (std::uint32_t{src.value} << 16U) | dst.value; }
+  static std::pair<TorId, TorId> pair_of(std::uint32_t key) {
+    return {TorId(key >> 16U), TorId(key & 0xffffU)};
+  }
+  [[nodiscard]] bool well_formed() const {
+    return is_tor(src) && dst != kNoTor && at >= 0ns && at <= kMaxTraceTime;
+  }
 };
 
 struct ArrivalBatch {
@@ -102,7 +109,13 @@ struct ArrivalBatch {
   std::vector<ArrivalFlow> flows;
   std::vector<ArrivalExcess> excess;
   std::vector<ArrivalEdge> edges;
+  // The read of the counters that it leads up to. A host holds the batch until then.
+  std::optional<Duration> read_at;
+  bool restates = false;  // Its edges start from silence, whatever earlier ones said.
 
+  [[nodiscard]] std::size_t items() const { return steps.size() + runs.size() + flows.size() + edges.size(); }
+  // Keeps the memory.
+  void clear();
   [[nodiscard]] Bytes bytes() const;
   // The steps share out exactly the runs and flows, and none of them is from a ToR to itself.
   [[nodiscard]] bool well_formed() const;
@@ -114,6 +127,11 @@ struct ArrivalAck {
   bool known = false;          // If not, the feed must say hello again.
   std::uint64_t sequence = 0;  // The highest seen.
   ByteCounter accepted;        // All that this incarnation has taken from the feed.
+};
+
+// A batch before this one never came, so the feeder should restate its rates.
+struct EdgesLost {
+  std::uint64_t sequence = 0;
 };
 
 enum class ProbeVia : std::uint8_t { kStatic, kRotor, kDirect };
@@ -152,7 +170,7 @@ struct IngressRequest {
   std::variant<IngressHello, ArrivalBatch, AwaitProbe, SendProbe> body;
 };
 struct IngressReply {
-  std::variant<IngressWelcome, ArrivalAck, ProbeAwaited, ProbeArrived, ProbeRefused> body;
+  std::variant<IngressWelcome, ArrivalAck, ProbeAwaited, ProbeArrived, ProbeRefused, EdgesLost> body;
 };
 
 }  // namespace heliostat

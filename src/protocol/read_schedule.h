@@ -5,7 +5,7 @@
 namespace heliostat {
 
 // When the ToRs of one host read their counters. They share the host's clock, and so a phase, which differs
-// from host to host. Reads that show no large change add up to one sample, which ends at the ToR's next turn.
+// from host to host. Reads that show no large change add up until the ToR's next turn.
 class ReadSchedule {
  public:
   static constexpr std::size_t kTurns = 8;  // The ToRs of a host are dealt among so many.

@@ -16,19 +16,21 @@ constexpr Duration kTimeToRetire = 250ms;
 
 }  // namespace
 
-Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId self) {
-  return create(cluster, self, Permission::kOperate);
+Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId self,
+                                                 Connections connections) {
+  return create(cluster, self, Permission::kOperate, connections);
 }
 
 Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, Permission needed) {
-  return create(cluster, {Role::kClient}, needed);
+  return create(cluster, {Role::kClient}, needed, Connections::kAll);
 }
 
-Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId self, Permission needed) {
+Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId self, Permission needed,
+                                                 Connections connections) {
   raise_descriptor_limit();
   std::unique_ptr<Runtime> made(new Runtime(self));
   Runtime& runtime = *made;
-  runtime.transport_ = HELIO_TRY(Transport::create(runtime.loop_, cluster, self, needed));
+  runtime.transport_ = HELIO_TRY(Transport::create(runtime.loop_, cluster, self, needed, connections));
   runtime.outbox_.on_flush = [&runtime] {
     runtime.send_control();
     runtime.transport_->write_urgent(clock_now());

@@ -29,7 +29,8 @@ namespace heliostat {
 class Runtime {
  public:
   // The cluster outlives the runtime.
-  static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster, NodeId self);
+  static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster, NodeId self,
+                                                 Connections connections = Connections::kAll);
   // A client, with the weakest credential in the cluster's folder that has the permission.
   static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster,
                                                  Permission needed = Permission::kOperate);
@@ -65,7 +66,8 @@ class Runtime {
 
  private:
   explicit Runtime(NodeId self) : self_(self) {}
-  static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster, NodeId self, Permission needed);
+  static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster, NodeId self, Permission needed,
+                                                 Connections connections);
   [[nodiscard]] BulkShare bulk_share(Time now) const;
   Result<> tick();
   void send_control();

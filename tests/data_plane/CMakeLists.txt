@@ -1,1 +1,1 @@
-heliostat_test(data_plane heliostat_data_plane heliostat_emulated_switch heliostat_feeders heliostat_trace heliostat_packet)
+heliostat_test(data_plane heliostat_host heliostat_emulated_switch heliostat_feeders heliostat_trace heliostat_packet)

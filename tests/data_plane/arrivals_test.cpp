@@ -1,18 +1,10 @@
-// What a ToR is told about its traffic, and when.
+// What a ToR is told about flows with no duration, and when.
 #include <gtest/gtest.h>
 
 #include "data_plane/rig.h"
 
 namespace heliostat {
 namespace {
-
-constexpr Duration kRead = 125us;  // Half the notice below.
-
-Fabric prompt_fabric() {
-  Fabric fabric = fabric_of(16, 2, 8);
-  fabric.data_plane.arrival_notice = 250us;
-  return fabric;
-}
 
 // The first run of ToR 0's pair with `dst` that ends after `time`.
 Rig::Run first_run_after(const Rig& rig, int dst, Duration time) {
@@ -24,42 +16,12 @@ Rig::Run first_run_after(const Rig& rig, int dst, Duration time) {
 
 double gbps_of(const Rig::Run& run) { return ratio(run.bytes, gbps(1) * (run.end - run.start)); }
 
-// The read that shows a whole change begins at or after it, and is told as it ends.
-void expect_whole_read_after(const Rig& rig, Duration change, double rate_gbps) {
-  const Rig::Run run = first_run_after(rig, 9, change + kRead - 1ns);
-  EXPECT_EQ(run.start % kRead, 0ns);
-  EXPECT_EQ(run.end, run.start + kRead);
-  EXPECT_EQ(run.told_at, run.end);
-  EXPECT_NEAR(gbps_of(run), rate_gbps, 0.01);
-}
-
-TEST(Arrivals, AStartAChangeAndAStopAreEachToldAtTheNextTwoReads) {
-  Rig rig(prompt_fabric(), {stream(0, 3, gbps(2), 100ms), stream(0, 9, gbps(70), 60ms, 11'050us),
-                            stream(0, 9, gbps(90), 20ms, 32'222us)});
-  rig.drain();
-  EXPECT_NEAR(gbps_of(first_run_after(rig, 9, 11'050us)), 70 * 75.0 / 125, 0.01);
-  for (const auto& [at, rate] : {std::pair(11'050us, 70), {32'222us, 160}, {52'222us, 70}, {71'050us, 0}})
-    expect_whole_read_after(rig, at, rate);
-}
-
-TEST(Arrivals, SmallRowsThatAddUpToALargeChangeAreToldPromptly) {
-  Rig rig(prompt_fabric(), std::vector<TraceRow>(20, stream(0, 9, gbps(4), 50ms, 1ms)));
-  rig.drain();
-  expect_whole_read_after(rig, 1ms, 80);
-}
-
-TEST(Arrivals, AChangeHardOnTheHeelsOfAnotherStillGetsAWholeRead) {
-  Rig rig(prompt_fabric(), {stream(0, 3, gbps(80), 50ms, 1000us), stream(0, 9, gbps(80), 50ms, 1135us)});
-  rig.drain();
-  expect_whole_read_after(rig, 1135us, 80);
-}
-
 TEST(Arrivals, RunsLieInThePastFollowEachOtherAndAddUp) {
   std::vector<TraceRow> rows = {flow(0, 5, mib(900), 7ms), stream(0, kAllTors, gbps(100), 90ms)};
   for (int row = 0; row < 200; ++row) {
     rows.push_back(stream(row % 3, 4 + row % 7, Rate(1 + row * row), 1us + 377us * row, 1237us * (row % 50)));
   }
-  Rig rig(prompt_fabric(), rows);
+  Rig rig(fabric_of(16, 2, 8), rows);
   rig.drain();
   Bytes total;
   std::map<std::pair<TorId, TorId>, Rig::Run> last;
@@ -70,7 +32,7 @@ TEST(Arrivals, RunsLieInThePastFollowEachOtherAndAddUp) {
     before = run;
     total += run.bytes;
   }
-  EXPECT_EQ(total, rig.offered());
+  EXPECT_EQ(total, mib(900));
   for (const auto& [pair, run] : last) EXPECT_EQ(run.bytes, Bytes());
 }
 
@@ -78,7 +40,7 @@ TEST(Arrivals, AFlowShowsOnlyTheRateAtWhichItIsServed) {
   Rig rig(fabric_of(16, 0, 1), {flow(0, 9, mib(100'000))});
   rig.run_until(50ms);
   for (const Rig::Run& run : rig.runs()) EXPECT_NEAR(gbps_of(run), 90, 3);
-  EXPECT_EQ(rig.plane_of(0).backlog(TorId(0), TorId(9)), mib(1));
+  EXPECT_TRUE(rig.plane_of(0).backlogged(TorId(0)));
 }
 
 TEST(Arrivals, AFlowsFirstReadShowsOnlyWhatWasSentInIt) {
@@ -96,7 +58,7 @@ TEST(Arrivals, NothingThatAToRSeesTellsAFlowsSizeBeforeItsEnd) {
     fabric.data_plane.frame_period = 100ms;
     Rig rig(fabric, {flow(0, 9, size, 30us)});
     rig.run_until(15ms);
-    std::vector seen{rig.plane_of(0).backlog(TorId(0), TorId(9)), rig.plane_of(0).free_buffer(TorId(0))};
+    std::vector seen{Bytes(int{rig.plane_of(0).backlogged(TorId(0))}), rig.plane_of(0).free_buffer(TorId(0))};
     for (const Rig::Run& run : rig.runs()) seen.push_back(run.bytes);
     return seen;
   };
@@ -109,8 +71,7 @@ TEST(Arrivals, AnIdleHourSendsNothing) {
   rig.drain();
   EXPECT_EQ(rig.delivered(), rig.offered());
   EXPECT_LE(rig.uplink_messages(), 4);
-  EXPECT_LE(rig.load_messages(), 4);
-  EXPECT_LE(rig.runs().size(), 6);
+  EXPECT_LE(rig.load_messages(), 6);
 }
 
 }  // namespace

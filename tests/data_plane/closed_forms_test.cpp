@@ -106,7 +106,7 @@ TEST(Rotors, BytesThatWaitForASlotTakeHalfACycleOfBuffer) {
   Rig rig(fabric_of(4096, 16, 32), {stream(0, kAllTors, gbps(2100), 100ms)});
   rig.run_until(50ms);
   EXPECT_NEAR(ratio(mib(128) - rig.plane_of(0).free_buffer(TorId(0)), Bytes(84'000'000)), 1, 0.001);
-  EXPECT_EQ(rig.plane_of(0).backlog(TorId(0), kAllTors), Bytes());
+  EXPECT_FALSE(rig.plane_of(0).backlogged(TorId(0)));
 }
 
 TEST(Rotors, ASmallBufferLimitsTheirRate) {
@@ -173,7 +173,7 @@ std::map<std::uint64_t, Duration> finish_times_of_server_flows(
   }
   Rig rig(fabric, rows);
   rig.run_until(5ms);
-  EXPECT_EQ(rig.plane_of(0).backlog(TorId(0), rows.front().dst), Bytes());
+  EXPECT_FALSE(rig.plane_of(0).backlogged(TorId(0)));
   rig.drain();
   EXPECT_EQ(rig.delivered(), rig.offered());
   return rig.finish_times();

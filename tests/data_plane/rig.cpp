@@ -30,7 +30,7 @@ struct Rig::Host final : UplinkPorts, ArrivalListener {
   [[nodiscard]] const Outages& outages() const override { return rig.announced_; }
   Traffic& traffic_for(SpineId spine) override { return pending[spine]; }
   // A pair that the step before named, and this one does not, is recorded with no bytes.
-  bool arrived(TorId src, Time start, Time end, std::span<const ArrivalRun> runs) override {
+  void arrived(TorId src, Time start, Time end, std::span<const ArrivalRun> runs) override {
     std::map<TorId, Bytes> told;
     for (const ArrivalRun& run : std::exchange(last_runs[src], {runs.begin(), runs.end()}))
       told[run.dst] = {};
@@ -38,7 +38,6 @@ struct Rig::Host final : UplinkPorts, ArrivalListener {
     for (const auto& [dst, bytes] : told)
       rig.runs_.push_back(
           {src, dst, bytes, start - rig.trace_start_, end - rig.trace_start_, rig.now_ - rig.trace_start_});
-    return true;
   }
 
   Rig& rig;
@@ -87,7 +86,7 @@ void Rig::feed(std::vector<TraceRow> rows, Time start) {
   offered_ += trace.bytes();
   for (const auto& host : hosts_) {
     auto own = trace.rows(site_.layout.first_tor(host->id), site_.layout.end_tor(host->id));
-    host->feeder.emplace(site_, host->id, std::move(own), start);
+    host->feeder.emplace(site_, host->id, std::move(own), start, 0, 0s);
     host->feeder_due = now_;
   }
 }
@@ -225,7 +224,7 @@ void Rig::tick() {
 
 void Rig::tick(Host& host) {
   Outbox out;
-  host.due = host.plane.advance(now_, out);
+  host.due = host.plane.advance(now_, now_);
   for (auto& [spine, traffic] : std::exchange(host.pending, {})) {
     ++(traffic.bytes() > Bytes() || traffic.loads.empty() ? uplink_messages_ : load_messages_);
     uplink_frames_ +=

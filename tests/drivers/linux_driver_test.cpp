@@ -96,9 +96,8 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
     return links;
   }
 
-  bool arrived(TorId /*src*/, Time /*start*/, Time /*end*/, std::span<const ArrivalRun> runs) override {
+  void arrived(TorId /*src*/, Time /*start*/, Time /*end*/, std::span<const ArrivalRun> runs) override {
     for (const ArrivalRun& run : runs) counted_[run.dst] += run.bytes;
-    return false;
   }
 
   Site site_{tiny_fabric(), {.tors = 8, .hosts = 8}};

@@ -60,9 +60,8 @@ class OutsideDriverTest : public testing::Test, public ArrivalListener {
   }
   [[nodiscard]] bool draining() const { return driver_->draining(kCircuit.spine, kCircuit.src); }
 
-  bool arrived(TorId /*src*/, Time start, Time end, std::span<const ArrivalRun> runs) override {
+  void arrived(TorId /*src*/, Time start, Time end, std::span<const ArrivalRun> runs) override {
     for (const ArrivalRun& run : runs) rates_.emplace_back(run.dst, run.bytes / (end - start));
-    return false;
   }
 
   Site site_{tiny_fabric(), {.tors = 8, .hosts = 8}};

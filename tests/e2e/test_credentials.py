@@ -104,7 +104,7 @@ def test_a_clone_has_shares_if_the_original_had(heliostat, local, tmp_path):
 def test_the_feeders_key_feeds_and_does_nothing_else(heliostat, local, tmp_path):
     feeder = keep_only(local, tmp_path / "feeder", "feeder.pem")
     fed = heliostat("replay", "t.csv", "--json", "--cluster", feeder)
-    assert json.loads(fed.stdout) == {"accepted": write_inputs(tmp_path, 1), "refused": 0, "unanswered": 0}
+    assert json.loads(fed.stdout) == {"accepted": write_inputs(tmp_path, 1), "refused": 0}
     for command in ["status", "schedule pause", "cluster restart tor", "ping 0 1", "replay t.csv --out r"]:
         assert "needs permission" in heliostat(*command.split(), "--cluster", feeder, status=2).stderr
     (feeder / "credentials" / "feeder.pem").rename(feeder / "credentials" / "operator.pem")

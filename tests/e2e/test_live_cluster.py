@@ -40,8 +40,7 @@ def test_ping_and_replay(heliostat, local, tmp_path):
     total = write_inputs(tmp_path, 1)
     heliostat("replay", "t.csv", "--out", "r")
     assert kept_promises(tmp_path / "r")["bytes"]["accepted"] == total
-    fed = heliostat("replay", "t.csv", "--json")
-    assert json.loads(fed.stdout) == {"accepted": total, "refused": 0, "unanswered": 0}
+    assert json.loads(heliostat("replay", "t.csv", "--json").stdout) == {"accepted": total, "refused": 0}
 
 
 def test_a_replay_says_when_planning_is_paused(heliostat, local):

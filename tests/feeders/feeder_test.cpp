@@ -35,9 +35,18 @@ class FeederTest : public testing::Test {
         kHost, IngressReply{IngressWelcome{host, hello.asked_at, hello.asked_at + 400us + clock_offset}});
   }
 
-  // Accepts every batch so far.
+  // Removes the batches whose time has come.
+  std::vector<ArrivalBatch> due() {
+    std::ranges::move(sent<ArrivalBatch>(), std::back_inserter(held_));
+    const auto early = std::ranges::find_if(
+        held_, [&](const ArrivalBatch& batch) { return batch.read_at > driver_.now - batch.trace_start; });
+    std::vector<ArrivalBatch> taken(held_.begin(), early);
+    held_.erase(held_.begin(), early);
+    return taken;
+  }
+
   void acknowledge(Incarnation host, ByteCounter& accepted) {
-    for (const ArrivalBatch& batch : sent<ArrivalBatch>()) {
+    for (const ArrivalBatch& batch : due()) {
       EXPECT_EQ(batch.host, host);
       accepted += batch.bytes();
       driver_.deliver(kHost, IngressReply{ArrivalAck{host, true, batch.sequence, accepted}});
@@ -57,6 +66,7 @@ class FeederTest : public testing::Test {
   Driver driver_;
   ByteCounter first_;
   ByteCounter second_;
+  std::vector<ArrivalBatch> held_;
 
  private:
   std::unique_ptr<Feeder> make_feeder(Time start) {
@@ -79,16 +89,18 @@ TEST_F(FeederTest, OffersEveryByteAndFinishes) {
   EXPECT_EQ(totals.refused, Bytes());
 }
 
-TEST_F(FeederTest, TellsOfNoStepBeforeItHasEnded) {
+TEST_F(FeederTest, SendsAheadButNamesTheReadByWhichEachStepHasEnded) {
   welcome(kFirstBoot);
-  std::size_t steps = 0;
-  for (; driver_.now < kTraceStart + 50ms; driver_.wait(10us)) {
+  std::size_t early = 0;
+  for (; driver_.now < kTraceStart + 200ms; driver_.wait(1ms)) {
     for (const ArrivalBatch& batch : sent<ArrivalBatch>()) {
-      for (const ArrivalStep& step : batch.steps) EXPECT_LE(kTraceStart + step.end, driver_.now);
-      steps += batch.steps.size();
+      for (const ArrivalStep& step : batch.steps) EXPECT_LE(step.end, batch.read_at);
+      if (!batch.read_at) continue;
+      EXPECT_LE(kTraceStart + *batch.read_at, driver_.now + Feeder::kLead);
+      early += kTraceStart + *batch.read_at > driver_.now + Feeder::kLead / 2 ? 1 : 0;
     }
   }
-  EXPECT_GE(steps, 10);
+  EXPECT_GE(early, 30);
 }
 
 TEST_F(FeederTest, TakesClocksThatMayBeEqualToBeEqual) {
@@ -170,6 +182,7 @@ TEST_F(FeederTest, CountsEachIncarnationAndTheGapBetweenThem) {
   driver_.disconnect(kHost);
   driver_.wait(300ms);
   driver_.out.messages.clear();
+  held_.clear();
   driver_.wait(20ms);
   welcome(kSecondBoot);
   const Bytes after = serve(kSecondBoot, second_, kLength);
@@ -187,7 +200,7 @@ TEST_F(FeederTest, AsksAgainIfTheLastAcknowledgementIsLost) {
   welcome(kFirstBoot);
   serve(kFirstBoot, first_, kLength - 20ms);
   driver_.wait(60ms);
-  for (const ArrivalBatch& batch : sent<ArrivalBatch>()) first_ += batch.bytes();
+  for (const ArrivalBatch& batch : due()) first_ += batch.bytes();
   EXPECT_FALSE(feeder_->totals().finished);
   serve(kFirstBoot, first_, 30ms);
   EXPECT_TRUE(feeder_->totals().finished);

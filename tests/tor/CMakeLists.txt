@@ -1,1 +1,1 @@
-heliostat_test(tor heliostat_data_plane)
+heliostat_test(tor heliostat_feeders heliostat_host)

@@ -8,7 +8,7 @@ namespace {
 class Estimate : public testing::Test {
  protected:
   std::int64_t gbps_after(std::int64_t rate_gbps, Duration span) {
-    estimate_.add(gbps(rate_gbps) * span, now_, now_ + span, 10ms);
+    estimate_.add(gbps(rate_gbps), now_, now_ + span, 10ms);
     now_ += span;
     return estimate_.rate() / gbps(1);
   }
@@ -65,7 +65,7 @@ TEST_F(Estimate, BelievesALevelThatHasLasted) {
 TEST_F(Estimate, CountsGapsBetweenRunsAsSilence) {
   for (int i = 0; i < 40; ++i) {
     gbps_after(400, 100us);
-    now_ += 900us;
+    gbps_after(0, 900us);
   }
   EXPECT_NEAR(estimate_.rate() / gbps(1), 40, 10);
 }

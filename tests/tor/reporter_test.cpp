@@ -1,7 +1,7 @@
 // A ToR host's reports, under the settings that send them some other way.
 #include <gmock/gmock.h>
 
-#include "emulation/data_plane/tor_host.h"
+#include "emulation/host/tor_host.h"
 #include "support/driver.h"
 
 namespace heliostat {
@@ -22,10 +22,10 @@ class BusyHost {
     driver.deliver(kFeeder, IngressRequest{IngressHello{.feed = 1, .asked_at = kStart}});
     driver.wait(1ms);
     driver.out.messages.clear();
-    ArrivalBatch batch{.feed = 1, .host = Incarnation(1), .sequence = 1, .trace_start = kStart};
+    ArrivalBatch batch{
+        .feed = 1, .host = Incarnation(1), .sequence = 1, .trace_start = kStart, .read_at = 1ms};
     for (const TorId src : id_range<TorId>(0, kHostTors)) {
-      batch.steps.push_back({.src = src, .continues = true, .end = 1ms, .runs = kHostTors});
-      for (const TorId dst : site_.layout.tors_of(HostId(1))) batch.runs.push_back({dst, gbps(60) * 1ms});
+      for (const TorId dst : site_.layout.tors_of(HostId(1))) batch.edges.push_back({src, dst, 0s, gbps(60)});
     }
     driver.deliver(kFeeder, IngressRequest{std::move(batch)});
     driver.wait(10ms);

@@ -28,7 +28,7 @@ class SlowTorDriver final : public TorDriver {
     return tor_.draining && src == TorId(1);
   }
   Time advance(Time now, Outbox& /*out*/) override { return now + 1ms; }
-  [[nodiscard]] Bytes backlog(TorId /*src*/, TorId /*dst*/) const override { return {}; }
+  [[nodiscard]] bool backlogged(TorId /*tor*/) const override { return false; }
   [[nodiscard]] Bytes free_buffer(TorId /*tor*/) const override { return {}; }
 
  private:

@@ -1,5 +1,5 @@
 // A ToR host, with the test playing one demand-aware switch and the collectors.
-#include "emulation/data_plane/tor_host.h"
+#include "emulation/host/tor_host.h"
 
 #include <gmock/gmock.h>
 
@@ -95,13 +95,12 @@ TEST_F(TorHost, AGapVoidsItsCircuitsAndOpensANewSession) {
 
 TEST_F(TorHost, ACircuitThatReplacesOneLostSinceTheNeedWasSeenMeetsNoNeed) {
   host_.deliver({}, IngressRequest{IngressHello{.feed = 1}});
-  host_.deliver({}, IngressRequest{ArrivalBatch{
-                        .feed = 1,
-                        .host = Incarnation(1),
-                        .sequence = 1,
-                        .trace_start = kStart,
-                        .steps = {{.src = TorId(2), .continues = true, .start = 2ms, .end = 3ms, .runs = 1}},
-                        .runs = {{TorId(5), site_.fabric.link * 1ms}}}});
+  host_.deliver({}, IngressRequest{ArrivalBatch{.feed = 1,
+                                                .host = Incarnation(1),
+                                                .sequence = 1,
+                                                .trace_start = kStart,
+                                                .edges = {{TorId(2), TorId(5), 2ms, site_.fabric.link}},
+                                                .read_at = 3ms}});
   // Meanwhile the port carries another pair's circuit.
   for (Epoch epoch(5); const TorId dst : {TorId(5), TorId(7), TorId(5)}) {
     host_.wait(1ms);

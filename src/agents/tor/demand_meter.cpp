@@ -8,6 +8,11 @@
 namespace heliostat {
 namespace {
 
+// A read is a burst once so many ToRs, and one in so many of the host's, have found a change in it.
+constexpr std::size_t kLeastBurst = 4;
+constexpr std::size_t kBurstShare = 16;
+constexpr std::size_t kChangesAhead = 12;
+
 // Rates within about 6% of each other get the same rank.
 std::uint64_t coarse(Rate rate) {
   const auto value = static_cast<std::uint64_t>(rate.value);
@@ -18,88 +23,152 @@ std::uint64_t coarse(Rate rate) {
 }  // namespace
 
 DemandMeter::DemandMeter(const Site& site, HostId host)
-    : link_(site.fabric.link),
-      threshold_(site.fabric.planner.threshold(link_)),
-      named_from_(site.fabric.planner.lowest_bar(link_)),
-      memory_(std::clamp<Duration>(site.fabric.demand_aware.reconfiguration, 1ms, 20ms)),
+    : rules_(site.fabric),
+      schedule_(site, host),
+      threshold_(site.fabric.planner.threshold(rules_.link)),
+      named_from_(site.fabric.planner.lowest_bar(rules_.link)),
       most_light_(std::min(kMaxRowEntries, 8 + site.fabric.demand_aware.spines)),
-      flight_(site.fabric.flight_time()),
-      longest_gap_(2 * site.fabric.data_plane.frame_period + site.fabric.control.stale_after),
+      light_span_(longest_counter_gap(site.fabric)),
       first_(site.layout.first_tor(host)),
       sources_(site.layout.tors_of(host).size()),
       changed_(site.fabric.tors) {}
 
-bool DemandMeter::arrived(TorId src, Time start, Time end, std::span<const ArrivalRun> runs) {
-  newest_run_ = std::max(newest_run_, end);
-  Source& source = sources_[index(src)];
-  const Bytes most_unnamed = named_from_ * (end - start);
-  bool news = false;
-  auto pair = source.pairs.begin();
-  for (const ArrivalRun& run : runs) {
-    for (; pair != source.pairs.end() && pair->dst < run.dst; ++pair) news |= measure(*pair, {}, start, end);
-    if (pair == source.pairs.end() || pair->dst != run.dst) {
-      if (run.bytes <= most_unnamed) {
-        source.light_bytes += run.bytes;
-        continue;
-      }
-      pair = source.pairs.insert(pair, {.dst = run.dst});
+// A pair's state has usually left the cache, and fetching it takes longer than metering it.
+void DemandMeter::read(Time end, std::span<const RateChange> changes) {
+  advance(end - 1ns);
+  const bool burst = is_burst(changes);
+  for (std::size_t i = 0; i < changes.size() + kChangesAhead; ++i) {
+    if (i < changes.size() && (i == 0 || changes[i].src != changes[i - 1].src)) expect(changes[i].src);
+    if (const std::size_t near = i - (kChangesAhead / 2); near < changes.size()) {
+      if (const Pair* pair = find(changes[near].src, changes[near].dst))
+        prefetch(std::span(&meters_[pair->meter], 1));
     }
-    news |= measure(*pair++, run.bytes, start, end);
+    if (i >= kChangesAhead) take(end, changes[i - kChangesAhead], burst);
   }
-  for (; pair != source.pairs.end(); ++pair) news |= measure(*pair, {}, start, end);
-  Rate light_change;
-  for (const Pair& each : source.pairs) {
-    if (each.wanted == 0 && each.dst != kAllTors)
-      light_change += Rate(std::abs((each.demand.mean() - each.reported).value));
+}
+
+bool DemandMeter::is_burst(std::span<const RateChange> changes) const {
+  std::size_t tors = 0;
+  TorId last = kNoTor;
+  for (const RateChange& change : changes) {
+    if (rules_.is_large(Rate(change.after) - change.before) && std::exchange(last, change.src) != change.src)
+      ++tors;
   }
-  news |= light_change >= link_;
-  if (news) changed_.add(src);
-  return news;
+  return tors > std::max(kLeastBurst, sources_.size() / kBurstShare);
 }
 
-bool DemandMeter::measure(Pair& pair, Bytes bytes, Time start, Time end) const {
-  if (bytes == Bytes() && pair.estimate.stopped()) return false;  // Its silence is counted for its next row.
-  const Time seen_until = pair.estimate.seen_until();
-  if (start > seen_until) pair.duty.add(Rate(), seen_until, start, flight_);
-  pair.duty.add(bytes / std::max<Duration>(end - start, 1us), start, end, flight_);
-  const bool was_falling = pair.estimate.falling();
-  pair.estimate.add(bytes, start, end, memory_);
-  // Told half way, the end of a pair would leave a remnant that is no news, and keep its circuit in use.
-  return (was_falling || !pair.estimate.falling()) && update_demand(pair);
-}
-
-bool DemandMeter::update_demand(Pair& pair) const {
-  pair.needs.set_rate(pair.estimate.seen_until(), pair.estimate.rate(), link_);
-  const Demand demand =
-      pair.duty.demand(flight_).value_or(Demand{std::min(pair.estimate.rate(), kMaxDemand)});
-  if (std::exchange(pair.demand, demand) == demand || pair.dst == kAllTors) return false;
-  const int wanted = demand.circuits_wanted(link_, threshold_);
-  return std::exchange(pair.wanted, wanted) != wanted;
-}
-
-// Runs that come late are not silence, so while they keep coming, time is taken from them.
-Time DemandMeter::counted_until(Time now) {
-  if (std::exchange(newest_run_seen_, newest_run_) != newest_run_) progressed_at_ = now;
-  return now - progressed_at_ > longest_gap_ ? now - longest_gap_ : newest_run_;
-}
-
-void DemandMeter::forget_stopped(Source& source, Time counted) const {
-  const auto forgotten = [&](const Pair& pair) {
-    return pair.estimate.forgotten(memory_) && pair.duty.forgotten();
-  };
-  // A little short, as a run that has just begun may still be on its way.
-  const Time silent_until = counted - memory_ / 4;
-  bool any_forgotten = false;
-  for (Pair& pair : source.pairs) {
-    const Time seen_until = pair.estimate.seen_until();
-    if (silent_until <= seen_until || (!pair.estimate.stopped() && counted - seen_until <= longest_gap_))
-      continue;
-    pair.duty.add(Rate(), seen_until, silent_until, flight_);
-    pair.estimate.add_silence(silent_until, memory_);
-    update_demand(pair);
-    any_forgotten |= forgotten(pair);
+void DemandMeter::take(Time end, const RateChange& change, bool burst) {
+  Source& source = sources_[index(change.src)];
+  Rate light = Rate(change.after) - change.before;
+  Pair* pair = find(change.src, change.dst);
+  if (pair == nullptr && Rate(change.after) > named_from_) pair = &follow(source, change.dst);
+  if (pair != nullptr) {
+    PairMeter& meter = meters_[pair->meter];
+    const Rate rate = std::max<Rate>(meter.rate() + light, change.after);
+    light -= rate - meter.rate();
+    const bool large = meter.change(end, rate, rules_);
+    const bool news = update(source, *pair);
+    // In a burst, two rows from each ToR would cost the planner more than waiting one read for the whole
+    // rate.
+    const bool waits = large && burst;
+    if (news && !waits) changed_.add(change.src);
+    if (large) {
+      next_reads_.push_back({meter.sampled_until() + rules_.period, change.src, change.dst, news && waits});
+    } else {
+      plan_next_visit(change.src, *pair);
+    }
   }
-  if (any_forgotten) std::erase_if(source.pairs, forgotten);
+  if (light == Rate()) return;
+  source.count_light(end - rules_.period);
+  source.light_now += light;
+}
+
+Time DemandMeter::advance(Time now) {
+  for (; !next_reads_.empty() && next_reads_.front().at <= now; next_reads_.pop_front()) {
+    const Visit& visit = next_reads_.front();
+    if (visit.has_news) changed_.add(visit.src);
+    Pair* pair = find(visit.src, visit.dst);
+    if (pair != nullptr && meters_[pair->meter].sampled_until() < visit.at)
+      end_sample(visit.at, visit.src, *pair);
+  }
+  for (Turn& turn : turns_) {
+    if (turn.at <= now) take_turn(now, turn);
+  }
+  for (; !silent_.empty() && silent_.front().at <= now; silent_.pop_front()) forget(silent_.front());
+  return std::min(next_reads_.empty() ? kNever : next_reads_.front().at,
+                  std::ranges::min_element(turns_, {}, &Turn::at)->at);
+}
+
+void DemandMeter::take_turn(Time now, Turn& turn) {
+  const Time end = schedule_.read_after(now) - rules_.period;
+  turn.at = kNever;
+  for (const auto& [src, dst] : std::exchange(turn.pairs, {})) {
+    Pair& pair = *find(src, dst);
+    meters_[pair.meter].awaits_turn = false;
+    end_sample(end, src, pair);
+  }
+}
+
+void DemandMeter::end_sample(Time end, TorId src, Pair& pair) {
+  meters_[pair.meter].end_sample(end, rules_);
+  if (update(sources_[index(src)], pair)) changed_.add(src);
+  plan_next_visit(src, pair);
+}
+
+bool DemandMeter::update(Source& source, Pair& pair) const {
+  const Demand before = pair.demand();
+  const Demand after = meters_[pair.meter].demand();
+  if (after == before) return false;
+  pair.rate = after.rate;
+  pair.share = static_cast<std::uint8_t>(after.share);
+  if (pair.dst == kAllTors) return false;
+  const int wanted = after.circuits_wanted(rules_.link, threshold_);
+  if (wanted != before.circuits_wanted(rules_.link, threshold_)) return true;
+  if (wanted > 0) return false;
+  const auto moved = [&](Demand demand) { return Rate(std::abs((demand.mean() - pair.reported).value)); };
+  source.unreported += moved(after) - moved(before);
+  return source.unreported >= rules_.link;
+}
+
+void DemandMeter::plan_next_visit(TorId src, const Pair& pair) {
+  PairMeter& meter = meters_[pair.meter];
+  if (meter.settled()) {
+    if (meter.rate() == Rate())
+      silent_.push_back({meter.sampled_until() + DutyCycle::longest_pause(rules_.flight), src, pair.dst});
+  } else if (!std::exchange(meter.awaits_turn, true)) {
+    Turn& turn = turns_[schedule_.turn_of(src)];
+    if (turn.at == kNever) turn.at = schedule_.turn_after(src, meter.sampled_until());
+    turn.pairs.emplace_back(src, pair.dst);
+  }
+}
+
+// Unless it has sent since, a new meter would by now behave the same.
+void DemandMeter::forget(const Visit& visit) {
+  const Pair* pair = find(visit.src, visit.dst);
+  if (pair == nullptr) return;
+  const PairMeter& meter = meters_[pair->meter];
+  if (!meter.settled() || meter.awaits_turn || meter.rate() != Rate() ||
+      meter.sampled_until() + DutyCycle::longest_pause(rules_.flight) > visit.at)
+    return;
+  free_meters_.push_back(pair->meter);
+  auto& pairs = sources_[index(visit.src)].pairs;
+  pairs.erase(pairs.begin() + (pair - pairs.data()));
+}
+
+DemandMeter::Pair& DemandMeter::follow(Source& source, TorId dst) {
+  if (free_meters_.empty()) {
+    free_meters_.push_back(static_cast<std::uint32_t>(meters_.size()));
+    meters_.emplace_back();
+  }
+  const std::uint32_t meter = free_meters_.back();
+  free_meters_.pop_back();
+  meters_[meter] = {};
+  if (!free_meters_.empty()) prefetch(std::span(&meters_[free_meters_.back()], 1));
+  return *source.pairs.insert(first_from(source.pairs, dst, &Pair::dst), {.dst = dst, .meter = meter});
+}
+
+void DemandMeter::Source::count_light(Time until) {
+  if (until > light_until) light_bytes += light_now * (until - std::exchange(light_until, until));
 }
 
 // The planner takes a pair that is left out to be idle, so those with circuits come first, and one that was
@@ -108,15 +177,15 @@ void DemandMeter::forget_stopped(Source& source, Time counted) const {
 void DemandMeter::name_heaviest(TorId src, Source& source) const {
   std::vector<std::pair<std::tuple<bool, std::uint64_t, std::uint64_t>, Pair*>> ranked;
   for (Pair& pair : source.pairs) {
-    const Rate weight = pair.demand.mean() * (std::exchange(pair.named, false) ? 5 : 4);
-    if (pair.dst == kAllTors || pair.demand.mean() < named_from_) continue;
+    const Rate weight = Rate(pair.reported) * (std::exchange(pair.named, false) ? 5 : 4);
+    if (pair.dst == kAllTors || Rate(pair.reported) < named_from_) continue;
     const std::uint64_t lot = boost::hash_value(std::pair(src.value, pair.dst.value));
     ranked.push_back({{std::ranges::count(source.circuits, pair.dst) > 0, coarse(weight), lot}, &pair});
   }
   std::ranges::sort(ranked, std::greater{}, [](const auto& entry) { return entry.first; });
   std::size_t named = 0;
   for (const auto& [rank, pair] : ranked) {
-    const bool light = pair->wanted == 0 && !std::get<0>(rank);
+    const bool light = !std::get<0>(rank) && pair->demand().circuits_wanted(rules_.link, threshold_) == 0;
     pair->named = named < (light ? most_light_ : kMaxRowEntries);
     named += pair->named ? 1 : 0;
   }
@@ -124,40 +193,41 @@ void DemandMeter::name_heaviest(TorId src, Source& source) const {
 
 DemandRow DemandMeter::row(Time now, TorId src, const TorDriver& queues) {
   Source& source = sources_[index(src)];
-  const Time counted = counted_until(now);
-  forget_stopped(source, counted);
-  if (counted - source.light_since >= longest_gap_) {
-    source.light_rate = std::exchange(source.light_bytes, {}) / (counted - source.light_since);
-    source.light_since = counted;
+  if (now - source.light_since >= light_span_) {
+    source.count_light(now);
+    source.light_mean =
+        std::exchange(source.light_bytes, {}) / (now - std::exchange(source.light_since, now));
   }
-
-  DemandRow row{src, std::min(source.light_rate, kMaxDemand), std::max(queues.free_buffer(src), Bytes())};
+  source.unreported = {};
   const auto heavy = [&](const Pair& pair) {
-    return pair.dst != kAllTors && pair.demand.mean() >= named_from_;
+    return pair.dst != kAllTors && Rate(pair.reported) >= named_from_;
   };
-  const bool crowded = source.pairs.size() > most_light_ &&
-                       std::cmp_greater(std::ranges::count_if(source.pairs, heavy), most_light_);
+  std::size_t heavy_pairs = 0;
+  for (Pair& pair : source.pairs) {
+    pair.reported = pair.share == kAlways ? pair.rate : ShortRate(pair.demand().mean());
+    heavy_pairs += heavy(pair) ? 1 : 0;
+  }
+  const bool crowded = heavy_pairs > most_light_;
   if (crowded) name_heaviest(src, source);
-  bool backlog = false;
+
+  DemandRow row{src, source.light_mean, std::max(queues.free_buffer(src), Bytes())};
   for (Pair& pair : source.pairs) {
     if (!crowded) pair.named = heavy(pair);
-    pair.reported = pair.demand.mean();
     if (pair.named) {
-      row.pairs.push_back({pair.dst, pair.demand.rate, static_cast<std::uint8_t>(pair.demand.share)});
+      row.pairs.push_back({pair.dst, pair.rate, pair.share});
     } else {
-      row.remainder = std::min(row.remainder + pair.reported, kMaxDemand);
+      row.remainder += pair.reported;
     }
-    backlog = backlog || queues.backlog(src, pair.dst) > Bytes();
   }
-  source.backlog_since = backlog ? std::min(source.backlog_since, now) : kNever;
+  row.remainder = std::clamp(row.remainder, Rate(), kMaxDemand);
+  source.backlog_since = queues.backlogged(src) ? std::min(source.backlog_since, now) : kNever;
   // A pair that only waits for its circuit has cleared its queue by then.
-  row.congested = source.backlog_since <= now - 2 * flight_;
+  row.congested = source.backlog_since <= now - 2 * rules_.flight;
   return row;
 }
 
 DemandMeter::Pair* DemandMeter::find(TorId src, TorId dst) {
-  std::vector<Pair>& pairs = sources_[index(src)].pairs;
-  prefetch(std::span(pairs));
+  auto& pairs = sources_[index(src)].pairs;
   const auto pair = first_from(pairs, dst, &Pair::dst);
   return pair != pairs.end() && pair->dst == dst ? &*pair : nullptr;
 }
@@ -165,13 +235,13 @@ DemandMeter::Pair* DemandMeter::find(TorId src, TorId dst) {
 Time DemandMeter::gained_circuit(TorId src, TorId dst) {
   auto& circuits = sources_[index(src)].circuits;
   circuits.push_back(dst);
-  Pair* pair = find(src, dst);
-  return pair != nullptr ? pair->needs.meet(std::ranges::count(circuits, dst)) : kNever;
+  const Pair* pair = find(src, dst);
+  return pair != nullptr ? meters_[pair->meter].needs.meet(std::ranges::count(circuits, dst)) : kNever;
 }
 
 void DemandMeter::lost_circuit(TorId src, TorId dst) {
   auto& circuits = sources_[index(src)].circuits;
-  if (Pair* pair = find(src, dst)) pair->needs.meet(std::ranges::count(circuits, dst));
+  if (const Pair* pair = find(src, dst)) meters_[pair->meter].needs.meet(std::ranges::count(circuits, dst));
   circuits.erase(std::ranges::find(circuits, dst));
 }
 

@@ -1,80 +1,106 @@
 #pragma once
 
+#include <array>
 #include <boost/container/small_vector.hpp>
+#include <deque>
 #include <vector>
 
-#include "agents/tor/duty_cycle.h"
-#include "agents/tor/rate_estimate.h"
+#include "agents/tor/pair_meter.h"
 #include "agents/tor/tor_driver.h"
 #include "base/prefetch.h"
 #include "base/work_list.h"
-#include "fabric/demand.h"
-#include "fabric/need.h"
+#include "protocol/read_schedule.h"
 
 namespace heliostat {
 
-// Turns the bytes that have arrived at a host's ToRs, and their queue depths, into demand rows.
-class DemandMeter : public ArrivalListener {
+// Turns the counters of a host's ToRs, and their queue depths, into demand rows. Its work follows the
+// counters whose rate has changed: a steady pair costs only its place in a row.
+class DemandMeter : public CounterListener {
  public:
   DemandMeter(const Site& site, HostId host);
 
-  bool arrived(TorId src, Time start, Time end, std::span<const ArrivalRun> runs) override;
-  void expect(TorId src) const override { prefetch(std::span(sources_[index(src)].pairs)); }
+  void read(Time end, std::span<const RateChange> changes) override;
+  // Takes it that the reads up to `now` showed no other change. Returns when to call it next.
+  Time advance(Time now);
 
   // The ToRs at which some pair has come to want a different number of circuits, or the lighter pairs have
   // changed by a link between them.
   WorkList<TorId>& changed() { return changed_; }
+  // A hint that the ToR's row is about to be wanted.
+  void expect(TorId src) const { prefetch(std::span(&sources_[index(src)], 1)); }
   DemandRow row(Time now, TorId src, const TorDriver& queues);
   // Returns when the need that it meets began, or kNever if it meets none.
   Time gained_circuit(TorId src, TorId dst);
   void lost_circuit(TorId src, TorId dst);
 
  private:
+  // As much of a pair as a row needs.
   struct Pair {
     TorId dst;
+    std::uint8_t share = kAlways;
     bool named = false;  // In the last row.
-    std::int32_t wanted = 0;
-    PairNeeds needs;
-    Demand demand;
-    Rate reported;  // The mean of `demand` at the last row.
-    RateEstimate estimate;
-    DutyCycle duty;
+    ShortRate rate;
+    ShortRate reported;  // The mean of its demand at the last row.
+    std::uint32_t meter = 0;
+
+    [[nodiscard]] Demand demand() const { return {rate, share}; }
   };
 
   // Only pairs that have been heavy enough to name are followed one by one, and the rest in sum.
-  struct Source {
-    std::vector<Pair> pairs;  // In order of destination.
-    Bytes light_bytes;
-    Time light_since = kLongAgo;
-    Rate light_rate;
-    Time backlog_since = kNever;
+  struct alignas(64) Source {
+    boost::container::small_vector<Pair, 20> pairs;      // In order of destination.
     boost::container::small_vector<TorId, 16> circuits;  // Where each leads.
+    Rate unreported;  // How far the pairs that want no circuit have moved since the last row, in all.
+    Rate light_now;
+    Rate light_mean;
+    Bytes light_bytes;  // From `light_since` to `light_until`.
+    Time light_since = kLongAgo;
+    Time light_until = kLongAgo;
+    Time backlog_since = kNever;
+
+    void count_light(Time until);
+  };
+
+  struct Visit {
+    Time at;
+    TorId src;
+    TorId dst;
+    bool has_news = false;
+  };
+  struct Turn {
+    Time at = kNever;
+    std::vector<std::pair<TorId, TorId>> pairs;
   };
 
   Pair* find(TorId src, TorId dst);
-  Time counted_until(Time now);
-  void forget_stopped(Source& source, Time counted) const;
+  Pair& follow(Source& source, TorId dst);
+  [[nodiscard]] bool is_burst(std::span<const RateChange> changes) const;
+  void take(Time end, const RateChange& change, bool burst);
+  void end_sample(Time end, TorId src, Pair& pair);
+  // Copies the pair's demand from its meter, and returns whether that is news.
+  bool update(Source& source, Pair& pair) const;
+  void plan_next_visit(TorId src, const Pair& pair);
+  void take_turn(Time now, Turn& turn);
+  void forget(const Visit& visit);
   void name_heaviest(TorId src, Source& source) const;
-  // Both return whether the pair now wants a different number of circuits.
-  bool measure(Pair& pair, Bytes bytes, Time start, Time end) const;
-  bool update_demand(Pair& pair) const;
   [[nodiscard]] std::size_t index(TorId src) const { return src.value - first_.value; }
 
-  Rate link_;
+  MeterRules rules_;
+  ReadSchedule schedule_;
   Rate threshold_;
   Rate named_from_;
-  Duration memory_;
   // Pairs under the threshold are named only until a row has this many, which is enough to fill its ports.
   // Each that waits is work for the planner.
   std::size_t most_light_;
-  Duration flight_;
-  Duration longest_gap_;  // Between the runs of a pair that has not stopped.
+  Duration light_span_;  // Over which the light pairs' sum is averaged.
   TorId first_;
   std::vector<Source> sources_;
+  std::vector<PairMeter> meters_;
+  std::vector<std::uint32_t> free_meters_;
+  std::deque<Visit> next_reads_;                  // Of pairs that have shown a large change.
+  std::array<Turn, ReadSchedule::kTurns> turns_;  // Of other pairs that have yet to settle.
+  std::deque<Visit> silent_;                      // When to forget each.
   WorkList<TorId> changed_;
-  Time newest_run_ = kLongAgo;
-  Time newest_run_seen_ = kLongAgo;
-  Time progressed_at_ = kLongAgo;
 };
 
 }  // namespace heliostat

@@ -5,9 +5,8 @@
 namespace heliostat {
 namespace {
 
-constexpr int kPausedBelow = 4;          // A pair has paused once its rate has fallen by this factor.
-constexpr int kLongestPauseFlights = 8;  // After that it counts as a new pair.
-constexpr int kOverdueFactor = 3;        // A phase so much longer than usual has broken the pattern.
+constexpr int kPausedBelow = 4;    // A pair has paused once its rate has fallen by this factor.
+constexpr int kOverdueFactor = 3;  // A phase so much longer than usual has broken the pattern.
 // Any pair may come back by chance. It takes this many returns, or two bursts of one length, to be expected.
 constexpr int kReturnsOfPattern = 3;
 
@@ -31,7 +30,7 @@ void DutyCycle::add(Rate sample, Time start, Time end, Duration flight) {
     level_known_for_ = std::max(std::min(level_known_for_ + span, flight), span);
     if (sample != level_)
       level_ += Rate(mul_div((sample - level_).value, span.count(), level_known_for_.count()));
-  } else if (phase_ > kLongestPauseFlights * flight) {
+  } else if (phase_ > longest_pause(flight)) {
     *this = {};
   }
 }

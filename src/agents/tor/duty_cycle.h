@@ -12,6 +12,9 @@ namespace heliostat {
 // for what it would lose if its circuits were taken.
 class DutyCycle {
  public:
+  // After that, a pair counts as a new one.
+  static Duration longest_pause(Duration flight) { return 8 * flight; }
+
   // `sample` is the pair's rate from `start` to `end`. Samples leave no gaps.
   void add(Rate sample, Time start, Time end, Duration flight);
 

@@ -14,30 +14,8 @@ namespace heliostat {
 // the average.
 class RateEstimate {
  public:
-  void add(Bytes bytes, Time start, Time end, Duration memory) {
-    if (start > seen_until_) add_sample(Rate(), seen_until_, start, memory);
-    add_sample(bytes / std::max<Duration>(end - start, 1us), start, end, memory);
-  }
-
-  // Takes it that nothing arrived between the last run and `now`.
-  void add_silence(Time now, Duration memory) {
-    if (now > seen_until_) add_sample(Rate(), seen_until_, now, memory);
-  }
-
-  [[nodiscard]] Rate rate() const { return mean_; }
-  [[nodiscard]] Time seen_until() const { return seen_until_; }
-  [[nodiscard]] bool stopped() const { return level_ == Rate(); }
-  // Whether the rate has just fallen, and the next sample may show that it fell further.
-  [[nodiscard]] bool falling() const { return partial_ && trend_ == Direction::kDown && !stopped(); }
-  // Whether it has been silent for so long that a new estimate would behave the same.
-  [[nodiscard]] bool forgotten(Duration memory) const {
-    return stopped() && seen_until_ - level_since_ >= memory;
-  }
-
- private:
-  enum class Direction : std::uint8_t { kNone, kUp, kDown };
-
-  void add_sample(Rate sample, Time start, Time end, Duration memory) {
+  // Samples leave no gaps.
+  void add(Rate sample, Time start, Time end, Duration memory) {
     seen_until_ = std::max(seen_until_, end);
     const Direction direction = sample > level_ ? Direction::kUp : Direction::kDown;
     if (std::exchange(partial_, false) && sample != level_ && direction == trend_) {
@@ -60,6 +38,17 @@ class RateEstimate {
       mean_ += Rate(mul_div((sample - mean_).value, (end - start).count(), window.count()));
     }
   }
+
+  [[nodiscard]] Rate rate() const { return mean_; }
+  [[nodiscard]] Time seen_until() const { return seen_until_; }
+  [[nodiscard]] bool stopped() const { return level_ == Rate(); }
+  // Whether the rate has just fallen, and the next sample may show that it fell further.
+  [[nodiscard]] bool falling() const { return partial_ && trend_ == Direction::kDown && !stopped(); }
+  // Whether more samples of this rate would change nothing.
+  [[nodiscard]] bool settled_at(Rate rate) const { return mean_ == rate && !partial_; }
+
+ private:
+  enum class Direction : std::uint8_t { kNone, kUp, kDown };
 
   Rate mean_;
   Rate level_;

@@ -10,13 +10,13 @@ TorAgent::TorAgent(const Site& site, HostId host, const Boot& boot, const MakeTo
       boot_(boot.incarnation),
       sessions_(site, host, boot.incarnation, *this),
       meter_(site, host),
-      counters_(site, host, meter_),
-      driver_(make_driver({counters_, events_})),
+      steps_(site, host, meter_),
+      driver_(make_driver({meter_, steps_, events_})),
       circuits_(site, host, *driver_, meter_, events_),
       reporter_(site, host, boot, meter_, *driver_) {}
 
 void TorAgent::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
-  expire_leases(now);
+  sessions_.expire(now);
   std::visit(Overloaded{
                  [&](Downlink& downlink) {
                    if (is_demand_aware_switch(from)) take(now, SpineId(from.index), downlink);
@@ -29,14 +29,14 @@ void TorAgent::receive(Time now, NodeId from, Message message, Outbox& /*out*/) 
 }
 
 void TorAgent::disconnected(Time now, NodeId peer) {
-  expire_leases(now);
+  sessions_.expire(now);
   if (is_demand_aware_switch(peer)) sessions_.disconnected(now, SpineId(peer.index));
   if (peer.role == Role::kCollector) reporter_.disconnected(now, peer.index);
 }
 
 Time TorAgent::tick(Time now, Outbox& out) {
   if (due_ <= now - kShortestStall) events_.add(HostStalled{now, now - due_});
-  expire_leases(now);
+  sessions_.expire(now);
   sessions_.sweep(now, out);
   sessions_.flush(now, out);  // The releases that did not have to drain.
   out.flush();
@@ -44,10 +44,12 @@ Time TorAgent::tick(Time now, Outbox& out) {
   const Time driver_due = driver_->advance(now, out);
   std::erase_if(unreleased_, [&](const auto& port) { return release(port.first, port.second); });
   const Time sessions_due = sessions_.flush(now, out);
+  steps_.expire(now);
+  const Time meter_due = meter_.advance(now);
   const Time reports_due = reporter_.advance(now, out);
   for (const auto& [observer, request] : std::exchange(observers_, {}))
     out.send(observer, record(now, observer, request));
-  return due_ = std::max(now, std::min({driver_due, reports_due, sessions_due}));
+  return due_ = std::max(now, std::min({driver_due, meter_due, reports_due, sessions_due}));
 }
 
 void TorAgent::measure(Time now, std::vector<Metric>& metrics) const {

@@ -4,14 +4,15 @@
 #include <memory>
 
 #include "agents/tor/circuit_table.h"
-#include "agents/tor/counter_watch.h"
 #include "agents/tor/reporter.h"
 #include "agents/tor/spine_sessions.h"
+#include "agents/tor/step_rates.h"
 
 namespace heliostat {
 
 // The parts of an agent that its driver may use. They outlive the driver.
 struct TorAgentParts {
+  CounterListener& counters;
   ArrivalListener& arrivals;
   EventLog& events;
 };
@@ -29,8 +30,6 @@ class TorAgent final : public Node, private LeaseListener {
   void measure(Time now, std::vector<Metric>& metrics) const override;
   [[nodiscard]] std::optional<Error> failure() const override { return driver_->failure(); }
 
-  // Takes from the driver the circuits whose lease has run out. Each call above begins with it.
-  void expire_leases(Time now) { sessions_.expire(now); }
   // The answer to an observer.
   Record record(Time now, NodeId observer, const RecordRequest& request);
 
@@ -51,7 +50,7 @@ class TorAgent final : public Node, private LeaseListener {
   EventLog events_;
   SpineSessions sessions_;
   DemandMeter meter_;
-  CounterWatch counters_;
+  StepRates steps_;
   std::unique_ptr<TorDriver> driver_;
   CircuitTable circuits_;
   Reporter reporter_;

@@ -7,18 +7,37 @@
 
 namespace heliostat {
 
-// Told what a switch chip's counters would show.
+// A pair whose counter gained another amount in one read than in the read before.
+struct RateChange {
+  TorId src;
+  TorId dst;  // May be kAllTors.
+  ShortRate before;
+  ShortRate after;
+};
+
+// Told what a switch chip's counters show.
+class CounterListener {
+ public:
+  virtual ~CounterListener() = default;
+
+  // The read that ended at `end`. Every other pair gained as much as before.
+  virtual void read(Time end, std::span<const RateChange> changes) = 0;
+};
+
+// The same, for a driver that leaves finding the changes to the agent.
 class ArrivalListener {
  public:
   virtual ~ArrivalListener() = default;
 
   // `runs`, in order of destination, are all that came from the servers between `start` and `end`, which are
-  // in the past. A ToR's steps follow each other in time. A read of the counters that shows a large change is
-  // a step of its own, even if it has no runs. Returns whether the step brought news that should not wait.
-  virtual bool arrived(TorId src, Time start, Time end, std::span<const ArrivalRun> runs) = 0;
-  // A hint that a step of `src` is about to be told.
-  virtual void expect(TorId /*src*/) const {}
+  // in the past. A ToR's steps follow each other in time.
+  virtual void arrived(TorId src, Time start, Time end, std::span<const ArrivalRun> runs) = 0;
 };
+
+// Counters that nothing is heard of for this long are taken to have stopped.
+inline Duration longest_counter_gap(const Fabric& fabric) {
+  return 2 * fabric.data_plane.frame_period + fabric.control.stale_after;
+}
 
 // A driver starts with no circuits. No call waits for a queue to drain. One thread at a time.
 class TorDriver {
@@ -37,11 +56,12 @@ class TorDriver {
   // Whether something from a circuit that was taken down on this port may yet enter the link.
   [[nodiscard]] virtual bool draining(SpineId spine, TorId src) const = 0;
 
-  // Does the work that is due, which includes telling the agent's ArrivalListener what the counters show.
+  // Does the work that is due, which includes telling the agent what the counters show.
   // Follows the calls above in the same tick, and returns when to call it next.
   virtual Time advance(Time now, Outbox& out) = 0;
 
-  [[nodiscard]] virtual Bytes backlog(TorId src, TorId dst) const = 0;
+  // Whether any of its traffic waits for a link.
+  [[nodiscard]] virtual bool backlogged(TorId tor) const = 0;
   [[nodiscard]] virtual Bytes free_buffer(TorId tor) const = 0;
 
   // What is wrong with the ToR's links now, a clause each.

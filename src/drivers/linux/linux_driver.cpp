@@ -60,13 +60,8 @@ class LinuxDriver final : public TorDriver {
     return std::min(counters_due(), queues_due_);
   }
 
-  // Queues are kept by interface, so a pair is charged with those that it is sending into.
-  [[nodiscard]] Bytes backlog(TorId /*src*/, TorId dst) const override {
-    if (!steps_.sending_to(dst)) return {};
-    const std::vector<std::uint32_t> circuits = steering_.uplinks_to(dst);
-    Bytes bytes = circuits.empty() ? static_queued() : Bytes();
-    for (const std::uint32_t uplink : circuits) bytes += queued(steering_.interface(uplink));
-    return bytes;
+  [[nodiscard]] bool backlogged(TorId tor) const override {
+    return steps_.sending() && free_buffer(tor) < fabric_.buffer;
   }
 
   [[nodiscard]] Bytes free_buffer(TorId /*tor*/) const override {

@@ -69,8 +69,8 @@ class OutsideDriver final : public TorDriver {
     return now;
   }
 
-  [[nodiscard]] Bytes backlog(TorId /*src*/, TorId dst) const override {
-    return steps_.sending_to(dst) ? queued_ : Bytes();
+  [[nodiscard]] bool backlogged(TorId /*tor*/) const override {
+    return steps_.sending() && queued_ > Bytes();
   }
   [[nodiscard]] Bytes free_buffer(TorId /*tor*/) const override { return fabric_.buffer - queued_; }
 

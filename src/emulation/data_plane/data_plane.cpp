@@ -6,7 +6,6 @@
 #include "emulation/data_plane/probe_desk.h"
 #include "emulation/data_plane/receivers.h"
 #include "emulation/data_plane/sender.h"
-#include "emulation/data_plane/whole_reads.h"
 #include "protocol/relay_load_news.h"
 
 namespace heliostat {
@@ -14,15 +13,14 @@ namespace {
 
 // Each some 50 microseconds.
 constexpr std::int64_t kWorkPerAdvance = 1000;  // In the senders' units.
-constexpr std::size_t kRunsAnnouncedAtOnce = 4096;
 // Slices grow only when so much waits that a host must be spending all its time between them.
 constexpr std::size_t kMostSlicesInBacklog = 128;
 
 }  // namespace
 
 struct DataPlane::Parts {
-  Parts(const Site& cluster, HostId host, const Boot& boot, UplinkPorts& uplinks, ArrivalListener& arrivals,
-        Ledger& ledger, EventLog& events)
+  Parts(const Site& cluster, HostId host, const Boot& boot, UplinkPorts& uplinks,
+        ArrivalListener& flow_arrivals, Ledger& ledger, EventLog& events)
       : site(cluster),
         first(site.layout.first_tor(host)),
         ports(uplinks),
@@ -35,7 +33,6 @@ struct DataPlane::Parts {
                        RelayLoadNews::margin(site.fabric)),
         relay_news(site),
         loads(LinkModel::suits(site.fabric) ? std::make_unique<LoadExchange>(site, host) : nullptr),
-        whole_reads(site, host, arrivals),
         context{site,
                 grain,
                 paths,
@@ -43,7 +40,7 @@ struct DataPlane::Parts {
                 rotor_transit,
                 static_transit,
                 loads ? &loads->model() : nullptr,
-                whole_reads,
+                flow_arrivals,
                 ledger,
                 events},
         receivers(site, host, grain.piece(), dispatcher, rotor_transit, static_transit, ledger, events),
@@ -82,7 +79,7 @@ struct DataPlane::Parts {
 
   // When the next step can be settled.
   [[nodiscard]] Time next_step(Time now) const {
-    if (loads && all_announced) return loads->next_release(now);
+    if (loads) return loads->next_release(now);
     return ingress.waiting() > 0 ? now : kNever;
   }
 
@@ -104,7 +101,6 @@ struct DataPlane::Parts {
   TorId first;
   UplinkPorts& ports;
   bool knows_outages = false;
-  bool all_announced = true;
   Grain grain;
   Paths paths;
   Dispatcher dispatcher;
@@ -112,7 +108,6 @@ struct DataPlane::Parts {
   TransitLoad static_transit;
   RelayLoadNews relay_news;
   std::unique_ptr<LoadExchange> loads;  // In a small fabric.
-  WholeReads whole_reads;
   SenderContext context;
   std::vector<Sender> senders;
   Receivers receivers;
@@ -121,8 +116,8 @@ struct DataPlane::Parts {
 };
 
 DataPlane::DataPlane(const Site& site, HostId host, const Boot& boot, UplinkPorts& ports,
-                     ArrivalListener& arrivals, Ledger& ledger, EventLog& events)
-    : parts_(std::make_unique<Parts>(site, host, boot, ports, arrivals, ledger, events)) {}
+                     ArrivalListener& flow_arrivals, Ledger& ledger, EventLog& events)
+    : parts_(std::make_unique<Parts>(site, host, boot, ports, flow_arrivals, ledger, events)) {}
 
 DataPlane::~DataPlane() = default;
 
@@ -158,35 +153,31 @@ void DataPlane::arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) {
   for (Probe& probe : traffic.probes) parts_->probes.arrive(std::move(probe), out);
 }
 
-Time DataPlane::circuit_up(Time at, const Circuit& circuit, GrantId grant) {
+void DataPlane::circuit_up(Time at, const Circuit& circuit, GrantId grant) {
   parts_->change_circuit(at, circuit, grant);
-  return at;
 }
 
 void DataPlane::circuit_down(Time at, const Circuit& circuit) {
   parts_->change_circuit(at, {circuit.spine, circuit.src, kNoTor}, {});
-  answer_waits_ = true;
 }
 
 void DataPlane::outages_changed(Time /*now*/) { parts_->knows_outages = false; }
 
-Time DataPlane::advance(Time now, Outbox& /*out*/) {
+Time DataPlane::advance(Time now, Time horizon) {
   parts_->learn_outages();
   const std::size_t share_of_backlog = parts_->ingress.waiting() / kMostSlicesInBacklog;
-  answer_waits_ |= announce(std::max(kRunsAnnouncedAtOnce, share_of_backlog));
-  gave_way_ = std::exchange(answer_waits_, false) && !gave_way_ && parts_->ingress.waiting() > 0;
-  if (gave_way_) return now;
+  announce();
   const Time news_due = parts_->exchange_loads(now);
   const std::int64_t budget =
       settle(now, std::max(kWorkPerAdvance, static_cast<std::int64_t>(share_of_backlog)));
   const Time step_due = parts_->next_step(now);
-  const bool caught_up = budget > 0 && step_due > now && (sweep_at_ > now || sweep(now, budget));
+  const bool caught_up = budget > 0 && step_due > now && (sweep_at_ > now || sweep(now, horizon, budget));
   const Time next = std::min({step_due, news_due, parts_->dispatcher.advance(now),
                               parts_->receivers.advance(now), parts_->tell_relay_load(now)});
   return caught_up ? std::min(next, sweep_at_) : now;
 }
 
-Bytes DataPlane::backlog(TorId src, TorId dst) const { return parts_->sender(src).backlog(dst); }
+bool DataPlane::backlogged(TorId tor) const { return parts_->sender(tor).backlogged(); }
 
 Bytes DataPlane::free_buffer(TorId tor) const {
   return parts_->site.fabric.buffer - parts_->sender(tor).buffered();
@@ -245,25 +236,15 @@ bool DataPlane::send_probe(Time now, SendProbe request) {
   return parts_->probes.launch(now, std::move(request), circuit);
 }
 
-// A ToR's state has left the cache since its last step, and fetching it takes longer than the step. So both
-// passes ask for it ahead.
-bool DataPlane::announce(std::size_t enough) {
-  bool news = false;
-  std::size_t runs = 0;
+void DataPlane::announce() {
   while (const std::optional<IngressDesk::Step> step = parts_->ingress.next_to_announce()) {
-    if (step->upcoming.size() > 1) {
-      prefetch(std::span(&parts_->sender(step->upcoming[1].src), 1));
-      parts_->context.arrivals.expect(step->upcoming[1].src);
-    }
-    news |= parts_->sender(step->src).announce(step->arrivals);
-    if (parts_->loads) parts_->loads->announce(step->src, step->arrivals, parts_->sender(step->src).ports());
-    runs += 1 + step->arrivals.runs.size();
-    if (runs >= enough && step->upcoming.empty()) break;
+    Sender& sender = parts_->sender(step->src);
+    sender.expect_step();
+    if (parts_->loads) parts_->loads->announce(step->src, step->arrivals, sender.ports());
   }
-  parts_->all_announced = runs < enough;
-  return news;
 }
 
+// A ToR's state has left the cache since its last step, and fetching it takes longer than the step.
 std::int64_t DataPlane::settle(Time now, std::int64_t budget) {
   const Duration lag = parts_->loads ? LinkModel::usual_lag(parts_->site) : 0ns;
   while (budget > 0 && (!parts_->loads || parts_->loads->release_step())) {
@@ -277,10 +258,10 @@ std::int64_t DataPlane::settle(Time now, std::int64_t budget) {
   return budget;
 }
 
-bool DataPlane::sweep(Time now, std::int64_t budget) {
+bool DataPlane::sweep(Time now, Time horizon, std::int64_t budget) {
   const Fabric& fabric = parts_->site.fabric;
   // Stay behind what a feed may yet tell us.
-  const Time until = std::min(now - 3 * fabric.data_plane.arrival_notice,
+  const Time until = std::min(std::min(horizon, now - 3 * fabric.data_plane.arrival_notice),
                               parts_->loads ? parts_->loads->model().known_until() : kNever);
   const Duration patience = fabric.control.quiet_after + fabric.data_plane.longest_step();
   std::vector<Sender>& senders = parts_->senders;

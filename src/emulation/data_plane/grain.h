@@ -13,8 +13,6 @@ class Grain {
   Grain(const Site& site, HostId host)
       : period_(site.fabric.data_plane.frame_period),
         tolerated_lag_(site.fabric.data_plane.longest_step() + site.fabric.data_plane.arrival_notice),
-        least_fine_step_(
-            std::min(2 * site.fabric.data_plane.counter_period(), site.fabric.data_plane.longest_step() / 2)),
         steady_periods_(within_longest_frame(steady_periods(site))),
         // Only a receiver whose servers can be too slow needs to know when a circuit's bytes came.
         circuit_periods_(site.fabric.servers_keep_up() ? steady_periods_ : 1),
@@ -35,8 +33,8 @@ class Grain {
   }
 
   [[nodiscard]] bool coarse() const { return periods_ > 1; }
-  // Steps of arrivals are joined until they are this long. A single read of the counters waits for the next.
-  [[nodiscard]] Duration least_step() const { return coarse() ? frame() / 2 : least_fine_step_; }
+  // Steps of arrivals are joined until they are this long.
+  [[nodiscard]] Duration least_step() const { return coarse() ? frame() / 2 : 0s; }
   [[nodiscard]] Duration frame() const { return period_ * periods_; }
   [[nodiscard]] Duration circuit_frame() const { return period_ * std::max(periods_, circuit_periods_); }
   // The most that takes one relay or route. Larger amounts are cut up.
@@ -62,7 +60,6 @@ class Grain {
 
   Duration period_;
   Duration tolerated_lag_;
-  Duration least_fine_step_;
   std::int64_t steady_periods_;
   std::int64_t circuit_periods_;
   std::int64_t most_periods_;

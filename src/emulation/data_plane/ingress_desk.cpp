@@ -9,9 +9,7 @@ constexpr Duration kFarthestStep = 24h;   // From now, either way.
 constexpr std::size_t kMostFeeds = 1024;  // The one that has been silent longest makes room.
 constexpr std::size_t kMostWaitingItems = std::size_t{1} << 24;
 
-std::size_t items_in(const ArrivalBatch& batch) {
-  return 1 + batch.steps.size() + batch.runs.size() + batch.flows.size();
-}
+std::size_t items_in(const ArrivalBatch& batch) { return 1 + batch.items(); }
 
 }  // namespace
 

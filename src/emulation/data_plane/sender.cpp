@@ -11,8 +11,6 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kLongestCoast = 1s;  // A host that was frozen for longer does not make up for all of it.
-constexpr Bytes kFlowWindow =
-    mib(1);  // What the flows of a pair keep in the buffer, if its paths hold them back.
 constexpr std::size_t kMostJoinedSteps = 64;  // Keeps their sum in range.
 constexpr std::array kOffCircuit{Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic};
 
@@ -20,15 +18,6 @@ constexpr std::array kOffCircuit{Path::kRotorDirect, Path::kRotorRelayed, Path::
 
 Sender::Sender(SenderContext& context, TorId tor, std::size_t index)
     : context_(context), tor_(tor), index_(index), ports_(context.site.fabric, tor, context.dispatcher) {}
-
-bool Sender::announce(const Arrivals& arrivals) {
-  if (untold_steps_ > 0 || flows_ > 0 || !arrivals.flows.empty()) {
-    ++untold_steps_;
-    return false;
-  }
-  ++told_steps_;
-  return context_.arrivals.arrived(tor_, arrivals.start, arrivals.end, arrivals.runs);
-}
 
 void Sender::prefetch() const {
   heliostat::prefetch(std::span(queues_));
@@ -38,17 +27,13 @@ void Sender::prefetch() const {
 }
 
 std::size_t Sender::take(Time now, const Arrivals& arrivals) {
-  const bool told = told_steps_ > 0;
   std::size_t work = 1 + arrivals.runs.size() / 4;
-  // A read comes in parts only where their timing matters.
-  const bool joins =
-      told && (context_.grain.coarse() ||
-               arrivals.end - arrivals.start >= context_.site.fabric.data_plane.counter_period());
+  const bool joins = context_.grain.coarse() && flows_ == 0 && arrivals.flows.empty();
   if (joined_steps_ == 0 || !joins || arrivals.start != joined_end_) {
     work += coast(now, arrivals.start);
     joined_start_ = arrivals.start;
   }
-  --(told ? told_steps_ : untold_steps_);
+  --steps_to_take_;
   ++joined_steps_;
   joined_end_ = arrivals.end;
   waiting_since_ = arrivals.continues ? std::optional(now) : std::nullopt;
@@ -56,17 +41,17 @@ std::size_t Sender::take(Time now, const Arrivals& arrivals) {
   context_.new_flows = arrivals.flows;
   const bool may_grow = joins && arrivals.continues && joined_steps_ < kMostJoinedSteps &&
                         joined_end_ - joined_start_ < context_.grain.least_step();
-  return may_grow ? work : work + settle_joined(now, !told);
+  return may_grow ? work : work + settle_joined(now);
 }
 
 std::size_t Sender::coast(Time now, Time until) {
-  std::size_t work = settle_joined(now, false);
+  std::size_t work = settle_joined(now);
   waiting_since_.reset();
   const Duration longest =
       std::max(context_.site.fabric.data_plane.longest_step(), context_.grain.least_step());
   while (!idle() && clock_ < until) {
     const Time start = std::max(clock_, until - kLongestCoast);
-    work += step(now, start, std::min(until, start + longest), told_steps_ == 0);
+    work += step(now, start, std::min(until, start + longest));
   }
   return work;
 }
@@ -90,12 +75,11 @@ void Sender::paths_changed() {
   }
 }
 
-Bytes Sender::backlog(TorId dst) const {
-  if (flows_ == 0 && queued_ == Bytes()) return {};
-  const auto queue = first_from(queues_, dst, &SendQueue::dst);
-  if (queue == queues_.end() || queue->dst != dst) return {};
-  if (!queue->flows || !queue->crowded) return queue->queued;
-  return queue->queued + std::min(queue->flows->waiting(), kFlowWindow);
+bool Sender::backlogged() const {
+  const auto held_back = [](const SendQueue& queue) {
+    return queue.flows && queue.crowded && queue.flows->waiting() > Bytes();
+  };
+  return queued_ > Bytes() || (flows_ > 0 && std::ranges::any_of(queues_, held_back));
 }
 
 void Sender::count_held(ByteCounter& held) const {
@@ -187,12 +171,11 @@ void Sender::admit(Time start, const ArrivalFlow& flow) {
       FlowNote{.flow = id, .dst = flow.dst, .at = start, .bytes = flow.bytes, .servers = flow.servers});
 }
 
-std::size_t Sender::settle_joined(Time now, bool tell) {
-  return std::exchange(joined_steps_, 0) == 0 ? 0 : step(now, joined_start_, joined_end_, tell);
+std::size_t Sender::settle_joined(Time now) {
+  return std::exchange(joined_steps_, 0) == 0 ? 0 : step(now, joined_start_, joined_end_);
 }
 
-// With `tell`, the listener hears what arrived, flows included.
-std::size_t Sender::step(Time now, Time start, Time end, bool tell) {
+std::size_t Sender::step(Time now, Time start, Time end) {
   const Duration frame = context_.grain.frame();
   if (start != clock_ || (frames_start_ != kNever && end - frames_start_ > frame))
     send_frames(start != clock_);
@@ -205,17 +188,15 @@ std::size_t Sender::step(Time now, Time start, Time end, bool tell) {
 
   expect_flows();
   std::vector<ArrivalRun>& runs = context_.runs;
-  const bool was_active = tell && std::ranges::any_of(queues_, &SendQueue::active);
-  if (tell) {
-    runs.clear();
-    for (const SendQueue& queue : queues_) runs.push_back({queue.dst, queue.incoming});
+  runs.clear();
+  if (flows_ > 0) {
+    for (const SendQueue& queue : queues_) runs.push_back({queue.dst});
   }
   const std::size_t work = serve(start, end);
   clock_ = std::max(clock_, end);
-  if (tell) {
-    std::erase_if(runs, [](const ArrivalRun& run) { return run.bytes == Bytes(); });
-    if (was_active || !runs.empty()) context_.arrivals.arrived(tor_, start, end, runs);
-  }
+  std::erase_if(runs, [](const ArrivalRun& run) { return run.bytes == Bytes(); });
+  if (std::exchange(shows_flows_, !runs.empty()) || !runs.empty())
+    context_.flow_arrivals.arrived(tor_, start, end, runs);
 
   if (end - frames_start_ >= frame || std::ranges::none_of(queues_, &SendQueue::busy)) send_frames(false);
   if (idle()) {

@@ -45,8 +45,8 @@ struct SenderContext {
   Dispatcher& dispatcher;
   TransitLoad& rotor_transit;
   TransitLoad& static_transit;
-  const LinkModel* links;  // If there is one, it replaces those two estimates.
-  ArrivalListener& arrivals;
+  const LinkModel* links;          // If there is one, it replaces those two estimates.
+  ArrivalListener& flow_arrivals;  // Told what flows with no duration bring, once they are served.
   Ledger& ledger;
   EventLog& events;
   // Scratch space for one step.
@@ -73,10 +73,8 @@ class alignas(64) Sender {
   // `index` is the ToR's place in its host.
   Sender(SenderContext& context, TorId tor, std::size_t index);
 
-  // Tells the listener of a step that take() will be given later, so that demand need not wait for the
-  // queues. What flows bring is known only once they are served, so take() tells of steps that have any.
-  // Returns whether the listener found news in it.
-  bool announce(const Arrivals& arrivals);
+  // take() will be given another step.
+  void expect_step() { ++steps_to_take_; }
   // A hint that a step is about to come.
   void prefetch() const;
   // Both return a measure of the work done, about one for each queue and slice of a step.
@@ -87,14 +85,15 @@ class alignas(64) Sender {
   // When it was told to wait for more arrivals, if it is waiting.
   [[nodiscard]] std::optional<Time> waiting_since() const { return waiting_since_; }
   [[nodiscard]] bool idle() const { return queues_.empty(); }
-  [[nodiscard]] bool has_steps_to_take() const { return told_steps_ + untold_steps_ > 0; }
+  [[nodiscard]] bool has_steps_to_take() const { return steps_to_take_ > 0; }
   [[nodiscard]] const CircuitPorts& ports() const { return ports_; }
 
   // The spine's port leads to `dst`, or to kNoTor, from `at` on.
   void change_circuit(Time at, SpineId spine, TorId dst, GrantId grant);
   void paths_changed();
 
-  [[nodiscard]] Bytes backlog(TorId dst) const;
+  // Beyond what only waits for its rotor slot.
+  [[nodiscard]] bool backlogged() const;
   [[nodiscard]] Bytes buffered() const { return buffered_; }
   [[nodiscard]] const TorTotals& totals() const { return totals_; }
   [[nodiscard]] std::uint64_t queueing_kib_us() const { return queueing_kib_us_; }
@@ -122,8 +121,8 @@ class alignas(64) Sender {
   // Begins the step's flows that are due `at`, and returns when the next is.
   Time begin_flows(Time step_start, Time at);
   void admit(Time start, const ArrivalFlow& flow);
-  std::size_t settle_joined(Time now, bool tell);
-  std::size_t step(Time now, Time start, Time end, bool tell);
+  std::size_t settle_joined(Time now);
+  std::size_t step(Time now, Time start, Time end);
   void send_frames(bool on_all_circuits);
   void send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports, Time end);
   void gather(SendQueue& queue, const Slice& slice, const Allotment& allotment);
@@ -150,9 +149,8 @@ class alignas(64) Sender {
   SenderContext& context_;
   TorId tor_;
   std::uint16_t joined_steps_ = 0;  // Taken and not yet settled.
-  // Steps announced and not yet taken. Those that the listener has been told of come first.
-  std::uint32_t told_steps_ = 0;
-  std::uint32_t untold_steps_ = 0;
+  std::uint32_t steps_to_take_ = 0;
+  bool shows_flows_ = false;  // The last that the listener heard was of some bytes.
   std::size_t flows_ = 0;
   Bytes queued_;  // In all queues.
   Bytes buffered_;

@@ -8,34 +8,42 @@ namespace {
 constexpr Duration kAnswerPeriod = 5ms;
 constexpr Duration kRetryPeriod = 20ms;
 constexpr Duration kQuickWelcome = 5ms;
+// Long enough that the player's state is used several times over while it is in the cache.
+constexpr Duration kStretch = 20ms;
+constexpr std::size_t kMostItemsInTick = 1 << 18;
+constexpr std::size_t kMostItemsAhead = 1 << 19;
 
 }  // namespace
 
-Feeder::Feeder(const Site& site, HostId host, Supply supply, Time start, std::uint64_t id)
-    : site_(site), host_(node_of(host)), start_(start), id_(id), supply_(std::move(supply)) {}
-
-Feeder::Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start)
-    : Feeder(site, host,
-             std::bind_front(&BatchMaker::next_stretch,
-                             std::make_unique<BatchMaker>(site, host, std::move(rows), start)),
-             start, 0) {}
+Feeder::Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start, std::uint64_t id,
+               Duration lead)
+    : site_(site),
+      host_(node_of(host)),
+      start_(start),
+      id_(id),
+      lead_(lead),
+      player_(site, host, std::move(rows), start) {}
 
 void Feeder::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
   const auto* reply = std::get_if<IngressReply>(&message);
   if (reply == nullptr || from != host_) return;
   if (const auto* welcome = std::get_if<IngressWelcome>(&reply->body)) welcomed(now, *welcome);
   if (const auto* ack = std::get_if<ArrivalAck>(&reply->body)) acknowledged(now, *ack);
+  if (const auto* lost = std::get_if<EdgesLost>(&reply->body)) must_restate_ |= lost->sequence > restated_in_;
 }
 
-void Feeder::disconnected(Time /*now*/, NodeId peer) {
-  if (peer == host_) connected_ = false;
+void Feeder::disconnected(Time now, NodeId peer) {
+  if (peer == host_) lose_host(now);
+}
+
+void Feeder::lose_host(Time now) {
+  if (std::exchange(connected_, false)) ask_at_ = std::min(ask_at_, now + kRetryPeriod);
 }
 
 Time Feeder::tick(Time now, Outbox& out) {
-  restock();
   const Duration patience = site_.fabric.control.lease;
-  if (owed_since_ != kNever && now - owed_since_ >= patience) {
-    connected_ = false;
+  if (owed_since_ != kNever && now - owed_since_ >= patience + lead_) {
+    lose_host(now);
     owed_since_ = kNever;
   }
   if (!connected_ && now >= ask_at_) {
@@ -44,7 +52,7 @@ Time Feeder::tick(Time now, Outbox& out) {
   }
   // A host that is slow to give its first welcome gets the traffic late rather than not at all.
   const Time first_play = start_ + patience;
-  Time next = all_offered_ ? kNever : first_play;
+  Time next = player_.next_due() ? first_play : kNever;
   if (session_ || now >= first_play) next = play(now, out);
   const bool overdue = owed_since_ != kNever && now >= ask_at_;
   // An empty batch tells the host when the trace starts, or draws an answer if the last one was lost.
@@ -56,7 +64,7 @@ Time Feeder::tick(Time now, Outbox& out) {
 
 FeederTotals Feeder::totals() const {
   FeederTotals totals{.accepted = accepted_, .refused = unsent_};
-  totals.finished = all_offered_ && owed_since_ == kNever;
+  totals.finished = !player_.next_due() && owed_since_ == kNever;
   if (owed_since_ == kNever) {
     totals.refused += unacknowledged();
     if (!connected_) totals.unanswered = std::max(unacknowledged() - declined_, Bytes());
@@ -79,22 +87,45 @@ IngressHello Feeder::hello(Time now) const {
   return hello;
 }
 
-// One that is far behind stops after each stretch, to let that leave.
+// All hosts' stretches end together, so that a rehearsal works them out in parallel. A feeder that is far
+// behind stops now and then, to let its batches leave.
 Time Feeder::play(Time now, Outbox& out) {
-  for (std::size_t left = unsent_batches_.size(); left > 0 && start_ + unsent_batches_.front().due <= now;
-       --left) {
-    DueBatch next = std::move(unsent_batches_.front());
-    unsent_batches_.pop_front();
-    restock();
-    offer(now, std::move(next), out);
+  for (; !ahead_.empty() && ahead_.front().first <= now; ahead_.pop_front())
+    items_ahead_ -= ahead_.front().second;
+  const bool leads = connected_ && lead_ > 0s;
+  const Time until = leads ? next_multiple(now + lead_ - kStretch, kStretch) : now;
+  std::deque<ArrivalBatch> batches;
+  for (std::size_t items = 0; const std::optional<Time> due = player_.next_due(); batches.clear()) {
+    if (*due > until) return leads ? next_multiple(*due - lead_ - 1ns, kStretch, -lead_) : *due;
+    if (*due > now && items_ahead_ >= kMostItemsAhead) return ahead_.front().first;
+    if (items >= kMostItemsInTick) return now;
+    player_.play(batches);
+    for (ArrivalBatch& batch : batches) {
+      items += batch.items();
+      items_ahead_ += ahead_.emplace_back(*due, batch.items()).second;
+      follow_rates(batch);
+      offer(now, std::move(batch), out);
+    }
   }
-  return all_offered_ ? kNever : start_ + unsent_batches_.front().due;
+  return kNever;
 }
 
-void Feeder::restock() {
-  if (all_offered_ || !unsent_batches_.empty()) return;
-  unsent_batches_ = supply_();
-  all_offered_ = unsent_batches_.empty();
+void Feeder::follow_rates(ArrivalBatch& batch) {
+  std::vector<ArrivalEdge> all;
+  batch.restates = connected_ && std::exchange(must_restate_, false);
+  if (batch.restates) {
+    restated_in_ = sequence_ + 1;
+    for (const auto& [key, rate] : rates_) {
+      const auto [src, dst] = ArrivalEdge::pair_of(key);
+      all.push_back({src, dst, 0s, Rate(rate)});
+    }
+    std::ranges::sort(all, {}, &ArrivalEdge::key);
+  }
+  for (const ArrivalEdge& edge : batch.edges) {
+    const auto pair = rates_.try_emplace(edge.key()).first;
+    if ((pair->second += edge.change.value) == 0) rates_.erase(pair);
+  }
+  batch.edges.insert(batch.edges.begin(), all.begin(), all.end());
 }
 
 void Feeder::welcomed(Time now, const IngressWelcome& welcome) {
@@ -114,7 +145,7 @@ void Feeder::welcomed(Time now, const IngressWelcome& welcome) {
   }
   // The empty batch that follows also makes the host refuse any older one that is still on its way.
   announced_ = false;
-  connected_ = true;
+  connected_ = must_restate_ = true;
   declined_ = unacknowledged();
 }
 
@@ -127,7 +158,7 @@ bool Feeder::ask_new_boot_again(Time now, const IngressWelcome& welcome) {
 
 void Feeder::acknowledged(Time now, const ArrivalAck& ack) {
   if (!ack.known) {
-    connected_ = false;
+    lose_host(now);
     return;
   }
   count_accepted(ack.host, ack.accepted);
@@ -142,21 +173,21 @@ void Feeder::count_accepted(Incarnation by, ByteCounter accepted) {
   known->bytes = std::max(known->bytes, accepted - ByteCounter());
 }
 
-void Feeder::offer(Time now, DueBatch next, Outbox& out) {
-  (connected_ ? offered_ : unsent_) += next.bytes;
+void Feeder::offer(Time now, ArrivalBatch batch, Outbox& out) {
+  (connected_ ? offered_ : unsent_) += batch.bytes();
   if (!connected_) return;
-  ArrivalBatch& batch = next.batch;
+  const Time due = batch.read_at ? std::max(now, start_ + *batch.read_at) : now;
   batch.feed = feed_starting_at(start_);
   batch.feeder = id_;
   batch.host = session_->host;
   batch.sequence = ++sequence_;
   batch.trace_start = session_->trace_start;
   // An answer costs as much as a batch, and one covers all before it.
-  batch.wants_answer = batch.steps.empty() || all_offered_ || now - answer_wanted_at_ >= kAnswerPeriod;
-  if (batch.wants_answer) answer_wanted_at_ = now;
+  batch.wants_answer = !batch.read_at || !player_.next_due() || due - answer_wanted_at_ >= kAnswerPeriod;
+  if (batch.wants_answer) answer_wanted_at_ = due;
   out.send(host_, IngressRequest{std::move(batch)});
-  owed_since_ = std::min(owed_since_, now);
-  ask_at_ = now + kRetryPeriod;
+  owed_since_ = std::min(owed_since_, due);
+  ask_at_ = due + kRetryPeriod;
 }
 
 }  // namespace heliostat

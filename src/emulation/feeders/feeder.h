@@ -1,9 +1,9 @@
 #pragma once
 
-#include <functional>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 
-#include "emulation/feeders/batch_maker.h"
+#include "emulation/feeders/trace_player.h"
 #include "formats/trace.h"
 #include "protocol/node.h"
 
@@ -27,17 +27,15 @@ inline std::uint64_t feed_starting_at(Time start) {
 }
 
 // Plays the servers of one host's ToRs: a client that turns trace rows into the bytes that have arrived.
-// Its batches are made ahead, and it sends each once its steps have ended. Servers take no time to work out
-// what they sent, and a change of thousands of rows takes a millisecond.
+// It sends its batches ahead, many at a time, and the host holds each until its time.
 class Feeder : public Node {
  public:
-  using Supply = std::move_only_function<DueBatches()>;  // As BatchMaker::next_stretch().
+  static constexpr Duration kLead = 100ms;
 
   // The trace begins at `start`, by the feeder's clock. It greets the host before then. No other feeder of
   // the host has this `id`.
-  Feeder(const Site& site, HostId host, Supply supply, Time start, std::uint64_t id);
-  // The host's only feeder, which makes the batches itself.
-  Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start);
+  Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start, std::uint64_t id = 0,
+         Duration lead = kLead);
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
@@ -54,22 +52,28 @@ class Feeder : public Node {
 
   // Returns when there is next something to send.
   Time play(Time now, Outbox& out);
-  void restock();
+  void lose_host(Time now);
+  // Notes the batch's edges, and puts all earlier rates before them if the host lacks those.
+  void follow_rates(ArrivalBatch& batch);
   void welcomed(Time now, const IngressWelcome& welcome);
   bool ask_new_boot_again(Time now, const IngressWelcome& welcome);
   void acknowledged(Time now, const ArrivalAck& ack);
   [[nodiscard]] IngressHello hello(Time now) const;
   [[nodiscard]] Bytes unacknowledged() const;
   void count_accepted(Incarnation by, ByteCounter accepted);
-  void offer(Time now, DueBatch next, Outbox& out);
+  void offer(Time now, ArrivalBatch batch, Outbox& out);
 
   const Site& site_;
   NodeId host_;
   Time start_;
   std::uint64_t id_;
-  Supply supply_;
-  DueBatches unsent_batches_;
-  bool all_offered_ = false;
+  Duration lead_;
+  TracePlayer player_;
+  std::deque<std::pair<Time, std::size_t>> ahead_;  // The time and size of each batch that is not due yet.
+  std::size_t items_ahead_ = 0;
+  boost::unordered_flat_map<std::uint32_t, std::int32_t> rates_;  // The sum of each pair's edges so far.
+  bool must_restate_ = false;
+  std::uint64_t restated_in_ = 0;
   std::optional<Session> session_;
   Incarnation newest_boot_;
   Time newest_boot_heard_at_;

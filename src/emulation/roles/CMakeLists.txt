@@ -1,1 +1,1 @@
-heliostat_library(roles heliostat_controller heliostat_collector heliostat_emulated_switch heliostat_data_plane)
+heliostat_library(roles heliostat_controller heliostat_collector heliostat_emulated_switch heliostat_host)

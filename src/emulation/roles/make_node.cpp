@@ -2,7 +2,7 @@
 
 #include "control/collector/collector.h"
 #include "control/controller/controller.h"
-#include "emulation/data_plane/tor_host.h"
+#include "emulation/host/tor_host.h"
 #include "emulation/switch/switch_node.h"
 
 namespace heliostat {

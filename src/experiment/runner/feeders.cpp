@@ -2,43 +2,15 @@
 
 #include "base/check.h"
 #include "deploy/core_plan.h"
-#include "experiment/results/record/work_queue.h"
 #include "runtime/system/process.h"
 
 namespace heliostat {
 namespace {
 
-// Waking a thread costs more than sending a batch, but the last host of a team waits for the others' sends.
-constexpr std::size_t kHostsPerTeam = 4;
-constexpr std::size_t kStretchesAhead = 4;
+// Rates that change every few milliseconds would fill a core if more hosts shared one.
+constexpr std::size_t kHostsPerTeam = 2;
 constexpr Duration kLookPeriod = 10ms;
 constexpr Duration kWaitForSilentHost = 5s;
-
-// Keeps a maker at work on a thread of its own, some stretches ahead of those that are taken. Rates that
-// change every few milliseconds would fill a core if several hosts shared one.
-class MadeAhead {
- public:
-  explicit MadeAhead(std::shared_ptr<BatchMaker> maker) : maker_(std::move(maker)) {
-    queue_->post([] { set_urgency(Urgency::kBulk); });
-  }
-
-  DueBatches operator()() {
-    while (ordered_.size() <= kStretchesAhead) {
-      const auto job = std::make_shared<std::packaged_task<DueBatches()>>(
-          std::bind_front(&BatchMaker::next_stretch, maker_));
-      ordered_.push_back(job->get_future());
-      queue_->post([job] { (*job)(); });
-    }
-    DueBatches next = ordered_.front().get();
-    ordered_.pop_front();
-    return next;
-  }
-
- private:
-  std::unique_ptr<WorkQueue> queue_ = std::make_unique<WorkQueue>(true);
-  std::shared_ptr<BatchMaker> maker_;
-  std::list<std::future<DueBatches>> ordered_;
-};
 
 // Several hosts' feeders as one node. Each heeds only its own host.
 struct FeederTeam final : Node {
@@ -81,13 +53,11 @@ void Feeders::feed(const Cluster& cluster, const Trace& trace, Time trace_start,
   FeederTeam node;
   for (const HostId host : team.hosts) {
     auto rows = trace.rows(site.layout.first_tor(host), site.layout.end_tor(host));
-    node.feeders.emplace_back(
-        site, host, MadeAhead(std::make_shared<BatchMaker>(site, host, std::move(rows), trace_start)),
-        trace_start, fresh_incarnation().value);
+    node.feeders.emplace_back(site, host, std::move(rows), trace_start, fresh_incarnation().value);
   }
-  set_urgency(Urgency::kControl);
+  set_urgency(Urgency::kBulk);
   const std::vector<int> cores = allowed_cores();
-  runtime.keep_to({cores_for(cluster, {Role::kClient}, cores).loop, cores});  // The makers may use any.
+  runtime.keep_to({cores_for(cluster, {Role::kClient}, cores).loop, cores});
   const Result<> ran = runtime.run(node, [&] {
     const std::lock_guard lock(team.mutex);
     std::ranges::transform(node.feeders, team.totals.begin(), &Feeder::totals);

@@ -8,8 +8,7 @@
 
 namespace heliostat {
 
-// Feeds a trace to some of a cluster's ToR hosts. Each has a thread that works its batches out ahead, and a
-// few share one that only sends each batch when it is due.
+// Feeds a trace to some of a cluster's ToR hosts. A few share a thread.
 class Feeders {
  public:
   // The cluster and the trace outlive the feeders.

@@ -30,6 +30,17 @@ struct NetCounters {
   std::uint64_t broken = 0;       // Connections that ended, for any cause.
   std::uint64_t overflowed = 0;   // Those that were ended because the peer did not keep up.
   EnumArray<Refusal, std::uint64_t> refused;
+
+  NetCounters& operator+=(const NetCounters& other) {
+    for (const auto count :
+         {&NetCounters::frames_in, &NetCounters::frames_out, &NetCounters::reads, &NetCounters::writes,
+          &NetCounters::bytes_in, &NetCounters::bytes_out, &NetCounters::key_updates,
+          &NetCounters::connections, &NetCounters::unreached, &NetCounters::broken, &NetCounters::overflowed})
+      this->*count += other.*count;
+    packets += other.packets;
+    for (const Refusal cause : all_values<Refusal>()) refused[cause] += other.refused[cause];
+    return *this;
+  }
 };
 
 }  // namespace heliostat

@@ -15,9 +15,9 @@ class MeshTransport final : public Transport, private Mesh::Listener {
         mesh_(loop, cluster, self, *tls_, *this),
         routing_(make_routing(cluster, self,
                               {mesh_, [this](NodeId from, std::string_view bytes) { deliver(from, bytes); },
-                               [this](NodeId peer) { report_loss(peer); }})) {
-    for (const NodeId peer : standing_peers(cluster, self)) mesh_.keep_connected(peer);
-  }
+                               [this](NodeId peer) { report_loss(peer); }})) {}
+
+  void keep_connected(NodeId peer) { mesh_.keep_connected(peer); }
 
   Result<> listen(const Address& address) { return mesh_.listen(address); }
 
@@ -56,6 +56,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   [[nodiscard]] std::string trouble(NodeId peer) const override { return mesh_.trouble(peer); }
   ProcessUsage usage() override {
     NetCounters counters = mesh_.count();
+    if (handlers.other_counters) counters += handlers.other_counters();
     return own_usage(started_at_, counters);
   }
 
@@ -133,13 +134,17 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 }  // namespace
 
 Result<std::unique_ptr<Transport>> Transport::create(EventLoop& loop, const Cluster& cluster, NodeId self,
-                                                     Permission needed) {
+                                                     Permission needed, Connections connections) {
   const Member* member = cluster.find(self);
   if (member == nullptr && self.role != Role::kClient)
     return bad_input("{}: has no {}", (cluster.folder / Cluster::kFileName).string(), self.name());
   auto tls = HELIO_TRY(TlsContext::create(cluster, self, needed));
   auto transport = std::make_unique<MeshTransport>(loop, cluster, self, std::move(tls));
-  if (member != nullptr) HELIO_TRY(transport->listen(cluster.listen_address(*member)));
+  if (connections != Connections::kWithoutControl) {
+    for (const NodeId peer : standing_peers(cluster, self)) transport->keep_connected(peer);
+  }
+  if (member != nullptr && connections != Connections::kOnlyControl)
+    HELIO_TRY(transport->listen(cluster.listen_address(*member)));
   return transport;
 }
 

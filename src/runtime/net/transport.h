@@ -11,22 +11,27 @@
 
 namespace heliostat {
 
+// A ToR host may share its connections between two threads. Its agent dials, and listens to nobody.
+enum class Connections : std::uint8_t { kAll, kOnlyControl, kWithoutControl };
+
 // Carries one node's messages: encodes and routes them, and lets in only those that decode and that their
 // sender may send. Belongs to its loop's thread.
 class Transport {
  public:
-  // Called from the loop, flush() or serve_bulk(). The last two may be empty.
+  // Called from the loop, flush() or serve_bulk(). The last three may be empty.
   struct Handlers {
     std::function<void(NodeId from, Message message)> message;
     std::function<void(NodeId peer)> disconnected;
     std::function<void()> restart;
     std::function<void(NodeId from, const ProcessUsage& usage)> usage;
+    std::function<NetCounters()> other_counters;  // Of the process's other transport.
   };
 
   // Listens, unless `self` is a client, which takes a credential with the permission. The loop and the
   // cluster outlive the transport.
   static Result<std::unique_ptr<Transport>> create(EventLoop& loop, const Cluster& cluster, NodeId self,
-                                                   Permission needed = Permission::kOperate);
+                                                   Permission needed = Permission::kOperate,
+                                                   Connections connections = Connections::kAll);
   virtual ~Transport() = default;
 
   virtual void send(NodeId to, const Message& message) = 0;

@@ -1,0 +1,1 @@
+heliostat_library(host heliostat_data_plane)

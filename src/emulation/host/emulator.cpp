@@ -1,0 +1,118 @@
+#include "emulation/host/emulator.h"
+
+#include "base/overloaded.h"
+
+namespace heliostat {
+
+Emulator::Emulator(const Site& site, HostId host, const Boot& boot, HostChannel& channel, AgentAccess& agent,
+                   Duration lag)
+    : site_(site),
+      host_(host),
+      channel_(channel),
+      agent_(agent),
+      lag_(lag),
+      links_(site, host, boot.incarnation, ledger_),
+      flows_(site, host, *this),
+      plane_(site, host, boot, links_, flows_, ledger_, events_),
+      early_(site, host, boot.incarnation, *this) {}
+
+bool Emulator::handles(const Message& message) {
+  return std::holds_alternative<Frames>(message) || std::holds_alternative<IngressRequest>(message) ||
+         std::holds_alternative<RecordRequest>(message);
+}
+
+void Emulator::receive(Time now, NodeId from, Message message, Outbox& out) {
+  std::visit(Overloaded{
+                 [&](Frames& frames) {
+                   const SpineId spine(from.index);
+                   if (is_spine(from) && links_.admit(now, spine, frames) && !frames.traffic.empty())
+                     plane_.arrive(now, spine, std::move(frames.traffic), out);
+                 },
+                 [&](IngressRequest& request) {
+                   if (auto* batch = std::get_if<ArrivalBatch>(&request.body))
+                     return early_.add(now, from, std::move(*batch), out);
+                   // A probe leaves at the horizon, by when its circuit was still up.
+                   const bool probes = std::holds_alternative<SendProbe>(request.body);
+                   plane_.serve(probes ? std::min(now, follow_agent()) : now, from, std::move(request), out);
+                 },
+                 [&](RecordRequest& request) { observers_.emplace_back(from, request); },
+                 [](auto&) {},
+             },
+             message);
+}
+
+void Emulator::disconnected(Time /*now*/, NodeId peer) {
+  if (is_spine(peer)) links_.disconnected(SpineId(peer.index));
+  if (peer.role == Role::kClient) plane_.client_left(peer);
+}
+
+Time Emulator::tick(Time now, Outbox& out) {
+  if (links_.sweep(now)) plane_.outages_changed(now);
+  const Time horizon = std::min(now, follow_agent());
+  while (std::optional<EarlyBatches::Due> due = early_.take(horizon)) {
+    longest_lag_ = std::max(longest_lag_, now - due->at);
+    plane_.serve(due->at, due->client, IngressRequest{std::move(due->batch)}, out);
+  }
+  Time next = std::min(plane_.advance(now, horizon), early_.expire(now));
+  if (const Time due = early_.next_due(); due != kNever) next = std::min(next, std::max(due, now) + lag_);
+  next = std::min(next, links_.flush(now, out));
+  std::vector<Event> events = events_.drain();
+  channel_.events.put_all(events);
+  show_queues(now);
+  // After the flush, when no bytes are between the queues and the link accounts.
+  for (const auto& [observer, request] : std::exchange(observers_, {})) answer(now, observer, request, out);
+  return next;
+}
+
+void Emulator::measure(Time now, std::vector<Metric>& metrics) const {
+  links_.measure(metrics);
+  agent_.call(now, [&](Time then, TorAgent& agent) { agent.measure(then, metrics); });
+  // The agent knows only of the demand-aware spines.
+  std::ranges::find(metrics, "tor_unusable_spines", &Metric::name)->value =
+      static_cast<double>(std::ranges::count(links_.outages().spines, true));
+  metrics.push_back(
+      Metric::gauge("tor_held_bytes", "Bytes queued in this host's ToRs", plane_.buffered().value));
+  metrics.push_back(Metric::gauge("tor_emulator_longest_lag_seconds",
+                                  "The most that the emulated queues have been behind",
+                                  in_ms(longest_lag_) / 1000));
+}
+
+void Emulator::read(Time end, std::span<const RateChange> changes) {
+  channel_.reads.put({end, {changes.begin(), changes.end()}});
+  agent_.wake_by(end);
+}
+
+Time Emulator::follow_agent() {
+  const Time horizon = channel_.horizon.load(std::memory_order_acquire);
+  Time newest = horizon;
+  for (const auto& [at, circuit, grant] : channel_.circuits.take()) {
+    grant ? plane_.circuit_up(at, circuit, *grant) : plane_.circuit_down(at, circuit);
+    newest = std::max(newest, at);
+  }
+  return newest;
+}
+
+void Emulator::show_queues(Time now) {
+  if (now < show_queues_at_) return;
+  show_queues_at_ = now + site_.fabric.data_plane.longest_step() / 2;
+  for (TorId tor = site_.layout.first_tor(host_); HostChannel::Queues & queues : channel_.queues) {
+    queues.free_buffer.store(plane_.free_buffer(tor), std::memory_order_relaxed);
+    queues.backlogged.store(plane_.backlogged(tor), std::memory_order_relaxed);
+    tor = tor.next();
+  }
+}
+
+void Emulator::answer(Time now, NodeId observer, const RecordRequest& request, Outbox& out) {
+  Record record;
+  agent_.call(now, [&](Time then, TorAgent& agent) { record = agent.record(then, observer, request); });
+  record.held = plane_.held();
+  links_.describe(record);
+  plane_.describe(request, *record.host);
+  out.send(observer, std::move(record));
+}
+
+bool Emulator::is_spine(NodeId node) const {
+  return node.role == Role::kSwitch && node.index < site_.fabric.spine_count();
+}
+
+}  // namespace heliostat
