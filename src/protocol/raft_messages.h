@@ -72,7 +72,7 @@ constexpr auto enum_names(Verdict) {
 }
 
 // An operator's leave to hold a unanimous election without some replicas.
-struct Waiver {
+struct Override {
   bool given = false;
   ReplicaSet gone;
 };
@@ -81,7 +81,7 @@ struct VoteReply {
   bool trial = false;
   Token asked_in;  // The term of the request.
   Verdict verdict = Verdict::kGranted;
-  Waiver waiver;
+  Override operator_override;
 };
 
 // With no entries, a heartbeat.

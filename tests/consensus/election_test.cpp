@@ -13,6 +13,15 @@ TEST_F(Five, ElectsAtOnceWhenTheLeadersProcessDies) {
   EXPECT_LT(time_until_successor(), 3ms);
 }
 
+TEST_F(Five, ElectsAtOnceThoughTheOthersLearnOfTheDeathAMomentLater) {
+  crash(0);
+  for (const int id : {1, 2, 3, 4}) {
+    with(id, [&](Raft& raft) { raft.peer_disconnected(now(), ReplicaId(0)); });
+    run_for(200us);
+  }
+  EXPECT_LT(time_until_successor(), 2ms);
+}
+
 TEST_F(Five, ElectsAtOnceEvenIfTheDeadLeadersLastMessagesFollowTheHint) {
   hop = 150us;
   propose(0, "a");

@@ -32,10 +32,11 @@ ReplicaSet Ballot::with(Standing standing) const {
   return voters_where([&](const Vote& vote) { return vote.standing == standing; });
 }
 
-Waiver Ballot::waiver() const {
-  Waiver all;
+Override Ballot::all_overrides() const {
+  Override all;
   for (const auto& [id, vote] : votes_) {
-    if (vote.waiver.given && heeds_waivers_) all = {true, all.gone | vote.waiver.gone};
+    if (vote.operator_override.given && heeds_overrides_)
+      all = {true, all.gone | vote.operator_override.gone};
   }
   return all;
 }
@@ -52,7 +53,7 @@ bool Ballot::won_by_majority() const {
 }
 
 bool Ballot::won_unanimously() const {
-  const Waiver leave = waiver();
+  const Override leave = all_overrides();
   const ReplicaSet missing = members_.electorate() - granted() - leave.gone;
   return missing.empty() && !granted().empty() && (leave.given || (objection_.empty() && !too_damaged()));
 }
@@ -65,7 +66,7 @@ Incarnations Ballot::backers() const {
 
 Membership Ballot::members_after(LogIndex first) const {
   if (won_by_majority()) return members_;
-  const ReplicaSet gone = waiver().gone - granted();
+  const ReplicaSet gone = all_overrides().gone - granted();
   Membership after = members_;
   for (const ReplicaId id : granted().ids()) {
     if (votes_.at(id).standing != Standing::kTrusted) after.lineage[id.value] = first;
@@ -77,9 +78,9 @@ Membership Ballot::members_after(LogIndex first) const {
   return after.settled(gone);
 }
 
-// A forced resume replaces any earlier waiver, so the command names those replicas again.
+// A forced resume replaces any earlier one, so the command names those replicas again.
 std::string Ballot::remedy_for_silent(ReplicaSet silent) const {
-  auto gone = (silent | waiver().gone).ids();
+  auto gone = (silent | all_overrides().gone).ids();
   return fmt::format(
       "Start or reconnect {}; if that can never be done, force a resume (`heliostat replica force-resume "
       "{}`), "
@@ -113,7 +114,7 @@ std::string Ballot::explain() const {
         "replica on another disk",
         name_replicas(stalled));
   }
-  if (silent.empty() && !by_majority && !objection_.empty() && !waiver().given) return objection_;
+  if (silent.empty() && !by_majority && !objection_.empty() && !all_overrides().given) return objection_;
   if (silent.empty() || by_majority) return "an election is under way";
 
   const std::string remedy = remedy_for_silent(silent);

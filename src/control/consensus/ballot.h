@@ -20,7 +20,7 @@ class Ballot {
     Verdict verdict = Verdict::kGranted;
     Standing standing = Standing::kRestarted;
     Incarnation voter;
-    Waiver waiver;
+    Override operator_override;
     Time at;
   };
 
@@ -28,14 +28,14 @@ class Ballot {
   Ballot(Membership members, Standing candidate, std::string objection)
       : members_(members), candidate_(candidate), objection_(std::move(objection)) {}
 
-  void disregard_waivers() { heeds_waivers_ = false; }
+  void disregard_overrides() { heeds_overrides_ = false; }
   void record(ReplicaId from, const Vote& vote) { votes_[from] = vote; }
   void forget_before(Time time);
 
   [[nodiscard]] bool won() const { return won_by_majority() || won_unanimously(); }
   [[nodiscard]] bool won_by_majority() const;
   // Whether a win rests on an operator's leave, and so must start a generation.
-  [[nodiscard]] bool forced() const { return !won_by_majority() && waiver().given; }
+  [[nodiscard]] bool forced() const { return !won_by_majority() && all_overrides().given; }
   // The incarnation of each voter that granted its vote, and 0 for the rest.
   [[nodiscard]] Incarnations backers() const;
   // The winner's first entry, at index `first`. It drops any voters that the winner had to do without, and
@@ -49,7 +49,7 @@ class Ballot {
   [[nodiscard]] ReplicaSet voters_where(Test test) const;
   [[nodiscard]] ReplicaSet granted() const;
   [[nodiscard]] ReplicaSet with(Standing standing) const;
-  [[nodiscard]] Waiver waiver() const;
+  [[nodiscard]] Override all_overrides() const;
   [[nodiscard]] bool too_damaged() const;
   [[nodiscard]] bool won_unanimously() const;
   [[nodiscard]] std::string remedy_for_silent(ReplicaSet silent) const;
@@ -57,7 +57,7 @@ class Ballot {
   Membership members_;
   Standing candidate_;
   std::string objection_;
-  bool heeds_waivers_ = true;
+  bool heeds_overrides_ = true;
   std::map<ReplicaId, Vote> votes_;
 };
 

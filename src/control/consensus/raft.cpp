@@ -112,8 +112,8 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
                    if (for_this_boot_and_term) on_vote_reply(from, message, reply);
                  },
                  [&](const AppendReply& reply) {
-                   if (for_this_boot_and_term && leadership_)
-                     leadership_->hear(pacer_.now(), from, message, reply, log_);
+                   if (for_this_boot_and_term && leader_state_)
+                     leader_state_->hear(pacer_.now(), from, message, reply, log_);
                  },
              },
              message.body);
@@ -137,7 +137,7 @@ void Raft::disk_done(Time now, const DiskDone& done) {
 
 void Raft::peer_disconnected(Time now, ReplicaId peer) {
   pacer_.advance(now);
-  if (leadership_ || leader() != peer) return;
+  if (leader_state_ || leader() != peer) return;
   pacer_.gauge().forget_leader();
   following_->lost = true;
   following_->disconnected_at = pacer_.now();
@@ -147,7 +147,7 @@ void Raft::peer_disconnected(Time now, ReplicaId peer) {
 
 void Raft::observe_term(Token token) {
   if (token <= term_) return;
-  if (leadership_) step_down(fmt::format("term {} has begun", term_count(token)));
+  if (leader_state_) step_down(fmt::format("term {} has begun", term_count(token)));
   enter_term(token);
 }
 
@@ -164,11 +164,11 @@ void Raft::enter_term(Token term) {
 Time Raft::tick(Time now, StateMachine& machine) {
   if (failure_) return kNever;
   pacer_.advance(now);
-  if (!leadership_) campaign();
-  if (leadership_) lead();
+  if (!leader_state_) campaign();
+  if (leader_state_) lead();
   apply(machine);
   if (failure_) return kNever;
-  if (leadership_ || trial_) return pacer_.real_time_to_wake(broadcast_at_);
+  if (leader_state_ || trial_) return pacer_.real_time_to_wake(broadcast_at_);
   return pacer_.real_time_to_wake(election_ ? std::min(broadcast_at_, campaign_at_) : campaign_at_);
 }
 
@@ -188,7 +188,7 @@ void Raft::compact(const StateMachine& machine) {
 
 RaftOutput Raft::take_output() {
   if (!failure_) {
-    if (leadership_) replicate();
+    if (leader_state_) replicate();
     if (following_) acknowledge();
     flush_storage();
     update_memo();
@@ -223,14 +223,14 @@ void Raft::send(ReplicaId to, Incarnation receiver, RaftMessage::Body body) {
 
 void Raft::fail(std::string why) {
   failure_ = Error{.message = std::move(why)};
-  leadership_.reset();
+  leader_state_.reset();
   following_.reset();
   out_.messages.clear();
   out_.disk.clear();
 }
 
 std::optional<ReplicaId> Raft::leader() const {
-  if (leadership_) return self_;
+  if (leader_state_) return self_;
   if (following_ && !following_->lost) return following_->leader;
   return std::nullopt;
 }
@@ -256,7 +256,7 @@ std::vector<MemberView> Raft::members() const {
 
 std::string Raft::why_unavailable() const {
   if (failure_) return fmt::format("this replica has stopped: {}", failure_->message);
-  if (leadership_ && !leading())
+  if (leader_state_ && !leading())
     return "this replica was just elected, and waits for the voters to store its log";
   if (leader()) return "";
   if (disk_stalled())
@@ -267,7 +267,7 @@ std::string Raft::why_unavailable() const {
     if (peer(id).contradicted_at >= pacer_.recently()) strangers.add(id);
   }
   if (!strangers.empty()) return why_strangers(strangers);
-  if (left_behind() && !waiver_.given) return objection_to_unanimity();
+  if (left_behind() && !override_.given) return objection_to_unanimity();
   if (!may_campaign())
     return "this replica is not a voter and hears no leader: ask a voter, or add this one as a member";
   if (storage_.durable_term() < term_) return "an election is waiting for this replica's disk";

@@ -23,7 +23,7 @@
 #include "base/disk.h"
 #include "control/consensus/applier.h"
 #include "control/consensus/ballot.h"
-#include "control/consensus/leadership.h"
+#include "control/consensus/leader_state.h"
 #include "control/consensus/memo.h"
 #include "control/consensus/pacer.h"
 #include "control/consensus/state_machine.h"
@@ -88,7 +88,7 @@ class Raft {
   // For a replica that is about to be stopped. It stands in no more elections, and if it leads, hands over to
   // the follower that is furthest on. retired() turns true once no successor needs its vote.
   void retire();
-  [[nodiscard]] bool retired() const { return retiring_ && !leadership_ && !(handed_over_ && !following_); }
+  [[nodiscard]] bool retired() const { return retiring_ && !leader_state_ && !(handed_over_ && !following_); }
 
   // The read barrier. Requires leading(). confirmed() turns true once a majority has accepted this leader
   // after the ticket was taken, which costs one round trip and no sync. It is false in any other term.
@@ -240,7 +240,7 @@ class Raft {
   std::optional<Following> following_;
   std::optional<Ballot> trial_;
   std::optional<Ballot> election_;
-  std::optional<Leadership> leadership_;
+  std::optional<LeaderState> leader_state_;
 
   Incarnations electorate_{};  // As last heard before election_ began.
   std::optional<ReplicaId> last_leader_;
@@ -250,7 +250,7 @@ class Raft {
 
   Time rival_heard_at_ = kLongAgo;  // Of one that outranks us.
   Time stand_by_ = kNever;          // When a trial that has passed waits for it no longer.
-  Waiver waiver_;
+  Override override_;
 
   Pacer pacer_;  // The times below are on its clock.
   Time campaign_at_;

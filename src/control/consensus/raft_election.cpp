@@ -8,7 +8,7 @@ namespace heliostat {
 bool Raft::may_campaign() const { return log_.voters_from(commit_).has(self_); }
 
 Ballot::Vote Raft::own_vote() const {
-  return {disk_stalled() ? Verdict::kDiskStalled : Verdict::kGranted, standing(), incarnation_, waiver_,
+  return {disk_stalled() ? Verdict::kDiskStalled : Verdict::kGranted, standing(), incarnation_, override_,
           pacer_.now()};
 }
 
@@ -36,7 +36,7 @@ void Raft::wait_for_turn(Duration delay) {
 
 void Raft::campaign() {
   if (vote_ && vote_->owed && storage_.durable_term() == term_) cast_vote();
-  if (leadership_) return;
+  if (leader_state_) return;
   if (!trial_ && pacer_.now() >= campaign_at_) {
     if (following_) following_->lost = true;
     if (may_campaign() && !retiring_ && storage_.durable_term() == term_) {
@@ -59,7 +59,9 @@ void Raft::ask_for_votes() {
   const bool invited = following_ && following_->resigned;
   for (const ReplicaId id : (log_.members().electorate() - ReplicaSet::of(self_)).ids())
     send(id, peers_[id.value].incarnation, VoteRequest{trial_.has_value(), log_.last(), invited});
-  broadcast_at_ = pacer_.now() + pacer_.heartbeat();
+  // A dying process closes its connections one by one, so a voter that still has a leader soon will not.
+  const bool leader_just_died = following_ && pacer_.now() < following_->disconnected_at + pacer_.heartbeat();
+  broadcast_at_ = pacer_.now() + pacer_.heartbeat() / (leader_just_died ? 8 : 1);
 }
 
 Verdict Raft::judge(ReplicaId from, Token term, const VoteRequest& request) const {
@@ -67,7 +69,7 @@ Verdict Raft::judge(ReplicaId from, Token term, const VoteRequest& request) cons
   if (disk_stalled()) return Verdict::kDiskStalled;
   if (request.trial) {
     const bool loyal = !request.invited && pacer_.now() < loyal_until_;
-    if (leadership_ || (leader() && loyal)) return Verdict::kHasLeader;
+    if (leader_state_ || (leader() && loyal)) return Verdict::kHasLeader;
     if (vote_ && (vote_->owed || loyal)) return Verdict::kTermTaken;
   } else if (following_ || (vote_ && vote_->candidate != from)) {
     // Knowing a term's leader stands in for any vote in it that an earlier incarnation cast.
@@ -86,7 +88,7 @@ void Raft::on_vote_request(ReplicaId from, const RaftMessage& message, const Vot
   if (verdict == Verdict::kGranted && request.invited) pacer_.gauge().forget_leader();
   if (verdict == Verdict::kGranted && !message.disk_stalled)
     make_way_for(from, message.standing, request.last);
-  send(from, message.sender, VoteReply{request.trial, message.term, verdict, waiver_});
+  send(from, message.sender, VoteReply{request.trial, message.term, verdict, override_});
 }
 
 // Only once for each lost leader or term, or a rival that can send but not hear would hold everyone back.
@@ -121,7 +123,7 @@ void Raft::cast_vote() {
     count_votes();
   } else if (vote_->candidate != self_ && !following_) {
     wait_for_turn(pacer_.patience());
-    send(vote_->candidate, vote_->incarnation, VoteReply{false, term_, Verdict::kGranted, waiver_});
+    send(vote_->candidate, vote_->incarnation, VoteReply{false, term_, Verdict::kGranted, override_});
   }
 }
 
@@ -133,7 +135,8 @@ void Raft::on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteR
   // could have voted in a later term, after the other voters answered, and nobody would report that term.
   const bool up_throughout = message.sender == electorate_[from.value];
   if (!reply.trial && message.standing != Standing::kTrusted && !up_throughout) return;
-  ballot->record(from, {reply.verdict, message.standing, message.sender, reply.waiver, pacer_.now()});
+  ballot->record(from,
+                 {reply.verdict, message.standing, message.sender, reply.operator_override, pacer_.now()});
   count_votes();
 }
 
@@ -146,7 +149,7 @@ void Raft::count_votes() {
   enter_term(forced ? start_generation(term_, self_, pacer_.draw()) : term_.next());
   vote_ = Vote{self_, incarnation_, true};
   election_ = new_ballot();
-  if (!forced) election_->disregard_waivers();
+  if (!forced) election_->disregard_overrides();
   wait_for_turn(pacer_.loyalty());
   ask_for_votes();
 }
@@ -157,18 +160,19 @@ Result<> Raft::force_resume(const std::vector<ReplicaId>& gone, Token above) {
   if (!may_campaign()) return failed("this replica is not a voter: ask one that is");
   if (forced_resumes(std::max(term_, above)) >= kMostForcedResumes)
     return failed("a cluster can be forced to resume at most {} times", kMostForcedResumes);
-  Waiver waiver{.given = true};
+  Override operator_override{.given = true};
   for (const ReplicaId id : gone) {
     if (!IdLimits::allows(id) || !log_.members().all().has(id))
       return bad_input("replica {} is not a member", id);
     if (peer(id).heard_at >= pacer_.recently()) {
       return failed("replica {} is not gone: it has just been heard from", id);
     }
-    waiver.gone.add(id);
+    operator_override.gone.add(id);
   }
   observe_term(above);
-  waiver_ = waiver;
-  note("an operator forced a resume" + (gone.empty() ? "" : " without " + name_replicas(waiver.gone)));
+  override_ = operator_override;
+  note("an operator forced a resume" +
+       (gone.empty() ? "" : " without " + name_replicas(operator_override.gone)));
   return {};
 }
 

@@ -16,7 +16,7 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
     send(from, message.sender, AppendReply{.rejected = true});  // Tells it of the newer term.
     return false;
   }
-  if (leadership_ || (following_ && following_->incarnation != message.sender)) {
+  if (leader_state_ || (following_ && following_->incarnation != message.sender)) {
     // Only the loss of most disks can give one term two leaders. Neither may go on in it.
     observe_term(term_.next());
     return false;
@@ -32,7 +32,7 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
   last_leader_ = from;
   election_.reset();
   made_way_ = false;
-  waiver_ = {};
+  override_ = {};
   pacer_.leader_is_working();
   grace = std::clamp(grace, Duration::zero(), kMostGrace);
   pacer_.gauge().await(from, pacer_.now() + grace);

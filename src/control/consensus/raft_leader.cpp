@@ -15,11 +15,11 @@ constexpr Duration kGracePerByte = 10ns;
 void Raft::take_office(const Ballot& ballot) {
   const bool unanimous = !ballot.won_by_majority();
   log_.append({term_, ballot.members_after(log_.last().index + 1)});
-  leadership_.emplace(self_, log_, unanimous ? ballot.backers() : Incarnations{}, pacer_.now());
+  leader_state_.emplace(self_, log_, unanimous ? ballot.backers() : Incarnations{}, pacer_.now());
   note(fmt::format("elected in term {}{}", term_count(term_), unanimous ? ", unanimously" : ""));
   trial_.reset();
   election_.reset();
-  waiver_ = {};
+  override_ = {};
   last_leader_ = self_;
   pacer_.gauge().forget_leader();
   broadcast_at_ = pacer_.now() + pacer_.heartbeat();
@@ -31,8 +31,8 @@ void Raft::retire() { retiring_ = true; }
 // one.
 void Raft::hand_over(std::string_view why) {
   const std::optional<ReplicaId> successor =
-      leadership_->best_follower(log_.members().voters, pacer_.recently());
-  leadership_->start_round();
+      leader_state_->best_follower(log_.members().voters, pacer_.recently());
+  leader_state_->start_round();
   replicate();
   for (auto& [to, message] : out_.messages) {
     if (auto* append = std::get_if<Append>(&message.body)) append->take_over = to == successor;
@@ -43,15 +43,15 @@ void Raft::hand_over(std::string_view why) {
 
 void Raft::step_down(std::string_view why) {
   note(fmt::format("no longer leading term {}: {}", term_count(term_), why));
-  leadership_.reset();
+  leader_state_.reset();
   wait_for_turn(pacer_.patience());
 }
 
 void Raft::lead() {
-  commit_ = std::max(commit_, leadership_->committed(log_.members(), storage_.durable_index()));
-  if (!trusted() && commit_ >= leadership_->first_index())
-    become_trusted(leadership_->first_index(), log_.members().lineage[self_.value]);
-  if (pacer_.now() >= grace_until_ && !leadership_->has_quorum(log_.members(), pacer_.recently())) {
+  commit_ = std::max(commit_, leader_state_->committed(log_.members(), storage_.durable_index()));
+  if (!trusted() && commit_ >= leader_state_->first_index())
+    become_trusted(leader_state_->first_index(), log_.members().lineage[self_.value]);
+  if (pacer_.now() >= grace_until_ && !leader_state_->has_quorum(log_.members(), pacer_.recently())) {
     return step_down("a majority of trusted replicas with working disks no longer answers");
   }
   if (commit_ >= log_.members_index() && !log_.members().electorate().has(self_)) {
@@ -65,7 +65,7 @@ void Raft::lead() {
     promote_learner();
   }
   if (pacer_.now() >= broadcast_at_) {
-    leadership_->start_round();
+    leader_state_->start_round();
     broadcast_at_ = pacer_.now() + pacer_.heartbeat();
   }
 }
@@ -74,7 +74,7 @@ void Raft::lead() {
 // now.
 bool Raft::announce_snapshot() {
   const Duration cost = static_cast<std::int64_t>(storage_.snapshot().state.bytes) * kGracePerByte;
-  const auto waits = [&](ReplicaId id) { return leadership_->needs_snapshot(id); };
+  const auto waits = [&](ReplicaId id) { return leader_state_->needs_snapshot(id); };
   if (cost <= 4 * pacer_.heartbeat() || grace_until_ >= pacer_.now() + cost ||
       std::ranges::none_of(id_range<ReplicaId>(0, kMaxReplicas), waits))
     return false;
@@ -92,12 +92,12 @@ void Raft::replicate() {
   const Membership committed = same_generation ? log_.members_at(commit_) : log_.members();
   const ReplicaSet audience = log_.members().all() | committed.all() | committed.unaware;
   for (const ReplicaId id : (audience - ReplicaSet::of(self_)).ids()) {
-    const Incarnation receiver = leadership_->incarnation(id);
-    if (leadership_->needs_snapshot(id) && !snapshot_waits) {
+    const Incarnation receiver = leader_state_->incarnation(id);
+    if (leader_state_->needs_snapshot(id) && !snapshot_waits) {
       send(id, receiver, storage_.snapshot().encoded());
-      leadership_->sent_snapshot(id, storage_.snapshot().last.index);
+      leader_state_->sent_snapshot(id, storage_.snapshot().last.index);
     }
-    if (std::optional<Append> append = leadership_->next_append(id, log_, commit_)) {
+    if (std::optional<Append> append = leader_state_->next_append(id, log_, commit_)) {
       append->grace = grace;
       append->wary_for = pacer_.gauge().wary_for(pacer_.now());
       send(id, receiver, *std::move(append));
@@ -105,7 +105,7 @@ void Raft::replicate() {
   }
 }
 
-bool Raft::leading() const { return leadership_ && applier_.applied() >= leadership_->first_index(); }
+bool Raft::leading() const { return leader_state_ && applier_.applied() >= leader_state_->first_index(); }
 
 LogIndex Raft::propose(std::string payload) {
   HELIO_CHECK(leading());
@@ -115,18 +115,19 @@ LogIndex Raft::propose(std::string payload) {
 }
 
 void Raft::expect_pause(Duration pause) {
-  if (!leadership_) return;
+  if (!leader_state_) return;
   grace_until_ = std::max(grace_until_, pacer_.now() + pause);
-  leadership_->start_round();
+  leader_state_->start_round();
 }
 
 Raft::Ticket Raft::request_confirmation() {
   HELIO_CHECK(leading());
-  return {term_, leadership_->start_round()};
+  return {term_, leader_state_->start_round()};
 }
 
 bool Raft::confirmed(Ticket ticket) const {
-  return leadership_ && ticket.term == term_ && leadership_->confirmed_round(log_.members()) >= ticket.round;
+  return leader_state_ && ticket.term == term_ &&
+         leader_state_->confirmed_round(log_.members()) >= ticket.round;
 }
 
 }  // namespace heliostat

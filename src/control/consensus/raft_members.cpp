@@ -65,7 +65,7 @@ void Raft::promote_learner() {
   if (!members.may_grow() || members.voters.size() >= members.most_voters()) return;
   for (const ReplicaId id : members.learners.ids()) {
     const Membership grown = members.with_voters(members.voters | ReplicaSet::of(id));
-    if (leadership_->caught_up(id, log_) && change_members(grown)) return;
+    if (leader_state_->caught_up(id, log_) && change_members(grown)) return;
   }
 }
 
@@ -76,7 +76,7 @@ Result<> Raft::change_members(Membership members) {
   if (!committed.former.empty() || committed.voters != before.voters || committed.learners != before.learners)
     return failed("another change of members has not committed yet: try again");
   if (members.voters != before.voters) members.former = before.voters;
-  const ReplicaSet sound = leadership_->sound(pacer_.recently());
+  const ReplicaSet sound = leader_state_->sound(pacer_.recently());
   if (!members.has_majority(sound)) {
     return failed("that would leave no working majority: first bring back {}",
                   name_replicas(members.electorate() - sound));
@@ -92,7 +92,7 @@ void Raft::settle_members() {
   const Membership members = log_.members();
   if ((members.former | members.unaware).empty() || commit_ < log_.members_index()) return;
   const Membership next =
-      members.settled(leadership_->holders(log_.members_index(), storage_.durable_index()));
+      members.settled(leader_state_->holders(log_.members_index(), storage_.durable_index()));
   if (next != members) log_.append({term_, next});
 }
 

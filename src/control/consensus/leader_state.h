@@ -10,11 +10,11 @@
 
 namespace heliostat {
 
-class Leadership {
+class LeaderState {
  public:
   // The last entry of `log` opens the term. After a unanimous election, no trusted majority exists to commit
   // it. It commits once all the `founders` have stored it, and admits them.
-  Leadership(ReplicaId self, const RaftLog& log, const Incarnations& founders, Time now);
+  LeaderState(ReplicaId self, const RaftLog& log, const Incarnations& founders, Time now);
 
   // May append an entry to admit the sender.
   void hear(Time now, ReplicaId from, const RaftMessage& message, const AppendReply& reply, RaftLog& log);

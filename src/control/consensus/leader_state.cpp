@@ -1,4 +1,4 @@
-#include "control/consensus/leadership.h"
+#include "control/consensus/leader_state.h"
 
 #include <algorithm>
 #include <functional>
@@ -12,7 +12,7 @@ constexpr std::size_t kWindowBytes = 2 << 20;
 
 }  // namespace
 
-Leadership::Leadership(ReplicaId self, const RaftLog& log, const Incarnations& founders, Time now)
+LeaderState::LeaderState(ReplicaId self, const RaftLog& log, const Incarnations& founders, Time now)
     : self_(self), first_(log.last().index), elected_at_(now) {
   for (Follower& follower : followers_) follower.resume_after(first_ - 1);
   const Membership members = log.members();
@@ -27,19 +27,19 @@ Leadership::Leadership(ReplicaId self, const RaftLog& log, const Incarnations& f
   }
 }
 
-LogIndex Leadership::append_admission(ReplicaId id, const RaftMessage& message, RaftLog& log) {
+LogIndex LeaderState::append_admission(ReplicaId id, const RaftMessage& message, RaftLog& log) {
   Membership members = log.members();
   members.lineage[id.value] = log.last().index + 1;
   return log.append({message.term, members});
 }
 
-void Leadership::Follower::resume_after(LogIndex index) {
+void LeaderState::Follower::resume_after(LogIndex index) {
   sent = resumed_after = index;
   ++attempt;
 }
 
-void Leadership::hear(Time now, ReplicaId from, const RaftMessage& message, const AppendReply& reply,
-                      RaftLog& log) {
+void LeaderState::hear(Time now, ReplicaId from, const RaftMessage& message, const AppendReply& reply,
+                       RaftLog& log) {
   if (reply.stored > log.last().index || reply.round > round_) return;
   Follower& follower = followers_[from.value];
   Boot& boot = follower.boot;
@@ -64,12 +64,12 @@ void Leadership::hear(Time now, ReplicaId from, const RaftMessage& message, cons
   }
 }
 
-void Leadership::sent_snapshot(ReplicaId to, LogIndex index) {
+void LeaderState::sent_snapshot(ReplicaId to, LogIndex index) {
   followers_[to.value].needs_snapshot = false;
   followers_[to.value].resume_after(index);
 }
 
-std::optional<Append> Leadership::next_append(ReplicaId to, const RaftLog& log, LogIndex commit) {
+std::optional<Append> LeaderState::next_append(ReplicaId to, const RaftLog& log, LogIndex commit) {
   Follower& follower = followers_[to.value];
   const Boot& boot = follower.boot;
   // One that has fallen off the log gets heartbeats, and a snapshot only when it answers them.
@@ -89,12 +89,12 @@ std::optional<Append> Leadership::next_append(ReplicaId to, const RaftLog& log, 
                 .lineage = boot.lineage};
 }
 
-std::uint64_t Leadership::agreed(Membership members, std::uint64_t own, std::uint64_t Boot::* field) const {
+std::uint64_t LeaderState::agreed(Membership members, std::uint64_t own, std::uint64_t Boot::* field) const {
   const std::uint64_t value = agreed(members.voters, own, field);
   return members.former.empty() ? value : std::min(value, agreed(members.former, own, field));
 }
 
-std::uint64_t Leadership::agreed(ReplicaSet voters, std::uint64_t own, std::uint64_t Boot::* field) const {
+std::uint64_t LeaderState::agreed(ReplicaSet voters, std::uint64_t own, std::uint64_t Boot::* field) const {
   std::array<std::uint64_t, kMaxReplicas> values{};
   for (const ReplicaId id : voters.ids()) {
     const Boot& boot = followers_[id.value].boot;
@@ -108,7 +108,7 @@ std::uint64_t Leadership::agreed(ReplicaSet voters, std::uint64_t own, std::uint
   return values[voters.majority() - 1];
 }
 
-LogIndex Leadership::committed(Membership members, LogIndex own_durable) {
+LogIndex LeaderState::committed(Membership members, LogIndex own_durable) {
   for (const ReplicaId id : awaited_.ids()) {
     // Only the boot that voted will do. A later one may have forgotten a later term.
     const Boot& boot = followers_[id.value].boot;
@@ -122,11 +122,11 @@ LogIndex Leadership::committed(Membership members, LogIndex own_durable) {
   return stored >= first_ ? stored : 0;
 }
 
-std::uint64_t Leadership::confirmed_round(Membership members) const {
+std::uint64_t LeaderState::confirmed_round(Membership members) const {
   return agreed(members, round_, &Boot::round);
 }
 
-ReplicaSet Leadership::sound(Time since) const {
+ReplicaSet LeaderState::sound(Time since) const {
   ReplicaSet set = ReplicaSet::of(self_);
   for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) {
     const Boot& boot = followers_[id.value].boot;
@@ -135,7 +135,7 @@ ReplicaSet Leadership::sound(Time since) const {
   return set;
 }
 
-ReplicaSet Leadership::holders(LogIndex index, LogIndex own_durable) const {
+ReplicaSet LeaderState::holders(LogIndex index, LogIndex own_durable) const {
   ReplicaSet set;
   for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) {
     if ((id == self_ ? own_durable : followers_[id.value].boot.stored) >= index) set.add(id);
@@ -143,7 +143,7 @@ ReplicaSet Leadership::holders(LogIndex index, LogIndex own_durable) const {
   return set;
 }
 
-bool Leadership::has_quorum(Membership members, Time since) const {
+bool LeaderState::has_quorum(Membership members, Time since) const {
   const ReplicaSet heard = sound(since);
   // Once an awaited voter has booted again, nothing can commit in this term.
   const auto may_yet_store = [&](ReplicaId id) {
@@ -153,7 +153,7 @@ bool Leadership::has_quorum(Membership members, Time since) const {
          (members.has_majority(heard) && std::ranges::all_of(awaited_.ids(), may_yet_store));
 }
 
-std::optional<ReplicaId> Leadership::best_follower(ReplicaSet among, Time since) const {
+std::optional<ReplicaId> LeaderState::best_follower(ReplicaSet among, Time since) const {
   const auto rank = [&](ReplicaId id) {
     const Boot& boot = followers_[id.value].boot;
     return std::pair(boot.round, boot.stored);
@@ -165,7 +165,7 @@ std::optional<ReplicaId> Leadership::best_follower(ReplicaSet among, Time since)
   return best;
 }
 
-bool Leadership::caught_up(ReplicaId id, const RaftLog& log) const {
+bool LeaderState::caught_up(ReplicaId id, const RaftLog& log) const {
   const Boot& boot = followers_[id.value].boot;
   return boot.trusted && boot.stored >= std::max(log.base().index, log.members_index()) &&
          log.bytes_between(boot.stored, log.last().index) <= kWindowBytes;
