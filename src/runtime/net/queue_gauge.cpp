@@ -1,6 +1,7 @@
 #include "runtime/net/queue_gauge.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace heliostat {
 namespace {
