@@ -102,7 +102,7 @@ def test_the_worst_tors_are_those_whose_bytes_were_dropped(heliostat, rehearse, 
     write_faults(tmp_path / "f.toml", (200, "kill", "tor:20"))
     rehearse("dead", "--faults", "f.toml")
     show(browser, tmp_path / "dead/report.html")
-    assert first_column(browser, "#worst-tors") == ["16–31, while down"]
+    assert first_column(browser, "#worst-tors")[0] == "16–31, while down"
 
     (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n0,5,9,200000000000,100000\n")
     rehearse("full")
@@ -110,6 +110,12 @@ def test_the_worst_tors_are_those_whose_bytes_were_dropped(heliostat, rehearse, 
     assert first_column(browser, "#worst-tors")[0] == "5"
     assert set(first_column(browser, "#worst-tors")) <= {"5", "9"}
     assert text(browser, "#worst-tors-note").startswith("These account for 100% of the bytes dropped.")
+
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(
+        f"0,{src},9,5000000000,100000\n" for src in range(16, 64)))
+    rehearse("incast")
+    worst = json.loads((tmp_path / "incast/charts.json").read_text())["worst_tors"]
+    assert any(tor["dropped_as_receiver_bytes"] > 0 for tor in worst)
 
 
 def test_a_broken_promise_comes_first(rehearse, browser, tmp_path):

@@ -30,6 +30,7 @@ void HostTally::take(HostId host, const HostRecord& record, bool is_baseline) {
     Tor& tor = tors_[TorId(layout_.first_tor(host).value + i)];
     tor.accepted += now.accepted - last.tors[i].accepted;
     tor.dropped += now.dropped - last.tors[i].dropped;
+    tor.dropped_as_receiver += now.dropped_as_receiver - last.tors[i].dropped_as_receiver;
     // A peak that has not risen may date from before the run.
     if (now.peak_buffer > last.tors[i].peak_buffer)
       tor.peak_buffer = std::max(tor.peak_buffer, now.peak_buffer);
@@ -64,6 +65,7 @@ Json HostTally::worst_tors() const {
     rows.push_back({{"tor", id.value},
                     {"accepted_bytes", tors_[id].accepted.value},
                     {"dropped_bytes", tors_[id].dropped.value},
+                    {"dropped_as_receiver_bytes", tors_[id].dropped_as_receiver.value},
                     {"peak_buffer_bytes", tors_[id].peak_buffer.value}});
   }
   return rows;

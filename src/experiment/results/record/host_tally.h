@@ -35,6 +35,7 @@ class HostTally {
   struct Tor {
     Bytes accepted;
     Bytes dropped;
+    Bytes dropped_as_receiver;
     Bytes peak_buffer;
   };
 
