@@ -7,7 +7,9 @@
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kMostPerRecord = 1 << 13;  // In small events: one short reply.
+// In small events. Making a reply holds up the node's other work.
+constexpr std::size_t kMostPerRecord = 1 << 13;
+constexpr std::size_t kMostPerShortRecord = 1 << 10;
 // Without this, a quiet node's memory would rise for hours before it met the limit on weight.
 constexpr std::size_t kSecondsKept = 60;
 constexpr std::size_t kMostReaders = 16;
@@ -87,7 +89,8 @@ void EventLog::fill(const RecordRequest& request, Record& record) const {
     while (next < end && time_of(events_[end - 1 - first_]) > record.as_of - request.known->patience) --end;
   }
   record.first_event = next;
-  for (std::size_t taken = 0; next < end && taken < kMostPerRecord; ++next) {
+  const std::size_t most = request.short_reply ? kMostPerShortRecord : kMostPerRecord;
+  for (std::size_t taken = 0; next < end && taken < most; ++next) {
     record.events.push_back(events_[next - first_]);
     taken += weight(record.events.back());
   }

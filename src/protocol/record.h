@@ -120,11 +120,13 @@ struct RecordRequest {
   Incarnation incarnation;  // To which `next_event` refers. For any other, events start at the oldest kept.
   std::uint64_t next_event = 0;
   bool details = false;
+  bool circuits = true;  // Whether the details include every lit circuit.
   bool events = true;
   std::optional<KnownStages> known;  // Without it, a switch sends no events.
   std::optional<Time> asked_at;      // By the observer's clock.
   bool skip_history = false;         // If the incarnation is another, events start at the newest.
   std::uint64_t feed = 0;            // The replay that the observer records.
+  bool short_reply = false;          // The observer is near, and will soon ask for the rest.
 };
 
 // One consistent snapshot.

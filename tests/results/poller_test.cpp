@@ -32,6 +32,7 @@ class PollerTest : public testing::Test {
   void answer(const RecordRequest& request) {
     Record record{.incarnation = boot, .as_of = now + delay / 2 + clock_ahead};
     log.fill(request, record);
+    circuit_lists += request.details && request.circuits ? 1 : 0;
     events_sent += record.events.size();
     if (!record.events.empty() && std::exchange(lose_next, false)) return;
     link_free_at = std::max(link_free_at, now) + each_event * std::ssize(record.events);
@@ -57,6 +58,7 @@ class PollerTest : public testing::Test {
   bool lose_next = false;
   Time link_free_at;
   std::deque<std::pair<Time, Record>> replies;
+  int circuit_lists = 0;
   std::size_t events_sent = 0;
   std::size_t events_read = 0;
 };
@@ -83,6 +85,14 @@ TEST_F(PollerTest, DoesNotFetchWhatHappenedBeforeItCame) {
   add_events(1000);
   run_for(100ms);
   EXPECT_EQ(events_sent, 1);
+}
+
+TEST_F(PollerTest, AsksEachBootForItsCircuitsOnce) {
+  run_for(3s);
+  EXPECT_EQ(circuit_lists, 1);
+  boot = Incarnation(2);
+  run_for(3s);
+  EXPECT_EQ(circuit_lists, 2);
 }
 
 TEST_F(PollerTest, ALateReplyIsNotTimedAgainstALaterRequest) {

@@ -95,7 +95,7 @@ Record TorAgent::record(Time now, NodeId observer, const RecordRequest& request)
                                    .retargets = circuits_.retargets()}};
   record.ready = record.host->unusable_spines.empty() && reporter_.connected();
   record.faults = driver_->faults();
-  if (request.details) record.host->lit = circuits_.lit();
+  if (request.details && request.circuits) record.host->lit = circuits_.lit();
   events_.fill(request, record);
   if (request.events && request.feed != 0) events_.keep_for(observer, now, record.first_event);
   return record;

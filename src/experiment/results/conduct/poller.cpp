@@ -13,6 +13,8 @@ constexpr std::int64_t kPhases = 10;
 constexpr Duration kSoonestProbe = 100ms;
 constexpr Duration kLatestProbe = 1s;
 constexpr Duration kDetailsPeriod = 1s;
+constexpr int kPeriodsPerSwitchPoll = 5;  // Switches are most of the nodes, and seldom have news.
+constexpr Duration kNearRoundTrip = 1ms;
 constexpr int kIdlePollsBeforeRest = 25;
 constexpr int kPeriodsOfRest = 20;
 
@@ -60,10 +62,13 @@ void Poller::ask(Time now, Target& target, Outbox& out) {
   RecordRequest request{.incarnation = target.incarnation,
                         .next_event = target.next_event,
                         .details = !is_probe && wants_details(now, target),
+                        .circuits = !target.circuits_known,
                         .events = !is_probe,
                         .asked_at = now,
                         .skip_history = !heard && !start_,
-                        .feed = start_ ? feed_starting_at(*start_) : 0};
+                        .feed = start_ ? feed_starting_at(*start_) : 0,
+                        .short_reply = !may_rest_ && target.round_trip < kNearRoundTrip};
+  if (!is_probe) target.asked_for_circuits = request.details && request.circuits;
   if (target.id.role == Role::kSwitch || (target.id.role == Role::kController && !target.leading))
     request.known = stages_.known(now, !closely_);
   out.send(target.id, request);
@@ -122,6 +127,8 @@ std::optional<Arrival> Poller::receive(Time now, NodeId from, Record& record) {
   if (std::chrono::abs(target->clock_ahead) > target->round_trip / 2)
     arrival.clock_ahead = target->clock_ahead;
   if (arrival.events_lost > 0) target->details_due = now;
+  if (arrival.events_lost > 0 || arrival.first_of_incarnation) target->circuits_known = false;
+  target->circuits_known |= target->asked_for_circuits && !record.more_events;
   if (record.more_events) {
     plan(*target, now);
   } else {
@@ -158,7 +165,9 @@ void Poller::plan_next(Time now, Target& target) {
   // Traffic that came to a resting host would enter the time series late, and all at once.
   const bool rests =
       may_rest_ && !closely_ && target.id.role != Role::kTor && target.idle_polls == kIdlePollsBeforeRest;
-  plan(target, next_multiple(now, rests ? period_ * kPeriodsOfRest : period_, target.phase));
+  const bool slow = target.id.role == Role::kSwitch && !closely_ && now >= start_.value_or(kNever);
+  const int periods = rests ? kPeriodsOfRest : slow ? kPeriodsPerSwitchPoll : 1;
+  plan(target, next_multiple(now, period_ * periods, target.phase + period_ * (target.id.index % periods)));
 }
 
 void Poller::plan(Target& target, Time due) {
@@ -189,9 +198,9 @@ void Poller::ask_now(NodeId node) {
 
 void Poller::end_rest() {
   for (Target& target : targets_) {
-    if (std::exchange(target.idle_polls, 0) == kIdlePollsBeforeRest && !target.unanswered_since) {
-      plan(target, next_multiple(target.heard_at, period_, target.phase));
-    }
+    target.idle_polls = 0;
+    if (!target.unanswered_since && target.incarnation != Incarnation())
+      plan(target, std::min(target.due, next_multiple(target.heard_at, period_, target.phase)));
   }
 }
 

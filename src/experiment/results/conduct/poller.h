@@ -44,6 +44,8 @@ class Poller {
     ByteCounter moved;  // Changes whenever the node handles traffic.
     ByteCounter moved_at_details;
     int idle_polls = 0;
+    bool circuits_known = false;  // It has listed them, and no event has been lost since.
+    bool asked_for_circuits = false;
     // The shortest round trip, and how far the node's clock then seemed to be ahead of ours.
     Duration round_trip = Duration::max();
     Duration clock_ahead{};
