@@ -64,6 +64,30 @@ TEST(RehearsedNetwork, ABusySenderMakesItsLaterMessagesWait) {
   EXPECT_THAT(arrival_times({.message = 10us}, {0, 0, 5, 500}), ElementsAre(110, 120, 130, 610));
 }
 
+TEST(RehearsedNetwork, BytesFillTheSendersLinkAndTheReceivers) {
+  const RehearsalSettings settings{.network = Rate(1), .message = 0us};
+  const std::vector<std::int64_t> alone = arrival_times(settings, {0, 0, 50'000});
+  const std::int64_t each = alone[0] - 100;
+  EXPECT_GT(each, 800);  // The headers take that long.
+  EXPECT_THAT(alone, ElementsAre(100 + each, 100 + (2 * each), 50'100 + each));
+
+  struct Listener : Talker {
+    Listener() : Talker({}, {}) {}
+    void receive(Time now, NodeId /*from*/, Message /*message*/, Outbox& /*out*/) override {
+      heard.push_back(whole_us(now - Simulator::kStart));
+    }
+  };
+  const Site site(Fabric{.tors = 8, .rehearsal = settings}, Layout::for_one_machine(8));
+  RehearsedNetwork network(site, 1);
+  Simulator simulator(network, 1);
+  simulator.add(kLeaderNode, [](const Boot&) { return std::make_unique<Listener>(); });
+  for (const NodeId sender : {kSwitchNode, {Role::kSwitch, 1}})
+    simulator.add(sender, [](const Boot&) { return std::make_unique<Talker>(kLeaderNode, evenly(1, 0)); });
+  simulator.run_until(Simulator::kStart + 1h);
+  EXPECT_THAT(dynamic_cast<const Talker&>(*simulator.node(kLeaderNode)).heard,
+              ElementsAre(100 + each, 100 + (2 * each)));
+}
+
 TEST(RehearsedNetwork, AnObserverCostsOnlyTheHop) {
   EXPECT_THAT(arrival_times({.hop_jitter = 1ms, .message = 10us}, {0, 0}, kObserverNode),
               ElementsAre(100, 100));

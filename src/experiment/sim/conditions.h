@@ -36,6 +36,8 @@ class Conditions {
   [[nodiscard]] virtual Handling handling(NodeId /*from*/, NodeId /*to*/, const Message& /*message*/) const {
     return {};
   }
+  // How long that many bytes fill the sender's network link, and again the receiver's.
+  [[nodiscard]] virtual Duration transfer(NodeId /*from*/, NodeId /*to*/, Bytes /*size*/) const { return {}; }
   [[nodiscard]] virtual Pace pace(NodeId /*from*/, NodeId /*to*/) const { return {}; }
   // A further delay for one write. Unlike those of carry(), it also holds up the writes behind it.
   [[nodiscard]] virtual Duration jitter(Time /*now*/, NodeId /*from*/, NodeId /*to*/) const { return {}; }

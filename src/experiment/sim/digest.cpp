@@ -11,13 +11,14 @@ void Digest::add(std::string_view bytes) {
 
 void Digest::add(std::uint64_t number) { value_ = XXH3_64bits_withSeed(&number, sizeof number, value_); }
 
-void Digest::add(Time at, NodeId to, const Message& message) {
+Bytes Digest::add(Time at, NodeId to, const Message& message) {
   thread_local std::string encoded;
   encoded.clear();
   encode_message(message, encoded);
   add(at.time_since_epoch().count());
   add(hash_value(to));
   add(XXH3_64bits(encoded.data(), encoded.size()));
+  return Bytes(std::ssize(encoded));
 }
 
 void Digest::add(Time at, const DiskOp& op) {

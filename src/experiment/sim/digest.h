@@ -13,7 +13,8 @@ class Digest {
  public:
   void add(std::string_view bytes);
   void add(std::uint64_t number);
-  void add(Time at, NodeId to, const Message& message);
+  // Returns its size on the wire.
+  Bytes add(Time at, NodeId to, const Message& message);
   void add(Time at, const DiskOp& op);
 
   [[nodiscard]] std::uint64_t value() const { return value_; }

@@ -16,7 +16,8 @@ struct Parcel {
   std::uint64_t number = 0;          // Rises with each parcel from one sender.
   std::unique_ptr<Message> message;  // Null if the sender has closed its connections.
   Duration handling{};               // How long it keeps the receiver busy.
-  bool handled = false;              // It has waited for that already.
+  Duration transfer{};               // How long it has yet to fill the receiver's network link.
+  bool handled = false;              // It has waited for its handling already.
 };
 
 // The parcels on their way to one node. They come out in order of arrival, sender and number, and so in an

@@ -100,8 +100,8 @@ void VirtualProcess::tick(Time now) {
   if (out_.memo) memo_ = *std::exchange(out_.memo, std::nullopt);
   for (Envelope& envelope : out_.messages) {
     HELIO_CHECK(may_send(id_.role, envelope.message));
-    digest_.add(now, envelope.peer, envelope.message);
-    links_.queue(envelope.peer, std::move(envelope.message));
+    const Bytes size = digest_.add(now, envelope.peer, envelope.message);
+    links_.queue(envelope.peer, std::move(envelope.message), size);
   }
   out_.messages.clear();
   if (!out_.disk.empty()) {

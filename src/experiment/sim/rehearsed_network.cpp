@@ -43,6 +43,12 @@ Conditions::Handling RehearsedNetwork::handling(NodeId from, NodeId to, const Me
   return {whole(settings().message), whole(settings().message + row * demand_rows_in(message))};
 }
 
+Duration RehearsedNetwork::transfer(NodeId from, NodeId to, Bytes size) const {
+  constexpr Bytes kHeaders{100};  // Of Ethernet, IP, TCP and TLS.
+  if (settings().network == Rate() || with_client(from, to)) return 0ns;
+  return std::max((size + kHeaders) / settings().network, 1ns);
+}
+
 Pace RehearsedNetwork::pace(NodeId from, NodeId to) const {
   return {{settings().packet_budget, site_.layout.hosts, site_.layout.collectors},
           site_.fabric,

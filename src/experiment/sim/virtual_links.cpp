@@ -17,18 +17,23 @@ VirtualLinks::Link& VirtualLinks::link_to(NodeId peer) {
 }
 
 Time VirtualLinks::receive(Time now, Parcel& parcel) {
+  // Bytes come in as they go out, so a parcel is late only behind others.
+  if (const Duration transfer = std::exchange(parcel.transfer, 0ns); transfer > 0ns) {
+    receiving_until_ = std::max(receiving_until_ + transfer, parcel.arrives);
+    if (const Time whole = on_whole_microsecond(receiving_until_); whole > now) return whole;
+  }
   Link& link = link_to(parcel.from);
   link.open |= parcel.message != nullptr;
   if (!link.carries_demand || std::exchange(parcel.handled, true)) return now;
   return demand_free_at_ = std::max(demand_free_at_, parcel.arrives) + std::exchange(parcel.handling, 0ns);
 }
 
-void VirtualLinks::queue(NodeId to, Message message) {
+void VirtualLinks::queue(NodeId to, Message message, Bytes size) {
   Link& link = link_to(to);
   if (link.queued.empty()) waiting_.push_back(to);
   link.open = true;
   link.urgent |= is_urgent(message);
-  link.queued.push_back(std::make_unique<Message>(std::move(message)));
+  link.queued.push_back({std::make_unique<Message>(std::move(message)), size});
 }
 
 Time VirtualLinks::flush(Time now, Time free_at) {
@@ -54,11 +59,14 @@ Time VirtualLinks::flush(Time now, Time free_at) {
 
 Time VirtualLinks::write(Time free_at, NodeId to, Link& link) {
   const Duration jitter = conditions_.jitter(free_at, owner_, to);
-  for (std::unique_ptr<Message>& message : link.queued) {
+  for (auto& [message, size] : link.queued) {
     const Conditions::Handling handling = conditions_.handling(owner_, to, *message);
     free_at += handling.sender;
-    link.held_until = std::max(link.held_until, free_at + jitter);
-    post(link.held_until, to, std::move(message), handling.receiver);
+    const Duration transfer = conditions_.transfer(owner_, to, size);
+    if (transfer > 0ns) sending_until_ = std::max(sending_until_, free_at) + transfer;
+    const Time sent = transfer > 0ns ? on_whole_microsecond(sending_until_) : free_at;
+    link.held_until = std::max(link.held_until, sent + jitter);
+    post(link.held_until, to, std::move(message), handling.receiver, transfer);
   }
   link.queued.clear();
   link.urgent = false;
@@ -69,13 +77,15 @@ void VirtualLinks::close(Time now) {
   for (auto& [peer, link] : links_) {
     link.queued.clear();
     link.urgent = false;
-    if (std::exchange(link.open, false)) post(std::max(now, link.held_until), peer, nullptr, 0ns);
+    if (std::exchange(link.open, false))
+      post(std::max(now, link.held_until), peer, nullptr, 0ns, conditions_.transfer(owner_, peer, Bytes()));
   }
   waiting_.clear();
   due_ = kNever;
 }
 
-void VirtualLinks::post(Time sets_out, NodeId to, std::unique_ptr<Message> message, Duration handling) {
+void VirtualLinks::post(Time sets_out, NodeId to, std::unique_ptr<Message> message, Duration handling,
+                        Duration transfer) {
   const auto found = directory_.find(to);
   if (found == directory_.end()) return;
   const Conditions::Delays delays = conditions_.carry(sets_out, owner_, to, message.get());
@@ -83,7 +93,7 @@ void VirtualLinks::post(Time sets_out, NodeId to, std::unique_ptr<Message> messa
   const auto deliver = [&](Duration delay, std::unique_ptr<Message> copy) {
     HELIO_CHECK(delay >= 0ns);
     found->second->post(
-        {sets_out + conditions_.hop() + delay, owner_, parcels_sent_++, std::move(copy), handling});
+        {sets_out + conditions_.hop() + delay, owner_, parcels_sent_++, std::move(copy), handling, transfer});
   };
   for (const Duration delay : delays | std::views::drop(1))
     deliver(delay, message ? std::make_unique<Message>(*message) : nullptr);

@@ -29,7 +29,7 @@ class VirtualLinks {
 
   // When the owner may see a parcel that has arrived. Afterwards `parcel.handling` is what its turn must pay.
   Time receive(Time now, Parcel& parcel);
-  void queue(NodeId to, Message message);
+  void queue(NodeId to, Message message, Bytes size);
   // Writes what is due at `now`, one message after another from `free_at`. Returns when the last has left.
   Time flush(Time now, Time free_at);
   // When flush() next has something to write.
@@ -38,9 +38,13 @@ class VirtualLinks {
   void close(Time now);
 
  private:
+  struct Queued {
+    std::unique_ptr<Message> message;
+    Bytes size;
+  };
   struct Link {
     Pace pace;
-    std::vector<std::unique_ptr<Message>> queued;
+    std::vector<Queued> queued;
     bool carries_demand = false;
     bool urgent = false;
     bool open = false;  // This boot would have a connection to the peer.
@@ -49,7 +53,7 @@ class VirtualLinks {
 
   Link& link_to(NodeId peer);
   Time write(Time free_at, NodeId to, Link& link);
-  void post(Time sets_out, NodeId to, std::unique_ptr<Message> message, Duration handling);
+  void post(Time sets_out, NodeId to, std::unique_ptr<Message> message, Duration handling, Duration transfer);
 
   NodeId owner_;
   const Directory& directory_;
@@ -58,6 +62,9 @@ class VirtualLinks {
   std::vector<NodeId> waiting_;  // The peers with something queued.
   Time due_ = kNever;
   Time demand_free_at_;
+  // Until when the network link is full, each way.
+  Time sending_until_;
+  Time receiving_until_;
   std::uint64_t parcels_sent_ = 0;
 };
 

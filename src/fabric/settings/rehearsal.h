@@ -8,6 +8,7 @@ namespace heliostat {
 struct RehearsalSettings {
   Duration hop = 100us;
   Duration hop_jitter{};
+  Rate network{};
   Duration disk_sync = 500us;
   Duration disk_jitter{};
   Duration message = 6us;
@@ -22,6 +23,8 @@ struct RehearsalSettings {
   static void keys(auto& self, auto& key) {
     key("hop_us", self.hop, 1us, 100ms, "One-way delay of the control network");
     key("hop_jitter_us", self.hop_jitter, 0us, 100ms, "Mean of a random delay that is added to each hop");
+    key("network_gbps", self.network, Rate(), gbps(3200),
+        "Speed at which each process sends, and receives, on the control network; 0 for no limit");
     key("disk_sync_us", self.disk_sync, 1us, 1s, "Time for a replica to sync its disk");
     key("disk_jitter_us", self.disk_jitter, 0us, 1s, "Mean of a random delay that is added to each sync");
     key("message_us", self.message, 0us, 1ms, "Time that a process takes to send or to receive a message");
