@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include "cli/allocator.h"
 #include "cli/candidate_names.h"
 #include "cli/experiment_options.h"
 #include "cli/refuse_pipe.h"
@@ -67,6 +68,7 @@ class Compare final : public Command {
     HELIO_TRY(check_inputs());
     const fs::path out = shared_.out;
     HELIO_TRY(folder_->clear());
+    prefer_huge_pages();
     for (std::size_t i = 0; i < candidates_.size(); ++i) HELIO_TRY(try_candidate(i));
 
     const Judgement verdict = judge(candidates_);

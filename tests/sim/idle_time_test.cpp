@@ -47,15 +47,21 @@ class IdleTimeTest : public testing::Test {
     return {std::istreambuf_iterator<char>(in), {}};
   }
 
-  void expect_same_results(Duration least_skipped) {
-    const Json cut = run("cut", {});
+  void expect_same_results(Duration least_skipped, double error_by_path = 0) {
+    Json cut = run("cut", {});
     const Json whole = run("whole", {.skip_idle_time = false});
+    for (const auto& [path, bytes] : whole["bytes"]["delivered_by_path"].items()) {
+      EXPECT_NEAR(std::exchange(cut["bytes"]["delivered_by_path"][path], bytes).get<double>(),
+                  bytes.get<double>(), error_by_path * bytes.get<double>());
+    }
     EXPECT_GE(cut["idle_ms_skipped"], least_skipped / 1ms);
     EXPECT_EQ(whole["idle_ms_skipped"], 0);
     for (const char* key : {"score", "bytes", "flows", "faults", "warnings", "broken_promises", "length_ms"})
       EXPECT_EQ(cut[key], whole[key]) << key;
-    for (const std::string_view file : {kCircuitsFile, kFlowsFile, kScheduleFile})
+    for (const std::string_view file : {kCircuitsFile, kFlowsFile, kScheduleFile}) {
+      if (file == kFlowsFile && error_by_path > 0) continue;  // Its percentiles are in the summary.
       EXPECT_EQ(read("cut", file), read("whole", file)) << file;
+    }
   }
 
   Fabric fabric = tiny_fabric();
@@ -121,8 +127,27 @@ TEST_F(IdleTimeTest, AFlowThatOutlastsItsEstimateIsNotCutShort) {
   offer(60s, 0s, Bytes(1000), 3, 4);
   expect_same_results(20s);
   const Experiment inputs = experiment("");
-  const IdleCuts first_guess = find_idle_cuts(inputs, Site(fabric, kTinyLayout), 1);
+  const Site site(fabric, kTinyLayout);
+  const IdleCuts first_guess = CutAttempts(inputs, site).next();
   EXPECT_GT(run("cut", {})["flows"]["max_ms"], first_guess.all().front().played_at / 1ms);
+}
+
+TEST_F(IdleTimeTest, ManyLightFlowsArePlayedCloseTogether) {
+  offer_hot_spot(0s, 0, 5);
+  for (int flow = 0; flow < 200; ++flow)
+    offer(5s + flow * 700'001us, 0s, Bytes(5'000 * (flow + 1)), flow % 8, (flow + 1 + (flow / 8 % 7)) % 8);
+  offer_hot_spot(170s, 0, 6);
+  expect_same_results(90s, 0.03);
+}
+
+TEST_F(IdleTimeTest, TrafficThatGetsCircuitsIsNotTakenForLight) {
+  for (int burst = 0; burst < 130; ++burst)
+    offer(2s + burst * 500ms, 9ms, gbps(100) * 9ms, 0, 1 + (burst % 2));
+  const Experiment inputs = experiment("");
+  const Site site(fabric, kTinyLayout);
+  EXPECT_GT(CutAttempts(inputs, site).next().all().size(), 60);
+  expect_same_results(0s);
+  EXPECT_THAT(read("cut", kCircuitsFile), HasSubstr(",0,2,"));
 }
 
 TEST_F(IdleTimeTest, AYearGivesTheSameSmallFilesOnAnyThreads) {

@@ -70,6 +70,15 @@ class PollingRunner final : public ExperimentRunner {
 
   const ByteTotals& totals() override { return observed().totals; }
 
+  [[nodiscard]] Time needs_backend_from() const override {
+    if (phase_ != Phase::kPlaying) return kLongAgo;
+    const Fault* fault = faults_.next();
+    return ending_.start +
+           (fault != nullptr ? experiment_.cuts.played(fault->at) : experiment_.played_length());
+  }
+
+  [[nodiscard]] bool cuts_were_wrong() override { return recorder_.cuts_were_wrong(); }
+
   [[nodiscard]] bool at_rest(Time now) override {
     const ByteTotals& all = totals();
     const bool empty = all.accepted == all.all_delivered() + all.all_dropped();

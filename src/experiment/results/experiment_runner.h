@@ -42,6 +42,11 @@ class ExperimentRunner : public Node {
   [[nodiscard]] virtual bool finished() const = 0;
   // Since the trace began, as of the latest polls.
   virtual const ByteTotals& totals() = 0;
+  // Until then it asks nothing of the backend but to show progress.
+  [[nodiscard]] virtual Time needs_backend_from() const = 0;
+  // Whether idle time was cut out of a flow, or a circuit was lit where the cuts expect none. It waits for
+  // the work queue.
+  [[nodiscard]] virtual bool cuts_were_wrong() = 0;
 
   // Whether no byte has moved and no host has recorded an event for a while. Bytes may stay behind only if
   // there are faults to explain it.

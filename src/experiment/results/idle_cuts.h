@@ -14,11 +14,22 @@ class IdleCuts {
  public:
   struct Cut {
     Duration played_at{};
-    Duration skipped{};  // By this cut and all before it.
+    Duration skipped{};   // By this cut and all before it.
+    bool at_rest = true;  // No traffic, however light, comes shortly before it.
   };
 
   // In order of time. `from` is in trace time.
-  void add(Duration from, Duration length) { cuts_.push_back({from - skipped(), skipped() + length}); }
+  void add(Duration from, Duration length, bool at_rest = true) {
+    cuts_.push_back({from - skipped(), skipped() + length, at_rest});
+  }
+
+  // The cuts rely on no circuit being lit between these times of the trace. In order, and after those cuts.
+  void expect_no_circuits(Duration from, Duration until) { unlit_.emplace_back(played(from), played(until)); }
+
+  [[nodiscard]] bool allows_circuit_at(Duration played) const {
+    const auto next = std::ranges::upper_bound(unlit_, played, {}, &std::pair<Duration, Duration>::second);
+    return next == unlit_.end() || played < next->first;
+  }
 
   // `at` must not lie within a cut.
   [[nodiscard]] Duration played(Duration at) const {
@@ -38,6 +49,7 @@ class IdleCuts {
   }
 
   std::vector<Cut> cuts_;
+  std::vector<std::pair<Duration, Duration>> unlit_;  // In played time.
 };
 
 }  // namespace heliostat

@@ -15,9 +15,20 @@ constexpr Duration kRecoveryBeyondLeases = 10s;
 constexpr Duration kLeadBeforeWork = 100ms;
 constexpr Duration kUsualCutUnit = 1s;
 constexpr Duration kLargestCutUnit = 8s;
-// Traffic that one link would carry in less than this is not worth a circuit, and teaches the forecaster
+// Traffic that one link would carry in less than this never gets a circuit, and teaches the forecaster
 // nothing.
 constexpr Duration kLeastWorthLearning = 100us;
+// Light traffic too is given time to settle, as long as that adds up to no more than this. The time series
+// comes from polls, and would be coarse if less were played.
+constexpr Duration kAllSettlingOfLightTraffic = 60s;
+
+constexpr std::int64_t kMoreSlack = 3;
+
+// Up to `most` bytes in a row are taken to get no circuit, and are followed by `margin`.
+struct LightTraffic {
+  Bytes most;
+  Duration margin{};
+};
 
 // Something happens at `from`, and is over by `until`.
 struct BusySpan {
@@ -51,13 +62,21 @@ Duration cut_unit(const Site& site) {
   return unit;
 }
 
+// The fewest that make whole microseconds.
+Duration whole_rotor_cycles(const Site& site) {
+  return Duration(std::lcm(std::max(rotor_cycle(site), 1ns).count(), Duration(1us).count()));
+}
+
 class CutFinder {
  public:
-  CutFinder(const Experiment& experiment, const Site& site, std::int64_t slack)
+  CutFinder(const Experiment& experiment, const Site& site, std::int64_t slack,
+            std::optional<LightTraffic> light = {})
       : experiment_(experiment),
         fabric_(experiment.fabric),
         slack_(slack),
         unit_(cut_unit(site)),
+        rotor_cycle_(whole_rotor_cycles(site)),
+        light_(light),
         margin_(settling_time(fabric_)),
         sends_until_(fabric_.tors),
         receives_until_(fabric_.tors) {
@@ -70,11 +89,13 @@ class CutFinder {
     auto other = others.begin();
     const Duration last = std::max(experiment_.trace.length(), others.empty() ? 0s : others.back().from);
     const auto rows = experiment_.trace.rows(TorId(0), TorId(fabric_.tors));
-    for (auto row = rows->next(); row && busy_until_ < last; row = rows->next()) {
+    for (auto row = rows->next(); row && (busy_until_ < last || (light_ && settled_at_ < last));
+         row = rows->next()) {
       for (; other != others.end() && other->from < row->start; ++other) take(*other);
       take_row(*row);
     }
     for (; other != others.end(); ++other) take(*other);
+    expect_no_circuits_until(Duration::max());
     return std::move(cuts_);
   }
 
@@ -128,29 +149,56 @@ class CutFinder {
   }
 
   void take_row(const TraceRow& row) {
-    if (row.start > busy_until_) since_rest_ = Bytes();
+    if (row.start > traffic_until_) since_rest_ = Bytes();
     since_rest_ += row.bytes;
+    const Duration end = row.start + row.duration;
+    const Duration drain = time_to_drain(row);
+    traffic_until_ = std::max(traffic_until_, end + drain + (light_ ? light_->margin : margin_));
+    if (light_ && since_rest_ <= light_->most) return take_light({row.start, traffic_until_});
     const bool learnt =
         fabric_.planner.learning != Learning::kNone && since_rest_ > fabric_.link * kLeastWorthLearning;
     const Duration margin = learnt ? std::max(margin_, kForecastMemory) : margin_;
-    take({row.start, row.start + row.duration + padded(time_to_drain(row) + margin)});
+    take({row.start, end + padded(drain + margin)});
   }
 
   void take(BusySpan span) {
-    const Duration length = (span.from - kLeadBeforeWork - busy_until_) / unit_ * unit_;
-    if (length > 0s) cuts_.add(busy_until_, length);
+    const Duration most_skipped = cuts_.skipped() + span.from - kLeadBeforeWork - busy_until_;
+    cut(most_skipped / unit_ * unit_ - cuts_.skipped());
+    expect_no_circuits_until(span.from);
     busy_until_ = std::max(busy_until_, span.until);
+    settled_at_ = std::max(settled_at_, span.until - kShortestSettling / 4);
+  }
+
+  // Nothing but the rotors' phase matters to it.
+  void take_light(BusySpan span) {
+    cut((span.from - busy_until_) / rotor_cycle_ * rotor_cycle_);
+    busy_until_ = std::max(busy_until_, span.until);
+    light_until_ = span.until;
+  }
+
+  void cut(Duration length) {
+    if (length > 0s)
+      cuts_.add(busy_until_, length, !light_until_ || *light_until_ + kShortestSettling < busy_until_);
+  }
+
+  void expect_no_circuits_until(Duration until) {
+    if (light_ && settled_at_ < until) cuts_.expect_no_circuits(settled_at_, until);
   }
 
   const Experiment& experiment_;
   const Fabric& fabric_;
   std::int64_t slack_;
   Duration unit_;
+  Duration rotor_cycle_;
+  std::optional<LightTraffic> light_;
   Duration margin_;
   IdVector<TorId, Duration> sends_until_;
   IdVector<TorId, Duration> receives_until_;
   Duration busy_until_{};
-  Bytes since_rest_;
+  std::optional<Duration> light_until_;
+  Duration settled_at_{};  // After all but light traffic.
+  Duration traffic_until_{};
+  Bytes since_rest_;  // Since a row last began after that.
   IdleCuts cuts_;
 };
 
@@ -171,8 +219,24 @@ class PlayedRows final : public TraceCursor {
 
 }  // namespace
 
-IdleCuts find_idle_cuts(const Experiment& experiment, const Site& site, std::int64_t slack) {
-  return CutFinder(experiment, site, slack).run();
+IdleCuts CutAttempts::next() {
+  const Fabric& fabric = site_.fabric;
+  // Most traffic that is over within a dark time gets no circuit either.
+  const std::array light_spans{fabric.demand_aware.reconfiguration, kLeastWorthLearning};
+  const bool may_crowd = experiment_.faults.empty() && !fabric.planner.plans_in_rounds();
+  while (may_crowd && light_attempts_ < light_spans.size()) {
+    const LightTraffic closest{fabric.link * light_spans[light_attempts_++],
+                               2 * (rotor_cycle(site_) + fabric.data_plane.counter_period())};
+    IdleCuts cuts = CutFinder(experiment_, site_, 1, closest).run();
+    if (cuts.all().empty()) return {};
+    const auto gaps = std::ranges::count(cuts.all(), false, &IdleCuts::Cut::at_rest);
+    const Duration margin = kAllSettlingOfLightTraffic / (1 + gaps);
+    if (margin >= kShortestSettling) break;
+    if (margin <= closest.margin) return cuts;
+    return CutFinder(experiment_, site_, 1, LightTraffic{closest.most, margin}).run();
+  }
+  light_attempts_ = light_spans.size();
+  return CutFinder(experiment_, site_, std::exchange(slack_, slack_ * kMoreSlack)).run();
 }
 
 std::unique_ptr<TraceCursor> played_rows(std::unique_ptr<TraceCursor> rows, const IdleCuts& cuts) {

@@ -7,8 +7,21 @@
 namespace heliostat {
 
 // After each row, notice, step and fault, enough time is kept for the traffic to drain and for every timer
-// that it started to run out. That is an estimate, and `slack` multiplies it.
-IdleCuts find_idle_cuts(const Experiment& experiment, const Site& site, std::int64_t slack);
+// that it started to run out. That is an estimate, which the rehearsal checks.
+class CutAttempts {
+ public:
+  // The arguments outlive this.
+  CutAttempts(const Experiment& experiment, const Site& site) : experiment_(experiment), site_(site) {}
+
+  // Each keeps more time than the one before.
+  IdleCuts next();
+
+ private:
+  const Experiment& experiment_;
+  const Site& site_;
+  std::size_t light_attempts_ = 0;  // Those that play light traffic close together.
+  std::int64_t slack_ = 1;
+};
 
 // The same rows, in played time. `cuts` outlives the cursor.
 std::unique_ptr<TraceCursor> played_rows(std::unique_ptr<TraceCursor> rows, const IdleCuts& cuts);

@@ -15,21 +15,20 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kProgressEvery = 5s;
-constexpr std::int64_t kMoreSlack = 3;
+constexpr std::ptrdiff_t kCutsPerCheck = 64;
 constexpr NodeId kRunner{Role::kClient, 0};
 constexpr NodeId feeder_of(HostId host) { return {Role::kClient, 1U + host.value}; }
 
 class Rehearsal : public Backend {
  public:
-  Rehearsal(const Experiment& experiment, const RehearsalOptions& options, std::int64_t slack)
+  Rehearsal(const Experiment& experiment, const Site& site, const RehearsalOptions& options, IdleCuts cuts)
       : experiment_(experiment),
         options_(options),
-        site_(experiment.fabric, experiment.layout),
+        site_(site),
         network_(site_, options.seed),
         threads_(thread_count(experiment.layout, options.threads, usable_cores())),
         simulator_(network_, options.seed, threads_) {
-    site_.virtual_time = true;
-    if (options.skip_idle_time) experiment_.cuts = find_idle_cuts(experiment, site_, slack);
+    experiment_.cuts = std::move(cuts);
   }
 
   // Empty if the fabric was still at work where idle time was to be cut out.
@@ -41,18 +40,23 @@ class Rehearsal : public Backend {
     add_nodes(Role::kTor, site_.layout.hosts);
     add_nodes(Role::kCollector, site_.layout.collectors);
     add_nodes(Role::kSwitch, site_.fabric.spine_count());
-    simulator_.add_conductor(kRunner, [&](const Boot& /*boot*/) { return std::move(created); });
+    simulator_.add_conductor(
+        kRunner, [&](const Boot& /*boot*/) { return std::move(created); },
+        [&] { return runner.needs_backend_from(); });
     const IdleCuts& cuts = experiment_.cuts;
     for (auto cut = cuts.all().begin(); !runner.finished();) {
       simulator_.step();
       if (!begun_) continue;
       const Duration played = simulator_.now() - start_;
       for (; cut != cuts.all().end() && played >= cut->played_at; ++cut) {
-        if (!runner.at_rest(simulator_.now())) return std::optional<Json>();
+        if (cut->at_rest && !runner.at_rest(simulator_.now())) return std::optional<Json>();
+        if ((cut - cuts.all().begin()) % kCutsPerCheck == 0 && runner.cuts_were_wrong())
+          return std::optional<Json>();
       }
       if (options_.stop_when && options_.stop_when(cuts.traced(played), runner.totals()))
-        return std::optional(Json());
+        return runner.cuts_were_wrong() ? std::optional<Json>() : std::optional(Json());
     }
+    if (runner.cuts_were_wrong()) return std::optional<Json>();
     if (!experiment_.out.empty()) write_log();
     Json extras = {{"seed", options_.seed},
                    {"digest", fmt::format("{:016x}", digest())},
@@ -148,7 +152,7 @@ class Rehearsal : public Backend {
 
   Experiment experiment_;
   const RehearsalOptions& options_;
-  Site site_;
+  const Site& site_;
   RehearsedNetwork network_;
   Time start_ = Simulator::kStart;
   bool begun_ = false;
@@ -168,9 +172,11 @@ Layout rehearsed_layout(const Fabric& fabric) {
 }
 
 Result<Json> rehearse(const Experiment& experiment, const RehearsalOptions& options) {
-  for (std::int64_t slack = 1;; slack *= kMoreSlack) {
-    if (std::optional<Json> summary = HELIO_TRY(Rehearsal(experiment, options, slack).run()))
-      return *std::move(summary);
+  Site site(experiment.fabric, experiment.layout);
+  site.virtual_time = true;
+  for (CutAttempts attempts(experiment, site);;) {
+    Rehearsal rehearsal(experiment, site, options, options.skip_idle_time ? attempts.next() : IdleCuts());
+    if (std::optional<Json> summary = HELIO_TRY(rehearsal.run())) return *std::move(summary);
   }
 }
 

@@ -15,10 +15,11 @@ void Simulator::add(NodeId id, NodeFactory factory) {
   restart(id);
 }
 
-void Simulator::add_conductor(NodeId id, NodeFactory factory) {
+void Simulator::add_conductor(NodeId id, NodeFactory factory, std::function<Time()> alone_from) {
   HELIO_CHECK(conductor_ == nullptr);
   add(id, std::move(factory));
   conductor_ = &process(id);
+  alone_from_ = std::move(alone_from);
 }
 
 void Simulator::restart(NodeId id) {
@@ -43,7 +44,7 @@ void Simulator::step(Time limit) {
   for (const Time due : due_) now_ = std::min(now_, due);
   if (now_ == limit) return;
 
-  const Time conductor_due = conductor_ != nullptr ? conductor_->due() : kNever;
+  const Time conductor_due = conductor_ != nullptr ? std::max(conductor_->due(), alone_from_()) : kNever;
   if (conductor_due == now_) return conductor_->run_until(now_ + 1ns);
 
   window_end_ = std::min({now_ + conditions_.hop(), conductor_due, limit});

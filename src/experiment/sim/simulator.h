@@ -25,8 +25,9 @@ class Simulator {
   // Boots a node with an empty disk. The threads are best used if the busiest nodes are added first.
   void add(NodeId id, NodeFactory factory);
   // Adds the one node that runs alone, with all others halted at its instant, so that it may inspect them
-  // and call the simulator.
-  void add_conductor(NodeId id, NodeFactory factory);
+  // and call the simulator. Before the time that `alone_from` gives between steps, it runs like any other.
+  void add_conductor(
+      NodeId id, NodeFactory factory, std::function<Time()> alone_from = [] { return kLongAgo; });
 
   // Peers learn of it a hop later.
   void kill(NodeId id) { process(id).stop(now_); }
@@ -69,6 +70,7 @@ class Simulator {
   boost::unordered_flat_map<NodeId, VirtualProcess*> by_id_;
   std::vector<std::unique_ptr<VirtualProcess>> processes_;
   VirtualProcess* conductor_ = nullptr;
+  std::function<Time()> alone_from_;
   Time window_end_;
   std::vector<Time> due_;
   std::vector<std::size_t> jobs_;

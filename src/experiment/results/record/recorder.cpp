@@ -119,13 +119,17 @@ void Recorder::take_host_events(HostId host, Time origin, const std::vector<Even
         if (up.at < origin) return;
         observed_.stages.expect(up.epoch);
         observed_.guessed.add(up);
+        cuts_were_wrong_ |= !experiment_.cuts.allows_circuit_at(up.at - origin);
         if (up.needed_at > first_seen) observed_.steps.add(host, up);
         dark_ += up.times.dark;
       },
       [&](const CircuitDown& down) { observed_.circuits.down(host, down); },
       [&](const FlowFinished& finished) {
-        if (finished.at >= origin)
-          observed_.flows.finished(finished.flow, experiment_.cuts.traced(finished.at - origin));
+        if (finished.at < origin) return;
+        const Duration at = experiment_.cuts.traced(finished.at - origin);
+        observed_.flows.finished(finished.flow, at);
+        cuts_were_wrong_ |=
+            at - experiment_.cuts.traced(finished.flow.began - origin) > finished.at - finished.flow.began;
       },
       [&](const HostStalled& stall) {
         if (stall.at > origin)

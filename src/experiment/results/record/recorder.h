@@ -53,6 +53,10 @@ class Recorder {
 
   // When a record last brought news of traffic, or a host's events.
   [[nodiscard]] Time active_at() const { return active_at_; }
+  [[nodiscard]] bool cuts_were_wrong() {
+    queue_.catch_up();
+    return cuts_were_wrong_;
+  }
   Observations& observed() { return observed_; }
 
  private:
@@ -76,6 +80,7 @@ class Recorder {
   Time active_at_ = kLongAgo;
   Epoch applied_;  // The highest by any switch.
   Duration dark_{};
+  bool cuts_were_wrong_ = false;
   WorkQueue queue_;  // Last, so that it stops first.
 };
 
