@@ -2,7 +2,7 @@
 
 ## The problem
 
-In long [recorded histories](../docs/internals/history.md), a ToR host grew from 16 to 28 MiB in half an hour, and a replica once
+In long [recorded histories](../tests/history/README.md), a ToR host grew from 16 to 28 MiB in half an hour, and a replica once
 had 99 open files late in a run against 72 early.
 
 ## Causes

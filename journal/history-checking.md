@@ -3,7 +3,7 @@
 ## The problem
 
 The fault simulation runs the product's own state machines, so it cannot see sockets, signals, disks, the recording of
-results, or a page of the manual that says something else. The [history harness](../docs/internals/history.md) was written from the
+results, or a page of the manual that says something else. The [history harness](../tests/history/README.md) was written from the
 promises, the manual and `--help`, without reading the product's source.
 
 ## Choices

@@ -7,7 +7,8 @@ import subprocess
 from conftest import ROOT
 from markdown_it import MarkdownIt
 
-PAGES = ["README.md", "CONTRIBUTING.md", *sorted(str(page.relative_to(ROOT)) for page in ROOT.glob("docs/**/*.md"))]
+PAGES = ["README.md", "CONTRIBUTING.md",
+         *sorted(str(page.relative_to(ROOT)) for page in ROOT.glob("docs/**/*.md"))]
 
 
 def tokens(page, *kinds):

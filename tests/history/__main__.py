@@ -1,4 +1,4 @@
-"""Records a live cluster under faults, and judges the record. See docs/internals/history.md."""
+"""Records a live cluster under faults, and judges the record. See tests/history/README.md."""
 
 import argparse
 import json
