@@ -68,3 +68,16 @@ run, in both. The faults were in the command:
 
 The shared machine could not settle the result. Of 22 live restarts after the change, 10 left no need unmet; five of those replayed a trace
 that the forecaster had seen. The others left 1 to 206, at a load average of 55 to 88, where runs with no restart left up to 311.
+
+Measured again at 4,096 ToRs, on a 32-core machine with no other work: 5 s of traffic, and `cluster restart controller collector` from 0.5 s.
+The first column is before the hosts got their agent thread, and the second after. Needs never met:
+
+| | Before | After |
+|---|---|---|
+| `drift`, of 399,445 | 0, and 0 with no restart | 0 |
+| `squeeze`, of 720,429 | 5, and 0 with no restart | 3 and 98; 7 with only the collectors restarted |
+
+So the target of none is met on `drift` and missed on `squeeze`. The losses come late in each sequence, at about the time when the second of the two
+collectors restarts, and waits then reach 110 to 130 ms. A likely cause, not tested: a host that has left its collector asks for it again only once
+a second, so when the second stops, every host must open a connection to the first and send it all its rows at once. The next thing to try is to
+restart a collector only after the hosts of the one before have returned to it.
