@@ -110,7 +110,7 @@ Result<> run_threaded_host(const Cluster& cluster, NodeId id, const CoreShare& c
   const Boot boot{clock_now(), fresh_incarnation()};
   node = HELIO_TRY(make_threaded_host(cluster, HostId(id.index), boot, *runtime, {cores.loop, all_cores}));
   set_urgency(Urgency::kBulk);
-  runtime->post([&] { runtime->keep_to({cores.helpers, all_cores}); });
+  runtime->post([&] { runtime->keep_to({cores.bulk, all_cores}); });
   HELIO_TRY(drive(cluster, id, *runtime, *node));
   flush_log();
   return {};
@@ -145,6 +145,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
       runtime->retire();
     });
   }
+  keep_to_cores(cores.bulk);  // For the threads that start from here on.
   boot.now = clock_now();
   const std::unique_ptr<Node> node = HELIO_TRY(make_live_node(cluster, id, boot, planner_cores, *runtime));
   runtime->post([&] { runtime->keep_to({cores.loop, all_cores}); });  // Once the other threads have started.

@@ -5,49 +5,41 @@
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kLeastSwitchCores = 4;
 constexpr std::size_t kLeastHosts = 8;
+constexpr std::size_t kMostCoresPerHost = 6;
+constexpr std::size_t kLeastSharedCores = 16;
+constexpr std::size_t kBulkPercent = 40;  // Of the shared cores.
 
 }  // namespace
 
-// In order: a core for each host, which the static and rotor spines share, as nothing waits on them; one for
-// each replica; one for each collector; one for the leader's planner; the rest for demand-aware spines.
+// In order: a pool for what no retarget waits for; a core for each replica; one for the leader's planner; and
+// the rest for the agents of ToRs and switches, which take turns in a burst.
 CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> cores) {
   const Fabric& fabric = cluster.site->fabric;
-  const Layout& layout = cluster.site->layout;
-  const std::size_t first_collector = layout.hosts + fabric.consensus.replicas;
-  const std::size_t first_switch = first_collector + layout.collectors + 1;
+  const std::size_t hosts = cluster.site->layout.hosts;
+  const std::size_t replicas = fabric.consensus.replicas;
   const bool all_here = std::ranges::all_of(cluster.members, &Address::is_loopback, &Member::address);
-  if (!all_here || layout.hosts < kLeastHosts || cores.size() < first_switch + kLeastSwitchCores ||
-      cores.size() > 3 * layout.hosts) {
+  if (!all_here || hosts < kLeastHosts || cores.size() < replicas + 1 + kLeastSharedCores ||
+      cores.size() > kMostCoresPerHost * hosts) {
     return {};
   }
   const auto range = [&](std::size_t first, std::size_t count = 1) {
     const std::span<const int> part = cores.subspan(first, count);
     return std::vector(part.begin(), part.end());
   };
-  switch (node.role) {
-    case Role::kTor:
-      return {range(node.index)};
-    case Role::kController:
-      return {.loop = range(layout.hosts + (node.index % fabric.consensus.replicas)),
-              .helpers = range(layout.hosts, fabric.consensus.replicas),
-              .planner = range(first_switch - 1)};
-    case Role::kCollector:
-      return {range(first_collector + node.index)};
-    case Role::kSwitch:
-      if (fabric.kind_of(SpineId(node.index)) != SpineKind::kDemandAware)
-        return {range(node.index % layout.hosts)};
-      return {range(first_switch + (node.index % (cores.size() - first_switch)))};
-    case Role::kClient: {  // A feeder on a host's core would wait behind the host that it has just woken.
-      std::vector<int> shared = range(layout.hosts, fabric.consensus.replicas);
-      std::ranges::copy(cores.subspan(first_switch), std::back_inserter(shared));
-      return {shared};
-    }
-    case Role::kGateway:
-      break;
+  const std::size_t bulk = (cores.size() - replicas - 1) * kBulkPercent / 100;
+  const std::size_t first_agent = bulk + replicas + 1;
+  const std::size_t agents = cores.size() - first_agent;
+  CoreShare share{.loop = range(0, bulk), .bulk = range(0, bulk)};
+  if (node.role == Role::kController) {
+    share.loop = range(bulk + (node.index % replicas));
+    share.helpers = range(bulk, replicas);
+    share.planner = range(bulk + replicas);
+  } else if (node.role == Role::kTor ||
+             (node.role == Role::kSwitch && fabric.kind_of(SpineId(node.index)) == SpineKind::kDemandAware)) {
+    share.loop = range(first_agent + (node.index % agents));
   }
-  return {};
+  return share;
 }
 
 }  // namespace heliostat

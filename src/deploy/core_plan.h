@@ -12,10 +12,11 @@ namespace heliostat {
 // An empty list changes nothing.
 struct CoreShare {
   std::vector<int> loop;  // For the thread that runs the node.
-  // A replica's other threads. With no cores of their own, each follower that the leader wakes may take the
+  // A replica's disk threads. With no cores of their own, each follower that the leader wakes may take the
   // leader's.
   std::vector<int> helpers;
   std::vector<int> planner;
+  std::vector<int> bulk;  // For threads that no retarget waits for.
 };
 
 // The node's share of `cores`. Empty unless this machine has all the nodes and they need most of it: a small

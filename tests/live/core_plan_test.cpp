@@ -19,20 +19,19 @@ CoreShare plan(std::size_t tors, std::size_t core_count, NodeId node, std::strin
   return cores_for(cluster, node, cores);
 }
 
-TEST(CorePlan, KeepsTheControlPathOffTheHostsCores) {
-  EXPECT_THAT(plan(4096, 32, node_of(HostId(15))).loop, ElementsAre(115));
-  EXPECT_THAT(plan(4096, 32, node_of(SpineId(47))).loop, ElementsAre(115));
-  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(6))).helpers, ElementsAre(116, 117, 118, 119, 120));
-  EXPECT_THAT(plan(4096, 32, {Role::kCollector, 1}).loop, ElementsAre(122));
-  EXPECT_THAT(plan(4096, 32, node_of(SpineId(63))).loop, ElementsAre(131));
-  EXPECT_THAT(plan(4096, 28, {Role::kClient}).loop, ElementsAre(116, 117, 118, 119, 120, 124, 125, 126, 127));
+TEST(CorePlan, KeepsWhatNoRetargetWaitsForToOnePool) {
+  const std::vector<int> pool = plan(4096, 32, node_of(HostId(3))).bulk;
+  EXPECT_THAT(pool, ElementsAre(100, 101, 102, 103, 104, 105, 106, 107, 108, 109));
+  for (const NodeId node : {node_of(SpineId(47)), NodeId{Role::kCollector, 1}, NodeId{Role::kClient}})
+    EXPECT_EQ(plan(4096, 32, node).loop, pool);
 }
 
-TEST(CorePlan, KeepsEachReplicasLoopApartFromTheOthersAndFromThePlanner) {
-  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(0))).loop, ElementsAre(116));
-  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(4))).loop, ElementsAre(120));
-  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(4))).planner, ElementsAre(123));
-  EXPECT_THAT(plan(4096, 16, node_of(ReplicaId(4))).loop, IsEmpty());
+TEST(CorePlan, GivesReplicasAndThePlannerACoreEachAndAgentsTheRest) {
+  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(0))).loop, ElementsAre(110));
+  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(6))).helpers, ElementsAre(110, 111, 112, 113, 114));
+  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(4))).planner, ElementsAre(115));
+  EXPECT_THAT(plan(4096, 32, node_of(HostId(0))).loop, ElementsAre(116));
+  EXPECT_THAT(plan(4096, 32, node_of(SpineId(63))).loop, ElementsAre(131));
 }
 
 TEST(CorePlan, LeavesOtherClustersToTheScheduler) {
