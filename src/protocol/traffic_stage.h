@@ -56,9 +56,8 @@ class TrafficStage {
       if (group.filled && group.due == kNever) group.due = next_multiple(now, group.period, group.phase);
       if (group.due <= now) {
         flush_group(index, ports);
-        // A group that had frames keeps its next turn, for those that are read only then.
-        group.due =
-            std::exchange(group.filled, false) ? next_multiple(now, group.period, group.phase) : kNever;
+        group.filled = false;
+        group.due = kNever;
       }
       next = std::min(next, group.due);
     }
