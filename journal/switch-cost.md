@@ -50,7 +50,7 @@ p99 was 22 to 30 ms in all six, and followed the noise.
 
 **Sleeping spines: not kept** (`paths/sleeping-spines.patch`). A frame waits for its spine's turn anyway, so the process slept until then and read
 all its sockets at once. I expected half of those 1.4 cores back. Against the gauge it gave about 5%, which is within the noise, and it delayed probes by up to 15 ms a hop and needed a guard against
-full sockets. The reads and writes cost more than the waking does.
+full sockets. Probably the reads and writes, on cold caches, cost more than the waking.
 
 **What is left.** Demand-aware switches take 4 cores on `squeeze`, where 0.4.0's slower planner gave them far fewer stages. A stage wakes each switch for its prepare, its command, each host's release and each batch that comes
 out of the dark, and sends a message to most hosts twice. In a profile on a crowded machine, 37% of their time was switching tasks and waking peers, and no function of the agent was over 2%. Fewer stages, or fewer hosts, would cut
