@@ -5,7 +5,7 @@
 #include "base/overloaded.h"
 #include "control/controller/guess_metrics.h"
 #include "control/controller/notice_handler.h"
-#include "control/controller/operator_desk.h"
+#include "control/controller/operator_handler.h"
 #include "control/controller/rollout.h"
 #include "control/controller/stage_times.h"
 #include "control/controller/stored_form.h"
@@ -17,20 +17,20 @@ namespace heliostat {
 namespace {
 
 // All that exists only while a replica leads, and only for one term.
-struct Leadership {
-  Leadership(const Site& site, Time now, Time progress_at, Raft& raft, const CommittedState& state,
-             DemandTable& demand, Proposer& proposer, const PlannerMaker& planners)
+struct LeaderState {
+  LeaderState(const Site& site, Time now, Time progress_at, Raft& raft, const CommittedState& state,
+              DemandTable& demand, Proposer& proposer, const PlannerMaker& planners)
       : term(raft.term()),
         switches(site, now, term, state, proposer),
         rollout(site, progress_at, state, demand, switches, proposer, planners),
         quorum(site.fabric, now, term),
-        desk(raft, state, switches, quorum, rollout, proposer) {}
+        operators(raft, state, switches, quorum, rollout, proposer) {}
 
   Token term;
   SwitchLinks switches;
   Rollout rollout;
   SwitchQuorum quorum;
-  OperatorDesk desk;
+  OperatorHandler operators;
 };
 
 bool tells_progress(const Entry& entry) {
@@ -85,7 +85,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       raft_.peer_disconnected(now, ReplicaId(peer.index));
     if (peer.role == Role::kCollector) demand_.disconnected(peer.index);
     if (leader_ && peer.role == Role::kSwitch) leader_->switches.disconnected(now, SpineId(peer.index));
-    if (leader_ && peer.role == Role::kClient) leader_->desk.client_left(peer);
+    if (leader_ && peer.role == Role::kClient) leader_->operators.client_left(peer);
   }
 
   void disk_done(Time now, const DiskDone& done) override {
@@ -110,7 +110,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       next = std::min(next, leader_->switches.advance(now, out));
       next = std::min(next, leader_->rollout.advance(now));
       send_proposals(out);
-      leader_->desk.advance(now, out);
+      leader_->operators.advance(now, out);
       leader_->quorum.advance(now, out);
     }
     account_for_applied();
@@ -205,7 +205,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   void end_lost_leadership(Outbox& out) {
     if (!leader_ || leads()) return;
-    leader_->desk.close(out);
+    leader_->operators.close(out);
     leader_.reset();
   }
 
@@ -281,7 +281,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     } else if (const auto* pair = std::get_if<Explain>(&request.body)) {
       reply.text = leader_->rollout.explain(now, pair->src, pair->dst);
     } else {
-      return leader_->desk.take(client, std::move(request), out);
+      return leader_->operators.take(client, std::move(request), out);
     }
     out.send(client, std::move(reply));
   }
@@ -352,7 +352,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   std::vector<std::pair<StageCommitted, bool>>
       applied_;       // In this tick, and whether this replica proposed it.
   Time progress_at_;  // When the log last said how far a schedule has run.
-  std::optional<Leadership> leader_;
+  std::optional<LeaderState> leader_;
 };
 
 }  // namespace

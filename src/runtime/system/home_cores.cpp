@@ -23,7 +23,10 @@ constexpr Duration kLongestAbsence = 6400ms;
 HomeCores::HomeCores(CoreChoice cores) : cores_(std::move(cores)), watched_from_(clock_now()) {
   if (cores_.home.empty()) return;
   Result<Descriptor> statistics = open_file("/proc/thread-self/schedstat", O_RDONLY);
-  if (!statistics) return;
+  if (!statistics) {
+    keep_to_cores(cores_.all);
+    return;
+  }
   statistics_ = *std::move(statistics);
   away_ = true;
   decide(clock_now());

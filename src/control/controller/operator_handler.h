@@ -12,11 +12,11 @@ namespace heliostat {
 // Sees the operator requests that need a leader through to their answer. Each first waits until a majority
 // has confirmed the leader, so that without one it is refused, and never reaches the log. Requests that
 // change something then go in one at a time, each checked against all before it.
-class OperatorDesk {
+class OperatorHandler {
  public:
   // The arguments outlive this.
-  OperatorDesk(Raft& raft, const CommittedState& state, const SwitchLinks& switches, SwitchQuorum& quorum,
-               const Rollout& rollout, Proposer& proposer);
+  OperatorHandler(Raft& raft, const CommittedState& state, const SwitchLinks& switches, SwitchQuorum& quorum,
+                  const Rollout& rollout, Proposer& proposer);
 
   void take(NodeId client, OperatorRequest request, Outbox& out);
   void client_left(NodeId client);

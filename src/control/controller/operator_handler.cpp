@@ -1,4 +1,4 @@
-#include "control/controller/operator_desk.h"
+#include "control/controller/operator_handler.h"
 
 #include <algorithm>
 
@@ -36,8 +36,8 @@ bool steers_circuits(const OperatorRequest& request) {
 
 }  // namespace
 
-OperatorDesk::OperatorDesk(Raft& raft, const CommittedState& state, const SwitchLinks& switches,
-                           SwitchQuorum& quorum, const Rollout& rollout, Proposer& proposer)
+OperatorHandler::OperatorHandler(Raft& raft, const CommittedState& state, const SwitchLinks& switches,
+                                 SwitchQuorum& quorum, const Rollout& rollout, Proposer& proposer)
     : raft_(raft),
       state_(state),
       switches_(switches),
@@ -45,7 +45,7 @@ OperatorDesk::OperatorDesk(Raft& raft, const CommittedState& state, const Switch
       rollout_(rollout),
       proposer_(proposer) {}
 
-void OperatorDesk::take(NodeId client, OperatorRequest request, Outbox& out) {
+void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) {
   const auto same = std::ranges::find_if(
       cases_, [&](const Case& open) { return open.client == client && open.request.id == request.id; });
   if (same != cases_.end()) {
@@ -64,13 +64,13 @@ void OperatorDesk::take(NodeId client, OperatorRequest request, Outbox& out) {
 }
 
 // A case that is committing stays, as the next must be checked against it.
-void OperatorDesk::client_left(NodeId client) {
+void OperatorHandler::client_left(NodeId client) {
   for (Case& open : cases_) {
     if (open.client == client) open.client.reset();
   }
 }
 
-void OperatorDesk::advance(Time now, Outbox& out) {
+void OperatorHandler::advance(Time now, Outbox& out) {
   bool log_busy = false;
   for (auto open = cases_.begin(); open != cases_.end();) {
     std::optional<OperatorReply> reply;
@@ -87,7 +87,8 @@ void OperatorDesk::advance(Time now, Outbox& out) {
   }
 }
 
-std::map<SpineId, OperatorDesk::Awaited> OperatorDesk::spines_changed(const OperatorRequest& request) const {
+std::map<SpineId, OperatorHandler::Awaited> OperatorHandler::spines_changed(
+    const OperatorRequest& request) const {
   std::map<SpineId, Awaited> spines;
   if (const auto* pins = std::get_if<SetPins>(&request.body)) {
     for (const Circuit& pin : pins->pin) {
@@ -103,7 +104,7 @@ std::map<SpineId, OperatorDesk::Awaited> OperatorDesk::spines_changed(const Oper
   return spines;
 }
 
-std::optional<OperatorReply> OperatorDesk::progress(Time now, Case& open, Outbox& out) {
+std::optional<OperatorReply> OperatorHandler::progress(Time now, Case& open, Outbox& out) {
   if (const auto* part = std::get_if<SchedulePart>(&open.request.body)) return log_part(now, open, *part);
   if (open.phase == Phase::kConfirming) {
     const bool writes = steers_circuits(open.request) && !is_committed(open.request);
@@ -126,7 +127,7 @@ std::optional<OperatorReply> OperatorDesk::progress(Time now, Case& open, Outbox
 }
 
 // A part has no effect by itself, so it waits for nobody's confirmation.
-std::optional<OperatorReply> OperatorDesk::log_part(Time now, Case& open, const SchedulePart& part) {
+std::optional<OperatorReply> OperatorHandler::log_part(Time now, Case& open, const SchedulePart& part) {
   const std::uint64_t held = state_.steps_held(part.of);
   if (state_.find_request(part.of) != nullptr) return OperatorReply{.steps_held = kMaxScheduleChanges};
   if (held != part.steps_ahead || part.schedule.steps.empty()) return OperatorReply{.steps_held = held};
@@ -141,7 +142,7 @@ std::optional<OperatorReply> OperatorDesk::log_part(Time now, Case& open, const 
   return std::nullopt;
 }
 
-std::optional<OperatorReply> OperatorDesk::begin(Time now, Case& open) {
+std::optional<OperatorReply> OperatorHandler::begin(Time now, Case& open) {
   if (std::holds_alternative<ShowWiring>(open.request.body)) return OperatorReply{.wiring = wiring_view()};
   open.awaited = spines_changed(open.request);
   if (is_committed(open.request)) return std::nullopt;
@@ -155,7 +156,7 @@ std::optional<OperatorReply> OperatorDesk::begin(Time now, Case& open) {
   return refusal_for(submitted.error());
 }
 
-Result<> OperatorDesk::submit(Time now, OperatorRequest& request) {
+Result<> OperatorHandler::submit(Time now, OperatorRequest& request) {
   const std::string& halted = state_.facts().halted;
   if (!halted.empty() && steers_circuits(request)) return failed("{}", halt_refusal(halted));
   return std::visit(
@@ -190,12 +191,12 @@ Result<> OperatorDesk::submit(Time now, OperatorRequest& request) {
       request.body);
 }
 
-bool OperatorDesk::is_committed(const OperatorRequest& request) const {
+bool OperatorHandler::is_committed(const OperatorRequest& request) const {
   return state_.find_request(request.id) != nullptr;
 }
 
 // The change is never begun again, since a later request may have undone it.
-std::optional<OperatorReply> OperatorDesk::await_members(Case& open, const ChangeMembers& change) {
+std::optional<OperatorReply> OperatorHandler::await_members(Case& open, const ChangeMembers& change) {
   const Membership members = raft_.committed_members();
   const bool holds = change.add ? members.voters.has(change.replica) : !members.all().has(change.replica);
   const RememberedRequest* remembered = state_.find_request(open.request.id);
@@ -214,7 +215,7 @@ std::optional<OperatorReply> OperatorDesk::await_members(Case& open, const Chang
   return OperatorReply{.outcome = Outcome::kReplaced, .text = "a later change of members has undone it"};
 }
 
-bool OperatorDesk::is_rolled_out(const OperatorRequest& request) const {
+bool OperatorHandler::is_rolled_out(const OperatorRequest& request) const {
   const CommittedFacts& facts = state_.facts();
   if (std::holds_alternative<SetPaused>(request.body)) return !rollout_.winding_down();
   if (const auto* pins = std::get_if<SetPins>(&request.body)) {
@@ -225,7 +226,7 @@ bool OperatorDesk::is_rolled_out(const OperatorRequest& request) const {
   return facts.last_schedule != request.id || (!facts.schedule && !state_.has_target());
 }
 
-std::optional<OperatorReply> OperatorDesk::await_switches(Time now, Case& open) {
+std::optional<OperatorReply> OperatorHandler::await_switches(Time now, Case& open) {
   const RememberedRequest* remembered = state_.find_request(open.request.id);
   if (remembered != nullptr && remembered->unfinished) {
     return OperatorReply{.outcome = Outcome::kReplaced,
@@ -248,7 +249,7 @@ std::optional<OperatorReply> OperatorDesk::await_switches(Time now, Case& open) 
                           fmt::join(down, ", "))};
 }
 
-WiringView OperatorDesk::wiring_view() const {
+WiringView OperatorHandler::wiring_view() const {
   WiringView view{state_.facts().epoch, state_.wiring().circuits(), state_.facts().pins, state_.target()};
   std::erase_if(view.target, [&](const Change& change) {
     return state_.wiring()[change.spine].dst_of(change.src) == change.dst;
@@ -256,7 +257,7 @@ WiringView OperatorDesk::wiring_view() const {
   return view;
 }
 
-void OperatorDesk::close(Outbox& out) {
+void OperatorHandler::close(Outbox& out) {
   for (const Case& open : std::exchange(cases_, {})) {
     if (!open.client) continue;
     const Outcome outcome = open.phase == Phase::kConfirming ? Outcome::kNotLeader : Outcome::kUnknown;
