@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <condition_variable>
@@ -9,10 +10,19 @@
 #include <mutex>
 #include <thread>
 
+#include "runtime/system/process.h"
+
 namespace heliostat {
 namespace {
 
 namespace fs = std::filesystem;
+
+// For the calling thread alone. It still gets a tenth of a core that is in demand.
+void give_way() {
+  constexpr int kNicer = 10;
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNicer);
+  set_urgency(Urgency::kBulk);
+}
 
 // Operations that become durable together.
 class Batch {
@@ -78,8 +88,8 @@ Result<std::string> read_from_disk(const fs::path& path) {
 
 class DataFolder::Lane {
  public:
-  Lane(const fs::path& folder, OnDone on_done)
-      : folder_(folder), on_done_(std::move(on_done)), thread_([this] { work(); }) {}
+  Lane(const fs::path& folder, DiskOp::Lane lane, OnDone on_done)
+      : folder_(folder), on_done_(std::move(on_done)), thread_([this, lane] { work(lane); }) {}
 
   ~Lane() {
     {
@@ -109,7 +119,9 @@ class DataFolder::Lane {
     return std::exchange(queue_, {});
   }
 
-  void work() {
+  void work(DiskOp::Lane lane) {
+    // Encoding a snapshot takes milliseconds, on a core that a replica's loop may need.
+    if (lane == DiskOp::Lane::kBackground) give_way();
     // After a failed sync the kernel may call the lost pages clean, so a later success would prove nothing.
     Result<> health;
     for (std::vector<DiskOp> batch = next_batch(); !batch.empty(); batch = next_batch()) {
@@ -135,7 +147,8 @@ class DataFolder::Lane {
 DataFolder::DataFolder(fs::path path, Descriptor lock, const OnDone& on_done)
     : path_(std::move(path)),
       lock_(std::move(lock)),
-      lanes_{std::make_unique<Lane>(path_, on_done), std::make_unique<Lane>(path_, on_done)} {}
+      lanes_{std::make_unique<Lane>(path_, DiskOp::Lane::kLog, on_done),
+             std::make_unique<Lane>(path_, DiskOp::Lane::kBackground, on_done)} {}
 
 DataFolder::~DataFolder() = default;
 

@@ -15,6 +15,7 @@ class PinnedPorts {
 
   // Null unless another circuit is pinned to one of the change's ports.
   [[nodiscard]] const Circuit* in_way_of(const Change& change) const {
+    if (by_src_.empty()) return nullptr;
     for (const auto& [pins, tor] : {std::pair{&by_src_, change.src}, std::pair{&by_dst_, change.dst}}) {
       const auto found = pins->find({change.spine, tor});
       if (found != pins->end() && (found->second.src != change.src || found->second.dst != change.dst))
