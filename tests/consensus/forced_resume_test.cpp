@@ -73,6 +73,20 @@ TEST_F(Forced, OneOfThemCanBeAddedAgain) {
   EXPECT_THAT(history(3).payloads, ElementsAre("kept"));
 }
 
+TEST_F(Forced, OneWhoseSnapshotIsPastTheirWholeLogSaysWhyItCannotRejoin) {
+  isolate({2, 3, 4});
+  for (const int id : {2, 3, 4}) start(id);
+  ASSERT_TRUE(run_until([&] { return raft(2).leading(); }));
+  for (int i = 0; i < 100; ++i) propose(2, std::string(1024, 'x'));
+  run_for(100ms);
+  heal();
+  EXPECT_EQ(ask(leader(), [](Raft& raft) { return raft.add_member(ReplicaId(3)); }), "");
+  kill(3);
+  start(3);
+  ASSERT_TRUE(run_until([&] { return raft(3).failure().has_value(); }));
+  EXPECT_THAT(raft(3).failure()->message, HasSubstr("a forced resume has given it up"));
+}
+
 TEST_F(Forced, TheOtherSideGetsAnotherGenerationIfItIsForcedToo) {
   isolate({2});
   start(2);

@@ -50,6 +50,10 @@ void Forcer::booted(Time /*now*/, Life life, const DiskImage& /*disk*/) {
 }
 
 void Forcer::sent(Time /*now*/, Life from, NodeId /*to*/, const Message& message) {
+  if (const auto* command = std::get_if<SwitchCommand>(&message); command != nullptr && !gone_.empty()) {
+    require(forced_resumes(command->token) > 0 || log_.members().voters.size() > kept_.size(), Check::kLog,
+            "{} leads those that were forced to resume, in the generation of those given up", from.node);
+  }
   const auto* status = std::get_if<SwitchStatus>(&message);
   if (status != nullptr && forced_resumes(status->token) > 0) unfenced_.erase(from.node);
 }

@@ -70,11 +70,12 @@ void Raft::on_append(ReplicaId from, const RaftMessage& message, Append& append)
 void Raft::reject(const Append& append) {
   const LogIndex index = append.previous.index;
   LogIndex retry_after = log_.last().index;
-  if (index < log_.base().index) {
+  // Terms only rise along a log, so a later one cannot be among the entries that were compacted.
+  if (index < log_.base().index && append.previous.term <= log_.base().term) {
     retry_after = commit_;
   } else if (index <= log_.last().index) {
     // Skips the whole of the conflicting term, to spare round trips.
-    const Token conflicting = log_.position(index).term;
+    const Token conflicting = log_.position(std::max(index, log_.base().index)).term;
     if (!overwrite_from(index)) return;
     for (retry_after = index - 1; retry_after > commit_ && log_.at(retry_after).term == conflicting;)
       --retry_after;

@@ -50,7 +50,10 @@ void LogCheck::follow_sole_voter(Life writer, std::string_view bytes) {
 void LogCheck::learn(ReplicaId replica, std::string_view file) {
   Stored& stored = stored_[replica];
   const std::vector<DiskFrame> frames = find_frames("", file).value();
+  std::size_t end = 0;
   for (const DiskFrame& frame : frames) {
+    // A record that landed after a torn one, in the same sync, is no part of the log.
+    if (frame.offset != std::exchange(end, frame.end)) break;
     if (frame.cycle == 0) {
       stored.snapshot = std::max(stored.snapshot, read_snapshot_record(frame).value().snapshot.last.index);
       furthest_snapshot_[replica] = std::max(furthest_snapshot_[replica], stored.snapshot);
