@@ -102,3 +102,12 @@ A leader that is told to stop sends its whole log, names the follower that is fu
 others do not wait out their loyalty. The old leader stays to vote, for 250 ms at most. In rehearsal this is no quicker than a kill, since there a dead
 process's connections close at once. Live it is 5 to 10 ms quicker, probably because the kernel closes them only after it has torn
 down the process. It also keeps the old leader's vote, which a bare majority needs.
+
+## At 4,096 ToRs
+
+Live on `drift`, the longest wait was 64 ms after a pause and 70 after a kill, each with a second election. The new leader's first turn built the planner and took 20 ms,
+and the followers still used the 12 ms that its predecessor had earned. A new term now starts with the whole timeout. With that and the front planner, on a noisy host and from one run each,
+it was 42 ms after a pause and 48 after a kill, with no second election; on `squeeze`, 66 after a pause.
+
+In that kill the successor was elected by the timeout, before any peer had logged a broken connection. When the connections do break first, they break one by one, and a voter
+that had not yet seen it refused the first request for 5 ms. The candidate now asks again every 0.6 ms for that long.
