@@ -48,7 +48,11 @@ void CircuitTable::remove_all(Time at, SpineId spine) {
 void CircuitTable::keep_books() {
   constexpr std::size_t kAhead = 8;
   for_each_ahead<kAhead>(
-      unbooked_, [&](const PortChange& change) { prefetch(std::span(&ports_[change.port], 1)); },
+      unbooked_,
+      [&](const PortChange& change) {
+        prefetch(std::span(&ports_[change.port], 1));
+        meter_.expect(change.event.circuit.src);
+      },
       [&](const PortChange& change) { change.up ? book_up(change) : book_down(change); });
   unbooked_.clear();
 }

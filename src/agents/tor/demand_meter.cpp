@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kLeastBurst = 4;
 constexpr std::size_t kBurstShare = 16;
 constexpr std::size_t kChangesAhead = 12;
+constexpr std::size_t kMostCounted = 32;
 
 // Rates within about 6% of each other get the same rank.
 std::uint64_t coarse(Rate rate) {
@@ -31,7 +32,10 @@ DemandMeter::DemandMeter(const Site& site, HostId host)
       light_span_(longest_counter_gap(site.fabric)),
       first_(site.layout.first_tor(host)),
       sources_(site.layout.tors_of(host).size()),
-      changed_(site.fabric.tors) {}
+      changed_(site.fabric.tors) {
+  meters_.reserve(sources_.size() * 2 *
+                  kUsualPairs);  // Growing would copy them all, in the middle of a burst.
+}
 
 // A pair's state has usually left the cache, and fetching it takes longer than metering it.
 void DemandMeter::read(Time end, std::span<const RateChange> changes) {
@@ -73,7 +77,8 @@ void DemandMeter::take(Time end, const RateChange& change, bool burst) {
     const bool waits = large && burst;
     if (news && !waits) changed_.add(change.src);
     if (large) {
-      next_reads_.push_back({meter.sampled_until() + rules_.period, change.src, change.dst, news && waits});
+      next_reads_.push_back(
+          {meter.sampled_until() + rules_.period, change.src, change.dst, pair->meter, news && waits});
     } else {
       plan_next_visit(change.src, *pair);
     }
@@ -87,14 +92,19 @@ Time DemandMeter::advance(Time now) {
   for (; !next_reads_.empty() && next_reads_.front().at <= now; next_reads_.pop_front()) {
     const Visit& visit = next_reads_.front();
     if (visit.has_news) changed_.add(visit.src);
-    Pair* pair = find(visit.src, visit.dst);
-    if (pair != nullptr && meters_[pair->meter].sampled_until() < visit.at)
-      end_sample(visit.at, visit.src, *pair);
+    if (meters_[visit.meter].sampled_until() >= visit.at) continue;
+    if (Pair* pair = find(visit.src, visit.dst)) end_sample(visit.at, visit.src, *pair);
   }
   for (Turn& turn : turns_) {
     if (turn.at <= now) take_turn(now, turn);
   }
-  for (; !silent_.empty() && silent_.front().at <= now; silent_.pop_front()) forget(silent_.front());
+  for (; !silent_.empty() && silent_.front().at <= now; silent_.pop_front()) {
+    if (silent_.size() > kChangesAhead) {
+      expect(silent_[kChangesAhead].src);
+      prefetch(std::span(&meters_[silent_[kChangesAhead].meter], 1));
+    }
+    forget(silent_.front());
+  }
   return std::min(next_reads_.empty() ? kNever : next_reads_.front().at,
                   std::ranges::min_element(turns_, {}, &Turn::at)->at);
 }
@@ -134,7 +144,8 @@ void DemandMeter::plan_next_visit(TorId src, const Pair& pair) {
   PairMeter& meter = meters_[pair.meter];
   if (meter.settled()) {
     if (meter.rate() == Rate())
-      silent_.push_back({meter.sampled_until() + DutyCycle::longest_pause(rules_.flight), src, pair.dst});
+      silent_.push_back(
+          {meter.sampled_until() + DutyCycle::longest_pause(rules_.flight), src, pair.dst, pair.meter});
   } else if (!std::exchange(meter.awaits_turn, true)) {
     Turn& turn = turns_[schedule_.turn_of(src)];
     if (turn.at == kNever) turn.at = schedule_.turn_after(src, meter.sampled_until());
@@ -228,7 +239,11 @@ DemandRow DemandMeter::row(Time now, TorId src, const TorDriver& queues) {
 
 DemandMeter::Pair* DemandMeter::find(TorId src, TorId dst) {
   auto& pairs = sources_[index(src)].pairs;
-  const auto pair = first_from(pairs, dst, &Pair::dst);
+  // Counting has no branch to guess and no load that waits for another, which a search has.
+  const auto pair =
+      pairs.size() > kMostCounted
+          ? first_from(pairs, dst, &Pair::dst)
+          : pairs.begin() + std::ranges::count_if(pairs, [dst](const Pair& each) { return each.dst < dst; });
   return pair != pairs.end() && pair->dst == dst ? &*pair : nullptr;
 }
 

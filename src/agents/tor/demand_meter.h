@@ -34,6 +34,8 @@ class DemandMeter : public CounterListener {
   void lost_circuit(TorId src, TorId dst);
 
  private:
+  static constexpr std::size_t kUsualPairs = 24;
+
   // As much of a pair as a row needs.
   struct Pair {
     TorId dst;
@@ -48,8 +50,8 @@ class DemandMeter : public CounterListener {
 
   // Only pairs that have been heavy enough to name are followed one by one, and the rest in sum.
   struct alignas(64) Source {
-    boost::container::small_vector<Pair, 20> pairs;      // In order of destination.
-    boost::container::small_vector<TorId, 16> circuits;  // Where each leads.
+    boost::container::small_vector<Pair, kUsualPairs> pairs;  // In order of destination.
+    boost::container::small_vector<TorId, 16> circuits;       // Where each leads.
     Rate unreported;  // How far the pairs that want no circuit have moved since the last row, in all.
     Rate light_now;
     Rate light_mean;
@@ -65,6 +67,7 @@ class DemandMeter : public CounterListener {
     Time at;
     TorId src;
     TorId dst;
+    std::uint32_t meter = 0;
     bool has_news = false;
   };
   struct Turn {
