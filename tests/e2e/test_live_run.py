@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import pytest
-from live_support import alive, kept_promises, pids, wait_until, write_inputs
+from live_support import SMALL_FABRIC, alive, kept_promises, pids, wait_until, write_inputs
 
 RUN = ["run", "--trace", "t.csv", "--fabric", "f.toml", "--out", "r"]
 
@@ -104,3 +104,12 @@ def test_a_folder_of_the_users_is_left_alone(heliostat, tmp_path):
     (tmp_path / "r" / "cluster" / "mine").write_text("keep")
     assert "in the way" in heliostat(*RUN, status=2).stderr
     assert (tmp_path / "r" / "cluster" / "mine").exists()
+
+
+@pytest.mark.parametrize("hurt, mend", [("kill", "restart"), ("pause", "resume"), ("isolate", "heal")])
+def test_a_host_with_an_agent_thread_keeps_the_promises(heliostat, tmp_path, monkeypatch, hurt, mend):
+    monkeypatch.setattr("live_support.SMALL_FABRIC", SMALL_FABRIC.replace("tors = 16", "tors = 256"))
+    summary = run_with_faults(heliostat, tmp_path, [(300, hurt, "tor:5"), (1800, mend, "tor:5")], 4)
+    assert summary["setup"]["tors"] == 64 * summary["setup"]["hosts"]
+    assert summary["bytes"]["delivered_by_path"]["circuit"] > 0
+    assert last_circuit_ms(tmp_path) > 1800

@@ -123,7 +123,8 @@ void Feeder::follow_rates(ArrivalBatch& batch) {
   }
   for (const ArrivalEdge& edge : batch.edges) {
     const auto pair = rates_.try_emplace(edge.key()).first;
-    if ((pair->second += edge.change.value) == 0) rates_.erase(pair);
+    pair->second += edge.change.value;
+    if (pair->second == 0) rates_.erase(pair);
   }
   batch.edges.insert(batch.edges.begin(), all.begin(), all.end());
 }
