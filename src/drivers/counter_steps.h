@@ -15,6 +15,7 @@ class CounterSteps {
   // `arrivals` outlives this.
   CounterSteps(const Site& site, TorId self, ArrivalListener& arrivals, Time now)
       : schedule_(site, site.layout.host_of(self)),
+        smoothing_(kSmoothedOver / site.fabric.link),
         self_(self),
         arrivals_(arrivals),
         told_until_(step_end(now)),
@@ -36,12 +37,18 @@ class CounterSteps {
     // After a silence, what has been counted is not stretched over it.
     const Duration told = std::min(end - start, measured_ + 2 * schedule_.period());
     runs_.clear();
+    std::vector<TorId> unfinished;
     active_.drain([&](TorId dst) {
-      const Bytes bytes = std::exchange(counted_[dst], {});
+      Bytes& left = counted_[dst];
+      const bool whole = measured_ >= smoothing_ || left < kLeastHeldBack;
+      const Bytes bytes = whole ? left : Bytes(mul_div(left.value, measured_.count(), smoothing_.count()));
+      left -= bytes;
+      if (left > Bytes()) unfinished.push_back(dst);
       const __int128 scaled = static_cast<__int128>(bytes.value) * told.count() / measured_.count();
       runs_.push_back(
           {dst, Bytes(static_cast<std::int64_t>(std::min<__int128>(scaled, kMaxRunBytes.value)))});
     });
+    for (const TorId dst : unfinished) active_.add(dst);
     std::ranges::sort(runs_, {}, &ArrivalRun::dst);
     measured_ = {};
     arrivals_.arrived(self_, end - told, end, runs_);
@@ -50,9 +57,15 @@ class CounterSteps {
   [[nodiscard]] bool sending() const { return !runs_.empty(); }
 
  private:
+  // TCP hands over up to 64 KiB at once, which on a slow link is much of a step. So a count is spread over
+  // the time that the link takes for several such lumps. From 10 Gb/s up, that is within one step.
+  static constexpr Bytes kSmoothedOver{256 << 10};
+  static constexpr Bytes kLeastHeldBack{4 << 10};
+
   [[nodiscard]] Time step_end(Time now) const { return schedule_.read_after(now) - schedule_.period(); }
 
   ReadSchedule schedule_;
+  Duration smoothing_;
   TorId self_;
   ArrivalListener& arrivals_;
   Time told_until_;
