@@ -26,12 +26,21 @@ nft cannot feed one lookup into the next, so the packet's mark carries the resul
 `ether daddr set` compiles to a test of the *input* interface's type, which a packet made on the ToR itself does not have. The rule
 writes the raw bytes instead.
 
-## A timeout that a frozen agent cannot stretch
+## A lease that cannot come back
 
-An element's timeout runs from when the kernel gets it. An agent that is frozen between reading its clock and sending the message
-would install a whole lease after the switch had given the port away. `meta time` is absolute, but follows the date, which can be set
-back. So a lease is added under a new number that no rule leads to. The agent reads its clock again, and points the uplink at that
-number only if under 5 ms have passed. A freeze after that points at an element that has expired.
+At first a lease was a map element with a timeout, added under an unused number and then pointed to, so that a frozen agent could not stretch it.
+Two things still brought one back. Timeouts stand still in a suspend. And a firewall that loads saved rules restores the circuits and leases of that moment.
+
+| Option | Verdict |
+|---|---|
+| A table with the `owner` flag | The user's whole reload would fail, since the saved rules name the table |
+| BPF on tc, with the boot clock | Solves both, and makes reads a memory scan. Not built: it needs more rights, and drops the documented table |
+| Watch the table, and load it again | Needed, but packets go astray until the agent reacts, and for a whole lease if it is frozen |
+| Key each lease by 17 ms slots of the date, and keep the timeout | Chosen. The date covers a suspend and a late write; the timeout covers a date that is set back |
+
+nft lists dates in whole seconds, and the keys have their low bits set, so a saved copy matches nothing. Circuits carry such a key too, for a reload that
+merges into the live table. nft reads a mask as seconds, so that one rule is built over netlink. A first version took its own events for another
+program's when they overflowed the socket, and reloaded for ever; a socket filter now drops them.
 
 With an hour added to each timeout, the lab counted 19 packets into dark links while a ToR agent was dead and 8 more while one was
 frozen. So few, because TCP backs off. With the real timeouts it counted none.
@@ -63,6 +72,30 @@ two, a flow that has just stopped still seems to need both ports. The lab has fo
 
 With those settings, four runs of 8 racks at a load of 50 to 90 had a p99 of 32 to 56 ms, and a gain of 2.8 to 4.0. 16 racks
 that moved every 100 ms had 54 ms and 1.5. None put a packet into a dark link, and none met the aim of 20 ms.
+
+Later runs of 4 s showed a p50 of 19 to 22 ms. The guess was slow nftables commits, but they take 0.4 ms. A trace of the meter showed
+samples of 0, 16 or 33 kB a millisecond against a threshold of 12.5, so a steady flow seemed to stop and start. One run each, at a load of 30:
+
+| | p50 | p99 |
+|---|---|---|
+| Reads each 1 ms | 24.1 | 40.8 |
+| Counts spread over 256 kB of the link's time | 18.9 | 46.4 |
+| Over 512 kB | 20.7 | 34.7 |
+| 256 kB, and reads each 0.5 ms | 19.8 | 32.4 |
+| 256 kB, and a threshold of 5% | 17.4 | 27.9 |
+
+## What the agent costs
+
+Cores for one agent among 4,096 ToRs with 16 spines, on a loaded machine.
+
+| Active destinations | 0 | 16 | 64 | 512 | 4,095 |
+|---|---|---|---|---|---|
+| A named counter for every ToR, read each 250 us | | 0.84 | | | |
+| Counters that the packets make, and that expire | 0.21 | 0.32 | 0.34 | 0.82 | 0.99 |
+| Also read each 1 ms, and 4 us later for each destination | 0.08 | 0.12 | 0.13 | 0.25 | 0.96 |
+
+A wake-up costs about 25 us here, so 4,000 a second miss a tenth of a core by themselves. The kernel starts its walk again for each 32 kB of a dump, so thousands of
+counters cost their square; above 1,024 the agent now rests for three times the read. A `limit` could pick out heavy pairs in the kernel, but by bytes it holds a whole second of tokens.
 
 ## Agents in other languages
 

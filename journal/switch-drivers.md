@@ -27,22 +27,55 @@ With the default settings, rehearsed p50 and p99 at 4,096 ToRs were the same bef
 
 ## Which "tuned" counts
 
-Notifications and Sets are separate calls. After 1A-2B, 1A-3B, 1A-2B, a late "tuned to 2B" would confirm a dark circuit.
+Notifications and Sets are separate calls. After 1A-2B, 1A-3B, 1A-2B, a late "tuned to 2B" would confirm a dark circuit. The first
+driver counted a status that was stamped after the port's previous Set. It passed every test, because the emulated device shared its
+assumptions. SONiC's source shows that it never stamps a Set's answer, answers before the hardware acts, and serves state from a
+table that one prototype refreshes once a second. So only the order of a port's states can be trusted.
 
-| Option | Why not |
+| Option | Result |
 |---|---|
-| One move at a time for each port | Undoing a wrong prepare would cost a dark time |
-| A unique name for each cross-connect | SONiC names them by their ports |
-| Count only what is stamped after this Set's response | Loses the word of a device that tunes before it answers |
-| Count a change of status that is stamped after the port's previous Set | Chosen |
+| Timestamps | SONiC has none that can be compared |
+| Keep a list of unshown settings, and drop those that a report has passed | On paper: after none, 2B, none, a server that merges shows nothing, and 2B can never be confirmed again |
+| Believe "connected to the new peer" once it has stood for a dark time | A guess about time. Wrong where the peer comes from the configuration and the hardware is late |
+| Change a port only once its last peer has shown. If a move never shows dark, make it again, and from then on break first | Built. It passed eight sets of habits, and confirmed dark circuits with `peer-first` and `acts-late` together: the peer showed at once, so the hardware could be several steps behind |
+| The same gate on the peer, and a second on the status: open a port only after its last light has been shown to end | Chosen. It has no learned mode, and is shorter |
+
+Waiting for dark would cost a round trip on every eviction. So the port turns to its new peer blocked, and is opened when the old light
+has gone, which is well within the dark time. The price is one more entry in a Set, and two polls on a device that polls.
+
+## A slow Set
+
+SONiC checks the id on entry, and an empty Set takes no write lock, so the claim did not wait for a Set that was under way. A second Set now
+deletes a cross-connect that nobody makes. That is not enough by itself: the Set has then landed, but the state does not show it for up to a
+second. So the agent also reads the configuration, and adopts only where the two agree. Waiting out the lag instead would have made every
+reconnection take seconds; that remains the fallback for a device with no Get. An agent also never overtakes its own Set: it gives up the contact
+at the timeout, but waits for the answer before it claims again. A dead agent's Set that waits before the lock remains possible.
+
+## Silence
+
+A frozen device left its agent answering the leader, so needs kept going to it. A fixed limit cannot serve both a device that answers in
+1 ms and one that polls each second, so the limit is `stuck_after` plus four times the usual wait. SONiC's database client has no
+heartbeats, and a sampled path on the same stream would mix old values among new ones. A stalled stream is found by reading the state through a second subscription
+after a quiet second. Reconnecting took 6 to 9 s because nothing polled gRPC's channel; each attempt now makes a new one.
+
+## What a move costs
+
+`build/gnmi_bench`, on a machine at a load of 50, mean of 100, in ms beyond the dark time. The only change between the rows is that Sets are encoded
+by hand, with large HTTP/2 windows; libprotobuf made about ten objects of each path.
+
+| Lit ports that move together | 1 | 64 | 256 | 1,024 |
+|---|---|---|---|---|
+| libprotobuf | 1.4 | 2.6 | 4.2 | 11.4 |
+| By hand | 1.5 | 1.4 | 3.5 | 6.1 |
+
+What remains is flat: about 4.5 us for a move's three entries and two rows, spread over text paths, JSON and copies. A burst of 1,500 moves on a spine
+cannot come within 2 ms that way. One update for a whole list would be far cheaper, but was not tried, since no real server was at hand to accept it.
 
 ## The token is not enough for an election id
 
 Two boots of an agent can hold the same token, so the first one's last Set could land after the second had read the
 device. So could a Set that timed out. The id therefore ranks by admission epoch, then by contact, then by token, and the
-agent claims before it reads. `spec/device.pml` holds in 6,655 states, and fails without the claim, with the token alone,
-without the stamps, or if it adopts a port that is not tuned. The model takes a Set to show in the state at once. A device
-whose state lags behind its answer could still fool a new agent, for that long.
+agent claims before it reads. `spec/device.pml` holds in 73,592 states, and fails without any one of seven safeguards.
 
 ## gRPC as a module
 
