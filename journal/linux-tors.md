@@ -84,6 +84,8 @@ samples of 0, 16 or 33 kB a millisecond against a threshold of 12.5, so a steady
 | 256 kB, and reads each 0.5 ms | 19.8 | 32.4 |
 | 256 kB, and a threshold of 5% | 17.4 | 27.9 |
 
+With the last row's settings, an idle machine gave a p50 of 15.7 ms and a p99 of 26.8, and nine moves in ten took under 18. The cause of the rest was not found.
+
 ## What the agent costs
 
 Cores for one agent among 4,096 ToRs with 16 spines, on a loaded machine.

@@ -71,6 +71,16 @@ by hand, with large HTTP/2 windows; libprotobuf made about ten objects of each p
 What remains is flat: about 4.5 us for a move's three entries and two rows, spread over text paths, JSON and copies. A burst of 1,500 moves on a spine
 cannot come within 2 ms that way. One update for a whole list would be far cheaper, but was not tried, since no real server was at hand to accept it.
 
+The whole loop at 4,096 ToRs still misses its aim of 2 ms more at p99. One run of 2 s each, on 32 cores:
+
+| p50 / p99, ms | `drift` | `squeeze` | Dark step at p99 |
+|---|---|---|---|
+| Emulated optics | 13.3 / 21.2 | 19.1 / 37.9 | 10.2, 10.8 |
+| gNMI | 23.8 / 46.1 | 41.2 / 1% never met | 22.4, 35.2 |
+
+Every step grows, even those that never touch a device, so the likely cause is that gRPC's threads take the other processes' cores. A lone move costs the agent
+0.6 ms of processor time in two Sets. Not tried: spacing Sets while busy, and giving the devices cores or a machine of their own.
+
 ## The token is not enough for an election id
 
 Two boots of an agent can hold the same token, so the first one's last Set could land after the second had read the
