@@ -1,0 +1,80 @@
+# Capacity from every link
+
+## The problem
+
+The rate model pooled each ToR's rotor and static uplinks, and guessed its transit from the other ToRs of its host. Against
+the packet engine that was wrong in both directions.
+
+| Traffic | Packets | Pooled model | Why |
+|---|---|---|---|
+| Each of 16 ToRs sends 90 Gb/s over its own link of a ring | No drops | 22% dropped | Every static byte paid the mean number of hops |
+| Half of 65 ToRs send at 75% of their rotors | No drops | 5.24 GB dropped | Idle ToRs relay twice as much as busy ones, which a pool cannot show |
+| ToRs 0 and 1 exchange 672 Gb/s | No drops | 1.47 GB dropped; none for 0 and 5 | Each took the other for a sample of the fabric |
+| 128 flows of 100 MB at once | 0.29 ms | 0.15 to 0.19 ms | A flow was over before its neighbours' steps saw it |
+| Two senders fill 91% of a receiver's rotors, at 64 ToRs, through one move | 580 MB dropped | 170 MB, or none 5 ms later | 64 slots serve 63 peers. The relay with two slots in and one out overflows. Receivers also averaged over a frame |
+
+The last had been taken to be 139 MB, the figure of the same model at a finer frame. Nobody had asked the packets.
+
+## Options
+
+Frames reach a relay 10 to 60 ms after their bytes were sent, and real transit is felt at once. So some bookkeeping must outrun them.
+
+| Option | Verdict |
+|---|---|
+| Send at once, and charge each link when the frames come | On paper: a permutation's transit finds every link full of first hops, so nothing is delivered, where half should be |
+| Tell each relay the rates that pass it, and iterate live | On paper: one round takes a step of 5 ms, a ring needs dozens, and traces for the packet engine last 40 ms |
+| One switch solves, and sends the answer back | On paper: a second hop, a format for the answer, and a state to lose with that switch |
+| **Each host hears all steps, solves the whole fabric, and settles its queues a few ms late** | Built. No bytes depend on the news, so lost news only makes the fabric seem emptier |
+
+The model never extrapolates: it waits for every ToR that said another step would follow, for at most 100 ms. Holding the last rate
+would save 5 ms of lag, but a sender that has stopped would overlap the one that took over, and traffic that fits would drop.
+
+It costs the square of the number of ToRs, so it stops at 256, as the packet engine does. Larger fabrics keep the pools, with
+two repairs. A pair is charged its own route's hops. Transit is the fabric's mean, not the host's. The same overload on 513 ToRs then
+delivers within 3% whether its senders share one host or are spread over four. **Uneven load is still wrong there:** by arithmetic,
+half of the ToRs get 67% of their rotors, where links allow 75%. A solver over per-ToR sums at one switch would mend that. It was not built.
+
+## What the seeded test found
+
+Seeds that miss 3% of delivered bytes, or drop where packets do not. Fabrics have 2 to 49 ToRs, 30% with random partial matchings.
+
+| Version | Misses |
+|---|---|
+| A damped fixed point over the transit on each link | 17 of 200 |
+| The same with 3,000 rounds for 48 | 18 of 200. So most were not a matter of converging, as had been guessed |
+| The packet engine's transit limit wanders by a slot | 9 of 200 |
+| Static rates that do not settle are averaged over a hop-by-hop simulation | 6 of 200; 23 of 600 |
+| Queues at static relays; a spread backlog kept by destination; pairs with no slot of their own take static uplinks at once | 12 of 600 |
+| The sender, too, counts spread traffic as one queue for each ToR | 8 of 600 |
+| All of a ToR's queues take static turns once it is behind; exact times of changes; flows' caps | 9 of 600 |
+
+**Half of the first misses were the reference's fault.** Its links run in exact step, so at a full queue the same input took every
+place that fell free, by the order of events. Totals moved by up to 12% with that. Real links drift.
+
+**A ring has no stable steady state.** Sources that yield to transit crowd each other out in waves, and the fixed point is a repeller.
+The first mean was taken over 9.5 waves, and so held 9 injections: 5.9% too few. A tapered window leaves 1.4% on the 17-ToR ring.
+
+Of the nine that remain, four have sparse rotor matchings of an operator's own. Which relay a packet takes there depends on the
+order of the slots, and the solver shares by free capacity. Three of those four drop up to 1.3% where packets drop nothing. The
+worst delivery is 6.7% low. Simulating the slots of a cycle in order should mend them.
+
+## Steps blur handovers
+
+A step gives only a mean, so when one set of senders took over from another at 99% load, both seemed to send for up to 5 ms. Receivers'
+books had forgiven that by treating such frames as windows. The solver cannot, so the feeder also gives it the exact time of each change.
+
+That alone did not mend the property test of fitting traffic: 25 of its 40 seeds still dropped. Its premise was false. With a spare
+slot in the cycle, or two full receivers that cannot relay for each other, 99% of the rotors does not fit. With sizes whose slots divide
+evenly, nine seeds dropped; leaving out the other receiver's link, none.
+
+## Circuits end when they are released
+
+A release used to flush the circuit's last frame, so the step under way lost the circuit: up to 5 ms, by where the move fell. Frames now
+carry their grant and span, so a sender queues its circuits' changes, and makes each when its own clock gets there.
+
+## Cost
+
+The first version rehearsed a second of `squeeze` at 256 ToRs in 6.5 core-seconds, against 0.8. Half of that was reading columns of a
+256 by 256 matrix. The model now transposes in tiles, sums in eight lanes of fixed order, and keeps its last answer while the
+rotors are far from full. Past a budget of work, it averages over longer stretches, up to 5 ms. It uses floats, which only steer
+whole bytes; the build forbids contraction, so debug and optimised builds agree.
