@@ -30,6 +30,10 @@ class CapacityBook {
     const auto spare_in = [&](std::int64_t round) {
       return std::max(each_round_ - reserved(round) - entry(tor, round).used, Bytes());
     };
+    if (first == last && bytes <= spare_in(first)) {
+      entry(tor, first).used += bytes;
+      return {};
+    }
     Bytes admitted = bytes;
     Bytes carried;
     for (std::int64_t round = first; round <= newest && carried < admitted; ++round) {
@@ -46,9 +50,11 @@ class CapacityBook {
     return bytes - admitted;
   }
 
-  // A hint that a frame which began in `round` is about to be admitted.
-  void prefetch(std::size_t tor, std::int64_t round) const {
-    heliostat::prefetch(std::span(&entries_[place(tor, round)], 1));
+  // A hint that a frame of these rounds is about to be admitted.
+  void prefetch(std::size_t tor, std::int64_t first, std::int64_t last) const {
+    constexpr std::int64_t kInLine = 64 / sizeof(Entry);
+    for (std::int64_t round = first; round < last + kInLine; round += kInLine)
+      heliostat::prefetch(std::span(&entries_[place(tor, std::min(round, last))], 1));
   }
 
   [[nodiscard]] Bytes used(std::size_t tor, std::int64_t round) const {

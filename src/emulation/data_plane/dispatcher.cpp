@@ -16,15 +16,15 @@ Dispatcher::Dispatcher(const Site& site, HostId host, const Grain& grain, Paths&
       paths_(paths),
       ports_(ports),
       ledger_(ledger),
-      stage_(site.fabric.spine_count(), host.value,
-             [&](SpineId spine) { return message_period(site, site.fabric.kind_of(spine)); }) {}
+      batcher_(site.fabric.spine_count(), host.value,
+               [&](SpineId spine) { return message_period(site, site.fabric.kind_of(spine)); }) {}
 
 void Dispatcher::send(TorId src, Path path, Cargo cargo) {
   const bool spread = cargo.dst == kAllTors;
   if (spread && path == Path::kRotorDirect && !cargo.lost) {
     if (!spread_spine_) spread_spine_ = paths_.any_spine(SpineKind::kRotor);
     if (spread_spine_) {
-      Traffic& traffic = stage_[*spread_spine_];
+      Traffic& traffic = batcher_[*spread_spine_];
       cargo.rounds.divide(cargo.bytes, [&](Round round, Bytes part) { traffic.add_spread(round, part); });
       return;
     }
@@ -39,7 +39,7 @@ void Dispatcher::send(TorId src, Path path, Cargo cargo) {
 void Dispatcher::send(const FlowNote& note) {
   for (const SpineKind kind : all_values<SpineKind>()) {
     if (const auto spine = paths_.any_spine(kind)) {
-      stage_[*spine].flow_notes.push_back(note);
+      batcher_[*spine].flow_notes.push_back(note);
       return;
     }
   }
@@ -48,7 +48,7 @@ void Dispatcher::send(const FlowNote& note) {
 void Dispatcher::relay(const RotorFrame& frame) {
   const Cargo& cargo = frame.cargo;
   if (const auto spine = paths_.rotor_spine(frame.to, cargo.dst)) {
-    stage_[*spine].rotor_frames.emplace_back(frame.to, cargo.dst, true, cargo);
+    batcher_[*spine].rotor_frames.emplace_back(frame.to, cargo.dst, true, cargo);
   } else {
     send_static(frame.to, paths_.shortest_route(frame.to, cargo.dst), cargo, true);
   }
@@ -69,7 +69,7 @@ void Dispatcher::relay(StaticFrame frame) {
       frame.from = here;
       frame.to = next;
       frame.onward.pop_back();
-      stage_[spine].static_frames.push_back(std::move(frame));
+      batcher_[spine].static_frames.push_back(std::move(frame));
       return;
     }
   }
@@ -79,7 +79,7 @@ void Dispatcher::relay(StaticFrame frame) {
 
 Time Dispatcher::advance(Time now) {
   spread_spine_.reset();
-  return stage_.advance(now, ports_);
+  return batcher_.advance(now, ports_);
 }
 
 void Dispatcher::send_piece(TorId src, Path path, const Cargo& cargo) {
@@ -89,12 +89,12 @@ void Dispatcher::send_piece(TorId src, Path path, const Cargo& cargo) {
   }
   const auto direct = [&] {
     const auto spine = paths_.rotor_spine(src, cargo.dst);
-    if (spine) stage_[*spine].rotor_frames.emplace_back(src, cargo.dst, false, cargo);
+    if (spine) batcher_[*spine].rotor_frames.emplace_back(src, cargo.dst, false, cargo);
     return spine.has_value();
   };
   const auto relayed = [&] {
     const auto detour = paths_.rotor_detour(src, cargo.dst);
-    if (detour) stage_[detour->first].rotor_frames.emplace_back(src, detour->relay, false, cargo);
+    if (detour) batcher_[detour->first].rotor_frames.emplace_back(src, detour->relay, false, cargo);
     return detour.has_value();
   };
   if (path == Path::kRotorDirect && direct()) return;
@@ -109,11 +109,11 @@ void Dispatcher::send_static(TorId from, const StaticRoute& route, const Cargo& 
     drop(cargo);
     return;
   }
-  stage_[route.front()].static_frames.push_back({from,
-                                                 site_.topology.static_dst(route.front(), from),
-                                                 rerouted,
-                                                 cargo,
-                                                 {route.rbegin(), route.rend() - 1}});
+  batcher_[route.front()].static_frames.push_back({from,
+                                                   site_.topology.static_dst(route.front(), from),
+                                                   rerouted,
+                                                   cargo,
+                                                   {route.rbegin(), route.rend() - 1}});
 }
 
 void Dispatcher::drop(const Cargo& cargo) {

@@ -3,7 +3,7 @@
 #include "emulation/data_plane/grain.h"
 #include "emulation/data_plane/paths.h"
 #include "emulation/data_plane/uplink_ports.h"
-#include "protocol/traffic_stage.h"
+#include "protocol/frame_batcher.h"
 
 namespace heliostat {
 
@@ -16,14 +16,14 @@ class Dispatcher {
 
   // `cargo` may be of any size, and for kAllTors. Falls back on a later kind of path if need be.
   void send(TorId src, Path path, Cargo cargo);
-  void send(SpineId spine, const CircuitFrame& frame) { stage_[spine].circuit_frames.push_back(frame); }
+  void send(SpineId spine, const CircuitFrame& frame) { batcher_[spine].circuit_frames.push_back(frame); }
   void send(const FlowNote& note);
   // Passes on a frame that has reached a ToR other than its destination.
   void relay(const RotorFrame& frame);
   void relay(StaticFrame frame);
 
   Time advance(Time now);
-  void count_held(ByteCounter& held) const { stage_.count_held(held); }
+  void count_held(ByteCounter& held) const { batcher_.count_held(held); }
 
  private:
   void send_piece(TorId src, Path path, const Cargo& cargo);
@@ -35,7 +35,7 @@ class Dispatcher {
   Paths& paths_;
   UplinkPorts& ports_;
   Ledger& ledger_;
-  TrafficStage<SpineId> stage_;
+  FrameBatcher<SpineId> batcher_;
   std::optional<SpineId> spread_spine_;  // Takes all spread traffic until the next advance().
 };
 

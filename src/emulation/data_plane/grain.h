@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/traffic_stage.h"
+#include "protocol/frame_batcher.h"
 
 namespace heliostat {
 

@@ -121,9 +121,12 @@ void Receivers::prefetch(const Traffic& traffic) const {
   for (const RotorFrame& frame : traffic.rotor_frames) {
     const std::size_t index = index_of(frame.to);
     if (index >= dropped_.size()) continue;
-    rotor_transit_.prefetch(index);
-    if (frame.to == frame.cargo.dst)
-      rotors_.prefetch(index, Rounds::number_of(frame.cargo.rounds.first, round_));
+    if (frame.to == frame.cargo.dst) {
+      const std::int64_t first = Rounds::number_of(frame.cargo.rounds.first, round_);
+      rotors_.prefetch(index, first, first + frame.cargo.rounds.further_rounds());
+    } else {
+      rotor_transit_.prefetch(index);
+    }
   }
 }
 

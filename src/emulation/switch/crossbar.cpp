@@ -16,7 +16,7 @@ Crossbar::Crossbar(const Site& site, SpineId spine, DownlinkPorts& ports, Ledger
       kind_(site.fabric.kind_of(spine)),
       ports_(ports),
       ledger_(ledger),
-      stage_(site.layout.hosts, spine.value, [&](HostId) { return message_period(site, kind_); }),
+      batcher_(site.layout.hosts, spine.value, [&](HostId) { return message_period(site, kind_); }),
       relay_loads_(site.layout.hosts),
       relay_news_(site) {}
 
@@ -25,34 +25,35 @@ void Crossbar::forward(HostId from, Traffic traffic) {
   for (const CircuitFrame& frame : traffic.circuit_frames) pass(from, frame);
   for (const RotorFrame& frame : traffic.rotor_frames) {
     if (kind_ == SpineKind::kRotor && joins(from, frame.from, frame.to)) {
-      stage_[layout.host_of(frame.to)].rotor_frames.push_back(frame);
+      batcher_[layout.host_of(frame.to)].rotor_frames.push_back(frame);
     } else {
       meet_dark(frame.cargo.bytes);
     }
   }
   for (StaticFrame& frame : traffic.static_frames) {
     if (kind_ == SpineKind::kStatic && joins(from, frame.from, frame.to)) {
-      stage_[layout.host_of(frame.to)].static_frames.push_back(std::move(frame));
+      batcher_[layout.host_of(frame.to)].static_frames.push_back(std::move(frame));
     } else {
       meet_dark(frame.cargo.bytes);
     }
   }
   for (const SpreadFrame& frame : traffic.spread_frames) gather(from, frame);
-  for (const FlowNote& note : traffic.flow_notes) stage_[layout.host_of(note.dst)].flow_notes.push_back(note);
+  for (const FlowNote& note : traffic.flow_notes)
+    batcher_[layout.host_of(note.dst)].flow_notes.push_back(note);
   for (Probe& probe : traffic.probes) pass(from, std::move(probe));
   if (traffic.relay_load) note_relay_load(from, *traffic.relay_load);
   if (!traffic.loads.empty()) note_loads(from, traffic.loads);
 }
 
 Time Crossbar::advance(Time now) {
-  if (!spreads_.empty() && deal_at_ == kNever) deal_at_ = stage_.next_turn(now);
+  if (!spreads_.empty() && deal_at_ == kNever) deal_at_ = batcher_.next_turn(now);
   if (deal_at_ <= now) deal_spread();
-  return std::min({deal_at_, stage_.advance(now, ports_), tell_relay_load(now), tell_loads(now)});
+  return std::min({deal_at_, batcher_.advance(now, ports_), tell_relay_load(now), tell_loads(now)});
 }
 
 Bytes Crossbar::held() const {
   ByteCounter held;
-  stage_.count_held(held);
+  batcher_.count_held(held);
   for (const Spread& spread : spreads_) held += spread.total;
   return held - ByteCounter();
 }
@@ -81,7 +82,7 @@ void Crossbar::pass(HostId from, CircuitFrame frame) {
   const Bytes carried = std::min(frame.bytes, site_.fabric.link * frame.span);
   ledger_.dropped[DropCause::kOverCapacity] += frame.bytes - carried;
   frame.bytes = carried;
-  stage_[site_.layout.host_of(frame.dst)].circuit_frames.push_back(frame);
+  batcher_[site_.layout.host_of(frame.dst)].circuit_frames.push_back(frame);
 }
 
 void Crossbar::pass(HostId from, Probe probe) {
@@ -117,7 +118,7 @@ void Crossbar::deal_spread() {
       claims +=
           spread.total * (layout.end_tor(host).value - layout.first_tor(host).value) - spread.from[host];
       const Bytes part = claims / static_cast<std::int64_t>(layout.tors - 1) - dealt;
-      if (part > Bytes()) stage_[host].add_spread(spread.round, part);
+      if (part > Bytes()) batcher_[host].add_spread(spread.round, part);
       dealt += part;
     }
   }

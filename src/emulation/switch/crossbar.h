@@ -2,10 +2,10 @@
 
 #include <vector>
 
+#include "protocol/frame_batcher.h"
 #include "protocol/load_news.h"
 #include "protocol/node.h"
 #include "protocol/relay_load_news.h"
-#include "protocol/traffic_stage.h"
 
 namespace heliostat {
 
@@ -59,7 +59,7 @@ class Crossbar {
   SpineKind kind_;
   DownlinkPorts& ports_;
   Ledger& ledger_;
-  TrafficStage<HostId> stage_;
+  FrameBatcher<HostId> batcher_;
   std::vector<Spread> spreads_;
   Time deal_at_ = kNever;
   IdVector<HostId, RelayLoad> relay_loads_;

@@ -1,6 +1,6 @@
 #include "experiment/results/record/byte_accounts.h"
 
-#include "protocol/traffic_stage.h"
+#include "protocol/frame_batcher.h"
 
 namespace heliostat {
 namespace {

@@ -27,14 +27,14 @@ inline Duration message_period(const Site& site, SpineKind kind) {
 // Collects frames for each peer, so that a peer gets one message a period. Peers are served in groups, evenly
 // spread over the period, and a group with nothing to send costs nothing.
 template <class Peer>
-class TrafficStage {
+class FrameBatcher {
  public:
   // Processes with different values of `turn` send at different times.
-  TrafficStage(std::size_t peers, std::size_t turn, auto&& period_of)
-      : staged_(peers),
+  FrameBatcher(std::size_t peers, std::size_t turn, auto&& period_of)
+      : waiting_(peers),
         group_size_(std::max(kLeastGroup, peers / kMostGroups)),
         groups_((peers + group_size_ - 1) / group_size_) {
-    for (const Peer peer : staged_.ids()) {
+    for (const Peer peer : waiting_.ids()) {
       const std::size_t index = peer.value / group_size_;
       Group& group = groups_[index];
       group.period = std::min<Duration>(group.period, period_of(peer));
@@ -45,7 +45,7 @@ class TrafficStage {
 
   Traffic& operator[](Peer peer) {
     groups_[peer.value / group_size_].filled = true;
-    return staged_[peer];
+    return waiting_[peer];
   }
 
   // Moves what is due into `ports.traffic_for(peer)`, and returns when more is.
@@ -72,7 +72,7 @@ class TrafficStage {
   }
 
   void count_held(ByteCounter& held) const {
-    for (const Traffic& traffic : staged_) held += traffic.bytes();
+    for (const Traffic& traffic : waiting_) held += traffic.bytes();
   }
 
  private:
@@ -89,12 +89,12 @@ class TrafficStage {
 
   void flush_group(std::size_t index, auto& ports) {
     const std::size_t first = index * group_size_;
-    for (const Peer peer : id_range<Peer>(first, std::min(first + group_size_, staged_.size()))) {
-      if (!staged_[peer].empty()) ports.traffic_for(peer).take(staged_[peer]);
+    for (const Peer peer : id_range<Peer>(first, std::min(first + group_size_, waiting_.size()))) {
+      if (!waiting_[peer].empty()) ports.traffic_for(peer).take(waiting_[peer]);
     }
   }
 
-  IdVector<Peer, Traffic> staged_;
+  IdVector<Peer, Traffic> waiting_;
   std::size_t group_size_;
   std::vector<Group> groups_;
 };
