@@ -15,6 +15,13 @@ inline std::int64_t steady_periods(const Site& site) {
   return site.layout.hosts >= kManyHosts || site.fabric.tors >= kManyTors ? 3 : 1;
 }
 
+// The longest step of a ToR that has room to spare. The link model of a small fabric waits for every step.
+inline Duration longest_quiet_step(const Site& site) {
+  const Duration usual = site.fabric.data_plane.longest_step();
+  if (steady_periods(site) == 1 || site.fabric.tors <= kMaxSmallFabricTors) return usual;
+  return std::max<Duration>(usual, std::min<Duration>(2 * steady_periods(site) * usual, 100ms));
+}
+
 // The time between two messages of frames, each way, between a host and a spine. Frames on static spines
 // cannot wait, as they have many hops. Nor can those on circuits if the receiver's servers may be too slow
 // for them.

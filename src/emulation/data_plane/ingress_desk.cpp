@@ -129,7 +129,7 @@ bool IngressDesk::can_take(Time now, const ArrivalBatch& batch) const {
   const auto fits = [&](const ArrivalStep& step) {
     return site_.layout.host_of(step.src) == host_ &&
            std::chrono::abs(batch.trace_start + step.end - now) <= kFarthestStep &&
-           step.end - step.start <= site_.fabric.data_plane.frame_period;
+           step.end - step.start <= std::max(site_.fabric.data_plane.frame_period, longest_quiet_step(site_));
   };
   return waiting_items_ + items_in(batch) <= kMostWaitingItems && std::ranges::all_of(batch.steps, fits);
 }

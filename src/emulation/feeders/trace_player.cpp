@@ -5,6 +5,7 @@
 #include "base/prefetch.h"
 #include "base/search.h"
 #include "fabric/demand.h"
+#include "protocol/frame_batcher.h"
 
 namespace heliostat {
 namespace {
@@ -22,6 +23,8 @@ TracePlayer::TracePlayer(const Site& site, HostId host, std::unique_ptr<TraceCur
     : first_(site.layout.first_tor(host)),
       start_(start),
       schedule_(site, host),
+      longest_skip_(longest_quiet_step(site) - site.fabric.data_plane.longest_step()),
+      dark_time_(site.fabric.demand_aware.reconfiguration),
       large_change_(site.fabric.link / kLargeChangeDivisor),
       uplinks_rate_(site.fabric.rotor_link() * static_cast<std::int64_t>(site.fabric.rotors.spines) +
                     site.fabric.link * static_cast<std::int64_t>(site.fabric.statics.spines)),
@@ -54,8 +57,14 @@ void TracePlayer::play(std::deque<ArrivalBatch>& batches) {
   for (std::size_t turn = 0; turn < turns_.size(); ++turn) {
     if (turns_[turn] > end) continue;
     turns_[turn] = kNever;
-    for (std::size_t index = turn; index < sources_.size(); index += turns_.size())
-      end_at_this_read(TorId(first_.value + index));
+    for (std::size_t index = turn; index < sources_.size(); index += turns_.size()) {
+      const TorId src(first_.value + index);
+      if (!may_skip_turn(sources_[index])) {
+        end_at_this_read(src);
+      } else if (turns_[turn] == kNever) {
+        turns_[turn] = schedule_.turn_after(src, end);
+      }
+    }
   }
   for (std::size_t i = 0; i < ending_.size(); ++i) {
     if (i + 1 < ending_.size()) prefetch(std::span(source(ending_[i + 1]).pairs));
@@ -134,6 +143,9 @@ void TracePlayer::tell_edge(TorId src, TorId dst, Duration at) {
   edges_.push_back({src, dst, at, change});
   const bool overloads = std::max(from.sending, from.sending + change) > uplinks_rate_;
   from.sending += change;
+  // Until it has a circuit, a pair may cost its rate twice.
+  if (overloads || (change >= large_change_ && from.sending * 2 > uplinks_rate_))
+    from.busy_until = std::max(from.busy_until, at + dark_time_);
   if (*from.step_start == at) pair.step_began = rate;
   const auto [low, high] = std::minmax({rate, Rate(pair.step_began)});
   if (high - low < large_change_ || (low * 2 > high && at - from.cut_at < kRestlessFor)) return;
@@ -146,6 +158,7 @@ void TracePlayer::begin_flow(const TraceRow& row) {
   Source& from = source(row.src);
   if (!from.step_start) open_step(row.src, read_start());
   if (*from.step_start < read_start()) end_step(row.src, std::max(read_start(), from.changed_at));
+  from.busy_until = Duration::max();
   if (from.flows.empty()) follow_ups_.push_back(row.src);
   from.flows.push_back({row.line, row.dst, row.bytes, row.servers, row.start - *from.step_start});
   end_at_this_read(row.src);
@@ -155,6 +168,12 @@ void TracePlayer::open_step(TorId src, Duration start) {
   source(src).step_start = start;
   Time& turn = turns_[schedule_.turn_of(src)];
   if (turn == kNever) turn = schedule_.turn_after(src, start_ + start);
+}
+
+// Short steps tell only of backlogs, flows and bursts of transit, so a ToR that can have none needs few.
+bool TracePlayer::may_skip_turn(const Source& from) const {
+  return from.step_start && longest_skip_ > 0ns && read_end_ - *from.step_start <= longest_skip_ && read_end_ > from.busy_until &&
+         from.sending > Rate() && from.sending <= uplinks_rate_;
 }
 
 void TracePlayer::end_at_this_read(TorId src) {

@@ -41,6 +41,7 @@ class TracePlayer {
     std::optional<Duration> step_start;
     Duration changed_at = Duration::min() / 2;  // The last edge.
     Duration cut_at = Duration::min() / 2;      // The last edge that ended a step.
+    Duration busy_until{};  // Its queues may change quickly until then.
     Rate sending;
     bool ending = false;  // Its step, at this read.
     std::vector<ArrivalFlow> flows;
@@ -62,6 +63,7 @@ class TracePlayer {
   void tell_edge(TorId src, TorId dst, Duration at);
   void begin_flow(const TraceRow& row);
   void open_step(TorId src, Duration start);
+  [[nodiscard]] bool may_skip_turn(const Source& from) const;
   void end_at_this_read(TorId src);
   // Returns whether the step had any bytes.
   bool end_step(TorId src, Duration end);
@@ -70,6 +72,8 @@ class TracePlayer {
   TorId first_;
   Time start_;
   ReadSchedule schedule_;
+  Duration longest_skip_;  // A step that is no older may go on through a turn.
+  Duration dark_time_;
   Rate large_change_;
   Rate uplinks_rate_;  // Of the rotors and static spines.
   std::unique_ptr<TraceCursor> rows_;
