@@ -74,8 +74,8 @@ struct Cargo {
   TorId dst;
   RoundSpan rounds;
   bool patient = false;  // As in a circuit frame.
+  bool lost = false;     // Found a full relay. It travels on only to be counted against its destination.
   Bytes bytes;
-  bool lost = false;  // Found a full relay. It travels on only to be counted against its destination.
 
   [[nodiscard]] bool well_formed() const { return is_tor(dst) && in_range(bytes, kMaxFrameBytes); }
 };

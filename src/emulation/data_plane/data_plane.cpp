@@ -46,10 +46,12 @@ struct DataPlane::Parts {
         receivers(site, host, grain.piece(), dispatcher, rotor_transit, static_transit, ledger, events),
         ingress(site, host, boot.incarnation, ledger),
         probes(site, host, paths, ports) {
+    context.statuses.resize(site.layout.tors_of(host).size());
     for (const TorId tor : site.layout.tors_of(host)) senders.emplace_back(context, tor, senders.size());
   }
 
   [[nodiscard]] std::size_t index_of(TorId tor) const { return tor.value - first.value; }
+  SenderStatus& status(TorId tor) { return context.statuses[index_of(tor)]; }
   Sender& sender(TorId tor) { return senders[index_of(tor)]; }
 
   // The ports may not be ready to answer while they and we are being constructed.
@@ -73,7 +75,7 @@ struct DataPlane::Parts {
     Sender& changed = sender(circuit.src);
     changed.change_circuit(at, circuit.spine, circuit.dst, grant);
     // Steps tell the link model of circuits, but flows can outlast them.
-    if (loads && !changed.idle() && !changed.waiting_since() && !changed.has_steps_to_take())
+    if (loads && !changed.idle() && !status(circuit.src).fed())
       loads->circuits_changed(circuit.src, at, changed.ports());
   }
 
@@ -177,15 +179,15 @@ Time DataPlane::advance(Time now, Time horizon) {
   return caught_up ? std::min(next, sweep_at_) : now;
 }
 
-bool DataPlane::backlogged(TorId tor) const { return parts_->sender(tor).backlogged(); }
+bool DataPlane::backlogged(TorId tor) const { return parts_->status(tor).backlogged; }
 
 Bytes DataPlane::free_buffer(TorId tor) const {
-  return parts_->site.fabric.buffer - parts_->sender(tor).buffered();
+  return parts_->site.fabric.buffer - parts_->status(tor).buffered;
 }
 
 Bytes DataPlane::buffered() const {
   Bytes total;
-  for (const Sender& sender : parts_->senders) total += sender.buffered();
+  for (const SenderStatus& status : parts_->context.statuses) total += status.buffered;
   return total;
 }
 
@@ -216,7 +218,7 @@ void DataPlane::describe(bool details, HostRecord& record) const {
   record.tors.clear();
   TorId tor = parts_->first;
   for (const Sender& sender : parts_->senders) {
-    record.fullest_buffer = std::max(record.fullest_buffer, sender.buffered());
+    record.fullest_buffer = std::max(record.fullest_buffer, parts_->status(tor).buffered);
     record.queueing_mib_us += sender.queueing_kib_us() >> 10;
     if (details) {
       record.tors.push_back(sender.totals());
@@ -239,7 +241,8 @@ bool DataPlane::send_probe(Time now, SendProbe request) {
 void DataPlane::announce() {
   while (const std::optional<IngressDesk::Step> step = parts_->ingress.next_to_announce()) {
     Sender& sender = parts_->sender(step->src);
-    sender.expect_step();
+    prefetch(std::span(&sender, 1));
+    ++parts_->status(step->src).steps_to_take;
     if (parts_->loads) parts_->loads->announce(step->src, step->arrivals, sender.ports());
   }
 }
@@ -247,10 +250,12 @@ void DataPlane::announce() {
 // A ToR's state has left the cache since its last step, and fetching it takes longer than the step.
 std::int64_t DataPlane::settle(Time now, std::int64_t budget) {
   const Duration lag = parts_->loads ? LinkModel::usual_lag(parts_->site) : 0ns;
+  TorId fetched = kNoTor;
   while (budget > 0 && (!parts_->loads || parts_->loads->release_step())) {
     const std::optional<IngressDesk::Step> step = parts_->ingress.next_to_settle();
     if (!step) break;
-    if (!step->upcoming.empty()) parts_->sender(step->upcoming.front().src).prefetch();
+    if (step->src != fetched) parts_->sender(step->src).prefetch();
+    if (!step->upcoming.empty()) parts_->sender(fetched = step->upcoming.front().src).prefetch();
     parts_->grain.keep_pace(now, step->due + lag);
     budget -= static_cast<std::int64_t>(parts_->sender(step->src).take(now, step->arrivals));
     sweep_at_ = std::min(sweep_at_, now + parts_->site.fabric.data_plane.longest_step());
@@ -267,10 +272,9 @@ bool DataPlane::sweep(Time now, Time horizon, std::int64_t budget) {
   std::vector<Sender>& senders = parts_->senders;
   for (; swept_ < senders.size(); ++swept_) {
     if (budget <= 0) return false;
-    Sender& sender = senders[swept_];
-    const std::optional<Time> since = sender.waiting_since();
-    if (sender.has_steps_to_take()) continue;
-    if (!since || now - *since > patience) budget -= static_cast<std::int64_t>(sender.coast(now, until));
+    const SenderStatus& status = parts_->context.statuses[swept_];
+    if (status.fed() && (status.steps_to_take > 0 || now - status.waiting_since <= patience)) continue;
+    budget -= static_cast<std::int64_t>(senders[swept_].coast(now, until));
   }
   swept_ = 0;
   sweep_at_ = std::ranges::all_of(senders, &Sender::idle) ? kNever : now + fabric.data_plane.longest_step();

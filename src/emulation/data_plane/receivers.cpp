@@ -134,7 +134,7 @@ void Receivers::take(SpineId spine, const CircuitFrame& frame) {
   if (!ours(frame.dst, frame.bytes)) return;
   if (frame.patient)
     sink(frame.dst).new_circuits |= std::uint64_t{1} << (spine.value % kMaxDemandAwareSpines);
-  deliver(Path::kCircuit, {frame.dst, frame.rounds, frame.patient, frame.bytes});
+  deliver(Path::kCircuit, {frame.dst, frame.rounds, frame.patient, false, frame.bytes});
 }
 
 void Receivers::take(Time now, RotorFrame frame) {

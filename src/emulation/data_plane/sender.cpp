@@ -33,10 +33,10 @@ std::size_t Sender::take(Time now, const Arrivals& arrivals) {
     work += coast(now, arrivals.start);
     joined_start_ = arrivals.start;
   }
-  --steps_to_take_;
+  --status().steps_to_take;
   ++joined_steps_;
   joined_end_ = arrivals.end;
-  waiting_since_ = arrivals.continues ? std::optional(now) : std::nullopt;
+  status().waiting_since = arrivals.continues ? now : kNever;
   admit(arrivals.runs);
   context_.new_flows = arrivals.flows;
   const bool may_grow = joins && arrivals.continues && joined_steps_ < kMostJoinedSteps &&
@@ -46,7 +46,7 @@ std::size_t Sender::take(Time now, const Arrivals& arrivals) {
 
 std::size_t Sender::coast(Time now, Time until) {
   std::size_t work = settle_joined(now);
-  waiting_since_.reset();
+  status().waiting_since = kNever;
   const Duration longest =
       std::max(context_.site.fabric.data_plane.longest_step(), context_.grain.least_step());
   while (!idle() && clock_ < until) {
@@ -58,7 +58,7 @@ std::size_t Sender::coast(Time now, Time until) {
 
 // An idle ToR has no clock to bring it to its changes.
 void Sender::change_circuit(Time at, SpineId spine, TorId dst, GrantId grant) {
-  if (idle() && !has_steps_to_take()) change_ports(at - kLongestCoast);
+  if (idle() && status().steps_to_take == 0) change_ports(at - kLongestCoast);
   ports_.add_change(at, spine, dst, grant);
 }
 
@@ -199,8 +199,9 @@ std::size_t Sender::step(Time now, Time start, Time end) {
     context_.flow_arrivals.arrived(tor_, start, end, runs);
 
   if (end - frames_start_ >= frame || std::ranges::none_of(queues_, &SendQueue::busy)) send_frames(false);
+  status().backlogged = backlogged();
   if (idle()) {
-    buffered_ = Bytes();
+    status().buffered = Bytes();
     context_.rotor_transit.set_sending(index_, Rate());
     context_.static_transit.set_sending(index_, Rate());
   }
@@ -249,8 +250,9 @@ void Sender::gather(SendQueue& queue, const Slice& slice, const Allotment& allot
   queue.unframed[Path::kCircuit] += sent[Path::kCircuit];
   if (queue.dst == kAllTors && sent[Path::kRotorDirect] > Bytes()) {
     const RoundSpan rounds = Rounds(context_.site.fabric).span(slice.start, slice.end(), true);
-    context_.dispatcher.send(tor_, Path::kRotorDirect,
-                             {kAllTors, rounds, queue.patient, std::exchange(sent[Path::kRotorDirect], {})});
+    context_.dispatcher.send(
+        tor_, Path::kRotorDirect,
+        {kAllTors, rounds, queue.patient, false, std::exchange(sent[Path::kRotorDirect], {})});
   }
   const Bytes on_rotors = sent[Path::kRotorDirect] + sent[Path::kRotorRelayed];
   const Bytes on_statics = sent[Path::kStatic];
@@ -281,7 +283,7 @@ void Sender::send_other_frames(SendQueue& queue) {
   }
   if (queue.lost > Bytes()) {
     context_.dispatcher.send(tor_, Path::kRotorDirect,
-                             {queue.dst, cargo.rounds, false, std::exchange(queue.lost, Bytes()), true});
+                             {queue.dst, cargo.rounds, false, true, std::exchange(queue.lost, Bytes())});
   }
   queue.sent.clear();
 }

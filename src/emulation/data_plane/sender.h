@@ -37,6 +37,17 @@ struct SendQueue {
   [[nodiscard]] bool busy() const { return active || flows || queued > Bytes(); }
 };
 
+// What a host asks of every sender far more often than the sender works. These lie together, apart from the
+// senders, which have left the cache by then.
+struct SenderStatus {
+  Bytes buffered;
+  Time waiting_since = kNever;      // When it was told to wait for more arrivals, if it is waiting.
+  std::uint32_t steps_to_take = 0;  // That the host holds for it.
+  bool backlogged = false;          // Beyond what only waits for its rotor slot.
+
+  [[nodiscard]] bool fed() const { return steps_to_take > 0 || waiting_since != kNever; }
+};
+
 // What the senders of one host have in common.
 struct SenderContext {
   const Site& site;
@@ -49,6 +60,7 @@ struct SenderContext {
   ArrivalListener& flow_arrivals;  // Told what flows with no duration bring, once they are served.
   Ledger& ledger;
   EventLog& events;
+  std::vector<SenderStatus> statuses;
   // Scratch space for one step.
   std::vector<SendQueue*> open;       // The queues that need more than their circuits.
   std::vector<Allotment> allotments;  // One for each of those.
@@ -73,8 +85,6 @@ class alignas(64) Sender {
   // `index` is the ToR's place in its host.
   Sender(SenderContext& context, TorId tor, std::size_t index);
 
-  // take() will be given another step.
-  void expect_step() { ++steps_to_take_; }
   // A hint that a step is about to come.
   void prefetch() const;
   // Both return a measure of the work done, about one for each queue and slice of a step.
@@ -82,19 +92,13 @@ class alignas(64) Sender {
   // Drains the queues up to `until`, with no more arrivals.
   std::size_t coast(Time now, Time until);
 
-  // When it was told to wait for more arrivals, if it is waiting.
-  [[nodiscard]] std::optional<Time> waiting_since() const { return waiting_since_; }
   [[nodiscard]] bool idle() const { return queues_.empty(); }
-  [[nodiscard]] bool has_steps_to_take() const { return steps_to_take_ > 0; }
   [[nodiscard]] const CircuitPorts& ports() const { return ports_; }
 
   // The spine's port leads to `dst`, or to kNoTor, from `at` on.
   void change_circuit(Time at, SpineId spine, TorId dst, GrantId grant);
   void paths_changed();
 
-  // Beyond what only waits for its rotor slot.
-  [[nodiscard]] bool backlogged() const;
-  [[nodiscard]] Bytes buffered() const { return buffered_; }
   [[nodiscard]] const TorTotals& totals() const { return totals_; }
   [[nodiscard]] std::uint64_t queueing_kib_us() const { return queueing_kib_us_; }
   void count_held(ByteCounter& held) const;
@@ -114,6 +118,8 @@ class alignas(64) Sender {
 
   // sender.cpp: queues, steps and frames.
   [[nodiscard]] SendQueue new_queue(TorId dst) const;
+  [[nodiscard]] bool backlogged() const;
+  SenderStatus& status() { return context_.statuses[index_]; }
   SendQueue* find_queue(TorId dst);
   void link_circuits(SendQueue& queue) const;
   void admit(std::span<const ArrivalRun> runs);
@@ -149,11 +155,9 @@ class alignas(64) Sender {
   SenderContext& context_;
   TorId tor_;
   std::uint16_t joined_steps_ = 0;  // Taken and not yet settled.
-  std::uint32_t steps_to_take_ = 0;
-  bool shows_flows_ = false;  // The last that the listener heard was of some bytes.
+  bool shows_flows_ = false;        // The last that the listener heard was of some bytes.
   std::size_t flows_ = 0;
-  Bytes queued_;  // In all queues.
-  Bytes buffered_;
+  Bytes queued_;                   // In all queues.
   std::vector<SendQueue> queues_;  // In order of destination, so the spread queue is last.
   std::size_t index_;
   Time clock_;
@@ -161,7 +165,6 @@ class alignas(64) Sender {
   Time joined_end_;
   Time frames_start_ = kNever;
   Time circuit_frames_start_ = kNever;
-  std::optional<Time> waiting_since_;
   Paths::Uplinks uplinks_;  // A copy, which comes into the cache with the rest.
   Rate rotor_transit_;      // During this step.
   Rate static_transit_;

@@ -261,7 +261,7 @@ void Sender::fit_buffer(Duration span, Bytes sent_direct, Bytes queued) {
   const Bytes at_this_rate =
       std::min(buffer, (sent_direct / span + rotor_transit_) * (rotor_cycle(context_.site) / 2));
   const Bytes awaiting_slots =
-      std::min(at_this_rate, buffered_ - queued_ + sent_direct + rotor_transit_ * span);
+      std::min(at_this_rate, status().buffered - queued_ + sent_direct + rotor_transit_ * span);
   if (const Bytes room = buffer - awaiting_slots; queued > room) {
     const auto others = static_cast<std::int64_t>(context_.site.fabric.tors) - 1;
     std::vector<Bytes> lengths(queues_.size());
@@ -277,8 +277,8 @@ void Sender::fit_buffer(Duration span, Bytes sent_direct, Bytes queued) {
     }
   }
   queued_ = queued;
-  buffered_ = awaiting_slots + queued;
-  totals_.peak_buffer = std::max(totals_.peak_buffer, buffered_);
+  status().buffered = awaiting_slots + queued;
+  totals_.peak_buffer = std::max(totals_.peak_buffer, status().buffered);
   // By Little's law, the delays of all bytes add up to the area under the buffer's level. A short
   // burst still waits after its span, which is counted here too.
   const Bytes waiting = std::min(buffer, at_this_rate + queued);

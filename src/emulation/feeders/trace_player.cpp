@@ -144,8 +144,11 @@ void TracePlayer::tell_edge(TorId src, TorId dst, Duration at) {
   const bool overloads = std::max(from.sending, from.sending + change) > uplinks_rate_;
   from.sending += change;
   // Until it has a circuit, a pair may cost its rate twice.
-  if (overloads || (change >= large_change_ && from.sending * 2 > uplinks_rate_))
-    from.busy_until = std::max(from.busy_until, at + dark_time_);
+  const bool crowds = overloads || (change >= large_change_ && from.sending * 2 > uplinks_rate_);
+  // Many light ToRs can overload one receiver, which must know when they did.
+  const bool starts_or_stops = longest_skip_ > 0ns && std::min(from.sending, from.sending - change) == Rate();
+  if (crowds || starts_or_stops) from.busy_until = std::max(from.busy_until, at + dark_time_);
+  if (starts_or_stops && *from.step_start <= read_start()) from.cut_at = at;
   if (*from.step_start == at) pair.step_began = rate;
   const auto [low, high] = std::minmax({rate, Rate(pair.step_began)});
   if (high - low < large_change_ || (low * 2 > high && at - from.cut_at < kRestlessFor)) return;
@@ -172,8 +175,8 @@ void TracePlayer::open_step(TorId src, Duration start) {
 
 // Short steps tell only of backlogs, flows and bursts of transit, so a ToR that can have none needs few.
 bool TracePlayer::may_skip_turn(const Source& from) const {
-  return from.step_start && longest_skip_ > 0ns && read_end_ - *from.step_start <= longest_skip_ && read_end_ > from.busy_until &&
-         from.sending > Rate() && from.sending <= uplinks_rate_;
+  return from.step_start && longest_skip_ > 0ns && read_end_ - *from.step_start <= longest_skip_ &&
+         read_end_ > from.busy_until && from.sending > Rate() && from.sending <= uplinks_rate_;
 }
 
 void TracePlayer::end_at_this_read(TorId src) {

@@ -41,7 +41,7 @@ class TracePlayer {
     std::optional<Duration> step_start;
     Duration changed_at = Duration::min() / 2;  // The last edge.
     Duration cut_at = Duration::min() / 2;      // The last edge that ended a step.
-    Duration busy_until{};  // Its queues may change quickly until then.
+    Duration busy_until{};                      // Its queues may change quickly until then.
     Rate sending;
     bool ending = false;  // Its step, at this read.
     std::vector<ArrivalFlow> flows;
