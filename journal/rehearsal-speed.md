@@ -60,3 +60,40 @@ The guess, once more, was that letting roles run ahead of each other would pay. 
 role waiting only for the roles that can send to it gave 2.26 s against 2.35 s, so it was not built. A report really does
 pass from host to collector to leader to switch, one window each. What remains is that chain: hosts are the longest job
 for about two fifths of the windows' time, and the two collectors and the replicas for nearly a quarter each.
+
+## Where 0.5.0 stands
+
+The aim was 0.3 s for a second of `drift` at 4,096 ToRs. It is missed. Every job of a one-thread run was timed with the cycle counter, on a
+loaded machine that ran about half as fast as the one above. *Longest* sums the longest job of each window, which no number of threads can beat.
+
+| Seconds for one virtual second | Work, before | Longest, before | Work, after | Longest, after |
+|---|---|---|---|---|
+| Leader | 0.87 | 0.58 | 0.79 | 0.51 |
+| Other replicas | 0.56 | 0.26 | 0.55 | 0.27 |
+| Collectors | 0.39 | 0.08 | 0.38 | 0.09 |
+| Switches | 1.13 | 0.01 | 1.03 | 0.03 |
+| Hosts | 5.25 | 0.77 | 4.19 | 0.55 |
+| Feeders and the runner | 0.99 | 0.26 | 0.65 | 0.13 |
+| All | 9.2 | 1.96 | 7.6 | 1.59 |
+
+| Change | By itself |
+|---|---|
+| The runner runs beside the nodes, except when it starts the trace, injects a fault or waits for the drain | Its 0.11 leaves the serial path, and it no longer splits a tenth of the windows |
+| The allocator keeps freed pages | A sixth fewer page faults, and 0.2 of 24 core-seconds. Zeroing pages was 7% of a short run's profile, but most of that is the first touch |
+| Each role waits only for the roles that can send to it | Replayed from the job times: 1.51 against 1.85. Not built, for the third time |
+
+The rest of the difference is the new hosts and planner. The leader's own work, 0.8, is above the aim, so no change to the simulator alone can reach it.
+Live, a replica's forecaster and a host's emulator have threads of their own, and here they run inside their nodes' turns; the other replicas' turns come in lumps of
+500 µs. The next step is to let the simulator run such helpers in the background, and join them at a fixed virtual time a few hops later. That keeps the result independent of the threads.
+
+## The recorder in a live run
+
+On `squeeze` at 4,096 ToRs, the recorder's own code was under 1% of the samples, and scoring another 1% after the run. The cost was elsewhere:
+
+| What | Before | After |
+|---|---|---|
+| Polls a second, each of which wakes two processes | 4,350, of which 3,200 to switches | 1,790: a switch is polled every 100 ms while the trace plays |
+| Circuits that a host lists | All of them, up to 4,096, each second | Once for each boot, or after lost events |
+| Events in one reply, to a near recorder | 8,192 | 1,024 |
+
+These are counts. The machine was too busy to show their effect on p99 by itself.
