@@ -55,3 +55,20 @@ I expected a slower planner to explain `shift`. It made `squeeze` far too slow f
 price fits both, and it probably stands for the hosts' work in a burst, which is not charged. So this network will overstate the gain from
 spreading rows over more processes. The settings were fitted to the same figures that they are compared with, and a
 design with other messages still needs a live run.
+
+## Charging for bytes after all
+
+0.4.0's rehearsals were 30 to 35% too low on bursts between machines, and the inflated row cost above stood in for bytes. `network_gbps` now gives each process a
+link each way. A message fills the sender's for its encoded size plus 100 bytes, and then the receiver's, where it is late only behind others. So many hosts reporting to one
+leader queue as they would. The size is free, since the digest encodes each message anyway. It is off by default, which keeps recorded schedules exact.
+
+The many-machine fabric with rows at their measured cost, 4,096 ToRs, 0.7 s of each trace, one seed; p50 / p99 in ms:
+
+| `network_gbps` | `drift` | `squeeze` | `shift` |
+|---|---|---|---|
+| No limit | 15.9 / 24.6 | 16.9 / 25.2 | 15.9 / 20.7 |
+| 4 | 16.2 / 26.5 | 17.1 / 24.7 | 17.2 / 21.2 |
+| 1 | 15.9 / 26.0 | 17.4 / 26.7 | 19.7 / 23.8 |
+
+As hoped, it slows the burst and hardly the rest. It has not been fitted: that needs live runs of this design on many machines. Even at 1 Gb/s it adds only 3 ms, so bytes
+alone cannot have been the 12 ms that 0.4.0's `shift` lacked. That was probably the processors' work, which is still not charged.
