@@ -54,6 +54,7 @@ TEST(LinkCapacity, AnOverloadDeliversTheSameWhereverItsToRsAre) {
     const Fabric fabric = fabric_of(tors, 0, 16);
     const auto from_every = [&](int stride) {
       std::vector<TraceRow> rows;
+      rows.reserve(tors / 4);
       for (int src = 0; src < tors / 4; ++src)
         rows.push_back(
             stream(src * stride, (src + 1) % (tors / 4) * stride, fabric.rotor_link() * 24, 100ms));
@@ -87,6 +88,7 @@ TEST(LinkCapacity, AMoveDropsTheSameWhereverItFallsInAFrame) {
 TEST(LinkCapacity, ShortFlowsInAPermutationPayForBothHops) {
   const Fabric fabric = fabric_of(128, 0, 64);
   std::vector<TraceRow> rows;
+  rows.reserve(128);
   for (int src = 0; src < 128; ++src) rows.push_back(flow(src, (src + 37) % 128, Bytes(100'000'000)));
   Rig rig(fabric, rows);
   rig.drain();

@@ -213,13 +213,14 @@ bool RotorSolver::find_losses(Duration span) {
     };
     const float least_room = least_of(tors_, room);
     headroom_ = std::min(headroom_, least_room * static_cast<float>(tors_ - 2));
-    if (least_room >= 0 && std::exchange(queued_for_[dst], 0) == 0) continue;
+    if (least_room >= 0 && !queued_for_[dst]) continue;
+    queued_for_[dst] = false;
     for (std::size_t link = first; link < first + tors_; ++link) {
       const float streams = arriving_[link] - elastic_[link];
       const float lost = queues_.set_load(link, streams, capacity_[link], span);
       loss_[link] = lost > 0 ? lost / streams : 0;
       if (lost > 0) lossy_[dst] = any = true;
-      queued_for_[dst] |= static_cast<char>(streams > capacity_[link] || queues_.holds_any(link));
+      if (streams > capacity_[link] || queues_.holds_any(link)) queued_for_[dst] = true;
     }
   }
   return any;

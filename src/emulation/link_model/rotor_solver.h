@@ -59,7 +59,7 @@ class RotorSolver {
   RelayQueues queues_;
 
   IdVector<TorId, bool> lossy_;       // By destination.
-  IdVector<TorId, char> queued_for_;  // Whether a relay may have a queue for it.
+  IdVector<TorId, bool> queued_for_;  // Whether a relay may have a queue for it.
   std::span<float> free_;             // Of the links from one ToR.
   std::vector<float> for_statics_;    // Of its queues.
   UplinkTurns turns_;
