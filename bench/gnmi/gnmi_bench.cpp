@@ -34,6 +34,7 @@ void move_ports(benchmark::State& state) {
 
   for (std::size_t turn = 0; state.KeepRunning(); ++turn) {
     std::vector<PortSetting> batch;
+    batch.reserve(moves);
     for (std::size_t src = 0; src < moves; ++src)
       batch.push_back({TorId(src), TorId(src + ((1 + turn % 2) * moves))});
     const Time began = clock_now();

@@ -169,12 +169,12 @@ Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Dura
   Boots ready = HELIO_TRY(await_ready(*runtime, everyone, patience));
   HELIO_TRY(put_leader_last(*runtime, nodes));
   for (const NodeId id : nodes) {
-    const Time asked_at = clock_now();
-    runtime->transport().ask_restart(id);
     // Only the leader can say that a controller is no member.
     Boots restarted = id.role == Role::kController ? everyone : Boots();
     restarted[id] =
         ready.contains(id) ? ready.at(id) : HELIO_TRY(answers(*runtime, {id}, patience)).answered[id];
+    const Time asked_at = clock_now();
+    runtime->transport().ask_restart(id);
     HELIO_TRY(await_ready(*runtime, restarted, patience));
     ready = HELIO_TRY(await_ready(*runtime, everyone, patience));
     on_back(id, clock_now() - asked_at);

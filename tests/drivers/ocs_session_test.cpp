@@ -40,6 +40,7 @@ class Session : public testing::Test {
   std::string sent() {
     const ConfigChanges changes = session_->next_set(now_);
     std::vector<std::string> words;
+    words.reserve(changes.disconnect.size() + changes.block.size() + changes.connect.size());
     for (const auto& [src, peer] : changes.disconnect) words.push_back(fmt::format("-{}>{}", src, peer.tor));
     for (const auto& [src, blocked] : changes.block)
       words.push_back(fmt::format("{}{}", blocked ? "block" : "open", src));

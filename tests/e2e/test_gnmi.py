@@ -84,7 +84,8 @@ def test_a_frozen_device_is_a_trouble_and_needs_go_around_it(rig, device):
     rig.status_when(lambda status: any(f"{AGENT}: its device has not answered" in each for each in status["troubles"]))
     rows = "".join(f"0,{tor},{tor + 8},75000000000,10000000\n" for tor in range(4))
     (rig.folder.parent / "needs.csv").write_text("start_us,src,dst,bytes,duration_us\n" + rows)
-    with subprocess.Popen([device.command[0], "replay", "needs.csv", "--cluster", rig.folder], cwd=rig.folder.parent) as replay:
+    command = [device.command[0], "replay", "needs.csv", "--cluster", rig.folder]
+    with subprocess.Popen(command, cwd=rig.folder.parent) as replay:
         try:
             wait_until(lambda: {(SPINE + 1, tor, tor + 8) for tor in range(4)} <= rig.circuits("lit"))
         finally:

@@ -57,7 +57,8 @@ class ClientStream final : public GnmiStream {
   ClientStream& operator=(const ClientStream&) = delete;
   ~ClientStream() override {
     call_.get()->TryCancel();
-    while (!ended_) read();
+    while (!ended_ && read().has_value()) {
+    }
   }
 
   GnmiResult<GnmiNotification> read() override {
