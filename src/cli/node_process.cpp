@@ -73,7 +73,7 @@ Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, 
   if (id.role != Role::kController) return make_node(site, id, boot);
   const auto wake = [&runtime] { runtime.post([] {}); };
   const auto planners = [&planner_cores, wake](const Fabric& fabric, const Wiring& wiring, Time now) {
-    return on_own_thread(make_planner(fabric, wiring, now), wake, planner_cores);
+    return plan_on_own_thread(fabric, wiring, now, wake, planner_cores);
   };
   return make_controller(site, ReplicaId(id.index), boot, planners,
                          forecast_on_own_thread(site.fabric, wake));

@@ -58,10 +58,12 @@ class News {
 
 class ThreadedPlanner final : public Planner {
  public:
-  ThreadedPlanner(std::unique_ptr<Planner> planner, std::function<void()> wake, CoreChoice cores)
-      : wake_(std::move(wake)),
-        planner_(std::move(planner)),
-        thread_(&ThreadedPlanner::work, this, std::move(cores)) {}
+  ThreadedPlanner(const Fabric& fabric, const Wiring& wiring, Time now, std::function<void()> wake, CoreChoice cores)
+      : wake_(std::move(wake)), thread_([this, &fabric, wiring, now, home = std::move(cores)] {
+          HomeCores kept_to(home);
+          planner_ = make_planner(fabric, wiring, now);
+          work(kept_to, Linger(!home.home.empty()));
+        }) {}
 
   ~ThreadedPlanner() override {
     {
@@ -92,17 +94,11 @@ class ThreadedPlanner final : public Planner {
   }
 
   void set_paused(bool paused) override {
-    if (std::exchange(paused_, paused) != paused) Interruption(*this)->set_paused(paused);
+    if (std::exchange(paused_, paused) != paused) add_input(&Planner::set_paused, paused);
   }
-  void set_pins(Time now, std::span<const Circuit> pins) override {
-    const Interruption planner(*this);
-    planner->set_pins(now, pins);
-    count_targets();
-  }
+  void set_pins(Time now, std::span<const Circuit> pins) override { add_orders(&Planner::set_pins, now, pins); }
   void add_target(Time now, std::span<const Change> changes) override {
-    const Interruption planner(*this);
-    planner->add_target(now, changes);
-    count_targets();
+    add_orders(&Planner::add_target, now, changes);
   }
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) override {
     return Interruption(*this)->explain(now, src, dst);
@@ -110,7 +106,7 @@ class ThreadedPlanner final : public Planner {
 
   [[nodiscard]] std::size_t target_left() const override {
     const std::lock_guard lock(mutex_);
-    return target_left_ + stages_for_targets_;
+    return unread_orders_ + target_left_ + stages_for_targets_;
   }
 
   Plan plan(Time now) override {
@@ -142,6 +138,7 @@ class ThreadedPlanner final : public Planner {
       owner.interrupted_ = true;
       owner.changed_.wait(lock_, [&] { return !owner.busy_; });
       owner.news_.move_into(*owner.planner_);
+      owner.count_targets();
     }
     Interruption(const Interruption&) = delete;
     Interruption& operator=(const Interruption&) = delete;
@@ -165,6 +162,17 @@ class ThreadedPlanner final : public Planner {
     });
   }
 
+  // Each counts as left until the planner has read it, and can tell.
+  void add_orders(auto set, Time now, auto orders) {
+    add_news([&] {
+      unread_orders_ += orders.size();
+      news_.add([this, set, now, kept = std::vector(orders.begin(), orders.end())](Planner& planner) {
+        (planner.*set)(now, kept);
+        read_orders_ += kept.size();
+      });
+    });
+  }
+
   void add_news(const auto& add) {
     std::unique_lock lock(mutex_);
     add();
@@ -175,17 +183,22 @@ class ThreadedPlanner final : public Planner {
     if (too_much) const Interruption taken_in(*this);
   }
 
-  // Any stage that has not been returned yet may carry a change that the planner counts as done.
-  void count_targets() {
+  // Any stage that has not been returned yet may carry a change that the planner counts as done. Returns
+  // whether the count may have changed.
+  bool count_targets() {
+    if (read_orders_ == 0 && target_left_ == 0) return false;
+    unread_orders_ -= std::exchange(read_orders_, 0);
     target_left_ = planner_->target_left();
     stages_for_targets_ = stages_.size();
+    return true;
   }
 
-  void work(const CoreChoice& cores) {
-    HomeCores home(cores);
+  void work(HomeCores& home, Linger linger) {
     News news;
-    Linger linger(!cores.home.empty());
     std::unique_lock lock(mutex_);
+    busy_ = false;
+    changed_.notify_all();
+    wake_();
     while (true) {
       changed_.wait(
           lock, [&] { return stopping_ || (asked_ && !interrupted_ && stages_.size() < kMostStagesAhead); });
@@ -206,8 +219,7 @@ class ThreadedPlanner final : public Planner {
       const Time next = next_ = plan.next;
       if (next <= now) asked_ = true;
       if (active) stages_.push_back(std::move(plan));
-      const bool counted_targets = target_left_ > 0;
-      if (counted_targets) count_targets();
+      const bool counted_targets = count_targets();
       lock.unlock();
       changed_.notify_all();
       if (active || next > now || counted_targets) wake_();
@@ -217,7 +229,8 @@ class ThreadedPlanner final : public Planner {
   }
 
   const std::function<void()> wake_;
-  const std::unique_ptr<Planner> planner_;  // The other thread's while `busy_`, and else guarded as below.
+  std::unique_ptr<Planner> planner_;  // The other thread's while `busy_`, and else guarded as below.
+  std::size_t read_orders_ = 0;  // Likewise.
   bool paused_ = false;                     // The caller's thread only.
 
   mutable std::mutex mutex_;  // Guards what follows.
@@ -226,9 +239,10 @@ class ThreadedPlanner final : public Planner {
   Time next_ = kLongAgo;  // When to plan again without news.
   bool interrupted_ = false;
   std::atomic<bool> asked_ = false;  // May be peeked at without the mutex.
-  bool busy_ = false;
+  bool busy_ = true;
   bool stopping_ = false;
   std::deque<Plan> stages_;
+  std::size_t unread_orders_ = 0;
   std::size_t target_left_ = 0;
   std::size_t stages_for_targets_ = 0;
   std::jthread thread_;
@@ -236,9 +250,9 @@ class ThreadedPlanner final : public Planner {
 
 }  // namespace
 
-std::unique_ptr<Planner> on_own_thread(std::unique_ptr<Planner> planner, std::function<void()> wake,
-                                       CoreChoice cores) {
-  return std::make_unique<ThreadedPlanner>(std::move(planner), std::move(wake), std::move(cores));
+std::unique_ptr<Planner> plan_on_own_thread(const Fabric& fabric, const Wiring& wiring, Time now,
+                                            std::function<void()> wake, CoreChoice cores) {
+  return std::make_unique<ThreadedPlanner>(fabric, wiring, now, std::move(wake), std::move(cores));
 }
 
 }  // namespace heliostat

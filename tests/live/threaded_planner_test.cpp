@@ -50,7 +50,7 @@ class ThreadedPlannerTest : public testing::Test {
   Wiring wiring_{fabric_};
   std::counting_semaphore<> woken_{0};
   const std::unique_ptr<Planner> planner_ =
-      on_own_thread(make_planner(fabric_, wiring_, clock_now()), [this, caller = std::this_thread::get_id()] {
+      plan_on_own_thread(fabric_, wiring_, clock_now(), [this, caller = std::this_thread::get_id()] {
         EXPECT_NE(std::this_thread::get_id(), caller);
         woken_.release();
       });
