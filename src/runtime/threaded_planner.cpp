@@ -58,7 +58,8 @@ class News {
 
 class ThreadedPlanner final : public Planner {
  public:
-  ThreadedPlanner(const Fabric& fabric, const Wiring& wiring, Time now, std::function<void()> wake, CoreChoice cores)
+  ThreadedPlanner(const Fabric& fabric, const Wiring& wiring, Time now, std::function<void()> wake,
+                  CoreChoice cores)
       : wake_(std::move(wake)), thread_([this, &fabric, wiring, now, home = std::move(cores)] {
           HomeCores kept_to(home);
           planner_ = make_planner(fabric, wiring, now);
@@ -96,7 +97,9 @@ class ThreadedPlanner final : public Planner {
   void set_paused(bool paused) override {
     if (std::exchange(paused_, paused) != paused) add_input(&Planner::set_paused, paused);
   }
-  void set_pins(Time now, std::span<const Circuit> pins) override { add_orders(&Planner::set_pins, now, pins); }
+  void set_pins(Time now, std::span<const Circuit> pins) override {
+    add_orders(&Planner::set_pins, now, pins);
+  }
   void add_target(Time now, std::span<const Change> changes) override {
     add_orders(&Planner::add_target, now, changes);
   }
@@ -230,8 +233,8 @@ class ThreadedPlanner final : public Planner {
 
   const std::function<void()> wake_;
   std::unique_ptr<Planner> planner_;  // The other thread's while `busy_`, and else guarded as below.
-  std::size_t read_orders_ = 0;  // Likewise.
-  bool paused_ = false;                     // The caller's thread only.
+  std::size_t read_orders_ = 0;       // Likewise.
+  bool paused_ = false;               // The caller's thread only.
 
   mutable std::mutex mutex_;  // Guards what follows.
   std::condition_variable changed_;

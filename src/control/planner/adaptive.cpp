@@ -4,7 +4,10 @@ namespace heliostat::planning {
 
 bool Adaptive::draft(Effort& effort) {
   const std::int64_t slice = board_.fabric().planner.work_per_stage / 3;
-  if (run_front(effort) >= board_.burst() || front_.behind()) {
+  const std::int64_t met = front_.advance(effort);
+  idle_.count_needs(effort.now, met);
+  effort.urgent = effort.urgent || met > 0;
+  if (met >= board_.burst() || front_.behind()) {
     put_off_at_ = std::min(put_off_at_, effort.now);
     effort.resume_at(effort.now);
     if (effort.now < put_off_at_ + board_.flight_time() / 2) return false;
@@ -19,15 +22,9 @@ bool Adaptive::draft(Effort& effort) {
   effort.resume_at(effort.spent() || front_.behind() ? effort.now
                                                      : std::min({auction_.next_timer(), ledger_.bars_due(),
                                                                  ledger_.margins().next_update()}));
+  idle_.count_needs(effort.now, auction_.take_heavy_met());
   idle_.advance(effort);
   return false;
-}
-
-std::int64_t Adaptive::run_front(Effort& effort) {
-  const std::int64_t met = front_.advance(effort);
-  idle_.count_needs(effort.now, met);
-  effort.urgent = effort.urgent || met > 0;
-  return met;
 }
 
 // One step, the most pressing first. Returns false if there is none.
@@ -43,7 +40,9 @@ bool Adaptive::advise(Effort& effort) {
   } else if (ledger_.bars_due() <= effort.now - (booked ? 0s : board_.flight_time() / 2)) {
     ledger_.update_bars(effort);
   } else if (!booked) {
-    if (board_.has_news()) run_front(effort);
+    // The ledger finds the needs that the advisers' own moves have made.
+    board_.review(effort);
+    findings.needs.clear();
     ledger_.begin_round();
   } else {
     return auction_.trade_next(effort);

@@ -25,7 +25,6 @@ class Adaptive final : public Strategy {
   }
 
  private:
-  std::int64_t run_front(Effort& effort);
   bool advise(Effort& effort);
 
   Board& board_;

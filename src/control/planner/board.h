@@ -119,8 +119,9 @@ class Board {
   // For an idle circuit, whose sender need not be marked.
   void disconnect(CrossConnect circuit) {
     for (const Side side : {receiver(circuit.dst), sender(circuit.src)}) {
-      if (ports_.cost(side, circuit.spine) > kFreed) wake(side);
-      clear(side, circuit.spine);
+      const Worth was = ports_.cost(side, circuit.spine);
+      if (was > kFreed) wake(side);
+      clear(side, circuit.spine, was);
     }
   }
   // These concern spare ports only.
@@ -140,11 +141,17 @@ class Board {
     bool awaits_light = false;  // Some price will change when a circuit is lit.
   };
 
+  struct Lack {
+    Claim claim;
+    TorId dst;
+    int circuits = 0;
+  };
+
   void review(TorId src);
   SpineSet price_pair(TorId src, const PairEntry& pair, SpineSet working, SpineSet open);
   SpineSet price_gone(TorId src, SpineSet open);
   void set_costs(TorPair pair, SpineSet spines, Worth cost);
-  void clear(Side side, Spine spine);
+  void clear(Side side, Spine spine, Worth was);
   void set_spine(SpineSet& marked, Spine spine, bool member);
   void reprice(Side side, Spine spine);
 
@@ -165,6 +172,7 @@ class Board {
   WorkList<TorId> unreviewed_;
   boost::container::flat_set<Port> failed_ports_;
   Findings findings_;
+  std::vector<Lack> lacking_;  // Scratch.
 };
 
 inline SpineSet Board::working(TorId src) const {
@@ -191,20 +199,27 @@ inline SpineSet Board::working(TorId src) const {
   }
 }
 
-inline void Board::clear(Side side, Spine spine) {
-  const bool closed = !conditions_.usable(spine) || conditions_.barred(side, spine);
-  if (!is_spare(ports_.cost(side, spine))) wake(side);
-  ports_.set(side, spine, kNoTor, closed ? kLocked : kFreed);
+// `was` is the port's cost. It is passed in so that the port's cache line is only written, which stalls
+// nothing.
+inline void Board::clear(Side side, Spine spine, Worth was) {
+  Worth cost = kFreed;
+  if (!is_spare(was)) {
+    if (!conditions_.usable(spine) || conditions_.barred(side, spine)) cost = kLocked;
+    wake(side);
+  }
+  ports_.set(side, spine, kNoTor, cost);
   findings_.emptied.push_back({side, spine});
   if (sends(side)) draft_.set({spine, tor_of(side), kNoTor});
 }
 
 inline void Board::take_ports(CrossConnect circuit, Worth worth) {
   const auto [spine, src, dst] = circuit;
-  if (const TorId old_dst = ports_.peer(sender(src), spine); old_dst != kNoTor)
-    clear(receiver(old_dst), spine);
-  if (const TorId old_src = ports_.peer(receiver(dst), spine); old_src != kNoTor)
-    clear(sender(old_src), spine);
+  const auto displace = [&](Side side) {
+    if (const TorId peer = ports_.peer(side, circuit.spine); peer != kNoTor)
+      clear(facing(side, peer), circuit.spine, ports_.cost(side, circuit.spine));
+  };
+  displace(sender(src));
+  displace(receiver(dst));
   ports_.set(sender(src), spine, dst, worth);
   ports_.set(receiver(dst), spine, src, worth);
   draft_.set(circuit);

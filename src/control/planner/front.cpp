@@ -33,10 +33,13 @@ inline void Front::find_swap(Time now, Side staying, Side shifting, Swap& best) 
   const PortTable& ports = board_.ports();
   const SpineSet movable =
       ports.cheaper_than(shifting, kLocked) & ~ports.cheaper_than(shifting, kLeastTraffic + 1);
+  const SpineSet others = ports.spare(shifting);
   for_each_spine(ports.spare(staying) & movable, [&](Spine spine) {
     const TorPair pair = pair_of(shifting, ports.peer(shifting, spine));
+    if ((ports.spare(facing(shifting, ports.peer(shifting, spine))) & others) == 0 ||
+        board_.conditions().stale(pair))
+      return;
     const auto [other, cost] = ports.cheapest(pair);
-    if (!is_spare(cost) || board_.conditions().stale(pair)) return;
     const CrossConnect blocker{spine, pair.src, pair.dst};
     const Worth total =
         cost + ports.cost(staying, spine) +
@@ -93,25 +96,35 @@ inline std::int64_t Front::unblock(Effort& effort, std::size_t from) {
 
 HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   constexpr std::size_t kAhead = 8;
-  const std::size_t tried = board_.has_news() ? 0 : blocked_.size();
+  // Swaps go in batches, so that their cache misses overlap, but before much lighter needs take their ports.
+  const std::size_t fits_before_swaps = std::clamp<std::size_t>(board_.fabric().tors / 16, 16, 256);
+  constexpr std::size_t kMostBlockedPerTor = 2;
+  const bool has_news = board_.has_news();
   board_.review(effort);
   std::vector<Need>& found = board_.findings().needs;
   for (const Need need : found) {
     if (ledger_.hold_down().to_connect(need.pair.src) == 0s) queue_.push(need, need.worth);
   }
   found.clear();
-  std::int64_t met = 0;
-  for (; !queue_.empty() && !effort.spent(); effort.work += kWorkPerFit) {
-    if (const Need* later = queue_.peek(kAhead)) prefetch_ports(later->pair);
-    const Need need = queue_.pop();
-    if (!board_.stands(need) || board_.conditions().stale(need.pair)) continue;
-    if (fit(need)) {
-      ++met;
-    } else if (board_.ports().spare(sender(need.pair.src)) != 0) {
-      blocked_.emplace_back(need, effort.now);
+  std::int64_t met = has_news ? unblock(effort, 0) : 0;
+  while (!queue_.empty() && !effort.spent()) {
+    const std::size_t tried = blocked_.size();
+    for (std::size_t left = fits_before_swaps; left > 0 && !queue_.empty();
+         --left, effort.work += kWorkPerFit) {
+      if (const Need* later = queue_.peek(kAhead)) prefetch_ports(later->pair);
+      const Need need = queue_.pop();
+      if (!board_.stands(need) || board_.conditions().stale(need.pair)) continue;
+      if (fit(need)) {
+        ++met;
+      } else if (board_.ports().spare(sender(need.pair.src)) != 0) {
+        blocked_.emplace_back(need, effort.now);
+      }
     }
+    met += unblock(effort, tried);
   }
-  return met + unblock(effort, tried);
+  // So many are blocked only where ports are short, and more rows will not help.
+  if (blocked_.size() > kMostBlockedPerTor * board_.fabric().tors) blocked_.clear();
+  return met;
 }
 
 }  // namespace heliostat::planning

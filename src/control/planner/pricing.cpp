@@ -64,30 +64,38 @@ inline void Board::review(TorId src) {
   if (conditions_.tors_gone > 0) open &= ~price_gone(src, open);
 
   SpineSet idle = open & ~ports_.spare(from);
-  for (const PairEntry& entry : rows_[src].pairs) {
+  // Which pairs have circuits, or lack some, is hard to predict, so neither is a branch here.
+  const std::span<const PairEntry> entries(rows_[src].pairs.data(), rows_[src].pairs.size());
+  if (lacking_.size() <= entries.size()) lacking_.resize(entries.size() + 1);
+  Lack* lacks = lacking_.data();
+  for (const PairEntry& entry : entries) {
     const TorPair pair{src, entry.dst};
     const Claim claim = scale_.claim(entry);
     const SpineSet spines = ports_.spines_of(pair) & good;
-    int circuits = count(spines);
-    if (circuits > claim.in_use() || (spines & ~open) != 0) {
+    const int circuits = count(spines);
+    if ((int{(circuits - 1) * kFullLink >= claim.total} | int{(spines & ~open) != 0}) != 0) [[unlikely]] {
       idle &= ~price_pair(src, entry, spines, open);
-    } else if (circuits > 0) {
+    } else {
       idle &= ~spines;
       set_costs(pair, spines, std::max(claim.worth(circuits), kLeastTraffic));
     }
-    for (Worth worth = 0;
-         std::cmp_less(circuits, spines_) && (worth = claim.worth(++circuits)) >= threshold_;)
-      findings_.needs.push_back(
-          {pair, static_cast<std::int16_t>(std::max(worth, kLeastTraffic)), reviews_[src]});
+    *lacks = {claim, entry.dst, circuits};
+    lacks += claim.worth(circuits + 1) >= threshold_ ? 1 : 0;
+  }
+  for (const auto& [claim, dst, circuits] : std::span(lacking_.data(), lacks)) {
+    for (int k = circuits + 1; std::cmp_less_equal(k, spines_) && claim.worth(k) >= threshold_; ++k) {
+      const auto worth = static_cast<std::int16_t>(std::max(claim.worth(k), kLeastTraffic));
+      findings_.needs.push_back({{src, dst}, worth, reviews_[src]});
+    }
   }
   for_each_spine(idle, [&](Spine spine) {
     const TorId dst = ports_.peer(from, spine);
     findings_.idled.push_back({{spine, src, dst}, ports_.cost(from, spine)});
     ports_.set(from, spine, dst, kFreed);
     ports_.set(receiver(dst), spine, src, kFreed);
-    wake(from);
     wake(receiver(dst));
   });
+  if (idle != 0) wake(from);
   findings_.changed.add(src);
 }
 

@@ -27,7 +27,9 @@ struct Claim {
 
   // Of its `k`-th circuit, from 1.
   [[nodiscard]] Worth worth(int k) const {
-    return std::clamp(total - ((k - 1) * kFullLink), 0, kFullLink) * share / kAlways;
+    const auto carried =
+        static_cast<unsigned>(std::min(std::max(total - ((k - 1) * kFullLink), 0), kFullLink));
+    return static_cast<Worth>(carried * static_cast<unsigned>(share) / kAlways);
   }
   // The circuits that would carry anything, and those that would each be worth `bar`.
   [[nodiscard]] int in_use() const { return (total + kFullLink - 1) / kFullLink; }

@@ -22,6 +22,8 @@ class Auction {
   [[nodiscard]] bool serving() const {
     return !queue_.empty() || !board_.findings().waiting.empty() || !board_.findings().to_wake.empty();
   }
+  // Needs over the threshold, since the last call.
+  std::int64_t take_heavy_met() { return std::exchange(heavy_met_, 0); }
   [[nodiscard]] Time next_timer() const { return timers_.next(); }
   [[nodiscard]] std::string why_waiting(Time now, TorPair pair) const;
 
@@ -47,6 +49,7 @@ class Auction {
   TradeSearch trades_;
   NeedQueue queue_;
   PairTimers timers_;
+  std::int64_t heavy_met_ = 0;
   WorkList<Side> roomy_;  // Sides with a port to spare, where a pair waits because its other side has none.
 };
 
