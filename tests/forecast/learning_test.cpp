@@ -79,9 +79,18 @@ TEST_P(EitherLearner, StillPredictsLongAfterItsMemoryHasFilled) {
 }
 
 TEST_P(EitherLearner, RemembersNothingAcrossALongSilence) {
-  const Duration start = send_rounds(rig_, 0ms, 8) + kForecastMemory;
+  const Duration start = send_rounds(rig_, 0ms, 8) + kForecastMemoryOfJob;
   send_phase(rig_, start, 0);
   EXPECT_THAT(rig_.expected_at(start + 75ms), IsEmpty());
+}
+
+TEST_P(EitherLearner, LearnsAJobThatRepeatsOnlyOnceAMinute) {
+  for (const Duration period : {6s, 10s, 60s}) {
+    ForecastRig rig(GetParam());
+    for (int round = 0; round < 8; ++round)
+      rig.send(round * period + (round % 2) * period / 200, 100ms, 7, 4);
+    EXPECT_EQ(rig.expected_at(6 * period - 15ms), Expected({{7, 4}})) << period / 1s;
+  }
 }
 
 TEST(Sequence, WaitsForAPhaseThatRunsLate) {

@@ -119,6 +119,7 @@ TEST_F(StopAndGo, ARingTakesAllItsPortsFromLightPairsAtOnce) {
 
 TEST_F(StopAndGo, ItKeepsThemThroughAPauseButNotForEver) {
   run_phase(gbps(1600), 100ms);
+  run_phase(gbps(1540), 200us);  // A pair's end can fall within a read of the counters.
   run_phase(Rate(), 200ms);
   EXPECT_EQ(ring_circuits(), 16 * kTors);
   EXPECT_THAT(rig_.explain(0, 1), HasSubstr("kept for heavier pairs"));

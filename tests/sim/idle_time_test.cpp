@@ -93,7 +93,7 @@ TEST_F(IdleTimeTest, GapsAtTheStartAndInTheMiddleChangeNoResult) {
 }
 
 TEST_F(IdleTimeTest, AJobThatPausesIsPredictedAsIfNothingWereCut) {
-  for (const Duration from : {0s, 60s}) {
+  for (const Duration from : {0s, 120s}) {
     for (int phase = 0; phase < 12; ++phase) offer_hot_spot(from + phase * 1500ms, 0, 1 + (phase % 3));
   }
   expect_same_results(28s);

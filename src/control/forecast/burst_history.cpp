@@ -25,7 +25,13 @@ bool BurstHistory::take(const Fabric& fabric, Time now, const RowView& row, Pair
       sending.push_back({pair.dst, circuits_for(fabric, pair.rate)});
   }
   if (sending == sending_) return false;
-  if (now - std::exchange(changed_at_, now) > kLongestPause && sending_.empty()) forget(size());
+  const Duration unchanged = now - std::exchange(changed_at_, now);
+  if (unchanged > longest_pause() && sending_.empty()) {
+    forget(size());
+    to_be_job_ = kFlightsOfJob * fabric.flight_time();
+  }
+  for (const PairCircuits& pair : sending_)
+    to_be_job_ = std::max<Duration>(to_be_job_ - unchanged * pair.circuits, 0s);
 
   bool changed = false;
   for (const PairCircuits& before : sending_) {

@@ -11,6 +11,9 @@ namespace heliostat::forecasting {
 
 // A ToR that has wanted no circuit for this long starts a new history.
 inline constexpr Duration kLongestPause = 5s;
+// But after bursts that add up to so many flight times of one circuit, as a job's do, only after this long.
+inline constexpr int kFlightsOfJob = 16;
+inline constexpr Duration kLongestPauseOfJob = 66s;
 
 // A stretch that began when a pair came to want more circuits, and ends when it wants none, or more again.
 struct Burst {
@@ -40,6 +43,9 @@ class BurstHistory {
   // Adds to `rises` the pairs that want more circuits than in the last row. Returns whether any burst began,
   // grew or ended.
   bool take(const Fabric& fabric, Time now, const RowView& row, PairList& rises);
+  [[nodiscard]] Duration longest_pause() const {
+    return to_be_job_ > 0s ? kLongestPause : kLongestPauseOfJob;
+  }
   // Starts to load what the next change will read.
   void prefetch() const;
 
@@ -63,6 +69,7 @@ class BurstHistory {
 
   PairList sending_;  // In rising order of `dst`.
   Time changed_at_ = kLongAgo;
+  Duration to_be_job_ = 1ns;  // The circuit time that this history still lacks.
   std::ptrdiff_t forgotten_ = 0;
   std::vector<Burst> bursts_;
   std::vector<TorId> receivers_;

@@ -216,7 +216,7 @@ Time Forecaster::open_predictions(Time now, Tor& tor, std::size_t learner) {
   std::erase_if(tor.forecasts[learner].ahead, [&](const Prediction& next) {
     const Duration reach = std::max<Duration>(next.earliest - next.seen, 0s);
     const Time opens = next.earliest - lead_ - std::min(reach / 16, kLongestWait);
-    const Time until = next.latest + lead_ + std::min(reach / 4, kLongestWait);
+    const Time until = next.latest + lead_ + std::min(reach / 4, 2 * kLongestWait);
     if (until <= now) return true;
     if (opens > now + flight_ / 2) {
       next_opening = std::min(next_opening, opens);

@@ -13,6 +13,9 @@ namespace heliostat {
 
 // So long after the last traffic and the last start of a notice, no guess is open and no burst remembered.
 inline constexpr Duration kForecastMemory = forecasting::kLongestPause + 2s;
+// The same after traffic that could be a job's: more than a link carries in so many flight times.
+inline constexpr Duration kForecastMemoryOfJob = forecasting::kLongestPauseOfJob + 3s;
+inline constexpr int kLinkFlightsOfJob = forecasting::kFlightsOfJob / 2;
 
 // A pair whose announced traffic is about to start.
 struct AwaitedPair {

@@ -39,7 +39,6 @@ std::optional<Prediction> repeat_with_lag(PairBursts& bursts, std::size_t lag, D
   if (agreed < lag) return std::nullopt;
   const Burst& next = *bursts[lag - 1];
   const Time start = next.start + period;
-  if (start > bursts[0]->start + kLongestPause) return std::nullopt;
   return Prediction{.pair = {next.dst, next.circuits},
                     .grade = agreed == 2 * lag ? Grade::kAlways : Grade::kMajority,
                     .seen = bursts[0]->start,
@@ -61,7 +60,8 @@ std::int64_t learn_by_period(const BurstHistory& history, Time now, Duration fli
     std::optional<Prediction> next;
     for (std::size_t lag = 1; !next && lag <= kMostBurstsAPeriod && bursts[2 * lag] != nullptr; ++lag)
       next = repeat_with_lag(bursts, lag, flight);
-    if (next && forecast.ahead.size() < kMostPairsAhead) forecast.ahead.push_back(*next);
+    if (next && next->likeliest <= now + history.longest_pause() && forecast.ahead.size() < kMostPairsAhead)
+      forecast.ahead.push_back(*next);
     work += bursts.work();
   }
   return work;

@@ -16,7 +16,7 @@ bool Adaptive::draft(Effort& effort) {
   effort.limit = effort.work + slice;
   if (ledger_.margins().update(effort.now)) board_.wake_all();
   idle_.advance(effort);
-  if (!ledger_.in_round() && !auction_.serving()) ledger_.begin_round();
+  if (!ledger_.in_round() && (!auction_.serving() || !board_.findings().idled.empty())) ledger_.begin_round();
   while (!effort.spent() && advise(effort)) {
   }
   effort.resume_at(effort.spent() || front_.behind() ? effort.now

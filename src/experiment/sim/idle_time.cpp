@@ -157,7 +157,12 @@ class CutFinder {
     if (light_ && since_rest_ <= light_->most) return take_light({row.start, traffic_until_});
     const bool learnt =
         fabric_.planner.learning != Learning::kNone && since_rest_ > fabric_.link * kLeastWorthLearning;
-    const Duration margin = learnt ? std::max(margin_, kForecastMemory) : margin_;
+    auto& [sent, remembered_until] = histories_[row.src];
+    sent = (row.start > remembered_until ? Bytes() : sent) + (row.dst == kAllTors ? Bytes() : row.bytes);
+    const bool job = sent > fabric_.link * (kLinkFlightsOfJob * fabric_.flight_time());
+    const Duration margin =
+        learnt ? std::max(margin_, job ? kForecastMemoryOfJob : kForecastMemory) : margin_;
+    remembered_until = std::max(remembered_until, end + drain + margin);
     take({row.start, end + padded(drain + margin)});
   }
 
@@ -198,6 +203,8 @@ class CutFinder {
   std::optional<Duration> light_until_;
   Duration settled_at_{};  // After all but light traffic.
   Duration traffic_until_{};
+  // What each ToR has sent since the forecaster last forgot it, and when that will be next.
+  IdVector<TorId, std::pair<Bytes, Duration>> histories_{fabric_.tors};
   Bytes since_rest_;  // Since a row last began after that.
   IdleCuts cuts_;
 };

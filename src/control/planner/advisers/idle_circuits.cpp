@@ -18,12 +18,13 @@ void IdleCircuits::count_needs(Time now, std::int64_t met) {
 void IdleCircuits::take_idled(Effort& effort) {
   std::vector<Board::Idled>& idled = board_.findings().idled;
   if (std::ssize(idled) >= board_.burst()) burst_until_ = effort.now + kIdleSweepPeriod;
+  const Duration nearly_lit = board_.fabric().demand_aware.longest_dark() * 9 / 10;
   for (; !idled.empty() && !effort.spent(); idled.pop_back(), ++effort.work) {
     const auto [circuit, was] = idled.back();
     if (!idle(circuit)) continue;
     // A pair whose bursts are all shorter than a dark time would never have a circuit if each were called
     // off.
-    const bool lit = board_.lit(circuit);
+    const bool lit = board_.lit(circuit) || board_.draft().age(effort.now, circuit) >= nearly_lit;
     const Time ended = lit ? returns_.awaited_since(circuit.pair()) : returns_.ended_at(circuit.pair(), 1);
     if (ended >= effort.now - returns_.memory()) {
       board_.set_idle_cost(circuit, kKept);
@@ -31,7 +32,9 @@ void IdleCircuits::take_idled(Effort& effort) {
     } else if (!lit) {
       board_.disconnect(circuit);
     } else {
-      if (was >= board_.threshold()) board_.set_idle_cost(circuit, kIdle);
+      // A heavy pair's circuits all cost what its last one carries, which may be little.
+      if (was >= board_.threshold() || returns_.ended_at(circuit.pair(), 0) >= effort.now - returns_.memory())
+        board_.set_idle_cost(circuit, kIdle);
       (effort.now < burst_until_ ? from_bursts_ : to_sweep_).emplace_back(effort.now, circuit);
     }
   }
