@@ -100,7 +100,8 @@ def try_seed(options: argparse.Namespace, seed: int) -> Finding:
             return Finding(f"{lines[0]}\n  {error}", [], failed=True)
     shortfalls = {name: outcomes[options.policy].shortfalls(outcome) for name, outcome in outcomes.items()}
     for name, outcome in outcomes.items():
-        lines.append(f"  {name:9} {outcome}" + (f"; AHEAD by {', '.join(shortfalls[name])}" if shortfalls[name] else ""))
+        lead = f"; AHEAD by {', '.join(shortfalls[name])}" if shortfalls[name] else ""
+        lines.append(f"  {name:9} {outcome}{lead}")
     return Finding("\n".join(lines), [name for name, found in shortfalls.items() if found])
 
 
