@@ -17,7 +17,7 @@ class IdleRuntimes {
   // Counts a call until the result is destroyed. Fails if their runtimes would take too many descriptors.
   Result<std::shared_ptr<void>> admit() {
     const std::size_t most = share_of_descriptors(4 * kDescriptorsOfCall);
-    const std::shared_ptr<void> counted(nullptr, [this](void*) { --calls_; });
+    std::shared_ptr<void> counted(nullptr, [this](void*) { --calls_; });
     if (++calls_ <= most) return counted;
     return failed("the limit on open files allows this replica {} calls at a time; try again", most);
   }

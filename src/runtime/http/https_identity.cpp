@@ -22,7 +22,7 @@ int days_to_farther_end(const X509* certificate) {
 // OpenSSL has taken the file's later certificates for a chain.
 int show_nearest_certificate(SSL* session, void* /*unused*/) {
   STACK_OF(X509)* others = nullptr;
-  SSL_CTX_get0_chain_certs(SSL_get_SSL_CTX(session), &others);
+  SSL_CTX_get0_chain_certs(SSL_get_SSL_CTX(session), static_cast<void*>(&others));
   std::vector all{SSL_get_certificate(session)};
   for (int i = 0; i < sk_X509_num(others); ++i) all.push_back(sk_X509_value(others, i));
   SSL_clear_chain_certs(session);

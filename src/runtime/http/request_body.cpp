@@ -31,7 +31,8 @@ RequestBody::Done RequestBody::append(std::string_view bytes) {
   if (size > taken_) {
     const std::size_t more = std::bit_ceil(size) - taken_;
     taken_ += more;
-    if ((in_use_ += more) > kAllowance) {
+    const std::size_t in_use = in_use_ += more;
+    if (in_use > kAllowance) {
       return std::unexpected(too_many_requests(fmt::format(
           "the bodies of this token's requests in progress may take {} MiB in all", kAllowance >> 20)));
     }

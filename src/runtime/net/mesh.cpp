@@ -17,7 +17,7 @@ Duration pause_between_dials(Duration down_for) { return std::clamp<Duration>(do
 template <class T>
 std::string_view bytes_of(const T& value) {
   static_assert(std::has_unique_object_representations_v<T>);
-  return {static_cast<const char*>(static_cast<const void*>(&value)), sizeof value};
+  return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
 }  // namespace
