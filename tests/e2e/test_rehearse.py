@@ -161,7 +161,7 @@ def test_each_hop_is_timed_and_together_they_make_the_p99(rehearse):
     hops = summary["retarget_hops"]
     for name in ("report", "prepare", "confirm"):
         assert 0.7 <= hops[name]["p50_ms"] < 1.3, name
-    assert summary["log_sync"]["p50_ms"] == 2
+    assert 2 <= summary["log_sync"]["p50_ms"] <= summary["log_sync"]["max_ms"] <= 4  # A write may wait for one sync.
     unseen = summary["score"]["p99_ms"] - sum(hop["of_p99_ms"] for hop in hops.values())
     assert abs(unseen - summary["retarget_steps"]["detect"]["p50_ms"]) < 0.5
 
