@@ -47,14 +47,15 @@ Seeds that miss 3% of delivered bytes, or drop where packets do not. Fabrics hav
 | Queues at static relays; a spread backlog kept by destination; pairs with no slot of their own take static uplinks at once | 12 of 600 |
 | The sender, too, counts spread traffic as one queue for each ToR | 8 of 600 |
 | All of a ToR's queues take static turns once it is behind; exact times of changes; flows' caps | 9 of 600 |
+| A tapered mean, and steps that end at exact times | 8 of 600 |
 
 **Half of the first misses were the reference's fault.** Its links run in exact step, so at a full queue the same input took every
 place that fell free, by the order of events. Totals moved by up to 12% with that. Real links drift.
 
 **A ring has no stable steady state.** Sources that yield to transit crowd each other out in waves, and the fixed point is a repeller.
-The first mean was taken over 9.5 waves, and so held 9 injections: 5.9% too few. A tapered window leaves 1.4% on the 17-ToR ring.
+The first mean was taken over 9.5 waves, and so held 9 injections: 5.9% too few. With a tapered window the 17-ToR ring is within 0.2% of the packets.
 
-Of the nine that remain, four have sparse rotor matchings of an operator's own. Which relay a packet takes there depends on the
+Of the eight that remain, four have sparse rotor matchings of an operator's own. Which relay a packet takes there depends on the
 order of the slots, and the solver shares by free capacity. Three of those four drop up to 1.3% where packets drop nothing. The
 worst delivery is 6.7% low. Simulating the slots of a cycle in order should mend them.
 
@@ -76,5 +77,6 @@ carry their grant and span, so a sender queues its circuits' changes, and makes 
 
 The first version rehearsed a second of `squeeze` at 256 ToRs in 6.5 core-seconds, against 0.8. Half of that was reading columns of a
 256 by 256 matrix. The model now transposes in tiles, sums in eight lanes of fixed order, and keeps its last answer while the
-rotors are far from full. Past a budget of work, it averages over longer stretches, up to 5 ms. It uses floats, which only steer
+rotors are far from full. Past a budget of work, it averages over longer stretches, up to 5 ms. Side by side on a busy machine, `drift` at 256 ToRs
+now takes 3.4 core-seconds against 1.4, and its live hosts 2.1 cores. A sixth of that is allocating the steps that hosts exchange. It uses floats, which only steer
 whole bytes; the build forbids contraction, so debug and optimised builds agree.

@@ -13,8 +13,8 @@ a load of 30 to 60, which slows memory about twofold and varies. So each pair ra
 | Steps of 30 ms for 5, while a ToR has room | 2.59 to 1.89 | 3.26 to 2.19 |
 | That, and the senders' status in one dense array | 1.64 to 1.07 | Not measured |
 
-By those ratios the second change gains about a tenth by itself. The whole rehearsal of `drift` went from 9.2 to 8.0 s. The goal was 30 times less, and
-this is a third less.
+By those ratios the second change gains about a tenth by itself. The whole rehearsal of `drift` went from 9.2 to 8.0 s. The queues were 30 times their
+least, and this takes off only a third.
 
 ## Long steps
 

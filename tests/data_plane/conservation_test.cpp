@@ -99,7 +99,7 @@ TEST_P(RandomTraffic, AddsUpThroughOutagesOnAnOperatorsMatchings) {
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomTraffic, testing::Range(0, 25));
 
 TEST(Outages, TrafficGoesAroundDeadSpinesAndADeadHost) {
-  Rig rig(fabric_of(64, 4, 4), {stream(0, 20, gbps(200), 200ms), stream(1, 30, gbps(1), 200ms)});
+  Rig rig(fabric_of(64, 4, 4), {stream(0, 20, gbps(250), 200ms), stream(1, 30, gbps(1), 200ms)});
   rig.kill(SpineId(1));
   rig.kill(SpineId(5));  // The one rotor that joins these pairs.
   rig.kill(HostId(3));
