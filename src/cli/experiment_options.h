@@ -3,12 +3,13 @@
 
 #include "cli/command.h"
 #include "cli/fabric_options.h"
+#include "deploy/core_plan.h"
 #include "experiment/results/experiment.h"
 #include "experiment/results/summary.h"
 
 namespace heliostat {
 
-inline Layout on_one_machine(const Fabric& fabric) { return Layout::for_one_machine(fabric.tors); }
+inline Layout on_one_machine(const Fabric& fabric) { return live_layout(fabric.tors); }
 
 // Idle ToRs still report, so a small trace on the default fabric takes far longer than it need. Says so.
 void suggest_size(const Experiment& experiment);

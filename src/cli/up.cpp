@@ -1,6 +1,7 @@
 #include "cli/cluster_option.h"
 #include "cli/fabric_options.h"
 #include "deploy/background.h"
+#include "deploy/core_plan.h"
 #include "deploy/placement.h"
 #include "deploy/shares.h"
 #include "deploy/supervisor.h"
@@ -41,7 +42,7 @@ class Up : public Command {
  private:
   Result<Cluster> create(std::vector<ReservedPort>& ports) const {
     const Fabric fabric = HELIO_TRY(fabric_.chosen_fabric());
-    Layout layout = Layout::for_one_machine(fabric.tors);
+    Layout layout = live_layout(fabric.tors);
     layout.hosts = tor_hosts_.value_or(layout.hosts);
     if (layout.hosts > fabric.tors) return bad_input("--tor-hosts: the fabric has only {} ToRs", fabric.tors);
     LocalPlacement placed = HELIO_TRY(place_locally(fabric, layout));

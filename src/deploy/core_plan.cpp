@@ -6,14 +6,21 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kLeastHosts = 8;
+constexpr std::size_t kTorsPerHost = 512;
 constexpr std::size_t kMostCoresPerHost = 6;
 constexpr std::size_t kLeastSharedCores = 16;
 constexpr std::size_t kBulkPercent = 40;  // Of the shared cores.
 
 }  // namespace
 
+Layout live_layout(std::size_t tors) {
+  Layout layout = Layout::for_one_machine(tors);
+  layout.hosts = std::min(layout.hosts, std::max(kLeastHosts, tors / kTorsPerHost));
+  return layout;
+}
+
 // In order: a pool for what no retarget waits for; a core for each replica; one for the leader's planner; and
-// the rest for the agents of ToRs and switches, which take turns in a burst.
+// the rest for the agents. Each ToR host's has a core to itself, if that leaves half of those for switches.
 CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> cores) {
   const Fabric& fabric = cluster.site->fabric;
   const std::size_t hosts = cluster.site->layout.hosts;
@@ -35,9 +42,11 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
     share.loop = range(bulk + (node.index % replicas));
     share.helpers = range(bulk, replicas);
     share.planner = range(bulk + replicas);
-  } else if (node.role == Role::kTor ||
-             (node.role == Role::kSwitch && fabric.kind_of(SpineId(node.index)) == SpineKind::kDemandAware)) {
+  } else if (node.role == Role::kTor) {
     share.loop = range(first_agent + (node.index % agents));
+  } else if (node.role == Role::kSwitch && fabric.kind_of(SpineId(node.index)) == SpineKind::kDemandAware) {
+    const std::size_t taken = 2 * hosts <= agents ? hosts : 0;
+    share.loop = range(first_agent + taken + (node.index % (agents - taken)));
   }
   return share;
 }

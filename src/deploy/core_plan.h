@@ -9,6 +9,9 @@
 
 namespace heliostat {
 
+// For a live cluster on one machine. Each further host costs every switch a message for each stage.
+Layout live_layout(std::size_t tors);
+
 // An empty list changes nothing.
 struct CoreShare {
   std::vector<int> loop;  // For the thread that runs the node.

@@ -46,7 +46,7 @@ struct Layout {
   // Spines below this have no process. Static and rotor spines need one only to carry emulated traffic.
   std::size_t first_switch = 0;
 
-  // For a cluster on one machine, live or rehearsed. Depends on the fabric only, so that results do too.
+  // For a rehearsal, or a small live cluster. Depends on the fabric only, so that results do too.
   static Layout for_one_machine(std::size_t tors) {
     const std::size_t hosts = std::min(tors, std::clamp<std::size_t>(tors / 256, 4, 16));
     return {tors, hosts, 2};

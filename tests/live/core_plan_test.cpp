@@ -12,7 +12,7 @@ using testing::IsEmpty;
 
 CoreShare plan(std::size_t tors, std::size_t core_count, NodeId node, std::string_view host = kLoopback) {
   Cluster cluster;
-  cluster.site = std::make_shared<Site>(Fabric{.tors = tors}, Layout::for_one_machine(tors));
+  cluster.site = std::make_shared<Site>(Fabric{.tors = tors}, live_layout(tors));
   cluster.members.push_back({.id = node, .address = {std::string(host), 1}});
   std::vector<int> cores(core_count);
   std::iota(cores.begin(), cores.end(), 100);
@@ -31,6 +31,8 @@ TEST(CorePlan, GivesReplicasAndThePlannerACoreEachAndAgentsTheRest) {
   EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(6))).helpers, ElementsAre(110, 111, 112, 113, 114));
   EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(4))).planner, ElementsAre(115));
   EXPECT_THAT(plan(4096, 32, node_of(HostId(0))).loop, ElementsAre(116));
+  EXPECT_THAT(plan(4096, 32, node_of(SpineId(48))).loop, ElementsAre(124));
+  EXPECT_THAT(plan(8192, 32, node_of(SpineId(48))).loop, ElementsAre(116));
   EXPECT_THAT(plan(4096, 32, node_of(SpineId(63))).loop, ElementsAre(131));
 }
 
