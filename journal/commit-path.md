@@ -53,3 +53,6 @@ A snapshot for a follower that has fallen off the log is still encoded on the lo
 
 That misses the goal of 2 ms more. The leader's loop spends only about 60 ms on the whole upload, and a sync's p99 rises by 0.5 to 1.4 ms. The rest is in hops that
 the schedule does not pass, which points to cores: the client parses its file on the same machine, and five replicas each encode snapshots of 4 and 9 MB.
+
+With the last two changes (the background thread's priority, and no search among no pins), there was only a loaded machine to try, at a load average of 67. There the p99 was 36 ms without the schedule
+and 30 with it, which says nothing, and 8 million changes still caused one election.

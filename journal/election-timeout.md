@@ -111,3 +111,6 @@ it was 42 ms after a pause and 48 after a kill, with no second election; on `squ
 
 In that kill the successor was elected by the timeout, before any peer had logged a broken connection. When the connections do break first, they break one by one, and a voter
 that had not yet seen it refused the first request for 5 ms. The candidate now asks again every 0.6 ms for that long.
+
+On `squeeze` beside six busy programs and a load average of 50 to 67, two runs in turn had no election, against 16 and 8 for 0.3.0. That is mostly the lighter loops, not the timeout.
+Under the same load, a pause cost 103 ms and one needless election.
