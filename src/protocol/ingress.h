@@ -1,4 +1,4 @@
-// Between a ToR host and the clients that feed it traffic or send probes. See docs/data-plane.md.
+// Between a ToR host and the clients that feed it traffic or send probes. See docs/internals/data-plane.md.
 #pragma once
 
 #include <optional>

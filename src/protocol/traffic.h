@@ -1,4 +1,4 @@
-// The frames that cross a link between a ToR host and a switch. See docs/data-plane.md.
+// The frames that cross a link between a ToR host and a switch. See docs/internals/data-plane.md.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// The bytes of a replica's files, as docs/storage.md describes them.
+// The bytes of a replica's files, as docs/internals/storage.md describes them.
 #pragma once
 
 #include <array>

@@ -1,5 +1,6 @@
 // A packet-by-packet simulation of a small fabric, against which the rate model is checked. It shares the
-// topology and static routes with the ToRs, and none of their forwarding code. See docs/packet-engine.md.
+// topology and static routes with the ToRs, and none of their forwarding code. See
+// docs/internals/packet-engine.md.
 #pragma once
 
 #include <functional>

@@ -10,7 +10,8 @@
 
 namespace heliostat::packet {
 
-// `progress` is told the share of the trace that is done. docs/packet-engine.md describes what is returned.
+// `progress` is told the share of the trace that is done. docs/internals/packet-engine.md describes what is
+// returned.
 Result<Json> crosscheck(const std::filesystem::path& trace_file, const std::filesystem::path& results,
                         const std::function<void(double share)>& progress = {});
 
