@@ -59,6 +59,8 @@ With jitter, p99 moves by about 0.5 ms between settings that should not matter, 
 pacing already merges them with prepares. It halves the leader's writes to a switch while no move evicts, and so spares the switch a wake-up.
 Doubling the burst of writes that a switch may send to a host changed `squeeze` and `shift` by 0.2 ms at most.
 
+Commands are [no longer held](order-of-a-turn.md).
+
 These were not built.
 
 | Idea | Why not |
