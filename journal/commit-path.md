@@ -56,3 +56,5 @@ the schedule does not pass, which points to cores: the client parses its file on
 
 With the last two changes (the background thread's priority, and no search among no pins), there was only a loaded machine to try, at a load average of 67. There the p99 was 36 ms without the schedule
 and 30 with it, which says nothing, and 8 million changes still caused one election.
+At a load average of 26 it caused none, and the leader's longest unbroken run was 10 ms, in page faults. That is probably the first record of a new cycle, which copies on the loop
+all that was logged while the snapshot was written. Sharing entries' bytes would let the disk's thread build that record.
