@@ -55,6 +55,10 @@ Rehearsed at 512 ToRs, one seed. Other parts of the loop changed meanwhile, whic
 
 `alltoall` drops 24.24% against 24.19, and `warm` has a direct share of 0.943 against 0.951, with no drops.
 
+At 4,096 ToRs on the far network, p99 is 14.1, 18.8 and 18.7 ms against 15.5, 21.0 and 20.2. `squeeze` at 16,384 has 17.6 with no drops; its 1.24 moves a need are
+of a 0.7 s trace, and were not compared. `collective` is 151 and 172 ms at 512 ToRs, and 192 and 229 at 4,096, so it is still later than 48 rotors at p99. Live, the rows of a `shift` still
+wait 3.8 ms for the planner on the benchmark machine, well above these timings, and I did not find why.
+
 ## The forecaster
 
 It has its own thread at batch priority. The loop hands over changed rows once a pass, and keeps its own copy of the standing guesses, so a commit never takes the
@@ -64,6 +68,7 @@ forecaster's lock. Sharing the planner's thread was rejected because standbys ha
 
 - I expected quality to be the hard part of a stateless front. The first run matched 0.4.0 on `drift`, `squeeze`, `shift` and `overload`. What went wrong was waking: `collective` looked at
   820,000 needs to make 30,000 moves. Counting work by step found that at once; reasoning had blamed staging.
+- The front first shifted any circuit with traffic, even the trickle of a hot spot that had ended. It now leaves those under the bar to be evicted.
 - A target that displaced only an idle circuit first booked all that had been put off. Its stage came 30 µs late, missed a sync, and its recording no longer repeated the run.
 
 The old planner is in `paths/threaded-planner.patch`.

@@ -51,3 +51,6 @@ A period of 60 s that varies by 1% also needed a window of 2 s, or no rise count
 
 A pair with two dark circuits that shrank to one kept the lower. If the higher lit first, a guess could take it. A new leader, which takes every circuit as lit, could do
 the same. Both are now tests; the history that showed it once was not reproduced. A busy pair's other circuits are closed to guesses until those that it keeps are known to be lit.
+
+A later history, on a starved machine, showed it again: a guess took a pair's old circuit 4.6 ms after the pair got a second on a lower spine. That fits a dark circuit being
+taken as lit, as all are after a lost status. A pair now keeps its older circuits first. The history holds no rows, so a false report of silence is not ruled out.

@@ -160,6 +160,15 @@ TEST(Adaptive, ShiftsTheLighterCircuitWhenFreePortsAreOnDifferentSpines) {
   EXPECT_EQ(rig.stages().size(), 1);
 }
 
+TEST(Adaptive, EvictsATrickleInsteadOfShiftingIt) {
+  Crossed rig;
+  rig.demand(2, 3, gbps(3));
+  rig.demand(0, 3, kBusy);
+  rig.run(5ms);
+  EXPECT_TRUE(rig.has({1, 0, 3}));
+  EXPECT_EQ(rig.changes(), 1);
+}
+
 TEST(Adaptive, ChainsWithinAStageCostNoExtraChange) {
   Rig rig(fabric_of(8, 2));
   // First fit in this order leaves the last pair with ports on different spines.

@@ -101,5 +101,18 @@ TEST(Guess, TakesNothingFromABusyPairWhileANewLeaderCannotTellWhatIsLit) {
   EXPECT_EQ(rig.circuits(0, 2), 1);
 }
 
+TEST(Guess, LeavesABusyPairItsOldCircuitThoughANewOneIsWronglySaidToBeLit) {
+  Rig rig(fabric_of(4, 2), {{1, 0, 1}});
+  rig.demand(0, 1, gbps(90));
+  rig.run(50ms);
+  rig.demand(0, 1, gbps(190));
+  rig.run(2ms);
+  rig.planner().lit(std::array{rig.circuit({0, 0, 1})});
+  rig.demand(0, 1, gbps(90));
+  expect(rig, 0, 2, 1);
+  rig.run(2ms);
+  EXPECT_TRUE(rig.has({1, 0, 1}));
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -162,6 +162,7 @@ class Board {
   Worth threshold_;
   Duration flight_time_;
   Time unsure_until_ = kLongAgo;  // Circuits that an earlier planner staged may still be dark.
+  Time reviewed_at_ = kLongAgo;
   PortTable ports_;
   Draft draft_;
   Conditions conditions_;

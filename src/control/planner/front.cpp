@@ -31,8 +31,9 @@ inline bool Front::fit(Need need) {
 
 inline void Front::find_swap(Time now, Side staying, Side shifting, Swap& best) const {
   const PortTable& ports = board_.ports();
-  const SpineSet movable =
-      ports.cheaper_than(shifting, kLocked) & ~ports.cheaper_than(shifting, kLeastTraffic + 1);
+  // A circuit that carries too little to be wanted is not worth moving. An adviser evicts it.
+  const Worth bar = std::max(ledger_.bars().at(shifting), kLeastTraffic + 1);
+  const SpineSet movable = ports.cheaper_than(shifting, kLocked) & ~ports.cheaper_than(shifting, bar);
   const SpineSet others = ports.spare(shifting);
   for_each_spine(ports.spare(staying) & movable, [&](Spine spine) {
     const TorPair pair = pair_of(shifting, ports.peer(shifting, spine));
@@ -50,7 +51,8 @@ inline void Front::find_swap(Time now, Side staying, Side shifting, Swap& best) 
 
 inline bool Front::swap(Time now, Need need) {
   const auto [src, dst] = need.pair;
-  const Worth budget = ledger_.margins().budget(need.worth);
+  const Worth budget =
+      std::min(ledger_.margins().budget(need.worth), board_.ports().cheapest_cost(need.pair));
   Swap best{.cost = budget};
   find_swap(now, sender(src), receiver(dst), best);
   if (!is_spare(best.cost)) find_swap(now, receiver(dst), sender(src), best);

@@ -26,7 +26,13 @@ SpineSet best_of(SpineSet spines, SpineSet lit, int most) {
   const int in_use = std::min(claim.in_use(), count(working));
   // The traffic goes first to lit circuits that cannot move anyway.
   const int fixed = count(working & ~open & lit);
-  const SpineSet busy = best_of(working & open, lit, std::max(in_use - fixed, 0));
+  // After a lost status, a switch's whole matching is taken as lit. So older circuits are trusted first.
+  SpineSet proven = working & open & lit;
+  for_each_spine(proven, [&](Spine spine) {
+    if (draft_.age(reviewed_at_, {spine, src, entry.dst}) < flight_time_) proven &= ~only(spine);
+  });
+  const int to_keep = std::max(in_use - fixed, 0);
+  const SpineSet busy = best_of(working & open, count(proven) >= to_keep ? proven : lit, to_keep);
   const SpineSet surplus = working & open & ~busy;
   set_costs(pair, busy, std::max(claim.worth(in_use), kLeastTraffic));
   // Until the circuits that a pair keeps are known to be lit, any of its others may be carrying the traffic.
@@ -100,6 +106,7 @@ inline void Board::review(TorId src) {
 }
 
 HELIO_INNER_LOOP void Board::review(Effort& effort) {
+  reviewed_at_ = effort.now;
   if (unsure_until_ != kLongAgo) effort.resume_at(unsure_until_);
   if (unsure_until_ != kLongAgo && effort.now >= unsure_until_) {
     unsure_until_ = kLongAgo;
