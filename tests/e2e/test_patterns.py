@@ -36,6 +36,11 @@ def test_steady_all_to_all_fills_the_ports_and_leaves_them(rehearse):
     assert dropped_share(circuits) < 1.2 * dropped_share(rehearse("alltoall", fabric="rotors", tors=256))
 
 
+def test_all_to_all_on_a_larger_fabric_drops_less_than_with_rotors(rehearse):
+    circuits, rotors = (rehearse("alltoall", fabric=fabric, tors=512) for fabric in ("default", "rotors"))
+    assert dropped_share(circuits) < dropped_share(rotors)
+
+
 def test_pairs_under_half_a_link_get_circuits_when_the_rotors_are_full(rehearse):
     summary = rehearse("warm", tors=256)
     assert summary["score"]["direct_share"] > 0.9

@@ -16,6 +16,7 @@ def parse_arguments():
     commands = parser.add_subparsers(dest="command", required=True)
     local = commands.add_parser("record", help="start a cluster on this machine, break it, and record")
     local.add_argument("--episodes", nargs="+", choices=EPISODES, default=list(EPISODES))
+    local.add_argument("--tors", type=int, default=32, help="a multiple of 32; from 256, hosts have an agent thread")
     remote = commands.add_parser("watch", help="record a running cluster, while you inject the faults")
     remote.add_argument("--cluster", type=Path, required=True, help="the cluster's folder")
     for recording in (local, remote):

@@ -38,6 +38,15 @@ def must_know(history, replica, call, read):
     return taken and call["end"] < read["start"] and replica not in killed
 
 
+def must_have_caught_up(history, replica, call, read):
+    """Whether some voter has held the call all along, and the replica has had time to ask it."""
+    voters = history.voters_at(call["start"])
+    changed = any(call["start"] < change["end"] and change["start"] < read["end"] for change in history["voters"])
+    settled = not history.disturbed(read["start"] - SPREAD_S, read["end"]).intersection(voters)
+    kept = any(must_know(history, voter, call, read) for voter in voters)
+    return replica in voters and settled and kept and not changed
+
+
 def owed_counts(history):
     """Each answer about a job whose count of notices is certain, that count, and whether the leader is new since."""
     for calls in calls_by_job(history):
@@ -48,7 +57,10 @@ def owed_counts(history):
             replicas = [node for node in former if node.startswith("controller")] + [leader and leader[0]]
             withdrawals = [call for call in calls["withdraw"] if call["start"] < read["end"]]
             for call in withdrawals or calls["send"]:
-                if all(must_know(history, replica, call, read) for replica in replicas):
+                if all(
+                    must_know(history, replica, call, read) or must_have_caught_up(history, replica, call, read)
+                    for replica in replicas
+                ):
                     yield read, len(call["rows"]), sole_leader(history, call) not in (None, leader)
                     break
 
@@ -68,7 +80,7 @@ def notices_kept(history):
 
 @check("hint")
 def notices_inherited(history):
-    """So does a later leader, if it has not been restarted since."""
+    """So does a later leader, even a restarted one, unless every replica that took them has restarted."""
     return judge_counts(history, inherited=True)
 
 

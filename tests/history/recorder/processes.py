@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -11,7 +12,7 @@ from pathlib import Path
 from .cluster import PATIENCE_S
 
 FABRIC = """\
-tors = 32
+tors = {tors}
 static.spines = 3
 rotor.spines = 3
 demand_aware.spines = 3
@@ -26,14 +27,24 @@ SIGNALS = {
 }
 
 
-def create_folder(binary, out):
+def create_folder(binary, out, tors):
     """Makes a cluster on loopback addresses taken from our process id, so that recordings can run side by side."""
     high, low = divmod(os.getpid(), 256)
     (out / "hosts.txt").write_text("".join(f"127.{1 + high % 254}.{low}.{n}\n" for n in range(1, 9)))
-    (out / "fabric.toml").write_text(FABRIC)
+    (out / "fabric.toml").write_text(FABRIC.format(tors=tors))
     words = "cluster init hosts.txt --cluster cluster --fabric fabric.toml --tor-hosts 4 --collectors 2".split()
     subprocess.run([binary.resolve(), *words], cwd=out, check=True, stdout=subprocess.DEVNULL)
     return out / "cluster"
+
+
+def share_without_budget(share, folder):
+    """A ToR host that runs from it sends urgent reports straight to the leader, so that both routes are in use."""
+    shutil.copytree(share, folder, dirs_exist_ok=True)
+    layout = folder / "cluster.toml"
+    text, removed = re.subn(r"^packet_budget = .*\n", "", layout.read_text(), flags=re.MULTILINE)
+    assert removed == 1, f"{layout} had no packet budget"
+    layout.write_text(text)
+    return folder
 
 
 def usage_of(pid, disk):
@@ -60,7 +71,10 @@ class Processes:
     def start(self, name):
         role, number = name.split(":")
         data = ["--data", self._disk(name)] if role == "controller" else []
-        words = self._cluster.command(role, "--id", number, *data, folder=self._cluster.share(name))
+        share = self._cluster.share(name)
+        if role == "tor" and int(number) % 2:
+            share = share_without_budget(share, self._out / "shares" / name)
+        words = self._cluster.command(role, "--id", number, *data, folder=share)
         # setpriv ends the process with this one, even if it is paused and this one is killed.
         command = ["setpriv", "--pdeathsig", "KILL", *words]
         self._running[name] = subprocess.Popen(command, stdout=self._output, stderr=self._output)

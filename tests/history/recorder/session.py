@@ -61,7 +61,7 @@ def run_rounds(cluster, log, clients, options, play):
 
 
 def record_local(options):
-    cluster = Cluster(options.binary, create_folder(options.binary, options.out))
+    cluster = Cluster(options.binary, create_folder(options.binary, options.out, options.tors))
     rng = random.Random(f"{options.seed} faults")
     with contextlib.ExitStack() as stack:
         log = stack.enter_context(contextlib.closing(open_log(cluster, options)))
