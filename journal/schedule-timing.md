@@ -32,6 +32,9 @@ waits for the same. Waiting for the whole target to be reached would have been s
 The first version could not move circuits off a dead spine: it waited for that spine's own, earlier, circuits. A test that killed the old spine found it.
 A dead spine is now excused if the step disconnects there. The planner also carries a disconnect on a dead spine, which costs no capacity.
 
+The test first demanded no drops, which held only in the old rate model: without any fault, packets lose 1.46 GB of that trace at the rotors' relays.
+It now checks that no old circuit goes before the new ones are lit, and that the fault adds under 1 MB. The paused leader adds 45 kB.
+
 Staged schedules do not wait. In a recording, a stage often evicts while the one before is still dark.
 
 ## Repeats
