@@ -185,6 +185,8 @@ def test_bad_requests_are_named_and_have_no_effect(rig):
 def test_the_schedulers_credential_does_nothing_else(rig, heliostat, tmp_path):
     routes = re.findall(r"(GET|POST) (/[^ ,]+)", rig.curl("/none").body["error"])
     assert len(routes) > 10
+    routes.remove(("GET", "/healthz"))  # It needs no token, and tells the scheduler no more than anyone.
+    assert set(rig.curl("/healthz", holder="scheduler").body) == {"healthy"}
     for method, path in routes:
         notices = path.startswith("/v1/notices")
         (tmp_path / "body").write_text(HEADER)
