@@ -26,7 +26,7 @@ void split_last(std::vector<ScoredNeed>& needs, std::int64_t k) {
 
 }  // namespace
 
-void PairTimeline::advance(std::int64_t until_us, const LinkModel& link, std::vector<ScoredNeed>& ended) {
+void PairTimeline::advance(std::int64_t until_us, const ScoredLink& link, std::vector<ScoredNeed>& ended) {
   if (until_us == now_us) return;
   const std::int64_t now_due = due(link);
   end_needs_above(now_due, ended);
@@ -56,7 +56,7 @@ void PairTimeline::open_needs_up_to(std::int64_t due) {
   split_last(needs, due);  // Only the highest level can want less than a whole link.
 }
 
-void PairTimeline::accrue(ScoredNeed& need, std::int64_t until_us, const LinkModel& link) const {
+void PairTimeline::accrue(ScoredNeed& need, std::int64_t until_us, const ScoredLink& link) const {
   const bool served = lit >= need.k;
   const bool waiting = need.met_us == Distribution::kInfinite;
   if (need.served && !served) ++need.breaks;

@@ -13,7 +13,7 @@ namespace heliostat {
 using Bits = __int128;
 
 // In megabits a second and microseconds, whose product is bits.
-struct LinkModel {
+struct ScoredLink {
   std::int64_t rate = 0;
   std::int64_t dark_us = 0;
 };
@@ -46,16 +46,16 @@ struct PairTimeline {
   std::vector<ScoredNeed> needs;  // In rising order of `k`.
 
   // How many circuits the present rate deserves.
-  [[nodiscard]] std::int64_t due(const LinkModel& link) const { return circuits_due(rate, link.rate); }
+  [[nodiscard]] std::int64_t due(const ScoredLink& link) const { return circuits_due(rate, link.rate); }
   // Lets time pass at the present rate and number of circuits. Appends the needs that turn out to have
   // ended at `now_us`, if they lasted long enough to count.
-  void advance(std::int64_t until_us, const LinkModel& link, std::vector<ScoredNeed>& ended);
+  void advance(std::int64_t until_us, const ScoredLink& link, std::vector<ScoredNeed>& ended);
   // Ends the needs for more than `due` circuits, likewise.
   void end_needs_above(std::int64_t due, std::vector<ScoredNeed>& ended);
 
  private:
   void open_needs_up_to(std::int64_t due);
-  void accrue(ScoredNeed& need, std::int64_t until_us, const LinkModel& link) const;
+  void accrue(ScoredNeed& need, std::int64_t until_us, const ScoredLink& link) const;
 };
 
 }  // namespace heliostat

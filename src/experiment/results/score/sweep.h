@@ -48,7 +48,7 @@ class Sweep {
 
   TorId first_;
   TorId end_;
-  LinkModel link_;
+  ScoredLink link_;
   ScoreOptions options_;
   std::unique_ptr<TraceCursor> traffic_;
   std::optional<TraceRow> next_traffic_;
