@@ -51,8 +51,10 @@ def pids(folder):
 
 
 def alive(pid):
+    """A process shows as a zombie once its first thread ends, but holds its ports until the last does."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+        status = Path(f"/proc/{pid}/status").read_text()
+        return "State:\tZ" not in status or "Threads:\t1\n" not in status
     except (FileNotFoundError, ProcessLookupError):
         return False
 

@@ -89,7 +89,7 @@ def test_status_names_what_is_down(heliostat, rig):
 
 def test_without_a_majority_schedules_are_refused_until_every_replica_is_back(heliostat, rig, apply):
     apply(connect(6, [0, 1]))
-    rig.kill("controller:1", "controller:2")
+    rig.cut_power("controller:1", "controller:2")
     rig.status_when(lambda status: status["leader"] is None)
     assert apply(connect(6, [0, 2]), status=1)["outcome"] == "refused"
     assert rig.json("schedule", "show", status=1)["spines"][0]["lit"] == [[0, 1]]
@@ -97,6 +97,7 @@ def test_without_a_majority_schedules_are_refused_until_every_replica_is_back(he
 
     rig.start("controller:1")
     assert not rig.status_when(lambda status: status["missing"] == ["controller:2"])["accepting_schedules"]
+    assert apply(connect(6, [0, 2]), status=1)["outcome"] == "refused"
     rig.start("controller:2")
     rig.healthy()
     assert rig.circuits("committed") == {(6, 0, 1)}
