@@ -75,3 +75,22 @@ def test_a_switchs_stage_counts_unless_a_majority_that_lived_lacks_it(tmp_path, 
     status = {"type": "status", "start": 5, "end": 5, "reply": {"leader": 0}}
     cases = only_committed_circuits(history_of(tmp_path, actions, replay, status))
     assert sum(map(bool, cases)) == violations
+
+
+@pytest.mark.parametrize("epoch, violations", [(5, 1), (6, 0), (7, 1), (8, 1)])
+def test_only_a_stage_between_the_last_read_and_the_trace_may_go_unrecorded(tmp_path, epoch, violations):
+    show = {"type": "show", "start": 1, "end": 1, "reply": {"epoch": 5, "spines": []}}
+    replay = {
+        "type": "replay",
+        "start": 2,
+        "end": 10,
+        "seconds": 7,
+        "stages": [{"at_us": 4_000, "spine": 6, "connect": [[0, 1]]}],
+        "circuits": [
+            {"spine": 6, "src": 2, "dst": 3, "epoch": epoch, "up_us": 8_000},
+            {"spine": 6, "src": 0, "dst": 1, "epoch": 7, "up_us": 14_000},
+        ],
+        "reply": {"clock_error_us": 0, "warnings": []},
+    }
+    cases = only_committed_circuits(history_of(tmp_path, "", show, replay))
+    assert sum(map(bool, cases)) == violations

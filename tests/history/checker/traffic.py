@@ -56,6 +56,19 @@ def inherited_circuits(history, start):
             yield from ((step["spine"], *pair) for step in steps for pair in step["connect"])
 
 
+def circuits_of_unread_stages(history, replay):
+    """Those staged after the last read before the trace, and before its first stage. No read need ever show them."""
+    staged = {}
+    for stage in replay["stages"]:
+        for pair in stage.get("connect", []):
+            staged.setdefault((stage["spine"], *pair), stage["at_us"])
+    rows = [((row["spine"], row["src"], row["dst"]), row) for row in replay["circuits"]]
+    first = min((row["epoch"] for circuit, row in rows if staged.get(circuit, math.inf) <= row["up_us"]), default=0)
+    read = [show["reply"]["epoch"] for show in history.answered("show") if show["end"] < replay["start"]]
+    last = next((epoch for epoch in reversed(read) if epoch is not None), 0)
+    return [circuit for circuit, row in rows if last < row["epoch"] < first]
+
+
 def epochs_from_switches(replay):
     """The ranges of epochs whose stages no replica reported."""
     for warning in replay["reply"]["warnings"]:
@@ -82,7 +95,8 @@ def disowning_status(history, replay, row):
 
 def first_connected_us(history, replay):
     """The earliest that a committed stage can have connected each circuit, from the start of the trace."""
-    known = dict.fromkeys(inherited_circuits(history, replay["start"]), -math.inf)
+    earlier = [*inherited_circuits(history, replay["start"]), *circuits_of_unread_stages(history, replay)]
+    known = dict.fromkeys(earlier, -math.inf)
     for stage in replay["stages"]:
         for pair in stage.get("connect", []):
             known.setdefault((stage["spine"], *pair), stage["at_us"] - replay["reply"]["clock_error_us"])
