@@ -80,3 +80,21 @@ The first version rehearsed a second of `squeeze` at 256 ToRs in 6.5 core-second
 rotors are far from full. Past a budget of work, it averages over longer stretches, up to 5 ms. Side by side on a busy machine, `drift` at 256 ToRs
 now takes 3.4 core-seconds against 1.4, and its live hosts 2.1 cores. A sixth of that is allocating the steps that hosts exchange. It uses floats, which only steer
 whole bytes; the build forbids contraction, so debug and optimised builds agree.
+
+### Solving again for every queue that fills
+
+Eight seconds of overload on 32 ToRs with no circuits took 3.2 core-seconds, against 0.24 with pools. The guess was that light or
+unchanged load was being solved. A count showed otherwise: 44,488 of 48,908 solutions were made because one more relay's queue had filled.
+Times are the least of 14 runs on a busy machine, where the slowest took about twice as long.
+
+| Change, by itself | Core-seconds | Results |
+|---|---|---|
+| None | 3.2 | |
+| Losses that moved by under 2% of all losses wait for up to a step | 1.6; 11,048 solutions | 0.05% more delivered, 0.3% less dropped |
+| Direct sends reset a demand in place, and keep their sums in registers | 2.5 | The same |
+| A queue that is full and stays so is not followed | 3.0, which is within the noise | The same |
+| All three | 1.0 | As with the 2% |
+
+Live hosts went from 1.0 cores to 0.7, against 0.3 with pools. They wake about as often as they did with pools. A slack of 1% left 13,948
+solutions, and 5% left 8,820 with twice the error of 2%. Four other ways to size the fixed point's steps saved at most 1% of its rounds.
+Three quarters of the rounds that remain follow real changes of load, at 12 for each.

@@ -10,6 +10,9 @@ constexpr Duration kFarthestAhead = 1s;
 constexpr std::int64_t kStretchesInRead = 8;
 constexpr int kMostAttempts = 3;
 
+// Relays' queues fill one by one. Losses that have moved by less than this share wait for up to a step.
+constexpr float kLossSlack = 0.02F;
+
 // A unit of the solvers' work takes about a nanosecond. Beyond a burst, stretches grow so that it takes at
 // most this share of the time that it covers.
 constexpr std::int64_t kNanosForEachUnit = 16;
@@ -147,7 +150,9 @@ void LinkModel::solve(Duration span) {
 }
 
 bool LinkModel::losses_change_within(Duration span) {
-  return rotors_.queues().change_within(span) || statics_.queues().change_within(span);
+  const bool fresh = clock_ + span - solved_at_ <= site_.fabric.data_plane.longest_step();
+  const float slack = fresh ? kLossSlack : 0;
+  return rotors_.queues().change_within(span, slack) || statics_.queues().change_within(span, slack);
 }
 
 // The solvers take the rotors first. This corrects that where a ToR's queues meet both kinds of uplink at

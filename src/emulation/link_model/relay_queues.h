@@ -10,21 +10,35 @@ class RelayQueues {
   RelayQueues(std::size_t links, Bytes longest) : longest_(in_bits(longest)), queued_(links) {}
 
   // Set every link's load after this.
-  void forget_loads() { crowded_.clear(); }
+  void forget_loads() {
+    crowded_.clear();
+    dropping_ = 0;
+  }
   // Returns the rate that the link drops during `span`.
   float set_load(std::size_t link, float load, float capacity, Duration span) {
     const float over = load - capacity;
     if (over <= capacity * kRounding && (over >= 0 || queued_[link] == 0)) return 0;
+    if (over > 0 && queued_[link] == longest_) {  // It stays full, so there is nothing to follow.
+      dropping_ += over;
+      return over;
+    }
     Crowded& crowded = crowded_.emplace_back(link, over);
-    return crowded.dropping = dropped(crowded, span);
+    crowded.dropping = dropped(crowded, span);
+    dropping_ += crowded.dropping;
+    return crowded.dropping;
   }
 
   [[nodiscard]] bool holds_any(std::size_t link) const { return queued_[link] > 0; }
-  // Whether some link drops at another rate over `span` than it was last said to.
-  [[nodiscard]] bool change_within(Duration span) const {
-    return std::ranges::any_of(crowded_, [&](const Crowded& crowded) {
-      return std::abs(dropped(crowded, span) - crowded.dropping) > std::abs(crowded.over) * kRounding;
-    });
+  // Whether links drop at other rates over `span` than they were last said to, by more than the share `slack`
+  // of all that they drop.
+  [[nodiscard]] bool change_within(Duration span, float slack) const {
+    float allowed = dropping_ * slack;
+    for (const Crowded& crowded : crowded_) {
+      const float change = std::abs(dropped(crowded, span) - crowded.dropping);
+      if (change > std::abs(crowded.over) * kRounding) allowed -= change;
+      if (allowed < 0) return true;
+    }
+    return false;
   }
 
   void pass(Duration span) {
@@ -46,6 +60,7 @@ class RelayQueues {
   float longest_;
   std::vector<float> queued_;  // In bits.
   std::vector<Crowded> crowded_;
+  float dropping_ = 0;  // At all of them.
 };
 
 }  // namespace heliostat

@@ -94,32 +94,40 @@ void RotorSolver::send_all(Demands& demands, Excesses& left) {
 void RotorSolver::send_direct(TorId src, std::span<PairRates> demands, std::vector<Excess>& left) {
   free_ = std::span(room_).subspan(src.value * tors_, tors_);
   left.clear();
-  const auto send = [&](PairRates& demand, TorId dst, float wanted) {
-    const float direct = std::min(wanted, free_[dst.value]);
-    free_[dst.value] -= direct;
-    demand.direct += direct;
-    demand.has_path |= capacity_[at(src, dst)] > 0;
-    if (direct < wanted) left.push_back({&demand, dst, wanted - direct});
+  const auto send = [&left, free = free_](PairRates& demand, TorId dst, float wanted) {
+    const float direct = std::min(wanted, free[dst.value]);
+    free[dst.value] -= direct;
+    if (direct < wanted) left.emplace_back(&demand, dst, wanted - direct);
+    return direct;
   };
+  const auto linked = [&](TorId dst) { return all_linked_ ? dst != src : capacity_[at(src, dst)] > 0; };
+  const float statics = in_mbps(fabric_.link * static_cast<std::int64_t>(fabric_.statics.spines));
   for (PairRates& demand : demands) {
-    demand = {demand.dst, demand.elastic, demand.wanted, demand.static_room, demand.static_turns};
-    demand.statics.spare = in_mbps(fabric_.link * static_cast<std::int64_t>(fabric_.statics.spines));
+    demand.relayed = {};
+    demand.statics = {.spare = statics};
     if (demand.dst != kAllTors) continue;
     const float each = demand.wanted / static_cast<float>(tors_ - 1);
     free_[src.value] = each;
     const bool fits = least_of(tors_, [&](std::size_t dst) { return free_[dst]; }) >= each;
+    float direct = fits ? demand.wanted : 0;
+    bool has_path = fits;
     if (fits) {
       for (float& room : free_) room -= each;
-      demand.direct = demand.wanted;
-      demand.has_path = true;
+    } else {
+      for (const TorId dst : lossy_.ids()) {
+        if (dst == src) continue;
+        direct += send(demand, dst, each);
+        has_path |= linked(dst);
+      }
     }
     free_[src.value] = 0;
-    for (const TorId dst : id_range<TorId>(0, fits ? 0 : tors_)) {
-      if (dst != src) send(demand, dst, each);
-    }
+    demand.direct = direct;
+    demand.has_path = has_path;
   }
   for (PairRates& demand : demands) {
-    if (demand.dst != kAllTors) send(demand, demand.dst, demand.wanted);
+    if (demand.dst == kAllTors) continue;
+    demand.direct = send(demand, demand.dst, demand.wanted);
+    demand.has_path = linked(demand.dst);
   }
 }
 
