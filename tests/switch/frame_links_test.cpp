@@ -19,7 +19,7 @@ class StaticSpine : public testing::Test {
   // One frame of 100 bytes, from ToR 0.
   Frames frames(std::uint64_t sequence, int sent_before) {
     const TorId to = site_.topology.static_dst(kStaticSpine, TorId(0));
-    Frames message{Incarnation(1), kSpineBoot, sequence, ByteCounter{100U * sent_before}};
+    Frames message{Incarnation(1), kSpineBoot, sequence, ByteCounter{100UL * sent_before}};
     message.traffic.static_frames.push_back({TorId(0), to, false, {.dst = to, .bytes = Bytes(100)}});
     return message;
   }
