@@ -64,7 +64,7 @@ The emulator may not send on a circuit past its release, though it runs on anoth
 and the emulator settles nothing beyond it. That also covers an agent that stalls past its lease. Neither thread wakes the other
 for ordinary work: each looks every 2 ms, and under load far more often.
 
-Hosts of under 64 ToRs, and those behind gateways, keep one thread with the same two state machines, as rehearsal does.
+Hosts of under 16 ToRs, and those behind gateways, keep one thread with the same two state machines, as rehearsal does.
 
 The threads alone did not show a gain. Unpinned, the emulators land on the cores of the leader and the agents: with the front planner in, one run gave
 `squeeze` a p99 of 23 ms and `shift` 21.7. roofline.md has the figures with the core plan.

@@ -11,7 +11,7 @@
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kLeastTorsForThread = 64;
+constexpr std::size_t kLeastTorsForThread = 16;
 // Waking a thread costs more than most of what it would be woken for, so each looks this often by itself.
 constexpr Duration kLookPeriod = 2ms;
 constexpr Duration kEmulatorLag = 500us;

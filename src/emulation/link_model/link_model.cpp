@@ -17,6 +17,8 @@ constexpr float kLossSlack = 0.02F;
 // most this share of the time that it covers.
 constexpr std::int64_t kNanosForEachUnit = 16;
 constexpr Duration kBurst = 400ms;
+// A host that is short of processor time solves longer stretches from here on, or it would never catch up.
+constexpr std::int64_t kStepsBehind = 4;
 
 // From a change of load until every host has heard of it, but for the network.
 Duration news_lag(const Site& site) {
@@ -71,7 +73,9 @@ void LinkModel::advance(Time now) {
       clock_ = std::max(clock_, std::min(next, until));
     }
     if (clock_ + shortest_stretch() > until) break;
-    run_stretch(until);
+    const Duration behind = until - clock_;
+    const bool late = behind > kStepsBehind * site_.fabric.data_plane.longest_step();
+    run_stretch(std::max(shortest_stretch(), late ? std::min(behind / 2, kPatience / 2) : 0ns), until);
     idle_ = std::ranges::all_of(sources_, &SourceQueues::idle) && !changes_.any;
   }
   known_until_ = idle_ ? until : clock_;
@@ -104,8 +108,7 @@ Duration LinkModel::shortest_stretch() const {
 
 // Solves the shortest stretch, unless the last solution will do, and carries on for as long as nothing
 // changes.
-void LinkModel::run_stretch(Time horizon) {
-  const Duration shortest = shortest_stretch();
+void LinkModel::run_stretch(Duration shortest, Time horizon) {
   const Duration stale_after = site_.fabric.data_plane.longest_step();
   for (SourceQueues& source : sources_) source.review(clock_, clock_ + shortest, changes_);
   const bool far_from_full = uncrowded_ && 3 * changes_.most_rise < rotors_.headroom();

@@ -48,7 +48,7 @@ class LinkModel {
 
   [[nodiscard]] Time horizon(Time now) const;
   [[nodiscard]] Duration shortest_stretch() const;
-  void run_stretch(Time horizon);
+  void run_stretch(Duration shortest, Time horizon);
   void solve(Duration span);
   bool losses_change_within(Duration span);
   bool redivide(bool first);
