@@ -18,7 +18,7 @@ inline std::int64_t steady_periods(const Site& site) {
 // The longest step of a ToR that has room to spare. The link model of a small fabric waits for every step.
 inline Duration longest_quiet_step(const Site& site) {
   const Duration usual = site.fabric.data_plane.longest_step();
-  if (steady_periods(site) == 1 || site.fabric.tors <= kMaxSmallFabricTors) return usual;
+  if (steady_periods(site) == 1 || site.solves_links) return usual;
   return std::max<Duration>(usual, std::min<Duration>(2 * steady_periods(site) * usual, 100ms));
 }
 

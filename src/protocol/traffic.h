@@ -138,8 +138,7 @@ struct RelayLoad {
   friend bool operator==(const RelayLoad&, const RelayLoad&) = default;
 };
 
-inline constexpr std::size_t kMaxSmallFabricTors = 256;  // The link model's work grows with their square.
-inline constexpr Rate kMostLoad = gbps(1'000'000);       // Above what any ToR's links carry.
+inline constexpr Rate kMostLoad = gbps(1'000'000);  // Above what any ToR's links carry.
 
 // A pair's steady rate beyond what its circuits carry.
 struct LoadRun {

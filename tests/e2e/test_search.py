@@ -64,3 +64,8 @@ def test_a_policy_is_not_behind_itself_and_a_failed_rehearsal_is_no_pass(binary)
 def test_the_default_policy_is_not_behind_the_policies_that_see_only_the_past(binary):
     done = search(binary, "--rivals", "greedy", "none", "--first", 1001, "--seeds", 16)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_greedy_finishes_when_a_pair_wants_a_second_circuit_beside_a_cheap_one_of_its_own(binary):
+    done = search(binary, "--policy", "greedy", "--rivals", "greedy", "--first", 70060, "--seeds", 1)
+    assert done.returncode == 0, done.stdout + done.stderr

@@ -32,7 +32,7 @@ struct DataPlane::Parts {
         static_transit(site.layout.tors_of(host).size(), Rounds(site.fabric).length(),
                        RelayLoadNews::margin(site.fabric)),
         relay_news(site),
-        loads(LinkModel::suits(site.fabric) ? std::make_unique<LoadExchange>(site, host) : nullptr),
+        loads(site.solves_links ? std::make_unique<LoadExchange>(site, host) : nullptr),
         context{site,
                 grain,
                 paths,

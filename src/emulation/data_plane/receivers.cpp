@@ -41,7 +41,7 @@ Duration note_delay(const Site& site) {
   const Duration period =
       message_period(site, fabric.statics.spines > 0 ? SpineKind::kStatic : SpineKind::kRotor);
   return 2 * period + 3 * fabric.data_plane.arrival_notice +
-         (LinkModel::suits(fabric) ? LinkModel::usual_lag(site) : 0ns);
+         (site.solves_links ? LinkModel::usual_lag(site) : 0ns);
 }
 
 }  // namespace
@@ -156,7 +156,7 @@ void Receivers::take(Time now, StaticFrame frame) {
     deliver(Path::kStatic, frame.cargo);
     return;
   }
-  if (!LinkModel::suits(site_.fabric)) squeeze(frame.to, static_relays_, frame.cargo);
+  if (!site_.solves_links) squeeze(frame.to, static_relays_, frame.cargo);
   if (frame.cargo.bytes == Bytes()) return;
   static_transit_.relayed(index_of(frame.to), now, frame.cargo.bytes);
   dispatcher_.relay(std::move(frame));

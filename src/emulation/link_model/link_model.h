@@ -17,7 +17,6 @@ namespace heliostat {
 // on. No bytes pass through here: news that is late or lost only makes the fabric seem less loaded.
 class LinkModel {
  public:
-  static bool suits(const Fabric& fabric) { return fabric.tors <= kMaxSmallFabricTors; }
   // How far it usually stays behind the host's clock, at most.
   static Duration usual_lag(const Site& site);
 

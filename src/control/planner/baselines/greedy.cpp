@@ -24,8 +24,9 @@ void Greedy::first_fit(Effort& effort) {
   while (!needs_.empty()) {
     const auto [pair, worth, review] = needs_.pop();
     ++effort.work;
+    // Its own circuits may be priced under the threshold too, and connecting one again would gain it nothing.
     const SpineSet open = ports.cheaper_than(sender(pair.src), board_.threshold()) &
-                          ports.cheaper_than(receiver(pair.dst), board_.threshold());
+                          ports.cheaper_than(receiver(pair.dst), board_.threshold()) & ~ports.spines_of(pair);
     if (open == 0 || board_.conditions().stale(pair)) continue;
     board_.connect({first(open), pair.src, pair.dst}, worth);
     effort.work += kWorkPerCircuit;
