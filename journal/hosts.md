@@ -75,3 +75,6 @@ Steps that began at a row's exact start, and were told only at the ToR's turn, p
 ToRs that are sending, and could not know of one that had been idle. Such a ToR's first step now ends with its first read.
 
 A flood of 200,000 flows lost a third of their finishing times, as the emulator's own event log forgot them within one tick.
+
+Solving every link of a small fabric cost each of four hosts 0.85 of a core at 256 ToRs. On a loaded machine they fell 6 to 24 s behind, and 97 of 222 pings were lost. Solving longer stretches when behind was the first cure, and
+was not enough: 51 of 143 were still lost. So a live cluster solves links only up to 64 ToRs. At 128 ToRs those solves had also held up confirmations on a host's one thread, by 7 ms at p99; with an agent thread that hop was 0.3 ms, in one run each.

@@ -26,3 +26,38 @@ Next, in order of what they could save:
 1. Put the needs that evict in the first stage of a burst. They alone wait for the commit, and now may be planned last.
 2. Find why a commit takes two to three times the median sync. Stamps at the followers would tell.
 3. Send a burst's changed pairs in place of whole rows, or have the planner's thread read reports itself.
+
+## On a machine that ran nothing else
+
+p99 in ms, of 3 s traces with fresh seeds, each version in turn with the bare loop. The first runs of each series lost the most time to the hypervisor.
+
+| | `drift` | `squeeze` | `shift` | `squeeze` beside six busy programs | Cores on `squeeze` |
+|---|---|---|---|---|---|
+| The limit | 10.8 | 11.6 | 12.0 | | |
+| Bare loop, beside the 0.5.0 runs | 12.4, 12.1, 20.0 | 14.8, 15.1, 14.7 | 16.0, 17.0, 17.3 | | 12 |
+| 0.4.0 | 69.9, 15.6, 14.4 | Never, 37.5, 31.5 | 25.4, 23.1, 24.0 | Failed, never, 45.7 | 23 |
+| **0.5.0**, in turn with that | 14.5, 12.6, 12.4 | 21.5, 19.5, 20.2 | 19.5, 22.7, 21.5 | 35.6, 23.8, 25.1 | 20 |
+| 0.3.0, in another series | 26.6, 15.3 | 30.8, 18.9 | 24.1, 19.2 | 84.5, 48.4 | 19 |
+| 0.5.0, in turn with that | 12.5, 12.5 | 19.1, 18.5 | 20.6, 21.2 | 24.3, 21.4 | 20 |
+
+That series lost its first round, as the bare loop's circuits would not score while the machine was starved. Against the one quiet run of 0.3.0, `drift` and the crowded case are clearly
+better, `squeeze` is level, and `shift` is 2 ms worse. So "never slower than 0.3.0" is not shown.
+
+Each of these was changed by itself, three runs of about 2 s each:
+
+| Change | `squeeze` | `shift` | Verdict |
+|---|---|---|---|
+| 16 hosts | 52.8, 33.8, 32.8 | 19.8, 20.5, 19.1 | |
+| 8 hosts | 20.5, 22.5, 20.1 | 21.0, 20.7, 21.3 | Kept: 1 ms worse on `shift`, and 2 cores fewer |
+| 8 hosts, with huge pages | 19.2, 22.5, 21.3 | 21.0, 20.7, 19.8 | Nothing |
+| *Another machine, which lost 3 to 14% to the hypervisor:* agents and switches share 16 cores | 23.8, 28.2, 27.3 | 24.2, 27.3, 21.0 | |
+| Each ToR agent has a core of its own | 19.5, 28.5, 23.7 | 21.1, 21.7, 21.9 | Kept |
+| And those agents poll | 32.4, 31.5, 23.4 | 21.6, 32.2, 24.1 | No gain, for 3 to 6 more cores |
+| And the replicas poll | 27.1, 28.1, 29.9 | 22.6, 21.5, 20.3 | No gain |
+| And the switches poll, two to a core | 34.0, 35.5, 30.4 | 31.5, 24.0, 20.2 | Worse |
+
+The guess behind polling was a profile in which 38% of an agent's thread was in the kernel's unlock after a wake-up. Polling agents did take a core off the switches, from 4.4 to 3.4. But the delay
+is elsewhere, and on a shared host a core that never sleeps may be taken away more often. The patch is `paths/polling.patch`; it deserves another try on real hardware.
+
+`squeeze` commits about 1,200 stages a second, and each can cost a message from each of 16 switches to each of 8 hosts. That, and not the work for each move, is probably why
+the switches still take 4 to 5 cores. Fewer, larger confirmations were not tried.
