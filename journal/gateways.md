@@ -51,7 +51,7 @@ the budget cut to 2,500, since 32 cores cannot carry that many hosts at full spe
 On all of `drift` the machine was still saturated and most needs went unmet, so that column is too low to prove the
 budget. On the lighter trace it kept up, with a p50 of 131 ms against a dark time of 100. An earlier light run, straight
 after the [storm of handshakes](transport.md#a-storm-of-handshakes), had a gateway at 2,991 for a reason that was not
-found. [On 1,000 real machines](../docs/scale.md#1000-machines) the busiest process reached 18,200, and a gateway 14,100.
+found. [On 1,000 real machines](scale.md#1000-machines) the busiest process reached 18,200, and a gateway 14,100.
 
 ## What failed
 

@@ -78,7 +78,7 @@ urgent reports that it was still getting. A host whose collector is silent now c
 
 ## On real machines
 
-The design was chosen in rehearsal, and met real machines only once, at the end: 102 of them, as in [docs/scale.md](../docs/scale.md). Each cell is one run, as p50 / p99 in ms.
+The design was chosen in rehearsal, and met real machines only once, at the end: [102 of them](scale.md#shortly-before-040-on-102-machines). Each cell is one run, as p50 / p99 in ms.
 The leader differs between runs, and runs of one setting differ by up to 5 ms at p99.
 
 | First seed | `drift` | `squeeze` | `shift` |

@@ -8,7 +8,7 @@ messages would have looked free.
 
 ## What a message costs
 
-From [the cost by role](../docs/scale.md#cost-by-role) on 128 machines. A demand-aware switch used 0.23 of a core for 16,400 packets a second
+From [the cost by role](scale.md#cost-by-role) on 128 machines. A demand-aware switch used 0.23 of a core for 16,400 packets a second
 each way, and the leader's socket thread 0.21 for about as many: 6 to 7 µs a packet at each end. With four times the ToRs, a
 collector took 280,000 more rows a second and 0.1 of a core more, so about 0.3 µs a row. Those are the defaults. The 20 to 55 µs of
 [an earlier estimate](retarget-time.md#wrong-guesses) include waking a sleeping process, which is delay and belongs to the hop.
