@@ -9,7 +9,9 @@ from manual import PAGES, anchors, run_examples, tokens
 
 # test_failures_of_scale.py runs docs/rehearsal.md. The pages of measurements need whole machines.
 RUNNABLE = ["capacity", "cluster", "configuration", "file-formats", "importing", "monitoring", "notices",
-            "looking-ahead", "internals/packet-engine", "results"]
+            "looking-ahead", "internals/packet-engine", "operating", "results", "switches", "tor-protocol"]
+INSTALLED = ["README.md", "LICENSE", "docs"]
+MANUAL = [page for page in PAGES if page != "CONTRIBUTING.md"]
 
 
 def code(page):
@@ -52,5 +54,14 @@ def test_every_link_leads_somewhere(page):
             assert not link.fragment or link.fragment in anchors(target), link.geturl()
 
 
+@pytest.mark.parametrize("page", MANUAL)
+def test_the_installed_manual_stands_without_the_source(page):
+    links = [urlsplit(token.attrGet("href")) for token in tokens(page, "link_open")]
+    targets = [((ROOT / page).parent / link.path).resolve() for link in links if link.path and not link.scheme]
+    assert [target for target in targets if target.relative_to(ROOT).parts[0] not in INSTALLED] == []
+    if re.search(r"(?m)(?:^| )(?:bench|build|journal|scripts|spec|src|tests)/", code(page)):
+        assert "checkout" in (ROOT / page).read_text(), "say that this needs a checkout"
+
+
 def test_the_readme_links_to_every_page():
-    assert set(PAGES) - {token.attrGet("href") for token in tokens("README.md", "link_open")} == {"README.md"}
+    assert set(MANUAL) - {token.attrGet("href") for token in tokens("README.md", "link_open")} == {"README.md"}
