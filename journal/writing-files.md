@@ -38,9 +38,22 @@ with descriptors that can be neither read nor written.
 | A hidden list of checksums, and how the file begins where the list says nothing | Chosen |
 
 The list is empty while a run is under way, so a folder whose run was killed can be used again. A folder of 0.4.0 has no list, and
-there the summary vouches for the two files that users write too. `report.html` is never listed, since `report` writes it again.
+there the summary vouches for the files that users write too. `report.html` has a seal instead, since `report` writes it again.
 
-A file that the user names outright is judged by its beginning alone. A hand-written trace with exactly our header cannot be told from
-ours: a marker line would break every program that reads traces as plain CSV.
+### A file that the user names
+
+At first such a file was judged by its beginning, so a hand-written trace with our header was replaced, and so was a generated one that had been edited.
+
+| How to tell that it is ours | Outcome |
+|---|---|
+| A marker line | Breaks programs that read traces as plain CSV, and survives an edit |
+| A checksum in the nanoseconds of the file's time | Works nearly everywhere, but falsifies the time, and nobody would expect it |
+| A list in the user's home | Lost with a rename, another user or a container |
+| A hidden file beside each output | Always works, but litters every folder |
+| A checksum in an extended attribute, and the hidden file only where that fails | Chosen. It follows a rename, and an edit breaks it |
+
+A copy has no such seal, nor has a trace of 0.4.0. Replacing a file with the same bytes loses nothing, so those are compared as the output is
+written, and refused at the first difference. The same `trace generate` therefore still runs twice. A page with no seal is known by its title, since `report`
+must be able to write over the page in a folder of 0.4.0.
 
 The lock is `flock` on the folder itself. It leaves no file, and ends with the process.

@@ -162,7 +162,7 @@ class CapacityCommand final : public Command {
     const std::string json = to_text(report_.to_json());
     fmt::print("{}", json_ ? json : report_.describe());
     if (!out_.empty()) {
-      HELIO_TRY(write_whole_file(in_out(kCapacityPage), report_.page()));
+      HELIO_TRY(write_page(in_out(kCapacityPage), report_.page()));
       HELIO_TRY(write_whole_file(in_out(kCapacityFile), json));
     }
     if (!json_)

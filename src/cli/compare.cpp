@@ -75,7 +75,7 @@ class Compare final : public Command {
     if (!verdict.leaders.empty())
       HELIO_TRY(write_whole_file(out / kSettingsFile, to_toml(experiments_[verdict.leaders.front()].fabric)));
     const std::string json = to_text(comparison_json(candidates_));
-    HELIO_TRY(write_whole_file(out / kReportFile, report_page(candidates_)));
+    HELIO_TRY(write_page(out / kReportFile, report_page(candidates_)));
     HELIO_TRY(write_whole_file(out / kComparisonFile, json));
     if (shared_.json) {
       fmt::print("{}", json);

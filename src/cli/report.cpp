@@ -21,8 +21,7 @@ class ReportCommand final : public Command {
     std::filesystem::path out = out_;
     if (out.empty()) out = std::filesystem::path(folders_.size() == 1 ? folders_.front() : "") / kReportFile;
     const std::string page = HELIO_TRY(render());
-    HELIO_TRY(refuse_to_replace_other(out, "a report", kPagePattern));
-    HELIO_TRY(write_whole_file(out, page));
+    HELIO_TRY(write_page(out, page));
     if (!is_standard_output(out)) fmt::print("{}\n", out.string());
     return {};
   }

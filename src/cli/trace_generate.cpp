@@ -3,6 +3,7 @@
 #include "base/id_limits.h"
 #include "cli/command.h"
 #include "experiment/trace/generate/generate.h"
+#include "formats/text/sealed_file.h"
 #include "formats/trace_file.h"
 
 namespace heliostat {
@@ -85,23 +86,26 @@ class TraceGenerate final : public Command {
     HELIO_TRY(refuse_to_replace(weights_, out_));
     TraceWriter writer = HELIO_TRY(TraceWriter::create(out_));
     const RowSink rows = [&](const TraceRow& row) { return writer.write(row); };
-    HELIO_TRY(notices_.empty() ? generate_trace(workload, rows) : generate_with_notices(workload, rows));
-    return writer.commit();
+    if (notices_.empty()) {
+      HELIO_TRY(generate_trace(workload, rows));
+      return writer.commit();
+    }
+    const std::unique_ptr<OutputFile> notices = HELIO_TRY(create_sealed_file(notices_, "a file of notices"));
+    HELIO_TRY(generate_with_notices(workload, rows, *notices));
+    HELIO_TRY(writer.commit());
+    return notices->commit();
   }
 
  private:
-  Result<> generate_with_notices(const Workload& workload, const RowSink& rows) const {
+  static Result<> generate_with_notices(const Workload& workload, const RowSink& rows, OutputFile& file) {
     std::string text = "notice_us,start_us,src,dst,bytes,duration_us\n";
-    HELIO_TRY(refuse_to_replace_other(notices_, "a file of notices", "^" + text));
-    const std::unique_ptr<OutputFile> file = HELIO_TRY(OutputFile::create(notices_));
     HELIO_TRY(generate_trace(workload, rows, [&](const TraceNotice& notice) {
       const TraceRow& row = notice.row;
       fmt::format_to(std::back_inserter(text), "{},{},{},{},{},{}\n", whole_us(notice.at),
                      whole_us(row.start), row.src, row.dst, row.bytes.value, whole_us(row.duration));
-      return text.size() < kNoticeBytesAWrite ? Result<>() : file->write(std::exchange(text, {}));
+      return text.size() < kNoticeBytesAWrite ? Result<>() : file.write(std::exchange(text, {}));
     }));
-    HELIO_TRY(file->write(text));
-    return file->commit();
+    return file.write(text);
   }
 
   [[nodiscard]] bool outputs_clash() const {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "formats/text/chunks.h"
+#include "formats/text/sealed_file.h"
 
 namespace heliostat {
 namespace {
@@ -121,9 +122,7 @@ Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, co
 }
 
 Result<TraceWriter> TraceWriter::create(const std::filesystem::path& path) {
-  HELIO_TRY(refuse_to_replace_other(
-      path, "a trace", "^start_us,src,dst,bytes,duration_us(,src_server,dst_server,servers_per_tor)?\n"));
-  return TraceWriter(HELIO_TRY(OutputFile::create(path)));
+  return TraceWriter(HELIO_TRY(create_sealed_file(path, "a trace")));
 }
 
 TraceWriter::TraceWriter(std::unique_ptr<OutputFile> file) : file_(std::move(file)) {

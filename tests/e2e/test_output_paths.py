@@ -88,6 +88,64 @@ def test_a_users_file_is_not_replaced_by_a_named_output(heliostat, tmp_path, fil
         heliostat(*file_command, "--out", "new")
 
 
+OUR_HEADER = "start_us,src,dst,bytes,duration_us\n"
+
+
+@pytest.mark.parametrize("rows", ["", "0,0,1,1000,0\n0,2,3,5,0\n"])  # A part of what is imported, and more.
+@pytest.mark.parametrize("name", ["generate", "import"])
+def test_a_trace_with_our_header_is_not_taken_for_ours(heliostat, tmp_path, link, name, rows):
+    (tmp_path / "mine").write_text(OUR_HEADER + rows)
+    before = sorted(tmp_path.iterdir())
+    assert "mine: this file is not a trace" in heliostat(*FILE_COMMANDS[name], "--out", "mine", status=2).stderr
+    assert (tmp_path / "mine").read_text() == OUR_HEADER + rows and sorted(tmp_path.iterdir()) == before
+
+
+@pytest.mark.parametrize("option, header", [("--out", OUR_HEADER), ("--notices", "notice_us," + OUR_HEADER)])
+def test_a_trace_and_its_notices_are_refused_together(heliostat, tmp_path, option, header):
+    (tmp_path / "mine").write_text(header)
+    other = "--notices" if option == "--out" else "--out"
+    heliostat("trace", "generate", "training", "--tors", "8", option, "mine", other, "other", status=2)
+    assert os.listdir(tmp_path) == ["mine"] and (tmp_path / "mine").read_text() == header
+
+
+def test_a_named_output_is_replaced_until_it_is_edited(heliostat, tmp_path, file_command):
+    heliostat(*file_command, "--out", "out")
+    with open(tmp_path / "out", "a") as out:
+        out.write("99,0,1,5,0\n")
+    assert "out: this file is not" in heliostat(*file_command, "--out", "out", status=2).stderr
+    assert (tmp_path / "out").read_text().endswith("99,0,1,5,0\n")
+
+
+def test_our_trace_gives_way_to_another_and_a_copy_only_to_the_same(heliostat, tmp_path):
+    def generate(seed, out, status=0):
+        heliostat(*FILE_COMMANDS["generate"], "--seed", seed, "--out", out, status=status)
+        return (tmp_path / out).read_bytes()
+
+    first = generate(1, "ours")
+    (tmp_path / "copy").write_bytes(first)  # As an earlier release left it.
+    assert generate(2, "ours") != first
+    assert generate(2, "copy", status=2) == generate(1, "copy") == first
+    assert sorted(path.name for path in tmp_path.glob("[!.]*")) == ["copy", "ours"]
+
+
+def test_our_trace_is_known_on_a_file_system_without_attributes(binary, tmp_path):
+    def on_ramfs(script):
+        mounted = f'mount -t ramfs none "$PWD" && cd "$PWD" && {script}'
+        command = ["unshare", "--map-root-user", "--mount", "sh", "-c", mounted, binary, *FILE_COMMANDS["generate"]]
+        return subprocess.run(command, cwd=tmp_path, timeout=60).returncode
+
+    if on_ramfs("true") != 0:
+        pytest.skip("needs namespaces")
+    twice = '"$0" "$@" --out t && "$0" "$@" --seed 2 --out t'
+    assert on_ramfs(twice) == 0
+    assert on_ramfs(f"echo 0,0,1,5,0 >mine && {twice} && cat mine >>t && {twice}") == 2
+
+
+def test_a_users_flows_with_our_header_are_not_taken_for_results(heliostat, tmp_path, link):
+    (tmp_path / "flows.csv").write_text("line,src,dst,bytes,start_us,completion_us\n2,0,1,5,0,9\n")
+    assert "flows.csv" in heliostat(*FOLDER_COMMANDS["rehearse"], "--out", ".", status=2).stderr
+
+
 def test_notices_and_capacity_spare_a_users_file(heliostat, tmp_path, link):
     (tmp_path / "capacity.json").write_text("{}")
     heliostat("trace", "generate", "training", "--tors", "8", "--notices", "capacity.json", status=2)
@@ -102,13 +160,21 @@ def test_files_that_the_command_does_not_write_are_left_alone(heliostat, tmp_pat
     assert (tmp_path / "flows.csv").read_text() == "mine"
 
 
-def test_results_are_replaced_until_one_is_edited(heliostat, tmp_path, link):
-    for command in ["run", "compare", "rehearse", "rehearse"]:
+def test_results_and_a_capacity_search_can_share_a_folder(heliostat, tmp_path, link):
+    heliostat(*FILE_COMMANDS["generate"], "--out", "load.csv")
+    for _ in range(2):
+        heliostat(*FOLDER_COMMANDS["rehearse"], "--out", "r")
+        heliostat("capacity", "--trace", "load.csv", "--tors", "8", "--out", "r")
+
+
+@pytest.mark.parametrize("first, name", [("run", "settings.toml"), ("rehearse", "report.html")])
+def test_results_are_replaced_until_one_is_edited(heliostat, tmp_path, link, first, name):
+    for command in [first, "compare", "rehearse", "rehearse"]:
         heliostat(*FOLDER_COMMANDS[command], "--out", "r")
         heliostat("report", "r")
-    with open(tmp_path / "r/settings.toml", "a") as settings:
-        settings.write("# An hour's tuning.\n")
-    assert "settings.toml" in heliostat(*FOLDER_COMMANDS["rehearse"], "--out", "r", status=2).stderr
+    with open(tmp_path / "r" / name, "a") as edited:
+        edited.write("# An hour's work.\n")
+    assert name in heliostat(*FOLDER_COMMANDS["rehearse"], "--out", "r", status=2).stderr
     assert (tmp_path / "r/summary.json").exists()
 
 

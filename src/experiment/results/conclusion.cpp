@@ -183,8 +183,8 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
 
   HELIO_TRY(write_whole_file(experiment.out / kSettingsFile, to_toml(experiment.fabric)));
   HELIO_TRY(write_charts(experiment.out, observed, scored.charts));
-  HELIO_TRY(write_whole_file(experiment.out / kReportFile,
-                             report_page({{.summary = summary, .charts = scored.charts}})));
+  HELIO_TRY(
+      write_page(experiment.out / kReportFile, report_page({{.summary = summary, .charts = scored.charts}})));
   HELIO_TRY(write_whole_file(experiment.out / kSummaryFile, to_text(summary)));
   return summary;
 }

@@ -2,6 +2,8 @@
 
 #include <fstream>
 
+#include "formats/text/sealed_file.h"
+
 namespace heliostat {
 namespace {
 
@@ -33,6 +35,12 @@ Result<> write_whole_file(const fs::path& path, std::string_view text) {
   ResultFile file(path);
   file.write(text);
   return file.commit();
+}
+
+Result<> write_page(const fs::path& path, std::string_view html) {
+  const std::unique_ptr<OutputFile> file = HELIO_TRY(create_sealed_file(path, "a report", kPagePattern));
+  HELIO_TRY(file->write(html));
+  return file->commit();
 }
 
 Result<Json> read_result_file(const fs::path& path) {

@@ -53,6 +53,8 @@ class ResultFile {
 
 // Readers see the whole file or none of it.
 Result<> write_whole_file(const std::filesystem::path& path, std::string_view text);
+// Replaces only one of our pages, and none that is known to have been edited.
+Result<> write_page(const std::filesystem::path& path, std::string_view html);
 
 // One of the JSON files above, of this version.
 Result<Json> read_result_file(const std::filesystem::path& path);

@@ -5,21 +5,19 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <array>
 #include <fstream>
 #include <map>
 
 #include "experiment/results/result_files.h"
+#include "formats/text/sealed_file.h"
 
 namespace heliostat {
 namespace {
 
 namespace fs = std::filesystem;
 using enum ResultsFolder::Use;
-using Checksums = std::map<std::string, std::uint64_t, std::less<>>;
+using Checksums = std::map<std::string, std::string, std::less<>>;
 
 constexpr std::string_view kListFile = ".heliostat-results";  // Empty while a run is under way.
 
@@ -27,7 +25,7 @@ struct KnownFile {
   std::string_view name;
   std::string_view pattern;  // Of its beginning.
   std::vector<ResultsFolder::Use> written_by;
-  bool is_input_format = false;  // Users write such files too, so the beginning proves nothing by itself.
+  bool users_write_it = false;  // Then its beginning proves nothing by itself.
 };
 
 // Those that mark a result as finished come first.
@@ -39,23 +37,14 @@ const std::vector<KnownFile>& known_files() {
       {kCapacityPage, kPagePattern, {kCapacity}},
       {kReportFile, kPagePattern, {kRecording, kRun, kComparison}},
       {kChartsFile, R"(^\{"heat":)", {kRecording, kRun}},
-      {kCircuitsFile, "^spine,src,dst,epoch,up_us,down_us\n", {kRecording, kRun}},
-      {kFlowsFile, "^line,src,dst,bytes,start_us,completion_us\n", {kRecording, kRun}},
-      {kSeriesFile, "^time_ms,accepted_gbps,", {kRecording, kRun}},
+      {kCircuitsFile, "^spine,src,dst,epoch,up_us,down_us\n", {kRecording, kRun}, true},
+      {kFlowsFile, "^line,src,dst,bytes,start_us,completion_us\n", {kRecording, kRun}, true},
+      {kSeriesFile, "^time_ms,accepted_gbps,", {kRecording, kRun}, true},
       {kScheduleFile, R"(^\{"version": \d+, "staged": true)", {kRecording, kRun}, true},
       {kSettingsFile, R"(^version = \d+\ntors = )", {kRecording, kRun, kComparison}, true},
       {kLogFile, R"(^\S+ (ms )?(controller|collector|switch|tor|gateway|device))", {kRun}},
       {kNodesFile, R"(^\[\s*\{\s*"role": )", {kRun}}};
   return kFiles;
-}
-
-std::uint64_t checksum(const fs::path& path) {
-  std::ifstream file(path);
-  std::vector<char> block(std::size_t{1} << 20);
-  std::uint64_t sum = 0;
-  while (file.read(block.data(), std::ssize(block)).gcount() > 0)
-    sum = XXH3_64bits_withSeed(block.data(), static_cast<std::size_t>(file.gcount()), sum);
-  return sum;
 }
 
 bool is_present(const fs::path& path) {
@@ -68,8 +57,7 @@ class EarlierRun {
  public:
   explicit EarlierRun(const fs::path& folder) : folder_(folder) {
     std::ifstream list(folder / kListFile);
-    std::uint64_t sum = 0;
-    for (std::string name; list >> name >> std::hex >> sum;) checksums_[name] = sum;
+    for (std::string name, sum; list >> name >> sum;) checksums_[name] = sum;
     const auto marks_a_result = [&](const KnownFile& file) {
       return begins_like(folder / file.name, file.pattern);
     };
@@ -83,8 +71,9 @@ class EarlierRun {
     std::error_code error;
     if (!is_regular_file(symlink_status(path, error))) return false;
     if (const auto listed = checksums_.find(file.name); listed != checksums_.end())
-      return listed->second == checksum(path);
-    if (file.is_input_format && !left_unlisted_files_) return false;
+      return listed->second == checksum_of(path);
+    if (const Seal seal = seal_of(path); seal != Seal::kNone) return seal == Seal::kWhole;
+    if (file.users_write_it && !left_unlisted_files_) return false;
     // A standing cluster keeps files of these names.
     if ((file.name == kLogFile || file.name == kNodesFile) && is_present(folder_ / "cluster.toml"))
       return false;
@@ -130,9 +119,12 @@ Result<std::shared_ptr<ResultsFolder>> ResultsFolder::claim(const fs::path& fold
   auto claimed = std::make_shared<ResultsFolder>(folder, HELIO_TRY(make_and_lock(folder)));
   const EarlierRun earlier(folder);
   for (const KnownFile& file : known_files()) {
-    if ((file.written_by.front() == kCapacity) != (use == kCapacity)) continue;
+    if ((file.written_by.front() == kCapacity) != (use == kCapacity)) {
+      if (earlier.wrote(file)) claimed->to_list_.push_back(file.name);
+      continue;
+    }
     const bool will_write = std::ranges::count(file.written_by, use) > 0;
-    if (will_write) claimed->to_write_.push_back(file.name);
+    if (will_write) claimed->to_list_.push_back(file.name);
     const fs::path path = folder / file.name;
     if (!is_present(path)) continue;
     std::error_code error;
@@ -170,9 +162,10 @@ Result<> ResultsFolder::clear() {
 ResultsFolder::~ResultsFolder() {
   if (!cleared_) return;
   std::string list;
-  for (const std::string_view name : to_write_) {
-    if (name != kReportFile && is_present(path_ / name))  // `heliostat report` may write that again.
-      list += fmt::format("{} {:016x}\n", name, checksum(path_ / name));
+  for (const std::string_view name : to_list_) {
+    if (name != kReportFile &&
+        is_present(path_ / name))  // That has a seal, as `heliostat report` writes it too.
+      list += fmt::format("{} {}\n", name, checksum_of(path_ / name));
   }
   std::error_code ignored;
   if (list.empty() || !write_whole_file(path_ / kListFile, list)) fs::remove(path_ / kListFile, ignored);

@@ -39,7 +39,7 @@ class ResultsFolder {
   std::filesystem::path path_;
   Descriptor lock_;
   std::vector<std::filesystem::path> earlier_;
-  std::vector<std::string_view> to_write_;
+  std::vector<std::string_view> to_list_;  // Ours, or about to be.
   bool cleared_ = false;
 };
 

@@ -6,8 +6,6 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
-#include <fstream>
-#include <regex>
 
 #include "base/atomic_file.h"
 
@@ -26,6 +24,7 @@ class StreamOutput final : public OutputFile {
   Result<> commit() override {
     return std::fflush(stream_.get()) == 0 ? Result<>() : system_failure("write", name_);
   }
+  [[nodiscard]] bool is_stream() const override { return true; }
 
  private:
   std::string name_;
@@ -107,24 +106,6 @@ bool is_standard_output(const std::filesystem::path& path) {
   struct stat output{};
   return path == "-" || (stat(path.c_str(), &named) == 0 && fstat(STDOUT_FILENO, &output) == 0 &&
                          named.st_dev == output.st_dev && named.st_ino == output.st_ino);
-}
-
-bool begins_like(const std::filesystem::path& path, std::string_view pattern) {
-  std::error_code missing;
-  if (!is_regular_file(path, missing)) return false;
-  std::string head(1024, '\0');
-  head.resize(static_cast<std::size_t>(std::ifstream(path).read(head.data(), std::ssize(head)).gcount()));
-  return std::regex_search(head, std::regex(pattern.begin(), pattern.end()));
-}
-
-Result<> refuse_to_replace_other(const std::filesystem::path& output, std::string_view kind,
-                                 std::string_view pattern) {
-  std::error_code missing;
-  if (is_standard_output(output) || !is_regular_file(output, missing) || is_empty(output, missing) ||
-      begins_like(output, pattern))
-    return {};
-  return bad_input("{}: this file is not {} that heliostat wrote; move it, or choose another name",
-                   output.string(), kind);
 }
 
 Result<> refuse_to_replace(const std::filesystem::path& input, const std::filesystem::path& output) {

@@ -1,0 +1,134 @@
+#include "formats/text/sealed_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <array>
+#include <fstream>
+#include <optional>
+#include <regex>
+
+namespace heliostat {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kSealAttribute = "user.heliostat.checksum";
+constexpr std::size_t kChecksumDigits = 16;
+
+class Checksum {
+ public:
+  Checksum() { XXH3_64bits_reset(&state_); }
+  void add(std::string_view bytes) { XXH3_64bits_update(&state_, bytes.data(), bytes.size()); }
+  [[nodiscard]] std::string text() const {
+    return fmt::format("{:0{}x}", XXH3_64bits_digest(&state_), kChecksumDigits);
+  }
+
+ private:
+  XXH3_state_t state_{};
+};
+
+std::string read_up_to(std::ifstream& file, std::size_t bytes) {
+  std::string text(bytes, '\0');
+  text.resize(static_cast<std::size_t>(file.read(text.data(), std::ssize(text)).gcount()));
+  return text;
+}
+
+fs::path hidden_seal_of(const fs::path& path) {
+  std::error_code ignored;
+  const fs::path file = weakly_canonical(path, ignored);
+  return file.parent_path() / fmt::format(".{}.heliostat", file.filename().string());
+}
+
+// A failure loses nothing: the file is then taken for a user's.
+void seal(const fs::path& path, std::string_view checksum) {
+  if (setxattr(path.c_str(), kSealAttribute, checksum.data(), checksum.size(), 0) == 0) return;
+  const fs::path hidden = hidden_seal_of(path);
+  if (const auto file = open_file(hidden, O_WRONLY | O_CREAT | O_NOFOLLOW | O_NONBLOCK, DEFFILEMODE))
+    std::ignore = write_at(*file, hidden, 0, checksum);
+}
+
+std::string sealed_checksum(const fs::path& path) {
+  std::array<char, kChecksumDigits> digits{};
+  if (getxattr(path.c_str(), kSealAttribute, digits.data(), digits.size()) == std::ssize(digits))
+    return {digits.begin(), digits.end()};
+  const fs::path hidden = hidden_seal_of(path);
+  if (std::error_code missing; !is_regular_file(hidden, missing)) return {};
+  std::ifstream file(hidden);
+  return read_up_to(file, kChecksumDigits);
+}
+
+bool may_replace(const fs::path& path, std::string_view signature) {
+  if (std::error_code missing; !exists(path, missing) || fs::is_empty(path, missing)) return true;
+  const Seal found = seal_of(path);
+  return found == Seal::kWhole ||
+         (found == Seal::kNone && !signature.empty() && begins_like(path, signature));
+}
+
+class SealedOutput final : public OutputFile {
+ public:
+  SealedOutput(fs::path path, std::string_view kind, std::unique_ptr<OutputFile> file, bool must_match)
+      : path_(std::move(path)), kind_(kind), file_(std::move(file)) {
+    if (must_match) to_match_.emplace(path_);
+  }
+
+  Result<> write(std::string_view text) override {
+    if (to_match_ && read_up_to(*to_match_, text.size()) != text) return refusal();
+    checksum_.add(text);
+    return file_->write(text);
+  }
+  Result<> commit() override {
+    if (to_match_ && (!read_up_to(*to_match_, 1).empty() || !to_match_->eof())) return refusal();
+    HELIO_TRY(file_->commit());
+    seal(path_, checksum_.text());
+    return {};
+  }
+
+ private:
+  [[nodiscard]] std::unexpected<Error> refusal() const {
+    return bad_input(
+        "{}: this file is not {} as heliostat is known to have left it; move it, or choose another name",
+        path_.string(), kind_);
+  }
+
+  Checksum checksum_;
+  fs::path path_;
+  std::string kind_;
+  std::unique_ptr<OutputFile> file_;
+  std::optional<std::ifstream> to_match_;
+};
+
+}  // namespace
+
+std::string checksum_of(const fs::path& path) {
+  constexpr std::size_t kBlockBytes = 64 << 10;
+  Checksum checksum;
+  for (std::ifstream file(path); file;) checksum.add(read_up_to(file, kBlockBytes));
+  return checksum.text();
+}
+
+Seal seal_of(const fs::path& path) {
+  const std::string sealed = sealed_checksum(path);
+  if (sealed.empty()) return Seal::kNone;
+  return sealed == checksum_of(path) ? Seal::kWhole : Seal::kBroken;
+}
+
+bool begins_like(const fs::path& path, std::string_view pattern) {
+  if (std::error_code missing; !is_regular_file(path, missing)) return false;
+  std::ifstream file(path);
+  const std::string head = read_up_to(file, 1024);
+  return std::regex_search(head, std::regex(pattern.begin(), pattern.end()));
+}
+
+Result<std::unique_ptr<OutputFile>> create_sealed_file(const fs::path& path, std::string_view kind,
+                                                       std::string_view signature) {
+  std::unique_ptr<OutputFile> file = HELIO_TRY(OutputFile::create(path));
+  if (file->is_stream()) return file;
+  return std::make_unique<SealedOutput>(path, kind, std::move(file), !may_replace(path, signature));
+}
+
+}  // namespace heliostat

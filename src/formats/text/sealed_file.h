@@ -1,0 +1,32 @@
+// Output that replaces only what Heliostat wrote.
+//
+// A seal is the checksum of a file as we wrote it. It is kept in an extended attribute, or, on a file system
+// without those, in a hidden file beside it. So the file itself stays plain.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string_view>
+
+#include "formats/text/output_file.h"
+
+namespace heliostat {
+
+// In hexadecimal.
+std::string checksum_of(const std::filesystem::path& path);
+
+enum class Seal : std::uint8_t { kNone, kWhole, kBroken };
+Seal seal_of(const std::filesystem::path& path);
+
+// Whether the regular expression matches somewhere in the first kilobyte of a regular file.
+bool begins_like(const std::filesystem::path& path, std::string_view pattern);
+
+// A file that is sealed on commit(). It replaces an older one that is empty or has a whole seal, or that has
+// no seal and begins_like() the `signature`, if there is one. Any other file is replaced only by the same
+// bytes: write() or commit() fails at the first difference. `kind` names the contents, as in "a trace".
+Result<std::unique_ptr<OutputFile>> create_sealed_file(const std::filesystem::path& path,
+                                                       std::string_view kind,
+                                                       std::string_view signature = {});
+
+}  // namespace heliostat
