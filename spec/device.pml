@@ -7,8 +7,8 @@
  * A Set is checked against the election id on entry, and lands later, even after its agent has died or given up on
  * it. The hardware follows the configuration when it likes, and may skip steps. The state follows the hardware in the
  * same way, and its peer may be the configuration's. Notifications come in order, but late, and have no timestamps.
- * Left out: faults of the device, which cut a circuit whatever the agent does; and a Set that waits between the check
- * of its id and the device's write lock for as long as a whole new contact takes.
+ * Left out: faults of the device, which cut a circuit whatever the agent does; and a Set that lands later than the
+ * device's timeout allows.
  *
  * Each macro tested with #ifdef removes one safeguard; see spec/check.
  */
@@ -21,7 +21,7 @@
 
 /* The device. Peer 0 is none. */
 byte config_peer, peer, status, shown_peer, shown_status, master;
-bool config_open, open, peer_first;
+bool config_open, open, peer_first, marked;
 chan orders = [SETS] of { byte, bool };
 chan notifications = [2] of { byte, byte };
 
@@ -41,10 +41,17 @@ hidden byte said_peer, said_status;
 #define ELECTION_ID(c) (c + 1)
 #endif
 
-#ifdef CLAIM_WITH_AN_EMPTY_SET
+/* A contact that finds the device marked waits for as long as a Set may take. */
+#ifdef READ_A_MARKED_DEVICE_AT_ONCE
 #define WRITES_ARE_OVER true
 #else
-#define WRITES_ARE_OVER !entered[0]
+#define WRITES_ARE_OVER (!marked || !entered[0])
+#endif
+
+#ifdef UNMARK_WITH_A_SET_UNANSWERED
+#define MAY_UNMARK true
+#else
+#define MAY_UNMARK !flying[contact]
 #endif
 
 inline make_contact() {
@@ -59,7 +66,7 @@ inline make_contact() {
 #else
     set_peer = config_peer; set_open = config_open;
 #endif
-    in_contact = true; peer_shown = shown_peer == set_peer; awaited = false;
+    in_contact = true; marked = true; peer_shown = shown_peer == set_peer; awaited = false;
     light = (shown_status == DARK && set_open -> ASKED : shown_status);
 #ifdef ADOPT_WHAT_IS_NOT_TUNED
     lit = set_open
@@ -128,6 +135,7 @@ active proctype port() {
   do
   :: make_contact()
   :: d_step { in_contact && contact < CONTACTS - 1; contact++; in_contact = false; lit = false }
+  :: d_step { in_contact && contact < CONTACTS - 1 && MAY_UNMARK; marked = false; contact++; in_contact = false; lit = false }
   :: send_set(0, false) :: send_set(1, false) :: send_set(1, true) :: send_set(2, false) :: send_set(2, true)
   :: enter_set(0) :: enter_set(1) :: land_set(0) :: land_set(1)
   :: d_step { nempty(orders); orders ? peer, open; status = (open -> TUNING : DARK) }

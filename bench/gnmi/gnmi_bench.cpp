@@ -1,9 +1,10 @@
-// What gNMI adds to the dark time, for a batch of lit ports that all move. The device is `heliostat device`,
-// which must be beside this program.
+// What gNMI adds to the dark time, and how soon an agent finds a device that is back. The device is
+// `heliostat device`, which must be beside this program.
 #include <benchmark/benchmark.h>
 #include <unistd.h>
 
 #include <semaphore>
+#include <thread>
 
 #include "drivers/gnmi/load_grpc.h"
 #include "runtime/system/clock.h"
@@ -13,33 +14,62 @@
 namespace heliostat {
 namespace {
 
+struct DrivenDevice {
+  static constexpr Authority kAuthority{Epoch(1), Token(1)};
+
+  explicit DrivenDevice(const Fabric& fabric)
+      : settings{.address = fmt::format("127.0.0.1:{}", port.port), .cabling = straight_cabling(fabric.tors)},
+        driver(make_gnmi_driver(settings, fabric, connect_by_grpc(settings).value(),
+                                [this] { woken.release(); })) {
+    driver->apply(clock_now(), kAuthority, {});
+    power_on();
+  }
+
+  // Returns once the driver is in contact.
+  void power_on() {
+    const std::string program = std::filesystem::path(own_program()).replace_filename("heliostat");
+    process.emplace(
+        ChildProcess::start({program, "device", "--listen", settings.address}, STDERR_FILENO).value());
+    await([](const DeviceNews& news) { return news.contents.has_value(); });
+  }
+  void await(const std::function<bool(const DeviceNews&)>& done) {
+    for (DeviceNews news; driver->poll(clock_now(), news), !done(news);) woken.acquire();
+  }
+
+  ReservedPort port = reserve_port().value();
+  DeviceSettings settings;
+  std::optional<ChildProcess> process;
+  std::counting_semaphore<> woken{0};
+  std::unique_ptr<SwitchDriver> driver;
+};
+
+// From the start of a device's process, after so many milliseconds without one.
+void reconnect(benchmark::State& state) {
+  const Fabric fabric;
+  DrivenDevice device(fabric);
+  while (state.KeepRunning()) {
+    device.process.reset();
+    std::this_thread::sleep_for(state.range(0) * 1ms);
+    const Time began = clock_now();
+    device.power_on();
+    state.SetIterationTime(in_ms(clock_now() - began) / 1000);
+  }
+}
+BENCHMARK(reconnect)->Arg(25)->Arg(2000)->UseManualTime()->Iterations(8)->Unit(benchmark::kMillisecond);
+
+// For a batch of lit ports that all move.
 void move_ports(benchmark::State& state) {
   const Fabric fabric;
   const auto moves = static_cast<std::size_t>(state.range(0));
-  const ReservedPort port = reserve_port().value();
-  const DeviceSettings settings{.address = fmt::format("127.0.0.1:{}", port.port),
-                                .cabling = straight_cabling(fabric.tors)};
-  const std::string program = std::filesystem::path(own_program()).replace_filename("heliostat");
-  const Result<ChildProcess> device =
-      ChildProcess::start({program, "device", "--listen", settings.address}, STDERR_FILENO);
-  std::counting_semaphore<> woken(0);
-  const auto driver =
-      make_gnmi_driver(settings, fabric, connect_by_grpc(settings).value(), [&] { woken.release(); });
-  const auto await = [&](const auto& done) {
-    for (DeviceNews news; driver->poll(clock_now(), news), !done(news);) woken.acquire();
-  };
-  const Authority authority{Epoch(1), Token(1)};
-  driver->apply(clock_now(), authority, {});
-  await([](const DeviceNews& news) { return news.contents.has_value(); });
-
+  DrivenDevice device(fabric);
   for (std::size_t turn = 0; state.KeepRunning(); ++turn) {
     std::vector<PortSetting> batch;
     batch.reserve(moves);
     for (std::size_t src = 0; src < moves; ++src)
       batch.push_back({TorId(src), TorId(src + ((1 + turn % 2) * moves))});
     const Time began = clock_now();
-    driver->apply(began, authority, batch);
-    await([&](const DeviceNews& news) { return news.ports.size() == moves; });
+    device.driver->apply(began, DrivenDevice::kAuthority, batch);
+    device.await([&](const DeviceNews& news) { return news.ports.size() == moves; });
     state.SetIterationTime(in_ms(clock_now() - began - fabric.demand_aware.reconfiguration) / 1000);
   }
 }

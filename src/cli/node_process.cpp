@@ -140,6 +140,8 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
       log_line(id.name(), "keeps no memo, so a restart counts as a power cut: " + memo.error().message);
     // A forced resume marks the replicas that it gives up, which must not elect a leader of their own.
     if (!cluster.find(id)->spare) boot.memo = memo.value_or("");
+  }
+  if (id.role == Role::kController || id.role == Role::kSwitch) {
     runtime->on_signal(SIGTERM, [&] {
       terminated = true;
       runtime->retire();
@@ -147,10 +149,11 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   }
   keep_to_cores(cores.bulk);  // For the threads that start from here on.
   boot.now = clock_now();
-  const std::unique_ptr<Node> node = HELIO_TRY(make_live_node(cluster, id, boot, planner_cores, *runtime));
+  std::unique_ptr<Node> node = HELIO_TRY(make_live_node(cluster, id, boot, planner_cores, *runtime));
   runtime->post([&] { runtime->keep_to({cores.loop, all_cores}); });  // Once the other threads have started.
   HELIO_TRY(drive(cluster, id, *runtime, *node));
   flush_log();
+  if (id.role == Role::kSwitch) node.reset();  // Its driver leaves the device in good order.
   // A supervisor takes a clean exit as a request to be started again.
   if (terminated && std::signal(SIGTERM, SIG_DFL) != SIG_ERR) kill(getpid(), SIGTERM);
   return {};

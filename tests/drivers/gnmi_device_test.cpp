@@ -18,11 +18,13 @@ namespace {
 using testing::ElementsAre;
 
 struct Mishaps {
-  std::atomic<int> sets_begun = 0;       // That write.
+  std::atomic<int> sets_begun = 0;       // That change a circuit.
   std::atomic<bool> sets_hang = false;   // After the device has checked their id.
   std::atomic<int> stalled_streams = 0;  // The first so many.
   std::atomic<int> streams = 0;
   std::atomic<bool> no_get = false;
+  std::atomic<bool> connection_breaks = false;  // Under the next such Set, which the device still has.
+  std::jthread abandoned_set;
 };
 
 class SharedTarget final : public GnmiTarget {
@@ -30,10 +32,17 @@ class SharedTarget final : public GnmiTarget {
   SharedTarget(GnmiTarget& target, Mishaps& mishaps) : target_(target), mishaps_(mishaps) {}
 
   GnmiResult<GnmiTime> set(const GnmiSet& request, const GnmiPatience& patience) override {
-    if (!request.updates.empty()) {
-      ++mishaps_.sets_begun;
-      while (mishaps_.sets_hang) std::this_thread::sleep_for(1ms);
+    if (request.updates.empty() || request.updates[0].path.ends_with("label"))
+      return target_.set(request, patience);
+    ++mishaps_.sets_begun;
+    while (mishaps_.sets_hang && !patience.stop.stop_requested()) std::this_thread::sleep_for(1ms);
+    if (mishaps_.connection_breaks.exchange(false)) {
+      mishaps_.abandoned_set =
+          std::jthread([&device = target_, request] { static_cast<void>(device.set(request, {})); });
+      std::this_thread::sleep_for(10ms);
+      return std::unexpected(GnmiError{.message = "broken"});
     }
+    if (patience.stop.stop_requested()) return std::unexpected(GnmiError{.message = "cancelled"});
     return target_.set(request, patience);
   }
   GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
@@ -99,6 +108,32 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
     }
     throw std::runtime_error("the news never came");
   }
+  std::unique_ptr<SwitchDriver> claim_and_light(Authority authority) {
+    auto driver = claim(authority);
+    await(*driver, has_contents);
+    driver->apply({}, authority, {&kCircuit, 1});
+    await(*driver, has_reports);
+    return driver;
+  }
+  void begin_move(SwitchDriver& driver) {
+    const int before = mishaps_.sets_begun;
+    driver.apply({}, kOld, {&kMoved, 1});
+    while (mishaps_.sets_begun == before) std::this_thread::sleep_for(1ms);
+    std::this_thread::sleep_for(10ms);
+  }
+  // Whether its next contact waits for earlier Sets.
+  static bool waits(SwitchDriver& driver) {
+    const auto says_so = [](const DeviceNews& news) {
+      return std::ranges::any_of(news.notes,
+                                 [](const std::string& note) { return note.starts_with("waits"); });
+    };
+    return says_so(await(driver, [&](const DeviceNews& news) { return says_so(news) || news.contents; }));
+  }
+  void expect_that_what_it_adopts_stays(SwitchDriver& driver) {
+    const PortSetting adopted = await(driver, has_contents).contents->at(0);
+    std::this_thread::sleep_for(700ms);
+    EXPECT_TRUE(adopted.blocked || adopted.dst == forwarded().back().b);
+  }
   static bool has_contents(const DeviceNews& news) { return news.contents.has_value(); }
   static bool has_reports(const DeviceNews& news) { return !news.ports.empty(); }
   static bool is_lost(const DeviceNews& news) { return news.lost; }
@@ -107,13 +142,14 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
   static constexpr Authority kOld{Epoch(1), Token(9)};
   static constexpr Authority kNew{Epoch(2), Token(3)};
   static constexpr PortSetting kCircuit{TorId(0), TorId(1)};
+  static constexpr PortSetting kMoved{TorId(0), TorId(2)};
 
   std::mutex mutex_;
   std::vector<Path> forwarded_;
   Fabric fabric_{.tors = 8};
   DeviceSettings settings_{.timeout = 60s, .cabling = straight_cabling(fabric_.tors)};
-  Mishaps mishaps_;
   std::unique_ptr<GnmiTarget> device_;
+  Mishaps mishaps_;
 };
 
 TEST_F(DriverAndDevice, ForwardsFromBeforeItSaysTunedUntilItMoves) {
@@ -130,10 +166,8 @@ TEST_F(DriverAndDevice, ForwardsFromBeforeItSaysTunedUntilItMoves) {
 
 TEST_F(DriverAndDevice, ALaterAgentReadsTheCircuitsAndShutsTheEarlierOneOut) {
   power_on();
-  const auto earlier = claim(kOld);
-  await(*earlier, has_contents);
-  earlier->apply({}, kOld, {&kCircuit, 1});
-  await(*earlier, has_reports);
+  const auto earlier = claim_and_light(kOld);
+  settings_.timeout = 500ms;
   const auto later = claim(kNew);
   EXPECT_THAT(*await(*later, has_contents).contents, ElementsAre(kCircuit));
   earlier->apply({}, kOld, std::array{PortSetting{TorId(0), kNoTor}});
@@ -144,16 +178,69 @@ TEST_F(DriverAndDevice, ALaterAgentReadsTheCircuitsAndShutsTheEarlierOneOut) {
 // The move is in the device when the later agent comes, and shows only after it has read the state.
 TEST_F(DriverAndDevice, ALaterAgentDoesNotAdoptWhatASlowSetIsAboutToMove) {
   power_on("slow-sets+acts-late");
-  const auto earlier = claim(kOld);
-  await(*earlier, has_contents);
-  earlier->apply({}, kOld, {&kCircuit, 1});
-  await(*earlier, has_reports);
-  earlier->apply({}, kOld, std::array{PortSetting{TorId(0), TorId(2)}});
-  while (mishaps_.sets_begun < 2) std::this_thread::sleep_for(1ms);
-  std::this_thread::sleep_for(10ms);
-  const PortSetting adopted = await(*claim(kNew), has_contents).contents->at(0);
-  std::this_thread::sleep_for(200ms);
-  EXPECT_TRUE(adopted.blocked || adopted.dst == forwarded().back().b);
+  const auto earlier = claim_and_light(kOld);
+  begin_move(*earlier);
+  settings_.timeout = 20ms;  // Less than the Set holds the write lock for.
+  expect_that_what_it_adopts_stays(*claim(kNew));
+}
+
+TEST_F(DriverAndDevice, ALaterAgentOutwaitsASetThatHasYetToTakeTheWriteLock) {
+  power_on("late-sets");
+  const auto earlier = claim_and_light(kOld);
+  begin_move(*earlier);
+  settings_.timeout = 2s;
+  expect_that_what_it_adopts_stays(*claim(kNew));
+}
+
+TEST_F(DriverAndDevice, AnAgentOutwaitsItsOwnSetWhenTheConnectionBreaksUnderIt) {
+  power_on("late-sets");
+  settings_.timeout = 2s;
+  const auto driver = claim_and_light(kOld);
+  mishaps_.connection_breaks = true;
+  begin_move(*driver);
+  expect_that_what_it_adopts_stays(*driver);
+}
+
+TEST_F(DriverAndDevice, ASetThatIsLaterThanTheTimeoutEndsTheContact) {
+  power_on();
+  const auto earlier = claim_and_light(kOld);
+  settings_.timeout = 500ms;
+  const auto later = claim(kNew);
+  await(*later, has_contents);
+  GnmiSet late = make_ocs_codec(settings_)->write(
+      {.disconnect = {{kCircuit.src, Peer{kCircuit.dst}}}, .connect = {{kMoved.src, kMoved.dst}}});
+  late.election = {std::numeric_limits<std::uint64_t>::max(), 0};  // As if it were past the check.
+  ASSERT_TRUE(device_->set(late, {}));
+  EXPECT_THAT(await(*later, is_lost).notes, testing::Contains(testing::HasSubstr("unasked")));
+}
+
+TEST_F(DriverAndDevice, AnAgentThatStopsInGoodOrderRestoresTheLabelAndSparesTheNextOneTheWait) {
+  power_on("slow-sets+needs-wrapping");
+  const auto codec = make_ocs_codec(settings_);
+  const std::string label = R"(rack "A" \ label)";
+  ASSERT_TRUE(device_->set(codec->write_label(label), {}));
+  auto earlier = claim_and_light(kOld);
+  begin_move(*earlier);
+  earlier.reset();
+  EXPECT_EQ(codec->read_label(*device_->get({}, codec->label_path(), {})), label);
+  EXPECT_FALSE(waits(*claim(kNew)));
+}
+
+TEST_F(DriverAndDevice, AnAgentThatStopsWithASetUnansweredLeavesItsMark) {
+  power_on();
+  auto earlier = claim_and_light(kOld);
+  mishaps_.sets_hang = true;
+  begin_move(*earlier);
+  earlier.reset();
+  EXPECT_TRUE(waits(*claim(kNew)));
+}
+
+TEST_F(DriverAndDevice, ADeviceThatCannotBeMarkedIsAlwaysWaitedFor) {
+  power_on();
+  for (const char* path : {"", "/other[name={port}]/text"}) {
+    settings_.model.label_path = path;
+    EXPECT_TRUE(waits(*claim(kOld))) << path;
+  }
 }
 
 TEST_F(DriverAndDevice, AFrozenDeviceIsSilentThenLostAndIsNotReadUntilItHasAnswered) {
@@ -180,7 +267,9 @@ TEST_F(DriverAndDevice, AStalledSubscriptionIsSilentThenReplaced) {
   await(*driver, is_silent);
   EXPECT_THAT(await(*driver, is_lost).notes,
               testing::Contains(testing::HasSubstr("subscription has stalled")));
-  EXPECT_THAT(*await(*driver, has_contents).contents, ElementsAre(kCircuit));
+  const DeviceNews back = await(*driver, [](const DeviceNews& news) { return !news.notes.empty(); });
+  ASSERT_TRUE(back.contents) << "it has waited for its own Sets, which were all answered";
+  EXPECT_THAT(*back.contents, ElementsAre(kCircuit));
 }
 
 TEST_F(DriverAndDevice, AModelWithYangStateAndNoGetWorks) {

@@ -1,10 +1,10 @@
 """Switch agents that drive `heliostat device` processes over gNMI."""
 
 import signal
-import socket
 import subprocess
 
 import pytest
+from gnmi_support import Device, Relay
 from live_support import kept_promises, wait_until, write_inputs
 from operator_support import Rig, connect, schedule
 
@@ -14,31 +14,19 @@ PAIRS = [[0, 1], [2, 3]]
 CIRCUITS = {(SPINE, *pair) for pair in PAIRS}
 
 
-class Device:
-    def __init__(self, binary, folder):
-        self.holder = socket.socket()  # Keeps the port ours while the device is down.
-        self.holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self.holder.bind(("127.0.0.1", 0))
-        self.address = f"127.0.0.1:{self.holder.getsockname()[1]}"
-        self.command = [binary, "device", "--listen", self.address, "--fabric", folder / "f.toml"]
-        self.folder = folder
-        self.process = None
-
-    def start(self, *options):
-        self.process = subprocess.Popen([*self.command, *options], cwd=self.folder)
-
-    def kill(self):
-        if self.process:
-            self.process.kill()
-            self.process.wait()
-
-
 @pytest.fixture
 def device(binary, tmp_path):
     made = Device(binary, tmp_path)
     yield made
     made.kill()
     made.holder.close()
+
+
+@pytest.fixture
+def relay(device):
+    made = Relay(device)
+    yield made
+    made.close()
 
 
 def write_devices(folder, device, more=""):
@@ -114,6 +102,72 @@ def test_circuits_survive_the_agent_and_come_back_after_the_device_reboots(rig, 
     device.start(*habits)
     wait_until(lambda: metric(rig, "lit_circuits") == len(PAIRS))
     assert metric(rig, "repeated_moves_total") >= len(PAIRS)
+
+
+def test_an_agent_that_is_told_to_stop_leaves_its_successor_nothing_to_wait_for(rig, device):
+    device.start()
+    write_devices(rig.folder, device, "timeout_ms = 600000")
+    restart_agent(rig)
+    wait_until(lambda: metric(rig, "device_reachable") == 1)
+    light(rig)
+    rig.signal(AGENT, signal.SIGTERM)
+    assert rig.started[rig.pids[AGENT]].wait() == -signal.SIGTERM
+    rig.start(AGENT)
+    wait_until(lambda: metric(rig, "lit_circuits") == len(PAIRS))
+
+
+def test_an_agent_keeps_knocking_however_long_the_device_is_away(rig, device, relay):
+    device.start()
+    relay.refusing = True
+    write_devices(rig.folder, relay)
+    restart_agent(rig)
+    wait_until(lambda: relay.connections >= 16)  # Pauses that grew as gRPC's do would add up to a quarter of an hour.
+    relay.refusing = False
+    wait_until(lambda: metric(rig, "device_reachable") == 1)
+
+
+def test_keepalives_end_a_connection_whose_device_has_lost_power(rig, device, relay):
+    device.start()
+    write_devices(rig.folder, relay, "timeout_ms = 2000")
+    restart_agent(rig)
+    wait_until(lambda: metric(rig, "device_reachable") == 1)
+    relay.cut_power()
+    device.kill()
+    device.start()
+    light(rig)
+    assert bytes.fromhex("000008060000000000") in relay.swallowed, "no PING frame of HTTP/2 was sent"
+
+
+def test_the_device_answers_capabilities_and_get_and_echoes_the_target(device, tmp_path):
+    write_inputs(tmp_path, 1)
+    device.start("--habit", "needs-target", "--failed-port", "2A")
+    status, said = device.call("Capabilities")
+    assert status == 0 and 'name: "sonic-ocs"' in said and "JSON_IETF" in said and "gNMI_version" in said
+
+    def path(*names):
+        return " ".join(f'elem {{ name: "{name}" }}' for name in names)
+
+    state = 'prefix { target: "STATE_DB" }'
+    leaf = f"path {{ {path('OCS_PORT_TABLE', '2A', 'oper_status')} }}"
+    status, said = device.call("Get", f"{state} {leaf}")
+    assert status == 0 and 'target: "STATE_DB"' in said and "failed" in said
+    status, said = device.call("Subscribe", f"subscribe {{ {state} mode: ONCE subscription {{ {leaf} }} }}")
+    assert status == 0 and 'target: "STATE_DB"' in said and "failed" in said
+    only_updates = f"subscribe {{ {state} mode: ONCE updates_only: true subscription {{ {leaf} }} }}"
+    assert device.call("Subscribe", only_updates) == (0, "sync_response: true")
+
+    table = path("sonic-ocs:sonic-ocs", "OCS_CROSS_CONNECT")
+    entry = f'{table} elem {{ name: "OCS_CROSS_CONNECT_LIST" key {{ key: "cross_connect_id" value: "1A-3B" }} }}'
+    value = """val { json_ietf_val: '{"a_side": "1A", "b_side": "3B"}' }"""
+    assert device.call("Set", f"update {{ path {{ {entry} }} {value} }}")[0] == 0
+    assert "1A-3B" in device.call("Get", f"path {{ {table} }}")[1]
+
+    not_found, unimplemented = 5, 12
+    assert device.call("Get", f"{state} path {{ {path('PORT_TABLE')} }}")[0] == not_found
+    assert device.call("Get", f"{state} {leaf} encoding: 2")[0] == unimplemented
+    assert device.call("Set", f"union_replace {{ path {{ {entry} }} {value} }}")[0] == unimplemented
+    assert device.call("Subscribe", f"subscribe {{ {state} mode: 2 }}")[0] == unimplemented
+    assert device.call("Subscribe", f"subscribe {{ mode: ONCE subscription {{ {leaf} }} }}")[0] == unimplemented
 
 
 def make_certificates(tmp_path, *names):

@@ -1,37 +1,22 @@
 #include "drivers/gnmi/device_reading.h"
 
 #include <algorithm>
+#include <condition_variable>
+#include <mutex>
 
 namespace heliostat {
-namespace {
 
-// The device has heard the request, and will not do that.
 bool is_refusal(const GnmiError& error) {
   using enum GnmiError::Code;
   return error.code == kUnknown || error.code == kInvalidArgument || error.code == kNotFound ||
          error.code == kUnimplemented;
 }
 
-}  // namespace
-
-std::unexpected<Error> set_failure(const GnmiError& error) {
-  const bool denied = error.code == GnmiError::Code::kPermissionDenied;
-  return failed("{}{}", denied ? "it denies us, as it does once another agent has claimed it: " : "",
-                error.message);
-}
-
-// SONiC checks a Set's id on entry, and an empty Set does not wait for others. One that writes does, so the
-// second deletes a cross-connect that nobody makes: from a ToR to itself.
-Result<> DeviceReader::claim(ElectionId id) const {
-  ConfigChanges nothing;
-  for (int round = 0; round < (device.model.connection_id.contains("{b}") ? 2 : 1); ++round) {
-    GnmiSet set = codec.write(nothing);
-    set.election = id;
-    const GnmiResult<GnmiTime> done = target.set(set, {device.timeout, stop});
-    if (!done && (nothing.empty() || !is_refusal(done.error()))) return set_failure(done.error());
-    nothing.disconnect.emplace_back(TorId(0), Peer{TorId(0)});
-  }
-  return {};
+bool pause(const std::stop_token& stop, Duration span) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, span, [] { return false; });
+  return !stop.stop_requested();
 }
 
 Result<DeviceState> read_until_synced(GnmiStream& stream, const OcsCodec& codec, std::size_t tors) {
@@ -49,6 +34,15 @@ Result<DeviceState> read_until_synced(GnmiStream& stream, const OcsCodec& codec,
 Result<DeviceState> DeviceReader::state() const {
   return read_until_synced(*target.subscribe(codec.subscription(), {device.timeout, stop}), codec,
                            device.cabling.size());
+}
+
+Result<std::optional<std::string>> DeviceReader::label() const {
+  if (device.model.label_path.empty()) return std::nullopt;
+  const GnmiResult<GnmiNotification> got =
+      target.get({device.model.target, device.model.origin}, codec.label_path(), {device.timeout, stop});
+  if (got) return HELIO_TRY(codec.read_label(*got));
+  if (!is_refusal(got.error())) return failed("{}", got.error().message);
+  return got.error().code == GnmiError::Code::kNotFound ? std::optional<std::string>("") : std::nullopt;
 }
 
 Result<std::optional<DeviceConfig>> DeviceReader::config(const DeviceState& state) const {

@@ -11,8 +11,8 @@ struct DeviceReader {
   const DeviceSettings& device;
   std::stop_token stop;
 
-  // Shuts out Sets with a lower id, and waits for those that the device has begun.
-  [[nodiscard]] Result<> claim(ElectionId id) const;
+  // Empty if the device does not give it.
+  [[nodiscard]] Result<std::optional<std::string>> label() const;
   // Through a subscription of its own.
   [[nodiscard]] Result<DeviceState> state() const;
   // The state trails the configuration, so only this shows what the last Sets have done. Empty if the device
@@ -23,6 +23,10 @@ struct DeviceReader {
 // Reads a new subscription until it has given every value.
 Result<DeviceState> read_until_synced(GnmiStream& stream, const OcsCodec& codec, std::size_t tors);
 
-std::unexpected<Error> set_failure(const GnmiError& error);
+// The device has heard the request, and will not do that.
+bool is_refusal(const GnmiError& error);
+
+// Returns false if it was stopped.
+bool pause(const std::stop_token& stop, Duration span);
 
 }  // namespace heliostat

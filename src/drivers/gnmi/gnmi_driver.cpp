@@ -4,7 +4,7 @@
 #include <mutex>
 #include <thread>
 
-#include "drivers/gnmi/device_reading.h"
+#include "drivers/gnmi/device_claim.h"
 #include "drivers/gnmi/ocs_session.h"
 #include "runtime/system/clock.h"
 
@@ -17,6 +17,8 @@ constexpr Duration kLongestPause = 5s;
 constexpr Duration kProbePeriod = 1s;
 // A Set that is given up on may yet land, so the next contact waits for its answer for so many timeouts.
 constexpr int kTimeoutsForLateSet = 12;
+// An agent that is asked to stop gives the device so long to answer its last Set, and to drop its mark.
+constexpr Duration kTimeToLeave = 1s;
 constexpr int kContactBits = 24;
 
 class GnmiDriver final : public SwitchDriver {
@@ -30,6 +32,15 @@ class GnmiDriver final : public SwitchDriver {
         connect_(std::move(connect)),
         wake_(std::move(wake)),
         keeper_([this](const std::stop_token& stop) { keep_contact(stop); }) {}
+  GnmiDriver(const GnmiDriver&) = delete;
+  GnmiDriver& operator=(const GnmiDriver&) = delete;
+  ~GnmiDriver() override {
+    const std::jthread deadline([this](const std::stop_token& left) {
+      if (pause(left, kTimeToLeave)) out_of_time_.request_stop();
+    });
+    keeper_.request_stop();
+    keeper_.join();
+  }
 
   void apply(Time /*now*/, Authority authority, std::span<const PortSetting> batch) override {
     Lock lock(mutex_);
@@ -77,17 +88,25 @@ class GnmiDriver final : public SwitchDriver {
     const Result<std::unique_ptr<GnmiTarget>> target = connect_(device_);
     if (!holds(target)) return;
     const DeviceReader reader{**target, *codec_, device_, contact_.get_token()};
-    if (!holds(reader.claim(election_id()))) return;
-    std::unique_ptr<GnmiStream> stream;
-    std::jthread listener;
-    std::jthread writer;
-    if (holds(open_session(reader, stream))) {
-      listener = std::jthread([&] { holds(listen(*stream)); });
-      writer = std::jthread([&] { holds(write(reader, stop)); });
+    if (!holds(claim(reader))) return;
+    if (std::unique_ptr<GnmiStream> stream; holds(open_session(reader, stream))) {
+      const std::jthread listener([&] { holds(listen(*stream)); });
+      const std::jthread writer([&] { holds(write(reader)); });
       holds(audit(reader));
     }
+    if (stop.stop_requested())
+      claim_.give_up({**target, *codec_, device_, out_of_time_.get_token()}, election_id());
     const Lock lock(mutex_);
     ++contacts_;
+  }
+
+  Result<> claim(const DeviceReader& reader) {
+    const ElectionId id = election_id();
+    return claim_.take(reader, id, Epoch(id.high >> kContactBits), [&] {
+      const Lock lock(mutex_);
+      note(fmt::format("waits {} ms for any earlier Set to land on the device at {}", device_.timeout / 1ms,
+                       device_.address));
+    });
   }
 
   Result<> open_session(const DeviceReader& reader, std::unique_ptr<GnmiStream>& stream) {
@@ -140,7 +159,7 @@ class GnmiDriver final : public SwitchDriver {
     return {};
   }
 
-  Result<> write(const DeviceReader& reader, const std::stop_token& stop) {
+  Result<> write(const DeviceReader& reader) {
     Lock lock(mutex_);
     for (Time probe_at = clock_now() + kProbePeriod;;) {
       writer_wakes_.wait_for(lock, reader.stop, probe_at - clock_now(),
@@ -156,9 +175,8 @@ class GnmiDriver final : public SwitchDriver {
       if (unwatched) wake_();
       GnmiSet set = codec_->write(changes);
       set.election = election_id();
-      const GnmiResult<GnmiTime> done = reader.target.set(
-          set, {device_.timeout * kTimeoutsForLateSet, changes.empty() ? reader.stop : stop});
-      if (!done) return set_failure(done.error());
+      const std::stop_token stop = changes.empty() ? reader.stop : out_of_time_.get_token();
+      HELIO_TRY(claim_.write(reader, set, {device_.timeout * kTimeoutsForLateSet, stop}));
       lock.lock();
       if (!session_) return {};
       session_->set_done(clock_now());
@@ -191,14 +209,6 @@ class GnmiDriver final : public SwitchDriver {
     return {(claimed_.admitted.value << kContactBits) + contacts_, claimed_.token.value};
   }
 
-  // Returns false if it was stopped.
-  static bool pause(const std::stop_token& stop, Duration span) {
-    std::mutex mutex;
-    Lock lock(mutex);
-    std::condition_variable_any().wait_for(lock, stop, span, [] { return false; });
-    return !stop.stop_requested();
-  }
-
   // Ends the contact if the outcome is an error.
   template <class T>
   bool holds(const Result<T>& outcome) {
@@ -225,6 +235,8 @@ class GnmiDriver final : public SwitchDriver {
   const std::unique_ptr<OcsCodec> codec_ = make_ocs_codec(device_);
   const ConnectToDevice connect_;
   const std::function<void()> wake_;
+  std::stop_source out_of_time_;
+  DeviceClaim claim_;  // The writer's while it runs, and the keeper's otherwise.
 
   std::mutex mutex_;  // Guards all that follows.
   std::condition_variable_any keeper_wakes_;

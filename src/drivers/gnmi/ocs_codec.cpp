@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "drivers/gnmi/leaf_finder.h"
+#include "formats/text/json_text.h"
 
 namespace heliostat {
 namespace {
@@ -130,6 +131,26 @@ class Codec final : public OcsCodec {
                              connection_value_.fill(cabling_[src].a, cabling_[dst].b)});
     }
     return set;
+  }
+
+  [[nodiscard]] std::string label_path() const override {
+    return for_port(model_.label_path, cabling_[TorId(0)].b);
+  }
+  [[nodiscard]] Result<std::string> read_label(const GnmiNotification& answer) const override {
+    std::string label;
+    for (const GnmiUpdate& update : answer.updates) {
+      const simdjson::dom::element value = HELIO_TRY(parse_value(update));
+      LeafFinder(model_.label_path)
+          .find(without_modules(update.path), &value, [&](std::string_view name, std::string_view text) {
+            if (name == cabling_[TorId(0)].b) label = text;
+          });
+    }
+    return label;
+  }
+  [[nodiscard]] GnmiSet write_label(const std::string& text) const override {
+    const TextTemplate value(wrapped(model_.label_path, "{text}"), "{text}");
+    return {.scope = {model_.target, model_.origin},
+            .updates = {{label_path(), value.fill(Json(text).dump())}}};
   }
 
  private:

@@ -26,6 +26,11 @@ class OcsCodec {
                                                          const DeviceState& state) const = 0;
 
   [[nodiscard]] virtual GnmiSet write(const ConfigChanges& changes) const = 0;
+
+  // The label is that of the port which ToR 0 receives from.
+  [[nodiscard]] virtual std::string label_path() const = 0;
+  [[nodiscard]] virtual Result<std::string> read_label(const GnmiNotification& answer) const = 0;
+  [[nodiscard]] virtual GnmiSet write_label(const std::string& text) const = 0;
 };
 
 // The settings outlive it.

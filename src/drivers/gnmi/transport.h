@@ -71,6 +71,8 @@ struct GnmiSet {
   std::optional<ElectionId> election;
   std::vector<std::string> deletes;
   std::vector<GnmiUpdate> updates;
+
+  [[nodiscard]] bool empty() const { return deletes.empty() && updates.empty(); }
 };
 
 using GnmiTime = std::int64_t;  // Nanoseconds, by the device's clock.

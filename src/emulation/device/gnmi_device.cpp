@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kLateActing = 50ms;
 constexpr Duration kSlowSet = 50ms;
+constexpr Duration kLateSet = 500ms;
 constexpr Duration kPollPeriod = 1s;
 constexpr Duration kMergePeriod = 50ms;
 
@@ -59,7 +60,12 @@ class GnmiDevice final : public GnmiTarget {
     std::unique_lock lock(mutex_);
     HELIO_TRY(config_.admit(request));
     std::unique_lock writing(writing_, std::defer_lock);
-    if (habits_.slow_sets && !(request.deletes.empty() && request.updates.empty())) {
+    if (habits_.late_sets && request.deletes.size() + request.updates.size() > 1) {
+      lock.unlock();
+      std::this_thread::sleep_for(kLateSet);
+      lock.lock();
+    }
+    if (habits_.slow_sets && !request.empty()) {
       lock.unlock();
       writing.lock();
       std::this_thread::sleep_for(kSlowSet);

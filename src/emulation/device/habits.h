@@ -15,6 +15,7 @@ struct Habits {
   bool acts_late = false;
   bool slow_sets = false;
   bool polls = false;
+  bool late_sets = false;
   bool merges_updates = false;
   bool peer_first = false;
   bool stamps_in_seconds = false;
@@ -25,13 +26,14 @@ struct Habits {
 };
 
 inline constexpr std::size_t kSonicHabits = 6;
-inline constexpr std::array<std::pair<std::string_view, bool Habits::*>, 10> kHabitNames{{
+inline constexpr std::array<std::pair<std::string_view, bool Habits::*>, 11> kHabitNames{{
     {"needs-target", &Habits::needs_target},
     {"needs-wrapping", &Habits::needs_wrapping},
     {"no-set-time", &Habits::no_set_time},
     {"acts-late", &Habits::acts_late},
     {"slow-sets", &Habits::slow_sets},
     {"polls", &Habits::polls},
+    {"late-sets", &Habits::late_sets},
     {"merges-updates", &Habits::merges_updates},
     {"peer-first", &Habits::peer_first},
     {"stamps-in-seconds", &Habits::stamps_in_seconds},

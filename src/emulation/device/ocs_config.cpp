@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "emulation/device/state_view.h"
+#include "formats/text/json_text.h"
 
 namespace heliostat {
 namespace {
@@ -72,6 +73,7 @@ void OcsConfig::remember(TorId src) {
 GnmiResult<std::vector<PortSetting>> OcsConfig::apply(const GnmiSet& set) {
   for (const PortSetting& old : before_) touched_[old.src] = false;
   before_.clear();
+  new_labels_.clear();
   const auto change_all = [&]() -> GnmiResult<> {
     for (const std::string& path : set.deletes) HELIO_TRY(remove(path));
     for (const GnmiUpdate& change : set.updates) HELIO_TRY(update(change));
@@ -84,6 +86,7 @@ GnmiResult<std::vector<PortSetting>> OcsConfig::apply(const GnmiSet& set) {
     }
     return std::unexpected(done.error());
   }
+  for (auto& [port, text] : new_labels_) labels_[port] = std::move(text);
   std::vector<PortSetting> changed;
   for (const PortSetting& old : before_) {
     const TorId src = old.src;
@@ -116,8 +119,8 @@ GnmiResult<> OcsConfig::remove(const std::string& path) {
 GnmiResult<> OcsConfig::update(const GnmiUpdate& change) {
   const std::string plain = without_modules(change.path);
   if (const auto id = connection_path_.match(plain)) return connect(*id, change);
-  const std::optional<SwitchPort> port =
-      parse_port_name(block_path_.match(plain).value_or(""), blocked_.size());
+  if (const std::optional<SwitchPort> port = port_in(label_path_, plain)) return label(*port, change);
+  const std::optional<SwitchPort> port = port_in(block_path_, plain);
   if (!port || port->receives) return no_such_path(change.path);
   const simdjson::dom::element value = HELIO_TRY(unwrap(change, "config_status"));
   std::string_view word;
@@ -126,6 +129,19 @@ GnmiResult<> OcsConfig::update(const GnmiUpdate& change) {
   remember(port->tor);
   blocked_[port->tor] = word != "normal";
   return {};
+}
+
+GnmiResult<> OcsConfig::label(SwitchPort port, const GnmiUpdate& change) {
+  const simdjson::dom::element value = HELIO_TRY(unwrap(change, "label"));
+  std::string_view text;
+  if (value.get(text) != simdjson::SUCCESS) return invalid(fmt::format("{} must be text", change.path));
+  new_labels_[port] = text;
+  return {};
+}
+
+std::optional<SwitchPort> OcsConfig::port_in(const PathPattern& pattern, std::string_view path) const {
+  const std::optional<std::string_view> name = pattern.match(path);
+  return name ? parse_port_name(*name, blocked_.size()) : std::nullopt;
 }
 
 GnmiResult<simdjson::dom::element> OcsConfig::unwrap(const GnmiUpdate& change, std::string_view name) {
@@ -145,6 +161,8 @@ GnmiResult<simdjson::dom::element> OcsConfig::unwrap(const GnmiUpdate& change, s
 
 GnmiResult<GnmiUpdate> OcsConfig::get(const std::string& path) const {
   const std::string plain = without_modules(path);
+  if (const auto port = port_in(label_path_, plain); port && labels_.contains(*port))
+    return GnmiUpdate{path, Json{{"sonic-ocs:label", labels_.at(*port)}}.dump()};
   const bool connections = is_under(kConnections, plain);
   if (connections == is_under(kPortSettings, plain)) return no_such_path(path);
   std::vector<std::string> entries;

@@ -2,6 +2,8 @@
 
 #include <simdjson.h>
 
+#include <map>
+
 #include "agents/switch/switch_driver.h"
 #include "drivers/gnmi/ocs_model.h"
 #include "drivers/gnmi/transport.h"
@@ -27,12 +29,14 @@ class OcsConfig {
   // All or nothing. Returns the settings that have changed, with the disconnections first.
   GnmiResult<std::vector<PortSetting>> apply(const GnmiSet& set);
   [[nodiscard]] PortSetting setting(TorId src) const { return {src, matching_.dst_of(src), blocked_[src]}; }
-  // The cross-connects or the ports' settings, as JSON.
+  // The cross-connects, the ports' settings or one port's label, as JSON.
   [[nodiscard]] GnmiResult<GnmiUpdate> get(const std::string& path) const;
 
  private:
   GnmiResult<> remove(const std::string& path);
   GnmiResult<> update(const GnmiUpdate& change);
+  GnmiResult<> label(SwitchPort port, const GnmiUpdate& change);
+  [[nodiscard]] std::optional<SwitchPort> port_in(const PathPattern& pattern, std::string_view path) const;
   GnmiResult<> connect(std::string_view id, const GnmiUpdate& change);
   [[nodiscard]] GnmiResult<PortSetting> parse_id(std::string_view id) const;
   // The value without its wrapping.
@@ -43,9 +47,12 @@ class OcsConfig {
   bool needs_wrapping_;
   PathPattern connection_path_{model_.connection_path};
   PathPattern block_path_{model_.block_path};
+  PathPattern label_path_{model_.label_path};
   simdjson::dom::parser parser_;
   Matching matching_;
   IdVector<TorId, bool> blocked_;
+  std::map<SwitchPort, std::string> labels_;
+  std::map<SwitchPort, std::string> new_labels_;  // Of this transaction.
   std::optional<ElectionId> master_;
   std::vector<PortSetting> before_;  // Of the ports that this transaction has touched.
   IdVector<TorId, bool> touched_;

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+
+#include "drivers/gnmi/device_reading.h"
+
+namespace heliostat {
+
+// Takes a device over from every earlier contact, this boot's or another's. Its calls wait, and must not
+// overlap.
+//
+// A server such as SONiC's checks a Set's election id on entry, and cannot take that back. So a Set of an
+// earlier contact may still land after a claim, for as long as a Set may take: the device's timeout. To spare
+// most contacts that wait, an agent marks the device before its first change, and removes the mark when it
+// stops with every Set answered. spec/device.pml checks this.
+class DeviceClaim {
+ public:
+  // Once this has succeeded, no earlier Set will land. `waiting` is called before each wait.
+  Result<> take(const DeviceReader& reader, ElectionId id, Epoch boot, const std::function<void()>& waiting);
+  // Sends changes, or none.
+  Result<> write(const DeviceReader& reader, const GnmiSet& set, const GnmiPatience& patience);
+  // Removes the mark, unless a Set of ours may yet land.
+  void give_up(const DeviceReader& reader, ElectionId id);
+
+ private:
+  std::optional<std::string> marked_label_;  // As we last wrote it.
+  bool all_answered_ = true;
+};
+
+}  // namespace heliostat

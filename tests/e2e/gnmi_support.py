@@ -1,0 +1,97 @@
+"""An emulated gNMI device, a client of it that shares no code with the agent, and a network that can fail."""
+
+import select
+import socket
+import subprocess
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+from live_support import wait_until
+
+API = Path(__file__).parents[2] / "api"
+
+
+def protoc(action, given):
+    return subprocess.run(["protoc", "-I", API, action, "gnmi.proto"], input=given, capture_output=True,
+                          check=True).stdout
+
+
+class Device:
+    def __init__(self, binary, folder):
+        self.holder = socket.socket()  # Keeps the port ours while the device is down.
+        self.holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self.holder.bind(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self.holder.getsockname()[1]}"
+        self.command = [binary, "device", "--listen", self.address, "--fabric", folder / "f.toml"]
+        self.folder = folder
+        self.process = None
+
+    def start(self, *options):
+        self.process = subprocess.Popen([*self.command, *options], cwd=self.folder)
+
+    def kill(self):
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+
+    def call(self, method, request=""):
+        """Returns gRPC's status, and the answers in protobuf's text form, on one line."""
+        names = "Capability" if method == "Capabilities" else method
+        body = protoc(f"--encode=gnmi.{names}Request", request.encode())
+        headers = self.folder / "headers"
+
+        def answered():
+            done = subprocess.run(
+                ["curl", "-q", "-s", "--noproxy", "*", "--http2-prior-knowledge", "-D", headers, "-H", "te: trailers",
+                 "-H", "content-type: application/grpc", "--data-binary", "@-",
+                 f"http://{self.address}/gnmi.gNMI/{method}"],
+                input=len(body).to_bytes(5, "big") + body, capture_output=True, timeout=120)
+            return done if "grpc-status" in headers.read_text() else None
+
+        frames, words = wait_until(answered).stdout, []
+        while frames:
+            end = 5 + int.from_bytes(frames[1:5], "big")
+            words += protoc(f"--decode=gnmi.{names}Response", frames[5:end]).decode().split()
+            frames = frames[end:]
+        return int(headers.read_text().partition("grpc-status:")[2].split()[0]), " ".join(words)
+
+
+class Relay:
+    """Passes connections on to a device, or closes them at once while `refusing`."""
+
+    def __init__(self, device):
+        self.device = device
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
+        self.refusing = False
+        self.connections = 0
+        self.cut = 0
+        self.swallowed = b""
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def cut_power(self):
+        """The connections that are open stay so, and carry nothing more."""
+        self.cut = self.connections
+
+    def close(self):
+        self.listener.shutdown(socket.SHUT_RDWR)
+        self.listener.close()
+
+    def accept(self):
+        with suppress(OSError):
+            while True:
+                client = self.listener.accept()[0]
+                self.connections += 1
+                threading.Thread(target=self.carry, args=(client, self.connections), daemon=True).start()
+
+    def carry(self, client, number):
+        with suppress(OSError), client, socket.create_connection(self.device.holder.getsockname()) as server:
+            while not self.refusing:
+                end = select.select([client, server], [], [])[0][0]
+                if not (data := end.recv(1 << 16)):
+                    return
+                if number > self.cut:
+                    (server if end is client else client).sendall(data)
+                elif end is client:
+                    self.swallowed += data
