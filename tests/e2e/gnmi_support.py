@@ -89,9 +89,11 @@ class Relay:
         with suppress(OSError), client, socket.create_connection(self.device.holder.getsockname()) as server:
             while not self.refusing:
                 end = select.select([client, server], [], [])[0][0]
+                if number <= self.cut:
+                    end = client
                 if not (data := end.recv(1 << 16)):
                     return
-                if number > self.cut:
-                    (server if end is client else client).sendall(data)
-                elif end is client:
+                if number <= self.cut:
                     self.swallowed += data
+                else:
+                    (server if end is client else client).sendall(data)
