@@ -45,11 +45,32 @@ has gone, which is well within the dark time. The price is one more entry in a S
 
 ## A slow Set
 
-SONiC checks the id on entry, and an empty Set takes no write lock, so the claim did not wait for a Set that was under way. A second Set now
-deletes a cross-connect that nobody makes. That is not enough by itself: the Set has then landed, but the state does not show it for up to a
-second. So the agent also reads the configuration, and adopts only where the two agree. Waiting out the lag instead would have made every
-reconnection take seconds; that remains the fallback for a device with no Get. An agent also never overtakes its own Set: it gives up the contact
-at the timeout, but waits for the answer before it claims again. A dead agent's Set that waits before the lock remains possible.
+SONiC checks the id on entry, and an empty Set takes no write lock, so the claim did not wait for a Set that was under way. The first mend was a
+second Set that writes. That is not enough by itself: the Set has then landed, but the state does not show it for up to a second. So the agent
+also reads the configuration, and adopts only where the two agree. An agent never overtakes its own Set either: it gives up the contact at the
+timeout, but waits for the answer before it claims again.
+
+That left a Set that waits between the check and the lock. With a password, every call logs in over SSH there, with no time limit. The habit
+`late-sets` showed the new agent adopting a circuit that then moved. It also showed a second way in, with no dead agent: a connection that breaks
+under a Set.
+
+**No client can shut such a Set out.** In sonic-gnmi `5ec1c20` and sonic-mgmt-common `f71cf82`, the handler never looks at the call's deadline or
+its cancellation. Deleting what is absent succeeds, and updating what is absent creates it. Neither draft of the OCS model has a `must`, `unique`
+or leafref, so no entry can make a transaction fail because of what a later agent wrote. Now take two runs: in one the old agent dies just before
+it sends a Set, and in the other just after. Until the Set lands, the new agent sees the same in both. It must confirm circuits some time in the
+first run, so it does in the second. Promise 1 therefore needs a bound on a Set's life. That bound is `timeout_ms`, and is the operator's to state.
+
+| Option | Verdict |
+|---|---|
+| Name cross-connects after their agent, so that a late delete misses | A late block names only a port. An adopted circuit would have to be made again under its new name |
+| Put a rule in each Set that refers to a table which the next agent deletes | A true fence, by the leafrefs of SONiC's ACL model. But it makes real ACLs, on a switch that may not have that model |
+| Announce each Set's ports in the Set before it | The new agent could use the other ports at once, but every move would take one more round trip |
+| Wait out the bound at every contact | Right, but a rolling upgrade would idle each spine for 5 s, and so would a restart of the gNMI server. It is the fallback for a device with no label |
+| Keep "a Set may be under way" in a file | Wrong once an agent has run on another machine |
+| Keep it on the device, as a mark in one port's label | Chosen. Like a file system's dirty bit, it is set before the first change and cleared at an orderly stop. Moves cost nothing more |
+
+Clearing the mark while idle would spare an idle agent's crash the wait, but the first move after a pause would pay a round trip. A Set that
+outlives the bound is still noticed, as a move that nobody asked for or a light that ends, and its circuits are recalled.
 
 ## Silence
 
@@ -85,7 +106,7 @@ Every step grows, even those that never touch a device, so the likely cause is t
 
 Two boots of an agent can hold the same token, so the first one's last Set could land after the second had read the
 device. So could a Set that timed out. The id therefore ranks by admission epoch, then by contact, then by token, and the
-agent claims before it reads. `spec/device.pml` holds in 73,592 states, and fails without any one of seven safeguards.
+agent claims before it reads. `spec/device.pml` holds in 79,886 states, and fails without any one of eight safeguards.
 
 ## gRPC as a module
 

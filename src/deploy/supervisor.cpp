@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "deploy/node_pool.h"
+#include "drivers/gnmi/devices_file.h"
 #include "runtime/system/clock.h"
 #include "runtime/system/event_loop.h"
 #include "runtime/system/log.h"
@@ -42,7 +43,7 @@ class Supervisor {
     want(cluster_.working_nodes(options_.host));
     while (!stopping_) loop_.wait(start_due());
     say("stopping");
-    if (options_.host) retire_controllers();
+    retire_nodes();
   }
 
  private:
@@ -69,14 +70,19 @@ class Supervisor {
     changed_ = true;
   }
 
-  // The rest of the cluster goes on, so a leader here hands over before everything is killed.
-  void retire_controllers() {
-    auto controllers = slots_ | std::views::keys |
-                       std::views::filter([](NodeId id) { return id.role == Role::kController; });
-    for (const NodeId id : controllers) pool_.signal(id, SIGTERM);
+  // Before everything is killed, a leader hands over if the rest of the cluster goes on, and switch agents
+  // leave their devices in good order.
+  void retire_nodes() {
+    std::error_code ignored;
+    const bool has_devices = std::filesystem::exists(cluster_.folder / kDevicesFileName, ignored);
+    auto retiring = slots_ | std::views::keys | std::views::filter([&](NodeId id) {
+                      return id.role == Role::kController ? options_.host.has_value()
+                                                          : id.role == Role::kSwitch && has_devices;
+                    });
+    for (const NodeId id : retiring) pool_.signal(id, SIGTERM);
     const Time deadline = clock_now() + kTimeToHandOver;
     while (clock_now() < deadline &&
-           std::ranges::any_of(controllers, [&](NodeId id) { return pool_.running(id); }))
+           std::ranges::any_of(retiring, [&](NodeId id) { return pool_.running(id); }))
       loop_.wait(deadline);
   }
 

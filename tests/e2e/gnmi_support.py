@@ -17,6 +17,10 @@ def protoc(action, given):
                           check=True).stdout
 
 
+def path(*names):
+    return " ".join(f'elem {{ name: "{name}" }}' for name in names)
+
+
 class Device:
     def __init__(self, binary, folder):
         self.holder = socket.socket()  # Keeps the port ours while the device is down.
@@ -55,6 +59,10 @@ class Device:
             words += protoc(f"--decode=gnmi.{names}Response", frames[5:end]).decode().split()
             frames = frames[end:]
         return int(headers.read_text().partition("grpc-status:")[2].split()[0]), " ".join(words)
+
+    def label(self):
+        port = 'elem { name: "OCS_PORT_LIST" key { key: "simplex_port_id" value: "1B" } }'
+        return self.call("Get", f"path {{ {path('sonic-ocs', 'OCS_PORT')} {port} {path('label')} }}")[1]
 
 
 class Relay:

@@ -4,7 +4,7 @@ import signal
 import subprocess
 
 import pytest
-from gnmi_support import Device, Relay
+from gnmi_support import Device, Relay, path
 from live_support import kept_promises, wait_until, write_inputs
 from operator_support import Rig, connect, schedule
 
@@ -144,9 +144,6 @@ def test_the_device_answers_capabilities_and_get_and_echoes_the_target(device, t
     status, said = device.call("Capabilities")
     assert status == 0 and 'name: "sonic-ocs"' in said and "JSON_IETF" in said and "gNMI_version" in said
 
-    def path(*names):
-        return " ".join(f'elem {{ name: "{name}" }}' for name in names)
-
     state = 'prefix { target: "STATE_DB" }'
     leaf = f"path {{ {path('OCS_PORT_TABLE', '2A', 'oper_status')} }}"
     status, said = device.call("Get", f"{state} {leaf}")
@@ -188,8 +185,10 @@ def test_an_agent_with_no_device_can_be_restarted_to_read_a_corrected_file(helio
         wait_until(lambda: "check the cabling and the model" in (folder / "nodes.log").read_text())
         write_devices(folder, device)
         heliostat("cluster", "restart", AGENT)
+        assert "in use by heliostat" in device.label()
     finally:
         heliostat("down")
+    wait_until(lambda: "heliostat" not in device.label())
 
 
 def test_an_expired_certificate_is_named_and_a_renewed_one_needs_no_restart(heliostat, device, tmp_path):
