@@ -159,6 +159,14 @@ TEST_F(ScorerTest, FindsAPortThatWasNotDarkForLongEnough) {
   EXPECT_THAT(scored().first_impossibilities, ElementsAre(StartsWith("port reused too soon: 0->1")));
 }
 
+TEST_F(ScorerTest, ClocksThatDifferMayShortenTheDarkTimeByTwoPercent) {
+  light(0, 50, 2, 0, 1);
+  add({59'800, 100'000, SpineId(2), TorId(0), TorId(2), Epoch(100)});
+  add({109'799, 150'000, SpineId(2), TorId(0), TorId(3), Epoch(101)});
+  EXPECT_THAT(scored({.skew = 1us}).first_impossibilities,
+              ElementsAre(StartsWith("port reused too soon: 0->2")));
+}
+
 TEST_F(ScorerTest, SkewExcusesOnlyAReceivePort) {
   light(0, 50, 2, 0, 1);
   light(59, 100, 2, 0, 2);

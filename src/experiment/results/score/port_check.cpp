@@ -48,7 +48,9 @@ void PortCheck::follow(LastByPort& last, TorId port, std::int64_t slack_us, cons
   if (is_first) return;
   CircuitRow& before = entry->second;
   const bool moved = before.src != row.src || before.dst != row.dst;
-  const std::int64_t dark_us = moved ? whole_us(fabric_.demand_aware.reconfiguration) : 0;
+  std::int64_t dark_us = moved ? whole_us(fabric_.demand_aware.reconfiguration) : 0;
+  // Clocks that differ may also run 1% off: the switch's fast, and the ToR's slow.
+  if (skew_us_ > 0) dark_us -= dark_us / 50;
   if (row.up_us + slack_us < before.down_us + dark_us) object("port reused too soon", &before, row);
   if (moved ? row.epoch <= before.epoch : row.epoch < before.epoch)
     object("epoch did not advance", &before, row);
