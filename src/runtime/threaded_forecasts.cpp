@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <mutex>
 #include <thread>
 
 #include "base/work_list.h"
@@ -21,13 +22,16 @@ class ThreadedForecasts final : public Forecasts {
         rows_(fabric.tors),
         thread_([this](const std::stop_token& stop) { work(stop); }) {}
 
+  ~ThreadedForecasts() override { release(); }
+
   void heard(TorId tor) override { changed_.add(tor); }
 
   // Rows go a period after the first of them changed, by when the loop has passed them to the planner.
   Forecaster::Slice advance(Time now, const Forecaster::RowReader& rows) override {
     if (due_ == kNever && !changed_.empty()) due_ = now + period_;
     const bool hands_over = now >= due_;
-    const bool was_held = std::exchange(was_held_, false);
+    const bool was_held = reservation_.owns_lock();
+    if (was_held) release();
     Forecaster::Slice slice{.next = due_};
     if (!hands_over && !was_held && !has_news_) return slice;
     std::unique_lock lock(mailbox_);
@@ -44,18 +48,23 @@ class ThreadedForecasts final : public Forecasts {
   }
 
   [[nodiscard]] GuessTotals totals() override {
-    if (const std::unique_lock lock(working_, std::try_to_lock); lock) totals_ = forecaster().totals();
+    if (reservation_ || reservation_.try_lock()) totals_ = forecaster().totals();
+    if (reservation_ && !wanted_) reservation_.unlock();
     return totals_;
   }
 
-  Held hold() override {
-    was_held_ = wanted_ = true;
-    Held held{&forecaster(), std::unique_lock(working_)};
-    wanted_ = false;
-    return held;
+  bool reserve() override {
+    wanted_ = true;
+    return reservation_ || reservation_.try_lock();
   }
 
  private:
+  void release() {
+    if (reservation_) reservation_.unlock();
+    wanted_ = false;
+    wanted_.notify_one();
+  }
+
   void work(const std::stop_token& stop) {
     set_urgency(Urgency::kBulk);
     DemandRows arrived;
@@ -68,6 +77,7 @@ class ThreadedForecasts final : public Forecasts {
       std::swap(arrived, inbox_);
       lock.unlock();
       const Forecaster::Slice slice = run_slice(arrived);
+      if (wanted_) wake_();
       next = slice.next;
       lock.lock();
       news_.insert(news_.end(), slice.news.begin(), slice.news.end());
@@ -78,7 +88,7 @@ class ThreadedForecasts final : public Forecasts {
   // Empties `arrived`.
   Forecaster::Slice run_slice(DemandRows& arrived) {
     for (const RowView row : arrived.views()) rows_[row.src].assign(row);
-    while (wanted_) std::this_thread::yield();
+    wanted_.wait(true);
     const std::lock_guard lock(working_);
     for (const DemandRows::Head& head : arrived.heads) forecaster().heard(head.src);
     arrived.heads.clear();
@@ -92,12 +102,12 @@ class ThreadedForecasts final : public Forecasts {
   // The caller's thread only.
   WorkList<TorId> changed_;
   Time due_ = kNever;
-  bool was_held_ = false;
   GuessTotals totals_;
 
-  IdVector<TorId, DemandRow> rows_;  // The other thread's only.
-  std::mutex working_;               // Guards the forecaster.
-  std::atomic<bool> wanted_ = false;
+  IdVector<TorId, DemandRow> rows_;                                      // The other thread's only.
+  std::mutex working_;                                                   // Guards the forecaster.
+  std::unique_lock<std::mutex> reservation_{working_, std::defer_lock};  // The caller's.
+  std::atomic<bool> wanted_ = false;  // By the caller, so no further slice starts.
 
   std::mutex mailbox_;  // Guards what follows.
   std::condition_variable_any mail_;

@@ -104,7 +104,22 @@ class ThreadedPlanner final : public Planner {
     add_orders(&Planner::add_target, now, changes);
   }
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) override {
-    return Interruption(*this)->explain(now, src, dst);
+    if (!has_answer(src, dst)) return Interruption(*this)->explain(now, src, dst);
+    return std::exchange(question_, nullptr)->answer;
+  }
+  bool can_explain(Time now, TorId src, TorId dst) override {
+    if (question_ && question_->src == src && question_->dst == dst) return question_->answered;
+    question_ = std::make_shared<Question>(src, dst);
+    add_news([&] {
+      news_.add([this, now, question = question_](Planner& planner) {
+        question->answer = planner.explain(now, question->src, question->dst);
+        question->answered = true;
+        wake_();
+      });
+      asked_ = true;
+    });
+    changed_.notify_all();
+    return false;
   }
 
   [[nodiscard]] std::size_t target_left() const override {
@@ -134,6 +149,17 @@ class ThreadedPlanner final : public Planner {
   }
 
  private:
+  struct Question {
+    TorId src;
+    TorId dst;
+    std::string answer;
+    std::atomic<bool> answered = false;
+  };
+
+  [[nodiscard]] bool has_answer(TorId src, TorId dst) const {
+    return question_ && question_->src == src && question_->dst == dst && question_->answered;
+  }
+
   // Lends the planner to the caller's thread, with all news taken in. Waits for one stage at most.
   class Interruption {
    public:
@@ -232,9 +258,10 @@ class ThreadedPlanner final : public Planner {
   }
 
   const std::function<void()> wake_;
-  std::unique_ptr<Planner> planner_;  // The other thread's while `busy_`, and else guarded as below.
-  std::size_t read_orders_ = 0;       // Likewise.
-  bool paused_ = false;               // The caller's thread only.
+  std::unique_ptr<Planner> planner_;    // The other thread's while `busy_`, and else guarded as below.
+  std::size_t read_orders_ = 0;         // Likewise.
+  bool paused_ = false;                 // The caller's thread only.
+  std::shared_ptr<Question> question_;  // Likewise.
 
   mutable std::mutex mutex_;  // Guards what follows.
   std::condition_variable changed_;

@@ -18,7 +18,7 @@ class MissedNotices : public testing::Test {
           forecasts(fabric),
           handler(fabric, state, forecasts, Incarnation(1)) {}
     [[nodiscard]] std::size_t held() {
-      return forecasts.hold()->outlook("a").value_or(JobOutlook()).notices_ahead;
+      return forecasts.forecaster().outlook("a").value_or(JobOutlook()).notices_ahead;
     }
 
     ReplicaId id;

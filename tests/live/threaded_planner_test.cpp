@@ -94,6 +94,16 @@ TEST_F(ThreadedPlannerTest, AQueuedRowDoesNotOutliveItsTorsDeath) {
   EXPECT_THAT(planner_->explain(clock_now(), TorId(0), TorId(1)), testing::HasSubstr("reports 0.0 Gb/s"));
 }
 
+TEST_F(ThreadedPlannerTest, ItsOwnThreadAnswersAQuestionFromTheRowsBeforeIt) {
+  for (std::size_t step = 1; step <= 20; ++step) {
+    demand_ring(step);
+    EXPECT_FALSE(planner_->can_explain(clock_now(), TorId(0), TorId(step)));
+    plan_until([&] { return planner_->can_explain(clock_now(), TorId(0), TorId(step)); });
+    demand_ring(step + 1);
+    EXPECT_THAT(planner_->explain(clock_now(), TorId(0), TorId(step)), testing::HasSubstr("190.0 Gb/s"));
+  }
+}
+
 TEST_F(ThreadedPlannerTest, AnInterruptionSeesTheRowsBeforeIt) {
   demand_ring(3);
   EXPECT_THAT(planner_->explain(clock_now(), TorId(kTors - 1), TorId(2)), testing::HasSubstr("190.0 Gb/s"));

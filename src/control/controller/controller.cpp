@@ -11,6 +11,7 @@
 #include "control/controller/stored_form.h"
 #include "control/controller/switch_quorum.h"
 #include "control/controller/token_guard.h"
+#include "control/controller/waiting_room.h"
 #include "protocol/event_log.h"
 
 namespace heliostat {
@@ -55,29 +56,11 @@ class Controller final : public Node, private StateMachine, private Proposer {
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     end_lost_leadership(out);
     if (leader_) time_reports(now, from, message);
-    std::visit(Overloaded{
-                   [&](RaftMessage& raft) {
-                     if (from.index < kMaxReplicas)
-                       raft_.receive(now, ReplicaId(from.index), std::move(raft));
-                   },
-                   [&](DemandUpdate& update) { demand_.take(now, from.index, update); },
-                   [&](Reports& reports) { demand_.take(now, HostId(from.index), reports); },
-                   [&](SwitchStatus& status) {
-                     const SpineId spine(from.index);
-                     if (!leader_ || !state_.steers(spine)) return;
-                     leader_->quorum.take(now, spine, status);
-                     if (status.token > raft_.term()) return tokens_.take(raft_, spine, status.token, out);
-                     leader_->switches.take(now, spine, status);
-                   },
-                   [&](NoticeSync& sync) {
-                     if (from.index < kMaxReplicas)
-                       notices_.receive(now, ReplicaId(from.index), std::move(sync), out);
-                   },
-                   [&](OperatorRequest& request) { serve(now, from, std::move(request), out); },
-                   [&](RecordRequest& request) { out.send(from, record(now, request)); },
-                   [](auto&) {},
-               },
-               message);
+    if (WaitingRoom::admits(message)) {
+      waiting_.add(from, std::move(message));
+    } else {
+      take(now, from, message, out);
+    }
   }
 
   void disconnected(Time now, NodeId peer) override {
@@ -114,6 +97,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       leader_->quorum.advance(now, out);
     }
     account_for_applied();
+    waiting_.serve([&](NodeId from, Message& message) { return try_to_take(now, from, message, out); });
     next = std::min(next, demand_.look_ahead(now));
     next = std::min(next, ask_for_notices(now, out));
     raft_.compact(*this);
@@ -158,6 +142,41 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   // `leader_` outlasts the leadership until the next message or tick.
   [[nodiscard]] bool leads() const { return leader_ && raft_.leading() && raft_.term() == leader_->term; }
+
+  void take(Time now, NodeId from, Message& message, Outbox& out) {
+    std::visit(Overloaded{
+                   [&](RaftMessage& raft) {
+                     if (from.index < kMaxReplicas)
+                       raft_.receive(now, ReplicaId(from.index), std::move(raft));
+                   },
+                   [&](DemandUpdate& update) { demand_.take(now, from.index, update); },
+                   [&](Reports& reports) { demand_.take(now, HostId(from.index), reports); },
+                   [&](SwitchStatus& status) {
+                     const SpineId spine(from.index);
+                     if (!leader_ || !state_.steers(spine)) return;
+                     leader_->quorum.take(now, spine, status);
+                     if (status.token > raft_.term()) return tokens_.take(raft_, spine, status.token, out);
+                     leader_->switches.take(now, spine, status);
+                   },
+                   [&](NoticeSync& sync) {
+                     if (from.index < kMaxReplicas)
+                       notices_.receive(now, ReplicaId(from.index), std::move(sync), out);
+                   },
+                   [&](OperatorRequest& request) { serve(now, from, std::move(request), out); },
+                   [&](RecordRequest& request) { out.send(from, record(now, request)); },
+                   [](auto&) {},
+               },
+               message);
+  }
+
+  bool try_to_take(Time now, NodeId from, Message& message, Outbox& out) {
+    const auto* request = std::get_if<OperatorRequest>(&message);
+    const auto* pair = request != nullptr ? std::get_if<Explain>(&request->body) : nullptr;
+    if (pair != nullptr && leader_ && !leader_->rollout.can_explain(now, pair->src, pair->dst)) return false;
+    if (!demand_.forecasts().reserve()) return false;
+    take(now, from, message, out);
+    return true;
+  }
 
   void take_raft_output(Outbox& out) {
     RaftOutput output = raft_.take_output();
@@ -344,6 +363,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   CommittedState state_;
   DemandTable demand_;
   NoticeHandler notices_;
+  WaitingRoom waiting_;
   TokenGuard tokens_;
   EventLog events_;
   StageTimes times_{site_.layout.hosts};

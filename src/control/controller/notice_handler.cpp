@@ -41,12 +41,12 @@ Result<std::uint64_t> NoticeHandler::change(Time now, RequestId id, NoticeReques
     return failed("the replica lacks the notices that came before these");
   std::uint64_t withdrawn = 0;
   if (request.action == NoticeAction::kWithdraw) {
-    withdrawn = forecasts_.hold()->withdraw(now, request.job);
+    withdrawn = forecasts_.forecaster().withdraw(now, request.job);
   } else {
     const auto too_far = [now](const Notice& notice) { return notice.start > now + kMaxNoticeSpan; };
     if (std::ranges::any_of(request.notices, too_far))
       return bad_input("a notice may start {} hours ahead at most", kMaxNoticeSpan / 1h);
-    HELIO_TRY(forecasts_.hold()->announce(now, request.job, request.notices));
+    HELIO_TRY(forecasts_.forecaster().announce(now, request.job, request.notices));
   }
   if (done_in_order_.size() == kRemembered) {
     done_.erase(done_in_order_.front());
@@ -120,7 +120,7 @@ void NoticeHandler::restored() {
 
 // A committed circuit counts once its switch has said that it holds the epoch which set it up.
 JobReadiness NoticeHandler::readiness(std::string_view job, const SwitchLinks& switches) const {
-  const std::optional<JobOutlook> outlook = forecasts_.hold()->outlook(job);
+  const std::optional<JobOutlook> outlook = forecasts_.forecaster().outlook(job);
   if (!outlook) return {};
   JobReadiness ready{.known = true,
                      .trusted = outlook->trusted,

@@ -152,8 +152,12 @@ void Rollout::stop_planner() {
   being_planned_.reset();
 }
 
+bool Rollout::can_explain(Time now, TorId src, TorId dst) {
+  return !planner_ || planner_->can_explain(now, src, dst);
+}
+
 std::string Rollout::explain(Time now, TorId src, TorId dst) const {
-  if (planner_) return planner_->explain(now, src, dst) + demand_.forecasts().hold()->explain(src, dst);
+  if (planner_) return planner_->explain(now, src, dst) + demand_.forecasts().forecaster().explain(src, dst);
   if (!state_.facts().halted.empty()) return "Planning is halted: " + state_.facts().halted + ".";
   return state_.facts().schedule ? "A staged schedule is setting the circuits."
                                  : "The leader has not begun to plan yet.";

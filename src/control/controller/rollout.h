@@ -21,6 +21,8 @@ class Rollout {
   void committed(Time now, const Entry& entry);
   Time advance(Time now);
 
+  // As the planner's. explain() also needs the forecaster to be reserved.
+  bool can_explain(Time now, TorId src, TorId dst);
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) const;
   [[nodiscard]] std::size_t target_left() const;
   [[nodiscard]] std::string why_schedule_waits() const { return player_.why_held(); }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 
 #include "control/forecast/forecaster.h"
 
@@ -12,14 +11,6 @@ namespace heliostat {
 // thread.
 class Forecasts {
  public:
-  // The forecaster, which does nothing else while this lasts.
-  struct Held {
-    Forecaster* forecaster = nullptr;
-    std::unique_lock<std::mutex> lock;
-
-    Forecaster* operator->() const { return forecaster; }
-  };
-
   // `fabric` outlives this.
   explicit Forecasts(const Fabric& fabric) : forecaster_(fabric) {}
   virtual ~Forecasts() = default;
@@ -30,10 +21,10 @@ class Forecasts {
     return forecaster_.advance(now, rows);
   }
   [[nodiscard]] virtual GuessTotals totals() { return forecaster_.totals(); }
-  // May wait for one slice of work.
-  virtual Held hold() { return {&forecaster_}; }
-
- protected:
+  // Tries to have the forecaster stand still until the next advance(). If it is at work, this returns false,
+  // and the replica is woken to try again.
+  virtual bool reserve() { return true; }
+  // Only while it is reserved.
   Forecaster& forecaster() { return forecaster_; }
 
  private:

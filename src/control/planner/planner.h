@@ -74,6 +74,8 @@ class Planner {
 
   // In plain words, why a pair has or lacks circuits.
   [[nodiscard]] virtual std::string explain(Time now, TorId src, TorId dst) = 0;
+  // Whether explain() would answer without waiting. If not, the leader is woken to ask again.
+  virtual bool can_explain(Time /*now*/, TorId /*src*/, TorId /*dst*/) { return true; }
 };
 
 // The planner of `fabric.planner.policy`, with every circuit of `wiring` taken as lit. `fabric` must outlive
