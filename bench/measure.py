@@ -4,6 +4,9 @@
 A case is WORKLOAD[,KEY=VALUE...]. A key is a fabric setting such as control.batch_us, or one of:
   policy=P             as --policy
   fault=ACTION@TARGET  two fifths into the trace; adds the figures of the needs in the next 300 ms
+  during=restart       from then on, a rolling restart of the controllers and collectors
+  during=schedule:N    or a schedule of N million changes arrives, whose first is due in an hour
+  busy=N               beside N programs that spin
   flag=F               passes --F
   fabric=FILE          adds the sections of a fabric file, such as bench/far.toml
   watch=on             with Prometheus scraping, and the live page's data fetched, each second
@@ -15,16 +18,30 @@ import json
 import os
 import random
 import shlex
+import shutil
 import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
 FAULT_WINDOW_MS = 300
+FAULT_LEAD_MS = 10  # Needs that began this much earlier may be caught too.
+SECONDS_TO_LOAD = 2
 Json = dict[str, Any]
+
+
+@contextmanager
+def running(*command: object, cwd: Path | None = None) -> Iterator[subprocess.Popen[bytes]]:
+    with subprocess.Popen(list(map(str, command)), cwd=cwd, stdout=subprocess.DEVNULL, start_new_session=True) as child:
+        try:
+            yield child
+        finally:
+            child.terminate()
 
 
 class Bench:
@@ -52,7 +69,7 @@ class Bench:
 
     def run(self, case: str, trace: Path) -> str:
         command, flags, settings = "run", [], [f"tors = {self.options.tors}"]
-        fault, sections, watcher = "", "", None
+        fault, during, busy, sections, watcher = "", "", 0, "", None
         for key, value in (option.split("=", 1) for option in case.split(",")[1:]):
             if key == "mode":
                 command = value
@@ -65,6 +82,10 @@ class Bench:
             elif key == "watch":
                 watch = [Path(__file__).resolve().with_name("watch"), self.options.binary.resolve(), "out/cluster"]
                 watcher = subprocess.Popen(watch, cwd=self.folder, stdout=subprocess.PIPE, text=True)
+            elif key == "during":
+                during = value
+            elif key == "busy":
+                busy = int(value)
             elif key == "fault":
                 fault = value
                 flags += ["--faults", self.write_fault(value)]
@@ -73,11 +94,15 @@ class Bench:
                 settings.append(f"{key} = {value if literal else json.dumps(value)}")
         (self.folder / "fabric.toml").write_text("\n".join([*settings, sections]))
         began, taken_before = time.monotonic(), seconds_taken()
-        try:
-            self.heliostat(command, "--trace", trace, "--out", "out", "--fabric", "fabric.toml", *flags)
-        finally:
+        with ExitStack() as beside:
             if watcher:
-                watcher.terminate()
+                beside.callback(watcher.terminate)
+            for _ in range(busy):
+                beside.enter_context(running("sh", "-c", "while :; do :; done"))
+            if during:
+                self.replay_with(during, trace, flags)
+            else:
+                self.heliostat(command, "--trace", trace, "--out", "out", "--fabric", "fabric.toml", *flags)
         wall_s = time.monotonic() - began
         taken = (seconds_taken() - taken_before) / wall_s / (os.cpu_count() or 1)
         summary = json.loads((self.folder / "out" / "summary.json").read_text())
@@ -86,6 +111,40 @@ class Bench:
         if watcher:
             line += f" pages {watcher.communicate()[0].count('page')}"
         return line + (self.describe_fault(fault, trace, summary) if fault else "")
+
+    def replay_with(self, during: str, trace: Path, flags: list[str]) -> None:
+        action, _, millions = during.partition(":")
+        command: list[object] = ["cluster", "restart", "controller", "collector"]
+        if action == "schedule":
+            command = ["schedule", "apply", "--keep-planning", self.write_schedule(int(millions))]
+        binary = self.options.binary.resolve()
+        shutil.rmtree(self.folder / "heliostat-cluster", ignore_errors=True)
+        self.heliostat("up", "--fabric", "fabric.toml", *flags)
+        try:
+            start = time.time() + SECONDS_TO_LOAD
+            with running(binary, "replay", trace, "--out", "out", "--at", start, cwd=self.folder) as replay:
+                time.sleep(start + self.fault_ms / 1000 - time.time())
+                with running(binary, *command, cwd=self.folder) as operator:
+                    time.sleep(start + self.options.seconds - time.time())
+                    status = json.loads(self.heliostat("status", "--json"))
+                    done = status["schedule_steps_left"] if action == "schedule" else operator.poll() == 0
+                    if not done:
+                        print(f"the {action} outlasted the trace")
+                    if replay.wait() != 0:
+                        sys.exit("the replay failed")
+        finally:
+            self.heliostat("down")
+
+    def write_schedule(self, millions: int) -> Path:
+        path, tors = self.folder / f"schedule-{millions}.jsonl", self.options.tors
+        if not path.exists():
+            ring = json.dumps([[src, (src + 1) % tors] for src in range(tors)])
+            with path.open("w") as file:
+                file.write('{"version": 1}\n')
+                for step in range(millions * 1_000_000 // tors):
+                    file.write(f'{{"at_us": {3_600_000_000 + step}, "spine": {48 + step % 16}, "connect": {ring}}}\n')
+            os.sync()
+        return path
 
     def write_fault(self, fault: str) -> str:
         action, target = fault.split("@")
@@ -99,7 +158,7 @@ class Bench:
             per_host = self.options.tors // summary["setup"]["hosts"]
             first = int(fault.split(":")[1]) // per_host * per_host
             flags += ["--exclude-first", first, "--exclude-last", first + per_host - 1]
-        window = ["--from-ms", self.fault_ms, "--to-ms", self.fault_ms + FAULT_WINDOW_MS]
+        window = ["--from-ms", self.fault_ms - FAULT_LEAD_MS, "--to-ms", self.fault_ms + FAULT_WINDOW_MS]
         score = json.loads(self.heliostat("score", trace, "out/circuits.csv", *flags, *window))
         return f" | after the fault: p99 {score['p99_ms']} max {score['max_ms']} unmet {score['never_met']}"
 
@@ -135,6 +194,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, help="of the first run's traces; by default each run draws one")
     parser.add_argument("--generator", help="a command to use in place of `heliostat trace generate`")
     parser.add_argument("--verbose", action="store_true", help="also show the steps of a retarget, and cores")
+    parser.add_argument("--keep", type=Path, help="a folder for each run's results")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as pool:
         bench = Bench(options, Path(folder))
@@ -145,6 +205,9 @@ def main() -> None:
             print(f"seed {seed}")
             for case in options.cases:
                 print(f"{case}: {bench.run(case, traces[case.split(',')[0]])}", flush=True)
+                if options.keep:
+                    kept = options.keep / f"{seed}-{case.replace('/', '_')}"
+                    shutil.copytree(bench.folder / "out", kept, dirs_exist_ok=True)
             for trace in traces.values():
                 trace.unlink()
 
