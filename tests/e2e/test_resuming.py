@@ -82,10 +82,17 @@ def test_a_majority_that_was_forced_out_takes_no_write_whatever_its_cluster_file
         rig.start(name)
     rig.status_when(lambda status: "A resume was forced without these replicas" in status["refusal"])
     assert "refused" in heliostat("schedule", "pin", 7, 2, 3, status=1).stderr
+    assert rig.json("schedule", "show", status=1)["epoch"] is None  # Their log lacks the pin.
 
     rig.signal("controller:0", signal.SIGCONT)
     rig.status_when(lambda status: status["accepting_schedules"] and status["leader"] == 0)
     assert rig.circuits("pins") == {(6, 0, 1)}
+
+
+def test_the_log_can_be_read_while_the_switches_are_down(heliostat, rig):
+    heliostat("schedule", "pin", 6, 0, 1)
+    rig.kill("switch:6", "switch:7")
+    assert rig.json("schedule", "show")["spines"][0]["pins"] == [[0, 1]]
 
 
 def test_a_folder_of_other_credentials_opens_only_once_it_is_adopted(heliostat, rig):

@@ -124,19 +124,22 @@ def test_idle_clients_leave_descriptors_for_the_log_and_the_peers(rig, heliostat
     assert alive(rig.pids[leader])
 
 
-def test_a_viewer_who_asks_too_much_does_not_starve_scrapes(rig):
+def test_a_viewer_who_asks_too_much_does_not_starve_scrapes(rig, binary, tmp_path):
     def codes_after_too_many_questions():
         """In one curl, so that little allowance comes back before the scrapes."""
-        urls = [f"{rig.url()}/v1/explain?src=[1-100]", "-o", "#1.out"] + 20 * [f"{rig.url()}/metrics?no", "-o", "out"]
+        urls = [f"{rig.url()}/v1/explain?src=[1-10]&dst=[1-10]", "-o", "#1-#2.out"] + 20 * [f"{rig.url()}/metrics?no", "-o", "out"]
         codes = subprocess.run(
             ["curl", "-q", "-s", "--noproxy", "*", "-H", "@-", "-w", "%{http_code} ", *urls], cwd=rig.folder.parent,
             input=f"Authorization: Bearer {rig.token('viewer')}", capture_output=True, text=True,
         ).stdout.split()
-        return "429" in codes[:100] and codes[100:]
+        return {"200", "429"} <= set(codes[:100]) and codes[100:]
 
-    # A scrape with a wrong parameter is charged in full, and answered at once.
-    assert wait_until(codes_after_too_many_questions) == 20 * ["400"]
-    assert rig.curl("/metrics", holder="viewer").code == 200
+    with traffic(binary, tmp_path):
+        circuits_still_move(rig)
+        # A scrape with a wrong parameter is charged in full, and answered at once.
+        assert wait_until(codes_after_too_many_questions) == 20 * ["400"]
+        assert rig.curl("/metrics", holder="viewer").code == 200
+        circuits_still_move(rig)
 
 
 # Runs in namespaces of its own, where it is a name server that never answers.

@@ -108,10 +108,13 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, Case& open, Out
   if (const auto* part = std::get_if<SchedulePart>(&open.request.body)) return log_part(now, open, *part);
   if (open.phase == Phase::kConfirming) {
     const bool writes = steers_circuits(open.request) && !is_committed(open.request);
-    if (writes && !open.round) open.round = quorum_.start_round(now);
-    const std::optional<Result<>> accepted = writes ? quorum_.outcome(now, *open.round) : Result<>();
+    const bool reads = std::holds_alternative<ShowWiring>(open.request.body);
+    if ((writes || reads) && !open.round) open.round = quorum_.start_round(now);
+    const std::optional<Result<>> accepted = writes || reads ? quorum_.outcome(now, *open.round) : Result<>();
     if (!raft_.confirmed(open.ticket) || !switches_.checked(now) || !accepted) return std::nullopt;
-    if (!*accepted) return OperatorReply{.outcome = Outcome::kRefused, .text = accepted->error().message};
+    // Operators need to read the log while switches are down, so silence alone refuses only a write.
+    if (!*accepted && (writes || quorum_.outranked_by() != Token()))
+      return OperatorReply{.outcome = Outcome::kRefused, .text = accepted->error().message};
     if (auto reply = begin(now, open)) return reply;
     open.phase = Phase::kCommitting;
   }

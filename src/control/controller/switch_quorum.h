@@ -1,4 +1,4 @@
-// Keeps a leader that a forced resume has replaced from taking operators' writes.
+// Keeps a leader that a forced resume has replaced from taking operators' writes, or showing them its log.
 #pragma once
 
 #include <map>
