@@ -31,6 +31,22 @@ Fabric slow_fabric() {
   return fabric;
 }
 
+// Each turn brings as many rows as the advisers can book, and a circuit that has fallen idle.
+TEST(EndlessRows, DoNotHoldUpANeedThatMustEvict) {
+  Fabric fabric = fabric_of(kBurstTors, 1);
+  fabric.planner.work_per_stage = 12;
+  Rig rig(fabric);
+  rig.report(rings({1}, gbps(55)));
+  rig.run(1s);
+  rig.demand(0, 30, gbps(100));
+  rig.demand(29, 30, Rate());
+  for (int src = 100; src < 200; ++src) {
+    rig.demand(src, src + 1, Rate());
+    rig.run(100us);
+  }
+  EXPECT_EQ(rig.circuits(0, 30), 1);
+}
+
 class BurstTest : public testing::Test {
  protected:
   BurstTest() {

@@ -16,9 +16,7 @@ bool Adaptive::draft(Effort& effort) {
   effort.limit = effort.work + slice;
   if (ledger_.margins().update(effort.now)) board_.wake_all();
   idle_.advance(effort);
-  if (!ledger_.in_round() && (!auction_.serving() || !board_.findings().idled.empty())) ledger_.begin_round();
-  while (!effort.spent() && advise(effort)) {
-  }
+  advise(effort);
   effort.resume_at(effort.spent() || front_.behind() ? effort.now
                                                      : std::min({auction_.next_timer(), ledger_.bars_due(),
                                                                  ledger_.margins().next_update()}));
@@ -27,27 +25,71 @@ bool Adaptive::draft(Effort& effort) {
   return false;
 }
 
-// One step, the most pressing first. Returns false if there is none.
-bool Adaptive::advise(Effort& effort) {
-  Board::Findings& findings = board_.findings();
-  const bool booked = !board_.has_news() && findings.changed.empty();
-  if (ledger_.in_round()) {
-    ledger_.book(effort);
-  } else if (!findings.idled.empty()) {
-    idle_.take_idled(effort);
-  } else if (auction_.serve_next(effort)) {
-    return true;
-  } else if (ledger_.bars_due() <= effort.now - (booked ? 0s : board_.flight_time() / 2)) {
-    ledger_.update_bars(effort);
-  } else if (!booked) {
-    // The ledger finds the needs that the advisers' own moves have made.
-    board_.review(effort);
-    findings.needs.clear();
-    ledger_.begin_round();
-  } else {
-    return auction_.trade_next(effort);
+// In a large fabric the most pressing tasks may never run out. So the one that is most overdue goes first.
+void Adaptive::advise(Effort& effort) {
+  const auto overdue = std::ranges::min_element(due_);
+  if (const auto task = static_cast<Task>(overdue - due_.begin()); *overdue <= effort.now) {
+    while (!effort.spent() && has_work(task, effort.now)) step(task, effort);
   }
-  return true;
+  const bool serving = auction_.has_offers(kLongAgo) || auction_.has_needs();
+  if (!ledger_.in_round() && (!serving || has_work(kPriceIdle, effort.now))) ledger_.begin_round();
+  for (Task task = most_pressing(effort.now); task != kTasks && !effort.spent();
+       task = most_pressing(effort.now))
+    step(task, effort);
+  for (const Task task : {kBook, kPriceIdle, kOffer, kServe, kBars, kTrade}) {
+    const Duration patience = board_.flight_time() / (task < kBars ? 12 : 2);
+    due_[task] = has_work(task, effort.now) ? std::min(due_[task], effort.now + patience) : kNever;
+  }
+}
+
+bool Adaptive::has_work(Task task, Time now) const {
+  switch (task) {
+    case kBook:
+      return ledger_.in_round() || board_.has_news() || !board_.findings().changed.empty();
+    case kPriceIdle:
+      return !board_.findings().idled.empty();
+    case kOffer:
+      return auction_.has_offers(now);
+    case kServe:
+      return auction_.has_needs();
+    case kBars:
+      return ledger_.bars_due() <= now;
+    default:
+      return auction_.has_trades();
+  }
+}
+
+// The bars and trades wait until the ledger has booked the auction's moves.
+Adaptive::Task Adaptive::most_pressing(Time now) const {
+  if (ledger_.in_round()) return kBook;
+  for (const Task task : {kPriceIdle, kOffer, kServe, kBook, kBars, kTrade}) {
+    if (has_work(task, now)) return task;
+  }
+  return kTasks;
+}
+
+void Adaptive::step(Task task, Effort& effort) {
+  due_[task] = kNever;
+  switch (task) {
+    case kBook:
+      if (!ledger_.in_round()) {
+        // The ledger finds the needs that the advisers' own moves have made.
+        board_.review(effort);
+        board_.findings().needs.clear();
+        ledger_.begin_round();
+      }
+      return ledger_.book(effort);
+    case kPriceIdle:
+      return idle_.take_idled(effort);
+    case kOffer:
+      return auction_.take_offers(effort);
+    case kServe:
+      return auction_.serve_next(effort);
+    case kBars:
+      return ledger_.update_bars(effort);
+    default:
+      return auction_.trade_next(effort);
+  }
 }
 
 }  // namespace heliostat::planning

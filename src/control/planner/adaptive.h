@@ -17,7 +17,9 @@ class Adaptive final : public Strategy {
         ledger_(ledger),
         front_(board, ledger, staging),
         auction_(board, ledger, staging),
-        idle_(board, ledger.returns()) {}
+        idle_(board, ledger.returns()) {
+    due_.fill(kNever);
+  }
 
   bool draft(Effort& effort) override;
   [[nodiscard]] std::string why_waiting(Time now, TorPair pair) const override {
@@ -25,14 +27,21 @@ class Adaptive final : public Strategy {
   }
 
  private:
-  bool advise(Effort& effort);
+  enum Task : std::uint8_t { kBook, kPriceIdle, kOffer, kServe, kBars, kTrade, kTasks };
+
+  void advise(Effort& effort);
+  [[nodiscard]] bool has_work(Task task, Time now) const;
+  // kTasks if none has work.
+  [[nodiscard]] Task most_pressing(Time now) const;
+  void step(Task task, Effort& effort);
 
   Board& board_;
   Ledger& ledger_;
   Front front_;
   Auction auction_;
   IdleCircuits idle_;
-  Time put_off_at_ = kNever;  // When the advisers first gave way to a burst.
+  Time put_off_at_ = kNever;      // When the advisers first gave way to a burst.
+  std::array<Time, kTasks> due_;  // When each task that is being passed over goes first.
 };
 
 }  // namespace heliostat::planning

@@ -4,6 +4,7 @@ namespace heliostat::planning {
 namespace {
 
 constexpr Worth kSmallPair = kFullLink / 4;
+constexpr std::size_t kNeedsAhead = 4;  // Whose ports are being loaded.
 
 }  // namespace
 
@@ -62,33 +63,33 @@ inline void Auction::wake(Side side, Effort& effort) {
       [&](Waiter waiter) { offer({pair_of(side, waiter.peer), waiter.worth}); });
 }
 
-HELIO_INNER_LOOP bool Auction::serve_next(Effort& effort) {
-  constexpr std::size_t kAhead = 4;
-  if (timers_.next() <= effort.now) {
-    const TorPair pair = timers_.pop();
-    offer(need_of(pair, ledger_.lack(pair)));
-    effort.work += kWorkPerNeed;
-  } else if (std::vector<Need>& waiting = board_.findings().waiting; !waiting.empty()) {
-    if (waiting.size() > kAhead)
-      board_.ports().prefetch(receiver(waiting[waiting.size() - 1 - kAhead].pair.dst));
-    offer(waiting.back());
-    waiting.pop_back();
-    effort.work += std::ssize(waiting) % kItemsPerWork;
-  } else if (WorkList<Side>& to_wake = board_.findings().to_wake; !to_wake.empty()) {
-    wake(to_wake.pop(), effort);
-  } else if (!queue_.empty()) {
-    if (const Need* later = queue_.peek(kAhead)) {
-      board_.ports().prefetch(sender(later->pair.src));
-      board_.ports().prefetch(receiver(later->pair.dst));
-      if (later->worth >= queue_.peek(0)->worth / 2) board_.row(later->pair.src).prefetch();
+HELIO_INNER_LOOP void Auction::take_offers(Effort& effort) {
+  while (!effort.spent() && has_offers(effort.now)) {
+    if (timers_.next() <= effort.now) {
+      const TorPair pair = timers_.pop();
+      offer(need_of(pair, ledger_.lack(pair)));
+      effort.work += kWorkPerNeed;
+    } else if (std::vector<Need>& waiting = board_.findings().waiting; !waiting.empty()) {
+      if (waiting.size() > kNeedsAhead)
+        board_.ports().prefetch(receiver(waiting[waiting.size() - 1 - kNeedsAhead].pair.dst));
+      offer(waiting.back());
+      waiting.pop_back();
+      effort.work += std::ssize(waiting) % kItemsPerWork;
+    } else {
+      wake(board_.findings().to_wake.pop(), effort);
     }
-    const Need need = queue_.pop();
-    ++effort.work;
-    hopeful(need) ? serve(need, effort) : turn_away(need);
-  } else {
-    return false;
   }
-  return true;
+}
+
+HELIO_INNER_LOOP void Auction::serve_next(Effort& effort) {
+  if (const Need* later = queue_.peek(kNeedsAhead)) {
+    board_.ports().prefetch(sender(later->pair.src));
+    board_.ports().prefetch(receiver(later->pair.dst));
+    if (later->worth >= queue_.peek(0)->worth / 2) board_.row(later->pair.src).prefetch();
+  }
+  const Need need = queue_.pop();
+  ++effort.work;
+  hopeful(need) ? serve(need, effort) : turn_away(need);
 }
 
 [[gnu::noinline]] void Auction::serve(Need need, Effort& effort) {
@@ -148,11 +149,10 @@ bool Auction::frees_wanted_port(CrossConnect circuit) const {
   });
 }
 
-bool Auction::trade_next(Effort& effort) {
-  if (roomy_.empty()) return false;
+void Auction::trade_next(Effort& effort) {
   const Side side = roomy_.pop();
   ++effort.work;
-  if (!is_spare(board_.floor(side))) return true;
+  if (!is_spare(board_.floor(side))) return;
   for (const Waiter waiter : ledger_.waiters(side)) {
     const Need need{pair_of(side, waiter.peer), waiter.worth};
     if (!repays_search(need) || is_guess(need.worth) || must_spare_idle(need)) continue;
@@ -164,7 +164,6 @@ bool Auction::trade_next(Effort& effort) {
       break;
     }
   }
-  return true;
 }
 
 // Undoing a circuit of the stage in hand costs nothing, so it is held down no longer than a spare port is. A

@@ -15,13 +15,16 @@ class Auction {
   // The arguments outlive this.
   Auction(Board& board, Ledger& ledger, Staging& staging);
 
-  // Each does one step, and returns false if there was none to do.
-  bool serve_next(Effort& effort);
-  bool trade_next(Effort& effort);
-
-  [[nodiscard]] bool serving() const {
-    return !queue_.empty() || !board_.findings().waiting.empty() || !board_.findings().to_wake.empty();
+  // Each of these does one step, if the test before it holds. Offers put waiting pairs in order, for serving.
+  [[nodiscard]] bool has_offers(Time now) const {
+    return timers_.next() <= now || !board_.findings().waiting.empty() || !board_.findings().to_wake.empty();
   }
+  void take_offers(Effort& effort);
+  [[nodiscard]] bool has_needs() const { return !queue_.empty(); }
+  void serve_next(Effort& effort);
+  [[nodiscard]] bool has_trades() const { return !roomy_.empty(); }
+  void trade_next(Effort& effort);
+
   // Needs over the threshold, since the last call.
   std::int64_t take_heavy_met() { return std::exchange(heavy_met_, 0); }
   [[nodiscard]] Time next_timer() const { return timers_.next(); }
