@@ -45,6 +45,10 @@ Result<> AtomicFile::drain() {
 Result<> AtomicFile::commit() {
   // fdatasync() may leave out the owner and mode.
   if (TEMP_FAILURE_RETRY(fsync(file_.get())) != 0) return system_failure("sync", path_.native());
+  return commit_unsynced();
+}
+
+Result<> AtomicFile::commit_unsynced() {
   if (rename(draft_.c_str(), path_.c_str()) != 0) return system_failure("replace", path_.native());
   draft_.clear();
   return {};

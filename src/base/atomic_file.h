@@ -28,6 +28,8 @@ class AtomicFile {
   Result<> drain();
   // The new name is durable once its folder is synced.
   Result<> commit();
+  // Readers find the old contents or the new, but a power loss may leave neither.
+  Result<> commit_unsynced();
 
  private:
   std::filesystem::path path_;

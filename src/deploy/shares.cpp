@@ -1,12 +1,12 @@
 #include "deploy/shares.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <map>
 #include <set>
 
+#include "base/atomic_file.h"
 #include "drivers/gnmi/devices_file.h"
 #include "drivers/tors_file.h"
 #include "runtime/cluster/credentials.h"
@@ -47,12 +47,9 @@ void add_credentials_of(const Cluster& cluster, NodeId node, FileNames& names) {
 // Nothing is synced: a share can be written again, and a thousand of them have some 7,000 files.
 Result<> copy_into_share(const fs::path& from, const fs::path& to, mode_t mode) {
   const std::string bytes = HELIO_TRY(read_whole_file(from));
-  const fs::path unfinished = to.string() + ".new";
-  unlink(unfinished.c_str());
-  const Descriptor file = HELIO_TRY(open_file(unfinished, O_WRONLY | O_CREAT | O_EXCL, mode));
-  HELIO_TRY(write_at(file, to, 0, bytes));
-  if (rename(unfinished.c_str(), to.c_str()) != 0) return system_failure("write", to.string());
-  return {};
+  const std::unique_ptr<AtomicFile> file = HELIO_TRY(AtomicFile::create(to, kUnfinishedSuffix, mode));
+  HELIO_TRY(file->append(bytes));
+  return file->commit_unsynced();
 }
 
 Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileNames& names) {

@@ -1,7 +1,7 @@
 // What a node does with peers and frames that it should not trust.
 #include "live/live_fixture.h"
 #include "runtime/cluster/credentials.h"
-#include "runtime/net/doorway.h"
+#include "runtime/net/acceptor.h"
 #include "runtime/net/permissions.h"
 
 namespace heliostat {
@@ -102,14 +102,14 @@ TEST_F(RefusalTest, PlainText) {
 
 TEST_F(RefusalTest, IdleStrangersAreLimitedAndKeepNobodyOut) {
   std::vector<Descriptor> idle;
-  while (idle.size() < Doorway::kMostWaiting + 20) {
+  while (idle.size() < Acceptor::kMostWaiting + 20) {
     idle.push_back(open_socket());
     spine_.step();
   }
   ASSERT_TRUE(refused(Refusal::kHandshake, 20));
-  EXPECT_LE(spine_.counters().connections, Doorway::kMostWaiting);
+  EXPECT_LE(spine_.counters().connections, Acceptor::kMostWaiting);
   connect(start(kHost), spine_);
-  spine_.transport->flush(clock_now() + Doorway::kHandshakePatience);
+  spine_.transport->flush(clock_now() + Acceptor::kHandshakePatience);
   EXPECT_EQ(spine_.counters().connections, 1);
 }
 

@@ -1,8 +1,8 @@
 #include "experiment/sim/capacity.h"
 
 #include <atomic>
-#include <future>
 
+#include "base/thread_pool.h"
 #include "experiment/sim/thread_count.h"
 #include "formats/scaling.h"
 
@@ -134,25 +134,19 @@ TraceLoad TraceLoad::of(const Trace& trace) {
 Result<std::vector<Trials>> CapacitySearch::run(std::span<const CapacityCandidate> candidates) const {
   const std::size_t cores =
       rehearsal.threads == 0 ? usable_cores() : std::min(rehearsal.threads, usable_cores());
-  const std::size_t worker_count = std::min(cores, candidates.size());
-  std::vector<Trials> found(candidates.size());
-  std::atomic<std::size_t> next = 0;
-  std::atomic<std::size_t> working = worker_count;  // One that ends leaves its cores to the others.
+  const std::size_t threads = std::clamp<std::size_t>(candidates.size(), 1, cores);
+  std::vector<Result<Trials>> outcomes(candidates.size());
+  std::atomic<std::size_t> unfinished = candidates.size();  // The last ones get the others' cores.
   std::atomic<bool> given_up = false;
-
-  const auto work = [&]() -> Result<> {
-    for (std::size_t i = next++; i < candidates.size(); i = next++) {
-      Result<Trials> trials =
-          CandidateSearch(*this, candidates[i], [&] { return given_up ? 0 : cores / working; }).run();
-      if (!trials) given_up = true;
-      found[i] = HELIO_TRY(std::move(trials));
-    }
-    --working;
-    return {};
-  };
-  std::vector<std::future<Result<>>> workers(worker_count);
-  for (auto& worker : workers) worker = std::async(std::launch::async, work);
-  for (auto& worker : workers) HELIO_TRY(worker.get());
+  const auto cores_each = [&] { return given_up ? 0 : cores / std::min(threads, unfinished.load()); };
+  ThreadPool(threads, 0ns).run(candidates.size(), [&](std::size_t index) {
+    outcomes[index] = CandidateSearch(*this, candidates[index], cores_each).run();
+    if (!outcomes[index]) given_up = true;
+    --unfinished;
+  });
+  std::vector<Trials> found;
+  found.reserve(outcomes.size());
+  for (Result<Trials>& trials : outcomes) found.push_back(HELIO_TRY(std::move(trials)));
   return found;
 }
 

@@ -1,4 +1,4 @@
-// An operator's errands on a running cluster, for the command line and the HTTP API alike.
+// An operator's requests to a running cluster, for the command line and the HTTP API alike.
 #pragma once
 
 #include <stop_token>

@@ -28,11 +28,11 @@ Mesh::Mesh(EventLoop& loop, const Cluster& cluster, NodeId self, const TlsContex
       self_(self),
       tls_(tls),
       listener_(listener),
-      doorway_(loop, tls, counters_, [this](auto& connection) { return admit(connection); }) {}
+      acceptor_(loop, tls, counters_, [this](auto& connection) { return admit(connection); }) {}
 
 Result<> Mesh::listen(const Address& address) {
-  HELIO_TRY(doorway_.listen(address));
-  if (cluster_.local_sockets) doorway_.listen_locally();
+  HELIO_TRY(acceptor_.listen(address));
+  if (cluster_.local_sockets) acceptor_.listen_locally();
   return {};
 }
 
@@ -105,7 +105,7 @@ void Mesh::list(Peer& peer) {
 }
 
 Time Mesh::flush(Time now) {
-  Time next = doorway_.end_turn(now);
+  Time next = acceptor_.end_turn(now);
   const std::uint64_t frames_before = counters_.frames_out;
   settling_.clear();
   settling_.swap(unsettled_);
@@ -180,7 +180,7 @@ void Mesh::dial(Peer& peer, bool may_move_to_local) {
     if (!socket || !may_move_to_local || !is_within_machine(*socket)) return open(peer, std::move(socket));
     peer.query = std::make_unique<LocalQuery>(loop_, *std::move(socket),
                                               std::bind_front(&Mesh::open, this, std::ref(peer)));
-    peer.deadline = clock_now() + Doorway::kHandshakePatience;
+    peer.deadline = clock_now() + Acceptor::kHandshakePatience;
     list(peer);
   };
   loop_.connect(cluster_.find(peer.id)->address, kConnectPatience, on_done);
@@ -223,7 +223,7 @@ void Mesh::attach(Peer& peer, std::unique_ptr<Connection> connection) {
   if (const auto wait = resend_floor(cluster_.site->fabric, self_.role, peer.id.role, small_packets))
     peer.connection->resend_after(*wait);
   if (self_.role == Role::kClient || peer.id.role == Role::kClient) probe_seldom(peer.connection->socket());
-  peer.deadline = clock_now() + Doorway::kHandshakePatience;
+  peer.deadline = clock_now() + Acceptor::kHandshakePatience;
   list(peer);
   on_ready();  // The dialler speaks first, and frames may have come in with the end of the handshake.
 }

@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstring>
 
-#include "runtime/net/doorway.h"
+#include "runtime/net/acceptor.h"
 #include "runtime/net/link_rules.h"
 #include "runtime/net/local_socket.h"
 #include "runtime/net/queue_gauge.h"
@@ -108,7 +108,7 @@ class Mesh {
   const TlsContext& tls_;
   Listener& listener_;
   NetCounters counters_;
-  Doorway doorway_;
+  Acceptor acceptor_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<Peer>> peers_;
   std::vector<Peer*> unsettled_;  // Those that flush() has to look at.
   std::vector<Peer*> settling_;

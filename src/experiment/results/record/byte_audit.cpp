@@ -15,8 +15,8 @@ class ByteAccounts::Auditor {
     for (const auto& [process, account] : books_.accounts_) enter_process(process, account);
     for (const auto& [ends, link] : books_.links()) enter_link(ends.first, ends.second, link);
     for (const HostId host : id_range<HostId>(0, feeders_.size())) enter_feeder(host, feeders_[host.value]);
-    for (auto& [process, estate] : estates_) cover_deficit(process, estate);
-    for (const auto& [process, estate] : estates_) charge(process, estate);
+    for (auto& [process, balance] : balances_) cover_deficit(process, balance);
+    for (const auto& [process, balance] : balances_) charge(process, balance);
     for (const HostId host : id_range<HostId>(0, feeders_.size()))
       audit_.refused += std::max(unacknowledged_room_[host], Bytes());
 
@@ -32,7 +32,7 @@ class ByteAccounts::Auditor {
   static constexpr Bytes kUnlimited{std::numeric_limits<std::int64_t>::max()};
 
   // What is known of a process that is no longer running.
-  struct Estate {
+  struct Balance {
     Bytes remainder;        // In, less out.
     Bytes accepted_unseen;  // After its last snapshot.
     Bytes on_links;  // Sent to or by it in good time, and not seen to arrive by the snapshots of both ends.
@@ -65,7 +65,7 @@ class ByteAccounts::Auditor {
     }
     ByteTotals own;
     own.add_growth(account.first.ledger, account.last.ledger);
-    estates_[process].remainder +=
+    balances_[process].remainder +=
         account.first.held + own.accepted - own.all_delivered() - own.all_dropped();
   }
 
@@ -85,10 +85,10 @@ class ByteAccounts::Auditor {
                                         : std::max(link.sent_in_run, link.received_in_run);
     if (crossed < link.received_in_run)
       object("{} received more than {} sent", to.node.name(), from.node.name());
-    if (!running(from)) estates_[from].remainder -= crossed;
-    if (!running(to)) estates_[to].remainder += crossed;
+    if (!running(from)) balances_[from].remainder -= crossed;
+    if (!running(to)) balances_[to].remainder += crossed;
     const Bytes unseen = link.sent_in_run - link.received_in_run - books_.sent_late(from, to, link);
-    estates_[running(to) ? from : to].on_links += std::max(unseen, Bytes());
+    balances_[running(to) ? from : to].on_links += std::max(unseen, Bytes());
   }
 
   // A host may have accepted more than its feeder knows of, but only bytes that the feeder counts as refused.
@@ -108,60 +108,60 @@ class ByteAccounts::Auditor {
       } else if (running(process)) {
         object("{} acknowledged {} bytes that are not in its ledger", process.node.name(), -bytes.value);
       } else {
-        accept_unseen(estates_[process], Bytes() - bytes);
+        accept_unseen(balances_[process], Bytes() - bytes);
       }
     }
     if (room < Bytes())
       object("{} counts {} bytes that were never offered to it", node_of(host).name(), -room.value);
   }
 
-  void accept_unseen(Estate& estate, Bytes bytes) {
-    estate.remainder += bytes;
-    estate.accepted_unseen += bytes;
+  void accept_unseen(Balance& balance, Bytes bytes) {
+    balance.remainder += bytes;
+    balance.accepted_unseen += bytes;
     audit_.totals.accepted += bytes;
   }
 
   // More came out of a dead process than is known to have gone in. Either another dead process sent it the
   // bytes after both were last polled, or a host accepted them and died before its acknowledgement got out.
-  void cover_deficit(ProcessId process, Estate& estate) {
+  void cover_deficit(ProcessId process, Balance& balance) {
     const auto share_of = [&](Bytes available) {
-      return std::max(Bytes(), std::min(available, Bytes() - estate.remainder));
+      return std::max(Bytes(), std::min(available, Bytes() - balance.remainder));
     };
     const bool fed_by_the_dead = std::ranges::any_of(
-        estates_ | std::views::keys, [&](ProcessId other) { return other.node.role != process.node.role; });
-    for (auto& [other_process, other] : estates_) {
+        balances_ | std::views::keys, [&](ProcessId other) { return other.node.role != process.node.role; });
+    for (auto& [other_process, other] : balances_) {
       if (!fed_by_the_dead) break;
       const Bytes moved = share_of(other.remainder);
       other.remainder -= moved;
-      estate.remainder += moved;
+      balance.remainder += moved;
     }
-    for (auto& [other_process, other] : estates_) {
+    for (auto& [other_process, other] : balances_) {
       if (other_process.node.role != Role::kTor || (other_process != process && !fed_by_the_dead)) continue;
       Bytes& room = unacknowledged_room_[HostId(other_process.node.index)];
       const Bytes unacknowledged = share_of(room);
       room -= unacknowledged;
-      accept_unseen(estate, unacknowledged);
+      accept_unseen(balance, unacknowledged);
     }
   }
 
-  void charge(ProcessId process, const Estate& estate) {
+  void charge(ProcessId process, const Balance& balance) {
     const std::string name = process.node.name();
-    if (estate.remainder < Bytes())
-      object("{} gave out {} bytes that it never took in", name, -estate.remainder.value);
-    if (estate.remainder <= Bytes()) return;
-    const Bytes bound = most_lost(process, estate) + estate.accepted_unseen;
-    if (estate.remainder > bound) {
-      object("{} bytes vanished with {}, which could have had only {}", estate.remainder.value, name,
+    if (balance.remainder < Bytes())
+      object("{} gave out {} bytes that it never took in", name, -balance.remainder.value);
+    if (balance.remainder <= Bytes()) return;
+    const Bytes bound = most_lost(process, balance) + balance.accepted_unseen;
+    if (balance.remainder > bound) {
+      object("{} bytes vanished with {}, which could have had only {}", balance.remainder.value, name,
              bound.value);
     }
     const bool is_host = process.node.role == Role::kTor;
-    audit_.totals.dropped[is_host ? DropCause::kTorDown : DropCause::kSwitchDown] += estate.remainder;
-    audit_.losses.push_back({process, estate.remainder, bound});
+    audit_.totals.dropped[is_host ? DropCause::kTorDown : DropCause::kSwitchDown] += balance.remainder;
+    audit_.losses.push_back({process, balance.remainder, bound});
   }
 
   // What it last held, and what was on its links until every peer must have given up on it. That cannot be
   // more than all its ports could take.
-  [[nodiscard]] Bytes most_lost(ProcessId process, const Estate& estate) const {
+  [[nodiscard]] Bytes most_lost(ProcessId process, const Balance& balance) const {
     const Fabric& fabric = books_.site_.fabric;
     const std::size_t ports =
         process.node.role == Role::kTor
@@ -171,14 +171,14 @@ class ByteAccounts::Auditor {
     const Duration window =
         account.unobserved.value_or(0s) + fabric.control.lease + fabric.control.quiet_after;
     return account.last.held +
-           std::min(estate.on_links, fabric.link * static_cast<std::int64_t>(ports) * window);
+           std::min(balance.on_links, fabric.link * static_cast<std::int64_t>(ports) * window);
   }
 
   const ByteAccounts& books_;
   const std::set<NodeId>& gone_;
   std::span<const FeederTotals> feeders_;
   IdVector<HostId, Bytes> unacknowledged_room_;
-  std::map<ProcessId, Estate> estates_;
+  std::map<ProcessId, Balance> balances_;
   ByteAudit audit_;
 };
 

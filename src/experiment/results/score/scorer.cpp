@@ -1,8 +1,6 @@
 #include "experiment/results/score/scorer.h"
 
-#include <atomic>
-#include <future>
-
+#include "base/thread_pool.h"
 #include "experiment/results/score/port_check.h"
 #include "experiment/results/score/sweep.h"
 #include "fabric/layout.h"
@@ -19,7 +17,7 @@ class Scorer {
  public:
   Scorer(const Fabric& fabric, const Trace& trace, const ScoreOptions& options, const SeeRows& see)
       : shards_(Layout::for_one_machine(fabric.tors)),
-        threads_(std::min(options.threads, shards_.hosts + kWholeBatchJobs)),
+        threads_(std::min(options.threads, shards_.hosts + kWholeBatchJobs), 0ns),
         dark_us_(whole_us(fabric.demand_aware.shortest_dark())),
         see_(see),
         ports_(fabric, options.skew),
@@ -44,15 +42,7 @@ class Scorer {
   static constexpr std::size_t kWholeBatchJobs = 2;
 
   void share_batch(bool is_last) {
-    std::atomic<std::size_t> taken = 0;
-    const auto work = [&] {
-      for (std::size_t job = taken++; job < kWholeBatchJobs + sweeps_.size(); job = taken++)
-        do_job(job, is_last);
-    };
-    std::vector<std::future<void>> others;
-    while (others.size() + 1 < threads_) others.push_back(std::async(std::launch::async, work));
-    work();
-    for (std::future<void>& other : others) other.get();
+    threads_.run(kWholeBatchJobs + sweeps_.size(), [&](std::size_t job) { do_job(job, is_last); });
     batch_.clear();
   }
 
@@ -117,7 +107,7 @@ class Scorer {
   }
 
   Layout shards_;
-  std::size_t threads_;
+  ThreadPool threads_;
   std::int64_t dark_us_;
   const SeeRows& see_;
   PortCheck ports_;

@@ -8,7 +8,7 @@ namespace heliostat {
 
 // Where accepted connections wait until they have proved who they are. Few may wait, and they get
 // little of the loop's time.
-class Doorway {
+class Acceptor {
  public:
   static constexpr std::size_t kMostWaiting = 256;
   // Long, because starting over would add work for a peer that is slow from having too much.
@@ -19,7 +19,7 @@ class Doorway {
   // Takes over a connection whose handshake is done, unless it returns an error.
   using Admit = std::function<Result<>(std::unique_ptr<Connection>&)>;
 
-  Doorway(EventLoop& loop, const TlsContext& tls, NetCounters& counters, Admit admit);
+  Acceptor(EventLoop& loop, const TlsContext& tls, NetCounters& counters, Admit admit);
 
   Result<> listen(const Address& address);
   // Also takes connections on a Unix socket, as local_socket.h describes.

@@ -1,4 +1,4 @@
-#include "runtime/net/doorway.h"
+#include "runtime/net/acceptor.h"
 
 #include "runtime/net/local_socket.h"
 #include "runtime/system/clock.h"
@@ -6,20 +6,20 @@
 
 namespace heliostat {
 
-Doorway::Doorway(EventLoop& loop, const TlsContext& tls, NetCounters& counters, Admit admit)
+Acceptor::Acceptor(EventLoop& loop, const TlsContext& tls, NetCounters& counters, Admit admit)
     : loop_(loop), tls_(tls), counters_(counters), admit_(std::move(admit)) {}
 
-Result<> Doorway::listen(const Address& address) {
+Result<> Acceptor::listen(const Address& address) {
   return loop_.listen(address, [this](Descriptor socket) { accept(std::move(socket)); });
 }
 
-void Doorway::listen_locally() {
+void Acceptor::listen_locally() {
   const std::string name = random_local_name();
   if (loop_.listen_locally(name, [this](Descriptor socket) { accept(std::move(socket)); }))
     local_name_ = name;
 }
 
-void Doorway::accept(Descriptor socket) {
+void Acceptor::accept(Descriptor socket) {
   // The oldest goes, not the newest, so that idle connections cannot keep real peers out.
   if (waiting_.size() >= share_of_descriptors(8, kMostWaiting)) refuse(waiting_.begin());
   const auto stranger = waiting_.insert(waiting_.end(), {nullptr, clock_now() + kHandshakePatience});
@@ -27,7 +27,7 @@ void Doorway::accept(Descriptor socket) {
   stranger->connection->on_ready([this, stranger] { stranger->shaking ? serve(stranger) : greet(stranger); });
 }
 
-void Doorway::greet(Place stranger) {
+void Acceptor::greet(Place stranger) {
   const int socket = stranger->connection->socket();
   switch (peek_opening(socket)) {
     case Opening::kNothingYet:
@@ -43,7 +43,7 @@ void Doorway::greet(Place stranger) {
   }
 }
 
-void Doorway::serve(Place stranger) {
+void Acceptor::serve(Place stranger) {
   if (steps_left_ == 0) return;  // Its input stays, so the loop calls again.
   --steps_left_;
   if (!stranger->connection->exchange()) return refuse(stranger);
@@ -52,12 +52,12 @@ void Doorway::serve(Place stranger) {
   waiting_.erase(stranger);
 }
 
-void Doorway::refuse(Place stranger) {
+void Acceptor::refuse(Place stranger) {
   ++counters_.refused[Refusal::kHandshake];
   waiting_.erase(stranger);
 }
 
-Time Doorway::end_turn(Time now) {
+Time Acceptor::end_turn(Time now) {
   steps_left_ = kStepsPerTurn;
   while (!waiting_.empty() && waiting_.front().deadline <= now) refuse(waiting_.begin());
   return waiting_.empty() ? kNever : waiting_.front().deadline;
