@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 #include <xxhash.h>
 
 #include "base/codec.h"
+#include "base/units.h"
 
 namespace heliostat {
 namespace {
@@ -43,10 +45,20 @@ Result<> make_folder_in_memory(const fs::path& folder) {
   return {};
 }
 
+// A replica in a container may share this folder, and keep its data where this process cannot see it.
+bool may_be_in_use(const fs::path& path) {
+  constexpr Duration kTimeToRestart = 1h;
+  std::error_code ignored;
+  const Result<Descriptor> file = open_file(path, O_RDONLY | O_NONBLOCK);
+  return !file || flock(file->get(), LOCK_EX | LOCK_NB) != 0 ||
+         fs::last_write_time(path, ignored) > fs::file_time_type::clock::now() - kTimeToRestart;
+}
+
 // A lost memo costs no safety.
 void delete_orphans(const fs::path& folder, const fs::path& own) {
   std::error_code ignored;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder, ignored)) {
+    if (may_be_in_use(entry.path())) continue;
     const std::optional<MemoRecord> record = read_memo_record(entry.path());
     if (entry.path() != own && record && access(record->data_folder.c_str(), F_OK) != 0 && errno == ENOENT)
       unlink(entry.path().c_str());
@@ -71,6 +83,7 @@ Result<MemoFile> MemoFile::open(const fs::path& folder, std::string_view identit
   // The first write takes the page, so later ones need no room.
   const auto start = [&]() -> Result<> {
     made.file_ = HELIO_TRY(open_file(made.path_, O_WRONLY | O_CREAT));
+    flock(made.file_.get(), LOCK_SH);
     return made.write(made.found_);
   };
   if (const Result<> written = start(); !written) {

@@ -35,10 +35,18 @@ TEST_F(MemoFiles, TheNextProcessFindsTheLastOneWrittenForItsReplica) {
   EXPECT_EQ(found("b"), "");
 }
 
-TEST_F(MemoFiles, OneWhoseDataIsGoneIsDeletedByAnotherReplica) {
-  must(must(MemoFile::open(folder_, "a", scratch_ / "gone")).write("memo"));
-  EXPECT_EQ(found("b"), "");
-  EXPECT_EQ(found("a"), "");
+TEST_F(MemoFiles, OneWhoseDataIsNotFoundIsDeletedOnlyLongAfterItsReplicaStopped) {
+  std::optional<MemoFile> running = must(MemoFile::open(folder_, "a", scratch_ / "out of sight"));
+  const fs::path path = fs::directory_iterator(folder_)->path();
+  const auto survives_at_age = [&](std::chrono::minutes age) {
+    fs::last_write_time(path, fs::file_time_type::clock::now() - age);
+    found("b");
+    return exists(path);
+  };
+  EXPECT_TRUE(survives_at_age(std::chrono::hours(2)));
+  running.reset();
+  EXPECT_TRUE(survives_at_age(std::chrono::minutes(1)));
+  EXPECT_FALSE(survives_at_age(std::chrono::hours(2)));
 }
 
 TEST_F(MemoFiles, OneFromAnotherBootOfTheMachineIsIgnored) {
