@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "cli/operator_command.h"
 #include "deploy/spare_marks.h"
 
@@ -17,6 +19,19 @@ void warn_of_their_return(const Cluster& cluster, const std::vector<ReplicaId>& 
   }
 }
 
+Result<OperatorReply> ask_every_replica(const Cluster& cluster, const ForceResume& request) {
+  Survey survey;
+  for (const NodeId replica : replicas_of(cluster)) survey.ask(replica, OperatorRequest{.body = request});
+  HELIO_TRY(conduct(cluster, survey));
+
+  OperatorReply outcome{.outcome = Outcome::kRefused, .text = "no controller replica answers"};
+  for (const NodeId replica : replicas_of(cluster)) {
+    const auto* reply = survey.answer<OperatorReply>(replica);
+    if (reply != nullptr && outcome.outcome != Outcome::kDone) outcome = *reply;
+  }
+  return outcome;
+}
+
 class ReplicaForceResume final : public OperatorCommand {
  public:
   Usage usage() override {
@@ -34,14 +49,14 @@ class ReplicaForceResume final : public OperatorCommand {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     ForceResume request;
     for (const std::int64_t number : gone_) request.gone.push_back(HELIO_TRY(replica_id(cluster, number)));
-    Survey survey;
-    for (const NodeId replica : replicas_of(cluster)) survey.ask(replica, OperatorRequest{.body = request});
-    HELIO_TRY(conduct(cluster, survey));
-
-    OperatorReply outcome{.outcome = Outcome::kRefused, .text = "no controller replica answers"};
-    for (const NodeId replica : replicas_of(cluster)) {
-      const auto* reply = survey.answer<OperatorReply>(replica);
-      if (reply != nullptr && outcome.outcome != Outcome::kDone) outcome = *reply;
+    // A replica that has just died counts as heard for a few election timeouts.
+    const Duration patience =
+        std::min<Duration>(1s + 8 * cluster.site->fabric.consensus.election_timeout, 10s);
+    const Time deadline = clock_now() + patience;
+    OperatorReply outcome = HELIO_TRY(ask_every_replica(cluster, request));
+    while (outcome.outcome != Outcome::kDone && !request.gone.empty() && clock_now() < deadline) {
+      std::this_thread::sleep_for(100ms);
+      outcome = HELIO_TRY(ask_every_replica(cluster, request));
     }
     HELIO_TRY(present(
         outcome, "The remaining replicas may now elect a leader; `heliostat status` shows when they have."));

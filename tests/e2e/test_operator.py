@@ -224,6 +224,13 @@ def test_a_replica_left_alone_resumes_from_a_backup_only_when_told_to(heliostat,
     assert set(states(rig.status_when(lambda status: status["leader"] == 0))) == {0}
 
 
+def test_a_resume_can_be_forced_the_moment_that_the_others_have_died(heliostat, rig):
+    rig.healthy()
+    rig.kill("controller:1", "controller:2")
+    heliostat("replica", "force-resume", 1, 2)
+    assert rig.status_when(lambda status: status["accepting_schedules"])["generation"] == 1
+
+
 def test_a_command_that_changed_no_member_changes_no_mark(heliostat, rig):
     rig.kill("controller:1", "controller:2")
     rig.status_when(lambda status: "force-resume 1 2" in status["refusal"])
