@@ -40,9 +40,10 @@ It refuses writes while most switches are down, when few could take effect anywa
 down. Two generations need only share a switch, so generation 0 asks for half, and later ones for more (`HALF_AFTER_FORCING`).
 Stages need no round: a switch refuses them itself.
 
-Reads had none at first, and a history check caught forced-out replicas showing their forked log for 4 s, while they refused writes. `schedule show` now
-takes the same round. It is refused only if the round fails and a switch holds a later generation, since the log is most wanted when switches are down.
-So forced-out replicas that reach no switch can still show an old log.
+Reads, repeats and changes of members had none at first. History checks then caught forced-out replicas that refused new writes, but showed their forked log, and
+answered a repeated pin from it with `committed`. Every request now takes the round. Those three kinds fail only if it does and a switch holds a later generation,
+since they are most wanted when switches are down. So forced-out replicas that reach no switch can still answer them. Stepping down at a switch's word was
+not taken: one faulty switch could then stop the cluster.
 
 The first deadline, 500 ms, was also when the client asked again, so the answer was `unknown` and not `refused`. It is 400.
 

@@ -69,6 +69,7 @@ def test_a_majority_that_a_forced_resume_gave_up_does_not_resume_by_itself(helio
 
 def test_a_majority_that_was_forced_out_takes_no_write_whatever_its_cluster_file_says(heliostat, rig):
     rig.healthy()
+    heliostat("schedule", "pause", "--request-id", 5)
     unedited = (rig.folder / "cluster.toml").read_text()
     rig.kill(*CONTROLLERS[1:])
     rig.status_when(lambda status: "force-resume 1 2" in status["refusal"])
@@ -83,6 +84,8 @@ def test_a_majority_that_was_forced_out_takes_no_write_whatever_its_cluster_file
     rig.status_when(lambda status: "A resume was forced without these replicas" in status["refusal"])
     assert "refused" in heliostat("schedule", "pin", 7, 2, 3, status=1).stderr
     assert rig.json("schedule", "show", status=1)["epoch"] is None  # Their log lacks the pin.
+    assert rig.json("schedule", "pause", "--request-id", 5, "--timeout", 1, status=1)["outcome"] != "done"
+    assert "A resume was forced" in heliostat("replica", "remove", 2, status=1).stderr
 
     rig.signal("controller:0", signal.SIGCONT)
     rig.status_when(lambda status: status["accepting_schedules"] and status["leader"] == 0)

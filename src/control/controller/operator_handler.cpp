@@ -107,14 +107,15 @@ std::map<SpineId, OperatorHandler::Awaited> OperatorHandler::spines_changed(
 std::optional<OperatorReply> OperatorHandler::progress(Time now, Case& open, Outbox& out) {
   if (const auto* part = std::get_if<SchedulePart>(&open.request.body)) return log_part(now, open, *part);
   if (open.phase == Phase::kConfirming) {
-    const bool writes = steers_circuits(open.request) && !is_committed(open.request);
-    const bool reads = std::holds_alternative<ShowWiring>(open.request.body);
-    if ((writes || reads) && !open.round) open.round = quorum_.start_round(now);
-    const std::optional<Result<>> accepted = writes || reads ? quorum_.outcome(now, *open.round) : Result<>();
+    if (!open.round) open.round = quorum_.start_round(now);
+    const std::optional<Result<>> accepted = quorum_.outcome(now, *open.round);
     if (!raft_.confirmed(open.ticket) || !switches_.checked(now) || !accepted) return std::nullopt;
-    // Operators need to read the log while switches are down, so silence alone refuses only a write.
-    if (!*accepted && (writes || quorum_.outranked_by() != Token()))
-      return OperatorReply{.outcome = Outcome::kRefused, .text = accepted->error().message};
+    // The log can be read, and the cluster mended, while the switches are merely silent.
+    const bool repeat = is_committed(open.request);
+    if (!*accepted && ((steers_circuits(open.request) && !repeat) || quorum_.outranked_by() != Token())) {
+      return OperatorReply{.outcome = repeat ? Outcome::kUnknown : Outcome::kRefused,
+                           .text = accepted->error().message};
+    }
     if (auto reply = begin(now, open)) return reply;
     open.phase = Phase::kCommitting;
   }

@@ -1,4 +1,4 @@
-// Keeps a leader that a forced resume has replaced from taking operators' writes, or showing them its log.
+// Keeps a leader that a forced resume has replaced from serving operators.
 #pragma once
 
 #include <map>
