@@ -69,3 +69,30 @@ them would save half a minute of the whole.
 
 Checking only what one has touched missed a whole class of errors. Two types with one name in different folders met in
 the unit of `src/cli`, and Asio's fences broke only the thread sanitizer's build. The ordinary build shows neither.
+
+## From 29.5 minutes toward 15
+
+In 0.5.0 the lanes took about 11 minutes, and the live tests about 15 more, one after another.
+
+| Option | Evidence | Outcome |
+|---|---|---|
+| Live tests side by side, each with 8 cores and a network namespace | All of them, with the unit tests and the thread sanitizer's live part, took 4:20 and passed, while other work kept the machine at a load of 45 to 60 | Chosen: `scripts/apart` |
+| The same without namespaces, as pytest-xdist would | Not tried. A killed node's port is free until it restarts, and another cluster could take it | Rejected |
+| Fewer cores each, and more at once | On 2 cores of that loaded machine, two of 40 files failed. `test_history.py` alone takes 2:40, so five at once would save under a minute | Rejected |
+| Live tests beside the compilers | Not tried. Cores can be kept apart, but not the disk, and a slow sync causes an election | Rejected |
+| Their folders in memory | Not tried. A sync would then test nothing | Rejected |
+| A precompiled header of the standard library, fmt, Boost's containers, cereal and nlohmann-json | 12 sources took 55.5 s with it and 65.9 s without. That is about 15 s of 32 cores for the ordinary build, and it would hide missing includes | Rejected |
+| Unequal lanes | See below. Not timed by itself | Chosen |
+
+The objection to live tests side by side had been that their timing assumes no rivals. Cores of their own meet it, and
+every test has to pass on 2 cores anyway.
+
+The first trial of the precompiled header came out a third slower. g++ had refused it, for a macro that differed, and had parsed
+all of its headers for each source. Only `-Winvalid-pch` says so.
+
+Each lane had a quarter of the cores. So the ordinary build, of about 3,000 processor seconds, took six minutes on eight of them, and four
+more steps followed it while other lanes' cores could stand idle. It now gets every core. The sanitizers' builds and lint get a third
+each as well, at a lower priority, so they fill whatever it leaves. Tests keep the normal priority. No single unit is the limit: under
+the thread sanitizer the program's longest, `src/cli`, takes 59 s.
+
+A fresh clone builds on a minimal Debian 12 root in 1,900 processor seconds, which is 16 minutes of 2 cores.
