@@ -78,7 +78,7 @@ In 0.5.0 the lanes took about 11 minutes, and the live tests about 15 more, one 
 |---|---|---|
 | Live tests side by side, each with 8 cores and a network namespace | All of them, with the unit tests and the thread sanitizer's live part, took 4:20 and passed, while other work kept the machine at a load of 45 to 60 | Chosen: `scripts/apart` |
 | The same without namespaces, as pytest-xdist would | Not tried. A killed node's port is free until it restarts, and another cluster could take it | Rejected |
-| Fewer cores each, and more at once | On 2 cores of that loaded machine, two of 40 files failed. `test_history.py` alone takes 2:40, so five at once would save under a minute | Rejected |
+| Fewer cores each, and more at once | `test_history.py` alone takes 2:40, so five at once would save under a minute | Rejected |
 | Live tests beside the compilers | Not tried. Cores can be kept apart, but not the disk, and a slow sync causes an election | Rejected |
 | Their folders in memory | Not tried. A sync would then test nothing | Rejected |
 | A precompiled header of the standard library, fmt, Boost's containers, cereal and nlohmann-json | 12 sources took 55.5 s with it and 65.9 s without. That is about 15 s of 32 cores for the ordinary build, and it would hide missing includes | Rejected |
@@ -94,5 +94,9 @@ Each lane had a quarter of the cores. So the ordinary build, of about 3,000 proc
 more steps followed it while other lanes' cores could stand idle. It now gets every core. The sanitizers' builds and lint get a third
 each as well, at a lower priority, so they fill whatever it leaves. Tests keep the normal priority. No single unit is the limit: under
 the thread sanitizer the program's longest, `src/cli`, takes 59 s.
+
+On 2 cores of that loaded machine, the unit tests and 38 of 40 end-to-end files passed. Both failures led to bugs in the product.
+`force-resume` refused a replica that had only just died. And a replica that could not see another's data folder deleted that one's
+note in `/dev/shm`. A demo in a chroot that shared `/dev` with the tests most likely did so.
 
 A fresh clone builds on a minimal Debian 12 root in 1,900 processor seconds, which is 16 minutes of 2 cores.
