@@ -1,13 +1,8 @@
 """Records a real cluster under faults, checks the record, and shows that each check can fail."""
 
-import json
-import subprocess
-import sys
-from pathlib import Path
-
 import pytest
+from history_support import EXTRA_CHECKS, judge, judge_forged, record, update, violations
 
-ROOT = Path(__file__).resolve().parents[2]
 EPISODES = (
     "leader_mid_rollout majority paused_leader lost_disks_behind_cut_off_leader "
     "spine host restart_all_replicas replace_replica full_disk majority_returns power_cut"
@@ -15,62 +10,15 @@ EPISODES = (
 CIRCUIT_BYTES = 'delivered_bytes_total{path="circuit"}'
 
 
-def tool(*words):
-    command = [sys.executable, "-m", "tests.history", *map(str, words)]
-    return subprocess.run(command, cwd=ROOT, capture_output=True, text=True, timeout=900)
-
-
-def judge(path, *options):
-    done = tool("check", path, "--json", *options)
-    assert done.stdout, done.stderr
-    verdicts = json.loads(done.stdout)
-    assert done.returncode == any(verdict["violations"] for verdict in verdicts.values())
-    return verdicts
-
-
 @pytest.fixture(scope="module")
 def recorded(binary, tmp_path_factory):
-    out = tmp_path_factory.mktemp("history") / "out"
-    done = tool("record", "--binary", binary, "--out", out, "--round-seconds", 25, "--episodes", *EPISODES)
-    assert done.returncode == 0, done.stderr
-    return out / "history.jsonl"
+    return record(binary, tmp_path_factory.mktemp("history") / "out", "--round-seconds", 25, "--episodes", *EPISODES)
 
 
 def test_a_cluster_under_faults_keeps_every_promise(recorded):
     verdicts = judge(recorded, "--untimed")
-    assert {name: verdict["violations"][:3] for name, verdict in verdicts.items() if verdict["violations"]} == {}
-    assert [name for name, verdict in verdicts.items() if not verdict["cases"]] == ["resources_flat"]
-
-
-class Forgery:
-    """A copy of the recorded history, to be made into that of a faulty product."""
-
-    def __init__(self, path):
-        self.events = [json.loads(line) for line in path.read_text().splitlines()]
-
-    def of(self, kind):
-        return [event for event in self.events if event["type"] == kind]
-
-    def replies(self, kind):
-        return [event["reply"] for event in self.of(kind) if event["reply"] and "error" not in event["reply"]]
-
-    def known_shows(self):
-        return [reply for reply in self.replies("show") if reply["epoch"] is not None]
-
-    def spines(self, field):
-        return [spine for reply in self.replies("show") for spine in reply["spines"] if spine.get(field) is not None]
-
-    def misreport(self, truth, lie):
-        update([reply for reply in self.replies("request") if reply["outcome"] == truth], outcome=lie)
-
-    def refuse(self, verb):
-        events = [event for event in self.of("request") if event["request"]["verb"] == verb]
-        update(events, reply={"outcome": "refused"})
-
-
-def update(items, **fields):
-    for item in items:
-        item.update(fields)
+    assert violations(verdicts) == {}
+    assert {name for name, verdict in verdicts.items() if not verdict["cases"]} - EXTRA_CHECKS == {"resources_flat"}
 
 
 def count_up(items, field, step=1):
@@ -171,6 +119,7 @@ FORGERIES = [
     ("dark optics", "optics_follow", lambda f: update(f.spines("lit"), lit=[])),
     ("endless rollouts", "acknowledged_finish", lambda f: f.misreport("done", "committed")),
     ("abandoned rollouts", "rollouts_inherited", lambda f: update(f.of("request"), end=f.events[-1]["end"])),
+    ("hasty steps", "steps_keep_spacing", lambda f: [event.update(end=event["start"]) for event in f.of("request")]),
     ("a switch set back", "switch_epochs_rise", lambda f: update(f.spines("lit")[-1:], applied_epoch=1)),
     ("a log set back", "committed_epochs_rise", lambda f: update(f.known_shows()[-1:], epoch=1)),
     ("a forked log", "one_wiring_an_epoch", lambda f: update(f.known_shows(), epoch=1)),
@@ -212,11 +161,8 @@ FORGERIES = [
 
 @pytest.mark.parametrize("check, forge", [pytest.param(*entry, id=fault) for fault, *entry in FORGERIES])
 def test_a_forged_history_is_caught(recorded, tmp_path, check, forge):
-    forgery = Forgery(recorded)
-    forge(forgery)
-    (tmp_path / "forged.jsonl").write_text("".join(json.dumps(event) + "\n" for event in forgery.events))
-    assert judge(tmp_path / "forged.jsonl")[check]["violations"]
+    assert judge_forged(recorded, tmp_path, forge)[check]["violations"]
 
 
 def test_every_check_has_a_forgery(recorded):
-    assert set(judge(recorded)) == {check for _, check, _ in FORGERIES}
+    assert set(judge(recorded)) - EXTRA_CHECKS == {check for _, check, _ in FORGERIES}

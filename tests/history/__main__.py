@@ -1,12 +1,14 @@
 """Records a live cluster under faults, and judges the record. See tests/history/README.md."""
 
 import argparse
+import itertools
 import json
 import os
 import sys
 from pathlib import Path
 
 from .checker.verdicts import judge, render
+from .recorder.extras import EXTRAS
 from .recorder.nemesis import EPISODES
 from .recorder.session import record_local, watch
 
@@ -15,8 +17,10 @@ def parse_arguments():
     parser = argparse.ArgumentParser(prog="python3 -m tests.history", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     local = commands.add_parser("record", help="start a cluster on this machine, break it, and record")
-    local.add_argument("--episodes", nargs="+", choices=EPISODES, default=list(EPISODES))
-    local.add_argument("--tors", type=int, default=32, help="a multiple of 32; from 256, hosts have an agent thread")
+    local.add_argument("--with", dest="extras", nargs="+", choices=EXTRAS, default=[], help="outside implies gnmi")
+    local.add_argument("--episodes", nargs="+", choices=[*EPISODES, *itertools.chain(*EXTRAS.values())])
+    local.add_argument("--drift-percent", type=float, default=0.99, help="how fast or slow wrong clocks run")
+    local.add_argument("--tors", type=int, default=32, help="a multiple of 16; from 256, hosts have an agent thread")
     remote = commands.add_parser("watch", help="record a running cluster, while you inject the faults")
     remote.add_argument("--cluster", type=Path, required=True, help="the cluster's folder")
     for recording in (local, remote):
@@ -29,7 +33,13 @@ def parse_arguments():
     check.add_argument("files", nargs="+", type=Path, help="history.jsonl, and any files of further events")
     check.add_argument("--untimed", action="store_true", help="leave out the checks that have a deadline")
     check.add_argument("--json", action="store_true")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.command == "record":
+        options.extras = sorted({*options.extras, *["gnmi"] * ("outside" in options.extras)})
+        for extra, episodes in EXTRAS.items():
+            if extra not in options.extras and set(episodes).intersection(options.episodes or []):
+                parser.error(f"those episodes need --with {extra}")
+    return options
 
 
 def main():

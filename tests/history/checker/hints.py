@@ -33,6 +33,8 @@ def must_know(history, replica, call, read):
     voters = history.voters_at(call["start"])
     since, until = call["start"] - SPREAD_S, call["end"] + SPREAD_S
     changing = any(change["start"] < until and since < change["end"] for change in history["voters"])
+    # Until the voters next change, replicas that were given up may be running, and be among those counted.
+    changing = changing or any("gone" in change for change in history.within("voters", 0, call["start"])[-1:])
     taken = outcome(call) == "done" and call["reply"]["replicas"] >= len(voters) and replica in voters and not changing
     killed = history.disturbed(call["start"], read["end"], ["kill"])
     return taken and call["end"] < read["start"] and replica not in killed

@@ -74,8 +74,35 @@ class History:
         return [self.setup, *(event for event in self["voters"] if event["end"] <= time)][-1]["voters"]
 
     def disturbed(self, start, end, actions=BREAKS):
-        """The nodes that may have been out of service at any time between the two."""
-        return {out.node for out in self.outages if out.action in actions and out.start <= end and start <= out.end}
+        """The nodes that may have been out of service between the two. A device or an agent takes its node out."""
+        nodes = {out.node for out in self.outages if out.action in actions and out.start <= end and start <= out.end}
+        return nodes | {node.replace("device", "switch").replace("agent", "tor") for node in nodes}
+
+    def forced(self):
+        return [change for change in self["voters"] if "gone" in change]
+
+    def generation_of(self, event):
+        """How many resumes were forced before an event, or None if one was being forced."""
+        if any(forced["start"] < event["end"] and event["start"] < forced["end"] for forced in self.forced()):
+            return None
+        return sum(forced["end"] <= event["start"] for forced in self.forced())
+
+    def held_until(self, forced):
+        """A survivor of this forced resume holds whatever had committed by then, since it has a later epoch."""
+        since = max((other["end"] for other in self.forced() if other["end"] < forced["start"]), default=-math.inf)
+        statuses = [status for status in self.within("status", since, forced["start"]) if status["reply"]]
+        replicas = [replica for status in statuses for replica in status["reply"]["replicas"]]
+        best = max(each.get("epoch") or 0 for each in replicas if f"controller:{each['id']}" in forced["voters"])
+        serving = [status for status in statuses if status["reply"]["accepting_schedules"]]
+        return max((status["start"] for status in serving if status["reply"]["epoch"] < best), default=since)
+
+    def drift(self):
+        """The most that a node's clock is fast or slow, as a fraction."""
+        return max((abs(clock["drift_ppm"]) for clock in self["clock"]), default=0) / 1e6
+
+    def clock_slack_s(self, time):
+        """How far a node's clock can have drifted from the recorder's by then."""
+        return self.drift() * (time - self.setup["start"])
 
     def stalled_s(self, start, end):
         return sum(max(0, min(end, stall["end"]) - max(start, stall["start"])) for stall in self["stall"])
@@ -86,9 +113,11 @@ class History:
         def lost(time):
             out = {outage.node for outage in self.outages if outage.hit <= time < outage.mending}
             voters = self.voters_at(time)
-            return 2 * len(out.intersection(voters)) >= len(voters)
+            forcing = any(forced["start"] <= time < forced["end"] for forced in self.forced())
+            return 2 * len(out.intersection(voters)) >= len(voters) and not forcing
 
-        return self._stretches(lost, [time for outage in self.outages for time in (outage.hit, outage.mending)])
+        changes = [time for outage in self.outages for time in (outage.hit, outage.mending)]
+        return self._stretches(lost, changes + [forced["start"] for forced in self.forced()])
 
     def calm(self):
         """The stretches in which every voter, and every node of another role, was in service."""

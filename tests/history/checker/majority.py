@@ -10,10 +10,16 @@ REFUSAL_S = 1
 RESUME_S = 5
 # A restarted switch or host, or one that was cut off, has its circuits back within this time.
 CIRCUITS_BACK_S = 3
+ACKNOWLEDGED = ("done", "committed", "replaced")
+
+
+def landed(history, stretches):
+    landing_s = LANDING_S + history.setup.get("slowest_move_s", 0)
+    return [(start + landing_s, end) for start, end in stretches if start + landing_s < end]
 
 
 def frozen(history):
-    return [(start + LANDING_S, end) for start, end in history.without_majority() if start + LANDING_S < end]
+    return landed(history, history.without_majority())
 
 
 def frozen_with_whole_data_plane(history):
@@ -35,7 +41,7 @@ def new_requests(history, stretches):
 def nothing_acknowledged(history):
     """Without a majority, no new request is acknowledged."""
     for attempt in new_requests(history, history.without_majority()):
-        yield expect(outcome(attempt) not in ("done", "committed", "replaced"), attempt, f"it was {outcome(attempt)}")
+        yield expect(outcome(attempt) not in ACKNOWLEDGED, attempt, f"it was {outcome(attempt)}")
 
 
 @check(4, timed=True)
@@ -60,8 +66,12 @@ def refusal_explained(history):
 @check(4)
 def matchings_frozen(history):
     """A switch that stays up then keeps its epoch, and every circuit that it has lit."""
+    return unchanged(history, frozen(history))
+
+
+def unchanged(history, stretches):
     epochs = applied_epochs(history)
-    for start, end in frozen(history):
+    for start, end in stretches:
         for spine in history.setup["spines"]["demand_aware"]:
             node = f"switch:{spine}"
             # A silent host holds up moves that were committed long before.
@@ -123,8 +133,10 @@ def circuits_stay(history):
         for replay in history["replay"]:
             for row in replay["circuits"] if replay["start"] < start < replay["start"] + replay["seconds"] else []:
                 up, down = (replay["start"] + row[column] / 1e6 for column in ("up_us", "down_us"))
-                if up < start < down:
-                    yield expect(down >= min(end, replay["start"] + replay["seconds"]), replay, f"{row} went down")
+                slack_s = history.clock_slack_s(end)
+                if up + slack_s < start < down - slack_s:
+                    kept = down + slack_s >= min(end, replay["start"] + replay["seconds"])
+                    yield expect(kept, replay, f"{row} went down")
         lit = pairs_lit_within(history, start, end)
         for probe in history.within("probe", start, end):
             if probe["via"] == "direct" and (probe["src"], probe["dst"]) in lit:

@@ -47,6 +47,24 @@ def span(attempts, outcomes):
     return start, min((attempt["end"] for attempt in attempts if outcome(attempt) in outcomes), default=math.inf)
 
 
+def effect(history, attempts, outcomes):
+    """Like `span`, but a request that a forced resume may have lost can take effect again when it is repeated."""
+    start, end = span(attempts, outcomes)
+    for forced in history.forced():
+        repeats = [attempt for attempt in attempts if attempt["end"] > forced["start"] and may_have_effect(attempt)]
+        if repeats and start < forced["end"] and end > history.held_until(forced):
+            end = max(end, span(repeats, outcomes)[1])
+    return start, end
+
+
+def register_of(history, writes):
+    """A forced resume writes any value that the register has had since the last time that its survivors surely hold."""
+    for forced in history.forced():
+        doubtful = Register(writes).candidates({"start": history.held_until(forced), "end": forced["end"]})
+        writes = writes + [Write(write.value, forced["start"], forced["end"]) for write in doubtful]
+    return Register(writes)
+
+
 def with_verb(history, *verbs):
     return [(tries[0]["request"], tries) for tries in history.requests() if tries[0]["request"]["verb"] in verbs]
 
@@ -67,13 +85,14 @@ def block_registers(history, first_step_outcomes):
         for step in request["steps"]:
             circuits = frozenset(map(tuple, step["connect"]))
             sure = ("done",) if step["at_us"] else first_step_outcomes
-            writes[step["spine"], frozenset(src for src, _ in circuits)].append(Write(circuits, *span(attempts, sure)))
-    return {key: Register(values) for key, values in writes.items()}
+            block = frozenset(src for src, _ in circuits)
+            writes[step["spine"], block].append(Write(circuits, *effect(history, attempts, sure)))
+    return {key: register_of(history, values) for key, values in writes.items()}
 
 
 def pin_registers(history, sure):
     """By circuit. The value is whether it is pinned."""
     writes = defaultdict(lambda: [Write(False, -math.inf, -math.inf)])
     for request, attempts in with_verb(history, "pin", "unpin"):
-        writes[tuple(request["circuit"])].append(Write(request["verb"] == "pin", *span(attempts, sure)))
-    return {key: Register(values) for key, values in writes.items()}
+        writes[tuple(request["circuit"])].append(Write(request["verb"] == "pin", *effect(history, attempts, sure)))
+    return {key: register_of(history, values) for key, values in writes.items()}

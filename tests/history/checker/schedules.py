@@ -11,7 +11,9 @@ from .registers import ANYTHING, block_registers, may_have_effect, pin_registers
 
 
 def readings(history, field):
-    """Each `schedule show`, with the spines for which it gave this field."""
+    """Each `schedule show`, with the spines for which it gave this field. A device's own word counts as `lit` too."""
+    for look in history["device"] if field == "lit" else []:
+        yield look, {look["spine"]: look}
     for show in history.answered("show"):
         yield show, {spine["spine"]: spine for spine in show["reply"]["spines"] if spine.get(field) is not None}
 
@@ -87,11 +89,25 @@ def optics_follow(history):
 @check(2)
 def acknowledged_finish(history):
     """A request that was acknowledged gets done or replaced, and a repeat of it is never called invalid."""
+    doubts = [(history.held_until(forced), forced["end"]) for forced in history.forced()]
     for attempts in history.requests():
+        acknowledged = span(attempts, ("done", "committed"))[1]
+        if any(start < acknowledged < end for start, end in doubts):
+            continue  # A forced resume may have lost it.
         outcomes = list(itertools.dropwhile(lambda said: said not in ("done", "committed"), map(outcome, attempts)))
         if outcomes:
             sound = {"done", "replaced"}.intersection(outcomes) and "invalid" not in outcomes
             yield expect(sound, attempts[-1], f"it was answered {outcomes}")
+
+
+@check(2)
+def steps_keep_spacing(history):
+    """No schedule is done before its last step is due, whatever the replicas' dates."""
+    fastest = 1 + history.drift()
+    for request, attempts in with_verb(history, "schedule"):
+        (start, end), due_s = span(attempts, ("done",)), request["steps"][-1]["at_us"] / 1e6
+        if due_s and end < math.inf:
+            yield expect((end - start) * fastest >= due_s, attempts[0], f"done after {end - start:.3f} s of {due_s}")
 
 
 def removed(history, time):
@@ -144,31 +160,41 @@ def switch_epochs_rise(history):
 
 @check(2)
 def committed_epochs_rise(history):
-    """The committed epoch that clients are told never falls."""
+    """The committed epoch that clients are told never falls, unless a resume is forced."""
     shows = [show for show, spines in readings(history, "committed") if spines]
     statuses = [status for status in history.answered("status") if status["reply"]["leader"] is not None]
-    yield from never_falls([(event, event["reply"]["epoch"]) for event in shows + statuses])
+    sights = defaultdict(list)
+    for event in shows + statuses:
+        sights[history.generation_of(event)].append((event, event["reply"]["epoch"]))
+    for generation in sights.keys() - {None}:
+        yield from never_falls(sights[generation])
 
 
 @check(2)
 def one_wiring_an_epoch(history):
-    """All reads of one epoch show the same wiring."""
+    """All reads of one epoch show the same wiring, unless a resume is forced between them."""
     first = {}
     for show, spines in readings(history, "committed"):
-        for number, spine in spines.items():
-            witness, circuits = first.setdefault((show["reply"]["epoch"], number), (show, spine["committed"]))
+        generation = history.generation_of(show)
+        for number, spine in spines.items() if generation is not None else []:
+            key = generation, show["reply"]["epoch"], number
+            witness, circuits = first.setdefault(key, (show, spine["committed"]))
             yield expect(circuits == spine["committed"], show, f"spine {number} differs from {witness['where']}")
+
+
+def token(status):
+    return status["reply"].get("generation", 0), status["reply"]["term"]
 
 
 @check(2)
 def one_leader_a_term(history):
     """No two replicas lead with one fencing token."""
     claims = [
-        (status, status["reply"]["term"], f"controller:{status['reply']['leader']}")
+        (status, token(status), f"controller:{status['reply']['leader']}")
         for status in history.answered("status")
         if status["reply"]["leader"] is not None
     ] + [
-        (event, event["values"]["controller_term"], event["node"])
+        (event, (event["values"].get("controller_generation", 0), event["values"]["controller_term"]), event["node"])
         for event in history["metrics"]
         if event["values"].get("controller_leading")
     ]
@@ -182,10 +208,10 @@ def woken_leaders_yield(history):
     """A leader that was replaced while it was paused is not believed again under its old token."""
     led = [status for status in history.answered("status") if status["reply"]["leader"] is not None]
     for outage in (outage for outage in history.outages if outage.leader and outage.action == "pause"):
-        meanwhile = [status["reply"]["term"] for status in led if outage.hit < status["start"] < outage.mending]
+        meanwhile = [token(status) for status in led if outage.hit < status["start"] < outage.mending]
         for status in led:
             if meanwhile and outage.mending < status["start"] < outage.end + 5:
-                term = status["reply"]["term"]
+                term = token(status)
                 yield expect(term >= meanwhile[0], status, f"term {term} leads after term {meanwhile[0]}")
 
 

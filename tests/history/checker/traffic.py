@@ -32,10 +32,14 @@ def ports_never_shared(history):
     """By the ToRs' own records, a port is dark for the dark time between two circuits, and its epochs rise."""
     for replay in history.answered("replay"):
         ports = defaultdict(list)
+        # The switch's clock times the dark, and the ToR's measures it.
+        least_us = history.setup["dark_us"] * (1 - history.drift()) / (1 + history.drift())
         for row, side in itertools.product(sorted(replay["circuits"], key=lambda row: row["up_us"]), ("src", "dst")):
             ports[row["spine"], side, row[side]].append(row)
         for (_, side, _), rows in ports.items():
-            dark_us = history.setup["dark_us"] - (replay["reply"]["clock_error_us"] if side == "dst" else 0)
+            dark_us = least_us - (replay["reply"]["clock_error_us"] if side == "dst" else 0)
+            if side == "dst" and history.drift():
+                rows.sort(key=lambda row: row["epoch"])  # Senders' clocks cannot order them.
             for old, new in itertools.pairwise(rows):
                 moved = (old["src"], old["dst"]) != (new["src"], new["dst"])
                 sound = new["up_us"] - old["down_us"] >= (dark_us if moved else 0)

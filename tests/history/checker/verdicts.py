@@ -1,6 +1,6 @@
 """Runs every check on a history."""
 
-from . import hints, majority, resources, schedules, traffic  # noqa: F401 (importing them registers their checks)
+from . import drivers, forced, hints, majority, resources, schedules, traffic  # noqa: F401 (they register checks)
 from .check import CHECKS
 from .history import History
 

@@ -1,5 +1,6 @@
 """The clients that use and watch the cluster while it is being broken, each on its own thread."""
 
+import contextlib
 import random
 import threading
 import time
@@ -40,7 +41,9 @@ class Clients:
         self._lit = []
         self._turns = {}
         self._threads = []
+        self._finite = set()
         self._stopping = threading.Event()
+        self._ending = threading.Event()
         self._pool = ThreadPoolExecutor(len(cluster.nodes))
         self._writers = {
             "schedule": ScheduleWriter(cluster, log, self._rng("schedule")),
@@ -50,7 +53,7 @@ class Clients:
     def start(self):
         for name, writer in self._writers.items():
             self.repeat(name, writer.step, 0.15)
-        for via in ("static", "rotor", "direct"):
+        for via in ("static", "rotor", "direct") if self._cluster.emulated else ():
             self.repeat(via, partial(self._probe, via, self._rng(via)), 0.3)
         for name in ("show", "show too"):
             self.repeat(name, partial(self._show_somewhere, self._rng(name)), 0.2)
@@ -62,9 +65,14 @@ class Clients:
         self.repeat("metrics", self.scrape, 0.4)
         self.repeat("stalls", self._note_stall, 0)
 
-    def repeat(self, name, step, rest_s):
+    def repeat(self, name, step, rest_s, to_the_end=False):
+        """Equipment runs `to_the_end`, since the writers cannot settle without it."""
+        stopping = self._ending if to_the_end else self._stopping
+        if not to_the_end:
+            self._finite.add(name)
+
         def loop():
-            while not self._stopping.wait(rest_s):
+            while not stopping.wait(rest_s):
                 step()
                 self._turns[name] += 1
 
@@ -75,21 +83,39 @@ class Clients:
     def await_turns(self, names):
         """Returns when each named client has begun and finished a call."""
         before = dict(self._turns)
-        wait_until(lambda: all(self._turns[name] >= before[name] + 2 for name in names))
+        wait_until(lambda: all(self._turns[name] >= before[name] + 2 for name in names if name in before))
 
-    def stop(self):
+    def await_done(self, name):
+        """Returns when a request that this writer first sent after the call is done."""
+        start = time.time()
+        wait_until(lambda: self._writers[name].newest_done > start)
+
+    @contextlib.contextmanager
+    def rewiring_everything(self):
+        """Enters as a schedule that moves every block is done, and the next such is about to be sent."""
+        self._writers["schedule"].wide = True
+        self.await_done("schedule")
+        yield
+        self._writers["schedule"].wide = False
+
+    def stop(self, linger_s):
         """Stops the clients, lets the writers settle what they left open, and takes a last look."""
         failed = [thread.name for thread in self._threads if not thread.is_alive()]
         self._stopping.set()
         for thread in self._threads:
-            thread.join()
+            if thread.name in self._finite:
+                thread.join()
         if failed:
             raise RuntimeError(f"these clients died: {failed}")
         for writer in self._writers.values():
             wait_until(lambda: writer.settled() or writer.step())
         self.await_service()
         self.scrape()
+        time.sleep(linger_s)
         wait_until(lambda: self._show()["code"] == 0)
+        self._ending.set()
+        for thread in self._threads:
+            thread.join()
 
     def status(self):
         return self._log.add("status", time.time(), **self._cluster.run("status"))["reply"]

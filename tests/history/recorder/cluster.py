@@ -42,6 +42,11 @@ class Cluster:
         for kind in ("static", "rotor", "demand_aware"):
             first = sum(map(len, self.spines.values()))
             self.spines[kind] = list(range(first, first + self.fabric[kind]["spines"]))
+        self.emulated = "switch:0" in self.nodes
+
+    def split(self):
+        """Gives each machine its share of the folder's files, as they are now."""
+        subprocess.run(self.command("cluster", "split"), check=True, stdout=subprocess.DEVNULL)
 
     def named(self, role):
         return [name for name in self.nodes if name.startswith(role + ":")]

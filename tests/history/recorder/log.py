@@ -14,9 +14,9 @@ class Log:
         self._file = path.open("x", buffering=1)
         self._lock = threading.Lock()
 
-    def add(self, kind, start, **fields):
-        """Records something that began at `start` and has just ended."""
-        event = {"type": kind, "start": round(start, 6), "end": round(time.time(), 6), **fields}
+    def add(self, kind, start, end=None, **fields):
+        """Records something that began at `start`, and has just ended unless `end` says when."""
+        event = {"type": kind, "start": round(start, 6), "end": round(end or time.time(), 6), **fields}
         line = json.dumps(event, separators=(",", ":")) + "\n"
         with self._lock:
             self._file.write(line)

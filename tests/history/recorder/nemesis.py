@@ -1,6 +1,5 @@
 """Episodes of faults. Each ends with everything mended, and keeps to the assumptions in docs/internals/storage.md."""
 
-import subprocess
 import time
 
 WAYS = ("kill", "pause", "isolate")
@@ -272,7 +271,7 @@ class Nemesis:
         self._clients.insist("replica", verb, number(name))
         self._log.add("voters", start, voters=voters)
         # As an operator must: a controller whose own machine's file calls it a spare ignores its memo.
-        subprocess.run(self._cluster.command("cluster", "split"), check=True, stdout=subprocess.DEVNULL)
+        self._cluster.split()
         self._voters = voters
         self._clients.await_service()
 

@@ -27,12 +27,13 @@ SIGNALS = {
 }
 
 
-def create_folder(binary, out, tors):
+def create_folder(binary, out, tors, emulated):
     """Makes a cluster on loopback addresses taken from our process id, so that recordings can run side by side."""
     high, low = divmod(os.getpid(), 256)
     (out / "hosts.txt").write_text("".join(f"127.{1 + high % 254}.{low}.{n}\n" for n in range(1, 9)))
     (out / "fabric.toml").write_text(FABRIC.format(tors=tors))
-    words = "cluster init hosts.txt --cluster cluster --fabric fabric.toml --tor-hosts 4 --collectors 2".split()
+    words = "cluster init hosts.txt --cluster cluster --fabric fabric.toml --collectors 2".split()
+    words += ["--tor-hosts", "4"] if emulated else ["--tor-hosts", str(tors), "--no-emulation"]
     subprocess.run([binary.resolve(), *words], cwd=out, check=True, stdout=subprocess.DEVNULL)
     return out / "cluster"
 
@@ -61,7 +62,10 @@ def usage_of(pid, disk):
 class Processes:
     """One thread changes the processes; `measure` may be called from another."""
 
-    def __init__(self, cluster, log, out):
+    def __init__(self, cluster, log, out, devices, agents, clocks):
+        self.clocks = clocks
+        self._devices = devices
+        self._agents = agents
         self._cluster = cluster
         self._log = log
         self._out = out.resolve()
@@ -69,17 +73,24 @@ class Processes:
         self._running = {}
 
     def start(self, name):
+        # setpriv ends the process with this one, even if it is paused and this one is killed.
+        command = ["setpriv", "--pdeathsig", "KILL", *self._command(name)]
+        self._running[name] = subprocess.Popen(command, stdout=self._output, stderr=self._output)
+
+    def _command(self, name):
         role, number = name.split(":")
+        if role == "device":
+            return self._devices.command(name)
         data = ["--data", self._disk(name)] if role == "controller" else []
         share = self._cluster.share(name)
         if role == "tor" and int(number) % 2:
             share = share_without_budget(share, self._out / "shares" / name)
-        words = self._cluster.command(role, "--id", number, *data, folder=share)
-        # setpriv ends the process with this one, even if it is paused and this one is killed.
-        command = ["setpriv", "--pdeathsig", "KILL", *words]
-        self._running[name] = subprocess.Popen(command, stdout=self._output, stderr=self._output)
+        clock = self.clocks.prefix(name) if self.clocks else []
+        return [*clock, *self._cluster.command(role, "--id", number, *data, folder=share)]
 
     def inject(self, action, name, **notes):
+        if name.startswith("agent"):
+            return self._agents.inject(action, name)
         start = time.time()
         self._note_crashes()
         process = self._running[name]
@@ -116,9 +127,22 @@ class Processes:
         del self._running[name]
         self._log.add("fault", start, action="kill", nodes=[name], disk="full", **notes)
 
+    def damage(self, name, rng):
+        """Deletes one file of a dead replica, cuts it short, or flips a bit among its first records."""
+        path = rng.choice(self._files(name))
+        data = bytearray(path.read_bytes())
+        at, way = rng.randrange(min(len(data), 4096) or 1), rng.choice(("delete", "cut", "flip"))
+        if way == "delete" or not data:
+            path.unlink()
+        else:
+            data[at] ^= 1 << rng.randrange(8)
+            path.write_bytes(data[:at] if way == "cut" else data)
+
     def restart(self, name, disk="whole"):
+        if name.startswith("agent"):
+            return self._agents.inject("restart", name)
         start = time.time()
-        if disk != "whole":
+        if disk in ("old", "empty"):
             shutil.rmtree(self._disk(name), ignore_errors=True)
         if disk == "old":
             shutil.copytree(self._backup(name), self._disk(name))

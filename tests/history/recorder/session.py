@@ -7,21 +7,26 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from . import traffic
+from .agents import Agents
 from .clients import Clients
+from .clocks import Clocks
 from .cluster import Cluster
+from .devices import SLOWEST_MOVE_S, Devices
+from .extras import EXTRAS, ExtraNemesis
 from .log import VERSION, Log
-from .nemesis import Nemesis
+from .nemesis import EPISODES
 from .processes import Processes, create_folder
 
 # No episode begins with less of the trace left than this, so that its faults fall under traffic.
 EPISODE_S = 8
+LOOK_REST_S = 0.01
 
 
 def first_nodes(cluster):
     return [name for name, node in cluster.nodes.items() if not node.get("spare")]
 
 
-def open_log(cluster, options):
+def open_log(cluster, options, **equipment):
     log = Log(options.out / "history.jsonl")
     log.add(
         "setup",
@@ -33,14 +38,16 @@ def open_log(cluster, options):
         spines=cluster.spines,
         dark_us=cluster.fabric["demand_aware"]["reconfiguration_us"],
         voters=[name for name in first_nodes(cluster) if name.startswith("controller")],
+        **equipment,
     )
     return log
 
 
-def run_rounds(cluster, log, clients, options, play):
+def run_rounds(cluster, log, clients, options, play, linger_s=0):
     """Calls `play(trace_end)` during each replay, until it returns False. The planner runs in every third round."""
     rng = random.Random(f"{options.seed} traffic")
-    traffic.rehearse_twice(cluster, log, options.out / "rehearsals", rng)
+    if cluster.emulated:
+        traffic.rehearse_twice(cluster, log, options.out / "rehearsals", rng)
     clients.await_service()
     clients.insist("schedule", "pause")
     clients.start()
@@ -48,39 +55,60 @@ def run_rounds(cluster, log, clients, options, play):
         for count in itertools.count():
             if count % 3 == 1:
                 clients.insist("schedule", "resume")
-            folder = options.out / f"round-{count}"
-            replay, trace_end = traffic.start_replay(pool, cluster, log, folder, rng, options.round_seconds)
-            more = play(trace_end)
-            replay.result()
+            if cluster.emulated:
+                folder = options.out / f"round-{count}"
+                replay, trace_end = traffic.start_replay(pool, cluster, log, folder, rng, options.round_seconds)
+                more = play(trace_end)
+                replay.result()
+            else:
+                more = play(time.time() + options.round_seconds)
             if count % 3 == 1:
                 clients.insist("schedule", "pause")
             if not more:
                 break
-    clients.stop()
+    clients.stop(linger_s)
     log.add("finish", time.time())
 
 
 def record_local(options):
-    cluster = Cluster(options.binary, create_folder(options.binary, options.out, options.tors))
-    rng = random.Random(f"{options.seed} faults")
+    out, extras = options.out, options.extras
+    cluster = Cluster(options.binary, create_folder(options.binary, out, options.tors, "outside" not in extras))
+    rng, equipment_rng = (random.Random(f"{options.seed} {purpose}") for purpose in ("faults", "equipment"))
+    devices = Devices(cluster, out, equipment_rng) if "gnmi" in extras else None
+    equipment = {"habits": devices.habits, "slowest_move_s": SLOWEST_MOVE_S} if devices else {}
     with contextlib.ExitStack() as stack:
-        log = stack.enter_context(contextlib.closing(open_log(cluster, options)))
-        processes = stack.enter_context(contextlib.closing(Processes(cluster, log, options.out)))
+        log = stack.enter_context(contextlib.closing(open_log(cluster, options, **equipment)))
+        clocks = Clocks(log, out / "clocks", equipment_rng, options.drift_percent) if "clocks" in extras else None
+        clients = Clients(cluster, log, options.seed)
+        agents = None
+        if "outside" in extras:
+            agents = Agents(cluster, log, out, equipment_rng, clocks.draw_drift if clocks else lambda: 0)
+            stack.callback(agents.close)
+            clients.repeat("agents", agents.step, 0, to_the_end=True)
+        cluster.split()
+        processes = stack.enter_context(contextlib.closing(Processes(cluster, log, out, devices, agents, clocks)))
+        for name in devices.habits if devices else []:
+            processes.start(name)
+            clients.repeat(name, devices.watcher(name, log), LOOK_REST_S, to_the_end=True)
         for name in first_nodes(cluster):
             processes.start(name)
-        clients = Clients(cluster, log, options.seed)
         clients.repeat("usage", processes.measure, 2)
         clients.await_service()
-        nemesis = Nemesis(cluster, processes, clients, log, rng)
-        due = list(options.episodes)
+        if clocks:
+            clocks.require_use()
+        nemesis = ExtraNemesis(cluster, processes, clients, log, rng, devices)
+        added = [episode for extra in extras for episode in EXTRAS[extra]]
+        due = list(options.episodes or added or EPISODES)
+        # The few added episodes together are drawn about as often as all the others.
+        drawn = options.episodes or [*EPISODES, *added * (len(EPISODES) // max(1, len(added)))]
         end = time.time() + options.seconds
 
         def play(trace_end):
             while time.time() < trace_end - EPISODE_S and (due or time.time() < end):
-                nemesis.play(due.pop(0) if due else rng.choice(options.episodes))
+                nemesis.play(due.pop(0) if due else rng.choice(drawn))
             return bool(due) or time.time() < end
 
-        run_rounds(cluster, log, clients, options, play)
+        run_rounds(cluster, log, clients, options, play, SLOWEST_MOVE_S if devices else 0)
 
 
 def watch(options):

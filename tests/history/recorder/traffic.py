@@ -19,17 +19,26 @@ REHEARSED_FAULTS = "".join(
 )
 
 
+def others_and_mates(tors, src):
+    others = [tor for tor in range(tors) if tor != src]
+    return others, [tor for tor in others if tor // BLOCK == src // BLOCK]
+
+
+def hot_spot(rng, tors, src):
+    """Its length in microseconds, its destination and its Gb/s."""
+    others, mates = others_and_mates(tors, src)
+    return rng.randrange(100_000, 500_000), rng.choice(rng.choice([mates, others])), rng.randrange(60, 180)
+
+
 def rows_of(rng, tors, length_us, src):
     """Steady traffic to every ToR that a schedule could join `src` to, hot spots that move, and some flows."""
-    others = [tor for tor in range(tors) if tor != src]
-    mates = [tor for tor in others if tor // BLOCK == src // BLOCK]
+    others, mates = others_and_mates(tors, src)
     for dst in ["*", *mates]:
         yield 0, src, dst, 4 * BYTES_PER_GBPS_US * length_us, length_us
     start_us = rng.randrange(200_000)
     while start_us < length_us - 500_000:
-        span_us = rng.randrange(100_000, 500_000)
-        dst = rng.choice(rng.choice([mates, others]))
-        yield start_us, src, dst, rng.randrange(60, 180) * BYTES_PER_GBPS_US * span_us, span_us
+        span_us, dst, gbps = hot_spot(rng, tors, src)
+        yield start_us, src, dst, gbps * BYTES_PER_GBPS_US * span_us, span_us
         if rng.random() < 0.1:
             yield start_us, src, rng.choice(others), rng.randrange(1, 10**8), 0
         start_us += span_us

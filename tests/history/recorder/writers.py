@@ -22,6 +22,8 @@ class Writer:
         self._unsettled = []
         self._repeat_refused = False
         self._done = []
+        self._first_sent = {}
+        self.newest_done = 0  # When the newest request that is done was first sent.
 
     def step(self):
         # While repeats are refused, new requests go between them, so that refusals of both kinds are seen.
@@ -39,8 +41,10 @@ class Writer:
         return not self._unsettled
 
     def _send(self, request, repeat=False):
+        first_sent = self._first_sent.setdefault(request["id"], time.time())
         outcome = self._attempt(request)
         if outcome == "done":
+            self.newest_done = max(self.newest_done, first_sent)
             self._done.append(request)
         # A refusal settles only a request that no earlier attempt has left open.
         if outcome not in ("done", "invalid", "replaced") and (outcome != "refused" or repeat):
@@ -70,12 +74,16 @@ class ScheduleWriter(Writer):
     def __init__(self, cluster, log, rng):
         super().__init__(cluster, log, rng)
         firsts = range(0, cluster.fabric["tors"] - BLOCK, BLOCK)
+        self._block_count = len(firsts) * len(cluster.spines["demand_aware"])
         self._blocks = itertools.cycle(itertools.product(firsts, cluster.spines["demand_aware"]))
         self._used = set()
         self.slow = False  # While it is set, schedules last long enough to be interrupted at will.
+        self.wide = False  # While it is set, each rewires every block at once.
 
     def _next_request(self):
         times_us = (0, SLOW_STEP_GAP_US) if self.slow else self._rng.choice([(0,), (0, STEP_GAP_US)])
+        if self.wide:
+            times_us = (0,) * self._block_count
         return {"verb": "schedule", "steps": [self._next_step(at_us) for at_us in times_us]}
 
     def _next_step(self, at_us):

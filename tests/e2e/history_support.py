@@ -1,0 +1,75 @@
+"""Records histories, judges them, and forges them into those of a faulty product."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+# These have cases only with `record --with`, so test_history_extras.py exercises and forges them.
+EXTRA_CHECKS = set(
+    "sent_only_on_light dead_devices_recalled agents_never_share_ports agents_never_refused lit_circuits_usable "
+    "devices_outlast_agents rebooted_devices_restored devices_converge "
+    "generations_rise given_up_take_no_writes lost_epochs_halt halts_freeze".split()
+)
+
+
+def tool(*words):
+    command = [sys.executable, "-m", "tests.history", *map(str, words)]
+    return subprocess.run(command, cwd=ROOT, capture_output=True, text=True, timeout=900)
+
+
+def judge(path, *options):
+    done = tool("check", path, "--json", *options)
+    assert done.stdout, done.stderr
+    verdicts = json.loads(done.stdout)
+    assert done.returncode == any(verdict["violations"] for verdict in verdicts.values())
+    return verdicts
+
+
+def record(binary, out, *options):
+    done = tool("record", "--binary", binary, "--out", out, *options)
+    assert done.returncode == 0, done.stderr
+    return out / "history.jsonl"
+
+
+def violations(verdicts):
+    return {name: verdict["violations"][:3] for name, verdict in verdicts.items() if verdict["violations"]}
+
+
+def judge_forged(recorded, folder, forge):
+    forgery = Forgery(recorded)
+    forge(forgery)
+    (folder / "forged.jsonl").write_text("".join(json.dumps(event) + "\n" for event in forgery.events))
+    return judge(folder / "forged.jsonl")
+
+
+class Forgery:
+    """A copy of the recorded history, to be made into that of a faulty product."""
+
+    def __init__(self, path):
+        self.events = [json.loads(line) for line in path.read_text().splitlines()]
+
+    def of(self, kind):
+        return [event for event in self.events if event["type"] == kind]
+
+    def replies(self, kind):
+        return [event["reply"] for event in self.of(kind) if event["reply"] and "error" not in event["reply"]]
+
+    def known_shows(self):
+        return [reply for reply in self.replies("show") if reply["epoch"] is not None]
+
+    def spines(self, field):
+        return [spine for reply in self.replies("show") for spine in reply["spines"] if spine.get(field) is not None]
+
+    def misreport(self, truth, lie):
+        update([reply for reply in self.replies("request") if reply["outcome"] == truth], outcome=lie)
+
+    def refuse(self, verb):
+        events = [event for event in self.of("request") if event["request"]["verb"] == verb]
+        update(events, reply={"outcome": "refused"})
+
+
+def update(items, **fields):
+    for item in items:
+        item.update(fields)

@@ -1,0 +1,147 @@
+"""The episodes that `record --with` adds: operators' recovery, real drivers and wrong clocks."""
+
+import time
+
+from .clients import in_step
+from .cluster import wait_until
+from .devices import SLOWEST_MOVE_S
+from .nemesis import WATCHERS, WAYS, WRITERS, Nemesis, number
+
+EXTRAS = {
+    "recovery": ("forced_resume_with_loss", "forced_resume", "damaged_disks"),
+    "gnmi": ("device_reboot_without_majority", "switch_agent_restart", "device_faults"),
+    "outside": ("silent_agents",),
+    "clocks": ("date_steps", "leases_run_out"),
+}
+DATE_ERRORS_S = (0.05, 2, 90, 3000)
+RESTORE_LIMIT_S = 20
+
+
+def halted(status):
+    return "halted" in status["refusal"]
+
+
+class ExtraNemesis(Nemesis):
+    def __init__(self, cluster, processes, clients, log, rng, devices):
+        super().__init__(cluster, processes, clients, log, rng)
+        self._devices = devices
+
+    def forced_resume(self):
+        """Gives up three replicas, which may have committed a little more than the other two hold."""
+        self._clients.await_turns((*WRITERS, "status"))
+        self._force_out(self._rng.sample(self._voters, 3), ("kill", "pause"))
+
+    def forced_resume_with_loss(self):
+        """Three replicas commit alone, and are then given up."""
+        self._clients.await_turns((*WRITERS, "status"))
+        leader = self._leader()
+        behind = self._rng.sample([name for name in self._voters if name != leader], 2)
+        for name in behind:
+            self._break(name, "isolate")
+        self._clients.await_done("schedule")
+        self._force_out([name for name in self._voters if name not in behind], ("kill",))
+
+    def damaged_disks(self):
+        names = self._rng.sample(self._voters, self._rng.randint(1, 2))
+        for name in names:
+            self._processes.inject("kill", name)
+            self._processes.damage(name, self._rng)
+        for name in names:
+            self._processes.restart(name, "damaged")
+
+    def device_reboot_without_majority(self):
+        self._break_replicas(3)
+        time.sleep(1 + SLOWEST_MOVE_S)
+        name = self._rng.choice(list(self._devices.habits))
+        before = self._devices.lit[name] or []
+        self._break(name, "kill")
+        wait_until(lambda: self._devices.lit[name] is None)
+        self._mend([name])
+        wait_until(lambda: all(pair in (self._devices.lit[name] or []) for pair in before), RESTORE_LIMIT_S)
+
+    def switch_agent_restart(self):
+        """Kills an agent, and sometimes its successor too, while the first one's leases still run."""
+        name = self._demand_aware_switch()
+        self._break(name, "kill")
+        if self._rng.random() < 0.5:
+            self._mend([name])
+            time.sleep(self._rng.uniform(0.1, 0.6))
+            self._break(name, "kill")
+        time.sleep(1)
+
+    def device_faults(self):
+        """Reboots or freezes a device, and sometimes hits its agent meanwhile."""
+        name = self._rng.choice(list(self._devices.habits))
+        self._break(name, self._rng.choice(("kill", "kill", "pause")))
+        time.sleep(self._rng.uniform(0, 1))
+        if self._rng.random() < 0.5:
+            self._break(f"switch:{number(name)}", self._rng.choice(WAYS))
+            time.sleep(self._rng.uniform(0, 1))
+
+    def silent_agents(self):
+        """Half of the ToRs fall silent as a schedule wants all their ports, which so move when the leases end."""
+        tors = self._cluster.fabric["tors"]
+        with self._clients.rewiring_everything():
+            for tor in self._rng.sample(range(tors), tors // 2):
+                role = self._rng.choice(("agent", "agent", "tor"))
+                self._break(f"{role}:{tor}", self._rng.choice(WAYS[:2] if role == "agent" else WAYS))
+            self._mend(self._rng.sample(list(self._hit), len(self._hit) // 4))
+            time.sleep(self._rng.uniform(1.5, 2.5))
+
+    def date_steps(self):
+        """Steps the dates between the steps of a schedule, and then has a replica with another date finish it."""
+        leader = self._leader(self._clients.await_rollout())
+        # gRPC hands the date to the kernel as a deadline, so a preloaded one would hang it as no real step does.
+        roles = ("collector", "tor") if self._devices else ("collector", "tor", "switch")
+        names = [*self._voters, *(name for role in roles for name in self._cluster.named(role))]
+        for name in names:
+            self._processes.clocks.set_date(name, self._rng.choice((-1, 1)) * self._rng.choice(DATE_ERRORS_S))
+        self._break(leader, "kill", leader=True)
+        self._await_new_leader()
+        # A replay asks that the clocks be set before a host starts. Replicas keep their wrong dates.
+        for name in names[len(self._voters):]:
+            self._processes.clocks.set_date(name, 0)
+
+    def leases_run_out(self):
+        """A host is cut off as a schedule wants all its ports. It and the switch each time the lease."""
+        hosts = self._cluster.named("tor")
+        with self._clients.rewiring_everything():
+            self._break(self._rng.choice(hosts[1:len(hosts) // 2 + 1]), "isolate")
+            self._hold(WATCHERS)
+
+    def _demand_aware_switch(self):
+        return f"switch:{self._rng.choice(self._cluster.spines['demand_aware'])}"
+
+    def _force_out(self, gone, ways):
+        survivors = [name for name in self._voters if name not in gone]
+        for name in gone:
+            self._break(name, self._rng.choice(ways))
+        self._mend([name for name in survivors if name in self._hit])
+        self._clients.await_status(lambda status: "force-resume" in status["refusal"])
+        start = time.time()
+        words = ["replica", "force-resume", *map(number, gone)]
+        if not wait_until(lambda: self._cluster.run(*words)["code"] == 0):
+            raise RuntimeError(f"no resume could be forced: {self._cluster.run(*words)}")
+        self._log.add("voters", start, voters=survivors, gone=gone)
+        self._voters = survivors
+        if halted(self._clients.await_status(lambda status: halted(status) or in_step(status))):
+            self._hold((*WRITERS, "status"))
+            self._clients.insist("replica", "clear-halt")
+        self._clients.await_done("pin")
+        self._let_return(gone)
+        for name in gone:
+            self._processes.restart(name, "empty")
+        for name in gone:
+            self._change_voters("add", name, [*self._voters, name])
+        self._back_up()
+
+    def _let_return(self, gone):
+        """Those given up come back with their disks, memos and cluster files, at first with the survivors out."""
+        for name in self._voters:
+            self._break(name, self._rng.choice(WAYS[1:]))
+        self._mend(gone)
+        self._hold(WRITERS)
+        self._mend()
+        self._clients.await_turns(WRITERS)
+        for name in gone:
+            self._processes.inject("kill", name)
