@@ -34,6 +34,44 @@ TEST_F(Audit, PassesAFrameThatLagsBehindManyMovesOfItsPort) {
   EXPECT_EQ(dropped(), Bytes());
 }
 
+// A starved emulator falls seconds behind its agent, which goes on moving every port.
+TEST_F(Audit, PassesAFrameThatLagsBehindThousandsOfGrantsToOtherPorts) {
+  const CircuitFrame late = frame(0, 1);
+  open(0);
+  for (int session = 0; session < 5000; ++session) {
+    open(1);
+    confirmed();
+  }
+  send_frame(late);
+  EXPECT_EQ(dropped(), Bytes());
+}
+
+TEST_F(Audit, PassesInOrderTheFramesOfTwoHundredGrantsToOnePort) {
+  std::vector<CircuitFrame> late;
+  for (int session = 0; session < 200; ++session) {
+    late.push_back(frame(0, 1));
+    open(0);
+    switch_.wait(1ms);
+  }
+  for (const CircuitFrame& each : late) {
+    send_frame(each);
+    open(0);
+  }
+  EXPECT_EQ(dropped(), Bytes());
+}
+
+TEST_F(Audit, CountsAFrameUnderAGrantThatItsPortLeftLongAgo) {
+  CircuitFrame stale = frame(0, 1);
+  for (int session = 0; session < 20; ++session) {
+    open(0);
+    switch_.wait(1ms);
+    send_frame(0, 1);
+  }
+  stale.start = switch_.now - stale.span;
+  send_frame(stale);
+  EXPECT_EQ(dark_packets(), 2);
+}
+
 TEST_F(Audit, PassesAFrameThatArrivesAfterTheLeaseInWhichItWasSent) {
   const CircuitFrame late = frame(0, 1);
   switch_.wait(3 * site_.fabric.control.lease);

@@ -1,6 +1,7 @@
 #include "emulation/switch/grant_audit.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "emulation/switch/crossbar.h"
 
@@ -8,9 +9,9 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kHoldersKept = 16;
-
-// Some seconds of the busiest switch.
-std::size_t past_grants_kept(const Fabric& fabric) { return std::max<std::size_t>(4 * fabric.tors, 4096); }
+// For each port. The most is over a minute of the busiest workloads.
+constexpr std::ptrdiff_t kLeastPastGrants = 3;
+constexpr std::ptrdiff_t kMostPastGrants = 256;
 
 // Each of two clocks may be 1% off.
 Duration least_on_other_clock(Duration span) { return span - span / 50; }
@@ -27,7 +28,8 @@ GrantAudit::GrantAudit(const Site& site, Incarnation boot, Light& light, Ledger&
       light_(light),
       ledger_(ledger),
       holders_(site.layout.hosts),
-      latest_(site.fabric.tors) {}
+      latest_(site.fabric.tors),
+      past_(site.fabric.tors) {}
 
 GrantAudit::Holder* GrantAudit::find_holder(HostId host, Incarnation boot) {
   const auto found = std::ranges::find(holders_[host], boot, &Holder::boot);
@@ -67,17 +69,38 @@ void GrantAudit::told(Time now, HostId host, const Downlink& downlink) {
 void GrantAudit::begin(Time now, const Holder& holder, const Confirmation& confirmation) {
   const TorId src = confirmation.src;
   lose_light(now, src, Light::Cause::kMove);
-  past_.push_back(latest_[src]);
-  if (past_.size() > past_grants_kept(site_.fabric)) {
-    past_.pop_front();
-    ++forgotten_;
-  }
+  retire(src);
   latest_[src] = {.id = confirmation.grant,
                   .holder = holder.boot,
                   .from = holder.newest.least_at(now),
                   .until = light_.carried(src, confirmation.dst, now) ? kNever : kLongAgo,
-                  .earlier = forgotten_ + past_.size(),
                   .dst = confirmation.dst};
+}
+
+// A port's frames come in the order of their grants, however far the emulator is behind its agent. So a grant
+// is needed until a later one has carried a frame.
+void GrantAudit::retire(TorId src) {
+  std::vector<Grant>& past = past_[src];
+  past.push_back(latest_[src]);
+  const auto framed = std::ranges::find(past | std::views::reverse, true, &Grant::framed);
+  const std::ptrdiff_t kept = std::clamp(framed - past.rbegin() + 1, kLeastPastGrants, kMostPastGrants);
+  if (std::ssize(past) > kept) past.erase(past.begin(), past.end() - kept);
+}
+
+GrantAudit::Grant* GrantAudit::find_grant(TorId src, GrantId id) {
+  if (latest_[src].id == id) return &latest_[src];
+  const auto found = std::ranges::find(past_[src], id, &Grant::id);
+  return found == past_[src].end() ? nullptr : &*found;
+}
+
+// Whether an honest frame could name a grant that has been forgotten.
+bool GrantAudit::too_late_to_judge(const Holder* holder, const CircuitFrame& frame) const {
+  const std::vector<Grant>& past = past_[frame.src];
+  if (past.empty() || frame.grant == GrantId() || frame.grant > past.front().id) return false;
+  const auto overtook = [&](const Grant& later) {
+    return later.framed && holder != nullptr && later.holder == holder->boot;
+  };
+  return std::ranges::none_of(past, overtook);
 }
 
 // A frame may have come before the news that ends its grant. Its bytes have gone on, but it is still counted.
@@ -109,15 +132,9 @@ std::optional<DropCause> GrantAudit::judge(Time now, const Holder* holder, const
   // What an earlier boot granted went with it.
   if (const std::uint32_t tag = boot_tag(frame.grant); tag != 0 && tag != boot_tag(boot_))
     return DropCause::kSwitchDown;
-  Grant* grant = &latest_[frame.src];
-  while (grant->id != frame.grant) {
-    if (grant->earlier == 0) return DropCause::kDarkLink;
-    if (grant->earlier <= forgotten_) {
-      return frame.grant < grant->id && frame.grant != GrantId() ? DropCause::kLeaseExpired
-                                                                 : DropCause::kDarkLink;
-    }
-    grant = &past_[grant->earlier - forgotten_ - 1];
-  }
+  Grant* grant = find_grant(frame.src, frame.grant);
+  if (grant == nullptr)
+    return too_late_to_judge(holder, frame) ? DropCause::kLeaseExpired : DropCause::kDarkLink;
   if (holder == nullptr || grant->holder != holder->boot || grant->dst != frame.dst)
     return DropCause::kDarkLink;
 
@@ -141,7 +158,11 @@ void GrantAudit::screen(Time now, HostId host, Frames& frames) {
   for (const CircuitFrame& frame : frames.traffic.circuit_frames) prefetch_port(latest_, frame.src);
   std::erase_if(frames.traffic.circuit_frames, [&](const CircuitFrame& frame) {
     const std::optional<DropCause> cause = judge(now, holder, frame);
-    if (cause) ledger_.dropped[*cause] += frame.bytes;
+    if (cause) {
+      ledger_.dropped[*cause] += frame.bytes;
+    } else {
+      find_grant(frame.src, frame.grant)->framed = true;
+    }
     if (cause == DropCause::kDarkLink) ledger_.dark_link_packets += packets_in(site_.fabric, frame.bytes);
     return cause.has_value();
   });

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <vector>
 
 #include "agents/switch/port_timers.h"
 #include "emulation/switch/light.h"
@@ -55,13 +55,16 @@ class GrantAudit {
     Time until = kNever;   // While it is open.
     Time cut_at = kNever;  // By a fault of the device.
     Time used_until = kLongAgo;
-    std::uint64_t earlier = 0;       // The place in `past_` of the port's grant before this, from 1.
     std::uint32_t last_packets = 0;  // In the frame that ended at `used_until`.
     TorId dst = kNoTor;
+    bool framed = false;  // A probe does not count, as it overtakes frames.
   };
 
   Holder* find_holder(HostId host, Incarnation boot);
   void begin(Time now, const Holder& holder, const Confirmation& confirmation);
+  void retire(TorId src);
+  Grant* find_grant(TorId src, GrantId id);
+  [[nodiscard]] bool too_late_to_judge(const Holder* holder, const CircuitFrame& frame) const;
   void end(Grant& grant, const Holder& holder, Time host_time);
   void lose_light(Time now, TorId src, Light::Cause cause);
   std::optional<DropCause> judge(Time now, const Holder* holder, const CircuitFrame& frame);
@@ -72,8 +75,7 @@ class GrantAudit {
   Ledger& ledger_;
   IdVector<HostId, std::vector<Holder>> holders_;  // Newest last.
   IdVector<TorId, Grant> latest_;
-  std::deque<Grant> past_;
-  std::uint64_t forgotten_ = 0;  // From the front of `past_`.
+  IdVector<TorId, std::vector<Grant>> past_;  // Newest last.
 };
 
 }  // namespace heliostat
