@@ -127,6 +127,14 @@ TEST_F(GatewayTest, PassesOnTheDeathOfASwitch) {
   EXPECT_TRUE(eventually([&] { return std::ranges::count(host_.lost, kSwitch) > 0; }));
 }
 
+TEST_F(GatewayTest, TellsAClientThatAGatewayRefusesIt) {
+  kill(other_);
+  Endpoint& client = start({Role::kClient});
+  client.transport->send(gateway(1), RecordRequest{});
+  ASSERT_TRUE(eventually([&] { return !client.lost.empty(); }));
+  EXPECT_THAT(client.lost, ElementsAre(gateway(1)));
+}
+
 TEST_F(GatewayTest, AHostMovesWhenItsGatewayDiesAndComesBackLater) {
   expect_exchange_through(home_);
   kill(home_);

@@ -137,7 +137,9 @@ const ControllerStatus* best_status(std::span<const NodeId> replicas, const Surv
 
 Survey status_survey(std::span<const NodeId> nodes, bool connected) {
   constexpr Duration kHandshake = 5ms;  // Of the client's own time, on a busy machine.
-  Survey survey(connected ? 1s : 1s + kHandshake * std::ssize(nodes));
+  constexpr int kPacketsToConnect = 4;
+  const Duration handshakes = kHandshake * std::min<std::int64_t>(std::ssize(nodes), Survey::kMostAtOnce);
+  Survey survey = connected ? Survey() : Survey(1s + handshakes, kPacketsToConnect * Survey::kUsualGap);
   for (const NodeId node : nodes) {
     survey.ask(node, node.role == Role::kController ? Message(OperatorRequest{.body = ShowStatus{}})
                                                     : Message(RecordRequest{.events = false}));

@@ -7,21 +7,32 @@ void Survey::ask(NodeId node, Message question) {
   silent_[node];
 }
 
-void Survey::receive(Time /*now*/, NodeId from, Message message, Outbox& /*out*/) {
-  if (open_.erase(from) == 0) return;
+void Survey::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
+  if (yet_to_ask(from) || open_.erase(from) == 0) return;
   answers_.emplace(from, std::move(message));
   silent_.erase(from);
+  if (due_ && !next_) due_ = now + patience_;
 }
 
-void Survey::disconnected(Time /*now*/, NodeId peer) { open_.erase(peer); }
+void Survey::disconnected(Time /*now*/, NodeId peer) {
+  if (!yet_to_ask(peer)) open_.erase(peer);
+}
 
 Time Survey::tick(Time now, Outbox& out) {
-  if (!deadline_) {
-    deadline_ = now + patience_;
-    for (const auto& [node, question] : open_) out.send(node, question);
-  }
-  finished_ = open_.empty() || now >= *deadline_;
-  return finished_ ? kNever : *deadline_;
+  constexpr std::size_t kBatch = 16;
+  if (!due_) ask_some(now, kMostAtOnce, out);
+  if (next_ && now >= due_) ask_some(now, kBatch, out);
+  const Time due = due_.value_or(now);
+  finished_ = open_.empty() || (!next_ && now >= due);
+  return finished_ ? kNever : due;
+}
+
+void Survey::ask_some(Time now, std::size_t count, Outbox& out) {
+  auto question = next_ ? open_.find(*next_) : open_.begin();
+  for (std::size_t asked = 0; asked < count && question != open_.end(); ++asked, ++question)
+    out.send(question->first, question->second);
+  next_ = question == open_.end() ? std::nullopt : std::optional(question->first);
+  due_ = now + (next_ ? gap_ * static_cast<std::int64_t>(count) : patience_);
 }
 
 void Survey::explain_silence(const std::function<std::string(NodeId)>& trouble_with,

@@ -17,7 +17,14 @@ struct OtherVersion {
 // A client that puts a question to each of several nodes, and collects the answers that come in time.
 class Survey : public Node {
  public:
-  explicit Survey(Duration patience = 1s) : patience_(patience) {}
+  // A survey may run on a replica's machine, whose heartbeats must not queue behind a thousand questions. So
+  // only this many go at once, and the rest one to each `gap`.
+  static constexpr std::size_t kMostAtOnce = 128;
+  static constexpr Duration kUsualGap = 250us;
+
+  // The patience counts from the last question or answer, so a client that is slow at its handshakes
+  // blames no node.
+  explicit Survey(Duration patience = 1s, Duration gap = kUsualGap) : patience_(patience), gap_(gap) {}
 
   void ask(NodeId node, Message question);
   [[nodiscard]] const std::map<NodeId, Message>& unanswered() const { return open_; }
@@ -42,12 +49,17 @@ class Survey : public Node {
   [[nodiscard]] std::string why_silent(NodeId node) const;
 
  private:
+  [[nodiscard]] bool yet_to_ask(NodeId node) const { return next_ && node >= *next_; }
+  void ask_some(Time now, std::size_t count, Outbox& out);
+
   Duration patience_;
+  Duration gap_;
   std::map<NodeId, Message> open_;
   std::map<NodeId, Message> answers_;
   std::map<NodeId, std::string> silent_;
   OtherVersion other_version_;
-  std::optional<Time> deadline_;
+  std::optional<NodeId> next_;  // The first that has not been asked, once some have.
+  std::optional<Time> due_;     // For its question; after the last, the deadline.
   bool finished_ = false;
 };
 

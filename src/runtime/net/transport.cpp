@@ -10,7 +10,8 @@ namespace {
 class MeshTransport final : public Transport, private Mesh::Listener {
  public:
   MeshTransport(EventLoop& loop, const Cluster& cluster, NodeId self, std::unique_ptr<TlsContext> tls)
-      : limits_(cluster.site->id_limits()),
+      : self_(self),
+        limits_(cluster.site->id_limits()),
         tls_(std::move(tls)),
         mesh_(loop, cluster, self, *tls_, *this),
         routing_(make_routing(cluster, self,
@@ -88,7 +89,8 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
   void on_lost(NodeId peer) override {
     routing_->lost(peer);
-    if (peer.role != Role::kGateway) report_loss(peer);
+    // Only clients talk to a gateway itself. Other nodes hear of the peers beyond it.
+    if (peer.role != Role::kGateway || self_.role == Role::kClient) report_loss(peer);
   }
 
   // The news follows the peer's last messages. No bytes stand for it.
@@ -124,6 +126,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   }
 
   Time started_at_ = clock_now();
+  NodeId self_;
   IdLimits limits_;
   std::unique_ptr<TlsContext> tls_;
   BulkQueue bulk_;
