@@ -115,5 +115,11 @@ TEST_F(PollerTest, TheClockErrorCoversAHostsEarlierAndLaterProcesses) {
   EXPECT_EQ(poller.clock_error(false), 13ms + delay);
 }
 
+TEST_F(PollerTest, TheClockErrorCoversAClockThatDrifts) {
+  for (int step = 0; step < 100; ++step, clock_ahead += 1ms) run_for(100ms);
+  EXPECT_GE(poller.clock_error(true), 99ms - delay);
+  EXPECT_LE(poller.clock_error(true), 99ms + delay);
+}
+
 }  // namespace
 }  // namespace heliostat

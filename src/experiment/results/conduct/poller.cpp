@@ -141,10 +141,8 @@ void Poller::note_reply(Time now, Target& target, const Record& record) {
   target.latency = now - std::exchange(target.asked_at, std::nullopt).value_or(now);
   const std::optional<Time> asked = std::exchange(target.unanswered_since, std::nullopt);
   if (asked && !record.more_events) target.complete_since = *asked;
-  if (record.asked_at && *record.asked_at <= now && now - *record.asked_at < target.round_trip) {
-    target.round_trip = now - *record.asked_at;
-    target.clock_ahead = record.as_of - (*record.asked_at + target.round_trip / 2);
-  }
+  if (record.asked_at && *record.asked_at <= now)
+    note_clock(target, now - *record.asked_at, record.as_of - now);
   const ByteCounter moved = bytes_moved(record);
   if (record.host && !record.host->tors.empty() && !record.more_events) {
     target.details_due = now + kDetailsPeriod;
@@ -159,6 +157,16 @@ void Poller::note_reply(Time now, Target& target, const Record& record) {
   target.more_events = record.more_events;
   target.heard_at = now;
   target.disconnected = false;
+}
+
+// The quickest reply tells a clock best, until a later one proves that the clock has drifted.
+void Poller::note_clock(Target& target, Duration round_trip, Duration least_ahead) {
+  const Duration ahead = least_ahead + (round_trip - round_trip / 2);
+  const bool drifted = std::chrono::abs(ahead - target.clock_ahead) > round_trip / 2 + target.round_trip / 2;
+  if (drifted) ended_clocks_.include(target);
+  if (!drifted && round_trip >= target.round_trip) return;
+  target.round_trip = round_trip;
+  target.clock_ahead = ahead;
 }
 
 void Poller::plan_next(Time now, Target& target) {

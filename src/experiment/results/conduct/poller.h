@@ -95,6 +95,7 @@ class Poller {
   void plan(Target& target, Time due);
   void plan_next(Time now, Target& target);
   void note_reply(Time now, Target& target, const Record& record);
+  void note_clock(Target& target, Duration round_trip, Duration least_ahead);
 
   Duration period_;
   StageWatch stages_;
