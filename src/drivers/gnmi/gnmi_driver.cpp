@@ -12,7 +12,7 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kRetryPause = 100ms;
-constexpr Duration kLongestPause = 5s;
+constexpr Duration kLongestPause = 500ms;
 // An empty Set this often shows that the device still answers, and still takes us for its master.
 constexpr Duration kProbePeriod = 1s;
 // A Set that is given up on may yet land, so the next contact waits for its answer for so many timeouts.
