@@ -235,6 +235,7 @@ def test_a_bad_devices_file_is_explained(heliostat, tmp_path, entry, complaint):
     heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--cluster", "c")
     (tmp_path / "c" / "devices.toml").write_text(f"version = 1\n[[device]]\n{entry}\n")
     assert complaint in heliostat("switch", "--id", SPINE, "--cluster", "c", status=2, timeout=60).stderr
+    assert complaint in heliostat("cluster", "split", "--cluster", "c", status=2).stderr
 
 
 def test_without_emulation_only_demand_aware_spines_have_processes(heliostat, binary, device, tmp_path):
