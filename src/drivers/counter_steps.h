@@ -19,11 +19,14 @@ class CounterSteps {
         self_(self),
         arrivals_(arrivals),
         told_until_(step_end(now)),
-        counted_(site.fabric.tors),
-        active_(site.fabric.tors) {}
+        all_tors_(site.fabric.tors),
+        counted_(site.fabric.tors + 1),
+        active_(site.fabric.tors + 1) {}
 
   [[nodiscard]] const ReadSchedule& schedule() const { return schedule_; }
+  // `dst` may be kAllTors.
   void count(TorId dst, Bytes bytes) {
+    dst = std::min(dst, all_tors_);
     counted_[dst] = std::min(counted_[dst] + bytes, kMaxRunBytes);
     active_.add(dst);
   }
@@ -45,8 +48,8 @@ class CounterSteps {
       left -= bytes;
       if (left > Bytes()) unfinished.push_back(dst);
       const __int128 scaled = static_cast<__int128>(bytes.value) * told.count() / measured_.count();
-      runs_.push_back(
-          {dst, Bytes(static_cast<std::int64_t>(std::min<__int128>(scaled, kMaxRunBytes.value)))});
+      runs_.push_back({dst == all_tors_ ? kAllTors : dst,
+                       Bytes(static_cast<std::int64_t>(std::min<__int128>(scaled, kMaxRunBytes.value)))});
     });
     for (const TorId dst : unfinished) active_.add(dst);
     std::ranges::sort(runs_, {}, &ArrivalRun::dst);
@@ -69,6 +72,7 @@ class CounterSteps {
   TorId self_;
   ArrivalListener& arrivals_;
   Time told_until_;
+  TorId all_tors_;  // The place of kAllTors in these two.
   IdVector<TorId, Bytes> counted_;
   WorkList<TorId> active_;
   Duration measured_{};

@@ -50,8 +50,9 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
     ASSERT_EQ(bind(tap.get(), reinterpret_cast<const sockaddr*>(&far), sizeof(far)), 0);
   }
   Result<StartLinuxDriver> open() {
-    return open_linux_driver(site_, tors_, TorId(0),
-                             {[this] { return now_; }, [this] { return read_date() + date_error_; }});
+    return open_linux_driver(
+        *site_, tors_, TorId(0),
+        {[this] { return now_; }, [this] { return read_date() + date_error_; }, counter_life_});
   }
   void restart() {
     const Result<StartLinuxDriver> start = open();
@@ -100,10 +101,18 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
     for (const ArrivalRun& run : runs) counted_[run.dst] += run.bytes;
   }
 
-  Site site_{tiny_fabric(), {.tors = 8, .hosts = 8}};
+  static Fabric fabric_with(int threshold_percent) {
+    Fabric fabric = tiny_fabric();
+    fabric.planner.threshold_percent = threshold_percent;
+    return fabric;
+  }
+
+  static constexpr Layout kLayout{.tors = 8, .hosts = 8};
+  std::optional<Site> site_{std::in_place, fabric_with(0), kLayout};  // So one packet earns a counter.
   RealTors tors_{8, {.static_interfaces = {"static"}, .circuit_interfaces = {"first", "second"}}};
   Time now_ = kStart;
   Duration date_error_{};  // So the kernel, by its own date, gets each write this much too early.
+  Duration counter_life_ = 1h;
   Descriptor home_;
   std::array<Descriptor, kLinks.size()> taps_;
   std::unique_ptr<TorDriver> driver_;
@@ -137,6 +146,22 @@ TEST_F(LinuxDriverTest, CountsBytesByDestinationOnEveryPath) {
   pass(10ms);
   EXPECT_THAT(counted_, testing::ElementsAre(testing::Pair(TorId(1), Bytes(2 * (kPayload + 42))),
                                              testing::Pair(TorId(5), Bytes(kPayload + 62))));
+}
+
+TEST_F(LinuxDriverTest, LightDestinationsShareACounterAndAHeavyOneEarnsItsOwn) {
+  constexpr int kPackets = 1000;
+  driver_.reset();
+  site_.emplace(fabric_with(50), kLayout);
+  restart();
+  pass(10ms);
+  for (const char* address : {"10.2.0.1", "10.3.0.1", "10.4.0.1"}) send(address);
+  pass(10ms);
+  EXPECT_THAT(counted_, testing::ElementsAre(testing::Pair(kAllTors, Bytes(3 * (kPayload + 42)))));
+  counted_.clear();
+  for (int packet = 0; packet < kPackets; ++packet) send("10.1.0.1");
+  pass(20ms);
+  EXPECT_THAT(counted_, testing::ElementsAre(testing::Key(TorId(1)), testing::Key(kAllTors)));
+  EXPECT_EQ(counted_[TorId(1)] + counted_[kAllTors], Bytes(kPackets * (kPayload + 42)));
 }
 
 TEST_F(LinuxDriverTest, TheKernelEndsALeaseWithNoAgent) {
@@ -177,6 +202,7 @@ TEST_F(LinuxDriverTest, SavedRulesDivertNothingAndTheAgentReplacesThem) {
   for (const std::string_view flush : {"flush ruleset", ""}) {
     const std::string saved = testing::TempDir() + fmt::format("rules-{}.nft", getpid());
     light(kFirst);
+    link_to("10.1.0.1");  // So that counters are saved too.
     shell(fmt::format("(echo {}; nft list ruleset) > {}", flush, saved));
     driver_->circuit_down(now_, kFirst);
     const Circuit moved{kFirst.spine, TorId(0), TorId(2)};
@@ -231,12 +257,14 @@ TEST_F(LinuxDriverTest, GoesAroundACircuitInterfaceThatIsDownAndNamesIt) {
 }
 
 TEST_F(LinuxDriverTest, CountsADestinationAgainAfterItsCounterHasGone) {
+  counter_life_ = 500ms;
+  restart();
   pass(10ms);
   for (int round = 0; round < 2; ++round) {
     link_to("10.1.0.1");
     pass(10ms);
-    std::this_thread::sleep_for(kCounterLife + 50ms);
-    pass(kCounterLife);
+    std::this_thread::sleep_for(counter_life_ + 50ms);
+    pass(counter_life_);
   }
   EXPECT_EQ(counted_[TorId(1)], Bytes(2 * (kPayload + 42)));
 }
@@ -261,7 +289,7 @@ TEST_F(LinuxDriverTest, DrainsUntilTheQueueHasBeenEmptyForTheDrainTime) {
   pass(50ms);
   EXPECT_TRUE(driver_->draining(kFirst.spine, TorId(0)));
   EXPECT_FALSE(driver_->draining(kSecond.spine, TorId(0)));
-  EXPECT_EQ(driver_->free_buffer(TorId(0)), site_.fabric.buffer - Bytes(2 * (kPayload + 42)));
+  EXPECT_EQ(driver_->free_buffer(TorId(0)), site_->fabric.buffer - Bytes(2 * (kPayload + 42)));
   shell("tc qdisc delete dev first root");
   pass(900us);
   EXPECT_TRUE(driver_->draining(kFirst.spine, TorId(0)));

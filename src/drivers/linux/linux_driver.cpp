@@ -7,12 +7,14 @@
 namespace heliostat {
 namespace {
 
-// A read of the counters costs about 50 us, and 1 us for each active destination; more for each of thousands.
+// A read of the counters costs about 50 us, and 1 us for each counter; more for each of thousands.
 // Reads are spaced to match. journal/linux-tors.md has the figures.
 constexpr Duration kShortestReadGap = 1ms;
 constexpr Duration kReadGapPerDestination = 4us;
 constexpr std::int64_t kManyDestinations = 1024;
 constexpr int kGapsPerLongRead = 3;
+// For the lightest pair that a report would name. One that needs a circuit takes a small part of that.
+constexpr Duration kTimeToEarnCounter = 2ms;
 
 class LinuxDriver final : public TorDriver {
  public:
@@ -152,7 +154,9 @@ class LinuxDriver final : public TorDriver {
 Result<StartLinuxDriver> open_linux_driver(const Site& site, const RealTors& tors, TorId self,
                                            const TorClocks& clocks) {
   const Netlink route = HELIO_TRY(Netlink::open(NETLINK_ROUTE));
-  const Steering steering = HELIO_TRY(Steering::create(tors, self, clocks));
+  const CounterRule counting{site.fabric.planner.lowest_bar(site.fabric.link) * kTimeToEarnCounter,
+                             clocks.counter_life};
+  const Steering steering = HELIO_TRY(Steering::create(tors, self, clocks, counting));
   return [&site, self, drain = tors[self].drain, steering, route, clocks](ArrivalListener& arrivals) {
     return std::make_unique<LinuxDriver>(site, self, drain, steering, route, arrivals, clocks.agent);
   };

@@ -12,18 +12,19 @@ constexpr Duration kLongestKernelLease = 1024 * kLeaseSlot;
 
 Duration read_date() { return std::chrono::system_clock::now().time_since_epoch(); }
 
-Steering::Steering(const RealTors& tors, TorId self, TorClocks clocks)
+Steering::Steering(const RealTors& tors, TorId self, TorClocks clocks, CounterRule counting)
     : tors_(tors),
       self_(self),
       clocks_(std::move(clocks)),
+      counting_(counting),
       uplinks_(tors[self].circuit_interfaces.size()),
-      counters_(tors.size()) {}
+      counters_(tors.size() + 1) {}
 
-Result<Steering> Steering::create(const RealTors& tors, TorId self, TorClocks clocks) {
+Result<Steering> Steering::create(const RealTors& tors, TorId self, TorClocks clocks, CounterRule counting) {
   for (const auto* names : {&tors[self].static_interfaces, &tors[self].circuit_interfaces}) {
     for (const std::string& name : *names) HELIO_TRY(interface_index(name));
   }
-  Steering steering(tors, self, std::move(clocks));
+  Steering steering(tors, self, std::move(clocks), counting);
   steering.route_ = HELIO_TRY(Netlink::open(NETLINK_ROUTE));
   steering.link_events_ = HELIO_TRY(Netlink::open(NETLINK_ROUTE, RTNLGRP_LINK));
   HELIO_TRY(steering.follow_links());
@@ -74,7 +75,7 @@ Result<> Steering::follow_links() {
 
 Result<> Steering::reload() {
   links_ = HELIO_TRY(read_links(route_));
-  table_ = HELIO_TRY(load_steering_rules(tors_, self_, links_));
+  table_ = HELIO_TRY(load_steering_rules(tors_, self_, links_, counting_));
   steered_.clear();
   counters_.assign(counters_.size(), {});
   for (std::uint32_t uplink = 0; uplink < uplinks_.size(); ++uplink) {
@@ -141,10 +142,10 @@ Result<> Steering::read_counters(const std::function<void(TorId, Bytes)>& each) 
   const Time now = clocks_.agent();
   ++reads_;
   const Result<> read = table_.read_counters(kCountersSet, [&](std::uint32_t dst, ByteCounter bytes) {
-    if (dst >= counters_.size()) return;
-    Counter& counter = counters_[TorId(dst)];
+    if (dst >= tors_.size() && dst != kAllTors.value) return;
+    Counter& counter = counters_[TorId(std::min<std::size_t>(dst, tors_.size()))];
     const bool was_gone =
-        std::exchange(counter.seen_in, reads_) + 1 < reads_ && now > counter.changed_at + kCounterLife / 2;
+        std::exchange(counter.seen_in, reads_) + 1 < reads_ && now > counter.changed_at + counting_.life / 2;
     if (was_gone || bytes - counter.bytes < Bytes()) counter.bytes = {};
     const Bytes sent = bytes - std::exchange(counter.bytes, bytes);
     if (sent > Bytes()) counter.changed_at = now;

@@ -10,6 +10,7 @@ Duration read_date();
 struct TorClocks {
   std::function<Time()> agent;
   std::function<Duration()> date = read_date;
+  Duration counter_life = CounterRule().life;
 };
 
 // Keeps the kernel's rules as one Linux ToR's circuits and leases need them, whatever others do to the table
@@ -18,7 +19,7 @@ struct TorClocks {
 class Steering {
  public:
   // Starts with no circuits.
-  static Result<Steering> create(const RealTors& tors, TorId self, TorClocks clocks);
+  static Result<Steering> create(const RealTors& tors, TorId self, TorClocks clocks, CounterRule counting);
 
   // Gives the uplink a share of the flows to `dst`, or none if that is kNoTor.
   Result<> aim(std::uint32_t uplink, TorId dst);
@@ -26,7 +27,8 @@ class Steering {
   Result<> lease(std::uint32_t uplink, Time end, Duration least_gain);
   // Follows what has happened to the table and the interfaces. It costs two system calls if nothing has.
   Result<> mend();
-  // Passes on the bytes sent since the last call, by any path, to each ToR that has a counter.
+  // Passes on the bytes sent since the last call, by any path, to each ToR that has a counter, and to
+  // kAllTors.
   Result<> read_counters(const std::function<void(TorId, Bytes)>& each);
 
   // Those that work.
@@ -49,7 +51,7 @@ class Steering {
     std::uint64_t seen_in = 0;  // A read's number.
   };
 
-  Steering(const RealTors& tors, TorId self, TorClocks clocks);
+  Steering(const RealTors& tors, TorId self, TorClocks clocks, CounterRule counting);
   Result<> follow_links();
   Result<> reload();
   Result<> commit();
@@ -59,6 +61,7 @@ class Steering {
   RealTors tors_;
   TorId self_;
   TorClocks clocks_;
+  CounterRule counting_;
   NftTable table_;
   Netlink route_;
   Netlink link_events_;
@@ -66,7 +69,7 @@ class Steering {
   std::vector<unsigned> statics_;
   std::vector<Uplink> uplinks_;
   std::map<TorId, std::vector<std::uint32_t>> steered_;  // As the kernel has it.
-  IdVector<TorId, Counter> counters_;
+  IdVector<TorId, Counter> counters_;                    // The last is the shared one.
   std::uint64_t reads_ = 0;
   std::vector<std::string> notes_;
 };

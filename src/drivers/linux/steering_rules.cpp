@@ -8,6 +8,8 @@ namespace heliostat {
 namespace {
 
 static_assert(kFlowBuckets >= kMaxDemandAwareSpines);
+constexpr std::size_t kRecentEntriesPerTor = 64;  // Those that have expired count until they are collected.
+constexpr std::int64_t kLeastBurst = 16;  // nft saves neither 0 nor 5, and cannot load a limit without one.
 constexpr std::uint64_t kAnyDate = ~std::uint64_t{0};
 constexpr std::uint64_t kAnyTimeInSlot = kLeaseSlot.count() - 1;
 
@@ -33,17 +35,36 @@ std::string address_map(const RealTors& tors, TorId self, const std::string& fam
                  elements);
 }
 
+// A limit that hardly refills serves as a quota, which nft could not load again from saved rules. Looking a
+// destination up among the counters counts the packet, but does not keep the counter alive.
+std::string counting_rules(std::size_t tors, CounterRule counting) {
+  return fmt::format(R"(
+set {0} {{ type mark; flags dynamic, timeout; timeout {1}ms; gc-interval 100ms; }}
+set recent {{ type mark; size {2}; flags dynamic, timeout; timeout {1}ms; gc-interval 100ms; }}
+chain count {{
+  add @recent {{ meta mark limit rate over 1 bytes/second burst {3} bytes }} \
+    update @{0} {{ meta mark counter }} goto divert
+  meta mark @{0} goto divert
+  update @{0} {{ meta mark & 0 | {4} counter }}
+  goto divert
+}}
+)",
+                     kCountersSet, counting.life / 1ms, kRecentEntriesPerTor * tors,
+                     std::max(counting.least.value, kLeastBurst), kAllTors.value);
+}
+
 // The packet's mark carries each lookup's result to the next, and a lookup that fails ends the rule.
 //
 // A circuit runs one way, so no neighbour can be resolved over it. Frames go to the broadcast address, and
 // the receiver takes them as its own.
-std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::string, LinkState>& links) {
+std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::string, LinkState>& links,
+                        CounterRule counting) {
   std::string text = fmt::format(
-      "set {0} {{ type mark; flags dynamic, timeout; timeout {1}ms; gc-interval 100ms; }}\n"
-      "map {2} {{ typeof meta time . meta mark . symhash mod {3} : meta mark; }}\n"
-      "set {4} {{ typeof meta time . meta mark; flags timeout; }}\n"
-      "chain divert {{ update @{0} {{ meta mark counter }}; }}\n",
-      kCountersSet, kCounterLife / 1ms, kCircuitsMap, kFlowBuckets, kLeasesSet);
+      "map {} {{ typeof meta time . meta mark . symhash mod {} : meta mark; }}\n"
+      "set {} {{ typeof meta time . meta mark; flags timeout; }}\n"
+      "chain divert {{ }}\n",
+      kCircuitsMap, kFlowBuckets, kLeasesSet);
+  text += counting_rules(tors.size(), counting);
   std::string uplinks;
   for (std::size_t uplink = 0; uplink < tors[self].circuit_interfaces.size(); ++uplink) {
     if (const auto link = links.find(tors[self].circuit_interfaces[uplink]); link != links.end())
@@ -53,7 +74,7 @@ std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::st
   std::string rules;
   for (const std::string family : {"ip", "ip6"}) {
     text += address_map(tors, self, family);
-    rules += fmt::format("meta mark set {0} daddr map @{0}_tors goto divert\n", family);
+    rules += fmt::format("meta mark set {0} daddr map @{0}_tors goto count\n", family);
   }
   const auto hook = [&](const std::vector<std::string>& names, std::string_view job, std::string_view kind,
                         std::string_view body) {
@@ -130,9 +151,9 @@ NftTable::Element lease_element(std::int64_t slot, std::uint32_t uplink, Duratio
 }
 
 Result<NftTable> load_steering_rules(const RealTors& tors, TorId self,
-                                     const std::map<std::string, LinkState>& links) {
-  NftTable table =
-      HELIO_TRY(NftTable::create(fmt::format("heliostat_tor{}", self), fixed_rules(tors, self, links)));
+                                     const std::map<std::string, LinkState>& links, CounterRule counting) {
+  NftTable table = HELIO_TRY(
+      NftTable::create(fmt::format("heliostat_tor{}", self), fixed_rules(tors, self, links, counting)));
   HELIO_TRY(table.watch());
   table.add_rule("divert", put_divert_rule);
   HELIO_TRY(table.commit());

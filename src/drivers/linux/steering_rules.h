@@ -13,8 +13,13 @@ namespace heliostat {
 inline constexpr std::uint32_t kFlowBuckets = 64;
 // A lease is one element for each such slot of the date.
 inline constexpr Duration kLeaseSlot{1 << 24};
-// A destination's counter goes when it has been idle for this long.
-inline constexpr Duration kCounterLife = 40ms;
+
+// A destination has a counter of its own while it sends `least` in each `life`. The others share that of
+// kAllTors, so a read costs nothing for them.
+struct CounterRule {
+  Bytes least;
+  Duration life = 40ms;
+};
 
 inline constexpr const char* kCircuitsMap = "circuits";
 inline constexpr const char* kLeasesSet = "leases";
@@ -27,6 +32,6 @@ NftTable::Element lease_element(std::int64_t slot, std::uint32_t uplink, Duratio
 
 // With no circuits, and without the interfaces that `links` lacks.
 Result<NftTable> load_steering_rules(const RealTors& tors, TorId self,
-                                     const std::map<std::string, LinkState>& links);
+                                     const std::map<std::string, LinkState>& links, CounterRule counting);
 
 }  // namespace heliostat
