@@ -27,6 +27,11 @@ second. But a replica that was paused for one second while `notices send` ran, a
 The awkward case is a withdrawal that is fetched after a later announcement has come directly: it sweeps that away too. So
 what a fetched withdrawal removes counts as missing again, and the rest of the same list brings back what came after it.
 
+The mirror image was found only by a recorded history: a replica that had just restarted took a withdrawal, and then fetched the job's notices from one that
+had not yet. They came back for good. A fetched request now comes with the withdrawals of its job that the other replica knows, and is left out unless they include the asker's last.
+Sending only the last was not enough: a restarted replica cannot tell an earlier one from a later.
+Comparing times would need the clocks, and a paused replica hears of a withdrawal late. Fetching the withdrawal again could sweep away later notices.
+
 One state machine, `NoticeSender`, serves rehearsals, replays, the command and the API. The API's other routes open
 connections for each call, and keep two sets idle. With many jobs that would put a TLS handshake on the leader's loop for
 most requests, so all of a replica's notice requests share one sender. That also gives one place for the pace: messages of

@@ -72,6 +72,7 @@ struct NoticeList {
   Time replica_time;
   std::vector<Item> items;
   std::optional<NoticeRequest> request;
+  std::vector<RequestId> withdrawals;  // The latest that the replica has carried out for that request's job.
 
   [[nodiscard]] bool well_formed() const {
     return is_plausible(asked_at) && is_plausible(replica_time) && (!request || !items.empty());

@@ -85,6 +85,20 @@ TEST_F(MissedNotices, AMissedWithdrawalSparesWhatCameAfterIt) {
   EXPECT_EQ(other_.held(), 7);
 }
 
+TEST_F(MissedNotices, ThoseFromAReplicaThatHasYetToHearOfTheirWithdrawalStayWithdrawn) {
+  announce(other_, 1, 2);
+  withdraw(other_, 2);
+  announce(other_, 3, 5);
+  withdraw(laggard_, 4);
+  ask(laggard_, other_);
+  EXPECT_EQ(laggard_.held(), 0);
+  withdraw(other_, 4);
+  withdraw(other_, 5);
+  announce(other_, 6, 7);
+  settle();
+  EXPECT_EQ(laggard_.held(), 7);
+}
+
 TEST_F(MissedNotices, ThoseThatWereWithdrawnOrHaveStartedAreNotFetched) {
   announce(other_, 1, 5);
   withdraw(other_, 2);

@@ -6,6 +6,8 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kAskPeriod = 100ms;
+constexpr std::size_t kWithdrawalsAJob =
+    256;  // A replica that has missed more in a row cannot catch up on it.
 constexpr Duration kLongestSoundRoundTrip = 1s;  // A slower answer says too little about the other's clock.
 
 }  // namespace
@@ -49,10 +51,19 @@ Result<std::uint64_t> NoticeHandler::change(Time now, RequestId id, NoticeReques
     HELIO_TRY(forecasts_.forecaster().announce(now, request.job, request.notices));
   }
   if (done_in_order_.size() == kRemembered) {
-    done_.erase(done_in_order_.front());
+    const auto& [oldest, job] = done_in_order_.front();
+    done_.erase(oldest);
+    if (const std::span known = withdrawals_of(job); !known.empty() && known.back() == oldest)
+      withdrawals_.erase(job);
     done_in_order_.pop_front();
   }
-  if (done_.emplace(id, withdrawn).second) done_in_order_.push_back(id);
+  const bool withdraws = request.action == NoticeAction::kWithdraw;
+  if (done_.emplace(id, withdrawn).second) done_in_order_.emplace_back(id, withdraws ? request.job : "");
+  if (withdraws) {
+    std::vector<RequestId>& latest = withdrawals_[request.job];
+    if (latest.size() == kWithdrawalsAJob) latest.erase(latest.begin());
+    latest.push_back(id);
+  }
   undone_.erase(id);
   const std::vector<RequestId> replaced = journal_.add(now, id, std::move(request));
   if (fetched) undone_.insert(replaced.begin(), replaced.end());
@@ -60,8 +71,12 @@ Result<std::uint64_t> NoticeHandler::change(Time now, RequestId id, NoticeReques
 }
 
 void NoticeHandler::receive(Time now, ReplicaId from, NoticeSync message, Outbox& out) {
-  if (const auto* query = std::get_if<NoticeQuery>(&message.body))
-    return out.send(node_of(from), NoticeSync{journal_.list(now, boot_, *query)});
+  if (const auto* query = std::get_if<NoticeQuery>(&message.body)) {
+    NoticeList answer = journal_.list(now, boot_, *query);
+    if (answer.request)
+      std::ranges::copy(withdrawals_of(answer.request->job), std::back_inserter(answer.withdrawals));
+    return out.send(node_of(from), NoticeSync{std::move(answer)});
+  }
   auto& list = std::get<NoticeList>(message.body);
   if (from == asked_ && list.asked_at == queries_[from].asked_at &&
       now - list.asked_at <= kLongestSoundRoundTrip)
@@ -89,6 +104,11 @@ bool NoticeHandler::lacks(RequestId id) const {
   return undone_.contains(id) || (!done_.contains(id) && !journal_.has(id));
 }
 
+std::span<const RequestId> NoticeHandler::withdrawals_of(const std::string& job) const {
+  const auto found = withdrawals_.find(job);
+  return found != withdrawals_.end() ? found->second : std::span<const RequestId>();
+}
+
 void NoticeHandler::catch_up(Time now, NoticeList list, Outbox& out) {
   NoticeQuery& query = queries_[asked_];
   if (std::exchange(query.boot, list.boot) != list.boot) query.first = 0;
@@ -101,7 +121,10 @@ void NoticeHandler::catch_up(Time now, NoticeList list, Outbox& out) {
       const Duration ahead =
           std::clamp(Duration(), list.replica_time - now, list.replica_time - list.asked_at);
       for (Notice& notice : request->notices) notice.start -= ahead;
-      std::ignore = change(now, id, std::move(*request), true);  // Over a quota, it stays missed.
+      // A replica that has yet to hear of the job's last withdrawal may list what that swept away.
+      if (const std::span known = withdrawals_of(request->job);
+          known.empty() || std::ranges::count(list.withdrawals, known.back()) > 0)
+        std::ignore = change(now, id, std::move(*request), true);  // Over a quota, it stays missed.
     }
     query.first = number + 1;
   }

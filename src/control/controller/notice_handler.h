@@ -37,12 +37,14 @@ class NoticeHandler {
   void ask(Time now, bool wants_request, Outbox& out);
   void catch_up(Time now, NoticeList list, Outbox& out);
   [[nodiscard]] bool lacks(RequestId id) const;
+  [[nodiscard]] std::span<const RequestId> withdrawals_of(const std::string& job) const;
   [[nodiscard]] JobReadiness readiness(std::string_view job, const SwitchLinks& switches) const;
 
   const CommittedState& state_;
   Forecasts& forecasts_;
   std::map<RequestId, std::uint64_t> done_;  // With what change() returned. A rehash would stall the loop.
-  std::deque<RequestId> done_in_order_;
+  std::deque<std::pair<RequestId, std::string>> done_in_order_;  // A withdrawal comes with its job.
+  std::map<std::string, std::vector<RequestId>> withdrawals_;    // The latest of those, in order.
   Incarnation boot_;
   NoticeJournal journal_;
   // What a withdrawal that was fetched late has swept away. Another replica lists those that came after it.
