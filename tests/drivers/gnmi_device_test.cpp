@@ -354,10 +354,14 @@ TEST(OcsConfig, ASetThatFailsChangesNothing) {
   const auto connect = [&](int a, int b) {
     return make_ocs_codec(device)->write({.connect = {{TorId(a), TorId(b)}}}).updates.at(0);
   };
+  DeviceSettings crossed = device;
+  for (Cable& cable : crossed.cabling) std::swap(cable.a, cable.b);
+  const GnmiUpdate backwards =
+      make_ocs_codec(crossed)->write({.connect = {{TorId(3), TorId(0)}}}).updates.at(0);
   OcsConfig config(4, true);
   ASSERT_TRUE(config.apply({.updates = {connect(0, 1)}}));
   for (const GnmiUpdate& bad :
-       {connect(3, 1), connect(4, 0), GnmiUpdate{connect(3, 0).path, connect(3, 2).value},
+       {connect(3, 1), connect(4, 0), backwards, GnmiUpdate{connect(3, 0).path, connect(3, 2).value},
         GnmiUpdate{"/other", "1"}, GnmiUpdate{connect(3, 0).path, "{"}}) {
     EXPECT_FALSE(config.apply({.deletes = {connect(0, 1).path}, .updates = {connect(2, 1), bad}}))
         << bad.path;
