@@ -109,6 +109,12 @@ class Rig:
         body = done.stdout[:-3]
         return Reply(int(done.stdout[-3:]), json.loads(body) if body.startswith("{") else body)
 
+    def metric(self, node, name):
+        """The sum of its series, or None if the node serves none."""
+        lines = self.curl("/metrics", node=node, holder="viewer").body.splitlines()
+        values = [float(line.split()[-1]) for line in lines if line.startswith(f"heliostat_{name}")]
+        return sum(values) if values else None
+
     def post(self, path, body=None, **options):
         if body is None:
             return self.curl(path, "-X", "POST", **options)

@@ -39,11 +39,6 @@ def restart_agent(rig):
     rig.start(AGENT)
 
 
-def metric(rig, name):
-    lines = rig.curl("/metrics", node=AGENT).body.splitlines()
-    return next((float(line.split()[-1]) for line in lines if line.startswith(f"heliostat_switch_{name}")), None)
-
-
 def light(rig):
     rig.healthy()
     rig.heliostat("schedule", "pause")
@@ -66,7 +61,7 @@ def test_a_frozen_device_is_a_trouble_and_needs_go_around_it(rig, device):
     device.start()
     write_devices(rig.folder, device, "timeout_ms = 600000")
     restart_agent(rig)
-    wait_until(lambda: metric(rig, "device_reachable") == 1)
+    wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 1)
     rig.healthy()
     device.process.send_signal(signal.SIGSTOP)
     rig.status_when(lambda status: any(f"{AGENT}: its device has not answered" in each for each in status["troubles"]))
@@ -87,33 +82,33 @@ def test_circuits_survive_the_agent_and_come_back_after_the_device_reboots(rig, 
     device.start(*habits)
     write_devices(rig.folder, device)
     restart_agent(rig)
-    wait_until(lambda: metric(rig, "device_reachable") == 1)
+    wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 1)
     light(rig)
 
     restart_agent(rig)
-    wait_until(lambda: metric(rig, "device_reachable") == 1)
+    wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 1)
     rig.healthy()
     assert rig.circuits("lit") == CIRCUITS
-    assert metric(rig, "moves_total") == metric(rig, "repeated_moves_total") == 0
+    assert rig.metric(AGENT, "switch_moves_total") == rig.metric(AGENT, "switch_repeated_moves_total") == 0
 
     rig.kill("controller:0", "controller:1", "controller:2")
     device.kill()
-    wait_until(lambda: metric(rig, "device_reachable") == 0)
+    wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 0)
     device.start(*habits)
-    wait_until(lambda: metric(rig, "lit_circuits") == len(PAIRS))
-    assert metric(rig, "repeated_moves_total") >= len(PAIRS)
+    wait_until(lambda: rig.metric(AGENT, "switch_lit_circuits") == len(PAIRS))
+    assert rig.metric(AGENT, "switch_repeated_moves_total") >= len(PAIRS)
 
 
 def test_an_agent_that_is_told_to_stop_leaves_its_successor_nothing_to_wait_for(rig, device):
     device.start()
     write_devices(rig.folder, device, "timeout_ms = 600000")
     restart_agent(rig)
-    wait_until(lambda: metric(rig, "device_reachable") == 1)
+    wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 1)
     light(rig)
     rig.signal(AGENT, signal.SIGTERM)
     assert rig.started[rig.pids[AGENT]].wait() == -signal.SIGTERM
     rig.start(AGENT)
-    wait_until(lambda: metric(rig, "lit_circuits") == len(PAIRS))
+    wait_until(lambda: rig.metric(AGENT, "switch_lit_circuits") == len(PAIRS))
 
 
 def test_an_agent_keeps_knocking_however_long_the_device_is_away(rig, device, relay):
@@ -123,14 +118,14 @@ def test_an_agent_keeps_knocking_however_long_the_device_is_away(rig, device, re
     restart_agent(rig)
     wait_until(lambda: relay.connections >= 16)  # Pauses that grew as gRPC's do would add up to a quarter of an hour.
     relay.refusing = False
-    wait_until(lambda: metric(rig, "device_reachable") == 1)
+    wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 1)
 
 
 def test_keepalives_end_a_connection_whose_device_has_lost_power(rig, device, relay):
     device.start()
     write_devices(rig.folder, relay, "timeout_ms = 2000")
     restart_agent(rig)
-    wait_until(lambda: metric(rig, "device_reachable") == 1)
+    wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 1)
     relay.cut_power()
     device.kill()
     device.start()

@@ -75,6 +75,38 @@ def test_prometheus_scrapes_every_process_and_its_figures_are_the_runs(heliostat
     wait_until(lambda: query('ALERTS{alertname="HeliostatNodeDown", instance="collector:1"}'))
 
 
+def hosts_sum(rig, name):
+    return sum(rig.metric(node, name) for node in rig.nodes if node.startswith("tor:"))
+
+
+def test_held_bytes_are_what_the_buffers_hold(rig, binary, tmp_path):
+    """Each sender is offered more than its buffer in every frame. Bytes on their way do not count."""
+    rows = "".join(f"0,{src},0,{120 * 10**11},120000000\n" for src in range(1, 16))
+    (tmp_path / "flood.csv").write_text("start_us,src,dst,bytes,duration_us\n" + rows)
+    with subprocess.Popen([binary, "replay", "flood.csv"], cwd=tmp_path) as replay:
+        try:
+            wait_until(lambda: hosts_sum(rig, "dropped_bytes_total") > 0)
+            held = [hosts_sum(rig, "tor_held_bytes") for _ in range(10)]
+        finally:
+            replay.kill()
+    assert 0 < max(held) <= 16 * 128 * 2**20
+    wait_until(lambda: hosts_sum(rig, "tor_held_bytes") == 0)
+
+
+def test_a_second_circuit_for_a_pair_that_needs_one_is_no_retarget(heliostat, rig, binary, tmp_path):
+    heliostat("schedule", "pause")
+    (tmp_path / "t.csv").write_text(f"start_us,src,dst,bytes,duration_us\n0,0,1,{120 * 10**10},120000000\n")
+    with subprocess.Popen([binary, "replay", "t.csv"], cwd=tmp_path) as replay:
+        try:
+            wait_until(lambda: hosts_sum(rig, "accepted_bytes_total") > 10**9)
+            for circuits, spine in enumerate([6, 7], 1):
+                heliostat("schedule", "pin", spine, 0, 1)
+                wait_until(lambda: hosts_sum(rig, "tor_circuits") == circuits)
+            assert hosts_sum(rig, "tor_retarget_seconds_count") <= 1
+        finally:
+            replay.kill()
+
+
 def test_a_gateway_serves_metrics_where_the_targets_say(heliostat, binary, tmp_path):
     write_inputs(tmp_path, 1)
     (tmp_path / "hosts").write_text("\n".join(f"127.99.{os.getpid() % 256}.{number}" for number in range(1, 5)))

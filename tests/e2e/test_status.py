@@ -11,10 +11,6 @@ def edit(folder, key, value):
     file.write_text(re.sub(f"^{key} = \\S+", f"{key} = {value}", file.read_text(), flags=re.MULTILINE))
 
 
-def metric(rig, node, name):
-    return float(re.search(f"^heliostat_{name} (.*)", rig.curl("/metrics", node=node).body, re.MULTILINE)[1])
-
-
 @pytest.mark.parametrize("tors", [8, 32])
 def test_up_says_why_the_replicas_cannot_start(heliostat, local, tors):
     heliostat("schedule", "pin", 6, 15, 14)
@@ -37,7 +33,8 @@ def test_status_shows_the_settings_that_run_and_each_replica_that_has_others(hel
     status = rig.status_when(lambda status: any(each["other_settings"] for each in status["replicas"]))
     assert sorted(each["policy"] for each in status["replicas"]) == ["adaptive", "adaptive", "none"]
     assert "planner.policy = " in heliostat("status", "--check", status=1).stdout
-    assert len({metric(rig, f"controller:{index}", "controller_settings_checksum") for index in range(3)}) == 2
+    checksums = {rig.metric(f"controller:{index}", "controller_settings_checksum") for index in range(3)}
+    assert len(checksums) == 2 and None not in checksums
 
 
 def test_without_a_leader_status_does_not_guess(heliostat, rig):
@@ -68,7 +65,7 @@ def test_the_manual_names_every_field_and_kind_of_trouble(rig):
 def test_a_pause_shows_in_the_metrics(heliostat, rig):
     for command, paused in [("pause", 1), ("resume", 0)]:
         heliostat("schedule", command)
-        assert metric(rig, f"controller:{rig.healthy()['leader']}", "controller_planning_paused") == paused
+        assert rig.metric(f"controller:{rig.healthy()['leader']}", "controller_planning_paused") == paused
 
 
 def test_an_unpin_that_names_another_receiver_is_invalid(heliostat, rig):

@@ -28,14 +28,9 @@ def traffic(binary, folder, prefix=()):
             replay.kill()
 
 
-def metric(rig, node, name):
-    lines = rig.curl("/metrics", node=node, holder="viewer").body.splitlines()
-    return sum(float(line.split()[-1]) for line in lines if line.startswith(f"heliostat_{name}"))
-
-
 def circuits_still_move(rig):
-    before = metric(rig, "tor:0", "tor_retarget_seconds_count")
-    wait_until(lambda: metric(rig, "tor:0", "tor_retarget_seconds_count") > before)
+    before = rig.metric("tor:0", "tor_retarget_seconds_count")
+    wait_until(lambda: rig.metric("tor:0", "tor_retarget_seconds_count") > before)
 
 
 def test_a_host_whose_log_is_not_read_carries_on(rig, heliostat, binary, tmp_path):
@@ -127,7 +122,8 @@ def test_idle_clients_leave_descriptors_for_the_log_and_the_peers(rig, heliostat
 def test_a_viewer_who_asks_too_much_does_not_starve_scrapes(rig, binary, tmp_path):
     def codes_after_too_many_questions():
         """In one curl, so that little allowance comes back before the scrapes."""
-        urls = [f"{rig.url()}/v1/explain?src=[1-10]&dst=[1-10]", "-o", "#1-#2.out"] + 20 * [f"{rig.url()}/metrics?no", "-o", "out"]
+        urls = [f"{rig.url()}/v1/explain?src=[1-10]&dst=[1-10]", "-o", "#1-#2.out"]
+        urls += 20 * [f"{rig.url()}/metrics?no", "-o", "out"]
         codes = subprocess.run(
             ["curl", "-q", "-s", "--noproxy", "*", "-H", "@-", "-w", "%{http_code} ", *urls], cwd=rig.folder.parent,
             input=f"Authorization: Bearer {rig.token('viewer')}", capture_output=True, text=True,
