@@ -15,11 +15,18 @@ inline std::int64_t steady_periods(const Site& site) {
   return site.layout.hosts >= kManyHosts || site.fabric.tors >= kManyTors ? 3 : 1;
 }
 
-// The longest step of a ToR that has room to spare. The link model of a small fabric waits for every step.
+// The longest step of a ToR that has room to spare. Servers that can be too slow need to know when bytes
+// came.
 inline Duration longest_quiet_step(const Site& site) {
   const Duration usual = site.fabric.data_plane.longest_step();
-  if (steady_periods(site) == 1 || site.solves_links) return usual;
+  if (steady_periods(site) == 1 || !site.fabric.servers_keep_up()) return usual;
   return std::max<Duration>(usual, std::min<Duration>(2 * steady_periods(site) * usual, 100ms));
+}
+
+// The time between a busy host's reports to the link model. It keeps that switch to 8,000 messages a second.
+inline Duration load_report_period(const Site& site) {
+  return std::max<Duration>(site.fabric.data_plane.longest_step() / 2,
+                            125us * static_cast<std::int64_t>(std::max<std::size_t>(site.layout.hosts, 4)));
 }
 
 // The time between two messages of frames, each way, between a host and a spine. Frames on static spines

@@ -103,8 +103,6 @@ struct Site {
   const Topology topology;
   // Packets a second, each way, that no process should pass. 0 means any. Live, the cluster file sets it.
   std::int64_t packet_budget = fabric.rehearsal.packet_budget;
-  // Whether the emulator solves every rotor and static link. That work grows with the square of the ToRs.
-  bool solves_links = fabric.tors <= 256;
   bool virtual_time = false;  // For observers. No role may behave differently because of it.
 };
 

@@ -23,7 +23,7 @@ void move_all(std::vector<T>& from, std::vector<T>& to) {
 
 bool Traffic::empty() const {
   return circuit_frames.empty() && rotor_frames.empty() && static_frames.empty() && spread_frames.empty() &&
-         flow_notes.empty() && probes.empty() && !relay_load && loads.empty();
+         flow_notes.empty() && probes.empty() && load_reports.empty() && load_answers.empty();
 }
 
 Bytes Traffic::bytes() const {
@@ -54,8 +54,8 @@ void Traffic::take(Traffic& other) {
   move_all(other.spread_frames, spread_frames);
   move_all(other.flow_notes, flow_notes);
   move_all(other.probes, probes);
-  move_all(other.loads, loads);
-  if (other.relay_load) relay_load = std::exchange(other.relay_load, std::nullopt);
+  move_all(other.load_reports, load_reports);
+  move_all(other.load_answers, load_answers);
 }
 
 }  // namespace heliostat

@@ -12,11 +12,11 @@
 #include "protocol/flow_id.h"
 #include "protocol/grant.h"
 #include "protocol/ledger.h"
+#include "protocol/link_loads.h"
 
 namespace heliostat {
 
 inline constexpr Bytes kMaxFrameBytes{std::int64_t{1} << 37};  // Three times what the fastest link needs.
-inline constexpr Bytes kMaxFlowBytes{std::int64_t{1} << 54};   // Above any row of a trace.
 inline constexpr Duration kMaxFrameSpan = 1s;
 inline constexpr std::size_t kMaxProbePayload = 4096;
 
@@ -128,55 +128,6 @@ struct FlowNote {
   }
 };
 
-// What a ToR sends by way of relays, on average. Going up, over a host's ToRs; going down, over all. Like a
-// note, it is bookkeeping.
-struct RelayLoad {
-  ShortRate rotors;
-  ShortRate statics;
-
-  [[nodiscard]] bool well_formed() const { return rotors.value >= 0 && statics.value >= 0; }
-  friend bool operator==(const RelayLoad&, const RelayLoad&) = default;
-};
-
-inline constexpr Rate kMostLoad = gbps(1'000'000);  // Above what any ToR's links carry.
-
-// A pair's steady rate beyond what its circuits carry.
-struct LoadRun {
-  TorId dst;  // May be kAllTors.
-  ShortRate rate;
-
-  [[nodiscard]] bool well_formed() const { return dst != kNoTor && rate.value >= 0; }
-};
-
-// A flow with no duration begins.
-struct LoadFlow {
-  TorId dst;  // May be kAllTors.
-  Bytes bytes;
-  ShortRate speed;   // Of its server's link.
-  Duration delay{};  // From the start of its step.
-
-  [[nodiscard]] bool well_formed() const {
-    return dst != kNoTor && in_range(bytes, kMaxFlowBytes) && speed.value > 0 && delay >= 0ns &&
-           delay <= kMaxFrameSpan;
-  }
-};
-
-// What one ToR of a small fabric had for its rotor and static uplinks. One switch passes it to all other
-// hosts, for their link models. It too is bookkeeping.
-struct LoadStep {
-  TorId src;
-  bool continues = false;  // Another will follow without a gap.
-  Time start;
-  Time end;
-  std::vector<TorId> circuits;  // Where each leads, from `start` on.
-  std::vector<LoadRun> runs;
-  std::vector<LoadFlow> flows;  // In order of time.
-
-  [[nodiscard]] bool well_formed() const {
-    return is_tor(src) && is_plausible(start) && is_plausible(end) && start <= end;
-  }
-};
-
 struct ProbeHop {
   SpineId spine;
   TorId to;
@@ -209,8 +160,8 @@ struct Traffic {
   std::vector<SpreadFrame> spread_frames;
   std::vector<FlowNote> flow_notes;
   std::vector<Probe> probes;
-  std::optional<RelayLoad> relay_load;
-  std::vector<LoadStep> loads;
+  std::vector<LoadReport> load_reports;
+  std::vector<LoadAnswer> load_answers;
 
   [[nodiscard]] bool empty() const;
   // Of every kind of frame.

@@ -85,9 +85,9 @@ class Aggregation : public testing::TestWithParam<int> {
 };
 using AggregationAtFullSize = Aggregation;
 
-// In a small fabric every pair must have as many slots, or a relay with one more in than out overflows.
+// Every pair must have as many slots, or a relay with one more in than out overflows.
 TEST_P(Aggregation, TrafficWithinEveryCapacityIsNeverDropped) {
-  constexpr std::array<std::size_t, 6> kSizes{33, 65, 129, 225, 260, 400};
+  constexpr std::array<std::size_t, 6> kSizes{33, 65, 129, 225, 257, 385};
   Fabric fabric =
       fabric_of(kSizes[random_.below(kSizes.size())], random_.below(2) * 16, 8 << random_.below(3));
   fabric.data_plane.frame_period = 1ms * random_.between(2, 20);

@@ -150,7 +150,7 @@ TEST(Batching, AHostSendsEachSpineAboutOneMessageAPeriod) {
   rig.run_until(500ms);
   EXPECT_LE(rig.uplink_messages(), 4 * 8 * 50);
   EXPECT_GE(rig.uplink_messages(), 4 * 8 * 45);
-  EXPECT_LE(rig.load_messages(), 4 * (500ms / LoadNews::gap(rig.site())));
+  EXPECT_LE(rig.load_messages(), 4 * (500ms / load_report_period(rig.site())));
 }
 
 }  // namespace

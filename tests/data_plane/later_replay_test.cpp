@@ -28,7 +28,7 @@ TEST_P(LaterReplay, IsNotTimedByHalfOfALostFlow) {
   Rig used(fabric, rows);
   if (loses_last) used.run_until(20ms);
   for (const SpineId spine : fabric.spines()) used.kill(spine);
-  used.run_until(loses_last ? 1s : 20ms);
+  used.run_until(loses_last ? 1s : 140ms);
   for (const SpineId spine : fabric.spines()) used.revive(spine);
   used.run_until(2s);
   ASSERT_TRUE(used.finish_times().empty());

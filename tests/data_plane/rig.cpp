@@ -226,7 +226,7 @@ void Rig::tick(Host& host) {
   Outbox out;
   host.due = host.plane.advance(now_, now_);
   for (auto& [spine, traffic] : std::exchange(host.pending, {})) {
-    ++(traffic.bytes() > Bytes() || traffic.loads.empty() ? uplink_messages_ : load_messages_);
+    ++(traffic.bytes() > Bytes() || traffic.load_reports.empty() ? uplink_messages_ : load_messages_);
     uplink_frames_ +=
         traffic.circuit_frames.size() + traffic.rotor_frames.size() + traffic.static_frames.size();
     if (dead_.down(spine)) {

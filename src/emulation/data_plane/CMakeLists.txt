@@ -1,1 +1,1 @@
-heliostat_library(data_plane heliostat_tor heliostat_links heliostat_link_model)
+heliostat_library(data_plane heliostat_tor heliostat_links)

@@ -22,7 +22,7 @@ Bytes send_direct(std::span<Allotment> queues, const UplinkBudget& budget) {
     const Bytes for_poorest = part_of(offered, reach.poorest, reach.peers);
     const Bytes room_for_poorest = part_of(budget.rotor, reach.fewest_slots * reach.poorest, reach.slots);
     const Bytes room = spread.share != nullptr
-                           ? std::min(spread.share->direct * budget.span, left)
+                           ? std::min(Rate(spread.share->direct) * budget.span, left)
                            : std::min(for_poorest, room_for_poorest) +
                                  std::min(offered - for_poorest, budget.rotor - room_for_poorest);
     left -= spread.send(Path::kRotorDirect, room);
@@ -30,9 +30,10 @@ Bytes send_direct(std::span<Allotment> queues, const UplinkBudget& budget) {
     queues = queues.first(queues.size() - 1);
   }
   for (Allotment& queue : queues) {
-    const Bytes room = budget.each_slot * queue.rotor_slots - spread_each - queue.slot_transit;
-    const Bytes assured = queue.share != nullptr ? queue.share->direct * budget.span : Bytes();
-    left -= queue.send(Path::kRotorDirect, std::min(std::max(room, assured), left));
+    const Bytes room = queue.share != nullptr
+                           ? Rate(queue.share->direct) * budget.span
+                           : std::max((budget.each_slot * queue.rotor_slots) - spread_each, Bytes());
+    left -= queue.send(Path::kRotorDirect, std::min(room, left));
   }
   return left;
 }
@@ -43,12 +44,13 @@ bool share(std::span<Allotment> queues, Path path, Bytes pool, Duration span, co
       path == Path::kStatic ? &PairShare::statics : &PairShare::relayed;
   for (Allotment& queue : queues) {
     if (queue.share != nullptr)
-      pool -= queue.send(path, std::min((queue.share->*known).assured * span, pool));
+      pool -= queue.send(path, std::min(Rate((queue.share->*known).assured) * span, pool));
   }
   const auto want = [&](const Allotment& queue) {
     if (queue.share == nullptr)
-      return queue.spread ? queue.unserved : std::min(queue.unserved, most_for_pair(queue));
-    Bytes most = (queue.share->*known).most * span;
+      return queue.spread || path != Path::kStatic ? queue.unserved
+                                                   : std::min(queue.unserved, most_for_pair(queue));
+    Bytes most = Rate((queue.share->*known).most) * span;
     if (!queue.spread && (queue.share->elastic || queue.sent[path] == Bytes()))
       most = std::min(most, most_for_pair(queue));
     return std::clamp(most - queue.sent[path], Bytes(), queue.unserved);

@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "emulation/link_model/link_rates.h"
 #include "protocol/ledger.h"
+#include "protocol/link_loads.h"
 
 namespace heliostat {
 
@@ -21,7 +21,7 @@ struct RotorReach {
 struct UplinkBudget {
   Bytes rotor;
   Bytes statics;
-  Bytes each_slot;     // What one slot of each cycle carries, before each queue's `slot_transit`.
+  Bytes each_slot;     // What one slot of each cycle carries, less what transit is taken to need of it.
   Bytes pair_relayed;  // The most for any one pair.
   Bytes pair_statics;  // Unless its own routes are known.
   Bytes static_link;
@@ -32,9 +32,8 @@ struct UplinkBudget {
 
 // One queue's part in a step.
 struct Allotment {
-  Bytes unserved;                // Starts as all that the queue could send, and falls as paths take it.
-  Bytes slot_transit;            // What others relay through the slots that lead straight to its destination.
-  std::int32_t rotor_slots = 0;  // How many those are.
+  Bytes unserved;                    // Starts as all that the queue could send, and falls as paths take it.
+  std::int32_t rotor_slots = 0;      // That lead straight to its destination.
   std::uint16_t static_links = 0;    // That its routes can fill, or 0 if that is not known.
   bool spread = false;               // Only the last queue may be.
   const PairShare* share = nullptr;  // If the link model knows the pair.

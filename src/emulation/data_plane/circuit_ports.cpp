@@ -17,7 +17,7 @@ void CircuitPorts::add_change(Time at, SpineId spine, TorId dst, GrantId grant) 
   auto place = changes_.end();
   while (place != changes_.begin() && place[-1].at > at && place[-1].port != port) --place;
   if (place != changes_.begin()) at = std::max(at, place[-1].at);
-  changes_.insert(place, {at, grant, port_at(port, kNever).first, dst, port});
+  changes_.insert(place, {at, grant, newest(port).first, dst, port});
   next_change_ = changes_.front().at;
 }
 
@@ -42,30 +42,17 @@ CircuitPorts::Set CircuitPorts::usable_to(TorId dst) const {
   return ports & ~avoided_;
 }
 
-Time CircuitPorts::change_after(Time time) const {
-  const auto change = std::ranges::upper_bound(changes_, time, {}, &Change::at);
-  return change == changes_.end() ? kNever : change->at;
-}
-
-std::vector<TorId> CircuitPorts::dsts_at(Time time) const {
-  std::vector<TorId> dsts;
-  for (std::size_t port = 0; port < ports_.size(); ++port) {
-    if (const TorId dst = port_at(port, time).first; dst != kNoTor && !avoided(port)) dsts.push_back(dst);
-  }
-  return dsts;
-}
-
 std::optional<GrantedPort> CircuitPorts::newest_to(TorId dst) const {
   for (std::size_t port = 0; port < ports_.size(); ++port) {
-    if (const auto [to, grant] = port_at(port, kNever); to == dst && !avoided(port))
+    if (const auto [to, grant] = newest(port); to == dst && !avoided(port))
       return GrantedPort{SpineId(first_spine_ + port), grant};
   }
   return std::nullopt;
 }
 
-std::pair<TorId, GrantId> CircuitPorts::port_at(std::size_t port, Time time) const {
+std::pair<TorId, GrantId> CircuitPorts::newest(std::size_t port) const {
   for (const Change& change : changes_ | std::views::reverse) {
-    if (change.port == port && change.at <= time) return {change.to, change.grant};
+    if (change.port == port) return {change.to, change.grant};
   }
   return {dsts_[port], ports_[port].grant};
 }

@@ -38,9 +38,7 @@ class CircuitPorts {
   void avoid(const Outages& outages);
 
   [[nodiscard]] Set usable_to(TorId dst) const;
-  // These look through the changes.
-  [[nodiscard]] Time change_after(Time time) const;
-  [[nodiscard]] std::vector<TorId> dsts_at(Time time) const;
+  // Once all changes are made.
   [[nodiscard]] std::optional<GrantedPort> newest_to(TorId dst) const;
 
   // Puts as many of `bytes` into frames as these usable ports can have carried between two times, and returns
@@ -54,8 +52,8 @@ class CircuitPorts {
     Time free_from;
   };
 
-  // How a port was, or will be, at `time`.
-  [[nodiscard]] std::pair<TorId, GrantId> port_at(std::size_t port, Time time) const;
+  // How a port will be once all changes are made.
+  [[nodiscard]] std::pair<TorId, GrantId> newest(std::size_t port) const;
   [[nodiscard]] bool avoided(std::size_t port) const { return (avoided_ >> port & 1) != 0; }
 
   Time next_change_ = kNever;

@@ -2,11 +2,10 @@
 
 #include "base/overloaded.h"
 #include "emulation/data_plane/ingress_desk.h"
-#include "emulation/data_plane/load_exchange.h"
+#include "emulation/data_plane/load_reporter.h"
 #include "emulation/data_plane/probe_desk.h"
 #include "emulation/data_plane/receivers.h"
 #include "emulation/data_plane/sender.h"
-#include "protocol/relay_load_news.h"
 
 namespace heliostat {
 namespace {
@@ -27,23 +26,10 @@ struct DataPlane::Parts {
         grain(site, host),
         paths(site, host),
         dispatcher(site, host, grain, paths, ports, ledger),
-        rotor_transit(site.layout.tors_of(host).size(), Rounds(site.fabric).length() * steady_periods(site),
-                      RelayLoadNews::margin(site.fabric)),
-        static_transit(site.layout.tors_of(host).size(), Rounds(site.fabric).length(),
-                       RelayLoadNews::margin(site.fabric)),
-        relay_news(site),
-        loads(site.solves_links ? std::make_unique<LoadExchange>(site, host) : nullptr),
-        context{site,
-                grain,
-                paths,
-                dispatcher,
-                rotor_transit,
-                static_transit,
-                loads ? &loads->model() : nullptr,
-                flow_arrivals,
-                ledger,
-                events},
-        receivers(site, host, grain.piece(), dispatcher, rotor_transit, static_transit, ledger, events),
+        reporter(site, host),
+        rates(site, host),
+        context{site, grain, paths, dispatcher, rates, flow_arrivals, ledger, events},
+        receivers(site, host, grain.piece(), dispatcher, ledger, events),
         ingress(site, host, boot.incarnation, ledger),
         probes(site, host, paths, ports) {
     context.statuses.resize(site.layout.tors_of(host).size());
@@ -57,46 +43,46 @@ struct DataPlane::Parts {
   // The ports may not be ready to answer while they and we are being constructed.
   void learn_outages() {
     if (std::exchange(knows_outages, true)) return;
-    const std::optional<SpineId> told = paths.first_spine();
     paths.set_outages(ports.outages());
-    if (loads) loads->model().set_outages(ports.outages());
-    if (paths.first_spine() != told) relay_news.forget();
+    reporter.restate(ports.outages());
     for (Sender& each : senders) each.paths_changed();
   }
 
-  Time exchange_loads(Time now) {
-    if (!loads) return kNever;
-    return loads->advance(now, [&](std::vector<LoadStep> steps) {
-      if (const auto spine = paths.first_spine()) ports.traffic_for(*spine).loads = std::move(steps);
-    });
+  void take(Time now, const ArrivalBatch& batch) {
+    for (const ArrivalStep& step : batch.steps) ++status(step.src).steps_to_take;
+    reporter.note(now, batch);
   }
 
   void change_circuit(Time at, const Circuit& circuit, GrantId grant) {
-    Sender& changed = sender(circuit.src);
-    changed.change_circuit(at, circuit.spine, circuit.dst, grant);
-    // Steps tell the link model of circuits, but flows can outlast them.
-    if (loads && !changed.idle() && !status(circuit.src).fed())
-      loads->circuits_changed(circuit.src, at, changed.ports());
+    sender(circuit.src).change_circuit(at, circuit.spine, circuit.dst, grant);
+    reporter.change_circuit(at, circuit.src, circuit.spine, circuit.dst);
+  }
+
+  Time report_load(Time now, Time horizon, bool busy) {
+    if (reporter.next_report(now, busy) <= now) {
+      LoadReport report = reporter.report(now, horizon, busy);
+      if (const auto spine = paths.first_spine())
+        ports.traffic_for(*spine).load_reports.push_back(std::move(report));
+    }
+    return reporter.next_report(now, busy);
+  }
+
+  void hear(Time now, LoadAnswer& answer) {
+    if (!rates.hear(now, answer)) reporter.restate(ports.outages());
+    reporter.refused(answer.refused);
+    for (const RelayLoss& loss : answer.losses) receivers.lose(now, loss);
+  }
+
+  // With no static or rotor spine there is no model, and nothing for it to tell.
+  [[nodiscard]] Time known_until(Time now) const {
+    return paths.first_spine() ? rates.known_until(now) : kNever;
   }
 
   // When the next step can be settled.
-  [[nodiscard]] Time next_step(Time now) const {
-    if (loads) return loads->next_release(now);
-    return ingress.waiting() > 0 ? now : kNever;
-  }
-
-  Time tell_relay_load(Time now) {
-    if (loads) return kNever;
-    return relay_news.advance(now, {rotor_transit.mean_sending(), static_transit.mean_sending()},
-                              [&](RelayLoad load) {
-                                if (const auto spine = paths.first_spine())
-                                  ports.traffic_for(*spine).relay_load = load;
-                              });
-  }
-
-  void hear_relay_load(RelayLoad load) {
-    rotor_transit.hear_mean(load.rotors);
-    static_transit.hear_mean(load.statics);
+  Time next_step(Time now) {
+    const Time end = ingress.next_end();
+    if (end == kNever) return kNever;
+    return end <= known_until(now) ? now : rates.when_known(end);
   }
 
   const Site& site;
@@ -106,10 +92,8 @@ struct DataPlane::Parts {
   Grain grain;
   Paths paths;
   Dispatcher dispatcher;
-  TransitLoad rotor_transit;
-  TransitLoad static_transit;
-  RelayLoadNews relay_news;
-  std::unique_ptr<LoadExchange> loads;  // In a small fabric.
+  LoadReporter reporter;
+  LinkRates rates;
   SenderContext context;
   std::vector<Sender> senders;
   Receivers receivers;
@@ -129,8 +113,8 @@ void DataPlane::serve(Time now, NodeId client, IngressRequest request, Outbox& o
                  [&](IngressHello& hello) { reply(parts_->ingress.greet(now, hello)); },
                  [&](ArrivalBatch& batch) {
                    const bool wants_answer = batch.wants_answer;
-                   if (parts_->loads) parts_->loads->note_edges(batch);
-                   const ArrivalAck ack = parts_->ingress.accept(now, std::move(batch));
+                   const ArrivalAck ack = parts_->ingress.accept(
+                       now, std::move(batch), [&](const ArrivalBatch& taken) { parts_->take(now, taken); });
                    if (wants_answer || !ack.known) reply(ack);
                  },
                  [&](AwaitProbe& await) {
@@ -150,8 +134,9 @@ void DataPlane::client_left(NodeId client) { parts_->probes.client_left(client);
 void DataPlane::arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) {
   parts_->learn_outages();
   parts_->receivers.arrive(now, spine, traffic);
-  if (parts_->loads) parts_->loads->model().hear(now, std::move(traffic.loads), false);
-  if (traffic.relay_load) parts_->hear_relay_load(*traffic.relay_load);
+  for (LoadAnswer& answer : traffic.load_answers) {
+    if (spine == parts_->paths.first_spine()) parts_->hear(now, answer);
+  }
   for (Probe& probe : traffic.probes) parts_->probes.arrive(std::move(probe), out);
 }
 
@@ -168,14 +153,13 @@ void DataPlane::outages_changed(Time /*now*/) { parts_->knows_outages = false; }
 Time DataPlane::advance(Time now, Time horizon) {
   parts_->learn_outages();
   const std::size_t share_of_backlog = parts_->ingress.waiting() / kMostSlicesInBacklog;
-  announce();
-  const Time news_due = parts_->exchange_loads(now);
   const std::int64_t budget =
       settle(now, std::max(kWorkPerAdvance, static_cast<std::int64_t>(share_of_backlog)));
   const Time step_due = parts_->next_step(now);
   const bool caught_up = budget > 0 && step_due > now && (sweep_at_ > now || sweep(now, horizon, budget));
-  const Time next = std::min({step_due, news_due, parts_->dispatcher.advance(now),
-                              parts_->receivers.advance(now), parts_->tell_relay_load(now)});
+  const Time report_due = parts_->report_load(now, horizon, step_due != kNever || sweep_at_ != kNever);
+  const Time next =
+      std::min({step_due, report_due, parts_->dispatcher.advance(now), parts_->receivers.advance(now)});
   return caught_up ? std::min(next, sweep_at_) : now;
 }
 
@@ -238,26 +222,16 @@ bool DataPlane::send_probe(Time now, SendProbe request) {
   return parts_->probes.launch(now, std::move(request), circuit);
 }
 
-void DataPlane::announce() {
-  while (const std::optional<IngressDesk::Step> step = parts_->ingress.next_to_announce()) {
-    Sender& sender = parts_->sender(step->src);
-    prefetch(std::span(&sender, 1));
-    ++parts_->status(step->src).steps_to_take;
-    if (parts_->loads) parts_->loads->announce(step->src, step->arrivals, sender.ports());
-  }
-}
-
 // A ToR's state has left the cache since its last step, and fetching it takes longer than the step.
 std::int64_t DataPlane::settle(Time now, std::int64_t budget) {
-  const Duration lag = parts_->loads ? LinkModel::usual_lag(parts_->site) : 0ns;
+  const Time known = std::min(parts_->known_until(now), kNever - 1ns);
   TorId fetched = kNoTor;
-  while (budget > 0 && (!parts_->loads || parts_->loads->release_step())) {
-    const std::optional<IngressDesk::Step> step = parts_->ingress.next_to_settle();
-    if (!step) break;
-    if (step->src != fetched) parts_->sender(step->src).prefetch();
-    if (!step->upcoming.empty()) parts_->sender(fetched = step->upcoming.front().src).prefetch();
-    parts_->grain.keep_pace(now, step->due + lag);
-    budget -= static_cast<std::int64_t>(parts_->sender(step->src).take(now, step->arrivals));
+  while (budget > 0 && parts_->ingress.next_end() <= known) {
+    const IngressDesk::Step step = parts_->ingress.next();
+    if (step.src != fetched) parts_->sender(step.src).prefetch();
+    if (!step.upcoming.empty()) parts_->sender(fetched = step.upcoming.front().src).prefetch();
+    parts_->grain.keep_pace(std::min(now, known), step.due + load_report_period(parts_->site));
+    budget -= static_cast<std::int64_t>(parts_->sender(step.src).take(now, step.arrivals));
     sweep_at_ = std::min(sweep_at_, now + parts_->site.fabric.data_plane.longest_step());
   }
   return budget;
@@ -266,15 +240,15 @@ std::int64_t DataPlane::settle(Time now, std::int64_t budget) {
 bool DataPlane::sweep(Time now, Time horizon, std::int64_t budget) {
   const Fabric& fabric = parts_->site.fabric;
   // Stay behind what a feed may yet tell us.
-  const Time until = std::min(std::min(horizon, now - 3 * fabric.data_plane.arrival_notice),
-                              parts_->loads ? parts_->loads->model().known_until() : kNever);
+  const Time until =
+      std::min({horizon, now - 3 * fabric.data_plane.arrival_notice, parts_->known_until(now)});
   const Duration patience = fabric.control.quiet_after + fabric.data_plane.longest_step();
   std::vector<Sender>& senders = parts_->senders;
   for (; swept_ < senders.size(); ++swept_) {
     if (budget <= 0) return false;
     const SenderStatus& status = parts_->context.statuses[swept_];
     if (status.fed() && (status.steps_to_take > 0 || now - status.waiting_since <= patience)) continue;
-    budget -= static_cast<std::int64_t>(senders[swept_].coast(now, until));
+    budget -= static_cast<std::int64_t>(senders[swept_].coast(until));
   }
   swept_ = 0;
   sweep_at_ = std::ranges::all_of(senders, &Sender::idle) ? kNever : now + fabric.data_plane.longest_step();

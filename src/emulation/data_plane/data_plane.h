@@ -43,8 +43,6 @@ class DataPlane {
   struct Parts;
 
   [[nodiscard]] bool send_probe(Time now, SendProbe request);
-  // Tells the senders and the link model of the steps that wait.
-  void announce();
   // Returns how much of `budget` is left.
   std::int64_t settle(Time now, std::int64_t budget);
   // Drains the ToRs that no feed is driving. Returns false if it ran out of `budget` first.

@@ -27,7 +27,8 @@ IngressWelcome IngressDesk::greet(Time now, const IngressHello& hello) {
   return welcome;
 }
 
-ArrivalAck IngressDesk::accept(Time now, ArrivalBatch batch) {
+ArrivalAck IngressDesk::accept(Time now, ArrivalBatch batch,
+                               const std::function<void(const ArrivalBatch&)>& taken) {
   const auto found = feeds_.find({batch.feed, batch.feeder});
   if (found == feeds_.end() || batch.host != incarnation_) return {.host = incarnation_};
   Feed* const feed = &found->second;
@@ -53,7 +54,10 @@ ArrivalAck IngressDesk::accept(Time now, ArrivalBatch batch) {
       const Time due = batch.trace_start + end + feed->least_delay;
       waiting_items_ += items_in(batch);
       const Bytes kept = excess.empty() ? bytes : batch.bytes();
-      waiting_.push_back({std::move(batch), kept, due});
+      taken(waiting_.emplace_back(std::move(batch), kept, due).batch);
+    } else {
+      batch.trace_start -= feed->ahead;
+      taken(batch);
     }
   }
   return {incarnation_, true, feed->sequence, feed->accepted};
@@ -80,36 +84,26 @@ std::optional<FeedRecord> IngressDesk::feed(std::uint64_t id) const {
   return record;
 }
 
-IngressDesk::Step IngressDesk::Cursor::next(const Waiting& waiting) {
-  const ArrivalBatch& batch = waiting.batch;
-  const ArrivalStep& step = batch.steps[steps++];
-  const Sender::Arrivals arrivals{batch.trace_start + step.start, batch.trace_start + step.end,
-                                  step.continues, std::span(batch.runs).subspan(runs, step.runs),
-                                  std::span(batch.flows).subspan(flows, step.flows)};
-  runs += step.runs;
-  flows += step.flows;
-  return {step.src, waiting.due, arrivals, std::span(batch.steps).subspan(steps)};
-}
-
-std::optional<IngressDesk::Step> IngressDesk::next_to_announce() {
-  if (announced_batches_ == waiting_.size()) return std::nullopt;
-  const Step step = announced_.next(waiting_[announced_batches_]);
-  if (step.upcoming.empty()) {
-    ++announced_batches_;
-    announced_ = {};
-  }
-  return step;
-}
-
-std::optional<IngressDesk::Step> IngressDesk::next_to_settle() {
-  if (announced_batches_ > 0 && settled_.steps == waiting_.front().batch.steps.size()) {
+Time IngressDesk::next_end() {
+  if (!waiting_.empty() && settled_.steps == waiting_.front().batch.steps.size()) {
     waiting_items_ -= items_in(waiting_.front().batch);
     waiting_.pop_front();
-    --announced_batches_;
     settled_ = {};
   }
-  if (announced_batches_ == 0) return std::nullopt;
-  return settled_.next(waiting_.front());
+  if (waiting_.empty()) return kNever;
+  const ArrivalBatch& batch = waiting_.front().batch;
+  return batch.trace_start + batch.steps[settled_.steps].end;
+}
+
+IngressDesk::Step IngressDesk::next() {
+  const ArrivalBatch& batch = waiting_.front().batch;
+  const ArrivalStep& step = batch.steps[settled_.steps++];
+  const Sender::Arrivals arrivals{batch.trace_start + step.start, batch.trace_start + step.end,
+                                  step.continues, std::span(batch.runs).subspan(settled_.runs, step.runs),
+                                  std::span(batch.flows).subspan(settled_.flows, step.flows)};
+  settled_.runs += step.runs;
+  settled_.flows += step.flows;
+  return {step.src, waiting_.front().due, arrivals, std::span(batch.steps).subspan(settled_.steps)};
 }
 
 Bytes IngressDesk::dropped(TorId tor) const {

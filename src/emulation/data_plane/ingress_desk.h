@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -23,12 +24,14 @@ class IngressDesk {
   IngressDesk(const Site& site, HostId host, Incarnation incarnation, Ledger& ledger);
 
   IngressWelcome greet(Time now, const IngressHello& hello);
-  ArrivalAck accept(Time now, ArrivalBatch batch);
+  // Calls `taken` with a batch that it accepts, by the host's clock.
+  ArrivalAck accept(
+      Time now, ArrivalBatch batch, const std::function<void(const ArrivalBatch&)>& taken = [](auto&) {});
 
-  // Each hands out every step once, in order: first to be announced, and some time after that to be settled.
-  // The step's spans are valid until the next call.
-  std::optional<Step> next_to_announce();
-  std::optional<Step> next_to_settle();
+  // When the next step ends, or kNever if none waits.
+  [[nodiscard]] Time next_end();
+  // Hands that step out. Its spans are valid until the next call of either.
+  Step next();
   // Steps, runs and flows in the batches that have not been handed out in full.
   [[nodiscard]] std::size_t waiting() const { return waiting_items_; }
   [[nodiscard]] std::optional<FeedRecord> feed(std::uint64_t id) const;
@@ -60,8 +63,6 @@ class IngressDesk {
     std::size_t steps = 0;
     std::size_t runs = 0;
     std::size_t flows = 0;
-
-    Step next(const Waiting& waiting);
   };
 
   [[nodiscard]] bool can_take(Time now, const ArrivalBatch& batch) const;
@@ -73,8 +74,6 @@ class IngressDesk {
   std::map<std::pair<std::uint64_t, std::uint64_t>, Feed> feeds_;  // By feed and feeder.
   std::deque<Waiting> waiting_;                                    // None is without steps.
   Cursor settled_;                                                 // In the first batch.
-  std::size_t announced_batches_ = 0;
-  Cursor announced_;  // In the batch after those.
   std::size_t waiting_items_ = 0;
   std::map<TorId, ByteCounter> excess_;
 };

@@ -26,10 +26,6 @@ Paths::Paths(const Site& site, HostId host)
       turn_(first_.value * 0x85ebca6bU) {
   pair_share_percent_ = sample_pair_share_percent();
   survey_uplinks();
-  for (std::int64_t sample = 0; sample < kSamples; ++sample) {
-    static_relays_percent_ +=
-        std::max<std::int64_t>(std::ssize(sprayed_route(first_, any_tor_but(first_))) - 1, 0);
-  }
 }
 
 void Paths::set_outages(const Outages& outages) {
@@ -77,11 +73,6 @@ StaticRoute Paths::sprayed_route(TorId src, TorId dst) {
   StaticRoute route = router_.route_via(src, *first, dst);
   if (route.empty()) return router_.route(src, dst);
   return route;
-}
-
-std::int64_t Paths::static_relays_percent(TorId src, TorId dst) {
-  if (dst == kAllTors) return static_relays_percent_;
-  return std::max<std::int64_t>(std::ssize(sprayed_route(src, dst)) - 1, 0) * 100;
 }
 
 std::optional<SpineId> Paths::any_spine(SpineKind kind) {

@@ -34,8 +34,6 @@ class Paths {
   [[nodiscard]] const Uplinks& uplinks(TorId tor) const { return uplinks_[tor.value - first_.value]; }
   // Working rotor slots a cycle from `src` straight to `dst`.
   [[nodiscard]] std::int64_t rotor_slots(TorId src, TorId dst) const;
-  // Relays on a sprayed static route, in hundredths, from a sample. `dst` may be kAllTors.
-  std::int64_t static_relays_percent(TorId src, TorId dst);
 
   // A pair's routes leave by different uplinks, but many arrive by the same downlink, and so share it.
   struct StaticFan {
@@ -49,7 +47,7 @@ class Paths {
   StaticRoute shortest_route(TorId src, TorId dst) { return router_.route(src, dst); }
   StaticRoute sprayed_route(TorId src, TorId dst);
   std::optional<SpineId> any_spine(SpineKind kind);
-  // The static or rotor spine that every host tells of its relay load.
+  // The static or rotor spine beside which the link model runs.
   [[nodiscard]] std::optional<SpineId> first_spine() const {
     const auto& spines =
         working_[working_[SpineKind::kStatic].empty() ? SpineKind::kRotor : SpineKind::kStatic];
@@ -69,7 +67,6 @@ class Paths {
   StaticRouter router_;
   EnumArray<SpineKind, std::vector<SpineId>> working_;
   std::vector<Uplinks> uplinks_;
-  std::int64_t static_relays_percent_ = 0;
   std::int64_t pair_share_percent_ = 100;
   std::uint32_t turn_;
 };

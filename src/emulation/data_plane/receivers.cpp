@@ -2,12 +2,13 @@
 
 #include <bit>
 
-#include "emulation/link_model/link_model.h"
+#include "protocol/frame_batcher.h"
 
 namespace heliostat {
 namespace {
 
 constexpr Duration kLatestNote = 400ms;
+constexpr Duration kLatestFrame = 250ms;
 constexpr std::int64_t kPiecesOfSlack = 4;  // A piece stands for packets that took many routes.
 
 // The ends of a frame's span are rounded, which must not cost it bytes.
@@ -25,10 +26,9 @@ CapacityBook rotor_book(const Fabric& fabric, std::size_t tors) {
   return book_of(fabric, tors, downlinks, fabric.relay_queue() * static_cast<std::int64_t>(fabric.tors - 1));
 }
 
-CapacityBook static_book(const Fabric& fabric, std::size_t tors, Bytes piece, std::int64_t rounds_of_slack) {
+CapacityBook static_book(const Fabric& fabric, std::size_t tors, Bytes piece) {
   const Rate links = fabric.link * static_cast<std::int64_t>(fabric.statics.spines);
-  const Bytes slack = piece * kPiecesOfSlack + links * Rounds(fabric).length() * rounds_of_slack;
-  return book_of(fabric, tors, links, fabric.buffer + slack);
+  return book_of(fabric, tors, links, fabric.buffer + (piece * kPiecesOfSlack));
 }
 
 CapacityBook server_book(const Fabric& fabric, std::size_t tors) {
@@ -40,30 +40,25 @@ Duration note_delay(const Site& site) {
   const Fabric& fabric = site.fabric;
   const Duration period =
       message_period(site, fabric.statics.spines > 0 ? SpineKind::kStatic : SpineKind::kRotor);
-  return 2 * period + 3 * fabric.data_plane.arrival_notice +
-         (site.solves_links ? LinkModel::usual_lag(site) : 0ns);
+  return 2 * (period + load_report_period(site)) + 3 * fabric.data_plane.arrival_notice;
 }
 
 }  // namespace
 
-Receivers::Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dispatcher,
-                     TransitLoad& rotor_transit, TransitLoad& static_transit, Ledger& ledger,
+Receivers::Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dispatcher, Ledger& ledger,
                      EventLog& events)
     : site_(site),
       first_(site.layout.first_tor(host)),
       dispatcher_(dispatcher),
-      rotor_transit_(rotor_transit),
-      static_transit_(static_transit),
       ledger_(ledger),
       events_(events),
       rounds_(site.fabric),
       note_delay_(note_delay(site)),
       servers_keep_up_(site.fabric.servers_keep_up()),
       dropped_(site.layout.tors_of(host).size()),
+      losses_(dropped_.size()),
       rotors_(rotor_book(site.fabric, dropped_.size())),
-      statics_(static_book(site.fabric, dropped_.size(), piece, 0)),
-      // Until sources have seen the transit that they cause, they send too much. They pay that back later.
-      static_relays_(static_book(site.fabric, dropped_.size(), piece, TransitLoad::kMemoryPeriods)),
+      statics_(static_book(site.fabric, dropped_.size(), piece)),
       servers_(server_book(site.fabric, dropped_.size())),
       spread_(server_book(site.fabric, 1)) {}
 
@@ -72,8 +67,8 @@ void Receivers::arrive(Time now, SpineId spine, Traffic& traffic) {
   prefetch(traffic);
   for (const SpreadFrame& frame : traffic.spread_frames) take(frame);
   for (const CircuitFrame& frame : traffic.circuit_frames) take(spine, frame);
-  for (const RotorFrame& frame : traffic.rotor_frames) take(now, frame);
-  for (StaticFrame& frame : traffic.static_frames) take(now, std::move(frame));
+  for (const RotorFrame& frame : traffic.rotor_frames) take(frame);
+  for (StaticFrame& frame : traffic.static_frames) take(std::move(frame));
   for (FlowNote& note : traffic.flow_notes) {
     // Its time is by the source's clock. Were that ahead of ours, the flow's bytes would wait here for it.
     if (!note.ended) {
@@ -83,6 +78,14 @@ void Receivers::arrive(Time now, SpineId spine, Traffic& traffic) {
     }
     if (ours(note.dst, Bytes())) sink(note.dst).flows.note(note);
   }
+}
+
+void Receivers::lose(Time now, const RelayLoss& loss) {
+  if (!ours(loss.dst, Bytes())) return;
+  Losses& losses = losses_[index_of(loss.dst)];
+  if (rounds_.number_at(now) > losses.until_round) losses = {};
+  losses.owed = std::min(losses.owed + loss.bytes, kMaxFlowBytes);
+  losses.until_round = rounds_.number_at(now + kLatestFrame) + (4 * steady_periods(site_));
 }
 
 Time Receivers::advance(Time now) {
@@ -120,13 +123,9 @@ Receivers::Sink& Receivers::sink(TorId tor) {
 void Receivers::prefetch(const Traffic& traffic) const {
   for (const RotorFrame& frame : traffic.rotor_frames) {
     const std::size_t index = index_of(frame.to);
-    if (index >= dropped_.size()) continue;
-    if (frame.to == frame.cargo.dst) {
-      const std::int64_t first = Rounds::number_of(frame.cargo.rounds.first, round_);
-      rotors_.prefetch(index, first, first + frame.cargo.rounds.further_rounds());
-    } else {
-      rotor_transit_.prefetch(index);
-    }
+    if (index >= dropped_.size() || frame.to != frame.cargo.dst) continue;
+    const std::int64_t first = Rounds::number_of(frame.cargo.rounds.first, round_);
+    rotors_.prefetch(index, first, first + frame.cargo.rounds.further_rounds());
   }
 }
 
@@ -137,28 +136,24 @@ void Receivers::take(SpineId spine, const CircuitFrame& frame) {
   deliver(Path::kCircuit, {frame.dst, frame.rounds, frame.patient, false, frame.bytes});
 }
 
-void Receivers::take(Time now, RotorFrame frame) {
+void Receivers::take(RotorFrame frame) {
   if (!ours(frame.to, frame.cargo.bytes)) return;
   if (frame.to == frame.cargo.dst) {
-    squeeze(frame.to, rotors_, frame.cargo);
+    squeeze_rotors(frame.cargo);
     deliver(frame.relayed ? Path::kRotorRelayed : Path::kRotorDirect, frame.cargo);
     return;
   }
   // A first hop takes only slots that are spare, so it crowds nothing out of the downlinks.
-  rotor_transit_.relayed(index_of(frame.to), now, frame.cargo.bytes);
   dispatcher_.relay(frame);
 }
 
-void Receivers::take(Time now, StaticFrame frame) {
+void Receivers::take(StaticFrame frame) {
   if (!ours(frame.to, frame.cargo.bytes)) return;
   if (frame.to == frame.cargo.dst) {
     squeeze(frame.to, statics_, frame.cargo);
     deliver(Path::kStatic, frame.cargo);
     return;
   }
-  if (!site_.solves_links) squeeze(frame.to, static_relays_, frame.cargo);
-  if (frame.cargo.bytes == Bytes()) return;
-  static_transit_.relayed(index_of(frame.to), now, frame.cargo.bytes);
   dispatcher_.relay(std::move(frame));
 }
 
@@ -171,26 +166,43 @@ void Receivers::take(const SpreadFrame& frame) {
   ledger_.delivered[Path::kRotorDirect] += frame.bytes - excess;
 }
 
+void Receivers::squeeze_rotors(Cargo& cargo) {
+  Losses& losses = losses_[index_of(cargo.dst)];
+  if (round_ > losses.until_round || cargo.patient || cargo.lost) return squeeze(cargo.dst, rotors_, cargo);
+  const Bytes paid = std::min(losses.owed, cargo.bytes);
+  drop(cargo.dst, cargo, paid);
+  const Bytes excess = charge(cargo.dst, rotors_, cargo);
+  const Bytes forgiven = std::min(excess, losses.paid + paid);
+  losses.paid += paid - forgiven;
+  losses.owed = std::max(losses.owed - paid - (excess - forgiven), Bytes());
+  drop(cargo.dst, cargo, excess - forgiven);
+}
+
 void Receivers::squeeze(TorId tor, CapacityBook& book, Cargo& cargo) {
-  if (cargo.patient) return;
+  if (!cargo.patient) drop(tor, cargo, cargo.lost ? cargo.bytes : charge(tor, book, cargo));
+}
+
+Bytes Receivers::charge(TorId tor, CapacityBook& book, const Cargo& cargo) {
   const bool carries_spread = &book == &rotors_ || &book == &servers_;
   const auto spread = [&](std::int64_t round) { return carries_spread ? spread_.used(0, round) : Bytes(); };
   Bytes excess;
-  const auto charge = [&](Round label, Bytes bytes, std::int64_t further_rounds) {
+  const auto admit = [&](Round label, Bytes bytes, std::int64_t further_rounds) {
     const std::int64_t first = Rounds::number_of(label, round_);
     excess += book.admit(index_of(tor), first, std::min(first + further_rounds, round_), bytes, spread);
   };
-  if (cargo.lost) {
-    excess = cargo.bytes;
-  } else if (cargo.rounds.steady) {
-    cargo.rounds.divide(cargo.bytes, [&](Round label, Bytes bytes) { charge(label, bytes, 0); });
+  if (cargo.rounds.steady) {
+    cargo.rounds.divide(cargo.bytes, [&](Round label, Bytes bytes) { admit(label, bytes, 0); });
   } else {
-    charge(cargo.rounds.first, cargo.bytes, cargo.rounds.further_rounds());
+    admit(cargo.rounds.first, cargo.bytes, cargo.rounds.further_rounds());
   }
-  if (excess == Bytes()) return;
-  cargo.bytes -= excess;
-  dropped_[index_of(tor)] += excess;
-  ledger_.dropped[DropCause::kBufferOverflow] += excess;
+  return excess;
+}
+
+void Receivers::drop(TorId tor, Cargo& cargo, Bytes bytes) {
+  if (bytes == Bytes()) return;
+  cargo.bytes -= bytes;
+  dropped_[index_of(tor)] += bytes;
+  ledger_.dropped[DropCause::kBufferOverflow] += bytes;
 }
 
 void Receivers::deliver(Path path, Cargo cargo) {

@@ -22,15 +22,14 @@ Sender::Sender(SenderContext& context, TorId tor, std::size_t index)
 void Sender::prefetch() const {
   heliostat::prefetch(std::span(queues_));
   ports_.prefetch();
-  context_.rotor_transit.prefetch(index_);
-  context_.static_transit.prefetch(index_);
+  context_.links.prefetch(index_);
 }
 
 std::size_t Sender::take(Time now, const Arrivals& arrivals) {
   std::size_t work = 1 + arrivals.runs.size() / 4;
   const bool joins = context_.grain.coarse() && flows_ == 0 && arrivals.flows.empty();
   if (joined_steps_ == 0 || !joins || arrivals.start != joined_end_) {
-    work += coast(now, arrivals.start);
+    work += coast(arrivals.start);
     joined_start_ = arrivals.start;
   }
   --status().steps_to_take;
@@ -41,17 +40,17 @@ std::size_t Sender::take(Time now, const Arrivals& arrivals) {
   context_.new_flows = arrivals.flows;
   const bool may_grow = joins && arrivals.continues && joined_steps_ < kMostJoinedSteps &&
                         joined_end_ - joined_start_ < context_.grain.least_step();
-  return may_grow ? work : work + settle_joined(now);
+  return may_grow ? work : work + settle_joined();
 }
 
-std::size_t Sender::coast(Time now, Time until) {
-  std::size_t work = settle_joined(now);
+std::size_t Sender::coast(Time until) {
+  std::size_t work = settle_joined();
   status().waiting_since = kNever;
   const Duration longest =
       std::max(context_.site.fabric.data_plane.longest_step(), context_.grain.least_step());
   while (!idle() && clock_ < until) {
     const Time start = std::max(clock_, until - kLongestCoast);
-    work += step(now, start, std::min(until, start + longest));
+    work += step(start, std::min(until, start + longest));
   }
   return work;
 }
@@ -71,7 +70,6 @@ void Sender::paths_changed() {
     queue.rotor_slots = fresh.rotor_slots;
     queue.circuits = fresh.circuits;
     queue.static_links = 0;
-    queue.static_relays = -1;
   }
 }
 
@@ -171,20 +169,16 @@ void Sender::admit(Time start, const ArrivalFlow& flow) {
       FlowNote{.flow = id, .dst = flow.dst, .at = start, .bytes = flow.bytes, .servers = flow.servers});
 }
 
-std::size_t Sender::settle_joined(Time now) {
-  return std::exchange(joined_steps_, 0) == 0 ? 0 : step(now, joined_start_, joined_end_);
+std::size_t Sender::settle_joined() {
+  return std::exchange(joined_steps_, 0) == 0 ? 0 : step(joined_start_, joined_end_);
 }
 
-std::size_t Sender::step(Time now, Time start, Time end) {
+std::size_t Sender::step(Time start, Time end) {
   const Duration frame = context_.grain.frame();
   if (start != clock_ || (frames_start_ != kNever && end - frames_start_ > frame))
     send_frames(start != clock_);
   frames_start_ = std::min(frames_start_, start);
   circuit_frames_start_ = std::min(circuit_frames_start_, std::max(start, clock_));
-  if (context_.links == nullptr) {
-    rotor_transit_ = context_.rotor_transit.charge(index_, now, end - start);
-    static_transit_ = context_.static_transit.charge(index_, now, end - start);
-  }
 
   expect_flows();
   std::vector<ArrivalRun>& runs = context_.runs;
@@ -200,11 +194,7 @@ std::size_t Sender::step(Time now, Time start, Time end) {
 
   if (end - frames_start_ >= frame || std::ranges::none_of(queues_, &SendQueue::busy)) send_frames(false);
   status().backlogged = backlogged();
-  if (idle()) {
-    status().buffered = Bytes();
-    context_.rotor_transit.set_sending(index_, Rate());
-    context_.static_transit.set_sending(index_, Rate());
-  }
+  if (idle()) status().buffered = Bytes();
   return work;
 }
 

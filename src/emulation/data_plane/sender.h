@@ -6,10 +6,9 @@
 
 #include "agents/tor/tor_driver.h"
 #include "emulation/data_plane/circuit_ports.h"
+#include "emulation/data_plane/link_rates.h"
 #include "emulation/data_plane/pair_flows.h"
 #include "emulation/data_plane/send_span.h"
-#include "emulation/data_plane/transit_load.h"
-#include "emulation/link_model/link_model.h"
 #include "protocol/event_log.h"
 #include "protocol/ingress.h"
 
@@ -26,8 +25,7 @@ struct SendQueue {
   std::uint8_t static_links =
       0;  // That its routes can fill. 0 unless its flows have sent enough to make it worth finding out.
   std::int32_t rotor_slots = 0;
-  std::int32_t static_relays = -1;  // On its routes, in hundredths, once it has used them.
-  Bytes incoming;                   // Still to arrive in this step.
+  Bytes incoming;  // Still to arrive in this step.
   Bytes queued;
   std::unique_ptr<PairFlows> flows;  // At the servers.
   EnumArray<Path, Bytes> unframed;   // Sent, and not yet in a frame.
@@ -54,9 +52,7 @@ struct SenderContext {
   const Grain& grain;
   Paths& paths;
   Dispatcher& dispatcher;
-  TransitLoad& rotor_transit;
-  TransitLoad& static_transit;
-  const LinkModel* links;          // If there is one, it replaces those two estimates.
+  LinkRates& links;
   ArrivalListener& flow_arrivals;  // Told what flows with no duration bring, once they are served.
   Ledger& ledger;
   EventLog& events;
@@ -65,7 +61,7 @@ struct SenderContext {
   std::vector<SendQueue*> open;       // The queues that need more than their circuits.
   std::vector<Allotment> allotments;  // One for each of those.
   std::vector<ArrivalRun> runs;
-  const TorRates* rates = nullptr;         // From the link model.
+  const TorRates* rates = nullptr;         // From the link model, for this slice.
   std::span<const ArrivalFlow> new_flows;  // Those that have yet to begin.
 };
 
@@ -90,7 +86,7 @@ class alignas(64) Sender {
   // Both return a measure of the work done, about one for each queue and slice of a step.
   std::size_t take(Time now, const Arrivals& arrivals);
   // Drains the queues up to `until`, with no more arrivals.
-  std::size_t coast(Time now, Time until);
+  std::size_t coast(Time until);
 
   [[nodiscard]] bool idle() const { return queues_.empty(); }
   [[nodiscard]] const CircuitPorts& ports() const { return ports_; }
@@ -127,8 +123,8 @@ class alignas(64) Sender {
   // Begins the step's flows that are due `at`, and returns when the next is.
   Time begin_flows(Time step_start, Time at);
   void admit(Time start, const ArrivalFlow& flow);
-  std::size_t settle_joined(Time now);
-  std::size_t step(Time now, Time start, Time end);
+  std::size_t settle_joined();
+  std::size_t step(Time start, Time end);
   void send_frames(bool on_all_circuits);
   void send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports, Time end);
   void gather(SendQueue& queue, const Slice& slice, const Allotment& allotment);
@@ -137,8 +133,6 @@ class alignas(64) Sender {
   // sender_step.cpp: how the queues are served during a step.
   std::size_t serve(Time start, Time end);
   void change_ports(Time at);
-  // Returns until when the rates hold.
-  Time look_up_rates(Time at);
   [[nodiscard]] Bytes circuit_capacity(Time start, Time end) const;
   void open_queues(Time start, Time end);
   [[nodiscard]] UplinkBudget budget(Duration span) const;
@@ -146,7 +140,6 @@ class alignas(64) Sender {
   void limit_to_servers(const Slice& slice);
   [[nodiscard]] Duration until_a_flow_ends(const Slice& slice) const;
   [[nodiscard]] Duration until_backlog_clears(const Slice& slice) const;
-  Bytes static_relaying(SendQueue& queue, Bytes sent);
   void carry_out(const Slice& slice);
   Bytes pull_flows(SendQueue& queue, Allotment& allotment, Time end);
   void finish_flow(TorId dst, FlowId flow, Bytes size, Time at, bool on_rotors);
@@ -166,8 +159,6 @@ class alignas(64) Sender {
   Time frames_start_ = kNever;
   Time circuit_frames_start_ = kNever;
   Paths::Uplinks uplinks_;  // A copy, which comes into the cache with the rest.
-  Rate rotor_transit_;      // During this step.
-  Rate static_transit_;
   TorTotals totals_;
   std::uint64_t queueing_kib_us_ = 0;
   CircuitPorts ports_;

@@ -30,8 +30,9 @@ std::size_t Sender::serve(Time start, Time end) {
   Duration shortest = 20ns;
   for (Time at = start; at < end; work += 1 + context_.open.size()) {
     change_ports(at);
-    Slice slice{at, std::min({ports_.next_change(), begin_flows(start, at), look_up_rates(at), end}) - at,
-                end - at};
+    const auto [rates, rates_end] = context_.links.at(index_, at);
+    context_.rates = rates;
+    Slice slice{at, std::min({ports_.next_change(), begin_flows(start, at), rates_end, end}) - at, end - at};
     plan(slice);
     const Duration span = std::max(std::min(until_a_flow_ends(slice), until_backlog_clears(slice)), shortest);
     const bool cut = span < slice.span;
@@ -60,15 +61,6 @@ void Sender::change_ports(Time at) {
       if (queue != nullptr) link_circuits(*queue);
     }
   }
-}
-
-Time Sender::look_up_rates(Time at) {
-  if (context_.links == nullptr) return kNever;
-  const auto [rates, end] = context_.links->rates_at(index_, at);
-  context_.rates = rates;
-  rotor_transit_ = rates->rotor_transit;
-  static_transit_ = rates->static_transit;
-  return end;
 }
 
 // Of one circuit. It has none in time that an earlier step has covered.
@@ -103,10 +95,10 @@ void Sender::open_queues(Time start, Time end) {
 }
 
 UplinkBudget Sender::budget(Duration span) const {
-  const Bytes rotor = std::max(uplinks_.rotor - rotor_transit_, Rate()) * span;
+  const Bytes rotor = std::max(uplinks_.rotor - context_.rates->rotor_transit, Rate()) * span;
   return {.rotor = rotor,
-          .statics = std::max(uplinks_.statics - static_transit_, Rate()) * span,
-          .each_slot = (context_.links != nullptr ? uplinks_.rotor * span : rotor) /
+          .statics = std::max(uplinks_.statics - context_.rates->static_transit, Rate()) * span,
+          .each_slot = std::max(uplinks_.rotor - context_.rates->even_transit, Rate()) * span /
                        std::max<std::int64_t>(uplinks_.reach.slots, 1),
           .pair_relayed = uplinks_.pair_relayed * span,
           .pair_statics = uplinks_.pair_statics * span,
@@ -128,11 +120,8 @@ void Sender::plan(const Slice& slice) {
                   .rotor_slots = queue->rotor_slots,
                   .static_links = queue->static_links,
                   .spread = queue->dst == kAllTors,
+                  .share = context_.rates->share_of(queue->dst),
                   .sent = {{carried}}};
-    if (const TorRates* rates = context_.rates) {
-      allotment->slot_transit = rates->transit_to(queue->dst) * slice.span;
-      allotment->share = rates->share_of(queue->dst);
-    }
     ++allotment;
   }
   allot(context_.allotments, budget(slice.span));
@@ -181,18 +170,9 @@ Duration Sender::until_backlog_clears(const Slice& slice) const {
   return Duration(mul_div(slice.span.count(), queued_.value, (queued_ + spare).value) + 1);
 }
 
-// What other ToRs pass on, of bytes that the queue sent on static spines.
-Bytes Sender::static_relaying(SendQueue& queue, Bytes sent) {
-  if (context_.links != nullptr) return {};
-  if (queue.static_relays < 0)
-    queue.static_relays = static_cast<std::int32_t>(context_.paths.static_relays_percent(tor_, queue.dst));
-  return sent * queue.static_relays / 100;
-}
-
 void Sender::carry_out(const Slice& slice) {
   EnumArray<Path, Bytes> sent;
   Bytes queued;
-  Bytes relaying;
   for (std::size_t index = 0; index < context_.open.size(); ++index) {
     SendQueue& queue = *context_.open[index];
     Allotment& allotment = context_.allotments[index];
@@ -208,11 +188,7 @@ void Sender::carry_out(const Slice& slice) {
     }
     gather(queue, slice, allotment);
     queued += queue.queued;
-    if (allotment.sent[Path::kStatic] > Bytes())
-      relaying += static_relaying(queue, allotment.sent[Path::kStatic]);
   }
-  context_.rotor_transit.set_sending(index_, sent[Path::kRotorRelayed] / slice.span);
-  context_.static_transit.set_sending(index_, std::min(relaying / slice.span, kMostLoad));
   fit_buffer(slice.span, sent[Path::kRotorDirect], queued);
 }
 
@@ -258,10 +234,11 @@ void Sender::finish_flow(TorId dst, FlowId flow, Bytes size, Time at, bool on_ro
 // does not fit is cut from the longest queues, of which spread traffic has one for each other ToR.
 void Sender::fit_buffer(Duration span, Bytes sent_direct, Bytes queued) {
   const Bytes buffer = context_.site.fabric.buffer;
+  const Rate transit = context_.rates->rotor_transit;
   const Bytes at_this_rate =
-      std::min(buffer, (sent_direct / span + rotor_transit_) * (rotor_cycle(context_.site) / 2));
+      std::min(buffer, (sent_direct / span + transit) * (rotor_cycle(context_.site) / 2));
   const Bytes awaiting_slots =
-      std::min(at_this_rate, status().buffered - queued_ + sent_direct + rotor_transit_ * span);
+      std::min(at_this_rate, status().buffered - queued_ + sent_direct + transit * span);
   if (const Bytes room = buffer - awaiting_slots; queued > room) {
     const auto others = static_cast<std::int64_t>(context_.site.fabric.tors) - 1;
     std::vector<Bytes> lengths(queues_.size());

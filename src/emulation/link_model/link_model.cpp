@@ -1,161 +1,164 @@
 #include "emulation/link_model/link_model.h"
 
-#include "protocol/load_news.h"
+#include <algorithm>
+
+#include "base/prefetch.h"
+#include "protocol/frame_batcher.h"
 
 namespace heliostat {
 namespace {
 
-constexpr Duration kPatience = 100ms;  // With a ToR whose next step does not come.
-constexpr Duration kFarthestAhead = 1s;
 constexpr std::int64_t kStretchesInRead = 8;
+constexpr Duration kLongestStretch = 20ms;
+constexpr Duration kFarthestBehind = 200ms;  // No host waits for so long.
 constexpr int kMostAttempts = 3;
 
-// Relays' queues fill one by one. Losses that have moved by less than this share wait for up to a step.
+// Relays' queues fill one by one. Losses that have moved by less than this share wait until they are stale.
 constexpr float kLossSlack = 0.02F;
 
-// A unit of the solvers' work takes about a nanosecond. Beyond a burst, stretches grow so that it takes at
-// most this share of the time that it covers.
+// A unit of work takes about a nanosecond. Beyond a burst, stretches grow so that it takes at most this share
+// of the time that it covers.
 constexpr std::int64_t kNanosForEachUnit = 16;
 constexpr Duration kBurst = 400ms;
-// A host that is short of processor time solves longer stretches from here on, or it would never catch up.
-constexpr std::int64_t kStepsBehind = 4;
-
-// From a change of load until every host has heard of it, but for the network.
-Duration news_lag(const Site& site) {
-  return site.fabric.data_plane.arrival_notice + 2 * LoadNews::gap(site);
-}
+constexpr std::size_t kWorkInSlice = 1'000'000;
 
 }  // namespace
 
-Duration LinkModel::usual_lag(const Site& site) {
-  return 2 * site.fabric.data_plane.longest_step() + news_lag(site);
-}
-
-LinkModel::LinkModel(const Site& site, HostId host)
+LinkModel::LinkModel(const Site& site)
     : site_(site),
-      host_(host),
+      stale_after_(longest_quiet_step(site)),
+      changes_(site.layout.hosts),
       demands_(site.fabric.tors),
       excesses_(site.fabric.tors),
-      rotors_(site.fabric, site.topology),
+      rotors_(make_rotor_solver(site.fabric, site.topology)),
       statics_(site.fabric, site.topology),
-      changes_{.rise_to = IdVector<TorId, float>(site.fabric.tors)},
-      solutions_{{kLongAgo, std::vector<TorRates>(site.layout.tors_of(host).size())}} {
+      watched_(site.fabric.tors),
+      detailed_(site.fabric.tors),
+      news_(site) {
+  sources_.reserve(site.fabric.tors);
   for (const TorId tor : demands_.ids()) sources_.emplace_back(site.fabric, tor, demands_[tor]);
 }
 
 void LinkModel::set_outages(const Outages& outages) {
-  rotors_.set_outages(outages);
+  rotors_->set_outages(outages);
   statics_.set_outages(outages);
-  changes_.any = true;
+  changed_ = true;
   uncrowded_ = false;
 }
 
-void LinkModel::hear(Time now, std::vector<LoadStep> steps, bool own) {
-  Time newest = kLongAgo;
-  for (LoadStep& step : steps) {
-    if (step.end > now + kFarthestAhead) continue;
-    newest = std::max(newest, step.end);
-    // If the first news after a quiet spell is late, so may the rest be.
-    if (std::exchange(idle_, false)) resume_at_ = now + news_lag(site_) + news_delay_;
-    sources_[step.src].hear(std::move(step));
+void LinkModel::add(HostId host, std::span<const LoadChange> changes) {
+  const TorId first = site_.layout.first_tor(host);
+  const TorId end = site_.layout.end_tor(host);
+  for (const LoadChange& change : changes) {
+    if (change.src >= first && change.src < end) changes_[host].push_back(change);
   }
-  constexpr std::int64_t kMemory = 16;  // In messages.
-  if (!own && newest != kLongAgo)
-    news_delay_ +=
-        (std::clamp(now - newest - LoadNews::gap(site_), 0ns, kPatience / 2) - news_delay_) / kMemory;
 }
 
-void LinkModel::advance(Time now) {
-  const Time until = horizon(now);
-  while (!idle_ && now >= resume_at_) {
-    if (std::ranges::all_of(demands_, &std::vector<PairRates>::empty)) {
-      const Time next = std::ranges::min(sources_ | std::views::transform(&SourceQueues::steady_until));
-      clock_ = std::max(clock_, std::min(next, until));
-    }
-    if (clock_ + shortest_stretch() > until) break;
-    const Duration behind = until - clock_;
-    const bool late = behind > kStepsBehind * site_.fabric.data_plane.longest_step();
-    run_stretch(std::max(shortest_stretch(), late ? std::min(behind / 2, kPatience / 2) : 0ns), until);
-    idle_ = std::ranges::all_of(sources_, &SourceQueues::idle) && !changes_.any;
+void LinkModel::silence(HostId host, Time at) {
+  for (const TorId src : site_.layout.tors_of(host)) changes_[host].push_back({src, kNoTor, at});
+  news_.forget(host);
+  changed_ = true;
+  uncrowded_ = false;
+}
+
+bool LinkModel::run_until(Time horizon) {
+  if (horizon <= clock_) return true;
+  clock_ = std::max(clock_, horizon - kFarthestBehind);
+  for (work_in_slice_ = 0; clock_ < horizon;) {
+    if (work_in_slice_ > kWorkInSlice) return false;
+    const Duration shortest = shortest_stretch();
+    if (shortest > std::max(horizon - clock_, load_report_period(site_))) break;
+    run_stretch(std::min(shortest, horizon - clock_), horizon);
   }
-  known_until_ = idle_ ? until : clock_;
-}
-
-Time LinkModel::when_known(Time now, Time time) const {
-  const Time needed = std::max(time, clock_) + shortest_stretch();
-  const Time in_time = std::max(needed + news_lag(site_) + news_delay_, resume_at_);
-  return in_time > now ? in_time : std::max(horizon(now) + kPatience, now) + 1us;
-}
-
-LinkModel::Stretch LinkModel::rates_at(std::size_t index, Time time) const {
-  const auto next = std::ranges::upper_bound(solutions_ | std::views::drop(1), time, {}, &Solution::start);
-  return {&std::prev(next)->tors[index], next == solutions_.end() ? kNever : next->start};
-}
-
-Time LinkModel::horizon(Time now) const {
-  Time until = now - news_lag(site_) - news_delay_;
-  for (const SourceQueues& source : sources_) {
-    if (source.told_until() >= now - kPatience) until = std::min(until, source.told_until());
-  }
-  return until;
+  return true;
 }
 
 Duration LinkModel::shortest_stretch() const {
-  const DataPlaneSettings& settings = site_.fabric.data_plane;
-  return std::clamp(paid_until_ - clock_, settings.counter_period() / kStretchesInRead,
-                    settings.longest_step());
+  return std::clamp(std::max(paid_until_, clock_) - clock_,
+                    site_.fabric.data_plane.counter_period() / kStretchesInRead, kLongestStretch);
 }
 
 // Solves the shortest stretch, unless the last solution will do, and carries on for as long as nothing
 // changes.
 void LinkModel::run_stretch(Duration shortest, Time horizon) {
-  const Duration stale_after = site_.fabric.data_plane.longest_step();
-  for (SourceQueues& source : sources_) source.review(clock_, clock_ + shortest, changes_);
-  const bool far_from_full = uncrowded_ && 3 * changes_.most_rise < rotors_.headroom();
-  if ((changes_.any && (!far_from_full || clock_ - solved_at_ >= stale_after)) ||
-      losses_change_within(shortest)) {
-    solve(shortest);
+  Time end = std::min(take_changes(shortest), horizon);
+  for (std::span<const TorId> rest = watched_.ids(); !rest.empty(); rest = rest.subspan(1)) {
+    if (rest.size() > 2) sources_[rest[2]].prefetch();
+    changed_ |= sources_[rest.front()].review(shortest, *rotors_);
   }
-  Time end = changes_.any ? std::min(horizon, solved_at_ + stale_after) : horizon;
-  for (SourceQueues& source : sources_) {
-    source.plan_service(clock_, uncrowded_);
-    end = std::min(end, source.steady_until());
-  }
+  const bool will_do = uncrowded_ && rotors_->far_from_full() && clock_ < solved_at_ + stale_after_;
+  if ((changed_ && !will_do) || losses_change_within(shortest)) solve(shortest);
+  if (changed_) end = std::min(end, solved_at_ + stale_after_);
+  for (const TorId src : watched_.ids()) end = std::min(end, sources_[src].plan_service(clock_, uncrowded_));
   Duration span = end - clock_;
   while (span > shortest && losses_change_within(span)) span /= 2;
-  span = std::max(span, shortest);
-  rotors_.queues().pass(span);
+  pass(std::max(span, shortest));
+}
+
+Time LinkModel::take_changes(Duration span) {
+  Time next = kNever;
+  for (std::deque<LoadChange>& changes : changes_) {
+    for (; !changes.empty() && changes.front().at < clock_ + span; changes.pop_front()) {
+      if (changes.size() > 4) prefetch(std::span(&sources_[changes[4].src], 1));
+      if (changes.size() > 2) sources_[changes[2].src].prefetch();
+      const LoadChange& change = changes.front();
+      if (sources_[change.src].take(change, clock_, span)) watched_.add(change.src);
+    }
+    if (!changes.empty()) next = std::min(next, changes.front().at);
+  }
+  return next;
+}
+
+void LinkModel::pass(Duration span) {
+  constexpr std::size_t kWorkForQueue = 16;
+  rotors_->queues().pass(span);
   statics_.queues().pass(span);
-  for (SourceQueues& source : sources_) source.pass(span);
+  for (const auto& [dst, rate] : rotors_->unshared_losses()) news_.add_loss(dst, rate, span);
+  scratch_.clear();
+  std::size_t queues = 0;
+  watched_.drain([&](TorId src) {
+    if (!sources_[src].pass(span)) return;
+    scratch_.push_back(src);
+    if (sources_[src].crowded()) queues += demands_[src].size();
+  });
+  for (const TorId src : scratch_) watched_.add(src);
+  spend(queues * kWorkForQueue);
   clock_ += span;
 }
 
 void LinkModel::solve(Duration span) {
-  for (SourceQueues& source : sources_) source.offer();
-  limit_flows_to_receivers();
-  for (PairRates& demand : demands_ | std::views::join) {
-    demand.static_room = site_.fabric.statics.spines > 0 ? 1 : 0;
-    demand.static_turns = 0;
+  detailed_.drain([](TorId) {});
+  for (const TorId src : watched_.ids()) {
+    if (sources_[src].crowded()) detailed_.add(src);
   }
+  bool any_flows = false;
+  for (const TorId src : detailed_.ids()) any_flows |= sources_[src].offer_flows();
+  if (any_flows) limit_flows_to_receivers();
   std::size_t work = 0;
   for (int attempt = 0; attempt == 0 || (attempt < kMostAttempts && redivide(attempt == 1)); ++attempt) {
-    work += rotors_.solve(demands_, span, excesses_);
-    work += statics_.solve(excesses_, span);
+    work += rotors_->solve(demands_, span, detailed_, excesses_);
+    work += statics_.solve(detailed_.ids(), excesses_, span);
   }
   uncrowded_ = true;
-  for (SourceQueues& source : sources_) uncrowded_ &= source.solved();
-  changes_.any = false;
-  changes_.most_rise = 0;
-  std::ranges::fill(changes_.rise_to, 0.0F);
+  for (const TorId src : detailed_.ids()) {
+    uncrowded_ &= sources_[src].solved(rotors_->exact());
+    if (sources_[src].crowded()) watched_.add(src);
+  }
+  changed_ = statics_.unfinished();
   solved_at_ = clock_;
-  paid_until_ = std::max(paid_until_, clock_ - kBurst) + Duration(work * kNanosForEachUnit);
-  publish();
+  spend(work + news_.add_solution(clock_, *rotors_, statics_, detailed_.ids(), sources_));
+}
+
+void LinkModel::spend(std::size_t work) {
+  work_in_slice_ += work;
+  const Time paid = std::max(paid_until_, clock_ - kBurst) + Duration(work * kNanosForEachUnit);
+  paid_until_ = std::min(paid, clock_ + kLongestStretch);
 }
 
 bool LinkModel::losses_change_within(Duration span) {
-  const bool fresh = clock_ + span - solved_at_ <= site_.fabric.data_plane.longest_step();
+  const bool fresh = clock_ + span <= solved_at_ + site_.fabric.data_plane.longest_step();
   const float slack = fresh ? kLossSlack : 0;
-  return rotors_.queues().change_within(span, slack) || statics_.queues().change_within(span, slack);
+  return rotors_->queues().change_within(span, slack) || statics_.queues().change_within(span, slack);
 }
 
 // The solvers take the rotors first. This corrects that where a ToR's queues meet both kinds of uplink at
@@ -163,10 +166,11 @@ bool LinkModel::losses_change_within(Duration span) {
 bool LinkModel::redivide(bool first) {
   const auto behind = [](const PairRates& demand) { return demand.sent() < demand.wanted * (1 - kRounding); };
   const float statics = in_mbps(site_.fabric.link * static_cast<std::int64_t>(site_.fabric.statics.spines));
+  if (statics == 0 || !rotors_->exact()) return false;
   bool any = false;
-  for (const TorId src : demands_.ids()) {
-    if (statics == 0 || std::ranges::none_of(demands_[src], behind)) continue;
-    const float static_room = statics - statics_.transit(src);
+  for (const TorId src : detailed_.ids()) {
+    if (std::ranges::none_of(demands_[src], behind)) continue;
+    const float static_room = statics - statics_.transit()[src];
     float rotor_room = 0;
     for (const PairRates& demand : demands_[src]) rotor_room += demand.relayed.sent;
     for (PairRates& demand : demands_[src]) {
@@ -192,38 +196,20 @@ void LinkModel::limit_flows_to_receivers() {
   const Fabric& fabric = site_.fabric;
   const Rate downlinks = fabric.rotor_link() * static_cast<std::int64_t>(fabric.rotors.spines) +
                          fabric.link * static_cast<std::int64_t>(fabric.statics.spines);
-  IdVector<TorId, float> room(fabric.tors, in_mbps(std::min(downlinks, fabric.servers)));
-  IdVector<TorId, std::vector<PairRates*>> flows(fabric.tors);
-  for (PairRates& demand : demands_ | std::views::join) {
-    if (demand.dst == kAllTors) continue;
-    if (demand.elastic) {
-      flows[demand.dst].push_back(&demand);
-    } else {
-      room[demand.dst] -= demand.wanted;
+  std::vector<PairRates*> flows;
+  for (const TorId src : detailed_.ids()) {
+    for (PairRates& demand : demands_[src]) {
+      if (demand.elastic && demand.dst != kAllTors) flows.push_back(&demand);
     }
   }
-  for (const TorId dst : flows.ids()) {
-    const float level =
-        water_level(flows[dst], &PairRates::wanted, std::max(room[dst], in_mbps(fabric.link)));
-    for (PairRates* demand : flows[dst]) demand->wanted = std::min(demand->wanted, level);
-  }
-}
-
-void LinkModel::publish() {
-  const Time oldest_needed = clock_ - kPatience - usual_lag(site_);
-  std::vector<TorRates> tors;
-  for (; solutions_.size() > 1 && solutions_[1].start < oldest_needed; solutions_.pop_front())
-    tors = std::move(solutions_.front().tors);
-  tors.resize(solutions_.back().tors.size());
-  auto next = solutions_.emplace_back(clock_, std::move(tors)).tors.begin();
-  for (const TorId tor : site_.layout.tors_of(host_)) {
-    TorRates& rates = *next++;
-    rates.slot_transit.resize(site_.fabric.tors);
-    rotors_.transit(tor, rates.slot_transit);
-    rates.rotor_transit =
-        std::accumulate(rates.slot_transit.begin(), rates.slot_transit.end(), Rate(), std::plus<Rate>());
-    rates.static_transit = Rate(static_cast<std::int64_t>(statics_.transit(tor)));
-    rates.shares = sources_[tor].shares();
+  std::ranges::stable_sort(flows, {}, &PairRates::dst);
+  for (auto first = flows.begin(); first != flows.end();) {
+    const TorId dst = (*first)->dst;
+    const std::span together(first, std::ranges::upper_bound(flows, dst, {}, &PairRates::dst));
+    const float room = in_mbps(std::min(downlinks, fabric.servers)) - rotors_->streams_to(dst);
+    const float level = water_level(together, &PairRates::wanted, std::max(room, in_mbps(fabric.link)));
+    for (PairRates* demand : together) demand->wanted = std::min(demand->wanted, level);
+    first += std::ssize(together);
   }
 }
 

@@ -1,8 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <memory>
+#include <span>
+#include <vector>
 
-#include "emulation/link_model/link_rates.h"
+#include "base/work_list.h"
+#include "emulation/link_model/rate_news.h"
 #include "emulation/link_model/rotor_solver.h"
 #include "emulation/link_model/source_queues.h"
 #include "emulation/link_model/static_solver.h"
@@ -10,68 +14,59 @@
 
 namespace heliostat {
 
-// The load on every rotor and static link of a small fabric, a little in the past.
+// The load on the rotor and static links of a whole fabric, a little in the past.
 //
-// A real ToR sees its transit at once, but frames bring it a period or more late. So hosts tell each other
-// their steps, and each works out from all of them what its own ToRs relayed, could send, and lost further
-// on. No bytes pass through here: news that is late or lost only makes the fabric seem less loaded.
+// A real ToR sees its transit at once, but frames bring it a period or more late. So hosts report each change
+// of their ToRs' rates, and this works out what every ToR relayed, could send, and lost further on. Its work
+// follows the changes and the ToRs that are crowded.
 class LinkModel {
  public:
-  // How far it usually stays behind the host's clock, at most.
-  static Duration usual_lag(const Site& site);
-
   // The site outlives the model.
-  LinkModel(const Site& site, HostId host);
+  explicit LinkModel(const Site& site);
 
   void set_outages(const Outages& outages);
-  void hear(Time now, std::vector<LoadStep> steps, bool own);
+  // A host's calls come in order of time. What is late counts from known_until() on.
+  void add(HostId host, std::span<const LoadChange> changes);
+  // The host's ToRs have no rates or circuits from `at` on, and it has forgotten the news so far.
+  void silence(HostId host, Time at);
 
-  // Works on through the time that all ToRs have told of.
-  void advance(Time now);
-  [[nodiscard]] Time known_until() const { return known_until_; }
-  // When to advance next, with no more news, so that `time` becomes known.
-  [[nodiscard]] Time when_known(Time now, Time time) const;
-
-  struct Stretch {
-    const TorRates* rates = nullptr;  // Valid until the next advance().
-    Time end;
-  };
-  // For the ToR at this place in the host.
-  [[nodiscard]] Stretch rates_at(std::size_t index, Time time) const;
+  // Returns false if it has paused, after about a millisecond of work.
+  bool run_until(Time horizon);
+  [[nodiscard]] Time known_until() const { return clock_; }
+  // The rates and losses since the last call.
+  LoadAnswer take_news(HostId host) { return news_.take(host); }
 
  private:
-  struct Solution {
-    Time start;
-    std::vector<TorRates> tors;
-  };
-
-  [[nodiscard]] Time horizon(Time now) const;
   [[nodiscard]] Duration shortest_stretch() const;
   void run_stretch(Duration shortest, Time horizon);
+  // Returns the time of the first that is left.
+  Time take_changes(Duration span);
+  void pass(Duration span);
   void solve(Duration span);
   bool losses_change_within(Duration span);
   bool redivide(bool first);
   void limit_flows_to_receivers();
-  void publish();
+  void spend(std::size_t work);
 
   const Site& site_;
-  HostId host_;
+  Duration stale_after_;
+  IdVector<HostId, std::deque<LoadChange>> changes_;
   Demands demands_;
   Excesses excesses_;
-  IdVector<TorId, SourceQueues> sources_;
-  RotorSolver rotors_;
+  std::unique_ptr<RotorSolver> rotors_;
   StaticSolver statics_;
-  SourceQueues::Changes changes_;
-  std::deque<Solution> solutions_;  // Never empty.
+  IdVector<TorId, SourceQueues> sources_;
+  WorkList<TorId> watched_;   // Their queues may change in the next stretch.
+  WorkList<TorId> detailed_;  // In the last solution, their demands were solved one by one.
+  std::vector<TorId> scratch_;
+  RateNews news_;
 
   Time clock_ = kLongAgo;
-  Time known_until_ = kLongAgo;
   Time solved_at_ = kLongAgo;
   Time paid_until_ = kLongAgo;  // The work so far, at the pace that is allowed.
-  Time resume_at_ = kLongAgo;
-  Duration news_delay_{};
-  bool idle_ = true;
-  bool uncrowded_ = false;  // In the last solution, the rotors carried everything.
+  std::size_t work_in_slice_ = 0;
+  bool changed_ = false;    // Since the last solution.
+  bool uncrowded_ = false;  // In it, the rotors carried everything.
 };
 
 }  // namespace heliostat

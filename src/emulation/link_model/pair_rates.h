@@ -1,16 +1,20 @@
 // What the two solvers take and give. Rates are megabits a second, as floats: they only steer whole bytes.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "protocol/link_loads.h"
 
 namespace heliostat {
 
 inline float in_mbps(Rate rate) { return static_cast<float>(rate.value); }
-inline Rate rounded_up(float mbps) { return Rate(static_cast<std::int64_t>(std::ceil(mbps))); }
+inline Rate rounded_up(float mbps) {
+  return Rate(static_cast<std::int64_t>(std::ceil(std::clamp(mbps, 0.0F, in_mbps(kMostLoad)))));
+}
 inline float in_bits(Bytes bytes) { return static_cast<float>(bytes.value) * 8; }
 inline float in_us(Duration span) { return static_cast<float>(span.count()) / 1000; }
 
@@ -26,7 +30,7 @@ struct PairRates {
   TorId dst;  // May be kAllTors.
   bool elastic = false;
   float wanted = 0;
-  float static_room = 0;   // The share of what it would rather not keep waiting that static spines can take.
+  float static_room = 1;   // The share of what it would rather not keep waiting that static spines can take.
   float static_turns = 0;  // The share of its excess that they take while its ToR is behind.
 
   float direct = 0;
@@ -43,7 +47,7 @@ using Demands = IdVector<TorId, std::vector<PairRates>>;
 // The part of a demand for one ToR that better paths have left.
 struct Excess {
   PairRates* demand = nullptr;
-  TorId dst;
+  TorId dst;  // In a large fabric, may be kAllTors.
   float wanted = 0;
 };
 using Excesses = IdVector<TorId, std::vector<Excess>>;

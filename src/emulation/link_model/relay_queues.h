@@ -14,15 +14,15 @@ class RelayQueues {
     crowded_.clear();
     dropping_ = 0;
   }
-  // Returns the rate that the link drops during `span`.
-  float set_load(std::size_t link, float load, float capacity, Duration span) {
+  // Returns the rate that the link drops during `span`. It may stand for so many `copies`, taken together.
+  float set_load(std::size_t link, float load, float capacity, Duration span, float copies = 1) {
     const float over = load - capacity;
     if (over <= capacity * kRounding && (over >= 0 || queued_[link] == 0)) return 0;
-    if (over > 0 && queued_[link] == longest_) {  // It stays full, so there is nothing to follow.
+    if (over > 0 && queued_[link] >= longest_ * copies) {  // It stays full, so there is nothing to follow.
       dropping_ += over;
       return over;
     }
-    Crowded& crowded = crowded_.emplace_back(link, over);
+    Crowded& crowded = crowded_.emplace_back(link, over, longest_ * copies);
     crowded.dropping = dropped(crowded, span);
     dropping_ += crowded.dropping;
     return crowded.dropping;
@@ -43,18 +43,20 @@ class RelayQueues {
 
   void pass(Duration span) {
     for (const Crowded& crowded : crowded_)
-      queued_[crowded.link] = std::clamp(queued_[crowded.link] + crowded.over * in_us(span), 0.0F, longest_);
+      queued_[crowded.link] =
+          std::clamp(queued_[crowded.link] + crowded.over * in_us(span), 0.0F, crowded.longest);
   }
 
  private:
   struct Crowded {
     std::size_t link = 0;
     float over = 0;  // Negative while its queue drains.
+    float longest = 0;
     float dropping = 0;
   };
 
   [[nodiscard]] float dropped(const Crowded& crowded, Duration span) const {
-    return std::max(crowded.over - (longest_ - queued_[crowded.link]) / in_us(span), 0.0F);
+    return std::max(crowded.over - (crowded.longest - queued_[crowded.link]) / in_us(span), 0.0F);
   }
 
   float longest_;

@@ -101,13 +101,14 @@ class UplinkTurns {
 // led to, in steps that shrink whenever they overshoot.
 class FixedPoint {
  public:
-  // Returns false once `guess` is good enough, or will get no better.
+  // Returns false once `guess` is good enough, will get no better, or has taken too much `work`.
   bool improve(std::span<float> guess, std::span<const float> outcome, std::span<float> last_errors,
-               float tolerance) {
+               float tolerance, std::size_t work) {
     const auto error = [&](std::size_t link) { return outcome[link] - guess[link]; };
     const float worst = -least_of(guess.size(), [&](std::size_t link) { return -std::abs(error(link)); });
-    settled_ = worst <= tolerance * (rounds_ == kMostRounds ? kSlack : 1);
-    if (settled_ || rounds_ == kMostRounds) return false;
+    const bool last = rounds_ == kMostRounds || (rounds_ >= kLeastRounds && work > kMostWork);
+    settled_ = worst <= tolerance * (last ? kSlack : 1);
+    if (settled_ || last) return false;
     if (rounds_++ > 0) {
       const bool overshot =
           sum_of(guess.size(), [&](std::size_t link) { return error(link) * last_errors[link]; }) < 0;
@@ -125,6 +126,8 @@ class FixedPoint {
 
  private:
   static constexpr int kMostRounds = 48;
+  static constexpr int kLeastRounds = 6;
+  static constexpr std::size_t kMostWork = 40'000'000;
   static constexpr float kSlack = 5;  // In the last round.
 
   float step_ = 1;

@@ -1,11 +1,14 @@
 #include "emulation/link_model/source_queues.h"
 
-#include "emulation/link_model/sharing.h"
+#include <algorithm>
+
+#include "base/prefetch.h"
+#include "base/search.h"
+#include "emulation/link_model/rotor_links.h"
 
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kMostStepsAhead = 4096;
 constexpr double kLeastBacklog = 8;
 constexpr double kLongestSteadyUs = 1e9;
 
@@ -25,12 +28,14 @@ struct PathSum {
   }
   [[nodiscard]] PathShare share() const {
     const float loss = lost > streams * kRounding ? std::min(lost / streams, 1.0F) : 0;
-    return {rounded_up(sent), rounded_up(sent + spare), std::lround(loss * PathShare::kWhole)};
+    return {rounded_up(sent), rounded_up(sent + spare),
+            static_cast<std::int32_t>(std::lround(loss * PathShare::kWhole))};
   }
 };
 
 struct PairSum {
   bool overflows = false;  // Only then is its spare room known.
+  bool beyond_rotors = false;
   bool elastic = false;
   float direct = 0;
   PathSum relayed;
@@ -40,49 +45,108 @@ struct PairSum {
     direct += demand.direct * part;
     if (part == 0 || !demand.has_path || demand.direct >= demand.wanted * (1 - kRounding)) return;
     overflows = true;
+    beyond_rotors |= demand.statics.sent > 0 || demand.sent() < demand.wanted * (1 - kRounding);
     elastic |= demand.elastic;
     relayed.add(demand.relayed, demand.elastic, part);
     statics.add(demand.statics, demand.elastic, part);
   }
-  void finish(TorId dst, std::vector<PairShare>& shares) const {
-    if (overflows) shares.push_back({dst, elastic, rounded_up(direct), relayed.share(), statics.share()});
+  void finish(TorId dst, bool all, std::vector<PairShare>& shares) const {
+    if (overflows && (all || elastic || beyond_rotors))
+      shares.push_back({dst, elastic, rounded_up(direct), relayed.share(), statics.share()});
   }
 };
 
 }  // namespace
 
-void SourceQueues::hear(LoadStep step) {
-  if (step.start < step.end) told_until_ = step.continues ? step.end : kNever;
-  if (steps_.size() == kMostStepsAhead) steps_.pop_front();
-  next_input_ = std::min(next_input_, step.start);
-  steady_until_ = std::min(steady_until_, next_input_);
-  std::ranges::reverse(step.flows);
-  steps_.push_back(std::move(step));
+void SourceQueues::prefetch() const {
+  constexpr std::size_t kMostQueues = 32;
+  if (queues_.size() > kMostQueues) return;
+  heliostat::prefetch(std::span(demands_));
+  heliostat::prefetch(std::span(queues_));
+  heliostat::prefetch(std::span(circuits_));
 }
 
-void SourceQueues::review(Time start, Time end, Changes& changes) {
-  if (next_input_ >= end && !backlogged_) return;
-  planned_ = false;
-  if (next_input_ < end) take_steps(start, end);
+// Flows that were heard of too late to matter are left out.
+bool SourceQueues::take(const LoadChange& change, Time start, Duration span) {
+  if (change.flow > Bytes()) {
+    const double sent = static_cast<double>(in_mbps(change.rate)) * in_us(std::max(start - change.at, 0ns));
+    if (sent >= in_bits(change.flow)) return false;
+    Queue& queue = queue_for(change.dst, true);
+    queue.speed =
+        std::min((queue.backlog > 0 ? queue.speed : 0) + in_mbps(change.rate), in_mbps(fabric_.servers));
+    queue.backlog += in_bits(change.flow) - sent;
+    crowded_ = true;
+    return true;
+  }
+  const float before = change.at > start ? in_us(change.at - start) / in_us(span) : 0;
+  const auto set_rate = [&](Queue& queue, float rate) {
+    queue.late += (rate - std::exchange(queue.rate, rate)) * before;
+  };
+  if (change.dst == kNoTor) {
+    for (Queue& queue : queues_) set_rate(queue, 0);
+    circuits_.clear();
+    return true;
+  }
+  std::erase(circuits_, change.dst);
+  circuits_.insert(circuits_.end(), change.circuits, change.dst);
+  if (change.same_rate) return crowded_;
+  set_rate(queue_for(change.dst, false), in_mbps(change.rate));
+  return true;
+}
+
+// A queue that got less than it offered gets the same for any offer above that.
+bool SourceQueues::review(Duration span, RotorSolver& rotors) {
+  averaged_ = false;
+  for (Queue& queue : queues_) {
+    averaged_ |= queue.late != 0;
+    queue.arriving = std::max(queue.rate - std::exchange(queue.late, 0), 0.0F);
+    queue.spread = queue.arriving > 0 ? 0 : queue.spread;
+  }
+  spread_parted_ &= crowded_;
   if (spread_parted_) part_spread();
-  const float span = in_us(end - start);
+  bool changed = false;
+  bool any_empty = false;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     Queue& queue = queues_[index];
-    queue.offered = queue.arriving;
-    queue.on_circuits = 0;
-    if (queue.backlog == 0) continue;
-    const float drain = std::min(static_cast<float>(queue.backlog / span), queue.speed);
-    // Streams that arrive here have filled the pair's circuits.
-    const bool full = queue.arriving > 0 || (index > 0 && demands_[index - 1].dst == demands_[index].dst);
-    const std::int64_t circuits = full ? 0 : std::ranges::count(circuits_, demands_[index].dst);
-    queue.on_circuits = std::min(drain, in_mbps(fabric_.link * circuits));
-    queue.offered += drain - queue.on_circuits;
+    const float offered = queue.backlog == 0 ? queue.arriving : find_offer(index, span);
+    any_empty |= queue.rate == 0 && queue.arriving == 0 && queue.backlog == 0;
+    if (offered == queue.offered) continue;
+    rotors.offer_changed(tor_, demands_[index], std::exchange(queue.offered, offered), offered);
+    demands_[index].wanted = offered;
+    const bool held_back = queue.got < queue.solved_for && queue.got <= offered && offered > 0;
+    changed |= !held_back && std::abs(offered - queue.solved_for) > queue.solved_for * kRounding;
+    // A solver may pass over a ToR that has room, and then every change counts.
+    if (changed && !crowded_) queue.solved_for = queue.got = offered;
   }
-  note_changes(changes);
+  if (any_empty) drop_empty_queues();
+  return changed;
+}
+
+float SourceQueues::find_offer(std::size_t index, Duration span) {
+  Queue& queue = queues_[index];
+  const float drain = std::min(static_cast<float>(queue.backlog / in_us(span)), queue.speed);
+  // Streams that arrive here have filled the pair's circuits.
+  const bool full = queue.arriving > 0 || (index > 0 && demands_[index - 1].dst == demands_[index].dst);
+  const std::int64_t circuits = full ? 0 : std::ranges::count(circuits_, demands_[index].dst);
+  queue.on_circuits = std::min(drain, in_mbps(fabric_.link * circuits));
+  return queue.arriving + drain - queue.on_circuits;
+}
+
+void SourceQueues::drop_empty_queues() {
+  std::size_t kept = 0;
+  for (std::size_t index = 0; index < queues_.size(); ++index) {
+    const Queue& queue = queues_[index];
+    if (queue.rate == 0 && queue.arriving == 0 && queue.backlog == 0) continue;
+    demands_[kept] = demands_[index];
+    queues_[kept++] = queue;
+  }
+  demands_.resize(kept);
+  queues_.resize(kept);
 }
 
 // Flows get what the servers' links have left.
-void SourceQueues::offer() {
+bool SourceQueues::offer_flows() {
+  if (std::ranges::none_of(demands_, &PairRates::elastic)) return false;
   float room = in_mbps(fabric_.servers);
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     demands_[index].wanted = queues_[index].offered;
@@ -93,26 +157,29 @@ void SourceQueues::offer() {
   for (PairRates& demand : demands_) {
     if (demand.elastic) demand.wanted = std::min(demand.wanted, level);
   }
+  return true;
 }
 
-bool SourceQueues::solved() {
+bool SourceQueues::solved(bool exactly) {
   bool on_rotors = true;
-  rise_ = 0;
-  planned_ = false;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     Queue& queue = queues_[index];
-    const PairRates& demand = demands_[index];
-    queue.solved_for = queue.highest = queue.offered;
+    PairRates& demand = demands_[index];
+    queue.solved_for = queue.offered;
     queue.got = demand.has_path ? demand.sent() - (demand.elastic ? demand.statics.lost : 0) : queue.offered;
     if (queue.got >= queue.offered * (1 - kRounding)) queue.got = queue.offered;
-    spread_parted_ |= demand.dst == kAllTors && !demand.elastic && queue.got < queue.offered;
+    crowded_ |= queue.got < queue.offered;
+    spread_parted_ |= exactly && fabric_.tors <= RotorLinks::kMostTorsWithAllPairs &&
+                      demand.dst == kAllTors && !demand.elastic && queue.got < queue.offered;
     on_rotors &= queue.got == queue.offered && demand.statics.sent == 0;
+    demand.static_room = 1;
+    demand.static_turns = 0;
   }
   return on_rotors;
 }
 
-std::vector<PairShare> SourceQueues::shares() const {
-  std::vector<PairShare> shares;
+void SourceQueues::shares(bool all, std::vector<PairShare>& shares) const {
+  shares.clear();
   PairSum spread;
   PairSum pair;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
@@ -121,29 +188,29 @@ std::vector<PairShare> SourceQueues::shares() const {
     spread.add(demand, spread_part);
     pair.add(demand, 1 - spread_part);
     if (index + 1 == queues_.size() || demands_[index + 1].dst != demand.dst)
-      std::exchange(pair, {}).finish(demand.dst, shares);
+      std::exchange(pair, {}).finish(demand.dst, all, shares);
   }
-  spread.finish(kAllTors, shares);
-  return shares;
+  spread.finish(kAllTors, all, shares);
 }
 
-void SourceQueues::plan_service(Time start, bool in_full) {
-  if (std::exchange(planned_, true)) return;
-  steady_until_ = next_input_;
-  backlogged_ = false;
+Time SourceQueues::plan_service(Time start, bool in_full) {
+  Time until = averaged_ ? start : kNever;
+  if (!std::exchange(crowded_, false)) return until;
   for (Queue& queue : queues_) {
     const bool met = in_full || queue.got == queue.solved_for;
-    queue.growth = queue.arriving - queue.on_circuits - (met ? queue.offered : queue.got);
-    backlogged_ |= queue.backlog > 0 || queue.growth > 0;
+    const float on_circuits = queue.backlog > 0 ? queue.on_circuits : 0;
+    queue.growth = queue.arriving - on_circuits - (met ? queue.offered : queue.got);
+    crowded_ |= queue.backlog > 0 || queue.growth > 0;
     if (queue.growth >= 0) continue;
     const double left_us = std::min(queue.backlog / -queue.growth, kLongestSteadyUs);
-    steady_until_ = std::min(steady_until_, start + Duration(static_cast<std::int64_t>(left_us * 1000)));
+    until = std::min(until, start + Duration(static_cast<std::int64_t>(left_us * 1000)));
   }
+  return until;
 }
 
 // What does not fit in the buffer is cut from the longest queues of streams.
-void SourceQueues::pass(Duration span) {
-  if (!backlogged_) return;
+bool SourceQueues::pass(Duration span) {
+  if (!crowded_) return averaged_;
   for (Queue& queue : queues_) {
     const double change = static_cast<double>(queue.growth) * in_us(span);
     queue.backlog += change;
@@ -157,36 +224,17 @@ void SourceQueues::pass(Duration span) {
   for (const std::size_t index : places) {
     if (buffered(index) > level) queues_[index].backlog = level;
   }
+  return true;
 }
 
 SourceQueues::Queue& SourceQueues::queue_for(TorId dst, bool elastic) {
-  const auto key = [](const PairRates& demand) { return std::pair(demand.dst, demand.elastic); };
-  const auto found = std::ranges::lower_bound(demands_, std::pair(dst, elastic), {}, key);
+  const auto key = [](const PairRates& demand) { return (2 * demand.dst.value) + int{demand.elastic}; };
+  const auto found = first_from(demands_, key({dst, elastic}), key);
   const auto place = queues_.begin() + (found - demands_.begin());
-  if (found != demands_.end() && key(*found) == std::pair(dst, elastic)) return *place;
+  if (found != demands_.end() && found->dst == dst && found->elastic == elastic) return *place;
   demands_.insert(found, {dst, elastic});
   const Rate uplinks = fabric_.link * static_cast<std::int64_t>(fabric_.spine_count());
   return *queues_.insert(place, {.speed = elastic ? 0 : in_mbps(uplinks)});
-}
-
-// An input that falls inside the stretch is averaged over it, so the next stretch must look again.
-void SourceQueues::take_steps(Time start, Time end) {
-  for (Queue& queue : queues_) queue.arriving = 0;
-  spread_parted_ &= backlogged_;
-  next_input_ = kNever;
-  for (LoadStep& step : steps_) {
-    if (step.end > start || !step.flows.empty())
-      next_input_ = std::min(next_input_, step.start > start ? step.start : step.end);
-    if (step.start >= end) break;
-    circuits_ = step.circuits;
-    take_flows(step, start, end);
-    const Duration overlap = std::min(step.end, end) - std::max(step.start, start);
-    if (overlap <= 0ns) continue;
-    const float part = in_us(overlap) / in_us(end - start);
-    for (const LoadRun& run : step.runs) queue_for(run.dst, false).arriving += in_mbps(run.rate) * part;
-  }
-  for (Queue& queue : queues_) queue.spread = queue.arriving > 0 ? 0 : queue.spread;
-  while (!steps_.empty() && steps_.front().end <= end && steps_.front().flows.empty()) steps_.pop_front();
 }
 
 // Some destinations get all their part, and others little, so their backlogs differ.
@@ -203,46 +251,6 @@ void SourceQueues::part_spread() {
     queue.backlog += backlog;
     queue.spread = queue.arriving > 0 ? arriving / queue.arriving : 1;
   }
-}
-
-// Flows that were heard of too late to matter are left out.
-void SourceQueues::take_flows(LoadStep& step, Time start, Time end) {
-  for (; !step.flows.empty(); step.flows.pop_back()) {
-    const LoadFlow& flow = step.flows.back();
-    const Time at = step.start + flow.delay;
-    if (at >= end) {
-      next_input_ = std::min(next_input_, at);
-      return;
-    }
-    const double sent = static_cast<double>(in_mbps(flow.speed)) * in_us(std::max(start - at, 0ns));
-    if (sent >= in_bits(flow.bytes)) continue;
-    Queue& queue = queue_for(flow.dst, true);
-    queue.speed =
-        std::min((queue.backlog > 0 ? queue.speed : 0) + in_mbps(flow.speed), in_mbps(fabric_.servers));
-    queue.backlog += in_bits(flow.bytes) - sent;
-  }
-}
-
-// A queue that got less than it offered gets the same for any offer above that.
-void SourceQueues::note_changes(Changes& changes) {
-  std::size_t kept = 0;
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
-    Queue& queue = queues_[index];
-    const TorId dst = demands_[index].dst;
-    const bool held_back = queue.got < queue.solved_for && queue.got <= queue.offered && queue.offered > 0;
-    changes.any |= !held_back && std::abs(queue.offered - queue.solved_for) > queue.solved_for * kRounding;
-    if (const float rise = queue.offered - queue.highest; rise > 0) {
-      queue.highest = queue.offered;
-      rise_ += rise;
-      changes.most_rise =
-          std::max({changes.most_rise, rise_, dst == kAllTors ? 0 : changes.rise_to[dst] += rise});
-    }
-    if (queue.arriving == 0 && queue.backlog == 0) continue;
-    demands_[kept] = demands_[index];
-    queues_[kept++] = queue;
-  }
-  demands_.resize(kept);
-  queues_.resize(kept);
 }
 
 }  // namespace heliostat

@@ -1,67 +1,92 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <span>
 #include <vector>
 
+#include "emulation/link_model/pair_rates.h"
 #include "fabric/static_router.h"
 
 namespace heliostat {
 
-// Each pair's shortest route by way of each static uplink, as lists of links. Found when first asked for.
+// The static links and routes that one solution uses, numbered from 0. Each pair has its shortest route by
+// way of each uplink. Spread traffic in a large fabric, and the lightest pairs when there are very many, have
+// no routes: they load all links alike.
 class StaticRoutes {
  public:
-  using Link = std::uint32_t;  // Numbered by ToR, then spine.
+  using Link = std::uint32_t;
   struct Route {
     std::uint32_t place = 0;
     std::int32_t relays = -1;
 
     [[nodiscard]] bool exists() const { return relays >= 0; }
   };
+  struct Source {
+    TorId tor;
+    std::size_t first = 0;  // Of its queues.
+    std::size_t count = 0;
+  };
 
   // The topology outlives this.
-  explicit StaticRoutes(const Topology& topology)
-      : topology_(topology), router_(topology), spines_(topology.static_spines().size()) {}
+  explicit StaticRoutes(const Topology& topology);
 
-  void set_outages(const Outages& outages) {
-    router_.set_outages(outages);
-    first_route_.clear();
-    routes_.clear();
-    links_.clear();
-  }
+  void set_outages(const Outages& outages);
+  // The uplinks of the sources come first, in order. `kept` are links to number even if nothing uses them.
+  // Returns a measure of the work.
+  std::size_t lay_out(std::span<const TorId> tors, const Excesses& excesses, std::span<const Link> kept);
+  // Some pairs are to get their routes next time.
+  [[nodiscard]] bool unfinished() const { return unfinished_; }
 
-  void find(TorId src, TorId dst) {
-    first_route_.resize(topology_.tors() * topology_.tors());
-    std::uint32_t& first = first_route_[src.value * topology_.tors() + dst.value];
-    if (first != 0) return;
-    first = static_cast<std::uint32_t>(routes_.size() + 1);
-    for (const SpineId uplink : topology_.static_spines()) {
-      const StaticRoute route = router_.route_via(src, uplink, dst);
-      routes_.push_back(
-          {static_cast<std::uint32_t>(links_.size()), static_cast<std::int32_t>(route.size()) - 1});
-      TorId tor = src;
-      for (const SpineId spine : route) {
-        if (tor != src) links_.push_back(static_cast<Link>(tor.value * spines_ + spine.value));
-        tor = topology_.static_dst(spine, tor);
-      }
-    }
-  }
+  [[nodiscard]] const std::vector<Source>& sources() const { return sources_; }
+  [[nodiscard]] const std::vector<Excess>& queues() const { return queues_; }
+  // What each link is in the fabric, where they are numbered by ToR, then spine.
+  [[nodiscard]] const std::vector<Link>& in_fabric() const { return in_fabric_; }
+  [[nodiscard]] std::size_t hops() const { return hops_.size(); }
 
-  // Of a pair that has been found.
-  [[nodiscard]] Route route(TorId src, TorId dst, std::size_t uplink) const {
-    return routes_[first_route_[src.value * topology_.tors() + dst.value] - 1 + uplink];
+  [[nodiscard]] bool routed(std::size_t queue) const { return routed_[queue]; }
+  // For a queue that is not routed, it has no links.
+  [[nodiscard]] Route route(std::size_t queue, std::size_t uplink) const {
+    return routes_[(queue * spines_) + uplink];
   }
   // Those after the uplink.
   [[nodiscard]] std::span<const Link> links(Route route) const {
-    return std::span(links_).subspan(route.place, std::max(route.relays, 0));
+    return std::span(hops_).subspan(route.place, std::max(route.relays, 0));
   }
+  // On the way of a queue that is not routed.
+  [[nodiscard]] float mean_relays(std::size_t queue) const {
+    return queues_[queue].dst == kAllTors || relays_of_routed_ < 0 ? relays_to_any_ : relays_of_routed_;
+  }
+  [[nodiscard]] float working_links() const { return working_links_; }
 
  private:
+  [[nodiscard]] float lightest_routed() const;
+  void add_routes(TorId src, const Excess& queue, bool wanted);
+  std::uint32_t find(TorId src, TorId dst);
+  Link number(Link in_fabric);
+  [[nodiscard]] bool works(TorId src, SpineId spine) const;
+
   const Topology& topology_;
   StaticRouter router_;
   std::size_t spines_;
-  std::vector<std::uint32_t> first_route_;  // By pair: one more than its place in `routes_`, or 0.
+  Outages outages_;
+  float working_links_ = 0;
+  float relays_to_any_ = 0;
+
+  // The routes found so far, in the fabric's numbers.
+  boost::unordered_flat_map<std::uint32_t, std::uint32_t> first_known_;  // By pair.
+  std::vector<Route> known_routes_;
+  std::vector<Link> known_hops_;
+
+  std::vector<Source> sources_;
+  std::vector<Excess> queues_;
+  std::vector<bool> routed_;
   std::vector<Route> routes_;
-  std::vector<Link> links_;
+  std::vector<Link> hops_;
+  std::vector<Link> in_fabric_;
+  std::vector<Link> numbers_;  // By link of the fabric: one more than its number here, or 0.
+  float relays_of_routed_ = -1;
+  std::size_t search_work_ = 0;
+  bool unfinished_ = false;
 };
 
 }  // namespace heliostat

@@ -1,167 +1,232 @@
 #include "emulation/link_model/static_solver.h"
 
+#include <algorithm>
+
 namespace heliostat {
 namespace {
 
 constexpr float kLinkTolerance = 0.002F;  // Of a link.
 constexpr float kQueueHops = 8;           // A relay's queue, in the time of one hop.
+constexpr std::size_t kMostWorkForMean = 1'200'000'000;
 
 }  // namespace
 
 StaticSolver::StaticSolver(const Fabric& fabric, const Topology& topology)
     : routes_(topology),
       spines_(fabric.statics.spines),
-      links_(fabric.tors * spines_),
       link_(in_mbps(fabric.link)),
-      relay_queues_(links_, fabric.relay_queue()),
-      free_(spines_) {
-  for (auto* links : {&transit_, &arriving_, &errors_, &passing_, &kept_}) links->resize(2 * links_);
-}
+      relay_queues_(fabric.tors * spines_, fabric.relay_queue()),
+      last_transit_(2 * fabric.tors * spines_),
+      tor_transit_(fabric.tors),
+      free_(spines_) {}
 
-std::size_t StaticSolver::solve(const Excesses& excesses, Duration span) {
+std::size_t StaticSolver::solve(std::span<const TorId> tors, const Excesses& excesses, Duration span) {
+  const bool was_idle = routes_.in_fabric().empty();
+  const std::vector<StaticRoutes::Link> last_links = routes_.in_fabric();
+  std::erase_if(with_queues_, [&](std::size_t link) { return !relay_queues_.holds_any(link); });
+  const std::size_t layout_work = routes_.lay_out(tors, excesses, with_queues_);
+  if (was_idle && routes_.in_fabric().empty()) return 0;
   work_ = 0;
-  if (spines_ == 0 || std::ranges::all_of(excesses, &std::vector<Excess>::empty)) {
-    std::ranges::fill(transit_, 0.0F);
-    fill_queues(span);
-    return 0;
-  }
-  std::ranges::fill(kept_, 0.0F);
-  for (const TorId src : excesses.ids()) {
-    for (const Excess& queue : excesses[src]) routes_.find(src, queue.dst);
-  }
+  start_from_last_solution();
+  for (const std::size_t link : last_links) last_transit_[2 * link] = last_transit_[(2 * link) + 1] = 0;
   FixedPoint search;
   do {
-    send_all(excesses);
-  } while (search.improve(transit_, arriving_, errors_, kLinkTolerance * link_));
-  if (!search.settled()) {
+    send_all();
+  } while (search.improve(transit_, arriving_, errors_, kLinkTolerance * link_, work_));
+  if (!search.settled() && average_over_time()) {
     relay_queues_.forget_loads();
-    average_over_time(excesses);
   } else if (fill_queues(span)) {
-    send_all(excesses);
+    send_all();
   }
-  return work_;
+  sum_up();
+  return layout_work + work_;
 }
 
-float StaticSolver::transit(TorId tor) const {
-  float total = 0;
-  for (std::size_t link = tor.value * spines_; link < (tor.value + 1) * spines_; ++link)
-    total += std::min(transit_[link] + transit_[links_ + link], link_);
-  return total;
+void StaticSolver::start_from_last_solution() {
+  links_ = routes_.in_fabric().size() + 1;
+  for (auto* links : {&transit_, &arriving_, &errors_, &passing_, &kept_}) links->assign(2 * links_, 0);
+  if (routes_.sources().empty()) return;
+  for (std::size_t kind = 0; kind < 2; ++kind) {
+    for (std::size_t link = 0; link + 1 < links_; ++link) {
+      transit_[(kind * links_) + link] =
+          std::max(last_transit_[(2 * routes_.in_fabric()[link]) + kind], on_each_link_[kind]);
+    }
+    transit_[(kind * links_) + links_ - 1] = on_each_link_[kind];
+  }
+}
+
+void StaticSolver::sum_up() {
+  const auto carried = [&](std::size_t link) {
+    return std::min(transit_[link] + transit_[links_ + link], link_);
+  };
+  const float on_others = carried(links_ - 1);
+  std::ranges::fill(tor_transit_, on_others * static_cast<float>(spines_));
+  for (std::size_t link = 0; link + 1 < links_; ++link) {
+    const std::size_t in_fabric = routes_.in_fabric()[link];
+    last_transit_[2 * in_fabric] = transit_[link];
+    last_transit_[(2 * in_fabric) + 1] = transit_[links_ + link];
+    float& total = tor_transit_[TorId(in_fabric / spines_)];
+    total = std::max(total + carried(link) - on_others, 0.0F);
+  }
+  work_ += tor_transit_.size() + (links_ * 8);
 }
 
 // Elastic demands yield to streams.
 void StaticSolver::share_links(std::span<const float> waiting) {
   const auto share = [&](float room, float wanted) {
-    return wanted <= room + link_ * kRounding ? 1 : room / wanted;
+    return wanted <= room + (link_ * kRounding) ? 1 : room / wanted;
   };
   for (std::size_t link = 0; link < links_; ++link) {
     passing_[link] = share(link_, waiting[link]);
     passing_[links_ + link] = share(std::max(link_ - waiting[link], 0.0F), waiting[links_ + link]);
   }
+  const float all = std::max(routes_.working_links(), static_cast<float>(links_ - 1));
+  for (std::size_t kind = 0; kind < 2; ++kind) {
+    const std::span passing = std::span(passing_).subspan(kind * links_, links_);
+    const float refused = sum_of(links_ - 1, [&](std::size_t link) { return 1 - passing[link]; });
+    mean_passing_[kind] = 1 - ((refused + ((all - static_cast<float>(links_ - 1)) * (1 - passing.back()))) /
+                               std::max(all, 1.0F));
+  }
+  on_each_link_ = {};
+  std::ranges::fill(arriving_, 0.0F);
   work_ += links_ * 8;
 }
 
-void StaticSolver::fill_uplinks(TorId src, std::span<Excess> queues, auto&& sent) {
+void StaticSolver::fill_uplinks(std::size_t source, std::span<Excess> queues, auto&& sent) {
   for (std::size_t spine = 0; spine < spines_; ++spine) {
-    const std::size_t link = src.value * spines_ + spine;
+    const std::size_t link = (source * spines_) + spine;
     free_[spine] = std::max(link_ - transit_[link] - transit_[links_ + link], 0.0F);
   }
-  const auto leads = [&](const Excess& queue, std::size_t spine) {
-    return routes_.route(src, queue.dst, spine).exists();
+  const auto number = [&, first = routes_.sources()[source].first](const Excess& queue) {
+    return first + static_cast<std::size_t>(&queue - queues.data());
   };
-  turns_.share(free_, queues, leads, sent);
+  const auto leads = [&](const Excess& queue, std::size_t spine) {
+    return routes_.route(number(queue), spine).exists();
+  };
+  turns_.share(free_, queues, leads,
+               [&](const Excess& queue, std::size_t spine, float rate) { sent(number(queue), spine, rate); });
   work_ += queues.size() * spines_ * 8;
 }
 
-void StaticSolver::send_all(const Excesses& excesses) {
+void StaticSolver::send_all() {
   share_links(transit_);
-  std::ranges::fill(arriving_, 0.0F);
-  for (const TorId src : excesses.ids()) {
-    if (excesses[src].empty()) continue;
-    queues_ = excesses[src];
-    for (const Excess& queue : queues_) queue.demand->statics = {};
-    fill_uplinks(src, queues_, [&](const Excess& queue, std::size_t spine, float rate) {
-      const std::size_t kind = queue.demand->elastic ? links_ : 0;
+  queues_ = routes_.queues();
+  for (const Excess& queue : queues_) queue.demand->statics = {};
+  for (std::size_t index = 0; index < routes_.sources().size(); ++index) {
+    const StaticRoutes::Source& source = routes_.sources()[index];
+    const auto send = [&](std::size_t queue, std::size_t spine, float rate) {
+      PairRates& demand = *queues_[queue].demand;
+      if (!routes_.routed(queue)) return send_unrouted(queue, rate);
+      const std::size_t kind = demand.elastic ? links_ : 0;
       float left = rate;
-      for (const std::size_t link : routes_.links(routes_.route(src, queue.dst, spine))) {
+      for (const std::size_t link : routes_.links(routes_.route(queue, spine))) {
         arriving_[kind + link] += left;
-        queue.demand->statics.lost += left * (1 - passing_[kind + link]) * (1 - kept_[kind + link]);
+        demand.statics.lost += left * (1 - passing_[kind + link]) * (1 - kept_[kind + link]);
         left *= passing_[kind + link];
         work_ += 2;
       }
-      queue.demand->statics.sent += rate;
-    });
-    note_spare_room(src, queues_);
+      demand.statics.sent += rate;
+    };
+    fill_uplinks(index, std::span(queues_).subspan(source.first, source.count), send);
+    note_spare_room(source);
   }
+  if (on_each_link_[0] + on_each_link_[1] == 0) return;
+  for (std::size_t link = 0; link < 2 * links_; ++link) arriving_[link] += on_each_link_[link / links_];
+}
+
+// Each relay passes on the mean share of what it gets.
+void StaticSolver::send_unrouted(std::size_t queue, float rate) {
+  PairRates& demand = *routes_.queues()[queue].demand;
+  const float passing = mean_passing_[demand.elastic];
+  const float relays = routes_.mean_relays(queue);
+  float through = 1;
+  float factor = passing;
+  for (auto whole = static_cast<unsigned>(relays); whole > 0; whole /= 2, factor *= factor)
+    through *= whole % 2 == 1 ? factor : 1;
+  through *= 1 - ((relays - std::floor(relays)) * (1 - passing));
+  const float hops = relays * (1 - passing) > kRounding ? (1 - through) / (1 - passing) : relays;
+  on_each_link_[demand.elastic] += rate * hops / std::max(routes_.working_links(), 1.0F);
+  demand.statics.sent += rate;
+  demand.statics.lost += rate * (1 - through);
 }
 
 bool StaticSolver::fill_queues(Duration span) {
   relay_queues_.forget_loads();
+  with_queues_.clear();
   bool any = false;
-  for (std::size_t link = 0; link < links_; ++link) {
-    const float dropped = relay_queues_.set_load(link, transit_[link], link_, span);
-    if (transit_[link] <= link_ * (1 + kRounding)) continue;
-    kept_[link] = 1 - dropped / (transit_[link] - link_);
+  for (std::size_t link = 0; link + 1 < links_; ++link) {
+    const StaticRoutes::Link in_fabric = routes_.in_fabric()[link];
+    const float dropped = relay_queues_.set_load(in_fabric, transit_[link], link_, span);
+    const bool over = transit_[link] > link_ * (1 + kRounding);
+    if (over || relay_queues_.holds_any(in_fabric)) with_queues_.push_back(in_fabric);
+    if (!over) continue;
+    kept_[link] = 1 - (dropped / (transit_[link] - link_));
     any |= kept_[link] > 0;
   }
   return any;
 }
 
-void StaticSolver::note_spare_room(TorId src, std::span<const Excess> queues) {
-  for (const Excess& queue : queues) {
+void StaticSolver::note_spare_room(const StaticRoutes::Source& source) {
+  for (std::size_t queue = source.first; queue < source.first + source.count; ++queue) {
+    PairRates& demand = *queues_[queue].demand;
     float spare = 0;
     for (std::size_t spine = 0; spine < spines_; ++spine) {
-      if (!routes_.route(src, queue.dst, spine).exists()) continue;
+      if (!routes_.route(queue, spine).exists()) continue;
       spare += free_[spine];
-      queue.demand->has_path = true;
+      demand.has_path = true;
     }
-    queue.demand->statics.spare = std::max(queue.demand->statics.spare, spare);
+    demand.statics.spare = std::max(demand.statics.spare, spare);
   }
 }
 
 // Where routes are long and close a ring, sources crowd each other out in waves, and no rates are steady. So
 // this moves the traffic hop by hop, and takes the mean once the routes have filled.
-void StaticSolver::average_over_time(const Excesses& excesses) {
-  IdVector<TorId, std::vector<Pipe>> pipes(excesses.size());  // By queue, then uplink.
+bool StaticSolver::average_over_time() {
+  const std::vector<Excess>& excesses = routes_.queues();
+  std::vector<float> waiting(routes_.hops());
+  std::vector<Pipe> pipes;  // By queue, then uplink.
   std::size_t longest = 0;
-  for (const TorId src : excesses.ids()) {
-    for (const Excess& queue : excesses[src]) {
-      queue.demand->statics = {};
-      for (std::size_t spine = 0; spine < spines_; ++spine) {
-        const auto links = routes_.links(routes_.route(src, queue.dst, spine));
-        pipes[src].push_back({queue.demand, links, std::vector<float>(links.size())});
-        longest = std::max(longest, links.size());
-      }
+  for (std::size_t queue = 0; queue < excesses.size(); ++queue) {
+    if (!routes_.routed(queue)) return false;
+    for (std::size_t spine = 0; spine < spines_; ++spine) {
+      const StaticRoutes::Route route = routes_.route(queue, spine);
+      const auto links = routes_.links(route);
+      pipes.push_back({excesses[queue].demand, links, std::span(waiting).subspan(route.place, links.size())});
+      longest = std::max(longest, links.size());
     }
   }
-  const std::size_t hops = 8 * longest + 32;
-  Excesses backlogs = excesses;
+  const std::size_t hops = (8 * longest) + 32;
+  const std::size_t each_hop = (4 * waiting.size()) + (8 * (pipes.size() + links_));
+  if (2 * hops * each_hop > kMostWorkForMean * std::min<std::size_t>(longest, 64) / 64) return false;
+  queues_ = excesses;
+  for (const Excess& queue : queues_) queue.demand->statics = {};
   std::vector<float> mean(transit_.size());
   std::ranges::fill(transit_, 0.0F);
   for (std::size_t hop = 0; hop < 2 * hops; ++hop) {
     // Tapered, so that it does not matter where in a wave the mean begins and ends.
-    const float part = (static_cast<float>(hop) + 0.5F) / static_cast<float>(hops) - 1;
+    const float part = ((static_cast<float>(hop) + 0.5F) / static_cast<float>(hops)) - 1;
     const float weight = std::max(6 * part * (1 - part), 0.0F) / static_cast<float>(hops);
     for (std::size_t link = 0; link < transit_.size(); ++link) {
       kept_[link] = transit_[link] > link_ * kQueueHops ? link_ * kQueueHops / transit_[link] : 1;
       transit_[link] *= kept_[link];
     }
     share_links(transit_);
-    std::ranges::fill(arriving_, 0.0F);
-    for (const TorId src : excesses.ids()) {
-      std::vector<Excess>& queues = backlogs[src];
-      fill_uplinks(src, queues, [&](const Excess& queue, std::size_t spine, float rate) {
-        pipes[src][(&queue - queues.data()) * spines_ + spine].entering += rate;
-      });
-      for (std::size_t index = 0; index < queues.size(); ++index)
-        queues[index].wanted += excesses[src][index].wanted;
-      for (Pipe& pipe : pipes[src]) move_one_hop(pipe, weight);
+    for (std::size_t index = 0; index < routes_.sources().size(); ++index) {
+      const StaticRoutes::Source& source = routes_.sources()[index];
+      fill_uplinks(index, std::span(queues_).subspan(source.first, source.count),
+                   [&](std::size_t queue, std::size_t spine, float rate) {
+                     pipes[(queue * spines_) + spine].entering += rate;
+                   });
     }
+    for (std::size_t queue = 0; queue < queues_.size(); ++queue)
+      queues_[queue].wanted += excesses[queue].wanted;
+    for (Pipe& pipe : pipes) move_one_hop(pipe, weight);
     for (std::size_t link = 0; link < mean.size(); ++link)
       mean[link] += transit_[link] * passing_[link] * weight;
     transit_.swap(arriving_);
   }
   transit_ = mean;
+  return true;
 }
 
 void StaticSolver::move_one_hop(Pipe& pipe, float weight) {

@@ -1,11 +1,16 @@
 #pragma once
 
+#include <array>
+#include <span>
+#include <vector>
+
 #include "emulation/link_model/relay_queues.h"
 #include "emulation/link_model/static_routes.h"
+#include "fabric/fabric.h"
 
 namespace heliostat {
 
-// The rates on every static link of a fabric. An uplink takes transit first, and drops what it has too much
+// The rates on the static links of a fabric. An uplink takes transit first, and drops what it has too much
 // of. What is left serves the ToR's own queues in turn, each on its shortest route by way of that uplink.
 class StaticSolver {
  public:
@@ -14,44 +19,57 @@ class StaticSolver {
 
   void set_outages(const Outages& outages) { routes_.set_outages(outages); }
 
-  // Fills in what the demands behind `excesses` get. Returns a measure of the work.
-  std::size_t solve(const Excesses& excesses, Duration span);
+  // Fills in what the demands behind these ToRs' `excesses` get. Returns a measure of the work.
+  std::size_t solve(std::span<const TorId> tors, const Excesses& excesses, Duration span);
+  // Solving again would give a better answer.
+  [[nodiscard]] bool unfinished() const { return routes_.unfinished(); }
   RelayQueues& queues() { return relay_queues_; }
 
-  // On all of a ToR's uplinks.
-  [[nodiscard]] float transit(TorId tor) const;
+  // On all of each ToR's uplinks.
+  [[nodiscard]] const IdVector<TorId, float>& transit() const { return tor_transit_; }
 
  private:
   // What waits at each relay of one route, in a hop's time at these rates.
   struct Pipe {
     PairRates* demand = nullptr;
     std::span<const StaticRoutes::Link> links;
-    std::vector<float> waiting;
+    std::span<float> waiting;
     float entering = 0;
   };
 
+  void start_from_last_solution();
   void share_links(std::span<const float> waiting);
-  // Calls `sent(excess, uplink, rate)`.
-  void fill_uplinks(TorId src, std::span<Excess> queues, auto&& sent);
-  void send_all(const Excesses& excesses);
+  // Calls `sent(queue, uplink, rate)`, with the queue's number in the routes.
+  void fill_uplinks(std::size_t source, std::span<Excess> queues, auto&& sent);
+  void send_all();
+  void send_unrouted(std::size_t queue, float rate);
   // Returns whether a queue takes in what its link cannot pass on.
   bool fill_queues(Duration span);
-  void note_spare_room(TorId src, std::span<const Excess> queues);
-  void average_over_time(const Excesses& excesses);
+  void note_spare_room(const StaticRoutes::Source& source);
+  // Returns false if that would take too long.
+  bool average_over_time();
   void move_one_hop(Pipe& pipe, float weight);
+  void sum_up();
 
   StaticRoutes routes_;
   std::size_t spines_;
-  std::size_t links_;
   float link_;
+  RelayQueues relay_queues_;  // By link of the fabric.
+  std::vector<float> last_transit_;
+  std::vector<StaticRoutes::Link> with_queues_;
+  IdVector<TorId, float> tor_transit_;
 
-  // For each link that of streams, and then for each link that of elastic demands.
+  // The links in use, and one that stands for all others.
+  std::size_t links_ = 0;
+  // For each of those that of streams, and then for each that of elastic demands.
   std::vector<float> transit_;   // The guess.
   std::vector<float> arriving_;  // What follows from it.
   std::vector<float> errors_;
   std::vector<float> passing_;  // The share that the link takes.
   std::vector<float> kept_;     // The share of what waits that fits in its queue.
-  RelayQueues relay_queues_;
+  // For each kind of demand, of those that load all links alike.
+  std::array<float, 2> on_each_link_{};
+  std::array<float, 2> mean_passing_{};
 
   std::vector<Excess> queues_;
   std::vector<float> free_;

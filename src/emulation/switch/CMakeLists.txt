@@ -1,1 +1,1 @@
-heliostat_library(emulated_switch heliostat_switch heliostat_links)
+heliostat_library(emulated_switch heliostat_switch heliostat_links heliostat_link_model)

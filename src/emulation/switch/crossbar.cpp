@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "emulation/link_model/link_service.h"
+
 namespace heliostat {
 namespace {
 
@@ -16,9 +18,9 @@ Crossbar::Crossbar(const Site& site, SpineId spine, DownlinkPorts& ports, Ledger
       kind_(site.fabric.kind_of(spine)),
       ports_(ports),
       ledger_(ledger),
-      batcher_(site.layout.hosts, spine.value, [&](HostId) { return message_period(site, kind_); }),
-      relay_loads_(site.layout.hosts),
-      relay_news_(site) {}
+      batcher_(site.layout.hosts, spine.value, [&](HostId) { return message_period(site, kind_); }) {}
+
+Crossbar::~Crossbar() = default;
 
 void Crossbar::forward(HostId from, Traffic traffic) {
   const Layout& layout = site_.layout;
@@ -41,14 +43,16 @@ void Crossbar::forward(HostId from, Traffic traffic) {
   for (const FlowNote& note : traffic.flow_notes)
     batcher_[layout.host_of(note.dst)].flow_notes.push_back(note);
   for (Probe& probe : traffic.probes) pass(from, std::move(probe));
-  if (traffic.relay_load) note_relay_load(from, *traffic.relay_load);
-  if (!traffic.loads.empty()) note_loads(from, traffic.loads);
+  for (LoadReport& report : traffic.load_reports) {
+    if (!link_service_) link_service_ = std::make_unique<LinkService>(site_);
+    link_service_->hear(from, std::move(report));
+  }
 }
 
 Time Crossbar::advance(Time now) {
   if (!spreads_.empty() && deal_at_ == kNever) deal_at_ = batcher_.next_turn(now);
   if (deal_at_ <= now) deal_spread();
-  return std::min({deal_at_, batcher_.advance(now, ports_), tell_relay_load(now), tell_loads(now)});
+  return std::min({deal_at_, batcher_.advance(now, ports_), answer_loads(now)});
 }
 
 Bytes Crossbar::held() const {
@@ -126,33 +130,10 @@ void Crossbar::deal_spread() {
   deal_at_ = kNever;
 }
 
-void Crossbar::note_relay_load(HostId from, RelayLoad load) {
-  const RelayLoad before = std::exchange(relay_loads_[from], load);
-  const std::int64_t tors = std::ssize(site_.layout.tors_of(from));
-  all_on_rotors_ += (Rate(load.rotors) - Rate(before.rotors)) * tors;
-  all_on_statics_ += (Rate(load.statics) - Rate(before.statics)) * tors;
-}
-
-void Crossbar::note_loads(HostId from, std::span<const LoadStep> steps) {
-  load_news_.resize(site_.layout.hosts, LoadNews(site_));
-  for (const HostId host : load_news_.ids()) {
-    if (host != from) load_news_[host].add(steps);
-  }
-}
-
-Time Crossbar::tell_loads(Time now) {
-  Time next = kNever;
-  for (const HostId host : load_news_.ids()) {
-    const auto tell = [&](std::vector<LoadStep> steps) { ports_.traffic_for(host).loads = std::move(steps); };
-    next = std::min(next, load_news_[host].advance(now, tell));
-  }
-  return next;
-}
-
-Time Crossbar::tell_relay_load(Time now) {
-  const auto tors = static_cast<std::int64_t>(site_.layout.tors);
-  return relay_news_.advance(now, {all_on_rotors_ / tors, all_on_statics_ / tors}, [&](RelayLoad load) {
-    for (const HostId host : site_.layout.all_hosts()) ports_.traffic_for(host).relay_load = load;
+Time Crossbar::answer_loads(Time now) {
+  if (!link_service_) return kNever;
+  return link_service_->advance(now, [&](HostId host, LoadAnswer answer) {
+    ports_.traffic_for(host).load_answers.push_back(std::move(answer));
   });
 }
 

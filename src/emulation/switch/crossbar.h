@@ -1,17 +1,18 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "protocol/frame_batcher.h"
-#include "protocol/load_news.h"
 #include "protocol/node.h"
-#include "protocol/relay_load_news.h"
 
 namespace heliostat {
 
 inline std::uint64_t packets_in(const Fabric& fabric, Bytes bytes) {
   return static_cast<std::uint64_t>((bytes + fabric.data_plane.packet - Bytes(1)) / fabric.data_plane.packet);
 }
+
+class LinkService;
 
 // A switch's links to the ToR hosts, as its crossbar sees them.
 class DownlinkPorts {
@@ -28,6 +29,7 @@ class DownlinkPorts {
 class Crossbar {
  public:
   Crossbar(const Site& site, SpineId spine, DownlinkPorts& ports, Ledger& ledger);
+  ~Crossbar();
 
   // Sending them on may wait for advance().
   void forward(HostId from, Traffic traffic);
@@ -49,10 +51,7 @@ class Crossbar {
   void pass(HostId from, Probe probe);
   void gather(HostId from, const SpreadFrame& frame);
   void deal_spread();
-  void note_relay_load(HostId from, RelayLoad load);
-  Time tell_relay_load(Time now);
-  void note_loads(HostId from, std::span<const LoadStep> steps);
-  Time tell_loads(Time now);
+  Time answer_loads(Time now);
 
   const Site& site_;
   SpineId spine_;
@@ -62,11 +61,7 @@ class Crossbar {
   FrameBatcher<HostId> batcher_;
   std::vector<Spread> spreads_;
   Time deal_at_ = kNever;
-  IdVector<HostId, RelayLoad> relay_loads_;
-  Rate all_on_rotors_;  // The sums of those over all ToRs.
-  Rate all_on_statics_;
-  RelayLoadNews relay_news_;
-  IdVector<HostId, LoadNews> load_news_;  // Empty until there is any.
+  std::unique_ptr<LinkService> link_service_;  // From the first report of load on.
 };
 
 }  // namespace heliostat

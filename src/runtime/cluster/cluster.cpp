@@ -219,8 +219,6 @@ Result<Cluster> load_cluster(const fs::path& path) {
                       first_switch(cluster, fabric)};
   auto site = std::make_shared<Site>(std::move(fabric), layout);
   site->packet_budget = cluster.packet_budget;
-  constexpr std::size_t kMostTorsSolvedInRealTime = 64;
-  site->solves_links = site->fabric.tors <= kMostTorsSolvedInRealTime;
   cluster.site = std::move(site);
   return cluster;
 }

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/ingress.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// Tells the link model each change in what this host's pairs have beyond their circuits. It goes by the
+// feeds' edges, since steps come later and give only means.
+class LoadReporter {
+ public:
+  // The site outlives this.
+  LoadReporter(const Site& site, HostId host);
+
+  // Of a batch that has been accepted.
+  void note(Time now, const ArrivalBatch& batch);
+  void change_circuit(Time at, TorId src, SpineId spine, TorId dst);
+  // The next report starts from silence.
+  void restate(const Outages& outages);
+  void refused(std::uint64_t report);
+
+  // When the next report is due. A `busy` host has queues, and needs answers.
+  Time next_report(Time now, bool busy);
+  // Circuits may yet change from `horizon` on.
+  LoadReport report(Time now, Time horizon, bool busy);
+
+ private:
+  struct Feed {
+    std::uint64_t feed = 0;
+    std::uint64_t feeder = 0;
+    Time heard_at;
+    std::int64_t pairs = 0;  // That have a rate.
+  };
+  struct FeedRate {
+    TorId dst;
+    std::uint16_t feed = 0;
+    ShortRate rate;
+  };
+  struct Event {
+    enum class Kind : std::uint8_t { kEdge, kFlow, kCircuit, kSilence };
+
+    Time at;
+    Kind kind = Kind::kEdge;
+    TorId src;
+    TorId dst;
+    std::uint16_t index = 0;  // Of the feed or the port.
+    ShortRate rate;
+    Bytes flow;
+  };
+
+  std::uint16_t feed_index(Time now, const ArrivalBatch& batch);
+  [[nodiscard]] Time told_until(Time now, Time horizon);
+  void apply(const Event& event, std::vector<LoadChange>& changes);
+  void move_port(const Event& move, std::vector<LoadChange>& changes);
+  void change_rate(const Event& edge, std::vector<LoadChange>& changes);
+  void start_again(LoadReport& report);
+  [[nodiscard]] std::span<TorId> ports_of(TorId src);
+  [[nodiscard]] std::uint8_t circuits(TorId src, TorId dst);
+  [[nodiscard]] LoadChange load_of(Time at, TorId src, TorId dst);
+
+  const Site& site_;
+  TorId first_;
+  Duration period_;
+  Outages outages_;
+  std::vector<Feed> feeds_;
+  std::vector<std::vector<FeedRate>> rates_;  // For each ToR, in order of destination.
+  std::vector<TorId> ports_;                  // By ToR, then demand-aware spine.
+  std::uint64_t quiet_ports_ = 0;
+  Time last_circuit_at_ = kLongAgo;
+  std::vector<Event> events_;  // Not yet reported.
+
+  std::uint64_t sequence_ = 0;
+  std::uint64_t restated_in_ = 0;
+  bool restates_ = true;
+  bool continues_ = false;
+  Time until_ = kLongAgo;
+  Time due_ = kNever;
+};
+
+}  // namespace heliostat

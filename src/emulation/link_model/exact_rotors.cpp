@@ -1,0 +1,287 @@
+#include "emulation/link_model/exact_rotors.h"
+
+#include <algorithm>
+
+namespace heliostat {
+namespace {
+
+constexpr float kTolerance = 0.004F;  // Of one slot a cycle.
+
+}  // namespace
+
+ExactRotors::ExactRotors(const Fabric& fabric, const Topology& topology, RotorLinks links)
+    : RotorSolver(fabric, links.size()),
+      fabric_(fabric),
+      topology_(topology),
+      tors_(fabric.tors),
+      links_(std::move(links)),
+      capacity_(links_.size() + 1),
+      room_(links_.size() + 1),
+      lossy_(tors_),
+      queued_for_(tors_),
+      in_two_hops_(tors_),
+      rise_from_(tors_),
+      rise_to_(tors_) {
+  for (auto* each : {&transit_, &arriving_, &elastic_, &errors_, &loss_}) each->resize(links_.size());
+  set_outages({});
+}
+
+void ExactRotors::set_outages(const Outages& outages) {
+  const float slot = in_mbps(fabric_.rotor_link()) / static_cast<float>(topology_.rotor_slots());
+  std::ranges::fill(capacity_, 0.0F);
+  for (const SpineId spine : topology_.rotor_spines()) {
+    for (std::size_t turn = 0; turn < topology_.rotor_slots() && !outages.down(spine); ++turn) {
+      for (const TorId src : lossy_.ids()) {
+        const TorId dst = topology_.rotor_dst(spine, turn, src);
+        if (dst != kNoTor && !outages.down(src) && !outages.down(dst))
+          capacity_[links_.link(src, dst)] += slot;
+      }
+    }
+  }
+  all_linked_ = links_.all_pairs() && std::ranges::count(capacity_, 0.0F) == std::ssize(lossy_) + 1;
+  outages_ = outages;
+  std::ranges::fill(in_two_hops_, -1.0F);
+}
+
+void ExactRotors::note_offer(TorId src, const PairRates& demand, float from, float to) {
+  if (to <= from) return;
+  most_rise_ = std::max(most_rise_, rise_from_[src] += to - from);
+  if (demand.dst != kAllTors) most_rise_ = std::max(most_rise_, rise_to_[demand.dst] += to - from);
+}
+
+std::size_t ExactRotors::solve(Demands& demands, Duration span, WorkList<TorId>& detailed, Excesses& left) {
+  work_ = 0;
+  for (const TorId src : demands.ids()) {
+    if (!demands[src].empty()) detailed.add(src);
+  }
+  std::fill(lossy_.begin(), lossy_.end(), false);
+  std::ranges::fill(loss_, 0.0F);
+  const float least_tolerance =
+      kTolerance * in_mbps(fabric_.rotor_link()) / static_cast<float>(topology_.rotor_slots());
+  FixedPoint search;
+  // While every ToR has room to spare, so has each of its links, and a rough answer changes little.
+  do {
+    send_all(demands, left);
+  } while (search.improve(transit_, arriving_, errors_,
+                          std::max(least_tolerance, headroom_ / static_cast<float>(8 * tors_)), work_));
+  if (find_losses(span)) {
+    send_all(demands, left);
+    headroom_ = 0;
+  }
+  if (search.settled()) transit_ = arriving_;
+  sum_up();
+  return work_;
+}
+
+void ExactRotors::sum_up() {
+  for (const TorId tor : lossy_.ids()) {
+    const RotorLinks::Range uplinks = links_.uplinks(tor);
+    tor_transit_[tor] = sum_of(uplinks.size(), [&](std::size_t index) {
+      const std::size_t link = links_.link(uplinks[index]);
+      return std::min(transit_[link], capacity_[link]);
+    });
+  }
+  most_rise_ = 0;
+  std::ranges::fill(rise_from_, 0.0F);
+  std::ranges::fill(rise_to_, 0.0F);
+}
+
+void ExactRotors::send_all(Demands& demands, Excesses& left) {
+  std::ranges::fill(arriving_, 0.0F);
+  std::ranges::fill(elastic_, 0.0F);
+  headroom_ = all_linked_ ? std::numeric_limits<float>::max() : 0;
+  work_ += capacity_.size() * 4;
+  for (std::size_t uplink = 0; uplink < links_.size(); ++uplink)
+    room_[uplink] = capacity_[links_.link(uplink)] - transit_[links_.link(uplink)];
+  for (float& room : room_) room = room > 0 ? room : 0;
+  for (const TorId src : demands.ids()) {
+    send_direct(src, demands[src], left[src]);
+    if (!all_linked_) std::erase_if(left[src], [&](const Excess& queue) { return cut_off(src, queue.dst); });
+    for_statics_.clear();
+    for (Excess& queue : left[src]) queue.wanted -= for_statics_.emplace_back(taken_by_statics(src, queue));
+    if (all_linked_) {
+      tor_spare_[src] = spray(left[src]);
+      headroom_ = std::min(headroom_, tor_spare_[src]);
+    } else {
+      tor_spare_[src] = 0;
+      spray_where_links_lead(src, left[src]);
+    }
+    for (std::size_t index = 0; index < for_statics_.size(); ++index)
+      left[src][index].wanted += for_statics_[index];
+    std::erase_if(left[src], [](const Excess& queue) { return queue.wanted <= 0; });
+  }
+}
+
+void ExactRotors::send_direct(TorId src, std::span<PairRates> demands, std::vector<Excess>& left) {
+  free_ = std::span(room_).subspan(*links_.uplinks(src).begin(), links_.uplinks(src).size());
+  left.clear();
+  const float statics = in_mbps(fabric_.link * static_cast<std::int64_t>(fabric_.statics.spines));
+  for (PairRates& demand : demands) {
+    demand.relayed = {};
+    demand.statics = {.spare = statics};
+    if (demand.dst == kAllTors) send_spread(src, demand, left);
+  }
+  for (PairRates& demand : demands) {
+    if (demand.dst == kAllTors) continue;
+    float& room = room_[links_.uplink(src, demand.dst)];
+    demand.direct = std::min(demand.wanted, room);
+    room -= demand.direct;
+    if (demand.direct < demand.wanted) left.emplace_back(&demand, demand.dst, demand.wanted - demand.direct);
+    demand.has_path = all_linked_ || capacity(src, demand.dst) > 0;
+  }
+}
+
+// In a large fabric, what its links do not take stays one queue.
+void ExactRotors::send_spread(TorId src, PairRates& demand, std::vector<Excess>& left) {
+  const float each = demand.wanted / static_cast<float>(tors_ - 1);
+  const auto room = [&](std::size_t dst) { return dst == src.value ? each : free_[dst]; };
+  if (all_linked_ && least_of(tors_, room) >= each) {
+    for (float& free : free_) free -= each;
+    free_[src.value] = 0;
+    demand.direct = demand.wanted;
+    demand.has_path = true;
+    return;
+  }
+  demand.direct = 0;
+  demand.has_path = false;
+  for (const std::size_t uplink : links_.uplinks(src)) {
+    if (links_.peer(uplink) == src) continue;
+    const float direct = std::min(each, room_[uplink]);
+    room_[uplink] -= direct;
+    demand.direct += direct;
+    demand.has_path |= capacity_[links_.link(uplink)] > 0;
+    if (direct < each && links_.all_pairs()) left.emplace_back(&demand, links_.peer(uplink), each - direct);
+  }
+  if (links_.all_pairs()) return;
+  left.emplace_back(&demand, kAllTors, demand.wanted - demand.direct);
+  if (in_two_hops_[src] < 0) in_two_hops_[src] = share_in_two_hops(src);
+}
+
+float ExactRotors::share_in_two_hops(TorId src) const {
+  IdVector<TorId, bool> reached(tors_);
+  for (const std::size_t first : links_.uplinks(src)) {
+    for (const std::size_t second : links_.uplinks(links_.peer(first))) {
+      if (capacity_[links_.link(first)] > 0 && capacity_[links_.link(second)] > 0)
+        reached[links_.peer(second)] = true;
+    }
+  }
+  return static_cast<float>(std::ranges::count(reached, true)) / static_cast<float>(tors_);
+}
+
+// A queue with an excess has filled the link to its own destination, so all links that have room are relays.
+float ExactRotors::spray(std::span<Excess> queues) {
+  const float pool = sum_of(tors_, [&](std::size_t relay) { return free_[relay]; });
+  const float level = water_level(queues, &Excess::wanted, pool);
+  float spare = pool;
+  for (Excess& queue : queues) {
+    if (pool == 0) break;
+    const float sent = std::min(queue.wanted, level);
+    const auto add_to = [free = free_, part = sent / pool](std::span<float> links) {
+      for (std::size_t relay = 0; relay < free.size(); ++relay) links[relay] += free[relay] * part;
+    };
+    add_to(into(arriving_, queue.dst));
+    if (queue.demand->elastic) {
+      add_to(into(elastic_, queue.dst));
+    } else if (lossy_[queue.dst]) {
+      const std::span<const float> loss = into(loss_, queue.dst);
+      queue.demand->relayed.lost +=
+          sum_of(tors_, [&](std::size_t relay) { return free_[relay] * loss[relay]; }) * sent / pool;
+    }
+    queue.demand->relayed.sent += sent;
+    queue.wanted -= sent;
+    spare -= sent;
+  }
+  spare = std::max(spare, 0.0F);
+  for (const Excess& queue : queues) queue.demand->relayed.spare = spare;
+  work_ += queues.size() * tors_ / 2;
+  return spare;
+}
+
+// Bytes that have no slot of their own to wait for take a static uplink, if one is free and no relay is.
+float ExactRotors::taken_by_statics(TorId src, const Excess& queue) {
+  const PairRates& demand = *queue.demand;
+  if (queue.dst == kAllTors) return queue.wanted * (1 - in_two_hops_[src]);
+  const bool waits = all_linked_ || (demand.dst != kAllTors && capacity(src, queue.dst) > 0);
+  const float room = waits || fabric_.statics.spines == 0 ? 0 : demand.static_room;
+  return std::max(queue.wanted * demand.static_turns,
+                  room == 0 ? 0 : (queue.wanted - without_waiting(src, queue.dst, queue.wanted)) * room);
+}
+
+void ExactRotors::spray_where_links_lead(TorId src, std::span<Excess> queues) {
+  const RotorLinks::Range uplinks = links_.uplinks(src);
+  const auto leads = [&](const Excess& queue, std::size_t index) {
+    const TorId relay = links_.peer(uplinks[index]);
+    return queue.dst == kAllTors ? !links_.uplinks(relay).empty() : capacity(relay, queue.dst) > 0;
+  };
+  turns_.share(free_, queues, leads, [&](const Excess& queue, std::size_t index, float rate) {
+    const TorId relay = links_.peer(uplinks[index]);
+    if (queue.dst != kAllTors) return pass_on(queue, links_.link(relay, queue.dst), rate);
+    for (const std::size_t onward : links_.uplinks(relay))
+      pass_on(queue, links_.link(onward), rate / static_cast<float>(links_.uplinks(relay).size()));
+    work_ += 4 * links_.uplinks(relay).size();
+  });
+  for (const Excess& queue : queues) {
+    float spare = 0;
+    for (std::size_t index = 0; index < free_.size(); ++index)
+      spare += free_[index] > 0 && leads(queue, index) ? free_[index] : 0;
+    queue.demand->relayed.spare = std::max(queue.demand->relayed.spare, spare);
+  }
+  work_ += queues.size() * free_.size() * (links_.all_pairs() ? 8 : 64);
+}
+
+void ExactRotors::pass_on(const Excess& queue, std::size_t link, float rate) {
+  arriving_[link] += rate;
+  if (queue.demand->elastic) {
+    elastic_[link] += rate;
+  } else {
+    queue.demand->relayed.lost += rate * loss_[link];
+  }
+  queue.demand->relayed.sent += rate;
+  queue.demand->has_path = true;
+}
+
+float ExactRotors::without_waiting(TorId src, TorId dst, float rate) {
+  const float link = in_mbps(fabric_.rotor_link());
+  work_ += 8 * topology_.rotor_slots() * fabric_.rotors.spines;
+  float total = 0;
+  for (std::size_t slot = 0; slot < topology_.rotor_slots(); ++slot) {
+    float links_free = 0;
+    float time_free = 0;
+    for (const SpineId spine : topology_.rotor_spines()) {
+      const TorId relay = topology_.rotor_dst(spine, slot, src);
+      if (relay == kNoTor || capacity(relay, dst) == 0) continue;
+      const float free = room_[links_.uplink(src, relay)];
+      const float part = free > 0 ? free / capacity(src, relay) : 0;
+      links_free += part;
+      time_free = std::max(time_free, part);
+    }
+    total += std::min(rate * time_free * link / in_mbps(fabric_.link), link * links_free);
+  }
+  return total / static_cast<float>(topology_.rotor_slots());
+}
+
+bool ExactRotors::find_losses(Duration span) {
+  queues_.forget_loads();
+  bool any = false;
+  for (const TorId dst : lossy_.ids()) {
+    const std::size_t first = *links_.into(dst).begin();
+    const auto room = [&](std::size_t relay) {
+      const float most = capacity_[first + relay];
+      return most > 0 ? most - arriving_[first + relay] : std::numeric_limits<float>::max();
+    };
+    const float least_room = least_of(links_.into(dst).size(), room);
+    headroom_ = std::min(headroom_, least_room * static_cast<float>(tors_ - 2));
+    if (least_room >= 0 && !queued_for_[dst]) continue;
+    queued_for_[dst] = false;
+    for (const std::size_t link : links_.into(dst)) {
+      const float streams = arriving_[link] - elastic_[link];
+      const float lost = queues_.set_load(link, streams, capacity_[link], span);
+      loss_[link] = lost > 0 ? lost / streams : 0;
+      if (lost > 0) lossy_[dst] = any = true;
+      if (streams > capacity_[link] || queues_.holds_any(link)) queued_for_[dst] = true;
+    }
+  }
+  return any;
+}
+
+}  // namespace heliostat

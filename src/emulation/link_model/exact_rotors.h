@@ -1,0 +1,81 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "emulation/link_model/rotor_links.h"
+#include "emulation/link_model/rotor_solver.h"
+
+namespace heliostat {
+
+// Solves every rotor link by itself, so its work grows with their number.
+class ExactRotors final : public RotorSolver {
+ public:
+  ExactRotors(const Fabric& fabric, const Topology& topology)
+      : ExactRotors(fabric, topology, RotorLinks(topology)) {}
+
+  [[nodiscard]] bool exact() const override { return true; }
+  void set_outages(const Outages& outages) override;
+  [[nodiscard]] bool far_from_full() const override { return 3 * most_rise_ < headroom_; }
+  std::size_t solve(Demands& demands, Duration span, WorkList<TorId>& detailed, Excesses& left) override;
+
+ private:
+  ExactRotors(const Fabric& fabric, const Topology& topology, RotorLinks links);
+
+  void note_offer(TorId src, const PairRates& demand, float from, float to) override;
+  [[nodiscard]] float capacity(TorId from, TorId to) const { return capacity_[links_.link(from, to)]; }
+  [[nodiscard]] bool cut_off(TorId src, TorId dst) const {
+    return outages_.down(src) || (dst != kAllTors && outages_.down(dst));
+  }
+  std::span<float> into(std::vector<float>& links, TorId to) const {
+    return std::span(links).subspan(to.value * tors_, tors_);
+  }
+
+  void send_all(Demands& demands, Excesses& left);
+  void send_direct(TorId src, std::span<PairRates> demands, std::vector<Excess>& left);
+  void send_spread(TorId src, PairRates& demand, std::vector<Excess>& left);
+  // Returns what is left of the uplinks.
+  float spray(std::span<Excess> queues);
+  void spray_where_links_lead(TorId src, std::span<Excess> queues);
+  void pass_on(const Excess& queue, std::size_t link, float rate);
+  [[nodiscard]] float taken_by_statics(TorId src, const Excess& queue);
+  // How much of a rate finds a relay's slot at hand when it comes.
+  [[nodiscard]] float without_waiting(TorId src, TorId dst, float rate);
+  [[nodiscard]] float share_in_two_hops(TorId src) const;
+  // Returns whether any link loses bytes.
+  bool find_losses(Duration span);
+  void sum_up();
+
+  const Fabric& fabric_;
+  const Topology& topology_;
+  std::size_t tors_;
+  RotorLinks links_;
+  Outages outages_;
+  bool all_linked_ = true;
+
+  // For each link.
+  std::vector<float> capacity_;  // And then none, for pairs that have no link.
+  std::vector<float> transit_;   // The guess.
+  std::vector<float> arriving_;  // The transit that follows from it.
+  std::vector<float> elastic_;   // The part of that which would wait at its source.
+  std::vector<float> errors_;
+  std::vector<float> loss_;  // A share of the rest.
+  std::vector<float> room_;  // For each uplink, what transit leaves. And then none.
+
+  IdVector<TorId, bool> lossy_;       // By destination.
+  IdVector<TorId, bool> queued_for_;  // Whether a relay may have a queue for it.
+  IdVector<TorId, float> in_two_hops_;
+  std::span<float> free_;           // Of the uplinks of one ToR.
+  std::vector<float> for_statics_;  // Of its queues.
+  UplinkTurns turns_;
+  std::size_t work_ = 0;
+
+  // How much more any one ToR could send, or be sent, before some link might be full.
+  float headroom_ = 0;
+  // How much more one has, at most, since the last solution.
+  float most_rise_ = 0;
+  IdVector<TorId, float> rise_from_;
+  IdVector<TorId, float> rise_to_;
+};
+
+}  // namespace heliostat

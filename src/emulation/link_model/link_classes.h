@@ -1,0 +1,127 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "emulation/link_model/sharing.h"
+#include "fabric/topology.h"
+
+namespace heliostat {
+
+// Sums over all the links of a ToR, with the ToRs at their other ends gathered into a few classes of like
+// load. Where slots do not divide evenly among the peers, a link is narrow or wide by one slot. Every rate
+// here is as if all of a ToR's links were like the one in question.
+class LinkClasses {
+ public:
+  // One place for each ToR, or for several that are alike.
+  struct Tors {
+    std::vector<float> count;
+    std::vector<float> own;     // What it would send straight to its destinations.
+    std::vector<float> spread;  // The part of that which is for all alike.
+    std::vector<float> served;  // The share of what finds no room there that it sends to relays.
+    std::vector<float> sent;    // To relays.
+    std::vector<float> relayed_to;
+    // What share_links() works out.
+    std::vector<float> weight;  // Its part of all transit, where 1 is the mean. Also the first guess.
+    std::vector<float> transit;
+    std::vector<float> direct;
+    std::vector<float> pool;  // What is left for first hops.
+
+    void reset(std::size_t places);
+  };
+  // What comes to one ToR by relays.
+  struct Inflow {
+    float all = 0;
+    float named = 0;    // The part that comes from few sources, and so unevenly.
+    float squares = 0;  // Of their rates.
+    float on_wide = 0;
+    float weight = 1;  // Of the ToR itself.
+  };
+  // Of the links into a ToR that have too much transit.
+  struct Overload {
+    float share = 0;
+    float load = 0;
+    float capacity = 0;
+  };
+
+  LinkClasses(const Fabric& fabric, const Topology& topology, const Outages& outages);
+
+  [[nodiscard]] float rotors() const { return rotors_; }
+  [[nodiscard]] float working_tors() const { return working_tors_; }
+  [[nodiscard]] float narrowest() const { return widths_[0].capacity; }
+  // The share of pairs that have a link.
+  [[nodiscard]] float linked_share() const { return narrowest() > 0 ? 1 : widths_[1].share; }
+  [[nodiscard]] float unevenness() const { return widths_[1].share > 0 ? 2 : 1; }
+  // So much relayed to a ToR fills every link into it that has any transit to speak of.
+  [[nodiscard]] float flooded() const { return 8 * rotors_; }
+  // Of the relays with a wide link to `dst`, the share that have one from `src` too.
+  [[nodiscard]] float wide_both_ways(TorId src, TorId dst) const;
+
+  // Forms the classes, which the rest then use. Like the next, it returns a measure of the work.
+  std::size_t share_links(Tors& tors);
+  // Transit takes the place of spread traffic, which then comes by relays too.
+  std::size_t add_displaced(std::span<float> relayed_to, std::span<const float> weights) const;
+  [[nodiscard]] float with_displaced(float relayed_to, float weight) const;
+  [[nodiscard]] Overload overload(const Inflow& inflow) const;
+  // An inflow that overloads no link.
+  [[nodiscard]] float never_full() const { return never_full_; }
+  [[nodiscard]] std::size_t size() const { return terms_.size(); }
+
+ private:
+  struct Width {
+    float share = 0;
+    float capacity = 0;
+  };
+  struct Class {
+    float count = 0;
+    float own = 0;
+    float spread = 0;
+    float served = 0;
+    float sent = 0;
+    float relayed_to = 0;
+    float weight = 0;
+  };
+  // The links of one width to or from one class.
+  struct Term {
+    float share = 0;
+    float capacity = 0;
+    float own = 0;
+    float spread = 0;
+    float served = 0;
+    float relayed_to = 0;
+    float weight = 0;
+    float pull = 0;  // The part of all first hops that leave by them, for each unit of room.
+    bool wide = false;
+
+    // For first hops on such a link to a ToR.
+    [[nodiscard]] float room(float relayed_to_end) const {
+      return std::max(capacity - own - (relayed_to_end * weight), 0.0F);
+    }
+    [[nodiscard]] float displaced(float relayed_to_end) const {
+      return share * served * std::max(spread - std::max(capacity - (relayed_to_end * weight), 0.0F), 0.0F);
+    }
+  };
+
+  // A ToR is no relay for itself, so the others' parts are of what its own weight leaves.
+  [[nodiscard]] float without_own(float weight) const {
+    return static_cast<float>(tors_ - 1) / std::max(static_cast<float>(tors_) - weight, 1.0F);
+  }
+  void classify(const Tors& tors);
+  void balance();
+  void make_terms(std::span<const float> weights);
+  [[nodiscard]] float weight_of(float relayed_to) const;
+
+  std::int64_t tors_;
+  std::int64_t wide_links_ = 0;  // Of generated rotors: those to the next so many ToRs.
+  float working_tors_;
+  float rotors_ = 0;
+  std::array<Width, 2> widths_;
+  std::vector<Class> classes_;
+  std::vector<Term> terms_;
+  float wide_first_hops_ = 0;  // The share of all.
+  float never_displaces_ = 0;
+  float never_full_ = 0;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,123 @@
+#include "emulation/link_model/link_service.h"
+
+#include <algorithm>
+
+#include "protocol/frame_batcher.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kWaitForHost = 50ms;  // Whose next report does not come.
+constexpr Duration kFarthestAhead = 1s;
+
+}  // namespace
+
+LinkService::LinkService(const Site& site)
+    : site_(site), period_(load_report_period(site)), model_(site), hosts_(site.layout.hosts) {}
+
+void LinkService::hear(HostId from, LoadReport report) { inbox_.emplace_back(from, std::move(report)); }
+
+Time LinkService::advance(Time now, const Answer& answer) {
+  if (inbox_.empty() && now < due_) return due_;
+  for (auto& [from, report] : inbox_) take(now, from, report);
+  inbox_.clear();
+  // Hosts report at the same times, so the first report of one that was idle may be just behind.
+  if (now < resume_at_ && !std::ranges::all_of(hosts_, &Host::continues)) return due_ = resume_at_;
+  resume_at_ = kLongAgo;
+  forget_silent_hosts(now);
+  if (std::exchange(must_vote_, false)) vote_on_outages();
+  if (!model_.run_until(horizon(now))) return due_ = now;
+  answer_hosts(answer);
+  return due_;
+}
+
+void LinkService::take(Time now, HostId from, LoadReport& report) {
+  Host& host = hosts_[from];
+  if (report.until > now + kFarthestAhead) return;
+  if (!report.restates && (host.next_report == 0 || report.sequence != host.next_report)) {
+    host.refused = report.sequence;
+    return;
+  }
+  must_vote_ |= report.restates || report.continues != host.continues;
+  host.next_report = report.sequence + 1;
+  host.continues = report.continues;
+  host.heard_at = now;
+  host.reported_until = report.until;
+  if (report.restates) {
+    host.answered_until = kLongAgo;
+    host.down_spines = std::move(report.down_spines);
+    host.down_hosts = std::move(report.down_hosts);
+    model_.silence(from, std::min(report.from, report.until));
+  }
+  for (LoadChange& change : report.changes) change.at = std::min(change.at, report.until);
+  model_.add(from, report.changes);
+  if (resume_at_ == kLongAgo) resume_at_ = now + period_ / 8;
+}
+
+void LinkService::forget_silent_hosts(Time now) {
+  for (const HostId id : hosts_.ids()) {
+    Host& host = hosts_[id];
+    if (!host.continues || now - host.heard_at < site_.fabric.control.quiet_after + period_) continue;
+    host.continues = false;
+    host.next_report = 0;
+    must_vote_ = true;
+    model_.silence(id, kLongAgo);
+  }
+}
+
+// A host that has just started, or is cut off, takes much to be down that is not.
+void LinkService::vote_on_outages() {
+  IdVector<SpineId, std::size_t> spine_votes(site_.fabric.spine_count());
+  IdVector<HostId, std::size_t> host_votes(hosts_.size());
+  std::size_t voters = 0;
+  for (const Host& host : hosts_) {
+    if (!host.continues) continue;
+    ++voters;
+    for (const SpineId spine : host.down_spines) ++spine_votes[spine];
+    for (const HostId other : host.down_hosts) ++host_votes[other];
+  }
+  if (voters == 0) return;
+  Outages outages;
+  for (const SpineId spine : spine_votes.ids()) {
+    if (2 * spine_votes[spine] <= voters || site_.fabric.kind_of(spine) == SpineKind::kDemandAware) continue;
+    outages.spines.resize(spine_votes.size());
+    outages.spines[spine] = true;
+  }
+  for (const HostId host : host_votes.ids()) {
+    if (2 * host_votes[host] <= voters) continue;
+    outages.tors.resize(site_.fabric.tors);
+    for (const TorId tor : site_.layout.tors_of(host)) outages.tors[tor] = true;
+  }
+  if (outages == outages_) return;
+  outages_ = std::move(outages);
+  model_.set_outages(outages_);
+}
+
+Time LinkService::horizon(Time now) {
+  const Duration patience = kWaitForHost + period_;
+  Time newest = kLongAgo;
+  Time slowest = kNever;
+  for (const Host& host : hosts_) {
+    newest = std::max(newest, host.reported_until);
+    if (host.continues && host.reported_until > now - patience)
+      slowest = std::min(slowest, host.reported_until);
+  }
+  due_ = slowest < newest ? slowest + patience : kNever;
+  return std::min(slowest, newest);
+}
+
+void LinkService::answer_hosts(const Answer& answer) {
+  const Time known = model_.known_until();
+  for (const HostId id : hosts_.ids()) {
+    Host& host = hosts_[id];
+    LoadAnswer news = model_.take_news(id);
+    const bool waits = host.answered_until < std::min(host.reported_until, known);
+    if (!waits && host.refused == 0 && news.rates.empty() && news.losses.empty()) continue;
+    news.sequence = ++host.answers;
+    news.refused = std::exchange(host.refused, 0);
+    news.until = host.answered_until = known;
+    answer(id, std::move(news));
+  }
+}
+
+}  // namespace heliostat

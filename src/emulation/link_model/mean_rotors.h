@@ -1,0 +1,79 @@
+#pragma once
+
+#include <vector>
+
+#include "emulation/link_model/link_classes.h"
+#include "emulation/link_model/rotor_solver.h"
+
+namespace heliostat {
+
+// Solves rotors that join nearly every pair, from a few sums for each ToR. With so many relays, a link's
+// transit is the product of what is relayed to its end, and of how much its start is used as a relay. Only
+// the pairs of a ToR that is short of room are looked at one by one.
+class MeanRotors final : public RotorSolver {
+ public:
+  MeanRotors(const Fabric& fabric, const Topology& topology);
+
+  [[nodiscard]] bool exact() const override { return false; }
+  void set_outages(const Outages& outages) override;
+  [[nodiscard]] bool far_from_full() const override;
+  std::size_t solve(Demands& demands, Duration span, WorkList<TorId>& detailed, Excesses& left) override;
+
+ private:
+  // Of the streams that are offered. They are doubles, so that what is added can be taken away again.
+  struct Sending {
+    double spread = 0;
+    double direct = 0;  // Of named pairs, each up to `pair_room`.
+    double relayed = 0;
+    float pair_room = 0;
+  };
+  struct Receiving {
+    double direct = 0;
+    double relayed = 0;
+    double squares = 0;  // Of the pairs' relayed rates.
+    double on_wide = 0;  // What comes by relays that have a wide link both in and out.
+  };
+  // The most that any ToR has had since the last solution.
+  struct Peaks {
+    float own = 0;
+    float from = 0;
+    float to = 0;
+  };
+
+  void note_offer(TorId src, const PairRates& demand, float from, float to) override;
+  void count(TorId src, TorId dst, float rate, float sign);
+  void add_relayed(Receiving& sums, TorId src, TorId dst, float rate, float sign) const;
+  void set_pair_room(TorId src, float room, std::span<const PairRates> demands);
+
+  void gather(const Demands& demands, const WorkList<TorId>& detailed);
+  void send_all(Demands& demands, WorkList<TorId>& detailed, Excesses& left);
+  void send_each(TorId src, std::span<PairRates> demands, std::vector<Excess>& left);
+  void find_losses(Duration span);
+  void sum_up();
+
+  const Fabric& fabric_;
+  const Topology& topology_;
+  Outages outages_;
+  float buffer_allows_;
+  LinkClasses classes_;
+
+  IdVector<TorId, Sending> sending_;
+  IdVector<TorId, Receiving> receiving_;
+  double all_relayed_ = 0;
+  Peaks peaks_;
+  WorkList<TorId> loaded_;
+  IdVector<TorId, float> last_weight_;
+  IdVector<TorId, float> last_displaced_;  // What was relayed to it, beyond its sum.
+
+  // During a solution. The first place stands for all ToRs that have no load.
+  IdVector<TorId, std::uint32_t> place_;
+  std::vector<TorId> tors_;
+  LinkClasses::Tors loads_;
+  std::vector<Receiving> sent_to_;
+  std::vector<float> flows_to_;
+  std::vector<float> outcome_;
+  std::vector<float> errors_;
+  std::size_t work_ = 0;
+};
+
+}  // namespace heliostat

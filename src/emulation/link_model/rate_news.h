@@ -1,0 +1,45 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/work_list.h"
+#include "emulation/link_model/rotor_solver.h"
+#include "emulation/link_model/source_queues.h"
+#include "emulation/link_model/static_solver.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// Gathers for each host what has changed for its ToRs. Every change cuts a sender's step in two, so one that
+// could not matter is left out.
+class RateNews {
+ public:
+  // The site outlives this.
+  explicit RateNews(const Site& site);
+
+  // Returns a measure of the work.
+  std::size_t add_solution(Time from, const RotorSolver& rotors, const StaticSolver& statics,
+                           std::span<const TorId> detailed, const IdVector<TorId, SourceQueues>& sources);
+  void add_loss(TorId dst, float rate, Duration span);
+  // The host knows no rates.
+  void forget(HostId host);
+  LoadAnswer take(HostId host);
+
+ private:
+  [[nodiscard]] bool alike(const std::vector<PairShare>& told, const std::vector<PairShare>& now) const;
+
+  const Site& site_;
+  float margin_;  // By which the transit of a ToR with room to spare may be out.
+  IdVector<TorId, float> rotor_transit_;
+  IdVector<TorId, float> static_transit_;
+  IdVector<TorId, std::vector<PairShare>> shares_;
+  std::vector<TorId> with_shares_;
+  IdVector<TorId, bool> in_solution_;
+  WorkList<TorId> changed_;
+  std::vector<PairShare> scratch_;
+  IdVector<TorId, Bytes> lost_;
+  IdVector<HostId, LoadAnswer> drafts_;
+};
+
+}  // namespace heliostat

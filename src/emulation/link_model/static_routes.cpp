@@ -1,0 +1,148 @@
+#include "emulation/link_model/static_routes.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace heliostat {
+namespace {
+
+// Of one solution. They keep it to some tens of milliseconds.
+constexpr std::size_t kMostRoutes = 1 << 17;
+constexpr std::size_t kMostHops = 1 << 20;
+constexpr std::size_t kMostSearchWork = 40'000'000;
+constexpr std::size_t kSolutionsKept = 4;  // Of routes, at that size.
+
+}  // namespace
+
+StaticRoutes::StaticRoutes(const Topology& topology)
+    : topology_(topology),
+      router_(topology),
+      spines_(topology.static_spines().size()),
+      numbers_(topology.tors() * spines_) {
+  set_outages({});
+}
+
+void StaticRoutes::set_outages(const Outages& outages) {
+  constexpr std::size_t kSamples = 128;
+  outages_ = outages;
+  router_.set_outages(outages);
+  first_known_.clear();
+  working_links_ = 0;
+  const std::size_t tors = topology_.tors();
+  for (const TorId src : id_range<TorId>(0, tors)) {
+    for (const SpineId spine : topology_.static_spines()) working_links_ += works(src, spine) ? 1 : 0;
+  }
+  float routes = 0;
+  float relays = 0;
+  for (std::size_t sample = 0; spines_ > 0 && sample < kSamples; ++sample) {
+    const std::size_t src = sample * 7919 % tors;
+    const TorId dst((src + 1 + (((2 * sample) + 1) * (tors - 1) / (2 * kSamples))) % tors);
+    const StaticRoute route = router_.route_via(TorId(src), SpineId(sample % spines_), dst);
+    if (route.empty()) continue;
+    ++routes;
+    relays += static_cast<float>(route.size() - 1);
+  }
+  relays_to_any_ = relays / std::max(routes, 1.0F);
+}
+
+bool StaticRoutes::works(TorId src, SpineId spine) const {
+  const TorId dst = topology_.static_dst(spine, src);
+  return dst != kNoTor && !outages_.down(spine) && !outages_.down(src) && !outages_.down(dst);
+}
+
+std::size_t StaticRoutes::lay_out(std::span<const TorId> tors, const Excesses& excesses,
+                                  std::span<const Link> kept) {
+  if (first_known_.empty() || known_routes_.size() > kSolutionsKept * kMostRoutes ||
+      known_hops_.size() > kSolutionsKept * kMostHops) {
+    first_known_.clear();
+    known_routes_.clear();
+    known_hops_.clear();
+  }
+  for (const Link link : in_fabric_) numbers_[link] = 0;
+  sources_.clear();
+  queues_.clear();
+  routed_.clear();
+  routes_.clear();
+  hops_.clear();
+  in_fabric_.clear();
+  search_work_ = 0;
+  unfinished_ = false;
+  for (const TorId src : tors) {
+    if (excesses[src].empty() || spines_ == 0) continue;
+    sources_.push_back({src, queues_.size(), excesses[src].size()});
+    queues_.insert(queues_.end(), excesses[src].begin(), excesses[src].end());
+    for (std::size_t spine = 0; spine < spines_; ++spine)
+      number(static_cast<Link>((src.value * spines_) + spine));
+  }
+  const float lightest = lightest_routed();
+  float routes = 0;
+  for (const Source& source : sources_) {
+    for (const Excess& queue : std::span(queues_).subspan(source.first, source.count)) {
+      const bool fits = routes < kMostRoutes && hops_.size() < kMostHops;
+      add_routes(source.tor, queue, fits && queue.dst != kAllTors && queue.wanted >= lightest);
+      if (routed_.back()) routes += std::ranges::count_if(std::span(routes_).last(spines_), &Route::exists);
+    }
+  }
+  relays_of_routed_ = routes > 0 ? static_cast<float>(hops_.size()) / routes : -1;
+  for (const Link link : kept) number(link);
+  return search_work_ + (4 * (routes_.size() + hops_.size()));
+}
+
+float StaticRoutes::lightest_routed() const {
+  if (queues_.size() * spines_ <= kMostRoutes) return 0;
+  std::vector<float> rates(queues_.size());
+  std::ranges::transform(queues_, rates.begin(), &Excess::wanted);
+  const auto last = rates.begin() + static_cast<std::ptrdiff_t>((kMostRoutes / spines_) - 1);
+  std::ranges::nth_element(rates, last, std::greater());
+  return *last;
+}
+
+void StaticRoutes::add_routes(TorId src, const Excess& queue, bool wanted) {
+  const std::uint32_t pair = (std::uint32_t{src.value} << 16U) | queue.dst.value;
+  auto known = wanted ? first_known_.find(pair) : first_known_.end();
+  if (wanted && known == first_known_.end()) {
+    if (search_work_ < kMostSearchWork) {
+      known = first_known_.emplace(pair, find(src, queue.dst)).first;
+    } else {
+      unfinished_ = true;
+    }
+  }
+  routed_.push_back(known != first_known_.end());
+  for (const SpineId spine : topology_.static_spines()) {
+    if (!routed_.back()) {
+      routes_.push_back({0, works(src, spine) ? 0 : -1});
+      continue;
+    }
+    const Route route = known_routes_[known->second + spine.value];
+    routes_.push_back({static_cast<std::uint32_t>(hops_.size()), route.relays});
+    for (const Link link : std::span(known_hops_).subspan(route.place, std::max(route.relays, 0)))
+      hops_.push_back(number(link));
+  }
+}
+
+std::uint32_t StaticRoutes::find(TorId src, TorId dst) {
+  const auto first = static_cast<std::uint32_t>(known_routes_.size());
+  const auto visits = static_cast<std::size_t>(std::sqrt(static_cast<double>(topology_.tors())));
+  for (const SpineId uplink : topology_.static_spines()) {
+    const StaticRoute route = router_.route_via(src, uplink, dst);
+    known_routes_.push_back(
+        {static_cast<std::uint32_t>(known_hops_.size()), static_cast<std::int32_t>(route.size()) - 1});
+    TorId tor = src;
+    for (const SpineId spine : route) {
+      if (tor != src) known_hops_.push_back(static_cast<Link>((tor.value * spines_) + spine.value));
+      tor = topology_.static_dst(spine, tor);
+    }
+    search_work_ += 8 * std::max(spines_ > 1 ? visits : 1, route.size());
+  }
+  return first;
+}
+
+StaticRoutes::Link StaticRoutes::number(Link in_fabric) {
+  if (numbers_[in_fabric] == 0) {
+    in_fabric_.push_back(in_fabric);
+    numbers_[in_fabric] = static_cast<Link>(in_fabric_.size());
+  }
+  return numbers_[in_fabric] - 1;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,110 @@
+// Between the hosts and the link model, which runs beside one switch. None of it is traffic: what is late or
+// lost changes rates, but no byte account. See docs/internals/data-plane.md.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "base/id_limits.h"
+#include "base/units.h"
+
+namespace heliostat {
+
+inline constexpr Bytes kMaxFlowBytes{std::int64_t{1} << 54};  // Above any row of a trace.
+inline constexpr Rate kMostLoad = gbps(1'000'000);            // Above what any ToR's links carry.
+
+// A pair's rate or circuits change, or one of its flows with no duration begins.
+struct LoadChange {
+  TorId src;
+  TorId dst;  // May be kAllTors.
+  Time at;
+  ShortRate rate;  // Beyond what the circuits carry. For a flow, the speed of its server's link.
+  std::uint8_t circuits = 0;
+  bool same_rate = false;  // Only the circuits have changed.
+  Bytes flow;
+
+  [[nodiscard]] bool well_formed() const {
+    return is_tor(src) && dst != kNoTor && dst != src && is_plausible(at) && rate.value >= 0 &&
+           flow >= Bytes() && flow <= kMaxFlowBytes;
+  }
+};
+
+// What one host's ToRs have for their rotor and static uplinks.
+struct LoadReport {
+  std::uint64_t sequence = 0;  // Rises by 1.
+  bool restates = false;       // Its changes start from silence, at `from`.
+  bool continues = false;      // Another report will follow.
+  Time from;
+  Time until;                       // No more changes will be told for the time before.
+  std::vector<LoadChange> changes;  // In order of time.
+  // If it restates.
+  std::vector<SpineId> down_spines;
+  std::vector<HostId> down_hosts;
+
+  [[nodiscard]] bool well_formed() const { return is_plausible(from) && is_plausible(until); }
+};
+
+// A pair's part of the paths of one kind that have relays.
+struct PathShare {
+  static constexpr std::int32_t kWhole = 1 << 16;
+
+  ShortRate assured;
+  ShortRate most;         // If its ToR's other queues leave room.
+  std::int32_t loss = 0;  // The part of what it sends that full relays drop.
+
+  [[nodiscard]] Bytes lost_of(Bytes sent) const { return Bytes(mul_div(sent.value, loss, kWhole)); }
+  [[nodiscard]] bool well_formed() const {
+    return assured.value >= 0 && most.value >= 0 && loss >= 0 && loss <= kWhole;
+  }
+};
+
+struct PairShare {
+  TorId dst;
+  bool elastic = false;  // It has flows, which send only what their paths can pass on.
+  ShortRate direct;
+  PathShare relayed;
+  PathShare statics;
+
+  [[nodiscard]] bool well_formed() const { return direct.value >= 0; }
+};
+
+// What a ToR relays, and what its pairs may send, from one time on.
+struct TorRates {
+  TorId tor;
+  Time from;
+  ShortRate rotor_transit;
+  ShortRate even_transit;  // The part of that which pairs with no share meet on their own slots.
+  ShortRate static_transit;
+  // In order of destination. A pair that is not here takes its turn at what the ToR has left.
+  std::vector<PairShare> shares;
+
+  [[nodiscard]] const PairShare* share_of(TorId dst) const {
+    const auto share = std::ranges::lower_bound(shares, dst, {}, &PairShare::dst);
+    return share != shares.end() && share->dst == dst ? &*share : nullptr;
+  }
+  [[nodiscard]] bool well_formed() const {
+    return is_tor(tor) && is_plausible(from) &&
+           std::min({rotor_transit, even_transit, static_transit}).value >= 0;
+  }
+};
+
+// Bytes for one ToR that its rotor relays have dropped, and that no pair's share accounts for.
+struct RelayLoss {
+  TorId dst;
+  Bytes bytes;
+
+  [[nodiscard]] bool well_formed() const { return is_tor(dst) && bytes >= Bytes() && bytes <= kMaxFlowBytes; }
+};
+
+// For one host's ToRs.
+struct LoadAnswer {
+  std::uint64_t sequence = 0;  // Rises by 1.
+  std::uint64_t refused = 0;   // A report that came after a gap, and so was not used.
+  Time until;                  // No more rates will be told for the time before.
+  std::vector<TorRates> rates;
+  std::vector<RelayLoss> losses;
+
+  [[nodiscard]] bool well_formed() const { return until == kLongAgo || is_plausible(until); }
+};
+
+}  // namespace heliostat
