@@ -49,11 +49,13 @@ class History : public StateMachine {
 
   Result<> apply(LogPosition position, std::string_view payload) override;
   [[nodiscard]] FrozenState snapshot() const override { return FrozenState::of(std::to_string(digest)); }
+  [[nodiscard]] std::size_t snapshot_bytes() const override { return claimed_bytes; }
   Result<> restore(std::string_view snapshot) override;
 
   std::uint64_t digest = 0;
   std::vector<std::string> payloads;  // Since the boot or the last restore.
   std::size_t restores = 0;
+  std::size_t claimed_bytes = 0;
   Token term;  // The replica's.
 
  private:

@@ -1,5 +1,6 @@
 // The cost of a commit, snapshots and large payloads. All times are virtual.
 #include "consensus/cluster_fixture.h"
+#include "control/consensus/disk_format.h"
 
 namespace heliostat {
 namespace {
@@ -44,6 +45,16 @@ TEST_F(Three, SendsASnapshotToAFollowerThatFellOffTheLog) {
   ASSERT_TRUE(settle());
   EXPECT_EQ(history(2).restores, 1);
   EXPECT_EQ(history(2).digest, history(0).digest);
+}
+
+TEST_F(Single, TakesNoSnapshotOfAStateThatGrowsWithTheLogUntilItShrinks) {
+  for (int kib = 0; kib < 500; ++kib) {
+    history(0).claimed_bytes += 1024;
+    commit_kib(1);
+  }
+  EXPECT_FALSE(machine(0).disk.contains(kSnapshotFile));
+  history(0).claimed_bytes = 0;
+  EXPECT_TRUE(run_until([&] { return machine(0).disk.contains(kSnapshotFile); }));
 }
 
 TEST_F(Three, KeepsDiskUseFlat) {

@@ -101,6 +101,20 @@ def test_a_packed_schedule_is_taken_within_the_same_limit(rig, tmp_path):
     assert post(packed).code == 200 and rig.circuits("lit") == {(6, 0, 1)}
 
 
+def test_the_largest_schedule_arrives_while_circuits_move(rig, binary, tmp_path):
+    steps = 8_000_000 // 16
+    ring = json.dumps([[src, (src + 1) % 16] for src in range(16)], separators=(",", ":"))
+    lines = (f'{{"at_us":{3_600_000_000 + step},"spine":6,"connect":{ring}}}\n' for step in range(steps))
+    (tmp_path / "large.jsonl").write_text(schedule() + "".join(lines))
+    with traffic(binary, tmp_path), ExitStack() as running:
+        apply = [binary, "schedule", "apply", "large.jsonl", "--keep-planning"]
+        running.callback(running.enter_context(subprocess.Popen(apply, cwd=tmp_path)).kill)
+        while rig.json("status")["schedule_steps_left"] != steps:
+            circuits_still_move(rig)
+        circuits_still_move(rig)
+    (tmp_path / "large.jsonl").unlink()
+
+
 def test_idle_clients_leave_descriptors_for_the_log_and_the_peers(rig, heliostat, binary, tmp_path):
     leader = f"controller:{rig.healthy()['leader']}"
     resource.prlimit(rig.pids[leader], resource.RLIMIT_NOFILE, (256, 256))
@@ -174,6 +188,9 @@ def test_names_may_have_only_ipv6_and_one_that_times_out_delays_no_other(inside,
     def serving():
         return {each["spine"] for each in json.loads(run("status", "--json").stdout)["switches"] if each["serving"]}
 
+    def pin_is_lit():
+        return [1, 2] in (json.loads(run("schedule", "show", "--json").stdout)["spines"][0]["lit"] or [])
+
     write_inputs(tmp_path, 1)
     (tmp_path / "racks").write_text("\n".join(RACKS))
     heliostat("cluster", "init", "racks", "--fabric", "f.toml")
@@ -187,6 +204,7 @@ def test_names_may_have_only_ipv6_and_one_that_times_out_delays_no_other(inside,
             running.callback(supervisors[rack].terminate)
         assert run("cluster", "wait").returncode == 0
         running.enter_context(traffic(binary, tmp_path, inside))
+        assert run("schedule", "pin", "6", "1", "2").returncode == 0
 
         nodes = {rack: pids(tmp_path / rack) for rack in RACKS}
         dead = next(rack for rack in RACKS if not {"switch:6", "switch:7"} & set(nodes[rack]))
@@ -198,5 +216,5 @@ def test_names_may_have_only_ipv6_and_one_that_times_out_delays_no_other(inside,
         os.kill(nodes[home]["switch:6"], signal.SIGKILL)
         wait_until(lambda: pids(tmp_path / home).get("switch:6") not in [None, nodes[home]["switch:6"]])
         # The name server takes 150 s to time out.
-        wait_until(lambda: serving() == {6, 7}, 60)
-        assert run("schedule", "pin", "6", "1", "2").returncode == 0
+        wait_until(lambda: pin_is_lit() and serving() == {6, 7}, 60)
+        assert run("schedule", "pin", "6", "3", "4").returncode == 0

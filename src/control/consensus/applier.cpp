@@ -40,15 +40,27 @@ Result<> Applier::apply(LogPosition position, const LogEntry& entry, StateMachin
   return fragment->last ? machine.apply(position, std::exchange(partial_, {})) : Result<>();
 }
 
-void Applier::snapshot_if_due(const StateMachine& machine, RaftLog& log, Storage& storage) const {
-  if (!partial_.empty() || !storage.snapshot_durable()) return;
-  const FrozenSnapshot& previous = storage.snapshot();
-  // A large state is saved less often, so that snapshots never write more than the log does.
-  const std::size_t due_bytes = std::max(snapshot_every_bytes_, previous.state.bytes);
-  if (log.bytes_between(previous.last.index, applied_) < due_bytes) return;
-  // Entries since the previous snapshot stay in memory, for followers that lag.
-  log.compact(previous.last.index);
-  storage.save({log.position(applied_), log.members_at(applied_), machine.snapshot()});
+// A snapshot must free as much as it writes. So none is taken of a state that grows as fast as the log, as
+// while a large schedule arrives, and snapshots never write more than the log does.
+bool Applier::snapshot_pays(std::size_t state_bytes, const RaftLog& log,
+                            const FrozenSnapshot& previous) const {
+  constexpr std::size_t kMostBetweenSnapshots = 256 << 20;
+  const std::size_t logged = log.bytes_between(previous.last.index, applied_);
+  const std::size_t least_freed = std::max(snapshot_every_bytes_, state_bytes);
+  return logged >= kMostBetweenSnapshots ||
+         (logged > 0 && previous.state.bytes + logged >= state_bytes + least_freed);
+}
+
+void Applier::snapshot_if_due(const StateMachine& machine, RaftLog& log, Storage& storage) {
+  constexpr std::size_t kMostFreedInATurn = 256 << 10;
+  if (partial_.empty() && storage.snapshot_durable() &&
+      snapshot_pays(machine.snapshot_bytes(), log, storage.snapshot())) {
+    // Entries since the previous snapshot stay in memory, for followers that lag.
+    unneeded_through_ = storage.snapshot().last.index;
+    storage.save({log.position(applied_), log.members_at(applied_), machine.snapshot()});
+  }
+  if (const LogIndex base = log.base().index; base < unneeded_through_)
+    log.compact(std::min(unneeded_through_, log.reach(base, kMostFreedInATurn)));
 }
 
 }  // namespace heliostat

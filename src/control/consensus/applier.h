@@ -16,15 +16,18 @@ class Applier {
   // Restores `snapshot` first if it is ahead.
   Result<> apply_through(LogIndex commit, const RaftLog& log, const FrozenSnapshot& snapshot,
                          StateMachine& machine);
-  void snapshot_if_due(const StateMachine& machine, RaftLog& log, Storage& storage) const;
+  void snapshot_if_due(const StateMachine& machine, RaftLog& log, Storage& storage);
 
   [[nodiscard]] LogIndex applied() const { return applied_; }
 
  private:
   Result<> apply(LogPosition position, const LogEntry& entry, StateMachine& machine);
+  [[nodiscard]] bool snapshot_pays(std::size_t state_bytes, const RaftLog& log,
+                                   const FrozenSnapshot& previous) const;
 
   std::size_t snapshot_every_bytes_;
   LogIndex applied_ = 0;
+  LogIndex unneeded_through_ = 0;
   std::string partial_;  // The fragments so far of a large payload.
 };
 

@@ -31,6 +31,8 @@ class StateMachine {
   virtual Result<> apply(LogPosition position, std::string_view payload) = 0;
   // The effect of everything applied so far.
   [[nodiscard]] virtual FrozenState snapshot() const = 0;
+  // Roughly the size of that. Cheap enough for every turn.
+  [[nodiscard]] virtual std::size_t snapshot_bytes() const = 0;
   // Replaces the whole state.
   virtual Result<> restore(std::string_view snapshot) = 0;
 };

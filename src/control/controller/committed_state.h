@@ -81,6 +81,7 @@ class CommittedState {
   }
   // Changes that operators have asked for, and that stages may not all have carried yet.
   [[nodiscard]] std::vector<Change> target() const;
+  [[nodiscard]] std::size_t target_size() const { return target_.size(); }
   [[nodiscard]] bool has_target() const { return !target_.empty(); }
   [[nodiscard]] const RememberedRequest* find_request(RequestId id) const;
   [[nodiscard]] std::uint64_t steps_held(RequestId id) const {

@@ -272,6 +272,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   }
 
   [[nodiscard]] FrozenState snapshot() const override { return freeze(state_); }
+  [[nodiscard]] std::size_t snapshot_bytes() const override { return snapshot_bytes_of(state_); }
 
   Result<> restore(std::string_view snapshot) override {
     end_lost_leadership(*turn_.out);

@@ -131,6 +131,15 @@ Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits) {
   return decode_versioned<Entry, version1::Entry>(bytes, limits);
 }
 
+std::size_t snapshot_bytes_of(const CommittedState& state) {
+  const auto bytes_of = [](const StepList& steps) {
+    return steps.changes() * sizeof(Change) + steps.size() * 2 * sizeof(Duration);
+  };
+  const CommittedFacts& facts = state.facts();
+  return (facts.shape.tors * facts.shape.spines + state.target_size()) * sizeof(Change) +
+         bytes_of(facts.partial.steps) + (facts.schedule ? bytes_of(facts.schedule->schedule.steps) : 0);
+}
+
 FrozenState freeze(const CommittedState& state) {
   struct Copy {
     CommittedFacts facts;
@@ -138,11 +147,7 @@ FrozenState freeze(const CommittedState& state) {
     std::vector<Change> target;
   };
   const auto copy = std::make_shared<const Copy>(state.facts(), state.wiring(), state.target());
-  const CommittedFacts& facts = copy->facts;
-  const std::size_t changes = facts.shape.tors * facts.shape.spines + copy->target.size() +
-                              facts.partial.steps.changes() +
-                              (facts.schedule ? facts.schedule->schedule.steps.changes() : 0);
-  return {changes * sizeof(Change), [copy] {
+  return {snapshot_bytes_of(state), [copy] {
             return encode_versioned(StoredState{copy->facts, copy->wiring.circuits(), copy->target});
           }};
 }

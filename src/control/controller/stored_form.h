@@ -12,6 +12,8 @@ namespace heliostat {
 std::string encode_entry(const Entry& entry);
 Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits);
 
+// Roughly.
+std::size_t snapshot_bytes_of(const CommittedState& state);
 // Copies only the wiring and the target, and leaves the rest of the work to whoever encodes it.
 FrozenState freeze(const CommittedState& state);
 inline std::string encode_snapshot(const CommittedState& state) { return freeze(state).encode(); }
