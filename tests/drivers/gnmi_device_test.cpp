@@ -184,6 +184,15 @@ TEST_F(DriverAndDevice, ALaterAgentDoesNotAdoptWhatASlowSetIsAboutToMove) {
   expect_that_what_it_adopts_stays(*claim(kNew));
 }
 
+TEST_F(DriverAndDevice, ALaterAgentWithNoLabelToWriteStillWaitsForTheWriteLock) {
+  power_on("slow-sets+acts-late");
+  const auto earlier = claim_and_light(kOld);
+  begin_move(*earlier);
+  settings_.timeout = 20ms;
+  settings_.model.label_path.clear();
+  expect_that_what_it_adopts_stays(*claim(kNew));
+}
+
 TEST_F(DriverAndDevice, ALaterAgentOutwaitsASetThatHasYetToTakeTheWriteLock) {
   power_on("late-sets");
   const auto earlier = claim_and_light(kOld);

@@ -198,6 +198,15 @@ TEST_F(LinuxDriverTest, ALeaseEndsByItsTimeoutThoughItsDateHasNotCome) {
   EXPECT_EQ(link_to("10.1.0.1"), "static");
 }
 
+TEST_F(LinuxDriverTest, TheNextRenewalAfterTheDateIsSetBackRestoresTheCircuit) {
+  date_error_ = 2h;
+  light(kFirst);
+  EXPECT_EQ(link_to("10.1.0.1"), "static");
+  date_error_ = {};
+  driver_->extend_lease(kFirst.spine, now_ + 1h, 1s);
+  EXPECT_EQ(link_to("10.1.0.1"), "first");
+}
+
 TEST_F(LinuxDriverTest, SavedRulesDivertNothingAndTheAgentReplacesThem) {
   for (const std::string_view flush : {"flush ruleset", ""}) {
     const std::string saved = testing::TempDir() + fmt::format("rules-{}.nft", getpid());

@@ -150,6 +150,15 @@ TEST_F(Session, AMoveWithNoResultFailsOnceTheStateIsKnownToBeCurrent) {
   EXPECT_THAT(poll().ports, ElementsAre(kLost));
 }
 
+TEST_F(Session, APortThatNeverGoesDarkEndsIt) {
+  start_lit_to(1);
+  set(2);
+  now_ += settings_.patience;
+  const Result<> heard = hear(kTuned, 2);
+  ASSERT_FALSE(heard);
+  EXPECT_THAT(heard.error().message, HasSubstr("has not darkened"));
+}
+
 TEST_F(Session, ReadsBackCircuitsAndFailuresAndNoticesALoss) {
   config_[kSrc].peer = {TorId(2)};
   state_[kSrc] = {{TorId(2)}, kTuned, kDark};
