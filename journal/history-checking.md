@@ -324,6 +324,45 @@ membership 244 times. No acknowledged schedule was lost. Those scripts also foun
 A second reader found that taking stages from the switches had weakened `only_committed_circuits`: a leader that commanded before commit
 passed. The check was tightened, and finds six such circuits in that history.
 
+## Forced resumes, real drivers and wrong clocks
+
+Until 0.5.0 no history had any of these, and promise 1 rested on the product's own count of dark packets. `record --with` adds them.
+It was written from the manual, by a checker that read no product source.
+
+| Choice | Other options | Why |
+|---|---|---|
+| Ask each device with gNMI Get, about every 10 ms | A recording proxy between agent and device, not built | A proxy changes how a connection breaks when a device dies. A circuit counts as lit only if the state and the configuration both have it, since the state of a device that polls was still dark 150 ms after a Set |
+| Outside agents record when they *may* send | Agents that send like the reference one | The worst agent that keeps the rules sends until its lease ends, even when it is dead. Its stretches are in true time, so they can be set against the device's word whatever the nodes' clocks say |
+| A preloaded library of 60 lines | libfaketime, tried on one replica | libfaketime takes one setting for all clocks, so it cannot step the date while `CLOCK_BOOTTIME` keeps a wrong rate. It also left files in `/dev/shm` when its process was ended by a signal |
+| A forced resume is a write, of any value since the last epoch that a survivor was seen to have | Excusing all writes near it | An excused write stays a candidate for ever. This way one that the survivors held must stay, and so must all later ones |
+
+**A check that passes a forgery can still be blind.** With every clock 25% off, which must break promise 1, `sent_only_on_light` held
+in 975 and then 1,866 cases. The planner goes around a silent ToR, and a schedule wanted its ports only seconds after its lease had ended.
+The episode now has one schedule rewire every block as the ToRs fall silent. At 25% it then failed in 4 of 674 cases, and
+`agents_never_share_ports` in 3 of 1,094. With emulated ToRs, the optics counted dark packets.
+
+| Seed | What failed | Cause | Mended in |
+|---|---|---|---|
+| 61005 | `pins_kept`, `committed_epochs_rise`, `one_wiring_an_epoch` | Replicas that were given up elected a leader. It refused writes, but answered `schedule show` from its own log: epoch 1813, after clients had seen 2117 | `aa5752a` |
+| 1, at 16 ToRs | `acknowledged_finish` | That leader answered `committed` to the repeat of a pin that only its log had | `9b7fe97` |
+| 61004 | `bytes_balance` | `replay` called a circuit impossible, since a slow clock measured the dark time as 9,951 us | `caa01f3` |
+| 62002, 62005 | `only_committed_circuits` | `clock_error_us` was 438 ms while two hosts had drifted 700 ms apart | `123b8e4` |
+| 61009 | `notices_inherited` | A replica took a withdrawal 0.3 s after its restart, and later led with the notices. Probably its copy from a peer was older and came later | NOTICEFIX |
+| 1, on two cores | `majority_resumes` | Three replicas found no memo. A replica that cannot see another's data folder deleted that one's live memo; this was reproduced, but not shown to be the cause in that run | `ce6160f` |
+| 61008 | `probes_arrive`, `probes_prompt`, `bytes_balance`, `drops_have_cause` | At a load of 100, hosts waited for a processor for 70 to 100% of 30 s, and stood still for 1.8 s. The checks assume less than a second | Not mended |
+
+RUNS
+
+Some first failures were the checker's own. Each was traced before the check was changed, and the changes apply only to histories
+with a forced resume or wrong clocks.
+
+| Check | Why it was wrong |
+|---|---|
+| `ports_never_shared`, `circuits_stay` | They ordered and compared the times of hosts whose clocks had drifted by far more than a dark time |
+| `notices_kept`, `notices_inherited` | Three replicas that were given up took a notice, and were counted as the two voters |
+| `acknowledged_finish`, `given_up_take_no_writes` | A forced resume may lose an acknowledged request, and those given up may repeat what they said before it |
+| `committed_epochs_rise` | A status that names the old generation and refuses schedules claims nothing about the new one |
+
 ## Wrong guesses
 
 - **A stalled recorder would stand for a stalled cluster.** A thread that mostly sleeps is scheduled promptly while busy

@@ -165,9 +165,12 @@ def committed_epochs_rise(history):
     statuses = [status for status in history.answered("status") if status["reply"]["leader"] is not None]
     sights = defaultdict(list)
     for event in shows + statuses:
-        sights[history.generation_of(event)].append((event, event["reply"]["epoch"]))
-    for generation in sights.keys() - {None}:
-        yield from never_falls(sights[generation])
+        generation = history.generation_of(event)
+        # A status from replicas that were given up names their generation. `generations_rise` has it refuse.
+        if generation is not None and event["reply"].get("generation", generation) >= generation:
+            sights[generation].append((event, event["reply"]["epoch"]))
+    for seen in sights.values():
+        yield from never_falls(seen)
 
 
 @check(2)
