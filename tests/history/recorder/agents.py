@@ -10,7 +10,7 @@ import time
 from .messages import generate
 from .traffic import BYTES_PER_GBPS_US, hot_spot
 
-PERIOD_S = 0.02
+PERIOD_S = 0.03
 RETRY_S = 0.1
 
 

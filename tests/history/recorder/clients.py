@@ -154,7 +154,9 @@ class Clients:
             if answer["code"] == 200:
                 self._log.add("metrics", start, node=name, values=answer["reply"])
 
-        list(self._pool.map(scrape_node, self._cluster.nodes))
+        # The hosts of outside agents count no traffic, and there is one for each ToR.
+        names = [name for name in self._cluster.nodes if self._cluster.emulated or not name.startswith("tor")]
+        list(self._pool.map(scrape_node, names))
 
     def _rng(self, name):
         return random.Random(f"{self._seed} {name}")

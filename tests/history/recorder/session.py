@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -19,7 +20,8 @@ from .processes import Processes, create_folder
 
 # No episode begins with less of the trace left than this, so that its faults fall under traffic.
 EPISODE_S = 8
-LOOK_REST_S = 0.01
+# Looking this often takes about a core, which a small machine needs for the cluster.
+LOOK_REST_S = 0.01 if len(os.sched_getaffinity(0)) >= 8 else 0.15
 
 
 def first_nodes(cluster):
