@@ -347,11 +347,17 @@ The episode now has one schedule rewire every block as the ToRs fall silent. At 
 | 1, at 16 ToRs | `acknowledged_finish` | That leader answered `committed` to the repeat of a pin that only its log had | `9b7fe97` |
 | 61004 | `bytes_balance` | `replay` called a circuit impossible, since a slow clock measured the dark time as 9,951 us | `caa01f3` |
 | 62002, 62005 | `only_committed_circuits` | `clock_error_us` was 438 ms while two hosts had drifted 700 ms apart | `123b8e4` |
-| 61009 | `notices_inherited` | A replica took a withdrawal 0.3 s after its restart, and later led with the notices. Probably its copy from a peer was older and came later | NOTICEFIX |
+| 61009 | `notices_inherited` | A replica took a withdrawal 0.3 s after its restart, and later led with the notices. Probably its copy from a peer was older and came later | `0010715` |
 | 1, on two cores | `majority_resumes` | Three replicas found no memo. A replica that cannot see another's data folder deleted that one's live memo; this was reproduced, but not shown to be the cause in that run | `ce6160f` |
 | 61008 | `probes_arrive`, `probes_prompt`, `bytes_balance`, `drops_have_cause` | At a load of 100, hosts waited for a processor for 70 to 100% of 30 s, and stood still for 1.8 s. The checks assume less than a second | Not mended |
+| 64003 | `bytes_balance` | `replay` said that a host stood still for 585 ms. The hosts waited for a processor for up to 87% of the time, but the check excuses only stalls that the recorder shared | Not mended |
 
-RUNS
+There were 21 recordings at 32 ToRs, of 29 minutes in all, on a 32-core machine at loads of 28 to 159. They had 661 kills, pauses and
+isolations, with 35 reboots of devices, and 20 forced resumes. No packet met a dark link, and `sent_only_on_light` held in 28,537 cases.
+Only four are of `0010715`, which has all the mends: seed 62002 again, and 64001 to 64003. The last failed as the table says.
+
+The two short recordings in the tests take 28 s side by side at a load of 40, and 38 s at 100. On two busy cores, running both at
+once left the cluster without a leader for 90 s. They now run in turn there, with fewer looks at the devices, and took 100 s.
 
 Some first failures were the checker's own. Each was traced before the check was changed, and the changes apply only to histories
 with a forced resume or wrong clocks.
@@ -359,6 +365,7 @@ with a forced resume or wrong clocks.
 | Check | Why it was wrong |
 |---|---|
 | `ports_never_shared`, `circuits_stay` | They ordered and compared the times of hosts whose clocks had drifted by far more than a dark time |
+| `guesses_spare_traffic` | The same. By its own host's clock, the hot spot had ended 43 ms before its circuit went |
 | `notices_kept`, `notices_inherited` | Three replicas that were given up took a notice, and were counted as the two voters |
 | `acknowledged_finish`, `given_up_take_no_writes` | A forced resume may lose an acknowledged request, and those given up may repeat what they said before it |
 | `committed_epochs_rise` | A status that names the old generation and refuses schedules claims nothing about the new one |
