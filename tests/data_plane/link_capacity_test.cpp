@@ -73,7 +73,7 @@ TEST(LinkCapacity, HalfOfTheToRsGetThreeQuartersOfTheirRotors) {
   for (const int tors : {65, 257, 1025, 4096}) {
     const Fabric fabric = fabric_of(tors, 0, 32);
     const Rate rotors = fabric.rotor_link() * 32;
-    EXPECT_EQ(dropped(fabric, shifted(tors & ~1, 2, 2, rotors * 74 / 100, 100ms)), Bytes()) << tors;
+    EXPECT_EQ(dropped(fabric, shifted(tors & ~1, 2, 2, rotors * 75 / 100, 100ms)), Bytes()) << tors;
     EXPECT_GT(dropped(fabric, shifted(tors & ~1, 2, 2, rotors * 78 / 100, 100ms)), Bytes()) << tors;
   }
 }
