@@ -351,10 +351,12 @@ The episode now has one schedule rewire every block as the ToRs fall silent. At 
 | 1, on two cores | `majority_resumes` | Three replicas found no memo. A replica that cannot see another's data folder deleted that one's live memo; this was reproduced, but not shown to be the cause in that run | `ce6160f` |
 | 61008 | `probes_arrive`, `probes_prompt`, `bytes_balance`, `drops_have_cause` | At a load of 100, hosts waited for a processor for 70 to 100% of 30 s, and stood still for 1.8 s. The checks assume less than a second | Not mended |
 | 64003 | `bytes_balance` | `replay` said that a host stood still for 585 ms. The hosts waited for a processor for up to 87% of the time, but the check excuses only stalls that the recorder shared | Not mended |
+| 65002 | `notices_inherited` | While the survivors were out, `notices ready` said that a job had no notices, though they held nine. By elimination, the leader of those given up answered | Not mended |
 
 There were 21 recordings at 32 ToRs, of 29 minutes in all, on a 32-core machine at loads of 28 to 159. They had 661 kills, pauses and
 isolations, with 35 reboots of devices, and 20 forced resumes. No packet met a dark link, and `sent_only_on_light` held in 28,537 cases.
 Only four are of `0010715`, which has all the mends: seed 62002 again, and 64001 to 64003. The last failed as the table says.
+Two more, 65001 and 65002, are of `3f7dbe8`. The first held.
 
 The two short recordings in the tests take 28 s side by side at a load of 40, and 38 s at 100. On two busy cores, running both at
 once left the cluster without a leader for 90 s. They now run in turn there, with fewer looks at the devices, and took 100 s.
