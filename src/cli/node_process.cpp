@@ -72,10 +72,8 @@ Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, 
   if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(runtime.transport(), boot.incarnation);
   if (id.role != Role::kController) return make_node(site, id, boot);
   const auto wake = [&runtime] { runtime.post([] {}); };
-  const auto planners = [&planner_cores, wake](const Fabric& fabric, const Wiring& wiring, Time now) {
-    return plan_on_own_thread(fabric, wiring, now, wake, planner_cores);
-  };
-  return make_controller(site, ReplicaId(id.index), boot, planners,
+  return make_controller(site, ReplicaId(id.index), boot,
+                         planners_on_own_threads(site.fabric, wake, planner_cores),
                          forecast_on_own_thread(site.fabric, wake));
 }
 

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "runtime/system/linger.h"
+#include "runtime/system/process.h"
 
 namespace heliostat {
 namespace {
@@ -18,6 +19,8 @@ constexpr std::size_t kMostNews = 1 << 16;
 constexpr std::size_t kMostStagesAhead = 8;
 // After a stage, the thread keeps its core for about two batches.
 constexpr Duration kLinger = 1ms;
+// Building the next planner would get in the way of the one that has just started.
+constexpr Duration kNextBuiltAfter = 200ms;
 
 // The inputs that need no answer, in the order given.
 class News {
@@ -26,6 +29,15 @@ class News {
 
   [[nodiscard]] std::size_t size() const { return rows_.size() + inputs_.size(); }
   [[nodiscard]] std::size_t rows() const { return rows_.size(); }
+
+  // Touches the memory too, so that filling it takes no page faults.
+  void make_room(std::size_t rows) {
+    rows_.reserve(rows);
+    rows_.heads.resize(rows_.heads.capacity());
+    rows_.pairs.resize(rows_.pairs.capacity());
+    views_.resize(rows);
+    clear();
+  }
 
   void add(Input input) { inputs_.emplace_back(rows_.size(), std::move(input)); }
   void add(Time now, std::span<const RowView> rows) {
@@ -44,12 +56,16 @@ class News {
       input(planner);
     }
     give_rows(rows_.size());
+    clear();
+  }
+
+ private:
+  void clear() {
     inputs_.clear();
     rows_.heads.clear();
     rows_.pairs.clear();
   }
 
- private:
   std::vector<std::pair<std::size_t, Input>> inputs_;  // Each comes after so many of the rows.
   DemandRows rows_;
   Time heard_at_;
@@ -58,13 +74,25 @@ class News {
 
 class ThreadedPlanner final : public Planner {
  public:
-  ThreadedPlanner(const Fabric& fabric, const Wiring& wiring, Time now, std::function<void()> wake,
-                  CoreChoice cores)
-      : wake_(std::move(wake)), thread_([this, &fabric, wiring, now, home = std::move(cores)] {
+  ThreadedPlanner(const Fabric& fabric, std::function<void()> wake, CoreChoice cores, Duration build_after)
+      : wake_(std::move(wake)),
+        first_wiring_(fabric),
+        thread_([this, &fabric, home = std::move(cores), build_after] {
+          keep_to_cores(home.all);  // Its home may be the leading replica's planner's too.
+          PreparedPlanner prepared = prepare(fabric, build_after);
           HomeCores kept_to(home);
-          planner_ = make_planner(fabric, wiring, now);
-          work(kept_to, Linger(!home.home.empty()));
+          if (inherit(prepared)) work(kept_to, Linger(!home.home.empty()));
         }) {}
+
+  // Comes before any input.
+  void start(const Wiring& wiring, Time now) {
+    {
+      const std::lock_guard lock(mutex_);
+      first_wiring_ = wiring;
+      started_at_ = now;
+    }
+    changed_.notify_all();
+  }
 
   ~ThreadedPlanner() override {
     {
@@ -130,6 +158,7 @@ class ThreadedPlanner final : public Planner {
   Plan plan(Time now) override {
     std::unique_lock lock(mutex_);
     Plan plan{.began = now, .next = asked_ || busy_ ? kNever : next_};
+    const bool first = !std::exchange(informed_, true);
     if (!stages_.empty()) {
       plan = std::move(stages_.front());
       stages_.pop_front();
@@ -137,7 +166,7 @@ class ThreadedPlanner final : public Planner {
       plan.more_ready = !stages_.empty();
       plan.next = plan.more_ready || asked_ || busy_ ? now : next_;
       if (stages_.size() + 1 < kMostStagesAhead) return plan;
-    } else if (!busy_ && (now >= next_ || news_.size() > 0)) {
+    } else if (first || (!busy_ && (now >= next_ || news_.size() > 0))) {
       asked_ = true;
       plan.next = kNever;
     } else {
@@ -222,8 +251,32 @@ class ThreadedPlanner final : public Planner {
     return true;
   }
 
-  void work(HomeCores& home, Linger linger) {
+  [[nodiscard]] bool started_or_stopping() const { return started_at_ != kNever || stopping_; }
+
+  PreparedPlanner prepare(const Fabric& fabric, Duration after) {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, after, [&] { return started_or_stopping(); });
+    if (stopping_) return {};
+    lock.unlock();
+    PreparedPlanner prepared = prepare_planner(fabric);
     News news;
+    news.make_room(2 * fabric.tors);
+    taken_.make_room(2 * fabric.tors);
+    lock.lock();
+    if (started_at_ == kNever) std::swap(news_, news);
+    return prepared;
+  }
+
+  bool inherit(PreparedPlanner& prepared) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return started_or_stopping(); });
+    if (stopping_) return false;
+    lock.unlock();
+    planner_ = prepared(first_wiring_, started_at_);
+    return true;
+  }
+
+  void work(HomeCores& home, Linger linger) {
     std::unique_lock lock(mutex_);
     busy_ = false;
     changed_.notify_all();
@@ -232,14 +285,15 @@ class ThreadedPlanner final : public Planner {
       changed_.wait(
           lock, [&] { return stopping_ || (asked_ && !interrupted_ && stages_.size() < kMostStagesAhead); });
       if (stopping_) return;
-      std::swap(news, news_);
+      std::swap(taken_, news_);
+      const bool informed = informed_;
       asked_ = false;
       busy_ = true;
       lock.unlock();
 
-      news.move_into(*planner_);
+      taken_.move_into(*planner_);
       const Time now = clock_now();
-      Plan plan = planner_->plan(now);
+      Plan plan = informed ? planner_->plan(now) : Plan();
       plan.work = 0;  // It has taken its time already.
       const bool active = !plan.stage.changes.empty();
 
@@ -260,11 +314,15 @@ class ThreadedPlanner final : public Planner {
   const std::function<void()> wake_;
   std::unique_ptr<Planner> planner_;    // The other thread's while `busy_`, and else guarded as below.
   std::size_t read_orders_ = 0;         // Likewise.
+  News taken_;                          // The other thread's only.
   bool paused_ = false;                 // The caller's thread only.
   std::shared_ptr<Question> question_;  // Likewise.
 
   mutable std::mutex mutex_;  // Guards what follows.
   std::condition_variable changed_;
+  Wiring first_wiring_;
+  Time started_at_ = kNever;
+  bool informed_ = false;  // plan() has been called. Before that, pins and the like may be yet to come.
   News news_;
   Time next_ = kLongAgo;  // When to plan again without news.
   bool interrupted_ = false;
@@ -280,9 +338,15 @@ class ThreadedPlanner final : public Planner {
 
 }  // namespace
 
-std::unique_ptr<Planner> plan_on_own_thread(const Fabric& fabric, const Wiring& wiring, Time now,
-                                            std::function<void()> wake, CoreChoice cores) {
-  return std::make_unique<ThreadedPlanner>(fabric, wiring, now, std::move(wake), std::move(cores));
+PlannerMaker planners_on_own_threads(const Fabric& fabric, std::function<void()> wake, CoreChoice cores) {
+  const auto prepare = [&fabric, wake = std::move(wake), cores = std::move(cores)](Duration after) {
+    return std::make_unique<ThreadedPlanner>(fabric, wake, cores, after);
+  };
+  const auto next = std::make_shared<std::unique_ptr<ThreadedPlanner>>(prepare(0s));
+  return [prepare, next](const Fabric& /*same*/, const Wiring& wiring, Time now) -> std::unique_ptr<Planner> {
+    (*next)->start(wiring, now);
+    return std::exchange(*next, prepare(kNextBuiltAfter));
+  };
 }
 
 }  // namespace heliostat

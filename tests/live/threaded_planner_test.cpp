@@ -49,11 +49,12 @@ class ThreadedPlannerTest : public testing::Test {
   const Fabric fabric_ = small_stages();
   Wiring wiring_{fabric_};
   std::counting_semaphore<> woken_{0};
-  const std::unique_ptr<Planner> planner_ =
-      plan_on_own_thread(fabric_, wiring_, clock_now(), [this, caller = std::this_thread::get_id()] {
+  const PlannerMaker planners_ =
+      planners_on_own_threads(fabric_, [this, caller = std::this_thread::get_id()] {
         EXPECT_NE(std::this_thread::get_id(), caller);
         woken_.release();
       });
+  std::unique_ptr<Planner> planner_ = planners_(fabric_, wiring_, clock_now());
 };
 
 TEST_F(ThreadedPlannerTest, ReturnsEveryStageInOrderAsDemandMoves) {
@@ -84,6 +85,20 @@ TEST_F(ThreadedPlannerTest, AConditionTakesEffectWithoutOtherNews) {
   plan_until([&] { return ring_circuits(1) == 2 * (kTors - 2); });
   planner_->set_stale(TorId(0), false);
   plan_until([&] { return ring_circuits(1) == 2 * kTors; });
+}
+
+TEST_F(ThreadedPlannerTest, TheNextOneInheritsTheWiringAndPlansNothingUntilItIsAsked) {
+  demand_ring(1);
+  plan_until([&] { return ring_circuits(1) == 2 * kTors; });
+  planner_ = planners_(fabric_, wiring_, clock_now());
+  for (std::size_t rows = 0; rows < 1000; rows += kTors) demand_ring(2);
+  while (!planner_->can_explain(clock_now(), TorId(0), TorId(2))) woken_.acquire();
+  demand_ring(1);
+  planner_->add_target(clock_now(),
+                       std::array{Change{SpineId(fabric_.spine_count() - 1), TorId(0), TorId(5)}});
+  plan_until([&] { return planner_->target_left() == 0; });
+  EXPECT_EQ(ring_circuits(2), 0);
+  EXPECT_EQ(ring_circuits(1), 2 * kTors);
 }
 
 TEST_F(ThreadedPlannerTest, AQueuedRowDoesNotOutliveItsTorsDeath) {

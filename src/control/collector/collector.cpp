@@ -138,8 +138,13 @@ class Collector final : public Node {
   }
 
   void subscribe(Time now, NodeId replica, const DemandInterest& interest) {
-    if (leader_ == ReplicaId(replica.index)) leader_.reset();
+    const bool led = leader_ == ReplicaId(replica.index);
+    if (led) leader_.reset();
     if (interest.leading) leader_ = ReplicaId(replica.index);
+    // Until they are told, hosts send their urgent reports to the old leader.
+    if (interest.leading && !led) {
+      for (Host& host : hosts_) host.answered_at = kLongAgo;
+    }
     if (interest.leading && !interest.unheard) heard_by_leader_at_ = now;
     const auto [entry, is_new] = feeds_.try_emplace(replica, rows_.size());
     Feed& feed = entry->second;

@@ -82,15 +82,17 @@ class Controller final : public Node, private StateMachine, private Proposer {
     turn_ = {now, &out};
     if (!leader_) publish(out);  // A follower writes and acknowledges before it applies.
     Time next = raft_.tick(now, *this);
-    if (!applied_.empty() && leader_) publish(out);  // The commands.
+    if (leader_ && (!applied_.empty() || !leads())) publish(out);  // The commands, or the hand-over.
     tokens_.advance(raft_);
     end_lost_leadership(out);
-    if (!leader_ && raft_.leading())
+    const bool takes_office = !leader_ && raft_.leading();
+    if (takes_office)
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
                       planners_);
     next = std::min(next, demand_.advance(now, leader_.has_value(), out));
     if (leader_) {
       next = std::min(next, leader_->switches.advance(now, out));
+      if (takes_office) publish(out);  // Switches and collectors answer while the planner starts.
       next = std::min(next, leader_->rollout.advance(now));
       send_proposals(out);
       leader_->operators.advance(now, out);

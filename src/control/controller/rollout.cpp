@@ -59,7 +59,6 @@ void Rollout::forget_withdrawn_changes() {
 }
 
 Time Rollout::advance(Time now) {
-  if (!switches_.surveyed(now)) return switches_.survey_deadline();
   const CommittedFacts& facts = state_.facts();
   const bool scripted = facts.schedule && facts.schedule->schedule.staged;
   if (scripted || !facts.halted.empty()) {
@@ -67,6 +66,9 @@ Time Rollout::advance(Time now) {
   } else if (!planner_ && uncommitted_ == 0) {
     start_planner(now);
   }
+  // A new leader's planner takes in the rows while the switches answer.
+  if (!switches_.surveyed(now)) return switches_.survey_deadline();
+  if (planner_ && !std::exchange(knows_switches_, true)) switches_.feed(now, planner_.get());
   if (!facts.halted.empty() || (!scripted && !planner_)) return kNever;
   const Time step_due = start_due_steps(now);
   if (!planner_) return step_due;
@@ -137,7 +139,7 @@ void Rollout::propose(const Entry& entry) {
 void Rollout::start_planner(Time now) {
   planner_ = planners_(site_.fabric, state_.wiring(), now);
   planner_->set_paused(state_.facts().paused);
-  switches_.feed(now, planner_.get());
+  knows_switches_ = false;
   demand_.feed(now, planner_.get());
   planner_->set_pins(now, state_.facts().pins);
   planner_->add_target(now, state_.target());

@@ -48,6 +48,7 @@ class Rollout {
   std::optional<StageEntry> being_planned_;  // In virtual time, until its cost has passed.
   bool behind_ = false;  // The last plan left work in hand, so the next does not wait for a batch.
   bool more_ready_ = false;
+  bool knows_switches_ = false;  // The planner does.
   Time plan_from_ = kLongAgo;
   std::size_t uncommitted_ = 0;
   std::size_t orphans_ = 0;   // The first of those, from before the planner was last stopped.

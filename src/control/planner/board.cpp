@@ -3,7 +3,7 @@
 
 namespace heliostat::planning {
 
-Board::Board(const Fabric& fabric, const Wiring& wiring, Time now)
+Board::Board(const Fabric& fabric)
     : fabric_(fabric),
       spines_(static_cast<Spine>(fabric.demand_aware.spines)),
       all_spines_(spines_ == 0 ? 0 : ~SpineSet{0} >> (kMaxDemandAwareSpines - spines_)),
@@ -11,17 +11,20 @@ Board::Board(const Fabric& fabric, const Wiring& wiring, Time now)
       threshold_(scale_.worth_of(fabric.planner.threshold(fabric.link))),
       flight_time_(fabric.flight_time()),
       ports_(fabric.tors, spines_),
-      draft_(fabric, wiring, now),
+      draft_(fabric),
       conditions_(fabric.tors),
       rows_(fabric.tors, Row{.free_buffer = fabric.buffer}),
       senders_(fabric.tors),
       reviews_(fabric.tors),
       watched_(2 * fabric.tors),
       unreviewed_(fabric.tors),
-      findings_{.changed = WorkList<TorId>(fabric.tors), .to_wake = WorkList<Side>(2 * fabric.tors)} {
+      findings_{.changed = WorkList<TorId>(fabric.tors), .to_wake = WorkList<Side>(2 * fabric.tors)} {}
+
+void Board::inherit(Time now, const Wiring& wiring) {
   for (const TorId src : rows_.ids()) {
     for (Spine spine = 0; spine < spines_; ++spine) {
       const TorId dst = wiring[draft_.id_of(spine)].dst_of(src);
+      draft_.inherit(now, {spine, src, dst});
       if (dst == kNoTor) continue;
       ports_.set(sender(src), spine, dst, kFreed);
       ports_.set(receiver(dst), spine, src, kFreed);

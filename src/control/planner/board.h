@@ -34,7 +34,9 @@ class Board {
     WorkList<Side> to_wake;   // Watched sides at which a port has become cheaper.
   };
 
-  Board(const Fabric& fabric, const Wiring& wiring, Time now);
+  explicit Board(const Fabric& fabric);
+  // Comes before all else. Takes every circuit of `wiring` as lit.
+  void inherit(Time now, const Wiring& wiring);
 
   [[nodiscard]] const Fabric& fabric() const { return fabric_; }
   [[nodiscard]] Spine spines() const { return spines_; }

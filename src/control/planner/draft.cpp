@@ -4,17 +4,13 @@
 
 namespace heliostat::planning {
 
-Draft::Draft(const Fabric& fabric, const Wiring& wiring, Time now)
+Draft::Draft(const Fabric& fabric)
     : first_spine_(fabric.first_spine(SpineKind::kDemandAware)),
       spines_(fabric.demand_aware.spines),
       senders_(fabric.tors),
       drafted_to_(fabric.tors),
-      groups_(2 * spines_) {
-  slots_.reserve(fabric.tors * spines_);
-  for (const TorId src : senders_.ids()) {
-    for (const SpineId spine : wiring.spines()) slots_.emplace_back(wiring[spine].dst_of(src), now - 1h);
-  }
-}
+      slots_(fabric.tors * spines_),
+      groups_(2 * spines_) {}
 
 bool Draft::confirm(CrossConnect circuit) {
   Sender& state = senders_[circuit.src];

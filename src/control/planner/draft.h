@@ -13,8 +13,12 @@ namespace heliostat::planning {
 // goes into a stage, so a drafted circuit can be moved again for nothing.
 class Draft {
  public:
-  // Takes every circuit of `wiring` as lit long ago.
-  Draft(const Fabric& fabric, const Wiring& wiring, Time now);
+  explicit Draft(const Fabric& fabric);
+
+  // Takes the transmit port to have had this circuit, or none, lit long ago.
+  void inherit(Time now, CrossConnect circuit) {
+    slots_[index(circuit.src, circuit.spine)] = {circuit.dst, now - 1h};
+  }
 
   [[nodiscard]] Spine index_of(SpineId spine) const { return static_cast<Spine>(spine.value - first_spine_); }
   [[nodiscard]] SpineId id_of(Spine spine) const { return SpineId(first_spine_ + spine); }

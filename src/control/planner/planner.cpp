@@ -30,14 +30,19 @@ std::unique_ptr<Strategy> make_strategy(Board& board, Ledger& ledger, Staging& s
 // one draft, which becomes the next stage.
 class StagedPlanner final : public Planner {
  public:
-  StagedPlanner(const Fabric& fabric, const Wiring& wiring, Time now)
+  explicit StagedPlanner(const Fabric& fabric)
       : fabric_(fabric),
-        board_(fabric, wiring, now),
+        board_(fabric),
         ledger_(board_),
         staging_(board_, ledger_),
         targets_(board_, ledger_, staging_),
         strategy_(make_strategy(board_, ledger_, staging_)),
-        whole_spines_(board_, now) {}
+        whole_spines_(board_) {}
+
+  void inherit(Time now, const Wiring& wiring) {
+    board_.inherit(now, wiring);
+    whole_spines_.start(now);
+  }
 
   void set_demand(Time now, std::span<const RowView> rows) override {
     board_.set_rows(now, rows);
@@ -187,8 +192,16 @@ class StagedPlanner final : public Planner {
 }  // namespace
 }  // namespace planning
 
+PreparedPlanner prepare_planner(const Fabric& fabric) {
+  return [planner = std::make_unique<planning::StagedPlanner>(fabric)](
+             const Wiring& wiring, Time now) mutable -> std::unique_ptr<Planner> {
+    planner->inherit(now, wiring);
+    return std::move(planner);
+  };
+}
+
 std::unique_ptr<Planner> make_planner(const Fabric& fabric, const Wiring& wiring, Time now) {
-  return std::make_unique<planning::StagedPlanner>(fabric, wiring, now);
+  return prepare_planner(fabric)(wiring, now);
 }
 
 }  // namespace heliostat

@@ -82,6 +82,10 @@ class Planner {
 // it.
 std::unique_ptr<Planner> make_planner(const Fabric& fabric, const Wiring& wiring, Time now);
 
+// The same in two steps, of which the first takes nearly all the time. Call the result once.
+using PreparedPlanner = std::move_only_function<std::unique_ptr<Planner>(const Wiring&, Time)>;
+PreparedPlanner prepare_planner(const Fabric& fabric);
+
 // How a leader gets its planner: make_planner(), or that with something around it.
 using PlannerMaker = std::function<std::unique_ptr<Planner>(const Fabric&, const Wiring&, Time)>;
 

@@ -9,7 +9,9 @@ namespace heliostat::planning {
 // under `spine_by_spine` one in each flight time.
 class WholeSpines {
  public:
-  WholeSpines(const Board& board, Time now) : board_(board), next_turn_(now) {}
+  explicit WholeSpines(const Board& board) : board_(board) {}
+
+  void start(Time now) { next_turn_ = now; }
 
   SpineSet due(Effort& effort) {
     const SpineSet touched = board_.draft().touched_spines();
