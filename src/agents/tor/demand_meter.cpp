@@ -55,7 +55,8 @@ bool DemandMeter::is_burst(std::span<const RateChange> changes) const {
   std::size_t tors = 0;
   TorId last = kNoTor;
   for (const RateChange& change : changes) {
-    if (rules_.is_large(Rate(change.after) - change.before) && std::exchange(last, change.src) != change.src)
+    if (is_large_change(Rate(change.after) - change.before, rules_.link) &&
+        std::exchange(last, change.src) != change.src)
       ++tors;
   }
   return tors > std::max(kLeastBurst, sources_.size() / kBurstShare);

@@ -4,6 +4,7 @@
 #include "agents/tor/rate_estimate.h"
 #include "fabric/fabric.h"
 #include "fabric/need.h"
+#include "fabric/rate_change.h"
 
 namespace heliostat {
 
@@ -13,9 +14,6 @@ struct MeterRules {
         period(fabric.data_plane.counter_period()),
         memory(std::clamp<Duration>(fabric.demand_aware.reconfiguration, 1ms, 20ms)),
         flight(fabric.flight_time()) {}
-
-  // A lesser change cannot matter much to a circuit.
-  [[nodiscard]] bool is_large(Rate change) const { return std::abs(change.value) * 8 >= link.value; }
 
   Rate link;
   Duration period;  // Of the reads.
@@ -35,10 +33,7 @@ class PairMeter {
     const bool follows_change = changed_at_ == start;
     if (settled_) end_sample(start, rules);
     count_until(start);
-    const auto [low, high] = std::minmax(mean_, rate);
-    // A rate that keeps swinging is averaged anyway, so a further swing can wait unless it doubles or halves.
-    const bool large = !follows_change && rules.is_large(high - low) &&
-                       (low * 2 <= high || start - changed_at_ > kRestlessFor);
+    const bool large = !follows_change && is_urgent_change(mean_, rate, start - changed_at_, rules.link);
     if (large) end_sample(start, rules);
     rate_ = rate;
     settled_ = false;
@@ -72,8 +67,6 @@ class PairMeter {
   bool awaits_turn = false;
 
  private:
-  static constexpr Duration kRestlessFor = 20ms;
-
   void count_until(Time end) {
     const Duration counted = end - std::exchange(counted_until_, end);
     const Duration whole = end - estimate_.seen_until();

@@ -5,6 +5,7 @@
 #include "base/prefetch.h"
 #include "base/search.h"
 #include "fabric/demand.h"
+#include "fabric/rate_change.h"
 #include "protocol/frame_batcher.h"
 
 namespace heliostat {
@@ -14,8 +15,6 @@ static_assert(kMaxRowBytes <= kMaxFlowBytes && kMaxTraceLength < kMaxTraceTime);
 
 constexpr int kFraction = 32;
 constexpr std::size_t kBatchItems = 16384;
-constexpr std::int64_t kLargeChangeDivisor = 8;
-constexpr Duration kRestlessFor = 20ms;
 
 }  // namespace
 
@@ -25,7 +24,7 @@ TracePlayer::TracePlayer(const Site& site, HostId host, std::unique_ptr<TraceCur
       schedule_(site, host),
       longest_skip_(longest_quiet_step(site) - site.fabric.data_plane.longest_step()),
       dark_time_(site.fabric.demand_aware.reconfiguration),
-      large_change_(site.fabric.link / kLargeChangeDivisor),
+      link_(site.fabric.link),
       uplinks_rate_(site.fabric.rotor_link() * static_cast<std::int64_t>(site.fabric.rotors.spines) +
                     site.fabric.link * static_cast<std::int64_t>(site.fabric.statics.spines)),
       rows_(std::move(rows)),
@@ -131,8 +130,8 @@ TracePlayer::Pair& TracePlayer::change_rate(TorId src, TorId dst, Duration at, F
   return *pair;
 }
 
-// The queues see only a step's mean rates, so a large change ends the step. A rate that keeps swinging does
-// so only if it doubles or halves. One read has several steps only if they may overload the ToR.
+// The queues see only a step's mean rates, so an urgent change ends the step. One read has several steps only
+// if they may overload the ToR.
 void TracePlayer::tell_edge(TorId src, TorId dst, Duration at) {
   Source& from = source(src);
   Pair& pair = *first_from(from.pairs, dst, &Pair::dst);
@@ -144,14 +143,14 @@ void TracePlayer::tell_edge(TorId src, TorId dst, Duration at) {
   const bool overloads = std::max(from.sending, from.sending + change) > uplinks_rate_;
   from.sending += change;
   // Until it has a circuit, a pair may cost its rate twice.
-  const bool crowds = overloads || (change >= large_change_ && from.sending * 2 > uplinks_rate_);
+  const bool crowds =
+      overloads || (change > Rate() && is_large_change(change, link_) && from.sending * 2 > uplinks_rate_);
   // Many light ToRs can overload one receiver, which must know when they did.
   const bool starts_or_stops = longest_skip_ > 0ns && std::min(from.sending, from.sending - change) == Rate();
   if (crowds || starts_or_stops) from.busy_until = std::max(from.busy_until, at + dark_time_);
   if (starts_or_stops && *from.step_start <= read_start()) from.cut_at = at;
   if (*from.step_start == at) pair.step_began = rate;
-  const auto [low, high] = std::minmax({rate, Rate(pair.step_began)});
-  if (high - low < large_change_ || (low * 2 > high && at - from.cut_at < kRestlessFor)) return;
+  if (!is_urgent_change(pair.step_began, rate, at - from.cut_at, link_)) return;
   if (*from.step_start > read_start() && !overloads) return end_at_this_read(src);
   from.cut_at = at;
 }

@@ -74,7 +74,7 @@ class TracePlayer {
   ReadSchedule schedule_;
   Duration longest_skip_;  // A step that is no older may go on through a turn.
   Duration dark_time_;
-  Rate large_change_;
+  Rate link_;
   Rate uplinks_rate_;  // Of the rotors and static spines.
   std::unique_ptr<TraceCursor> rows_;
   std::optional<TraceRow> next_row_;
