@@ -48,24 +48,30 @@ void meter_a_shift(benchmark::State& state) {
       std::ranges::sort(read, {}, [](const RateChange& each) { return std::pair(each.src, each.dst); });
     meter.advance(now += 300ms);
     for (char& byte : other_work) ++byte;
-    time(0, [&] { meter.read(now += 250us, reads[0]); });
-    time(1, [&] {
-      meter.read(now += 250us, reads[1]);
-      meter.advance(now);
-    });
-    time(2, [&] {
+    const auto next_range = [&] {
+      const Time next = meter.advance(now);
       DemandRows rows;
       rows.reserve(meter.changed().size());
       meter.changed().drain([&](TorId tor) { rows.add(meter.row(now, tor, driver).view()); });
       benchmark::DoNotOptimize(rows);
+      return next <= now;
+    };
+    time(0, [&] { meter.read(now += 250us, reads[0]); });
+    time(1, [&] {
+      meter.read(now += 250us, reads[1]);
+      next_range();
+    });
+    time(2, [&] {
+      while (next_range()) {
+      }
     });
   }
   const auto mean = [](double total) {
     return benchmark::Counter(total, benchmark::Counter::kAvgIterations);
   };
   state.counters = {{"first_read_us", mean(took_us[0])},
-                    {"second_read_us", mean(took_us[1])},
-                    {"rows_us", mean(took_us[2])}};
+                    {"first_rows_us", mean(took_us[1])},
+                    {"other_rows_us", mean(took_us[2])}};
 }
 BENCHMARK(meter_a_shift)->Iterations(40);
 

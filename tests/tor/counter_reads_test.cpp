@@ -3,6 +3,7 @@
 
 #include "base/random.h"
 #include "emulation/feeders/feeder.h"
+#include "emulation/host/emulated_driver.h"
 #include "emulation/host/feed_counters.h"
 #include "emulation/host/tor_host.h"
 #include "support/driver.h"
@@ -212,6 +213,43 @@ TEST_P(CounterReads, TheTrafficOfAFeederThatDiesIsSoonTakenToHaveStopped) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CounterReads, testing::Range(0, 20));
+
+TEST(Burst, IsReportedInPiecesThatGiveEachToROnceAndInFull) {
+  const Site site(Fabric{.tors = 1024}, {.tors = 1024, .hosts = 2});
+  const Time first_read = ReadSchedule(site, HostId(0)).read_after(kStart + 1s);
+  const Duration period = site.fabric.data_plane.counter_period();
+  DemandMeter meter(site, HostId(0));
+  const auto read = [&](Time end, Rate before, Rate after) {
+    std::vector<RateChange> changes;
+    for (const TorId src : site.layout.tors_of(HostId(0))) {
+      for (int dst = 600; dst < 605; ++dst) changes.push_back({src, TorId(dst), before, after});
+    }
+    meter.read(end, changes);
+  };
+  read(first_read, {}, gbps(70));
+  EXPECT_EQ(meter.advance(first_read), first_read + period);
+  EXPECT_TRUE(meter.changed().empty());
+
+  const Time now = first_read + period;
+  read(now, gbps(70), gbps(180));
+  HostChannel channel(site, HostId(0));
+  StepRates steps(site, HostId(0), meter);
+  EventLog events;
+  const EmulatedDriver queues(TorId(0), channel, {meter, steps, events});
+  std::vector<TorId> reported;
+  int pieces = 0;
+  for (Time next = now; next <= now; ++pieces) {
+    next = meter.advance(now);
+    EXPECT_TRUE(meter.in_burst());
+    meter.changed().drain([&](TorId src) {
+      reported.push_back(src);
+      const DemandRow row = meter.row(now, src, queues);
+      EXPECT_EQ(std::ranges::count(row.pairs, ShortRate(gbps(180)), &PairDemand::rate), 5);
+    });
+  }
+  EXPECT_GE(pieces, 4);
+  EXPECT_TRUE(std::ranges::equal(reported, site.layout.tors_of(HostId(0))));
+}
 
 }  // namespace
 }  // namespace heliostat

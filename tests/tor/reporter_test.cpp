@@ -14,7 +14,7 @@ constexpr NodeId kFeeder{Role::kClient, 0};
 constexpr ReplicaId kLeading(3);
 constexpr std::size_t kHostTors = 32;
 
-// A host at which every ToR has just come to need circuits to all of the other host's ToRs.
+// A host at which every ToR has just come to need circuits to half of the other host's ToRs.
 class BusyHost {
  public:
   explicit BusyHost(std::int64_t packet_budget) : site_(fabric_with(packet_budget), {2 * kHostTors, 2, 2}) {
@@ -25,7 +25,8 @@ class BusyHost {
     ArrivalBatch batch{
         .feed = 1, .host = Incarnation(1), .sequence = 1, .trace_start = kStart, .read_at = 1ms};
     for (const TorId src : id_range<TorId>(0, kHostTors)) {
-      for (const TorId dst : site_.layout.tors_of(HostId(1))) batch.edges.push_back({src, dst, 0s, gbps(60)});
+      for (const TorId dst : id_range<TorId>(kHostTors, kHostTors * 3 / 2))
+        batch.edges.push_back({src, dst, 0s, gbps(60)});
     }
     driver.deliver(kFeeder, IngressRequest{std::move(batch)});
     driver.wait(10ms);

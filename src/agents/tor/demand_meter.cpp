@@ -11,6 +11,8 @@ namespace {
 // A read is a burst once so many ToRs, and one in so many of the host's, have found a change in it.
 constexpr std::size_t kLeastBurst = 4;
 constexpr std::size_t kBurstShare = 16;
+constexpr std::size_t kChangesInRange = 512;  // Of a burst's first read. Each range takes about 0.1 ms.
+constexpr std::int64_t kMostHeldReads = 16;
 constexpr std::size_t kChangesAhead = 12;
 constexpr std::size_t kMostCounted = 32;
 
@@ -37,17 +39,49 @@ DemandMeter::DemandMeter(const Site& site, HostId host)
                   kUsualPairs);  // Growing would copy them all, in the middle of a burst.
 }
 
-// A pair's state has usually left the cache, and fetching it takes longer than metering it.
 void DemandMeter::read(Time end, std::span<const RateChange> changes) {
-  advance(end - 1ns);
-  const bool burst = is_burst(changes);
+  // After a stall, only the newest rows are worth sending.
+  while (!held_.empty() && end > held_.front().end + kMostHeldReads * rules_.period) take_range_of_burst();
+  if (held_.empty()) visit_until(end - 1ns);
+  if (held_.empty() && !is_burst(changes)) return take(end, changes);
+  held_.push_back({end, {changes.begin(), changes.end()}});
+}
+
+Time DemandMeter::advance(Time now) {
+  in_burst_ = !held_.empty() && now >= held_.front().end + rules_.period;
+  if (in_burst_) take_range_of_burst();
+  if (!held_.empty()) return std::max(now, held_.front().end + rules_.period);
+  visit_until(now);
+  return std::min(next_reads_.empty() ? kNever : next_reads_.front().at,
+                  std::ranges::min_element(turns_, {}, &Turn::at)->at);
+}
+
+void DemandMeter::take_range_of_burst() {
+  const HeldRead& first = held_.front();
+  const Time second_end = first.end + rules_.period;
+  const bool last = first.taken + kChangesInRange * 3 / 2 >= first.changes.size();
+  const TorId last_tor = last ? kNoTor : first.changes[first.taken + kChangesInRange].src;
+  const auto later = std::ranges::find_if(held_, [&](const HeldRead& each) { return each.end > second_end; });
+  for (HeldRead& each : std::ranges::subrange(held_.begin(), later)) {
+    const auto left = std::span(each.changes).subspan(each.taken);
+    const std::span range(left.begin(), std::ranges::upper_bound(left, last_tor, {}, &RateChange::src));
+    take(each.end, range);
+    each.taken += range.size();
+  }
+  if (!last) return;
+  held_.erase(held_.begin(), later);
+  for (const HeldRead& each : std::exchange(held_, {})) read(each.end, each.changes);
+}
+
+// A pair's state has usually left the cache, and fetching it takes longer than metering it.
+void DemandMeter::take(Time end, std::span<const RateChange> changes) {
   for (std::size_t i = 0; i < changes.size() + kChangesAhead; ++i) {
     if (i < changes.size() && (i == 0 || changes[i].src != changes[i - 1].src)) expect(changes[i].src);
     if (const std::size_t near = i - (kChangesAhead / 2); near < changes.size()) {
       if (const Pair* pair = find(changes[near].src, changes[near].dst))
         prefetch(std::span(&meters_[pair->meter], 1));
     }
-    if (i >= kChangesAhead) take(end, changes[i - kChangesAhead], burst);
+    if (i >= kChangesAhead) take(end, changes[i - kChangesAhead]);
   }
 }
 
@@ -62,7 +96,7 @@ bool DemandMeter::is_burst(std::span<const RateChange> changes) const {
   return tors > std::max(kLeastBurst, sources_.size() / kBurstShare);
 }
 
-void DemandMeter::take(Time end, const RateChange& change, bool burst) {
+void DemandMeter::take(Time end, const RateChange& change) {
   Source& source = sources_[index(change.src)];
   Rate light = Rate(change.after) - change.before;
   Pair* pair = find(change.src, change.dst);
@@ -72,14 +106,9 @@ void DemandMeter::take(Time end, const RateChange& change, bool burst) {
     const Rate rate = std::max<Rate>(meter.rate() + light, change.after);
     light -= rate - meter.rate();
     const bool large = meter.change(end, rate, rules_);
-    const bool news = update(source, *pair);
-    // In a burst, two rows from each ToR would cost the planner more than waiting one read for the whole
-    // rate.
-    const bool waits = large && burst;
-    if (news && !waits) changed_.add(change.src);
+    if (update(source, *pair)) changed_.add(change.src);
     if (large) {
-      next_reads_.push_back(
-          {meter.sampled_until() + rules_.period, change.src, change.dst, pair->meter, news && waits});
+      next_reads_.push_back({meter.sampled_until() + rules_.period, change.src, change.dst, pair->meter});
     } else {
       plan_next_visit(change.src, *pair);
     }
@@ -89,10 +118,9 @@ void DemandMeter::take(Time end, const RateChange& change, bool burst) {
   source.light_now += light;
 }
 
-Time DemandMeter::advance(Time now) {
+void DemandMeter::visit_until(Time now) {
   for (; !next_reads_.empty() && next_reads_.front().at <= now; next_reads_.pop_front()) {
     const Visit& visit = next_reads_.front();
-    if (visit.has_news) changed_.add(visit.src);
     if (meters_[visit.meter].sampled_until() >= visit.at) continue;
     if (Pair* pair = find(visit.src, visit.dst)) end_sample(visit.at, visit.src, *pair);
   }
@@ -106,8 +134,6 @@ Time DemandMeter::advance(Time now) {
     }
     forget(silent_.front());
   }
-  return std::min(next_reads_.empty() ? kNever : next_reads_.front().at,
-                  std::ranges::min_element(turns_, {}, &Turn::at)->at);
 }
 
 void DemandMeter::take_turn(Time now, Turn& turn) {

@@ -15,13 +15,20 @@ namespace heliostat {
 
 // Turns the counters of a host's ToRs, and their queue depths, into demand rows. Its work follows the
 // counters whose rate has changed: a steady pair costs only its place in a row.
+//
+// A read in which many ToRs change is a burst. It may show the new rates only in part, and two rows from each
+// ToR would cost the planner more than waiting for the next read. The two are then metered together, a range
+// of ToRs at a time, so that the planner can start on the first rows while the rest are made.
 class DemandMeter : public CounterListener {
  public:
   DemandMeter(const Site& site, HostId host);
 
   void read(Time end, std::span<const RateChange> changes) override;
   // Takes it that the reads up to `now` showed no other change. Returns when to call it next.
+  // In a burst, each call meters one range.
   Time advance(Time now);
+  // Whether the last advance() did so.
+  [[nodiscard]] bool in_burst() const { return in_burst_; }
 
   // The ToRs at which some pair has come to want a different number of circuits, or the lighter pairs have
   // changed by a link between them.
@@ -68,7 +75,11 @@ class DemandMeter : public CounterListener {
     TorId src;
     TorId dst;
     std::uint32_t meter = 0;
-    bool has_news = false;
+  };
+  struct HeldRead {
+    Time end;
+    std::vector<RateChange> changes;
+    std::size_t taken = 0;
   };
   struct Turn {
     Time at = kNever;
@@ -78,7 +89,10 @@ class DemandMeter : public CounterListener {
   Pair* find(TorId src, TorId dst);
   Pair& follow(Source& source, TorId dst);
   [[nodiscard]] bool is_burst(std::span<const RateChange> changes) const;
-  void take(Time end, const RateChange& change, bool burst);
+  void take_range_of_burst();
+  void take(Time end, std::span<const RateChange> changes);
+  void take(Time end, const RateChange& change);
+  void visit_until(Time now);
   void end_sample(Time end, TorId src, Pair& pair);
   // Copies the pair's demand from its meter, and returns whether that is news.
   bool update(Source& source, Pair& pair) const;
@@ -103,6 +117,8 @@ class DemandMeter : public CounterListener {
   std::deque<Visit> next_reads_;                  // Of pairs that have shown a large change.
   std::array<Turn, ReadSchedule::kTurns> turns_;  // Of other pairs that have yet to settle.
   std::deque<Visit> silent_;                      // When to forget each.
+  std::deque<HeldRead> held_;                     // From a burst on.
+  bool in_burst_ = false;
   WorkList<TorId> changed_;
 };
 

@@ -114,8 +114,7 @@ Time Reporter::advance(Time now, Outbox& out) {
   probe(now, out);
   search(now, out);
   const bool has_changes = control_.urgent_reports && !in_rounds_ && !meter_.changed().empty();
-  const std::size_t rows_of_burst = std::max<std::size_t>(8, site_.layout.tors_of(host_).size() / 4);
-  if (has_changes && (now >= changes_due_ || meter_.changed().size() >= rows_of_burst)) {
+  if (has_changes && (now >= changes_due_ || meter_.in_burst())) {
     report_changes(now, out);
   } else if (has_changes && changes_due_ < slice_due_) {
     return changes_due_;

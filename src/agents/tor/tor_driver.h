@@ -20,7 +20,8 @@ class CounterListener {
  public:
   virtual ~CounterListener() = default;
 
-  // The read that ended at `end`. Every other pair gained as much as before.
+  // The read that ended at `end`. The changes are in order of source. Every other pair gained as much as
+  // before.
   virtual void read(Time end, std::span<const RateChange> changes) = 0;
 };
 
