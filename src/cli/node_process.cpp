@@ -149,6 +149,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   boot.now = clock_now();
   std::unique_ptr<Node> node = HELIO_TRY(make_live_node(cluster, id, boot, planner_cores, *runtime));
   runtime->post([&] { runtime->keep_to({cores.loop, all_cores}); });  // Once the other threads have started.
+  runtime->moderate(wakeup_period(cluster, id));
   HELIO_TRY(drive(cluster, id, *runtime, *node));
   flush_log();
   if (id.role == Role::kSwitch) node.reset();  // Its driver leaves the device in good order.

@@ -9,7 +9,17 @@ constexpr std::size_t kLeastHosts = 8;
 constexpr std::size_t kTorsPerHost = 512;
 constexpr std::size_t kMostCoresPerHost = 6;
 constexpr std::size_t kLeastSharedCores = 16;
+constexpr Duration kWakeupPeriod = 250us;
 constexpr std::size_t kBulkPercent = 40;  // Of the shared cores.
+
+bool is_large_and_all_here(const Cluster& cluster) {
+  return cluster.site->layout.hosts >= kLeastHosts &&
+         std::ranges::all_of(cluster.members, &Address::is_loopback, &Member::address);
+}
+
+bool is_switch_agent(const Fabric& fabric, NodeId node) {
+  return node.role == Role::kSwitch && fabric.kind_of(SpineId(node.index)) == SpineKind::kDemandAware;
+}
 
 }  // namespace
 
@@ -25,8 +35,7 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
   const Fabric& fabric = cluster.site->fabric;
   const std::size_t hosts = cluster.site->layout.hosts;
   const std::size_t replicas = fabric.consensus.replicas;
-  const bool all_here = std::ranges::all_of(cluster.members, &Address::is_loopback, &Member::address);
-  if (!all_here || hosts < kLeastHosts || cores.size() < replicas + 1 + kLeastSharedCores ||
+  if (!is_large_and_all_here(cluster) || cores.size() < replicas + 1 + kLeastSharedCores ||
       cores.size() > kMostCoresPerHost * hosts) {
     return {};
   }
@@ -44,11 +53,18 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
     share.planner = range(bulk + replicas);
   } else if (node.role == Role::kTor) {
     share.loop = range(first_agent + (node.index % agents));
-  } else if (node.role == Role::kSwitch && fabric.kind_of(SpineId(node.index)) == SpineKind::kDemandAware) {
+  } else if (is_switch_agent(fabric, node)) {
     const std::size_t taken = 2 * hosts <= agents ? hosts : 0;
     share.loop = range(first_agent + taken + (node.index % (agents - taken)));
   }
   return share;
+}
+
+// A busy ToR agent wakes for each read of its counters anyway.
+Duration wakeup_period(const Cluster& cluster, NodeId node) {
+  const Fabric& fabric = cluster.site->fabric;
+  const bool is_agent = node.role == Role::kTor || is_switch_agent(fabric, node);
+  return is_agent && is_large_and_all_here(cluster) ? kWakeupPeriod : 0s;
 }
 
 }  // namespace heliostat

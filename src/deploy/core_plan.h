@@ -26,4 +26,8 @@ struct CoreShare {
 // cluster gains nothing, and would crowd others that made the same choice.
 CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> cores);
 
+// For EventLoop::moderate(). Zero unless the node is an agent in a large cluster on one machine, where each
+// stage makes every switch and every host write to each other.
+Duration wakeup_period(const Cluster& cluster, NodeId node);
+
 }  // namespace heliostat

@@ -47,6 +47,8 @@ class Runtime {
 
   // For the calling thread, which must be the one that runs the node.
   void keep_to(CoreChoice cores) { cores_ = HomeCores(std::move(cores)); }
+  // The same. See EventLoop::moderate().
+  void moderate(Duration period) { loop_.moderate(period); }
 
   // From any thread. The work runs inside run(), where it may use the node, and a tick follows.
   void post(std::function<void()> work);

@@ -35,6 +35,22 @@ TEST_F(EventLoopTest, CallsBackOnceATurnWhileThereIsInput) {
   EXPECT_EQ(calls_, 3);
 }
 
+TEST_F(EventLoopTest, LooksOnceAPeriodWhileInputIsFrequentAndKeepsItsDeadlines) {
+  const EventLoop::Watch watch(loop_, readable_socket(), [&] { ++calls_; });
+  const auto wait_for = [&](Duration patience) {
+    const Time before = loop_.woke_at();
+    loop_.wait(clock_now() + patience);
+    return loop_.woke_at() - before;
+  };
+  loop_.moderate(1h);
+  wait_for(2h);  // These two show that input is frequent, and so return at once.
+  wait_for(2h);
+  EXPECT_GE(wait_for(20ms), 20ms);
+  loop_.moderate(30ms);
+  EXPECT_GE(wait_for(2h), 30ms);
+  EXPECT_EQ(calls_, 4);
+}
+
 TEST_F(EventLoopTest, SkipsAWatchThatWasDestroyedInTheSameTurn) {
   std::list<EventLoop::Watch> watches;
   for (int i = 0; i < 2; ++i) {

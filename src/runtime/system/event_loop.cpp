@@ -1,12 +1,14 @@
 #include "runtime/system/event_loop.h"
 
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
 
 #include <csignal>
 #include <span>
 #include <system_error>
+#include <thread>
 
 #include "runtime/system/clock.h"
 #include "runtime/system/tcp.h"
@@ -87,9 +89,11 @@ void EventLoop::wait(Time until) {
     }
     until = std::min(until, listener.resume_at);
   }
+  if (now < naps_until_) nap(std::exchange(until, now), now);
   if (until > now) ring_by(until, now);
   const int count = epoll_wait(epoll_.get(), ready_.data(), kMostEventsPerTurn, until > now ? -1 : 0);
   start_turn();
+  bool had_input = false;
   ready_count_ = static_cast<std::size_t>(std::max(count, 0));
   for (const epoll_event& event : std::span(ready_).first(ready_count_)) {
     if (event.data.ptr == &timer_) {
@@ -97,10 +101,28 @@ void EventLoop::wait(Time until) {
     } else if (event.data.ptr == &bell_) {
       run_posted();
     } else if (event.data.ptr != nullptr) {
+      had_input = true;
       static_cast<Watch*>(event.data.ptr)->notify(event.events);
     }
   }
   ready_count_ = 0;
+  if (had_input) note_input();
+}
+
+void EventLoop::moderate(Duration period) {
+  nap_period_ = period;
+  prctl(PR_SET_TIMERSLACK, 1);  // Or each nap may be 50 microseconds longer.
+}
+
+// A nap is stretched a little to end at `until`, which saves waking twice.
+void EventLoop::nap(Time until, Time now) const {
+  const Time end = until < woke_at_ + nap_period_ * 5 / 4 ? until : woke_at_ + nap_period_;
+  if (end > now) std::this_thread::sleep_for(end - now);
+}
+
+void EventLoop::note_input() {
+  const bool soon = woke_at_ - std::exchange(input_at_, woke_at_) < nap_period_;
+  if (soon || woke_at_ < naps_until_) naps_until_ = woke_at_ + 2 * nap_period_;
 }
 
 void EventLoop::start_turn() { woke_at_ = clock_now(); }

@@ -49,6 +49,10 @@ class EventLoop {
   // When the last wait() stopped blocking, or start_turn() was called.
   [[nodiscard]] Time woke_at() const { return woke_at_; }
   void start_turn();
+  // While input comes more often than this, the loop looks for it once a period instead of being woken by it,
+  // as a network card moderates its interrupts. Waking a thread costs its sender ten times what the message
+  // does. Only from the loop's own thread.
+  void moderate(Duration period);
   void post(Callback work);
   // Also unblocks the signal.
   void on_signal(int signal, Callback handler);
@@ -66,6 +70,8 @@ class EventLoop {
 
   void control(int operation, const Descriptor& file, std::uint32_t events, void* tag);
   void ring_by(Time until, Time now);
+  void nap(Time until, Time now) const;
+  void note_input();
   void run_posted();
   Errands& errands();
 
@@ -74,6 +80,9 @@ class EventLoop {
   Descriptor bell_;  // Rung when work is posted.
   Time rings_at_ = kNever;
   Time woke_at_;
+  Duration nap_period_{};
+  Time input_at_ = kLongAgo;
+  Time naps_until_ = kLongAgo;
   std::vector<epoll_event> ready_;
   std::size_t ready_count_ = 0;
   std::list<Listener> listeners_;
