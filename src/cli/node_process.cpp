@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "cli/allocator.h"
 #include "cli/live_tor.h"
 #include "cli/threaded_host.h"
 #include "control/controller/controller.h"
@@ -118,6 +119,7 @@ Result<> run_threaded_host(const Cluster& cluster, NodeId id, const CoreShare& c
 
 Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder,
                   const NodeDriver& drive) {
+  warm_heap(working_bytes(*cluster.site, id));
   const std::vector<int> all_cores = allowed_cores();
   const CoreShare cores = cores_for(cluster, id, all_cores);
   if (id.role == Role::kTor && wants_agent_thread(cluster, HostId(id.index), all_cores.size()))

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/check.h"
+#include "cli/allocator.h"
 #include "deploy/core_plan.h"
 #include "emulation/host/emulated_driver.h"
 #include "emulation/host/emulator.h"
@@ -73,15 +74,15 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
         agent_(*cluster.site, host, boot, channel_, relay_, runtime),
         agent_transport_(agent_runtime->transport()),
         thread_(std::move(agent_runtime)) {
-    thread_.start(
-        [this, cores = std::move(agent_cores), period = wakeup_period(cluster, node_of(host))](Runtime& own) {
-          set_urgency(Urgency::kControl);
-          keep_to_cores(cores.all);
-          own.keep_to(cores);
-          own.moderate(period);
-          const Result<> ran = own.run(agent_);
-          HELIO_CHECK(ran.has_value());  // An emulated driver has no way to fail.
-        });
+    thread_.start([this, &cluster, id = node_of(host), cores = std::move(agent_cores)](Runtime& own) {
+      warm_heap(working_bytes(*cluster.site, id));
+      set_urgency(Urgency::kControl);
+      keep_to_cores(cores.all);
+      own.keep_to(cores);
+      own.moderate(wakeup_period(cluster, id));
+      const Result<> ran = own.run(agent_);
+      HELIO_CHECK(ran.has_value());  // An emulated driver has no way to fail.
+    });
     runtime.transport().handlers.other_counters = [this] {
       NetCounters counters;
       on_agent_thread([&] { counters = agent_transport_.usage().net; });

@@ -67,4 +67,15 @@ Duration wakeup_period(const Cluster& cluster, NodeId node) {
   return is_agent && is_large_and_all_here(cluster) ? kWakeupPeriod : 0s;
 }
 
+std::size_t working_bytes(const Site& site, NodeId node) {
+  constexpr std::size_t kForAgentsPort = 3072;
+  constexpr std::size_t kForReplicasPort = 448;
+  constexpr std::size_t kMost = 64 << 20;  // Touching more would delay a restart.
+  const std::size_t tors = site.fabric.tors;
+  const std::size_t ports = tors * site.fabric.demand_aware.spines;
+  if (node.role == Role::kController) return std::min(kForReplicasPort * ports, kMost);
+  if (node.role == Role::kTor) return std::min(kForAgentsPort * ports / site.layout.hosts, kMost);
+  return is_switch_agent(site.fabric, node) ? std::min(kForAgentsPort * tors, kMost) : 0;
+}
+
 }  // namespace heliostat

@@ -29,5 +29,7 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
 // For EventLoop::moderate(). Zero unless the node is an agent in a large cluster on one machine, where each
 // stage makes every switch and every host write to each other.
 Duration wakeup_period(const Cluster& cluster, NodeId node);
+// How far the heap of a node's loop grows in its first bursts. Zero if no retarget waits for the node.
+std::size_t working_bytes(const Site& site, NodeId node);
 
 }  // namespace heliostat

@@ -10,13 +10,17 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-CoreShare plan(std::size_t tors, std::size_t core_count, NodeId node, std::string_view host = kLoopback) {
+Cluster cluster_with(std::size_t tors, NodeId node, std::string_view host) {
   Cluster cluster;
   cluster.site = std::make_shared<Site>(Fabric{.tors = tors}, live_layout(tors));
   cluster.members.push_back({.id = node, .address = {std::string(host), 1}});
+  return cluster;
+}
+
+CoreShare plan(std::size_t tors, std::size_t core_count, NodeId node, std::string_view host = kLoopback) {
   std::vector<int> cores(core_count);
   std::iota(cores.begin(), cores.end(), 100);
-  return cores_for(cluster, node, cores);
+  return cores_for(cluster_with(tors, node, host), node, cores);
 }
 
 TEST(CorePlan, KeepsWhatNoRetargetWaitsForToOnePool) {
@@ -41,6 +45,17 @@ TEST(CorePlan, LeavesOtherClustersToTheScheduler) {
   EXPECT_THAT(plan(4096, 16, node_of(HostId(0))).loop, IsEmpty());
   EXPECT_THAT(plan(4096, 128, node_of(HostId(0))).loop, IsEmpty());
   EXPECT_THAT(plan(4096, 32, node_of(HostId(0)), "rack-1.example").loop, IsEmpty());
+}
+
+TEST(CorePlan, OnlyAgentsOfALargeClusterOnOneMachineModerateTheirWakeups) {
+  const auto period = [](std::size_t tors, NodeId node, std::string_view host = kLoopback) {
+    return wakeup_period(cluster_with(tors, node, host), node);
+  };
+  EXPECT_GT(period(4096, node_of(HostId(0))), 0s);
+  EXPECT_GT(period(4096, node_of(SpineId(48))), 0s);
+  EXPECT_EQ(period(4096, node_of(ReplicaId(0))), 0s);
+  EXPECT_EQ(period(256, node_of(HostId(0))), 0s);
+  EXPECT_EQ(period(4096, node_of(SpineId(48)), "rack-1.example"), 0s);
 }
 
 }  // namespace
