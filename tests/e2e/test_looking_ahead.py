@@ -2,6 +2,7 @@
 
 import csv
 import json
+import random
 
 import pytest
 from live_support import wait_until
@@ -62,6 +63,19 @@ def test_learning_is_on_by_default_and_a_new_leader_predicts_at_once(heliostat, 
     assert 0 < learned["control"]["guesses"]["circuits_lit"] < learned["score"]["circuits"]
     assert source(learned, "learner")["right"] > 10 * source(learned, "learner")["wrong"]
     assert reacting["control"]["guesses"] == {"circuits_lit": 0, "sources": []}
+
+
+@pytest.mark.parametrize("period_s", [6, 60])
+def test_a_slow_job_is_ready_from_its_fourth_round(heliostat, rehearse, tmp_path, period_s):
+    """Its three phases need 24 circuits a ToR, and each varies by 1%."""
+    rng, now, rows = random.Random(period_s), 100_000, []
+    for phase in range(5 * 3):
+        steps = range(1 + phase % 3, 25, 3)
+        rows += (row(now, src, (src + step) % TORS, 300_000) for src in range(TORS) for step in steps)
+        now += round(period_s * 1e6 / 3 * rng.gauss(1, 0.01))
+    (tmp_path / "t.csv").write_text(HEADER + "".join(rows))
+    rehearse("r", "t.csv")
+    assert ready_share(heliostat, "r", 2900 * period_s, 5000 * period_s) >= 0.85
 
 
 def test_notices_make_the_first_round_ready(training, rehearse):

@@ -93,6 +93,24 @@ TEST_P(EitherLearner, LearnsAJobThatRepeatsOnlyOnceAMinute) {
   }
 }
 
+TEST(Period, LearnsASlowJobAmongBurstsThatDoNotRecur) {
+  for (const int period_ms : {6'000, 60'000}) {
+    ForecastRig rig(Learning::kPeriod);
+    Random random(1);
+    const Duration period = period_ms * 1ms;
+    for (int round = 0; round < 8; ++round) {
+      rig.send(round * period, 500ms, 7, 4);
+      rig.send(round * period + random.between(1000, period_ms - 2000) * 1ms, 40ms, 7);
+      for (int stray = 0; stray < 400; ++stray)
+        rig.send(round * period + random.between(0, period_ms) * 1ms, 40ms,
+                 static_cast<int>(random.between(8, 511)));
+    }
+    for (int round = 5; round < 8; ++round)
+      EXPECT_THAT(rig.expected_at(round * period - 15ms), testing::Contains(testing::Pair(7, 4)))
+          << period_ms;
+  }
+}
+
 TEST(Sequence, WaitsForAPhaseThatRunsLate) {
   ForecastRig rig;
   const Duration start = send_rounds(rig, 0ms, 6);

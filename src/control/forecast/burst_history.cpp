@@ -5,7 +5,7 @@
 namespace heliostat::forecasting {
 namespace {
 
-constexpr std::ptrdiff_t kForgottenAtOnce = 64;
+constexpr std::size_t kForgottenAtOnce = 64;
 constexpr std::size_t kRecentBursts = 10;
 
 }  // namespace
@@ -27,7 +27,10 @@ bool BurstHistory::take(const Fabric& fabric, Time now, const RowView& row, Pair
   if (sending == sending_) return false;
   const Duration unchanged = now - std::exchange(changed_at_, now);
   if (unchanged > longest_pause() && sending_.empty()) {
-    forget(size());
+    forgotten_ += size();
+    spared_ = 0;
+    bursts_.clear();
+    receivers_.clear();
     to_be_job_ = kFlightsOfJob * fabric.flight_time();
   }
   for (const PairCircuits& pair : sending_)
@@ -58,15 +61,37 @@ void BurstHistory::rise(Time now, PairCircuits pair, Duration ramp) {
     }
     before->end = now;
   }
-  if (bursts_.size() == kMostBursts) forget(kForgottenAtOnce);
+  if (bursts_.size() == kMostBursts + spared_) make_room(now);
   bursts_.push_back({now, kNever, pair.dst, pair.circuits});
   receivers_.push_back(pair.dst);
 }
 
-void BurstHistory::forget(std::ptrdiff_t count) {
-  bursts_.erase(bursts_.begin(), bursts_.begin() + count);
-  receivers_.erase(receivers_.begin(), receivers_.begin() + count);
-  forgotten_ += count;
+// Two periods of a slow job may hold any number of other bursts. So of the oldest, those that are over twice
+// as large as most stay for that long.
+void BurstHistory::make_room(Time now) {
+  const auto weight = [now](const Burst& burst) {
+    return burst.start < now - 2 * kLongestPauseOfJob
+               ? Duration()
+               : (std::min(burst.end, now) - burst.start) * burst.circuits;
+  };
+  const auto nth_largest = [&](std::span<const Burst> bursts, std::size_t n) {
+    std::vector<Duration> weights(std::max(bursts.size(), n + 1));
+    std::ranges::transform(bursts, weights.begin(), weight);
+    std::ranges::nth_element(weights, weights.begin() + static_cast<std::ptrdiff_t>(n), std::greater());
+    return weights[n];
+  };
+  const std::span oldest = std::span(bursts_).first(spared_ + kForgottenAtOnce);
+  const Duration too_small =
+      std::max(2 * nth_largest(std::span(bursts_).last(kForgottenAtOnce), kForgottenAtOnce / 2),
+               nth_largest(oldest, kMostSpared));
+  const auto dropped =
+      std::ranges::remove_if(oldest, [&](const Burst& burst) { return weight(burst) <= too_small; });
+  spared_ = oldest.size() - dropped.size();
+  forgotten_ += std::ssize(dropped);
+  const auto from = bursts_.begin() + static_cast<std::ptrdiff_t>(spared_);
+  bursts_.erase(from, from + std::ssize(dropped));
+  receivers_.resize(bursts_.size());
+  std::ranges::transform(bursts_, receivers_.begin(), &Burst::dst);
 }
 
 Burst* BurstHistory::latest(TorId dst) {

@@ -34,10 +34,11 @@ using PairList = boost::container::small_vector<PairCircuits, 16>;
 // How many circuits a steady rate earns on an idle fabric.
 std::uint8_t circuits_for(const Fabric& fabric, Rate rate);
 
-// The latest bursts of one ToR, in the order in which they began.
+// The latest bursts of one ToR, and the largest of those before, in the order in which they began.
 class BurstHistory {
  public:
   static constexpr std::size_t kMostBursts = 256;
+  static constexpr std::size_t kMostSpared = 128;
   static constexpr std::ptrdiff_t kNone = -1;
 
   // Adds to `rises` the pairs that want more circuits than in the last row. Returns whether any burst began,
@@ -49,7 +50,7 @@ class BurstHistory {
   // Starts to load what the next change will read.
   void prefetch() const;
 
-  // How many bursts have dropped out. With an index, it gives a burst a number that lasts.
+  // How many bursts have dropped out. With an index, it gives a recent burst a number that lasts.
   [[nodiscard]] std::ptrdiff_t forgotten() const { return forgotten_; }
   [[nodiscard]] std::ptrdiff_t size() const { return std::ssize(bursts_); }
   [[nodiscard]] const Burst& operator[](std::ptrdiff_t index) const {
@@ -65,12 +66,13 @@ class BurstHistory {
  private:
   void rise(Time now, PairCircuits pair, Duration ramp);
   Burst* latest(TorId dst);
-  void forget(std::ptrdiff_t count);
+  void make_room(Time now);
 
   PairList sending_;  // In rising order of `dst`.
   Time changed_at_ = kLongAgo;
   Duration to_be_job_ = 1ns;  // The circuit time that this history still lacks.
   std::ptrdiff_t forgotten_ = 0;
+  std::size_t spared_ = 0;
   std::vector<Burst> bursts_;
   std::vector<TorId> receivers_;
 };

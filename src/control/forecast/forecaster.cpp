@@ -209,7 +209,8 @@ std::int64_t Forecaster::visit(Time now, TorId id, const RowView& row) {
 }
 
 // The further ahead a prediction reaches, the wider its window. A grade's record over the whole fabric stands
-// in for the ToR's own until that has one. Returns when the next window opens.
+// in for the ToR's own until that has one, and the best grade starts from the record of the next. Returns
+// when the next window opens.
 Time Forecaster::open_predictions(Time now, Tor& tor, std::size_t learner) {
   const LearnerState& state = learners_[learner];
   Time next_opening = kNever;
@@ -224,7 +225,10 @@ Time Forecaster::open_predictions(Time now, Tor& tor, std::size_t learner) {
     }
     const auto grade = static_cast<std::size_t>(next.grade);
     // Open guesses count as wrong, or the first few lucky ones would earn trust before any could fail.
-    const int fabric_wide = state.grades[grade].percent(0, 1 + state.unjudged[grade]);
+    const auto record = [&](std::size_t of, int prior) {
+      return state.grades[of].percent(prior, 1 + state.unjudged[of]);
+    };
+    const int fabric_wide = record(grade, next.grade == Grade::kAlways ? record(grade - 1, 0) : 0);
     const int confidence = tor.grades[learner][grade].percent(fabric_wide, 4);
     tor.guesses.open({.start = next.likeliest,
                       .until = until,

@@ -25,7 +25,7 @@ struct Prediction {
 
 // What a learner has made of one ToR's bursts. They are named by their lasting numbers.
 struct Forecast {
-  std::vector<Prediction> ahead;  // At most one a pair. The caller removes those that it has used.
+  std::vector<Prediction> ahead;  // The caller removes those that it has used.
   std::ptrdiff_t bursts_seen = 0;
   std::ptrdiff_t anchor = BurstHistory::kNone;  // The burst whose end may change the times.
   Time anchor_end;                              // That the times suppose.
