@@ -123,13 +123,13 @@ class ThreadedPlanner final : public Planner {
   }
 
   void set_paused(bool paused) override {
-    if (std::exchange(paused_, paused) != paused) add_input(&Planner::set_paused, paused);
+    if (std::exchange(paused_, paused) != paused) add_orders(1, &Planner::set_paused, paused);
   }
   void set_pins(Time now, std::span<const Circuit> pins) override {
-    add_orders(&Planner::set_pins, now, pins);
+    add_orders(pins.size(), &Planner::set_pins, now, std::vector(pins.begin(), pins.end()));
   }
   void add_target(Time now, std::span<const Change> changes) override {
-    add_orders(&Planner::add_target, now, changes);
+    add_orders(changes.size(), &Planner::add_target, now, std::vector(changes.begin(), changes.end()));
   }
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) override {
     if (!has_answer(src, dst)) return Interruption(*this)->explain(now, src, dst);
@@ -153,6 +153,10 @@ class ThreadedPlanner final : public Planner {
   [[nodiscard]] std::size_t target_left() const override {
     const std::lock_guard lock(mutex_);
     return unread_orders_ + target_left_ + stages_for_targets_;
+  }
+  [[nodiscard]] bool holds_earlier_moves() const override {
+    const std::lock_guard lock(mutex_);
+    return earlier_moves_ || unread_orders_ + stages_for_targets_ > 0;
   }
 
   Plan plan(Time now) override {
@@ -221,12 +225,12 @@ class ThreadedPlanner final : public Planner {
   }
 
   // Each counts as left until the planner has read it, and can tell.
-  void add_orders(auto set, Time now, auto orders) {
+  void add_orders(std::size_t count, auto set, auto... arguments) {
     add_news([&] {
-      unread_orders_ += orders.size();
-      news_.add([this, set, now, kept = std::vector(orders.begin(), orders.end())](Planner& planner) {
-        (planner.*set)(now, kept);
-        read_orders_ += kept.size();
+      unread_orders_ += count;
+      news_.add([this, count, set, ... kept = std::move(arguments)](Planner& planner) {
+        (planner.*set)(kept...);
+        read_orders_ += count;
       });
     });
   }
@@ -244,7 +248,8 @@ class ThreadedPlanner final : public Planner {
   // Any stage that has not been returned yet may carry a change that the planner counts as done. Returns
   // whether the count may have changed.
   bool count_targets() {
-    if (read_orders_ == 0 && target_left_ == 0) return false;
+    if (read_orders_ == 0 && target_left_ == 0 && !earlier_moves_) return false;
+    earlier_moves_ = planner_->holds_earlier_moves();
     unread_orders_ -= std::exchange(read_orders_, 0);
     target_left_ = planner_->target_left();
     stages_for_targets_ = stages_.size();
@@ -333,6 +338,7 @@ class ThreadedPlanner final : public Planner {
   std::size_t unread_orders_ = 0;
   std::size_t target_left_ = 0;
   std::size_t stages_for_targets_ = 0;
+  bool earlier_moves_ = false;
   std::jthread thread_;
 };
 

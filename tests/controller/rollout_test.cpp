@@ -33,6 +33,7 @@ class PlannedAhead final : public Planner {
   void set_pins(Time /*now*/, std::span<const Circuit> /*pins*/) override {}
   void add_target(Time /*now*/, std::span<const Change> /*changes*/) override {}
   [[nodiscard]] std::size_t target_left() const override { return 0; }
+  [[nodiscard]] bool holds_earlier_moves() const override { return returned_ < stages_; }
   [[nodiscard]] std::string explain(Time /*now*/, TorId /*src*/, TorId /*dst*/) override { return {}; }
 
  private:
@@ -48,7 +49,9 @@ class RolloutTest : public testing::Test, public Proposer {
   CommittedState state_{site_.fabric};
   DemandTable demand_{site_};
   SwitchLinks links_{site_, kStart, Token(1), state_, *this};
-  PlannerMaker planners_ = [](const Fabric&, const Wiring&, Time) {
+  int planners_made_ = 0;
+  PlannerMaker planners_ = [this](const Fabric&, const Wiring&, Time) {
+    ++planners_made_;
     return std::make_unique<PlannedAhead>(3);
   };
   Rollout rollout_{site_, kStart, state_, demand_, links_, *this, planners_};
@@ -63,6 +66,25 @@ TEST_F(RolloutTest, ProposesEveryReadyStageInOneTurnEachAtItsOwnTime) {
     EXPECT_EQ(proposed_[stage].stage.changes.front().src, TorId(stage));
     EXPECT_EQ(proposed_[stage].proposed_at, now + stage * 1us);
   }
+}
+
+TEST_F(RolloutTest, KeepsItsPlannerThroughAPauseAndAPinAndWaitsForItsEarlierStages) {
+  const Time now = links_.survey_deadline();
+  rollout_.advance(now);
+  const Circuit pin{SpineId(2), TorId(0), TorId(1)};
+  for (const Entry& entry : {Entry(SettingEntry{RequestId(1), SetPaused{true}}),
+                             Entry(SettingEntry{RequestId(2), SetPins{.pin = {pin}}})}) {
+    ASSERT_TRUE(state_.apply(Token(1), entry));
+    rollout_.committed(now, entry);
+  }
+  rollout_.advance(now + 1ms);
+  for (const StageEntry& stage : proposed_) {
+    EXPECT_TRUE(rollout_.winding_down());
+    rollout_.committed(now + 1ms, stage);
+  }
+  EXPECT_FALSE(rollout_.winding_down());
+  rollout_.advance(now + 2ms);
+  EXPECT_EQ(planners_made_, 1);
 }
 
 }  // namespace

@@ -79,6 +79,21 @@ TEST_F(ThreadedPlannerTest, ATargetIsLeftUntilTheStageThatCarriesItHasBeenReturn
   }
 }
 
+TEST_F(ThreadedPlannerTest, NoStageFollowsOnceTheMovesBeforeAPauseHaveBeenReturned) {
+  for (std::size_t step = 1; step <= 20; ++step) {
+    demand_ring(step);
+    planner_->set_paused(false);
+    plan_until([&] { return ring_circuits(step) > 0; });
+    planner_->set_paused(true);
+    plan_until([&] { return !planner_->holds_earlier_moves(); });
+    const std::vector<Circuit> at_pause = wiring_.circuits();
+    demand_ring(step + 100);
+    planner_->set_pins(clock_now(), std::span(at_pause).first(1));
+    plan_until([&] { return !planner_->holds_earlier_moves(); });
+    ASSERT_EQ(wiring_.circuits(), at_pause);
+  }
+}
+
 TEST_F(ThreadedPlannerTest, AConditionTakesEffectWithoutOtherNews) {
   planner_->set_stale(TorId(0), true);
   demand_ring(1);

@@ -39,9 +39,8 @@ void Rollout::committed(Time now, const Entry& entry) {
                  [&](const SettingEntry& setting) {
                    const auto* pins = std::get_if<SetPins>(&setting.change);
                    if (pins != nullptr && !pins->unpin.empty()) forget_withdrawn_changes();
-                   // Stages that are planned but not yet proposed must not follow a pause or a pin.
-                   if (pins == nullptr ? state_.facts().paused : !pins->pin.empty()) stop_planner();
-                   if (planner_) planner_->set_pins(now, state_.facts().pins);
+                   if (pins == nullptr ? state_.facts().paused : !pins->pin.empty()) drain_earlier_moves();
+                   if (planner_ && pins != nullptr) planner_->set_pins(now, state_.facts().pins);
                  },
                  [](const auto&) {},
              },
@@ -51,6 +50,13 @@ void Rollout::committed(Time now, const Entry& entry) {
 void Rollout::count_committed() {
   --uncommitted_;
   if (orphans_ > 0) --orphans_;
+}
+
+// A pause or a pin is done only once the moves before it have committed. Those of a rollout by whole spines
+// may wait for many periods, so they are thrown away.
+void Rollout::drain_earlier_moves() {
+  if (site_.fabric.planner.by_whole_spines()) stop_planner();
+  draining_ = planner_ != nullptr;
 }
 
 // A planner never gives up on a change, even one for a dead switch. The next starts from what has committed.
@@ -101,8 +107,8 @@ Time Rollout::plan(Time now) {
   if (now < plan_from_) return plan_from_;
   if (uncommitted_ >= kMostUncommitted) return kNever;
   Time next = kNever;
+  planner_->set_paused(state_.facts().paused);
   if (!being_planned_) {
-    planner_->set_paused(state_.facts().paused);
     Plan plan = planner_->plan(now);
     next = plan.next;
     behind_ = next <= now;
@@ -122,6 +128,10 @@ Time Rollout::plan(Time now) {
     next = plan_from_ =
         std::max(being_planned_->planned_at + (behind_ ? 0s : site_.fabric.control.batch), now + 1us);
     propose(*std::exchange(being_planned_, std::nullopt));
+  }
+  if (draining_ && !planner_->holds_earlier_moves()) {
+    draining_ = false;
+    orphans_ = uncommitted_;
   }
   if (target_open_ && planner_->target_left() == 0) {
     target_open_ = false;
@@ -152,6 +162,7 @@ void Rollout::stop_planner() {
   demand_.feed(kLongAgo, nullptr);
   planner_.reset();
   being_planned_.reset();
+  draining_ = false;
 }
 
 bool Rollout::can_explain(Time now, TorId src, TorId dst) {

@@ -26,11 +26,12 @@ class Rollout {
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) const;
   [[nodiscard]] std::size_t target_left() const;
   [[nodiscard]] std::string why_schedule_waits() const { return player_.why_held(); }
-  // Whether stages of a planner that has been stopped may still commit.
-  [[nodiscard]] bool winding_down() const { return orphans_ > 0; }
+  // Whether stages from before a pause or a pin, or of a planner that has been stopped, may still commit.
+  [[nodiscard]] bool winding_down() const { return draining_ || orphans_ > 0; }
 
  private:
   void count_committed();
+  void drain_earlier_moves();
   void forget_withdrawn_changes();
   Time start_due_steps(Time now);
   Time plan(Time now);
@@ -51,7 +52,8 @@ class Rollout {
   bool knows_switches_ = false;  // The planner does.
   Time plan_from_ = kLongAgo;
   std::size_t uncommitted_ = 0;
-  std::size_t orphans_ = 0;   // The first of those, from before the planner was last stopped.
+  std::size_t orphans_ = 0;   // The first of those, for which winding_down() waits.
+  bool draining_ = false;     // The planner has yet to return some more.
   bool target_open_;          // The log holds a target, and no entry yet that says it was reached.
   std::size_t reaching_ = 0;  // Such entries that have not committed.
   SchedulePlayer player_;

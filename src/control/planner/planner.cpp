@@ -88,6 +88,7 @@ class StagedPlanner final : public Planner {
   }
 
   void set_paused(bool paused) override {
+    earlier_moves_ = earlier_moves_ || (paused && !paused_);
     if (std::exchange(paused_, paused) && !paused) {
       board_.mark_all();
       board_.wake_all();
@@ -96,15 +97,18 @@ class StagedPlanner final : public Planner {
   }
   void set_pins(Time now, std::span<const Circuit> pins) override {
     targets_.set_pins(now, cross_connects(pins));
+    earlier_moves_ = true;
   }
   void add_target(Time now, std::span<const Change> changes) override {
     for (const CrossConnect& circuit : cross_connects(changes)) targets_.add(now, circuit);
   }
   [[nodiscard]] std::size_t target_left() const override { return targets_.left(); }
+  [[nodiscard]] bool holds_earlier_moves() const override { return earlier_moves_; }
 
   Plan plan(Time now) override {
     // Targets get half the work at most, so that a long rollout cannot starve the policy.
     Effort effort{now, fabric_.planner.work_per_stage / 2};
+    effort.urgent = std::exchange(earlier_moves_, false);
     const bool plans = !paused_ && fabric_.planner.policy != Policy::kNone;
     if (plans) board_.clear_failed_ports();
     targets_.advance(effort);
@@ -186,6 +190,7 @@ class StagedPlanner final : public Planner {
   WholeSpines whole_spines_;
   std::int64_t items_ = 0;  // Of input since the last plan.
   bool paused_ = false;
+  bool earlier_moves_ = false;
   Time held_since_ = kNever;
 };
 

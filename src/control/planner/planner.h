@@ -68,6 +68,9 @@ class Planner {
   virtual void add_target(Time now, std::span<const Change> changes) = 0;
   // How many target and pin changes no stage has carried yet.
   [[nodiscard]] virtual std::size_t target_left() const = 0;
+  // Whether a stage that plan() has yet to return may hold moves from before the last pause or pins. Not for
+  // rollouts by whole spines.
+  [[nodiscard]] virtual bool holds_earlier_moves() const = 0;
 
   // Cheap when nothing has changed. Does a bounded amount of work, and sets `next` to now if more is left.
   virtual Plan plan(Time now) = 0;
