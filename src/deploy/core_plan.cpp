@@ -11,6 +11,7 @@ constexpr std::size_t kMostCoresPerHost = 6;
 constexpr std::size_t kLeastSharedCores = 16;
 constexpr Duration kWakeupPeriod = 250us;
 constexpr std::size_t kBulkPercent = 40;  // Of the shared cores.
+constexpr std::size_t kLogCores = 2;      // Out of those.
 
 bool is_large_and_all_here(const Cluster& cluster) {
   return cluster.site->layout.hosts >= kLeastHosts &&
@@ -29,8 +30,9 @@ Layout live_layout(std::size_t tors) {
   return layout;
 }
 
-// In order: a pool for what no retarget waits for; a core for each replica; one for the leader's planner; and
-// the rest for the agents. Each ToR host's has a core to itself, if that leaves half of those for switches.
+// In order: a pool for what no retarget waits for; one for the logs; a core for each replica; one for the
+// leader's planner; and the rest for the agents. Each ToR host's has a core to itself, if that leaves half of
+// those for switches.
 CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> cores) {
   const Fabric& fabric = cluster.site->fabric;
   const std::size_t hosts = cluster.site->layout.hosts;
@@ -46,10 +48,10 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
   const std::size_t bulk = (cores.size() - replicas - 1) * kBulkPercent / 100;
   const std::size_t first_agent = bulk + replicas + 1;
   const std::size_t agents = cores.size() - first_agent;
-  CoreShare share{.loop = range(0, bulk), .bulk = range(0, bulk)};
+  CoreShare share{.loop = range(0, bulk - kLogCores), .bulk = range(0, bulk - kLogCores)};
   if (node.role == Role::kController) {
     share.loop = range(bulk + (node.index % replicas));
-    share.helpers = range(bulk, replicas);
+    share.helpers = range(bulk - kLogCores, kLogCores);
     share.planner = range(bulk + replicas);
   } else if (node.role == Role::kTor) {
     share.loop = range(first_agent + (node.index % agents));

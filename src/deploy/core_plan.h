@@ -15,8 +15,7 @@ Layout live_layout(std::size_t tors);
 // An empty list changes nothing.
 struct CoreShare {
   std::vector<int> loop;  // For the thread that runs the node.
-  // A replica's disk threads. With no cores of their own, each follower that the leader wakes may take the
-  // leader's.
+  // A replica's disk threads. On the replicas' own cores, a write would wait for a loop's turn to end.
   std::vector<int> helpers;
   std::vector<int> planner;
   std::vector<int> bulk;  // For threads that no retarget waits for.

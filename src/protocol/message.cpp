@@ -63,6 +63,18 @@ bool is_bulk_encoded(std::string_view bytes) {
   return !bytes.empty() && is_bulk_kind(static_cast<unsigned char>(bytes.front()));
 }
 
+bool is_burst(const Message& message) {
+  constexpr std::size_t kSpines = 16;
+  if (const auto* prepare = std::get_if<SwitchPrepare>(&message))
+    return prepare->circuits.size() >= kChangesOfBurst / kSpines;
+  const auto* raft = std::get_if<RaftMessage>(&message);
+  const auto* append = raft != nullptr ? std::get_if<Append>(&raft->body) : nullptr;
+  return append != nullptr && std::ranges::any_of(append->entries, [](const LogEntry& entry) {
+           const auto* fragment = std::get_if<Fragment>(&entry.content);
+           return fragment != nullptr && fragment->bytes.size() >= kChangesOfBurst * sizeof(Change);
+         });
+}
+
 bool is_urgent(const Message& message) {
   return std::visit(
       Overloaded{

@@ -43,4 +43,9 @@ bool is_bulk_encoded(std::string_view bytes);
 // Whether a retarget or a probe waits on it. A relay may hold other messages back to share a packet.
 bool is_urgent(const Message& message);
 
+// So many changes in one stage show that a burst has begun.
+inline constexpr std::size_t kChangesOfBurst = 768;
+// Whether it is so large that more will follow within a moment, and be waited for.
+bool is_burst(const Message& message);
+
 }  // namespace heliostat

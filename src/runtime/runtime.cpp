@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <random>
+#include <thread>
 
 #include "base/check.h"
 #include "runtime/system/log.h"
@@ -12,6 +13,7 @@ namespace {
 
 constexpr Time kAtOnce{};
 constexpr Duration kHeldUp = 10ms;
+constexpr Duration kRestOfBurst = 2500us;
 constexpr Duration kTimeToRetire = 250ms;
 
 }  // namespace
@@ -36,6 +38,7 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
     runtime.transport_->write_urgent(clock_now());
   };
   runtime.transport_->handlers.message = [&runtime](NodeId from, Message message) {
+    runtime.stay_awake_for(message);
     runtime.node_->receive(clock_now(), from, std::move(message), runtime.outbox_);
     runtime.tick_at_ = kAtOnce;
   };
@@ -70,7 +73,9 @@ Result<> Runtime::run(Node& node, const std::function<bool()>& done) {
     if (due && done && done()) break;
     if (stop_by_ != kNever && (node.ready_to_stop() || now >= stop_by_)) stop();
     turns_.add(loop_.woke_at(), clock_now());
-    loop_.wait(transport_->has_bulk() ? kAtOnce : std::min({tick_at_, flush_at, stop_by_}));
+    const bool polls = now < polls_until_;
+    if (polls && !due) std::this_thread::yield();
+    loop_.wait(polls || transport_->has_bulk() ? kAtOnce : std::min({tick_at_, flush_at, stop_by_}));
   }
   return {};
 }
@@ -80,6 +85,12 @@ Result<> Runtime::run(Node& node, const std::function<bool()>& done) {
 BulkShare Runtime::bulk_share(Time now) const {
   if (now - kHeldUp > asked_for_) return BulkShare::kAll;
   return tick_at_ <= now ? BulkShare::kLeast : BulkShare::kSome;
+}
+
+// Waking a sleeping core costs its sender 15 to 50 microseconds in a virtual machine, and a burst would do
+// that a hundred times.
+void Runtime::stay_awake_for(const Message& message) {
+  if (cores_.at_home() && is_burst(message)) polls_until_ = clock_now() + kRestOfBurst;
 }
 
 Result<> Runtime::tick() {
@@ -108,6 +119,7 @@ void Runtime::send_control() {
   if (memo_error_) return;
   std::erase_if(outbox_.messages, [this](const Envelope& envelope) {
     if (is_bulk(envelope.message)) return false;
+    stay_awake_for(envelope.message);
     transport_->send(envelope.peer, envelope.message);
     return true;
   });

@@ -71,6 +71,7 @@ class Runtime {
   static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster, NodeId self, Permission needed,
                                                  Connections connections);
   [[nodiscard]] BulkShare bulk_share(Time now) const;
+  void stay_awake_for(const Message& message);
   Result<> tick();
   void send_control();
 
@@ -86,6 +87,7 @@ class Runtime {
   Outbox outbox_;
   Time tick_at_;
   Time asked_for_ = kNever;  // By the last tick.
+  Time polls_until_ = kLongAgo;
   Time stop_by_ = kNever;
   std::atomic<bool> stopped_ = false;
 };

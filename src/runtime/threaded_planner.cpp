@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "runtime/planner_news.h"
 #include "runtime/system/linger.h"
 #include "runtime/system/process.h"
 
@@ -14,6 +15,8 @@ namespace {
 
 // So many rows are a burst, which does not wait to be asked for.
 constexpr std::size_t kRowsOfBurst = 256;
+// These take about as long to plan as a stage takes to commit, so the two overlap through a burst.
+constexpr std::size_t kRowsPerStage = 1024;
 // Past this much news the caller takes it in itself, and so stops reading.
 constexpr std::size_t kMostNews = 1 << 16;
 constexpr std::size_t kMostStagesAhead = 8;
@@ -21,56 +24,6 @@ constexpr std::size_t kMostStagesAhead = 8;
 constexpr Duration kLinger = 1ms;
 // Building the next planner would get in the way of the one that has just started.
 constexpr Duration kNextBuiltAfter = 200ms;
-
-// The inputs that need no answer, in the order given.
-class News {
- public:
-  using Input = std::function<void(Planner&)>;
-
-  [[nodiscard]] std::size_t size() const { return rows_.size() + inputs_.size(); }
-  [[nodiscard]] std::size_t rows() const { return rows_.size(); }
-
-  // Touches the memory too, so that filling it takes no page faults.
-  void make_room(std::size_t rows) {
-    rows_.reserve(rows);
-    rows_.heads.resize(rows_.heads.capacity());
-    rows_.pairs.resize(rows_.pairs.capacity());
-    views_.resize(rows);
-    clear();
-  }
-
-  void add(Input input) { inputs_.emplace_back(rows_.size(), std::move(input)); }
-  void add(Time now, std::span<const RowView> rows) {
-    for (const RowView& row : rows) rows_.add(row);
-    heard_at_ = now;
-  }
-
-  void move_into(Planner& planner) {
-    std::size_t given = 0;
-    const auto give_rows = [&](std::size_t end) {
-      for (views_.clear(); given < end; ++given) views_.push_back(rows_[given]);
-      planner.set_demand(heard_at_, views_);
-    };
-    for (const auto& [rows_before, input] : inputs_) {
-      give_rows(rows_before);
-      input(planner);
-    }
-    give_rows(rows_.size());
-    clear();
-  }
-
- private:
-  void clear() {
-    inputs_.clear();
-    rows_.heads.clear();
-    rows_.pairs.clear();
-  }
-
-  std::vector<std::pair<std::size_t, Input>> inputs_;  // Each comes after so many of the rows.
-  DemandRows rows_;
-  Time heard_at_;
-  std::vector<RowView> views_;  // Scratch.
-};
 
 class ThreadedPlanner final : public Planner {
  public:
@@ -199,6 +152,7 @@ class ThreadedPlanner final : public Planner {
     explicit Interruption(ThreadedPlanner& owner) : owner_(owner), lock_(owner.mutex_) {
       owner.interrupted_ = true;
       owner.changed_.wait(lock_, [&] { return !owner.busy_; });
+      owner.taken_.move_into(*owner.planner_);
       owner.news_.move_into(*owner.planner_);
       owner.count_targets();
     }
@@ -264,7 +218,7 @@ class ThreadedPlanner final : public Planner {
     if (stopping_) return {};
     lock.unlock();
     PreparedPlanner prepared = prepare_planner(fabric);
-    News news;
+    PlannerNews news;
     news.make_room(2 * fabric.tors);
     taken_.make_room(2 * fabric.tors);
     lock.lock();
@@ -286,17 +240,19 @@ class ThreadedPlanner final : public Planner {
     busy_ = false;
     changed_.notify_all();
     wake_();
-    while (true) {
+    for (bool informed = false;;) {
       changed_.wait(
           lock, [&] { return stopping_ || (asked_ && !interrupted_ && stages_.size() < kMostStagesAhead); });
       if (stopping_) return;
-      std::swap(taken_, news_);
-      const bool informed = informed_;
+      if (taken_.size() == 0) std::swap(taken_, news_);
+      // The first plan must see every row, or it would take busy circuits for idle.
+      const std::size_t most_rows = informed ? kRowsPerStage : PlannerNews::kAllRows;
+      informed = informed_;
       asked_ = false;
       busy_ = true;
       lock.unlock();
 
-      taken_.move_into(*planner_);
+      taken_.move_into(*planner_, most_rows);
       const Time now = clock_now();
       Plan plan = informed ? planner_->plan(now) : Plan();
       plan.work = 0;  // It has taken its time already.
@@ -305,7 +261,7 @@ class ThreadedPlanner final : public Planner {
       lock.lock();
       busy_ = false;
       const Time next = next_ = plan.next;
-      if (next <= now) asked_ = true;
+      if (next <= now || taken_.size() > 0 || news_.rows() >= kRowsOfBurst) asked_ = true;
       if (active) stages_.push_back(std::move(plan));
       const bool counted_targets = count_targets();
       lock.unlock();
@@ -319,7 +275,7 @@ class ThreadedPlanner final : public Planner {
   const std::function<void()> wake_;
   std::unique_ptr<Planner> planner_;    // The other thread's while `busy_`, and else guarded as below.
   std::size_t read_orders_ = 0;         // Likewise.
-  News taken_;                          // The other thread's only.
+  PlannerNews taken_;                   // Likewise.
   bool paused_ = false;                 // The caller's thread only.
   std::shared_ptr<Question> question_;  // Likewise.
 
@@ -328,7 +284,7 @@ class ThreadedPlanner final : public Planner {
   Wiring first_wiring_;
   Time started_at_ = kNever;
   bool informed_ = false;  // plan() has been called. Before that, pins and the like may be yet to come.
-  News news_;
+  PlannerNews news_;
   Time next_ = kLongAgo;  // When to plan again without news.
   bool interrupted_ = false;
   std::atomic<bool> asked_ = false;  // May be peeked at without the mutex.

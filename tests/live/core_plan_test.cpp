@@ -25,14 +25,14 @@ CoreShare plan(std::size_t tors, std::size_t core_count, NodeId node, std::strin
 
 TEST(CorePlan, KeepsWhatNoRetargetWaitsForToOnePool) {
   const std::vector<int> pool = plan(4096, 32, node_of(HostId(3))).bulk;
-  EXPECT_THAT(pool, ElementsAre(100, 101, 102, 103, 104, 105, 106, 107, 108, 109));
+  EXPECT_THAT(pool, ElementsAre(100, 101, 102, 103, 104, 105, 106, 107));
   for (const NodeId node : {node_of(SpineId(47)), NodeId{Role::kCollector, 1}, NodeId{Role::kClient}})
     EXPECT_EQ(plan(4096, 32, node).loop, pool);
 }
 
 TEST(CorePlan, GivesReplicasAndThePlannerACoreEachAndAgentsTheRest) {
   EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(0))).loop, ElementsAre(110));
-  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(6))).helpers, ElementsAre(110, 111, 112, 113, 114));
+  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(6))).helpers, ElementsAre(108, 109));
   EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(4))).planner, ElementsAre(115));
   EXPECT_THAT(plan(4096, 32, node_of(HostId(0))).loop, ElementsAre(116));
   EXPECT_THAT(plan(4096, 32, node_of(SpineId(48))).loop, ElementsAre(124));

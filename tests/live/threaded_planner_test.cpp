@@ -5,6 +5,7 @@
 #include <semaphore>
 #include <thread>
 
+#include "runtime/planner_news.h"
 #include "runtime/system/clock.h"
 
 namespace heliostat {
@@ -137,6 +138,30 @@ TEST_F(ThreadedPlannerTest, ItsOwnThreadAnswersAQuestionFromTheRowsBeforeIt) {
 TEST_F(ThreadedPlannerTest, AnInterruptionSeesTheRowsBeforeIt) {
   demand_ring(3);
   EXPECT_THAT(planner_->explain(clock_now(), TorId(kTors - 1), TorId(2)), testing::HasSubstr("190.0 Gb/s"));
+}
+
+TEST(PlannerNews, KeepsItsOrderWhenItIsTakenInParts) {
+  Fabric fabric;
+  fabric.tors = 32;
+  const std::unique_ptr<Planner> planner = make_planner(fabric, Wiring(fabric), Time());
+  const auto rows_known = [&] {
+    return std::ranges::count_if(id_range<TorId>(0, 16), [&](TorId src) {
+      return planner->explain(Time(), src, TorId(31)).contains("earns 2 circuits");
+    });
+  };
+  PlannerNews news;
+  std::vector<std::int64_t> known_to_inputs;
+  for (const TorId src : id_range<TorId>(0, 16)) {
+    const DemandRow row{src, Rate(), fabric.buffer, {{TorId(31), gbps(190)}}};
+    news.add(Time(), std::array{row.view()});
+    if (src.value % 6 == 3) news.add([&](Planner&) { known_to_inputs.push_back(rows_known()); });
+  }
+  news.move_into(*planner, 6);
+  EXPECT_EQ(rows_known(), 6);
+  EXPECT_THAT(known_to_inputs, testing::ElementsAre(4));
+  news.move_into(*planner, 8);
+  EXPECT_THAT(known_to_inputs, testing::ElementsAre(4, 10, 16));
+  EXPECT_EQ(news.size(), 0U);
 }
 
 }  // namespace

@@ -244,6 +244,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     raft_.propose(encode_entry(entry));
     const auto* staged = std::get_if<StageEntry>(&entry);
     if (staged == nullptr) return;
+    // So many prepares take a while to make, and the appends need not wait for that.
+    if (staged->stage.changes.size() >= kChangesOfBurst) publish(*turn_.out);
     leader_->switches.proposed(turn_.now, staged->stage, prepares_);
   }
 

@@ -24,6 +24,8 @@ class HomeCores {
   void review(Time now) {
     if (now >= review_at_) decide(now);
   }
+  // Whether the thread has home cores, and keeps to them now.
+  [[nodiscard]] bool at_home() const { return statistics_.get() >= 0 && !away_; }
 
  private:
   void decide(Time now);
