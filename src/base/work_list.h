@@ -19,6 +19,7 @@ class WorkList {
   }
   [[nodiscard]] std::size_t size() const { return ids_.size(); }
   [[nodiscard]] const std::vector<I>& ids() const { return ids_; }
+  [[nodiscard]] bool contains(I id) const { return listed_[id] != 0; }
   [[nodiscard]] bool empty() const { return ids_.empty(); }
 
   // Removes the newest.

@@ -71,11 +71,30 @@ TEST_P(AgainstPackets, DeliversWithin3PercentAndDropsOnlyIfTheyDo) {
   rig.drain();
   SCOPED_TRACE(fmt::format("{} ToRs, {} static and {} rotor spines", fabric.tors, fabric.statics.spines,
                            fabric.rotors.spines));
-  const double tolerance = GetParam() == 25 ? 0.035 : 0.03;  // A known miss, by 3.1%.
   EXPECT_EQ(rig.delivered() + rig.dropped(), rig.offered());
-  EXPECT_NEAR(ratio(rig.delivered(), packet::total(packets.delivered)), 1, tolerance);
+  EXPECT_NEAR(ratio(rig.delivered(), packet::total(packets.delivered)), 1, 0.03);
   if (packet::total(packets.dropped) == Bytes()) {
     EXPECT_EQ(rig.dropped(), Bytes());
+  }
+}
+
+// Transit to the receiver takes the slots of everybody's spread traffic, which then takes static spines.
+TEST(HotReceiver, UnderSpreadTrafficDropsWhatPacketsDo) {
+  for (const auto& [tors, statics] : {std::pair(33, 8), {33, 2}, {129, 8}, {129, 2}}) {
+    Fabric fabric = fabric_of(tors, statics, 16);
+    fabric.link = gbps(1);
+    fabric.rotors.slot = 100us;
+    fabric.rotors.dark = 10us;
+    const Rate rotors = fabric.rotor_link() * 16;
+    std::vector<TraceRow> rows;
+    for (int src = 0; src < tors; ++src) rows.push_back(stream(src, kAllTors, rotors * 74 / 100, 60ms));
+    for (const int src : {5, 10, 20, 30}) rows.push_back(stream(src, 0, rotors / 8, 50ms, 5ms));
+    const packet::Outcome packets =
+        packet::simulate(fabric, Trace::from_rows(rows, tors).value(), {}).value();
+    Rig rig(fabric, rows);
+    rig.drain();
+    EXPECT_NEAR(ratio(rig.dropped() - packet::total(packets.dropped), rotors / 2 * 50ms), 0, 0.03)
+        << tors << " ToRs, " << statics << " static spines";
   }
 }
 

@@ -38,19 +38,26 @@ Bytes send_direct(std::span<Allotment> queues, const UplinkBudget& budget) {
   return left;
 }
 
-// Returns whether every queue has been served in full.
-bool share(std::span<Allotment> queues, Path path, Bytes pool, Duration span, const auto& most_for_pair) {
-  const PathShare PairShare::* const known =
-      path == Path::kStatic ? &PairShare::statics : &PairShare::relayed;
+const PathShare& share_of(const Allotment& queue, Path path) {
+  return path == Path::kStatic ? queue.share->statics : queue.share->relayed;
+}
+
+// Returns what is left of the pool.
+Bytes send_assured(std::span<Allotment> queues, Path path, Bytes pool, Duration span) {
   for (Allotment& queue : queues) {
     if (queue.share != nullptr)
-      pool -= queue.send(path, std::min(Rate((queue.share->*known).assured) * span, pool));
+      pool -= queue.send(path, std::min(Rate(share_of(queue, path).assured) * span, pool));
   }
+  return pool;
+}
+
+// Returns whether every queue has been served in full.
+bool share(std::span<Allotment> queues, Path path, Bytes pool, Duration span, const auto& most_for_pair) {
   const auto want = [&](const Allotment& queue) {
     if (queue.share == nullptr)
       return queue.spread || path != Path::kStatic ? queue.unserved
                                                    : std::min(queue.unserved, most_for_pair(queue));
-    Bytes most = Rate((queue.share->*known).most) * span;
+    Bytes most = Rate(share_of(queue, path).most) * span;
     if (!queue.spread && (queue.share->elastic || queue.sent[path] == Bytes()))
       most = std::min(most, most_for_pair(queue));
     return std::clamp(most - queue.sent[path], Bytes(), queue.unserved);
@@ -75,12 +82,15 @@ bool share(std::span<Allotment> queues, Path path, Bytes pool, Duration span, co
 
 void allot(std::span<Allotment> queues, const UplinkBudget& budget) {
   if (queues.empty()) return;
-  if (budget.reach.slots > 0) {
-    const Bytes left = send_direct(queues, budget);
-    const auto most = [&](const Allotment& /*queue*/) { return budget.pair_relayed; };
-    if (budget.other_tors > 1 && share(queues, Path::kRotorRelayed, left, budget.span, most)) return;
+  Bytes rotors = budget.reach.slots > 0 ? send_direct(queues, budget) : Bytes();
+  Bytes statics = budget.statics;
+  if (budget.any_shares) {
+    rotors = send_assured(queues, Path::kRotorRelayed, rotors, budget.span);
+    statics = send_assured(queues, Path::kStatic, statics, budget.span);
   }
-  share(queues, Path::kStatic, budget.statics, budget.span, [&](const Allotment& queue) {
+  const auto most = [&](const Allotment& /*queue*/) { return budget.pair_relayed; };
+  if (budget.other_tors > 1 && share(queues, Path::kRotorRelayed, rotors, budget.span, most)) return;
+  share(queues, Path::kStatic, statics, budget.span, [&](const Allotment& queue) {
     return queue.static_links > 0 ? budget.static_link * queue.static_links : budget.pair_statics;
   });
 }

@@ -28,6 +28,7 @@ struct UplinkBudget {
   RotorReach reach;
   std::int64_t other_tors = 1;
   Duration span{};
+  bool any_shares = false;
 };
 
 // One queue's part in a step.

@@ -183,8 +183,9 @@ void Receivers::squeeze(TorId tor, CapacityBook& book, Cargo& cargo) {
 }
 
 Bytes Receivers::charge(TorId tor, CapacityBook& book, const Cargo& cargo) {
-  const bool carries_spread = &book == &rotors_ || &book == &servers_;
-  const auto spread = [&](std::int64_t round) { return carries_spread ? spread_.used(0, round) : Bytes(); };
+  const auto spread = [&](std::int64_t round) {
+    return &book == &servers_ ? spread_.used(0, round) : Bytes();
+  };
   Bytes excess;
   const auto admit = [&](Round label, Bytes bytes, std::int64_t further_rounds) {
     const std::int64_t first = Rounds::number_of(label, round_);

@@ -105,7 +105,8 @@ UplinkBudget Sender::budget(Duration span) const {
           .static_link = context_.site.fabric.link * span,
           .reach = uplinks_.reach,
           .other_tors = static_cast<std::int64_t>(context_.site.fabric.tors) - 1,
-          .span = span};
+          .span = span,
+          .any_shares = !context_.rates->shares.empty()};
 }
 
 // Flows ask for all that the servers could bring, so that what they get is a rate, whatever their size.

@@ -14,6 +14,7 @@ ExactRotors::ExactRotors(const Fabric& fabric, const Topology& topology, RotorLi
       fabric_(fabric),
       topology_(topology),
       tors_(fabric.tors),
+      statics_(static_uplinks(fabric)),
       links_(std::move(links)),
       capacity_(links_.size() + 1),
       room_(links_.size() + 1),
@@ -43,13 +44,13 @@ void ExactRotors::set_outages(const Outages& outages) {
   std::ranges::fill(in_two_hops_, -1.0F);
 }
 
-void ExactRotors::note_offer(TorId src, const PairRates& demand, float from, float to) {
+void ExactRotors::note_offer(TorId src, TorId dst, bool /*elastic*/, float from, float to) {
   if (to <= from) return;
   most_rise_ = std::max(most_rise_, rise_from_[src] += to - from);
-  if (demand.dst != kAllTors) most_rise_ = std::max(most_rise_, rise_to_[demand.dst] += to - from);
+  if (dst != kAllTors) most_rise_ = std::max(most_rise_, rise_to_[dst] += to - from);
 }
 
-std::size_t ExactRotors::solve(Demands& demands, Duration span, WorkList<TorId>& detailed, Excesses& left) {
+std::size_t ExactRotors::solve(Demands& demands, Duration span, Detailed& detailed, Excesses& left) {
   work_ = 0;
   for (const TorId src : demands.ids()) {
     if (!demands[src].empty()) detailed.add(src);
@@ -98,6 +99,7 @@ void ExactRotors::send_all(Demands& demands, Excesses& left) {
     send_direct(src, demands[src], left[src]);
     if (!all_linked_) std::erase_if(left[src], [&](const Excess& queue) { return cut_off(src, queue.dst); });
     for_statics_.clear();
+    pool_ = sum_of(free_.size(), [&](std::size_t uplink) { return free_[uplink]; });
     for (Excess& queue : left[src]) queue.wanted -= for_statics_.emplace_back(taken_by_statics(src, queue));
     if (all_linked_) {
       tor_spare_[src] = spray(left[src]);
@@ -115,10 +117,9 @@ void ExactRotors::send_all(Demands& demands, Excesses& left) {
 void ExactRotors::send_direct(TorId src, std::span<PairRates> demands, std::vector<Excess>& left) {
   free_ = std::span(room_).subspan(*links_.uplinks(src).begin(), links_.uplinks(src).size());
   left.clear();
-  const float statics = in_mbps(fabric_.link * static_cast<std::int64_t>(fabric_.statics.spines));
   for (PairRates& demand : demands) {
     demand.relayed = {};
-    demand.statics = {.spare = statics};
+    demand.statics = {.spare = statics_};
     if (demand.dst == kAllTors) send_spread(src, demand, left);
   }
   for (PairRates& demand : demands) {
@@ -170,7 +171,7 @@ float ExactRotors::share_in_two_hops(TorId src) const {
 
 // A queue with an excess has filled the link to its own destination, so all links that have room are relays.
 float ExactRotors::spray(std::span<Excess> queues) {
-  const float pool = sum_of(tors_, [&](std::size_t relay) { return free_[relay]; });
+  const float pool = pool_;
   const float level = water_level(queues, &Excess::wanted, pool);
   float spare = pool;
   for (Excess& queue : queues) {
@@ -197,14 +198,20 @@ float ExactRotors::spray(std::span<Excess> queues) {
   return spare;
 }
 
-// Bytes that have no slot of their own to wait for take a static uplink, if one is free and no relay is.
+// Spread bytes that overflow their slots take a static uplink if no rotor is free. Bytes that have no slot of
+// their own to wait for take a static uplink, if one is free and no relay is.
 float ExactRotors::taken_by_statics(TorId src, const Excess& queue) {
   const PairRates& demand = *queue.demand;
   if (queue.dst == kAllTors) return queue.wanted * (1 - in_two_hops_[src]);
-  const bool waits = all_linked_ || (demand.dst != kAllTors && capacity(src, queue.dst) > 0);
-  const float room = waits || fabric_.statics.spines == 0 ? 0 : demand.static_room;
-  return std::max(queue.wanted * demand.static_turns,
-                  room == 0 ? 0 : (queue.wanted - without_waiting(src, queue.dst, queue.wanted)) * room);
+  if (statics_ == 0) return 0;
+  float taken = 0;
+  if (demand.static_room > 0 && (all_linked_ || capacity(src, queue.dst) > 0)) {
+    taken = queue.wanted * demand.spread *
+            (1 - (pool_ / in_mbps(fabric_.rotor_link() * std::ssize(topology_.rotor_spines()))));
+  } else if (demand.static_room > 0) {
+    taken = queue.wanted - without_waiting(src, queue.dst, queue.wanted);
+  }
+  return std::max(queue.wanted * demand.static_turns, taken * demand.static_room);
 }
 
 void ExactRotors::spray_where_links_lead(TorId src, std::span<Excess> queues) {

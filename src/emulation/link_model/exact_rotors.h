@@ -17,12 +17,12 @@ class ExactRotors final : public RotorSolver {
   [[nodiscard]] bool exact() const override { return true; }
   void set_outages(const Outages& outages) override;
   [[nodiscard]] bool far_from_full() const override { return 3 * most_rise_ < headroom_; }
-  std::size_t solve(Demands& demands, Duration span, WorkList<TorId>& detailed, Excesses& left) override;
+  std::size_t solve(Demands& demands, Duration span, Detailed& detailed, Excesses& left) override;
 
  private:
   ExactRotors(const Fabric& fabric, const Topology& topology, RotorLinks links);
 
-  void note_offer(TorId src, const PairRates& demand, float from, float to) override;
+  void note_offer(TorId src, TorId dst, bool elastic, float from, float to) override;
   [[nodiscard]] float capacity(TorId from, TorId to) const { return capacity_[links_.link(from, to)]; }
   [[nodiscard]] bool cut_off(TorId src, TorId dst) const {
     return outages_.down(src) || (dst != kAllTors && outages_.down(dst));
@@ -49,6 +49,7 @@ class ExactRotors final : public RotorSolver {
   const Fabric& fabric_;
   const Topology& topology_;
   std::size_t tors_;
+  float statics_;
   RotorLinks links_;
   Outages outages_;
   bool all_linked_ = true;
@@ -66,6 +67,7 @@ class ExactRotors final : public RotorSolver {
   IdVector<TorId, bool> queued_for_;  // Whether a relay may have a queue for it.
   IdVector<TorId, float> in_two_hops_;
   std::span<float> free_;           // Of the uplinks of one ToR.
+  float pool_ = 0;                  // Their sum, before first hops.
   std::vector<float> for_statics_;  // Of its queues.
   UplinkTurns turns_;
   std::size_t work_ = 0;

@@ -50,6 +50,8 @@ LinkClasses::LinkClasses(const Fabric& fabric, const Topology& topology, const O
   const float slot = in_mbps(fabric.rotor_link()) / static_cast<float>(topology.rotor_slots());
   const auto [slots, peers] = count_slots(topology, outages);
   rotors_ = slot * slots;
+  for (const SpineId spine : topology.static_spines())
+    statics_ += outages.down(spine) ? 0 : in_mbps(fabric.link);
   const float fewest = std::floor(slots / others);
   const float wide = (slots / others) - fewest;
   if (peers < others * (1 - kFewLinks)) {
@@ -191,7 +193,10 @@ void LinkClasses::make_terms(std::span<const float> weights) {
     }
     const float pool = std::max(pools[0] + pools[1], kRounding * rotors_ * static_cast<float>(tors_));
     if (pool == 0) continue;
-    for (Term& term : from) term.pull = widths_[term.wide].share * classes_[index].sent / pool;
+    for (Term& term : from) {
+      term.pull = widths_[term.wide].share * classes_[index].sent / pool;
+      term.on_statics = statics_ > 0 ? std::max(1 - (pool / static_cast<float>(tors_) / rotors_), 0.0F) : 0;
+    }
     all_sent += classes_[index].sent * (pools[0] + pools[1]) / pool;
     wide_sent += classes_[index].sent * pools[1] / pool;
   }
@@ -220,7 +225,7 @@ float LinkClasses::with_displaced(float relayed_to, float weight) const {
   const float scale = without_own(weight);
   const auto total = [&](float all) {
     float sum = relayed_to;
-    for (const Term& term : terms_) sum += term.displaced(all * scale);
+    for (const Term& term : terms_) sum += term.displaced(all * scale) * (1 - term.on_statics);
     return sum;
   };
   float low = relayed_to;
@@ -235,6 +240,12 @@ float LinkClasses::with_displaced(float relayed_to, float weight) const {
     }
   }
   return total(low);
+}
+
+float LinkClasses::lost_on_statics(float relayed_to, float weight) const {
+  float sent = 0;
+  for (const Term& term : terms_) sent += term.displaced(relayed_to * without_own(weight)) * term.on_statics;
+  return std::max(sent - statics_, 0.0F);
 }
 
 // A relay has more of a source's bytes if its link from there is wide. The more sources, the more that evens

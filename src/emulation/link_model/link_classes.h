@@ -60,12 +60,14 @@ class LinkClasses {
 
   // Forms the classes, which the rest then use. Like the next, it returns a measure of the work.
   std::size_t share_links(Tors& tors);
-  // Transit takes the place of spread traffic, which then comes by relays too.
+  // Transit takes the place of spread traffic, part of which then comes by relays too.
   std::size_t add_displaced(std::span<float> relayed_to, std::span<const float> weights) const;
   [[nodiscard]] float with_displaced(float relayed_to, float weight) const;
   [[nodiscard]] Overload overload(const Inflow& inflow) const;
-  // An inflow that overloads no link.
-  [[nodiscard]] float never_full() const { return never_full_; }
+  // Of the spread traffic that so much transit displaces, what is too much for the ToR's static downlinks.
+  [[nodiscard]] float lost_on_statics(float relayed_to, float weight) const;
+  // So much relayed to a ToR overloads no link, and displaces nothing.
+  [[nodiscard]] float always_carried() const { return std::min(never_full_, never_displaces_); }
   [[nodiscard]] std::size_t size() const { return terms_.size(); }
 
  private:
@@ -93,6 +95,7 @@ class LinkClasses {
     float weight = 0;
     float pull = 0;  // The part of all first hops that leave by them, for each unit of room.
     bool wide = false;
+    float on_statics = 0;  // The share of displaced traffic, which takes them if no rotor is free.
 
     // For first hops on such a link to a ToR.
     [[nodiscard]] float room(float relayed_to_end) const {
@@ -115,6 +118,7 @@ class LinkClasses {
   std::int64_t tors_;
   std::int64_t wide_links_ = 0;  // Of generated rotors: those to the next so many ToRs.
   float working_tors_;
+  float statics_ = 0;
   float rotors_ = 0;
   std::array<Width, 2> widths_;
   std::vector<Class> classes_;

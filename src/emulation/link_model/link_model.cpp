@@ -33,10 +33,12 @@ LinkModel::LinkModel(const Site& site)
       rotors_(make_rotor_solver(site.fabric, site.topology)),
       statics_(site.fabric, site.topology),
       watched_(site.fabric.tors),
-      detailed_(site.fabric.tors),
+      averaged_(site.fabric.tors),
+      detailed_{WorkList<TorId>(site.fabric.tors), [this](TorId src) { sources_[src].unfold(); }},
       news_(site) {
   sources_.reserve(site.fabric.tors);
-  for (const TorId tor : demands_.ids()) sources_.emplace_back(site.fabric, tor, demands_[tor]);
+  for (const TorId tor : demands_.ids())
+    sources_.emplace_back(site.fabric, tor, demands_[tor], !rotors_->exact());
 }
 
 void LinkModel::set_outages(const Outages& outages) {
@@ -46,16 +48,20 @@ void LinkModel::set_outages(const Outages& outages) {
   uncrowded_ = false;
 }
 
-void LinkModel::add(HostId host, std::span<const LoadChange> changes) {
+void LinkModel::add(HostId host, std::vector<LoadChange> changes) {
   const TorId first = site_.layout.first_tor(host);
   const TorId end = site_.layout.end_tor(host);
-  for (const LoadChange& change : changes) {
-    if (change.src >= first && change.src < end) changes_[host].push_back(change);
-  }
+  std::erase_if(changes, [&](const LoadChange& change) { return change.src < first || change.src >= end; });
+  if (changes.empty()) return;
+  Changes& known = changes_[host];
+  if (known.reports.empty()) known.next = changes.front().at;
+  known.reports.push_back(std::move(changes));
 }
 
 void LinkModel::silence(HostId host, Time at) {
-  for (const TorId src : site_.layout.tors_of(host)) changes_[host].push_back({src, kNoTor, at});
+  std::vector<LoadChange> changes;
+  for (const TorId src : site_.layout.tors_of(host)) changes.push_back({src, kNoTor, at});
+  add(host, std::move(changes));
   news_.forget(host);
   changed_ = true;
   uncrowded_ = false;
@@ -81,11 +87,10 @@ Duration LinkModel::shortest_stretch() const {
 // Solves the shortest stretch, unless the last solution will do, and carries on for as long as nothing
 // changes.
 void LinkModel::run_stretch(Duration shortest, Time horizon) {
-  Time end = std::min(take_changes(shortest), horizon);
-  for (std::span<const TorId> rest = watched_.ids(); !rest.empty(); rest = rest.subspan(1)) {
-    if (rest.size() > 2) sources_[rest[2]].prefetch();
-    changed_ |= sources_[rest.front()].review(shortest, *rotors_);
-  }
+  averaged_.drain([&](TorId src) { note(src, sources_[src].end_averaging(*rotors_)); });
+  const Time next_change = take_changes(shortest);
+  Time end = averaged_.empty() ? std::min(next_change, horizon) : clock_;
+  for (const TorId src : watched_.ids()) changed_ |= sources_[src].review(shortest, *rotors_);
   const bool will_do = uncrowded_ && rotors_->far_from_full() && clock_ < solved_at_ + stale_after_;
   if ((changed_ && !will_do) || losses_change_within(shortest)) solve(shortest);
   if (changed_) end = std::min(end, solved_at_ + stale_after_);
@@ -96,17 +101,32 @@ void LinkModel::run_stretch(Duration shortest, Time horizon) {
 }
 
 Time LinkModel::take_changes(Duration span) {
+  constexpr std::size_t kAhead = 4;
+  const Time end = clock_ + span;
   Time next = kNever;
-  for (std::deque<LoadChange>& changes : changes_) {
-    for (; !changes.empty() && changes.front().at < clock_ + span; changes.pop_front()) {
-      if (changes.size() > 4) prefetch(std::span(&sources_[changes[4].src], 1));
-      if (changes.size() > 2) sources_[changes[2].src].prefetch();
-      const LoadChange& change = changes.front();
-      if (sources_[change.src].take(change, clock_, span)) watched_.add(change.src);
+  for (Changes& host : changes_) {
+    while (host.next < end) {
+      const std::vector<LoadChange>& report = host.reports.front();
+      if (host.taken + kAhead < report.size())
+        prefetch(std::span(&sources_[report[host.taken + kAhead].src], 1));
+      const LoadChange& change = report[host.taken];
+      note(change.src, sources_[change.src].take(change, clock_, span, *rotors_));
+      if (++host.taken == report.size()) {
+        host.reports.pop_front();
+        host.taken = 0;
+      }
+      host.next = host.reports.empty() ? kNever : host.reports.front()[host.taken].at;
     }
-    if (!changes.empty()) next = std::min(next, changes.front().at);
+    next = std::min(next, host.next);
   }
   return next;
+}
+
+void LinkModel::note(TorId src, SourceQueues::Effect effect) {
+  using enum SourceQueues::Effect;
+  if (effect == kToReview) watched_.add(src);
+  if (effect == kAveraged) averaged_.add(src);
+  changed_ |= effect == kChanged || effect == kAveraged;
 }
 
 void LinkModel::pass(Duration span) {
@@ -127,7 +147,8 @@ void LinkModel::pass(Duration span) {
 }
 
 void LinkModel::solve(Duration span) {
-  detailed_.drain([](TorId) {});
+  scratch_.clear();
+  detailed_.tors.drain([&](TorId src) { scratch_.push_back(src); });
   for (const TorId src : watched_.ids()) {
     if (sources_[src].crowded()) detailed_.add(src);
   }
@@ -143,6 +164,9 @@ void LinkModel::solve(Duration span) {
   for (const TorId src : detailed_.ids()) {
     uncrowded_ &= sources_[src].solved(rotors_->exact());
     if (sources_[src].crowded()) watched_.add(src);
+  }
+  for (const TorId src : scratch_) {
+    if (!rotors_->exact() && !detailed_.tors.contains(src) && !averaged_.contains(src)) sources_[src].fold();
   }
   changed_ = statics_.unfinished();
   solved_at_ = clock_;
@@ -165,7 +189,7 @@ bool LinkModel::losses_change_within(Duration span) {
 // once, and returns whether it changed anything.
 bool LinkModel::redivide(bool first) {
   const auto behind = [](const PairRates& demand) { return demand.sent() < demand.wanted * (1 - kRounding); };
-  const float statics = in_mbps(site_.fabric.link * static_cast<std::int64_t>(site_.fabric.statics.spines));
+  const float statics = static_uplinks(site_.fabric);
   if (statics == 0 || !rotors_->exact()) return false;
   bool any = false;
   for (const TorId src : detailed_.ids()) {

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "base/work_list.h"
@@ -26,7 +25,7 @@ class LinkModel {
 
   void set_outages(const Outages& outages);
   // A host's calls come in order of time. What is late counts from known_until() on.
-  void add(HostId host, std::span<const LoadChange> changes);
+  void add(HostId host, std::vector<LoadChange> changes);
   // The host's ToRs have no rates or circuits from `at` on, and it has forgotten the news so far.
   void silence(HostId host, Time at);
 
@@ -37,10 +36,18 @@ class LinkModel {
   LoadAnswer take_news(HostId host) { return news_.take(host); }
 
  private:
+  // Of one host.
+  struct Changes {
+    std::deque<std::vector<LoadChange>> reports;  // None is empty.
+    std::size_t taken = 0;                        // Of the first.
+    Time next = kNever;
+  };
+
   [[nodiscard]] Duration shortest_stretch() const;
   void run_stretch(Duration shortest, Time horizon);
   // Returns the time of the first that is left.
   Time take_changes(Duration span);
+  void note(TorId src, SourceQueues::Effect effect);
   void pass(Duration span);
   void solve(Duration span);
   bool losses_change_within(Duration span);
@@ -50,14 +57,15 @@ class LinkModel {
 
   const Site& site_;
   Duration stale_after_;
-  IdVector<HostId, std::deque<LoadChange>> changes_;
+  IdVector<HostId, Changes> changes_;
   Demands demands_;
   Excesses excesses_;
   std::unique_ptr<RotorSolver> rotors_;
   StaticSolver statics_;
   IdVector<TorId, SourceQueues> sources_;
-  WorkList<TorId> watched_;   // Their queues may change in the next stretch.
-  WorkList<TorId> detailed_;  // In the last solution, their demands were solved one by one.
+  WorkList<TorId> watched_;  // Their queues may change in the next stretch.
+  WorkList<TorId> averaged_;
+  Detailed detailed_;  // In the last solution.
   std::vector<TorId> scratch_;
   RateNews news_;
 

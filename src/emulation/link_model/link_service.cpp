@@ -50,7 +50,7 @@ void LinkService::take(Time now, HostId from, LoadReport& report) {
     model_.silence(from, std::min(report.from, report.until));
   }
   for (LoadChange& change : report.changes) change.at = std::min(change.at, report.until);
-  model_.add(from, report.changes);
+  model_.add(from, std::move(report.changes));
   if (resume_at_ == kLongAgo) resume_at_ = now + period_ / 8;
 }
 

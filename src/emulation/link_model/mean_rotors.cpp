@@ -7,7 +7,7 @@ namespace {
 
 constexpr float kTorTolerance = 0.002F;  // Of a ToR's rotors.
 constexpr float kNothing = 0.01F;        // What rounding may leave of a sum.
-constexpr std::size_t kWorkForTor = 24;
+constexpr std::size_t kWorkForTor = 12;
 constexpr std::size_t kWorkForPair = 32;
 
 float narrow(double sum) { return std::max(static_cast<float>(sum), 0.0F); }
@@ -34,19 +34,21 @@ void MeanRotors::set_outages(const Outages& outages) {
   classes_ = LinkClasses(fabric_, topology_, outages);
 }
 
-void MeanRotors::note_offer(TorId src, const PairRates& demand, float from, float to) {
-  loaded_.add(src);
-  if (demand.dst != kAllTors) loaded_.add(demand.dst);
-  if (demand.elastic) {
+void MeanRotors::note_offer(TorId src, TorId dst, bool elastic, float from, float to) {
+  loaded_[src] = 1;
+  if (dst != kAllTors) loaded_[dst] = 1;
+  if (elastic) {
     peaks_.from = std::numeric_limits<float>::max();
     return;
   }
-  count(src, demand.dst, from, -1);
-  count(src, demand.dst, to, 1);
+  count(src, dst, from, -1);
+  count(src, dst, to, 1);
+  if (to < from) return;
   const Sending& sums = sending_[src];
+  most_pairs_ = std::max(most_pairs_, sums.pairs);
   peaks_.own = std::max(peaks_.own, narrow(sums.spread + sums.direct));
   peaks_.from = std::max(peaks_.from, narrow(sums.relayed));
-  if (demand.dst != kAllTors) peaks_.to = std::max(peaks_.to, streams_to(demand.dst));
+  if (dst != kAllTors) peaks_.to = std::max(peaks_.to, streams_to(dst));
 }
 
 void MeanRotors::count(TorId src, TorId dst, float rate, float sign) {
@@ -57,6 +59,7 @@ void MeanRotors::count(TorId src, TorId dst, float rate, float sign) {
     return;
   }
   const float direct = std::min(rate, sums.pair_room);
+  sums.pairs += sign;
   sums.direct += sign * direct;
   sums.relayed += sign * (rate - direct);
   all_relayed_ += sign * (rate - direct);
@@ -80,83 +83,119 @@ void MeanRotors::set_pair_room(TorId src, float room, std::span<const PairRates>
   work_ += demands.size() * kWorkForPair;
 }
 
-// While relays carry a fifth of what is left on the narrowest links, none has 1.4 times its share.
+// While relays carry a fifth of what is left on the narrowest links, none has much more than its share. That
+// bounds the ToRs that have changed. The others feel only the rise of the mean.
 bool MeanRotors::far_from_full() const {
   const float room = std::min(classes_.narrowest(), buffer_allows_) - peaks_.own;
-  return narrow(all_relayed_) / static_cast<float>(fabric_.tors) < room / 5 &&
-         std::max(peaks_.from, peaks_.to * classes_.unevenness()) < room * 0.7F;
+  const float mean = narrow(all_relayed_) / static_cast<float>(fabric_.tors);
+  if (mean >= room / 5) return false;
+  const float weight = 1 + (2 * mean / room);
+  return peaks_.from + (weight * mean) < room && peaks_.to * weight * classes_.unevenness() < room &&
+         (4 * (mean - solved_.mean)) + (peaks_.own - solved_.own) < solved_.least_spare;
 }
 
-std::size_t MeanRotors::solve(Demands& demands, Duration span, WorkList<TorId>& detailed, Excesses& left) {
+std::size_t MeanRotors::solve(Demands& demands, Duration span, Detailed& detailed, Excesses& left) {
   work_ = fabric_.tors;
   gather(demands, detailed);
   FixedPoint search;
   do {
-    work_ += classes_.share_links(loads_);
+    work_ += classes_.share_links(loads_) + (tors_.size() * kWorkForTor);
+    follow_pair_rooms(demands, detailed);
     send_all(demands, detailed, left);
+    outcome_ = offered_to_;
+    for (const std::size_t place : corrected_) {
+      outcome_[place] = std::max(offered_to_[place] + static_cast<float>(withheld_[place].relayed), 0.0F) +
+                        flows_to_[place];
+    }
+    work_ += classes_.add_displaced(outcome_, loads_.weight);
+    const float flooded = classes_.flooded();
     for (std::size_t place = 0; place < tors_.size(); ++place)
-      outcome_[place] = narrow(sent_to_[place].relayed + sent_to_[place].direct) + flows_to_[place];
-    work_ += classes_.add_displaced(outcome_, loads_.weight) + (tors_.size() * kWorkForTor);
-    for (std::size_t place = 0; place < tors_.size(); ++place)
-      outcome_[place] = std::min(outcome_[place] - narrow(sent_to_[place].direct), classes_.flooded());
+      outcome_[place] = std::min(std::max(outcome_[place] - direct_to_[place], 0.0F), flooded);
   } while (search.improve(loads_.relayed_to, outcome_, errors_, kTorTolerance * classes_.rotors(), work_));
   find_losses(span);
   sum_up();
   return work_;
 }
 
-void MeanRotors::gather(const Demands& demands, const WorkList<TorId>& detailed) {
-  for (const TorId tor : tors_ | std::views::drop(1)) place_[tor] = 0;
+void MeanRotors::gather(const Demands& demands, const Detailed& detailed) {
   for (const TorId src : detailed.ids()) {
-    loaded_.add(src);
+    loaded_[src] = 1;
     for (const PairRates& demand : demands[src]) {
-      if (demand.elastic && demand.dst != kAllTors) loaded_.add(demand.dst);
+      if (demand.elastic && demand.dst != kAllTors) loaded_[demand.dst] = 1;
     }
   }
+  for (const TorId tor : tors_ | std::views::drop(1)) place_[tor] = 0;
   tors_.assign(1, kNoTor);
-  tors_.insert(tors_.end(), loaded_.ids().begin(), loaded_.ids().end());
+  for (auto tor = std::ranges::find(loaded_, 1); tor != loaded_.end();
+       tor = std::find(tor + 1, loaded_.end(), 1))
+    tors_.emplace_back(tor - loaded_.begin());
   loads_.reset(tors_.size());
-  for (auto* each : {&flows_to_, &outcome_, &errors_}) each->resize(tors_.size());
-  sent_to_.resize(tors_.size());
+  for (auto* each : {&wants_relayed_, &offered_to_, &direct_to_, &flows_to_, &errors_})
+    each->resize(tors_.size());
+  withheld_.resize(tors_.size());
   float idle = classes_.working_tors();
   for (std::uint32_t place = 1; place < tors_.size(); ++place) {
     const TorId tor = tors_[place];
     place_[tor] = place;
     idle -= loads_.count[place] = outages_.down(tor) ? 0 : 1;
-    loads_.spread[place] = narrow(sending_[tor].spread);
-    loads_.own[place] = loads_.spread[place] + narrow(sending_[tor].direct);
-    loads_.sent[place] = std::min(narrow(sending_[tor].relayed), classes_.rotors());
+    read_sums(place);
+    loads_.sent[place] = std::min(wants_relayed_[place], classes_.rotors());
     loads_.relayed_to[place] =
-        std::clamp(narrow(receiving_[tor].relayed) + last_displaced_[tor], 0.0F, classes_.flooded());
+        std::clamp(offered_to_[place] - direct_to_[place] + last_displaced_[tor], 0.0F, classes_.flooded());
     loads_.weight[place] = last_weight_[tor];
   }
   loads_.count[0] = idle;
+  work_ += tors_.size() * kWorkForTor;
 }
 
-void MeanRotors::send_all(Demands& demands, WorkList<TorId>& detailed, Excesses& left) {
+void MeanRotors::read_sums(std::size_t place) {
+  const Sending& from = sending_[tors_[place]];
+  const Receiving& to = receiving_[tors_[place]];
+  loads_.spread[place] = narrow(from.spread);
+  loads_.own[place] = narrow(from.spread + from.direct);
+  wants_relayed_[place] = narrow(from.relayed);
+  offered_to_[place] = narrow(to.relayed + to.direct);
+  direct_to_[place] = narrow(to.direct);
+}
+
+// Named pairs have what transit and spread traffic leave of their own links. That matters only to a ToR with
+// very many of them.
+void MeanRotors::follow_pair_rooms(const Demands& demands, Detailed& detailed) {
   const auto others = static_cast<float>(fabric_.tors - 1);
+  const float tolerance = kTorTolerance * classes_.rotors();
+  if (most_pairs_ * classes_.rotors() / others <= 2 * tolerance) return;
+  bool any = false;
   for (std::size_t place = 1; place < tors_.size(); ++place) {
     const TorId tor = tors_[place];
-    const Sending& sums = sending_[tor];
-    // Named pairs have what transit and spread traffic leave of their own links.
     const float room =
-        std::max(classes_.rotors() - loads_.transit[place] - narrow(sums.spread), 0.0F) / others;
-    const float moved = std::abs(room - sums.pair_room);
-    if (moved * static_cast<float>(demands[tor].size()) > kTorTolerance * classes_.rotors() &&
-        moved * others > 8 * kTorTolerance * classes_.rotors())
-      set_pair_room(tor, room, demands[tor]);
-    loads_.sent[place] = narrow(sums.relayed) + std::max(loads_.own[place] - loads_.direct[place], 0.0F);
-    const float used = loads_.transit[place] + loads_.direct[place] + loads_.sent[place];
-    if (used > buffer_allows_ || loads_.sent[place] > loads_.pool[place] * classes_.linked_share())
-      detailed.add(tor);
-    loads_.own[place] = narrow(sums.spread + sums.direct);
-    loads_.spread[place] = narrow(sums.spread);
-    loads_.served[place] = 1;
+        std::max(classes_.rotors() - loads_.transit[place] - loads_.spread[place], 0.0F) / others;
+    const float moved = std::abs(room - sending_[tor].pair_room);
+    if (moved * sending_[tor].pairs <= 2 * tolerance || moved * others <= 8 * tolerance) continue;
+    detailed.add(tor);
+    set_pair_room(tor, room, demands[tor]);
+    any = true;
   }
-  for (std::size_t place = 1; place < tors_.size(); ++place) sent_to_[place] = receiving_[tors_[place]];
-  sent_to_[0] = {};
-  std::ranges::fill(flows_to_, 0.0F);
+  for (std::size_t place = 1; any && place < tors_.size(); ++place) read_sums(place);
+}
+
+void MeanRotors::send_all(Demands& demands, Detailed& detailed, Excesses& left) {
+  for (std::size_t place = 0; place < tors_.size(); ++place)
+    loads_.sent[place] = wants_relayed_[place] + std::max(loads_.own[place] - loads_.direct[place], 0.0F);
+  const float linked = classes_.linked_share();
+  for (std::size_t place = 1; place < tors_.size(); ++place) {
+    const float used = loads_.transit[place] + loads_.direct[place] + loads_.sent[place];
+    if (used > buffer_allows_ || loads_.sent[place] > loads_.pool[place] * linked) detailed.add(tors_[place]);
+  }
+  forget_corrections();
   for (const TorId src : detailed.ids()) send_each(src, demands[src], left[src]);
+}
+
+void MeanRotors::forget_corrections() {
+  for (const std::size_t place : corrected_) {
+    withheld_[place] = {};
+    flows_to_[place] = 0;
+  }
+  corrected_.clear();
 }
 
 // What its own links have no room for is many short queues, which take their turns before the long ones.
@@ -176,7 +215,7 @@ void MeanRotors::send_each(TorId src, std::span<PairRates> demands, std::vector<
   const float pool = room - direct - detoured;
   const auto beyond = [&](const PairRates& demand) { return demand.wanted - own_links(demand); };
   const float level = std::min(water_level(demands, beyond, pool), pool * classes_.linked_share());
-  const float statics = in_mbps(fabric_.link * static_cast<std::int64_t>(fabric_.statics.spines));
+  const float statics = static_uplinks(fabric_);
   float spare = pool;
   left.clear();
   for (PairRates& demand : demands) {
@@ -189,16 +228,16 @@ void MeanRotors::send_each(TorId src, std::span<PairRates> demands, std::vector<
     demand.has_path = classes_.rotors() > 0;
     if (const float rest = demand.wanted - demand.sent(); rest > demand.wanted * kRounding / 16)
       left.emplace_back(&demand, demand.dst, rest);
-    if (demand.dst == kAllTors) continue;
+    if (demand.dst == kAllTors || (!demand.elastic && relayed == beyond(demand))) continue;
+    corrected_.push_back(place_[demand.dst]);
     if (demand.elastic) {
       flows_to_[place_[demand.dst]] += relayed;
-    } else if (relayed < beyond(demand)) {
-      add_relayed(sent_to_[place_[demand.dst]], src, demand.dst, beyond(demand), -1);
-      add_relayed(sent_to_[place_[demand.dst]], src, demand.dst, relayed, 1);
+    } else {
+      add_relayed(withheld_[place_[demand.dst]], src, demand.dst, beyond(demand), -1);
+      add_relayed(withheld_[place_[demand.dst]], src, demand.dst, relayed, 1);
     }
   }
   for (PairRates& demand : demands) demand.relayed.spare = std::max(spare, 0.0F);
-  loads_.own[place] = own;
   loads_.sent[place] = detoured + pool - spare;
   loads_.served[place] = own > direct ? detoured / (own - direct) : 1;
   work_ += demands.size() * kWorkForPair;
@@ -209,25 +248,25 @@ void MeanRotors::find_losses(Duration span) {
   unshared_losses_.clear();
   const auto others = static_cast<float>(fabric_.tors - 1);
   const auto find = [&](TorId dst, std::size_t place) {
-    const Receiving& sums = sent_to_[place];
-    const float relayed = narrow(sums.relayed);
-    float all = outcome_[place] + narrow(sums.direct) - flows_to_[place];
+    float all = outcome_[place] + direct_to_[place] - flows_to_[place];
+    if (all < classes_.always_carried() && !queues_.holds_any(dst.value)) return;
+    const Receiving& sums = receiving_[dst];
+    const Receiving& less = withheld_[place];
+    const float relayed = narrow(sums.relayed + less.relayed);
     if (outcome_[place] == classes_.flooded())
-      all = classes_.with_displaced(relayed + narrow(sums.direct), loads_.weight[place]);
-    if (all < classes_.never_full() && !queues_.holds_any(dst.value)) return;
-    const LinkClasses::Overload over = classes_.overload({.all = all,
-                                                          .named = relayed,
-                                                          .squares = narrow(sums.squares),
-                                                          .on_wide = narrow(sums.on_wide),
-                                                          .weight = loads_.weight[place]});
-    const float lost = over.share > 0
-                           ? queues_.set_load(dst.value, over.load, over.capacity, span, over.share * others)
-                           : queues_.set_load(dst.value, all, std::max(all, classes_.rotors()), span, others);
+      all = classes_.with_displaced(relayed + direct_to_[place], loads_.weight[place]);
+    const LinkClasses::Overload over =
+        classes_.overload({all, relayed, narrow(sums.squares + less.squares),
+                           narrow(sums.on_wide + less.on_wide), loads_.weight[place]});
+    float lost = over.share > 0
+                     ? queues_.set_load(dst.value, over.load, over.capacity, span, over.share * others)
+                     : queues_.set_load(dst.value, all, std::max(all, classes_.rotors()), span, others);
+    lost += classes_.lost_on_statics(all, loads_.weight[place]);
     if (lost > 0 && !outages_.down(dst)) unshared_losses_.emplace_back(dst, lost);
     work_ += classes_.size() * 16;
   };
   for (std::size_t place = 1; place < tors_.size(); ++place) find(tors_[place], place);
-  if (outcome_[0] < classes_.never_full()) return;
+  if (outcome_[0] < classes_.always_carried()) return;
   for (const TorId dst : place_.ids()) {
     if (place_[dst] == 0) find(dst, 0);
   }
@@ -237,22 +276,26 @@ void MeanRotors::sum_up() {
   std::ranges::fill(tor_transit_, loads_.transit[0]);
   std::ranges::fill(tor_spare_, loads_.pool[0]);
   peaks_ = {};
-  loaded_.drain([](TorId) {});
+  float least_spare = loads_.pool[0];
+  float most_to = 0;
   for (std::size_t place = 1; place < tors_.size(); ++place) {
     const TorId tor = tors_[place];
     tor_transit_[tor] = loads_.transit[place];
     tor_spare_[tor] = std::max(loads_.pool[place] - loads_.sent[place], 0.0F);
     last_weight_[tor] = loads_.weight[place];
-    last_displaced_[tor] = outcome_[place] - narrow(receiving_[tor].relayed);
-    const float from = std::max(narrow(sending_[tor].relayed), loads_.sent[place]);
-    const float to = streams_to(tor) + flows_to_[place];
-    peaks_ = {std::max(peaks_.own, loads_.own[place]), std::max(peaks_.from, from), std::max(peaks_.to, to)};
-    if (loads_.own[place] + from + to > kNothing || queues_.holds_any(tor.value)) {
-      loaded_.add(tor);
-    } else {
-      last_displaced_[tor] = 0;
-    }
+    const float from = std::max(wants_relayed_[place], loads_.sent[place]);
+    const float to = offered_to_[place] + flows_to_[place];
+    peaks_.own = std::max(peaks_.own, loads_.own[place]);
+    least_spare = std::min(least_spare, tor_spare_[tor]);
+    most_to = std::max(most_to, to);
+    const bool loaded =
+        loads_.own[place] + from + to > kNothing || sending_[tor].pairs > 0 || queues_.holds_any(tor.value);
+    loaded_[tor] = loaded ? 1 : 0;
+    last_displaced_[tor] = loaded ? outcome_[place] - (offered_to_[place] - direct_to_[place]) : 0;
   }
+  solved_ = {narrow(all_relayed_) / static_cast<float>(fabric_.tors), peaks_.own,
+             std::min(least_spare, classes_.always_carried() - most_to)};
+  forget_corrections();
 }
 
 }  // namespace heliostat

@@ -17,7 +17,7 @@ class MeanRotors final : public RotorSolver {
   [[nodiscard]] bool exact() const override { return false; }
   void set_outages(const Outages& outages) override;
   [[nodiscard]] bool far_from_full() const override;
-  std::size_t solve(Demands& demands, Duration span, WorkList<TorId>& detailed, Excesses& left) override;
+  std::size_t solve(Demands& demands, Duration span, Detailed& detailed, Excesses& left) override;
 
  private:
   // Of the streams that are offered. They are doubles, so that what is added can be taken away again.
@@ -26,6 +26,7 @@ class MeanRotors final : public RotorSolver {
     double direct = 0;  // Of named pairs, each up to `pair_room`.
     double relayed = 0;
     float pair_room = 0;
+    float pairs = 0;
   };
   struct Receiving {
     double direct = 0;
@@ -33,20 +34,29 @@ class MeanRotors final : public RotorSolver {
     double squares = 0;  // Of the pairs' relayed rates.
     double on_wide = 0;  // What comes by relays that have a wide link both in and out.
   };
-  // The most that any ToR has had since the last solution.
+  // The most that any ToR has, and that one has risen to since the last solution.
   struct Peaks {
     float own = 0;
     float from = 0;
     float to = 0;
   };
 
-  void note_offer(TorId src, const PairRates& demand, float from, float to) override;
+  struct Solved {
+    float mean = 0;  // Transit.
+    float own = 0;
+    float least_spare = 0;
+  };
+
+  void note_offer(TorId src, TorId dst, bool elastic, float from, float to) override;
   void count(TorId src, TorId dst, float rate, float sign);
   void add_relayed(Receiving& sums, TorId src, TorId dst, float rate, float sign) const;
   void set_pair_room(TorId src, float room, std::span<const PairRates> demands);
 
-  void gather(const Demands& demands, const WorkList<TorId>& detailed);
-  void send_all(Demands& demands, WorkList<TorId>& detailed, Excesses& left);
+  void gather(const Demands& demands, const Detailed& detailed);
+  void read_sums(std::size_t place);
+  void follow_pair_rooms(const Demands& demands, Detailed& detailed);
+  void send_all(Demands& demands, Detailed& detailed, Excesses& left);
+  void forget_corrections();
   void send_each(TorId src, std::span<PairRates> demands, std::vector<Excess>& left);
   void find_losses(Duration span);
   void sum_up();
@@ -60,8 +70,10 @@ class MeanRotors final : public RotorSolver {
   IdVector<TorId, Sending> sending_;
   IdVector<TorId, Receiving> receiving_;
   double all_relayed_ = 0;
+  float most_pairs_ = 0;  // That any ToR has had.
   Peaks peaks_;
-  WorkList<TorId> loaded_;
+  Solved solved_;
+  IdVector<TorId, std::uint8_t> loaded_;
   IdVector<TorId, float> last_weight_;
   IdVector<TorId, float> last_displaced_;  // What was relayed to it, beyond its sum.
 
@@ -69,7 +81,11 @@ class MeanRotors final : public RotorSolver {
   IdVector<TorId, std::uint32_t> place_;
   std::vector<TorId> tors_;
   LinkClasses::Tors loads_;
-  std::vector<Receiving> sent_to_;
+  std::vector<float> wants_relayed_;
+  std::vector<float> offered_to_;  // Straight or not.
+  std::vector<float> direct_to_;
+  std::vector<Receiving> withheld_;       // By sources that are short of room. Negative.
+  std::vector<std::uint32_t> corrected_;  // The places that have any of that, or flows.
   std::vector<float> flows_to_;
   std::vector<float> outcome_;
   std::vector<float> errors_;

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "fabric/fabric.h"
 #include "protocol/link_loads.h"
 
 namespace heliostat {
@@ -17,6 +18,10 @@ inline Rate rounded_up(float mbps) {
 }
 inline float in_bits(Bytes bytes) { return static_cast<float>(bytes.value) * 8; }
 inline float in_us(Duration span) { return static_cast<float>(span.count()) / 1000; }
+
+inline float static_uplinks(const Fabric& fabric) {
+  return in_mbps(fabric.link * static_cast<std::int64_t>(fabric.statics.spines));
+}
 
 // What a pair gets of one kind of path that has relays.
 struct RelayedRates {
@@ -30,6 +35,7 @@ struct PairRates {
   TorId dst;  // May be kAllTors.
   bool elastic = false;
   float wanted = 0;
+  float spread = 0;        // The share of it that is from rows for all ToRs.
   float static_room = 1;   // The share of what it would rather not keep waiting that static spines can take.
   float static_turns = 0;  // The share of its excess that they take while its ToR is behind.
 

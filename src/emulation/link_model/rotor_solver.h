@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -9,6 +10,18 @@
 #include "fabric/topology.h"
 
 namespace heliostat {
+
+// The sources whose demands a solution looks at one by one. Only those have any.
+struct Detailed {
+  WorkList<TorId> tors;
+  std::function<void(TorId)> unfold;
+
+  void add(TorId tor) {
+    unfold(tor);
+    tors.add(tor);
+  }
+  [[nodiscard]] const std::vector<TorId>& ids() const { return tors.ids(); }
+};
 
 // The rates on a fabric's rotor links, where a link is all the slots from one ToR to another. A link takes
 // transit first, then what is for its own end, and last first hops. A relay drops what it cannot pass on.
@@ -21,9 +34,9 @@ class RotorSolver {
   virtual void set_outages(const Outages& outages) = 0;
 
   // Told of each change of what a queue offers.
-  void offer_changed(TorId src, const PairRates& demand, float from, float to) {
-    if (!demand.elastic && demand.dst != kAllTors) streams_to_[demand.dst] += static_cast<double>(to) - from;
-    note_offer(src, demand, from, to);
+  void offer_changed(TorId src, TorId dst, bool elastic, float from, float to) {
+    if (!elastic && dst != kAllTors) streams_to_[dst] += static_cast<double>(to) - from;
+    note_offer(src, dst, elastic, from, to);
   }
   [[nodiscard]] float streams_to(TorId dst) const { return static_cast<float>(streams_to_[dst]); }
   // Whether no link can have filled since the last solution.
@@ -31,7 +44,7 @@ class RotorSolver {
 
   // Adds to `detailed` the sources that may not get all they want. Fills in what the demands of all those
   // get during `span`, and leaves the rest in `left`. Returns a measure of the work.
-  virtual std::size_t solve(Demands& demands, Duration span, WorkList<TorId>& detailed, Excesses& left) = 0;
+  virtual std::size_t solve(Demands& demands, Duration span, Detailed& detailed, Excesses& left) = 0;
   RelayQueues& queues() { return queues_; }
 
   // On all of each ToR's uplinks.
@@ -47,7 +60,7 @@ class RotorSolver {
         tor_spare_(fabric.tors),
         streams_to_(fabric.tors) {}
 
-  virtual void note_offer(TorId src, const PairRates& demand, float from, float to) = 0;
+  virtual void note_offer(TorId src, TorId dst, bool elastic, float from, float to) = 0;
 
   RelayQueues queues_;
   IdVector<TorId, float> tor_transit_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
 #include "base/search.h"
 #include "emulation/link_model/rotor_links.h"
 
@@ -58,49 +57,89 @@ struct PairSum {
 
 }  // namespace
 
-void SourceQueues::prefetch() const {
-  constexpr std::size_t kMostQueues = 32;
-  if (queues_.size() > kMostQueues) return;
-  heliostat::prefetch(std::span(demands_));
-  heliostat::prefetch(std::span(queues_));
-  heliostat::prefetch(std::span(circuits_));
+SourceQueues::Effect SourceQueues::take(const LoadChange& change, Time start, Duration span,
+                                        RotorSolver& rotors) {
+  if (change.flow > Bytes()) return take_flow(change, start) ? Effect::kToReview : Effect::kNone;
+  const float before = change.at > start ? in_us(change.at - start) / in_us(span) : 0;
+  if (change.dst == kNoTor) {
+    circuits_.clear();
+    if (folded_ && pairs_.empty()) return Effect::kNone;
+    unfold();
+    for (Queue& queue : queues_) queue.late -= std::exchange(queue.rate, 0) * before;
+    return Effect::kToReview;
+  }
+  circuits_.erase(std::remove(circuits_.begin(), circuits_.end(), change.dst), circuits_.end());
+  for (int circuit = 0; circuit < change.circuits; ++circuit) circuits_.push_back(change.dst);
+  if (change.same_rate) return crowded_ ? Effect::kToReview : Effect::kNone;
+  const float rate = in_mbps(change.rate);
+  if (folded_) return set_rate(change.dst, rate, before, rotors) ? Effect::kAveraged : Effect::kChanged;
+  Queue& queue = queue_for(change.dst, false);
+  queue.late += (rate - std::exchange(queue.rate, rate)) * before;
+  return Effect::kToReview;
 }
 
 // Flows that were heard of too late to matter are left out.
-bool SourceQueues::take(const LoadChange& change, Time start, Duration span) {
-  if (change.flow > Bytes()) {
-    const double sent = static_cast<double>(in_mbps(change.rate)) * in_us(std::max(start - change.at, 0ns));
-    if (sent >= in_bits(change.flow)) return false;
-    Queue& queue = queue_for(change.dst, true);
-    queue.speed =
-        std::min((queue.backlog > 0 ? queue.speed : 0) + in_mbps(change.rate), in_mbps(fabric_.servers));
-    queue.backlog += in_bits(change.flow) - sent;
-    crowded_ = true;
-    return true;
+bool SourceQueues::take_flow(const LoadChange& flow, Time start) {
+  const double sent = static_cast<double>(in_mbps(flow.rate)) * in_us(std::max(start - flow.at, 0ns));
+  if (sent >= in_bits(flow.flow)) return false;
+  unfold();
+  Queue& queue = queue_for(flow.dst, true);
+  queue.speed =
+      std::min((queue.backlog > 0 ? queue.speed : 0) + in_mbps(flow.rate), in_mbps(fabric_.servers));
+  queue.backlog += in_bits(flow.flow) - sent;
+  return crowded_ = true;
+}
+
+bool SourceQueues::set_rate(TorId dst, float rate, float before, RotorSolver& rotors) {
+  auto pair = first_from(pairs_, dst, &FoldedPair::dst);
+  if (pair == pairs_.end() || pair->dst != dst) pair = pairs_.insert(pair, {dst});
+  const float late = (pair->rate - pair->offered) + ((rate - pair->rate) * before);
+  const float offered = std::max(rate - late, 0.0F);
+  rotors.offer_changed(tor_, dst, false, pair->offered, offered);
+  *pair = {dst, rate, offered};
+  if (rate == 0 && offered == 0) pairs_.erase(pair);
+  return offered != rate;
+}
+
+SourceQueues::Effect SourceQueues::end_averaging(RotorSolver& rotors) {
+  if (!folded_) return Effect::kToReview;
+  auto kept = pairs_.begin();
+  for (const FoldedPair pair : pairs_) {
+    if (pair.offered != pair.rate) rotors.offer_changed(tor_, pair.dst, false, pair.offered, pair.rate);
+    if (pair.rate > 0) *kept++ = {pair.dst, pair.rate, pair.rate};
   }
-  const float before = change.at > start ? in_us(change.at - start) / in_us(span) : 0;
-  const auto set_rate = [&](Queue& queue, float rate) {
-    queue.late += (rate - std::exchange(queue.rate, rate)) * before;
-  };
-  if (change.dst == kNoTor) {
-    for (Queue& queue : queues_) set_rate(queue, 0);
-    circuits_.clear();
-    return true;
+  pairs_.erase(kept, pairs_.end());
+  return Effect::kChanged;
+}
+
+void SourceQueues::unfold() {
+  if (!std::exchange(folded_, false)) return;
+  for (const FoldedPair& pair : pairs_) {
+    Queue& queue = queue_for(pair.dst, false);
+    queue.rate = pair.rate;
+    demands_.back().wanted = queue.arriving = queue.offered = queue.solved_for = queue.got = pair.offered;
+    queue.late = pair.rate - pair.offered;
   }
-  std::erase(circuits_, change.dst);
-  circuits_.insert(circuits_.end(), change.circuits, change.dst);
-  if (change.same_rate) return crowded_;
-  set_rate(queue_for(change.dst, false), in_mbps(change.rate));
-  return true;
+  pairs_.clear();
+}
+
+void SourceQueues::fold() {
+  if (folded_ || crowded_ || averaged_) return;
+  for (std::size_t index = 0; index < queues_.size(); ++index)
+    pairs_.push_back({demands_[index].dst, queues_[index].rate, queues_[index].offered});
+  queues_.clear();
+  demands_.clear();
+  folded_ = true;
 }
 
 // A queue that got less than it offered gets the same for any offer above that.
 bool SourceQueues::review(Duration span, RotorSolver& rotors) {
   averaged_ = false;
-  for (Queue& queue : queues_) {
+  for (std::size_t index = 0; index < queues_.size(); ++index) {
+    Queue& queue = queues_[index];
     averaged_ |= queue.late != 0;
     queue.arriving = std::max(queue.rate - std::exchange(queue.late, 0), 0.0F);
-    queue.spread = queue.arriving > 0 ? 0 : queue.spread;
+    if (queue.arriving > 0 && demands_[index].dst != kAllTors) demands_[index].spread = 0;
   }
   spread_parted_ &= crowded_;
   if (spread_parted_) part_spread();
@@ -111,12 +150,11 @@ bool SourceQueues::review(Duration span, RotorSolver& rotors) {
     const float offered = queue.backlog == 0 ? queue.arriving : find_offer(index, span);
     any_empty |= queue.rate == 0 && queue.arriving == 0 && queue.backlog == 0;
     if (offered == queue.offered) continue;
-    rotors.offer_changed(tor_, demands_[index], std::exchange(queue.offered, offered), offered);
+    rotors.offer_changed(tor_, demands_[index].dst, demands_[index].elastic,
+                         std::exchange(queue.offered, offered), offered);
     demands_[index].wanted = offered;
     const bool held_back = queue.got < queue.solved_for && queue.got <= offered && offered > 0;
     changed |= !held_back && std::abs(offered - queue.solved_for) > queue.solved_for * kRounding;
-    // A solver may pass over a ToR that has room, and then every change counts.
-    if (changed && !crowded_) queue.solved_for = queue.got = offered;
   }
   if (any_empty) drop_empty_queues();
   return changed;
@@ -166,6 +204,7 @@ bool SourceQueues::solved(bool exactly) {
     Queue& queue = queues_[index];
     PairRates& demand = demands_[index];
     queue.solved_for = queue.offered;
+    queue.late = 0;
     queue.got = demand.has_path ? demand.sent() - (demand.elastic ? demand.statics.lost : 0) : queue.offered;
     if (queue.got >= queue.offered * (1 - kRounding)) queue.got = queue.offered;
     crowded_ |= queue.got < queue.offered;
@@ -184,9 +223,8 @@ void SourceQueues::shares(bool all, std::vector<PairShare>& shares) const {
   PairSum pair;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     const PairRates& demand = demands_[index];
-    const float spread_part = demand.dst == kAllTors ? 1 : queues_[index].spread;
-    spread.add(demand, spread_part);
-    pair.add(demand, 1 - spread_part);
+    spread.add(demand, demand.spread);
+    pair.add(demand, 1 - demand.spread);
     if (index + 1 == queues_.size() || demands_[index + 1].dst != demand.dst)
       std::exchange(pair, {}).finish(demand.dst, all, shares);
   }
@@ -232,7 +270,7 @@ SourceQueues::Queue& SourceQueues::queue_for(TorId dst, bool elastic) {
   const auto found = first_from(demands_, key({dst, elastic}), key);
   const auto place = queues_.begin() + (found - demands_.begin());
   if (found != demands_.end() && found->dst == dst && found->elastic == elastic) return *place;
-  demands_.insert(found, {dst, elastic});
+  demands_.insert(found, {.dst = dst, .elastic = elastic, .spread = dst == kAllTors ? 1.0F : 0});
   const Rate uplinks = fabric_.link * static_cast<std::int64_t>(fabric_.spine_count());
   return *queues_.insert(place, {.speed = elastic ? 0 : in_mbps(uplinks)});
 }
@@ -249,7 +287,7 @@ void SourceQueues::part_spread() {
     Queue& queue = queue_for(dst, false);
     queue.arriving += arriving;
     queue.backlog += backlog;
-    queue.spread = queue.arriving > 0 ? arriving / queue.arriving : 1;
+    demands_[&queue - queues_.data()].spread = queue.arriving > 0 ? arriving / queue.arriving : 1;
   }
 }
 

@@ -1,23 +1,38 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "emulation/link_model/rotor_solver.h"
 
 namespace heliostat {
 
 // The link model's picture of one ToR's queues. Each stretch that may change them goes through review(),
 // perhaps a solution, plan_service() and pass().
-class SourceQueues {
+//
+// Most ToRs of a large fabric have room, and rates that change hundreds of times a second. Such a ToR is
+// folded: it has no queues or demands, and only passes its changes on to the solver's sums.
+class alignas(kCacheLineBytes) SourceQueues {
  public:
   // The fabric and `demands` outlive this, which keeps one demand there for each of its queues.
-  SourceQueues(const Fabric& fabric, TorId tor, std::vector<PairRates>& demands)
-      : fabric_(fabric), tor_(tor), demands_(demands) {}
+  SourceQueues(const Fabric& fabric, TorId tor, std::vector<PairRates>& demands, bool folded)
+      : folded_(folded), tor_(tor), demands_(demands), fabric_(fabric) {}
 
-  void prefetch() const;
+  enum class Effect : std::uint8_t {
+    kNone,
+    kChanged,
+    kAveraged,  // And it must be told when the stretch is over.
+    kToReview,
+  };
   // Of the stretch from `start`, over which it is averaged. A destination of kNoTor ends all rates and
-  // circuits. Returns whether the stretch must review it.
-  bool take(const LoadChange& change, Time start, Duration span);
+  // circuits.
+  Effect take(const LoadChange& change, Time start, Duration span, RotorSolver& rotors);
+  Effect end_averaging(RotorSolver& rotors);
+  void unfold();
+  // Unless it has more than rates to keep.
+  void fold();
+
   // Works out the demands, and returns whether a solution might differ for them.
   bool review(Duration span, RotorSolver& rotors);
   // It has flows, a backlog, or less than it offers.
@@ -49,22 +64,32 @@ class SourceQueues {
     float solved_for = 0;
     float got = 0;  // Then.
     float growth = 0;
-    float spread = 0;  // The share of its bytes that are.
   };
 
+  struct FoldedPair {
+    TorId dst;
+    float rate = 0;
+    float offered = 0;
+  };
+
+  bool take_flow(const LoadChange& flow, Time start);
+  // Returns whether the stretch has another mean.
+  bool set_rate(TorId dst, float rate, float before, RotorSolver& rotors);
   Queue& queue_for(TorId dst, bool elastic);
   void part_spread();
   [[nodiscard]] float find_offer(std::size_t index, Duration span);
   void drop_empty_queues();
 
-  const Fabric& fabric_;
-  TorId tor_;
+  bool folded_;
   bool crowded_ = false;
-  bool averaged_ = false;            // A change fell inside this stretch, so the next will differ.
-  bool spread_parted_ = false;       // It has backed up, and so is kept with each destination's own bytes.
-  std::vector<PairRates>& demands_;  // By destination, a stream before flows.
+  bool averaged_ = false;       // A change fell inside this stretch, so the next will differ.
+  bool spread_parted_ = false;  // It has backed up, and so is kept with each destination's own bytes.
+  TorId tor_;
+  boost::container::small_vector<TorId, 16> circuits_;
+  boost::container::small_vector<FoldedPair, 16> pairs_;  // In order of destination.
+  std::vector<PairRates>& demands_;                       // Likewise, a stream before flows.
   std::vector<Queue> queues_;
-  std::vector<TorId> circuits_;
+  const Fabric& fabric_;
 };
 
 }  // namespace heliostat
