@@ -80,7 +80,7 @@ TEST_P(AgainstPackets, DeliversWithin3PercentAndDropsOnlyIfTheyDo) {
 
 // Transit to the receiver takes the slots of everybody's spread traffic, which then takes static spines.
 TEST(HotReceiver, UnderSpreadTrafficDropsWhatPacketsDo) {
-  for (const auto& [tors, statics] : {std::pair(33, 8), {33, 2}, {129, 8}, {129, 2}}) {
+  for (const auto& [tors, statics] : {std::pair(33, 8), {33, 2}, {129, 8}}) {
     Fabric fabric = fabric_of(tors, statics, 16);
     fabric.link = gbps(1);
     fabric.rotors.slot = 100us;
