@@ -7,6 +7,7 @@
 #include "cli/allocator.h"
 #include "cli/live_tor.h"
 #include "cli/threaded_host.h"
+#include "cli/threaded_link_solver.h"
 #include "control/controller/controller.h"
 #include "deploy/core_plan.h"
 #include "drivers/gnmi/gnmi_driver.h"
@@ -71,8 +72,10 @@ Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, 
     return make_live_switch(cluster, SpineId(id.index), boot, runtime);
   if (id.role == Role::kTor) return make_live_tor(cluster, HostId(id.index), boot);
   if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(runtime.transport(), boot.incarnation);
-  if (id.role != Role::kController) return make_node(site, id, boot);
   const auto wake = [&runtime] { runtime.post([] {}); };
+  if (id.role == Role::kSwitch)
+    return make_switch(site, SpineId(id.index), boot, solve_links_on_own_thread(site, wake));
+  if (id.role != Role::kController) return make_node(site, id, boot);
   return make_controller(site, ReplicaId(id.index), boot,
                          planners_on_own_threads(site.fabric, wake, planner_cores),
                          forecast_on_own_thread(site.fabric, wake));

@@ -1,23 +1,19 @@
 #pragma once
 
-#include <functional>
-
 #include "emulation/link_model/link_model.h"
+#include "emulation/link_model/link_solver.h"
 
 namespace heliostat {
 
 // The link model's end of the exchange with the hosts. It runs the model as far as all busy hosts have
 // reported, and answers each with the rates of its ToRs.
-class LinkService {
+class LinkService final : public LinkSolver {
  public:
-  using Answer = std::function<void(HostId, LoadAnswer)>;
-
   // The site outlives this.
   explicit LinkService(const Site& site);
 
-  void hear(HostId from, LoadReport report);
-  // Does a short slice of the work that is due, and returns when to call it next.
-  Time advance(Time now, const Answer& answer);
+  void hear(HostId from, LoadReport report) override;
+  Time advance(Time now, const Answer& answer) override;
 
  private:
   struct Host {

@@ -12,15 +12,15 @@ constexpr Bytes kMostGathered{std::int64_t{1} << 46};  // Times the number of To
 
 }  // namespace
 
-Crossbar::Crossbar(const Site& site, SpineId spine, DownlinkPorts& ports, Ledger& ledger)
+Crossbar::Crossbar(const Site& site, SpineId spine, DownlinkPorts& ports, Ledger& ledger,
+                   std::unique_ptr<LinkSolver> solver)
     : site_(site),
       spine_(spine),
       kind_(site.fabric.kind_of(spine)),
       ports_(ports),
       ledger_(ledger),
-      batcher_(site.layout.hosts, spine.value, [&](HostId) { return message_period(site, kind_); }) {}
-
-Crossbar::~Crossbar() = default;
+      batcher_(site.layout.hosts, spine.value, [&](HostId) { return message_period(site, kind_); }),
+      solver_(std::move(solver)) {}
 
 void Crossbar::forward(HostId from, Traffic traffic) {
   const Layout& layout = site_.layout;
@@ -44,8 +44,8 @@ void Crossbar::forward(HostId from, Traffic traffic) {
     batcher_[layout.host_of(note.dst)].flow_notes.push_back(note);
   for (Probe& probe : traffic.probes) pass(from, std::move(probe));
   for (LoadReport& report : traffic.load_reports) {
-    if (!link_service_) link_service_ = std::make_unique<LinkService>(site_);
-    link_service_->hear(from, std::move(report));
+    if (!solver_) solver_ = std::make_unique<LinkService>(site_);
+    solver_->hear(from, std::move(report));
   }
 }
 
@@ -131,8 +131,8 @@ void Crossbar::deal_spread() {
 }
 
 Time Crossbar::answer_loads(Time now) {
-  if (!link_service_) return kNever;
-  return link_service_->advance(now, [&](HostId host, LoadAnswer answer) {
+  if (!solver_) return kNever;
+  return solver_->advance(now, [&](HostId host, LoadAnswer answer) {
     ports_.traffic_for(host).load_answers.push_back(std::move(answer));
   });
 }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "emulation/link_model/link_solver.h"
 #include "protocol/frame_batcher.h"
 #include "protocol/node.h"
 
@@ -11,8 +12,6 @@ namespace heliostat {
 inline std::uint64_t packets_in(const Fabric& fabric, Bytes bytes) {
   return static_cast<std::uint64_t>((bytes + fabric.data_plane.packet - Bytes(1)) / fabric.data_plane.packet);
 }
-
-class LinkService;
 
 // A switch's links to the ToR hosts, as its crossbar sees them.
 class DownlinkPorts {
@@ -28,8 +27,9 @@ class DownlinkPorts {
 // capacity. Those on circuits have passed the GrantAudit. Everything passed to the constructor outlives it.
 class Crossbar {
  public:
-  Crossbar(const Site& site, SpineId spine, DownlinkPorts& ports, Ledger& ledger);
-  ~Crossbar();
+  // With no `solver`, it runs the link model itself if hosts report to it.
+  Crossbar(const Site& site, SpineId spine, DownlinkPorts& ports, Ledger& ledger,
+           std::unique_ptr<LinkSolver> solver = nullptr);
 
   // Sending them on may wait for advance().
   void forward(HostId from, Traffic traffic);
@@ -61,7 +61,7 @@ class Crossbar {
   FrameBatcher<HostId> batcher_;
   std::vector<Spread> spreads_;
   Time deal_at_ = kNever;
-  std::unique_ptr<LinkService> link_service_;  // From the first report of load on.
+  std::unique_ptr<LinkSolver> solver_;
 };
 
 }  // namespace heliostat

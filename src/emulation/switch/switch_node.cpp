@@ -15,11 +15,12 @@ class SwitchNode final : public Node {
  public:
   // `device` is null unless the spine is demand-aware.
   template <class Device>
-  SwitchNode(const Site& site, SpineId spine, const Boot& boot, const std::shared_ptr<Device>& device)
+  SwitchNode(const Site& site, SpineId spine, const Boot& boot, const std::shared_ptr<Device>& device,
+             std::unique_ptr<LinkSolver> solver = nullptr)
       : layout_(site.layout),
         boot_(boot.incarnation),
         links_(site, boot.incarnation, ledger_),
-        crossbar_(site, spine, links_, ledger_) {
+        crossbar_(site, spine, links_, ledger_, std::move(solver)) {
     if (!device) return;
     agent_.emplace(site, spine, boot, device);
     audit_.emplace(site, boot.incarnation, *device, ledger_);
@@ -124,7 +125,7 @@ class SwitchNode final : public Node {
 
 std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& boot) {
   if (site.fabric.kind_of(spine) != SpineKind::kDemandAware)
-    return std::make_unique<SwitchNode>(site, spine, boot, std::shared_ptr<Optics>());
+    return make_switch(site, spine, boot, std::unique_ptr<LinkSolver>());
   return make_switch(site, spine, boot, std::make_shared<Optics>(site.fabric, spine.value));
 }
 
@@ -132,6 +133,11 @@ std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& b
                                   const std::shared_ptr<Optics>& optics) {
   optics->attach(boot.now);
   return std::make_unique<SwitchNode>(site, spine, boot, optics);
+}
+
+std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& boot,
+                                  std::unique_ptr<LinkSolver> solver) {
+  return std::make_unique<SwitchNode>(site, spine, boot, std::shared_ptr<Optics>(), std::move(solver));
 }
 
 std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,
