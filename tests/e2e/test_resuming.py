@@ -85,6 +85,8 @@ def test_a_majority_that_was_forced_out_takes_no_write_whatever_its_cluster_file
     assert "refused" in heliostat("schedule", "pin", 7, 2, 3, status=1).stderr
     assert rig.json("schedule", "show", status=1)["epoch"] is None  # Their log lacks the pin.
     assert rig.json("schedule", "pause", "--request-id", 5, "--timeout", 1, status=1)["outcome"] != "done"
+    assert rig.curl("/v1/notices/ready?job=a", node="controller:1").code == 503
+    assert "A resume was forced" in heliostat("explain", 0, 1, status=1).stderr
     assert "A resume was forced" in heliostat("replica", "remove", 2, status=1).stderr
 
     rig.signal("controller:0", signal.SIGCONT)

@@ -292,7 +292,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (std::holds_alternative<ShowStatus>(request.body)) {
       reply.status = status(now);
     } else if (auto* notice = std::get_if<NoticeRequest>(&request.body)) {
-      reply = notices_.serve(now, request.id, std::move(*notice), leader_ ? &leader_->switches : nullptr);
+      const bool in_charge = leader_ && !leader_->quorum.superseded(now);
+      reply = notices_.serve(now, request.id, std::move(*notice), in_charge ? &leader_->switches : nullptr);
     } else if (const auto* force = std::get_if<ForceResume>(&request.body)) {
       const Token above = leader_ ? leader_->quorum.outranked_by() : Token();
       if (const Result<> forced = raft_.force_resume(force->gone, above); !forced) {
@@ -304,6 +305,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       reply.text = raft_.why_unavailable();
     } else if (const auto* pair = std::get_if<Explain>(&request.body)) {
       reply.text = leader_->rollout.explain(now, pair->src, pair->dst);
+      if (leader_->quorum.superseded(now)) reply = {request.id, Outcome::kRefused, {}, refusal(now)};
     } else {
       return leader_->operators.take(client, std::move(request), out);
     }

@@ -30,6 +30,8 @@ class SwitchQuorum {
   [[nodiscard]] std::optional<Result<>> outcome(Time now, Round round) const;
   // Why a round would fail now, and what would fix it. Empty if it would not.
   [[nodiscard]] std::string refusal(Time now) const;
+  // Whether it would fail, and a switch knows of a later generation.
+  [[nodiscard]] bool superseded(Time now) const { return outranked_by() != Token() && !refusal(now).empty(); }
   // The highest credible token of a later generation that a switch holds, or 0.
   [[nodiscard]] Token outranked_by() const;
 
