@@ -140,7 +140,7 @@ void Raft::peer_disconnected(Time now, ReplicaId peer) {
   if (leader_state_ || leader() != peer) return;
   pacer_.gauge().forget_leader();
   following_->lost = true;
-  following_->disconnected_at = pacer_.now();
+  following_->lost_at = following_->disconnected_at = pacer_.now();
   loyal_until_ = kLongAgo;
   wait_for_turn(Duration::zero());
 }

@@ -150,6 +150,7 @@ class Raft {
     AppendReply reported;
     Time due_at;        // When its silence will have lasted too long.
     bool lost = false;  // It has gone silent, or its process has died.
+    Time lost_at = kLongAgo;
     Time disconnected_at = kLongAgo;
     bool resigned = false;  // In this replica's favour.
   };

@@ -38,7 +38,7 @@ void Raft::campaign() {
   if (vote_ && vote_->owed && storage_.durable_term() == term_) cast_vote();
   if (leader_state_) return;
   if (!trial_ && pacer_.now() >= campaign_at_) {
-    if (following_) following_->lost = true;
+    if (following_ && !std::exchange(following_->lost, true)) following_->lost_at = pacer_.now();
     if (may_campaign() && !retiring_ && storage_.durable_term() == term_) {
       trial_ = new_ballot();
       broadcast_at_ = pacer_.now();
@@ -59,9 +59,10 @@ void Raft::ask_for_votes() {
   const bool invited = following_ && following_->resigned;
   for (const ReplicaId id : (log_.members().electorate() - ReplicaSet::of(self_)).ids())
     send(id, peers_[id.value].incarnation, VoteRequest{trial_.has_value(), log_.last(), invited});
-  // A dying process closes its connections one by one, so a voter that still has a leader soon will not.
-  const bool leader_just_died = following_ && pacer_.now() < following_->disconnected_at + pacer_.heartbeat();
-  broadcast_at_ = pacer_.now() + pacer_.heartbeat() / (leader_just_died ? 8 : 1);
+  // A dying process closes its connections one by one, and voters' timeouts differ. So one that still has a
+  // leader soon will not.
+  const bool just_lost = following_ && pacer_.now() < following_->lost_at + pacer_.heartbeat();
+  broadcast_at_ = pacer_.now() + pacer_.heartbeat() / (just_lost ? 8 : 1);
 }
 
 Verdict Raft::judge(ReplicaId from, Token term, const VoteRequest& request) const {
