@@ -161,6 +161,21 @@ bool takes_port_for_a_small_gain(bool restless) {
   return rig.has({0, 0, 2});
 }
 
+TEST(Steadiness, APairThatEndsSoonAfterAFailoverIsNotTakenForAShortOne) {
+  Rig rig(fabric_of(16, 2));
+  rig.demand(0, 1, gbps(98));
+  rig.demand(0, 2, gbps(55));
+  rig.run(300ms);
+  rig.fail_over();
+  rig.run(12ms);
+  rig.demand(0, 1, Rate());
+  rig.demand(0, 3, gbps(98));
+  rig.run(30ms);
+  rig.demand(0, 4, gbps(98));
+  rig.run(5ms);
+  EXPECT_EQ(rig.circuits(0, 4), 1);
+}
+
 TEST(Steadiness, ASmallGainIsWorthAMoveOnlyWhileDemandHolds) {
   EXPECT_TRUE(takes_port_for_a_small_gain(false));
   EXPECT_FALSE(takes_port_for_a_small_gain(true));

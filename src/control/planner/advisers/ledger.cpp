@@ -18,6 +18,7 @@ Ledger::Ledger(Board& board)
       margins_(board.fabric()),
       returns_(board.fabric()),
       accounts_(board.fabric().tors),
+      booked_(board.fabric().tors),
       waiters_(2 * board.fabric().tors) {}
 
 Time Ledger::since(TorPair pair) const {
@@ -65,7 +66,9 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
   if (wanted < account.wanted && falls) hold_down_.need_ended(src, heard_at - account.since);
   account.wanted = static_cast<std::uint8_t>(wanted);
   if (const bool heavy = claim.worth(1) >= board_.threshold(); heavy && account.heavy_since == kNever) {
-    account.heavy_since = heard_at;
+    // A pair that an earlier planner served may be of any age, so its end does not show that needs are short.
+    const bool inherited = booked_[src] == 0 && (spines & board_.draft().lit(src)) != 0;
+    account.heavy_since = inherited ? kLongAgo : heard_at;
     account.returns = returns_.started(heard_at, pair);
   } else if (!heavy && account.heavy_since != kNever) {
     hold_down_.heavy_pair_ended(src, heard_at - std::exchange(account.heavy_since, kNever));
@@ -120,6 +123,7 @@ inline void Ledger::book(TorId src) {
     unwanted = std::max(unwanted, account++->unwanted);
   }
   close_before(kNoTor);
+  booked_[src] |= row.pairs.empty() ? 0 : 1;
   loads_.senders[src].heaviest_unwanted = unwanted;
 }
 

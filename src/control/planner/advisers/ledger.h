@@ -78,6 +78,7 @@ class Ledger {
   Margins margins_;
   Returns returns_;
   IdVector<TorId, std::vector<Account>> accounts_;  // In rising order of `dst`.
+  IdVector<TorId, std::uint8_t> booked_;            // Whether any demand of the sender has been.
   IdVector<Side, std::vector<Waiter>> waiters_;
   std::vector<TorId> round_;
 };
