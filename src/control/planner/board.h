@@ -143,12 +143,13 @@ class Board {
     bool awaits_light = false;  // Some price will change when a circuit is lit.
   };
 
+  // A pair that may want more circuits than it has.
   struct Lack {
-    Claim claim;
-    TorId dst;
+    const PairEntry* entry = nullptr;
     int circuits = 0;
   };
 
+  template <std::size_t kMostBlocks>
   void review(TorId src);
   SpineSet price_pair(TorId src, const PairEntry& pair, SpineSet working, SpineSet open);
   SpineSet price_gone(TorId src, SpineSet open);
@@ -178,7 +179,7 @@ class Board {
   std::vector<Lack> lacking_;  // Scratch.
 };
 
-inline SpineSet Board::working(TorId src) const {
+[[gnu::always_inline]] inline SpineSet Board::working(TorId src) const {
   SpineSet spines =
       all_spines_ & ~ports_.empty(sender(src)) & ~conditions_.down & (~conditions_.stalled | draft_.lit(src));
   for_each_spine(spines & conditions_.ever_barred, [&](Spine spine) {

@@ -19,6 +19,9 @@ class PortTable {
     Worth cost = 0;
   };
 
+  template <std::size_t kMostBlocks>
+  class NewCosts;
+
   // Every port starts free.
   PortTable(std::size_t tors, std::size_t spines) : sides_(2 * tors), spines_(spines) {
     for (std::size_t from = 0; from == 0 || from < spines; from += kBlockSpines) {
@@ -132,6 +135,53 @@ class PortTable {
   std::size_t sides_;
   std::size_t spines_;
   std::vector<Block> blocks_;  // The first sixteen spines of every side, then the next.
+};
+
+// New costs for the ports of one side, gathered in vector registers, so that finding the few that have
+// changed takes no branch for each pair. The side has at most so many blocks of sixteen ports.
+template <std::size_t kMostBlocks>
+class PortTable::NewCosts {
+ public:
+  NewCosts(const PortTable& ports, Side side) : ports_(ports), side_(side) {
+    for_each_block([&](std::size_t at, Spine spine) {
+      peers_[at] = Sixteen::load(ports.block(side, spine).peer.data());
+      costs_[at] = ports.costs(side, spine);
+    });
+  }
+
+  [[nodiscard]] SpineSet spines_to(TorId peer) const {
+    SpineSet spines = 0;
+    for_each_block([&](std::size_t at, Spine spine) { spines |= peers_[at].equal_to(peer.value) << spine; });
+    return spines;
+  }
+  void set(TorId peer, Worth cost) {
+    for_each_block(
+        [&](std::size_t at, Spine) { costs_[at] = costs_[at].with_at(peers_[at], peer.value, cost); });
+  }
+  [[nodiscard]] Worth cost(Spine spine) const {
+    std::array<std::int16_t, kBlockSpines> block{};
+    costs_[spine / kBlockSpines % kMostBlocks].store(block.data());
+    return block[spine % kBlockSpines];
+  }
+  // The ports whose cost in the table is off by more than noise.
+  [[nodiscard]] SpineSet changed() const {
+    SpineSet spines = 0;
+    for_each_block([&](std::size_t at, Spine spine) {
+      spines |= costs_[at].template far_from<kPriceSteps>(ports_.costs(side_, spine), kLeastTraffic) << spine;
+    });
+    return spines;
+  }
+
+ private:
+  [[gnu::always_inline]] void for_each_block(auto&& visit) const {
+    for (std::size_t at = 0; at < kMostBlocks && (at == 0 || at * kBlockSpines < ports_.spines_); ++at)
+      visit(at, static_cast<Spine>(at * kBlockSpines));
+  }
+
+  const PortTable& ports_;
+  Side side_;
+  std::array<Sixteen, kMostBlocks> peers_;
+  std::array<Sixteen, kMostBlocks> costs_;
 };
 
 // Tries circuits out on a table, and puts everything back when it goes out of scope. Trials nest.

@@ -58,7 +58,8 @@ SpineSet best_of(SpineSet spines, SpineSet lit, int most) {
   return open;
 }
 
-inline void Board::review(TorId src) {
+template <std::size_t kMostBlocks>
+[[gnu::always_inline]] inline void Board::review(TorId src) {
   const Side from = sender(src);
   Sender& state = senders_[src];
   const SpineSet good = working(src);
@@ -74,33 +75,45 @@ inline void Board::review(TorId src) {
   const std::span<const PairEntry> entries(rows_[src].pairs.data(), rows_[src].pairs.size());
   if (lacking_.size() <= entries.size()) lacking_.resize(entries.size() + 1);
   Lack* lacks = lacking_.data();
+  PortTable::NewCosts<kMostBlocks> costs(ports_, from);
+  const WorthScale scale = scale_;
+  const Worth threshold = threshold_;
+  SpineSet priced = 0;
   for (const PairEntry& entry : entries) {
-    const TorPair pair{src, entry.dst};
-    const Claim claim = scale_.claim(entry);
-    const SpineSet spines = ports_.spines_of(pair) & good;
+    const Claim claim = scale.claim(entry);
+    const SpineSet spines = costs.spines_to(entry.dst) & good;
     const int circuits = count(spines);
     if ((int{(circuits - 1) * kFullLink >= claim.total} | int{(spines & ~open) != 0}) != 0) [[unlikely]] {
       idle &= ~price_pair(src, entry, spines, open);
     } else {
-      idle &= ~spines;
-      set_costs(pair, spines, std::max(claim.worth(circuits), kLeastTraffic));
+      priced |= spines;
+      costs.set(entry.dst, std::max(claim.worth(circuits), kLeastTraffic));
     }
-    *lacks = {claim, entry.dst, circuits};
-    lacks += claim.worth(circuits + 1) >= threshold_ ? 1 : 0;
+    *lacks = {&entry, circuits};
+    lacks += claim.total - (circuits * kFullLink) >= threshold ? 1 : 0;
   }
-  for (const auto& [claim, dst, circuits] : std::span(lacking_.data(), lacks)) {
-    for (int k = circuits + 1; std::cmp_less_equal(k, spines_) && claim.worth(k) >= threshold_; ++k) {
+  idle &= ~priced;
+  for (SpineSet changed = costs.changed() & priced; changed != 0;) {
+    const TorId dst = ports_.peer(from, first(changed));
+    const SpineSet spines = costs.spines_to(dst) & good;
+    set_costs({src, dst}, spines, costs.cost(first(changed)));
+    changed &= ~spines;
+  }
+  for (const auto [entry, circuits] : std::span(lacking_.data(), lacks)) {
+    const Claim claim = scale.claim(*entry);
+    for (int k = circuits + 1; std::cmp_less_equal(k, spines_) && claim.worth(k) >= threshold; ++k) {
       const auto worth = static_cast<std::int16_t>(std::max(claim.worth(k), kLeastTraffic));
-      findings_.needs.push_back({{src, dst}, worth, reviews_[src]});
+      findings_.needs.push_back({{src, entry->dst}, worth, reviews_[src]});
     }
   }
-  for_each_spine(idle, [&](Spine spine) {
+  for (SpineSet left = idle; left != 0; left &= left - 1) {
+    const Spine spine = first(left);
     const TorId dst = ports_.peer(from, spine);
     findings_.idled.push_back({{spine, src, dst}, ports_.cost(from, spine)});
     ports_.set(from, spine, dst, kFreed);
     ports_.set(receiver(dst), spine, src, kFreed);
     wake(receiver(dst));
-  });
+  }
   if (idle != 0) wake(from);
   findings_.changed.add(src);
 }
@@ -121,10 +134,14 @@ HELIO_INNER_LOOP void Board::review(Effort& effort) {
     draft_.prefetch(src);
     prefetch_line(senders_[src]);
   };
-  for_each_ahead<4>(unreviewed_.ids(), load, [&](TorId src) {
-    pairs += std::ssize(rows_[src].pairs);
-    review(src);
-  });
+  constexpr std::size_t kAhead = 4;
+  const std::vector<TorId>& senders = unreviewed_.ids();
+  for (std::size_t at = 0; at < senders.size(); ++at) {
+    if (at + kAhead < senders.size()) load(senders[at + kAhead]);
+    pairs += std::ssize(rows_[senders[at]].pairs);
+    spines_ <= Sixteen::kSize ? review<1>(senders[at])
+                              : review<kMaxDemandAwareSpines / Sixteen::kSize>(senders[at]);
+  }
   effort.add_overhead((kWorkPerRow * std::ssize(unreviewed_)) + (pairs / kItemsPerWork));
   unreviewed_.drain([](TorId) {});
 }

@@ -16,6 +16,8 @@ class Sixteen {
  public:
   static constexpr unsigned kSize = 16;
 
+  Sixteen() = default;
+
   template <class T>
     requires(sizeof(T) == 2)
   static Sixteen load(const T* values) {
@@ -45,6 +47,21 @@ class Sixteen {
             (chosen & (kLowBits << 8)) == 0 ? high_ : all(value)};
   }
 
+  // With `value` wherever `keys` has `key`.
+  [[nodiscard]] Sixteen with_at(Sixteen keys, int key, int value) const {
+    return {keys.low_ == all(key) ? all(value) : low_, keys.high_ == all(key) ? all(value) : high_};
+  }
+  // Where `other` is off by more than these numbers, which are not negative, divided by `kParts`. Below
+  // `exact_up_to`, any difference counts.
+  template <int kParts>
+  [[nodiscard]] std::uint64_t far_from(Sixteen other, int exact_up_to) const {
+    const auto far = [&](Half ours, Half theirs) {
+      const Half slack = (ours > all(exact_up_to)) & (theirs > all(exact_up_to)) & (ours / all(kParts));
+      return (theirs > ours + slack) | (theirs < ours - slack);
+    };
+    return bits(far(low_, other.low_), far(high_, other.high_));
+  }
+
   [[nodiscard]] int least() const {
     Half low = smaller(low_, high_);
     low = smaller(low, __builtin_shufflevector(low, low, 4, 5, 6, 7, 0, 1, 2, 3));
@@ -57,7 +74,6 @@ class Sixteen {
  private:
   using Half = std::int16_t __attribute__((vector_size(kSize)));
 
-  Sixteen() = default;
   Sixteen(Half low, Half high) : low_(low), high_(high) {}
 
   static Half all(int value) { return Half{} + static_cast<std::int16_t>(value); }
