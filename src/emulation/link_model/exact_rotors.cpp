@@ -5,7 +5,8 @@
 namespace heliostat {
 namespace {
 
-constexpr float kTolerance = 0.004F;  // Of one slot a cycle.
+constexpr float kTolerance = 0.004F;            // Of one slot a cycle.
+constexpr std::size_t kMostSlotsFollowed = 32;  // On all of a ToR's rotors.
 
 }  // namespace
 
@@ -15,6 +16,7 @@ ExactRotors::ExactRotors(const Fabric& fabric, const Topology& topology, RotorLi
       topology_(topology),
       tors_(fabric.tors),
       statics_(static_uplinks(fabric)),
+      rotors_(std::max(in_mbps(fabric.rotor_link() * std::ssize(topology.rotor_spines())), 1.0F)),
       links_(std::move(links)),
       capacity_(links_.size() + 1),
       room_(links_.size() + 1),
@@ -40,6 +42,9 @@ void ExactRotors::set_outages(const Outages& outages) {
     }
   }
   all_linked_ = links_.all_pairs() && std::ranges::count(capacity_, 0.0F) == std::ssize(lossy_) + 1;
+  by_slot_ = !all_linked_ && fabric_.rotors.spines * topology_.rotor_slots() <= kMostSlotsFollowed;
+  linked_.resize(links_.size());
+  for (std::size_t link = 0; link < linked_.size(); ++link) linked_[link] = capacity_[link] > 0 ? 1 : 0;
   outages_ = outages;
   std::ranges::fill(in_two_hops_, -1.0F);
 }
@@ -90,7 +95,7 @@ void ExactRotors::sum_up() {
 void ExactRotors::send_all(Demands& demands, Excesses& left) {
   std::ranges::fill(arriving_, 0.0F);
   std::ranges::fill(elastic_, 0.0F);
-  headroom_ = all_linked_ ? std::numeric_limits<float>::max() : 0;
+  headroom_ = std::numeric_limits<float>::max();
   work_ += capacity_.size() * 4;
   for (std::size_t uplink = 0; uplink < links_.size(); ++uplink)
     room_[uplink] = capacity_[links_.link(uplink)] - transit_[links_.link(uplink)];
@@ -101,13 +106,8 @@ void ExactRotors::send_all(Demands& demands, Excesses& left) {
     for_statics_.clear();
     pool_ = sum_of(free_.size(), [&](std::size_t uplink) { return free_[uplink]; });
     for (Excess& queue : left[src]) queue.wanted -= for_statics_.emplace_back(taken_by_statics(src, queue));
-    if (all_linked_) {
-      tor_spare_[src] = spray(left[src]);
-      headroom_ = std::min(headroom_, tor_spare_[src]);
-    } else {
-      tor_spare_[src] = 0;
-      spray_where_links_lead(src, left[src]);
-    }
+    tor_spare_[src] = all_linked_ ? spray(left[src]) : spray_where_links_lead(src, left[src]);
+    if (!outages_.down(src)) headroom_ = std::min(headroom_, tor_spare_[src]);
     for (std::size_t index = 0; index < for_statics_.size(); ++index)
       left[src][index].wanted += for_statics_[index];
     std::erase_if(left[src], [](const Excess& queue) { return queue.wanted <= 0; });
@@ -158,17 +158,6 @@ void ExactRotors::send_spread(TorId src, PairRates& demand, std::vector<Excess>&
   if (in_two_hops_[src] < 0) in_two_hops_[src] = share_in_two_hops(src);
 }
 
-float ExactRotors::share_in_two_hops(TorId src) const {
-  IdVector<TorId, bool> reached(tors_);
-  for (const std::size_t first : links_.uplinks(src)) {
-    for (const std::size_t second : links_.uplinks(links_.peer(first))) {
-      if (capacity_[links_.link(first)] > 0 && capacity_[links_.link(second)] > 0)
-        reached[links_.peer(second)] = true;
-    }
-  }
-  return static_cast<float>(std::ranges::count(reached, true)) / static_cast<float>(tors_);
-}
-
 // A queue with an excess has filled the link to its own destination, so all links that have room are relays.
 float ExactRotors::spray(std::span<Excess> queues) {
   const float pool = pool_;
@@ -177,17 +166,7 @@ float ExactRotors::spray(std::span<Excess> queues) {
   for (Excess& queue : queues) {
     if (pool == 0) break;
     const float sent = std::min(queue.wanted, level);
-    const auto add_to = [free = free_, part = sent / pool](std::span<float> links) {
-      for (std::size_t relay = 0; relay < free.size(); ++relay) links[relay] += free[relay] * part;
-    };
-    add_to(into(arriving_, queue.dst));
-    if (queue.demand->elastic) {
-      add_to(into(elastic_, queue.dst));
-    } else if (lossy_[queue.dst]) {
-      const std::span<const float> loss = into(loss_, queue.dst);
-      queue.demand->relayed.lost +=
-          sum_of(tors_, [&](std::size_t relay) { return free_[relay] * loss[relay]; }) * sent / pool;
-    }
+    add_transit(queue, free_, sent / pool);
     queue.demand->relayed.sent += sent;
     queue.wanted -= sent;
     spare -= sent;
@@ -198,73 +177,31 @@ float ExactRotors::spray(std::span<Excess> queues) {
   return spare;
 }
 
-// Spread bytes that overflow their slots take a static uplink if no rotor is free. Bytes that have no slot of
-// their own to wait for take a static uplink, if one is free and no relay is.
-float ExactRotors::taken_by_statics(TorId src, const Excess& queue) {
+// Of a fabric in which every pair has a link.
+void ExactRotors::add_transit(const Excess& queue, std::span<const float> rates, float part) {
+  const auto add_to = [rates, part](std::span<float> links) {
+    for (std::size_t relay = 0; relay < rates.size(); ++relay) links[relay] += rates[relay] * part;
+  };
+  add_to(into(arriving_, queue.dst));
+  if (queue.demand->elastic) {
+    add_to(into(elastic_, queue.dst));
+  } else if (lossy_[queue.dst]) {
+    const std::span<const float> loss = into(loss_, queue.dst);
+    queue.demand->relayed.lost +=
+        sum_of(tors_, [&](std::size_t relay) { return rates[relay] * loss[relay]; }) * part;
+  }
+}
+
+// Bytes that overflow their slots as spread traffic, or have no slot of their own to wait for, take a static
+// uplink if no relay is free as they come.
+float ExactRotors::taken_by_statics(TorId src, const Excess& queue) const {
   const PairRates& demand = *queue.demand;
   if (queue.dst == kAllTors) return queue.wanted * (1 - in_two_hops_[src]);
   if (statics_ == 0) return 0;
-  float taken = 0;
-  if (demand.static_room > 0 && (all_linked_ || capacity(src, queue.dst) > 0)) {
-    taken = queue.wanted * demand.spread *
-            (1 - (pool_ / in_mbps(fabric_.rotor_link() * std::ssize(topology_.rotor_spines()))));
-  } else if (demand.static_room > 0) {
-    taken = queue.wanted - without_waiting(src, queue.dst, queue.wanted);
-  }
-  return std::max(queue.wanted * demand.static_turns, taken * demand.static_room);
-}
-
-void ExactRotors::spray_where_links_lead(TorId src, std::span<Excess> queues) {
-  const RotorLinks::Range uplinks = links_.uplinks(src);
-  const auto leads = [&](const Excess& queue, std::size_t index) {
-    const TorId relay = links_.peer(uplinks[index]);
-    return queue.dst == kAllTors ? !links_.uplinks(relay).empty() : capacity(relay, queue.dst) > 0;
-  };
-  turns_.share(free_, queues, leads, [&](const Excess& queue, std::size_t index, float rate) {
-    const TorId relay = links_.peer(uplinks[index]);
-    if (queue.dst != kAllTors) return pass_on(queue, links_.link(relay, queue.dst), rate);
-    for (const std::size_t onward : links_.uplinks(relay))
-      pass_on(queue, links_.link(onward), rate / static_cast<float>(links_.uplinks(relay).size()));
-    work_ += 4 * links_.uplinks(relay).size();
-  });
-  for (const Excess& queue : queues) {
-    float spare = 0;
-    for (std::size_t index = 0; index < free_.size(); ++index)
-      spare += free_[index] > 0 && leads(queue, index) ? free_[index] : 0;
-    queue.demand->relayed.spare = std::max(queue.demand->relayed.spare, spare);
-  }
-  work_ += queues.size() * free_.size() * (links_.all_pairs() ? 8 : 64);
-}
-
-void ExactRotors::pass_on(const Excess& queue, std::size_t link, float rate) {
-  arriving_[link] += rate;
-  if (queue.demand->elastic) {
-    elastic_[link] += rate;
-  } else {
-    queue.demand->relayed.lost += rate * loss_[link];
-  }
-  queue.demand->relayed.sent += rate;
-  queue.demand->has_path = true;
-}
-
-float ExactRotors::without_waiting(TorId src, TorId dst, float rate) {
-  const float link = in_mbps(fabric_.rotor_link());
-  work_ += 8 * topology_.rotor_slots() * fabric_.rotors.spines;
-  float total = 0;
-  for (std::size_t slot = 0; slot < topology_.rotor_slots(); ++slot) {
-    float links_free = 0;
-    float time_free = 0;
-    for (const SpineId spine : topology_.rotor_spines()) {
-      const TorId relay = topology_.rotor_dst(spine, slot, src);
-      if (relay == kNoTor || capacity(relay, dst) == 0) continue;
-      const float free = room_[links_.uplink(src, relay)];
-      const float part = free > 0 ? free / capacity(src, relay) : 0;
-      links_free += part;
-      time_free = std::max(time_free, part);
-    }
-    total += std::min(rate * time_free * link / in_mbps(fabric_.link), link * links_free);
-  }
-  return total / static_cast<float>(topology_.rotor_slots());
+  const bool at_once = takes_statics_at_once(src, queue);
+  const float impatient = at_once ? (by_slot_ ? 0 : 1) : demand.spread;
+  const float rotors_busy = std::max(1 - (pool_ / rotors_), 0.0F);
+  return queue.wanted * std::max(demand.static_turns, impatient * rotors_busy * demand.static_room);
 }
 
 bool ExactRotors::find_losses(Duration span) {

@@ -36,26 +36,40 @@ class ExactRotors final : public RotorSolver {
   void send_spread(TorId src, PairRates& demand, std::vector<Excess>& left);
   // Returns what is left of the uplinks.
   float spray(std::span<Excess> queues);
-  void spray_where_links_lead(TorId src, std::span<Excess> queues);
-  void pass_on(const Excess& queue, std::size_t link, float rate);
-  [[nodiscard]] float taken_by_statics(TorId src, const Excess& queue);
-  // How much of a rate finds a relay's slot at hand when it comes.
-  [[nodiscard]] float without_waiting(TorId src, TorId dst, float rate);
-  [[nodiscard]] float share_in_two_hops(TorId src) const;
+  void add_transit(const Excess& queue, std::span<const float> rates, float part);
+  [[nodiscard]] float taken_by_statics(TorId src, const Excess& queue) const;
+  [[nodiscard]] bool takes_statics_at_once(TorId src, const Excess& queue) const {
+    return !all_linked_ && statics_ > 0 && queue.dst != kAllTors && capacity(src, queue.dst) == 0;
+  }
   // Returns whether any link loses bytes.
   bool find_losses(Duration span);
   void sum_up();
+
+  // sparse_rotors.cpp.
+  // Returns what any pair could send besides.
+  float spray_where_links_lead(TorId src, std::span<Excess> queues);
+  // For each uplink, 1 if its peer leads on to that queue's destination.
+  std::span<const float> relays_for(TorId src, std::span<const Excess> queues, std::size_t index);
+  void follow_slots(TorId src, std::span<Excess> queues);
+  // The share of a slot.
+  [[nodiscard]] float time_with_relay(std::span<const float> free, std::span<const float> relays) const;
+  void overflow_to_statics(TorId src, std::span<Excess> waiting) const;
+  void send_by(TorId src, const Excess& queue, std::span<const float> rates);
+  [[nodiscard]] float share_in_two_hops(TorId src) const;
 
   const Fabric& fabric_;
   const Topology& topology_;
   std::size_t tors_;
   float statics_;
+  float rotors_;
   RotorLinks links_;
   Outages outages_;
   bool all_linked_ = true;
+  bool by_slot_ = false;
 
   // For each link.
   std::vector<float> capacity_;  // And then none, for pairs that have no link.
+  std::vector<float> linked_;    // 1 if it has any.
   std::vector<float> transit_;   // The guess.
   std::vector<float> arriving_;  // The transit that follows from it.
   std::vector<float> elastic_;   // The part of that which would wait at its source.
@@ -69,6 +83,7 @@ class ExactRotors final : public RotorSolver {
   std::span<float> free_;           // Of the uplinks of one ToR.
   float pool_ = 0;                  // Their sum, before first hops.
   std::vector<float> for_statics_;  // Of its queues.
+  std::vector<float> relays_;       // Of its queues too, in a large fabric.
   UplinkTurns turns_;
   std::size_t work_ = 0;
 

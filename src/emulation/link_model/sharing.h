@@ -60,41 +60,51 @@ float water_level(const auto& items, auto&& amount_of, float pool) {
 // the queues that it can, and a queue that needs less takes from its uplinks in proportion.
 class UplinkTurns {
  public:
-  // Lowers `free` and each `wanted`, and calls `send(excess, uplink, rate)`, perhaps several times for each.
-  void share(std::span<float> free, std::span<Excess> queues, auto&& leads, auto&& send) {
+  // `leads(queue)` has a 1 for each uplink that the queue can use, and a 0 for the others. Lowers `free` and
+  // each `wanted`, and calls `send(queue, rates)`, perhaps several times for each. Returns a measure of the
+  // work.
+  std::size_t share(std::span<float> free, std::span<Excess> queues, auto&& leads, auto&& send) {
     constexpr int kMostRounds = 8;
+    const std::size_t links = free.size();
+    std::size_t turns_taken = 0;
+    rates_.resize(links);
     for (int round = 0; round < kMostRounds; ++round) {
-      turns_.assign(free.size(), 0);
+      turns_.assign(links, 0);
       for (const Excess& queue : queues) {
-        for (std::size_t link = 0; queue.wanted > 0 && link < free.size(); ++link)
-          turns_[link] += free[link] > 0 && leads(queue, link) ? 1 : 0;
+        if (queue.wanted <= 0) continue;
+        const std::span<const float> usable = leads(queue);
+        for (std::size_t link = 0; link < links; ++link) turns_[link] += usable[link];
+        ++turns_taken;
       }
-      for (std::size_t link = 0; link < free.size(); ++link)
-        turns_[link] = turns_[link] > 0 ? free[link] / turns_[link] : 0;
+      for (std::size_t link = 0; link < links; ++link)
+        turns_[link] = free[link] / std::max(turns_[link], 1.0F);
       bool any_done = false;
-      for (Excess& queue : queues) any_done |= queue.wanted > 0 && take_turns(free, queue, leads, send);
-      if (!any_done) return;
+      bool any_left = false;
+      for (Excess& queue : queues) {
+        if (queue.wanted <= 0 || !take_turns(free, queue, leads(queue))) continue;
+        send(queue, std::span<const float>(rates_));
+        (queue.wanted == 0 ? any_done : any_left) = true;
+      }
+      if (!any_done || !any_left) break;
     }
+    return (turns_taken + 1) * (32 + (2 * links));
   }
 
  private:
-  // Returns whether that was all that the queue wanted.
-  bool take_turns(std::span<float> free, Excess& queue, auto&& leads, auto&& send) {
-    float offered = 0;
-    for (std::size_t link = 0; link < free.size(); ++link)
-      offered += turns_[link] > 0 && leads(queue, link) ? turns_[link] : 0;
+  // Returns whether the queue got anything.
+  bool take_turns(std::span<float> free, Excess& queue, std::span<const float> usable) {
+    const float offered = sum_of(free.size(), [&](std::size_t link) { return turns_[link] * usable[link]; });
     if (offered == 0) return false;
     const float part = std::min(queue.wanted / offered, 1.0F);
-    for (std::size_t link = 0; link < free.size(); ++link) {
-      if (turns_[link] == 0 || !leads(queue, link)) continue;
-      free[link] = std::max(free[link] - turns_[link] * part, 0.0F);
-      send(queue, link, turns_[link] * part);
-    }
+    for (std::size_t link = 0; link < free.size(); ++link) rates_[link] = turns_[link] * usable[link] * part;
+    for (std::size_t link = 0; link < free.size(); ++link)
+      free[link] = std::max(free[link] - rates_[link], 0.0F);
     queue.wanted = std::max(queue.wanted - offered, 0.0F);
-    return queue.wanted == 0;
+    return true;
   }
 
   std::vector<float> turns_;  // What each queue is offered of each uplink.
+  std::vector<float> rates_;
 };
 
 // What sources send depends on the transit that they cause. This moves a guess of the transit toward what it

@@ -48,6 +48,10 @@ class StaticRoutes {
   [[nodiscard]] Route route(std::size_t queue, std::size_t uplink) const {
     return routes_[(queue * spines_) + uplink];
   }
+  // For each uplink, 1 if it has a route.
+  [[nodiscard]] std::span<const float> usable(std::size_t queue) const {
+    return std::span(usable_).subspan(queue * spines_, spines_);
+  }
   // Those after the uplink.
   [[nodiscard]] std::span<const Link> links(Route route) const {
     return std::span(hops_).subspan(route.place, std::max(route.relays, 0));
@@ -81,6 +85,7 @@ class StaticRoutes {
   std::vector<Excess> queues_;
   std::vector<bool> routed_;
   std::vector<Route> routes_;
+  std::vector<float> usable_;
   std::vector<Link> hops_;
   std::vector<Link> in_fabric_;
   std::vector<Link> numbers_;  // By link of the fabric: one more than its number here, or 0.

@@ -100,12 +100,13 @@ void StaticSolver::fill_uplinks(std::size_t source, std::span<Excess> queues, au
   const auto number = [&, first = routes_.sources()[source].first](const Excess& queue) {
     return first + static_cast<std::size_t>(&queue - queues.data());
   };
-  const auto leads = [&](const Excess& queue, std::size_t spine) {
-    return routes_.route(number(queue), spine).exists();
-  };
-  turns_.share(free_, queues, leads,
-               [&](const Excess& queue, std::size_t spine, float rate) { sent(number(queue), spine, rate); });
-  work_ += queues.size() * spines_ * 8;
+  const auto leads = [&](const Excess& queue) { return routes_.usable(number(queue)); };
+  work_ += turns_.share(free_, queues, leads, [&](const Excess& queue, std::span<const float> rates) {
+    for (std::size_t spine = 0; spine < spines_; ++spine) {
+      if (rates[spine] > 0) sent(number(queue), spine, rates[spine]);
+    }
+    work_ += 4 * spines_;
+  });
 }
 
 void StaticSolver::send_all() {
