@@ -129,6 +129,34 @@ TEST(Outages, BytesForADeadToRAreDroppedWithThatCause) {
   EXPECT_EQ(rig.dropped(DropCause::kTorDown), rig.offered());
 }
 
+TEST(Jitter, StepsFromBeforeAnIdleToRsCircuitsDoNotUseThem) {
+  Rig rig(fabric_of(16, 2, 2), {stream(0, 9, gbps(80), 50ms, 100ms)});
+  rig.run_until(50ms);
+  rig.stall_feeders(1500ms);
+  rig.run_until(200ms);
+  rig.connect(0, 0, 9);
+  rig.run_until(1400ms);
+  rig.connect(1, 0, 10);
+  rig.drain();
+  EXPECT_EQ(rig.delivered(), rig.offered());
+  EXPECT_EQ(rig.delivered(Path::kCircuit), Bytes());
+}
+
+// The first half leaves no room on the rotors. Were its transit taken to go on, the second would not fit.
+TEST(Jitter, RatesDoNotOutliveTheLinkModel) {
+  const Fabric fabric = fabric_of(65, 1, 8);
+  std::vector<TraceRow> rows;
+  for (int src = 0; src < 65; ++src) {
+    rows.push_back(stream(src, (src + 1) % 65, fabric.rotor_link() * 4, 20ms));
+    rows.push_back(stream(src, kAllTors, fabric.rotor_link() * 7, 50ms, 20ms));
+  }
+  Rig rig(fabric, rows);
+  rig.run_until(15ms);
+  rig.kill(SpineId(0));
+  rig.drain();
+  EXPECT_EQ(rig.delivered(), rig.offered());
+}
+
 TEST(Jitter, AStalledFeederDoesNotLookLikeABurst) {
   std::vector<TraceRow> rows;
   for (int src = 0; src < 65; ++src) {

@@ -39,11 +39,13 @@ class LinkRates {
     const TorRates* rates = nullptr;  // Valid until the next call.
     Time end;
   };
-  // For the ToR at this place in the host. What came before `time` is forgotten.
+  // For the ToR at this place in the host. What came before `time` is forgotten. A time with no answer has no
+  // load.
   Stretch at(std::size_t index, Time time) {
+    if (time >= answered_until_) return {&none_, kNever};
     Tor& tor = tors_[index];
     move_on(tor, time);
-    return {&tor.current, tor.later.empty() ? kNever : tor.later.front().from};
+    return {&tor.current, tor.later.empty() ? answered_until_ : tor.later.front().from};
   }
   void prefetch(std::size_t index) const { heliostat::prefetch(std::span(&tors_[index], 1)); }
 
@@ -64,6 +66,7 @@ class LinkRates {
   TorId first_;
   Duration patience_;
   std::vector<Tor> tors_;
+  TorRates none_;
   Time answered_until_ = kLongAgo;
   std::uint64_t last_answer_ = 0;
 };

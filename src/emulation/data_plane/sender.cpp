@@ -55,9 +55,13 @@ std::size_t Sender::coast(Time until) {
   return work;
 }
 
-// An idle ToR has no clock to bring it to its changes.
+// An idle ToR has no steps to bring it to its changes. One that then comes for an earlier time finds no
+// circuits.
 void Sender::change_circuit(Time at, SpineId spine, TorId dst, GrantId grant) {
-  if (idle() && status().steps_to_take == 0) change_ports(at - kLongestCoast);
+  if (idle() && status().steps_to_take == 0 && ports_.next_change() <= at - kLongestCoast) {
+    clock_ = std::max(clock_, at - kLongestCoast);
+    change_ports(clock_);
+  }
   ports_.add_change(at, spine, dst, grant);
 }
 

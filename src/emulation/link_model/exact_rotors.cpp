@@ -105,6 +105,11 @@ void ExactRotors::send_all(Demands& demands, Excesses& left) {
     if (!all_linked_) std::erase_if(left[src], [&](const Excess& queue) { return cut_off(src, queue.dst); });
     for_statics_.clear();
     pool_ = sum_of(free_.size(), [&](std::size_t uplink) { return free_[uplink]; });
+    if (!all_linked_ && !left[src].empty()) {
+      const RotorLinks::Range uplinks = links_.uplinks(src);
+      own_links_ =
+          sum_of(uplinks.size(), [&](std::size_t index) { return capacity_[links_.link(uplinks[index])]; });
+    }
     for (Excess& queue : left[src]) queue.wanted -= for_statics_.emplace_back(taken_by_statics(src, queue));
     tor_spare_[src] = all_linked_ ? spray(left[src]) : spray_where_links_lead(src, left[src]);
     if (!outages_.down(src)) headroom_ = std::min(headroom_, tor_spare_[src]);
@@ -198,10 +203,9 @@ float ExactRotors::taken_by_statics(TorId src, const Excess& queue) const {
   const PairRates& demand = *queue.demand;
   if (queue.dst == kAllTors) return queue.wanted * (1 - in_two_hops_[src]);
   if (statics_ == 0) return 0;
-  const bool at_once = takes_statics_at_once(src, queue);
-  const float impatient = at_once ? (by_slot_ ? 0 : 1) : demand.spread;
-  const float rotors_busy = std::max(1 - (pool_ / rotors_), 0.0F);
-  return queue.wanted * std::max(demand.static_turns, impatient * rotors_busy * demand.static_room);
+  float part = demand.spread * std::max(1 - (pool_ / rotors_), 0.0F);
+  if (takes_statics_at_once(src, queue)) part = by_slot_ ? 0 : 1 - time_with_relay(src, queue.dst);
+  return queue.wanted * std::max(demand.static_turns, part * demand.static_room);
 }
 
 bool ExactRotors::find_losses(Duration span) {

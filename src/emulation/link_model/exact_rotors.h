@@ -51,7 +51,8 @@ class ExactRotors final : public RotorSolver {
   // For each uplink, 1 if its peer leads on to that queue's destination.
   std::span<const float> relays_for(TorId src, std::span<const Excess> queues, std::size_t index);
   void follow_slots(TorId src, std::span<Excess> queues);
-  // The share of a slot.
+  // The share of the time, and of one slot.
+  [[nodiscard]] float time_with_relay(TorId src, TorId dst) const;
   [[nodiscard]] float time_with_relay(std::span<const float> free, std::span<const float> relays) const;
   void overflow_to_statics(TorId src, std::span<Excess> waiting) const;
   void send_by(TorId src, const Excess& queue, std::span<const float> rates);
@@ -81,6 +82,7 @@ class ExactRotors final : public RotorSolver {
   IdVector<TorId, bool> queued_for_;  // Whether a relay may have a queue for it.
   IdVector<TorId, float> in_two_hops_;
   std::span<float> free_;           // Of the uplinks of one ToR.
+  float own_links_ = 0;             // The capacity of those.
   float pool_ = 0;                  // Their sum, before first hops.
   std::vector<float> for_statics_;  // Of its queues.
   std::vector<float> relays_;       // Of its queues too, in a large fabric.

@@ -96,6 +96,24 @@ void ExactRotors::follow_slots(TorId src, std::span<Excess> queues) {
   }
 }
 
+// With many slots, each rotor is taken to lead on by chance.
+float ExactRotors::time_with_relay(TorId src, TorId dst) const {
+  const auto leads = [&](std::size_t index) {
+    return capacity(links_.peer(links_.uplinks(src)[index]), dst) > 0;
+  };
+  const float usable =
+      links_.all_pairs()
+          ? sum_of(tors_,
+                   [&](std::size_t relay) { return free_[relay] * linked_[(dst.value * tors_) + relay]; })
+          : sum_of(free_.size(), [&](std::size_t index) { return leads(index) ? free_[index] : 0; });
+  if (usable == 0) return 0;
+  const float time_free = pool_ / own_links_;
+  float none_leads = 1;
+  for (std::size_t rotor = 0; rotor < fabric_.rotors.spines; ++rotor)
+    none_leads *= 1 - (usable / time_free / rotors_);
+  return time_free * (1 - none_leads) * in_mbps(fabric_.rotor_link()) / in_mbps(fabric_.link);
+}
+
 // Links are busy with transit and their own ends' bytes first, and dark between slots.
 float ExactRotors::time_with_relay(std::span<const float> free, std::span<const float> relays) const {
   const float most = -least_of(free.size(), [&](std::size_t relay) { return -free[relay] * relays[relay]; });
