@@ -27,8 +27,8 @@ struct PeerNews {
 // The demand-aware switches have one connection to a host, which is the agent's. So their
 // frames pass through it.
 struct FrameRelay {
-  Mailbox<PeerNews> inward;
-  Mailbox<Envelope> outward;
+  Handoff<PeerNews> inward;
+  Handoff<Envelope> outward;
 };
 
 class AgentThreadNode final : public Node {

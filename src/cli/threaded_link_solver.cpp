@@ -5,6 +5,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/handoff.h"
 #include "emulation/link_model/link_service.h"
 #include "runtime/system/clock.h"
 
@@ -25,10 +26,7 @@ class ThreadedLinkSolver final : public LinkSolver {
   }
 
   Time advance(Time /*now*/, const Answer& answer) override {
-    std::unique_lock lock(mutex_);
-    auto answers = std::exchange(answers_, {});
-    lock.unlock();
-    for (auto& [host, news] : answers) answer(host, std::move(news));
+    for (auto& [host, news] : answers_.take()) answer(host, std::move(news));
     return kNever;
   }
 
@@ -46,8 +44,7 @@ class ThreadedLinkSolver final : public LinkSolver {
       for (auto& [host, report] : reports) service.hear(host, std::move(report));
       bool answered = false;
       next = service.advance(clock_now(), [&](HostId host, LoadAnswer news) {
-        const std::scoped_lock adding(mutex_);
-        answers_.emplace_back(host, std::move(news));
+        answers_.put({host, std::move(news)});
         answered = true;
       });
       if (answered) wake_();
@@ -56,10 +53,10 @@ class ThreadedLinkSolver final : public LinkSolver {
 
   const Site& site_;
   const std::function<void()> wake_;
-  std::mutex mutex_;  // Guards the two lists.
+  std::mutex mutex_;  // Guards the reports.
   std::condition_variable_any mail_;
   std::vector<std::pair<HostId, LoadReport>> reports_;
-  std::vector<std::pair<HostId, LoadAnswer>> answers_;
+  Handoff<std::pair<HostId, LoadAnswer>> answers_;
   std::jthread thread_;  // Last, so that it stops first.
 };
 

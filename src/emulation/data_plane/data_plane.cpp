@@ -169,6 +169,8 @@ Bytes DataPlane::free_buffer(TorId tor) const {
   return parts_->site.fabric.buffer - parts_->status(tor).buffered;
 }
 
+Duration DataPlane::longest_lag() const { return parts_->grain.longest_lag(); }
+
 Bytes DataPlane::buffered() const {
   Bytes total;
   for (const SenderStatus& status : parts_->context.statuses) total += status.buffered;

@@ -33,6 +33,8 @@ class DataPlane {
   [[nodiscard]] bool backlogged(TorId tor) const;
   [[nodiscard]] Bytes free_buffer(TorId tor) const;
   [[nodiscard]] Bytes buffered() const;
+  // The most that any step has been settled late.
+  [[nodiscard]] Duration longest_lag() const;
   // Those bytes, and all others that the ledger has yet to count: at servers, in steps and in frames.
   [[nodiscard]] Bytes held() const;
   void describe(const RecordRequest& request, HostRecord& record) const;

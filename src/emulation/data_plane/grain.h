@@ -24,6 +24,7 @@ class Grain {
   // The host has got to arrivals that it could have had at `due`.
   void keep_pace(Time now, Time due) {
     const Duration lag = now - due;
+    longest_lag_ = std::max(longest_lag_, lag);
     const std::int64_t needed = lag <= tolerated_lag_       ? 1
                                 : lag <= tolerated_lag_ * 4 ? kMostPeriods / 2
                                                             : kMostPeriods;
@@ -32,6 +33,7 @@ class Grain {
     hold_until_ = now + period_ * kMostPeriods;
   }
 
+  [[nodiscard]] Duration longest_lag() const { return longest_lag_; }
   [[nodiscard]] bool coarse() const { return periods_ > 1; }
   // Steps of arrivals are joined until they are this long.
   [[nodiscard]] Duration least_step() const { return coarse() ? frame() / 2 : 0s; }
@@ -65,6 +67,7 @@ class Grain {
   std::int64_t most_periods_;
   Bytes piece_;
   std::int64_t periods_ = 1;
+  Duration longest_lag_{};
   Time hold_until_ = kLongAgo;
 };
 

@@ -49,10 +49,8 @@ void Emulator::disconnected(Time /*now*/, NodeId peer) {
 Time Emulator::tick(Time now, Outbox& out) {
   if (links_.sweep(now)) plane_.outages_changed(now);
   const Time horizon = std::min(now, follow_agent());
-  while (std::optional<EarlyBatches::Due> due = early_.take(horizon)) {
-    longest_lag_ = std::max(longest_lag_, now - due->at);
+  while (std::optional<EarlyBatches::Due> due = early_.take(horizon))
     plane_.serve(due->at, due->client, IngressRequest{std::move(due->batch)}, out);
-  }
   Time next = std::min(plane_.advance(now, horizon), early_.expire(now));
   if (const Time due = early_.next_due(); due != kNever) next = std::min(next, std::max(due, now) + lag_);
   next = std::min(next, links_.flush(now, out));
@@ -74,7 +72,7 @@ void Emulator::measure(Time now, std::vector<Metric>& metrics) const {
       Metric::gauge("tor_held_bytes", "Bytes queued in this host's ToRs", plane_.buffered().value));
   metrics.push_back(Metric::gauge("tor_emulator_longest_lag_seconds",
                                   "The most that the emulated queues have been behind",
-                                  in_ms(longest_lag_) / 1000));
+                                  in_ms(plane_.longest_lag()) / 1000));
 }
 
 void Emulator::read(Time end, std::span<const RateChange> changes) {

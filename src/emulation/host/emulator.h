@@ -57,7 +57,6 @@ class Emulator final : public Node, private CounterListener {
   EarlyBatches early_;
   std::vector<std::pair<NodeId, RecordRequest>> observers_;
   Time show_queues_at_ = kLongAgo;
-  Duration longest_lag_{};
 };
 
 }  // namespace heliostat
