@@ -4,6 +4,7 @@
 A case is WORKLOAD[,KEY=VALUE...]. A key is a fabric setting such as control.batch_us, or one of:
   policy=P             as --policy
   fault=ACTION@TARGET  two fifths into the trace; adds the figures of the needs in the next 300 ms
+  fault=stall@TARGET   a pause of 400 ms; TARGET may name several, joined by +
   during=restart       from then on, a rolling restart of the controllers and collectors
   during=schedule:N    or a schedule of N million changes arrives, whose first is due in an hour
   busy=N               beside N programs that spin
@@ -32,6 +33,7 @@ from typing import Any
 FAULT_WINDOW_MS = 300
 FAULT_LEAD_MS = 10  # Needs that began this much earlier may be caught too.
 SECONDS_TO_LOAD = 2
+STALL_MS = 400
 Json = dict[str, Any]
 
 
@@ -128,7 +130,7 @@ class Bench:
                     time.sleep(start + self.options.seconds - time.time())
                     status = json.loads(self.heliostat("status", "--json"))
                     done = status["schedule_steps_left"] if action == "schedule" else operator.poll() == 0
-                    if not done:
+                    if not done and millions != "0":
                         print(f"the {action} outlasted the trace")
                     if replay.wait() != 0:
                         sys.exit("the replay failed")
@@ -147,9 +149,12 @@ class Bench:
         return path
 
     def write_fault(self, fault: str) -> str:
-        action, target = fault.split("@")
-        text = f'[[fault]]\nat_ms = {self.fault_ms}\naction = "{action}"\ntarget = "{target}"\n'
-        (self.folder / "faults.toml").write_text(text)
+        action, targets = fault.split("@")
+        steps = [(0, "pause"), (STALL_MS, "resume")] if action == "stall" else [(0, action)]
+        (self.folder / "faults.toml").write_text("".join(
+            f'[[fault]]\nat_ms = {self.fault_ms + after_ms}\naction = "{step}"\ntarget = "{target}"\n'
+            for after_ms, step in steps for target in targets.split("+")
+        ))
         return "faults.toml"
 
     def describe_fault(self, fault: str, trace: Path, summary: Json) -> str:
