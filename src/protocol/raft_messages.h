@@ -106,8 +106,15 @@ struct AppendReply {
   LogIndex retry_after = 0;  // If rejected: the `previous` to try next.
 };
 
+// Pieces come in order, and one that is lost starts the snapshot over.
+struct SnapshotPiece {
+  Snapshot snapshot;  // With only the part of its state from `offset` on.
+  std::uint64_t offset = 0;
+  bool more = false;
+};
+
 struct RaftMessage {
-  using Body = std::variant<VoteRequest, VoteReply, Append, AppendReply, Snapshot>;
+  using Body = std::variant<VoteRequest, VoteReply, Append, AppendReply, SnapshotPiece>;
 
   Token term;  // The sender's.
   Incarnation sender;

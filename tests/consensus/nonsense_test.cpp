@@ -19,7 +19,7 @@ class Nonsense : public ScriptedReplica {
       case 2:
         return AppendReply{index(), index(), index(), random.chance(0.5), index()};
       case 3:
-        return Snapshot{at(small(), index()), members(), "0"};
+        return SnapshotPiece{{at(small(), index()), members(), "0"}};
       default:
         return Append{
             at(small(), index()), {entry(small(), "x"), {Token(small()), members()}}, index(), index()};

@@ -57,6 +57,7 @@ Result<> History::apply(LogPosition position, std::string_view payload) {
 
 Result<> History::restore(std::string_view snapshot) {
   digest = std::stoull(std::string(snapshot));
+  padding = snapshot.size() - std::to_string(digest).size();
   payloads.clear();
   ++restores;
   return {};

@@ -48,7 +48,9 @@ class History : public StateMachine {
   explicit History(Referee& referee) : referee_(referee) {}
 
   Result<> apply(LogPosition position, std::string_view payload) override;
-  [[nodiscard]] FrozenState snapshot() const override { return FrozenState::of(std::to_string(digest)); }
+  [[nodiscard]] FrozenState snapshot() const override {
+    return FrozenState::of(std::to_string(digest) + std::string(padding, ' '));
+  }
   [[nodiscard]] std::size_t snapshot_bytes() const override { return claimed_bytes; }
   Result<> restore(std::string_view snapshot) override;
 
@@ -56,7 +58,8 @@ class History : public StateMachine {
   std::vector<std::string> payloads;  // Since the boot or the last restore.
   std::size_t restores = 0;
   std::size_t claimed_bytes = 0;
-  Token term;  // The replica's.
+  std::size_t padding = 0;  // Of its snapshots. A restore sets it.
+  Token term;               // The replica's.
 
  private:
   Referee& referee_;

@@ -47,6 +47,26 @@ TEST_F(Three, SendsASnapshotToAFollowerThatFellOffTheLog) {
   EXPECT_EQ(history(2).digest, history(0).digest);
 }
 
+TEST_F(Three, SendsALargeSnapshotInPiecesThoughSomeAreLostOrRepeated) {
+  constexpr std::size_t kPadding = 3 << 20;
+  history(0).padding = kPadding;
+  isolate({2});
+  commit_kib(200);
+  std::size_t pieces = 0;
+  network = [&](int, int, const RaftMessage& message) -> std::vector<Duration> {
+    const auto* piece = std::get_if<SnapshotPiece>(&message.body);
+    if (piece == nullptr) return {hop};
+    EXPECT_LE(piece->snapshot.state.size(), 256 << 10);
+    if (++pieces == 5) return {};
+    return {hop, 2 * hop};
+  };
+  heal();
+  ASSERT_TRUE(settle());
+  EXPECT_EQ(pieces, 2 * 13);
+  EXPECT_EQ(history(2).padding, kPadding);
+  EXPECT_EQ(history(2).digest, history(0).digest);
+}
+
 TEST_F(Single, TakesNoSnapshotOfAStateThatGrowsWithTheLogUntilItShrinks) {
   for (int kib = 0; kib < 500; ++kib) {
     history(0).claimed_bytes += 1024;

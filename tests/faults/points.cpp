@@ -65,7 +65,7 @@ bool passes(const Message& message, Point point) {
     case Point::kAdmission:
       return is_raft<Append>(message, [](auto& append) { return append.trust_at != 0; });
     case Point::kSnapshot:
-      return is_raft<Snapshot>(message, [](auto& /*snapshot*/) { return true; });
+      return is_raft<SnapshotPiece>(message, [](auto& /*snapshot*/) { return true; });
   }
   return false;
 }

@@ -48,7 +48,7 @@ bool Applier::snapshot_pays(std::size_t state_bytes, const RaftLog& log,
   const std::size_t logged = log.bytes_between(previous.last.index, applied_);
   const std::size_t least_freed = std::max(snapshot_every_bytes_, state_bytes);
   return logged >= kMostBetweenSnapshots ||
-         (logged > 0 && previous.state.bytes + logged >= state_bytes + least_freed);
+         (logged > 0 && previous.state.bytes() + logged >= state_bytes + least_freed);
 }
 
 void Applier::snapshot_if_due(const StateMachine& machine, RaftLog& log, Storage& storage) {

@@ -9,6 +9,7 @@ namespace {
 // Sent to one follower but not yet on its disk. Bounds what a slow or dead one costs, and how long a
 // heartbeat queues behind entries.
 constexpr std::size_t kWindowBytes = 2 << 20;
+constexpr std::size_t kPieceBytes = 256 << 10;
 
 }  // namespace
 
@@ -64,9 +65,25 @@ void LeaderState::hear(Time now, ReplicaId from, const RaftMessage& message, con
   }
 }
 
-void LeaderState::sent_snapshot(ReplicaId to, LogIndex index) {
-  followers_[to.value].needs_snapshot = false;
-  followers_[to.value].resume_after(index);
+std::optional<SnapshotPiece> LeaderState::next_piece(ReplicaId to, const FrozenSnapshot& newest,
+                                                     const RaftLog& log) {
+  Follower& follower = followers_[to.value];
+  if (follower.snapshot && follower.snapshot->last.index < log.base().index) follower.snapshot.reset();
+  if (!follower.needs_snapshot || newest.last.index < log.base().index) return std::nullopt;
+  follower.needs_snapshot = false;
+  if (!follower.snapshot) {
+    follower.snapshot = newest;
+    follower.snapshot_bytes_sent = 0;
+  }
+  const auto& [last, members, state] = *follower.snapshot;
+  const std::size_t offset = follower.snapshot_bytes_sent;
+  follower.snapshot_bytes_sent += kPieceBytes;
+  SnapshotPiece piece{{last, members, state.encode().substr(offset, kPieceBytes)},
+                      offset,
+                      follower.snapshot_bytes_sent < state.encode().size()};
+  follower.resume_after(piece.more ? follower.sent : last.index);
+  if (!piece.more) follower.snapshot.reset();
+  return piece;
 }
 
 std::optional<Append> LeaderState::next_append(ReplicaId to, const RaftLog& log, LogIndex commit) {

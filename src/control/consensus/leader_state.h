@@ -7,6 +7,7 @@
 #include "control/consensus/ballot.h"
 #include "control/consensus/log.h"
 #include "control/consensus/pacer.h"
+#include "control/consensus/state_machine.h"
 
 namespace heliostat {
 
@@ -19,9 +20,9 @@ class LeaderState {
   // May append an entry to admit the sender.
   void hear(Time now, ReplicaId from, const RaftMessage& message, const AppendReply& reply, RaftLog& log);
 
-  // Whether `to` needs a snapshot before its next append.
-  [[nodiscard]] bool needs_snapshot(ReplicaId to) const { return followers_[to.value].needs_snapshot; }
-  void sent_snapshot(ReplicaId to, LogIndex index);
+  // What `to` needs before its next append, if it has fallen off the log. Its refusal of that append asks for
+  // the next piece, so it sets the pace.
+  std::optional<SnapshotPiece> next_piece(ReplicaId to, const FrozenSnapshot& newest, const RaftLog& log);
   // Empty if there is nothing new to say.
   std::optional<Append> next_append(ReplicaId to, const RaftLog& log, LogIndex commit);
   // The next append to every follower will be answered at once.
@@ -64,6 +65,8 @@ class LeaderState {
     std::uint64_t attempt = 0;
     std::uint64_t sent_round = 0;
     bool needs_snapshot = false;
+    std::optional<FrozenSnapshot> snapshot;  // Partly sent.
+    std::size_t snapshot_bytes_sent = 0;
 
     void resume_after(LogIndex index);
   };

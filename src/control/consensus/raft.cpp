@@ -107,7 +107,7 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   std::visit(Overloaded{
                  [&](const VoteRequest& request) { on_vote_request(from, message, request); },
                  [&](Append& append) { on_append(from, message, append); },
-                 [&](Snapshot& snapshot) { on_snapshot(from, message, snapshot); },
+                 [&](SnapshotPiece& piece) { on_snapshot(from, message, piece); },
                  [&](const VoteReply& reply) {
                    if (for_this_boot_and_term) on_vote_reply(from, message, reply);
                  },

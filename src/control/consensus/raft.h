@@ -153,6 +153,7 @@ class Raft {
     Time lost_at = kLongAgo;
     Time disconnected_at = kLongAgo;
     bool resigned = false;  // In this replica's favour.
+    Snapshot arriving;
   };
   struct Vote {
     ReplicaId candidate;
@@ -199,7 +200,7 @@ class Raft {
   // raft_follower.cpp
   bool follow(ReplicaId from, const RaftMessage& message, Duration grace);
   void on_append(ReplicaId from, const RaftMessage& message, Append& append);
-  void on_snapshot(ReplicaId from, const RaftMessage& message, Snapshot& snapshot);
+  void on_snapshot(ReplicaId from, const RaftMessage& message, SnapshotPiece& piece);
   void reject(const Append& append);
   bool overwrite_from(LogIndex index);
   void acknowledge();
@@ -210,7 +211,6 @@ class Raft {
   void take_office(const Ballot& ballot);
   void lead();
   void replicate();
-  bool announce_snapshot();
   void hand_over(std::string_view why);
   void step_down(std::string_view why);
 

@@ -101,9 +101,19 @@ bool Raft::overwrite_from(LogIndex index) {
   return true;
 }
 
-void Raft::on_snapshot(ReplicaId from, const RaftMessage& message, Snapshot& snapshot) {
+void Raft::on_snapshot(ReplicaId from, const RaftMessage& message, SnapshotPiece& piece) {
   // The append that follows a snapshot draws the answer.
-  if (!follow(from, message, pacer_.patience()) || snapshot.last.index <= commit_) return;
+  if (!follow(from, message, pacer_.patience()) || piece.snapshot.last.index <= commit_) return;
+  Snapshot& arriving = following_->arriving;
+  if (piece.offset == 0) {
+    arriving = std::move(piece.snapshot);
+  } else if (piece.snapshot.last == arriving.last && piece.offset == arriving.state.size()) {
+    arriving.state += piece.snapshot.state;
+  } else {
+    return;
+  }
+  if (piece.more) return;
+  Snapshot snapshot = std::exchange(arriving, {});
   const LogPosition last = snapshot.last;
   if (!log_.holds(last)) {
     note(fmt::format("catching up from a snapshot at entry {}", last.index));

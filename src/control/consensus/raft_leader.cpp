@@ -70,20 +70,7 @@ void Raft::lead() {
   }
 }
 
-// Encoding a large snapshot silences the leader, so followers are told a turn ahead. Returns whether that is
-// now.
-bool Raft::announce_snapshot() {
-  const Duration cost = static_cast<std::int64_t>(storage_.snapshot().state.bytes) * kGracePerByte;
-  const auto waits = [&](ReplicaId id) { return leader_state_->needs_snapshot(id); };
-  if (cost <= 4 * pacer_.heartbeat() || grace_until_ >= pacer_.now() + cost ||
-      std::ranges::none_of(id_range<ReplicaId>(0, kMaxReplicas), waits))
-    return false;
-  expect_pause(2 * cost);
-  return true;
-}
-
 void Raft::replicate() {
-  const bool snapshot_waits = announce_snapshot();
   const LogIndex settled = std::max(applier_.applied(), log_.base().index);
   const auto unapplied_bytes = static_cast<std::int64_t>(log_.bytes_between(settled, log_.last().index));
   const Duration grace = std::max(grace_until_ - pacer_.now(), unapplied_bytes * kGracePerByte);
@@ -93,10 +80,8 @@ void Raft::replicate() {
   const ReplicaSet audience = log_.members().all() | committed.all() | committed.unaware;
   for (const ReplicaId id : (audience - ReplicaSet::of(self_)).ids()) {
     const Incarnation receiver = leader_state_->incarnation(id);
-    if (leader_state_->needs_snapshot(id) && !snapshot_waits) {
-      send(id, receiver, storage_.snapshot().encoded());
-      leader_state_->sent_snapshot(id, storage_.snapshot().last.index);
-    }
+    if (std::optional<SnapshotPiece> piece = leader_state_->next_piece(id, storage_.durable_snapshot(), log_))
+      send(id, receiver, *std::move(piece));
     if (std::optional<Append> append = leader_state_->next_append(id, log_, commit_)) {
       append->grace = grace;
       append->wary_for = pacer_.gauge().wary_for(pacer_.now());

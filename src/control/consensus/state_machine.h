@@ -2,23 +2,56 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/result.h"
 #include "protocol/raft_messages.h"
 
 namespace heliostat {
 
-// A state as it was at one moment. Any thread may encode it, at any later time.
-struct FrozenState {
-  std::size_t bytes = 0;  // Roughly.
-  std::function<std::string()> encode;
-
-  static FrozenState of(std::string encoded) {
-    const auto shared = std::make_shared<const std::string>(std::move(encoded));
-    return {shared->size(), [shared] { return *shared; }};
+// A state as it was at one moment. Any thread may encode it, at any later time. Copies share the result.
+class FrozenState {
+ public:
+  FrozenState(std::size_t rough_bytes, std::function<std::string()> encode)
+      : bytes_(rough_bytes), shared_(std::make_shared<Shared>()) {
+    shared_->encode = std::move(encode);
   }
+  static FrozenState of(std::string encoded) {
+    const std::size_t bytes = encoded.size();
+    return {bytes, [kept = std::move(encoded)]() mutable { return std::move(kept); }};
+  }
+
+  // Roughly.
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
+  // The first call does the work, and frees what that needed.
+  [[nodiscard]] const std::string& encode() const {
+    std::call_once(shared_->once, [&] { shared_->encoded = std::exchange(shared_->encode, nullptr)(); });
+    return shared_->encoded;
+  }
+
+ private:
+  struct Shared {
+    std::once_flag once;
+    std::function<std::string()> encode;
+    std::string encoded;
+  };
+
+  std::size_t bytes_;
+  std::shared_ptr<Shared> shared_;
+};
+
+struct FrozenSnapshot {
+  LogPosition last;
+  Membership members;
+  FrozenState state;
+
+  static FrozenSnapshot of(Snapshot snapshot) {
+    return {snapshot.last, snapshot.members, FrozenState::of(std::move(snapshot.state))};
+  }
+  [[nodiscard]] Snapshot encoded() const { return {last, members, state.encode()}; }
 };
 
 // What the log is applied to. It starts empty at each boot. Called only from within tick() and compact(), and

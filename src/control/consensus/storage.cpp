@@ -28,7 +28,8 @@ Storage::Storage(const Recovered& recovered, const DiskImage& disk, std::size_t 
       file_(1 - recovered.spare_file),
       cycle_(recovered.cycle),
       snapshot_(FrozenSnapshot::of(recovered.snapshot)),
-      durable_snapshot_(snapshot_.last.index),
+      durable_snapshot_(snapshot_),
+      being_written_(snapshot_),
       durable_{recovered.term, recovered.log.last().index, !recovered.damage.empty()} {
   for (std::size_t i = 0; i < sizes_.size(); ++i) {
     if (const auto file = disk.find(kLogFiles[i]); file != disk.end()) sizes_[i] = file->second.size();
@@ -41,13 +42,13 @@ bool Storage::has_news(Token term, bool damaged, const RaftLog& log) const {
 
 // A new cycle overwrites the one before last, so it waits until all of the last is durable.
 bool Storage::has_room() const {
-  if (cycle_base_ != durable_snapshot_) return log_writes_.empty();
+  if (cycle_base_ != durable_snapshot_.last.index) return log_writes_.empty();
   return log_writes_.size() < kMostWritesInFlight && written().end - durable_.end < kMostNewBytesPerWrite;
 }
 
 void Storage::flush(Time now, Token term, bool damaged, const RaftLog& log, std::vector<DiskOp>& out) {
   // A log that was restarted from the leader's snapshot means nothing until that snapshot is durable.
-  const bool has_footing = log.base().index <= durable_snapshot_;
+  const bool has_footing = log.base().index <= durable_snapshot_.last.index;
   const bool probe = log_writes_.empty() && now >= written_at_ + kProbePeriod;
   if (has_footing && has_room() && (has_news(term, damaged, log) || !cycle_base_ || probe))
     write_log(now, term, damaged, log, out);
@@ -57,11 +58,11 @@ void Storage::flush(Time now, Token term, bool damaged, const RaftLog& log, std:
 void Storage::write_log(Time now, Token term, bool damaged, const RaftLog& log, std::vector<DiskOp>& out) {
   LogIndex after = written().through;
   const LogIndex through = log.reach(after, kMostNewBytesPerWrite);
-  if (cycle_base_ != durable_snapshot_) {
+  if (cycle_base_ != durable_snapshot_.last.index) {
     file_ = 1 - file_;
     durable_.end = 0;
     ++cycle_;
-    cycle_base_ = after = durable_snapshot_;
+    cycle_base_ = after = durable_snapshot_.last.index;
   }
   DiskOp op{.id = ++last_id_, .file = kLogFiles[file_], .offset = written().end};
   op.bytes = write_frame(cycle_, {term, damaged, log.position(after), log.copy(after, through), cluster_,
@@ -95,7 +96,8 @@ void Storage::write_background(Time now, Token term, std::vector<DiskOp>& out) {
     replace(kSnapshotFile, [term, snapshot = snapshot_, cluster = cluster_] {
       return write_frame(term, snapshot.encoded(), cluster);
     });
-    snapshot_write_ = Write{last_id_, {.through = snapshot_.last.index}, now, snapshot_.state.bytes};
+    being_written_ = snapshot_;
+    snapshot_write_ = Write{last_id_, {}, now, snapshot_.state.bytes()};
   }
 }
 
@@ -107,10 +109,10 @@ void Storage::done(Time now, std::uint64_t id) {
     write_took_ = now - log_writes_.front().started_at;
     log_writes_.pop_front();
   } else if (snapshot_write_ && snapshot_write_->id == id) {
-    durable_snapshot_ = snapshot_write_->leaves.through;
+    durable_snapshot_ = being_written_;
     snapshot_write_.reset();
   }
-  durable_.through = std::max(durable_.through, durable_snapshot_);
+  durable_.through = std::max(durable_.through, durable_snapshot_.last.index);
 }
 
 bool Storage::stalled(Time now) const {

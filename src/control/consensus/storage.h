@@ -13,17 +13,6 @@
 
 namespace heliostat {
 
-struct FrozenSnapshot {
-  LogPosition last;
-  Membership members;
-  FrozenState state;
-
-  static FrozenSnapshot of(Snapshot snapshot) {
-    return {snapshot.last, snapshot.members, FrozenState::of(std::move(snapshot.state))};
-  }
-  [[nodiscard]] Snapshot encoded() const { return {last, members, state.encode()}; }
-};
-
 // Two log files take turns: once a snapshot is durable, the entries after it start a new cycle in the spare
 // file. So nothing is deleted, and syncs overwrite space that is already allocated. Each write is handed to
 // the disk at once, which starts it as soon as the last sync has ended.
@@ -43,7 +32,9 @@ class Storage {
   void save(FrozenSnapshot snapshot) { snapshot_ = std::move(snapshot); }
 
   [[nodiscard]] const FrozenSnapshot& snapshot() const { return snapshot_; }
-  [[nodiscard]] bool snapshot_durable() const { return durable_snapshot_ == snapshot_.last.index; }
+  // It has been encoded already.
+  [[nodiscard]] const FrozenSnapshot& durable_snapshot() const { return durable_snapshot_; }
+  [[nodiscard]] bool snapshot_durable() const { return durable_snapshot_.last.index == snapshot_.last.index; }
   // Whether a boot from this disk would count it as damaged.
   [[nodiscard]] bool marked_damaged() const { return durable_.damaged; }
   // Whether a write has taken far longer than it should.
@@ -85,7 +76,8 @@ class Storage {
   bool has_log_ = false;                // Whether a log write of this boot has finished.
 
   FrozenSnapshot snapshot_;
-  LogIndex durable_snapshot_;
+  FrozenSnapshot durable_snapshot_;
+  FrozenSnapshot being_written_;  // While `snapshot_write_` is set.
   Contents durable_;
   std::deque<Write> log_writes_;
   std::optional<Write> snapshot_write_;

@@ -90,7 +90,8 @@ void LogCheck::sent(Time /*now*/, Life from, NodeId /*to*/, const Message& messa
                    [&](const AppendReply& reply) {
                      if (!reply.rejected) acknowledged(ReplicaId(from.node.index), raft->term, reply.stored);
                    },
-                   [&](const Snapshot& snapshot) {
+                   [&](const SnapshotPiece& piece) {
+                     const Snapshot& snapshot = piece.snapshot;
                      ++coverage_.rare[Rare::kSnapshotSent];
                      appended(from, *raft, {.previous = snapshot.last, .commit = snapshot.last.index});
                    },
