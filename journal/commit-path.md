@@ -35,7 +35,7 @@ An entry is still copied once for each follower and twice for the disk. At 50 kB
 ## Snapshots
 
 The loop copies the wiring, 256 kB, and shares the schedule's steps. The background thread encodes and writes, at a lower priority, and gives the device 256 kB at a time.
-A snapshot for a follower that has fallen off the log is still encoded on the loop; if it is large, the leader first asks the others for patience.
+A follower that has fallen off the log is sent those same bytes, [in pieces](never-blocking.md).
 
 ## Large schedules
 

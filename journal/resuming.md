@@ -107,3 +107,8 @@ Live, five replicas with default timeouts, on a machine with a load average near
 The first entry after a unanimous election waits for the very boots that voted. In two of about 100,000 seeds of the fault simulation, one of
 those voters restarted before storing it, and came back trusted by its memo. The leader heard it, so it kept its term, and waited for ever.
 It now steps down unless each awaited voter is heard in the boot that voted.
+
+## Memos that vanished
+
+Three replicas came back on whole disks and found no memos, so a majority waited for the rest. A starting replica deleted every memo whose data folder it could not
+find, and one in a chroot that shared `/dev/shm` found nobody's. A memo is now locked while its replica runs, and deleted only if it is unlocked and an hour old.
