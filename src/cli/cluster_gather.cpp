@@ -10,6 +10,7 @@ class ClusterGather : public Command {
     return {"cluster gather",
             "Record a replay that each machine feeds for itself, and write its results",
             {{"TRACE", &experiment_.trace, "The traffic that the machines replay (CSV)", true},
+             notices_option(experiment_.notices),
              start_option(at_, true),
              {"--out", &experiment_.out, "Folder for the results", true},
              {"--json", &experiment_.json, "Print the summary as JSON"},

@@ -2,12 +2,21 @@
 
 namespace heliostat {
 
+Duration NoticePlayer::gap_for(const Site& site, std::size_t hosts) {
+  constexpr std::int64_t kPartsOfBudget = 5;
+  if (site.packet_budget == 0 || hosts == 0) return kLeastGap;
+  const Duration alone = Duration(1s) * kPartsOfBudget / site.packet_budget;
+  return std::max(kLeastGap,
+                  alone * static_cast<std::int64_t>(site.layout.hosts) / static_cast<std::int64_t>(hosts));
+}
+
 NoticePlayer::NoticePlayer(const std::vector<NodeId>& replicas, std::vector<std::string> jobs, Supply rows,
-                           Time start, Incarnation boot)
+                           Time start, Incarnation boot, Duration gap)
     : sender_(replicas),
       jobs_(std::move(jobs)),
       rows_(std::move(rows)),
       start_(start),
+      gap_(gap),
       next_id_(boot.value),
       next_(rows_()) {
   sender_.greet();

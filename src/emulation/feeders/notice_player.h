@@ -15,14 +15,17 @@ struct NoticeTally {
 // come, and never sooner.
 class NoticePlayer final : public Node {
  public:
-  // Notices that fall due within this time of the last ones wait, and share a message.
   static constexpr Duration kLeastGap = 1ms;
+  // The gap for one of several players, which plays the ToRs of `hosts` hosts. Together they keep to a fifth
+  // of a replica's packet budget.
+  static Duration gap_for(const Site& site, std::size_t hosts);
 
   using Supply = std::function<std::optional<NoticeRow>()>;  // In order of `told`.
 
-  // The trace begins at `start`. No two players of one cluster have the same `boot`.
+  // The trace begins at `start`. No two players of one cluster have the same `boot`. Notices that fall due
+  // within `gap` of the last ones wait, and share a message.
   NoticePlayer(const std::vector<NodeId>& replicas, std::vector<std::string> jobs, Supply rows, Time start,
-               Incarnation boot);
+               Incarnation boot, Duration gap = kLeastGap);
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     sender_.receive(now, from, std::move(message), out);
@@ -33,15 +36,14 @@ class NoticePlayer final : public Node {
   [[nodiscard]] const NoticeTally& tally() const { return tally_; }
 
  private:
-  [[nodiscard]] Time due() const {
-    return next_ ? std::max(start_ + next_->told, told_at_ + kLeastGap) : kNever;
-  }
+  [[nodiscard]] Time due() const { return next_ ? std::max(start_ + next_->told, told_at_ + gap_) : kNever; }
   void tell(Time now);
 
   NoticeSender sender_;
   std::vector<std::string> jobs_;
   Supply rows_;
   Time start_;
+  Duration gap_;
   RequestId next_id_;
   std::optional<NoticeRow> next_;
   Time told_at_ = kLongAgo;

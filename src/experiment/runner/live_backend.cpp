@@ -10,7 +10,8 @@ LiveBackend::LiveBackend(const Cluster& cluster, const Experiment& experiment, s
 
 Result<Json> LiveBackend::perform() {
   feeders_.emplace(HELIO_TRY(Feeders::create(cluster_, experiment_.trace, fed_hosts_)));
-  notices_ = HELIO_TRY(NoticeFeed::create(cluster_, experiment_.notices, fed_hosts_));
+  notices_ =
+      HELIO_TRY(NoticeFeed::create(cluster_, experiment_.notices, hosts_among(cluster_.working_nodes())));
   const auto runner = HELIO_TRY(ExperimentRunner::create(*cluster_.site, experiment_, *this, clock_now()));
   survey_.emplace(cluster_, HELIO_TRY(Runtime::create(cluster_, Permission::kView)));
   const Result<> directed = direct(*runner);

@@ -15,6 +15,7 @@ Result<std::unique_ptr<NoticeFeed>> NoticeFeed::create(const Cluster& cluster, N
     for (const TorId tor : id_range<TorId>(layout.first_tor(host).value, layout.end_tor(host).value))
       feed->played_[tor] = true;
   }
+  feed->gap_ = NoticePlayer::gap_for(*cluster.site, hosts.size());
   feed->thread_.emplace(HELIO_TRY(Runtime::create(cluster, Permission::kNotify)));
   return feed;
 }
@@ -27,7 +28,7 @@ void NoticeFeed::start(Time trace_start) {
     return row;
   };
   NoticePlayer& player = player_.emplace(replicas_of(cluster_), notices_.jobs(), std::move(rows), trace_start,
-                                         fresh_incarnation());
+                                         fresh_incarnation(), gap_);
   thread_->start([&player](Runtime& runtime) {
     const Result<> ran = runtime.run(player);
     HELIO_CHECK(ran.has_value());  // A player has no way to fail.

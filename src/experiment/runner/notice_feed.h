@@ -21,6 +21,7 @@ class NoticeFeed {
   const Cluster& cluster_;
   NoticeFile notices_;
   IdVector<TorId, bool> played_;
+  Duration gap_{};
   std::optional<NoticePlayer> player_;
   std::optional<ClientThread> thread_;  // None without notices, which then need no credential.
 };
