@@ -121,14 +121,16 @@ def test_a_removed_replica_holds_nothing_up(heliostat, local, tmp_path, marked):
 
 def test_each_machine_replays_its_share_and_one_gathers(heliostat, machines, tmp_path):
     total = write_inputs(tmp_path, 1)
+    (tmp_path / "n.csv").write_text("notice_us,start_us,src,dst,bytes,duration_us\n0,500000,0,1,1000,1000\n")
     at = round(time.time() + 3, 3)
     replay = ["replay", "t.csv", "--at", at, "--json", "--host"]
     with ThreadPoolExecutor() as pool:
         shares = pool.map(lambda name: heliostat(*replay, name), machines)
-        heliostat("cluster", "gather", "t.csv", "--at", at, "--out", "r")
+        heliostat("cluster", "gather", "t.csv", "--notices", "n.csv", "--at", at, "--out", "r")
     assert [json.loads(share.stdout)["accepted"] for share in shares] == [total // 4] * 4
     summary = kept_promises(tmp_path / "r")
     assert summary["bytes"]["accepted"] == total
+    assert summary["notices"] == {"told": 1, "lost": 0}
     assert summary["cost"]["gateway"]["messages_out_per_second"] > 0
     assert summary["clock_error_us"] > 0
     assert "ms ago" in heliostat("replay", "t.csv", "--at", at, status=2).stderr

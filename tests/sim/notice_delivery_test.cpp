@@ -200,5 +200,23 @@ TEST_F(NoticeDelivery, APlayerTellsANoticeAtItsTimeAndNoSooner) {
   for (const NodeId id : replicas_) EXPECT_EQ(take_from(id, "a"), 1);
 }
 
+TEST_F(NoticeDelivery, OneOfManyPlayersKeepsToItsPartOfThePacketBudget) {
+  Site many(Fabric{}, {.tors = Fabric{}.tors, .hosts = 50});
+  many.packet_budget = 25'000;
+  EXPECT_EQ(NoticePlayer::gap_for(many, 50), NoticePlayer::kLeastGap);
+
+  const Time begins = simulator_.now() + 20ms;
+  const auto rows = [told = Duration()]() mutable {
+    return std::optional(NoticeRow{told += 100us, 1h, 1s, mib(1), TorId(0), TorId(1)});
+  };
+  const NoticePlayer& player =
+      start(NoticePlayer(replicas_, {"a"}, rows, begins, Incarnation(1), NoticePlayer::gap_for(many, 1)));
+  std::set<std::uint64_t> tallies;
+  for (simulator_.run_until(begins + 1ms); simulator_.now() < begins + 100ms; wait(100us))
+    tallies.insert(player.tally().told);
+  EXPECT_EQ(tallies.size(), 10);  // Fifty such players send 5,000 messages a second.
+  EXPECT_GT(player.tally().told, 900);
+}
+
 }  // namespace
 }  // namespace heliostat::operating
