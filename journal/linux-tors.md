@@ -97,7 +97,18 @@ Cores for one agent among 4,096 ToRs with 16 spines, on a loaded machine.
 | Also read each 1 ms, and 4 us later for each destination | 0.08 | 0.12 | 0.13 | 0.25 | 0.96 |
 
 A wake-up costs about 25 us here, so 4,000 a second miss a tenth of a core by themselves. The kernel starts its walk again for each 32 kB of a dump, so thousands of
-counters cost their square; above 1,024 the agent now rests for three times the read. A `limit` could pick out heavy pairs in the kernel, but by bytes it holds a whole second of tokens.
+counters cost their square; above 1,024 the agent now rests for three times the read.
+
+Reports never name a pair below a 64th of a link, so counting it by itself was waste. The kernel now picks out the heavy ones: a destination gets a counter
+while it sends, in each 40 ms, what that rate brings in 2 ms. The rest share one counter. A pair at half a link earns its own in 63 us.
+
+| Way to pick them | Verdict |
+|---|---|
+| Sample packets at random | A slow link has few, so detection would suffer |
+| Counters for groups, and a second read when one jumps | Two reads to get a rate, and more state in the agent |
+| `limit` by bytes at the pair's rate | Its bucket holds a whole second |
+| `quota` in an element that expires | Worked, but nft 1.0.6 cannot load such elements from saved rules, so a firewall's reload failed. A test caught it |
+| `limit` of 1 byte a second, whose burst is the quota | Chosen |
 
 ## Agents in other languages
 

@@ -79,6 +79,18 @@ A frozen device left its agent answering the leader, so needs kept going to it. 
 heartbeats, and a sampled path on the same stream would mix old values among new ones. A stalled stream is found by reading the state through a second subscription
 after a quiet second. Reconnecting took 6 to 9 s because nothing polled gRPC's channel; each attempt now makes a new one.
 
+That was not the whole cause, as the first timing showed. The pause between attempts doubled up to 5 s whenever a contact had been short, to spare
+a device that refuses us, and so also for one that flaps. It now stops at 0.5 s. `build/gnmi_bench`, from the start of a 4,096-port device's
+process until contact, mean of 8 on a loaded machine:
+
+| The device was away for | 25 ms, again and again | 2 s |
+|---|---|---|
+| Pauses up to 5 s | 2,066 ms | 998 ms |
+| Up to 0.5 s | 411 ms | 147 ms |
+
+Keepalives go out after 2 s of silence. SONiC drops a client after three pings within 20 s of each other with no answer from it in between, which
+only a Set that hangs for 6 s brings about. That counts as a connection that breaks under a Set.
+
 ## What a move costs
 
 `build/gnmi_bench`, on a machine at a load of 50, mean of 100, in ms beyond the dark time. The only change between the rows is that Sets are encoded
@@ -129,6 +141,11 @@ The first defaults were wrong. The YANG in sonic-ocs/sonic-buildimage has no sta
 sonic-molex/sonic-mgmt-common has both configuration and state, and says `config_status` and `connected`. The defaults
 follow the second. grpcurl, with the `gnmi.proto` of openconfig/gnmi, set, fenced and subscribed to `heliostat device`.
 yanglint accepted the payloads against that YANG's three port and cross-connect tables, and refused `tuned`.
+
+The check was repeated on the present messages. A relay built from upstream's `gnmi.proto` (`a4e40e6`) decoded and encoded again all 61 messages
+between an agent and a device, through two schedules and a restart, and found no unknown field. grpcurl called all four methods. yanglint accepted
+the 23 distinct payloads of Sets, Gets and notifications, and refused a planted bad one. Its model was those three tables, copied out without their
+descriptions.
 
 ## Failed ports
 
