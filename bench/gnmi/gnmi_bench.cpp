@@ -33,7 +33,12 @@ struct DrivenDevice {
     await([](const DeviceNews& news) { return news.contents.has_value(); });
   }
   void await(const std::function<bool(const DeviceNews&)>& done) {
-    for (DeviceNews news; driver->poll(clock_now(), news), !done(news);) woken.acquire();
+    for (DeviceNews news;;) {
+      const Time now = clock_now();
+      const Time next = driver->poll(now, news);
+      if (done(news)) return;
+      static_cast<void>(woken.try_acquire_for(std::clamp(next, now, now + 1s) - now));
+    }
   }
 
   ReservedPort port = reserve_port().value();

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <condition_variable>
 #include <mutex>
 #include <thread>
 
@@ -24,54 +25,74 @@ struct Mishaps {
   std::atomic<int> streams = 0;
   std::atomic<bool> no_get = false;
   std::atomic<bool> connection_breaks = false;  // Under the next such Set, which the device still has.
-  std::jthread abandoned_set;
 };
 
+class WorkThread {
+ public:
+  void post(std::function<void()> job) {
+    const std::scoped_lock lock(mutex_);
+    jobs_.push_back(std::move(job));
+    posted_.notify_one();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any posted_;
+  std::vector<std::function<void()>> jobs_;
+  std::jthread thread_{[this](const std::stop_token& stop) {
+    for (std::unique_lock lock(mutex_); posted_.wait(lock, stop, [&] { return !jobs_.empty(); });
+         lock.lock()) {
+      const auto jobs = std::exchange(jobs_, {});
+      lock.unlock();
+      for (const auto& job : jobs) job();
+    }
+  }};
+};
+
+// Stands for a connection: each direction has a thread.
 class SharedTarget final : public GnmiTarget {
  public:
   SharedTarget(GnmiTarget& target, Mishaps& mishaps) : target_(target), mishaps_(mishaps) {}
 
-  GnmiResult<GnmiTime> set(const GnmiSet& request, const GnmiPatience& patience) override {
-    if (request.updates.empty() || request.updates[0].path.ends_with("label"))
-      return target_.set(request, patience);
-    ++mishaps_.sets_begun;
-    while (mishaps_.sets_hang && !patience.stop.stop_requested()) std::this_thread::sleep_for(1ms);
-    if (mishaps_.connection_breaks.exchange(false)) {
-      mishaps_.abandoned_set =
-          std::jthread([&device = target_, request] { static_cast<void>(device.set(request, {})); });
-      std::this_thread::sleep_for(10ms);
-      return std::unexpected(GnmiError{.message = "broken"});
-    }
-    if (patience.stop.stop_requested()) return std::unexpected(GnmiError{.message = "cancelled"});
-    return target_.set(request, patience);
+  void start_set(GnmiSet request, const GnmiPatience& patience, OnSetDone done) override {
+    sets_.post([=, this] { done(carry(request, patience)); });
   }
   GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
                                    const GnmiPatience& patience) override {
     if (mishaps_.no_get) return std::unexpected(GnmiError{GnmiError::Code::kUnimplemented, "no"});
     return target_.get(scope, path, patience);
   }
-  std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request,
-                                        const GnmiPatience& patience) override {
-    return std::make_unique<Stream>(target_.subscribe(request, patience), mishaps_);
+  std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request, const GnmiPatience& patience,
+                                        OnNotification each) override {
+    auto stream = std::make_unique<Stream>();
+    stream->inner =
+        target_.subscribe(request, patience,
+                          [=, this, &thread = stream->thread, number = mishaps_.streams++](const auto& news) {
+                            if (number >= mishaps_.stalled_streams) thread.post([=] { each(news); });
+                          });
+    return stream;
   }
 
  private:
   struct Stream final : GnmiStream {
-    Stream(std::unique_ptr<GnmiStream> real, Mishaps& all) : inner(std::move(real)), mishaps(all) {}
-    GnmiResult<GnmiNotification> read() override {
-      for (;;) {
-        GnmiResult<GnmiNotification> next = inner->read();
-        if (!next || number >= mishaps.stalled_streams) return next;
-      }
-    }
-
+    WorkThread thread;
     std::unique_ptr<GnmiStream> inner;
-    Mishaps& mishaps;
-    int number = mishaps.streams++;
   };
+
+  GnmiResult<GnmiTime> carry(const GnmiSet& request, const GnmiPatience& patience) {
+    if (request.updates.empty() || request.updates[0].path.ends_with("label"))
+      return target_.set(request, patience);
+    ++mishaps_.sets_begun;
+    while (mishaps_.sets_hang && !patience.stop.stop_requested()) std::this_thread::sleep_for(1ms);
+    if (patience.stop.stop_requested()) return std::unexpected(GnmiError{.message = "cancelled"});
+    if (!mishaps_.connection_breaks.exchange(false)) return target_.set(request, patience);
+    target_.start_set(request, patience, [](const auto& /*unheard*/) {});
+    return std::unexpected(GnmiError{.message = "broken"});
+  }
 
   GnmiTarget& target_;
   Mishaps& mishaps_;
+  WorkThread sets_;
 };
 
 class DriverAndDevice : public testing::TestWithParam<std::string_view>, public Forwarder {
@@ -345,7 +366,9 @@ INSTANTIATE_TEST_SUITE_P(Habits, DriverAndDevice,
 TEST_F(DriverAndDevice, TheDeviceRefusesWhatItDoesNotDo) {
   power_on("needs-target+needs-wrapping");
   const auto first_answer = [&](const GnmiSubscription& request) {
-    return device_->subscribe(request, {})->read();
+    std::vector<GnmiResult<GnmiNotification>> answers;
+    device_->subscribe(request, {}, [&](const auto& answer) { answers.push_back(answer); });
+    return answers.at(0);
   };
   EXPECT_FALSE(first_answer({.paths = {for_port(OcsModel::kYangStatusPath, "*")}}));
   EXPECT_FALSE(first_answer({{"STATE_DB"}, {"/PORT_TABLE"}}));

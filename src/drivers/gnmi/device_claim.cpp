@@ -50,10 +50,9 @@ Result<> DeviceClaim::take(const DeviceReader& reader, ElectionId id, Epoch boot
   return {};
 }
 
-Result<> DeviceClaim::write(const DeviceReader& reader, const GnmiSet& set, const GnmiPatience& patience) {
-  const GnmiResult<GnmiTime> done = reader.target.set(set, patience);
+Result<> DeviceClaim::note_outcome(bool writes, const GnmiResult<GnmiTime>& done) {
   if (done) return {};
-  all_answered_ = set.empty() || is_refusal(done.error());
+  all_answered_ = !writes || is_refusal(done.error());
   return set_failure(done.error());
 }
 

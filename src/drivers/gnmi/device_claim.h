@@ -6,8 +6,7 @@
 
 namespace heliostat {
 
-// Takes a device over from every earlier contact, this boot's or another's. Its calls wait, and must not
-// overlap.
+// Takes a device over from every earlier contact, this boot's or another's. Its calls must not overlap.
 //
 // A server such as SONiC's checks a Set's election id on entry, and cannot take that back. So a Set of an
 // earlier contact may still land after a claim, for as long as a Set may take: the device's timeout. To spare
@@ -17,8 +16,8 @@ class DeviceClaim {
  public:
   // Once this has succeeded, no earlier Set will land. `waiting` is called before each wait.
   Result<> take(const DeviceReader& reader, ElectionId id, Epoch boot, const std::function<void()>& waiting);
-  // Sends changes, or none.
-  Result<> write(const DeviceReader& reader, const GnmiSet& set, const GnmiPatience& patience);
+  // Takes the outcome of a Set that was sent under the claim.
+  Result<> note_outcome(bool writes, const GnmiResult<GnmiTime>& done);
   // Removes the mark, unless a Set of ours may yet land.
   void give_up(const DeviceReader& reader, ElectionId id);
 

@@ -19,21 +19,33 @@ bool pause(const std::stop_token& stop, Duration span) {
   return !stop.stop_requested();
 }
 
-Result<DeviceState> read_until_synced(GnmiStream& stream, const OcsCodec& codec, std::size_t tors) {
-  for (DeviceState state(tors);;) {
-    const GnmiResult<GnmiNotification> notification = stream.read();
-    if (!notification)
-      return failed("it has not sent the state of its ports: {}", notification.error().message);
-    if (notification->synced) return state;
-    const StateChanges changes = HELIO_TRY(codec.read_state(*notification));
-    if (changes.all_gone) state.assign(tors, {});
-    update_state(state, changes);
-  }
+FirstValues::FirstValues(const DeviceReader& reader)
+    : codec_(reader.codec), state_(reader.device.cabling.size()) {}
+
+Result<> FirstValues::take(const GnmiResult<GnmiNotification>& notification) {
+  complete_ = !notification || notification->synced;
+  if (!notification)
+    return failed("it has not sent the state of its ports: {}", notification.error().message);
+  if (notification->synced) return codec_.check_cabling(state_);
+  const StateChanges changes = HELIO_TRY(codec_.read_state(*notification));
+  if (changes.all_gone) state_.assign(state_.size(), {});
+  update_state(state_, changes);
+  return {};
 }
 
 Result<DeviceState> DeviceReader::state() const {
-  return read_until_synced(*target.subscribe(codec.subscription(), {device.timeout, stop}), codec,
-                           device.cabling.size());
+  FirstValues values(*this);
+  std::promise<Result<>> outcome;
+  bool ended = false;
+  const auto stream =
+      target.subscribe(codec.subscription(), {device.timeout, stop}, [&](const auto& notification) {
+        if (ended) return;
+        const Result<> taken = values.take(notification);
+        ended = !taken || values.complete();
+        if (ended) outcome.set_value(taken);
+      });
+  HELIO_TRY(outcome.get_future().get());
+  return values.state();
 }
 
 Result<std::optional<std::string>> DeviceReader::label() const {

@@ -20,8 +20,21 @@ struct DeviceReader {
   [[nodiscard]] Result<std::optional<DeviceConfig>> config(const DeviceState& state) const;
 };
 
-// Reads a new subscription until it has given every value.
-Result<DeviceState> read_until_synced(GnmiStream& stream, const OcsCodec& codec, std::size_t tors);
+// Gathers what a new subscription says, until it has given every value.
+class FirstValues {
+ public:
+  explicit FirstValues(const DeviceReader& reader);
+
+  // Also fails if the device's ports are not the cabled ones.
+  Result<> take(const GnmiResult<GnmiNotification>& notification);
+  [[nodiscard]] bool complete() const { return complete_; }
+  [[nodiscard]] const DeviceState& state() const { return state_; }
+
+ private:
+  const OcsCodec& codec_;
+  DeviceState state_;
+  bool complete_ = false;
+};
 
 // The device has heard the request, and will not do that.
 bool is_refusal(const GnmiError& error);

@@ -44,14 +44,14 @@ class GnmiDriver final : public SwitchDriver {
 
   void apply(Time /*now*/, Authority authority, std::span<const PortSetting> batch) override {
     Lock lock(mutex_);
-    const bool first = std::exchange(authority_, authority) == Authority();
+    if (std::exchange(authority_, authority) == Authority()) keeper_wakes_.notify_one();
     if (session_) session_->apply(batch);
-    lock.unlock();
-    (first ? keeper_wakes_ : writer_wakes_).notify_one();
+    send_what_is_due(lock);
   }
 
   Time poll(Time now, DeviceNews& news) override {
-    const Lock lock(mutex_);
+    Lock lock(mutex_);
+    send_what_is_due(lock);
     const Time set_overdue =
         session_ && session_->set_sent_at() != kNever ? session_->set_sent_at() + device_.timeout : kNever;
     if (now >= set_overdue)
@@ -89,19 +89,18 @@ class GnmiDriver final : public SwitchDriver {
     if (!holds(target)) return;
     const DeviceReader reader{**target, *codec_, device_, contact_.get_token()};
     if (!holds(claim(reader))) return;
-    if (std::unique_ptr<GnmiStream> stream; holds(open_session(reader, stream))) {
-      const std::jthread listener([&] { holds(listen(*stream)); });
-      const std::jthread writer([&] { holds(write(reader)); });
-      holds(audit(reader));
-    }
-    if (stop.stop_requested())
-      claim_.give_up({**target, *codec_, device_, out_of_time_.get_token()}, election_id());
-    const Lock lock(mutex_);
+    holds(hold_session(reader));
+    Lock lock(mutex_);
+    keeper_wakes_.wait(lock, [&] { return sets_unfinished_ == 0; });
+    const ElectionId id = election_id(lock);
+    lock.unlock();
+    if (stop.stop_requested()) claim_.give_up({**target, *codec_, device_, out_of_time_.get_token()}, id);
+    lock.lock();
     ++contacts_;
   }
 
   Result<> claim(const DeviceReader& reader) {
-    const ElectionId id = election_id();
+    const ElectionId id = election_id(Lock(mutex_));
     return claim_.take(reader, id, Epoch(id.high >> kContactBits), [&] {
       const Lock lock(mutex_);
       note(fmt::format("waits {} ms for any earlier Set to land on the device at {}", device_.timeout / 1ms,
@@ -109,79 +108,95 @@ class GnmiDriver final : public SwitchDriver {
     });
   }
 
-  Result<> open_session(const DeviceReader& reader, std::unique_ptr<GnmiStream>& stream) {
-    DeviceState state = HELIO_TRY(checked(reader.state()));
-    std::optional<DeviceConfig> config = HELIO_TRY(reader.config(state));
+  Result<> hold_session(const DeviceReader& reader) {
+    const std::optional<DeviceConfig> config = HELIO_TRY(reader.config(HELIO_TRY(reader.state())));
     if (!config) pause(reader.stop, device_.timeout);  // For the state to show what earlier Sets have done.
-    stream = reader.target.subscribe(codec_->subscription(), {.stop = reader.stop});
-    {
-      const std::jthread deadline([&](const std::stop_token& synced) {
-        if (pause(synced, device_.timeout)) holds(Result<>(failed("it has not sent the state of its ports")));
-      });
-      state = HELIO_TRY(checked(read_until_synced(*stream, *codec_, device_.cabling.size())));
-    }
+    FirstValues first(reader);
+    const auto stream = reader.target.subscribe(codec_->subscription(), {}, [&](const auto& notification) {
+      if (first.complete()) {
+        holds(listen(notification));
+      } else if (holds(first.take(notification)) && first.complete()) {
+        open_session(reader, config, first.state());
+      }
+    });
+    Lock lock(mutex_);
+    if (!keeper_wakes_.wait_for(lock, reader.stop, device_.timeout, [&] { return session_ != nullptr; }))
+      end_contact(failed("it has not sent the state of its ports").error());
+    lock.unlock();
+    holds(audit(reader));
+    return failed("stopped");
+  }
+
+  void open_session(const DeviceReader& reader, std::optional<DeviceConfig> config,
+                    const DeviceState& state) {
     if (!config) {
       config.emplace();
       for (const PortState& port : state) config->push_back({port.peer});
     }
     const Lock lock(mutex_);
-    if (reader.stop.stop_requested()) return failed("stopped");
-    session_ = std::make_unique<OcsSession>(settings_, *config, std::move(state));
+    if (reader.stop.stop_requested()) return;
+    target_ = &reader.target;
+    session_ = std::make_unique<OcsSession>(settings_, *config, state);
     note(fmt::format("is in contact with the device at {}", device_.address));
-    return {};
+    keeper_wakes_.notify_one();
   }
 
-  Result<DeviceState> checked(Result<DeviceState> state) const {
-    if (state) HELIO_TRY(codec_->check_cabling(*state));
-    return state;
-  }
-
-  Result<> listen(GnmiStream& stream) {
-    for (;;) {
-      const GnmiResult<GnmiNotification> notification = stream.read();
-      if (!notification) return failed("{}", notification.error().message);
-      const StateChanges changes = HELIO_TRY(codec_->read_state(*notification));
-      Lock lock(mutex_);
-      ++notifications_;
-      HELIO_TRY(take(lock, changes));
-    }
-  }
-
-  // Unlocks.
-  Result<> take(Lock& lock, const StateChanges& changes) {
-    if (!session_) return failed("stopped");
-    HELIO_TRY(session_->take(clock_now(), changes));
-    const bool news = session_->has_news();
-    const bool work = session_->has_work();
-    lock.unlock();
-    if (news) wake_();
-    if (work) writer_wakes_.notify_one();
-    return {};
-  }
-
-  Result<> write(const DeviceReader& reader) {
+  Result<> listen(const GnmiResult<GnmiNotification>& notification) {
+    if (!notification) return failed("{}", notification.error().message);
+    const StateChanges changes = HELIO_TRY(codec_->read_state(*notification));
     Lock lock(mutex_);
-    for (Time probe_at = clock_now() + kProbePeriod;;) {
-      writer_wakes_.wait_for(lock, reader.stop, probe_at - clock_now(),
-                             [&] { return !session_ || session_->has_work() || claimed_ != authority_; });
-      if (!session_ || reader.stop.stop_requested()) return {};
-      const Time now = clock_now();
-      const ConfigChanges changes = session_->next_set(now);
-      if (changes.empty() && now < probe_at && claimed_ == authority_) continue;
-      probe_at = now + kProbePeriod;
-      session_->set_sent(now);
-      const bool unwatched = next_poll_ > now + (2 * settings_.grace) + settings_.dark;
-      lock.unlock();
-      if (unwatched) wake_();
+    ++notifications_;
+    if (!session_) return {};
+    HELIO_TRY(session_->take(clock_now(), changes));
+    follow_up(lock);
+    return {};
+  }
+
+  // For the threads that do not poll.
+  void follow_up(Lock& lock) {
+    const bool news = session_ && session_->has_news();
+    if (news) unlocked(lock, wake_);
+    send_what_is_due(lock);
+    if (!news && session_ && next_poll_ > session_->poll_by(clock_now())) unlocked(lock, wake_);
+  }
+
+  // The thread that finds a Set due sends it, which spares a wake-up.
+  void send_what_is_due(Lock& lock) {
+    if (!session_ || contact_.stop_requested() || session_->set_sent_at() != kNever) return;
+    const Time now = clock_now();
+    const bool probes = std::exchange(probe_wanted_, false) || claimed_ != authority_;
+    if (!probes && now < session_->set_due()) return;
+    const ConfigChanges changes = session_->next_set(now);
+    if (changes.empty() && !probes) return;
+    session_->set_sent(now);
+    sets_unfinished_ += 2;  // Its start and its answer, in either order.
+    const GnmiPatience patience{device_.timeout * kTimeoutsForLateSet,
+                                (changes.empty() ? contact_ : out_of_time_).get_token()};
+    unlocked(lock, [&, &target = *target_, id = election_id(lock)] {
       GnmiSet set = codec_->write(changes);
-      set.election = election_id();
-      const std::stop_token stop = changes.empty() ? reader.stop : out_of_time_.get_token();
-      HELIO_TRY(claim_.write(reader, set, {device_.timeout * kTimeoutsForLateSet, stop}));
-      lock.lock();
-      if (!session_) return {};
-      session_->set_done(clock_now());
-      if (session_->has_news()) wake_();
-    }
+      set.election = id;
+      target.start_set(std::move(set), patience,
+                       [this, writes = !changes.empty()](const auto& done) { take_answer(writes, done); });
+    });
+    finish_set();
+  }
+
+  void take_answer(bool writes, const GnmiResult<GnmiTime>& done) {
+    Lock lock(mutex_);
+    if (const Result<> outcome = claim_.note_outcome(writes, done); !outcome) end_contact(outcome.error());
+    if (session_) session_->set_done(clock_now());
+    follow_up(lock);
+    finish_set();
+  }
+
+  void finish_set() {
+    if (--sets_unfinished_ == 0 && contact_.stop_requested()) keeper_wakes_.notify_one();
+  }
+
+  static void unlocked(Lock& lock, const auto& work) {
+    lock.unlock();
+    work();
+    lock.lock();
   }
 
   // A subscription that has stalled looks like a device with nothing to say, until the state is read again.
@@ -190,6 +205,8 @@ class GnmiDriver final : public SwitchDriver {
     bool differed = false;
     for (int quiet_rounds = 0; pause(reader.stop, kProbePeriod);) {
       Lock lock(mutex_);
+      probe_wanted_ = true;
+      follow_up(lock);
       quiet_rounds = std::exchange(heard, notifications_) == notifications_ ? quiet_rounds + 1 : 0;
       if (std::exchange(differed, false) && quiet_rounds > 0) return failed("its subscription has stalled");
       if (quiet_rounds % 2 == 0) continue;
@@ -198,13 +215,13 @@ class GnmiDriver final : public SwitchDriver {
       lock.lock();
       if (!session_ || heard != notifications_) continue;
       differed = !std::ranges::equal(state, session_->state());
-      if (!differed) HELIO_TRY(take(lock, {}));
+      if (!differed) HELIO_TRY(session_->take(clock_now(), {}));
+      follow_up(lock);
     }
     return {};
   }
 
-  ElectionId election_id() {
-    const Lock lock(mutex_);
+  ElectionId election_id(const Lock& /*held*/) {
     claimed_ = authority_;
     return {(claimed_.admitted.value << kContactBits) + contacts_, claimed_.token.value};
   }
@@ -219,9 +236,9 @@ class GnmiDriver final : public SwitchDriver {
   }
   // Only the first reason counts: the others follow from it.
   void end_contact(const Error& reason) {
-    if (!contact_.request_stop()) return;
     lost_ = lost_ || session_ != nullptr;
     session_.reset();
+    if (!contact_.request_stop()) return;
     note(fmt::format("has no contact with the device at {}: {}", device_.address, reason.message));
   }
 
@@ -236,17 +253,19 @@ class GnmiDriver final : public SwitchDriver {
   const ConnectToDevice connect_;
   const std::function<void()> wake_;
   std::stop_source out_of_time_;
-  DeviceClaim claim_;  // The writer's while it runs, and the keeper's otherwise.
+  DeviceClaim claim_;  // The keeper's, but for the answers to a session's Sets.
 
   std::mutex mutex_;  // Guards all that follows.
   std::condition_variable_any keeper_wakes_;
-  std::condition_variable_any writer_wakes_;
   Authority authority_;
   Authority claimed_;
   std::uint64_t contacts_ = 0;
   std::uint64_t notifications_ = 0;
   std::stop_source contact_;  // The keeper replaces it while no other thread of a contact runs.
   std::unique_ptr<OcsSession> session_;
+  GnmiTarget* target_ = nullptr;  // The session's.
+  int sets_unfinished_ = 0;
+  bool probe_wanted_ = false;
   Time next_poll_ = kNever;
   bool lost_ = false;
   std::vector<std::string> notes_;

@@ -4,6 +4,11 @@
 #include <utility>
 
 namespace heliostat {
+namespace {
+
+constexpr int kSlacksPerDarkTime = 5;
+
+}  // namespace
 
 OcsSession::OcsSession(const SessionSettings& settings, const DeviceConfig& config, DeviceState state)
     : settings_(settings),
@@ -145,7 +150,7 @@ Time OcsSession::poll(Time now, DeviceNews& news) {
 Time OcsSession::watch_pace(Time now, DeviceNews& news) {
   const Time move_sent = oldest(sent_unblocked_);
   const Time move_due = move_sent == kNever ? kNever : std::max(move_sent + settings_.dark, heard_at_);
-  Time next = has_work() ? now + settings_.grace : kNever;  // A Set is about to be sent.
+  Time next = set_sent_at_ == kNever ? set_due() : kNever;
   news.silent_since = kNever;
   for (const auto& [since, pace] : {std::pair{set_sent_at_, set_pace_}, {move_due, move_pace_}}) {
     if (since == kNever) continue;
@@ -155,6 +160,25 @@ Time OcsSession::watch_pace(Time now, DeviceNews& news) {
   }
   said_silent_ = news.silent_since != kNever;
   return next;
+}
+
+Time OcsSession::poll_by(Time now) const {
+  return set_sent_at_ == kNever ? set_due() : now + (2 * settings_.grace) + settings_.dark;
+}
+
+// A Set costs both ends far more than an entry does. So what no light waits for, a disconnection or the
+// opening of a mirror that is still turning, waits a little for the next move.
+Time OcsSession::set_due() const {
+  if (to_send_.empty()) return kNever;
+  const Duration slack = settings_.dark / kSlacksPerDarkTime;
+  Time due = last_set_at_ + slack;
+  for (const TorId src : to_send_.ids()) {
+    const Port& port = ports_[src];
+    if (port.progress != Progress::kQueued || port.wanted.dst == kNoTor) continue;
+    if (port.wanted.dst != port.config.peer.tor) return kLongAgo;
+    due = std::min(due, port.sent_at + settings_.dark - (2 * slack));
+  }
+  return due;
 }
 
 void OcsSession::set_done(Time now) {

@@ -39,11 +39,14 @@ class OcsSession {
   Time poll(Time now, DeviceNews& news);
   [[nodiscard]] bool has_news() const { return failures_changed_ || !to_report_.empty() || said_silent_; }
 
-  // There may be a Set to send. Ports that must wait for the device are left out of it.
-  [[nodiscard]] bool has_work() const { return !to_send_.empty(); }
+  // No later than this, for a Set that is due or an answer that is late.
+  [[nodiscard]] Time poll_by(Time now) const;
+
+  // When there may be a Set to send. Ports that must wait for the device are left out of it.
+  [[nodiscard]] Time set_due() const;
   ConfigChanges next_set(Time now);
   // Call these around every Set, an empty one too.
-  void set_sent(Time now) { set_sent_at_ = now; }
+  void set_sent(Time now) { set_sent_at_ = last_set_at_ = now; }
   void set_done(Time now);
   [[nodiscard]] Time set_sent_at() const { return set_sent_at_; }
 
@@ -108,6 +111,7 @@ class OcsSession {
   Pace set_pace_;
   Pace move_pace_;
   Time set_sent_at_ = kNever;
+  Time last_set_at_ = kLongAgo;
   Time heard_at_ = kLongAgo;
   bool said_silent_ = false;
   bool failures_changed_ = true;

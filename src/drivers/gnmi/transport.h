@@ -7,6 +7,8 @@
 #include <compare>
 #include <cstdint>
 #include <expected>
+#include <functional>
+#include <future>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -84,27 +86,35 @@ struct GnmiNotification {
   bool synced = false;  // Every value has now been sent once. Such a notification has nothing else.
 };
 
-// The answers to a subscription. One thread reads, until its patience ends.
+using OnSetDone = std::function<void(GnmiResult<GnmiTime>)>;  // With the device's timestamp, which may be 0.
+using OnNotification = std::function<void(GnmiResult<GnmiNotification>)>;  // In order. An error is the last.
+
+// Once this is destroyed, its subscription calls back no more. A callback must not destroy it.
 class GnmiStream {
  public:
   virtual ~GnmiStream() = default;
-
-  // Waits. After an error, the stream has ended.
-  virtual GnmiResult<GnmiNotification> read() = 0;
 };
 
-// A device, as its own server or as a client's connection to one. Any thread may call it.
+// A device, as its own server or as a client's connection to one. Any thread may call it, and it must outlive
+// its calls. A client calls back on a thread of its own, which may start a Set. A device calls back from
+// anywhere, even at once, and must not be called from there.
 class GnmiTarget {
  public:
   virtual ~GnmiTarget() = default;
 
-  // Both wait. The first returns the device's timestamp, which may be 0.
-  virtual GnmiResult<GnmiTime> set(const GnmiSet& request, const GnmiPatience& patience) = 0;
+  virtual void start_set(GnmiSet request, const GnmiPatience& patience, OnSetDone done) = 0;
+  virtual std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request, const GnmiPatience& patience,
+                                                OnNotification each) = 0;
+
+  // These two wait.
   virtual GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
                                            const GnmiPatience& patience) = 0;
-  // The stream must not outlive this.
-  virtual std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request,
-                                                const GnmiPatience& patience) = 0;
+  GnmiResult<GnmiTime> set(GnmiSet request, const GnmiPatience& patience) {
+    const auto answer = std::make_shared<std::promise<GnmiResult<GnmiTime>>>();
+    start_set(std::move(request), patience,
+              [answer](GnmiResult<GnmiTime> done) { answer->set_value(std::move(done)); });
+    return answer->get_future().get();
+  }
 };
 
 // Where a device listens, and one end's credentials. Certificates and keys are PEM text.
@@ -126,7 +136,7 @@ class GnmiServer {
 };
 
 struct GrpcModule {
-  static constexpr const char* kSymbol = "kHeliostatGrpc2";
+  static constexpr const char* kSymbol = "kHeliostatGrpc3";
 
   // Connects when it is first used. It shares no connection, and no memory of failures, with other clients.
   std::unique_ptr<GnmiTarget> (*connect)(const GnmiEndpoint& endpoint);

@@ -1,7 +1,8 @@
-#include <grpcpp/impl/client_unary_call.h>
+#include <grpcpp/generic/generic_stub.h>
 
 #include <functional>
 
+#include "drivers/grpc/event_thread.h"
 #include "drivers/grpc/messages.h"
 #include "drivers/grpc/set_bytes.h"
 
@@ -38,9 +39,11 @@ class Call {
 
 class ClientStream final : public GnmiStream {
  public:
-  ClientStream(gnmi::gNMI::Stub& stub, const GnmiEndpoint& endpoint, const GnmiSubscription& wanted,
-               const GnmiPatience& patience)
-      : call_(endpoint, patience), stream_(stub.Subscribe(call_.get())) {
+  ClientStream(gnmi::gNMI::Stub& stub, grpc::CompletionQueue& queue, const GnmiEndpoint& endpoint,
+               const GnmiSubscription& wanted, const GnmiPatience& patience, OnNotification each)
+      : call_(endpoint, patience),
+        each_(std::move(each)),
+        stream_(stub.PrepareAsyncSubscribe(call_.get(), &queue)) {
     gnmi::SubscribeRequest request;
     gnmi::SubscriptionList& list = *request.mutable_subscribe();
     encode_scope(wanted.scope, list);
@@ -51,30 +54,51 @@ class ClientStream final : public GnmiStream {
       encode(path, *subscription.mutable_path());
       subscription.set_mode(gnmi::ON_CHANGE);
     }
-    stream_->Write(request);
+    stream_->StartCall(tag_of([this, request](bool ok) {
+      ok ? stream_->Write(request, tag_of([this](bool /*ok*/) { read(); })) : finish();
+    }));
   }
   ClientStream(const ClientStream&) = delete;
   ClientStream& operator=(const ClientStream&) = delete;
   ~ClientStream() override {
     call_.get()->TryCancel();
-    while (!ended_ && read().has_value()) {
-    }
-  }
-
-  GnmiResult<GnmiNotification> read() override {
-    InArena<gnmi::SubscribeResponse> response;
-    ended_ = !stream_->Read(response.get());
-    if (ended_) return error_of(stream_->Finish());
-    GnmiNotification notification{.time = response->update().timestamp(),
-                                  .synced = response->sync_response()};
-    decode_changes(response->update(), notification);
-    return notification;
+    ended_.wait();
   }
 
  private:
+  void read() {
+    stream_->Read(&response_, tag_of([this](bool ok) {
+      if (!ok) return finish();
+      GnmiNotification notification{.time = response_.update().timestamp(),
+                                    .synced = response_.sync_response()};
+      decode_changes(response_.update(), notification);
+      each_(std::move(notification));
+      read();
+    }));
+  }
+
+  void finish() {
+    stream_->Finish(&status_, tag_of([this, end = end_](bool /*ok*/) {
+      each_(error_of(status_));
+      end->set_value();
+    }));
+  }
+
   Call call_;
-  std::unique_ptr<grpc::ClientReaderWriter<gnmi::SubscribeRequest, gnmi::SubscribeResponse>> stream_;
-  bool ended_ = false;
+  OnNotification each_;
+  std::unique_ptr<grpc::ClientAsyncReaderWriter<gnmi::SubscribeRequest, gnmi::SubscribeResponse>> stream_;
+  gnmi::SubscribeResponse response_;
+  grpc::Status status_;
+  std::shared_ptr<std::promise<void>> end_ = std::make_shared<std::promise<void>>();
+  std::future<void> ended_ = end_->get_future();
+};
+
+struct SetCall : Call {
+  using Call::Call;
+
+  std::unique_ptr<grpc::GenericClientAsyncResponseReader> reader;
+  grpc::ByteBuffer response;
+  grpc::Status status;
 };
 
 class Client final : public GnmiTarget {
@@ -98,13 +122,14 @@ class Client final : public GnmiTarget {
     stub_ = gnmi::gNMI::NewStub(channel_);
   }
 
-  GnmiResult<GnmiTime> set(const GnmiSet& set, const GnmiPatience& patience) override {
-    Call call(endpoint_, patience);
-    grpc::ByteBuffer response;
-    const grpc::internal::RpcMethod method(kSetMethod, grpc::internal::RpcMethod::NORMAL_RPC);
-    const grpc::Status status =
-        grpc::internal::BlockingUnaryCall(channel_.get(), method, call.get(), encode_set(set), &response);
-    return status.ok() ? decode_set_time(response) : error_of(status);
+  void start_set(GnmiSet set, const GnmiPatience& patience, OnSetDone done) override {
+    const auto call = std::make_shared<SetCall>(endpoint_, patience);
+    call->reader =
+        grpc::GenericStub(channel_).PrepareUnaryCall(call->get(), kSetMethod, encode_set(set), &queue_);
+    call->reader->StartCall();
+    call->reader->Finish(&call->response, &call->status, tag_of([call, done = std::move(done)](bool /*ok*/) {
+      done(call->status.ok() ? decode_set_time(call->response) : error_of(call->status));
+    }));
   }
 
   GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
@@ -122,15 +147,17 @@ class Client final : public GnmiTarget {
     return all;
   }
 
-  std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request,
-                                        const GnmiPatience& patience) override {
-    return std::make_unique<ClientStream>(*stub_, endpoint_, request, patience);
+  std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request, const GnmiPatience& patience,
+                                        OnNotification each) override {
+    return std::make_unique<ClientStream>(*stub_, queue_, endpoint_, request, patience, std::move(each));
   }
 
  private:
   GnmiEndpoint endpoint_;
   std::shared_ptr<grpc::Channel> channel_;
   std::unique_ptr<gnmi::gNMI::Stub> stub_;
+  grpc::CompletionQueue queue_;
+  EventThread thread_{queue_};
 };
 
 }  // namespace

@@ -1,14 +1,15 @@
-#include <condition_variable>
+#include <deque>
 #include <mutex>
-#include <thread>
 
+#include "drivers/grpc/event_thread.h"
 #include "drivers/grpc/messages.h"
 #include "drivers/grpc/set_bytes.h"
 
 namespace heliostat::grpc_module {
 namespace {
 
-using namespace std::chrono_literals;
+using Service = gnmi::gNMI::WithRawMethod_Set<gnmi::gNMI::WithAsyncMethod_Capabilities<
+    gnmi::gNMI::WithAsyncMethod_Get<gnmi::gNMI::WithAsyncMethod_Subscribe<gnmi::gNMI::Service>>>>;
 
 grpc::Status status_of(const GnmiError& error) {
   return {static_cast<grpc::StatusCode>(error.code), error.message};
@@ -39,124 +40,220 @@ void encode_notification(const GnmiNotification& notification, const GnmiScope& 
   encode_changes(notification, prefix.size(), encoded);
 }
 
-// A handler that waits for news does not learn that its caller has gone, unless it looks.
-std::jthread stop_when_abandoned(const grpc::ServerContext& context, std::stop_source& call) {
-  return std::jthread([&](const std::stop_token& stop) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any never;
-    while (!stop.stop_requested() && !context.IsCancelled())
-      never.wait_for(lock, stop, 200ms, [] { return false; });
-    call.request_stop();
-  });
+gnmi::CapabilityResponse capabilities() {
+  gnmi::CapabilityResponse response;
+  gnmi::ModelData& model = *response.add_supported_models();
+  model.set_name("sonic-ocs");
+  model.set_organization("SONiC");
+  response.add_supported_encodings(gnmi::JSON);
+  response.add_supported_encodings(gnmi::JSON_IETF);
+  response.set_gnmi_version("0.7.0");
+  return response;
 }
 
-class Server final : public GnmiServer, gnmi::gNMI::Service {
+grpc::Status answer_get(GnmiTarget& target, const gnmi::GetRequest& request, gnmi::GetResponse& response) {
+  if (grpc::Status status = check_encoding(request.encoding()); !status.ok()) return status;
+  for (const gnmi::Path& path : request.path()) {
+    GnmiScope scope;
+    take_scope(request.prefix(), path, scope);
+    const auto values = target.get(scope, decode(decode("", request.prefix()), path), {});
+    if (!values) return status_of(values.error());
+    encode_notification(*values, scope, *response.add_notification());
+  }
+  return grpc::Status::OK;
+}
+
+grpc::Status read_subscription(const gnmi::SubscribeRequest& request, GnmiSubscription& wanted) {
+  if (!request.has_subscribe())
+    return {grpc::StatusCode::INVALID_ARGUMENT, "the first message must be a subscription list"};
+  const gnmi::SubscriptionList& list = request.subscribe();
+  const bool once = list.mode() == gnmi::SubscriptionList::ONCE;
+  if (!once && list.mode() != gnmi::SubscriptionList::STREAM)
+    return not_done("the mode must be STREAM or ONCE");
+  wanted.updates_only = list.updates_only();
+  for (const gnmi::Subscription& each : list.subscription()) {
+    if (!once && (each.mode() > gnmi::ON_CHANGE || each.heartbeat_interval() != 0))
+      return not_done("values are sent only on change, with no samples or heartbeats");
+    take_scope(list.prefix(), each.path(), wanted.scope);
+    wanted.paths.push_back(decode(decode("", list.prefix()), each.path()));
+  }
+  return check_encoding(list.encoding());
+}
+
+// A call lives for as long as the sequel of one of its operations holds it.
+template <class Request, class Response>
+struct UnaryCall : std::enable_shared_from_this<UnaryCall<Request, Response>> {
+  void answer(const Response& response, const grpc::Status& status = {}) {
+    writer.Finish(response, status, tag_of([self = this->shared_from_this()](bool /*ok*/) {}));
+  }
+
+  grpc::ServerContext context;
+  Request request;
+  grpc::ServerAsyncResponseWriter<Response> writer{&context};
+};
+
+class SubscribeCall : public std::enable_shared_from_this<SubscribeCall> {
+ public:
+  // Calls `accepted` when a client has come.
+  void await(Service& service, grpc::ServerCompletionQueue& queue, GnmiTarget& target,
+             std::function<void()> accepted) {
+    const auto self = shared_from_this();
+    void* on_end = tag_of([self](bool /*ok*/) {
+      self->ended_ = true;
+      self->stream_.reset();
+    });
+    context_.AsyncNotifyWhenDone(on_end);
+    service.RequestSubscribe(&context_, &call_, &queue, &queue,
+                             tag_of([self, &target, on_end, accepted = std::move(accepted)](bool came) {
+                               if (!came)
+                                 return sequel_of(on_end).reset();  // A call that never began does not end.
+                               accepted();
+                               self->call_.Read(&self->request_, tag_of([self, &target](bool /*ok*/) {
+                                 self->subscribe(target);
+                               }));
+                             }));
+  }
+
+ private:
+  static constexpr std::size_t kMostQueued = 1 << 16;
+
+  void subscribe(GnmiTarget& target) {
+    if (ended_) return;
+    if (const grpc::Status status = read_subscription(request_, wanted_); !status.ok()) {
+      const std::scoped_lock lock(mutex_);
+      last_word_ = status;
+      return write_next();
+    }
+    stream_ =
+        target.subscribe(wanted_, {}, [this](GnmiResult<GnmiNotification> news) { add(std::move(news)); });
+  }
+
+  void add(GnmiResult<GnmiNotification> news) {
+    const std::scoped_lock lock(mutex_);
+    if (last_word_) return;
+    if (!news) {
+      last_word_ = status_of(news.error());
+    } else if (queue_.size() == kMostQueued) {
+      queue_.clear();
+      last_word_ = grpc::Status(grpc::StatusCode::RESOURCE_EXHAUSTED, "the subscriber reads too slowly");
+    } else {
+      if (news->synced && request_.subscribe().mode() == gnmi::SubscriptionList::ONCE) last_word_.emplace();
+      queue_.push_back(*std::move(news));
+    }
+    if (!writing_) write_next();
+  }
+
+  // With the lock held.
+  void write_next() {
+    writing_ = !queue_.empty() || last_word_;
+    if (!writing_) return;
+    if (queue_.empty()) return call_.Finish(*last_word_, tag_of([self = shared_from_this()](bool /*ok*/) {}));
+    InArena<gnmi::SubscribeResponse> response;
+    if (queue_.front().synced) {
+      response->set_sync_response(true);
+    } else {
+      encode_notification(queue_.front(), wanted_.scope, *response->mutable_update());
+    }
+    queue_.pop_front();
+    call_.Write(*response.get(), tag_of([self = shared_from_this()](bool ok) {
+      const std::scoped_lock lock(self->mutex_);
+      if (ok) self->write_next();
+    }));
+  }
+
+  grpc::ServerContext context_;
+  grpc::ServerAsyncReaderWriter<gnmi::SubscribeResponse, gnmi::SubscribeRequest> call_{&context_};
+  gnmi::SubscribeRequest request_;
+  GnmiSubscription wanted_;
+  std::unique_ptr<GnmiStream> stream_;
+  bool ended_ = false;
+  std::mutex mutex_;  // Guards all that follows.
+  std::deque<GnmiNotification> queue_;
+  std::optional<grpc::Status> last_word_;  // Follows the queue.
+  bool writing_ = false;
+};
+
+class Server final : public GnmiServer {
  public:
   Server(const GnmiEndpoint& endpoint, GnmiTarget& target) : target_(target) {
-    constexpr int kSetIndex = 2;  // Among the service's methods.
-    // NOLINTNEXTLINE(cppcoreguidelines-owning-memory): the service takes it.
-    MarkMethodStreamed(kSetIndex,
-                       new grpc::internal::StreamedUnaryHandler<grpc::ByteBuffer, grpc::ByteBuffer>(
-                           [this](grpc::ServerContext* /*context*/, auto* call) { return take_set(*call); }));
+    grpc::ServerBuilder builder;
+    queue_ = builder.AddCompletionQueue();
     grpc::SslServerCredentialsOptions tls(endpoint.authority.empty()
                                               ? GRPC_SSL_DONT_REQUEST_CLIENT_CERTIFICATE
                                               : GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
     tls.pem_root_certs = endpoint.authority;
     tls.pem_key_cert_pairs.push_back({endpoint.key, endpoint.certificate});
-    server_ =
-        grpc::ServerBuilder()
-            .AddListeningPort(endpoint.address, endpoint.tls ? grpc::SslServerCredentials(tls)
-                                                             : grpc::InsecureServerCredentials())
-            .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
-            .AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0)
-            .AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0)
-            .AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kWindowBytes)
-            .AddChannelArgument(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kWindowBytes)
-            .SetMaxReceiveMessageSize(kMostMessageBytes)
-            .SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 4)  // Fewer start a thread for most calls.
-            .RegisterService(this)
-            .BuildAndStart();
+    server_ = builder
+                  .AddListeningPort(endpoint.address, endpoint.tls ? grpc::SslServerCredentials(tls)
+                                                                   : grpc::InsecureServerCredentials())
+                  .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
+                  .AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0)
+                  .AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0)
+                  .AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kWindowBytes)
+                  .AddChannelArgument(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kWindowBytes)
+                  .SetMaxReceiveMessageSize(kMostMessageBytes)
+                  .RegisterService(&service_)
+                  .BuildAndStart();
+    thread_.emplace(*queue_);
+    if (!server_) return;
+    serve<gnmi::CapabilityRequest, gnmi::CapabilityResponse>(
+        &Service::RequestCapabilities, [](const auto& call) { call->answer(capabilities()); });
+    serve<gnmi::GetRequest, gnmi::GetResponse>(&Service::RequestGet, [this](const auto& call) {
+      gnmi::GetResponse response;
+      const grpc::Status status = answer_get(target_, call->request, response);
+      call->answer(response, status);
+    });
+    serve<grpc::ByteBuffer, grpc::ByteBuffer>(&Service::RequestSet,
+                                              [this](const auto& call) { take_set(call); });
+    serve_subscriptions();
   }
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
   ~Server() override {
     if (server_) server_->Shutdown(std::chrono::system_clock::now());
+    const std::scoped_lock lock(mutex_);
+    closed_ = true;
   }
 
   [[nodiscard]] bool listening() const { return server_ != nullptr; }
 
  private:
-  grpc::Status Capabilities(grpc::ServerContext* /*context*/, const gnmi::CapabilityRequest* /*request*/,
-                            gnmi::CapabilityResponse* response) override {
-    gnmi::ModelData& model = *response->add_supported_models();
-    model.set_name("sonic-ocs");
-    model.set_organization("SONiC");
-    response->add_supported_encodings(gnmi::JSON);
-    response->add_supported_encodings(gnmi::JSON_IETF);
-    response->set_gnmi_version("0.7.0");
-    return grpc::Status::OK;
+  template <class Request, class Response>
+  void serve(auto await, auto handle) {
+    const std::scoped_lock lock(mutex_);
+    if (closed_) return;
+    const auto call = std::make_shared<UnaryCall<Request, Response>>();
+    (service_.*await)(&call->context, &call->request, &call->writer, queue_.get(), queue_.get(),
+                      tag_of([this, await, handle, call](bool came) {
+                        if (!came) return;
+                        handle(call);
+                        serve<Request, Response>(await, handle);
+                      }));
   }
 
-  grpc::Status Get(grpc::ServerContext* /*context*/, const gnmi::GetRequest* request,
-                   gnmi::GetResponse* response) override {
-    if (grpc::Status status = check_encoding(request->encoding()); !status.ok()) return status;
-    for (const gnmi::Path& path : request->path()) {
-      GnmiScope scope;
-      take_scope(request->prefix(), path, scope);
-      const auto values = target_.get(scope, decode(decode("", request->prefix()), path), {});
-      if (!values) return status_of(values.error());
-      encode_notification(*values, scope, *response->add_notification());
-    }
-    return grpc::Status::OK;
+  void serve_subscriptions() {
+    const std::scoped_lock lock(mutex_);
+    if (!closed_)
+      std::make_shared<SubscribeCall>()->await(service_, *queue_, target_, [this] { serve_subscriptions(); });
   }
 
-  grpc::Status take_set(grpc::ServerUnaryStreamer<grpc::ByteBuffer, grpc::ByteBuffer>& call) {
-    grpc::ByteBuffer request;
-    if (!call.Read(&request)) return {grpc::StatusCode::INVALID_ARGUMENT, "a Set needs a request"};
-    const GnmiResult<grpc::ByteBuffer> response = answer_set(request, target_);
-    if (!response) return status_of(response.error());
-    call.WriteLast(*response, {});
-    return grpc::Status::OK;
-  }
-
-  grpc::Status Subscribe(
-      grpc::ServerContext* context,
-      grpc::ServerReaderWriter<gnmi::SubscribeResponse, gnmi::SubscribeRequest>* call) override {
-    gnmi::SubscribeRequest request;
-    if (!call->Read(&request) || !request.has_subscribe())
-      return {grpc::StatusCode::INVALID_ARGUMENT, "the first message must be a subscription list"};
-    const gnmi::SubscriptionList& list = request.subscribe();
-    const bool once = list.mode() == gnmi::SubscriptionList::ONCE;
-    if (!once && list.mode() != gnmi::SubscriptionList::STREAM)
-      return not_done("the mode must be STREAM or ONCE");
-    if (grpc::Status status = check_encoding(list.encoding()); !status.ok()) return status;
-    GnmiSubscription wanted{.updates_only = list.updates_only()};
-    for (const gnmi::Subscription& each : list.subscription()) {
-      if (!once && (each.mode() > gnmi::ON_CHANGE || each.heartbeat_interval() != 0))
-        return not_done("values are sent only on change, with no samples or heartbeats");
-      take_scope(list.prefix(), each.path(), wanted.scope);
-      wanted.paths.push_back(decode(decode("", list.prefix()), each.path()));
-    }
-
-    std::stop_source abandoned;
-    const std::unique_ptr<GnmiStream> stream = target_.subscribe(wanted, {.stop = abandoned.get_token()});
-    const std::jthread watcher = stop_when_abandoned(*context, abandoned);
-    for (;;) {
-      const GnmiResult<GnmiNotification> notification = stream->read();
-      if (!notification) return status_of(notification.error());
-      InArena<gnmi::SubscribeResponse> response;
-      if (notification->synced) {
-        response->set_sync_response(true);
-      } else {
-        encode_notification(*notification, wanted.scope, *response->mutable_update());
-      }
-      if (!call->Write(*response.get()) || (once && notification->synced)) return grpc::Status::OK;
-    }
+  void take_set(const std::shared_ptr<UnaryCall<grpc::ByteBuffer, grpc::ByteBuffer>>& call) {
+    GnmiResult<ReceivedSet> received = decode_set(call->request);
+    if (!received) return call->answer({}, status_of(received.error()));
+    target_.start_set(std::move(received->set), {},
+                      [call, answer = std::move(received->answer)](const GnmiResult<GnmiTime>& time) mutable {
+                        time ? call->answer(stamp_answer(std::move(answer), *time))
+                             : call->answer({}, status_of(time.error()));
+                      });
   }
 
   GnmiTarget& target_;
+  Service service_;
+  std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
+  std::mutex mutex_;
+  bool closed_ = false;  // Nothing may be asked of a queue that has been shut down.
+  std::optional<EventThread> thread_;
 };
 
 }  // namespace

@@ -151,7 +151,7 @@ void read_update(std::string_view prefix, std::string_view bytes, GnmiSet& set, 
   update.path = read_path(prefix, path, set.scope);
 }
 
-GnmiResult<grpc::ByteBuffer> answer(pbf_reader request, GnmiTarget& target) {
+GnmiResult<ReceivedSet> read_set(pbf_reader request) {
   GnmiSet set;
   std::string prefix;
   std::string response;
@@ -187,10 +187,7 @@ GnmiResult<grpc::ByteBuffer> answer(pbf_reader request, GnmiTarget& target) {
       put_result(response, path, operation);
     });
   }
-  const GnmiResult<GnmiTime> time = target.set(set, {});
-  if (!time) return std::unexpected(time.error());
-  if (*time != 0) pbf_writer(response).add_int64(Response::kTimestampFieldNumber, *time);
-  return buffer_of(std::move(response));
+  return ReceivedSet{std::move(set), std::move(response)};
 }
 
 }  // namespace
@@ -227,8 +224,13 @@ GnmiResult<GnmiTime> decode_set_time(const grpc::ByteBuffer& response) {
   });
 }
 
-GnmiResult<grpc::ByteBuffer> answer_set(const grpc::ByteBuffer& request, GnmiTarget& target) {
-  return read_message<grpc::ByteBuffer>(request, [&](pbf_reader message) { return answer(message, target); });
+GnmiResult<ReceivedSet> decode_set(const grpc::ByteBuffer& request) {
+  return read_message<ReceivedSet>(request, read_set);
+}
+
+grpc::ByteBuffer stamp_answer(std::string answer, GnmiTime time) {
+  if (time != 0) pbf_writer(answer).add_int64(Response::kTimestampFieldNumber, time);
+  return buffer_of(std::move(answer));
 }
 
 }  // namespace heliostat::grpc_module

@@ -13,7 +13,11 @@ inline constexpr const char* kSetMethod = "/gnmi.gNMI/Set";
 grpc::ByteBuffer encode_set(const GnmiSet& set);
 GnmiResult<GnmiTime> decode_set_time(const grpc::ByteBuffer& response);
 
-// Passes the request to the target, and encodes its answer.
-GnmiResult<grpc::ByteBuffer> answer_set(const grpc::ByteBuffer& request, GnmiTarget& target);
+struct ReceivedSet {
+  GnmiSet set;
+  std::string answer;  // Should it succeed, but for the timestamp.
+};
+GnmiResult<ReceivedSet> decode_set(const grpc::ByteBuffer& request);
+grpc::ByteBuffer stamp_answer(std::string answer, GnmiTime time);
 
 }  // namespace heliostat::grpc_module

@@ -1,11 +1,15 @@
 #include "emulation/device/gnmi_device.h"
 
+#include <condition_variable>
+#include <deque>
 #include <list>
+#include <map>
+#include <mutex>
 #include <thread>
 
 #include "base/work_list.h"
 #include "emulation/device/ocs_config.h"
-#include "emulation/device/subscriber.h"
+#include "emulation/device/state_view.h"
 #include "emulation/switch/optics.h"
 
 namespace heliostat {
@@ -19,23 +23,25 @@ constexpr Duration kMergePeriod = 50ms;
 
 Time steady_now() { return Time(std::chrono::steady_clock::now().time_since_epoch()); }
 
-struct SubscriberStream final : GnmiStream {
-  SubscriberStream(GnmiResult<StateView> wanted, std::stop_token until)
-      : view(std::move(wanted)), stop(std::move(until)) {}
-
-  GnmiResult<GnmiNotification> read() override {
-    if (!view) return std::unexpected(view.error());
-    for (;;) {
-      const std::shared_ptr<const Publication> news = HELIO_TRY(subscriber->take(stop));
-      if (!news) return GnmiNotification{.synced = true};
-      GnmiNotification notification{.time = news->time, .updates = view->describe(news->rows)};
-      if (!notification.updates.empty()) return notification;
-    }
+struct Subscriber {
+  void tell(GnmiTime time, std::span<const PortRow> rows) const {
+    GnmiNotification notification{.time = time, .updates = view.describe(rows)};
+    if (!notification.updates.empty()) each(std::move(notification));
   }
 
-  GnmiResult<StateView> view;
-  std::stop_token stop;
-  std::shared_ptr<Subscriber> subscriber = std::make_shared<Subscriber>();
+  StateView view;
+  OnNotification each;
+};
+
+class Subscription final : public GnmiStream {
+ public:
+  explicit Subscription(std::function<void()> end) : end_(std::move(end)) {}
+  Subscription(const Subscription&) = delete;
+  Subscription& operator=(const Subscription&) = delete;
+  ~Subscription() override { end_(); }
+
+ private:
+  std::function<void()> end_;
 };
 
 class GnmiDevice final : public GnmiTarget {
@@ -56,31 +62,16 @@ class GnmiDevice final : public GnmiTarget {
   }
 
   // Like SONiC, it checks the id on entry, and only a Set that writes waits for others.
-  GnmiResult<GnmiTime> set(const GnmiSet& request, const GnmiPatience& /*patience*/) override {
-    std::unique_lock lock(mutex_);
-    HELIO_TRY(config_.admit(request));
-    std::unique_lock writing(writing_, std::defer_lock);
-    if (habits_.late_sets && request.deletes.size() + request.updates.size() > 1) {
-      lock.unlock();
-      std::this_thread::sleep_for(kLateSet);
-      lock.lock();
-    }
-    if (habits_.slow_sets && !request.empty()) {
-      lock.unlock();
-      writing.lock();
-      std::this_thread::sleep_for(kSlowSet);
-      lock.lock();
-    }
-    std::vector<PortSetting> changes = HELIO_TRY(config_.apply(request));
-    if (habits_.peer_first) {
-      for (const PortSetting& change : changes) to_publish_.add(change.src);
-      publish(steady_now());
-    }
-    orders_.emplace_back(steady_now() + (habits_.acts_late ? kLateActing : 0s), std::move(changes));
+  void start_set(GnmiSet request, const GnmiPatience& /*patience*/, OnSetDone done) override {
+    const std::scoped_lock lock(mutex_);
+    if (const GnmiResult<> admitted = config_.admit(request); !admitted)
+      return done(std::unexpected(admitted.error()));
+    const bool late = habits_.late_sets && request.deletes.size() + request.updates.size() > 1;
+    waiting_sets_.emplace(steady_now() + (late ? kLateSet : 0s),
+                          WaitingSet{std::move(request), std::move(done)});
     const Time was_due = due_;
     advance();
     if (due_ < was_due) changed_.notify_one();
-    return habits_.no_set_time ? 0 : stamp();
   }
 
   GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
@@ -93,20 +84,30 @@ class GnmiDevice final : public GnmiTarget {
     return GnmiNotification{.time = stamp(), .updates = {std::move(configured)}};
   }
 
-  std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request,
-                                        const GnmiPatience& patience) override {
-    auto stream = std::make_unique<SubscriberStream>(
-        StateView::of(request.scope, request.paths, habits_.needs_target), patience.stop);
+  std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request, const GnmiPatience& /*patience*/,
+                                        OnNotification each) override {
+    GnmiResult<StateView> view = StateView::of(request.scope, request.paths, habits_.needs_target);
+    if (!view) {
+      each(std::unexpected(view.error()));
+      return std::make_unique<GnmiStream>();
+    }
     const std::scoped_lock lock(mutex_);
-    if (!request.updates_only)
-      stream->subscriber->add(std::make_shared<Publication>(Publication{stamp(), all_rows()}));
-    stream->subscriber->add(nullptr);
-    subscribers_.remove_if([](const std::weak_ptr<Subscriber>& each) { return each.expired(); });
-    subscribers_.push_back(stream->subscriber);
-    return stream;
+    const auto subscriber = subscribers_.insert(subscribers_.end(), {*std::move(view), std::move(each)});
+    if (!request.updates_only) subscriber->tell(stamp(), all_rows());
+    subscriber->each(GnmiNotification{.synced = true});
+    return std::make_unique<Subscription>([this, subscriber] {
+      const std::scoped_lock ending(mutex_);
+      subscribers_.erase(subscriber);
+    });
   }
 
  private:
+  struct WaitingSet {
+    GnmiSet request;
+    OnSetDone done;
+    bool has_write_lock = false;
+  };
+
   // Of one ToR. The state of a circuit shows on side A; side B is "blocked" unless it has failed.
   struct Ports {
     PortSetting ordered{kNoTor, kNoTor};  // What the hardware has been told.
@@ -127,8 +128,31 @@ class GnmiDevice final : public GnmiTarget {
     }
   }
 
-  void advance() {
-    const Time now = steady_now();
+  void land_sets(Time now) {
+    while (!waiting_sets_.empty() && waiting_sets_.begin()->first <= now) {
+      WaitingSet set = std::move(waiting_sets_.extract(waiting_sets_.begin()).mapped());
+      if (habits_.slow_sets && !set.request.empty() && !std::exchange(set.has_write_lock, true)) {
+        write_lock_free_at_ = std::max(write_lock_free_at_, now) + kSlowSet;
+        waiting_sets_.emplace(write_lock_free_at_, std::move(set));
+      } else {
+        set.done(land(now, set.request));
+      }
+    }
+  }
+
+  GnmiResult<GnmiTime> land(Time now, const GnmiSet& request) {
+    std::vector<PortSetting> changes = HELIO_TRY(config_.apply(request));
+    if (habits_.peer_first) {
+      for (const PortSetting& change : changes) to_publish_.add(change.src);
+      publish(now);
+    }
+    orders_.emplace_back(now + (habits_.acts_late ? kLateActing : 0s), std::move(changes));
+    carry_out_orders(now);
+    forward();
+    return habits_.no_set_time ? 0 : stamp();
+  }
+
+  void carry_out_orders(Time now) {
     for (; !orders_.empty() && orders_.front().first <= now; orders_.pop_front()) {
       optics_.apply(now, {}, orders_.front().second);
       for (const PortSetting& order : orders_.front().second) {
@@ -136,12 +160,19 @@ class GnmiDevice final : public GnmiTarget {
         touch(order.src, false);
       }
     }
-    if (!to_forward_.empty()) publish(now);  // A mirror that had turned already is tuned at once.
+  }
+
+  void advance() {
+    const Time now = steady_now();
+    land_sets(now);
+    carry_out_orders(now);
+    if (!to_publish_.empty()) publish(now);  // A mirror that had turned already is tuned at once.
     DeviceNews news;
     due_ = optics_.poll(now, news);
     for (const PortReport report : news.ports) touch(report.src, !report.tuned);
     if (news.failed) take_failures(*news.failed);
     publish(now);
+    if (!waiting_sets_.empty()) due_ = std::min(due_, waiting_sets_.begin()->first);
     if (!orders_.empty()) due_ = std::min(due_, orders_.front().first);
     if (!to_publish_.empty()) due_ = std::min(due_, publish_at_);
   }
@@ -181,13 +212,9 @@ class GnmiDevice final : public GnmiTarget {
           waits && !to_publish_.empty() ? std::min(publish_at_, next_multiple(now, period)) : kNever;
       if (waits) return;
     }
-    auto news = std::make_shared<Publication>();
-    to_publish_.drain([&](TorId tor) { update_rows(tor, news->rows); });
-    if (news->rows.empty()) return;
-    news->time = stamp();
-    for (const std::weak_ptr<Subscriber>& each : subscribers_) {
-      if (const std::shared_ptr<Subscriber> subscriber = each.lock()) subscriber->add(news);
-    }
+    std::vector<PortRow> rows;
+    to_publish_.drain([&](TorId tor) { update_rows(tor, rows); });
+    for (const Subscriber& subscriber : subscribers_) subscriber.tell(stamp(), rows);
   }
 
   void update_rows(TorId tor, std::vector<PortRow>& rows) {
@@ -228,17 +255,18 @@ class GnmiDevice final : public GnmiTarget {
   const Habits habits_;
   const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
   Forwarder* forwarder_;
-  std::mutex writing_;
   std::mutex mutex_;  // Guards all that follows.
   std::condition_variable_any changed_;
   OcsConfig config_;
+  std::multimap<Time, WaitingSet> waiting_sets_;  // Past the check of their ids.
+  Time write_lock_free_at_ = kLongAgo;
   std::deque<std::pair<Time, std::vector<PortSetting>>> orders_;  // On their way to the hardware.
   Optics optics_;
   IdVector<TorId, Ports> ports_;
   std::vector<SwitchPort> failed_;
   WorkList<TorId> to_forward_;
   WorkList<TorId> to_publish_;
-  std::list<std::weak_ptr<Subscriber>> subscribers_;
+  std::list<Subscriber> subscribers_;
   Time publish_at_ = kLongAgo;
   Time due_ = kNever;
   std::jthread timer_;
