@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "drivers/gnmi/devices_file.h"
+
 namespace heliostat {
 namespace {
 
@@ -58,6 +60,11 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
   } else if (is_switch_agent(fabric, node)) {
     const std::size_t taken = 2 * hosts <= agents ? hosts : 0;
     share.loop = range(first_agent + taken + (node.index % (agents - taken)));
+    if (has_devices(cluster.folder)) {
+      // Speaking gNMI triples a spine's work, so each gets a core. The first spines have the most moves.
+      const std::size_t rank = node.index - fabric.first_spine(SpineKind::kDemandAware);
+      share.loop = share.bulk = range(first_agent + ((hosts + rank) % agents));
+    }
   }
   return share;
 }

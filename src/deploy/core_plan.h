@@ -18,7 +18,7 @@ struct CoreShare {
   // A replica's disk threads. On the replicas' own cores, a write would wait for a loop's turn to end.
   std::vector<int> helpers;
   std::vector<int> planner;
-  std::vector<int> bulk;  // For threads that no retarget waits for.
+  std::vector<int> bulk;  // For threads that no retarget waits for, and a switch driver's.
 };
 
 // The node's share of `cores`. Empty unless this machine has all the nodes and they need most of it: a small

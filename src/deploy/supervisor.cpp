@@ -73,11 +73,10 @@ class Supervisor {
   // Before everything is killed, a leader hands over if the rest of the cluster goes on, and switch agents
   // leave their devices in good order.
   void retire_nodes() {
-    std::error_code ignored;
-    const bool has_devices = std::filesystem::exists(cluster_.folder / kDevicesFileName, ignored);
+    const bool with_devices = has_devices(cluster_.folder);
     auto retiring = slots_ | std::views::keys | std::views::filter([&](NodeId id) {
                       return id.role == Role::kController ? options_.host.has_value()
-                                                          : id.role == Role::kSwitch && has_devices;
+                                                          : id.role == Role::kSwitch && with_devices;
                     });
     for (const NodeId id : retiring) pool_.signal(id, SIGTERM);
     const Time deadline = clock_now() + kTimeToHandOver;

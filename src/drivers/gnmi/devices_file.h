@@ -13,6 +13,11 @@ namespace heliostat {
 
 inline constexpr std::string_view kDevicesFileName = "devices.toml";
 
+inline bool has_devices(const std::filesystem::path& cluster_folder) {
+  std::error_code ignored;
+  return std::filesystem::exists(cluster_folder / kDevicesFileName, ignored);
+}
+
 // The names of the two ports of a device that one ToR is cabled to.
 struct Cable {
   std::string a;  // Takes the ToR's light.

@@ -187,6 +187,8 @@ class Server final : public GnmiServer {
                   .AddListeningPort(endpoint.address, endpoint.tls ? grpc::SslServerCredentials(tls)
                                                                    : grpc::InsecureServerCredentials())
                   .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
+                  .AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0)
+                  .AddChannelArgument(GRPC_ARG_MINIMAL_STACK, 1)
                   .AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0)
                   .AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0)
                   .AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kWindowBytes)

@@ -1,5 +1,7 @@
 #include "emulation/device/gnmi_device.h"
 
+#include <sys/prctl.h>
+
 #include <condition_variable>
 #include <deque>
 #include <list>
@@ -48,6 +50,7 @@ class GnmiDevice final : public GnmiTarget {
  public:
   GnmiDevice(const Fabric& fabric, const DeviceOptions& options)
       : habits_(options.habits),
+        longest_hold_(fabric.demand_aware.reconfiguration / 5),
         forwarder_(options.forwarder),
         config_(fabric.tors, habits_.needs_wrapping),
         optics_(fabric, options.seed),
@@ -119,6 +122,7 @@ class GnmiDevice final : public GnmiTarget {
   };
 
   void keep_time(const std::stop_token& stop) {
+    prctl(PR_SET_TIMERSLACK, 1);  // Or each move would take 50 microseconds longer.
     std::unique_lock lock(mutex_);
     while (!stop.stop_requested()) {
       const Time due = due_;
@@ -166,15 +170,20 @@ class GnmiDevice final : public GnmiTarget {
     const Time now = steady_now();
     land_sets(now);
     carry_out_orders(now);
-    if (!to_publish_.empty()) publish(now);  // A mirror that had turned already is tuned at once.
+    forward();  // A mirror that had turned already is tuned at once.
     DeviceNews news;
     due_ = optics_.poll(now, news);
     for (const PortReport report : news.ports) touch(report.src, !report.tuned);
     if (news.failed) take_failures(*news.failed);
-    publish(now);
+    if (!to_publish_.empty()) unpublished_since_ = std::min(unpublished_since_, now);
+    // News of dark ports goes with that of the next light, if that is near.
+    const bool at_intervals = habits_.polls || habits_.merges_updates;
+    if (at_intervals || !news.ports.empty() || news.failed ||
+        due_ - longest_hold_ > std::min(unpublished_since_, now))
+      publish(now);
     if (!waiting_sets_.empty()) due_ = std::min(due_, waiting_sets_.begin()->first);
     if (!orders_.empty()) due_ = std::min(due_, orders_.front().first);
-    if (!to_publish_.empty()) due_ = std::min(due_, publish_at_);
+    if (!to_publish_.empty() && publish_at_ != kLongAgo) due_ = std::min(due_, publish_at_);
   }
 
   void touch(TorId src, bool gave_up) {
@@ -212,6 +221,7 @@ class GnmiDevice final : public GnmiTarget {
           waits && !to_publish_.empty() ? std::min(publish_at_, next_multiple(now, period)) : kNever;
       if (waits) return;
     }
+    unpublished_since_ = kNever;
     std::vector<PortRow> rows;
     to_publish_.drain([&](TorId tor) { update_rows(tor, rows); });
     for (const Subscriber& subscriber : subscribers_) subscriber.tell(stamp(), rows);
@@ -253,6 +263,7 @@ class GnmiDevice final : public GnmiTarget {
 
   const OcsModel model_;
   const Habits habits_;
+  const Duration longest_hold_;
   const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
   Forwarder* forwarder_;
   std::mutex mutex_;  // Guards all that follows.
@@ -268,6 +279,7 @@ class GnmiDevice final : public GnmiTarget {
   WorkList<TorId> to_publish_;
   std::list<Subscriber> subscribers_;
   Time publish_at_ = kLongAgo;
+  Time unpublished_since_ = kNever;
   Time due_ = kNever;
   std::jthread timer_;
 };
