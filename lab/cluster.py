@@ -16,7 +16,7 @@ STATIC_SPINES = 2
 FIRST_CIRCUIT_SPINE = STATIC_SPINES
 LEASE_S = 1
 DARK_MS = 10
-# TCP offers no more than the static path takes, in lumps, so the threshold must be well below that share of a link.
+# A TCP flow starts at ten segments for each round trip, which is about 3% of a link on the loaded static path.
 FABRIC = f"""version = 1
 link_gbps = {network.CIRCUIT_MBPS // 1000}
 static = {{ spines = {STATIC_SPINES} }}
@@ -24,7 +24,7 @@ rotor = {{ spines = 0 }}
 demand_aware = {{ spines = {CIRCUIT_SPINES}, reconfiguration_us = {DARK_MS * 1000} }}
 control = {{ lease_ms = {LEASE_S * 1000} }}
 consensus = {{ replicas = 3 }}
-planner = {{ threshold_percent = 5 }}
+planner = {{ threshold_percent = 2 }}
 data_plane = {{ arrival_notice_us = 1000 }}
 """
 FIRST_DEVICE_PORT = 9339

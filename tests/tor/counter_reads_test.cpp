@@ -214,6 +214,14 @@ TEST_P(CounterReads, TheTrafficOfAFeederThatDiesIsSoonTakenToHaveStopped) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CounterReads, testing::Range(0, 20));
 
+TEST(LowThreshold, APairThatCrossesItIsNewsAtOnce) {
+  const Site site(Fabric{.tors = 8, .planner = {.threshold_percent = 2}}, {.tors = 8, .hosts = 8});
+  const Time read = ReadSchedule(site, HostId(0)).read_after(kStart + 1s);
+  DemandMeter meter(site, HostId(0));
+  meter.read(read, std::array{RateChange{TorId(0), TorId(1), {}, site.fabric.link * 3 / 100}});
+  EXPECT_FALSE(meter.changed().empty());
+}
+
 TEST(Burst, IsReportedInPiecesThatGiveEachToROnceAndInFull) {
   const Site site(Fabric{.tors = 1024}, {.tors = 1024, .hosts = 2});
   const Time first_read = ReadSchedule(site, HostId(0)).read_after(kStart + 1s);

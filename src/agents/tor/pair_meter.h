@@ -11,11 +11,13 @@ namespace heliostat {
 struct MeterRules {
   explicit MeterRules(const Fabric& fabric)
       : link(fabric.link),
+        full_scale(std::min(link, fabric.planner.threshold(link) * 8)),
         period(fabric.data_plane.counter_period()),
         memory(std::clamp<Duration>(fabric.demand_aware.reconfiguration, 1ms, 20ms)),
         flight(fabric.flight_time()) {}
 
   Rate link;
+  Rate full_scale;  // In place of the link, so that a change which can earn a circuit is always large.
   Duration period;  // Of the reads.
   Duration memory;  // As in RateEstimate.
   Duration flight;
@@ -33,7 +35,8 @@ class PairMeter {
     const bool follows_change = changed_at_ == start;
     if (settled_) end_sample(start, rules);
     count_until(start);
-    const bool large = !follows_change && is_urgent_change(mean_, rate, start - changed_at_, rules.link);
+    const bool large =
+        !follows_change && is_urgent_change(mean_, rate, start - changed_at_, rules.full_scale);
     if (large) end_sample(start, rules);
     rate_ = rate;
     settled_ = false;
