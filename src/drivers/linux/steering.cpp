@@ -108,9 +108,10 @@ void Steering::steer(TorId dst) {
   const std::vector<std::uint32_t> wanted = uplinks_to(dst);
   const std::vector<std::uint32_t> before = std::exchange(steered_[dst], wanted);
   const auto share = [](const std::vector<std::uint32_t>& uplinks, std::uint32_t bucket) {
-    return uplinks.empty() ? std::nullopt : std::optional(uplinks[bucket % uplinks.size()]);
+    const bool used = bucket == kAllFlows ? uplinks.size() == 1 : uplinks.size() > 1;
+    return used ? std::optional(uplinks[bucket % uplinks.size()]) : std::nullopt;
   };
-  for (std::uint32_t bucket = 0; bucket < kFlowBuckets; ++bucket) {
+  for (std::uint32_t bucket = 0; bucket <= kAllFlows; ++bucket) {
     const std::optional<std::uint32_t> from = share(before, bucket);
     const std::optional<std::uint32_t> to = share(wanted, bucket);
     if (from && from != to) table_.remove(kCircuitsMap, circuit_element(dst, bucket, *from));

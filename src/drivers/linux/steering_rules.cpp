@@ -62,7 +62,7 @@ std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::st
   std::string text = fmt::format(
       "map {} {{ typeof meta time . meta mark . symhash mod {} : meta mark; }}\n"
       "set {} {{ typeof meta time . meta mark; flags timeout; }}\n"
-      "chain divert {{ }}\n",
+      "chain divert {{ }}\nchain leased {{ }}\n",
       kCircuitsMap, kFlowBuckets, kLeasesSet);
   text += counting_rules(tors.size(), counting);
   std::string uplinks;
@@ -89,53 +89,75 @@ std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::st
   return text;
 }
 
-// nft cannot write a fraction of a second, so this is the kernel's form of the rule
+using Numbers = std::initializer_list<std::pair<std::uint16_t, std::uint32_t>>;
+
+void put_step(
+    NftMessage& rule, const char* name, Numbers numbers, const std::function<void()>& put_more = [] {}) {
+  rule.nest(NFTA_LIST_ELEM, [&] {
+    rule.put_name(NFTA_EXPR_NAME, name);
+    rule.nest(NFTA_EXPR_DATA, [&] {
+      for (const auto& [type, number] : numbers) rule.put_number(type, number);
+      put_more();
+    });
+  });
+}
+
+void load_date_and_mark(NftMessage& rule, std::uint64_t set_bits) {
+  put_step(rule, "meta", {{NFTA_META_KEY, NFT_META_TIME_NS}, {NFTA_META_DREG, NFT_REG_1}});
+  put_step(rule, "bitwise",
+           {{NFTA_BITWISE_SREG, NFT_REG_1}, {NFTA_BITWISE_DREG, NFT_REG_1}, {NFTA_BITWISE_LEN, 8}}, [&] {
+             rule.put_data(NFTA_BITWISE_MASK, date_words(~set_bits));
+             rule.put_data(NFTA_BITWISE_XOR, date_words(set_bits));
+           });
+  put_step(rule, "meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_DREG, NFT_REG32_02}});
+}
+
+void look_up(NftMessage& rule, const char* map) {
+  put_step(rule, "lookup", {{NFTA_LOOKUP_SREG, NFT_REG_1}, {NFTA_LOOKUP_DREG, NFT_REG_1}},
+           [&] { rule.put_name(NFTA_LOOKUP_SET, map); });
+}
+
+// nft cannot write a fraction of a second, so these two are the kernel's form of the rules
 //
-//   meta mark set meta time | kAnyDate . meta mark . symhash mod 64 map @circuits
-//   meta time | kAnyTimeInSlot . meta mark @leases
-//   @ll,0,48 set 0xffffffffffff fwd to meta mark map @uplinks
-void put_divert_rule(NftMessage& rule) {
-  using Numbers = std::initializer_list<std::pair<std::uint16_t, std::uint32_t>>;
-  const auto step = [&](
-                        const char* name, Numbers numbers, const std::function<void()>& put_more = [] {}) {
-    rule.nest(NFTA_LIST_ELEM, [&] {
-      rule.put_name(NFTA_EXPR_NAME, name);
-      rule.nest(NFTA_EXPR_DATA, [&] {
-        for (const auto& [type, number] : numbers) rule.put_number(type, number);
-        put_more();
+//   meta mark set meta time | kAnyDate . meta mark . BUCKET map @circuits goto leased
+//
+// where BUCKET is `symhash mod 64` or `symhash mod 1 offset kAllFlows`, and
+//
+//   meta time | kAnyTimeInSlot . meta mark @leases @ll,0,48 set 0xffffffffffff fwd to meta mark map @uplinks
+void put_choice_rule(NftMessage& rule, bool by_flow) {
+  load_date_and_mark(rule, kAnyDate);
+  put_step(rule, "hash",
+           {{NFTA_HASH_TYPE, NFT_HASH_SYM},
+            {NFTA_HASH_MODULUS, by_flow ? kFlowBuckets : 1},
+            {NFTA_HASH_OFFSET, by_flow ? 0 : kAllFlows},
+            {NFTA_HASH_DREG, NFT_REG32_03}});
+  look_up(rule, kCircuitsMap);
+  put_step(rule, "meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_SREG, NFT_REG_1}});
+  put_step(rule, "immediate", {{NFTA_IMMEDIATE_DREG, NFT_REG_VERDICT}}, [&] {
+    rule.nest(NFTA_IMMEDIATE_DATA, [&] {
+      rule.nest(NFTA_DATA_VERDICT, [&] {
+        rule.put_number(NFTA_VERDICT_CODE, static_cast<std::uint32_t>(NFT_GOTO));
+        rule.put_name(NFTA_VERDICT_CHAIN, "leased");
       });
     });
-  };
-  const auto load_date_and_mark = [&](std::uint64_t set_bits) {
-    step("meta", {{NFTA_META_KEY, NFT_META_TIME_NS}, {NFTA_META_DREG, NFT_REG_1}});
-    step("bitwise", {{NFTA_BITWISE_SREG, NFT_REG_1}, {NFTA_BITWISE_DREG, NFT_REG_1}, {NFTA_BITWISE_LEN, 8}},
-         [&] {
-           rule.put_data(NFTA_BITWISE_MASK, date_words(~set_bits));
-           rule.put_data(NFTA_BITWISE_XOR, date_words(set_bits));
-         });
-    step("meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_DREG, NFT_REG32_02}});
-  };
-  const auto look_up = [&](const char* map) {
-    step("lookup", {{NFTA_LOOKUP_SREG, NFT_REG_1}, {NFTA_LOOKUP_DREG, NFT_REG_1}},
-         [&] { rule.put_name(NFTA_LOOKUP_SET, map); });
-  };
-  load_date_and_mark(kAnyDate);
-  step("hash",
-       {{NFTA_HASH_TYPE, NFT_HASH_SYM}, {NFTA_HASH_MODULUS, kFlowBuckets}, {NFTA_HASH_DREG, NFT_REG32_03}});
-  look_up(kCircuitsMap);
-  step("meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_SREG, NFT_REG_1}});
-  load_date_and_mark(kAnyTimeInSlot);
-  step("lookup", {{NFTA_LOOKUP_SREG, NFT_REG_1}}, [&] { rule.put_name(NFTA_LOOKUP_SET, kLeasesSet); });
+  });
+}
+
+void put_forwarding_rule(NftMessage& rule) {
+  load_date_and_mark(rule, kAnyTimeInSlot);
+  put_step(rule, "lookup", {{NFTA_LOOKUP_SREG, NFT_REG_1}},
+           [&] { rule.put_name(NFTA_LOOKUP_SET, kLeasesSet); });
   constexpr std::array<std::uint8_t, 6> kBroadcast{0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
-  step("immediate", {{NFTA_IMMEDIATE_DREG, NFT_REG_1}},
-       [&] { rule.put_data(NFTA_IMMEDIATE_DATA, kBroadcast); });
-  step("payload", {{NFTA_PAYLOAD_SREG, NFT_REG_1},
-                   {NFTA_PAYLOAD_BASE, NFT_PAYLOAD_LL_HEADER},
-                   {NFTA_PAYLOAD_OFFSET, 0},
-                   {NFTA_PAYLOAD_LEN, kBroadcast.size()}});
-  step("meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_DREG, NFT_REG_1}});
-  look_up("uplinks");
-  step("fwd", {{NFTA_FWD_SREG_DEV, NFT_REG_1}});
+  put_step(rule, "immediate", {{NFTA_IMMEDIATE_DREG, NFT_REG_1}},
+           [&] { rule.put_data(NFTA_IMMEDIATE_DATA, kBroadcast); });
+  put_step(rule, "payload",
+           {{NFTA_PAYLOAD_SREG, NFT_REG_1},
+            {NFTA_PAYLOAD_BASE, NFT_PAYLOAD_LL_HEADER},
+            {NFTA_PAYLOAD_OFFSET, 0},
+            {NFTA_PAYLOAD_LEN, kBroadcast.size()}});
+  put_step(rule, "meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_DREG, NFT_REG_1}});
+  look_up(rule, "uplinks");
+  put_step(rule, "fwd", {{NFTA_FWD_SREG_DEV, NFT_REG_1}});
 }
 
 }  // namespace
@@ -155,7 +177,9 @@ Result<NftTable> load_steering_rules(const RealTors& tors, TorId self,
   NftTable table = HELIO_TRY(
       NftTable::create(fmt::format("heliostat_tor{}", self), fixed_rules(tors, self, links, counting)));
   HELIO_TRY(table.watch());
-  table.add_rule("divert", put_divert_rule);
+  for (const bool by_flow : {false, true})
+    table.add_rule("divert", [&](NftMessage& rule) { put_choice_rule(rule, by_flow); });
+  table.add_rule("leased", put_forwarding_rule);
   HELIO_TRY(table.commit());
   return table;
 }

@@ -11,6 +11,8 @@
 namespace heliostat {
 
 inline constexpr std::uint32_t kFlowBuckets = 64;
+// The bucket of a destination with one circuit. Each element takes the kernel about 8 us to add.
+inline constexpr std::uint32_t kAllFlows = kFlowBuckets;
 // A lease is one element for each such slot of the date.
 inline constexpr Duration kLeaseSlot{1 << 24};
 
