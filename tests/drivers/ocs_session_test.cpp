@@ -75,6 +75,28 @@ TEST_F(Session, APreparedMirrorIsUnblockedWithoutAWait) {
   EXPECT_THAT(say(kTuned, 2), ElementsAre(kLit));
 }
 
+TEST_F(Session, OnlyWhatLightWaitsForIsDueAtOnce) {
+  start();
+  set(1, true);
+  session_->set_sent(now_);
+  session_->set_done(now_);
+  EXPECT_EQ(session_->set_due(), kNever);
+  session_->apply(std::array{PortSetting{kSrc, TorId(1)}});
+  EXPECT_EQ(session_->set_due(), now_ + 2ms);
+
+  now_ += 9ms;  // The mirror has nearly turned.
+  session_->set_sent(now_);
+  session_->set_done(now_);
+  EXPECT_LE(session_->set_due(), now_);
+  EXPECT_EQ(sent(), "open0");
+
+  session_->apply(std::array{PortSetting{kSrc, kNoTor}});
+  DeviceNews news;
+  EXPECT_EQ(session_->poll(now_, news), now_ + 2ms);
+  session_->apply(std::array{PortSetting{TorId(2), TorId(3)}});
+  EXPECT_LE(session_->set_due(), now_);
+}
+
 TEST_F(Session, ADeviceThatCannotBlockWaitsForTheCommit) {
   settings_.can_block = false;
   start();

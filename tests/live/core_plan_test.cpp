@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <set>
+
+#include "live/live_fixture.h"
 
 namespace heliostat {
 namespace {
@@ -38,6 +41,22 @@ TEST(CorePlan, GivesReplicasAndThePlannerACoreEachAndAgentsTheRest) {
   EXPECT_THAT(plan(4096, 32, node_of(SpineId(48))).loop, ElementsAre(124));
   EXPECT_THAT(plan(8192, 32, node_of(SpineId(48))).loop, ElementsAre(116));
   EXPECT_THAT(plan(4096, 32, node_of(SpineId(63))).loop, ElementsAre(131));
+}
+
+using CorePlanWithDevices = FolderTest;
+
+TEST_F(CorePlanWithDevices, GivesEachSpineACoreForAllItsThreads) {
+  Cluster cluster = cluster_with(4096, node_of(SpineId(48)), kLoopback);
+  cluster.folder = folder_;
+  write("devices.toml", "");
+  std::vector<int> cores(32);
+  std::iota(cores.begin(), cores.end(), 0);
+  std::set<int> taken;
+  for (const SpineId spine : cluster.site->fabric.spines(SpineKind::kDemandAware)) {
+    const CoreShare share = cores_for(cluster, node_of(spine), cores);
+    EXPECT_EQ(share.bulk, share.loop);
+    EXPECT_TRUE(taken.insert(share.loop.at(0)).second);
+  }
 }
 
 TEST(CorePlan, LeavesOtherClustersToTheScheduler) {
