@@ -32,7 +32,7 @@ Each share repeats `cluster.toml`, so for 1,000 machines the folder grew from 4 
 
 ## What remains
 
-- Controllers' machines hold the operator's key, for the [HTTP API](http.md). A replica's own key already commands every switch.
+- Controllers' machines hold the operator's key, which the [HTTP API](http.md) used until [it could be revoked](named-credentials.md). A replica's own key already commands every switch.
 - One feeder's key serves all ToR hosts, so a machine can offer traffic as another's racks.
 - The authority's key is not kept, so a folder from 0.3.0 cannot be given the two new certificates.
 

@@ -5,22 +5,32 @@
 
 #include "cli/command.h"
 #include "runtime/cluster/cluster.h"
+#include "runtime/cluster/tokens.h"
 
 namespace heliostat {
 
 struct ClusterOption {
-  std::string path = default_path();
+  std::string path = from_environment("HELIOSTAT_CLUSTER", "heliostat-cluster");
+  std::string token_path = from_environment("HELIOSTAT_TOKEN_FILE", "");
 
   Option option() {
     return {"--cluster", &path,
             "The cluster's folder or its cluster.toml; HELIOSTAT_CLUSTER sets the default"};
   }
-  [[nodiscard]] Result<Cluster> load() const { return load_cluster(path); }
+  Option token_option() {
+    return {"--token-file", &token_path,
+            "A named credential to show the replicas; HELIOSTAT_TOKEN_FILE sets the default"};
+  }
+  [[nodiscard]] Result<Cluster> load() const {
+    Cluster cluster = HELIO_TRY(load_cluster(path));
+    if (!token_path.empty()) cluster.token = HELIO_TRY(read_token_file(token_path));
+    return cluster;
+  }
 
  private:
-  static std::string default_path() {
-    const char* from_environment = std::getenv("HELIOSTAT_CLUSTER");
-    return from_environment != nullptr ? from_environment : "heliostat-cluster";
+  static std::string from_environment(const char* name, const char* otherwise) {
+    const char* value = std::getenv(name);
+    return value != nullptr ? value : otherwise;
   }
 };
 

@@ -27,6 +27,7 @@ class NoticeCommand : public Command {
   Usage with_common_options(Usage usage) {
     usage.options.push_back({"--job", &job_, "The job's name", true});
     usage.options.push_back(cluster_.option());
+    usage.options.push_back(cluster_.token_option());
     usage.options.push_back({"--json", &json_, "Print JSON"});
     return usage;
   }

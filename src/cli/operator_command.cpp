@@ -6,6 +6,7 @@ namespace heliostat {
 
 Usage OperatorCommand::reading(Usage usage) {
   usage.options.push_back(cluster_.option());
+  usage.options.push_back(cluster_.token_option());
   usage.options.push_back({"--json", &json_, "Print JSON"});
   return usage;
 }

@@ -10,7 +10,7 @@ class OperatorCommand : public Command {
  protected:
   using Body = decltype(OperatorRequest::body);
 
-  // Appends --cluster and --json.
+  // Appends --cluster, --token-file and --json.
   Usage reading(Usage usage);
   // Appends --timeout and --request-id too.
   Usage changing(Usage usage);

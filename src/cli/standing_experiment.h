@@ -3,19 +3,14 @@
 
 #include "cli/experiment_options.h"
 #include "experiment/runner/live_backend.h"
+#include "runtime/system/start_time.h"
 
 namespace heliostat {
 
 // `--at` gives Unix time in seconds.
 inline Option start_option(std::optional<double>& at, bool required) {
-  constexpr double kYear2200 = 7'258'118'400;
-  return {"--at", &at, "When the trace begins, as Unix time in seconds", required, {}, {{0, kYear2200}}};
-}
-
-// To the millisecond, so that every machine reads the same instant from the same text.
-inline std::optional<Time> start_time(std::optional<double> at) {
-  if (!at) return std::nullopt;
-  return Time(std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(*at)));
+  return {"--at",   &at, "When the trace begins, as Unix time in seconds",
+          required, {},  {{0, kLatestUnixTime}}};
 }
 
 inline Result<> record_on(const Cluster& cluster, const ExperimentOptions& options, std::optional<Time> start,

@@ -20,7 +20,8 @@ struct ScheduleHeader {
 };
 
 // Lines with the same time and stage number make one step, whose disconnects come before its connects.
-// The error names every conflict by line, one a line, up to 100.
+// The error names every conflict by line, one a line, up to 100. What `schedule show --json` prints loads
+// too.
 Result<Schedule> load_schedule(const std::filesystem::path& path, const Fabric& fabric);
 Result<Schedule> load_schedule(LineReader lines, const Fabric& fabric);
 

@@ -1,5 +1,7 @@
 #include "formats/schedule_line.h"
 
+#include <set>
+
 #include "formats/schedule_file.h"
 #include "formats/text/fields.h"
 
@@ -55,13 +57,13 @@ Result<SpineId> demand_aware_spine(element value, const Fabric& fabric) {
                    fabric.spine_count() - 1);
 }
 
-Result<std::vector<ScheduleLine::Pair>> pairs(const ValuesByKey<LineKey>& values, LineKey key,
+Result<std::vector<ScheduleLine::Pair>> pairs(const std::optional<element>& value, std::string_view key,
                                               std::size_t tors) {
   std::vector<ScheduleLine::Pair> found;
-  if (!values[key]) return found;
-  const auto misshapen = [&] { return bad_input("{} must be a list of [src, dst] pairs", name_of(key)); };
+  if (!value) return found;
+  const auto misshapen = [&] { return bad_input("{} must be a list of [src, dst] pairs", key); };
   simdjson::dom::array list;
-  if (values[key]->get(list) != simdjson::SUCCESS) return misshapen();
+  if (value->get(list) != simdjson::SUCCESS) return misshapen();
   found.reserve(list.size());
   const auto last_tor = static_cast<std::int64_t>(tors) - 1;
   for (const element item : list) {
@@ -105,9 +107,34 @@ Result<ScheduleLine> parse_schedule_line(simdjson::dom::object object, const Fab
     line.stage = HELIO_TRY(whole_number(*values[LineKey::kStage], "stage", INT64_MAX));
   if (values[LineKey::kSpine]) line.spine = HELIO_TRY(demand_aware_spine(*values[LineKey::kSpine], fabric));
   line.blackout = HELIO_TRY(flag(values[LineKey::kBlackout], "blackout"));
-  line.connect = HELIO_TRY(pairs(values, LineKey::kConnect, fabric.tors));
-  line.disconnect = HELIO_TRY(pairs(values, LineKey::kDisconnect, fabric.tors));
+  line.connect = HELIO_TRY(pairs(values[LineKey::kConnect], "connect", fabric.tors));
+  line.disconnect = HELIO_TRY(pairs(values[LineKey::kDisconnect], "disconnect", fabric.tors));
   return line;
+}
+
+Result<Schedule> parse_shown_wiring(simdjson::dom::array spines, const Fabric& fabric) {
+  Schedule schedule{.steps = std::vector<ScheduleStep>(1)};
+  std::set<SpineId> seen;
+  for (const element item : spines) {
+    element number;
+    element committed;
+    if (item["spine"].get(number) != simdjson::SUCCESS ||
+        item["committed"].get(committed) != simdjson::SUCCESS)
+      return bad_input("each of the spines needs the keys spine and committed");
+    const SpineId spine = HELIO_TRY(demand_aware_spine(number, fabric));
+    if (!seen.insert(spine).second) return bad_input("spine {} stands twice", spine);
+    if (committed.is_null()) return bad_input("no leader could say what was committed when this was shown");
+    Matching matching(fabric.tors);
+    const std::vector<ScheduleLine::Pair> circuits = HELIO_TRY(pairs(committed, "committed", fabric.tors));
+    for (const auto& [src, dst] : circuits) {
+      if (src == dst) return bad_input("spine {}: ToR {} cannot be joined to itself", spine, src);
+      if (matching.dst_of(src) != kNoTor || matching.connect(src, dst) != kNoTor)
+        return bad_input("spine {}: [{}, {}] shares a port with an earlier circuit", spine, src, dst);
+    }
+    for (const TorId src : matching.tors())
+      schedule.steps.front().stage.changes.push_back({spine, src, matching.dst_of(src)});
+  }
+  return schedule;
 }
 
 }  // namespace heliostat

@@ -30,4 +30,7 @@ struct ScheduleLine {
 Result<ScheduleHeader> parse_schedule_header(simdjson::dom::object object);
 Result<ScheduleLine> parse_schedule_line(simdjson::dom::object object, const Fabric& fabric);
 
+// The `spines` of what `schedule show --json` prints, as one step that names every port of those spines.
+Result<Schedule> parse_shown_wiring(simdjson::dom::array spines, const Fabric& fabric);
+
 }  // namespace heliostat

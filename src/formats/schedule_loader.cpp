@@ -6,6 +6,7 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kMaxProblemsNamed = 100;
+constexpr std::size_t kMaxShownWiringBytes = std::size_t{64} << 20;
 
 class ScheduleLoader {
  public:
@@ -18,6 +19,9 @@ class ScheduleLoader {
   Result<Schedule> load() {
     const auto header = HELIO_TRY(lines_.next());
     if (!header) return bad_input("{}:1: the file is empty, but needs at least a header", lines_.path());
+    if (header->starts_with("Committed up to epoch"))
+      return lines_.error("to apply what `schedule show` prints, save it with --json");
+    if (*header == "{" || header->contains(R"("spines")")) return load_shown_wiring(std::string(*header));
     const auto object = HELIO_TRY(lines_.locate(parse_json_line(parser_, *header)));
     header_ = HELIO_TRY(lines_.locate(parse_schedule_header(object)));
     schedule_.staged = header_.staged;
@@ -52,6 +56,25 @@ class ScheduleLoader {
   void problem(fmt::format_string<Args...> format, Args&&... args) {
     if (problems_.size() == kMaxProblemsNamed) return;
     problems_.push_back(lines_.error(format, std::forward<Args>(args)...).error().message);
+  }
+
+  // One object, which a JSON tool may have spread over many lines.
+  Result<Schedule> load_shown_wiring(std::string text) {
+    const std::string place = fmt::format("{}:{}", lines_.path(), lines_.line_number());
+    while (const auto line = HELIO_TRY(lines_.next())) {
+      if (text.append("\n").append(*line).size() > kMaxShownWiringBytes)
+        return bad_input("{}: a wiring takes at most {} MiB", place, kMaxShownWiringBytes >> 20);
+    }
+    simdjson::dom::array spines;
+    if (parser_.parse(text)["spines"].get(spines) != simdjson::SUCCESS) {
+      return bad_input(
+          "{}: each line must be one whole JSON object, unless the file is what `schedule show --json` "
+          "prints",
+          place);
+    }
+    Result<Schedule> schedule = parse_shown_wiring(spines, fabric_);
+    if (!schedule) return bad_input("{}: {}", place, schedule.error().message);
+    return schedule;
   }
 
   Result<> add_line(std::string_view text) {

@@ -27,6 +27,7 @@ struct Outbox {
   std::vector<DiskOp> disk;
   std::vector<std::string> notes;   // Rare events that an operator would want in the log.
   std::optional<std::string> memo;  // Replaces Boot::memo, before any of the messages leaves.
+  std::optional<Keyring> keyring;   // For a replica's process to accept, unless it knows a later one.
 
   void send(NodeId to, Message message) { messages.push_back({to, std::move(message)}); }
   // Call before work that nobody waits for. A live process then starts the disk operations, replaces the

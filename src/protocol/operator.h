@@ -9,6 +9,7 @@
 #include "base/enum_names.h"
 #include "fabric/schedule.h"
 #include "fabric/setting_list.h"
+#include "protocol/access.h"
 #include "protocol/membership.h"
 #include "protocol/notices.h"
 
@@ -62,11 +63,26 @@ struct Explain {
   [[nodiscard]] bool well_formed() const { return is_tor(src) && is_tor(dst); }
 };
 
+// The credentials and the history of requests.
+struct ShowAccess {};
+// Applies, as a schedule, the wiring from just before an earlier one.
+struct RollBack {
+  std::optional<std::uint64_t> before;  // A number in the history. Empty means the last schedule.
+};
+struct TakeBackup {};
+struct Restore {
+  std::string backup;
+  bool undo_later = false;  // Goes ahead even if the log has requests that the backup lacks.
+};
+
 struct OperatorRequest {
   RequestId id;
   std::variant<ShowStatus, ShowWiring, Explain, ApplySchedule, SetPins, SetPaused, ChangeMembers, ForceResume,
-               ClearHalt, NoticeRequest, SchedulePart>
+               ClearHalt, NoticeRequest, SchedulePart, ShowAccess, ChangeCredential, RollBack, TakeBackup,
+               Restore>
       body;
+  // The receiver's transport sets it, unless a replica asks for one of its HTTP clients.
+  std::optional<Requester> by;
 };
 
 enum class Outcome : std::uint8_t {
@@ -143,6 +159,8 @@ struct OperatorReply {
   std::optional<NoticeReceipt> receipt;
   // Answers a SchedulePart, or an ApplySchedule whose parts are missing: the step to go on from.
   std::optional<std::uint64_t> steps_held;
+  std::optional<AccessView> access;
+  std::string backup;
 };
 
 // A client reads back from a demand-aware switch what its optics hold.

@@ -55,7 +55,10 @@ Result<DiskImage> Runtime::open_disk(const std::filesystem::path& folder) {
       for (const DiskDone& done : batch) node_->disk_done(clock_now(), done);
     });
   }));
-  return disk_->read_image();
+  DiskImage image = HELIO_TRY(disk_->read_image());
+  keyring_.open(folder, image);
+  transport_->set_keyring(*keyring_.current());
+  return image;
 }
 
 Result<> Runtime::run(Node& node, const std::function<bool()>& done) {
@@ -104,6 +107,9 @@ Result<> Runtime::tick() {
   outbox_.messages.clear();
   for (const std::string& note : outbox_.notes) log_line(self_.name(), note);
   outbox_.notes.clear();
+  // After the answers, since an operator may have rotated the credential that asked.
+  if (outbox_.keyring && keyring_.offer(*std::exchange(outbox_.keyring, std::nullopt)))
+    transport_->set_keyring(*keyring_.current());
   return {};
 }
 

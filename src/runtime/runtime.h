@@ -14,6 +14,7 @@
 
 #include "runtime/cluster/cluster.h"
 #include "runtime/data_folder.h"
+#include "runtime/kept_keyring.h"
 #include "runtime/memo_file.h"
 #include "runtime/net/transport.h"
 #include "runtime/system/clock.h"
@@ -64,6 +65,7 @@ class Runtime {
 
   // The node's metrics and the runtime's own. Only inside run().
   std::vector<Metric> measure();
+  [[nodiscard]] const KeptKeyring& keyring() const { return keyring_; }
   Transport& transport() { return *transport_; }
 
  private:
@@ -80,6 +82,7 @@ class Runtime {
   EventLoop loop_;
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<DataFolder> disk_;
+  KeptKeyring keyring_;
   std::optional<MemoFile> memo_;
   std::optional<Error> memo_error_;
   LongestTurn turns_;

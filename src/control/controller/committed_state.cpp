@@ -73,6 +73,7 @@ Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
   const RequestId before = std::exchange(facts_.last_schedule, entry.request);
   if (find_request(before) != nullptr) remember(before, facts_.schedule || has_target());
   remember(entry.request);
+  facts_.history.keep_wiring_before(entry.request, wiring_);
   facts_.paused |= entry.pause_planning;
   end_schedule();
   StepList steps = steps_held(entry.request) > 0 ? std::exchange(facts_.partial.steps, {}) : StepList();
@@ -132,6 +133,26 @@ Result<> CommittedState::take(Token /*term*/, const SchedulePart& entry) {
   return {};
 }
 
+Result<> CommittedState::take(Token /*term*/, const RecordEntry& entry) {
+  facts_.history.announced = entry.record;
+  return {};
+}
+
+Result<> CommittedState::take(Token term, const CredentialEntry& entry) {
+  remember(entry.request);
+  facts_.keyring.apply(term, entry.change);
+  return {};
+}
+
+// A log that has seen a change of credentials keeps its own, so that no backup undoes a revocation.
+Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
+  if (facts_.keyring.changes == 0) facts_.keyring = {entry.keyring.credentials, term, entry.keyring.changes};
+  facts_.history.recover(entry.history);
+  facts_.pins = entry.pins;
+  facts_.paused = false;
+  return take(term, entry.wiring);
+}
+
 void CommittedState::drop_partial() { to_free_.push_back(std::exchange(facts_.partial, {}).steps); }
 
 void CommittedState::end_schedule() {
@@ -163,6 +184,7 @@ void CommittedState::finish_step(const StepOf& step) {
 
 // The last schedule is never forgotten, as its client may wait for as long as it runs.
 void CommittedState::remember(RequestId id, bool unfinished) {
+  facts_.history.committed(id, facts_.epoch);
   std::vector<RememberedRequest>& requests = facts_.requests;
   std::erase_if(requests, [&](const RememberedRequest& known) { return known.id == id; });
   if (requests.size() > kRequestsKept)

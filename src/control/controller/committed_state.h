@@ -4,6 +4,7 @@
 #include <span>
 
 #include "control/controller/entries.h"
+#include "control/controller/request_history.h"
 #include "control/controller/step_list.h"
 #include "fabric/wiring.h"
 #include "protocol/switch_control.h"
@@ -62,6 +63,8 @@ struct CommittedFacts {
   bool paused = false;
   std::string halted;  // Why, or empty.
   PartialSchedule partial;
+  Keyring keyring;
+  RequestHistory history;
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -105,6 +108,9 @@ class CommittedState {
   Result<> take(Token term, const ProgressEntry& entry);
   Result<> take(Token term, const MembersEntry& entry);
   Result<> take(Token term, const SchedulePart& entry);
+  Result<> take(Token term, const RecordEntry& entry);
+  Result<> take(Token term, const CredentialEntry& entry);
+  Result<> take(Token term, const RestoreEntry& entry);
 
   void next_epoch(Token term);
   void stamp(SpineId id, Token term);

@@ -6,6 +6,7 @@
 #include "control/controller/guess_metrics.h"
 #include "control/controller/notice_handler.h"
 #include "control/controller/operator_handler.h"
+#include "control/controller/request_text.h"
 #include "control/controller/rollout.h"
 #include "control/controller/stage_times.h"
 #include "control/controller/stored_form.h"
@@ -37,7 +38,7 @@ struct LeaderState {
 bool tells_progress(const Entry& entry) {
   if (const auto* staged = std::get_if<StageEntry>(&entry)) return staged->step.has_value();
   return std::holds_alternative<ScheduleEntry>(entry) || std::holds_alternative<TargetEntry>(entry) ||
-         std::holds_alternative<ProgressEntry>(entry);
+         std::holds_alternative<ProgressEntry>(entry) || std::holds_alternative<RestoreEntry>(entry);
 }
 
 class Controller final : public Node, private StateMachine, private Proposer {
@@ -262,7 +263,11 @@ class Controller final : public Node, private StateMachine, private Proposer {
     }
     if (const auto* halt = std::get_if<HaltEntry>(&entry))
       turn_.out->notes.push_back(halt_refusal(halt->reason));
-    if (state_.facts().epoch == before) return {};
+    if (state_.facts().epoch == before) {
+      if (std::holds_alternative<CredentialEntry>(entry) || std::holds_alternative<RestoreEntry>(entry))
+        turn_.out->keyring = state_.facts().keyring;
+      return {};
+    }
     StageEntry epoch = staged != nullptr ? std::move(*staged) : StageEntry{turn_.now, turn_.now};
     StageCommitted event{state_.facts().epoch,
                          epoch.planned_at,
@@ -283,6 +288,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     account_for_applied();
     HELIO_TRY(restore_snapshot(snapshot, site_.id_limits(), state_));
     progress_at_ = turn_.now;
+    turn_.out->keyring = state_.facts().keyring;
     notices_.restored();
     return {};
   }
@@ -299,6 +305,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
       if (const Result<> forced = raft_.force_resume(force->gone, above); !forced) {
         reply.outcome = Outcome::kRefused;
         reply.text = forced.error().message;
+      } else {
+        out.notes.push_back(fmt::format("{} asked for: {:?}", requester_name(state_.facts().keyring, request),
+                                        describe(request)));
       }
     } else if (!leader_) {
       reply.outcome = Outcome::kNotLeader;

@@ -87,9 +87,27 @@ struct MembersEntry {
   bool complete = false;
 };
 
-using Entry =
-    std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry, SettingEntry,
-                 HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, SchedulePart>;
+// Goes ahead of a request's own entry.
+struct RecordEntry {
+  RequestRecord record;
+};
+
+struct CredentialEntry {
+  RequestId request;
+  ChangeCredential change;
+};
+
+// Brings back what a backup holds. The wiring comes as a schedule.
+struct RestoreEntry {
+  ScheduleEntry wiring;
+  std::vector<Circuit> pins;
+  Keyring keyring;
+  std::vector<RequestRecord> history;
+};
+
+using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
+                           SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, SchedulePart,
+                           RecordEntry, CredentialEntry, RestoreEntry>;
 
 // Where a leader's entries go. Each commits in this term, in order, or the leader is replaced.
 class Proposer {

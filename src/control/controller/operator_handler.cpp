@@ -4,6 +4,8 @@
 
 #include "base/overloaded.h"
 #include "control/controller/request_checks.h"
+#include "control/controller/request_text.h"
+#include "control/controller/stored_form.h"
 #include "protocol/spine_use.h"
 
 namespace heliostat {
@@ -29,9 +31,14 @@ OperatorReply refusal_for(const Error& error) {
           .text = error.message};
 }
 
+bool restates_wiring(const OperatorRequest& request) {
+  return std::holds_alternative<RollBack>(request.body) || std::holds_alternative<Restore>(request.body);
+}
+
 bool steers_circuits(const OperatorRequest& request) {
   return std::holds_alternative<ApplySchedule>(request.body) ||
-         std::holds_alternative<SetPins>(request.body) || std::holds_alternative<SetPaused>(request.body);
+         std::holds_alternative<RollBack>(request.body) || std::holds_alternative<SetPins>(request.body) ||
+         std::holds_alternative<SetPaused>(request.body);
 }
 
 }  // namespace
@@ -95,6 +102,9 @@ std::map<SpineId, OperatorHandler::Awaited> OperatorHandler::spines_changed(
       if (state_.steers(pin.spine)) spines[pin.spine].needed = true;
     }
   }
+  if (restates_wiring(request)) {
+    for (const SpineId spine : state_.wiring().spines()) spines[spine].needed = true;
+  }
   const auto* apply = std::get_if<ApplySchedule>(&request.body);
   if (apply == nullptr) return spines;
   for (const auto& [spine, keeps_circuits] :
@@ -112,11 +122,12 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, Case& open, Out
     if (!raft_.confirmed(open.ticket) || !switches_.checked(now) || !accepted) return std::nullopt;
     // The log can be read, and the cluster mended, while the switches are merely silent.
     const bool repeat = is_committed(open.request);
-    if (!*accepted && ((steers_circuits(open.request) && !repeat) || quorum_.outranked_by() != Token())) {
+    const bool writes = steers_circuits(open.request) || restates_wiring(open.request);
+    if (!*accepted && ((writes && !repeat) || quorum_.outranked_by() != Token())) {
       return OperatorReply{.outcome = repeat ? Outcome::kUnknown : Outcome::kRefused,
                            .text = accepted->error().message};
     }
-    if (auto reply = begin(now, open)) return reply;
+    if (auto reply = begin(now, open, out)) return reply;
     open.phase = Phase::kCommitting;
   }
   if (open.phase == Phase::kCommitting) {
@@ -127,6 +138,9 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, Case& open, Out
   }
   if (const auto* change = std::get_if<ChangeMembers>(&open.request.body))
     return await_members(open, *change);
+  if (const std::string& halted = state_.facts().halted;
+      !halted.empty() && std::holds_alternative<Restore>(open.request.body))
+    return OperatorReply{.text = "the switches keep their circuits for now, as " + halt_refusal(halted)};
   return await_switches(now, open);
 }
 
@@ -139,6 +153,8 @@ std::optional<OperatorReply> OperatorHandler::log_part(Time now, Case& open, con
   if (held == 0 && !state_.facts().partial.steps.empty() && now < part_logged_at_ + kPartsAbandonedAfter)
     return refusal_for({.message = "another large schedule is arriving: try again"});
   if (now < part_logged_at_ + kBetweenParts) return std::nullopt;
+  if (const Result<> known = check_requester(state_.facts().keyring, open.request); !known)
+    return refusal_for(known.error());
   if (const Result<> checked = check_request(state_, part); !checked) return refusal_for(checked.error());
   proposer_.propose(part);
   part_logged_at_ = now;
@@ -146,18 +162,50 @@ std::optional<OperatorReply> OperatorHandler::log_part(Time now, Case& open, con
   return std::nullopt;
 }
 
-std::optional<OperatorReply> OperatorHandler::begin(Time now, Case& open) {
-  if (std::holds_alternative<ShowWiring>(open.request.body)) return OperatorReply{.wiring = wiring_view()};
+std::optional<OperatorReply> OperatorHandler::answer_if_read(const OperatorRequest& request) const {
+  const CommittedFacts& facts = state_.facts();
+  if (std::holds_alternative<ShowWiring>(request.body)) return OperatorReply{.wiring = wiring_view()};
+  if (std::holds_alternative<ShowAccess>(request.body))
+    return OperatorReply{.access = {{facts.keyring, facts.history.records, facts.history.point_numbers()}}};
+  if (std::holds_alternative<TakeBackup>(request.body))
+    return OperatorReply{.backup = encode_backup(back_up(state_))};
+  return std::nullopt;
+}
+
+std::optional<OperatorReply> OperatorHandler::begin(Time now, Case& open, Outbox& out) {
   open.awaited = spines_changed(open.request);
   if (is_committed(open.request)) return std::nullopt;
+  // The replica that let it in may not have heard of a revocation yet.
+  if (const Result<> known = check_requester(state_.facts().keyring, open.request); !known)
+    return refusal_for(known.error());
+  if (auto reply = answer_if_read(open.request)) return reply;
   const auto* apply = std::get_if<ApplySchedule>(&open.request.body);
   if (const std::uint64_t held = state_.steps_held(open.request.id);
       apply != nullptr && apply->steps_ahead != held)
     return OperatorReply{
         .outcome = Outcome::kRefused, .text = "its first steps are missing", .steps_held = held};
-  const Result<> submitted = submit(now, open.request);
+  const Result<> submitted = record_and_submit(now, open.request, out);
   if (submitted) return std::nullopt;
   return refusal_for(submitted.error());
+}
+
+Result<> OperatorHandler::record_and_submit(Time now, OperatorRequest& request, Outbox& out) {
+  const RequestRecord record{.request = request.id,
+                             .at = now,
+                             .by = requester_name(state_.facts().keyring, request),
+                             .what = describe(request)};
+  proposer_.propose(RecordEntry{record});
+  Result<> submitted = submit(now, request);
+  out.notes.push_back(fmt::format("{} asked for: {:?}{}", record.by, record.what,
+                                  submitted ? "" : ", which was refused: " + submitted.error().message));
+  return submitted;
+}
+
+Result<> OperatorHandler::submit_schedule(Time now, RequestId id, ApplySchedule apply) {
+  HELIO_TRY(check_request(state_, apply));
+  proposer_.propose(
+      ScheduleEntry{id, apply.start.value_or(now), apply.pause_planning, std::move(apply.schedule), now});
+  return {};
 }
 
 Result<> OperatorHandler::submit(Time now, OperatorRequest& request) {
@@ -165,10 +213,18 @@ Result<> OperatorHandler::submit(Time now, OperatorRequest& request) {
   if (!halted.empty() && steers_circuits(request)) return failed("{}", halt_refusal(halted));
   return std::visit(
       Overloaded{
-          [&](ApplySchedule& apply) -> Result<> {
-            HELIO_TRY(check_request(state_, apply));
-            proposer_.propose(ScheduleEntry{request.id, apply.start.value_or(now), apply.pause_planning,
-                                            std::move(apply.schedule), now});
+          [&](ApplySchedule& apply) { return submit_schedule(now, request.id, std::move(apply)); },
+          [&](RollBack& back) -> Result<> {
+            const PortTable* ports = HELIO_TRY(state_.facts().history.wiring_before(back.before));
+            return submit_schedule(now, request.id, {schedule_for(*ports, state_.fabric())});
+          },
+          [&](Restore& restore) -> Result<> {
+            proposer_.propose(HELIO_TRY(restore_entry(state_, now, request.id, restore)));
+            return {};
+          },
+          [&](ChangeCredential& change) -> Result<> {
+            HELIO_TRY(state_.facts().keyring.check(change));
+            proposer_.propose(CredentialEntry{request.id, change});
             return {};
           },
           [&](SetPins& pins) -> Result<> {

@@ -44,11 +44,14 @@ class OperatorHandler {
   // Each returns the final answer, or nothing if the case goes on.
   std::optional<OperatorReply> progress(Time now, Case& open, Outbox& out);
   std::optional<OperatorReply> log_part(Time now, Case& open, const SchedulePart& part);
-  std::optional<OperatorReply> begin(Time now, Case& open);
+  std::optional<OperatorReply> begin(Time now, Case& open, Outbox& out);
   std::optional<OperatorReply> await_switches(Time now, Case& open);
   std::optional<OperatorReply> await_members(Case& open, const ChangeMembers& change);
   [[nodiscard]] std::map<SpineId, Awaited> spines_changed(const OperatorRequest& request) const;
+  Result<> record_and_submit(Time now, OperatorRequest& request, Outbox& out);
   Result<> submit(Time now, OperatorRequest& request);
+  Result<> submit_schedule(Time now, RequestId id, ApplySchedule apply);
+  [[nodiscard]] std::optional<OperatorReply> answer_if_read(const OperatorRequest& request) const;
   [[nodiscard]] bool is_committed(const OperatorRequest& request) const;
   [[nodiscard]] bool is_rolled_out(const OperatorRequest& request) const;
   [[nodiscard]] WiringView wiring_view() const;

@@ -42,6 +42,10 @@ void Rollout::committed(Time now, const Entry& entry) {
                    if (pins == nullptr ? state_.facts().paused : !pins->pin.empty()) drain_earlier_moves();
                    if (planner_ && pins != nullptr) planner_->set_pins(now, state_.facts().pins);
                  },
+                 [&](const RestoreEntry& restore) {
+                   stop_planner();
+                   player_.begin(restore.wiring.start);
+                 },
                  [](const auto&) {},
              },
              entry);

@@ -17,6 +17,13 @@ void load(Decoder& in, StepList& steps) {
   steps = StepList(std::move(schedule.steps));
 }
 
+void save(Encoder& out, const KeptPorts& ports) { out(ports.table()); }
+void load(Decoder& in, KeptPorts& ports) {
+  PortTable table;
+  in(table);
+  ports = KeptPorts(std::move(table));
+}
+
 namespace {
 
 constexpr char kVersion = 2;
@@ -137,6 +144,7 @@ std::size_t snapshot_bytes_of(const CommittedState& state) {
   };
   const CommittedFacts& facts = state.facts();
   return (facts.shape.tors * facts.shape.spines + state.target_size()) * sizeof(Change) +
+         facts.history.points.size() * facts.shape.tors * facts.shape.spines * sizeof(TorId) +
          bytes_of(facts.partial.steps) + (facts.schedule ? bytes_of(facts.schedule->schedule.steps) : 0);
 }
 
@@ -155,6 +163,15 @@ FrozenState freeze(const CommittedState& state) {
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state) {
   StoredState snapshot = HELIO_TRY(decode_versioned<StoredState, version1::State>(bytes, limits));
   return state.restore(std::move(snapshot.facts), snapshot.circuits, snapshot.target);
+}
+
+std::string encode_backup(const Backup& backup) { return encode_versioned(backup); }
+
+Result<Backup> decode_backup(std::string_view bytes) {
+  if (!bytes.starts_with(kVersion)) return bad_input("this version cannot read the backup's format");
+  Result<Backup> backup = decode<Backup>(bytes.substr(1), IdLimits());
+  if (!backup) return bad_input("the backup cannot be read: {}", backup.error().message);
+  return backup;
 }
 
 }  // namespace heliostat

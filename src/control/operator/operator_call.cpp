@@ -122,7 +122,8 @@ void OperatorCall::take_answer(OperatorReply reply) {
 
 bool OperatorCall::in_doubt() const {
   const bool reads =
-      std::holds_alternative<ShowWiring>(request_.body) || std::holds_alternative<Explain>(request_.body);
+      std::holds_alternative<ShowWiring>(request_.body) || std::holds_alternative<Explain>(request_.body) ||
+      std::holds_alternative<ShowAccess>(request_.body) || std::holds_alternative<TakeBackup>(request_.body);
   return !reads && (unanswered_ > 0 || committed_);
 }
 

@@ -23,7 +23,8 @@ std::vector<OperatorRequest> split_off_parts(OperatorRequest& request) {
     if (weight > 0 && weight + more > kChangesPerPart) {
       const std::uint64_t ahead = std::exchange(apply->steps_ahead, apply->steps_ahead + rest.steps.size());
       parts.push_back({id_of_parts(request.id),
-                       SchedulePart{request.id, ahead, {rest.staged, std::exchange(rest.steps, {})}}});
+                       SchedulePart{request.id, ahead, {rest.staged, std::exchange(rest.steps, {})}},
+                       request.by});
       weight = 0;
     }
     weight += more;

@@ -7,6 +7,7 @@
 #include "control/operator/operator_call.h"
 #include "runtime/clients/version_probe.h"
 #include "runtime/net/permissions.h"
+#include "runtime/net/tls.h"
 
 namespace heliostat {
 namespace {
@@ -14,7 +15,7 @@ namespace {
 // The controller knows a repeat by its id alone. A different request under a used id must not pass for one,
 // or it would be reported done without being carried out.
 RequestId bound_to_content(const OperatorRequest& request) {
-  std::string bytes = encode(request);
+  std::string bytes = encode(request.id) + encode(request.body);
   // The fields that OperatorCall fills in are left out, so that a repeat is known across an upgrade.
   if (const auto* apply = std::get_if<ApplySchedule>(&request.body))
     bytes.resize(bytes.size() - encode(apply->steps_ahead).size() - encode(apply->spines).size());
@@ -47,9 +48,14 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
   if (const auto* apply = std::get_if<ApplySchedule>(&body);
       apply != nullptr && !apply->schedule.steps.empty())
     timeout += apply->schedule.steps.back().at;
+  if (const auto* apply = std::get_if<ApplySchedule>(&body); apply != nullptr && apply->start) {
+    const Duration wait = *apply->start - clock_now();
+    if (wait > kMaxScheduleLength) return bad_input("a schedule can start at most 366 days from now");
+    timeout += std::max<Duration>(wait, 0s);
+  }
   const RequestId id(options.request_id.value_or(
       1 + static_cast<std::int64_t>(fresh_incarnation().value % CallOptions::kMostRequestId)));
-  OperatorRequest request{id, std::move(body)};
+  OperatorRequest request{id, std::move(body), options.by};
   request.id = bound_to_content(request);
   const Permission needed = permission_for(request);
   OperatorCall call(replicas_of(cluster), std::move(request), timeout);
@@ -58,6 +64,10 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
       HELIO_TRY(options.idle != nullptr ? options.idle->take() : Runtime::create(cluster, needed));
   OperatorReply reply = HELIO_TRY(await_reply(*runtime, call, options.abandoned));
   if (reply.outcome == Outcome::kRefused) {
+    const auto turned_away = [&](NodeId replica) {
+      return runtime->transport().trouble(replica) == kRevoked;
+    };
+    if (std::ranges::any_of(replicas_of(cluster), turned_away)) reply.text = kRevoked;
     if (const OtherVersion other = find_other_version(cluster, runtime->transport(), replicas_of(cluster));
         !other.nodes.empty())
       reply.text += ". Of the replicas, " + other_version_advice(other.nodes.size(), other.release);

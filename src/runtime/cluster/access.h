@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/enum_names.h"
+#include "protocol/access.h"
 
 namespace heliostat {
 
@@ -16,11 +17,11 @@ constexpr auto enum_names(Permission) {
   return std::to_array<std::string_view>({"view", "feed", "notify", "operate"});
 }
 
-// Weakest first. A kind's name is the common name in its certificate, and the stem of its files.
-enum class Credential : std::uint8_t { kViewer, kFeeder, kScheduler, kOperator };
-constexpr auto enum_names(Credential) {
-  return std::to_array<std::string_view>({"viewer", "feeder", "scheduler", "operator"});
-}
+// What a client has proved in its handshake.
+struct ClientProof {
+  Requester holder;
+  bool is_replica = false;  // It asks for its HTTP clients, and names each in its request.
+};
 
 struct CredentialRules {
   EnumArray<Permission, bool> may;

@@ -47,6 +47,10 @@ struct Cluster : Roster {
 
   std::filesystem::path folder;  // Absolute.
   std::shared_ptr<const Site> site;
+  // What its clients show in place of the folder's credentials: a named credential's token, to replicas, or
+  // the key of the replica whose HTTP API they serve.
+  std::string token;
+  std::optional<NodeId> serving;
 
   [[nodiscard]] std::filesystem::path credentials() const { return folder / "credentials"; }
 };

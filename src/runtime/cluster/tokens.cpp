@@ -18,12 +18,15 @@ std::filesystem::path token_file(const std::filesystem::path& credentials, Crede
   return credentials / fmt::format("{}.token", name_of(kind));
 }
 
-Result<> issue_token(const std::filesystem::path& credentials, Credential kind) {
+Result<std::string> fresh_token() {
   std::array<unsigned char, kRandomBytes> secret{};
   if (RAND_bytes(secret.data(), secret.size()) != 1)
     return failed("cannot make a token: {}", take_openssl_error());
-  return replace_whole_file(token_file(credentials, kind), fmt::format("{:02x}\n", fmt::join(secret, "")),
-                            kPrivateFile);
+  return fmt::format("{:02x}", fmt::join(secret, ""));
+}
+
+Result<> issue_token(const std::filesystem::path& credentials, Credential kind) {
+  return replace_whole_file(token_file(credentials, kind), HELIO_TRY(fresh_token()) + "\n", kPrivateFile);
 }
 
 Result<> issue_tokens(const std::filesystem::path& credentials) {
@@ -34,7 +37,10 @@ Result<> issue_tokens(const std::filesystem::path& credentials) {
 }
 
 Result<std::string> read_token(const std::filesystem::path& credentials, Credential kind) {
-  const std::filesystem::path path = token_file(credentials, kind);
+  return read_token_file(token_file(credentials, kind));
+}
+
+Result<std::string> read_token_file(const std::filesystem::path& path) {
   std::string token = boost::trim_copy(HELIO_TRY(read_whole_file(path)));
   if (token.size() < kRandomBytes || !std::ranges::all_of(token, boost::is_alnum()))
     return bad_input("{}:1: a token is {} or more letters and digits", path.string(), kRandomBytes);

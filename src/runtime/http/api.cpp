@@ -2,11 +2,16 @@
 
 #include <charconv>
 
+#include "control/operator/access_view.h"
 #include "control/operator/requests.h"
 #include "formats/schedule_file.h"
 #include "formats/text/json_text.h"
+#include "runtime/clients/backup_file.h"
 #include "runtime/clients/notice_client.h"
 #include "runtime/clients/operator_client.h"
+#include "runtime/cluster/token_key.h"
+#include "runtime/cluster/tokens.h"
+#include "runtime/system/start_time.h"
 
 namespace heliostat {
 namespace {
@@ -44,7 +49,7 @@ Result<std::optional<std::int64_t>> request_id_of(const HttpRequest& request) {
 }
 
 Result<CallOptions> call_options(const HttpRequest& request, IdleRuntimes& idle) {
-  CallOptions options{.abandoned = request.abandoned, .idle = &idle};
+  CallOptions options{.abandoned = request.abandoned, .by = request.by, .idle = &idle};
   if (request.query.contains("timeout")) {
     options.timeout_s = HELIO_TRY(
         number(request, "timeout", CallOptions::kLeastTimeoutSeconds, CallOptions::kMostTimeoutSeconds));
@@ -73,9 +78,69 @@ HttpStatus status_of(Outcome outcome) {
 }
 
 Result<Body> apply(const Fabric& fabric, const HttpRequest& request) {
+  std::optional<double> at;
+  if (request.query.contains("at")) at = HELIO_TRY(number(request, "at", 0.0, kLatestUnixTime));
   return ApplySchedule{
       .schedule = HELIO_TRY(load_schedule(LineReader::from_text("body", request.body), fabric)),
+      .start = start_time(at),
       .pause_planning = !HELIO_TRY(flag(request, "keep_planning"))};
+}
+
+Result<Body> roll_back(const Fabric& /*fabric*/, const HttpRequest& request) {
+  if (!request.query.contains("before")) return RollBack{};
+  return RollBack{HELIO_TRY(number<std::uint64_t>(request, "before", 1, CallOptions::kMostRequestId))};
+}
+
+Result<Body> restore(const Fabric& /*fabric*/, const HttpRequest& request) {
+  return restore_request("body", request.body, HELIO_TRY(flag(request, "undo_later")));
+}
+
+Result<ChangeCredential> credential_change(ChangeCredential::Action action, const HttpRequest& request) {
+  const auto name = request.query.find("name");
+  if (name == request.query.end()) return bad_input("the parameter name is missing");
+  const auto kind = request.query.find("kind");
+  if (kind == request.query.end()) return ChangeCredential{action, name->second};
+  return ChangeCredential{action, name->second, HELIO_TRY(parse_enum<Credential>(kind->second))};
+}
+
+Result<Body> revocation(const Fabric& /*fabric*/, const HttpRequest& request) {
+  return credential_change(ChangeCredential::Action::kRevoke, request);
+}
+
+Result<OperatorReply> call_for(const Cluster& cluster, IdleRuntimes& idle, const HttpRequest& request,
+                               Body body) {
+  const CallOptions options = HELIO_TRY(call_options(request, idle));
+  const auto admitted = HELIO_TRY(idle.admit());
+  return call_controller(cluster, std::move(body), options);
+}
+
+HttpResponse outcome_response(const OperatorReply& reply) {
+  return {status_of(reply.outcome), to_text(outcome_json(reply), -1)};
+}
+
+// The token comes with any outcome in which it may have been accepted.
+Result<HttpResponse> give_token(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
+                                ChangeCredential::Action action, const HttpRequest& request) {
+  ChangeCredential change = HELIO_TRY(credential_change(action, request));
+  const std::string token = HELIO_TRY(fresh_token());
+  change.key = HELIO_TRY(public_key_of(token));
+  const OperatorReply reply = HELIO_TRY(call_for(cluster, *idle, request, std::move(change)));
+  Json answer = outcome_json(reply);
+  if (reply.outcome != Outcome::kInvalid && reply.outcome != Outcome::kRefused) answer["token"] = token;
+  return HttpResponse{status_of(reply.outcome), to_text(answer, -1)};
+}
+
+Result<HttpResponse> show_access(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
+                                 Json (*view)(const AccessView&), const HttpRequest& request) {
+  const OperatorReply reply = HELIO_TRY(call_for(cluster, *idle, request, ShowAccess{}));
+  return reply.access ? HttpResponse{.body = to_text(view(*reply.access), -1)} : outcome_response(reply);
+}
+
+Result<HttpResponse> give_backup(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
+                                 const HttpRequest& request) {
+  const OperatorReply reply = HELIO_TRY(call_for(cluster, *idle, request, TakeBackup{}));
+  if (reply.outcome != Outcome::kDone) return outcome_response(reply);
+  return HttpResponse{.body = backup_file(reply), .content_type = "application/octet-stream"};
 }
 
 template <bool kPin>
@@ -98,7 +163,7 @@ Result<HttpResponse> show_wiring(const Cluster& cluster, const std::shared_ptr<I
                                  const HttpRequest& request) {
   const auto admitted = HELIO_TRY(idle->admit());
   const WiringReading reading =
-      HELIO_TRY(read_wiring(cluster, {.abandoned = request.abandoned, .idle = idle.get()}));
+      HELIO_TRY(read_wiring(cluster, {.abandoned = request.abandoned, .by = request.by, .idle = idle.get()}));
   return HttpResponse{status_of(reading.reply.outcome), to_text(reading.wiring, -1)};
 }
 
@@ -138,8 +203,7 @@ std::vector<Route> api_routes(const Cluster& cluster, const std::shared_ptr<Obse
       const CallOptions options = HELIO_TRY(call_options(request, *idle));
       const auto admitted = HELIO_TRY(idle->admit());
       Body body = HELIO_TRY(read(cluster.site->fabric, request));
-      const OperatorReply reply = HELIO_TRY(call_controller(cluster, std::move(body), options));
-      return HttpResponse{status_of(reply.outcome), to_text(outcome_json(reply), -1)};
+      return outcome_response(HELIO_TRY(call_controller(cluster, std::move(body), options)));
     };
   };
   const auto changing = [&](std::string_view path, auto read, std::vector<std::string_view> parameters = {}) {
@@ -156,17 +220,34 @@ std::vector<Route> api_routes(const Cluster& cluster, const std::shared_ptr<Obse
                  .answer = std::move(look),
                  .own_allowance = true};
   };
+  const auto bound = [&](auto answer, auto... arguments) {
+    return std::bind_front(answer, std::cref(cluster), idle, arguments...);
+  };
+  using enum ChangeCredential::Action;
   return {
       observing("/v1/status", &Observer::status),
       observing("/v1/live", &Observer::live),
       {"GET", "/v1/explain", Permission::kView, kCallCost, {"src", "dst"}, calling(explain)},
-      {"GET",
-       "/v1/schedule",
-       Permission::kView,
+      {"GET", "/v1/schedule", Permission::kView, kCallCost, {}, bound(show_wiring)},
+      changing("/v1/schedule", apply, {"keep_planning", "at"}),
+      changing("/v1/rollback", roll_back, {"before"}),
+      {"GET", "/v1/history", Permission::kView, kCallCost, {}, bound(show_access, history_json)},
+      {"GET", "/v1/credentials", Permission::kView, kCallCost, {}, bound(show_access, credentials_json)},
+      {"POST",
+       "/v1/credentials/issue",
+       Permission::kOperate,
        kCallCost,
-       {},
-       std::bind_front(show_wiring, std::cref(cluster), idle)},
-      changing("/v1/schedule", apply, {"keep_planning"}),
+       {"name", "kind", "timeout"},
+       bound(give_token, kIssue)},
+      {"POST",
+       "/v1/credentials/rotate",
+       Permission::kOperate,
+       kCallCost,
+       {"name", "timeout"},
+       bound(give_token, kRotate)},
+      changing("/v1/credentials/revoke", revocation, {"name"}),
+      {"GET", "/v1/backup", Permission::kOperate, kCallCost, {}, bound(give_backup)},
+      changing("/v1/restore", restore, {"undo_later"}),
       changing("/v1/pin", pin<true>, {"spine", "src", "dst"}),
       changing("/v1/unpin", pin<false>, {"spine", "src", "dst"}),
       changing("/v1/pause", pause<true>),

@@ -81,7 +81,8 @@ Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const M
   return HttpServer::start(
       {cluster.listen_address(self).host, self.http_port},
       uses_https(cluster) ? std::optional(identity_file(cluster.credentials(), self.id)) : std::nullopt,
-      std::make_unique<Router>(std::move(tokens), cluster.credentials(), std::move(routes)));
+      std::make_unique<Router>(std::move(tokens), cluster.credentials(), runtime.keyring(),
+                               std::move(routes)));
 }
 
 }  // namespace
@@ -89,7 +90,10 @@ Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const M
 Result<> run_with_http(const Cluster& cluster, NodeId id, Runtime& runtime, Node& node) {
   const Member& self = *cluster.find(id);
   if (self.http_port == 0) return runtime.run(node);
-  const Result<std::unique_ptr<HttpServer>> server = start_server(cluster, self, runtime);
+  // With the replica's own key, the API outlives the revocation of any operator's.
+  Cluster as_replica = cluster;
+  as_replica.serving = id;
+  const Result<std::unique_ptr<HttpServer>> server = start_server(as_replica, self, runtime);
   if (!server) log_line(id.name(), "serves no HTTP: " + server.error().message);
   return runtime.run(node);
 }

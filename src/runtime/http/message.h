@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "protocol/access.h"
 
 namespace heliostat {
 
@@ -40,7 +41,8 @@ struct HttpRequest {
   std::string origin;
   std::string authorization;
   std::string_view body;
-  std::stop_token abandoned;  // Asked to stop when the server is.
+  std::optional<Requester> by;  // What `authorization` shows, once the router has checked it.
+  std::stop_token abandoned;    // Asked to stop when the server is.
 
   // Sets the path and the query from the request line's target, such as "/v1/pin?src=3".
   void set_target(std::string_view target);

@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "formats/notice_file.h"
+#include "runtime/cluster/token_key.h"
 #include "runtime/system/clock.h"
 
 namespace heliostat {
@@ -46,7 +47,8 @@ Screening Router::screen(const HttpRequest& head) {
   if (is_cross_site(head)) return unexpected(http_error(kForbidden, "requests from other sites are refused"));
   const Route* route = find(head);
   if (route == nullptr) return unexpected(no_route(head));
-  const std::optional<Credential> shown = credential_of(head.authorization);
+  const std::optional<Requester> holder = holder_of(head.authorization);
+  const std::optional<Credential> shown = holder ? std::optional(holder->kind) : std::nullopt;
   if (route->access && !(shown && allows(*shown, *route->access))) {
     const std::string text =
         fmt::format("this needs the header \"Authorization: Bearer TOKEN\", with the token in {}",
@@ -70,7 +72,12 @@ Screening Router::screen(const HttpRequest& head) {
 }
 
 HttpResponse Router::answer(const HttpRequest& request) {
-  Result<HttpResponse> response = find(request)->answer(request);
+  const Route& route = *find(request);
+  HttpRequest checked = request;
+  if (route.access) checked.by = holder_of(request.authorization);  // A body may take long to arrive.
+  if (route.access && !checked.by)
+    return http_error(HttpStatus::kUnauthorized, "this token has been revoked");
+  Result<HttpResponse> response = route.answer(checked);
   if (response) return *std::move(response);
   const bool bad = response.error().kind == Error::Kind::kBadInput;
   return http_error(bad ? HttpStatus::kBadRequest : HttpStatus::kUnavailable, response.error().message);
@@ -97,10 +104,21 @@ HttpResponse Router::no_route(const HttpRequest& request) const {
                          : with_header(response, "Allow", fmt::to_string(fmt::join(methods, ", ")));
 }
 
-std::optional<Credential> Router::credential_of(std::string_view authorization) const {
+std::optional<Requester> Router::holder_of(std::string_view authorization) const {
   constexpr std::string_view kScheme = "Bearer ";
   if (!boost::istarts_with(authorization, kScheme)) return std::nullopt;
   const std::string_view shown = authorization.substr(kScheme.size());
+  const std::shared_ptr<const Keyring> keyring = keyring_.current();
+  const NamedCredential* known = nullptr;
+  if (const std::optional<Credential> kind = kind_of_original(shown)) {
+    known = keyring->find({*kind});
+  } else if (keyring->changes > 0) {
+    known = keyring->find_key(public_key_of(shown).value_or(PublicKey()));
+  }
+  return known != nullptr ? std::optional(known->holder) : std::nullopt;
+}
+
+std::optional<Credential> Router::kind_of_original(std::string_view shown) const {
   const auto matches = [shown](const std::string& token) {
     return !token.empty() && shown.size() == token.size() &&
            CRYPTO_memcmp(shown.data(), token.data(), token.size()) == 0;

@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "runtime/cluster/tokens.h"
 #include "runtime/http/message.h"
+#include "runtime/kept_keyring.h"
 
 namespace heliostat {
 
@@ -33,10 +34,13 @@ class Router final : public HttpService {
   static constexpr Duration kBurst = 5s;
 
   // An empty token is one that nobody holds. The schedulers' is read from `credentials` whenever it is
-  // needed, so that it can be issued and replaced while the cluster runs.
+  // needed, so that it can be issued and replaced while the cluster runs. The keyring outlives the router.
   Router(EnumArray<Credential, std::string> tokens, std::filesystem::path credentials,
-         std::vector<Route> routes)
-      : tokens_(std::move(tokens)), credentials_(std::move(credentials)), routes_(std::move(routes)) {}
+         const KeptKeyring& keyring, std::vector<Route> routes)
+      : tokens_(std::move(tokens)),
+        credentials_(std::move(credentials)),
+        keyring_(keyring),
+        routes_(std::move(routes)) {}
 
   Screening screen(const HttpRequest& head) override;
   HttpResponse answer(const HttpRequest& request) override;
@@ -44,11 +48,13 @@ class Router final : public HttpService {
  private:
   [[nodiscard]] const Route* find(const HttpRequest& request) const;
   [[nodiscard]] HttpResponse no_route(const HttpRequest& request) const;
-  [[nodiscard]] std::optional<Credential> credential_of(std::string_view authorization) const;
+  [[nodiscard]] std::optional<Requester> holder_of(std::string_view authorization) const;
+  [[nodiscard]] std::optional<Credential> kind_of_original(std::string_view shown) const;
   bool charge(const std::string& payer, Duration cost);
 
   const EnumArray<Credential, std::string> tokens_;
   const std::filesystem::path credentials_;
+  const KeptKeyring& keyring_;
   const std::vector<Route> routes_;
   std::mutex mutex_;
   std::map<std::string, Time> paid_until_;  // By caller or address, while it is in debt.

@@ -18,7 +18,7 @@ class BulkQueue {
  public:
   struct Sender {
     NodeId id;
-    std::optional<Credential> credential;  // Of a client.
+    std::optional<ClientProof> client;
   };
   using Deliver = std::function<void(const Sender& from, std::string_view bytes)>;
 

@@ -50,19 +50,30 @@ void Mesh::keep_connected(NodeId id) {
 
 void Mesh::hang_up(NodeId id) { reset(peer_of(id)); }
 
+void Mesh::drop_revoked(Time now) {
+  std::vector<Peer*> revoked;
+  for (const auto& [id, peer] : peers_) {
+    if (peer->established && peer->client && !tls_.accepts(*peer->client)) revoked.push_back(peer.get());
+  }
+  for (Peer* peer : revoked) {
+    write(*peer, now);
+    lose(*peer, std::string(kRevoked));
+  }
+}
+
 bool Mesh::connected(NodeId id) const {
   const auto found = peers_.find(id);
   return found != peers_.end() && found->second->established;
 }
 
-std::optional<Credential> Mesh::credential(NodeId id) const {
+std::optional<ClientProof> Mesh::client(NodeId id) const {
   const auto found = peers_.find(id);
-  return found == peers_.end() ? std::nullopt : found->second->credential;
+  return found == peers_.end() ? std::nullopt : found->second->client;
 }
 
 bool Mesh::permits(NodeId id, Permission permission) const {
-  const std::optional<Credential> held = credential(id);
-  return held && allows(*held, permission);
+  const std::optional<ClientProof> proof = client(id);
+  return proof && allows(proof->holder.kind, permission);
 }
 
 std::string Mesh::trouble(NodeId id) const {
@@ -142,8 +153,8 @@ Time Mesh::settle(Peer& peer, Time now) {
     lose(peer, std::move(peer.write_error->message));
     return now;
   }
-  if (peer.credential) {
-    --clients_[*peer.credential];
+  if (peer.client) {
+    --clients_[peer.client->holder.kind];
     peers_.erase(NodeId(peer.id));
     return kNever;
   }
@@ -190,23 +201,24 @@ void Mesh::open(Peer& peer, Result<Descriptor> socket) {
   // Some versions know no such query. Only a handshake tells them from a peer that has gone.
   if (std::exchange(peer.query, nullptr) && !socket) return dial(peer, false);
   if (!socket) return lose(peer, std::move(socket.error().message));
-  attach(peer, std::make_unique<Connection>(loop_, *std::move(socket), tls_, true, counters_));
+  attach(peer, std::make_unique<Connection>(loop_, *std::move(socket), tls_.towards(peer.id.role), true,
+                                            counters_));
 }
 
 Result<> Mesh::admit(std::unique_ptr<Connection>& connection) {
-  auto [id, credential] = *connection->peer();
-  if (credential) {
-    if (!has_business_at(self_.role, *credential))
-      return failed("a {} has no business here", name_of(*credential));
-    if (clients_[*credential] >= share_of_descriptors(8, kMostClients)) return failed("too many clients");
-    ++clients_[*credential];
+  auto [id, proof] = *connection->peer();
+  if (proof) {
+    const Credential kind = proof->holder.kind;
+    if (!has_business_at(self_.role, kind)) return failed("a {} has no business here", name_of(kind));
+    if (clients_[kind] >= share_of_descriptors(8, kMostClients)) return failed("too many clients");
+    ++clients_[kind];
     id.index = next_client_++;
   } else if (cluster_.find(id) == nullptr || !dials(id, self_)) {
     return failed("{} has no business here", id.name());
   }
   Peer& peer = peer_of(id);
   if (peer.established) lose(peer, "it connected again");
-  peer.credential = credential;
+  peer.client = proof;
   peer.established = true;
   peer.trouble.clear();
   attach(peer, std::move(connection));

@@ -35,6 +35,8 @@ class Mesh {
   void keep_connected(NodeId id);
   // Closes the connection, and tells the listener nothing.
   void hang_up(NodeId id);
+  // Hangs up on the clients that the TLS context no longer accepts, after what is queued for them.
+  void drop_revoked(Time now);
   // While isolated, frames to and from every peer but clients vanish.
   void set_isolated(bool isolated) { isolated_ = isolated; }
 
@@ -56,7 +58,7 @@ class Mesh {
   void write_urgent(Time now);
 
   [[nodiscard]] bool connected(NodeId id) const;
-  [[nodiscard]] std::optional<Credential> credential(NodeId id) const;
+  [[nodiscard]] std::optional<ClientProof> client(NodeId id) const;
   // Whether the peer is a client whose credential allows it.
   [[nodiscard]] bool permits(NodeId id, Permission permission) const;
   // Why the last connection to a peer failed. Empty once there is a new one.
@@ -70,8 +72,8 @@ class Mesh {
     NodeId id;
     Pace pace;
     QueueGauge gauge;
-    std::optional<Credential> credential;  // Of a client.
-    std::unique_ptr<LocalQuery> query;     // Comes before the connection, on one machine.
+    std::optional<ClientProof> client;
+    std::unique_ptr<LocalQuery> query;  // Comes before the connection, on one machine.
     std::unique_ptr<Connection> connection;
     bool established = false;  // The handshake is done, and named this peer.
     bool standing = false;

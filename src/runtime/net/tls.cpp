@@ -2,12 +2,16 @@
 
 #include "base/check.h"
 #include "runtime/cluster/credentials.h"
+#include "runtime/cluster/token_key.h"
 
 namespace heliostat {
 namespace {
 
 // Takes in several records with one system call.
 constexpr std::size_t kReadAheadBytes = 64 << 10;
+
+// The server name by which a replica says that it dials as a client.
+constexpr std::string_view kAsClient = "client";
 
 // Peers must agree on the wire version, and on all that gives ids their meaning.
 std::basic_string<unsigned char> protocol_list(const Cluster& cluster, std::uint32_t wire_version) {
@@ -24,16 +28,13 @@ Result<Holder> holder_of(const X509* certificate) {
   std::array<char, 64> name{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
   if (const Result<Credential> kind = parse_enum<Credential>(name.data()))
-    return Holder{{Role::kClient}, *kind};
+    return Holder{{Role::kClient}, ClientProof{{*kind}}};
   if (const std::optional<NodeId> id = parse_node_name(name.data()); id && id->role != Role::kClient)
     return Holder{*id};
   return failed("its certificate names no node");
 }
 
 Result<> load_identity(SSL_CTX* context, const Cluster& cluster, NodeId self, Permission needed) {
-  const std::filesystem::path authority = authority_file(cluster.credentials());
-  if (SSL_CTX_load_verify_file(context, authority.c_str()) != 1)
-    return bad_input("{}: cannot load the certificate: {}", authority.string(), take_openssl_error());
   const std::filesystem::path identity = self.role == Role::kClient
                                              ? HELIO_TRY(client_identity_file(cluster.credentials(), needed))
                                              : identity_file(cluster.credentials(), self);
@@ -43,17 +44,34 @@ Result<> load_identity(SSL_CTX* context, const Cluster& cluster, NodeId self, Pe
   }
   if (self.role != Role::kClient) return {};
   // Peers would only ignore its requests, which tells the user nothing.
-  const std::optional<Credential> kind =
-      holder_of(SSL_CTX_get0_certificate(context)).value_or(Holder{}).credential;
-  if (kind && allows(*kind, needed)) return {};
+  const std::optional<ClientProof> client =
+      holder_of(SSL_CTX_get0_certificate(context)).value_or(Holder{}).client;
+  if (client && allows(client->holder.kind, needed)) return {};
   return bad_input("{}: holds a {}'s certificate, which has no permission to {}", identity.string(),
-                   kind ? name_of(*kind) : "node", name_of(needed));
+                   client ? name_of(client->holder.kind) : "node", name_of(needed));
 }
 
 }  // namespace
 
 Result<std::unique_ptr<TlsContext>> TlsContext::create(const Cluster& cluster, NodeId self,
                                                        Permission needed) {
+  std::unique_ptr<TlsContext> tls = HELIO_TRY(without_identity(cluster));
+  SSL_CTX* context = tls->context_.get();
+  tls->serves_http_ = self.role == Role::kClient && cluster.serving;
+  if (self.role != Role::kClient || cluster.serving || cluster.token.empty()) {
+    HELIO_TRY(load_identity(context, cluster, tls->serves_http_ ? *cluster.serving : self, needed));
+    return tls;
+  }
+  tls->for_replicas_ = HELIO_TRY(without_identity(cluster));
+  HELIO_TRY(use_token_key(*tls->for_replicas_->context_, cluster.token));
+  // Only replicas take notices, and many an operator's request needs no other process.
+  if (needed == Permission::kView || needed == Permission::kFeed ||
+      client_identity_file(cluster.credentials(), needed))
+    HELIO_TRY(load_identity(context, cluster, self, needed));
+  return tls;
+}
+
+Result<std::unique_ptr<TlsContext>> TlsContext::without_identity(const Cluster& cluster) {
   std::unique_ptr<TlsContext> tls(new TlsContext);
   tls->protocols_ = protocol_list(cluster, kWireVersion);
 
@@ -70,8 +88,32 @@ Result<std::unique_ptr<TlsContext>> TlsContext::create(const Cluster& cluster, N
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);  // Every peer has the authority's certificate.
   SSL_CTX_set_read_ahead(context, 1);
   SSL_CTX_set_default_read_buffer_len(context, kReadAheadBytes);
-  HELIO_TRY(load_identity(context, cluster, self, needed));
+  SSL_CTX_set_cert_verify_callback(context, verify, tls.get());
+  const std::filesystem::path authority = authority_file(cluster.credentials());
+  if (SSL_CTX_load_verify_file(context, authority.c_str()) != 1)
+    return bad_input("{}: cannot load the certificate: {}", authority.string(), take_openssl_error());
   return tls;
+}
+
+// The keyring vouches for a token's key, and the authority for any other.
+int TlsContext::verify(X509_STORE_CTX* store, void* self) {
+  const X509& certificate = *X509_STORE_CTX_get0_cert(store);
+  if (!token_key_in(certificate) && X509_verify_cert(store) != 1) return 0;
+  const Result<Holder> holder = static_cast<const TlsContext*>(self)->accepted_holder(certificate);
+  if (holder || holder.error().message != kRevoked) return 1;
+  X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REVOKED);
+  return 0;
+}
+
+Result<Holder> TlsContext::accepted_holder(const X509& certificate) const {
+  if (const std::optional<PublicKey> key = token_key_in(certificate)) {
+    const NamedCredential* named = keyring_.find_key(*key);
+    if (named == nullptr) return failed("{}", kRevoked);
+    return Holder{{Role::kClient}, ClientProof{named->holder}};
+  }
+  const Holder holder = HELIO_TRY(holder_of(&certificate));
+  if (holder.client && !accepts(*holder.client)) return failed("{}", kRevoked);
+  return holder;
 }
 
 int TlsContext::choose_protocol(SSL* /*session*/, const unsigned char** chosen, unsigned char* chosen_size,
@@ -86,6 +128,7 @@ int TlsContext::choose_protocol(SSL* /*session*/, const unsigned char** chosen, 
 TlsSession TlsContext::new_session(bool dialling) const {
   TlsSession session(SSL_new(context_.get()));
   HELIO_CHECK(session != nullptr);
+  if (serves_http_) HELIO_CHECK(SSL_set_tlsext_host_name(session.get(), std::string(kAsClient).c_str()) == 1);
   dialling ? SSL_set_connect_state(session.get()) : SSL_set_accept_state(session.get());
   return session;
 }
@@ -96,7 +139,11 @@ Result<Holder> TlsContext::identify(const SSL& session) const {
   SSL_get0_alpn_selected(&session, &protocol, &protocol_size);
   if (std::basic_string_view(protocol, protocol_size) != protocols_.substr(1))
     return failed("it named no wire version");
-  return holder_of(SSL_get0_peer_certificate(&session));
+  const Holder holder = HELIO_TRY(accepted_holder(*SSL_get0_peer_certificate(&session)));
+  const char* asked_for =
+      SSL_is_server(&session) == 1 ? SSL_get_servername(&session, TLSEXT_NAMETYPE_host_name) : nullptr;
+  if (holder.id.role != Role::kController || asked_for == nullptr || asked_for != kAsClient) return holder;
+  return Holder{{Role::kClient}, ClientProof{.is_replica = true}};
 }
 
 void offer_wire_version(SSL& session, const Cluster& cluster, std::uint32_t wire_version) {
@@ -109,6 +156,7 @@ std::string take_tls_error() {
   const std::string text = take_openssl_error();
   if (reason == SSL_R_NO_APPLICATION_PROTOCOL || reason == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL)
     return std::string(kOtherProtocol);
+  if (reason == SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED) return std::string(kRevoked);
   if (reason == SSL_R_CERTIFICATE_VERIFY_FAILED)
     return "its certificate is not from this cluster's authority";
   return "TLS: " + text;

@@ -13,8 +13,8 @@ using TlsSession = Owned<SSL, SSL_free>;
 
 // Whom a certificate names.
 struct Holder {
-  NodeId id;                             // Any client is client 0.
-  std::optional<Credential> credential;  // Of a client.
+  NodeId id;  // Any client is client 0.
+  std::optional<ClientProof> client;
 };
 
 // One process's identity. Outlives its sessions.
@@ -24,17 +24,32 @@ class TlsContext {
   static Result<std::unique_ptr<TlsContext>> create(const Cluster& cluster, NodeId self,
                                                     Permission needed = Permission::kOperate);
 
+  // A named credential is known only to the replicas, so a client shows the others one from the folder.
+  [[nodiscard]] const TlsContext& towards(Role peer) const {
+    return peer == Role::kController && for_replicas_ ? *for_replicas_ : *this;
+  }
+  void set_keyring(Keyring keyring) { keyring_ = std::move(keyring); }
+  [[nodiscard]] bool accepts(const ClientProof& client) const {
+    return client.is_replica || keyring_.find(client.holder) != nullptr;
+  }
+
   [[nodiscard]] TlsSession new_session(bool dialling) const;
   // Who is at the other end of a finished handshake.
   [[nodiscard]] Result<Holder> identify(const SSL& session) const;
 
  private:
   TlsContext() = default;
+  static Result<std::unique_ptr<TlsContext>> without_identity(const Cluster& cluster);
+  static int verify(X509_STORE_CTX* store, void* self);
+  [[nodiscard]] Result<Holder> accepted_holder(const X509& certificate) const;
   static int choose_protocol(SSL* session, const unsigned char** chosen, unsigned char* chosen_size,
                              const unsigned char* offered, unsigned offered_size, void* self);
 
   Owned<SSL_CTX, SSL_CTX_free> context_;
   std::basic_string<unsigned char> protocols_;  // An ALPN list with one name.
+  Keyring keyring_;
+  bool serves_http_ = false;
+  std::unique_ptr<TlsContext> for_replicas_;
 };
 
 // For a dialling session that only asks whether its peer has that version.
@@ -42,6 +57,7 @@ void offer_wire_version(SSL& session, const Cluster& cluster, std::uint32_t wire
 
 inline constexpr std::string_view kOtherProtocol =
     "it runs another version of Heliostat, or has another number of ToRs, spines, hosts or collectors";
+inline constexpr std::string_view kRevoked = "this credential has been revoked, or was never issued";
 // Why a session failed, after a call on it has.
 std::string take_tls_error();
 

@@ -53,6 +53,10 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   }
   [[nodiscard]] bool has_bulk() const override { return !bulk_.empty(); }
 
+  void set_keyring(const Keyring& keyring) override {
+    tls_->set_keyring(keyring);
+    mesh_.drop_revoked(clock_now());
+  }
   void set_isolated(bool isolated) override { mesh_.set_isolated(isolated); }
   [[nodiscard]] std::string trouble(NodeId peer) const override { return mesh_.trouble(peer); }
   ProcessUsage usage() override {
@@ -99,7 +103,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   }
 
   void deliver(NodeId id, std::string_view bytes) {
-    const BulkQueue::Sender from{id, id.role == Role::kClient ? mesh_.credential(id) : std::nullopt};
+    const BulkQueue::Sender from{id, id.role == Role::kClient ? mesh_.client(id) : std::nullopt};
     is_bulk_encoded(bytes) ? bulk_.add(clock_now(), from, bytes) : decode(from, bytes);
   }
 
@@ -107,10 +111,27 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     Result<Message> message = decode_message(bytes, limits_);
     if (!message) return mesh_.refuse(Refusal::kMalformed);
     if (!may_send(from.id.role, *message)) return mesh_.refuse(Refusal::kForbidden);
-    if (from.id.role == Role::kClient &&
-        !(from.credential && allows(*from.credential, permission_for(*message))))
+    if (from.id.role == Role::kClient && !(from.client && admit(from.id, *from.client, *message)))
       return mesh_.refuse(Refusal::kForbidden);
     handlers.message(from.id, *std::move(message));
+  }
+
+  // Also writes into a request who has made it.
+  bool admit(NodeId id, const ClientProof& client, Message& message) {
+    const Permission needed = permission_for(message);
+    const bool allowed = tls_->accepts(client) && allows(client.holder.kind, needed);
+    auto* request = std::get_if<OperatorRequest>(&message);
+    if (request == nullptr || client.is_replica) return allowed;
+    request->by = client.holder;
+    // A token does not show its kind, so its holder could not have known.
+    if (!allowed && client.holder.key != PublicKey()) {
+      send(id, OperatorReply{request->id,
+                             Outcome::kInvalid,
+                             {},
+                             fmt::format("a {}'s token has no permission to {}", name_of(client.holder.kind),
+                                         name_of(needed))});
+    }
+    return allowed;
   }
 
   void answer_usage(NodeId client, std::string_view asked_at) {

@@ -46,6 +46,8 @@ class Transport {
   virtual void serve_bulk(BulkShare share) = 0;
   [[nodiscard]] virtual bool has_bulk() const = 0;
 
+  // Clients that it lacks are refused from now on, on open connections too.
+  virtual void set_keyring(const Keyring& keyring) = 0;
   // While isolated, messages to and from every peer but clients vanish.
   virtual void set_isolated(bool isolated) = 0;
   // Why a peer cannot be reached, if that is known.

@@ -1,0 +1,75 @@
+// `credential issue`, `rotate` and `revoke`.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/files.h"
+#include "cli/operator_command.h"
+#include "runtime/cluster/token_key.h"
+#include "runtime/cluster/tokens.h"
+
+namespace heliostat {
+namespace {
+
+using CredentialAction = ChangeCredential::Action;
+
+Result<> write_new_token(const std::filesystem::path& path) {
+  const std::string token = HELIO_TRY(fresh_token());
+  const Descriptor file = HELIO_TRY(open_file(path, O_WRONLY | O_CREAT | O_EXCL));
+  HELIO_TRY(write_at(file, path, 0, token + "\n"));
+  HELIO_TRY(sync_data(file, path));
+  return sync_folder_of(path);
+}
+
+template <CredentialAction kAction>
+class CredentialChange final : public OperatorCommand {
+ public:
+  Usage usage() override {
+    Usage usage{.words = fmt::format("credential {}", name_of(kAction)),
+                .summary = kIssues    ? "Give a person or a program a named credential"
+                           : kRevokes ? "Make the replicas refuse a credential, and hang up on it"
+                                      : "Give a credential a new token, and revoke its old one",
+                .options = {{"NAME", &name_, "The credential's name", true}}};
+    usage.examples = {fmt::format("heliostat {} ana{}", usage.words, kRevokes ? "" : " --out ana.token")};
+    if (!kRevokes) usage.options.push_back({"--out", &out_, "A new file for the token", true});
+    if (kIssues)
+      usage.options.push_back(
+          {"--kind", &kind_, "What it may do", false, {"operator", "scheduler", "viewer"}});
+    return changing(std::move(usage));
+  }
+
+  Result<> run() override {
+    const Cluster cluster = HELIO_TRY(cluster_.load());
+    ChangeCredential request{kAction, name_, HELIO_TRY(parse_enum<Credential>(kind_))};
+    if (kRevokes) return change(cluster, std::move(request), fmt::format("{} is revoked.", name_));
+
+    // The token is on disk before any replica accepts it, so that no outcome loses it.
+    std::error_code ignored;
+    const bool repeat = std::filesystem::exists(out_, ignored);
+    if (repeat && !call_.request_id) return bad_input("{}: exists already. Name a new file", out_);
+    if (!repeat) HELIO_TRY(write_new_token(out_));
+    const std::string token = HELIO_TRY(read_token_file(out_));
+    request.key = HELIO_TRY(public_key_of(token));
+    const Result<OperatorReply> reply = call_controller(cluster, std::move(request), call_);
+    const bool no_effect =
+        !reply || reply->outcome == Outcome::kInvalid || reply->outcome == Outcome::kRefused;
+    if (no_effect && !repeat) unlink(out_.c_str());
+    if (!reply) return std::unexpected(reply.error());
+    return present(*reply,
+                   fmt::format("The token of {} is in {}. Commands take it with --token-file.", name_, out_));
+  }
+
+ private:
+  static constexpr bool kIssues = kAction == CredentialAction::kIssue;
+  static constexpr bool kRevokes = kAction == CredentialAction::kRevoke;
+
+  std::string name_;
+  std::string out_;
+  std::string kind_ = "operator";
+};
+
+const RegisterCommand<CredentialChange<CredentialAction::kIssue>> kRegisteredCredentialIssue;
+const RegisterCommand<CredentialChange<CredentialAction::kRotate>> kRegisteredCredentialRotate;
+const RegisterCommand<CredentialChange<CredentialAction::kRevoke>> kRegisteredCredentialRevoke;
+
+}  // namespace
+}  // namespace heliostat

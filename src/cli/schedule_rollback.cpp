@@ -1,0 +1,32 @@
+#include "cli/operator_command.h"
+
+namespace heliostat {
+namespace {
+
+class ScheduleRollback final : public OperatorCommand {
+ public:
+  Usage usage() override {
+    return changing({.words = "schedule rollback",
+                     .summary = "Bring back the wiring from just before an earlier schedule",
+                     .options = {{.name = "NUMBER",
+                                  .target = &before_,
+                                  .help = "Its number in `heliostat history`; without it, the last schedule",
+                                  .range = {{1, CallOptions::kMostRequestId}}}},
+                     .examples = {"heliostat schedule rollback"}});
+  }
+
+  Result<> run() override {
+    return change(
+        HELIO_TRY(cluster_.load()), RollBack{before_},
+        "The switches hold the earlier wiring. Automatic planning is paused until `heliostat schedule "
+        "resume`.");
+  }
+
+ private:
+  std::optional<std::int64_t> before_;
+};
+
+const RegisterCommand<ScheduleRollback> kRegisteredScheduleRollback;
+
+}  // namespace
+}  // namespace heliostat

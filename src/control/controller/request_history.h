@@ -1,0 +1,56 @@
+// The last requests that operators have made, and the wiring before those that replaced it.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "fabric/schedule.h"
+#include "fabric/wiring.h"
+#include "protocol/access.h"
+
+namespace heliostat {
+
+// Each transmit port's receiver, for each demand-aware spine.
+using PortTable = std::vector<std::vector<TorId>>;
+
+PortTable port_table(const Wiring& wiring);
+// One step that names every port, so that it ends in this wiring whatever the planner does meanwhile.
+Schedule schedule_for(const PortTable& ports, const Fabric& fabric);
+
+// Shared, so that a snapshot need not copy it.
+class KeptPorts {
+ public:
+  KeptPorts() = default;
+  explicit KeptPorts(PortTable table) : table_(std::make_shared<const PortTable>(std::move(table))) {}
+  [[nodiscard]] const PortTable& table() const { return *table_; }
+
+ private:
+  std::shared_ptr<const PortTable> table_;
+};
+
+struct RollbackPoint {
+  std::uint64_t before = 0;  // A record's number.
+  KeptPorts ports;
+};
+
+struct RequestHistory {
+  static constexpr std::size_t kMostRecords = 512;
+  static constexpr std::size_t kMostPoints = 8;
+
+  // A record goes into the log ahead of its request, and counts only once that has followed. So no change of
+  // leader can leave one without the other.
+  std::optional<RequestRecord> announced;
+  std::vector<RequestRecord> records;
+  std::vector<RollbackPoint> points;
+
+  void committed(RequestId request, Epoch epoch);
+  // Does nothing unless this is the last request recorded.
+  void keep_wiring_before(RequestId request, const Wiring& wiring);
+  // Puts those of `earlier` that this lacks before its own, which get new numbers.
+  void recover(const std::vector<RequestRecord>& earlier);
+  // Without a number, the last.
+  [[nodiscard]] Result<const PortTable*> wiring_before(std::optional<std::uint64_t> number) const;
+  [[nodiscard]] std::vector<std::uint64_t> point_numbers() const;
+};
+
+}  // namespace heliostat

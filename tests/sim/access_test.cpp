@@ -1,0 +1,147 @@
+// The history of requests, credentials, rollbacks and backups, on a whole cluster in virtual time.
+#include "sim/operating.h"
+
+namespace heliostat::operating {
+namespace {
+
+using enum ChangeCredential::Action;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Access : public Operating {
+ protected:
+  static Requester holder(std::uint8_t key) { return {Credential::kOperator, {key}}; }
+
+  OperatorReply call(decltype(OperatorRequest::body) body, Requester by = {}, RequestId id = {}) {
+    if (id == RequestId()) id = RequestId(1000 + clients_);
+    return end(start(OperatorCall(replicas_, {id, std::move(body), by}, kPatience)));
+  }
+  void must(decltype(OperatorRequest::body) body, Requester by = {}) {
+    const OperatorReply reply = call(std::move(body), by);
+    ASSERT_EQ(reply.outcome, Outcome::kDone) << reply.text;
+  }
+  void issue(const std::string& name, std::uint8_t key) {
+    must(ChangeCredential{kIssue, name, Credential::kOperator, holder(key).key});
+  }
+  AccessView view() { return call(ShowAccess{}, {Credential::kViewer}).access.value(); }
+  std::vector<std::string> history() {
+    std::vector<std::string> lines;
+    for (const RequestRecord& record : view().history)
+      lines.push_back(fmt::format("{} {}: {}", record.number, record.by, record.what));
+    return lines;
+  }
+  void restart_replicas(bool with_empty_disks = false) {
+    for (const NodeId id : replicas_) {
+      if (with_empty_disks) simulator_.replace_disk(id, {});
+    }
+    for (const NodeId id : replicas_) simulator_.restart(id);
+    wait(2s);
+  }
+};
+
+TEST_F(Access, TheHistoryHasEachChangeOnceAndNoRefusal) {
+  issue("ana", 1);
+  for (int repeat = 0; repeat < 2; ++repeat)
+    EXPECT_EQ(call(SetPins{.pin = {circuit(2, 0, 1)}}, holder(1), RequestId(7)).outcome, Outcome::kDone);
+  EXPECT_EQ(call(connect(circuit(2, 0, 5)), holder(1)).outcome, Outcome::kInvalid);
+  restart_replicas();
+  must(SetPaused{true});
+  EXPECT_THAT(history(), ElementsAre("1 operator: credential issue ana --kind operator",
+                                     "2 ana: schedule pin 2 0 1", "3 operator: schedule pause"));
+}
+
+TEST_F(Access, TheHistoryIsBounded) {
+  for (int request = 0; request < 520; ++request) must(SetPaused{request % 2 == 0});
+  const AccessView seen = view();
+  ASSERT_EQ(seen.history.size(), 512);
+  EXPECT_EQ(seen.history.front().number, 9);
+}
+
+TEST_F(Access, TheLeaderRefusesWhatAnotherReplicaLetsInWithARevokedCredential) {
+  issue("ana", 1);
+  must(ChangeCredential{kRotate, "ana", {}, holder(2).key}, holder(1));
+  EXPECT_EQ(call(SetPaused{true}, holder(1)).outcome, Outcome::kRefused);
+  must(ChangeCredential{kRevoke, "operator"}, holder(2));
+  restart_replicas();
+  EXPECT_THAT(call(SetPaused{true}).text, HasSubstr("revoked"));
+  EXPECT_THAT(call(ChangeCredential{kRevoke, "ana"}, holder(2)).text, HasSubstr("last operator"));
+  EXPECT_FALSE(ask<OperatorReply>(replica(0), OperatorRequest{.body = ShowStatus{}}).status.value().paused);
+}
+
+TEST_F(Access, BadChangesOfCredentialsAreInvalid) {
+  issue("ana", 1);
+  for (const ChangeCredential& change :
+       std::vector<ChangeCredential>{{kIssue, "ana", Credential::kViewer, {2}},
+                                     {kIssue, "bo", Credential::kViewer, {1}},
+                                     {kIssue, "bo", Credential::kViewer},
+                                     {kIssue, "two\nlines", Credential::kViewer, {2}},
+                                     {kRotate, "bo", {}, {2}},
+                                     {kRevoke, "viewer"}}) {
+    EXPECT_EQ(call(change).outcome, Outcome::kInvalid) << change.name;
+  }
+  EXPECT_EQ(view().keyring.changes, 1);
+}
+
+TEST_F(Access, ARollbackRemovesLaterCircuitsAndCanItselfBeRolledBack) {
+  EXPECT_EQ(call(RollBack{}).outcome, Outcome::kInvalid);
+  must(connect(circuit(2, 0, 1)));
+  must(connect(circuit(2, 0, 5)));
+  must(connect(circuit(3, 2, 3)));
+  restart_replicas();
+  must(RollBack{2});
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
+  EXPECT_THAT(lit(3), IsEmpty());
+  must(RollBack{});
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 5)));
+  EXPECT_THAT(lit(3), ElementsAre(circuit(3, 2, 3)));
+  must(SetPins{.pin = {circuit(3, 2, 3)}});
+  EXPECT_THAT(call(RollBack{2}).text, HasSubstr("pinned"));
+}
+
+TEST_F(Access, ARestoreUndoesLaterRequestsOnlyWhenToldToAndNeverARevocation) {
+  issue("ana", 1);
+  must(connect(circuit(2, 0, 1)));
+  const std::string backup = call(TakeBackup{}).backup;
+  must(SetPins{.pin = {circuit(2, 0, 5)}});
+  must(ChangeCredential{kRevoke, "ana"});
+
+  const OperatorReply refusal = call(Restore{backup});
+  EXPECT_EQ(refusal.outcome, Outcome::kInvalid);
+  EXPECT_THAT(refusal.text, HasSubstr("credential revoke ana"));
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 5)));
+  EXPECT_EQ(call(Restore{backup.substr(0, 40), true}).outcome, Outcome::kInvalid);
+
+  must(Restore{backup, true});
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
+  EXPECT_THAT(call(ShowWiring{}).wiring.value().pins, IsEmpty());
+  EXPECT_EQ(call(SetPaused{false}, holder(1)).outcome, Outcome::kRefused);
+  EXPECT_EQ(history().size(), 5);
+}
+
+TEST_F(Access, AfterEveryDiskIsLostARestoreWaitsForTheHaltToBeCleared) {
+  issue("ana", 1);
+  must(connect(circuit(2, 0, 1)));
+  must(SetPins{.pin = {circuit(3, 2, 3)}});
+  const std::string backup = call(TakeBackup{}).backup;
+  must(connect(circuit(2, 4, 5)));
+  const Epoch held = ask<OpticsView>(spine(2), ReadOptics{}).applied;
+  restart_replicas(true);
+
+  const OperatorReply restored = call(Restore{backup});
+  EXPECT_EQ(restored.outcome, Outcome::kDone);
+  EXPECT_THAT(restored.text, HasSubstr("clear-halt"));
+  wait(1s);
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1), circuit(2, 4, 5)));
+
+  must(ClearHalt{}, holder(1));
+  wait(2s);
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
+  EXPECT_THAT(lit(3), ElementsAre(circuit(3, 2, 3)));
+  EXPECT_GT(ask<OpticsView>(spine(2), ReadOptics{}).applied, held);
+  EXPECT_THAT(history(), ElementsAre(HasSubstr("issue ana"), HasSubstr("apply"), HasSubstr("pin"),
+                                     "4 operator: restore", "5 ana: replica clear-halt"));
+}
+
+}  // namespace
+}  // namespace heliostat::operating
