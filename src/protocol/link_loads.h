@@ -75,6 +75,7 @@ struct TorRates {
   ShortRate rotor_transit;
   ShortRate even_transit;  // The part of that which pairs with no share meet on their own slots.
   ShortRate static_transit;
+  Bytes transit_queued;  // At links that have too much of it.
   // In order of destination. A pair that is not here takes its turn at what the ToR has left.
   std::vector<PairShare> shares;
 
@@ -83,7 +84,7 @@ struct TorRates {
     return share != shares.end() && share->dst == dst ? &*share : nullptr;
   }
   [[nodiscard]] bool well_formed() const {
-    return is_tor(tor) && is_plausible(from) &&
+    return is_tor(tor) && is_plausible(from) && transit_queued >= Bytes() &&
            std::min({rotor_transit, even_transit, static_transit}).value >= 0;
   }
 };

@@ -153,6 +153,14 @@ TEST(Incast, DropsStreamsBeyondTheReceiversUplinks) {
   EXPECT_NEAR(ratio(total(run(fabric, rows).delivered), kRotorUplink * 4 * 10ms), 1, 0.02);
 }
 
+// ToR 31 has two rotors to the receiver, and even those are full of transit if every relay gets its part.
+TEST(Incast, SpraysOverAllRelaysAlike) {
+  std::vector<TraceRow> rows;
+  for (std::size_t src = 1; src < 32; ++src) rows.push_back(stream(src, TorId(0), gbps(200), 1ms));
+  const Outcome outcome = run(fabric_of(32, 0, 32), rows);
+  EXPECT_LT(outcome.delivered[Path::kRotorDirect], total(outcome.delivered) / 150);
+}
+
 TEST(Incast, SlowsFlowsEvenlyToTheReceiversServers) {
   Fabric fabric = fabric_of(17, 4, 4);
   fabric.servers = gbps(200);

@@ -135,7 +135,9 @@ void DataPlane::arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) {
   parts_->learn_outages();
   parts_->receivers.arrive(now, spine, traffic);
   for (LoadAnswer& answer : traffic.load_answers) {
-    if (spine == parts_->paths.first_spine()) parts_->hear(now, answer);
+    if (spine != parts_->paths.first_spine()) continue;
+    parts_->hear(now, answer);
+    if (std::exchange(coasting_, false)) sweep_at_ = std::min(sweep_at_, now);
   }
   for (Probe& probe : traffic.probes) parts_->probes.arrive(std::move(probe), out);
 }
@@ -251,6 +253,7 @@ bool DataPlane::sweep(Time now, Time horizon, std::int64_t budget) {
     const SenderStatus& status = parts_->context.statuses[swept_];
     if (status.fed() && (status.steps_to_take > 0 || now - status.waiting_since <= patience)) continue;
     budget -= static_cast<std::int64_t>(senders[swept_].coast(until));
+    coasting_ |= !senders[swept_].idle();
   }
   swept_ = 0;
   sweep_at_ = std::ranges::all_of(senders, &Sender::idle) ? kNever : now + fabric.data_plane.longest_step();

@@ -52,6 +52,7 @@ class DataPlane {
 
   std::unique_ptr<Parts> parts_;
   Time sweep_at_ = kNever;
+  bool coasting_ = false;  // The last sweep left queues, so the next follows the link model at once.
   std::size_t swept_ = 0;  // ToRs, in the sweep that is under way.
 };
 

@@ -240,7 +240,8 @@ void Sender::fit_buffer(Duration span, Bytes sent_direct, Bytes queued) {
       std::min(buffer, (sent_direct / span + transit) * (rotor_cycle(context_.site) / 2));
   const Bytes awaiting_slots =
       std::min(at_this_rate, status().buffered - queued_ + sent_direct + transit * span);
-  if (const Bytes room = buffer - awaiting_slots; queued > room) {
+  if (const Bytes room = std::max(buffer - awaiting_slots - context_.rates->transit_queued, Bytes());
+      queued > room) {
     const auto others = static_cast<std::int64_t>(context_.site.fabric.tors) - 1;
     std::vector<Bytes> lengths(queues_.size());
     std::ranges::transform(queues_, lengths.begin(), &SendQueue::queued);

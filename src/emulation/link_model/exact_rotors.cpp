@@ -80,12 +80,15 @@ std::size_t ExactRotors::solve(Demands& demands, Duration span, Detailed& detail
 }
 
 void ExactRotors::sum_up() {
+  const bool any_queued = std::ranges::count(queued_for_, true) > 0;
   for (const TorId tor : lossy_.ids()) {
     const RotorLinks::Range uplinks = links_.uplinks(tor);
     tor_transit_[tor] = sum_of(uplinks.size(), [&](std::size_t index) {
       const std::size_t link = links_.link(uplinks[index]);
       return std::min(transit_[link], capacity_[link]);
     });
+    tor_queued_[tor] = sum_of(any_queued ? uplinks.size() : 0,
+                              [&](std::size_t index) { return queues_.queued(links_.link(uplinks[index])); });
   }
   most_rise_ = 0;
   std::ranges::fill(rise_from_, 0.0F);

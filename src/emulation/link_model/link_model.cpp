@@ -69,6 +69,7 @@ void LinkModel::silence(HostId host, Time at) {
 
 bool LinkModel::run_until(Time horizon) {
   if (horizon <= clock_) return true;
+  horizon_ = horizon;
   clock_ = std::max(clock_, horizon - kFarthestBehind);
   for (work_in_slice_ = 0; clock_ < horizon;) {
     if (work_in_slice_ > kWorkInSlice) return false;
@@ -137,7 +138,7 @@ void LinkModel::pass(Duration span) {
   scratch_.clear();
   std::size_t queues = 0;
   watched_.drain([&](TorId src) {
-    if (!sources_[src].pass(span)) return;
+    if (!sources_[src].pass(span, news_.transit_queued(src))) return;
     scratch_.push_back(src);
     if (sources_[src].crowded()) queues += demands_[src].size();
   });
@@ -152,9 +153,9 @@ void LinkModel::solve(Duration span) {
   for (const TorId src : watched_.ids()) {
     if (sources_[src].crowded()) detailed_.add(src);
   }
-  bool any_flows = false;
-  for (const TorId src : detailed_.ids()) any_flows |= sources_[src].offer_flows();
-  if (any_flows) limit_flows_to_receivers();
+  any_flows_ = false;
+  for (const TorId src : detailed_.ids()) any_flows_ |= sources_[src].offer_flows();
+  if (any_flows_) limit_flows_to_receivers();
   std::size_t work = 0;
   for (int attempt = 0; attempt == 0 || (attempt < kMostAttempts && redivide(attempt == 1)); ++attempt) {
     work += rotors_->solve(demands_, span, detailed_, excesses_);
@@ -196,12 +197,18 @@ bool LinkModel::redivide(bool first) {
     if (std::ranges::none_of(demands_[src], behind)) continue;
     const float static_room = statics - statics_.transit()[src];
     float rotor_room = 0;
-    for (const PairRates& demand : demands_[src]) rotor_room += demand.relayed.sent;
+    float idle = static_room;
+    float light = 0;
+    for (const PairRates& demand : demands_[src]) {
+      rotor_room += demand.relayed.sent;
+      idle -= demand.statics.sent;
+      light += behind(demand) || demand.statics.sent > 0 ? 0 : demand.relayed.sent;
+    }
     for (PairRates& demand : demands_[src]) {
       const float excess = demand.wanted - demand.direct;
       if (!behind(demand)) {
         if (!first || demand.relayed.sent == 0 || demand.statics.sent > 0) continue;
-        demand.static_turns = static_room / (static_room + rotor_room);
+        demand.static_turns = std::clamp(idle / light, static_room / (static_room + rotor_room), 1.0F);
       } else if (demand.static_turns > 0) {
         demand.static_turns = std::min(demand.static_turns, demand.statics.sent / excess);
       } else if (demand.relayed.spare > demand.wanted * kRounding && demand.static_room > 0) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -31,7 +32,9 @@ class LinkModel {
 
   // Returns false if it has paused, after about a millisecond of work.
   bool run_until(Time horizon);
-  [[nodiscard]] Time known_until() const { return clock_; }
+  // When so much changes that stretches grow long, flows do not wait for them, since a ToR's agent sees its
+  // flows only once they are served. Their rates then follow a stretch late.
+  [[nodiscard]] Time known_until() const { return any_flows_ ? std::max(clock_, horizon_) : clock_; }
   // The rates and losses since the last call.
   LoadAnswer take_news(HostId host) { return news_.take(host); }
 
@@ -70,9 +73,11 @@ class LinkModel {
   RateNews news_;
 
   Time clock_ = kLongAgo;
+  Time horizon_ = kLongAgo;
   Time solved_at_ = kLongAgo;
   Time paid_until_ = kLongAgo;  // The work so far, at the pace that is allowed.
   std::size_t work_in_slice_ = 0;
+  bool any_flows_ = false;  // In the last solution.
   bool changed_ = false;    // Since the last solution.
   bool uncrowded_ = false;  // In it, the rotors carried everything.
 };

@@ -278,6 +278,7 @@ void MeanRotors::sum_up() {
   peaks_ = {};
   float least_spare = loads_.pool[0];
   float most_to = 0;
+  float queued = 0;
   for (std::size_t place = 1; place < tors_.size(); ++place) {
     const TorId tor = tors_[place];
     tor_transit_[tor] = loads_.transit[place];
@@ -288,11 +289,13 @@ void MeanRotors::sum_up() {
     peaks_.own = std::max(peaks_.own, loads_.own[place]);
     least_spare = std::min(least_spare, tor_spare_[tor]);
     most_to = std::max(most_to, to);
+    queued += queues_.queued(tor.value);
     const bool loaded =
         loads_.own[place] + from + to > kNothing || sending_[tor].pairs > 0 || queues_.holds_any(tor.value);
     loaded_[tor] = loaded ? 1 : 0;
     last_displaced_[tor] = loaded ? outcome_[place] - (offered_to_[place] - direct_to_[place]) : 0;
   }
+  std::ranges::fill(tor_queued_, queued / static_cast<float>(fabric_.tors));
   solved_ = {narrow(all_relayed_) / static_cast<float>(fabric_.tors), peaks_.own,
              std::min(least_spare, classes_.always_carried() - most_to)};
   forget_corrections();

@@ -21,6 +21,7 @@ RateNews::RateNews(const Site& site)
       margin_(in_mbps(site.fabric.link) / 4),
       rotor_transit_(site.fabric.tors),
       static_transit_(site.fabric.tors),
+      queued_(site.fabric.tors),
       shares_(site.fabric.tors),
       in_solution_(site.fabric.tors),
       changed_(site.fabric.tors),
@@ -49,7 +50,13 @@ std::size_t RateNews::add_solution(Time from, const RotorSolver& rotors, const S
   }
   for (const TorId tor : with_shares_) in_solution_[tor] = false;
 
+  // A full buffer sheds from its longest queues, so transit keeps only a part of it.
+  const float buffer = in_bits(site_.fabric.buffer);
+  const auto queued = [&](TorId tor) {
+    return std::min(rotors.queued()[tor] + statics.queued()[tor], buffer / 2);
+  };
   for (const TorId tor : shares_.ids()) {
+    if (std::abs(queued(tor) - queued_[tor]) > buffer / 64) changed_.add(tor);
     const float slack = std::clamp(rotors.spare()[tor] / 8, margin_ * kRounding, margin_);
     if (std::abs(rotors.transit()[tor] - rotor_transit_[tor]) > slack ||
         (rotors.transit()[tor] == 0 && rotor_transit_[tor] > 0) ||
@@ -60,9 +67,11 @@ std::size_t RateNews::add_solution(Time from, const RotorSolver& rotors, const S
   changed_.drain([&](TorId tor) {
     rotor_transit_[tor] = rotors.transit()[tor];
     static_transit_[tor] = statics.transit()[tor];
+    queued_[tor] = queued(tor);
     drafts_[site_.layout.host_of(tor)].rates.push_back(
         {tor, from, rounded_down(rotor_transit_[tor]), rounded_down(rotors.exact() ? 0 : rotor_transit_[tor]),
-         rounded_down(static_transit_[tor]), shares_[tor]});
+         rounded_down(static_transit_[tor]), Bytes(static_cast<std::int64_t>(queued_[tor] / 8)),
+         shares_[tor]});
   });
   return work;
 }

@@ -22,6 +22,8 @@ class RateNews {
   std::size_t add_solution(Time from, const RotorSolver& rotors, const StaticSolver& statics,
                            std::span<const TorId> detailed, const IdVector<TorId, SourceQueues>& sources);
   void add_loss(TorId dst, float rate, Duration span);
+  // In bits, as its sender has been told.
+  [[nodiscard]] float transit_queued(TorId tor) const { return queued_[tor]; }
   // The host knows no rates.
   void forget(HostId host);
   LoadAnswer take(HostId host);
@@ -33,6 +35,7 @@ class RateNews {
   float margin_;  // By which the transit of a ToR with room to spare may be out.
   IdVector<TorId, float> rotor_transit_;
   IdVector<TorId, float> static_transit_;
+  IdVector<TorId, float> queued_;
   IdVector<TorId, std::vector<PairShare>> shares_;
   std::vector<TorId> with_shares_;
   IdVector<TorId, bool> in_solution_;

@@ -28,6 +28,7 @@ class RelayQueues {
     return crowded.dropping;
   }
 
+  [[nodiscard]] float queued(std::size_t link) const { return queued_[link]; }
   [[nodiscard]] bool holds_any(std::size_t link) const { return queued_[link] > 0; }
   // Whether links drop at other rates over `span` than they were last said to, by more than the share `slack`
   // of all that they drop.

@@ -50,6 +50,8 @@ class RotorSolver {
   // On all of each ToR's uplinks.
   [[nodiscard]] const IdVector<TorId, float>& transit() const { return tor_transit_; }
   [[nodiscard]] const IdVector<TorId, float>& spare() const { return tor_spare_; }
+  // In bits, the transit that waits at each ToR.
+  [[nodiscard]] const IdVector<TorId, float>& queued() const { return tor_queued_; }
   // By destination, the rates that relays drop and no demand is charged with.
   [[nodiscard]] const auto& unshared_losses() const { return unshared_losses_; }
 
@@ -58,6 +60,7 @@ class RotorSolver {
       : queues_(queues, fabric.relay_queue()),
         tor_transit_(fabric.tors),
         tor_spare_(fabric.tors),
+        tor_queued_(fabric.tors),
         streams_to_(fabric.tors) {}
 
   virtual void note_offer(TorId src, TorId dst, bool elastic, float from, float to) = 0;
@@ -65,6 +68,7 @@ class RotorSolver {
   RelayQueues queues_;
   IdVector<TorId, float> tor_transit_;
   IdVector<TorId, float> tor_spare_;
+  IdVector<TorId, float> tor_queued_;
   std::vector<std::pair<TorId, float>> unshared_losses_;
 
  private:

@@ -247,7 +247,7 @@ Time SourceQueues::plan_service(Time start, bool in_full) {
 }
 
 // What does not fit in the buffer is cut from the longest queues of streams.
-bool SourceQueues::pass(Duration span) {
+bool SourceQueues::pass(Duration span, float transit_queued) {
   if (!crowded_) return averaged_;
   for (Queue& queue : queues_) {
     const double change = static_cast<double>(queue.growth) * in_us(span);
@@ -258,7 +258,7 @@ bool SourceQueues::pass(Duration span) {
   const auto buffered = [&](std::size_t index) {
     return demands_[index].elastic ? 0 : static_cast<float>(queues_[index].backlog);
   };
-  const float level = water_level(places, buffered, in_bits(fabric_.buffer));
+  const float level = water_level(places, buffered, in_bits(fabric_.buffer) - transit_queued);
   for (const std::size_t index : places) {
     if (buffered(index) > level) queues_[index].backlog = level;
   }

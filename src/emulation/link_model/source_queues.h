@@ -49,7 +49,7 @@ class alignas(kCacheLineBytes) SourceQueues {
   // when it was last solved.
   Time plan_service(Time start, bool in_full);
   // Returns whether the next stretch must review it.
-  bool pass(Duration span);
+  bool pass(Duration span, float transit_queued);
 
  private:
   // In bits, and megabits a second.

@@ -18,6 +18,7 @@ StaticSolver::StaticSolver(const Fabric& fabric, const Topology& topology)
       relay_queues_(fabric.tors * spines_, fabric.relay_queue()),
       last_transit_(2 * fabric.tors * spines_),
       tor_transit_(fabric.tors),
+      tor_queued_(fabric.tors),
       free_(spines_) {}
 
 std::size_t StaticSolver::solve(std::span<const TorId> tors, const Excesses& excesses, Duration span) {
@@ -68,6 +69,9 @@ void StaticSolver::sum_up() {
     float& total = tor_transit_[TorId(in_fabric / spines_)];
     total = std::max(total + carried(link) - on_others, 0.0F);
   }
+  std::ranges::fill(tor_queued_, 0.0F);
+  for (const std::size_t link : with_queues_)
+    tor_queued_[TorId(link / spines_)] += relay_queues_.queued(link);
   work_ += tor_transit_.size() + (links_ * 8);
 }
 

@@ -27,6 +27,8 @@ class StaticSolver {
 
   // On all of each ToR's uplinks.
   [[nodiscard]] const IdVector<TorId, float>& transit() const { return tor_transit_; }
+  // In bits, the transit that waits at each ToR.
+  [[nodiscard]] const IdVector<TorId, float>& queued() const { return tor_queued_; }
 
  private:
   // What waits at each relay of one route, in a hop's time at these rates.
@@ -58,6 +60,7 @@ class StaticSolver {
   std::vector<float> last_transit_;
   std::vector<StaticRoutes::Link> with_queues_;
   IdVector<TorId, float> tor_transit_;
+  IdVector<TorId, float> tor_queued_;
 
   // The links in use, and one that stands for all others.
   std::size_t links_ = 0;

@@ -122,9 +122,12 @@ void Network::wake_all(TorId id) {
   for (const SpineKind kind : {SpineKind::kDemandAware, SpineKind::kRotor, SpineKind::kStatic}) {
     const RoundRobin idle = stations_[id].idle[kind];
     // Each uplink that finds a packet moves the cursor on, so a few packets do not always take the same ones.
+    // A rotor with packets for its own peer must not, or every slot would favour the relays just after it.
     RoundRobin::Cursor& cursor = stations_[id].idle_cursor[kind];
     const auto start = [&](std::size_t spine) {
-      if (wake(id, SpineId(spine))) cursor = static_cast<RoundRobin::Cursor>(spine + 1);
+      const Uplink& uplink = stations_[id].uplinks[SpineId(spine)];
+      if (wake(id, SpineId(spine)) && (kind != SpineKind::kRotor || uplink.packet.dst != uplink.peer))
+        cursor = static_cast<RoundRobin::Cursor>(spine + 1);
     };
     idle.for_each(start, cursor);
   }
