@@ -3,7 +3,8 @@
 
 Each seed draws a small fabric and a mix of traffic, and rehearses each rival. Behind means half a point more of
 the bytes dropped, or flows that finish 3% later at p50 or p99. The fixed wiring is chosen with hindsight, so it is a
-rival only where the traffic never changes. The exit status is 1 if any seed is behind.
+rival only where the traffic never changes. Builds model the links differently, so another build's stages are recorded,
+and replayed by this one. The exit status is 1 if any seed is behind.
 
     bench/search/search.py --seeds 500
     bench/search/search.py --rivals none old/heliostat            # `adaptive` of another build
@@ -62,15 +63,19 @@ class RehearsalFailed(Exception):
 
 
 def rehearse(binary: Path, folder: Path, name: str) -> Outcome:
+    def run(program: Path, out: str, *wiring: str) -> str:
+        inputs = ["--trace", "trace.csv", "--fabric", "fabric.toml", "--threads", "1", "--json", "--out", out]
+        done = subprocess.run([str(program), "rehearse", *inputs, *wiring], cwd=folder, capture_output=True, text=True)
+        if done.returncode != 0:
+            raise RehearsalFailed(f"{name} ended with status {done.returncode}: {done.stderr.strip()}")
+        return done.stdout
+
+    out = name.replace("/", "_")
     wiring = ["--schedule", "fixed.jsonl"] if name == "fixed" else ["--policy", name]
     if "/" in name:
-        binary, wiring = Path(name).resolve(), []
-    command = [str(binary), "rehearse", "--trace", "trace.csv", "--fabric", "fabric.toml", "--threads", "1", "--json"]
-    out = name.replace("/", "_")
-    done = subprocess.run([*command, *wiring, "--out", out], cwd=folder, capture_output=True, text=True)
-    if done.returncode != 0:
-        raise RehearsalFailed(f"{name} ended with status {done.returncode}: {done.stderr.strip()}")
-    summary = json.loads(done.stdout)
+        run(Path(name).resolve(), f"{out}-own")
+        wiring = ["--schedule", f"{out}-own/schedule.jsonl"]
+    summary = json.loads(run(binary, out, *wiring))
     flows = summary["flows"]
     times = {name: flows[f"{name}_ms"] for name in ("p50", "p99") if flows["count"]}
     return Outcome(100 * sum(summary["bytes"]["dropped"].values()) / summary["setup"]["trace_bytes"],

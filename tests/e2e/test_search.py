@@ -61,6 +61,16 @@ def test_a_policy_is_not_behind_itself_and_a_failed_rehearsal_is_no_pass(binary)
     assert "no_such_key" in broken.stdout
 
 
+def test_another_build_is_judged_by_its_stages_and_not_by_its_own_figures(binary, tmp_path):
+    boastful = tmp_path / "boastful"
+    boastful.write_text(f'#!/bin/sh\n"{binary}" "$@" --policy none >/dev/null && echo "{{}}"\n')
+    boastful.chmod(0o755)
+    done = search(binary, "--rivals", boastful, "none", "--kinds", "warm", "--first", 2, "--seeds", 1)
+    assert done.returncode == 0, done.stdout + done.stderr
+    replayed, none = (line.split()[1:] for line in done.stdout.splitlines()[2:4])
+    assert replayed == none
+
+
 def test_the_default_policy_is_not_behind_the_policies_that_see_only_the_past(binary):
     done = search(binary, "--rivals", "greedy", "none", "--first", 1001, "--seeds", 16)
     assert done.returncode == 0, done.stdout + done.stderr
