@@ -27,15 +27,22 @@ struct Claim {
 
   // Of its `k`-th circuit, from 1.
   [[nodiscard]] Worth worth(int k) const {
-    const auto carried =
-        static_cast<unsigned>(std::min(std::max(total - ((k - 1) * kFullLink), 0), kFullLink));
-    return static_cast<Worth>(carried * static_cast<unsigned>(share) / kAlways);
+    const Worth carried = std::min(std::max(total - ((k - 1) * kFullLink), 0), kFullLink);
+    if (share == kAlways) [[likely]]
+      return carried;
+    // Bytes are dropped when the other spines are full, and a pair that pauses fills them itself. So the time
+    // in which it sends counts for more, the more of its traffic this circuit leaves to them: double for four
+    // links.
+    constexpr std::int64_t kUsual = 4 * kFullLink;
+    const std::int64_t sending = share * (kUsual + std::max(total - (k * kFullLink), 0));
+    return static_cast<Worth>(carried * sending / (sending + ((kAlways - share) * kUsual)));
   }
   // The circuits that would carry anything, and those that would each be worth `bar`.
   [[nodiscard]] int in_use() const { return (total + kFullLink - 1) / kFullLink; }
   [[nodiscard]] int wanted(Worth bar) const {
-    const int full = total / kFullLink;
-    return (worth(1) >= bar ? full : 0) + (worth(full + 1) >= bar ? 1 : 0);
+    int circuits = share == kAlways ? total / kFullLink : 0;
+    while (worth(circuits + 1) >= bar) ++circuits;
+    return circuits;
   }
 };
 
