@@ -127,6 +127,28 @@ TEST_F(StopAndGo, ItKeepsThemThroughAPauseButNotForEver) {
   EXPECT_EQ(rig_.circuits(0, 1), 1);
 }
 
+TEST(Share, ThreePairsThatTakeTurnsSplitThePorts) {
+  Rig rig(fabric_of(kWorthTors, 16));
+  rig.report(DemandRow{TorId(0),
+                       Rate(),
+                       mib(128),
+                       {{TorId(1), gbps(800), 33}, {TorId(2), gbps(800), 33}, {TorId(3), gbps(800), 33}},
+                       true});
+  rig.run(1s);
+  for (const int dst : {1, 2, 3}) EXPECT_GE(rig.circuits(0, dst), 5);
+}
+
+TEST(Sweep, OneNewNeedDoesNotEmptyThePortsOfARingThatHasPaused) {
+  Rig rig(fabric_of(kWorthTors, 16));
+  report_rings(rig, 1, gbps(800), Rate());
+  rig.run(30ms);
+  report_rings(rig, 0, Rate(), Rate());
+  rig.run(1ms);
+  rig.demand(0, 9, gbps(100));
+  rig.run(200ms);
+  EXPECT_GE(rig.wiring().circuits().size(), (8 * kWorthTors) - 2);
+}
+
 TEST_F(StopAndGo, ItYieldsThemInAPauseToPairsThatWouldOtherwiseQueue) {
   run_phase(gbps(1600), 100ms);
   run_phase(Rate(), 20ms, gbps(3400));

@@ -10,9 +10,19 @@ constexpr int kAfterBurstFlights = 6;
 
 void IdleCircuits::count_needs(Time now, std::int64_t met) {
   if (met == 0) return;
-  const auto ports = static_cast<std::int64_t>(board_.fabric().tors * board_.spines());
-  const bool lately = now < std::exchange(last_need_, now) + kAfterBurstFlights * board_.flight_time();
-  wanted_ = std::min((lately ? wanted_ : 0) + (2 * met), ports);
+  for (Sweep* sweep : {&to_sweep_, &from_bursts_}) {
+    allowed(*sweep, sweep->circuits.empty() ? now : sweep->circuits.front().first);
+    sweep->allowances.emplace_back(now, 2 * met);
+  }
+}
+
+// Needs that came before a circuit fell idle had no use for its ports, so a quiet fabric keeps its wiring.
+bool IdleCircuits::allowed(Sweep& sweep, Time idle_since) const {
+  Queue<std::int64_t>& left = sweep.allowances;
+  while (!left.empty() &&
+         (left.front().second == 0 || left.front().first < idle_since - board_.flight_time()))
+    left.pop_front();
+  return !left.empty();
 }
 
 void IdleCircuits::take_idled(Effort& effort) {
@@ -35,14 +45,15 @@ void IdleCircuits::take_idled(Effort& effort) {
       // A heavy pair's circuits all cost what its last one carries, which may be little.
       if (was >= board_.threshold() || returns_.ended_at(circuit.pair(), 0) >= effort.now - returns_.memory())
         board_.set_idle_cost(circuit, kIdle);
-      (effort.now < burst_until_ ? from_bursts_ : to_sweep_).emplace_back(effort.now, circuit);
+      (effort.now < burst_until_ ? from_bursts_ : to_sweep_).circuits.emplace_back(effort.now, circuit);
     }
   }
 }
 
 void IdleCircuits::advance(Effort& effort) {
   age_emptied(effort);
-  for (Queue<CrossConnect>* queue : {&kept_, &to_sweep_, &from_bursts_}) expire(*queue, effort);
+  for (Queue<CrossConnect>* queue : {&kept_, &to_sweep_.circuits, &from_bursts_.circuits})
+    expire(*queue, effort);
   // A sweep is bounded, so that it holds up no need for long.
   std::size_t most = 0;
   if (effort.now >= next_sweep_) most = 16 + (board_.fabric().tors / 4);
@@ -51,10 +62,10 @@ void IdleCircuits::advance(Effort& effort) {
   sweep(from_bursts_, kAfterBurstFlights * board_.flight_time(), most, effort);
 }
 
-// Needs that came before a circuit fell idle had no use for its ports, so a quiet fabric keeps its wiring.
-void IdleCircuits::sweep(Queue<CrossConnect>& queue, Duration wait, std::size_t& most, Effort& effort) {
+void IdleCircuits::sweep(Sweep& sweep, Duration wait, std::size_t& most, Effort& effort) {
   constexpr std::size_t kAhead = 6;
-  for (; wanted_ > 0 && !queue.empty() && queue.front().first <= last_need_ + board_.flight_time(); --most) {
+  Queue<CrossConnect>& queue = sweep.circuits;
+  for (; !queue.empty() && allowed(sweep, queue.front().first); --most) {
     const auto [since, circuit] = queue.front();
     if (most == 0 || effort.now < since + wait)
       return effort.resume_at(std::max(next_sweep_, next_multiple(since + wait - 1ns, kIdleSweepPeriod)));
@@ -66,7 +77,7 @@ void IdleCircuits::sweep(Queue<CrossConnect>& queue, Duration wait, std::size_t&
     ++effort.work;
     if (!idle(circuit) || board_.ports().cost(sender(circuit.src), circuit.spine) == kKept) continue;
     board_.disconnect(circuit);
-    --wanted_;
+    --sweep.allowances.front().second;
   }
 }
 

@@ -26,22 +26,27 @@ class IdleCircuits {
   template <class T>
   using Queue = std::deque<std::pair<Time, T>>;
 
+  // Idle circuits that may be disconnected after one same wait.
+  struct Sweep {
+    Queue<CrossConnect> circuits;
+    Queue<std::int64_t> allowances;  // For so many, from the needs that were met then.
+  };
+
   [[nodiscard]] bool idle(CrossConnect circuit) const {
     return board_.ports().has(circuit) && is_spare(board_.ports().cost(sender(circuit.src), circuit.spine));
   }
-  void sweep(Queue<CrossConnect>& queue, Duration wait, std::size_t& most, Effort& effort);
+  bool allowed(Sweep& sweep, Time idle_since) const;
+  void sweep(Sweep& sweep, Duration wait, std::size_t& most, Effort& effort);
   void expire(Queue<CrossConnect>& queue, Effort& effort);
   void age_emptied(Effort& effort);
 
   Board& board_;
   const Returns& returns_;
-  Queue<CrossConnect> to_sweep_;
-  Queue<CrossConnect> from_bursts_;
+  Sweep to_sweep_;
+  Sweep from_bursts_;
   Time burst_until_ = kLongAgo;
   Queue<CrossConnect> kept_;
   Queue<Port> emptied_;
-  std::int64_t wanted_ = 0;  // Ports that may be emptied.
-  Time last_need_ = kLongAgo;
   Time next_sweep_ = kLongAgo;
 };
 
