@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "planner/support/rig.h"
+#include "planner/support/random_demand.h"
 
 namespace heliostat {
 namespace {
@@ -112,6 +112,27 @@ TEST(Guess, LeavesABusyPairItsOldCircuitThoughANewOneIsWronglySaidToBeLit) {
   expect(rig, 0, 2, 1);
   rig.run(2ms);
   EXPECT_TRUE(rig.has({1, 0, 1}));
+}
+
+TEST(Guess, TakesSparePortsWhileNeedsThatCannotBeMetKeepTheAdvisersBusy) {
+  constexpr int kTors = 256;
+  Fabric fabric = fabric_of(kTors, 4);
+  fabric.planner.work_per_stage = 300;
+  Rig rig(fabric);
+  Random random(1);
+  for (int turn = 0; turn < 300; ++turn) {
+    for (int row = 0; row < 4; ++row) {
+      const int src = 2 + any_below(random, kTors - 2);
+      DemandRow heavy{TorId(src), Rate(), mib(128)};
+      for (int dst = 2 + any_below(random, 40); dst < kTors; dst += 40) {
+        if (dst != src) heavy.pairs.push_back({TorId(dst), gbps(random.between(55, 100))});
+      }
+      rig.report(heavy);
+    }
+    if (turn == 200) expect(rig, 0, 1, 2);
+    rig.run(100us);
+  }
+  EXPECT_EQ(rig.circuits(0, 1), 2);
 }
 
 }  // namespace

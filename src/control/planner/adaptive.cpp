@@ -1,6 +1,12 @@
 #include "control/planner/adaptive.h"
 
 namespace heliostat::planning {
+namespace {
+
+// While the auction has work, it gets this many times as long as the ledger's last round took.
+constexpr int kRestFactor = 3;
+
+}  // namespace
 
 bool Adaptive::draft(Effort& effort) {
   const std::int64_t slice = board_.fabric().planner.work_per_stage / 3;
@@ -32,7 +38,8 @@ void Adaptive::advise(Effort& effort) {
     while (!effort.spent() && has_work(task, effort.now)) step(task, effort);
   }
   const bool serving = auction_.has_offers(kLongAgo) || auction_.has_needs();
-  if (!ledger_.in_round() && (!serving || has_work(kPriceIdle, effort.now))) ledger_.begin_round();
+  if (!ledger_.in_round() && (!serving || (has_work(kPriceIdle, effort.now) && effort.now >= rested_at_)))
+    begin_round(effort.now);
   for (Task task = most_pressing(effort.now); task != kTasks && !effort.spent();
        task = most_pressing(effort.now))
     step(task, effort);
@@ -40,6 +47,12 @@ void Adaptive::advise(Effort& effort) {
     const Duration patience = board_.flight_time() / (task < kBars ? 12 : 2);
     due_[task] = has_work(task, effort.now) ? std::min(due_[task], effort.now + patience) : kNever;
   }
+  due_[kBook] = std::max(due_[kBook], rested_at_);
+}
+
+void Adaptive::begin_round(Time now) {
+  round_began_ = now;
+  ledger_.begin_round();
 }
 
 bool Adaptive::has_work(Task task, Time now) const {
@@ -76,9 +89,11 @@ void Adaptive::step(Task task, Effort& effort) {
         // The ledger finds the needs that the advisers' own moves have made.
         board_.review(effort);
         board_.findings().needs.clear();
-        ledger_.begin_round();
+        begin_round(effort.now);
       }
-      return ledger_.book(effort);
+      ledger_.book(effort);
+      rested_at_ = effort.now + kRestFactor * (effort.now - round_began_);
+      return;
     case kPriceIdle:
       return idle_.take_idled(effort);
     case kOffer:

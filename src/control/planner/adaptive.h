@@ -33,6 +33,7 @@ class Adaptive final : public Strategy {
   [[nodiscard]] bool has_work(Task task, Time now) const;
   // kTasks if none has work.
   [[nodiscard]] Task most_pressing(Time now) const;
+  void begin_round(Time now);
   void step(Task task, Effort& effort);
 
   Board& board_;
@@ -40,7 +41,9 @@ class Adaptive final : public Strategy {
   Front front_;
   Auction auction_;
   IdleCircuits idle_;
-  Time put_off_at_ = kNever;      // When the advisers first gave way to a burst.
+  Time put_off_at_ = kNever;  // When the advisers first gave way to a burst.
+  Time round_began_ = kLongAgo;
+  Time rested_at_ = kLongAgo;
   std::array<Time, kTasks> due_;  // When each task that is being passed over goes first.
 };
 

@@ -132,7 +132,8 @@ void Board::drop_findings() {
 }
 
 void Board::wake_all() {
-  for (const Side side : watched_.ids()) wake(side);
+  findings_.to_wake.drain([](Side) {});
+  for (const TorId src : rows_.ids()) wake(sender(src));
 }
 
 void Board::mark_all() {

@@ -99,6 +99,7 @@ class Board {
   void wake(Side side) {
     if (watched_[side] != 0) findings_.to_wake.add(side);
   }
+  // Each pair once, at its sender.
   void wake_all();
   void watch(Side side, bool watched) { watched_[side] = watched ? 1 : 0; }
 

@@ -101,14 +101,19 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   // Swaps go in batches, so that their cache misses overlap, but before much lighter needs take their ports.
   const std::size_t fits_before_swaps = std::clamp<std::size_t>(board_.fabric().tors / 16, 16, 256);
   constexpr std::size_t kMostBlockedPerTor = 2;
-  const bool has_news = board_.has_news();
+  const std::size_t idled_before = board_.findings().idled.size();
   board_.review(effort);
+  freed_ += board_.findings().idled.size() - idled_before;
   std::vector<Need>& found = board_.findings().needs;
   for (const Need need : found) {
     if (ledger_.hold_down().to_connect(need.pair.src) == 0s) queue_.push(need, need.worth);
   }
   found.clear();
-  std::int64_t met = has_news ? unblock(effort, 0) : 0;
+  std::int64_t met = 0;
+  if (freed_ >= blocked_.size()) {
+    freed_ = 0;
+    met = unblock(effort, 0);
+  }
   while (!queue_.empty() && !effort.spent()) {
     const std::size_t tried = blocked_.size();
     for (std::size_t left = fits_before_swaps; left > 0 && !queue_.empty();

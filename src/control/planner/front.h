@@ -38,8 +38,9 @@ class Front {
   const Ledger& ledger_;
   Staging& staging_;
   NeedQueue queue_;
-  // Needs that are tried again with each new row for a while, as that may free their receivers' ports.
+  // Needs that are tried again for a while, each time that as many circuits have fallen idle.
   std::vector<std::pair<Need, Time>> blocked_;
+  std::size_t freed_ = 0;
 };
 
 }  // namespace heliostat::planning

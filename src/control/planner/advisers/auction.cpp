@@ -4,6 +4,7 @@ namespace heliostat::planning {
 namespace {
 
 constexpr Worth kSmallPair = kFullLink / 4;
+constexpr std::uint16_t kFits = 1;      // In place of a review: the need had spare ports when it was offered.
 constexpr std::size_t kNeedsAhead = 4;  // Whose ports are being loaded.
 
 }  // namespace
@@ -42,6 +43,8 @@ inline void Auction::offer(Need need) {
   if (need.worth == 0) return ledger_.offer_again(need.pair);
   if (!hopeful(need)) return turn_away(need);
   const Worth direct = board_.ports().cheapest_cost(need.pair);
+  need.review = is_spare(direct) ? kFits : 0;
+  if (is_spare(direct) && is_guess(need.worth)) return guesses_.push(need, need.worth);
   if (direct >= ledger_.margins().budget(need.worth) && !repays_search(need)) return;
   const Worth by_shift = board_.floor(need.pair) + ledger_.margins().shift_charge(need.worth);
   queue_.push(need, need.worth - (is_spare(direct) ? 0 : std::min(direct, by_shift)));
@@ -64,6 +67,8 @@ inline void Auction::wake(Side side, Effort& effort) {
 }
 
 HELIO_INNER_LOOP void Auction::take_offers(Effort& effort) {
+  // Looking at each pair once is less work than looking at most of them from both sides.
+  if (board_.findings().to_wake.size() > board_.fabric().tors * 5 / 4) board_.wake_all();
   while (!effort.spent() && has_offers(effort.now)) {
     if (timers_.next() <= effort.now) {
       const TorPair pair = timers_.pop();
@@ -82,14 +87,36 @@ HELIO_INNER_LOOP void Auction::take_offers(Effort& effort) {
 }
 
 HELIO_INNER_LOOP void Auction::serve_next(Effort& effort) {
-  if (const Need* later = queue_.peek(kNeedsAhead)) {
+  NeedQueue& queue = guesses_.empty() ? queue_ : guesses_;
+  if (const Need* later = queue.peek(kNeedsAhead)) {
     board_.ports().prefetch(sender(later->pair.src));
     board_.ports().prefetch(receiver(later->pair.dst));
-    if (later->worth >= queue_.peek(0)->worth / 2) board_.row(later->pair.src).prefetch();
+    if (later->worth >= queue.peek(0)->worth / 2) board_.row(later->pair.src).prefetch();
   }
-  const Need need = queue_.pop();
+  const Need need = queue.pop();
   ++effort.work;
+  if (need.review == kFits && !heavy(need) && fit(need, effort)) return;
   hopeful(need) ? serve(need, effort) : turn_away(need);
+}
+
+// Light pairs and guesses come by the ten thousand, and most find spare ports. The front keeps no count of
+// their circuits, so their senders need no review. One that has lost its ports waits until the others are
+// placed. Returns false if the pair takes more thought.
+inline bool Auction::fit(Need need, Effort& effort) {
+  const auto [spine, cost] = board_.ports().cheapest(need.pair);
+  if (!is_spare(cost)) {
+    offer(need);
+    return true;
+  }
+  if (board_.conditions().stale(need.pair) || ledger_.hold_down().to_connect(need.pair.src) > 0s ||
+      must_spare_idle(need))
+    return false;
+  ++effort.work;
+  const Worth worth = ledger_.lack(need.pair);
+  if (worth < need.worth - (need.worth / kPriceSteps) || worth >= board_.threshold()) return false;
+  board_.take_ports({spine, need.pair.src, need.pair.dst}, worth);
+  offer(need_of(need.pair, ledger_.lack(need.pair)));
+  return true;
 }
 
 [[gnu::noinline]] void Auction::serve(Need need, Effort& effort) {

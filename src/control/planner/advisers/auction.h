@@ -20,7 +20,7 @@ class Auction {
     return timers_.next() <= now || !board_.findings().waiting.empty() || !board_.findings().to_wake.empty();
   }
   void take_offers(Effort& effort);
-  [[nodiscard]] bool has_needs() const { return !queue_.empty(); }
+  [[nodiscard]] bool has_needs() const { return !queue_.empty() || !guesses_.empty(); }
   void serve_next(Effort& effort);
   [[nodiscard]] bool has_trades() const { return !roomy_.empty(); }
   void trade_next(Effort& effort);
@@ -37,6 +37,7 @@ class Auction {
   [[nodiscard]] bool must_spare_idle(Need need) const;
   void wake(Side side, Effort& effort);
   void offer(Need need);
+  bool fit(Need need, Effort& effort);
   void serve(Need need, Effort& effort);
   [[nodiscard]] std::optional<Proposal> propose(Time now, Need need, Time since) const;
   [[nodiscard]] bool frees_wanted_port(CrossConnect circuit) const;
@@ -51,6 +52,7 @@ class Auction {
   mutable ChainSearch search_;  // Leaves the board as it was, so explanations may use it.
   TradeSearch trades_;
   NeedQueue queue_;
+  NeedQueue guesses_;  // That found spare ports. They go first, as they yield those to any traffic.
   PairTimers timers_;
   std::int64_t heavy_met_ = 0;
   WorkList<Side> roomy_;  // Sides with a port to spare, where a pair waits because its other side has none.
