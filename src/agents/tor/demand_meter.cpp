@@ -14,6 +14,7 @@ constexpr std::size_t kBurstShare = 16;
 constexpr std::size_t kChangesInRange = 512;  // Of a burst's first read. Each range takes about 0.1 ms.
 constexpr std::int64_t kMostHeldReads = 16;
 constexpr std::size_t kChangesAhead = 12;
+constexpr std::size_t kVisitsAhead = 4;
 constexpr std::size_t kMostCounted = 32;
 
 // Rates within about 6% of each other get the same rank.
@@ -128,10 +129,7 @@ void DemandMeter::visit_until(Time now) {
     if (turn.at <= now) take_turn(now, turn);
   }
   for (; !silent_.empty() && silent_.front().at <= now; silent_.pop_front()) {
-    if (silent_.size() > kChangesAhead) {
-      expect(silent_[kChangesAhead].src);
-      prefetch(std::span(&meters_[silent_[kChangesAhead].meter], 1));
-    }
+    if (silent_.size() > kVisitsAhead) expect(silent_[kVisitsAhead]);
     forget(silent_.front());
   }
 }
@@ -139,11 +137,17 @@ void DemandMeter::visit_until(Time now) {
 void DemandMeter::take_turn(Time now, Turn& turn) {
   const Time end = schedule_.read_after(now) - rules_.period;
   turn.at = kNever;
-  for (const auto& [src, dst] : std::exchange(turn.pairs, {})) {
-    Pair& pair = *find(src, dst);
-    meters_[pair.meter].awaits_turn = false;
-    end_sample(end, src, pair);
-  }
+  for_each_ahead<kVisitsAhead>(
+      std::exchange(turn.visits, {}), [&](const Visit& visit) { expect(visit); },
+      [&](const Visit& visit) {
+        meters_[visit.meter].awaits_turn = false;
+        end_sample(end, visit.src, *find(visit.src, visit.dst));
+      });
+}
+
+void DemandMeter::expect(const Visit& visit) const {
+  expect(visit.src);
+  prefetch(std::span(&meters_[visit.meter], 1));
 }
 
 void DemandMeter::end_sample(Time end, TorId src, Pair& pair) {
@@ -176,7 +180,7 @@ void DemandMeter::plan_next_visit(TorId src, const Pair& pair) {
   } else if (!std::exchange(meter.awaits_turn, true)) {
     Turn& turn = turns_[schedule_.turn_of(src)];
     if (turn.at == kNever) turn.at = schedule_.turn_after(src, meter.sampled_until());
-    turn.pairs.emplace_back(src, pair.dst);
+    turn.visits.push_back({turn.at, src, pair.dst, pair.meter});
   }
 }
 

@@ -83,7 +83,7 @@ class DemandMeter : public CounterListener {
   };
   struct Turn {
     Time at = kNever;
-    std::vector<std::pair<TorId, TorId>> pairs;
+    std::vector<Visit> visits;
   };
 
   Pair* find(TorId src, TorId dst);
@@ -98,6 +98,7 @@ class DemandMeter : public CounterListener {
   bool update(Source& source, Pair& pair) const;
   void plan_next_visit(TorId src, const Pair& pair);
   void take_turn(Time now, Turn& turn);
+  void expect(const Visit& visit) const;
   void forget(const Visit& visit);
   void name_heaviest(TorId src, Source& source) const;
   [[nodiscard]] std::size_t index(TorId src) const { return src.value - first_.value; }

@@ -99,34 +99,25 @@ Time Feeder::play(Time now, Outbox& out) {
     if (*due > until) return leads ? next_multiple(*due - lead_ - 1ns, kStretch, -lead_) : *due;
     if (*due > now && items_ahead_ >= kMostItemsAhead) return ahead_.front().first;
     if (items >= kMostItemsInTick) return now;
-    player_.play(batches);
+    play_read(batches);
     for (ArrivalBatch& batch : batches) {
       items += batch.items();
       items_ahead_ += ahead_.emplace_back(*due, batch.items()).second;
-      follow_rates(batch);
       offer(now, std::move(batch), out);
     }
   }
   return kNever;
 }
 
-void Feeder::follow_rates(ArrivalBatch& batch) {
-  std::vector<ArrivalEdge> all;
-  batch.restates = connected_ && std::exchange(must_restate_, false);
-  if (batch.restates) {
-    restated_in_ = sequence_ + 1;
-    for (const auto& [key, rate] : rates_) {
-      const auto [src, dst] = ArrivalEdge::pair_of(key);
-      all.push_back({src, dst, 0s, Rate(rate)});
-    }
-    std::ranges::sort(all, {}, &ArrivalEdge::key);
-  }
-  for (const ArrivalEdge& edge : batch.edges) {
-    const auto pair = rates_.try_emplace(edge.key()).first;
-    pair->second += edge.change.value;
-    if (pair->second == 0) rates_.erase(pair);
-  }
-  batch.edges.insert(batch.edges.begin(), all.begin(), all.end());
+// A host that lacks the earlier rates gets them before the read's own edges.
+void Feeder::play_read(std::deque<ArrivalBatch>& batches) {
+  if (!connected_ || !std::exchange(must_restate_, false)) return player_.play(batches);
+  const std::vector<ArrivalEdge> earlier = player_.rates();
+  player_.play(batches);
+  ArrivalBatch& first = batches.front();
+  first.restates = true;
+  first.edges.insert(first.edges.begin(), earlier.begin(), earlier.end());
+  restated_in_ = sequence_ + 1;
 }
 
 void Feeder::welcomed(Time now, const IngressWelcome& welcome) {

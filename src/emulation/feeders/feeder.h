@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 
 #include "emulation/feeders/trace_player.h"
@@ -53,8 +52,7 @@ class Feeder : public Node {
   // Returns when there is next something to send.
   Time play(Time now, Outbox& out);
   void lose_host(Time now);
-  // Notes the batch's edges, and puts all earlier rates before them if the host lacks those.
-  void follow_rates(ArrivalBatch& batch);
+  void play_read(std::deque<ArrivalBatch>& batches);
   void welcomed(Time now, const IngressWelcome& welcome);
   bool ask_new_boot_again(Time now, const IngressWelcome& welcome);
   void acknowledged(Time now, const ArrivalAck& ack);
@@ -71,7 +69,6 @@ class Feeder : public Node {
   TracePlayer player_;
   std::deque<std::pair<Time, std::size_t>> ahead_;  // The time and size of each batch that is not due yet.
   std::size_t items_ahead_ = 0;
-  boost::unordered_flat_map<std::uint32_t, std::int32_t> rates_;  // The sum of each pair's edges so far.
   bool must_restate_ = false;
   std::uint64_t restated_in_ = 0;
   std::optional<Session> session_;

@@ -85,6 +85,17 @@ void TracePlayer::play(std::deque<ArrivalBatch>& batches) {
   edges_.clear();
 }
 
+std::vector<ArrivalEdge> TracePlayer::rates() const {
+  std::vector<ArrivalEdge> edges;
+  for (TorId src = first_; const Source& from : sources_) {
+    for (const Pair& pair : from.pairs) {
+      if (pair.told != ShortRate()) edges.push_back({src, pair.dst, 0s, pair.told});
+    }
+    src = src.next();
+  }
+  return edges;
+}
+
 // Rows that end and begin at one instant make one edge.
 void TracePlayer::play_instant(Duration at) {
   if (row_ends_.next_due() == at) {

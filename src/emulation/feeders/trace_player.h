@@ -23,6 +23,8 @@ class TracePlayer {
   [[nodiscard]] std::optional<Time> next_due() const;
   // Adds the batches of that read. There are several if it has very much.
   void play(std::deque<ArrivalBatch>& batches);
+  // The sum of each pair's edges so far, as one edge at the start of the trace.
+  [[nodiscard]] std::vector<ArrivalEdge> rates() const;
 
  private:
   __extension__ using Fine = __int128;  // Bytes, or bytes a nanosecond, with 32 bits after the point.
