@@ -8,8 +8,8 @@
 
 #include "drivers/gnmi/load_grpc.h"
 #include "runtime/system/clock.h"
-#include "runtime/system/errands.h"
 #include "runtime/system/process.h"
+#include "runtime/system/sockets.h"
 
 namespace heliostat {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "runtime/cluster/cluster.h"
-#include "runtime/system/errands.h"
 #include "runtime/system/process.h"
+#include "runtime/system/sockets.h"
 
 namespace heliostat {
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "runtime/cluster/cluster.h"
-#include "runtime/system/errands.h"
+#include "runtime/system/sockets.h"
 
 namespace heliostat {
 

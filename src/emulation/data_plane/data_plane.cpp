@@ -1,9 +1,9 @@
 #include "emulation/data_plane/data_plane.h"
 
 #include "base/overloaded.h"
-#include "emulation/data_plane/ingress_desk.h"
+#include "emulation/data_plane/ingress_handler.h"
 #include "emulation/data_plane/load_reporter.h"
-#include "emulation/data_plane/probe_desk.h"
+#include "emulation/data_plane/probe_handler.h"
 #include "emulation/data_plane/receivers.h"
 #include "emulation/data_plane/sender.h"
 
@@ -97,8 +97,8 @@ struct DataPlane::Parts {
   SenderContext context;
   std::vector<Sender> senders;
   Receivers receivers;
-  IngressDesk ingress;
-  ProbeDesk probes;
+  IngressHandler ingress;
+  ProbeHandler probes;
 };
 
 DataPlane::DataPlane(const Site& site, HostId host, const Boot& boot, UplinkPorts& ports,
@@ -231,7 +231,7 @@ std::int64_t DataPlane::settle(Time now, std::int64_t budget) {
   const Time known = std::min(parts_->known_until(now), kNever - 1ns);
   TorId fetched = kNoTor;
   while (budget > 0 && parts_->ingress.next_end() <= known) {
-    const IngressDesk::Step step = parts_->ingress.next();
+    const IngressHandler::Step step = parts_->ingress.next();
     if (step.src != fetched) parts_->sender(step.src).prefetch();
     if (!step.upcoming.empty()) parts_->sender(fetched = step.upcoming.front().src).prefetch();
     parts_->grain.keep_pace(std::min(now, known), step.due + load_report_period(parts_->site));

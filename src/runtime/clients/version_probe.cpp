@@ -6,7 +6,7 @@
 #include <future>
 
 #include "runtime/net/tls.h"
-#include "runtime/system/errands.h"
+#include "runtime/system/sockets.h"
 
 namespace heliostat {
 namespace {
@@ -21,11 +21,11 @@ std::string release_with(std::uint32_t wire_version) {
 }
 
 // An error if the peer gives no answer either way.
-Result<bool> speaks(Errands& errands, const Cluster& cluster, const TlsContext& tls, NodeId node,
+Result<bool> speaks(SideThread& side_thread, const Cluster& cluster, const TlsContext& tls, NodeId node,
                     std::uint32_t wire_version) {
   const auto dialled = std::make_shared<std::promise<Result<Descriptor>>>();
-  errands.dial(cluster.find(node)->address, kProbePatience,
-               [dialled](Result<Descriptor> socket) { dialled->set_value(std::move(socket)); });
+  side_thread.dial(cluster.find(node)->address, kProbePatience,
+                   [dialled](Result<Descriptor> socket) { dialled->set_value(std::move(socket)); });
   const Descriptor socket = HELIO_TRY(dialled->get_future().get());
   const TlsSession session = tls.new_session(true);
   offer_wire_version(*session, cluster, wire_version);
@@ -58,10 +58,10 @@ OtherVersion find_other_version(const Cluster& cluster, const Transport& transpo
   if (other.nodes.empty()) return {};
   const auto tls = TlsContext::create(cluster, {Role::kClient}, Permission::kView);
   if (!tls) return {};
-  Errands errands;
+  SideThread side_thread;
   for (std::uint32_t version = 1; version <= kWireVersion + kLaterVersionsTried; ++version) {
     if (version == kWireVersion) continue;
-    const Result<bool> spoken = speaks(errands, cluster, **tls, *other.nodes.begin(), version);
+    const Result<bool> spoken = speaks(side_thread, cluster, **tls, *other.nodes.begin(), version);
     if (!spoken) break;
     other.release = release_with(version);
     if (*spoken) return other;

@@ -10,9 +10,9 @@
 
 #include "runtime/http/exchange.h"
 #include "runtime/http/https_identity.h"
-#include "runtime/system/errands.h"
 #include "runtime/system/log.h"
 #include "runtime/system/process.h"
+#include "runtime/system/sockets.h"
 #include "runtime/system/tcp.h"
 
 namespace heliostat {

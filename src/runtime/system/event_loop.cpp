@@ -152,10 +152,10 @@ void EventLoop::run_posted() {
   for (const Callback& work : batch) work();
 }
 
-Errands& EventLoop::errands() { return errands_ ? *errands_ : errands_.emplace(); }
+SideThread& EventLoop::side_thread() { return side_thread_ ? *side_thread_ : side_thread_.emplace(); }
 
 void EventLoop::on_signal(int signal, Callback handler) {
-  errands().on_signal(signal, [this, handler = std::move(handler)] { post(handler); });
+  side_thread().on_signal(signal, [this, handler = std::move(handler)] { post(handler); });
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, signal);
@@ -182,7 +182,7 @@ void EventLoop::connect(const Address& address, Duration patience,
       on_done(std::move(*held));
     });
   };
-  errands().dial(address, patience, finish);
+  side_thread().dial(address, patience, finish);
 }
 
 }  // namespace heliostat

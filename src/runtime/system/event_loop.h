@@ -7,7 +7,7 @@
 #include <mutex>
 #include <vector>
 
-#include "runtime/system/errands.h"
+#include "runtime/system/sockets.h"
 
 namespace heliostat {
 
@@ -73,7 +73,7 @@ class EventLoop {
   void nap(Time until, Time now) const;
   void note_input();
   void run_posted();
-  Errands& errands();
+  SideThread& side_thread();
 
   Descriptor epoll_;
   Descriptor timer_;
@@ -88,7 +88,7 @@ class EventLoop {
   std::list<Listener> listeners_;
   std::mutex mutex_;
   std::vector<Callback> posted_;
-  std::optional<Errands> errands_;  // Last, because its thread posts.
+  std::optional<SideThread> side_thread_;  // Last, because its thread posts.
 };
 
 }  // namespace heliostat

@@ -12,7 +12,7 @@
 namespace heliostat {
 
 // A host's end of its feeds: accepts and acknowledges batches, and hands out their steps one at a time.
-class IngressDesk {
+class IngressHandler {
  public:
   struct Step {
     TorId src;
@@ -21,7 +21,7 @@ class IngressDesk {
     std::span<const ArrivalStep> upcoming;  // The steps that follow it in its batch.
   };
 
-  IngressDesk(const Site& site, HostId host, Incarnation incarnation, Ledger& ledger);
+  IngressHandler(const Site& site, HostId host, Incarnation incarnation, Ledger& ledger);
 
   IngressWelcome greet(Time now, const IngressHello& hello);
   // Calls `taken` with a batch that it accepts, by the host's clock.

@@ -1,4 +1,4 @@
-#include "runtime/system/errands.h"
+#include "runtime/system/sockets.h"
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -121,7 +121,7 @@ error_code bind_reusable(tcp::acceptor& socket, const Address& address) {
 
 }  // namespace
 
-struct Errands::State {
+struct SideThread::State {
   asio::io_context io{1};
   asio::executor_work_guard<asio::io_context::executor_type> work = asio::make_work_guard(io);
   std::list<SignalHandler> signal_handlers;
@@ -129,15 +129,15 @@ struct Errands::State {
   std::jthread thread{[this] { io.run(); }};
 };
 
-Errands::Errands() : state_(std::make_unique<State>()) {}
-Errands::~Errands() { state_->io.stop(); }
+SideThread::SideThread() : state_(std::make_unique<State>()) {}
+SideThread::~SideThread() { state_->io.stop(); }
 
-void Errands::on_signal(int signal, std::function<void()> handler) {
+void SideThread::on_signal(int signal, std::function<void()> handler) {
   state_->signal_handlers.emplace_back(state_->io, signal, std::move(handler)).await_next();
 }
 
-void Errands::dial(const Address& address, Duration patience,
-                   std::function<void(Result<Descriptor>)> on_done) {
+void SideThread::dial(const Address& address, Duration patience,
+                      std::function<void(Result<Descriptor>)> on_done) {
   const auto dial = std::make_shared<Dial>(state_->io, std::move(on_done));
   const auto start = [&io = state_->io, dial, port = address.port,
                       patience](Result<NameCache::Addresses> hosts) {

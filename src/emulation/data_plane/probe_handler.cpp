@@ -1,4 +1,4 @@
-#include "emulation/data_plane/probe_desk.h"
+#include "emulation/data_plane/probe_handler.h"
 
 #include <algorithm>
 
@@ -9,17 +9,17 @@ constexpr std::size_t kMostAwaited = 1024;
 
 }  // namespace
 
-void ProbeDesk::await(NodeId client, std::uint64_t id) {
+void ProbeHandler::await(NodeId client, std::uint64_t id) {
   if (std::ranges::count(awaited_, Awaited{client, id}) > 0) return;
   if (awaited_.size() == kMostAwaited) awaited_.pop_front();
   awaited_.push_back({client, id});
 }
 
-void ProbeDesk::client_left(NodeId client) {
+void ProbeHandler::client_left(NodeId client) {
   std::erase_if(awaited_, [&](const Awaited& awaited) { return awaited.client == client; });
 }
 
-bool ProbeDesk::launch(Time now, SendProbe request, std::optional<GrantedPort> circuit) {
+bool ProbeHandler::launch(Time now, SendProbe request, std::optional<GrantedPort> circuit) {
   std::vector<ProbeHop> route;
   if (request.via == ProbeVia::kStatic) route = static_route(request);
   if (request.via == ProbeVia::kRotor) route = rotor_route(request);
@@ -31,7 +31,7 @@ bool ProbeDesk::launch(Time now, SendProbe request, std::optional<GrantedPort> c
   return true;
 }
 
-void ProbeDesk::arrive(Probe probe, Outbox& out) {
+void ProbeHandler::arrive(Probe probe, Outbox& out) {
   if (site_.layout.host_of(probe.route[probe.hop].to) != host_) return;
   if (probe.hop + 1 < probe.route.size()) {
     // Only a probe's own source knows that a circuit is up, so a relay never uses one.
@@ -46,7 +46,7 @@ void ProbeDesk::arrive(Probe probe, Outbox& out) {
 }
 
 // A detour goes by way of some other ToR, since all the short routes may share the link that has failed.
-std::vector<ProbeHop> ProbeDesk::static_route(const SendProbe& request) {
+std::vector<ProbeHop> ProbeHandler::static_route(const SendProbe& request) {
   const TorId waypoint = request.detour ? paths_.any_tor_but(request.src) : request.dst;
   std::vector<ProbeHop> route;
   TorId at = request.src;
@@ -60,7 +60,7 @@ std::vector<ProbeHop> ProbeDesk::static_route(const SendProbe& request) {
   return {};
 }
 
-std::vector<ProbeHop> ProbeDesk::rotor_route(const SendProbe& request) {
+std::vector<ProbeHop> ProbeHandler::rotor_route(const SendProbe& request) {
   const std::optional<SpineId> direct = paths_.rotor_spine(request.src, request.dst);
   if (request.detour || !direct) {
     if (const auto detour = paths_.rotor_detour(request.src, request.dst)) {

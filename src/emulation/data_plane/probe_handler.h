@@ -9,9 +9,9 @@
 namespace heliostat {
 
 // Launches and relays a host's probes, and hands those that arrive to the client that awaits them.
-class ProbeDesk {
+class ProbeHandler {
  public:
-  ProbeDesk(const Site& site, HostId host, Paths& paths, UplinkPorts& ports)
+  ProbeHandler(const Site& site, HostId host, Paths& paths, UplinkPorts& ports)
       : site_(site), host_(host), paths_(paths), ports_(ports) {}
 
   void await(NodeId client, std::uint64_t id);

@@ -1,4 +1,4 @@
-#include "emulation/data_plane/ingress_desk.h"
+#include "emulation/data_plane/ingress_handler.h"
 
 #include <algorithm>
 
@@ -13,10 +13,10 @@ std::size_t items_in(const ArrivalBatch& batch) { return 1 + batch.items(); }
 
 }  // namespace
 
-IngressDesk::IngressDesk(const Site& site, HostId host, Incarnation incarnation, Ledger& ledger)
+IngressHandler::IngressHandler(const Site& site, HostId host, Incarnation incarnation, Ledger& ledger)
     : site_(site), host_(host), incarnation_(incarnation), ledger_(ledger) {}
 
-IngressWelcome IngressDesk::greet(Time now, const IngressHello& hello) {
+IngressWelcome IngressHandler::greet(Time now, const IngressHello& hello) {
   const auto [feed, is_new] = feeds_.try_emplace({hello.feed, hello.feeder});
   if (is_new && hello.host == incarnation_)
     feed->second = {.sequence = hello.sequence, .accepted = hello.accepted};
@@ -27,8 +27,8 @@ IngressWelcome IngressDesk::greet(Time now, const IngressHello& hello) {
   return welcome;
 }
 
-ArrivalAck IngressDesk::accept(Time now, ArrivalBatch batch,
-                               const std::function<void(const ArrivalBatch&)>& taken) {
+ArrivalAck IngressHandler::accept(Time now, ArrivalBatch batch,
+                                  const std::function<void(const ArrivalBatch&)>& taken) {
   const auto found = feeds_.find({batch.feed, batch.feeder});
   if (found == feeds_.end() || batch.host != incarnation_) return {.host = incarnation_};
   Feed* const feed = &found->second;
@@ -63,13 +63,13 @@ ArrivalAck IngressDesk::accept(Time now, ArrivalBatch batch,
   return {incarnation_, true, feed->sequence, feed->accepted};
 }
 
-void IngressDesk::Feed::note_delay(Duration delay) {
+void IngressHandler::Feed::note_delay(Duration delay) {
   least_delay = std::min(least_delay, delay);
   longest_delay = std::max(longest_delay, delay);
   longest_stall = std::max(longest_stall, delay - std::exchange(last_delay, delay));
 }
 
-std::optional<FeedRecord> IngressDesk::feed(std::uint64_t id) const {
+std::optional<FeedRecord> IngressHandler::feed(std::uint64_t id) const {
   std::optional<FeedRecord> record;
   for (auto at = feeds_.lower_bound({id, 0}); at != feeds_.end() && at->first.first == id; ++at) {
     const Feed& feed = at->second;
@@ -84,7 +84,7 @@ std::optional<FeedRecord> IngressDesk::feed(std::uint64_t id) const {
   return record;
 }
 
-Time IngressDesk::next_end() {
+Time IngressHandler::next_end() {
   if (!waiting_.empty() && settled_.steps == waiting_.front().batch.steps.size()) {
     waiting_items_ -= items_in(waiting_.front().batch);
     waiting_.pop_front();
@@ -95,7 +95,7 @@ Time IngressDesk::next_end() {
   return batch.trace_start + batch.steps[settled_.steps].end;
 }
 
-IngressDesk::Step IngressDesk::next() {
+IngressHandler::Step IngressHandler::next() {
   const ArrivalBatch& batch = waiting_.front().batch;
   const ArrivalStep& step = batch.steps[settled_.steps++];
   const Sender::Arrivals arrivals{batch.trace_start + step.start, batch.trace_start + step.end,
@@ -106,12 +106,12 @@ IngressDesk::Step IngressDesk::next() {
   return {step.src, waiting_.front().due, arrivals, std::span(batch.steps).subspan(settled_.steps)};
 }
 
-Bytes IngressDesk::dropped(TorId tor) const {
+Bytes IngressHandler::dropped(TorId tor) const {
   const auto found = excess_.find(tor);
   return found == excess_.end() ? Bytes() : found->second - ByteCounter();
 }
 
-void IngressDesk::count_held(ByteCounter& held) const {
+void IngressHandler::count_held(ByteCounter& held) const {
   if (waiting_.empty()) return;
   const ArrivalBatch& first = waiting_.front().batch;
   for (const ArrivalRun& run : std::span(first.runs).subspan(settled_.runs)) held += run.bytes;
@@ -119,7 +119,7 @@ void IngressDesk::count_held(ByteCounter& held) const {
   for (const Waiting& waiting : waiting_ | std::views::drop(1)) held += waiting.bytes;
 }
 
-bool IngressDesk::can_take(Time now, const ArrivalBatch& batch) const {
+bool IngressHandler::can_take(Time now, const ArrivalBatch& batch) const {
   const auto fits = [&](const ArrivalStep& step) {
     return site_.layout.host_of(step.src) == host_ &&
            std::chrono::abs(batch.trace_start + step.end - now) <= kFarthestStep &&

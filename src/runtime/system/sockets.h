@@ -1,5 +1,5 @@
 // The rare jobs of an event loop: opening sockets and catching signals. Boost.Asio does them, and only
-// errands.cpp sees it. Sockets are non-blocking.
+// sockets.cpp sees it. Sockets are non-blocking.
 #pragma once
 
 #include <functional>
@@ -13,11 +13,11 @@
 
 namespace heliostat {
 
-// Those that have to wait. Callbacks run on a thread of its own, which ends with it.
-class Errands {
+// Does those that have to wait, and runs their callbacks.
+class SideThread {
  public:
-  Errands();
-  ~Errands();
+  SideThread();
+  ~SideThread();
 
   void on_signal(int signal, std::function<void()> handler);
   // Calls back once, with a TCP connection or why there is none.
