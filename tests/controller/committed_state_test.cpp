@@ -36,6 +36,23 @@ TEST_F(State, ChainsTheEpochsOfEachSpine) {
   EXPECT_THAT(state_.wiring().circuits(), ElementsAre(circuit(2, 1, 2), circuit(2, 3, 1), circuit(3, 0, 1)));
 }
 
+TEST_F(State, ARecordCountsOnlyWithItsRequestEvenAcrossASnapshot) {
+  stage(1, {change(2, 0, 1)});
+  commit(1, RecordEntry{{.request = RequestId(1), .by = "lost"}});
+  commit(2, CredentialEntry{RequestId(2), {ChangeCredential::Action::kRevoke, "scheduler"}});
+  commit(2, RecordEntry{{.request = RequestId(3), .by = "ana"}});
+  ASSERT_TRUE(restore_snapshot(encode_snapshot(state_), {}, state_));
+  commit(2, ScheduleEntry{.request = RequestId(3), .schedule = one_step(change(2, 0, 5))});
+
+  CommittedState restored(fabric_);
+  ASSERT_TRUE(restore_snapshot(encode_snapshot(state_), {}, restored));
+  const RequestHistory& history = restored.facts().history;
+  ASSERT_EQ(history.records.size(), 1);
+  EXPECT_EQ(history.records[0].by, "ana");
+  EXPECT_EQ(history.wiring_before(1).value()->at(0).at(0), TorId(1));
+  EXPECT_EQ(restored.facts().keyring.find_name("scheduler"), nullptr);
+}
+
 TEST_F(State, KnowsWhichEpochsItHasLost) {
   stage(1, {});
   stage(3, {});

@@ -61,6 +61,18 @@ def test_a_cluster_of_0_4_0_opens_whole_and_again_after_a_restart(heliostat, unp
         heliostat("down")
 
 
+def test_a_cluster_of_0_3_0_issues_credentials_with_only_the_keys_that_it_had(heliostat, unpack, start):
+    folder = unpack("single")
+    for kind in ["viewer", "feeder", "scheduler"]:
+        (folder / "credentials" / f"{kind}.pem").unlink()
+    rig = start()
+    heliostat("credential", "issue", "ana", "--out", "ana.token")
+    heliostat("credential", "revoke", "operator", "--token-file", "ana.token")
+    heliostat("backup", "saved", "--token-file", "ana.token")
+    shown = rig.json("schedule", "show", "--token-file", "ana.token")
+    assert {(spine["spine"], *pair) for spine in shown["spines"] for pair in spine["pins"]} == PINS
+
+
 def test_a_folder_of_an_earlier_cluster_does_not_replace_this_ones_pins(heliostat, rig, tmp_path):
     heliostat("schedule", "pin", 6, 8, 9)
     controllers = ["controller:0", "controller:1", "controller:2"]

@@ -96,6 +96,30 @@ TEST_F(ScheduleFileTest, NamesTheCauseOfAMalformedLine) {
   }
 }
 
+TEST_F(ScheduleFileTest, AShownWiringNamesEveryPortOfItsSpines) {
+  const Schedule schedule =
+      must(load_file(R"({"epoch": 9, "spines": [{"spine": 49, "committed": [[1, 4]]}]})"));
+  ASSERT_EQ(schedule.steps.size(), 1);
+  EXPECT_THAT(schedule.steps[0].stage.changes,
+              ElementsAre(change(49, 0, {}), change(49, 1, 4), change(49, 2, {}), change(49, 3, {}),
+                          change(49, 4, {}), change(49, 5, {})));
+}
+
+TEST_F(ScheduleFileTest, NamesTheCauseOfAWrongShownWiring) {
+  for (const auto& [spines, cause] : std::initializer_list<std::pair<const char*, const char*>>{
+           {R"({"spine": 48, "committed": null})", "no leader"},
+           {R"({"spine": 48})", "needs the keys"},
+           {R"({"spine": 4, "committed": []})", "not demand-aware"},
+           {R"({"spine": 48, "committed": [[0, 1], [2, 1]]})", "[2, 1] shares a port"},
+           {R"({"spine": 48, "committed": [[0, 1], [0, 2]]})", "[0, 2] shares a port"},
+           {R"({"spine": 48, "committed": [[3, 3]]})", "joined to itself"},
+           {R"({"spine": 48, "committed": []}, {"spine": 48, "committed": []})", "stands twice"},
+           {R"({"spine": 48, "commit)", "one whole JSON object"},
+       }) {
+    EXPECT_THAT(refusal(load_file(fmt::format(R"({{"spines": [{}]}})", spines))), HasSubstr(cause));
+  }
+}
+
 TEST_F(ScheduleFileTest, NeedsAHeaderOfAKnownVersion) {
   EXPECT_THAT(refusal(load_file("")), HasSubstr("s:1: the file is empty"));
   EXPECT_THAT(refusal(load_file(R"({"at_us": 0, "spine": 48})")),
