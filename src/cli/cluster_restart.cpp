@@ -13,6 +13,7 @@ class ClusterRestart : public Command {
             "Restart a cluster's processes one at a time, while it runs",
             {{"NODE", &chosen_, "Roles or nodes, such as collector or tor:3; by default all"},
              cluster_.option(),
+             cluster_.token_option(),
              {"--timeout-s", &timeout_s_, "How long to wait for each", false, {}, {{1, 86400}}}},
             {"heliostat cluster restart", "heliostat cluster restart controller switch:50"}};
   }

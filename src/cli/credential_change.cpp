@@ -34,11 +34,17 @@ class CredentialChange final : public OperatorCommand {
     if (kIssues)
       usage.options.push_back(
           {"--kind", &kind_, "What it may do", false, {"operator", "scheduler", "viewer"}});
+    usage.options.push_back(
+        {.name = "--as-replica",
+         .target = &as_replica_,
+         .help = "If every operator's token is lost: show this replica's key, from the folder",
+         .range = {{0, kMaxReplicas - 1}}});
     return changing(std::move(usage));
   }
 
   Result<> run() override {
-    const Cluster cluster = HELIO_TRY(cluster_.load());
+    Cluster cluster = HELIO_TRY(cluster_.load());
+    if (as_replica_) cluster.serving = node_of(HELIO_TRY(replica_id(cluster, *as_replica_)));
     ChangeCredential request{kAction, name_, HELIO_TRY(parse_enum<Credential>(kind_))};
     if (kRevokes) return change(cluster, std::move(request), fmt::format("{} is revoked.", name_));
 
@@ -64,6 +70,7 @@ class CredentialChange final : public OperatorCommand {
 
   std::string name_;
   std::string out_;
+  std::optional<std::int64_t> as_replica_;
   std::string kind_ = "operator";
 };
 

@@ -53,7 +53,7 @@ class ExitWatch {
 };
 
 Result<> await_cluster(const Cluster& cluster, pid_t supervisor, ExitWatch& exits) {
-  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
+  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
   runtime->stop_on_interrupt();
   const auto all_live = [&]() -> Result<> {
     HELIO_TRY(exits.check());

@@ -128,6 +128,16 @@ def test_the_folders_operator_stays_revoked_through_a_power_cut_with_no_leader(r
     rig.heliostat("schedule", "resume", *as_ana)
 
 
+def test_a_cluster_without_its_first_operator_restarts_and_can_replace_a_lost_token(heliostat, local):
+    heliostat("credential", "rotate", "operator", "--out", "lost")
+    heliostat("cluster", "restart", "controller", "collector:0", "--token-file", "lost")
+    heliostat("down")
+    heliostat("up")
+    assert "revoked" in heliostat("schedule", "pause", status=1).stderr
+    heliostat("credential", "rotate", "operator", "--out", "found", "--as-replica", 1)
+    heliostat("schedule", "pause", "--token-file", "found")
+
+
 def test_what_show_prints_can_be_applied_and_a_schedule_rolled_back(rig, tmp_path):
     apply(rig, connect(6, [0, 1], [1, 0]))
     first = rig.circuits("lit")

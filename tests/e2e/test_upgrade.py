@@ -61,15 +61,19 @@ def test_a_cluster_of_0_4_0_opens_whole_and_again_after_a_restart(heliostat, unp
         heliostat("down")
 
 
-def test_a_cluster_of_0_3_0_issues_credentials_with_only_the_keys_that_it_had(heliostat, unpack, start):
+def test_a_cluster_of_0_3_0_issues_credentials_with_only_the_keys_that_it_had(heliostat, unpack, start, monkeypatch):
     folder = unpack("single")
+    heliostat("replica", "adopt", 0)
     for kind in ["viewer", "feeder", "scheduler"]:
         (folder / "credentials" / f"{kind}.pem").unlink()
     rig = start()
     heliostat("credential", "issue", "ana", "--out", "ana.token")
     heliostat("credential", "revoke", "operator", "--token-file", "ana.token")
     heliostat("backup", "saved", "--token-file", "ana.token")
-    shown = rig.json("schedule", "show", "--token-file", "ana.token")
+    heliostat("down")
+    monkeypatch.setenv("HELIOSTAT_TOKEN_FILE", str(folder.parent / "ana.token"))
+    start()
+    shown = rig.json("schedule", "show")
     assert {(spine["spine"], *pair) for spine in shown["spines"] for pair in spine["pins"]} == PINS
 
 
