@@ -146,6 +146,24 @@ Result<Boots> await_ready(Runtime& runtime, const Boots& excluded, Duration pati
   return probe.ready();
 }
 
+Result<> restart_together(const Cluster& cluster, Duration patience,
+                          const std::function<Result<>()>& change_files) {
+  constexpr Duration kTimeToAnswer = 5s;
+  const std::vector<NodeId> nodes = cluster.working_nodes();
+  const std::unique_ptr<Runtime> old_runtime = HELIO_TRY(Runtime::create(cluster));
+  if (const Result<Answers> found = answers(*old_runtime, nodes, kTimeToAnswer); !found)
+    return failed("nothing was restarted, as some nodes are {}", found.error().message);
+  HELIO_TRY(change_files());
+  for (const NodeId id : nodes) old_runtime->transport().ask_restart(id);
+  Survey farewell;  // Runs until the requests have left.
+  for (const NodeId id : nodes) farewell.ask(id, RecordRequest{.events = false});
+  HELIO_TRY(old_runtime->run(farewell, [&] { return farewell.finished(); }));
+  const Cluster changed = HELIO_TRY(load_cluster(cluster.folder));
+  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(changed));
+  HELIO_TRY(await_ready(*runtime, any_boot(nodes), patience));
+  return {};
+}
+
 Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Duration patience,
                          const std::function<void(NodeId, Duration)>& on_back) {
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));

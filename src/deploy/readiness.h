@@ -22,4 +22,9 @@ Boots any_boot(const std::vector<NodeId>& nodes);
 Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Duration patience,
                          const std::function<void(NodeId, Duration took)>& on_back);
 
+// For a change of files after which new processes cannot talk to old ones. Changes nothing unless every node
+// answers. Then calls `change_files`, restarts all nodes at once, and returns when they are ready.
+Result<> restart_together(const Cluster& cluster, Duration patience,
+                          const std::function<Result<>()>& change_files);
+
 }  // namespace heliostat

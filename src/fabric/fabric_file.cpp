@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "fabric/retired_keys.h"
+#include "fabric/setting_list.h"
 #include "fabric/toml_file.h"
 #include "fabric/topology.h"
 
@@ -170,7 +171,33 @@ Result<Fabric> read_fabric(const TomlFile& file, std::optional<std::int64_t> tor
   return fabric;
 }
 
+Result<Fabric> read_next_fabric(const TomlFile& file, const Fabric& current) {
+  const bool sized = file.root()["tors"].present();
+  return read_fabric(file, sized ? std::nullopt : std::optional<std::int64_t>(current.tors), nullptr);
+}
+
 }  // namespace
+
+Result<Fabric> load_next_fabric(const std::filesystem::path& path, const Fabric& current) {
+  return read_next_fabric(HELIO_TRY(TomlFile::load(path)), current);
+}
+
+Result<Fabric> parse_next_fabric(std::string_view text, std::string name, const Fabric& current) {
+  return read_next_fabric(HELIO_TRY(TomlFile::parse(text, std::move(name))), current);
+}
+
+Result<Fabric> with_settings(Fabric fabric, const std::vector<Setting>& settings) {
+  std::string text;
+  for (const auto& [name, value] : settings) {
+    if (!changes_live(name)) return bad_input("{:?} cannot change in a running cluster", name);
+    const bool number = value.find_first_not_of("0123456789.e-") == std::string::npos;
+    text += fmt::format("{} = {}\n", name, number ? value : toml_string(value));
+  }
+  const TomlFile file = HELIO_TRY(TomlFile::parse(text, "settings"));
+  read_keys(file.root()["planner"], fabric.planner);
+  HELIO_TRY(file.finish());
+  return fabric;
+}
 
 Result<Fabric> load_fabric(const std::filesystem::path& path, std::optional<std::int64_t> tors,
                            std::vector<std::string>* notes) {

@@ -25,7 +25,8 @@ class Reachability {
  public:
   Reachability(const Topology& topology, const Outages& outages)
       : topology_(topology), outages_(outages), tors_(topology.tors()), down_(tors_) {
-    for (std::size_t tor = 0; tor < tors_; ++tor) down_[tor] = outages.down(TorId(tor));
+    for (std::size_t tor = 0; tor < tors_; ++tor)
+      down_[tor] = outages.down(TorId(tor)) || outages.drains.has({.tor = TorId(tor)});
   }
 
   // ToRs that reach each other over static spines reach the same others, so one search serves them all.
@@ -52,11 +53,13 @@ class Reachability {
     TorSet seen = barred;
     seen.set(start.value);
     for (std::vector<TorId> stack = {start}; !stack.empty();) {
-      const std::span<const TorId> next = (topology_.*neighbours)(stack.back());
+      const TorId from = stack.back();
+      const std::span<const TorId> next = (topology_.*neighbours)(from);
       stack.pop_back();
       for (const SpineId spine : topology_.static_spines()) {
         const TorId tor = next[spine.value];
-        if (tor != kNoTor && !outages_.down(spine) && !seen.test_set(tor.value)) stack.push_back(tor);
+        if (tor == kNoTor || outages_.down(spine) || outages_.drains.has_port(spine, from, tor)) continue;
+        if (!seen.test_set(tor.value)) stack.push_back(tor);
       }
     }
     return seen - barred;
@@ -67,7 +70,7 @@ class Reachability {
     const std::size_t step = topology_.rotors_generated() ? topology_.rotor_slots() : 1;
     std::vector<TorRun> runs;
     for (const SpineId spine : topology_.rotor_spines()) {
-      if (outages_.down(spine)) continue;
+      if (outages_.down(spine) || outages_.drains.has_any_port(spine)) continue;
       for (std::size_t slot = 0; slot < topology_.rotor_slots(); slot += step) {
         const TorId first = topology_.rotor_dst(spine, slot, src);
         const TorId last = topology_.rotor_dst(spine, slot + step - 1, src);

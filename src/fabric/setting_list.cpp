@@ -54,6 +54,14 @@ std::vector<Setting> list_settings(const Fabric& fabric) {
 
 std::uint32_t checksum_of(const std::vector<Setting>& settings) { return checksum_of_encoded(settings); }
 
+// The planner's other two keys also shape what hosts measure, collectors pass on and forecasters learn.
+bool changes_live(std::string_view name) {
+  constexpr auto kLive = std::to_array<std::string_view>(
+      {"planner.policy", "planner.rollout", "planner.dark_ports_per_tor", "planner.dark_ports_percent",
+       "planner.stage_deadline_ms", "planner.blackout_period_ms", "planner.round_offset_us"});
+  return std::ranges::find(kLive, name) != kLive.end();
+}
+
 std::string value_of(const std::vector<Setting>& settings, std::string_view name) {
   const auto found = std::ranges::find(settings, name, &Setting::name);
   return found == settings.end() ? "" : found->value;

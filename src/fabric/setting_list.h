@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "fabric/fabric.h"
 
 namespace heliostat {
@@ -23,5 +24,10 @@ std::string value_of(const std::vector<Setting>& settings, std::string_view name
 // Those of `settings` whose values differ from `reference`.
 std::vector<Setting> settings_unlike(const std::vector<Setting>& settings,
                                      const std::vector<Setting>& reference);
+
+// Whether a running cluster can change the setting. Every other is read when a process starts.
+bool changes_live(std::string_view name);
+// The fabric with these settings, each of which changes live. Fails if one is unknown or out of range.
+Result<Fabric> with_settings(Fabric fabric, const std::vector<Setting>& settings);
 
 }  // namespace heliostat

@@ -12,7 +12,8 @@ namespace heliostat {
 using StaticRoute = boost::container::small_vector<SpineId, 8>;
 
 // Not thread-safe: each host has its own. A route depends only on its arguments, the topology and the
-// outages, never on earlier calls. It visits no ToR twice, and uses no spine or ToR that is down.
+// outages, never on earlier calls. It visits no ToR twice, uses no spine or ToR that is down, and avoids what
+// is drained.
 class StaticRouter {
  public:
   // The topology outlives the router.

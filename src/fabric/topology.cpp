@@ -5,6 +5,15 @@
 #include "fabric/expander.h"
 
 namespace heliostat {
+
+Outages Outages::with(const Fabric& fabric, const DrainSet& drained) const {
+  Outages all{spines, tors, drained};
+  all.spines.resize(fabric.spine_count());
+  for (const auto& [spine, tor] : drained.parts) {
+    if (spine && !tor && fabric.kind_of(*spine) != SpineKind::kDemandAware) all.spines[*spine] = true;
+  }
+  return all;
+}
 namespace {
 
 std::size_t slots_in_cycle(const Fabric& fabric) {

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "fabric/drain.h"
 #include "fabric/fabric.h"
 
 namespace heliostat {
@@ -14,9 +15,12 @@ namespace heliostat {
 struct Outages {
   IdVector<SpineId, bool> spines;
   IdVector<TorId, bool> tors;
+  DrainSet drains;  // Paths avoid its ports, and pass through none of its ToRs. Its spines are in `spines`.
 
   [[nodiscard]] bool down(SpineId spine) const { return !spines.empty() && spines[spine]; }
   [[nodiscard]] bool down(TorId tor) const { return !tors.empty() && tors[tor]; }
+  // With the drained ToRs, ports, and static and rotor spines taken out of use too.
+  [[nodiscard]] Outages with(const Fabric& fabric, const DrainSet& drained) const;
   friend bool operator==(const Outages&, const Outages&) = default;
 };
 
@@ -57,7 +61,8 @@ class Topology {
   using RotorLinks = boost::container::small_vector<RotorLink, 4>;
   [[nodiscard]] RotorLinks rotor_links(TorId src, TorId dst) const;
 
-  // Ordered pairs of working ToRs with no static path, and no rotor path of one or two hops.
+  // Ordered pairs of working ToRs with no static path, and no rotor path of one or two hops. A drained ToR
+  // counts as down, and so does a rotor spine with a drained port.
   [[nodiscard]] std::uint64_t unreachable_pairs(const Outages& outages) const;
 
  private:

@@ -98,6 +98,8 @@ struct Site {
   [[nodiscard]] auto switches() const { return id_range<SpineId>(layout.first_switch, fabric.spine_count()); }
   // How many pairs of the other ToRs have no static or rotor path while these nodes are down.
   [[nodiscard]] std::uint64_t unreachable_pairs(std::span<const NodeId> down) const;
+  // The same with these parts drained too. A drained ToR must still reach the others.
+  [[nodiscard]] std::uint64_t pairs_cut_off_by(const DrainSet& drains, const Outages& failures) const;
 
   const Fabric fabric;
   const Layout layout;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/enum_names.h"
+#include "fabric/drain.h"
 #include "fabric/schedule.h"
 #include "fabric/setting_list.h"
 #include "protocol/access.h"
@@ -74,12 +75,21 @@ struct Restore {
   std::string backup;
   bool undo_later = false;  // Goes ahead even if the log has requests that the backup lacks.
 };
+// A drain is done once the part carries nothing, and so may be switched off.
+struct SetDrained {
+  Drain part;
+  bool drained = false;
+};
+// All the settings of a fabric file. Those that cannot change live must be as the leader has them.
+struct ApplyFabric {
+  std::vector<Setting> settings;
+};
 
 struct OperatorRequest {
   RequestId id;
   std::variant<ShowStatus, ShowWiring, Explain, ApplySchedule, SetPins, SetPaused, ChangeMembers, ForceResume,
                ClearHalt, NoticeRequest, SchedulePart, ShowAccess, ChangeCredential, RollBack, TakeBackup,
-               Restore>
+               Restore, SetDrained, ApplyFabric>
       body;
   // The receiver's transport sets it, unless a replica asks for one of its HTTP clients.
   std::optional<Requester> by;
@@ -116,6 +126,11 @@ struct SwitchView {
   std::vector<SwitchPort> failed;
 };
 
+struct DrainView {
+  Drain part;
+  std::string waits;  // Why it is not safe to switch off yet. Empty if it is.
+};
+
 // Any replica gives one. Only the leader's covers the switches.
 struct ControllerStatus {
   ReplicaId replica;
@@ -139,6 +154,7 @@ struct ControllerStatus {
   std::vector<Setting> settings;  // Those that this replica runs with.
   std::string schedule_waits;     // Why a step that is due has not started.
   bool disk_stalled = false;      // Its own disk has a write that is long overdue.
+  std::vector<DrainView> drains;
 };
 
 // From a leader that has confirmed its majority since the request arrived.

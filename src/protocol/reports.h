@@ -6,6 +6,7 @@
 
 #include "base/prefetch.h"
 #include "fabric/demand.h"
+#include "protocol/host_orders.h"
 
 namespace heliostat {
 
@@ -25,12 +26,14 @@ struct Reports {
   bool urgent = false;  // Sent because a need changed, not because a period passed.
   bool copied = false;  // The leader has been sent it too.
   DemandRows rows;
+  std::optional<OrderProgress> progress;  // Unless it is urgent, or the host has had no orders.
 };
 
 // Collector to host, about once a period, to show that it is alive.
 struct ReportsHeard {
-  std::optional<ReplicaId> leader;  // The replica that last told the collector that it leads.
-  bool cut_off = false;             // No leader has lately said that it hears this collector.
+  std::optional<ReplicaId> leader;   // The replica that last told the collector that it leads.
+  bool cut_off = false;              // No leader has lately said that it hears this collector.
+  std::optional<HostOrders> orders;  // If the host has others.
 };
 
 // A row as a collector or a replica keeps it.
@@ -46,6 +49,7 @@ struct HostAge {
   HostId host;
   ReportStamp stamp;  // Of the host's newest report.
   Duration age{};     // Of the host's oldest row, by the collector's clock.
+  std::optional<OrderProgress> progress;
 
   [[nodiscard]] bool well_formed() const { return age >= 0s && age <= 24h; }
 };
@@ -66,7 +70,8 @@ struct DemandUpdate {
 struct DemandInterest {
   bool leading = false;  // The leader gets changes at once, and the others once a period.
   bool wants_whole = false;
-  bool unheard = false;  // The collector's updates are not arriving.
+  bool unheard = false;              // The collector's updates are not arriving.
+  std::optional<HostOrders> orders;  // From a leader.
 };
 
 }  // namespace heliostat

@@ -28,14 +28,17 @@ constexpr Duration kNextBuiltAfter = 200ms;
 class ThreadedPlanner final : public Planner {
  public:
   ThreadedPlanner(const Fabric& fabric, std::function<void()> wake, CoreChoice cores, Duration build_after)
-      : wake_(std::move(wake)),
+      : fabric_(fabric),
+        wake_(std::move(wake)),
         first_wiring_(fabric),
-        thread_([this, &fabric, home = std::move(cores), build_after] {
+        thread_([this, home = std::move(cores), build_after] {
           keep_to_cores(home.all);  // Its home may be the leading replica's planner's too.
-          PreparedPlanner prepared = prepare(fabric, build_after);
+          PreparedPlanner prepared = prepare(fabric_, build_after);
           HomeCores kept_to(home);
           if (inherit(prepared)) work(kept_to, Linger(!home.home.empty()));
         }) {}
+
+  [[nodiscard]] const Fabric& fabric() const { return fabric_; }
 
   // Comes before any input.
   void start(const Wiring& wiring, Time now) {
@@ -80,6 +83,9 @@ class ThreadedPlanner final : public Planner {
   }
   void set_pins(Time now, std::span<const Circuit> pins) override {
     add_orders(pins.size(), &Planner::set_pins, now, std::vector(pins.begin(), pins.end()));
+  }
+  void set_drained(Time now, const DrainSet& drains) override {
+    add_orders(1, &Planner::set_drained, now, drains);
   }
   void add_target(Time now, std::span<const Change> changes) override {
     add_orders(changes.size(), &Planner::add_target, now, std::vector(changes.begin(), changes.end()));
@@ -272,6 +278,7 @@ class ThreadedPlanner final : public Planner {
     }
   }
 
+  const Fabric fabric_;
   const std::function<void()> wake_;
   std::unique_ptr<Planner> planner_;    // The other thread's while `busy_`, and else guarded as below.
   std::size_t read_orders_ = 0;         // Likewise.
@@ -301,13 +308,15 @@ class ThreadedPlanner final : public Planner {
 }  // namespace
 
 PlannerMaker planners_on_own_threads(const Fabric& fabric, std::function<void()> wake, CoreChoice cores) {
-  const auto prepare = [&fabric, wake = std::move(wake), cores = std::move(cores)](Duration after) {
-    return std::make_unique<ThreadedPlanner>(fabric, wake, cores, after);
+  const auto prepare = [wake = std::move(wake), cores = std::move(cores)](const Fabric& settings,
+                                                                          Duration after) {
+    return std::make_unique<ThreadedPlanner>(settings, wake, cores, after);
   };
-  const auto next = std::make_shared<std::unique_ptr<ThreadedPlanner>>(prepare(0s));
-  return [prepare, next](const Fabric& /*same*/, const Wiring& wiring, Time now) -> std::unique_ptr<Planner> {
+  const auto next = std::make_shared<std::unique_ptr<ThreadedPlanner>>(prepare(fabric, 0s));
+  return [prepare, next](const Fabric& current, const Wiring& wiring, Time now) -> std::unique_ptr<Planner> {
+    if ((*next)->fabric().planner != current.planner) *next = prepare(current, 0s);
     (*next)->start(wiring, now);
-    return std::exchange(*next, prepare(kNextBuiltAfter));
+    return std::exchange(*next, prepare(current, kNextBuiltAfter));
   };
 }
 

@@ -31,6 +31,7 @@ class PlannedAhead final : public Planner {
   void set_failed(SpineId /*spine*/, SwitchPort /*port*/, bool /*failed*/) override {}
   void set_paused(bool /*paused*/) override {}
   void set_pins(Time /*now*/, std::span<const Circuit> /*pins*/) override {}
+  void set_drained(Time /*now*/, const DrainSet& /*drains*/) override {}
   void add_target(Time /*now*/, std::span<const Change> /*changes*/) override {}
   [[nodiscard]] std::size_t target_left() const override { return 0; }
   [[nodiscard]] bool holds_earlier_moves() const override { return returned_ < stages_; }

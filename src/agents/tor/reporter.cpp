@@ -28,15 +28,34 @@ Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter&
       host_(host),
       meter_(meter),
       queues_(queues),
-      in_rounds_(site.fabric.planner.plans_in_rounds()),
-      slices_(in_rounds_ ? 1
-                         : std::clamp<std::size_t>(site.layout.tors_of(host).size() / kRowsPerSlice, 1, 10)),
       home_(static_cast<std::uint32_t>(host.value % site.layout.collectors)),
       collector_(home_),
       stamp_{boot.incarnation},
       slice_due_(boot.now),
       give_up_at_(boot.now + patience(control_)),
-      probe_at_(boot.now + kProbeEvery / 2 + site.layout.stagger(host, kProbeEvery / 2)) {}
+      probe_at_(boot.now + kProbeEvery / 2 + site.layout.stagger(host, kProbeEvery / 2)) {
+  set_in_rounds(site.fabric.planner.plans_in_rounds());
+}
+
+void Reporter::set_in_rounds(bool in_rounds) {
+  in_rounds_ = in_rounds;
+  slices_ =
+      in_rounds ? 1 : std::clamp<std::size_t>(site_.layout.tors_of(host_).size() / kRowsPerSlice, 1, 10);
+  next_slice_ %= slices_;
+}
+
+// Earlier orders come from a collector that lags, unless a leader goes on giving them: then the log that held
+// ours has been lost.
+bool Reporter::take_orders(Time now, const ReportsHeard& heard) {
+  if (!heard.orders || heard.orders->id == orders_.id) return false;
+  const bool later =
+      std::pair(heard.orders->term, heard.orders->count) > std::pair(orders_.term, orders_.count);
+  if (!later && (heard.cut_off || now < ordered_at_ + control_.lease + control_.quiet_after)) return false;
+  orders_ = *heard.orders;
+  ordered_at_ = now;
+  set_in_rounds(orders_.in_rounds.value_or(site_.fabric.planner.plans_in_rounds()));
+  return true;
+}
 
 void Reporter::heard_by(Time now, std::uint32_t collector, const ReportsHeard& heard) {
   if (collector == home_ && collector_ != home_ && !(heard.cut_off && connected_)) move_to(now, home_);
@@ -161,6 +180,7 @@ void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
   ++stamp_.sequence;
   reports.stamp = stamp_;
   reports.told_others = told_others_;
+  if (!reports.urgent && orders_.id != RequestId()) reports.progress = {orders_.id, queues_.drains_in_use()};
   if (reports.copied) {
     out.send(node_of(*leader_), reports);
     told_others_ = stamp_.sequence;

@@ -14,6 +14,8 @@ class Reporter {
   Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter& meter, const TorDriver& queues);
 
   void heard_by(Time now, std::uint32_t collector, const ReportsHeard& heard);
+  // Returns whether the orders are new, and to be followed.
+  bool take_orders(Time now, const ReportsHeard& heard);
   void disconnected(Time now, std::uint32_t collector);
   Time advance(Time now, Outbox& out);
 
@@ -29,6 +31,7 @@ class Reporter {
     Time found_at;
   };
 
+  void set_in_rounds(bool in_rounds);
   void consider_leaving(Time now, bool cut_off);
   void probe(Time now, Outbox& out);
   void search(Time now, Outbox& out);
@@ -43,8 +46,8 @@ class Reporter {
   HostId host_;
   DemandMeter& meter_;
   const TorDriver& queues_;
-  bool in_rounds_;
-  std::size_t slices_;  // Each period's rows go in this many messages, spread over the period.
+  bool in_rounds_ = false;
+  std::size_t slices_ = 1;  // Each period's rows go in this many messages, spread over the period.
   std::uint32_t home_;
   std::uint32_t collector_;
   bool connected_ = false;
@@ -60,6 +63,8 @@ class Reporter {
   Duration unanswered_{};  // The time that the periodic reports since the last answer stand for.
   Time probe_at_;
   std::optional<Search> search_;
+  HostOrders orders_;
+  Time ordered_at_ = kLongAgo;
 };
 
 }  // namespace heliostat

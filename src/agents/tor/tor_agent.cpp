@@ -21,7 +21,10 @@ void TorAgent::receive(Time now, NodeId from, Message message, Outbox& /*out*/) 
                  [&](Downlink& downlink) {
                    if (is_demand_aware_switch(from)) take(now, SpineId(from.index), downlink);
                  },
-                 [&](ReportsHeard& heard) { reporter_.heard_by(now, from.index, heard); },
+                 [&](ReportsHeard& heard) {
+                   reporter_.heard_by(now, from.index, heard);
+                   if (reporter_.take_orders(now, heard)) driver_->follow(*heard.orders);
+                 },
                  [&](RecordRequest& request) { observers_.emplace_back(from, request); },
                  [](auto&) {},
              },

@@ -61,6 +61,11 @@ class TorDriver {
   // Follows the calls above in the same tick, and returns when to call it next.
   virtual Time advance(Time now, Outbox& out) = 0;
 
+  // For a driver that also steers the static and rotor paths: they are to avoid what is drained.
+  virtual void follow(const HostOrders& /*orders*/) {}
+  // As in OrderProgress, for the last orders.
+  [[nodiscard]] virtual std::uint64_t drains_in_use() const { return 0; }
+
   // Whether any of its traffic waits for a link.
   [[nodiscard]] virtual bool backlogged(TorId tor) const = 0;
   [[nodiscard]] virtual Bytes free_buffer(TorId tor) const = 0;

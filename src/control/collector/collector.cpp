@@ -77,6 +77,7 @@ class Collector final : public Node {
     ReportStamp stamp;
     Time heard_at = kLongAgo;
     Time answered_at = kLongAgo;
+    std::optional<OrderProgress> progress;
   };
 
   // What one replica has yet to be sent.
@@ -105,16 +106,21 @@ class Collector final : public Node {
       for (const TorId tor : site_.layout.tors_of(id)) rows_[tor].refresh_at = kLongAgo;
     }
     host.stamp = reports.stamp;
+    if (!reports.urgent || !same_boot) host.progress = reports.progress;
     if (!reports.rows.empty()) host.heard_at = now;
     if (now >= host.answered_at + control_.report_period * 3 / 4) {
       host.answered_at = now;
-      out.send(node_of(id), ReportsHeard{leader_, cut_off(now, !reports.rows.empty())});
+      out.send(node_of(id), ReportsHeard{leader_, cut_off(now, !reports.rows.empty()), orders_for(host)});
     }
     for_each_ahead<kRowsAhead>(
         reports.rows, [&](const RowView& row) { passed_on_[row.src].prefetch(); },
         [&](const RowView& row) {
           if (site_.layout.host_of(row.src) == id) take_row(now, reports, row);
         });
+  }
+
+  [[nodiscard]] std::optional<HostOrders> orders_for(const Host& host) const {
+    return orders_ && orders_->id != host.progress.value_or(OrderProgress()).orders ? orders_ : std::nullopt;
   }
 
   void take_row(Time now, const Reports& reports, const RowView& report) {
@@ -145,6 +151,7 @@ class Collector final : public Node {
     if (interest.leading && !led) {
       for (Host& host : hosts_) host.answered_at = kLongAgo;
     }
+    if (interest.orders) orders_ = interest.orders;
     if (interest.leading && !interest.unheard) heard_by_leader_at_ = now;
     const auto [entry, is_new] = feeds_.try_emplace(replica, rows_.size());
     Feed& feed = entry->second;
@@ -195,7 +202,8 @@ class Collector final : public Node {
       if (now > hosts_[host].heard_at + control_.stale_after) continue;
       Time oldest = now;
       for (const TorId tor : site_.layout.tors_of(host)) oldest = std::min(oldest, rows_[tor].heard_at);
-      if (now <= oldest + control_.stale_after) all.push_back({host, hosts_[host].stamp, now - oldest});
+      if (now <= oldest + control_.stale_after)
+        all.push_back({host, hosts_[host].stamp, now - oldest, hosts_[host].progress});
     }
     return all;
   }
@@ -209,6 +217,7 @@ class Collector final : public Node {
   IdVector<HostId, Host> hosts_;
   std::map<NodeId, Feed> feeds_;
   std::optional<ReplicaId> leader_;
+  std::optional<HostOrders> orders_;
   Time booted_at_;
   Time heard_by_leader_at_ = kLongAgo;
   std::uint64_t taken_ = 0;

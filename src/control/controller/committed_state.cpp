@@ -19,7 +19,8 @@ void push_bounded(std::vector<T>& items, T item, std::size_t most) {
 }  // namespace
 
 CommittedState::CommittedState(const Fabric& fabric)
-    : fabric_(fabric),
+    : file_(fabric),
+      fabric_(fabric),
       facts_{.shape = {fabric.tors, fabric.first_spine(SpineKind::kDemandAware), fabric.demand_aware.spines},
              .spines = std::vector<SpineState>(fabric.demand_aware.spines)},
       wiring_(fabric),
@@ -153,6 +154,26 @@ Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
   return take(term, entry.wiring);
 }
 
+Result<> CommittedState::take(Token /*term*/, const DrainEntry& entry) {
+  change_orders(entry.request);
+  if (entry.change.drained) drop_partial();
+  facts_.drains.set(entry.change.part, entry.change.drained);
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const FabricEntry& entry) {
+  change_orders(entry.request);
+  fabric_ = HELIO_TRY(with_settings(file_, entry.settings));
+  facts_.settings = entry.settings;
+  return {};
+}
+
+void CommittedState::change_orders(RequestId request) {
+  remember(request);
+  facts_.orders_id = request;
+  ++facts_.orders_count;
+}
+
 void CommittedState::drop_partial() { to_free_.push_back(std::exchange(facts_.partial, {}).steps); }
 
 void CommittedState::end_schedule() {
@@ -210,6 +231,8 @@ Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> 
                                  std::span<const Change> target) {
   HELIO_TRY(check_shape(facts.shape));
   if (facts.spines.size() != facts.shape.spines) return failed("the stored state does not cover every spine");
+  fabric_ = HELIO_TRY(with_settings(file_, facts.settings));
+  facts.shape = facts_.shape;
   facts_ = std::move(facts);
   wiring_ = target_connections_ = Wiring(fabric_);
   target_.clear();
@@ -241,7 +264,9 @@ bool CommittedState::contains(EpochStamp stamp) const {
 
 Result<> CommittedState::check_shape(const FabricShape& stored) const {
   const FabricShape& ours = facts_.shape;
-  if (stored == ours) return {};
+  // A fabric may grow: the ToRs that it had keep their numbers.
+  if (stored.tors <= ours.tors && stored.first_spine == ours.first_spine && stored.spines == ours.spines)
+    return {};
   return bad_input(
       "the log is for {} ToRs and {} demand-aware spines from number {}, but the fabric has {} and {} from "
       "number {}",

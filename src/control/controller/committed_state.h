@@ -65,6 +65,10 @@ struct CommittedFacts {
   PartialSchedule partial;
   Keyring keyring;
   RequestHistory history;
+  DrainSet drains;
+  std::vector<Setting> settings;  // Of the last FabricEntry.
+  RequestId orders_id;            // These two are as in HostOrders.
+  std::uint64_t orders_count = 0;
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -76,6 +80,7 @@ class CommittedState {
   Result<> apply(Token term, const Entry& entry);
   Result<> restore(CommittedFacts facts, std::span<const Circuit> circuits, std::span<const Change> target);
 
+  // The fabric file's, with the settings that the log holds.
   [[nodiscard]] const Fabric& fabric() const { return fabric_; }
   [[nodiscard]] const CommittedFacts& facts() const { return facts_; }
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
@@ -111,19 +116,23 @@ class CommittedState {
   Result<> take(Token term, const RecordEntry& entry);
   Result<> take(Token term, const CredentialEntry& entry);
   Result<> take(Token term, const RestoreEntry& entry);
+  Result<> take(Token term, const DrainEntry& entry);
+  Result<> take(Token term, const FabricEntry& entry);
 
   void next_epoch(Token term);
   void stamp(SpineId id, Token term);
   void finish_step(const StepOf& step);
   void end_schedule();
   void drop_partial();
+  void change_orders(RequestId request);
   void remember(RequestId id, bool unfinished = false);
   Result<> add_target(std::span<const Change> changes);
   void clear_target();
   [[nodiscard]] Result<> check_shape(const FabricShape& stored) const;
   [[nodiscard]] Result<> check_spine(SpineId id) const;
 
-  const Fabric& fabric_;
+  const Fabric& file_;
+  Fabric fabric_;
   CommittedFacts facts_;
   Wiring wiring_;
   Wiring target_connections_;

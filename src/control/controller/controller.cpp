@@ -26,12 +26,14 @@ struct LeaderState {
         switches(site, now, term, state, proposer),
         rollout(site, progress_at, state, demand, switches, proposer, planners),
         quorum(site.fabric, now, term),
-        operators(raft, state, switches, quorum, rollout, proposer) {}
+        drains(site, state, demand, switches, rollout),
+        operators(site, raft, state, switches, quorum, rollout, drains, proposer) {}
 
   Token term;
   SwitchLinks switches;
   Rollout rollout;
   SwitchQuorum quorum;
+  DrainWatch drains;
   OperatorHandler operators;
 };
 
@@ -90,12 +92,14 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (takes_office)
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
                       planners_);
+    if (takes_office) give_orders();
     next = std::min(next, demand_.advance(now, leader_.has_value(), out));
     if (leader_) {
       next = std::min(next, leader_->switches.advance(now, out));
       if (takes_office) publish(out);  // Switches and collectors answer while the planner starts.
       next = std::min(next, leader_->rollout.advance(now));
       send_proposals(out);
+      leader_->drains.advance(now);
       leader_->operators.advance(now, out);
       leader_->quorum.advance(now, out);
     }
@@ -127,9 +131,11 @@ class Controller final : public Node, private StateMachine, private Proposer {
     metrics.push_back(
         Metric::gauge("controller_voters_wanted", "The setting consensus.replicas", view.voters_wanted));
     metrics.push_back(Metric::gauge("controller_settings_checksum",
-                                    "Equal on replicas with the same settings", checksum_of(settings_)));
+                                    "Equal on replicas with the same settings", checksum_of(view.settings)));
     metrics.push_back(Metric::gauge("controller_stale_hosts", "ToR hosts whose demand is stale or missing",
                                     view.stale_hosts.size() + view.missing_hosts.size()));
+    metrics.push_back(
+        Metric::gauge("controller_drains", "Spines, ToRs and ports that are drained", view.drains.size()));
     times_.measure(metrics);
     measure_guesses(demand_.guess_totals(), metrics);
   }
@@ -231,6 +237,13 @@ class Controller final : public Node, private StateMachine, private Proposer {
     leader_.reset();
   }
 
+  void give_orders() {
+    const CommittedFacts& facts = state_.facts();
+    HostOrders orders{facts.orders_id, raft_.term(), facts.orders_count, facts.drains};
+    if (!facts.settings.empty()) orders.in_rounds = state_.fabric().planner.plans_in_rounds();
+    demand_.set_orders(std::move(orders));
+  }
+
   Time ask_for_notices(Time now, Outbox& out) {
     if (now < notices_.ask_at()) return notices_.ask_at();
     std::vector<ReplicaId> others;
@@ -261,6 +274,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
       leader_->rollout.committed(turn_.now, entry);
       if (staged != nullptr) leader_->switches.committed(staged->stage, *turn_.out);
     }
+    if (std::holds_alternative<FabricEntry>(entry)) settings_ = list_settings(state_.fabric());
+    if (std::holds_alternative<FabricEntry>(entry) || std::holds_alternative<DrainEntry>(entry))
+      give_orders();
     if (const auto* halt = std::get_if<HaltEntry>(&entry))
       turn_.out->notes.push_back(halt_refusal(halt->reason));
     if (state_.facts().epoch == before) {
@@ -289,6 +305,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     HELIO_TRY(restore_snapshot(snapshot, site_.id_limits(), state_));
     progress_at_ = turn_.now;
     turn_.out->keyring = state_.facts().keyring;
+    settings_ = list_settings(state_.fabric());
     notices_.restored();
     return {};
   }
@@ -347,8 +364,11 @@ class Controller final : public Node, private StateMachine, private Proposer {
     demand_.describe(now, view);
     if (leads()) {
       view.switches = leader_->switches.views();
+      view.drains = leader_->drains.views();
       view.target_changes_left = leader_->rollout.target_left();
       view.schedule_waits = leader_->rollout.why_schedule_waits();
+    } else {
+      for (const Drain& part : facts.drains.parts) view.drains.push_back({part, "only a leader can tell"});
     }
     return view;
   }

@@ -65,6 +65,7 @@ void DemandTable::take_age(Time now, const HostAge& report, Source& source) {
     return;
   }
   host.vouched = report.stamp;
+  host.progress = report.progress.value_or(OrderProgress());
   host.rows_from = std::max(host.rows_from, now - report.age);
   if (report.age <= control_.stale_after) set_stale(report.host, false);
 }
@@ -126,9 +127,15 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out) {
     if (wants_whole) pause = control_.stale_after / 2;
     if (now < source.asked_at + pause && !role_changed) continue;
     source.asked_at = now;
-    out.send({Role::kCollector, index}, DemandInterest{leading, wants_whole, silent});
+    out.send({Role::kCollector, index},
+             DemandInterest{leading, wants_whole, silent, leading ? std::optional(orders_) : std::nullopt});
   }
   return next_sweep_;
+}
+
+void DemandTable::set_orders(HostOrders orders) {
+  orders_ = std::move(orders);
+  for (Source& source : collectors_) source.asked_at = kLongAgo;
 }
 
 Time DemandTable::look_ahead(Time now) {

@@ -33,6 +33,11 @@ class DemandTable {
   // Tells the planner all that is known, and from then on every change. Null detaches it.
   void feed(Time now, Planner* planner);
 
+  // What a leader's collectors pass on to the hosts.
+  void set_orders(HostOrders orders);
+  [[nodiscard]] OrderProgress progress_of(HostId host) const { return hosts_[host].progress; }
+  [[nodiscard]] bool stale(HostId host) const { return hosts_[host].stale; }
+
   [[nodiscard]] RowAges row_ages() const { return row_ages_; }
   // Sets the fields about hosts and collectors.
   void describe(Time now, ControllerStatus& status) const;
@@ -43,6 +48,7 @@ class DemandTable {
     Time rows_from = kLongAgo;  // Its oldest row is no older.
     bool stale = true;
     bool gone = false;  // Stale for so long that its lease has all but run out.
+    OrderProgress progress;
   };
 
   struct Source {
@@ -76,6 +82,7 @@ class DemandTable {
   Planner* planner_ = nullptr;
   std::vector<RowView> news_;  // Rows of the message in hand that the planner is to get.
   bool leading_ = false;
+  HostOrders orders_;
   Time next_sweep_ = kLongAgo;
   Time first_sweep_ = kNever;  // The silence of a host that was never heard counts from here.
   RowAges row_ages_;

@@ -105,9 +105,20 @@ struct RestoreEntry {
   std::vector<RequestRecord> history;
 };
 
+struct DrainEntry {
+  RequestId request;
+  SetDrained change;
+};
+
+// The settings that change live. From here on they hold in place of those in any replica's fabric file.
+struct FabricEntry {
+  RequestId request;
+  std::vector<Setting> settings;
+};
+
 using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
                            SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, SchedulePart,
-                           RecordEntry, CredentialEntry, RestoreEntry>;
+                           RecordEntry, CredentialEntry, RestoreEntry, DrainEntry, FabricEntry>;
 
 // Where a leader's entries go. Each commits in this term, in order, or the leader is replaced.
 class Proposer {

@@ -38,18 +38,23 @@ bool restates_wiring(const OperatorRequest& request) {
 bool steers_circuits(const OperatorRequest& request) {
   return std::holds_alternative<ApplySchedule>(request.body) ||
          std::holds_alternative<RollBack>(request.body) || std::holds_alternative<SetPins>(request.body) ||
-         std::holds_alternative<SetPaused>(request.body);
+         std::holds_alternative<SetPaused>(request.body) ||
+         std::holds_alternative<SetDrained>(request.body) ||
+         std::holds_alternative<ApplyFabric>(request.body);
 }
 
 }  // namespace
 
-OperatorHandler::OperatorHandler(Raft& raft, const CommittedState& state, const SwitchLinks& switches,
-                                 SwitchQuorum& quorum, const Rollout& rollout, Proposer& proposer)
-    : raft_(raft),
+OperatorHandler::OperatorHandler(const Site& site, Raft& raft, const CommittedState& state,
+                                 const SwitchLinks& switches, SwitchQuorum& quorum, const Rollout& rollout,
+                                 const DrainWatch& drains, Proposer& proposer)
+    : site_(site),
+      raft_(raft),
       state_(state),
       switches_(switches),
       quorum_(quorum),
       rollout_(rollout),
+      drains_(drains),
       proposer_(proposer) {}
 
 void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) {
@@ -133,7 +138,7 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, Case& open, Out
   if (open.phase == Phase::kCommitting) {
     if (!is_committed(open.request)) return std::nullopt;
     open.phase = Phase::kRollingOut;
-    if (open.client && !open.awaited.empty())
+    if (open.client && (!open.awaited.empty() || std::holds_alternative<SetDrained>(open.request.body)))
       out.send(*open.client, OperatorReply{open.request.id, Outcome::kCommitted});
   }
   if (const auto* change = std::get_if<ChangeMembers>(&open.request.body))
@@ -141,6 +146,7 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, Case& open, Out
   if (const std::string& halted = state_.facts().halted;
       !halted.empty() && std::holds_alternative<Restore>(open.request.body))
     return OperatorReply{.text = "the switches keep their circuits for now, as " + halt_refusal(halted)};
+  if (const auto* change = std::get_if<SetDrained>(&open.request.body)) return await_drain(*change);
   return await_switches(now, open);
 }
 
@@ -236,6 +242,15 @@ Result<> OperatorHandler::submit(Time now, OperatorRequest& request) {
             proposer_.propose(SettingEntry{request.id, paused});
             return {};
           },
+          [&](SetDrained& change) -> Result<> {
+            HELIO_TRY(check_request(site_, state_, change));
+            proposer_.propose(DrainEntry{request.id, change});
+            return {};
+          },
+          [&](ApplyFabric& apply) -> Result<> {
+            proposer_.propose(FabricEntry{request.id, HELIO_TRY(live_settings_of(state_, apply))});
+            return {};
+          },
           [&](ClearHalt&) -> Result<> {
             if (halted.empty()) return bad_input("the controller is not halted");
             proposer_.propose(ClearHaltEntry{request.id, switches_.highest_epoch()});
@@ -275,9 +290,24 @@ std::optional<OperatorReply> OperatorHandler::await_members(Case& open, const Ch
   return OperatorReply{.outcome = Outcome::kReplaced, .text = "a later change of members has undone it"};
 }
 
+std::optional<OperatorReply> OperatorHandler::await_drain(const SetDrained& change) const {
+  const DrainSet& drains = state_.facts().drains;
+  const std::optional<std::size_t> index = drains.index_of(change.part);
+  if (index.has_value() != change.drained)
+    return OperatorReply{.outcome = Outcome::kReplaced, .text = "a later request has undone it"};
+  if (index) return drains_.views()[*index].waits.empty() ? std::optional(OperatorReply()) : std::nullopt;
+  const auto [spine, tor] = change.part;
+  const auto overlaps = std::ranges::find_if(drains.parts, [&](const Drain& other) {
+    return spine && tor ? other == Drain{.spine = spine} || other == Drain{.tor = tor}
+                        : (spine && other.spine == spine) || (tor && other.tor == tor);
+  });
+  return OperatorReply{.text = overlaps == drains.parts.end() ? "" : overlaps->name() + " is still drained"};
+}
+
 bool OperatorHandler::is_rolled_out(const OperatorRequest& request) const {
   const CommittedFacts& facts = state_.facts();
-  if (std::holds_alternative<SetPaused>(request.body)) return !rollout_.winding_down();
+  if (std::holds_alternative<SetPaused>(request.body) || std::holds_alternative<ApplyFabric>(request.body))
+    return !rollout_.winding_down();
   if (const auto* pins = std::get_if<SetPins>(&request.body)) {
     return !rollout_.winding_down() && std::ranges::all_of(pins->pin, [&](const Circuit& pin) {
       return !std::ranges::binary_search(facts.pins, pin) || state_.wiring().has(pin);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "control/consensus/raft.h"
+#include "control/controller/drain_watch.h"
 #include "control/controller/rollout.h"
 #include "control/controller/switch_quorum.h"
 
@@ -15,8 +16,8 @@ namespace heliostat {
 class OperatorHandler {
  public:
   // The arguments outlive this.
-  OperatorHandler(Raft& raft, const CommittedState& state, const SwitchLinks& switches, SwitchQuorum& quorum,
-                  const Rollout& rollout, Proposer& proposer);
+  OperatorHandler(const Site& site, Raft& raft, const CommittedState& state, const SwitchLinks& switches,
+                  SwitchQuorum& quorum, const Rollout& rollout, const DrainWatch& drains, Proposer& proposer);
 
   void take(NodeId client, OperatorRequest request, Outbox& out);
   void client_left(NodeId client);
@@ -47,6 +48,7 @@ class OperatorHandler {
   std::optional<OperatorReply> begin(Time now, Case& open, Outbox& out);
   std::optional<OperatorReply> await_switches(Time now, Case& open);
   std::optional<OperatorReply> await_members(Case& open, const ChangeMembers& change);
+  [[nodiscard]] std::optional<OperatorReply> await_drain(const SetDrained& change) const;
   [[nodiscard]] std::map<SpineId, Awaited> spines_changed(const OperatorRequest& request) const;
   Result<> record_and_submit(Time now, OperatorRequest& request, Outbox& out);
   Result<> submit(Time now, OperatorRequest& request);
@@ -56,11 +58,13 @@ class OperatorHandler {
   [[nodiscard]] bool is_rolled_out(const OperatorRequest& request) const;
   [[nodiscard]] WiringView wiring_view() const;
 
+  const Site& site_;
   Raft& raft_;
   const CommittedState& state_;
   const SwitchLinks& switches_;
   SwitchQuorum& quorum_;
   const Rollout& rollout_;
+  const DrainWatch& drains_;
   Proposer& proposer_;
   std::deque<Case> cases_;
   Time part_logged_at_ = kLongAgo;

@@ -31,6 +31,9 @@ class PinnedPorts {
 
 Result<> check_change(const CommittedState& state, const PinnedPorts& pinned, const Change& change) {
   if (!state.steers(change.spine)) return bad_input("spine {} is not demand-aware", change.spine);
+  if (const auto part = state.facts().drains.covering({change.spine, change.src, change.dst});
+      part && change.dst != kNoTor)
+    return bad_input("{} is drained; undrain it first", part->name());
   const Circuit* pin = pinned.in_way_of(change);
   if (pin == nullptr) return {};
   return bad_input("it would displace the pinned circuit from ToR {} to ToR {} on spine {}; unpin that first",
@@ -88,6 +91,50 @@ Result<> check_request(const CommittedState& state, const SetPins& request) {
     pinned.add(pin);
   }
   return {};
+}
+
+Result<> check_request(const Site& site, const CommittedState& state, const SetDrained& request) {
+  const CommittedFacts& facts = state.facts();
+  const Drain& part = request.part;
+  if (!request.drained || facts.drains.has(part)) return {};
+  if (facts.drains.parts.size() >= kMostDrains)
+    return bad_input("at most {} parts can be drained at once", kMostDrains);
+  if (part.spine && part.spine->value < site.layout.first_switch)
+    return bad_input("this cluster does not route over spine {}: drain it in the ToRs' own routing",
+                     *part.spine);
+  if ((!part.spine || state.steers(*part.spine)) && (facts.schedule || state.has_target()))
+    return bad_input("a schedule is running, and could use {}; wait for it, or apply an empty one",
+                     part.name());
+  for (const Circuit& pin : facts.pins) {
+    if (part.covers(pin))
+      return bad_input("{} holds a pinned circuit. `heliostat schedule unpin {} {} {}` frees it", part.name(),
+                       pin.spine, pin.src, pin.dst);
+  }
+  DrainSet drains = facts.drains;
+  drains.set(part, true);
+  const std::uint64_t pairs = site.pairs_cut_off_by(drains, {});
+  if (pairs == 0) return {};
+  return bad_input("without {}, {} pairs of ToRs would have no static or rotor path", part.name(), pairs);
+}
+
+Result<std::vector<Setting>> live_settings_of(const CommittedState& state, const ApplyFabric& request) {
+  const std::vector<Setting> running = list_settings(state.fabric());
+  std::vector<std::string> fixed;
+  for (const auto& [name, value] : settings_unlike(request.settings, running)) {
+    if (!changes_live(name))
+      fixed.push_back(fmt::format("{} from {} to {}", name, value_of(running, name), value));
+  }
+  if (!fixed.empty()) {
+    return bad_input(
+        "nothing was applied, as a running cluster cannot change {}. A key that the file leaves out has its "
+        "default. "
+        "To change such a key, edit fabric.toml on every machine and restart the cluster",
+        fmt::join(fixed, ", "));
+  }
+  std::vector<Setting> live = request.settings;
+  std::erase_if(live, [](const Setting& setting) { return !changes_live(setting.name); });
+  HELIO_TRY(with_settings(state.fabric(), live));
+  return live;
 }
 
 }  // namespace heliostat

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/controller/committed_state.h"
+#include "protocol/node.h"
 
 namespace heliostat {
 
@@ -9,5 +10,8 @@ namespace heliostat {
 Result<> check_request(const CommittedState& state, const ApplySchedule& request);
 Result<> check_request(const CommittedState& state, const SchedulePart& request);
 Result<> check_request(const CommittedState& state, const SetPins& request);
+Result<> check_request(const Site& site, const CommittedState& state, const SetDrained& request);
+// Returns the settings for the log.
+Result<std::vector<Setting>> live_settings_of(const CommittedState& state, const ApplyFabric& request);
 
 }  // namespace heliostat

@@ -53,6 +53,15 @@ std::string describe(const OperatorRequest& request) {
           [](const Restore& restore) {
             return string(restore.undo_later ? "restore --undo-later" : "restore");
           },
+          [](const SetDrained& change) {
+            const auto& [spine, tor] = change.part;
+            return fmt::format("{}{}{}", change.drained ? "drain" : "undrain",
+                               spine ? fmt::format(" --spine {}", *spine) : "",
+                               tor ? fmt::format(" --tor {}", *tor) : "");
+          },
+          [](const ApplyFabric& apply) {
+            return fmt::format("fabric apply (policy: {:.16})", value_of(apply.settings, "planner.policy"));
+          },
           [](const auto&) { return string(); },
       },
       request.body);

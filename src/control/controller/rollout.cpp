@@ -19,6 +19,7 @@ Rollout::Rollout(const Site& site, Time progress_at, const CommittedState& state
       switches_(switches),
       proposer_(proposer),
       planners_(planners),
+      planned_with_(state.fabric()),
       target_open_(state.has_target()),
       player_(site.fabric, state, switches, proposer, progress_at) {}
 
@@ -46,6 +47,13 @@ void Rollout::committed(Time now, const Entry& entry) {
                    stop_planner();
                    player_.begin(restore.wiring.start);
                  },
+                 [&](const DrainEntry& drain) {
+                   if (drain.change.drained) drain_earlier_moves();
+                   if (planner_) planner_->set_drained(now, state_.facts().drains);
+                 },
+                 [&](const FabricEntry&) {
+                   if (planned_with_.planner != state_.fabric().planner) stop_planner();
+                 },
                  [](const auto&) {},
              },
              entry);
@@ -56,10 +64,10 @@ void Rollout::count_committed() {
   if (orphans_ > 0) --orphans_;
 }
 
-// A pause or a pin is done only once the moves before it have committed. Those of a rollout by whole spines
-// may wait for many periods, so they are thrown away.
+// A pause, a pin or a drain is done only once the moves before it have committed. Those of a rollout by whole
+// spines may wait for many periods, so they are thrown away.
 void Rollout::drain_earlier_moves() {
-  if (site_.fabric.planner.by_whole_spines()) stop_planner();
+  if (planned_with_.planner.by_whole_spines()) stop_planner();
   draining_ = planner_ != nullptr;
 }
 
@@ -151,11 +159,13 @@ void Rollout::propose(const Entry& entry) {
 }
 
 void Rollout::start_planner(Time now) {
-  planner_ = planners_(site_.fabric, state_.wiring(), now);
+  planned_with_.planner = state_.fabric().planner;
+  planner_ = planners_(planned_with_, state_.wiring(), now);
   planner_->set_paused(state_.facts().paused);
   knows_switches_ = false;
   demand_.feed(now, planner_.get());
   planner_->set_pins(now, state_.facts().pins);
+  if (!state_.facts().drains.empty()) planner_->set_drained(now, state_.facts().drains);
   planner_->add_target(now, state_.target());
   target_open_ = state_.has_target();
 }

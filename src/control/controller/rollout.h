@@ -45,6 +45,7 @@ class Rollout {
   SwitchLinks& switches_;
   Proposer& proposer_;
   const PlannerMaker& planners_;
+  Fabric planned_with_;                      // Changes only while there is no planner.
   std::unique_ptr<Planner> planner_;         // Null while a staged schedule sets the wiring.
   std::optional<StageEntry> being_planned_;  // In virtual time, until its cost has passed.
   bool behind_ = false;  // The last plan left work in hand, so the next does not wait for a batch.

@@ -64,8 +64,10 @@ void judge_switches(const Json& view, Findings& verdict) {
   Sentences idle;
   Sentences failed_ports;
   for (const Json& spine : view.at("switches")) {
-    if (spine.at("serving") == false) idle.push_back("switch:" + spine.at("spine").dump());
+    if (spine.at("serving") == false && spine.at("drained") == false)
+      idle.push_back("switch:" + spine.at("spine").dump());
     for (const Json& port : spine.at("failed_ports")) {
+      if (port.at("drained") == true) continue;
       failed_ports.push_back(fmt::format("spine {} {} ToR {}", spine.at("spine").dump(),
                                          port.at("side") == "receive" ? "to" : "from",
                                          port.at("tor").dump()));
@@ -110,7 +112,20 @@ void judge_voters(const Json& view, Findings& verdict) {
           counted(voters, "voter"), wanted, fragile ? ": one more failure stops the controller" : ""));
 }
 
+void note_drains(const Json& view, Sentences& notes) {
+  Sentences safe;
+  Sentences waiting;
+  for (const Json& drain : view.at("drains")) {
+    const std::string name = drain.at("name");
+    const std::string waits = drain.at("waits");
+    (waits.empty() ? safe : waiting).push_back(waits.empty() ? name : fmt::format("{} ({})", name, waits));
+  }
+  if (!safe.empty()) notes.push_back("Drained, and safe to switch off: " + first_names(safe));
+  if (!waiting.empty()) notes.push_back("Draining, and NOT yet safe to switch off: " + first_names(waiting));
+}
+
 void add_notes(const Json& view, Sentences& notes) {
+  note_drains(view, notes);
   if (view.at("planning_paused") == true)
     notes.emplace_back("Automatic planning is paused. `heliostat schedule resume` starts it");
   if (view.at("policy") == "none")

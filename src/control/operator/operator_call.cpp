@@ -69,6 +69,11 @@ void OperatorCall::weigh_prospects(Time now, const OperatorReply& reply) {
 
 void OperatorCall::take_status(Time now, NodeId from, const ControllerStatus& status, Outbox& out) {
   if (!status.refusal.empty()) refusal_ = status.refusal;
+  if (const auto* change = std::get_if<SetDrained>(&request_.body); change != nullptr && status.leading) {
+    const auto drain = std::ranges::find(status.drains, change->part, &DrainView::part);
+    if (drain != status.drains.end() && !drain->waits.empty())
+      unfinished_ = fmt::format("it is not yet safe to switch off ({})", drain->waits);
+  }
   if (!status.leading || status.term < sent_in_term_ || (status.term == sent_in_term_ && now < resend_at_))
     return;
   sent_in_term_ = status.term;
@@ -149,7 +154,7 @@ Time OperatorCall::tick(Time now, Outbox& out) {
 
 void OperatorCall::give_up() {
   if (committed_) {
-    result_ = {request_.id, Outcome::kCommitted, {}, "the switches do not all hold it yet"};
+    result_ = {request_.id, Outcome::kCommitted, {}, unfinished_};
   } else if (in_doubt()) {
     result_ = {request_.id, Outcome::kUnknown, {}, "no answer came in time"};
   } else {

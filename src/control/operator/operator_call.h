@@ -60,6 +60,7 @@ class OperatorCall : public Node {
   std::size_t unanswered_ = 0;
   bool committed_ = false;
   std::string refusal_ = "no controller replica answers";
+  std::string unfinished_ = "the switches do not all hold it yet";
   std::optional<OperatorReply> result_;
 };
 

@@ -34,13 +34,13 @@ struct CutOff {
 
 // A broken link has two ends. It is put down to the host if that reaches no spine while another host does,
 // and otherwise to the spine.
-CutOff find_cut_off(const Site& site, const Survey& survey) {
+CutOff find_cut_off(const Site& site, const Survey& survey, const std::set<NodeId>& drained) {
   std::vector<NodeId> alone;
   std::map<SpineId, std::size_t> hosts_lost;
   std::size_t hosts = 0;
   for (const HostId host : site.layout.all_hosts()) {
     const auto* record = survey.answer<Record>(node_of(host));
-    if (record == nullptr || !record->host) continue;
+    if (record == nullptr || !record->host || drained.contains(node_of(host))) continue;
     if (record->host->unusable_spines.size() == site.switches().size()) {
       alone.push_back(node_of(host));
       continue;
@@ -57,7 +57,8 @@ CutOff find_cut_off(const Site& site, const Survey& survey) {
   for (const NodeId host : alone) cut.names.push_back(described(site.layout, host) + " from every spine");
   for (const auto& [spine, lost] : hosts_lost) {
     if (survey.answer<Record>(node_of(spine)) == nullptr) continue;  // It is missing.
-    cut.names.push_back(fmt::format("{} from {} of {} ToR hosts", node_of(spine).name(), lost, hosts));
+    if (!drained.contains(node_of(spine)))
+      cut.names.push_back(fmt::format("{} from {} of {} ToR hosts", node_of(spine).name(), lost, hosts));
     if (2 * lost > hosts) cut.useless.push_back(node_of(spine));
   }
   return cut;
@@ -78,8 +79,8 @@ std::string described(const Layout& layout, NodeId node) {
   return fmt::format("{} (ToRs {}-{})", node.name(), layout.first_tor(host), layout.end_tor(host).value - 1);
 }
 
-Json paths_json(const Site& site, const Survey& survey) {
-  CutOff cut = find_cut_off(site, survey);
+Json paths_json(const Site& site, const Survey& survey, const std::set<NodeId>& drained) {
+  CutOff cut = find_cut_off(site, survey, drained);
   std::vector<NodeId> down = std::move(cut.useless);
   std::vector<const Record*> records;
   std::vector<std::string> faults;
@@ -92,6 +93,7 @@ Json paths_json(const Site& site, const Survey& survey) {
     }
     records.push_back(record);
     dark_link_packets += record->ledger.dark_link_packets;
+    if (drained.contains(node)) continue;
     for (const std::string& fault : record->faults)
       faults.push_back(fmt::format("{}: {}", node.name(), fault));
   }

@@ -1,14 +1,16 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "control/operator/survey.h"
 
 namespace heliostat {
 
 // The fields of a status that only the switches and ToR hosts can tell: `dark_link_packets`, `drops`,
-// `faults`, `cut_off` and `unreachable_pairs`.
-nlohmann::ordered_json paths_json(const Site& site, const Survey& survey);
+// `faults`, `cut_off` and `unreachable_pairs`. Nothing is held against the `drained` nodes.
+nlohmann::ordered_json paths_json(const Site& site, const Survey& survey,
+                                  const std::set<NodeId>& drained = {});
 
 // The switches, and then the ToR hosts.
 std::vector<NodeId> switches_and_hosts(const Site& site);

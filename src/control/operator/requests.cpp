@@ -30,4 +30,15 @@ Result<SetPins> pin_request(const Fabric& fabric, bool pin, std::int64_t spine, 
   return request;
 }
 
+Result<SetDrained> drain_request(const Fabric& fabric, bool drained, std::optional<std::int64_t> spine,
+                                 std::optional<std::int64_t> tor) {
+  if (!spine && !tor) return bad_input("name a spine, a ToR, or both for one port");
+  if (spine && (*spine < 0 || std::cmp_greater_equal(*spine, fabric.spine_count())))
+    return bad_input("there is no spine {}: they run from 0 to {}", *spine, fabric.spine_count() - 1);
+  SetDrained request{.drained = drained};
+  if (spine) request.part.spine = SpineId(*spine);
+  if (tor) request.part.tor = HELIO_TRY(tor_id(fabric, *tor));
+  return request;
+}
+
 }  // namespace heliostat

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/operator/drain_view.h"
 #include "control/operator/health.h"
 #include "control/operator/path_view.h"
 #include "control/operator/views.h"
@@ -58,15 +59,20 @@ Json replicas_json(const ControllerStatus& best, const Survey& survey) {
 }
 
 Json switches_json(const ControllerStatus& best, const Survey& survey) {
+  DrainSet drains;
+  for (const DrainView& drain : best.drains) drains.parts.push_back(drain.part);
   Json all = Json::array();
   for (const SwitchView& view : best.switches) {
     // What the leader last heard may be older than what the switch has told a client since.
     const auto* own = survey.answer<Record>(node_of(view.spine));
     Json failed = Json::array();
     for (const SwitchPort port : view.failed)
-      failed.push_back({{"tor", port.tor.value}, {"side", port.receives ? "receive" : "transmit"}});
+      failed.push_back({{"tor", port.tor.value},
+                        {"side", port.receives ? "receive" : "transmit"},
+                        {"drained", drains.covering({view.spine, port.tor, port.tor}).has_value()}});
     all.push_back({{"spine", view.spine.value},
                    {"serving", view.serving},
+                   {"drained", drains.has({.spine = view.spine})},
                    {"committed_epoch", view.committed.value},
                    {"applied_epoch", own != nullptr ? Json(own->applied.value) : Json()},
                    {"settled_epoch", view.settled.value},
@@ -77,14 +83,17 @@ Json switches_json(const ControllerStatus& best, const Survey& survey) {
   return all;
 }
 
-Json hosts_json(const Layout& layout, const std::vector<HostId>& hosts) {
+Json hosts_json(const Layout& layout, const std::vector<HostId>& hosts, const std::set<NodeId>& drained) {
   Json names = Json::array();
-  for (const HostId host : hosts) names.push_back(described(layout, node_of(host)));
+  for (const HostId host : hosts) {
+    if (!drained.contains(node_of(host))) names.push_back(described(layout, node_of(host)));
+  }
   return names;
 }
 
 // Those that are silent to us, or to the leader. A controller counts only if it is a member.
-Json missing_json(const Layout& layout, const ControllerStatus& best, const Survey& survey) {
+Json missing_json(const Layout& layout, const ControllerStatus& best, const Survey& survey,
+                  const std::set<NodeId>& drained) {
   std::set<NodeId> missing;
   for (const NodeId node : survey.silent()) {
     if (node.role != Role::kController) missing.insert(node);
@@ -96,7 +105,8 @@ Json missing_json(const Layout& layout, const ControllerStatus& best, const Surv
   for (const HostId host : best.missing_hosts) missing.insert(node_of(host));
   Json names = Json::array();
   for (const NodeId node : missing) {
-    if (!survey.other_version().nodes.contains(node)) names.push_back(described(layout, node));
+    if (!survey.other_version().nodes.contains(node) && !drained.contains(node))
+      names.push_back(described(layout, node));
   }
   return names;
 }
@@ -157,6 +167,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
       best.leading || !best.refusal.empty() ? best.refusal : "the leader does not answer this client";
   // Any other replica may be far behind, or have just restarted.
   const auto if_led = [&](const auto& value) { return best.leading ? Json(value) : Json(); };
+  const std::set<NodeId> drained = drained_nodes(site.layout, best.drains);
   Json view = {{"healthy", false},
                {"troubles", Json::array()},
                {"trouble_kinds", Json::array()},
@@ -171,6 +182,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"unused_settings", settings_unlike_leader(list_settings(site.fabric), best)},
                {"planning_paused", if_led(best.paused)},
                {"pins", if_led(best.pins)},
+               {"drains", drains_json(best.drains)},
                {"schedule_steps_left", if_led(best.schedule_steps_left)},
                {"target_changes_left", if_led(best.target_changes_left)},
                {"voters", if_led(std::ranges::count_if(best.replicas, &ReplicaView::voter))},
@@ -183,11 +195,11 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"spare_voters", ""},  // Programs written for 0.3.0 read it.
                {"resume_risk", best.resume_risk},
                {"switches", switches_json(best, survey)},
-               {"missing", missing_json(site.layout, best, survey)},
+               {"missing", missing_json(site.layout, best, survey, drained)},
                {"other_version", other_version_json(survey.other_version())},
-               {"stale", hosts_json(site.layout, best.stale_hosts)},
-               {"slow", hosts_json(site.layout, best.slow_hosts)}};
-  view.update(paths_json(site, survey));
+               {"stale", hosts_json(site.layout, best.stale_hosts, drained)},
+               {"slow", hosts_json(site.layout, best.slow_hosts, drained)}};
+  view.update(paths_json(site, survey, drained));
   judge_health(view);
   return view;
 }

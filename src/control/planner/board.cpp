@@ -113,6 +113,20 @@ void Board::clear_failed_ports() {
   }
 }
 
+void Board::set_drained(IdVector<Side, SpineSet> drained) {
+  const IdVector<Side, SpineSet> before = std::exchange(conditions_.drained, std::move(drained));
+  for (const Side side : before.ids()) {
+    conditions_.ever_barred |= conditions_.drained[side];
+    for_each_spine(before[side] ^ conditions_.drained[side], [&](Spine spine) { reprice(side, spine); });
+  }
+}
+
+void Board::drained_ports_emptied() {
+  conditions_.ever_barred = 0;
+  for (const Side side : watched_.ids())
+    conditions_.ever_barred |= conditions_.failed[side] | conditions_.stuck[side];
+}
+
 void Board::set_pinned(CrossConnect circuit, bool pinned) {
   assign(senders_[circuit.src].pinned, circuit.spine, pinned);
   mark(circuit.src);
@@ -142,7 +156,8 @@ void Board::mark_all() {
 
 void Board::reprice(Side side, Spine spine) {
   if (const std::optional<CrossConnect> circuit = ports_.holder(side, spine)) return mark(circuit->src);
-  const bool closed = !conditions_.usable(spine) || conditions_.barred(side, spine);
+  const bool closed = !conditions_.usable(spine) || conditions_.barred(side, spine) ||
+                      holds(conditions_.drained[side], spine);
   ports_.set(side, spine, kNoTor, closed ? kLocked : kEmpty);
   wake(side);
 }

@@ -92,6 +92,10 @@ class Board {
   void set_failed(Port port, bool failed);
   // Disconnects those circuits, which frees their other ports. An operator's stay, and wait for the repair.
   void clear_failed_ports();
+  // The same for all drained ports, except that their circuits stay, and go on carrying traffic.
+  void set_drained(IdVector<Side, SpineSet> drained);
+  // No drained port holds a circuit any more.
+  void drained_ports_emptied();
   // Both lock a circuit: a pinned one for good, and one that an operator ordered until it is lit.
   void set_pinned(CrossConnect circuit, bool pinned);
   void set_ordered(CrossConnect circuit);

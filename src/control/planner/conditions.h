@@ -9,7 +9,8 @@ namespace heliostat::planning {
 enum class Freshness : std::uint8_t { kFresh, kStale, kGone };
 
 struct Conditions {
-  explicit Conditions(std::size_t tors) : freshness(tors), failed(2 * tors), stuck(2 * tors) {}
+  explicit Conditions(std::size_t tors)
+      : freshness(tors), failed(2 * tors), stuck(2 * tors), drained(2 * tors) {}
 
   [[nodiscard]] bool stale(TorId tor) const { return freshness[tor] != Freshness::kFresh; }
   [[nodiscard]] bool stale(TorPair pair) const { return stale(pair.src) || stale(pair.dst); }
@@ -17,7 +18,7 @@ struct Conditions {
   // Whether ports may move there.
   [[nodiscard]] bool usable(Spine spine) const { return !holds(down | stalled, spine); }
   [[nodiscard]] bool barred(Side side, Spine spine) const {
-    return holds(ever_barred, spine) && holds(failed[side] | stuck[side], spine);
+    return holds(ever_barred, spine) && holds(failed[side] | stuck[side] | drained[side], spine);
   }
 
   IdVector<TorId, Freshness> freshness;
@@ -26,7 +27,10 @@ struct Conditions {
   SpineSet stalled = 0;
   IdVector<Side, SpineSet> failed;
   IdVector<Side, SpineSet> stuck;  // Of receivers only.
-  SpineSet ever_barred = 0;        // Spines that have had such a port. Saves looking ports up for the others.
+  IdVector<Side, SpineSet> drained;
+  // Spines that have had a failed or stuck port, or may hold a circuit on a drained one. Saves looking ports
+  // up for the others.
+  SpineSet ever_barred = 0;
 };
 
 }  // namespace heliostat::planning

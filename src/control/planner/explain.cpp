@@ -12,6 +12,9 @@ std::string_view condition_of(const Board& board, CrossConnect circuit) {
     return "waits for a switch that does not answer";
   if (holds(conditions.failed[sender(circuit.src)] | conditions.failed[receiver(circuit.dst)], circuit.spine))
     return "carries nothing, as one of its ports has failed";
+  if (holds(conditions.drained[sender(circuit.src)] | conditions.drained[receiver(circuit.dst)],
+            circuit.spine))
+    return "is on a drained port, and goes once its traffic has another way";
   if (holds(conditions.stuck[receiver(circuit.dst)], circuit.spine))
     return "is stuck behind a ToR that has not released the port";
   if (holds(board.draft().drafted(circuit.src), circuit.spine)) return "waits for its stage";

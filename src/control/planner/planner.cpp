@@ -5,6 +5,7 @@
 #include "control/planner/baselines/helios.h"
 #include "control/planner/baselines/none.h"
 #include "control/planner/baselines/whole_spines.h"
+#include "control/planner/drained_ports.h"
 #include "control/planner/explain.h"
 #include "control/planner/targets.h"
 
@@ -36,6 +37,7 @@ class StagedPlanner final : public Planner {
         ledger_(board_),
         staging_(board_, ledger_),
         targets_(board_, ledger_, staging_),
+        drained_(board_, ledger_, staging_),
         strategy_(make_strategy(board_, ledger_, staging_)),
         whole_spines_(board_) {}
 
@@ -99,6 +101,10 @@ class StagedPlanner final : public Planner {
     targets_.set_pins(now, cross_connects(pins));
     earlier_moves_ = true;
   }
+  void set_drained(Time now, const DrainSet& drains) override {
+    drained_.set(now, drains);
+    earlier_moves_ = true;
+  }
   void add_target(Time now, std::span<const Change> changes) override {
     for (const CrossConnect& circuit : cross_connects(changes)) targets_.add(now, circuit);
   }
@@ -112,6 +118,7 @@ class StagedPlanner final : public Planner {
     const bool plans = !paused_ && fabric_.planner.policy != Policy::kNone;
     if (plans) board_.clear_failed_ports();
     targets_.advance(effort);
+    drained_.advance(effort);
     effort.limit += fabric_.planner.work_per_stage / 2;
     Plan plan{.began = now};
     if (plans) {
@@ -168,6 +175,8 @@ class StagedPlanner final : public Planner {
     if (paused_) return "Automatic planning is paused.";
     const Conditions& conditions = board_.conditions();
     for (const TorId tor : {pair.src, pair.dst}) {
+      if (conditions.drained[sender(tor)] == board_.all_spines())
+        return fmt::format("ToR {} is drained, so nothing is built for it.", tor);
       if (conditions.stale(tor))
         return fmt::format("ToR {} has stopped reporting, so nothing is built for it.", tor);
     }
@@ -186,6 +195,7 @@ class StagedPlanner final : public Planner {
   Ledger ledger_;
   Staging staging_;
   Targets targets_;
+  DrainedPorts drained_;
   std::unique_ptr<Strategy> strategy_;
   WholeSpines whole_spines_;
   std::int64_t items_ = 0;  // Of input since the last plan.

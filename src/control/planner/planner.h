@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "fabric/demand.h"
+#include "fabric/drain.h"
 #include "fabric/wiring.h"
 
 namespace heliostat {
@@ -64,12 +65,15 @@ class Planner {
   virtual void set_paused(bool paused) = 0;
   // The whole set of pinned circuits. They are rolled out like a target, and then never evicted.
   virtual void set_pins(Time now, std::span<const Circuit> pins) = 0;
+  // All that is drained. Nothing is built there, and a circuit there goes once its traffic has another way,
+  // even while paused.
+  virtual void set_drained(Time now, const DrainSet& drains) = 0;
   // An operator's changes, to be rolled out in stages. They replace earlier targets for the same ports.
   virtual void add_target(Time now, std::span<const Change> changes) = 0;
   // How many target and pin changes no stage has carried yet.
   [[nodiscard]] virtual std::size_t target_left() const = 0;
-  // Whether a stage that plan() has yet to return may hold moves from before the last pause or pins. Not for
-  // rollouts by whole spines.
+  // Whether a stage that plan() has yet to return may hold moves from before the last pause, pins or drain.
+  // Not for rollouts by whole spines.
   [[nodiscard]] virtual bool holds_earlier_moves() const = 0;
 
   // Cheap when nothing has changed. Does a bounded amount of work, and sets `next` to now if more is left.

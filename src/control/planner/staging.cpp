@@ -50,6 +50,24 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
   return true;
 }
 
+bool Staging::admit_drained(CrossConnect circuit) {
+  victims_ = {{circuit, Rate()}};
+  return has_room(When::kNow);
+}
+
+void Staging::set_drained(const DrainSet& drains) {
+  const Fabric& fabric = board_.fabric();
+  const auto left_of = [&](Rate whole, SpineKind kind) {
+    const auto spines = fabric.spines(kind);
+    const auto left =
+        std::ranges::count_if(spines, [&](SpineId spine) { return !drains.has({.spine = spine}); });
+    return left == 0 ? Rate() : whole * left / std::ssize(spines);
+  };
+  const PacketPaths whole(fabric);
+  paths_.statics = left_of(whole.statics, SpineKind::kStatic);
+  paths_.rotors = left_of(whole.rotors, SpineKind::kRotor);
+}
+
 void Staging::refill(Time now) {
   if (now < refill_at_) return;
   refill_at_ = now + retry_after() / 2;

@@ -6,6 +6,7 @@
 
 #include "control/planner/advisers/ledger.h"
 #include "control/planner/packet_paths.h"
+#include "fabric/drain.h"
 
 namespace heliostat::planning {
 
@@ -22,6 +23,10 @@ class Staging {
 
   // Whether a move that has been wanted `since` may be made now. If so, the caller must make it.
   bool admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover);
+  // Whether a circuit on a drained port may go for good. Its traffic already counts as having no circuit.
+  bool admit_drained(CrossConnect circuit);
+  // Drained static and rotor spines have no room for anything.
+  void set_drained(const DrainSet& drains);
   // How soon a refused move is worth offering again.
   [[nodiscard]] Duration retry_after() const { return board_.flight_time() / 12; }
 

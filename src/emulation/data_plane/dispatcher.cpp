@@ -12,6 +12,7 @@ constexpr std::size_t kHopsBetweenShortcuts = 16;
 Dispatcher::Dispatcher(const Site& site, HostId host, const Grain& grain, Paths& paths, UplinkPorts& ports,
                        Ledger& ledger)
     : site_(site),
+      host_(host),
       grain_(grain),
       paths_(paths),
       ports_(ports),
@@ -22,7 +23,7 @@ Dispatcher::Dispatcher(const Site& site, HostId host, const Grain& grain, Paths&
 void Dispatcher::send(TorId src, Path path, Cargo cargo) {
   const bool spread = cargo.dst == kAllTors;
   if (spread && path == Path::kRotorDirect && !cargo.lost) {
-    if (!spread_spine_) spread_spine_ = paths_.any_spine(SpineKind::kRotor);
+    if (!spread_spine_) spread_spine_ = paths_.spread_spine();
     if (spread_spine_) {
       Traffic& traffic = batcher_[*spread_spine_];
       cargo.rounds.divide(cargo.bytes, [&](Round round, Bytes part) { traffic.add_spread(round, part); });
@@ -65,7 +66,7 @@ void Dispatcher::relay(StaticFrame frame) {
   if (!frame.onward.empty() && site_.fabric.kind_of(frame.onward.back()) == SpineKind::kStatic) {
     const SpineId spine = frame.onward.back();
     const TorId next = site_.topology.static_dst(spine, here);
-    if (next != kNoTor && !paths_.outages().down(spine) && !paths_.outages().down(next)) {
+    if (next != kNoTor && !ports_.failures().down(spine) && !ports_.failures().down(next)) {
       frame.from = here;
       frame.to = next;
       frame.onward.pop_back();
@@ -73,8 +74,8 @@ void Dispatcher::relay(StaticFrame frame) {
       return;
     }
   }
-  send_static(here, frame.rerouted ? StaticRoute() : paths_.shortest_route(here, frame.cargo.dst),
-              frame.cargo, true);
+  if (frame.rerouted) return drop(frame.cargo);
+  send_static(here, paths_.shortest_route(here, frame.cargo.dst), frame.cargo, true);
 }
 
 Time Dispatcher::advance(Time now) {
@@ -106,7 +107,7 @@ void Dispatcher::send_piece(TorId src, Path path, const Cargo& cargo) {
 
 void Dispatcher::send_static(TorId from, const StaticRoute& route, const Cargo& cargo, bool rerouted) {
   if (route.empty()) {
-    drop(cargo);
+    if (!send_through_drained(from, cargo, !rerouted)) drop(cargo);
     return;
   }
   batcher_[route.front()].static_frames.push_back({from,
@@ -114,6 +115,23 @@ void Dispatcher::send_static(TorId from, const StaticRoute& route, const Cargo& 
                                                    rerouted,
                                                    cargo,
                                                    {route.rbegin(), route.rend() - 1}});
+}
+
+// For a frame that was on its way before a drain, and for a drained ToR whose neighbours are drained too.
+bool Dispatcher::send_through_drained(TorId from, const Cargo& cargo, bool at_source) {
+  if (paths_.outages().drains.empty() || paths_.outages().down(cargo.dst)) return false;
+  Paths& paths = drained_paths_ ? *drained_paths_ : drained_paths_.emplace(site_, host_);
+  if (paths.outages() != ports_.failures()) paths.set_outages(ports_.failures());
+  if (const auto spine = paths.rotor_spine(from, cargo.dst)) {
+    batcher_[*spine].rotor_frames.emplace_back(from, cargo.dst, !at_source, cargo);
+  } else if (const StaticRoute route = paths.shortest_route(from, cargo.dst); !route.empty()) {
+    send_static(from, route, cargo, !at_source);
+  } else if (const auto detour = at_source ? paths.rotor_detour(from, cargo.dst) : std::nullopt) {
+    batcher_[detour->first].rotor_frames.emplace_back(from, detour->relay, false, cargo);
+  } else {
+    return false;
+  }
+  return true;
 }
 
 void Dispatcher::drop(const Cargo& cargo) {

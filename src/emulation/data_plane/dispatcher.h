@@ -28,11 +28,14 @@ class Dispatcher {
  private:
   void send_piece(TorId src, Path path, const Cargo& cargo);
   void send_static(TorId from, const StaticRoute& route, const Cargo& cargo, bool rerouted);
+  bool send_through_drained(TorId from, const Cargo& cargo, bool at_source);
   void drop(const Cargo& cargo);
 
   const Site& site_;
+  HostId host_;
   const Grain& grain_;
   Paths& paths_;
+  std::optional<Paths> drained_paths_;  // Made when first needed.
   UplinkPorts& ports_;
   Ledger& ledger_;
   FrameBatcher<SpineId> batcher_;

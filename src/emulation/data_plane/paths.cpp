@@ -29,7 +29,7 @@ Paths::Paths(const Site& site, HostId host)
 }
 
 void Paths::set_outages(const Outages& outages) {
-  const bool same_spines = outages.spines == outages_.spines;
+  const bool same_spines = outages.spines == outages_.spines && outages.drains == outages_.drains;
   outages_ = outages;
   router_.set_outages(outages);
   if (!same_spines) survey_uplinks();
@@ -37,7 +37,7 @@ void Paths::set_outages(const Outages& outages) {
 
 std::int64_t Paths::rotor_slots(TorId src, TorId dst) const {
   return std::ranges::count_if(site_.topology.rotor_links(src, dst),
-                               [&](const Topology::RotorLink& link) { return !outages_.down(link.spine); });
+                               [&](const Topology::RotorLink& link) { return works(link.spine, src, dst); });
 }
 
 std::optional<SpineId> Paths::rotor_spine(TorId src, TorId dst) {
@@ -45,7 +45,7 @@ std::optional<SpineId> Paths::rotor_spine(TorId src, TorId dst) {
   const std::size_t start = links.size() > 1 ? draw(links.size()) : 0;
   for (std::size_t tried = start; tried < start + links.size(); ++tried) {
     const SpineId spine = links[tried < links.size() ? tried : tried - links.size()].spine;
-    if (!outages_.down(spine)) return spine;
+    if (works(spine, src, dst)) return spine;
   }
   return std::nullopt;
 }
@@ -62,6 +62,7 @@ std::optional<Paths::Detour> Paths::rotor_detour(TorId src, TorId dst) {
     const SpineId first = spines[choice / slots];
     const TorId relay = site_.topology.rotor_dst(first, choice % slots, src);
     if (relay == kNoTor || relay == dst || outages_.down(relay)) continue;
+    if (outages_.drains.has({.tor = relay}) || outages_.drains.has_port(first, src, relay)) continue;
     if (const auto second = rotor_spine(relay, dst)) return Detour{first, relay, *second};
   }
   return std::nullopt;
@@ -79,6 +80,11 @@ std::optional<SpineId> Paths::any_spine(SpineKind kind) {
   const std::vector<SpineId>& spines = working_[kind];
   if (spines.empty()) return std::nullopt;
   return spines[draw(spines.size())];
+}
+
+std::optional<SpineId> Paths::spread_spine() {
+  if (whole_rotors_.empty()) return std::nullopt;
+  return whole_rotors_[draw(whole_rotors_.size())];
 }
 
 TorId Paths::any_tor_but(TorId tor) {
@@ -133,6 +139,8 @@ void Paths::survey_uplinks() {
   for (const SpineId spine : fabric.spines()) {
     if (!outages_.down(spine)) working_[fabric.kind_of(spine)].push_back(spine);
   }
+  whole_rotors_ = working_[SpineKind::kRotor];
+  std::erase_if(whole_rotors_, [&](SpineId spine) { return outages_.drains.has_any_port(spine); });
   const Duration cycle = fabric.rotors.slot * static_cast<std::int64_t>(site_.topology.rotor_slots());
   // Bytes wait half a cycle for their slot, so the buffer limits the rate too.
   const Rate buffer_allows = fabric.buffer / (cycle / 2);
@@ -143,7 +151,8 @@ void Paths::survey_uplinks() {
     uplinks.rotor = std::min(buffer_allows, fabric.rotor_link() * uplinks.reach.slots /
                                                 static_cast<std::int64_t>(site_.topology.rotor_slots()));
     uplinks.statics = fabric.link * std::ranges::count_if(working_[SpineKind::kStatic], [&](SpineId spine) {
-                        return site_.topology.static_dst(spine, tor) != kNoTor;
+                        const TorId next = site_.topology.static_dst(spine, tor);
+                        return next != kNoTor && works(spine, tor, next);
                       });
     uplinks.pair_relayed = through_relays(uplinks.rotor, uplinks.reach);
     uplinks.pair_statics = uplinks.statics * pair_share_percent_ / 100;

@@ -53,12 +53,17 @@ class Paths {
         working_[working_[SpineKind::kStatic].empty() ? SpineKind::kRotor : SpineKind::kStatic];
     return spines.empty() ? std::nullopt : std::optional(spines.front());
   }
+  // A rotor spine for evenly spread traffic, which uses all of its ports.
+  std::optional<SpineId> spread_spine();
   TorId any_tor_but(TorId tor);
 
  private:
   [[nodiscard]] RotorReach survey_rotors(TorId tor) const;
   [[nodiscard]] std::int64_t sample_pair_share_percent();
   void survey_uplinks();
+  [[nodiscard]] bool works(SpineId spine, TorId src, TorId dst) const {
+    return !outages_.down(spine) && !outages_.drains.has_port(spine, src, dst);
+  }
   std::uint32_t draw(std::size_t choices);
 
   const Site& site_;
@@ -66,6 +71,7 @@ class Paths {
   Outages outages_;
   StaticRouter router_;
   EnumArray<SpineKind, std::vector<SpineId>> working_;
+  std::vector<SpineId> whole_rotors_;  // Those that work, and have no drained port.
   std::vector<Uplinks> uplinks_;
   std::int64_t pair_share_percent_ = 100;
   std::uint32_t turn_;

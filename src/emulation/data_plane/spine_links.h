@@ -1,5 +1,6 @@
 #pragma once
 
+#include "emulation/data_plane/drain_use.h"
 #include "emulation/data_plane/uplink_ports.h"
 #include "emulation/links/frame_links.h"
 
@@ -14,6 +15,11 @@ class SpineLinks final : public UplinkPorts {
   // Returns whether the message's traffic may be taken.
   bool admit(Time now, SpineId spine, Frames& frames);
   void disconnected(SpineId spine);
+  // Takes effect at the next sweep.
+  void set_drains(Time now, const DrainSet& drains);
+  [[nodiscard]] std::uint64_t drains_in_use() const {
+    return drains_ignored_ ? kEveryDrain : drain_use_.in_use();
+  }
   // Queues heartbeats. Returns whether outages() has changed.
   bool sweep(Time now);
   // Sends what is pending, and returns when to sweep next.
@@ -21,6 +27,7 @@ class SpineLinks final : public UplinkPorts {
 
   Traffic& traffic_for(SpineId spine) override { return links_.pending(FrameLinks::Peer(spine.value)); }
   [[nodiscard]] const Outages& outages() const override { return outages_; }
+  [[nodiscard]] const Outages& failures() const override { return failures_; }
   // Adds the byte accounts and the unusable spines. A host is ready only if every spine reaches every host.
   void describe(Record& record) const;
   void measure(std::vector<Metric>& metrics) const { links_.measure(metrics); }
@@ -31,13 +38,17 @@ class SpineLinks final : public UplinkPorts {
     std::vector<HostId> quiet_hosts;
   };
 
-  bool find_outages(Time now);
+  bool find_failures(Time now);
 
   const Site& site_;
   HostId host_;
   FrameLinks links_;
   IdVector<SpineId, Spine> spines_;
+  Outages failures_;
   Outages outages_;
+  DrainUse drain_use_;
+  bool drains_changed_ = false;
+  bool drains_ignored_ = false;
   bool reach_changed_ = true;
   Time next_sweep_ = kLongAgo;
 };

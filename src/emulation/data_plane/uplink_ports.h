@@ -16,8 +16,11 @@ class UplinkPorts {
  public:
   virtual ~UplinkPorts() = default;
 
-  // Spines whose link is closed or that have gone quiet, and ToRs that the spines cannot reach.
+  // Spines whose link is closed or that have gone quiet, and ToRs that the spines cannot reach; and what is
+  // drained.
   [[nodiscard]] virtual const Outages& outages() const = 0;
+  // The same without the drains, which still work.
+  [[nodiscard]] virtual const Outages& failures() const { return outages(); }
   // What is added here leaves in one message at the end of this tick. If the link is closed by then,
   // the link layer counts it as dropped.
   virtual Traffic& traffic_for(SpineId spine) = 0;

@@ -25,10 +25,19 @@ class EmulatedDriver final : public TorDriver {
   void circuit_down(Time at, const Circuit& circuit) override { changes_.push_back({at, circuit}); }
   [[nodiscard]] bool draining(SpineId /*spine*/, TorId /*src*/) const override { return false; }
 
+  void follow(const HostOrders& orders) override {
+    orders_ = orders.id;
+    channel_.orders.put(orders);
+  }
+  [[nodiscard]] std::uint64_t drains_in_use() const override {
+    return progress_.orders == orders_ ? progress_.drains_in_use : kEveryDrain;
+  }
+
   Time advance(Time now, Outbox& /*out*/) override {
     channel_.circuits.put_all(changes_);
     channel_.horizon.store(now, std::memory_order_release);
     for (Event& event : channel_.events.take()) agent_.events.add(std::move(event));
+    for (const OrderProgress& progress : channel_.progress.take()) progress_ = progress;
     for (HostChannel::Read& read : channel_.reads.take()) {
       const bool last = reads_.empty() || reads_.back().end <= read.end;
       const auto place =
@@ -57,6 +66,8 @@ class EmulatedDriver final : public TorDriver {
   TorAgentParts agent_;
   std::vector<HostChannel::CircuitChange> changes_;
   std::deque<HostChannel::Read> reads_;
+  RequestId orders_;
+  OrderProgress progress_;
 };
 
 inline TorAgent make_emulated_agent(const Site& site, HostId host, const Boot& boot, HostChannel& channel) {

@@ -47,6 +47,7 @@ void Emulator::disconnected(Time /*now*/, NodeId peer) {
 }
 
 Time Emulator::tick(Time now, Outbox& out) {
+  follow_orders(now);
   if (links_.sweep(now)) plane_.outages_changed(now);
   const Time horizon = std::min(now, follow_agent());
   while (std::optional<EarlyBatches::Due> due = early_.take(horizon))
@@ -67,7 +68,7 @@ void Emulator::measure(Time now, std::vector<Metric>& metrics) const {
   agent_.call(now, [&](Time then, TorAgent& agent) { agent.measure(then, metrics); });
   // The agent knows only of the demand-aware spines.
   std::ranges::find(metrics, "tor_unusable_spines", &Metric::name)->value =
-      static_cast<double>(std::ranges::count(links_.outages().spines, true));
+      static_cast<double>(std::ranges::count(links_.failures().spines, true));
   metrics.push_back(
       Metric::gauge("tor_held_bytes", "Bytes queued in this host's ToRs", plane_.buffered().value));
   metrics.push_back(Metric::gauge("tor_emulator_longest_lag_seconds",
@@ -88,6 +89,16 @@ Time Emulator::follow_agent() {
     newest = std::max(newest, at);
   }
   return newest;
+}
+
+void Emulator::follow_orders(Time now) {
+  const OrderProgress before = progress_;
+  for (const HostOrders& orders : channel_.orders.take()) {
+    links_.set_drains(now, orders.drains);
+    progress_.orders = orders.id;
+  }
+  progress_.drains_in_use = links_.drains_in_use();
+  if (progress_ != before) channel_.progress.put(progress_);
 }
 
 void Emulator::show_queues(Time now) {

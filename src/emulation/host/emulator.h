@@ -40,6 +40,7 @@ class Emulator final : public Node, private CounterListener {
   void read(Time end, std::span<const RateChange> changes) override;
   // Returns the horizon.
   Time follow_agent();
+  void follow_orders(Time now);
   void show_queues(Time now);
   void answer(Time now, NodeId observer, const RecordRequest& request, Outbox& out);
   [[nodiscard]] bool is_spine(NodeId node) const;
@@ -57,6 +58,7 @@ class Emulator final : public Node, private CounterListener {
   EarlyBatches early_;
   std::vector<std::pair<NodeId, RecordRequest>> observers_;
   Time show_queues_at_ = kLongAgo;
+  OrderProgress progress_;
 };
 
 }  // namespace heliostat

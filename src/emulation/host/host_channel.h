@@ -32,10 +32,12 @@ struct HostChannel {
   // then.
   Handoff<CircuitChange> circuits;
   std::atomic<Time> horizon = kLongAgo;
+  Handoff<HostOrders> orders;
 
   // From the emulator. Reads come ahead of their time.
   Handoff<Read> reads;
   Handoff<Event> events;
+  Handoff<OrderProgress> progress;
   std::vector<Queues> queues;  // By ToR. As old as the emulator is behind.
 };
 

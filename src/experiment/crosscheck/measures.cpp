@@ -32,7 +32,7 @@ Result<Measures> read_summary(const std::string& name, const Trace& trace) try {
   if (summary.at("version") != kResultsVersion) {
     return bad_input("{}: this build reads only version {}", name, kResultsVersion);
   }
-  if (!summary.at("faults").empty())
+  if (!summary.at("faults").empty() || !summary.value("drains", Json::array()).empty())
     return bad_input("{}: the run had faults, and the packet engine models none", name);
   const Json& setup = summary.at("setup");
   if (setup.at("trace_rows") != trace.row_count() || setup.at("trace_bytes") != trace.bytes().value) {

@@ -175,6 +175,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
                   {"flows", flows},
                   {"control", describe_control(experiment, observed)},
                   {"faults", ending.faults},
+                  {"drains", ending.drains},
                   {"clock_error_us", whole_us(ending.clock_error)},
                   {"length_ms", rounded(in_ms(experiment.cuts.traced(ending.end - ending.start)), 3)}};
   if (!findings.gaps.empty()) withhold_score(summary, scored.charts);

@@ -13,6 +13,7 @@ struct Ending {
   std::set<NodeId> gone;
   std::vector<FeederTotals> feeders;
   Json faults;
+  Json drains = Json::array();
   std::uint64_t unreachable_pairs = 0;
   Duration clock_error{};
   std::vector<std::string> warnings;

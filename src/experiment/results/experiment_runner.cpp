@@ -1,6 +1,7 @@
 #include "experiment/results/experiment_runner.h"
 
 #include "experiment/results/conclusion.h"
+#include "experiment/results/conduct/drain_sender.h"
 #include "experiment/results/conduct/fault_injector.h"
 #include "experiment/results/conduct/outage_watch.h"
 #include "experiment/results/conduct/schedule_sender.h"
@@ -33,13 +34,16 @@ class PollingRunner final : public ExperimentRunner {
         poller_(site, experiment.controllers, now),
         recorder_(site, experiment, poller_.period(), spare_thread),
         faults_(experiment.faults, backend),
+        drains_(experiment.controllers),
         outages_(site),
         created_at_(now),
         next_review_(now) {}
 
-  void receive(Time now, NodeId from, Message message, Outbox& /*out*/) override {
-    if (const auto* reply = std::get_if<OperatorReply>(&message); reply && schedule_)
-      schedule_->receive(now, *reply);
+  void receive(Time now, NodeId from, Message message, Outbox& out) override {
+    if (const auto* reply = std::get_if<OperatorReply>(&message)) {
+      if (schedule_ && !reply->status) schedule_->receive(now, *reply);
+      drains_.receive(now, from, *reply, out);
+    }
     auto* record = std::get_if<Record>(&message);
     if (record == nullptr || finished() || !matters(from)) return;
     const std::optional<Arrival> arrival = poller_.receive(now, from, *record);
@@ -63,6 +67,7 @@ class PollingRunner final : public ExperimentRunner {
     if (phase_ == Phase::kPlaying) next = std::min(next, inject_faults(now));
     if (phase_ == Phase::kPlaying || phase_ == Phase::kDraining) next = std::min(next, recorder_.sample(now));
     if (schedule_) next = std::min(next, schedule_->tick(now, out));
+    next = std::min(next, drains_.tick(now, out));
     return std::min(next, poller_.tick(now, out));
   }
 
@@ -92,6 +97,7 @@ class PollingRunner final : public ExperimentRunner {
     recorder_.end_circuits();
     ending_.rehearsed = site_.virtual_time;
     ending_.faults = faults_.history();
+    ending_.drains = drains_.history(ending_.warnings);
     ending_.unreachable_pairs = outages_.most_unreachable_pairs();
     ending_.clock_error = poller_.clock_error(!experiment_.standing_cluster);
     return write_results(experiment_, observed(), ending_, extras, threads);
@@ -179,6 +185,10 @@ class PollingRunner final : public ExperimentRunner {
 
   Time inject_faults(Time now) {
     for (const Fault& fault : faults_.inject_due(trace_time(now), observed().control.leader())) {
+      if (fault.part) {
+        drains_.start(now, fault);
+        continue;
+      }
       if (fault.target->role == Role::kController) observed().control.note_disturbance();
       if (!faults_.down(*fault.target)) poller_.ask_now(*fault.target);
       watch_outages(now);
@@ -247,7 +257,7 @@ class PollingRunner final : public ExperimentRunner {
     if (moved || !empty) stirred_at_ = now;
     const bool drained =
         round_began > stirred_at_ + kFramesToFinishFlow * site_.fabric.data_plane.frame_period;
-    if (drained && schedule_over(now, round_began)) return close(now);
+    if (drained && drains_.finished() && schedule_over(now, round_began)) return close(now);
 
     const Time idle_since = schedule_ ? std::max(progress_at_, schedule_->last_step_at()) : progress_at_;
     if (now > idle_since + kStalledAfter + 2 * site_.fabric.control.lease) {
@@ -301,6 +311,7 @@ class PollingRunner final : public ExperimentRunner {
   Poller poller_;
   Recorder recorder_;
   FaultInjector faults_;
+  DrainSender drains_;
   OutageWatch outages_;
   KnownMembers members_;
   std::optional<ScheduleSender> schedule_;

@@ -146,6 +146,12 @@ std::string describe_summary(const Json& summary) {
                     target.is_null() ? "skipped, as no replica led" : target.get<std::string>(),
                     milliseconds(fault.at("at_ms"))));
   }
+  for (const Json& drain : summary.value("drains", Json::array())) {
+    const Json& done = drain.at("done_ms");
+    add(lines, drain.at("action").get<std::string>(),
+        fmt::format("{} at {}: {}", drain.at("name").get<std::string>(), milliseconds(drain.at("at_ms")),
+                    done.is_null() ? "not done" : "done at " + milliseconds(done)));
+  }
   for (const Json& warning : summary.at("warnings")) add(lines, "warning", warning.get<std::string>());
   add(lines, "promises",
       fmt::format("{}: {} dark-link packets, {} impossible circuits, {} unreachable pairs",

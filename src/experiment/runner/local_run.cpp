@@ -125,6 +125,9 @@ class LocalBackend : public LiveBackend {
       case kRestartEmpty:
       case kRestartOld:
         return require(restart(target, action));
+      case kDrain:
+      case kUndrain:
+        return;  // The runner asks the leader.
     }
   }
 

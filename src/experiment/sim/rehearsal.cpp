@@ -107,6 +107,9 @@ class Rehearsal : public Backend {
         simulator_.replace_disk(target,
                                 action == FaultAction::kRestartOld ? old_disks_[target] : DiskImage());
         return simulator_.restart(target);
+      case FaultAction::kDrain:
+      case FaultAction::kUndrain:
+        return;  // The runner asks the leader.
     }
   }
 

@@ -30,10 +30,28 @@ Result<Target> parse_target(std::string_view text, const Fabric& fabric, const L
   return NodeId{*role, index};
 }
 
+Drain read_part(const TomlValue& entry, const Fabric& fabric) {
+  const auto id = [&]<class Id>(std::string_view key, std::size_t count, std::optional<Id>& field) {
+    if (!entry[key].present()) return;
+    std::size_t number = 0;
+    entry[key].read(number, 0, count - 1);
+    field = Id(number);
+  };
+  Drain part;
+  id("spine", fabric.spine_count(), part.spine);
+  id("tor", fabric.tors, part.tor);
+  if (!part.well_formed()) entry["action"].reject("needs spine, tor, or both for one port");
+  return part;
+}
+
 Fault read_fault(const TomlValue& entry, const Fabric& fabric, const Layout& layout) {
   Fault fault;
   entry["at_ms"].required().read(fault.at, 0ms, kMaxTraceLength);
   entry["action"].required().read(fault.action);
+  if (fault.action == FaultAction::kDrain || fault.action == FaultAction::kUndrain) {
+    fault.part = read_part(entry, fabric);
+    return fault;
+  }
   std::string target = "leader";
   entry["target"].required().read(target);
   if (const Result<Target> parsed = parse_target(target, fabric, layout)) {
@@ -59,7 +77,7 @@ Result<std::vector<Fault>> load_faults(const std::filesystem::path& path, const 
   bool leader_was_hit = false;
   for (const auto& [fault, entry] : entries) {
     faults.push_back(fault);
-    if (fault.target) continue;
+    if (fault.target || fault.part) continue;
     const bool undoes = fault.action == FaultAction::kResume || fault.action == FaultAction::kHeal;
     if (undoes && !leader_was_hit) {
       entry["target"].reject(fmt::format(

@@ -6,6 +6,7 @@
 
 #include "base/enum_names.h"
 #include "base/result.h"
+#include "fabric/drain.h"
 #include "fabric/fabric.h"
 #include "fabric/layout.h"
 
@@ -20,17 +21,20 @@ enum class FaultAction : std::uint8_t {
   kHeal,
   kRestart,
   kRestartEmpty,
-  kRestartOld
+  kRestartOld,
+  kDrain,
+  kUndrain
 };
 constexpr auto enum_names(FaultAction) {
-  return std::to_array<std::string_view>(
-      {"kill", "stop", "pause", "resume", "isolate", "heal", "restart", "restart-empty", "restart-old"});
+  return std::to_array<std::string_view>({"kill", "stop", "pause", "resume", "isolate", "heal", "restart",
+                                          "restart-empty", "restart-old", "drain", "undrain"});
 }
 
 struct Fault {
   Duration at{};  // From the start of the trace.
   FaultAction action = FaultAction::kKill;
   std::optional<NodeId> target;  // Empty means the leader.
+  std::optional<Drain> part;     // Of a drain or an undrain, which the leader is asked for.
 };
 
 // In time order, then file order.

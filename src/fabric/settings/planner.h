@@ -69,6 +69,7 @@ struct PlannerSettings {
   [[nodiscard]] bool plans_in_rounds() const {
     return policy == Policy::kGreedy || policy == Policy::kHelios;
   }
+  friend bool operator==(const PlannerSettings&, const PlannerSettings&) = default;
 };
 
 }  // namespace heliostat

@@ -4,6 +4,7 @@
 
 #include "control/operator/access_view.h"
 #include "control/operator/requests.h"
+#include "fabric/fabric_file.h"
 #include "formats/schedule_file.h"
 #include "formats/text/json_text.h"
 #include "runtime/clients/backup_file.h"
@@ -154,6 +155,23 @@ Result<Body> pause(const Fabric& /*fabric*/, const HttpRequest& /*request*/) {
   return SetPaused{kPause};
 }
 
+template <bool kDrain>
+Result<Body> drain(const Fabric& fabric, const HttpRequest& request) {
+  std::optional<std::int64_t> spine;
+  std::optional<std::int64_t> tor;
+  if (request.query.contains("spine")) spine = HELIO_TRY(number<int>(request, "spine"));
+  if (request.query.contains("tor")) tor = HELIO_TRY(number<int>(request, "tor"));
+  return drain_request(fabric, kDrain, spine, tor);
+}
+
+Result<Body> apply_fabric(const Fabric& fabric, const HttpRequest& request) {
+  if (request.body.empty()) return bad_input("the body must be a fabric file");
+  const Fabric next = HELIO_TRY(parse_next_fabric(request.body, "body", fabric));
+  if (next.tors > fabric.tors)
+    return bad_input("more ToRs restart the cluster, so only `heliostat fabric apply` adds them");
+  return ApplyFabric{list_settings(next)};
+}
+
 Result<Body> explain(const Fabric& fabric, const HttpRequest& request) {
   return explain_request(fabric, HELIO_TRY(number<int>(request, "src")),
                          HELIO_TRY(number<int>(request, "dst")));
@@ -252,6 +270,9 @@ std::vector<Route> api_routes(const Cluster& cluster, const std::shared_ptr<Obse
       changing("/v1/unpin", pin<false>, {"spine", "src", "dst"}),
       changing("/v1/pause", pause<true>),
       changing("/v1/resume", pause<false>),
+      changing("/v1/fabric", apply_fabric),
+      changing("/v1/drain", drain<true>, {"spine", "tor"}),
+      changing("/v1/undrain", drain<false>, {"spine", "tor"}),
       notice_route(notices, "POST", "/v1/notices", {"job", "at", "replace", "request_id"}, send_notices),
       notice_route(notices, "POST", "/v1/notices/withdraw", {"job"},
                    [](NoticeClient& client, const std::string& job, const HttpRequest&) {

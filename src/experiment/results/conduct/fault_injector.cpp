@@ -18,6 +18,10 @@ std::vector<Fault> FaultInjector::inject_due(Duration elapsed, std::optional<Nod
   std::vector<Fault> injected;
   for (; !left_.empty() && left_.front().at <= elapsed; left_ = left_.subspan(1)) {
     const Fault& fault = left_.front();
+    if (fault.part) {
+      injected.push_back(fault);
+      continue;
+    }
     const std::optional<NodeId> target = resolve(fault, leader);
     if (!target && may_wait(elapsed)) break;
     history_.push_back({{"at_ms", rounded(in_ms(elapsed), 3)},
@@ -63,6 +67,9 @@ void FaultInjector::inject(FaultAction action, NodeId target) {
     case FaultAction::kRestartEmpty:
     case FaultAction::kRestartOld:
       state.killed = state.paused = false;
+      break;
+    case FaultAction::kDrain:
+    case FaultAction::kUndrain:
       break;
   }
 }

@@ -17,6 +17,7 @@ class FaultInjector {
 
   // Injects what is due `elapsed` into the trace, and returns it with the targets that were hit. A fault
   // on the leader waits for there to be one, but is skipped rather than hold up the faults after it.
+  // Drains are only returned.
   std::vector<Fault> inject_due(Duration elapsed, std::optional<NodeId> leader);
   // Resumes and heals every running node, so that its counters can be read. Returns those nodes.
   std::vector<NodeId> lift_all();

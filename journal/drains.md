@@ -1,0 +1,58 @@
+# Drains
+
+## The problem
+
+A spine could not be taken out of use. A schedule could empty a demand-aware one, but the planner refilled it in 0.3 s, and stopping one under load
+lost 15 to 31 GB. Static and rotor spines had no means at all, since they need no controller.
+
+## Circuits: make before break
+
+| Option | Why not, or why |
+|---|---|
+| Disconnect through the operator's target | A target has a deadline, after which it drops traffic by design. It also breaks before it makes |
+| Mark the spine unusable | The planner then believes that its circuits carry nothing, and nothing ever removes them |
+| Treat the ports as failed, and remove circuits separately (chosen) | The policy builds replacements with no new code, in all three policies, since they all respect locked ports |
+
+A circuit goes when its pair has enough others lit, or when staging finds room for its traffic. Staging's usual test would count that traffic twice,
+because the ledger already has it as unserved, so a drain asks with a load of zero. There is no deadline: "drops nothing" and "finishes" cannot both hold
+on a full fabric, and the operator can always switch off early.
+
+A drained ToR bars a port on every spine, which would send every review through the slow look-up of barred ports for as long as it is drained. Empty
+ports are locked by their price alone, so the mask of barred spines is rebuilt when the last circuit has gone.
+
+## Telling the hosts
+
+| Route | Why not, or why |
+|---|---|
+| The spine tells its hosts | A ToR drain has no spine, and the leader has no link to static or rotor spines |
+| The leader tells each host | A connection to each of up to 1,000 hosts, opened anew at each election |
+| Collectors' heartbeats down, periodic reports up (chosen) | No new message or connection. An urgent report gains one byte, and a periodic one 16 more once there has been a drain |
+
+Orders carry the term and a count, so a lagging collector cannot undo a drain. Older orders are taken only if a collector in touch with a leader still
+gives them after a lease, which means that the log was lost.
+
+## When it is safe
+
+A fixed wait after the hosts' acknowledgement was the first idea. It fails when an emulator lags, or when a route has many hops. Instead each host
+watches what it receives, and sets a drain's bit while anything came through that part in the last `quiet_after_ms`. One flag for all drains was not
+enough, because a drain that waits for room would hold up every other. A host that does not report blocks a static, rotor or ToR drain, as it may still forward.
+
+Marking a spine as down was not enough either. A frame is rerouted only once, and a rotor's second hop may have no other link, so frames already on their
+way would drop. They finish over the drained part, and keep its bit set.
+
+## Measured
+
+Rehearsals of 1.2 s at 128 ToRs. Spines 48, 0 and 20, one ToR and one rotor port are drained between 100 and 250 ms, and the leader is killed at 300 ms.
+
+| Trace | Dropped with no drain | With the five drains | Each done after |
+|---|---|---|---|
+| `drift` | 0 | 0 | 302 to 332 ms |
+| `squeeze` | 912 kB | 411 kB | 302 to 332 ms |
+| `overload` | 64.9 MB | 64.9 MB | 302 to 332 ms |
+
+250 ms of each is the quiet span. The guess that drains would stall under `overload` was wrong. A drained ToR's needs count as never met, so such a run has no p99.
+
+## Left out
+
+The link model is not told of drained ToRs and ports, so it overstates the relays' capacity by their share. The check of reachability counts a rotor spine with one
+drained port as wholly out, so it can refuse a drain that would have been safe. Nothing checks that the load fits before a static or rotor spine is drained.

@@ -1,0 +1,41 @@
+// `drain` and `undrain`.
+#include "cli/operator_command.h"
+#include "control/operator/requests.h"
+
+namespace heliostat {
+namespace {
+
+template <bool kDrain>
+class DrainCommand final : public OperatorCommand {
+ public:
+  Usage usage() override {
+    const std::string words = kDrain ? "drain" : "undrain";
+    return changing(
+        {.words = words,
+         .summary = kDrain ? "Move traffic off a spine, a ToR or a port, until it is safe to switch off"
+                           : "Put a drained spine, ToR or port back in use",
+         .options = {{"--spine", &spine_, "A spine of any type"},
+                     {"--tor", &tor_, "A ToR; with --spine, only its port on that spine"}},
+         .examples = {"heliostat " + words + " --spine 48", "heliostat " + words + " --spine 3 --tor 7"}});
+  }
+
+  Result<> run() override {
+    const Cluster cluster = HELIO_TRY(cluster_.load());
+    const SetDrained request = HELIO_TRY(drain_request(cluster.site->fabric, kDrain, spine_, tor_));
+    const std::string name = request.part.name();
+    if (!kDrain) return change(cluster, request, fmt::format("Undrained {}.", name));
+    return change(cluster, request,
+                  fmt::format("Drained {}. It is safe to switch off{}.", name,
+                              spine_ ? "" : ", once its own servers have stopped sending and receiving"));
+  }
+
+ private:
+  std::optional<std::int64_t> spine_;
+  std::optional<std::int64_t> tor_;
+};
+
+const RegisterCommand<DrainCommand<true>> kDrainRegistered;
+const RegisterCommand<DrainCommand<false>> kUndrainRegistered;
+
+}  // namespace
+}  // namespace heliostat

@@ -1,0 +1,36 @@
+#include "control/operator/drain_view.h"
+
+#include <map>
+
+namespace heliostat {
+
+nlohmann::ordered_json drain_json(const Drain& part) {
+  using Json = nlohmann::ordered_json;
+  return {{"spine", part.spine ? Json(part.spine->value) : Json()},
+          {"tor", part.tor ? Json(part.tor->value) : Json()},
+          {"name", part.name()}};
+}
+
+nlohmann::ordered_json drains_json(const std::vector<DrainView>& drains) {
+  auto all = nlohmann::ordered_json::array();
+  for (const auto& [part, waits] : drains) {
+    all.push_back(drain_json(part));
+    all.back().update({{"safe", waits.empty()}, {"waits", waits}});
+  }
+  return all;
+}
+
+std::set<NodeId> drained_nodes(const Layout& layout, const std::vector<DrainView>& drains) {
+  std::set<NodeId> nodes;
+  std::map<HostId, std::size_t> tors_drained;
+  for (const DrainView& drain : drains) {
+    const auto [spine, tor] = drain.part;
+    if (spine && !tor) nodes.insert(node_of(*spine));
+    if (spine || !tor) continue;
+    const HostId host = layout.host_of(*tor);
+    if (++tors_drained[host] == layout.tors_of(host).size()) nodes.insert(node_of(host));
+  }
+  return nodes;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+
+#include "control/operator/operator_call.h"
+#include "experiment/results/summary.h"
+#include "experiment/trace/faults_file.h"
+
+namespace heliostat {
+
+// Asks the leader for an experiment's drains, as an operator would, and keeps what came of each.
+class DrainSender {
+ public:
+  explicit DrainSender(std::vector<NodeId> replicas) : replicas_(std::move(replicas)) {}
+
+  void start(Time now, const Fault& fault);
+  void receive(Time now, NodeId from, const OperatorReply& reply, Outbox& out);
+  Time tick(Time now, Outbox& out);
+
+  [[nodiscard]] bool finished() const;
+  // For the summary. Adds a warning for each that was not done.
+  [[nodiscard]] Json history(std::vector<std::string>& warnings) const;
+
+ private:
+  struct Request {
+    Fault fault;
+    Time asked_at;
+    OperatorCall call;
+    std::optional<Time> ended_at;
+  };
+
+  std::vector<NodeId> replicas_;
+  std::deque<Request> requests_;
+};
+
+}  // namespace heliostat

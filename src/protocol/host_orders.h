@@ -1,0 +1,30 @@
+// What the log asks of the ToR hosts. It reaches them from the leader through their collectors, and their
+// periodic reports say how far they have come.
+#pragma once
+
+#include <optional>
+
+#include "fabric/drain.h"
+
+namespace heliostat {
+
+struct HostOrders {
+  RequestId id;  // The request that last changed them. 0 if none has.
+  Token term;    // Of the leader that sends them. With `count`, it tells which orders are the later.
+  std::uint64_t count = 0;
+  DrainSet drains;
+  std::optional<bool> in_rounds;  // Whether the policy plans in rounds, if the log has a policy.
+};
+
+// Drains are named by a bit each, which every 64th shares.
+constexpr std::uint64_t drain_bit(std::size_t index) { return std::uint64_t{1} << (index % 64); }
+inline constexpr std::uint64_t kEveryDrain = ~std::uint64_t{0};
+
+struct OrderProgress {
+  RequestId orders;
+  std::uint64_t drains_in_use = 0;  // Those through which traffic has lately come.
+
+  friend bool operator==(const OrderProgress&, const OrderProgress&) = default;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,72 @@
+#include <gtest/gtest.h>
+
+#include "fabric/setting_list.h"
+#include "fabric/static_router.h"
+
+namespace heliostat {
+namespace {
+
+Fabric static_only(std::size_t spines) {
+  Fabric fabric;
+  fabric.tors = 24;
+  fabric.statics.spines = spines;
+  fabric.rotors.spines = 0;
+  return fabric;
+}
+
+TEST(Drains, StaticRoutesAvoidThemButStillServeADrainedToR) {
+  const Fabric fabric = static_only(4);
+  const Topology topology(fabric);
+  const DrainSet drains{{{.tor = TorId(5)}, {.spine = SpineId(1)}, {SpineId(2), TorId(9)}}};
+  StaticRouter router(topology);
+  router.set_outages(Outages().with(fabric, drains));
+  for (const TorId src : id_range<TorId>(0, fabric.tors)) {
+    for (const TorId dst : id_range<TorId>(0, fabric.tors)) {
+      if (src == dst) continue;
+      std::vector<StaticRoute> routes = {router.route(src, dst)};
+      ASSERT_FALSE(routes.front().empty());
+      for (const SpineId first : topology.static_spines())
+        routes.push_back(router.route_via(src, first, dst));
+      for (const StaticRoute& route : routes) {
+        TorId at = src;
+        for (const SpineId spine : route) {
+          const TorId next = topology.static_dst(spine, at);
+          EXPECT_NE(spine, SpineId(1));
+          EXPECT_FALSE(spine == SpineId(2) && (at == TorId(9) || next == TorId(9)));
+          EXPECT_TRUE(next != TorId(5) || next == dst);
+          at = next;
+        }
+        EXPECT_TRUE(route.empty() || at == dst);
+      }
+    }
+  }
+}
+
+TEST(Drains, OnOneRingEveryKindCutsPairsOff) {
+  const Fabric fabric = static_only(1);
+  const auto cut_off_by = [&](Drain part) {
+    return Topology(fabric).unreachable_pairs(Outages().with(fabric, {{part}}));
+  };
+  EXPECT_EQ(cut_off_by({.spine = SpineId(0)}), 24 * 23);
+  EXPECT_EQ(cut_off_by({.tor = TorId(3)}), 23 * 22 / 2);
+  EXPECT_EQ(cut_off_by({SpineId(0), TorId(3)}), (23 * 22 / 2) + (2 * 23));
+  EXPECT_EQ(cut_off_by({.spine = SpineId(1)}), 0);
+}
+
+TEST(LiveSettings, TheyReadBackAsListedAndNoOthersAreTaken) {
+  Fabric changed;
+  changed.planner = {.policy = Policy::kHelios,
+                     .rollout = RolloutMode::kFixedWaves,
+                     .dark_ports_per_tor = 7,
+                     .stage_deadline = 2500us,
+                     .round_offset = 1ns};
+  std::vector<Setting> live = list_settings(changed);
+  std::erase_if(live, [](const Setting& setting) { return !changes_live(setting.name); });
+  EXPECT_EQ(with_settings(Fabric(), live).value().planner, changed.planner);
+  EXPECT_FALSE(with_settings(Fabric(), {{"planner.threshold_percent", "5"}}));
+  EXPECT_FALSE(with_settings(Fabric(), {{"planner.dark_ports_per_tor", "0"}}));
+  EXPECT_FALSE(with_settings(Fabric(), {{"planner.policy", "\"none\"\nplanner.threshold_percent = 5"}}));
+}
+
+}  // namespace
+}  // namespace heliostat
