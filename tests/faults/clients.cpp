@@ -17,7 +17,8 @@ Operator::Operator(const Site& site, Staffing staffing, const LogCheck& log, con
       random_(random),
       stop_at_(stop_at),
       longest_rest_(staffing.outgrows || staffing.forced || random.chance(0.5) ? 10ms : 150ms),
-      changes_members_(random.chance(0.4) && !staffing.forced) {}
+      changes_members_(random.chance(0.4) && !staffing.forced),
+      drains_(random.chance(0.2) && !staffing.forced) {}
 
 void Operator::receive(Time now, NodeId /*from*/, Message message, Outbox& /*out*/) {
   const auto& reply = std::get<OperatorReply>(message);
@@ -65,9 +66,13 @@ bool Operator::spare_pins() {
   std::size_t dropped = 0;
   for (ScheduleStep& step : last_schedule_.schedule.steps) {
     dropped += std::erase_if(step.stage.changes, [&](const Change& change) {
-      return std::ranges::any_of(history_.pins(), [&](const Circuit& pin) {
-        return pin.spine == change.spine && (pin.src == change.src || pin.dst == change.dst);
-      });
+      const auto covers = [&](const Drain& part) {
+        return part.covers({change.spine, change.src, change.dst});
+      };
+      return std::ranges::any_of(history_.drains() | std::views::keys, covers) ||
+             std::ranges::any_of(history_.pins(), [&](const Circuit& pin) {
+               return pin.spine == change.spine && (pin.src == change.src || pin.dst == change.dst);
+             });
     });
   }
   return dropped > 0;
@@ -78,6 +83,7 @@ decltype(OperatorRequest::body) Operator::draw_request() {
   if (staffing_.outgrows && !to_add.empty() && random_.chance(0.8))
     return ChangeMembers{*to_add.ids().begin(), true};
   if (changes_members_ && random_.chance(0.4)) return draw_membership_change();
+  if (drains_ && random_.chance(0.4)) return draw_drain();
   if (random_.chance(0.5)) return draw_schedule();
   if (random_.chance(0.4)) return SetPaused{random_.chance(0.2)};
   if (random_.chance(0.4)) return ShowWiring{};
@@ -108,6 +114,13 @@ Circuit Operator::draw_circuit() {
   const auto [src, dst] = draw_pair(random_, fabric);
   return {SpineId(fabric.first_spine(SpineKind::kDemandAware) + random_.below(fabric.demand_aware.spines)),
           src, dst};
+}
+
+// Of demand-aware spines and ports only, since the checks of reachability probe every static and rotor path.
+SetDrained Operator::draw_drain() {
+  if (!history_.drains().empty() && random_.chance(0.4)) return {history_.drains().begin()->first, false};
+  const Circuit circuit = draw_circuit();
+  return {{circuit.spine, random_.chance(0.6) ? std::optional(circuit.src) : std::nullopt}, true};
 }
 
 decltype(OperatorRequest::body) Operator::draw_membership_change() {

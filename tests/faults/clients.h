@@ -14,8 +14,8 @@ inline constexpr NodeId kInspector{Role::kClient, 1};
 inline constexpr NodeId kProber{Role::kClient, 2};
 constexpr NodeId feeder_of(HostId host) { return {Role::kClient, 3U + host.value}; }
 
-// Applies schedules, pins circuits, pauses planning and changes the membership, at random. It repeats a
-// request, at any replica, until it has a final answer or tires of it.
+// Applies schedules, pins circuits, drains, pauses planning and changes the membership, at random. It repeats
+// a request, at any replica, until it has a final answer or tires of it.
 class Operator : public Node {
  public:
   Operator(const Site& site, Staffing staffing, const LogCheck& log, const History& history, Random& random,
@@ -33,11 +33,13 @@ class Operator : public Node {
 
  private:
   void start(decltype(OperatorRequest::body) body, Time give_up_at);
-  // Drops the changes of the last schedule that touch a committed pin. Returns whether there were any.
+  // Drops the changes of the last schedule that touch a committed pin or drain. Returns whether there were
+  // any.
   bool spare_pins();
   decltype(OperatorRequest::body) draw_request();
   ApplySchedule draw_schedule();
   Circuit draw_circuit();
+  SetDrained draw_drain();
   decltype(OperatorRequest::body) draw_membership_change();
 
   const Site& site_;
@@ -48,6 +50,7 @@ class Operator : public Node {
   Time stop_at_;
   Duration longest_rest_;
   bool changes_members_;
+  bool drains_;
   ReplicaSet removed_;
   std::optional<OperatorRequest> request_;
   ApplySchedule last_schedule_;

@@ -24,6 +24,9 @@ std::string describe_request(const OperatorRequest& request) {
           },
           [](const SetPins& pins) { return "pin" + describe(pins.pin) + ", unpin" + describe(pins.unpin); },
           [](const SetPaused& paused) { return std::string(paused.paused ? "pause" : "resume"); },
+          [](const SetDrained& change) {
+            return (change.drained ? "drain " : "undrain ") + change.part.name();
+          },
           [](const ChangeMembers& change) {
             return fmt::format("{} replica {}", change.add ? "add" : "remove", change.replica);
           },

@@ -27,7 +27,7 @@ void History::received(Time /*now*/, Life /*to*/, NodeId /*from*/, const Message
 bool History::is_write(const OperatorRequest& request) {
   const auto& body = request.body;
   return std::holds_alternative<ApplySchedule>(body) || std::holds_alternative<SetPins>(body) ||
-         std::holds_alternative<SetPaused>(body);
+         std::holds_alternative<SetPaused>(body) || std::holds_alternative<SetDrained>(body);
 }
 
 void History::sent(Time /*now*/, Life /*from*/, NodeId /*to*/, const Message& message) {
@@ -36,39 +36,63 @@ void History::sent(Time /*now*/, Life /*from*/, NodeId /*to*/, const Message& me
   if (reply->outcome == Outcome::kNotLeader || reply->outcome == Outcome::kRefused ||
       reply->outcome == Outcome::kInvalid)
     --unrefused_attempts_[reply->id];
+  if (reply->outcome == Outcome::kDone) check_drain_done(reply->id);
+}
+
+void History::check_drain_done(RequestId id) {
+  for (const auto& [part, request] : drains_) {
+    if (request != id) continue;
+    called_safe_.set(part, true);
+    for (const Circuit& circuit : steps_.back().wiring.circuits())
+      require(!part.covers(circuit), Check::kLog, "{} was called safe while it had a circuit", part.name());
+  }
 }
 
 void History::commit(Token term, std::string_view payload) {
   const Result<Entry> entry = decode_entry(payload, site_.id_limits());
   require(entry.has_value(), Check::kLog, "an entry that cannot be read has committed");
-  std::visit(Overloaded{
-                 [&](const StageEntry& staged) {
-                   Step& step = next_epoch(term);
-                   step.stage = staged.stage;
-                   for (const Change& change : staged.stage.changes) step.wiring.apply(change);
-                 },
-                 [&](const AdmitEntry& admit) { next_epoch(term).admitted[admit.spine] = admit.boot; },
-                 [&](const ScheduleEntry& apply) {
-                   add_request(apply.request, term, final_circuits(site_.fabric, apply.schedule));
-                   last_schedule_ = apply.request;
-                   paused_ |= apply.pause_planning;
-                   last_schedule_stands_ = paused_;
-                 },
-                 [&](const SettingEntry& setting) {
-                   add_request(setting.request, term, {});
-                   if (const auto* set = std::get_if<SetPaused>(&setting.change)) paused_ = set->paused;
-                   const auto* change = std::get_if<SetPins>(&setting.change);
-                   last_schedule_stands_ &= paused_ && (change == nullptr || change->pin.empty());
-                   if (change == nullptr) return;
-                   for (const Circuit& circuit : change->unpin) pins_.erase(circuit);
-                   pins_.insert(change->pin.begin(), change->pin.end());
-                 },
-                 [](const HaltEntry& halt) {
-                   require(false, Check::kLog, "the controller halted: {}", halt.reason);
-                 },
-                 [](const auto& /*progress of a target*/) {},
-             },
-             *entry);
+  std::visit(
+      Overloaded{
+          [&](const StageEntry& staged) {
+            Step& step = next_epoch(term);
+            step.stage = staged.stage;
+            for (const Change& change : staged.stage.changes) {
+              step.wiring.apply(change);
+              require(change.dst == kNoTor || !called_safe_.covering({change.spine, change.src, change.dst}),
+                      Check::kLog, "a drained port of spine {} was given a circuit", change.spine);
+            }
+          },
+          [&](const DrainEntry& drain) {
+            add_request(drain.request, term, {});
+            const auto& [part, drained] = drain.change;
+            last_schedule_stands_ &= !drained;
+            drains_[part] = drain.request;
+            if (drained) return;
+            drains_.erase(part);
+            called_safe_.set(part, false);
+          },
+          [&](const AdmitEntry& admit) { next_epoch(term).admitted[admit.spine] = admit.boot; },
+          [&](const ScheduleEntry& apply) {
+            add_request(apply.request, term, final_circuits(site_.fabric, apply.schedule));
+            last_schedule_ = apply.request;
+            paused_ |= apply.pause_planning;
+            last_schedule_stands_ = paused_;
+          },
+          [&](const SettingEntry& setting) {
+            add_request(setting.request, term, {});
+            if (const auto* set = std::get_if<SetPaused>(&setting.change)) paused_ = set->paused;
+            const auto* change = std::get_if<SetPins>(&setting.change);
+            last_schedule_stands_ &= paused_ && (change == nullptr || change->pin.empty());
+            if (change == nullptr) return;
+            for (const Circuit& circuit : change->unpin) pins_.erase(circuit);
+            pins_.insert(change->pin.begin(), change->pin.end());
+          },
+          [](const HaltEntry& halt) {
+            require(false, Check::kLog, "the controller halted: {}", halt.reason);
+          },
+          [](const auto& /*progress of a target*/) {},
+      },
+      *entry);
 }
 
 History::Step& History::next_epoch(Token term) {

@@ -44,6 +44,7 @@ class History : public Witness {
   [[nodiscard]] Token term_of(RequestId id) const { return requests_.at(id).term; }
   [[nodiscard]] std::optional<RequestId> last_schedule() const { return last_schedule_; }
   [[nodiscard]] const std::set<Circuit>& pins() const { return pins_; }
+  [[nodiscard]] const std::map<Drain, RequestId>& drains() const { return drains_; }
 
  private:
   struct Request {
@@ -52,6 +53,7 @@ class History : public Witness {
     std::vector<Circuit> circuits;
   };
 
+  void check_drain_done(RequestId id);
   Step& next_epoch(Token term);
   void add_request(RequestId id, Token term, std::vector<Circuit> circuits);
 
@@ -63,6 +65,8 @@ class History : public Witness {
   bool last_schedule_stands_ = false;  // Planning has been paused since, and no pin added.
   bool paused_ = false;
   std::set<Circuit> pins_;
+  std::map<Drain, RequestId> drains_;
+  DrainSet called_safe_;
 };
 
 }  // namespace heliostat::faults
