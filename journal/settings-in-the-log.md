@@ -21,7 +21,10 @@ again would not undo a change.
 
 Growth without a stop was considered and left. The number of ToRs sets the generated matchings, the rotor cycle, each host's range and the bounds of
 decoding, and processes of different sizes refuse each other in the TLS handshake. It would need two topologies at once in every router. The log, though,
-only needs ToRs to keep their numbers, so it now opens under any larger size. Each switch's next admission records that size, after which a smaller fabric is refused.
+only needs ToRs to keep their numbers, so it now opens under a larger size. Each switch's next admission records that size, after which a smaller fabric is refused.
+
+The first version stopped there, and an old test showed the flaw: a mistyped `tors` would grow a cluster for good. So `apply` logs the size that it allows, and a
+replica with any other exits when it is elected. It cannot check sooner, since the allowing entry comes after the older admissions in the log.
 
 `fabric apply` rewrites the file and asks all processes to restart together. The supervisor stays, so this works whoever started it. Adding hosts, which real
 ToRs need, is not done.

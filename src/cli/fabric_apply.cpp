@@ -25,22 +25,16 @@ class FabricApply final : public OperatorCommand {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const Fabric& current = cluster.site->fabric;
     const Fabric next = HELIO_TRY(load_next_fabric(path_, current));
-    if (next.tors < current.tors)
-      return bad_input(
-          "{}: has {} ToRs, and the cluster {}. A cluster cannot shrink, but ToRs can be drained", path_,
-          next.tors, current.tors);
     const bool grows = next.tors > current.tors;
-    ApplyFabric request{list_settings(next)};
-    if (grows) {
-      HELIO_TRY(check_can_grow(cluster));
-      std::erase_if(request.settings, [](const Setting& setting) {
-        return setting.name == "tors" || setting.name.ends_with(".matchings");
-      });
-    }
-    OperatorReply reply = HELIO_TRY(call_controller(cluster, std::move(request), call_));
-    if (reply.outcome != Outcome::kDone) return present(reply, "");
+    if (std::error_code ignored;
+        grows && (exists(cluster.folder / kTorsFileName, ignored) || has_devices(cluster.folder)))
+      return bad_input("nothing was applied: only emulated ToRs can be added, on emulated switches");
+    OperatorReply reply = HELIO_TRY(call_controller(cluster, ApplyFabric{list_settings(next)}, call_));
+    if (reply.outcome != Outcome::kDone || (grows && !supervised_here(cluster)))
+      return present(reply, "The log is ready for more ToRs.");
     if (grows) {
       HELIO_TRY(restart_together(cluster, kTimeToGrow, [&] { return save(cluster, next); }));
+      reply.text.clear();
       return present(reply, fmt::format("The cluster has restarted with {} ToRs.", next.tors));
     }
     if (const Result<> saved = save(cluster, next); !saved) reply.text = saved.error().message;
@@ -51,20 +45,10 @@ class FabricApply final : public OperatorCommand {
  private:
   static constexpr Duration kTimeToGrow = 120s;
 
-  static Result<> check_can_grow(const Cluster& cluster) {
-    const bool one_machine = std::ranges::all_of(cluster.members, [&](const Member& member) {
-      return member.address.host == cluster.members.front().address.host;
-    });
-    std::error_code ignored;
-    if (exists(cluster.folder / kTorsFileName, ignored) || has_devices(cluster.folder))
-      return bad_input("nothing was applied: this command adds only emulated ToRs, on emulated switches");
-    if (one_machine && find_supervisor(cluster.folder)) return {};
-    return bad_input(
-        "nothing was applied: more ToRs need every process restarted, and not all run under a supervisor of "
-        "this "
-        "folder. Stop the cluster, make this file the fabric.toml of every machine, and start it again. It "
-        "keeps its "
-        "log, pins and credentials");
+  static bool supervised_here(const Cluster& cluster) {
+    return find_supervisor(cluster.folder) && std::ranges::all_of(cluster.members, [&](const Member& member) {
+             return member.address.host == cluster.members.front().address.host;
+           });
   }
 
   // The file that it replaces may hold an operator's comments.

@@ -111,13 +111,26 @@ TEST_F(State, ASnapshotHoldsEverything) {
 }
 
 TEST_F(State, RefusesASnapshotOfAnotherFabricOrFormat) {
-  Fabric larger = fabric_;
-  larger.tors = 9;
-  CommittedState other(larger);
+  Fabric smaller = fabric_;
+  smaller.tors = 7;
+  CommittedState other(smaller);
   std::string snapshot = encode_snapshot(state_);
   EXPECT_THAT(restore_snapshot(snapshot, {}, other).error().message, HasSubstr("is for 8 ToRs"));
   snapshot[0] = 3;
   EXPECT_THAT(restore_snapshot(snapshot, {}, state_).error().message, HasSubstr("format"));
+}
+
+TEST_F(State, ALargerFabricMayLeadOnlyOnceItHasBeenApplied) {
+  stage(1, {change(2, 0, 1)});
+  Fabric larger = fabric_;
+  larger.tors = 9;
+  CommittedState grown(larger);
+  ASSERT_TRUE(restore_snapshot(encode_snapshot(state_), {}, grown));
+  EXPECT_THAT(grown.check_growth().error().message, HasSubstr("is for 8 ToRs"));
+  EXPECT_TRUE(restore_snapshot(encode_snapshot(grown), {}, state_));  // The mistake can be undone.
+  ASSERT_TRUE(grown.apply(Token(1), FabricEntry{RequestId(1), {}, 9}));
+  EXPECT_TRUE(grown.check_growth());
+  EXPECT_EQ(grown.wiring().circuits(), state_.wiring().circuits());
 }
 
 TEST_F(State, RequestsMayNotDisplaceAPinOrMoveAnotherKindOfSpine) {

@@ -62,6 +62,14 @@ def test_drained_spines_are_switched_off_under_load_and_nothing_is_lost(heliosta
         wait_until(lambda: {spine for spine, _, _ in rig.circuits("lit")} == {6})
 
 
+def test_a_replay_is_recorded_while_a_drained_spine_is_off(heliostat, rig, tmp_path):
+    heliostat("drain", "--spine", 1)
+    rig.kill("switch:1")
+    heliostat("replay", "t.csv", "--out", "r")
+    counts = kept_promises(tmp_path / "r")["bytes"]
+    assert counts["delivered"] == counts["accepted"] > 0
+
+
 def test_a_host_whose_tors_are_drained_may_be_off_and_bad_drains_are_refused(heliostat, rig):
     last = max(int(name[4:]) for name in rig.nodes if name.startswith("tor:"))
     for tor in range(16 * last // (last + 1), 16):
@@ -145,6 +153,7 @@ def test_a_cluster_grows_and_keeps_its_log_pins_and_credentials(heliostat, rig, 
     heliostat("drain", "--spine", 7, "--tor", 2)
     token, epoch = rig.token("operator"), rig.healthy()["epoch"]
     (tmp_path / "next.toml").write_text(SMALL_FABRIC.replace("tors = 16", "tors = 24"))
+    assert "stop the whole cluster" in rig.post("/v1/fabric", (tmp_path / "next.toml").read_text()).body["text"]
     heliostat("fabric", "apply", "next.toml")
 
     status = rig.healthy()

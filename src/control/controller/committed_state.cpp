@@ -51,6 +51,7 @@ Result<> CommittedState::take(Token term, const StageEntry& entry) {
 Result<> CommittedState::take(Token term, const AdmitEntry& entry) {
   HELIO_TRY(check_shape(entry.shape));
   HELIO_TRY(check_spine(entry.spine));
+  facts_.tors_admitted = entry.shape.tors;
   next_epoch(term);
   stamp(entry.spine, term);
   SpineState& spine = facts_.spines[entry.spine.value - facts_.shape.first_spine];
@@ -165,6 +166,7 @@ Result<> CommittedState::take(Token /*term*/, const FabricEntry& entry) {
   change_orders(entry.request);
   fabric_ = HELIO_TRY(with_settings(file_, entry.settings));
   facts_.settings = entry.settings;
+  facts_.tors_applied = entry.tors;
   return {};
 }
 
@@ -229,7 +231,10 @@ void CommittedState::clear_target() {
 
 Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> circuits,
                                  std::span<const Change> target) {
+  // A replica that was started with too many ToRs by mistake may have written it.
+  if (facts.tors_admitted != 0) facts.shape.tors = facts.tors_admitted;
   HELIO_TRY(check_shape(facts.shape));
+  if (facts.shape.tors != fabric_.tors) facts.tors_admitted = facts.shape.tors;
   if (facts.spines.size() != facts.shape.spines) return failed("the stored state does not cover every spine");
   fabric_ = HELIO_TRY(with_settings(file_, facts.settings));
   facts.shape = facts_.shape;
@@ -271,6 +276,15 @@ Result<> CommittedState::check_shape(const FabricShape& stored) const {
       "the log is for {} ToRs and {} demand-aware spines from number {}, but the fabric has {} and {} from "
       "number {}",
       stored.tors, stored.spines, stored.first_spine, ours.tors, ours.spines, ours.first_spine);
+}
+
+Result<> CommittedState::check_growth() const {
+  const std::uint64_t tors = fabric_.tors;
+  if (facts_.tors_admitted == 0 || tors == facts_.tors_admitted || tors == facts_.tors_applied) return {};
+  return bad_input(
+      "the log is for {} ToRs, but the fabric has {}. To grow, start with {} and use `heliostat fabric "
+      "apply`",
+      facts_.tors_admitted, tors, facts_.tors_admitted);
 }
 
 Result<> CommittedState::check_spine(SpineId id) const {

@@ -69,6 +69,8 @@ struct CommittedFacts {
   std::vector<Setting> settings;  // Of the last FabricEntry.
   RequestId orders_id;            // These two are as in HostOrders.
   std::uint64_t orders_count = 0;
+  std::uint64_t tors_admitted = 0;  // By the last AdmitEntry, or 0.
+  std::uint64_t tors_applied = 0;   // By the last FabricEntry, or 0.
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -95,6 +97,9 @@ class CommittedState {
   [[nodiscard]] std::uint64_t steps_held(RequestId id) const {
     return facts_.partial.request == id ? facts_.partial.steps.size() : 0;
   }
+  // Growth cannot be undone, so a leader's fabric may be larger than the log's only if an operator applied
+  // it. Requires that every committed entry has been applied.
+  [[nodiscard]] Result<> check_growth() const;
   // Whether the log holds this epoch from this term, or is too new to tell.
   [[nodiscard]] bool contains(EpochStamp stamp) const;
   [[nodiscard]] bool steers(SpineId id) const {

@@ -89,6 +89,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
     tokens_.advance(raft_);
     end_lost_leadership(out);
     const bool takes_office = !leader_ && raft_.leading();
+    if (const Result<> fits = takes_office ? state_.check_growth() : Result<>(); !fits) {
+      failure_ = fits.error();
+      return kNever;
+    }
     if (takes_office)
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
                       planners_);
@@ -140,7 +144,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
     measure_guesses(demand_.guess_totals(), metrics);
   }
 
-  [[nodiscard]] std::optional<Error> failure() const override { return raft_.failure(); }
+  [[nodiscard]] std::optional<Error> failure() const override {
+    return failure_ ? failure_ : raft_.failure();
+  }
 
  private:
   // The tick within which Raft calls apply(), and the rollout proposes stages.
@@ -409,6 +415,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       applied_;       // In this tick, and whether this replica proposed it.
   Time progress_at_;  // When the log last said how far a schedule has run.
   std::optional<LeaderState> leader_;
+  std::optional<Error> failure_;
 };
 
 }  // namespace

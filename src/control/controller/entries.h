@@ -114,6 +114,7 @@ struct DrainEntry {
 struct FabricEntry {
   RequestId request;
   std::vector<Setting> settings;
+  std::uint64_t tors = 0;  // With which the cluster may be restarted.
 };
 
 using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,

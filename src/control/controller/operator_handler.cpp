@@ -248,7 +248,7 @@ Result<> OperatorHandler::submit(Time now, OperatorRequest& request) {
             return {};
           },
           [&](ApplyFabric& apply) -> Result<> {
-            proposer_.propose(FabricEntry{request.id, HELIO_TRY(live_settings_of(state_, apply))});
+            proposer_.propose(HELIO_TRY(fabric_entry(state_, request.id, apply)));
             return {};
           },
           [&](ClearHalt&) -> Result<> {
@@ -332,6 +332,12 @@ std::optional<OperatorReply> OperatorHandler::await_switches(Time now, Case& ope
     if (switches_.holds(spine, awaited.epoch)) continue;
     if (awaited.needed || !switches_.down(now, spine)) return std::nullopt;
     down.push_back(spine);
+  }
+  if (const std::uint64_t tors = state_.facts().tors_applied;
+      std::holds_alternative<ApplyFabric>(open.request.body) && tors > site_.fabric.tors) {
+    return OperatorReply{.text = fmt::format("to have {} ToRs, stop the whole cluster, make this file the "
+                                             "fabric.toml of every machine, and start it again",
+                                             tors)};
   }
   if (down.empty()) return OperatorReply{};
   return OperatorReply{

@@ -1,5 +1,6 @@
 #include "control/controller/request_checks.h"
 
+#include <charconv>
 #include <map>
 
 namespace heliostat {
@@ -117,24 +118,33 @@ Result<> check_request(const Site& site, const CommittedState& state, const SetD
   return bad_input("without {}, {} pairs of ToRs would have no static or rotor path", part.name(), pairs);
 }
 
-Result<std::vector<Setting>> live_settings_of(const CommittedState& state, const ApplyFabric& request) {
+Result<FabricEntry> fabric_entry(const CommittedState& state, RequestId id, const ApplyFabric& request) {
+  FabricEntry entry{.request = id};
+  const std::string tors = value_of(request.settings, "tors");
+  std::ignore = std::from_chars(tors.data(), tors.data() + tors.size(), entry.tors);
+  if (entry.tors < state.fabric().tors)
+    return bad_input("it has {} ToRs, and the cluster {}. A cluster cannot shrink, but ToRs can be drained",
+                     entry.tors, state.fabric().tors);
+  const bool grows = entry.tors > state.fabric().tors;
   const std::vector<Setting> running = list_settings(state.fabric());
   std::vector<std::string> fixed;
-  for (const auto& [name, value] : settings_unlike(request.settings, running)) {
-    if (!changes_live(name))
+  for (const Setting& setting : request.settings) {
+    const auto& [name, value] = setting;
+    if (changes_live(name)) {
+      entry.settings.push_back(setting);
+    } else if (value != value_of(running, name) &&
+               !(grows && (name == "tors" || name.ends_with(".matchings")))) {
       fixed.push_back(fmt::format("{} from {} to {}", name, value_of(running, name), value));
+    }
   }
   if (!fixed.empty()) {
     return bad_input(
         "nothing was applied, as a running cluster cannot change {}. A key that the file leaves out has its "
-        "default. "
-        "To change such a key, edit fabric.toml on every machine and restart the cluster",
+        "default. To change such a key, edit fabric.toml on every machine and restart the cluster",
         fmt::join(fixed, ", "));
   }
-  std::vector<Setting> live = request.settings;
-  std::erase_if(live, [](const Setting& setting) { return !changes_live(setting.name); });
-  HELIO_TRY(with_settings(state.fabric(), live));
-  return live;
+  HELIO_TRY(with_settings(state.fabric(), entry.settings));
+  return entry;
 }
 
 }  // namespace heliostat

@@ -11,7 +11,6 @@ Result<> check_request(const CommittedState& state, const ApplySchedule& request
 Result<> check_request(const CommittedState& state, const SchedulePart& request);
 Result<> check_request(const CommittedState& state, const SetPins& request);
 Result<> check_request(const Site& site, const CommittedState& state, const SetDrained& request);
-// Returns the settings for the log.
-Result<std::vector<Setting>> live_settings_of(const CommittedState& state, const ApplyFabric& request);
+Result<FabricEntry> fabric_entry(const CommittedState& state, RequestId id, const ApplyFabric& request);
 
 }  // namespace heliostat

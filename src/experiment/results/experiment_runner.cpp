@@ -1,5 +1,6 @@
 #include "experiment/results/experiment_runner.h"
 
+#include "control/operator/drain_view.h"
 #include "experiment/results/conclusion.h"
 #include "experiment/results/conduct/drain_sender.h"
 #include "experiment/results/conduct/fault_injector.h"
@@ -42,6 +43,8 @@ class PollingRunner final : public ExperimentRunner {
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     if (const auto* reply = std::get_if<OperatorReply>(&message)) {
       if (schedule_ && !reply->status) schedule_->receive(now, *reply);
+      if (reply->status && reply->status->leading)
+        may_be_off_ = drained_nodes(site_.layout, reply->status->drains);
       drains_.receive(now, from, *reply, out);
     }
     auto* record = std::get_if<Record>(&message);
@@ -61,6 +64,10 @@ class PollingRunner final : public ExperimentRunner {
   }
 
   Time tick(Time now, Outbox& out) override {
+    if (experiment_.standing_cluster && !std::exchange(asked_for_drains_, true)) {
+      for (const NodeId replica : experiment_.controllers)
+        out.send(replica, OperatorRequest{.body = ShowStatus{}});
+    }
     if (!finished() && now >= next_review_) review(now);
     if (finished()) return kNever;
     Time next = next_review_;
@@ -145,9 +152,9 @@ class PollingRunner final : public ExperimentRunner {
 
     // A cluster that is not whole is worth recording all the same. But a host or switch that has not said
     // what it carried before would have all of that counted as this run's.
-    const bool has_baselines = std::ranges::none_of(poller_.targets(), [](const Target& target) {
+    const bool has_baselines = std::ranges::none_of(poller_.targets(), [&](const Target& target) {
       return (target.id.role == Role::kTor || target.id.role == Role::kSwitch) &&
-             target.incarnation == Incarnation();
+             !may_be_off_.contains(target.id) && target.incarnation == Incarnation();
     });
     const std::string trouble = late.empty() ? "no replica leads" : "not ready: " + name_some(late);
     const bool must_start = experiment_.start
@@ -291,7 +298,7 @@ class PollingRunner final : public ExperimentRunner {
     phase_ = Phase::kClosing;
     ending_.end = now;
     for (const NodeId node : ending_.gone) {
-      if (node.role != Role::kTor && !faults_.killed(node))
+      if (node.role != Role::kTor && !faults_.killed(node) && !may_be_off_.contains(node))
         ending_.warnings.push_back(node.name() + " stopped answering");
     }
     if (schedule_ && schedule_->committed_at() > ending_.start) {
@@ -312,6 +319,8 @@ class PollingRunner final : public ExperimentRunner {
   Recorder recorder_;
   FaultInjector faults_;
   DrainSender drains_;
+  bool asked_for_drains_ = false;
+  std::set<NodeId> may_be_off_;
   OutageWatch outages_;
   KnownMembers members_;
   std::optional<ScheduleSender> schedule_;

@@ -166,10 +166,7 @@ Result<Body> drain(const Fabric& fabric, const HttpRequest& request) {
 
 Result<Body> apply_fabric(const Fabric& fabric, const HttpRequest& request) {
   if (request.body.empty()) return bad_input("the body must be a fabric file");
-  const Fabric next = HELIO_TRY(parse_next_fabric(request.body, "body", fabric));
-  if (next.tors > fabric.tors)
-    return bad_input("more ToRs restart the cluster, so only `heliostat fabric apply` adds them");
-  return ApplyFabric{list_settings(next)};
+  return ApplyFabric{list_settings(HELIO_TRY(parse_next_fabric(request.body, "body", fabric)))};
 }
 
 Result<Body> explain(const Fabric& fabric, const HttpRequest& request) {
