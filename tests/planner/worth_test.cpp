@@ -149,6 +149,17 @@ TEST(Sweep, OneNewNeedDoesNotEmptyThePortsOfARingThatHasPaused) {
   EXPECT_GE(rig.wiring().circuits().size(), (8 * kWorthTors) - 2);
 }
 
+TEST(Sweep, APairThatOnlyWaitedForAPortEmptiesNoOthers) {
+  Rig rig(fabric_of(kWorthTors, 4));
+  rig.demand(0, 1, gbps(400));
+  rig.demand(0, 2, gbps(60));
+  rig.run(100ms);
+  rig.demand(0, 1, Rate());
+  rig.run(100ms);
+  EXPECT_EQ(rig.circuits(0, 2), 1);
+  EXPECT_EQ(rig.circuits(0, 1), 3);
+}
+
 TEST_F(StopAndGo, ItYieldsThemInAPauseToPairsThatWouldOtherwiseQueue) {
   run_phase(gbps(1600), 100ms);
   run_phase(Rate(), 20ms, gbps(3400));

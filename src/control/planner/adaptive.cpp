@@ -11,7 +11,6 @@ constexpr int kRestFactor = 3;
 bool Adaptive::draft(Effort& effort) {
   const std::int64_t slice = board_.fabric().planner.work_per_stage / 3;
   const std::int64_t met = front_.advance(effort);
-  idle_.count_needs(effort.now, met);
   effort.urgent = effort.urgent || met > 0;
   if (met >= board_.burst() || front_.behind()) {
     put_off_at_ = std::min(put_off_at_, effort.now);
@@ -26,7 +25,7 @@ bool Adaptive::draft(Effort& effort) {
   effort.resume_at(effort.spent() || front_.behind() ? effort.now
                                                      : std::min({auction_.next_timer(), ledger_.bars_due(),
                                                                  ledger_.margins().next_update()}));
-  idle_.count_needs(effort.now, auction_.take_heavy_met());
+  idle_.count_needs(effort.now, ledger_.take_new_needs());
   idle_.advance(effort);
   return false;
 }

@@ -235,7 +235,6 @@ bool Auction::make(const Proposal& proposal, Need need, Time since, Effort& effo
   }
   effort.work += kWorkPerCircuit * std::ssize(proposal.move);
   effort.urgent = effort.urgent || heavy(need);
-  heavy_met_ += heavy(need) ? 1 : 0;
   return true;
 }
 

@@ -25,8 +25,6 @@ class Auction {
   [[nodiscard]] bool has_trades() const { return !roomy_.empty(); }
   void trade_next(Effort& effort);
 
-  // Needs over the threshold, since the last call.
-  std::int64_t take_heavy_met() { return std::exchange(heavy_met_, 0); }
   [[nodiscard]] Time next_timer() const { return timers_.next(); }
   [[nodiscard]] std::string why_waiting(Time now, TorPair pair) const;
 
@@ -54,7 +52,6 @@ class Auction {
   NeedQueue queue_;
   NeedQueue guesses_;  // That found spare ports. They go first, as they yield those to any traffic.
   PairTimers timers_;
-  std::int64_t heavy_met_ = 0;
   WorkList<Side> roomy_;  // Sides with a port to spare, where a pair waits because its other side has none.
 };
 

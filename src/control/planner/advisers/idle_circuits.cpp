@@ -8,11 +8,11 @@ constexpr int kAfterBurstFlights = 6;
 
 }  // namespace
 
-void IdleCircuits::count_needs(Time now, std::int64_t met) {
-  if (met == 0) return;
+void IdleCircuits::count_needs(Time now, std::int64_t needs) {
+  if (needs == 0) return;
   for (Sweep* sweep : {&to_sweep_, &from_bursts_}) {
     allowed(*sweep, sweep->circuits.empty() ? now : sweep->circuits.front().first);
-    sweep->allowances.emplace_back(now, 2 * met);
+    sweep->allowances.emplace_back(now, 2 * needs);
   }
 }
 

@@ -17,7 +17,7 @@ class IdleCircuits {
   // The arguments outlive this.
   IdleCircuits(Board& board, const Returns& returns) : board_(board), returns_(returns) {}
 
-  void count_needs(Time now, std::int64_t met);
+  void count_needs(Time now, std::int64_t needs);
   // Prices the circuits that the board has found idle. The ledger must have booked their senders.
   void take_idled(Effort& effort);
   void advance(Effort& effort);
@@ -29,7 +29,7 @@ class IdleCircuits {
   // Idle circuits that may be disconnected after one same wait.
   struct Sweep {
     Queue<CrossConnect> circuits;
-    Queue<std::int64_t> allowances;  // For so many, from the needs that were met then.
+    Queue<std::int64_t> allowances;  // For so many, from the needs that began then.
   };
 
   [[nodiscard]] bool idle(CrossConnect circuit) const {

@@ -61,8 +61,11 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
   if (falls || mean > Rate(account.mean)) account.mean = mean;
   margins_.count(wanted - account.wanted, falls ? account.wanted : 0);
   // A need that finds its circuit lit calls for no move, and says nothing of how long needs last.
-  if (wanted > account.wanted)
-    account.since = count(spines & board_.draft().lit(src)) < wanted ? heard_at : kLongAgo;
+  if (wanted > account.wanted) {
+    const int lit = count(spines & board_.draft().lit(src));
+    account.since = lit < wanted ? heard_at : kLongAgo;
+    new_needs_ += std::max(claim.wanted(board_.threshold()) - std::max<int>(account.wanted, lit), 0);
+  }
   if (wanted < account.wanted && falls) hold_down_.need_ended(src, heard_at - account.since);
   account.wanted = static_cast<std::uint8_t>(wanted);
   if (const bool heavy = claim.worth(1) >= board_.threshold(); heavy && account.heavy_since == kNever) {

@@ -37,6 +37,8 @@ class Ledger {
   [[nodiscard]] Time since(TorPair pair) const;
   [[nodiscard]] std::span<const Waiter> waiters(Side side) const { return waiters_[side]; }
 
+  // Circuits over the threshold that pairs have come to want and did not find lit, since the last call.
+  std::int64_t take_new_needs() { return std::exchange(new_needs_, 0); }
   // The auction has dropped the pair, so it must hear of it again if it still waits at its next booking.
   void offer_again(TorPair pair);
 
@@ -81,6 +83,7 @@ class Ledger {
   IdVector<TorId, std::uint8_t> booked_;            // Whether any demand of the sender has been.
   IdVector<Side, std::vector<Waiter>> waiters_;
   std::vector<TorId> round_;
+  std::int64_t new_needs_ = 0;
 };
 
 }  // namespace heliostat::planning
