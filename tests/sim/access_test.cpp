@@ -119,6 +119,33 @@ TEST_F(Access, ARestoreUndoesLaterRequestsOnlyWhenToldToAndNeverARevocation) {
   EXPECT_EQ(history().size(), 5);
 }
 
+TEST_F(Access, NeitherARollbackNorARestorePutsACircuitOnADrainedSpine) {
+  must(connect(circuit(2, 0, 1)));
+  must(connect(circuit(3, 2, 3)));
+  const std::string backup = call(TakeBackup{}).backup;
+  must(SetDrained{{.spine = SpineId(2)}, true});
+  EXPECT_THAT(call(RollBack{}).text, HasSubstr("drained"));
+  must(connect(circuit(3, 2, 5)));
+  must(Restore{backup, true});
+  EXPECT_THAT(lit(2), IsEmpty());
+  EXPECT_THAT(lit(3), ElementsAre(circuit(3, 2, 3)));
+}
+
+TEST_F(Access, ALostLogGetsTheDrainsAndSettingsOfItsBackup) {
+  Fabric changed = site_.fabric;
+  changed.planner.policy = Policy::kNone;
+  must(connect(circuit(3, 0, 1)));
+  must(ApplyFabric{list_settings(changed)});
+  must(SetDrained{{.spine = SpineId(2)}, true});
+  const std::string backup = call(TakeBackup{}).backup;
+  restart_replicas(true);
+  must(Restore{backup});
+  must(ClearHalt{});
+  EXPECT_THAT(call(connect(circuit(2, 0, 1))).text, HasSubstr("drained"));
+  const OperatorReply shown = ask<OperatorReply>(replica(0), OperatorRequest{.body = ShowStatus{}});
+  EXPECT_EQ(value_of(shown.status.value().settings, "planner.policy"), "none");
+}
+
 TEST_F(Access, AfterEveryDiskIsLostARestoreWaitsForTheHaltToBeCleared) {
   issue("ana", 1);
   must(connect(circuit(2, 0, 1)));

@@ -31,6 +31,30 @@ Result<> check_fit(const CommittedState& state, const Backup& backup) {
   return {};
 }
 
+Result<> check_orders(const Site& site, const SavedOrders& orders) {
+  const auto exists = [&](const Drain& part) {
+    return site.id_limits().allows(part.spine.value_or(SpineId())) &&
+           site.id_limits().allows(part.tor.value_or(TorId()));
+  };
+  if (!std::ranges::all_of(orders.drains.parts, exists) || site.pairs_cut_off_by(orders.drains, {}) > 0 ||
+      !std::ranges::all_of(orders.settings, changes_live, &Setting::name))
+    return bad_input("the backup's drains or settings do not fit this fabric");
+  HELIO_TRY(with_settings(site.fabric, orders.settings));
+  return {};
+}
+
+// A backup that was taken in the middle of a drain has circuits on the drained part too.
+Result<> keep_clear_of(const DrainSet& drains, RestoreEntry& entry) {
+  for (const Circuit& pin : entry.pins) {
+    if (const std::optional<Drain> part = drains.covering(pin))
+      return bad_input("the backup pins a circuit on {}, which is drained; undrain it first", part->name());
+  }
+  for (Change& change : entry.wiring.schedule.steps.front().stage.changes) {
+    if (change.dst != kNoTor && drains.covering({change.spine, change.src, change.dst})) change.dst = kNoTor;
+  }
+  return {};
+}
+
 Result<> check_nothing_later(const CommittedFacts& facts, const Backup& backup) {
   std::set<RequestId> later;
   for (const RememberedRequest& request : facts.requests) later.insert(request.id);
@@ -54,19 +78,26 @@ Backup back_up(const CommittedState& state) {
   Wiring wanted = state.wiring();
   for (const Change& change : state.target()) wanted.apply(change);
   for (const Circuit& pin : facts.pins) wanted.apply({pin.spine, pin.src, pin.dst});
-  return {facts.shape,   port_table(wanted),    facts.pins,    facts.paused,
-          facts.keyring, facts.history.records, facts.requests};
+  return {facts.shape,   port_table(wanted),    facts.pins,     facts.paused,
+          facts.keyring, facts.history.records, facts.requests, {facts.drains, facts.settings}};
 }
 
-Result<RestoreEntry> restore_entry(const CommittedState& state, Time now, RequestId id,
+Result<RestoreEntry> restore_entry(const Site& site, const CommittedState& state, Time now, RequestId id,
                                    const Restore& request) {
   Backup backup = HELIO_TRY(decode_backup(request.backup));
   HELIO_TRY(check_fit(state, backup));
   if (!request.undo_later) HELIO_TRY(check_nothing_later(state.facts(), backup));
-  return RestoreEntry{{id, now, backup.paused, schedule_for(backup.ports, state.fabric()), now},
-                      std::move(backup.pins),
-                      std::move(backup.keyring),
-                      std::move(backup.history)};
+  RestoreEntry entry{{id, now, backup.paused, schedule_for(backup.ports, state.fabric()), now},
+                     std::move(backup.pins),
+                     std::move(backup.keyring),
+                     std::move(backup.history)};
+  // A drained part may be switched off by now, so a log that has drains or settings of its own keeps them.
+  if (state.facts().orders_count == 0 && !(backup.orders.drains.empty() && backup.orders.settings.empty())) {
+    HELIO_TRY(check_orders(site, backup.orders));
+    entry.orders = std::move(backup.orders);
+  }
+  HELIO_TRY(keep_clear_of(entry.orders ? entry.orders->drains : state.facts().drains, entry));
+  return entry;
 }
 
 }  // namespace heliostat

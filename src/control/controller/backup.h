@@ -3,6 +3,7 @@
 #pragma once
 
 #include "control/controller/committed_state.h"
+#include "protocol/node.h"
 
 namespace heliostat {
 
@@ -14,11 +15,12 @@ struct Backup {
   Keyring keyring;
   std::vector<RequestRecord> history;
   std::vector<RememberedRequest> requests;
+  SavedOrders orders;
 };
 
 Backup back_up(const CommittedState& state);
 // Fails if the backup is another fabric's, or lacks requests of this log that it is not told to undo.
-Result<RestoreEntry> restore_entry(const CommittedState& state, Time now, RequestId id,
+Result<RestoreEntry> restore_entry(const Site& site, const CommittedState& state, Time now, RequestId id,
                                    const Restore& request);
 
 }  // namespace heliostat

@@ -152,7 +152,13 @@ Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
   facts_.history.recover(entry.history);
   facts_.pins = entry.pins;
   facts_.paused = false;
-  return take(term, entry.wiring);
+  HELIO_TRY(take(term, entry.wiring));
+  if (!entry.orders) return {};
+  change_orders(entry.wiring.request);
+  fabric_ = HELIO_TRY(with_settings(file_, entry.orders->settings));
+  facts_.settings = entry.orders->settings;
+  facts_.drains = entry.orders->drains;
+  return {};
 }
 
 Result<> CommittedState::take(Token /*term*/, const DrainEntry& entry) {

@@ -273,6 +273,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     end_lost_leadership(*turn_.out);
     Entry entry = HELIO_TRY(decode_entry(payload, site_.id_limits()));
     const Epoch before = state_.facts().epoch;
+    const std::uint64_t orders_before = state_.facts().orders_count;
     HELIO_TRY(state_.apply(position.term, entry));
     if (tells_progress(entry)) progress_at_ = turn_.now;
     auto* staged = std::get_if<StageEntry>(&entry);
@@ -280,9 +281,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
       leader_->rollout.committed(turn_.now, entry);
       if (staged != nullptr) leader_->switches.committed(staged->stage, *turn_.out);
     }
-    if (std::holds_alternative<FabricEntry>(entry)) settings_ = list_settings(state_.fabric());
-    if (std::holds_alternative<FabricEntry>(entry) || std::holds_alternative<DrainEntry>(entry))
+    if (state_.facts().orders_count != orders_before) {
+      settings_ = list_settings(state_.fabric());
       give_orders();
+    }
     if (const auto* halt = std::get_if<HaltEntry>(&entry))
       turn_.out->notes.push_back(halt_refusal(halt->reason));
     if (state_.facts().epoch == before) {

@@ -97,12 +97,19 @@ struct CredentialEntry {
   ChangeCredential change;
 };
 
+// The drains and live settings of a backup.
+struct SavedOrders {
+  DrainSet drains;
+  std::vector<Setting> settings;
+};
+
 // Brings back what a backup holds. The wiring comes as a schedule.
 struct RestoreEntry {
   ScheduleEntry wiring;
   std::vector<Circuit> pins;
   Keyring keyring;
   std::vector<RequestRecord> history;
+  std::optional<SavedOrders> orders;
 };
 
 struct DrainEntry {

@@ -225,7 +225,7 @@ Result<> OperatorHandler::submit(Time now, OperatorRequest& request) {
             return submit_schedule(now, request.id, {schedule_for(*ports, state_.fabric())});
           },
           [&](Restore& restore) -> Result<> {
-            proposer_.propose(HELIO_TRY(restore_entry(state_, now, request.id, restore)));
+            proposer_.propose(HELIO_TRY(restore_entry(site_, state_, now, request.id, restore)));
             return {};
           },
           [&](ChangeCredential& change) -> Result<> {
