@@ -12,6 +12,9 @@
 namespace heliostat {
 namespace {
 
+// A burst's rows are copied over several turns of the loop, which has commits to send meanwhile.
+constexpr std::size_t kRowsPerTurn = 256;
+
 class ThreadedForecasts final : public Forecasts {
  public:
   ThreadedForecasts(const Fabric& fabric, std::function<void()> wake)
@@ -39,8 +42,11 @@ class ThreadedForecasts final : public Forecasts {
     has_news_ = false;
     if (!hands_over && !was_held) return slice;
     // A thread that is behind gets only the newest rows, once it has caught up.
-    if (inbox_.empty()) changed_.drain([&](TorId tor) { inbox_.add(rows(tor)); });
-    slice.next = due_ = changed_.empty() ? kNever : now + period_;
+    if (left_ == 0 && inbox_.empty()) left_ = changed_.size();
+    for (std::size_t turn = kRowsPerTurn; turn > 0 && left_ > 0; --turn, --left_)
+      inbox_.add(rows(changed_.pop()));
+    slice.next = due_ = left_ > 0 ? now : changed_.empty() ? kNever : now + period_;
+    if (left_ > 0 && !was_held) return slice;
     asked_ = true;
     lock.unlock();
     mail_.notify_one();
@@ -102,6 +108,7 @@ class ThreadedForecasts final : public Forecasts {
   // The caller's thread only.
   WorkList<TorId> changed_;
   Time due_ = kNever;
+  std::size_t left_ = 0;  // Of the rows that are being handed over.
   GuessTotals totals_;
 
   IdVector<TorId, DemandRow> rows_;                                      // The other thread's only.

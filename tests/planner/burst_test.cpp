@@ -1,6 +1,8 @@
 // Rows from many ToRs at once.
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "planner/support/exact_bound.h"
 #include "planner/support/random_demand.h"
 
@@ -45,6 +47,25 @@ TEST(EndlessRows, DoNotHoldUpANeedThatMustEvict) {
     rig.run(100us);
   }
   EXPECT_EQ(rig.circuits(0, 30), 1);
+}
+
+// Until the last rows come, the first senders' receivers look full.
+TEST(SlowBurst, IsStagedAsSoonAsItsLastRowsHaveCome) {
+  constexpr std::size_t kSendersInPiece = 32;
+  Rig rig(fabric_of(kBurstTors, 16));
+  std::vector<int> distances(16);
+  std::iota(distances.begin(), distances.end(), 1);
+  rig.report(rings(distances));
+  rig.run(200ms);
+  const std::size_t before = rig.connections();
+  const std::vector<DemandRow> rows = rings({240, 241, 242, 243, 244, 245, 246, 247, 248});
+  for (std::size_t first = 0; first < rows.size(); first += kSendersInPiece) {
+    rig.run(600us);
+    rig.report(std::span(rows).subspan(first, kSendersInPiece));
+  }
+  rig.run(1us);
+  EXPECT_TRUE(all_served(rig));
+  EXPECT_LE(rig.connections() - before, 9 * kBurstTors * 6 / 5);
 }
 
 class BurstTest : public testing::Test {

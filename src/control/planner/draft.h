@@ -58,6 +58,7 @@ class Draft {
 
   // Start to load what the calls above read about a sender, or about one of its ports.
   void prefetch(TorId src) const { prefetch_line(senders_[src]); }
+  void prefetch_receiver(TorId dst) const { prefetch_line(drafted_to_[dst]); }
   void prefetch(TorId src, Spine spine) const { prefetch_line(slot(src, spine)); }
 
  private:

@@ -6,6 +6,7 @@ inline void Front::prefetch_ports(TorPair pair) const {
   board_.ports().prefetch(sender(pair.src));
   board_.ports().prefetch(receiver(pair.dst));
   board_.draft().prefetch(pair.src);
+  board_.draft().prefetch_receiver(pair.dst);
 }
 
 inline void Front::prefetch_blockers(TorPair pair) const {
@@ -72,7 +73,7 @@ inline std::int64_t Front::unblock(Effort& effort, std::size_t from) {
   constexpr std::size_t kLater = 4;
   constexpr std::size_t kSoon = 2;
   const PortTable& ports = board_.ports();
-  const Time too_old = effort.now - board_.flight_time() / 4;
+  const Time too_old = effort.now - blocked_for();
   std::int64_t met = 0;
   std::size_t kept = from;
   for (std::size_t at = from; at < blocked_.size(); ++at) {
@@ -80,8 +81,8 @@ inline std::int64_t Front::unblock(Effort& effort, std::size_t from) {
     if (at + kSoon < blocked_.size()) prefetch_blockers(blocked_[at + kSoon].first.pair);
     const auto [need, since] = blocked_[at];
     ++effort.work;
-    if (since < too_old || !board_.stands(need) || board_.conditions().stale(need.pair) ||
-        ports.spare(sender(need.pair.src)) == 0)
+    if (std::max(since, burst_at_) < too_old || !board_.stands(need) ||
+        board_.conditions().stale(need.pair) || ports.spare(sender(need.pair.src)) == 0)
       continue;
     if (ports.spare(receiver(need.pair.dst)) != 0) {
       effort.work += kWorkPerSwap;
@@ -108,9 +109,10 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   for (const Need need : found) {
     if (ledger_.hold_down().to_connect(need.pair.src) == 0s) queue_.push(need, need.worth);
   }
+  if (std::ssize(found) >= board_.burst()) burst_at_ = effort.now;
   found.clear();
   std::int64_t met = 0;
-  if (freed_ >= blocked_.size()) {
+  if (freed_ >= blocked_.size() || (freed_ > 0 && effort.now < burst_at_ + blocked_for())) {
     freed_ = 0;
     met = unblock(effort, 0);
   }

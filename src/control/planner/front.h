@@ -27,6 +27,7 @@ class Front {
     Worth cost = 0;
   };
 
+  [[nodiscard]] Duration blocked_for() const { return board_.flight_time() / 4; }
   bool fit(Need need);
   bool swap(Time now, Need need);
   void find_swap(Time now, Side staying, Side shifting, Swap& best) const;
@@ -41,6 +42,7 @@ class Front {
   // Needs that are tried again for a while, each time that as many circuits have fallen idle.
   std::vector<std::pair<Need, Time>> blocked_;
   std::size_t freed_ = 0;
+  Time burst_at_ = kLongAgo;  // Through a burst none is given up, and each row may be the last.
 };
 
 }  // namespace heliostat::planning
