@@ -52,6 +52,8 @@ Rehearsals of 1.2 s at 128 ToRs. Spines 48, 0 and 20, one ToR and one rotor port
 
 250 ms of each is the quiet span. The guess that drains would stall under `overload` was wrong. A drained ToR's needs count as never met, so such a run has no p99.
 
+Live, at 512 ToRs under `drift` on a busy machine, five such drains took 343 to 397 ms each. The three spines were then killed, and the 9 s replay dropped no byte.
+
 ## Left out
 
 The link model is not told of drained ToRs and ports, so it overstates the relays' capacity by their share. The check of reachability counts a rotor spine with one

@@ -53,7 +53,7 @@ class FabricApply final : public OperatorCommand {
 
   // The file that it replaces may hold an operator's comments.
   static Result<> save(const Cluster& cluster, const Fabric& next) {
-    const std::string text = to_toml(next);
+    std::string text = to_toml(next);
     if (text == to_toml(cluster.site->fabric)) return {};
     const std::filesystem::path path = cluster.folder / Cluster::kFabricFileName;
     HELIO_TRY(replace_whole_file(path.string() + ".before", HELIO_TRY(read_whole_file(path)), kPublicFile));

@@ -58,10 +58,9 @@ bool Staging::admit_drained(CrossConnect circuit) {
 void Staging::set_drained(const DrainSet& drains) {
   const Fabric& fabric = board_.fabric();
   const auto left_of = [&](Rate whole, SpineKind kind) {
-    const auto spines = fabric.spines(kind);
-    const auto left =
-        std::ranges::count_if(spines, [&](SpineId spine) { return !drains.has({.spine = spine}); });
-    return left == 0 ? Rate() : whole * left / std::ssize(spines);
+    std::int64_t left = 0;
+    for (const SpineId spine : fabric.spines(kind)) left += drains.has({.spine = spine}) ? 0 : 1;
+    return left == 0 ? Rate() : whole * left / static_cast<std::int64_t>(fabric.spine_count(kind));
   };
   const PacketPaths whole(fabric);
   paths_.statics = left_of(whole.statics, SpineKind::kStatic);
