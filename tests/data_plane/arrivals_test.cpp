@@ -66,6 +66,16 @@ TEST(Arrivals, NothingThatAToRSeesTellsAFlowsSizeBeforeItsEnd) {
   EXPECT_EQ(seen_of(mib(1000)), seen_of(mib(1'000'000)));
 }
 
+TEST(Arrivals, AShortFlowsEndIsToldWithItsStart) {
+  for (int read = 0; read < 20; ++read) {
+    Rig rig(fabric_of(16, 2, 2), {flow(0, 9, Bytes(100'000), 10ms + (250us * read) + 50us)});
+    rig.drain();
+    ASSERT_EQ(rig.runs().size(), 2);
+    EXPECT_EQ(rig.runs().back().bytes, Bytes());
+    EXPECT_EQ(rig.runs().back().told_at, rig.runs().front().told_at) << read;
+  }
+}
+
 TEST(Arrivals, AnIdleHourSendsNothing) {
   Rig rig(fabric_of(16, 2, 2), {stream(0, 9, gbps(1), 1ms), stream(0, 9, gbps(1), 1ms, 1h)});
   rig.drain();

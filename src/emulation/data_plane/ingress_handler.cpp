@@ -92,7 +92,8 @@ Time IngressHandler::next_end() {
   }
   if (waiting_.empty()) return kNever;
   const ArrivalBatch& batch = waiting_.front().batch;
-  return batch.trace_start + batch.steps[settled_.steps].end;
+  const ArrivalStep& step = batch.steps[settled_.steps];
+  return batch.trace_start + step.end + (step.flows > 0 ? site_.fabric.data_plane.counter_period() : 0ns);
 }
 
 IngressHandler::Step IngressHandler::next() {

@@ -28,7 +28,8 @@ class IngressHandler {
   ArrivalAck accept(
       Time now, ArrivalBatch batch, const std::function<void(const ArrivalBatch&)>& taken = [](auto&) {});
 
-  // When the next step ends, or kNever if none waits.
+  // How far the links must be known for the next step, or kNever if none waits. A step in which flows begin
+  // waits for the read after it, or an agent would take a flow that is over by then to go on.
   [[nodiscard]] Time next_end();
   // Hands that step out. Its spans are valid until the next call of either.
   Step next();

@@ -1,6 +1,7 @@
 #include "emulation/link_model/rate_news.h"
 
 #include <algorithm>
+#include <array>
 
 namespace heliostat {
 namespace {
@@ -22,6 +23,7 @@ RateNews::RateNews(const Site& site)
       rotor_transit_(site.fabric.tors),
       static_transit_(site.fabric.tors),
       queued_(site.fabric.tors),
+      errors_(site.fabric.tors),
       shares_(site.fabric.tors),
       in_solution_(site.fabric.tors),
       changed_(site.fabric.tors),
@@ -55,14 +57,7 @@ std::size_t RateNews::add_solution(Time from, const RotorSolver& rotors, const S
   const auto queued = [&](TorId tor) {
     return std::min(rotors.queued()[tor] + statics.queued()[tor], buffer / 2);
   };
-  for (const TorId tor : shares_.ids()) {
-    if (std::abs(queued(tor) - queued_[tor]) > buffer / 64) changed_.add(tor);
-    const float slack = std::clamp(rotors.spare()[tor] / 8, margin_ * kRounding, margin_);
-    if (std::abs(rotors.transit()[tor] - rotor_transit_[tor]) > slack ||
-        (rotors.transit()[tor] == 0 && rotor_transit_[tor] > 0) ||
-        std::abs(statics.transit()[tor] - static_transit_[tor]) > (rotors.spare()[tor] > 0 ? margin_ : slack))
-      changed_.add(tor);
-  }
+  find_changes(rotors, statics);
   work += changed_.size() * kWorkForShare;
   changed_.drain([&](TorId tor) {
     rotor_transit_[tor] = rotors.transit()[tor];
@@ -74,6 +69,37 @@ std::size_t RateNews::add_solution(Time from, const RotorSolver& rotors, const S
          shares_[tor]});
   });
   return work;
+}
+
+// The first loop has no branch, and so becomes vector instructions.
+void RateNews::find_changes(const RotorSolver& rotors, const StaticSolver& statics) {
+  const float buffer = in_bits(site_.fabric.buffer);
+  const float margin = margin_;
+  const float* const spare = rotors.spare().data();
+  const std::array<const float*, 4> now{rotors.transit().data(), statics.transit().data(),
+                                        rotors.queued().data(), statics.queued().data()};
+  const std::array<const float*, 3> told{rotor_transit_.data(), static_transit_.data(), queued_.data()};
+  float* __restrict const errors = errors_.data();
+  const auto larger = [](float a, float b) { return a > b ? a : b; };
+  const auto smaller = [](float a, float b) { return a < b ? a : b; };
+  const std::size_t tors = errors_.size();
+  for (std::size_t tor = 0; tor < tors; ++tor) {
+    const float slack = smaller(larger(spare[tor] / 8, margin * kRounding), margin);
+    // Transit that has ended is always news, and static transit only to a ToR with little room on its rotors.
+    const float on_rotors = std::abs(now[0][tor] - told[0][tor]) - (now[0][tor] > 0 ? slack : 0);
+    const float on_statics = std::abs(now[1][tor] - told[1][tor]) - smaller(slack + spare[tor], margin);
+    const float queued =
+        std::abs(smaller(now[2][tor] + now[3][tor], buffer / 2) - told[2][tor]) - (buffer / 64);
+    errors[tor] = larger(larger(on_rotors, on_statics), queued);
+  }
+  constexpr std::size_t kBlock = 64;
+  for (std::size_t first = 0; first < tors; first += kBlock) {
+    const std::size_t count = std::min(kBlock, tors - first);
+    if (least_of(count, [&](std::size_t tor) { return -errors[first + tor]; }) >= 0) continue;
+    for (const TorId tor : id_range<TorId>(first, first + count)) {
+      if (errors[tor.value] > 0) changed_.add(tor);
+    }
+  }
 }
 
 bool RateNews::alike(const std::vector<PairShare>& told, const std::vector<PairShare>& now) const {

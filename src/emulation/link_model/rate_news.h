@@ -29,6 +29,7 @@ class RateNews {
   LoadAnswer take(HostId host);
 
  private:
+  void find_changes(const RotorSolver& rotors, const StaticSolver& statics);
   [[nodiscard]] bool alike(const std::vector<PairShare>& told, const std::vector<PairShare>& now) const;
 
   const Site& site_;
@@ -36,6 +37,7 @@ class RateNews {
   IdVector<TorId, float> rotor_transit_;
   IdVector<TorId, float> static_transit_;
   IdVector<TorId, float> queued_;
+  std::vector<float> errors_;  // Scratch.
   IdVector<TorId, std::vector<PairShare>> shares_;
   std::vector<TorId> with_shares_;
   IdVector<TorId, bool> in_solution_;

@@ -1,11 +1,14 @@
 #include "experiment/sim/simulator.h"
 
+#include <algorithm>
+#include <chrono>
+
 #include "base/check.h"
 
 namespace heliostat {
 
 Simulator::Simulator(Conditions& conditions, std::uint64_t seed, std::size_t threads)
-    : conditions_(conditions), incarnations_(seed), pool_(threads, 500us) {}
+    : conditions_(conditions), incarnations_(seed), threads_(threads), pool_(threads, 500us) {}
 
 void Simulator::add(NodeId id, NodeFactory factory) {
   processes_.push_back(std::make_unique<VirtualProcess>(id, std::move(factory), directory_, conditions_));
@@ -52,8 +55,26 @@ void Simulator::step(Time limit) {
   for (std::size_t job = 0; job < due_.size(); ++job) {
     if (due_[job] < window_end_) jobs_.push_back(job);
   }
-  pool_.run(jobs_, [this](std::size_t job) { processes_[job]->run_until(window_end_); });
+  run_jobs();
   now_ = window_end_;
+}
+
+// Under light traffic a window holds less work than handing it out takes, and the other threads would only
+// spin. Some windows are timed on one thread to find that out.
+void Simulator::run_jobs() {
+  constexpr Duration kLeastWorkToShare = 80us;
+  constexpr std::int64_t kMemory = 32;  // In timed windows.
+  constexpr std::uint64_t kSharedForEachTimed = 127;
+  const auto run = [this](std::size_t job) { processes_[job]->run_until(window_end_); };
+  if (threads_ == 1 || (usual_work_ >= kLeastWorkToShare && ++windows_ % kSharedForEachTimed != 0)) {
+    pool_.run(jobs_, run);
+    return;
+  }
+  const auto start = std::chrono::steady_clock::now();
+  std::ranges::for_each(jobs_, run);
+  // A long one may only have lost its core.
+  const Duration took = std::min<Duration>(std::chrono::steady_clock::now() - start, 8 * kLeastWorkToShare);
+  usual_work_ += (took - usual_work_) / kMemory;
 }
 
 void Simulator::run_until(Time limit) {

@@ -62,6 +62,7 @@ class Simulator {
 
  private:
   [[nodiscard]] VirtualProcess& process(NodeId id) const { return *by_id_.at(id); }
+  void run_jobs();
 
   Conditions& conditions_;
   Random incarnations_;
@@ -74,6 +75,9 @@ class Simulator {
   Time window_end_;
   std::vector<Time> due_;
   std::vector<std::size_t> jobs_;
+  Duration usual_work_{};  // Of a window, in real time.
+  std::uint64_t windows_ = 0;
+  std::size_t threads_;
   ThreadPool pool_;
 };
 
