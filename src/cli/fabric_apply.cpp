@@ -56,7 +56,8 @@ class FabricApply final : public OperatorCommand {
     std::string text = to_toml(next);
     if (text == to_toml(cluster.site->fabric)) return {};
     const std::filesystem::path path = cluster.folder / Cluster::kFabricFileName;
-    HELIO_TRY(replace_whole_file(path.string() + ".before", HELIO_TRY(read_whole_file(path)), kPublicFile));
+    const std::string earlier = HELIO_TRY(read_whole_file(path));
+    HELIO_TRY(replace_whole_file(path.string() + ".before", earlier, kPublicFile));
     return edit_whole_file(path, [&](const std::string& /*old*/) { return text; });
   }
 
