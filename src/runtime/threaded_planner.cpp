@@ -33,9 +33,9 @@ class ThreadedPlanner final : public Planner {
         first_wiring_(fabric),
         thread_([this, home = std::move(cores), build_after] {
           keep_to_cores(home.all);  // Its home may be the leading replica's planner's too.
-          PreparedPlanner prepared = prepare(fabric_, build_after);
+          prepared_ = prepare(fabric_, build_after);
           HomeCores kept_to(home);
-          if (inherit(prepared)) work(kept_to, Linger(!home.home.empty()));
+          if (inherit()) work(kept_to, Linger(!home.home.empty()));
         }) {}
 
   [[nodiscard]] const Fabric& fabric() const { return fabric_; }
@@ -232,12 +232,12 @@ class ThreadedPlanner final : public Planner {
     return prepared;
   }
 
-  bool inherit(PreparedPlanner& prepared) {
+  bool inherit() {
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [&] { return started_or_stopping(); });
     if (stopping_) return false;
     lock.unlock();
-    planner_ = prepared(first_wiring_, started_at_);
+    planner_ = prepared_(first_wiring_, started_at_);
     return true;
   }
 
@@ -280,6 +280,7 @@ class ThreadedPlanner final : public Planner {
 
   const Fabric fabric_;
   const std::function<void()> wake_;
+  PreparedPlanner prepared_;  // Not freed by the other thread, whose core a successor needs just then.
   std::unique_ptr<Planner> planner_;    // The other thread's while `busy_`, and else guarded as below.
   std::size_t read_orders_ = 0;         // Likewise.
   PlannerNews taken_;                   // Likewise.
