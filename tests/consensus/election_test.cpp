@@ -57,6 +57,23 @@ TEST_F(Busy, ElectsSoonerIfTheLeaderHasBeenPunctual) {
   EXPECT_LT(time_until_successor(), 14ms);
 }
 
+TEST_F(Busy, AStallDuringTheBootDoesNotSlowAnElection) {
+  pause(0, 20ms);
+  run_for(30ms);
+  work_for(400ms);
+  isolate({0});
+  EXPECT_LT(time_until_successor(), 14ms);
+}
+
+TEST_F(Busy, AsksAgainSoonIfTheVotersAreALittleMorePatient) {
+  work_for(400ms);
+  cut_one_way(0, 1);
+  with(0, [](Raft& raft) { raft.expect_pause(4ms); });
+  run_for(200us);
+  isolate({0});
+  EXPECT_LT(time_until_successor(), 15ms);
+}
+
 TEST_F(Busy, KeepsALeaderThatStallsAtTheStartOfABurst) {
   work_for(20ms);
   pause(0, 24ms);

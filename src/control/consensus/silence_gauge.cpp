@@ -12,6 +12,8 @@ constexpr Duration kWaryFor = 10min;
 // The log grows steadily once it has had no longer pause than the first for as long as the second.
 constexpr Duration kLongestLull = 100ms;
 constexpr Duration kSteadyAfter = 300ms;
+// Until then a replica is busy with its first handshakes, and hears everybody late.
+constexpr Time kBooted{300ms};
 
 }  // namespace
 
@@ -24,7 +26,7 @@ void SilenceGauge::heard_from(Time now, ReplicaId peer) {
   if (!awaited_ || awaited_->leader != peer) return;
   const Duration silence = now - std::exchange(awaited_, std::nullopt)->since;
   const Duration wanted = std::min(kMarginOverSilence * silence, longest_);
-  if (silence <= heartbeat_ * 3 / 2 || wanted < by_record(now)) return;
+  if (now < kBooted || silence <= heartbeat_ * 3 / 2 || wanted < by_record(now)) return;
   raised_to_ = wanted;
   raised_at_ = now;
 }
