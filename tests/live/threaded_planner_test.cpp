@@ -145,9 +145,10 @@ TEST(PlannerNews, KeepsItsOrderWhenItIsTakenInParts) {
   fabric.tors = 32;
   const std::unique_ptr<Planner> planner = make_planner(fabric, Wiring(fabric), Time());
   const auto rows_known = [&] {
-    return std::ranges::count_if(id_range<TorId>(0, 16), [&](TorId src) {
-      return planner->explain(Time(), src, TorId(31)).contains("earns 2 circuits");
-    });
+    std::int64_t known = 0;
+    for (const TorId src : id_range<TorId>(0, 16))
+      known += planner->explain(Time(), src, TorId(31)).contains("earns 2 circuits") ? 1 : 0;
+    return known;
   };
   PlannerNews news;
   std::vector<std::int64_t> known_to_inputs;
