@@ -8,6 +8,7 @@ import pytest
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from tests.history.checker.history import History  # noqa: E402
+from tests.history.checker.schedules import committed_epochs_rise  # noqa: E402
 from tests.history.checker.traffic import only_committed_circuits  # noqa: E402
 
 NODE = "controller:0"
@@ -94,3 +95,11 @@ def test_only_a_stage_between_the_last_read_and_the_trace_may_go_unrecorded(tmp_
     }
     cases = only_committed_circuits(history_of(tmp_path, "", show, replay))
     assert sum(map(bool, cases)) == violations
+
+
+def test_a_status_that_names_no_generation_is_still_judged(tmp_path):
+    statuses = [
+        {"type": "status", "start": at, "end": at, "reply": {"leader": 0, "generation": generation, "epoch": epoch}}
+        for at, generation, epoch in [(1, 0, 5), (2, None, 4)]
+    ]
+    assert [bool(case) for case in committed_epochs_rise(history_of(tmp_path, "", *statuses))] == [False, True]

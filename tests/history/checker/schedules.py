@@ -167,7 +167,8 @@ def committed_epochs_rise(history):
     for event in shows + statuses:
         generation = history.generation_of(event)
         # A status from replicas that were given up names their generation. `generations_rise` has it refuse.
-        if generation is not None and event["reply"].get("generation", generation) >= generation:
+        named = event["reply"].get("generation")
+        if generation is not None and (named is None or named >= generation):
             sights[generation].append((event, event["reply"]["epoch"]))
     for seen in sights.values():
         yield from never_falls(seen)
@@ -186,7 +187,7 @@ def one_wiring_an_epoch(history):
 
 
 def token(status):
-    return status["reply"].get("generation", 0), status["reply"]["term"]
+    return status["reply"].get("generation") or 0, status["reply"]["term"] or 0
 
 
 @check(2)
