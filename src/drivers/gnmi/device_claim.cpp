@@ -1,5 +1,7 @@
 #include "drivers/gnmi/device_claim.h"
 
+#include <tuple>
+
 namespace heliostat {
 namespace {
 
@@ -59,7 +61,7 @@ Result<> DeviceClaim::note_outcome(bool writes, const GnmiResult<GnmiTime>& done
 void DeviceClaim::give_up(const DeviceReader& reader, ElectionId id) {
   if (!marked_label_ || !all_answered_) return;
   if (const Result<std::optional<std::string>> label = reader.label(); label && *label == marked_label_)
-    static_cast<void>(try_set(reader, reader.codec.write_label(without_mark(*marked_label_)), id));
+    std::ignore = try_set(reader, reader.codec.write_label(without_mark(*marked_label_)), id);
 }
 
 }  // namespace heliostat
