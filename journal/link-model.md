@@ -1,5 +1,7 @@
 # Capacity from every link
 
+The first part tells of a model in each host, for small fabrics. [The second](#one-model-at-every-size) replaced it.
+
 ## The problem
 
 The rate model pooled each ToR's rotor and static uplinks, and guessed its transit from the other ToRs of its host. Against
@@ -98,3 +100,79 @@ Times are the least of 14 runs on a busy machine, where the slowest took about t
 Live hosts went from 1.0 cores to 0.7, against 0.3 with pools. They wake about as often as they did with pools. A slack of 1% left 13,948
 solutions, and 5% left 8,820 with twice the error of 2%. Four other ways to size the fixed point's steps saved at most 1% of its rounds.
 Three quarters of the rounds that remain follow real changes of load, at 12 for each.
+
+# One model at every size
+
+## The problem
+
+Pools stood in above 256 ToRs, and above 64 live. They were known to be wrong near saturation. Live, each host also solved the whole
+fabric on the thread that takes feeds, and a starved machine stalled them for seconds.
+
+| Option | Verdict |
+|---|---|
+| Keep solving in every host, with less work for each | On paper: `drift` at 4,096 ToRs has over 400,000 changes a second, which 16 hosts would each apply |
+| Mend the pools with feedback between hosts | On paper: each round takes 2 to 4 ms, a move lasts 12, and rings do not settle |
+| **Hosts report changes to one model, and wait for its answer** | Built. It had been rejected above for its second hop and its state |
+
+The second hop costs less than the first design's wait for whole steps: hosts report from the feeds' edges every 2.5 ms, so queues are
+settled about 3 ms late, and not 7. Lost state is cheap too. After a gap in either sequence the host restates its rates.
+
+## Rotors from sums
+
+With hundreds of relays, the transit on a link is what is relayed to its end, times a weight of its start. The weight depends only on what
+is relayed to that start. So a few sums for each ToR suffice, with the ToRs at a link's other end gathered into classes of like load.
+This gives the closed forms: half of the ToRs get 75% to each other, and 50% to the rest. Only a ToR that is short of room has its pairs solved one by one.
+What relays drop is told to the receiver's host in bytes, so it cannot depend on frames.
+
+- A ToR must not relay for itself. Leaving that out cost a lone pair 1.5% at 65 ToRs, and made a move drop 32% too much.
+- Means take over above 128 ToRs. On about 110 random fabrics of 65 to 164 ToRs, an early version was off by 3.0% on average, and solving each link by 2.8%.
+  Both are far worse than on small fabrics. Several of the errors fell to a third or less with a longer trace or a larger buffer: that test's
+  rotor cycles of up to 8 ms do not suit its 40 ms and 4 MiB. The comparison was not repeated on the final code.
+- Static routes are kept for at most 131,072 routes and a million hops. Lighter pairs, and spread traffic, load all links alike.
+
+## What checking against packets found
+
+| Seen | Cause | Gain, by itself |
+|---|---|---|
+| `squeeze` at 512 ToRs dropped 0.8 GB. Packets drop nothing at such a receiver | Transit displaces spread traffic, which takes a static uplink whenever no rotor is free. The solvers relayed it all, and the receiver's book reserved room for it too | No drops. At 65 ToRs static bytes are within 6% of the packets'. 11 misses in 600 became 8 |
+| A move dropped 14% more at one time in a frame | A solution with losses was taken to be far from full, and kept for 5 ms | The same at all times |
+| Drops with sparse rotors, where packets have none | A byte takes the next slot that leads on. Short cycles are now played slot by slot | 8 became 5 |
+| Overloads delivered 3% too much, and a light pair left an idle static uplink unused | Relays' queues take room in the buffer; an idle uplink takes all that comes | Together, 5 became 3 |
+| An incast had 1.1% of direct bytes in packets, and none here | The reference was wrong. Each slot restarted its spraying just after the destination, so the relay before it got too little | 0.09% |
+
+The share of displaced bytes on static spines was first guessed to follow free capacity. Packets gave the same figure with 2 static spines
+as with 8, so it is the chance that no rotor is free. Choosing static uplinks at random in the reference, to rule out lockstep, made 18 misses into 19.
+
+**Still wrong:** 3 of the first 600 seeds, and 15 of the next 600, on which nothing was tuned. The worst is 7.4%. Thirteen of the 18 have
+sparse rotor matchings. A likely cause is that a packet with no slot of its own never waits for a busy relay, which a rate cannot express.
+
+Two figures from the pooled model were doubted. At 64 ToRs, two senders that move drop 342 MB, and two that never lose their circuits 1.47 GB,
+in both engines. At 65 ToRs neither drops anything. So it is the spare slot again, and not the schedule.
+
+## What went wrong live
+
+- With a rotor spine out, one solution took tens of milliseconds and stalled its switch. The model now has a thread, and shares
+  uplinks in vectors: 6.3 core-seconds became 1.6.
+- A host that had waited 100 ms went on with the last rates. After a burst that pushed everything onto static spines, and the
+  model fell further behind. No answer now means no load.
+- Flows waited for stretches of 20 ms, and agents saw them that late. With flows, hosts now go on with the last solution.
+
+## Cost
+
+Core-seconds for a rehearsed second on one thread of a busy machine, for the first version:
+
+| ToRs | `drift`, before | After | `squeeze`, before | After | `overload`, before | After |
+|---|---|---|---|---|---|---|
+| 64 | 0.74 | 0.36 | 0.69 | 0.59 | 0.93 | 0.40 |
+| 256 | 2.15 | 0.95 | 2.73 | 1.26 | 2.67 | 1.53 |
+
+At 4,096 ToRs it is dearer than pools, and its cost is cache misses: `squeeze` has 850,000 changes a second.
+
+| The model's share of rehearsing `squeeze` | |
+|---|---|
+| With prefetching, and without changes that alter nothing | 5.5% |
+| ToRs with room keep only their rates; sums in arrays | 4.3% |
+| No solution while the ToRs that changed are far from full | 3.2% |
+
+Reporting takes the hosts another 1.5%. Live, the static switches went from 0.3 cores to 1.0 on `squeeze`, of which the model's own code is about 0.35. The hosts stayed at about 8.
+In a profile of that run the data plane was a tenth of all samples, and the kernel over a third.

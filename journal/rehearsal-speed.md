@@ -97,3 +97,11 @@ On `squeeze` at 4,096 ToRs, the recorder's own code was under 1% of the samples,
 | Events in one reply, to a near recorder | 8,192 | 1,024 |
 
 These are counts. The machine was too busy to show their effect on p99 by itself.
+
+## Light windows
+
+A day with a flow every 2 s, at 4,096 ToRs, spent four fifths of its samples spinning: a window held about 25 µs of work for 20 threads. The simulator now
+times one window in 127 on a single thread, and stays there while they take under 80 µs. At 40 µs a loaded machine still kept sharing. The gain at 80 µs
+was not timed. One thread takes 24 core-seconds for that day on a loaded machine, and 3.3 at 64 ToRs, where it took 5.9.
+
+With flows of 10 MB among them, the day is played in full, since one of them gets a circuit. Probably it falls across two reads of the counters.
