@@ -87,6 +87,7 @@ TEST(HotReceiver, UnderSpreadTrafficDropsWhatPacketsDo) {
     fabric.rotors.dark = 10us;
     const Rate rotors = fabric.rotor_link() * 16;
     std::vector<TraceRow> rows;
+    rows.reserve(tors + 4);
     for (int src = 0; src < tors; ++src) rows.push_back(stream(src, kAllTors, rotors * 74 / 100, 60ms));
     for (const int src : {5, 10, 20, 30}) rows.push_back(stream(src, 0, rotors / 8, 50ms, 5ms));
     const packet::Outcome packets =

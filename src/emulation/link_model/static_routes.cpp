@@ -80,7 +80,8 @@ std::size_t StaticRoutes::lay_out(std::span<const TorId> tors, const Excesses& e
     for (const Excess& queue : std::span(queues_).subspan(source.first, source.count)) {
       const bool fits = routes < kMostRoutes && hops_.size() < kMostHops;
       add_routes(source.tor, queue, fits && queue.dst != kAllTors && queue.wanted >= lightest);
-      if (routed_.back()) routes += std::ranges::count_if(std::span(routes_).last(spines_), &Route::exists);
+      if (routed_.back())
+        routes += static_cast<float>(std::ranges::count_if(std::span(routes_).last(spines_), &Route::exists));
     }
   }
   usable_.resize(routes_.size());

@@ -50,7 +50,7 @@ void StaticSolver::start_from_last_solution() {
   for (std::size_t kind = 0; kind < 2; ++kind) {
     for (std::size_t link = 0; link + 1 < links_; ++link) {
       transit_[(kind * links_) + link] =
-          std::max(last_transit_[(2 * routes_.in_fabric()[link]) + kind], on_each_link_[kind]);
+          std::max(last_transit_[(std::size_t{2} * routes_.in_fabric()[link]) + kind], on_each_link_[kind]);
     }
     transit_[(kind * links_) + links_ - 1] = on_each_link_[kind];
   }
