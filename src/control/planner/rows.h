@@ -33,7 +33,7 @@ struct Claim {
     // Bytes are dropped when the other spines are full, and a pair that pauses fills them itself. So the time
     // in which it sends counts for more, the more of its traffic this circuit leaves to them: double for four
     // links.
-    constexpr std::int64_t kUsual = 4 * kFullLink;
+    constexpr std::int64_t kUsual = std::int64_t{4} * kFullLink;
     const std::int64_t sending = share * (kUsual + std::max(total - (k * kFullLink), 0));
     return static_cast<Worth>(carried * sending / (sending + ((kAlways - share) * kUsual)));
   }
