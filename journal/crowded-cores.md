@@ -47,3 +47,18 @@ With two loops on six cores, three runs of each did not separate the last two ro
 Real-time priority was not tried, as it needs privilege. A cluster under `nice` keeps to one session, or `nice` would do nothing. Under systemd
 the service's control group takes the place of sessions, so the unit sets `CPUWeight`; that was not measured. A machine with no core to spare
 still leaves needs unmet.
+
+## When to leave, with a session each
+
+`squeeze` at 4,096 ToRs on 32 cores; p99 in ms, three runs each. The last two rows are a second series.
+
+| | Six busy programs | Twelve |
+|---|---|---|
+| **Leave after waiting 6 ms in 10** | 20.8, 19.7, 19.7 | 36.9, 34.3, 32.9 |
+| After 3 ms in 10 | 37.6, 26.3, 25.9 | 40.7, 34.7, 36.6 |
+| Never keep to a core | 28.1, 26.2, 29.3 | 38.4, 36.2, 49.1 |
+| Emulators at `nice` 5, so that agents get more of their session's weight | | 44.0, 36.9, 30.5 |
+| **6 ms in 10** | 19.0, 24.4, 23.8 | 34.0, 30.8, 34.7 |
+| Never leave | 26.4, never, 30.4 | 48.3, 37.9, 38.9 |
+
+Only the last row left needs unmet. I had guessed that sessions made leaving needless.

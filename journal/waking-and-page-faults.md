@@ -55,3 +55,27 @@ It applies only to a large cluster on one machine. Between machines the sender w
 My guess was that the allocator gave pages back between bursts. It does, in the rotor switches, but keeping them gained nothing by itself. The faults that mattered were growth: the event logs, and the tables
 for pairs not yet seen, grow for the first twenty bursts. So a node touches its expected heap before it starts, which is 12 to 28 MiB for each thread on a need's path. The planner's thread does not, as it starts at an election.
 Huge pages stay off: their gain is within the noise.
+
+## A lock between the agent and its emulator
+
+Tracing the agents' system calls on a crowded machine showed five waits of 0.8 to 7.9 ms in 3 s. Each was for the lock on the list of counter reads, which the emulator held when it lost its core.
+The lists between the two threads now have no lock. That was not timed by itself.
+
+## How many hosts
+
+| | 16 hosts | 12 | **8** | 6 |
+|---|---|---|---|---|
+| `shift`, 8,192 ToRs | 30.3, 35.4, 36.4 | 30.8, 28.6, 28.1 | 27.6, 25.3, 24.0 | |
+| `drift`, 8,192 | 20.2, 20.7, 22.5; 24 cores | | 15.6, 17.0, 15.7; 20.5 cores | |
+| `squeeze`, 4,096 | | | 20.5, 17.0, 16.6; 19.2 cores | 20.8, 18.5, 16.5; 18.3 cores |
+
+Since a burst goes in pieces, a larger host no longer delays it, and each host costs about 0.45 of a core whatever it does. Six hosts were not tried on `shift` or beside busy programs, so eight stay.
+
+With 8 hosts, another `shift` at 8,192 ToRs took 28.1, 24.2 and 34.5, of which 6 to 9 ms was the wait for the planner. The front gave up a blocked need after a quarter of a flight time, which can be before it has read
+the row that frees the receiver. Keeping such needs for a whole flight time gave 25.1, 23.7 and 24.1. The target is about 20.
+
+## What is left of the cores
+
+`squeeze` takes about 19 cores, against a target of 14: hosts 7.3, half of it in their emulators, replicas 4.6, demand-aware switches 4.1, and the link model 0.7. About half of each agent's time is in the kernel, on timers and on
+about two messages a move, and the rest is cache misses in a flat profile. A switch has news for a given host only about every 2 ms, so fewer and larger confirmations would need that long a wait. Rings in shared memory might save
+2 cores, by my estimate; they were not built.

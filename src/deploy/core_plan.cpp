@@ -8,7 +8,7 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kLeastHosts = 8;
-constexpr std::size_t kTorsPerHost = 512;
+constexpr std::size_t kTorsPerHost = 1024;
 constexpr std::size_t kMostCoresPerHost = 6;
 constexpr std::size_t kLeastSharedCores = 16;
 constexpr Duration kWakeupPeriod = 250us;

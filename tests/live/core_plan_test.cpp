@@ -39,7 +39,7 @@ TEST(CorePlan, GivesReplicasAndThePlannerACoreEachAndAgentsTheRest) {
   EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(4))).planner, ElementsAre(115));
   EXPECT_THAT(plan(4096, 32, node_of(HostId(0))).loop, ElementsAre(116));
   EXPECT_THAT(plan(4096, 32, node_of(SpineId(48))).loop, ElementsAre(124));
-  EXPECT_THAT(plan(8192, 32, node_of(SpineId(48))).loop, ElementsAre(116));
+  EXPECT_THAT(plan(16384, 32, node_of(SpineId(48))).loop, ElementsAre(116));
   EXPECT_THAT(plan(4096, 32, node_of(SpineId(63))).loop, ElementsAre(131));
 }
 
