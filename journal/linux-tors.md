@@ -84,7 +84,19 @@ samples of 0, 16 or 33 kB a millisecond against a threshold of 12.5, so a steady
 | 256 kB, and reads each 0.5 ms | 19.8 | 32.4 |
 | 256 kB, and a threshold of 5% | 17.4 | 27.9 |
 
-With the last row's settings, an idle machine gave a p50 of 15.7 ms and a p99 of 26.8, and nine moves in ten took under 18. The cause of the rest was not found.
+With the last row's settings, an idle machine gave a p50 of 15.7 ms and a p99 of 26.8, and nine moves in ten took under 18.
+
+Stamps at each hop then found the rest. The slow flows were counted within 1 ms, but first reported after 7 to 9. A flow that starts again sends ten segments for each round trip,
+which on the loaded static path is 25 to 55 Mb/s: just under the threshold of 50. And the meter took only an eighth of a link for a change worth reporting at once, whatever the
+threshold. The early guess, a second dark time, was wrong.
+
+| Change | Effect, in ms |
+|---|---|
+| A change as large as the threshold is urgent, and the lab's threshold is 2% | First count to first report: from 1.0 at p50 and 8.7 at p99, to 0.03 and 0.25. The two were not timed apart |
+| A pair's only circuit is one map element, not 64 | Confirmation to installed: from 0.76 to 0.34 at p50 |
+
+On an idle machine p99 went from 22.7 to 16.4, and was 19.0 on a noisy host. Beside builds it was 49. There the meter also reads low, since it gives a late read's
+rate to the time after the read and not before. That is not mended.
 
 ## What the agent costs
 
@@ -109,6 +121,10 @@ while it sends, in each 40 ms, what that rate brings in 2 ms. The rest share one
 | `limit` by bytes at the pair's rate | Its bucket holds a whole second |
 | `quota` in an element that expires | Worked, but nft 1.0.6 cannot load such elements from saved rules, so a firewall's reload failed. A test caught it |
 | `limit` of 1 byte a second, whose burst is the quota | Chosen |
+
+On an idle machine the agent now takes 0.077 cores with no traffic, 0.112 with 16 heavy destinations, and 0.096 with 4,095 light ones. Hundreds of heavy ones still cost as in the
+table above. What is left is 1,200 wake-ups a second at about 60 us each, and 2 us for each counter, which the kernel sums over 32 cores. Reading less often would meet the aim
+of 0.1, at the price of retarget time.
 
 ## Agents in other languages
 

@@ -104,15 +104,30 @@ by hand, with large HTTP/2 windows; libprotobuf made about ten objects of each p
 What remains is flat: about 4.5 us for a move's three entries and two rows, spread over text paths, JSON and copies. A burst of 1,500 moves on a spine
 cannot come within 2 ms that way. One update for a whole list would be far cheaper, but was not tried, since no real server was at hand to accept it.
 
-The whole loop at 4,096 ToRs still misses its aim of 2 ms more at p99. One run of 2 s each, on 32 cores:
+## The whole loop behind gNMI
 
-| p50 / p99, ms | `drift` | `squeeze` | Dark step at p99 |
-|---|---|---|---|
-| Emulated optics | 13.3 / 21.2 | 19.1 / 37.9 | 10.2, 10.8 |
-| gNMI | 23.8 / 46.1 | 41.2 / 1% never met | 22.4, 35.2 |
+At 4,096 ToRs, `drift` gives each spine about 1,000 small Sets a second. With 16 devices on the same 32 cores, its p99 was 39 to 53 ms against 20 without, on a
+noisy host. Every hop grew, even those that touch no device. A profile showed about 7 more cores, mostly in wake-ups and in cold caches inside gRPC, and
+not in any one function. The slow needs came in stalls of one spine for 5 to 15 ms: the driver's threads had inherited the cores of the emulation.
 
-Every step grows, even those that never touch a device, so the likely cause is that gRPC's threads take the other processes' cores. A lone move costs the agent
-0.6 ms of processor time in two Sets. Not tried: spacing Sets while busy, and giving the devices cores or a machine of their own.
+| Change, each on top of the last | p99 of `drift`, ms | Without gNMI, in the same minute |
+|---|---|---|
+| One thread at each end, on a completion queue. Whoever finds a Set due sends it. Disconnections, and openings of mirrors that still turn, wait up to 2 ms for the next move | 20.9 | 12.5, 12.8 |
+| Tried: those threads on any core; on the emulation's and switches' cores; agent and device on the agent's core, two spines to a core | 18.3; 19.1; 20.3 | The same |
+| A core for each spine's agent and device. The device sends news of dark ports with its next light. gRPC's smallest stack | 15.0, 16.4; on a noisier host 20.0, 21.0 | 13.3, 12.2; 12.3, 13.5 |
+
+The parts of a row were not timed alone. The host's noise is as large as most of these effects, and each figure is one run of 2 s.
+
+| Tried, with no gain | p99, ms |
+|---|---|
+| At least 0.8 or 1.4 ms between Sets | 23.7, 22.5, against 20.0 |
+| Spines on 8 cores of their own, the busiest with the idlest | 22.7: those cores saturate |
+| ToR agents on 4 or 2 cores, and spines on the other 12 or 14 | 14.5, 15.8; 14.8: no clear difference |
+| Devices free to move among the spines' cores | 16.4, 19.8 |
+
+So gNMI adds about 0.8 ms at p50, but 2 to 8 at p99 against an aim of 2. `squeeze` took 36.6 against 18.9, with no need unmet. gNMI costs about 5 cores in all. Two thirds of that is gRPC and the
+kernel, for each message, and a third is our text and JSON, for each entry. The busiest spine's core is two thirds full, so its tail is queueing. Real
+devices would take their 2 cores elsewhere, which was not tried. The next steps would be HTTP/2 on the agent's own loop, and one update for a whole list.
 
 ## The token is not enough for an election id
 
@@ -142,9 +157,9 @@ sonic-molex/sonic-mgmt-common has both configuration and state, and says `config
 follow the second. grpcurl, with the `gnmi.proto` of openconfig/gnmi, set, fenced and subscribed to `heliostat device`.
 yanglint accepted the payloads against that YANG's three port and cross-connect tables, and refused `tuned`.
 
-The check was repeated on the present messages. A relay built from upstream's `gnmi.proto` (`a4e40e6`) decoded and encoded again all 61 messages
+The check was repeated on the present messages. A relay built from upstream's `gnmi.proto` (`a4e40e6`) decoded and encoded again all 55 messages
 between an agent and a device, through two schedules and a restart, and found no unknown field. grpcurl called all four methods. yanglint accepted
-the 23 distinct payloads of Sets, Gets and notifications, and refused a planted bad one. Its model was those three tables, copied out without their
+the 22 distinct payloads of Sets, Gets and notifications, and refused a planted bad one. Its model was those three tables, copied out without their
 descriptions.
 
 ## Failed ports
