@@ -57,4 +57,5 @@ Live, at 512 ToRs under `drift` on a busy machine, five such drains took 343 to 
 ## Left out
 
 The link model is not told of drained ToRs and ports, so it overstates the relays' capacity by their share. The check of reachability counts a rotor spine with one
-drained port as wholly out, so it can refuse a drain that would have been safe. Nothing checks that the load fits before a static or rotor spine is drained.
+drained port as wholly out, so it can refuse a drain that would have been safe. Real ToRs report no use of a drain, so a switch that is cut off from the leader alone is called safe while it may still
+be lit; emulated hosts would see that traffic. Nothing checks that the load fits before a static or rotor spine is drained.

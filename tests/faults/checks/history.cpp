@@ -36,7 +36,6 @@ void History::sent(Time /*now*/, Life /*from*/, NodeId /*to*/, const Message& me
   if (reply->outcome == Outcome::kNotLeader || reply->outcome == Outcome::kRefused ||
       reply->outcome == Outcome::kInvalid)
     --unrefused_attempts_[reply->id];
-  if (reply->outcome == Outcome::kDone) check_drain_done(reply->id);
 }
 
 void History::check_drain_done(RequestId id) {

@@ -24,6 +24,8 @@ class History : public Witness {
   void received(Time now, Life to, NodeId from, const Message& message) override;
   void sent(Time now, Life from, NodeId to, const Message& message) override;
   void commit(Token term, std::string_view payload);
+  // For a request that was reported done. Requires that all that has committed has been told.
+  void check_drain_done(RequestId id);
 
   [[nodiscard]] Epoch epoch() const { return Epoch(steps_.size() - 1); }
   [[nodiscard]] const Step& at(Epoch epoch) const { return steps_.at(epoch.value); }
@@ -53,7 +55,6 @@ class History : public Witness {
     std::vector<Circuit> circuits;
   };
 
-  void check_drain_done(RequestId id);
   Step& next_epoch(Token term);
   void add_request(RequestId id, Token term, std::vector<Circuit> circuits);
 

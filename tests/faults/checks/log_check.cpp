@@ -108,6 +108,11 @@ void LogCheck::sent(Time /*now*/, Life from, NodeId /*to*/, const Message& messa
       require(commit_until(last_led_[from], [&] { return history_.has(reply->id); }), Check::kLog,
               "{} acknowledged request {} before a majority had stored it", from.node, reply->id);
     }
+    if (reply->outcome == Outcome::kDone && !history_.drains().empty()) {
+      // No command reveals the stages for a switch that is down.
+      commit_until(last_led_[from], [] { return false; });
+      history_.check_drain_done(reply->id);
+    }
     if (reply->wiring) require_committed(from, reply->wiring->epoch, "showed");
   } else if (const auto* record = std::get_if<Record>(&message)) {
     for (const Event& event : record->events)
