@@ -38,12 +38,16 @@ void History::sent(Time /*now*/, Life /*from*/, NodeId /*to*/, const Message& me
     --unrefused_attempts_[reply->id];
 }
 
-void History::check_drain_done(RequestId id) {
+bool History::leaves_circuits(RequestId id) const {
+  return std::ranges::any_of(drains_, [&](const auto& drain) {
+    const auto covered = [&](const Circuit& circuit) { return drain.first.covers(circuit); };
+    return drain.second == id && std::ranges::any_of(steps_.back().wiring.circuits(), covered);
+  });
+}
+
+void History::forbid_refilling(RequestId id) {
   for (const auto& [part, request] : drains_) {
-    if (request != id) continue;
-    called_safe_.set(part, true);
-    for (const Circuit& circuit : steps_.back().wiring.circuits())
-      require(!part.covers(circuit), Check::kLog, "{} was called safe while it had a circuit", part.name());
+    if (request == id) called_safe_.set(part, true);
   }
 }
 

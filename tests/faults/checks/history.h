@@ -24,8 +24,9 @@ class History : public Witness {
   void received(Time now, Life to, NodeId from, const Message& message) override;
   void sent(Time now, Life from, NodeId to, const Message& message) override;
   void commit(Token term, std::string_view payload);
-  // For a request that was reported done. Requires that all that has committed has been told.
-  void check_drain_done(RequestId id);
+  // Both do nothing unless the request is a drain that still stands.
+  [[nodiscard]] bool leaves_circuits(RequestId id) const;
+  void forbid_refilling(RequestId id);
 
   [[nodiscard]] Epoch epoch() const { return Epoch(steps_.size() - 1); }
   [[nodiscard]] const Step& at(Epoch epoch) const { return steps_.at(epoch.value); }

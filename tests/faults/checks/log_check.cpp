@@ -110,8 +110,9 @@ void LogCheck::sent(Time /*now*/, Life from, NodeId /*to*/, const Message& messa
     }
     if (reply->outcome == Outcome::kDone && !history_.drains().empty()) {
       // No command reveals the stages for a switch that is down.
-      commit_until(last_led_[from], [] { return false; });
-      history_.check_drain_done(reply->id);
+      require(commit_until(last_led_[from], [&] { return !history_.leaves_circuits(reply->id); }),
+              Check::kLog, "drain {} was called safe while it had a circuit", reply->id);
+      drains_done_.emplace(committed() + tail(last_led_[from]).size(), reply->id);
     }
     if (reply->wiring) require_committed(from, reply->wiring->epoch, "showed");
   } else if (const auto* record = std::get_if<Record>(&message)) {
@@ -242,6 +243,9 @@ bool LogCheck::commit_until(Token term, const std::function<bool()>& done) {
 }
 
 void LogCheck::commit(LogPosition position, Token known_in) {
+  for (; !drains_done_.empty() && drains_done_.begin()->first <= committed();
+       drains_done_.erase(drains_done_.begin()))
+    history_.forbid_refilling(drains_done_.begin()->second);
   committed_.push_back({position.term, known_in});
   if (position.term != known_in) ++coverage_.rare[Rare::kInheritedCommit];
   if (std::exchange(payload_term_, position.term) != position.term) payload_.clear();

@@ -90,6 +90,7 @@ class LogCheck : public Witness {
   std::map<ReplicaId, Stored> stored_;
   std::map<ReplicaId, LogIndex> furthest_snapshot_;  // On any disk that the replica has had.
   LogIndex highest_index_ = 0;
+  std::multimap<LogIndex, RequestId> drains_done_;  // By where their leader's log then ended.
   Token payload_term_;
   std::string payload_;  // The committed pieces of an unfinished one.
 };
