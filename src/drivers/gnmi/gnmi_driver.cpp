@@ -109,7 +109,8 @@ class GnmiDriver final : public SwitchDriver {
   }
 
   Result<> hold_session(const DeviceReader& reader) {
-    const std::optional<DeviceConfig> config = HELIO_TRY(reader.config(HELIO_TRY(reader.state())));
+    const DeviceState shown = HELIO_TRY(reader.state());
+    const std::optional<DeviceConfig> config = HELIO_TRY(reader.config(shown));
     if (!config) pause(reader.stop, device_.timeout);  // For the state to show what earlier Sets have done.
     FirstValues first(reader);
     const auto stream = reader.target.subscribe(codec_->subscription(), {}, [&](const auto& notification) {
