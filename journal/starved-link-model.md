@@ -29,3 +29,4 @@ The solver has a thread of its own, so its cost can only make rates late. Making
 expensive case. Rehearsal calls the same solver in line.
 
 The last row's failure is a `status` command that gave up on its connections while it was starved itself. Writes were being accepted in those same seconds.
+A later run, with cheaper solutions too, broke no check at a load of about 60.
