@@ -102,6 +102,7 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   // Swaps go in batches, so that their cache misses overlap, but before much lighter needs take their ports.
   const std::size_t fits_before_swaps = std::clamp<std::size_t>(board_.fabric().tors / 16, 16, 256);
   constexpr std::size_t kMostBlockedPerTor = 2;
+  constexpr std::size_t kMostRetriesACircuit = 8;  // That has fallen idle in a burst.
   const std::size_t idled_before = board_.findings().idled.size();
   board_.review(effort);
   freed_ += board_.findings().idled.size() - idled_before;
@@ -109,10 +110,15 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   for (const Need need : found) {
     if (ledger_.hold_down().to_connect(need.pair.src) == 0s) queue_.push(need, need.worth);
   }
-  if (std::ssize(found) >= board_.burst()) burst_at_ = effort.now;
+  // Where ports are short, each review finds the same needs again. That is no burst, so few circuits fall
+  // idle.
+  if (std::ssize(found) >= board_.burst() &&
+      2 * (board_.findings().idled.size() - idled_before) >= found.size())
+    burst_at_ = effort.now;
   found.clear();
   std::int64_t met = 0;
-  if (freed_ >= blocked_.size() || (freed_ > 0 && effort.now < burst_at_ + blocked_for())) {
+  if (freed_ >= blocked_.size() ||
+      (freed_ * kMostRetriesACircuit >= blocked_.size() && effort.now < burst_at_ + blocked_for())) {
     freed_ = 0;
     met = unblock(effort, 0);
   }
