@@ -156,6 +156,8 @@ in both engines. At 65 ToRs neither drops anything. So it is the spare slot agai
 - A host that had waited 100 ms went on with the last rates. After a burst that pushed everything onto static spines, and the
   model fell further behind. No answer now means no load.
 - Flows waited for stretches of 20 ms, and agents saw them that late. With flows, hosts now go on with the last solution.
+- 32,256 flows on 512 ToRs finished live in 110 ms, which the rotors cannot do. The model answered only once it had caught up, which it may never do.
+  It now answers while it is behind. The median took 159 and 174 ms, against 177 rehearsed; but 157 without the change on that occasion, so the gain is not shown.
 
 ## Cost
 

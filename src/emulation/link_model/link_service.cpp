@@ -26,7 +26,11 @@ Time LinkService::advance(Time now, const Answer& answer) {
   resume_at_ = kLongAgo;
   forget_silent_hosts(now);
   if (std::exchange(must_vote_, false)) vote_on_outages();
-  if (!model_.run_until(horizon(now))) return due_ = now;
+  const bool caught_up = model_.run_until(horizon(now));
+  if (!caught_up) due_ = now;
+  // A model that cannot keep up must still tell what it has, or hosts would take the links to be empty.
+  busy_since_ = caught_up ? kNever : std::min(busy_since_, now);
+  if (!caught_up && now - busy_since_ < period_) return due_;
   answer_hosts(answer);
   return due_;
 }

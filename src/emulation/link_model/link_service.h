@@ -43,6 +43,7 @@ class LinkService final : public LinkSolver {
   Outages outages_;
   bool must_vote_ = false;
   Time resume_at_ = kLongAgo;
+  Time busy_since_ = kNever;
   Time due_ = kNever;
 };
 
