@@ -114,3 +114,58 @@ that had not yet seen it refused the first request for 5 ms. The candidate now a
 
 On `squeeze` beside six busy programs and a load average of 50 to 67, two runs in turn had no election, against 16 and 8 for 0.3.0. That is mostly the lighter loops, not the timeout.
 Under the same load, a pause cost 103 ms and one needless election.
+
+## Where the rest of a failover went
+
+Stamps in each step, live on `drift` at 4,096 ToRs, in ms. One or two runs each, on hosts of differing noise.
+
+| Step | Before | After | What changed |
+|---|---|---|---|
+| The old leader sends its hand-over | 1.3 | 0.2 | It freed its planner first |
+| Pre-vote, vote, and the first commit | 2 | 2 to 3 | Nothing: two syncs and three round trips |
+| The switches answer | 1.5 | Hidden in part | The planner takes its rows meanwhile |
+| Building the planner | 6 to 8 | 1 | Every replica keeps one built, and fills in only the wiring |
+| From the first commit to the first stage | 10 to 13 | 3 to 6 | |
+
+| Way to have a planner ready | Verdict |
+|---|---|
+| Huge pages | Building still took 4 ms or more |
+| Followers feed one all the time | Not built: about a fifth of a core on each, to gain 2 ms |
+| Start one at the first sign of silence | Not built: the log may still change the wiring, and a kill gives no warning |
+| **Allocate ahead, and fill in at the election** | Taken |
+
+Building had hidden a race: a burst of rows starts the planner's thread, which could now have planned before it had the pins. It plans only once it has been asked.
+Two hand-overs then lost 2 to 3 ms just before the first plan. All replicas on one machine share the planner's core, so the old leader's unused planner is now freed elsewhere.
+That was not timed alone.
+
+**A new planner misjudged what it inherited.** Rehearsed `squeeze` had a longest wait of 44 ms after a hand-over, against 27 with none, some 40 ms after the election. Pairs that ended
+soon after it seemed to have lived only that long, so their senders' needs counted as too short to evict for. With their age unknown, it is 29.
+
+**Noticing sooner, again.** Five replicas in virtual time for ten minutes, with Pareto stalls as above, and the leader cut off every 10 s. A cell is the needless elections, then the median ms to elect.
+
+| Design | No stalls | 0.02 a second | 0.2 | 0.4 |
+|---|---|---|---|---|
+| Fixed, 30 ms | 0, 31 | 0, 31 | 1, 30 | 4, 30 |
+| As it was | 0, 13 | 1, 31 | 3, 30 | 5, 30 |
+| A floor of 8 ms, not 12 | 0, 9 | 1, 31 | 3, 30 | 4, 30 |
+| Twice the longest silence, not three times | 0, 13 | 1, 31 | 3, 30 | 4, 30 |
+| Forget a silence in 1 s, not 5 | 0, 13 | 1, 31 | 3, 30 | 4, 30 |
+| Ignore silences in which the follower itself stalled | 0, 13 | 1, 31 | 3, 30 | 4, 30 |
+| Ask the voters again every 0.6 ms for a heartbeat (taken) | 0, 13 | 1, 31 | 3, 30 | 5, 30 |
+
+Wherever there are stalls, the ten wary minutes after one needless election decide everything, and no tuning matters. The floor of 8 was left: it is only 3 ms over the heartbeat.
+Asking again gains nothing here, but one live run lost 5 ms to a voter whose timeout was longer. Live timeouts of 13 to 17 ms seemed to be left over from the handshakes at boot, so
+silences in a replica's first 300 ms no longer count.
+
+A killed leader's connections close only after 9 to 12 ms, when the kernel has freed its memory, so a kill is hardly quicker than a pause. A second process that shares the memory should put that off.
+Its only trial met a starved host, and showed nothing. It was dropped, as it would also double each replica in `ps`.
+
+| Longest wait, ms, on a quiet host | `drift` before | After | `squeeze` before | After |
+|---|---|---|---|---|
+| Paused | 41 | 28, 28 | 59 | 48 |
+| Killed | 39 | 28, 24 | | 36 |
+| Cut off | 42 | 28 | | 42 |
+| Hand-over | 26 | 22, 18 | | 31 |
+
+The host was noisier before, and the loop has gained elsewhere too. On `squeeze` the p99 of those needs is 27 to 31 ms, and 18 after a hand-over. Its longest waits are for ports, as they are with no fault.
+Beside six busy programs, two runs of `squeeze` had no election, against 0 and 1 for 0.3.0.

@@ -39,3 +39,6 @@ A log of 256 MiB is compacted in any case. Old entries are freed 256 KiB a turn.
 Safari refuses a server certificate that lasts over 825 days. The authority's key is thrown away at set-up, so none can be renewed, and
 short ones for all would stop the cluster after two years. Each replica therefore gets 20 more certificates for its one key, of 800 days each and
 400 days apart, and shows browsers the one centred nearest today. Peers still use the long one. No Safari was at hand: the test checks the dates, with Chromium as the browser.
+
+Live on `drift` on a quiet host, p99 was 12.5 and 12.3 ms with 2 million changes arriving in a run of 3 s, against 12.2 and 12.3 without. Eight million, in 8 s, gave 12.4 twice and no election.
+The rule's own share of that is unknown: just before it, a quiet host already showed only 0 to 0.9 ms more, in runs of 5 s. On a host that took 3 to 5% of the processor time, it was 17.0 against 14.4.

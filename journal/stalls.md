@@ -81,3 +81,19 @@ So the target of none is met on `drift` and missed on `squeeze`. The losses come
 collectors restarts, and waits then reach 110 to 130 ms. A likely cause, not tested: a host that has left its collector asks for it again only once
 a second, so when the second stops, every host must open a connection to the first and send it all its rows at once. The next thing to try is to
 restart a collector only after the hosts of the one before have returned to it.
+
+That guess was never confirmed. With lighter hosts and loops, five restarts on `squeeze` left no need unmet, with nothing changed in the reporter, so a quicker return to the home collector was not kept.
+Their p99 was 21 to 28 ms, against 19 to 21 with no restart.
+
+## Live at 4,096 ToRs
+
+On a quiet 32-core machine, one or two runs each.
+
+| Fault | `drift` | `squeeze` |
+|---|---|---|
+| A collector and a switch paused for 400 ms: longest wait in the first 300 | 41 ms | 42 ms |
+| The run's p99 with that, and without | 12.2, 12.3 | 17.7, 16.8 |
+| Twelve busy programs: p99, with no need unmet | 15.8, 17.4 | 34.1, 34.1 |
+| A host killed: until a live sender has its receive ports | 1,038 to 1,040 ms | |
+
+The last row was 1,050 to 1,076 ms at a load average of 32. On a host that also took cores away from the machine, twelve busy programs left 8,096 and 13,687 needs of `squeeze` unmet. There a run with no such program left 49,786.
