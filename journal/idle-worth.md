@@ -54,3 +54,25 @@ the same. Both are now tests; the history that showed it once was not reproduced
 
 A later history, on a starved machine, showed it again: a guess took a pair's old circuit 4.6 ms after the pair got a second on a lower spine. That fits a dark circuit being
 taken as lit, as all are after a lost status. A pair now keeps its older circuits first. The history holds no rows, so a false report of silence is not ruled out.
+
+## A second round, judged on today's links
+
+Earlier builds model the links more kindly: 0.3.0's own figure for the ring is 0.119%, but its stages, replayed, drop 0.144%. By their own figures 0.3.0 and 0.4.0 are ahead on 193 and 216 of 500 seeds.
+So the search now replays them. The ring drops 0.146%.
+
+Each of these was tried by itself, on 118 to 190 random mixes that drop something.
+
+| Change | Result | Kept |
+|---|---|---|
+| A sweep needs a need that came after the circuit fell idle | Mean drops 6.273% to 6.254; one ring 6.9 to 4.7 | Yes |
+| And only needs that are new count, not those that get a port at last | The ring 0.161% to 0.146 | Yes |
+| A pausing pair's time of sending counts double if it leaves four links to the other spines | 7.763% to 7.734; better on 4 seeds and worse on 1 | Yes |
+| The same for two links | 7.745%; better on 6 and worse on 4, one by 4 points | No |
+| A light pair waits for an idle port until it has lost what the heavy pair would | 7.771% | No |
+| Follow a pair whenever that beats its share, not only from two flight times | 6.298% against 6.273 | No |
+| A new heavy need reserves its sides' spare ports against light pairs | The ring 0.152% against 0.146 | No |
+
+Against 0.3.0's stages, on 64 and 288 ToRs, jobs that share ToRs drop no more in 5 of 8 cases, and 2.46% against 2.44 on average. Partners that change every 18 ms drop no more in 6 of 10, and 1.56% against 1.50.
+
+Never being behind is still missed; docs/performance.md has the counts. The worst seeds are rings whose bursts last a few dark times or less, beside light pairs that take their ports in the first pauses. Others are
+phases of a few milliseconds with a tiny dark time, which 0.3.0 chases, and steady fan-in, where which senders get circuits decides the paths of the rest.

@@ -113,3 +113,19 @@ Three kinds of honest job lost their trust, and one dishonest kind never did. Ea
 
 Acting on short bursts without judging them was rejected, since a job that announced only those could never be distrusted. One
 record of new jobs for the whole fabric was rejected too: on paper it costs every honest job its first round once any job has lied.
+
+## A slow job among other traffic
+
+Alone, a job with a period of 6 to 60 s is 0.99 ready or more from its fourth round. One-off bursts of 40 ms broke that. They pushed its rounds out of the history, a stray burst of one of its own pairs hid the
+period, and their chance repeats shared a grade with its predictions.
+
+The history now spares 128 old bursts that are over twice the usual size. A pair whose bursts fit no period is searched for two large ones that were alike. Small bursts earn their trust apart, and the best grade starts from the
+record of the next. With only the first two, the unit test still failed.
+
+| Period | ToRs | Strays a second at each ToR | Ready share before | After |
+|---|---|---|---|---|
+| 10 s | 128 | 1 | 0.70 | 0.87 |
+| 10 s | 128 | 5 | 0.16 | 0.75 |
+| 30 s | 64 | 1 | 0.52, with the first two changes | 0.59 |
+
+On such small fabrics an eighth to a quarter of all strays hit the job's own pairs. The rough workloads changed by under 3% in missed bytes and moves, but for stragglers, which miss next to nothing.
