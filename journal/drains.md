@@ -40,6 +40,27 @@ enough, because a drain that waits for room would hold up every other. A host th
 Marking a spine as down was not enough either. A frame is rerouted only once, and a rotor's second hop may have no other link, so frames already on their
 way would drop. They finish over the drained part, and keep its bit set.
 
+## A silent switch is no evidence
+
+At first a switch that had been silent for `quiet_after_ms` counted as off. A recorded history showed the cost: with the switch paused or cut off, the drain
+was done after 0.26 s, and the ToRs held leases for 0.55 to 0.65 s more. The guess that the hosts' watch on traffic covered this was wrong: real ToRs have
+none, and an idle circuit shows nothing.
+
+| Option | Why not, or why |
+|---|---|
+| Wait one lease more | A switch that is cut off from the leader alone renews leases for ever |
+| Wait for the switch | A dead switch, or any ToR or port beside it, could never be drained |
+| Hosts report the circuits that they hold | Not enough: a paused switch wakes and confirms its old circuits again |
+| The same, and they withhold new ones (chosen) | Their word then lasts. The switch confirms only once, so a withheld circuit is kept, and installed after an undrain |
+
+The finding goes in the log. Otherwise a new leader would need every host's word about a spine that is off, and one dead host would make it unsafe again.
+
+A switch's word means that the ToRs have let go, not that the device has. A gNMI device kept its cross-connects 40 ms longer, and keeps them for good if its
+agent is dead. Waiting for it would protect no traffic, so the manual says what holds instead.
+
+`safe` also went back to false with no fault. A `fabric apply` had changed the orders, and a host that had yet to hear counted as using every drain. The
+leader now keeps the last 16 orders, and a word on earlier ones stands if the part has been drained ever since.
+
 ## Measured
 
 Rehearsals of 1.2 s at 128 ToRs. Spines 48, 0 and 20, one ToR and one rotor port are drained between 100 and 250 ms, and the leader is killed at 300 ms.
@@ -57,5 +78,5 @@ Live, at 512 ToRs under `drift` on a busy machine, five such drains took 343 to 
 ## Left out
 
 The link model is not told of drained ToRs and ports, so it overstates the relays' capacity by their share. The check of reachability counts a rotor spine with one
-drained port as wholly out, so it can refuse a drain that would have been safe. Real ToRs report no use of a drain, so a switch that is cut off from the leader alone is called safe while it may still
-be lit; emulated hosts would see that traffic. Nothing checks that the load fits before a static or rotor spine is drained.
+drained port as wholly out, so it can refuse a drain that would have been safe. Hosts keep no drains on disk, so one that restarts may take a circuit from a switch that is still
+cut off. Nothing checks that the load fits before a static or rotor spine is drained.

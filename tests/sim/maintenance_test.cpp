@@ -28,6 +28,17 @@ class Maintenance : public Operating {
   ControllerStatus status_of(NodeId id) {
     return ask<OperatorReply>(id, OperatorRequest{.body = ShowStatus{}}).status.value();
   }
+  // What the first drain waits for, by the leader.
+  std::string waits() {
+    for (const NodeId id : replicas_) {
+      if (const ControllerStatus status = status_of(id); status.leading) return status.drains.at(0).waits;
+    }
+    return "a leader";
+  }
+  std::size_t circuits_held() {
+    const RecordRequest request{.details = true, .circuits = true};
+    return ask<Record>(node_of(HostId(0)), request).host.value().lit.size();
+  }
   void restart_from_snapshots() {
     for (int repeat = 0; repeat < 40; ++repeat) ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
     for (const NodeId id : replicas_) simulator_.restart(id);
@@ -62,6 +73,63 @@ TEST_F(Maintenance, AStaticSpineIsNotCalledSafeWhileAHostMayStillUseIt) {
   EXPECT_THAT(reply.text, HasSubstr("tor:1 does not report"));
   simulator_.resume(node_of(HostId(1)));
   EXPECT_EQ(outcome_of(drain_spine(0)), Outcome::kDone);
+}
+
+TEST_F(Maintenance, ASwitchThatIsCutOffIsNotCalledSafeWhileAHostHoldsItsCircuit) {
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 5))), Outcome::kDone);
+  conditions_.side = {spine(2)};
+  wait(1s);
+  for (const Drain& part : {Drain{.spine = SpineId(2)}, Drain{SpineId(2), TorId(5)}}) {
+    EXPECT_EQ(outcome_of(SetDrained{part, true}), Outcome::kCommitted);
+    EXPECT_THAT(waits(), HasSubstr("switch:2 does not answer, and tor:0 may still send"));
+  }
+  EXPECT_EQ(circuits_held(), 1);
+  conditions_.side.clear();
+  EXPECT_EQ(outcome_of(drain_spine(2)), Outcome::kDone);
+  EXPECT_EQ(circuits_held(), 0);
+}
+
+TEST_F(Maintenance, APausedSwitchIsSafeOnceItsLeasesEndAndGetsNoTrafficWhenItWakes) {
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 5))), Outcome::kDone);
+  conditions_.side = {spine(2)};  // Or it would wake to the leader's commands.
+  simulator_.pause(spine(2));
+  ASSERT_EQ(outcome_of(drain_spine(2)), Outcome::kDone);
+  EXPECT_EQ(circuits_held(), 0);
+  simulator_.resume(spine(2));
+  wait(2s);
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 5)));
+  EXPECT_EQ(circuits_held(), 0);
+  ASSERT_EQ(outcome_of(drain_spine(2, false)), Outcome::kDone);
+  wait(500ms);
+  EXPECT_EQ(circuits_held(), 1);
+}
+
+TEST_F(Maintenance, ASilentSwitchAndASilentHostAreNoEvidence) {
+  simulator_.kill(spine(2));
+  simulator_.pause(node_of(HostId(1)));
+  wait(1s);
+  EXPECT_EQ(outcome_of(drain_spine(2)), Outcome::kCommitted);
+  EXPECT_THAT(waits(), HasSubstr("switch:2 does not answer, and tor:1 may still send"));
+  simulator_.resume(node_of(HostId(1)));
+  EXPECT_EQ(outcome_of(drain_spine(2)), Outcome::kDone);
+}
+
+TEST_F(Maintenance, ASpineThatWasSafeAndIsOffStaysSafeUnderANewLeaderUntilItIsUndrained) {
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 5))), Outcome::kDone);
+  ASSERT_EQ(outcome_of(drain_spine(2)), Outcome::kDone);
+  simulator_.kill(spine(2));
+  simulator_.kill(node_of(HostId(1)));
+  ASSERT_NO_FATAL_FAILURE(restart_from_snapshots());
+  EXPECT_EQ(waits(), "");
+  ASSERT_EQ(outcome_of(drain_spine(2, false)), Outcome::kDone);
+  EXPECT_EQ(outcome_of(drain_spine(2)), Outcome::kCommitted);
+}
+
+TEST_F(Maintenance, ADrainStaysSafeWhileTheHostsLearnOfOtherChanges) {
+  ASSERT_EQ(outcome_of(drain_spine(1)), Outcome::kDone);
+  begin(ApplyFabric{list_settings(site_.fabric)});
+  begin(drain_spine(3));
+  for (const Time until = simulator_.now() + 500ms; simulator_.now() < until;) ASSERT_EQ(waits(), "");
 }
 
 TEST_F(Maintenance, EveryReplicaRunsTheSettingsInTheLog) {

@@ -83,6 +83,21 @@ TEST_F(SlowTorAgent, ReleasesEachPortOnceItHasDrained) {
   EXPECT_THAT(released(), testing::ElementsAre(TorId(1)));
 }
 
+TEST_F(SlowTorAgent, ReportsADrainInUseUntilItsLastCircuitHasStopped) {
+  constexpr NodeId kOwnCollector{Role::kCollector, 0};
+  const HostOrders orders{RequestId(1), Token(1), 1, {{{.tor = TorId(5)}, {.tor = TorId(6)}}}};
+  const auto in_use = [&] {
+    agent_.deliver(kOwnCollector, ReportsHeard{.orders = orders});
+    agent_.wait(site_.fabric.control.report_period);
+    return take_sent<Reports>(agent_.out, kOwnCollector).back().progress.value().drains_in_use;
+  };
+  EXPECT_EQ(in_use(), drain_bit(1));
+  send({.release_requests = {{TorId(1)}}});
+  EXPECT_EQ(in_use(), drain_bit(1));
+  tor_.draining = false;
+  EXPECT_EQ(in_use(), 0);
+}
+
 TEST_F(SlowTorAgent, AsksForNoNewSessionUntilTheOldOnesPortsHaveDrained) {
   sent();
   agent_.disconnect(kSpine);

@@ -45,6 +45,11 @@ void CircuitTable::remove_all(Time at, SpineId spine) {
   for (const TorId src : id_range<TorId>(first_.value, first_.value + tors_)) remove(at, spine, src);
 }
 
+TorId CircuitTable::dst_of(SpineId spine, TorId src) const {
+  const std::optional<std::uint32_t> port = port_of(spine, src);
+  return port ? dsts_[*port] : kNoTor;
+}
+
 void CircuitTable::keep_books() {
   constexpr std::size_t kAhead = 8;
   for_each_ahead<kAhead>(

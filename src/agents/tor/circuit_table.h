@@ -18,6 +18,8 @@ class CircuitTable {
   // A release may follow once the driver has drained the port.
   void remove(Time at, SpineId spine, TorId src);
   void remove_all(Time at, SpineId spine);
+  // kNoTor if the port has no circuit.
+  [[nodiscard]] TorId dst_of(SpineId spine, TorId src) const;
   // Tells the meter and the event log of those changes. Comes before the meter's next reading, and before the
   // calls below.
   void keep_books();

@@ -22,12 +22,13 @@ Duration patience(const ControlSettings& control) {
 }  // namespace
 
 Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter& meter,
-                   const TorDriver& queues)
+                   const TorDriver& queues, DrainGuard& drains)
     : site_(site),
       control_(site.fabric.control),
       host_(host),
       meter_(meter),
       queues_(queues),
+      drains_(drains),
       home_(static_cast<std::uint32_t>(host.value % site.layout.collectors)),
       collector_(home_),
       stamp_{boot.incarnation},
@@ -180,7 +181,7 @@ void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
   ++stamp_.sequence;
   reports.stamp = stamp_;
   reports.told_others = told_others_;
-  if (!reports.urgent && orders_.id != RequestId()) reports.progress = {orders_.id, queues_.drains_in_use()};
+  if (!reports.urgent) reports.progress = drains_.progress();
   if (reports.copied) {
     out.send(node_of(*leader_), reports);
     told_others_ = stamp_.sequence;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agents/tor/demand_meter.h"
+#include "agents/tor/drain_guard.h"
 #include "protocol/node.h"
 #include "protocol/report_routes.h"
 
@@ -11,7 +12,8 @@ namespace heliostat {
 class Reporter {
  public:
   // The arguments outlive this.
-  Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter& meter, const TorDriver& queues);
+  Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter& meter, const TorDriver& queues,
+           DrainGuard& drains);
 
   void heard_by(Time now, std::uint32_t collector, const ReportsHeard& heard);
   // Returns whether the orders are new, and to be followed.
@@ -46,6 +48,7 @@ class Reporter {
   HostId host_;
   DemandMeter& meter_;
   const TorDriver& queues_;
+  DrainGuard& drains_;
   bool in_rounds_ = false;
   std::size_t slices_ = 1;  // Each period's rows go in this many messages, spread over the period.
   std::uint32_t home_;

@@ -13,7 +13,8 @@ TorAgent::TorAgent(const Site& site, HostId host, const Boot& boot, const MakeTo
       steps_(site, host, meter_),
       driver_(make_driver({meter_, steps_, events_})),
       circuits_(site, host, *driver_, meter_, events_),
-      reporter_(site, host, boot, meter_, *driver_) {}
+      drains_(site, host, circuits_, *driver_),
+      reporter_(site, host, boot, meter_, *driver_, drains_) {}
 
 void TorAgent::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
   sessions_.expire(now);
@@ -23,7 +24,7 @@ void TorAgent::receive(Time now, NodeId from, Message message, Outbox& /*out*/) 
                  },
                  [&](ReportsHeard& heard) {
                    reporter_.heard_by(now, from.index, heard);
-                   if (reporter_.take_orders(now, heard)) driver_->follow(*heard.orders);
+                   if (reporter_.take_orders(now, heard)) drains_.follow(now, *heard.orders);
                  },
                  [&](RecordRequest& request) { observers_.emplace_back(from, request); },
                  [](auto&) {},
@@ -62,7 +63,7 @@ void TorAgent::measure(Time now, std::vector<Metric>& metrics) const {
 }
 
 void TorAgent::lease_ended(Time at, SpineId spine) {
-  circuits_.remove_all(at, spine);
+  drains_.remove_all(at, spine);
   std::erase_if(unreleased_, [&](const auto& port) { return port.first == spine; });
 }
 
@@ -78,9 +79,9 @@ bool TorAgent::is_demand_aware_switch(NodeId node) const {
 
 void TorAgent::take(Time now, SpineId spine, const Downlink& downlink) {
   if (!sessions_.admit(now, spine, downlink)) return;
-  for (const Confirmation& confirmation : downlink.confirmations) circuits_.install(now, spine, confirmation);
+  for (const Confirmation& confirmation : downlink.confirmations) drains_.install(now, spine, confirmation);
   for (const PortGrant& request : downlink.release_requests) {
-    circuits_.remove(now, spine, request.src);
+    drains_.remove(now, spine, request.src);
     if (!release(spine, request)) unreleased_.emplace_back(spine, request);
   }
 }

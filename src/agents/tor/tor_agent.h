@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "agents/tor/circuit_table.h"
+#include "agents/tor/drain_guard.h"
 #include "agents/tor/reporter.h"
 #include "agents/tor/spine_sessions.h"
 #include "agents/tor/step_rates.h"
@@ -53,6 +54,7 @@ class TorAgent final : public Node, private LeaseListener {
   StepRates steps_;
   std::unique_ptr<TorDriver> driver_;
   CircuitTable circuits_;
+  DrainGuard drains_;  // Every change of `circuits_` goes through it.
   Reporter reporter_;
   std::vector<std::pair<NodeId, RecordRequest>> observers_;
   std::vector<std::pair<SpineId, PortGrant>> unreleased_;  // Asked for, and still draining.

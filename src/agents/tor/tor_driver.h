@@ -1,6 +1,7 @@
 // What a ToR agent needs of the ToRs that it serves.
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "protocol/node.h"
@@ -63,8 +64,8 @@ class TorDriver {
 
   // For a driver that also steers the static and rotor paths: they are to avoid what is drained.
   virtual void follow(const HostOrders& /*orders*/) {}
-  // As in OrderProgress, for the last orders.
-  [[nodiscard]] virtual std::uint64_t drains_in_use() const { return 0; }
+  // As in OrderProgress, for the last orders. Empty until it has followed them.
+  [[nodiscard]] virtual std::optional<std::uint64_t> drains_in_use() const { return 0; }
 
   // Whether any of its traffic waits for a link.
   [[nodiscard]] virtual bool backlogged(TorId tor) const = 0;

@@ -158,6 +158,7 @@ Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
   fabric_ = HELIO_TRY(with_settings(file_, entry.orders->settings));
   facts_.settings = entry.orders->settings;
   facts_.drains = entry.orders->drains;
+  std::erase_if(facts_.emptied.parts, [&](const Drain& part) { return !facts_.drains.has(part); });
   return {};
 }
 
@@ -165,6 +166,13 @@ Result<> CommittedState::take(Token /*term*/, const DrainEntry& entry) {
   change_orders(entry.request);
   if (entry.change.drained) drop_partial();
   facts_.drains.set(entry.change.part, entry.change.drained);
+  if (!entry.change.drained) facts_.emptied.set(entry.change.part, false);
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const EmptiedEntry& entry) {
+  if (entry.orders_count == facts_.orders_count && facts_.drains.has(entry.part))
+    facts_.emptied.set(entry.part, true);
   return {};
 }
 

@@ -71,6 +71,7 @@ struct CommittedFacts {
   std::uint64_t orders_count = 0;
   std::uint64_t tors_admitted = 0;  // By the last AdmitEntry, or 0.
   std::uint64_t tors_applied = 0;   // By the last FabricEntry, or 0.
+  DrainSet emptied;                 // The drains that have had their EmptiedEntry.
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -123,6 +124,7 @@ class CommittedState {
   Result<> take(Token term, const RestoreEntry& entry);
   Result<> take(Token term, const DrainEntry& entry);
   Result<> take(Token term, const FabricEntry& entry);
+  Result<> take(Token term, const EmptiedEntry& entry);
 
   void next_epoch(Token term);
   void stamp(SpineId id, Token term);

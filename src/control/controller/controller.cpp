@@ -26,7 +26,7 @@ struct LeaderState {
         switches(site, now, term, state, proposer),
         rollout(site, progress_at, state, demand, switches, proposer, planners),
         quorum(site.fabric, now, term),
-        drains(site, state, demand, switches, rollout),
+        drains(site, state, demand, switches, rollout, proposer),
         operators(site, raft, state, switches, quorum, rollout, drains, proposer) {}
 
   Token term;

@@ -5,6 +5,8 @@
 namespace heliostat {
 namespace {
 
+constexpr std::size_t kOrdersKept = 16;
+
 std::size_t circuits_on(const Matching& matching, std::optional<TorId> tor) {
   if (tor) return (matching.dst_of(*tor) != kNoTor ? 1 : 0) + (matching.src_of(*tor) != kNoTor ? 1 : 0);
   return std::ranges::count_if(matching.tors(), [&](TorId src) { return matching.dst_of(src) != kNoTor; });
@@ -14,22 +16,57 @@ std::size_t circuits_on(const Matching& matching, std::optional<TorId> tor) {
 
 void DrainWatch::advance(Time now) {
   const CommittedFacts& facts = state_.facts();
-  if (std::exchange(orders_count_, facts.orders_count) == facts.orders_count &&
-      (now < look_at_ || views_.empty()))
+  if (std::exchange(orders_count_, facts.orders_count) != facts.orders_count) {
+    note_new_orders();
+  } else if (now < look_at_ || views_.empty()) {
     return;
+  }
   look_at_ = now + site_.fabric.control.report_period;
-  std::erase_if(emptied_, [&](const auto& entry) { return !facts.drains.has(entry.first); });
-  const Laggards laggards = find_laggards();
+  gather_words();
   views_.clear();
   for (const Drain& part : facts.drains.parts) {
     std::string waits = wait_for_circuits(now, part);
-    if (waits.empty()) waits = wait_for_hosts(views_.size(), laggards);
+    if (waits.empty()) waits = wait_for_hosts(part);
     views_.push_back({part, std::move(waits)});
   }
 }
 
+void DrainWatch::note_new_orders() {
+  const CommittedFacts& facts = state_.facts();
+  std::erase_if(awaited_, [&](const auto& entry) { return !facts.drains.has(entry.first); });
+  proposed_.clear();
+  recent_orders_.emplace_front(facts.orders_id, facts.drains);
+  if (recent_orders_.size() > kOrdersKept) recent_orders_.pop_back();
+}
+
+void DrainWatch::gather_words() {
+  words_.clear();
+  for (const HostId host : site_.layout.all_hosts()) {
+    const auto [orders, in_use] = demand_.progress_of(host);
+    const bool stale = demand_.stale(host);
+    const auto all_in = [&](const DrainSet& parts) {
+      return stale && std::ranges::all_of(site_.layout.tors_of(host),
+                                          [&](TorId tor) { return parts.has({.tor = tor}); });
+    };
+    words_.try_emplace({orders, in_use, stale, all_in(state_.facts().drains), all_in(state_.facts().emptied)},
+                       host);
+  }
+}
+
+// A word on earlier orders stands if the part has been drained ever since.
+bool DrainWatch::clears(const Word& word, const Drain& part) const {
+  for (const auto& [id, drains] : recent_orders_) {
+    const std::optional<std::size_t> index = drains.index_of(part);
+    if (!index) break;
+    if (id == word.orders) return (word.in_use & drain_bit(*index)) == 0;
+  }
+  return false;
+}
+
 std::string DrainWatch::wait_for_circuits(Time now, const Drain& part) {
-  if (!emptied_.contains(part)) {
+  const CommittedFacts& facts = state_.facts();
+  if (facts.emptied.has(part) || (part.spine && !state_.steers(*part.spine))) return "";
+  if (!awaited_.contains(part)) {
     std::map<SpineId, Epoch> epochs;
     std::size_t circuits = 0;
     for (const SpineId spine : state_.wiring().spines()) {
@@ -39,42 +76,39 @@ std::string DrainWatch::wait_for_circuits(Time now, const Drain& part) {
     }
     if (circuits > 0) return fmt::format("circuits whose traffic has no other way yet: {}", circuits);
     if (!epochs.empty() && rollout_.winding_down()) return "earlier moves have yet to commit";
-    emptied_[part] = std::move(epochs);
+    awaited_[part] = std::move(epochs);
   }
-  std::map<SpineId, Epoch>& epochs = emptied_[part];
+  std::map<SpineId, Epoch>& epochs = awaited_[part];
   std::erase_if(epochs, [&](const auto& entry) {
-    return switches_.holds(entry.first, entry.second) || switches_.down(now, entry.first);
+    return switches_.holds(entry.first, entry.second) || facts.emptied.has({.spine = entry.first});
   });
-  return epochs.empty() ? "" : fmt::format("switch:{} has yet to remove its circuits", epochs.begin()->first);
-}
-
-DrainWatch::Laggards DrainWatch::find_laggards() const {
-  const CommittedFacts& facts = state_.facts();
-  const auto drained = [&](TorId tor) { return facts.drains.has({.tor = tor}); };
-  Laggards laggards;
-  for (const HostId host : site_.layout.all_hosts()) {
-    const auto [orders, listed] = demand_.progress_of(host);
-    const std::uint64_t in_use = orders == facts.orders_id ? listed : kEveryDrain;
-    if (in_use == 0) continue;
-    if (demand_.stale(host)) {
-      if (!std::ranges::all_of(site_.layout.tors_of(host), drained)) laggards.silent = host;
-      continue;
-    }
-    for (std::size_t bit = 0; bit < laggards.busy.size(); ++bit) {
-      if ((in_use & drain_bit(bit)) != 0) laggards.busy[bit] = host;
-    }
+  for (const auto& [spine, epoch] : epochs) {
+    if (std::string waits = wait_for_switch(now, part, spine); !waits.empty()) return waits;
   }
-  return laggards;
+  if (proposed_.insert(part).second) proposer_.propose(EmptiedEntry{part, facts.orders_count});
+  return "the log has yet to record that it is empty";
 }
 
-// A host that does not report may still forward. Only on a demand-aware spine does the switch's word settle
-// it.
-std::string DrainWatch::wait_for_hosts(std::size_t index, const Laggards& laggards) const {
-  if (const std::optional<HostId> host = laggards.busy[index % laggards.busy.size()])
-    return fmt::format("{} has yet to see its traffic stop", node_of(*host).name());
-  const std::optional<SpineId> spine = state_.facts().drains.parts[index].spine;
-  if (!laggards.silent || (spine && state_.steers(*spine))) return "";
-  return fmt::format("{} does not report, and may still send through it", node_of(*laggards.silent).name());
+// A silent switch may be running, with its circuits in use. Only every host's word can stand in for its own.
+std::string DrainWatch::wait_for_switch(Time now, const Drain& part, SpineId spine) const {
+  if (!switches_.down(now, spine)) return fmt::format("switch:{} has yet to remove its circuits", spine);
+  for (const auto& [word, host] : words_) {
+    if (word.stale ? word.emptied : clears(word, part)) continue;
+    return fmt::format("switch:{} does not answer, and {} may still send on its circuits", spine,
+                       node_of(host).name());
+  }
+  return "";
+}
+
+// A host that does not report may still forward, except over a demand-aware spine that has been emptied.
+std::string DrainWatch::wait_for_hosts(const Drain& part) const {
+  for (const auto& [word, host] : words_) {
+    if (clears(word, part)) continue;
+    if (!word.stale) return fmt::format("{} has yet to see its traffic stop", node_of(host).name());
+    if (!word.drained && (!part.spine || !state_.steers(*part.spine)))
+      return fmt::format("{} does not report, and may still send through it", node_of(host).name());
+  }
+  return "";
 }
 
 }  // namespace heliostat

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <set>
 
 #include "control/controller/rollout.h"
 
@@ -11,8 +13,13 @@ class DrainWatch {
  public:
   // The arguments outlive this.
   DrainWatch(const Site& site, const CommittedState& state, const DemandTable& demand,
-             const SwitchLinks& switches, const Rollout& rollout)
-      : site_(site), state_(state), demand_(demand), switches_(switches), rollout_(rollout) {}
+             const SwitchLinks& switches, const Rollout& rollout, Proposer& proposer)
+      : site_(site),
+        state_(state),
+        demand_(demand),
+        switches_(switches),
+        rollout_(rollout),
+        proposer_(proposer) {}
 
   // Looks at once if the drains have changed, and else once a report period. Comes after the rollout's turn.
   void advance(Time now);
@@ -20,23 +27,35 @@ class DrainWatch {
   [[nodiscard]] const std::vector<DrainView>& views() const { return views_; }
 
  private:
-  // What the hosts have yet to confirm: for each bit of a drain, a host that is in the way.
-  struct Laggards {
-    std::array<std::optional<HostId>, 64> busy;
-    std::optional<HostId> silent;
+  // What a host last said, and what that is worth.
+  struct Word {
+    RequestId orders;
+    std::uint64_t in_use = 0;
+    bool stale = false;
+    bool drained = false;  // These two are of all its ToRs, and only if it is stale.
+    bool emptied = false;
+
+    friend auto operator<=>(const Word&, const Word&) = default;
   };
 
-  [[nodiscard]] Laggards find_laggards() const;
+  void note_new_orders();
+  void gather_words();
+  [[nodiscard]] bool clears(const Word& word, const Drain& part) const;
   std::string wait_for_circuits(Time now, const Drain& part);
-  [[nodiscard]] std::string wait_for_hosts(std::size_t index, const Laggards& laggards) const;
+  [[nodiscard]] std::string wait_for_switch(Time now, const Drain& part, SpineId spine) const;
+  [[nodiscard]] std::string wait_for_hosts(const Drain& part) const;
 
   const Site& site_;
   const CommittedState& state_;
   const DemandTable& demand_;
   const SwitchLinks& switches_;
   const Rollout& rollout_;
+  Proposer& proposer_;
   // For each part whose circuits have all left the log: the epochs that its switches have yet to hold.
-  std::map<Drain, std::map<SpineId, Epoch>> emptied_;
+  std::map<Drain, std::map<SpineId, Epoch>> awaited_;
+  std::set<Drain> proposed_;                                  // As emptied, under the present orders.
+  std::deque<std::pair<RequestId, DrainSet>> recent_orders_;  // Newest first.
+  std::map<Word, HostId> words_;                              // Each with the first host that gave it.
   std::vector<DrainView> views_;
   std::uint64_t orders_count_ = 0;
   Time look_at_ = kLongAgo;

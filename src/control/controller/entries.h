@@ -117,6 +117,12 @@ struct DrainEntry {
   SetDrained change;
 };
 
+// No ToR can send on a circuit of this drained part. Later leaders cannot ask a switch that is off.
+struct EmptiedEntry {
+  Drain part;
+  std::uint64_t orders_count = 0;  // It has no effect if the orders have changed since.
+};
+
 // The settings that change live. From here on they hold in place of those in any replica's fabric file.
 struct FabricEntry {
   RequestId request;
@@ -126,7 +132,7 @@ struct FabricEntry {
 
 using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
                            SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, SchedulePart,
-                           RecordEntry, CredentialEntry, RestoreEntry, DrainEntry, FabricEntry>;
+                           RecordEntry, CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry>;
 
 // Where a leader's entries go. Each commits in this term, in order, or the leader is replaced.
 class Proposer {

@@ -29,8 +29,8 @@ class EmulatedDriver final : public TorDriver {
     orders_ = orders.id;
     channel_.orders.put(orders);
   }
-  [[nodiscard]] std::uint64_t drains_in_use() const override {
-    return progress_.orders == orders_ ? progress_.drains_in_use : kEveryDrain;
+  [[nodiscard]] std::optional<std::uint64_t> drains_in_use() const override {
+    return progress_.orders == orders_ ? std::optional(progress_.drains_in_use) : std::nullopt;
   }
 
   Time advance(Time now, Outbox& /*out*/) override {

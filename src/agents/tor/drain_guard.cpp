@@ -1,0 +1,70 @@
+#include "agents/tor/drain_guard.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace heliostat {
+
+void DrainGuard::follow(Time now, const HostOrders& orders) {
+  DrainSet added;
+  std::ranges::set_difference(orders.drains.parts, orders_.drains.parts, std::back_inserter(added.parts));
+  orders_ = orders;
+  std::erase_if(users_, [&](const auto& user) { return !orders_.drains.has(user.first); });
+  if (!added.empty()) find_users(added);
+  for (const auto& [port, confirmation] : std::exchange(withheld_, {}))
+    install(now, port.first, confirmation);
+  driver_.follow(orders);
+}
+
+void DrainGuard::find_users(const DrainSet& added) {
+  for (const SpineId spine : site_.fabric.spines(SpineKind::kDemandAware)) {
+    for (const TorId src : site_.layout.tors_of(host_)) {
+      const Circuit circuit{spine, src, circuits_.dst_of(spine, src)};
+      const bool stopping = driver_.draining(spine, src);
+      if (!stopping && (circuit.dst == kNoTor || !added.covering(circuit))) continue;
+      for (const Drain& part : added.parts) {
+        if (circuit.dst != kNoTor && part.covers(circuit)) {
+          users_.emplace_back(part, circuit);
+        } else if (stopping && part.spine.value_or(spine) == spine) {
+          users_.emplace_back(part, Circuit{spine, src, kNoTor});
+        }
+      }
+    }
+  }
+}
+
+void DrainGuard::install(Time now, SpineId spine, const Confirmation& confirmation) {
+  if (orders_.drains.empty() || !orders_.drains.covering({spine, confirmation.src, confirmation.dst})) {
+    withheld_.erase({spine, confirmation.src});
+    return circuits_.install(now, spine, confirmation);
+  }
+  circuits_.remove(now, spine, confirmation.src);
+  withheld_.insert_or_assign({spine, confirmation.src}, confirmation);
+}
+
+void DrainGuard::remove(Time at, SpineId spine, TorId src) {
+  circuits_.remove(at, spine, src);
+  withheld_.erase({spine, src});
+}
+
+void DrainGuard::remove_all(Time at, SpineId spine) {
+  circuits_.remove_all(at, spine);
+  std::erase_if(withheld_, [&](const auto& entry) { return entry.first.first == spine; });
+}
+
+std::optional<OrderProgress> DrainGuard::progress() {
+  if (orders_.id == RequestId()) return std::nullopt;
+  std::erase_if(users_, [&](const auto& user) {
+    const auto [spine, src, dst] = user.second;
+    return (dst == kNoTor || circuits_.dst_of(spine, src) != dst) && !driver_.draining(spine, src);
+  });
+  if (std::optional<std::uint64_t> in_use = driver_.drains_in_use()) {
+    for (const auto& [part, circuit] : users_)
+      *in_use |= drain_bit(orders_.drains.index_of(part).value_or(0));
+    progress_ = {orders_.id, *in_use};
+  }
+  return progress_;
+}
+
+}  // namespace heliostat

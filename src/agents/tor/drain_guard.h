@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "agents/tor/circuit_table.h"
+
+namespace heliostat {
+
+// Keeps a host off what is drained, and knows when its last circuit there has stopped. A switch that has not
+// heard of a drain goes on confirming its circuits, so those are withheld from the ToRs.
+class DrainGuard {
+ public:
+  // The arguments outlive this.
+  DrainGuard(const Site& site, HostId host, CircuitTable& circuits, TorDriver& driver)
+      : site_(site), host_(host), circuits_(circuits), driver_(driver) {}
+
+  void follow(Time now, const HostOrders& orders);
+  // As in CircuitTable.
+  void install(Time now, SpineId spine, const Confirmation& confirmation);
+  void remove(Time at, SpineId spine, TorId src);
+  void remove_all(Time at, SpineId spine);
+
+  // For the last orders that the driver has followed, if any.
+  std::optional<OrderProgress> progress();
+
+ private:
+  void find_users(const DrainSet& added);
+
+  const Site& site_;
+  HostId host_;
+  CircuitTable& circuits_;
+  TorDriver& driver_;
+  HostOrders orders_;
+  std::map<std::pair<SpineId, TorId>, Confirmation>
+      withheld_;  // Still granted, and so good after an undrain.
+  // What may still send through each part. A port that was already stopping has kNoTor as its destination.
+  std::vector<std::pair<Drain, Circuit>> users_;
+  std::optional<OrderProgress> progress_;
+};
+
+}  // namespace heliostat
