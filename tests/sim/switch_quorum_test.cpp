@@ -63,6 +63,16 @@ TEST_F(SwitchRounds, ALeaderThatWasForcedOutTakesNoWriteWhetherOrNotItReachesThe
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1), circuit(2, 4, 5)));
 }
 
+TEST_F(SwitchRounds, ALeaderThatWasForcedOutDoesNotUndoADrainAtTheHosts) {
+  force_out_a_working_majority();
+  const OperatorRequest drain{RequestId(clients_ + 1), SetDrained{{.spine = SpineId(1)}, true}};
+  ASSERT_EQ(end(start(OperatorCall({replica(2)}, drain, kPatience))).outcome, Outcome::kDone);
+  for (int look = 0; look < 100; ++look) {
+    wait(37ms);
+    ASSERT_EQ(status_of(2).drains.at(0).waits, "") << look;
+  }
+}
+
 TEST_F(SwitchRounds, ThoseThatWereForcedOutCanBeForcedBackPastTheSwitchesToken) {
   force_out_a_working_majority();
   simulator_.kill(replica(2));

@@ -97,6 +97,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
                       planners_);
     if (takes_office) give_orders();
+    // The log of replicas that a forced resume gave up may lack a drain.
+    if (leader_) demand_.withhold_orders(leader_->quorum.may_be_superseded(now));
     next = std::min(next, demand_.advance(now, leader_.has_value(), out));
     if (leader_) {
       next = std::min(next, leader_->switches.advance(now, out));

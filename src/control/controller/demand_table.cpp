@@ -128,7 +128,8 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out) {
     if (now < source.asked_at + pause && !role_changed) continue;
     source.asked_at = now;
     out.send({Role::kCollector, index},
-             DemandInterest{leading, wants_whole, silent, leading ? std::optional(orders_) : std::nullopt});
+             DemandInterest{leading, wants_whole, silent,
+                            leading && !orders_withheld_ ? std::optional(orders_) : std::nullopt});
   }
   return next_sweep_;
 }
@@ -136,6 +137,10 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out) {
 void DemandTable::set_orders(HostOrders orders) {
   orders_ = std::move(orders);
   for (Source& source : collectors_) source.asked_at = kLongAgo;
+}
+
+void DemandTable::withhold_orders(bool withheld) {
+  if (std::exchange(orders_withheld_, withheld) && !withheld) set_orders(orders_);
 }
 
 Time DemandTable::look_ahead(Time now) {

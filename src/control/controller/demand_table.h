@@ -35,6 +35,7 @@ class DemandTable {
 
   // What a leader's collectors pass on to the hosts.
   void set_orders(HostOrders orders);
+  void withhold_orders(bool withheld);
   [[nodiscard]] OrderProgress progress_of(HostId host) const { return hosts_[host].progress; }
   [[nodiscard]] bool stale(HostId host) const { return hosts_[host].stale; }
 
@@ -83,6 +84,7 @@ class DemandTable {
   std::vector<RowView> news_;  // Rows of the message in hand that the planner is to get.
   bool leading_ = false;
   HostOrders orders_;
+  bool orders_withheld_ = false;
   Time next_sweep_ = kLongAgo;
   Time first_sweep_ = kNever;  // The silence of a host that was never heard counts from here.
   RowAges row_ages_;

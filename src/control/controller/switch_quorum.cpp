@@ -21,7 +21,8 @@ SwitchQuorum::SwitchQuorum(const Fabric& fabric, Time now, Token token)
     : token_(token),
       heartbeat_(fabric.control.heartbeat()),
       patience_(std::max(kLeastPatience, fabric.control.quiet_after)),
-      needed_(switches_needed(fabric.demand_aware.spines, token)) {
+      needed_(switches_needed(fabric.demand_aware.spines, token)),
+      first_{0, now + patience_} {
   for (const SpineId spine :
        id_range<SpineId>(fabric.spine_count() - fabric.demand_aware.spines, fabric.spine_count()))
     answers_[spine].at = now;
@@ -64,6 +65,12 @@ std::string SwitchQuorum::refusal(Time now) const {
   const auto accepting =
       static_cast<std::size_t>(std::ranges::count_if(answers_ | std::views::values, accepts));
   return accepting >= needed_ ? "" : why_too_few(accepting);
+}
+
+bool SwitchQuorum::may_be_superseded(Time now) const {
+  if (now >= first_.deadline && outranked_by() == Token()) return false;
+  const std::optional<Result<>> accepted = outcome(now, first_);
+  return !accepted || !*accepted;
 }
 
 bool SwitchQuorum::outranks(const Answer& answer) const {

@@ -32,6 +32,8 @@ class SwitchQuorum {
   [[nodiscard]] std::string refusal(Time now) const;
   // Whether it would fail, and a switch knows of a later generation.
   [[nodiscard]] bool superseded(Time now) const { return outranked_by() != Token() && !refusal(now).empty(); }
+  // Whether the switches have shown that, or have yet to show otherwise. If they stay silent it turns false.
+  [[nodiscard]] bool may_be_superseded(Time now) const;
   // The highest credible token of a later generation that a switch holds, or 0.
   [[nodiscard]] Token outranked_by() const;
 
@@ -50,6 +52,7 @@ class SwitchQuorum {
   Duration patience_;
   std::size_t needed_;
   std::map<SpineId, Answer> answers_;
+  Round first_;  // Any answer that accepts the token counts for it.
   Round last_;
   Time ask_at_ = kNever;
 };
