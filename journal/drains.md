@@ -80,8 +80,6 @@ Live, at 512 ToRs under `drift` on a busy machine, five such drains took 343 to 
 The link model is not told of drained ToRs and ports, so it overstates the relays' capacity by their share. The check of reachability counts a rotor spine with one
 drained port as wholly out, so it can refuse a drain that would have been safe. Hosts keep no drains on disk, so one that restarts may take a circuit from a switch that is still
 cut off. Nothing checks that the load fits before a static or rotor spine is drained.
-drained port as wholly out, so it can refuse a drain that would have been safe. Real ToRs report no use of a drain, so a switch that is cut off from the leader alone is called safe while it may still
-be lit; emulated hosts would see that traffic. Nothing checks that the load fits before a static or rotor spine is drained.
 
 ## A leader that was forced out
 
