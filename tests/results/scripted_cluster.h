@@ -45,7 +45,8 @@ class ScriptedCluster : public Backend {
   Experiment experiment;
   std::map<NodeId, Actor> actors;
   std::function<int()> copies_of_reply = [] { return 1; };
-  std::function<std::optional<OperatorReply>(NodeId, const OperatorRequest&)> answer_operator;
+  std::function<std::optional<OperatorReply>(NodeId, const OperatorRequest&)> answer_operator =
+      [](NodeId, const OperatorRequest&) { return std::nullopt; };
 
   Time now = kStart;
   std::optional<Time> start;
