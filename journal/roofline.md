@@ -3,6 +3,32 @@
 4,096 ToRs on one shared 32-core virtual machine. Hops are `of_p99_ms` of `retarget_hops` in `summary.json`. The limits are computed from the machine's costs: 33 µs for a
 message to a sleeping peer, 0.34 ms to sync 150 kB, and 30 to 80 ns to place a need.
 
+## Now
+
+Medians of six 2 s runs, on a machine that ran nothing else. [burst-timeline.md](burst-timeline.md) and [waking-and-page-faults.md](waking-and-page-faults.md) say how each step came down.
+
+| Step, ms | Limit | `shift` | `squeeze` | What it waits for |
+|---|---|---|---|---|
+| `meter` (from an earlier series of three) | 0.05 | 0.1 | 0.3 | The second read |
+| `report` | 0.05 | 0.4 | 0.7 | The leader's loop, which also writes earlier stages |
+| `queue`, `plan` | 0.7 | 2.9 | 2.7 | One planner thread |
+| `commit` | 0.5 | 1.3 | 1.6 | A sync that has begun, and then its own: 0.55 to 0.75 each |
+| `command` | 0.1 | 0.6 | 0.3 | Applying, sixteen writes, and two switches to a core |
+| **p99** | 12.0, 11.6 | 17.15 | 17.15 | |
+
+p99 in ms of 3 s traces with fresh seeds, each version in turn with the bare loop:
+
+| | `drift` | `squeeze` | `shift` | `squeeze` beside six busy programs | Cores on `squeeze` |
+|---|---|---|---|---|---|
+| Bare loop | 12.18, 12.16, 12.28 | 14.6, 14.3, 15.0 | 16.0, 17.1, 16.8 | | 11.8 |
+| 0.3.0 | 16.7, 14.3, 14.9 | 25.8, 20.5, 24.5 | 24.1, 23.3, 21.4 | 62.6, 42.6, 42.8, with 7, 20 and 0 unmet | 20.4 |
+| **0.5.0** (`b0045f8`) | 12.28, 12.32, 12.48 | 18.3, 19.7, 16.7 | 18.4, 17.6, 17.1 | 19.7, 37.1, 21.5 | 20.0 |
+
+So no case is slower than in 0.3.0. `drift` is 0.1 ms from the bare loop, `shift` 0.8 and `squeeze` 3.7. The bottleneck is the planner's one thread, and then the commit. The cores stay at 20,
+against a target of 14: what the agents saved, the link model took.
+
+## Before the work on bursts
+
 | Step, ms | Limit | `shift`, 16 hosts | `shift`, 8 hosts | `squeeze`, 8 hosts | What it waits for |
 |---|---|---|---|---|---|
 | `detect` | 0.45 | 0.45 | 0.45 | 0.43 | Two counter reads |
@@ -19,15 +45,15 @@ message to a sleeping peer, 0.34 ms to sync 150 kB, and 30 to 80 ns to place a n
 Each column is one run, and not the worst: with 8 hosts, while the machine was being starved, `shift` took 26.6, `squeeze` 48.3 and `drift` 44.1. Beside the first column,
 0.4.0 took 22.3, and a bare loop with the same hops and syncs and nothing else took 15.9. That loop took 15.6 on `squeeze` and 12.8 on `drift`.
 
-**`shift` misses its target of 16.3 by 4 ms or more.** Planning, the commit and the report make up three quarters of the delay above the dark time.
+`shift` then missed its target of 16.3 by 4 ms or more. Planning, the commit and the report made up three quarters of the delay above the dark time.
 
-Next, in order of what they could save:
+My guesses at the time, of which only the second led anywhere:
 
 1. Put the needs that evict in the first stage of a burst. They alone wait for the commit, and now may be planned last.
 2. Find why a commit takes two to three times the median sync. Stamps at the followers would tell.
 3. Send a burst's changed pairs in place of whole rows, or have the planner's thread read reports itself.
 
-## On a machine that ran nothing else
+### On a machine that ran nothing else
 
 p99 in ms, of 3 s traces with fresh seeds, each version in turn with the bare loop. The first runs of each series lost the most time to the hypervisor.
 
@@ -41,7 +67,7 @@ p99 in ms, of 3 s traces with fresh seeds, each version in turn with the bare lo
 | 0.5.0, in turn with that | 12.5, 12.5 | 19.1, 18.5 | 20.6, 21.2 | 24.3, 21.4 | 20 |
 
 That series lost its first round, as the bare loop's circuits would not score while the machine was starved. Against the one quiet run of 0.3.0, `drift` and the crowded case are clearly
-better, `squeeze` is level, and `shift` is 2 ms worse. So "never slower than 0.3.0" is not shown.
+better, `squeeze` is level, and `shift` is 2 ms worse. So "never slower than 0.3.0" was not yet shown.
 
 Each of these was changed by itself, three runs of about 2 s each:
 
