@@ -178,3 +178,9 @@ At 4,096 ToRs it is dearer than pools, and its cost is cache misses: `squeeze` h
 
 Reporting takes the hosts another 1.5%. Live, the static switches went from 0.3 cores to 1.0 on `squeeze`, of which the model's own code is about 0.35. The hosts stayed at about 8.
 In a profile of that run the data plane was a tenth of all samples, and the kernel over a third.
+
+## A host whose clock is behind
+
+Seed 1109 of the fault simulation left a ToR draining its buffer at 0.4 Gb/s for over a second. The model has one timeline, which follows the hosts that are ahead. It dates each rate on
+that timeline, so a host that was behind kept an old share until its own clock got there. A host now takes a rate as it arrives, if it is dated later. Hosts whose clocks differ by much are still modelled
+only roughly: the model reads the changes of one that is behind as late, and leaves out its short flows.

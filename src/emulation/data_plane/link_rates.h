@@ -23,6 +23,8 @@ class LinkRates {
       const auto index = static_cast<std::size_t>(rates.tor.value - first_.value);
       if (index >= tors_.size()) continue;
       move_on(tors_[index], now - (3 * patience_));
+      // The model may keep the time of a host whose clock is ahead of ours.
+      rates.from = std::min(rates.from, now);
       tors_[index].later.push_back(std::move(rates));
     }
     return answer.sequence == std::exchange(last_answer_, answer.sequence) + 1;

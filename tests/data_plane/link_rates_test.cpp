@@ -1,0 +1,20 @@
+#include "emulation/data_plane/link_rates.h"
+
+#include <gtest/gtest.h>
+
+#include "support/driver.h"
+
+namespace heliostat {
+namespace {
+
+TEST(LinkRates, AHostWhoseClockIsBehindTheModelsTakesItsRatesAtOnce) {
+  const Site site{tiny_fabric(), kTinyLayout};
+  LinkRates rates(site, HostId(0));
+  const Time now{1000s};
+  LoadAnswer answer{.sequence = 1, .until = now + 1h, .rates = {{TorId(0), now + 59min, gbps(50)}}};
+  ASSERT_TRUE(rates.hear(now, answer));
+  EXPECT_EQ(Rate(rates.at(0, now).rates->rotor_transit), gbps(50));
+}
+
+}  // namespace
+}  // namespace heliostat
