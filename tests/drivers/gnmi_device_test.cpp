@@ -97,6 +97,7 @@ class SharedTarget final : public GnmiTarget {
 
 class DriverAndDevice : public testing::TestWithParam<std::string_view>, public Forwarder {
  protected:
+  void TearDown() override { device_.reset(); }  // Its thread calls forward().
   void forward(std::span<const Path> changes) override {
     const std::scoped_lock lock(mutex_);
     forwarded_.insert(forwarded_.end(), changes.begin(), changes.end());
