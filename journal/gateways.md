@@ -66,3 +66,27 @@ the ToRs, had 26 moves.
 Gateways cut packets, not messages. Each rotor switch still decodes and encodes one message a host each frame period,
 100,000 a second each way at 1,000 hosts. A longer `frame_period_us` is the remedy. I expected to need it
 at that size; with rotor messages sent every second period, a rotor switch took a third of a core at 860 hosts.
+
+## Passing the gateways by
+
+On 260 machines, with 162 hosts of one core each. One run each, as p50 / p99 in ms.
+
+| | `drift` | `shift` | Ready after | A host's machine is busy |
+|---|---|---|---|---|
+| 20 gateways | 30.8 / 64 | 38.7 / 96 | 1.6 s | 45% |
+| None | 46.0 / never | 46.2 / 132 | 7.4 s | 86% |
+
+That sends frames directly too. A build in which only control goes directly was not made, on this arithmetic. A packet costs these machines about 45 µs. In a `shift`, each demand-aware
+switch writes to every host twice: 15 ms with 162 hosts and 78 with 865, against 2 and 4 through gateways. The hop saved is 1.2 ms each time. On `drift` it might pay at 162 hosts, where
+`confirm` takes 4.4 to 5.2 ms through a gateway, against 1.4 to 1.8 for 48 hosts that connect directly.
+
+## Asking a thousand processes
+
+`status`, and each replica that is scraped, connects to every process. All questions left in one burst, on a replica's own machine and ahead of its heartbeats. Now 128 go at once and the rest at
+4,000 a second, or 1,000 if each needs a handshake. I did not see the burst cause an election; the change is a precaution.
+
+Trying it found a real fault. The transport hid a lost gateway from every node, since hosts and switches hear of the peers beyond it instead. So a client never learned that a gateway
+had refused it, and `status` on a stopped cluster of 1,000 waited 6 s. It now takes 1.
+
+With 1,000 processes on one loaded machine, a replica's first scrape took 7 to 10 s and later ones 0.3, or 1.3 when 80 hosts had just been paused. It held 1,072 descriptors. A handshake costs the client 3.7 ms, two thirds
+of it in elliptic curves: these machines' OpenSSL settings put P-384 first, which is 25 times slower than X25519. That is the operator's policy, so Heliostat leaves it alone.

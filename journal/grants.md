@@ -58,3 +58,20 @@ A steady ring in that state counted 8.7 million (`tests/e2e/test_leases.py`), an
 `Optics::cut_` and `Devices::harmed_` excused a port, or a whole spine, for the rest of a seed. A fault now excuses the one grant that it cut, and the one port until the
 device has been well for `lock_us`. Spans are turned back into true time, so a frame is checked against when it was sent. I expected the tighter checks to
 find something in the agents. They did not.
+
+## How long the audit remembers
+
+On 32 overloaded machines, `squeeze` dropped 13 to 45 TB as `lease_expired`. I had three suspects: links that closed after a silent lease, leases that lapsed behind bulk traffic, and the audit's memory.
+A closed link would have come with `tor_down`, and there was almost none. The metrics then put every such byte at the 16 demand-aware switches, where only the audit books it.
+
+It kept a switch's last 16,384 grants, which I had taken for some seconds. `squeeze` uses them in 1.6 s, and a starved emulator falls further behind its agent than that. Honest frames were dropped for a lease that
+had never lapsed. The hosts' metric of lag misled me for a while: it read 0.2 s, because it saw only one of their two queues.
+
+| Option | Verdict |
+|---|---|
+| Keep more | Only moves the limit, and every switch pays |
+| Pass what cannot be judged | The count of dark packets would have a silent hole |
+| Forget by the time of a host's newest frame | One ToR's last frames can trail its neighbours' by any amount |
+| **Forget a port's grant once a later one has carried a frame** | Chosen. A port's frames come in the order of their grants, so it is exact |
+
+A port keeps 3 grants at least and 256 at most. A frame under a grant that its port has left behind now counts as dark, which is stricter than before. On the same machines, in turn: 45 TB before, and none after.

@@ -87,3 +87,20 @@ Live replays of some 4,400 to 5,100 needs each on 256 ToRs, alternately without 
 | With | 13.0, 13.6, 12.8 | 24.2, 26.2, 26.9 |
 
 The ranges overlap, but on that machine a difference below a millisecond or so at p50 could not have shown.
+
+## From many machines
+
+A replay from 48 machines had each write to every replica once a millisecond: 51,000 packets a second at a replica, twice the budget. Players now share a fifth of the budget, which gives each of 48 a gap of 9.6 ms.
+The busiest replica then took 18,000 to 20,000. Ready shares on `periodic`, from its fourth second, each on another cluster of 102 machines:
+
+| Replicas' cores | Unpaced | Paced | All from one machine | Learned, with no notices |
+|---|---|---|---|---|
+| 4 | 0.66 | | | |
+| 4 | | 0.57 | 0.78 | 0.87 |
+| 8 | | 0.85 | 0.74 | 0.74 |
+| 6 | | 0.88 | | 0.72 |
+
+With four cores a commit took 11 to 16 ms under notices, however they came, against 4 without. With six or eight it took 5 to 7. So packets were only half of the trouble; the replicas were short of cores too.
+
+With 865 players the gap would be 173 ms, and most notices late. Relaying them through collectors would save the packets, but not the replicas' work for each of 110,000 messages a second, and a collector
+would have to check credentials. So `cluster gather --notices` plays them all from one machine, as a job scheduler would.

@@ -72,3 +72,19 @@ The many-machine fabric with rows at their measured cost, 4,096 ToRs, 0.7 s of e
 
 As hoped, it slows the burst and hardly the rest. It has not been fitted: that needs live runs of this design on many machines. Even at 1 Gb/s it adds only 3 ms, so bytes
 alone cannot have been the 12 ms that 0.4.0's `shift` lacked. That was probably the processors' work, which is still not charged.
+
+## Fitting the speed
+
+Against 102 machines, with rows at their measured cost, one seed and 1.2 s of each trace. Each cell is p50 / p99 in ms.
+
+| `network_gbps` | `hop_us`, `hop_jitter_us` | `drift` | `squeeze` | `shift` |
+|---|---|---|---|---|
+| Live, the median of three | | 22.8 / 50 | 26.2 / 62 | 25.2 / 51 |
+| 2 | 1,100, 500 | 19.0 / 41 | 21.7 / 45 | 21.5 / 41 |
+| 1 | The same | 18.9 / 38 | 21.9 / 46 | 23.4 / 55 |
+| 0.5 | The same | 19.1 / 43 | 23.1 / 44 | 28.0 / 40 |
+| 0.5 | 1,400, 600 | 20.9 / 49 | 25.7 / 53 | 29.6 / 44 |
+| **0.7** | **1,300, 800** | 22.0 / 57 | 26.4 / 62 | 27.5 / 50 |
+
+The last is within 13% everywhere, and the inflated row cost is no longer needed. It was fitted to the figures that it is compared with, and another set of the same machines was twice as slow at p99.
+The speed lies between the 0.5 Gb/s that one connection carried and the 2 of a whole machine. It describes those machines, so the default stays 0.
