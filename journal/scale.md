@@ -153,8 +153,7 @@ gave no needless election in any run, 1% loss included, and was left alone.
 
 ## Left open
 
-- Nothing with gateways has run on real machines since `5457c32`, so every cluster of 153 machines or more is unmeasured
-  on the present code. Then, hosts returned to their own gateways about a second after a partition healed, which restarted
+- With `5457c32`, hosts returned to their own gateways about a second after a partition healed, which restarted
   their sessions, and delivery dipped to 81% for a moment.
 - A stalled collector holds up all its hosts. On 32 machines five hosts lit nothing for 330 ms, though others of the same
   collector resumed after 80. My reading, from the code: a collector answers its hosts whether or not its updates reach the leader, so
@@ -170,10 +169,10 @@ gave no needless election in any run, 1% loss included, and was left alone.
 Earlier clusters of 32 had 4 cores a machine. With 2, I expected the 16 cores that the processes use to fit easily in 64. They did not: the
 median machine was 72 to 93% busy, so most of the time went elsewhere, to the tunnels, the feeders and the hypervisor. Only the last was measured apart.
 A quarter of the ToRs saved little (12.6 cores against 15 to 16 on `drift`), which suggests that the cost follows connections and not rows.
-[The figures](../docs/scale.md) therefore compare two versions under overload, and cannot be set beside those below.
+Both versions were overloaded. The p50 of `drift`, `squeeze` and `shift` was 74, 131 and 38 ms, against 91, never and 51 for 0.4.0, and only `shift` had a p99: 85 against 121.
 
-Left open: all three `squeeze` runs of 0.5.0 at 4,096 ToRs dropped 0.3 to 0.5% of their bytes as `lease_expired`, which 0.4.0 did not. That cause covers a link
-silent for a whole lease, and a frame too late to be checked against its grant. My guess is that bulk frames, which now wait behind control messages, came that late. It was not tested.
+All three `squeeze` runs dropped 0.3 to 0.5% of their bytes as `lease_expired`. That was [the audit forgetting grants](grants.md#how-long-the-audit-remembers).
+[Larger clusters](many-machines.md) came later.
 
 Each run reused the cluster's folder with an empty data folder. From the second on, the replicas of both versions logged that their disks had gone back in time, and then
 formed the cluster before the trace began.
