@@ -213,7 +213,7 @@ def test_status_names_a_failed_port_by_the_cabling_over_tls(rig, device, tmp_pat
     write_devices(rig.folder, device, f'{files}\ncabling = [{cables}]')
     restart_agent(rig)
     status = rig.status_when(lambda status: status["troubles"] == [f"1 switch port failed: spine {SPINE} to ToR 15"])
-    assert status["switches"][0]["failed_ports"] == [{"tor": 15, "side": "receive"}]
+    assert status["switches"][0]["failed_ports"] == [{"tor": 15, "side": "receive", "drained": False}]
 
 
 @pytest.mark.parametrize("entry, complaint", [
