@@ -8,8 +8,8 @@ namespace heliostat {
 struct RehearsalSettings {
   Duration hop = 100us;
   Duration hop_jitter{};
-  // Makes large messages take time, as they do in a burst between machines. It is off because no speed has
-  // been fitted to live runs yet. Set it to rehearse many machines. See journal/rehearsal-costs.md.
+  // Makes large messages take time, as they do in a burst between machines. It is off because the speed
+  // depends on the network. Set it to rehearse many machines. See journal/many-machines.md.
   Rate network{};
   Duration disk_sync = 500us;
   Duration disk_jitter{};
