@@ -29,7 +29,8 @@ def judge(path, *options):
 
 def record(binary, out, *options):
     done = tool("record", "--binary", binary, "--out", out, *options)
-    assert done.returncode == 0, done.stderr
+    said = (out / "nodes.log").read_text()[-20_000:] if (out / "nodes.log").exists() else ""
+    assert done.returncode == 0, f"{done.stderr}\nThe nodes' log ends:\n{said}"
     return out / "history.jsonl"
 
 

@@ -9,7 +9,7 @@ struct RehearsalSettings {
   Duration hop = 100us;
   Duration hop_jitter{};
   // Makes large messages take time, as they do in a burst between machines. It is off because the speed
-  // depends on the network. Set it to rehearse many machines. See journal/many-machines.md.
+  // depends on the network. Set it to rehearse many machines. See journal/rehearsal-costs.md.
   Rate network{};
   Duration disk_sync = 500us;
   Duration disk_jitter{};
