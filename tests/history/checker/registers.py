@@ -1,4 +1,4 @@
-"""Treats each block of a spine, and each pin, as a register, and says what a read of it may return."""
+"""Treats each block of a spine, each pin and each drain as a register, and says what a read of it may return."""
 
 import bisect
 import itertools
@@ -80,7 +80,8 @@ def planner_writes(history):
 
 def block_registers(history, first_step_outcomes):
     """By spine and set of ToRs. A schedule's later steps are sure only once it is done."""
-    writes = defaultdict(lambda: planner_writes(history))
+    returns = [Write(ANYTHING, event["start"], event["end"]) for event in history["return"]]
+    writes = defaultdict(lambda: planner_writes(history) + returns)
     for request, attempts in with_verb(history, "schedule"):
         for step in request["steps"]:
             circuits = frozenset(map(tuple, step["connect"]))
@@ -95,4 +96,20 @@ def pin_registers(history, sure):
     writes = defaultdict(lambda: [Write(False, -math.inf, -math.inf)])
     for request, attempts in with_verb(history, "pin", "unpin"):
         writes[tuple(request["circuit"])].append(Write(request["verb"] == "pin", *effect(history, attempts, sure)))
+    for event, (number, *pair) in itertools.product(history["return"], list(writes)):
+        pinned = any(spine["spine"] == number and pair in spine["pins"] for spine in event["after"])
+        writes[number, *pair].append(Write(pinned, event["start"], event["end"]))
     return {key: register_of(history, values) for key, values in writes.items()}
+
+
+def drain_registers(history):
+    """By part, which is a spine and a ToR, of which one may be None. The value is whether it is drained."""
+    writes = defaultdict(lambda: [Write(False, -math.inf, -math.inf)])
+    for request, attempts in with_verb(history, "drain", "undrain"):
+        when = effect(history, attempts, ("done", "committed", "replaced"))
+        writes[tuple(request["part"])].append(Write(request["verb"] == "drain", *when))
+    return {key: register_of(history, values) for key, values in writes.items()}
+
+
+def covers(part, spine, circuit):
+    return part[0] in (None, spine) and part[1] in (None, *circuit)

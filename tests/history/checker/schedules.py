@@ -7,7 +7,9 @@ from collections import defaultdict
 
 from .check import check, expect
 from .history import outcome
-from .registers import ANYTHING, block_registers, may_have_effect, pin_registers, span, with_verb
+from .registers import (
+    ANYTHING, block_registers, covers, drain_registers, may_have_effect, pin_registers, span, with_verb
+)
 
 
 def readings(history, field):
@@ -35,12 +37,24 @@ def block_readings(history, field, first_step_outcomes):
                 yield show, spines[number], block, writes
 
 
+def shows_whole(drains, show, number, seen, write):
+    """Whether these are the circuits of a write, less any on a part that may have been drained since it began."""
+    since = {"start": write.start, "end": show["end"]}
+
+    def drained(circuit):
+        registers = (register for part, register in drains.items() if covers(part, number, circuit))
+        return any(each.value for register in registers for each in register.candidates(since))
+
+    return seen <= write.value and all(map(drained, write.value - seen))
+
+
 @check(2)
 def schedules_kept(history):
     """Every read shows the last acknowledged schedule or one in flight: never an older, refused or partial one."""
+    drains = drain_registers(history)
     for show, spine, block, writes in block_readings(history, "committed", ("done", "committed")):
         seen = {circuit for circuit in intended(spine) if circuit[0] in block}
-        sound = any(seen == write.value for write in writes)
+        sound = any(shows_whole(drains, show, spine["spine"], seen, write) for write in writes)
         yield expect(sound, show, f"spine {spine['spine']} has {sorted(seen)}, which no current schedule asked for")
 
 
@@ -78,10 +92,11 @@ def pins_kept(history):
 @check(2)
 def optics_follow(history):
     """The optics hold only circuits of current schedules, and all those of one that is done."""
+    drains = drain_registers(history)
     for show, spine, block, writes in block_readings(history, "lit", ("done",)):
         seen = {(src, dst) for src, dst in spine["lit"] if src in block}
         sound = seen <= set().union(*(write.value for write in writes))
-        if sound and len(writes) == 1 and seen != writes[0].value:
+        if sound and len(writes) == 1 and not shows_whole(drains, show, spine["spine"], seen, writes[0]):
             sound = f"switch:{spine['spine']}" in history.disturbed(writes[0].start, show["end"])
         yield expect(sound, show, f"spine {spine['spine']} has {sorted(seen)} lit, unlike the current schedules")
 

@@ -1,6 +1,7 @@
 """Runs every check on a history."""
 
-from . import drivers, forced, hints, majority, resources, schedules, traffic  # noqa: F401 (they register checks)
+# Importing them registers their checks.
+from . import drivers, forced, hints, maintenance, majority, resources, schedules, traffic  # noqa: F401
 from .check import CHECKS
 from .history import History
 

@@ -4,15 +4,19 @@ import contextlib
 import random
 import threading
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from .cluster import PATIENCE_S, wait_until
+from .maintainers import CredentialWriter, DrainWriter, SettingsWriter, read_lists
 from .schedulers import Scheduler
 from .writers import PinWriter, ScheduleWriter
 
 PROBE_TIMEOUT_MS = 5000
 STALL_S = 0.02
+# A drain, a policy or a credential stays long enough to be read, and to meet a fault.
+WRITER_RESTS_S = {"drain": 0.9, "settings": 1.7, "credential": 0.6}
 
 
 def parse_metrics(text):
@@ -49,10 +53,21 @@ class Clients:
             "schedule": ScheduleWriter(cluster, log, self._rng("schedule")),
             "pin": PinWriter(cluster, log, self._rng("pin")),
         }
+        self._locks = defaultdict(threading.Lock)
+
+    def add_maintainers(self, folder):
+        self._writers |= {
+            "drain": DrainWriter(self._cluster, self._log, self._rng("drain")),
+            "settings": SettingsWriter(self._cluster, self._log, self._rng("settings")),
+            "credential": CredentialWriter(self._cluster, self._log, self._rng("credential"), folder),
+        }
 
     def start(self):
-        for name, writer in self._writers.items():
-            self.repeat(name, writer.step, 0.15)
+        for name in self._writers:
+            self.repeat(name, partial(self._write, name), WRITER_RESTS_S.get(name, 0.15))
+        if credentials := self._writers.get("credential"):
+            self.repeat("token", partial(credentials.try_token, self._rng("token")), 0.3)
+            self.repeat("lists", partial(read_lists, self._cluster, self._log), 0.5)
         for via in ("static", "rotor", "direct") if self._cluster.emulated else ():
             self.repeat(via, partial(self._probe, via, self._rng(via)), 0.3)
         for name in ("show", "show too"):
@@ -98,6 +113,26 @@ class Clients:
         yield
         self._writers["schedule"].wide = False
 
+    @contextlib.contextmanager
+    def holding_wiring(self, undrained):
+        """Enters with the wiring at rest, and the clients that change it held. Gives a function that rewires once."""
+        self._writers["drain"].undraining = undrained
+        schedules = self._writers["schedule"]
+
+        def rewire():
+            start = time.time()
+            wait_until(lambda: schedules.step() or (schedules.newest_done > start and schedules.settled()))
+
+        with contextlib.ExitStack() as stack:
+            for name in ("drain", "schedule", "pin"):
+                stack.enter_context(self._locks[name])
+                self._settle(self._writers[name])
+            yield rewire
+        self._writers["drain"].undraining = False
+
+    def wiring(self):
+        return wait_until(lambda: (show := self._show())["code"] == 0 and show["reply"]["spines"])
+
     def stop(self, linger_s):
         """Stops the clients, lets the writers settle what they left open, and takes a last look."""
         failed = [thread.name for thread in self._threads if not thread.is_alive()]
@@ -108,11 +143,11 @@ class Clients:
         if failed:
             raise RuntimeError(f"these clients died: {failed}")
         for writer in self._writers.values():
-            wait_until(lambda: writer.settled() or writer.step())
+            self._settle(writer)
         self.await_service()
         self.scrape()
         time.sleep(linger_s)
-        wait_until(lambda: self._show()["code"] == 0)
+        self.wiring()
         self._ending.set()
         for thread in self._threads:
             thread.join()
@@ -157,6 +192,13 @@ class Clients:
         # The hosts of outside agents count no traffic, and there is one for each ToR.
         names = [name for name in self._cluster.nodes if self._cluster.emulated or not name.startswith("tor")]
         list(self._pool.map(scrape_node, names))
+
+    def _write(self, name):
+        with self._locks[name]:
+            self._writers[name].step()
+
+    def _settle(self, writer):
+        wait_until(lambda: writer.settled() or writer.step())
 
     def _rng(self, name):
         return random.Random(f"{self._seed} {name}")

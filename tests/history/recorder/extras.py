@@ -1,5 +1,6 @@
-"""The episodes that `record --with` adds: operators' recovery, real drivers and wrong clocks."""
+"""The episodes that `record --with` adds: operators' recovery and maintenance, real drivers and wrong clocks."""
 
+import contextlib
 import time
 
 from .clients import in_step
@@ -12,6 +13,7 @@ EXTRAS = {
     "gnmi": ("device_reboot_without_majority", "switch_agent_restart", "device_faults"),
     "outside": ("silent_agents",),
     "clocks": ("date_steps", "leases_run_out"),
+    "maintenance": ("rollback", "restore"),
 }
 DATE_ERRORS_S = (0.05, 2, 90, 3000)
 RESTORE_LIMIT_S = 20
@@ -108,6 +110,46 @@ class ExtraNemesis(Nemesis):
         with self._clients.rewiring_everything():
             self._break(self._rng.choice(hosts[1:len(hosts) // 2 + 1]), "isolate")
             self._hold(WATCHERS)
+
+    def rollback(self):
+        """Goes back to before a schedule that another leader took."""
+        with self._planning_paused(), self._clients.holding_wiring(undrained=True) as rewire:
+            before = self._clients.wiring()
+            rewire()
+            self._go_back(before, "schedule", "rollback")
+
+    def restore(self):
+        """Goes back to a backup, after which every writer has had more turns."""
+        backup = self._cluster.folder.parent / "backup"
+        with self._planning_paused():
+            with self._clients.holding_wiring(undrained=False):
+                before = self._clients.wiring()
+                wait_until(lambda: self._cluster.run("backup", backup)["code"] == 0)
+            self._clients.await_done("pin")
+            self._clients.await_turns(("drain", "credential"))
+            with self._clients.holding_wiring(undrained=False):
+                self._log.add("unasked restore", time.time(), **self._cluster.run("restore", backup))
+                self._go_back(before, "restore", backup, "--undo-later")
+
+    @contextlib.contextmanager
+    def _planning_paused(self):
+        paused = self._clients.await_status(in_step)["planning_paused"]
+        self._clients.insist("schedule", "pause")
+        yield
+        if not paused:
+            self._clients.insist("schedule", "resume")
+
+    def _go_back(self, before, *words):
+        """The leader is hit before the command, and every replica is killed after it."""
+        self._break(self._leader(), self._rng.choice(WAYS), leader=True)
+        start = time.time()
+        self._clients.insist(*words)
+        self._mend(lost_disks=0)
+        self._clients.await_service()
+        self._kill_voters()
+        self._mend()
+        drains = self._clients.await_status(in_step)["drains"]
+        self._log.add("return", start, before=before, after=self._clients.wiring(), drains=drains)
 
     def _demand_aware_switch(self):
         return f"switch:{self._rng.choice(self._cluster.spines['demand_aware'])}"

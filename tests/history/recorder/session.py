@@ -39,6 +39,7 @@ def open_log(cluster, options, **equipment):
         hosts=len(cluster.named("tor")),
         spines=cluster.spines,
         dark_us=cluster.fabric["demand_aware"]["reconfiguration_us"],
+        policy=cluster.fabric["planner"]["policy"],
         voters=[name for name in first_nodes(cluster) if name.startswith("controller")],
         **equipment,
     )
@@ -82,6 +83,8 @@ def record_local(options):
         log = stack.enter_context(contextlib.closing(open_log(cluster, options, **equipment)))
         clocks = Clocks(log, out / "clocks", equipment_rng, options.drift_percent) if "clocks" in extras else None
         clients = Clients(cluster, log, options.seed)
+        if "maintenance" in extras:
+            clients.add_maintainers(out / "tokens")
         agents = None
         if "outside" in extras:
             agents = Agents(cluster, log, out, equipment_rng, clocks.draw_drift if clocks else lambda: 0)

@@ -15,6 +15,8 @@ SLOW_STEP_GAP_US = 2_000_000
 class Writer:
     """Sends one request at a time, by command line or HTTP, and repeats it until its outcome is certain."""
 
+    cli_share = 0.5
+
     def __init__(self, cluster, log, rng):
         self._cluster = cluster
         self._log = log
@@ -54,9 +56,9 @@ class Writer:
     def _attempt(self, request):
         start = time.time()
         words, query, text = self._spell(request)
-        if self._rng.random() < 0.5:
+        if self._rng.random() < self.cli_share:
             options = ["--request-id", request["id"], "--timeout", TIMEOUT_S]
-            answer = self._cluster.run("schedule", *words, *options, text=text)
+            answer = self._cluster.run(*words, *options, text=text)
         else:
             path = f"/v1/{request['verb']}?" + urlencode({**query, "request_id": request["id"], "timeout": TIMEOUT_S})
             replica = self._rng.choice(self._cluster.named("controller"))
@@ -97,7 +99,7 @@ class ScheduleWriter(Writer):
 
     def _spell(self, request):
         text = "".join(json.dumps(line) + "\n" for line in [{"version": 1}, *request["steps"]])
-        return ["apply", "/dev/stdin", "--keep-planning"], {"keep_planning": "true"}, text
+        return ["schedule", "apply", "/dev/stdin", "--keep-planning"], {"keep_planning": "true"}, text
 
 
 class PinWriter(Writer):
@@ -115,4 +117,5 @@ class PinWriter(Writer):
         return {"verb": verb, "circuit": circuit}
 
     def _spell(self, request):
-        return [request["verb"], *request["circuit"]], dict(zip(("spine", "src", "dst"), request["circuit"])), None
+        query = dict(zip(("spine", "src", "dst"), request["circuit"]))
+        return ["schedule", request["verb"], *request["circuit"]], query, None
