@@ -59,6 +59,9 @@ def drained_stay_dark(history):
             circuits = (spine.get("committed") or []) + (spine["lit"] or [])
             strays = [circuit for circuit in circuits if covers(part, spine["spine"], circuit)]
             yield expect(not strays, event, f"spine {spine['spine']} has {strays}, though {part} is safe")
+        for use in (use for use in history["use"] if covers(part, use["spine"], (use["src"], use["dst"]))):
+            sound = use["end"] <= start or end <= use["start"]
+            yield expect(sound, use, f"an outside agent could send on it while {part} was safe")
         for replay in history.answered("replay"):
             slack_s = history.clock_slack_s(end) + replay["reply"]["clock_error_us"] / 1e6
             for row in (row for row in replay["circuits"] if covers(part, row["spine"], (row["src"], row["dst"]))):

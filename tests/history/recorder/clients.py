@@ -130,6 +130,9 @@ class Clients:
             yield rewire
         self._writers["drain"].undraining = False
 
+    def drain(self, part):
+        self._writers["drain"].drain(part)
+
     def wiring(self):
         return wait_until(lambda: (show := self._show())["code"] == 0 and show["reply"]["spines"])
 

@@ -7,13 +7,14 @@ from .clients import in_step
 from .cluster import wait_until
 from .devices import SLOWEST_MOVE_S
 from .nemesis import WATCHERS, WAYS, WRITERS, Nemesis, number
+from .traffic import BLOCK
 
 EXTRAS = {
     "recovery": ("forced_resume_with_loss", "forced_resume", "damaged_disks"),
     "gnmi": ("device_reboot_without_majority", "switch_agent_restart", "device_faults"),
     "outside": ("silent_agents",),
     "clocks": ("date_steps", "leases_run_out"),
-    "maintenance": ("rollback", "restore"),
+    "maintenance": ("drain_under_fault", "rollback", "restore"),
 }
 DATE_ERRORS_S = (0.05, 2, 90, 3000)
 RESTORE_LIMIT_S = 20
@@ -111,6 +112,19 @@ class ExtraNemesis(Nemesis):
             self._break(self._rng.choice(hosts[1:len(hosts) // 2 + 1]), "isolate")
             self._hold(WATCHERS)
 
+    def drain_under_fault(self):
+        """Drains a ToR or a port that has a circuit, whose switch or leader has just been hit."""
+        with self._clients.holding_wiring(undrained=True) as rewire:
+            rewire()
+            unpinned = range(self._cluster.fabric["tors"] - BLOCK)
+            ports = [(each["spine"], tor) for each in self._clients.wiring() for tor, _ in each["committed"]]
+            spine, tor = self._rng.choice([port for port in ports if port[1] in unpinned])
+            name = self._rng.choice([f"switch:{spine}"] * 2 + [self._leader()])
+            self._break(name, self._way_for(name), leader=name in self._voters)
+            self._clients.drain([self._rng.choice([spine, None]), tor])
+            self._clients.await_turns(("show", "status"))
+            self._crash_replicas()
+
     def rollback(self):
         """Goes back to before a schedule that another leader took."""
         with self._planning_paused(), self._clients.holding_wiring(undrained=True) as rewire:
@@ -144,12 +158,16 @@ class ExtraNemesis(Nemesis):
         self._break(self._leader(), self._rng.choice(WAYS), leader=True)
         start = time.time()
         self._clients.insist(*words)
+        drains = self._crash_replicas()["drains"]
+        self._log.add("return", start, before=before, after=self._clients.wiring(), drains=drains)
+
+    def _crash_replicas(self):
+        """Mends everything first, so that no more than two disks are lost. Returns the first status in step."""
         self._mend(lost_disks=0)
         self._clients.await_service()
         self._kill_voters()
         self._mend()
-        drains = self._clients.await_status(in_step)["drains"]
-        self._log.add("return", start, before=before, after=self._clients.wiring(), drains=drains)
+        return self._clients.await_status(in_step)
 
     def _demand_aware_switch(self):
         return f"switch:{self._rng.choice(self._cluster.spines['demand_aware'])}"

@@ -26,6 +26,11 @@ class DrainWriter(Writer):
     def settled(self):
         return super().settled() and not (self._part and self.undraining)
 
+    def drain(self, part):
+        """Out of turn, while nothing is drained."""
+        self._part = part
+        self._send({"id": self._rng.randrange(1, 2**53), "verb": "drain", "part": part})
+
     def _next_request(self):
         if self._part:
             part, self._part = self._part, None
