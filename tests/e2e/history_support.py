@@ -12,6 +12,11 @@ EXTRA_CHECKS = set(
     "devices_outlast_agents rebooted_devices_restored devices_converge "
     "generations_rise given_up_take_no_writes lost_epochs_halt halts_freeze".split()
 )
+# And these only with `--with maintenance`, in test_history_maintenance.py.
+MAINTENANCE_CHECKS = set(
+    "drains_kept drained_stay_dark drained_carry_nothing settings_kept credentials_kept revoked_change_nothing "
+    "audit_only_grows audit_complete wiring_comes_back restores_ask_first".split()
+)
 
 
 def tool(*words):

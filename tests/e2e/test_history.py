@@ -1,12 +1,13 @@
 """Records a real cluster under faults, checks the record, and shows that each check can fail."""
 
 import pytest
-from history_support import EXTRA_CHECKS, judge, judge_forged, record, update, violations
+from history_support import EXTRA_CHECKS, MAINTENANCE_CHECKS, judge, judge_forged, record, update, violations
 
 EPISODES = (
     "leader_mid_rollout majority paused_leader lost_disks_behind_cut_off_leader "
     "spine host restart_all_replicas replace_replica full_disk majority_returns power_cut"
 ).split()
+ELSEWHERE = EXTRA_CHECKS | MAINTENANCE_CHECKS
 CIRCUIT_BYTES = 'delivered_bytes_total{path="circuit"}'
 
 
@@ -18,7 +19,7 @@ def recorded(binary, tmp_path_factory):
 def test_a_cluster_under_faults_keeps_every_promise(recorded):
     verdicts = judge(recorded, "--untimed")
     assert violations(verdicts) == {}
-    assert {name for name, verdict in verdicts.items() if not verdict["cases"]} - EXTRA_CHECKS == {"resources_flat"}
+    assert {name for name, verdict in verdicts.items() if not verdict["cases"]} - ELSEWHERE == {"resources_flat"}
 
 
 def count_up(items, field, step=1):
@@ -165,4 +166,4 @@ def test_a_forged_history_is_caught(recorded, tmp_path, check, forge):
 
 
 def test_every_check_has_a_forgery(recorded):
-    assert set(judge(recorded)) - EXTRA_CHECKS == {check for _, check, _ in FORGERIES}
+    assert set(judge(recorded)) - ELSEWHERE == {check for _, check, _ in FORGERIES}
