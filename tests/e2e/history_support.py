@@ -14,8 +14,8 @@ EXTRA_CHECKS = set(
 )
 # And these only with `--with maintenance`, in test_history_maintenance.py.
 MAINTENANCE_CHECKS = set(
-    "drains_kept drained_stay_dark drained_carry_nothing settings_kept credentials_kept revoked_change_nothing "
-    "audit_only_grows audit_complete wiring_comes_back restores_ask_first".split()
+    "drains_kept drained_stay_dark drained_never_held drained_carry_nothing settings_kept credentials_kept "
+    "revoked_change_nothing audit_only_grows audit_complete wiring_comes_back restores_ask_first".split()
 )
 
 

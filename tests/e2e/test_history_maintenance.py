@@ -21,6 +21,11 @@ def everywhere():
     return [[tor, tor] for tor in range(16)]
 
 
+def light_everything(forgery):
+    update(forgery.of("fault"), type="ignored")
+    update(forgery.spines("lit"), lit=everywhere())
+
+
 def keep_circuits_up(forgery):
     rows = [dict(spine=spine, src=src, dst=dst, epoch=1) for spine in (6, 7, 8) for src, dst in everywhere()]
     update(rows, up_us=-(10**9), down_us=10**9)
@@ -68,8 +73,8 @@ DONE = {"outcome": "done"}
 FORGERIES = [
     ("lost drains", "drains_kept", lambda f: update(f.replies("status"), drains=[])),
     ("refused yet drained", "drains_kept", lambda f: f.refuse("drain")),
-    ("light on a drained port", "drained_stay_dark", lambda f: update(f.spines("lit"), lit=everywhere())),
-    ("ToRs that keep drained circuits", "drained_stay_dark", keep_circuits_up),
+    ("light on a drained port", "drained_stay_dark", light_everything),
+    ("ToRs that keep drained circuits", "drained_never_held", keep_circuits_up),
     ("routes through a drained part", "drained_carry_nothing", probe_everything),
     ("a drain that takes too much", "schedules_kept", lambda f: update(f.spines("committed"), committed=[])),
     ("lost settings", "settings_kept", lambda f: update(f.replies("status"), policy="adaptive")),

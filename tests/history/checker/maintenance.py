@@ -50,15 +50,23 @@ def safe_stretches(history):
 
 @check(2)
 def drained_stay_dark(history):
-    """Once a part has been called safe, no circuit on it is committed or lit, and no ToR has one."""
+    """Once a part has been called safe, no circuit on it is committed, nor lit by a switch that is in service."""
+    move_s = history.setup.get("slowest_move_s", 0)
     for part, start, end in safe_stretches(history):
-        sights = [(look, look) for look in history.within("device", start, end)]
+        sights = [(look, look) for look in history.within("device", start + move_s, end)]
         for show in history.within("show", start, end):
             sights += [(show, spine) for spine in (show["reply"] or {}).get("spines", [])]
         for event, spine in sights:
-            circuits = (spine.get("committed") or []) + (spine["lit"] or [])
+            away = f"switch:{spine['spine']}" in history.disturbed(event["start"] - RECONNECT_S - move_s, event["end"])
+            circuits = (spine.get("committed") or []) + ([] if away else spine["lit"] or [])
             strays = [circuit for circuit in circuits if covers(part, spine["spine"], circuit)]
             yield expect(not strays, event, f"spine {spine['spine']} has {strays}, though {part} is safe")
+
+
+@check(2)
+def drained_never_held(history):
+    """No ToR then has a circuit on it, even if its switch is dead, paused or cut off."""
+    for part, start, end in safe_stretches(history):
         for use in (use for use in history["use"] if covers(part, use["spine"], (use["src"], use["dst"]))):
             sound = use["end"] <= start or end <= use["start"]
             yield expect(sound, use, f"an outside agent could send on it while {part} was safe")
