@@ -6,7 +6,7 @@ import re
 from collections import defaultdict
 
 from .check import check, expect
-from .registers import may_have_effect
+from .registers import drain_registers, may_have_effect
 
 # A node that has just been mended counts as out for this long: it has yet to reconnect.
 RECONNECT_S = 2
@@ -136,13 +136,20 @@ def only_committed_circuits(history):
 
 
 def owed_probes(history):
-    """Static and rotor probes between live ToRs, with at most one host or one spine of their kind out."""
+    """Static and rotor probes between live ToRs, with at most one host or one spine of their kind out or drained."""
+    drains = drain_registers(history)
     for probe in history["probe"]:
         if probe["via"] != "direct":
             spines = {f"switch:{spine}" for spine in history.setup["spines"][probe["via"]]}
             disturbed = history.disturbed(probe["start"] - RECONNECT_S, probe["end"])
             out = {node for node in disturbed if node in spines or node.startswith("tor")}
-            if len(out) <= 1 and not out & {history.host_of(probe["src"]), history.host_of(probe["dst"])}:
+            since = {"start": probe["start"] - RECONNECT_S, "end": probe["end"]}
+            drained = any(
+                spine in (None, *history.setup["spines"][probe["via"]]) and write.value
+                for (spine, _), register in drains.items()
+                for write in register.candidates(since)
+            )
+            if len(out) + drained <= 1 and not out & {history.host_of(probe["src"]), history.host_of(probe["dst"])}:
                 yield probe, out
 
 

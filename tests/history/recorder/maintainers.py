@@ -14,6 +14,8 @@ TOKENS_TRIED = 4
 class DrainWriter(Writer):
     """Drains one part at a time, and undrains it at its next turn."""
 
+    interleaves = False
+
     def __init__(self, cluster, log, rng):
         super().__init__(cluster, log, rng)
         self._part = None
@@ -30,6 +32,10 @@ class DrainWriter(Writer):
         """Out of turn, while nothing is drained."""
         self._part = part
         self._send({"id": self._rng.randrange(1, 2**53), "verb": "drain", "part": part})
+
+    def _send(self, request, repeat=False):
+        """An undrain that is refused must be repeated, or drained parts would pile up."""
+        return super()._send(request, repeat or request["verb"] == "undrain")
 
     def _next_request(self):
         if self._part:

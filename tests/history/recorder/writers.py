@@ -16,6 +16,7 @@ class Writer:
     """Sends one request at a time, by command line or HTTP, and repeats it until its outcome is certain."""
 
     cli_share = 0.5
+    interleaves = True  # Whether it sends new requests while an earlier one is being refused.
 
     def __init__(self, cluster, log, rng):
         self._cluster = cluster
@@ -29,7 +30,7 @@ class Writer:
 
     def step(self):
         # While repeats are refused, new requests go between them, so that refusals of both kinds are seen.
-        if self._unsettled and not self._repeat_refused:
+        if self._unsettled and not (self.interleaves and self._repeat_refused):
             self._repeat_refused = self._send(self._unsettled.pop(0), repeat=True) == "refused"
             return
         self._repeat_refused = False
@@ -65,7 +66,7 @@ class Writer:
             length_s = max((step["at_us"] for step in request.get("steps", [])), default=0) / 1e6
             answer = self._cluster.fetch(replica, "POST", path, text, limit_s=length_s + TIMEOUT_S + 1)
         self._log.add("request", start, request=request, **answer)
-        if answer["error"] == "ConnectionRefusedError":
+        if answer["error"] == "ConnectionRefusedError" and self.cli_share:
             return self._attempt(request)
         return (answer["reply"] or {}).get("outcome")
 
