@@ -372,6 +372,29 @@ with a forced resume or wrong clocks.
 | `acknowledged_finish`, `given_up_take_no_writes` | A forced resume may lose an acknowledged request, and those given up may repeat what they said before it |
 | `committed_epochs_rise` | A status that names the old generation and refuses schedules claims nothing about the new one |
 
+## Drains, settings, credentials and going back
+
+The histories made none of these requests, so `--with maintenance` was written from the manual alone. A drain, the policy and a
+credential are each one more register. Settings go over HTTP only, because the command also rewrites `fabric.toml`, from which a
+restarted replica could get the right policy without the log. A rollback or restore is compared with the wiring that was read before,
+while the writers of wiring wait: as writes to blocks they would be ambiguous, since the planner's circuits cross blocks.
+
+Random drains found nothing in a minute. Most drains of demand-aware parts were invalid, since a schedule nearly always ran, and none met
+a fault at its own switch. An episode that hits the switch and then drains its port found the first fault at once.
+
+| Seed | Check | What was wrong | Afterwards |
+|---|---|---|---|
+| 71002, 71003 | `drained_never_held` | With its switch paused or cut off, a drain was done after 0.26 s, while ToRs held leases for 0.6 s more. The fault simulator looked only at the committed wiring | Both seeds hold with `15b27bc` |
+| 71004 | `drained_carry_nothing` | Replicas that a forced resume had given up refused writes, but their leader still sent its drains to the hosts. For 5 s, probes crossed a spine that had been called safe | The check holds on that seed with `77e6a7e` |
+
+Three checks were narrowed after they failed. No history without `--with maintenance` is judged differently.
+
+| Check | Why it was wrong |
+|---|---|
+| `drained_stay_dark` | It required every switch and device to be dark at once. One that is away cannot be told, and a drain must not wait for it. The manual now promises that no ToR can send, which `drained_never_held` checks with no allowance for a switch |
+| `probes_get_around`, `probes_prompt` | With one static spine of three drained and another paused, a pair had only rotor paths. A drained part now counts as the one that may be out |
+| `halts_freeze` | A halted controller takes revocations. The manual says only that it refuses schedules |
+
 ## Wrong guesses
 
 - **A stalled recorder would stand for a stalled cluster.** A thread that mostly sleeps is scheduled promptly while busy

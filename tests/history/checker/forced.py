@@ -4,6 +4,7 @@ import itertools
 
 from .check import check, expect
 from .history import outcome
+from .maintenance import REVOKE
 from .majority import ACKNOWLEDGED, landed, new_requests, unchanged
 from .registers import span, with_verb
 
@@ -65,8 +66,9 @@ def lost_epochs_halt(history):
 
 @check(4)
 def halts_freeze(history):
-    """Until a halt is cleared, no request is acknowledged and no circuit moves."""
+    """Until a halt is cleared, no request but a revocation is acknowledged, and no circuit moves."""
     stretches = list(halts(history))
     for attempt in new_requests(history, stretches):
-        yield expect(outcome(attempt) not in ACKNOWLEDGED, attempt, f"it was {outcome(attempt)}")
+        if attempt["request"]["verb"] != REVOKE:
+            yield expect(outcome(attempt) not in ACKNOWLEDGED, attempt, f"it was {outcome(attempt)}")
     yield from unchanged(history, landed(history, stretches))
