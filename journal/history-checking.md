@@ -386,6 +386,7 @@ a fault at its own switch. An episode that hits the switch and then drains its p
 |---|---|---|---|
 | 71002, 71003 | `drained_never_held` | With its switch paused or cut off, a drain was done after 0.26 s, while ToRs held leases for 0.6 s more. The fault simulator looked only at the committed wiring | Both seeds hold with `15b27bc` |
 | 71004 | `drained_carry_nothing` | Replicas that a forced resume had given up refused writes, but their leader still sent its drains to the hosts. For 5 s, probes crossed a spine that had been called safe | The check holds on that seed with `77e6a7e` |
+| 72008 | `only_committed_circuits`, `only_committed_lit` | `schedule.jsonl` put 323 stages at one instant, up to 2.6 s after their circuits were up, with no warning. It was 0.3 s after replicas that had been given up returned. Probably their leader committed a stage under an epoch that the forced resume had skipped, and the recorder moved all later stages to its time | Not mended |
 
 Three checks were narrowed after they failed. No history without `--with maintenance` is judged differently.
 
@@ -394,6 +395,9 @@ Three checks were narrowed after they failed. No history without `--with mainten
 | `drained_stay_dark` | It required every switch and device to be dark at once. One that is away cannot be told, and a drain must not wait for it. The manual now promises that no ToR can send, which `drained_never_held` checks with no allowance for a switch |
 | `probes_get_around`, `probes_prompt` | With one static spine of three drained and another paused, a pair had only rotor paths. A drained part now counts as the one that may be out |
 | `halts_freeze` | A halted controller takes revocations. The manual says only that it refuses schedules |
+
+At loads of 38 to 115 on 32 cores, every check held on `d0209ef` for seeds 72001 to 72006, which cover 32, 64 and 256 ToRs and the other
+kinds of `--with`, and for 32588 and 65002, which had failed before. On `f8e1f5e`, 72007 (`maintenance`) and 72009 (`clocks recovery`) held.
 
 ## Wrong guesses
 
