@@ -27,6 +27,18 @@ p99 in ms of 3 s traces with fresh seeds, each version in turn with the bare loo
 So no case is slower than in 0.3.0. `drift` is 0.1 ms from the bare loop, `shift` 0.8 and `squeeze` 3.7. The bottleneck is the planner's one thread, and then the commit. The cores stay at 20,
 against a target of 14: what the agents saved, the link model took.
 
+Another series, on a machine that lost 1 to 5% to its hypervisor, most in the runs of the newer code. One round of the older was lost, as the bare loop's circuits would not score.
+
+| | `drift` | `squeeze` | `shift` | `squeeze` beside six | `shift` at 8,192 ToRs |
+|---|---|---|---|---|---|
+| Before the work on bursts (`cbb41a8`) | 12.4, 13.1 | 19.0, 20.9 | 20.1, 21.1 | 22.4, 36.9 | 33.0, 35.5, 29.8 |
+| The bare loop beside that | 12.0, 12.0 | 14.1, 14.4 | 16.8, 18.0 | | 21.9, 19.5, 21.8 |
+| After (`08d268c`) | 14.1, 13.0, 14.1 | 17.8, 20.8, 25.1 | 17.1, 16.9, 17.7 | 24.9, 28.7, 35.2 | 27.3, 26.8, 21.9 |
+| The bare loop beside that | 12.5, 12.2, 13.4 | 14.8, 14.5, 15.9 | 17.6, 16.7, 18.1 | | 20.1, 20.8, 21.0 |
+
+There `shift` is level with the bare loop, `squeeze` has gained nothing, and `drift` is worse than before, by more than the bare loop's own noise. Agents that look for input on a timer may suffer more
+from a stolen core; that was not tested.
+
 ## Before the work on bursts
 
 | Step, ms | Limit | `shift`, 16 hosts | `shift`, 8 hosts | `squeeze`, 8 hosts | What it waits for |
