@@ -168,3 +168,11 @@ and a true half can wait for any time.
 **No seed found** that a pin on a circuit already lit was `done` at once, while a stage planned before it could still move
 that circuit. The checks require pins only once all has healed. It was found by reading, and is held by
 `tests/sim/operating_test.cpp`.
+
+## An election that nobody can win: open
+
+Seed 53,150 on `f8e1f5e` never elects a leader, though every machine is back. All replicas have restarted, so the vote must be unanimous. Replica 0's last entry, which never committed, makes learner 4 a voter.
+Replica 4 holds a later log, from a leader that then lost its disk, and is no voter by that log. So 4 refuses 0 and may not stand itself, and 0 refuses the other voters, whose logs lack that entry.
+Nothing is lost, but the cluster waits for good, and says only that an election is under way.
+
+It is not fixed. One candidate: a replica that is asked for its vote may stand, whatever its own log says of it. That needs the model of members first.
