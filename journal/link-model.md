@@ -182,5 +182,8 @@ In a profile of that run the data plane was a tenth of all samples, and the kern
 ## A host whose clock is behind
 
 Seed 1109 of the fault simulation left a ToR draining its buffer at 0.4 Gb/s for over a second. The model has one timeline, which follows the hosts that are ahead. It dates each rate on
-that timeline, so a host that was behind kept an old share until its own clock got there. A host now takes a rate as it arrives, if it is dated later. Hosts whose clocks differ by much are still modelled
+that timeline, so a host that was behind kept an old share until its own clock got there. A host now takes a rate as it arrives, if it is dated later.
+
+Seed 77,255 showed the other half. When the host that is ahead goes idle, the model stands still, and a share of zero held a buffer full for good. A host that is over 100 ms behind the model now takes the links to be empty.
+The right cure is for the model to turn each host's times into its own. Hosts whose clocks differ by much are still modelled
 only roughly: the model reads the changes of one that is behind as late, and leaves out its short flows.

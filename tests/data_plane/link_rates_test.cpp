@@ -7,13 +7,16 @@
 namespace heliostat {
 namespace {
 
-TEST(LinkRates, AHostWhoseClockIsBehindTheModelsTakesItsRatesAtOnce) {
+TEST(LinkRates, AHostWhoseClockIsBehindTheModelsTakesItsRatesAtOnceUnlessItIsFarBehind) {
   const Site site{tiny_fabric(), kTinyLayout};
   LinkRates rates(site, HostId(0));
   const Time now{1000s};
-  LoadAnswer answer{.sequence = 1, .until = now + 1h, .rates = {{TorId(0), now + 59min, gbps(50)}}};
+  LoadAnswer answer{.sequence = 1, .until = now + 50ms, .rates = {{TorId(0), now + 40ms, gbps(50)}}};
   ASSERT_TRUE(rates.hear(now, answer));
   EXPECT_EQ(Rate(rates.at(0, now).rates->rotor_transit), gbps(50));
+  answer = {.sequence = 2, .until = now + 1h};
+  ASSERT_TRUE(rates.hear(now, answer));
+  EXPECT_EQ(Rate(rates.at(0, now).rates->rotor_transit), Rate());
 }
 
 }  // namespace

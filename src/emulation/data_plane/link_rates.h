@@ -19,6 +19,8 @@ class LinkRates {
   // Returns false if an answer before this one was lost.
   bool hear(Time now, LoadAnswer& answer) {
     answered_until_ = std::max(answered_until_, answer.until);
+    // A model that follows a clock far ahead of ours stands still when that host is idle.
+    out_of_step_ = answer.until > now + patience_;
     for (TorRates& rates : answer.rates) {
       const auto index = static_cast<std::size_t>(rates.tor.value - first_.value);
       if (index >= tors_.size()) continue;
@@ -44,7 +46,7 @@ class LinkRates {
   // For the ToR at this place in the host. What came before `time` is forgotten. A time with no answer has no
   // load.
   Stretch at(std::size_t index, Time time) {
-    if (time >= answered_until_) return {&none_, kNever};
+    if (time >= answered_until_ || out_of_step_) return {&none_, kNever};
     Tor& tor = tors_[index];
     move_on(tor, time);
     return {&tor.current, tor.later.empty() ? answered_until_ : tor.later.front().from};
@@ -70,6 +72,7 @@ class LinkRates {
   std::vector<Tor> tors_;
   TorRates none_;
   Time answered_until_ = kLongAgo;
+  bool out_of_step_ = false;
   std::uint64_t last_answer_ = 0;
 };
 
