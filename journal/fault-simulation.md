@@ -175,4 +175,6 @@ Seed 53,150 on `f8e1f5e` never elects a leader, though every machine is back. Al
 Replica 4 holds a later log, from a leader that then lost its disk, and is no voter by that log. So 4 refuses 0 and may not stand itself, and 0 refuses the other voters, whose logs lack that entry.
 Nothing is lost, but the cluster waits for good, and says only that an election is under way.
 
-It is not fixed. One candidate: a replica that is asked for its vote may stand, whatever its own log says of it. That needs the model of members first.
+Seeds 1 to 200,000 on that commit had seven other failures, all of a ToR whose queue never drained. They pass with the fix in [link-model.md](link-model.md#a-host-whose-clock-is-behind), but the 200,000 were not run again.
+
+The election is not fixed. One candidate: a replica that is asked for its vote may stand, whatever its own log says of it. That needs the model of members first.

@@ -412,3 +412,8 @@ kinds of `--with`, and for 32588 and 65002, which had failed before. On `f8e1f5e
   as the planner's and nothing was judged. That forgery led to `refused_never_applied`.
 - **1.5 s was enough for a replay to connect.** In the two long runs 14 replays said that it was not and never began; they are
   left out above. The recorder now tries again with a longer lead.
+
+## A replica that stayed missing: open
+
+Once, at a load average of 90, the history of `test_history.py` ended because replica 1 was still missing 90 s after one of the first episodes. The other four were serving. The nodes' log was deleted with the test's folder before
+I read it. Four more recordings with the same episodes, and 85 further episodes of killed, paused and cut-off replicas under like load, did not repeat it. The test now prints that log when a recording fails.

@@ -39,6 +39,14 @@ Another series, on a machine that lost 1 to 5% to its hypervisor, most in the ru
 There `shift` is level with the bare loop, `squeeze` has gained nothing, and `drift` is worse than before, by more than the bare loop's own noise. Agents that look for input on a timer may suffer more
 from a stolen core; that was not tested.
 
+The last series, on the quietest machine. It lost under 1% in the runs of 0.5.0, and 1 to 2% in those of 0.3.0.
+
+| | `drift` | `squeeze` | `shift` | `squeeze` beside six |
+|---|---|---|---|---|
+| 0.3.0 | 17.2, 15.2, 16.9 | 27.7, 20.0, 20.1 | 19.9, 20.7, 21.5 | 56.9, 66.6, 44.0, with 61, 5 and 0 unmet |
+| **0.5.0** (`eceaa1e`) | 12.4, 12.1, 12.4 | 16.5, 16.8, 16.6 | 19.0, 16.8, 17.1 | 18.0, 20.2, 22.3 |
+| The bare loop beside that | 12.0, 12.1, 12.2 | 14.5, 14.0, 14.4 | 15.6, 15.6, 16.2 | |
+
 ## Before the work on bursts
 
 | Step, ms | Limit | `shift`, 16 hosts | `shift`, 8 hosts | `squeeze`, 8 hosts | What it waits for |
