@@ -27,7 +27,7 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
 endif()
 if(CMAKE_UNITY_BUILD)
   # Headers take most of the time, so the builds that only check compile each folder as one unit.
-  set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 0 CACHE STRING "Files in one unit; 0 means a whole folder")
   add_compile_options(-Wno-subobject-linkage -Wno-shadow)  # The ordinary build checks these, file by file.
 elseif(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   # This looks only at the file being compiled, so it would find nothing in such a unit.

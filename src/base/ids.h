@@ -32,6 +32,8 @@ using Token = Id<struct TokenTag, std::uint64_t>;  // The fencing token: a leade
 // Chosen by the client. The controller remembers recent ones, so a repeated command takes effect once.
 using RequestId = Id<struct RequestTag, std::uint64_t>;
 using Incarnation = Id<struct IncarnationTag, std::uint64_t>;  // A random nonce per boot. Unordered, never 0.
+// Drawn at random when a log is founded, so it tells two logs of one cluster apart. 0 if there is none.
+using LogId = Id<struct LogTag, std::uint64_t>;
 
 inline constexpr TorId kNoTor{0xffff};
 inline constexpr TorId kAllTors{0xfffe};  // As a destination: spread evenly over all other ToRs.
