@@ -1,0 +1,116 @@
+"""A cluster's folder, two backups and five named tokens that 0.5.0 wrote.
+
+Its snapshots and its logs each hold pins, a drain, settings, changes of credentials and schedules. The logs also hold
+a restore, a schedule in parts, a rollback, and last a schedule that waits. `history.json` lists all those requests.
+`early.backup` is from before request 25, and `late.backup` from the end. The folders name their cluster, so the
+archive has its keys, which were made for these tests and guard nothing else.
+"""
+
+import json
+import shutil
+import tarfile
+import time
+from pathlib import Path
+
+import pytest
+from live_support import wait_until
+from operator_support import Rig, delete_memos
+
+PINS = {(6, 0, 1), (7, 2, 3)}
+WIRING = PINS | {(6, 4, 5), (6, 8, 10), (7, 4, 5), (7, 10, 11), (7, 12, 13)}
+WAITING_CIRCUIT, WAITING_UNTIL = (7, 6, 7), 1830355960
+NAMES = ["viewer", "feeder", "scheduler", "operator", "ana", "jobs"]
+
+
+@pytest.fixture
+def stored(heliostat, binary, tmp_path):
+    with tarfile.open(Path(__file__).parent / "stored_by_0.5.0" / "three.tar.gz") as archive:
+        archive.extractall(tmp_path)
+    folder = tmp_path / "heliostat-cluster"
+    delete_memos(folder / "data")
+    rigs = []
+
+    def start():
+        heliostat("up", "--no-restart")
+        rigs.append(Rig(heliostat, binary, folder))
+        return rigs[-1]
+
+    yield start
+    for rig in rigs:
+        rig.close()
+    heliostat("down")
+
+
+def requests(history):
+    return [[each[key] for key in ["number", "at_ms", "by", "request"]] for each in history["requests"]]
+
+
+def check_state(rig):
+    status = rig.healthy()
+    assert status["planning_paused"] and status["policy"] == "greedy"
+    assert [(drain["spine"], drain["tor"]) for drain in status["drains"]] == [(0, None), (6, 15)]
+    assert rig.circuits("pins") == PINS
+    wait_until(lambda: rig.circuits("lit") - {WAITING_CIRCUIT} == WIRING)
+    written = requests(json.loads((rig.folder.parent / "history.json").read_text()))
+    assert requests(rig.json("history"))[:len(written)] == written
+    assert [each["name"] for each in rig.json("credential", "list")["credentials"]] == NAMES
+    rig.heliostat("history", "--token-file", "ana-2.token")
+    for revoked in ["ana", "bob", "eve"]:
+        rig.heliostat("history", "--token-file", f"{revoked}.token", status=1)
+    return status
+
+
+def test_the_folder_opens_whole_and_again_after_a_restart(heliostat, stored):
+    for _ in range(2):
+        rig = stored()
+        heliostat("schedule", "pin", 6, 4, 5, "--request-id", 77)  # Both are remembered, so they do nothing.
+        heliostat("schedule", "pin", 7, 4, 5, "--request-id", 79)
+        status = check_state(rig)
+        assert len(status["replicas"]) == 3 and status["epoch"] >= 13
+        waits = status["schedule_steps_left"] == 1 and WAITING_CIRCUIT not in rig.circuits("committed")
+        assert waits or time.time() > WAITING_UNTIL
+        heliostat("down")
+
+
+def test_the_wiring_from_before_its_schedules_is_kept(heliostat, stored):
+    rig = stored()
+    rig.healthy()
+    heliostat("schedule", "rollback", 33)  # From the log.
+    assert rig.circuits("lit") == WIRING - {(6, 8, 10)}
+    heliostat("schedule", "unpin", 7, 2, 3)
+    heliostat("schedule", "rollback", 12)  # From the snapshot.
+    assert rig.circuits("lit") == {(6, 0, 1), (6, 4, 5), (7, 10, 11)}
+
+
+def test_a_replica_that_starts_alone_judges_tokens_by_its_keyring(heliostat, stored, binary, tmp_path):
+    (tmp_path / "heliostat-cluster" / "nodes.json").write_text("[]")  # No supervisor has started any.
+    rig = Rig(heliostat, binary, tmp_path / "heliostat-cluster")
+    try:
+        rig.start("controller:0")
+        wait_until(lambda: rig.curl("/metrics", holder="viewer").code == 200)
+        for name, code in {"ana-2": 200, "ana": 401, "bob": 401, "eve": 401}.items():
+            token = (tmp_path / f"{name}.token").read_text().strip()
+            assert rig.curl("/metrics", "-H", f"Authorization: Bearer {token}", holder=None).code == code, name
+    finally:
+        rig.close()
+
+
+def test_its_backups_go_back_into_its_own_log(heliostat, stored):
+    rig = stored()
+    rig.healthy()
+    assert "--undo-later" in heliostat("restore", "early.backup", status=2).stderr
+    heliostat("restore", "early.backup", "--undo-later")
+    assert rig.circuits("pins") == {(6, 0, 1)}
+    heliostat("restore", "late.backup", "--undo-later")
+    check_state(rig)
+
+
+def test_its_backup_goes_into_empty_replicas(heliostat, stored, tmp_path):
+    shutil.rmtree(tmp_path / "heliostat-cluster" / "data")
+    rig = stored()
+    status = rig.status_when(lambda now: now["accepting_schedules"] or "force-resume" in now["refusal"])
+    if not status["accepting_schedules"]:
+        heliostat("replica", "force-resume")
+    rig.healthy()
+    heliostat("restore", "late.backup")
+    check_state(rig)
