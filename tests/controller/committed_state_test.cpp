@@ -135,10 +135,10 @@ TEST_F(State, ALargerFabricMayLeadOnlyOnceItHasBeenApplied) {
 
 TEST_F(State, RequestsMayNotDisplaceAPinOrMoveAnotherKindOfSpine) {
   commit(1, SettingEntry{RequestId(1), SetPins{.pin = {circuit(2, 4, 5)}}});
-  EXPECT_TRUE(check_request(state_, ApplySchedule{one_step(change(2, 4, 5))}));
-  EXPECT_THAT(check_request(state_, ApplySchedule{one_step(change(2, 0, 5))}).error().message,
+  EXPECT_TRUE(schedule_entry(state_, kStart, RequestId(2), {one_step(change(2, 4, 5))}));
+  EXPECT_THAT(schedule_entry(state_, kStart, RequestId(2), {one_step(change(2, 0, 5))}).error().message,
               HasSubstr("pinned"));
-  EXPECT_THAT(check_request(state_, ApplySchedule{one_step(change(1, 0, 5))}).error().message,
+  EXPECT_THAT(schedule_entry(state_, kStart, RequestId(2), {one_step(change(1, 0, 5))}).error().message,
               HasSubstr("not demand-aware"));
   EXPECT_FALSE(check_request(state_, SetPins{.pin = {circuit(2, 4, 6)}}));
   EXPECT_TRUE(check_request(state_, SetPins{.pin = {circuit(2, 4, 6)}, .unpin = {circuit(2, 4, 5)}}));

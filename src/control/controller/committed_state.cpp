@@ -8,7 +8,6 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kTermsKept = 1024;
-constexpr std::size_t kRequestsKept = 1024;
 
 template <class T>
 void push_bounded(std::vector<T>& items, T item, std::size_t most) {
@@ -61,35 +60,6 @@ Result<> CommittedState::take(Token term, const AdmitEntry& entry) {
   return {};
 }
 
-Result<> CommittedState::take(Token /*term*/, const TargetEntry& entry) {
-  finish_step(entry.step);
-  return add_target(entry.changes);
-}
-
-Result<> CommittedState::take(Token /*term*/, const TargetReachedEntry& /*entry*/) {
-  clear_target();
-  return {};
-}
-
-Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
-  const RequestId before = std::exchange(facts_.last_schedule, entry.request);
-  if (find_request(before) != nullptr) remember(before, facts_.schedule || has_target());
-  remember(entry.request);
-  facts_.history.keep_wiring_before(entry.request, wiring_);
-  facts_.paused |= entry.pause_planning;
-  end_schedule();
-  StepList steps = steps_held(entry.request) > 0 ? std::exchange(facts_.partial.steps, {}) : StepList();
-  drop_partial();
-  if (entry.schedule.steps.empty()) {
-    clear_target();
-  } else {
-    steps.append(entry.schedule.steps);
-    facts_.schedule = {
-        entry.request, {entry.schedule.staged, std::move(steps)}, entry.proposed_at - entry.start};
-  }
-  return {};
-}
-
 Result<> CommittedState::take(Token /*term*/, const SettingEntry& entry) {
   remember(entry.request);
   if (const auto* pins = std::get_if<SetPins>(&entry.change); pins != nullptr && !pins->pin.empty())
@@ -116,22 +86,8 @@ Result<> CommittedState::take(Token term, const ClearHaltEntry& entry) {
   return {};
 }
 
-Result<> CommittedState::take(Token /*term*/, const ProgressEntry& entry) {
-  if (!facts_.schedule || facts_.schedule->request != entry.schedule) return {};
-  facts_.schedule->elapsed = entry.elapsed;
-  facts_.schedule->unlit_from = std::min(entry.unlit_from, facts_.schedule->next_step);
-  return {};
-}
-
 Result<> CommittedState::take(Token /*term*/, const MembersEntry& entry) {
   remember(entry.request, !entry.complete);
-  return {};
-}
-
-Result<> CommittedState::take(Token /*term*/, const SchedulePart& entry) {
-  if (entry.steps_ahead == 0) drop_partial();
-  facts_.partial.request = entry.of;
-  facts_.partial.steps.append(entry.schedule.steps);
   return {};
 }
 
@@ -143,22 +99,6 @@ Result<> CommittedState::take(Token /*term*/, const RecordEntry& entry) {
 Result<> CommittedState::take(Token term, const CredentialEntry& entry) {
   remember(entry.request);
   facts_.keyring.apply(term, entry.change);
-  return {};
-}
-
-// A log that has seen a change of credentials keeps its own, so that no backup undoes a revocation.
-Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
-  if (facts_.keyring.changes == 0) facts_.keyring = {entry.keyring.credentials, term, entry.keyring.changes};
-  facts_.history.recover(entry.history);
-  facts_.pins = entry.pins;
-  facts_.paused = false;
-  HELIO_TRY(take(term, entry.wiring));
-  if (!entry.orders) return {};
-  change_orders(entry.wiring.request);
-  fabric_ = HELIO_TRY(with_settings(file_, entry.orders->settings));
-  facts_.settings = entry.orders->settings;
-  facts_.drains = entry.orders->drains;
-  std::erase_if(facts_.emptied.parts, [&](const Drain& part) { return !facts_.drains.has(part); });
   return {};
 }
 
@@ -190,13 +130,6 @@ void CommittedState::change_orders(RequestId request) {
   ++facts_.orders_count;
 }
 
-void CommittedState::drop_partial() { to_free_.push_back(std::exchange(facts_.partial, {}).steps); }
-
-void CommittedState::end_schedule() {
-  if (facts_.schedule) to_free_.push_back(std::move(facts_.schedule->schedule.steps));
-  facts_.schedule.reset();
-}
-
 void CommittedState::next_epoch(Token term) {
   facts_.epoch = facts_.epoch.next();
   if (facts_.term_starts.empty() || facts_.term_starts.back().term != term) {
@@ -209,38 +142,6 @@ void CommittedState::stamp(SpineId id, Token term) {
   if (spine.last.epoch == facts_.epoch) return;
   spine.previous = spine.last.epoch;
   spine.last = {facts_.epoch, term};
-}
-
-void CommittedState::finish_step(const StepOf& step) {
-  if (!facts_.schedule || facts_.schedule->request != step.schedule) return;
-  RunningSchedule& running = *facts_.schedule;
-  if (step.step >= running.schedule.steps.size() - 1) return end_schedule();
-  running.next_step = std::max(running.next_step, step.step + 1);
-  running.elapsed = running.schedule.steps[step.step].at;
-}
-
-// The last schedule is never forgotten, as its client may wait for as long as it runs.
-void CommittedState::remember(RequestId id, bool unfinished) {
-  facts_.history.committed(id, facts_.epoch);
-  std::vector<RememberedRequest>& requests = facts_.requests;
-  std::erase_if(requests, [&](const RememberedRequest& known) { return known.id == id; });
-  if (requests.size() > kRequestsKept)
-    requests.erase(requests.begin() + (requests.front().id == facts_.last_schedule ? 1 : 0));
-  requests.push_back({id, unfinished});
-}
-
-// A source whose new receiver a later change takes stays in the target, now to be disconnected.
-Result<> CommittedState::add_target(std::span<const Change> changes) {
-  for (const Change& change : changes) {
-    HELIO_TRY(check_spine(change.spine));
-    target_connections_.apply(change);
-    target_.emplace(change.spine, change.src);
-  }
-  return {};
-}
-
-void CommittedState::clear_target() {
-  for (const auto& [spine, src] : std::exchange(target_, {})) target_connections_.apply({spine, src, kNoTor});
 }
 
 Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> circuits,
@@ -260,19 +161,6 @@ Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> 
     wiring_.apply({circuit.spine, circuit.src, circuit.dst});
   }
   return add_target(target);
-}
-
-std::vector<Change> CommittedState::target() const {
-  std::vector<Change> changes;
-  changes.reserve(target_.size());
-  for (const auto& [spine, src] : target_)
-    changes.push_back({spine, src, target_connections_[spine].dst_of(src)});
-  return changes;
-}
-
-const RememberedRequest* CommittedState::find_request(RequestId id) const {
-  const auto found = std::ranges::find(facts_.requests, id, &RememberedRequest::id);
-  return found == facts_.requests.end() ? nullptr : &*found;
 }
 
 bool CommittedState::contains(EpochStamp stamp) const {

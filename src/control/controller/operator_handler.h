@@ -1,12 +1,8 @@
 #pragma once
 
-#include <deque>
-#include <map>
-
-#include "control/consensus/raft.h"
-#include "control/controller/drain_watch.h"
-#include "control/controller/rollout.h"
-#include "control/controller/switch_quorum.h"
+#include "control/controller/backup_requests.h"
+#include "control/controller/open_requests.h"
+#include "control/controller/request_watch.h"
 
 namespace heliostat {
 
@@ -26,36 +22,17 @@ class OperatorHandler {
   void close(Outbox& out);
 
  private:
-  enum class Phase { kConfirming, kCommitting, kRollingOut, kLighting };
+  using Phase = OpenRequest::Phase;
 
-  struct Awaited {
-    bool needed = false;  // The request leaves a circuit on the spine, so its switch must be up.
-    Epoch epoch;          // In the end, what the switch must hold.
-  };
-
-  struct Case {
-    std::optional<NodeId> client;
-    OperatorRequest request;
-    Raft::Ticket ticket;
-    Phase phase = Phase::kConfirming;
-    std::map<SpineId, Awaited> awaited;  // The spines that it changes.
-    std::optional<SwitchQuorum::Round> round;
-  };
-
-  // Each returns the final answer, or nothing if the case goes on.
-  std::optional<OperatorReply> progress(Time now, Case& open, Outbox& out);
-  std::optional<OperatorReply> log_part(Time now, Case& open, const SchedulePart& part);
-  std::optional<OperatorReply> begin(Time now, Case& open, Outbox& out);
-  std::optional<OperatorReply> await_switches(Time now, Case& open);
-  std::optional<OperatorReply> await_members(Case& open, const ChangeMembers& change);
-  [[nodiscard]] std::optional<OperatorReply> await_drain(const SetDrained& change) const;
-  [[nodiscard]] std::map<SpineId, Awaited> spines_changed(const OperatorRequest& request) const;
+  // Each returns the final answer, or nothing if the request goes on.
+  std::optional<OperatorReply> progress(Time now, OpenRequest& open, Outbox& out);
+  std::optional<OperatorReply> log_part(Time now, OpenRequest& open, const SchedulePart& part);
+  std::optional<OperatorReply> begin(Time now, OpenRequest& open, Outbox& out);
   Result<> record_and_submit(Time now, OperatorRequest& request, Outbox& out);
   Result<> submit(Time now, OperatorRequest& request);
-  Result<> submit_schedule(Time now, RequestId id, ApplySchedule apply);
+  Result<Entry> checked_entry(Time now, OperatorRequest& request);
   [[nodiscard]] std::optional<OperatorReply> answer_if_read(const OperatorRequest& request) const;
   [[nodiscard]] bool is_committed(const OperatorRequest& request) const;
-  [[nodiscard]] bool is_rolled_out(const OperatorRequest& request) const;
   [[nodiscard]] WiringView wiring_view() const;
 
   const Site& site_;
@@ -63,10 +40,10 @@ class OperatorHandler {
   const CommittedState& state_;
   const SwitchLinks& switches_;
   SwitchQuorum& quorum_;
-  const Rollout& rollout_;
-  const DrainWatch& drains_;
   Proposer& proposer_;
-  std::deque<Case> cases_;
+  BackupRequests backups_;
+  RequestWatch watch_;
+  OpenRequests open_;
   Time part_logged_at_ = kLongAgo;
 };
 

@@ -72,9 +72,12 @@ Result<> check_steps(const CommittedState& state, const Schedule& schedule, std:
 
 }  // namespace
 
-Result<> check_request(const CommittedState& state, const ApplySchedule& request) {
+Result<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, RequestId id,
+                                     ApplySchedule request) {
   if (request.start && !is_plausible(*request.start)) return bad_input("its start time is out of range");
-  return check_steps(state, request.schedule, request.steps_ahead);
+  HELIO_TRY(check_steps(state, request.schedule, request.steps_ahead));
+  return ScheduleEntry{id, request.start.value_or(now), request.pause_planning, std::move(request.schedule),
+                       now};
 }
 
 Result<> check_request(const CommittedState& state, const SchedulePart& request) {

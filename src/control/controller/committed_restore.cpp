@@ -1,0 +1,22 @@
+// How a restore changes the committed state.
+#include "control/controller/committed_state.h"
+
+namespace heliostat {
+
+// A log that has seen a change of credentials keeps its own, so that no backup undoes a revocation.
+Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
+  if (facts_.keyring.changes == 0) facts_.keyring = {entry.keyring.credentials, term, entry.keyring.changes};
+  facts_.history.recover(entry.history);
+  facts_.pins = entry.pins;
+  facts_.paused = false;
+  HELIO_TRY(take(term, entry.wiring));
+  if (!entry.orders) return {};
+  change_orders(entry.wiring.request);
+  fabric_ = HELIO_TRY(with_settings(file_, entry.orders->settings));
+  facts_.settings = entry.orders->settings;
+  facts_.drains = entry.orders->drains;
+  std::erase_if(facts_.emptied.parts, [&](const Drain& part) { return !facts_.drains.has(part); });
+  return {};
+}
+
+}  // namespace heliostat

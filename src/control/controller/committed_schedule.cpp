@@ -1,0 +1,88 @@
+// How a schedule and its steps change the committed state.
+#include <algorithm>
+
+#include "control/controller/committed_state.h"
+
+namespace heliostat {
+
+Result<> CommittedState::take(Token /*term*/, const TargetEntry& entry) {
+  finish_step(entry.step);
+  return add_target(entry.changes);
+}
+
+Result<> CommittedState::take(Token /*term*/, const TargetReachedEntry& /*entry*/) {
+  clear_target();
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
+  const RequestId before = std::exchange(facts_.last_schedule, entry.request);
+  if (find_request(before) != nullptr) remember(before, facts_.schedule || has_target());
+  remember(entry.request);
+  facts_.history.keep_wiring_before(entry.request, wiring_);
+  facts_.paused |= entry.pause_planning;
+  end_schedule();
+  StepList steps = steps_held(entry.request) > 0 ? std::exchange(facts_.partial.steps, {}) : StepList();
+  drop_partial();
+  if (entry.schedule.steps.empty()) {
+    clear_target();
+  } else {
+    steps.append(entry.schedule.steps);
+    facts_.schedule = {
+        entry.request, {entry.schedule.staged, std::move(steps)}, entry.proposed_at - entry.start};
+  }
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const ProgressEntry& entry) {
+  if (!facts_.schedule || facts_.schedule->request != entry.schedule) return {};
+  facts_.schedule->elapsed = entry.elapsed;
+  facts_.schedule->unlit_from = std::min(entry.unlit_from, facts_.schedule->next_step);
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const SchedulePart& entry) {
+  if (entry.steps_ahead == 0) drop_partial();
+  facts_.partial.request = entry.of;
+  facts_.partial.steps.append(entry.schedule.steps);
+  return {};
+}
+
+void CommittedState::drop_partial() { to_free_.push_back(std::exchange(facts_.partial, {}).steps); }
+
+void CommittedState::end_schedule() {
+  if (facts_.schedule) to_free_.push_back(std::move(facts_.schedule->schedule.steps));
+  facts_.schedule.reset();
+}
+
+void CommittedState::finish_step(const StepOf& step) {
+  if (!facts_.schedule || facts_.schedule->request != step.schedule) return;
+  RunningSchedule& running = *facts_.schedule;
+  if (step.step >= running.schedule.steps.size() - 1) return end_schedule();
+  running.next_step = std::max(running.next_step, step.step + 1);
+  running.elapsed = running.schedule.steps[step.step].at;
+}
+
+// A source whose new receiver a later change takes stays in the target, now to be disconnected.
+Result<> CommittedState::add_target(std::span<const Change> changes) {
+  for (const Change& change : changes) {
+    HELIO_TRY(check_spine(change.spine));
+    target_connections_.apply(change);
+    target_.emplace(change.spine, change.src);
+  }
+  return {};
+}
+
+void CommittedState::clear_target() {
+  for (const auto& [spine, src] : std::exchange(target_, {})) target_connections_.apply({spine, src, kNoTor});
+}
+
+std::vector<Change> CommittedState::target() const {
+  std::vector<Change> changes;
+  changes.reserve(target_.size());
+  for (const auto& [spine, src] : target_)
+    changes.push_back({spine, src, target_connections_[spine].dst_of(src)});
+  return changes;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,14 @@
+// What a leader makes sure of before it serves a request.
+#pragma once
+
+#include "control/controller/open_requests.h"
+#include "control/controller/switch_links.h"
+
+namespace heliostat {
+
+// Nothing until a majority and the switches have had their say since the request arrived. Then an error if
+// this leader may not serve it. `repeat` is whether it has committed before.
+std::optional<Result<>> confirm_leader(Time now, const Raft& raft, const SwitchLinks& switches,
+                                       SwitchQuorum& quorum, OpenRequest& open, bool repeat);
+
+}  // namespace heliostat
