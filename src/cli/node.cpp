@@ -25,8 +25,8 @@ class RunNode : public Command {
                                  .required = true,
                                  .range = {{0, kMaxTors}}},
                                 cluster_.option()};
-    if (kRole == Role::kController)
-      options.push_back({"--data", &data_, "The folder for its log; by default under the cluster's"});
+    options.push_back(
+        {"--data", &data_, "The folder for what it keeps on disk; by default under the cluster's"});
     const std::string role(name_of(kRole));
     return {role,
             std::string(kSummaries[kRole]),

@@ -100,8 +100,9 @@ void obey_operators(NodeId id, Runtime& runtime, const std::function<void(bool)>
   };
 }
 
-Result<> run_threaded_host(const Cluster& cluster, NodeId id, const CoreShare& cores,
-                           const std::vector<int>& all_cores, const NodeDriver& drive) {
+Result<> run_threaded_host(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder,
+                           const CoreShare& cores, const std::vector<int>& all_cores,
+                           const NodeDriver& drive) {
   const std::unique_ptr<Runtime> runtime =
       HELIO_TRY(Runtime::create(cluster, id, Connections::kWithoutControl));
   std::unique_ptr<ThreadedHost> node;
@@ -109,8 +110,11 @@ Result<> run_threaded_host(const Cluster& cluster, NodeId id, const CoreShare& c
     runtime->transport().set_isolated(isolated);
     node->set_isolated(isolated);
   });
-  const Boot boot{clock_now(), fresh_incarnation()};
-  node = HELIO_TRY(make_threaded_host(cluster, HostId(id.index), boot, *runtime, {cores.loop, all_cores}));
+  Boot boot{.incarnation = fresh_incarnation(), .cluster = HELIO_TRY(cluster_id(cluster.credentials()))};
+  boot.kept = runtime->open_store(data_folder, boot.cluster);
+  boot.now = clock_now();
+  node = HELIO_TRY(
+      make_threaded_host(cluster, HostId(id.index), boot, data_folder, *runtime, {cores.loop, all_cores}));
   set_urgency(Urgency::kBulk);
   runtime->post([&] { runtime->keep_to({cores.bulk, all_cores}); });
   HELIO_TRY(drive(cluster, id, *runtime, *node));
@@ -126,7 +130,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   const std::vector<int> all_cores = allowed_cores();
   const CoreShare cores = cores_for(cluster, id, all_cores);
   if (id.role == Role::kTor && wants_agent_thread(cluster, HostId(id.index), all_cores.size()))
-    return run_threaded_host(cluster, id, cores, all_cores, drive);
+    return run_threaded_host(cluster, id, data_folder, cores, all_cores, drive);
   const CoreChoice planner_cores{cores.planner, all_cores};
   keep_to_cores(cores.helpers);
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, id));
@@ -135,8 +139,8 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
 
   Boot boot{.incarnation = fresh_incarnation(), .controllers_started = cluster.started_controllers().size()};
   bool terminated = false;
+  boot.cluster = HELIO_TRY(cluster_id(cluster.credentials()));
   if (id.role == Role::kController) {
-    boot.cluster = HELIO_TRY(cluster_id(cluster.credentials()));
     boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
     const Result<std::string> memo = open_memo(cluster, id, data_folder, *runtime);
     if (!memo)
@@ -144,6 +148,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
     // A forced resume marks the replicas that it gives up, which must not elect a leader of their own.
     if (!cluster.find(id)->spare) boot.memo = memo.value_or("");
   }
+  boot.kept = runtime->open_store(data_folder, boot.cluster);
   if (id.role == Role::kController || id.role == Role::kSwitch) {
     runtime->on_signal(SIGTERM, [&] {
       terminated = true;

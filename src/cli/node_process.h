@@ -9,7 +9,7 @@ namespace heliostat {
 using NodeDriver = std::function<Result<>(const Cluster& cluster, NodeId id, Runtime& runtime, Node& node)>;
 
 // Returns when the node fails, or an operator asks for a restart. A node has nothing to save on its way out,
-// so any signal may end it. Only a controller uses `data_folder`.
+// so any signal may end it.
 Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder,
                   const NodeDriver& drive);
 

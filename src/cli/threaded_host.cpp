@@ -48,6 +48,8 @@ class AgentThreadNode final : public Node {
     relay_.inward.put({peer});
   }
 
+  void kept(Time now, KeptPart part, std::string_view bytes) override { agent.kept(now, part, bytes); }
+
   Time tick(Time now, Outbox& out) override {
     const Time next = agent.tick(now, out);
     out.flush();
@@ -151,9 +153,11 @@ bool wants_agent_thread(const Cluster& cluster, HostId host, std::size_t cores) 
 }
 
 Result<std::unique_ptr<ThreadedHost>> make_threaded_host(const Cluster& cluster, HostId host,
-                                                         const Boot& boot, Runtime& runtime,
-                                                         CoreChoice agent_cores) {
+                                                         const Boot& boot,
+                                                         const std::filesystem::path& data_folder,
+                                                         Runtime& runtime, CoreChoice agent_cores) {
   auto agent_runtime = HELIO_TRY(Runtime::create(cluster, node_of(host), Connections::kOnlyControl));
+  agent_runtime->open_store(data_folder, boot.cluster);
   return std::make_unique<EmulatorThreadNode>(cluster, host, boot, runtime, std::move(agent_runtime),
                                               std::move(agent_cores));
 }

@@ -19,7 +19,8 @@ class ThreadedHost : public Node {
 // The node is the emulator, for `runtime` to run, which must be Connections::kWithoutControl. The agent's
 // thread starts at once, and ends with the node. The cluster and the runtime outlive the node.
 Result<std::unique_ptr<ThreadedHost>> make_threaded_host(const Cluster& cluster, HostId host,
-                                                         const Boot& boot, Runtime& runtime,
-                                                         CoreChoice agent_cores);
+                                                         const Boot& boot,
+                                                         const std::filesystem::path& data_folder,
+                                                         Runtime& runtime, CoreChoice agent_cores);
 
 }  // namespace heliostat

@@ -17,8 +17,8 @@ NodePool::~NodePool() {
 Result<> NodePool::start(NodeId id) {
   std::vector<std::string> command{program_,    std::string(name_of(id.role)),
                                    "--id",      std::to_string(id.index),
-                                   "--cluster", cluster_.folder};
-  if (id.role == Role::kController) command.insert(command.end(), {"--data", data_folder(id)});
+                                   "--cluster", cluster_.folder,
+                                   "--data",    data_folder(id)};
   running_[id] = HELIO_TRY(ChildProcess::start(command, log_));
   if (isolated_.contains(id)) signal(id, isolate_signal());
   return {};

@@ -12,6 +12,7 @@
 #include "fabric/fabric.h"
 #include "fabric/layout.h"
 #include "fabric/topology.h"
+#include "protocol/kept.h"
 #include "protocol/message.h"
 
 namespace heliostat {
@@ -28,6 +29,8 @@ struct Outbox {
   std::vector<std::string> notes;   // Rare events that an operator would want in the log.
   std::optional<std::string> memo;  // Replaces Boot::memo, before any of the messages leaves.
   std::optional<Keyring> keyring;   // For a replica's process to accept, unless it knows a later one.
+  // Each replaces its part of Boot::kept. The messages do not wait for that: see Node::kept().
+  KeptChanges keep;
 
   void send(NodeId to, Message message) { messages.push_back({to, std::move(message)}); }
   // Call before work that nobody waits for. A live process then starts the disk operations, replaces the
@@ -75,6 +78,9 @@ class Node {
   // A hint that the connection to a peer broke, as when its process dies. A silent failure gives none.
   virtual void disconnected(Time /*now*/, NodeId /*peer*/) {}
   virtual void disk_done(Time /*now*/, const DiskDone& /*done*/) {}
+  // These bytes of Outbox::keep are durable. A write that fails is tried again, and may never succeed. Bytes
+  // that later ones have replaced may be skipped.
+  virtual void kept(Time /*now*/, KeptPart /*part*/, std::string_view /*bytes*/) {}
   // The process is about to be stopped on purpose. It runs on until ready_to_stop(), or for a short while.
   virtual void prepare_to_stop() {}
   [[nodiscard]] virtual bool ready_to_stop() const { return true; }
@@ -115,9 +121,10 @@ struct Boot {
   Incarnation incarnation;              // Also seeds the node's randomness.
   DiskImage disk;                       // Controllers only.
   std::size_t controllers_started = 0;  // By the cluster file, if there is one.
-  ClusterId cluster;                    // Controllers only.
+  ClusterId cluster;
   // Controllers only: what the last boot left in its machine's memory. Empty if the machine has restarted.
   std::string memo;
+  KeptRecords kept;
 };
 
 }  // namespace heliostat

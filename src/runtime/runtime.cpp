@@ -56,9 +56,18 @@ Result<DiskImage> Runtime::open_disk(const std::filesystem::path& folder) {
     });
   }));
   DiskImage image = HELIO_TRY(disk_->read_image());
-  keyring_.open(folder, image);
-  transport_->set_keyring(*keyring_.current());
+  for (const KeptPart part : all_values<KeptPart>()) image.erase(std::string(name_of(part)));
   return image;
+}
+
+KeptRecords Runtime::open_store(const std::filesystem::path& folder, ClusterId cluster) {
+  store_.emplace(folder, cluster, [this](KeptPart part, std::string bytes) {
+    post([this, part, bytes = std::move(bytes)] { node_->kept(clock_now(), part, bytes); });
+  });
+  KeptRecords records = store_->read();
+  keyring_.open(records[KeptPart::kKeyring]);
+  transport_->set_keyring(*keyring_.current());
+  return records;
 }
 
 Result<> Runtime::run(Node& node, const std::function<bool()>& done) {
@@ -108,8 +117,14 @@ Result<> Runtime::tick() {
   for (const std::string& note : outbox_.notes) log_line(self_.name(), note);
   outbox_.notes.clear();
   // After the answers, since an operator may have rotated the credential that asked.
-  if (outbox_.keyring && keyring_.offer(*std::exchange(outbox_.keyring, std::nullopt)))
-    transport_->set_keyring(*keyring_.current());
+  if (outbox_.keyring) {
+    outbox_.keep[KeptPart::kKeyring] = keyring_.offer(*std::exchange(outbox_.keyring, std::nullopt));
+    if (outbox_.keep[KeptPart::kKeyring]) transport_->set_keyring(*keyring_.current());
+  }
+  for (const KeptPart part : all_values<KeptPart>()) {
+    if (auto bytes = std::exchange(outbox_.keep[part], std::nullopt); bytes && store_)
+      store_->replace(part, *std::move(bytes));
+  }
   return {};
 }
 

@@ -15,6 +15,7 @@
 #include "runtime/cluster/cluster.h"
 #include "runtime/data_folder.h"
 #include "runtime/kept_keyring.h"
+#include "runtime/kept_store.h"
 #include "runtime/memo_file.h"
 #include "runtime/net/transport.h"
 #include "runtime/system/clock.h"
@@ -38,6 +39,9 @@ class Runtime {
 
   // Gives the node a disk, and returns what it holds.
   Result<DiskImage> open_disk(const std::filesystem::path& folder);
+
+  // Gives the node a place for Outbox::keep, and returns what it holds.
+  KeptRecords open_store(const std::filesystem::path& folder, ClusterId cluster);
 
   // Keeps the node's memo there.
   void keep_memo_in(MemoFile file) { memo_ = std::move(file); }
@@ -82,6 +86,7 @@ class Runtime {
   EventLoop loop_;
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<DataFolder> disk_;
+  std::optional<KeptStore> store_;
   KeptKeyring keyring_;
   std::optional<MemoFile> memo_;
   std::optional<Error> memo_error_;

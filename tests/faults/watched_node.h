@@ -22,6 +22,9 @@ class WatchedNode : public Node {
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override { inner_->disconnected(clock_.own_time(now), peer); }
   void disk_done(Time now, const DiskDone& done) override { inner_->disk_done(clock_.own_time(now), done); }
+  void kept(Time now, KeptPart part, std::string_view bytes) override {
+    inner_->kept(clock_.own_time(now), part, bytes);
+  }
   void prepare_to_stop() override { inner_->prepare_to_stop(); }
   [[nodiscard]] bool ready_to_stop() const override { return inner_->ready_to_stop(); }
   Time tick(Time now, Outbox& out) override;

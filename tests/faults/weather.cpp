@@ -1,5 +1,7 @@
 #include "faults/weather.h"
 
+#include "experiment/sim/virtual_store.h"
+
 namespace heliostat::faults {
 
 void Weather::clear_before(Time time) {
@@ -51,7 +53,7 @@ std::string Weather::finish(NodeId node, const DiskOp& op, DiskImage& image) {
     interrupt(node, op, image);
     return trouble->second.error;
   }
-  witnesses_.tell(&Witness::synced, node, op);
+  if (!VirtualStore::part_of(op.id)) witnesses_.tell(&Witness::synced, node, op);
   return Conditions::finish(node, op, image);
 }
 

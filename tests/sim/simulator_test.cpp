@@ -35,6 +35,9 @@ class Actor : public Node {
     see(now, fmt::format("synced {}", done.id));
     if (!done.error.empty()) failure_ = Error{.message = done.error};
   }
+  void kept(Time now, KeptPart /*part*/, std::string_view bytes) override {
+    see(now, fmt::format("kept {}", bytes));
+  }
   Time tick(Time now, Outbox& out) override {
     for (; !script_.empty(); script_.erase(script_.begin())) {
       const Time at = Simulator::kStart + script_.begin()->first;
@@ -92,6 +95,19 @@ class SimulatorTest : public testing::Test {
   Adjustable conditions_;
   Simulator simulator_{conditions_, 1};
 };
+
+TEST_F(SimulatorTest, AKeptRecordOutlastsAFullDiskAndARestart) {
+  conditions_.disk_error = "no space";
+  add(kA, {{5us, [](Outbox& out) { out.keep[KeptPart::kDrains] = "drained"; }}});
+  run_to(1s);
+  EXPECT_THAT(seen_[kA], IsEmpty());
+  conditions_.disk_error.clear();
+  run_to(2s);
+  EXPECT_THAT(seen_[kA], ElementsAre(testing::EndsWith("kept drained")));
+  simulator_.restart(kA);
+  EXPECT_EQ(boots_.back().kept[KeptPart::kDrains].bytes, "drained");
+  EXPECT_THAT(boots_.back().disk, IsEmpty());
+}
 
 TEST_F(SimulatorTest, MessagesTakeAHopAndTiesGoBySender) {
   add(kB, {{5us, sends(kC, 1)}});

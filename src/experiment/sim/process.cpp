@@ -16,7 +16,9 @@ VirtualProcess::VirtualProcess(NodeId id, NodeFactory factory, const Directory& 
 
 void VirtualProcess::boot(Time now, Incarnation incarnation) {
   HELIO_CHECK(!node_);
-  auto made = factory_({.now = now, .incarnation = incarnation, .disk = disk_.image(), .memo = memo_});
+  Boot found{.now = now, .incarnation = incarnation, .disk = disk_.image(), .memo = memo_};
+  found.kept = VirtualStore::extract(found.disk);
+  auto made = factory_(std::move(found));
   if (!made) return give_up(now, made.error());
   node_ = *std::move(made);
   timer_ = now;
@@ -28,6 +30,7 @@ void VirtualProcess::stop(Time now) {
   node_.reset();
   retiring_ = false;
   disk_.interrupt();
+  store_ = {};
   timer_ = kNever;
   out_ = {};
   if (paused_) {
@@ -76,7 +79,7 @@ void VirtualProcess::run_until(Time end) {
 
 void VirtualProcess::hand_over_input(Time now) {
   if (disk_.due() <= now) {
-    for (const DiskDone& done : disk_.collect(now)) node_->disk_done(now, done);
+    for (const DiskDone& done : disk_.collect(now)) report(now, done);
   }
   while (mailbox_.next_arrival() <= now) {
     Parcel parcel = mailbox_.take();
@@ -93,6 +96,12 @@ void VirtualProcess::hand_over_input(Time now) {
   }
 }
 
+void VirtualProcess::report(Time now, const DiskDone& done) {
+  const std::optional<KeptPart> part = VirtualStore::part_of(done.id);
+  if (!part) return node_->disk_done(now, done);
+  if (const auto bytes = store_.finish(*part, done.error.empty())) node_->kept(now, *part, *bytes);
+}
+
 void VirtualProcess::tick(Time now) {
   timer_ = on_whole_microsecond(std::max(now, node_->tick(now, out_)));
   for (std::string& text : out_.notes) notes_.push_back({now, id_, std::move(text)});
@@ -104,6 +113,7 @@ void VirtualProcess::tick(Time now) {
     links_.queue(envelope.peer, std::move(envelope.message), size);
   }
   out_.messages.clear();
+  store_.write(out_.keep, out_.disk);
   if (!out_.disk.empty()) {
     for (DiskOp& op : out_.disk) {
       op.prepare();

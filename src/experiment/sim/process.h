@@ -6,6 +6,7 @@
 #include "experiment/sim/digest.h"
 #include "experiment/sim/virtual_disk.h"
 #include "experiment/sim/virtual_links.h"
+#include "experiment/sim/virtual_store.h"
 
 namespace heliostat {
 
@@ -55,6 +56,7 @@ class VirtualProcess {
  private:
   [[nodiscard]] Time next_work() const;
   void hand_over_input(Time now);
+  void report(Time now, const DiskDone& done);
   void tick(Time now);
   void give_up(Time now, const Error& error);
 
@@ -70,6 +72,7 @@ class VirtualProcess {
   Outbox out_;
   VirtualLinks links_;
   VirtualDisk disk_;
+  VirtualStore store_;
   std::string memo_;
   bool retiring_ = false;
   Digest digest_;
