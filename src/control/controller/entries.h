@@ -1,4 +1,5 @@
-// What the controller puts in the replicated log.
+// What the controller puts in the replicated log. Earlier formats are read by position, so a struct that is
+// stored, and Entry itself, may grow only at the end. A new field's default is what earlier entries mean.
 #pragma once
 
 #include <optional>

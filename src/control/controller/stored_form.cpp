@@ -1,7 +1,8 @@
 #include "control/controller/stored_form.h"
 
 #include "base/codec.h"
-#include "base/overloaded.h"
+#include "base/widen.h"
+#include "control/controller/earlier_payloads.h"
 
 namespace heliostat {
 
@@ -26,87 +27,13 @@ void load(Decoder& in, KeptPorts& ports) {
 
 namespace {
 
-constexpr char kVersion = 2;
+constexpr char kVersion = 3;
 
 struct StoredState {
   CommittedFacts facts;
   std::vector<Circuit> circuits;
   std::vector<Change> target;
 };
-
-// What 0.3.0 and 0.4.0 wrote, where it differs.
-namespace version1 {
-
-constexpr char kVersion = 1;
-constexpr Duration kLease = 1s;  // They logged none. This was the default.
-
-struct Admit {
-  FabricShape shape;
-  SpineId spine;
-  Incarnation boot;
-};
-using Entry = std::variant<StageEntry, Admit, TargetEntry, TargetReachedEntry, ScheduleEntry, SettingEntry,
-                           HaltEntry, ClearHaltEntry>;
-
-struct Spine {
-  Incarnation boot;
-  EpochStamp last;
-  Epoch previous;
-};
-struct Running {
-  RequestId request;
-  Time start;
-  Schedule schedule;
-  Time proposed_at;
-  std::uint64_t next_step = 0;
-
-  [[nodiscard]] bool well_formed() const { return next_step < schedule.steps.size(); }
-};
-struct State {
-  FabricShape shape;
-  Epoch epoch;
-  std::vector<Spine> spines;
-  std::vector<EpochStamp> term_starts;
-  std::vector<RememberedRequest> requests;
-  std::optional<Running> schedule;
-  RequestId last_schedule;
-  std::vector<Circuit> pins;
-  bool paused = false;
-  std::string halted;
-  std::vector<Circuit> circuits;
-  std::vector<Change> target;
-};
-
-heliostat::Entry upgrade(Entry old) {
-  return std::visit(Overloaded{[](Admit& admit) -> heliostat::Entry {
-                                 return AdmitEntry{admit.shape, admit.spine, admit.boot, kLease};
-                               },
-                               [](auto& same) -> heliostat::Entry { return std::move(same); }},
-                    old);
-}
-
-StoredState upgrade(State old) {
-  CommittedFacts facts{old.shape,
-                       old.epoch,
-                       {},
-                       std::move(old.term_starts),
-                       std::move(old.requests),
-                       {},
-                       old.last_schedule,
-                       std::move(old.pins),
-                       old.paused,
-                       std::move(old.halted)};
-  for (const auto& [boot, last, previous] : old.spines)
-    facts.spines.push_back({boot, last, previous, boot == Incarnation() ? 0s : kLease});
-  if (old.schedule) {
-    auto& [request, start, schedule, proposed_at, next_step] = *old.schedule;
-    const Duration elapsed = next_step > 0 ? schedule.steps[next_step - 1].at : proposed_at - start;
-    facts.schedule = {request, {schedule.staged, StepList(std::move(schedule.steps))}, elapsed, next_step};
-  }
-  return {std::move(facts), std::move(old.circuits), std::move(old.target)};
-}
-
-}  // namespace version1
 
 template <class T>
 std::string encode_versioned(const T& value) {
@@ -122,11 +49,13 @@ Result<T> decode_body(std::string_view bytes, const IdLimits& limits) {
   return value;
 }
 
-template <class T, class Version1>
+template <class T, class Version2, class Version1>
 Result<T> decode_versioned(std::string_view bytes, const IdLimits& limits) {
   if (bytes.starts_with(kVersion)) return decode_body<T>(bytes, limits);
+  if (bytes.starts_with(version2::kVersion))
+    return widened<T>(HELIO_TRY(decode_body<Version2>(bytes, limits)));
   if (bytes.starts_with(version1::kVersion))
-    return version1::upgrade(HELIO_TRY(decode_body<Version1>(bytes, limits)));
+    return widened<T>(version1::upgrade(HELIO_TRY(decode_body<Version1>(bytes, limits))));
   return bad_input("the log was written in a format that this version cannot read");
 }
 
@@ -135,7 +64,7 @@ Result<T> decode_versioned(std::string_view bytes, const IdLimits& limits) {
 std::string encode_entry(const Entry& entry) { return encode_versioned(entry); }
 
 Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits) {
-  return decode_versioned<Entry, version1::Entry>(bytes, limits);
+  return decode_versioned<Entry, version2::Entry, version1::Entry>(bytes, limits);
 }
 
 std::size_t snapshot_bytes_of(const CommittedState& state) {
@@ -161,14 +90,16 @@ FrozenState freeze(const CommittedState& state) {
 }
 
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state) {
-  StoredState snapshot = HELIO_TRY(decode_versioned<StoredState, version1::State>(bytes, limits));
+  StoredState snapshot =
+      HELIO_TRY(decode_versioned<StoredState, version2::State, version1::State>(bytes, limits));
   return state.restore(std::move(snapshot.facts), snapshot.circuits, snapshot.target);
 }
 
-std::string encode_backup(const Backup& backup) { return encode_versioned(backup); }
+std::string encode_backup(const Backup& backup) { return version2::kVersion + encode(backup); }
 
 Result<Backup> decode_backup(std::string_view bytes) {
-  if (!bytes.starts_with(kVersion)) return bad_input("this version cannot read the backup's format");
+  if (!bytes.starts_with(version2::kVersion))
+    return bad_input("this version cannot read the backup's format");
   Result<Backup> backup = decode<Backup>(bytes.substr(1), IdLimits());
   if (!backup) return bad_input("the backup cannot be read: {}", backup.error().message);
   return backup;
