@@ -75,6 +75,17 @@ Result<> make_folder(const std::filesystem::path& path, mode_t mode) {
   return sync_folder_of(path);
 }
 
+std::filesystem::path end_of_links(std::filesystem::path path) {
+  constexpr int kMostLinks = 40;  // As in the kernel.
+  for (int followed = 0; followed < kMostLinks; ++followed) {
+    std::error_code no_link;
+    const std::filesystem::path target = read_symlink(path, no_link);
+    if (no_link) break;
+    path = path.parent_path() / target;
+  }
+  return path;
+}
+
 void reserve_standard_streams() {
   // open() takes the lowest free number, and O_PATH allows neither reading nor writing.
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {

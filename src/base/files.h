@@ -52,6 +52,9 @@ Result<> sync_folder_of(const std::filesystem::path& path);
 // its target may be on a disk that is not mounted.
 Result<> make_folder(const std::filesystem::path& path, mode_t mode);
 
+// Unlike std::filesystem::canonical(), this also follows a link that leads nowhere.
+std::filesystem::path end_of_links(std::filesystem::path path);
+
 // Call it first. A closed standard stream stays unusable, but no file opened later can take its number.
 void reserve_standard_streams();
 

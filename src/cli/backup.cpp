@@ -32,10 +32,7 @@ class BackupCommand final : public OperatorCommand {
         return bad_input("{}: exists, and is not a backup. Name a new file", path_);
     }
     const OperatorReply reply = HELIO_TRY(call_controller(cluster, TakeBackup{}, call_));
-    if (reply.outcome == Outcome::kDone) {
-      HELIO_TRY(replace_whole_file(path_, backup_file(reply), kPrivateFile));
-      HELIO_TRY(sync_folder_of(path_));
-    }
+    if (reply.outcome == Outcome::kDone) HELIO_TRY(save_whole_file(path_, backup_file(reply), kPrivateFile));
     return present(reply, fmt::format("The backup is in {}.", path_));
   }
 

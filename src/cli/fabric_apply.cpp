@@ -57,7 +57,7 @@ class FabricApply final : public OperatorCommand {
     if (text == to_toml(cluster.site->fabric)) return {};
     const std::filesystem::path path = cluster.folder / Cluster::kFabricFileName;
     const std::string earlier = HELIO_TRY(read_whole_file(path));
-    HELIO_TRY(replace_whole_file(path.string() + ".before", earlier, kPublicFile));
+    HELIO_TRY(save_whole_file(path.string() + ".before", earlier, kPublicFile));
     return edit_whole_file(path, [&](const std::string& /*old*/) { return text; });
   }
 

@@ -60,18 +60,6 @@ class AtomicOutput final : public OutputFile {
   std::string buffer_;
 };
 
-// Unlike std::filesystem::canonical(), this also follows a link that leads nowhere.
-std::filesystem::path end_of_links(std::filesystem::path path) {
-  constexpr int kMostLinks = 40;  // As in the kernel.
-  for (int followed = 0; followed < kMostLinks; ++followed) {
-    std::error_code no_link;
-    const std::filesystem::path target = read_symlink(path, no_link);
-    if (no_link) break;
-    path = path.parent_path() / target;
-  }
-  return path;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<OutputFile>> OutputFile::create(const std::filesystem::path& path) {

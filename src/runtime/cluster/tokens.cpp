@@ -26,7 +26,12 @@ Result<std::string> fresh_token() {
 }
 
 Result<> issue_token(const std::filesystem::path& credentials, Credential kind) {
-  return replace_whole_file(token_file(credentials, kind), HELIO_TRY(fresh_token()) + "\n", kPrivateFile);
+  const std::filesystem::path path = token_file(credentials, kind);
+  // Other folders may link to the same file, and would go on taking the old token.
+  std::error_code ignored;
+  const std::filesystem::path target = exists(path, ignored) ? end_of_links(path) : path;
+  HELIO_TRY(replace_whole_file(target, HELIO_TRY(fresh_token()) + "\n", kPrivateFile));
+  return sync_folder_of(target);
 }
 
 Result<> issue_tokens(const std::filesystem::path& credentials) {

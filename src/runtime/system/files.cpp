@@ -62,7 +62,23 @@ Result<> edit_whole_file(const std::filesystem::path& path,
   if ((old.st_mode & (S_IWUSR | S_IWGRP | S_IWOTH)) == 0 || access(target.c_str(), W_OK) != 0)
     return failed("{}: is read-only", target.native());
   HELIO_TRY(write_and_rename(target, after, kPrivateFile, &old));
-  return sync_path(target.parent_path());
+  return sync_folder_of(target);
+}
+
+Result<> save_whole_file(const std::filesystem::path& path, std::string_view bytes, mode_t mode,
+                         const std::function<Result<>(const std::string&)>& may_replace) {
+  // The kernel follows the links first, so its refusals hold: of a loop, and of a stranger's link in /tmp.
+  if (struct stat old{}; stat(path.c_str(), &old) == 0) {
+    if (!S_ISREG(old.st_mode)) return bad_input("{}: is not a regular file", path.native());
+    return edit_whole_file(path, [&](const std::string& held) -> Result<std::string> {
+      if (may_replace) HELIO_TRY(may_replace(held));
+      return std::string(bytes);
+    });
+  }
+  if (errno != ENOENT) return system_failure("create", path.native());
+  const std::filesystem::path target = end_of_links(path);
+  HELIO_TRY(replace_whole_file(target, bytes, mode));
+  return sync_folder_of(target);
 }
 
 Result<> make_private_folder(const std::filesystem::path& path) { return make_folder(path, S_IRWXU); }
