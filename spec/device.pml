@@ -7,6 +7,8 @@
  * A Set is checked against the election id on entry, and lands later, even after its agent has died or given up on
  * it. The hardware follows the configuration when it likes, and may skip steps. The state follows the hardware in the
  * same way, and its peer may be the configuration's. Notifications come in order, but late, and have no timestamps.
+ * The agent may give up on a move whose report is yet to come. Its port then rests: it is disconnected, and is not
+ * connected again until the device has acted on that and its state has caught up. A new contact waits for that too.
  * Left out: faults of the device, which cut a circuit whatever the agent does; and a Set that lands later than the
  * device's timeout allows.
  *
@@ -31,7 +33,7 @@ byte flying_peer[CONTACTS];
 
 /* The agent. A restart and a lost contact both start the next contact. */
 byte contact, sets, set_peer, light;
-bool in_contact, set_open, peer_shown, awaited, lit;
+bool in_contact, set_open, peer_shown, awaited, lit, doubted, resting;
 
 hidden byte said_peer, said_status;
 
@@ -54,9 +56,22 @@ hidden byte said_peer, said_status;
 #define MAY_UNMARK !flying[contact]
 #endif
 
+#ifdef REMAKE_WITHOUT_A_REST
+#define DOUBT false
+#else
+#define DOUBT true
+#endif
+
+#ifdef A_NEW_CONTACT_ENDS_THE_REST
+#define REST_IS_OVER true
+#else
+#define REST_IS_OVER !resting
+#endif
+
 inline make_contact() {
   d_step {
-    !in_contact && WRITES_ARE_OVER;
+    !in_contact && WRITES_ARE_OVER && REST_IS_OVER;
+    doubted = false; resting = false;
 #ifndef READ_BEFORE_CLAIMING
     master = ELECTION_ID(contact);
 #endif
@@ -91,8 +106,9 @@ inline make_contact() {
 inline send_set(p, o) {
   d_step {
     in_contact && !flying[contact] && sets < SETS && (p != set_peer || o != set_open) &&
-        (MAY_CHANGE || o && p == set_peer) && (!o || MAY_OPEN);
-    sets++; peer_shown = peer_shown && p == set_peer; set_peer = p; set_open = o; awaited = o; lit = false;
+        (MAY_CHANGE || o && p == set_peer) && (!o || MAY_OPEN) && (p == 0 || !doubted && !resting);
+    resting = resting || doubted; doubted = false;
+    sets++; peer_shown = peer_shown && p == set_peer || p == 0 && resting; set_peer = p; set_open = o; awaited = o; lit = false;
     if :: o -> light = ASKED :: else fi;
     flying[contact] = true; flying_peer[contact] = p; flying_open[contact] = o
   }
@@ -115,6 +131,21 @@ inline land_set(c) {
 }
 
 #define STATE_PEER (peer_first -> config_peer : peer)
+
+inline give_up() {
+  d_step {
+    in_contact && !flying[contact] && set_peer != 0 && (light == ASKED || light == TUNING);
+    peer_shown = true; light = DARK; awaited = false; doubted = DOUBT
+  }
+}
+
+inline end_rest() {
+  d_step {
+    resting && !flying[0] && !flying[1] && len(orders) == 0 && len(notifications) == 0 &&
+        shown_peer == STATE_PEER && shown_status == status;
+    resting = false
+  }
+}
 
 inline take_notification() {
   d_step {
@@ -144,7 +175,7 @@ active proctype port() {
        nfull(notifications) && (shown_peer != STATE_PEER || shown_status != status);
        shown_peer = STATE_PEER; shown_status = status; notifications ! shown_peer, shown_status
      }
-  :: take_notification()
+  :: take_notification() :: give_up() :: end_rest()
   :: assert(!lit || status == TUNED && peer == set_peer && config_peer == set_peer && config_open)
   od
 }

@@ -172,6 +172,26 @@ TEST_F(Session, AMoveWithNoResultFailsOnceTheStateIsKnownToBeCurrent) {
   EXPECT_THAT(poll().ports, ElementsAre(kLost));
 }
 
+TEST_F(Session, ALateWordOnAMoveThatWasGivenUpDoesNotCountForTheNext) {
+  for (const int next : {1, 2}) {
+    start();
+    set(1);
+    now_ += settings_.patience;
+    EXPECT_THAT(say(kDark, kNone), ElementsAre(kLost));
+    EXPECT_EQ(set(next), "-0>1");
+    EXPECT_EQ(sent(), "");
+    EXPECT_THAT(say(kTuned, 1), IsEmpty());
+    EXPECT_THAT(say(kDark, kNone), IsEmpty());
+    EXPECT_EQ(sent(), "");
+
+    now_ += settings_.patience;
+    EXPECT_EQ(sent(), "") << "the state is not known to be current";
+    ASSERT_TRUE(session_->take(now_, {}));
+    EXPECT_EQ(sent(), fmt::format("open0 +0>{}", next));
+    EXPECT_THAT(say(kTuned, next), ElementsAre(kLit));
+  }
+}
+
 TEST_F(Session, APortThatNeverGoesDarkEndsIt) {
   start_lit_to(1);
   set(2);

@@ -54,7 +54,7 @@ Result<> DeviceClaim::take(const DeviceReader& reader, ElectionId id, Epoch boot
 
 Result<> DeviceClaim::note_outcome(bool writes, const GnmiResult<GnmiTime>& done) {
   if (done) return {};
-  all_answered_ = !writes || is_refusal(done.error());
+  if (writes && !is_refusal(done.error())) note_unfinished();
   return set_failure(done.error());
 }
 

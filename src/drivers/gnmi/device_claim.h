@@ -18,6 +18,8 @@ class DeviceClaim {
   Result<> take(const DeviceReader& reader, ElectionId id, Epoch boot, const std::function<void()>& waiting);
   // Takes the outcome of a Set that was sent under the claim.
   Result<> note_outcome(bool writes, const GnmiResult<GnmiTime>& done);
+  // The device has yet to act on a Set that it has answered. That counts as no answer.
+  void note_unfinished() { all_answered_ = false; }
   // Removes the mark, unless a Set of ours may yet land.
   void give_up(const DeviceReader& reader, ElectionId id);
 

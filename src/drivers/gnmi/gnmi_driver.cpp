@@ -19,6 +19,8 @@ constexpr Duration kProbePeriod = 1s;
 constexpr int kTimeoutsForLateSet = 12;
 // An agent that is asked to stop gives the device so long to answer its last Set, and to drop its mark.
 constexpr Duration kTimeToLeave = 1s;
+// A device's state may trail its hardware, whatever its Sets take. SONiC's is polled each second.
+constexpr Duration kTimeToReport = 2s;
 constexpr int kContactBits = 24;
 
 class GnmiDriver final : public SwitchDriver {
@@ -28,7 +30,7 @@ class GnmiDriver final : public SwitchDriver {
         settings_{.can_block = !device_.model.block_path.empty(),
                   .dark = fabric.demand_aware.reconfiguration + fabric.demand_aware.move_jitter,
                   .grace = fabric.control.stuck_after,
-                  .patience = device_.timeout + (2 * fabric.demand_aware.longest_dark())},
+                  .patience = device_.timeout + kTimeToReport + (2 * fabric.demand_aware.longest_dark())},
         connect_(std::move(connect)),
         wake_(std::move(wake)),
         keeper_([this](const std::stop_token& stop) { keep_contact(stop); }) {}
@@ -111,7 +113,7 @@ class GnmiDriver final : public SwitchDriver {
   Result<> hold_session(const DeviceReader& reader) {
     const DeviceState shown = HELIO_TRY(reader.state());
     const std::optional<DeviceConfig> config = HELIO_TRY(reader.config(shown));
-    if (!config) pause(reader.stop, device_.timeout);  // For the state to show what earlier Sets have done.
+    if (!config) pause(reader.stop, settings_.patience);  // For the state to show what earlier Sets did.
     FirstValues first(reader);
     const auto stream = reader.target.subscribe(codec_->subscription(), {}, [&](const auto& notification) {
       if (first.complete()) {
@@ -238,6 +240,7 @@ class GnmiDriver final : public SwitchDriver {
   // Only the first reason counts: the others follow from it.
   void end_contact(const Error& reason) {
     lost_ = lost_ || session_ != nullptr;
+    if (session_ && session_->resting()) claim_.note_unfinished();
     session_.reset();
     if (!contact_.request_stop()) return;
     note(fmt::format("has no contact with the device at {}: {}", device_.address, reason.message));

@@ -42,7 +42,8 @@ Result<> OcsSession::take(Time now, const StateChanges& changes) {
   heard_at_ = now;
   for (const auto& [src, peer] : changes.peers) {
     const Port& port = ports_[src];
-    if (port.shown && !peer.none() && peer != port.config.peer && peer != state_[src].peer)
+    if (port.shown && now >= port.rests_until && !peer.none() && peer != port.config.peer &&
+        peer != state_[src].peer)
       return failed("it has moved the port of ToR {} unasked", src);
     to_observe_.add(src);
   }
@@ -87,7 +88,7 @@ Result<> OcsSession::give_up_on_overdue(Time now) {
     Port& port = ports_[src];
     if (port.light == Light::kOn) return failed("it has not darkened the port of ToR {}", src);
     port.shown = true;
-    port.light = Light::kOff;
+    if (std::exchange(port.light, Light::kOff) != Light::kOff) port.doubted = !port.config.peer.none();
     if (port.progress == Progress::kAwaited) report(src, Progress::kIdle);
   }
   return {};
@@ -197,7 +198,11 @@ void OcsSession::clear_port(Time now, TorId src, ConfigChanges& changes) {
   Port& port = ports_[src];
   if (port.progress != Progress::kQueued || port.config.peer.none() || !port.may_change()) return;
   const auto [_, dst, blocked] = port.wanted;
-  if (dst != kNoTor && dst == port.config.peer.tor && port.config.blocked == !blocked) return;
+  if (std::exchange(port.doubted, false)) {
+    port.rests_until = rests_until_ = now + settings_.patience;
+  } else if (dst != kNoTor && dst == port.config.peer.tor && port.config.blocked == !blocked) {
+    return;
+  }
   port.shown = state_[src].peer.none();  // A device that has lost the circuit has no more to say.
   port.leaving = port.config.peer.tor;
   if (port.leaving != kNoTor) sender_to_[port.leaving] = kNoTor;
@@ -222,7 +227,8 @@ void OcsSession::set_port(Time now, TorId src, ConfigChanges& changes) {
                          ? (port.shown || left != kAllTors) && left != dst && sender_to_[dst] == kNoTor
                          : dst != kNoTor && port.config.peer.tor == dst && port.config.blocked == !blocked &&
                                blocked == port.wanted.blocked && (port.may_change() || !blocked);
-  if (!ready || (blocked && !settings_.can_block)) return held_.add(src);
+  const bool rests = port.doubted || heard_at_ < port.rests_until;
+  if (!ready || rests || (blocked && !settings_.can_block)) return held_.add(src);
 
   if (std::exchange(port.config.blocked, blocked) != blocked && settings_.can_block)
     changes.block.emplace_back(src, blocked);

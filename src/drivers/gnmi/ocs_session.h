@@ -14,7 +14,7 @@ struct SessionSettings {
   bool can_block = true;
   Duration dark;      // The longest that a move should take.
   Duration grace;     // How much slower than usual the device may be before it counts as silent.
-  Duration patience;  // A change that has not shown after this never will.
+  Duration patience;  // The longest that the device takes to act on a Set and to report it.
 };
 
 // One unbroken contact with a gNMI device: turns settings into Sets, and notifications into news. It has no
@@ -24,7 +24,9 @@ struct SessionSettings {
 // A device's state may trail its Sets, skip steps and bear any timestamp, and a port's peer may change before
 // its status does. Only the order of each is trusted. So a port is changed again only once the device has
 // shown the last change, and is opened only once its last light has been shown to end. "Tuned" can then mean
-// only one thing. spec/device.pml checks these rules.
+// only one thing. A move that is overdue may yet be reported, and that would pass for the next one's result.
+// So its port is disconnected, and rests until the device has had time to act on that and to report it.
+// spec/device.pml checks these rules.
 class OcsSession {
  public:
   // Starts from what the device holds and shows.
@@ -33,6 +35,8 @@ class OcsSession {
   // Fails if the device must be read afresh. With no changes, it means that the state is known to be current.
   Result<> take(Time now, const StateChanges& changes);
   [[nodiscard]] const DeviceState& state() const { return state_; }
+  // Whether a port rests, which a later contact could not tell from the device.
+  [[nodiscard]] bool resting() const { return heard_at_ < rests_until_; }
 
   // These two are a SwitchDriver's. Settings count from the poll that has given the contents.
   void apply(std::span<const PortSetting> batch);
@@ -60,9 +64,11 @@ class OcsSession {
     PortSetting wanted;
     PortConfig config;  // What the device has been told, or was found to hold.
     Time sent_at = kLongAgo;
+    Time rests_until = kLongAgo;
     Progress progress = Progress::kIdle;
     Light light = Light::kOff;
     bool shown = true;         // The device has shown that peer.
+    bool doubted = false;      // Its move was given up, and it has not been disconnected since.
     bool reportable = false;   // No setting has come since its last result.
     TorId leaving = kAllTors;  // The peer that the Set in the making takes it from, if it does.
 
@@ -113,6 +119,7 @@ class OcsSession {
   Time set_sent_at_ = kNever;
   Time last_set_at_ = kLongAgo;
   Time heard_at_ = kLongAgo;
+  Time rests_until_ = kLongAgo;  // Of the port that rests longest.
   bool said_silent_ = false;
   bool failures_changed_ = true;
 };
