@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "fabric/circuit.h"
 #include "protocol/grant.h"
+#include "protocol/intake.h"
 
 namespace heliostat {
 
@@ -44,6 +45,7 @@ struct Confirmation {
   Epoch epoch;
   GrantId grant;
   MoveTimes times;
+  Intake intake;  // Of `dst`. The switch asks for the circuit back when that changes.
 
   [[nodiscard]] bool well_formed() const { return is_tor(src) && is_tor(dst) && src != dst; }
 };
@@ -52,6 +54,7 @@ struct Confirmation {
 struct Uplink {
   LinkHeader header;
   std::vector<PortGrant> releases;
+  Intake intake;  // What the host's ToRs can take from this spine now.
 };
 
 // Switch to host. The confirmations come before the release requests.

@@ -142,6 +142,8 @@ struct Record {
   RecentBytes recent;
   // What is wrong with the node's device now, a clause each. Any of them makes the cluster unhealthy.
   std::vector<std::string> faults;
+  std::vector<std::string>
+      limits;  // Likewise, why some traffic keeps off its circuits. These are only notes.
   Bytes held;  // Accepted or received, and not yet sent on, delivered or dropped. Counted, not derived.
   std::vector<PeerBytes> peers;
   std::uint64_t reports_taken = 0;  // By a collector: one for each row.

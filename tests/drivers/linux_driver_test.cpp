@@ -8,6 +8,7 @@
 #include <poll.h>
 #include <sched.h>
 
+#include <atomic>
 #include <set>
 #include <thread>
 
@@ -28,6 +29,7 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
   void SetUp() override {
     home_ = open_file("/proc/thread-self/ns/net", O_RDONLY).value();
     if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "network namespaces cannot be had here";
+    shell("sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0");
     for (const char* link : kLinks) add_link(link);
     shell("ip address add 10.0.0.1/8 dev static && ip address add fd00::1/16 dev static nodad");
     for (const TorId tor : tors_.ids())
@@ -59,7 +61,8 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
     ASSERT_TRUE(start) << start.error().message;
     driver_ = (*start)(*this);
   }
-  void light(const Circuit& circuit, Duration lease = 1h) {
+  void light(const Circuit& circuit, Duration lease = 1h, Intake receiver = {}) {
+    driver_->expect_receiver(circuit, receiver);
     driver_->extend_lease(circuit.spine, now_ + lease, 1s);
     driver_->circuit_up(now_, circuit, GrantId(1));
   }
@@ -70,18 +73,18 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
   }
 
   // Each is a flow of its own.
-  static void send(const char* address) {
+  static void send(const char* address, std::size_t bytes = kPayload) {
     const addrinfo hints{.ai_flags = AI_NUMERICHOST, .ai_socktype = SOCK_DGRAM};
     addrinfo* found = nullptr;
     ASSERT_EQ(getaddrinfo(address, "9", &hints, &found), 0);
     const Descriptor sender(socket(found->ai_family, SOCK_DGRAM, 0));
-    const std::array<char, kPayload> payload{};
+    const std::vector<char> payload(bytes);
     EXPECT_GT(sendto(sender.get(), payload.data(), payload.size(), 0, found->ai_addr, found->ai_addrlen), 0);
     freeaddrinfo(found);
   }
   // The link by which a packet leaves.
-  std::string link_to(const char* address) {
-    send(address);
+  std::string link_to(const char* address, std::size_t bytes = kPayload) {
+    send(address, bytes);
     std::vector<pollfd> taps;
     taps.reserve(taps_.size());
     for (const Descriptor& tap : taps_) taps.push_back({tap.get(), POLLIN});
@@ -223,7 +226,7 @@ TEST_F(LinuxDriverTest, SavedRulesDivertNothingAndTheAgentReplacesThem) {
     EXPECT_EQ(link_to("10.2.0.1"), "first");
     driver_->circuit_down(now_, moved);
   }
-  EXPECT_FALSE(driver_->failure());
+  EXPECT_THAT(driver_->faults(), testing::IsEmpty());
 }
 
 TEST_F(LinuxDriverTest, RestoresItsRulesWhateverIsDoneToThem) {
@@ -306,22 +309,104 @@ TEST_F(LinuxDriverTest, DrainsUntilTheQueueHasBeenEmptyForTheDrainTime) {
   EXPECT_FALSE(driver_->draining(kFirst.spine, TorId(0)));
 }
 
-TEST_F(LinuxDriverTest, FailsAndReportsNoStopIfItCannotRestoreItsRules) {
+TEST_F(LinuxDriverTest, ReportsNoStopAndTakesNothingUntilItCanRestoreItsRules) {
   light(kFirst);
+  light({kSecond.spine, TorId(0), TorId(2)});
   shell("nft delete table netdev heliostat_tor0");
   const std::string path = std::getenv("PATH");  // NOLINT(concurrency-mt-unsafe)
   setenv("PATH", "/nowhere", 1);                 // NOLINT(concurrency-mt-unsafe)
   driver_->circuit_down(now_, kFirst);
   pass(50ms);
   setenv("PATH", path.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
-  EXPECT_THAT(driver_->failure().value_or(Error()).message,
-              testing::HasSubstr("nft, of the nftables package"));
+  EXPECT_THAT(driver_->faults(), testing::ElementsAre(testing::HasSubstr("nft, of the nftables package")));
   EXPECT_TRUE(driver_->draining(kFirst.spine, TorId(0)));
+  EXPECT_FALSE(driver_->intake(kSecond.spine).any());
+
+  pass(1s);
+  EXPECT_THAT(driver_->faults(), testing::IsEmpty());
+  EXPECT_FALSE(driver_->draining(kFirst.spine, TorId(0)));
+  EXPECT_TRUE(driver_->intake(kSecond.spine).any());
+  EXPECT_EQ(link_to("10.1.0.1"), "static");
+  EXPECT_EQ(link_to("10.2.0.1"), "second");
 }
 
-TEST_F(LinuxDriverTest, NamesAMissingInterface) {
+TEST_F(LinuxDriverTest, OutlastsFlushesAtAnyMoment) {
+  light(kFirst);
+  std::atomic<bool> flushing = true;
+  const std::jthread firewall([&] {
+    shell("for round in $(seq 60); do nft flush ruleset; done");
+    flushing = false;
+  });
+  while (flushing) pass(1ms);
+  pass(1s);
+  EXPECT_THAT(driver_->faults(), testing::IsEmpty());
+  EXPECT_EQ(link_to("10.1.0.1"), "first");
+}
+
+TEST_F(LinuxDriverTest, StartsWithoutAMissingInterfaceAndNamesIt) {
   tors_[TorId(0)].circuit_interfaces[1] = "third";
+  restart();
+  EXPECT_THAT(driver_->faults(), testing::ElementsAre("circuit interface third of ToR 0 is missing"));
+  light(kFirst);
+  EXPECT_EQ(link_to("10.1.0.1"), "first");
+}
+
+TEST_F(LinuxDriverTest, RefusesAMachineThatHasNoneOfItsInterfaces) {
+  tors_[TorId(0)].static_interfaces = {"third"};
+  tors_[TorId(0)].circuit_interfaces = {"fourth", "fifth"};
   EXPECT_THAT(open().error().message, testing::HasSubstr("no network interface \"third\""));
+}
+
+TEST_F(LinuxDriverTest, KeepsAFamilyThatTheReceiverRefusesOffThatCircuit) {
+  light(kFirst, 1h, {.ipv6 = false});
+  light({kSecond.spine, TorId(0), TorId(2)}, 1h, {.ipv4 = false});
+  for (const char* command : {"true", "nft flush ruleset", "nft list ruleset | nft -f -"}) {
+    shell(command);
+    pass(1ms);
+    EXPECT_EQ(link_to("10.1.0.1"), "first") << command;
+    EXPECT_EQ(link_to("fd00:1::1"), "static") << command;
+    EXPECT_EQ(link_to("10.2.0.1"), "static") << command;
+    EXPECT_EQ(link_to("fd00:2::1"), "second") << command;
+  }
+  driver_->circuit_down(now_, kFirst);
+  light(kFirst);
+  EXPECT_EQ(link_to("fd00:1::1"), "first");
+}
+
+TEST_F(LinuxDriverTest, KeepsPacketsThatAreTooLargeForEitherEndOffTheCircuit) {
+  constexpr std::size_t kHeaders = 28;
+  light(kFirst, 1h, {.mtu = 1400});
+  EXPECT_EQ(link_to("10.1.0.1", 1400 - kHeaders), "first");
+  EXPECT_EQ(link_to("10.1.0.1", 1401 - kHeaders), "static");
+  shell("ip link set first mtu 1300");
+  pass(1ms);
+  EXPECT_EQ(link_to("10.1.0.1", 1300 - kHeaders), "first");
+  EXPECT_EQ(link_to("10.1.0.1", 1301 - kHeaders), "static");
+  shell("nft list ruleset | nft -f -");
+}
+
+TEST_F(LinuxDriverTest, SaysWhatEachInterfaceCanReceiveAndWhy) {
+  const auto after = [&](const std::string& command) {
+    shell(command);
+    pass(100ms);
+    return driver_->intake(kFirst.spine);
+  };
+  const auto says = [](const char* why) { return testing::Contains(testing::EndsWith(why)); };
+  EXPECT_EQ(after("true"), Intake{.mtu = 1500});
+  EXPECT_THAT(driver_->limits(), testing::IsEmpty());
+  EXPECT_EQ(after("ip link set first mtu 1400"), Intake{.mtu = 1400});
+  EXPECT_THAT(driver_->limits(), says("first of ToR 0 has an MTU of 1400, not 1500"));
+  EXPECT_FALSE(after("sysctl -qw net.ipv4.conf.all.rp_filter=2").ipv4);
+  EXPECT_THAT(driver_->limits(), says("first of ToR 0 has rp_filter on"));
+  EXPECT_TRUE(after("sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.all.forwarding=1").ipv4);
+  EXPECT_FALSE(after("sysctl -qw net.ipv4.conf.first.forwarding=0 net.ipv4.conf.static.forwarding=1").ipv4);
+  EXPECT_EQ(after("sysctl -qw net.ipv4.conf.first.forwarding=1 net.ipv6.conf.first.disable_ipv6=1"),
+            (Intake{.mtu = 1400, .ipv6 = false}));
+  EXPECT_THAT(driver_->limits(), says("first of ToR 0 has IPv6 off"));
+  EXPECT_FALSE(after("ip link set first-far down").any());
+  EXPECT_TRUE(after("ip link set first-far up").any());
+  EXPECT_FALSE(after("ip link set first down").any());
+  EXPECT_EQ(driver_->intake(kSecond.spine), Intake{.mtu = 1500});
 }
 
 }  // namespace

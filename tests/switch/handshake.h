@@ -67,6 +67,7 @@ class Handshake : public testing::Test {
         for (const Confirmation& c : down.confirmations) {
           confirmed_.emplace_back(c.src.value, c.dst.value);
           last_times_ = c.times;
+          last_intake_ = c.intake;
           grants_[c.src.value] = c.grant;
         }
         std::ranges::copy(down.release_requests, std::back_inserter(recalls_[host]));
@@ -109,6 +110,7 @@ class Handshake : public testing::Test {
   std::array<GrantId, 8> grants_;  // The last that each ToR has read.
   std::array<Frames, 2> last_frames_;
   MoveTimes last_times_;
+  Intake last_intake_;
   Epoch epoch_;
   Duration earlier_lease_{};
 };

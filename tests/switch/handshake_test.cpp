@@ -94,12 +94,12 @@ TEST_F(Handshake, ASilentTorBlocksOnlyItsOwnCircuitAndIsReported) {
 }
 
 TEST_F(Handshake, ASilentTorsCircuitMovesOnlyAfterItsLease) {
-  light({{4, 5}});
-  command({{0, 5}});
+  light({{4, 1}});
+  command({{0, 1}});
   keep_alive(0, site_.fabric.control.lease);
   EXPECT_THAT(confirmed(), IsEmpty());
   keep_alive(0, 100ms);
-  EXPECT_THAT(confirmed(), ElementsAre(Pair(0, 5)));
+  EXPECT_THAT(confirmed(), ElementsAre(Pair(0, 1)));
 }
 
 TEST_F(Handshake, AGapDoesNotCountAsARelease) {

@@ -12,6 +12,8 @@ struct SlowTor {
   Time lease_end = kLongAgo;
   Time lease_at_circuit_up = kLongAgo;
   bool draining = false;
+  Intake intake;
+  Intake receiver;
 };
 
 class SlowTorDriver final : public TorDriver {
@@ -23,6 +25,8 @@ class SlowTorDriver final : public TorDriver {
     tor_.lease_at_circuit_up = tor_.lease_end;
     return at + 700us;
   }
+  void expect_receiver(const Circuit& /*circuit*/, Intake intake) override { tor_.receiver = intake; }
+  [[nodiscard]] Intake intake(SpineId /*spine*/) const override { return tor_.intake; }
   void circuit_down(Time /*at*/, const Circuit& /*circuit*/) override { tor_.draining = true; }
   [[nodiscard]] bool draining(SpineId /*spine*/, TorId src) const override {
     return tor_.draining && src == TorId(1);
@@ -72,6 +76,19 @@ TEST_F(SlowTorAgent, TellsItsDriverTheLeaseBeforeTheCircuit) {
 
 TEST_F(SlowTorAgent, DatesACircuitFromWhenItsDriverHadInstalledIt) {
   EXPECT_EQ(std::get<CircuitUp>(agent_.record().events.at(0)).at, kStart + 700us);
+}
+
+TEST_F(SlowTorAgent, PassesOnWhatEachEndCanReceive) {
+  send({.confirmations = {{.src = TorId(2), .dst = TorId(7), .intake = {.mtu = 1400}}}});
+  EXPECT_EQ(tor_.receiver, Intake{.mtu = 1400});
+  sent();
+  tor_.intake = Intake::nothing();
+  agent_.wait(1ms);
+  EXPECT_EQ(sent().at(0).intake, Intake::nothing());
+  agent_.disconnect(kSpine);
+  tor_.draining = false;
+  agent_.wait(100ms);
+  EXPECT_EQ(sent().back().intake, Intake::nothing()) << "a new session starts from it";
 }
 
 TEST_F(SlowTorAgent, ReleasesEachPortOnceItHasDrained) {

@@ -44,7 +44,7 @@ void SwitchAgent::disconnected(Time /*now*/, NodeId peer) {
 }
 
 void SwitchAgent::take(Time now, HostId host, const Uplink& uplink, Outbox& out) {
-  if (host.value >= layout_.hosts || !sessions_.admit(now, host, uplink.header, out)) return;
+  if (host.value >= layout_.hosts || !sessions_.admit(now, host, uplink, out)) return;
   mover_.released(host, uplink.releases);
 }
 
@@ -122,6 +122,11 @@ Record SwitchAgent::record(Time now, const RecordRequest& request) const {
   if (device_quiet(now)) {
     record.faults.push_back(fmt::format("its device has not answered for {:.1f} s",
                                         in_ms(now - mover_.device_silent_since()) / 1000));
+  }
+  if (const std::vector<Circuit> unused = mover_.unreceived(); !unused.empty()) {
+    record.limits.push_back(fmt::format("ToR {} cannot receive on its circuit from ToR {}{}", unused[0].dst,
+                                        unused[0].src,
+                                        unused.size() > 1 ? ", nor can others on theirs" : ""));
   }
   if (request.known) events_.fill(request, record);
   return record;

@@ -17,11 +17,12 @@ HostSessions::HostSessions(const Site& site, Incarnation boot, SessionListener& 
       opened_(site.layout.hosts),
       to_send_(site.layout.hosts) {}
 
-bool HostSessions::admit(Time now, HostId host, const LinkHeader& header, Outbox& out) {
+bool HostSessions::admit(Time now, HostId host, const Uplink& uplink, Outbox& out) {
+  const LinkHeader& header = uplink.header;
   Session& session = sessions_[host];
   end_leases(now, host);
   if (header.receiver == Incarnation()) {
-    if (is_new_session(host, header)) open(now, host, header);
+    if (is_new_session(host, header)) open(now, host, uplink);
     return false;
   }
   if (header.receiver == boot_ && header.sender == session.host && header.session == session.number) {
@@ -31,6 +32,7 @@ bool HostSessions::admit(Time now, HostId host, const LinkHeader& header, Outbox
       ++session.next_in;
       session.heard_at = now;
       session.asked_at = header.host_time;
+      if (std::exchange(session.intake, uplink.intake) != uplink.intake) listener_.intake_changed(host);
       return true;
     }
     disconnected(host);
@@ -51,7 +53,8 @@ bool HostSessions::is_new_session(HostId host, const LinkHeader& header) {
   return true;
 }
 
-void HostSessions::open(Time now, HostId host, const LinkHeader& header) {
+void HostSessions::open(Time now, HostId host, const Uplink& uplink) {
+  const LinkHeader& header = uplink.header;
   Session& session = sessions_[host];
   // A host gives up its circuits before it asks for a new session. But another incarnation may still be
   // running, so its circuits stand until its lease ends, and the new session gets none till then.
@@ -66,14 +69,17 @@ void HostSessions::open(Time now, HostId host, const LinkHeader& header) {
              .heard_at = now,
              .asked_at = header.host_time,
              .granted_at = header.host_time,
-             .predecessor_until = session.predecessor_until};
+             .predecessor_until = session.predecessor_until,
+             .intake = uplink.intake};
   to_send_.add(host);
   next_sweep_ = std::min(next_sweep_, now + control_.report_period);
   listener_.session_opened(host);
+  listener_.intake_changed(host);
 }
 
 void HostSessions::void_session(HostId host) {
   if (std::exchange(sessions_[host].state, State::kVoid) == State::kVoid) return;
+  listener_.intake_changed(host);
   if (!sessions_[host].predecessor_until) listener_.session_voided(host);
 }
 
@@ -88,6 +94,7 @@ void HostSessions::end_leases(Time now, HostId host) {
 void HostSessions::disconnected(HostId host) {
   if (!is_open(host)) return;
   sessions_[host].state = State::kBroken;
+  listener_.intake_changed(host);
   next_sweep_ = kLongAgo;
 }
 

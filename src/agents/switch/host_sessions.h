@@ -12,6 +12,8 @@ class SessionListener {
   virtual void session_opened(HostId host) = 0;
   // The host can no longer send on any circuit that was confirmed to it.
   virtual void session_voided(HostId host) = 0;
+  // HostSessions::intake() may have changed.
+  virtual void intake_changed(HostId host) = 0;
 };
 
 // A switch's end of its sessions with the ToR hosts: order, leases and heartbeats.
@@ -21,7 +23,7 @@ class HostSessions {
   HostSessions(const Site& site, Incarnation boot, SessionListener& listener);
 
   // Returns true if the message is the next of an open session, and so may be acted on.
-  bool admit(Time now, HostId host, const LinkHeader& header, Outbox& out);
+  bool admit(Time now, HostId host, const Uplink& uplink, Outbox& out);
   void disconnected(HostId host);
   // Ends the leases that have run out, and queues heartbeats.
   void sweep(Time now);
@@ -32,6 +34,10 @@ class HostSessions {
   // Whether the open session is the one that holds the host's circuits, and so may be given or asked for one.
   [[nodiscard]] bool speaks_for_circuits(HostId host) const {
     return is_open(host) && !sessions_[host].predecessor_until;
+  }
+  // What the host's ToRs can receive. Only an open session vouches for that.
+  [[nodiscard]] Intake intake(HostId host) const {
+    return is_open(host) ? sessions_[host].intake : Intake::nothing();
   }
   // The message that the host gets at the next flush.
   Downlink& pending(HostId host) {
@@ -61,6 +67,7 @@ class HostSessions {
     Time asked_at;                          // By the host's clock: the newest uplink.
     Time granted_at;                        // By the host's clock: the newest that we have echoed.
     std::optional<Time> predecessor_until;  // While an earlier incarnation may hold the host's circuits.
+    Intake intake;
     Downlink pending;
   };
 
@@ -70,7 +77,7 @@ class HostSessions {
     std::uint64_t session = 0;
   };
 
-  void open(Time now, HostId host, const LinkHeader& header);
+  void open(Time now, HostId host, const Uplink& uplink);
   bool is_new_session(HostId host, const LinkHeader& header);
   void void_session(HostId host);
   void end_leases(Time now, HostId host);

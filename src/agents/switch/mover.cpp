@@ -102,6 +102,12 @@ void Mover::session_voided(HostId host) {
   for (const TorId src : site_.layout.tors_of(host)) free_port(src);
 }
 
+void Mover::intake_changed(HostId host) {
+  for (const TorId dst : site_.layout.tors_of(host)) {
+    if (const TorId src = device_.matching().src_of(dst); src != kNoTor) to_step_.add(src);
+  }
+}
+
 void Mover::free_port(TorId src) {
   ports_[src].grant = Grant::kNone;
   to_step_.add(src);
@@ -137,6 +143,7 @@ Time Mover::tidy(Time now) {
 void Mover::step(Time now, TorId src) {
   Port& port = ports_[src];
   const TorId dst = target_.dst_of(src);
+  unreceived_.erase(src);
   if (!device_.lit(now, src)) vacate(now, src);  // The device no longer vouches for it.
   if (!device_.in_contact()) return;
   if (dst == kNoTor || dst != device_.matching().dst_of(src) || port.must_move) {
@@ -148,10 +155,12 @@ void Mover::step(Time now, TorId src) {
   if (!device_.lit(now, src) || port.grant == Grant::kRecalled) return;
   if (!port.settled) lit_.push_back({spine_, src, dst});
   settle(src);
-  if (prepared_.evicts(src, dst)) {
-    vacate(now, src);  // The circuit stays lit, and is confirmed again if the prepare is undone.
-  } else if (port.grant == Grant::kNone) {
-    confirm(now, src, dst);
+  const Intake intake = intake_of(dst);
+  if (!intake.any()) unreceived_.insert(src);
+  if (prepared_.evicts(src, dst) || (port.grant == Grant::kHeld && intake != port.intake)) {
+    vacate(now, src);  // The circuit stays lit, and may be confirmed again.
+  } else if (port.grant == Grant::kNone && intake.any()) {
+    confirm(now, src, dst, intake);
   }
 }
 
@@ -211,11 +220,12 @@ bool Mover::vacate(Time now, TorId src) {
   return port.grant == Grant::kNone;
 }
 
-void Mover::confirm(Time now, TorId src, TorId dst) {
+void Mover::confirm(Time now, TorId src, TorId dst, Intake intake) {
   const HostId host = site_.layout.host_of(src);
   if (!sessions_.speaks_for_circuits(host)) return;
   Port& port = ports_[src];
   port.grant = Grant::kHeld;
+  port.intake = intake;
   port.grant_id = sessions_.new_grant();
   const bool prepared = port.turned_ahead && port.prepared_at != kNever;
   const Time asked_at = prepared ? port.prepared_at : port.commanded_at;
@@ -224,7 +234,8 @@ void Mover::confirm(Time now, TorId src, TorId dst) {
                         .dark = now - moved_at,
                         .asked_at = std::min(moved_at, asked_at),
                         .prepared = prepared};
-  sessions_.pending(host).confirmations.push_back({src, dst, port.target_epoch, port.grant_id, times});
+  sessions_.pending(host).confirmations.push_back(
+      {src, dst, port.target_epoch, port.grant_id, times, intake});
 }
 
 Time Mover::find_stuck(Time now) {
@@ -255,6 +266,13 @@ void Mover::take_news(SwitchStatus& status) {
   for (const auto& [holder, circuit] : stuck_) status.stuck.push_back(circuit);
   std::ranges::sort(status.stuck);
   news_ = false;
+}
+
+std::vector<Circuit> Mover::unreceived() const {
+  std::vector<Circuit> circuits;
+  circuits.reserve(unreceived_.size());
+  for (const TorId src : unreceived_) circuits.push_back({spine_, src, target_.dst_of(src)});
+  return circuits;
 }
 
 void Mover::read_optics(Time now, OpticsView& view) const {

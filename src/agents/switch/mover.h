@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 
 #include "agents/switch/device_view.h"
 #include "agents/switch/host_sessions.h"
@@ -11,8 +12,8 @@
 namespace heliostat {
 
 // Brings each port of a demand-aware spine to its newest target: has the circuits in the way released,
-// moves the optics, and confirms once they are lit. Ports proceed independently. A prepared circuit goes as
-// far as it can without lighting or darkening anything.
+// moves the optics, and confirms while they are lit and the receiver can take traffic. Ports proceed
+// independently. A prepared circuit goes as far as it can without lighting or darkening anything.
 class Mover : public SessionListener {
  public:
   // The arguments outlive this.
@@ -31,6 +32,7 @@ class Mover : public SessionListener {
   void released(HostId host, std::span<const PortGrant> releases);
   void session_opened(HostId host) override;
   void session_voided(HostId host) override;
+  void intake_changed(HostId host) override;
 
   // Does all that a host or the device waits for. `authority` is that of the last command.
   void advance(Time now, Authority authority);
@@ -41,6 +43,8 @@ class Mover : public SessionListener {
   [[nodiscard]] Time device_silent_since() const { return device_.silent_since(); }
   std::vector<std::string> take_notes() { return device_.take_notes(); }
   [[nodiscard]] const std::vector<SwitchPort>& failed_ports() const { return device_.failed(); }
+  // The lit circuits that are not confirmed because their receivers take nothing.
+  [[nodiscard]] std::vector<Circuit> unreceived() const;
   // Whether the next status would tell of a circuit newly lit, newly stuck or freed, or of a failed port.
   [[nodiscard]] bool has_news() const { return !lit_.empty() || news_; }
   // Sets the fields that concern ports. `status.applied` must be set.
@@ -61,6 +65,7 @@ class Mover : public SessionListener {
     Time prepared_at = kNever;  // When its target was prepared.
     Time moved_at;
     Time recalled_at;
+    Intake intake;  // As it was confirmed.
     Grant grant = Grant::kNone;
     bool settled = true;
     bool turned_ahead = false;  // The mirror was on its way when the command came.
@@ -75,7 +80,8 @@ class Mover : public SessionListener {
   void step_free_port(Time now, TorId src);
   void move(Time now, TorId src, TorId dst);
   void turn(Time now, TorId src, TorId dst, bool blocked);
-  void confirm(Time now, TorId src, TorId dst);
+  void confirm(Time now, TorId src, TorId dst, Intake intake);
+  [[nodiscard]] Intake intake_of(TorId dst) const { return sessions_.intake(site_.layout.host_of(dst)); }
   bool vacate(Time now, TorId src);
   void free_port(TorId src);
   void step_claimants(TorId dst);
@@ -98,6 +104,7 @@ class Mover : public SessionListener {
   Time device_due_ = kNever;
   boost::container::flat_map<Epoch, std::uint32_t> unsettled_;  // Ports by `unsettled_since`.
   boost::container::flat_map<TorId, Circuit> stuck_;            // By the ToR that owes a release.
+  boost::container::flat_set<TorId> unreceived_;                // By sender.
   std::vector<Circuit> lit_;
   bool news_ = false;
   std::uint32_t moving_ = 0;

@@ -29,6 +29,7 @@ void CircuitTable::install(Time now, SpineId spine, const Confirmation& confirma
   if (dsts_[*port] != kNoTor) remove(now, spine, confirmation.src);
   dsts_[*port] = confirmation.dst;
   const Circuit circuit{spine, confirmation.src, confirmation.dst};
+  driver_.expect_receiver(circuit, confirmation.intake);
   const Time up_at = driver_.circuit_up(now, circuit, confirmation.grant);
   unbooked_.push_back({*port, true, {circuit, confirmation.epoch, up_at, kNever, confirmation.times}});
 }

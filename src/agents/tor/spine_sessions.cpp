@@ -11,6 +11,7 @@ SpineSessions::SpineSessions(const Site& site, HostId host, Incarnation boot, Le
       boot_(boot),
       listener_(listener),
       sessions_(site.fabric.spine_count()),
+      intakes_(site.fabric.spine_count()),
       to_send_(site.fabric.spine_count()) {}
 
 void SpineSessions::expire(Time now) {
@@ -67,8 +68,8 @@ void SpineSessions::ask(Time now, SpineId spine, Outbox& out) {
   session.ask_at = now + session.patience;
   session.sent_at = now;
   session.next_out = 1;
-  out.send(node_of(spine),
-           Uplink{.header = {.sender = boot_, .session = ++session.number, .host_time = now}});
+  out.send(node_of(spine), Uplink{.header = {.sender = boot_, .session = ++session.number, .host_time = now},
+                                  .intake = intakes_[spine]});
 }
 
 void SpineSessions::sweep(Time now, Outbox& out) {
@@ -97,6 +98,7 @@ void SpineSessions::send(Time now, SpineId spine, Outbox& out) {
   Uplink uplink = std::exchange(session.pending, {});
   if (!session.open) return;
   uplink.header = {boot_, session.spine_boot, session.number, session.next_out++, now};
+  uplink.intake = intakes_[spine];
   session.sent_at = now;
   out.send(node_of(spine), std::move(uplink));
 }

@@ -32,6 +32,10 @@ class SpineSessions {
   // Sends what is pending, and returns when there is next something to do.
   Time flush(Time now, Outbox& out);
 
+  // Tells the switch at the next flush if this is news, and in every message from then on.
+  void set_intake(SpineId spine, Intake intake) {
+    if (std::exchange(intakes_[spine], intake) != intake) to_send_.add(spine);
+  }
   // The message that the switch gets at the next flush.
   Uplink& pending(SpineId spine) {
     to_send_.add(spine);
@@ -67,6 +71,7 @@ class SpineSessions {
   Incarnation boot_;
   LeaseListener& listener_;
   IdVector<SpineId, Session> sessions_;
+  IdVector<SpineId, Intake> intakes_;
   WorkList<SpineId> to_send_;
   Time next_sweep_ = kLongAgo;
   Time earliest_lease_end_ = kNever;  // No lease ends before this.

@@ -14,7 +14,14 @@ TorAgent::TorAgent(const Site& site, HostId host, const Boot& boot, const MakeTo
       driver_(make_driver({meter_, steps_, events_})),
       circuits_(site, host, *driver_, meter_, events_),
       drains_(site, host, circuits_, *driver_),
-      reporter_(site, host, boot, meter_, *driver_, drains_) {}
+      reporter_(site, host, boot, meter_, *driver_, drains_) {
+  read_intakes();
+}
+
+void TorAgent::read_intakes() {
+  for (const SpineId spine : site_.fabric.spines(SpineKind::kDemandAware))
+    sessions_.set_intake(spine, driver_->intake(spine));
+}
 
 void TorAgent::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
   sessions_.expire(now);
@@ -46,6 +53,7 @@ Time TorAgent::tick(Time now, Outbox& out) {
   out.flush();
   circuits_.keep_books();
   const Time driver_due = driver_->advance(now, out);
+  read_intakes();
   std::erase_if(unreleased_, [&](const auto& port) { return release(port.first, port.second); });
   const Time sessions_due = sessions_.flush(now, out);
   steps_.expire(now);
@@ -99,6 +107,7 @@ Record TorAgent::record(Time now, NodeId observer, const RecordRequest& request)
                                    .retargets = circuits_.retargets()}};
   record.ready = record.host->unusable_spines.empty() && reporter_.connected();
   record.faults = driver_->faults();
+  record.limits = driver_->limits();
   if (request.details && request.circuits) record.host->lit = circuits_.lit();
   events_.fill(request, record);
   if (request.events && request.feed != 0) events_.keep_for(observer, now, record.first_event);

@@ -29,7 +29,6 @@ class TorAgent final : public Node, private LeaseListener {
   void disconnected(Time now, NodeId peer) override;
   Time tick(Time now, Outbox& out) override;
   void measure(Time now, std::vector<Metric>& metrics) const override;
-  [[nodiscard]] std::optional<Error> failure() const override { return driver_->failure(); }
 
   // The answer to an observer.
   Record record(Time now, NodeId observer, const RecordRequest& request);
@@ -41,6 +40,7 @@ class TorAgent final : public Node, private LeaseListener {
   void lease_ended(Time at, SpineId spine) override;
   [[nodiscard]] bool draining(SpineId spine) const override;
   [[nodiscard]] bool is_demand_aware_switch(NodeId node) const;
+  void read_intakes();
   void take(Time now, SpineId spine, const Downlink& downlink);
   // Returns false if it is too early.
   bool release(SpineId spine, PortGrant port);

@@ -50,6 +50,8 @@ class TorDriver {
   // see that it stops by then, whatever becomes of the agent. Comes before the spine's first circuit.
   // `length` is that of the leases which the switch grants, and may differ from this host's setting.
   virtual void extend_lease(SpineId spine, Time end, Duration length) = 0;
+  // Comes just before circuit_up(). Packets that the receiver cannot take must keep to the other paths.
+  virtual void expect_receiver(const Circuit& /*circuit*/, Intake /*intake*/) {}
   // The circuit may carry bytes from `at` on. Its port has no other. Returns when the ToR could first send on
   // it, which is later by as long as installing it took.
   virtual Time circuit_up(Time at, const Circuit& circuit, GrantId grant) = 0;
@@ -71,10 +73,12 @@ class TorDriver {
   [[nodiscard]] virtual bool backlogged(TorId tor) const = 0;
   [[nodiscard]] virtual Bytes free_buffer(TorId tor) const = 0;
 
+  // What the ToRs can take from the spine's circuits now.
+  [[nodiscard]] virtual Intake intake(SpineId /*spine*/) const { return {}; }
+  // Why that is less than the other paths bring, a clause each.
+  [[nodiscard]] virtual std::vector<std::string> limits() const { return {}; }
   // What is wrong with the ToR's links now, a clause each.
   [[nodiscard]] virtual std::vector<std::string> faults() const { return {}; }
-  // Set once the driver cannot go on.
-  [[nodiscard]] virtual std::optional<Error> failure() const { return std::nullopt; }
 };
 
 }  // namespace heliostat

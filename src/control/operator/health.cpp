@@ -128,6 +128,8 @@ void add_notes(const Json& view, Sentences& notes) {
   note_drains(view, notes);
   if (view.at("planning_paused") == true)
     notes.emplace_back("Automatic planning is paused. `heliostat schedule resume` starts it");
+  if (const Json& limits = view.at("circuit_limits"); !limits.empty())
+    notes.push_back("Some traffic stays off the circuits: " + first_names(limits));
   if (view.at("policy") == "none")
     notes.emplace_back("The policy is none, so no circuit follows the traffic");
   if (const Json& unused = view.at("unused_settings"); !unused.empty()) {

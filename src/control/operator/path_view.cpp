@@ -84,6 +84,7 @@ Json paths_json(const Site& site, const Survey& survey, const std::set<NodeId>& 
   std::vector<NodeId> down = std::move(cut.useless);
   std::vector<const Record*> records;
   std::vector<std::string> faults;
+  std::vector<std::string> limits;
   std::uint64_t dark_link_packets = 0;
   for (const NodeId node : switches_and_hosts(site)) {
     const auto* record = survey.answer<Record>(node);
@@ -96,10 +97,13 @@ Json paths_json(const Site& site, const Survey& survey, const std::set<NodeId>& 
     if (drained.contains(node)) continue;
     for (const std::string& fault : record->faults)
       faults.push_back(fmt::format("{}: {}", node.name(), fault));
+    for (const std::string& limit : record->limits)
+      limits.push_back(fmt::format("{}: {}", node.name(), limit));
   }
   return {{"dark_link_packets", dark_link_packets},
           {"drops", drops_json(records)},
           {"faults", faults},
+          {"circuit_limits", limits},
           {"cut_off", cut.names},
           {"unreachable_pairs", down.empty() ? 0 : site.unreachable_pairs(down)}};
 }

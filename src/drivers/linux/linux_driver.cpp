@@ -33,29 +33,32 @@ class LinuxDriver final : public TorDriver {
   // The kernel stops an eighth of a lease early, so that the queue has drained by the end.
   void extend_lease(SpineId spine, Time end, Duration length) override {
     const Duration eighth = length / 8;
-    if (uplink_of(spine) < drains_.size()) check(steering_.lease(uplink_of(spine), end - eighth, eighth));
+    if (uplink_of(spine) < drains_.size()) steering_.lease(uplink_of(spine), end - eighth, eighth);
+  }
+
+  void expect_receiver(const Circuit& circuit, Intake intake) override {
+    steering_.expect_receiver(uplink_of(circuit.spine), intake);
   }
 
   Time circuit_up(Time /*at*/, const Circuit& circuit, GrantId /*grant*/) override {
     drains_[uplink_of(circuit.spine)].reset();
-    check(steering_.aim(uplink_of(circuit.spine), circuit.dst));
+    steering_.aim(uplink_of(circuit.spine), circuit.dst);
     return clock_();
   }
 
   void circuit_down(Time /*at*/, const Circuit& circuit) override {
     drains_[uplink_of(circuit.spine)] = kNever;
-    check(steering_.aim(uplink_of(circuit.spine), kNoTor));
+    steering_.aim(uplink_of(circuit.spine), kNoTor);
     queues_due_ = kLongAgo;
   }
 
-  // After a failure, the rules may still send.
   [[nodiscard]] bool draining(SpineId spine, TorId src) const override {
     const std::uint32_t uplink = uplink_of(spine);
-    return src == self_ && uplink < drains_.size() && (drains_[uplink] || failure_);
+    return src == self_ && uplink < drains_.size() && drains_[uplink];
   }
 
   Time advance(Time now, Outbox& out) override {
-    check(steering_.mend());
+    steering_.mend();
     if (now >= counters_due()) read_counters();
     std::ranges::move(steering_.take_notes(), std::back_inserter(out.notes));
     if (now >= queues_due_) read_queues();
@@ -69,12 +72,13 @@ class LinuxDriver final : public TorDriver {
   [[nodiscard]] Bytes free_buffer(TorId /*tor*/) const override {
     Bytes bytes = fabric_.buffer - static_queued();
     for (std::uint32_t uplink = 0; uplink < drains_.size(); ++uplink)
-      bytes -= queued(steering_.interface(uplink));
+      bytes -= queued(steering_.links().uplink(uplink).index);
     return bytes;
   }
 
   [[nodiscard]] std::vector<std::string> faults() const override { return steering_.faults(); }
-  [[nodiscard]] std::optional<Error> failure() const override { return failure_; }
+  [[nodiscard]] Intake intake(SpineId spine) const override { return steering_.intake(uplink_of(spine)); }
+  [[nodiscard]] std::vector<std::string> limits() const override { return steering_.links().limits(); }
 
  private:
   // Out of range for a spine of another kind.
@@ -87,7 +91,7 @@ class LinuxDriver final : public TorDriver {
   }
   [[nodiscard]] Bytes static_queued() const {
     Bytes bytes;
-    for (const unsigned interface : steering_.static_interfaces()) bytes += queued(interface);
+    for (const unsigned interface : steering_.links().static_indexes()) bytes += queued(interface);
     return bytes;
   }
 
@@ -101,10 +105,10 @@ class LinuxDriver final : public TorDriver {
   void read_counters() {
     const Time began = clock_();
     std::int64_t active = 0;
-    check(steering_.read_counters([&](TorId dst, Bytes bytes) {
+    steering_.read_counters([&](TorId dst, Bytes bytes) {
       ++active;
       if (bytes > Bytes()) steps_.count(dst, bytes);
-    }));
+    });
     const Time before = std::exchange(read_at_, clock_());
     steps_.end_read(read_at_, read_at_ - before);
     read_gap_ = active < kManyDestinations ? kShortestReadGap + (active * kReadGapPerDestination)
@@ -117,21 +121,17 @@ class LinuxDriver final : public TorDriver {
     const Time before = clock_();
     queues_due_ = before + fabric_.control.report_period;
     Result<std::map<unsigned, Bytes>> depths = read_queue_depths(route_);
-    if (!check(depths)) return;
+    if (!depths) return;
     queues_ = *std::move(depths);
     for (std::uint32_t uplink = 0; uplink < drains_.size(); ++uplink) {
       std::optional<Time>& empty_since = drains_[uplink];
       if (!empty_since) continue;
-      empty_since = queued(steering_.interface(uplink)) > Bytes() ? kNever : std::min(*empty_since, clock_());
+      const bool may_send =
+          steering_.out_of_hand(uplink) || queued(steering_.links().uplink(uplink).index) > Bytes();
+      empty_since = may_send ? kNever : std::min(*empty_since, clock_());
       if (*empty_since <= before - drain_) empty_since.reset();
       if (empty_since) queues_due_ = std::min(queues_due_, before + drain_ / 4);
     }
-  }
-
-  template <class T>
-  bool check(const Result<T>& outcome) {
-    if (!outcome && !failure_) failure_ = outcome.error();
-    return outcome.has_value();
   }
 
   const Fabric& fabric_;
@@ -146,7 +146,6 @@ class LinuxDriver final : public TorDriver {
   CounterSteps steps_;
   std::map<unsigned, Bytes> queues_;
   Time queues_due_ = kLongAgo;
-  std::optional<Error> failure_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <libmnl/libmnl.h>
 #include <linux/filter.h>
+#include <linux/netconf.h>
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
@@ -25,6 +26,45 @@ const nlattr* find_among(const void* start, std::size_t bytes, int type) {
     if (mnl_attr_get_type(each) == type) return each;
   }
   return nullptr;
+}
+
+std::uint32_t number_in(const nlattr* attribute) {
+  return attribute == nullptr ? 0 : mnl_attr_get_u32(attribute);
+}
+
+bool has_ipv6(const nlmsghdr& link) {
+  constexpr std::size_t kDisableIpv6 =
+      26;  // DEVCONF_DISABLE_IPV6, whose header clashes with the C library's.
+  const nlattr* families = find_attribute(link, sizeof(ifinfomsg), IFLA_AF_SPEC);
+  const nlattr* found =
+      families == nullptr ? nullptr : find_attribute(*families, {AF_INET6, IFLA_INET6_CONF});
+  std::array<std::int32_t, kDisableIpv6 + 1> settings{};
+  if (found == nullptr || mnl_attr_get_payload_len(found) < sizeof(settings)) return false;
+  std::memcpy(settings.data(), mnl_attr_get_payload(found), sizeof(settings));
+  return settings[kDisableIpv6] == 0;
+}
+
+// An interface filters by its own rp_filter or by that of "all", whichever is higher.
+Result<> read_ipv4_settings(Netlink& route, std::map<std::string, LinkState>& links) {
+  struct Request {
+    nlmsghdr header{sizeof(Request), RTM_GETNETCONF, NLM_F_REQUEST | NLM_F_DUMP};
+    netconfmsg filter{AF_INET};
+  };
+  const Request request;
+  std::map<unsigned, LinkState> by_index;
+  HELIO_TRY(route.dump(request.header, [&](const nlmsghdr& message) {
+    const auto number = [&](int type) {
+      return number_in(find_attribute(message, sizeof(netconfmsg), type));
+    };
+    by_index[number(NETCONFA_IFINDEX)] = {.rp_filter = number(NETCONFA_RP_FILTER) != 0,
+                                          .forwards_ipv4 = number(NETCONFA_FORWARDING) != 0};
+  }));
+  const bool all_filter = by_index[static_cast<unsigned>(NETCONFA_IFINDEX_ALL)].rp_filter;
+  for (auto& [name, link] : links) {
+    link.rp_filter = all_filter || by_index[link.index].rp_filter;
+    link.forwards_ipv4 = by_index[link.index].forwards_ipv4;
+  }
+  return {};
 }
 
 }  // namespace
@@ -94,7 +134,7 @@ Result<> Netlink::dump(const nlmsghdr& request, const std::function<void(const n
         continue;
       }
       errno = -*static_cast<const int*>(mnl_nlmsg_get_payload(message));  // In an error, and in the end mark.
-      return errno == 0 ? Result<>() : system_failure("read", "the kernel's counters");
+      return errno == 0 ? Result<>() : system_failure("read", "the kernel's state");
     }
   }
 }
@@ -144,9 +184,12 @@ Result<std::map<std::string, LinkState>> read_links(Netlink& route) {
     const auto* link = static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(&message));
     if (const nlattr* name = find_attribute(message, sizeof(ifinfomsg), IFLA_IFNAME)) {
       links[mnl_attr_get_str(name)] = {static_cast<unsigned>(link->ifi_index),
-                                       (link->ifi_flags & IFF_UP) != 0, (link->ifi_flags & kCarrier) != 0};
+                                       (link->ifi_flags & IFF_UP) != 0, (link->ifi_flags & kCarrier) != 0,
+                                       number_in(find_attribute(message, sizeof(ifinfomsg), IFLA_MTU)),
+                                       has_ipv6(message)};
     }
   }));
+  HELIO_TRY(read_ipv4_settings(route, links));
   return links;
 }
 

@@ -47,6 +47,10 @@ struct LinkState {
   unsigned index = 0;  // 0 if there is no such interface.
   bool up = false;
   bool carrier = false;  // Without it, Linux discards what is sent.
+  std::uint32_t mtu = 0;
+  bool ipv6 = false;       // Without it, Linux discards the IPv6 packets that arrive.
+  bool rp_filter = false;  // With it, Linux discards IPv4 packets from where it has no route back.
+  bool forwards_ipv4 = false;
 };
 // By name. `route` is on NETLINK_ROUTE.
 Result<std::map<std::string, LinkState>> read_links(Netlink& route);

@@ -91,6 +91,13 @@ void NftTable::add_rule(const char* chain, const std::function<void(NftMessage&)
   queue(message);
 }
 
+void NftTable::remove_rules(const char* chain) {
+  NftMessage message(nft_message_type(NFT_MSG_DELRULE), 0);
+  message.put_name(NFTA_RULE_TABLE, name_.c_str());
+  message.put_name(NFTA_RULE_CHAIN, chain);
+  queue(message);
+}
+
 void NftTable::queue(const NftMessage& message) {
   if (batch_.empty()) NftMessage(NFNL_MSG_BATCH_BEGIN, 0).append_to(batch_);
   message.append_to(batch_);

@@ -13,8 +13,8 @@ class NftMessage;
 // Refuses a kernel that is too old. `release` is as `uname -r` prints it.
 Result<> check_kernel(std::string_view release);
 
-// A table of nftables' netdev family, whose rules are fixed and whose maps change. The `nft` program loads
-// the rules; changes go straight over netlink. The table outlives the process. One thread at a time.
+// A table of nftables' netdev family, whose maps change often. The `nft` program loads
+// it; changes go straight over netlink. The table outlives the process. One thread at a time.
 class NftTable {
  public:
   struct Element {
@@ -26,11 +26,12 @@ class NftTable {
   // Replaces any table of that name, in one step. `body` is what nft takes between the table's braces.
   static Result<NftTable> create(std::string name, std::string_view body);
 
-  // These three wait for commit(). An element that is removed must be there, and one that is added must not
+  // These four wait for commit(). An element that is removed must be there, and one that is added must not
   // be there with another value.
   void remove(const char* map, const Element& element);
   void add(const char* map, const Element& element);
   void add_rule(const char* chain, const std::function<void(NftMessage&)>& put_expressions);
+  void remove_rules(const char* chain);
   // Packets see all of the changes or none. At most 1,100 at a time.
   Result<> commit();
 

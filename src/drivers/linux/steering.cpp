@@ -2,11 +2,16 @@
 
 #include <linux/rtnetlink.h>
 
+#include <algorithm>
+
 namespace heliostat {
 namespace {
 
 constexpr Duration kLongestKernelTick = 10ms;  // By which a timeout may be early or late.
 constexpr Duration kLongestKernelLease = 1024 * kLeaseSlot;
+constexpr Duration kLinksPeriod = 100ms;  // The kernel does not announce every change of a sysctl.
+constexpr int kLoadsAtOnce = 3;
+constexpr Duration kReloadPause = 500ms;
 
 }  // namespace
 
@@ -21,84 +26,106 @@ Steering::Steering(const RealTors& tors, TorId self, TorClocks clocks, CounterRu
       counters_(tors.size() + 1) {}
 
 Result<Steering> Steering::create(const RealTors& tors, TorId self, TorClocks clocks, CounterRule counting) {
-  for (const auto* names : {&tors[self].static_interfaces, &tors[self].circuit_interfaces}) {
-    for (const std::string& name : *names) HELIO_TRY(interface_index(name));
-  }
   Steering steering(tors, self, std::move(clocks), counting);
   steering.route_ = HELIO_TRY(Netlink::open(NETLINK_ROUTE));
   steering.link_events_ = HELIO_TRY(Netlink::open(NETLINK_ROUTE, RTNLGRP_LINK));
-  HELIO_TRY(steering.follow_links());
+  const TorLinks links(tors[self], self, HELIO_TRY(read_links(steering.route_)));
+  if (std::ranges::max(links.indexes()) == 0)
+    HELIO_TRY(interface_index(tors[self].static_interfaces.front()));
+  steering.reload();
+  if (steering.failure_) return std::unexpected(*steering.failure_);
   return steering;
 }
 
-Result<> Steering::aim(std::uint32_t uplink, TorId dst) {
-  steer(std::exchange(uplinks_[uplink].dst, dst));
+void Steering::aim(std::uint32_t uplink, TorId dst) {
+  const TorId before = std::exchange(uplinks_[uplink].dst, dst);
+  if (failure_) return;
+  limit();
+  steer(before);
   steer(dst);
-  return commit();
+  check(table_.commit());
 }
 
-Result<> Steering::lease(std::uint32_t uplink, Time end, Duration least_gain) {
+void Steering::lease(std::uint32_t uplink, Time end, Duration least_gain) {
   uplinks_[uplink].lease_end = end;
+  if (failure_) return;
   add_slots(uplink, std::min(least_gain, kLongestKernelLease / 8));
-  return commit();
+  check(table_.commit());
 }
 
-Result<> Steering::mend() {
-  bool links_changed = false;
+void Steering::mend() {
+  if (clocks_.agent() >= reload_at_) reload();
+  if (failure_) return;
+  bool links_changed = clocks_.agent() >= links_due_;
   if (!link_events_.take_events([&](const nlmsghdr&) { links_changed = true; }) || links_changed)
-    HELIO_TRY(follow_links());
-  if (!table_.disturbed()) return {};
-  notes_.emplace_back("another program has changed its nftables table, so it loads the table again");
-  return reload();
+    follow_links();
+  if (!failure_ && table_.disturbed()) check(failed("another program has changed its nftables table"));
 }
 
 // The table names interfaces by their indexes, so one that is made anew needs a new table.
-Result<> Steering::follow_links() {
-  links_ = HELIO_TRY(read_links(route_));
-  const auto state_of = [&](const std::string& name) {
-    return links_.contains(name) ? links_[name] : LinkState();
-  };
-  std::vector<unsigned> statics;
-  for (const std::string& name : tors_[self_].static_interfaces) statics.push_back(state_of(name).index);
-  bool renumbered = std::exchange(statics_, statics) != statics;
-  for (std::size_t uplink = 0; uplink < uplinks_.size(); ++uplink) {
-    const LinkState state = state_of(tors_[self_].circuit_interfaces[uplink]);
-    renumbered |= std::exchange(uplinks_[uplink].link, state).index != state.index;
-  }
-  if (renumbered) return reload();
+void Steering::follow_links() {
+  links_due_ = clocks_.agent() + kLinksPeriod;
+  const Result<std::map<std::string, LinkState>> found = read_links(route_);
+  if (!found) return check(std::unexpected(found.error()));
+  TorLinks links(tors_[self_], self_, *found);
+  if (links.indexes() != links_.indexes()) return reload();
+  links_ = std::move(links);
+  limit();
   for (const Uplink& uplink : uplinks_) {
     steer(uplink.dst);
-    HELIO_TRY(commit());
+    check(table_.commit());
+    if (failure_) return;
   }
-  return {};
 }
 
-Result<> Steering::reload() {
-  links_ = HELIO_TRY(read_links(route_));
-  table_ = HELIO_TRY(load_steering_rules(tors_, self_, links_, counting_));
+void Steering::check(const Result<>& outcome) {
+  if (outcome) return;
+  notes_.push_back(outcome.error().message + ", so it loads the table again");
+  reload();
+}
+
+// An interface may go, or the table be flushed, in the middle of a load.
+void Steering::reload() {
+  Result<> loaded = load();
+  for (int tries = 1; !loaded && !failure_ && tries < kLoadsAtOnce; ++tries) loaded = load();
+  if (loaded.has_value() == failure_.has_value())
+    notes_.push_back(loaded ? "has loaded its rules" : "cannot load its rules: " + loaded.error().message);
+  failure_ = loaded ? std::nullopt : std::optional(loaded.error());
+  reload_at_ = loaded ? kNever : clocks_.agent() + kReloadPause;
+}
+
+Result<> Steering::load() {
+  const std::map<std::string, LinkState> found = HELIO_TRY(read_links(route_));
+  links_ = TorLinks(tors_[self_], self_, found);
+  table_ = HELIO_TRY(load_steering_rules(tors_, self_, found, counting_));
   steered_.clear();
+  limits_.assign(uplinks_.size(), {});
   counters_.assign(counters_.size(), {});
+  limit();
   for (std::uint32_t uplink = 0; uplink < uplinks_.size(); ++uplink) {
     uplinks_[uplink].slots_end = 0;
     add_slots(uplink, {});
     steer(uplinks_[uplink].dst);
-    // If someone has been at the table already, the next mend() starts again.
-    if (Result<> done = table_.commit(); !done) return table_.disturbed() ? Result<>() : done;
+    HELIO_TRY(table_.commit());
   }
   return {};
 }
 
-Result<> Steering::commit() {
-  const Result<> done = table_.commit();
-  if (done) return {};
-  notes_.push_back(done.error().message + "; it loads the table again");
-  return reload();
+// An uplink keeps its limits between circuits, since the next receiver is mostly like the last.
+void Steering::limit() {
+  bool changed = false;
+  for (std::uint32_t uplink = 0; uplink < uplinks_.size(); ++uplink) {
+    if (uplinks_[uplink].dst == kNoTor) continue;
+    const Intake sendable = links_.sendable(uplink, uplinks_[uplink].receiver);
+    changed |= std::exchange(limits_[uplink], sendable) != sendable;
+  }
+  if (changed) limit_uplinks(table_, limits_);
 }
 
 std::vector<std::uint32_t> Steering::uplinks_to(TorId dst) const {
   std::vector<std::uint32_t> found;
   for (std::uint32_t uplink = 0; uplink < uplinks_.size(); ++uplink) {
-    if (uplinks_[uplink].dst == dst && uplinks_[uplink].link.carrier) found.push_back(uplink);
+    if (uplinks_[uplink].dst == dst && links_.uplink(uplink).carrier) found.push_back(uplink);
   }
   return found;
 }
@@ -135,11 +162,13 @@ void Steering::add_slots(std::uint32_t uplink, Duration least_gain) {
   for (std::int64_t slot = first; slot < end; ++slot)
     table_.add(kLeasesSet, lease_element(slot, uplink, timeout));
   leased.slots_end = end;
+  leased.written_end = std::max(leased.written_end, leased.lease_end);
 }
 
 // A counter that has been idle goes, and starts again from zero. But a read may also miss one while the set
 // grows.
-Result<> Steering::read_counters(const std::function<void(TorId, Bytes)>& each) {
+void Steering::read_counters(const std::function<void(TorId, Bytes)>& each) {
+  if (failure_) return;
   const Time now = clocks_.agent();
   ++reads_;
   const Result<> read = table_.read_counters(kCountersSet, [&](std::uint32_t dst, ByteCounter bytes) {
@@ -152,20 +181,13 @@ Result<> Steering::read_counters(const std::function<void(TorId, Bytes)>& each) 
     if (sent > Bytes()) counter.changed_at = now;
     each(TorId(dst), sent);
   });
-  return read || table_.disturbed() ? Result<>() : read;
+  check(read);
 }
 
-// A port with no circuit may well have no carrier.
 std::vector<std::string> Steering::faults() const {
-  std::vector<std::string> found;
-  for (std::size_t uplink = 0; uplink < uplinks_.size(); ++uplink) {
-    const LinkState& link = uplinks_[uplink].link;
-    if (link.carrier || (link.up && uplinks_[uplink].dst == kNoTor)) continue;
-    std::string_view fault = link.up ? "has no carrier" : "is down";
-    if (link.index == 0) fault = "is missing";
-    found.push_back(fmt::format("circuit interface {} of ToR {} {}", tors_[self_].circuit_interfaces[uplink],
-                                self_, fault));
-  }
+  std::vector<std::string> found =
+      links_.faults([&](std::uint32_t uplink) { return uplinks_[uplink].dst != kNoTor; });
+  if (failure_) found.push_back(fmt::format("ToR {} cannot load its rules: {}", self_, failure_->message));
   return found;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "drivers/linux/steering_rules.h"
+#include "drivers/linux/tor_links.h"
 
 namespace heliostat {
 
@@ -14,36 +15,44 @@ struct TorClocks {
 };
 
 // Keeps the kernel's rules as one Linux ToR's circuits and leases need them, whatever others do to the table
-// or to the interfaces. Uplinks are numbered as in RealTor::circuit_interfaces. After an error, the rules are
-// unknown.
+// or to the interfaces. Uplinks are numbered as in RealTor::circuit_interfaces. If the kernel refuses a
+// change, the whole table is loaded again, as often as that takes.
 class Steering {
  public:
-  // Starts with no circuits.
+  // Starts with no circuits. Fails if the rules cannot be loaded, or the ToR has none of its interfaces.
   static Result<Steering> create(const RealTors& tors, TorId self, TorClocks clocks, CounterRule counting);
 
+  // Holds from the next aim() on.
+  void expect_receiver(std::uint32_t uplink, Intake intake) { uplinks_[uplink].receiver = intake; }
   // Gives the uplink a share of the flows to `dst`, or none if that is kNoTor.
-  Result<> aim(std::uint32_t uplink, TorId dst);
+  void aim(std::uint32_t uplink, TorId dst);
   // The kernel diverts nothing to the uplink after `end`. It is told only when that gains `least_gain`.
-  Result<> lease(std::uint32_t uplink, Time end, Duration least_gain);
-  // Follows what has happened to the table and the interfaces. It costs two system calls if nothing has.
-  Result<> mend();
+  void lease(std::uint32_t uplink, Time end, Duration least_gain);
+  // Follows what has happened to the table and the interfaces. It mostly costs two system calls if nothing
+  // has.
+  void mend();
   // Passes on the bytes sent since the last call, by any path, to each ToR that has a counter, and to
   // kAllTors.
-  Result<> read_counters(const std::function<void(TorId, Bytes)>& each);
+  void read_counters(const std::function<void(TorId, Bytes)>& each);
 
-  // Those that work.
-  [[nodiscard]] std::vector<std::uint32_t> uplinks_to(TorId dst) const;
-  [[nodiscard]] unsigned interface(std::uint32_t uplink) const { return uplinks_[uplink].link.index; }
-  [[nodiscard]] const std::vector<unsigned>& static_interfaces() const { return statics_; }
+  // Whether the kernel may still divert to the uplink by rules that could not be changed.
+  [[nodiscard]] bool out_of_hand(std::uint32_t uplink) const {
+    return failure_ && clocks_.agent() < uplinks_[uplink].written_end;
+  }
+  [[nodiscard]] Intake intake(std::uint32_t uplink) const {
+    return failure_ ? Intake::nothing() : links_.intake(uplink);
+  }
+  [[nodiscard]] const TorLinks& links() const { return links_; }
   [[nodiscard]] std::vector<std::string> faults() const;
   std::vector<std::string> take_notes() { return std::exchange(notes_, {}); }
 
  private:
   struct Uplink {
-    LinkState link;
     TorId dst = kNoTor;
+    Intake receiver;
     Time lease_end = kLongAgo;
-    std::int64_t slots_end = 0;  // The kernel has the lease's slots before this one.
+    Time written_end = kLongAgo;  // No lease that the kernel was given ends later.
+    std::int64_t slots_end = 0;   // The kernel has the lease's slots before this one.
   };
   struct Counter {
     ByteCounter bytes;
@@ -52,9 +61,13 @@ class Steering {
   };
 
   Steering(const RealTors& tors, TorId self, TorClocks clocks, CounterRule counting);
-  Result<> follow_links();
-  Result<> reload();
-  Result<> commit();
+  void follow_links();
+  Result<> load();
+  void reload();
+  void check(const Result<>& outcome);
+  // Those that work.
+  [[nodiscard]] std::vector<std::uint32_t> uplinks_to(TorId dst) const;
+  void limit();
   void steer(TorId dst);
   void add_slots(std::uint32_t uplink, Duration least_gain);
 
@@ -65,9 +78,12 @@ class Steering {
   NftTable table_;
   Netlink route_;
   Netlink link_events_;
-  std::map<std::string, LinkState> links_;
-  std::vector<unsigned> statics_;
+  TorLinks links_;
+  Time links_due_ = kLongAgo;
+  std::optional<Error> failure_;  // Of the last load. The rules are then unknown.
+  Time reload_at_ = kNever;
   std::vector<Uplink> uplinks_;
+  std::vector<Intake> limits_;                           // As the kernel has them.
   std::map<TorId, std::vector<std::uint32_t>> steered_;  // As the kernel has it.
   IdVector<TorId, Counter> counters_;                    // The last is the shared one.
   std::uint64_t reads_ = 0;

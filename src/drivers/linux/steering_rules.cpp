@@ -1,5 +1,7 @@
 #include "drivers/linux/steering_rules.h"
 
+#include <linux/if_ether.h>
+
 #include <bit>
 
 #include "drivers/linux/nft_message.h"
@@ -56,7 +58,7 @@ chain count {{
 // The packet's mark carries each lookup's result to the next, and a lookup that fails ends the rule.
 //
 // A circuit runs one way, so no neighbour can be resolved over it. Frames go to the broadcast address, and
-// the receiver takes them as its own.
+// the receiver takes them as its own. The multicast of an interface with IPv6 on would enter dark links.
 std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::string, LinkState>& links,
                         CounterRule counting) {
   std::string text = fmt::format(
@@ -85,6 +87,7 @@ std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::st
     }
   };
   hook(tors[self].circuit_interfaces, "receive", "ingress", "meta pkttype set host\n");
+  hook(tors[self].circuit_interfaces, "hush", "egress", "ip6 daddr ff00::/8 drop\n");
   hook(tors[self].static_interfaces, "send", "egress", rules);
   return text;
 }
@@ -117,6 +120,32 @@ void look_up(NftMessage& rule, const char* map) {
            [&] { rule.put_name(NFTA_LOOKUP_SET, map); });
 }
 
+void put_verdict(NftMessage& rule, int verdict, const char* chain = nullptr) {
+  put_step(rule, "immediate", {{NFTA_IMMEDIATE_DREG, NFT_REG_VERDICT}}, [&] {
+    rule.nest(NFTA_IMMEDIATE_DATA, [&] {
+      rule.nest(NFTA_DATA_VERDICT, [&] {
+        rule.put_number(NFTA_VERDICT_CODE, static_cast<std::uint32_t>(verdict));
+        if (chain != nullptr) rule.put_name(NFTA_VERDICT_CHAIN, chain);
+      });
+    });
+  });
+}
+
+// The kernel compares bytes, so only a number in network order can be found greater.
+void compare_meta(NftMessage& rule, nft_meta_keys key, nft_cmp_ops test, auto value) {
+  put_step(rule, "meta", {{NFTA_META_KEY, key}, {NFTA_META_DREG, NFT_REG_1}});
+  if (test == NFT_CMP_GT) {
+    put_step(rule, "byteorder",
+             {{NFTA_BYTEORDER_SREG, NFT_REG_1},
+              {NFTA_BYTEORDER_DREG, NFT_REG_1},
+              {NFTA_BYTEORDER_OP, NFT_BYTEORDER_HTON},
+              {NFTA_BYTEORDER_LEN, sizeof(value)},
+              {NFTA_BYTEORDER_SIZE, sizeof(value)}});
+  }
+  put_step(rule, "cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, test}},
+           [&] { rule.put_data(NFTA_CMP_DATA, std::array{value}); });
+}
+
 // nft cannot write a fraction of a second, so these two are the kernel's form of the rules
 //
 //   meta mark set meta time | kAnyDate . meta mark . BUCKET map @circuits goto leased
@@ -133,14 +162,7 @@ void put_choice_rule(NftMessage& rule, bool by_flow) {
             {NFTA_HASH_DREG, NFT_REG32_03}});
   look_up(rule, kCircuitsMap);
   put_step(rule, "meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_SREG, NFT_REG_1}});
-  put_step(rule, "immediate", {{NFTA_IMMEDIATE_DREG, NFT_REG_VERDICT}}, [&] {
-    rule.nest(NFTA_IMMEDIATE_DATA, [&] {
-      rule.nest(NFTA_DATA_VERDICT, [&] {
-        rule.put_number(NFTA_VERDICT_CODE, static_cast<std::uint32_t>(NFT_GOTO));
-        rule.put_name(NFTA_VERDICT_CHAIN, "leased");
-      });
-    });
-  });
+  put_verdict(rule, NFT_GOTO, "leased");
 }
 
 void put_forwarding_rule(NftMessage& rule) {
@@ -172,6 +194,26 @@ NftTable::Element lease_element(std::int64_t slot, std::uint32_t uplink, Duratio
   return {{date[0], date[1], uplink}, std::nullopt, timeout};
 }
 
+// Each limit is a rule such as `meta mark 1 meta length > 1514 return`. A packet that has yet to be cut into
+// segments counts with its whole length, since nftables cannot see theirs.
+void limit_uplinks(NftTable& table, std::span<const Intake> limits) {
+  table.remove_rules("leased");
+  for (std::uint32_t uplink = 0; uplink < limits.size(); ++uplink) {
+    const auto refuse = [&](nft_meta_keys key, nft_cmp_ops test, auto value) {
+      table.add_rule("leased", [&](NftMessage& rule) {
+        compare_meta(rule, NFT_META_MARK, NFT_CMP_EQ, uplink);
+        compare_meta(rule, key, test, value);
+        put_verdict(rule, NFT_RETURN);
+      });
+    };
+    const auto [mtu, ipv4, ipv6] = limits[uplink];
+    if (!ipv4) refuse(NFT_META_PROTOCOL, NFT_CMP_EQ, htobe16(ETH_P_IP));
+    if (!ipv6) refuse(NFT_META_PROTOCOL, NFT_CMP_EQ, htobe16(ETH_P_IPV6));
+    if (mtu != Intake::kAnySize) refuse(NFT_META_LEN, NFT_CMP_GT, htobe32(mtu + ETH_HLEN));
+  }
+  table.add_rule("leased", put_forwarding_rule);
+}
+
 Result<NftTable> load_steering_rules(const RealTors& tors, TorId self,
                                      const std::map<std::string, LinkState>& links, CounterRule counting) {
   NftTable table = HELIO_TRY(
@@ -179,7 +221,7 @@ Result<NftTable> load_steering_rules(const RealTors& tors, TorId self,
   HELIO_TRY(table.watch());
   for (const bool by_flow : {false, true})
     table.add_rule("divert", [&](NftMessage& rule) { put_choice_rule(rule, by_flow); });
-  table.add_rule("leased", put_forwarding_rule);
+  limit_uplinks(table, {});
   HELIO_TRY(table.commit());
   return table;
 }

@@ -7,6 +7,7 @@
 
 #include "drivers/linux/nft_table.h"
 #include "drivers/tors_file.h"
+#include "protocol/intake.h"
 
 namespace heliostat {
 
@@ -32,7 +33,10 @@ NftTable::Element circuit_element(TorId dst, std::uint32_t bucket, std::uint32_t
 // `slot` is a Unix time divided by kLeaseSlot.
 NftTable::Element lease_element(std::int64_t slot, std::uint32_t uplink, Duration timeout);
 
-// With no circuits, and without the interfaces that `links` lacks.
+// From the next commit on, each uplink carries only such packets. The others stay on their static interface.
+void limit_uplinks(NftTable& table, std::span<const Intake> limits);
+
+// With no circuits or limits, and without the interfaces that `links` lacks.
 Result<NftTable> load_steering_rules(const RealTors& tors, TorId self,
                                      const std::map<std::string, LinkState>& links, CounterRule counting);
 

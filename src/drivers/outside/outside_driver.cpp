@@ -26,6 +26,10 @@ class OutsideDriver final : public TorDriver {
     ports_[port_of(spine)].lease = length;
   }
 
+  void expect_receiver(const Circuit& circuit, Intake intake) override {
+    ports_[port_of(circuit.spine)].receiver = intake;
+  }
+
   Time circuit_up(Time at, const Circuit& circuit, GrantId /*grant*/) override {
     Port& port = ports_[port_of(circuit.spine)];
     port.dst = circuit.dst;
@@ -79,6 +83,7 @@ class OutsideDriver final : public TorDriver {
   struct Port {
     TorId dst = kNoTor;
     std::uint64_t circuit = 0;
+    Intake receiver;
     Duration lease{};
     Time lease_end = kLongAgo;              // Ours.
     Time granted_until = kLongAgo;          // The most that the agent has been given.
@@ -95,8 +100,11 @@ class OutsideDriver final : public TorDriver {
 
   void confirm(std::size_t index) {
     const Port& port = ports_[index];
-    if (greeted_ && port.dst != kNoTor)
-      socket_.send(encode(ToAgent::kConfirmation, {index, port.dst.value, port.circuit}));
+    if (!greeted_ || port.dst == kNoTor) return;
+    const auto [mtu, ipv4, ipv6] = port.receiver;
+    socket_.send(
+        encode(ToAgent::kConfirmation, {index, port.dst.value, port.circuit,
+                                        mtu == Intake::kAnySize ? 0U : mtu, ipv4 ? 0U : 1U, ipv6 ? 0U : 1U}));
   }
 
   void forget_agent() {

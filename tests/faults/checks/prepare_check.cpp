@@ -38,11 +38,12 @@ void PrepareCheck::take_releases(Switch& state, const Uplink& uplink) {
   }
 }
 
-void PrepareCheck::sent(Time now, Life from, NodeId /*to*/, const Message& message) {
+void PrepareCheck::sent(Time now, Life from, NodeId to, const Message& message) {
   if (from.node.role != Role::kSwitch) return;
   Switch& state = switches_[from];
   std::erase_if(state.prepares, [&](const Prepare& each) { return each.until < now; });
   if (const auto* downlink = std::get_if<Downlink>(&message); downlink != nullptr && !downlink->closed) {
+    note_open_session(state.hosts[HostId(to.index)], *downlink);
     told_host(from, state, *downlink);
   } else if (const auto* view = std::get_if<OpticsView>(&message)) {
     for (const Circuit& circuit : view->blocked) {
@@ -51,6 +52,13 @@ void PrepareCheck::sent(Time now, Life from, NodeId /*to*/, const Message& messa
               circuit.dst);
     }
   }
+}
+
+// A session that has ended never opens again, so one that goes on was open all along.
+void PrepareCheck::note_open_session(Host& host, const Downlink& downlink) {
+  const Session session{downlink.header.receiver, downlink.header.session};
+  if (std::exchange(host.session, session) != session) host.unless_ended.reset();
+  if (host.unless_ended) require(false, host.unless_ended->first, "{}", host.unless_ended->second);
 }
 
 void PrepareCheck::told_host(Life from, Switch& state, const Downlink& downlink) {
@@ -67,15 +75,21 @@ void PrepareCheck::told_host(Life from, Switch& state, const Downlink& downlink)
     return state.leader_needs_ports_of(port.circuit) || !history_.keeps(port.circuit, port.epoch) ||
            devices_.harmed(port.circuit.spine, port.circuit.src);
   };
+  const auto blame_receiver = [&](const Port& port, Check check, std::string text) {
+    state.hosts[site_.layout.host_of(port.circuit.dst)].unless_ended = {check, std::move(text)};
+  };
   for (const PortGrant& request : downlink.release_requests) {
     const Port& port = state.ports[request.src];
-    require(may_be_withheld(port), Check::kNoMajority,
-            "{} recalled {}->{} with no committed change, and no prepare from its leader", from.node,
-            request.src, port.circuit.dst);
+    if (may_be_withheld(port)) continue;
+    blame_receiver(port, Check::kNoMajority,
+                   fmt::format("{} recalled {}->{} with no committed change, and no prepare from its leader",
+                               from.node, request.src, port.circuit.dst));
   }
   for (const auto& [src, port] : state.ports) {
-    require(!port.released || port.session != session || may_be_withheld(port), Check::kPrepares,
-            "{} has not given {}->{} back, though no prepare is in force", from.node, src, port.circuit.dst);
+    if (!port.released || port.session != session || may_be_withheld(port)) continue;
+    blame_receiver(port, Check::kPrepares,
+                   fmt::format("{} has not given {}->{} back, though no prepare is in force", from.node, src,
+                               port.circuit.dst));
   }
 }
 

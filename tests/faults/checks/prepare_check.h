@@ -5,6 +5,7 @@
 #include "faults/checks/history.h"
 #include "faults/coverage.h"
 #include "faults/devices.h"
+#include "faults/violation.h"
 
 namespace heliostat::faults {
 
@@ -35,7 +36,13 @@ class PrepareCheck : public Witness {
     bool released = false;
   };
 
+  struct Host {
+    Session session;  // The last that the switch has spoken in.
+    // What the switch has done wrong, unless that session has ended and so cannot vouch for a receiver.
+    std::optional<std::pair<Check, std::string>> unless_ended;
+  };
   struct Switch {
+    std::map<HostId, Host> hosts;
     Token token;
     std::vector<Prepare> prepares;  // Under that token.
     std::map<TorId, Port> ports;
@@ -45,6 +52,7 @@ class PrepareCheck : public Witness {
   };
 
   static void take_releases(Switch& state, const Uplink& uplink);
+  static void note_open_session(Host& host, const Downlink& downlink);
   void told_host(Life from, Switch& state, const Downlink& downlink);
 
   const Site& site_;

@@ -1,0 +1,63 @@
+#include "drivers/linux/tor_links.h"
+
+#include <algorithm>
+
+namespace heliostat {
+
+TorLinks::TorLinks(const RealTor& tor, TorId self, const std::map<std::string, LinkState>& links) {
+  const auto find = [&](std::string_view kind, const std::string& name) {
+    const LinkState state = links.contains(name) ? links.at(name) : LinkState();
+    indexes_.push_back(state.index);
+    return Link{fmt::format("{} interface {} of ToR {}", kind, name, self), state, Intake::nothing()};
+  };
+  for (const std::string& name : tor.static_interfaces) {
+    const Link link = find("static", name);
+    static_mtu_ = std::max(static_mtu_, link.state.mtu);
+    forwards_ipv4_ = forwards_ipv4_ || link.state.forwards_ipv4;
+    if (link.state.index == 0) missing_statics_.push_back(link.title + " is missing");
+  }
+  for (const std::string& name : tor.circuit_interfaces) {
+    Link& link = uplinks_.emplace_back(find("circuit", name));
+    if (link.state.up) link.intake = judge(tor, link);
+    if (!link.state.carrier) link.intake = Intake::nothing();
+  }
+}
+
+// A family in which the ToR has no network needs no limit, since nothing of it is sent here.
+Intake TorLinks::judge(const RealTor& tor, const Link& link) {
+  const auto six = [](const std::string& prefix) { return prefix.contains(':'); };
+  const bool has_ipv6 = std::ranges::any_of(tor.prefixes, six);
+  const bool has_ipv4 = !std::ranges::all_of(tor.prefixes, six);
+  const auto limited = [&](bool holds, std::string_view why) {
+    if (holds) limits_.push_back(fmt::format("{} {}", link.title, why));
+    return holds;
+  };
+  const LinkState& state = link.state;
+  limited(state.mtu < static_mtu_, fmt::format("has an MTU of {}, not {}", state.mtu, static_mtu_));
+  const Intake intake{
+      .mtu = static_cast<std::uint16_t>(std::min<std::uint32_t>(state.mtu, Intake::kAnySize)),
+      .ipv4 = !limited(has_ipv4 && state.rp_filter, "has rp_filter on") &&
+              !limited(has_ipv4 && forwards_ipv4_ && !state.forwards_ipv4, "does not forward IPv4"),
+      .ipv6 = !limited(has_ipv6 && !state.ipv6, "has IPv6 off")};
+  return (has_ipv4 && intake.ipv4) || (has_ipv6 && intake.ipv6) ? intake : Intake::nothing();
+}
+
+Intake TorLinks::sendable(std::uint32_t index, Intake receiver) const {
+  const std::uint32_t mtu = std::min<std::uint32_t>(receiver.mtu, uplink(index).mtu);
+  receiver.mtu = mtu < static_mtu_ ? static_cast<std::uint16_t>(mtu) : Intake::kAnySize;
+  return receiver;
+}
+
+std::vector<std::string> TorLinks::faults(const std::function<bool(std::uint32_t)>& has_circuit) const {
+  std::vector<std::string> found = missing_statics_;
+  for (std::uint32_t index = 0; index < uplinks_.size(); ++index) {
+    const LinkState& state = uplink(index);
+    if (state.carrier || (state.up && !has_circuit(index))) continue;
+    std::string_view fault = state.up ? "has no carrier" : "is down";
+    if (state.index == 0) fault = "is missing";
+    found.push_back(fmt::format("{} {}", uplinks_[index].title, fault));
+  }
+  return found;
+}
+
+}  // namespace heliostat
