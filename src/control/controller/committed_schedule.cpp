@@ -41,14 +41,24 @@ Result<> CommittedState::take(Token /*term*/, const ProgressEntry& entry) {
   return {};
 }
 
-Result<> CommittedState::take(Token /*term*/, const SchedulePart& entry) {
+Result<> CommittedState::take(Token /*term*/, const PartEntry& entry) {
   if (entry.steps_ahead == 0) drop_partial();
   facts_.partial.request = entry.of;
   facts_.partial.steps.append(entry.schedule.steps);
+  for (const ScheduleStep& step : entry.schedule.steps) HELIO_TRY(note_partial_ports(step));
   return {};
 }
 
-void CommittedState::drop_partial() { to_free_.push_back(std::exchange(facts_.partial, {}).steps); }
+Result<> CommittedState::note_partial_ports(const ScheduleStep& step) {
+  for (const Change& change : step.stage.changes) HELIO_TRY(check_spine(change.spine));
+  partial_ports_.add(step.stage.changes);
+  return {};
+}
+
+void CommittedState::drop_partial() {
+  to_free_.push_back(std::exchange(facts_.partial, {}).steps);
+  partial_ports_.clear();
+}
 
 void CommittedState::end_schedule() {
   if (facts_.schedule) to_free_.push_back(std::move(facts_.schedule->schedule.steps));

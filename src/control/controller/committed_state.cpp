@@ -23,11 +23,21 @@ CommittedState::CommittedState(const Fabric& fabric)
       facts_{.shape = {fabric.tors, fabric.first_spine(SpineKind::kDemandAware), fabric.demand_aware.spines},
              .spines = std::vector<SpineState>(fabric.demand_aware.spines)},
       wiring_(fabric),
-      target_connections_(fabric) {}
+      target_connections_(fabric),
+      partial_ports_(fabric) {}
+
+bool CommittedState::admits(const Entry& entry) const {
+  const CheckedAt* checked_at = checked_at_of(entry);
+  return checked_at == nullptr || checked_at->value_or(facts_.revision) == facts_.revision;
+}
 
 Result<> CommittedState::apply(Token term, const Entry& entry) {
   std::erase_if(to_free_, [](const StepList& steps) { return steps.empty(); });
   if (!to_free_.empty()) to_free_.back().drop_last_part();
+  if (!admits(entry)) return {};
+  // Not for an earlier format's entries, as its snapshots did not count them.
+  if (const CheckedAt* checked_at = checked_at_of(entry); checked_at != nullptr && *checked_at)
+    ++facts_.revision;
   return std::visit([&](const auto& body) { return take(term, body); }, entry);
 }
 
@@ -62,8 +72,13 @@ Result<> CommittedState::take(Token term, const AdmitEntry& entry) {
 
 Result<> CommittedState::take(Token /*term*/, const SettingEntry& entry) {
   remember(entry.request);
-  if (const auto* pins = std::get_if<SetPins>(&entry.change); pins != nullptr && !pins->pin.empty())
-    drop_partial();
+  if (const auto* pins = std::get_if<SetPins>(&entry.change)) {
+    for (const Circuit& pin : pins->pin) {
+      HELIO_TRY(check_spine(pin.spine));
+      // In earlier formats, every pin and drain drops the parts.
+      if (!entry.checked_at || partial_ports_.displaces(pin)) drop_partial();
+    }
+  }
   std::visit(Overloaded{[&](const SetPins& change) { facts_.pins = pins_after(facts_.pins, change); },
                         [&](const SetPaused& change) { facts_.paused = change.paused; }},
              entry.change);
@@ -104,7 +119,7 @@ Result<> CommittedState::take(Token term, const CredentialEntry& entry) {
 
 Result<> CommittedState::take(Token /*term*/, const DrainEntry& entry) {
   change_orders(entry.request);
-  if (entry.change.drained) drop_partial();
+  if (entry.change.drained && (!entry.checked_at || partial_ports_.uses(entry.change.part))) drop_partial();
   facts_.drains.set(entry.change.part, entry.change.drained);
   if (!entry.change.drained) facts_.emptied.set(entry.change.part, false);
   return {};
@@ -156,6 +171,9 @@ Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> 
   facts_ = std::move(facts);
   wiring_ = target_connections_ = Wiring(fabric_);
   target_.clear();
+  partial_ports_.clear();
+  for (std::size_t step = 0; step < facts_.partial.steps.size(); ++step)
+    HELIO_TRY(note_partial_ports(facts_.partial.steps[step]));
   for (const Circuit& circuit : circuits) {
     HELIO_TRY(check_spine(circuit.spine));
     wiring_.apply({circuit.spine, circuit.src, circuit.dst});

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "control/controller/entries.h"
+#include "control/controller/ports_used.h"
 #include "control/controller/request_history.h"
 #include "control/controller/step_list.h"
 #include "fabric/wiring.h"
@@ -31,8 +32,8 @@ struct StoredSchedule {
   StepList steps;
 };
 
-// The parts so far of a large schedule. Another schedule drops them, as does a pin that they were not checked
-// against.
+// The parts so far of a large schedule. Another schedule drops them, as does a pin or a drain that they clash
+// with.
 struct PartialSchedule {
   RequestId request;
   StepList steps;
@@ -72,6 +73,7 @@ struct CommittedFacts {
   std::uint64_t tors_admitted = 0;  // By the last AdmitEntry, or 0.
   std::uint64_t tors_applied = 0;   // By the last FabricEntry, or 0.
   DrainSet emptied;                 // The drains that have had their EmptiedEntry.
+  std::uint64_t revision = 0;       // Counts the entries that named one, and took effect.
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -79,6 +81,8 @@ class CommittedState {
  public:
   explicit CommittedState(const Fabric& fabric);
 
+  // False if it was checked against another revision. Applying it then changes nothing.
+  [[nodiscard]] bool admits(const Entry& entry) const;
   // Both fail if what was stored belongs to another fabric.
   Result<> apply(Token term, const Entry& entry);
   Result<> restore(CommittedFacts facts, std::span<const Circuit> circuits, std::span<const Change> target);
@@ -118,7 +122,7 @@ class CommittedState {
   Result<> take(Token term, const ClearHaltEntry& entry);
   Result<> take(Token term, const ProgressEntry& entry);
   Result<> take(Token term, const MembersEntry& entry);
-  Result<> take(Token term, const SchedulePart& entry);
+  Result<> take(Token term, const PartEntry& entry);
   Result<> take(Token term, const RecordEntry& entry);
   Result<> take(Token term, const CredentialEntry& entry);
   Result<> take(Token term, const RestoreEntry& entry);
@@ -131,6 +135,7 @@ class CommittedState {
   void finish_step(const StepOf& step);
   void end_schedule();
   void drop_partial();
+  Result<> note_partial_ports(const ScheduleStep& step);
   void change_orders(RequestId request);
   void remember(RequestId id, bool unfinished = false);
   Result<> add_target(std::span<const Change> changes);
@@ -144,7 +149,8 @@ class CommittedState {
   Wiring wiring_;
   Wiring target_connections_;
   std::set<std::pair<SpineId, TorId>> target_;  // The transmit ports that the target names.
-  std::vector<StepList> to_free_;               // A part with each entry.
+  PortsUsed partial_ports_;
+  std::vector<StepList> to_free_;  // A part with each entry.
 };
 
 // What an operator is told while the controller is halted for `reason`.

@@ -274,6 +274,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   Result<> apply(LogPosition position, std::string_view payload) override {
     end_lost_leadership(*turn_.out);
     Entry entry = HELIO_TRY(decode_entry(payload, site_.id_limits()));
+    if (!state_.admits(entry)) return {};
     const Epoch before = state_.facts().epoch;
     const std::uint64_t orders_before = state_.facts().orders_count;
     HELIO_TRY(state_.apply(position.term, entry));

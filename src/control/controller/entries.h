@@ -20,6 +20,10 @@ struct FabricShape {
   friend bool operator==(const FabricShape&, const FabricShape&) = default;
 };
 
+// The revision of the committed state against which the leader checked a request. Its entry has no effect on
+// any other. Entries of earlier formats name none, and always take effect.
+using CheckedAt = std::optional<std::uint64_t>;
+
 struct StepOf {
   RequestId schedule;
   std::uint64_t step = 0;
@@ -59,11 +63,21 @@ struct ScheduleEntry {
   bool pause_planning = false;
   Schedule schedule;
   Time proposed_at;  // By the same clock as `start`.
+  CheckedAt checked_at;
+};
+
+// Some steps of a large schedule, ahead of its ScheduleEntry.
+struct PartEntry {
+  RequestId of;
+  std::uint64_t steps_ahead = 0;
+  Schedule schedule;
+  CheckedAt checked_at;
 };
 
 struct SettingEntry {
   RequestId request;
   std::variant<SetPins, SetPaused> change;
+  CheckedAt checked_at;
 };
 
 struct HaltEntry {
@@ -73,6 +87,7 @@ struct HaltEntry {
 struct ClearHaltEntry {
   RequestId request;
   Epoch above;
+  CheckedAt checked_at;
 };
 
 // How far the running schedule has come.
@@ -96,6 +111,7 @@ struct RecordEntry {
 struct CredentialEntry {
   RequestId request;
   ChangeCredential change;
+  CheckedAt checked_at;
 };
 
 // The drains and live settings of a backup.
@@ -116,6 +132,7 @@ struct RestoreEntry {
 struct DrainEntry {
   RequestId request;
   SetDrained change;
+  CheckedAt checked_at;
 };
 
 // No ToR can send on a circuit of this drained part. Later leaders cannot ask a switch that is off.
@@ -129,11 +146,25 @@ struct FabricEntry {
   RequestId request;
   std::vector<Setting> settings;
   std::uint64_t tors = 0;  // With which the cluster may be restarted.
+  CheckedAt checked_at;
 };
 
 using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
-                           SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, SchedulePart,
+                           SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry,
                            RecordEntry, CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry>;
+
+// Null for an entry that rests on no such check.
+auto* checked_at_of(std::convertible_to<const Entry&> auto& entry) {
+  using Field = std::conditional_t<std::is_const_v<std::remove_reference_t<decltype(entry)>>, const CheckedAt,
+                                   CheckedAt>;
+  return std::visit(
+      [](auto& body) -> Field* {
+        if constexpr (requires { body.checked_at; }) return &body.checked_at;
+        if constexpr (requires { body.wiring.checked_at; }) return &body.wiring.checked_at;
+        return nullptr;
+      },
+      entry);
+}
 
 // Where a leader's entries go. Each commits in this term, in order, or the leader is replaced.
 class Proposer {

@@ -24,6 +24,7 @@ struct OpenRequest {
   Phase phase = Phase::kConfirming;
   std::map<SpineId, Awaited> awaited;  // The spines that it changes.
   std::optional<SwitchQuorum::Round> round;
+  CheckedAt checked_at;  // Of its entry, once that is proposed.
 };
 
 // Oldest first.

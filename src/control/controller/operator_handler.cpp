@@ -1,5 +1,7 @@
 #include "control/controller/operator_handler.h"
 
+#include <algorithm>
+
 #include "base/overloaded.h"
 #include "control/controller/credential_requests.h"
 #include "control/controller/member_requests.h"
@@ -7,6 +9,7 @@
 #include "control/controller/request_fence.h"
 #include "control/controller/request_kinds.h"
 #include "control/controller/request_text.h"
+#include "control/controller/stored_form.h"
 
 namespace heliostat {
 namespace {
@@ -32,13 +35,14 @@ OperatorReply refusal_for(const Error& error) {
 }  // namespace
 
 OperatorHandler::OperatorHandler(const Site& site, Raft& raft, const CommittedState& state,
-                                 const SwitchLinks& switches, SwitchQuorum& quorum, const Rollout& rollout,
+                                 const SwitchLinks& switches, SwitchQuorum& quorum, Rollout& rollout,
                                  const DrainWatch& drains, Proposer& proposer)
     : site_(site),
       raft_(raft),
       state_(state),
       switches_(switches),
       quorum_(quorum),
+      rollout_(rollout),
       proposer_(proposer),
       backups_(site, state),
       watch_(site, state, switches, rollout, drains) {}
@@ -52,7 +56,7 @@ void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) 
 void OperatorHandler::client_left(NodeId client) { forget_client(open_, client); }
 
 void OperatorHandler::advance(Time now, Outbox& out) {
-  bool log_busy = false;
+  bool log_busy = std::ranges::any_of(open_, [&](const OpenRequest& open) { return in_flight(open); });
   for (auto open = open_.begin(); open != open_.end();) {
     std::optional<OperatorReply> reply;
     if (open->phase != Phase::kConfirming || !log_busy) reply = progress(now, *open, out);
@@ -61,11 +65,17 @@ void OperatorHandler::advance(Time now, Outbox& out) {
       reply->id = open->request.id;
       out.send(*open->client, *std::move(reply));
     }
-    const bool committing = !answered && open->phase == Phase::kCommitting;
+    const bool committing = !answered && in_flight(*open);
     log_busy |= committing;
     const bool abandoned = !open->client && !committing;
     open = answered || abandoned ? open_.erase(open) : std::next(open);
   }
+}
+
+// Whether its entry has been proposed, and may yet take effect.
+bool OperatorHandler::in_flight(const OpenRequest& open) const {
+  if (open.phase != Phase::kCommitting) return false;
+  return open.checked_at ? open.checked_at == state_.facts().revision : !is_committed(open.request);
 }
 
 std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& open, Outbox& out) {
@@ -82,7 +92,9 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
     open.phase = Phase::kCommitting;
   }
   if (open.phase == Phase::kCommitting) {
-    if (!is_committed(open.request)) return std::nullopt;
+    if (in_flight(open)) return std::nullopt;
+    if (!is_committed(open.request))
+      return refusal_for({.message = "another request overtook it: try again"});
     open.phase = Phase::kRollingOut;
     if (open.client && (!open.awaited.empty() || std::holds_alternative<SetDrained>(open.request.body)))
       out.send(*open.client, OperatorReply{open.request.id, Outcome::kCommitted});
@@ -95,17 +107,17 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
 // A part has no effect by itself, so it waits for nobody's confirmation.
 std::optional<OperatorReply> OperatorHandler::log_part(Time now, OpenRequest& open,
                                                        const SchedulePart& part) {
+  if (in_flight(open)) return std::nullopt;
   const std::uint64_t held = state_.steps_held(part.of);
   if (state_.find_request(part.of) != nullptr) return OperatorReply{.steps_held = kMaxScheduleChanges};
-  if (held != part.steps_ahead || part.schedule.steps.empty()) return OperatorReply{.steps_held = held};
-  if (open.phase == Phase::kCommitting) return std::nullopt;
+  if (open.phase == Phase::kCommitting || held != part.steps_ahead || part.schedule.steps.empty())
+    return OperatorReply{.steps_held = held};
   if (held == 0 && !state_.facts().partial.steps.empty() && now < part_logged_at_ + kPartsAbandonedAfter)
     return refusal_for({.message = "another large schedule is arriving: try again"});
   if (now < part_logged_at_ + kBetweenParts) return std::nullopt;
   if (const Result<> known = check_requester(state_.facts().keyring, open.request); !known)
     return refusal_for(known.error());
-  if (const Result<> checked = check_request(state_, part); !checked) return refusal_for(checked.error());
-  proposer_.propose(part);
+  if (const Result<> sent = submit(open, part_entry(state_, part)); !sent) return refusal_for(sent.error());
   part_logged_at_ = now;
   open.phase = Phase::kCommitting;
   return std::nullopt;
@@ -130,25 +142,32 @@ std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open,
       apply != nullptr && apply->steps_ahead != held)
     return OperatorReply{
         .outcome = Outcome::kRefused, .text = "its first steps are missing", .steps_held = held};
-  const Result<> submitted = record_and_submit(now, open.request, out);
+  const Result<> submitted = record_and_submit(now, open, out);
   if (submitted) return std::nullopt;
   return refusal_for(submitted.error());
 }
 
-Result<> OperatorHandler::record_and_submit(Time now, OperatorRequest& request, Outbox& out) {
+Result<> OperatorHandler::record_and_submit(Time now, OpenRequest& open, Outbox& out) {
+  OperatorRequest& request = open.request;
   const RequestRecord record{.request = request.id,
                              .at = now,
                              .by = requester_name(state_.facts().keyring, request),
                              .what = describe(request)};
   proposer_.propose(RecordEntry{record});
-  Result<> submitted = submit(now, request);
+  Result<> submitted = submit(open, checked_entry(now, request));
   out.notes.push_back(fmt::format("{} asked for: {:?}{}", record.by, record.what,
                                   submitted ? "" : ", which was refused: " + submitted.error().message));
   return submitted;
 }
 
-Result<> OperatorHandler::submit(Time now, OperatorRequest& request) {
-  proposer_.propose(HELIO_TRY(checked_entry(now, request)));
+Result<> OperatorHandler::submit(OpenRequest& open, Result<Entry> checked) {
+  Entry entry = HELIO_TRY(std::move(checked));
+  const std::uint64_t revision = state_.facts().revision;
+  if (CheckedAt* checked_at = checked_at_of(entry)) open.checked_at = *checked_at = revision;
+  HELIO_TRY(check_readable(entry, site_.id_limits()));
+  if (std::holds_alternative<ScheduleEntry>(entry) || std::holds_alternative<RestoreEntry>(entry))
+    rollout_.hold_steps_during(revision);
+  proposer_.propose(entry);
   return {};
 }
 

@@ -8,12 +8,13 @@ namespace heliostat {
 
 // Sees the operator requests that need a leader through to their answer. Each first waits until a majority
 // has confirmed the leader, so that without one it is refused, and never reaches the log. Requests that
-// change something then go in one at a time, each checked against all before it.
+// change something then go in one at a time, each checked against all before it. The log enforces that: an
+// entry that lands on another state has no effect.
 class OperatorHandler {
  public:
   // The arguments outlive this.
   OperatorHandler(const Site& site, Raft& raft, const CommittedState& state, const SwitchLinks& switches,
-                  SwitchQuorum& quorum, const Rollout& rollout, const DrainWatch& drains, Proposer& proposer);
+                  SwitchQuorum& quorum, Rollout& rollout, const DrainWatch& drains, Proposer& proposer);
 
   void take(NodeId client, OperatorRequest request, Outbox& out);
   void client_left(NodeId client);
@@ -24,12 +25,13 @@ class OperatorHandler {
  private:
   using Phase = OpenRequest::Phase;
 
+  [[nodiscard]] bool in_flight(const OpenRequest& open) const;
   // Each returns the final answer, or nothing if the request goes on.
   std::optional<OperatorReply> progress(Time now, OpenRequest& open, Outbox& out);
   std::optional<OperatorReply> log_part(Time now, OpenRequest& open, const SchedulePart& part);
   std::optional<OperatorReply> begin(Time now, OpenRequest& open, Outbox& out);
-  Result<> record_and_submit(Time now, OperatorRequest& request, Outbox& out);
-  Result<> submit(Time now, OperatorRequest& request);
+  Result<> record_and_submit(Time now, OpenRequest& open, Outbox& out);
+  Result<> submit(OpenRequest& open, Result<Entry> checked);
   Result<Entry> checked_entry(Time now, OperatorRequest& request);
   [[nodiscard]] std::optional<OperatorReply> answer_if_read(const OperatorRequest& request) const;
   [[nodiscard]] bool is_committed(const OperatorRequest& request) const;
@@ -40,6 +42,7 @@ class OperatorHandler {
   const CommittedState& state_;
   const SwitchLinks& switches_;
   SwitchQuorum& quorum_;
+  Rollout& rollout_;
   Proposer& proposer_;
   BackupRequests backups_;
   RequestWatch watch_;

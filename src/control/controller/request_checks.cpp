@@ -80,8 +80,9 @@ Result<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, Requ
                        now};
 }
 
-Result<> check_request(const CommittedState& state, const SchedulePart& request) {
-  return check_steps(state, request.schedule, request.steps_ahead);
+Result<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request) {
+  HELIO_TRY(check_steps(state, request.schedule, request.steps_ahead));
+  return PartEntry{request.of, request.steps_ahead, request.schedule};
 }
 
 Result<> check_request(const CommittedState& state, const SetPins& request) {

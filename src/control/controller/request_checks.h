@@ -9,7 +9,7 @@ namespace heliostat {
 // Both require that the state holds the steps that went ahead.
 Result<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, RequestId id,
                                      ApplySchedule request);
-Result<> check_request(const CommittedState& state, const SchedulePart& request);
+Result<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request);
 Result<> check_request(const CommittedState& state, const SetPins& request);
 Result<> check_request(const Site& site, const CommittedState& state, const SetDrained& request);
 Result<FabricEntry> fabric_entry(const CommittedState& state, RequestId id, const ApplyFabric& request);

@@ -57,7 +57,8 @@ bool RequestWatch::is_rolled_out(const OperatorRequest& request) const {
       return !std::ranges::binary_search(facts.pins, pin) || state_.wiring().has(pin);
     });
   }
-  return facts.last_schedule != request.id || (!facts.schedule && !state_.has_target());
+  return facts.last_schedule != request.id ||
+         (!facts.schedule && !state_.has_target() && !rollout_.winding_down());
 }
 
 std::optional<OperatorReply> RequestWatch::await_switches(Time now, OpenRequest& open) const {

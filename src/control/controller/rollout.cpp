@@ -34,7 +34,7 @@ void Rollout::committed(Time now, const Entry& entry) {
                    --reaching_;
                  },
                  [&](const ScheduleEntry& apply) {
-                   if (apply.schedule.steps.empty()) forget_withdrawn_changes();
+                   if (apply.schedule.steps.empty() && target_open_) stop_planner();
                    player_.begin(apply.start);
                  },
                  [&](const SettingEntry& setting) {
@@ -98,7 +98,7 @@ Time Rollout::advance(Time now) {
 
 Time Rollout::start_due_steps(Time now) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
-  while (uncommitted_ < kMostUncommitted) {
+  while (uncommitted_ < kMostUncommitted && held_during_ != state_.facts().revision) {
     const bool target_open = target_open_ || reaching_ > 0 || state_.has_target();
     const std::optional<std::uint64_t> due = player_.take_due(now, target_open);
     if (!due || !running) return player_.next();

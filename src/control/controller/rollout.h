@@ -20,6 +20,9 @@ class Rollout {
   // Call right after the state has applied an entry of this term.
   void committed(Time now, const Entry& entry);
   Time advance(Time now);
+  // Starts no step until the state has left this revision. So none follows the entry that replaces its
+  // schedule into the log.
+  void hold_steps_during(std::uint64_t revision) { held_during_ = revision; }
 
   // As the planner's. explain() also needs the forecaster to be reserved.
   bool can_explain(Time now, TorId src, TorId dst);
@@ -57,6 +60,7 @@ class Rollout {
   bool draining_ = false;     // The planner has yet to return some more.
   bool target_open_;          // The log holds a target, and no entry yet that says it was reached.
   std::size_t reaching_ = 0;  // Such entries that have not committed.
+  std::optional<std::uint64_t> held_during_;
   SchedulePlayer player_;
 };
 

@@ -67,6 +67,12 @@ Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits) {
   return decode_versioned<Entry, version2::Entry, version1::Entry>(bytes, limits);
 }
 
+Result<> check_readable(const Entry& entry, const IdLimits& limits) {
+  const Result<Entry> again = decode<Entry>(encode(entry), limits);
+  if (!again) return bad_input("it holds what no log can store ({})", again.error().message);
+  return {};
+}
+
 std::size_t snapshot_bytes_of(const CommittedState& state) {
   const auto bytes_of = [](const StepList& steps) {
     return steps.changes() * sizeof(Change) + steps.size() * 2 * sizeof(Duration);

@@ -12,6 +12,8 @@ namespace heliostat {
 
 std::string encode_entry(const Entry& entry);
 Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits);
+// A replica stops at a committed entry that it cannot read, so a leader tries first.
+Result<> check_readable(const Entry& entry, const IdLimits& limits);
 
 // Roughly.
 std::size_t snapshot_bytes_of(const CommittedState& state);

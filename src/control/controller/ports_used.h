@@ -1,0 +1,46 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "fabric/drain.h"
+#include "fabric/fabric.h"
+
+namespace heliostat {
+
+// What a run of changes does with each port, so that a pin or a drain can be held against millions of them
+// at once.
+class PortsUsed {
+ public:
+  explicit PortsUsed(const Fabric& fabric)
+      : tors_(fabric.tors),
+        first_spine_(fabric.first_spine(SpineKind::kDemandAware)),
+        spines_(fabric.demand_aware.spines) {}
+
+  // Requires demand-aware spines.
+  void add(std::span<const Change> changes);
+  void clear() { ports_.clear(); }
+
+  // Whether some change would displace the circuit.
+  [[nodiscard]] bool displaces(const Circuit& circuit) const;
+  // Whether some change puts a circuit on the part.
+  [[nodiscard]] bool uses(const Drain& part) const;
+
+ private:
+  // Each is the only peer that the port is given, or kAllTors if it is given several.
+  struct Peers {
+    std::optional<TorId> sends_to;
+    std::optional<TorId> receives_from;
+  };
+
+  [[nodiscard]] std::size_t index_of(SpineId spine, TorId tor) const {
+    return (spine.value - first_spine_) * tors_ + tor.value;
+  }
+
+  std::size_t tors_;
+  std::size_t first_spine_;
+  std::size_t spines_;
+  std::vector<Peers> ports_;  // Empty until the first change.
+};
+
+}  // namespace heliostat
