@@ -13,7 +13,8 @@ namespace heliostat {
 // the old contents or the new. Destruction before that removes the draft. Not thread-safe.
 class AtomicFile {
  public:
-  // The draft's name is `path` followed by `suffix`. A link at `path` is replaced, not followed.
+  // The draft's name is `path` followed by `suffix`. A link at `path` is replaced, not followed. Made by
+  // root, the file gets the owner of the one that it replaces, or else of its folder.
   static Result<std::unique_ptr<AtomicFile>> create(const std::filesystem::path& path,
                                                     std::string_view suffix, mode_t mode);
 

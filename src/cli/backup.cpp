@@ -1,5 +1,6 @@
 // `backup` and `restore`.
 #include "cli/operator_command.h"
+#include "control/controller/backup_format.h"
 #include "runtime/clients/backup_file.h"
 #include "runtime/system/files.h"
 
@@ -26,17 +27,35 @@ class BackupCommand final : public OperatorCommand {
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
-    if (std::error_code ignored; std::filesystem::exists(path_, ignored)) {
-      const std::string held = HELIO_TRY(read_backup_file(path_));
-      if (!held.empty() && !held.starts_with(kBackupMark))
-        return bad_input("{}: exists, and is not a backup. Name a new file", path_);
-    }
+    // Before the call, so that a wrong name costs the leader nothing and no huge file is read.
+    if (std::error_code ignored; std::filesystem::exists(path_, ignored))
+      HELIO_TRY(check_is_backup(HELIO_TRY(read_backup_file(path_))));
     const OperatorReply reply = HELIO_TRY(call_controller(cluster, TakeBackup{}, call_));
-    if (reply.outcome == Outcome::kDone) HELIO_TRY(save_whole_file(path_, backup_file(reply), kPrivateFile));
+    if (reply.outcome == Outcome::kDone) {
+      HELIO_TRY(save_whole_file(path_, backup_file(reply), kPrivateFile, [&](const std::string& held) {
+        return check_may_replace(held, reply.backup);
+      }));
+    }
     return present(reply, fmt::format("The backup is in {}.", path_));
   }
 
  private:
+  Result<> check_is_backup(std::string_view held) const {
+    if (held.empty() || held.starts_with(kBackupMark)) return {};
+    return bad_input("{}: exists, and is not a backup. Name a new file", path_);
+  }
+
+  Result<> check_may_replace(std::string_view held, std::string_view replacement) const {
+    HELIO_TRY(check_is_backup(held));
+    const std::optional<std::string_view> body = checked_body(kBackupMark, held);
+    if (!body) return {};  // Nothing can be restored from a damaged one.
+    const Result<Backup> old = decode_backup(*body);
+    if (!old) return bad_input("{}: {}. Name a new file", path_, old.error().message);
+    const Result<> allowed = check_replacement(*old, HELIO_TRY(decode_backup(replacement)));
+    if (!allowed) return bad_input("{}: {}", path_, allowed.error().message);
+    return {};
+  }
+
   std::string path_;
 };
 

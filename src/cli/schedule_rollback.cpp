@@ -6,13 +6,14 @@ namespace {
 class ScheduleRollback final : public OperatorCommand {
  public:
   Usage usage() override {
-    return changing({.words = "schedule rollback",
-                     .summary = "Bring back the wiring from just before an earlier schedule",
-                     .options = {{.name = "NUMBER",
-                                  .target = &before_,
-                                  .help = "Its number in `heliostat history`; without it, the last schedule",
-                                  .range = {{1, CallOptions::kMostRequestId}}}},
-                     .examples = {"heliostat schedule rollback"}});
+    return changing(
+        {.words = "schedule rollback",
+         .summary = "Bring back the wiring from just before an earlier schedule",
+         .options = {{.name = "NUMBER",
+                      .target = &before_,
+                      .help = "Its number in `heliostat history`; without it, the last that was no rollback",
+                      .range = {{1, CallOptions::kMostRequestId}}}},
+         .examples = {"heliostat schedule rollback"}});
   }
 
   Result<> run() override {

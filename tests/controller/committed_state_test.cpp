@@ -49,7 +49,7 @@ TEST_F(State, ARecordCountsOnlyWithItsRequestEvenAcrossASnapshot) {
   const RequestHistory& history = restored.facts().history;
   ASSERT_EQ(history.records.size(), 1);
   EXPECT_EQ(history.records[0].by, "ana");
-  EXPECT_EQ(history.wiring_before(1).value()->at(0).at(0), TorId(1));
+  EXPECT_EQ(history.point_before(1).value()->ports.table().at(0).at(0), TorId(1));
   EXPECT_EQ(restored.facts().keyring.find_name("scheduler"), nullptr);
 }
 
@@ -82,7 +82,8 @@ TEST_F(State, NeverForgetsTheLastSchedule) {
   commit(1, ScheduleEntry{.request = RequestId(1), .schedule = one_step(change(2, 0, 1))});
   for (int id = 2; id < 3000; ++id) commit(1, SettingEntry{RequestId(id), SetPaused{true}});
   EXPECT_NE(state_.find_request(RequestId(1)), nullptr);
-  EXPECT_EQ(state_.find_request(RequestId(2)), nullptr);
+  EXPECT_EQ(state_.facts().requests.front().id, RequestId(1));
+  EXPECT_NE(state_.facts().older_requests.find(RequestId(2)), nullptr);
   EXPECT_NE(state_.find_request(RequestId(3000 - 1024)), nullptr);
 }
 

@@ -1,6 +1,21 @@
 """What `backup` may replace, and what `restore` brings back, on a running cluster."""
 
+import shutil
 import stat
+
+REPLICAS = [f"controller:{index}" for index in range(3)]
+
+
+def lose_every_log(rig):
+    """Ends with a new log, which has halted."""
+    rig.cut_power(*REPLICAS)
+    for replica in REPLICAS:
+        shutil.rmtree(rig.folder / "data" / replica.replace(":", "-"))
+        rig.start(replica)
+    status = rig.status_when(lambda now: "halted" in now["refusal"] or "force-resume" in now["refusal"])
+    if "halted" not in status["refusal"]:
+        rig.heliostat("replica", "force-resume")
+    rig.status_when(lambda status: "halted" in status["refusal"])
 
 
 def test_a_backup_goes_where_a_link_points_and_keeps_the_files_mode(rig, tmp_path):
@@ -35,3 +50,19 @@ def test_a_new_token_and_an_earlier_fabric_go_where_their_links_point(rig, tmp_p
     (tmp_path / "next.toml").write_text((tmp_path / "f.toml").read_text() + '[planner]\npolicy = "greedy"\n')
     rig.heliostat("fabric", "apply", "next.toml")
     assert before.is_symlink() and (tmp_path / "earlier.toml").read_text() == old_fabric
+
+
+def test_an_emptied_cluster_does_not_replace_its_backup(rig, tmp_path):
+    rig.heliostat("schedule", "pin", 6, 0, 1)
+    rig.heliostat("backup", "nightly")
+    good = (tmp_path / "nightly").read_bytes()
+    lose_every_log(rig)
+    assert "halted" in rig.heliostat("backup", "nightly", status=1).stderr
+    assert rig.curl("/v1/backup").code == 503
+    rig.heliostat("replica", "clear-halt")
+    assert "schedule pin 6 0 1" in rig.heliostat("backup", "nightly", status=2).stderr
+    assert (tmp_path / "nightly").read_bytes() == good
+
+    rig.heliostat("restore", "nightly", "--undo-later")
+    rig.heliostat("backup", "nightly")
+    assert rig.circuits("pins") == {(6, 0, 1)} and (tmp_path / "nightly").read_bytes() != good

@@ -83,7 +83,7 @@ TEST_F(Access, BadChangesOfCredentialsAreInvalid) {
   EXPECT_EQ(view().keyring.changes, 1);
 }
 
-TEST_F(Access, ARollbackRemovesLaterCircuitsAndCanItselfBeRolledBack) {
+TEST_F(Access, ARollbackRemovesLaterCircuitsAndCanBeRolledBackByItsNumber) {
   EXPECT_EQ(call(RollBack{}).outcome, Outcome::kInvalid);
   must(connect(circuit(2, 0, 1)));
   must(connect(circuit(2, 0, 5)));
@@ -92,11 +92,20 @@ TEST_F(Access, ARollbackRemovesLaterCircuitsAndCanItselfBeRolledBack) {
   must(RollBack{2});
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
   EXPECT_THAT(lit(3), IsEmpty());
-  must(RollBack{});
+  must(RollBack{4});
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 5)));
   EXPECT_THAT(lit(3), ElementsAre(circuit(3, 2, 3)));
   must(SetPins{.pin = {circuit(3, 2, 3)}});
   EXPECT_THAT(call(RollBack{2}).text, HasSubstr("pinned"));
+}
+
+TEST_F(Access, ARollbackIsSafeToRepeat) {
+  must(connect(circuit(2, 0, 1)));
+  must(connect(circuit(2, 0, 5)));
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    must(RollBack{});
+    EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
+  }
 }
 
 TEST_F(Access, ARestoreUndoesLaterRequestsOnlyWhenToldToAndNeverARevocation) {

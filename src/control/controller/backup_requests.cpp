@@ -1,19 +1,46 @@
 #include "control/controller/backup_requests.h"
 
+#include <fmt/format.h>
+
+#include "control/controller/backup_format.h"
 #include "control/controller/request_checks.h"
-#include "control/controller/stored_form.h"
+#include "control/controller/restore_plan.h"
 
 namespace heliostat {
 
-OperatorReply BackupRequests::take_backup() const { return {.backup = encode_backup(back_up(state_))}; }
+BackupOrigin BackupRequests::origin() const { return {ClusterId(), LogId(), generation_of(raft_.term())}; }
 
-Result<Entry> BackupRequests::entry_for(Time now, RequestId id, const Restore& restore) const {
-  return restore_entry(site_, state_, now, id, restore);
+bool BackupRequests::takes_long(const OperatorRequest& request) const {
+  constexpr std::size_t kManyBytes = 256 << 10;
+  const auto* restore = std::get_if<Restore>(&request.body);
+  if (restore == nullptr && !std::holds_alternative<TakeBackup>(request.body)) return false;
+  const std::size_t given = restore != nullptr ? restore->backup.size() : 0;
+  return given + state_.facts().older_requests.size() * sizeof(RequestId) > kManyBytes;
+}
+
+OperatorReply BackupRequests::take_backup() const {
+  const CommittedFacts& facts = state_.facts();
+  if (!facts.halted.empty()) {
+    return {.outcome = Outcome::kRefused,
+            .text = "a backup would lack what the log has lost: " + halt_refusal(facts.halted)};
+  }
+  return {.text = std::string(facts.schedule ? kLacksSteps : ""),
+          .backup = encode_backup(back_up(state_, origin()))};
+}
+
+Result<Entry> BackupRequests::entry_for(Time now, RequestId id, const Restore& restore,
+                                        std::string& note) const {
+  RestorePlan plan = HELIO_TRY(plan_restore(site_, state_, origin(), now, id, restore));
+  note = fmt::format("{}", fmt::join(plan.notes, "; "));
+  return std::move(plan.entry);
 }
 
 Result<Entry> BackupRequests::entry_for(Time now, RequestId id, const RollBack& back) const {
-  const PortTable* ports = HELIO_TRY(state_.facts().history.wiring_before(back.before));
-  return schedule_entry(state_, now, id, {schedule_for(*ports, state_.fabric())});
+  const RequestHistory& history = state_.facts().history;
+  const RollbackPoint* point = HELIO_TRY(history.point_before(back.before));
+  const bool not_begun = state_.schedule_waits() && point == &history.points.back();
+  const PortTable ports = not_begun ? port_table(state_.wiring()) : point->ports.table();
+  return schedule_entry(state_, now, id, {schedule_for(ports, state_.fabric())});
 }
 
 }  // namespace heliostat

@@ -1,7 +1,8 @@
 // How a leader serves backups, restores and rollbacks.
 #pragma once
 
-#include "control/controller/committed_state.h"
+#include "control/consensus/raft.h"
+#include "control/controller/backup.h"
 #include "protocol/node.h"
 
 namespace heliostat {
@@ -9,14 +10,22 @@ namespace heliostat {
 class BackupRequests {
  public:
   // The arguments outlive this.
-  BackupRequests(const Site& site, const CommittedState& state) : site_(site), state_(state) {}
+  BackupRequests(const Site& site, const Raft& raft, const CommittedState& state)
+      : site_(site), raft_(raft), state_(state) {}
 
+  // Whether it is a backup or a restore that would keep the leader silent for more than a few milliseconds.
+  [[nodiscard]] bool takes_long(const OperatorRequest& request) const;
   [[nodiscard]] OperatorReply take_backup() const;
-  [[nodiscard]] Result<Entry> entry_for(Time now, RequestId id, const Restore& restore) const;
+  // `note` is for the operator, once the restore is done.
+  [[nodiscard]] Result<Entry> entry_for(Time now, RequestId id, const Restore& restore,
+                                        std::string& note) const;
   [[nodiscard]] Result<Entry> entry_for(Time now, RequestId id, const RollBack& back) const;
 
  private:
+  [[nodiscard]] BackupOrigin origin() const;
+
   const Site& site_;
+  const Raft& raft_;
   const CommittedState& state_;
 };
 

@@ -6,23 +6,25 @@
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kRequestsKept = 1024;
+constexpr std::size_t kRecentRequests = 1024;
 
 }  // namespace
 
-// The last schedule is never forgotten, as its client may wait for as long as it runs.
+// The last schedule stays among the recent ones, as its client may wait for as long as it runs.
 void CommittedState::remember(RequestId id, bool unfinished) {
   facts_.history.committed(id, facts_.epoch);
   std::vector<RememberedRequest>& requests = facts_.requests;
   std::erase_if(requests, [&](const RememberedRequest& known) { return known.id == id; });
-  if (requests.size() > kRequestsKept)
-    requests.erase(requests.begin() + (requests.front().id == facts_.last_schedule ? 1 : 0));
+  if (requests.size() > kRecentRequests) {
+    const auto oldest = requests.begin() + (requests.front().id == facts_.last_schedule ? 1 : 0);
+    facts_.older_requests.add(*oldest);
+    requests.erase(oldest);
+  }
   requests.push_back({id, unfinished});
 }
 
 const RememberedRequest* CommittedState::find_request(RequestId id) const {
-  const auto found = std::ranges::find(facts_.requests, id, &RememberedRequest::id);
-  return found == facts_.requests.end() ? nullptr : &*found;
+  return find_remembered(facts_.requests, facts_.older_requests, id);
 }
 
 }  // namespace heliostat

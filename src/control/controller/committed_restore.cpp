@@ -1,4 +1,4 @@
-// How a restore changes the committed state.
+// How a restore changes the committed state, and what that keeps for a rollback.
 #include "control/controller/committed_state.h"
 
 namespace heliostat {
@@ -7,6 +7,7 @@ namespace heliostat {
 Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
   if (facts_.keyring.changes == 0) facts_.keyring = {entry.keyring.credentials, term, entry.keyring.changes};
   facts_.history.recover(entry.history);
+  facts_.older_requests.add(entry.requests);
   facts_.pins = entry.pins;
   facts_.paused = false;
   HELIO_TRY(take(term, entry.wiring));
@@ -17,6 +18,12 @@ Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
   facts_.drains = entry.orders->drains;
   std::erase_if(facts_.emptied.parts, [&](const Drain& part) { return !facts_.drains.has(part); });
   return {};
+}
+
+// The planner may go on moving circuits while a schedule waits. Call this before its first step, or before
+// another replaces it.
+void CommittedState::renew_rollback_point() {
+  if (schedule_waits()) facts_.history.renew_last_point(wiring_);
 }
 
 }  // namespace heliostat

@@ -6,6 +6,7 @@
 namespace heliostat {
 
 Result<> CommittedState::take(Token /*term*/, const TargetEntry& entry) {
+  renew_rollback_point();
   finish_step(entry.step);
   return add_target(entry.changes);
 }
@@ -16,6 +17,7 @@ Result<> CommittedState::take(Token /*term*/, const TargetReachedEntry& /*entry*
 }
 
 Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
+  renew_rollback_point();
   const RequestId before = std::exchange(facts_.last_schedule, entry.request);
   if (find_request(before) != nullptr) remember(before, facts_.schedule || has_target());
   remember(entry.request);

@@ -21,12 +21,6 @@ struct SpineState {
       earlier_lease{};  // The longest that an earlier boot granted, and that may not have been waited out.
 };
 
-struct RememberedRequest {
-  RequestId id;
-  bool unfinished =
-      false;  // A schedule that another replaced midway, or a change of members not seen complete.
-};
-
 struct StoredSchedule {
   bool staged = false;
   StepList steps;
@@ -74,6 +68,7 @@ struct CommittedFacts {
   std::uint64_t tors_applied = 0;   // By the last FabricEntry, or 0.
   DrainSet emptied;                 // The drains that have had their EmptiedEntry.
   std::uint64_t revision = 0;       // Counts the entries that named one, and took effect.
+  RequestArchive older_requests;
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -98,6 +93,8 @@ class CommittedState {
   [[nodiscard]] std::vector<Change> target() const;
   [[nodiscard]] std::size_t target_size() const { return target_.size(); }
   [[nodiscard]] bool has_target() const { return !target_.empty(); }
+  // Whether the last schedule still waits for its first step.
+  [[nodiscard]] bool schedule_waits() const { return facts_.schedule && facts_.schedule->next_step == 0; }
   [[nodiscard]] const RememberedRequest* find_request(RequestId id) const;
   [[nodiscard]] std::uint64_t steps_held(RequestId id) const {
     return facts_.partial.request == id ? facts_.partial.steps.size() : 0;
@@ -133,6 +130,7 @@ class CommittedState {
   void next_epoch(Token term);
   void stamp(SpineId id, Token term);
   void finish_step(const StepOf& step);
+  void renew_rollback_point();
   void end_schedule();
   void drop_partial();
   Result<> note_partial_ports(const ScheduleStep& step);

@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "base/result.h"
+#include "control/controller/request_archive.h"
 #include "protocol/operator.h"
 
 namespace heliostat {
@@ -127,6 +128,7 @@ struct RestoreEntry {
   Keyring keyring;
   std::vector<RequestRecord> history;
   std::optional<SavedOrders> orders;
+  RequestArchive requests;
 };
 
 struct DrainEntry {

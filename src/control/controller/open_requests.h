@@ -25,6 +25,7 @@ struct OpenRequest {
   std::map<SpineId, Awaited> awaited;  // The spines that it changes.
   std::optional<SwitchQuorum::Round> round;
   CheckedAt checked_at;  // Of its entry, once that is proposed.
+  std::string note;      // For the reply, if that is `done`.
 };
 
 // Oldest first.

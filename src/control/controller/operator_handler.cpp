@@ -44,12 +44,13 @@ OperatorHandler::OperatorHandler(const Site& site, Raft& raft, const CommittedSt
       quorum_(quorum),
       rollout_(rollout),
       proposer_(proposer),
-      backups_(site, state),
+      backups_(site, raft, state),
       watch_(site, state, switches, rollout, drains) {}
 
 void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) {
   if (!admit(open_, state_, client, request, out)) return;
-  if (is_long_job(request)) raft_.expect_pause(kLongJobPause);  // Travels with the confirmation round.
+  if (is_long_job(request) || backups_.takes_long(request))
+    raft_.expect_pause(kLongJobPause);  // Travels with the confirmation round.
   open_.push_back({client, std::move(request), raft_.request_confirmation()});
 }
 
@@ -101,7 +102,10 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
   }
   if (const auto* change = std::get_if<ChangeMembers>(&open.request.body))
     return await_members(raft_, state_, proposer_, open, *change);
-  return watch_.outcome(now, open);
+  std::optional<OperatorReply> reply = watch_.outcome(now, open);
+  if (reply && reply->outcome == Outcome::kDone && !open.note.empty())
+    reply->text = reply->text.empty() ? open.note : open.note + "; " + reply->text;
+  return reply;
 }
 
 // A part has no effect by itself, so it waits for nobody's confirmation.
@@ -148,13 +152,13 @@ std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open,
 }
 
 Result<> OperatorHandler::record_and_submit(Time now, OpenRequest& open, Outbox& out) {
-  OperatorRequest& request = open.request;
+  const OperatorRequest& request = open.request;
   const RequestRecord record{.request = request.id,
                              .at = now,
                              .by = requester_name(state_.facts().keyring, request),
                              .what = describe(request)};
   proposer_.propose(RecordEntry{record});
-  Result<> submitted = submit(open, checked_entry(now, request));
+  Result<> submitted = submit(open, checked_entry(now, open));
   out.notes.push_back(fmt::format("{} asked for: {:?}{}", record.by, record.what,
                                   submitted ? "" : ", which was refused: " + submitted.error().message));
   return submitted;
@@ -171,7 +175,8 @@ Result<> OperatorHandler::submit(OpenRequest& open, Result<Entry> checked) {
   return {};
 }
 
-Result<Entry> OperatorHandler::checked_entry(Time now, OperatorRequest& request) {
+Result<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
+  OperatorRequest& request = open.request;
   const std::string& halted = state_.facts().halted;
   if (!halted.empty() && steers_circuits(request)) return failed("{}", halt_refusal(halted));
   const RequestId id = request.id;
@@ -180,7 +185,7 @@ Result<Entry> OperatorHandler::checked_entry(Time now, OperatorRequest& request)
                           return schedule_entry(state_, now, id, std::move(apply));
                         },
                         [&](RollBack& back) { return backups_.entry_for(now, id, back); },
-                        [&](Restore& restore) { return backups_.entry_for(now, id, restore); },
+                        [&](Restore& restore) { return backups_.entry_for(now, id, restore, open.note); },
                         [&](ChangeCredential& change) { return entry_for(state_, id, change); },
                         [&](SetPins& pins) -> Result<Entry> {
                           HELIO_TRY(check_request(state_, pins));

@@ -32,7 +32,7 @@ class OperatorHandler {
   std::optional<OperatorReply> begin(Time now, OpenRequest& open, Outbox& out);
   Result<> record_and_submit(Time now, OpenRequest& open, Outbox& out);
   Result<> submit(OpenRequest& open, Result<Entry> checked);
-  Result<Entry> checked_entry(Time now, OperatorRequest& request);
+  Result<Entry> checked_entry(Time now, OpenRequest& open);
   [[nodiscard]] std::optional<OperatorReply> answer_if_read(const OperatorRequest& request) const;
   [[nodiscard]] bool is_committed(const OperatorRequest& request) const;
   [[nodiscard]] WiringView wiring_view() const;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace heliostat {
@@ -10,6 +11,17 @@ namespace {
 
 void keep_last(auto& items, std::size_t most) {
   if (items.size() > most) items.erase(items.begin(), items.end() - static_cast<std::ptrdiff_t>(most));
+}
+
+bool is_rollback(const RequestRecord& record) { return record.what.starts_with("schedule rollback"); }
+
+// Null if all are of rollbacks. A point that 0.5.0 kept says so only through its record.
+const RollbackPoint* last_schedules_point(const RequestHistory& history) {
+  for (const RollbackPoint& point : history.points | std::views::reverse) {
+    const auto record = std::ranges::find(history.records, point.before, &RequestRecord::number);
+    if (!point.of_rollback && (record == history.records.end() || !is_rollback(*record))) return &point;
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -50,8 +62,14 @@ void RequestHistory::committed(RequestId request, Epoch epoch) {
 
 void RequestHistory::keep_wiring_before(RequestId request, const Wiring& wiring) {
   if (records.empty() || records.back().request != request) return;
-  points.push_back({records.back().number, KeptPorts(port_table(wiring))});
-  keep_last(points, kMostPoints);
+  points.push_back({records.back().number, KeptPorts(port_table(wiring)), is_rollback(records.back())});
+  // However often a rollback is repeated, the point that it goes back to stays.
+  if (points.size() > kMostPoints)
+    points.erase(points.begin() + (last_schedules_point(*this) == points.data() ? 1 : 0));
+}
+
+void RequestHistory::renew_last_point(const Wiring& wiring) {
+  if (!points.empty()) points.back().ports = KeptPorts(port_table(wiring));
 }
 
 void RequestHistory::recover(const std::vector<RequestRecord>& earlier) {
@@ -68,10 +86,14 @@ void RequestHistory::recover(const std::vector<RequestRecord>& earlier) {
   points.clear();
 }
 
-Result<const PortTable*> RequestHistory::wiring_before(std::optional<std::uint64_t> number) const {
+Result<const RollbackPoint*> RequestHistory::point_before(std::optional<std::uint64_t> number) const {
   if (points.empty()) return bad_input("no schedule has been applied, so no earlier wiring is kept");
-  const auto found = std::ranges::find(points, number.value_or(points.back().before), &RollbackPoint::before);
-  if (found != points.end()) return &found->ports.table();
+  if (number) {
+    const auto found = std::ranges::find(points, *number, &RollbackPoint::before);
+    if (found != points.end()) return &*found;
+  } else if (const RollbackPoint* last = last_schedules_point(*this)) {
+    return last;
+  }
   return bad_input("the wiring is kept only from before requests {}", fmt::join(point_numbers(), ", "));
 }
 

@@ -31,6 +31,7 @@ class KeptPorts {
 struct RollbackPoint {
   std::uint64_t before = 0;  // A record's number.
   KeptPorts ports;
+  bool of_rollback = false;
 };
 
 struct RequestHistory {
@@ -46,10 +47,11 @@ struct RequestHistory {
   void committed(RequestId request, Epoch epoch);
   // Does nothing unless this is the last request recorded.
   void keep_wiring_before(RequestId request, const Wiring& wiring);
+  void renew_last_point(const Wiring& wiring);
   // Puts those of `earlier` that this lacks before its own, which get new numbers.
   void recover(const std::vector<RequestRecord>& earlier);
-  // Without a number, the last.
-  [[nodiscard]] Result<const PortTable*> wiring_before(std::optional<std::uint64_t> number) const;
+  // Without a number, that of the last schedule that was no rollback, so that a repeat finds the same.
+  [[nodiscard]] Result<const RollbackPoint*> point_before(std::optional<std::uint64_t> number) const;
   [[nodiscard]] std::vector<std::uint64_t> point_numbers() const;
 };
 

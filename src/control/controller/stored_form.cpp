@@ -80,7 +80,8 @@ std::size_t snapshot_bytes_of(const CommittedState& state) {
   const CommittedFacts& facts = state.facts();
   return (facts.shape.tors * facts.shape.spines + state.target_size()) * sizeof(Change) +
          facts.history.points.size() * facts.shape.tors * facts.shape.spines * sizeof(TorId) +
-         bytes_of(facts.partial.steps) + (facts.schedule ? bytes_of(facts.schedule->schedule.steps) : 0);
+         facts.older_requests.size() * sizeof(RequestId) + bytes_of(facts.partial.steps) +
+         (facts.schedule ? bytes_of(facts.schedule->schedule.steps) : 0);
 }
 
 FrozenState freeze(const CommittedState& state) {
@@ -99,16 +100,6 @@ Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, Commit
   StoredState snapshot =
       HELIO_TRY(decode_versioned<StoredState, version2::State, version1::State>(bytes, limits));
   return state.restore(std::move(snapshot.facts), snapshot.circuits, snapshot.target);
-}
-
-std::string encode_backup(const Backup& backup) { return version2::kVersion + encode(backup); }
-
-Result<Backup> decode_backup(std::string_view bytes) {
-  if (!bytes.starts_with(version2::kVersion))
-    return bad_input("this version cannot read the backup's format");
-  Result<Backup> backup = decode<Backup>(bytes.substr(1), IdLimits());
-  if (!backup) return bad_input("the backup cannot be read: {}", backup.error().message);
-  return backup;
 }
 
 }  // namespace heliostat

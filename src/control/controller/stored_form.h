@@ -5,7 +5,6 @@
 #include <string_view>
 
 #include "control/consensus/state_machine.h"
-#include "control/controller/backup.h"
 #include "control/controller/committed_state.h"
 
 namespace heliostat {
@@ -21,9 +20,5 @@ std::size_t snapshot_bytes_of(const CommittedState& state);
 FrozenState freeze(const CommittedState& state);
 inline std::string encode_snapshot(const CommittedState& state) { return freeze(state).encode(); }
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state);
-
-std::string encode_backup(const Backup& backup);
-// Its ids are not checked against any fabric.
-Result<Backup> decode_backup(std::string_view bytes);
 
 }  // namespace heliostat

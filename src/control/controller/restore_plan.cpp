@@ -1,0 +1,159 @@
+#include "control/controller/restore_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "control/controller/backup_format.h"
+#include "control/controller/request_text.h"
+
+namespace heliostat {
+namespace {
+
+Result<> check_fit(const FabricShape& saved, const FabricShape& ours) {
+  if (saved.tors <= ours.tors && saved.first_spine == ours.first_spine && saved.spines == ours.spines)
+    return {};
+  return bad_input(
+      "the backup is for {} ToRs and {} demand-aware spines from number {}, but the fabric has {} and {} "
+      "from number {}",
+      saved.tors, saved.spines, saved.first_spine, ours.tors, ours.spines, ours.first_spine);
+}
+
+bool same_wiring(const Backup& one, const Backup& other, const Fabric& fabric) {
+  return schedule_for(one.ports, fabric).steps.front().stage.changes ==
+         schedule_for(other.ports, fabric).steps.front().stage.changes;
+}
+
+// `present` is a backup of this log as it is now.
+Result<> check_nothing_later(const CommittedState& state, const Backup& present, const Backup& backup) {
+  const CommittedFacts& facts = state.facts();
+  std::set<RequestId> later;
+  for (const RememberedRequest& request : present.requests) {
+    if (backup.find_request(request.id) == nullptr) later.insert(request.id);
+  }
+  // 0.5.0 did not say whether a schedule was running. While planning is paused, nothing else moves circuits.
+  const bool ran_since = backup.origin ? backup.running == facts.last_schedule
+                                       : facts.paused && !same_wiring(present, backup, state.fabric());
+  if (facts.last_schedule != RequestId() && (facts.schedule || ran_since)) later.insert(facts.last_schedule);
+  if (later.empty()) return {};
+  std::string last;
+  for (const RequestRecord& record : present.history) {
+    if (later.contains(record.request))
+      last = fmt::format(", the last being `{}` by {}", record.what, record.by);
+  }
+  return bad_input(
+      "the backup lacks the effect of {} of the requests that the cluster has acknowledged{}. See `heliostat "
+      "history`, and give --undo-later to restore it all the same",
+      later.size(), last);
+}
+
+// Whether the backup was taken after the last request that the log's history describes in one of these ways.
+bool has_seen(const Backup& backup, const Backup& present, std::initializer_list<std::string> descriptions) {
+  for (const RequestRecord& record : present.history | std::views::reverse) {
+    if (std::ranges::count(descriptions, record.what) > 0) return backup.lists(record);
+  }
+  return false;
+}
+
+// A drained part may be switched off by now. So it stays drained, unless the backup was taken after its
+// drain.
+DrainSet merged_drains(const Backup& present, const Backup& backup) {
+  DrainSet drains = backup.orders.drains;
+  for (const Drain& part : present.orders.drains.parts) {
+    if (!drains.has(part) && !has_seen(backup, present, {describe({.body = SetDrained{part, true}})}))
+      drains.set(part, true);
+  }
+  return drains;
+}
+
+Result<SavedOrders> merged_orders(const Site& site, const Backup& present, const Backup& backup) {
+  const auto exists = [&](const Drain& part) {
+    return site.id_limits().allows(part.spine.value_or(SpineId())) &&
+           site.id_limits().allows(part.tor.value_or(TorId())) &&
+           (!part.spine || part.spine->value >= site.layout.first_switch);
+  };
+  const SavedOrders& saved = backup.orders;
+  if (!std::ranges::all_of(saved.drains.parts, exists) ||
+      !std::ranges::all_of(saved.settings, changes_live, &Setting::name))
+    return bad_input("the backup's drains or settings do not fit this fabric");
+  HELIO_TRY(with_settings(site.fabric, saved.settings));
+  SavedOrders orders{merged_drains(present, backup),
+                     saved.settings.empty() ? present.orders.settings : saved.settings};
+  if (orders.drains.parts.size() > kMostDrains)
+    return bad_input("with the backup's drains, more than {} parts would be drained", kMostDrains);
+  if (const std::uint64_t pairs = site.pairs_cut_off_by(orders.drains, {}); pairs > 0) {
+    return bad_input("with the backup's drains{}, {} pairs of ToRs would have no static or rotor path",
+                     orders.drains == saved.drains ? "" : " and the cluster's own", pairs);
+  }
+  return orders;
+}
+
+bool same_settings(const std::vector<Setting>& one, const std::vector<Setting>& other) {
+  return one.size() == other.size() && settings_unlike(one, other).empty();
+}
+
+// A backup that was taken in the middle of a drain has circuits on the drained part too.
+Result<> keep_clear_of(const DrainSet& drains, RestoreEntry& entry) {
+  for (const Circuit& pin : entry.pins) {
+    if (const std::optional<Drain> part = drains.covering(pin))
+      return bad_input("the backup pins a circuit on {}, which is drained; undrain it first", part->name());
+  }
+  for (Change& change : entry.wiring.schedule.steps.front().stage.changes) {
+    if (change.dst != kNoTor && drains.covering({change.spine, change.src, change.dst})) change.dst = kNoTor;
+  }
+  return {};
+}
+
+// A backup of 0.5.0 names no cluster. It is taken for ours unless this log has issued tokens of its own, and
+// shares no request with it.
+bool may_be_ours(const Backup& present, const Backup& backup) {
+  const auto issued = [](const NamedCredential& each) { return each.holder.key != PublicKey(); };
+  return std::ranges::none_of(present.keyring.credentials, issued) ||
+         std::ranges::any_of(present.history,
+                             [&](const RequestRecord& record) { return backup.lists(record); });
+}
+
+}  // namespace
+
+Result<RestorePlan> plan_restore(const Site& site, const CommittedState& state, const BackupOrigin& here,
+                                 Time now, RequestId id, const Restore& request) {
+  const Backup backup = HELIO_TRY(decode_backup(request.backup));
+  const Backup present = back_up(state, here);
+  HELIO_TRY(check_fit(backup.shape, present.shape));
+  // The log has had all of it, and may have changed it since. That goes for a clone's log too.
+  const bool earlier = !backup.requests.empty() && follows(present, backup);
+  const bool foreign = backup.origin && backup.origin->cluster != here.cluster;
+  if (foreign && !earlier) {
+    return bad_input("the backup is of another cluster");
+  }
+  if (!request.undo_later) HELIO_TRY(check_nothing_later(state, present, backup));
+
+  RestorePlan plan{{.wiring = {id, now, backup.paused, schedule_for(backup.ports, state.fabric()), now},
+                    .pins = backup.pins,
+                    .keyring = present.keyring,
+                    .history = backup.history}};
+  if (!earlier || has_lost_steps(present, backup)) {
+    plan.entry.requests = backup.older_requests;
+    for (const RememberedRequest& each : backup.requests) plan.entry.requests.add(each);
+  }
+  if (!earlier && !foreign && (backup.origin || may_be_ours(present, backup))) {
+    plan.entry.keyring = backup.keyring;
+  } else if (present.keyring.credentials != backup.keyring.credentials) {
+    plan.notes.emplace_back("the cluster keeps its own credentials, which differ from the backup's");
+  }
+
+  const SavedOrders orders = earlier ? present.orders : HELIO_TRY(merged_orders(site, present, backup));
+  if (orders.drains != present.orders.drains || !same_settings(orders.settings, present.orders.settings))
+    plan.entry.orders = orders;
+  HELIO_TRY(keep_clear_of(orders.drains, plan.entry));
+  if (orders.drains != backup.orders.drains)
+    plan.notes.emplace_back("later changes of drains stay, and no circuit is restored on a drained part");
+  if (!same_settings(orders.settings, backup.orders.settings))
+    plan.notes.emplace_back("the settings that were applied later stay");
+  if (backup.running != RequestId()) plan.notes.emplace_back(kLacksSteps);
+  return plan;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,297 @@
+// Backups, restores and rollbacks, on logs that are only their committed states.
+#include <gmock/gmock.h>
+
+#include "control/controller/backup_format.h"
+#include "control/controller/request_text.h"
+#include "control/controller/restore_plan.h"
+#include "control/controller/stored_form.h"
+#include "support/driver.h"
+
+namespace heliostat {
+namespace {
+
+using enum ChangeCredential::Action;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr Circuit kPin{SpineId(2), TorId(0), TorId(1)};
+
+Drain port_of(int tor) { return {SpineId(3), TorId(tor)}; }
+std::string error_of(const auto& result) { return result ? "" : result.error().message; }
+
+class SavedLog {
+ public:
+  explicit SavedLog(int log, int cluster = 1)
+      : origin_{ClusterId(cluster), LogId(log), Generation()}, requests_(log * std::uint64_t{10'000'000}) {}
+
+  [[nodiscard]] const CommittedState& state() const { return state_; }
+  [[nodiscard]] const CommittedFacts& facts() const { return state_.facts(); }
+  [[nodiscard]] Backup backup() const {
+    return decode_backup(encode_backup(back_up(state_, origin_))).value();
+  }
+
+  void commit(const Entry& entry) {
+    ASSERT_TRUE(state_.apply(Token(1), decode_entry(encode_entry(entry), site_.id_limits()).value()));
+  }
+  RequestId announce(decltype(OperatorRequest::body) body, RequestId id = {}) {
+    ++requests_;
+    if (id == RequestId()) id = RequestId(requests_);
+    commit(RecordEntry{
+        {.request = id, .at = Time(requests_ * 1ms), .what = describe({.body = std::move(body)})}});
+    return id;
+  }
+
+  RequestId pause(RequestId id = {}) {
+    id = announce(SetPaused{true}, id);
+    commit(SettingEntry{id, SetPaused{true}});
+    return id;
+  }
+  void pin() { commit(SettingEntry{announce(SetPins{{kPin}}), SetPins{{kPin}}}); }
+  void drain(const Drain& part, bool drained = true) {
+    commit(DrainEntry{announce(SetDrained{part, drained}), {part, drained}});
+  }
+  void set_policy(const std::string& policy) {
+    commit(FabricEntry{announce(ApplyFabric{}), {{"planner.policy", policy}}, site_.fabric.tors});
+  }
+  void change(ChangeCredential::Action action, const std::string& name, std::uint8_t key = 0) {
+    const ChangeCredential request{action, name, Credential::kOperator, {key}};
+    commit(CredentialEntry{announce(request), request});
+  }
+  // It waits until finish().
+  RequestId schedule(int dst, decltype(OperatorRequest::body) as = ApplySchedule{}) {
+    const RequestId id = announce(std::move(as));
+    const Schedule steps{.steps = {{.stage = {{{SpineId(2), TorId(4), TorId(dst)}}}}}};
+    commit(ScheduleEntry{.request = id, .pause_planning = true, .schedule = steps});
+    return id;
+  }
+  void finish() {
+    commit(StageEntry{.stage = facts().schedule.value().schedule.steps[0].stage,
+                      .step = StepOf{facts().last_schedule, 0}});
+  }
+
+  Result<std::vector<std::string>> restore(const Backup& backup, bool undo_later = true) {
+    const Restore request{encode_backup(backup), undo_later};
+    const RestorePlan plan =
+        HELIO_TRY(plan_restore(site_, state_, origin_, Time(), announce(request), request));
+    commit(plan.entry);
+    finish();
+    return plan.notes;
+  }
+
+ private:
+  Site site_{tiny_fabric(), kTinyLayout};
+  CommittedState state_{site_.fabric};
+  BackupOrigin origin_;
+  std::uint64_t requests_;
+};
+
+Backup as_of_0_5(Backup backup) {
+  backup.origin.reset();
+  for (RememberedRequest& request : backup.requests) request.unfinished &= request.id != backup.running;
+  backup.running = {};
+  return backup;
+}
+
+TEST(Backups, OneReplacesAnotherOnlyIfItHasAllItsRequests) {
+  SavedLog lost(1);
+  lost.pin();
+  const Backup monday = lost.backup();
+  const RequestId named = lost.pause();
+  const Backup tuesday = lost.backup();
+  EXPECT_TRUE(check_replacement(monday, tuesday));
+  EXPECT_TRUE(check_replacement(tuesday, tuesday));
+  EXPECT_THAT(error_of(check_replacement(tuesday, monday)), HasSubstr("schedule pause"));
+
+  SavedLog next(2);
+  EXPECT_FALSE(check_replacement(monday, next.backup()));
+  ASSERT_TRUE(next.restore(monday));
+  EXPECT_TRUE(check_replacement(monday, next.backup()));
+  EXPECT_FALSE(check_replacement(tuesday, next.backup()));
+
+  SavedLog repeated(3);
+  repeated.pause(named);
+  EXPECT_FALSE(check_replacement(tuesday, repeated.backup()));
+  EXPECT_THAT(error_of(check_replacement(SavedLog(4, 2).backup(), monday)), HasSubstr("another cluster"));
+}
+
+TEST(Backups, ManyLaterRequestsDoNotHideWhichLogHasThem) {
+  SavedLog own(1);
+  SavedLog restored(2);
+  SavedLog emptied(3);
+  own.pin();
+  const Backup old = own.backup();
+  ASSERT_TRUE(restored.restore(old));
+  for (SavedLog* log : {&own, &restored, &emptied}) {
+    for (int request = 0; request < 1100; ++request) log->pause();
+  }
+  for (const Backup& held : {old, as_of_0_5(old)}) {
+    EXPECT_TRUE(check_replacement(held, own.backup()));
+    EXPECT_TRUE(check_replacement(held, restored.backup()));
+    EXPECT_FALSE(check_replacement(held, emptied.backup()));
+  }
+}
+
+TEST(Backups, AScheduleThatWaitedIsNotUndoneUnasked) {
+  SavedLog log(1);
+  const RequestId id = log.schedule(5);
+  const Backup waiting = log.backup();
+  for (const bool finished : {false, true}) {
+    if (finished) log.finish();
+    EXPECT_THAT(error_of(log.restore(waiting, false)), HasSubstr("schedule apply"));
+    EXPECT_THAT(error_of(log.restore(as_of_0_5(waiting), false)), HasSubstr("schedule apply"));
+  }
+  const Backup done = log.backup();
+  EXPECT_THAT(log.restore(done, false).value(), IsEmpty());
+
+  SavedLog next(2);
+  EXPECT_THAT(next.restore(waiting, false).value(), ElementsAre(HasSubstr("steps to come")));
+  EXPECT_TRUE(next.state().find_request(id)->unfinished);
+  EXPECT_FALSE(check_replacement(done, next.backup()));
+  ASSERT_TRUE(next.restore(done));
+  EXPECT_FALSE(next.state().find_request(id)->unfinished);
+  EXPECT_TRUE(check_replacement(done, next.backup()));
+}
+
+TEST(Backups, TwoGiveTheDrainsAndSettingsOfTheLaterInEitherOrder) {
+  SavedLog lost(1);
+  lost.drain(port_of(1));
+  lost.drain(port_of(2));
+  lost.set_policy("greedy");
+  const Backup monday = lost.backup();
+  lost.drain(port_of(2), false);
+  lost.drain(port_of(3));
+  lost.set_policy("none");
+  const Backup tuesday = lost.backup();
+  for (const bool forward : {true, false}) {
+    SavedLog next(2);
+    ASSERT_TRUE(next.restore(forward ? monday : tuesday));
+    EXPECT_EQ(next.restore(forward ? tuesday : monday).value().size(), forward ? 0 : 2);
+    EXPECT_THAT(next.facts().drains.parts, ElementsAre(port_of(1), port_of(3)));
+    EXPECT_EQ(next.state().fabric().planner.policy, Policy::kNone);
+  }
+}
+
+TEST(Backups, ANewLogKeepsItsOwnDrainsBesideTheBackups) {
+  SavedLog lost(1);
+  lost.drain(port_of(1));
+  lost.drain(port_of(2));
+  lost.drain(port_of(2), false);
+  lost.drain({.spine = SpineId(0)});
+  lost.set_policy("none");
+  SavedLog next(2);
+  next.drain(port_of(2));
+  next.drain({.spine = SpineId(1)});
+  EXPECT_THAT(error_of(next.restore(lost.backup())), HasSubstr("no static or rotor path"));
+  next.drain({.spine = SpineId(1)}, false);
+  EXPECT_THAT(next.restore(lost.backup()).value(), ElementsAre(HasSubstr("drains stay")));
+  EXPECT_THAT(next.facts().drains.parts, ElementsAre(Drain{.spine = SpineId(0)}, port_of(1), port_of(2)));
+  EXPECT_EQ(next.state().fabric().planner.policy, Policy::kNone);
+}
+
+TEST(Backups, AnotherClustersIsRefusedUnlessThisIsItsClone) {
+  SavedLog test(1, 2);
+  SavedLog own(2);
+  EXPECT_THAT(error_of(own.restore(test.backup())), HasSubstr("another cluster"));
+  test.change(kIssue, "tester", 1);
+  EXPECT_THAT(error_of(own.restore(test.backup())), HasSubstr("another cluster"));
+
+  own.change(kIssue, "ana", 2);
+  EXPECT_THAT(own.restore(as_of_0_5(test.backup())).value(), ElementsAre(HasSubstr("its own credentials")));
+  EXPECT_EQ(own.facts().keyring.find_name("tester"), nullptr);
+
+  Backup before_clone = own.backup();
+  before_clone.origin.value().cluster = ClusterId(3);
+  EXPECT_TRUE(own.restore(before_clone));
+}
+
+TEST(Backups, OneThatContradictsItselfIsRefused) {
+  SavedLog log(1);
+  log.pin();
+  log.change(kIssue, "ana", 1);
+  log.drain(port_of(1));
+  const std::vector<void (*)(Backup&)> edits{
+      [](Backup& edited) { edited.ports[1][2] = TorId(2); },
+      [](Backup& edited) { edited.ports[0][2] = TorId(1); },
+      [](Backup& edited) { edited.ports[0][2] = kAllTors; },
+      [](Backup& edited) { edited.ports[0][2] = TorId(edited.shape.tors); },
+      [](Backup& edited) { edited.ports[1].pop_back(); },
+      [](Backup& edited) { edited.ports.pop_back(); },
+      [](Backup& edited) { edited.pins.push_back({SpineId(2), TorId(0), TorId(2)}); },
+      [](Backup& edited) { edited.pins.push_back(kPin); },
+      [](Backup& edited) { edited.pins[0].spine = SpineId(0); },
+      [](Backup& edited) { edited.keyring.credentials.back().name = "operator"; },
+      [](Backup& edited) { edited.keyring.credentials.push_back({"bo", {Credential::kViewer, {1}}}); },
+      [](Backup& edited) { edited.keyring.credentials.resize(1); },
+      [](Backup& edited) { edited.history[1].number = 1; },
+      [](Backup& edited) { edited.history.back().number = ~std::uint64_t{0}; },
+      [](Backup& edited) { edited.history[0].what = "two\nlines"; },
+      [](Backup& edited) { edited.requests[0] = edited.requests[1]; },
+      [](Backup& edited) { edited.orders.drains.parts.push_back(port_of(1)); },
+  };
+  for (std::size_t edit = 0; edit < edits.size(); ++edit) {
+    Backup edited = log.backup();
+    edits[edit](edited);
+    EXPECT_THAT(error_of(SavedLog(2).restore(edited)), HasSubstr("contradicts itself")) << edit;
+  }
+}
+
+TEST(Backups, ARequestIsRememberedAfterManyOthersAndThroughARestore) {
+  SavedLog lost(1);
+  const RequestId early = lost.pause();
+  for (int request = 0; request < 6000; ++request) lost.pause();
+  const RequestId late = lost.pause();
+  SavedLog next(2);
+  ASSERT_TRUE(next.restore(lost.backup()));
+  for (const SavedLog* log : {&lost, &next}) {
+    CommittedState reopened(log->state().fabric());
+    ASSERT_TRUE(restore_snapshot(encode_snapshot(log->state()), {}, reopened));
+    EXPECT_NE(reopened.find_request(early), nullptr);
+    EXPECT_NE(reopened.find_request(late), nullptr);
+    EXPECT_EQ(reopened.find_request(late.next()), nullptr);
+  }
+}
+
+TEST(Backups, TheArchiveOfRequestsIsBoundedAndForgetsOnlyTheOldest) {
+  constexpr std::size_t kAdded = RequestArchive::kLeastKept + 3 * RequestArchive::kBatch;
+  RequestArchive archive;
+  for (const RequestId id : id_range<RequestId>(0, kAdded)) archive.add({id});
+  EXPECT_EQ(archive.find(RequestId(0)), nullptr);
+  EXPECT_NE(archive.find(RequestId(kAdded - RequestArchive::kLeastKept)), nullptr);
+  archive.add(RequestArchive(archive));
+  EXPECT_TRUE(archive.well_formed());
+}
+
+TorId receiver_before(const SavedLog& log, std::optional<std::uint64_t> number = {}) {
+  return log.facts().history.point_before(number).value()->ports.table()[0][4];
+}
+
+TEST(Rollbacks, FindTheSamePointHoweverOftenTheyAreRepeated) {
+  SavedLog log(1);
+  for (const int dst : {5, 6}) {
+    log.schedule(dst);
+    log.finish();
+  }
+  for (int repeat = 0; repeat < 600; ++repeat) {
+    ASSERT_EQ(receiver_before(log), TorId(5));
+    log.schedule(5, RollBack{});
+    log.finish();
+  }
+  EXPECT_EQ(log.facts().history.points.size(), RequestHistory::kMostPoints);
+}
+
+TEST(Rollbacks, GoBackToWhenAScheduleBeganOrWasReplacedUnbegun) {
+  SavedLog log(1);
+  const auto plan = [&](int dst) { log.commit(StageEntry{.stage = {{{SpineId(2), TorId(4), TorId(dst)}}}}); };
+  log.schedule(5);
+  plan(1);
+  log.schedule(6);
+  plan(2);
+  log.finish();
+  plan(3);
+  EXPECT_EQ(receiver_before(log, 1), TorId(1));
+  EXPECT_EQ(receiver_before(log), TorId(2));
+}
+
+}  // namespace
+}  // namespace heliostat
