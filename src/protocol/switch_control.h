@@ -52,7 +52,7 @@ struct SwitchStatus {
   std::uint64_t sequence = 0;
   Token token;         // The highest heard.
   EpochStamp applied;  // Epoch 0 until this boot has been given a whole matching.
-  Epoch settled;       // Every port holds what this epoch, or a later one, asked of it.
+  Epoch settled;       // Every port that works holds what this epoch, or a later one, asked of it.
   bool wants_whole = false;
   bool serving = false;            // Admitted, and past the lease that it waits out after a boot.
   std::uint32_t moving = 0;        // Ports that do not hold their target yet.
@@ -62,10 +62,16 @@ struct SwitchStatus {
   bool device_silent = false;      // Its device is slow to answer, so moves would wait.
   Duration lease{};                // What this boot grants. The entry that admits the boot records it.
   std::uint64_t round = 0;         // The highest heard with `token`.
+  // These two are sorted senders, as of `applied`. Their circuits are not lit now; they may still have an
+  // earlier circuit.
+  std::vector<TorId> dark;
+  std::vector<TorId> uncleared;
+  bool device_lost = false;  // It has no contact with its device, and no ToR can send on any circuit.
 
   [[nodiscard]] bool well_formed() const {
     return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(stuck) &&
-           std::ranges::is_sorted(failed);
+           std::ranges::is_sorted(failed) && std::ranges::is_sorted(dark) &&
+           std::ranges::is_sorted(uncleared);
   }
 };
 

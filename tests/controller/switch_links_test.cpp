@@ -117,6 +117,55 @@ TEST_F(Prepares, StopWhileACommitIsOverdue) {
   EXPECT_THAT(prepares(), SizeIs(1));
 }
 
+class Evidence : public Prepares {
+ protected:
+  static constexpr Circuit kCircuit{kSpine, TorId(0), TorId(1)};
+
+  // As of the last commit.
+  void say(SwitchStatus status) {
+    status.boot = kBoot;
+    status.sequence = ++statuses_;
+    status.applied = state_.spine(kSpine).last;
+    status.serving = !status.device_lost;
+    links_.take(now_, kSpine, status);
+  }
+};
+
+TEST_F(Evidence, ACircuitIsLitOnlyWhileItsSwitchSaysSo) {
+  EXPECT_FALSE(links_.lit(kCircuit));
+  say({.dark = {TorId(5)}});
+  EXPECT_TRUE(links_.lit(kCircuit));
+  EXPECT_FALSE(links_.lit({kSpine, TorId(0), TorId(2)}));
+  say({.failed = {{kCircuit.dst, true}}, .dark = {kCircuit.src}});
+  EXPECT_FALSE(links_.lit(kCircuit));
+  EXPECT_TRUE(links_.failed(kCircuit));
+  say({});
+  links_.disconnected(now_, kSpine);
+  EXPECT_FALSE(links_.lit(kCircuit));
+}
+
+TEST_F(Evidence, AStatusSaysNothingOfPortsThatHaveChangedSince) {
+  say({});
+  commit_stage(2, 3);
+  EXPECT_TRUE(links_.lit(kCircuit));
+  commit_stage(4, 1);
+  EXPECT_FALSE(links_.gone(kCircuit));
+  say({.uncleared = {kCircuit.src}});
+  EXPECT_FALSE(links_.gone(kCircuit));
+  say({});
+  EXPECT_TRUE(links_.gone(kCircuit));
+  commit_stage(0, 1);
+  EXPECT_FALSE(links_.gone(kCircuit));
+  EXPECT_FALSE(links_.lit(kCircuit));
+}
+
+TEST_F(Evidence, ASwitchThatHasLostItsDeviceIsDownOnceItKnowsTheWiring) {
+  say({.device_lost = true});
+  EXPECT_TRUE(links_.down(now_, kSpine));
+  commit_stage(4, 1);
+  EXPECT_FALSE(links_.down(now_, kSpine));
+}
+
 TEST_F(Links, MendsAGap) {
   hear({});
   commit_proposed();

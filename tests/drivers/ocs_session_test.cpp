@@ -192,6 +192,17 @@ TEST_F(Session, ALateWordOnAMoveThatWasGivenUpDoesNotCountForTheNext) {
   }
 }
 
+TEST_F(Session, APortIsClearingUntilItsLightHasBeenShownToEnd) {
+  start_lit_to(1);
+  EXPECT_THAT(poll().clearing, IsEmpty());
+  EXPECT_EQ(set(kNone), "-0>1");
+  say(kTuned, kNone);
+  EXPECT_THAT(poll().clearing, ElementsAre(kSrc));
+  ASSERT_TRUE(hear(kDark, kNone));
+  EXPECT_TRUE(session_->has_news());
+  EXPECT_THAT(poll().clearing, IsEmpty());
+}
+
 TEST_F(Session, APortThatNeverGoesDarkEndsIt) {
   start_lit_to(1);
   set(2);

@@ -147,6 +147,45 @@ TEST_F(WithDevice, AFailedPortIsRecalledNamedAndLitAgainOnceRepaired) {
   EXPECT_THAT(status().failed, IsEmpty());
 }
 
+TEST_F(WithDevice, ACircuitOnAFailedPortIsListedAsDarkAndHoldsUpNoEpoch) {
+  light({{0, 1}, {4, 5}});
+  optics_->set_failed({TorId(1), true}, true);
+  optics_->set_failed({TorId(2), false}, true);
+  command({{2, 3}});
+  release(0);
+  run(20ms);
+  const SwitchStatus failed = status();
+  EXPECT_THAT(failed.dark, ElementsAre(TorId(0), TorId(2)));
+  EXPECT_EQ(failed.settled, epoch_);
+
+  optics_->set_failed({TorId(1), true}, false);
+  optics_->set_failed({TorId(2), false}, false);
+  run(20ms);
+  EXPECT_THAT(status().dark, IsEmpty());
+}
+
+TEST_F(WithDevice, ARemovedCircuitIsListedUntilItsTorHasReleasedIt) {
+  light({{0, 1}});
+  command({{0, kNoTor.value}, {4, 5}});
+  run(20ms);
+  EXPECT_THAT(status().uncleared, ElementsAre(TorId(0)));
+  release(0);
+  run(10ms);
+  const SwitchStatus after = status();
+  EXPECT_THAT(after.uncleared, IsEmpty());
+  EXPECT_EQ(after.settled, epoch_);
+}
+
+TEST_F(WithDevice, ADeviceCountsAsLostOnceNoTorCanSendOnIt) {
+  light({{0, 1}});
+  optics_->set_reachable(false);
+  run(10ms);
+  EXPECT_FALSE(status().device_lost);
+  release(0);
+  command({}, true);
+  EXPECT_TRUE(status().device_lost);
+}
+
 class WithSlowDevice : public WithDevice {
  protected:
   WithSlowDevice()

@@ -142,7 +142,7 @@ Time SwitchAgent::report(Time now, Outbox& out) {
   SwitchStatus news = status(now);
   news.sequence = ++reports_;
   news.round = gate_.round();
-  mover_.take_news(news);
+  mover_.take_news(now, news);
   out.send(*leader_, std::move(news));
   owes_answer_ = false;
   said_serving_ = serving(now);

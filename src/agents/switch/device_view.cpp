@@ -34,8 +34,24 @@ void DeviceView::set_blocked(TorId src, bool blocked) {
 void DeviceView::send(TorId src) {
   ports_[src].lit_at = kNever;
   ports_[src].unsent = true;
-  batch_.push_back(can_light(src) ? PortSetting{src, matching_.dst_of(src), ports_[src].blocked}
-                                  : PortSetting{src, kNoTor});
+  send_setting(can_light(src) ? PortSetting{src, matching_.dst_of(src), ports_[src].blocked}
+                              : PortSetting{src, kNoTor});
+}
+
+void DeviceView::send_setting(const PortSetting& setting) {
+  if (!std::exchange(ports_[setting.src].clearing, true)) clearing_.push_back(setting.src);
+  batch_.push_back(setting);
+}
+
+void DeviceView::find_cleared() {
+  if (!in_contact_ || !batch_.empty()) return;
+  std::erase_if(clearing_, [&](TorId src) {
+    Port& port = ports_[src];
+    if (std::ranges::binary_search(news_.clearing, src)) return false;
+    port.clearing = false;
+    if (port.blocked || !can_light(src)) changed_.add(src);
+    return true;
+  });
 }
 
 bool DeviceView::can_light(TorId src) const {
@@ -64,6 +80,7 @@ Time DeviceView::poll(Time now) {
       news_.ports, [&](PortReport report) { prefetch(report.src); },
       [&](PortReport report) { take_report(now, report); });
   news_.ports.clear();
+  find_cleared();
   locking_.take_due(now, [](TorId /*src*/) {}, [&](Time /*at*/, TorId src) { changed_.add(src); });
   return std::min(next, locking_.next([](Time /*at*/, TorId /*src*/) { return true; }));
 }
@@ -77,7 +94,7 @@ void DeviceView::take_contents(Time now, std::span<const PortSetting> contents) 
   for (const PortSetting& held : contents) {
     if (adopting && !held.blocked) matching_.connect(held.src, held.dst);
     tuned[held.src] = !held.blocked && !blocked(held.src) && matching_.dst_of(held.src) == held.dst;
-    if (!tuned[held.src]) batch_.push_back({held.src, kNoTor});
+    if (!tuned[held.src]) send_setting({held.src, kNoTor});
   }
   for (const TorId src : ports_.ids()) {
     darken(src);

@@ -13,7 +13,8 @@ namespace heliostat {
 // move that failed, and restores what a reboot or a failed port took.
 class DeviceView {
  public:
-  // A port is added to `changed` when its circuit becomes lit, or stops being. The arguments outlive this.
+  // A port is added to `changed` when its circuit becomes lit or stops being, and when it has been cleared
+  // for no other. The arguments outlive this.
   DeviceView(const Fabric& fabric, SwitchDriver& driver, WorkList<TorId>& changed);
 
   // Takes in the device's news, and returns when there may be more.
@@ -44,6 +45,10 @@ class DeviceView {
   }
   // The device has said that light passes, and the transceivers have had their time to lock.
   [[nodiscard]] bool lit(Time now, TorId src) const { return now >= ports_[src].lit_at; }
+  // The device has yet to show that the port's earlier circuit has ended.
+  [[nodiscard]] bool clearing(TorId src) const { return ports_[src].clearing; }
+  // Whether its circuit is on no failed port.
+  [[nodiscard]] bool can_light(TorId src) const;
   // Sorted.
   [[nodiscard]] const std::vector<SwitchPort>& failed() const { return failed_; }
   // Whether that list has changed since the last call.
@@ -56,15 +61,17 @@ class DeviceView {
     Time lit_at = kNever;
     bool blocked = false;
     bool unsent = false;  // So any report is of an earlier setting.
+    bool clearing = false;
   };
 
   void set_blocked(TorId src, bool blocked);
   void send(TorId src);
+  void send_setting(const PortSetting& setting);
   void take_contents(Time now, std::span<const PortSetting> contents);
   void take_failed(std::vector<SwitchPort> failed);
   void take_report(Time now, PortReport report);
   void darken(TorId src);
-  [[nodiscard]] bool can_light(TorId src) const;
+  void find_cleared();
 
   const DemandAwareSpines& spines_;
   SwitchDriver& driver_;
@@ -73,6 +80,7 @@ class DeviceView {
   IdVector<TorId, Port> ports_;
   std::vector<SwitchPort> failed_;
   PortTimers locking_;
+  std::vector<TorId> clearing_;
   std::vector<PortSetting> batch_;
   DeviceNews news_;
   Authority authority_;

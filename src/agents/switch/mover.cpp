@@ -10,6 +10,7 @@ Mover::Mover(const Site& site, SpineId spine, SwitchDriver& driver, HostSessions
       ports_(site.fabric.tors),
       to_step_(site.fabric.tors),
       awaiting_device_(site.fabric.tors),
+      unfinished_(site.fabric.tors),
       device_(site.fabric, driver, to_step_),
       prepared_(site.fabric, target_, to_step_) {}
 
@@ -68,18 +69,24 @@ void Mover::unsettle(Time now, TorId src) {
   port.target_epoch = last_epoch_;
   port.commanded_at = now;
   to_step_.add(src);
-  if (!std::exchange(port.settled, false)) return;
-  port.unsettled_since = first_epoch_;
-  ++unsettled_[first_epoch_];
+  unfinished_.add(src);
+  if (port.progress != Progress::kMoving) port.unsettled_since = first_epoch_;
+  count_as_moving(port);
+}
+
+void Mover::count_as_moving(Port& port) {
+  if (std::exchange(port.progress, Progress::kMoving) == Progress::kMoving) return;
+  ++unsettled_[port.unsettled_since];
   ++moving_;
 }
 
-void Mover::settle(TorId src) {
+void Mover::settle(TorId src, Progress progress) {
   Port& port = ports_[src];
-  if (std::exchange(port.settled, true)) return;
+  if (std::exchange(port.progress, progress) != Progress::kMoving) return;
   const auto count = unsettled_.find(port.unsettled_since);
   if (--count->second == 0) unsettled_.erase(count);
-  if (--moving_ == 0) news_ = true;
+  --moving_;
+  news_ = true;
 }
 
 void Mover::released(HostId host, std::span<const PortGrant> releases) {
@@ -145,6 +152,9 @@ void Mover::step(Time now, TorId src) {
   const TorId dst = target_.dst_of(src);
   unreceived_.erase(src);
   if (!device_.lit(now, src)) vacate(now, src);  // The device no longer vouches for it.
+  if (!device_.lit(now, src) || dst != device_.matching().dst_of(src)) unfinished_.add(src);
+  if (dst != kNoTor && port.progress == Progress::kSettled && unfinished_.contains(src)) news_ = true;
+  if (port.progress == Progress::kOnFailedPort && device_.can_light(src)) count_as_moving(port);
   if (!device_.in_contact()) return;
   if (dst == kNoTor || dst != device_.matching().dst_of(src) || port.must_move) {
     if (now < moves_from_) return awaiting_device_.add(src);
@@ -152,9 +162,12 @@ void Mover::step(Time now, TorId src) {
   }
 
   device_.unblock(src);
-  if (!device_.lit(now, src) || port.grant == Grant::kRecalled) return;
-  if (!port.settled) lit_.push_back({spine_, src, dst});
-  settle(src);
+  if (port.grant == Grant::kRecalled) return;
+  if (port.progress == Progress::kMoving && !device_.can_light(src) && !device_.clearing(src))
+    settle(src, Progress::kOnFailedPort);
+  if (!device_.lit(now, src)) return;
+  if (port.progress != Progress::kSettled) lit_.push_back({spine_, src, dst});
+  settle(src, Progress::kSettled);
   const Intake intake = intake_of(dst);
   if (!intake.any()) unreceived_.insert(src);
   if (prepared_.evicts(src, dst) || (port.grant == Grant::kHeld && intake != port.intake)) {
@@ -164,12 +177,16 @@ void Mover::step(Time now, TorId src) {
   }
 }
 
-// The committed matching has no circuit on the port, so a prepare may have it.
 void Mover::step_free_port(Time now, TorId src) {
   if (!vacate(now, src)) return;
+  ports_[src].must_move = false;
+  prepare_port(now, src);
+  if (!device_.clearing(src)) settle(src, Progress::kSettled);
+}
+
+// The committed matching has no circuit on the port, so a prepare may have it.
+void Mover::prepare_port(Time now, TorId src) {
   Port& port = ports_[src];
-  port.must_move = false;
-  settle(src);
   const TorId dst = prepared_.matching().dst_of(src);
   // Where moves cannot overlap, one that is undone would hold up the committed ones.
   if (dst == kNoTor || target_.src_of(dst) != kNoTor || !device_.moves_overlap())
@@ -259,7 +276,25 @@ void Mover::note_stuck_behind(TorId holder) {
   news_ = true;
 }
 
-void Mover::take_news(SwitchStatus& status) {
+void Mover::list_unfinished(Time now, SwitchStatus& status) {
+  unfinished_.drain([&](TorId src) {
+    const TorId dst = target_.dst_of(src);
+    const TorId held = device_.blocked(src) ? kNoTor : device_.matching().dst_of(src);
+    if (dst != kNoTor && (held != dst || !device_.lit(now, src) || ports_[src].must_move))
+      status.dark.push_back(src);
+    if ((held != kNoTor && held != dst) || device_.clearing(src)) status.uncleared.push_back(src);
+  });
+  for (std::vector<TorId>* list : {&status.dark, &status.uncleared}) {
+    std::ranges::sort(*list);
+    for (const TorId src : *list) unfinished_.add(src);
+  }
+}
+
+void Mover::take_news(Time now, SwitchStatus& status) {
+  list_unfinished(now, status);
+  status.device_lost =
+      !device_.in_contact() && now >= moves_from_ &&
+      std::ranges::all_of(ports_, [](const Port& port) { return port.grant == Grant::kNone; });
   status.settled = unsettled_.empty() ? status.applied.epoch : Epoch(unsettled_.begin()->first.value - 1);
   status.moving = moving_;
   status.lit = std::exchange(lit_, {});

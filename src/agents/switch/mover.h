@@ -45,10 +45,11 @@ class Mover : public SessionListener {
   [[nodiscard]] const std::vector<SwitchPort>& failed_ports() const { return device_.failed(); }
   // The lit circuits that are not confirmed because their receivers take nothing.
   [[nodiscard]] std::vector<Circuit> unreceived() const;
-  // Whether the next status would tell of a circuit newly lit, newly stuck or freed, or of a failed port.
+  // Whether the next status would tell of a circuit newly lit, dark, gone, stuck or freed, or of a failed
+  // port.
   [[nodiscard]] bool has_news() const { return !lit_.empty() || news_; }
   // Sets the fields that concern ports. `status.applied` must be set.
-  void take_news(SwitchStatus& status);
+  void take_news(Time now, SwitchStatus& status);
   // Sets the fields that list circuits.
   void read_optics(Time now, OpticsView& view) const;
   void measure(Time now, std::vector<Metric>& metrics) const;
@@ -56,6 +57,7 @@ class Mover : public SessionListener {
  private:
   // What the port's ToR may believe.
   enum class Grant : std::uint8_t { kNone, kHeld, kRecalled };
+  enum class Progress : std::uint8_t { kMoving, kOnFailedPort, kSettled };
 
   struct alignas(kCacheLineBytes) Port {
     Epoch target_epoch;
@@ -67,7 +69,7 @@ class Mover : public SessionListener {
     Time recalled_at;
     Intake intake;  // As it was confirmed.
     Grant grant = Grant::kNone;
-    bool settled = true;
+    Progress progress = Progress::kSettled;
     bool turned_ahead = false;  // The mirror was on its way when the command came.
     bool must_move = false;     // Even if it already points at its target.
   };
@@ -75,9 +77,12 @@ class Mover : public SessionListener {
   void prefetch(TorId src) const;
   Time aim(Time now, TorId src, TorId dst);
   void unsettle(Time now, TorId src);
-  void settle(TorId src);
+  void count_as_moving(Port& port);
+  void settle(TorId src, Progress progress);
+  void list_unfinished(Time now, SwitchStatus& status);
   void step(Time now, TorId src);
   void step_free_port(Time now, TorId src);
+  void prepare_port(Time now, TorId src);
   void move(Time now, TorId src, TorId dst);
   void turn(Time now, TorId src, TorId dst, bool blocked);
   void confirm(Time now, TorId src, TorId dst, Intake intake);
@@ -98,6 +103,7 @@ class Mover : public SessionListener {
   IdVector<TorId, Port> ports_;
   WorkList<TorId> to_step_;
   WorkList<TorId> awaiting_device_;
+  WorkList<TorId> unfinished_;  // Has every port that the next status must list.
   DeviceView device_;
   PreparedCircuits prepared_;
   PortTimers recalls_;

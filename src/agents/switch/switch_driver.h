@@ -44,6 +44,8 @@ struct DeviceNews {
   // blocked.
   std::optional<std::vector<PortSetting>> contents;
   std::vector<PortReport> ports;
+  // Sorted senders whose light may still pass as an earlier setting had it. It stands until it is set again.
+  std::vector<TorId> clearing;
   // Since when the device has owed an answer, if that is longer than it should take. It stands until it is
   // set again.
   Time silent_since = kNever;

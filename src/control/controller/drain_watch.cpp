@@ -80,7 +80,7 @@ std::string DrainWatch::wait_for_circuits(Time now, const Drain& part) {
   }
   std::map<SpineId, Epoch>& epochs = awaited_[part];
   std::erase_if(epochs, [&](const auto& entry) {
-    return switches_.holds(entry.first, entry.second) || facts.emptied.has({.spine = entry.first});
+    return switches_.finished(entry.first, entry.second) || facts.emptied.has({.spine = entry.first});
   });
   for (const auto& [spine, epoch] : epochs) {
     if (std::string waits = wait_for_switch(now, part, spine); !waits.empty()) return waits;

@@ -153,6 +153,8 @@ void SwitchLinks::proposed(Time now, const Stage& stage, Outbox& out) {
 void SwitchLinks::committed(const Stage& stage, Outbox& out) {
   if (!uncommitted_.empty()) uncommitted_.pop_front();
   for_each_spine(stage, [&](SpineId spine, std::span<const Change> changes) {
+    links_[spine].changed.committed(state_.wiring()[spine].tors().size(), state_.spine(spine), changes,
+                                    stage.blackout);
     SwitchCommand command = command_for(spine);
     command.previous = state_.spine(spine).previous;
     // If not, advance() sends the whole matching.
@@ -233,12 +235,43 @@ bool SwitchLinks::surveyed(Time now) const {
          });
 }
 
-bool SwitchLinks::holds(SpineId spine, Epoch epoch) const {
+bool SwitchLinks::covers(const Circuit& circuit) const {
+  const Link& link = links_[circuit.spine];
+  return link.usable && link.status.applied.epoch >= link.changed.of(state_.spine(circuit.spine), circuit);
+}
+
+bool SwitchLinks::lit(const Circuit& circuit) const {
+  return covers(circuit) && state_.wiring()[circuit.spine].dst_of(circuit.src) == circuit.dst &&
+         !std::ranges::binary_search(links_[circuit.spine].status.dark, circuit.src);
+}
+
+bool SwitchLinks::gone(const Circuit& circuit) const {
+  return covers(circuit) && state_.wiring()[circuit.spine].dst_of(circuit.src) != circuit.dst &&
+         !std::ranges::binary_search(links_[circuit.spine].status.uncleared, circuit.src);
+}
+
+bool SwitchLinks::failed(const Circuit& circuit) const {
+  const std::vector<SwitchPort>& ports = links_[circuit.spine].status.failed;
+  return std::ranges::binary_search(ports, SwitchPort{circuit.src, false}) ||
+         std::ranges::binary_search(ports, SwitchPort{circuit.dst, true});
+}
+
+bool SwitchLinks::finished(SpineId spine, Epoch epoch) const {
   return links_[spine].usable && links_[spine].status.settled >= epoch;
 }
 
+bool SwitchLinks::holds(SpineId spine, Epoch epoch) const {
+  return finished(spine, epoch) && std::ranges::none_of(links_[spine].status.dark, [&](TorId src) {
+           const TorId dst = state_.wiring()[spine].dst_of(src);
+           return dst != kNoTor && failed({spine, src, dst});
+         });
+}
+
 bool SwitchLinks::down(Time now, SpineId spine) const {
-  return surveyed(now) && now >= links_[spine].heard_at + control_.quiet_after;
+  const Link& link = links_[spine];
+  const bool stopped = link.status.device_lost && commandable(spine) &&
+                       link.status.applied.epoch == state_.spine(spine).last.epoch;
+  return stopped || (surveyed(now) && now >= link.heard_at + control_.quiet_after);
 }
 
 Epoch SwitchLinks::highest_epoch() const {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "control/controller/committed_state.h"
+#include "control/controller/port_epochs.h"
 #include "control/controller/stall_watch.h"
 #include "control/planner/planner.h"
 #include "protocol/node.h"
@@ -34,9 +35,18 @@ class SwitchLinks {
   // one.
   [[nodiscard]] bool checked(Time now) const { return surveyed(now) && !halting_; }
   [[nodiscard]] Time survey_deadline() const { return survey_deadline_; }
-  // Whether the switch is known to hold what `epoch`, or a later one, asked of every port.
+  // Whether the circuit is in the committed wiring, and its switch vouches that it is lit now.
+  [[nodiscard]] bool lit(const Circuit& circuit) const;
+  // Whether it is not in that wiring, no ToR can send on it, and the device has shown it removed.
+  [[nodiscard]] bool gone(const Circuit& circuit) const;
+  // Whether one of its ports has failed.
+  [[nodiscard]] bool failed(const Circuit& circuit) const;
+  // Whether the switch has no move left to make for `epoch`. It makes none on a failed port.
+  [[nodiscard]] bool finished(SpineId spine, Epoch epoch) const;
+  // The same, and no committed circuit waits for a failed port.
   [[nodiscard]] bool holds(SpineId spine, Epoch epoch) const;
-  // Whether it has gone silent, or its connection has broken.
+  // Whether it has gone silent, its connection has broken, or it has lost its device and stopped every
+  // circuit.
   [[nodiscard]] bool down(Time now, SpineId spine) const;
   // The highest epoch that any switch holds.
   [[nodiscard]] Epoch highest_epoch() const;
@@ -49,6 +59,7 @@ class SwitchLinks {
     bool doubted = false;
     bool usable = false;
     Epoch sent;
+    PortEpochs changed;
     Incarnation admitting;
     Incarnation served;  // The last boot that said it was serving.
     Time heard_at = kLongAgo;
@@ -62,6 +73,8 @@ class SwitchLinks {
   void update_usable(Time now, SpineId spine);
   Time watch_for_stall(Time now, SpineId spine, Outbox& out);
   void end_stall(SpineId spine);
+  // Whether the newest status says how the circuit's ports stand.
+  [[nodiscard]] bool covers(const Circuit& circuit) const;
   [[nodiscard]] bool commandable(SpineId spine) const;
   [[nodiscard]] SwitchCommand command_for(SpineId spine) const;
   void send_whole(Time now, SpineId spine, Outbox& out);

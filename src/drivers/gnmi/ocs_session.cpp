@@ -19,7 +19,8 @@ OcsSession::OcsSession(const SessionSettings& settings, const DeviceConfig& conf
       to_send_(state_.size()),
       held_(state_.size()),
       to_observe_(state_.size()),
-      to_report_(state_.size()) {
+      to_report_(state_.size()),
+      clearing_(state_.size()) {
   for (const TorId src : ports_.ids()) {
     Port& port = ports_[src];
     port.config = config[src];
@@ -63,6 +64,7 @@ void OcsSession::observe(Time now, TorId src) {
   Port& port = ports_[src];
   const auto& [peer, status, receive_status] = state_[src];
   const bool was_unanswered = port.unanswered();
+  const bool was_clearing = clearing(port);
   port.shown = port.shown || peer == port.config.peer;
   if (status == PortStatus::kTuned) {
     port.light = Light::kOn;
@@ -76,6 +78,7 @@ void OcsSession::observe(Time now, TorId src) {
   if (port.progress == Progress::kTuned ? !tuned
                                         : port.progress == Progress::kAwaited && port.light == Light::kOff)
     report(src, Progress::kIdle);
+  if (was_clearing && !clearing(port) && port.wanted.dst == kNoTor) cleared_ = true;
   if (!was_unanswered && port.unanswered()) note_sent(now, src);
   if (was_unanswered && !port.unanswered() && port.config.blocked != true && port.sent_at != kLongAgo)
     move_pace_.learn(now - port.sent_at - settings_.dark, settings_.grace);
@@ -112,6 +115,13 @@ void OcsSession::report(TorId src, Progress progress) {
 void OcsSession::queue(TorId src) {
   ports_[src].progress = Progress::kQueued;
   to_send_.add(src);
+  clearing_.add(src);
+}
+
+// A port is opened for its newest setting only after the light of every earlier one has ended.
+bool OcsSession::clearing(const Port& port) const {
+  if (port.progress == Progress::kAwaited || port.progress == Progress::kTuned) return false;
+  return port.light != Light::kOff || port.doubted || heard_at_ < port.rests_until;
 }
 
 void OcsSession::apply(std::span<const PortSetting> batch) {
@@ -144,6 +154,13 @@ Time OcsSession::poll(Time now, DeviceNews& news) {
   to_report_.drain([&](TorId src) {
     if (ports_[src].reportable) news.ports.push_back({src, ports_[src].progress == Progress::kTuned});
   });
+  cleared_ = false;
+  news.clearing.clear();
+  clearing_.drain([&](TorId src) {
+    if (clearing(ports_[src])) news.clearing.push_back(src);
+  });
+  std::ranges::sort(news.clearing);
+  for (const TorId src : news.clearing) clearing_.add(src);
   return watch_pace(now, news);
 }
 

@@ -41,7 +41,9 @@ class OcsSession {
   // These two are a SwitchDriver's. Settings count from the poll that has given the contents.
   void apply(std::span<const PortSetting> batch);
   Time poll(Time now, DeviceNews& news);
-  [[nodiscard]] bool has_news() const { return failures_changed_ || !to_report_.empty() || said_silent_; }
+  [[nodiscard]] bool has_news() const {
+    return failures_changed_ || cleared_ || !to_report_.empty() || said_silent_;
+  }
 
   // No later than this, for a Set that is due or an answer that is late.
   [[nodiscard]] Time poll_by(Time now) const;
@@ -95,6 +97,7 @@ class OcsSession {
   Result<> give_up_on_overdue(Time now);
   void report(TorId src, Progress progress);
   void queue(TorId src);
+  [[nodiscard]] bool clearing(const Port& port) const;
   // When the oldest change that the device has not answered was sent.
   Time oldest(SentPorts& sent) const;
   Time watch_pace(Time now, DeviceNews& news);
@@ -112,6 +115,7 @@ class OcsSession {
   WorkList<TorId> held_;
   WorkList<TorId> to_observe_;
   WorkList<TorId> to_report_;
+  WorkList<TorId> clearing_;  // Has every port for which that holds.
   SentPorts sent_;
   SentPorts sent_unblocked_;
   Pace set_pace_;
@@ -121,6 +125,7 @@ class OcsSession {
   Time heard_at_ = kLongAgo;
   Time rests_until_ = kLongAgo;  // Of the port that rests longest.
   bool said_silent_ = false;
+  bool cleared_ = false;  // A port that is to stay dark has gone dark since the last poll.
   bool failures_changed_ = true;
 };
 
