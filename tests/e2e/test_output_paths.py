@@ -1,8 +1,10 @@
 """What `--out` does with links and with files that exist, in every command that writes a file or a folder."""
 
 import os
+import shutil
 import subprocess
 import tarfile
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -178,10 +180,81 @@ def test_results_are_replaced_until_one_is_edited(heliostat, tmp_path, link, fir
     assert (tmp_path / "r/summary.json").exists()
 
 
+def edit(path):
+    """Saves a new file under the old name, as most editors do, and returns its text."""
+    text = path.read_text() + "# An hour's work.\n"
+    path.unlink()
+    path.write_text(text)
+    return text
+
+
+@contextmanager
+def long_rehearsal(binary, folder):
+    """Writes in r, and is killed at the end."""
+    (folder / "long.csv").write_text("start_us,src,dst,bytes,duration_us\n0,0,1,1000000000000,86400000000\n")
+    with subprocess.Popen([binary, "rehearse", "--trace", "long.csv", "--tors", "8", "--out", "r", "--threads", "1"],
+                          cwd=folder) as process:
+        try:
+            wait_until(lambda: list((folder / "r").glob("*.partial-*")))
+            yield
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("name", ["schedule.jsonl", "settings.toml", "flows.csv", "report.html"])
+@pytest.mark.parametrize("folder", ["finished", "killed", "copied"])
+def test_an_edited_result_is_never_replaced(binary, heliostat, tmp_path, link, folder, name):
+    heliostat(*FOLDER_COMMANDS["rehearse"], "--out", "r" if folder == "finished" else "first")
+    if folder == "killed":
+        with long_rehearsal(binary, tmp_path):
+            shutil.copyfile(tmp_path / "first" / name, tmp_path / "r" / name)
+    if folder == "copied":
+        shutil.copytree(tmp_path / "first", tmp_path / "r", ignore=shutil.ignore_patterns(".*"),
+                        copy_function=shutil.copyfile)
+    text = edit(tmp_path / "r" / name)
+    before = sorted((tmp_path / "r").iterdir())
+    assert "the results would replace this file" in heliostat(
+        *FOLDER_COMMANDS["rehearse"], "--out", "r", status=2).stderr
+    assert (tmp_path / "r" / name).read_text() == text and sorted((tmp_path / "r").iterdir()) == before
+
+
+def test_a_page_is_known_in_a_copy_and_so_is_an_edit_of_it(heliostat, tmp_path, link):
+    for out in ["first", "second"]:
+        heliostat(*FOLDER_COMMANDS["rehearse"], "--out", out)
+    shutil.copyfile(tmp_path / "first/report.html", tmp_path / "copy.html")
+    heliostat("report", "first", "second", "--out", "copy.html")
+    assert not list(tmp_path.glob("copy.html?*"))
+    text = edit(tmp_path / "copy.html")
+    heliostat("report", "first", "--out", "copy.html", status=2)
+    assert (tmp_path / "copy.html").read_text() == text
+
+
+def test_a_whole_copy_of_a_folder_is_replaced_like_the_original(heliostat, tmp_path, link):
+    heliostat(*FOLDER_COMMANDS["rehearse"], "--out", "first")
+    shutil.copytree(tmp_path / "first", tmp_path / "r", copy_function=shutil.copyfile)
+    heliostat(*FOLDER_COMMANDS["rehearse"], "--out", "r")
+    assert sorted(os.listdir(tmp_path / "r")) == sorted(os.listdir(tmp_path / "first"))
+
+
+def unpack_results(version, folder):
+    with tarfile.open(Path(__file__).parent / f"stored_by_{version}/results.tar.gz") as stored:
+        stored.extractall(folder)
+
+
+def test_results_that_have_no_checksums_are_set_aside(heliostat, tmp_path, link):
+    unpack_results("0.4.0", tmp_path)
+    texts = {name: edit(tmp_path / "run" / name) for name in ["schedule.jsonl", "settings.toml", "report.html"]}
+    (tmp_path / "run/settings.toml.earlier").write_text("mine")
+    heliostat("report", "run")
+    heliostat(*FOLDER_COMMANDS["rehearse"], "--out", "run")
+    for name, text in texts.items():
+        assert text in [kept.read_text() for kept in (tmp_path / "run").glob(f"{name}.earlier*")]
+    assert (tmp_path / "run/settings.toml.earlier").read_text() == "mine"
+
+
 @pytest.mark.parametrize("version", ["0.3.0", "0.4.0"])
 def test_results_of_earlier_releases_are_read_and_replaced(heliostat, tmp_path, link, version):
-    with tarfile.open(Path(__file__).parent / f"stored_by_{version}/results.tar.gz") as stored:
-        stored.extractall(tmp_path)
+    unpack_results(version, tmp_path)
     heliostat("report", "run", "compare", "--out", "both.html")
     for command in ["run", "compare"]:
         heliostat(*FOLDER_COMMANDS[command], "--out", command)
@@ -189,13 +262,7 @@ def test_results_of_earlier_releases_are_read_and_replaced(heliostat, tmp_path, 
 
 @pytest.mark.parametrize("second", FOLDER_COMMANDS)
 def test_a_folder_takes_one_run_at_a_time_and_another_after_a_kill(binary, heliostat, tmp_path, link, second):
-    (tmp_path / "long.csv").write_text("start_us,src,dst,bytes,duration_us\n0,0,1,1000000000000,86400000000\n")
-    with subprocess.Popen([binary, "rehearse", "--trace", "long.csv", "--tors", "8", "--out", "r", "--threads", "1"],
-                          cwd=tmp_path) as first:
-        try:
-            wait_until(lambda: list((tmp_path / "r").glob("*.partial-*")))
-            assert "another run is writing here" in heliostat(*FOLDER_COMMANDS[second], "--out", "r", status=1).stderr
-        finally:
-            first.kill()
+    with long_rehearsal(binary, tmp_path):
+        assert "another run is writing here" in heliostat(*FOLDER_COMMANDS[second], "--out", "r", status=1).stderr
     heliostat(*FOLDER_COMMANDS[second], "--out", "r")
     assert not list((tmp_path / "r").glob("*.partial-*"))

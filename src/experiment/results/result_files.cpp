@@ -15,7 +15,7 @@ constexpr int kMostJsonDepth = 32;
 }  // namespace
 
 ResultFile::ResultFile(const fs::path& path) {
-  if (!path.empty()) file_ = OutputFile::create(path);
+  if (!path.empty()) file_ = create_sealed_file(path, "a result");
 }
 
 void ResultFile::write(std::string_view text) {
@@ -38,8 +38,10 @@ Result<> write_whole_file(const fs::path& path, std::string_view text) {
 }
 
 Result<> write_page(const fs::path& path, std::string_view html) {
-  const std::unique_ptr<OutputFile> file = HELIO_TRY(create_sealed_file(path, "a report", kPagePattern));
-  HELIO_TRY(file->write(html));
+  if (!is_standard_output(path) && begins_like(path, kPagePattern) && seal_of(path) == Seal::kNone)
+    HELIO_TRY(set_aside(path));
+  const std::unique_ptr<OutputFile> file = HELIO_TRY(create_sealed_file(path, "a report"));
+  HELIO_TRY(file->write(sealed_page(html)));
   return file->commit();
 }
 

@@ -29,7 +29,7 @@ inline constexpr std::string_view kCapacityPage = "capacity.html";
 // How the pages begin, for begins_like().
 inline constexpr std::string_view kPagePattern = "<title>Heliostat (report|capacity)</title>";
 
-// A file written piece by piece, which appears under its name only once committed. The first error is
+// A file written piece by piece, which appears under its name, sealed, only once committed. The first error is
 // kept, so that a recorder need not check each row.
 class ResultFile {
  public:
@@ -53,7 +53,7 @@ class ResultFile {
 
 // Readers see the whole file or none of it.
 Result<> write_whole_file(const std::filesystem::path& path, std::string_view text);
-// Replaces only one of our pages, and none that is known to have been edited.
+// Replaces only an unedited page of ours. One that has no seal is set aside.
 Result<> write_page(const std::filesystem::path& path, std::string_view html);
 
 // One of the JSON files above, of this version.

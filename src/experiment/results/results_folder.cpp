@@ -7,7 +7,6 @@
 
 #include <array>
 #include <fstream>
-#include <map>
 
 #include "experiment/results/result_files.h"
 #include "formats/text/sealed_file.h"
@@ -17,15 +16,14 @@ namespace {
 
 namespace fs = std::filesystem;
 using enum ResultsFolder::Use;
-using Checksums = std::map<std::string, std::string, std::less<>>;
 
-constexpr std::string_view kListFile = ".heliostat-results";  // Empty while a run is under way.
+constexpr std::string_view kListFile = ".heliostat-results";
 
 struct KnownFile {
   std::string_view name;
   std::string_view pattern;  // Of its beginning.
   std::vector<ResultsFolder::Use> written_by;
-  bool users_write_it = false;  // Then its beginning proves nothing by itself.
+  bool users_write_it = false;  // Then its beginning does not even show that a run wrote it.
 };
 
 // Those that mark a result as finished come first.
@@ -52,38 +50,54 @@ bool is_present(const fs::path& path) {
   return exists(symlink_status(path, ignored));
 }
 
+// The nodes write these as they go, so they have no seal.
+bool is_written_in_place(std::string_view name) { return name == kLogFile || name == kNodesFile; }
+
+// Those before 0.5.0 kept no checksums. Their summaries have no "drains".
+bool is_of_early_release(const fs::path& folder) {
+  const auto lacks_drains = [&](std::string_view file, const char* summary) {
+    const Result<Json> json = read_result_file(folder / file);
+    const Json::json_pointer at(summary);
+    return json && json->contains(at / "setup") && !json->contains(at / "drains");
+  };
+  return lacks_drains(kSummaryFile, "") || lacks_drains(kComparisonFile, "/candidates/0/summary");
+}
+
+enum class Origin : std::uint8_t {
+  kOurs,      // As a run left it.
+  kUnproven,  // A run wrote it, but it may have been edited since.
+  kUsers,
+};
+
 // What a folder shows of the last run in it.
 class EarlierRun {
  public:
   explicit EarlierRun(const fs::path& folder) : folder_(folder) {
     std::ifstream list(folder / kListFile);
     for (std::string name, sum; list >> name >> sum;) checksums_[name] = sum;
-    const auto marks_a_result = [&](const KnownFile& file) {
-      return begins_like(folder / file.name, file.pattern);
-    };
-    left_unlisted_files_ = list.is_open()
-                               ? checksums_.empty()
-                               : std::ranges::any_of(std::span(known_files()).first(2), marks_a_result);
+    kept_no_checksums_ = is_of_early_release(folder);
   }
 
-  [[nodiscard]] bool wrote(const KnownFile& file) const {
+  [[nodiscard]] Origin origin_of(const KnownFile& file) const {
     const fs::path path = folder_ / file.name;
     std::error_code error;
-    if (!is_regular_file(symlink_status(path, error))) return false;
-    if (const auto listed = checksums_.find(file.name); listed != checksums_.end())
-      return listed->second == checksum_of(path);
-    if (const Seal seal = seal_of(path); seal != Seal::kNone) return seal == Seal::kWhole;
-    if (file.users_write_it && !left_unlisted_files_) return false;
+    if (!is_regular_file(symlink_status(path, error))) return Origin::kUsers;
+    const auto listed = checksums_.find(file.name);
+    if (listed != checksums_.end() && listed->second == checksum_of(path)) return Origin::kOurs;
+    const Seal seal = seal_of(path);
+    if (seal == Seal::kWhole) return Origin::kOurs;
+    if (seal == Seal::kBroken || listed != checksums_.end()) return Origin::kUsers;
+    if (file.users_write_it && !kept_no_checksums_) return Origin::kUsers;
     // A standing cluster keeps files of these names.
-    if ((file.name == kLogFile || file.name == kNodesFile) && is_present(folder_ / "cluster.toml"))
-      return false;
-    return fs::is_empty(path, error) || begins_like(path, file.pattern);
+    if (is_written_in_place(file.name) && is_present(folder_ / "cluster.toml")) return Origin::kUsers;
+    if (fs::is_empty(path, error)) return Origin::kOurs;
+    return begins_like(path, file.pattern) ? Origin::kUnproven : Origin::kUsers;
   }
 
  private:
   fs::path folder_;
-  Checksums checksums_;
-  bool left_unlisted_files_ = false;
+  ResultsFolder::Checksums checksums_;
+  bool kept_no_checksums_ = false;
 };
 
 Result<Descriptor> make_and_lock(const fs::path& folder) {
@@ -97,6 +111,15 @@ Result<Descriptor> make_and_lock(const fs::path& folder) {
   if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
     return failed("{}: another run is writing here; choose another --out", folder.string());
   return lock;
+}
+
+Result<> write_list(const fs::path& folder, const ResultsFolder::Checksums& checksums) {
+  std::error_code ignored;
+  fs::remove(folder / kListFile, ignored);  // It may be a link.
+  if (checksums.empty()) return {};
+  const std::unique_ptr<OutputFile> list = HELIO_TRY(OutputFile::create(folder / kListFile));
+  for (const auto& [name, checksum] : checksums) HELIO_TRY(list->write(fmt::format("{} {}\n", name, checksum)));
+  return list->commit();
 }
 
 // Those of a run that was killed.
@@ -120,7 +143,8 @@ Result<std::shared_ptr<ResultsFolder>> ResultsFolder::claim(const fs::path& fold
   const EarlierRun earlier(folder);
   for (const KnownFile& file : known_files()) {
     if ((file.written_by.front() == kCapacity) != (use == kCapacity)) {
-      if (earlier.wrote(file)) claimed->to_list_.push_back(file.name);
+      if (earlier.origin_of(file) == Origin::kOurs)
+        claimed->left_alone_.emplace(file.name, checksum_of(folder / file.name));
       continue;
     }
     const bool will_write = std::ranges::count(file.written_by, use) > 0;
@@ -128,20 +152,20 @@ Result<std::shared_ptr<ResultsFolder>> ResultsFolder::claim(const fs::path& fold
     const fs::path path = folder / file.name;
     if (!is_present(path)) continue;
     std::error_code error;
-    const bool is_ours = earlier.wrote(file);
-    if (!is_ours && !will_write) continue;
+    const Origin origin = earlier.origin_of(file);
+    if (origin == Origin::kUsers && !will_write) continue;
     for (const fs::path& input : inputs) {
       if (fs::equivalent(input, path, error))
         return bad_input("{}: the results would replace this input; choose another --out", input.string());
     }
     if (fs::is_directory(path, error)) return bad_input("{}: a folder is in the way", path.string());
-    if (!is_ours) {
+    if (origin == Origin::kUsers) {
       return bad_input(
           "{}: the results would replace this file, which no earlier run left like this; move it, or choose "
           "another --out",
           path.string());
     }
-    claimed->earlier_.push_back(path);
+    (origin == Origin::kOurs ? claimed->earlier_ : claimed->unproven_).push_back(path);
   }
   return claimed;
 }
@@ -149,26 +173,26 @@ Result<std::shared_ptr<ResultsFolder>> ResultsFolder::claim(const fs::path& fold
 Result<> ResultsFolder::clear() {
   if (cleared_) return {};
   std::ranges::move(drafts_in(path_), std::back_inserter(earlier_));
-  HELIO_TRY(open_file(path_ / kListFile, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, DEFFILEMODE));
+  for (const fs::path& file : unproven_) HELIO_TRY(set_aside(file));
   for (const fs::path& file : earlier_) {
     std::error_code error;
     fs::remove(file, error);
     if (error) return failed("{}: cannot remove it: {}", file.string(), error.message());
   }
+  HELIO_TRY(write_list(path_, left_alone_));
   cleared_ = true;
   return sync_folder_of(path_ / kSummaryFile);  // Or a power loss could leave the old one among new files.
 }
 
 ResultsFolder::~ResultsFolder() {
   if (!cleared_) return;
-  std::string list;
+  Checksums checksums = left_alone_;
   for (const std::string_view name : to_list_) {
-    if (name != kReportFile &&
-        is_present(path_ / name))  // That has a seal, as `heliostat report` writes it too.
-      list += fmt::format("{} {}\n", name, checksum_of(path_ / name));
+    const fs::path file = path_ / name;
+    if (is_written_in_place(name) ? is_present(file) : seal_of(file) == Seal::kWhole)
+      checksums.emplace(name, checksum_of(file));
   }
-  std::error_code ignored;
-  if (list.empty() || !write_whole_file(path_ / kListFile, list)) fs::remove(path_ / kListFile, ignored);
+  std::ignore = write_list(path_, checksums);  // The seals remain.
 }
 
 }  // namespace heliostat

@@ -2,17 +2,21 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "base/files.h"
 
 namespace heliostat {
 
-// A hidden file lists the checksums of what the last run left. Where it lists none, as after a kill or in a
-// folder of 0.4.0, a file is known by how it begins. Not thread-safe.
+// A file is removed only if a checksum shows it to be as a run left it. Its seal does that after a kill, and a
+// hidden list does in a copy of the folder. One that only begins like a result is set aside. Not thread-safe.
 class ResultsFolder {
  public:
+  using Checksums = std::map<std::string, std::string, std::less<>>;  // By file name.
+
   // What will be written.
   enum class Use : std::uint8_t {
     kRecording,  // Of a cluster that is already up.
@@ -39,7 +43,9 @@ class ResultsFolder {
   std::filesystem::path path_;
   Descriptor lock_;
   std::vector<std::filesystem::path> earlier_;
-  std::vector<std::string_view> to_list_;  // Ours, or about to be.
+  std::vector<std::filesystem::path> unproven_;
+  std::vector<std::string_view> to_list_;  // What the use writes.
+  Checksums left_alone_;                   // The results of other uses.
   bool cleared_ = false;
 };
 

@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* kSealAttribute = "user.heliostat.checksum";
 constexpr std::size_t kChecksumDigits = 16;
+constexpr std::string_view kPageSealStart = "<!-- heliostat ";
+constexpr std::string_view kPageSealEnd = " -->\n";
 
 class Checksum {
  public:
@@ -36,6 +38,21 @@ std::string read_up_to(std::ifstream& file, std::size_t bytes) {
   std::string text(bytes, '\0');
   text.resize(static_cast<std::size_t>(file.read(text.data(), std::ssize(text)).gcount()));
   return text;
+}
+
+std::string checksum_of_rest(std::ifstream& file) {
+  constexpr std::size_t kBlockBytes = 64 << 10;
+  Checksum checksum;
+  while (file) checksum.add(read_up_to(file, kBlockBytes));
+  return checksum.text();
+}
+
+Seal seal_within(const fs::path& path) {
+  if (!begins_like(path, kPageSealStart)) return Seal::kNone;
+  std::ifstream file(path);
+  const std::string line = read_up_to(file, kPageSealStart.size() + kChecksumDigits + kPageSealEnd.size());
+  const bool whole = line == fmt::format("{}{}{}", kPageSealStart, checksum_of_rest(file), kPageSealEnd);
+  return whole ? Seal::kWhole : Seal::kBroken;
 }
 
 fs::path hidden_seal_of(const fs::path& path) {
@@ -62,11 +79,9 @@ std::string sealed_checksum(const fs::path& path) {
   return read_up_to(file, kChecksumDigits);
 }
 
-bool may_replace(const fs::path& path, std::string_view signature) {
-  if (std::error_code missing; !exists(path, missing) || fs::is_empty(path, missing)) return true;
-  const Seal found = seal_of(path);
-  return found == Seal::kWhole ||
-         (found == Seal::kNone && !signature.empty() && begins_like(path, signature));
+bool may_replace(const fs::path& path) {
+  std::error_code missing;
+  return !exists(path, missing) || fs::is_empty(path, missing) || seal_of(path) == Seal::kWhole;
 }
 
 class SealedOutput final : public OutputFile {
@@ -105,13 +120,12 @@ class SealedOutput final : public OutputFile {
 }  // namespace
 
 std::string checksum_of(const fs::path& path) {
-  constexpr std::size_t kBlockBytes = 64 << 10;
-  Checksum checksum;
-  for (std::ifstream file(path); file;) checksum.add(read_up_to(file, kBlockBytes));
-  return checksum.text();
+  std::ifstream file(path);
+  return checksum_of_rest(file);
 }
 
 Seal seal_of(const fs::path& path) {
+  if (const Seal within = seal_within(path); within != Seal::kNone) return within;
   const std::string sealed = sealed_checksum(path);
   if (sealed.empty()) return Seal::kNone;
   return sealed == checksum_of(path) ? Seal::kWhole : Seal::kBroken;
@@ -124,11 +138,27 @@ bool begins_like(const fs::path& path, std::string_view pattern) {
   return std::regex_search(head, std::regex(pattern.begin(), pattern.end()));
 }
 
-Result<std::unique_ptr<OutputFile>> create_sealed_file(const fs::path& path, std::string_view kind,
-                                                       std::string_view signature) {
+Result<> set_aside(const fs::path& path) {
+  std::error_code error;
+  const fs::path file = fs::canonical(path, error);  // A link stays, and leads to the new file.
+  fs::path kept = file.string() + ".earlier";
+  for (int number = 2; exists(symlink_status(kept, error)); ++number)
+    kept = fmt::format("{}.earlier-{}", file.string(), number);
+  fs::rename(file, kept, error);
+  if (error) return failed("{}: cannot set it aside: {}", path.string(), error.message());
+  return {};
+}
+
+std::string sealed_page(std::string_view html) {
+  Checksum checksum;
+  checksum.add(html);
+  return fmt::format("{}{}{}{}", kPageSealStart, checksum.text(), kPageSealEnd, html);
+}
+
+Result<std::unique_ptr<OutputFile>> create_sealed_file(const fs::path& path, std::string_view kind) {
   std::unique_ptr<OutputFile> file = HELIO_TRY(OutputFile::create(path));
   if (file->is_stream()) return file;
-  return std::make_unique<SealedOutput>(path, kind, std::move(file), !may_replace(path, signature));
+  return std::make_unique<SealedOutput>(path, kind, std::move(file), !may_replace(path));
 }
 
 }  // namespace heliostat

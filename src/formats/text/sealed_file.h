@@ -1,12 +1,14 @@
 // Output that replaces only what Heliostat wrote.
 //
 // A seal is the checksum of a file as we wrote it. It is kept in an extended attribute, or, on a file system
-// without those, in a hidden file beside it. So the file itself stays plain.
+// without those, in a hidden file beside it. So the file itself stays plain. A page has room for a comment,
+// and holds its own seal, which therefore follows a copy.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include "formats/text/output_file.h"
@@ -22,11 +24,17 @@ Seal seal_of(const std::filesystem::path& path);
 // Whether the regular expression matches somewhere in the first kilobyte of a regular file.
 bool begins_like(const std::filesystem::path& path, std::string_view pattern);
 
-// A file that is sealed on commit(). It replaces an older one that is empty or has a whole seal, or that has
-// no seal and begins_like() the `signature`, if there is one. Any other file is replaced only by the same
-// bytes: write() or commit() fails at the first difference. `kind` names the contents, as in "a trace".
+// For a file that looks like ours, but that nothing shows to be unedited. Renames it to NAME.earlier, with a
+// number if that is taken.
+Result<> set_aside(const std::filesystem::path& path);
+
+// A file that is sealed on commit(). It replaces an older one that is empty or has a whole seal. Any other
+// file is replaced only by the same bytes: write() or commit() fails at the first difference. `kind` names
+// the contents, as in "a trace".
 Result<std::unique_ptr<OutputFile>> create_sealed_file(const std::filesystem::path& path,
-                                                       std::string_view kind,
-                                                       std::string_view signature = {});
+                                                       std::string_view kind);
+
+// The HTML, with its seal as the first line.
+std::string sealed_page(std::string_view html);
 
 }  // namespace heliostat
