@@ -52,6 +52,7 @@ class TraceImport final : public Command {
   Usage usage() override {
     const auto formats = enum_names(ImportFormat{});
     const auto counters = enum_names(Counters{});
+    const auto repeats = enum_names(Repeats{});
     const std::pair<double, double> any_second{0, kMaxTraceLength / 1s};
     return {
         .words = "trace import",
@@ -78,6 +79,11 @@ class TraceImport final : public Command {
               "What a record counts that covers earlier ones of its connection",
               false,
               {counters.begin(), counters.end()}},
+             {"--repeats",
+              &repeats_,
+              "What to do with a count that may be only a copy of another",
+              false,
+              {repeats.begin(), repeats.end()}},
              {"--utc", &utc_, "nfdump ran with TZ=UTC, so no hour comes twice"},
              {"--from", &from_, "Cut: the first second to keep", false, {}, any_second},
              {"--to", &to_, "Cut: the second at which to stop", false, {}, any_second},
@@ -111,6 +117,7 @@ class TraceImport final : public Command {
                                         .scale = scale_,
                                         .tiles = static_cast<std::size_t>(tiles_)}};
     if (!counters_.empty()) options.counters = HELIO_TRY(parse_enum<Counters>(counters_));
+    if (!repeats_.empty()) options.repeats = HELIO_TRY(parse_enum<Repeats>(repeats_));
     if (max_gap_) options.max_gap = as_time(*max_gap_);
     if (to_) options.reshaping.to = as_time(*to_);
     const ImportReport report = HELIO_TRY(import_trace(options, out_));
@@ -128,6 +135,7 @@ class TraceImport final : public Command {
   std::int64_t hosts_per_tor_ = 1;
   std::optional<std::int64_t> sampling_rate_;
   std::string counters_;
+  std::string repeats_;
   bool utc_ = false;
   double from_ = 0;
   std::optional<double> to_;

@@ -212,7 +212,6 @@ TEST_F(ExporterFaultsTest, ATotalAfterTheUpdatesAddsNothing) {
                            {.start = 117ms, .duration = 619ms, .bytes = 900}};
   EXPECT_THAT(import_rows(kGoflow2, text_of(kGoflow2, records)),
               ElementsAre("0,1,2,400,412000", "412000,1,2,500,207000"));
-  EXPECT_THAT(report_.warnings, Not(Contains(HasSubstr("overlaps"))));
   import_rows(kNfdump, text_of(kNfdump, records));  // Whose starts are whole seconds.
   EXPECT_EQ(report_.kept.bytes, Bytes(900));
   import_rows(kNfdump, text_of(kNfdump, {records[0], {.start = 529ms, .duration = 207ms, .bytes = 100}}));
@@ -230,23 +229,62 @@ TEST_F(ExporterFaultsTest, IncrementsThatBearTheFirstStartEachGetTheirOwnTime) {
     EXPECT_THAT(import_rows(kNfdump, text_of(kNfdump, records)),
                 ElementsAre("0,1,2,200,60000000", "0,1,2,50,60000000", "60000000,1,2,201,60000000",
                             "60000000,1,2,49,60000000", "120000000,1,2,1,1000000"));
-    EXPECT_THAT(report_.warnings, Not(Contains(HasSubstr("overlaps"))));
   }
 }
 
-TEST_F(ExporterFaultsTest, CountsThatNeverFallAreTotalsUnlessTheUserSaysOtherwise) {
+TEST_F(ExporterFaultsTest, CountsThatNeverFallAreReadOnlyAsTheUserSays) {
   const std::string text = text_of(
       kGoflow2,
       {{.duration = 60s, .bytes = 200}, {.duration = 120s, .bytes = 500}, {.duration = 180s, .bytes = 510}});
+  EXPECT_THAT(refusal(try_import(kGoflow2, text)), AllOf(HasSubstr("in:3: "), HasSubstr("--counters")));
+  options_.counters = Counters::kTotals;
   EXPECT_THAT(import_rows(kGoflow2, text),
               ElementsAre("0,1,2,200,60000000", "60000000,1,2,300,60000000", "120000000,1,2,10,60000000"));
-  EXPECT_THAT(report_.warnings, Contains(HasSubstr("line 3 overlaps earlier ones")));
-  for (const auto& [counters, bytes] : {std::pair(Counters::kTotals, 510), {Counters::kIncrements, 1210}}) {
-    options_.counters = counters;
-    import_rows(kGoflow2, text);
-    EXPECT_EQ(report_.kept.bytes, Bytes(bytes));
-    EXPECT_THAT(report_.warnings, Not(Contains(HasSubstr("overlaps"))));
+  options_.counters = Counters::kIncrements;
+  import_rows(kGoflow2, text);
+  EXPECT_EQ(report_.kept.bytes, Bytes(1210));
+}
+
+TEST_F(ExporterFaultsTest, OneIdleOrRestartedCounterDoesNotTurnTotalsIntoIncrements) {
+  for (const auto& [second, third, sent] : {std::tuple(500, 500, 500), {100, 130, 630}}) {
+    Records records = {{.duration = 60s, .bytes = 500, .src_port = 2},
+                       {.duration = 120s, .bytes = second, .src_port = 2},
+                       {.duration = 180s, .bytes = third, .src_port = 2}};
+    for (int minute = 1; minute <= 10; ++minute)
+      records.push_back({.duration = 1min * minute, .bytes = std::int64_t{1000} * minute});
+    options_.counters.reset();
+    EXPECT_THAT(refusal(try_import(kGoflow2, text_of(kGoflow2, records))), HasSubstr("--counters"));
+    options_.counters = Counters::kTotals;
+    import_rows(kGoflow2, text_of(kGoflow2, records));
+    EXPECT_EQ(report_.kept.bytes, Bytes(10'000 + sent));
   }
+}
+
+TEST_F(ExporterFaultsTest, InstantsThatAreAlikeAndNameNoExporterAreReadOnlyAsTheUserSays) {
+  const auto records = [](std::initializer_list<std::pair<double, int>> seconds_and_bytes) {
+    std::string text = "ts,td,pr,sa,sp,da,dp,ibyt\n";
+    for (const auto& [second, bytes] : seconds_and_bytes)
+      text += fmt::format("{:.3f},0,6,10.0.1.1,1,10.0.2.1,2,{}\n", 1.7e9 + second, bytes);
+    return text;
+  };
+  EXPECT_THAT(import_rows(kNfdump, records({{0, 7}, {0, 8}, {5, 7}})), SizeIs(3));
+  const std::string text = records({{0, 7}, {0, 8}, {0, 7}, {0.004, 7}, {5, 7}});
+  EXPECT_THAT(refusal(try_import(kNfdump, text)), AllOf(HasSubstr("in:4: "), HasSubstr("--repeats")));
+  options_.repeats = Repeats::kSkip;
+  EXPECT_THAT(import_rows(kNfdump, text), SizeIs(3));
+  options_.repeats = Repeats::kKeep;
+  EXPECT_THAT(import_rows(kNfdump, text), SizeIs(5));
+}
+
+TEST_F(ExporterFaultsTest, RepliesThatMayBeEchoesAreReadOnlyAsTheUserSays) {
+  const std::string text =
+      "ts,td,pr,sa,da,ibyt,obyt\n1700000000,1,ICMP,10.0.1.1,10.0.2.1,84,84\n"
+      "1700000001,1,17,10.0.1.1,10.0.2.1,900,900\n";
+  EXPECT_THAT(refusal(try_import(kNfdump, text)), AllOf(HasSubstr("in:2: "), HasSubstr("--repeats")));
+  options_.repeats = Repeats::kSkip;
+  EXPECT_THAT(import_rows(kNfdump, text), SizeIs(2));
+  options_.repeats = Repeats::kKeep;
+  EXPECT_THAT(import_rows(kNfdump, text), SizeIs(4));
 }
 
 TEST_F(ExporterFaultsTest, NamesARecordThatNoRackCouldSend) {
@@ -271,27 +309,27 @@ TEST_F(ExporterFaultsTest, AnExporterIsTheSameHoweverItsAddressIsWritten) {
     EXPECT_THAT(import_rows(kNfdump, text_of(kNfdump, {{.exporter = exporter}})), SizeIs(1)) << exporter;
 }
 
-TEST_F(ExporterFaultsTest, RefusesLocalTimesThatStepBackWithTheClocks) {
+TEST_F(ExporterFaultsTest, RefusesLocalTimesThatComeTwice) {
   const auto night = [](std::string_view first, std::string_view second) {
     return fmt::format("ts,td,sa,da,ibyt\n{},1,10.0.1.1,10.0.2.1,7\n{},1,10.0.1.1,10.0.2.1,8\n", first,
                        second);
   };
-  for (const std::string& text : {night("2024-10-27 02:59:58", "2024-10-27 02:00:01"),
-                                  night("2025-11-02 01:50:00", "2025-11-02 01:10:00")}) {
+  for (const std::string& text : {night("2024-10-27 02:59:58", "2024-10-27 02:00:01"),     // Germany
+                                  night("2024-10-27 02:00:01", "2024-10-27 02:00:02"),     // The same, sorted
+                                  night("2025-11-02 01:50:00", "2025-11-02 01:10:00"),     // New York
+                                  night("2024-04-06 23:50:00", "2024-04-06 23:10:00"),     // Chile
+                                  night("2024-10-31 23:50:00", "2024-10-31 23:10:00"),     // Egypt
+                                  night("2024-11-03 00:50:00", "2024-11-03 00:10:00")}) {  // Cuba
     options_.utc = false;
     EXPECT_THAT(refusal(try_import(kNfdump, text)),
-                AllOf(HasSubstr("in:3: the time steps back"), HasSubstr("TZ=UTC")));
+                AllOf(HasSubstr("in:2: this local time comes twice"), HasSubstr("TZ=UTC")));
     options_.utc = true;
     EXPECT_THAT(import_rows(kNfdump, text), SizeIs(2));
   }
   options_.utc = false;
-  import_rows(kNfdump, night("2024-10-27 02:00:01", "2024-10-27 02:00:02"));  // Perhaps it has been sorted.
-  EXPECT_THAT(report_.warnings, Contains(HasSubstr("an hour that comes twice")));
   for (const std::string& text : {night("2024-10-20 02:59:58", "2024-10-20 02:00:01"),
-                                  night("2024-10-27T02:59:58+02:00", "2024-10-27T02:00:01+01:00")}) {
-    import_rows(kNfdump, text);
-    EXPECT_THAT(report_.warnings, Not(Contains(HasSubstr("clocks go back"))));
-  }
+                                  night("2024-10-27T02:59:58+02:00", "2024-10-27T02:00:01+01:00")})
+    EXPECT_THAT(import_rows(kNfdump, text), SizeIs(2));
 }
 
 TEST_F(ExporterFaultsTest, WarnsOfRecordsThatLieHoursFromTheirReceipt) {

@@ -97,8 +97,9 @@ TEST_F(ImportTest, ScalingCarriesItsRoundingForward) {
 
 TEST_F(ImportTest, TilesLieSideBySide) {
   options_.reshaping.tiles = 2;
-  EXPECT_THAT(import_rows(kTrace, kWrittenHeader + "0,0,2,5,1\n1,1,*,6,1\n"),
-              ElementsAre("0,0,2,5,1", "0,3,5,5,1", "1,1,*,6,1", "1,4,*,6,1"));
+  EXPECT_THAT(import_rows(kTrace, kWrittenHeader + "0,0,2,5,1\n1,1,*,7,1\n"),
+              ElementsAre("0,0,2,5,1", "0,3,5,5,1", "1,1,0,3,1", "1,4,3,3,1", "1,1,2,4,1", "1,4,5,4,1"));
+  EXPECT_THAT(refusal(try_import(kTrace, kWrittenHeader + "0,0,*,5,1\n")), HasSubstr("no other ToR"));
   options_.reshaping.tiles = 11'000;
   EXPECT_THAT(refusal(try_import(kTrace, kWrittenHeader + "0,0,2,5,1\n")), HasSubstr("would pass the limit"));
 }

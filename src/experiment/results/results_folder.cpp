@@ -118,7 +118,8 @@ Result<> write_list(const fs::path& folder, const ResultsFolder::Checksums& chec
   fs::remove(folder / kListFile, ignored);  // It may be a link.
   if (checksums.empty()) return {};
   const std::unique_ptr<OutputFile> list = HELIO_TRY(OutputFile::create(folder / kListFile));
-  for (const auto& [name, checksum] : checksums) HELIO_TRY(list->write(fmt::format("{} {}\n", name, checksum)));
+  for (const auto& [name, checksum] : checksums)
+    HELIO_TRY(list->write(fmt::format("{} {}\n", name, checksum)));
   return list->commit();
 }
 

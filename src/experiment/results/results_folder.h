@@ -11,8 +11,9 @@
 
 namespace heliostat {
 
-// A file is removed only if a checksum shows it to be as a run left it. Its seal does that after a kill, and a
-// hidden list does in a copy of the folder. One that only begins like a result is set aside. Not thread-safe.
+// A file is removed only if a checksum shows it to be as a run left it. Its seal does that after a kill, and
+// a hidden list does in a copy of the folder. One that only begins like a result is set aside. Not
+// thread-safe.
 class ResultsFolder {
  public:
   using Checksums = std::map<std::string, std::string, std::less<>>;  // By file name.

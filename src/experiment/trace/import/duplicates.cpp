@@ -55,6 +55,7 @@ Accounts accounts_of(std::span<Sighting> by_observer) {
 }  // namespace
 
 Result<> DuplicateFilter::add(const Sighting& sighting) {
+  if (sighting.observer == kUnknownObserver && sighting.row.duration == 0s) return add_instant(sighting);
   const Duration silence = sighting.row.duration == 0s ? kSampleSilence : kClockSlack;
   const bool continues = !episode_.empty() && episode_.front().flow == sighting.flow &&
                          sighting.row.start - episode_end_ <= silence &&
@@ -65,20 +66,47 @@ Result<> DuplicateFilter::add(const Sighting& sighting) {
   return {};
 }
 
+Result<> DuplicateFilter::add_instant(const Sighting& sighting) {
+  const TraceRow& row = sighting.row;
+  const std::optional<Repeats> repeats = intake_.options().repeats;
+  if (repeats == Repeats::kKeep) return intake_.keep(row);
+  if (std::exchange(flow_of_instants_, sighting.flow) != sighting.flow) instants_ = {};
+  const auto [last, is_first] = instants_.try_emplace(row.bytes.value, row.start);
+  if (is_first || row.start - last->second > kClockSlack) {
+    last->second = row.start;
+    return intake_.keep(row);
+  }
+  if (!repeats) {
+    return intake_.error_at(
+        row,
+        bad_input("this record repeats another of its connection, and names no exporter. Give --repeats skip "
+                  "if several exporters saw the same traffic, or --repeats keep if these are samples")
+            .error());
+  }
+  intake_.skip(SkipCause::kDuplicate, row.bytes);
+  return {};
+}
+
 Result<> DuplicateFilter::finish() {
   HELIO_TRY(flush());
+  HELIO_TRY(check_counters());
   exporters_known_ = true;
   HELIO_TRY(postponed_.drain([&](const Sighting& sighting) { return add(sighting); }));
-  HELIO_TRY(flush());
-  if (!first_line_taken_as_total_) return {};
-  intake_.report().warnings.push_back(
-      fmt::format("the record of line {} overlaps earlier ones of its connection, and may count their bytes "
-                  "again or only new ones. "
-                  "Its exporter's counts never fall, so they were taken as running totals; --counters totals "
-                  "or --counters "
-                  "increments settles it",
-                  *first_line_taken_as_total_));
-  return {};
+  return flush();
+}
+
+Result<> DuplicateFilter::check_counters() const {
+  Overlaps in_doubt;
+  for (const auto& [exporter, found] : overlaps_) {
+    if (found.first && !found.show_increments()) in_doubt.note(*found.first);
+  }
+  if (!in_doubt.first || intake_.options().counters) return {};
+  return intake_.error_at(
+      *in_doubt.first,
+      bad_input(
+          "this record overlaps earlier ones of its connection. Give --counters totals if it counts their "
+          "bytes again, or --counters increments if it counts only new ones")
+          .error());
 }
 
 Result<> DuplicateFilter::flush() {
@@ -126,17 +154,10 @@ bool DuplicateFilter::resolve_overlaps() {
   for_each_observer(observed_, [&](std::span<Sighting> records) {
     const std::uint64_t exporter =
         records.front().observer % 2 == 1 ? records.front().observer : kUnknownObserver;
-    const Counters counters =
-        given.value_or(counts_increments_.contains(exporter) ? Counters::kIncrements : Counters::kTotals);
-    const Overlaps found = remove_overlaps(records, counters);
-    if (given || counters == Counters::kIncrements) return;
-    if (found.counts_fell) counts_increments_.insert(exporter);
-    if (!exporters_known_) {
-      resolved &= !found.counts_fell && !found.doubtful_line;
-    } else if (found.doubtful_line) {
-      first_line_taken_as_total_ =
-          std::min(*found.doubtful_line, first_line_taken_as_total_.value_or(UINT64_MAX));
-    }
+    // Past check_counters(), an exporter's counts are increments wherever that matters.
+    const Counters counters = given.value_or(exporters_known_ ? Counters::kIncrements : Counters::kTotals);
+    const bool counters_mattered = remove_overlaps(records, counters, overlaps_[exporter]);
+    resolved &= given || exporters_known_ || !counters_mattered;
   });
   return resolved;
 }

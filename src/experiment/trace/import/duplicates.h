@@ -6,7 +6,7 @@
 // rule for the records of one exporter.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "experiment/trace/import/intake.h"
 #include "experiment/trace/import/overlaps.h"
@@ -29,7 +29,10 @@ class DuplicateFilter {
   Result<> finish();
 
  private:
+  // For one with no duration and no exporter, which only its likeness to another can give away.
+  Result<> add_instant(const Sighting& sighting);
   Result<> flush();
+  [[nodiscard]] Result<> check_counters() const;
   void infer_observers();
   // Takes out of each observer's records what it had counted before. False if that has to wait.
   bool resolve_overlaps();
@@ -42,8 +45,10 @@ class DuplicateFilter {
   // Episodes that wait until every exporter has shown what it counts.
   ExternalSorter<Sighting, ByFlowThenTime> postponed_{std::size_t{1} << 17};
   bool exporters_known_ = false;
-  boost::unordered_flat_set<std::uint64_t> counts_increments_;
-  std::optional<std::uint64_t> first_line_taken_as_total_;
+  boost::unordered_flat_map<std::uint64_t, Overlaps> overlaps_;  // By exporter.
+  std::uint64_t flow_of_instants_ = 0;
+  boost::unordered_flat_map<std::int64_t, Duration>
+      instants_;  // When that flow last had each count of bytes.
 };
 
 }  // namespace heliostat

@@ -8,6 +8,7 @@ void Exporters::add(std::uint64_t exporter, const ExporterClue& clue, std::uint6
   Seen& seen = seen_.try_emplace(exporter, Seen{.first_line = line}).first->second;
   seen.same_bytes += clue.reply == ExporterClue::Reply::kSameBytes ? 1 : 0;
   seen.other_bytes |= clue.reply == ExporterClue::Reply::kOtherBytes;
+  seen.only_echoes &= clue.may_be_echo || clue.reply != ExporterClue::Reply::kSameBytes;
   if (!clue.lag) return;
   const Duration lag =
       std::clamp(*clue.lag, Duration::min() / 2, Duration::max() / 2);  // So two can be subtracted.
@@ -16,17 +17,17 @@ void Exporters::add(std::uint64_t exporter, const ExporterClue& clue, std::uint6
   if (std::chrono::abs(lag) > kLongestHonestLag && far_from_receipt_++ == 0) first_far_ = {lag, line};
 }
 
-std::vector<std::string> Exporters::warnings() const {
+std::vector<std::string> Exporters::warnings(bool of_mirrors) const {
   std::vector<std::uint64_t> mirroring;
   for (const auto& [exporter, seen] : seen_) {
-    if (seen.mirrors()) mirroring.push_back(seen.first_line);
+    if (of_mirrors && seen.mirrors()) mirroring.push_back(seen.first_line);
   }
   std::vector<std::string> found;
   if (!mirroring.empty()) {
     found.push_back(
         fmt::format("the exporter of line {} always gives out-bytes equal to its in-bytes, so they were "
                     "taken for a copy and "
-                    "not for replies (exporters that do so: {})",
+                    "not for replies (exporters that do so: {}); --repeats keep counts them",
                     std::ranges::min(mirroring), mirroring.size()));
   }
   warn_of_lags(found);

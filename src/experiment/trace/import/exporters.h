@@ -16,7 +16,8 @@ struct ExporterClue {
 
   Reply reply = Reply::kUnknown;  // Against the bytes of the request.
   std::optional<Duration> lag;    // From the flow's end, by the exporter's clock, to the record's receipt.
-  std::optional<Duration> local_time;  // When it was received or ended, if the file gives that with no zone.
+  std::optional<Duration> local_end;  // If the file gives the record's times with no zone.
+  bool may_be_echo = false;  // Its protocol is known and is not TCP, so equal replies are no surprise.
 };
 
 // An `exporter` is a hash of its address. All records that name none count as from one exporter.
@@ -27,15 +28,19 @@ class Exporters {
   // Whether it copies a record's bytes into the field for the reply, going by the records so far.
   [[nodiscard]] bool mirrors(std::uint64_t exporter) const { return seen_.at(exporter).mirrors(); }
   [[nodiscard]] bool may_mirror(std::uint64_t exporter) const { return !seen_.at(exporter).other_bytes; }
+  [[nodiscard]] bool may_see_only_echoes(std::uint64_t exporter) const {
+    return seen_.at(exporter).only_echoes;
+  }
 
   // At most one for each kind of fault.
-  [[nodiscard]] std::vector<std::string> warnings() const;
+  [[nodiscard]] std::vector<std::string> warnings(bool of_mirrors) const;
 
  private:
   struct Seen {
     std::uint64_t first_line = 0;
     std::uint64_t same_bytes = 0;
     bool other_bytes = false;
+    bool only_echoes = true;
     std::optional<Duration> least_lag;
 
     [[nodiscard]] bool mirrors() const { return same_bytes > 1 && !other_bytes; }

@@ -3,7 +3,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include "experiment/trace/import/timestamp.h"
+#include "experiment/trace/import/time_zones.h"
 #include "formats/text/chunks.h"
 
 namespace heliostat {
@@ -44,16 +44,13 @@ class FlowCollector {
   }
 
   Result<> finish() {
-    HELIO_TRY(doubtful_replies_.drain([&](const FlowBatch::Placed& reply) -> Result<> {
-      if (!exporters_.mirrors(reply.exporter)) return take(reply);
-      intake_.skip(SkipCause::kMirrored, reply.sighting.row.bytes);
-      return {};
-    }));
+    HELIO_TRY(
+        doubtful_replies_.drain([&](const FlowBatch::Placed& reply) { return take_reply_in_doubt(reply); }));
     DuplicateFilter filter(intake_);
     HELIO_TRY(sightings_.drain([&](const Sighting& sighting) { return filter.add(sighting); }));
     HELIO_TRY(filter.finish());
     ImportReport& report = intake_.report();
-    std::ranges::move(exporters_.warnings(), std::back_inserter(report.warnings));
+    std::ranges::move(exporters_.warnings(!intake_.options().repeats), std::back_inserter(report.warnings));
     if (sampled_ && report.skipped[SkipCause::kDuplicate].records > 0) {
       report.warnings.emplace_back(
           "several exporters sampled the same traffic, so flows too small for all of them to catch may be "
@@ -73,37 +70,45 @@ class FlowCollector {
     const TraceRow& row = record.sighting.row;
     HELIO_TRY(intake_.count(row));
     if (!record.is_reply) exporters_.add(record.exporter, record.clue, row.line);
-    if (record.clue.local_time && !intake_.options().utc)
-      HELIO_TRY(follow_local_time(*record.clue.local_time, row));
     if (record.skip) {
       intake_.skip(*record.skip, row.bytes);
       return {};
+    }
+    if (record.clue.local_end && !intake_.options().utc) {
+      HELIO_TRY(check_local_time(row.start, row));
+      HELIO_TRY(check_local_time(*record.clue.local_end, row));
     }
     if (!HELIO_TRY(intake_.check_duration(row)) || !HELIO_TRY(intake_.check_rate(row))) return {};
     return record.is_reply && exporters_.may_mirror(record.exporter) ? doubtful_replies_.add(record)
                                                                      : take(record);
   }
 
-  // A collector writes records in about the order in which they end.
-  Result<> follow_local_time(Duration time, const TraceRow& row) {
-    constexpr Duration kLongestHold = 10min;
-    const Duration back = latest_local_time_ - time;
-    latest_local_time_ = std::max(latest_local_time_, time);
-    if (!hour_may_repeat(time)) return {};
-    constexpr std::string_view kRemedy = "export it again with TZ=UTC, or give --utc if that was done";
-    if (back > kLongestHold && back < 1h + kLongestHold) {
+  Result<> check_local_time(Duration time, const TraceRow& row) {
+    const Result<std::optional<std::string>> zone = zones_.where_it_repeats(time);
+    if (zone && !*zone) return {};
+    const std::string cause =
+        zone ? fmt::format("this local time comes twice where clocks go back that night, as in {}", **zone)
+             : zone.error().message;
+    return intake_.error_at(
+        row,
+        bad_input("{}; export it again with TZ=UTC, and give --utc, which also suits any zone whose clocks "
+                  "did not change",
+                  cause)
+            .error());
+  }
+
+  Result<> take_reply_in_doubt(const FlowBatch::Placed& reply) {
+    const std::optional<Repeats> repeats = intake_.options().repeats;
+    if (!exporters_.mirrors(reply.exporter) || repeats == Repeats::kKeep) return take(reply);
+    if (!repeats && exporters_.may_see_only_echoes(reply.exporter)) {
       return intake_.error_at(
-          row, bad_input("the time steps back by {} on a night when clocks go back, so two hours of local "
-                         "time cannot be told apart; {}",
-                         rough_length(back), kRemedy)
-                   .error());
+          reply.sighting.row,
+          bad_input(
+              "this exporter's replies always equal its requests. Give --repeats keep if they are echoes, "
+              "or --repeats skip if it copies its count")
+              .error());
     }
-    if (!std::exchange(warned_of_local_time_, true)) {
-      intake_.report().warnings.push_back(
-          fmt::format("line {} has a local time in an hour that comes twice where clocks go back, and the "
-                      "two would be merged; {}",
-                      row.line, kRemedy));
-    }
+    intake_.skip(SkipCause::kMirrored, reply.sighting.row.bytes);
     return {};
   }
 
@@ -117,8 +122,7 @@ class FlowCollector {
   ExternalSorter<Sighting, ByFlowThenTime> sightings_;
   Exporters exporters_;
   ExternalSorter<FlowBatch::Placed, ByLine> doubtful_replies_{std::size_t{1} << 17};
-  Duration latest_local_time_{};
-  bool warned_of_local_time_ = false;
+  TimeZones zones_;
   bool sampled_ = false;
   std::uint64_t records_without_rate_ = 0;
 };
@@ -150,8 +154,8 @@ Result<> FlowBatch::add(const FlowRecord& record, const LineReader& lines) {
       .clue = record.clue,
       .skip = reason_to_skip(record, from, to),
       .is_reply = record.is_reply,
-      // Without an exporter, only overlap in time gives a duplicate away, and only within one connection.
-      .may_be_duplicate = exporter_known || (record.transport != 0 && record.duration > 0s),
+      // Without an exporter, a duplicate shows only within one connection.
+      .may_be_duplicate = exporter_known || record.transport != 0,
       .sampled = record.sampling_rate > 1 && from.exporter == 0,
       .lacks_rate = record.sampling_rate == 0});
   return {};

@@ -25,6 +25,8 @@ Result<> check_options(const ImportOptions& options) {
   }
   if (options.counters && !has_addresses)
     return bad_input("--counters does not apply: {} files hold no flow records", format);
+  if (options.repeats && !has_addresses)
+    return bad_input("--repeats does not apply: {} files hold no flow records", format);
   if (options.utc && options.format != ImportFormat::kNfdump) return bad_input("--utc is for nfdump only");
   if (options.skip_malformed && options.format == ImportFormat::kTrace) {
     return bad_input("--skip-malformed does not apply to trace files");

@@ -1,5 +1,6 @@
 // The output of `nfdump -o csv`. Its column names changed in 1.7.5. Its bytes are scaled for sampling
 // already.
+#include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
 
 #include "experiment/trace/import/flow_records.h"
@@ -62,9 +63,10 @@ Result<Duration> parse_duration(const CsvReader& csv, Duration start) {
   const Duration end = HELIO_TRY(parse_time(csv, kEnd));
   if (end == 0s) return 0s;
   if (end < start)
-    return csv.lines().error(
-        "the flow ends before it starts{}",
-        hour_may_repeat(end) ? "; if the clocks went back then, export it again with TZ=UTC" : "");
+    return csv.lines().error("the flow ends before it starts{}",
+                             may_be_local_time(csv.text(kEnd))
+                                 ? "; if the clocks went back then, export it again with TZ=UTC"
+                                 : "");
   return end - start;
 }
 
@@ -81,15 +83,16 @@ Result<BothWays> parse_record(const CsvReader& csv) {
   record.duration = HELIO_TRY(parse_duration(csv, record.start));
   const Duration received =
       parse_time(csv, kReceived).value_or(0s);  // Seldom needed, so it may be unreadable.
+  Column dated_by = kStart;
   if (record.start == 0s) {
     const Duration end = parse_time(csv, kEnd).value_or(0s);
-    record.start = end > 0s ? end : received;
+    std::tie(record.start, dated_by) = end > 0s ? std::pair(end, kEnd) : std::pair(received, kReceived);
   } else if (received > 0s) {
     record.clue.lag = received - record.start - record.duration;
   }
-  const Column dated_by = received > 0s ? kReceived : kStart;
-  if (may_be_local_time(csv.text(dated_by)))
-    record.clue.local_time = received > 0s ? received : record.start + record.duration;
+  if (may_be_local_time(csv.text(dated_by))) record.clue.local_end = record.start + record.duration;
+  const std::string_view protocol = csv.text(kProtocol);
+  record.clue.may_be_echo = !protocol.empty() && protocol != "6" && !boost::iequals(protocol, "TCP");
   record.src = HELIO_TRY(csv.parse(kSrc, parse_known_address));
   record.dst = HELIO_TRY(csv.parse(kDst, parse_known_address));
   record.bytes = Bytes(HELIO_TRY(csv.parse(kBytes, parse_whole, kMaxRowBytes.value)));

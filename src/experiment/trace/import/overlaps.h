@@ -24,13 +24,21 @@ struct Sighting {
   [[nodiscard]] Duration end() const { return row.start + row.duration; }
 };
 
-// What was found in reading the records as totals.
+// How records' counts compare with those that they cover.
 struct Overlaps {
-  bool counts_fell = false;  // A record reached further with no more bytes, so they are not.
-  std::optional<std::uint64_t> doubtful_line;  // Of a record that could be an increment as well.
+  std::uint64_t rises = 0;
+  std::uint64_t falls = 0;
+  std::optional<TraceRow> first;  // In the file, of those whose reading depends on what the exporter counts.
+
+  void note(const TraceRow& row) {
+    if (!first || row.line < first->line) first = row;
+  }
+  // Increments fall about as often as they rise. A total falls only if its counter wraps or starts again.
+  [[nodiscard]] bool show_increments() const { return falls > 0 && 2 * falls >= rises; }
 };
 
-// Applies the rule to records that are in order of end, and then of duration.
-Overlaps remove_overlaps(std::span<Sighting> records, Counters counters);
+// Applies the rule to records that are in order of end, and then of duration. Adds to `found`, and returns
+// whether `counters` made a difference.
+bool remove_overlaps(std::span<Sighting> records, Counters counters, Overlaps& found);
 
 }  // namespace heliostat

@@ -59,10 +59,35 @@ Result<> Reshaper::write(TraceRow row) {
   const std::optional<Bytes> bytes = scaler_.scaled(row.bytes);
   if (!bytes) return bad_input("--scale would give this record more than {} bytes", kMaxRowBytes.value);
   row.bytes = *bytes;
+  return row.dst == kAllTors && reshaping_.tiles > 1 ? write_for_each_pair(row) : write_in_each_tile(row);
+}
+
+// In the tiled trace, `*` would mean the ToRs of every copy.
+Result<> Reshaper::write_for_each_pair(const TraceRow& row) {
+  constexpr std::size_t kMostRows = std::size_t{1} << 26;
+  const auto others = static_cast<std::int64_t>(intake_.tors()) - 1;
+  if (others == 0) return bad_input("the trace names no other ToR, so --tile cannot tell which ToRs * means");
+  rows_for_pairs_ += (intake_.tors() - 1) * reshaping_.tiles;
+  if (rows_for_pairs_ > kMostRows) {
+    return bad_input(
+        "--tile writes a row to * as one for each pair, and those would pass {} rows; cut the trace with "
+        "--to",
+        kMostRows);
+  }
+  for (std::int64_t i = 0; i < others; ++i) {
+    TraceRow part = row;
+    part.dst = TorId(i < row.src.value ? i : i + 1);
+    part.bytes = Bytes(mul_div(row.bytes.value, i + 1, others) - mul_div(row.bytes.value, i, others));
+    if (part.bytes > Bytes(0)) HELIO_TRY(write_in_each_tile(part));
+  }
+  return {};
+}
+
+Result<> Reshaper::write_in_each_tile(TraceRow row) {
   for (std::size_t tile = 0; tile < reshaping_.tiles; ++tile) {
     HELIO_TRY(writer_.write(row));
     row.src = TorId(row.src.value + intake_.tors());
-    if (row.dst != kAllTors) row.dst = TorId(row.dst.value + intake_.tors());
+    row.dst = TorId(row.dst.value + intake_.tors());
   }
   return {};
 }

@@ -20,12 +20,15 @@ class Reshaper {
   [[nodiscard]] TraceRow cut(TraceRow row) const;
   [[nodiscard]] Result<Duration> sped_up(Duration time) const;
   Result<> write(TraceRow row);
+  Result<> write_for_each_pair(const TraceRow& row);
+  Result<> write_in_each_tile(TraceRow row);
 
   Intake& intake_;
   const Reshaping& reshaping_;
   Duration origin_;
   TraceWriter& writer_;
   ByteScaler scaler_;
+  std::size_t rows_for_pairs_ = 0;
 };
 
 }  // namespace heliostat

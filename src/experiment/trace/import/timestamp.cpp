@@ -78,14 +78,4 @@ bool may_be_local_time(std::string_view text) {
   return bare.size() == text.size() && text.contains(':');
 }
 
-bool hour_may_repeat(Duration local_time) {
-  const sys_days day(floor<days>(local_time));
-  const auto hour = floor<hours>(local_time - day.time_since_epoch()).count();
-  if (hour < 1 || hour > 3 || weekday(day) != Sunday) return false;
-  const year in = year_month_day(day).year();
-  return day == sys_days(in / October / Sunday[last]) ||
-         (hour == 1 && day == sys_days(in / November / Sunday[1])) ||
-         (hour == 2 && day == sys_days(in / April / Sunday[1]));
-}
-
 }  // namespace heliostat

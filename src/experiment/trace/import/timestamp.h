@@ -17,7 +17,4 @@ Result<Duration> parse_timestamp(std::string_view text);
 // Whether a time that parse_timestamp() took is a date with no zone.
 bool may_be_local_time(std::string_view text);
 
-// Whether local clocks show this time twice, in some zone of Europe, North America or Oceania.
-bool hour_may_repeat(Duration local_time);
-
 }  // namespace heliostat
