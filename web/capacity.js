@@ -13,6 +13,14 @@ const multiple = (scale) => `${Number(scale.toPrecision(3))}×`;
 /** @type {(text: string) => object} */
 const titled = (text) => ({ title: { display: true, text } });
 
+const PIXELS_A_LETTER = 7;
+// Breaks at a space where there is one.
+/** @type {(text: string, letters: number) => string[]} */
+function inLines(text, letters) {
+  const most = Math.max(8, Math.floor(letters));
+  return text.match(new RegExp(`\\S.{0,${most - 1}}(?=\\s|$)|\\S{${most}}`, "g")) ?? [text];
+}
+
 // A bar for each candidate. In a sweep, they are grouped by the setting's value.
 function scaleChart() {
   const { candidates, sweep } = capacity;
@@ -25,17 +33,24 @@ function scaleChart() {
   const afterDatasetsDraw = (drawn) => groups.forEach((group, i) => {
     Object.assign(drawn.ctx, { textAlign: "left", textBaseline: "middle", fillStyle: "#1c2430" });
     drawn.getDatasetMeta(i).data.forEach(({ x, y }, j) => {
-      if (drawn.isDatasetVisible(i)) drawn.ctx.fillText(`${multiple(group[j].scale)} ${series[i]}`, x + 5, y);
+      const named = `${multiple(group[j].scale)} ${series[i]}`;
+      const fits = x + 5 + drawn.ctx.measureText(named).width <= drawn.width; // If not, the legend names it.
+      if (drawn.isDatasetVisible(i)) drawn.ctx.fillText(fits ? named : multiple(group[j].scale), x + 5, y);
     });
   });
   const setting = sweep === "split" ? "demand-aware spines, in place of rotors" : sweep;
-  byId("scales").style.minHeight = `${70 + 20 * candidates.length}px`;
-  chart("scales", "bar", { labels: groups[0].map((each) => each.value ?? each.name), datasets }, multiple, {
+  const labels = groups[0].map((each) => each.value ?? each.name);
+  const lines = labels.map((label) => inLines(label, byId("scales").clientWidth / PIXELS_A_LETTER / 3));
+  const barHeight = Math.max(20, (14 * Math.max(...lines.map(({ length }) => length))) / series.length);
+  byId("scales").style.minHeight = `${70 + barHeight * candidates.length}px`;
+  /** @type {(value: number) => string[]} */
+  const callback = (index) => lines[index];
+  chart("scales", "bar", { labels, datasets }, multiple, {
     indexAxis: "y",
     interaction: { axis: "y" },
     scales: {
       x: axis(multiple, { grace: series[0] ? "40%" : "10%" }),
-      y: { grid: { display: false }, ticks: { autoSkip: false }, ...(setting ? titled(setting) : {}) },
+      y: { grid: { display: false }, ticks: { autoSkip: false, callback }, ...(setting ? titled(setting) : {}) },
     },
     plugins: [{ id: "figures", afterDatasetsDraw }],
   });

@@ -106,6 +106,8 @@ function drawTiles({ retargets, gbps, ...view }) {
 /** @type {(view: View) => void} */
 function drawPromises({ bytes, ...view }) {
   const drops = Object.entries(bytes.dropped).filter(([, count]) => count > 0);
+  // A host that has restarted, or does not answer, has taken its count with it.
+  const seen = sum([...Object.values(bytes.delivered), ...Object.values(bytes.dropped)]);
   /** @type {(count: number) => Node} */
   const watched = (count) => badge(count === 0 ? "good" : "bad", whole(count));
   showTable("promises", ["Counter", "Now"], [
@@ -113,7 +115,7 @@ function drawPromises({ bytes, ...view }) {
     ["Pairs with no static or rotor path", watched(view.unreachable_pairs)],
     ["New schedules", view.accepting_schedules ? badge("good", "accepted") : badge("bad", "refused")],
     ["Fencing token", whole(view.term)],
-    ["Bytes accepted", size(bytes.accepted)],
+    ["Bytes accepted", seen > bytes.accepted ? `at least ${size(seen)}` : size(bytes.accepted)],
     ["Bytes delivered", size(sum(Object.values(bytes.delivered)))],
     ["Bytes held", size(bytes.held)],
     ["Bytes dropped", drops.map(([cause, count]) => `${size(count)} ${words(cause)}`).join(", ") || "none"],
@@ -139,10 +141,15 @@ function drawNodes(view) {
   else showTable("nodes", ["State", "Nodes"], rows);
 }
 
-/** @type {(spine: Spine) => Node} */
-function switchState(spine) {
+/** @type {(spine: Spine, view: View) => Node} */
+function switchState(spine, { drains }) {
+  if (spine.drained) {
+    const safe = drains.some((drain) => drain.spine === spine.spine && drain.tor === null && drain.safe);
+    return badge("wary", safe ? "drained" : "draining");
+  }
   if (!spine.serving) return badge("bad", "not serving");
-  if (spine.failed_ports.length > 0) return badge("bad", `${whole(spine.failed_ports.length)} failed`);
+  const failed = spine.failed_ports.filter((port) => !port.drained).length;
+  if (failed > 0) return badge("bad", `${whole(failed)} failed`);
   if (spine.stuck_ports > 0) return badge("wary", `${whole(spine.stuck_ports)} stuck`);
   const moving = spine.moving_ports > 0 || spine.settled_epoch < spine.committed_epoch;
   return moving ? badge("busy", "rolling out") : badge("good", "settled");
@@ -155,10 +162,13 @@ function drawSwitches(view) {
     `to come and ${plural(view.target_changes_left, "change")} waiting for a stage.`);
   if (view.switches.length === 0)
     return showNothing("switches", view.leader === null ? "Only a leader knows these." : "No spine is demand-aware.");
+  // A switch may answer after the leader, and applies only what is committed. In a halt, the log lacks that.
+  /** @type {(spine: Spine) => number} */
+  const committed = (spine) => Math.max(spine.committed_epoch, (view.accepting_schedules && spine.applied_epoch) || 0);
   const header = ["Spine", "State", "Committed", "Applied", "Settled", "Ports moving"];
   showTable("switches", header, view.switches.map((spine) =>
-    [spine.spine, switchState(spine),
-      ...[spine.committed_epoch, spine.applied_epoch, spine.settled_epoch, spine.moving_ports].map(whole)]));
+    [spine.spine, switchState(spine, view),
+      ...[committed(spine), spine.applied_epoch, spine.settled_epoch, spine.moving_ports].map(whole)]));
 }
 
 /** @typedef {[label: string, colour: string, read: (view: View) => Figure | undefined, more?: object]} Series */
@@ -171,6 +181,7 @@ function drawHistory(id, format, series, y = {}) {
   const drawn = Chart.getChart(byId(id).querySelector("canvas") ?? "");
   if (drawn) {
     datasets.forEach(({ data }, i) => Object.assign(drawn.data.datasets[i], { data }));
+    labelPicture(drawn.canvas, describeChart("line", { datasets }, format));
     return drawn.update();
   }
   /** @type {Format} */
@@ -200,6 +211,7 @@ function draw(view) {
   failing = false;
   byId("cluster").hidden = false;
   drawAge();
+  if (byId("sign-in").contains(document.activeElement)) byId("headline").focus();
   byId("sign-in").hidden = true;
   for (const part of [drawHeader, drawTiles, drawPromises, drawReplicas, drawNodes, drawSwitches, drawCharts])
     part(view);
@@ -255,7 +267,7 @@ async function refresh() {
   if (document.hidden || token !== sessionStorage.getItem("token")) return;
   if (answer === null) await moveToAnotherReplica();
   else if (answer.status === 200) draw(answer.body);
-  else if (answer.status === 401) askForToken("This cluster has another token");
+  else if (answer.status === 401) askForToken("That token was revoked, or this cluster has another token");
   else if (answer.status === 403) askForToken("That token may send notices, but not view the cluster");
   else showFailure("This replica cannot show the cluster", [`It says: ${answer.body.error}.`]);
 }

@@ -67,8 +67,11 @@ function percentileChart(id, runs) {
   }
   const labels = runs[0].charts.percentiles.share.map((share) => Math.min(4, -Math.log10(1 - share)));
   const datasets = runs.map((run, i) => nthLine(runs.length > 1 ? run.name : "retarget time", run.charts.percentiles.ms, i));
-  const dark = runs[0].summary.setup.dark_ms;
-  datasets.push(dataset("dark time", labels.map(() => dark), "#9aa3b1", { borderDash: [4, 4], borderWidth: 1 }));
+  const darkTimes = new Set(runs.map((run) => run.summary.setup.dark_ms));
+  for (const dark of darkTimes) {
+    const label = darkTimes.size > 1 ? `dark time of ${ms(dark)}` : "dark time";
+    datasets.push(dataset(label, labels.map(() => dark), "#9aa3b1", { borderDash: [4, 4], borderWidth: 1 }));
+  }
   /** @type {Format} */
   const name = (nines) => `p${Number((100 - 100 * 10 ** -nines).toFixed(2))}`;
   chart(id, "line", { labels, datasets }, ms, {
@@ -266,12 +269,14 @@ function accountTables({ summary }) {
   /** @type {(verb: string, amounts: Counts) => Amount[]} */
   const parts = (verb, amounts) =>
     Object.entries(amounts).filter(([, amount]) => amount > 0).map(([name, amount]) => [`${verb}: ${words(name)}`, amount]);
+  /** @type {(cause: string) => Amount[]} */
+  const deaths = (cause) => bytes.died_with.filter(({ node }) => cause === `${node.split(":")[0]}_down`)
+    .map((loss) => [`of which died with ${loss.node}`, loss.bytes]);
   /** @type {Amount[]} */
   const amounts = [
     ["accepted", bytes.accepted],
     ...parts("delivered", bytes.delivered_by_path),
-    ...parts("dropped", bytes.dropped),
-    ...bytes.died_with.map((loss) => /** @type {Amount} */ ([`of which died with ${loss.node}`, loss.bytes])),
+    ...Object.entries(bytes.dropped).flatMap(([cause, amount]) => [...parts("dropped", { [cause]: amount }), ...deaths(cause)]),
     ["still queued", bytes.queued],
   ];
   table("bytes", ["", "bytes", "of accepted"], [
@@ -289,6 +294,8 @@ function accountTables({ summary }) {
     ["needless elections", whole(control.needless_elections)],
     ...summary.faults.map((fault, i) =>
       [`fault ${i + 1}: ${fault.action} ${fault.target ?? "skipped, as no replica led"}`, `at ${whole(fault.at_ms)} ms`]),
+    ...(summary.drains ?? []).map((drain) => [`${drain.action} of ${drain.name} at ${whole(drain.at_ms)} ms`,
+      drain.done_ms === null ? "not done" : `done at ${whole(drain.done_ms)} ms`]),
   ]);
 }
 
@@ -348,6 +355,7 @@ function showVerdict({ runs, headline, failures, warnings }) {
   fill("troubles", ...failures.map((text) => element("li", "failure", text)),
     ...warnings.map((text) => element("li", "", text)));
   byId("verdict").classList.toggle("failed", report.leaders.length === 0);
+  byId("verdict").classList.toggle("wary", report.lost_traffic);
 }
 
 showVerdict(report);

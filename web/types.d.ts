@@ -46,12 +46,13 @@ interface Replica {
 interface Spine {
   spine: number;
   serving: boolean;
+  drained: boolean;
   committed_epoch: number;
   applied_epoch: number | null;
   settled_epoch: number;
   moving_ports: number;
   stuck_ports: number;
-  failed_ports: {tor: number, side: string}[];
+  failed_ports: { tor: number; side: string; drained: boolean }[];
 }
 
 interface View {
@@ -73,6 +74,7 @@ interface View {
   unreachable_pairs: number;
   replicas: Replica[];
   switches: Spine[];
+  drains: { spine: Figure; tor: Figure; safe: boolean }[];
   missing: string[];
   cut_off: string[];
   faults: string[];
@@ -134,6 +136,7 @@ interface Summary {
   reports_per_second: number;
   stages: number;
   faults: Fault[];
+  drains?: { name: string; action: string; at_ms: number; done_ms: Figure }[];
 }
 
 interface Heat {
@@ -174,6 +177,7 @@ interface ReportData {
   runs: Run[];
   leaders: number[];
   headline: string;
+  lost_traffic: boolean;
   failures: string[];
   warnings: string[];
 }

@@ -31,7 +31,12 @@ class ReportCommand final : public Command {
     try {
       std::vector<Candidate> candidates;
       for (const std::string& folder : folders_) {
-        std::ranges::move(HELIO_TRY(load_candidates(folder)), std::back_inserter(candidates));
+        for (Candidate& candidate : HELIO_TRY(load_candidates(folder))) {
+          // Two comparisons may have candidates of one name.
+          if (folders_.size() > 1 && candidate.name != folder)
+            candidate.name = fmt::format("{} in {}", candidate.name, folder);
+          candidates.push_back(std::move(candidate));
+        }
       }
       return report_page(candidates);
     } catch (const Json::exception& error) {

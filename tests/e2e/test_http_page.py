@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import pytest
-from live_support import wait_until, write_inputs
+from live_support import SMALL_FABRIC, wait_until, write_inputs
 from selenium.webdriver.common.by import By
 
 DAY = 86400
@@ -138,3 +138,34 @@ def test_it_asks_for_a_token(browser, rig):
         shows(browser, "#headline", headline)
     browser.refresh()
     shows(browser, "#headline", "Healthy")
+
+
+def test_it_agrees_with_status_on_settings_and_drains(browser, rig, heliostat, tmp_path):
+    browser.get((rig.folder / "live.html").as_uri())
+    shows(browser, "#headline", "^Healthy$")
+    (tmp_path / "new.toml").write_text(SMALL_FABRIC + '[planner]\npolicy = "greedy"\n')
+    heliostat("fabric", "apply", "new.toml")
+    shows(browser, "#setup", "policy greedy")
+    assert "fabric.toml" not in text(browser, "#troubles")
+    heliostat("drain", "--spine", 7)
+    shows(browser, "#switches", r"7\s+drained")
+    rig.kill("switch:7")
+    shows(browser, "#switches", r"7\s+drained\s+\d+\s+-")
+    assert not browser.find_elements(By.CSS_SELECTOR, "#switches .bad")
+
+
+def test_its_figures_do_not_contradict_each_other(browser, rig, heliostat):
+    browser.get(rig.url())
+    browser.find_element(By.ID, "token").send_keys(rig.token("viewer") + "\n")
+    shows(browser, "#headline", "^Healthy$")
+    assert browser.switch_to.active_element.get_attribute("id") == "headline"
+    heliostat("replay", "t.csv")
+    wait_until(lambda: "circuit: from" in browser.find_element(By.CSS_SELECTOR, "#traffic-chart canvas").accessible_name)
+    promises, switches = browser.execute_script("""
+        const view = structuredClone(views.at(-1));
+        view.accepting_schedules = true;
+        view.bytes.accepted = 5;  // As after a host's restart.
+        Object.assign(view.switches[0], { committed_epoch: 700, applied_epoch: 701 });  // It answered later.
+        draw(view);
+        return [promises.innerText, switches.innerText];""")
+    assert re.search(r"Bytes accepted\s+at least [\d.]+ GB", promises) and re.search(r"701\s+701", switches)

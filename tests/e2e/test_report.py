@@ -207,3 +207,57 @@ def test_report_refuses_results_that_are_not_whole(heliostat, tmp_path, summary,
         (tmp_path / "r/summary.json").write_text(summary)
     assert complaint in heliostat("report", "r", status=2).stderr
     assert not (tmp_path / "r/report.html").exists()
+
+
+def verdict_of(browser):
+    return browser.find_element(By.ID, "verdict").get_attribute("class")
+
+
+def test_a_run_that_lost_most_of_its_trace_is_not_green(heliostat, browser, tmp_path):
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n0,8,9,100000,1000\n50000,0,9,1000000,\n")
+    write_faults(tmp_path / "f.toml", (10, "kill", "tor:0"))
+    heliostat("rehearse", "--trace", "t.csv", "--tors", 16, "--faults", "f.toml", "--out", "r")
+    show(browser, tmp_path / "r/report.html")
+    assert text(browser, "#headline").endswith("1.00 MB was refused and 1 flow never finished.")
+    assert verdict_of(browser) == "wary"
+
+
+def test_two_comparisons_keep_their_candidates_and_dark_times_apart(heliostat, rehearse, browser, tmp_path):
+    for out, dark_us in [("fast", 10_000), ("slow", 40_000)]:
+        (tmp_path / "f.toml").write_text(f"tors = 64\n[demand_aware]\nreconfiguration_us = {dark_us}\n")
+        heliostat("compare", "--trace", "t.csv", "--fabric", "f.toml", "--policy", "adaptive", "--out", out)
+    heliostat("report", "fast", "slow", "--out", "both.html")
+    show(browser, tmp_path / "both.html")
+    assert set(plotted(browser, "compared-percentiles")) == {
+        "adaptive in fast", "adaptive in slow", "dark time of 10 ms", "dark time of 40 ms"}
+
+
+def test_a_report_lists_drains_and_puts_each_death_under_its_cause(rehearse, browser, tmp_path):
+    write_faults(tmp_path / "f.toml", (100, "kill", "switch:20"), (200, "kill", "tor:0"))
+    with open(tmp_path / "f.toml", "a") as faults:
+        faults.write('[[fault]]\nat_ms = 250\naction = "drain"\nspine = 50\n')
+    rehearse("r", "--faults", "f.toml")
+    show(browser, tmp_path / "r/report.html")
+    rows = first_column(browser, "#bytes")
+    assert rows[rows.index("of which died with switch:20") - 1] == "dropped: switch down"
+    assert rows[rows.index("of which died with tor:0") - 1] == "dropped: tor down"
+    assert "drain of spine 50 at 250 ms done at" in text(browser, "#control")
+
+
+def test_a_phone_shows_the_whole_of_a_long_name(heliostat, browser, tmp_path):
+    name = "the-fabric-that-was-proposed-for-the-second-hall-in-the-spring"
+    for fabric in [name, "today"]:
+        (tmp_path / f"{fabric}.toml").write_text("tors = 8\n")
+    heliostat("trace", "generate", "drift", "--tors", 8, "--seconds", 0.1, "--out", "t.csv")
+    heliostat("capacity", "--trace", "t.csv", "--fabric", f"{name}.toml", "today.toml", "--policy", "none", "--out", "c")
+    metrics = {"width": 360, "height": 700, "deviceScaleFactor": 1, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    try:
+        show(browser, tmp_path / "c/capacity.html")
+        lines, widest, room = browser.execute_script("""
+            const { scales: { y }, ctx } = Chart.getChart(document.querySelector("#scales canvas"));
+            const lines = y.ticks.flatMap(({ label }) => label);
+            return [lines, Math.max(...lines.map((line) => ctx.measureText(line).width)), y.width];""")
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+    assert name in "".join(lines) and widest <= room

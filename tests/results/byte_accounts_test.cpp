@@ -104,6 +104,40 @@ TEST_F(ByteAccountsTest, FindsBytesLostBetweenTwoRunningProcesses) {
   EXPECT_EQ(result.totals.all_dropped(), Bytes());
 }
 
+TEST_F(ByteAccountsTest, BytesOnABrokenLinkAreLostOnce) {
+  accept(100);
+  send(kSender, kSwitch, 100);
+  records[kSender].host = {.unusable_spines = {SpineId(kSwitch.index)}};
+  EXPECT_EQ(audit().totals.dropped[DropCause::kLinkLost], Bytes(100));
+  EXPECT_THAT(audit().discrepancies, IsEmpty());
+  EXPECT_TRUE(accounts.drained(gone));
+
+  poll(true);
+  feeders.clear();
+  for (const bool mended : {false, true}) {
+    if (mended) {
+      records[kSender].host->unusable_spines.clear();
+      link(kSwitch, kSender).received += Bytes(100);
+      records[kSwitch].ledger.dropped[DropCause::kLinkLost] += Bytes(100);
+    }
+    const ByteAudit next_run = audit();
+    EXPECT_THAT(next_run.discrepancies, IsEmpty());
+    EXPECT_EQ(next_run.totals.all_dropped() + next_run.queued + next_run.queued_at_start, Bytes());
+  }
+}
+
+TEST_F(ByteAccountsTest, ASwitchThatGaveUpOnAHostMayTryAgainOnceItWakes) {
+  poll();
+  kill(kReceiver);
+  keep_sending(kSwitch, kReceiver, 100ms);
+  for (Duration passed = 0s; passed < 3 * site.fabric.control.lease; passed += 20ms) {
+    for (auto& [node, record] : records) record.as_of += 20ms;
+    poll();
+  }
+  keep_sending(kSwitch, kReceiver, 40ms);
+  EXPECT_THAT(audit().discrepancies, IsEmpty());
+}
+
 TEST_F(ByteAccountsTest, HoldsALedgerToWhatItsFeederWasTold) {
   accept(100);
   feeders[0].accepted[0].bytes = Bytes(101);

@@ -79,9 +79,11 @@ TEST_F(ExperimentRunnerTest, ResolvesTheLeaderAndLiftsPausesAtTheEnd) {
   const Json summary = perform([&](Duration elapsed) {
                          if (elapsed == 60ms) elect(3, 2);
                        }).value();
-  EXPECT_THAT(injected,
-              ElementsAre("kill controller:0 at 10", testing::StartsWith("pause controller:3"),
-                          "resume controller:3 at 150", "pause tor:0 at 170", "resume tor:0 at 200"));
+  EXPECT_THAT(injected, ElementsAre("kill controller:0 at 10", testing::StartsWith("pause controller:3"),
+                                    "resume controller:3 at 150", "pause tor:0 at 170",
+                                    testing::StartsWith("resume tor:0")));
+  EXPECT_EQ(summary["faults"].back()["action"], "resume");
+  EXPECT_GE(summary["faults"].back()["at_ms"], 200);
   EXPECT_EQ(summary["control"]["term_changes"], 1);
   EXPECT_EQ(summary["control"]["needless_elections"], 0);
 }
@@ -170,6 +172,31 @@ TEST_F(ExperimentRunnerTest, DarkLinkPacketsAndLostPathsBreakPromises) {
               ElementsAre(HasSubstr("3 packets were sent into dark links"), HasSubstr("56 pairs of ToRs")));
 }
 
+TEST_F(ExperimentRunnerTest, SwitchesThatAnswerItButAreCutOffFromTheHostsAreDown) {
+  const Json summary = perform([&](Duration elapsed) {
+                         if (elapsed != 10ms) return;
+                         for (const std::uint32_t index : {0, 1})
+                           host(index).record.host->unusable_spines = {SpineId(0), SpineId(1)};
+                       }).value();
+  EXPECT_THAT(broken_promises(summary), ElementsAre(HasSubstr("56 pairs of ToRs")));
+}
+
+TEST_F(ExperimentRunnerTest, WaitsForBytesThatAreOnlyMakingHops) {
+  Record& sender = host(0).record;
+  Record& spine = actors[{Role::kSwitch, 0}].record;
+  sender.peers = {{{Role::kSwitch, 0}, spine.incarnation}};
+  spine.peers = {{kHost, sender.incarnation}};
+  const Json summary = perform([&](Duration elapsed) {
+                         if (elapsed == 10ms) sender.ledger.accepted += sender.held = Bytes(1000);
+                         if (elapsed == 30s)
+                           sender.ledger.delivered[Path::kStatic] += std::exchange(sender.held, {});
+                         if (sender.held == Bytes()) return;
+                         for (PeerBytes* end : {sender.peers.data(), spine.peers.data()})
+                           end->received = end->sent += Bytes(1000);
+                       }).value();
+  EXPECT_THAT(broken_promises(summary), testing::IsEmpty());
+}
+
 TEST_F(ExperimentRunnerTest, CountsReportsOverTheSpanOfTheTraceOnly) {
   const Json summary =
       perform([&](Duration /*elapsed*/) { actors[{Role::kCollector, 1}].record.reports_taken += 8; }).value();
@@ -190,6 +217,7 @@ TEST_F(ExperimentRunnerTest, OnAStandingClusterLeavesOutThePastButKeepsItsCircui
                        }).value();
   EXPECT_EQ(summary["bytes"]["accepted"], 1000);
   EXPECT_THAT(read(kCircuitsFile), EndsWith("down_us\n2,0,1,9,-3000000,40000\n"));
+  EXPECT_THAT(read(kScheduleFile), HasSubstr(R"({"at_us": 0, "stage": 1, "spine": 2, "connect": [[0, 1]]})"));
 }
 
 TEST_F(ExperimentRunnerTest, TimesEachHostFromItsOwnStartAndStatesTheClockError) {

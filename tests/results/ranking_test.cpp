@@ -79,6 +79,19 @@ TEST(Ranking, FewerUnmetNeedsWinWhereNoP99IsFinite) {
             std::vector<std::size_t>{1});
 }
 
+TEST(Ranking, MissedShareDecidesAmongFabricsUnlessASmallGainCostsRotors) {
+  const auto leaders = [](int rotors, double missed) {
+    const Json other = {{"setup", {{"spines", {{"rotor", rotors}, {"demand_aware", 2}}}}},
+                        {"score", {{"missed_share", missed}}}};
+    const std::string text = other.dump();
+    return rank_changed({"", text.substr(1, text.size() - 2)}).leaders;
+  };
+  using Indices = std::vector<std::size_t>;
+  EXPECT_EQ(leaders(32, 0.08), Indices{0});
+  EXPECT_EQ(leaders(40, 0.08), (Indices{0, 1}));
+  EXPECT_EQ(leaders(40, 0.77), Indices{0});
+}
+
 TEST(Ranking, RetargetTimeDecidesOnlyAmongTheSameSpines) {
   const std::string fewer_rotors = R"("setup": {"spines": {"rotor": 24}}, "score": {"p99_ms": 11})";
   EXPECT_EQ(rank_changed({"", fewer_rotors, R"("score": {"p99_ms": 20})"}).leaders,

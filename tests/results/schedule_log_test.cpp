@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/generation.h"
 #include "results/scripted_cluster.h"
 
 namespace heliostat {
@@ -15,13 +16,13 @@ class ScheduleLogTest : public testing::Test, protected ScriptedCluster {
     std::filesystem::create_directories(experiment.out);
     return experiment.out / kScheduleFile;
   }
-  void hear(Duration heard, int epoch, Duration proposed) {
+  void hear(Duration heard, int epoch, Duration proposed, Token term = Token(1)) {
     log_.add(kStart + heard, 0s,
              {.epoch = Epoch(epoch),
               .proposed_at = kStart + proposed,
               .applied_at = kStart + heard,
               .stage = {{{SpineId(2), TorId(0), TorId(1 + epoch % 7)}}},
-              .term = Token(1)});
+              .term = term});
   }
 
   ScheduleLog log_{path(), site.fabric};
@@ -50,6 +51,25 @@ TEST_F(ScheduleLogTest, GivesUpOnAStageInTheEndAndNamesIt) {
   }
   EXPECT_EQ(log_.missing().describe(), "epochs 3, 6 to 8");
   EXPECT_GT(log_.stages(), 1300);
+}
+
+TEST_F(ScheduleLogTest, ALateStageOfALeaderThatWasGivenUpDoesNotMoveTheOthers) {
+  const Token resumed = start_generation(Token(1), ReplicaId(0), 0);
+  hear(20ms, 1, 1ms);
+  hear(1s, 2, 990ms, resumed);
+  hear(3s, 2, 2990ms);
+  ASSERT_TRUE(log_.commit(kStart + 4s));
+  EXPECT_THAT(read(kScheduleFile), testing::AllOf(testing::HasSubstr(R"("at_us": 990000,)"),
+                                                  testing::Not(testing::HasSubstr("2990000"))));
+}
+
+TEST_F(ScheduleLogTest, NamesALitStageOfALeaderThatWasGivenUpIfItComesTooLate) {
+  const Token resumed = start_generation(Token(1), ReplicaId(0), 0);
+  hear(20ms, 1, 1ms);
+  for (int epoch = 2; epoch < 1500; ++epoch) hear(epoch * 10ms, epoch, epoch * 10ms, resumed);
+  log_.add(kStart + 15s, 0s,
+           StageApplied{.stamp = {.epoch = Epoch(2), .term = Token(1)}, .at = kStart + 5ms});
+  EXPECT_EQ(log_.missing().describe(), "epoch 2");
 }
 
 }  // namespace

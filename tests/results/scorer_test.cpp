@@ -93,6 +93,14 @@ TEST_F(ScorerTest, ACircuitInVainIsStaleIfItsPairHasNotBeenDueOneForATenthOfASec
   EXPECT_EQ(measures["circuits_stale"], 1);
 }
 
+TEST_F(ScorerTest, ACircuitForAPairThatWasNeverDueOneIsNotStale) {
+  offer(100, 200, 100, 0, 1);
+  light(300, 400, 2, 2, 3);
+  const Json measures = scored().measures;
+  EXPECT_EQ(measures["circuits_in_vain"], 1);
+  EXPECT_EQ(measures["circuits_stale"], 0);
+}
+
 TEST_F(ScorerTest, OverlappingRowsAddUpToASecondNeed) {
   offer(100, 300, 90);
   offer(150, 250, 70);

@@ -140,7 +140,15 @@ TEST_F(IdleTimeTest, ManyLightFlowsArePlayedCloseTogether) {
   expect_same_results(90s, 0.03);
 }
 
+TEST_F(IdleTimeTest, BurstsThatCanBeLearntAreNotPlayedCloseTogether) {
+  for (int burst = 0; burst < 43'200; ++burst) offer(burst * 2s, 1ms, gbps(80) * 1ms, 1, 0);
+  const Experiment inputs = experiment("");
+  const Site site(fabric, kTinyLayout);
+  EXPECT_EQ(CutAttempts(inputs, site).next().skipped(), 0s);
+}
+
 TEST_F(IdleTimeTest, TrafficThatGetsCircuitsIsNotTakenForLight) {
+  fabric.planner.learning = Learning::kNone;  // Or the first attempt would see the circuits coming.
   for (int burst = 0; burst < 130; ++burst)
     offer(2s + burst * 500ms, 9ms, gbps(100) * 9ms, 0, 1 + (burst % 2));
   const Experiment inputs = experiment("");

@@ -1,5 +1,7 @@
 #include "experiment/results/conclusion.h"
 
+#include <cmath>
+
 #include "experiment/results/figures.h"
 #include "experiment/results/present/report_page.h"
 #include "fabric/fabric_file.h"
@@ -97,6 +99,13 @@ Completeness::Findings judge_record(const Experiment& experiment, const Observat
   return findings;
 }
 
+std::optional<Duration> p99_less_detection(const Score& score) {
+  const Json& p99 = score.measures.at("p99_ms");
+  const Json detect = score.detection.digest().at("p99_ms");
+  if (p99.is_null() || detect.is_null()) return std::nullopt;
+  return 1us * std::llround(1000 * (p99.get<double>() - detect.get<double>()));
+}
+
 // Leaves only the counts of what was recorded, so that no program can take a part for the whole.
 void withhold_score(Json& summary, Json& charts) {
   const auto blank = [](Json& figures, std::initializer_list<std::string_view> kept) {
@@ -167,7 +176,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
                   {"reports_per_second", observed.control.reports_per_second()},
                   {"score", scored.measures},
                   {"retarget_steps", observed.steps.finish(scored.detection)},
-                  {"retarget_hops", observed.steps.hops()},
+                  {"retarget_hops", observed.steps.hops(p99_less_detection(scored))},
                   {"log_sync", observed.steps.syncs()},
                   {"stages", observed.stages.stages()},
                   {"mean_queueing_us", observed.hosts.mean_queueing_us(audit.totals.all_delivered())},

@@ -54,7 +54,8 @@ class PollingRunner final : public ExperimentRunner {
     members_.take(*record);
     if (phase_ == Phase::kClosing && from.role == Role::kSwitch)
       return recorder_.take_stages(now, from, *arrival, *record);
-    if (from.role == Role::kTor && record->host) outages_.take(HostId(from.index), *record->host);
+    if (from.role == Role::kTor && record->host)
+      outages_.take(HostId(from.index), record->as_of, *record->host);
     recorder_.take(now, from, *arrival, std::move(*record));
   }
 
@@ -74,7 +75,7 @@ class PollingRunner final : public ExperimentRunner {
     if (phase_ == Phase::kPlaying) next = std::min(next, inject_faults(now));
     if (phase_ == Phase::kPlaying || phase_ == Phase::kDraining) next = std::min(next, recorder_.sample(now));
     if (schedule_) next = std::min(next, schedule_->tick(now, out));
-    next = std::min(next, drains_.tick(now, out));
+    next = std::min(next, drains_.tick(now, trace_time(now), out));
     return std::min(next, poller_.tick(now, out));
   }
 
@@ -217,21 +218,26 @@ class PollingRunner final : public ExperimentRunner {
   }
 
   void watch_outages(Time now) {
-    std::vector<NodeId> down;
+    std::set<NodeId> down;
     for (const Target& target : poller_.targets()) {
       if (target.id.role != Role::kSwitch && target.id.role != Role::kTor) continue;
       if (target.unanswered_since) {
         observed().accounts.note_unanswered(target.id, *target.unanswered_since - target.heard_at);
       }
-      const bool quiet =
-          target.silence(now) > site_.fabric.control.quiet_after && outages_.shunned(target.id);
-      if (faults_.down(target.id) || target.disconnected || quiet) down.push_back(target.id);
+      if (faults_.down(target.id) || target.disconnected) down.insert(target.id);
     }
-    outages_.note(std::move(down));
+    // A switch that answers us may still be cut off from the hosts. One that they miss for a moment is not.
+    const ControlSettings& control = site_.fabric.control;
+    for (const Target& target : poller_.targets()) {
+      const Duration least = target.silence(now) > control.quiet_after ? 0s : control.heartbeat();
+      if (outages_.shunned(target.id, least, [&](NodeId host) { return down.contains(host); }))
+        down.insert(target.id);
+    }
+    outages_.note({down.begin(), down.end()});
   }
 
   [[nodiscard]] bool gone(Time now, const Target& target) const {
-    return faults_.killed(target.id) ||
+    return faults_.down(target.id) ||
            target.silence(now) > (target.disconnected ? kGoneAfterDisconnect : kGoneAfter);
   }
 
@@ -245,8 +251,15 @@ class PollingRunner final : public ExperimentRunner {
   void begin_drain(Time now) {
     phase_ = Phase::kDraining;
     round_began_ = progress_at_ = stirred_at_ = now;
-    for (const NodeId node : faults_.lift_all()) poller_.ask_now(node);
     poller_.watch_closely();
+  }
+
+  // Faults stay in force for as long as traffic moves. Returns whether there were any to lift.
+  bool lift_faults(Time now) {
+    const std::vector<NodeId> lifted = faults_.lift_all(trace_time(now));
+    for (const NodeId node : lifted) poller_.ask_now(node);
+    if (!lifted.empty()) progress_at_ = stirred_at_ = now;
+    return !lifted.empty();
   }
 
   // The fabric has drained once rounds of polls have found it empty and still for a while.
@@ -264,20 +277,21 @@ class PollingRunner final : public ExperimentRunner {
     if (moved || !empty) stirred_at_ = now;
     const bool drained =
         round_began > stirred_at_ + kFramesToFinishFlow * site_.fabric.data_plane.frame_period;
-    if (drained && drains_.finished() && schedule_over(now, round_began)) return close(now);
-
     const Time idle_since = schedule_ ? std::max(progress_at_, schedule_->last_step_at()) : progress_at_;
-    if (now > idle_since + kStalledAfter + 2 * site_.fabric.control.lease) {
-      ending_.warnings.emplace_back(drained ? kScheduleUnfinished
-                                            : "the run was ended before the fabric had drained");
-      close(now);
-    }
+    const bool stalled = now > idle_since + kStalledAfter + 2 * site_.fabric.control.lease;
+    const bool schedule_ran = schedule_over(now, round_began);
+    const bool over = drained && drains_.finished() && schedule_ran;
+    if ((!over && !stalled) || lift_faults(now)) return;
+    if (!empty) ending_.warnings.emplace_back("the run was ended before the fabric had drained");
+    if (!schedule_ran) ending_.warnings.emplace_back(kScheduleUnfinished);
+    close(now);
   }
 
   // Returns whether any bytes have moved. Those of other clients are no reason to go on waiting.
   bool note_progress(Time now) {
     const ByteTotals& totals = observed().totals;
-    const std::pair moved(totals.accepted, totals.all_delivered() + totals.all_dropped());
+    const std::tuple moved(totals.accepted, totals.all_delivered() + totals.all_dropped(),
+                           observed().accounts.passed_on());
     if (std::exchange(moved_, moved) == moved) return false;
     if (totals.accepted <= experiment_.trace.bytes()) progress_at_ = now;
     return true;
@@ -332,8 +346,8 @@ class PollingRunner final : public ExperimentRunner {
   const Fault* looked_before_ = nullptr;
   Time round_began_;
   Time progress_at_;
-  std::pair<Bytes, Bytes> moved_;  // In and out, as of the last round.
-  Time stirred_at_;                // When a round last found bytes held or moved.
+  std::tuple<Bytes, Bytes, ByteCounter> moved_;  // In, out and between nodes, as of the last round.
+  Time stirred_at_;                              // When a round last found bytes held or moved.
   bool schedule_outlasts_traffic_ = false;
   Ending ending_;
   std::optional<Error> error_;

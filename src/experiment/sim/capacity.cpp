@@ -79,6 +79,7 @@ class CandidateSearch {
       HELIO_TRY(try_lighter_loads());
       HELIO_TRY(find_edge());
     }
+    if (search_.load.flow_share > 0 && search_.limits.most_completion_ms) HELIO_TRY(leave_ragged_edge());
     return std::move(trials_);
   }
 
@@ -101,6 +102,16 @@ class CandidateSearch {
       trials_.without_circuits.push_back(HELIO_TRY(try_scale(search_, unplanned, scale, threads_())));
       if (trials_.without_circuits.back().carried()) break;
       if (std::ranges::count(trials_.all, scale, &Trial::scale) == 0) HELIO_TRY(try_load(scale));
+    }
+    return {};
+  }
+
+  // The slowest flow's time does not rise steadily with the load, as it depends on which flows get circuits.
+  Result<> leave_ragged_edge() {
+    while (const std::optional<double> scale = untried_scale_near_answer(trials_, search_.load.scales)) {
+      if (threads_() == 0) break;
+      HELIO_TRY(try_load(*scale));
+      HELIO_TRY(find_edge());
     }
     return {};
   }

@@ -4,6 +4,7 @@
 
 #include "control/forecast/forecaster.h"
 #include "emulation/data_plane/rotor_wait.h"
+#include "experiment/sim/repeated_bursts.h"
 
 namespace heliostat {
 namespace {
@@ -132,9 +133,8 @@ class CutFinder {
   }
 
   // A flow is taken to get half of a link or of its server's, and each of its ToRs a quarter of what all its
-  // links could carry.
+  // links could carry. A brief stream can outrun those too, and what it leaves queued drains likewise.
   Duration time_to_drain(const TraceRow& row) {
-    if (row.duration > 0s) return 0s;
     const auto time_at = [&](Rate rate) { return std::min(row.bytes, rate * kMaxTraceLength) / rate; };
     const Rate all_links =
         std::min(fabric_.servers, fabric_.link * static_cast<std::int64_t>(fabric_.spine_count()));
@@ -144,17 +144,19 @@ class CutFinder {
     const Duration sent = queue_at(sends_until_[row.src]);
     const Duration received = row.dst == kAllTors ? sent : queue_at(receives_until_[row.dst]);
     const Rate server = fabric_.servers / std::max<std::int64_t>(row.servers.per_tor, 1);
-    return std::max(time_at(std::max(std::min(fabric_.link, server) / 2, Rate(1))),
-                    std::max(sent, received) - row.start);
+    const Duration alone = time_at(std::max(std::min(fabric_.link, server) / 2, Rate(1)));
+    return std::max({alone, std::max(sent, received) - row.start, row.duration}) - row.duration;
   }
 
   void take_row(const TraceRow& row) {
     if (row.start > traffic_until_) since_rest_ = Bytes();
     since_rest_ += row.bytes;
     const Duration end = row.start + row.duration;
-    const Duration drain = time_to_drain(row);
+    const bool is_light = light_ && since_rest_ <= light_->most;
+    // The time to settle after a heavy stream is enough to empty a buffer.
+    const Duration drain = is_light || row.duration == 0s ? time_to_drain(row) : 0s;
     traffic_until_ = std::max(traffic_until_, end + drain + (light_ ? light_->margin : margin_));
-    if (light_ && since_rest_ <= light_->most) return take_light({row.start, traffic_until_});
+    if (is_light) return take_light({row.start, traffic_until_});
     const bool learnt =
         fabric_.planner.learning != Learning::kNone && since_rest_ > fabric_.link * kLeastWorthLearning;
     auto& [sent, remembered_until] = histories_[row.src];
@@ -239,6 +241,9 @@ IdleCuts CutAttempts::next() {
     const auto gaps = std::ranges::count(cuts.all(), false, &IdleCuts::Cut::at_rest);
     const Duration margin = kAllSettlingOfLightTraffic / (1 + gaps);
     if (margin >= kShortestSettling) break;
+    // Bursts that are played close together cannot be learnt as they would have been.
+    if (closest.most > fabric.link * kLeastWorthLearning && has_repeated_bursts(experiment_.trace, fabric))
+      continue;
     if (margin <= closest.margin) return cuts;
     return CutFinder(experiment_, site_, 1, LightTraffic{closest.most, margin}).run();
   }

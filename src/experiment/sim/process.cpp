@@ -84,7 +84,7 @@ void VirtualProcess::hand_over_input(Time now) {
   while (mailbox_.next_arrival() <= now) {
     Parcel parcel = mailbox_.take();
     if (!node_) continue;
-    if (const Time ready = links_.receive(now, parcel); ready > now) {
+    if (const Time ready = links_.receive(parcel); ready > parcel.arrives) {
       parcel.arrives = ready;
       mailbox_.put_back(std::move(parcel));
     } else if (parcel.message) {

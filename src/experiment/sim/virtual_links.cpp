@@ -16,15 +16,15 @@ VirtualLinks::Link& VirtualLinks::link_to(NodeId peer) {
   return place->second;
 }
 
-Time VirtualLinks::receive(Time now, Parcel& parcel) {
+Time VirtualLinks::receive(Parcel& parcel) {
   // Bytes come in as they go out, so a parcel is late only behind others.
   if (const Duration transfer = std::exchange(parcel.transfer, 0ns); transfer > 0ns) {
     receiving_until_ = std::max(receiving_until_ + transfer, parcel.arrives);
-    if (const Time whole = on_whole_microsecond(receiving_until_); whole > now) return whole;
+    if (const Time whole = on_whole_microsecond(receiving_until_); whole > parcel.arrives) return whole;
   }
   Link& link = link_to(parcel.from);
   link.open |= parcel.message != nullptr;
-  if (!link.carries_demand || std::exchange(parcel.handled, true)) return now;
+  if (!link.carries_demand || std::exchange(parcel.handled, true)) return parcel.arrives;
   return demand_free_at_ = std::max(demand_free_at_, parcel.arrives) + std::exchange(parcel.handling, 0ns);
 }
 

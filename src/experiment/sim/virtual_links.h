@@ -27,8 +27,10 @@ class VirtualLinks {
   VirtualLinks(NodeId owner, const Directory& directory, Conditions& conditions)
       : owner_(owner), directory_(directory), conditions_(conditions) {}
 
-  // When the owner may see a parcel that has arrived. Afterwards `parcel.handling` is what its turn must pay.
-  Time receive(Time now, Parcel& parcel);
+  // When the owner may see a parcel that has arrived. If that is after its arrival, it must take its turn
+  // among the others again, even if that time has passed too. Afterwards `parcel.handling` is what its turn
+  // must pay.
+  Time receive(Parcel& parcel);
   void queue(NodeId to, Message message, Bytes size);
   // Writes what is due at `now`, one message after another from `free_at`. Returns when the last has left.
   Time flush(Time now, Time free_at);

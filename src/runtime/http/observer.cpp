@@ -110,6 +110,9 @@ Result<> Observer::survey(Findings& findings) {
   Survey survey = status_survey(all_nodes_of(cluster_), connected);
   HELIO_TRY(conduct(cluster_, survey, *runtime_));
   Json view = status_json(*cluster_.site, all_nodes_of(cluster_), survey);
+  // A replica read its fabric.toml when it started, and `replicas` shows the settings that it uses now.
+  view["unused_settings"] = Json::object();
+  judge_health(view);
   findings.status = view;
   add_urls(cluster_, view["replicas"]);
   view.update(traffic_.take(findings.began, survey));

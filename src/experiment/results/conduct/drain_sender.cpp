@@ -8,25 +8,40 @@
 namespace heliostat {
 namespace {
 
-constexpr Duration kLongestDrain = 10s;
+constexpr Duration kAskAgainAfter = 5s;  // A drain has no deadline, but an answer says what it waits for.
 
 }  // namespace
 
+OperatorCall DrainSender::call_for(RequestId id, const Fault& fault) const {
+  return {
+      replicas_, {id, SetDrained{fault.part.value(), fault.action == FaultAction::kDrain}}, kAskAgainAfter};
+}
+
 void DrainSender::start(Time now, const Fault& fault) {
   const RequestId id(now.time_since_epoch().count() + std::ssize(requests_) + 1);
-  const SetDrained change{fault.part.value(), fault.action == FaultAction::kDrain};
-  requests_.push_back({fault, now, OperatorCall(replicas_, {id, change}, kLongestDrain)});
+  requests_.push_back({fault, id, call_for(id, fault)});
 }
 
 void DrainSender::receive(Time now, NodeId from, const OperatorReply& reply, Outbox& out) {
   for (Request& request : requests_) request.call.receive(now, from, reply, out);
 }
 
-Time DrainSender::tick(Time now, Outbox& out) {
+Time DrainSender::tick(Time now, Duration elapsed, Outbox& out) {
   Time next = kNever;
   for (Request& request : requests_) {
     next = std::min(next, request.call.tick(now, out));
-    if (request.call.result() && !request.ended_at) request.ended_at = now;
+    const std::optional<OperatorReply>& result = request.call.result();
+    if (!result || request.ended_at) continue;
+    // Once it is committed, a later call that finds no leader does not undo that.
+    const bool was_committed = request.reply.outcome == Outcome::kCommitted;
+    const bool unanswered = result->outcome == Outcome::kUnknown || result->outcome == Outcome::kRefused;
+    if (!was_committed || !unanswered) request.reply = *result;
+    if (request.reply.outcome == Outcome::kCommitted || request.reply.outcome == Outcome::kUnknown) {
+      request.call = call_for(request.id, request.fault);
+      next = now;
+    } else {
+      request.ended_at = elapsed;
+    }
   }
   return next;
 }
@@ -37,16 +52,14 @@ bool DrainSender::finished() const {
 
 Json DrainSender::history(std::vector<std::string>& warnings) const {
   Json all = Json::array();
-  for (const auto& [fault, asked_at, call, ended_at] : requests_) {
-    const OperatorReply reply =
-        call.result().value_or(OperatorReply{.outcome = Outcome::kUnknown, .text = "the run ended first"});
+  for (const auto& [fault, id, call, reply, ended_at] : requests_) {
     const bool done = reply.outcome == Outcome::kDone && ended_at;
     const Drain& part = fault.part.value();
     Json entry = drain_json(part);
     entry.update({{"action", name_of(fault.action)},
                   {"at_ms", rounded(in_ms(fault.at), 3)},
                   {"outcome", name_of(reply.outcome)},
-                  {"done_ms", done ? Json(rounded(in_ms(fault.at + (*ended_at - asked_at)), 3)) : Json()}});
+                  {"done_ms", done ? Json(rounded(in_ms(*ended_at), 3)) : Json()}});
     all.push_back(std::move(entry));
     if (!done)
       warnings.push_back(

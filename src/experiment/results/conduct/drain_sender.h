@@ -15,7 +15,8 @@ class DrainSender {
 
   void start(Time now, const Fault& fault);
   void receive(Time now, NodeId from, const OperatorReply& reply, Outbox& out);
-  Time tick(Time now, Outbox& out);
+  // `elapsed` is the trace's time.
+  Time tick(Time now, Duration elapsed, Outbox& out);
 
   [[nodiscard]] bool finished() const;
   // For the summary. Adds a warning for each that was not done.
@@ -24,10 +25,13 @@ class DrainSender {
  private:
   struct Request {
     Fault fault;
-    Time asked_at;
+    RequestId id;
     OperatorCall call;
-    std::optional<Time> ended_at;
+    OperatorReply reply{.outcome = Outcome::kUnknown, .text = "the run ended first"};
+    std::optional<Duration> ended_at;
   };
+
+  [[nodiscard]] OperatorCall call_for(RequestId id, const Fault& fault) const;
 
   std::vector<NodeId> replicas_;
   std::deque<Request> requests_;

@@ -24,16 +24,20 @@ std::vector<Fault> FaultInjector::inject_due(Duration elapsed, std::optional<Nod
     }
     const std::optional<NodeId> target = resolve(fault, leader);
     if (!target && may_wait(elapsed)) break;
-    history_.push_back({{"at_ms", rounded(in_ms(elapsed), 3)},
-                        {"action", name_of(fault.action)},
-                        {"target", target ? Json(target->name()) : Json()},
-                        {"as_leader", !fault.target}});
+    note(elapsed, fault.action, target, !fault.target);
     if (!target) continue;
     if (!fault.target) last_leader_hit_ = target;
     inject(fault.action, *target);
     injected.push_back({elapsed, fault.action, target});
   }
   return injected;
+}
+
+void FaultInjector::note(Duration elapsed, FaultAction action, std::optional<NodeId> target, bool as_leader) {
+  history_.push_back({{"at_ms", rounded(in_ms(elapsed), 3)},
+                      {"action", name_of(action)},
+                      {"target", target ? Json(target->name()) : Json()},
+                      {"as_leader", as_leader}});
 }
 
 std::optional<NodeId> FaultInjector::resolve(const Fault& fault, std::optional<NodeId> leader) const {
@@ -74,12 +78,16 @@ void FaultInjector::inject(FaultAction action, NodeId target) {
   }
 }
 
-std::vector<NodeId> FaultInjector::lift_all() {
+std::vector<NodeId> FaultInjector::lift_all(Duration elapsed) {
   std::vector<NodeId> lifted;
   for (const auto& [node, state] : states_) {
     if (state.killed || !down(node)) continue;
-    if (state.paused) inject(FaultAction::kResume, node);
-    if (state.isolated) inject(FaultAction::kHeal, node);
+    for (const auto& [holds, lift] :
+         {std::pair(state.paused, FaultAction::kResume), std::pair(state.isolated, FaultAction::kHeal)}) {
+      if (!holds) continue;
+      inject(lift, node);
+      note(elapsed, lift, node, false);
+    }
     lifted.push_back(node);
   }
   return lifted;

@@ -19,8 +19,9 @@ class FaultInjector {
   // on the leader waits for there to be one, but is skipped rather than hold up the faults after it.
   // Drains are only returned.
   std::vector<Fault> inject_due(Duration elapsed, std::optional<NodeId> leader);
-  // Resumes and heals every running node, so that its counters can be read. Returns those nodes.
-  std::vector<NodeId> lift_all();
+  // Resumes and heals every running node, so that its counters can be read, and notes that in the history.
+  // Returns those nodes.
+  std::vector<NodeId> lift_all(Duration elapsed);
 
   // Null once all are done.
   [[nodiscard]] const Fault* next() const { return left_.empty() ? nullptr : &left_.front(); }
@@ -40,6 +41,7 @@ class FaultInjector {
   [[nodiscard]] std::optional<NodeId> resolve(const Fault& fault, std::optional<NodeId> leader) const;
   [[nodiscard]] bool may_wait(Duration elapsed) const;
   void inject(FaultAction action, NodeId target);
+  void note(Duration elapsed, FaultAction action, std::optional<NodeId> target, bool as_leader);
 
   std::span<const Fault> left_;
   Backend& backend_;

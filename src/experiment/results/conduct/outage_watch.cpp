@@ -4,14 +4,26 @@
 
 namespace heliostat {
 
-OutageWatch::OutageWatch(const Site& site) : site_(site), unusable_(site.layout.hosts) {}
+OutageWatch::OutageWatch(const Site& site) : site_(site), hosts_(site.layout.hosts) {}
 
-bool OutageWatch::shunned(NodeId node) const {
+void OutageWatch::take(HostId host, Time as_of, const HostRecord& record) {
+  const Host before = std::exchange(hosts_[host], {as_of});
+  for (const SpineId spine : record.unusable_spines) {
+    const auto since = before.unusable_since.find(spine);
+    hosts_[host].unusable_since[spine] = since != before.unusable_since.end() ? since->second : as_of;
+  }
+}
+
+bool OutageWatch::shunned(NodeId node, Duration least, const std::function<bool(NodeId)>& is_down) const {
   if (node.role != Role::kSwitch) return false;
-  const auto names_it = [&](const auto& spines) {
-    return std::ranges::count(spines, SpineId(node.index)) > 0;
-  };
-  return 2 * std::ranges::count_if(unusable_, names_it) > std::ssize(unusable_);
+  std::int64_t lead = 0;  // Of those that shun it, over those that do not.
+  for (const HostId id : hosts_.ids()) {
+    if (is_down(node_of(id))) continue;
+    const Host& host = hosts_[id];
+    const auto since = host.unusable_since.find(SpineId(node.index));
+    lead += since != host.unusable_since.end() && host.as_of - since->second >= least ? 1 : -1;
+  }
+  return lead > 0;
 }
 
 std::uint64_t OutageWatch::most_unreachable_pairs() const {

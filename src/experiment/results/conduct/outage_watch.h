@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+#include <functional>
 #include <set>
 #include <vector>
 
@@ -13,17 +15,23 @@ class OutageWatch {
   // The site outlives the watch.
   explicit OutageWatch(const Site& site);
 
-  void take(HostId host, const HostRecord& record) { unusable_[host] = record.unusable_spines; }
-  // Whether most hosts last said that they could not use this switch.
-  [[nodiscard]] bool shunned(NodeId node) const;
+  void take(HostId host, Time as_of, const HostRecord& record);
+  // Whether most hosts last said that they could not use this switch, and have said so for `least` or more.
+  // Those that `is_down` have no say.
+  [[nodiscard]] bool shunned(NodeId node, Duration least, const std::function<bool(NodeId)>& is_down) const;
 
   void note(std::vector<NodeId> down) { seen_.insert(std::move(down)); }
   // May take a while.
   [[nodiscard]] std::uint64_t most_unreachable_pairs() const;
 
  private:
+  struct Host {
+    Time as_of;
+    boost::container::flat_map<SpineId, Time> unusable_since;
+  };
+
   const Site& site_;
-  IdVector<HostId, std::vector<SpineId>> unusable_;
+  IdVector<HostId, Host> hosts_;
   std::set<std::vector<NodeId>> seen_;
 };
 

@@ -10,11 +10,25 @@
 namespace heliostat {
 namespace {
 
+// What of the trace did not arrive, if anything.
+std::optional<std::string> losses(const Json& summary) {
+  std::vector<std::string> parts;
+  if (const std::int64_t dropped = dropped_bytes(summary); dropped > 0)
+    parts.push_back(size(dropped) + " was dropped");
+  if (const Json& refused = summary.at("bytes").at("refused"); refused > 0)
+    parts.push_back(size(refused) + " was refused");
+  if (const Json& flows = summary.at("flows").at("unfinished"); flows > 0)
+    parts.push_back(fmt::format("{} {} never finished", count(flows), flows == 1 ? "flow" : "flows"));
+  return parts.empty() ? std::nullopt : std::optional(in_a_sentence(parts));
+}
+
 std::string outcome(const Candidate& only) {
   const Json& summary = only.summary;
   if (!is_complete(summary) && broken_promises(summary).empty())
     return "The record is incomplete, so there is no score.";
-  if (!only.passes()) return only.over_limits.empty() ? "A promise was broken." : "A limit was exceeded.";
+  if (!only.over_limits.empty()) return "A limit was exceeded.";
+  if (!broken_promises(summary).empty()) return "A promise was broken.";
+  if (!only.finished_schedule()) return "The schedule was not finished.";
   std::string text = "Every promise was kept. ";
   const std::optional<double> p99 = p99_retarget_ms(summary);
   if (!p99) {
@@ -27,8 +41,7 @@ std::string outcome(const Candidate& only) {
   } else {
     text += "99% of needs had a circuit within " + milliseconds(*p99);
   }
-  const std::int64_t dropped = dropped_bytes(summary);
-  return fmt::format("{}, and {} was dropped.", text, dropped == 0 ? "nothing" : size(dropped));
+  return fmt::format("{}, and {}.", text, losses(summary).value_or("nothing was dropped"));
 }
 
 void list_troubles(const Candidate& candidate, const std::string& prefix, Judgement& verdict) {
@@ -105,6 +118,7 @@ Judgement judge(std::span<const Candidate> candidates) {
     verdict.leaders.clear();
     for (const std::size_t leader : ranking.leaders) verdict.leaders.push_back(passing[leader]);
   }
+  verdict.lost_traffic = !verdict.leaders.empty() && losses(candidates[verdict.leaders.front()].summary);
   return verdict;
 }
 

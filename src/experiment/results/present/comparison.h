@@ -1,6 +1,7 @@
 // Several runs of one trace, side by side.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <optional>
 #include <span>
@@ -18,7 +19,12 @@ struct Candidate {
   Json charts;
   std::vector<std::string> over_limits;
 
-  [[nodiscard]] bool passes() const { return over_limits.empty() && check_promises(summary).has_value(); }
+  [[nodiscard]] bool finished_schedule() const {
+    return std::ranges::count(summary.at("warnings"), Json(kScheduleUnfinished)) == 0;
+  }
+  [[nodiscard]] bool passes() const {
+    return over_limits.empty() && finished_schedule() && check_promises(summary).has_value();
+  }
 };
 
 struct Limits {
@@ -34,6 +40,7 @@ struct Limits {
 struct Judgement {
   std::vector<std::size_t> leaders;  // The best candidate, then any that tie with it. Empty if none passes.
   std::string headline;
+  bool lost_traffic = false;          // Even under the best candidate, some of the trace did not arrive.
   std::vector<std::string> failures;  // Broken promises, gaps in a record and exceeded limits.
   std::vector<std::string> warnings;
 };

@@ -68,12 +68,22 @@ struct Measure {
   std::string (*text)(const Json& summary);
   double least_gap;
   double least_gap_share;
-  bool needs_same_spines = false;
+  // Against a fabric that has fewer static or rotor spines, only a gap this large counts.
+  std::optional<double> least_gap_in_trade;
 
-  [[nodiscard]] bool behind(double own, double best) const {
-    return own > best + std::max(least_gap, best * least_gap_share);
+  [[nodiscard]] bool behind(double own, double best, bool traded) const {
+    const double gap = traded ? least_gap_in_trade.value_or(least_gap) : least_gap;
+    return own > best + std::max(gap, best * least_gap_share);
   }
 };
+
+constexpr double kNoGap = std::numeric_limits<double>::infinity();
+
+bool has_fewer_lasting_spines(const Json& summary, const Json& other) {
+  return std::ranges::any_of(std::array{"static", "rotor"}, [&](const char* kind) {
+    return summary.at("setup").at("spines").value(kind, 0) < other.at("setup").at("spines").value(kind, 0);
+  });
+}
 
 constexpr std::array kMeasures = {
     Measure{"it drops", lost_share, lost_text, 1e-5, 0.02},
@@ -89,10 +99,10 @@ constexpr std::array kMeasures = {
             [](const Json& s) { return percent(*buffer_share(s)); }, 0.1, 0},
     // Trading rotors for demand-aware spines improves these even where that costs headroom.
     Measure{"its missed share is", [](const Json& s) { return figure(s.at("score").at("missed_share")); },
-            [](const Json& s) { return percent(s.at("score").at("missed_share")); }, 0.005, 0.05, true},
-    Measure{"its needs never met are", unmet_share, unmet_text, 0.001, 0.1, true},
+            [](const Json& s) { return percent(s.at("score").at("missed_share")); }, 0.005, 0.05, 0.1},
+    Measure{"its needs never met are", unmet_share, unmet_text, 0.001, 0.1, 0.1},
     Measure{"its p99 retarget time is", p99_retarget_ms,
-            [](const Json& s) { return retarget_time(s.at("score"), "p99_ms"); }, 1, 0.05, true},
+            [](const Json& s) { return retarget_time(s.at("score"), "p99_ms"); }, 1, 0.05, kNoGap},
 };
 
 struct Defeat {
@@ -105,15 +115,16 @@ struct Defeat {
 std::optional<Defeat> narrow(std::vector<std::size_t>& field, const Measure& measure,
                              std::span<const Entrant> entrants) {
   const auto value = [&](std::size_t i) { return measure.value(*entrants[i].summary); };
-  const auto spines = [&](std::size_t i) { return entrants[i].summary->at("setup").at("spines"); };
+  if (!std::ranges::all_of(field, [&](std::size_t i) { return value(i).has_value(); })) return std::nullopt;
+  std::vector<std::size_t> best_first = field;
+  std::ranges::stable_sort(best_first, {}, value);
   std::vector<Defeat> defeats;
   for (const std::size_t each : field) {
-    std::vector<std::size_t> peers = field;
-    if (measure.needs_same_spines)
-      std::erase_if(peers, [&](std::size_t i) { return spines(i) != spines(each); });
-    const std::size_t best = std::ranges::min(peers, {}, value);  // An empty figure is the least.
-    if (const Figure least = value(best); least && measure.behind(value(each).value_or(0), *least))
-      defeats.push_back({&measure, best, each});
+    const auto winner = std::ranges::find_if(best_first, [&](std::size_t i) {
+      return measure.behind(value(each).value_or(0), value(i).value_or(0),
+                            has_fewer_lasting_spines(*entrants[i].summary, *entrants[each].summary));
+    });
+    if (winner != best_first.end()) defeats.push_back({&measure, *winner, each});
   }
   if (defeats.empty()) return std::nullopt;
   for (const Defeat& defeat : defeats) std::erase(field, defeat.loser);

@@ -12,6 +12,7 @@ extern const std::string_view kReportTemplate;
 std::string report_page(const std::vector<Candidate>& candidates) {
   const Judgement verdict = judge(candidates);
   Json data = {{"headline", verdict.headline},
+               {"lost_traffic", verdict.lost_traffic},
                {"failures", verdict.failures},
                {"warnings", verdict.warnings},
                {"leaders", verdict.leaders}};

@@ -48,6 +48,7 @@ void ByteAccounts::take(NodeId node, const Record& record, bool is_baseline) {
   latest_[node] = record.incarnation;
   Account& account = accounts_[{node, record.incarnation}];
   account.last = {record.ledger, record.held, unmerged(record.peers, account.last.peers)};
+  if (record.host) account.last.unusable_spines = record.host->unusable_spines;
   account.unobserved.reset();
   if (is_baseline) account.first = account.last;
   if (account.imbalance == Bytes()) account.imbalance = imbalance_of(record);
@@ -61,7 +62,10 @@ void ByteAccounts::watch_sends_to_silent(ProcessId sender, Time now, std::span<c
     if (silent == silent_.end()) continue;
     const Persistence fresh{now, peer.received};
     Persistence& link = silent->second.try_emplace(sender, fresh).first->second;
-    if (peer.received != link.received) link = fresh;  // It was still running, though out of our reach.
+    // It has heard from the peer, which was still running, or woke, out of our reach.
+    if (peer.received != link.received || (link.gave_up && peer.sent != link.sent)) link = fresh;
+    link.gave_up = link.sent_in_time && peer.sent == link.sent;
+    link.sent = peer.sent;
     // A longer gap may be a stall, in which the sender could notice nothing.
     link.waited += std::min(now - std::exchange(link.polled_at, now), site_.fabric.control.quiet_after / 2);
     if (!link.sent_in_time && link.waited >= longest_persistence(site_, peer.peer.role))
@@ -107,13 +111,29 @@ ByteAccounts::Links ByteAccounts::links() const {
   return links;
 }
 
+bool ByteAccounts::broken(ProcessId from, ProcessId to, Snapshot Account::* when) const {
+  const auto [host, spine] = from.node.role == Role::kTor ? std::pair(from, to) : std::pair(to, from);
+  const auto account = accounts_.find(host);
+  return account != accounts_.end() &&
+         std::ranges::count((account->second.*when).unusable_spines, SpineId(spine.node.index)) > 0;
+}
+
+ByteCounter ByteAccounts::passed_on() const {
+  ByteCounter all;
+  for (const auto& [process, account] : accounts_) {
+    for (const PeerBytes& peer : account.last.peers) all.value += peer.sent.value;
+  }
+  return all;
+}
+
 bool ByteAccounts::drained(const std::set<NodeId>& gone) const {
   const auto holds_bytes = [&](const auto& entry) {
     return entry.second.last.held != Bytes() && running(entry.first, gone);
   };
   const auto carries_bytes = [&](const auto& entry) {
     const auto& [ends, link] = entry;
-    return link.sent != link.received && running(ends.first, gone) && running(ends.second, gone);
+    return link.sent != link.received && running(ends.first, gone) && running(ends.second, gone) &&
+           !broken(ends.first, ends.second, &Account::last);
   };
   return std::ranges::none_of(accounts_, holds_bytes) && std::ranges::none_of(links(), carries_bytes);
 }

@@ -47,9 +47,13 @@ class ByteAccounts {
   // The process has not answered a poll sent `span` after its last snapshot, and perhaps never will.
   void note_unanswered(NodeId node, Duration span);
 
+  // All that processes have sent each other. It changes whenever a byte makes a hop.
+  [[nodiscard]] ByteCounter passed_on() const;
+
   // In what follows, `gone` names the nodes whose latest process is dead or out of reach.
 
-  // Whether no running process holds a byte, and none is on its way between two.
+  // Whether no running process holds a byte, and none is on its way between two. Those on a broken link are
+  // lost, though the receiver can count them only once it is mended.
   [[nodiscard]] bool drained(const std::set<NodeId>& gone) const;
   // `feeders` has an entry for each host, or is empty.
   [[nodiscard]] ByteAudit audit(const std::set<NodeId>& gone, std::span<const FeederTotals> feeders) const;
@@ -59,6 +63,7 @@ class ByteAccounts {
     Ledger ledger;
     Bytes held;
     std::vector<PeerBytes> peers;
+    std::vector<SpineId> unusable_spines;  // To a host.
   };
   struct Account {
     Snapshot first;
@@ -80,6 +85,8 @@ class ByteAccounts {
     ByteCounter received;
     Duration waited{};
     std::optional<ByteCounter> sent_in_time;  // Set once it should have given up.
+    ByteCounter sent;
+    bool gave_up = false;  // It has since sent nothing from one poll to the next.
   };
   class Auditor;
 
@@ -89,6 +96,8 @@ class ByteAccounts {
 
   [[nodiscard]] bool running(ProcessId process, const std::set<NodeId>& gone) const;
   [[nodiscard]] Links links() const;
+  // Whether the host at one end could not use the switch at the other, in that snapshot.
+  [[nodiscard]] bool broken(ProcessId from, ProcessId to, Snapshot Account::* when) const;
 
   const Site& site_;
   std::map<ProcessId, Account> accounts_;

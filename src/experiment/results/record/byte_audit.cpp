@@ -14,6 +14,7 @@ class ByteAccounts::Auditor {
   ByteAudit run() && {
     for (const auto& [process, account] : books_.accounts_) enter_process(process, account);
     for (const auto& [ends, link] : books_.links()) enter_link(ends.first, ends.second, link);
+    leave_out_earlier_losses();
     for (const HostId host : id_range<HostId>(0, feeders_.size())) enter_feeder(host, feeders_[host.value]);
     for (auto& [process, balance] : balances_) cover_deficit(process, balance);
     for (const auto& [process, balance] : balances_) charge(process, balance);
@@ -69,17 +70,32 @@ class ByteAccounts::Auditor {
         account.first.held + own.accepted - own.all_delivered() - own.all_dropped();
   }
 
-  // The end that still runs has the last word on what crossed a link.
-  void enter_link(ProcessId from, ProcessId to, const Link& link) {
-    if (running(from) && running(to)) {
-      if (link.sent != link.received) {
-        object("{} sent {} bytes more than {} received", from.node.name(), (link.sent - link.received).value,
-               to.node.name());
-      }
-      audit_.queued += link.sent - link.received;
-      audit_.queued_at_start += (link.sent - link.received) - (link.sent_in_run - link.received_in_run);
+  void enter_live_link(ProcessId from, ProcessId to, const Link& link) {
+    const Bytes on_link = link.sent - link.received;
+    const Bytes at_start = on_link - (link.sent_in_run - link.received_in_run);
+    (at_start > Bytes() && books_.broken(from, to, &Account::first) ? lost_earlier_
+                                                                    : audit_.queued_at_start) += at_start;
+    if (on_link > Bytes() && books_.broken(from, to, &Account::last)) {
+      audit_.totals.dropped[DropCause::kLinkLost] += on_link;
       return;
     }
+    if (on_link != Bytes())
+      object("{} sent {} bytes more than {} received", from.node.name(), on_link.value, to.node.name());
+    audit_.queued += on_link;
+  }
+
+  // An earlier run has counted what a broken link held at the start. It is still there, or its receiver has
+  // counted it as lost, or it was only late.
+  void leave_out_earlier_losses() {
+    Bytes& lost = audit_.totals.dropped[DropCause::kLinkLost];
+    const Bytes counted_again = std::min(lost, lost_earlier_);
+    lost -= counted_again;
+    audit_.queued_at_start += lost_earlier_ - counted_again;
+  }
+
+  // The end that still runs has the last word on what crossed a link.
+  void enter_link(ProcessId from, ProcessId to, const Link& link) {
+    if (running(from) && running(to)) return enter_live_link(from, to, link);
     const Bytes crossed = running(from) ? link.sent_in_run
                           : running(to) ? link.received_in_run
                                         : std::max(link.sent_in_run, link.received_in_run);
@@ -179,6 +195,7 @@ class ByteAccounts::Auditor {
   std::span<const FeederTotals> feeders_;
   IdVector<HostId, Bytes> unacknowledged_room_;
   std::map<ProcessId, Balance> balances_;
+  Bytes lost_earlier_;
   ByteAudit audit_;
 };
 

@@ -52,6 +52,28 @@ std::int64_t CircuitLog::lit_count() const {
   return count;
 }
 
+void CircuitLog::note_first(Time origin, CircuitUp event) {
+  if (event.at < origin) event.epoch = Epoch();
+  if (first_on_port_) first_on_port_->try_emplace(port_of(event.circuit), event);
+}
+
+Stage CircuitLog::inherited(Epoch first) {
+  for (const Host& host : hosts_) {
+    for (const auto& [port, event] : host.open) note_first(host.origin, event);
+  }
+  const Ports ports = std::exchange(first_on_port_, std::nullopt).value_or(Ports());
+  std::vector<CircuitUp> older;
+  for (const auto& [port, event] : ports) {
+    if (event.epoch < first) older.push_back(event);
+  }
+  std::ranges::sort(older, {},
+                    [](const CircuitUp& event) { return std::pair(event.epoch, port_of(event.circuit)); });
+  Stage stage;
+  for (const CircuitUp& event : older)
+    stage.changes.push_back({event.circuit.spine, event.circuit.src, event.circuit.dst});
+  return stage;
+}
+
 Result<Score> CircuitLog::commit_and_score(const Fabric& fabric, const Trace& trace,
                                            const ScoreOptions& options) {
   const auto write = [&](std::span<const CircuitRow> rows) {
@@ -69,6 +91,7 @@ Result<Score> CircuitLog::commit_and_score(const Fabric& fabric, const Trace& tr
 
 void CircuitLog::add_row(Time origin, const CircuitUp& event, Time down_at) {
   if (down_at < origin) return;
+  note_first(origin, event);
   const auto [spine, src, dst] = event.circuit;
   const auto trace_us = [&](Time at) { return whole_us(cuts_.traced(at - origin)); };
   CircuitRow row{trace_us(event.at), trace_us(down_at), spine, src, dst, event.epoch};

@@ -27,24 +27,30 @@ class CircuitLog {
   void end_all(HostId host, Time at);
 
   [[nodiscard]] std::int64_t lit_count() const;
+  // Makes the circuits that the run began with: those lit by then, or by an epoch before `first`. Call it
+  // once.
+  Stage inherited(Epoch first);
   // Writes the file and scores its rows, in one pass. They are sorted, so that the same circuits give the
   // same file in whatever order their events came. Call it once, last.
   Result<Score> commit_and_score(const Fabric& fabric, const Trace& trace, const ScoreOptions& options);
 
  private:
   using Port = std::pair<SpineId, TorId>;
+  using Ports = boost::unordered_flat_map<Port, CircuitUp>;
   struct Host {
     Time origin = kNever;
     Time last_event_at = kLongAgo;
     Time ended_at = kLongAgo;  // By end_all(). A circuit that is adopted later starts no sooner.
-    boost::unordered_flat_map<Port, CircuitUp> open;
+    Ports open;
   };
 
   static Port port_of(const Circuit& circuit) { return {circuit.spine, circuit.src}; }
+  void note_first(Time origin, CircuitUp event);
   void add_row(Time origin, const CircuitUp& event, Time down_at);
 
   const IdleCuts& cuts_;
   IdVector<HostId, Host> hosts_;
+  std::optional<Ports> first_on_port_ = Ports();  // Until inherited().
   ResultFile file_;
   CircuitSorter rows_;
 };

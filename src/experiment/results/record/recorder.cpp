@@ -21,12 +21,15 @@ Observations::Observations(const Site& site, const Experiment& experiment)
 Recorder::Recorder(const Site& site, const Experiment& experiment, Duration poll_period, bool spare_thread)
     : experiment_(experiment),
       observed_(site, experiment),
+      poll_period_(poll_period),
       samples_(poll_period),
       queue_(spare_thread, kJobsWorthWaking) {}
 
 void Recorder::begin(Time trace_start) {
   start_ = trace_start;
-  queue_.post([this, trace_start] { observed_.stages.begin(trace_start); });
+  queue_.post([this, trace_start] {
+    observed_.stages.begin(trace_start, [this](Epoch first) { return observed_.circuits.inherited(first); });
+  });
   observed_.control.begin(start_,
                           std::max(experiment_.played_length(), experiment_.fabric.control.report_period));
 }
@@ -65,6 +68,8 @@ void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record
     };
     const auto before = moved();
     observed_.totals.add_growth(process.last.ledger, record.ledger);
+    if (!is_baseline) spread_backlog(now, node, process, record.ledger);
+    process.heard_at = now;
     if (moved() != before) active_at_ = now;
     observed_.accounts.take(node, record, is_baseline);
   } else {
@@ -73,6 +78,33 @@ void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record
   if (node.role != Role::kTor) take_stages(now, node, arrival, record);
   applied_ = std::max(applied_, record.applied);
   process.last = counters;
+}
+
+// A node that was silent reports all that it did meanwhile at once. One that was frozen then works through
+// what reached it meanwhile, faster than its links could have brought it.
+void Recorder::spread_backlog(Time now, NodeId node, const Process& process, const Ledger& ledger) {
+  if (now <= start_) return;
+  ByteTotals growth;
+  growth.add_growth(process.last.ledger, ledger);
+  const Fabric& fabric = experiment_.fabric;
+  const std::size_t ports = node.role == Role::kTor
+                                ? experiment_.layout.tors_of(HostId(node.index)).size() * fabric.spine_count()
+                                : fabric.tors;
+  const Duration least = growth.all_delivered() / (fabric.link * static_cast<std::int64_t>(ports));
+  const Time from = std::max(start_, std::min(process.heard_at, now - least));
+  if (now - from <= 2 * poll_period_) return;
+  queue_.post([this, growth, from = from - start_, until = now - start_] {
+    observed_.series.spread(growth, experiment_.cuts.traced(from), experiment_.cuts.traced(until));
+  });
+}
+
+// A host that was away hears again of the moves that made its circuits.
+void Recorder::count_dark_time(const CircuitUp& up, Time origin) {
+  const MoveTimes& move = up.times;
+  if (std::exchange(last_moves_[{up.circuit.spine, up.circuit.src}], move.asked_at) == move.asked_at) return;
+  const Duration until = std::min(up.at, move.asked_at + move.release_wait + move.dark) - origin;
+  const Duration traced = experiment_.cuts.traced(until);
+  observed_.series.add_dark(traced - move.dark, traced);
 }
 
 void Recorder::take_host(HostId host, Process& process, const Arrival& arrival, bool is_baseline,
@@ -121,7 +153,7 @@ void Recorder::take_host_events(HostId host, Time origin, const std::vector<Even
         observed_.guessed.add(up);
         cuts_were_wrong_ |= !experiment_.cuts.allows_circuit_at(up.at - origin);
         if (up.needed_at > first_seen) observed_.steps.add(host, up);
-        dark_ += up.times.dark;
+        count_dark_time(up, origin);
       },
       [&](const CircuitDown& down) { observed_.circuits.down(host, down); },
       [&](const FlowFinished& finished) {
@@ -165,7 +197,6 @@ Time Recorder::sample(Time now) {
                               .fullest_buffer = observed_.hosts.take_fullest()};
     samples_.sampled(now - start_);
     queue_.post([this, sample]() mutable {
-      sample.dark = dark_;
       sample.lit_circuits = observed_.circuits.lit_count();
       observed_.series.add(sample);
     });

@@ -64,22 +64,26 @@ class Recorder {
     Record last;                     // Only its time and counters.
     Time read_until;                 // Its events have all been taken up to here.
     std::optional<FeedRecord> feed;  // Of this run.
+    Time heard_at = kLongAgo;        // By our clock.
   };
 
   // Whether the record is from before the run, so that all that it counts is to be left out.
   bool precedes_run(Time now, const Arrival& arrival, const Record& record);
+  void spread_backlog(Time now, NodeId node, const Process& process, const Ledger& ledger);
+  void count_dark_time(const CircuitUp& up, Time origin);
   void take_host(HostId host, Process& process, const Arrival& arrival, bool is_baseline, Record& record);
   void take_host_events(HostId host, Time origin, const std::vector<Event>& events);
 
   const Experiment& experiment_;
   Observations observed_;
+  Duration poll_period_;
   SampleClock samples_;
   std::map<NodeId, Process> processes_;
   Time start_ = kNever;
   Time earliest_start_ = kNever;  // By our clock. A feeder whose clock is ahead starts sooner.
   Time active_at_ = kLongAgo;
-  Epoch applied_;  // The highest by any switch.
-  Duration dark_{};
+  Epoch applied_;                                                          // The highest by any switch.
+  boost::unordered_flat_map<std::pair<SpineId, TorId>, Time> last_moves_;  // When each port's was asked for.
   bool cuts_were_wrong_ = false;
   WorkQueue queue_;  // Last, so that it stops first.
 };

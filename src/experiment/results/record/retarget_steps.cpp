@@ -80,24 +80,32 @@ Json RetargetSteps::finish(const Distribution& detection) {
           {"overlap", overlap_.digest()}};
 }
 
-// Percentiles of hops do not add up, but the means of one set of needs do: those from 98.5 to 99.5%.
-RetargetSteps::Band RetargetSteps::around_p99() const {
-  std::int64_t all = 0;
-  for (const auto& [time, band] : bands_) all += band.needs;
+Duration RetargetSteps::p99_of_all() const {
+  std::int64_t left = 0;
+  for (const auto& [index, band] : bands_) left += 99 * band.needs;
+  for (const auto& [index, band] : bands_) {
+    if ((left -= 100 * band.needs) <= 0) return index * kBandWidth;
+  }
+  return {};
+}
+
+// Percentiles of hops do not add up, but the means of needs that took equally long do.
+RetargetSteps::Band RetargetSteps::nearest(Duration time) const {
+  if (bands_.empty()) return {};
+  const auto distance = [&](const auto& entry) { return std::abs(entry.first - time / kBandWidth); };
+  const std::int64_t reach =
+      std::max<std::int64_t>(distance(*std::ranges::min_element(bands_, {}, distance)), 1);
   Band chosen;
-  std::int64_t before = 0;
-  for (const auto& [time, band] : bands_) {
-    if (1000 * before <= 995 * all && 1000 * (before + band.needs) >= 985 * all) {
-      chosen.needs += band.needs;
-      for (const Hop hop : all_values<Hop>()) chosen.sums[hop] += band.sums[hop];
-    }
-    before += band.needs;
+  for (const auto& entry : bands_) {
+    if (distance(entry) > reach) continue;
+    chosen.needs += entry.second.needs;
+    for (const Hop hop : all_values<Hop>()) chosen.sums[hop] += entry.second.sums[hop];
   }
   return chosen;
 }
 
-Json RetargetSteps::hops() const {
-  const Band slow = around_p99();
+Json RetargetSteps::hops(std::optional<Duration> p99) const {
+  const Band slow = nearest(p99.value_or(p99_of_all()));
   Json all;
   for (const Hop hop : all_values<Hop>()) {
     Json& entry = all[std::string(name_of(hop))] = hops_[hop].digest();

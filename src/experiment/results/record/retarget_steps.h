@@ -37,8 +37,9 @@ class RetargetSteps {
 
   // `detection` is the step before the ToR saw the need, which only the trace can tell.
   Json finish(const Distribution& detection);
-  // After finish().
-  [[nodiscard]] Json hops() const;
+  // After finish(). `p99` is the score's, less detection, if it has one. The score leaves brief needs out, so
+  // that can be far from the p99 of all circuits.
+  [[nodiscard]] Json hops(std::optional<Duration> p99 = {}) const;
   [[nodiscard]] Json syncs() const { return syncs_.digest(); }
 
  private:
@@ -60,7 +61,8 @@ class RetargetSteps {
   void join(Time give_up_before);
   void count(HostId host, const CircuitUp& circuit, const Stamps& stage);
   [[nodiscard]] ReportHeard report_of(HostId host, Time needed_at, const Stamps& stage);
-  [[nodiscard]] Band around_p99() const;
+  [[nodiscard]] Duration p99_of_all() const;
+  [[nodiscard]] Band nearest(Duration time) const;
   Stamps& slot(Epoch epoch) { return recent_stages_[epoch.value % kStagesKept]; }
 
   std::vector<Stamps> recent_stages_ = std::vector<Stamps>(kStagesKept);

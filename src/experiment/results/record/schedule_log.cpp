@@ -1,5 +1,7 @@
 #include "experiment/results/record/schedule_log.h"
 
+#include "protocol/generation.h"
+
 namespace heliostat {
 namespace {
 
@@ -24,6 +26,9 @@ void ScheduleLog::add(Time now, Duration ahead, const StageApplied& event) {
   if (Held* held = hold(now, {event.stamp.term, event.stamp.epoch}, event.at - ahead)) {
     std::ranges::copy(event.stage.changes, std::back_inserter(held->applied.changes));
     held->applied.blackout |= event.stage.blackout;
+  } else if (event.stamp.epoch > last_of_term_[event.stamp.term] && event.at - ahead >= start_ &&
+             generation_of(event.stamp.term) < generation_of(last_.first)) {
+    missing_.add(event.stamp.epoch, event.stamp.epoch);  // Its number may have been used again.
   }
   write_due();
 }
@@ -59,18 +64,35 @@ Result<> ScheduleLog::commit(Time end) {
     held_.erase(std::prev(held_.end()));
   }
   while (!held_.empty()) write_first();
+  write_inherited(highest_.next());
   if (highest_ != Epoch()) missing_.add(highest_.next(), expected_);
   return file_.commit();
+}
+
+bool ScheduleLog::is_fenced(Key key, const Held& held) const {
+  if (!held.applied.changes.empty() || held_.empty()) return false;
+  const Generation generation = generation_of(key.first);
+  const auto later = held_.lower_bound({Token(std::uint64_t{generation.next().value} << kTermBits), Epoch()});
+  return later != held_.end() && time_of(later->second) < time_of(held);
+}
+
+void ScheduleLog::write_inherited(Epoch first) {
+  if (!inherited_) return;
+  Stage stage = std::exchange(inherited_, {})(first);
+  if (!stage.changes.empty()) file_.write(writer_.lines({0s, std::move(stage)}));
 }
 
 void ScheduleLog::write_first() {
   auto first = held_.extract(held_.begin());
   Held& held = first.mapped();
+  if (is_fenced(first.key(), held)) return;
   const Epoch epoch = first.key().second;
+  last_of_term_[first.key().first] = epoch;
   const Epoch previous = std::exchange(last_, first.key()).second;
   const Epoch highest = std::exchange(highest_, std::max(highest_, epoch));
   const Time at = time_of(held);
   if (at < start_) return;
+  write_inherited(epoch);
   if (highest != Epoch()) {
     missing_.add(highest.next(), Epoch(epoch.value - 1));
     unbroken_ &= epoch == previous.next();

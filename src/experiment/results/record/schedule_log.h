@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "experiment/results/idle_cuts.h"
@@ -16,8 +17,14 @@ class ScheduleLog {
  public:
   ScheduleLog(const std::filesystem::path& path, const Fabric& fabric, IdleCuts cuts = {});
 
-  // Steps count from here. Stages proposed earlier are left out.
-  void begin(Time trace_start) { start_ = trace_start; }
+  // Gives the circuits that were in use during the run, and that come from before an epoch.
+  using Inherited = std::function<Stage(Epoch)>;
+
+  // Steps count from here. Stages proposed earlier are left out, and one step makes what they left.
+  void begin(Time trace_start, Inherited inherited = {}) {
+    start_ = trace_start;
+    inherited_ = std::move(inherited);
+  }
   StageClocks& clocks() { return clocks_; }
   // `ahead` is how far the reporting node's clock is ahead of ours.
   void add(Time now, Duration ahead, StageCommitted event);
@@ -47,6 +54,9 @@ class ScheduleLog {
   Held* hold(Time now, Key key, Time applied_at);
   [[nodiscard]] Time time_of(const Held& held) const;
   void write_due();
+  // Whether a leader that a forced resume had given up committed it afterwards, so that no switch obeyed.
+  [[nodiscard]] bool is_fenced(Key key, const Held& held) const;
+  void write_inherited(Epoch first);
   void write_first();
 
   IdleCuts cuts_;
@@ -54,10 +64,12 @@ class ScheduleLog {
   ScheduleWriter writer_;
   StageClocks clocks_;
   Time start_ = kNever;
+  Inherited inherited_;  // Until it has been asked.
   std::map<Key, Held> held_;
   Time heard_at_ = kLongAgo;
   Duration busy_{};  // Time in which stages were heard of. An outage must not use up the wait for one.
   Key last_;
+  std::map<Token, Epoch> last_of_term_;
   Epoch highest_;  // Of those written, or left out as too early.
   Epoch expected_;
   bool unbroken_ = true;  // Each epoch so far was the next, came from a replica, and was kept.

@@ -17,7 +17,27 @@ void SampleClock::sampled(Duration at) {
   next_at_ = interval_ * (at / interval_ + 1);
 }
 
-void TimeSeries::add(const Sample& sample) {
+void TimeSeries::add_dark(Duration from, Duration until) {
+  dark_ += until - from;
+  for (auto sample = samples_.rbegin(); sample != samples_.rend() && sample->at > from; ++sample)
+    sample->dark += std::min(sample->at, until) - from;
+}
+
+void TimeSeries::spread(const ByteTotals& bytes, Duration from, Duration until) {
+  for (auto sample = samples_.rbegin(); sample != samples_.rend() && sample->at > from; ++sample) {
+    const auto part = [&](Bytes whole) {
+      return Bytes(
+          mul_div(whole.value, (std::min(sample->at, until) - from).count(), (until - from).count()));
+    };
+    sample->bytes.accepted += part(bytes.accepted);
+    for (const Path path : all_values<Path>()) sample->bytes.delivered[path] += part(bytes.delivered[path]);
+    for (const DropCause cause : all_values<DropCause>())
+      sample->bytes.dropped[cause] += part(bytes.dropped[cause]);
+  }
+}
+
+void TimeSeries::add(Sample sample) {
+  sample.dark = dark_;
   samples_.push_back(sample);
   if (samples_.size() <= kMostIntervals) return;
   for (std::size_t kept = 1; kept <= kMostIntervals / 2; ++kept) {

@@ -27,19 +27,24 @@ class TimeSeries {
   struct Sample {
     Duration at{};
     ByteTotals bytes;  // So far.
-    Duration dark{};   // So far, summed over all circuits.
+    Duration dark{};   // So far, summed over all circuits. The series fills it in.
     std::int64_t lit_circuits = 0;
     Bytes buffered;
     Bytes fullest_buffer;  // The most seen since the sample before.
   };
 
-  void add(const Sample& sample);
+  void add(Sample sample);
+  // A port was dark in that span.
+  void add_dark(Duration from, Duration until);
+  // Bytes that the next sample will include were moved evenly over that span, as far as is known.
+  void spread(const ByteTotals& bytes, Duration from, Duration until);
 
   // Columns by name, with a value for each interval between two samples.
   [[nodiscard]] Json columns() const;
 
  private:
   std::vector<Sample> samples_;
+  Duration dark_{};
 };
 
 // `columns` is an object of arrays of numbers, all of one length.

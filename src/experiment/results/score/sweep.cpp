@@ -14,6 +14,8 @@ Sweep::Sweep(const Fabric& fabric, const Trace& trace, TorId first, TorId end, c
       options_(options),
       traffic_(trace.rows(first, end)),
       next_traffic_(traffic_->next()),
+      tors_(fabric.tors),
+      was_due_((end.value - first.value) * tors_),
       tally_(fabric.tors, trace.length()) {}
 
 void Sweep::add(std::span<const CircuitRow> rows) {
@@ -24,11 +26,12 @@ void Sweep::add(std::span<const CircuitRow> rows) {
     PairTimeline& timeline = open(pair, row.up_us);
     ++timeline.lit;
     timeline.last_needed_us = row.needed_us;
-    endings_.push({.at_us = row.down_us,
-                   .carried_at_start = static_cast<std::uint64_t>(timeline.carried_each),
-                   .pair = pair,
-                   .is_circuit = true,
-                   .was_stale = timeline.due(link_) == 0 && !lately_due(pair, row.up_us)});
+    endings_.push(
+        {.at_us = row.down_us,
+         .carried_at_start = static_cast<std::uint64_t>(timeline.carried_each),
+         .pair = pair,
+         .is_circuit = true,
+         .was_stale = timeline.due(link_) == 0 && was_due_[index_of(pair)] && !lately_due(pair, row.up_us)});
   }
 }
 
@@ -100,6 +103,7 @@ void Sweep::note_due(Pair pair, std::int64_t until_us) {
     forget_at_us_ = until_us + kStaleAfterUs;
   }
   due_until_us_[0][pair] = until_us;
+  was_due_[index_of(pair)] = true;
 }
 
 bool Sweep::lately_due(Pair pair, std::int64_t at_us) const {

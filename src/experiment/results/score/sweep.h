@@ -38,6 +38,9 @@ class Sweep {
   };
 
   [[nodiscard]] bool excluded(Pair pair) const;
+  [[nodiscard]] std::size_t index_of(Pair pair) const {
+    return (pair.first.value - first_.value) * tors_ + pair.second.value;
+  }
   void start_traffic_up_to(std::int64_t at_us);
   PairTimeline& open(Pair pair, std::int64_t at_us);
   void end_before(std::int64_t at_us);
@@ -58,6 +61,8 @@ class Sweep {
   // When pairs ceased to be due a circuit: lately, and in the stretch before that.
   std::array<boost::unordered_flat_map<Pair, std::int64_t>, 2> due_until_us_;
   std::int64_t forget_at_us_ = 0;
+  std::size_t tors_;
+  std::vector<bool> was_due_;  // At any time, by index_of().
   ScoreTally tally_;
 };
 

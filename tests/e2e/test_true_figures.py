@@ -1,0 +1,109 @@
+"""A rehearsal's figures say what happened, and no shortcut of the simulator changes them."""
+
+import csv
+import json
+
+import pytest
+
+HEADER = "start_us,src,dst,bytes,duration_us\n"
+
+
+@pytest.fixture
+def rehearse(heliostat, tmp_path):
+    """Takes the trace's rows, unless t.csv is there already, and each other input's text. Returns the summary."""
+
+    def run(rows=None, tors=16, out="r", status=0, **inputs):
+        if rows is not None:
+            (tmp_path / "t.csv").write_text(HEADER + "".join(",".join(map(str, row)) + "\n" for row in rows))
+        for option, text in inputs.items():
+            (tmp_path / option).write_text(text)
+        options = [word for option in inputs for word in [f"--{option}", option]]
+        heliostat("rehearse", "--trace", "t.csv", "--tors", tors, "--threads", 1, "--out", out, *options, status=status)
+        return json.loads((tmp_path / out / "summary.json").read_text())
+
+    return run
+
+
+def fault(at_ms, action, **keys):
+    lines = [f"{key} = {json.dumps(value)}\n" for key, value in {"at_ms": at_ms, "action": action, **keys}.items()]
+    return "[[fault]]\n" + "".join(lines)
+
+
+def table(path):
+    with open(path) as file:
+        return list(csv.DictReader(file))
+
+
+def dropped(summary):
+    return sum(summary["bytes"]["dropped"].values())
+
+
+def test_bursts_that_are_played_close_together_do_not_pile_up(rehearse):
+    rows = [(burst * 2_000_000, src, 0, 15_000_000, 3000) for burst in range(3000) for src in range(1, 8)]
+    summary = rehearse(rows, tors=8, fabric="servers_gbps = 25\nbuffer_mib = 512\n")
+    assert summary["idle_ms_skipped"] > 0 and dropped(summary) == 0
+
+
+def test_a_slow_network_keeps_messages_in_order(heliostat, rehearse):
+    heliostat("trace", "generate", "flows", "--tors", 64, "--seconds", 1, "--out", "t.csv")
+    summary = rehearse(tors=64, fabric="[rehearsal]\npacket_budget = 25000\nnetwork_gbps = 1\n")
+    assert dropped(summary) == 0 and summary["flows"]["unfinished"] == 0
+
+
+def test_an_isolation_lasts_for_as_long_as_flows_run(rehearse):
+    summary = rehearse([(0, 0, 9, 100 * 10**9, "")], faults=fault(20, "isolate", target="tor:9"))
+    assert summary["bytes"]["delivered"] < 20 * 10**9
+    isolation, healing = summary["faults"]
+    assert (isolation["action"], healing["action"]) == ("isolate", "heal") and healing["at_ms"] > 100
+
+
+def test_a_drain_is_watched_for_as_long_as_it_takes(rehearse):
+    fabric = "buffer_mib = 16\n[static]\nspines = 2\n[rotor]\nspines = 1\n[demand_aware]\nspines = 2\n"
+    rows = [(0, 0, 1, 37500 * 12_000_000, 12_000_000), (0, 2, 3, 1000, 15_000_000)]
+    summary = rehearse(rows, tors=8, fabric=fabric, faults=fault(100, "drain", spine=4))
+    assert summary["warnings"] == [] and 12_000 < summary["drains"][0]["done_ms"] < 13_000
+
+
+def test_slow_processes_draw_no_warning_of_bytes_left(rehearse):
+    summary = rehearse([(0, 0, 1, 1_200_000_000, 100_000)], fabric="[rehearsal]\nmessage_us = 300\n")
+    assert not any("drained" in warning for warning in summary["warnings"])
+
+
+@pytest.mark.parametrize("begin, end", [("isolate", "heal"), ("pause", "resume")])
+def test_the_time_series_stays_within_the_fabric_when_a_host_returns(heliostat, rehearse, tmp_path, begin, end):
+    heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", 1, "--out", "t.csv")
+    rehearse(tors=64, faults=fault(200, begin, target="tor:17") + fault(600, end, target="tor:17"))
+    for row in table(tmp_path / "r/timeseries.csv"):
+        delivered = sum(float(row[f"{path}_gbps"]) for path in ["circuit", "rotor_direct", "rotor_relayed", "static"])
+        assert 0 <= float(row["dark_circuits"]) <= 64 * 16 and 0 <= delivered <= 64 * 64 * 100
+
+
+def test_the_hops_add_up_to_the_p99_though_brief_needs_wait_longer(rehearse):
+    def row(start_ms, src, dst, gbps, ms):
+        return start_ms * 1000, src, dst, gbps * 125_000 * ms, ms * 1000
+
+    rows = [row(20 + 3 * src, src, src + 1, 90, 300) for src in range(16, 63)]
+    for src in range(4):
+        rows += [row(50 + 10 * src, src, src + 4, 200, 30), row(55 + 10 * src, src, src + 8, 90, 45)]
+    summary = rehearse(rows, tors=64, fabric="[demand_aware]\nspines = 2\n")
+    hops = sum(hop["of_p99_ms"] for hop in summary["retarget_hops"].values())
+    assert hops == pytest.approx(summary["score"]["p99_ms"] - summary["retarget_steps"]["detect"]["p99_ms"], abs=0.3)
+
+
+def test_a_schedule_that_was_never_finished_does_not_pass(heliostat, tmp_path):
+    (tmp_path / "t.csv").write_text(HEADER + "0,0,1,1200000000,100000\n")
+    sound = '{"version": 1}\n{"at_us": 0, "spine": 48, "connect": [[0, 1]]}\n'
+    (tmp_path / "sound.jsonl").write_text(sound)
+    (tmp_path / "stuck.jsonl").write_text(sound + '{"at_us": 50000, "spine": 49, "connect": [[0, 1]]}\n')
+    (tmp_path / "f.toml").write_text(fault(30, "kill", target="switch:49"))
+    result = json.loads(heliostat("compare", "--trace", "t.csv", "--tors", 16, "--threads", 1, "--faults", "f.toml",
+                                  "--schedule", "stuck.jsonl", "sound.jsonl", "--out", "c", "--json", status=1).stdout)
+    assert [each["passes"] for each in result["candidates"]] == [False, True] and result["best"] == "sound"
+
+
+def test_the_loads_just_below_a_capacity_of_flows_are_carried_too(heliostat):
+    heliostat("trace", "generate", "incast", "--seed", 2, "--tors", 32, "--seconds", 0.3, "--out", "t.csv")
+    (answer,) = json.loads(heliostat("capacity", "--trace", "t.csv", "--tors", 32, "--policy", "adaptive",
+                                     "--threads", 1, "--json").stdout)["candidates"]
+    below = [trial for trial in answer["trials"] if 0.89 * answer["scale"] <= trial["scale"] <= answer["scale"]]
+    assert len(below) >= 9 and all(trial["carried"] for trial in below)
