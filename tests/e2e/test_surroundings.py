@@ -29,8 +29,15 @@ def traffic(binary, folder, prefix=()):
 
 
 def circuits_still_move(rig):
-    before = rig.metric("tor:0", "tor_retarget_seconds_count")
-    wait_until(lambda: rig.metric("tor:0", "tor_retarget_seconds_count") > before)
+    """Each switch moves a circuit, and then the first host receives over one. A circuit may be lit ahead of need."""
+    def rises(node, name, before):
+        wait_until(lambda: rig.metric(node, name) > before)
+
+    moves = {switch: rig.metric(switch, "switch_moves_total") for switch in ["switch:6", "switch:7"]}
+    for switch, before in moves.items():
+        rises(switch, "switch_moves_total", before)
+    on_circuits = 'delivered_bytes_total{path="circuit"}'
+    rises("tor:0", on_circuits, rig.metric("tor:0", on_circuits))
 
 
 def test_a_host_whose_log_is_not_read_carries_on(rig, heliostat, binary, tmp_path):
