@@ -88,7 +88,7 @@ function drawHeader(view) {
 /** @type {(view: View) => void} */
 function drawTiles({ retargets, gbps, ...view }) {
   /** @type {(value: Figure) => string} */
-  const time = (value) => (value === null ? "-" : ms(value));
+  const time = (value) => (value !== null ? ms(value) : retargets.count > 0 ? "over a minute" : "-");
   const delivered = sum(Object.values(gbps?.delivered ?? {}));
   const tiles = [
     ["retarget p50", time(retargets.p50_ms)],

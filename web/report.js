@@ -68,10 +68,10 @@ function percentileChart(id, runs) {
   const labels = runs[0].charts.percentiles.share.map((share) => Math.min(4, -Math.log10(1 - share)));
   const datasets = runs.map((run, i) => nthLine(runs.length > 1 ? run.name : "retarget time", run.charts.percentiles.ms, i));
   const darkTimes = new Set(runs.map((run) => run.summary.setup.dark_ms));
-  for (const dark of darkTimes) {
+  [...darkTimes].forEach((dark, i) => {
     const label = darkTimes.size > 1 ? `dark time of ${ms(dark)}` : "dark time";
-    datasets.push(dataset(label, labels.map(() => dark), "#9aa3b1", { borderDash: [4, 4], borderWidth: 1 }));
-  }
+    datasets.push(dataset(label, labels.map(() => dark), "#9aa3b1", { borderDash: [4 + 4 * i, 4], borderWidth: 1 }));
+  });
   /** @type {Format} */
   const name = (nines) => `p${Number((100 - 100 * 10 ** -nines).toFixed(2))}`;
   chart(id, "line", { labels, datasets }, ms, {

@@ -9,16 +9,16 @@ std::uint64_t RetargetHistogram::count() const { return std::reduce(counts.begin
 std::optional<Duration> RetargetHistogram::quantile(double share, Duration dark) const {
   if (count() == 0) return std::nullopt;
   double rank = share * static_cast<double>(count());
-  Duration low{};  // Only a circuit that was lit on a guess comes in the first bucket.
-  for (std::size_t i = 0; i < kExcess.size(); ++i) {
-    const Duration high = dark + kExcess[i];
+  Duration low{};
+  for (std::size_t i = 0; i < kBounds; ++i) {
+    const Duration high = bound(i, dark);
     const auto here = static_cast<double>(counts[i]);
     if (here > 0 && rank <= here)
       return low + std::chrono::duration_cast<Duration>((high - low) * (rank / here));
     rank -= here;
     low = high;
   }
-  return low;
+  return std::nullopt;
 }
 
 }  // namespace heliostat

@@ -158,7 +158,7 @@ def test_nine_candidates_stay_apart_on_screen_and_on_paper(heliostat, rehearse, 
     show(browser, tmp_path / "c/report.html")
     looks = browser.execute_script("return Chart.getChart(document.querySelector('#compared-percentiles canvas'))"
                                    ".data.datasets.map((line) => `${line.borderColor} ${line.borderDash}`)")
-    assert len(set(looks)) == len(looks) == 10
+    assert len(set(looks)) == len(looks) == 9 + 3
     assert text(browser, "#shown") == "In detail: adaptive on dark-for-5-milliseconds"
 
     browser.execute_cdp_cmd("Emulation.setEmulatedMedia", {"media": "print"})
@@ -218,7 +218,7 @@ def test_a_run_that_lost_most_of_its_trace_is_not_green(heliostat, browser, tmp_
     write_faults(tmp_path / "f.toml", (10, "kill", "tor:0"))
     heliostat("rehearse", "--trace", "t.csv", "--tors", 16, "--faults", "f.toml", "--out", "r")
     show(browser, tmp_path / "r/report.html")
-    assert text(browser, "#headline").endswith("1.00 MB was refused and 1 flow never finished.")
+    assert text(browser, "#headline").endswith("1 MB was refused and 1 flow never finished.")
     assert verdict_of(browser) == "wary"
 
 

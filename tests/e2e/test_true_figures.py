@@ -107,3 +107,12 @@ def test_the_loads_just_below_a_capacity_of_flows_are_carried_too(heliostat):
                                      "--threads", 1, "--json").stdout)["candidates"]
     below = [trial for trial in answer["trials"] if 0.89 * answer["scale"] <= trial["scale"] <= answer["scale"]]
     assert len(below) >= 9 and all(trial["carried"] for trial in below)
+
+
+@pytest.mark.xfail(reason="bug 117: a replayed stage does not wait for the log entry of its step", strict=True)
+def test_the_recording_of_a_plan_gives_the_same_circuits(rehearse, tmp_path):
+    plan = ('{"version": 1}\n{"at_us": 0, "spine": 48, "connect": [[0, 7], [7, 0]]}\n'
+            '{"at_us": 250000, "spine": 48, "connect": [[0, 9]], "disconnect": [[7, 0]]}\n')
+    rehearse([(0, 0, 7, 12_500_000_000, 1_000_000)], out="first", schedule=plan)
+    rehearse(out="again", schedule=(tmp_path / "first/schedule.jsonl").read_text())
+    assert table(tmp_path / "first/circuits.csv") == table(tmp_path / "again/circuits.csv")

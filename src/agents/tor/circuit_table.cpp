@@ -95,8 +95,9 @@ void CircuitTable::measure(std::vector<Metric>& metrics) const {
   const Duration dark = site_.fabric.demand_aware.shortest_dark();
   metrics.push_back(
       Metric::gauge("tor_retarget_floor_seconds", "The dark time and the time to lock", in_ms(dark) / 1000));
-  for (std::size_t i = 0; const Duration excess : RetargetHistogram::kExcess)
-    times.buckets.emplace_back(std::chrono::duration<double>(dark + excess).count(), retargets_.counts[i++]);
+  for (std::size_t i = 0; i < RetargetHistogram::kBounds; ++i)
+    times.buckets.emplace_back(std::chrono::duration<double>(RetargetHistogram::bound(i, dark)).count(),
+                               retargets_.counts[i]);
   times.buckets.emplace_back(std::numeric_limits<double>::infinity(), retargets_.counts.back());
   metrics.push_back(std::move(times));
 }

@@ -56,7 +56,13 @@ Time Feeder::tick(Time now, Outbox& out) {
   if (session_ || now >= first_play) next = play(now, out);
   const bool overdue = owed_since_ != kNever && now >= ask_at_;
   // An empty batch tells the host when the trace starts, or draws an answer if the last one was lost.
-  if (connected_ && (overdue || (!announced_ && owed_since_ == kNever))) offer(now, {}, out);
+  if (connected_ && (overdue || (!announced_ && owed_since_ == kNever))) {
+    const std::uint64_t awaited = awaited_;
+    offer(now, {}, out);
+    // A reminder needs no answer of its own, or a host that is slower than the reminders would always owe
+    // one.
+    if (overdue && awaited > welcomed_after_) awaited_ = awaited;
+  }
   // Even after the last row, as only the host can say what became of batches that it never answered.
   if (owed_since_ != kNever || !connected_) next = std::min(next, ask_at_);
   return next;
@@ -137,6 +143,7 @@ void Feeder::welcomed(Time now, const IngressWelcome& welcome) {
   }
   // The empty batch that follows also makes the host refuse any older one that is still on its way.
   announced_ = false;
+  welcomed_after_ = sequence_;
   connected_ = must_restate_ = true;
   declined_ = unacknowledged();
 }
@@ -155,8 +162,8 @@ void Feeder::acknowledged(Time now, const ArrivalAck& ack) {
   }
   count_accepted(ack.host, ack.accepted);
   if (!session_ || ack.host != session_->host) return;
-  announced_ = ack.sequence == sequence_;
-  if (owed_since_ != kNever) owed_since_ = ack.sequence == sequence_ ? kNever : now;
+  announced_ = ack.sequence >= awaited_;
+  if (owed_since_ != kNever) owed_since_ = announced_ ? kNever : now;
 }
 
 void Feeder::count_accepted(Incarnation by, ByteCounter accepted) {
@@ -172,7 +179,7 @@ void Feeder::offer(Time now, ArrivalBatch batch, Outbox& out) {
   batch.feed = feed_starting_at(start_);
   batch.feeder = id_;
   batch.host = session_->host;
-  batch.sequence = ++sequence_;
+  batch.sequence = awaited_ = ++sequence_;
   batch.trace_start = session_->trace_start;
   // An answer costs as much as a batch, and one covers all before it.
   batch.wants_answer = !batch.read_at || !player_.next_due() || due - answer_wanted_at_ >= kAnswerPeriod;

@@ -79,7 +79,9 @@ class Feeder : public Node {
   Time ask_at_;             // When to say hello, or ask for an answer, again.
   Time answer_wanted_at_;
   std::uint64_t sequence_ = 0;
-  Time owed_since_ = kNever;  // Since when the host has owed us an answer, and given none.
+  std::uint64_t welcomed_after_ = 0;  // The last batch before the latest welcome.
+  std::uint64_t awaited_ = 0;         // An answer to this batch or a later one covers all.
+  Time owed_since_ = kNever;          // Since when the host has owed us an answer, and given none.
   Bytes offered_;
   Bytes unsent_;
   Bytes declined_;  // Of those offered, what a welcome has shown that no host will take.

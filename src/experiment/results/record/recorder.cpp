@@ -92,7 +92,7 @@ void Recorder::spread_backlog(Time now, NodeId node, const Process& process, con
                                 : fabric.tors;
   const Duration least = growth.all_delivered() / (fabric.link * static_cast<std::int64_t>(ports));
   const Time from = std::max(start_, std::min(process.heard_at, now - least));
-  if (now - from <= 2 * poll_period_) return;
+  if (now - from <= 2 * poll_period_ && least <= now - process.heard_at) return;
   queue_.post([this, growth, from = from - start_, until = now - start_] {
     observed_.series.spread(growth, experiment_.cuts.traced(from), experiment_.cuts.traced(until));
   });
