@@ -160,7 +160,8 @@ def test_its_figures_do_not_contradict_each_other(browser, rig, heliostat):
     shows(browser, "#headline", "^Healthy$")
     assert browser.switch_to.active_element.get_attribute("id") == "headline"
     heliostat("replay", "t.csv")
-    wait_until(lambda: "circuit: from" in browser.find_element(By.CSS_SELECTOR, "#traffic-chart canvas").accessible_name)
+    chart = browser.find_element(By.CSS_SELECTOR, "#traffic-chart canvas")
+    wait_until(lambda: "circuit: from" in chart.accessible_name)
     promises, switches = browser.execute_script("""
         const view = structuredClone(views.at(-1));
         view.accepting_schedules = true;

@@ -249,7 +249,8 @@ def test_a_phone_shows_the_whole_of_a_long_name(heliostat, browser, tmp_path):
     for fabric in [name, "today"]:
         (tmp_path / f"{fabric}.toml").write_text("tors = 8\n")
     heliostat("trace", "generate", "drift", "--tors", 8, "--seconds", 0.1, "--out", "t.csv")
-    heliostat("capacity", "--trace", "t.csv", "--fabric", f"{name}.toml", "today.toml", "--policy", "none", "--out", "c")
+    heliostat("capacity", "--trace", "t.csv", "--fabric", f"{name}.toml", "today.toml", "--policy", "none",
+              "--out", "c")
     metrics = {"width": 360, "height": 700, "deviceScaleFactor": 1, "mobile": True}
     browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
     try:
