@@ -28,7 +28,8 @@ class ClusterClone : public Command {
     const Cluster old = HELIO_TRY(cluster_.load());
     const auto replicas = static_cast<std::size_t>(replicas_);
     const auto disks = HELIO_TRY(read_disks(old));
-    const DiskImage disk = HELIO_TRY(clone_log(disks, old.site->fabric.consensus.replicas, replicas));
+    const DiskImage disk = HELIO_TRY(
+        clone_log(disks, old.site->fabric.consensus.replicas, replicas, LogId(fresh_incarnation().value)));
     std::error_code ignored;
     if (fs::exists(folder_, ignored) && !fs::is_empty(folder_, ignored))
       return bad_input("{}: is not empty. Name a new folder", folder_);
@@ -43,6 +44,7 @@ class ClusterClone : public Command {
       if (fs::exists(old.folder / name)) fs::copy_file(old.folder / name, fs::path(folder_) / name);
     }
     const Cluster clone = HELIO_TRY(create_cluster(folder_, fabric, roster));
+    unmark_new(clone);
     if (fs::exists(shares_folder(old), ignored)) HELIO_TRY(write_shares(clone));
     fmt::print(
         "{} is a new cluster of {} replica{}, with the old one's state and new credentials.\n"

@@ -1,5 +1,6 @@
 #include "cli/cluster_option.h"
 #include "deploy/readiness.h"
+#include "deploy/shares.h"
 
 namespace heliostat {
 namespace {
@@ -18,6 +19,7 @@ class ClusterWait : public Command {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
     const Boots ready = HELIO_TRY(await_ready(*runtime, any_boot(cluster.working_nodes()), timeout_s_ * 1s));
+    unmark_new(cluster);
     fmt::print("All {} processes were ready after {:.1f} s\n", ready.size(),
                in_ms(clock_now() - began) / 1000);
     return {};

@@ -141,6 +141,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   bool terminated = false;
   boot.cluster = HELIO_TRY(cluster_id(cluster.credentials()));
   if (id.role == Role::kController) {
+    boot.founded = !cluster.marked_new();
     boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
     const Result<std::string> memo = open_memo(cluster, id, data_folder, *runtime);
     if (!memo)

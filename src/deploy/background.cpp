@@ -8,15 +8,19 @@
 #include <fstream>
 #include <set>
 
+#include "control/operator/forced_resume.h"
 #include "deploy/placement.h"
 #include "deploy/readiness.h"
+#include "deploy/shares.h"
 #include "deploy/supervisor.h"
+#include "runtime/clients/operator_client.h"
 #include "runtime/system/log.h"
 
 namespace heliostat {
 namespace {
 
 constexpr Duration kPatience = 120s;
+constexpr Duration kAskEvery = 2s;
 
 // Keeps none of the caller's files open: a script may be waiting for one of them to close.
 Result<> detach_and_supervise(const Cluster& cluster, bool revive, int log) {
@@ -52,11 +56,28 @@ class ExitWatch {
   std::set<std::string> seen_;
 };
 
-Result<> await_cluster(const Cluster& cluster, pid_t supervisor, ExitWatch& exits) {
+// What the replicas ask of an operator before they can go on. Empty if nothing.
+std::string call_for_operator(const Cluster& cluster) {
+  Survey survey(500ms);
+  for (const ReplicaId id : cluster.started_controllers().ids())
+    survey.ask(node_of(id), OperatorRequest{.body = ShowStatus{}});
+  if (!conduct(cluster, survey) || !survey.silent().empty()) return "";
+  return why_resume_is_needed(replicas_of(cluster), survey);
+}
+
+// Leaves in `stuck` why the cluster runs but will not get ready by itself.
+Result<> await_cluster(const Cluster& cluster, pid_t supervisor, ExitWatch& exits, std::string& stuck) {
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
   runtime->stop_on_interrupt();
+  Time ask_at = clock_now() + kAskEvery;
+  std::string last_call;
   const auto all_live = [&]() -> Result<> {
     HELIO_TRY(exits.check());
+    if (clock_now() >= ask_at) {
+      const std::string call = call_for_operator(cluster);
+      if (std::exchange(last_call, call) == call && !call.empty()) return failed("{}", stuck = call);
+      ask_at = clock_now() + kAskEvery;
+    }
     siginfo_t ended{};
     waitid(P_PID, static_cast<id_t>(supervisor), &ended, WEXITED | WNOHANG | WNOWAIT);
     return ended.si_pid == 0 ? Result<>() : failed("the supervisor has stopped");
@@ -82,8 +103,13 @@ Result<> start_in_background(const Cluster& cluster, bool revive) {
     flush_log();
     _exit(outcome ? 0 : 1);
   }
-  const Result<> ready = await_cluster(cluster, supervisor, exits);
-  if (ready) return {};
+  std::string stuck;
+  const Result<> ready = await_cluster(cluster, supervisor, exits, stuck);
+  if (ready) {
+    unmark_new(cluster);
+    return {};
+  }
+  if (!stuck.empty()) return failed("the processes are left running, but take no schedules: {}", stuck);
   kill(supervisor, SIGTERM);
   TEMP_FAILURE_RETRY(waitpid(supervisor, nullptr, 0));
   return failed("{}; see {}", ready.error().message, log_path.string());

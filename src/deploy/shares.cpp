@@ -70,7 +70,7 @@ Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileN
   }
   for (const std::string_view name : {Cluster::kFabricFileName, Cluster::kFileName})
     HELIO_TRY(copy_into_share(cluster.folder / name, folder / name, kPublicFile));
-  for (const std::string_view name : {kDevicesFileName, kTorsFileName}) {
+  for (const std::string_view name : {kDevicesFileName, kTorsFileName, Cluster::kNewMarkName}) {
     if (may_exist(cluster.folder / name))
       HELIO_TRY(copy_into_share(cluster.folder / name, folder / name, kPublicFile));
   }
@@ -96,6 +96,14 @@ Result<std::size_t> write_shares(const Cluster& cluster) {
   for (const auto& [host, names] : shares)
     HELIO_TRY(write_share(cluster, shares_folder(cluster) / host, names));
   return shares.size();
+}
+
+void unmark_new(const Cluster& cluster) {
+  std::error_code ignored;
+  if (!cluster.marked_new()) return;
+  for (const fs::path& share : fs::directory_iterator(shares_folder(cluster), ignored))
+    fs::remove(share / Cluster::kNewMarkName, ignored);
+  if (fs::remove(cluster.folder / Cluster::kNewMarkName, ignored)) std::ignore = sync_path(cluster.folder);
 }
 
 std::optional<std::string> machine_of_share(const Cluster& cluster) {

@@ -21,6 +21,12 @@ constexpr Generation generation_of(Token token) { return Generation(token.value 
 constexpr std::uint32_t term_count(Token token) { return static_cast<std::uint32_t>(token.value); }
 constexpr std::uint32_t forced_resumes(Token token) { return generation_of(token).value >> kStarterBits; }
 
+// Whether to believe a switch that reports `token`, so that a faulty one cannot use up the generations.
+constexpr bool is_credible(Token token, Token known) {
+  constexpr std::uint32_t kMostUnheardResumes = 64;
+  return forced_resumes(token) <= forced_resumes(known) + kMostUnheardResumes;
+}
+
 // The first token of a later generation. Resumes that are forced on both sides of a partition reach the same
 // count, so the candidate adds its id, and random bits in case it is restored and forced again.
 constexpr Token start_generation(Token last, ReplicaId candidate, std::uint64_t random) {
@@ -28,5 +34,17 @@ constexpr Token start_generation(Token last, ReplicaId candidate, std::uint64_t 
   const std::uint64_t generation = (std::uint64_t{forced_resumes(last)} + 1) << kStarterBits | starter;
   return Token(generation << kTermBits | term_count(last.next()));
 }
+
+// Where a leader comes from, within its generation. A token cannot show a leader of another log, or one that
+// was elected by voters which have since been replaced.
+struct Origin {
+  LogId log;
+  std::uint64_t voter_changes = 0;
+
+  [[nodiscard]] bool rules_out(const Origin& other) const {
+    return log != LogId() && (log != other.log || voter_changes > other.voter_changes);
+  }
+  friend bool operator==(const Origin&, const Origin&) = default;
+};
 
 }  // namespace heliostat

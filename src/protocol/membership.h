@@ -75,6 +75,8 @@ struct Membership {
   std::array<LogIndex, kMaxReplicas> lineage{};
   // The last entry that 0.4.0 or earlier wrote; entry 0 if they wrote none. Empty until a later one has led.
   std::optional<LogPosition> upgraded_after;
+  LogId log;  // Drawn by the first leader, or for a log of an earlier release, by the first that finds none.
+  std::uint64_t voter_changes = 0;
 
   [[nodiscard]] ReplicaSet electorate() const { return voters | former; }
   // These are known to have been the voters, even if this entry never commits.
@@ -91,6 +93,7 @@ struct Membership {
   [[nodiscard]] Membership with_voters(ReplicaSet set) const {
     Membership next = *this;
     next.voters = set;
+    next.voter_changes += set != voters ? 1 : 0;
     next.learners = learners - set;
     if (set.size() >= kFewestLasting && set.size() < fewest)
       next.fewest = static_cast<std::uint8_t>(set.size());

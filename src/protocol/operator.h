@@ -52,6 +52,7 @@ struct ChangeMembers {
 // Lets the named replica's peers resume without the replicas that are gone for good. May lose schedules.
 struct ForceResume {
   std::vector<ReplicaId> gone;
+  Token above;  // The highest that a switch or another replica holds.
 };
 // Accepts that the log has lost epochs which a switch holds, and goes on from above them.
 struct ClearHalt {};
@@ -155,6 +156,9 @@ struct ControllerStatus {
   std::string schedule_waits;     // Why a step that is due has not started.
   bool disk_stalled = false;      // Its own disk has a write that is long overdue.
   std::vector<DrainView> drains;
+  LogPosition last_entry;
+  std::uint64_t voter_changes = 0;  // That its log holds.
+  bool voters_changing = false;     // The last of those may not have committed.
 };
 
 // From a leader that has confirmed its majority since the request arrived.

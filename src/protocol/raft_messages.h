@@ -41,22 +41,19 @@ enum class Standing : std::uint8_t {
   kRestarted,  // Its disk may be old, so it counts only in a unanimous election.
   kDamaged,    // The same, and it knows that its disk has lost something.
   kTrusted,    // Its memo vouches for its disk, or a leader has admitted it.
+  kEmpty,      // It holds nothing of the log.
 };
 constexpr auto enum_names(Standing) {
-  return std::to_array<std::string_view>({"restarted", "damaged", "trusted"});
+  return std::to_array<std::string_view>({"restarted", "damaged", "trusted", "empty"});
 }
 
-// Logs of 0.4.0 and earlier name no cluster. So that one is not mistaken for part of a history that it never
-// belonged to, each replica says how far that part of its log goes.
+// Which history a replica's log belongs to. Terms and indexes cannot say, as every log starts at the same.
 struct Ancestry {
   LogPosition last;
-  bool upgraded = false;  // The log has gone on in the present format, so that part will never grow.
-
-  // An upgrade starts from the best log of all the voters. A better one is from another cluster, or from
-  // going back to the earlier version.
-  [[nodiscard]] bool contradicts(const Ancestry& other) const {
-    return (upgraded && other.last > last) || (other.upgraded && last > other.last);
-  }
+  LogId log;
+  bool settled = false;  // The entry that gave the log that identity is known to have committed.
+  // Where the part that 0.4.0 or earlier wrote ends, once a later release has led.
+  std::optional<LogPosition> upgraded_after;
 };
 
 struct VoteRequest {

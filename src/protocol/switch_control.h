@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fabric/circuit.h"
+#include "protocol/generation.h"
 
 namespace heliostat {
 
@@ -29,6 +30,7 @@ struct SwitchCommand {
   std::vector<Change> changes;
   Duration earlier_lease{};  // The longest lease that an earlier boot may have granted, by the log.
   std::uint64_t round = 0;   // Statuses repeat the highest of this token, to show that they came after it.
+  Origin origin;
 
   [[nodiscard]] bool well_formed() const { return earlier_lease >= 0s && earlier_lease <= kLongestLease; }
 };
@@ -67,6 +69,8 @@ struct SwitchStatus {
   std::vector<TorId> dark;
   std::vector<TorId> uncleared;
   bool device_lost = false;  // It has no contact with its device, and no ToR can send on any circuit.
+  Origin origin;             // Of the last leader that it obeyed.
+  bool remembers = false;    // The generation of `token` is on its disk.
 
   [[nodiscard]] bool well_formed() const {
     return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(stuck) &&

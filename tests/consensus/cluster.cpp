@@ -78,6 +78,8 @@ void Cluster::turn(int id) {
   Process& process = *machine(id).process;
   process.history.term = process.raft.term();
   if (process.raft.leader() == ReplicaId(id)) referee.saw_leader(process.raft.term(), process.incarnation);
+  founded_ = founded_ || !process.raft.unfounded();
+  process.raft.allow_founding(!founded_);
   const Time wake_at = process.raft.tick(now_, process.history);
   if (process.raft.leader() == ReplicaId(id)) referee.saw_leader(process.raft.term(), process.incarnation);
   if (wake_at < process.wake_at) {

@@ -90,6 +90,7 @@ class Cluster {
   ConsensusSettings settings_;
   Random random_;
   Time now_;
+  bool founded_ = false;
   std::array<Machine, kMaxReplicas> machines_;
   std::array<ReplicaSet, kMaxReplicas> cut_;
   std::multimap<Time, Event> events_;

@@ -110,7 +110,7 @@ TEST_F(FromThree, WithoutAMajorityItGivesTheWholeCommand) {
 TEST_F(FromOne, ACloneOfThreeHasTheStateAndOutlastsItsFirstReplicaGoingBack) {
   commit_kib(100);
   ASSERT_TRUE(commit("kept"));
-  const DiskImage seed = clone_log(disks_of(1), 1, 3).value();
+  const DiskImage seed = clone_log(disks_of(1), 1, 3, LogId(9)).value();
 
   Cluster clone({.replicas = 3});
   for (const int id : {0, 1, 2}) clone.restart_with(id, seed);
@@ -124,11 +124,12 @@ TEST_F(FromOne, ACloneOfThreeHasTheStateAndOutlastsItsFirstReplicaGoingBack) {
 TEST_F(FromThree, ACloneTakesTheBestLogAndNeedsEveryVotersDisk) {
   kill(0);
   ASSERT_TRUE(settle() && commit("kept"));
-  EXPECT_THAT(clone_log(disks_of(2), 3, 1).error().message, HasSubstr("data of replica 2 is missing"));
-  EXPECT_THAT(clone_log({}, 3, 1).error().message, HasSubstr("replicas 0, 1, 2"));
+  EXPECT_THAT(clone_log(disks_of(2), 3, 1, LogId(9)).error().message,
+              HasSubstr("data of replica 2 is missing"));
+  EXPECT_THAT(clone_log({}, 3, 1, LogId(9)).error().message, HasSubstr("replicas 0, 1, 2"));
 
   Cluster clone({.replicas = 1});
-  clone.restart_with(0, clone_log(disks_of(3), 3, 1).value());
+  clone.restart_with(0, clone_log(disks_of(3), 3, 1, LogId(9)).value());
   ASSERT_TRUE(clone.settle());
   EXPECT_THAT(clone.history(0).payloads, Contains("kept"));
 }

@@ -103,7 +103,7 @@ TEST_F(Five, StallsWithTwoDeadAndAThirdRestartedUntilForced) {
   EXPECT_EQ(leader(), -1);
 
   EXPECT_THAT(ask(2, force_without({ReplicaId(1)})), HasSubstr("replica 1 is not gone"));
-  EXPECT_THAT(ask(2, force_without({ReplicaId(9)})), HasSubstr("replica 9 is not a member"));
+  EXPECT_THAT(ask(2, force_without({ReplicaId(99)})), HasSubstr("replica ids are below"));
   EXPECT_EQ(ask(2, force_without({ReplicaId(3), ReplicaId(4)})), "");
   ASSERT_TRUE(settle());
   EXPECT_EQ(raft(leader()).committed_members().voters, ReplicaSet::first(3));

@@ -49,10 +49,12 @@ TEST_F(Upgrade, ResumesFromVersionTwoAndThenFromWhatItWrote) {
     ASSERT_TRUE(settle());
     EXPECT_EQ(history(leader()).payloads, std::vector<std::string>{"kept"});
     const Membership members = raft(leader()).committed_members();
+    EXPECT_NE(members.log, LogId());
     EXPECT_EQ(members, (Membership{.voters = ReplicaSet::first(3),
                                    .fewest = 2,
                                    .lineage = members.lineage,
-                                   .upgraded_after = LogPosition{Token(4), 9}}));
+                                   .upgraded_after = LogPosition{Token(4), 9},
+                                   .log = raft(leader()).log_id()}));
     EXPECT_THAT(raft(leader()).resume_risk(), HasSubstr("cluster clone FOLDER --replicas 3"));
     for (const int id : {0, 1, 2}) restart(id);
   }

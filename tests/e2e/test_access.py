@@ -198,6 +198,8 @@ def test_a_backup_brings_back_a_cluster_that_has_lost_every_disk(rig):
     shutil.rmtree(rig.folder / "data")
     for replica in REPLICAS:
         rig.start(replica)
+    rig.status_when(lambda status: "the log is missing" in status["refusal"])
+    rig.heliostat("replica", "force-resume")
     rig.status_when(lambda status: "halted" in (status["refusal"] or ""))
 
     assert "clear-halt" in rig.heliostat("restore", "saved").stdout

@@ -30,8 +30,8 @@ def stored(heliostat, binary, tmp_path):
     delete_memos(folder / "data")
     rigs = []
 
-    def start():
-        heliostat("up", "--no-restart")
+    def start(status=0):
+        heliostat("up", "--no-restart", status=status)
         rigs.append(Rig(heliostat, binary, folder))
         return rigs[-1]
 
@@ -107,10 +107,8 @@ def test_its_backups_go_back_into_its_own_log(heliostat, stored):
 
 def test_its_backup_goes_into_empty_replicas(heliostat, stored, tmp_path):
     shutil.rmtree(tmp_path / "heliostat-cluster" / "data")
-    rig = stored()
-    status = rig.status_when(lambda now: now["accepting_schedules"] or "force-resume" in now["refusal"])
-    if not status["accepting_schedules"]:
-        heliostat("replica", "force-resume")
+    rig = stored(status=1)
+    heliostat("replica", "force-resume")
     rig.healthy()
     heliostat("restore", "late.backup")
     check_state(rig)

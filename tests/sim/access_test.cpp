@@ -36,6 +36,9 @@ class Access : public Operating {
       if (with_empty_disks) simulator_.replace_disk(id, {});
     }
     for (const NodeId id : replicas_) simulator_.restart(id);
+    if (with_empty_disks) {
+      ASSERT_EQ(force_resume(), "");
+    }
     wait(2s);
   }
 };

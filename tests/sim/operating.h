@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "control/operator/forced_resume.h"
 #include "control/operator/operator_call.h"
 #include "control/operator/survey.h"
 #include "emulation/roles/make_node.h"
@@ -100,6 +101,17 @@ class Operating : public testing::Test {
     return *answer;
   }
   std::vector<Circuit> lit(int id) { return ask<OpticsView>(spine(id), ReadOptics{}).lit; }
+
+  // As `heliostat replica force-resume` does. Returns the refusal, or nothing.
+  std::string force_resume(const std::vector<ReplicaId>& gone = {}) {
+    Survey draft;
+    ask_before_resume(site_, replicas_, draft);
+    const Survey& survey = start(draft);
+    while (!survey.finished()) wait(1ms);
+    const auto plan = plan_resume(site_, replicas_, ReplicaSet::first(replicas_.size()), gone, survey);
+    if (!plan) return plan.error().message;
+    return ask<OperatorReply>(plan->replica, OperatorRequest{.body = plan->request}).text;
+  }
 
   // Leaves replica 0 to resume alone, with a log that has 0->1 on spine 2 but lacks 4->5.
   void force_a_resume_that_loses_an_epoch() {

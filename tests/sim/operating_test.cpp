@@ -41,6 +41,7 @@ TEST_F(Operating, LosingEveryDiskHaltsRatherThanClearsTheSwitches) {
   ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
   for (const NodeId id : replicas_) simulator_.replace_disk(id, {});
   for (const NodeId id : replicas_) simulator_.restart(id);
+  ASSERT_EQ(force_resume(), "");
   wait(2s);
   EXPECT_EQ(outcome_of(connect(circuit(2, 2, 3))), Outcome::kRefused);
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
@@ -54,6 +55,7 @@ TEST_F(Operating, ALeaderThatIsAboutToHaltAcceptsNothing) {
   for (const NodeId id : replicas_) simulator_.replace_disk(id, {});
   for (const int id : {2, 3}) simulator_.pause(spine(id));
   for (const NodeId id : replicas_) simulator_.restart(id);
+  ASSERT_EQ(ask<OperatorReply>(replica(0), OperatorRequest{.body = ForceResume{}}).outcome, Outcome::kDone);
   const auto leads = [&](NodeId id) {
     return ask<OperatorReply>(id, OperatorRequest{.body = ShowStatus{}}).status.value().leading;
   };

@@ -73,6 +73,46 @@ TEST_F(SwitchRounds, ALeaderThatWasForcedOutDoesNotUndoADrainAtTheHosts) {
   }
 }
 
+TEST_F(SwitchRounds, ALeaderThatWasForcedOutAndReachesNoneRevokesNothingAndAnswersNoRead) {
+  conditions_.from_switches = true;
+  force_out_a_working_majority();
+  const ChangeCredential revoke{ChangeCredential::Action::kRevoke, "feeder"};
+  for (const decltype(OperatorRequest::body)& body : std::vector<decltype(OperatorRequest::body)>{
+           revoke, ChangeMembers{ReplicaId(2), false}, ShowWiring{}, ShowAccess{}, TakeBackup{},
+           Explain{TorId(0), TorId(1)}}) {
+    const OperatorCall call({replica(0), replica(1)}, {RequestId(clients_ + 1), body}, kPatience);
+    EXPECT_EQ(end(start(call)).outcome, Outcome::kRefused) << body.index();
+  }
+}
+
+TEST_F(SwitchRounds, TheLogCanBeReadWithoutThemWhileEveryMemberFollows) {
+  for (const int id : {2, 3, 4}) simulator_.kill(spine(id));
+  EXPECT_EQ(outcome_of(ShowWiring{}), Outcome::kDone);
+  EXPECT_EQ(outcome_of(TakeBackup{}), Outcome::kDone);
+}
+
+TEST_F(SwitchRounds, TheyStillRefuseALeaderThatWasForcedOutAfterAllHaveRestarted) {
+  force_out_a_working_majority();
+  simulator_.kill(replica(2));
+  for (const int id : {2, 3, 4}) simulator_.cut_power(spine(id));
+  for (const int id : {2, 3, 4}) simulator_.restart(spine(id));
+  wait(1s);
+  EXPECT_EQ(pin_at({replica(0), replica(1)}, circuit(3, 2, 3)).outcome, Outcome::kRefused);
+  for (const int id : {2, 3, 4}) EXPECT_EQ(ask<OpticsView>(spine(id), ReadOptics{}).applied, Epoch());
+}
+
+TEST_F(SwitchRounds, ALeaderThatKnowsItWasForcedOutWiresNoSwitchThatHasLostItsDisk) {
+  force_out_a_working_majority();
+  simulator_.kill(replica(2));
+  simulator_.replace_disk(spine(2), {});
+  simulator_.restart(spine(2));
+  wait(1s);
+  simulator_.restart(replica(2));
+  wait(1s);
+  EXPECT_EQ(status_of(2).refusal, "");
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
+}
+
 TEST_F(SwitchRounds, ThoseThatWereForcedOutCanBeForcedBackPastTheSwitchesToken) {
   force_out_a_working_majority();
   simulator_.kill(replica(2));

@@ -24,7 +24,7 @@ SwitchAgent::SwitchAgent(const Site& site, SpineId spine, const Boot& boot,
       driver_(std::move(driver)),
       mover_(site, spine, *driver_, sessions_),
       sessions_(site, boot.incarnation, mover_),
-      gate_(boot.incarnation),
+      gate_(boot.incarnation, boot.kept[KeptPart::kGeneration]),
       events_(kCommandsKept) {}
 
 void SwitchAgent::receive(Time now, NodeId from, Message message, Outbox& out) {
@@ -43,6 +43,13 @@ void SwitchAgent::disconnected(Time /*now*/, NodeId peer) {
   if (peer.role == Role::kTor && peer.index < layout_.hosts) sessions_.disconnected(HostId(peer.index));
 }
 
+void SwitchAgent::kept(Time /*now*/, KeptPart part, std::string_view bytes) {
+  if (part != KeptPart::kGeneration) return;
+  const bool remembered = gate_.remembers();
+  gate_.kept(bytes);
+  if (gate_.remembers() != remembered) owes_answer_ = true;
+}
+
 void SwitchAgent::take(Time now, HostId host, const Uplink& uplink, Outbox& out) {
   if (host.value >= layout_.hosts || !sessions_.admit(now, host, uplink, out)) return;
   mover_.released(host, uplink.releases);
@@ -51,8 +58,10 @@ void SwitchAgent::take(Time now, HostId host, const Uplink& uplink, Outbox& out)
 void SwitchAgent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out) {
   if (std::ranges::any_of(command.changes, [&](const Change& change) { return change.spine != spine_; }))
     return;
-  if (command.token > gate_.token()) mover_.undo_prepares();
+  const Token token_before = gate_.token();
   const EpochGate::Verdict verdict = gate_.judge(command);
+  if (gate_.token() > token_before) mover_.undo_prepares();
+  if (auto bytes = gate_.take_bytes_to_keep()) out.keep[KeptPart::kGeneration] = std::move(bytes);
   if (verdict == EpochGate::Verdict::kFenced) {
     ++fenced_;
     out.send(from, status(now));
@@ -118,7 +127,8 @@ void SwitchAgent::answer_observers(Time now, Outbox& out) {
 }
 
 Record SwitchAgent::record(Time now, const RecordRequest& request) const {
-  Record record{.incarnation = boot_, .as_of = now, .ready = serving(now), .applied = applied()};
+  Record record{
+      .incarnation = boot_, .as_of = now, .ready = serving(now), .term = gate_.token(), .applied = applied()};
   if (device_quiet(now)) {
     record.faults.push_back(fmt::format("its device has not answered for {:.1f} s",
                                         in_ms(now - mover_.device_silent_since()) / 1000));
@@ -159,7 +169,9 @@ SwitchStatus SwitchAgent::status(Time now) const {
           .serving = serving(now),
           .failed = mover_.failed_ports(),
           .device_silent = mover_.device_silent_since() != kNever,
-          .lease = control_.lease};
+          .lease = control_.lease,
+          .origin = gate_.origin(),
+          .remembers = gate_.remembers()};
 }
 
 void SwitchAgent::measure(Time now, std::vector<Metric>& metrics) const {

@@ -1,37 +1,38 @@
 #pragma once
 
+#include <optional>
+#include <string>
+
+#include "protocol/kept.h"
 #include "protocol/switch_control.h"
 
 namespace heliostat {
 
-// Decides which commands a demand-aware switch obeys: promise 2.
+// Decides which commands a demand-aware switch obeys: promise 2. The generation and the origin of its leader
+// outlast a boot, so a restart lets in no leader that the switch has once refused for those.
 class EpochGate {
  public:
   enum class Verdict {
     kApply,
-    kFenced,   // Its token is stale.
+    kFenced,   // Its token is stale, or its origin is ruled out.
     kNothing,  // A heartbeat or a repeat, meant for another boot, or beyond a gap.
   };
 
-  explicit EpochGate(Incarnation boot) : boot_(boot) {}
+  explicit EpochGate(Incarnation boot, const KeptRecord& record = {});
 
-  Verdict judge(const SwitchCommand& command) {
-    round_ = command.token > token_ ? 0 : round_;
-    if (command.token < token_) return Verdict::kFenced;
-    token_ = command.token;
-    round_ = std::max(round_, command.round);
-    if (command.boot != boot_ || command.stamp.epoch <= applied_.epoch) return Verdict::kNothing;
-    wants_whole_ = !command.whole && (!admitted() || command.previous != applied_.epoch);
-    if (wants_whole_) return Verdict::kNothing;
-    applied_ = command.stamp;
-    return Verdict::kApply;
-  }
-
+  Verdict judge(const SwitchCommand& command);
   [[nodiscard]] bool lets_through(const SwitchPrepare& prepare) const {
     return prepare.token == token_ && prepare.after == applied_.epoch;
   }
 
+  // The bytes to keep, if they have changed since the last call.
+  std::optional<std::string> take_bytes_to_keep();
+  void kept(std::string_view bytes);
+
   [[nodiscard]] Token token() const { return token_; }
+  [[nodiscard]] Origin origin() const { return origin_; }
+  // Whether the next boot would know the token's generation.
+  [[nodiscard]] bool remembers() const { return generation_of(durable_) == generation_of(token_); }
   [[nodiscard]] std::uint64_t round() const { return round_; }
   [[nodiscard]] EpochStamp applied() const { return applied_; }
   [[nodiscard]] bool wants_whole() const { return wants_whole_; }
@@ -41,6 +42,9 @@ class EpochGate {
  private:
   Incarnation boot_;
   Token token_;
+  Origin origin_;
+  Token durable_;
+  bool to_keep_ = false;
   std::uint64_t round_ = 0;
   EpochStamp applied_;
   bool wants_whole_ = false;

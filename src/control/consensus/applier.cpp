@@ -17,6 +17,8 @@ LogIndex append_payload(Token term, std::string payload, RaftLog& log) {
 
 Result<> Applier::apply_through(LogIndex commit, const RaftLog& log, const FrozenSnapshot& snapshot,
                                 StateMachine& machine) {
+  if (!start_) start_ = machine.snapshot();
+  if (std::exchange(back_to_start_, false)) HELIO_TRY(machine.restore(start_->encode()));
   if (applied_ < snapshot.last.index) {
     if (Result<> restored = machine.restore(snapshot.state.encode()); !restored) return restored;
     applied_ = snapshot.last.index;
@@ -27,6 +29,12 @@ Result<> Applier::apply_through(LogIndex commit, const RaftLog& log, const Froze
     if (Result<> done = apply(log.position(applied_), log.at(applied_), machine); !done) return done;
   }
   return {};
+}
+
+void Applier::start_over() {
+  back_to_start_ = back_to_start_ || applied_ > 0;
+  applied_ = unneeded_through_ = 0;
+  partial_ = {};
 }
 
 Result<> Applier::apply(LogPosition position, const LogEntry& entry, StateMachine& machine) {

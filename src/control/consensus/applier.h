@@ -1,6 +1,7 @@
 // Feeds committed entries to the state machine, and takes its snapshots.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "control/consensus/log.h"
@@ -17,6 +18,8 @@ class Applier {
   Result<> apply_through(LogIndex commit, const RaftLog& log, const FrozenSnapshot& snapshot,
                          StateMachine& machine);
   void snapshot_if_due(const StateMachine& machine, RaftLog& log, Storage& storage);
+  // The log has been emptied. The next apply_through() takes the machine back to its start.
+  void start_over();
 
   [[nodiscard]] LogIndex applied() const { return applied_; }
 
@@ -28,6 +31,8 @@ class Applier {
   std::size_t snapshot_every_bytes_;
   LogIndex applied_ = 0;
   LogIndex unneeded_through_ = 0;
+  std::optional<FrozenState> start_;  // The machine's state before anything was applied.
+  bool back_to_start_ = false;
   std::string partial_;  // The fragments so far of a large payload.
 };
 

@@ -48,6 +48,15 @@ bool Ballot::too_damaged() const {
   return half_of(members_.voters) || half_of(members_.former);
 }
 
+ReplicaSet Ballot::without_data() const { return with(Standing::kEmpty) | with(Standing::kDamaged); }
+
+bool Ballot::too_empty() const {
+  const auto most_of = [lost = without_data()](ReplicaSet voters) {
+    return (lost & voters).size() >= voters.majority();
+  };
+  return !founding_ && (most_of(members_.voters) || most_of(members_.former));
+}
+
 bool Ballot::won_by_majority() const {
   return candidate_ == Standing::kTrusted && members_.has_majority(granted() & with(Standing::kTrusted));
 }
@@ -55,7 +64,8 @@ bool Ballot::won_by_majority() const {
 bool Ballot::won_unanimously() const {
   const Override leave = all_overrides();
   const ReplicaSet missing = members_.electorate() - granted() - leave.gone;
-  return missing.empty() && !granted().empty() && (leave.given || (objection_.empty() && !too_damaged()));
+  return missing.empty() && !granted().empty() &&
+         (leave.given || (objection_.empty() && !too_damaged() && !too_empty()));
 }
 
 Incarnations Ballot::backers() const {
@@ -103,6 +113,14 @@ std::string Ballot::explain() const {
         "damage was found on the disk of {}, so committed schedules may be lost: restore the "
         "files, or force a resume (`heliostat replica force-resume`) to go on with what is left",
         name_replicas(with(Standing::kDamaged)));
+  }
+  if (silent.empty() && too_empty() && objection_.empty() && !all_overrides().given) {
+    return fmt::format(
+        "the log is missing from the data folder of {}. If it is elsewhere, put it back, or start the "
+        "replicas "
+        "that have it. If not, run `heliostat replica force-resume` to go on with what is left, which may be "
+        "nothing",
+        name_replicas(without_data()));
   }
   const ReplicaSet stalled =
       voters_where([](const Vote& vote) { return vote.verdict == Verdict::kDiskStalled; });

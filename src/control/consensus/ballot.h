@@ -13,7 +13,9 @@ using Incarnations = std::array<Incarnation, kMaxReplicas>;
 
 // A trusted candidate wins with a majority of trusted voters. Any candidate wins with all the voters: then
 // the log of every replica has been compared with its own, so one sound disk among those that acknowledged an
-// entry is enough to keep it. During a change of voters, both rules cover the former voters too.
+// entry is enough to keep it. That is no longer sure if most are empty, and they may have been replaced long
+// ago, so then an operator must give leave. During a change of voters, both rules cover the former voters
+// too.
 class Ballot {
  public:
   struct Vote {
@@ -29,6 +31,8 @@ class Ballot {
       : members_(members), candidate_(candidate), objection_(std::move(objection)) {}
 
   void disregard_overrides() { heeds_overrides_ = false; }
+  // Whether the voters may all be empty, as those of a new cluster are.
+  void allow_founding(bool allowed) { founding_ = allowed; }
   void record(ReplicaId from, const Vote& vote) { votes_[from] = vote; }
   void forget_before(Time time);
 
@@ -51,6 +55,8 @@ class Ballot {
   [[nodiscard]] ReplicaSet with(Standing standing) const;
   [[nodiscard]] Override all_overrides() const;
   [[nodiscard]] bool too_damaged() const;
+  [[nodiscard]] ReplicaSet without_data() const;
+  [[nodiscard]] bool too_empty() const;
   [[nodiscard]] bool won_unanimously() const;
   [[nodiscard]] std::string remedy_for_silent(ReplicaSet silent) const;
 
@@ -58,6 +64,7 @@ class Ballot {
   Standing candidate_;
   std::string objection_;
   bool heeds_overrides_ = true;
+  bool founding_ = false;
   std::map<ReplicaId, Vote> votes_;
 };
 

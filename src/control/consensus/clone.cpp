@@ -2,6 +2,7 @@
 
 #include "control/consensus/ballot.h"
 #include "control/consensus/disk_format.h"
+#include "control/consensus/kinship.h"
 #include "control/consensus/recovery.h"
 #include "protocol/generation.h"
 
@@ -12,42 +13,59 @@ LogRecord whole_log(const Recovered& state) {
   return {.term = state.term,
           .damaged = !state.damage.empty(),
           .previous = state.log.base(),
-          .entries = state.log.copy(state.log.base().index, state.log.last().index)};
+          .entries = state.log.copy(state.log.base().index, state.log.last().index),
+          .log = state.log_id};
 }
 
 DiskImage with_members(Recovered state, const Membership& members) {
   state.damage.clear();
+  state.log_id = members.log;
   LogRecord record = whole_log(state);
   for (LogEntry& entry : record.entries) {
     if (std::holds_alternative<Membership>(entry.content)) entry.content = members;
   }
   state.snapshot.members = members;
-  DiskImage disk{{kLogFiles[0], write_frame(1, record)}};
-  if (state.snapshot.last.index > 0) disk[kSnapshotFile] = write_frame(state.term, state.snapshot);
-  return disk;
+  // Every file, so that nothing is left of a folder that these are copied over.
+  return {{kLogFiles[0], write_frame(1, record)},
+          {kLogFiles[1], ""},
+          {kSnapshotFile, write_frame(state.term, state.snapshot)}};
 }
 
 }  // namespace
 
 Result<DiskImage> clone_log(const std::map<ReplicaId, DiskImage>& disks, std::size_t founders,
-                            std::size_t replicas) {
-  std::optional<Recovered> best;
-  ReplicaSet sound;
+                            std::size_t replicas, LogId id) {
+  std::map<ReplicaId, Recovered> states;
+  for (const auto& [replica, disk] : disks)
+    states.emplace(replica, HELIO_TRY(recover(disk, {.voters = ReplicaSet::first(founders)})));
+  const auto kinship_of = [](const Recovered& ours, const Recovered& theirs) {
+    return kinship(ancestry_of(ours.log, ours.log_id), ancestry_of(theirs.log, theirs.log_id));
+  };
+  Recovered* best = nullptr;
   std::set<ClusterId> clusters;
-  Token term;
-  for (const auto& [id, disk] : disks) {
-    Recovered state = HELIO_TRY(recover(disk, {.voters = ReplicaSet::first(founders)}));
-    if (state.damage.empty() && !disk.empty()) sound.add(id);
-    term = std::max(term, state.term);
+  for (auto& [replica, state] : states) {
     clusters.insert(state.clusters.begin(), state.clusters.end());
-    if (clusters.size() > 1 || (best && best->log.ancestry().contradicts(state.log.ancestry())))
+    const Kinship kin = best == nullptr ? Kinship::kPrevails : kinship_of(state, *best);
+    if (clusters.size() > 1 || kin == Kinship::kStrangers) {
       return failed(
-          "the data of replica {} and of one before it are from different clusters. Move the wrong one away",
-          id);
-    if (!best || state.log.last() > best->log.last()) best = std::move(state);
+          "the data of replica {} and of one before it are from different clusters or logs. Move the wrong "
+          "one "
+          "away",
+          replica);
+    }
+    if (kin == Kinship::kPrevails || (kin == Kinship::kSame && state.log.last() > best->log.last()))
+      best = &state;
   }
-  const ReplicaSet lacking = (best ? best->log.members().electorate() : ReplicaSet::first(founders)) - sound;
-  if (!best || !lacking.empty()) {
+  ReplicaSet sound;
+  Token term;
+  for (const auto& [replica, state] : states) {
+    if (kinship_of(state, *best) != Kinship::kSame) continue;
+    if (state.damage.empty() && state.log.last().index > 0) sound.add(replica);
+    term = std::max(term, state.term);
+  }
+  const ReplicaSet lacking =
+      (best != nullptr ? best->log.members().electorate() : ReplicaSet::first(founders)) - sound;
+  if (best == nullptr || !lacking.empty()) {
     return failed(
         "the data of {} is missing or damaged, and may hold what the rest lack. Copy it here, or start the "
         "cluster until every voter has caught up or been removed",
@@ -56,9 +74,10 @@ Result<DiskImage> clone_log(const std::map<ReplicaId, DiskImage>& disks, std::si
   // A generation that came to nothing would keep the clone from electing anyone.
   const Token last = best->log.last().term;
   best->term = generation_of(term) == generation_of(last) ? term : last;
-  return with_members(*std::move(best), {.voters = ReplicaSet::first(replicas),
+  return with_members(std::move(*best), {.voters = ReplicaSet::first(replicas),
                                          .fewest = static_cast<std::uint8_t>(replicas),
-                                         .upgraded_after = LogPosition()});
+                                         .upgraded_after = LogPosition(),
+                                         .log = id});
 }
 
 Result<DiskImage> adopt_log(const DiskImage& disk, std::size_t founders, ClusterId cluster) {

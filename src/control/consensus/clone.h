@@ -11,11 +11,11 @@ namespace heliostat {
 
 // The data folder for each of the new cluster's first `replicas` controllers. It has the best log among
 // `disks`, in which the new voters take the place of every earlier membership, so no prefix of it lets the
-// old voters act alone. It names no cluster until it is first run. `founders` is how many the old cluster
-// began with. Fails unless every old voter's disk is there, sound and of one history, as a unanimous election
-// would.
+// old voters act alone. It is a log of its own, `id`, and names no cluster until it is first run. `founders`
+// is how many the old cluster began with. Fails unless every old voter's disk is there, sound and of one
+// history, as a unanimous election would.
 Result<DiskImage> clone_log(const std::map<ReplicaId, DiskImage>& disks, std::size_t founders,
-                            std::size_t replicas);
+                            std::size_t replicas, LogId id);
 
 // The files to replace so that `disk` opens in `cluster`, on an operator's word that it is that cluster's.
 Result<DiskImage> adopt_log(const DiskImage& disk, std::size_t founders, ClusterId cluster);

@@ -12,9 +12,12 @@
 
 namespace heliostat {
 
-inline constexpr std::uint32_t kDiskVersion = 4;  // Versions 2 and 3 are still read.
+inline constexpr std::uint32_t kDiskVersion = 5;  // Versions 2 to 4 are still read.
 inline constexpr std::array<const char*, 2> kLogFiles = {"log-0", "log-1"};
 inline constexpr const char* kSnapshotFile = "snapshot";
+// Copies of a log that gave way to another. Nothing reads them.
+inline constexpr const char* kGivenUpLogFile = "given-up-log";
+inline constexpr const char* kGivenUpSnapshotFile = "given-up-snapshot";
 
 // Names one line of descent of a data folder. A boot keeps it if its memo vouches for the folder, and
 // otherwise draws another. So a copy that has run elsewhere, or under another version, is never taken for the
@@ -30,6 +33,7 @@ struct LogRecord {
   ClusterId cluster;
   FolderId folder;
   std::uint64_t synced = 0;  // How much of this cycle was known to be durable when this record was begun.
+  LogId log;                 // Once the replica knows that its identity has committed.
 };
 
 struct SnapshotRecord {

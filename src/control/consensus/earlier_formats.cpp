@@ -27,6 +27,16 @@ struct V3Membership {
     return members;
   }
 };
+struct V4Membership {
+  V3Membership start;
+  std::optional<LogPosition> upgraded_after;
+
+  [[nodiscard]] Membership upgraded() const {
+    Membership members = start.upgraded();
+    members.upgraded_after = upgraded_after;
+    return members;
+  }
+};
 
 template <class Members>
 struct EarlierEntry {
@@ -48,12 +58,21 @@ struct EarlierSnapshotRecord {
   std::string state;
 };
 
+struct V4LogRecord {
+  EarlierLogRecord<V4Membership> start;
+  ClusterId cluster;
+  FolderId folder;
+  std::uint64_t synced = 0;
+};
+struct V4SnapshotRecord {
+  EarlierSnapshotRecord<V4Membership> start;
+  ClusterId cluster;
+};
+
 template <class Members>
-std::optional<LogRecord> upgrade_log_record(std::string_view body) {
-  auto old = decode<EarlierLogRecord<Members>>(body);
-  if (!old) return std::nullopt;
-  LogRecord record{old->term, old->damaged, old->previous};
-  for (EarlierEntry<Members>& each : old->entries) {
+LogRecord upgraded(EarlierLogRecord<Members> old) {
+  LogRecord record{old.term, old.damaged, old.previous};
+  for (EarlierEntry<Members>& each : old.entries) {
     LogEntry& entry = record.entries.emplace_back(each.term);
     if (auto* fragment = std::get_if<Fragment>(&each.content)) entry.content = std::move(*fragment);
     if (const auto* members = std::get_if<Members>(&each.content)) entry.content = members->upgraded();
@@ -61,23 +80,44 @@ std::optional<LogRecord> upgrade_log_record(std::string_view body) {
   return record;
 }
 
+LogRecord upgraded(V4LogRecord old) {
+  LogRecord record = upgraded(std::move(old.start));
+  record.cluster = old.cluster;
+  record.folder = old.folder;
+  record.synced = old.synced;
+  return record;
+}
+
 template <class Members>
-std::optional<SnapshotRecord> upgrade_snapshot_record(std::string_view body) {
-  auto old = decode<EarlierSnapshotRecord<Members>>(body);
+SnapshotRecord upgraded(EarlierSnapshotRecord<Members> old) {
+  return {old.term, {old.last, old.members.upgraded(), std::move(old.state)}};
+}
+
+SnapshotRecord upgraded(V4SnapshotRecord old) {
+  SnapshotRecord record = upgraded(std::move(old.start));
+  record.cluster = old.cluster;
+  return record;
+}
+
+template <class Record, class Earlier>
+std::optional<Record> read_as(std::string_view body) {
+  Result<Earlier> old = decode<Earlier>(body);
   if (!old) return std::nullopt;
-  return SnapshotRecord{old->term, {old->last, old->members.upgraded(), std::move(old->state)}};
+  return upgraded(*std::move(old));
 }
 
 }  // namespace
 
 std::optional<LogRecord> read_earlier_log_record(const DiskFrame& frame) {
-  return frame.version == 2 ? upgrade_log_record<V2Membership>(frame.body)
-                            : upgrade_log_record<V3Membership>(frame.body);
+  if (frame.version == 2) return read_as<LogRecord, EarlierLogRecord<V2Membership>>(frame.body);
+  if (frame.version == 3) return read_as<LogRecord, EarlierLogRecord<V3Membership>>(frame.body);
+  return read_as<LogRecord, V4LogRecord>(frame.body);
 }
 
 std::optional<SnapshotRecord> read_earlier_snapshot_record(const DiskFrame& frame) {
-  return frame.version == 2 ? upgrade_snapshot_record<V2Membership>(frame.body)
-                            : upgrade_snapshot_record<V3Membership>(frame.body);
+  if (frame.version == 2) return read_as<SnapshotRecord, EarlierSnapshotRecord<V2Membership>>(frame.body);
+  if (frame.version == 3) return read_as<SnapshotRecord, EarlierSnapshotRecord<V3Membership>>(frame.body);
+  return read_as<SnapshotRecord, V4SnapshotRecord>(frame.body);
 }
 
 }  // namespace heliostat

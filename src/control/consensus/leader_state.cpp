@@ -143,6 +143,14 @@ std::uint64_t LeaderState::confirmed_round(Membership members) const {
   return agreed(members, round_, &Boot::round);
 }
 
+ReplicaSet LeaderState::answered(std::uint64_t round) const {
+  ReplicaSet set = ReplicaSet::of(self_);
+  for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) {
+    if (followers_[id.value].boot.trusted && followers_[id.value].boot.round >= round) set.add(id);
+  }
+  return set;
+}
+
 ReplicaSet LeaderState::sound(Time since) const {
   ReplicaSet set = ReplicaSet::of(self_);
   for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) {

@@ -31,6 +31,8 @@ class LeaderState {
   // The last index that this term has committed, or 0.
   [[nodiscard]] LogIndex committed(Membership members, LogIndex own_durable);
   [[nodiscard]] std::uint64_t confirmed_round(Membership members) const;
+  // The replicas that have answered this round or a later one, and the leader.
+  [[nodiscard]] ReplicaSet answered(std::uint64_t round) const;
   // Whether a majority and every awaited founder have answered since then, or the term is younger.
   [[nodiscard]] bool has_quorum(Membership members, Time since) const;
   // The trusted replicas that have answered since then and whose disks work, and the leader.

@@ -61,6 +61,8 @@ ReplicaSet RaftLog::voters_from(LogIndex index) const {
   return voters;
 }
 
+bool RaftLog::unused() const { return base_.index == 0 && memberships_.size() > slots_.size(); }
+
 LogIndex RaftLog::append(LogEntry entry) {
   const LogIndex index = last().index + 1;
   const std::uint64_t total = end_bytes(index - 1) + size_of(entry);

@@ -35,9 +35,8 @@ class RaftLog {
   // The electorate of the membership in force at `index`, and of every later one.
   [[nodiscard]] ReplicaSet voters_from(LogIndex index) const;
 
-  [[nodiscard]] Ancestry ancestry() const {
-    return {members().upgraded_after.value_or(last()), members().upgraded_after.has_value()};
-  }
+  // Whether it holds no more than the entries that open terms, so that nobody can have relied on it.
+  [[nodiscard]] bool unused() const;
   // 0.3.0 let one voter grow to many, and a copy from before then looks just like a cluster that never did.
   [[nodiscard]] bool lone_voter_may_have_grown() const {
     return last().index > 0 && members().fewest == 0 && members().proven_voters().size() == 1;

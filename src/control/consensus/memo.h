@@ -25,7 +25,8 @@ struct Memo {
   std::optional<DiskMark> stored;  // Empty while the replica's own disk is in doubt.
   std::uint8_t voters = 0;         // When it was last not in doubt.
 
-  // One that cannot be read, as from another version, says nothing.
+  // One that cannot be read says nothing. That of an earlier release gives only the voters, so the election
+  // that names its log is unanimous.
   static Memo read(std::string_view bytes);
   [[nodiscard]] std::string bytes() const;
   // Whether this is the folder that the memo was written for, and it has lost nothing that was promised.
@@ -33,5 +34,8 @@ struct Memo {
 
   friend bool operator==(const Memo&, const Memo&) = default;
 };
+
+// Whether an earlier release left this memo, and the disk has lost nothing since.
+bool fits_earlier_memo(std::string_view bytes, const Recovered& disk);
 
 }  // namespace heliostat

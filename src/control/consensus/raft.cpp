@@ -18,8 +18,10 @@ std::size_t snapshot_every_bytes(const ConsensusSettings& settings, ReplicaId se
 
 std::string why_strangers(ReplicaSet strangers) {
   return fmt::format(
-      "this replica's log and that of {} have different histories: one is from another cluster, or from an "
-      "upgrade that was later undone. Move away the data folder that is in the wrong place, and restart its "
+      "this replica's log and that of {} have different histories: one is from another cluster, from before "
+      "every "
+      "disk was lost, or from an upgrade that was later undone. Move away the data folder that is in the "
+      "wrong place, and restart its "
       "replica",
       name_replicas(strangers));
 }
@@ -68,6 +70,7 @@ Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarn
       standing_(recovered.damage.empty() ? Standing::kRestarted : Standing::kDamaged),
       memo_(Memo::read(surroundings.memo)),
       sound_from_(memo_.vouches_for(recovered) ? std::optional<LogIndex>(0) : std::nullopt),
+      members_current_(fits_earlier_memo(surroundings.memo, recovered)),
       founders_(settings.replicas),
       started_(std::max<std::size_t>(surroundings.started, memo_.voters)),
       term_(recovered.term),
@@ -97,8 +100,8 @@ Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarn
 void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   if (failure_ || from == self_ || !IdLimits::allows(from)) return;
   pacer_.advance(now);
-  if (!shares_history(from, message.ancestry)) return;
   message.standing = standing_of(from, message.standing, message.lineage);
+  if (!reconcile(from, message)) return;
   peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now()};
   if (message.term < term_ && message.receiver == incarnation_) pacer_.heard_from_earlier_term();
   pacer_.gauge().heard_from(pacer_.now(), from);
@@ -119,9 +122,28 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
              message.body);
 }
 
-// Neither side can tell which is the right one, so they have nothing to do with each other.
-bool Raft::shares_history(ReplicaId from, const Ancestry& theirs) {
-  if (!log_.ancestry().contradicts(theirs)) return true;
+// Makes a message from another history safe to take. Returns false if it must be ignored.
+bool Raft::reconcile(ReplicaId from, RaftMessage& message) {
+  auto* request = std::get_if<VoteRequest>(&message.body);
+  const bool from_leader = message.term >= term_ && (std::holds_alternative<Append>(message.body) ||
+                                                     std::holds_alternative<SnapshotPiece>(message.body));
+  switch (kinship(ancestry(), message.ancestry)) {
+    case Kinship::kSame:
+      return true;
+    case Kinship::kPrevails:
+      message.standing = Standing::kEmpty;
+      if (request != nullptr) request->last = {};
+      return !from_leader;
+    case Kinship::kGivesWay:
+      if (request != nullptr) request->last = std::max(request->last, log_.last());
+      if (!from_leader) return true;
+      observe_term(message.term);
+      if (leader_state_ || !storage_.idle()) return false;
+      start_over();
+      return true;
+    case Kinship::kStrangers:
+      break;
+  }
   if (std::exchange(peers_[from.value].contradicted_at, pacer_.now()) == kLongAgo)
     note(why_strangers(ReplicaSet::of(from)));
   return false;
@@ -216,9 +238,9 @@ void Raft::update_memo() {
 }
 
 void Raft::send(ReplicaId to, Incarnation receiver, RaftMessage::Body body) {
-  out_.messages.push_back({to,
-                           {term_, incarnation_, receiver, standing(), std::move(body), lineage_,
-                            log_.ancestry(), disk_stalled()}});
+  out_.messages.push_back(
+      {to,
+       {term_, incarnation_, receiver, standing(), std::move(body), lineage_, ancestry(), disk_stalled()}});
 }
 
 void Raft::fail(std::string why) {
@@ -238,6 +260,11 @@ std::optional<ReplicaId> Raft::leader() const {
 Standing Raft::standing_of(ReplicaId id, Standing claimed, LogIndex lineage) const {
   return claimed == Standing::kTrusted && lineage < log_.members().lineage[id.value] ? Standing::kRestarted
                                                                                      : claimed;
+}
+
+Standing Raft::standing() const {
+  const bool empty = standing_ == Standing::kRestarted && log_.last().index == 0;
+  return empty ? Standing::kEmpty : standing_of(self_, standing_, lineage_);
 }
 
 Raft::Peer Raft::peer(ReplicaId id) const {
@@ -269,7 +296,8 @@ std::string Raft::why_unavailable() const {
   if (!strangers.empty()) return why_strangers(strangers);
   if (left_behind() && !override_.given) return objection_to_unanimity();
   if (!may_campaign())
-    return "this replica is not a voter and hears no leader: ask a voter, or add this one as a member";
+    return "this replica is not a voter and hears no leader: ask a voter, or add this one as a member. If no "
+           "voter is left, name them all to `heliostat replica force-resume`";
   if (storage_.durable_term() < term_) return "an election is waiting for this replica's disk";
   return trial_ ? trial_->explain() : "no leader has been heard from yet; an election is about to start";
 }

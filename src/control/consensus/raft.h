@@ -14,6 +14,9 @@
 //
 // A forced resume starts a generation (protocol/generation.h). Any message spreads its tokens, which stops
 // the leaders of earlier ones. But only a replica whose log is of that generation can be elected in it.
+//
+// Empty replicas wait to be caught up. They found a log only if their owner allows it, or by a forced resume.
+// Each log has an identity, and a replica never mixes two (kinship.h).
 #pragma once
 
 #include <optional>
@@ -23,6 +26,7 @@
 #include "base/disk.h"
 #include "control/consensus/applier.h"
 #include "control/consensus/ballot.h"
+#include "control/consensus/kinship.h"
 #include "control/consensus/leader_state.h"
 #include "control/consensus/memo.h"
 #include "control/consensus/pacer.h"
@@ -98,6 +102,8 @@ class Raft {
   };
   Ticket request_confirmation();
   [[nodiscard]] bool confirmed(Ticket ticket) const;
+  // The same, by every member. A forced resume keeps at least one of them, unless it gives up the whole log.
+  [[nodiscard]] bool confirmed_by_all(Ticket ticket) const;
 
   // Takes note of a fencing token met elsewhere. If it is higher, steps down and later campaigns above it.
   void observe_term(Token token);
@@ -107,12 +113,24 @@ class Raft {
   // when committed_members() shows it. A leader that removes itself then steps down.
   Result<> add_member(ReplicaId id);
   Result<> remove_member(ReplicaId id);
+  // Says whether the cluster is known to be new, so that its empty voters may found a log.
+  void allow_founding(bool allowed) { may_found_ = allowed; }
   // Lets the other replicas elect a leader without `gone`, which it then removes if they are members. May
-  // lose committed entries. The new generation outranks `above`, a token met elsewhere.
+  // lose committed entries, so ask the replica with the best log. The new generation outranks `above`, a
+  // token met elsewhere.
   Result<> force_resume(const std::vector<ReplicaId>& gone, Token above = {});
 
   // True once this replica leads and has applied an entry of its own term, and so every earlier one.
   [[nodiscard]] bool leading() const;
+  // 0 while the log is empty, or its identity is not known to have committed. Never 0 while leading().
+  [[nodiscard]] LogId log_id() const { return log_.last().index == 0 ? LogId() : storage_.log_id(); }
+  [[nodiscard]] LogPosition last_entry() const { return log_.last(); }
+  // By the last entry that names them, committed or not.
+  [[nodiscard]] const Membership& latest_members() const { return log_.members(); }
+  // As far as it has committed.
+  [[nodiscard]] Origin origin() const { return {log_id(), log_.members_at(commit_).voter_changes}; }
+  // Whether it knows of no log that anyone can have relied on.
+  [[nodiscard]] bool unfounded() const { return log_id() == LogId() && log_.unused(); }
   [[nodiscard]] Token term() const { return term_; }
   [[nodiscard]] std::optional<ReplicaId> leader() const;
   [[nodiscard]] bool trusted() const { return standing() == Standing::kTrusted; }
@@ -166,7 +184,8 @@ class Raft {
 
   // raft.cpp
   void enter_term(Token term);
-  bool shares_history(ReplicaId from, const Ancestry& theirs);
+  bool reconcile(ReplicaId from, RaftMessage& message);
+  [[nodiscard]] Ancestry ancestry() const { return ancestry_of(log_, log_id()); }
   void apply(StateMachine& machine);
   void flush_storage();
   void update_memo();
@@ -175,7 +194,7 @@ class Raft {
   void fail(std::string why);
   // What a replica claims, unless the log shows that its lineage has ended.
   [[nodiscard]] Standing standing_of(ReplicaId id, Standing claimed, LogIndex lineage) const;
-  [[nodiscard]] Standing standing() const { return standing_of(self_, standing_, lineage_); }
+  [[nodiscard]] Standing standing() const;
   // As last heard. It may be this replica.
   [[nodiscard]] Peer peer(ReplicaId id) const;
 
@@ -195,10 +214,11 @@ class Raft {
   // Whether it has heard of a later generation than that of its log.
   [[nodiscard]] bool left_behind() const { return generation_of(term_) > generation_of(log_.last().term); }
   [[nodiscard]] Ballot::Vote own_vote() const;
-  [[nodiscard]] Ballot new_ballot() const;
+  [[nodiscard]] Ballot new_ballot(bool forced) const;
 
   // raft_follower.cpp
   bool follow(ReplicaId from, const RaftMessage& message, Duration grace);
+  void start_over();
   void on_append(ReplicaId from, const RaftMessage& message, Append& append);
   void on_snapshot(ReplicaId from, const RaftMessage& message, SnapshotPiece& piece);
   void reject(const Append& append);
@@ -227,6 +247,7 @@ class Raft {
   Memo memo_;
   // Once the disk holds this entry, it has all that the replica ever promised. Empty until that is known.
   std::optional<LogIndex> sound_from_;
+  bool members_current_;  // A memo of an earlier release shows that the disk's membership is not an old one.
   std::size_t founders_;
   std::size_t started_;
   Token term_;
@@ -251,7 +272,9 @@ class Raft {
 
   Time rival_heard_at_ = kLongAgo;  // Of one that outranks us.
   Time stand_by_ = kNever;          // When a trial that has passed waits for it no longer.
+  Time outvoted_at_ = kLongAgo;     // When it last refused a candidate for a log behind its own.
   Override override_;
+  bool may_found_ = false;
 
   Pacer pacer_;  // The times below are on its clock.
   Time campaign_at_;

@@ -4,15 +4,18 @@
 
 namespace heliostat {
 
-// One that does not know its removal to be committed may hold the only log that can win.
-bool Raft::may_campaign() const { return log_.voters_from(commit_).has(self_); }
+// One that is no voter may yet hold the only log that can win: if it does not know its removal to be
+// committed, or a candidate takes it for a voter, or an operator has picked it.
+bool Raft::may_campaign() const {
+  return log_.voters_from(commit_).has(self_) || outvoted_at_ >= pacer_.recently() || override_.given;
+}
 
 Ballot::Vote Raft::own_vote() const {
   return {disk_stalled() ? Verdict::kDiskStalled : Verdict::kGranted, standing(), incarnation_, override_,
           pacer_.now()};
 }
 
-Ballot Raft::new_ballot() const {
+Ballot Raft::new_ballot(bool forced) const {
   Membership members = log_.members();
   // The first leader sets it. Voters that 0.3.0 let outgrow the founders must still be replaceable.
   if (members.fewest == 0) {
@@ -20,8 +23,15 @@ Ballot Raft::new_ballot() const {
     members.fewest = static_cast<std::uint8_t>(std::max(std::min(founders_, voters), (voters + 1) / 2));
   }
   if (!members.upgraded_after) members.upgraded_after = log_.last();
+  // The incarnation is random.
+  if (members.log == LogId())
+    members.log = log_id() != LogId() ? log_id() : LogId((incarnation_.value + 2 * term_.value) | 1U);
+  if (forced && (members.electorate() - override_.gone).empty())
+    members = members.with_voters(members.voters | ReplicaSet::of(self_));
   // No majority of its members counts any more: only an operator's leave can elect it.
-  return {members, left_behind() ? Standing::kRestarted : standing(), objection_to_unanimity()};
+  Ballot ballot(members, left_behind() ? Standing::kRestarted : standing(), objection_to_unanimity());
+  ballot.allow_founding(may_found_ && unfounded());
+  return ballot;
 }
 
 // Candidates take turns in order of id, the trusted ones first, so that votes rarely split.
@@ -40,7 +50,7 @@ void Raft::campaign() {
   if (!trial_ && pacer_.now() >= campaign_at_) {
     if (following_ && !std::exchange(following_->lost, true)) following_->lost_at = pacer_.now();
     if (may_campaign() && !retiring_ && storage_.durable_term() == term_) {
-      trial_ = new_ballot();
+      trial_ = new_ballot(override_.given);
       broadcast_at_ = pacer_.now();
       stand_by_ = kNever;
     } else {
@@ -49,6 +59,7 @@ void Raft::campaign() {
   }
   if (trial_) {
     trial_->forget_before(pacer_.recently());
+    trial_->allow_founding(may_found_ && unfounded());
     trial_->record(self_, own_vote());
     count_votes();
   }
@@ -81,6 +92,7 @@ Verdict Raft::judge(ReplicaId from, Token term, const VoteRequest& request) cons
 
 void Raft::on_vote_request(ReplicaId from, const RaftMessage& message, const VoteRequest& request) {
   const Verdict verdict = judge(from, message.term, request);
+  if (verdict == Verdict::kLogBehind && request.last.index > 0) outvoted_at_ = pacer_.now();
   if (verdict == Verdict::kGranted && !request.trial) {
     vote_ = Vote{from, message.sender, true};
     wait_for_turn(pacer_.patience());
@@ -149,7 +161,7 @@ void Raft::count_votes() {
   if (forced && forced_resumes(term_) == kMostForcedResumes) return;
   enter_term(forced ? start_generation(term_, self_, pacer_.draw()) : term_.next());
   vote_ = Vote{self_, incarnation_, true};
-  election_ = new_ballot();
+  election_ = new_ballot(forced);
   if (!forced) election_->disregard_overrides();
   wait_for_turn(pacer_.loyalty());
   ask_for_votes();
@@ -158,13 +170,11 @@ void Raft::count_votes() {
 Result<> Raft::force_resume(const std::vector<ReplicaId>& gone, Token above) {
   if (leader() && generation_of(above) <= generation_of(term_))
     return failed("replica {} is leading, so nothing needs forcing: remove the member instead", *leader());
-  if (!may_campaign()) return failed("this replica is not a voter: ask one that is");
   if (forced_resumes(std::max(term_, above)) >= kMostForcedResumes)
     return failed("a cluster can be forced to resume at most {} times", kMostForcedResumes);
   Override operator_override{.given = true};
   for (const ReplicaId id : gone) {
-    if (!IdLimits::allows(id) || !log_.members().all().has(id))
-      return bad_input("replica {} is not a member", id);
+    if (!IdLimits::allows(id)) return bad_input("replica ids are below {}", kMaxReplicas);
     if (peer(id).heard_at >= pacer_.recently()) {
       return failed("replica {} is not gone: it has just been heard from", id);
     }
@@ -172,6 +182,7 @@ Result<> Raft::force_resume(const std::vector<ReplicaId>& gone, Token above) {
   }
   observe_term(above);
   override_ = operator_override;
+  if (trial_) trial_ = new_ballot(true);
   note("an operator forced a resume" +
        (gone.empty() ? "" : " without " + name_replicas(operator_override.gone)));
   return {};

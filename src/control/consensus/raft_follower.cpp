@@ -25,6 +25,11 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
     following_ = Following{from, message.sender};
     note(fmt::format("following replica {} in term {}", from, term_count(term_)));
   }
+  if (message.ancestry.settled) {
+    storage_.name_log(message.ancestry.log);
+  } else if (log_.last().index == 0) {
+    storage_.name_log({});
+  }
   // What was in flight when the leader's process died is no sign of life.
   if (following_->resigned || pacer_.now() < following_->disconnected_at + pacer_.heartbeat()) return true;
   following_->lost = false;
@@ -40,6 +45,23 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
   following_->due_at = pacer_.now() + pacer_.leader_timeout() + grace;
   wait_for_turn(following_->due_at - pacer_.now());
   return true;
+}
+
+// Goes on as if it had booted with an empty disk, but for its term.
+void Raft::start_over() {
+  note(fmt::format("the leader's log has another history, and replaces this replica's, which is kept as {}",
+                   kGivenUpLogFile));
+  const Membership first_members{.voters = ReplicaSet::first(founders_)};
+  storage_.start_over(term_, log_, first_members, out_.disk);
+  log_ = RaftLog({}, first_members);
+  commit_ = 0;
+  applier_.start_over();
+  following_.reset();
+  standing_ = Standing::kRestarted;
+  lineage_ = 0;
+  sound_from_.reset();
+  members_current_ = false;
+  flush_storage();
 }
 
 void Raft::on_append(ReplicaId from, const RaftMessage& message, Append& append) {

@@ -14,6 +14,7 @@ constexpr Duration kGracePerByte = 10ns;
 
 void Raft::take_office(const Ballot& ballot) {
   const bool unanimous = !ballot.won_by_majority();
+  if (log_.last().index == 0) storage_.name_log({});  // It may have heard the leader of an earlier log.
   log_.append({term_, ballot.members_after(log_.last().index + 1)});
   leader_state_.emplace(self_, log_, unanimous ? ballot.backers() : Incarnations{}, pacer_.now());
   note(fmt::format("elected in term {}{}", term_count(term_), unanimous ? ", unanimously" : ""));
@@ -49,13 +50,17 @@ void Raft::step_down(std::string_view why) {
 
 void Raft::lead() {
   commit_ = std::max(commit_, leader_state_->committed(log_.members(), storage_.durable_index()));
-  if (!trusted() && commit_ >= leader_state_->first_index())
-    become_trusted(leader_state_->first_index(), log_.members().lineage[self_.value]);
+  if (commit_ >= leader_state_->first_index()) {
+    storage_.name_log(log_.members().log);
+    if (!trusted() && log_.members().electorate().has(self_))
+      become_trusted(leader_state_->first_index(), log_.members().lineage[self_.value]);
+  }
   if (pacer_.now() >= grace_until_ && !leader_state_->has_quorum(log_.members(), pacer_.recently())) {
     return step_down("a majority of trusted replicas with working disks no longer answers");
   }
   if (commit_ >= log_.members_index() && !log_.members().electorate().has(self_)) {
-    return hand_over("this replica was removed");
+    return hand_over(log_.members().learners.has(self_) ? "this replica is no voter"
+                                                        : "this replica was removed");
   }
   if (disk_stalled()) return hand_over("this replica's disk has stopped answering");
   if (retiring_) return hand_over("this replica is stopping");
@@ -113,6 +118,10 @@ Raft::Ticket Raft::request_confirmation() {
 bool Raft::confirmed(Ticket ticket) const {
   return leader_state_ && ticket.term == term_ &&
          leader_state_->confirmed_round(log_.members()) >= ticket.round;
+}
+
+bool Raft::confirmed_by_all(Ticket ticket) const {
+  return confirmed(ticket) && (log_.members().all() - leader_state_->answered(ticket.round)).empty();
 }
 
 }  // namespace heliostat

@@ -121,7 +121,7 @@ std::string Raft::objection_to_unanimity() const {
   // 0.3.0 set no limit on growth, so an empty log, or one of its own, may have been outgrown.
   const bool outgrown = log_.lone_voter_may_have_grown() ||
                         (members.fewest == 0 && started_ > 2 * members.proven_voters().size());
-  if (!outgrown && members.proven_voters().size() >= members.fewest) return "";
+  if (!outgrown && (members_current_ || members.proven_voters().size() >= members.fewest)) return "";
   return fmt::format(
       "this log names only {} to vote, but {}, so a larger membership may be carrying on elsewhere. If so, "
       "start it. If not, run `heliostat replica force-resume`",

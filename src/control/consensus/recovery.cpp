@@ -42,6 +42,7 @@ std::size_t replay(const std::vector<DiskFrame>& frames, std::optional<RaftLog>&
     for (LogEntry& entry : record->entries) log->append(std::move(entry));
     state.term = std::max(state.term, record->term);
     state.folder = record->folder;
+    state.log_id = record->log;
     state.clusters.insert(record->cluster);
     damaged = record->damaged;
     end = frame.end;
@@ -51,7 +52,7 @@ std::size_t replay(const std::vector<DiskFrame>& frames, std::optional<RaftLog>&
 }
 
 // Records that share a sync can land in any order. But a power cut cannot tear what was already durable, and
-// each record says how much that was. Earlier formats wrote one record at a time.
+// each record says how much that was. Versions 2 and 3 wrote one record at a time.
 void look_for_stranded_records(const LogFrames& files, std::size_t newest, std::size_t replayed_to,
                                Recovered& state) {
   const std::uint64_t cycle = cycle_of(files[newest]);
@@ -59,8 +60,7 @@ void look_for_stranded_records(const LogFrames& files, std::size_t newest, std::
     state.cycle = std::max(state.cycle, frame.cycle);
     const std::size_t sound_to = frame.cycle == cycle ? replayed_to : 0;
     if (frame.cycle < cycle || frame.offset < sound_to) continue;
-    const std::optional<LogRecord> record =
-        frame.version == kDiskVersion ? read_log_record(frame) : std::nullopt;
+    const std::optional<LogRecord> record = frame.version > 3 ? read_log_record(frame) : std::nullopt;
     if (!record || record->synced > sound_to || frame.offset == sound_to)
       state.damage = "a record in the middle of the log fails its checksum";
   }
@@ -69,6 +69,13 @@ void look_for_stranded_records(const LogFrames& files, std::size_t newest, std::
 // A log that ends before the snapshot, or disagrees with it, was overtaken by one from the leader.
 void join_to_snapshot(std::optional<RaftLog> log, Recovered& state) {
   const Snapshot& snapshot = state.snapshot;
+  if (const LogId named = snapshot.members.log; named != LogId()) {
+    if (state.log_id != LogId() && state.log_id != named) {
+      state.damage = "the snapshot and the log have different histories";
+      log.reset();
+    }
+    state.log_id = named;
+  }
   if (log && log->holds(snapshot.last)) {
     log->compact(snapshot.last.index);
     state.log = *std::move(log);

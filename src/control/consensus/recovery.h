@@ -20,6 +20,7 @@ struct Recovered {
   std::size_t spare_file = 0;    // The log file that holds nothing of the above.
   FolderId folder;               // As the last record has it.
   std::set<ClusterId> clusters;  // Those that the snapshot and the log name. Earlier formats name none.
+  LogId log_id;                  // 0 unless it is known to have committed.
 };
 
 // Whatever has happened to the files, the log is a prefix of one that this replica once held, so damage is no

@@ -25,6 +25,7 @@ Storage::Storage(const Recovered& recovered, const DiskImage& disk, std::size_t 
     : file_bytes_(file_bytes),
       cluster_(cluster),
       folder_(folder),
+      log_id_(recovered.log_id),
       file_(1 - recovered.spare_file),
       cycle_(recovered.cycle),
       snapshot_(FrozenSnapshot::of(recovered.snapshot)),
@@ -66,7 +67,7 @@ void Storage::write_log(Time now, Token term, bool damaged, const RaftLog& log, 
   }
   DiskOp op{.id = ++last_id_, .file = kLogFiles[file_], .offset = written().end};
   op.bytes = write_frame(cycle_, {term, damaged, log.position(after), log.copy(after, through), cluster_,
-                                  folder_, durable_.end});
+                                  folder_, durable_.end, log_id_});
   const std::size_t end = op.offset + op.bytes.size();
   // A probe says nothing new, so the next record takes its place.
   const bool stays = op.offset == 0 || has_news(term, damaged, log);
@@ -91,6 +92,7 @@ void Storage::write_background(Time now, Token term, std::vector<DiskOp>& out) {
   if (const std::size_t spare = 1 - file_; sizes_[spare] == 0) {
     sizes_[spare] = file_bytes_;
     replace(kLogFiles[spare], [bytes = file_bytes_] { return std::string(bytes, '\0'); });
+    spare_write_ = last_id_;
   }
   if (!snapshot_write_ && !snapshot_durable()) {
     replace(kSnapshotFile, [term, snapshot = snapshot_, cluster = cluster_] {
@@ -99,6 +101,32 @@ void Storage::write_background(Time now, Token term, std::vector<DiskOp>& out) {
     being_written_ = snapshot_;
     snapshot_write_ = Write{last_id_, {}, now, snapshot_.state.bytes()};
   }
+}
+
+// The snapshot goes before the new log comes, so no boot finds the two together.
+void Storage::start_over(Token term, const RaftLog& log, const Membership& first_members,
+                         std::vector<DiskOp>& out) {
+  const LogRecord whole{.term = term,
+                        .previous = log.base(),
+                        .entries = log.copy(log.base().index, log.last().index),
+                        .cluster = cluster_,
+                        .log = log_id_};
+  const auto change = [&](DiskOp::Kind kind, const char* file, std::function<std::string()> make = nullptr) {
+    out.push_back({++last_id_, kind, DiskOp::Lane::kLog, file, 0, {}, std::move(make)});
+  };
+  change(DiskOp::Kind::kReplace, kGivenUpLogFile, [whole] { return write_frame(1, whole); });
+  change(DiskOp::Kind::kRemove, kGivenUpSnapshotFile);
+  if (snapshot_.last.index > 0) {
+    change(DiskOp::Kind::kReplace, kGivenUpSnapshotFile, [term, snapshot = snapshot_, cluster = cluster_] {
+      return write_frame(term, snapshot.encoded(), cluster);
+    });
+  }
+  change(DiskOp::Kind::kRemove, kSnapshotFile);
+  snapshot_ = durable_snapshot_ = FrozenSnapshot::of({.members = first_members});
+  log_id_ = {};
+  durable_.through = 0;
+  cycle_base_.reset();
+  has_log_ = false;
 }
 
 void Storage::done(Time now, std::uint64_t id) {
@@ -111,6 +139,8 @@ void Storage::done(Time now, std::uint64_t id) {
   } else if (snapshot_write_ && snapshot_write_->id == id) {
     durable_snapshot_ = being_written_;
     snapshot_write_.reset();
+  } else if (spare_write_ == id) {
+    spare_write_ = 0;
   }
   durable_.through = std::max(durable_.through, durable_snapshot_.last.index);
 }

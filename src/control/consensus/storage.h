@@ -26,6 +26,10 @@ class Storage {
   void flush(Time now, Token term, bool damaged, const RaftLog& log, std::vector<DiskOp>& out);
   void done(Time now, std::uint64_t id);
 
+  // Later records carry it.
+  void name_log(LogId id) { log_id_ = id; }
+  // Requires idle(). Copies the log and the snapshot aside, and goes on from `first_members` with neither.
+  void start_over(Token term, const RaftLog& log, const Membership& first_members, std::vector<DiskOp>& out);
   // The log's entries after `index` have been dropped.
   void truncated_after(LogIndex index);
   // Requires one that is newer than snapshot().
@@ -39,6 +43,8 @@ class Storage {
   [[nodiscard]] bool marked_damaged() const { return durable_.damaged; }
   // Whether a write has taken far longer than it should.
   [[nodiscard]] bool stalled(Time now) const;
+  [[nodiscard]] bool idle() const { return log_writes_.empty() && !snapshot_write_ && spare_write_ == 0; }
+  [[nodiscard]] LogId log_id() const { return log_id_; }
   [[nodiscard]] FolderId folder() const { return folder_; }
   [[nodiscard]] Token durable_term() const { return durable_.term; }
   [[nodiscard]] LogIndex durable_index() const { return durable_.through; }
@@ -69,6 +75,7 @@ class Storage {
   std::size_t file_bytes_;
   ClusterId cluster_;
   FolderId folder_;
+  LogId log_id_;
   std::array<std::size_t, 2> sizes_{};
   std::size_t file_;
   std::uint64_t cycle_;
@@ -81,6 +88,7 @@ class Storage {
   Contents durable_;
   std::deque<Write> log_writes_;
   std::optional<Write> snapshot_write_;
+  std::uint64_t spare_write_ = 0;  // While the spare log file is being made.
   std::uint64_t last_id_ = 0;
   Time written_at_;
   Duration write_took_{};

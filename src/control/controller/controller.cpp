@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "control/controller/founding.h"
 #include "control/controller/guess_metrics.h"
 #include "control/controller/notice_handler.h"
 #include "control/controller/operator_handler.h"
+#include "control/controller/request_fence.h"
 #include "control/controller/request_text.h"
 #include "control/controller/rollout.h"
 #include "control/controller/stage_times.h"
@@ -45,16 +47,17 @@ bool tells_progress(const Entry& entry) {
 
 class Controller final : public Node, private StateMachine, private Proposer {
  public:
-  Controller(const Site& site, ReplicaId id, Incarnation boot, Raft raft, PlannerMaker planners,
+  Controller(const Site& site, ReplicaId id, const Boot& boot, Raft raft, PlannerMaker planners,
              std::unique_ptr<Forecasts> forecasts)
       : site_(site),
         id_(id),
-        boot_(boot),
+        boot_(boot.incarnation),
         raft_(std::move(raft)),
+        founding_(site.fabric, boot),
         planners_(std::move(planners)),
         state_(site.fabric),
         demand_(site, std::move(forecasts)),
-        notices_(site.fabric, state_, demand_.forecasts(), boot) {}
+        notices_(site.fabric, state_, demand_.forecasts(), boot.incarnation) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     end_lost_leadership(out);
@@ -84,6 +87,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   Time tick(Time now, Outbox& out) override {
     turn_ = {now, &out};
     if (!leader_) publish(out);  // A follower writes and acknowledges before it applies.
+    founding_.advance(now, raft_, out);
     Time next = raft_.tick(now, *this);
     if (leader_ && (!applied_.empty() || !leads())) publish(out);  // The commands, or the hand-over.
     tokens_.advance(raft_);
@@ -97,8 +101,12 @@ class Controller final : public Node, private StateMachine, private Proposer {
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
                       planners_);
     if (takes_office) give_orders();
-    // The log of replicas that a forced resume gave up may lack a drain.
-    if (leader_) demand_.withhold_orders(leader_->quorum.may_be_superseded(now));
+    if (leader_) {
+      leader_->switches.set_origin(raft_.origin());
+      leader_->quorum.set_origin(raft_.origin());
+      // The log of replicas that a forced resume gave up may lack a drain.
+      demand_.withhold_orders(may_be_superseded(now, raft_, leader_->quorum));
+    }
     next = std::min(next, demand_.advance(now, leader_.has_value(), out));
     if (leader_) {
       next = std::min(next, leader_->switches.advance(now, out));
@@ -168,12 +176,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
                    },
                    [&](DemandUpdate& update) { demand_.take(now, from.index, update); },
                    [&](Reports& reports) { demand_.take(now, HostId(from.index), reports); },
-                   [&](SwitchStatus& status) {
-                     const SpineId spine(from.index);
-                     if (!leader_ || !state_.steers(spine)) return;
-                     leader_->quorum.take(now, spine, status);
-                     if (status.token > raft_.term()) return tokens_.take(raft_, spine, status.token, out);
-                     leader_->switches.take(now, spine, status);
+                   [&](SwitchStatus& status) { hear_switch(now, SpineId(from.index), status, out); },
+                   [&](Record& answer) {
+                     if (from.role == Role::kSwitch) founding_.take(now, SpineId(from.index), answer);
                    },
                    [&](NoticeSync& sync) {
                      if (from.index < kMaxReplicas)
@@ -184,6 +189,15 @@ class Controller final : public Node, private StateMachine, private Proposer {
                    [](auto&) {},
                },
                message);
+  }
+
+  void hear_switch(Time now, SpineId spine, const SwitchStatus& status, Outbox& out) {
+    if (!leader_ || !state_.steers(spine)) return;
+    leader_->quorum.take(now, spine, status);
+    // A switch that is not heard is not admitted, and gets no moves.
+    if (leader_->quorum.is_refused_by(spine) || leader_->quorum.superseded(now)) return;
+    if (status.token > raft_.term()) return tokens_.take(raft_, spine, status.token, out);
+    leader_->switches.take(now, spine, status);
   }
 
   bool try_to_take(Time now, NodeId from, Message& message, Outbox& out) {
@@ -329,7 +343,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
       const bool in_charge = leader_ && !leader_->quorum.superseded(now);
       reply = notices_.serve(now, request.id, std::move(*notice), in_charge ? &leader_->switches : nullptr);
     } else if (const auto* force = std::get_if<ForceResume>(&request.body)) {
-      const Token above = leader_ ? leader_->quorum.outranked_by() : Token();
+      Token above = raft_.leader() ? Token() : force->above;
+      if (leader_ && leader_->quorum.superseded(now)) above = leader_->quorum.outranked_by();
       if (const Result<> forced = raft_.force_resume(force->gone, above); !forced) {
         reply.outcome = Outcome::kRefused;
         reply.text = forced.error().message;
@@ -342,7 +357,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
       reply.text = raft_.why_unavailable();
     } else if (const auto* pair = std::get_if<Explain>(&request.body)) {
       reply.text = leader_->rollout.explain(now, pair->src, pair->dst);
-      if (leader_->quorum.superseded(now)) reply = {request.id, Outcome::kRefused, {}, refusal(now)};
+      if (!leader_->quorum.refusal(now).empty() && may_be_superseded(now, raft_, leader_->quorum))
+        reply = {request.id, Outcome::kRefused, {}, refusal(now)};
     } else {
       return leader_->operators.take(client, std::move(request), out);
     }
@@ -351,7 +367,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   [[nodiscard]] std::string refusal(Time now) const {
     if (!state_.facts().halted.empty()) return halt_refusal(state_.facts().halted);
-    return leads() ? leader_->quorum.refusal(now) : raft_.why_unavailable();
+    if (leads()) return leader_->quorum.refusal(now);
+    const std::string waiting = raft_.leader() ? "" : founding_.why_waiting(now);
+    return waiting.empty() ? raft_.why_unavailable() : waiting;
   }
 
   [[nodiscard]] ControllerStatus status(Time now) const {
@@ -370,6 +388,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
     for (const MemberView& member : raft_.members())
       view.replicas.push_back({member.id, member.voter, member.trusted, member.heard});
     view.disk_stalled = raft_.disk_stalled();
+    view.last_entry = raft_.last_entry();
+    view.voter_changes = raft_.latest_members().voter_changes;
+    view.voters_changing = !raft_.latest_members().former.empty();
     view.settings = settings_;
     view.voters_wanted = site_.fabric.consensus.replicas;
     demand_.describe(now, view);
@@ -405,6 +426,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   ReplicaId id_;
   Incarnation boot_;
   Raft raft_;
+  Founding founding_;
   PlannerMaker planners_;
   std::vector<Setting> settings_ = list_settings(site_.fabric);
   CommittedState state_;
@@ -430,7 +452,7 @@ Result<std::unique_ptr<Node>> make_controller(const Site& site, ReplicaId id, co
   const ConsensusSettings& settings = site.fabric.consensus;
   Raft raft = HELIO_TRY(Raft::open(settings, id, boot.incarnation, boot.now, boot.disk,
                                    {boot.memo, boot.controllers_started, boot.cluster}));
-  return std::make_unique<Controller>(site, id, boot.incarnation, std::move(raft), std::move(planners),
+  return std::make_unique<Controller>(site, id, boot, std::move(raft), std::move(planners),
                                       std::move(forecasts));
 }
 

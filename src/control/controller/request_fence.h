@@ -11,4 +11,7 @@ namespace heliostat {
 std::optional<Result<>> confirm_leader(Time now, const Raft& raft, const SwitchLinks& switches,
                                        SwitchQuorum& quorum, OpenRequest& open, bool repeat);
 
+// The same fence, by recent answers, for what cannot wait for a round.
+bool may_be_superseded(Time now, const Raft& raft, const SwitchQuorum& quorum);
+
 }  // namespace heliostat

@@ -126,13 +126,14 @@ bool SwitchLinks::commandable(SpineId spine) const {
 
 // A heartbeat, until changes are added.
 SwitchCommand SwitchLinks::command_for(SpineId spine) const {
-  if (!commandable(spine)) return {.token = token_};
+  if (!commandable(spine)) return {.token = token_, .origin = origin_};
   const SpineState& state = state_.spine(spine);
   return {.token = token_,
           .boot = state.boot,
           .stamp = state.last,
           .previous = state.last.epoch,
-          .earlier_lease = state.earlier_lease};
+          .earlier_lease = state.earlier_lease,
+          .origin = origin_};
 }
 
 void SwitchLinks::proposed(Time now, const Stage& stage, Outbox& out) {

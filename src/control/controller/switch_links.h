@@ -18,6 +18,7 @@ class SwitchLinks {
   SwitchLinks(const Site& site, Time now, Token token, const CommittedState& state, Proposer& proposer);
 
   // The status must carry no token above ours.
+  void set_origin(Origin origin) { origin_ = origin; }
   void take(Time now, SpineId spine, const SwitchStatus& status);
   void disconnected(Time now, SpineId spine);
   // Call both for every stage of this term, which must be in order of spine.
@@ -81,6 +82,7 @@ class SwitchLinks {
 
   const ControlSettings& control_;
   Token token_;
+  Origin origin_;
   const CommittedState& state_;
   Proposer& proposer_;
   Planner* planner_ = nullptr;

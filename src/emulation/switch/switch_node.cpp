@@ -43,6 +43,10 @@ class SwitchNode final : public Node {
     if (agent_) agent_->disconnected(now, peer);
   }
 
+  void kept(Time now, KeptPart part, std::string_view bytes) override {
+    if (agent_) agent_->kept(now, part, bytes);
+  }
+
   Time tick(Time now, Outbox& out) override {
     const Time agent_due = agent_ ? tick_agent(now, out) : kNever;
     const Time frames_due = crossbar_.advance(now);

@@ -231,6 +231,11 @@ Result<Roster> parse_roster(std::string_view text, std::string name) {
   return roster;
 }
 
+bool Cluster::marked_new() const {
+  std::error_code ignored;
+  return fs::exists(folder / kNewMarkName, ignored);
+}
+
 Result<Cluster> create_cluster(const fs::path& folder, const Fabric& fabric, const Roster& roster) {
   if (cluster_exists(folder)) return bad_input("{}: already holds a cluster", folder.string());
   HELIO_TRY(refuse_what_is_in_the_way(folder, fabric, roster));
@@ -238,6 +243,7 @@ Result<Cluster> create_cluster(const fs::path& folder, const Fabric& fabric, con
   HELIO_TRY(issue_credentials(Cluster{.folder = folder}.credentials(), roster.members));
   if (!is_taken(folder / Cluster::kFabricFileName))
     HELIO_TRY(replace_whole_file(folder / Cluster::kFabricFileName, to_toml(fabric), kPublicFile));
+  HELIO_TRY(replace_whole_file(folder / Cluster::kNewMarkName, "", kPublicFile));
   HELIO_TRY(save_roster(folder, roster));
   return load_cluster(folder);
 }

@@ -44,6 +44,8 @@ struct Roster {
 struct Cluster : Roster {
   static constexpr std::string_view kFileName = "cluster.toml";
   static constexpr std::string_view kFabricFileName = "fabric.toml";
+  // An empty file that lets empty replicas found a log. It goes once the cluster has been seen to run.
+  static constexpr std::string_view kNewMarkName = "new-cluster";
 
   std::filesystem::path folder;  // Absolute.
   std::shared_ptr<const Site> site;
@@ -53,6 +55,7 @@ struct Cluster : Roster {
   std::optional<NodeId> serving;
 
   [[nodiscard]] std::filesystem::path credentials() const { return folder / "credentials"; }
+  [[nodiscard]] bool marked_new() const;
 };
 
 // A name for files, such as "controller-2".
@@ -68,8 +71,8 @@ Result<Roster> parse_roster(std::string_view text, std::string name);
 bool cluster_exists(const std::filesystem::path& path);
 Result<std::filesystem::path> find_cluster_folder(const std::filesystem::path& path);
 
-// Writes the cluster file, the fabric file and fresh credentials. Replaces nothing: it refuses a folder
-// with any file that a cluster writes, but for a fabric file that says the same.
+// Writes the cluster file, the fabric file, fresh credentials and the mark of a new cluster. Replaces
+// nothing: it refuses a folder with any file that a cluster writes, but for a fabric file that says the same.
 Result<Cluster> create_cluster(const std::filesystem::path& folder, const Fabric& fabric,
                                const Roster& roster);
 // Replaces the cluster file.

@@ -1,0 +1,49 @@
+#include "control/controller/founding.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kAnswerLasts = 2s;
+
+}  // namespace
+
+Founding::Founding(const Fabric& fabric, const Boot& boot)
+    : seems_new_(!boot.founded), ask_every_(fabric.consensus.election_timeout / 4), ask_at_(boot.now) {
+  for (const SpineId spine :
+       id_range<SpineId>(fabric.spine_count() - fabric.demand_aware.spines, fabric.spine_count()))
+    heard_at_[spine] = kLongAgo;
+}
+
+void Founding::take(Time now, SpineId spine, const Record& record) {
+  if (!heard_at_.contains(spine)) return;
+  heard_at_[spine] = now;
+  if (record.term != Token()) seems_new_ = false;
+}
+
+void Founding::advance(Time now, Raft& raft, Outbox& out) {
+  seems_new_ = seems_new_ && raft.unfounded();
+  raft.allow_founding(seems_new_ && silent(now).empty());
+  if (!seems_new_ || now < ask_at_) return;
+  ask_at_ = now + ask_every_;
+  for (const auto& [spine, heard_at] : heard_at_) {
+    if (heard_at < now - kAnswerLasts / 2) out.send(node_of(spine), RecordRequest{.events = false});
+  }
+}
+
+std::vector<SpineId> Founding::silent(Time now) const {
+  std::vector<SpineId> spines;
+  for (const auto& [spine, heard_at] : heard_at_) {
+    if (heard_at < now - kAnswerLasts) spines.push_back(spine);
+  }
+  return spines;
+}
+
+std::string Founding::why_waiting(Time now) const {
+  if (!seems_new_ || silent(now).empty()) return "";
+  return fmt::format(
+      "a new cluster starts once every demand-aware switch has answered, and these have not: {}. Start or "
+      "reconnect them. To go on without them, run `heliostat replica force-resume`",
+      fmt::join(silent(now), ", "));
+}
+
+}  // namespace heliostat

@@ -1,0 +1,33 @@
+// Decides whether empty replicas may found a log by themselves.
+#pragma once
+
+#include <map>
+
+#include "control/consensus/raft.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// Empty disks look the same in a new cluster, in one that has lost them, and in replicas that are about to be
+// added to one. So a founding needs two more things: the cluster's folder must still be marked as new, and
+// every demand-aware switch must have just said that it has never had a leader.
+class Founding {
+ public:
+  Founding(const Fabric& fabric, const Boot& boot);
+
+  void take(Time now, SpineId spine, const Record& record);
+  // Asks the switches while that can matter, and tells `raft` what they say.
+  void advance(Time now, Raft& raft, Outbox& out);
+  // What a new cluster waits for. Empty if nothing, or if the cluster is not new.
+  [[nodiscard]] std::string why_waiting(Time now) const;
+
+ private:
+  [[nodiscard]] std::vector<SpineId> silent(Time now) const;
+
+  bool seems_new_;
+  Duration ask_every_;
+  Time ask_at_;
+  std::map<SpineId, Time> heard_at_;
+};
+
+}  // namespace heliostat

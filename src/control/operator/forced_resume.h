@@ -1,0 +1,27 @@
+// Decides, from what all the controllers and switches say, whether and where to force a resume.
+#pragma once
+
+#include <span>
+
+#include "control/operator/survey.h"
+
+namespace heliostat {
+
+struct PlannedResume {
+  NodeId replica;  // The one to ask.
+  ForceResume request;
+};
+
+// Adds the questions that plan_resume() needs.
+void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Survey& survey);
+
+// Picks the best log among the replicas that have answered. Refuses if one of `gone` is among them, or if one
+// of `started` has neither answered nor been named: either could hold writes that the resume would lose.
+Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> replicas, ReplicaSet started,
+                                  const std::vector<ReplicaId>& gone, const Survey& survey);
+
+// From the replicas' statuses: why the one with the best log says that only an operator can have it lead.
+// Empty if it does not.
+std::string why_resume_is_needed(std::span<const NodeId> replicas, const Survey& survey);
+
+}  // namespace heliostat
