@@ -63,7 +63,7 @@ bool is_of_early_release(const fs::path& folder) {
   return lacks_drains(kSummaryFile, "") || lacks_drains(kComparisonFile, "/candidates/0/summary");
 }
 
-enum class Origin : std::uint8_t {
+enum class FileOrigin : std::uint8_t {
   kOurs,      // As a run left it.
   kUnproven,  // A run wrote it, but it may have been edited since.
   kUsers,
@@ -78,20 +78,20 @@ class EarlierRun {
     kept_no_checksums_ = is_of_early_release(folder);
   }
 
-  [[nodiscard]] Origin origin_of(const KnownFile& file) const {
+  [[nodiscard]] FileOrigin origin_of(const KnownFile& file) const {
     const fs::path path = folder_ / file.name;
     std::error_code error;
-    if (!is_regular_file(symlink_status(path, error))) return Origin::kUsers;
+    if (!is_regular_file(symlink_status(path, error))) return FileOrigin::kUsers;
     const auto listed = checksums_.find(file.name);
-    if (listed != checksums_.end() && listed->second == checksum_of(path)) return Origin::kOurs;
+    if (listed != checksums_.end() && listed->second == checksum_of(path)) return FileOrigin::kOurs;
     const Seal seal = seal_of(path);
-    if (seal == Seal::kWhole) return Origin::kOurs;
-    if (seal == Seal::kBroken || listed != checksums_.end()) return Origin::kUsers;
-    if (file.users_write_it && !kept_no_checksums_) return Origin::kUsers;
+    if (seal == Seal::kWhole) return FileOrigin::kOurs;
+    if (seal == Seal::kBroken || listed != checksums_.end()) return FileOrigin::kUsers;
+    if (file.users_write_it && !kept_no_checksums_) return FileOrigin::kUsers;
     // A standing cluster keeps files of these names.
-    if (is_written_in_place(file.name) && is_present(folder_ / "cluster.toml")) return Origin::kUsers;
-    if (fs::is_empty(path, error)) return Origin::kOurs;
-    return begins_like(path, file.pattern) ? Origin::kUnproven : Origin::kUsers;
+    if (is_written_in_place(file.name) && is_present(folder_ / "cluster.toml")) return FileOrigin::kUsers;
+    if (fs::is_empty(path, error)) return FileOrigin::kOurs;
+    return begins_like(path, file.pattern) ? FileOrigin::kUnproven : FileOrigin::kUsers;
   }
 
  private:
@@ -144,7 +144,7 @@ Result<std::shared_ptr<ResultsFolder>> ResultsFolder::claim(const fs::path& fold
   const EarlierRun earlier(folder);
   for (const KnownFile& file : known_files()) {
     if ((file.written_by.front() == kCapacity) != (use == kCapacity)) {
-      if (earlier.origin_of(file) == Origin::kOurs)
+      if (earlier.origin_of(file) == FileOrigin::kOurs)
         claimed->left_alone_.emplace(file.name, checksum_of(folder / file.name));
       continue;
     }
@@ -153,20 +153,20 @@ Result<std::shared_ptr<ResultsFolder>> ResultsFolder::claim(const fs::path& fold
     const fs::path path = folder / file.name;
     if (!is_present(path)) continue;
     std::error_code error;
-    const Origin origin = earlier.origin_of(file);
-    if (origin == Origin::kUsers && !will_write) continue;
+    const FileOrigin origin = earlier.origin_of(file);
+    if (origin == FileOrigin::kUsers && !will_write) continue;
     for (const fs::path& input : inputs) {
       if (fs::equivalent(input, path, error))
         return bad_input("{}: the results would replace this input; choose another --out", input.string());
     }
     if (fs::is_directory(path, error)) return bad_input("{}: a folder is in the way", path.string());
-    if (origin == Origin::kUsers) {
+    if (origin == FileOrigin::kUsers) {
       return bad_input(
           "{}: the results would replace this file, which no earlier run left like this; move it, or choose "
           "another --out",
           path.string());
     }
-    (origin == Origin::kOurs ? claimed->earlier_ : claimed->unproven_).push_back(path);
+    (origin == FileOrigin::kOurs ? claimed->earlier_ : claimed->unproven_).push_back(path);
   }
   return claimed;
 }
