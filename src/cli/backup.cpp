@@ -67,19 +67,23 @@ class RestoreCommand final : public OperatorCommand {
          .summary = "Bring a running cluster back to what a backup holds",
          .options = {{"FILE", &path_, "From `heliostat backup`", true},
                      {"--undo-later", &undo_later_,
-                      "Go ahead even if the cluster has acknowledged requests that the backup lacks"}},
+                      "Go ahead even if the cluster has acknowledged requests that the backup lacks"},
+                     {"--other-cluster", &other_cluster_,
+                      "Take another cluster's backup, without its credentials"}},
          .examples = {"heliostat restore monday.backup"}});
   }
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const std::string file = HELIO_TRY(read_backup_file(path_));
-    return change(cluster, HELIO_TRY(restore_request(path_, file, undo_later_)), "The backup is restored.");
+    return change(cluster, HELIO_TRY(restore_request(path_, file, undo_later_, other_cluster_)),
+                  "The backup is restored.");
   }
 
  private:
   std::string path_;
   bool undo_later_ = false;
+  bool other_cluster_ = false;
 };
 
 const RegisterCommand<BackupCommand> kRegisteredBackup;

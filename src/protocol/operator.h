@@ -74,7 +74,8 @@ struct RollBack {
 struct TakeBackup {};
 struct Restore {
   std::string backup;
-  bool undo_later = false;  // Goes ahead even if the log has requests that the backup lacks.
+  bool undo_later = false;     // Goes ahead even if the log has requests that the backup lacks.
+  bool other_cluster = false;  // Takes another cluster's backup, without its credentials.
 };
 // A drain is done once the part carries nothing, and so may be switched off.
 struct SetDrained {

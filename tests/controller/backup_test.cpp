@@ -189,6 +189,14 @@ TEST(Backups, ANewLogKeepsItsOwnDrainsBesideTheBackups) {
   EXPECT_EQ(next.state().fabric().planner.policy, Policy::kNone);
 }
 
+TEST(Backups, DrainsThatAClusterHeldComeBackEvenIfTheyStrandPairs) {
+  SavedLog lost(1);
+  for (const int spine : {0, 1}) lost.drain({.spine = SpineId(spine)});
+  SavedLog next(2);
+  ASSERT_TRUE(next.restore(lost.backup()));
+  EXPECT_EQ(next.facts().drains, lost.facts().drains);
+}
+
 TEST(Backups, AnotherClustersIsRefusedUnlessThisIsItsClone) {
   SavedLog test(1, 2);
   SavedLog own(2);

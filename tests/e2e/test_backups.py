@@ -12,9 +12,8 @@ def lose_every_log(rig):
     for replica in REPLICAS:
         shutil.rmtree(rig.folder / "data" / replica.replace(":", "-"))
         rig.start(replica)
-    status = rig.status_when(lambda now: "halted" in now["refusal"] or "force-resume" in now["refusal"])
-    if "halted" not in status["refusal"]:
-        rig.heliostat("replica", "force-resume")
+    rig.status_when(lambda status: "force-resume" in status["refusal"] and not status["missing"])
+    rig.heliostat("replica", "force-resume")
     rig.status_when(lambda status: "halted" in status["refusal"])
 
 
@@ -66,3 +65,22 @@ def test_an_emptied_cluster_does_not_replace_its_backup(rig, tmp_path):
     rig.heliostat("restore", "nightly", "--undo-later")
     rig.heliostat("backup", "nightly")
     assert rig.circuits("pins") == {(6, 0, 1)} and (tmp_path / "nightly").read_bytes() != good
+
+
+def test_another_clusters_backup_is_refused_and_never_brings_its_credentials(rig, heliostat):
+    heliostat("up", "--fabric", "f.toml", "--cluster", "test")
+    try:
+        heliostat("schedule", "pin", 6, 0, 1, "--cluster", "test")
+        heliostat("credential", "rotate", "operator", "--out", "test.token", "--cluster", "test")
+        heliostat("backup", "saved", "--token-file", "test.token", "--cluster", "test")
+    finally:
+        heliostat("down", "--cluster", "test")
+    assert "another cluster" in heliostat("restore", "saved", "--undo-later", status=2).stderr
+    assert "another cluster" in heliostat("backup", "saved", status=2).stderr
+    assert rig.circuits("pins") == set()
+
+    assert "its own credentials" in heliostat("restore", "saved", "--other-cluster").stdout
+    assert rig.curl("/v1/restore?other_cluster=true&undo_later=true", "--data-binary", "@saved").code == 200
+    assert rig.circuits("pins") == {(6, 0, 1)}
+    heliostat("schedule", "pause")
+    heliostat("schedule", "pause", "--token-file", "test.token", status=1)

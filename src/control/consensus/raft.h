@@ -124,6 +124,7 @@ class Raft {
   [[nodiscard]] bool leading() const;
   // 0 while the log is empty, or its identity is not known to have committed. Never 0 while leading().
   [[nodiscard]] LogId log_id() const { return log_.last().index == 0 ? LogId() : storage_.log_id(); }
+  [[nodiscard]] ClusterId cluster() const { return storage_.cluster(); }
   [[nodiscard]] LogPosition last_entry() const { return log_.last(); }
   // By the last entry that names them, committed or not.
   [[nodiscard]] const Membership& latest_members() const { return log_.members(); }

@@ -44,6 +44,7 @@ class Storage {
   // Whether a write has taken far longer than it should.
   [[nodiscard]] bool stalled(Time now) const;
   [[nodiscard]] bool idle() const { return log_writes_.empty() && !snapshot_write_ && spare_write_ == 0; }
+  [[nodiscard]] ClusterId cluster() const { return cluster_; }
   [[nodiscard]] LogId log_id() const { return log_id_; }
   [[nodiscard]] FolderId folder() const { return folder_; }
   [[nodiscard]] Token durable_term() const { return durable_.term; }

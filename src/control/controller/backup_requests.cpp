@@ -8,7 +8,9 @@
 
 namespace heliostat {
 
-BackupOrigin BackupRequests::origin() const { return {ClusterId(), LogId(), generation_of(raft_.term())}; }
+BackupOrigin BackupRequests::origin() const {
+  return {raft_.cluster(), raft_.log_id(), generation_of(raft_.term())};
+}
 
 bool BackupRequests::takes_long(const OperatorRequest& request) const {
   constexpr std::size_t kManyBytes = 256 << 10;

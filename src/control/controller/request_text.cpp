@@ -51,7 +51,8 @@ std::string describe(const OperatorRequest& request) {
             return "schedule rollback" + (back.before ? fmt::format(" {}", *back.before) : "");
           },
           [](const Restore& restore) {
-            return string(restore.undo_later ? "restore --undo-later" : "restore");
+            return fmt::format("restore{}{}", restore.undo_later ? " --undo-later" : "",
+                               restore.other_cluster ? " --other-cluster" : "");
           },
           [](const SetDrained& change) {
             const auto& [spine, tor] = change.part;

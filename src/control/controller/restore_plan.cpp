@@ -83,9 +83,16 @@ Result<SavedOrders> merged_orders(const Site& site, const Backup& present, const
                      saved.settings.empty() ? present.orders.settings : saved.settings};
   if (orders.drains.parts.size() > kMostDrains)
     return bad_input("with the backup's drains, more than {} parts would be drained", kMostDrains);
-  if (const std::uint64_t pairs = site.pairs_cut_off_by(orders.drains, {}); pairs > 0) {
+  // Drains that a cluster has held on this fabric come back as they were, even if edited matchings have made
+  // them unsafe since. Hosts ignore a drain that leaves a pair no path.
+  const bool held = orders.drains == present.orders.drains ||
+                    (orders.drains == saved.drains && backup.shape == present.shape);
+  if (const std::uint64_t pairs = held ? 0 : site.pairs_cut_off_by(orders.drains, {}); pairs > 0) {
     return bad_input("with the backup's drains{}, {} pairs of ToRs would have no static or rotor path",
-                     orders.drains == saved.drains ? "" : " and the cluster's own", pairs);
+                     orders.drains == saved.drains
+                         ? fmt::format(", which were for {} ToRs", backup.shape.tors)
+                         : " and the cluster's own",
+                     pairs);
   }
   return orders;
 }
@@ -124,9 +131,10 @@ Result<RestorePlan> plan_restore(const Site& site, const CommittedState& state, 
   HELIO_TRY(check_fit(backup.shape, present.shape));
   // The log has had all of it, and may have changed it since. That goes for a clone's log too.
   const bool earlier = !backup.requests.empty() && follows(present, backup);
-  const bool foreign = backup.origin && backup.origin->cluster != here.cluster;
-  if (foreign && !earlier) {
-    return bad_input("the backup is of another cluster");
+  const bool foreign = request.other_cluster || (backup.origin && backup.origin->cluster != here.cluster);
+  if (foreign && !earlier && !request.other_cluster) {
+    return bad_input(
+        "the backup is of another cluster. Give --other-cluster to restore all of it but the credentials");
   }
   if (!request.undo_later) HELIO_TRY(check_nothing_later(state, present, backup));
 

@@ -19,6 +19,10 @@ RequestId bound_to_content(const OperatorRequest& request) {
   // The fields that OperatorCall fills in are left out, so that a repeat is known across an upgrade.
   if (const auto* apply = std::get_if<ApplySchedule>(&request.body))
     bytes.resize(bytes.size() - encode(apply->steps_ahead).size() - encode(apply->spines).size());
+  // Likewise one that 0.5.0 lacked.
+  if (const auto* restore = std::get_if<Restore>(&request.body);
+      restore != nullptr && !restore->other_cluster)
+    bytes.pop_back();
   return RequestId(XXH3_64bits(bytes.data(), bytes.size()) | 1U);
 }
 

@@ -93,7 +93,8 @@ Result<Body> roll_back(const Fabric& /*fabric*/, const HttpRequest& request) {
 }
 
 Result<Body> restore(const Fabric& /*fabric*/, const HttpRequest& request) {
-  return restore_request("body", request.body, HELIO_TRY(flag(request, "undo_later")));
+  return restore_request("body", request.body, HELIO_TRY(flag(request, "undo_later")),
+                         HELIO_TRY(flag(request, "other_cluster")));
 }
 
 Result<ChangeCredential> credential_change(ChangeCredential::Action action, const HttpRequest& request) {
@@ -262,7 +263,7 @@ std::vector<Route> api_routes(const Cluster& cluster, const std::shared_ptr<Obse
        bound(give_token, kRotate)},
       changing("/v1/credentials/revoke", revocation, {"name"}),
       {"GET", "/v1/backup", Permission::kOperate, kCallCost, {}, bound(give_backup)},
-      changing("/v1/restore", restore, {"undo_later"}),
+      changing("/v1/restore", restore, {"undo_later", "other_cluster"}),
       changing("/v1/pin", pin<true>, {"spine", "src", "dst"}),
       changing("/v1/unpin", pin<false>, {"spine", "src", "dst"}),
       changing("/v1/pause", pause<true>),
