@@ -13,8 +13,7 @@ def recorded(binary, tmp_path_factory):
 def test_the_promises_are_kept(recorded):
     verdicts = judge(recorded, "--untimed")
     assert violations(verdicts) == {}
-    # Whether a probe meets a drain while no switch is hit is left to chance.
-    assert {name for name in MAINTENANCE_CHECKS if not verdicts[name]["cases"]} <= {"drained_carry_nothing"}
+    assert {name for name in MAINTENANCE_CHECKS if not verdicts[name]["cases"]} == set()
 
 
 def everywhere():
@@ -30,6 +29,27 @@ def keep_circuits_up(forgery):
     rows = [dict(spine=spine, src=src, dst=dst, epoch=1) for spine in (6, 7, 8) for src, dst in everywhere()]
     update(rows, up_us=-(10**9), down_us=10**9)
     update(forgery.of("replay"), circuits=rows)
+
+
+def keep_circuits_up_beside_brief_pauses(forgery):
+    keep_circuits_up(forgery)
+    began, hosts = forgery.of("setup")[0]["start"], [f"tor:{host}" for host in range(4)]
+    for action, at in [("pause", began), ("resume", began + 0.05)]:
+        forgery.events.append({"type": "fault", "action": action, "nodes": hosts, "start": at, "end": at})
+
+
+def lose_probes_beside_a_drained_and_paused_spine(forgery):
+    update(forgery.of("fault"), type="ignored")
+    requests = [event["request"] for event in forgery.of("request")]
+    update([request for request in requests if request["verb"] == "undrain"], part=[8, None])
+    update([request for request in requests if request["verb"] == "drain"], part=[0, None])
+    drained = min(event["end"] for event in forgery.of("request") if event["request"]["verb"] == "drain")
+    forgery.events.append({"type": "fault", "action": "pause", "nodes": ["switch:0"], "start": drained, "end": drained})
+    update([each for each in forgery.of("probe") if each["via"] == "static" and each["start"] > drained + 3], code=1)
+
+
+def lose_both_kinds(forgery):
+    forgery.events += [{**probe, "type": "second probe", "code": 1} for probe in forgery.of("probe")]
 
 
 def probe_everything(forgery):
@@ -75,6 +95,9 @@ FORGERIES = [
     ("refused yet drained", "drains_kept", lambda f: f.refuse("drain")),
     ("light on a drained port", "drained_stay_dark", light_everything),
     ("ToRs that keep drained circuits", "drained_never_held", keep_circuits_up),
+    ("the same beside a brief pause", "drained_never_held", keep_circuits_up_beside_brief_pauses),
+    ("no detour round a drained spine that is off", "probes_get_around", lose_probes_beside_a_drained_and_paused_spine),
+    ("no path of either kind", "probes_get_around", lose_both_kinds),
     ("routes through a drained part", "drained_carry_nothing", probe_everything),
     ("a drain that takes too much", "schedules_kept", lambda f: update(f.spines("committed"), committed=[])),
     ("lost settings", "settings_kept", lambda f: update(f.replies("status"), policy="adaptive")),

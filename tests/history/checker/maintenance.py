@@ -10,6 +10,7 @@ from .registers import Write, covers, drain_registers, effect, may_have_effect, 
 from .traffic import RECONNECT_S
 
 SURE = ("done", "committed")
+WAKING_S = 0.5  # A host that is mended has caught up by then.
 REVOKE = "credentials/revoke"
 
 
@@ -63,6 +64,14 @@ def drained_stay_dark(history):
             yield expect(not strays, event, f"spine {spine['spine']} has {strays}, though {part} is safe")
 
 
+def in_service(history, host, start, end):
+    """Whether the host surely ran at some time between the two. One that is out cannot record a circuit's end."""
+    for out in sorted((out for out in history.outages if out.node == host), key=lambda out: out.start):
+        if out.start <= start:
+            start = max(start, out.end + WAKING_S + history.stalled_s(out.end, out.end + RECONNECT_S))
+    return start < end
+
+
 @check(2)
 def drained_never_held(history):
     """No ToR then has a circuit on it, even if its switch is dead, paused or cut off."""
@@ -74,19 +83,19 @@ def drained_never_held(history):
             slack_s = history.clock_slack_s(end) + replay["reply"]["clock_error_us"] / 1e6
             for row in (row for row in replay["circuits"] if covers(part, row["spine"], (row["src"], row["dst"]))):
                 up, down = (replay["start"] + row[column] / 1e6 for column in ("up_us", "down_us"))
-                # A host that is out cannot record that a circuit has gone.
-                if history.host_of(row["src"]) not in history.disturbed(up, down):
-                    sound = max(up, start + slack_s) >= min(down, end - slack_s)
-                    yield expect(sound, replay, f"{row} was up while {part} was safe")
+                held = max(up, start + slack_s), min(down, end - slack_s)
+                yield expect(not in_service(history, history.host_of(row["src"]), *held), replay,
+                             f"{row} was up while {part} was safe")
 
 
 @check(2)
 def drained_carry_nothing(history):
-    """While no switch or host is hit, no probe crosses a safe spine or port, or is relayed by a safe ToR."""
+    """While at most one switch or host is hit, no probe crosses a safe spine or port, or is relayed by a safe ToR."""
     for part, start, end in safe_stretches(history):
         for probe in history.within("probe", start, end):
             hit = history.disturbed(probe["start"] - RECONNECT_S, probe["end"])
-            if probe["code"] == 0 and not any(node.startswith(("tor", "switch")) for node in hit):
+            # Beyond that, a pair may have no other path, and then uses drained parts.
+            if probe["code"] == 0 and sum(node.startswith(("tor", "switch")) for node in hit) <= 1:
                 route = probe["reply"]["route"]
                 tors = [probe["src"], *(hop["tor"] for hop in route)]
                 if part[0] is None:

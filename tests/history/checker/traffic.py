@@ -135,21 +135,32 @@ def only_committed_circuits(history):
                     yield expect(not status, replay, f"by {status}, no replica had applied the stage of {row}")
 
 
+def out_during(history, probe, kinds):
+    """The hosts, and the spines of those kinds, that may have been out of service."""
+    spines = {f"switch:{spine}" for kind in kinds for spine in history.setup["spines"][kind]}
+    disturbed = history.disturbed(probe["start"] - RECONNECT_S, probe["end"])
+    return {node for node in disturbed if node in spines or node.startswith("tor")}
+
+
+def spares_its_ends(history, probe, out):
+    return not out & {history.host_of(probe["src"]), history.host_of(probe["dst"])}
+
+
 def owed_probes(history):
-    """Static and rotor probes between live ToRs, with at most one host or one spine of their kind out or drained."""
+    """Static and rotor probes between live ToRs, while all that is out or drained of their kind is on one node."""
     drains = drain_registers(history)
     for probe in history["probe"]:
         if probe["via"] != "direct":
-            spines = {f"switch:{spine}" for spine in history.setup["spines"][probe["via"]]}
-            disturbed = history.disturbed(probe["start"] - RECONNECT_S, probe["end"])
-            out = {node for node in disturbed if node in spines or node.startswith("tor")}
+            out = out_during(history, probe, [probe["via"]])
             since = {"start": probe["start"] - RECONNECT_S, "end": probe["end"]}
-            drained = any(
-                spine in (None, *history.setup["spines"][probe["via"]]) and write.value
-                for (spine, _), register in drains.items()
-                for write in register.candidates(since)
-            )
-            if len(out) + drained <= 1 and not out & {history.host_of(probe["src"]), history.host_of(probe["dst"])}:
+            drained = {
+                history.host_of(tor) if spine is None else f"switch:{spine}"
+                for (spine, tor), register in drains.items()
+                if spine in (None, *history.setup["spines"][probe["via"]])
+                and any(write.value for write in register.candidates(since))
+            }
+            # Drains alone are refused if they strand a pair.
+            if (len(out | drained) <= 1 or not out) and spares_its_ends(history, probe, out):
                 yield probe, out
 
 
@@ -163,7 +174,11 @@ def probes_arrive(history):
 
 @check(3)
 def probes_get_around(history):
-    """They get around any one spine or ToR host that is dead, paused or cut off."""
+    """They get around any one spine or ToR host that is dead, paused or cut off. Beside a drain, one kind does."""
+    for probe in history["second probe"]:
+        out = out_during(history, probe, ["static", "rotor"])
+        if len(out) <= 1 and spares_its_ends(history, probe, out):
+            yield expect(probe["code"] == 0, probe, f"neither kind arrived: {probe['error']}")
     for probe, out in owed_probes(history):
         if out:
             yield expect(probe["code"] == 0, probe, f"{probe['error']}, with {min(out)} out")

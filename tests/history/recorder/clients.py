@@ -222,8 +222,7 @@ class Clients:
             self._show_somewhere(rng)
 
     def _probe(self, via, rng):
-        tors, hosts = self._cluster.fabric["tors"], len(self._cluster.named("tor"))
-        live = [tor for tor in range(tors) if f"tor:{tor * hosts // tors}" not in self.avoided]
+        live = [tor for tor in range(self._cluster.fabric["tors"]) if self._cluster.host_of(tor) not in self.avoided]
         if via == "direct" and not self._lit:
             return
         src, dst = rng.choice(self._lit) if via == "direct" else rng.sample(live, 2)
@@ -231,8 +230,12 @@ class Clients:
         # A circuit may have moved since it was seen, and then no wait brings it back.
         timeout_ms = 1000 if via == "direct" else PROBE_TIMEOUT_MS
         start = time.time()
-        answer = self._cluster.run("ping", src, dst, "--via", via, "--payload", payload, "--timeout-ms", timeout_ms)
+        ping = partial(self._cluster.run, "ping", src, dst, "--payload", payload, "--timeout-ms", timeout_ms, "--via")
+        answer = ping(via)
         self._log.add("probe", start, src=src, dst=dst, via=via, payload=payload, **answer)
+        if answer["code"] != 0 and via != "direct":
+            other = "rotor" if via == "static" else "static"
+            self._log.add("second probe", start, src=src, dst=dst, via=other, payload=payload, **ping(other))
 
     def _note_stall(self):
         """Records when this machine kept a sleeping thread waiting, so that deadlines can allow for it."""

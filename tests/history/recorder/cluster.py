@@ -51,6 +51,9 @@ class Cluster:
     def named(self, role):
         return [name for name in self.nodes if name.startswith(role + ":")]
 
+    def host_of(self, tor):
+        return f"tor:{tor * len(self.named('tor')) // self.fabric['tors']}"
+
     def share(self, name):
         """The folder that has only the keys of that node's machine."""
         return self.folder / "machines" / self.nodes[name]["host"]

@@ -113,16 +113,16 @@ class ExtraNemesis(Nemesis):
             self._hold(WATCHERS)
 
     def drain_under_fault(self):
-        """Drains a ToR or a port that has a circuit, whose switch or leader has just been hit."""
+        """Drains a ToR or a port that has a circuit, whose switch, host or leader has just been hit."""
         with self._clients.holding_wiring(undrained=True) as rewire:
             rewire()
             unpinned = range(self._cluster.fabric["tors"] - BLOCK)
             ports = [(each["spine"], tor) for each in self._clients.wiring() for tor, _ in each["committed"]]
             spine, tor = self._rng.choice([port for port in ports if port[1] in unpinned])
-            name = self._rng.choice([f"switch:{spine}"] * 2 + [self._leader()])
+            name = self._rng.choice([f"switch:{spine}"] * 2 + [self._leader(), self._cluster.host_of(tor)])
             self._break(name, self._way_for(name), leader=name in self._voters)
             self._clients.drain([self._rng.choice([spine, None]), tor])
-            self._clients.await_turns(("show", "status"))
+            self._clients.await_turns(("show", "status", "static", "rotor"))
             self._crash_replicas()
 
     def rollback(self):
