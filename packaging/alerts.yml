@@ -67,7 +67,9 @@ groups:
           summary: Circuits no longer follow the traffic. `heliostat schedule resume` starts planning again
 
       - alert: HeliostatFrequentElections
-        expr: max by (job) (changes(heliostat_controller_term[10m])) > 5
+        expr: >-
+          max by (job) (heliostat_controller_term)
+          - min_over_time((max by (job) (heliostat_controller_term) > 0)[10m:5s]) > 5
         labels: {severity: warning}
         annotations:
           summary: The leader keeps changing. The election timeout may be too short for these machines

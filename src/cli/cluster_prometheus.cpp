@@ -50,7 +50,9 @@ class ClusterPrometheus final : public Command {
         {"job_name", "heliostat"},
         {"scheme", uses_https(cluster) ? "https" : "http"},
         {"authorization", {{"credentials_file", token_file(cluster.credentials(), Credential::kViewer)}}}};
-    if (uses_https(cluster)) job["tls_config"]["ca_file"] = authority_file(cluster.credentials());
+    // Every certificate has this name, but only the host that its process was first placed on.
+    if (uses_https(cluster))
+      job["tls_config"] = {{"ca_file", authority_file(cluster.credentials())}, {"server_name", "localhost"}};
     job["static_configs"] = targets_of(cluster);
     Json all = {{"global", {{"scrape_interval", interval}, {"evaluation_interval", interval}}}};
     if (!rules_.empty()) all["rule_files"].push_back(std::filesystem::absolute(rules_));

@@ -3,6 +3,7 @@
 
 #include "cli/experiment_options.h"
 #include "experiment/runner/live_backend.h"
+#include "runtime/clients/present_setup.h"
 #include "runtime/system/start_time.h"
 
 namespace heliostat {
@@ -15,11 +16,10 @@ inline Option start_option(std::optional<double>& at, bool required) {
 
 inline Result<> record_on(const Cluster& cluster, const ExperimentOptions& options, std::optional<Time> start,
                           std::vector<HostId> fed_hosts) {
-  Experiment experiment = HELIO_TRY(options.load(cluster.site->fabric, cluster.site->layout));
+  PresentSetup present = HELIO_TRY(ask_present_setup(cluster));
+  Experiment experiment = HELIO_TRY(options.load(std::move(present.fabric), cluster.site->layout));
   experiment.standing_cluster = true;
-  experiment.controllers = cluster.working_nodes();
-  std::erase_if(experiment.controllers, [](NodeId node) { return node.role != Role::kController; });
-  std::ranges::sort(experiment.controllers);
+  experiment.controllers = std::move(present.controllers);
   experiment.start = start;
   return options.present(HELIO_TRY(LiveBackend(cluster, experiment, std::move(fed_hosts)).perform()));
 }

@@ -52,15 +52,16 @@ class Up : public Command {
 
   Result<Cluster> reopen(std::vector<ReservedPort>& ports) const {
     Cluster cluster = HELIO_TRY(cluster_.load());
+    const std::string_view remedy =
+        find_supervisor(cluster.folder)
+            ? "It is running. Name a new folder with --cluster, or run `heliostat down` first"
+            : "Name a new folder with --cluster, or remove this one";
     if (fabric_.any_given() && to_toml(HELIO_TRY(fabric_.chosen_fabric())) != to_toml(cluster.site->fabric)) {
-      return bad_input(
-          "{}: holds a cluster with another fabric. Name a new folder with --cluster, or remove this one",
-          cluster.folder.string());
+      return bad_input("{}: holds a cluster with another fabric. {}", cluster.folder.string(), remedy);
     }
     if (tor_hosts_ && std::cmp_not_equal(*tor_hosts_, cluster.site->layout.hosts)) {
-      return bad_input(
-          "{}: holds a cluster of {} ToR hosts. Name a new folder with --cluster, or remove this one",
-          cluster.folder.string(), cluster.site->layout.hosts);
+      return bad_input("{}: holds a cluster of {} ToR hosts. {}", cluster.folder.string(),
+                       cluster.site->layout.hosts, remedy);
     }
     HELIO_TRY(require_keys(cluster, cluster.working_nodes()));
     if (!find_supervisor(cluster.folder)) ports = HELIO_TRY(replace_lost_ports(cluster));

@@ -40,7 +40,8 @@ std::size_t tier_size(std::size_t hosts, double factor) {
 
 // Everything but controllers and ToR hosts. Those that retargets wait on come last, in a row.
 std::vector<NodeId> core_nodes(const Fabric& fabric, std::size_t hosts, const PlacementOptions& options) {
-  const std::size_t collectors = std::min(hosts, std::max<std::size_t>(4, tier_size(hosts, 0.7)));
+  const std::size_t collectors =
+      std::min(std::max<std::size_t>(hosts, 2), std::max<std::size_t>(4, tier_size(hosts, 0.7)));
   const std::size_t gateways = hosts > kMostDirectHosts ? tier_size(hosts, 1.5) : 0;
   const std::size_t first_switch = options.no_emulation ? fabric.first_spine(SpineKind::kDemandAware) : 0;
   std::vector<NodeId> nodes;
@@ -89,19 +90,33 @@ Result<> number_ports(Roster& roster, std::int64_t first_port) {
 Result<> check_losing(const std::string& machine, const Roster& roster, const Site& site) {
   Outages outages{IdVector<SpineId, bool>(site.fabric.spine_count()),
                   IdVector<TorId, bool>(site.fabric.tors)};
-  std::size_t replicas = 0;
+  std::map<Role, std::size_t> lost;
+  std::size_t demand_aware = 0;
   bool holds_paths = false;
   for (const NodeId id : roster.working_nodes(machine)) {
-    if (id.role == Role::kController) ++replicas;
+    ++lost[id.role];
     if (id.role == Role::kSwitch) {
       outages.spines[SpineId(id.index)] = true;
-      holds_paths |= site.fabric.kind_of(SpineId(id.index)) != SpineKind::kDemandAware;
+      const bool steered = site.fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware;
+      demand_aware += steered ? 1 : 0;
+      holds_paths |= !steered;
     }
     if (id.role != Role::kTor) continue;
     for (const TorId tor : site.layout.tors_of(HostId(id.index))) outages.tors[tor] = true;
   }
-  if (replicas > std::max<std::size_t>(1, (site.fabric.consensus.replicas - 1) / 2))
-    return bad_input("losing {} would cost the controllers their majority; list more machines", machine);
+  const std::size_t replicas = site.fabric.consensus.replicas;
+  if (lost[Role::kController] > (replicas - 1) / 2) {
+    return bad_input("losing {} would cost the controllers their majority; {}", machine,
+                     replicas < 3 ? "set consensus.replicas to 3 or more" : "list more machines");
+  }
+  for (const Role role : {Role::kCollector, Role::kGateway}) {
+    if (lost[role] > 0 && lost[role] == roster.count(role))
+      return bad_input("losing {0} would leave no {1}; give --{1}s 2 or more", machine, name_of(role));
+  }
+  // A fabric's only one has to be somewhere.
+  if (demand_aware > std::max<std::size_t>(1, site.fabric.demand_aware.spines / 2))
+    return bad_input("losing {} would cost over half of the demand-aware switches; list more machines",
+                     machine);
   if (holds_paths && site.topology.unreachable_pairs(outages) > 0)
     return bad_input("losing {} would leave some ToRs with no static or rotor path; add machines or spines",
                      machine);

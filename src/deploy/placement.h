@@ -31,7 +31,7 @@ struct PlacementOptions {
   bool no_emulation = false;  // Static and rotor spines then get no process.
 };
 
-// Refuses a placement in which losing one machine would cost the majority, or cut a pair of other ToRs off.
+// Refuses a placement in which losing one machine would stop the controller, or cut a pair of other ToRs off.
 Result<Roster> place_on_machines(const Fabric& fabric, const std::vector<std::string>& listed,
                                  const PlacementOptions& options);
 

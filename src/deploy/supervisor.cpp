@@ -1,6 +1,7 @@
 #include "deploy/supervisor.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -29,20 +30,29 @@ Result<Descriptor> take_lock(const fs::path& state_folder) {
   return file;
 }
 
+// No command could then find the supervisor, and another cluster may take the folder's name.
+bool is_removed(const Descriptor& lock) {
+  struct stat status{};
+  return fstat(lock.get(), &status) == 0 && status.st_nlink == 0;
+}
+
 void say(std::string_view text) { log_line("supervisor", text); }
 
 class Supervisor {
  public:
-  Supervisor(const Cluster& cluster, const SupervisorOptions& options)
-      : cluster_(cluster), options_(options), pool_(cluster, options.state_folder, STDERR_FILENO) {}
+  Supervisor(const Cluster& cluster, const SupervisorOptions& options, const Descriptor& lock)
+      : cluster_(cluster),
+        options_(options),
+        lock_(lock),
+        pool_(cluster, options.state_folder, STDERR_FILENO) {}
 
   void run() {
     for (const int signal : {SIGINT, SIGTERM}) loop_.on_signal(signal, [this] { stopping_ = true; });
     loop_.on_signal(SIGCHLD, [this] { bury(); });
     loop_.on_signal(SIGHUP, [this] { reload(); });
     want(cluster_.working_nodes(options_.host));
-    while (!stopping_) loop_.wait(start_due());
-    say("stopping");
+    while (!stopping_ && !is_removed(lock_)) loop_.wait(std::min(start_due(), clock_now() + kLookAgain));
+    say(stopping_ ? "stopping" : "stopping, as its folder has been removed");
     retire_nodes();
   }
 
@@ -50,6 +60,7 @@ class Supervisor {
   // A node that keeps dying young waits twice as long each time.
   static constexpr Duration kFirstPause = 50ms;
   static constexpr Duration kLongestPause = 5s;
+  static constexpr Duration kLookAgain = 250ms;
   static constexpr Duration kTimeToHandOver = 500ms;
 
   struct Slot {
@@ -135,6 +146,7 @@ class Supervisor {
 
   const Cluster& cluster_;
   const SupervisorOptions& options_;
+  const Descriptor& lock_;
   EventLoop loop_;
   NodePool pool_;
   std::map<NodeId, Slot> slots_;
@@ -146,8 +158,8 @@ class Supervisor {
 
 Result<> supervise(const Cluster& cluster, const SupervisorOptions& options) {
   const Descriptor lock = HELIO_TRY(take_lock(options.state_folder));
-  Supervisor(cluster, options).run();
-  unlink((options.state_folder / "nodes.json").c_str());
+  Supervisor(cluster, options, lock).run();
+  if (!is_removed(lock)) unlink((options.state_folder / "nodes.json").c_str());
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <condition_variable>
 #include <map>
 #include <mutex>
@@ -23,6 +24,10 @@ void give_way() {
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNicer);
   set_urgency(Urgency::kBulk);
 }
+
+// Names the folder that is open, whatever has its name by now. If it was removed, and another cluster put in
+// its place, writes fail and do not land there.
+fs::path path_of(const Descriptor& folder) { return fmt::format("/proc/self/fd/{}", folder.get()); }
 
 // Operations that become durable together.
 class Batch {
@@ -88,8 +93,11 @@ Result<std::string> read_from_disk(const fs::path& path) {
 
 class DataFolder::Lane {
  public:
-  Lane(const fs::path& folder, DiskOp::Lane lane, OnDone on_done)
-      : folder_(folder), on_done_(std::move(on_done)), thread_([this, lane] { work(lane); }) {}
+  Lane(const fs::path& name, const Descriptor& folder, DiskOp::Lane lane, OnDone on_done)
+      : name_(name),
+        folder_(path_of(folder)),
+        on_done_(std::move(on_done)),
+        thread_([this, lane] { work(lane); }) {}
 
   ~Lane() {
     {
@@ -127,15 +135,17 @@ class DataFolder::Lane {
     for (std::vector<DiskOp> batch = next_batch(); !batch.empty(); batch = next_batch()) {
       for (DiskOp& operation : batch) operation.prepare();
       if (health) health = Batch(folder_).perform(batch);
+      const std::string error =
+          health ? "" : boost::replace_all_copy(health.error().message, folder_.string(), name_.string());
       std::vector<DiskDone> done;
       done.reserve(batch.size());
-      for (const DiskOp& operation : batch)
-        done.push_back({operation.id, health ? "" : health.error().message});
+      for (const DiskOp& operation : batch) done.push_back({operation.id, error});
       on_done_(std::move(done));
     }
   }
 
-  const fs::path& folder_;
+  const fs::path& name_;
+  fs::path folder_;
   OnDone on_done_;
   std::mutex mutex_;
   std::condition_variable wake_;
@@ -147,8 +157,8 @@ class DataFolder::Lane {
 DataFolder::DataFolder(fs::path path, Descriptor lock, const OnDone& on_done)
     : path_(std::move(path)),
       lock_(std::move(lock)),
-      lanes_{std::make_unique<Lane>(path_, DiskOp::Lane::kLog, on_done),
-             std::make_unique<Lane>(path_, DiskOp::Lane::kBackground, on_done)} {}
+      lanes_{std::make_unique<Lane>(path_, lock_, DiskOp::Lane::kLog, on_done),
+             std::make_unique<Lane>(path_, lock_, DiskOp::Lane::kBackground, on_done)} {}
 
 DataFolder::~DataFolder() = default;
 

@@ -59,3 +59,15 @@ tests:
         eval_time: 45s
         exp_samples:
           - {labels: '{alertname="HeliostatSchedulesRefused"}', value: 1}
+
+  - name: Elections count by their terms, though one scrape sees them all, and an empty replica starts from none
+    interval: 15s
+    input_series:
+      - {series: 'heliostat_controller_term{job="burst", instance="controller:0"}', values: 2x4 10x4}
+      - {series: 'heliostat_controller_term{job="calm", instance="controller:0"}', values: 40x8}
+      - {series: 'heliostat_controller_term{job="calm", instance="controller:1"}', values: 0x4 40x4}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", alertname="HeliostatFrequentElections"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="HeliostatFrequentElections", job="burst"}', value: 1}

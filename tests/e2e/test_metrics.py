@@ -110,7 +110,7 @@ def test_a_second_circuit_for_a_pair_that_needs_one_is_no_retarget(heliostat, ri
 def test_a_gateway_serves_metrics_where_the_targets_say(heliostat, binary, tmp_path):
     write_inputs(tmp_path, 1)
     (tmp_path / "hosts").write_text("\n".join(f"127.99.{os.getpid() % 256}.{number}" for number in range(1, 5)))
-    heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--gateways", 1)
+    heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--gateways", 2)
     targets = json.loads(heliostat("cluster", "prometheus", "--targets").stdout)
     (address,) = next(group["targets"] for group in targets if group["labels"]["instance"] == "gateway:0")
     token = (tmp_path / "heliostat-cluster" / "credentials" / "viewer.token").read_text().strip()

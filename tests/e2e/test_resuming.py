@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -162,8 +163,13 @@ def test_a_leader_hands_over_before_it_is_terminated_or_restarted(heliostat, rig
 def test_a_cluster_of_several_machines_is_cloned_larger_and_a_stopped_machine_hands_over(heliostat, binary, tmp_path):
     hosts = [f"127.{200 + os.getpid() // 256 % 50}.{os.getpid() % 256}.{number}" for number in range(1, 5)]
     (tmp_path / "hosts").write_text("\n".join(hosts))
-    (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("replicas = 3", "replicas = 1"))
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC)
     heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--spare-controllers", 0)
+    # One replica, as an earlier release would place.
+    edits = [("fabric.toml", "replicas = 3", "replicas = 1"), ("cluster.toml", '.*"controller:[12]".*', "")]
+    for name, old, new in edits:
+        file = tmp_path / "heliostat-cluster" / name
+        file.write_text(re.sub(old, new, file.read_text()))
 
     @contextmanager
     def serving(folder):

@@ -197,6 +197,13 @@ TEST(Placement, KeepsTheControlPathApartFromHostsAndAddsGatewaysLast) {
 TEST(Placement, RefusesWhatOneLostMachineWouldBreak) {
   Fabric fabric = small_fabric();
   EXPECT_THAT(error_of(place_on_machines(fabric, machines(2), {})), HasSubstr("their majority"));
+  EXPECT_THAT(error_of(place_on_machines(fabric, machines(9), {.collectors = 1})), HasSubstr("no collector"));
+  EXPECT_THAT(error_of(place_on_machines(fabric, machines(9), {.gateways = 1})), HasSubstr("no gateway"));
+  for (const std::size_t replicas : {1, 2}) {
+    Fabric few = fabric;
+    few.consensus.replicas = replicas;
+    EXPECT_THAT(error_of(place_on_machines(few, machines(9), {})), HasSubstr("consensus.replicas"));
+  }
   fabric.statics.spines = 1;
   fabric.rotors.spines = 0;
   EXPECT_THAT(error_of(place_on_machines(fabric, machines(5), {})), HasSubstr("no static or rotor path"));

@@ -1,3 +1,5 @@
+#include <fstream>
+
 #include "live/live_fixture.h"
 
 namespace heliostat {
@@ -89,6 +91,20 @@ TEST_F(DataFolderTest, DoesNotWriteOnToAFileThatHasVanished) {
   std::filesystem::remove(data_ / "log");
   EXPECT_THAT(perform({{.kind = kWrite, .file = "log", .offset = 5, .bytes = "second"}})[0].error,
               HasSubstr("No such file"));
+}
+
+TEST_F(DataFolderTest, DoesNotWriteInAnotherFolderThatHasTakenItsName) {
+  for (const DiskOp::Kind kind : {kWrite, kReplace, kRemove}) {
+    boot();
+    std::filesystem::remove_all(data_);
+    std::filesystem::create_directory(data_);
+    std::ofstream(data_ / "log") << "theirs";
+    const std::string error = perform({{.kind = kind, .file = "log", .bytes = "ours"}})[0].error;
+    EXPECT_THAT(boot(), ElementsAre(Pair("log", "theirs")));
+    if (kind != kRemove) {
+      EXPECT_THAT(error, HasSubstr(data_.string()));
+    }
+  }
 }
 
 TEST_F(DataFolderTest, OnlyOneOwnerAtATime) {

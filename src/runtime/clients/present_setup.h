@@ -1,0 +1,16 @@
+// What a running cluster has changed since its files were written.
+#pragma once
+
+#include "runtime/cluster/cluster.h"
+
+namespace heliostat {
+
+struct PresentSetup {
+  Fabric fabric;                    // With the settings that were applied.
+  std::vector<NodeId> controllers;  // In order: those that the cluster file starts, and every other member.
+};
+
+// By the replica that knows most. If none answers, by the files alone.
+Result<PresentSetup> ask_present_setup(const Cluster& cluster);
+
+}  // namespace heliostat
