@@ -10,6 +10,8 @@
 #include <set>
 #include <sstream>
 
+#include "fabric/toml_limits.h"
+
 namespace heliostat {
 
 struct TomlDocument {
@@ -34,35 +36,17 @@ std::string member_name(std::string_view table, std::string_view key) {
   return table.empty() ? std::string(key) : fmt::format("{}.{}", table, key);
 }
 
-// A pipe has no size to ask for, so the limit is applied while reading.
+// A pipe has no size to ask for, so reading stops just past the limit.
 Result<std::string> read_text(const std::filesystem::path& path) {
   std::ifstream stream(path, std::ios::binary);
   std::string text;
   std::array<char, 1 << 16> block{};
-  while (stream && text.size() <= TomlFile::kMaxBytes) {
+  while (stream && text.size() <= kMaxTomlBytes) {
     stream.read(block.data(), block.size());
     text.append(block.data(), static_cast<std::size_t>(stream.gcount()));
   }
-  if (text.size() > TomlFile::kMaxBytes) {
-    return bad_input("{}: larger than the limit of {} MiB", path.string(), TomlFile::kMaxBytes >> 20);
-  }
-  if (!stream.eof()) return bad_input("{}: cannot read: {}", path.string(), std::strerror(errno));
+  if (!stream && !stream.eof()) return bad_input("{}: cannot read: {}", path.string(), std::strerror(errno));
   return text;
-}
-
-// toml++ limits the nesting of brackets, but overflows the stack on a dotted key of enough parts.
-Result<> limit_dotted_keys(std::string_view text, std::string_view name) {
-  std::size_t line = 1;
-  std::size_t dots = 0;
-  for (const char letter : text) {
-    if (letter == '\n') ++line;
-    if (letter == '\n' || letter == ',' || letter == '=') dots = 0;
-    if (letter == '.' && ++dots > TomlFile::kMaxDots) {
-      return bad_input("{}:{}: more than the limit of {} dots in one key or value", name, line,
-                       TomlFile::kMaxDots);
-    }
-  }
-  return {};
 }
 
 template <class T>
@@ -163,7 +147,7 @@ Result<TomlFile> TomlFile::load(const std::filesystem::path& path) {
 }
 
 Result<TomlFile> TomlFile::parse(std::string_view text, std::string name) {
-  HELIO_TRY(limit_dotted_keys(text, name));
+  HELIO_TRY(check_toml_limits(text, name));
   TomlFile file;
   file.document_ = std::make_shared<TomlDocument>();
   try {

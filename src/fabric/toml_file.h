@@ -75,9 +75,6 @@ class TomlValue {
 // Not thread-safe.
 class TomlFile {
  public:
-  static constexpr std::uintmax_t kMaxBytes = 16 << 20;
-  static constexpr std::size_t kMaxDots = 200;
-
   static Result<TomlFile> load(const std::filesystem::path& path);
   // `name` stands for the file in errors.
   static Result<TomlFile> parse(std::string_view text, std::string name);
