@@ -1,5 +1,6 @@
 #include "cli/cluster_option.h"
 #include "control/consensus/clone.h"
+#include "control/controller/keyring_keeper.h"
 #include "deploy/node_pool.h"
 #include "deploy/placement.h"
 #include "deploy/shares.h"
@@ -28,8 +29,9 @@ class ClusterClone : public Command {
     const Cluster old = HELIO_TRY(cluster_.load());
     const auto replicas = static_cast<std::size_t>(replicas_);
     const auto disks = HELIO_TRY(read_disks(old));
-    const DiskImage disk = HELIO_TRY(
+    DiskImage disk = HELIO_TRY(
         clone_log(disks, old.site->fabric.consensus.replicas, replicas, LogId(fresh_incarnation().value)));
+    disk[kInheritedLogFile] = "";
     std::error_code ignored;
     if (fs::exists(folder_, ignored) && !fs::is_empty(folder_, ignored))
       return bad_input("{}: is not empty. Name a new folder", folder_);

@@ -18,8 +18,7 @@ struct ClusterOption {
             "The cluster's folder or its cluster.toml; HELIOSTAT_CLUSTER sets the default"};
   }
   Option token_option() {
-    return {"--token-file", &token_path,
-            "A named credential to show the replicas; HELIOSTAT_TOKEN_FILE sets the default"};
+    return {"--token-file", &token_path, "A named credential's token; HELIOSTAT_TOKEN_FILE sets the default"};
   }
   [[nodiscard]] Result<Cluster> load() const {
     Cluster cluster = HELIO_TRY(load_cluster(path));

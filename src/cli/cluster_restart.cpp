@@ -1,6 +1,5 @@
 #include "cli/cluster_option.h"
 #include "deploy/readiness.h"
-#include "runtime/cluster/credentials.h"
 #include "runtime/http/endpoint.h"
 
 namespace heliostat {
@@ -27,8 +26,7 @@ class ClusterRestart : public Command {
                            [&](NodeId id) { return id.name() == name || name_of(id.role) == name; });
       if (nodes.size() == before) return bad_input("the cluster has no role or node called \"{}\"", name);
     }
-    HELIO_TRY(client_identity_file(cluster.credentials(), Permission::kOperate));  // No token will do.
-    // A restart is how a new token comes into force.
+    // The launcher holds the viewers' token, which may have changed.
     if (std::error_code ignored; exists(cluster.folder / kLauncherFileName, ignored))
       std::ignore = offer_live_page(cluster);
     return rolling_restart(cluster, nodes, timeout_s_ * 1s, [](NodeId id, Duration took) {

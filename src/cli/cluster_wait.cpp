@@ -10,7 +10,9 @@ class ClusterWait : public Command {
   Usage usage() override {
     return {"cluster wait",
             "Wait until every process of a cluster is ready",
-            {cluster_.option(), {"--timeout-s", &timeout_s_, "When to give up", false, {}, {{1, 86400}}}},
+            {cluster_.option(),
+             cluster_.token_option(),
+             {"--timeout-s", &timeout_s_, "When to give up", false, {}, {{1, 86400}}}},
             {"heliostat cluster wait --timeout-s 120"}};
   }
 

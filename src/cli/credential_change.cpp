@@ -12,8 +12,8 @@ namespace {
 
 using CredentialAction = ChangeCredential::Action;
 
-Result<> write_new_token(const std::filesystem::path& path) {
-  const std::string token = HELIO_TRY(fresh_token());
+Result<> write_new_token(const std::filesystem::path& path, std::string_view purpose) {
+  const std::string token = HELIO_TRY(fresh_token_for(purpose));
   const Descriptor file = HELIO_TRY(open_file(path, O_WRONLY | O_CREAT | O_EXCL));
   HELIO_TRY(write_at(file, path, 0, token + "\n"));
   HELIO_TRY(sync_data(file, path));
@@ -24,11 +24,14 @@ template <CredentialAction kAction>
 class CredentialChange final : public OperatorCommand {
  public:
   Usage usage() override {
-    Usage usage{.words = fmt::format("credential {}", name_of(kAction)),
-                .summary = kIssues    ? "Give a person or a program a named credential"
-                           : kRevokes ? "Make the replicas refuse a credential, and hang up on it"
-                                      : "Give a credential a new token, and revoke its old one",
-                .options = {{"NAME", &name_, "The credential's name", true}}};
+    Usage usage{
+        .words = fmt::format("credential {}", name_of(kAction)),
+        .summary = kIssues    ? "Give a person or a program a named credential"
+                   : kRevokes ? "Make every process refuse a credential, and hang up on it"
+                              : "Give a credential a new token, and revoke its old one",
+        .options = {{"NAME", &name_,
+                     kRevokes ? "The credential's name, or a process such as tor:3" : "The credential's name",
+                     true}}};
     usage.examples = {fmt::format("heliostat {} ana{}", usage.words, kRevokes ? "" : " --out ana.token")};
     if (!kRevokes) usage.options.push_back({"--out", &out_, "A new file for the token", true});
     if (kIssues)
@@ -46,14 +49,18 @@ class CredentialChange final : public OperatorCommand {
     Cluster cluster = HELIO_TRY(cluster_.load());
     if (as_replica_) cluster.serving = node_of(HELIO_TRY(replica_id(cluster, *as_replica_)));
     ChangeCredential request{kAction, name_, HELIO_TRY(parse_enum<Credential>(kind_))};
+    if (kRevokes) HELIO_TRY(cluster.check_if_process(name_));
     if (kRevokes) return change(cluster, std::move(request), fmt::format("{} is revoked.", name_));
 
     // The token is on disk before any replica accepts it, so that no outcome loses it.
     std::error_code ignored;
     const bool repeat = std::filesystem::exists(out_, ignored);
-    if (repeat && !call_.request_id) return bad_input("{}: exists already. Name a new file", out_);
-    if (!repeat) HELIO_TRY(write_new_token(out_));
-    const std::string token = HELIO_TRY(read_token_file(out_));
+    if (!call_.request_id) call_.request_id = CallOptions::random_request_id();
+    const std::string purpose = fmt::format("{} {} {} {}", name_of(kAction), name_, kind_, *call_.request_id);
+    if (!repeat) HELIO_TRY(write_new_token(out_, purpose));
+    const std::string token = repeat ? read_token_file(out_).value_or("") : HELIO_TRY(read_token_file(out_));
+    if (!was_made_for(token, purpose))
+      return bad_input("{}: exists already, and is not from this request. Name a new file", out_);
     request.key = HELIO_TRY(public_key_of(token));
     const Result<OperatorReply> reply = call_controller(cluster, std::move(request), call_);
     const bool no_effect =

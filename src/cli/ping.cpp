@@ -22,7 +22,8 @@ class Ping : public Command {
               .help = "How long to keep trying",
               .range = {{1, 3'600'000}}},
              {"--json", &json_, "Print the reply as JSON"},
-             cluster_.option()},
+             cluster_.option(),
+             cluster_.token_option()},
             {"heliostat ping 0 17 --via rotor"}};
   }
 

@@ -16,7 +16,8 @@ class Replay : public Command {
              {"--host", &host_, "Feed only the ToRs on this machine of the cluster file"},
              start_option(at_, false),
              {"--json", &experiment_.json, "Print the outcome as JSON"},
-             cluster_.option()},
+             cluster_.option(),
+             cluster_.token_option()},
             {"heliostat replay t.csv --out r", "heliostat replay t.csv --host $(hostname) --at 1800000000"}};
   }
 

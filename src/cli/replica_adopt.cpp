@@ -1,11 +1,22 @@
+#include <unistd.h>
+
 #include "cli/cluster_option.h"
 #include "control/consensus/clone.h"
+#include "control/consensus/recovery.h"
+#include "control/controller/keyring_keeper.h"
 #include "deploy/node_pool.h"
 #include "runtime/cluster/credentials.h"
 #include "runtime/data_folder.h"
 
 namespace heliostat {
 namespace {
+
+Result<> leave_credentials_behind(const std::filesystem::path& data) {
+  const std::filesystem::path kept = data / name_of(KeptPart::kKeyring);
+  if (unlink(kept.c_str()) != 0 && errno != ENOENT) return system_failure("remove", kept.native());
+  HELIO_TRY(replace_whole_file(data / kInheritedLogFile, "", kPrivateFile));
+  return sync_path(data);
+}
 
 class ReplicaAdopt final : public Command {
  public:
@@ -30,6 +41,8 @@ class ReplicaAdopt final : public Command {
     const DiskImage disk = HELIO_TRY((*folder)->read_image());
     const ClusterId id = HELIO_TRY(cluster_id(cluster.credentials()));
     const DiskImage files = HELIO_TRY(adopt_log(disk, cluster.site->fabric.consensus.replicas, id));
+    const std::set<ClusterId> earlier = HELIO_TRY(recover(disk, {})).clusters;
+    if (earlier.size() > earlier.count(id)) HELIO_TRY(leave_credentials_behind(path));
     for (const auto& [name, bytes] : files) HELIO_TRY(replace_whole_file(path / name, bytes, kPrivateFile));
     HELIO_TRY(sync_path(path));
     fmt::print("{} now belongs to this cluster. Start the replica.\n", path.string());

@@ -3,6 +3,7 @@
 #include "cli/operator_command.h"
 #include "control/operator/forced_resume.h"
 #include "deploy/spare_marks.h"
+#include "runtime/clients/member_key.h"
 
 namespace heliostat {
 namespace {
@@ -17,7 +18,8 @@ void warn_of_their_return(const Cluster& cluster, const std::vector<ReplicaId>& 
   }
 }
 
-Result<OperatorReply> try_to_resume(const Cluster& cluster, const std::vector<ReplicaId>& gone) {
+Result<OperatorReply> try_to_resume(const Cluster& folder, const std::vector<ReplicaId>& gone) {
+  const Cluster cluster = HELIO_TRY(with_member_key(folder));
   const std::vector<NodeId> replicas = replicas_of(cluster);
   Survey everyone;
   ask_before_resume(*cluster.site, replicas, everyone);
@@ -27,7 +29,7 @@ Result<OperatorReply> try_to_resume(const Cluster& cluster, const std::vector<Re
   if (!plan) return OperatorReply{.outcome = Outcome::kRefused, .text = plan.error().message};
 
   Survey order;
-  order.ask(plan->replica, OperatorRequest{.body = plan->request});
+  order.ask(plan->replica, OperatorRequest{.body = plan->request, .by = HELIO_TRY(operator_behind(folder))});
   HELIO_TRY(conduct(cluster, order));
   if (const auto* reply = order.answer<OperatorReply>(plan->replica)) return *reply;
   return OperatorReply{.outcome = Outcome::kUnknown, .text = plan->replica.name() + " has stopped answering"};

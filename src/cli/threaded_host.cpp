@@ -158,6 +158,7 @@ Result<std::unique_ptr<ThreadedHost>> make_threaded_host(const Cluster& cluster,
                                                          Runtime& runtime, CoreChoice agent_cores) {
   auto agent_runtime = HELIO_TRY(Runtime::create(cluster, node_of(host), Connections::kOnlyControl));
   agent_runtime->open_store(data_folder, boot.cluster);
+  agent_runtime->pass_keyrings_to(runtime);
   return std::make_unique<EmulatorThreadNode>(cluster, host, boot, runtime, std::move(agent_runtime),
                                               std::move(agent_cores));
 }

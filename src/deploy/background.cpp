@@ -13,6 +13,7 @@
 #include "deploy/readiness.h"
 #include "deploy/shares.h"
 #include "deploy/supervisor.h"
+#include "runtime/clients/member_key.h"
 #include "runtime/clients/operator_client.h"
 #include "runtime/system/log.h"
 
@@ -67,14 +68,16 @@ std::string call_for_operator(const Cluster& cluster) {
 
 // Leaves in `stuck` why the cluster runs but will not get ready by itself.
 Result<> await_cluster(const Cluster& cluster, pid_t supervisor, ExitWatch& exits, std::string& stuck) {
-  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
+  // Every other credential in the folder may have been revoked.
+  const Cluster as_member = with_member_key(cluster).value_or(cluster);
+  const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(as_member, Permission::kView));
   runtime->stop_on_interrupt();
   Time ask_at = clock_now() + kAskEvery;
   std::string last_call;
   const auto all_live = [&]() -> Result<> {
     HELIO_TRY(exits.check());
     if (clock_now() >= ask_at) {
-      const std::string call = call_for_operator(cluster);
+      const std::string call = call_for_operator(as_member);
       if (std::exchange(last_call, call) == call && !call.empty()) return failed("{}", stuck = call);
       ask_at = clock_now() + kAskEvery;
     }

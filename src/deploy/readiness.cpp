@@ -158,7 +158,8 @@ Result<> restart_together(const Cluster& cluster, Duration patience,
   Survey farewell;  // Runs until the requests have left.
   for (const NodeId id : nodes) farewell.ask(id, RecordRequest{.events = false});
   HELIO_TRY(old_runtime->run(farewell, [&] { return farewell.finished(); }));
-  const Cluster changed = HELIO_TRY(load_cluster(cluster.folder));
+  Cluster changed = HELIO_TRY(load_cluster(cluster.folder));
+  changed.token = cluster.token;
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(changed));
   HELIO_TRY(await_ready(*runtime, any_boot(nodes), patience));
   return {};

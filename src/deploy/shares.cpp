@@ -27,20 +27,19 @@ bool may_exist(const fs::path& path) {
 }
 
 void add_credentials_of(const Cluster& cluster, NodeId node, FileNames& names) {
-  // Every process checks the viewers' token.
-  names.insert({authority_file({}), identity_file({}, node), token_file({}, Credential::kViewer)});
-  // A replica serves the HTTP API by calling the leader as an operator.
-  if (node.role == Role::kController)
-    names.insert({identity_file({}, Credential::kOperator), token_file({}, Credential::kOperator)});
-  // A folder from 0.3.0 has none of these.
+  names.insert({authority_file({}), identity_file({}, node)});
+  // A folder from 0.3.0 lacks some of these, and revoked ones may have been deleted.
   const auto offer = [&](const fs::path& name) {
     if (may_exist(cluster.credentials() / name)) names.insert(name);
   };
   offer(identity_file({}, Credential::kViewer));
+  offer(token_file({}, Credential::kViewer));
   if (node.role == Role::kTor) offer(identity_file({}, Credential::kFeeder));
   if (node.role == Role::kController) {
-    offer(identity_file({}, Credential::kScheduler));
-    offer(token_file({}, Credential::kScheduler));
+    for (const Credential kind : {Credential::kScheduler, Credential::kOperator}) {
+      offer(identity_file({}, kind));
+      offer(token_file({}, kind));
+    }
   }
 }
 

@@ -76,9 +76,11 @@ Result<> check_toml_limits(std::string_view text, std::string_view name) {
     dots.take(text[at]);
     const auto line = [&] { return 1 + std::ranges::count(text.substr(0, at), '\n'); };
     if (dots.here() > kMaxTomlDots)
-      return bad_input("{}:{}: more than the limit of {} dots in one key or value", name, line(), kMaxTomlDots);
+      return bad_input("{}:{}: more than the limit of {} dots in one key or value", name, line(),
+                       kMaxTomlDots);
     if (dots.in_keys() > kMaxTomlDotsInAllKeys)
-      return bad_input("{}:{}: more than the limit of {} dots in all keys", name, line(), kMaxTomlDotsInAllKeys);
+      return bad_input("{}:{}: more than the limit of {} dots in all keys", name, line(),
+                       kMaxTomlDotsInAllKeys);
     ++at;
   }
   return {};

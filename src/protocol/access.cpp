@@ -1,6 +1,8 @@
 #include "protocol/access.h"
 
 #include <algorithm>
+#include <charconv>
+#include <set>
 
 namespace heliostat {
 namespace {
@@ -18,7 +20,32 @@ Result<> check_credential_name(std::string_view name) {
   return bad_input("a credential's name is 1 to {} letters, digits or any of . _ @ -", kLongest);
 }
 
+void count_change(Keyring& keyring, Token term) {
+  keyring.term = term;
+  ++keyring.changes;
+  ++keyring.changes_traced;
+}
+
+void note_revocation(Keyring& keyring, const Revocation& revocation) {
+  if (!revocation.process && revocation.holder.key == PublicKey()) return;
+  keyring.revoked.push_back(revocation);
+  if (keyring.revoked.size() <= Keyring::kMostRevoked) return;
+  const auto oldest = std::ranges::find(keyring.revoked, std::optional<NodeId>(), &Revocation::process);
+  keyring.revoked.erase(oldest != keyring.revoked.end() ? oldest : keyring.revoked.begin());
+  keyring.changes_traced = 0;
+}
+
 }  // namespace
+
+std::optional<NodeId> parse_node_name(std::string_view name) {
+  const std::size_t colon = name.find(':');
+  const Result<Role> role = parse_enum<Role>(name.substr(0, colon));
+  if (!role || colon == std::string_view::npos) return std::nullopt;
+  NodeId id{*role};
+  const auto [end, error] = std::from_chars(name.begin() + colon + 1, name.end(), id.index);
+  if (error != std::errc() || end != name.end()) return std::nullopt;
+  return id;
+}
 
 std::vector<NamedCredential> original_credentials() {
   std::vector<NamedCredential> credentials;
@@ -40,11 +67,35 @@ const NamedCredential* Keyring::find_key(const PublicKey& key) const {
   return first_credential(*this, [&](const NamedCredential& each) { return each.holder.key == key; });
 }
 
+std::vector<Revocation> Keyring::revocations() const {
+  std::vector<Revocation> all = revoked;
+  for (const auto& [name, holder] : original_credentials()) {
+    if (find(holder) == nullptr) all.push_back({holder, find_name(name) != nullptr ? name : ""});
+  }
+  return all;
+}
+
+bool Keyring::has_revoked(const Requester& holder) const {
+  if (holder.key == PublicKey()) return find(holder) == nullptr;
+  return std::ranges::any_of(revoked, [&](const Revocation& each) { return each.holder.key == holder.key; });
+}
+
+bool Keyring::has_revoked(NodeId process) const {
+  return std::ranges::any_of(revoked, [&](const Revocation& each) { return each.process == process; });
+}
+
 Result<> Keyring::check(const ChangeCredential& change) const {
   using enum ChangeCredential::Action;
+  if (const std::optional<NodeId> process = parse_node_name(change.name);
+      process && change.action == kRevoke) {
+    if (process->role == Role::kClient) return bad_input("no process is named {}", change.name);
+    return has_revoked(*process) ? bad_input("{} is revoked already", change.name) : Result<>();
+  }
   HELIO_TRY(check_credential_name(change.name));
   if (change.action != kRevoke && (change.key == PublicKey() || find_key(change.key) != nullptr))
     return bad_input("that token is in use already");
+  if (change.action != kRevoke && has_revoked(Requester{.key = change.key}))
+    return bad_input("that token has been revoked, and cannot be used again");
   const NamedCredential* known = find_name(change.name);
   if (change.action == kIssue) {
     if (known != nullptr) return bad_input("{} has a credential already: rotate or revoke it", change.name);
@@ -53,8 +104,6 @@ Result<> Keyring::check(const ChangeCredential& change) const {
     return bad_input("a cluster has at most {} credentials: revoke one first", kMostCredentials);
   }
   if (known == nullptr) return bad_input("no credential is named {}", change.name);
-  if (known->holder.key == PublicKey() && known->holder.kind <= Credential::kFeeder)
-    return bad_input("switches and ToR hosts check {} by themselves, so it cannot be changed", change.name);
   const auto operates = [](const NamedCredential& each) { return each.holder.kind == Credential::kOperator; };
   if (change.action == kRevoke && operates(*known) && std::ranges::count_if(credentials, operates) == 1)
     return bad_input("{} is the last operator: rotate it, or issue another first", change.name);
@@ -63,16 +112,50 @@ Result<> Keyring::check(const ChangeCredential& change) const {
 
 void Keyring::apply(Token in_term, const ChangeCredential& change) {
   using enum ChangeCredential::Action;
-  term = in_term;
-  ++changes;
+  count_change(*this, in_term);
   if (change.action == kIssue) return credentials.push_back({change.name, {change.kind, change.key}});
+  if (const std::optional<NodeId> process = parse_node_name(change.name))
+    return note_revocation(*this, {.process = process});
   const auto known = std::ranges::find(credentials, change.name, &NamedCredential::name);
   if (known == credentials.end()) return;
-  if (change.action == kRevoke) {
-    credentials.erase(known);
-  } else {
+  note_revocation(*this, {known->holder, change.name});
+  if (change.action == kRotate) {
     known->holder.key = change.key;
+    return;
   }
+  credentials.erase(known);
+  for (Revocation& each : revoked) {
+    if (each.rotated == change.name) each.rotated.clear();
+  }
+}
+
+void Keyring::revoke(Token in_term, std::span<const Revocation> more) {
+  std::set<Revocation::Subject> known;
+  for (const Revocation& each : revocations()) known.insert(each.subject());
+  for (const Revocation& each : more) {
+    if (!known.insert(each.subject()).second) continue;
+    count_change(*this, in_term);
+    note_revocation(*this, {each.holder, "", each.process});
+    std::erase_if(credentials, [&](const NamedCredential& listed) {
+      return Revocation{listed.holder}.subject() == each.subject();
+    });
+  }
+}
+
+void Keyring::merge(Token in_term, const Keyring& saved) {
+  const bool knows_all = changes_traced == changes;
+  const bool saved_knows_all = saved.changes_traced == saved.changes;
+  // As 0.5.0 did, whose log this then is.
+  if (cluster == ClusterId() && changes > 0 && !saved_knows_all) return;
+  revoke(in_term, saved.revocations());
+  for (const NamedCredential& each : saved.credentials) {
+    if (!knows_all || has_revoked(each.holder) || find_name(each.name) != nullptr ||
+        find_key(each.holder.key) != nullptr || credentials.size() >= kMostCredentials)
+      continue;
+    count_change(*this, in_term);
+    credentials.push_back(each);
+  }
+  if (!saved_knows_all) changes_traced = 0;
 }
 
 }  // namespace heliostat

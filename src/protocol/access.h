@@ -3,7 +3,9 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -11,6 +13,8 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "fabric/layout.h"
+#include "protocol/membership.h"
 
 namespace heliostat {
 
@@ -53,25 +57,55 @@ constexpr auto enum_names(ChangeCredential::Action) {
 // One of each kind, as a new cluster's folder has.
 std::vector<NamedCredential> original_credentials();
 
-// The credentials that replicas accept. It holds no secret.
+// The inverse of NodeId::name().
+std::optional<NodeId> parse_node_name(std::string_view name);
+
+// A credential, or a process's key, that is never to be accepted again.
+struct Revocation {
+  using Subject = std::tuple<std::optional<NodeId>, PublicKey, Credential>;
+
+  Requester holder;
+  std::string rotated;            // Its name, as long as that has a newer token.
+  std::optional<NodeId> process;  // In place of the others.
+
+  // Equal for two revocations of the same thing. A token is the same whatever kind it is said to be.
+  [[nodiscard]] Subject subject() const {
+    return {process, holder.key, holder.key == PublicKey() ? holder.kind : Credential()};
+  }
+  friend bool operator==(const Revocation&, const Revocation&) = default;
+};
+
+// The credentials that a cluster accepts. It holds no secret.
 struct Keyring {
   static constexpr std::size_t kMostCredentials = 256;
+  static constexpr std::size_t kMostRevoked = 4096;  // Then the oldest tokens are forgotten.
 
   std::vector<NamedCredential> credentials = original_credentials();
   // Of the last change. Together they rise, even across a forced resume that loses changes.
   Token term;
   std::uint64_t changes = 0;
+  std::vector<Revocation> revoked;  // Tokens and processes, oldest first.
+  // Equals `changes` if `revoked` lacks nothing. 0.5.0 kept no such list.
+  std::uint64_t changes_traced = 0;
+  ClusterId cluster;  // Whose credentials these are. 0 until a leader has said.
 
   // Each gives null if there is none.
   [[nodiscard]] const NamedCredential* find(const Requester& holder) const;
   [[nodiscard]] const NamedCredential* find_name(std::string_view name) const;
   [[nodiscard]] const NamedCredential* find_key(const PublicKey& key) const;  // Not zeros.
 
+  // `revoked`, and the folder's credentials that are no longer listed.
+  [[nodiscard]] std::vector<Revocation> revocations() const;
+  // Whether it is known to have been revoked. One that is not listed may also be too new.
+  [[nodiscard]] bool has_revoked(const Requester& holder) const;
+  [[nodiscard]] bool has_revoked(NodeId process) const;
+
   [[nodiscard]] Result<> check(const ChangeCredential& change) const;
   void apply(Token in_term, const ChangeCredential& change);
-  [[nodiscard]] bool is_later_than(const Keyring& other) const {
-    return std::pair(term, changes) > std::pair(other.term, other.changes);
-  }
+  void revoke(Token in_term, std::span<const Revocation> more);
+  // Takes in a backup's keyring: all its revocations, and those of its credentials that this one is sure not
+  // to have revoked.
+  void merge(Token in_term, const Keyring& saved);
 
   friend bool operator==(const Keyring&, const Keyring&) = default;
 };

@@ -12,6 +12,7 @@
 #include "fabric/fabric.h"
 #include "fabric/layout.h"
 #include "fabric/topology.h"
+#include "protocol/held_keyring.h"
 #include "protocol/kept.h"
 #include "protocol/message.h"
 
@@ -26,9 +27,9 @@ struct Envelope {
 struct Outbox {
   std::vector<Envelope> messages;
   std::vector<DiskOp> disk;
-  std::vector<std::string> notes;   // Rare events that an operator would want in the log.
-  std::optional<std::string> memo;  // Replaces Boot::memo, before any of the messages leaves.
-  std::optional<Keyring> keyring;   // For a replica's process to accept, unless it knows a later one.
+  std::vector<std::string> notes;        // Rare events that an operator would want in the log.
+  std::optional<std::string> memo;       // Replaces Boot::memo, before any of the messages leaves.
+  std::optional<LoggedKeyring> keyring;  // From a replica, for its process to accept and spread.
   // Each replaces its part of Boot::kept. The messages do not wait for that: see Node::kept().
   KeptChanges keep;
 
@@ -81,6 +82,8 @@ class Node {
   // These bytes of Outbox::keep are durable. A write that fails is tried again, and may never succeed. Bytes
   // that later ones have replaced may be skipped.
   virtual void kept(Time /*now*/, KeptPart /*part*/, std::string_view /*bytes*/) {}
+  // What the process holds of the keyring, whenever that is news.
+  virtual void keyring_changed(const HeldKeyring& /*held*/) {}
   // The process is about to be stopped on purpose. It runs on until ready_to_stop(), or for a short while.
   virtual void prepare_to_stop() {}
   [[nodiscard]] virtual bool ready_to_stop() const { return true; }

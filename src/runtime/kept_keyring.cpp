@@ -4,28 +4,76 @@
 #include "runtime/system/log.h"
 
 namespace heliostat {
+namespace {
+
+constexpr std::string_view kHeldMark = "held 2\n";
+
+// What 0.5.0 kept.
+struct FirstKeptKeyring {
+  std::vector<NamedCredential> credentials;
+  Token term;
+  std::uint64_t changes = 0;
+};
+
+Result<HeldKeyring> decode_held(std::string_view bytes) {
+  if (bytes.starts_with(kHeldMark)) return decode<HeldKeyring>(bytes.substr(kHeldMark.size()));
+  FirstKeptKeyring old = HELIO_TRY(decode<FirstKeptKeyring>(bytes));
+  return HeldKeyring{.generation = generation_of(old.term),
+                     .keyring = {std::move(old.credentials), old.term, old.changes}};
+}
+
+}  // namespace
 
 void KeptKeyring::open(const KeptRecord& record) {
   if (record.bytes.empty() && !record.damaged) return;
-  Result<Keyring> read = decode<Keyring>(record.bytes, IdLimits());
-  if (!read) {
-    log_line(name_of(KeptPart::kKeyring), "is damaged, so only viewers get in until there is a leader");
-    read = Keyring{.credentials = {original_credentials().front()}};
-  }
-  const std::scoped_lock lock(mutex_);
-  keyring_ = std::make_shared<const Keyring>(*std::move(read));
+  const Result<HeldKeyring> read = decode_held(record.bytes);
+  held_ = read.value_or(HeldKeyring());
+  damaged_ = !read;
+  if (damaged_)
+    log_line(name_of(KeptPart::kKeyring),
+             "is damaged, so only viewers get in until a replica has told it anew");
+  put_in_force();
 }
 
-std::optional<std::string> KeptKeyring::offer(Keyring keyring) {
-  const std::scoped_lock lock(mutex_);
-  if (keyring.changes == 0 || !keyring.is_later_than(*keyring_)) return std::nullopt;
-  keyring_ = std::make_shared<const Keyring>(std::move(keyring));
-  return encode(*keyring_);
+bool KeptKeyring::take(const HeldKeyring& news, HeldKeyring::Trust trust) {
+  const bool mends = damaged_ && trust != HeldKeyring::Trust::kRevokes && news.led;
+  if (mends) damaged_ = false;
+  if (!held_.take(news, trust) && !mends) return false;
+  put_in_force();
+  return true;
+}
+
+void KeptKeyring::also_refuse(std::vector<Revocation> revocations) {
+  also_refused_ = std::move(revocations);
+  put_in_force();
+}
+
+std::string KeptKeyring::record() const {
+  HeldKeyring kept = held_;
+  kept.led = false;  // That leader may be long gone when this is read.
+  return std::string(kHeldMark) + encode(kept);
 }
 
 std::shared_ptr<const Keyring> KeptKeyring::current() const {
   const std::scoped_lock lock(mutex_);
-  return keyring_;
+  return current_;
+}
+
+void KeptKeyring::await(const std::function<bool(const Keyring&)>& test, Duration patience) const {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, patience, [&] { return test(*current_); });
+}
+
+void KeptKeyring::put_in_force() {
+  Keyring keyring = held_.in_force();
+  keyring.revoke(keyring.term, also_refused_);
+  if (damaged_) {
+    std::erase_if(keyring.credentials,
+                  [](const NamedCredential& each) { return each.holder != Requester{Credential::kViewer}; });
+  }
+  const std::scoped_lock lock(mutex_);
+  current_ = std::make_shared<const Keyring>(std::move(keyring));
+  changed_.notify_all();
 }
 
 }  // namespace heliostat

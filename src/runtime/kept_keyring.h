@@ -1,26 +1,45 @@
 #pragma once
 
+#include <condition_variable>
+#include <functional>
 #include <memory>
 #include <mutex>
 
-#include "protocol/access.h"
+#include "protocol/held_keyring.h"
 #include "protocol/kept.h"
 
 namespace heliostat {
 
-// The latest keyring that a replica has applied. It is kept beside the log, because after a restart the log
-// is not applied until there is a leader, and it may take an operator to get one. Any thread may call it.
+// The keyring by which a process judges its clients and peers. Any thread may call current() and await(). The
+// rest belongs to the runtime's thread.
 class KeptKeyring {
  public:
-  // If the record is damaged, only the folder's viewer gets in until the log is applied.
+  // If the record is damaged, only the folder's viewer gets in until a replica's word arrives.
   void open(const KeptRecord& record);
-  // Takes it if it is later than the present one, and then returns the bytes to keep.
-  std::optional<std::string> offer(Keyring keyring);
+  // Says whether held() has changed.
+  bool take(const HeldKeyring& news, HeldKeyring::Trust trust);
+  // Replaces the revocations that hold here alone, and are not kept.
+  void also_refuse(std::vector<Revocation> revocations);
+
+  [[nodiscard]] const HeldKeyring& held() const { return held_; }
+  [[nodiscard]] bool damaged() const { return damaged_; }
+  // For the next open().
+  [[nodiscard]] std::string record() const;
+
   [[nodiscard]] std::shared_ptr<const Keyring> current() const;
+  // Returns once current() passes the test, or the time is up.
+  void await(const std::function<bool(const Keyring&)>& test, Duration patience) const;
 
  private:
+  void put_in_force();
+
+  HeldKeyring held_;
+  std::vector<Revocation> also_refused_;
+  bool damaged_ = false;
+
   mutable std::mutex mutex_;
-  std::shared_ptr<const Keyring> keyring_ = std::make_shared<const Keyring>();
+  mutable std::condition_variable changed_;
+  std::shared_ptr<const Keyring> current_ = std::make_shared<const Keyring>();
 };
 
 }  // namespace heliostat

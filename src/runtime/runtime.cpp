@@ -33,6 +33,8 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
   std::unique_ptr<Runtime> made(new Runtime(self));
   Runtime& runtime = *made;
   runtime.transport_ = HELIO_TRY(Transport::create(runtime.loop_, cluster, self, needed, connections));
+  runtime.keyrings_.emplace(cluster.site->fabric, self, *runtime.transport_);
+  runtime.keyrings_->on_news = [&runtime] { runtime.tick_at_ = kAtOnce; };
   runtime.outbox_.on_flush = [&runtime] {
     runtime.send_control();
     runtime.transport_->write_urgent(clock_now());
@@ -65,8 +67,7 @@ KeptRecords Runtime::open_store(const std::filesystem::path& folder, ClusterId c
     post([this, part, bytes = std::move(bytes)] { node_->kept(clock_now(), part, bytes); });
   });
   KeptRecords records = store_->read();
-  keyring_.open(records[KeptPart::kKeyring]);
-  transport_->set_keyring(*keyring_.current());
+  keyrings_->open(records[KeptPart::kKeyring]);
   return records;
 }
 
@@ -107,7 +108,10 @@ void Runtime::stay_awake_for(const Message& message) {
 
 Result<> Runtime::tick() {
   const Time now = clock_now();
+  spread_keyring();
   tick_at_ = node_->tick(now, outbox_);
+  if (outbox_.keyring) keyrings_->take_own(*std::exchange(outbox_.keyring, std::nullopt));
+  spread_keyring();  // Before the answers, so that a new token works wherever its holder turns next.
   asked_for_ = std::max(tick_at_, now);
   send_control();
   if (memo_error_) return std::unexpected(*memo_error_);
@@ -117,15 +121,24 @@ Result<> Runtime::tick() {
   for (const std::string& note : outbox_.notes) log_line(self_.name(), note);
   outbox_.notes.clear();
   // After the answers, since an operator may have rotated the credential that asked.
-  if (outbox_.keyring) {
-    outbox_.keep[KeptPart::kKeyring] = keyring_.offer(*std::exchange(outbox_.keyring, std::nullopt));
-    if (outbox_.keep[KeptPart::kKeyring]) transport_->set_keyring(*keyring_.current());
-  }
+  keyrings_->enforce();
   for (const KeptPart part : all_values<KeptPart>()) {
     if (auto bytes = std::exchange(outbox_.keep[part], std::nullopt); bytes && store_)
       store_->replace(part, *std::move(bytes));
   }
   return {};
+}
+
+void Runtime::spread_keyring() {
+  if (!keyrings_->spread()) return;
+  const HeldKeyring& held = keyring().held();
+  node_->keyring_changed(held);
+  tick_at_ = kAtOnce;
+  if (keyring_keeper_ == this) {
+    if (auto record = keyrings_->take_record()) outbox_.keep[KeptPart::kKeyring] = std::move(record);
+  } else {
+    keyring_keeper_->post([first = keyring_keeper_, held] { first->keyrings_->take_own({held}); });
+  }
 }
 
 // Leaves the bulk messages in the outbox.

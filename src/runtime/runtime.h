@@ -14,8 +14,8 @@
 
 #include "runtime/cluster/cluster.h"
 #include "runtime/data_folder.h"
-#include "runtime/kept_keyring.h"
 #include "runtime/kept_store.h"
+#include "runtime/keyring_exchange.h"
 #include "runtime/memo_file.h"
 #include "runtime/net/transport.h"
 #include "runtime/system/clock.h"
@@ -43,6 +43,10 @@ class Runtime {
   // Gives the node a place for Outbox::keep, and returns what it holds.
   KeptRecords open_store(const std::filesystem::path& folder, ClusterId cluster);
 
+  // For a process's second runtime: the first also takes the keyrings that this one hears, and alone keeps
+  // them.
+  void pass_keyrings_to(Runtime& first) { keyring_keeper_ = &first; }
+
   // Keeps the node's memo there.
   void keep_memo_in(MemoFile file) { memo_ = std::move(file); }
 
@@ -69,7 +73,7 @@ class Runtime {
 
   // The node's metrics and the runtime's own. Only inside run().
   std::vector<Metric> measure();
-  [[nodiscard]] const KeptKeyring& keyring() const { return keyring_; }
+  [[nodiscard]] const KeptKeyring& keyring() const { return keyrings_->keyring(); }
   Transport& transport() { return *transport_; }
 
  private:
@@ -80,6 +84,7 @@ class Runtime {
   void stay_awake_for(const Message& message);
   Result<> tick();
   void send_control();
+  void spread_keyring();
 
   NodeId self_;
   HomeCores cores_;
@@ -87,7 +92,8 @@ class Runtime {
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<DataFolder> disk_;
   std::optional<KeptStore> store_;
-  KeptKeyring keyring_;
+  std::optional<KeyringExchange> keyrings_;
+  Runtime* keyring_keeper_ = this;
   std::optional<MemoFile> memo_;
   std::optional<Error> memo_error_;
   LongestTurn turns_;

@@ -24,7 +24,8 @@ std::string toml_verdict(const std::string& text) {
 TEST(TomlLimits, NoQuotedPartHidesTheDotsOfAKey) {
   for (const char* part : {R"(",")", R"("=")", "','", R"("\",")", R"('\')", R"("#")", R"("]")"}) {
     const std::string key = repeated(repeated("a.", 150) + part + ".", 400) + "a";
-    for (const std::string& line : {key + " = 1", "[" + key + "]", "[[" + key + "]]", "b = {" + key + " = 1}"})
+    for (const std::string& line :
+         {key + " = 1", "[" + key + "]", "[[" + key + "]]", "b = {" + key + " = 1}"})
       EXPECT_THAT(toml_verdict("\n" + line), HasSubstr("f:2: more than the limit of 200 dots")) << part;
   }
 }
@@ -38,8 +39,8 @@ TEST(TomlLimits, TheKeysOfNestedInlineTablesCountTogether) {
 
 TEST(TomlLimits, DotsInCommentsStringsAndListsOfNumbersAreFree) {
   const std::string dots(300, '.');
-  EXPECT_EQ(toml_verdict(fmt::format("# it's {0}\na = '{0}'\nb = \"\"\"\n{0}\"\"\"\"\nc = [{1}]\nd = [{2}]\n", dots,
-                                     repeated("1.5, ", 300), repeated("{x.y = 1.5, z.z = 2}, ", 300))),
+  EXPECT_EQ(toml_verdict(fmt::format("# it's {0}\na = '{0}'\nb = \"\"\"\n{0}\"\"\"\"\nc = [{1}]\nd = [{2}]\n",
+                                     dots, repeated("1.5, ", 300), repeated("{x.y = 1.5, z.z = 2}, ", 300))),
             "parsed");
   EXPECT_EQ(toml_verdict(repeated("a.", kMaxTomlDots) + "a = 1"), "parsed");
 }
@@ -52,7 +53,8 @@ TEST(TomlLimits, ATextIsHeldToTheSizeOfAFile) {
 
 // Any text that gets a key of 60,000 parts past the check overflows the stack.
 TEST(TomlLimits, NoMixOfQuotesAndBracketsGetsADeepKeyThrough) {
-  const std::vector<std::string> pieces{"\"", "'", "\"\"\"", "\'\'\'", "\\", "#", "\n", "\r\n", ",", " ", "{", "}", "[", "]", "b = ", "c = ", "1"};
+  const std::vector<std::string> pieces{"\"", "'", "\"\"\"", "\'\'\'", "\\", "#",    "\n",   "\r\n", ",",
+                                        " ",  "{", "}",      "[",      "]",  "b = ", "c = ", "1"};
   const std::string deep = repeated("a.", 60'000) + "a = 1";
   Random random(1);
   for (int round = 0; round < 3000; ++round) {

@@ -25,6 +25,7 @@ class WatchedNode : public Node {
   void kept(Time now, KeptPart part, std::string_view bytes) override {
     inner_->kept(clock_.own_time(now), part, bytes);
   }
+  void keyring_changed(const HeldKeyring& held) override { inner_->keyring_changed(held); }
   void prepare_to_stop() override { inner_->prepare_to_stop(); }
   [[nodiscard]] bool ready_to_stop() const override { return inner_->ready_to_stop(); }
   Time tick(Time now, Outbox& out) override;

@@ -2,34 +2,51 @@
 
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
+
 namespace heliostat {
 namespace {
 
 class KeptKeyrings : public testing::Test {
  protected:
+  using enum HeldKeyring::Trust;
+
   KeptKeyrings() {
-    with_ana_.apply(Token(2), {ChangeCredential::Action::kIssue, "ana", Credential::kOperator, {1}});
+    with_ana_.keyring.apply(Token(2), {ChangeCredential::Action::kIssue, "ana", Credential::kOperator, {1}});
     only_ana_ = with_ana_;
-    only_ana_.apply(Token(2), {ChangeCredential::Action::kRevoke, "operator"});
+    only_ana_.keyring.apply(Token(2), {ChangeCredential::Action::kRevoke, "operator"});
   }
 
-  Keyring with_ana_;
-  Keyring only_ana_;
+  HeldKeyring with_ana_;
+  HeldKeyring only_ana_;
   KeptKeyring restarted_;
 };
 
 TEST_F(KeptKeyrings, AReplayOfTheLogBringsBackNothingThatWasRevoked) {
-  restarted_.open({KeptKeyring().offer(only_ana_).value_or("")});
-  EXPECT_FALSE(restarted_.offer(Keyring()));
-  EXPECT_FALSE(restarted_.offer(with_ana_));
-  EXPECT_TRUE(*restarted_.current() == only_ana_);
+  KeptKeyring first;
+  EXPECT_TRUE(first.take(only_ana_, kDecides));
+  restarted_.open({first.record()});
+  EXPECT_FALSE(restarted_.take(HeldKeyring(), kDecides));
+  EXPECT_FALSE(restarted_.take(with_ana_, kDecides));
+  EXPECT_TRUE(*restarted_.current() == only_ana_.keyring);
 }
 
-TEST_F(KeptKeyrings, ADamagedFileLetsInOnlyViewersUntilTheLogIsApplied) {
+TEST_F(KeptKeyrings, ADamagedFileLetsInOnlyViewersUntilALeadersWordArrives) {
   restarted_.open({.damaged = true});
+  restarted_.take(with_ana_, kDecides);
   EXPECT_EQ(restarted_.current()->find({Credential::kOperator}), nullptr);
   EXPECT_NE(restarted_.current()->find({Credential::kViewer}), nullptr);
-  EXPECT_TRUE(only_ana_.is_later_than(*restarted_.current()));
+  EXPECT_TRUE(restarted_.held().keyring.revocations().empty());
+  with_ana_.led = true;
+  restarted_.take(with_ana_, kDecides);
+  EXPECT_TRUE(*restarted_.current() == with_ana_.keyring);
+}
+
+TEST_F(KeptKeyrings, ReadsWhatTheLastReleaseKept) {
+  const Keyring& old = only_ana_.keyring;
+  restarted_.open({encode(old.credentials) + encode(old.term) + encode(old.changes)});
+  EXPECT_FALSE(restarted_.take(with_ana_, kDecides));
+  EXPECT_TRUE(restarted_.current()->credentials == old.credentials);
 }
 
 }  // namespace

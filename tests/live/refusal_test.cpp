@@ -1,8 +1,12 @@
 // What a node does with peers and frames that it should not trust.
+#include <list>
+
 #include "live/live_fixture.h"
 #include "runtime/cluster/credentials.h"
 #include "runtime/net/acceptor.h"
+#include "runtime/net/mesh.h"
 #include "runtime/net/permissions.h"
+#include "runtime/system/process.h"
 
 namespace heliostat {
 namespace {
@@ -193,6 +197,30 @@ TEST_F(CredentialTest, AnOperatorDoesAllThatAClientMay) {
   EXPECT_THAT(accepted_with(Permission::kOperate),
               testing::ElementsAre("hello", "batch", "probe", "record", "optics", "status", "pause", "notice",
                                    "usage", "restart"));
+}
+
+TEST_F(CredentialTest, OnlyAReplicasKeyForcesAResume) {
+  const OperatorRequest request{.body = ForceResume{}, .by = Requester()};
+  EXPECT_THAT(error_of(judge(Keyring(), ClientProof(), request)), HasSubstr("own key"));
+  const ClientProof replica{.replica = node_of(ReplicaId(0))};
+  EXPECT_TRUE(judge(Keyring(), replica, request));
+  EXPECT_THAT(error_of(judge(Keyring{.credentials = {}}, replica, request)), HasSubstr("revoked"));
+}
+
+TEST_F(CredentialTest, IdleViewersDoNotKeepAnOperatorFromReading) {
+  raise_descriptor_limit();
+  tls_ = must(TlsContext::create(cluster_, kClient, Permission::kView));
+  std::list<Connection> idle;
+  while (idle.size() < share_of_descriptors(8, Mesh::kMostClients)) {
+    Connection& viewer = idle.emplace_back(loop_, open_socket(), *tls_, true, counters_);
+    ASSERT_TRUE(eventually([&] { return viewer.exchange() && viewer.peer() && must(viewer.next_frame()); }));
+  }
+  Endpoint& reader = start(kClient);
+  reader.transport = must(Transport::create(reader.loop, cluster_, kClient, Permission::kView));
+  reader.transport->handlers.disconnected = [](NodeId) { ADD_FAILURE(); };
+  reader.transport->send(kSwitch, ReadOptics{});
+  EXPECT_TRUE(eventually([&] { return !spine_.heard.empty(); }));
+  EXPECT_EQ(spine_.counters().refused[Refusal::kHandshake], 1);
 }
 
 TEST_F(CredentialTest, AFeederReachesOnlyToRHosts) {

@@ -72,6 +72,21 @@ TEST_F(Access, TheLeaderRefusesWhatAnotherReplicaLetsInWithARevokedCredential) {
   EXPECT_FALSE(ask<OperatorReply>(replica(0), OperatorRequest{.body = ShowStatus{}}).status.value().paused);
 }
 
+TEST_F(Access, WaitingRequestsKeepOutNeitherOthersNorACancel) {
+  issue("bot", 1);
+  simulator_.pause(spine(2));
+  for (int number = 0; number < 64; ++number) {
+    start(
+        OperatorCall(replicas_, {RequestId(1 + number), SetPins{.pin = {circuit(2, 0, 1)}}, holder(1)}, 1h));
+    wait(20ms);
+  }
+  EXPECT_THAT(call(SetPaused{true}, holder(1)).text, HasSubstr("still open"));
+  must(SetPaused{true});
+  must(ShowWiring{}, holder(1));
+  must(ApplySchedule{}, holder(1));
+  must(ChangeCredential{kRevoke, "bot"}, holder(1));
+}
+
 TEST_F(Access, BadChangesOfCredentialsAreInvalid) {
   issue("ana", 1);
   for (const ChangeCredential& change :
@@ -80,7 +95,7 @@ TEST_F(Access, BadChangesOfCredentialsAreInvalid) {
                                      {kIssue, "bo", Credential::kViewer},
                                      {kIssue, "two\nlines", Credential::kViewer, {2}},
                                      {kRotate, "bo", {}, {2}},
-                                     {kRevoke, "viewer"}}) {
+                                     {kRevoke, "controller:1"}}) {
     EXPECT_EQ(call(change).outcome, Outcome::kInvalid) << change.name;
   }
   EXPECT_EQ(view().keyring.changes, 1);

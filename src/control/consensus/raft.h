@@ -138,6 +138,7 @@ class Raft {
   // While it is, this replica neither leads nor votes.
   [[nodiscard]] bool disk_stalled() const { return storage_.stalled(pacer_.now()); }
   [[nodiscard]] LogIndex applied_index() const { return applier_.applied(); }
+  [[nodiscard]] const RaftLog& log() const { return log_; }
   // As of the last change that is complete.
   [[nodiscard]] Membership committed_members() const;
   // One that is being removed is listed, as no voter, until that is complete.

@@ -3,9 +3,8 @@
 
 namespace heliostat {
 
-// A log that has seen a change of credentials keeps its own, so that no backup undoes a revocation.
 Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
-  if (facts_.keyring.changes == 0) facts_.keyring = {entry.keyring.credentials, term, entry.keyring.changes};
+  facts_.keyring.merge(term, entry.keyring);
   facts_.history.recover(entry.history);
   facts_.older_requests.add(entry.requests);
   facts_.pins = entry.pins;

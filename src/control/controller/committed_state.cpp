@@ -118,6 +118,11 @@ Result<> CommittedState::take(Token term, const CredentialEntry& entry) {
   return {};
 }
 
+Result<> CommittedState::take(Token term, const KeyringEntry& entry) {
+  entry.apply_to(facts_.keyring, term);
+  return {};
+}
+
 Result<> CommittedState::take(Token /*term*/, const DrainEntry& entry) {
   change_orders(entry.request);
   if (entry.change.drained && (!entry.checked_at || partial_ports_.uses(entry.change.part))) drop_partial();

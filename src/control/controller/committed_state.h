@@ -126,6 +126,7 @@ class CommittedState {
   Result<> take(Token term, const DrainEntry& entry);
   Result<> take(Token term, const FabricEntry& entry);
   Result<> take(Token term, const EmptiedEntry& entry);
+  Result<> take(Token term, const KeyringEntry& entry);
 
   void next_epoch(Token term);
   void stamp(SpineId id, Token term);

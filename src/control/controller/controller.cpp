@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "control/controller/founding.h"
 #include "control/controller/guess_metrics.h"
+#include "control/controller/keyring_keeper.h"
 #include "control/controller/notice_handler.h"
 #include "control/controller/operator_handler.h"
 #include "control/controller/request_fence.h"
@@ -57,7 +58,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
         planners_(std::move(planners)),
         state_(site.fabric),
         demand_(site, std::move(forecasts)),
-        notices_(site.fabric, state_, demand_.forecasts(), boot.incarnation) {}
+        notices_(site.fabric, state_, demand_.forecasts(), boot_),
+        keyring_(site, boot) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     end_lost_leadership(out);
@@ -81,6 +83,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     times_.written(now, done);
     raft_.disk_done(now, done);
   }
+  void keyring_changed(const HeldKeyring& held) override { keyring_.hear(held); }
   void prepare_to_stop() override { raft_.retire(); }
   [[nodiscard]] bool ready_to_stop() const override { return raft_.retired(); }
 
@@ -114,13 +117,14 @@ class Controller final : public Node, private StateMachine, private Proposer {
       next = std::min(next, leader_->rollout.advance(now));
       send_proposals(out);
       leader_->drains.advance(now);
-      leader_->operators.advance(now, out);
+      if (keyring_.settle(raft_, state_.facts().keyring, *this)) leader_->operators.advance(now, out);
       leader_->quorum.advance(now, out);
     }
     account_for_applied();
     waiting_.serve([&](NodeId from, Message& message) { return try_to_take(now, from, message, out); });
     next = std::min(next, demand_.look_ahead(now));
     next = std::min(next, ask_for_notices(now, out));
+    keyring_.publish(raft_, state_.facts().keyring, out);
     raft_.compact(*this);
     take_raft_output(out);
     return next;
@@ -304,11 +308,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     }
     if (const auto* halt = std::get_if<HaltEntry>(&entry))
       turn_.out->notes.push_back(halt_refusal(halt->reason));
-    if (state_.facts().epoch == before) {
-      if (std::holds_alternative<CredentialEntry>(entry) || std::holds_alternative<RestoreEntry>(entry))
-        turn_.out->keyring = state_.facts().keyring;
-      return {};
-    }
+    keyring_.applied(entry);
+    if (state_.facts().epoch == before) return {};
     StageEntry epoch = staged != nullptr ? std::move(*staged) : StageEntry{turn_.now, turn_.now};
     StageCommitted event{state_.facts().epoch,
                          epoch.planned_at,
@@ -329,7 +330,6 @@ class Controller final : public Node, private StateMachine, private Proposer {
     account_for_applied();
     HELIO_TRY(restore_snapshot(snapshot, site_.id_limits(), state_));
     progress_at_ = turn_.now;
-    turn_.out->keyring = state_.facts().keyring;
     settings_ = list_settings(state_.fabric());
     notices_.restored();
     return {};
@@ -432,6 +432,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   CommittedState state_;
   DemandTable demand_;
   NoticeHandler notices_;
+  KeyringKeeper keyring_;
   WaitingRoom waiting_;
   TokenGuard tokens_;
   EventLog events_;

@@ -151,9 +151,21 @@ struct FabricEntry {
   CheckedAt checked_at;
 };
 
-using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
-                           SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry,
-                           RecordEntry, CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry>;
+// What a leader finds that the keyring lacks.
+struct KeyringEntry {
+  std::optional<Keyring> start;         // Replaces one that is not known to be this cluster's.
+  std::vector<Revocation> revocations;  // Those that other processes remember.
+
+  void apply_to(Keyring& keyring, Token term) const {
+    if (start) keyring = *start;
+    keyring.revoke(term, revocations);
+  }
+};
+
+using Entry =
+    std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry, SettingEntry,
+                 HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry, RecordEntry,
+                 CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry, KeyringEntry>;
 
 // Null for an entry that rests on no such check.
 auto* checked_at_of(std::convertible_to<const Entry&> auto& entry) {

@@ -1,11 +1,28 @@
 #include "control/controller/open_requests.h"
 
 #include <algorithm>
+#include <set>
+
+#include "control/controller/request_kinds.h"
 
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kMostOpenRequests = 64;
+// For each credential. Repeats of one request count once.
+constexpr std::size_t kMostOpenChanges = 64;
+constexpr std::size_t kMostOpenReads = 1024;
+
+// Requests that have committed may wait for hours, and these are how an operator ends that.
+bool is_remedy(const OperatorRequest& request) {
+  const auto* apply = std::get_if<ApplySchedule>(&request.body);
+  return (apply != nullptr && apply->schedule.steps.empty()) ||
+         std::holds_alternative<ChangeCredential>(request.body);
+}
+
+bool competes(const OpenRequest& open, const OperatorRequest& request) {
+  return open.request.by == request.by && only_reads(open.request) == only_reads(request) &&
+         (open.phase <= OpenRequest::Phase::kCommitting || !is_remedy(request));
+}
 
 }  // namespace
 
@@ -18,12 +35,18 @@ bool admit(const OpenRequests& all, const CommittedState& state, NodeId client,
       out.send(client, OperatorReply{request.id, Outcome::kCommitted});
     return false;
   }
-  if (all.size() < kMostOpenRequests) return true;
+  std::set<RequestId> rivals;
+  for (const OpenRequest& open : all) {
+    if (competes(open, request)) rivals.insert(open.request.id);
+  }
+  const std::size_t most = only_reads(request) ? kMostOpenReads : kMostOpenChanges;
+  if (rivals.size() < most || rivals.contains(request.id)) return true;
   // A request that took effect earlier is not "refused", however busy we are.
   const Outcome outcome = state.find_request(request.id) != nullptr ? Outcome::kUnknown : Outcome::kRefused;
-  out.send(client,
-           OperatorReply{
-               request.id, outcome, {}, fmt::format("{} other requests are still open", kMostOpenRequests)});
+  out.send(client, OperatorReply{request.id,
+                                 outcome,
+                                 {},
+                                 fmt::format("{} other requests with this credential are still open", most)});
   return false;
 }
 

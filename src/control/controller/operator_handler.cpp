@@ -186,7 +186,7 @@ Result<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
                         },
                         [&](RollBack& back) { return backups_.entry_for(now, id, back); },
                         [&](Restore& restore) { return backups_.entry_for(now, id, restore, open.note); },
-                        [&](ChangeCredential& change) { return entry_for(state_, id, change); },
+                        [&](ChangeCredential& change) { return entry_for(raft_, state_, id, change); },
                         [&](SetPins& pins) -> Result<Entry> {
                           HELIO_TRY(check_request(state_, pins));
                           return SettingEntry{id, pins};

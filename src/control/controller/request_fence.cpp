@@ -1,14 +1,8 @@
 #include "control/controller/request_fence.h"
 
+#include "control/controller/request_kinds.h"
+
 namespace heliostat {
-namespace {
-
-bool only_reads(const OperatorRequest& request) {
-  return std::holds_alternative<ShowWiring>(request.body) ||
-         std::holds_alternative<ShowAccess>(request.body) || std::holds_alternative<TakeBackup>(request.body);
-}
-
-}  // namespace
 
 std::optional<Result<>> confirm_leader(Time now, const Raft& raft, const SwitchLinks& switches,
                                        SwitchQuorum& quorum, OpenRequest& open, bool repeat) {

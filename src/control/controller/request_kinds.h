@@ -4,6 +4,11 @@
 
 namespace heliostat {
 
+inline bool only_reads(const OperatorRequest& request) {
+  return std::holds_alternative<ShowWiring>(request.body) ||
+         std::holds_alternative<ShowAccess>(request.body) || std::holds_alternative<TakeBackup>(request.body);
+}
+
 inline bool restates_wiring(const OperatorRequest& request) {
   return std::holds_alternative<RollBack>(request.body) || std::holds_alternative<Restore>(request.body);
 }

@@ -11,6 +11,14 @@ bool can_roll_back(const AccessView& view, const RequestRecord& record) {
   return std::ranges::count(view.rollback_points, record.number) > 0;
 }
 
+std::vector<std::string> revoked_processes(const Keyring& keyring) {
+  std::vector<std::string> names;
+  for (const Revocation& each : keyring.revoked) {
+    if (each.process) names.push_back(each.process->name());
+  }
+  return names;
+}
+
 std::string utc_text(Time at) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(at.time_since_epoch());
   return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", fmt::gmtime(static_cast<std::time_t>(seconds.count())));
@@ -48,7 +56,7 @@ nlohmann::ordered_json credentials_json(const AccessView& view) {
   for (const auto& [name, holder] : view.keyring.credentials)
     credentials.push_back(
         {{"name", name}, {"kind", name_of(holder.kind)}, {"original", holder.key == PublicKey()}});
-  return {{"credentials", std::move(credentials)}};
+  return {{"credentials", std::move(credentials)}, {"revoked_processes", revoked_processes(view.keyring)}};
 }
 
 std::string credentials_text(const AccessView& view) {
@@ -58,6 +66,8 @@ std::string credentials_text(const AccessView& view) {
     text += fmt::format(kRow, name, name_of(holder.kind),
                         holder.key == PublicKey() ? "the cluster folder's files" : "an issued token");
   }
+  if (const auto names = revoked_processes(view.keyring); !names.empty())
+    text += fmt::format("The keys of these processes are revoked: {}\n", fmt::join(names, ", "));
   return text;
 }
 

@@ -153,7 +153,7 @@ void NoticeSender::send_next(Time now, Link& link, Outbox& out) {
                         .notices = {notices.begin(), notices.end()},
                         .asked_at = now};
   for (Notice& notice : request.notices) notice.start += link.clock_ahead;
-  out.send(link.replica, OperatorRequest{part.id(), std::move(request)});
+  out.send(link.replica, OperatorRequest{part.id(), std::move(request), part.of->call.by});
   link.owes_since = std::min(link.owes_since, now);
   // A sender that has been quiet may catch up by one full message.
   link.send_at = std::max(link.send_at, now - kTimePerRow * std::int64_t{kMaxNoticesPerMessage}) +

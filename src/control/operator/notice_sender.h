@@ -15,6 +15,7 @@ struct NoticeCall {
   std::string job;
   bool replace = false;         // Withdraws the job's notices before it announces these.
   std::vector<Notice> notices;  // By the sender's clock.
+  std::optional<Requester> by;  // For a replica that asks for an HTTP client.
 
   [[nodiscard]] std::size_t message_count() const;
 };

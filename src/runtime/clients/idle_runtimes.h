@@ -2,8 +2,8 @@
 
 #include <mutex>
 
+#include "runtime/clients/call_turns.h"
 #include "runtime/runtime.h"
-#include "runtime/system/process.h"
 
 namespace heliostat {
 
@@ -14,13 +14,8 @@ class IdleRuntimes {
   // The cluster outlives this.
   explicit IdleRuntimes(const Cluster& cluster) : cluster_(cluster) {}
 
-  // Counts a call until the result is destroyed. Fails if their runtimes would take too many descriptors.
-  Result<std::shared_ptr<void>> admit() {
-    const std::size_t most = share_of_descriptors(4 * kDescriptorsOfCall);
-    std::shared_ptr<void> counted(nullptr, [this](void*) { --calls_; });
-    if (++calls_ <= most) return counted;
-    return failed("the limit on open files allows this replica {} calls at a time; try again", most);
-  }
+  // Comes before take(). See CallTurns.
+  Result<std::shared_ptr<void>> admit(const Requester& by) { return turns_.take(by); }
 
   // Makes one if none is idle.
   Result<std::unique_ptr<Runtime>> take() {
@@ -40,11 +35,10 @@ class IdleRuntimes {
   }
 
  private:
-  static constexpr std::size_t kMostIdle = 2;
-  static constexpr std::size_t kDescriptorsOfCall = 24;
+  static constexpr std::size_t kMostIdle = CallTurns::kAtOnce;
 
   const Cluster& cluster_;
-  std::atomic<std::size_t> calls_ = 0;
+  CallTurns turns_;
   std::mutex mutex_;
   std::vector<std::unique_ptr<Runtime>> idle_;
 };

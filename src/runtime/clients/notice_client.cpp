@@ -64,7 +64,8 @@ Result<NoticeAnswer> NoticeClient::send(const std::string& job, LineReader csv,
   const Time origin = origin_of(options);
   const JobNotices read =
       HELIO_TRY(read_job_notices(std::move(csv), cluster_.site->fabric.tors, job, kMaxJobNotices));
-  NoticeCall call{.id = call_id(job, read.rows, options), .job = job, .replace = options.replace};
+  NoticeCall call{
+      .id = call_id(job, read.rows, options), .job = job, .replace = options.replace, .by = options.by};
   call.notices.reserve(read.rows.size());
   const Time now = clock_now();
   for (const NoticeRow& row : read.rows) {
@@ -84,17 +85,21 @@ Result<NoticeAnswer> NoticeClient::send(const std::string& job, LineReader csv,
                     {"replicas", result.replicas}});
 }
 
-Result<NoticeAnswer> NoticeClient::withdraw(const std::string& job) {
+Result<NoticeAnswer> NoticeClient::withdraw(const std::string& job, const NoticeOptions& options) {
   HELIO_TRY(check_job_name(job));
-  const NoticeResult result = HELIO_TRY(carry_out({random_call_id(), NoticeAction::kWithdraw, job}));
+  const NoticeResult result = HELIO_TRY(carry_out({.id = call_id("withdraw " + job, {}, options),
+                                                   .action = NoticeAction::kWithdraw,
+                                                   .job = job,
+                                                   .by = options.by}));
   return answer_of(job, result,
                    fmt::format("{} replicas withdrew {} notices", result.replicas, result.withdrawn),
                    {{"withdrawn", result.withdrawn}, {"replicas", result.replicas}});
 }
 
-Result<NoticeAnswer> NoticeClient::ask_ready(const std::string& job) {
+Result<NoticeAnswer> NoticeClient::ask_ready(const std::string& job, const std::optional<Requester>& by) {
   HELIO_TRY(check_job_name(job));
-  const NoticeResult result = HELIO_TRY(carry_out({random_call_id(), NoticeAction::kAskReady, job}));
+  const NoticeResult result =
+      HELIO_TRY(carry_out({.id = random_call_id(), .action = NoticeAction::kAskReady, .job = job, .by = by}));
   if (!result.readiness) {
     return answer_of(job, {.text = result.replicas > 0 ? "no controller replica leads" : result.text}, "",
                      {{"ready", false}});

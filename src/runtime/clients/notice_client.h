@@ -16,6 +16,7 @@ struct NoticeOptions {
   std::optional<double> at;  // The Unix time from which the rows count, in seconds. Without it, now.
   bool replace = false;
   std::optional<std::int64_t> request_id;  // Without it, a random one.
+  std::optional<Requester> by;             // For a replica that asks for an HTTP client.
 };
 
 struct NoticeAnswer {
@@ -32,8 +33,8 @@ class NoticeClient {
   explicit NoticeClient(const Cluster& cluster);
 
   Result<NoticeAnswer> send(const std::string& job, LineReader csv, const NoticeOptions& options);
-  Result<NoticeAnswer> withdraw(const std::string& job);
-  Result<NoticeAnswer> ask_ready(const std::string& job);
+  Result<NoticeAnswer> withdraw(const std::string& job, const NoticeOptions& options = {});
+  Result<NoticeAnswer> ask_ready(const std::string& job, const std::optional<Requester>& by = {});
 
  private:
   Result<NoticeResult> carry_out(NoticeCall call);

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "control/operator/health.h"
 #include "control/operator/operator_call.h"
+#include "runtime/clients/member_key.h"
 #include "runtime/clients/version_probe.h"
 #include "runtime/net/permissions.h"
 #include "runtime/net/tls.h"
@@ -14,7 +15,10 @@ namespace {
 
 // The controller knows a repeat by its id alone. A different request under a used id must not pass for one,
 // or it would be reported done without being carried out.
-RequestId bound_to_content(const OperatorRequest& request) {
+RequestId bound_to_content(const OperatorRequest& request, bool key_may_differ) {
+  if (const auto* change = std::get_if<ChangeCredential>(&request.body); change != nullptr && key_may_differ)
+    return bound_to_content({request.id, ChangeCredential{change->action, change->name, change->kind}},
+                            false);
   std::string bytes = encode(request.id) + encode(request.body);
   // The fields that OperatorCall fills in are left out, so that a repeat is known across an upgrade.
   if (const auto* apply = std::get_if<ApplySchedule>(&request.body))
@@ -29,9 +33,19 @@ RequestId bound_to_content(const OperatorRequest& request) {
 Result<OperatorReply> await_reply(Runtime& runtime, OperatorCall& call, const std::stop_token& abandoned) {
   const std::stop_callback abandon(abandoned, [&] { runtime.stop(); });
   HELIO_TRY(runtime.run(call, [&] { return call.result().has_value(); }));
-  std::optional<OperatorReply> result = call.result();
-  if (!result) return failed("the call was abandoned");
-  return *std::move(result);
+  return call.result().value_or(
+      OperatorReply{.outcome = Outcome::kUnknown, .text = "the call was abandoned"});
+}
+
+// A new log learns which operators the lost one revoked, but only a restore brings back those that it issued.
+std::optional<Cluster> as_member_if_no_operator(const Cluster& cluster) {
+  Result<Cluster> member = with_member_key(cluster);
+  if (cluster.serving || !member) return std::nullopt;
+  const Result<OperatorReply> shown = call_controller(*member, ShowAccess{}, {});
+  const auto operates = [](const NamedCredential& each) { return each.holder.kind == Credential::kOperator; };
+  if (!shown || !shown->access || std::ranges::any_of(shown->access->keyring.credentials, operates))
+    return std::nullopt;
+  return *std::move(member);
 }
 
 }  // namespace
@@ -48,6 +62,9 @@ std::vector<NodeId> all_nodes_of(const Cluster& cluster) {
 
 Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorRequest::body) body,
                                       const CallOptions& options) {
+  if (const auto member =
+          std::holds_alternative<Restore>(body) ? as_member_if_no_operator(cluster) : std::nullopt)
+    return call_controller(*member, std::move(body), options);
   auto timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.timeout_s));
   if (const auto* apply = std::get_if<ApplySchedule>(&body);
       apply != nullptr && !apply->schedule.steps.empty())
@@ -57,10 +74,9 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
     if (wait > kMaxScheduleLength) return bad_input("a schedule can start at most 366 days from now");
     timeout += std::max<Duration>(wait, 0s);
   }
-  const RequestId id(options.request_id.value_or(
-      1 + static_cast<std::int64_t>(fresh_incarnation().value % CallOptions::kMostRequestId)));
+  const RequestId id(options.request_id.value_or(CallOptions::random_request_id()));
   OperatorRequest request{id, std::move(body), options.by};
-  request.id = bound_to_content(request);
+  request.id = bound_to_content(request, options.key_may_differ);
   const Permission needed = permission_for(request);
   OperatorCall call(replicas_of(cluster), std::move(request), timeout);
 

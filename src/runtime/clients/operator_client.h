@@ -14,11 +14,16 @@ struct CallOptions {
   static constexpr double kLeastTimeoutSeconds = 0.01;
   static constexpr double kMostTimeoutSeconds = 86400;
 
+  static std::int64_t random_request_id() {
+    return 1 + static_cast<std::int64_t>(fresh_incarnation().value % kMostRequestId);
+  }
+
   double timeout_s = 30;                   // Beyond a schedule's own length.
   std::optional<std::int64_t> request_id;  // Without it, a random one.
-  std::stop_token abandoned;               // Ends the call early, with an error.
+  std::stop_token abandoned;               // Ends the call early, with an unknown outcome.
   std::optional<Requester> by;             // For a replica that asks for an HTTP client.
   IdleRuntimes* idle = nullptr;            // For a caller that makes many calls.
+  bool key_may_differ = false;             // A change of credentials is a repeat whatever its key.
 };
 
 // Every controller in the cluster file, spares included.

@@ -20,7 +20,10 @@ constexpr auto enum_names(Permission) {
 // What a client has proved in its handshake.
 struct ClientProof {
   Requester holder;
-  bool is_replica = false;  // It asks for its HTTP clients, and names each in its request.
+  // If it holds a replica's own key. It then names in each request the credential for which it asks.
+  std::optional<NodeId> replica;
+
+  friend bool operator==(const ClientProof&, const ClientProof&) = default;
 };
 
 struct CredentialRules {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
-#include <charconv>
 #include <set>
 
 #include "fabric/fabric_file.h"
@@ -181,14 +180,9 @@ ReplicaSet Roster::started_controllers() const {
   return set;
 }
 
-std::optional<NodeId> parse_node_name(std::string_view name) {
-  const std::size_t colon = name.find(':');
-  const Result<Role> role = parse_enum<Role>(name.substr(0, colon));
-  if (!role || colon == std::string_view::npos) return std::nullopt;
-  NodeId id{*role};
-  const auto [end, error] = std::from_chars(name.begin() + colon + 1, name.end(), id.index);
-  if (error != std::errc() || end != name.end()) return std::nullopt;
-  return id;
+Result<> Roster::check_if_process(std::string_view name) const {
+  const std::optional<NodeId> id = parse_node_name(name);
+  return id && find(*id) == nullptr ? bad_input("the cluster file has no {}", name) : Result<>();
 }
 
 bool cluster_exists(const fs::path& path) {

@@ -30,6 +30,8 @@ struct Roster {
   // Null if there is none, as for any client.
   [[nodiscard]] const Member* find(NodeId id) const;
   [[nodiscard]] std::size_t count(Role role) const;
+  // Fails if the name is of the form "tor:3", and there is no such member.
+  [[nodiscard]] Result<> check_if_process(std::string_view name) const;
   // Where a member listens.
   [[nodiscard]] Address listen_address(const Member& member) const;
   // The members' host that has this name, in any letter case, or that has it before its first dot.
@@ -49,8 +51,8 @@ struct Cluster : Roster {
 
   std::filesystem::path folder;  // Absolute.
   std::shared_ptr<const Site> site;
-  // What its clients show in place of the folder's credentials: a named credential's token, to replicas, or
-  // the key of the replica whose HTTP API they serve.
+  // What its clients show in place of the folder's credentials: a named credential's token, or a replica's
+  // own key, as its HTTP API does.
   std::string token;
   std::optional<NodeId> serving;
 
@@ -60,9 +62,6 @@ struct Cluster : Roster {
 
 // A name for files, such as "controller-2".
 inline std::string file_stem(NodeId id) { return fmt::format("{}-{}", name_of(id.role), id.index); }
-
-// The inverse of NodeId::name().
-std::optional<NodeId> parse_node_name(std::string_view name);
 
 // `path` is a cluster's folder, or the cluster file in it.
 Result<Cluster> load_cluster(const std::filesystem::path& path);

@@ -1,6 +1,8 @@
 #include "runtime/cluster/tokens.h"
 
+#include <openssl/hmac.h>
 #include <openssl/rand.h>
+#include <xxhash.h>
 
 #include <boost/algorithm/string/trim.hpp>
 
@@ -11,6 +13,13 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kRandomBytes = 32;
+constexpr std::size_t kDigitsBeforeTag = 48;
+
+std::string tagged(std::string_view token, std::string_view purpose) {
+  const std::string_view secret = token.substr(0, kDigitsBeforeTag);
+  const std::string both = fmt::format("{} {}", secret, purpose);
+  return fmt::format("{}{:016x}", secret, XXH3_64bits(both.data(), both.size()));
+}
 
 }  // namespace
 
@@ -25,12 +34,33 @@ Result<std::string> fresh_token() {
   return fmt::format("{:02x}", fmt::join(secret, ""));
 }
 
+Result<std::string> fresh_token_for(std::string_view purpose) {
+  return tagged(HELIO_TRY(fresh_token()), purpose);
+}
+
+bool was_made_for(std::string_view token, std::string_view purpose) {
+  return token == tagged(token, purpose);
+}
+
+Result<std::string> token_derived_from(std::string_view secret, std::string_view purpose) {
+  std::array<unsigned char, kRandomBytes> digest{};
+  if (HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
+           reinterpret_cast<const unsigned char*>(purpose.data()), purpose.size(), digest.data(),
+           nullptr) == nullptr)
+    return failed("cannot make a token: {}", take_openssl_error());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
 Result<> issue_token(const std::filesystem::path& credentials, Credential kind) {
+  return save_token(credentials, kind, HELIO_TRY(fresh_token()));
+}
+
+Result<> save_token(const std::filesystem::path& credentials, Credential kind, const std::string& token) {
   const std::filesystem::path path = token_file(credentials, kind);
   // Other folders may link to the same file, and would go on taking the old token.
   std::error_code ignored;
   const std::filesystem::path target = exists(path, ignored) ? end_of_links(path) : path;
-  HELIO_TRY(replace_whole_file(target, HELIO_TRY(fresh_token()) + "\n", kPrivateFile));
+  HELIO_TRY(replace_whole_file(target, token + "\n", kPrivateFile));
   return sync_folder_of(target);
 }
 

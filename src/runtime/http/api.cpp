@@ -1,6 +1,7 @@
 #include "runtime/http/api.h"
 
 #include <charconv>
+#include <mutex>
 
 #include "control/operator/access_view.h"
 #include "control/operator/requests.h"
@@ -10,6 +11,7 @@
 #include "runtime/clients/backup_file.h"
 #include "runtime/clients/notice_client.h"
 #include "runtime/clients/operator_client.h"
+#include "runtime/cluster/credentials.h"
 #include "runtime/cluster/token_key.h"
 #include "runtime/cluster/tokens.h"
 #include "runtime/system/start_time.h"
@@ -105,14 +107,11 @@ Result<ChangeCredential> credential_change(ChangeCredential::Action action, cons
   return ChangeCredential{action, name->second, HELIO_TRY(parse_enum<Credential>(kind->second))};
 }
 
-Result<Body> revocation(const Fabric& /*fabric*/, const HttpRequest& request) {
-  return credential_change(ChangeCredential::Action::kRevoke, request);
-}
-
 Result<OperatorReply> call_for(const Cluster& cluster, IdleRuntimes& idle, const HttpRequest& request,
                                Body body) {
-  const CallOptions options = HELIO_TRY(call_options(request, idle));
-  const auto admitted = HELIO_TRY(idle.admit());
+  CallOptions options = HELIO_TRY(call_options(request, idle));
+  options.key_may_differ = true;
+  const auto admitted = HELIO_TRY(idle.admit(request.by.value_or(Requester())));
   return call_controller(cluster, std::move(body), options);
 }
 
@@ -120,15 +119,50 @@ HttpResponse outcome_response(const OperatorReply& reply) {
   return {status_of(reply.outcome), to_text(outcome_json(reply), -1)};
 }
 
-// The token comes with any outcome in which it may have been accepted.
-Result<HttpResponse> give_token(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
-                                ChangeCredential::Action action, const HttpRequest& request) {
+// A repeat at the same replica gets the same token, which nobody can work out without that replica's key.
+Result<std::string> token_for(const Cluster& cluster, const HttpRequest& request,
+                              const ChangeCredential& change) {
+  const std::optional<std::int64_t> id = HELIO_TRY(request_id_of(request));
+  if (!id) return fresh_token();
+  const std::string secret =
+      HELIO_TRY(read_whole_file(identity_file(cluster.credentials(), cluster.serving.value_or(NodeId()))));
+  return token_derived_from(secret, fmt::format("{} {} {} {} {}", request.path, change.name,
+                                                name_of(change.kind), *id, request.authorization));
+}
+
+// Whether the token of a change that is done is in force. That of a repeat may not be. Returns once this
+// replica has caught up, so that its next answer to the client agrees.
+Result<bool> await_in_force(const Cluster& cluster, IdleRuntimes& idle, const KeptKeyring& keyring,
+                            const PublicKey& key) {
+  constexpr Duration kPatience = 2s;
+  const OperatorReply shown = HELIO_TRY(call_controller(cluster, ShowAccess{}, {.idle = &idle}));
+  if (!shown.access) return failed("{}", shown.text);
+  const Keyring& logged = shown.access->keyring;
+  keyring.await([&](const Keyring& own) { return own.term >= logged.term && own.changes >= logged.changes; },
+                kPatience);
+  return logged.find_key(key) != nullptr;
+}
+
+// A new token comes with any outcome in which it may have been accepted.
+Result<HttpResponse> change_credential(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
+                                       const KeptKeyring& keyring, ChangeCredential::Action action,
+                                       const HttpRequest& request) {
   ChangeCredential change = HELIO_TRY(credential_change(action, request));
-  const std::string token = HELIO_TRY(fresh_token());
-  change.key = HELIO_TRY(public_key_of(token));
-  const OperatorReply reply = HELIO_TRY(call_for(cluster, *idle, request, std::move(change)));
+  HELIO_TRY(cluster.check_if_process(change.name));
+  const bool revokes = action == ChangeCredential::Action::kRevoke;
+  const std::string token = revokes ? "" : HELIO_TRY(token_for(cluster, request, change));
+  if (!revokes) change.key = HELIO_TRY(public_key_of(token));
+  OperatorReply reply = HELIO_TRY(call_for(cluster, *idle, request, change));
+  bool gives_token = !revokes && reply.outcome != Outcome::kInvalid && reply.outcome != Outcome::kRefused;
+  if (reply.outcome == Outcome::kDone &&
+      !await_in_force(cluster, *idle, keyring, change.key).value_or(true) && !revokes) {
+    gives_token = false;
+    reply.text =
+        "this repeats an earlier request, whose token another replica made, or is no longer in force. Repeat "
+        "it at that replica, or rotate the credential";
+  }
   Json answer = outcome_json(reply);
-  if (reply.outcome != Outcome::kInvalid && reply.outcome != Outcome::kRefused) answer["token"] = token;
+  if (gives_token) answer["token"] = token;
   return HttpResponse{status_of(reply.outcome), to_text(answer, -1)};
 }
 
@@ -167,6 +201,8 @@ Result<Body> drain(const Fabric& fabric, const HttpRequest& request) {
 
 Result<Body> apply_fabric(const Fabric& fabric, const HttpRequest& request) {
   if (request.body.empty()) return bad_input("the body must be a fabric file");
+  static std::mutex parsing;  // It can take 40 times the body's size in memory.
+  const std::scoped_lock one_at_a_time(parsing);
   return ApplyFabric{list_settings(HELIO_TRY(parse_next_fabric(request.body, "body", fabric)))};
 }
 
@@ -177,18 +213,23 @@ Result<Body> explain(const Fabric& fabric, const HttpRequest& request) {
 
 Result<HttpResponse> show_wiring(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
                                  const HttpRequest& request) {
-  const auto admitted = HELIO_TRY(idle->admit());
+  const auto admitted = HELIO_TRY(idle->admit(request.by.value_or(Requester())));
   const WiringReading reading =
       HELIO_TRY(read_wiring(cluster, {.abandoned = request.abandoned, .by = request.by, .idle = idle.get()}));
   return HttpResponse{status_of(reading.reply.outcome), to_text(reading.wiring, -1)};
 }
 
 Result<NoticeAnswer> send_notices(NoticeClient& client, const std::string& job, const HttpRequest& request) {
-  NoticeOptions options{.replace = HELIO_TRY(flag(request, "replace"))};
+  NoticeOptions options{.replace = HELIO_TRY(flag(request, "replace")), .by = request.by};
   if (request.query.contains("at"))
     options.at = HELIO_TRY(number(request, "at", 0.0, NoticeOptions::kLatestAt));
   options.request_id = HELIO_TRY(request_id_of(request));
   return client.send(job, LineReader::from_text("body", request.body), options);
+}
+
+Result<NoticeAnswer> withdraw_notices(NoticeClient& client, const std::string& job,
+                                      const HttpRequest& request) {
+  return client.withdraw(job, {.request_id = HELIO_TRY(request_id_of(request)), .by = request.by});
 }
 
 // Here a refusal is for a quota, and an unknown outcome means that the controller is not to be had.
@@ -211,13 +252,14 @@ Route notice_route(std::shared_ptr<NoticeClient> client, std::string_view method
 
 }  // namespace
 
-std::vector<Route> api_routes(const Cluster& cluster, const std::shared_ptr<Observer>& observer) {
+std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring,
+                              const std::shared_ptr<Observer>& observer) {
   const auto idle = std::make_shared<IdleRuntimes>(cluster);
   const auto notices = std::make_shared<NoticeClient>(cluster);
   const auto calling = [&](Result<Body> (*read)(const Fabric&, const HttpRequest&)) {
     return [&cluster, idle, read](const HttpRequest& request) -> Result<HttpResponse> {
       const CallOptions options = HELIO_TRY(call_options(request, *idle));
-      const auto admitted = HELIO_TRY(idle->admit());
+      const auto admitted = HELIO_TRY(idle->admit(request.by.value_or(Requester())));
       Body body = HELIO_TRY(read(cluster.site->fabric, request));
       return outcome_response(HELIO_TRY(call_controller(cluster, std::move(body), options)));
     };
@@ -239,6 +281,16 @@ std::vector<Route> api_routes(const Cluster& cluster, const std::shared_ptr<Obse
   const auto bound = [&](auto answer, auto... arguments) {
     return std::bind_front(answer, std::cref(cluster), idle, arguments...);
   };
+  const auto revoking = [](Route route) {
+    route.may_revoke_caller = true;
+    return route;
+  };
+  const auto keying = [&](std::string_view path, ChangeCredential::Action action,
+                          std::vector<std::string_view> parameters) {
+    parameters.insert(parameters.end(), {"request_id", "timeout"});
+    return revoking({"POST", path, Permission::kOperate, kCallCost, std::move(parameters),
+                     bound(change_credential, std::cref(keyring), action)});
+  };
   using enum ChangeCredential::Action;
   return {
       observing("/v1/status", &Observer::status),
@@ -249,21 +301,11 @@ std::vector<Route> api_routes(const Cluster& cluster, const std::shared_ptr<Obse
       changing("/v1/rollback", roll_back, {"before"}),
       {"GET", "/v1/history", Permission::kView, kCallCost, {}, bound(show_access, history_json)},
       {"GET", "/v1/credentials", Permission::kView, kCallCost, {}, bound(show_access, credentials_json)},
-      {"POST",
-       "/v1/credentials/issue",
-       Permission::kOperate,
-       kCallCost,
-       {"name", "kind", "timeout"},
-       bound(give_token, kIssue)},
-      {"POST",
-       "/v1/credentials/rotate",
-       Permission::kOperate,
-       kCallCost,
-       {"name", "timeout"},
-       bound(give_token, kRotate)},
-      changing("/v1/credentials/revoke", revocation, {"name"}),
+      keying("/v1/credentials/issue", kIssue, {"name", "kind"}),
+      keying("/v1/credentials/rotate", kRotate, {"name"}),
+      keying("/v1/credentials/revoke", kRevoke, {"name"}),
       {"GET", "/v1/backup", Permission::kOperate, kCallCost, {}, bound(give_backup)},
-      changing("/v1/restore", restore, {"undo_later", "other_cluster"}),
+      revoking(changing("/v1/restore", restore, {"undo_later", "other_cluster"})),
       changing("/v1/pin", pin<true>, {"spine", "src", "dst"}),
       changing("/v1/unpin", pin<false>, {"spine", "src", "dst"}),
       changing("/v1/pause", pause<true>),
@@ -272,13 +314,10 @@ std::vector<Route> api_routes(const Cluster& cluster, const std::shared_ptr<Obse
       changing("/v1/drain", drain<true>, {"spine", "tor"}),
       changing("/v1/undrain", drain<false>, {"spine", "tor"}),
       notice_route(notices, "POST", "/v1/notices", {"job", "at", "replace", "request_id"}, send_notices),
-      notice_route(notices, "POST", "/v1/notices/withdraw", {"job"},
-                   [](NoticeClient& client, const std::string& job, const HttpRequest&) {
-                     return client.withdraw(job);
-                   }),
+      notice_route(notices, "POST", "/v1/notices/withdraw", {"job", "request_id"}, withdraw_notices),
       notice_route(notices, "GET", "/v1/notices/ready", {"job"},
-                   [](NoticeClient& client, const std::string& job, const HttpRequest&) {
-                     return client.ask_ready(job);
+                   [](NoticeClient& client, const std::string& job, const HttpRequest& request) {
+                     return client.ask_ready(job, request.by);
                    }),
   };
 }

@@ -8,6 +8,7 @@ namespace heliostat {
 
 // The routes under /v1. They reach the cluster as an operator's command would, so any replica can serve them,
 // and none touches its own node. The cluster outlives them.
-std::vector<Route> api_routes(const Cluster& cluster, const std::shared_ptr<Observer>& observer);
+std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring,
+                              const std::shared_ptr<Observer>& observer);
 
 }  // namespace heliostat

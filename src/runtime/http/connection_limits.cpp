@@ -1,13 +1,15 @@
 #include "runtime/http/connection_limits.h"
 
 #include <utility>
+#include <vector>
 
 #include "runtime/system/process.h"
 
 namespace heliostat {
 
-ConnectionLimits::Slot::Slot(ConnectionLimits& limits, std::string address, std::function<void()> close)
-    : limits_(limits), close_(std::move(close)) {
+ConnectionLimits::Slot::Slot(ConnectionLimits& limits, std::string address, std::function<void()> close,
+                             std::function<void()> review)
+    : limits_(limits), close_(std::move(close)), review_(std::move(review)) {
   join(limits_.by_address_, std::move(address));
   limits_.make_room();
 }
@@ -45,11 +47,22 @@ void ConnectionLimits::close_all() {
   }
 }
 
+void ConnectionLimits::review_all() {
+  std::vector<Slot*> slots;
+  for (const auto& [name, group] : by_caller_) slots.insert(slots.end(), group.begin(), group.end());
+  for (Slot* slot : slots) slot->review_();
+}
+
 Result<> ConnectionLimits::check_room(const Caller& caller) const {
   const auto own = by_caller_.find(caller.name());
   const std::size_t open = own == by_caller_.end() ? 0 : own->second.size();
   if (open >= share_of_descriptors(32, caller.job.empty() ? kMostPerCaller : kMostPerJob))
     return failed("this {} has {} requests in progress", caller.job.empty() ? "token" : "job", open);
+  std::size_t all = 0;
+  for (const auto& [name, group] : by_caller_) all += group.size();
+  // What is left is for callers that have nothing open.
+  if (open > 0 && all >= share_of_descriptors(4))
+    return failed("this process has {} requests in progress", all);
   if (caller.job.empty()) return {};
   const std::string prefix = caller.credential + "/";
   std::size_t for_jobs = 0;

@@ -24,7 +24,8 @@ class ConnectionLimits {
   // those, it closes the oldest from the address that has most.
   class Slot {
    public:
-    Slot(ConnectionLimits& limits, std::string address, std::function<void()> close);
+    Slot(ConnectionLimits& limits, std::string address, std::function<void()> close,
+         std::function<void()> review);
     Slot(const Slot&) = delete;
     Slot& operator=(const Slot&) = delete;
     ~Slot() { release(); }
@@ -42,11 +43,15 @@ class ConnectionLimits {
     ConnectionLimits& limits_;
     const std::uint64_t number_ = limits_.opened_++;
     std::function<void()> close_;
+    std::function<void()> review_;
     Groups* groups_ = nullptr;  // Null once it is closed.
     std::string key_;
   };
 
   void close_all();
+  // Has each connection that has shown a credential look at itself. It may close.
+  void review_all();
+  [[nodiscard]] bool has_callers() const { return !by_caller_.empty(); }
 
  private:
   void make_room();

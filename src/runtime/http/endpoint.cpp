@@ -63,17 +63,16 @@ asked.forEach((each) => each.catch(() => {{}}));
 
 Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const Member& self,
                                                  Runtime& runtime) {
-  EnumArray<Credential, std::string> tokens;
-  tokens[Credential::kViewer] = HELIO_TRY(read_token(cluster.credentials(), Credential::kViewer));
-  // Only controllers' machines need to hold it.
-  const Result<std::string> operators = read_token(cluster.credentials(), Credential::kOperator);
-  tokens[Credential::kOperator] = operators.value_or("");
+  for (const Credential kind : all_values<Credential>()) {
+    const Result<std::string> token = read_token(cluster.credentials(), kind);
+    if (std::error_code ignored; !token && exists(token_file(cluster.credentials(), kind), ignored))
+      log_line(self.id.name(), "ignores a token: " + token.error().message);
+  }
   std::vector<Route> routes;
   std::shared_ptr<Observer> observer;
   if (self.id.role == Role::kController) {
-    HELIO_TRY(operators);
     observer = std::make_shared<Observer>(cluster);
-    routes = api_routes(cluster, observer);
+    routes = api_routes(cluster, runtime.keyring(), observer);
     routes.push_back(page_route());
     routes.push_back(health_route(observer));
   }
@@ -81,8 +80,7 @@ Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const M
   return HttpServer::start(
       {cluster.listen_address(self).host, self.http_port},
       uses_https(cluster) ? std::optional(identity_file(cluster.credentials(), self.id)) : std::nullopt,
-      std::make_unique<Router>(std::move(tokens), cluster.credentials(), runtime.keyring(),
-                               std::move(routes)));
+      std::make_unique<Router>(cluster.credentials(), runtime.keyring(), std::move(routes)));
 }
 
 }  // namespace
@@ -117,7 +115,7 @@ Result<std::string> offer_live_page(const Cluster& cluster) {
       urls.push_back(http_url(cluster, member));
   }
   if (urls.empty()) return failed("the cluster file gives no controller an http_port");
-  const Json data = Json::array({urls, HELIO_TRY(read_token(cluster.credentials(), Credential::kViewer))});
+  const Json data = Json::array({urls, read_token(cluster.credentials(), Credential::kViewer).value_or("")});
   const std::filesystem::path launcher = cluster.folder / kLauncherFileName;
   HELIO_TRY(replace_whole_file(
       launcher, fmt::format(kLauncher, boost::replace_all_copy(data.dump(), "<", "\\u003c")), kPrivateFile));

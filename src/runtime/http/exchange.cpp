@@ -11,6 +11,8 @@
 
 #include "base/units.h"
 #include "runtime/http/request_body.h"
+#include "runtime/system/clock.h"
+#include "runtime/system/tcp.h"
 
 namespace heliostat {
 namespace {
@@ -24,6 +26,8 @@ using TlsStream = asio::ssl::stream<beast::tcp_stream&>;
 constexpr Duration kHeadPatience = 5s;
 constexpr Duration kBodyPatience = 120s;
 constexpr Duration kLinger = 1s;
+// A client may close its end after the request, and still read a prompt answer.
+constexpr Duration kHalfClosedPatience = 1s;
 constexpr std::size_t kBodyBufferBytes = 64 << 10;
 
 HttpResponse unreadable(beast::error_code error, const Caller& caller = {}) {
@@ -40,9 +44,9 @@ class Exchange {
       : stream_(stream),
         socket_(beast::get_lowest_layer(stream)),
         context_(context),
-        slot_(context.limits, address, [this] { socket_.close(); }) {
+        slot_(context.limits, address, [this] { close(); }, [this] { review(); }) {
     request_.address = std::move(address);
-    request_.abandoned = context.stopping.get_token();
+    request_.abandoned = abandon_.get_token();
     parser_.header_limit(kMaxHttpHeadBytes);
     parser_.body_limit(UINT64_MAX);  // Until the request has been screened.
   }
@@ -64,6 +68,19 @@ class Exchange {
 
   auto noting_error() { return asio::redirect_error(asio::use_awaitable, error_); }
 
+  void close() {
+    socket_.close();
+    abandon_.request_stop();
+  }
+
+  void review() {
+    if (!outlives_token_ && !context_.service->still_admits(request_)) return slot_.close();
+    if (!has_given_up(socket_.socket().native_handle())) return;
+    const Time now = clock_now();
+    given_up_at_ = std::min(given_up_at_, now);
+    if (now - given_up_at_ >= kHalfClosedPatience) abandon_.request_stop();
+  }
+
   awaitable<HttpResponse> respond() {
     co_await http::async_read_header(stream_, buffer_, parser_, noting_error());
     if (error_) co_return unreadable(error_);
@@ -74,6 +91,7 @@ class Exchange {
     if (caller.credential.empty()) co_return context_.service->answer(request_);
     if (const Result<> room = slot_.assign_to(caller); !room)
       co_return too_many_requests(room.error().message);
+    context_.on_caller();
     patience_ = kBodyPatience;
     if (request_.method == "POST") {
       if (parser_.content_length().value_or(0) > caller.most_body_bytes())
@@ -83,6 +101,7 @@ class Exchange {
       if (!read) co_return std::move(read.error());
       if (error_) co_return unreadable(error_, caller);
     }
+    outlives_token_ = caller.may_revoke_itself;
     co_return co_await answer_on_thread();
   }
 
@@ -181,6 +200,9 @@ class Exchange {
   http::request_parser<http::buffer_body> parser_;
   std::optional<RequestBody> body_;
   HttpRequest request_;
+  std::stop_source abandon_;
+  Time given_up_at_ = kNever;
+  bool outlives_token_ = false;
   bool head_only_ = false;
   Duration patience_ = kHeadPatience;  // For the body, and again for the response.
   beast::error_code error_;            // Of the last operation.
@@ -192,7 +214,9 @@ awaitable<void> serve_exchange(asio::ip::tcp::socket socket, ExchangeContext& co
   beast::error_code error;
   const std::string address = socket.remote_endpoint(error).address().to_string();
   if (error || socket.set_option(asio::ip::tcp::no_delay(true), error)) co_return;
-  if (context.stopping.stop_requested()) co_return;
+  if (context.stopping) co_return;
+  socket.set_option(asio::socket_base::keep_alive(true), error);
+  probe_seldom(socket.native_handle());
   beast::tcp_stream plain(std::move(socket));
   if (context.tls) {
     TlsStream secure(plain, *context.tls);

@@ -17,7 +17,8 @@ struct ExchangeContext {
   std::optional<boost::asio::ssl::context> tls;  // Empty for plain HTTP.
   ConnectionLimits limits;
   std::map<std::string, std::atomic<std::size_t>> body_bytes;  // By credential.
-  std::stop_source stopping;
+  bool stopping = false;
+  std::function<void()> on_caller;  // A connection has shown a credential.
 };
 
 boost::asio::awaitable<void> serve_exchange(boost::asio::ip::tcp::socket socket, ExchangeContext& context);

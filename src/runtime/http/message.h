@@ -42,7 +42,7 @@ struct HttpRequest {
   std::string authorization;
   std::string_view body;
   std::optional<Requester> by;  // What `authorization` shows, once the router has checked it.
-  std::stop_token abandoned;    // Asked to stop when the server is.
+  std::stop_token abandoned;    // Asked to stop when nobody waits for the answer any more.
 
   // Sets the path and the query from the request line's target, such as "/v1/pin?src=3".
   void set_target(std::string_view target);
@@ -61,9 +61,12 @@ HttpResponse http_error(HttpStatus status, std::string_view text);
 HttpResponse too_many_requests(std::string_view text);
 
 struct Caller {
-  std::string credential;  // Empty if the request showed none, and its route has no limits of its own.
-  std::string job;         // For which it asks, if any. Each job has limits of its own.
-  std::string route;       // If the request's has limits of its own.
+  std::string
+      credential;     // Its name. Empty if the request showed none, and its route has no limits of its own.
+  std::string job;    // For which it asks, if any. Each job has limits of its own.
+  std::string route;  // If the request's has limits of its own.
+  bool may_revoke_itself =
+      false;  // The request may end the credential that it shows, and must still be answered.
 
   [[nodiscard]] std::string name() const { return job.empty() ? credential + route : credential + "/" + job; }
   [[nodiscard]] std::size_t most_body_bytes() const {
@@ -81,6 +84,8 @@ class HttpService {
 
   // Sees each request before its body is read, and may turn it away. Must not block.
   virtual Screening screen(const HttpRequest& head) = 0;
+  // Whether a request that has passed screen() still would, as far as its token goes. Must not block.
+  virtual bool still_admits(const HttpRequest& head) = 0;
   // For a request that has passed screen(). One with a credential may block, until it is abandoned.
   virtual HttpResponse answer(const HttpRequest& request) = 0;
 };

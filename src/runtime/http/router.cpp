@@ -47,36 +47,42 @@ Screening Router::screen(const HttpRequest& head) {
   if (is_cross_site(head)) return unexpected(http_error(kForbidden, "requests from other sites are refused"));
   const Route* route = find(head);
   if (route == nullptr) return unexpected(no_route(head));
-  const std::optional<Requester> holder = holder_of(head.authorization);
-  const std::optional<Credential> shown = holder ? std::optional(holder->kind) : std::nullopt;
-  if (route->access && !(shown && allows(*shown, *route->access))) {
+  const std::optional<NamedCredential> shown = credential_in(head.authorization);
+  if (route->access && !(shown && allows(shown->holder.kind, *route->access))) {
     const std::string text =
         fmt::format("this needs the header \"Authorization: Bearer TOKEN\", with the token in {}",
                     token_file("credentials", weakest_with(*route->access)).string());
     return unexpected(shown ? http_error(kForbidden, text)
                             : with_header(http_error(kUnauthorized, text), "WWW-Authenticate", "Bearer"));
   }
-  Caller caller{std::string(shown ? name_of(*shown) : "")};
+  Caller caller{.credential = shown ? shown->name : "", .may_revoke_itself = route->may_revoke_caller};
   if (route->own_allowance)
-    caller = {.credential = shown ? caller.credential : "anyone", .route = std::string(route->path)};
+    caller = {.credential = shown ? caller.credential : "(anyone)", .route = std::string(route->path)};
   if (route->access == Permission::kNotify) {
     const Result<std::string> job = job_of(head);
     if (!job) return unexpected(http_error(kBadRequest, job.error().message));
     caller.job = *job;
   }
-  if (!charge(shown ? caller.name() : head.address, route->cost))
+  if (!charge(shown ? caller.name() : "(" + head.address + ")", route->cost))
     return unexpected(too_many_requests("too many requests; slow down"));
   if (const Result<> checked = check_parameters(*route, head); !checked)
     return unexpected(http_error(kBadRequest, checked.error().message));
   return caller;
 }
 
+bool Router::still_admits(const HttpRequest& head) {
+  return !find(head)->access || credential_in(head.authorization);
+}
+
 HttpResponse Router::answer(const HttpRequest& request) {
   const Route& route = *find(request);
   HttpRequest checked = request;
-  if (route.access) checked.by = holder_of(request.authorization);  // A body may take long to arrive.
-  if (route.access && !checked.by)
-    return http_error(HttpStatus::kUnauthorized, "this token has been revoked");
+  if (route.access) {
+    const std::optional<NamedCredential> shown =
+        credential_in(request.authorization);  // A body may take long to arrive.
+    if (!shown) return http_error(HttpStatus::kUnauthorized, "this token has been revoked");
+    checked.by = shown->holder;
+  }
   Result<HttpResponse> response = route.answer(checked);
   if (response) return *std::move(response);
   const bool bad = response.error().kind == Error::Kind::kBadInput;
@@ -104,18 +110,18 @@ HttpResponse Router::no_route(const HttpRequest& request) const {
                          : with_header(response, "Allow", fmt::to_string(fmt::join(methods, ", ")));
 }
 
-std::optional<Requester> Router::holder_of(std::string_view authorization) const {
+std::optional<NamedCredential> Router::credential_in(std::string_view authorization) const {
   constexpr std::string_view kScheme = "Bearer ";
   if (!boost::istarts_with(authorization, kScheme)) return std::nullopt;
   const std::string_view shown = authorization.substr(kScheme.size());
   const std::shared_ptr<const Keyring> keyring = keyring_.current();
-  const NamedCredential* known = nullptr;
-  if (const std::optional<Credential> kind = kind_of_original(shown)) {
-    known = keyring->find({*kind});
-  } else if (keyring->changes > 0) {
-    known = keyring->find_key(public_key_of(shown).value_or(PublicKey()));
-  }
-  return known != nullptr ? std::optional(known->holder) : std::nullopt;
+  // An issued token stays what it is, even in one of the folder's files.
+  const PublicKey key = keyring->changes > 0 ? public_key_of(shown).value_or(PublicKey()) : PublicKey();
+  if (const NamedCredential* issued = keyring->find_key(key)) return *issued;
+  if (key != PublicKey() && keyring->has_revoked(Requester{.key = key})) return std::nullopt;
+  const std::optional<Credential> kind = kind_of_original(shown);
+  const NamedCredential* original = kind ? keyring->find({*kind}) : nullptr;
+  return original != nullptr ? std::optional(*original) : std::nullopt;
 }
 
 std::optional<Credential> Router::kind_of_original(std::string_view shown) const {
@@ -125,10 +131,9 @@ std::optional<Credential> Router::kind_of_original(std::string_view shown) const
   };
   std::optional<Credential> strongest;
   for (const Credential credential : all_values<Credential>()) {
-    if (matches(tokens_[credential])) strongest = credential;
+    if (kCredentialRules[credential].has_token && matches(read_token(credentials_, credential).value_or("")))
+      strongest = credential;
   }
-  if (!strongest && matches(read_token(credentials_, Credential::kScheduler).value_or("")))
-    return Credential::kScheduler;
   return strongest;
 }
 

@@ -21,6 +21,7 @@ struct Route {
   std::function<Result<HttpResponse>(const HttpRequest&)> answer;
   // A token's other requests do not count against this one's, so that they cannot starve monitoring.
   bool own_allowance = false;
+  bool may_revoke_caller = false;
 };
 
 // Every route that needs Permission::kNotify takes this parameter.
@@ -33,26 +34,22 @@ class Router final : public HttpService {
   // How much cost a caller may run up at once.
   static constexpr Duration kBurst = 5s;
 
-  // An empty token is one that nobody holds. The schedulers' is read from `credentials` whenever it is
-  // needed, so that it can be issued and replaced while the cluster runs. The keyring outlives the router.
-  Router(EnumArray<Credential, std::string> tokens, std::filesystem::path credentials,
-         const KeptKeyring& keyring, std::vector<Route> routes)
-      : tokens_(std::move(tokens)),
-        credentials_(std::move(credentials)),
-        keyring_(keyring),
-        routes_(std::move(routes)) {}
+  // The folder's tokens are read from `credentials` whenever they are needed, so that they can be replaced
+  // while the cluster runs. The keyring outlives the router.
+  Router(std::filesystem::path credentials, const KeptKeyring& keyring, std::vector<Route> routes)
+      : credentials_(std::move(credentials)), keyring_(keyring), routes_(std::move(routes)) {}
 
   Screening screen(const HttpRequest& head) override;
+  bool still_admits(const HttpRequest& head) override;
   HttpResponse answer(const HttpRequest& request) override;
 
  private:
   [[nodiscard]] const Route* find(const HttpRequest& request) const;
   [[nodiscard]] HttpResponse no_route(const HttpRequest& request) const;
-  [[nodiscard]] std::optional<Requester> holder_of(std::string_view authorization) const;
+  [[nodiscard]] std::optional<NamedCredential> credential_in(std::string_view authorization) const;
   [[nodiscard]] std::optional<Credential> kind_of_original(std::string_view shown) const;
   bool charge(const std::string& payer, Duration cost);
 
-  const EnumArray<Credential, std::string> tokens_;
   const std::filesystem::path credentials_;
   const KeptKeyring& keyring_;
   const std::vector<Route> routes_;

@@ -25,6 +25,7 @@ using asio::ip::tcp;
 // or a survey could take live nodes for missing.
 constexpr int kNiceness = 5;
 constexpr Duration kPauseAfterFailedAccept = 50ms;
+constexpr Duration kReviewEvery = 100ms;
 
 }  // namespace
 
@@ -32,6 +33,7 @@ class HttpServer::Acceptor {
  public:
   Acceptor(tcp protocol, Descriptor listener, ExchangeContext context)
       : context_(std::move(context)), listener_(io_, protocol, listener.release()) {
+    context_.on_caller = [this] { review_soon(); };
     accept();
     thread_ = std::jthread([this] {
       set_urgency(Urgency::kBulk);
@@ -46,7 +48,8 @@ class HttpServer::Acceptor {
     asio::post(io_, [this] {
       listener_.close();
       context_.limits.close_all();
-      context_.stopping.request_stop();
+      context_.stopping = true;
+      review_.cancel();
     });
   }
 
@@ -60,6 +63,17 @@ class HttpServer::Acceptor {
         log_line("http", "a request found no memory");
       }
     }
+  }
+
+  // Finds the connections whose token has been revoked, or whose client has left.
+  void review_soon() {
+    if (std::exchange(review_due_, true)) return;
+    review_.expires_after(kReviewEvery);
+    review_.async_wait([this](boost::system::error_code) {
+      review_due_ = false;
+      context_.limits.review_all();
+      if (context_.limits.has_callers()) review_soon();
+    });
   }
 
   void accept() {
@@ -79,6 +93,8 @@ class HttpServer::Acceptor {
   asio::io_context io_{1};
   tcp::acceptor listener_;
   asio::steady_timer pause_{io_};
+  asio::steady_timer review_{io_};
+  bool review_due_ = false;
   std::jthread thread_;
 };
 

@@ -15,6 +15,8 @@ enum class FrameKind : std::uint8_t {
   kUsage,         // An encoded ProcessUsage.
   kRestart,       // From a client: exit, for the supervisor to start the process again.
   kStamp,         // A QueueGauge::Stamp, between the two ends of a paced connection.
+  kKeyring,       // Between processes: an encoded HeldKeyring, or nothing to ask for one.
+  kWelcome,       // To a client: its credential is accepted, and there is room for it.
 };
 
 // Little-endian on the wire, as in memory.

@@ -1,5 +1,7 @@
 #include "runtime/net/mesh.h"
 
+#include <map>
+
 #include "runtime/net/permissions.h"
 #include "runtime/system/clock.h"
 #include "runtime/system/log.h"
@@ -50,10 +52,11 @@ void Mesh::keep_connected(NodeId id) {
 
 void Mesh::hang_up(NodeId id) { reset(peer_of(id)); }
 
-void Mesh::drop_revoked(Time now) {
+void Mesh::drop_revoked(Time now, const std::function<bool(NodeId)>& spared) {
   std::vector<Peer*> revoked;
   for (const auto& [id, peer] : peers_) {
-    if (peer->established && peer->client && !tls_.accepts(*peer->client)) revoked.push_back(peer.get());
+    const bool accepted = peer->client ? tls_.accepts(*peer->client) : !tls_.keyring().has_revoked(id);
+    if (peer->established && !accepted && !spared(id)) revoked.push_back(peer.get());
   }
   for (Peer* peer : revoked) {
     write(*peer, now);
@@ -66,6 +69,14 @@ bool Mesh::connected(NodeId id) const {
   return found != peers_.end() && found->second->established;
 }
 
+std::vector<NodeId> Mesh::connected_processes() const {
+  std::vector<NodeId> ids;
+  for (const auto& [id, peer] : peers_) {
+    if (peer->established && !peer->client) ids.push_back(id);
+  }
+  return ids;
+}
+
 std::optional<ClientProof> Mesh::client(NodeId id) const {
   const auto found = peers_.find(id);
   return found == peers_.end() ? std::nullopt : found->second->client;
@@ -73,7 +84,7 @@ std::optional<ClientProof> Mesh::client(NodeId id) const {
 
 bool Mesh::permits(NodeId id, Permission permission) const {
   const std::optional<ClientProof> proof = client(id);
-  return proof && allows(proof->holder.kind, permission);
+  return proof && tls_.accepts(*proof) && allows(proof->holder.kind, permission);
 }
 
 std::string Mesh::trouble(NodeId id) const {
@@ -154,7 +165,6 @@ Time Mesh::settle(Peer& peer, Time now) {
     return now;
   }
   if (peer.client) {
-    --clients_[peer.client->holder.kind];
     peers_.erase(NodeId(peer.id));
     return kNever;
   }
@@ -201,8 +211,9 @@ void Mesh::open(Peer& peer, Result<Descriptor> socket) {
   // Some versions know no such query. Only a handshake tells them from a peer that has gone.
   if (std::exchange(peer.query, nullptr) && !socket) return dial(peer, false);
   if (!socket) return lose(peer, std::move(socket.error().message));
-  attach(peer, std::make_unique<Connection>(loop_, *std::move(socket), tls_.towards(peer.id.role), true,
-                                            counters_));
+  const TlsContext* identity = tls_.towards(peer.id.role, peer.turned_away);
+  if (identity == nullptr) return lose(peer, "no credential can be loaded");
+  attach(peer, std::make_unique<Connection>(loop_, *std::move(socket), *identity, true, counters_));
 }
 
 Result<> Mesh::admit(std::unique_ptr<Connection>& connection) {
@@ -210,8 +221,7 @@ Result<> Mesh::admit(std::unique_ptr<Connection>& connection) {
   if (proof) {
     const Credential kind = proof->holder.kind;
     if (!has_business_at(self_.role, kind)) return failed("a {} has no business here", name_of(kind));
-    if (clients_[kind] >= share_of_descriptors(8, kMostClients)) return failed("too many clients");
-    ++clients_[kind];
+    HELIO_TRY(make_room_for(*proof));
     id.index = next_client_++;
   } else if (cluster_.find(id) == nullptr || !dials(id, self_)) {
     return failed("{} has no business here", id.name());
@@ -221,7 +231,31 @@ Result<> Mesh::admit(std::unique_ptr<Connection>& connection) {
   peer.client = proof;
   peer.established = true;
   peer.trouble.clear();
+  proof ? send(id, {.kind = FrameKind::kWelcome}) : listener_.on_connected(id);
+  if (proof) --counters_.frames_out;  // It is no message.
   attach(peer, std::move(connection));
+  return {};
+}
+
+// When all places are taken, the credential that has most gives one up.
+Result<> Mesh::make_room_for(const ClientProof& client) {
+  const auto group_of = [](const ClientProof& proof) {
+    return Revocation{proof.holder, "", proof.replica}.subject();
+  };
+  std::map<Revocation::Subject, std::vector<Peer*>> groups;
+  std::size_t all = 0;
+  for (const auto& [id, peer] : peers_) {
+    if (!peer->client || !peer->established) continue;
+    groups[group_of(*peer->client)].push_back(peer.get());
+    ++all;
+  }
+  const std::size_t own = groups[group_of(client)].size();
+  if (own >= share_of_descriptors(8, kMostClients)) return failed("too many clients");
+  if (all < share_of_descriptors(2, kMostClientsInAll)) return {};
+  const std::vector<Peer*>& largest =
+      std::ranges::max_element(groups, {}, [](const auto& group) { return group.second.size(); })->second;
+  if (largest.size() <= own + 1) return failed("too many clients");
+  lose(**std::ranges::min_element(largest, {}, &Peer::id), "too many clients");
   return {};
 }
 
@@ -247,9 +281,12 @@ Result<> Mesh::serve(Peer& peer) {
     if (!connection.peer()) return {};
     if (connection.peer()->id != peer.id)
       return failed("{} answered in its place", connection.peer()->id.name());
+    if (self_.role == Role::kClient && !HELIO_TRY(connection.next_frame())) return {};  // The welcome.
+    if (self_.role == Role::kClient) --counters_.frames_in;
     peer.established = true;
     peer.down_since = kNever;
     peer.trouble.clear();
+    listener_.on_connected(peer.id);
   }
   while (const std::optional<Frame> frame = HELIO_TRY(connection.next_frame())) {
     if (frame->header.kind == FrameKind::kStamp) {
@@ -284,7 +321,23 @@ void Mesh::reset(Peer& peer) {
   list(peer);
 }
 
+// Nothing is written to a peer before its welcome, so what is queued can wait for the next connection. If
+// no identity is left, `why` becomes the reason for which the first was turned away.
+bool Mesh::try_next_identity(Peer& peer, std::string& why) {
+  const bool judged = peer.connection && (peer.connection->peer() || why == kRevoked);
+  if (self_.role != Role::kClient || peer.established || !judged) return false;
+  if (peer.turned_away++ == 0) peer.trouble = why;
+  why = peer.trouble;
+  if (tls_.towards(peer.id.role, peer.turned_away) == nullptr) return false;
+  peer.connection.reset();
+  peer.deadline = kLongAgo;
+  list(peer);
+  return true;
+}
+
 void Mesh::lose(Peer& peer, std::string why) {
+  if (try_next_identity(peer, why)) return;
+  peer.turned_away = 0;
   const bool frames_lost = peer.established || !peer.queued.empty();
   // Processes start in any order, so a first dial that fails is not news.
   const bool news = peer.established || (!peer.trouble_logged && clock_now() - 1s > peer.down_since);

@@ -16,13 +16,16 @@ class Mesh {
  public:
   // Bytes that may wait for one peer, beside the largest frame. A peer that is further behind is cut off.
   static constexpr std::size_t kMostBacklog = 16 << 20;
-  static constexpr std::size_t kMostClients = 512;  // For each kind of credential.
+  static constexpr std::size_t kMostClients = 512;  // For each credential.
+  static constexpr std::size_t kMostClientsInAll = 4096;
 
   // May call send(), and nothing else that changes the mesh.
   class Listener {
    public:
     virtual ~Listener() = default;
     virtual void on_frame(NodeId from, const Frame& frame) = 0;
+    // With a process, and never a client.
+    virtual void on_connected(NodeId peer) = 0;
     // The connection broke, or could not be opened for frames that were waiting.
     virtual void on_lost(NodeId peer) = 0;
   };
@@ -35,8 +38,8 @@ class Mesh {
   void keep_connected(NodeId id);
   // Closes the connection, and tells the listener nothing.
   void hang_up(NodeId id);
-  // Hangs up on the clients that the TLS context no longer accepts, after what is queued for them.
-  void drop_revoked(Time now);
+  // Hangs up on the peers that the TLS context no longer accepts, after what is queued for them.
+  void drop_revoked(Time now, const std::function<bool(NodeId)>& spared);
   // While isolated, frames to and from every peer but clients vanish.
   void set_isolated(bool isolated) { isolated_ = isolated; }
 
@@ -58,6 +61,7 @@ class Mesh {
   void write_urgent(Time now);
 
   [[nodiscard]] bool connected(NodeId id) const;
+  [[nodiscard]] std::vector<NodeId> connected_processes() const;
   [[nodiscard]] std::optional<ClientProof> client(NodeId id) const;
   // Whether the peer is a client whose credential allows it.
   [[nodiscard]] bool permits(NodeId id, Permission permission) const;
@@ -87,6 +91,7 @@ class Mesh {
     Time down_since = kNever;
     std::string trouble;
     bool trouble_logged = false;
+    std::size_t turned_away = 0;  // How many of a client's identities, since it last began with the first.
   };
 
   Peer& peer_of(NodeId id);
@@ -99,7 +104,9 @@ class Mesh {
   void open(Peer& peer, Result<Descriptor> socket);
   void attach(Peer& peer, std::unique_ptr<Connection> connection);
   Result<> admit(std::unique_ptr<Connection>& connection);
+  Result<> make_room_for(const ClientProof& client);
   Result<> serve(Peer& peer);
+  bool try_next_identity(Peer& peer, std::string& why);
   void take_stamp(Peer& peer, std::string_view bytes);
   void reset(Peer& peer);
   void lose(Peer& peer, std::string why);
@@ -114,7 +121,6 @@ class Mesh {
   boost::unordered_flat_map<NodeId, std::unique_ptr<Peer>> peers_;
   std::vector<Peer*> unsettled_;  // Those that flush() has to look at.
   std::vector<Peer*> settling_;
-  EnumArray<Credential, std::size_t> clients_;
   std::uint32_t next_client_ = 0;
   bool isolated_ = false;
 };

@@ -23,6 +23,33 @@ Permission permission_for(const Message& message) {
   return holds_any<RecordRequest, ReadOptics>(message) ? Permission::kView : Permission::kOperate;
 }
 
+Result<> judge(const Keyring& keyring, const ClientProof& client, const OperatorRequest& request) {
+  // There is no leader to ask, and this replica may have missed a revocation.
+  if (holds_any<ForceResume>(request.body) && !client.replica)
+    return failed("only a replica's own key can force a resume");
+  if (!request.by) return {};
+  const NamedCredential* listed = keyring.find_key(request.by->key);
+  const Credential kind = listed != nullptr ? listed->holder.kind : request.by->kind;
+  if (const Permission needed = permission_for(request); !allows(kind, needed))
+    return bad_input("a {}'s token has no permission to {}", name_of(kind), name_of(needed));
+  // The others wait for the leader, which still answers the repeat of one that has committed.
+  const bool acts_here = holds_any<NoticeRequest, ForceResume, Explain>(request.body);
+  if (acts_here && keyring.has_revoked(*request.by)) return failed("this credential has been revoked");
+  return {};
+}
+
+OperatorReply turned_away(const OperatorRequest& request, const Error& why, Time now) {
+  OperatorReply reply{request.id,
+                      why.kind == Error::Kind::kBadInput ? Outcome::kInvalid : Outcome::kRefused,
+                      {},
+                      why.message};
+  if (const auto* notice = std::get_if<NoticeRequest>(&request.body)) {
+    reply.outcome = Outcome::kInvalid;  // Here a refusal is for a quota.
+    reply.receipt = {notice->asked_at, now};
+  }
+  return reply;
+}
+
 bool has_business_at(Role role, Credential credential) {
   return allows(credential, Permission::kView) ||
          (role == Role::kTor && allows(credential, Permission::kFeed)) ||

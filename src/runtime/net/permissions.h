@@ -11,6 +11,11 @@ namespace heliostat {
 Permission permission_for(const Message& message);
 Permission permission_for(const OperatorRequest& request);
 
+// The one rule by which a replica lets in a request from a client whose credential it accepts. The leader
+// judges again, by its log, those that it has confirmed.
+Result<> judge(const Keyring& keyring, const ClientProof& client, const OperatorRequest& request);
+OperatorReply turned_away(const OperatorRequest& request, const Error& why, Time now);
+
 // Whether the credential allows anything at a process of this role. If not, its connection is refused.
 bool has_business_at(Role role, Credential credential);
 

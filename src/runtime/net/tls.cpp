@@ -1,8 +1,11 @@
 #include "runtime/net/tls.h"
 
+#include <unistd.h>
+
 #include "base/check.h"
 #include "runtime/cluster/credentials.h"
 #include "runtime/cluster/token_key.h"
+#include "runtime/cluster/tokens.h"
 
 namespace heliostat {
 namespace {
@@ -34,20 +37,19 @@ Result<Holder> holder_of(const X509* certificate) {
   return failed("its certificate names no node");
 }
 
-Result<> load_identity(SSL_CTX* context, const Cluster& cluster, NodeId self, Permission needed) {
-  const std::filesystem::path identity = self.role == Role::kClient
-                                             ? HELIO_TRY(client_identity_file(cluster.credentials(), needed))
-                                             : identity_file(cluster.credentials(), self);
-  if (SSL_CTX_use_certificate_file(context, identity.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_use_PrivateKey_file(context, identity.c_str(), SSL_FILETYPE_PEM) != 1) {
-    return bad_input("{}: cannot load the credentials: {}", identity.string(), take_openssl_error());
-  }
-  if (self.role != Role::kClient) return {};
-  // Peers would only ignore its requests, which tells the user nothing.
+Result<> load_identity(SSL_CTX* context, const std::filesystem::path& file) {
+  if (SSL_CTX_use_certificate_file(context, file.c_str(), SSL_FILETYPE_PEM) == 1 &&
+      SSL_CTX_use_PrivateKey_file(context, file.c_str(), SSL_FILETYPE_PEM) == 1)
+    return {};
+  return bad_input("{}: cannot load the credentials: {}", file.string(), take_openssl_error());
+}
+
+// Peers would only ignore its requests, which tells the user nothing.
+Result<> check_permission(const SSL_CTX* context, const std::filesystem::path& file, Permission needed) {
   const std::optional<ClientProof> client =
       holder_of(SSL_CTX_get0_certificate(context)).value_or(Holder{}).client;
   if (client && allows(client->holder.kind, needed)) return {};
-  return bad_input("{}: holds a {}'s certificate, which has no permission to {}", identity.string(),
+  return bad_input("{}: holds a {}'s certificate, which has no permission to {}", file.string(),
                    client ? name_of(client->holder.kind) : "node", name_of(needed));
 }
 
@@ -55,25 +57,58 @@ Result<> load_identity(SSL_CTX* context, const Cluster& cluster, NodeId self, Pe
 
 Result<std::unique_ptr<TlsContext>> TlsContext::create(const Cluster& cluster, NodeId self,
                                                        Permission needed) {
-  std::unique_ptr<TlsContext> tls = HELIO_TRY(without_identity(cluster));
-  SSL_CTX* context = tls->context_.get();
-  tls->serves_http_ = self.role == Role::kClient && cluster.serving;
-  if (self.role != Role::kClient || cluster.serving || cluster.token.empty()) {
-    HELIO_TRY(load_identity(context, cluster, tls->serves_http_ ? *cluster.serving : self, needed));
-    return tls;
+  const std::optional<NodeId> node = self.role == Role::kClient ? cluster.serving : self;
+  std::vector<Identity> identities;
+  if (node) {
+    identities.push_back({identity_file(cluster.credentials(), *node)});
+  } else {
+    identities = HELIO_TRY(client_identities(cluster, needed));
   }
-  tls->for_replicas_ = HELIO_TRY(without_identity(cluster));
-  HELIO_TRY(use_token_key(*tls->for_replicas_->context_, cluster.token));
-  // Only replicas take notices, and many an operator's request needs no other process.
-  if (needed == Permission::kView || needed == Permission::kFeed ||
-      client_identity_file(cluster.credentials(), needed))
-    HELIO_TRY(load_identity(context, cluster, self, needed));
+  const Identity& first = identities.front();
+  std::unique_ptr<TlsContext> tls =
+      HELIO_TRY(showing(first, authority_file(cluster.credentials()), protocol_list(cluster, kWireVersion)));
+  if (!node && first.token.empty()) HELIO_TRY(check_permission(tls->context_.get(), first.file, needed));
+  tls->as_replica_ = node && self.role == Role::kClient;
+  tls->has_named_token_ = !node && !cluster.token.empty();
+  tls->identities_ = std::move(identities);
   return tls;
 }
 
-Result<std::unique_ptr<TlsContext>> TlsContext::without_identity(const Cluster& cluster) {
+// A token file of the folder's counts too, as a rotated token may have been put there.
+Result<std::vector<TlsContext::Identity>> TlsContext::client_identities(const Cluster& cluster,
+                                                                        Permission needed) {
+  std::vector<Identity> identities;
+  for (const Credential kind : all_values<Credential>()) {
+    std::filesystem::path file = identity_file(cluster.credentials(), kind);
+    if (allows(kind, needed) && access(file.c_str(), R_OK) == 0) identities.push_back({std::move(file)});
+  }
+  for (const Credential kind : all_values<Credential>()) {
+    if (!allows(kind, needed) || !cluster.token.empty()) continue;
+    if (Result<std::string> token = read_token(cluster.credentials(), kind))
+      identities.push_back({.token = *std::move(token)});
+  }
+  if (!cluster.token.empty()) identities.push_back({.token = cluster.token});
+  if (identities.empty())
+    identities.push_back({HELIO_TRY(client_identity_file(cluster.credentials(), needed))});
+  return identities;
+}
+
+const TlsContext* TlsContext::towards(Role peer, std::size_t turned_away) const {
+  const std::size_t index =
+      turned_away + (has_named_token_ && peer == Role::kController ? identities_.size() - 1 : 0);
+  if (index == 0) return this;
+  if (index >= identities_.size()) return nullptr;
+  const Identity& identity = identities_[index];
+  if (!identity.context) identity.context = showing(identity, authority_, protocols_).value_or(nullptr);
+  return identity.context.get();
+}
+
+Result<std::unique_ptr<TlsContext>> TlsContext::showing(const Identity& identity,
+                                                        std::filesystem::path authority,
+                                                        std::basic_string<unsigned char> protocols) {
   std::unique_ptr<TlsContext> tls(new TlsContext);
-  tls->protocols_ = protocol_list(cluster, kWireVersion);
+  tls->protocols_ = std::move(protocols);
+  tls->authority_ = std::move(authority);
 
   tls->context_.reset(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = tls->context_.get();
@@ -89,9 +124,10 @@ Result<std::unique_ptr<TlsContext>> TlsContext::without_identity(const Cluster& 
   SSL_CTX_set_read_ahead(context, 1);
   SSL_CTX_set_default_read_buffer_len(context, kReadAheadBytes);
   SSL_CTX_set_cert_verify_callback(context, verify, tls.get());
-  const std::filesystem::path authority = authority_file(cluster.credentials());
-  if (SSL_CTX_load_verify_file(context, authority.c_str()) != 1)
-    return bad_input("{}: cannot load the certificate: {}", authority.string(), take_openssl_error());
+  if (SSL_CTX_load_verify_file(context, tls->authority_.c_str()) != 1)
+    return bad_input("{}: cannot load the certificate: {}", tls->authority_.string(), take_openssl_error());
+  HELIO_TRY(identity.token.empty() ? load_identity(context, identity.file)
+                                   : use_token_key(*context, identity.token));
   return tls;
 }
 
@@ -112,7 +148,8 @@ Result<Holder> TlsContext::accepted_holder(const X509& certificate) const {
     return Holder{{Role::kClient}, ClientProof{named->holder}};
   }
   const Holder holder = HELIO_TRY(holder_of(&certificate));
-  if (holder.client && !accepts(*holder.client)) return failed("{}", kRevoked);
+  if (holder.client ? !accepts(*holder.client) : keyring_.has_revoked(holder.id))
+    return failed("{}", kRevoked);
   return holder;
 }
 
@@ -128,7 +165,7 @@ int TlsContext::choose_protocol(SSL* /*session*/, const unsigned char** chosen, 
 TlsSession TlsContext::new_session(bool dialling) const {
   TlsSession session(SSL_new(context_.get()));
   HELIO_CHECK(session != nullptr);
-  if (serves_http_) HELIO_CHECK(SSL_set_tlsext_host_name(session.get(), std::string(kAsClient).c_str()) == 1);
+  if (as_replica_) HELIO_CHECK(SSL_set_tlsext_host_name(session.get(), std::string(kAsClient).c_str()) == 1);
   dialling ? SSL_set_connect_state(session.get()) : SSL_set_accept_state(session.get());
   return session;
 }
@@ -143,7 +180,7 @@ Result<Holder> TlsContext::identify(const SSL& session) const {
   const char* asked_for =
       SSL_is_server(&session) == 1 ? SSL_get_servername(&session, TLSEXT_NAMETYPE_host_name) : nullptr;
   if (holder.id.role != Role::kController || asked_for == nullptr || asked_for != kAsClient) return holder;
-  return Holder{{Role::kClient}, ClientProof{.is_replica = true}};
+  return Holder{{Role::kClient}, ClientProof{.replica = holder.id}};
 }
 
 void offer_wire_version(SSL& session, const Cluster& cluster, std::uint32_t wire_version) {

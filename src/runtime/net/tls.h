@@ -20,17 +20,16 @@ struct Holder {
 // One process's identity. Outlives its sessions.
 class TlsContext {
  public:
-  // A client gets the weakest identity that has the permission.
+  // A client starts with the weakest identity that has the permission.
   static Result<std::unique_ptr<TlsContext>> create(const Cluster& cluster, NodeId self,
                                                     Permission needed = Permission::kOperate);
 
-  // A named credential is known only to the replicas, so a client shows the others one from the folder.
-  [[nodiscard]] const TlsContext& towards(Role peer) const {
-    return peer == Role::kController && for_replicas_ ? *for_replicas_ : *this;
-  }
+  // The identity to show a peer that has turned away so many others. Null if there is none left.
+  [[nodiscard]] const TlsContext* towards(Role peer, std::size_t turned_away) const;
   void set_keyring(Keyring keyring) { keyring_ = std::move(keyring); }
+  [[nodiscard]] const Keyring& keyring() const { return keyring_; }
   [[nodiscard]] bool accepts(const ClientProof& client) const {
-    return client.is_replica || keyring_.find(client.holder) != nullptr;
+    return client.replica ? !keyring_.has_revoked(*client.replica) : keyring_.find(client.holder) != nullptr;
   }
 
   [[nodiscard]] TlsSession new_session(bool dialling) const;
@@ -38,8 +37,18 @@ class TlsContext {
   [[nodiscard]] Result<Holder> identify(const SSL& session) const;
 
  private:
+  // A certificate's file, or else a token.
+  struct Identity {
+    std::filesystem::path file;
+    std::string token;
+    mutable std::unique_ptr<TlsContext> context;  // Made when it is first needed.
+  };
+
   TlsContext() = default;
-  static Result<std::unique_ptr<TlsContext>> without_identity(const Cluster& cluster);
+  static Result<std::vector<Identity>> client_identities(const Cluster& cluster, Permission needed);
+  static Result<std::unique_ptr<TlsContext>> showing(const Identity& identity,
+                                                     std::filesystem::path authority,
+                                                     std::basic_string<unsigned char> protocols);
   static int verify(X509_STORE_CTX* store, void* self);
   [[nodiscard]] Result<Holder> accepted_holder(const X509& certificate) const;
   static int choose_protocol(SSL* session, const unsigned char** chosen, unsigned char* chosen_size,
@@ -48,8 +57,10 @@ class TlsContext {
   Owned<SSL_CTX, SSL_CTX_free> context_;
   std::basic_string<unsigned char> protocols_;  // An ALPN list with one name.
   Keyring keyring_;
-  bool serves_http_ = false;
-  std::unique_ptr<TlsContext> for_replicas_;
+  std::filesystem::path authority_;
+  bool as_replica_ = false;           // A client with a replica's key.
+  std::vector<Identity> identities_;  // The first is this context's own.
+  bool has_named_token_ = false;      // It is the last, and the only one that replicas are shown.
 };
 
 // For a dialling session that only asks whether its peer has that version.

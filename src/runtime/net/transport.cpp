@@ -1,5 +1,7 @@
 #include "runtime/net/transport.h"
 
+#include <map>
+
 #include "runtime/net/permissions.h"
 #include "runtime/net/routing.h"
 #include "runtime/system/clock.h"
@@ -30,6 +32,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
       header.far_end = static_cast<std::uint16_t>(to.index);
     }
     mesh_.send(hop, header, [&](std::string& out) { encode_message(message, out); });
+    if (const auto* reply = std::get_if<OperatorReply>(&message)) note_answer(to, *reply);
   }
 
   void ask_usage(NodeId node) override {
@@ -39,7 +42,13 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
   void ask_restart(NodeId node) override { mesh_.send(node, {.kind = FrameKind::kRestart}); }
 
+  void send_keyring(NodeId to, std::string_view bytes) override {
+    mesh_.send(to, {.kind = FrameKind::kKeyring}, bytes);
+  }
+  [[nodiscard]] std::vector<NodeId> connected_peers() const override { return mesh_.connected_processes(); }
+
   Time flush(Time now) override {
+    if (std::exchange(restore_answered_, false)) drop_revoked();
     const Time routing_due = routing_->tick(now);
     return std::min(routing_due, mesh_.flush(now));
   }
@@ -55,9 +64,13 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
   void set_keyring(const Keyring& keyring) override {
     tls_->set_keyring(keyring);
-    mesh_.drop_revoked(clock_now());
+    drop_revoked();
   }
-  void set_isolated(bool isolated) override { mesh_.set_isolated(isolated); }
+  void set_isolated(bool isolated) override {
+    mesh_.set_isolated(isolated);
+    if (isolated || !handlers.connected) return;
+    for (const NodeId peer : connected_peers()) handlers.connected(peer, true);
+  }
   [[nodiscard]] std::string trouble(NodeId peer) const override { return mesh_.trouble(peer); }
   ProcessUsage usage() override {
     NetCounters counters = mesh_.count();
@@ -81,7 +94,11 @@ class MeshTransport final : public Transport, private Mesh::Listener {
                                                       : mesh_.refuse(Refusal::kForbidden);
       case FrameKind::kUsage:
         return handlers.usage ? take_usage(from, frame.payload) : mesh_.refuse(Refusal::kForbidden);
+      case FrameKind::kKeyring:
+        return from.role != Role::kClient && handlers.keyring ? handlers.keyring(from, frame.payload)
+                                                              : mesh_.refuse(Refusal::kForbidden);
       case FrameKind::kStamp:  // The mesh keeps those.
+      case FrameKind::kWelcome:
         break;
       case FrameKind::kRestart:
         return mesh_.permits(from, Permission::kOperate) && handlers.restart
@@ -91,7 +108,12 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     mesh_.refuse(Refusal::kMalformed);
   }
 
+  void on_connected(NodeId peer) override {
+    if (handlers.connected) handlers.connected(peer, false);
+  }
+
   void on_lost(NodeId peer) override {
+    restoring_.erase(peer);
     routing_->lost(peer);
     // Only clients talk to a gateway itself. Other nodes hear of the peers beyond it.
     if (peer.role != Role::kGateway || self_.role == Role::kClient) report_loss(peer);
@@ -118,20 +140,25 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
   // Also writes into a request who has made it.
   bool admit(NodeId id, const ClientProof& client, Message& message) {
-    const Permission needed = permission_for(message);
-    const bool allowed = tls_->accepts(client) && allows(client.holder.kind, needed);
+    if (!tls_->accepts(client)) return false;
     auto* request = std::get_if<OperatorRequest>(&message);
-    if (request == nullptr || client.is_replica) return allowed;
-    request->by = client.holder;
-    // A token does not show its kind, so its holder could not have known.
-    if (!allowed && client.holder.key != PublicKey()) {
-      send(id, OperatorReply{request->id,
-                             Outcome::kInvalid,
-                             {},
-                             fmt::format("a {}'s token has no permission to {}", name_of(client.holder.kind),
-                                         name_of(needed))});
-    }
-    return allowed;
+    if (request == nullptr) return allows(client.holder.kind, permission_for(message));
+    if (!client.replica) request->by = client.holder;
+    const Result<> verdict = judge(tls_->keyring(), client, *request);
+    if (!verdict) send(id, turned_away(*request, verdict.error(), clock_now()));
+    if (verdict && std::holds_alternative<Restore>(request->body)) restoring_[id] = request->id;
+    return verdict.has_value();
+  }
+
+  void note_answer(NodeId client, const OperatorReply& reply) {
+    const auto open = restoring_.find(client);
+    if (open == restoring_.end() || open->second != reply.id || reply.outcome == Outcome::kCommitted) return;
+    restoring_.erase(open);
+    restore_answered_ = true;
+  }
+
+  void drop_revoked() {
+    mesh_.drop_revoked(clock_now(), [this](NodeId client) { return restoring_.contains(client); });
   }
 
   void answer_usage(NodeId client, std::string_view asked_at) {
@@ -153,6 +180,10 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   BulkQueue bulk_;
   Mesh mesh_;
   std::unique_ptr<Routing> routing_;
+  // Clients whose restore is open. It may revoke the credential that asked for it, and they still need the
+  // answer.
+  std::map<NodeId, RequestId> restoring_;
+  bool restore_answered_ = false;
 };
 
 }  // namespace

@@ -18,13 +18,16 @@ enum class Connections : std::uint8_t { kAll, kOnlyControl, kWithoutControl };
 // sender may send. Belongs to its loop's thread.
 class Transport {
  public:
-  // Called from the loop, flush() or serve_bulk(). The last three may be empty.
+  // Called from the loop, flush() or serve_bulk(). All but the first two may be empty.
   struct Handlers {
     std::function<void(NodeId from, Message message)> message;
     std::function<void(NodeId peer)> disconnected;
     std::function<void()> restart;
     std::function<void(NodeId from, const ProcessUsage& usage)> usage;
     std::function<NetCounters()> other_counters;  // Of the process's other transport.
+    // A process can now be reached. Frames may have been lost with no word of it, if it had been isolated.
+    std::function<void(NodeId peer, bool was_isolated)> connected;
+    std::function<void(NodeId from, std::string_view bytes)> keyring;
   };
 
   // Listens, unless `self` is a client, which takes a credential with the permission. The loop and the
@@ -38,6 +41,9 @@ class Transport {
   // For clients. The answer goes to `handlers.usage`.
   virtual void ask_usage(NodeId node) = 0;
   virtual void ask_restart(NodeId node) = 0;
+  virtual void send_keyring(NodeId to, std::string_view bytes) = 0;
+  // The processes, and no clients.
+  [[nodiscard]] virtual std::vector<NodeId> connected_peers() const = 0;
   // Writes what is due. Returns when to call it again.
   virtual Time flush(Time now) = 0;
   // Writes what is urgent and due, in the order of sending, and calls no handler.
@@ -46,7 +52,8 @@ class Transport {
   virtual void serve_bulk(BulkShare share) = 0;
   [[nodiscard]] virtual bool has_bulk() const = 0;
 
-  // Clients that it lacks are refused from now on, on open connections too.
+  // Clients that it lacks, and processes that it has revoked, are refused from now on, on open connections
+  // too.
   virtual void set_keyring(const Keyring& keyring) = 0;
   // While isolated, messages to and from every peer but clients vanish.
   virtual void set_isolated(bool isolated) = 0;

@@ -1,0 +1,87 @@
+#include "runtime/keyring_exchange.h"
+
+#include "base/codec.h"
+
+namespace heliostat {
+
+KeyringExchange::KeyringExchange(const Fabric& fabric, NodeId self, Transport& transport)
+    : fabric_(fabric), self_(self), transport_(transport) {
+  transport_.handlers.connected = std::bind_front(&KeyringExchange::greet, this);
+  transport_.handlers.keyring = std::bind_front(&KeyringExchange::receive, this);
+}
+
+void KeyringExchange::open(const KeptRecord& record) {
+  keyring_.open(record);
+  recorded_ = record.bytes;
+  to_spread_ = !keyring_.held().blank();
+  enforce();
+}
+
+void KeyringExchange::take_own(const LoggedKeyring& logged) {
+  if (logged.applied) take(*logged.applied, HeldKeyring::Trust::kDecides);
+  keyring_.also_refuse(logged.unapplied);
+}
+
+bool KeyringExchange::spread() {
+  if (!std::exchange(to_spread_, false)) return false;
+  const std::string bytes = encode(keyring_.held());
+  for (const NodeId peer : transport_.connected_peers()) {
+    if (tells(self_, peer)) transport_.send_keyring(peer, bytes);
+  }
+  return true;
+}
+
+void KeyringExchange::enforce() {
+  if (std::exchange(enforced_, keyring_.current()) != enforced_) transport_.set_keyring(*enforced_);
+}
+
+// A damaged record stays until it can be mended, so that another restart does not take a part for the whole.
+std::optional<std::string> KeyringExchange::take_record() {
+  if (keyring_.damaged() || !std::exchange(to_record_, false)) return std::nullopt;
+  if (std::exchange(recorded_, keyring_.record()) == recorded_) return std::nullopt;
+  return recorded_;
+}
+
+// Static and rotor spines have a process only to carry emulated traffic, and no replica talks to those.
+bool KeyringExchange::grants(NodeId from, NodeId to) const {
+  const auto steered = [&](NodeId id) {
+    return id.role == Role::kSwitch && fabric_.kind_of(SpineId(id.index)) == SpineKind::kDemandAware;
+  };
+  if (from.role == Role::kController) return to.role != Role::kClient;
+  if (from.role == Role::kCollector) return to.role == Role::kTor;
+  if (from.role == Role::kSwitch) return steered(from) && to.role == Role::kGateway;
+  return from.role != Role::kClient && to.role == Role::kSwitch && !steered(to);
+}
+
+bool KeyringExchange::tells(NodeId from, NodeId to) const {
+  if (from.role == Role::kClient) return false;
+  return grants(from, to) || to.role == Role::kController || to.role == Role::kCollector;
+}
+
+// No bytes ask the peer for its keyring.
+void KeyringExchange::greet(NodeId peer, bool may_have_missed) {
+  if (!keyring_.held().blank() && tells(self_, peer)) transport_.send_keyring(peer, encode(keyring_.held()));
+  if ((may_have_missed || keyring_.damaged()) && self_.role != Role::kClient && tells(peer, self_))
+    transport_.send_keyring(peer, "");
+}
+
+void KeyringExchange::receive(NodeId from, std::string_view bytes) {
+  using enum HeldKeyring::Trust;
+  if (bytes.empty()) {
+    if (tells(self_, from)) transport_.send_keyring(from, encode(keyring_.held()));
+    return;
+  }
+  const Result<HeldKeyring> news = decode<HeldKeyring>(bytes);
+  if (!news || !tells(from, self_)) return;
+  // Only its own log moves a replica on to another.
+  const HeldKeyring::Trust believed = self_.role == Role::kController ? kGrants : kDecides;
+  take(*news, grants(from, self_) ? believed : kRevokes);
+  if (to_spread_) on_news();
+}
+
+void KeyringExchange::take(const HeldKeyring& news, HeldKeyring::Trust trust) {
+  const bool was_blank = keyring_.held().blank() && !keyring_.damaged();
+  if (keyring_.take(news, trust) && !(was_blank && keyring_.held().blank())) to_spread_ = to_record_ = true;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "runtime/kept_keyring.h"
+#include "runtime/net/transport.h"
+
+namespace heliostat {
+
+// Spreads the keyring over the connections that processes have anyway. It flows from the replicas outwards,
+// and only revocations flow back, so no other process's key can grant anything at a replica. Belongs to the
+// transport's thread.
+class KeyringExchange {
+ public:
+  // Takes over the transport's handlers for keyrings. The fabric and the transport outlive this.
+  KeyringExchange(const Fabric& fabric, NodeId self, Transport& transport);
+
+  void open(const KeptRecord& record);
+  // From this process's own log, or from its other thread.
+  void take_own(const LoggedKeyring& logged);
+
+  // Tells the neighbours of what is new, and says whether anything was.
+  bool spread();
+  // Hangs up on those who are no longer accepted.
+  void enforce();
+  // What to keep on disk, if that has changed.
+  std::optional<std::string> take_record();
+
+  [[nodiscard]] const KeptKeyring& keyring() const { return keyring_; }
+  // Called from the transport, when spread() has work.
+  std::function<void()> on_news;
+
+ private:
+  [[nodiscard]] bool grants(NodeId from, NodeId to) const;
+  [[nodiscard]] bool tells(NodeId from, NodeId to) const;
+  void greet(NodeId peer, bool may_have_missed);
+  void receive(NodeId from, std::string_view bytes);
+  void take(const HeldKeyring& news, HeldKeyring::Trust trust);
+
+  const Fabric& fabric_;
+  NodeId self_;
+  Transport& transport_;
+  KeptKeyring keyring_;
+  std::shared_ptr<const Keyring> enforced_ = keyring_.current();
+  std::string recorded_;
+  bool to_spread_ = false;
+  bool to_record_ = false;
+};
+
+}  // namespace heliostat
