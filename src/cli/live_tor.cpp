@@ -19,6 +19,8 @@ class TorsWithNoTraffic final : public TorDriver {
   void circuit_down(Time /*at*/, const Circuit& /*circuit*/) override {}
   [[nodiscard]] bool draining(SpineId /*spine*/, TorId /*src*/) const override { return false; }
   Time advance(Time /*now*/, Outbox& /*out*/) override { return kNever; }
+  // Nothing has set the machine up to receive from circuits.
+  [[nodiscard]] Intake intake(SpineId /*spine*/) const override { return Intake::nothing(); }
   [[nodiscard]] bool backlogged(TorId /*tor*/) const override { return false; }
   [[nodiscard]] Bytes free_buffer(TorId /*tor*/) const override { return buffer_; }
 
@@ -41,7 +43,7 @@ Result<std::unique_ptr<Node>> make_live_tor(const Cluster& cluster, HostId host,
   if (!tors[self].socket.empty()) {
     AgentSocket socket = HELIO_TRY(AgentSocket::listen(tors[self].socket));
     return make_tor_agent(site, host, boot, [&](const TorAgentParts& agent) {
-      return make_outside_driver(site, self, std::move(socket), agent.arrivals, boot.now);
+      return make_outside_driver(site, self, std::move(socket), agent.arrivals, boot);
     });
   }
   const StartLinuxDriver start = HELIO_TRY(open_linux_driver(site, tors, self, {clock_now}));

@@ -11,6 +11,7 @@
 #include "drivers/gnmi/gnmi_driver.h"
 #include "drivers/gnmi/ocs_codec.h"
 #include "emulation/device/ocs_config.h"
+#include "protocol/generation.h"
 #include "runtime/system/clock.h"
 
 namespace heliostat {
@@ -24,6 +25,9 @@ struct Mishaps {
   std::atomic<int> stalled_streams = 0;  // The first so many.
   std::atomic<int> streams = 0;
   std::atomic<bool> no_get = false;
+  std::atomic<int> gets_not_found = 0;  // The next so many.
+  std::atomic<int> connections = 0;
+  std::atomic<GnmiError::Code> breaks_with = GnmiError::Code::kUnavailable;
   std::atomic<bool> connection_breaks = false;  // Under the next such Set, which the device still has.
 };
 
@@ -60,16 +64,19 @@ class SharedTarget final : public GnmiTarget {
   GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
                                    const GnmiPatience& patience) override {
     if (mishaps_.no_get) return std::unexpected(GnmiError{GnmiError::Code::kUnimplemented, "no"});
+    if (mishaps_.gets_not_found-- > 0)
+      return std::unexpected(GnmiError{GnmiError::Code::kNotFound, "failed"});
     return target_.get(scope, path, patience);
   }
   std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request, const GnmiPatience& patience,
                                         OnNotification each) override {
     auto stream = std::make_unique<Stream>();
-    stream->inner =
-        target_.subscribe(request, patience,
-                          [=, this, &thread = stream->thread, number = mishaps_.streams++](const auto& news) {
-                            if (number >= mishaps_.stalled_streams) thread.post([=] { each(news); });
-                          });
+    GnmiSubscription named = request;
+    named.connection = name_;
+    stream->inner = target_.subscribe(
+        named, patience, [=, this, &thread = stream->thread, number = mishaps_.streams++](const auto& news) {
+          if (number >= mishaps_.stalled_streams) thread.post([=] { each(news); });
+        });
     return stream;
   }
 
@@ -87,11 +94,12 @@ class SharedTarget final : public GnmiTarget {
     if (patience.stop.stop_requested()) return std::unexpected(GnmiError{.message = "cancelled"});
     if (!mishaps_.connection_breaks.exchange(false)) return target_.set(request, patience);
     target_.start_set(request, patience, [](const auto& /*unheard*/) {});
-    return std::unexpected(GnmiError{.message = "broken"});
+    return std::unexpected(GnmiError{mishaps_.breaks_with, "broken"});
   }
 
   GnmiTarget& target_;
   Mishaps& mishaps_;
+  std::string name_ = std::to_string(mishaps_.connections++);
   WorkThread sets_;
 };
 
@@ -230,6 +238,67 @@ TEST_F(DriverAndDevice, AnAgentOutwaitsItsOwnSetWhenTheConnectionBreaksUnderIt) 
   mishaps_.connection_breaks = true;
   begin_move(*driver);
   expect_that_what_it_adopts_stays(*driver);
+}
+
+TEST_F(DriverAndDevice, AnAgentOutwaitsItsOwnSetAfterAnUnclearAnswer) {
+  power_on("late-sets");
+  const auto driver = claim_and_light(kOld);
+  mishaps_.breaks_with = GnmiError::Code::kUnknown;
+  mishaps_.connection_breaks = true;
+  begin_move(*driver);
+  EXPECT_TRUE(waits(*driver));
+}
+
+TEST_F(DriverAndDevice, AGetThatFailsAsNotFoundDoesNotHideTheMark) {
+  power_on();
+  auto earlier = claim_and_light(kOld);
+  mishaps_.sets_hang = true;
+  begin_move(*earlier);
+  earlier.reset();
+  for (const int failures : {1, 2}) {
+    mishaps_.gets_not_found = failures;
+    EXPECT_TRUE(waits(*claim(kNew))) << failures;
+  }
+}
+
+TEST_F(DriverAndDevice, AnAgentOfALaterGenerationOutranksAnyEpoch) {
+  power_on();
+  claim_and_light({Epoch(1'000'000), Token(9)});
+  const auto restored = claim({Epoch(1), start_generation(Token(), ReplicaId(0), 0)});
+  const auto settles = [](const DeviceNews& news) { return news.contents || !news.trouble.empty(); };
+  EXPECT_EQ(await(*restored, settles).trouble, "");
+  EXPECT_THAT(await(*claim(kNew), settles).trouble, testing::HasSubstr("restart its gNMI server"));
+}
+
+TEST_F(DriverAndDevice, ReadingTheStateAgainDoesNotEndTheSubscription) {
+  power_on("one-subscribe");
+  const auto driver = claim_and_light(kOld);
+  const int streams = mishaps_.streams;
+  await(*driver, [&](const DeviceNews& news) {
+    EXPECT_FALSE(news.lost) << news.trouble;
+    return mishaps_.streams >= streams + 2;
+  });
+}
+
+TEST_F(DriverAndDevice, AReceiverIsTakenFromAPortThatIsNoLongerCabled) {
+  power_on();
+  claim_and_light(kOld);
+  fabric_.tors = 4;
+  settings_.cabling = straight_cabling(fabric_.tors);
+  settings_.cabling[kCircuit.src].a = "8A";
+  claim_and_light(kNew);
+  EXPECT_EQ(forwarded().back(), (Path{TorId(7), kCircuit.dst}));
+}
+
+TEST_F(DriverAndDevice, APortThatTheDeviceRefusesOrLacksCostsOnlyItsOwnCircuit) {
+  power_on();
+  settings_.cabling[TorId(3)].a = "99A";
+  const auto driver = claim(kOld);
+  EXPECT_THAT(*await(*driver, has_contents).failed, ElementsAre(SwitchPort{TorId(3), false}));
+  driver->apply({}, kOld, std::array{PortSetting{TorId(3), TorId(4)}, kCircuit});
+  const DeviceNews news =
+      await(*driver, [](const DeviceNews& each) { return each.lost || has_reports(each); });
+  EXPECT_THAT(news.ports, ElementsAre(PortReport{kCircuit.src, true}));
 }
 
 TEST_F(DriverAndDevice, ASetThatIsLaterThanTheTimeoutEndsTheContact) {

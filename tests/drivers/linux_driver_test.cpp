@@ -351,6 +351,18 @@ TEST_F(LinuxDriverTest, StartsWithoutAMissingInterfaceAndNamesIt) {
   EXPECT_EQ(link_to("10.1.0.1"), "first");
 }
 
+TEST_F(LinuxDriverTest, KnowsAnInterfaceByAnyOfItsNames) {
+  shell("ip link property add dev static altname enp1s0 && ip link property add dev first altname enp2s0");
+  tors_[TorId(0)].static_interfaces = {"enp1s0"};
+  tors_[TorId(0)].circuit_interfaces[0] = "enp2s0";
+  restart();
+  light(kFirst);
+  EXPECT_EQ(link_to("10.1.0.1"), "first");
+  shell("ip link property del dev static altname enp1s0");
+  pass(100ms);
+  EXPECT_THAT(driver_->faults(), testing::ElementsAre("static interface enp1s0 of ToR 0 is missing"));
+}
+
 TEST_F(LinuxDriverTest, RefusesAMachineThatHasNoneOfItsInterfaces) {
   tors_[TorId(0)].static_interfaces = {"third"};
   tors_[TorId(0)].circuit_interfaces = {"fourth", "fifth"};

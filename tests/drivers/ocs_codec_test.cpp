@@ -62,22 +62,24 @@ TEST_F(OcsCodecTest, FindsAStatusInAnyBranchAboveIt) {
 }
 
 TEST_F(OcsCodecTest, TakesTheDeleteOfAnyBranchAboveIt) {
-  const auto dark = ElementsAre(Pair(kPort, PortStatus::kDark));
-  EXPECT_THAT(read({.updates = {{"/OCS_PORT_TABLE", R"({"1A":{}})"}}}).statuses, dark);
+  const auto gone = ElementsAre(Pair(kPort, PortStatus::kAbsent));
+  EXPECT_THAT(read({.updates = {{"/OCS_PORT_TABLE", R"({"1A":{}})"}}}).statuses, gone);
   EXPECT_TRUE(read({.deletes = {"/OCS_PORT_TABLE"}}).all_gone);
   use_yang_state();
   const std::string list = "/sonic-ocs:sonic-ocs/OCS_PORT_TABLE/OCS_PORT_LIST";
-  EXPECT_THAT(read({.deletes = {list + "[simplex_port_id=1A]"}}).statuses, dark);
+  EXPECT_THAT(read({.deletes = {list + "[simplex_port_id=1A]"}}).statuses, gone);
   for (const std::string& path :
        {list, list + "[simplex_port_id=*]", std::string("/sonic-ocs"), std::string()})
     EXPECT_TRUE(read({.deletes = {path}}).all_gone) << path;
   EXPECT_FALSE(read({.deletes = {"/sonic-ocs/OCS_CROSS_CONNECT"}}).all_gone);
 }
 
-TEST_F(OcsCodecTest, NamesACabledPortThatTheDeviceLacks) {
+TEST_F(OcsCodecTest, NamesASideOnWhichTheDeviceHasNoCabledPort) {
   DeviceState state(3);
   update_state(state, read({.updates = {{"/OCS_PORT_TABLE/1A/oper_status", R"("blocked")"}}}));
   EXPECT_THAT(codec()->check_cabling(state).error().message, testing::HasSubstr("/OCS_PORT_TABLE/1B/"));
+  update_state(state, read({.updates = {{"/OCS_PORT_TABLE/2B/oper_status", R"("blocked")"}}}));
+  EXPECT_TRUE(codec()->check_cabling(state));
 }
 
 TEST_F(OcsCodecTest, RefusesAValueThatIsNotJson) {

@@ -203,6 +203,43 @@ TEST_F(Session, APortIsClearingUntilItsLightHasBeenShownToEnd) {
   EXPECT_THAT(poll().clearing, IsEmpty());
 }
 
+TEST_F(Session, APortThatTheDeviceDoesNotListHasFailed) {
+  state_[TorId(2)].receive_status = kAbsent;
+  start_lit_to(1);
+  ASSERT_TRUE(hear(kAbsent, kNone));
+  EXPECT_THAT(*poll().failed, ElementsAre(SwitchPort{kSrc, false}, SwitchPort{TorId(2), true}));
+}
+
+TEST_F(Session, ARefusedSetIsTriedInHalvesUntilThePortAtFaultIsAlone) {
+  start_lit_to(1);
+  const auto answer = [&](bool refuses) {
+    session_->set_sent(now_);
+    const std::optional<TorId> blamed = refuses ? session_->set_refused(now_) : std::nullopt;
+    session_->set_done(now_);
+    return blamed;
+  };
+  session_->apply(std::array{PortSetting{kSrc, kNoTor}, PortSetting{TorId(2), TorId(3)},
+                             PortSetting{TorId(3), TorId(1)}});
+  EXPECT_EQ(sent(), "-0>1 +2>3 +3>1");
+  EXPECT_FALSE(answer(true));
+  EXPECT_EQ(sent(), "-0>1");
+  answer(false);
+  EXPECT_EQ(sent(), "+2>3 +3>1");
+  EXPECT_FALSE(answer(true));
+  EXPECT_EQ(sent(), "+2>3");
+  EXPECT_EQ(answer(true), TorId(2));
+  EXPECT_THAT(*poll().failed, ElementsAre(SwitchPort{TorId(2), false}));
+  EXPECT_EQ(sent(), "+3>1");
+  answer(false);
+  say(kDark, kNone);
+  EXPECT_EQ(sent(), "");
+
+  now_ += settings_.patience;
+  ASSERT_TRUE(session_->take(now_, {}));
+  EXPECT_THAT(*poll().failed, IsEmpty());
+  EXPECT_EQ(sent(), "+2>3");
+}
+
 TEST_F(Session, APortThatNeverGoesDarkEndsIt) {
   start_lit_to(1);
   set(2);

@@ -69,7 +69,7 @@ class OutsideDriverTest : public testing::Test, public ArrivalListener {
   Time now_ = kStart;
   Outbox out_;
   std::unique_ptr<TorDriver> driver_ =
-      make_outside_driver(site_, kCircuit.src, AgentSocket::listen(path_).value(), *this, now_);
+      make_outside_driver(site_, kCircuit.src, AgentSocket::listen(path_).value(), *this, {now_});
   Descriptor agent_;
   std::vector<std::pair<TorId, Rate>> rates_;
 };
@@ -119,6 +119,63 @@ TEST_F(OutsideDriverTest, ANewAgentGetsTheCircuitsButCannotReleaseForTheOldOne) 
   EXPECT_TRUE(draining());
   pass(1ms);
   EXPECT_FALSE(draining());
+}
+
+TEST_F(OutsideDriverTest, TellsWhatTheReceiverWouldDiscard) {
+  driver_->expect_receiver(kCircuit, {.mtu = 1500, .ipv6 = false});
+  light();
+  EXPECT_EQ(heard().at(1), "1A0B08011006180120DC0B3001");
+}
+
+TEST_F(OutsideDriverTest, AnotherBootGivesOtherCircuitIds) {
+  driver_ = make_outside_driver(site_, kCircuit.src, AgentSocket::listen(path_).value(), *this,
+                                {now_, Incarnation(7)});
+  connect_agent();
+  light();
+  EXPECT_EQ(heard().at(1), "1A06080110061808");
+}
+
+TEST_F(OutsideDriverTest, ARefusalReachesAnAgentThatHasGoneOnSending) {
+  for (const Duration delay : {0s, 2s}) {
+    const std::string bytes = boost::algorithm::unhex(std::string(kIdleAt5s));
+    for (int packet = 0; packet < 3; ++packet) send(agent_.get(), bytes.data(), bytes.size(), 0);
+    pass(0s);
+    say(kIdleAt5s);
+    pass(delay);
+    EXPECT_THAT(heard(), ElementsAre(testing::StartsWith("2A")));
+    connect_agent();
+  }
+}
+
+TEST_F(OutsideDriverTest, ASilentAgentIsNamedAndThenMakesWayForTheNext) {
+  light();
+  heard();
+  EXPECT_THAT(driver_->faults(), testing::IsEmpty());
+  pass(1s);
+  EXPECT_THAT(driver_->faults(), ElementsAre("the outside agent of ToR 2 is silent"));
+  EXPECT_FALSE(driver_->intake(kCircuit.spine).any());
+  pass(4s);
+  EXPECT_THAT(boost::algorithm::unhex(heard().back()), HasSubstr("sent nothing for 5000 ms"));
+  EXPECT_THAT(driver_->faults(), ElementsAre("the outside agent of ToR 2 has gone"));
+  const Descriptor hung = std::move(agent_);
+  connect_agent();
+  say(kHello);
+  EXPECT_THAT(heard(), ElementsAre(kWelcome, kConfirmation));
+  EXPECT_THAT(driver_->faults(), testing::IsEmpty());
+}
+
+TEST_F(OutsideDriverTest, ATorThatHasHadNoAgentReceives) {
+  pass(1h);
+  EXPECT_EQ(driver_->intake(kCircuit.spine), Intake());
+  EXPECT_THAT(driver_->faults(), testing::IsEmpty());
+  EXPECT_THAT(driver_->limits(), ElementsAre("no outside agent has connected for ToR 2"));
+}
+
+TEST_F(OutsideDriverTest, VouchesForNoDrainUntilAnEarlierProcessesLeasesHaveEnded) {
+  pass(site_.fabric.control.lease);
+  EXPECT_FALSE(driver_->drains_in_use());
+  pass(site_.fabric.control.lease / 8);
+  EXPECT_EQ(driver_->drains_in_use(), 0);
 }
 
 TEST_F(OutsideDriverTest, SkipsWhatALaterRevisionAdds) {

@@ -21,6 +21,10 @@ def path(*names):
     return " ".join(f'elem {{ name: "{name}" }}' for name in names)
 
 
+LABEL = " ".join([path("sonic-ocs", "OCS_PORT"),
+                  'elem { name: "OCS_PORT_LIST" key { key: "simplex_port_id" value: "1B" } }', path("label")])
+
+
 class Device:
     def __init__(self, binary, folder):
         self.holder = socket.socket()  # Keeps the port ours while the device is down.
@@ -61,8 +65,7 @@ class Device:
         return int(headers.read_text().partition("grpc-status:")[2].split()[0]), " ".join(words)
 
     def label(self):
-        port = 'elem { name: "OCS_PORT_LIST" key { key: "simplex_port_id" value: "1B" } }'
-        return self.call("Get", f"path {{ {path('sonic-ocs', 'OCS_PORT')} {port} {path('label')} }}")[1]
+        return self.call("Get", f"path {{ {LABEL} }}")[1]
 
 
 class Relay:

@@ -4,7 +4,7 @@ import signal
 import subprocess
 
 import pytest
-from gnmi_support import Device, Relay, path
+from gnmi_support import LABEL, Device, Relay, path
 from live_support import kept_promises, wait_until, write_inputs
 from operator_support import Rig, connect, schedule
 
@@ -160,6 +160,14 @@ def test_the_device_answers_capabilities_and_get_and_echoes_the_target(device, t
     assert device.call("Set", f"union_replace {{ path {{ {entry} }} {value} }}")[0] == unimplemented
     assert device.call("Subscribe", f"subscribe {{ {state} mode: 2 }}")[0] == unimplemented
     assert device.call("Subscribe", f"subscribe {{ mode: ONCE subscription {{ {leaf} }} }}")[0] == unimplemented
+
+
+def test_a_string_value_may_hold_quotes_and_backslashes(device, tmp_path):
+    write_inputs(tmp_path, 1)
+    device.start()
+    value = r"""val { string_val: 'rack "A" \\ west' }"""
+    assert device.call("Set", f"update {{ path {{ {LABEL} }} {value} }}")[0] == 0
+    assert r'"rack \"A\" \\ west"' in device.label().encode().decode("unicode_escape")
 
 
 def make_certificates(tmp_path, *names):

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "protocol/generation.h"
 
 namespace heliostat {
 namespace {
@@ -70,7 +71,8 @@ void SwitchAgent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out
   leader_ = from;
   if (verdict != EpochGate::Verdict::kApply || command.whole) owes_answer_ = true;
   if (verdict != EpochGate::Verdict::kApply) return;
-  if (admitted_ == Epoch()) admitted_ = command.stamp.epoch;
+  if (authority_ == Authority() || generation_of(command.token) > generation_of(authority_.token))
+    authority_ = {command.stamp.epoch, command.token};
   const Duration longest_lease = std::max(control_.lease, command.earlier_lease);
   mover_.move_nothing_before(booted_at_ + ControlSettings::honoured(longest_lease));
   const Time began = mover_.retarget(now, command);
@@ -103,7 +105,7 @@ Time SwitchAgent::tick(Time now, Outbox& out) {
 
 void SwitchAgent::tell_hosts(Time now, Outbox& out) {
   sessions_.sweep(now);
-  if (gate_.admitted()) mover_.advance(now, {admitted_, gate_.token()});
+  if (gate_.admitted()) mover_.advance(now, authority_);
   sessions_.flush(now, out);
 }
 
@@ -129,6 +131,7 @@ void SwitchAgent::answer_observers(Time now, Outbox& out) {
 Record SwitchAgent::record(Time now, const RecordRequest& request) const {
   Record record{
       .incarnation = boot_, .as_of = now, .ready = serving(now), .term = gate_.token(), .applied = applied()};
+  if (!mover_.device_trouble().empty()) record.faults.push_back("it " + mover_.device_trouble());
   if (device_quiet(now)) {
     record.faults.push_back(fmt::format("its device has not answered for {:.1f} s",
                                         in_ms(now - mover_.device_silent_since()) / 1000));

@@ -54,7 +54,7 @@ class SwitchAgent final : public Node {
   HostSessions sessions_;
   EpochGate gate_;
   EventLog events_;
-  Epoch admitted_;
+  Authority authority_;
   std::optional<NodeId> leader_;
   bool owes_answer_ = false;
   bool said_serving_ = false;

@@ -31,6 +31,7 @@ class DeviceView {
   void prefetch(TorId src) const { prefetch_port(ports_, src); }
   [[nodiscard]] bool in_contact() const { return in_contact_; }
   [[nodiscard]] Time silent_since() const { return in_contact_ ? news_.silent_since : kNever; }
+  [[nodiscard]] const std::string& trouble() const { return news_.trouble; }
   // Without overlapping moves, a move may start only together with the others of its batch.
   [[nodiscard]] bool can_move(Time now) const { return now == last_start_ || now >= idle_at(); }
   [[nodiscard]] bool moves_overlap() const { return spines_.overlapping_moves; }

@@ -34,13 +34,15 @@ class Mover : public SessionListener {
   void session_voided(HostId host) override;
   void intake_changed(HostId host) override;
 
-  // Does all that a host or the device waits for. `authority` is that of the last command.
+  // Does all that a host or the device waits for.
   void advance(Time now, Authority authority);
   // Does the rest, and returns when to advance next.
   Time tidy(Time now);
 
   [[nodiscard]] bool can_move(Time now) const { return now >= moves_from_ && device_.in_contact(); }
   [[nodiscard]] Time device_silent_since() const { return device_.silent_since(); }
+  // Why there is no contact with the device, if that is known.
+  [[nodiscard]] const std::string& device_trouble() const { return device_.trouble(); }
   std::vector<std::string> take_notes() { return device_.take_notes(); }
   [[nodiscard]] const std::vector<SwitchPort>& failed_ports() const { return device_.failed(); }
   // The lit circuits that are not confirmed because their receivers take nothing.

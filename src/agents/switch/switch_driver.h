@@ -20,12 +20,14 @@ struct PortSetting {
   friend bool operator==(const PortSetting&, const PortSetting&) = default;
 };
 
-// Who is speaking to the device. A later boot of the agent outranks an earlier one, whatever their tokens.
+// Who is speaking to the device. An admission in a later generation outranks every earlier one, even
+// if the log has begun anew. Within a generation, a later boot outranks an earlier one, whatever their
+// tokens.
 struct Authority {
-  Epoch admitted;  // The first epoch that this boot applied.
-  Token token;
+  Epoch admitted;  // The first epoch that this boot applied in that generation,
+  Token token;     // and the token of its command.
 
-  friend auto operator<=>(const Authority&, const Authority&) = default;
+  friend bool operator==(const Authority&, const Authority&) = default;
 };
 
 // The device's word on the last setting of a port that is not blocked.
@@ -49,6 +51,7 @@ struct DeviceNews {
   // Since when the device has owed an answer, if that is longer than it should take. It stands until it is
   // set again.
   Time silent_since = kNever;
+  std::string trouble;             // Why there is no contact, as a clause. It stands likewise.
   std::vector<std::string> notes;  // For the log.
 };
 

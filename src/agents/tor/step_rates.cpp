@@ -27,6 +27,7 @@ void StepRates::expire(Time now) {
   expire_at_ = kNever;
   for (TorId src = first_; Source & source : sources_) {
     if (now - source.end >= longest_gap_) arrived(src, now, now, {});
+    expire_at_ = std::min(expire_at_, source.end + longest_gap_);
     src = src.next();
   }
 }

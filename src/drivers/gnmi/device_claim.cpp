@@ -7,21 +7,31 @@ namespace {
 
 // It follows whatever the operator has written.
 constexpr std::string_view kInUseMark = " [in use by heliostat ";
+constexpr int kTriesOfASet = 3;
 
 std::string without_mark(const std::string& label) { return label.substr(0, label.find(kInUseMark)); }
 
 std::unexpected<Error> set_failure(const GnmiError& error) {
   const bool denied = error.code == GnmiError::Code::kPermissionDenied;
-  return failed("{}{}", denied ? "it denies us, as it does once another agent has claimed it: " : "",
-                error.message);
+  if (!denied) return failed("{}", error.message);
+  return failed(
+      "it denies us ({}), as it does once a higher election id has claimed it. If no other cluster drives "
+      "it, "
+      "restart its gNMI server",
+      error.message);
 }
 
-// Returns false if the device will not do that.
+// Returns false if the device will not do that. These Sets move no circuit, so one may be repeated, or land
+// late.
 Result<bool> try_set(const DeviceReader& reader, GnmiSet set, ElectionId id) {
   set.election = id;
-  const GnmiResult<GnmiTime> done = reader.target.set(set, {reader.device.timeout, reader.stop});
-  if (!done && (set.empty() || !is_refusal(done.error()))) return set_failure(done.error());
-  return done.has_value();
+  for (int tries = 0; tries < kTriesOfASet; ++tries) {
+    const GnmiResult<GnmiTime> done = reader.target.set(set, {reader.device.timeout, reader.stop});
+    if (done) return true;
+    if (set.empty() || !is_answer(done.error())) return set_failure(done.error());
+    if (is_refusal(done.error())) break;
+  }
+  return false;
 }
 
 }  // namespace
@@ -34,14 +44,16 @@ Result<> DeviceClaim::take(const DeviceReader& reader, ElectionId id, Epoch boot
     return {};
   };
   HELIO_TRY(try_set(reader, reader.codec.write({}), id));
-  const std::optional<std::string> label = HELIO_TRY(reader.label());
-  const bool at_rest = label && (!label->contains(kInUseMark) || (label == marked_label_ && all_answered_));
+  std::optional<DeviceLabel> label = HELIO_TRY(reader.label());
+  const bool at_rest = label && label->certain && all_answered_ &&
+                       (!label->text.contains(kInUseMark) || label->text == marked_label_);
   if (!at_rest) HELIO_TRY(wait_for_earlier_sets());
+  if (label && !label->certain) label = HELIO_TRY(reader.label());  // Lest the operator's text be lost.
 
   // Only a Set that writes waits for one that holds the device's write lock. Without a label, it deletes a
   // cross-connect that nobody makes: from a ToR to itself.
-  marked_label_ =
-      label ? std::optional(fmt::format("{}{}{}]", without_mark(*label), kInUseMark, boot)) : label;
+  marked_label_ = label ? std::optional(fmt::format("{}{}{}]", without_mark(label->text), kInUseMark, boot))
+                        : std::nullopt;
   if (!label || !HELIO_TRY(try_set(reader, reader.codec.write_label(*marked_label_), id))) {
     marked_label_.reset();
     if (at_rest) HELIO_TRY(wait_for_earlier_sets());  // An earlier agent could not leave its mark either.
@@ -60,7 +72,7 @@ Result<> DeviceClaim::note_outcome(bool writes, const GnmiResult<GnmiTime>& done
 
 void DeviceClaim::give_up(const DeviceReader& reader, ElectionId id) {
   if (!marked_label_ || !all_answered_) return;
-  if (const Result<std::optional<std::string>> label = reader.label(); label && *label == marked_label_)
+  if (const auto label = reader.label(); label && *label && (*label)->text == marked_label_)
     std::ignore = try_set(reader, reader.codec.write_label(without_mark(*marked_label_)), id);
 }
 

@@ -1,6 +1,6 @@
 #include "drivers/gnmi/device_reading.h"
 
-#include <algorithm>
+#include <array>
 #include <condition_variable>
 #include <mutex>
 
@@ -8,8 +8,11 @@ namespace heliostat {
 
 bool is_refusal(const GnmiError& error) {
   using enum GnmiError::Code;
-  return error.code == kUnknown || error.code == kInvalidArgument || error.code == kNotFound ||
-         error.code == kUnimplemented;
+  return error.code == kInvalidArgument || error.code == kNotFound || error.code == kUnimplemented;
+}
+
+bool is_answer(const GnmiError& error) {
+  return is_refusal(error) || error.code == GnmiError::Code::kUnknown;
 }
 
 bool pause(const std::stop_token& stop, Duration span) {
@@ -48,28 +51,31 @@ Result<DeviceState> DeviceReader::state() const {
   return values.state();
 }
 
-Result<std::optional<std::string>> DeviceReader::label() const {
+// SONiC says "not found" of a label that is not set, and of any Get that fails. Its table tells which.
+Result<std::optional<DeviceLabel>> DeviceReader::label() const {
+  using enum GnmiError::Code;
   if (device.model.label_path.empty()) return std::nullopt;
-  const GnmiResult<GnmiNotification> got =
-      target.get({device.model.target, device.model.origin}, codec.label_path(), {device.timeout, stop});
-  if (got) return HELIO_TRY(codec.read_label(*got));
-  if (!is_refusal(got.error())) return failed("{}", got.error().message);
-  return got.error().code == GnmiError::Code::kNotFound ? std::optional<std::string>("") : std::nullopt;
+  bool unclear = false;
+  for (const std::string& path : {codec.label_path(), codec.labels_branch()}) {
+    const GnmiResult<GnmiNotification> got =
+        target.get({device.model.target, device.model.origin}, path, {device.timeout, stop});
+    if (got) return DeviceLabel{HELIO_TRY(codec.read_label(*got))};
+    if (!is_answer(got.error())) return failed("{}", got.error().message);
+    unclear = unclear || got.error().code == kNotFound || got.error().code == kUnknown;
+    if (!unclear) return std::nullopt;
+  }
+  return DeviceLabel{.certain = false};
 }
 
 Result<std::optional<DeviceConfig>> DeviceReader::config(const DeviceState& state) const {
-  const bool shows_none = std::ranges::all_of(state, &Peer::none, &PortState::peer);
   std::array<GnmiNotification, 2> branches;
   for (std::size_t index = 0; const std::string& path : {codec.connections_branch(), codec.blocks_branch()}) {
-    const bool blocks = index == 1;
     GnmiResult<GnmiNotification> got;
     if (!path.empty())
       got = target.get({device.model.target, device.model.origin}, path, {device.timeout, stop});
-    if (!got && !is_refusal(got.error())) return failed("{}", got.error().message);
-    // An empty branch may be "not found", but so is a path that the device does not know.
-    if (!got && (got.error().code != GnmiError::Code::kNotFound || !(blocks || shows_none)))
-      return std::nullopt;
-    branches.at(index++) = std::move(got).value_or(GnmiNotification());
+    if (!got && !is_answer(got.error())) return failed("{}", got.error().message);
+    if (!got) return std::nullopt;  // Even "not found" need not mean that the branch is empty.
+    branches.at(index++) = *std::move(got);
   }
   return HELIO_TRY(codec.read_config(branches[0], branches[1], state));
 }

@@ -5,6 +5,11 @@
 
 namespace heliostat {
 
+struct DeviceLabel {
+  std::string text;
+  bool certain = true;  // If not, the device may have no label, or may have failed to read it.
+};
+
 struct DeviceReader {
   GnmiTarget& target;
   const OcsCodec& codec;
@@ -12,7 +17,7 @@ struct DeviceReader {
   std::stop_token stop;
 
   // Empty if the device does not give it.
-  [[nodiscard]] Result<std::optional<std::string>> label() const;
+  [[nodiscard]] Result<std::optional<DeviceLabel>> label() const;
   // Through a subscription of its own.
   [[nodiscard]] Result<DeviceState> state() const;
   // The state trails the configuration, so only this shows what the last Sets have done. Empty if the device
@@ -25,7 +30,7 @@ class FirstValues {
  public:
   explicit FirstValues(const DeviceReader& reader);
 
-  // Also fails if the device's ports are not the cabled ones.
+  // Also fails if the device has none of the cabled ports.
   Result<> take(const GnmiResult<GnmiNotification>& notification);
   [[nodiscard]] bool complete() const { return complete_; }
   [[nodiscard]] const DeviceState& state() const { return state_; }
@@ -36,8 +41,10 @@ class FirstValues {
   bool complete_ = false;
 };
 
-// The device has heard the request, and will not do that.
+// The device has heard the Set, and has done none of it. After any other error, it may yet take effect.
 bool is_refusal(const GnmiError& error);
+// The error is a refusal, or the device's word for any other failure. So contact is not in question.
+bool is_answer(const GnmiError& error);
 
 // Returns false if it was stopped.
 bool pause(const std::stop_token& stop, Duration span);

@@ -6,6 +6,7 @@
 
 #include "drivers/gnmi/device_claim.h"
 #include "drivers/gnmi/ocs_session.h"
+#include "protocol/generation.h"
 #include "runtime/system/clock.h"
 
 namespace heliostat {
@@ -21,7 +22,27 @@ constexpr int kTimeoutsForLateSet = 12;
 constexpr Duration kTimeToLeave = 1s;
 // A device's state may trail its hardware, whatever its Sets take. SONiC's is polled each second.
 constexpr Duration kTimeToReport = 2s;
-constexpr int kContactBits = 24;
+
+// Ranks by generation, then by the epoch of admission, then by contact. The highest bit outranks the ids of
+// releases up to 0.5.0, which had no generation.
+ElectionId rank(Authority authority, std::uint32_t contact) {
+  const std::uint64_t generation = generation_of(authority.token).value | 1U << 31U;
+  return {generation << 32U | authority.admitted.value >> 32U, authority.admitted.value << 32U | contact};
+}
+
+StateChanges ports_gone(const DeviceState& before, const DeviceState& after) {
+  const auto went = [](PortStatus was, PortStatus is) { return was != is && is == PortStatus::kAbsent; };
+  StateChanges changes;
+  for (const TorId tor : after.ids()) {
+    if (went(before[tor].status, after[tor].status)) {
+      changes.peers.emplace_back(tor, Peer());
+      changes.statuses.emplace_back(SwitchPort{tor, false}, PortStatus::kAbsent);
+    }
+    if (went(before[tor].receive_status, after[tor].receive_status))
+      changes.statuses.emplace_back(SwitchPort{tor, true}, PortStatus::kAbsent);
+  }
+  return changes;
+}
 
 class GnmiDriver final : public SwitchDriver {
  public:
@@ -59,6 +80,7 @@ class GnmiDriver final : public SwitchDriver {
     if (now >= set_overdue)
       end_contact(failed("it has not answered a Set in {} ms", device_.timeout / 1ms).error());
     news.lost = std::exchange(lost_, false);
+    news.trouble = trouble_;
     std::ranges::move(std::exchange(notes_, {}), std::back_inserter(news.notes));
     return next_poll_ = session_ ? std::min(session_->poll(now, news), set_overdue) : kNever;
   }
@@ -71,7 +93,7 @@ class GnmiDriver final : public SwitchDriver {
     keeper_wakes_.wait(lock, stop, [&] { return authority_ != Authority(); });
     for (Duration backoff = kRetryPause; !stop.stop_requested();) {
       const Time began = clock_now();
-      const std::uint64_t contacts = contacts_;
+      const std::uint32_t contacts = contacts_;
       contact_ = {};
       lock.unlock();
       hold_contact(stop);
@@ -89,9 +111,12 @@ class GnmiDriver final : public SwitchDriver {
                                              [contact = contact_]() mutable { contact.request_stop(); });
     const Result<std::unique_ptr<GnmiTarget>> target = connect_(device_);
     if (!holds(target)) return;
+    // SONiC keeps one subscription for each connection, so the state is read through another.
+    const Result<std::unique_ptr<GnmiTarget>> second = connect_(device_);
+    if (!holds(second)) return;
     const DeviceReader reader{**target, *codec_, device_, contact_.get_token()};
     if (!holds(claim(reader))) return;
-    holds(hold_session(reader));
+    holds(hold_session(reader, {**second, *codec_, device_, contact_.get_token()}));
     Lock lock(mutex_);
     keeper_wakes_.wait(lock, [&] { return sets_unfinished_ == 0; });
     const ElectionId id = election_id(lock);
@@ -102,16 +127,20 @@ class GnmiDriver final : public SwitchDriver {
   }
 
   Result<> claim(const DeviceReader& reader) {
-    const ElectionId id = election_id(Lock(mutex_));
-    return claim_.take(reader, id, Epoch(id.high >> kContactBits), [&] {
-      const Lock lock(mutex_);
+    Lock lock(mutex_);
+    const ElectionId id = election_id(lock);
+    const Epoch boot = claimed_.admitted;
+    lock.unlock();
+    return claim_.take(reader, id, boot, [&] {
+      const Lock noting(mutex_);
+      trouble_.clear();
       note(fmt::format("waits {} ms for any earlier Set to land on the device at {}", device_.timeout / 1ms,
                        device_.address));
     });
   }
 
-  Result<> hold_session(const DeviceReader& reader) {
-    const DeviceState shown = HELIO_TRY(reader.state());
+  Result<> hold_session(const DeviceReader& reader, const DeviceReader& auditor) {
+    const DeviceState shown = HELIO_TRY(auditor.state());
     const std::optional<DeviceConfig> config = HELIO_TRY(reader.config(shown));
     if (!config) pause(reader.stop, settings_.patience);  // For the state to show what earlier Sets did.
     FirstValues first(reader);
@@ -126,7 +155,7 @@ class GnmiDriver final : public SwitchDriver {
     if (!keeper_wakes_.wait_for(lock, reader.stop, device_.timeout, [&] { return session_ != nullptr; }))
       end_contact(failed("it has not sent the state of its ports").error());
     lock.unlock();
-    holds(audit(reader));
+    holds(audit(auditor));
     return failed("stopped");
   }
 
@@ -139,6 +168,7 @@ class GnmiDriver final : public SwitchDriver {
     const Lock lock(mutex_);
     if (reader.stop.stop_requested()) return;
     target_ = &reader.target;
+    trouble_.clear();
     session_ = std::make_unique<OcsSession>(settings_, *config, state);
     note(fmt::format("is in contact with the device at {}", device_.address));
     keeper_wakes_.notify_one();
@@ -186,7 +216,12 @@ class GnmiDriver final : public SwitchDriver {
 
   void take_answer(bool writes, const GnmiResult<GnmiTime>& done) {
     Lock lock(mutex_);
-    if (const Result<> outcome = claim_.note_outcome(writes, done); !outcome) end_contact(outcome.error());
+    if (session_ && writes && !done && is_refusal(done.error())) {
+      if (const std::optional<TorId> src = session_->set_refused(clock_now()))
+        note(fmt::format("the device refuses to change the port of ToR {}: {}", *src, done.error().message));
+    } else if (const Result<> outcome = claim_.note_outcome(writes, done); !outcome) {
+      end_contact(outcome.error());
+    }
     if (session_) session_->set_done(clock_now());
     follow_up(lock);
     finish_set();
@@ -217,8 +252,12 @@ class GnmiDriver final : public SwitchDriver {
       const DeviceState state = HELIO_TRY(reader.state());
       lock.lock();
       if (!session_ || heard != notifications_) continue;
-      differed = !std::ranges::equal(state, session_->state());
-      if (!differed) HELIO_TRY(session_->take(clock_now(), {}));
+      // A subscription need not tell of a port that goes.
+      const StateChanges gone = ports_gone(session_->state(), state);
+      DeviceState expected = session_->state();
+      update_state(expected, gone);
+      differed = !std::ranges::equal(state, expected);
+      if (!differed) HELIO_TRY(session_->take(clock_now(), gone));
       follow_up(lock);
     }
     return {};
@@ -226,7 +265,7 @@ class GnmiDriver final : public SwitchDriver {
 
   ElectionId election_id(const Lock& /*held*/) {
     claimed_ = authority_;
-    return {(claimed_.admitted.value << kContactBits) + contacts_, claimed_.token.value};
+    return rank(claimed_, contacts_);
   }
 
   // Ends the contact if the outcome is an error.
@@ -243,7 +282,8 @@ class GnmiDriver final : public SwitchDriver {
     if (session_ && session_->resting()) claim_.note_unfinished();
     session_.reset();
     if (!contact_.request_stop()) return;
-    note(fmt::format("has no contact with the device at {}: {}", device_.address, reason.message));
+    trouble_ = fmt::format("has no contact with the device at {}: {}", device_.address, reason.message);
+    note(trouble_);
   }
 
   void note(std::string text) {
@@ -263,7 +303,7 @@ class GnmiDriver final : public SwitchDriver {
   std::condition_variable_any keeper_wakes_;
   Authority authority_;
   Authority claimed_;
-  std::uint64_t contacts_ = 0;
+  std::uint32_t contacts_ = 0;
   std::uint64_t notifications_ = 0;
   std::stop_source contact_;  // The keeper replaces it while no other thread of a contact runs.
   std::unique_ptr<OcsSession> session_;
@@ -274,6 +314,7 @@ class GnmiDriver final : public SwitchDriver {
   bool lost_ = false;
   std::vector<std::string> notes_;
   std::string last_note_;
+  std::string trouble_;
   std::jthread keeper_;
 };
 

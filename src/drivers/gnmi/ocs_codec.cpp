@@ -1,6 +1,8 @@
 #include "drivers/gnmi/ocs_codec.h"
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <regex>
 
 #include "drivers/gnmi/leaf_finder.h"
 #include "formats/text/json_text.h"
@@ -35,6 +37,13 @@ Result<simdjson::dom::element> parse_value(const GnmiUpdate& update) {
   if (parser.parse(update.value.empty() ? "null" : update.value).get(value) == simdjson::SUCCESS)
     return value;
   return failed("its value of {} is not JSON", update.path);
+}
+
+// The member of a cross-connect that names the port which light enters. Empty if the template has none.
+std::string key_of_side_a(const std::string& connection_value) {
+  static const std::regex member(R"re("([^"]*)"\s*:\s*"\{a\}")re");
+  std::smatch found;
+  return std::regex_search(connection_value, found, member) ? without_modules(found.str(1)) : "";
 }
 
 struct NameHash : std::hash<std::string_view> {
@@ -84,13 +93,12 @@ class Codec final : public OcsCodec {
   }
 
   [[nodiscard]] Result<> check_cabling(const DeviceState& state) const override {
-    for (const TorId tor : state.ids()) {
-      const bool lacks_a = state[tor].status == PortStatus::kAbsent;
-      if (!lacks_a && state[tor].receive_status != PortStatus::kAbsent) continue;
-      return failed("it has nothing at {}, for ToR {}; check the cabling and the model",
-                    for_port(model_.status_path, lacks_a ? cabling_[tor].a : cabling_[tor].b), tor);
-    }
-    return {};
+    const auto absent = [](PortStatus status) { return status == PortStatus::kAbsent; };
+    const bool lacks_a = std::ranges::all_of(state, absent, &PortState::status);
+    if (!lacks_a && !std::ranges::all_of(state, absent, &PortState::receive_status)) return {};
+    const Cable& first = cabling_[TorId(0)];
+    return failed("it has nothing at {}, for ToR 0, nor for the others; check the cabling and the model",
+                  for_port(model_.status_path, lacks_a ? first.a : first.b));
   }
 
   [[nodiscard]] std::string connections_branch() const override { return branch_of(model_.connection_path); }
@@ -120,6 +128,8 @@ class Codec final : public OcsCodec {
     GnmiSet set{.scope = {model_.target, model_.origin}};
     set.deletes.reserve(changes.disconnect.size());
     set.updates.reserve(changes.block.size() + changes.connect.size());
+    for (const auto& [name, dst] : changes.evict)
+      set.deletes.push_back(connection_path_.fill(name, cabling_[dst].b));
     for (const auto& [src, peer] : changes.disconnect) {
       set.deletes.push_back(
           connection_path_.fill(cabling_[src].a, peer.tor == kNoTor ? peer.uncabled : cabling_[peer.tor].b));
@@ -136,6 +146,7 @@ class Codec final : public OcsCodec {
   [[nodiscard]] std::string label_path() const override {
     return for_port(model_.label_path, cabling_[TorId(0)].b);
   }
+  [[nodiscard]] std::string labels_branch() const override { return branch_of(model_.label_path); }
   [[nodiscard]] Result<std::string> read_label(const GnmiNotification& answer) const override {
     std::string label;
     for (const GnmiUpdate& update : answer.updates) {
@@ -163,6 +174,7 @@ class Codec final : public OcsCodec {
     return port && port->receives ? Peer{port->tor} : Peer{.uncabled = std::string(name)};
   }
   [[nodiscard]] PortStatus status_named(std::string_view name) const {
+    if (name.empty()) return PortStatus::kAbsent;
     if (name == model_.tuning) return PortStatus::kTuning;
     if (name == model_.tuned) return PortStatus::kTuned;
     return name == model_.failed ? PortStatus::kFailed : PortStatus::kDark;
@@ -178,12 +190,15 @@ class Codec final : public OcsCodec {
     if (value.get(object) != simdjson::SUCCESS) return;
     TorId src = kNoTor;
     TorId dst = kNoTor;
+    std::string_view side_a;
     for (const auto [key, member] : object) {
       std::string_view text;
       if (member.get(text) != simdjson::SUCCESS) read_connections(member, state, config);
       if (const auto port = port_named(text)) (port->receives ? dst : src) = port->tor;
+      if (without_modules(key) == side_a_key_) side_a = text;
     }
     if (src != kNoTor) config[src].peer = dst == kNoTor ? state[src].peer : Peer{dst};
+    if (src == kNoTor && dst != kNoTor) config[dst].fed_by = side_a;
   }
 
   [[nodiscard]] TextTemplate connection_template(std::string_view text) const {
@@ -198,6 +213,7 @@ class Codec final : public OcsCodec {
   const TextTemplate connection_path_ = connection_template(model_.connection_path);
   const TextTemplate connection_value_ =
       connection_template(wrapped(model_.connection_path, model_.connection_value));
+  const std::string side_a_key_ = key_of_side_a(model_.connection_value);
   const TextTemplate block_path_{model_.block_path, "{port}"};
   const std::string block_value_ = wrapped(model_.block_path, model_.block_value);
   const std::string unblock_value_ = wrapped(model_.block_path, model_.unblock_value);

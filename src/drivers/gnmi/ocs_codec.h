@@ -14,7 +14,7 @@ class OcsCodec {
 
   [[nodiscard]] virtual GnmiSubscription subscription() const = 0;
   [[nodiscard]] virtual Result<StateChanges> read_state(const GnmiNotification& notification) const = 0;
-  // Fails if the device's ports are not the cabled ones.
+  // Fails if the device has none of the cabled ports on one of its sides, as when the model is wrong.
   [[nodiscard]] virtual Result<> check_cabling(const DeviceState& state) const = 0;
 
   // The branches that hold the cross-connects and the blocks. The second is empty if the model has none.
@@ -29,6 +29,7 @@ class OcsCodec {
 
   // The label is that of the port which ToR 0 receives from.
   [[nodiscard]] virtual std::string label_path() const = 0;
+  [[nodiscard]] virtual std::string labels_branch() const = 0;
   [[nodiscard]] virtual Result<std::string> read_label(const GnmiNotification& answer) const = 0;
   [[nodiscard]] virtual GnmiSet write_label(const std::string& text) const = 0;
 };

@@ -15,15 +15,18 @@ OcsSession::OcsSession(const SessionSettings& settings, const DeviceConfig& conf
       state_(std::move(state)),
       ports_(state_.size()),
       sender_to_(state_.size(), kNoTor),
+      fed_by_(state_.size()),
       contents_(std::in_place),
       to_send_(state_.size()),
       held_(state_.size()),
       to_observe_(state_.size()),
       to_report_(state_.size()),
-      clearing_(state_.size()) {
+      clearing_(state_.size()),
+      most_in_set_(state_.size()) {
   for (const TorId src : ports_.ids()) {
     Port& port = ports_[src];
     port.config = config[src];
+    fed_by_[src] = std::exchange(port.config.fed_by, {});
     port.shown = state_[src].peer == port.config.peer;
     const TorId dst = port.config.peer.tor;
     const bool says_tuned = state_[src].status == PortStatus::kTuned;
@@ -50,14 +53,19 @@ Result<> OcsSession::take(Time now, const StateChanges& changes) {
   }
   for (const auto& [port, status] : changes.statuses) {
     const PortStatus before = port.receives ? state_[port.tor].receive_status : state_[port.tor].status;
-    if (before != status && (before == PortStatus::kFailed || status == PortStatus::kFailed))
-      failures_changed_ = true;
+    if (is_broken(before) != is_broken(status)) failures_changed_ = true;
     if (!port.receives) to_observe_.add(port.tor);
   }
   update_state(state_, changes);
   to_observe_.drain([&](TorId src) { observe(now, src); });
+  end_refusals();
   held_.drain([&](TorId src) { to_send_.add(src); });
   return give_up_on_overdue(now);
+}
+
+void OcsSession::end_refusals() {
+  const auto over = [&](TorId src) { return heard_at_ >= ports_[src].refused_until; };
+  if (std::erase_if(refused_, over) > 0) failures_changed_ = true;
 }
 
 void OcsSession::observe(Time now, TorId src) {
@@ -70,7 +78,7 @@ void OcsSession::observe(Time now, TorId src) {
     port.light = Light::kOn;
   } else if (status == PortStatus::kTuning && (port.light == Light::kAsked || port.light == Light::kTuning)) {
     port.light = Light::kTuning;
-  } else if (status == PortStatus::kFailed || port.light != Light::kAsked) {
+  } else if (is_broken(status) || port.light != Light::kAsked) {
     port.light = Light::kOff;
   }
   const bool tuned = port.light == Light::kOn && peer == port.config.peer;
@@ -146,8 +154,9 @@ Time OcsSession::poll(Time now, DeviceNews& news) {
   if (std::exchange(failures_changed_, false)) {
     news.failed.emplace();
     for (const TorId tor : state_.ids()) {
-      if (state_[tor].status == PortStatus::kFailed) news.failed->push_back({tor, false});
-      if (state_[tor].receive_status == PortStatus::kFailed) news.failed->push_back({tor, true});
+      if (is_broken(state_[tor].status) || heard_at_ < ports_[tor].refused_until)
+        news.failed->push_back({tor, false});
+      if (is_broken(state_[tor].receive_status)) news.failed->push_back({tor, true});
     }
     std::ranges::sort(*news.failed);
   }
@@ -201,12 +210,63 @@ Time OcsSession::set_due() const {
 
 void OcsSession::set_done(Time now) {
   set_pace_.learn(now - std::exchange(set_sent_at_, kNever), settings_.grace);
+  for (const auto& [src, before] : before_set_) {
+    const TorId dst = ports_[src].config.peer.tor;
+    if (dst != kNoTor) fed_by_[dst].clear();
+  }
+  if (!before_set_.empty()) most_in_set_ = std::min(2 * most_in_set_, ports_.size());
+  before_set_.clear();
+}
+
+std::optional<TorId> OcsSession::set_refused(Time now) {
+  const std::vector<std::pair<TorId, Port>> undone = std::exchange(before_set_, {});
+  const std::vector<TorId> waiting = take_senders(ports_.size());
+  for (const auto& [src, before] : undone) {
+    if (const TorId dst = ports_[src].config.peer.tor; dst != kNoTor) sender_to_[dst] = kNoTor;
+  }
+  for (const auto& [src, before] : undone) {
+    Port& port = ports_[src];
+    const PortSetting wanted = std::exchange(port, before).wanted;
+    port.wanted = wanted;
+    port.reportable = false;
+    if (port.config.peer.tor != kNoTor) sender_to_[port.config.peer.tor] = src;
+    queue(src);
+    observe(now, src);
+    if (port.unanswered()) note_sent(now, src);
+  }
+  for (const TorId src : waiting) to_send_.add(src);
+  most_in_set_ = std::max<std::size_t>(undone.size() / 2, 1);
+  if (undone.size() != 1) return std::nullopt;
+  const TorId src = refused_.emplace_back(undone.front().first);
+  ports_[src].refused_until = now + settings_.patience;
+  failures_changed_ = true;
+  return src;
+}
+
+std::vector<TorId> OcsSession::take_senders(std::size_t most) {
+  std::vector<TorId> senders;
+  to_send_.drain([&](TorId src) { senders.push_back(src); });
+  for (std::size_t index = most; index < senders.size(); ++index) to_send_.add(senders[index]);
+  senders.resize(std::min(most, senders.size()));
+  return senders;
 }
 
 ConfigChanges OcsSession::next_set(Time now) {
   ConfigChanges changes;
-  for (const TorId src : to_send_.ids()) clear_port(now, src, changes);
-  to_send_.drain([&](TorId src) { set_port(now, src, changes); });
+  while (changes.empty() && !to_send_.empty()) {
+    before_set_.clear();
+    for (const TorId src : take_senders(most_in_set_)) {
+      if (heard_at_ < ports_[src].refused_until) {
+        held_.add(src);
+      } else {
+        before_set_.emplace_back(src, ports_[src]);
+      }
+    }
+    for (const auto& [src, before] : before_set_) clear_port(now, src, changes);
+    for (const auto& [src, before] : before_set_) set_port(now, src, changes);
+    std::erase_if(before_set_,
+                  [&](const auto& entry) { return ports_[entry.first].config == entry.second.config; });
+  }
   if (!changes.disconnect.empty()) held_.drain([&](TorId src) { to_send_.add(src); });
   return changes;
 }
@@ -250,6 +310,7 @@ void OcsSession::set_port(Time now, TorId src, ConfigChanges& changes) {
   if (std::exchange(port.config.blocked, blocked) != blocked && settings_.can_block)
     changes.block.emplace_back(src, blocked);
   if (connects) {
+    if (!fed_by_[dst].empty()) changes.evict.emplace_back(fed_by_[dst], dst);
     changes.connect.emplace_back(src, dst);
     port.config.peer = {dst};
     port.shown = false;

@@ -54,6 +54,9 @@ class OcsSession {
   // Call these around every Set, an empty one too.
   void set_sent(Time now) { set_sent_at_ = last_set_at_ = now; }
   void set_done(Time now);
+  // Comes before set_done(), if the device has done none of the Set. Its ports are tried again in halves. One
+  // that is refused by itself counts as failed for a while, and is returned.
+  std::optional<TorId> set_refused(Time now);
   [[nodiscard]] Time set_sent_at() const { return set_sent_at_; }
 
  private:
@@ -67,6 +70,7 @@ class OcsSession {
     PortConfig config;  // What the device has been told, or was found to hold.
     Time sent_at = kLongAgo;
     Time rests_until = kLongAgo;
+    Time refused_until = kLongAgo;
     Progress progress = Progress::kIdle;
     Light light = Light::kOff;
     bool shown = true;         // The device has shown that peer.
@@ -101,6 +105,9 @@ class OcsSession {
   // When the oldest change that the device has not answered was sent.
   Time oldest(SentPorts& sent) const;
   Time watch_pace(Time now, DeviceNews& news);
+  void end_refusals();
+  // Removes the first ports of `to_send_`.
+  std::vector<TorId> take_senders(std::size_t most);
   // The two halves of a Set.
   void clear_port(Time now, TorId src, ConfigChanges& changes);
   void set_port(Time now, TorId src, ConfigChanges& changes);
@@ -109,13 +116,17 @@ class OcsSession {
   SessionSettings settings_;
   DeviceState state_;
   IdVector<TorId, Port> ports_;
-  IdVector<TorId, TorId> sender_to_;  // By the configuration.
+  IdVector<TorId, TorId> sender_to_;     // By the configuration.
+  IdVector<TorId, std::string> fed_by_;  // Likewise.
   std::optional<std::vector<PortSetting>> contents_;
   WorkList<TorId> to_send_;
   WorkList<TorId> held_;
   WorkList<TorId> to_observe_;
   WorkList<TorId> to_report_;
-  WorkList<TorId> clearing_;  // Has every port for which that holds.
+  WorkList<TorId> clearing_;                        // Has every port for which that holds.
+  std::vector<std::pair<TorId, Port>> before_set_;  // The ports of the last Set, as they were.
+  std::size_t most_in_set_;
+  std::vector<TorId> refused_;
   SentPorts sent_;
   SentPorts sent_unblocked_;
   Pace set_pace_;

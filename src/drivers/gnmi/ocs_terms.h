@@ -20,6 +20,12 @@ struct Peer {
 
 enum class PortStatus : std::uint8_t { kAbsent, kDark, kTuning, kTuned, kFailed };
 
+// A port that the device does not list, as when its card has been pulled, is of no more use than a failed
+// one.
+inline bool is_broken(PortStatus status) {
+  return status == PortStatus::kFailed || status == PortStatus::kAbsent;
+}
+
 // What one notification says.
 struct StateChanges {
   std::vector<std::pair<TorId, Peer>> peers;
@@ -47,6 +53,10 @@ inline void update_state(DeviceState& state, const StateChanges& changes) {
 struct PortConfig {
   Peer peer;
   std::optional<bool> blocked;
+  std::string
+      fed_by;  // The name of a port that is not cabled, if that has the port which the ToR receives from.
+
+  friend bool operator==(const PortConfig&, const PortConfig&) = default;
 };
 using DeviceConfig = IdVector<TorId, PortConfig>;
 
@@ -55,6 +65,8 @@ struct ConfigChanges {
   std::vector<std::pair<TorId, Peer>> disconnect;
   std::vector<std::pair<TorId, bool>> block;
   std::vector<std::pair<TorId, TorId>> connect;
+  std::vector<std::pair<std::string, TorId>>
+      evict;  // Comes first. Each is a `fed_by` that a connection replaces.
 
   [[nodiscard]] bool empty() const { return disconnect.empty() && block.empty() && connect.empty(); }
 };

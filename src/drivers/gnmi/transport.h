@@ -66,6 +66,7 @@ struct GnmiSubscription {
   GnmiScope scope;
   std::vector<std::string> paths;
   bool updates_only = false;
+  std::string connection;  // A server names the one that the request came by.
 };
 
 struct GnmiSet {
@@ -136,7 +137,7 @@ class GnmiServer {
 };
 
 struct GrpcModule {
-  static constexpr const char* kSymbol = "kHeliostatGrpc3";
+  static constexpr const char* kSymbol = "kHeliostatGrpc4";
 
   // Connects when it is first used. It shares no connection, and no memory of failures, with other clients.
   std::unique_ptr<GnmiTarget> (*connect)(const GnmiEndpoint& endpoint);

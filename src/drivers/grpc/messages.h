@@ -3,6 +3,8 @@
 #pragma once
 
 #include <gnmi.grpc.pb.h>
+#include <google/protobuf/struct.pb.h>
+#include <google/protobuf/util/json_util.h>
 #include <grpcpp/grpcpp.h>
 
 #include <algorithm>
@@ -80,10 +82,17 @@ inline std::string decode(std::string_view prefix, const gnmi::Path& path) {
   return text;
 }
 
+inline std::string as_json(const std::string& text) {
+  google::protobuf::Value value;
+  value.set_string_value(text);
+  std::string json;
+  return google::protobuf::util::MessageToJsonString(value, &json).ok() ? json : "null";
+}
+
 inline GnmiUpdate decode(std::string_view prefix, const gnmi::Update& update) {
   const gnmi::TypedValue& value = update.val();
   return {decode(prefix, update.path()),
-          value.has_string_val() ? '"' + value.string_val() + '"' : value.json_ietf_val() + value.json_val()};
+          value.has_string_val() ? as_json(value.string_val()) : value.json_ietf_val() + value.json_val()};
 }
 
 void decode_changes(const auto& message, auto& changes) {

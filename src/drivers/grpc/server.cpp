@@ -124,6 +124,7 @@ class SubscribeCall : public std::enable_shared_from_this<SubscribeCall> {
       last_word_ = status;
       return write_next();
     }
+    wanted_.connection = context_.peer();
     stream_ =
         target.subscribe(wanted_, {}, [this](GnmiResult<GnmiNotification> news) { add(std::move(news)); });
   }

@@ -143,9 +143,9 @@ void read_update(std::string_view prefix, std::string_view bytes, GnmiSet& set, 
     if (field == gnmi::Update::kPathFieldNumber) path = part;
     if (field != gnmi::Update::kValFieldNumber) return;
     each_field(part, [&](int kind, std::string_view value) {
-      const char* quote = kind == gnmi::TypedValue::kStringValFieldNumber ? "\"" : "";
       update.value.reserve(value.size() + kParserPadding);
-      update.value.assign(quote).append(value).append(quote);
+      update.value.assign(value);
+      if (kind == gnmi::TypedValue::kStringValFieldNumber) update.value = as_json(update.value);
     });
   });
   update.path = read_path(prefix, path, set.scope);

@@ -18,14 +18,18 @@ namespace {
 
 constexpr std::size_t kLargestNetlinkAnswer = 32768;
 
-const nlattr* find_among(const void* start, std::size_t bytes, int type) {
+const nlattr* find_among(const void* start, std::size_t bytes, auto&& wanted) {
   const char* end = static_cast<const char*>(start) + bytes;
   for (const auto* each = static_cast<const nlattr*>(start);
        mnl_attr_ok(each, static_cast<int>(end - reinterpret_cast<const char*>(each)));
        each = mnl_attr_next(each)) {
-    if (mnl_attr_get_type(each) == type) return each;
+    if (wanted(each)) return each;
   }
   return nullptr;
+}
+
+auto of_type(int type) {
+  return [type](const nlattr* attribute) { return mnl_attr_get_type(attribute) == type; };
 }
 
 std::uint32_t number_in(const nlattr* attribute) {
@@ -141,14 +145,14 @@ Result<> Netlink::dump(const nlmsghdr& request, const std::function<void(const n
 
 const nlattr* find_attribute(const nlmsghdr& message, std::size_t header_bytes, int type) {
   return find_among(mnl_nlmsg_get_payload_offset(&message, header_bytes),
-                    mnl_nlmsg_get_payload_len(&message) - MNL_ALIGN(header_bytes), type);
+                    mnl_nlmsg_get_payload_len(&message) - MNL_ALIGN(header_bytes), of_type(type));
 }
 
 const nlattr* find_attribute(const nlattr& nest, std::initializer_list<int> path) {
   const nlattr* found = &nest;
   for (const int type : path) {
     if (found != nullptr)
-      found = find_among(mnl_attr_get_payload(found), mnl_attr_get_payload_len(found), type);
+      found = find_among(mnl_attr_get_payload(found), mnl_attr_get_payload_len(found), of_type(type));
   }
   return found;
 }
@@ -182,12 +186,21 @@ Result<std::map<std::string, LinkState>> read_links(Netlink& route) {
   std::map<std::string, LinkState> links;
   HELIO_TRY(route.dump(request.header, [&](const nlmsghdr& message) {
     const auto* link = static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(&message));
-    if (const nlattr* name = find_attribute(message, sizeof(ifinfomsg), IFLA_IFNAME)) {
-      links[mnl_attr_get_str(name)] = {static_cast<unsigned>(link->ifi_index),
-                                       (link->ifi_flags & IFF_UP) != 0, (link->ifi_flags & kCarrier) != 0,
-                                       number_in(find_attribute(message, sizeof(ifinfomsg), IFLA_MTU)),
-                                       has_ipv6(message)};
-    }
+    const nlattr* name = find_attribute(message, sizeof(ifinfomsg), IFLA_IFNAME);
+    if (name == nullptr || !is_interface_name(mnl_attr_get_str(name))) return;
+    const LinkState state{.index = static_cast<unsigned>(link->ifi_index),
+                          .up = (link->ifi_flags & IFF_UP) != 0,
+                          .carrier = (link->ifi_flags & kCarrier) != 0,
+                          .mtu = number_in(find_attribute(message, sizeof(ifinfomsg), IFLA_MTU)),
+                          .ipv6 = has_ipv6(message),
+                          .name = mnl_attr_get_str(name)};
+    links[state.name] = state;
+    const nlattr* others = find_attribute(message, sizeof(ifinfomsg), IFLA_PROP_LIST);
+    if (others == nullptr) return;
+    find_among(mnl_attr_get_payload(others), mnl_attr_get_payload_len(others), [&](const nlattr* other) {
+      if (mnl_attr_get_type(other) == IFLA_ALT_IFNAME) links[mnl_attr_get_str(other)] = state;
+      return false;
+    });
   }));
   HELIO_TRY(read_ipv4_settings(route, links));
   return links;

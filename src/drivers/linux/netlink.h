@@ -51,8 +51,9 @@ struct LinkState {
   bool ipv6 = false;       // Without it, Linux discards the IPv6 packets that arrive.
   bool rp_filter = false;  // With it, Linux discards IPv4 packets from where it has no route back.
   bool forwards_ipv4 = false;
+  std::string name;  // Its first, which is the one that rules must use.
 };
-// By name. `route` is on NETLINK_ROUTE.
+// By each of its names. `route` is on NETLINK_ROUTE.
 Result<std::map<std::string, LinkState>> read_links(Netlink& route);
 
 // Whether Linux would take the name, and it needs no escaping in a rule.

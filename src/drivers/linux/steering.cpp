@@ -68,7 +68,7 @@ void Steering::follow_links() {
   const Result<std::map<std::string, LinkState>> found = read_links(route_);
   if (!found) return check(std::unexpected(found.error()));
   TorLinks links(tors_[self_], self_, *found);
-  if (links.indexes() != links_.indexes()) return reload();
+  if (!links.same_interfaces(links_)) return reload();
   links_ = std::move(links);
   limit();
   for (const Uplink& uplink : uplinks_) {

@@ -70,7 +70,7 @@ std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::st
   std::string uplinks;
   for (std::size_t uplink = 0; uplink < tors[self].circuit_interfaces.size(); ++uplink) {
     if (const auto link = links.find(tors[self].circuit_interfaces[uplink]); link != links.end())
-      uplinks += fmt::format("{} : \"{}\", ", uplink, link->first);
+      uplinks += fmt::format("{} : \"{}\", ", uplink, link->second.name);
   }
   text += nft_map("uplinks", "type mark : iface_index", uplinks);
   std::string rules;
@@ -83,7 +83,7 @@ std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::st
     for (std::size_t index = 0; index < names.size(); ++index) {
       if (!links.contains(names[index])) continue;
       text += fmt::format("chain {}_{} {{ type filter hook {} device \"{}\" priority 0;\n{}}}\n", job, index,
-                          kind, names[index], body);
+                          kind, links.at(names[index]).name, body);
     }
   };
   hook(tors[self].circuit_interfaces, "receive", "ingress", "meta pkttype set host\n");

@@ -8,6 +8,7 @@ TorLinks::TorLinks(const RealTor& tor, TorId self, const std::map<std::string, L
   const auto find = [&](std::string_view kind, const std::string& name) {
     const LinkState state = links.contains(name) ? links.at(name) : LinkState();
     indexes_.push_back(state.index);
+    names_.push_back(state.name);
     return Link{fmt::format("{} interface {} of ToR {}", kind, name, self), state, Intake::nothing()};
   };
   for (const std::string& name : tor.static_interfaces) {

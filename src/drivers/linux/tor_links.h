@@ -17,6 +17,10 @@ class TorLinks {
   [[nodiscard]] const LinkState& uplink(std::uint32_t index) const { return uplinks_[index].state; }
   // The indexes of the static interfaces, and then those of the uplinks. 0 stands for a missing one.
   [[nodiscard]] const std::vector<unsigned>& indexes() const { return indexes_; }
+  // Whether the same rules serve both.
+  [[nodiscard]] bool same_interfaces(const TorLinks& other) const {
+    return indexes_ == other.indexes_ && names_ == other.names_;
+  }
   [[nodiscard]] std::span<const unsigned> static_indexes() const {
     return std::span(indexes_).first(indexes_.size() - uplinks_.size());
   }
@@ -40,6 +44,7 @@ class TorLinks {
 
   std::vector<Link> uplinks_;
   std::vector<unsigned> indexes_;
+  std::vector<std::string> names_;
   std::uint32_t static_mtu_ = 0;  // The largest.
   bool forwards_ipv4_ = false;    // From some static interface.
   std::vector<std::string> missing_statics_;

@@ -35,6 +35,22 @@ std::optional<std::string_view> AgentSocket::receive() {
   return std::nullopt;
 }
 
+void AgentSocket::hang_up_with(Time now, std::string_view packet) {
+  constexpr Duration kTimeToPart = 1s;
+  send(packet);
+  tidy(kNever);
+  parting_ = std::exchange(peer_, {});
+  parting_until_ = now + kTimeToPart;
+  shutdown(parting_.get(), SHUT_WR);
+}
+
+void AgentSocket::tidy(Time now) {
+  if (parting_.get() < 0 || now < parting_until_) return;
+  shutdown(parting_.get(), SHUT_RD);
+  while (recv(parting_.get(), packet_.data(), packet_.size(), 0) > 0) continue;
+  parting_ = {};
+}
+
 void AgentSocket::send(std::string_view packet) {
   if (connected() && ::send(peer_.get(), packet.data(), packet.size(), MSG_NOSIGNAL) < 0) hang_up();
 }

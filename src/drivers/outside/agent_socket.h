@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/files.h"
+#include "base/units.h"
 
 namespace heliostat {
 
@@ -19,6 +20,11 @@ class AgentSocket {
   void accept();
   [[nodiscard]] bool connected() const { return peer_.get() >= 0; }
   void hang_up() { peer_ = {}; }
+  // The same, after one last packet. Closing a socket with unread packets would give the peer an error in its
+  // place, so the peer has a moment to stop sending.
+  void hang_up_with(Time now, std::string_view packet);
+  // Ends that moment when it is due.
+  void tidy(Time now);
 
   // Valid until the next call. Of a packet that is too large, it has one byte more than the limit.
   std::optional<std::string_view> receive();
@@ -28,6 +34,8 @@ class AgentSocket {
  private:
   Descriptor listener_;
   Descriptor peer_;
+  Descriptor parting_;
+  Time parting_until_ = kNever;
   std::vector<char> packet_ = std::vector<char>(kLargestPacket + 1);
 };
 

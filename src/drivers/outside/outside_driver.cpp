@@ -11,19 +11,26 @@ using tor_api::ToAgent;
 
 constexpr std::uint64_t kAgentClockLimit = std::uint64_t{1} << 53;
 constexpr int kMostPacketsAtOnce = 64;
+// Each boot counts circuits from a random start, in numbers that a double holds.
+constexpr std::uint64_t kFirstCircuitLimit = std::uint64_t{1} << 52;
+constexpr Duration kLongestSilence = 5s;  // Or a lease, if that is longer.
 
 class OutsideDriver final : public TorDriver {
  public:
-  OutsideDriver(const Site& site, TorId self, AgentSocket socket, ArrivalListener& arrivals, Time now)
+  OutsideDriver(const Site& site, TorId self, AgentSocket socket, ArrivalListener& arrivals, const Boot& boot)
       : fabric_(site.fabric),
         self_(self),
         socket_(std::move(socket)),
-        steps_(site, self, arrivals, now),
-        ports_(fabric_.demand_aware.spines) {}
+        steps_(site, self, arrivals, boot.now),
+        ports_(fabric_.demand_aware.spines),
+        started_at_(boot.now),
+        longest_lease_(fabric_.control.lease),
+        last_circuit_(boot.incarnation.value % kFirstCircuitLimit) {}
 
   void extend_lease(SpineId spine, Time end, Duration length) override {
     ports_[port_of(spine)].lease_end = end;
     ports_[port_of(spine)].lease = length;
+    longest_lease_ = std::max(longest_lease_, length);
   }
 
   void expect_receiver(const Circuit& circuit, Intake intake) override {
@@ -56,21 +63,43 @@ class OutsideDriver final : public TorDriver {
   Time advance(Time now, Outbox& out) override {
     now_ = now;
     if (std::exchange(asked_, false) && agent_clock_) grant_leases(*agent_clock_);
+    socket_.tidy(now);
     if (!socket_.connected()) {
       if (greeted_) out.notes.emplace_back("the outside agent has gone");
       forget_agent();
       socket_.accept();
+      heard_at_ = now;
     }
     for (int taken = 0; taken < kMostPacketsAtOnce; ++taken) {
       const std::optional<std::string_view> packet = socket_.receive();
-      if (!packet) return steps_.schedule().read_after(now);
-      if (const Result<> outcome = take(*packet); !outcome) {
-        out.notes.push_back("refused the outside agent: " + outcome.error().message);
-        socket_.send(tor_api::encode_refusal(outcome.error().message));
-        socket_.hang_up();
+      if (!packet) {
+        const Duration limit = std::max(kLongestSilence, longest_lease_);
+        if (now >= heard_at_ + limit) refuse(fmt::format("it has sent nothing for {} ms", limit / 1ms), out);
+        return steps_.schedule().read_after(now);
       }
+      heard_at_ = now;
+      if (const Result<> outcome = take(*packet); !outcome) refuse(outcome.error().message, out);
     }
     return now;
+  }
+
+  // The ToR may still send on the leases of an earlier process, and this one cannot ask for them back.
+  [[nodiscard]] std::optional<std::uint64_t> drains_in_use() const override {
+    if (now_ < started_at_ + ControlSettings::honoured(longest_lease_)) return std::nullopt;
+    return 0;
+  }
+
+  // A ToR that only receives needs no agent. But one whose agent has failed may have failed with it.
+  [[nodiscard]] Intake intake(SpineId /*spine*/) const override {
+    return agent_lost() ? Intake::nothing() : Intake();
+  }
+  [[nodiscard]] std::vector<std::string> limits() const override {
+    if (had_agent_) return {};
+    return {fmt::format("no outside agent has connected for ToR {}", self_)};
+  }
+  [[nodiscard]] std::vector<std::string> faults() const override {
+    if (!agent_lost()) return {};
+    return {fmt::format("the outside agent of ToR {} {}", self_, greeted_ ? "is silent" : "has gone")};
   }
 
   [[nodiscard]] bool backlogged(TorId /*tor*/) const override {
@@ -96,6 +125,15 @@ class OutsideDriver final : public TorDriver {
   // Out of range for a spine of another kind.
   [[nodiscard]] std::size_t port_of(SpineId spine) const {
     return spine.value - fabric_.first_spine(SpineKind::kDemandAware);
+  }
+
+  [[nodiscard]] bool agent_lost() const {
+    return had_agent_ && (!greeted_ || now_ >= heard_at_ + longest_lease_);
+  }
+
+  void refuse(const std::string& reason, Outbox& out) {
+    out.notes.push_back("refused the outside agent: " + reason);
+    socket_.hang_up_with(now_, tor_api::encode_refusal(reason));
   }
 
   void confirm(std::size_t index) {
@@ -132,7 +170,7 @@ class OutsideDriver final : public TorDriver {
   Result<> act_on(const tor_api::Hello& hello) {
     if (hello.version != tor_api::kVersion)
       return bad_input("this program speaks version {}, not {}", tor_api::kVersion, hello.version);
-    greeted_ = true;
+    greeted_ = had_agent_ = true;
     socket_.send(
         encode(ToAgent::kWelcome,
                {self_.value, fabric_.tors, ports_.size(), static_cast<std::uint64_t>(fabric_.link.value),
@@ -183,8 +221,12 @@ class OutsideDriver final : public TorDriver {
   AgentSocket socket_;
   CounterSteps steps_;
   std::vector<Port> ports_;
-  std::uint64_t last_circuit_ = 0;
+  Time started_at_;
+  Duration longest_lease_;
+  std::uint64_t last_circuit_;
   Time now_ = kLongAgo;
+  Time heard_at_ = kLongAgo;
+  bool had_agent_ = false;
   bool greeted_ = false;
   std::optional<std::uint64_t> agent_clock_;  // In its last Demand.
   bool asked_ = false;                        // A Demand has come since leases were last granted.
@@ -194,8 +236,8 @@ class OutsideDriver final : public TorDriver {
 }  // namespace
 
 std::unique_ptr<TorDriver> make_outside_driver(const Site& site, TorId self, AgentSocket socket,
-                                               ArrivalListener& arrivals, Time now) {
-  return std::make_unique<OutsideDriver>(site, self, std::move(socket), arrivals, now);
+                                               ArrivalListener& arrivals, const Boot& boot) {
+  return std::make_unique<OutsideDriver>(site, self, std::move(socket), arrivals, boot);
 }
 
 }  // namespace heliostat

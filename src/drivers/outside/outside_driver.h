@@ -8,6 +8,6 @@ namespace heliostat {
 // Leaves one ToR to another program, which speaks api/tor.proto on the socket. `site` and `arrivals` outlive
 // the driver.
 std::unique_ptr<TorDriver> make_outside_driver(const Site& site, TorId self, AgentSocket socket,
-                                               ArrivalListener& arrivals, Time now);
+                                               ArrivalListener& arrivals, const Boot& boot);
 
 }  // namespace heliostat

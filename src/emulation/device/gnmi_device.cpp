@@ -28,11 +28,13 @@ Time steady_now() { return Time(std::chrono::steady_clock::now().time_since_epoc
 struct Subscriber {
   void tell(GnmiTime time, std::span<const PortRow> rows) const {
     GnmiNotification notification{.time = time, .updates = view.describe(rows)};
-    if (!notification.updates.empty()) each(std::move(notification));
+    if (!replaced && !notification.updates.empty()) each(std::move(notification));
   }
 
   StateView view;
   OnNotification each;
+  std::string connection;
+  bool replaced = false;
 };
 
 class Subscription final : public GnmiStream {
@@ -95,7 +97,14 @@ class GnmiDevice final : public GnmiTarget {
       return std::make_unique<GnmiStream>();
     }
     const std::scoped_lock lock(mutex_);
-    const auto subscriber = subscribers_.insert(subscribers_.end(), {*std::move(view), std::move(each)});
+    for (Subscriber& earlier : subscribers_) {
+      if (habits_.one_subscribe && earlier.connection == request.connection &&
+          !std::exchange(earlier.replaced, true))
+        earlier.each(
+            std::unexpected(GnmiError{GnmiError::Code::kInvalidArgument, "a later Subscribe replaced it"}));
+    }
+    const auto subscriber =
+        subscribers_.insert(subscribers_.end(), {*std::move(view), std::move(each), request.connection});
     if (!request.updates_only) subscriber->tell(stamp(), all_rows());
     subscriber->each(GnmiNotification{.synced = true});
     return std::make_unique<Subscription>([this, subscriber] {

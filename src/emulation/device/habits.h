@@ -15,24 +15,26 @@ struct Habits {
   bool acts_late = false;
   bool slow_sets = false;
   bool polls = false;
+  bool one_subscribe = false;
   bool late_sets = false;
   bool merges_updates = false;
   bool peer_first = false;
   bool stamps_in_seconds = false;
   bool stamps_backwards = false;
 
-  // "sonic" stands for the first six.
+  // "sonic" stands for the first seven.
   Result<> add(std::string_view name);
 };
 
-inline constexpr std::size_t kSonicHabits = 6;
-inline constexpr std::array<std::pair<std::string_view, bool Habits::*>, 11> kHabitNames{{
+inline constexpr std::size_t kSonicHabits = 7;
+inline constexpr std::array<std::pair<std::string_view, bool Habits::*>, 12> kHabitNames{{
     {"needs-target", &Habits::needs_target},
     {"needs-wrapping", &Habits::needs_wrapping},
     {"no-set-time", &Habits::no_set_time},
     {"acts-late", &Habits::acts_late},
     {"slow-sets", &Habits::slow_sets},
     {"polls", &Habits::polls},
+    {"one-subscribe", &Habits::one_subscribe},
     {"late-sets", &Habits::late_sets},
     {"merges-updates", &Habits::merges_updates},
     {"peer-first", &Habits::peer_first},

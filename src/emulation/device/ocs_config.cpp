@@ -176,6 +176,9 @@ GnmiResult<GnmiUpdate> OcsConfig::get(const std::string& path) const {
                                     port_name({dst, true})));
     }
   }
+  for (const auto& [port, text] : labels_) {
+    if (!connections) entries.push_back(Json{{"simplex_port_id", port_name(port)}, {"label", text}}.dump());
+  }
   const std::string_view table = connections ? "OCS_CROSS_CONNECT" : "OCS_PORT";
   const std::string list = fmt::format("{}_LIST\":[{}]", table, fmt::join(entries, ","));
   return GnmiUpdate{path, plain.ends_with("_LIST")
