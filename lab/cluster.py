@@ -62,7 +62,8 @@ class Cluster:
         (self.folder / "tors.toml").write_text(
             'version = 1\ndrain_us = 500\nstatic_interfaces = ["static0"]\n'
             f"circuit_interfaces = {circuits}\n" + "".join(
-                f'[[tor]]\nid = {rack}\nprefixes = ["{network.server_prefix(rack)}"]\n' for rack in range(self.racks)))
+                f'[[tor]]\nid = {rack}\nprefixes = ["{network.server_prefix(rack)}", "{network.server_prefix6(rack)}"]\n'
+                for rack in range(self.racks)))
 
     def spawn(self, name: str, *arguments: str, rack: int | None = None) -> None:
         with (self.out / f"{name.replace(':', '-')}.log").open("ab") as log:
@@ -77,6 +78,9 @@ class Cluster:
     def start(self, name: str) -> None:
         role, index = name.split(":")
         self.spawn(name, role, "--id", index, "--cluster", str(self.folder), rack=int(index) if role == "tor" else None)
+
+    def command(self, *words: str) -> None:
+        network.run(self.program, *words, "--cluster", str(self.folder))
 
     def kill(self, name: str) -> None:
         process = self.processes.pop(name)

@@ -1,7 +1,9 @@
 """The lab's racks and cables. The namespace that the lab starts in holds the switches and the controller."""
 
+import ctypes
 import json
 import os
+import socket
 import subprocess
 import sys
 from typing import Any
@@ -40,6 +42,14 @@ def server_prefix(rack: int) -> str:
     return f"10.{rack}.0.0/16"
 
 
+def server_address6(rack: int) -> str:
+    return f"fd00:{rack}::1"
+
+
+def server_prefix6(rack: int) -> str:
+    return f"fd00:{rack}::/32"
+
+
 def agent_address(rack: int) -> str:
     return f"10.254.0.{rack + 1}"
 
@@ -76,6 +86,9 @@ def build_rack(rack: int, racks: int) -> None:
               f"address add {agent_address(rack)}/16 dev control0", f"address add 10.253.0.{rack + 1}/16 dev static0"]
     lines += [f"route add {server_prefix(other)} via 10.253.0.{other + 1} src {server_address(rack)}"
               for other in range(racks) if other != rack]
+    lines += [f"address add {server_address6(rack)}/128 dev lo", f"address add fd99::{rack + 1}/64 dev static0 nodad"]
+    lines += [f"route add {server_prefix6(other)} via fd99::{other + 1}" for other in range(racks) if other != rack]
+    run("sysctl", "-qw", *(f"net.ipv6.conf.{name}.disable_ipv6=0" for name in ["lo", "static0"]), rack=rack)
     run("ip", "-batch", "-", rack=rack, given="\n".join(lines))
     speeds = {"static0": STATIC_MBPS, **dict.fromkeys(circuits, CIRCUIT_MBPS)}
     lines = [f"qdisc add dev {name} root tbf rate {mbps}mbit burst 32k limit 1m" for name, mbps in speeds.items()]
@@ -98,6 +111,7 @@ def watching_rules(rack: int, circuits: list[str]) -> str:
     for name in circuits:
         text += (f"counter {name} {{}}\nchain {name} {{ type filter hook ingress device {name} priority -10;\n"
                  f"ip daddr != {server_prefix(rack)} counter name astray drop\n"
+                 f"ip6 daddr != {server_prefix6(rack)} counter name astray drop\n"
                  f"counter name {name}\n{first_packet('saddr')}}}\n")
     return f"table netdev lab {{\n{text}}}\n"
 
@@ -121,6 +135,17 @@ def circuit_bytes(racks: int) -> dict[tuple[int, str], int]:
     """What each rack has received by each circuit interface."""
     return {(rack, each["name"]): each["bytes"]
             for rack in range(racks) for each in counters(rack) if each["name"].startswith("ocs")}
+
+
+def datagram_socket(rack: int, family: socket.AddressFamily) -> socket.socket:
+    setns = ctypes.CDLL(None).setns
+    with open("/proc/thread-self/ns/net") as home, open(f"/run/netns/rack{rack}") as there:
+        if setns(there.fileno(), 0) != 0:
+            raise LabError(f"cannot enter rack {rack}")
+        try:
+            return socket.socket(family, socket.SOCK_DGRAM)
+        finally:
+            setns(home.fileno(), 0)
 
 
 def send_frame(rack: int, interface: str) -> None:

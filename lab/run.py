@@ -11,6 +11,7 @@ from pathlib import Path
 import network
 from cluster import DARK_MS, FIRST_CIRCUIT_SPINE, LEASE_S, Cluster
 from network import CIRCUIT_SPINES, LabError
+from receivers import Receivers
 from stopwatch import Stopwatch
 from traffic import Traffic
 
@@ -111,6 +112,15 @@ class Lab:
         self.wait_for_circuits()
         self.measure("All are back", self.round_s)
 
+    def count_losses_at_receivers(self) -> int:
+        print(f"\n{'':<32}{'Lost':>8}")
+        total = 0
+        for words, lost in Receivers(self.cluster).cases():
+            self.cluster.check_alive()
+            print(f"{words:<32}{lost:>8}", flush=True)
+            total += lost
+        return total
+
     def run(self, seconds: int, faults: bool) -> bool:
         print(f"{'':<32}{'Gb/s':>8}{'Into dark links':>18}{'To a wrong rack':>18}")
         without = self.measure("Without circuits", self.round_s)
@@ -123,6 +133,7 @@ class Lab:
         if faults:
             self.survive_faults()
         self.traffic.stop()
+        missing = self.count_losses_at_receivers() if faults else 0
 
         moves = self.stopwatch.retargets_ms(start, end)
         times = [each for each in moves if each >= DARK_MS]
@@ -135,7 +146,7 @@ class Lab:
         print(f"Not counted: {len(moves) - len(times)} moves that found a circuit lit or on its way")
         print(f"Throughput with circuits: {gain:.1f} times that without")
         print(f"Counted by the kernel: {dark} packets into dark links, {stray} to a wrong rack")
-        return dark == stray == 0
+        return dark == stray == missing == 0
 
 
 def main() -> int:
