@@ -2,6 +2,7 @@
 #include "emulation/device/gnmi_device.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <condition_variable>
 #include <mutex>
@@ -312,6 +313,20 @@ TEST_F(DriverAndDevice, ASetThatIsLaterThanTheTimeoutEndsTheContact) {
   late.election = {std::numeric_limits<std::uint64_t>::max(), 0};  // As if it were past the check.
   ASSERT_TRUE(device_->set(late, {}));
   EXPECT_THAT(await(*later, is_lost).notes, testing::Contains(testing::HasSubstr("unasked")));
+}
+
+// Expected to fail: no client of gNMI can shut out a Set that is past the check of its id.
+TEST_F(DriverAndDevice, ASetThatIsLaterThanTheTimeoutLeavesAnAdoptedCircuitLit) {
+  power_on();
+  const auto earlier = claim_and_light(kOld);
+  settings_.timeout = 500ms;
+  const auto later = claim(kNew);
+  ASSERT_THAT(*await(*later, has_contents).contents, ElementsAre(kCircuit));
+  GnmiSet late = make_ocs_codec(settings_)->write({.disconnect = {{kCircuit.src, Peer{kCircuit.dst}}}});
+  late.election = {std::numeric_limits<std::uint64_t>::max(), 0};
+  ASSERT_TRUE(device_->set(late, {}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(forwarded().back().b == kCircuit.dst) << "it went dark",
+                          "it went dark");
 }
 
 TEST_F(DriverAndDevice, AnAgentThatStopsInGoodOrderRestoresTheLabelAndSparesTheNextOneTheWait) {

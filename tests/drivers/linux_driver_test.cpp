@@ -52,9 +52,14 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
     ASSERT_EQ(bind(tap.get(), reinterpret_cast<const sockaddr*>(&far), sizeof(far)), 0);
   }
   Result<StartLinuxDriver> open() {
-    return open_linux_driver(
-        *site_, tors_, TorId(0),
-        {[this] { return now_; }, [this] { return read_date() + date_error_; }, counter_life_});
+    return open_linux_driver(*site_, tors_, TorId(0),
+                             {[this] { return now_; }, [this] { return read_date() + date_error_; },
+                              counter_life_, [this] { return grace_period(); }});
+  }
+  std::shared_future<void> grace_period() {
+    std::promise<void>& begun = grace_periods_.emplace_back();
+    if (!core_stopped_) begun.set_value();
+    return begun.get_future().share();
   }
   void restart() {
     const Result<StartLinuxDriver> start = open();
@@ -116,6 +121,8 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
   Time now_ = kStart;
   Duration date_error_{};  // So the kernel, by its own date, gets each write this much too early.
   Duration counter_life_ = 1h;
+  bool core_stopped_ = false;
+  std::vector<std::promise<void>> grace_periods_;
   Descriptor home_;
   std::array<Descriptor, kLinks.size()> taps_;
   std::unique_ptr<TorDriver> driver_;
@@ -303,6 +310,25 @@ TEST_F(LinuxDriverTest, DrainsUntilTheQueueHasBeenEmptyForTheDrainTime) {
   EXPECT_FALSE(driver_->draining(kSecond.spine, TorId(0)));
   EXPECT_EQ(driver_->free_buffer(TorId(0)), site_->fabric.buffer - Bytes(2 * (kPayload + 42)));
   shell("tc qdisc delete dev first root");
+  pass(900us);
+  EXPECT_TRUE(driver_->draining(kFirst.spine, TorId(0)));
+  pass(1ms);
+  EXPECT_FALSE(driver_->draining(kFirst.spine, TorId(0)));
+}
+
+TEST_F(LinuxDriverTest, DrainsUntilACoreThatWasStoppedHasSentItsPacket) {
+  shell("tc qdisc add dev first root pfifo && ip route add 10.99.0.0/16 dev first");
+  light(kFirst);
+  core_stopped_ = true;
+  driver_->circuit_down(now_, kFirst);
+  pass(50ms);
+  EXPECT_TRUE(driver_->draining(kFirst.spine, TorId(0)));
+
+  EXPECT_EQ(link_to("10.99.0.1"), "first");  // It might now be held up on its way from the queue to the card.
+  grace_periods_.at(0).set_value();
+  pass(50ms);
+  EXPECT_TRUE(driver_->draining(kFirst.spine, TorId(0)));
+  grace_periods_.at(1).set_value();
   pass(900us);
   EXPECT_TRUE(driver_->draining(kFirst.spine, TorId(0)));
   pass(1ms);

@@ -19,13 +19,14 @@ constexpr Duration kTimeToEarnCounter = 2ms;
 class LinuxDriver final : public TorDriver {
  public:
   LinuxDriver(const Site& site, TorId self, Duration drain, Steering steering, Netlink route,
-              ArrivalListener& arrivals, std::function<Time()> clock)
+              ArrivalListener& arrivals, const TorClocks& clocks)
       : fabric_(site.fabric),
         self_(self),
         drain_(drain),
         steering_(std::move(steering)),
         route_(std::move(route)),
-        clock_(std::move(clock)),
+        clock_(clocks.agent),
+        grace_period_(clocks.grace_period),
         drains_(fabric_.demand_aware.spines),
         read_at_(clock_()),
         steps_(site, self, arrivals, read_at_) {}
@@ -47,7 +48,7 @@ class LinuxDriver final : public TorDriver {
   }
 
   void circuit_down(Time /*at*/, const Circuit& circuit) override {
-    drains_[uplink_of(circuit.spine)] = kNever;
+    drains_[uplink_of(circuit.spine)] = Stopping();
     steering_.aim(uplink_of(circuit.spine), kNoTor);
     queues_due_ = kLongAgo;
   }
@@ -81,14 +82,21 @@ class LinuxDriver final : public TorDriver {
   [[nodiscard]] std::vector<std::string> limits() const override { return steering_.links().limits(); }
 
  private:
+  struct Stopping {
+    QueueState queue;  // As it has been since `grace` began.
+    std::shared_future<void> grace;
+    Time in_card_at = kNever;  // By then, the last packet had reached the card.
+  };
+
   // Out of range for a spine of another kind.
   [[nodiscard]] std::uint32_t uplink_of(SpineId spine) const {
     return static_cast<std::uint32_t>(spine.value - fabric_.first_spine(SpineKind::kDemandAware));
   }
 
-  [[nodiscard]] Bytes queued(unsigned interface) const {
-    return queues_.contains(interface) ? queues_.at(interface) : Bytes();
+  [[nodiscard]] QueueState queue_of(unsigned interface) const {
+    return queues_.contains(interface) ? queues_.at(interface) : QueueState();
   }
+  [[nodiscard]] Bytes queued(unsigned interface) const { return queue_of(interface).waiting; }
   [[nodiscard]] Bytes static_queued() const {
     Bytes bytes;
     for (const unsigned interface : steering_.links().static_indexes()) bytes += queued(interface);
@@ -115,23 +123,31 @@ class LinuxDriver final : public TorDriver {
                                            : kGapsPerLongRead * (read_at_ - began);
   }
 
-  // A packet may have passed the rule and not be in the queue yet, or have left the queue and not the card.
-  // So the queue must be found empty throughout the drain time.
   void read_queues() {
     const Time before = clock_();
     queues_due_ = before + fabric_.control.report_period;
-    Result<std::map<unsigned, Bytes>> depths = read_queue_depths(route_);
-    if (!depths) return;
-    queues_ = *std::move(depths);
+    Result<std::map<unsigned, QueueState>> states = read_queue_states(route_);
+    if (!states) return;
+    queues_ = *std::move(states);
     for (std::uint32_t uplink = 0; uplink < drains_.size(); ++uplink) {
-      std::optional<Time>& empty_since = drains_[uplink];
-      if (!empty_since) continue;
-      const bool may_send =
-          steering_.out_of_hand(uplink) || queued(steering_.links().uplink(uplink).index) > Bytes();
-      empty_since = may_send ? kNever : std::min(*empty_since, clock_());
-      if (*empty_since <= before - drain_) empty_since.reset();
-      if (empty_since) queues_due_ = std::min(queues_due_, before + drain_ / 4);
+      std::optional<Stopping>& drain = drains_[uplink];
+      if (drain && has_drained(before, uplink, *drain)) drain.reset();
+      if (drain) queues_due_ = std::min(queues_due_, before + drain_ / 4);
     }
+  }
+
+  // A packet may have passed the rule and not be in the queue yet, or have left the queue and not be in the
+  // card. So the queue must be empty and idle for a whole grace period, and then for the time that the card
+  // may take. `before` is no later than the reading of the queues.
+  bool has_drained(Time before, std::uint32_t uplink, Stopping& drain) const {
+    const QueueState queue = queue_of(steering_.links().uplink(uplink).index);
+    const bool may_send = steering_.out_of_hand(uplink) || queue.waiting > Bytes();
+    if (may_send || queue != drain.queue) drain = {queue};
+    if (may_send) return false;
+    if (!drain.grace.valid()) drain.grace = grace_period_();
+    if (drain.grace.wait_for(0s) == std::future_status::ready)
+      drain.in_card_at = std::min(drain.in_card_at, clock_());
+    return drain.in_card_at <= before - drain_;
   }
 
   const Fabric& fabric_;
@@ -140,11 +156,12 @@ class LinuxDriver final : public TorDriver {
   Steering steering_;
   Netlink route_;
   std::function<Time()> clock_;
-  std::vector<std::optional<Time>> drains_;  // For each uplink that drains, since when its queue is empty.
+  std::function<std::shared_future<void>()> grace_period_;
+  std::vector<std::optional<Stopping>> drains_;  // By uplink.
   Time read_at_;
   Duration read_gap_{};
   CounterSteps steps_;
-  std::map<unsigned, Bytes> queues_;
+  std::map<unsigned, QueueState> queues_;
   Time queues_due_ = kLongAgo;
 };
 
@@ -157,7 +174,7 @@ Result<StartLinuxDriver> open_linux_driver(const Site& site, const RealTors& tor
                              clocks.counter_life};
   const Steering steering = HELIO_TRY(Steering::create(tors, self, clocks, counting));
   return [&site, self, drain = tors[self].drain, steering, route, clocks](ArrivalListener& arrivals) {
-    return std::make_unique<LinuxDriver>(site, self, drain, steering, route, arrivals, clocks.agent);
+    return std::make_unique<LinuxDriver>(site, self, drain, steering, route, arrivals, clocks);
   };
 }
 

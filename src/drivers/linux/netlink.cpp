@@ -157,13 +157,13 @@ const nlattr* find_attribute(const nlattr& nest, std::initializer_list<int> path
   return found;
 }
 
-Result<std::map<unsigned, Bytes>> read_queue_depths(Netlink& route) {
+Result<std::map<unsigned, QueueState>> read_queue_states(Netlink& route) {
   struct Request {
     nlmsghdr header{sizeof(Request), RTM_GETQDISC, NLM_F_REQUEST | NLM_F_DUMP};
     tcmsg filter{};
   };
   const Request request;
-  std::map<unsigned, Bytes> depths;
+  std::map<unsigned, QueueState> states;
   HELIO_TRY(route.dump(request.header, [&](const nlmsghdr& message) {
     const auto* queue = static_cast<const tcmsg*>(mnl_nlmsg_get_payload(&message));
     const nlattr* found = find_attribute(message, sizeof(tcmsg), TCA_STATS);
@@ -171,9 +171,10 @@ Result<std::map<unsigned, Bytes>> read_queue_depths(Netlink& route) {
     tc_stats stats{};
     std::memcpy(&stats, mnl_attr_get_payload(found),
                 std::min<std::size_t>(sizeof(stats), mnl_attr_get_payload_len(found)));
-    depths[queue->tcm_ifindex] = Bytes(std::max(stats.backlog, stats.qlen));  // Some count only packets.
+    // Some count only the packets that wait.
+    states[queue->tcm_ifindex] = {Bytes(std::max(stats.backlog, stats.qlen)), stats.bytes};
   }));
-  return depths;
+  return states;
 }
 
 Result<std::map<std::string, LinkState>> read_links(Netlink& route) {

@@ -40,8 +40,14 @@ class Netlink {
 const nlattr* find_attribute(const nlmsghdr& message, std::size_t header_bytes, int type);
 const nlattr* find_attribute(const nlattr& nest, std::initializer_list<int> path);
 
-// What waits in the queueing discipline of each interface, by its index. `route` is on NETLINK_ROUTE.
-Result<std::map<unsigned, Bytes>> read_queue_depths(Netlink& route);
+struct QueueState {
+  Bytes waiting;
+  std::uint64_t sent = 0;  // Bytes that have left it.
+
+  friend bool operator==(const QueueState&, const QueueState&) = default;
+};
+// The queueing discipline of each interface, by its index. `route` is on NETLINK_ROUTE.
+Result<std::map<unsigned, QueueState>> read_queue_states(Netlink& route);
 
 struct LinkState {
   unsigned index = 0;  // 0 if there is no such interface.

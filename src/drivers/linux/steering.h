@@ -1,5 +1,6 @@
 #pragma once
 
+#include "drivers/linux/grace_period.h"
 #include "drivers/linux/steering_rules.h"
 #include "drivers/linux/tor_links.h"
 
@@ -12,6 +13,7 @@ struct TorClocks {
   std::function<Time()> agent;
   std::function<Duration()> date = read_date;
   Duration counter_life = CounterRule().life;
+  std::function<std::shared_future<void>()> grace_period = start_grace_period;
 };
 
 // Keeps the kernel's rules as one Linux ToR's circuits and leases need them, whatever others do to the table
