@@ -47,9 +47,8 @@ frozen. So few, because TCP backs off. With the real timeouts it counted none.
 
 ## Knowing that a circuit has stopped
 
-The queue must be found empty for `drain_us`. That is a wait and not a proof: a core that is stopped for longer between the rule and
-the queue could still send a packet. Waiting for an RCU grace period would cover that, but takes several kernel ticks of 4 ms, and
-was not tried.
+At first the queue had only to be found empty for `drain_us`. That is a wait and not a proof: a core that is stopped for longer between the rule and
+the queue could still send a packet. The agent now waits for an RCU grace period first: see [bug 74](bugs/074-late-packets-and-late-sets.md).
 
 ## Timing a retarget
 

@@ -132,8 +132,9 @@ devices would take their 2 cores elsewhere, which was not tried. The next steps 
 ## The token is not enough for an election id
 
 Two boots of an agent can hold the same token, so the first one's last Set could land after the second had read the
-device. So could a Set that timed out. The id therefore ranks by admission epoch, then by contact, then by token, and the
-agent claims before it reads. `spec/device.pml` holds in 79,886 states, and fails without any one of eight safeguards.
+device. So could a Set that timed out. The id therefore ranks by admission epoch and then by contact, and the
+agent claims before it reads. [Since bug 70](bugs/070-devices-deny-a-new-log.md), the generation comes before both. `spec/device.pml` holds in
+164,571 states, and fails without any one of ten safeguards.
 
 ## gRPC as a module
 

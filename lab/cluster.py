@@ -62,7 +62,8 @@ class Cluster:
         (self.folder / "tors.toml").write_text(
             'version = 1\ndrain_us = 500\nstatic_interfaces = ["static0"]\n'
             f"circuit_interfaces = {circuits}\n" + "".join(
-                f'[[tor]]\nid = {rack}\nprefixes = ["{network.server_prefix(rack)}", "{network.server_prefix6(rack)}"]\n'
+                f'[[tor]]\nid = {rack}\n'
+                f'prefixes = ["{network.server_prefix(rack)}", "{network.server_prefix6(rack)}"]\n'
                 for rack in range(self.racks)))
 
     def spawn(self, name: str, *arguments: str, rack: int | None = None) -> None:

@@ -15,7 +15,7 @@ struct RealTor {
   std::vector<std::string> prefixes;           // Of its servers, such as 10.1.0.0/16. No two overlap.
   std::vector<std::string> static_interfaces;  // Where its routes send what is for other ToRs.
   std::vector<std::string> circuit_interfaces;  // One for each demand-aware spine.
-  Duration drain = 1ms;  // The longest from a packet's leaving the queue to the switch.
+  Duration drain = 1ms;  // The longest from a packet's reaching the card to the switch.
 };
 using RealTors = IdVector<TorId, RealTor>;
 

@@ -77,6 +77,16 @@ def test_a_frozen_device_is_a_trouble_and_needs_go_around_it(rig, device):
     rig.status_when(lambda status: not any("device" in each for each in status["troubles"]))
 
 
+def test_a_dead_device_holds_up_no_drain(rig, device):
+    device.start()
+    write_devices(rig.folder, device)
+    restart_agent(rig)
+    light(rig)
+    device.kill()
+    rig.status_when(lambda status: any("has no contact with the device" in each for each in status["troubles"]))
+    rig.heliostat("drain", "--spine", SPINE)
+
+
 @pytest.mark.parametrize("habits", [[], ["--habit", "sonic"]], ids=["prompt", "sonic"])
 def test_circuits_survive_the_agent_and_come_back_after_the_device_reboots(rig, device, habits):
     device.start(*habits)
@@ -255,6 +265,7 @@ def test_without_emulation_only_demand_aware_spines_have_processes(heliostat, bi
         rig = Rig(heliostat, binary, tmp_path / "heliostat-cluster")
         assert [name for name in rig.pids if name.startswith("switch")] == [AGENT]
         light(rig)
+        rig.status_when(lambda status: any("ToR 1 cannot receive" in each for each in status["notes"]))  # No tors.toml.
         assert "cannot carry a trace" in heliostat("replay", "t.csv", status=2).stderr
     finally:
         heliostat("down")

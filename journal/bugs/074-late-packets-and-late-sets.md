@@ -1,0 +1,35 @@
+# 74. A stopped core or a late Set can meet a confirmed circuit (partly fixed)
+
+**Found by** reading the journal, which named both.
+
+**How it showed.** By reading only. A core that is stopped between a Linux ToR's rule and its card can send after the release. A Set that lands after `timeout_ms` darkens a
+circuit that a later agent has confirmed.
+
+**Cause.** Both were covered by a timed wait.
+
+**Fix.** For the core: Linux carries a packet from the hook to the queue, and from the queue to the card, inside RCU read sections, and `membarrier` waits for those. The
+queue must now be empty and idle through one grace period, and then `drain_us` covers only the card. If a packet leaves the queue meanwhile, another period begins.
+The call runs on a thread of its own.
+
+| Also considered | Why not |
+|---|---|
+| Count packets before and after the lookup | Cores finish in any order, so equal counts prove nothing while traffic flows |
+| Run a thread on each core in turn | An agent that is confined to some cores cannot |
+| A netlink request that happens to wait for an expedited period | It rests on the kernel's insides |
+
+**Still open.** A kernel booted with `nohz_full` refuses the call. When the agent is dead, nobody waits: a core that is stopped for an eighth of a lease still sends late,
+and no software can act on a stopped core.
+
+The late Set cannot be shut out by any client. [switch-drivers.md](../switch-drivers.md#a-slow-set) gives the argument: until it lands, the new agent sees the same whether or
+not it was sent. The one true fence listed there needs a constraint in the device's model, which the OCS model lacks. So the bound stays an assumption of promise 1.
+
+**Cost.** A grace period took 15 to 39 ms, 23 at the median, on 32 cores at a load of 40. Only a move that takes a port from a confirmed circuit waits for it. The lab, at a load
+of 50 to 60, two runs before and one after:
+
+| | p50 | p99 | Gain |
+|---|---|---|---|
+| Before | 15.1 and 15.5 ms | 23.9 and 20.8 ms | 3.4 and 4.2 |
+| After | 15.4 ms | 46.6 ms | 4.2 |
+
+**Tests.** `LinuxDriverTest.DrainsUntilACoreThatWasStoppedHasSentItsPacket`. `DriverAndDevice.ASetThatIsLaterThanTheTimeoutLeavesAnAdoptedCircuitLit` shows the late Set, and is
+expected to fail.
