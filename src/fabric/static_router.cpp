@@ -35,8 +35,7 @@ class StaticRouter::Search {
     const TorId next = topology_.static_dst(first, src);
     if (next == kNoTor || src == dst || outages_.down(first)) return {};
     if (outages_.down(src) || outages_.down(next) || outages_.down(dst)) return {};
-    if (outages_.drains.has_port(first, src, next) || (next != dst && outages_.drains.has({.tor = next})))
-      return {};
+    if (outages_.bars(first, src, next) || (next != dst && outages_.drains.has({.tor = next}))) return {};
     StaticRoute route = {first};
     if (next != dst && !extend(src, next, dst, route)) return {};
     return route;
@@ -88,12 +87,13 @@ class StaticRouter::Search {
     const Stamp own = kForward ? stamp_ : stamp_ + 1;
     const Stamp other = kForward ? stamp_ + 1 : stamp_;
     const bool drains = !outages_.drains.empty();
+    const bool ports_out = drains || !outages_.links.empty();
     next_.clear();
     for (const TorId tor : frontier) {
       const std::span<const TorId> ends = kForward ? topology_.static_dsts(tor) : topology_.static_srcs(tor);
       for (const SpineId spine : spines_in_turn(tor)) {
         const TorId end = ends[spine.value];
-        if (end == kNoTor || (drains && outages_.drains.has_port(spine, tor, end))) continue;
+        if (end == kNoTor || (ports_out && outages_.bars(spine, tor, end))) continue;
         Mark& mark = marks_[end];
         if (mark.stamp == other) return Hop{kForward ? tor : end, spine};
         if (mark.stamp >= stamp_ || (drains && outages_.drains.has({.tor = end}))) continue;

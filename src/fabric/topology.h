@@ -6,19 +6,25 @@
 #include <span>
 #include <vector>
 
+#include "fabric/broken_links.h"
 #include "fabric/drain.h"
 #include "fabric/fabric.h"
 
 namespace heliostat {
 
-// Spines and ToRs that cannot be used. An empty vector means that none is down.
+// Spines, ToRs and links that cannot be used. An empty vector means that none is down.
 struct Outages {
   IdVector<SpineId, bool> spines;
   IdVector<TorId, bool> tors;
   DrainSet drains;  // Paths avoid its ports, and pass through none of its ToRs. Its spines are in `spines`.
+  BrokenLinks links;
 
   [[nodiscard]] bool down(SpineId spine) const { return !spines.empty() && spines[spine]; }
   [[nodiscard]] bool down(TorId tor) const { return !tors.empty() && tors[tor]; }
+  // Whether a port at either end of a hop is broken or drained.
+  [[nodiscard]] bool bars(SpineId spine, TorId src, TorId dst) const {
+    return links.has(spine, src) || links.has(spine, dst) || drains.has_port(spine, src, dst);
+  }
   // With the drained ToRs, ports, and static and rotor spines taken out of use too.
   [[nodiscard]] Outages with(const Fabric& fabric, const DrainSet& drained) const;
   friend bool operator==(const Outages&, const Outages&) = default;
@@ -62,7 +68,7 @@ class Topology {
   [[nodiscard]] RotorLinks rotor_links(TorId src, TorId dst) const;
 
   // Ordered pairs of working ToRs with no static path, and no rotor path of one or two hops. A drained ToR
-  // counts as down, and so does a rotor spine with a drained port.
+  // relays nothing, but must reach the others.
   [[nodiscard]] std::uint64_t unreachable_pairs(const Outages& outages) const;
 
  private:

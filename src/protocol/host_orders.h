@@ -23,6 +23,7 @@ inline constexpr std::uint64_t kEveryDrain = ~std::uint64_t{0};
 struct OrderProgress {
   RequestId orders;
   std::uint64_t drains_in_use = 0;  // Those through which traffic has lately come.
+  std::vector<HostId> hosts_off;    // Those with a drained first ToR that no spine hears. Sorted.
 
   friend bool operator==(const OrderProgress&, const OrderProgress&) = default;
 };

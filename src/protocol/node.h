@@ -105,8 +105,10 @@ struct Site {
   [[nodiscard]] IdLimits id_limits() const { return {fabric.tors, fabric.spine_count(), layout.hosts}; }
   // The spines that have a process.
   [[nodiscard]] auto switches() const { return id_range<SpineId>(layout.first_switch, fabric.spine_count()); }
-  // How many pairs of the other ToRs have no static or rotor path while these nodes are down.
-  [[nodiscard]] std::uint64_t unreachable_pairs(std::span<const NodeId> down) const;
+  // How many pairs of the other ToRs have no static or rotor path while these nodes are down. With real
+  // ToRs none: those paths are the operator's, and need none of our processes.
+  [[nodiscard]] std::uint64_t unreachable_pairs(std::span<const NodeId> down,
+                                                const BrokenLinks& broken = {}) const;
   // The same with these parts drained too. A drained ToR must still reach the others.
   [[nodiscard]] std::uint64_t pairs_cut_off_by(const DrainSet& drains, const Outages& failures) const;
 

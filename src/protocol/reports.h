@@ -34,6 +34,7 @@ struct ReportsHeard {
   std::optional<ReplicaId> leader;   // The replica that last told the collector that it leads.
   bool cut_off = false;              // No leader has lately said that it hears this collector.
   std::optional<HostOrders> orders;  // If the host has others.
+  bool has_orders = false;           // A leader has given the collector orders, which may be the empty ones.
 };
 
 // A row as a collector or a replica keeps it.

@@ -184,6 +184,7 @@ struct Frames {
   ByteCounter bytes_before;    // All traffic that `sender` has sent to `receiver` before.
   Traffic traffic;
   std::vector<HostId> quiet_hosts;  // From a spine: those that it cannot reach.
+  bool unheard = false;             // From a host: the spine's messages are not arriving.
 
   [[nodiscard]] bool well_formed() const { return sender != Incarnation(); }
 };

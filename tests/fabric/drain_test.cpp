@@ -53,6 +53,24 @@ TEST(Drains, OnOneRingEveryKindCutsPairsOff) {
   EXPECT_EQ(cut_off_by({.spine = SpineId(1)}), 0);
 }
 
+TEST(Drains, ADrainedToRMustKeepAPathOfItsOwn) {
+  const Fabric fabric = static_only(4);
+  const Topology topology(fabric);
+  DrainSet drains{{{.tor = TorId(2)}}};
+  for (const TorId next : topology.static_dsts(TorId(2))) {
+    EXPECT_EQ(topology.unreachable_pairs(Outages().with(fabric, drains)), 0);
+    drains.set({.tor = next}, true);
+  }
+  EXPECT_GE(topology.unreachable_pairs(Outages().with(fabric, drains)), 24 - 5);
+}
+
+TEST(Drains, ARotorWithADrainedPortServesTheOtherToRs) {
+  Fabric fabric = static_only(0);
+  fabric.rotors.spines = 2;
+  const DrainSet drains{{{SpineId(0), TorId(3)}, {SpineId(1), TorId(9)}}};
+  EXPECT_EQ(Topology(fabric).unreachable_pairs(Outages().with(fabric, drains)), 0);
+}
+
 TEST(LiveSettings, TheyReadBackAsListedAndNoOthersAreTaken) {
   Fabric changed;
   changed.planner = {.policy = Policy::kHelios,

@@ -51,15 +51,31 @@ inline Outages random_outages(const Fabric& fabric, Random& random) {
   return outages;
 }
 
+// Adds drained ToRs and ports, and broken links.
+inline Outages random_outages_of_every_kind(const Fabric& fabric, Random& random) {
+  Outages outages = random.chance(0.5) ? random_outages(fabric, random) : no_outages(fabric);
+  const double share = random.fraction() * 0.3;
+  for (const TorId tor : outages.tors.ids()) {
+    outages.drains.set({.tor = tor}, random.chance(share));
+    for (const SpineId spine : outages.spines.ids()) {
+      if (random.chance(share / 2)) outages.drains.set({spine, tor}, true);
+      if (random.chance(share / 2)) outages.links.add({spine, tor, tor.next()});
+    }
+  }
+  return outages;
+}
+
 // Static hops from `src` to each ToR, or -1.
 inline IdVector<TorId, int> static_distances(const Topology& topology, const Outages& outages, TorId src) {
   IdVector<TorId, int> hops(topology.tors(), -1);
   if (outages.down(src)) return hops;
   hops[src] = 0;
   for (std::deque<TorId> queue = {src}; !queue.empty(); queue.pop_front()) {
+    if (queue.front() != src && outages.drains.has({.tor = queue.front()})) continue;
     for (const SpineId spine : topology.static_spines()) {
       const TorId next = topology.static_dst(spine, queue.front());
       if (next == kNoTor || outages.down(spine) || outages.down(next) || hops[next] >= 0) continue;
+      if (outages.bars(spine, queue.front(), next)) continue;
       hops[next] = hops[queue.front()] + 1;
       queue.push_back(next);
     }

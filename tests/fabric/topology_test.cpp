@@ -16,8 +16,9 @@ auto all_tors(const Topology& topology) { return id_range<TorId>(0, topology.tor
 std::uint64_t count_unreachable_plainly(const Topology& topology, const Outages& outages) {
   const auto rotor_joins = [&](TorId src, TorId dst) {
     return !outages.down(src) && !outages.down(dst) &&
-           std::ranges::any_of(topology.rotor_links(src, dst),
-                               [&](Topology::RotorLink link) { return !outages.down(link.spine); });
+           std::ranges::any_of(topology.rotor_links(src, dst), [&](Topology::RotorLink link) {
+             return !outages.down(link.spine) && !outages.bars(link.spine, src, dst);
+           });
   };
   std::uint64_t pairs = 0;
   for (const TorId src : all_tors(topology)) {
@@ -25,7 +26,7 @@ std::uint64_t count_unreachable_plainly(const Topology& topology, const Outages&
     for (const TorId dst : all_tors(topology)) {
       if (outages.down(src) || outages.down(dst) || hops[dst] >= 0 || rotor_joins(src, dst)) continue;
       pairs += std::ranges::none_of(all_tors(topology), [&](TorId relay) {
-        return rotor_joins(src, relay) && rotor_joins(relay, dst);
+        return !outages.drains.has({.tor = relay}) && rotor_joins(src, relay) && rotor_joins(relay, dst);
       });
     }
   }
@@ -137,6 +138,17 @@ TEST(Topology, CountsUnreachablePairsAsAPlainSearchDoes) {
     broken_fabrics += expected > 0;
   }
   EXPECT_GT(broken_fabrics, 300);
+}
+
+TEST(Topology, CountsThemSoWithDrainsAndBrokenLinksToo) {
+  for (std::uint64_t seed = 0; seed < 600; ++seed) {
+    Random random(seed);
+    const Fabric fabric = random_fabric(random);
+    const Topology topology(fabric);
+    const Outages outages = random_outages_of_every_kind(fabric, random);
+    ASSERT_EQ(topology.unreachable_pairs(outages), count_unreachable_plainly(topology, outages))
+        << "seed " << seed;
+  }
 }
 
 TEST(Topology, HandlesTheLargestFabric) {

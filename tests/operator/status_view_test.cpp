@@ -61,6 +61,32 @@ TEST_F(StatusViewTest, ALeaderIsNotBelievedIfAMemberIsInALaterTerm) {
   EXPECT_EQ(status()["epoch"], nullptr);
 }
 
+// What is said of the paths if the hosts with a record answer, and so do all switches.
+nlohmann::ordered_json paths_of(const Site& site, const std::map<HostId, HostRecord>& hosts) {
+  Survey survey = status_survey(switches_and_hosts(site));
+  Outbox out;
+  for (const SpineId spine : site.switches()) survey.receive(kStart, node_of(spine), Record{}, out);
+  for (const auto& [host, record] : hosts) survey.receive(kStart, node_of(host), Record{.host = record}, out);
+  return paths_json(site, survey);
+}
+
+TEST(PathView, CountsThePairsThatSingleLinksCutOff) {
+  const Site site(tiny_fabric(), kTinyLayout);
+  const auto unreachable = [&](std::vector<SpineId> lost) {
+    return paths_of(
+        site, {{HostId(0), {}}, {HostId(1), {.unusable_spines = std::move(lost)}}})["unreachable_pairs"];
+  };
+  EXPECT_EQ(unreachable({SpineId(0)}), 0);
+  EXPECT_EQ(unreachable({SpineId(0), SpineId(1)}), (8 * 7) - (4 * 3));
+}
+
+TEST(PathView, RealToRsForwardWithoutTheirAgents) {
+  Fabric fabric = tiny_fabric();
+  fabric.rotors.spines = 0;
+  const Site site(fabric, {.tors = 8, .hosts = 8, .first_switch = 1});
+  EXPECT_EQ(paths_of(site, {{HostId(0), {}}, {HostId(3), {}}, {HostId(5), {}}})["unreachable_pairs"], 0);
+}
+
 TEST_F(StatusViewTest, TwoVotersOfFiveAreNotHealthy) {
   const auto view = status_with(2, 5);
   EXPECT_EQ(view["healthy"], false);

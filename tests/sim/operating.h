@@ -37,6 +37,7 @@ class Partition : public Conditions {
   using Conditions::Conditions;
 
   Delays carry(Time /*now*/, NodeId from, NodeId to, const Message* /*message*/) override {
+    if (cut.contains({from, to})) return {};
     const auto beyond = [&](NodeId id) {
       return !side.contains(id) &&
              (id.role == Role::kController || (from_switches && id.role == Role::kSwitch));
@@ -47,13 +48,13 @@ class Partition : public Conditions {
 
   std::set<NodeId> side;
   bool from_switches = false;
+  std::set<std::pair<NodeId, NodeId>> cut;  // Single links besides, each from a sender to a receiver.
 };
 
 class Operating : public testing::Test {
  protected:
-  explicit Operating(const Fabric& fabric = fabric_with(3))
-      : site_(fabric,
-              {.tors = fabric.tors, .hosts = kTinyLayout.hosts, .collectors = kTinyLayout.collectors}) {
+  explicit Operating(const Fabric& fabric = fabric_with(3), std::size_t hosts = kTinyLayout.hosts)
+      : site_(fabric, {.tors = fabric.tors, .hosts = hosts, .collectors = kTinyLayout.collectors}) {
     site_.virtual_time = true;
     for (std::size_t id = 0; id < site_.fabric.consensus.replicas; ++id)
       replicas_.push_back(node_of(ReplicaId(id)));

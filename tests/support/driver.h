@@ -46,6 +46,13 @@ class Driver {
     node_->disconnected(now, peer);
     due_ = node_->tick(now, out);
   }
+  // Makes durable what the node has asked to keep.
+  void sync_store() {
+    for (const KeptPart part : all_values<KeptPart>()) {
+      if (const std::optional<std::string> bytes = std::exchange(out.keep[part], {}))
+        node_->kept(now, part, *bytes);
+    }
+  }
   void wait(Duration span) {
     const Time end = now + span;
     while (due_ <= end) {

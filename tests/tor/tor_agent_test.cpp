@@ -105,6 +105,7 @@ TEST_F(SlowTorAgent, ReportsADrainInUseUntilItsLastCircuitHasStopped) {
   const HostOrders orders{RequestId(1), Token(1), 1, {{{.tor = TorId(5)}, {.tor = TorId(6)}}}};
   const auto in_use = [&] {
     agent_.deliver(kOwnCollector, ReportsHeard{.orders = orders});
+    agent_.sync_store();
     agent_.wait(site_.fabric.control.report_period);
     return take_sent<Reports>(agent_.out, kOwnCollector).back().progress.value().drains_in_use;
   };
@@ -112,6 +113,20 @@ TEST_F(SlowTorAgent, ReportsADrainInUseUntilItsLastCircuitHasStopped) {
   send({.release_requests = {{TorId(1)}}});
   EXPECT_EQ(in_use(), drain_bit(1));
   tor_.draining = false;
+  EXPECT_EQ(in_use(), 0);
+}
+
+TEST_F(SlowTorAgent, ReportsADrainInUseUntilItIsOnDisk) {
+  constexpr NodeId kOwnCollector{Role::kCollector, 0};
+  const auto in_use = [&] {
+    agent_.deliver(kOwnCollector,
+                   ReportsHeard{.orders = HostOrders{RequestId(1), Token(1), 1, {{{.tor = TorId(7)}}}}});
+    agent_.wait(site_.fabric.control.report_period);
+    return take_sent<Reports>(agent_.out, kOwnCollector).back().progress.value().drains_in_use;
+  };
+  tor_.draining = false;
+  EXPECT_EQ(in_use(), drain_bit(0));
+  agent_.sync_store();
   EXPECT_EQ(in_use(), 0);
 }
 

@@ -6,7 +6,8 @@
 
 namespace heliostat {
 
-void DrainGuard::follow(Time now, const HostOrders& orders) {
+void DrainGuard::follow(Time now) {
+  const HostOrders& orders = keeper_.orders();
   DrainSet added;
   std::ranges::set_difference(orders.drains.parts, orders_.drains.parts, std::back_inserter(added.parts));
   orders_ = orders;
@@ -35,7 +36,7 @@ void DrainGuard::find_users(const DrainSet& added) {
 }
 
 void DrainGuard::install(Time now, SpineId spine, const Confirmation& confirmation) {
-  if (orders_.drains.empty() || !orders_.drains.covering({spine, confirmation.src, confirmation.dst})) {
+  if (keeper_.known() && !orders_.drains.covering({spine, confirmation.src, confirmation.dst})) {
     withheld_.erase({spine, confirmation.src});
     return circuits_.install(now, spine, confirmation);
   }
@@ -62,7 +63,7 @@ std::optional<OrderProgress> DrainGuard::progress() {
   if (std::optional<std::uint64_t> in_use = driver_.drains_in_use()) {
     for (const auto& [part, circuit] : users_)
       *in_use |= drain_bit(orders_.drains.index_of(part).value_or(0));
-    progress_ = {orders_.id, *in_use};
+    progress_ = {orders_.id, *in_use | keeper_.unkept(), driver_.hosts_off()};
   }
   return progress_;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agents/tor/circuit_table.h"
+#include "agents/tor/order_keeper.h"
 
 namespace heliostat {
 
@@ -13,16 +14,18 @@ namespace heliostat {
 class DrainGuard {
  public:
   // The arguments outlive this.
-  DrainGuard(const Site& site, HostId host, CircuitTable& circuits, TorDriver& driver)
-      : site_(site), host_(host), circuits_(circuits), driver_(driver) {}
+  DrainGuard(const Site& site, HostId host, CircuitTable& circuits, TorDriver& driver,
+             const OrderKeeper& keeper)
+      : site_(site), host_(host), circuits_(circuits), driver_(driver), keeper_(keeper) {}
 
-  void follow(Time now, const HostOrders& orders);
+  // Call when the keeper has new orders.
+  void follow(Time now);
   // As in CircuitTable.
   void install(Time now, SpineId spine, const Confirmation& confirmation);
   void remove(Time at, SpineId spine, TorId src);
   void remove_all(Time at, SpineId spine);
 
-  // For the last orders that the driver has followed, if any.
+  // For the last orders that the driver has followed, if any. A drain is in use until it is on disk.
   std::optional<OrderProgress> progress();
 
  private:
@@ -32,6 +35,7 @@ class DrainGuard {
   HostId host_;
   CircuitTable& circuits_;
   TorDriver& driver_;
+  const OrderKeeper& keeper_;
   HostOrders orders_;
   std::map<std::pair<SpineId, TorId>, Confirmation>
       withheld_;  // Still granted, and so good after an undrain.

@@ -45,17 +45,8 @@ void Reporter::set_in_rounds(bool in_rounds) {
   next_slice_ %= slices_;
 }
 
-// Earlier orders come from a collector that lags, unless a leader goes on giving them: then the log that held
-// ours has been lost.
-bool Reporter::take_orders(Time now, const ReportsHeard& heard) {
-  if (!heard.orders || heard.orders->id == orders_.id) return false;
-  const bool later =
-      std::pair(heard.orders->term, heard.orders->count) > std::pair(orders_.term, orders_.count);
-  if (!later && (heard.cut_off || now < ordered_at_ + control_.lease + control_.quiet_after)) return false;
-  orders_ = *heard.orders;
-  ordered_at_ = now;
-  set_in_rounds(orders_.in_rounds.value_or(site_.fabric.planner.plans_in_rounds()));
-  return true;
+void Reporter::follow(const HostOrders& orders) {
+  set_in_rounds(orders.in_rounds.value_or(site_.fabric.planner.plans_in_rounds()));
 }
 
 void Reporter::heard_by(Time now, std::uint32_t collector, const ReportsHeard& heard) {

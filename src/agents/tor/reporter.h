@@ -16,8 +16,7 @@ class Reporter {
            DrainGuard& drains);
 
   void heard_by(Time now, std::uint32_t collector, const ReportsHeard& heard);
-  // Returns whether the orders are new, and to be followed.
-  bool take_orders(Time now, const ReportsHeard& heard);
+  void follow(const HostOrders& orders);
   void disconnected(Time now, std::uint32_t collector);
   Time advance(Time now, Outbox& out);
 
@@ -66,8 +65,6 @@ class Reporter {
   Duration unanswered_{};  // The time that the periodic reports since the last answer stand for.
   Time probe_at_;
   std::optional<Search> search_;
-  HostOrders orders_;
-  Time ordered_at_ = kLongAgo;
 };
 
 }  // namespace heliostat

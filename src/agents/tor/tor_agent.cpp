@@ -13,9 +13,20 @@ TorAgent::TorAgent(const Site& site, HostId host, const Boot& boot, const MakeTo
       steps_(site, host, meter_),
       driver_(make_driver({meter_, steps_, events_})),
       circuits_(site, host, *driver_, meter_, events_),
-      drains_(site, host, circuits_, *driver_),
+      orders_(site, boot),
+      drains_(site, host, circuits_, *driver_, orders_),
       reporter_(site, host, boot, meter_, *driver_, drains_) {
   read_intakes();
+  if (orders_.orders().id != RequestId()) follow_orders(boot.now);
+}
+
+void TorAgent::follow_orders(Time now) {
+  reporter_.follow(orders_.orders());
+  drains_.follow(now);
+}
+
+void TorAgent::kept(Time /*now*/, KeptPart part, std::string_view bytes) {
+  if (part == KeptPart::kDrains) orders_.kept(bytes);
 }
 
 void TorAgent::read_intakes() {
@@ -23,7 +34,7 @@ void TorAgent::read_intakes() {
     sessions_.set_intake(spine, driver_->intake(spine));
 }
 
-void TorAgent::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
+void TorAgent::receive(Time now, NodeId from, Message message, Outbox& out) {
   sessions_.expire(now);
   std::visit(Overloaded{
                  [&](Downlink& downlink) {
@@ -31,7 +42,7 @@ void TorAgent::receive(Time now, NodeId from, Message message, Outbox& /*out*/) 
                  },
                  [&](ReportsHeard& heard) {
                    reporter_.heard_by(now, from.index, heard);
-                   if (reporter_.take_orders(now, heard)) drains_.follow(now, *heard.orders);
+                   if (orders_.take(now, heard, out)) follow_orders(now);
                  },
                  [&](RecordRequest& request) { observers_.emplace_back(from, request); },
                  [](auto&) {},
@@ -107,6 +118,10 @@ Record TorAgent::record(Time now, NodeId observer, const RecordRequest& request)
                                    .retargets = circuits_.retargets()}};
   record.ready = record.host->unusable_spines.empty() && reporter_.connected();
   record.faults = driver_->faults();
+  if (orders_.long_unkept(now)) record.faults.emplace_back("cannot write the drains to its data folder");
+  if (!orders_.known())
+    record.faults.emplace_back(
+        "cannot read the drains in its data folder, and uses no circuit until a leader repeats them");
   record.limits = driver_->limits();
   if (request.details && request.circuits) record.host->lit = circuits_.lit();
   events_.fill(request, record);

@@ -27,6 +27,7 @@ class TorAgent final : public Node, private LeaseListener {
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
+  void kept(Time now, KeptPart part, std::string_view bytes) override;
   Time tick(Time now, Outbox& out) override;
   void measure(Time now, std::vector<Metric>& metrics) const override;
 
@@ -41,6 +42,7 @@ class TorAgent final : public Node, private LeaseListener {
   [[nodiscard]] bool draining(SpineId spine) const override;
   [[nodiscard]] bool is_demand_aware_switch(NodeId node) const;
   void read_intakes();
+  void follow_orders(Time now);
   void take(Time now, SpineId spine, const Downlink& downlink);
   // Returns false if it is too early.
   bool release(SpineId spine, PortGrant port);
@@ -54,6 +56,7 @@ class TorAgent final : public Node, private LeaseListener {
   StepRates steps_;
   std::unique_ptr<TorDriver> driver_;
   CircuitTable circuits_;
+  OrderKeeper orders_;
   DrainGuard drains_;  // Every change of `circuits_` goes through it.
   Reporter reporter_;
   std::vector<std::pair<NodeId, RecordRequest>> observers_;

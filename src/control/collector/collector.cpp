@@ -110,7 +110,8 @@ class Collector final : public Node {
     if (!reports.rows.empty()) host.heard_at = now;
     if (now >= host.answered_at + control_.report_period * 3 / 4) {
       host.answered_at = now;
-      out.send(node_of(id), ReportsHeard{leader_, cut_off(now, !reports.rows.empty()), orders_for(host)});
+      out.send(node_of(id), ReportsHeard{leader_, cut_off(now, !reports.rows.empty()), orders_for(host),
+                                         orders_.has_value()});
     }
     for_each_ahead<kRowsAhead>(
         reports.rows, [&](const RowView& row) { passed_on_[row.src].prefetch(); },
@@ -144,6 +145,10 @@ class Collector final : public Node {
   }
 
   void subscribe(Time now, NodeId replica, const DemandInterest& interest) {
+    // A leader that wakes from a pause speaks before it learns of its successor.
+    if (interest.orders && orders_ && interest.orders->term < orders_->term &&
+        now < ordered_at_ + control_.quiet_after)
+      return;
     const bool led = leader_ == ReplicaId(replica.index);
     if (led) leader_.reset();
     if (interest.leading) leader_ = ReplicaId(replica.index);
@@ -151,7 +156,10 @@ class Collector final : public Node {
     if (interest.leading && !led) {
       for (Host& host : hosts_) host.answered_at = kLongAgo;
     }
-    if (interest.orders) orders_ = interest.orders;
+    if (interest.orders) {
+      orders_ = interest.orders;
+      ordered_at_ = now;
+    }
     if (interest.leading && !interest.unheard) heard_by_leader_at_ = now;
     const auto [entry, is_new] = feeds_.try_emplace(replica, rows_.size());
     Feed& feed = entry->second;
@@ -218,6 +226,7 @@ class Collector final : public Node {
   std::map<NodeId, Feed> feeds_;
   std::optional<ReplicaId> leader_;
   std::optional<HostOrders> orders_;
+  Time ordered_at_ = kLongAgo;
   Time booted_at_;
   Time heard_by_leader_at_ = kLongAgo;
   std::uint64_t taken_ = 0;

@@ -36,7 +36,7 @@ class DemandTable {
   // What a leader's collectors pass on to the hosts.
   void set_orders(HostOrders orders);
   void withhold_orders(bool withheld);
-  [[nodiscard]] OrderProgress progress_of(HostId host) const { return hosts_[host].progress; }
+  [[nodiscard]] const OrderProgress& progress_of(HostId host) const { return hosts_[host].progress; }
   [[nodiscard]] bool stale(HostId host) const { return hosts_[host].stale; }
 
   [[nodiscard]] RowAges row_ages() const { return row_ages_; }

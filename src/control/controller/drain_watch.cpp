@@ -39,16 +39,33 @@ void DrainWatch::note_new_orders() {
   if (recent_orders_.size() > kOrdersKept) recent_orders_.pop_back();
 }
 
+// A host that the leader does not hear may still be sending. It is off if the spines do not hear it either,
+// by the word of every host that reports.
+std::vector<HostId> DrainWatch::hosts_off() const {
+  std::optional<std::vector<HostId>> off;
+  for (const HostId host : site_.layout.all_hosts()) {
+    if (demand_.stale(host)) continue;
+    const std::vector<HostId>& said = demand_.progress_of(host).hosts_off;
+    if (!off) off = said;
+    std::erase_if(*off, [&](HostId other) { return !std::ranges::binary_search(said, other); });
+  }
+  return off.value_or(std::vector<HostId>());
+}
+
 void DrainWatch::gather_words() {
   words_.clear();
+  const std::vector<HostId> unheard = hosts_off();
   for (const HostId host : site_.layout.all_hosts()) {
-    const auto [orders, in_use] = demand_.progress_of(host);
+    const OrderProgress& progress = demand_.progress_of(host);
     const bool stale = demand_.stale(host);
     const auto all_in = [&](const DrainSet& parts) {
       return stale && std::ranges::all_of(site_.layout.tors_of(host),
                                           [&](TorId tor) { return parts.has({.tor = tor}); });
     };
-    words_.try_emplace({orders, in_use, stale, all_in(state_.facts().drains), all_in(state_.facts().emptied)},
+    // The agent of a real ToR sends on nothing but circuits.
+    const bool off = all_in(state_.facts().drains) &&
+                     (site_.layout.first_switch > 0 || std::ranges::binary_search(unheard, host));
+    words_.try_emplace({progress.orders, progress.drains_in_use, stale, off, all_in(state_.facts().emptied)},
                        host);
   }
 }
@@ -105,7 +122,7 @@ std::string DrainWatch::wait_for_hosts(const Drain& part) const {
   for (const auto& [word, host] : words_) {
     if (clears(word, part)) continue;
     if (!word.stale) return fmt::format("{} has yet to see its traffic stop", node_of(host).name());
-    if (!word.drained && (!part.spine || !state_.steers(*part.spine)))
+    if (!word.off && (!part.spine || !state_.steers(*part.spine)))
       return fmt::format("{} does not report, and may still send through it", node_of(host).name());
   }
   return "";

@@ -32,7 +32,7 @@ class DrainWatch {
     RequestId orders;
     std::uint64_t in_use = 0;
     bool stale = false;
-    bool drained = false;  // These two are of all its ToRs, and only if it is stale.
+    bool off = false;  // These two only if it is stale, and all its ToRs are drained.
     bool emptied = false;
 
     friend auto operator<=>(const Word&, const Word&) = default;
@@ -40,6 +40,7 @@ class DrainWatch {
 
   void note_new_orders();
   void gather_words();
+  [[nodiscard]] std::vector<HostId> hosts_off() const;
   [[nodiscard]] bool clears(const Word& word, const Drain& part) const;
   std::string wait_for_circuits(Time now, const Drain& part);
   [[nodiscard]] std::string wait_for_switch(Time now, const Drain& part, SpineId spine) const;

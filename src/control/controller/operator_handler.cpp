@@ -27,6 +27,12 @@ bool is_long_job(const OperatorRequest& request) {
   return apply != nullptr && apply->schedule.size() > kManyChanges;
 }
 
+// Where few spines are left, a drain is checked by a search from each ToR.
+bool is_long_drain(const Site& site, const OperatorRequest& request) {
+  constexpr std::size_t kManyTors = 512;
+  return site.fabric.tors >= kManyTors && std::holds_alternative<SetDrained>(request.body);
+}
+
 OperatorReply refusal_for(const Error& error) {
   return {.outcome = error.kind == Error::Kind::kBadInput ? Outcome::kInvalid : Outcome::kRefused,
           .text = error.message};
@@ -51,6 +57,7 @@ void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) 
   if (!admit(open_, state_, client, request, out)) return;
   if (is_long_job(request) || backups_.takes_long(request))
     raft_.expect_pause(kLongJobPause);  // Travels with the confirmation round.
+  if (is_long_drain(site_, request)) raft_.expect_pause(kLongJobPause);
   open_.push_back({client, std::move(request), raft_.request_confirmation()});
 }
 

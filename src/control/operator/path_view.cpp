@@ -29,13 +29,15 @@ Json drops_json(const std::vector<const Record*>& records) {
 
 struct CutOff {
   std::vector<std::string> names;
-  std::vector<NodeId> useless;  // Those of them that carry nothing for most ToRs.
+  std::vector<NodeId> alone;  // Hosts that reach no spine.
+  BrokenLinks links;
 };
 
 // A broken link has two ends. It is put down to the host if that reaches no spine while another host does,
 // and otherwise to the spine.
 CutOff find_cut_off(const Site& site, const Survey& survey, const std::set<NodeId>& drained) {
-  std::vector<NodeId> alone;
+  CutOff cut;
+  std::vector<NodeId>& alone = cut.alone;
   std::map<SpineId, std::size_t> hosts_lost;
   std::size_t hosts = 0;
   for (const HostId host : site.layout.all_hosts()) {
@@ -46,20 +48,24 @@ CutOff find_cut_off(const Site& site, const Survey& survey, const std::set<NodeI
       continue;
     }
     ++hosts;
-    for (const SpineId spine : record->host->unusable_spines) ++hosts_lost[spine];
+    for (const SpineId spine : record->host->unusable_spines) {
+      ++hosts_lost[spine];
+      cut.links.add({spine, site.layout.first_tor(host), site.layout.end_tor(host)});
+    }
   }
   if (hosts == 0 && !alone.empty()) {
     hosts = std::exchange(alone, {}).size();
-    for (const SpineId spine : site.switches()) hosts_lost[spine] = hosts;
+    for (const SpineId spine : site.switches()) {
+      hosts_lost[spine] = hosts;
+      cut.links.add({spine, TorId(0), TorId(site.fabric.tors)});
+    }
   }
 
-  CutOff cut{.useless = alone};
   for (const NodeId host : alone) cut.names.push_back(described(site.layout, host) + " from every spine");
   for (const auto& [spine, lost] : hosts_lost) {
     if (survey.answer<Record>(node_of(spine)) == nullptr) continue;  // It is missing.
     if (!drained.contains(node_of(spine)))
       cut.names.push_back(fmt::format("{} from {} of {} ToR hosts", node_of(spine).name(), lost, hosts));
-    if (2 * lost > hosts) cut.useless.push_back(node_of(spine));
   }
   return cut;
 }
@@ -81,7 +87,7 @@ std::string described(const Layout& layout, NodeId node) {
 
 Json paths_json(const Site& site, const Survey& survey, const std::set<NodeId>& drained) {
   CutOff cut = find_cut_off(site, survey, drained);
-  std::vector<NodeId> down = std::move(cut.useless);
+  std::vector<NodeId> down = std::move(cut.alone);
   std::vector<const Record*> records;
   std::vector<std::string> faults;
   std::vector<std::string> limits;
@@ -100,12 +106,13 @@ Json paths_json(const Site& site, const Survey& survey, const std::set<NodeId>& 
     for (const std::string& limit : record->limits)
       limits.push_back(fmt::format("{}: {}", node.name(), limit));
   }
-  return {{"dark_link_packets", dark_link_packets},
-          {"drops", drops_json(records)},
-          {"faults", faults},
-          {"circuit_limits", limits},
-          {"cut_off", cut.names},
-          {"unreachable_pairs", down.empty() ? 0 : site.unreachable_pairs(down)}};
+  return {
+      {"dark_link_packets", dark_link_packets},
+      {"drops", drops_json(records)},
+      {"faults", faults},
+      {"circuit_limits", limits},
+      {"cut_off", cut.names},
+      {"unreachable_pairs", down.empty() && cut.links.empty() ? 0 : site.unreachable_pairs(down, cut.links)}};
 }
 
 }  // namespace heliostat

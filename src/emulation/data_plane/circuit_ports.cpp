@@ -31,20 +31,29 @@ void CircuitPorts::make_next_change() {
 
 void CircuitPorts::avoid(const Outages& outages) {
   avoided_ = 0;
+  broken_ = {};
   for (std::size_t index = 0; index < ports_.size(); ++index) {
     avoided_ |= Set{outages.down(SpineId(first_spine_ + index))} << index;
+    for (const BrokenLinks::Run& run : outages.links.on(SpineId(first_spine_ + index))) broken_.add(run);
   }
+}
+
+CircuitPorts::Set CircuitPorts::avoided(TorId dst) const {
+  Set ports = avoided_;
+  for (std::size_t index = 0; !broken_.empty() && index < ports_.size(); ++index)
+    ports |= Set{broken_.has(SpineId(first_spine_ + index), dst)} << index;
+  return ports;
 }
 
 CircuitPorts::Set CircuitPorts::usable_to(TorId dst) const {
   Set ports = 0;
   for (std::size_t index = 0; index < dsts_.size(); ++index) ports |= Set{dsts_[index] == dst} << index;
-  return ports & ~avoided_;
+  return ports & ~avoided(dst);
 }
 
 std::optional<GrantedPort> CircuitPorts::newest_to(TorId dst) const {
   for (std::size_t port = 0; port < ports_.size(); ++port) {
-    if (const auto [to, grant] = newest(port); to == dst && !avoided(port))
+    if (const auto [to, grant] = newest(port); to == dst && (avoided(dst) >> port & 1) == 0)
       return GrantedPort{SpineId(first_spine_ + port), grant};
   }
   return std::nullopt;

@@ -34,7 +34,7 @@ class CircuitPorts {
   [[nodiscard]] std::span<const Change> changes() const { return changes_; }
   [[nodiscard]] Time next_change() const { return next_change_; }
   void make_next_change();
-  // Circuits on a spine that has gone quiet stay installed until their lease ends, but carry nothing.
+  // Circuits on a spine that has gone quiet, or has lost their receiver, stay installed but carry nothing.
   void avoid(const Outages& outages);
 
   [[nodiscard]] Set usable_to(TorId dst) const;
@@ -54,10 +54,11 @@ class CircuitPorts {
 
   // How a port will be once all changes are made.
   [[nodiscard]] std::pair<TorId, GrantId> newest(std::size_t port) const;
-  [[nodiscard]] bool avoided(std::size_t port) const { return (avoided_ >> port & 1) != 0; }
+  [[nodiscard]] Set avoided(TorId dst) const;
 
   Time next_change_ = kNever;
   Set avoided_ = 0;
+  BrokenLinks broken_;
   boost::container::small_vector<TorId, 16> dsts_;
   std::vector<Port> ports_;
   std::vector<Change> changes_;

@@ -38,12 +38,7 @@ void Dispatcher::send(TorId src, Path path, Cargo cargo) {
 }
 
 void Dispatcher::send(const FlowNote& note) {
-  for (const SpineKind kind : all_values<SpineKind>()) {
-    if (const auto spine = paths_.any_spine(kind)) {
-      batcher_[*spine].flow_notes.push_back(note);
-      return;
-    }
-  }
+  if (const auto spine = paths_.spine_that_reaches(note.dst)) batcher_[*spine].flow_notes.push_back(note);
 }
 
 void Dispatcher::relay(const RotorFrame& frame) {
@@ -66,7 +61,8 @@ void Dispatcher::relay(StaticFrame frame) {
   if (!frame.onward.empty() && site_.fabric.kind_of(frame.onward.back()) == SpineKind::kStatic) {
     const SpineId spine = frame.onward.back();
     const TorId next = site_.topology.static_dst(spine, here);
-    if (next != kNoTor && !ports_.failures().down(spine) && !ports_.failures().down(next)) {
+    const Outages& failures = ports_.failures();
+    if (next != kNoTor && !failures.down(spine) && !failures.down(next) && !failures.links.has(spine, next)) {
       frame.from = here;
       frame.to = next;
       frame.onward.pop_back();
@@ -75,7 +71,12 @@ void Dispatcher::relay(StaticFrame frame) {
     }
   }
   if (frame.rerouted) return drop(frame.cargo);
-  send_static(here, paths_.shortest_route(here, frame.cargo.dst), frame.cargo, true);
+  const StaticRoute route = paths_.shortest_route(here, frame.cargo.dst);
+  if (const auto spine = route.empty() ? paths_.rotor_spine(here, frame.cargo.dst) : std::nullopt) {
+    batcher_[*spine].rotor_frames.emplace_back(here, frame.cargo.dst, true, frame.cargo);
+  } else {
+    send_static(here, route, frame.cargo, true);
+  }
 }
 
 Time Dispatcher::advance(Time now) {
@@ -107,7 +108,8 @@ void Dispatcher::send_piece(TorId src, Path path, const Cargo& cargo) {
 
 void Dispatcher::send_static(TorId from, const StaticRoute& route, const Cargo& cargo, bool rerouted) {
   if (route.empty()) {
-    if (!send_through_drained(from, cargo, !rerouted)) drop(cargo);
+    if (!send_through_drained(from, cargo, !rerouted) && (rerouted || !send_through_unheard(from, cargo)))
+      drop(cargo);
     return;
   }
   batcher_[route.front()].static_frames.push_back({from,
@@ -117,11 +119,31 @@ void Dispatcher::send_static(TorId from, const StaticRoute& route, const Cargo& 
                                                    {route.rbegin(), route.rend() - 1}});
 }
 
-// For a frame that was on its way before a drain, and for a drained ToR whose neighbours are drained too.
+// For a frame that was on its way before a drain.
 bool Dispatcher::send_through_drained(TorId from, const Cargo& cargo, bool at_source) {
   if (paths_.outages().drains.empty() || paths_.outages().down(cargo.dst)) return false;
   Paths& paths = drained_paths_ ? *drained_paths_ : drained_paths_.emplace(site_, host_);
   if (paths.outages() != ports_.failures()) paths.set_outages(ports_.failures());
+  return send_by(paths, from, cargo, at_source);
+}
+
+// A spine that this host does not hear may work for the others. If not, the relay finds another way or none.
+bool Dispatcher::send_through_unheard(TorId src, const Cargo& cargo) {
+  if (paths_.outages().down(cargo.dst)) return false;
+  if (!hoped_paths_ || hoped_for_ != paths_.outages()) {
+    hoped_for_ = paths_.outages();
+    Outages hoped{.tors = hoped_for_.tors, .links = hoped_for_.links};
+    for (const SpineId spine : site_.fabric.spines()) {
+      if (ports_.failures().down(spine))
+        hoped.links.add({spine, site_.layout.first_tor(host_), site_.layout.end_tor(host_)});
+    }
+    if (!hoped_paths_) hoped_paths_.emplace(site_, host_);
+    hoped_paths_->set_outages(hoped.with(site_.fabric, hoped_for_.drains));
+  }
+  return send_by(*hoped_paths_, src, cargo, true);
+}
+
+bool Dispatcher::send_by(Paths& paths, TorId from, const Cargo& cargo, bool at_source) {
   if (const auto spine = paths.rotor_spine(from, cargo.dst)) {
     batcher_[*spine].rotor_frames.emplace_back(from, cargo.dst, !at_source, cargo);
   } else if (const StaticRoute route = paths.shortest_route(from, cargo.dst); !route.empty()) {
@@ -134,9 +156,10 @@ bool Dispatcher::send_through_drained(TorId from, const Cargo& cargo, bool at_so
   return true;
 }
 
+// The spines notice a host's death one by one.
 void Dispatcher::drop(const Cargo& cargo) {
-  ledger_.dropped[paths_.outages().down(cargo.dst) ? DropCause::kTorDown : DropCause::kNoRoute] +=
-      cargo.bytes;
+  const bool gone = paths_.outages().down(cargo.dst) || (paths_.first_spine() && !paths_.attached(cargo.dst));
+  ledger_.dropped[gone ? DropCause::kTorDown : DropCause::kNoRoute] += cargo.bytes;
 }
 
 }  // namespace heliostat

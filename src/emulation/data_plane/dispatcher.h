@@ -29,13 +29,17 @@ class Dispatcher {
   void send_piece(TorId src, Path path, const Cargo& cargo);
   void send_static(TorId from, const StaticRoute& route, const Cargo& cargo, bool rerouted);
   bool send_through_drained(TorId from, const Cargo& cargo, bool at_source);
+  bool send_through_unheard(TorId src, const Cargo& cargo);
+  bool send_by(Paths& paths, TorId from, const Cargo& cargo, bool at_source);
   void drop(const Cargo& cargo);
 
   const Site& site_;
   HostId host_;
   const Grain& grain_;
   Paths& paths_;
-  std::optional<Paths> drained_paths_;  // Made when first needed.
+  std::optional<Paths> drained_paths_;  // These two are made when first needed.
+  std::optional<Paths> hoped_paths_;
+  Outages hoped_for_;
   UplinkPorts& ports_;
   Ledger& ledger_;
   FrameBatcher<SpineId> batcher_;

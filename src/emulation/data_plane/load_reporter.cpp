@@ -199,8 +199,10 @@ std::span<TorId> LoadReporter::ports_of(TorId src) {
 std::uint8_t LoadReporter::circuits(TorId src, TorId dst) {
   const std::span<const TorId> ports = ports_of(src);
   std::uint64_t leading = 0;
+  const std::size_t first_port = site_.fabric.first_spine(SpineKind::kDemandAware);
   for (std::size_t port = 0; port < ports.size(); ++port)
-    leading |= std::uint64_t{ports[port] == dst} << port;
+    leading |= std::uint64_t{ports[port] == dst && !outages_.links.has(SpineId(first_port + port), dst)}
+               << port;
   return static_cast<std::uint8_t>(std::popcount(leading & ~quiet_ports_));
 }
 

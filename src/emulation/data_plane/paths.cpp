@@ -29,7 +29,8 @@ Paths::Paths(const Site& site, HostId host)
 }
 
 void Paths::set_outages(const Outages& outages) {
-  const bool same_spines = outages.spines == outages_.spines && outages.drains == outages_.drains;
+  const bool same_spines = outages.spines == outages_.spines && outages.drains == outages_.drains &&
+                           outages.links == outages_.links;
   outages_ = outages;
   router_.set_outages(outages);
   if (!same_spines) survey_uplinks();
@@ -62,7 +63,7 @@ std::optional<Paths::Detour> Paths::rotor_detour(TorId src, TorId dst) {
     const SpineId first = spines[choice / slots];
     const TorId relay = site_.topology.rotor_dst(first, choice % slots, src);
     if (relay == kNoTor || relay == dst || outages_.down(relay)) continue;
-    if (outages_.drains.has({.tor = relay}) || outages_.drains.has_port(first, src, relay)) continue;
+    if (outages_.drains.has({.tor = relay}) || outages_.bars(first, src, relay)) continue;
     if (const auto second = rotor_spine(relay, dst)) return Detour{first, relay, *second};
   }
   return std::nullopt;
@@ -80,6 +81,24 @@ std::optional<SpineId> Paths::any_spine(SpineKind kind) {
   const std::vector<SpineId>& spines = working_[kind];
   if (spines.empty()) return std::nullopt;
   return spines[draw(spines.size())];
+}
+
+std::optional<SpineId> Paths::spine_that_reaches(TorId dst) {
+  for (const SpineKind kind : all_values<SpineKind>()) {
+    const std::vector<SpineId>& spines = working_[kind];
+    const std::size_t start = spines.empty() ? 0 : draw(spines.size());
+    for (std::size_t tried = 0; tried < spines.size(); ++tried) {
+      const SpineId spine = spines[(start + tried) % spines.size()];
+      if (!outages_.links.has(spine, dst)) return spine;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Paths::attached(TorId tor) const {
+  const auto reaches = [&](SpineId spine) { return !outages_.links.has(spine, tor); };
+  return !outages_.down(tor) && (std::ranges::any_of(working_[SpineKind::kStatic], reaches) ||
+                                 std::ranges::any_of(working_[SpineKind::kRotor], reaches));
 }
 
 std::optional<SpineId> Paths::spread_spine() {
@@ -140,7 +159,9 @@ void Paths::survey_uplinks() {
     if (!outages_.down(spine)) working_[fabric.kind_of(spine)].push_back(spine);
   }
   whole_rotors_ = working_[SpineKind::kRotor];
-  std::erase_if(whole_rotors_, [&](SpineId spine) { return outages_.drains.has_any_port(spine); });
+  std::erase_if(whole_rotors_, [&](SpineId spine) {
+    return outages_.drains.has_any_port(spine) || !outages_.links.on(spine).empty();
+  });
   const Duration cycle = fabric.rotors.slot * static_cast<std::int64_t>(site_.topology.rotor_slots());
   // Bytes wait half a cycle for their slot, so the buffer limits the rate too.
   const Rate buffer_allows = fabric.buffer / (cycle / 2);

@@ -47,6 +47,10 @@ class Paths {
   StaticRoute shortest_route(TorId src, TorId dst) { return router_.route(src, dst); }
   StaticRoute sprayed_route(TorId src, TorId dst);
   std::optional<SpineId> any_spine(SpineKind kind);
+  // Of any kind, whether or not it joins the two ToRs now.
+  std::optional<SpineId> spine_that_reaches(TorId dst);
+  // Whether some working static or rotor spine has a link to the ToR.
+  [[nodiscard]] bool attached(TorId tor) const;
   // The static or rotor spine beside which the link model runs.
   [[nodiscard]] std::optional<SpineId> first_spine() const {
     const auto& spines =
@@ -62,7 +66,7 @@ class Paths {
   [[nodiscard]] std::int64_t sample_pair_share_percent();
   void survey_uplinks();
   [[nodiscard]] bool works(SpineId spine, TorId src, TorId dst) const {
-    return !outages_.down(spine) && !outages_.drains.has_port(spine, src, dst);
+    return !outages_.down(spine) && !outages_.bars(spine, src, dst);
   }
   std::uint32_t draw(std::size_t choices);
 
@@ -71,7 +75,7 @@ class Paths {
   Outages outages_;
   StaticRouter router_;
   EnumArray<SpineKind, std::vector<SpineId>> working_;
-  std::vector<SpineId> whole_rotors_;  // Those that work, and have no drained port.
+  std::vector<SpineId> whole_rotors_;  // Those that work, and have no drained or broken port.
   std::vector<Uplinks> uplinks_;
   std::int64_t pair_share_percent_ = 100;
   std::uint32_t turn_;

@@ -45,21 +45,29 @@ void SpineLinks::set_drains(Time now, const DrainSet& drains) {
 bool SpineLinks::sweep(Time now) {
   if (now < next_sweep_) return false;
   const Duration period = links_.sweep_period();
-  next_sweep_ = next_multiple(now, period, site_.layout.stagger(host_, period));
+  const Duration stall = links_.excuse_stall(now, periodic_sweep_);
+  for (Spine& spine : spines_) {
+    if (stall > 0s && spine.usable_until > periodic_sweep_ - period)
+      spine.usable_until = std::min(spine.usable_until + stall, now + site_.fabric.control.quiet_after);
+  }
+  next_sweep_ = periodic_sweep_ = next_multiple(now, period, site_.layout.stagger(host_, period));
   for (const SpineId spine : site_.switches()) links_.sweep(now, FrameLinks::Peer(spine.value));
   drain_use_.expire(now);
   const bool failures_changed = find_failures(now);
   if (!std::exchange(drains_changed_, false) && !failures_changed) return false;
+  hosts_off_.clear();
+  for (const HostId host : site_.layout.all_hosts()) {
+    const TorId first = site_.layout.first_tor(host);
+    if (failures_.down(first) && drain_use_.drains().has({.tor = first})) hosts_off_.push_back(host);
+  }
   // Drained parts are used again while failures leave some pair no other path.
   const DrainSet& drains = drain_use_.drains();
-  drains_ignored_ = !drains.empty() &&
-                    site_.pairs_cut_off_by(drains, failures_) > site_.topology.unreachable_pairs(failures_);
+  const std::uint64_t cut_off = drains.empty() ? 0 : site_.pairs_cut_off_by(drains, failures_);
+  drains_ignored_ = cut_off > 0 && cut_off > site_.topology.unreachable_pairs(failures_);
   outages_ = drains_ignored_ ? failures_ : failures_.with(site_.fabric, drains);
   return true;
 }
 
-// A host counts as down when most of our usable spines cannot reach it. One spine's word is not enough: a
-// switch that has just started can reach nobody.
 bool SpineLinks::find_failures(Time now) {
   bool changed = false;
   for (const SpineId spine : spines_.ids()) {
@@ -68,21 +76,35 @@ bool SpineLinks::find_failures(Time now) {
     failures_.spines[spine] = down;
   }
   if (!std::exchange(reach_changed_, false) && !changed) return false;
+  return find_broken_links() || changed;
+}
 
-  IdVector<HostId, std::size_t> votes(site_.layout.hosts, 0);
-  std::size_t voters = 0;
+// Each spine is believed about its own links. A host is down once none of our usable spines reaches it.
+bool SpineLinks::find_broken_links() {
+  const Layout& layout = site_.layout;
+  IdVector<HostId, std::size_t> missed_by(layout.hosts, 0);
+  std::size_t usable = 0;
   for (const SpineId spine : spines_.ids()) {
     if (failures_.down(spine)) continue;
-    ++voters;
-    for (const HostId host : spines_[spine].quiet_hosts) ++votes[host];
+    ++usable;
+    for (const HostId host : spines_[spine].quiet_hosts) ++missed_by[host];
   }
-  for (const HostId host : votes.ids()) {
-    const bool down = host != host_ && 2 * votes[host] > voters;
-    if (down == failures_.down(site_.layout.first_tor(host))) continue;
-    for (const TorId tor : site_.layout.tors_of(host)) failures_.tors[tor] = down;
+  bool changed = false;
+  for (const HostId host : missed_by.ids()) {
+    const bool down = host != host_ && usable > 0 && missed_by[host] == usable;
+    if (down == failures_.down(layout.first_tor(host))) continue;
+    for (const TorId tor : layout.tors_of(host)) failures_.tors[tor] = down;
     changed = true;
   }
-  return changed;
+  BrokenLinks broken;
+  for (const SpineId spine : spines_.ids()) {
+    if (failures_.down(spine)) continue;
+    for (const HostId host : spines_[spine].quiet_hosts) {
+      if (host != host_ && missed_by[host] < usable)
+        broken.add({spine, layout.first_tor(host), layout.end_tor(host)});
+    }
+  }
+  return std::exchange(failures_.links, broken) != broken || changed;
 }
 
 Time SpineLinks::flush(Time now, Outbox& out) {

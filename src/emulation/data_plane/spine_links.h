@@ -20,6 +20,7 @@ class SpineLinks final : public UplinkPorts {
   [[nodiscard]] std::uint64_t drains_in_use() const {
     return drains_ignored_ ? kEveryDrain : drain_use_.in_use();
   }
+  [[nodiscard]] const std::vector<HostId>& hosts_off() const { return hosts_off_; }  // As in OrderProgress.
   // Queues heartbeats. Returns whether outages() has changed.
   bool sweep(Time now);
   // Sends what is pending, and returns when to sweep next.
@@ -39,6 +40,7 @@ class SpineLinks final : public UplinkPorts {
   };
 
   bool find_failures(Time now);
+  bool find_broken_links();
 
   const Site& site_;
   HostId host_;
@@ -47,10 +49,12 @@ class SpineLinks final : public UplinkPorts {
   Outages failures_;
   Outages outages_;
   DrainUse drain_use_;
+  std::vector<HostId> hosts_off_;
   bool drains_changed_ = false;
   bool drains_ignored_ = false;
   bool reach_changed_ = true;
   Time next_sweep_ = kLongAgo;
+  Time periodic_sweep_ = kLongAgo;
 };
 
 }  // namespace heliostat

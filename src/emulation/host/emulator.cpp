@@ -98,6 +98,7 @@ void Emulator::follow_orders(Time now) {
     progress_.orders = orders.id;
   }
   progress_.drains_in_use = links_.drains_in_use();
+  progress_.hosts_off = links_.hosts_off();
   if (progress_ != before) channel_.progress.put(progress_);
 }
 

@@ -25,6 +25,8 @@ class EmulatedHost final : public Node, private AgentAccess {
     emulator_.disconnected(now, peer);
   }
 
+  void kept(Time now, KeptPart part, std::string_view bytes) override { agent_.kept(now, part, bytes); }
+
   Time tick(Time now, Outbox& out) override {
     agent_due_ = agent_.tick(now, out);
     out.flush();

@@ -45,6 +45,7 @@ bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
     frames.traffic = {};
     to_send_.add(peer);
   }
+  if (calls() && is_quiet(now, peer)) to_send_.add(peer);  // The spine waits to learn that it is heard.
   sender.last_sequence = frames.sequence;
   links_[peer].peer = frames.sender;
   links_[peer].heard_at = now;
@@ -61,6 +62,14 @@ void FrameLinks::sweep(Time now, Peer peer) {
   if (now >= link.heard_at + control_.lease) close(peer);
   if (is_open(peer) ? now > link.sent_at + sweep_period() : calls() && now >= link.sent_at + sweep_period())
     to_send_.add(peer);
+}
+
+Duration FrameLinks::excuse_stall(Time now, Time due) {
+  if (due == kLongAgo || now < due + sweep_period()) return {};
+  for (Link& link : links_) {
+    if (link.heard_at != kLongAgo) link.heard_at = std::min(now, link.heard_at + (now - due));
+  }
+  return now - due;
 }
 
 void FrameLinks::drop_pending(Link& link) {
@@ -86,7 +95,8 @@ void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, Outbox& ou
                                               ++link.last_sequence,
                                               before,
                                               std::exchange(link.pending, {}),
-                                              {quiet_hosts.begin(), quiet_hosts.end()}});
+                                              {quiet_hosts.begin(), quiet_hosts.end()},
+                                              calls() && is_quiet(now, peer)});
   });
   recent_.note(now, ledger_);
 }

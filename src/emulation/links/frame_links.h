@@ -24,6 +24,9 @@ class FrameLinks {
   void close(Peer peer);
   // Closes the link if it has been silent for a lease, and queues a heartbeat if one is due.
   void sweep(Time now, Peer peer);
+  // Call before a sweep that was due at `due`. Time in which this node did not run is no peer's silence.
+  // Returns how long that was.
+  Duration excuse_stall(Time now, Time due);
   // The time between two sweeps.
   [[nodiscard]] Duration sweep_period() const { return control_.heartbeat() / 2; }
 

@@ -10,7 +10,11 @@ constexpr Duration kWaitForMoreHosts = 10ms;
 
 bool HostLinks::admit(Time now, HostId host, Frames& frames) {
   if (!links_.admit(now, FrameLinks::Peer(host.value), frames)) return false;
-  if (std::erase(quiet_, host) > 0) {
+  const bool was_deaf = deaf_[host];
+  deaf_[host] = frames.unheard;
+  if (frames.unheard) {
+    if (!was_deaf && std::ranges::count(quiet_, host) == 0) next_sweep_ = kLongAgo;
+  } else if (std::erase(quiet_, host) > 0) {
     quiet_changed_ = true;
     next_sweep_ = std::min(next_sweep_, now + kWaitForMoreHosts);
   }
@@ -23,11 +27,12 @@ void HostLinks::disconnected(HostId host) {
 }
 
 void HostLinks::sweep(Time now) {
-  next_sweep_ = next_multiple(now, links_.sweep_period());
+  links_.excuse_stall(now, periodic_sweep_);
+  next_sweep_ = periodic_sweep_ = next_multiple(now, links_.sweep_period());
   std::vector<HostId> quiet;
   for (const HostId host : layout_.all_hosts()) {
     links_.sweep(now, FrameLinks::Peer(host.value));
-    if (links_.is_quiet(now, FrameLinks::Peer(host.value))) quiet.push_back(host);
+    if (deaf_[host] || links_.is_quiet(now, FrameLinks::Peer(host.value))) quiet.push_back(host);
   }
   if (!std::exchange(quiet_changed_, false) && quiet == quiet_) return;
   quiet_ = std::move(quiet);

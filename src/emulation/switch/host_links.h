@@ -10,7 +10,7 @@ class HostLinks final : public DownlinkPorts {
  public:
   // The arguments outlive this.
   HostLinks(const Site& site, Incarnation boot, Ledger& ledger)
-      : layout_(site.layout), links_(site, Role::kTor, boot, ledger) {}
+      : layout_(site.layout), links_(site, Role::kTor, boot, ledger), deaf_(site.layout.hosts) {}
 
   // Returns whether the message's traffic may be taken.
   bool admit(Time now, HostId host, Frames& frames);
@@ -27,9 +27,11 @@ class HostLinks final : public DownlinkPorts {
 
   const Layout& layout_;
   FrameLinks links_;
+  IdVector<HostId, bool> deaf_;  // They are heard, and say that they hear nothing.
   std::vector<HostId> quiet_;
   bool quiet_changed_ = false;  // Since all hosts were told.
   Time next_sweep_ = kLongAgo;
+  Time periodic_sweep_ = kLongAgo;
 };
 
 }  // namespace heliostat

@@ -1,0 +1,17 @@
+# 59. A restarted host sent over a spine that was called safe
+
+**Found by** a model that tested the data path. The manual already knew of it.
+
+**How it showed.** A spine was drained while it was cut off, so it never heard of that. A host restarted out of the collectors' reach, took its old circuit from that spine,
+and sent 29 GB over it while `status` said safe.
+
+**Cause.** A host held the drains only in memory. The leader took the word of one boot for all later ones.
+
+**Fix.** The host keeps its orders in its data folder, follows them before its first session, and reports a drain as in use until it is durable. If the record is unreadable, it takes
+no circuit until a leader has repeated the orders. `status` names a host that cannot write or read them.
+
+**Cost.** One synced write on each host for each drain, which overlaps the `quiet_after_ms` that a drain waits anyway. A host with a broken disk keeps forwarding, but holds up new drains.
+
+**What is left.** A host whose folder is deleted, and that also reaches no collector, cannot tell that from a first start.
+
+**Tests.** `tests/sim/lasting_drains_test.cpp`, `tests/tor/order_keeper_test.cpp`, `SlowTorAgent.ReportsADrainInUseUntilItIsOnDisk`.

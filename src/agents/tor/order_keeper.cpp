@@ -1,0 +1,64 @@
+#include "agents/tor/order_keeper.h"
+
+#include "base/codec.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::uint8_t kOrdersFormat = 1;
+
+struct KeptOrders {
+  std::uint8_t format = kOrdersFormat;
+  HostOrders orders;
+};
+
+}  // namespace
+
+OrderKeeper::OrderKeeper(const Site& site, const Boot& boot) : control_(site.fabric.control) {
+  const KeptRecord& record = boot.kept[KeptPart::kDrains];
+  if (record.bytes.empty() && !record.damaged) return;
+  const Result<KeptOrders> found = decode<KeptOrders>(record.bytes, site.id_limits());
+  known_ = !record.damaged && found && found->format == kOrdersFormat;
+  if (known_) orders_ = found->orders;
+  durable_ = orders_.drains;
+}
+
+bool OrderKeeper::take(Time now, const ReportsHeard& heard, Outbox& out) {
+  if (!heard.orders || heard.orders->id == orders_.id) {
+    if (heard.cut_off) return false;
+    offered_at_ = kLongAgo;
+    if (known_ || !heard.has_orders) return false;
+  } else if (std::pair(heard.orders->term, heard.orders->count) <= std::pair(orders_.term, orders_.count) ||
+             !known_) {
+    if (heard.cut_off || !insists(now)) return false;
+  }
+  if (heard.orders) orders_ = *heard.orders;
+  known_ = true;
+  taken_at_ = now;
+  offered_at_ = kLongAgo;
+  std::erase_if(durable_.parts, [&](const Drain& part) { return !orders_.drains.has(part); });
+  out.keep[KeptPart::kDrains] = written_ = encode(KeptOrders{.orders = orders_});
+  return true;
+}
+
+// Earlier orders come from a collector that lags, or from a leader that has yet to learn of its successor.
+// Neither lasts. If a leader does go on giving them, the log that held ours has been lost.
+bool OrderKeeper::insists(Time now) {
+  if (now > std::exchange(offered_at_, now) + control_.quiet_after) offered_since_ = now;
+  return now >= offered_since_ + control_.lease + control_.quiet_after;
+}
+
+void OrderKeeper::kept(std::string_view bytes) {
+  if (bytes == written_) durable_ = orders_.drains;
+}
+
+std::uint64_t OrderKeeper::unkept() const {
+  const std::vector<Drain>& parts = orders_.drains.parts;
+  std::uint64_t bits = 0;
+  for (std::size_t index = 0; durable_.parts.size() < parts.size() && index < parts.size(); ++index) {
+    if (!durable_.has(parts[index])) bits |= drain_bit(index);
+  }
+  return bits;
+}
+
+}  // namespace heliostat

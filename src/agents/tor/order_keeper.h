@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// Decides which orders a host follows, and keeps them on its disk, so that a restart does not undo a drain.
+class OrderKeeper {
+ public:
+  OrderKeeper(const Site& site, const Boot& boot);
+
+  // Returns whether the collector's orders have replaced ours.
+  bool take(Time now, const ReportsHeard& heard, Outbox& out);
+  void kept(std::string_view bytes);
+
+  [[nodiscard]] const HostOrders& orders() const { return orders_; }
+  // False if the orders on disk are unreadable, until a collector has said what they are.
+  [[nodiscard]] bool known() const { return known_; }
+  // The drains that a restart would undo, as in OrderProgress.
+  [[nodiscard]] std::uint64_t unkept() const;
+  [[nodiscard]] bool long_unkept(Time now) const { return unkept() != 0 && now > taken_at_ + control_.lease; }
+
+ private:
+  bool insists(Time now);
+
+  const ControlSettings& control_;
+  HostOrders orders_;
+  bool known_ = true;
+  std::string written_;
+  DrainSet durable_;  // Whatever becomes of the writes that are under way.
+  Time taken_at_;
+  Time offered_since_;  // These two are of earlier orders than ours.
+  Time offered_at_ = kLongAgo;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,85 @@
+// Single links between switches and hosts that break and return, and nodes that stall.
+#include "sim/carrying.h"
+
+namespace heliostat::operating {
+namespace {
+
+class BrokenLink : public Carrying, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(StaticRotorAndDemandAware, BrokenLink, testing::Values(0, 2, 4));
+
+TEST_P(BrokenLink, IsAvoided) {
+  ASSERT_EQ(outcome_of(connect(circuit(4, 0, 5))), Outcome::kDone);
+  send_everywhere();
+  send({{1, 6, gbps(200)}});  // More than the rotors take.
+  wait(200ms);
+  cut(spine(GetParam()), host(1));
+  expect_no_loss_once_noticed();
+}
+
+TEST_P(BrokenLink, IsAvoidedIfOnlyTheWayToTheHostIsLost) {
+  ASSERT_EQ(outcome_of(connect(circuit(4, 0, 5))), Outcome::kDone);
+  send_everywhere();
+  send({{1, 6, gbps(200)}});
+  wait(200ms);
+  conditions_.cut = {{spine(GetParam()), host(1)}};
+  wait(site_.fabric.control.quiet_after);
+  expect_no_loss_once_noticed();
+}
+
+using Links = Carrying;
+
+TEST_F(Links, ASpineThatReturnsIsUsedOnlyForTheHostsThatItReaches) {
+  simulator_.kill(spine(2));
+  send_everywhere();
+  wait(1s);
+  cut(spine(2), host(1));
+  simulator_.restart(spine(2));
+  const Fate before = totals();
+  wait(500ms);
+  conditions_.cut.clear();
+  wait(500ms);
+  EXPECT_EQ(since(before).dropped, Bytes());
+}
+
+TEST_F(Links, AHostThatMostSpinesHaveLostIsReachedOverTheRest) {
+  send_everywhere();
+  for (const int id : {0, 1, 2, 4, 5}) cut(spine(id), host(1));
+  expect_no_loss_once_noticed();
+}
+
+TEST_F(Links, HostsWithNoSpineInCommonReachEachOtherThroughAThird) {
+  send({{0, 5, gbps(5)}, {6, 1, gbps(5)}});
+  for (const int id : {0, 2}) cut(spine(id), host(0));
+  for (const int id : {1, 3}) cut(spine(id), host(1));
+  expect_no_loss_once_noticed();
+}
+
+TEST_F(Links, AFreezeOfTheWholeClusterIsNobodysSilence) {
+  send_everywhere();
+  wait(200ms);
+  for (const NodeId node : switches_and_hosts(site_)) simulator_.pause(node);
+  wait(300ms);
+  for (const NodeId node : switches_and_hosts(site_)) simulator_.resume(node);
+  wait(1s);
+  for (const NodeId node : switches_and_hosts(site_)) {
+    const Ledger ledger = ask<Record>(node, RecordRequest{}).ledger;
+    EXPECT_EQ(ledger.dropped[DropCause::kNoRoute] - ByteCounter(), Bytes()) << node.name();
+    EXPECT_EQ(ledger.dropped[DropCause::kTorDown] - ByteCounter(), Bytes()) << node.name();
+  }
+}
+
+TEST_F(Links, AHostThatWakesStillHasItsSpines) {
+  send({{0, 5, gbps(20)}, {1, 10, gbps(20)}});
+  for (const Duration pause : {300ms, 700ms, 1500ms}) {
+    wait(500ms);
+    simulator_.pause(host(0));
+    wait(pause);
+    simulator_.resume(host(0));
+  }
+  wait(500ms);
+  EXPECT_EQ(ask<Record>(host(0), RecordRequest{}).ledger.dropped[DropCause::kNoRoute] - ByteCounter(),
+            Bytes());
+}
+
+}  // namespace
+}  // namespace heliostat::operating

@@ -1,0 +1,85 @@
+// A part that was called safe carries nothing, whichever node then restarts or wakes.
+#include "sim/carrying.h"
+
+namespace heliostat::operating {
+namespace {
+
+class LastingDrains : public Carrying {
+ protected:
+  Outcome drain(int id) { return outcome_of(SetDrained{{.spine = SpineId(id)}, true}); }
+  void restart_out_of_the_collectors_reach(NodeId node) {
+    for (const std::uint32_t index : {0, 1}) cut(node, {Role::kCollector, index});
+    simulator_.restart(node);
+    wait(3s);
+  }
+};
+
+TEST_F(LastingDrains, ARestartedHostTakesNoCircuitOfASwitchThatMissedItsDrain) {
+  ASSERT_EQ(outcome_of(connect(circuit(4, 0, 2))), Outcome::kDone);
+  conditions_.side = {spine(4)};
+  for (int id = 0; id < 4; ++id) cut(spine(4), host(id));
+  ASSERT_EQ(drain(4), Outcome::kDone);
+  conditions_.cut.clear();
+  restart_out_of_the_collectors_reach(host(0));
+  send({{0, 2, gbps(80)}});
+  const Fate fate = during(500ms);
+  EXPECT_GT(fate.delivered, Bytes());
+  EXPECT_EQ(fate.by_circuit, Bytes());
+}
+
+TEST_F(LastingDrains, ARestartedHostKeepsOffDrainedRotors) {
+  for (const int id : {2, 3}) ASSERT_EQ(drain(id), Outcome::kDone);
+  restart_out_of_the_collectors_reach(host(0));
+  send_everywhere();
+  EXPECT_EQ(during(500ms).by_rotor, Bytes());
+}
+
+TEST_F(LastingDrains, ADrainedHostCountsAsOffOnlyIfTheSpinesDoNotHearIt) {
+  for (const TorId tor : site_.layout.tors_of(HostId(3)))
+    ASSERT_EQ(outcome_of(SetDrained{{.tor = tor}, true}), Outcome::kDone);
+  for (const std::uint32_t index : {0, 1}) cut(host(3), {Role::kCollector, index});
+  for (const NodeId id : replicas_) cut(host(3), id);
+  wait(1s);
+  EXPECT_EQ(drain(2), Outcome::kCommitted);
+  EXPECT_THAT(leader().second.drains.back().waits, testing::HasSubstr("tor:3 does not report"));
+  simulator_.kill(host(3));
+  EXPECT_EQ(drain(2), Outcome::kDone);
+}
+
+TEST_F(LastingDrains, ALeaderThatWakesDoesNotUndoThem) {
+  const NodeId old_leader = leader().first;
+  simulator_.pause(old_leader);
+  wait(1s);
+  for (const int id : {2, 3}) ASSERT_EQ(drain(id), Outcome::kDone);
+  send_everywhere();
+  wait(2s);
+  // So that it speaks before it hears of its successor.
+  for (const NodeId id : replicas_) conditions_.cut.insert({id, old_leader});
+  simulator_.resume(old_leader);
+  EXPECT_EQ(during(1s).by_rotor, Bytes());
+}
+
+class DrainsOfManyTors : public Carrying {
+ protected:
+  static Fabric many_tors() {
+    Fabric fabric = two_of_each_kind();
+    fabric.tors = 512;
+    return fabric;
+  }
+  DrainsOfManyTors() : Carrying(many_tors()) {}
+};
+
+TEST_F(DrainsOfManyTors, FollowersWaitOutTheCheck) {
+  const auto [node, before] = leader();
+  const OperatorCall& call =
+      start(OperatorCall({node}, {RequestId(1000), SetDrained{{.tor = TorId(3)}, true}}, kPatience));
+  wait(5ms);
+  simulator_.pause(node);  // Work takes no virtual time.
+  wait(300ms);
+  simulator_.resume(node);
+  EXPECT_EQ(end(call).outcome, Outcome::kDone);
+  EXPECT_EQ(leader().second.term, before.term);
+}
+
+}  // namespace
+}  // namespace heliostat::operating

@@ -1,0 +1,70 @@
+#include "agents/tor/order_keeper.h"
+
+#include <gtest/gtest.h>
+
+#include "support/driver.h"
+
+namespace heliostat {
+namespace {
+
+class KeptOrders : public testing::Test {
+ protected:
+  bool offer(const HostOrders& orders, bool cut_off = false) {
+    return keeper_.take(now_, {.cut_off = cut_off, .orders = orders, .has_orders = true}, out_);
+  }
+  // Returns whether the orders were taken.
+  bool insist_on(const HostOrders& orders, Duration span, bool cut_off = false) {
+    for (const Time end = now_ + span; now_ < end; now_ += 10ms) {
+      if (offer(orders, cut_off)) return true;
+    }
+    return false;
+  }
+  OrderKeeper restarted(KeptRecord record) {
+    Boot boot{.now = now_};
+    boot.kept[KeptPart::kDrains] = std::move(record);
+    return {site_, boot};
+  }
+
+  Site site_{tiny_fabric(), kTinyLayout};
+  Time now_ = kStart;
+  Outbox out_;
+  OrderKeeper keeper_{site_, {.now = now_}};
+  HostOrders earlier_{RequestId(7), Token(2), 1};
+  HostOrders later_{RequestId(8), Token(3), 2, {{{.spine = SpineId(1)}}}};
+};
+
+TEST_F(KeptOrders, EarlierOnesAreRefusedHoweverOldOursAre) {
+  ASSERT_TRUE(offer(later_));
+  for (int wakes = 0; wakes < 5; ++wakes) {
+    now_ += 10s;
+    EXPECT_FALSE(insist_on(earlier_, 1s));
+  }
+  EXPECT_FALSE(insist_on(earlier_, 1min, true));
+}
+
+TEST_F(KeptOrders, ALeaderThatGoesOnGivingEarlierOnesIsObeyed) {
+  ASSERT_TRUE(offer(later_));
+  EXPECT_TRUE(insist_on(earlier_, 2s));
+  EXPECT_TRUE(keeper_.orders().drains.empty());
+}
+
+TEST_F(KeptOrders, TheyOutlastARestartWithTheirRank) {
+  ASSERT_TRUE(offer(later_));
+  OrderKeeper next = restarted({out_.keep[KeptPart::kDrains].value()});
+  EXPECT_EQ(next.orders().drains, later_.drains);
+  EXPECT_EQ(next.unkept(), 0);
+  EXPECT_FALSE(next.take(now_, {.orders = earlier_, .has_orders = true}, out_));
+}
+
+TEST_F(KeptOrders, UnreadableOnesAreUnknownUntilALeaderHasSpoken) {
+  for (const KeptRecord& record : {KeptRecord{.damaged = true}, KeptRecord{"nonsense"}}) {
+    OrderKeeper next = restarted(record);
+    EXPECT_FALSE(next.take(now_, {}, out_));
+    EXPECT_FALSE(next.known());
+    EXPECT_TRUE(next.take(now_, {.has_orders = true}, out_));
+    EXPECT_TRUE(next.known());
+  }
+}
+
+}  // namespace
+}  // namespace heliostat
