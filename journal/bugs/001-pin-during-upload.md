@@ -16,7 +16,7 @@ The test for pins that come and go showed one more fault: every pin dropped the 
 for good. A pin or drain now drops them only if it clashes with them.
 
 A second large schedule, sent during an election, was suspected of overtaking the first one's last part. The same gap would allow that, but 40 timings in
-virtual time did not show it, before or after the fix.
+virtual time did not show it. A tester later did, with slow disks ([bug 147](147-second-upload-overtakes.md)).
 
 **Cost.** Nine bytes for each request in the log, and 8 bytes of memory for each port while a large schedule arrives.
 

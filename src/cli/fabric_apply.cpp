@@ -1,11 +1,16 @@
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <algorithm>
+#include <cerrno>
+#include <thread>
 
 #include "cli/operator_command.h"
 #include "deploy/readiness.h"
 #include "deploy/supervisor.h"
-#include "drivers/gnmi/devices_file.h"
-#include "drivers/tors_file.h"
 #include "fabric/fabric_file.h"
+#include "runtime/clients/fabric_request.h"
+#include "runtime/system/clock.h"
 #include "runtime/system/files.h"
 
 namespace heliostat {
@@ -22,14 +27,13 @@ class FabricApply final : public OperatorCommand {
   }
 
   Result<> run() override {
-    const Cluster cluster = HELIO_TRY(cluster_.load());
+    const Descriptor turn = HELIO_TRY(wait_for_turn(HELIO_TRY(cluster_.load()).folder));
+    const Cluster cluster = HELIO_TRY(cluster_.load());  // As the command before this one has left it.
     const Fabric& current = cluster.site->fabric;
     const Fabric next = HELIO_TRY(load_next_fabric(path_, current));
     const bool grows = next.tors > current.tors;
-    if (std::error_code ignored;
-        grows && (exists(cluster.folder / kTorsFileName, ignored) || has_devices(cluster.folder)))
-      return bad_input("nothing was applied: only emulated ToRs can be added, on emulated switches");
-    OperatorReply reply = HELIO_TRY(call_controller(cluster, ApplyFabric{list_settings(next)}, call_));
+    OperatorReply reply =
+        HELIO_TRY(call_controller(cluster, HELIO_TRY(fabric_request(cluster, next)), call_));
     if (reply.outcome != Outcome::kDone || (grows && !supervised_here(cluster)))
       return present(reply, "The log is ready for more ToRs.");
     if (grows) {
@@ -44,6 +48,19 @@ class FabricApply final : public OperatorCommand {
 
  private:
   static constexpr Duration kTimeToGrow = 120s;
+
+  // The commit, the saving of the file and the restart are one step for other commands in this folder. Where
+  // it cannot be locked, the log still accepts whichever size the file ends with.
+  [[nodiscard]] Result<Descriptor> wait_for_turn(const std::filesystem::path& folder) const {
+    Descriptor lock = open_file(folder, O_RDONLY | O_DIRECTORY).value_or(Descriptor());
+    const auto give_up = clock_now() + std::chrono::duration<double>(call_.timeout_s);
+    while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+      if (clock_now() >= give_up)
+        return failed("nothing was applied: another `fabric apply` is still running in {}", folder.string());
+      std::this_thread::sleep_for(10ms);
+    }
+    return lock;
+  }
 
   static bool supervised_here(const Cluster& cluster) {
     return find_supervisor(cluster.folder) && std::ranges::all_of(cluster.members, [&](const Member& member) {

@@ -138,6 +138,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   obey_operators(id, *runtime, [&](bool isolated) { runtime->transport().set_isolated(isolated); });
 
   Boot boot{.incarnation = fresh_incarnation(), .controllers_started = cluster.started_controllers().size()};
+  boot.date = date_now;
   bool terminated = false;
   boot.cluster = HELIO_TRY(cluster_id(cluster.credentials()));
   if (id.role == Role::kController) {

@@ -5,10 +5,9 @@
 
 #include "base/result.h"
 #include "protocol/node.h"
+#include "runtime/cluster/equipment_files.h"
 
 namespace heliostat {
-
-inline constexpr std::string_view kTorsFileName = "tors.toml";
 
 struct RealTor {
   std::filesystem::path socket;                // Of an outside agent. If empty, the ToR has the Linux driver.

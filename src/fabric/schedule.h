@@ -13,8 +13,11 @@ inline constexpr Duration kMaxScheduleLength = 24h * 366;
 struct ScheduleStep {
   Duration at{};  // From the start of the schedule.
   Stage stage;
+  std::vector<SpineId> only_named;  // They take part in a staged step, as in its blackout, with no change.
 
-  [[nodiscard]] bool well_formed() const { return at >= 0s && at <= kMaxScheduleLength; }
+  [[nodiscard]] bool well_formed() const {
+    return at >= 0s && at <= kMaxScheduleLength && only_named.size() <= kMaxSpines;
+  }
 };
 
 // Changes to the demand-aware spines over time, written by an operator or recorded from a run.

@@ -1,4 +1,6 @@
 // Gathers the lines of a schedule file into steps, and finds the conflicts between them.
+#include <set>
+
 #include "formats/schedule_file.h"
 #include "formats/schedule_line.h"
 
@@ -6,7 +8,8 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kMaxProblemsNamed = 100;
-constexpr std::size_t kMaxShownWiringBytes = std::size_t{64} << 20;
+// The largest fabric takes 120 MB on one line, with every circuit committed, lit, pinned and in the target.
+constexpr std::size_t kMaxShownWiringBytes = std::size_t{256} << 20;
 
 class ScheduleLoader {
  public:
@@ -17,11 +20,13 @@ class ScheduleLoader {
         uses_(fabric.demand_aware.spines * fabric.tors) {}
 
   Result<Schedule> load() {
-    const auto header = HELIO_TRY(lines_.next());
+    const auto header = HELIO_TRY(lines_.next(kMaxShownWiringBytes));
     if (!header) return bad_input("{}:1: the file is empty, but needs at least a header", lines_.path());
     if (header->starts_with("Committed up to epoch"))
       return lines_.error("to apply what `schedule show` prints, save it with --json");
     if (*header == "{" || header->contains(R"("spines")")) return load_shown_wiring(std::string(*header));
+    if (header->size() > kMaxLineBytes)
+      return lines_.error("the line is longer than {} MiB", kMaxLineBytes >> 20);
     const auto object = HELIO_TRY(lines_.locate(parse_json_line(parser_, *header)));
     header_ = HELIO_TRY(lines_.locate(parse_schedule_header(object)));
     schedule_.staged = header_.staged;
@@ -61,7 +66,7 @@ class ScheduleLoader {
   // One object, which a JSON tool may have spread over many lines.
   Result<Schedule> load_shown_wiring(std::string text) {
     const std::string place = fmt::format("{}:{}", lines_.path(), lines_.line_number());
-    while (const auto line = HELIO_TRY(lines_.next())) {
+    while (const auto line = HELIO_TRY(lines_.next(kMaxShownWiringBytes))) {
       if (text.append("\n").append(*line).size() > kMaxShownWiringBytes)
         return bad_input("{}: a wiring takes at most {} MiB", place, kMaxShownWiringBytes >> 20);
     }
@@ -85,7 +90,7 @@ class ScheduleLoader {
     size_ += std::max<std::size_t>(pairs, 1);
     for (const auto& [src, dst] : line.disconnect) disconnect({*line.spine, src, dst});
     for (const auto& [src, dst] : line.connect) connect({*line.spine, src, dst});
-    if (schedule_.staged && line.spine && pairs == 0) only_named_.push_back(*line.spine);
+    if (schedule_.staged && line.spine && pairs == 0) only_named_.insert(*line.spine);
     return {};
   }
 
@@ -112,10 +117,11 @@ class ScheduleLoader {
     std::vector<Change>& changes = schedule_.steps.back().stage.changes;
     changes.insert(changes.end(), connects_.begin(), connects_.end());
     connects_.clear();
-    for (const Change& change : changes) wiring_.apply(change);
-    // A stage names a spine only through a change, so give it one that moves nothing.
-    for (const SpineId spine : only_named_)
-      changes.push_back({spine, TorId(0), wiring_[spine].dst_of(TorId(0))});
+    for (const Change& change : changes) {
+      wiring_.apply(change);
+      only_named_.erase(change.spine);
+    }
+    schedule_.steps.back().only_named.assign(only_named_.begin(), only_named_.end());
     only_named_.clear();
   }
 
@@ -188,8 +194,8 @@ class ScheduleLoader {
   std::vector<PortUses> uses_;
   std::uint64_t step_line_ = 0;  // Where the open step began.
   std::int64_t stage_number_ = 0;
-  std::vector<Change> connects_;     // They follow the open step's disconnects.
-  std::vector<SpineId> only_named_;  // By lines of the open step that change nothing.
+  std::vector<Change> connects_;  // They follow the open step's disconnects.
+  std::set<SpineId> only_named_;  // By lines of the open step that change nothing.
 };
 
 }  // namespace

@@ -131,6 +131,8 @@ struct Boot {
   // Controllers only: what the last boot left in its machine's memory. Empty if the machine has restarted.
   std::string memo;
   KeptRecords kept;
+  // Reads the machine's present date, which may step. Without it, the node's own clock is the date.
+  std::function<Time()> date;
 };
 
 }  // namespace heliostat

@@ -25,11 +25,13 @@ struct SpineUse {
 // Replaces any schedule that is still running. Done once the switches hold its last step.
 struct ApplySchedule {
   Schedule schedule;
-  std::optional<Time> start;   // By the leader's clock. Empty means now.
+  std::optional<Time> start;   // A date. Empty means now.
   bool pause_planning = true;  // Stops the planner from undoing it, until planning is resumed.
   // If the first steps went ahead in parts: how many, and the spines of the whole schedule.
   std::uint64_t steps_ahead = 0;
   std::vector<SpineUse> spines;
+  bool by_leaders_clock =
+      false;  // `start` is then no date, and stays in step with a trace if the date is set.
 };
 // Some steps of a large schedule, which have no effect until its ApplySchedule follows. Each part is checked
 // and logged in a turn of its own, so that none holds up the stages.
@@ -56,7 +58,9 @@ struct ForceResume {
 };
 // Accepts that the log has lost epochs which a switch holds, and goes on from above them.
 struct ClearHalt {};
-struct ShowStatus {};
+struct ShowStatus {
+  RequestId about;  // See OperatorReply::remembered.
+};
 struct ShowWiring {};
 struct Explain {
   TorId src;
@@ -85,6 +89,8 @@ struct SetDrained {
 // All the settings of a fabric file. Those that cannot change live must be as the leader has them.
 struct ApplyFabric {
   std::vector<Setting> settings;
+  std::string
+      fabric_file;  // Only for more ToRs with matchings of their own, which the settings do not spell out.
 };
 
 struct OperatorRequest {
@@ -182,6 +188,9 @@ struct OperatorReply {
   std::optional<std::uint64_t> steps_held;
   std::optional<AccessView> access;
   std::string backup;
+  bool remembered = false;  // With a status: the request that it was asked about has committed.
+  bool log_in_doubt =
+      false;  // With a refusal: another log may have replaced this one, and may hold the request.
 };
 
 // A client reads back from a demand-aware switch what its optics hold.

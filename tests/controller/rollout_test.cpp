@@ -29,10 +29,12 @@ class PlannedAhead final : public Planner {
   void lit(std::span<const Circuit> /*circuits*/) override {}
   void set_stuck(Time /*now*/, const Circuit& /*circuit*/, bool /*stuck*/) override {}
   void set_failed(SpineId /*spine*/, SwitchPort /*port*/, bool /*failed*/) override {}
-  void set_paused(bool /*paused*/) override {}
+  void set_paused(bool paused) override { paused_ = paused; }
   void set_pins(Time /*now*/, std::span<const Circuit> /*pins*/) override {}
   void set_drained(Time /*now*/, const DrainSet& /*drains*/) override {}
-  void add_target(Time /*now*/, std::span<const Change> /*changes*/) override {}
+  void add_target(Time /*now*/, std::span<const Change> changes) override {
+    EXPECT_TRUE(changes.empty() || paused_) << "a step reached the planner ahead of its pause";
+  }
   [[nodiscard]] std::size_t target_left() const override { return 0; }
   [[nodiscard]] bool holds_earlier_moves() const override { return returned_ < stages_; }
   [[nodiscard]] std::string explain(Time /*now*/, TorId /*src*/, TorId /*dst*/) override { return {}; }
@@ -40,11 +42,14 @@ class PlannedAhead final : public Planner {
  private:
   int stages_;
   int returned_ = 0;
+  bool paused_ = false;
 };
 
 class RolloutTest : public testing::Test, public Proposer {
  protected:
-  void propose(const Entry& entry) override { proposed_.push_back(std::get<StageEntry>(entry)); }
+  void propose(const Entry& entry) override {
+    if (const auto* stage = std::get_if<StageEntry>(&entry)) proposed_.push_back(*stage);
+  }
 
   Site site_{tiny_fabric(), kTinyLayout};
   CommittedState state_{site_.fabric};
@@ -86,6 +91,17 @@ TEST_F(RolloutTest, KeepsItsPlannerThroughAPauseAndAPinAndWaitsForItsEarlierStag
   EXPECT_FALSE(rollout_.winding_down());
   rollout_.advance(now + 2ms);
   EXPECT_EQ(planners_made_, 1);
+}
+
+TEST_F(RolloutTest, AScheduleThatPausesPlanningWaitsForEarlierStagesAsAPauseDoes) {
+  const Time now = links_.survey_deadline();
+  rollout_.advance(now);
+  const Entry entry = ScheduleEntry{
+      RequestId(1), now, true, {.steps = {{.stage = {{{SpineId(2), TorId(0), TorId(1)}}}}}}, now};
+  ASSERT_TRUE(state_.apply(Token(1), entry));
+  rollout_.committed(now, entry);
+  rollout_.advance(now + 1ms);
+  EXPECT_TRUE(rollout_.winding_down());
 }
 
 }  // namespace

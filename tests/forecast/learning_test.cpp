@@ -41,6 +41,15 @@ TEST_P(EitherLearner, ExpectsEachPhaseBeforeItBeginsAndNoLongerOnceItHas) {
   EXPECT_EQ(score.wrong, 0);
 }
 
+TEST_P(EitherLearner, LearnsOnlyWhileThePolicyIsAdaptive) {
+  send_rounds(rig_, 0ms, 21);
+  rig_.run_to(1800ms);
+  rig_.forecaster.set_policy(Policy::kGreedy);
+  EXPECT_THAT(rig_.expected_at(3600ms - 25ms), IsEmpty());
+  rig_.forecaster.set_policy(Policy::kAdaptive);
+  EXPECT_EQ(rig_.expected_at(5400ms - 25ms), phase(0));
+}
+
 TEST_P(EitherLearner, FollowsAPeriodThatDrifts) {
   Duration start = 0ms;
   for (int i = 0; i < 90; ++i, start += 100ms + i * 500us) {

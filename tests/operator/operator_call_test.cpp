@@ -112,6 +112,14 @@ TEST_F(Call, FollowsTheLeadership) {
   EXPECT_EQ(outcome_after(0s), Outcome::kDone);
 }
 
+TEST_F(Call, AsksAgainAsSoonAsABrokenConnectionToTheLeaderIsBack) {
+  says_it_leads(kFirst, 1);
+  answers(kFirst, Outcome::kCommitted);
+  driver_.disconnect(kFirst);
+  says_it_leads(kFirst, 1);
+  EXPECT_EQ(copies_sent(kFirst), 2);
+}
+
 TEST_F(Call, SaysThatItCommittedIfTheSwitchesAreSlow) {
   says_it_leads(kFirst, 1);
   answers(kFirst, Outcome::kCommitted);

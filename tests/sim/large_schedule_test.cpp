@@ -84,6 +84,17 @@ TEST_F(LargeSchedule, IsCheckedAgainstAPinThatCameBetweenItsParts) {
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 7)));
 }
 
+TEST_F(LargeSchedule, IsRefusedWithinASecondIfItsUploadLosesTheMajority) {
+  const OperatorCall& call = begin_upload();
+  simulator_.kill(replica(0));
+  simulator_.kill(replica(1));
+  const Time lost_at = simulator_.now();
+  const OperatorReply reply = end(call);
+  EXPECT_EQ(reply.outcome, Outcome::kRefused);
+  EXPECT_THAT(reply.text, HasSubstr("majority"));
+  EXPECT_LT(simulator_.now() - lost_at, 1s);
+}
+
 TEST_F(LargeSchedule, IsRefusedWhileAnotherIsArriving) {
   const OperatorCall& call = begin_upload();
   const OperatorReply reply = end(begin(large(1s)));

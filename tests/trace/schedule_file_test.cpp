@@ -105,6 +105,28 @@ TEST_F(ScheduleFileTest, AShownWiringNamesEveryPortOfItsSpines) {
                           change(49, 4, {}), change(49, 5, {})));
 }
 
+TEST_F(ScheduleFileTest, OnlyAShownWiringMayBeLongerThanALine) {
+  const std::string padding(kMaxLineBytes, ' ');
+  const Schedule schedule =
+      must(load_file(R"({"spines": [{"spine": 49,)" + padding + R"("committed": [[1, 4]]}]})"));
+  EXPECT_THAT(schedule.steps.at(0).stage.changes, testing::Contains(change(49, 1, 4)));
+  EXPECT_THAT(refusal(load_file(R"({"version": 1)" + padding + "}")), HasSubstr("longer than 4 MiB"));
+}
+
+TEST_F(ScheduleFileTest, AStagedLineThatChangesNothingGivesNoChange) {
+  const Schedule schedule = must(load_file(schedule_header(true) + R"(
+      {"at_us": 0, "spine": 48, "connect": []}
+      {"at_us": 1, "spine": 48, "blackout": true}
+      {"at_us": 1, "spine": 48, "blackout": true}
+      {"at_us": 1, "spine": 49, "blackout": true}
+      {"at_us": 1, "spine": 49, "blackout": true, "connect": [[2, 3]]})"));
+  ASSERT_EQ(schedule.steps.size(), 2);
+  EXPECT_THAT(schedule.steps[0].stage.changes, ElementsAre());
+  EXPECT_THAT(schedule.steps[0].only_named, ElementsAre(SpineId(48)));
+  EXPECT_THAT(schedule.steps[1].stage.changes, ElementsAre(change(49, 2, 3)));
+  EXPECT_THAT(schedule.steps[1].only_named, ElementsAre(SpineId(48)));
+}
+
 TEST_F(ScheduleFileTest, NamesTheCauseOfAWrongShownWiring) {
   for (const auto& [spines, cause] : std::initializer_list<std::pair<const char*, const char*>>{
            {R"({"spine": 48, "committed": null})", "no leader"},
@@ -156,13 +178,15 @@ TEST_F(ScheduleFileTest, RecordedStagesLoadBackWithTheSameEffect) {
     Wiring original(fabric_);
     Wiring replayed(fabric_);
     for (std::size_t index = 0; index < steps.size(); ++index) {
-      const auto& [at, stage] = loaded.steps[index];
+      const auto& [at, stage, only_named] = loaded.steps[index];
       for (const Change& each : steps[index].stage.changes) original.apply(each);
       for (const Change& each : stage.changes) replayed.apply(each);
       ASSERT_TRUE(replayed == original) << "seed " << seed << ", stage " << index;
       ASSERT_EQ(at, steps[index].at);
       ASSERT_EQ(stage.blackout, steps[index].stage.blackout);
-      ASSERT_EQ(spines_named(stage), spines_named(steps[index].stage));
+      std::set<SpineId> named = spines_named(stage);
+      named.insert(only_named.begin(), only_named.end());
+      ASSERT_EQ(named, spines_named(steps[index].stage));
     }
   }
 }

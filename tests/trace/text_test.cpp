@@ -91,6 +91,14 @@ TEST_F(TextTest, UnpacksGzipAndZstdOfSeveralMembers) {
   EXPECT_EQ(must(read(zstd_of(text) + zstd_of(text))), expected);
 }
 
+TEST_F(TextTest, RefusesTextThatFollowsCompressedData) {
+  EXPECT_THAT(refusal(read(gzip_of("1\n") + "2\n")), HasSubstr("not gzip follows"));
+  EXPECT_THAT(refusal(read(gzip_of("1\n") + "\n2")), HasSubstr("not gzip follows"));
+  EXPECT_THAT(refusal(read(gzip_of("1\n") + zstd_of("2\n"))), HasSubstr("not gzip follows"));
+  EXPECT_THAT(refusal(read(zstd_of("1\n") + "2\n")), HasSubstr("zstd"));
+  EXPECT_EQ(must(read(gzip_of("1\n") + std::string(500, '\0') + "\r\n")), must(read("1\n")));
+}
+
 TEST_F(TextTest, RefusesCompressedDataThatIsCutShortOrDamaged) {
   const std::string text = numbers(20'000, "\n");
   for (const std::string& packed : {gzip_of(text), zstd_of(text)}) {

@@ -8,7 +8,7 @@ namespace heliostat {
 Result<> CommittedState::take(Token /*term*/, const TargetEntry& entry) {
   renew_rollback_point();
   finish_step(entry.step);
-  return add_target(entry.changes);
+  return add_target(entry.changes, entry.displaces_for_good);
 }
 
 Result<> CommittedState::take(Token /*term*/, const TargetReachedEntry& /*entry*/) {
@@ -32,6 +32,7 @@ Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
     steps.append(entry.schedule.steps);
     facts_.schedule = {
         entry.request, {entry.schedule.staged, std::move(steps)}, entry.proposed_at - entry.start};
+    if (entry.starts_by_date) facts_.schedule->start_date = entry.start;
   }
   return {};
 }
@@ -75,10 +76,16 @@ void CommittedState::finish_step(const StepOf& step) {
   running.elapsed = running.schedule.steps[step.step].at;
 }
 
-// A source whose new receiver a later change takes stays in the target, now to be disconnected.
-Result<> CommittedState::add_target(std::span<const Change> changes) {
+// A source whose new receiver a later change takes stays in the target, now to be disconnected. So does
+// the present source of a receiver that the target had taken, and now gives up.
+Result<> CommittedState::add_target(std::span<const Change> changes, bool displaces_for_good) {
   for (const Change& change : changes) {
     HELIO_TRY(check_spine(change.spine));
+    const TorId given_up = target_connections_[change.spine].dst_of(change.src);
+    if (displaces_for_good && given_up != kNoTor) {
+      if (const TorId holder = wiring_[change.spine].src_of(given_up); holder != kNoTor)
+        target_.emplace(change.spine, holder);
+    }
     target_connections_.apply(change);
     target_.emplace(change.spine, change.src);
   }

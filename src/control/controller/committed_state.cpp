@@ -142,6 +142,7 @@ Result<> CommittedState::take(Token /*term*/, const FabricEntry& entry) {
   fabric_ = HELIO_TRY(with_settings(file_, entry.settings));
   facts_.settings = entry.settings;
   facts_.tors_applied = entry.tors;
+  facts_.growths = entry.growths;
   return {};
 }
 
@@ -207,6 +208,7 @@ Result<> CommittedState::check_shape(const FabricShape& stored) const {
 Result<> CommittedState::check_growth() const {
   const std::uint64_t tors = fabric_.tors;
   if (facts_.tors_admitted == 0 || tors == facts_.tors_admitted || tors == facts_.tors_applied) return {};
+  if (tors > facts_.tors_admitted && std::ranges::count(facts_.growths, tors, &Growth::tors) > 0) return {};
   return bad_input(
       "the log is for {} ToRs, but the fabric has {}. To grow, start with {} and use `heliostat fabric "
       "apply`",

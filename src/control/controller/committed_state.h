@@ -39,6 +39,7 @@ struct RunningSchedule {
   Duration elapsed{};  // When the last entry about it was proposed. Negative before its start.
   std::uint64_t next_step = 0;
   std::uint64_t unlit_from = 0;
+  std::optional<Time> start_date;  // It holds in place of `elapsed`, until the first step.
 
   [[nodiscard]] bool well_formed() const {
     return unlit_from <= next_step && next_step < schedule.steps.size();
@@ -69,6 +70,7 @@ struct CommittedFacts {
   DrainSet emptied;                 // The drains that have had their EmptiedEntry.
   std::uint64_t revision = 0;       // Counts the entries that named one, and took effect.
   RequestArchive older_requests;
+  std::vector<Growth> growths;  // Of the last FabricEntry.
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -96,6 +98,11 @@ class CommittedState {
   // Whether the last schedule still waits for its first step.
   [[nodiscard]] bool schedule_waits() const { return facts_.schedule && facts_.schedule->next_step == 0; }
   [[nodiscard]] const RememberedRequest* find_request(RequestId id) const;
+  // Whether the request has committed, and is not known to have been cut short.
+  [[nodiscard]] bool stands(RequestId id) const {
+    const RememberedRequest* known = find_request(id);
+    return known != nullptr && !known->unfinished;
+  }
   [[nodiscard]] std::uint64_t steps_held(RequestId id) const {
     return facts_.partial.request == id ? facts_.partial.steps.size() : 0;
   }
@@ -137,7 +144,7 @@ class CommittedState {
   Result<> note_partial_ports(const ScheduleStep& step);
   void change_orders(RequestId request);
   void remember(RequestId id, bool unfinished = false);
-  Result<> add_target(std::span<const Change> changes);
+  Result<> add_target(std::span<const Change> changes, bool displaces_for_good = false);
   void clear_target();
   [[nodiscard]] Result<> check_shape(const FabricShape& stored) const;
   [[nodiscard]] Result<> check_spine(SpineId id) const;

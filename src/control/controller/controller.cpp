@@ -24,10 +24,10 @@ namespace {
 // All that exists only while a replica leads, and only for one term.
 struct LeaderState {
   LeaderState(const Site& site, Time now, Time progress_at, Raft& raft, const CommittedState& state,
-              DemandTable& demand, Proposer& proposer, const PlannerMaker& planners)
+              DemandTable& demand, Proposer& proposer, const PlannerMaker& planners, const DateReader& date)
       : term(raft.term()),
         switches(site, now, term, state, proposer),
-        rollout(site, progress_at, state, demand, switches, proposer, planners),
+        rollout(site, progress_at, state, demand, switches, proposer, planners, date),
         quorum(site.fabric, now, term),
         drains(site, state, demand, switches, rollout, proposer),
         operators(site, raft, state, switches, quorum, rollout, drains, proposer) {}
@@ -53,6 +53,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       : site_(site),
         id_(id),
         boot_(boot.incarnation),
+        date_(boot.date),
         raft_(std::move(raft)),
         founding_(site.fabric, boot),
         planners_(std::move(planners)),
@@ -102,7 +103,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     }
     if (takes_office)
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
-                      planners_);
+                      planners_, date_);
     if (takes_office) give_orders();
     if (leader_) {
       leader_->switches.set_origin(raft_.origin());
@@ -122,7 +123,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     }
     account_for_applied();
     waiting_.serve([&](NodeId from, Message& message) { return try_to_take(now, from, message, out); });
-    next = std::min(next, demand_.look_ahead(now));
+    next = std::min(next, demand_.look_ahead(now, state_.fabric().planner.policy));
     next = std::min(next, ask_for_notices(now, out));
     keyring_.publish(raft_, state_.facts().keyring, out);
     raft_.compact(*this);
@@ -337,8 +338,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   void serve(Time now, NodeId client, OperatorRequest request, Outbox& out) {
     OperatorReply reply{.id = request.id, .leader = raft_.leader()};
-    if (std::holds_alternative<ShowStatus>(request.body)) {
+    if (const auto* show = std::get_if<ShowStatus>(&request.body)) {
       reply.status = status(now);
+      reply.remembered = show->about != RequestId() && state_.stands(show->about);
     } else if (auto* notice = std::get_if<NoticeRequest>(&request.body)) {
       const bool in_charge = leader_ && !leader_->quorum.superseded(now);
       reply = notices_.serve(now, request.id, std::move(*notice), in_charge ? &leader_->switches : nullptr);
@@ -425,6 +427,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   const Site& site_;
   ReplicaId id_;
   Incarnation boot_;
+  DateReader date_;
   Raft raft_;
   Founding founding_;
   PlannerMaker planners_;

@@ -143,7 +143,12 @@ void DemandTable::withhold_orders(bool withheld) {
   if (std::exchange(orders_withheld_, withheld) && !withheld) set_orders(orders_);
 }
 
-Time DemandTable::look_ahead(Time now) {
+Time DemandTable::look_ahead(Time now, Policy policy) {
+  if (policy != forecasting_for_ && forecasts_->reserve()) {
+    forecasting_for_ = policy;
+    forecasts_->forecaster().set_policy(policy);
+    guesses_.set_policy(policy);
+  }
   const Forecaster::Slice slice = forecasts_->advance(now, reader());
   guesses_.take(slice.news);
   if (planner_ == nullptr || slice.news.empty()) return slice.next;

@@ -25,7 +25,7 @@ class DemandTable {
   Time advance(Time now, bool leading, Outbox& out);
 
   // Gives the planner the forecaster's news. Call it after the planner has had its turn.
-  Time look_ahead(Time now);
+  Time look_ahead(Time now, Policy policy);
   std::vector<std::uint32_t> count_lit(const Stage& stage) { return guesses_.count_lit(stage, reader()); }
   [[nodiscard]] Forecasts& forecasts() const { return *forecasts_; }
   [[nodiscard]] GuessTotals guess_totals() const { return guesses_.with_counts(forecasts_->totals()); }
@@ -80,6 +80,7 @@ class DemandTable {
   std::vector<Source> collectors_;
   std::unique_ptr<Forecasts> forecasts_;
   StandingGuesses guesses_;
+  Policy forecasting_for_ = site_.fabric.planner.policy;
   Planner* planner_ = nullptr;
   std::vector<RowView> news_;  // Rows of the message in hand that the planner is to get.
   bool leading_ = false;

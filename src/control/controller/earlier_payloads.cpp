@@ -33,7 +33,7 @@ version2::State upgrade(State old) {
   if (old.schedule) {
     auto& [request, start, schedule, proposed_at, next_step] = *old.schedule;
     const Duration elapsed = next_step > 0 ? schedule.steps[next_step - 1].at : proposed_at - start;
-    facts.schedule = {request, {schedule.staged, StepList(std::move(schedule.steps))}, elapsed, next_step};
+    facts.schedule = {request, {schedule.staged, {std::move(schedule.steps)}}, elapsed, next_step};
   }
   return {std::move(facts), std::move(old.circuits), std::move(old.target)};
 }

@@ -1,6 +1,7 @@
 // The entries and snapshots that earlier releases stored. None of these structs may ever change.
 #pragma once
 
+#include "base/widen.h"
 #include "control/controller/committed_state.h"
 
 // What 0.5.0 wrote. Today's types of the same names begin with the same fields and alternatives.
@@ -49,6 +50,28 @@ struct SetDrained {
 struct SavedOrders {
   DrainSet drains;
   std::vector<Setting> settings;
+};
+
+struct ScheduleStep {
+  Duration at{};
+  Stage stage;
+
+  [[nodiscard]] bool well_formed() const { return heliostat::ScheduleStep{at}.well_formed(); }
+};
+struct Schedule {
+  bool staged = false;
+  std::vector<ScheduleStep> steps;
+
+  [[nodiscard]] bool well_formed() const { return std::ranges::is_sorted(steps, {}, &ScheduleStep::at); }
+};
+struct StepList {
+  std::vector<ScheduleStep> steps;
+
+  [[nodiscard]] std::size_t size() const { return steps.size(); }
+  [[nodiscard]] bool well_formed() const { return std::ranges::is_sorted(steps, {}, &ScheduleStep::at); }
+  friend void widen(StepList& old, heliostat::StepList& now) {
+    now = heliostat::StepList(widened<std::vector<heliostat::ScheduleStep>>(std::move(old.steps)));
+  }
 };
 
 struct StageEntry {
@@ -223,7 +246,7 @@ struct Spine {
 struct Running {
   RequestId request;
   Time start;
-  Schedule schedule;
+  version2::Schedule schedule;
   Time proposed_at;
   std::uint64_t next_step = 0;
 

@@ -51,6 +51,8 @@ struct AdmitEntry {
 struct TargetEntry {
   StepOf step;
   std::vector<Change> changes;
+  // Whether a circuit that a change displaces stays displaced when a later one turns that port elsewhere.
+  bool displaces_for_good = false;
 };
 
 // Stages have carried all of the target.
@@ -65,6 +67,7 @@ struct ScheduleEntry {
   Schedule schedule;
   Time proposed_at;  // By the same clock as `start`.
   CheckedAt checked_at;
+  bool starts_by_date = false;  // Then `start` is a date, for whoever leads to wait for.
 };
 
 // Some steps of a large schedule, ahead of its ScheduleEntry.
@@ -143,12 +146,19 @@ struct EmptiedEntry {
   std::uint64_t orders_count = 0;  // It has no effect if the orders have changed since.
 };
 
+// A larger size with which the cluster may be restarted.
+struct Growth {
+  std::uint64_t tors = 0;
+  std::string fabric_file;  // Only if it has matchings of its own.
+};
+
 // The settings that change live. From here on they hold in place of those in any replica's fabric file.
 struct FabricEntry {
   RequestId request;
   std::vector<Setting> settings;
   std::uint64_t tors = 0;  // With which the cluster may be restarted.
   CheckedAt checked_at;
+  std::vector<Growth> growths;  // All that have been acknowledged, and are still ahead.
 };
 
 // What a leader finds that the keyring lacks.

@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "control/controller/credential_requests.h"
+#include "control/controller/fabric_requests.h"
 #include "control/controller/member_requests.h"
 #include "control/controller/request_checks.h"
 #include "control/controller/request_fence.h"
@@ -23,6 +24,8 @@ constexpr Duration kPartsAbandonedAfter = 2s;
 // Whether checking and logging it would keep the leader silent for more than a few milliseconds.
 bool is_long_job(const OperatorRequest& request) {
   constexpr std::size_t kManyChanges = 100'000;
+  if (const auto* part = std::get_if<SchedulePart>(&request.body))
+    return part->schedule.size() > kManyChanges;
   const auto* apply = std::get_if<ApplySchedule>(&request.body);
   return apply != nullptr && apply->schedule.size() > kManyChanges;
 }
@@ -55,7 +58,7 @@ OperatorHandler::OperatorHandler(const Site& site, Raft& raft, const CommittedSt
 
 void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) {
   if (!admit(open_, state_, client, request, out)) return;
-  if (is_long_job(request) || backups_.takes_long(request))
+  if (is_long_job(request) || weighs_growth(site_, state_.facts(), request) || backups_.takes_long(request))
     raft_.expect_pause(kLongJobPause);  // Travels with the confirmation round.
   if (is_long_drain(site_, request)) raft_.expect_pause(kLongJobPause);
   open_.push_back({client, std::move(request), raft_.request_confirmation()});
@@ -94,7 +97,8 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
     if (!confirmed) return std::nullopt;
     if (!*confirmed) {
       return OperatorReply{.outcome = repeat ? Outcome::kUnknown : Outcome::kRefused,
-                           .text = confirmed->error().message};
+                           .text = confirmed->error().message,
+                           .log_in_doubt = quorum_.outranked_by() != Token()};
     }
     if (auto reply = begin(now, open, out)) return reply;
     open.phase = Phase::kCommitting;
@@ -126,6 +130,8 @@ std::optional<OperatorReply> OperatorHandler::log_part(Time now, OpenRequest& op
   if (held == 0 && !state_.facts().partial.steps.empty() && now < part_logged_at_ + kPartsAbandonedAfter)
     return refusal_for({.message = "another large schedule is arriving: try again"});
   if (now < part_logged_at_ + kBetweenParts) return std::nullopt;
+  // The followers must first hear that the leader will be busy.
+  if (is_long_job(open.request) && !raft_.confirmed(open.ticket)) return std::nullopt;
   if (const Result<> known = check_requester(state_.facts().keyring, open.request); !known)
     return refusal_for(known.error());
   if (const Result<> sent = submit(open, part_entry(state_, part)); !sent) return refusal_for(sent.error());
@@ -187,31 +193,32 @@ Result<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
   const std::string& halted = state_.facts().halted;
   if (!halted.empty() && steers_circuits(request)) return failed("{}", halt_refusal(halted));
   const RequestId id = request.id;
-  return std::visit(Overloaded{
-                        [&](ApplySchedule& apply) -> Result<Entry> {
-                          return schedule_entry(state_, now, id, std::move(apply));
-                        },
-                        [&](RollBack& back) { return backups_.entry_for(now, id, back); },
-                        [&](Restore& restore) { return backups_.entry_for(now, id, restore, open.note); },
-                        [&](ChangeCredential& change) { return entry_for(raft_, state_, id, change); },
-                        [&](SetPins& pins) -> Result<Entry> {
-                          HELIO_TRY(check_request(state_, pins));
-                          return SettingEntry{id, pins};
-                        },
-                        [&](SetPaused& paused) -> Result<Entry> { return SettingEntry{id, paused}; },
-                        [&](SetDrained& change) -> Result<Entry> {
-                          HELIO_TRY(check_request(site_, state_, change));
-                          return DrainEntry{id, change};
-                        },
-                        [&](ApplyFabric& apply) -> Result<Entry> { return fabric_entry(state_, id, apply); },
-                        [&](ClearHalt&) -> Result<Entry> {
-                          if (halted.empty()) return bad_input("the controller is not halted");
-                          return ClearHaltEntry{id, switches_.highest_epoch()};
-                        },
-                        [&](ChangeMembers& change) { return begin_change(raft_, id, change); },
-                        [](auto&) -> Result<Entry> { return bad_input("this request changes nothing"); },
-                    },
-                    request.body);
+  return std::visit(
+      Overloaded{
+          [&](ApplySchedule& apply) -> Result<Entry> {
+            return schedule_entry(state_, now, id, std::move(apply));
+          },
+          [&](RollBack& back) { return backups_.entry_for(now, id, back); },
+          [&](Restore& restore) { return backups_.entry_for(now, id, restore, open.note); },
+          [&](ChangeCredential& change) { return entry_for(raft_, state_, id, change); },
+          [&](SetPins& pins) -> Result<Entry> {
+            HELIO_TRY(check_request(state_, pins));
+            return SettingEntry{id, pins};
+          },
+          [&](SetPaused& paused) -> Result<Entry> { return SettingEntry{id, paused}; },
+          [&](SetDrained& change) -> Result<Entry> {
+            HELIO_TRY(check_request(site_, state_, change));
+            return DrainEntry{id, change};
+          },
+          [&](ApplyFabric& apply) -> Result<Entry> { return fabric_entry(site_, state_, id, apply); },
+          [&](ClearHalt&) -> Result<Entry> {
+            if (halted.empty()) return bad_input("the controller is not halted");
+            return ClearHaltEntry{id, switches_.highest_epoch()};
+          },
+          [&](ChangeMembers& change) { return begin_change(raft_, id, change); },
+          [](auto&) -> Result<Entry> { return bad_input("this request changes nothing"); },
+      },
+      request.body);
 }
 
 bool OperatorHandler::is_committed(const OperatorRequest& request) const {

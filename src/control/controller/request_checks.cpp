@@ -1,10 +1,14 @@
 #include "control/controller/request_checks.h"
 
-#include <charconv>
 #include <map>
+
+#include "control/controller/fabric_requests.h"
 
 namespace heliostat {
 namespace {
+
+// In one step, which cannot be split. A file can disconnect a port and connect it, and no more.
+constexpr std::size_t kMostChangesOfAPort = 2;
 
 // Finds the pin that a change would displace.
 class PinnedPorts {
@@ -65,7 +69,13 @@ Result<> check_steps(const CommittedState& state, const Schedule& schedule, std:
   PinnedPorts pinned;
   for (const Circuit& pin : state.facts().pins) pinned.add(pin);
   for (const ScheduleStep& step : schedule.steps) {
+    if (step.stage.changes.size() >
+        kMostChangesOfAPort * state.facts().shape.tors * state.facts().shape.spines)
+      return bad_input("a step changes some port more than {} times", kMostChangesOfAPort);
     for (const Change& change : step.stage.changes) HELIO_TRY(check_change(state, pinned, change));
+    for (const SpineId spine : step.only_named) {
+      if (!state.steers(spine)) return bad_input("spine {} is not demand-aware", spine);
+    }
   }
   return {};
 }
@@ -76,8 +86,12 @@ Result<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, Requ
                                      ApplySchedule request) {
   if (request.start && !is_plausible(*request.start)) return bad_input("its start time is out of range");
   HELIO_TRY(check_steps(state, request.schedule, request.steps_ahead));
-  return ScheduleEntry{id, request.start.value_or(now), request.pause_planning, std::move(request.schedule),
-                       now};
+  return ScheduleEntry{.request = id,
+                       .start = request.start.value_or(now),
+                       .pause_planning = request.pause_planning,
+                       .schedule = std::move(request.schedule),
+                       .proposed_at = now,
+                       .starts_by_date = request.start && !request.by_leaders_clock};
 }
 
 Result<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request) {
@@ -118,37 +132,8 @@ Result<> check_request(const Site& site, const CommittedState& state, const SetD
   DrainSet drains = facts.drains;
   drains.set(part, true);
   const std::uint64_t pairs = site.pairs_cut_off_by(drains, {});
-  if (pairs == 0) return {};
+  if (pairs == 0) return check_growths_allow(site, facts, drains, part);
   return bad_input("without {}, {} pairs of ToRs would have no static or rotor path", part.name(), pairs);
-}
-
-Result<FabricEntry> fabric_entry(const CommittedState& state, RequestId id, const ApplyFabric& request) {
-  FabricEntry entry{.request = id};
-  const std::string tors = value_of(request.settings, "tors");
-  std::ignore = std::from_chars(tors.data(), tors.data() + tors.size(), entry.tors);
-  if (entry.tors < state.fabric().tors)
-    return bad_input("it has {} ToRs, and the cluster {}. A cluster cannot shrink, but ToRs can be drained",
-                     entry.tors, state.fabric().tors);
-  const bool grows = entry.tors > state.fabric().tors;
-  const std::vector<Setting> running = list_settings(state.fabric());
-  std::vector<std::string> fixed;
-  for (const Setting& setting : request.settings) {
-    const auto& [name, value] = setting;
-    if (changes_live(name)) {
-      entry.settings.push_back(setting);
-    } else if (value != value_of(running, name) &&
-               !(grows && (name == "tors" || name.ends_with(".matchings")))) {
-      fixed.push_back(fmt::format("{} from {} to {}", name, value_of(running, name), value));
-    }
-  }
-  if (!fixed.empty()) {
-    return bad_input(
-        "nothing was applied, as a running cluster cannot change {}. A key that the file leaves out has its "
-        "default. To change such a key, edit fabric.toml on every machine and restart the cluster",
-        fmt::join(fixed, ", "));
-  }
-  HELIO_TRY(with_settings(state.fabric(), entry.settings));
-  return entry;
 }
 
 }  // namespace heliostat

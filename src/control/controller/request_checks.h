@@ -12,6 +12,5 @@ Result<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, Requ
 Result<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request);
 Result<> check_request(const CommittedState& state, const SetPins& request);
 Result<> check_request(const Site& site, const CommittedState& state, const SetDrained& request);
-Result<FabricEntry> fabric_entry(const CommittedState& state, RequestId id, const ApplyFabric& request);
 
 }  // namespace heliostat

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/controller/fabric_requests.h"
 #include "control/controller/request_kinds.h"
 #include "protocol/spine_use.h"
 
@@ -78,12 +79,7 @@ std::optional<OperatorReply> RequestWatch::await_switches(Time now, OpenRequest&
     if (awaited.needed || !switches_.down(now, spine)) return std::nullopt;
     down.push_back(spine);
   }
-  if (const std::uint64_t tors = state_.facts().tors_applied;
-      std::holds_alternative<ApplyFabric>(open.request.body) && tors > site_.fabric.tors) {
-    return OperatorReply{.text = fmt::format("to have {} ToRs, stop the whole cluster, make this file the "
-                                             "fabric.toml of every machine, and start it again",
-                                             tors)};
-  }
+  if (const auto* apply = std::get_if<ApplyFabric>(&open.request.body)) return fabric_outcome(state_, *apply);
   if (down.empty()) return OperatorReply{};
   return OperatorReply{
       .text = fmt::format("these switches are down, and hear of their disconnects when they return: {}",

@@ -8,11 +8,13 @@ namespace {
 
 // Planning pauses here, so that a log that has stalled is not buried under plans for traffic that has gone.
 constexpr std::size_t kMostUncommitted = 256;
+// No planner is started for a shorter wait between staged steps.
+constexpr Duration kShortestPlanning = 1s;
 
 }  // namespace
 
 Rollout::Rollout(const Site& site, Time progress_at, const CommittedState& state, DemandTable& demand,
-                 SwitchLinks& switches, Proposer& proposer, const PlannerMaker& planners)
+                 SwitchLinks& switches, Proposer& proposer, const PlannerMaker& planners, DateReader date)
     : site_(site),
       state_(state),
       demand_(demand),
@@ -21,22 +23,29 @@ Rollout::Rollout(const Site& site, Time progress_at, const CommittedState& state
       planners_(planners),
       planned_with_(state.fabric()),
       target_open_(state.has_target()),
-      player_(site.fabric, state, switches, proposer, progress_at) {}
+      paused_(state.facts().paused),
+      player_(site.fabric, state, switches, proposer, progress_at, std::move(date)) {
+  for (const SpineId spine : state.wiring().spines())
+    first_port_[spine] = state.wiring()[spine].dst_of(TorId(0));
+}
 
 Rollout::~Rollout() { stop_planner(); }
 
 void Rollout::committed(Time now, const Entry& entry) {
   std::visit(Overloaded{
-                 [&](const StageEntry&) { count_committed(); },
-                 [&](const TargetEntry&) { count_committed(); },
+                 [&](const StageEntry& staged) {
+                   count_committed();
+                   if (staged.step) player_.step_committed(now);
+                 },
+                 [&](const TargetEntry&) {
+                   count_committed();
+                   player_.step_committed(now);
+                 },
                  [&](const TargetReachedEntry&) {
                    count_committed();
                    --reaching_;
                  },
-                 [&](const ScheduleEntry& apply) {
-                   if (apply.schedule.steps.empty() && target_open_) stop_planner();
-                   player_.begin(apply.start);
-                 },
+                 [&](const ScheduleEntry& apply) { take_schedule(now, apply); },
                  [&](const SettingEntry& setting) {
                    const auto* pins = std::get_if<SetPins>(&setting.change);
                    if (pins != nullptr && !pins->unpin.empty()) forget_withdrawn_changes();
@@ -45,7 +54,7 @@ void Rollout::committed(Time now, const Entry& entry) {
                  },
                  [&](const RestoreEntry& restore) {
                    stop_planner();
-                   player_.begin(restore.wiring.start);
+                   take_schedule(now, restore.wiring);
                  },
                  [&](const DrainEntry& drain) {
                    if (drain.change.drained) drain_earlier_moves();
@@ -57,6 +66,16 @@ void Rollout::committed(Time now, const Entry& entry) {
                  [](const auto&) {},
              },
              entry);
+  paused_ = state_.facts().paused;
+}
+
+void Rollout::take_schedule(Time now, const ScheduleEntry& entry) {
+  if (entry.schedule.steps.empty() && target_open_) stop_planner();
+  if (state_.facts().paused && !paused_) {
+    drain_earlier_moves();
+    if (planner_) planner_->set_paused(true);  // Ahead of the first step.
+  }
+  player_.begin(now, entry);
 }
 
 void Rollout::count_committed() {
@@ -78,8 +97,8 @@ void Rollout::forget_withdrawn_changes() {
 
 Time Rollout::advance(Time now) {
   const CommittedFacts& facts = state_.facts();
-  const bool scripted = facts.schedule && facts.schedule->schedule.staged;
-  if (scripted || !facts.halted.empty()) {
+  const bool by_script = scripted(now);
+  if (by_script || !facts.halted.empty()) {
     stop_planner();
   } else if (!planner_ && uncommitted_ == 0) {
     start_planner(now);
@@ -87,13 +106,43 @@ Time Rollout::advance(Time now) {
   // A new leader's planner takes in the rows while the switches answer.
   if (!switches_.surveyed(now)) return switches_.survey_deadline();
   if (planner_ && !std::exchange(knows_switches_, true)) switches_.feed(now, planner_.get());
-  if (!facts.halted.empty() || (!scripted && !planner_)) return kNever;
+  if (!facts.halted.empty() || (!by_script && !planner_)) return kNever;
+  if (by_script && held_during_ != facts.revision) stage_waiting_pins(now);
   const Time step_due = start_due_steps(now);
   if (!planner_) return step_due;
   // Stages that are ready together share their messages and their sync.
   Time next = plan(now);
   while (std::exchange(more_ready_, false)) next = plan(plan_from_);
   return std::min(step_due, next);
+}
+
+// Whether a staged schedule has the wiring to itself. While it waits for a step, a planner with work to do
+// runs.
+bool Rollout::scripted(Time now) {
+  const CommittedFacts& facts = state_.facts();
+  if (!facts.schedule || !facts.schedule->schedule.staged) return false;
+  const bool has_work = !facts.paused || !facts.drains.empty() || state_.has_target();
+  if (player_.has_steps_in_flight() || !has_work) return true;
+  return player_.due(now) <= now + (planner_ && !facts.paused ? 0s : kShortestPlanning);
+}
+
+// A pin may be older than the staged schedule, whose steps leave its ports alone.
+void Rollout::stage_waiting_pins(Time now) {
+  if (uncommitted_ == 0) pins_staged_.clear();
+  Stage stage;
+  for (const Circuit& pin : state_.facts().pins) {
+    if (!state_.wiring().has(pin) && switches_.serving(pin.spine) && pins_staged_.insert(pin).second)
+      stage.changes.push_back({pin.spine, pin.src, pin.dst});
+  }
+  if (!stage.changes.empty()) propose(StageEntry{now, now, std::move(stage)});
+}
+
+// A stage names a spine only through a change, so a spine that has none gets one that moves nothing.
+Stage Rollout::stage_of(const ScheduleStep& step) const {
+  Stage stage = step.stage;
+  for (const SpineId spine : step.only_named)
+    stage.changes.insert(stage.changes.begin(), {spine, TorId(0), first_port_[spine]});
+  return in_recorded_order(site_.fabric, std::move(stage));
 }
 
 Time Rollout::start_due_steps(Time now) {
@@ -105,9 +154,10 @@ Time Rollout::start_due_steps(Time now) {
     const ScheduleStep& step = running->schedule.steps[*due];
     const StepOf step_of{running->request, *due};
     if (running->schedule.staged) {
-      propose(StageEntry{now, now, in_recorded_order(site_.fabric, step.stage), step_of});
+      if (planner_) stop_planner();  // The date may have reached the step since scripted() read it.
+      propose(StageEntry{now, now, stage_of(step), step_of});
     } else {
-      propose(TargetEntry{step_of, step.stage.changes});
+      propose(TargetEntry{step_of, step.stage.changes, true});
       planner_->add_target(now, step.stage.changes);
       target_open_ = true;
     }
@@ -155,6 +205,11 @@ Time Rollout::plan(Time now) {
 
 void Rollout::propose(const Entry& entry) {
   ++uncommitted_;
+  if (const auto* staged = std::get_if<StageEntry>(&entry)) {
+    for (const auto& [spine, src, dst] : staged->stage.changes) {
+      if (src == TorId(0) || dst == first_port_[spine]) first_port_[spine] = src == TorId(0) ? dst : kNoTor;
+    }
+  }
   proposer_.propose(entry);
 }
 

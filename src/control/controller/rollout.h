@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "control/controller/demand_table.h"
 #include "control/controller/schedule_player.h"
 
@@ -12,7 +14,7 @@ class Rollout {
  public:
   // `progress_at` is as for SchedulePlayer. The references outlive this.
   Rollout(const Site& site, Time progress_at, const CommittedState& state, DemandTable& demand,
-          SwitchLinks& switches, Proposer& proposer, const PlannerMaker& planners);
+          SwitchLinks& switches, Proposer& proposer, const PlannerMaker& planners, DateReader date = nullptr);
   Rollout(const Rollout&) = delete;
   Rollout& operator=(const Rollout&) = delete;
   ~Rollout();
@@ -36,6 +38,10 @@ class Rollout {
   void count_committed();
   void drain_earlier_moves();
   void forget_withdrawn_changes();
+  void take_schedule(Time now, const ScheduleEntry& entry);
+  bool scripted(Time now);
+  void stage_waiting_pins(Time now);
+  [[nodiscard]] Stage stage_of(const ScheduleStep& step) const;
   Time start_due_steps(Time now);
   Time plan(Time now);
   void propose(const Entry& entry);
@@ -60,6 +66,10 @@ class Rollout {
   bool draining_ = false;     // The planner has yet to return some more.
   bool target_open_;          // The log holds a target, and no entry yet that says it was reached.
   std::size_t reaching_ = 0;  // Such entries that have not committed.
+  // Where ToR 0 sends, once all that has been proposed has committed.
+  IdVector<SpineId, TorId> first_port_ = IdVector<SpineId, TorId>(site_.fabric.spine_count());
+  std::set<Circuit> pins_staged_;  // Without a planner. They may not have committed yet.
+  bool paused_;                    // As of the last entry.
   std::optional<std::uint64_t> held_during_;
   SchedulePlayer player_;
 };

@@ -11,10 +11,11 @@ constexpr Duration kProgressPeriod = 500ms;
 }  // namespace
 
 SchedulePlayer::SchedulePlayer(const Fabric& fabric, const CommittedState& state, const SwitchLinks& switches,
-                               Proposer& proposer, Time heard_at)
+                               Proposer& proposer, Time heard_at, DateReader date)
     : state_(state),
       switches_(switches),
       proposer_(proposer),
+      date_(std::move(date)),
       tolerance_(fabric.flight_time()),
       logged_at_(heard_at) {
   const std::optional<RunningSchedule>& running = state.facts().schedule;
@@ -26,25 +27,51 @@ SchedulePlayer::SchedulePlayer(const Fabric& fabric, const CommittedState& state
     await_circuits_of(running->schedule.steps[step]);
 }
 
-void SchedulePlayer::begin(Time start) {
-  const std::optional<RunningSchedule>& running = state_.facts().schedule;
-  start_ = start;
-  logged_at_ = running ? start + running->elapsed : start;
+void SchedulePlayer::begin(Time now, const ScheduleEntry& entry) {
+  start_ = entry.start;
+  logged_at_ = entry.proposed_at;
+  note_commit_time(now - entry.proposed_at);
   next_step_ = unlit_from_ = 0;
   interrupted_ = held_ = false;
   uncommitted_.clear();
   lighting_.clear();
 }
 
+// A step takes effect when it commits, so a slow commit makes it late too.
+void SchedulePlayer::step_committed(Time now) {
+  const Proposed step = in_flight_.front();
+  in_flight_.pop_front();
+  if (overdue(now, step)) start_ = std::max(start_, now - usual_commit_.value_or(0s) - step.at);
+  note_commit_time(now - step.when);
+}
+
+// A stall never passes for usual.
+void SchedulePlayer::note_commit_time(Duration took) {
+  usual_commit_ = std::min(took, usual_commit_.value_or(state_.fabric().control.stuck_after));
+}
+
+// An entry may have to wait for the sync of the one before it.
+bool SchedulePlayer::overdue(Time now, const Proposed& step) const {
+  return now > step.when + 2 * usual_commit_.value_or(0s) + tolerance_;
+}
+
+Time SchedulePlayer::due(Time now) {
+  const std::optional<RunningSchedule>& running = state_.facts().schedule;
+  if (!running || next_step_ >= running->schedule.steps.size()) return kNever;
+  if (next_step_ == 0 && running->start_date) start_ = now + (*running->start_date - (date_ ? date_() : now));
+  return start_ + running->schedule.steps[next_step_].at;
+}
+
 std::optional<std::uint64_t> SchedulePlayer::take_due(Time now, bool target_open) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
   next_ = kNever;
-  if (!running || next_step_ >= running->schedule.steps.size()) return std::nullopt;
+  const Time due_at = due(now);
+  if (!running || due_at == kNever || (has_steps_in_flight() && overdue(now, in_flight_.front())))
+    return std::nullopt;
   note_committed_circuits(target_open);
   const ScheduleStep& step = running->schedule.steps[next_step_];
-  const Time due = start_ + step.at;
-  if (now < due) {
-    next_ = log_progress_until(now, due);
+  if (now < due_at) {
+    next_ = log_progress_until(now, due_at);
     return std::nullopt;
   }
   // A staged schedule is a recording, whose steps overlapped as they do.
@@ -59,8 +86,9 @@ std::optional<std::uint64_t> SchedulePlayer::take_due(Time now, bool target_open
     lighting_.clear();
     if (std::exchange(unlit_from_, next_step_) != next_step_) log_progress(now, step.at);
   }
-  if (std::exchange(interrupted_, false) || now > due + tolerance_) start_ = now - step.at;
+  if (std::exchange(interrupted_, false) || now > due_at + tolerance_) start_ = now - step.at;
   logged_at_ = now;
+  in_flight_.push_back({now, step.at});
   await_circuits_of(step);
   return next_step_++;
 }
@@ -109,11 +137,11 @@ std::optional<SpineId> SchedulePlayer::unlit_spine() const {
 }
 
 // Never shortly before a step, whose commit would wait behind the entry's sync.
-Time SchedulePlayer::log_progress_until(Time now, Time due) {
-  const auto has_room = [&](Time at) { return at + kProgressPeriod <= due; };
+Time SchedulePlayer::log_progress_until(Time now, Time due_at) {
+  const auto has_room = [&](Time at) { return at + kProgressPeriod <= due_at; };
   if (now >= logged_at_ + kProgressPeriod && has_room(now)) log_progress(now, now - start_);
   const Time next = logged_at_ + kProgressPeriod;
-  return next > now && has_room(next) ? next : due;
+  return next > now && has_room(next) ? next : due_at;
 }
 
 void SchedulePlayer::log_progress(Time now, Duration elapsed) {

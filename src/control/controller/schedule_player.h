@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -7,19 +8,28 @@
 
 namespace heliostat {
 
+// As Boot::date.
+using DateReader = std::function<Time()>;
+
 // Decides when one leader starts each step of the running schedule.
 //
 // Replicas' clocks may differ by any amount, so no time passes between them. The log says how far the
 // schedule has run, and each replica counts on from the moment at which it applied that. A step can thus be
-// late, but never early, and one that is late takes the later ones with it.
+// late, but never early, and one that is late takes the later ones with it. Only the first step of a schedule
+// that was given a date reads the date.
 class SchedulePlayer {
  public:
   // `heard_at` is when this replica learned of the running schedule's `elapsed`. The references outlive this.
   SchedulePlayer(const Fabric& fabric, const CommittedState& state, const SwitchLinks& switches,
-                 Proposer& proposer, Time heard_at);
+                 Proposer& proposer, Time heard_at, DateReader date);
 
   // Call right after the state has applied a schedule that this leader proposed.
-  void begin(Time start);
+  void begin(Time now, const ScheduleEntry& entry);
+  // Call for each step that take_due() gave, when it has committed.
+  void step_committed(Time now);
+  // When the next step is due, if nothing holds it up. kNever if none is left.
+  Time due(Time now);
+  [[nodiscard]] bool has_steps_in_flight() const { return !in_flight_.empty(); }
   // The step to propose now, if any. `target_open` is whether a step's changes may yet be in no stage.
   std::optional<std::uint64_t> take_due(Time now, bool target_open);
   // When to call take_due() again, apart from after any input.
@@ -28,17 +38,25 @@ class SchedulePlayer {
   [[nodiscard]] std::string why_held() const;
 
  private:
+  struct Proposed {
+    Time when;
+    Duration at;  // In the schedule.
+  };
+
+  void note_commit_time(Duration took);
+  [[nodiscard]] bool overdue(Time now, const Proposed& step) const;
   void await_circuits_of(const ScheduleStep& step);
   void note_committed_circuits(bool target_open);
   void note_spines_left_by(const ScheduleStep& step);
   [[nodiscard]] bool removes_circuits(const ScheduleStep& step) const;
   [[nodiscard]] std::optional<SpineId> unlit_spine() const;
-  Time log_progress_until(Time now, Time due);
+  Time log_progress_until(Time now, Time due_at);
   void log_progress(Time now, Duration elapsed);
 
   const CommittedState& state_;
   const SwitchLinks& switches_;
   Proposer& proposer_;
+  DateReader date_;
   Duration tolerance_;  // A step that is later than this moves the later ones.
   Time start_;
   Time logged_at_;
@@ -46,6 +64,8 @@ class SchedulePlayer {
   std::uint64_t next_step_ = 0;
   bool interrupted_ = true;  // By a change of leader or a wait for circuits, since the last step.
   bool held_ = false;
+  std::deque<Proposed> in_flight_;
+  std::optional<Duration> usual_commit_;  // The quickest that this leader has seen.
 
   // What the steps from `unlit_from_` on connect: first as circuits, then as the epoch that each spine needs.
   std::uint64_t unlit_from_ = 0;

@@ -40,6 +40,8 @@ class SwitchLinks {
   [[nodiscard]] bool lit(const Circuit& circuit) const;
   // Whether it is not in that wiring, no ToR can send on it, and the device has shown it removed.
   [[nodiscard]] bool gone(const Circuit& circuit) const;
+  // Whether the switch answers, and takes circuits.
+  [[nodiscard]] bool serving(SpineId spine) const { return links_[spine].usable; }
   // Whether one of its ports has failed.
   [[nodiscard]] bool failed(const Circuit& circuit) const;
   // Whether the switch has no move left to make for `epoch`. It makes none on a failed port.

@@ -35,13 +35,21 @@ Forecaster::Forecaster(const Fabric& fabric)
       pass_period_(std::min(flight_ / kPassesAFlight, kLongestPassPeriod)),
       tors_(fabric.tors),
       due_(fabric.tors, kNever) {
-  const PlannerSettings& settings = fabric.planner;
-  if (settings.policy != Policy::kAdaptive) return;
+  set_policy(fabric.planner.policy);
+}
+
+void Forecaster::set_policy(Policy policy) {
+  const Learning wanted = fabric_.planner.learning;
   for (const auto& [kind, learn] : {std::pair<Learning, Learner>(Learning::kSequence, learn_by_sequence),
                                     {Learning::kPeriod, learn_by_period}}) {
-    if (settings.learning == kind || settings.learning == Learning::kBoth)
-      learners_[static_cast<std::size_t>(kind)] = {learn, {.source = std::string(name_of(kind))}};
+    LearnerState& learner = learners_[static_cast<std::size_t>(kind)];
+    learner.learn =
+        policy == Policy::kAdaptive && (wanted == kind || wanted == Learning::kBoth) ? learn : nullptr;
+    learner.score.source = name_of(kind);
   }
+  // Or a forecast that no learner reviews would stay due for ever.
+  if (policy == Policy::kAdaptive) return;
+  for (Tor& tor : tors_) tor.forecasts = {};
 }
 
 Result<> Forecaster::announce(Time now, std::string_view job, std::span<const Notice> notices) {

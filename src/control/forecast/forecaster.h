@@ -51,6 +51,9 @@ class Forecaster {
   // `fabric` outlives this.
   explicit Forecaster(const Fabric& fabric);
 
+  // It learns only under `adaptive`. Until this is called, the policy is that of the fabric.
+  void set_policy(Policy policy);
+
   // Takes all of the notices or, with an error that names the limit, none. They are well formed, and their
   // times are by this replica's clock. A repeat counts twice, so the caller drops repeated messages.
   Result<> announce(Time now, std::string_view job, std::span<const Notice> notices);

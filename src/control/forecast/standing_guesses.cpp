@@ -29,7 +29,7 @@ std::vector<std::uint32_t> StandingGuesses::count_lit(const Stage& stage, const 
     return pair == pairs.end() ||
            forecasting::circuits_for(fabric_, pair->demand().mean()) < expected->circuits;
   };
-  const bool acts_on_guesses = count_ > 0 && fabric_.planner.policy == Policy::kAdaptive;
+  const bool acts_on_guesses = count_ > 0 && policy_ == Policy::kAdaptive;
   std::vector<std::uint32_t> guesses;
   for (std::uint32_t index = 0; index < stage.changes.size(); ++index) {
     if (stage.changes[index].dst == kNoTor) continue;

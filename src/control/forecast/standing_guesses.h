@@ -10,6 +10,7 @@ class StandingGuesses {
   // `fabric` outlives this.
   explicit StandingGuesses(const Fabric& fabric) : fabric_(fabric), by_sender_(fabric.tors) {}
 
+  void set_policy(Policy policy) { policy_ = policy; }
   void take(std::span<const Expectation> news);
   [[nodiscard]] std::vector<Expectation> all() const;
 
@@ -21,6 +22,7 @@ class StandingGuesses {
 
  private:
   const Fabric& fabric_;
+  Policy policy_ = fabric_.planner.policy;
   IdVector<TorId, std::vector<Expectation>> by_sender_;
   std::size_t count_ = 0;
   std::uint64_t lit_on_guess_ = 0;

@@ -8,6 +8,7 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kSurveyEvery = 50ms;
+constexpr Duration kLongestResendPause = 8s;
 
 // An election needs a majority of voters that are trusted, or else all of them.
 bool could_elect(const std::vector<ReplicaView>& members) {
@@ -26,11 +27,13 @@ bool is_from_voter(const ControllerStatus& status) {
 
 }  // namespace
 
-OperatorCall::OperatorCall(std::vector<NodeId> replicas, OperatorRequest request, Duration timeout)
+OperatorCall::OperatorCall(std::vector<NodeId> replicas, OperatorRequest request, Duration timeout,
+                           bool may_repeat)
     : replicas_(std::move(replicas)),
       request_(std::move(request)),
       parts_(split_off_parts(request_)),
-      timeout_(timeout) {}
+      timeout_(timeout),
+      may_repeat_(may_repeat) {}
 
 void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) {
   auto* reply = std::get_if<OperatorReply>(&message);
@@ -38,6 +41,7 @@ void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) 
   unreachable_.erase(from);
   if (reply->status) {
     if (!started_ || reply->id != survey_id()) return;
+    remembered_ |= reply->remembered;
     weigh_prospects(now, *reply);
     take_status(now, from, *reply->status, out);
   } else if (reply->id == request_.id && reply->steps_held) {
@@ -55,11 +59,17 @@ void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) 
 }
 
 void OperatorCall::disconnected(Time now, NodeId peer) {
+  // The leader forgets a request whose client has gone, so it must be sent again.
+  if (peer == sent_to_) {
+    resend_at_ = kLongAgo;
+    resend_pause_ = kFirstResend;
+  }
   unreachable_.insert(peer);
   if (unreachable_.size() == replicas_.size()) hopeless_since_ = hopeless_since_.value_or(now);
 }
 
 void OperatorCall::weigh_prospects(Time now, const OperatorReply& reply) {
+  if (reply.leader || reply.status->leading) leader_known_at_ = now;
   if (reply.leader || could_elect(reply.status->replicas)) {
     hopeless_since_.reset();
   } else if (is_from_voter(*reply.status)) {
@@ -81,8 +91,9 @@ void OperatorCall::take_status(Time now, NodeId from, const ControllerStatus& st
 }
 
 void OperatorCall::send(Time now, NodeId leader, Outbox& out) {
+  sent_to_ = leader;
   resend_at_ = now + resend_pause_;
-  resend_pause_ *= 2;
+  resend_pause_ = std::min(2 * resend_pause_, kLongestResendPause);
   part_unanswered_ = next_part_ < parts_.size();
   if (!part_unanswered_) ++unanswered_;
   out.send(leader, part_unanswered_ ? parts_[next_part_] : request_);
@@ -117,6 +128,7 @@ void OperatorCall::take_answer(OperatorReply reply) {
     case Outcome::kRefused:
     case Outcome::kInvalid:
       if (unanswered_ > 0) --unanswered_;
+      if (reply.log_in_doubt && !in_doubt()) return refuse_without_leader(reply.text);
       if (in_doubt()) reply.outcome = committed_ ? Outcome::kCommitted : Outcome::kUnknown;
       [[fallthrough]];
     case Outcome::kDone:
@@ -136,32 +148,48 @@ bool OperatorCall::in_doubt() const {
 RequestId OperatorCall::survey_id() const { return RequestId(started_->time_since_epoch().count()); }
 
 Time OperatorCall::deadline() const {
-  if (unanswered_ > 0 || committed_ || part_unanswered_) return timed_from_ + timeout_;
-  return std::min(timed_from_ + std::min(timeout_, kRefuseAfter),
-                  hopeless_since_ ? *hopeless_since_ + kRefuseHopelessAfter : kNever);
+  if (unanswered_ > 0 || committed_) return timed_from_ + timeout_;
+  // A part has no effect, so it is waited for only as long as there is a leader.
+  const Time hoping_from = part_unanswered_ ? std::max(timed_from_, leader_known_at_) : timed_from_;
+  return std::min({timed_from_ + timeout_, hoping_from + kRefuseAfter,
+                   hopeless_since_ ? *hopeless_since_ + kRefuseHopelessAfter : kNever});
 }
 
 Time OperatorCall::tick(Time now, Outbox& out) {
   if (!started_) started_ = timed_from_ = now;
-  if (!result_ && now >= deadline()) give_up();
+  if (!result_ && now >= deadline()) give_up(now);
   if (result_) return kNever;
   if (now >= survey_at_) {
     survey_at_ = now + kSurveyEvery;
-    for (const NodeId replica : replicas_) out.send(replica, OperatorRequest{survey_id(), ShowStatus{}});
+    for (const NodeId replica : replicas_)
+      out.send(replica, OperatorRequest{survey_id(), ShowStatus{request_.id}});
   }
   return std::min(survey_at_, deadline());
 }
 
-void OperatorCall::give_up() {
+void OperatorCall::give_up(Time now) {
   if (committed_) {
     result_ = {request_.id, Outcome::kCommitted, {}, unfinished_};
   } else if (in_doubt()) {
-    result_ = {request_.id, Outcome::kUnknown, {}, "no answer came in time"};
+    result_ = {
+        request_.id, remembered_ ? Outcome::kCommitted : Outcome::kUnknown, {}, "no answer came in time"};
   } else {
+    refuse_without_leader(unanswered_ > 0 || (part_unanswered_ && now >= timed_from_ + timeout_)
+                              ? "no answer came in time"
+                              : refusal_);
+  }
+}
+
+void OperatorCall::refuse_without_leader(const std::string& why) {
+  if (remembered_) {
+    result_ = {request_.id, Outcome::kCommitted, {}, "no leader can say more: " + why};
+  } else if (may_repeat_) {
     result_ = {request_.id,
-               Outcome::kRefused,
+               Outcome::kUnknown,
                {},
-               unanswered_ > 0 || part_unanswered_ ? "no answer came in time" : refusal_};
+               "this attempt had no effect, but an earlier one with its id may have: " + why};
+  } else {
+    result_ = {request_.id, Outcome::kRefused, {}, why};
   }
 }
 

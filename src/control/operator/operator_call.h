@@ -20,7 +20,9 @@ class OperatorCall : public Node {
   // other to elect one, or no replica takes a connection. An ordinary election does not look like that.
   static constexpr Duration kRefuseHopelessAfter = 250ms;
 
-  OperatorCall(std::vector<NodeId> replicas, OperatorRequest request, Duration timeout);
+  // With `may_repeat`, an earlier call may have had the same id. Only a leader can then say kRefused.
+  OperatorCall(std::vector<NodeId> replicas, OperatorRequest request, Duration timeout,
+               bool may_repeat = false);
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
@@ -37,7 +39,8 @@ class OperatorCall : public Node {
   void send(Time now, NodeId leader, Outbox& out);
   void go_on_from(Time now, NodeId leader, std::uint64_t step, Outbox& out);
   void take_answer(OperatorReply reply);
-  void give_up();
+  void give_up(Time now);
+  void refuse_without_leader(const std::string& why);
   [[nodiscard]] RequestId survey_id() const;
   [[nodiscard]] Time deadline() const;
   [[nodiscard]] bool in_doubt() const;
@@ -49,6 +52,7 @@ class OperatorCall : public Node {
   std::size_t furthest_part_ = 0;
   bool part_unanswered_ = false;
   Duration timeout_;
+  bool may_repeat_;
   std::optional<Time> started_;
   Time timed_from_;
   std::optional<Time> hopeless_since_;
@@ -56,9 +60,12 @@ class OperatorCall : public Node {
   Time survey_at_ = kLongAgo;
   Time resend_at_ = kLongAgo;
   Duration resend_pause_ = kFirstResend;
+  Time leader_known_at_ = kLongAgo;
+  std::optional<NodeId> sent_to_;
   Token sent_in_term_;
   std::size_t unanswered_ = 0;
   bool committed_ = false;
+  bool remembered_ = false;  // Some replica, which need not lead, knows that it has committed.
   std::string refusal_ = "no controller replica answers";
   std::string unfinished_ = "the switches do not all hold it yet";
   std::optional<OperatorReply> result_;

@@ -19,7 +19,7 @@ std::vector<OperatorRequest> split_off_parts(OperatorRequest& request) {
   Schedule& rest = apply->schedule;
   std::size_t weight = 0;
   for (ScheduleStep& step : std::exchange(rest.steps, {})) {
-    const std::size_t more = step.stage.changes.size() + kChangesLikeAStep;
+    const std::size_t more = step.stage.changes.size() + step.only_named.size() + kChangesLikeAStep;
     if (weight > 0 && weight + more > kChangesPerPart) {
       const std::uint64_t ahead = std::exchange(apply->steps_ahead, apply->steps_ahead + rest.steps.size());
       parts.push_back({id_of_parts(request.id),

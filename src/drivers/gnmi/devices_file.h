@@ -8,10 +8,9 @@
 #include "drivers/gnmi/ocs_model.h"
 #include "drivers/gnmi/transport.h"
 #include "fabric/fabric.h"
+#include "runtime/cluster/equipment_files.h"
 
 namespace heliostat {
-
-inline constexpr std::string_view kDevicesFileName = "devices.toml";
 
 inline bool has_devices(const std::filesystem::path& cluster_folder) {
   std::error_code ignored;

@@ -1,53 +1,126 @@
 #include "formats/text/input_file.h"
 
+#include <fcntl.h>
+#include <unistd.h>
 #include <zlib.h>
 #include <zstd.h>
 
-#include <algorithm>
 #include <array>
+#include <bit>
 #include <cerrno>
 #include <cstring>
+#include <optional>
 #include <vector>
+
+#include "base/check.h"
+#include "base/files.h"
 
 namespace heliostat {
 namespace {
 
 constexpr std::size_t kBlockBytes = std::size_t{128} << 10;
 
-// zlib passes through whatever is not gzip.
-class PlainOrGzip final : public InputFile {
+class Plain final : public InputFile {
  public:
-  // zlib spares itself a copy only in reads that are several times the size of its buffer.
-  explicit PlainOrGzip(gzFile file) : file_(file, gzclose) { gzbuffer(file, kBlockBytes / 4); }
+  explicit Plain(Descriptor file) : file_(std::move(file)) {}
 
   Result<std::size_t> read(std::span<char> out) override {
-    if (!ahead_.empty()) {
-      const std::size_t count = ahead_.copy(out.data(), out.size());
-      ahead_.erase(0, count);
-      return count;
-    }
-    const int count = gzread(file_.get(), out.data(), static_cast<unsigned>(out.size()));
-    if (count > 0) return static_cast<std::size_t>(count);
-    int status = Z_OK;
-    gzerror(file_.get(), &status);
-    if (status == Z_OK) return 0;
-    if (status == Z_ERRNO) return bad_input("cannot read: {}", std::strerror(errno));
-    return bad_input("the gzip data is {}", status == Z_BUF_ERROR ? "cut short" : "damaged");
-  }
-
-  // Leaves the position where it was.
-  bool starts_as_zstd() {
-    std::array<unsigned char, 4> head{};
-    const int count = gzread(file_.get(), head.data(), head.size());
-    ahead_.assign(head.begin(), head.begin() + std::max(count, 0));
-    const std::uint32_t magic = head[0] | head[1] << 8U | head[2] << 16U | std::uint32_t{head[3]} << 24U;
-    return magic == ZSTD_MAGICNUMBER || (magic & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START;
+    const ssize_t count = TEMP_FAILURE_RETRY(::read(file_.get(), out.data(), out.size()));
+    if (count < 0) return bad_input("cannot read: {}", std::strerror(errno));
+    return static_cast<std::size_t>(count);
   }
 
  private:
-  std::unique_ptr<gzFile_s, decltype(&gzclose)> file_;
-  std::string
-      ahead_;  // Read from zlib, but not yet by the caller. gzungetc() promises room for only one byte.
+  Descriptor file_;
+};
+
+// Shows how its source starts, and then gives all of it, since a pipe cannot be read twice.
+class Peeked final : public InputFile {
+ public:
+  explicit Peeked(std::unique_ptr<InputFile> source) : source_(std::move(source)) {
+    std::array<char, sizeof magic_> head{};
+    while (ahead_.size() < head.size()) {
+      const Result<std::size_t> count = source_->read(std::span(head).subspan(ahead_.size()));
+      if (!count) failure_ = count.error();
+      if (count.value_or(0) == 0) break;
+      ahead_.append(&head[ahead_.size()], *count);
+    }
+    magic_ = std::bit_cast<std::uint32_t>(head);
+  }
+
+  [[nodiscard]] bool is_gzip() const { return (magic_ & 0xFFFFU) == 0x8B1FU; }
+  [[nodiscard]] bool is_zstd() const {
+    return magic_ == ZSTD_MAGICNUMBER || (magic_ & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START;
+  }
+
+  Result<std::size_t> read(std::span<char> out) override {
+    if (failure_) return std::unexpected(*failure_);
+    if (ahead_.empty()) return source_->read(out);
+    const std::size_t count = ahead_.copy(out.data(), out.size());
+    ahead_.erase(0, count);
+    return count;
+  }
+
+ private:
+  std::unique_ptr<InputFile> source_;
+  std::uint32_t magic_ = 0;
+  std::string ahead_;
+  std::optional<Error> failure_;
+};
+
+// zlib's own gzread() would drop whatever follows the last member, without a word.
+class Gzip final : public InputFile {
+ public:
+  explicit Gzip(std::unique_ptr<InputFile> source) : source_(std::move(source)) {
+    constexpr int kGzipOnly = 16;
+    HELIO_CHECK(inflateInit2(&stream_, MAX_WBITS + kGzipOnly) == Z_OK);
+  }
+  Gzip(const Gzip&) = delete;
+  Gzip& operator=(const Gzip&) = delete;
+  ~Gzip() override { inflateEnd(&stream_); }
+
+  Result<std::size_t> read(std::span<char> out) override {
+    stream_.next_out = reinterpret_cast<Bytef*>(out.data());
+    stream_.avail_out = static_cast<uInt>(out.size());
+    while (stream_.avail_out == out.size()) {
+      if (stream_.avail_in == 0) {
+        stream_.avail_in = static_cast<uInt>(HELIO_TRY(source_->read(block_)));
+        stream_.next_in = reinterpret_cast<Bytef*>(block_.data());
+        if (stream_.avail_in == 0 && !inside_member_) break;
+      }
+      HELIO_TRY(inside_member_ ? unpack() : find_member());
+    }
+    return out.size() - stream_.avail_out;
+  }
+
+ private:
+  Result<> unpack() {
+    const int status = inflate(&stream_, Z_NO_FLUSH);
+    if (status != Z_OK && status != Z_STREAM_END)
+      return bad_input("the gzip data is {}", status == Z_BUF_ERROR ? "cut short" : "damaged");
+    inside_member_ = status == Z_OK;
+    return {};
+  }
+
+  // Padding and blank lines may follow a member, as they hold nothing.
+  Result<> find_member() {
+    const char next = static_cast<char>(*stream_.next_in);
+    if (next == '\x1f') {
+      inflateReset(&stream_);
+      inside_member_ = true;
+    } else if (next == '\0' || next == '\r' || next == '\n') {
+      ++stream_.next_in;
+      --stream_.avail_in;
+    } else {
+      return bad_input("something that is not gzip follows the gzip data; pack the whole file in one way");
+    }
+    return {};
+  }
+
+  std::unique_ptr<InputFile> source_;
+  z_stream stream_{};
+  std::vector<char> block_ = std::vector<char>(kBlockBytes);
+  bool inside_member_ = false;
 };
 
 class Zstd final : public InputFile {
@@ -82,10 +155,11 @@ class Zstd final : public InputFile {
 Result<std::unique_ptr<InputFile>> InputFile::open(const std::filesystem::path& path) {
   std::error_code ignored;
   if (is_directory(path, ignored)) return bad_input("{}: is a folder, not a file", path.string());
-  gzFile handle = gzopen(path.c_str(), "rbe");
-  if (handle == nullptr) return bad_input("{}: cannot open: {}", path.string(), std::strerror(errno));
-  auto file = std::make_unique<PlainOrGzip>(handle);
-  if (file->starts_as_zstd()) return std::make_unique<Zstd>(std::move(file));
+  Descriptor opened(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (opened.get() < 0) return bad_input("{}: cannot open: {}", path.string(), std::strerror(errno));
+  auto file = std::make_unique<Peeked>(std::make_unique<Plain>(std::move(opened)));
+  if (file->is_gzip()) file = std::make_unique<Peeked>(std::make_unique<Gzip>(std::move(file)));
+  if (file->is_zstd()) return std::make_unique<Zstd>(std::move(file));
   return file;
 }
 

@@ -14,8 +14,8 @@ class InputFile {
   static Result<std::unique_ptr<InputFile>> open(const std::filesystem::path& path);
 
   virtual ~InputFile() = default;
-  // Gives 0 only at the end. A compressed stream that is damaged or cut short is an error, which names
-  // the cause but not the file.
+  // Gives 0 only at the end. A compressed stream that is damaged, cut short or followed by other data is an
+  // error, which names the cause but not the file.
   virtual Result<std::size_t> read(std::span<char> out) = 0;
 };
 

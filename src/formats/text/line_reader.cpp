@@ -38,10 +38,10 @@ LineReader LineReader::from_text(std::string name, std::string_view text) {
 LineReader::LineReader(std::string path, std::unique_ptr<InputFile> file)
     : path_(std::move(path)), file_(std::move(file)), buffer_(kPaddingBytes, '\0') {}
 
-Result<std::optional<std::string_view>> LineReader::next() {
+Result<std::optional<std::string_view>> LineReader::next(std::size_t most_bytes) {
   while (begin_ < end_ || !file_ended_) {
     ++line_number_;
-    const std::size_t line_end = HELIO_TRY(find_line_end());
+    const std::size_t line_end = HELIO_TRY(find_line_end(most_bytes));
     std::string_view line(&buffer_[begin_], line_end - begin_);
     const bool crlf = buffer_[line_end] == '\r' && buffer_[line_end + 1] == '\n';
     begin_ = std::min(end_, line_end + (crlf ? 2 : 1));
@@ -81,11 +81,11 @@ std::string_view LineReader::whole_lines() const {
   return length == 0 && text.size() > kMaxLineBytes ? text : text.substr(0, length);
 }
 
-Result<std::size_t> LineReader::find_line_end() {
-  for (;;) {
-    const std::size_t length = std::strcspn(&buffer_[begin_], "\r\n");
+Result<std::size_t> LineReader::find_line_end(std::size_t most_bytes) {
+  for (std::size_t length = 0;;) {
+    length += std::strcspn(&buffer_[begin_ + length], "\r\n");
     const std::size_t stop = begin_ + length;
-    if (length > kMaxLineBytes) return error("the line is longer than {} MiB", kMaxLineBytes >> 20);
+    if (length > most_bytes) return error("the line is longer than {} MiB", most_bytes >> 20);
     if (stop < end_ && buffer_[stop] == '\0')
       return error("this is not UTF-8 text; save it as that, plain or packed with gzip or zstd");
     // One byte past the line's end tells CRLF from CR.

@@ -24,7 +24,7 @@ class LineReader {
   static LineReader from_text(std::string name, std::string_view text);
 
   // The next line that is not blank, or nothing at the end. It is valid until the next call.
-  Result<std::optional<std::string_view>> next();
+  Result<std::optional<std::string_view>> next(std::size_t most_bytes = kMaxLineBytes);
 
   // Splits off the next megabyte or so of whole lines, for another thread to read. Nothing at the end, or if
   // they hold `stop_at`.
@@ -48,7 +48,7 @@ class LineReader {
 
  private:
   LineReader(std::string path, std::unique_ptr<InputFile> file);
-  Result<std::size_t> find_line_end();
+  Result<std::size_t> find_line_end(std::size_t most_bytes);
   Result<> refill();
   [[nodiscard]] std::string_view whole_lines() const;
 

@@ -19,14 +19,24 @@ RequestId bound_to_content(const OperatorRequest& request, bool key_may_differ) 
   if (const auto* change = std::get_if<ChangeCredential>(&request.body); change != nullptr && key_may_differ)
     return bound_to_content({request.id, ChangeCredential{change->action, change->name, change->kind}},
                             false);
-  std::string bytes = encode(request.id) + encode(request.body);
-  // The fields that OperatorCall fills in are left out, so that a repeat is known across an upgrade.
-  if (const auto* apply = std::get_if<ApplySchedule>(&request.body))
-    bytes.resize(bytes.size() - encode(apply->steps_ahead).size() - encode(apply->spines).size());
-  // Likewise one that 0.5.0 lacked.
-  if (const auto* restore = std::get_if<Restore>(&request.body);
-      restore != nullptr && !restore->other_cluster)
-    bytes.pop_back();
+  std::string bytes = encode(request.id);
+  // Only what 0.5.0 took in is taken in, so that a repeat is known across an upgrade.
+  const auto kind = static_cast<std::uint32_t>(request.body.index());
+  if (const auto* apply = std::get_if<ApplySchedule>(&request.body)) {
+    Encoder out(bytes);
+    out(kind, apply->schedule.staged, cereal::make_size_tag(apply->schedule.steps.size()));
+    for (const ScheduleStep& step : apply->schedule.steps) {
+      out(step.at, step.stage);
+      for (const SpineId spine : step.only_named) out(spine);
+    }
+    out(apply->start, apply->pause_planning);
+  } else if (const auto* fabric = std::get_if<ApplyFabric>(&request.body)) {
+    bytes += encode(kind) + encode(fabric->settings);
+  } else {
+    bytes += encode(request.body);
+    const auto* restore = std::get_if<Restore>(&request.body);
+    if (restore != nullptr && !restore->other_cluster) bytes.pop_back();
+  }
   return RequestId(XXH3_64bits(bytes.data(), bytes.size()) | 1U);
 }
 
@@ -70,7 +80,7 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
       apply != nullptr && !apply->schedule.steps.empty())
     timeout += apply->schedule.steps.back().at;
   if (const auto* apply = std::get_if<ApplySchedule>(&body); apply != nullptr && apply->start) {
-    const Duration wait = *apply->start - clock_now();
+    const Duration wait = *apply->start - date_now();
     if (wait > kMaxScheduleLength) return bad_input("a schedule can start at most 366 days from now");
     timeout += std::max<Duration>(wait, 0s);
   }
@@ -78,12 +88,12 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
   OperatorRequest request{id, std::move(body), options.by};
   request.id = bound_to_content(request, options.key_may_differ);
   const Permission needed = permission_for(request);
-  OperatorCall call(replicas_of(cluster), std::move(request), timeout);
+  OperatorCall call(replicas_of(cluster), std::move(request), timeout, options.request_id.has_value());
 
   std::unique_ptr<Runtime> runtime =
       HELIO_TRY(options.idle != nullptr ? options.idle->take() : Runtime::create(cluster, needed));
   OperatorReply reply = HELIO_TRY(await_reply(*runtime, call, options.abandoned));
-  if (reply.outcome == Outcome::kRefused) {
+  if (reply.outcome == Outcome::kRefused || (reply.outcome == Outcome::kUnknown && options.request_id)) {
     const auto turned_away = [&](NodeId replica) {
       return runtime->transport().trouble(replica) == kRevoked;
     };

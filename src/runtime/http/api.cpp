@@ -9,6 +9,7 @@
 #include "formats/schedule_file.h"
 #include "formats/text/json_text.h"
 #include "runtime/clients/backup_file.h"
+#include "runtime/clients/fabric_request.h"
 #include "runtime/clients/notice_client.h"
 #include "runtime/clients/operator_client.h"
 #include "runtime/cluster/credentials.h"
@@ -199,11 +200,11 @@ Result<Body> drain(const Fabric& fabric, const HttpRequest& request) {
   return drain_request(fabric, kDrain, spine, tor);
 }
 
-Result<Body> apply_fabric(const Fabric& fabric, const HttpRequest& request) {
+Result<Body> apply_fabric(const Cluster& cluster, const HttpRequest& request) {
   if (request.body.empty()) return bad_input("the body must be a fabric file");
   static std::mutex parsing;  // It can take 40 times the body's size in memory.
   const std::scoped_lock one_at_a_time(parsing);
-  return ApplyFabric{list_settings(HELIO_TRY(parse_next_fabric(request.body, "body", fabric)))};
+  return fabric_request(cluster, HELIO_TRY(parse_next_fabric(request.body, "body", cluster.site->fabric)));
 }
 
 Result<Body> explain(const Fabric& fabric, const HttpRequest& request) {
@@ -256,7 +257,7 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
                               const std::shared_ptr<Observer>& observer) {
   const auto idle = std::make_shared<IdleRuntimes>(cluster);
   const auto notices = std::make_shared<NoticeClient>(cluster);
-  const auto calling = [&](Result<Body> (*read)(const Fabric&, const HttpRequest&)) {
+  const auto calling = [&](auto read) {
     return [&cluster, idle, read](const HttpRequest& request) -> Result<HttpResponse> {
       const CallOptions options = HELIO_TRY(call_options(request, *idle));
       const auto admitted = HELIO_TRY(idle->admit(request.by.value_or(Requester())));
@@ -310,7 +311,9 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
       changing("/v1/unpin", pin<false>, {"spine", "src", "dst"}),
       changing("/v1/pause", pause<true>),
       changing("/v1/resume", pause<false>),
-      changing("/v1/fabric", apply_fabric),
+      changing(
+          "/v1/fabric",
+          [&cluster](const Fabric&, const HttpRequest& request) { return apply_fabric(cluster, request); }),
       changing("/v1/drain", drain<true>, {"spine", "tor"}),
       changing("/v1/undrain", drain<false>, {"spine", "tor"}),
       notice_route(notices, "POST", "/v1/notices", {"job", "at", "replace", "request_id"}, send_notices),

@@ -34,6 +34,8 @@ Time clock_now() {
   return Time(offset + read_clock(CLOCK_BOOTTIME));
 }
 
+Time date_now() { return Time(read_clock(CLOCK_REALTIME)); }
+
 Duration process_cpu_time() { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
 
 }  // namespace heliostat

@@ -7,6 +7,8 @@ namespace heliostat {
 // This process's clock: Unix time as of the first call, and from then on the time since boot, which never
 // steps and counts through a suspend. Any thread may call it.
 Time clock_now();
+// Unix time as the machine has it now. It steps when the date is set, so never measure a span with it.
+Time date_now();
 
 // Used so far by all threads of this process.
 Duration process_cpu_time();

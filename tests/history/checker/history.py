@@ -32,7 +32,11 @@ class Outage:
 
 
 def outcome(event):
-    return (event["reply"] or {}).get("outcome")
+    """Without a leader, an attempt with a request id can speak only for itself. That counts as its refusal."""
+    reply = event["reply"] or {}
+    if reply.get("outcome") == "unknown" and reply.get("text", "").startswith("this attempt had no effect"):
+        return "refused"
+    return reply.get("outcome")
 
 
 class History:

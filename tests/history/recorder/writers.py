@@ -5,6 +5,7 @@ import json
 import time
 from urllib.parse import urlencode
 
+from ..checker.history import outcome as outcome_of
 from .traffic import BLOCK
 
 TIMEOUT_S = 2
@@ -68,7 +69,10 @@ class Writer:
         self._log.add("request", start, request=request, **answer)
         if answer["error"] == "ConnectionRefusedError" and self.cli_share:
             return self._attempt(request)
-        return (answer["reply"] or {}).get("outcome")
+        # A replica that does not lead may know that a repeat has committed, but takes it no further.
+        if (answer["reply"] or {}).get("text", "").startswith("no leader can say more"):
+            return "refused"
+        return outcome_of(answer)
 
 
 class ScheduleWriter(Writer):

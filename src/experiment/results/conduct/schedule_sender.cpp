@@ -37,7 +37,9 @@ Time ScheduleSender::tick(Time now, Outbox& out) {
     const auto next = std::ranges::upper_bound(replicas_, node_of(asking_));
     asking_ = ReplicaId((next == replicas_.end() ? replicas_.front() : *next).index);
   }
-  out.send(node_of(asking_), OperatorRequest{id_, ApplySchedule{schedule_, start_}});
+  out.send(
+      node_of(asking_),
+      OperatorRequest{id_, ApplySchedule{.schedule = schedule_, .start = start_, .by_leaders_clock = true}});
   awaiting_reply_ = true;
   return next_attempt_ = now + patience_;
 }

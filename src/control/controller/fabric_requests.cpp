@@ -1,0 +1,130 @@
+#include "control/controller/fabric_requests.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "fabric/fabric_file.h"
+
+namespace heliostat {
+
+namespace {
+
+constexpr std::size_t kMostGrowths = 8;
+
+std::uint64_t tors_of(const ApplyFabric& request) {
+  const std::string text = value_of(request.settings, "tors");
+  std::uint64_t tors = 0;
+  std::ignore = std::from_chars(text.data(), text.data() + text.size(), tors);
+  return tors;
+}
+
+std::vector<Growth> growths_ahead(const Site& site, const CommittedFacts& facts) {
+  std::vector<Growth> ahead = facts.growths;
+  // Earlier formats have only the size, of only the last.
+  if (std::ranges::count(ahead, facts.tors_applied, &Growth::tors) == 0)
+    ahead.push_back({facts.tors_applied});
+  std::erase_if(ahead, [&](const Growth& growth) { return growth.tors <= site.fabric.tors; });
+  return ahead;
+}
+
+bool takes_paths(const Fabric& fabric, const Drain& part) {
+  return !part.spine || fabric.kind_of(*part.spine) != SpineKind::kDemandAware;
+}
+
+// How many pairs the drains leave with no static or rotor path after the growth.
+Result<std::uint64_t> pairs_stranded(const Site& site, const Growth& growth, const DrainSet& drains) {
+  if (std::ranges::none_of(drains.parts, [&](const Drain& part) { return takes_paths(site.fabric, part); }))
+    return 0;
+  Fabric fabric = site.fabric;
+  fabric.tors = growth.tors;
+  fabric.statics.matchings.clear();
+  fabric.rotors.matchings.clear();
+  if (!growth.fabric_file.empty()) fabric = HELIO_TRY(parse_fabric(growth.fabric_file, "the fabric"));
+  if (fabric.tors != growth.tors || fabric.spine_count() != site.fabric.spine_count())
+    return bad_input("its matchings are for another fabric than its settings");
+  Layout layout = site.layout;
+  layout.tors = fabric.tors;
+  return Site(std::move(fabric), layout).pairs_cut_off_by(drains, {});
+}
+
+Result<> add_growth(const Site& site, const DrainSet& drains, Growth growth, std::vector<Growth>& ahead) {
+  if (growth.tors > kMaxTors) return bad_input("a fabric has at most {} ToRs", kMaxTors);
+  if (const std::uint64_t pairs = HELIO_TRY(pairs_stranded(site, growth, drains)); pairs > 0) {
+    return bad_input(
+        "nothing was applied: with {} ToRs the static and rotor wiring differs, and the drains would leave "
+        "{} pairs "
+        "with no path. Undrain first",
+        growth.tors, pairs);
+  }
+  std::erase_if(ahead, [&](const Growth& other) { return other.tors == growth.tors; });
+  if (ahead.size() == kMostGrowths)
+    return bad_input("the log is ready for {} other sizes. Restart the cluster with one of them first",
+                     kMostGrowths);
+  ahead.push_back(std::move(growth));
+  return {};
+}
+
+}  // namespace
+
+Result<FabricEntry> fabric_entry(const Site& site, const CommittedState& state, RequestId id,
+                                 const ApplyFabric& request) {
+  FabricEntry entry{.request = id, .tors = tors_of(request), .growths = growths_ahead(site, state.facts())};
+  if (entry.tors < state.fabric().tors)
+    return bad_input("it has {} ToRs, and the cluster {}. A cluster cannot shrink, but ToRs can be drained",
+                     entry.tors, state.fabric().tors);
+  const bool grows = entry.tors > state.fabric().tors;
+  const std::vector<Setting> running = list_settings(state.fabric());
+  std::vector<std::string> fixed;
+  for (const Setting& setting : request.settings) {
+    const auto& [name, value] = setting;
+    if (changes_live(name)) {
+      entry.settings.push_back(setting);
+    } else if (value != value_of(running, name) &&
+               !(grows && (name == "tors" || name.ends_with(".matchings")))) {
+      fixed.push_back(fmt::format("{} from {} to {}", name, value_of(running, name), value));
+    }
+  }
+  if (!fixed.empty()) {
+    return bad_input(
+        "nothing was applied, as a running cluster cannot change {}. A key that the file leaves out has its "
+        "default. To change such a key, edit fabric.toml on every machine and restart the cluster",
+        fmt::join(fixed, ", "));
+  }
+  HELIO_TRY(with_settings(state.fabric(), entry.settings));
+  if (grows)
+    HELIO_TRY(add_growth(site, state.facts().drains, {entry.tors, request.fabric_file}, entry.growths));
+  return entry;
+}
+
+OperatorReply fabric_outcome(const CommittedState& state, const ApplyFabric& request) {
+  const std::uint64_t tors = tors_of(request);
+  if (tors > state.fabric().tors) {
+    return {.text = fmt::format("to have {} ToRs, stop the whole cluster, make this file the "
+                                "fabric.toml of every machine, and start it again",
+                                tors)};
+  }
+  const std::vector<Setting> changed = settings_unlike(request.settings, list_settings(state.fabric()));
+  if (tors == state.fabric().tors && std::ranges::none_of(changed, changes_live, &Setting::name)) return {};
+  return {.outcome = Outcome::kReplaced, .text = "a later request has changed the fabric again"};
+}
+
+Result<> check_growths_allow(const Site& site, const CommittedFacts& facts, const DrainSet& drains,
+                             const Drain& added) {
+  if (!takes_paths(site.fabric, added)) return {};
+  for (const Growth& growth : growths_ahead(site, facts)) {
+    const std::uint64_t pairs = HELIO_TRY(pairs_stranded(site, growth, drains));
+    if (pairs == 0) continue;
+    return bad_input(
+        "the log is ready for {} ToRs, and without {}, {} pairs of those would have no static or rotor path",
+        growth.tors, added.name(), pairs);
+  }
+  return {};
+}
+
+bool weighs_growth(const Site& site, const CommittedFacts& facts, const OperatorRequest& request) {
+  if (const auto* apply = std::get_if<ApplyFabric>(&request.body))
+    return tors_of(*apply) > site.fabric.tors && !facts.drains.empty();
+  return std::holds_alternative<SetDrained>(request.body) && !growths_ahead(site, facts).empty();
+}
+
+}  // namespace heliostat

@@ -1,0 +1,21 @@
+// How a leader serves new settings and growth. A growth that has been acknowledged is never withdrawn, and
+// the drains always fit it, since nobody can tell when an operator will restart the cluster with it.
+#pragma once
+
+#include "control/controller/committed_state.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+Result<FabricEntry> fabric_entry(const Site& site, const CommittedState& state, RequestId id,
+                                 const ApplyFabric& request);
+// The answer to one that has committed.
+OperatorReply fabric_outcome(const CommittedState& state, const ApplyFabric& request);
+
+// `drains` are all that there would be, with `added`.
+Result<> check_growths_allow(const Site& site, const CommittedFacts& facts, const DrainSet& drains,
+                             const Drain& added);
+// Whether checking the request means working out the wiring of a larger fabric, which takes long.
+bool weighs_growth(const Site& site, const CommittedFacts& facts, const OperatorRequest& request);
+
+}  // namespace heliostat

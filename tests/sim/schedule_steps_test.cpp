@@ -1,0 +1,198 @@
+// What a schedule's steps do, and when, beside the planner and through stalls, outages and changes of the
+// date.
+#include "sim/operating.h"
+
+namespace heliostat::operating {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+ScheduleStep connecting(Duration at, int spine, int src, int dst) {
+  return {at, {{{SpineId(spine), TorId(src), TorId(dst)}}}};
+}
+
+class Steps : public Operating {
+ protected:
+  using Operating::Operating;
+
+  NodeId leader() {
+    for (;; wait(1ms)) {
+      for (const NodeId id : replicas_) {
+        if (ask<OperatorReply>(id, OperatorRequest{.body = ShowStatus{}}).status.value().leading) return id;
+      }
+    }
+  }
+  Time when_lit(const Circuit& awaited) {
+    for (const Time give_up = simulator_.now() + 20s; simulator_.now() < give_up; wait(1ms)) {
+      if (std::ranges::count(lit(awaited.spine.value), awaited) > 0) break;
+    }
+    return simulator_.now();
+  }
+  // From now on the replicas read a date that is `date_ahead_` of their clocks.
+  void give_the_replicas_a_date() {
+    for (const NodeId id : replicas_) {
+      impostors_[id] = [=, this](Boot boot) {
+        boot.date = [this] { return simulator_.now() + date_ahead_; };
+        return make_node(site_, id, boot);
+      };
+      simulator_.restart(id);
+    }
+    wait(2s);
+  }
+  std::string explanation() { return end(begin(Explain{TorId(0), TorId(1)})).text; }
+
+  Duration date_ahead_{};
+};
+
+class DateSet : public Steps, public testing::WithParamInterface<Duration> {};
+
+TEST_P(DateSet, AScheduleBeginsByThePresentDateAndKeepsItsSpacingByTheClock) {
+  give_the_replicas_a_date();
+  const Time at = simulator_.now() + 5s;
+  begin(ApplySchedule{{.steps = {connecting(0s, 2, 0, 1), connecting(1s, 3, 0, 1)}}, at});
+  wait(1s);
+  date_ahead_ = GetParam();
+  const Time first = when_lit(circuit(2, 0, 1));
+  EXPECT_GT(first + date_ahead_, at);
+  EXPECT_LT(first + date_ahead_, at + 100ms);
+  date_ahead_ = 1h;
+  EXPECT_GT(when_lit(circuit(3, 0, 1)) - first, 990ms);
+}
+INSTANTIATE_TEST_SUITE_P(BackAndForward, DateSet, testing::Values(-3s, 2s));
+
+TEST_F(Steps, AnOutageBeforeItsDateDoesNotDelayASchedule) {
+  const Time at = simulator_.now() + 6s;
+  begin(ApplySchedule{{.steps = {connecting(0s, 2, 0, 1)}}, at});
+  wait(1s);
+  for (const NodeId id : replicas_) simulator_.kill(id);
+  wait(3s);
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  const Time lit_at = when_lit(circuit(2, 0, 1));
+  EXPECT_GT(lit_at, at);
+  EXPECT_LT(lit_at, at + 100ms);
+}
+
+TEST_F(Steps, AStagedScheduleThatKeepsPlanningStopsItOnlyForItsSteps) {
+  const Time at = simulator_.now() + 2s;
+  begin(ApplySchedule{{true, {connecting(0s, 2, 4, 5), connecting(5s, 3, 4, 5)}}, at, false});
+  wait(1s);
+  EXPECT_THAT(explanation(), Not(HasSubstr("staged schedule")));
+  EXPECT_LT(when_lit(circuit(2, 4, 5)), at + 100ms);
+  wait(1s);
+  EXPECT_THAT(explanation(), Not(HasSubstr("staged schedule")));
+  EXPECT_LT(when_lit(circuit(3, 4, 5)), at + 5100ms);
+}
+
+TEST_F(Steps, AnEarlierPinIsLitWhileAStagedScheduleRuns) {
+  simulator_.kill(spine(2));
+  wait(500ms);
+  const OperatorCall& pinning = begin(SetPins{{circuit(2, 0, 1)}});
+  wait(100ms);
+  ApplySchedule apply{{.staged = true}};
+  for (int step = 0; step < 100; ++step)
+    apply.schedule.steps.push_back(connecting(step * 100ms, 3, 0, 1 + step % 2));
+  begin(apply);
+  wait(100ms);
+  simulator_.restart(spine(2));
+  EXPECT_EQ(end(pinning).outcome, Outcome::kDone);
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
+}
+
+TEST_F(Steps, ABlackoutOfASpineThatNoChangeNamesLeavesItsCircuits) {
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 7))), Outcome::kDone);
+  const ScheduleStep blackout{50ms, {.blackout = true}, {SpineId(2), SpineId(3)}};
+  const OperatorCall& applying = begin(ApplySchedule{{true, {connecting(50ms, 3, 0, 4), blackout}}});
+  wait(58ms);
+  EXPECT_THAT(lit(2), IsEmpty());
+  EXPECT_EQ(end(applying).outcome, Outcome::kDone);
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 7)));
+  EXPECT_THAT(lit(3), ElementsAre(circuit(3, 0, 4)));
+}
+
+TEST_F(Steps, AStepWithMoreChangesThanAFileCouldHoldIsInvalid) {
+  ApplySchedule apply = connect(circuit(2, 0, 1), true);
+  std::vector<Change>& changes = apply.schedule.steps[0].stage.changes;
+  changes.assign(1000, Change(changes[0]));
+  EXPECT_EQ(outcome_of(apply), Outcome::kInvalid);
+}
+
+Fabric with_patient_replicas() {
+  Fabric fabric = fabric_with(3);
+  fabric.consensus.election_timeout = 1s;
+  return fabric;
+}
+
+class StalledCommits : public Steps {
+ protected:
+  StalledCommits() : Steps(with_patient_replicas()) { wait(3s); }
+};
+
+TEST_F(StalledCommits, StepsKeepTheirSpacingFromWhenEachTookEffect) {
+  const NodeId leading = leader();
+  begin(ApplySchedule{
+      {true, {connecting(100ms, 2, 0, 1), connecting(300ms, 2, 2, 3), connecting(500ms, 2, 4, 5)}}});
+  wait(50ms);
+  std::vector<NodeId> followers = replicas_;
+  std::erase(followers, leading);
+  for (const NodeId id : followers) simulator_.pause(id);
+  wait(500ms);
+  for (const NodeId id : followers) simulator_.resume(id);
+  const Time first = when_lit(circuit(2, 0, 1));
+  const Time second = when_lit(circuit(2, 2, 3));
+  EXPECT_GT(second - first, 185ms);
+  EXPECT_GT(when_lit(circuit(2, 4, 5)) - second, 185ms);
+}
+
+Fabric with_waiting_stages() {
+  Fabric fabric = fabric_with(3);
+  fabric.planner.rollout = RolloutMode::kAllAtOnce;
+  fabric.planner.blackout_period = 1s;
+  return fabric;
+}
+
+class WaitingStages : public Steps {
+ protected:
+  WaitingStages() : Steps(with_waiting_stages()) {}
+};
+
+TEST_F(WaitingStages, ADisplacedCircuitGoesThoughTheLeaderChangesFirst) {
+  ASSERT_EQ(outcome_of(connect(circuit(2, 1, 2))), Outcome::kDone);
+  const OperatorCall& applying =
+      begin(ApplySchedule{{.steps = {connecting(0s, 2, 3, 2), connecting(1ms, 2, 3, 4)}}});
+  wait(200ms);
+  simulator_.kill(leader());
+  EXPECT_EQ(end(applying).outcome, Outcome::kDone);
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 3, 4)));
+}
+
+class RepeatWithoutMajority : public Steps {
+ protected:
+  OperatorReply pin(int id) {
+    const Time began = simulator_.now();
+    OperatorReply reply =
+        end(start(OperatorCall(replicas_, {RequestId(id), SetPins{{circuit(2, id, 7)}}}, 900ms, true)));
+    EXPECT_LT(simulator_.now() - began, 1s);
+    return reply;
+  }
+};
+
+TEST_F(RepeatWithoutMajority, IsCommittedIfSomeReplicaKnowsThatAndOtherwiseUnknown) {
+  simulator_.kill(spine(2));
+  simulator_.kill(replica(2));
+  wait(500ms);
+  ASSERT_EQ(pin(1).outcome, Outcome::kCommitted);
+  simulator_.kill(replica(1));
+  wait(500ms);
+  EXPECT_EQ(pin(1).outcome, Outcome::kCommitted);
+  simulator_.kill(replica(0));
+  simulator_.restart(replica(2));
+  EXPECT_EQ(pin(1).outcome, Outcome::kUnknown);
+  EXPECT_THAT(pin(2).text, HasSubstr("this attempt had no effect"));
+  EXPECT_EQ(outcome_of(SetPaused{true}), Outcome::kRefused);
+}
+
+}  // namespace
+}  // namespace heliostat::operating
