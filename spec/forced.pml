@@ -5,7 +5,7 @@
  * branch that it left never overwrites them; and once it has acknowledged one, no write that starts later is
  * acknowledged by the branch that it left, or by one that was acknowledging before it.
  *
- * The replicas that were given up keep running, with their disks and their old membership. Restarts and old disks are
+ * The replicas that were given up keep running, with their disks and their old membership. Their restarts and old disks are
  * left to restart.pml, so an election is one step here, and so is a commit. A write's round to the switches is not.
  *
  * Each macro tested with #ifdef removes one safeguard; see spec/check.
@@ -38,7 +38,7 @@
 
 byte token[N] = 1, leaders = 1;
 byte last[N] = 1, writes[N], members[N] = 7;  /* A log: the term of its last entry, and what it holds. */
-byte fence[SWITCHES];
+byte fence[SWITCHES], kept;                   /* Tokens, and the generation on the disk of switch 0, which restarts. */
 byte writer = N, accepted;                    /* The leader with a write under way, and who has answered its round. */
 
 /* Known only to the checker. */
@@ -119,7 +119,11 @@ inline answer(s) {
   d_step {
     s < SWITCHES && writer != N && fence[s] <= token[writer];
     fence[s] = token[writer];
+#ifndef COUNT_BEFORE_KEEPING
+    accepted = accepted | (s != 0 || kept == GENERATION(fence[0])) << s
+#else
     accepted = accepted | BIT(s)
+#endif
   }
 }
 
@@ -170,9 +174,11 @@ end:
   :: STEPS(0, 1, 2)
   :: STEPS(1, 0, 2)
   :: STEPS(2, 0, 1)
+  :: kept = GENERATION(fence[0])
 #ifdef SWITCHES_FORGET
-  /* What no rule covers, and why the command says to switch the other side off. */
-  :: fence[0] = 0
+  :: d_step { fence[0] = 0; kept = 0 }
+#else
+  :: fence[0] = kept << 3
 #endif
   od
 }

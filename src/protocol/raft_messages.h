@@ -47,6 +47,11 @@ constexpr auto enum_names(Standing) {
   return std::to_array<std::string_view>({"restarted", "damaged", "trusted", "empty"});
 }
 
+struct EntryDigest {
+  LogPosition position;
+  std::uint64_t digest = 0;
+};
+
 // Which history a replica's log belongs to. Terms and indexes cannot say, as every log starts at the same.
 struct Ancestry {
   LogPosition last;
@@ -54,6 +59,11 @@ struct Ancestry {
   bool settled = false;  // The entry that gave the log that identity is known to have committed.
   // Where the part that 0.4.0 or earlier wrote ends, once a later release has led.
   std::optional<LogPosition> upgraded_after;
+  std::uint64_t voter_changes = 0;
+  bool voters_changing = false;  // The last of those may not have committed.
+  // Until it is settled, these stand in for an identity.
+  LogPosition base;
+  std::vector<EntryDigest> samples;
 };
 
 struct VoteRequest {

@@ -127,6 +127,13 @@ struct RecordRequest {
   bool skip_history = false;         // If the incarnation is another, events start at the newest.
   std::uint64_t feed = 0;            // The replay that the observer records.
   bool short_reply = false;          // The observer is near, and will soon ask for the rest.
+  bool reach = false;                // From a leader: the replica is to find out which nodes it can reach.
+};
+
+// How many demand-aware switches and collectors have lately answered a replica.
+struct Reach {
+  std::uint32_t switches = 0;
+  std::uint32_t collectors = 0;
 };
 
 // One consistent snapshot.
@@ -155,6 +162,7 @@ struct Record {
   bool more_events = false;      // The record is full; ask again.
   std::optional<Time> asked_at;  // Echoed by a node with events: names the request, and relates the clocks.
   ReplicaSet members;            // From a leader: the voters and learners.
+  std::optional<Reach> reach;    // If it was asked for.
 };
 
 }  // namespace heliostat

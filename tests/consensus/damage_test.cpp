@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <xxhash.h>
 
+#include "consensus/cluster_fixture.h"
 #include "consensus/scripted_replica.h"
 #include "control/consensus/disk_format.h"
 
@@ -161,6 +162,31 @@ TEST_F(Damage, PowerCutAfterALeadersSnapshotOvertookTheLog) {
   disk[kSnapshotFile] = write_frame(Token(2), {at(2, 2), {ReplicaSet::first(3)}, "0"});
   expect_log_to_end_at(2);
   EXPECT_EQ(reopen()->log.last(), at(2, 2));
+}
+
+TEST_F(Single, NoticesDamageToAnyByteOfTheRecordThatItHasJustCommitted) {
+  ASSERT_TRUE(commit("the last"));
+  const DiskImage sound = machine(0).disk;
+  const std::vector<DiskFrame> frames = find_frames("", sound.at(kLogFiles[0])).value();
+  ASSERT_TRUE(frames.back().body.contains("the last"));
+  DiskImage disk;
+  for (std::size_t at = frames.back().offset; at < frames.back().end; ++at) {
+    disk = sound;
+    disk[kLogFiles[0]][at] ^= 1;
+    ASSERT_NE(recover(disk, {ReplicaSet::first(1)})->damage, "") << at;
+  }
+  restart_with(0, disk);
+  EXPECT_FALSE(run_until([&] { return leader() >= 0; }, 1s));
+  EXPECT_THAT(raft(0).why_unavailable(), HasSubstr("damage was found"));
+}
+
+TEST_F(Single, TakesNoTornWriteForDamage) {
+  for (int cuts = 0; cuts < 100; ++cuts) {
+    propose(0, "perhaps");
+    run_for(cuts * 12us);
+    restart(0);
+    ASSERT_TRUE(settle()) << raft(0).why_unavailable();
+  }
 }
 
 TEST_F(Damage, UnknownVersionOfTheLog) {

@@ -112,5 +112,30 @@ TEST_F(StaleMembership, ARemovalThatNeverCommittedDoesNotShrinkAUnanimousElectio
   expect_no_leader_among({{0, machine(0).disk}, {1, {}}});
 }
 
+// The leader of term 1 alone stored the promotion of replica 3. Term 2 did without it, and its first entry
+// reached only the learner and a disk that was then lost.
+TEST(InterruptedAdd, ALearnerWithTheBestLogEndsTheDeadlock) {
+  const Membership learning{.voters = ReplicaSet::first(3),
+                            .learners = ReplicaSet::of(ReplicaId(3)),
+                            .fewest = 3,
+                            .upgraded_after = LogPosition(),
+                            .log = LogId(5)};
+  Membership joint = learning.with_voters(ReplicaSet::first(4));
+  joint.former = learning.voters;
+  const auto disk_with = [&](std::vector<LogEntry> tail) {
+    tail.insert(tail.begin(), {{Token(1), learning}, {Token(1), Fragment{"kept"}}});
+    return DiskImage{
+        {kLogFiles[0], write_frame(1, {.term = Token(2), .entries = tail, .log = learning.log})}};
+  };
+  Cluster cluster({.replicas = 3});
+  cluster.restart_with(0, disk_with({{Token(1), joint}}));
+  cluster.restart_with(1, {});
+  cluster.restart_with(2, disk_with({}));
+  cluster.restart_with(3, disk_with({{Token(2), learning}}));
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_THAT(cluster.history(cluster.leader()).payloads, testing::ElementsAre("kept"));
+  EXPECT_EQ(cluster.referee.breach(), "");
+}
+
 }  // namespace
 }  // namespace heliostat

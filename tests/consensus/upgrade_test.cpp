@@ -25,12 +25,13 @@ std::string old_frame(std::uint64_t version, std::uint64_t cycle, const std::str
 }
 
 // A snapshot of one voter, then a log that names `voters` and holds a payload.
-DiskImage old_disk(ReplicaSet voters, std::uint64_t version = 2, std::uint64_t last_term = 4) {
+DiskImage old_disk(ReplicaSet voters, std::uint64_t version = 2, std::uint64_t last_term = 4,
+                   const std::string& four_bytes = "kept") {
   const std::string term = little_endian(last_term);
   const std::string position = term + little_endian(7);
   const auto members = [](std::uint16_t bits) { return little_endian(bits, 2) + little_endian(0, 7); };
   const std::string entries = term + little_endian(2, 4) + members(voters.bits) + term + little_endian(1, 4) +
-                              little_endian(4, 4) + "kept\1";
+                              little_endian(4, 4) + four_bytes + "\1";
   return {{kSnapshotFile, old_frame(version, 0, term + position + members(1) + little_endian(1, 4) + "0")},
           {kLogFiles[0], old_frame(version, 3, term + '\0' + position + little_endian(2, 4) + entries)}};
 }
@@ -109,6 +110,44 @@ TEST_F(Upgrade, NeitherAMemoNorAFolderOfAnUpgradeThatWasUndoneElectsALeader) {
   for (const int id : {0, 1, 2}) start(id);
   EXPECT_FALSE(run_until([&] { return leader() >= 0; }, 2s));
   EXPECT_THAT(raft(2).why_unavailable(), HasSubstr("replica 0 have different histories"));
+}
+
+// At the upgrade itself, no log has a name yet.
+TEST_F(Upgrade, AFolderOfAnotherClusterIsNotElectedWhateverItsTerm) {
+  for (const std::uint64_t term : {4, 40}) {
+    for (const int id : {1, 2}) restart_with(id, old_disk(ReplicaSet::first(3)));
+    restart_with(0, old_disk(ReplicaSet::first(3), 2, term, "else"));
+    EXPECT_FALSE(run_until([&] { return leader() >= 0; }, 2s));
+    EXPECT_THAT(raft(0).why_unavailable(), HasSubstr("replica 0 and that of replicas 1, 2 have different"));
+  }
+  restart_with(0, {});
+  ASSERT_TRUE(settle());
+  EXPECT_THAT(history(0).payloads, testing::ElementsAre("kept"));
+}
+
+TEST_F(Upgrade, AFolderFromBeforeItIsReplacedThoughItsTermsAndIndexesFit) {
+  ASSERT_TRUE(settle() && commit("new") && settle());
+  restart_with(2, old_disk(ReplicaSet::first(3), 2, 4, "else"));
+  ASSERT_TRUE(settle());
+  EXPECT_THAT(history(2).payloads, testing::ElementsAre("kept", "new"));
+}
+
+TEST(TwoVoters, LeftOfThreeResumeAfterAnUpgradeIfTheirMachinesStayedUp) {
+  const std::string mark =
+      little_endian(0, 1) + little_endian(4) + little_endian(4) + little_endian(9) + little_endian(0);
+  const Membership two{.voters = ReplicaSet::first(2), .fewest = 3};
+  const std::vector<LogEntry> entries(9, {Token(4), two});
+  const DiskImage disk{{kLogFiles[0], write_frame(1, {.term = Token(4), .entries = entries})}};
+  for (const std::string& memo : {"\2" + mark + "\2", "\3" + mark + little_endian(0) + "\2", std::string()}) {
+    Cluster cluster({.replicas = 3});
+    for (const int id : {0, 1, 2}) cluster.crash(id);
+    for (const int id : {0, 1}) {
+      cluster.machine(id).disk = disk;
+      cluster.machine(id).memo = memo;
+      cluster.start(id);
+    }
+    EXPECT_EQ(cluster.settle(), !memo.empty());
+  }
 }
 
 TEST(LoneVoter, OfVersionTwoOpensOnlyOnceAdopted) {

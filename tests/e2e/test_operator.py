@@ -236,7 +236,7 @@ def test_a_command_that_changed_no_member_changes_no_mark(heliostat, rig):
     rig.status_when(lambda status: "force-resume 1 2" in status["refusal"])
     heliostat("replica", "remove", 2, status=1)
     heliostat("replica", "add", 3, status=1)
-    heliostat("replica", "force-resume")
+    assert "controller 1 does not answer" in heliostat("replica", "force-resume", status=1).stderr
     assert spares(rig.folder) == {3, 4}
 
 

@@ -45,7 +45,14 @@ def with_new_credentials(rig):
     shutil.copytree(old / "data", rig.folder / "data", dirs_exist_ok=True)
 
 
+def with_two_empty_disks(rig):
+    rig.heliostat("down")
+    for name in ["controller-0", "controller-1"]:
+        shutil.rmtree(rig.folder / "data" / name)
+
+
 SYMPTOMS = {
+    "Most data folders are empty": with_two_empty_disks,
     "A replica is still missing after a power cut": after_a_power_cut,
     "The controller has halted": after_a_forced_resume_that_lost_an_epoch,
     "A disk hangs": with_a_hung_disk,

@@ -206,3 +206,34 @@ def test_a_cluster_of_several_machines_is_cloned_larger_and_a_stopped_machine_ha
         stopped.terminate()
         assert stopped.wait(60) == 0
         assert "this replica is stopping, and replica" in (tmp_path / "log").read_text()
+
+
+def test_up_leaves_empty_replicas_running_and_asks_for_a_forced_resume(heliostat, rig):
+    heliostat("down")
+    shutil.rmtree(rig.folder / "data")
+    assert "force-resume" in heliostat("up", status=1).stderr
+    assert "the log is missing" in rig.json("status")["refusal"]
+    heliostat("replica", "force-resume")
+    assert rig.healthy()["generation"] == 1
+
+
+def test_a_resume_is_not_forced_past_replicas_that_answer(heliostat, rig):
+    leader = rig.healthy()["leader"]
+    alone = f"controller:{(leader + 1) % 3}"
+    rig.signal(alone, signal.SIGRTMIN + 1)
+    heliostat("schedule", "pin", 6, 0, 1)
+    assert "is not gone" in heliostat("replica", "force-resume", leader, (leader + 2) % 3, status=1).stderr
+    rig.signal(alone, signal.SIGRTMIN + 2)
+    assert rig.healthy()["generation"] == 0 and rig.circuits("pins") == {(6, 0, 1)}
+
+
+def test_a_clone_may_have_more_than_nine_replicas(heliostat, rig):
+    heliostat("schedule", "pin", 6, 0, 1)
+    heliostat("down")
+    heliostat("cluster", "clone", "larger", "--replicas", 11)
+    try:
+        heliostat("up", "--cluster", "larger")
+        status = rig.json("status", "--cluster", "larger")
+        assert (status["voters"], status["pins"]) == (11, 1)
+    finally:
+        heliostat("down", "--cluster", "larger")

@@ -41,12 +41,8 @@ Forcer::Forcer(Cluster& cluster, const LogCheck& log, const History& history, Ra
       heal_at_(heal_at),
       strike_at_(cluster.simulator().now() + random.between(30ms, 150ms)) {
   wardens_.join(warden_);
-}
-
-void Forcer::booted(Time /*now*/, Life life, const DiskImage& /*disk*/) {
-  if (life.node.role == Role::kSwitch &&
-      cluster_.site().fabric.kind_of(SpineId(life.node.index)) == SpineKind::kDemandAware)
-    unfenced_.insert(life.node);
+  for (const SpineId spine : cluster.site().fabric.spines(SpineKind::kDemandAware))
+    unfenced_.insert(node_of(spine));
 }
 
 void Forcer::sent(Time /*now*/, Life from, NodeId /*to*/, const Message& message) {
@@ -55,7 +51,7 @@ void Forcer::sent(Time /*now*/, Life from, NodeId /*to*/, const Message& message
             "{} leads those that were forced to resume, in the generation of those given up", from.node);
   }
   const auto* status = std::get_if<SwitchStatus>(&message);
-  if (status != nullptr && forced_resumes(status->token) > 0) unfenced_.erase(from.node);
+  if (status != nullptr && forced_resumes(status->token) > 0 && status->remembers) unfenced_.erase(from.node);
 }
 
 Time Forcer::act() {

@@ -6,8 +6,8 @@
 namespace heliostat::faults {
 
 // Kills a majority of the voters, forces the rest to resume, and then brings the majority back, with their
-// disks and memos. It follows the manual: they are off whenever a switch has yet to hear of the new
-// generation.
+// disks and memos. They stay off until each switch has stored the new generation, and then run
+// through any restarts of the switches.
 //
 // The other checks go on for the replicas that were kept. So that none of those has a loss to excuse, the
 // moment is one at which each holds all that has committed.
@@ -19,7 +19,6 @@ class Forcer : public Witness {
   Forcer(Cluster& cluster, const LogCheck& log, const History& history, Random& random, Coverage& coverage,
          Time heal_at);
 
-  void booted(Time now, Life life, const DiskImage& disk) override;
   void sent(Time now, Life from, NodeId to, const Message& message) override;
 
   // Does what is due, and returns when more is.
@@ -52,7 +51,7 @@ class Forcer : public Witness {
   Time strike_at_;
   NodeSet kept_;
   NodeSet gone_;
-  NodeSet unfenced_;  // Demand-aware switches whose present boot has not shown a later generation's token.
+  NodeSet unfenced_;  // Demand-aware switches that have not shown a later generation to be on their disks.
   bool running_ = false;
 };
 

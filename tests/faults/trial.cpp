@@ -15,6 +15,7 @@
 #include "faults/nemesis.h"
 #include "faults/scenario.h"
 #include "faults/scheduler.h"
+#include "faults/upheaval.h"
 #include "faults/violation.h"
 
 namespace heliostat::faults {
@@ -26,7 +27,7 @@ constexpr std::uint64_t kReplayEvery = 32;
 constexpr std::uint64_t kOutgrowEvery = 4;
 constexpr std::uint64_t kForceEvery = 8;
 
-// Five seeds in eight have a second trial, of another kind.
+// Five seeds in eight have a second trial of one of these kinds, and another has an upheaval.
 enum class TrialKind : std::uint8_t { kPlain, kOutgrows, kLooksAhead, kForced };
 
 class Trial {
@@ -227,6 +228,10 @@ std::string run_trial(std::uint64_t seed, TrialKind kind, bool verbose, Coverage
 
 std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   std::string broken = run_trial(seed, TrialKind::kPlain, verbose, coverage);
+  if (broken.empty() && seed % kForceEvery == 3) {
+    broken = run_upheaval(seed, verbose, coverage);
+    return broken.empty() ? broken : broken + ", in the seed's trial of the runbooks";
+  }
   const bool forced = seed % kForceEvery == 1;
   if (!broken.empty() || (seed % 2 != 0 && !forced)) return broken;
   const TrialKind even = seed % kOutgrowEvery == 0 ? TrialKind::kOutgrows : TrialKind::kLooksAhead;

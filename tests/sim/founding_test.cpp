@@ -84,8 +84,11 @@ TEST_F(Resuming, FoundersThatWereReplacedServeNothingThoughTheyElectALeader) {
   EXPECT_THAT(end(begin(ShowWiring{})).text, HasSubstr("voters that replaced these"));
   EXPECT_EQ(outcome_of(SetPins{{circuit(3, 2, 3)}}), Outcome::kRefused);
 
-  for (const NodeId id : founders) simulator_.kill(id);
-  for (const int id : {3, 4}) simulator_.restart(replica(id));
+  for (const int id : {1, 2}) simulator_.kill(replica(id));
+  for (const int id : {3, 4}) {
+    simulator_.cut_power(replica(id));
+    simulator_.restart(replica(id));
+  }
   wait(2s);
   EXPECT_THAT(pins(), ElementsAre(circuit(2, 0, 1)));
 }

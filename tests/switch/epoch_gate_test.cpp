@@ -58,5 +58,33 @@ TEST(EpochGate, IgnoresCommandsForAnotherBoot) {
   EXPECT_FALSE(gate.admitted());
 }
 
+TEST(EpochGate, KeepsItsLeadersGenerationAndOriginAcrossABoot) {
+  const Token forced = start_generation(Token(5), ReplicaId(2), 1);
+  const auto from = [](Token token, int log, std::uint64_t voter_changes) {
+    return SwitchCommand{.token = token, .origin = {LogId(log), voter_changes}};
+  };
+  EpochGate before(kBoot);
+  before.judge(from(forced, 1, 2));
+  const std::string bytes = before.take_bytes_to_keep().value();
+  EXPECT_FALSE(before.remembers());
+  before.kept(bytes);
+  EXPECT_TRUE(before.remembers());
+  before.judge(from(forced.next(), 1, 2));
+  EXPECT_FALSE(before.take_bytes_to_keep());
+
+  EpochGate gate(kBoot.next(), {bytes});
+  EXPECT_EQ(gate.judge(from(Token(1000), 1, 2)), kFenced);
+  EXPECT_EQ(gate.judge(from(forced.next(), 2, 2)), kFenced);
+  EXPECT_EQ(gate.judge(from(forced.next(), 1, 1)), kFenced);
+  EXPECT_EQ(gate.judge(from(forced, 1, 3)), kNothing);
+  EXPECT_EQ(gate.judge(from(start_generation(forced, ReplicaId(0), 1), 2, 0)), kNothing);
+}
+
+TEST(EpochGate, WithADamagedRecordObeysAnyLeaderButDoesNotPassForNew) {
+  EpochGate gate(kBoot, {.damaged = true});
+  EXPECT_NE(gate.token(), Token());
+  EXPECT_EQ(gate.judge(whole(1, 3)), kApply);
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -28,6 +28,7 @@ DiskImage with_members(Recovered state, const Membership& members) {
   // Every file, so that nothing is left of a folder that these are copied over.
   return {{kLogFiles[0], write_frame(1, record)},
           {kLogFiles[1], ""},
+          {kSealFile, ""},
           {kSnapshotFile, write_frame(state.term, state.snapshot)}};
 }
 
@@ -39,7 +40,7 @@ Result<DiskImage> clone_log(const std::map<ReplicaId, DiskImage>& disks, std::si
   for (const auto& [replica, disk] : disks)
     states.emplace(replica, HELIO_TRY(recover(disk, {.voters = ReplicaSet::first(founders)})));
   const auto kinship_of = [](const Recovered& ours, const Recovered& theirs) {
-    return kinship(ancestry_of(ours.log, ours.log_id), ancestry_of(theirs.log, theirs.log_id));
+    return kinship(ours.log, ours.log_id, ancestry_of(theirs.log, theirs.log_id));
   };
   Recovered* best = nullptr;
   std::set<ClusterId> clusters;
@@ -53,13 +54,13 @@ Result<DiskImage> clone_log(const std::map<ReplicaId, DiskImage>& disks, std::si
           "away",
           replica);
     }
-    if (kin == Kinship::kPrevails || (kin == Kinship::kSame && state.log.last() > best->log.last()))
+    if (kin == Kinship::kPrevails || (kin != Kinship::kGivesWay && state.log.last() > best->log.last()))
       best = &state;
   }
   ReplicaSet sound;
   Token term;
   for (const auto& [replica, state] : states) {
-    if (kinship_of(state, *best) != Kinship::kSame) continue;
+    if (kinship_of(*best, state) != Kinship::kSame) continue;
     if (state.damage.empty() && state.log.last().index > 0) sound.add(replica);
     term = std::max(term, state.term);
   }

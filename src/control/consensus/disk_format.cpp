@@ -60,6 +60,16 @@ std::string write_frame(Token term, const Snapshot& snapshot, ClusterId cluster)
   return frame_of(0, term, snapshot, cluster);
 }
 
+std::string write_seal(Seal seal) {
+  const std::string body = encode(seal);
+  return body + encode(std::uint64_t{XXH3_64bits(body.data(), body.size())});
+}
+
+Seal read_seal(std::string_view file) {
+  const Seal seal = decode<Seal>(file.substr(0, sizeof(Seal))).value_or(Seal());
+  return file == write_seal(seal) ? seal : Seal();
+}
+
 Result<std::vector<DiskFrame>> find_frames(std::string_view name, std::string_view file) {
   std::vector<DiskFrame> frames;
   for (std::size_t offset = file.find(kMagic); offset != std::string_view::npos;) {

@@ -15,6 +15,7 @@ namespace heliostat {
 inline constexpr std::uint32_t kDiskVersion = 5;  // Versions 2 to 4 are still read.
 inline constexpr std::array<const char*, 2> kLogFiles = {"log-0", "log-1"};
 inline constexpr const char* kSnapshotFile = "snapshot";
+inline constexpr const char* kSealFile = "synced";
 // Copies of a log that gave way to another. Nothing reads them.
 inline constexpr const char* kGivenUpLogFile = "given-up-log";
 inline constexpr const char* kGivenUpSnapshotFile = "given-up-snapshot";
@@ -45,6 +46,17 @@ struct SnapshotRecord {
 // Each returns one frame. A cycle is one filling of a log file, and counts from 1.
 std::string write_frame(std::uint64_t cycle, const LogRecord& record);
 std::string write_frame(Token term, const Snapshot& snapshot, ClusterId cluster = {});  // A SnapshotRecord.
+
+// Says that a cycle of the log was durable up to `end`. So what is broken before there was not torn.
+struct Seal {
+  std::uint64_t cycle = 0;
+  std::uint64_t end = 0;
+
+  friend auto operator<=>(const Seal&, const Seal&) = default;
+};
+std::string write_seal(Seal seal);
+// One that cannot be read says nothing.
+Seal read_seal(std::string_view file);
 
 struct DiskFrame {
   std::uint64_t cycle = 0;

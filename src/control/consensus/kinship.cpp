@@ -1,5 +1,7 @@
 #include "control/consensus/kinship.h"
 
+#include <xxhash.h>
+
 #include "protocol/generation.h"
 
 namespace heliostat {
@@ -20,22 +22,81 @@ bool prevails(const Ancestry& named, const Ancestry& other) {
          (later > earlier || (later == earlier && !other.settled && !goes_past_upgrade(other, named)));
 }
 
+// A later leader holds every change of voters that has committed, unless replaced voters elected it.
+bool went_on_after_replacement(const Ancestry& stale, const Ancestry& other) {
+  return stale.last > other.last && generation_of(stale.last.term) == generation_of(other.last.term) &&
+         other.voter_changes > stale.voter_changes + (other.voters_changing ? 1 : 0);
+}
+
+// Only payloads differ between clusters. Their starts hold times and nonces.
+std::optional<std::uint64_t> digest_at(const RaftLog& log, LogIndex index) {
+  constexpr std::size_t kBytesHashed = 256;
+  const auto* fragment = std::get_if<Fragment>(&log.at(index).content);
+  if (fragment == nullptr) return std::nullopt;
+  const std::string& bytes = fragment->bytes;
+  return XXH3_64bits_withSeed(bytes.data(), std::min(bytes.size(), kBytesHashed), bytes.size());
+}
+
+// From the end backwards, ever further apart, so that a log which overlaps this one likely holds some.
+std::vector<EntryDigest> sample(const RaftLog& log) {
+  std::vector<EntryDigest> samples;
+  LogIndex gap = 1;
+  for (LogIndex index = log.last().index; index > log.base().index;) {
+    const std::optional<std::uint64_t> digest = digest_at(log, index);
+    if (digest) samples.push_back({log.position(index), *digest});
+    const LogIndex left = index - log.base().index;
+    if (digest) gap = std::clamp<LogIndex>(left / 2, 1, 2 * gap);
+    index -= digest ? gap : 1;
+  }
+  return samples;
+}
+
+Kinship kinship_by_content(const RaftLog& log, const Ancestry& theirs) {
+  bool overlaps = log.holds(theirs.last) || (theirs.base.index > 0 && log.holds(theirs.base));
+  for (const auto& [position, digest] : theirs.samples) {
+    if (position.index <= log.base().index || !log.holds(position)) continue;
+    if (digest_at(log, position.index) != digest) return Kinship::kStrangers;
+    overlaps = true;
+  }
+  const bool holds_nothing = theirs.samples.empty() && theirs.base.index == 0;
+  return overlaps || holds_nothing || theirs.last > log.last() ? Kinship::kSame : Kinship::kUnproven;
+}
+
+Ancestry without_samples(const RaftLog& log, LogId settled) {
+  if (log.last().index == 0) return {};
+  const Membership& members = log.members();
+  const bool known = settled != LogId();
+  return {log.last(),
+          known ? settled : members.log,
+          known,
+          members.upgraded_after,
+          members.voter_changes,
+          !members.former.empty()};
+}
+
 }  // namespace
 
 Ancestry ancestry_of(const RaftLog& log, LogId settled) {
-  if (log.last().index == 0) return {};
-  const bool known = settled != LogId();
-  return {log.last(), known ? settled : log.members().log, known, log.members().upgraded_after};
+  Ancestry ancestry = without_samples(log, settled);
+  if (!ancestry.settled) {
+    ancestry.base = log.base();
+    ancestry.samples = sample(log);
+  }
+  return ancestry;
 }
 
-Kinship kinship(const Ancestry& ours, const Ancestry& theirs) {
-  if (ours.last.index == 0 || theirs.last.index == 0 || (ours.log != LogId() && ours.log == theirs.log))
-    return Kinship::kSame;
+Kinship kinship(const RaftLog& log, LogId settled, const Ancestry& theirs) {
+  const Ancestry ours = without_samples(log, settled);
+  if (ours.last.index == 0 || theirs.last.index == 0) return Kinship::kSame;
+  if (ours.log != LogId() && ours.log == theirs.log) {
+    if (went_on_after_replacement(ours, theirs)) return Kinship::kGivesWay;
+    return went_on_after_replacement(theirs, ours) ? Kinship::kPrevails : Kinship::kSame;
+  }
   if (prevails(ours, theirs)) return Kinship::kPrevails;
   if (prevails(theirs, ours)) return Kinship::kGivesWay;
   const bool differ =
       ours.settled || theirs.settled || goes_past_upgrade(ours, theirs) || goes_past_upgrade(theirs, ours);
-  return differ ? Kinship::kStrangers : Kinship::kSame;
+  return differ ? Kinship::kStrangers : kinship_by_content(log, theirs);
 }
 
 }  // namespace heliostat

@@ -7,13 +7,15 @@ namespace heliostat {
 
 enum class Kinship : std::uint8_t {
   kSame,       // Their entries can be compared by term and index. An empty log is the start of any.
+  kUnproven,   // As far as anyone can see. But neither has an identity, and ours is ahead and overlaps
+               // nowhere.
   kGivesWay,   // Ours counts as an empty disk, and their leader replaces it.
   kPrevails,   // The same the other way round.
   kStrangers,  // Neither side can tell which is the right one, so they have nothing to do with each other.
 };
 
-// `settled` is the log's identity, if that is known to have committed.
+// In both, `settled` is our log's identity, if that is known to have committed.
 Ancestry ancestry_of(const RaftLog& log, LogId settled);
-Kinship kinship(const Ancestry& ours, const Ancestry& theirs);
+Kinship kinship(const RaftLog& log, LogId settled, const Ancestry& theirs);
 
 }  // namespace heliostat

@@ -16,14 +16,15 @@ std::size_t snapshot_every_bytes(const ConsensusSettings& settings, ReplicaId se
   return bytes - bytes * self.value / (4 * kMaxReplicas);
 }
 
-std::string why_strangers(ReplicaSet strangers) {
+std::string why_strangers(ReplicaId self, ReplicaSet strangers) {
   return fmt::format(
-      "this replica's log and that of {} have different histories: one is from another cluster, from before "
+      "the log of replica {} and that of {} have different histories: one is from another cluster, from "
+      "before "
       "every "
       "disk was lost, or from an upgrade that was later undone. Move away the data folder that is in the "
       "wrong place, and restart its "
       "replica",
-      name_replicas(strangers));
+      self, name_replicas(strangers));
 }
 
 // Leaves room for what arrives while a snapshot is written.
@@ -101,8 +102,12 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   if (failure_ || from == self_ || !IdLimits::allows(from)) return;
   pacer_.advance(now);
   message.standing = standing_of(from, message.standing, message.lineage);
-  if (!reconcile(from, message)) return;
-  peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now()};
+  const bool disowned = following_ && following_->disowns && std::holds_alternative<Append>(message.body) &&
+                        message.sender == following_->incarnation;
+  const Kinship kin = disowned ? Kinship::kGivesWay : kinship(log_, log_id(), message.ancestry);
+  if (!reconcile(kin, from, message)) return;
+  peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now(), kLongAgo,
+                        kin == Kinship::kUnproven};
   if (message.term < term_ && message.receiver == incarnation_) pacer_.heard_from_earlier_term();
   pacer_.gauge().heard_from(pacer_.now(), from);
   observe_term(message.term);
@@ -123,12 +128,15 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
 }
 
 // Makes a message from another history safe to take. Returns false if it must be ignored.
-bool Raft::reconcile(ReplicaId from, RaftMessage& message) {
+bool Raft::reconcile(Kinship kin, ReplicaId from, RaftMessage& message) {
   auto* request = std::get_if<VoteRequest>(&message.body);
   const bool from_leader = message.term >= term_ && (std::holds_alternative<Append>(message.body) ||
                                                      std::holds_alternative<SnapshotPiece>(message.body));
-  switch (kinship(ancestry(), message.ancestry)) {
+  switch (kin) {
     case Kinship::kSame:
+      return true;
+    case Kinship::kUnproven:
+      message.standing = Standing::kEmpty;
       return true;
     case Kinship::kPrevails:
       message.standing = Standing::kEmpty;
@@ -145,7 +153,7 @@ bool Raft::reconcile(ReplicaId from, RaftMessage& message) {
       break;
   }
   if (std::exchange(peers_[from.value].contradicted_at, pacer_.now()) == kLongAgo)
-    note(why_strangers(ReplicaSet::of(from)));
+    note(why_strangers(self_, ReplicaSet::of(from)));
   return false;
 }
 
@@ -220,6 +228,7 @@ RaftOutput Raft::take_output() {
 
 void Raft::flush_storage() {
   storage_.flush(pacer_.now(), term_, standing_ == Standing::kDamaged, log_, out_.disk);
+  if (holds_only_copy()) storage_.seal(out_.disk);
 }
 
 void Raft::update_memo() {
@@ -238,9 +247,9 @@ void Raft::update_memo() {
 }
 
 void Raft::send(ReplicaId to, Incarnation receiver, RaftMessage::Body body) {
-  out_.messages.push_back(
-      {to,
-       {term_, incarnation_, receiver, standing(), std::move(body), lineage_, ancestry(), disk_stalled()}});
+  out_.messages.push_back({to,
+                           {term_, incarnation_, receiver, standing(), std::move(body), lineage_,
+                            ancestry_of(log_, log_id()), disk_stalled()}});
 }
 
 void Raft::fail(std::string why) {
@@ -290,10 +299,13 @@ std::string Raft::why_unavailable() const {
     return "this replica's disk has stopped answering, and it hears no leader. Mend the disk, or start the "
            "replica on another";
   ReplicaSet strangers;
+  ReplicaSet unproven;
   for (const ReplicaId id : log_.members().all().ids()) {
     if (peer(id).contradicted_at >= pacer_.recently()) strangers.add(id);
+    if (peer(id).unproven) unproven.add(id);
   }
-  if (!strangers.empty()) return why_strangers(strangers);
+  if (log_.members().has_majority(unproven) && !override_.given) strangers = strangers | unproven;
+  if (!strangers.empty()) return why_strangers(self_, strangers);
   if (left_behind() && !override_.given) return objection_to_unanimity();
   if (!may_campaign())
     return "this replica is not a voter and hears no leader: ask a voter, or add this one as a member. If no "

@@ -93,6 +93,8 @@ class Raft {
   // the follower that is furthest on. retired() turns true once no successor needs its vote.
   void retire();
   [[nodiscard]] bool retired() const { return retiring_ && !leader_state_ && !(handed_over_ && !following_); }
+  // Requires leading(). Hands over to that voter, if it is trusted and answers.
+  void step_aside_for(ReplicaId successor, std::string_view why);
 
   // The read barrier. Requires leading(). confirmed() turns true once a majority has accepted this leader
   // after the ticket was taken, which costs one round trip and no sync. It is false in any other term.
@@ -158,6 +160,7 @@ class Raft {
     bool trusted = false;
     Time heard_at = kLongAgo;
     Time contradicted_at = kLongAgo;  // When it last spoke from a log of another history.
+    bool unproven = false;            // Its log could not be shown to be of this one.
   };
   // This replica's dealings with the leader of its term.
   struct Following {
@@ -173,6 +176,8 @@ class Raft {
     Time lost_at = kLongAgo;
     Time disconnected_at = kLongAgo;
     bool resigned = false;  // In this replica's favour.
+    bool has_later_voters = false;
+    bool disowns = false;  // It contradicts entries that this replica committed with the earlier voters.
     Snapshot arriving;
   };
   struct Vote {
@@ -186,11 +191,11 @@ class Raft {
 
   // raft.cpp
   void enter_term(Token term);
-  bool reconcile(ReplicaId from, RaftMessage& message);
-  [[nodiscard]] Ancestry ancestry() const { return ancestry_of(log_, log_id()); }
+  bool reconcile(Kinship kin, ReplicaId from, RaftMessage& message);
   void apply(StateMachine& machine);
   void flush_storage();
   void update_memo();
+  [[nodiscard]] bool holds_only_copy() const { return log_.members().voters == ReplicaSet::of(self_); }
   void send(ReplicaId to, Incarnation receiver, RaftMessage::Body body);
   void note(std::string text) { out_.notes.push_back(std::move(text)); }
   void fail(std::string why);
@@ -233,7 +238,7 @@ class Raft {
   void take_office(const Ballot& ballot);
   void lead();
   void replicate();
-  void hand_over(std::string_view why);
+  void hand_over(std::string_view why, ReplicaSet among = ReplicaSet::first(kMaxReplicas));
   void step_down(std::string_view why);
 
   // raft_members.cpp

@@ -25,6 +25,8 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
     following_ = Following{from, message.sender};
     note(fmt::format("following replica {} in term {}", from, term_count(term_)));
   }
+  following_->has_later_voters =
+      !left_behind() && message.ancestry.voter_changes > log_.members().voter_changes;
   if (message.ancestry.settled) {
     storage_.name_log(message.ancestry.log);
   } else if (log_.last().index == 0) {
@@ -57,6 +59,7 @@ void Raft::start_over() {
   commit_ = 0;
   applier_.start_over();
   following_.reset();
+  incarnation_ = Incarnation(pacer_.draw() | 1U);  // What the last one acknowledged no longer counts.
   standing_ = Standing::kRestarted;
   lineage_ = 0;
   sound_from_.reset();
@@ -106,8 +109,13 @@ void Raft::reject(const Append& append) {
        AppendReply{stored_for_leader(), following_->round, append.attempt, true, retry_after});
 }
 
-// Drops the entries from `index` on, which the leader contradicts. Stops the replica if any had committed.
+// Drops the entries from `index` on, which the leader contradicts. Stops the replica if any had committed,
+// unless it committed them with voters that had been replaced: then it is about to start over.
 bool Raft::overwrite_from(LogIndex index) {
+  if (index <= commit_ && following_->has_later_voters) {
+    following_->disowns = true;
+    return false;
+  }
   if (index <= commit_) {
     fail(fmt::format(
         "the leader lacks entry {}, which this replica holds as committed: a forced resume has given it up. "

@@ -28,11 +28,17 @@ void Raft::take_office(const Ballot& ballot) {
 
 void Raft::retire() { retiring_ = true; }
 
+void Raft::step_aside_for(ReplicaId successor, std::string_view why) {
+  HELIO_CHECK(leading());
+  const ReplicaSet only = log_.members().voters & ReplicaSet::of(successor);
+  if (leader_state_->best_follower(only, pacer_.recently())) hand_over(why, only);
+}
+
 // The successor is sent the whole log first, and nothing is appended after that, so no voter has a better
 // one.
-void Raft::hand_over(std::string_view why) {
+void Raft::hand_over(std::string_view why, ReplicaSet among) {
   const std::optional<ReplicaId> successor =
-      leader_state_->best_follower(log_.members().voters, pacer_.recently());
+      leader_state_->best_follower(log_.members().voters & among, pacer_.recently());
   leader_state_->start_round();
   replicate();
   for (auto& [to, message] : out_.messages) {
@@ -49,7 +55,8 @@ void Raft::step_down(std::string_view why) {
 }
 
 void Raft::lead() {
-  commit_ = std::max(commit_, leader_state_->committed(log_.members(), storage_.durable_index()));
+  const LogIndex stored = holds_only_copy() ? storage_.sealed_index() : storage_.durable_index();
+  commit_ = std::max(commit_, leader_state_->committed(log_.members(), stored));
   if (commit_ >= leader_state_->first_index()) {
     storage_.name_log(log_.members().log);
     if (!trusted() && log_.members().electorate().has(self_))

@@ -104,6 +104,12 @@ Result<Recovered> recover(const DiskImage& disk, Membership initial_members) {
   const bool expected =
       disk.contains(kLogFiles[0]) || disk.contains(kLogFiles[1]) || disk.contains(kSnapshotFile);
   if (!log && expected) state.damage = "no log file can be read";
+  if (const auto file = disk.find(kSealFile); file != disk.end()) {
+    const Seal seal = read_seal(file->second);
+    state.cycle = seal.cycle;
+    if (log && seal > Seal{cycle_of(files[newest]), replayed_to})
+      state.damage = "the end of the log was synced, and is missing or fails its checksum";
+  }
   look_for_stranded_records(files, newest, replayed_to, state);
   join_to_snapshot(std::move(log), state);
   state.clusters.erase(ClusterId());

@@ -124,14 +124,22 @@ void Storage::start_over(Token term, const RaftLog& log, const Membership& first
   change(DiskOp::Kind::kRemove, kSnapshotFile);
   snapshot_ = durable_snapshot_ = FrozenSnapshot::of({.members = first_members});
   log_id_ = {};
-  durable_.through = 0;
+  durable_.through = sealed_ = 0;
   cycle_base_.reset();
   has_log_ = false;
+}
+
+void Storage::seal(std::vector<DiskOp>& out) {
+  if (!has_log_ || seal_write_ != 0 || sealed_ >= durable_.through) return;
+  sealing_ = durable_.through;
+  seal_write_ = ++last_id_;
+  out.push_back({.id = seal_write_, .file = kSealFile, .bytes = write_seal(durable_extent_)});
 }
 
 void Storage::done(Time now, std::uint64_t id) {
   if (!log_writes_.empty() && log_writes_.front().id == id) {
     durable_ = log_writes_.front().leaves;
+    durable_extent_ = {cycle_, durable_.end};
     has_log_ = true;
     written_at_ = now;
     write_took_ = now - log_writes_.front().started_at;
@@ -141,6 +149,9 @@ void Storage::done(Time now, std::uint64_t id) {
     snapshot_write_.reset();
   } else if (spare_write_ == id) {
     spare_write_ = 0;
+  } else if (seal_write_ == id) {
+    seal_write_ = 0;
+    sealed_ = sealing_;
   }
   durable_.through = std::max(durable_.through, durable_snapshot_.last.index);
 }
@@ -156,7 +167,7 @@ bool Storage::stalled(Time now) const {
 }
 
 void Storage::truncated_after(LogIndex index) {
-  durable_.through = std::min(durable_.through, index);
+  for (LogIndex* through : {&durable_.through, &sealing_, &sealed_}) *through = std::min(*through, index);
   for (Write& write : log_writes_) write.leaves.through = std::min(write.leaves.through, index);
 }
 

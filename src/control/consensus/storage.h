@@ -24,6 +24,9 @@ class Storage {
 
   // Starts whatever writes can start.
   void flush(Time now, Token term, bool damaged, const RaftLog& log, std::vector<DiskOp>& out);
+  // Notes in a file of its own how much of the log is durable, which takes one more sync. Without that,
+  // damage to the last record looks like a write that a power cut tore.
+  void seal(std::vector<DiskOp>& out);
   void done(Time now, std::uint64_t id);
 
   // Later records carry it.
@@ -43,12 +46,15 @@ class Storage {
   [[nodiscard]] bool marked_damaged() const { return durable_.damaged; }
   // Whether a write has taken far longer than it should.
   [[nodiscard]] bool stalled(Time now) const;
-  [[nodiscard]] bool idle() const { return log_writes_.empty() && !snapshot_write_ && spare_write_ == 0; }
   [[nodiscard]] ClusterId cluster() const { return cluster_; }
+  [[nodiscard]] bool idle() const {
+    return log_writes_.empty() && !snapshot_write_ && spare_write_ == 0 && seal_write_ == 0;
+  }
   [[nodiscard]] LogId log_id() const { return log_id_; }
   [[nodiscard]] FolderId folder() const { return folder_; }
   [[nodiscard]] Token durable_term() const { return durable_.term; }
   [[nodiscard]] LogIndex durable_index() const { return durable_.through; }
+  [[nodiscard]] LogIndex sealed_index() const { return sealed_; }
 
  private:
   // What the log file says, as of some write.
@@ -90,6 +96,10 @@ class Storage {
   std::deque<Write> log_writes_;
   std::optional<Write> snapshot_write_;
   std::uint64_t spare_write_ = 0;  // While the spare log file is being made.
+  std::uint64_t seal_write_ = 0;   // While `sealing_` is being sealed.
+  LogIndex sealing_ = 0;
+  LogIndex sealed_ = 0;
+  Seal durable_extent_;
   std::uint64_t last_id_ = 0;
   Time written_at_;
   Duration write_took_{};

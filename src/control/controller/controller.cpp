@@ -13,6 +13,7 @@
 #include "control/controller/rollout.h"
 #include "control/controller/stage_times.h"
 #include "control/controller/stored_form.h"
+#include "control/controller/succession.h"
 #include "control/controller/switch_quorum.h"
 #include "control/controller/token_guard.h"
 #include "control/controller/waiting_room.h"
@@ -95,6 +96,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     Time next = raft_.tick(now, *this);
     if (leader_ && (!applied_.empty() || !leads())) publish(out);  // The commands, or the hand-over.
     tokens_.advance(raft_);
+    if (leads() && succession_.due(now)) succession_.look(now, misses_some_node(now), raft_, out);
     end_lost_leadership(out);
     const bool takes_office = !leader_ && raft_.leading();
     if (const Result<> fits = takes_office ? state_.check_growth() : Result<>(); !fits) {
@@ -184,16 +186,28 @@ class Controller final : public Node, private StateMachine, private Proposer {
                    [&](SwitchStatus& status) { hear_switch(now, SpineId(from.index), status, out); },
                    [&](Record& answer) {
                      if (from.role == Role::kSwitch) founding_.take(now, SpineId(from.index), answer);
+                     succession_.take(now, from, answer);
                    },
                    [&](NoticeSync& sync) {
                      if (from.index < kMaxReplicas)
                        notices_.receive(now, ReplicaId(from.index), std::move(sync), out);
                    },
                    [&](OperatorRequest& request) { serve(now, from, std::move(request), out); },
-                   [&](RecordRequest& request) { out.send(from, record(now, request)); },
+                   [&](RecordRequest& request) {
+                     Record answer = record(now, request);
+                     if (request.reach && from.role == Role::kController)
+                       answer.reach = succession_.report_reach(now, out);
+                     out.send(from, std::move(answer));
+                   },
                    [](auto&) {},
                },
                message);
+  }
+
+  [[nodiscard]] bool misses_some_node(Time now) const {
+    ControllerStatus view;
+    demand_.describe(now, view);
+    return !view.silent_collectors.empty() || leader_->quorum.any_silent(now);
   }
 
   void hear_switch(Time now, SpineId spine, const SwitchStatus& status, Outbox& out) {
@@ -438,6 +452,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   KeyringKeeper keyring_;
   WaitingRoom waiting_;
   TokenGuard tokens_;
+  Succession succession_{site_};
   EventLog events_;
   StageTimes times_{site_.layout.hosts};
   Turn turn_;

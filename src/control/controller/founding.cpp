@@ -9,9 +9,7 @@ constexpr Duration kAnswerLasts = 2s;
 
 Founding::Founding(const Fabric& fabric, const Boot& boot)
     : seems_new_(!boot.founded), ask_every_(fabric.consensus.election_timeout / 4), ask_at_(boot.now) {
-  for (const SpineId spine :
-       id_range<SpineId>(fabric.spine_count() - fabric.demand_aware.spines, fabric.spine_count()))
-    heard_at_[spine] = kLongAgo;
+  for (const SpineId spine : fabric.spines(SpineKind::kDemandAware)) heard_at_[spine] = kLongAgo;
 }
 
 void Founding::take(Time now, SpineId spine, const Record& record) {

@@ -20,9 +20,7 @@ SwitchQuorum::SwitchQuorum(const Fabric& fabric, Time now, Token token)
       heartbeat_(fabric.control.heartbeat()),
       patience_(std::max(kLeastPatience, fabric.control.quiet_after)),
       needed_(switches_needed(fabric.demand_aware.spines, token)) {
-  for (const SpineId spine :
-       id_range<SpineId>(fabric.spine_count() - fabric.demand_aware.spines, fabric.spine_count()))
-    answers_[spine].at = now;
+  for (const SpineId spine : fabric.spines(SpineKind::kDemandAware)) answers_[spine].at = now;
 }
 
 void SwitchQuorum::take(Time now, SpineId spine, const SwitchStatus& status) {
@@ -71,6 +69,11 @@ bool SwitchQuorum::accepted(Time now) const {
     return accepts(answer) && now < answer.at + patience_;
   };
   return std::cmp_greater_equal(std::ranges::count_if(answers_ | std::views::values, has_accepted), needed_);
+}
+
+bool SwitchQuorum::any_silent(Time now) const {
+  return std::ranges::any_of(answers_ | std::views::values,
+                             [&](const Answer& answer) { return now >= answer.at + patience_; });
 }
 
 bool SwitchQuorum::accepts(const Answer& answer) const {

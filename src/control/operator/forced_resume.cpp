@@ -7,10 +7,6 @@
 namespace heliostat {
 namespace {
 
-auto steered_spines(const Fabric& fabric) {
-  return id_range<SpineId>(fabric.spine_count() - fabric.demand_aware.spines, fabric.spine_count());
-}
-
 std::vector<const OperatorReply*> statuses_of(std::span<const NodeId> replicas, const Survey& survey) {
   std::vector<const OperatorReply*> replies;
   for (const NodeId replica : replicas) {
@@ -44,7 +40,7 @@ const ControllerStatus& with_best_log(const std::vector<const OperatorReply*>& r
 
 void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Survey& survey) {
   for (const NodeId replica : replicas) survey.ask(replica, OperatorRequest{.body = ShowStatus{}});
-  for (const SpineId spine : steered_spines(site.fabric))
+  for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware))
     survey.ask(node_of(spine), RecordRequest{.events = false});
 }
 
@@ -58,8 +54,9 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
   for (const OperatorReply* reply : replies) {
     const ControllerStatus& status = *reply->status;
     if (std::ranges::count(gone, status.replica) > 0) {
-      return failed("replica {} is not gone: it has just answered{}. Switch it off, or leave it out",
-                    status.replica, status.leading ? ", as the leader" : "");
+      return failed("replica {} is not gone: it has just answered. {}", status.replica,
+                    reply->leader ? "It has a leader, so nothing needs forcing unless you switch it off"
+                                  : "Switch it off, or leave it out");
     }
     unaccounted = unaccounted - ReplicaSet::of(status.replica);
     known = std::max(known, status.term);
@@ -74,7 +71,7 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
         *silent.begin());
   }
   Token above = known;
-  for (const SpineId spine : steered_spines(site.fabric)) {
+  for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {
     const auto* record = survey.answer<Record>(node_of(spine));
     if (record != nullptr && is_credible(record->term, known)) above = std::max(above, record->term);
   }

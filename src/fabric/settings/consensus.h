@@ -1,6 +1,7 @@
 // The [consensus] section of a fabric file.
 #pragma once
 
+#include "base/id_limits.h"
 #include "base/units.h"
 
 namespace heliostat {
@@ -12,7 +13,7 @@ struct ConsensusSettings {
   std::int64_t quick_timeout_percent = 40;
 
   static void keys(auto& self, auto& key) {
-    key("replicas", self.replicas, 1, 9, "Number of controller replicas at first start");
+    key("replicas", self.replicas, 1, kMaxReplicas, "Number of controller replicas at first start");
     key("election_timeout_ms", self.election_timeout, 5ms, 60s,
         "Silence from the leader that starts an election");
     key("quick_timeout_percent", self.quick_timeout_percent, 40, 100,

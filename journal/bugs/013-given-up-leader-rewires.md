@@ -1,0 +1,16 @@
+# 13. A given-up leader wired a restarted switch
+
+**Found by** a model that tested the core.
+
+**How it showed.** It won the race to admit the switch in under half of the restarts. The switch then held an epoch that the survivors
+lacked, so they halted.
+
+**Cause.** Admissions and commands were left to the switch to refuse, and a restarted one refused nobody. The leader went on though it knew
+that it was superseded.
+
+**Fix.** The switch remembers the generation ([12](012-restarted-switch-forgets-generation.md)). In case it has lost its folder too, a
+leader that too many switches refuse listens to none, and so admits none.
+
+**Cost.** None.
+
+**Tests.** `ALeaderThatKnowsItWasForcedOut...` in `tests/sim/switch_quorum_test.cpp`.

@@ -1,0 +1,66 @@
+// A leader that is cut off from switches or collectors, while its followers are not.
+#include "sim/operating.h"
+
+namespace heliostat::operating {
+namespace {
+
+class Succeeding : public Operating {
+ protected:
+  ControllerStatus status_of(int id) {
+    return ask<OperatorReply>(replica(id), OperatorRequest{.body = ShowStatus{}}).status.value();
+  }
+  void cut(int id, const std::vector<NodeId>& from) {
+    for (const NodeId other : from) conditions_.cut.insert({{replica(id), other}, {other, replica(id)}});
+  }
+  [[nodiscard]] std::vector<NodeId> collectors() const {
+    std::vector<NodeId> all;
+    for (std::uint32_t index = 0; index < site_.layout.collectors; ++index)
+      all.push_back({Role::kCollector, index});
+    return all;
+  }
+};
+
+TEST_F(Succeeding, OneCutFromTheSwitchesHandsOverToOneThatIsNot) {
+  for (const int id : {0, 1}) cut(id, {spine(2), spine(3)});
+  wait(3s);
+  EXPECT_TRUE(status_of(2).leading);
+  EXPECT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+}
+
+TEST_F(Succeeding, SoDoesOneCutFromASingleSwitch) {
+  cut(0, {spine(2)});
+  wait(3s);
+  EXPECT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+}
+
+TEST_F(Succeeding, SoDoesOneCutFromTheCollectors) {
+  cut(0, collectors());
+  wait(3s);
+  const ControllerStatus status = status_of(1);
+  EXPECT_TRUE(status.leading);
+  EXPECT_THAT(status.stale_hosts, testing::IsEmpty());
+}
+
+TEST_F(Succeeding, NodesThatDieAndReturnMoveNothing) {
+  const Token term = status_of(0).term;
+  for (const Duration away : {300ms, 900ms, 1600ms, 5000ms}) {
+    for (const NodeId id : {spine(2), collectors().front()}) simulator_.kill(id);
+    wait(away);
+    for (const NodeId id : {spine(2), collectors().front()}) simulator_.restart(id);
+    wait(away);
+  }
+  EXPECT_EQ(status_of(0).term, term);
+}
+
+TEST_F(Succeeding, TheLeadSettlesWhenEachMissesSomething) {
+  cut(0, {spine(2)});
+  cut(1, {spine(3)});
+  cut(2, collectors());
+  wait(5s);
+  const Token term = status_of(0).term;
+  wait(10s);
+  EXPECT_EQ(status_of(0).term, term);
+}
+
+}  // namespace
+}  // namespace heliostat::operating
