@@ -116,3 +116,15 @@ def test_the_recording_of_a_plan_gives_the_same_circuits(rehearse, tmp_path):
     rehearse([(0, 0, 7, 12_500_000_000, 1_000_000)], out="first", schedule=plan)
     rehearse(out="again", schedule=(tmp_path / "first/schedule.jsonl").read_text())
     assert table(tmp_path / "first/circuits.csv") == table(tmp_path / "again/circuits.csv")
+
+
+def test_a_schedule_that_changes_nothing_is_not_called_late(rehearse):
+    plan = '{"version": 1}\n{"at_us": 100000, "spine": 48, "connect": []}\n'
+    assert rehearse([(0, 0, 1, 1_200_000_000, 100_000)], schedule=plan)["warnings"] == []
+
+
+@pytest.mark.xfail(reason="bug 114: `compare` ranks on the model's queueing, which is far from packets'", strict=False)
+def test_the_queueing_that_ranks_candidates_is_that_of_packets(heliostat, rehearse):
+    rehearse([(0, 0, "*", 300_000_000, 8000)])
+    checked = json.loads(heliostat("crosscheck", "--trace", "t.csv", "--results", "r", "--json").stdout)
+    assert abs(checked["measures"]["mean_queueing_us"]["error"]) < 1
