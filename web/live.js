@@ -2,7 +2,6 @@
 
 const PERIOD_MS = 1000;
 const LATE_MS = 2000; // An answer takes a second if a node is silent.
-const PATIENCE_MS = 4000;
 const HISTORY_MS = 60000;
 const MOST_NAMES = 20;
 /** @type {Record<string, string>} */
@@ -50,15 +49,21 @@ function takeTokenFromAddress() {
   history.replaceState(null, "", location.pathname);
 }
 
-/** @type {(replica: Replica) => string} */
-const signedIn = (replica) => `${replica.url}/#${sessionStorage.getItem("token")}`;
+/** @type {(url: string) => string} */
+const signedIn = (url) => `${url}/#${sessionStorage.getItem("token")}`;
+const proofKey = () => views.at(-1)?.proof.key ?? "";
 
 /** @type {(replica: Replica) => Content} */
 function replicaLink(replica) {
   const name = `controller:${replica.id}`;
   if (replica.url === null || replica.state === "missing") return name;
   const link = element("a", "", name);
-  link.href = signedIn(replica);
+  const { url } = replica;
+  link.href = `${url}/`;
+  link.onclick = (event) => {
+    event.preventDefault();
+    firstReplica([replica], proofKey()).then((found) => location.assign(found || isCertified(url) ? signedIn(url) : url));
+  };
   return link;
 }
 
@@ -220,6 +225,7 @@ function draw(view) {
 /** @type {(headline: string) => void} */
 function askForToken(headline) {
   sessionStorage.removeItem("token");
+  views = [];
   drawVerdict(headline, "failed");
   byId("cluster").hidden = true;
   show("age");
@@ -244,23 +250,31 @@ function showFailure(headline, advice) {
   drawAge();
 }
 
-/** @type {(url: string, options: RequestInit) => Promise<Response>} */
-// @ts-expect-error: TypeScript 4.8 is older than AbortSignal.timeout.
-const ask = (url, options) => fetch(url, { ...options, signal: AbortSignal.timeout(PATIENCE_MS) });
-
 // A browser hides why a request failed. It may only distrust the others' certificates, so there are links too.
 async function moveToAnotherReplica() {
   const others = (views.at(-1)?.replicas ?? []).filter((replica) => replica.url && replica.url !== location.origin);
   const links = others.filter(({ state }) => state !== "missing").flatMap((replica) => [" ", replicaLink(replica)]);
   showFailure("This replica does not answer", links.length > 0 ? [element("span", "", "Trying", ...links)] : []);
-  const answering = others.map((replica) =>
-    ask(`${replica.url}/`, { method: "HEAD", mode: "no-cors" }).then(() => replica));
-  await Promise.any(answering).then((replica) => location.replace(signedIn(replica)), () => {});
+  const url = await firstReplica(others, proofKey());
+  if (url !== null) location.replace(signedIn(url));
+  return url !== null;
+}
+
+// The replica that served this page may have left its port, too. Null if nothing answers there.
+async function isStillOurs() {
+  const proof = views.at(-1)?.proof;
+  if (!proof?.key || isCertified(location.origin)) return true;
+  return isReplica(location.origin, proof.replica, proof.key).catch(() => null);
 }
 
 async function refresh() {
   const token = sessionStorage.getItem("token");
   if (token === null || document.hidden) return;
+  const ours = await isStillOurs();
+  if (!ours) {
+    if (!(await moveToAnotherReplica()) && ours === false) askForToken("Something else answers at this address now");
+    return;
+  }
   const answer = await ask("v1/live", { headers: { Authorization: `Bearer ${token}` } })
     .then(async (response) => ({ status: response.status, body: await response.json() }))
     .catch(() => null);

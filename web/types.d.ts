@@ -57,6 +57,7 @@ interface Spine {
 
 interface View {
   at_ms: number;
+  proof: { replica: number; key: string };
   tors: number;
   hosts: number;
   troubles: string[];

@@ -19,10 +19,11 @@ class ClusterRestart : public Command {
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
-    std::vector<NodeId> nodes = chosen_.empty() ? cluster.working_nodes() : std::vector<NodeId>();
+    const std::vector<NodeId> serving = HELIO_TRY(serving_nodes(cluster));
+    std::vector<NodeId> nodes = chosen_.empty() ? serving : std::vector<NodeId>();
     for (const std::string& name : chosen_) {
       const std::size_t before = nodes.size();
-      std::ranges::copy_if(cluster.working_nodes(), std::back_inserter(nodes),
+      std::ranges::copy_if(serving, std::back_inserter(nodes),
                            [&](NodeId id) { return id.name() == name || name_of(id.role) == name; });
       if (nodes.size() == before) return bad_input("the cluster has no role or node called \"{}\"", name);
     }

@@ -20,7 +20,8 @@ class ClusterWait : public Command {
     const Time began = clock_now();
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
-    const Boots ready = HELIO_TRY(await_ready(*runtime, any_boot(cluster.working_nodes()), timeout_s_ * 1s));
+    const Boots ready =
+        HELIO_TRY(await_ready(cluster, *runtime, any_boot(cluster.working_nodes()), timeout_s_ * 1s));
     unmark_new(cluster);
     fmt::print("All {} processes were ready after {:.1f} s\n", ready.size(),
                in_ms(clock_now() - began) / 1000);

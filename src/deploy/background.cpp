@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 #include <set>
+#include <thread>
 
 #include "control/operator/forced_resume.h"
 #include "deploy/placement.h"
@@ -66,8 +67,27 @@ std::string call_for_operator(const Cluster& cluster) {
   return why_resume_is_needed(replicas_of(cluster), survey);
 }
 
-// Leaves in `stuck` why the cluster runs but will not get ready by itself.
-Result<> await_cluster(const Cluster& cluster, pid_t supervisor, ExitWatch& exits, std::string& stuck) {
+// The others may need a moment to elect a leader.
+bool comes_to_serve(const Cluster& cluster) {
+  constexpr Duration kTimeToElect = 5s;
+  const Cluster as_member = with_member_key(cluster).value_or(cluster);
+  const std::vector<NodeId> replicas = replicas_of(cluster);
+  for (const Time deadline = clock_now() + kTimeToElect; clock_now() < deadline;) {
+    Survey survey = status_survey(replicas);
+    if (!conduct(as_member, survey)) return false;
+    for (const NodeId replica : replicas) {
+      const auto* reply = survey.answer<OperatorReply>(replica);
+      if (reply != nullptr && reply->status && reply->status->leading && reply->status->refusal.empty())
+        return true;
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+  return false;
+}
+
+// Leaves in `stuck` why the cluster runs but will not get ready by itself, and says if the user gave up.
+Result<> await_cluster(const Cluster& cluster, pid_t supervisor, ExitWatch& exits, std::string& stuck,
+                       bool& interrupted) {
   // Every other credential in the folder may have been revoked.
   const Cluster as_member = with_member_key(cluster).value_or(cluster);
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(as_member, Permission::kView));
@@ -85,7 +105,10 @@ Result<> await_cluster(const Cluster& cluster, pid_t supervisor, ExitWatch& exit
     waitid(P_PID, static_cast<id_t>(supervisor), &ended, WEXITED | WNOHANG | WNOWAIT);
     return ended.si_pid == 0 ? Result<>() : failed("the supervisor has stopped");
   };
-  HELIO_TRY(await_ready(*runtime, any_boot(cluster.working_nodes()), kPatience, all_live));
+  const Result<Boots> ready =
+      await_ready(as_member, *runtime, any_boot(cluster.working_nodes()), kPatience, all_live);
+  interrupted = runtime->stopped();
+  HELIO_TRY(ready);
   return {};
 }
 
@@ -107,12 +130,17 @@ Result<> start_in_background(const Cluster& cluster, bool revive) {
     _exit(outcome ? 0 : 1);
   }
   std::string stuck;
-  const Result<> ready = await_cluster(cluster, supervisor, exits, stuck);
+  bool interrupted = false;
+  const Result<> ready = await_cluster(cluster, supervisor, exits, stuck, interrupted);
   if (ready) {
     unmark_new(cluster);
     return {};
   }
   if (!stuck.empty()) return failed("the processes are left running, but take no schedules: {}", stuck);
+  if (!cluster.marked_new() && !interrupted && comes_to_serve(cluster)) {
+    return failed("the cluster is left running, and takes schedules, but is not whole: {}; see {}",
+                  ready.error().message, log_path.string());
+  }
   kill(supervisor, SIGTERM);
   TEMP_FAILURE_RETRY(waitpid(supervisor, nullptr, 0));
   return failed("{}; see {}", ready.error().message, log_path.string());

@@ -1,77 +1,14 @@
 #include "deploy/readiness.h"
 
+#include <thread>
+
 #include "control/operator/health.h"
 #include "drivers/tors_file.h"
-#include "protocol/known_members.h"
 #include "runtime/clients/operator_client.h"
+#include "runtime/clients/present_setup.h"
 
 namespace heliostat {
 namespace {
-
-class ReadinessProbe : public Node {
- public:
-  explicit ReadinessProbe(const Boots& excluded) {
-    for (const auto& [id, boot] : excluded) awaited_[id] = {.excluded = boot};
-  }
-
-  void receive(Time now, NodeId from, Message message, Outbox& /*out*/) override {
-    const auto* record = std::get_if<Record>(&message);
-    const auto found = awaited_.find(from);
-    if (record == nullptr || found == awaited_.end()) return;
-    found->second.ask_at = now + kPause;
-    members_.take(*record);
-    if (record->incarnation == found->second.excluded) return;
-    answered_[from] = record->incarnation;
-    if (!record->ready && !members_.leave_out(from)) return;
-    ready_[from] = record->incarnation;
-    if (from.role != Role::kController) awaited_.erase(found);  // A controller may yet tell of new members.
-  }
-
-  void disconnected(Time now, NodeId peer) override {
-    if (const auto found = awaited_.find(peer); found != awaited_.end()) found->second.ask_at = now + kPause;
-  }
-
-  Time tick(Time now, Outbox& out) override {
-    for (auto& [id, node] : awaited_) {
-      if (now < node.ask_at) continue;
-      out.send(id, RecordRequest{.events = false});
-      node.ask_at = now + 1s;
-    }
-    return now + kPause;
-  }
-
-  [[nodiscard]] bool finished() const {
-    return std::ranges::all_of(awaited_, [&](const auto& node) { return ready_.contains(node.first); });
-  }
-  [[nodiscard]] const Boots& answered() const { return answered_; }
-  [[nodiscard]] const Boots& ready() const { return ready_; }
-
-  [[nodiscard]] std::string laggards(const Transport& transport) const {
-    constexpr std::size_t kMostNamed = 8;
-    std::vector<std::string> names;
-    std::size_t late = 0;
-    for (const auto& [id, node] : awaited_) {
-      if (ready_.contains(id) || ++late > kMostNamed) continue;
-      const std::string trouble = transport.trouble(id);
-      names.push_back(trouble.empty() ? id.name() : fmt::format("{} ({})", id.name(), trouble));
-    }
-    if (late > kMostNamed) names.push_back(fmt::format("{} more", late - kMostNamed));
-    return fmt::to_string(fmt::join(names, ", "));
-  }
-
- private:
-  static constexpr Duration kPause = 50ms;
-
-  struct Awaited {
-    Incarnation excluded;
-    Time ask_at;
-  };
-
-  std::map<NodeId, Awaited> awaited_;
-  Boots answered_;
-  Boots ready_;
-  KnownMembers members_;
-};
 
 struct Answers {
   Boots answered;
@@ -79,8 +16,9 @@ struct Answers {
 };
 
 // Waits only for each node's first answer.
-Result<Answers> answers(Runtime& runtime, const std::vector<NodeId>& nodes, Duration patience) {
-  ReadinessProbe probe(any_boot(nodes));
+Result<Answers> answers(const Cluster& cluster, Runtime& runtime, const std::vector<NodeId>& nodes,
+                        Duration patience) {
+  ReadinessProbe probe(cluster.site->layout, {}, any_boot(nodes));
   const Time deadline = clock_now() + patience;
   HELIO_TRY(
       runtime.run(probe, [&] { return probe.answered().size() == nodes.size() || clock_now() >= deadline; }));
@@ -90,9 +28,10 @@ Result<Answers> answers(Runtime& runtime, const std::vector<NodeId>& nodes, Dura
 }
 
 // The switch agents among `nodes` that answer and do not serve, as for want of a device.
-Result<Boots> idle_switches(Runtime& runtime, std::vector<NodeId> nodes, Duration patience) {
+Result<Boots> idle_switches(const Cluster& cluster, Runtime& runtime, std::vector<NodeId> nodes,
+                            Duration patience) {
   std::erase_if(nodes, [](NodeId id) { return id.role != Role::kSwitch; });
-  Answers found = HELIO_TRY(answers(runtime, nodes, patience));
+  Answers found = HELIO_TRY(answers(cluster, runtime, nodes, patience));
   Boots idle = std::move(found.answered);
   std::erase_if(idle, [&](const auto& node) { return found.ready.contains(node.first); });
   return idle;
@@ -130,9 +69,17 @@ Boots any_boot(const std::vector<NodeId>& nodes) {
   return boots;
 }
 
-Result<Boots> await_ready(Runtime& runtime, const Boots& excluded, Duration patience,
+Result<std::vector<NodeId>> serving_nodes(const Cluster& cluster) {
+  std::vector<NodeId> nodes = HELIO_TRY(ask_present_setup(cluster)).controllers;
+  std::ranges::copy_if(cluster.working_nodes(), std::back_inserter(nodes),
+                       [](NodeId id) { return id.role != Role::kController; });
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+Result<Boots> await_ready(const Cluster& cluster, Runtime& runtime, const Boots& excluded, Duration patience,
                           const std::function<Result<>()>& check) {
-  ReadinessProbe probe(excluded);
+  ReadinessProbe probe(cluster.site->layout, replicas_of(cluster), excluded);
   const Time deadline = clock_now() + patience;
   Result<> checked;
   HELIO_TRY(runtime.run(probe, [&] {
@@ -149,19 +96,22 @@ Result<Boots> await_ready(Runtime& runtime, const Boots& excluded, Duration pati
 Result<> restart_together(const Cluster& cluster, Duration patience,
                           const std::function<Result<>()>& change_files) {
   constexpr Duration kTimeToAnswer = 5s;
-  const std::vector<NodeId> nodes = cluster.working_nodes();
+  const std::vector<NodeId> nodes = HELIO_TRY(serving_nodes(cluster));
   const std::unique_ptr<Runtime> old_runtime = HELIO_TRY(Runtime::create(cluster));
-  if (const Result<Answers> found = answers(*old_runtime, nodes, kTimeToAnswer); !found)
+  if (const Result<Answers> found = answers(cluster, *old_runtime, nodes, kTimeToAnswer); !found)
     return failed("nothing was restarted, as some nodes are {}", found.error().message);
   HELIO_TRY(change_files());
-  for (const NodeId id : nodes) old_runtime->transport().ask_restart(id);
+  // A spare may be running, as a removed replica does, and must not be left with the old files.
   Survey farewell;  // Runs until the requests have left.
-  for (const NodeId id : nodes) farewell.ask(id, RecordRequest{.events = false});
+  for (const NodeId id : all_nodes_of(cluster)) {
+    old_runtime->transport().ask_restart(id);
+    farewell.ask(id, RecordRequest{.events = false});
+  }
   HELIO_TRY(old_runtime->run(farewell, [&] { return farewell.finished(); }));
   Cluster changed = HELIO_TRY(load_cluster(cluster.folder));
   changed.token = cluster.token;
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(changed));
-  HELIO_TRY(await_ready(*runtime, any_boot(nodes), patience));
+  HELIO_TRY(await_ready(changed, *runtime, any_boot(nodes), patience));
   return {};
 }
 
@@ -171,10 +121,10 @@ Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Dura
   HELIO_TRY(refuse_other_version(cluster, *runtime));
   // These have no circuits to lose, and the cluster may never be ready until they have read their files
   // again.
-  for (const auto& [id, boot] : HELIO_TRY(idle_switches(*runtime, nodes, patience))) {
+  for (const auto& [id, boot] : HELIO_TRY(idle_switches(cluster, *runtime, nodes, patience))) {
     const Time asked_at = clock_now();
     runtime->transport().ask_restart(id);
-    HELIO_TRY(await_ready(*runtime, {{id, boot}}, patience));
+    HELIO_TRY(await_ready(cluster, *runtime, {{id, boot}}, patience));
     std::erase(nodes, id);
     on_back(id, clock_now() - asked_at);
   }
@@ -185,17 +135,19 @@ Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Dura
       std::filesystem::exists(cluster.folder / kTorsFileName) && cluster.site->layout.first_switch == 0;
   Boots everyone = any_boot(cluster.working_nodes());
   if (becoming_real) std::erase_if(everyone, [](const auto& node) { return node.first.role == Role::kTor; });
-  Boots ready = HELIO_TRY(await_ready(*runtime, everyone, patience));
+  Boots ready = HELIO_TRY(await_ready(cluster, *runtime, everyone, patience));
   HELIO_TRY(put_leader_last(*runtime, nodes));
   for (const NodeId id : nodes) {
     // Only the leader can say that a controller is no member.
     Boots restarted = id.role == Role::kController ? everyone : Boots();
-    restarted[id] =
-        ready.contains(id) ? ready.at(id) : HELIO_TRY(answers(*runtime, {id}, patience)).answered[id];
+    restarted[id] = ready.contains(id) ? ready.at(id)
+                                       : HELIO_TRY(answers(cluster, *runtime, {id}, patience)).answered[id];
     const Time asked_at = clock_now();
     runtime->transport().ask_restart(id);
-    HELIO_TRY(await_ready(*runtime, restarted, patience));
-    ready = HELIO_TRY(await_ready(*runtime, everyone, patience));
+    HELIO_TRY(await_ready(cluster, *runtime, restarted, patience));
+    ready = HELIO_TRY(await_ready(cluster, *runtime, everyone, patience));
+    // Switches give a host no circuits until its last process's lease has ended.
+    if (id.role == Role::kTor) std::this_thread::sleep_for(cluster.site->fabric.control.lease_at_switch());
     on_back(id, clock_now() - asked_at);
   }
   return {};

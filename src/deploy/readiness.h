@@ -2,17 +2,17 @@
 #pragma once
 
 #include <functional>
-#include <map>
 
+#include "deploy/readiness_probe.h"
 #include "runtime/runtime.h"
 
 namespace heliostat {
 
-using Boots = std::map<NodeId, Incarnation>;
+// Those that the cluster file starts, and the members that it still has as spares.
+Result<std::vector<NodeId>> serving_nodes(const Cluster& cluster);
 
-// Asks each node until it says that it is ready, in a boot other than the one named for it, and returns the
-// boots that did. A controller that is no member need only answer. `check` may end the wait with an error.
-Result<Boots> await_ready(Runtime& runtime, const Boots& excluded, Duration patience,
+// Runs a ReadinessProbe, and returns the boots that were ready. `check` may end the wait with an error.
+Result<Boots> await_ready(const Cluster& cluster, Runtime& runtime, const Boots& excluded, Duration patience,
                           const std::function<Result<>()>& check = nullptr);
 // The nodes, with no boot excluded.
 Boots any_boot(const std::vector<NodeId>& nodes);

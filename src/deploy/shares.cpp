@@ -70,8 +70,11 @@ Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileN
   for (const std::string_view name : {Cluster::kFabricFileName, Cluster::kFileName})
     HELIO_TRY(copy_into_share(cluster.folder / name, folder / name, kPublicFile));
   for (const std::string_view name : {kDevicesFileName, kTorsFileName, Cluster::kNewMarkName}) {
-    if (may_exist(cluster.folder / name))
+    if (may_exist(cluster.folder / name)) {
       HELIO_TRY(copy_into_share(cluster.folder / name, folder / name, kPublicFile));
+    } else if (unlink((folder / name).c_str()) != 0 && errno != ENOENT) {
+      return system_failure("remove", (folder / name).string());
+    }
   }
   return {};
 }

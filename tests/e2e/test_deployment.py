@@ -16,12 +16,16 @@ import pytest
 from live_support import SMALL_FABRIC, alive, pids, wait_until, write_inputs
 
 
+def supervisor_of(folder):
+    return int(Path(f"/proc/{pids(folder)['switch:0']}/stat").read_text().rpartition(")")[2].split()[1])
+
+
 def test_a_cluster_whose_folder_is_removed_stops(heliostat, tmp_path):
     write_inputs(tmp_path, 1)
     heliostat("up", "--fabric", "f.toml")
     folder = tmp_path / "heliostat-cluster"
     running = pids(folder).values()
-    supervisor = int(Path(f"/proc/{min(running)}/stat").read_text().rpartition(")")[2].split()[1])
+    supervisor = supervisor_of(folder)
     advice = heliostat("up", "--tors", 24, status=2).stderr
     shutil.rmtree(folder)
     try:
@@ -63,3 +67,69 @@ def test_prometheus_is_told_a_name_that_a_moved_process_still_has(heliostat, bin
 def connect(host, port):
     with suppress(ConnectionError):
         return socket.create_connection((host, port))
+
+
+def test_split_takes_a_deleted_file_out_of_the_shares(heliostat, tmp_path):
+    write_inputs(tmp_path, 1)
+    (tmp_path / "hosts").write_text("".join(f"127.0.0.{last}\n" for last in range(1, 5)))
+    heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--cluster", "c")
+    (tmp_path / "c/devices.toml").write_text('version = 1\n[[device]]\nspine = 6\naddress = "127.0.0.1:9339"\n')
+    heliostat("cluster", "split", "--cluster", "c")
+    assert len(list(tmp_path.glob("c/machines/*/devices.toml"))) == 4
+    (tmp_path / "c/devices.toml").unlink()
+    heliostat("cluster", "split", "--cluster", "c")
+    assert not list(tmp_path.glob("c/machines/*/devices.toml"))
+
+
+def test_a_restarted_host_has_its_circuits_before_the_next_loses_its_own(local, heliostat):
+    printed = heliostat("cluster", "restart", "tor:0", "tor:1").stdout
+    took_ms = [int(line.split()[-2]) for line in printed.splitlines()]
+    lease_ms = tomllib.loads((local / "fabric.toml").read_text())["control"]["lease_ms"]
+    assert len(took_ms) == 2 and min(took_ms) > lease_ms
+
+
+def start_spare(folder, replica):
+    file = folder / "cluster.toml"
+    file.write_text(re.sub(rf'("controller:{replica}".*), spare = true', r"\1", file.read_text()))
+    os.kill(supervisor_of(folder), signal.SIGHUP)
+    wait_until(lambda: f"controller:{replica}" in pids(folder))
+
+
+def test_a_voter_that_the_file_has_as_a_spare_is_restarted_and_waited_for(local, heliostat, tmp_path):
+    shutil.copytree(local, tmp_path / "share", ignore=shutil.ignore_patterns("data", "nodes.*", "*.lock"))
+    start_spare(local, 3)
+    heliostat("replica", "add", 3)
+    before = pids(local)["controller:3"]
+    assert "controller:3 is back" in heliostat("cluster", "restart", "controller", "--cluster", "share").stdout
+    frozen = wait_until(lambda: (pid := pids(local).get("controller:3")) != before and pid)
+    os.kill(frozen, signal.SIGSTOP)
+    assert "controller:3" in heliostat("cluster", "wait", "--cluster", "share", "--timeout-s", 3, status=1).stderr
+
+
+def test_a_removed_replica_that_still_runs_takes_part_in_a_growth(local, heliostat, tmp_path):
+    heliostat("replica", "remove", 2)
+    (tmp_path / "larger.toml").write_text(SMALL_FABRIC.replace("tors = 16", "tors = 24"))
+    heliostat("fabric", "apply", "larger.toml")
+    start_spare(local, 2)
+    heliostat("replica", "add", 2)
+
+
+def test_a_drained_spine_whose_device_is_off_holds_up_no_start(local, heliostat):
+    heliostat("drain", "--spine", 7)
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        (local / "devices.toml").write_text(
+            f'version = 1\n[[device]]\nspine = 7\naddress = "127.0.0.1:{closed.getsockname()[1]}"\n')
+        heliostat("down")
+        heliostat("up")
+        heliostat("cluster", "restart", "controller", "switch:7")
+        heliostat("schedule", "pin", 6, 0, 1)
+
+
+def test_up_leaves_running_a_cluster_that_serves_without_one_replica(local, heliostat):
+    heliostat("schedule", "pin", 6, 0, 1)
+    heliostat("down")
+    shutil.rmtree(local / "data/controller-2")
+    (local / "data/controller-2").symlink_to("unmounted")
+    assert "is left running" in heliostat("up", status=1).stderr
+    heliostat("schedule", "pin", 6, 2, 3)

@@ -1,11 +1,15 @@
 """The live page in a real browser."""
 
+import json
 import re
 import signal
 import socket
 import ssl
 import subprocess
+import threading
 import time
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from live_support import SMALL_FABRIC, wait_until, write_inputs
@@ -170,3 +174,50 @@ def test_its_figures_do_not_contradict_each_other(browser, rig, heliostat):
         draw(view);
         return [promises.innerText, switches.innerText];""")
     assert re.search(r"Bytes accepted\s+at least [\d.]+ GB", promises) and re.search(r"701\s+701", switches)
+
+
+@contextmanager
+def stranger_on(port, answer):
+    """Another program on a replica's port. Yields the requests that it has had, as text."""
+    heard = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            heard.append(f"{self.path}\n{self.headers}")
+            self.send_response(200)
+            self.send_header("Access-Control-Allow-Origin", "*")
+            self.end_headers()
+            self.wfile.write(answer(self.path).encode())
+
+        do_HEAD = do_GET
+
+    with ThreadingHTTPServer(("127.0.0.1", port), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield heard
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize("replica", [0, 1], ids=["its own port", "another replica's"])
+def test_its_token_goes_to_no_other_program_on_a_replicas_port(browser, rig, heliostat, replica):
+    browser.get((rig.folder / "live.html").as_uri())
+    shows(browser, "#headline", "^Healthy$")
+    heliostat("down")
+    with stranger_on(rig.nodes[f"controller:{replica}"]["http_port"], lambda path: "{}") as heard:
+        wait_until(lambda: len(heard) > 1 or "Something else" in text(browser, "#headline"))
+        assert browser.current_url == rig.url() + "/"
+        browser.get((rig.folder / "live.html").as_uri())
+        wait_until(lambda: browser.current_url.startswith("http") or "No replica" in text(browser, "#state"))
+        assert browser.current_url.startswith("file:") and not any(rig.token("viewer") in each for each in heard)
+
+
+def test_a_stranger_cannot_pass_on_another_replicas_proof(browser, rig):
+    def relay(path):
+        return json.dumps(rig.curl(path, node="controller:1", holder=None).body)
+
+    rig.kill("controller:0")
+    with stranger_on(rig.nodes["controller:0"]["http_port"], relay) as heard:
+        browser.get((rig.folder / "live.html").as_uri())
+        wait_until(lambda: browser.current_url.startswith("http"))
+        assert heard and browser.current_url.startswith(rig.url("controller:1"))

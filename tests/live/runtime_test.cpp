@@ -49,12 +49,12 @@ TEST_F(RuntimeTest, AwaitingReadinessNamesWhoIsMissingAndWhy) {
   ClientThread collector(must(Runtime::create(cluster_, kCollector)));
   collector.start([&](Runtime& own) { must(own.run(node)); });
   const auto client = must(Runtime::create(cluster_));
-  EXPECT_THAT(error_of(await_ready(*client, any_boot({kCollector, kHost}), 1s)),
+  EXPECT_THAT(error_of(await_ready(cluster_, *client, any_boot({kCollector, kHost}), 1s)),
               HasSubstr("collector:0, tor:0 (Connection refused)"));
 
   collector.post([&] { node.ready = true; });
-  EXPECT_EQ(must(await_ready(*client, any_boot({kCollector}), 60s)).at(kCollector), Incarnation(7));
-  EXPECT_FALSE(await_ready(*client, {{kCollector, Incarnation(7)}}, 200ms));
+  EXPECT_EQ(must(await_ready(cluster_, *client, any_boot({kCollector}), 60s)).at(kCollector), Incarnation(7));
+  EXPECT_FALSE(await_ready(cluster_, *client, {{kCollector, Incarnation(7)}}, 200ms));
 }
 
 TEST_F(RuntimeTest, ControlOvertakesBulkAndALossIsToldAfterBoth) {

@@ -4,3 +4,4 @@ target_link_libraries(heliostat_http PRIVATE ${PROMETHEUS_CORE})
 
 include(${PROJECT_SOURCE_DIR}/cmake/embed_page.cmake)
 heliostat_embed_page(heliostat_http kLivePage live)
+heliostat_embed_page(heliostat_http kLauncherPage launcher)

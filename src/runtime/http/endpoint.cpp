@@ -6,6 +6,7 @@
 #include "runtime/cluster/credentials.h"
 #include "runtime/http/api.h"
 #include "runtime/http/metrics.h"
+#include "runtime/http/proof.h"
 #include "runtime/http/server.h"
 #include "runtime/system/log.h"
 
@@ -13,6 +14,7 @@ namespace heliostat {
 
 // web/live.html, with its style, its script and the charting library in place. The build defines it.
 extern const std::string_view kLivePage;
+extern const std::string_view kLauncherPage;  // web/launcher.html, likewise.
 
 namespace {
 
@@ -45,22 +47,6 @@ Route health_route(std::shared_ptr<Observer> observer) {
           .own_allowance = true};
 }
 
-// It goes to the first replica that answers, or else to the first. A browser does not send the part after
-// '#'.
-constexpr std::string_view kLauncher = R"(<!DOCTYPE html>
-<meta charset="utf-8">
-<title>Heliostat</title>
-<p>Looking for a replica that answers. If none does, run <code>heliostat status</code>.</p>
-<script>
-const [urls, token] = {};
-const ask = (url) => fetch(url, {{method: "HEAD", mode: "no-cors", signal: AbortSignal.timeout(3000)}}).then(() => url);
-const asked = urls.map(ask);
-asked.reduce((earlier, later) => earlier.catch(() => later)).catch(() => urls[0])
-  .then((url) => location.replace(url + "/#" + token));
-asked.forEach((each) => each.catch(() => {{}}));
-</script>
-)";
-
 Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const Member& self,
                                                  Runtime& runtime) {
   for (const Credential kind : all_values<Credential>()) {
@@ -74,6 +60,7 @@ Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const M
     observer = std::make_shared<Observer>(cluster);
     routes = api_routes(cluster, runtime.keyring(), observer);
     routes.push_back(page_route());
+    routes.push_back(proof_route(cluster, self.id));
     routes.push_back(health_route(observer));
   }
   routes.push_back(metrics_route(runtime, observer));
@@ -109,18 +96,21 @@ std::string http_url(const Cluster& cluster, const Member& member) {
 }
 
 Result<std::string> offer_live_page(const Cluster& cluster) {
-  std::vector<std::string> urls;
+  Json replicas = Json::array();
   for (const Member& member : cluster.members) {
     if (member.id.role == Role::kController && member.http_port != 0 && !member.spare)
-      urls.push_back(http_url(cluster, member));
+      replicas.push_back({{"id", member.id.index}, {"url", http_url(cluster, member)}});
   }
-  if (urls.empty()) return failed("the cluster file gives no controller an http_port");
-  const Json data = Json::array({urls, read_token(cluster.credentials(), Credential::kViewer).value_or("")});
+  if (replicas.empty()) return failed("the cluster file gives no controller an http_port");
+  const Json data = {{"replicas", replicas},
+                     {"token", read_token(cluster.credentials(), Credential::kViewer).value_or("")},
+                     {"key", proof_key(cluster)}};
+  const std::string page = boost::replace_last_copy(std::string(kLauncherPage), "LAUNCHER_DATA",
+                                                    boost::replace_all_copy(data.dump(), "<", "\\u003c"));
   const std::filesystem::path launcher = cluster.folder / kLauncherFileName;
-  HELIO_TRY(replace_whole_file(
-      launcher, fmt::format(kLauncher, boost::replace_all_copy(data.dump(), "<", "\\u003c")), kPrivateFile));
+  HELIO_TRY(replace_whole_file(launcher, page, kPrivateFile));
   return fmt::format("The live page and the API are at {}\nTo see the page signed in, open {}\n",
-                     urls.front(), launcher.string());
+                     replicas.front().at("url").get<std::string>(), launcher.string());
 }
 
 }  // namespace heliostat

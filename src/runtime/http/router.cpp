@@ -44,8 +44,9 @@ Result<std::string> job_of(const HttpRequest& request) {
 Screening Router::screen(const HttpRequest& head) {
   using enum HttpStatus;
   using std::unexpected;
-  if (is_cross_site(head)) return unexpected(http_error(kForbidden, "requests from other sites are refused"));
   const Route* route = find(head);
+  if (is_cross_site(head) && (route == nullptr || !route->for_any_site))
+    return unexpected(http_error(kForbidden, "requests from other sites are refused"));
   if (route == nullptr) return unexpected(no_route(head));
   const std::optional<NamedCredential> shown = credential_in(head.authorization);
   if (route->access && !(shown && allows(shown->holder.kind, *route->access))) {

@@ -22,6 +22,7 @@ struct Route {
   // A token's other requests do not count against this one's, so that they cannot starve monitoring.
   bool own_allowance = false;
   bool may_revoke_caller = false;
+  bool for_any_site = false;
 };
 
 // Every route that needs Permission::kNotify takes this parameter.

@@ -1,0 +1,105 @@
+#include "deploy/readiness_probe.h"
+
+#include "control/operator/drain_view.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kProbePause = 50ms;
+constexpr Duration kProbeAgainAfter = 1s;  // With no answer.
+
+}  // namespace
+
+ReadinessProbe::ReadinessProbe(const Layout& layout, std::vector<NodeId> replicas, const Boots& excluded)
+    : layout_(layout) {
+  for (const NodeId replica : replicas) status_due_[replica] = {};
+  for (const auto& [id, boot] : excluded) {
+    awaited_[id] = {.excluded = boot};
+    awaits_members_ |= id.role == Role::kController;
+  }
+}
+
+void ReadinessProbe::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
+  if (const auto* reply = std::get_if<OperatorReply>(&message); reply != nullptr && reply->status) {
+    status_due_[from] = now + kProbePause;
+    take(from, *reply->status);
+  }
+  const auto* record = std::get_if<Record>(&message);
+  const auto found = awaited_.find(from);
+  if (record == nullptr || found == awaited_.end()) return;
+  Awaited& node = found->second;
+  node.ask_at = now + kProbePause;
+  if (record->incarnation == node.excluded) return;
+  answered_[from] = record->incarnation;
+  node.said_ready |= record->ready;
+}
+
+void ReadinessProbe::take(NodeId leader, const ControllerStatus& status) {
+  if (ready_but_for_drains_ == leader) ready_but_for_drains_.reset();
+  if (!status.leading || status.term < term_) return;
+  term_ = status.term;
+  drained_ = drained_nodes(layout_, status.drains);
+  members_.clear();
+  for (const ReplicaView& member : status.replicas) {
+    members_.insert(node_of(member.id));
+    if (awaits_members_) awaited_.try_emplace(node_of(member.id));
+  }
+  const auto is_settled = [&](const SwitchView& view) {
+    return view.serving || drained_.contains(node_of(view.spine));
+  };
+  if (!drained_.empty() && std::ranges::all_of(status.switches, is_settled)) ready_but_for_drains_ = leader;
+}
+
+void ReadinessProbe::disconnected(Time now, NodeId peer) {
+  if (const auto found = awaited_.find(peer); found != awaited_.end())
+    found->second.ask_at = now + kProbePause;
+  if (const auto found = status_due_.find(peer); found != status_due_.end())
+    found->second = now + kProbePause;
+}
+
+Time ReadinessProbe::tick(Time now, Outbox& out) {
+  for (auto& [id, node] : awaited_) {
+    if (node.said_ready || now < node.ask_at) continue;
+    out.send(id, RecordRequest{.events = false});
+    node.ask_at = now + kProbeAgainAfter;
+  }
+  for (auto& [id, due] : status_due_) {
+    if (now < due) continue;
+    out.send(id, OperatorRequest{.body = ShowStatus{}});
+    due = now + kProbeAgainAfter;
+  }
+  return now + kProbePause;
+}
+
+bool ReadinessProbe::is_ready(NodeId id, const Awaited& node) const {
+  if (node.said_ready) return true;
+  if (drained_.contains(id)) return answered_.contains(id) || node.excluded == Incarnation();
+  const bool is_no_member = id.role == Role::kController && !members_.empty() && !members_.contains(id);
+  return answered_.contains(id) && (is_no_member || id == ready_but_for_drains_);
+}
+
+bool ReadinessProbe::finished() const {
+  return (!awaits_members_ || !members_.empty()) &&
+         std::ranges::all_of(awaited_, [&](const auto& node) { return is_ready(node.first, node.second); });
+}
+
+Boots ReadinessProbe::ready() const {
+  Boots boots = answered_;
+  std::erase_if(boots, [&](const auto& boot) { return !is_ready(boot.first, awaited_.at(boot.first)); });
+  return boots;
+}
+
+std::string ReadinessProbe::laggards(const Transport& transport) const {
+  constexpr std::size_t kMostNamed = 8;
+  std::vector<std::string> names;
+  std::size_t late = 0;
+  for (const auto& [id, node] : awaited_) {
+    if (is_ready(id, node) || ++late > kMostNamed) continue;
+    const std::string trouble = transport.trouble(id);
+    names.push_back(trouble.empty() ? id.name() : fmt::format("{} ({})", id.name(), trouble));
+  }
+  if (late > kMostNamed) names.push_back(fmt::format("{} more", late - kMostNamed));
+  return names.empty() ? "the leader" : fmt::to_string(fmt::join(names, ", "));
+}
+
+}  // namespace heliostat

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "runtime/net/transport.h"
+
+namespace heliostat {
+
+using Boots = std::map<NodeId, Incarnation>;
+
+// A client that asks nodes until each is ready, in a boot other than the one named for it.
+//
+// The leader's word outranks the cluster file. If any controller is awaited, so is every member, and one that
+// is no member need only answer. A drained node need not serve, nor answer unless a boot is named for it.
+class ReadinessProbe : public Node {
+ public:
+  // `replicas` are all that may lead. The layout outlives the probe.
+  ReadinessProbe(const Layout& layout, std::vector<NodeId> replicas, const Boots& excluded);
+
+  void receive(Time now, NodeId from, Message message, Outbox& out) override;
+  void disconnected(Time now, NodeId peer) override;
+  Time tick(Time now, Outbox& out) override;
+
+  [[nodiscard]] bool finished() const;
+  [[nodiscard]] const Boots& answered() const { return answered_; }
+  [[nodiscard]] Boots ready() const;
+  // Names those that are not ready, with the transport's reason if it has one.
+  [[nodiscard]] std::string laggards(const Transport& transport) const;
+
+ private:
+  struct Awaited {
+    Incarnation excluded;
+    Time ask_at;
+    bool said_ready = false;
+  };
+
+  void take(NodeId leader, const ControllerStatus& status);
+  [[nodiscard]] bool is_ready(NodeId id, const Awaited& node) const;
+
+  const Layout& layout_;
+  std::map<NodeId, Time> status_due_;  // Of each replica.
+  std::map<NodeId, Awaited> awaited_;
+  bool awaits_members_ = false;
+  Boots answered_;
+  // By the newest leader that has answered.
+  Token term_;
+  std::set<NodeId> members_;
+  std::set<NodeId> drained_;
+  std::optional<NodeId> ready_but_for_drains_;  // That leader, if every switch that is not drained serves.
+};
+
+}  // namespace heliostat
