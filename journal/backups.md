@@ -30,4 +30,4 @@ Drains that were made after the last backup are lost with the log.
 ## Backups that contradict themselves
 
 A checksum shows only that a file is as someone wrote it. Decoding now also checks that the wiring is a matching, that it holds every pin, that no credential, drain or
-request is listed twice, that there is an operator, and that counts have room to rise. `Backups.OneThatContradictsItselfIsRefused` tries 17 edits.
+request is listed twice, that none is both listed and revoked, and that counts have room to rise. `Backups.OneThatContradictsItselfIsRefused` tries 17 edits.

@@ -10,6 +10,11 @@ One drain in a new log likewise shut out all of a backup's drains and settings.
 **Fix.** A restore works out which side has seen what, from the two histories, and merges: see [backups.md](../backups.md). Two backups now give the same credentials, drains and settings in either order.
 Wherever the result differs from the backup, the answer says so.
 
+Keyrings now list their revocations, and merging two lists would have been enough, but 0.5.0 kept none. So a token that the backup has seen issued, and lacks, counts as revoked too.
+
+The fault simulation's new trial of restores failed on 21 of its first 50 seeds, all on credentials, before this fix. Some of those were bug 37, whose fix is in the transport, which the
+simulator does not run. That case is left to a test of real processes.
+
 **Cost.** A restore is refused if the drains of both sides together would strand a pair.
 
 **Tests.** `Backups.TwoGiveTheDrainsAndSettingsOfTheLaterInEitherOrder`, `TwoGiveTheCredentialsOfTheLaterInEitherOrder` and `ANewLogKeepsItsOwnDrainsBesideTheBackups`.

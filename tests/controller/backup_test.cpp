@@ -23,7 +23,9 @@ std::string error_of(const auto& result) { return result ? "" : result.error().m
 class SavedLog {
  public:
   explicit SavedLog(int log, int cluster = 1)
-      : origin_{ClusterId(cluster), LogId(log), Generation()}, requests_(log * std::uint64_t{10'000'000}) {}
+      : origin_{ClusterId(cluster), LogId(log), Generation()}, requests_(log * std::uint64_t{10'000'000}) {
+    commit(KeyringEntry{.start = Keyring{.cluster = origin_.cluster}});
+  }
 
   [[nodiscard]] const CommittedState& state() const { return state_; }
   [[nodiscard]] const CommittedFacts& facts() const { return state_.facts(); }
@@ -88,6 +90,7 @@ class SavedLog {
 
 Backup as_of_0_5(Backup backup) {
   backup.origin.reset();
+  backup.keyring = {backup.keyring.credentials, backup.keyring.term, backup.keyring.changes};
   for (RememberedRequest& request : backup.requests) request.unfinished &= request.id != backup.running;
   backup.running = {};
   return backup;
@@ -172,6 +175,50 @@ TEST(Backups, TwoGiveTheDrainsAndSettingsOfTheLaterInEitherOrder) {
   }
 }
 
+std::vector<std::string> issued_in(const SavedLog& log) {
+  std::vector<std::string> issued;
+  for (const auto& [name, holder] : log.facts().keyring.credentials) {
+    if (holder.key != PublicKey()) issued.push_back(fmt::format("{} {}", name, holder.key[0]));
+  }
+  return issued;
+}
+
+TEST(Backups, TwoGiveTheCredentialsOfTheLaterInEitherOrder) {
+  SavedLog lost(1);
+  lost.change(kIssue, "ana", 1);
+  lost.change(kIssue, "bo", 2);
+  const Backup monday = lost.backup();
+  lost.change(kRevoke, "ana");
+  lost.change(kRotate, "bo", 3);
+  lost.change(kIssue, "cy", 4);
+  const Backup tuesday = lost.backup();
+  for (const auto& [first, second] : {std::pair(monday, tuesday), std::pair(tuesday, monday)}) {
+    for (const bool of_0_5 : {false, true}) {
+      SavedLog next(2);
+      ASSERT_TRUE(next.restore(of_0_5 ? as_of_0_5(first) : first));
+      ASSERT_TRUE(next.restore(of_0_5 ? as_of_0_5(second) : second));
+      EXPECT_THAT(issued_in(next), testing::UnorderedElementsAre("bo 3", "cy 4")) << of_0_5;
+    }
+  }
+}
+
+TEST(Backups, WhatANewLogIssuedAndRevokedBetweenTwoRestoresStays) {
+  SavedLog lost(1);
+  lost.change(kIssue, "ana", 1);
+  lost.change(kIssue, "bo", 2);
+  const Backup monday = lost.backup();
+  lost.change(kRevoke, "ana");
+  for (const bool of_0_5 : {false, true}) {
+    SavedLog next(2);
+    ASSERT_TRUE(next.restore(of_0_5 ? as_of_0_5(monday) : monday));
+    next.change(kRevoke, "bo");
+    next.change(kIssue, "cy", 3);
+    EXPECT_THAT(next.restore(of_0_5 ? as_of_0_5(lost.backup()) : lost.backup()).value(),
+                ElementsAre(HasSubstr("revocations stay")));
+    EXPECT_THAT(issued_in(next), ElementsAre("cy 3"));
+  }
+}
+
 TEST(Backups, ANewLogKeepsItsOwnDrainsBesideTheBackups) {
   SavedLog lost(1);
   lost.drain(port_of(1));
@@ -205,7 +252,7 @@ TEST(Backups, AnotherClustersIsRefusedUnlessThisIsItsClone) {
   EXPECT_THAT(error_of(own.restore(test.backup())), HasSubstr("another cluster"));
 
   own.change(kIssue, "ana", 2);
-  EXPECT_THAT(own.restore(as_of_0_5(test.backup())).value(), ElementsAre(HasSubstr("its own credentials")));
+  EXPECT_THAT(own.restore(as_of_0_5(test.backup())).value(), ElementsAre(HasSubstr("own credentials")));
   EXPECT_EQ(own.facts().keyring.find_name("tester"), nullptr);
 
   Backup before_clone = own.backup();
@@ -230,7 +277,7 @@ TEST(Backups, OneThatContradictsItselfIsRefused) {
       [](Backup& edited) { edited.pins[0].spine = SpineId(0); },
       [](Backup& edited) { edited.keyring.credentials.back().name = "operator"; },
       [](Backup& edited) { edited.keyring.credentials.push_back({"bo", {Credential::kViewer, {1}}}); },
-      [](Backup& edited) { edited.keyring.credentials.resize(1); },
+      [](Backup& edited) { edited.keyring.revoked.push_back({edited.keyring.credentials.back().holder}); },
       [](Backup& edited) { edited.history[1].number = 1; },
       [](Backup& edited) { edited.history.back().number = ~std::uint64_t{0}; },
       [](Backup& edited) { edited.history[0].what = "two\nlines"; },

@@ -3,6 +3,8 @@
 import shutil
 import stat
 
+from live_support import wait_until
+
 REPLICAS = [f"controller:{index}" for index in range(3)]
 
 
@@ -79,8 +81,23 @@ def test_another_clusters_backup_is_refused_and_never_brings_its_credentials(rig
     assert "another cluster" in heliostat("backup", "saved", status=2).stderr
     assert rig.circuits("pins") == set()
 
-    assert "its own credentials" in heliostat("restore", "saved", "--other-cluster").stdout
+    assert "own credentials" in heliostat("restore", "saved", "--other-cluster").stdout
     assert rig.curl("/v1/restore?other_cluster=true&undo_later=true", "--data-binary", "@saved").code == 200
     assert rig.circuits("pins") == {(6, 0, 1)}
     heliostat("schedule", "pause")
     heliostat("schedule", "pause", "--token-file", "test.token", status=1)
+
+
+def test_a_token_that_was_revoked_after_the_backup_stays_revoked_when_every_log_is_lost(rig, heliostat):
+    for name in ["ana", "bob"]:
+        heliostat("credential", "issue", name, "--out", rig.folder / "credentials" / f"{name}.token")
+    heliostat("backup", "saved")
+    wait_until(lambda: rig.curl("/metrics", node="switch:6", holder="bob").code == 200)
+    heliostat("credential", "revoke", "bob")
+    wait_until(lambda: rig.curl("/metrics", node="switch:6", holder="bob").code == 401)
+    lose_every_log(rig)
+    heliostat("restore", "saved")
+    heliostat("replica", "clear-halt")
+    heliostat("schedule", "pause", "--token-file", rig.folder / "credentials" / "ana.token")
+    heliostat("schedule", "resume", "--token-file", rig.folder / "credentials" / "bob.token", status=1)
+    assert "bob" not in [each["name"] for each in rig.json("credential", "list")["credentials"]]

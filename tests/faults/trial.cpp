@@ -13,6 +13,7 @@
 #include "faults/forcer.h"
 #include "faults/narrator.h"
 #include "faults/nemesis.h"
+#include "faults/restore_trial.h"
 #include "faults/scenario.h"
 #include "faults/scheduler.h"
 #include "faults/upheaval.h"
@@ -27,7 +28,7 @@ constexpr std::uint64_t kReplayEvery = 32;
 constexpr std::uint64_t kOutgrowEvery = 4;
 constexpr std::uint64_t kForceEvery = 8;
 
-// Five seeds in eight have a second trial of one of these kinds, and another has an upheaval.
+// Five seeds in eight have a second trial of one of these kinds, and another has an upheaval and a restore.
 enum class TrialKind : std::uint8_t { kPlain, kOutgrows, kLooksAhead, kForced };
 
 class Trial {
@@ -230,7 +231,8 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   std::string broken = run_trial(seed, TrialKind::kPlain, verbose, coverage);
   if (broken.empty() && seed % kForceEvery == 3) {
     broken = run_upheaval(seed, verbose, coverage);
-    return broken.empty() ? broken : broken + ", in the seed's trial of the runbooks";
+    return broken.empty() ? run_restore_trial(seed, verbose, coverage)
+                          : broken + ", in the seed's trial of the runbooks";
   }
   const bool forced = seed % kForceEvery == 1;
   if (!broken.empty() || (seed % 2 != 0 && !forced)) return broken;

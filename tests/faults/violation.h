@@ -18,13 +18,14 @@ enum class Check : std::uint8_t {
   kBytes,
   kReplay,
   kConvergence,
+  kRestore,
   kWire
 };
 constexpr auto enum_names(Check) {
   return std::to_array<std::string_view>({"promise 1, circuits", "promise 2, epochs", "promise 2, prepares",
                                           "promise 2, log", "promise 3, reachability",
                                           "promise 4, no majority", "promise 5, bytes", "promise 5, replay",
-                                          "convergence", "wire format"});
+                                          "convergence", "restore", "wire format"});
 }
 
 // Ends the seed.

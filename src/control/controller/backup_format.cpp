@@ -67,17 +67,16 @@ Result<> check_saved_pins(const Backup& backup) {
 }
 
 Result<> check_saved_keyring(const Keyring& keyring) {
-  if (keyring.credentials.size() > Keyring::kMostCredentials || keyring.changes > kHighestCount)
+  if (keyring.credentials.size() > Keyring::kMostCredentials ||
+      keyring.revoked.size() > Keyring::kMostRevoked || keyring.changes > kHighestCount)
     return bad_input("it has too many credentials");
-  bool operates = false;
   for (const NamedCredential& each : keyring.credentials) {
     const NamedCredential* same_key = keyring.find_key(each.holder.key);
     if (!is_one_line(each.name) || keyring.find_name(each.name) != &each ||
-        keyring.find(each.holder) != &each || (same_key != nullptr && same_key != &each))
-      return bad_input("the credential {:?} is malformed, or listed twice", each.name.substr(0, 64));
-    operates |= each.holder.kind == Credential::kOperator;
+        keyring.find(each.holder) != &each || (same_key != nullptr && same_key != &each) ||
+        keyring.has_revoked(each.holder))
+      return bad_input("the credential {:?} is malformed, revoked or listed twice", each.name.substr(0, 64));
   }
-  if (!operates) return bad_input("it has no operator");
   return {};
 }
 

@@ -4,7 +4,7 @@
 namespace heliostat {
 
 Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
-  facts_.keyring.merge(term, entry.keyring);
+  entry.apply_to(facts_.keyring, term);
   facts_.history.recover(entry.history);
   facts_.older_requests.add(entry.requests);
   facts_.pins = entry.pins;

@@ -132,6 +132,13 @@ struct RestoreEntry {
   std::vector<RequestRecord> history;
   std::optional<SavedOrders> orders;
   RequestArchive requests;
+  bool keyring_is_later = false;  // The backup was taken after every change of credentials in this log.
+
+  void apply_to(Keyring& own, Token term) const {
+    // Then none of its credentials can be one that `own` has revoked and left off its list.
+    if (keyring_is_later) own.changes_traced = own.changes;
+    own.merge(term, keyring);
+  }
 };
 
 struct DrainEntry {

@@ -13,7 +13,7 @@ HeldKeyring as_held(const Raft& raft, const Keyring& keyring) {
 
 void change_keyring(Keyring& keyring, Token term, const Entry& entry) {
   if (const auto* credential = std::get_if<CredentialEntry>(&entry)) keyring.apply(term, credential->change);
-  if (const auto* restore = std::get_if<RestoreEntry>(&entry)) keyring.merge(term, restore->keyring);
+  if (const auto* restore = std::get_if<RestoreEntry>(&entry)) restore->apply_to(keyring, term);
   if (const auto* found = std::get_if<KeyringEntry>(&entry)) found->apply_to(keyring, term);
 }
 

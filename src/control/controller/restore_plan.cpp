@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <set>
 
@@ -49,12 +50,18 @@ Result<> check_nothing_later(const CommittedState& state, const Backup& present,
       later.size(), last);
 }
 
-// Whether the backup was taken after the last request that the log's history describes in one of these ways.
-bool has_seen(const Backup& backup, const Backup& present, std::initializer_list<std::string> descriptions) {
+bool shares_a_request(const Backup& backup, const Backup& present) {
+  return std::ranges::any_of(present.history,
+                             [&](const RequestRecord& record) { return backup.lists(record); });
+}
+
+// Whether the backup is known to have been taken after the log's last request whose description `matches`.
+bool has_seen(const Backup& backup, const Backup& present,
+              const std::function<bool(const std::string&)>& matches) {
   for (const RequestRecord& record : present.history | std::views::reverse) {
-    if (std::ranges::count(descriptions, record.what) > 0) return backup.lists(record);
+    if (matches(record.what)) return backup.lists(record);
   }
-  return false;
+  return shares_a_request(backup, present);  // It is older than all that the history still has.
 }
 
 // A drained part may be switched off by now. So it stays drained, unless the backup was taken after its
@@ -62,7 +69,9 @@ bool has_seen(const Backup& backup, const Backup& present, std::initializer_list
 DrainSet merged_drains(const Backup& present, const Backup& backup) {
   DrainSet drains = backup.orders.drains;
   for (const Drain& part : present.orders.drains.parts) {
-    if (!drains.has(part) && !has_seen(backup, present, {describe({.body = SetDrained{part, true}})}))
+    const std::string request = describe({.body = SetDrained{part, true}});
+    if (!drains.has(part) &&
+        !has_seen(backup, present, [&](const std::string& what) { return what == request; }))
       drains.set(part, true);
   }
   return drains;
@@ -117,9 +126,35 @@ Result<> keep_clear_of(const DrainSet& drains, RestoreEntry& entry) {
 // shares no request with it.
 bool may_be_ours(const Backup& present, const Backup& backup) {
   const auto issued = [](const NamedCredential& each) { return each.holder.key != PublicKey(); };
-  return std::ranges::none_of(present.keyring.credentials, issued) ||
-         std::ranges::any_of(present.history,
-                             [&](const RequestRecord& record) { return backup.lists(record); });
+  return std::ranges::none_of(present.keyring.credentials, issued) || shares_a_request(backup, present);
+}
+
+// Its list of revocations lacks those of 0.5.0. But a token that it has seen issued, and lacks, was revoked.
+void take_credentials(const Backup& present, const Backup& backup, RestoreEntry& entry) {
+  using enum ChangeCredential::Action;
+  entry.keyring = backup.keyring;
+  entry.keyring_is_later =
+      has_seen(backup, present, [](const std::string& what) { return what.starts_with("credential "); });
+  for (const NamedCredential& own : present.keyring.credentials) {
+    if (backup.keyring.find(own.holder) != nullptr || backup.keyring.has_revoked(own.holder)) continue;
+    const auto made_it = [&](const std::string& what) {
+      return what == describe({.body = ChangeCredential{kIssue, own.name, own.holder.kind}}) ||
+             what == describe({.body = ChangeCredential{kRotate, own.name}});
+    };
+    if (has_seen(backup, present, made_it)) entry.keyring.revoked.push_back({own.holder});
+  }
+}
+
+void note_credentials(const Backup& present, const Backup& backup, RestorePlan& plan) {
+  Keyring after = present.keyring;
+  plan.entry.apply_to(after, Token());
+  if (!std::ranges::is_permutation(after.credentials, backup.keyring.credentials))
+    plan.notes.emplace_back(
+        "the cluster's own credentials and revocations stay: see `heliostat credential list`");
+  if (std::ranges::count(after.credentials, Credential::kOperator,
+                         [](const NamedCredential& each) { return each.holder.kind; }) == 0)
+    plan.notes.emplace_back(
+        "every operator has been revoked: issue one with `heliostat credential issue --as-replica`");
 }
 
 }  // namespace
@@ -146,11 +181,9 @@ Result<RestorePlan> plan_restore(const Site& site, const CommittedState& state, 
     plan.entry.requests = backup.older_requests;
     for (const RememberedRequest& each : backup.requests) plan.entry.requests.add(each);
   }
-  if (!earlier && !foreign && (backup.origin || may_be_ours(present, backup))) {
-    plan.entry.keyring = backup.keyring;
-  } else if (present.keyring.credentials != backup.keyring.credentials) {
-    plan.notes.emplace_back("the cluster keeps its own credentials, which differ from the backup's");
-  }
+  if (!earlier && !foreign && (backup.origin || may_be_ours(present, backup)))
+    take_credentials(present, backup, plan.entry);
+  note_credentials(present, backup, plan);
 
   const SavedOrders orders = earlier ? present.orders : HELIO_TRY(merged_orders(site, present, backup));
   if (orders.drains != present.orders.drains || !same_settings(orders.settings, present.orders.settings))

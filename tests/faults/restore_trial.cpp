@@ -1,0 +1,280 @@
+#include "faults/restore_trial.h"
+
+#include "control/controller/backup_format.h"
+#include "control/operator/forced_resume.h"
+#include "control/operator/operator_call.h"
+#include "emulation/feeders/feeder.h"
+#include "faults/checks/circuit_check.h"
+#include "faults/clients.h"
+#include "faults/nemesis.h"
+#include "faults/violation.h"
+
+namespace heliostat::faults {
+namespace {
+
+using RequestBody = decltype(OperatorRequest::body);
+
+constexpr Time kFaultsEnd = Simulator::kStart + 2 * kHealing;
+constexpr Time kRestoredBy = kFaultsEnd + 10s;
+constexpr Duration kCallPatience = 100ms;
+
+// What the operator has been told is done.
+struct Told {
+  std::set<Circuit> pins;
+  DrainSet drains;
+  std::set<std::string> names;  // Of the credentials that it has issued.
+};
+
+class RestoreTrial {
+ public:
+  RestoreTrial(Random& random, const Site& site, Devices& devices, Coverage& coverage)
+      : random_(random),
+        site_(site),
+        coverage_(coverage),
+        replicas_(first_replicas(site.fabric.consensus.replicas)),
+        cluster_(site, replicas_.size(), random, witnesses_, devices, coverage),
+        history_(site),
+        log_(replicas_.size(), history_, coverage),
+        circuits_(site, devices, times_, coverage),
+        nemesis_(cluster_, log_, random, coverage, kFaultsEnd) {
+    for (Witness* witness : std::initializer_list<Witness*>{&times_, &circuits_, &nemesis_})
+      witnesses_.join(*witness);
+    devices.watch(site, history_, times_, kFaultsEnd);
+    nemesis_.spare_disks();
+  }
+
+  void run() {
+    cluster_.boot();
+    add_feeders();
+    must(SetPaused{true});
+    make_requests();
+    const std::string earlier = must(TakeBackup{}).backup;
+    make_requests();
+    const std::string later = must(TakeBackup{}).backup;
+    const std::vector<OperatorRequest> saved = made_;
+
+    lose_every_log();
+    const bool both = random_.chance(0.5);
+    const bool in_order = random_.chance(0.7);
+    if (random_.chance(0.3)) clear_any_halt();
+    if (both) must(Restore{in_order ? earlier : later, true});
+    if (both && !in_order) must(Restore{earlier, true});
+    must(Restore{later, true});
+    if (!told_.names.empty() && random_.chance(0.5)) {
+      revoke_one();
+      must(Restore{later, true});
+    }
+    clear_any_halt();
+    ++coverage_.rare[Rare::kRestored];
+    if (const OperatorRequest& repeat = draw_from(random_, saved);
+        !std::holds_alternative<TakeBackup>(repeat.body))
+      finish(repeat);
+    run_while([&] { return now() < kFaultsEnd; });
+    clear_any_halt();
+    check_restored(decode_backup(later).value());
+  }
+
+  void print_story() {
+    std::vector<Note> notes = nemesis_.diary();
+    std::ranges::copy(cluster_.simulator().notes(), std::back_inserter(notes));
+    std::ranges::stable_sort(notes, {}, &Note::at);
+    for (const Note& note : notes)
+      fmt::print("{:9.3f} ms  {:<13} {}\n", in_ms(note.at - Simulator::kStart), note.node, note.text);
+  }
+
+ private:
+  Time now() { return cluster_.simulator().now(); }
+
+  void run_while(const std::function<bool()>& goes_on) {
+    while (goes_on()) {
+      require(now() < kRestoredBy, Check::kRestore, "the operator still waits: {}", waits_for_);
+      cluster_.step(std::min(nemesis_.act(), now() + 1ms));
+    }
+  }
+
+  template <class Client>
+  Client run_client(const Client& draft, const std::function<bool(const Client&)>& has_ended) {
+    const NodeId id{Role::kClient, next_client_++};
+    cluster_.simulator().add(id, [draft](const Boot&) { return std::make_unique<Client>(draft); });
+    const auto& client = dynamic_cast<const Client&>(*cluster_.simulator().node(id));
+    run_while([&] { return !has_ended(client); });
+    Client ended = client;
+    cluster_.simulator().kill(id);
+    return ended;
+  }
+  OperatorReply call(const OperatorRequest& request) {
+    const auto has_result = [](const OperatorCall& client) { return client.result().has_value(); };
+    return run_client<OperatorCall>({replicas_, request, kCallPatience}, has_result).result().value();
+  }
+  Survey conduct(const Survey& draft) { return run_client<Survey>(draft, &Survey::finished); }
+
+  // Repeats it until the outcome is final.
+  OperatorReply finish(const OperatorRequest& request) {
+    for (;;) {
+      OperatorReply reply = call(request);
+      if (reply.outcome == Outcome::kDone || reply.outcome == Outcome::kInvalid ||
+          reply.outcome == Outcome::kReplaced)
+        return reply;
+      waits_for_ = fmt::format("request {} is {}: {}", request.id, name_of(reply.outcome), reply.text);
+      if (lost_ && (reply.outcome == Outcome::kCommitted || reply.text.contains("halt")))
+        call({RequestId(++requests_), ClearHalt{}});
+    }
+  }
+  OperatorReply must(RequestBody body) {
+    OperatorReply reply = finish(made_.emplace_back(RequestId(++requests_), std::move(body)));
+    require(reply.outcome == Outcome::kDone, Check::kRestore, "request {} was {}: {}", reply.id,
+            name_of(reply.outcome), reply.text);
+    return reply;
+  }
+  void clear_any_halt() { finish({RequestId(++requests_), ClearHalt{}}); }
+
+  void add_feeders() {
+    const Trace trace = Trace::from_rows(draw_traffic(random_, site_.fabric), site_.fabric.tors).value();
+    for (const HostId host : site_.layout.all_hosts()) {
+      cluster_.add_watched(feeder_of(host), [this, trace, host](const Boot& boot) {
+        return std::make_unique<Feeder>(site_, host,
+                                        trace.rows(site_.layout.first_tor(host), site_.layout.end_tor(host)),
+                                        boot.now + kTrafficStarts);
+      });
+    }
+  }
+
+  void make_requests() {
+    for (std::int64_t left = random_.between(1, 5); left > 0; --left) {
+      const auto [src, dst] = draw_pair(random_, site_.fabric);
+      const SpineId spine(site_.fabric.spine_count() - 1 - random_.below(site_.fabric.demand_aware.spines));
+      random_.chance(0.3) ? change_credentials() : change_ports({spine, src, dst});
+    }
+  }
+
+  // Frees whatever is in the circuit's way. If nothing is, uses its ports.
+  void change_ports(const Circuit& circuit) {
+    const Drain port{circuit.spine, circuit.src};
+    const auto pin = std::ranges::find_if(told_.pins, [&](const Circuit& each) {
+      return port.covers(each) || (each.spine == circuit.spine && each.dst == circuit.dst);
+    });
+    if (pin != told_.pins.end()) {
+      must(SetPins{.unpin = {told_.pins.extract(pin).value()}});
+    } else if (const std::optional<Drain> part = told_.drains.covering(circuit)) {
+      must(SetDrained{*part, false});
+      told_.drains.set(*part, false);
+    } else if (random_.chance(0.35)) {
+      must(SetDrained{port, true});
+      told_.drains.set(port, true);
+    } else if (random_.chance(0.5)) {
+      must(SetPins{.pin = {circuit}});
+      told_.pins.insert(circuit);
+    } else {
+      must(ApplySchedule{{.steps = {{.stage = {{{circuit.spine, circuit.src, circuit.dst}}}}}}});
+    }
+  }
+
+  void change_credentials() {
+    if (!told_.names.empty() && random_.chance(0.5)) return revoke_one();
+    const auto key = static_cast<std::uint8_t>(made_.size());
+    const std::string name = fmt::format("user{}", key);
+    must(ChangeCredential{ChangeCredential::Action::kIssue, name, Credential::kOperator, {key}});
+    told_.names.insert(name);
+  }
+  void revoke_one() {
+    must(ChangeCredential{ChangeCredential::Action::kRevoke,
+                          told_.names.extract(told_.names.begin()).value()});
+  }
+
+  void lose_every_log() {
+    for (const NodeId id : replicas_) {
+      cluster_.cut_power(id);
+      cluster_.simulator().replace_disk(id, {});
+    }
+    for (const NodeId id : replicas_) cluster_.revive(id);
+    lost_ = true;
+    while (call({RequestId(++requests_), ShowWiring{}}).outcome != Outcome::kDone) {
+      Survey questions(kCallPatience);
+      ask_before_resume(site_, replicas_, questions);
+      const Result<PlannedResume> plan =
+          plan_resume(site_, replicas_, ReplicaSet::first(replicas_.size()), {}, conduct(questions));
+      waits_for_ = plan ? "a forced resume gives no leader" : plan.error().message;
+      if (!plan) continue;
+      Survey force(kCallPatience);
+      force.ask(plan->replica, OperatorRequest{.body = plan->request});
+      conduct(force);
+    }
+  }
+
+  std::vector<Circuit> lit_circuits() {
+    Survey questions(kCallPatience);
+    const auto spines = site_.fabric.spines(SpineKind::kDemandAware);
+    for (const SpineId spine : spines) questions.ask(node_of(spine), ReadOptics{});
+    const Survey answers = conduct(questions);
+    std::set<Circuit> lit;
+    for (const SpineId spine : spines) {
+      if (const auto* view = answers.answer<OpticsView>(node_of(spine)))
+        lit.insert(view->lit.begin(), view->lit.end());
+    }
+    return {lit.begin(), lit.end()};
+  }
+
+  void check_restored(const Backup& backup) {
+    Wiring wanted(site_.fabric);
+    const Schedule saved = schedule_for(backup.ports, site_.fabric);
+    for (const Change& change : saved.steps.front().stage.changes) wanted.apply(change);
+    waits_for_ = "the switches have not lit the backup's wiring";
+    while (lit_circuits() != wanted.circuits()) continue;
+
+    const Backup restored = decode_backup(must(TakeBackup{}).backup).value();
+    std::set<std::string> names;
+    for (const auto& [name, holder] : restored.keyring.credentials) {
+      if (holder.key != PublicKey()) names.insert(name);
+    }
+    require(restored.paused && restored.ports == backup.ports, Check::kRestore, "the wiring has moved on");
+    require(std::ranges::equal(restored.pins, told_.pins), Check::kRestore, "the pins differ");
+    require(restored.orders.drains == told_.drains, Check::kRestore, "the drains differ");
+    require(names == told_.names, Check::kRestore, "the credentials are [{}], not [{}]",
+            fmt::join(names, " "), fmt::join(told_.names, " "));
+    require(check_replacement(backup, restored).has_value(), Check::kRestore,
+            "its backup could not replace the old one");
+    for (const RequestRecord& record : restored.history) {
+      require(std::ranges::count(restored.history, record.request, &RequestRecord::request) == 1,
+              Check::kRestore, "request {} took effect twice", record.request);
+    }
+  }
+
+  Random& random_;
+  const Site& site_;
+  Coverage& coverage_;
+  std::vector<NodeId> replicas_;
+  Witnesses witnesses_;
+  TrueTimes times_;
+  Cluster cluster_;
+  History history_;  // These two see nothing. The nemesis takes the members from them.
+  LogCheck log_;
+  CircuitCheck circuits_;
+  Nemesis nemesis_;
+  Told told_;
+  std::vector<OperatorRequest> made_;
+  std::string waits_for_;
+  std::uint64_t requests_ = 0;
+  std::uint32_t next_client_ = 1000;
+  bool lost_ = false;
+};
+
+}  // namespace
+
+std::string run_restore_trial(std::uint64_t seed, bool verbose, Coverage& coverage) {
+  Random random(seed);
+  Fabric fabric = draw_fabric(random);
+  Devices devices(seed, fabric, coverage);
+  Site site(fabric, draw_layout(random, fabric));
+  site.virtual_time = true;
+  RestoreTrial trial(random, site, devices, coverage);
+  std::string broken;
+  try {
+    trial.run();
+  } catch (const Violation& violation) {
+    broken = fmt::format("{}, in the seed's trial of a restore", violation.what());
+  }
+  if (verbose) trial.print_story();
+  return broken;
+}
+
+}  // namespace heliostat::faults
