@@ -113,7 +113,9 @@ def watching_rules(rack: int, circuits: list[str]) -> str:
                  f"ip daddr != {server_prefix(rack)} counter name astray drop\n"
                  f"ip6 daddr != {server_prefix6(rack)} counter name astray drop\n"
                  f"counter name {name}\n{first_packet('saddr')}}}\n")
-    return f"table netdev lab {{\n{text}}}\n"
+    # The servers stand behind the ToR, which would not forward a broadcast frame to them.
+    servers = "chain input { type filter hook input priority 0; meta pkttype broadcast drop; }"
+    return f"table netdev lab {{\n{text}}}\ntable inet servers {{\n{servers}\n}}\n"
 
 
 def counters(rack: int | None = None) -> list[dict[str, Any]]:

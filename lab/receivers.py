@@ -19,6 +19,12 @@ LONGEST_WAIT_S = 30
 CIRCUITS = [f"ocs{spine}" for spine in range(CIRCUIT_SPINES)]
 
 
+def set_cable(rack: int, setting: str) -> None:
+    """At both ends of the rack's first circuit cable, since a veth holds a frame only to the far end's MTU."""
+    network.run("ip", "link", "set", CIRCUITS[0], *setting.split(), rack=rack)
+    network.run("ip", "link", "set", f"{network.port_prefix(0)}{rack + 1}", *setting.split())
+
+
 class Probe:
     def __init__(self, family: socket.AddressFamily) -> None:
         address = network.server_address if family == socket.AF_INET else network.server_address6
@@ -88,9 +94,9 @@ class Receivers:
                 ("A receiver's MTU is smaller", RECEIVER, f"mtu {SMALL_MTU}", "mtu 1500"),
                 ("A sender's MTU is smaller", SENDER, f"mtu {SMALL_MTU}", "mtu 1500"),
                 ("A receiver's interface is down", RECEIVER, "down", "up")]:
-            network.run("ip", "link", "set", CIRCUITS[0], *change.split(), rack=rack)
+            set_cable(rack, change)
             yield words, self.lost_once_noticed()
-            network.run("ip", "link", "set", CIRCUITS[0], *undo.split(), rack=rack)
+            set_cable(rack, undo)
             self.await_circuits(self.ipv4)
 
         self.cluster.processes[f"tor:{RECEIVER}"].send_signal(signal.SIGSTOP)
