@@ -173,7 +173,7 @@ void Mover::step(Time now, TorId src) {
   if (prepared_.evicts(src, dst) || (port.grant == Grant::kHeld && intake != port.intake)) {
     vacate(now, src);  // The circuit stays lit, and may be confirmed again.
   } else if (port.grant == Grant::kNone && intake.any()) {
-    confirm(now, src, dst, intake);
+    confirm(now, src, dst);
   }
 }
 
@@ -237,12 +237,12 @@ bool Mover::vacate(Time now, TorId src) {
   return port.grant == Grant::kNone;
 }
 
-void Mover::confirm(Time now, TorId src, TorId dst, Intake intake) {
+void Mover::confirm(Time now, TorId src, TorId dst) {
   const HostId host = site_.layout.host_of(src);
   if (!sessions_.speaks_for_circuits(host)) return;
   Port& port = ports_[src];
   port.grant = Grant::kHeld;
-  port.intake = intake;
+  port.intake = intake_of(dst);
   port.grant_id = sessions_.new_grant();
   const bool prepared = port.turned_ahead && port.prepared_at != kNever;
   const Time asked_at = prepared ? port.prepared_at : port.commanded_at;
@@ -252,7 +252,7 @@ void Mover::confirm(Time now, TorId src, TorId dst, Intake intake) {
                         .asked_at = std::min(moved_at, asked_at),
                         .prepared = prepared};
   sessions_.pending(host).confirmations.push_back(
-      {src, dst, port.target_epoch, port.grant_id, times, intake});
+      {src, dst, port.target_epoch, port.grant_id, times, port.intake});
 }
 
 Time Mover::find_stuck(Time now) {
@@ -294,7 +294,7 @@ void Mover::take_news(Time now, SwitchStatus& status) {
   list_unfinished(now, status);
   status.device_lost =
       !device_.in_contact() && now >= moves_from_ &&
-      std::ranges::all_of(ports_, [](const Port& port) { return port.grant == Grant::kNone; });
+      std::ranges::none_of(ports_, [](const Port& port) { return port.grant != Grant::kNone; });
   status.settled = unsettled_.empty() ? status.applied.epoch : Epoch(unsettled_.begin()->first.value - 1);
   status.moving = moving_;
   status.lit = std::exchange(lit_, {});

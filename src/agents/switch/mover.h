@@ -87,7 +87,7 @@ class Mover : public SessionListener {
   void prepare_port(Time now, TorId src);
   void move(Time now, TorId src, TorId dst);
   void turn(Time now, TorId src, TorId dst, bool blocked);
-  void confirm(Time now, TorId src, TorId dst, Intake intake);
+  void confirm(Time now, TorId src, TorId dst);
   [[nodiscard]] Intake intake_of(TorId dst) const { return sessions_.intake(site_.layout.host_of(dst)); }
   bool vacate(Time now, TorId src);
   void free_port(TorId src);
