@@ -72,7 +72,7 @@ void forecast(benchmark::State& state, Shape shape, Learning learning, bool with
       for (const RateStep& step : moment.steps) change_row(rows[step.src], step);
       const Duration before = thread_time();
       for (const RateStep& step : moment.steps) forecaster.heard(step.src);
-      if (with_notices) forecaster.announce(now, "job", moment.notices).value();
+      if (with_notices) forecaster.announce(now, "job", moment.notices);
       for (Time next = now; next <= now;) {
         const Forecaster::Slice slice = forecaster.advance(now, [&](TorId tor) { return rows[tor].view(); });
         work += slice.work;

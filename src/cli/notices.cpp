@@ -31,9 +31,16 @@ class NoticeCommand : public Command {
     usage.options.push_back({"--json", &json_, "Print JSON"});
     return usage;
   }
+  Option request_id_option() {
+    return {.name = "--request-id",
+            .target = &options_.request_id,
+            .help = "Names the request, so that a repeat takes effect once only",
+            .range = {{1, CallOptions::kMostRequestId}}};
+  }
   virtual Result<NoticeAnswer> ask(NoticeClient& client) = 0;
 
   std::string job_;
+  NoticeOptions options_;
 
  private:
   ClusterOption cluster_;
@@ -52,10 +59,7 @@ class NoticesSend final : public NoticeCommand {
            .help = "The Unix time in seconds from which start_us counts; without it, now",
            .range = {{0, NoticeOptions::kLatestAt}}},
           {"--replace", &options_.replace, "Withdraw the job's earlier notices first"},
-          {.name = "--request-id",
-           .target = &options_.request_id,
-           .help = "Names the request, so that a repeat takes effect once only",
-           .range = {{1, CallOptions::kMostRequestId}}}},
+          request_id_option()},
          {"heliostat notices send phase.csv --job train-7"}});
   }
 
@@ -65,7 +69,6 @@ class NoticesSend final : public NoticeCommand {
   }
 
   std::string file_;
-  NoticeOptions options_;
 };
 
 class NoticesWithdraw final : public NoticeCommand {
@@ -73,12 +76,12 @@ class NoticesWithdraw final : public NoticeCommand {
   Usage usage() override {
     return with_common_options({"notices withdraw",
                                 "Take back all of a job's notices",
-                                {},
+                                {request_id_option()},
                                 {"heliostat notices withdraw --job train-7"}});
   }
 
  private:
-  Result<NoticeAnswer> ask(NoticeClient& client) override { return client.withdraw(job_); }
+  Result<NoticeAnswer> ask(NoticeClient& client) override { return client.withdraw(job_, options_); }
 };
 
 class NoticesReady final : public NoticeCommand {

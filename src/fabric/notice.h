@@ -15,6 +15,13 @@ inline constexpr std::size_t kMaxJobNameLength = 64;
 inline constexpr Duration kMaxNoticeSpan =
     24h;  // How far ahead a notice may start, and how long it may last.
 
+// The quotas, which count notices that have yet to start. Replicas apply them to the log, so they are part of
+// its format.
+inline constexpr std::size_t kMaxJobs = 4096;  // That hold any.
+inline constexpr std::size_t kMaxJobNotices = 1'000'000;
+inline constexpr std::size_t kSharedNotices = 2'000'000;   // Once all jobs together hold this many,
+inline constexpr std::size_t kReservedJobNotices = 1'024;  // each may still hold this many.
+
 // Letters, digits and "-_.", so that a name is safe in a path, a metric's label and a CSV cell.
 constexpr bool is_job_name(std::string_view name) {
   const auto plain = [](char c) {

@@ -1,8 +1,9 @@
-// Between a job's scheduler and every replica, and among the replicas. None of it enters the log.
+// Between a job's scheduler and the replicas, and among the replicas.
 #pragma once
 
+#include <algorithm>
 #include <optional>
-#include <variant>
+#include <string>
 #include <vector>
 
 #include "base/enum_names.h"
@@ -14,22 +15,37 @@ namespace heliostat {
 // Few enough that taking them keeps a replica from its other work for tens of microseconds only.
 inline constexpr std::size_t kMaxNoticesPerMessage = 1024;
 
-enum class NoticeAction : std::uint8_t { kReadClock, kAnnounce, kWithdraw, kAskReady };
+enum class NoticeAction : std::uint8_t { kReadClock, kChange, kAskReady };
 constexpr auto enum_names(NoticeAction) {
-  return std::to_array<std::string_view>({"read_clock", "announce", "withdraw", "ask_ready"});
+  return std::to_array<std::string_view>({"read_clock", "change", "ask_ready"});
 }
 
-// The body of an OperatorRequest. A replica knows a repeat by that request's id.
+// One message of a call that changes a job's notices.
+struct NoticePart {
+  RequestId call;  // A repeat of the call has the same.
+  std::string job;
+  bool withdraws = false;   // The call begins by withdrawing the job's notices.
+  std::uint32_t first = 0;  // How many of the call's notices come before these,
+  std::uint32_t total = 0;  // and how many it has in all.
+  std::vector<Notice> notices;
+
+  [[nodiscard]] std::uint64_t end() const { return std::uint64_t{first} + notices.size(); }
+  [[nodiscard]] bool well_formed() const { return notices.size() <= kMaxNoticesPerMessage && end() <= total; }
+};
+
+// The body of an OperatorRequest, whose id names only that message. Any replica reads its clock. The rest is
+// for the leader.
 struct NoticeRequest {
   NoticeAction action = NoticeAction::kReadClock;
-  std::string job;
-  bool continues = false;       // It is refused unless the request whose id is one lower was carried out.
-  std::vector<Notice> notices;  // By the replica's clock.
-  Time asked_at;                // By the sender's.
+  NoticePart part;  // Its times are by the replica's clock. To ask for readiness, only the job is set.
+  Token term;     // Of the leader for which it is meant. So a message that is held up cannot act much later.
+  Time asked_at;  // By the sender's clock.
+  // Whether the answer waits until the switches have vouched for the leader. A trace's player, which only
+  // counts its losses, spares them that.
+  bool fenced = true;
 
   [[nodiscard]] bool well_formed() const {
-    return (action == NoticeAction::kReadClock || is_job_name(job)) && is_plausible(asked_at) &&
-           notices.size() <= (action == NoticeAction::kAnnounce ? kMaxNoticesPerMessage : 0);
+    return (action == NoticeAction::kReadClock || is_job_name(part.job)) && is_plausible(asked_at);
   }
 };
 
@@ -47,40 +63,29 @@ struct JobReadiness {
 struct NoticeReceipt {
   Time asked_at;
   Time replica_time;
-  bool leading = false;
+  std::optional<Token> leads_in;  // If the replica takes notices.
   std::uint64_t withdrawn = 0;
+  std::uint64_t replicas = 0;             // At least so many have stored a change.
   std::optional<JobReadiness> readiness;  // From the leader, if it was asked.
 
   [[nodiscard]] bool well_formed() const { return is_plausible(asked_at) && is_plausible(replica_time); }
 };
 
-// Asks another replica which of the requests that it has carried out still matter. It numbers them in order.
-struct NoticeQuery {
-  Incarnation boot;  // Of that replica, to which `first` refers. Any other boot starts from its oldest.
-  std::uint64_t first = 0;
-  bool wants_request = false;  // The first that is listed.
-  Time asked_at;
-};
-
-struct NoticeList {
-  struct Item {
-    std::uint64_t number = 0;
-    RequestId id;
-  };
-  Incarnation boot;
-  Time asked_at;
-  Time replica_time;
-  std::vector<Item> items;
-  std::optional<NoticeRequest> request;
-  std::vector<RequestId> withdrawals;  // The latest that the replica has carried out for that request's job.
-
-  [[nodiscard]] bool well_formed() const {
-    return is_plausible(asked_at) && is_plausible(replica_time) && (!request || !items.empty());
-  }
-};
-
+// One replica asks another what time it is on the clock by which the log's notices start.
 struct NoticeSync {
-  std::variant<NoticeQuery, NoticeList> body;
+  Time asked_at;             // By the asker's own clock.
+  std::optional<Time> time;  // The answer.
+
+  [[nodiscard]] bool well_formed() const { return is_plausible(asked_at) && (!time || is_plausible(*time)); }
 };
+
+// Whether two plausible clocks could be so far apart.
+constexpr bool is_clock_lead(Duration lead) { return lead > -24h * 365 * 201 && lead < 24h * 365 * 201; }
+
+// How far another clock is ahead, given that it showed `time` between `asked_at` and `now`. The estimate
+// moves only as far as that proves it wrong, so clocks that may be equal are taken to be.
+constexpr Duration corrected_lead(Duration estimate, Time asked_at, Time time, Time now) {
+  return std::min(std::max(estimate, time - now), time - asked_at);
+}
 
 }  // namespace heliostat

@@ -50,6 +50,22 @@ def test_a_rehearsal_with_notices_is_ready_and_the_same_on_any_threads(heliostat
     assert rehearsed(heliostat)["score"]["ready_share"] == 0
 
 
+def test_notices_in_the_log_do_not_shift_a_recorded_schedule(heliostat, tmp_path):
+    heliostat("trace", "generate", "training", "--tors", 32, "--seconds", 2, "--notices", "n.csv", "--out", "t.csv")
+    heliostat("trace", "generate", "training", "--tors", 32, "--seconds", 2, "--notices", "other.csv", "--seed", 7,
+              "--out", "unused.csv")
+
+    def lit_at(out, *args):
+        heliostat("rehearse", "--trace", "t.csv", "--tors", 32, "--out", out, *args)
+        with open(tmp_path / out / "circuits.csv") as file:
+            return sorted((each["spine"], each["src"], each["dst"], each["up_us"]) for each in csv.DictReader(file))
+
+    recorded = lit_at("r", "--notices", "n.csv")
+    assert len(recorded) > 1000
+    assert lit_at("plain", "--schedule", "r/schedule.jsonl") == recorded
+    assert lit_at("told", "--schedule", "r/schedule.jsonl", "--notices", "other.csv") == recorded
+
+
 def test_nothing_moves_before_the_notice_is_told(heliostat, tmp_path):
     write_phases(tmp_path, [200_000], 6_000)
     rehearsed(heliostat, "--notices", "n.csv")
@@ -117,7 +133,7 @@ def test_notices_outlive_the_leader_and_the_replica_that_took_them(slow_rig):
     for job, src in [("kept", 1), ("gone", 2)]:
         sent = rig.post(f"/v1/notices?job={job}", HEADER + row(7_000_000, src, 9 + src, 20_000_000), node=leader,
                         holder="scheduler")
-        assert (sent.code, sent.body["accepted"], sent.body["replicas"]) == (200, 1, 3)
+        assert (sent.code, sent.body["accepted"], sent.body["replicas"]) == (200, 1, 2)
     assert rig.json("notices", "withdraw", "--job", "gone")["withdrawn"] == 1
     rig.kill(leader)
     ready = rig.json("notices", "ready", "--job", "kept", "--wait", 60)
@@ -177,7 +193,9 @@ def test_bad_requests_are_named_and_have_no_effect(rig):
     assert ask(rig, "a").body["state"] == "unknown"
     rig.kill("controller:1", "controller:2")
     assert "leads" in wait_until(lambda: (reply := ask(rig, "a")).code == 503 and reply).body["text"]
-    assert rig.post("/v1/notices?job=a", good, holder="scheduler").body["replicas"] == 1
+    unsure = rig.post("/v1/notices?job=a", good, holder="scheduler")
+    assert (unsure.code, unsure.body["outcome"]) == (503, "unknown")
+    assert f"Repeat it with request id {unsure.body['request_id']}" in unsure.body["text"]
     rig.kill("controller:0")
     assert "no controller replica answers" in rig.heliostat("notices", "send", "body", "--job", "a", status=1).stderr
 
@@ -186,6 +204,7 @@ def test_the_schedulers_credential_does_nothing_else(rig, heliostat, tmp_path):
     routes = re.findall(r"(GET|POST) (/[^ ,]+)", rig.curl("/none").body["error"])
     assert len(routes) > 10
     routes.remove(("GET", "/healthz"))  # It needs no token, and tells the scheduler no more than anyone.
+    routes.remove(("GET", "/v1/proof"))  # Likewise.
     assert set(rig.curl("/healthz", holder="scheduler").body) == {"healthy"}
     for method, path in routes:
         notices = path.startswith("/v1/notices")
@@ -231,7 +250,7 @@ def test_the_example_announces_its_phases_and_finds_them_ready(slow_rig):
 
 
 @pytest.mark.parametrize("fault", ["pause", "restart"])
-def test_a_replica_that_missed_notices_fetches_them(rig, tmp_path, fault):
+def test_a_replica_that_missed_notices_leads_with_them(rig, tmp_path, fault):
     leader = f"controller:{rig.healthy()['leader']}"
     absent, other = (name for name in ["controller:0", "controller:1", "controller:2"] if name != leader)
     (tmp_path / "n.csv").write_text(HEADER + row(HOUR_US, 1, 9) + row(HOUR_US, 2, 9))
@@ -245,6 +264,24 @@ def test_a_replica_that_missed_notices_fetches_them(rig, tmp_path, fault):
     rig.signal(absent, signal.SIGCONT)
     wait_until(lambda: 'source="job:kept"' in rig.curl("/metrics", node=absent, holder="viewer").body)
     rig.healthy()
-    time.sleep(0.5)
-    rig.kill(leader, other)
+    for name in [other, leader]:
+        rig.heliostat("replica", "remove", name.removeprefix("controller:"))
+    rig.status_when(lambda status: f"controller:{status['leader']}" == absent)
     assert [rig.json("notices", "withdraw", "--job", job)["withdrawn"] for job in ["kept", "gone"]] == [2, 0]
+
+
+def test_notices_and_their_request_ids_outlive_restarts(rig, tmp_path):
+    (tmp_path / "n.csv").write_text(HEADER + row(HOUR_US, 1, 9) * 3000)
+    send = ["notices", "send", "n.csv", "--job", "a"]
+    withdrawal = rig.json("notices", "withdraw", "--job", "a")["request_id"]
+    replacement = rig.json(*send, "--replace")["request_id"]
+    rig.json(*send)
+    replicas = ["controller:0", "controller:1", "controller:2"]
+    rig.kill(*replicas)
+    for name in replicas:
+        rig.start(name)
+    rig.healthy()
+    assert ask(rig, "a").body["notices_ahead"] == 6000
+    assert rig.json(*send, "--replace", "--request-id", replacement)["accepted"] == 3000
+    assert rig.json("notices", "withdraw", "--job", "a", "--request-id", withdrawal)["withdrawn"] == 0
+    assert ask(rig, "a").body["notices_ahead"] == 6000

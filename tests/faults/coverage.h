@@ -69,6 +69,7 @@ enum class Rare : std::uint8_t {
   kBytesDiedWithProcess,
   kLitOnGuess,
   kNoticeRight,
+  kNoticesCounted,
   kLearnedRight,
   kGuessWrong,
   kReplayed,
@@ -133,6 +134,7 @@ constexpr auto enum_names(Rare) {
                                           "processes that died holding bytes",
                                           "circuits lit on a guess",
                                           "notices acted on and right",
+                                          "counts of a job's notices",
                                           "predictions acted on and right",
                                           "guesses acted on and wrong",
                                           "seeds replayed"});

@@ -1,10 +1,18 @@
 #include "faults/scheduler.h"
 
+#include "faults/violation.h"
+
 namespace heliostat::faults {
 namespace {
 
 constexpr Duration kAnnounceEvery = 10ms;
 constexpr Duration kLongestWarning = 40ms;
+
+std::vector<NodeId> first_controllers(std::size_t count) {
+  std::vector<NodeId> nodes;
+  for (const ReplicaId replica : id_range<ReplicaId>(0, count)) nodes.push_back(node_of(replica));
+  return nodes;
+}
 
 }  // namespace
 
@@ -16,14 +24,14 @@ Scheduler::Scheduler(const Fabric& fabric, std::size_t controllers, std::vector<
       coverage_(coverage),
       random_(boot.incarnation.value),
       false_share_(random_.fraction()),
-      trace_start_(boot.now + kTrafficStarts) {
+      trace_start_(boot.now + kTrafficStarts),
+      sender_(first_controllers(controllers)) {
   std::erase_if(rows_, [&](const TraceRow& row) { return row.dst == kAllTors || random_.chance(0.5); });
 }
 
-void Scheduler::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
+void Scheduler::receive(Time now, NodeId from, Message message, Outbox& out) {
   if (const auto* record = std::get_if<Record>(&message)) return count_guesses(from, record->guesses);
-  const auto& receipt = std::get<OperatorReply>(message).receipt;
-  if (receipt) clock_offsets_[from] = receipt->replica_time - now;
+  sender_.receive(now, from, std::move(message), out);
 }
 
 void Scheduler::count_guesses(NodeId replica, const GuessTotals& totals) {
@@ -40,22 +48,52 @@ void Scheduler::count_guesses(NodeId replica, const GuessTotals& totals) {
 }
 
 Time Scheduler::tick(Time now, Outbox& out) {
-  if (now >= trace_start_ - kTrafficStarts + kHealing) return kNever;
-  if (now < next_) return next_;
-  NoticeRequest request{NoticeAction::kAnnounce, random_.chance(0.5) ? "a" : "b", false, {}, now};
-  if (random_.chance(0.1)) {
-    request.action = random_.chance(0.5) ? NoticeAction::kWithdraw : NoticeAction::kAskReady;
+  const Time healed = trace_start_ - kTrafficStarts + kHealing;
+  if (now >= next_ && now < healed) announce(now, out);
+  if (!calling_ && now < healed) go_on_counting(now);
+  return std::min(sender_.tick(now, out), now < healed ? next_ : kNever);
+}
+
+void Scheduler::announce(Time now, Outbox& out) {
+  NoticeCall call{.id = last_id_ = last_id_.next(), .job = random_.chance(0.5) ? "a" : "b"};
+  if (!random_.chance(0.1)) {
+    call.notices = draw_notices(now);
+  } else if (random_.chance(0.5)) {
+    call.withdraws = true;
   } else {
-    request.notices = draw_notices(now);
+    call.action = NoticeAction::kAskReady;
   }
-  last_id_ = last_id_.next();
-  for (const ReplicaId replica : id_range<ReplicaId>(0, controllers_)) {
-    NoticeRequest own = request;
-    for (Notice& notice : own.notices) notice.start += clock_offsets_[node_of(replica)];
-    out.send(node_of(replica), OperatorRequest{last_id_, std::move(own)});
-    out.send(node_of(replica), RecordRequest{.events = false});
+  sender_.submit(now, std::move(call));
+  for (const NodeId replica : first_controllers(controllers_))
+    out.send(replica, RecordRequest{.events = false});
+  next_ = now + kAnnounceEvery;
+}
+
+void Scheduler::go_on_counting(Time now) {
+  if (call_done_ && random_.chance(0.5)) {
+    counted_call_ = {.action = NoticeAction::kAskReady, .job = "counted"};
+  } else if (call_done_) {
+    const std::size_t count = (random_.chance(0.02) ? kMaxNoticesPerMessage : 0) + random_.between(0, 3);
+    counted_call_ = {.id = last_id_ = last_id_.next(),
+                     .job = "counted",
+                     .withdraws = random_.chance(0.3),
+                     .notices = std::vector(count, Notice{now + 12h, 1s, mib(1), TorId(0), TorId(1)})};
   }
-  return next_ = now + kAnnounceEvery;
+  calling_ = true;
+  sender_.submit(now, counted_call_, [this](const NoticeResult& result) { take_count(result); });
+}
+
+void Scheduler::take_count(const NoticeResult& result) {
+  calling_ = false;
+  call_done_ = result.outcome == Outcome::kDone;
+  if (!call_done_) return;
+  if (result.readiness) {
+    require(result.readiness->notices_ahead == held_, Check::kLog, "the leader holds {} notices, not {}",
+            result.readiness->notices_ahead, held_);
+    ++coverage_.rare[Rare::kNoticesCounted];
+  } else {
+    held_ = (counted_call_.withdraws ? 0 : held_) + counted_call_.notices.size();
+  }
 }
 
 std::vector<Notice> Scheduler::draw_notices(Time now) {

@@ -17,7 +17,7 @@ class Announced : public testing::Test, protected ForecastRig {
     for (int round = 0; round < rounds; ++round) {
       const Duration start = now.time_since_epoch() + 60ms;
       for (int dst = 1; dst <= 6; ++dst) {
-        ASSERT_TRUE(announce(job, {notice(start, 80ms, dst)}));
+        announce(job, {notice(start, 80ms, dst)});
         if (dst <= kept) send(start, 80ms, dst);
       }
       run_to(start + 140ms);
@@ -26,7 +26,7 @@ class Announced : public testing::Test, protected ForecastRig {
 };
 
 TEST_F(Announced, CircuitsAreExpectedFromShortlyBeforeTheStartUntilTheTrafficComes) {
-  ASSERT_TRUE(announce("a", {notice(1s, 100ms, 1, 2.7)}));
+  announce("a", {notice(1s, 100ms, 1, 2.7)});
   send(1s, 100ms, 1, 3);
   EXPECT_THAT(expected_at(900ms), IsEmpty());
   EXPECT_EQ(forecaster.outlook("a").value().notices_ahead, 1);
@@ -37,7 +37,7 @@ TEST_F(Announced, CircuitsAreExpectedFromShortlyBeforeTheStartUntilTheTrafficCom
 }
 
 TEST_F(Announced, ANoticeThatIsNotFulfilledLapsesAndCountsAsWrong) {
-  ASSERT_TRUE(announce("a", {notice(100ms, 100ms, 1, 2), notice(100ms, 100ms, 2, 2)}));
+  announce("a", {notice(100ms, 100ms, 1, 2), notice(100ms, 100ms, 2, 2)});
   send(100ms, 100ms, 2, 1);
   EXPECT_THAT(expected_at(200ms), IsEmpty());
   EXPECT_EQ(score("a").right, 1);
@@ -45,16 +45,16 @@ TEST_F(Announced, ANoticeThatIsNotFulfilledLapsesAndCountsAsWrong) {
 }
 
 TEST_F(Announced, StreamsThatOverlapAddUpAndThoseThatFollowEachOtherDoNot) {
-  ASSERT_TRUE(announce("a", std::vector(10, notice(100ms, 100ms, 1, 0.2))));
-  ASSERT_TRUE(announce("a", {notice(80ms, 22ms, 2), notice(100ms, 100ms, 2), notice(100ms, 100ms, 3, 0.2)}));
-  ASSERT_TRUE(announce("b", {notice(101ms, 100ms, 1)}));
+  announce("a", std::vector(10, notice(100ms, 100ms, 1, 0.2)));
+  announce("a", {notice(80ms, 22ms, 2), notice(100ms, 100ms, 2), notice(100ms, 100ms, 3, 0.2)});
+  announce("b", {notice(101ms, 100ms, 1)});
   EXPECT_EQ(expected_at(75ms), Expected({{1, 3}, {2, 1}}));
 }
 
 TEST_F(Announced, ALateNoticeCostsNeitherCircuitsNorTrust) {
   send(100ms, 100ms, 1);
   run_to(120ms);
-  ASSERT_TRUE(announce("a", {notice(100ms, 100ms, 1), notice(10ms, 50ms, 2)}));
+  announce("a", {notice(100ms, 100ms, 1), notice(10ms, 50ms, 2)});
   run_to(1s);
   EXPECT_EQ(asked, 0);
   EXPECT_EQ(score("a").late, 2);
@@ -63,7 +63,7 @@ TEST_F(Announced, ALateNoticeCostsNeitherCircuitsNorTrust) {
 
 TEST_F(Announced, AJobIsRightAboutAPairThatWasSendingAlready) {
   send(0ms, 1s, 1);
-  ASSERT_TRUE(announce("a", {notice(200ms, 100ms, 1)}));
+  announce("a", {notice(200ms, 100ms, 1)});
   run_to(1s);
   EXPECT_EQ(score("a").right, 1);
 }
@@ -81,38 +81,35 @@ TEST_F(Announced, AJobThatIsMostlyWrongIsIgnoredUntilItIsRightAgain) {
 }
 
 TEST_F(Announced, WithdrawalLeavesOtherJobsAlone) {
-  ASSERT_TRUE(announce("a", {notice(100ms, 100ms, 1), notice(5s, 100ms, 1)}));
-  ASSERT_TRUE(announce("b", {notice(100ms, 100ms, 2)}));
+  announce("a", {notice(100ms, 100ms, 1), notice(5s, 100ms, 1)});
+  announce("b", {notice(100ms, 100ms, 2)});
   EXPECT_EQ(expected_at(70ms), Expected({{1, 1}, {2, 1}}));
-  EXPECT_EQ(withdraw("a"), 2);
+  withdraw("a");
   EXPECT_EQ(expected_at(75ms), Expected({{2, 1}}));
   EXPECT_THAT(expected_at(4990ms), IsEmpty());
   EXPECT_EQ(score("a").wrong, 0);
-  EXPECT_EQ(withdraw("unknown"), 0);
+  withdraw("unknown");
+  EXPECT_FALSE(forecaster.outlook("unknown"));
 }
 
 TEST_F(Announced, AnyRateGivesAtMostACircuitASpine) {
   const Bytes most(std::numeric_limits<std::int64_t>::max());
-  ASSERT_TRUE(announce("a", {{Time(50ms), 5ms, most, TorId(0), TorId(1)},
-                             {Time(50ms), 0s, most, TorId(0), TorId(2)},
-                             {Time(50ms), kMaxNoticeSpan, most, TorId(0), TorId(3)}}));
+  announce("a", {{Time(50ms), 5ms, most, TorId(0), TorId(1)},
+                 {Time(50ms), 0s, most, TorId(0), TorId(2)},
+                 {Time(50ms), kMaxNoticeSpan, most, TorId(0), TorId(3)}});
   EXPECT_EQ(expected_at(40ms), Expected({{1, 16}, {2, 16}, {3, 16}}));
 }
 
-TEST_F(Announced, JobsThatFillTheBookLeaveRoomForOthers) {
-  const std::vector most(kMaxJobNotices, notice(1h, 1s, 1));
-  ASSERT_TRUE(announce("a", most));
-  EXPECT_THAT(announce("a", {most[0]}).error().message, HasSubstr("the limit is 1000000"));
-  ASSERT_TRUE(announce("b", most));
-  EXPECT_THAT(announce("c", std::vector(kReservedJobNotices + 1, most[0])).error().message,
-              HasSubstr("all jobs together"));
-  ASSERT_TRUE(announce("c", {notice(50ms, 1s, 2)}));
-  EXPECT_EQ(expected_at(30ms), Expected({{2, 1}}));
+TEST_F(Announced, HeldNoticesFollowACorrectionOfTheirClock) {
+  announce("a", {notice(1h + 1s, 100ms, 1)});
+  forecaster.set_notice_clock(1h);
+  EXPECT_THAT(expected_at(900ms), IsEmpty());
+  EXPECT_EQ(expected_at(960ms), Expected({{1, 1}}));
 }
 
 TEST_F(Announced, AFloodOfNoticesDoesNotHoldUpAnotherJobs) {
-  ASSERT_TRUE(announce("flood", std::vector(100'000, notice(10ms, 1s, 1, 0.001))));
-  ASSERT_TRUE(announce("a", {notice(20ms, 1s, 2)}));
+  announce("flood", std::vector(100'000, notice(10ms, 1s, 1, 0.001)));
+  announce("a", {notice(20ms, 1s, 2)});
   EXPECT_GT(forecaster.advance(now, [](TorId) { return RowView(); }).work, 0);
   EXPECT_EQ(forecaster.outlook("a").value().notices_ahead, 0);
   EXPECT_GT(forecaster.outlook("flood").value().notices_ahead, 99'000);
@@ -121,8 +118,8 @@ TEST_F(Announced, AFloodOfNoticesDoesNotHoldUpAnotherJobs) {
 TEST_F(Announced, AnExplanationNamesTheJobAndSaysIfItIsNotTrusted) {
   play_rounds("liar", 4, 0);
   const Duration start = now.time_since_epoch() + 40ms;
-  ASSERT_TRUE(announce("liar", {notice(start, 80ms, 1)}));
-  ASSERT_TRUE(announce("new", {notice(start, 80ms, 2, 2)}));
+  announce("liar", {notice(start, 80ms, 1)});
+  announce("new", {notice(start, 80ms, 2, 2)});
   run_to(start - 20ms);
   EXPECT_THAT(forecaster.explain(TorId(0), TorId(1)),
               HasSubstr("right about 0 of 24 circuits. Nothing is lit"));
@@ -132,18 +129,16 @@ TEST_F(Announced, AnExplanationNamesTheJobAndSaysIfItIsNotTrusted) {
 }
 
 TEST_F(Announced, ANewJobReplacesAnIdleOneButNoneThatHoldsNotices) {
-  for (std::size_t job = 0; job < kMaxJobs; ++job)
-    ASSERT_TRUE(announce(std::to_string(job), {notice(1h, 1s, 1)}));
-  EXPECT_THAT(announce("new", {}).error().message, HasSubstr("4096 jobs"));
+  for (std::size_t job = 0; job < kMaxJobs; ++job) announce(std::to_string(job), {notice(1h, 1s, 1)});
   withdraw("7");
-  EXPECT_TRUE(announce("new", {}));
+  announce("new", {});
   EXPECT_FALSE(forecaster.outlook("7"));
   EXPECT_EQ(forecaster.totals().sources.size(), kMaxJobs);
 }
 
 TEST_F(Announced, ALongNoticeOfFewBytesGetsNoCircuit) {
   for (const Duration length : {Duration(1h), Duration(21h), kMaxNoticeSpan})
-    ASSERT_TRUE(announce("a", {{Time(50ms), length, Bytes(1000), TorId(0), TorId(1)}}));
+    announce("a", {{Time(50ms), length, Bytes(1000), TorId(0), TorId(1)}});
   EXPECT_THAT(expected_at(40ms), IsEmpty());
 }
 
@@ -153,7 +148,7 @@ TEST_P(AnnouncedInPieces, ATrueTransferIsExpectedAndNeverWrong) {
   for (int dst = 1; dst <= 10; ++dst) {
     const Duration start = now.time_since_epoch() + 100ms;
     for (Duration piece = start; piece < start + 80ms; piece += GetParam())
-      ASSERT_TRUE(announce("a", {notice(piece, GetParam(), dst, 3)}));
+      announce("a", {notice(piece, GetParam(), dst, 3)});
     send(start, 80ms, dst, 3);
     EXPECT_EQ(expected_at(start - 20ms), Expected({{dst, 3}}));
     run_to(start + 200ms);
@@ -164,9 +159,8 @@ TEST_P(AnnouncedInPieces, ATrueTransferIsExpectedAndNeverWrong) {
 INSTANTIATE_TEST_SUITE_P(Lengths, AnnouncedInPieces, testing::Values(400us, 2ms, 5ms, 20ms, 40ms));
 
 TEST_F(Announced, TrueNoticesOfTransfersTooShortForACircuitCostNeitherCircuitsNorTrust) {
-  for (Duration start = 100ms; start < 3s; start += 160ms)
-    ASSERT_TRUE(announce("a", {notice(start, 400us, 1, 20)}));
-  ASSERT_TRUE(announce("a", {notice(3500ms, 100ms, 2, 2)}));
+  for (Duration start = 100ms; start < 3s; start += 160ms) announce("a", {notice(start, 400us, 1, 20)});
+  announce("a", {notice(3500ms, 100ms, 2, 2)});
   run_to(3400ms);
   EXPECT_EQ(asked, 0);
   EXPECT_EQ(expected_at(3480ms), Expected({{2, 2}}));

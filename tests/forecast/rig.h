@@ -22,13 +22,13 @@ class ForecastRig {
     const Rate rate(std::llround(links * static_cast<double>(fabric_.link.value)));
     return {Time(start), length, rate * length, TorId(0), TorId(dst)};
   }
-  Result<> announce(std::string_view job, const std::vector<Notice>& notices) {
+  void announce(std::string_view job, const std::vector<Notice>& notices) {
     next_ = now;
-    return forecaster.announce(now, job, notices);
+    forecaster.announce(now, job, notices);
   }
-  std::size_t withdraw(std::string_view job) {
+  void withdraw(std::string_view job) {
     next_ = now;
-    return forecaster.withdraw(now, job);
+    forecaster.withdraw(now, job);
   }
 
   // Calls the forecaster only when it has asked for that, or has had input.

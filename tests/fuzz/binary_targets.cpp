@@ -3,7 +3,7 @@
 #include "base/codec.h"
 #include "control/consensus/disk_format.h"
 #include "control/consensus/recovery.h"
-#include "control/controller/notice_handler.h"
+#include "control/controller/notice_keeper.h"
 #include "control/controller/stored_form.h"
 #include "fuzz/arbitrary.h"
 #include "fuzz/target.h"
@@ -116,33 +116,31 @@ bool run_snapshot(std::string_view bytes) {
   return true;
 }
 
-// A session with one replica: requests that decode, each followed by the forecaster's turn.
+// A session with one replica: messages that decode and commit, each followed by the forecaster's turn.
 struct NoticeStep {
-  RequestId id;
-  NoticeRequest request;
+  NoticePart part;
   std::uint16_t pause_ms = 0;
 };
 
 std::string notice_session_bytes(std::array<NoticeStep, 3> steps) {
-  for (NoticeStep& step : steps) step.request.job = step.request.job.empty() ? "a" : "b";
-  steps[0].request.action = NoticeAction::kAnnounce;
-  steps[0].request.notices = {{Time(20ms), 5ms, mib(400), TorId(0), TorId(1)}};
+  for (NoticeStep& step : steps) step.part.job = step.part.job.empty() ? "a" : "b";
+  steps[0].part = {RequestId(1), "a", false, 0, 1, {{Time(20ms), 5ms, mib(400), TorId(0), TorId(1)}}};
   return encode(steps);
 }
 
 bool run_notice_session(std::string_view bytes) {
   const auto steps = decode<std::array<NoticeStep, 3>>(bytes, kLimits);
   if (!steps) return false;
-  const CommittedState state(kFabric);
-  Forecasts forecasts(kFabric);
-  NoticeHandler handler(kFabric, state, forecasts, Incarnation(1));
+  NoticeLedger ledger;
+  Forecaster forecaster(kFabric);
   Time now;
-  for (const auto& [id, request, pause_ms] : *steps) {
-    const OperatorReply reply = handler.serve(now, id, request, nullptr);
-    HELIO_CHECK(reply.id == id && run_message(message_bytes(reply)));
-    HELIO_CHECK(reply.text.empty() == (reply.outcome == Outcome::kDone));
+  for (const auto& [part, pause_ms] : *steps) {
+    const NoticeEffect& effect = ledger.apply({now, 0s, part});
+    HELIO_CHECK(effect.text.empty() == (effect.outcome == Outcome::kDone));
+    if (effect.withdraws) forecaster.withdraw(now, part.job);
+    if (effect.added) forecaster.announce(now, part.job, effect.added->notices());
     now += 1ms * pause_ms;
-    forecasts.advance(now, [](TorId) { return RowView(); });
+    forecaster.advance(now, [](TorId) { return RowView(); });
   }
   return true;
 }

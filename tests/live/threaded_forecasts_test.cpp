@@ -37,7 +37,7 @@ class ThreadedForecastsTest : public testing::Test {
 
 TEST_F(ThreadedForecastsTest, ANoticeBecomesAGuessThatTheNextRowFulfils) {
   const Notice notice{clock_now() + 2s, 10s, gbps(190) * 10s, TorId(0), TorId(1)};
-  ASSERT_TRUE(reserved().announce(clock_now(), "job", std::array{notice}));
+  reserved().announce(clock_now(), "job", std::array{notice});
   advance_until_guesses(1);
   EXPECT_EQ(guesses_.all().at(0).circuits, 2);
 
@@ -50,7 +50,7 @@ TEST_F(ThreadedForecastsTest, ANoticeBecomesAGuessThatTheNextRowFulfils) {
 TEST_F(ThreadedForecastsTest, AReservationThatMeetsASliceIsWoken) {
   for (std::size_t sent = 1; sent <= 500; ++sent) {
     const Notice notice{clock_now() + 1h, 10s, gbps(190) * 10s, TorId(0), TorId(1)};
-    ASSERT_TRUE(reserved().announce(clock_now(), "job", std::array{notice}));
+    reserved().announce(clock_now(), "job", std::array{notice});
     ASSERT_EQ(reserved().outlook("job").value().notices_ahead, sent);
     std::ignore = forecasts_->totals();
     forecasts_->advance(clock_now(), [&](TorId) { return row_.view(); });

@@ -1,5 +1,4 @@
 // How notices reach the replicas, and what a job is told of its circuits.
-#include "control/forecast/notice_book.h"
 #include "emulation/feeders/notice_player.h"
 #include "sim/operating.h"
 
@@ -26,9 +25,32 @@ class Scheduler final : public Node {
   Duration ahead_;
 };
 
+// A replica whose clock is wrong.
+class ShiftedNode final : public Node {
+ public:
+  ShiftedNode(std::unique_ptr<Node> node, Duration ahead) : node_(std::move(node)), ahead_(ahead) {}
+
+  void receive(Time now, NodeId from, Message message, Outbox& out) override {
+    node_->receive(now + ahead_, from, std::move(message), out);
+  }
+  void disconnected(Time now, NodeId peer) override { node_->disconnected(now + ahead_, peer); }
+  void disk_done(Time now, const DiskDone& done) override { node_->disk_done(now + ahead_, done); }
+  Time tick(Time now, Outbox& out) override { return node_->tick(now + ahead_, out) - ahead_; }
+
+ private:
+  std::unique_ptr<Node> node_;
+  Duration ahead_;
+};
+
 class NoticeDelivery : public Operating {
  protected:
-  NoticeDelivery() { set_clock(0s); }
+  NoticeDelivery() : Operating(with_frequent_snapshots()) { set_clock(0s); }
+
+  static Fabric with_frequent_snapshots() {
+    Fabric fabric = fabric_with(3);
+    fabric.consensus.snapshot_every_kib = 16;
+    return fabric;
+  }
 
   void set_clock(Duration ahead) {
     ahead_ = ahead;
@@ -56,16 +78,43 @@ class NoticeDelivery : public Operating {
   }
   NoticeResult call(NoticeCall call) { return await(submit(std::move(call))); }
   NoticeResult withdraw(std::string job) {
-    return call({next_id(), NoticeAction::kWithdraw, std::move(job)});
+    return call({.id = next_id(), .job = std::move(job), .withdraws = true});
   }
   JobReadiness readiness(std::string job) {
     return call({next_id(), NoticeAction::kAskReady, std::move(job)}).readiness.value();
   }
 
-  // Empties that replica alone, to see what it held.
-  std::uint64_t take_from(NodeId id, std::string job) {
-    const OperatorRequest request{next_id(), NoticeRequest{NoticeAction::kWithdraw, std::move(job)}};
-    return ask<OperatorReply>(id, request).receipt.value().withdrawn;
+  NoticeCall replacing(std::string job, std::size_t count) {
+    NoticeCall whole = announcing(std::move(job), 1h, count);
+    whole.withdraws = true;
+    return whole;
+  }
+  std::uint64_t held(std::string job) { return readiness(std::move(job)).notices_ahead; }
+
+  void restart(NodeId id) {
+    simulator_.kill(id);
+    simulator_.restart(id);
+  }
+  void restart_with_clock(NodeId id, Duration ahead) {
+    impostors_[id] = [this, id, ahead](Boot boot) -> Result<std::unique_ptr<Node>> {
+      boot.now += ahead;
+      return std::make_unique<ShiftedNode>(HELIO_TRY(make_node(site_, id, boot)), ahead);
+    };
+    restart(id);
+    wait(500ms);
+  }
+  // The third replica misses an entry, and so cannot be elected.
+  void hand_lead_to(NodeId next) {
+    const NodeId former = leader();
+    if (former == next) return;
+    const NodeId third = replica(static_cast<int>(3 - former.index - next.index));
+    conditions_.side = {third};
+    ASSERT_EQ(withdraw("other").outcome, Outcome::kDone);
+    conditions_.side = {former};
+    wait(500ms);
+    conditions_.side = {};
+    wait(200ms);
+    ASSERT_EQ(leader(), next);
   }
   NodeId leader() { return node_of(ask<OperatorReply>(replica(0), OperatorRequest{}).leader.value()); }
   NodeId standby() { return replica(leader() == replica(0) ? 1 : 0); }
@@ -80,7 +129,7 @@ class NoticeDelivery : public Operating {
 TEST_F(NoticeDelivery, AJobIsReadyOnlyOnceTheOpticsAreLit) {
   EXPECT_FALSE(readiness("a").known);
   const Time starts = simulator_.now() + 300ms;
-  EXPECT_EQ(call(announcing("a", 300ms)).replicas, 3);
+  EXPECT_EQ(call(announcing("a", 300ms)).replicas, 2);
   EXPECT_EQ(readiness("a").notices_ahead, 1);
   while (readiness("a").circuits_wanted == 0) ASSERT_LT(simulator_.now(), starts);
   const Time wanted_at = simulator_.now();
@@ -103,11 +152,9 @@ TEST_F(NoticeDelivery, TheSendersClockDoesNotMatter) {
   }
 }
 
-TEST_F(NoticeDelivery, ANewLeaderActsOnNoticesThatNeverEnteredTheLog) {
+TEST_F(NoticeDelivery, ANewLeaderActsOnNotices) {
   const NodeId first = leader();
-  const DiskImage disk = simulator_.disk(first);
   call(announcing("a", 2s));
-  EXPECT_EQ(simulator_.disk(first), disk);
   simulator_.kill(first);
   wait(1990ms);
   EXPECT_EQ(circuits_lit(), 1);
@@ -127,9 +174,9 @@ TEST_F(NoticeDelivery, ARepeatCountsOnceAndAReplacementStartsAfresh) {
   EXPECT_EQ(call(first).accepted, 3000);
   EXPECT_EQ(call(first).accepted, 3000);
   NoticeCall second = announcing("a", 1h, 1025);
-  second.replace = true;
+  second.withdraws = true;
   EXPECT_EQ(call(second).withdrawn, 3000);
-  for (const NodeId id : replicas_) EXPECT_EQ(take_from(id, "a"), 1025);
+  EXPECT_EQ(held("a"), 1025);
 }
 
 TEST_F(NoticeDelivery, AFloodStopsAtItsQuotaAndDoesNotHoldUpAnotherJob) {
@@ -154,30 +201,109 @@ TEST_F(NoticeDelivery, NothingAfterARefusedMessageIsTaken) {
   EXPECT_EQ(withdraw("a").withdrawn, kMaxNoticesPerMessage);
 }
 
-TEST_F(NoticeDelivery, APausedReplicaDelaysOneCallAndThenCatchesUp) {
+TEST_F(NoticeDelivery, APausedFollowerDelaysNoCallAndLaterLeadsWithEachInItsOrder) {
   const NodeId paused = standby();
-  call(announcing("a", 1h));
+  call(announcing("back", 1h));
   simulator_.pause(paused);
-  EXPECT_EQ(call(announcing("a", 1h)).replicas, 2);
-  wait(10ms);
   const Time asked = simulator_.now();
-  EXPECT_EQ(call(announcing("a", 1h)).replicas, 2);
+  withdraw("back");
   EXPECT_LT(simulator_.now() - asked, 5ms);
+  for (int step = 0; step < 300; ++step) call(replacing("loop", 20));
+  call(replacing("loop", 5));
+  set_clock(0s);  // Another sender, as behind another replica's address.
+  withdraw("lost");
+  call(announcing("lost", 1h));
   simulator_.resume(paused);
-  wait(1s);
-  EXPECT_EQ(take_from(paused, "a"), 3);
+  wait(500ms);
+  hand_lead_to(paused);
+  EXPECT_EQ(held("back"), 0);
+  EXPECT_EQ(held("loop"), 5);
+  EXPECT_EQ(held("lost"), 1);
 }
 
-TEST_F(NoticeDelivery, ARestartedReplicaGetsEachCallOnce) {
-  const NodeId lost = standby();
-  simulator_.kill(lost);
-  call(announcing("old", 1h));
-  wait(NoticeSender::kKeptFor + 1s);
-  call(announcing("new", 1h));
-  simulator_.restart(lost);
-  wait(1s);
-  EXPECT_EQ(take_from(lost, "old"), 1);
-  EXPECT_EQ(take_from(lost, "new"), 1);
+TEST_F(NoticeDelivery, TheyOutliveARollingRestartAndARepeatThenChangesNothing) {
+  const NoticeCall first = replacing("a", 3000);
+  call(first);
+  for (int more = 0; more < 1000; ++more) call(announcing("a", 1h));
+  for (const NodeId id : replicas_) {
+    restart(id);
+    wait(100ms);
+  }
+  EXPECT_EQ(held("a"), 4000);
+  EXPECT_EQ(call(first).accepted, 3000);
+  EXPECT_EQ(held("a"), 4000);
+}
+
+TEST_F(NoticeDelivery, TheyOutliveARestartOfEveryReplicaAndStartOnTime) {
+  call(announcing("over", 100ms, 1, 1));
+  const Time starts = simulator_.now() + 5s;
+  call(announcing("a", 5s));
+  for (const NodeId id : replicas_) simulator_.kill(id);
+  wait(2s);
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  simulator_.run_until(starts - 100ms);
+  EXPECT_EQ(held("a"), 1);
+  EXPECT_EQ(readiness("over").score.late, 0);
+  simulator_.run_until(starts - 10ms);
+  EXPECT_EQ(readiness("a").circuits_lit, 1);
+}
+
+TEST_F(NoticeDelivery, TheyStartOnTimeUnderALeaderWithAnotherClock) {
+  const NodeId next = standby();
+  const Time starts = simulator_.now() + 5s;
+  call(announcing("a", 5s));
+  restart_with_clock(next, 30h);
+  hand_lead_to(next);
+  call(announcing("b", starts - simulator_.now(), 1, 1));
+  simulator_.run_until(starts - 100ms);
+  for (const char* job : {"a", "b"}) EXPECT_EQ(held(job), 1);
+  simulator_.run_until(starts - 10ms);
+  for (const char* job : {"a", "b"}) EXPECT_EQ(readiness(job).circuits_lit, 1);
+}
+
+TEST_F(NoticeDelivery, ACallOfManyMessagesRidesOutTheLeadersDeath) {
+  const NodeId first = leader();
+  const auto& result = submit(replacing("a", 100'000));
+  wait(20ms);
+  ASSERT_FALSE(result);
+  simulator_.kill(first);
+  EXPECT_EQ(await(result).outcome, Outcome::kDone);
+  EXPECT_EQ(held("a"), 100'000);
+}
+
+TEST_F(NoticeDelivery, ACallFindsTheLeaderThatReplacedAPausedOne) {
+  call(announcing("a", 1h));
+  const NodeId paused = leader();
+  simulator_.pause(paused);
+  EXPECT_EQ(call(announcing("a", 1h)).outcome, Outcome::kDone);
+  EXPECT_EQ(withdraw("a").withdrawn, 2);
+  simulator_.resume(paused);
+  wait(500ms);
+  hand_lead_to(paused);
+  EXPECT_EQ(held("a"), 0);
+}
+
+TEST_F(NoticeDelivery, NothingIsDoneWithoutAMajority) {
+  call(announcing("a", 1h));
+  const NodeId alone = leader();
+  for (const NodeId id : replicas_) {
+    if (id != alone) simulator_.pause(id);
+  }
+  const NoticeCall unsure = announcing("a", 1h);
+  EXPECT_EQ(call(unsure).outcome, Outcome::kUnknown);
+  EXPECT_FALSE(call({next_id(), NoticeAction::kAskReady, "a"}).readiness);
+  for (const NodeId id : replicas_) {
+    if (id != alone) simulator_.resume(id);
+  }
+  EXPECT_EQ(call(unsure).outcome, Outcome::kDone);
+  EXPECT_EQ(held("a"), 2);
+}
+
+TEST_F(NoticeDelivery, NothingIsDoneByALeaderThatTheSwitchesDoNotVouchFor) {
+  call(announcing("a", 1h));
+  conditions_.side = {replicas_.begin(), replicas_.end()};
+  conditions_.from_switches = true;
+  EXPECT_EQ(call(announcing("a", 1h)).outcome, Outcome::kUnknown);
 }
 
 TEST_F(NoticeDelivery, WithoutAnyReplicaACallSoonEnds) {
@@ -197,7 +323,7 @@ TEST_F(NoticeDelivery, APlayerTellsANoticeAtItsTimeAndNoSooner) {
   wait(1us);
   EXPECT_EQ(player.tally().told, 1);
   wait(1ms);
-  for (const NodeId id : replicas_) EXPECT_EQ(take_from(id, "a"), 1);
+  EXPECT_EQ(held("a"), 1);
 }
 
 TEST_F(NoticeDelivery, OneOfManyPlayersKeepsToItsPartOfThePacketBudget) {

@@ -107,6 +107,11 @@ Result<> CommittedState::take(Token /*term*/, const MembersEntry& entry) {
   return {};
 }
 
+Result<> CommittedState::take(Token /*term*/, const NoticeEntry& entry) {
+  notices_.apply(entry);
+  return {};
+}
+
 Result<> CommittedState::take(Token /*term*/, const RecordEntry& entry) {
   facts_.history.announced = entry.record;
   return {};

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "control/controller/entries.h"
+#include "control/controller/notice_ledger.h"
 #include "control/controller/ports_used.h"
 #include "control/controller/request_history.h"
 #include "control/controller/step_list.h"
@@ -83,11 +84,13 @@ class CommittedState {
   // Both fail if what was stored belongs to another fabric.
   Result<> apply(Token term, const Entry& entry);
   Result<> restore(CommittedFacts facts, std::span<const Circuit> circuits, std::span<const Change> target);
+  Result<> restore_notices(StoredNotices notices) { return notices_.restore(std::move(notices)); }
 
   // The fabric file's, with the settings that the log holds.
   [[nodiscard]] const Fabric& fabric() const { return fabric_; }
   [[nodiscard]] const CommittedFacts& facts() const { return facts_; }
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
+  [[nodiscard]] const NoticeLedger& notices() const { return notices_; }
   [[nodiscard]] const SpineState& spine(SpineId id) const {
     return facts_.spines[id.value - facts_.shape.first_spine];
   }
@@ -127,6 +130,7 @@ class CommittedState {
   Result<> take(Token term, const ProgressEntry& entry);
   Result<> take(Token term, const MembersEntry& entry);
   Result<> take(Token term, const PartEntry& entry);
+  Result<> take(Token term, const NoticeEntry& entry);
   Result<> take(Token term, const RecordEntry& entry);
   Result<> take(Token term, const CredentialEntry& entry);
   Result<> take(Token term, const RestoreEntry& entry);
@@ -152,6 +156,7 @@ class CommittedState {
   const Fabric& file_;
   Fabric fabric_;
   CommittedFacts facts_;
+  NoticeLedger notices_;
   Wiring wiring_;
   Wiring target_connections_;
   std::set<std::pair<SpineId, TorId>> target_;  // The transmit ports that the target names.

@@ -25,13 +25,15 @@ namespace {
 // All that exists only while a replica leads, and only for one term.
 struct LeaderState {
   LeaderState(const Site& site, Time now, Time progress_at, Raft& raft, const CommittedState& state,
-              DemandTable& demand, Proposer& proposer, const PlannerMaker& planners, const DateReader& date)
+              DemandTable& demand, Proposer& proposer, NoticeKeeper& keeper, const PlannerMaker& planners,
+              const DateReader& date)
       : term(raft.term()),
         switches(site, now, term, state, proposer),
         rollout(site, progress_at, state, demand, switches, proposer, planners, date),
         quorum(site.fabric, now, term),
         drains(site, state, demand, switches, rollout, proposer),
-        operators(site, raft, state, switches, quorum, rollout, drains, proposer) {}
+        operators(site, raft, state, switches, quorum, rollout, drains, proposer),
+        notices(site.fabric, raft, state, switches, quorum, keeper, proposer) {}
 
   Token term;
   SwitchLinks switches;
@@ -39,6 +41,7 @@ struct LeaderState {
   SwitchQuorum quorum;
   DrainWatch drains;
   OperatorHandler operators;
+  NoticeHandler notices;
 };
 
 bool tells_progress(const Entry& entry) {
@@ -60,7 +63,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
         planners_(std::move(planners)),
         state_(site.fabric),
         demand_(site, std::move(forecasts)),
-        notices_(site.fabric, state_, demand_.forecasts(), boot_),
+        notices_(id, state_.notices(), demand_.forecasts(), boot.date),
         keyring_(site, boot) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
@@ -105,7 +108,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     }
     if (takes_office)
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
-                      planners_, date_);
+                      notices_, planners_, date_);
     if (takes_office) give_orders();
     if (leader_) {
       leader_->switches.set_origin(raft_.origin());
@@ -117,16 +120,21 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (leader_) {
       next = std::min(next, leader_->switches.advance(now, out));
       if (takes_office) publish(out);  // Switches and collectors answer while the planner starts.
-      next = std::min(next, leader_->rollout.advance(now));
+      const Time rollout_at = leader_->rollout.advance(now);
+      next = std::min(next, rollout_at);
+      leader_->notices.propose(now, turn_.staged, rollout_at);
       send_proposals(out);
       leader_->drains.advance(now);
       if (keyring_.settle(raft_, state_.facts().keyring, *this)) leader_->operators.advance(now, out);
+    }
+    next = std::min(next, notices_.advance(now, raft_, out));
+    if (leader_) {
+      next = std::min(next, leader_->notices.answer(now, out));
       leader_->quorum.advance(now, out);
     }
     account_for_applied();
     waiting_.serve([&](NodeId from, Message& message) { return try_to_take(now, from, message, out); });
     next = std::min(next, demand_.look_ahead(now, state_.fabric().planner.policy));
-    next = std::min(next, ask_for_notices(now, out));
     keyring_.publish(raft_, state_.facts().keyring, out);
     raft_.compact(*this);
     take_raft_output(out);
@@ -170,6 +178,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   struct Turn {
     Time now;
     Outbox* out = nullptr;
+    bool staged = false;  // A stage has been proposed in it.
   };
 
   // `leader_` outlasts the leadership until the next message or tick.
@@ -190,7 +199,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
                    },
                    [&](NoticeSync& sync) {
                      if (from.index < kMaxReplicas)
-                       notices_.receive(now, ReplicaId(from.index), std::move(sync), out);
+                       notices_.receive(now, ReplicaId(from.index), sync, raft_, out);
                    },
                    [&](OperatorRequest& request) { serve(now, from, std::move(request), out); },
                    [&](RecordRequest& request) {
@@ -253,7 +262,6 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   void account_for_applied() {
     for (auto& [event, proposed_here] : applied_) {
-      notices_.committed(event.epoch, event.stage);
       if (proposed_here) {
         times_.committed(event);
         event.guesses = demand_.count_lit(event.stage);
@@ -275,6 +283,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   void end_lost_leadership(Outbox& out) {
     if (!leader_ || leads()) return;
     leader_->operators.close(out);
+    leader_->notices.close(out);
     leader_.reset();
   }
 
@@ -285,24 +294,17 @@ class Controller final : public Node, private StateMachine, private Proposer {
     demand_.set_orders(std::move(orders));
   }
 
-  Time ask_for_notices(Time now, Outbox& out) {
-    if (now < notices_.ask_at()) return notices_.ask_at();
-    std::vector<ReplicaId> others;
-    for (const MemberView& member : raft_.members()) {
-      if (member.id != id_) others.push_back(member.id);
-    }
-    notices_.ask_next(now, others, out);
-    return notices_.ask_at();
-  }
-
   void propose(const Entry& entry) override {
     raft_.propose(encode_entry(entry));
     const auto* staged = std::get_if<StageEntry>(&entry);
     if (staged == nullptr) return;
+    turn_.staged = true;
     // So many prepares take a while to make, and the appends need not wait for that.
     if (staged->stage.changes.size() >= kChangesOfBurst) publish(*turn_.out);
     leader_->switches.proposed(turn_.now, staged->stage, prepares_);
   }
+
+  [[nodiscard]] bool is_writing_notices() const override { return leader_ && leader_->notices.writing(); }
 
   Result<> apply(LogPosition position, std::string_view payload) override {
     end_lost_leadership(*turn_.out);
@@ -311,6 +313,11 @@ class Controller final : public Node, private StateMachine, private Proposer {
     const Epoch before = state_.facts().epoch;
     const std::uint64_t orders_before = state_.facts().orders_count;
     HELIO_TRY(state_.apply(position.term, entry));
+    if (const auto* notice = std::get_if<NoticeEntry>(&entry)) {
+      notices_.committed(*notice);
+      if (leader_ && notice->part) leader_->notices.committed(state_.notices().last_effect());
+      return {};
+    }
     if (tells_progress(entry)) progress_at_ = turn_.now;
     auto* staged = std::get_if<StageEntry>(&entry);
     if (leader_) {
@@ -355,9 +362,12 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (const auto* show = std::get_if<ShowStatus>(&request.body)) {
       reply.status = status(now);
       reply.remembered = show->about != RequestId() && state_.stands(show->about);
-    } else if (auto* notice = std::get_if<NoticeRequest>(&request.body)) {
-      const bool in_charge = leader_ && !leader_->quorum.superseded(now);
-      reply = notices_.serve(now, request.id, std::move(*notice), in_charge ? &leader_->switches : nullptr);
+    } else if (const auto* notice = std::get_if<NoticeRequest>(&request.body)) {
+      const bool serves = leads() && leader_->quorum.refusal(now).empty();
+      if (serves && notice->action != NoticeAction::kReadClock && notice->term == raft_.term())
+        return leader_->notices.take(client, std::move(request));
+      reply = answer_at_once(now, request.id, *notice, serves ? std::optional(raft_.term()) : std::nullopt);
+      if (!serves) reply.text = refusal(now);
     } else if (const auto* force = std::get_if<ForceResume>(&request.body)) {
       Token above = raft_.leader() ? Token() : force->above;
       if (leader_ && leader_->quorum.superseded(now)) above = leader_->quorum.outranked_by();
@@ -448,7 +458,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   std::vector<Setting> settings_ = list_settings(site_.fabric);
   CommittedState state_;
   DemandTable demand_;
-  NoticeHandler notices_;
+  NoticeKeeper notices_;
   KeyringKeeper keyring_;
   WaitingRoom waiting_;
   TokenGuard tokens_;

@@ -179,10 +179,19 @@ struct KeyringEntry {
   }
 };
 
-using Entry =
-    std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry, SettingEntry,
-                 HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry, RecordEntry,
-                 CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry, KeyringEntry>;
+// Every replica decides alike what the part does. Without one, the entry only tells the time.
+struct NoticeEntry {
+  Time at;                 // By the clock of the log's notices, as are their starts.
+  Duration clock_ahead{};  // Of that clock, over the leader's date.
+  std::optional<NoticePart> part;
+
+  [[nodiscard]] bool well_formed() const { return is_plausible(at) && is_clock_lead(clock_ahead); }
+};
+
+using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
+                           SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry,
+                           RecordEntry, CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry,
+                           KeyringEntry, NoticeEntry>;
 
 // Null for an entry that rests on no such check.
 auto* checked_at_of(std::convertible_to<const Entry&> auto& entry) {
@@ -202,6 +211,8 @@ class Proposer {
  public:
   virtual ~Proposer() = default;
   virtual void propose(const Entry& entry) = 0;
+  // A stage that was proposed now would wait behind them in the log, for a time that no recording shows.
+  [[nodiscard]] virtual bool is_writing_notices() const { return false; }
 };
 
 }  // namespace heliostat

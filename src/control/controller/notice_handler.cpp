@@ -2,148 +2,158 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "base/check.h"
+#include "control/controller/request_fence.h"
+#include "control/controller/request_text.h"
+
 namespace heliostat {
 namespace {
 
-constexpr Duration kAskPeriod = 100ms;
-constexpr std::size_t kWithdrawalsAJob =
-    256;  // A replica that has missed more in a row cannot catch up on it.
-constexpr Duration kLongestSoundRoundTrip = 1s;  // A slower answer says too little about the other's clock.
+constexpr std::size_t kMostWaiting = 4096;
+// In notices. It bounds what a stage can find ahead of it in the log, however many schedulers send.
+constexpr std::size_t kMostLoggedWeight = 3 * kMaxNoticesPerMessage;
+constexpr std::size_t kLeastLoggedWeight = 32;
+// So the switches send a leader at most 4,000 answers a second for the sake of notices.
+constexpr Duration kFenceTimePerSwitch = 250us;
+constexpr Duration kLeastRoomForWrite = 10ms;
+// Only an entry makes the ledger let go of notices that have started.
+constexpr Duration kSweepAfter = 60s;
 
 }  // namespace
 
-NoticeHandler::NoticeHandler(const Fabric& fabric, const CommittedState& state, Forecasts& forecasts,
-                             Incarnation boot)
-    : state_(state), forecasts_(forecasts), boot_(boot), changed_in_(fabric.spine_count()) {
-  for (const SpineId spine : state.wiring().spines()) changed_in_[spine].resize(fabric.tors);
+OperatorReply answer_at_once(Time now, RequestId id, const NoticeRequest& request,
+                             std::optional<Token> leads_in) {
+  return {.id = id,
+          .outcome = request.action == NoticeAction::kReadClock ? Outcome::kDone : Outcome::kNotLeader,
+          .receipt = NoticeReceipt{request.asked_at, now, leads_in}};
 }
 
-OperatorReply NoticeHandler::serve(Time now, RequestId id, NoticeRequest request,
-                                   const SwitchLinks* switches) {
-  NoticeReceipt receipt{.asked_at = request.asked_at, .replica_time = now, .leading = switches != nullptr};
-  OperatorReply reply{.id = id};
+NoticeHandler::NoticeHandler(const Fabric& fabric, Raft& raft, const CommittedState& state,
+                             const SwitchLinks& switches, SwitchQuorum& quorum, NoticeKeeper& keeper,
+                             Proposer& proposer)
+    : raft_(raft),
+      state_(state),
+      switches_(switches),
+      quorum_(quorum),
+      keeper_(keeper),
+      proposer_(proposer),
+      between_fences_(kFenceTimePerSwitch * static_cast<std::int64_t>(fabric.demand_aware.spines)),
+      room_for_write_(std::max(kLeastRoomForWrite, 2 * fabric.rehearsal.disk_sync)) {}
+
+// With no room it is lost, and its sender repeats it.
+void NoticeHandler::take(NodeId client, OperatorRequest request) {
+  if (waiting_.size() < kMostWaiting) waiting_.push_back({client, std::move(request)});
+}
+
+void NoticeHandler::propose(Time now, bool beside_stage, Time rollout_at) {
+  const std::optional<RunningSchedule>& running = state_.facts().schedule;
+  const bool step_is_near = running && running->schedule.staged && rollout_at <= now + room_for_write_;
+  if (writing() || (step_is_near && !beside_stage)) return;
+  const std::size_t weight_before = logged_weight_;
+  for (; begun_ < waiting_.size() && logged_weight_ < kMostLoggedWeight; ++begun_)
+    begin(now, waiting_[begun_]);
+  if (logged_weight_ > weight_before) alone_ = !beside_stage;
+  const Duration ahead = keeper_.lead_clock(now);
+  if (beside_stage && now >= logged_at_ + kSweepAfter &&
+      state_.notices().first_start() < now + ahead - kSweepAfter) {
+    proposer_.propose(keeper_.entry_at(now));
+    logged_at_ = now;
+  }
+}
+
+void NoticeHandler::begin(Time now, Waiting& waiting) {
+  waiting.effect = objection(now, waiting);
+  if (waiting.effect) return;
+  NoticeRequest& request = waiting.body();
   if (request.action == NoticeAction::kAskReady) {
-    if (switches != nullptr) receipt.readiness = readiness(request.job, *switches);
-  } else if (request.action != NoticeAction::kReadClock) {
-    const Result<std::uint64_t> withdrawn = change(now, id, std::move(request), false);
-    receipt.withdrawn = withdrawn.value_or(0);
-    if (!withdrawn) {
-      const bool invalid = withdrawn.error().kind == Error::Kind::kBadInput;
-      reply.outcome = invalid ? Outcome::kInvalid : Outcome::kRefused;
-      reply.text = withdrawn.error().message;
-    }
+    waiting.effect.emplace();
+    return put_behind_fence(waiting);
+  }
+  if (request.part.end() == request.part.total) put_behind_fence(waiting);
+  const Duration ahead = keeper_.lead_clock(now);
+  // One that started earlier still is over. Unbounded, its time might be one that no replica could read back.
+  for (Notice& notice : request.part.notices)
+    notice.start = std::max(notice.start, now - 2 * kMaxNoticeSpan) + ahead;
+  logged_weight_ += waiting.logged_weight = std::max(request.part.notices.size(), kLeastLoggedWeight);
+  proposer_.propose(keeper_.entry_at(now, std::move(request.part)));
+  logged_at_ = now;
+}
+
+std::optional<NoticeEffect> NoticeHandler::objection(Time now, Waiting& waiting) const {
+  // The replica that let it in may not have heard of a revocation yet.
+  if (const Result<> known = check_requester(state_.facts().keyring, waiting.request); !known)
+    return NoticeEffect{Outcome::kRefused, known.error().message};
+  const auto too_far = [now](const Notice& notice) { return notice.start > now + kMaxNoticeSpan; };
+  if (std::ranges::none_of(waiting.body().part.notices, too_far)) return std::nullopt;
+  return NoticeEffect{Outcome::kInvalid,
+                      fmt::format("a notice may start {} hours ahead at most", kMaxNoticeSpan / 1h)};
+}
+
+void NoticeHandler::committed(NoticeEffect effect) {
+  const auto waiting = std::ranges::find_if(waiting_, [](const Waiting& each) { return !each.effect; });
+  HELIO_CHECK(waiting != waiting_.end() && waiting->logged_weight > 0);
+  logged_weight_ -= std::exchange(waiting->logged_weight, 0);
+  if (effect.outcome == Outcome::kRefused && !waiting->fence) put_behind_fence(*waiting);
+  effect.added.reset();
+  waiting->effect = std::move(effect);
+}
+
+void NoticeHandler::put_behind_fence(Waiting& waiting) {
+  if (!waiting.body().fenced) return;
+  if (!next_fence_) next_fence_ = std::make_shared<Fence>();
+  waiting.fence = next_fence_;
+}
+
+const std::optional<Result<>>& NoticeHandler::check(Time now, Fence& fence) {
+  if (fence.probe && !fence.passed)
+    fence.passed = confirm_leader(now, raft_, switches_, quorum_, *fence.probe, false);
+  return fence.passed;
+}
+
+Time NoticeHandler::answer(Time now, Outbox& out) {
+  if (next_fence_ && now >= fenced_at_ + between_fences_) {
+    next_fence_->probe = OpenRequest{{}, {.body = NoticeRequest{}}, raft_.request_confirmation()};
+    check(now, *std::exchange(next_fence_, nullptr));
+    fenced_at_ = now;
+  }
+  for (; begun_ > 0; --begun_, waiting_.pop_front()) {
+    std::optional<OperatorReply> reply = reply_to(now, waiting_.front());
+    if (!reply) break;
+    out.send(waiting_.front().client, *std::move(reply));
+  }
+  return next_fence_ ? fenced_at_ + between_fences_ : kNever;
+}
+
+std::optional<OperatorReply> NoticeHandler::reply_to(Time now, Waiting& waiting) {
+  const std::optional<Result<>> passed = waiting.fence ? check(now, *waiting.fence) : Result<>();
+  if (!passed || !waiting.effect) return std::nullopt;
+  const NoticeRequest& request = waiting.body();
+  NoticeReceipt receipt{request.asked_at, now, raft_.term()};
+  OperatorReply reply{.id = waiting.request.id};
+  if (!*passed) {
+    reply.outcome = Outcome::kUnknown;
+    reply.text = passed->error().message;
+  } else if (request.action == NoticeAction::kAskReady && waiting.effect->outcome == Outcome::kDone) {
+    const Forecaster* forecaster = keeper_.forecaster();
+    if (forecaster == nullptr) return std::nullopt;
+    receipt.readiness = readiness(*forecaster, request.part.job);
+  } else {
+    reply.outcome = waiting.effect->outcome;
+    reply.text = std::move(waiting.effect->text);
+    receipt.withdrawn = waiting.effect->withdrawn;
+    receipt.replicas = raft_.committed_members().voters.size() / 2 + 1;
   }
   reply.receipt = std::move(receipt);
   return reply;
 }
 
-Result<std::uint64_t> NoticeHandler::change(Time now, RequestId id, NoticeRequest request, bool fetched) {
-  if (const auto repeat = done_.find(id); !fetched && repeat != done_.end()) return repeat->second;
-  if (!fetched && request.continues && !done_.contains(RequestId(id.value - 1)))
-    return failed("the replica lacks the notices that came before these");
-  std::uint64_t withdrawn = 0;
-  if (request.action == NoticeAction::kWithdraw) {
-    withdrawn = forecasts_.forecaster().withdraw(now, request.job);
-  } else {
-    const auto too_far = [now](const Notice& notice) { return notice.start > now + kMaxNoticeSpan; };
-    if (std::ranges::any_of(request.notices, too_far))
-      return bad_input("a notice may start {} hours ahead at most", kMaxNoticeSpan / 1h);
-    HELIO_TRY(forecasts_.forecaster().announce(now, request.job, request.notices));
-  }
-  if (done_in_order_.size() == kRemembered) {
-    const auto& [oldest, job] = done_in_order_.front();
-    done_.erase(oldest);
-    if (const std::span known = withdrawals_of(job); !known.empty() && known.back() == oldest)
-      withdrawals_.erase(job);
-    done_in_order_.pop_front();
-  }
-  const bool withdraws = request.action == NoticeAction::kWithdraw;
-  if (done_.emplace(id, withdrawn).second) done_in_order_.emplace_back(id, withdraws ? request.job : "");
-  if (withdraws) {
-    std::vector<RequestId>& latest = withdrawals_[request.job];
-    if (latest.size() == kWithdrawalsAJob) latest.erase(latest.begin());
-    latest.push_back(id);
-  }
-  undone_.erase(id);
-  const std::vector<RequestId> replaced = journal_.add(now, id, std::move(request));
-  if (fetched) undone_.insert(replaced.begin(), replaced.end());
-  return withdrawn;
+void NoticeHandler::close(Outbox& out) {
+  for (const Waiting& waiting : waiting_)
+    out.send(waiting.client, OperatorReply{waiting.request.id, Outcome::kNotLeader});
 }
 
-void NoticeHandler::receive(Time now, ReplicaId from, NoticeSync message, Outbox& out) {
-  if (const auto* query = std::get_if<NoticeQuery>(&message.body)) {
-    NoticeList answer = journal_.list(now, boot_, *query);
-    if (answer.request)
-      std::ranges::copy(withdrawals_of(answer.request->job), std::back_inserter(answer.withdrawals));
-    return out.send(node_of(from), NoticeSync{std::move(answer)});
-  }
-  auto& list = std::get<NoticeList>(message.body);
-  if (from == asked_ && list.asked_at == queries_[from].asked_at &&
-      now - list.asked_at <= kLongestSoundRoundTrip)
-    catch_up(now, std::move(list), out);
-}
-
-void NoticeHandler::ask_next(Time now, std::span<const ReplicaId> others, Outbox& out) {
-  ask_at_ = now + kAskPeriod;
-  if (others.empty()) return;
-  const auto next = std::ranges::find_if(others, [&](ReplicaId other) { return other > asked_; });
-  asked_ = next != others.end() ? *next : others.front();
-  undone_.clear();
-  ask(now, false, out);
-}
-
-void NoticeHandler::ask(Time now, bool wants_request, Outbox& out) {
-  NoticeQuery& query = queries_[asked_];
-  query.wants_request = wants_request;
-  query.asked_at = now;
-  out.send(node_of(asked_), NoticeSync{query});
-  ask_at_ = now + kAskPeriod;
-}
-
-bool NoticeHandler::lacks(RequestId id) const {
-  return undone_.contains(id) || (!done_.contains(id) && !journal_.has(id));
-}
-
-std::span<const RequestId> NoticeHandler::withdrawals_of(const std::string& job) const {
-  const auto found = withdrawals_.find(job);
-  return found != withdrawals_.end() ? found->second : std::span<const RequestId>();
-}
-
-void NoticeHandler::catch_up(Time now, NoticeList list, Outbox& out) {
-  NoticeQuery& query = queries_[asked_];
-  if (std::exchange(query.boot, list.boot) != list.boot) query.first = 0;
-  for (const auto& [number, id] : list.items) {
-    query.first = number;
-    std::optional<NoticeRequest> request = std::exchange(list.request, std::nullopt);
-    if (lacks(id)) {
-      if (!request) return ask(now, true, out);
-      // Clocks that may be equal are taken to be.
-      const Duration ahead =
-          std::clamp(Duration(), list.replica_time - now, list.replica_time - list.asked_at);
-      for (Notice& notice : request->notices) notice.start -= ahead;
-      // A replica that has yet to hear of the job's last withdrawal may list what that swept away.
-      if (const std::span known = withdrawals_of(request->job);
-          known.empty() || std::ranges::count(list.withdrawals, known.back()) > 0)
-        std::ignore = change(now, id, std::move(*request), true);  // Over a quota, it stays missed.
-    }
-    query.first = number + 1;
-  }
-  if (list.items.size() == NoticeJournal::kMostListed) ask(now, false, out);
-}
-
-void NoticeHandler::committed(Epoch epoch, const Stage& stage) {
-  if (stage.blackout) return restored();
-  for (const Change& each : stage.changes) changed_in_[each.spine][each.src] = epoch;
-}
-
-void NoticeHandler::restored() {
-  for (const SpineId spine : state_.wiring().spines())
-    std::ranges::fill(changed_in_[spine], state_.spine(spine).last.epoch);
-}
-
-// A committed circuit counts once its switch has said that it holds the epoch which set it up.
-JobReadiness NoticeHandler::readiness(std::string_view job, const SwitchLinks& switches) const {
-  const std::optional<JobOutlook> outlook = forecasts_.forecaster().outlook(job);
+JobReadiness NoticeHandler::readiness(const Forecaster& forecaster, std::string_view job) const {
+  const std::optional<JobOutlook> outlook = forecaster.outlook(job);
   if (!outlook) return {};
   JobReadiness ready{.known = true,
                      .trusted = outlook->trusted,
@@ -157,7 +167,7 @@ JobReadiness NoticeHandler::readiness(std::string_view job, const SwitchLinks& s
       lit.clear();
       for (const SpineId spine : wiring.spines()) {
         const TorId dst = wiring[spine].dst_of(src);
-        if (dst != kNoTor && switches.holds(spine, changed_in_[spine][src])) lit.push_back(dst);
+        if (dst != kNoTor && switches_.lit({spine, src, dst})) lit.push_back(dst);
       }
     }
     ready.circuits_wanted += pair.circuits;

@@ -1,58 +1,79 @@
 #pragma once
 
 #include <deque>
-#include <map>
+#include <memory>
 
-#include "control/controller/notice_journal.h"
+#include "control/controller/notice_keeper.h"
+#include "control/controller/open_requests.h"
 #include "control/controller/switch_links.h"
-#include "control/forecast/forecasts.h"
 
 namespace heliostat {
 
-// Serves job schedulers, on every replica: hands their notices to the forecaster once each, and on the leader
-// says whether their circuits are lit. It asks the other replicas in turn for requests that it has missed.
+// One leader's service to job schedulers. It logs their notices, and says whether their circuits are lit. It
+// answers in the order of arrival, and behind the same fence as operators' requests.
 class NoticeHandler {
  public:
-  // How many of the latest announcements and withdrawals are known again if they are repeated.
-  static constexpr std::size_t kRemembered = 1 << 16;
-
   // The arguments outlive this.
-  NoticeHandler(const Fabric& fabric, const CommittedState& state, Forecasts& forecasts, Incarnation boot);
+  NoticeHandler(const Fabric& fabric, Raft& raft, const CommittedState& state, const SwitchLinks& switches,
+                SwitchQuorum& quorum, NoticeKeeper& keeper, Proposer& proposer);
 
-  // `switches` is null unless this replica leads.
-  OperatorReply serve(Time now, RequestId id, NoticeRequest request, const SwitchLinks* switches);
-
-  void receive(Time now, ReplicaId from, NoticeSync message, Outbox& out);
-  // Once this time has come, call ask_next() with the other replicas.
-  [[nodiscard]] Time ask_at() const { return ask_at_; }
-  void ask_next(Time now, std::span<const ReplicaId> others, Outbox& out);
-
-  // Call these right after the state has applied a stage, or taken a snapshot's contents.
-  void committed(Epoch epoch, const Stage& stage);
-  void restored();
+  // The request's body is a NoticeRequest that does more than read the clock.
+  void take(NodeId client, OperatorRequest request);
+  // Call it after the rollout's turn, with whether that proposed a stage and when it wants the next. Notices
+  // share a stage's write to the log, or have one of their own at a time, clear of a staged schedule's steps.
+  void propose(Time now, bool beside_stage, Time rollout_at);
+  // Whether such a write of their own has yet to commit.
+  [[nodiscard]] bool writing() const { return alone_ && logged_weight_ > 0; }
+  // Call it for each NoticeEntry of this term that has a part.
+  void committed(NoticeEffect effect);
+  // Returns when to call it again.
+  Time answer(Time now, Outbox& out);
+  // Answers everyone who is still waiting, when the leadership has ended.
+  void close(Outbox& out);
 
  private:
-  // Returns how many notices it withdrew.
-  Result<std::uint64_t> change(Time now, RequestId id, NoticeRequest request, bool fetched);
-  void ask(Time now, bool wants_request, Outbox& out);
-  void catch_up(Time now, NoticeList list, Outbox& out);
-  [[nodiscard]] bool lacks(RequestId id) const;
-  [[nodiscard]] std::span<const RequestId> withdrawals_of(const std::string& job) const;
-  [[nodiscard]] JobReadiness readiness(std::string_view job, const SwitchLinks& switches) const;
+  // Requests share one, so that a stream of them does not flood the switches.
+  struct Fence {
+    std::optional<OpenRequest> probe;  // Once it has started.
+    std::optional<Result<>> passed;
+  };
 
+  struct Waiting {
+    NodeId client;
+    OperatorRequest request;
+    std::shared_ptr<Fence> fence;  // None for a part that does not end its call.
+    std::optional<NoticeEffect> effect;
+    std::size_t logged_weight = 0;  // While its entry is on its way.
+
+    [[nodiscard]] NoticeRequest& body() { return std::get<NoticeRequest>(request.body); }
+  };
+
+  void begin(Time now, Waiting& waiting);
+  [[nodiscard]] std::optional<NoticeEffect> objection(Time now, Waiting& waiting) const;
+  void put_behind_fence(Waiting& waiting);
+  const std::optional<Result<>>& check(Time now, Fence& fence);
+  std::optional<OperatorReply> reply_to(Time now, Waiting& waiting);
+  [[nodiscard]] JobReadiness readiness(const Forecaster& forecaster, std::string_view job) const;
+
+  Raft& raft_;
   const CommittedState& state_;
-  Forecasts& forecasts_;
-  std::map<RequestId, std::uint64_t> done_;  // With what change() returned. A rehash would stall the loop.
-  std::deque<std::pair<RequestId, std::string>> done_in_order_;  // A withdrawal comes with its job.
-  std::map<std::string, std::vector<RequestId>> withdrawals_;    // The latest of those, in order.
-  Incarnation boot_;
-  NoticeJournal journal_;
-  // What a withdrawal that was fetched late has swept away. Another replica lists those that came after it.
-  std::set<RequestId> undone_;
-  std::map<ReplicaId, NoticeQuery> queries_;  // The latest to each replica.
-  ReplicaId asked_;
-  Time ask_at_;
-  IdVector<SpineId, IdVector<TorId, Epoch>> changed_in_;  // Each transmit port's last change, or later.
+  const SwitchLinks& switches_;
+  SwitchQuorum& quorum_;
+  NoticeKeeper& keeper_;
+  Proposer& proposer_;
+  Duration between_fences_;
+  Duration room_for_write_;
+  std::deque<Waiting> waiting_;
+  std::size_t begun_ = 0;  // The first so many.
+  std::size_t logged_weight_ = 0;
+  bool alone_ = false;                 // The last entries went without a stage.
+  std::shared_ptr<Fence> next_fence_;  // Has yet to start.
+  Time fenced_at_ = kLongAgo;
+  Time logged_at_ = kLongAgo;
 };
+
+// For a request that only reads the clock, or that is not this replica's to serve.
+OperatorReply answer_at_once(Time now, RequestId id, const NoticeRequest& request,
+                             std::optional<Token> leads_in);
 
 }  // namespace heliostat

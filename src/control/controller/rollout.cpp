@@ -185,6 +185,7 @@ Time Rollout::plan(Time now) {
     }
   }
   if (being_planned_) {
+    if (proposer_.is_writing_notices()) return kNever;
     being_planned_->proposed_at = now;
     // At least a microsecond, so that no two stages of a recorded schedule share a time.
     next = plan_from_ =

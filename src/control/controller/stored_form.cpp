@@ -18,6 +18,16 @@ void load(Decoder& in, StepList& steps) {
   steps = StepList(std::move(schedule.steps));
 }
 
+// As a vector of notices.
+void save(Encoder& out, const NoticeRun& run) {
+  out(std::vector(run.notices().begin(), run.notices().end()));
+}
+void load(Decoder& in, NoticeRun& run) {
+  std::vector<Notice> notices;
+  in(notices);
+  run = NoticeRun(std::move(notices));
+}
+
 void save(Encoder& out, const KeptPorts& ports) { out(ports.table()); }
 void load(Decoder& in, KeptPorts& ports) {
   PortTable table;
@@ -33,6 +43,7 @@ struct StoredState {
   CommittedFacts facts;
   std::vector<Circuit> circuits;
   std::vector<Change> target;
+  StoredNotices notices;
 };
 
 template <class T>
@@ -67,6 +78,12 @@ Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits) {
   return decode_versioned<Entry, version2::Entry, version1::Entry>(bytes, limits);
 }
 
+bool is_notice_entry(std::string_view bytes) {
+  static const std::string head =
+      encode_entry(NoticeEntry{}).substr(0, sizeof kVersion + sizeof(std::uint32_t));
+  return bytes.starts_with(head);
+}
+
 Result<> check_readable(const Entry& entry, const IdLimits& limits) {
   const Result<Entry> again = decode<Entry>(encode(entry), limits);
   if (!again) return bad_input("it holds what no log can store ({})", again.error().message);
@@ -80,6 +97,8 @@ std::size_t snapshot_bytes_of(const CommittedState& state) {
   const CommittedFacts& facts = state.facts();
   return (facts.shape.tors * facts.shape.spines + state.target_size()) * sizeof(Change) +
          facts.history.points.size() * facts.shape.tors * facts.shape.spines * sizeof(TorId) +
+         state.notices().held() * sizeof(Notice) +
+         state.notices().stored().calls.size() * sizeof(StoredNotices::Call) +
          facts.older_requests.size() * sizeof(RequestId) + bytes_of(facts.partial.steps) +
          (facts.schedule ? bytes_of(facts.schedule->schedule.steps) : 0);
 }
@@ -89,16 +108,20 @@ FrozenState freeze(const CommittedState& state) {
     CommittedFacts facts;
     Wiring wiring;
     std::vector<Change> target;
+    StoredNotices notices;
   };
-  const auto copy = std::make_shared<const Copy>(state.facts(), state.wiring(), state.target());
+  const auto copy =
+      std::make_shared<const Copy>(state.facts(), state.wiring(), state.target(), state.notices().stored());
   return {snapshot_bytes_of(state), [copy] {
-            return encode_versioned(StoredState{copy->facts, copy->wiring.circuits(), copy->target});
+            return encode_versioned(
+                StoredState{copy->facts, copy->wiring.circuits(), copy->target, copy->notices});
           }};
 }
 
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state) {
   StoredState snapshot =
       HELIO_TRY(decode_versioned<StoredState, version2::State, version1::State>(bytes, limits));
+  HELIO_TRY(state.restore_notices(std::move(snapshot.notices)));
   return state.restore(std::move(snapshot.facts), snapshot.circuits, snapshot.target);
 }
 

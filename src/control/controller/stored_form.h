@@ -11,6 +11,8 @@ namespace heliostat {
 
 std::string encode_entry(const Entry& entry);
 Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits);
+// Without decoding it.
+bool is_notice_entry(std::string_view bytes);
 // A replica stops at a committed entry that it cannot read, so a leader tries first.
 Result<> check_readable(const Entry& entry, const IdLimits& limits);
 

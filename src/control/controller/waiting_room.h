@@ -11,13 +11,8 @@ namespace heliostat {
 class WaitingRoom {
  public:
   static bool admits(const Message& message) {
-    if (const auto* sync = std::get_if<NoticeSync>(&message))
-      return std::holds_alternative<NoticeList>(sync->body);
     const auto* request = std::get_if<OperatorRequest>(&message);
-    if (request == nullptr) return false;
-    const auto* notice = std::get_if<NoticeRequest>(&request->body);
-    return notice != nullptr ? notice->action != NoticeAction::kReadClock
-                             : std::holds_alternative<Explain>(request->body);
+    return request != nullptr && std::holds_alternative<Explain>(request->body);
   }
 
   // With no room it is lost, and its sender repeats it.

@@ -52,36 +52,34 @@ void Forecaster::set_policy(Policy policy) {
   for (Tor& tor : tors_) tor.forecasts = {};
 }
 
-Result<> Forecaster::announce(Time now, std::string_view job, std::span<const Notice> notices) {
-  const JobId id = HELIO_TRY(notices_.find_or_add(job, [&](JobId idle) { forget(now, idle); }));
-  return notices_.add(now, id, notices);
+void Forecaster::announce(Time now, std::string_view job, std::span<const Notice> notices) {
+  const JobId id = notices_.find_or_add(job, [&](JobId idle) { forget(now, idle); });
+  notices_.add(now + notice_clock_ahead_, id, notices);
 }
 
-std::size_t Forecaster::withdraw(Time now, std::string_view job) {
-  const std::optional<JobId> id = notices_.find(job);
-  return id ? forget(now, *id) : 0;
+void Forecaster::withdraw(Time now, std::string_view job) {
+  if (const std::optional<JobId> id = notices_.find(job)) forget(now, *id);
 }
 
-std::size_t Forecaster::forget(Time now, JobId id) {
-  const Job& job = notices_.jobs()[id];
-  std::size_t unstarted = job.held.size();
-  for (const TorId tor : job.tors) {
+void Forecaster::withdraw_all(Time now) {
+  for (const JobId id : notices_.jobs().ids()) forget(now, id);
+}
+
+void Forecaster::forget(Time now, JobId id) {
+  for (const TorId tor : notices_.jobs()[id].tors) {
     tors_[tor].guesses.withdraw(id);
-    std::erase_if(tors_[tor].streams, [&](const Stream& stream) {
-      unstarted += stream.job == id && stream.start > now ? 1 : 0;
-      return stream.job == id;
-    });
+    std::erase_if(tors_[tor].streams, [&](const Stream& stream) { return stream.job == id; });
     heard(tor);
   }
-  notices_.clear(id);
-  return unstarted;
+  notices_.clear(now + notice_clock_ahead_, id);
 }
 
 Forecaster::Slice Forecaster::advance(Time now, const RowReader& rows) {
   Slice slice;
+  const Duration reach = lead_ + notice_clock_ahead_;
   const auto next_due = [&] {
     const Time start = notices_.first_start();
-    return std::max(next_pass_, std::min(first_due_, start == kNever ? kNever : start - lead_));
+    return std::max(next_pass_, std::min(first_due_, start == kNever ? kNever : start - reach));
   };
   if (!pass_) {
     slice.next = next_due();
@@ -93,9 +91,10 @@ Forecaster::Slice Forecaster::advance(Time now, const RowReader& rows) {
     slice.work = std::ssize(tors_) / kTorsPerWork;
   }
   // Notices get half of a slice at most, so that a flood of them cannot hold up the visits.
-  const auto notice_due = [&] { return notices_.first_start() <= *pass_ + lead_; };
+  const auto notice_due = [&] { return notices_.first_start() <= *pass_ + reach; };
   for (; notice_due() && slice.work < kWorkPerSlice / 2; slice.work += kWorkPerNotice) {
-    const auto [job, notice] = notices_.take(*pass_ + lead_);
+    auto [job, notice] = notices_.take(*pass_ + reach);
+    notice.start -= notice_clock_ahead_;
     open_notice(now, job, notice);
   }
   while (cursor_ < tors_.size() && slice.work < kWorkPerSlice) visit_some(now, rows, slice);

@@ -54,11 +54,13 @@ class Forecaster {
   // It learns only under `adaptive`. Until this is called, the policy is that of the fabric.
   void set_policy(Policy policy);
 
-  // Takes all of the notices or, with an error that names the limit, none. They are well formed, and their
-  // times are by this replica's clock. A repeat counts twice, so the caller drops repeated messages.
-  Result<> announce(Time now, std::string_view job, std::span<const Notice> notices);
-  // Forgets all notices of the job, but not its score. Returns how many had yet to start.
-  std::size_t withdraw(Time now, std::string_view job);
+  // The notices are well formed, and within the quotas. A repeat counts twice.
+  void announce(Time now, std::string_view job, std::span<const Notice> notices);
+  // Both forget notices, but no job's score.
+  void withdraw(Time now, std::string_view job);
+  void withdraw_all(Time now);
+  // How far the clock by which notices start, those already held too, is ahead of `now`.
+  void set_notice_clock(Duration ahead) { notice_clock_ahead_ = ahead; }
   // Empty for a job that is not known.
   [[nodiscard]] std::optional<JobOutlook> outlook(std::string_view job) const;
 
@@ -109,7 +111,7 @@ class Forecaster {
   Time open_predictions(Time now, Tor& tor, std::size_t learner);
   void count_unjudged(const Tor& tor, int sign);
   void judge(Time now, Tor& tor, const forecasting::Guess& guess);
-  std::size_t forget(Time now, forecasting::JobId id);
+  void forget(Time now, forecasting::JobId id);
   static GuessScore score_of(const forecasting::Job& job);
 
   const Fabric& fabric_;
@@ -118,6 +120,7 @@ class Forecaster {
   Duration pass_period_;
   std::array<LearnerState, 2> learners_;  // In the order of kLearners.
   forecasting::NoticeBook notices_;
+  Duration notice_clock_ahead_{};
   IdVector<TorId, Tor> tors_;
 
   // The ToRs that are due are visited in passes, so that a phase's rows and guesses come in one batch.

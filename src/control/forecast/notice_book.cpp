@@ -7,15 +7,14 @@ std::optional<JobId> NoticeBook::find(std::string_view name) const {
   return found != names_.end() ? std::optional(found->second) : std::nullopt;
 }
 
-Result<JobId> NoticeBook::find_or_add(std::string_view name, const std::function<void(JobId)>& forget) {
+JobId NoticeBook::find_or_add(std::string_view name, const std::function<void(JobId)>& forget) {
   if (const std::optional<JobId> known = find(name)) return *known;
   JobId id(jobs_.size());
   if (jobs_.size() < kMaxJobs) {
     jobs_.emplace_back();
   } else {
     const auto idlest = std::ranges::min_element(
-        jobs_, {}, [](const Job& job) { return job.held.empty() ? job.heard_at : kNever; });
-    if (!idlest->held.empty()) return failed("{} jobs hold notices already, which is the limit", kMaxJobs);
+        jobs_, {}, [](const Job& job) { return std::pair(!job.held.empty(), job.last_used); });
     id = JobId(idlest - jobs_.begin());
     forget(id);
     names_.erase(idlest->score.source);
@@ -25,32 +24,26 @@ Result<JobId> NoticeBook::find_or_add(std::string_view name, const std::function
   return id;
 }
 
-Result<> NoticeBook::add(Time now, JobId id, std::span<const Notice> notices) {
+void NoticeBook::add(Time now, JobId id, std::span<const Notice> notices) {
+  constexpr std::size_t kMostHeld = kSharedNotices + kMaxJobs * kReservedJobNotices;
   Job& job = jobs_[id];
-  job.heard_at = now;
-  const std::size_t wanted = job.held.size() + notices.size();
-  if (wanted > kMaxJobNotices) {
-    return failed("job {} would hold {} notices that have yet to start; the limit is {}", job.score.source,
-                  wanted, kMaxJobNotices);
-  }
-  if (wanted > kReservedJobNotices && held_ + notices.size() > kSharedNotices) {
-    return failed("all jobs together may hold {} notices that have yet to start, and beyond that {} each",
-                  kSharedNotices, kReservedJobNotices);
-  }
+  job.last_used = job.held.empty() ? now : std::max(job.last_used, now);
   dequeue(id);
   for (const Notice& notice : notices) {
+    if (held_ >= kMostHeld && notice.start <= now) continue;
     job.held.push_back(notice);
     std::ranges::push_heap(job.held, std::greater(), &Notice::start);
+    job.last_used = std::max(job.last_used, notice.start);
+    ++held_;
   }
-  held_ += notices.size();
   enqueue(id);
-  return {};
 }
 
-void NoticeBook::clear(JobId id) {
+void NoticeBook::clear(Time now, JobId id) {
   dequeue(id);
   held_ -= std::exchange(jobs_[id].held, {}).size();
   jobs_[id].tors.clear();
+  jobs_[id].last_used = std::min(jobs_[id].last_used, now);
 }
 
 std::pair<JobId, Notice> NoticeBook::take(Time horizon) {

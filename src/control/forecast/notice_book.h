@@ -2,24 +2,16 @@
 
 #include <boost/container/flat_set.hpp>
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
 
-#include "base/result.h"
 #include "control/forecast/guess_list.h"
 #include "control/forecast/track_record.h"
 #include "fabric/notice.h"
 
-namespace heliostat {
-
-inline constexpr std::size_t kMaxJobs = 4096;  // A job that holds no notices makes room for a new one.
-// A notice is held from its arrival until shortly before its start.
-inline constexpr std::size_t kMaxJobNotices = 1'000'000;
-inline constexpr std::size_t kSharedNotices = 2'000'000;   // Once all jobs together hold this many,
-inline constexpr std::size_t kReservedJobNotices = 1'024;  // each may still hold this many.
-
-namespace forecasting {
+namespace heliostat::forecasting {
 
 // A record starts as if so many circuits had been judged, so that a job's first notices count.
 inline constexpr std::int64_t kBenefitOfTheDoubt = 16;
@@ -37,7 +29,7 @@ struct Job {
   JobTurn turn;
   GuessScore score;
   TrackRecord record;
-  Time heard_at;
+  Time last_used = kLongAgo;               // The latest arrival or start of a notice of its own.
   std::deque<Notice> held;                 // A heap, with the earliest start on top.
   boost::container::flat_set<TorId> tors;  // The senders of the notices that have left it.
 
@@ -47,15 +39,15 @@ struct Job {
   [[nodiscard]] bool trusted() const { return confidence() >= kTrustedPercent; }
 };
 
-// The jobs, and their notices in order of start.
+// The jobs, and their notices in order of start. A notice is held until shortly before that.
 class NoticeBook {
  public:
   [[nodiscard]] std::optional<JobId> find(std::string_view name) const;
-  // Fails if there is no room. A new job may get the number of an idle one, which `forget` is given first.
-  Result<JobId> find_or_add(std::string_view name, const std::function<void(JobId)>& forget);
-  // Takes all or none.
-  Result<> add(Time now, JobId id, std::span<const Notice> notices);
-  void clear(JobId id);
+  // A new job may get the number of the one that has been idle longest, which `forget` is given first.
+  JobId find_or_add(std::string_view name, const std::function<void(JobId)>& forget);
+  // The caller keeps to the quotas. They do not bound notices that have started, which a flood may lose.
+  void add(Time now, JobId id, std::span<const Notice> notices);
+  void clear(Time now, JobId id);
 
   [[nodiscard]] Time first_start() const { return queue_.empty() ? kNever : queue_.begin()->start; }
   // A notice that starts by `horizon`, which there must be. Jobs that have some take turns.
@@ -75,5 +67,4 @@ class NoticeBook {
   std::size_t held_ = 0;
 };
 
-}  // namespace forecasting
-}  // namespace heliostat
+}  // namespace heliostat::forecasting

@@ -6,189 +6,175 @@ namespace heliostat {
 namespace {
 
 // In rows. Even an empty message costs a replica as much as some dozens.
-constexpr std::int64_t kLeastWeight = 64;
-constexpr std::int64_t kMostWeightInFlight = 3 * kMaxNoticesPerMessage;
+constexpr std::int64_t kLeastWeight = 32;
+constexpr std::int64_t kMostWeightInFlight = 6 * kMaxNoticesPerMessage;
 
 // The first reading waits for the connection, and so says little.
 constexpr int kClockReadings = 2;
-constexpr Duration kRedialAfter = 50ms;
+constexpr Duration kLookEvery = 20ms;
+constexpr Duration kResendAfter = 1s;
 
 }  // namespace
 
-std::size_t NoticeCall::message_count() const {
-  const std::size_t full = (notices.size() + kMaxNoticesPerMessage - 1) / kMaxNoticesPerMessage;
-  return std::max<std::size_t>(full + (replace ? 1 : 0), 1);
-}
-
-std::span<const Notice> NoticeSender::Part::notices() const {
-  if (withdraws()) return {};
-  const auto rest =
-      std::span(of->call.notices).subspan((index - (of->call.replace ? 1 : 0)) * kMaxNoticesPerMessage);
-  return rest.first(std::min(rest.size(), kMaxNoticesPerMessage));
-}
-
-std::int64_t NoticeSender::Part::weight() const { return std::max(std::ssize(notices()), kLeastWeight); }
-
 NoticeSender::NoticeSender(const std::vector<NodeId>& replicas) {
-  for (const NodeId replica : replicas)
-    links_.push_back({.index = links_.size(), .replica = replica, .clock_readings_wanted = kClockReadings});
+  for (const NodeId replica : replicas) replicas_[replica] = {};
 }
 
 void NoticeSender::submit(Time now, NoticeCall call, Done done) {
-  const auto open = open_.emplace_back(std::make_shared<OpenCall>(
-      OpenCall{std::move(call), std::move(done), now, std::vector<Progress>(links_.size())}));
-  for (Link& link : links_) {
-    std::deque<Part>& parts = link.waiting[open->call.job];
-    for (std::size_t index = 0; index < open->call.message_count(); ++index) parts.push_back({open, index});
-  }
+  // Tells our answers from those to an earlier sender on the same connections.
+  if (last_message_ == RequestId()) last_message_ = RequestId(now.time_since_epoch().count());
+  const CallPointer& open =
+      open_.emplace_back(std::make_shared<OpenCall>(OpenCall{std::move(call), std::move(done), now}));
+  unsent_[open->call.job].push_back(open);
 }
 
-void NoticeSender::greet() {
-  for (Link& link : links_) link.greeting = true;
-}
-
-void NoticeSender::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
+void NoticeSender::receive(Time now, NodeId from, Message message, Outbox& out) {
   auto* reply = std::get_if<OperatorReply>(&message);
-  const auto link = std::ranges::find(links_, from, &Link::replica);
-  if (reply == nullptr || !reply->receipt || link == links_.end()) return;
-  NoticeReceipt& receipt = *reply->receipt;
-  // The replica read its clock between question and answer. The estimate moves only as far as that proves it
-  // wrong, so clocks that may be equal are taken to be.
-  link->clock_ahead = std::min(std::max(link->clock_ahead, receipt.replica_time - now),
-                               receipt.replica_time - receipt.asked_at);
-  link->down = false;
-  if (link->clock_readings_wanted > 0) {
-    --link->clock_readings_wanted;
-    link->ask_clock_at = now;
-    link->owes_since = kNever;
-  }
+  if (reply == nullptr || !replicas_.contains(from)) return;
+  if (reply->receipt) note_clock(now, from, *reply, out);
   // After a lost message, the wait for its answer runs out and all that followed it is sent again.
-  if (link->in_flight.empty() || link->in_flight.front().id() != reply->id) return;
-  const Part part = std::move(link->in_flight.front());
-  link->in_flight.pop_front();
-  link->owes_since = link->in_flight.empty() ? kNever : now;
-
-  Progress& progress = part.of->progress[link->index];
-  ++progress.answered;
-  progress.leading = receipt.leading;
-  NoticeResult& result = progress.result;
-  if (result.outcome != Outcome::kDone) return;
-  result.outcome = reply->outcome;
-  result.text = std::move(reply->text);
-  result.withdrawn += receipt.withdrawn;
-  result.readiness = std::move(receipt.readiness);
-  if (result.outcome == Outcome::kDone) result.accepted += part.notices().size();
+  if (!in_flight_.empty() && in_flight_.front().id == reply->id) take_answer(now, std::move(*reply));
 }
 
-void NoticeSender::disconnected(Time now, NodeId peer) {
-  const auto link = std::ranges::find(links_, peer, &Link::replica);
-  if (link == links_.end()) return;
-  start_over(*link);
-  link->ask_clock_at = now + kRedialAfter;
-}
-
-// The replica may be a new process, with another clock.
-void NoticeSender::start_over(Link& link) {
-  for (; !link.in_flight.empty(); link.in_flight.pop_back())
-    link.waiting[link.in_flight.back().of->call.job].push_front(link.in_flight.back());
-  link.clock_readings_wanted = kClockReadings;
-  link.owes_since = kNever;
-  link.down = true;
-}
-
-void NoticeSender::drop_old_parts(Time now, Link& link) {
-  for (auto& [job, parts] : link.waiting) {
-    while (!parts.empty() && parts.front().of->ended < now - kKeptFor) parts.pop_front();
+void NoticeSender::note_clock(Time now, NodeId from, const OperatorReply& reply, Outbox& out) {
+  const NoticeReceipt& receipt = *reply.receipt;
+  Replica& replica = replicas_[from];
+  heard_at_ = now;
+  replica.clock_ahead = corrected_lead(replica.clock_ahead, receipt.asked_at, receipt.replica_time, now);
+  replica.clock_readings = std::min(replica.clock_readings + 1, kClockReadings);
+  if (!receipt.leads_in) {
+    if (!reply.text.empty()) refusal_ = reply.text;
+    if (leader_ && leader_->node == from) start_over(std::nullopt);
+  } else if (replica.clock_readings < kClockReadings) {
+    ask_for_clock(now, from, out);
+  } else if (!leader_ || *receipt.leads_in > leader_->term) {
+    start_over(Leader{from, *receipt.leads_in});
   }
-  std::erase_if(link.waiting, [](const auto& job) { return job.second.empty(); });
+}
+
+void NoticeSender::take_answer(Time now, OperatorReply reply) {
+  if (reply.outcome == Outcome::kNotLeader) return start_over(std::nullopt);
+  const Part part = std::move(in_flight_.front());
+  in_flight_.pop_front();
+  owed_since_ = served_at_ = now;
+  refusal_.clear();
+  OpenCall& open = *part.of;
+  if (open.ended) return;
+  if (reply.receipt) {
+    open.result.withdrawn = std::max(open.result.withdrawn, reply.receipt->withdrawn);
+    open.result.replicas = reply.receipt->replicas;
+    open.result.readiness = std::move(reply.receipt->readiness);
+  }
+  if (reply.outcome == Outcome::kDone) open.result.accepted = part.end;
+  if (reply.outcome != Outcome::kDone || part.end == open.call.notices.size())
+    end(open, reply.outcome, std::move(reply.text));
+}
+
+void NoticeSender::end(OpenCall& open, Outcome outcome, std::string text) {
+  open.ended = true;
+  open.result.outcome = outcome;
+  open.result.text = std::move(text);
+  if (open.done) std::exchange(open.done, {})(open.result);
+}
+
+// The replica may come back as a new process, with another clock.
+void NoticeSender::disconnected(Time /*now*/, NodeId peer) {
+  if (const auto replica = replicas_.find(peer); replica != replicas_.end())
+    replica->second.clock_readings = 0;
+  if (leader_ && leader_->node == peer) start_over(std::nullopt);
+}
+
+void NoticeSender::start_over(std::optional<Leader> leader) {
+  leader_ = leader;
+  greeting_ = greeting_ && !leader;
+  in_flight_.clear();
+  unsent_.clear();
+  for (const CallPointer& open : open_) {
+    open->sent = open->result.accepted;
+    if (!open->ended) unsent_[open->call.job].push_back(open);
+  }
 }
 
 Time NoticeSender::tick(Time now, Outbox& out) {
-  Time next = kNever;
-  const bool sweep = now >= sweep_at_;
-  if (sweep) sweep_at_ = now + kRedialAfter;
-  for (Link& link : links_) {
-    if (sweep) drop_old_parts(now, link);
-    if (now - kPatience >= link.owes_since) start_over(link);
-    next = std::min(next, send(now, link, out));
-    if (link.owes_since != kNever) next = std::min(next, link.owes_since + kPatience);
-  }
-  std::erase_if(open_, [&](const std::shared_ptr<OpenCall>& open) {
-    const std::optional<Time> again = settle(now, *open);
-    next = std::min(next, again.value_or(kNever));
-    return !again;
-  });
-  return next;
+  Time next = give_up_on_overdue(now);
+  if (!in_flight_.empty() && now >= owed_since_ + kResendAfter) start_over(std::nullopt);
+  if (leader_) next = std::min(next, send(now, out));
+  return std::min(next, look_for_leader(now, out));
 }
 
-Time NoticeSender::send(Time now, Link& link, Outbox& out) {
-  if (link.clock_readings_wanted > 0) {
-    if (now < link.ask_clock_at) return link.ask_clock_at;
-    if (link.waiting.empty() && (link.down || !link.greeting)) return kNever;
-    out.send(link.replica, OperatorRequest{.body = NoticeRequest{.asked_at = now}});
-    link.owes_since = now;
-    return link.ask_clock_at = now + kPatience;
+Time NoticeSender::give_up_on_overdue(Time now) {
+  for (; !open_.empty(); open_.pop_front()) {
+    OpenCall& open = *open_.front();
+    if (open.ended) continue;
+    const Time silent_at = std::max(open.submitted, heard_at_) + kPatience;
+    const Time deadline = std::min(silent_at, std::max(open.submitted, served_at_) + kPatienceForLeader);
+    if (now < deadline) return deadline;
+    end(open, Outcome::kUnknown,
+        now >= silent_at   ? "no controller replica answers"
+        : refusal_.empty() ? "the leader did not answer in time"
+                           : "no controller replica leads and takes notices: " + refusal_);
   }
+  if (!leader_) unsent_.clear();
+  return kNever;
+}
+
+// Also while the leader is slow to answer, as it may have been replaced.
+Time NoticeSender::look_for_leader(Time now, Outbox& out) {
+  if (open_.empty() && !greeting_) return kNever;
+  if (leader_ && in_flight_.empty()) return kNever;
+  if (const Time due = leader_ ? std::max(ask_at_, owed_since_ + kLookEvery) : ask_at_; now < due) return due;
+  for (const auto& [replica, known] : replicas_) ask_for_clock(now, replica, out);
+  return ask_at_ = now + kLookEvery;
+}
+
+void NoticeSender::ask_for_clock(Time now, NodeId replica, Outbox& out) {
+  out.send(replica, OperatorRequest{.body = NoticeRequest{.asked_at = now}});
+}
+
+Time NoticeSender::send(Time now, Outbox& out) {
   std::int64_t weight = 0;
-  for (const Part& part : link.in_flight) weight += part.weight();
-  for (; !link.waiting.empty() && weight < kMostWeightInFlight; weight += link.in_flight.back().weight()) {
-    if (now < link.send_at) return link.send_at;
-    send_next(now, link, out);
+  for (const Part& part : in_flight_) weight += part.weight;
+  while (!unsent_.empty() && weight < kMostWeightInFlight) {
+    if (now < send_at_) return send_at_;
+    const std::size_t before = in_flight_.size();
+    send_next(now, out);
+    if (in_flight_.size() > before) weight += in_flight_.back().weight;
   }
   return kNever;
 }
 
-void NoticeSender::send_next(Time now, Link& link, Outbox& out) {
-  auto turn = link.waiting.upper_bound(link.last_job);
-  if (turn == link.waiting.end()) turn = link.waiting.begin();
-  link.last_job = turn->first;
-  const Part& part = link.in_flight.emplace_back(std::move(turn->second.front()));
-  turn->second.pop_front();
-  if (turn->second.empty()) link.waiting.erase(turn);
+void NoticeSender::send_next(Time now, Outbox& out) {
+  auto turn = unsent_.upper_bound(last_job_);
+  if (turn == unsent_.end()) turn = unsent_.begin();
+  last_job_ = turn->first;
+  const CallPointer open = turn->second.front();
+  const NoticeCall& call = open->call;
+  const std::size_t first = open->sent;
+  open->sent = std::min(first + kMaxNoticesPerMessage, call.notices.size());
+  if (open->ended || open->sent == call.notices.size()) turn->second.pop_front();
+  if (turn->second.empty()) unsent_.erase(turn);
+  if (open->ended) return;
 
-  const std::span<const Notice> notices = part.notices();
-  NoticeRequest request{.action = part.withdraws() ? NoticeAction::kWithdraw : part.of->call.action,
-                        .job = part.of->call.job,
-                        .continues = part.index > 0,
-                        .notices = {notices.begin(), notices.end()},
-                        .asked_at = now};
-  for (Notice& notice : request.notices) notice.start += link.clock_ahead;
-  out.send(link.replica, OperatorRequest{part.id(), std::move(request), part.of->call.by});
-  link.owes_since = std::min(link.owes_since, now);
+  const auto notices = std::span(call.notices).subspan(first, open->sent - first);
+  NoticePart part{call.id,
+                  call.job,
+                  call.withdraws,
+                  static_cast<std::uint32_t>(first),
+                  static_cast<std::uint32_t>(call.notices.size()),
+                  {notices.begin(), notices.end()}};
+  const Duration ahead = replicas_[leader_->node].clock_ahead;
+  for (Notice& notice : part.notices) notice.start += ahead;
+  if (in_flight_.empty()) owed_since_ = now;
+  last_message_ = last_message_.next();
+  const std::int64_t weight = std::max(std::ssize(notices), kLeastWeight);
+  in_flight_.push_back({last_message_, open, open->sent, weight});
+  out.send(
+      leader_->node,
+      OperatorRequest{last_message_,
+                      NoticeRequest{call.action, std::move(part), leader_->term, now, call.fenced}, call.by});
   // A sender that has been quiet may catch up by one full message.
-  link.send_at = std::max(link.send_at, now - kTimePerRow * std::int64_t{kMaxNoticesPerMessage}) +
-                 kTimePerRow * part.weight();
-}
-
-std::optional<Time> NoticeSender::settle(Time now, OpenCall& open) const {
-  const auto rank = [](const Progress& each) { return std::pair(each.leading, each.result.accepted); };
-  const Progress* best = nullptr;
-  bool awaited = false;
-  std::size_t answered = 0;
-  std::size_t carried_out = 0;
-  for (std::size_t i = 0; i < links_.size(); ++i) {
-    const Progress& progress = open.progress[i];
-    if (progress.answered < open.call.message_count()) {
-      awaited |= !links_[i].down;
-      continue;
-    }
-    ++answered;
-    carried_out += progress.result.outcome == Outcome::kDone ? 1 : 0;
-    if (best == nullptr || rank(progress) > rank(*best)) best = &progress;
-  }
-  const bool led = best != nullptr && best->leading;
-  if (led) open.led_at = std::min(open.led_at, now);
-  if (awaited && !led) return kNever;
-  const bool only_reads = open.call.action == NoticeAction::kAskReady;
-  if (awaited && !only_reads && now < open.led_at + kPatience) return open.led_at + kPatience;
-  // The leader may be among those that were down when they were last tried.
-  if (!led && answered < links_.size() && now < open.submitted + kPatience) return open.submitted + kPatience;
-  open.ended = now;
-  NoticeResult result =
-      best != nullptr ? best->result : NoticeResult{.text = "no controller replica answers"};
-  result.replicas = carried_out;
-  if (open.done) std::exchange(open.done, {})(std::move(result));
-  return std::nullopt;
+  send_at_ = std::max(send_at_, now - kTimePerRow * std::int64_t{kMaxNoticesPerMessage}) +
+             std::chrono::ceil<std::chrono::microseconds>(kTimePerRow * weight);
 }
 
 }  // namespace heliostat

@@ -3,51 +3,49 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 
 #include "protocol/node.h"
 
 namespace heliostat {
 
-// One thing that a job asks of all replicas.
+// One thing that a job asks of the controller.
 struct NoticeCall {
-  RequestId id;  // Its messages take this id and those that follow.
-  NoticeAction action = NoticeAction::kAnnounce;
+  RequestId id;
+  NoticeAction action = NoticeAction::kChange;
   std::string job;
-  bool replace = false;         // Withdraws the job's notices before it announces these.
+  bool withdraws = false;       // The job's earlier notices, in one step with taking the first of these.
   std::vector<Notice> notices;  // By the sender's clock.
   std::optional<Requester> by;  // For a replica that asks for an HTTP client.
-
-  [[nodiscard]] std::size_t message_count() const;
+  bool fenced = true;           // As in NoticeRequest.
 };
 
-// The leader's answer or, without a leader, that of the replica that took most.
 struct NoticeResult {
-  Outcome outcome = Outcome::kUnknown;  // kRefused is for a quota, and kUnknown if no replica answered.
+  Outcome outcome = Outcome::kUnknown;  // kRefused is for a quota. After kUnknown the call is safe to repeat.
   std::string text;
-  std::uint64_t accepted = 0;  // The first so many notices.
+  std::uint64_t accepted = 0;  // The first so many notices. After kUnknown, perhaps more or fewer.
   std::uint64_t withdrawn = 0;
-  std::size_t replicas = 0;  // That carried out the whole call.
+  std::size_t replicas = 0;  // At least so many have stored it.
   std::optional<JobReadiness> readiness;
 };
 
-// A client that takes the calls of any number of jobs to every replica. Jobs take turns, a message each, and
-// a job's calls keep their order. The messages are paced, so that they never pile up in front of a leader's
-// other work. A replica that is down or slow holds up nobody, and catches up if it is soon back.
+// A client that takes the calls of any number of jobs to the leader, and to the next one if that falls. Jobs
+// take turns, a message each. The messages are paced, so that they never pile up in front of its other work.
 class NoticeSender : public Node {
  public:
   using Done = std::function<void(NoticeResult)>;
 
-  // A call stops waiting for a replica that is silent for this long, or this far behind the leader.
+  // A call ends unknown once no replica has answered for the first, or no leader for the second.
   static constexpr Duration kPatience = 500ms;
-  static constexpr Duration kKeptFor = 2s;  // After its end, for such a replica.
+  static constexpr Duration kPatienceForLeader = 3s;
   static constexpr Duration kTimePerRow = 500ns;
 
   explicit NoticeSender(const std::vector<NodeId>& replicas);
 
-  // `done` is called once, from within a later tick().
+  // `done` is called once, from within a later receive() or tick().
   void submit(Time now, NoticeCall call, Done done = {});
-  // Reads the replicas' clocks now, so that the first call need not wait for that.
-  void greet();
+  // Looks for the leader now, so that the first call need not wait for that.
+  void greet() { greeting_ = true; }
   [[nodiscard]] bool idle() const { return open_.empty(); }
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
@@ -55,57 +53,58 @@ class NoticeSender : public Node {
   Time tick(Time now, Outbox& out) override;
 
  private:
-  struct Progress {
-    NoticeResult result{.outcome = Outcome::kDone};
-    std::size_t answered = 0;  // Messages.
-    bool leading = false;
-  };
-
   struct OpenCall {
     NoticeCall call;
     Done done;
     Time submitted;
-    std::vector<Progress> progress;  // In the order of `links_`.
-    Time led_at = kNever;            // When a leader had answered all of it.
-    Time ended = kNever;
+    std::size_t sent = 0;  // Notices.
+    NoticeResult result;
+    bool ended = false;
   };
+  using CallPointer = std::shared_ptr<OpenCall>;
 
-  // One message of a call.
+  // A message that awaits its answer.
   struct Part {
-    std::shared_ptr<OpenCall> of;
-    std::size_t index = 0;
-
-    [[nodiscard]] RequestId id() const { return RequestId(of->call.id.value + index); }
-    [[nodiscard]] bool withdraws() const { return of->call.replace && index == 0; }
-    [[nodiscard]] std::span<const Notice> notices() const;
-    [[nodiscard]] std::int64_t weight() const;
+    RequestId id;
+    CallPointer of;
+    std::size_t end = 0;  // In its call's notices.
+    std::int64_t weight = 0;
   };
 
-  struct Link {
-    std::size_t index = 0;
-    NodeId replica;
-    std::map<std::string, std::deque<Part>> waiting;  // By job. None is empty.
-    std::string last_job;
-    std::deque<Part> in_flight;
-    Time send_at = kLongAgo;
+  struct Replica {
     Duration clock_ahead{};
-    int clock_readings_wanted = 0;  // Nothing else is sent meanwhile.
-    bool greeting = false;          // Whether to read the clock even with nothing to send.
-    Time ask_clock_at = kLongAgo;
-    Time owes_since = kNever;  // An answer.
-    bool down = false;
+    int clock_readings = 0;  // Since its connection last broke.
   };
 
-  static void start_over(Link& link);
-  static void drop_old_parts(Time now, Link& link);
-  static Time send(Time now, Link& link, Outbox& out);
-  static void send_next(Time now, Link& link, Outbox& out);
-  // Returns when to look again, or nothing once it has ended the call.
-  std::optional<Time> settle(Time now, OpenCall& open) const;
+  struct Leader {
+    NodeId node;
+    Token term;
+  };
 
-  std::vector<Link> links_;
-  std::vector<std::shared_ptr<OpenCall>> open_;
-  Time sweep_at_ = kLongAgo;
+  void note_clock(Time now, NodeId from, const OperatorReply& reply, Outbox& out);
+  void take_answer(Time now, OperatorReply reply);
+  void start_over(std::optional<Leader> leader);
+  static void ask_for_clock(Time now, NodeId replica, Outbox& out);
+  Time look_for_leader(Time now, Outbox& out);
+  Time send(Time now, Outbox& out);
+  void send_next(Time now, Outbox& out);
+  Time give_up_on_overdue(Time now);
+  static void end(OpenCall& open, Outcome outcome, std::string text);
+
+  std::map<NodeId, Replica> replicas_;
+  std::optional<Leader> leader_;
+  std::deque<CallPointer> open_;                           // In order of submission. The first has not ended.
+  std::map<std::string, std::deque<CallPointer>> unsent_;  // By job. None is empty.
+  std::string last_job_;
+  std::deque<Part> in_flight_;
+  RequestId last_message_;
+  bool greeting_ = false;
+  std::string refusal_;  // Why the last replica that answered takes no notices.
+  Time ask_at_ = kLongAgo;
+  Time send_at_ = kLongAgo;
+  Time owed_since_;            // The answer to the first message in flight.
+  Time heard_at_ = kLongAgo;   // From any replica.
+  Time served_at_ = kLongAgo;  // By a leader.
 };
 
 }  // namespace heliostat

@@ -35,8 +35,8 @@ void NoticePlayer::tell(Time now) {
   for (auto& [job, notices] : by_job) {
     const std::size_t count = notices.size();
     tally_.told += count;
-    NoticeCall call{.id = next_id_, .job = jobs_[job], .notices = std::move(notices)};
-    next_id_ = RequestId(next_id_.value + call.message_count());
+    NoticeCall call{.id = next_id_, .job = jobs_[job], .notices = std::move(notices), .fenced = false};
+    next_id_ = next_id_.next();
     sender_.submit(now, std::move(call), [this, count](const NoticeResult& result) {
       tally_.lost += count - result.accepted;
       if (tally_.why_lost.empty()) tally_.why_lost = result.text;

@@ -7,11 +7,11 @@ namespace heliostat {
 
 struct NoticeTally {
   std::uint64_t told = 0;
-  std::uint64_t lost = 0;  // Of those: refused, or answered by no replica.
+  std::uint64_t lost = 0;  // Of those: refused, or not confirmed.
   std::string why_lost;    // The first cause.
 };
 
-// Plays the job schedulers of a trace: a client that tells every replica of each notice when its time has
+// Plays the job schedulers of a trace: a client that tells the controller of each notice when its time has
 // come, and never sooner.
 class NoticePlayer final : public Node {
  public:

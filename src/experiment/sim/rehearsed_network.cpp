@@ -1,7 +1,9 @@
 #include "experiment/sim/rehearsed_network.h"
 
+#include <algorithm>
 #include <cmath>
 
+#include "control/controller/stored_form.h"
 #include "experiment/sim/digest.h"
 
 namespace heliostat {
@@ -12,13 +14,16 @@ constexpr double kLongestDelayInMeans = 100;
 
 bool with_client(NodeId from, NodeId to) { return from.role == Role::kClient || to.role == Role::kClient; }
 
-// Heartbeats and acknowledgements between replicas. Their timing depends on what else is in the log, and
-// a recorded schedule must meet the same delays as the run that wrote it.
+// Heartbeats, acknowledgements and notices between replicas. Their timing depends on what else is in the log,
+// and a recorded schedule must meet the same delays as the run that wrote it.
 bool is_raft_upkeep(const Message& message) {
   const auto* raft = std::get_if<RaftMessage>(&message);
-  if (raft == nullptr) return false;
+  if (raft == nullptr) return std::holds_alternative<NoticeSync>(message);
   const auto* append = std::get_if<Append>(&raft->body);
-  return append == nullptr || append->entries.empty();
+  return append == nullptr || std::ranges::all_of(append->entries, [](const LogEntry& entry) {
+           const auto* fragment = std::get_if<Fragment>(&entry.content);
+           return fragment != nullptr && is_notice_entry(fragment->bytes);
+         });
 }
 
 std::int64_t demand_rows_in(const Message& message) {

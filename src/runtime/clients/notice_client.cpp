@@ -6,21 +6,20 @@
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "control/forecast/notice_book.h"
 #include "formats/notice_file.h"
 #include "runtime/clients/operator_client.h"
 
 namespace heliostat {
 namespace {
 
-RequestId random_call_id() { return RequestId(fresh_incarnation().value); }
+std::int64_t request_id_of(const NoticeOptions& options) {
+  return options.request_id.value_or(
+      1 + static_cast<std::int64_t>(fresh_incarnation().value % CallOptions::kMostRequestId));
+}
 
 // Another job, or other rows, under a used id must not pass for a repeat.
-RequestId call_id(const std::string& job, const std::vector<NoticeRow>& rows, const NoticeOptions& options) {
-  if (!options.request_id) return random_call_id();
-  const std::string bytes =
-      fmt::format("{} {} {} {}", job, *options.request_id, options.replace, options.at.value_or(-1)) +
-      encode(rows);
+RequestId call_id(std::int64_t request_id, const std::string& content) {
+  const std::string bytes = fmt::format("{} {}", request_id, content);
   return RequestId(XXH3_64bits(bytes.data(), bytes.size()));
 }
 
@@ -38,6 +37,21 @@ NoticeAnswer answer_of(const std::string& job, const NoticeResult& result, const
   answer.json.update(facts);
   answer.json["text"] = answer.text;
   return answer;
+}
+
+NoticeAnswer answer_to_change(const std::string& job, std::int64_t request_id, NoticeResult result,
+                              const std::string& done, nlohmann::ordered_json facts) {
+  facts["withdrawn"] = result.withdrawn;
+  facts["replicas"] = result.outcome == Outcome::kDone ? result.replicas : 0;
+  facts["request_id"] = request_id;
+  if (result.outcome == Outcome::kUnknown) {
+    result.text =
+        fmt::format("the outcome is unknown: {}. Repeat it with request id {}, and it takes effect once only",
+                    result.text, request_id);
+  } else if (result.outcome != Outcome::kDone && result.accepted > 0) {
+    result.text += fmt::format("; the first {} notices were taken", result.accepted);
+  }
+  return answer_of(job, result, done, facts);
 }
 
 // Its name, and its meaning.
@@ -64,8 +78,11 @@ Result<NoticeAnswer> NoticeClient::send(const std::string& job, LineReader csv,
   const Time origin = origin_of(options);
   const JobNotices read =
       HELIO_TRY(read_job_notices(std::move(csv), cluster_.site->fabric.tors, job, kMaxJobNotices));
+  const std::int64_t request_id = request_id_of(options);
+  const std::string content =
+      fmt::format("{} {} {}", job, options.replace, options.at.value_or(-1)) + encode(read.rows);
   NoticeCall call{
-      .id = call_id(job, read.rows, options), .job = job, .replace = options.replace, .by = options.by};
+      .id = call_id(request_id, content), .job = job, .withdraws = options.replace, .by = options.by};
   call.notices.reserve(read.rows.size());
   const Time now = clock_now();
   for (const NoticeRow& row : read.rows) {
@@ -74,36 +91,27 @@ Result<NoticeAnswer> NoticeClient::send(const std::string& job, LineReader csv,
                        kMaxNoticeSpan / 1h);
     }
   }
-  NoticeResult result = HELIO_TRY(carry_out(std::move(call)));
-  if (result.accepted > 0) result.text += fmt::format("; the first {} notices were taken", result.accepted);
+  const NoticeResult result = HELIO_TRY(carry_out(std::move(call)));
   std::string done = fmt::format("{} replicas took {} notices", result.replicas, result.accepted);
   if (read.ignored > 0) done += fmt::format("; {} more rows name no circuit", read.ignored);
-  return answer_of(job, result, done,
-                   {{"accepted", result.accepted},
-                    {"ignored", read.ignored},
-                    {"withdrawn", result.withdrawn},
-                    {"replicas", result.replicas}});
+  return answer_to_change(job, request_id, result, done,
+                          {{"accepted", result.accepted}, {"ignored", read.ignored}});
 }
 
 Result<NoticeAnswer> NoticeClient::withdraw(const std::string& job, const NoticeOptions& options) {
   HELIO_TRY(check_job_name(job));
-  const NoticeResult result = HELIO_TRY(carry_out({.id = call_id("withdraw " + job, {}, options),
-                                                   .action = NoticeAction::kWithdraw,
-                                                   .job = job,
-                                                   .by = options.by}));
-  return answer_of(job, result,
-                   fmt::format("{} replicas withdrew {} notices", result.replicas, result.withdrawn),
-                   {{"withdrawn", result.withdrawn}, {"replicas", result.replicas}});
+  const std::int64_t request_id = request_id_of(options);
+  const NoticeResult result =
+      HELIO_TRY(carry_out({.id = call_id(request_id, job), .job = job, .withdraws = true, .by = options.by}));
+  return answer_to_change(job, request_id, result,
+                          fmt::format("{} replicas withdrew {} notices", result.replicas, result.withdrawn),
+                          {});
 }
 
 Result<NoticeAnswer> NoticeClient::ask_ready(const std::string& job, const std::optional<Requester>& by) {
   HELIO_TRY(check_job_name(job));
-  const NoticeResult result =
-      HELIO_TRY(carry_out({.id = random_call_id(), .action = NoticeAction::kAskReady, .job = job, .by = by}));
-  if (!result.readiness) {
-    return answer_of(job, {.text = result.replicas > 0 ? "no controller replica leads" : result.text}, "",
-                     {{"ready", false}});
-  }
+  const NoticeResult result = HELIO_TRY(carry_out({.action = NoticeAction::kAskReady, .job = job, .by = by}));
+  if (!result.readiness) return answer_of(job, result, "", {{"ready", false}});
   const JobReadiness& view = *result.readiness;
   const auto [state, meaning] = state_of(view);
   return answer_of(job, result, fmt::format("{}: {}", state, meaning),

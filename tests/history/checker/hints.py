@@ -1,6 +1,9 @@
-"""Notices are hints: they outlast a leader, and never harm a circuit that is in use."""
+"""Notices are as durable as schedules, and never harm a circuit that is in use."""
 
+import itertools
+import math
 from collections import defaultdict
+from dataclasses import dataclass
 
 from .check import check, expect
 from .history import outcome
@@ -10,12 +13,24 @@ SPREAD_S = 2
 # The controller knows of traffic that began this long ago, and has dropped a guess whose start was this long ago.
 KNOWN_US = 100_000
 LAPSED_US = 300_000
+# The longest that a replay may have read a host's clock before it began, if the history does not say.
+LONGEST_LEAD_S = 24
+
+
+@dataclass
+class Change:
+    """All attempts at one send or withdrawal. It takes effect at most once, and surely by `end`."""
+
+    start: float
+    end: float
+    withdraws: bool
+    rows: int
 
 
 def calls_by_job(history):
-    jobs = defaultdict(lambda: defaultdict(list))
+    jobs = defaultdict(list)
     for call in history["notices"]:
-        jobs[call["job"]][call["verb"]].append(call)
+        jobs[call["job"]].append(call)
     return jobs.values()
 
 
@@ -28,61 +43,58 @@ def sole_leader(history, event):
     return claims[0] if len(claims) == 2 and claims[0] == claims[1] else None
 
 
-def must_know(history, replica, call, read):
-    """Whether every voter took the call, and the replica has not been killed between that and the read."""
-    voters = history.voters_at(call["start"])
-    since, until = call["start"] - SPREAD_S, call["end"] + SPREAD_S
-    changing = any(change["start"] < until and since < change["end"] for change in history["voters"])
-    # Until the voters next change, replicas that were given up may be running, and be among those counted.
-    changing = changing or any("gone" in change for change in history.within("voters", 0, call["start"])[-1:])
-    taken = outcome(call) == "done" and call["reply"]["replicas"] >= len(voters) and replica in voters and not changing
-    killed = history.disturbed(call["start"], read["end"], ["kill"])
-    return taken and call["end"] < read["start"] and replica not in killed
+def binding(history, call, read):
+    """Whether the call was done, and no resume that was forced before the read can have given it up."""
+    return outcome(call) == "done" and not any(
+        forced["start"] < read["end"] and call["start"] < forced["end"] and history.held_until(forced) < call["end"]
+        for forced in history.forced()
+    )
 
 
-def must_have_caught_up(history, replica, call, read):
-    """Whether some voter has held the call all along, and the replica has had time to ask it."""
-    voters = history.voters_at(call["start"])
-    changed = any(call["start"] < change["end"] and change["start"] < read["end"] for change in history["voters"])
-    settled = not history.disturbed(read["start"] - SPREAD_S, read["end"]).intersection(voters)
-    kept = any(must_know(history, voter, call, read) for voter in voters)
-    return replica in voters and settled and kept and not changed
+def changes_before(history, calls, read):
+    attempts = defaultdict(list)
+    for call in calls:
+        if call["verb"] != "ready" and call["start"] < read["end"]:
+            attempts[call["verb"], call.get("request_id", call["where"])].append(call)
+    for first, *repeats in attempts.values():
+        end = min((call["end"] for call in (first, *repeats) if binding(history, call, read)), default=math.inf)
+        yield Change(first["start"], end, first["verb"] == "withdraw" or "replace" in first, len(first["rows"]))
 
 
-def owed_counts(history):
-    """Each answer about a job whose count of notices is certain, that count, and whether the leader is new since."""
-    for calls in calls_by_job(history):
-        for read in (read for read in calls["ready"] if outcome(read) == "done"):
-            leader = sole_leader(history, read)
-            # A former leader that is cut off, or has just woken, may answer too.
-            former = history.disturbed(read["start"] - SPREAD_S, read["end"], ["pause", "isolate"])
-            replicas = [node for node in former if node.startswith("controller")] + [leader and leader[0]]
-            withdrawals = [call for call in calls["withdraw"] if call["start"] < read["end"]]
-            for call in withdrawals or calls["send"]:
-                if all(
-                    must_know(history, replica, call, read) or must_have_caught_up(history, replica, call, read)
-                    for replica in replicas
-                ):
-                    yield read, len(call["rows"]), sole_leader(history, call) not in (None, leader)
-                    break
+def possible_counts(changes, read):
+    """What the job can hold at the read, over every order of its changes that their times allow."""
+    owed = [change for change in changes if change.end < read["start"]]
+    doubtful = [change for change in changes if change.end >= read["start"]]
+    counts = set()
+    for size in range(len(doubtful) + 1):
+        for some in itertools.combinations(doubtful, size):
+            for order in itertools.permutations([*owed, *some]):
+                if all(later.end >= earlier.start for earlier, later in itertools.combinations(order, 2)):
+                    count = 0
+                    for change in order:
+                        count = change.rows + (0 if change.withdraws else count)
+                    counts.add(count)
+    return counts
 
 
 def judge_counts(history, inherited):
-    for read, count, new_leader in owed_counts(history):
-        if new_leader == inherited:
-            ahead = read["reply"]["notices_ahead"]
-            yield expect(ahead == count, read, f"{read['job']} has {ahead} notices, not {count}")
+    for calls in calls_by_job(history):
+        for read in (call for call in calls if call["verb"] == "ready" and outcome(call) == "done"):
+            if (sole_leader(history, calls[0]) != sole_leader(history, read)) == inherited:
+                counts = possible_counts(list(changes_before(history, calls, read)), read)
+                ahead = read["reply"]["notices_ahead"]
+                yield expect(ahead in counts, read, f"{read['job']} has {ahead} notices, not one of {sorted(counts)}")
 
 
 @check("hint")
 def notices_kept(history):
-    """The leader holds the notices that every replica took, once each, until they are withdrawn."""
+    """The leader holds what a job's calls add up to: each that was done, once, and in the order of their answers."""
     return judge_counts(history, inherited=False)
 
 
 @check("hint")
 def notices_inherited(history):
-    """So does a later leader, even a restarted one, unless every replica that took them has restarted."""
+    """So does every later leader, whichever replicas were paused, cut off, restarted or replaced meanwhile."""
     return judge_counts(history, inherited=True)
 
 
@@ -110,27 +122,42 @@ def evictions(replay):
         wiring |= connected
 
 
+def by_senders_clock(history, replay, src, at_us):
+    """The earliest and latest that a ToR's host, which times its traffic and circuits, can make of a stage's time."""
+    host = history.host_of(src)
+    drift = next((clock["drift_ppm"] / 1e6 for clock in history["clock"] if clock["node"] == host), 0)
+    # The clock has drifted since the replay last read it: before the trace began, or when the host came back.
+    lead_s = replay.get("lead_s", LONGEST_LEAD_S)
+    read_again = host in history.disturbed(replay["start"] - lead_s, replay["start"] + at_us / 1e6)
+    shifts = [0 if read_again else drift * at_us, drift * (at_us + lead_s * 1e6)]
+    error_us = replay["reply"]["clock_error_us"] if history.drift() else 0
+    return at_us + min(shifts) - error_us, at_us + max(shifts) + error_us
+
+
 @check("hint", timed=True)
 def guesses_spare_traffic(history):
     """A circuit that is set up for a false notice never displaces the only circuit of a pair that is busy."""
-    # Clocks that drift are soon further apart than a hot spot is long.
-    for replay in [] if history.drift() else history.answered("replay"):
+    for replay in history.answered("replay"):
         lies, hot, lit = false_notices(history, replay), defaultdict(list), defaultdict(list)
         for start_us, src, dst, _, length_us in replay.get("hot", []):
             hot[src, dst].append((start_us, start_us + length_us))
         for row in replay["circuits"]:
             lit[row["src"], row["dst"]].append(row)
+
+        def may_be_real(pair, at_us):
+            early, late = by_senders_clock(history, replay, pair[0], at_us)
+            return any(start - LAPSED_US < late and early < end + LAPSED_US for start, end in hot[pair])
+
+        def surely_needs(pair, stage):
+            early, late = by_senders_clock(history, replay, pair[0], stage["at_us"])
+            spines = [row["spine"] for row in lit[pair] if row["up_us"] < late and early < row["down_us"]]
+            busy = any(start + KNOWN_US < early and late < end for start, end in hot[pair])
+            return busy and spines == [stage["spine"]]
+
         for stage, new, displaced in evictions(replay):
             at_us, at = stage["at_us"], replay["start"] + stage["at_us"] / 1e6
-            real = any(start - LAPSED_US < at_us < end + LAPSED_US for start, end in hot[new])
-            hit = history.disturbed(at - SPREAD_S, at)
-            if real or any(not node.startswith("controller") for node in hit):
+            if not any(start < at_us < end for start, end in lies[new]) or may_be_real(new, at_us):
                 continue
-            if any(start < at_us < end for start, end in lies[new]):
-                busy = [
-                    old
-                    for old in displaced
-                    if any(start + KNOWN_US < at_us < end for start, end in hot[old])
-                    and [row["spine"] for row in lit[old] if row["up_us"] < at_us < row["down_us"]] == [stage["spine"]]
-                ]
+            if all(node.startswith("controller") for node in history.disturbed(at - SPREAD_S, at)):
+                busy = [old for old in displaced if surely_needs(old, stage)]
                 yield expect(not busy, replay, f"{stage} broke {busy} for the guess {new}")

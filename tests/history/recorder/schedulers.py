@@ -7,6 +7,7 @@ from urllib.parse import urlencode
 from .traffic import BLOCK, BYTES_PER_GBPS_US
 
 FAR_AHEAD_US = 7200 * 10**6
+JOBS_CHANGED_AFTER = 4
 JOBS_KEPT = 12
 JOBS_ASKED = 24
 
@@ -25,13 +26,11 @@ class Scheduler:
         self._jobs = []
 
     def announce(self):
-        """Starts a job whose traffic is hours away, sends its notices twice, and withdraws the oldest job's."""
-        job = self._new_job()
-        rows = [(FAR_AHEAD_US + at * 10**6, 0, 1, 10**9, 10**5) for at in range(self._rng.randint(1, 9))]
-        request_id = self._rng.randrange(1, 2**53)
-        for _ in range(2):
-            self._call("send", job, rows, request_id=request_id)
-        self._jobs = [*self._jobs, job][-JOBS_ASKED:]
+        """Starts a job whose traffic is hours away, changes a recent one's notices, and withdraws an old one's."""
+        self._jobs = [*self._jobs, self._new_job()][-JOBS_ASKED:]
+        self._send_twice(self._jobs[-1])
+        if len(self._jobs) > JOBS_CHANGED_AFTER:
+            self._send_twice(self._jobs[-JOBS_CHANGED_AFTER - 1], **self._rng.choice([{}, {"replace": "true"}]))
         if len(self._jobs) > JOBS_KEPT:
             self._call("withdraw", self._jobs[-JOBS_KEPT - 1])
 
@@ -46,6 +45,12 @@ class Scheduler:
         # No schedule or pin joins two blocks.
         pairs = [(src, dst) for src in tors for dst in tors if src // BLOCK != dst // BLOCK]
         self._call("send", self._new_job(), [(60_000, *pair, size, 10**5) for pair in self._rng.sample(pairs, 3)])
+
+    def _send_twice(self, job, **query):
+        rows = [(FAR_AHEAD_US + at * 10**6, 0, 1, 10**9, 10**5) for at in range(self._rng.randint(1, 9))]
+        request_id = self._rng.randrange(1, 2**53)
+        for _ in range(2):
+            self._call("send", job, rows, request_id=request_id, **query)
 
     def _new_job(self):
         return f"job-{self._prefix}-{next(self._numbers)}"
@@ -62,4 +67,4 @@ class Scheduler:
             answer = self._cluster.fetch(replica, "GET" if verb == "ready" else "POST", path, text)
         if answer["error"] == "ConnectionRefusedError":
             return
-        self._log.add("notices", start, verb=verb, job=job, rows=rows, **answer)
+        self._log.add("notices", start, verb=verb, job=job, rows=rows, **query, **answer)

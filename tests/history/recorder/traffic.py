@@ -82,16 +82,16 @@ def start_replay(pool, cluster, log, folder, rng, seconds):
     notices = [(max(0, row[0] - NOTICE_US), *row) for row in hot if row[1] % 4 == 0]
     write_csv(folder / "notices.csv", ("notice_us", *COLUMNS), notices)
 
-    def replay(start):
+    def replay(start, lead_s):
         words = ["--notices", folder / "notices.csv", "--out", folder, "--at", start]
         answer = cluster.run("replay", trace, *words, limit_s=seconds + COMMAND_LIMIT_S)
         if "did not come up" not in answer["error"]:
-            log.add("replay", start, seconds=seconds, **offered, **answer, **read_results(folder))
+            log.add("replay", start, seconds=seconds, lead_s=lead_s, **offered, **answer, **read_results(folder))
 
     for lead_s in LEADS_S:
         before = wait_until(lambda: accepted_bytes(cluster))
         start = time.time() + lead_s
-        future = pool.submit(replay, start)
+        future = pool.submit(replay, start, lead_s)
         while not wait([future], timeout=0.2).done:
             if time.time() > start and accepted_bytes(cluster) not in (None, before):
                 return future, start + seconds
