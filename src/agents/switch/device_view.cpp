@@ -44,12 +44,13 @@ void DeviceView::send_setting(const PortSetting& setting) {
 }
 
 void DeviceView::find_cleared() {
+  cleared_.clear();
   if (!in_contact_ || !batch_.empty()) return;
   std::erase_if(clearing_, [&](TorId src) {
     Port& port = ports_[src];
     if (std::ranges::binary_search(news_.clearing, src)) return false;
     port.clearing = false;
-    if (port.blocked || !can_light(src)) changed_.add(src);
+    if (port.blocked || !can_light(src)) cleared_.push_back(src);
     return true;
   });
 }

@@ -13,8 +13,7 @@ namespace heliostat {
 // move that failed, and restores what a reboot or a failed port took.
 class DeviceView {
  public:
-  // A port is added to `changed` when its circuit becomes lit or stops being, and when it has been cleared
-  // for no other. The arguments outlive this.
+  // A port is added to `changed` when its circuit becomes lit, or stops being. The arguments outlive this.
   DeviceView(const Fabric& fabric, SwitchDriver& driver, WorkList<TorId>& changed);
 
   // Takes in the device's news, and returns when there may be more.
@@ -48,6 +47,8 @@ class DeviceView {
   [[nodiscard]] bool lit(Time now, TorId src) const { return now >= ports_[src].lit_at; }
   // The device has yet to show that the port's earlier circuit has ended.
   [[nodiscard]] bool clearing(TorId src) const { return ports_[src].clearing; }
+  // The ports that stopped clearing in the last poll, and that no report of light will follow.
+  [[nodiscard]] const std::vector<TorId>& cleared() const { return cleared_; }
   // Whether its circuit is on no failed port.
   [[nodiscard]] bool can_light(TorId src) const;
   // Sorted.
@@ -82,6 +83,7 @@ class DeviceView {
   std::vector<SwitchPort> failed_;
   PortTimers locking_;
   std::vector<TorId> clearing_;
+  std::vector<TorId> cleared_;
   std::vector<PortSetting> batch_;
   DeviceNews news_;
   Authority authority_;

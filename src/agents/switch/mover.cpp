@@ -136,6 +136,11 @@ void Mover::advance(Time now, Authority authority) {
   if (now >= idle_at) awaiting_device_.drain([&](TorId src) { to_step_.add(src); });
   do {  // An emulated device may answer at once.
     device_due_ = device_.poll(now);
+    for (const TorId src : device_.cleared()) {
+      const TorId dst = target_.dst_of(src);
+      const bool waited = dst == kNoTor || dst == device_.matching().dst_of(src);
+      if (waited && ports_[src].progress == Progress::kMoving) to_step_.add(src);
+    }
     drain_ahead(to_step_, [&](TorId src) { prefetch(src); }, [&](TorId src) { step(now, src); });
   } while (device_.flush(now, authority));
 }
