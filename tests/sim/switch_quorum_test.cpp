@@ -113,6 +113,21 @@ TEST_F(SwitchRounds, ALeaderThatKnowsItWasForcedOutWiresNoSwitchThatHasLostItsDi
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
 }
 
+TEST_F(SwitchRounds, ASingleSwitchThatAnAbandonedResumeTookCanBeForcedBack) {
+  conditions_.side = {replica(2), spine(4)};
+  conditions_.from_switches = true;
+  wait(1s);
+  ASSERT_EQ(force(2, {ReplicaId(0), ReplicaId(1)}), Outcome::kDone);
+  simulator_.kill(replica(2));
+  conditions_.side.clear();
+  wait(1s);
+  ASSERT_FALSE(status_of(0).switches.back().serving);
+  ASSERT_EQ(force_resume({ReplicaId(2)}), "");
+  wait(2s);
+  outcome_of(ClearHalt{});
+  EXPECT_EQ(outcome_of(connect(circuit(4, 0, 1))), Outcome::kDone);
+}
+
 TEST_F(SwitchRounds, ThoseThatWereForcedOutCanBeForcedBackPastTheSwitchesToken) {
   force_out_a_working_majority();
   simulator_.kill(replica(2));

@@ -57,7 +57,18 @@ class Pacer {
   }
   // Shows a slow network, if the term changed a while ago.
   void heard_from_earlier_term() { heard_late_ |= awake_ - changed_at_ > heartbeat(); }
+  // A voter that had been given up on has answered after all. Once is a link that has come back. If it keeps
+  // happening, voters are slower than the timeout, and no term would ever change to show that.
+  void answered_after_silence() {
+    constexpr int kTelling = 3;
+    if (awake_ - late_answer_at_ < heartbeat()) return;
+    late_answer_at_ = awake_;
+    if (++late_answers_ < kTelling || unrest_ == kMostUnrest) return;
+    ++unrest_;
+    calm_since_ = awake_;
+  }
   void leader_is_working() {
+    late_answers_ = 0;
     // A quick election shows that the unrest came from leaders dying, not from a slow network or disk.
     while (unrest_ > kMostUnrestIfQuick && awake_ - changed_at_ < patience() / 8) --unrest_;
     if (unrest_ == 0 || awake_ - calm_since_ < 4 * patience()) return;
@@ -76,6 +87,8 @@ class Pacer {
   int unrest_ = 0;
   Time changed_at_;
   bool heard_late_ = false;
+  int late_answers_ = 0;  // Since a leader last worked.
+  Time late_answer_at_;
   Time calm_since_;
   Duration jitter_{};
   Random random_;

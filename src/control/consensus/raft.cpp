@@ -106,6 +106,9 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
                         message.sender == following_->incarnation;
   const Kinship kin = disowned ? Kinship::kGivesWay : kinship(log_, log_id(), message.ancestry);
   if (!reconcile(kin, from, message)) return;
+  if (const Peer& before = peers_[from.value];
+      trial_ && before.incarnation == message.sender && before.heard_at < pacer_.recently())
+    pacer_.answered_after_silence();
   peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now(), kLongAgo,
                         kin == Kinship::kUnproven};
   if (message.term < term_ && message.receiver == incarnation_) pacer_.heard_from_earlier_term();

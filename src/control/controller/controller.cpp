@@ -221,7 +221,14 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   void hear_switch(Time now, SpineId spine, const SwitchStatus& status, Outbox& out) {
     if (!leader_ || !state_.steers(spine)) return;
+    const bool refused_before = leader_->quorum.is_refused_by(spine);
     leader_->quorum.take(now, spine, status);
+    if (!refused_before && leader_->quorum.is_refused_by(spine)) {
+      out.notes.push_back(
+          fmt::format("switch {} belongs to other replicas; if those are gone for good, `heliostat replica "
+                      "force-resume` takes it over",
+                      spine));
+    }
     // A switch that is not heard is not admitted, and gets no moves.
     if (leader_->quorum.is_refused_by(spine) || leader_->quorum.superseded(now)) return;
     if (status.token > raft_.term()) return tokens_.take(raft_, spine, status.token, out);
@@ -370,7 +377,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       if (!serves) reply.text = refusal(now);
     } else if (const auto* force = std::get_if<ForceResume>(&request.body)) {
       Token above = raft_.leader() ? Token() : force->above;
-      if (leader_ && leader_->quorum.superseded(now)) above = leader_->quorum.outranked_by();
+      if (leader_) above = leader_->quorum.outranked_by();
       if (const Result<> forced = raft_.force_resume(force->gone, above); !forced) {
         reply.outcome = Outcome::kRefused;
         reply.text = forced.error().message;
