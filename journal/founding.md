@@ -26,7 +26,16 @@ stranger. Both have an answer now.
 
 - The name is in each membership, but a replica calls it *settled* only once a leader has said that it committed. That is stored in the same record
   as the first payload. Logs with unsettled names are compared as before, so a founding that fails halfway needs no operator.
-- Between settled names, the later generation prevails, as only an operator starts one. Within a generation they stay strangers.
+- Between settled names, the log that an operator forced last prevails. If neither was forced, they stay strangers.
+
+At first "last" meant the later generation, and the model agreed, since its new log always outranks the old. The script that first showed bug 4
+then failed in some runs. It deletes the switches' folders too, so nothing could tell the new log how far the old one had counted, and both were
+in their first forced generation, ordered by random bits. Where the old one was higher, its single disk could have stopped the new leader. Only a
+clock survives the loss of every disk. So a forced resume is dated, later than any date that a replica or switch reports, which makes a wrong
+clock harmless while one of them remembers. The generations of a log that gives way are ignored.
+
+The fault simulation then found a way round that, at seed 1227: an empty replica took the old log's generation from a trial election, and passed
+it to the new log's voters, who stopped. An empty replica now takes no generation from a trial.
 
 An id derived from the cluster's would have suited logs of earlier releases, but would give the logs from before and after a restore by 0.5.0
 the same name. So the first leader draws one, and the memo's version was raised to make that election unanimous. Then any unnamed log that turns

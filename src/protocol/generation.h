@@ -7,6 +7,7 @@
 #pragma once
 
 #include "base/id_limits.h"
+#include "base/units.h"
 
 namespace heliostat {
 
@@ -35,14 +36,21 @@ constexpr Token start_generation(Token last, ReplicaId candidate, std::uint64_t 
   return Token(generation << kTermBits | term_count(last.next()));
 }
 
-// Where a leader comes from, within its generation. A token cannot show a leader of another log, or one that
+// Where a leader comes from. A token cannot show a leader of another log, or one that
 // was elected by voters which have since been replaced.
 struct Origin {
   LogId log;
   std::uint64_t voter_changes = 0;
+  Time resumed_at;  // As in Membership.
 
-  [[nodiscard]] bool rules_out(const Origin& other) const {
-    return log != LogId() && (log != other.log || voter_changes > other.voter_changes);
+  [[nodiscard]] bool has_replaced(const Origin& other) const {
+    return log != other.log && resumed_at > other.resumed_at;
+  }
+  // For a switch that has obeyed this origin under the token `held`.
+  [[nodiscard]] bool rules_out(Token held, const Origin& other, Token token) const {
+    const bool same_generation = generation_of(token) == generation_of(held);
+    return has_replaced(other) ||
+           (same_generation && log != LogId() && (log != other.log || voter_changes > other.voter_changes));
   }
   friend bool operator==(const Origin&, const Origin&) = default;
 };

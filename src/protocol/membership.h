@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "base/id_limits.h"
+#include "base/units.h"
 
 namespace heliostat {
 
@@ -77,6 +78,9 @@ struct Membership {
   std::optional<LogPosition> upgraded_after;
   LogId log;  // Drawn by the first leader, or for a log of an earlier release, by the first that finds none.
   std::uint64_t voter_changes = 0;
+  // When a resume was last forced, but later than any other that was known of. 0 if none was. It orders two
+  // logs, which generations cannot once every disk that knew of the first has been lost.
+  Time resumed_at;
 
   [[nodiscard]] ReplicaSet electorate() const { return voters | former; }
   // These are known to have been the voters, even if this entry never commits.

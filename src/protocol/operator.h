@@ -11,6 +11,7 @@
 #include "fabric/schedule.h"
 #include "fabric/setting_list.h"
 #include "protocol/access.h"
+#include "protocol/generation.h"
 #include "protocol/membership.h"
 #include "protocol/notices.h"
 
@@ -55,6 +56,7 @@ struct ChangeMembers {
 struct ForceResume {
   std::vector<ReplicaId> gone;
   Token above;  // The highest that a switch or another replica holds.
+  Time after;   // Likewise, the last forced resume that any knows of.
 };
 // Accepts that the log has lost epochs which a switch holds, and goes on from above them.
 struct ClearHalt {};
@@ -164,8 +166,8 @@ struct ControllerStatus {
   bool disk_stalled = false;      // Its own disk has a write that is long overdue.
   std::vector<DrainView> drains;
   LogPosition last_entry;
-  std::uint64_t voter_changes = 0;  // That its log holds.
-  bool voters_changing = false;     // The last of those may not have committed.
+  Origin origin;                 // By the last entry of its log, committed or not.
+  bool voters_changing = false;  // The last change of voters may not have committed.
 };
 
 // From a leader that has confirmed its majority since the request arrived.

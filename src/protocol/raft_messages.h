@@ -61,6 +61,7 @@ struct Ancestry {
   std::optional<LogPosition> upgraded_after;
   std::uint64_t voter_changes = 0;
   bool voters_changing = false;  // The last of those may not have committed.
+  Time resumed_at;
   // Until it is settled, these stand in for an identity.
   LogPosition base;
   std::vector<EntryDigest> samples;
@@ -82,6 +83,7 @@ constexpr auto enum_names(Verdict) {
 struct Override {
   bool given = false;
   ReplicaSet gone;
+  Time at;  // For Membership::resumed_at.
 };
 
 struct VoteReply {

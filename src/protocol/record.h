@@ -163,6 +163,7 @@ struct Record {
   std::optional<Time> asked_at;  // Echoed by a node with events: names the request, and relates the clocks.
   ReplicaSet members;            // From a leader: the voters and learners.
   std::optional<Reach> reach;    // If it was asked for.
+  Time resumed_at;               // From a demand-aware switch: that of its leader's Origin.
 };
 
 }  // namespace heliostat

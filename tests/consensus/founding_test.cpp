@@ -15,8 +15,10 @@ class Founders : public ClusterOf<3, ChangingCluster> {
                      2s);
   }
   void found_anew() {
+    for (const int id : {0, 1, 2}) crash(id);
+    run_for(10ms);
     for (const int id : {0, 1, 2}) restart_with(id, {});
-    ASSERT_EQ(ask(0, [](Raft& raft) { return raft.force_resume({}); }), "");
+    ASSERT_EQ(ask(0, [&](Raft& raft) { return raft.force_resume({}, {}, now()); }), "");
     ASSERT_TRUE(settle() && commit("new") && settle());
   }
   void expect_only_the_new_log_at(int id) {
@@ -104,6 +106,25 @@ TEST_F(Founders, ADiskOfTheEarlierLogIsSetAsideAndCaughtUp) {
   EXPECT_EQ(recover(aside, {ReplicaSet::first(3)})->log.last(),
             recover(old, {ReplicaSet::first(3)})->log.last());
 
+  for (const int id : {0, 1, 2}) restart(id);
+  expect_only_the_new_log_at(2);
+}
+
+// Nothing that knew of the earlier log's generation was left to tell the new one.
+TEST_F(Founders, ADiskOfTheEarlierLogGivesWayThoughItsGenerationIsLater) {
+  const Token high = start_generation(start_generation(raft(0).term(), ReplicaId(0), 1), ReplicaId(0), 1);
+  EXPECT_EQ(ask(0, [&](Raft& raft) { return raft.force_resume({}, high, now()); }), "");
+  ASSERT_TRUE(settle() && commit("old") && settle());
+  const DiskImage old = machine(2).disk;
+  found_anew();
+  const Token term = raft(0).term();
+  ASSERT_LT(term, high);
+  isolate({2});
+  restart_with(2, old);
+  run_for(200ms);
+  heal();
+  expect_only_the_new_log_at(2);
+  EXPECT_EQ(raft(0).term(), term);
   for (const int id : {0, 1, 2}) restart(id);
   expect_only_the_new_log_at(2);
 }

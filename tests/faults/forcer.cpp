@@ -54,6 +54,11 @@ void Forcer::sent(Time /*now*/, Life from, NodeId /*to*/, const Message& message
   if (status != nullptr && forced_resumes(status->token) > 0 && status->remembers) unfenced_.erase(from.node);
 }
 
+void Forcer::received(Time /*now*/, Life /*to*/, NodeId /*from*/, const Message& message) {
+  const auto* request = std::get_if<OperatorRequest>(&message);
+  if (request != nullptr && gone_.empty()) warden_.asked_before.insert(request->id);
+}
+
 Time Forcer::act() {
   const Time now = cluster_.simulator().now();
   if (gone_.empty() && now >= strike_at_ && now < heal_at_) strike();
@@ -102,6 +107,7 @@ void Forcer::Warden::sent(Time /*now*/, Life from, NodeId /*to*/, const Message&
   }
   const auto* reply = std::get_if<OperatorReply>(&message);
   if (reply == nullptr || !writes_.contains(reply->id) || history_.has(reply->id)) return;
+  if (reply->outcome == Outcome::kUnknown && asked_before.contains(reply->id)) return;
   require(reply->outcome == Outcome::kNotLeader || reply->outcome == Outcome::kRefused, Check::kLog,
           "{} was given up, yet its answer to request {} was \"{}\"", from.node, reply->id,
           name_of(reply->outcome));

@@ -20,6 +20,7 @@ class Forcer : public Witness {
          Time heal_at);
 
   void sent(Time now, Life from, NodeId to, const Message& message) override;
+  void received(Time now, Life to, NodeId from, const Message& message) override;
 
   // Does what is due, and returns when more is.
   Time act();
@@ -31,6 +32,8 @@ class Forcer : public Witness {
     Warden(const History& history, Coverage& coverage) : history_(history), coverage_(coverage) {}
     void sent(Time now, Life from, NodeId to, const Message& message) override;
     void received(Time now, Life to, NodeId from, const Message& message) override;
+
+    std::set<RequestId> asked_before;  // The forced resume, so their logs may hold these.
 
    private:
     const History& history_;

@@ -80,7 +80,10 @@ class Upheaval {
 
  private:
   void boot(NodeId id) {
-    simulator_.add(id, [this, id](const Boot& boot) { return make_node(site_, id, boot); });
+    simulator_.add(id, [this, id](Boot boot) {
+      boot.founded = writes_ > 0;
+      return make_node(site_, id, boot);
+    });
   }
   void wait(Duration span) { simulator_.run_until(simulator_.now() + span); }
   void tell(NodeId id, std::string text) { diary_.push_back({simulator_.now(), id, std::move(text)}); }
@@ -142,7 +145,12 @@ class Upheaval {
       const OperatorReply reply = write(voters_);
       if (reply.outcome == Outcome::kDone) return read(voters_);
       require(tries < 3, Check::kConvergence, "the voters take no write: {}", reply.text);
-      // As the refusal says: a leader of replicas that were replaced may have drawn a voter to itself.
+      // Does as the refusal says.
+      for (const ReplicaId id : voters_.ids()) {
+        if (reply.text.starts_with(
+                fmt::format("replica {} holds a log that a forced resume has replaced", id)))
+          empty_disks(ReplicaSet::of(id));
+      }
       if (reply.text.contains("stop these replicas")) empty_disks(others());
       wait(300ms);
     }
@@ -235,8 +243,10 @@ class Upheaval {
 
   void lose_every_disk() {
     empty_disks(ReplicaSet::first(kPlaces));
-    if (random_.chance(0.5)) {
-      for (const NodeId id : switches_) simulator_.restart(id);
+    const std::size_t fate_of_switches = random_.below(3);
+    for (const NodeId id : switches_) {
+      if (fate_of_switches == 2) simulator_.replace_disk(id, {});
+      if (fate_of_switches > 0) simulator_.restart(id);
     }
     wait(300ms);
     read(ReplicaSet::first(kPlaces));

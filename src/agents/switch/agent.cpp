@@ -141,6 +141,7 @@ Record SwitchAgent::record(Time now, const RecordRequest& request) const {
                                         unused[0].src,
                                         unused.size() > 1 ? ", nor can others on theirs" : ""));
   }
+  record.resumed_at = gate_.origin().resumed_at;
   if (request.known) events_.fill(request, record);
   return record;
 }

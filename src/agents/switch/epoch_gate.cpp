@@ -31,10 +31,9 @@ EpochGate::EpochGate(Incarnation boot, const KeptRecord& record) : boot_(boot) {
 }
 
 EpochGate::Verdict EpochGate::judge(const SwitchCommand& command) {
-  const bool same_generation = generation_of(command.token) == generation_of(token_);
-  if (command.token < token_ || (same_generation && origin_.rules_out(command.origin)))
+  if (command.token < token_ || origin_.rules_out(token_, command.origin, command.token))
     return Verdict::kFenced;
-  to_keep_ = to_keep_ || !same_generation || command.origin != origin_;
+  to_keep_ = to_keep_ || generation_of(command.token) != generation_of(token_) || command.origin != origin_;
   round_ = command.token > token_ ? command.round : std::max(round_, command.round);
   token_ = command.token;
   origin_ = command.origin;

@@ -36,7 +36,7 @@ Override Ballot::all_overrides() const {
   Override all;
   for (const auto& [id, vote] : votes_) {
     if (vote.operator_override.given && heeds_overrides_)
-      all = {true, all.gone | vote.operator_override.gone};
+      all = {true, all.gone | vote.operator_override.gone, std::max(all.at, vote.operator_override.at)};
   }
   return all;
 }
@@ -78,6 +78,7 @@ Membership Ballot::members_after(LogIndex first) const {
   if (won_by_majority()) return members_;
   const ReplicaSet gone = all_overrides().gone - granted();
   Membership after = members_;
+  if (forced()) after.resumed_at = std::max(after.resumed_at, all_overrides().at) + 1ns;
   for (const ReplicaId id : granted().ids()) {
     if (votes_.at(id).standing != Standing::kTrusted) after.lineage[id.value] = first;
   }

@@ -13,11 +13,11 @@ bool goes_past_upgrade(const Ancestry& log, const Ancestry& upgraded) {
   return upgraded.upgraded_after && log.upgraded_after.value_or(log.last) > *upgraded.upgraded_after;
 }
 
-// Only an operator starts a later generation, and so gives up whatever came before. A log with no settled
+// An operator who forces a resume gives up whatever came before. A log with no settled
 // identity is from before `named` got its own, or from elsewhere.
 bool prevails(const Ancestry& named, const Ancestry& other) {
-  const Generation later = generation_of(named.last.term);
-  const Generation earlier = generation_of(other.last.term);
+  const std::pair later(named.resumed_at, generation_of(named.last.term));
+  const std::pair earlier(other.resumed_at, generation_of(other.last.term));
   return named.settled &&
          (later > earlier || (later == earlier && !other.settled && !goes_past_upgrade(other, named)));
 }
@@ -71,7 +71,8 @@ Ancestry without_samples(const RaftLog& log, LogId settled) {
           known,
           members.upgraded_after,
           members.voter_changes,
-          !members.former.empty()};
+          !members.former.empty(),
+          members.resumed_at};
 }
 
 }  // namespace

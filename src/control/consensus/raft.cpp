@@ -27,6 +27,13 @@ std::string why_strangers(ReplicaId self, ReplicaSet strangers) {
       self, name_replicas(strangers));
 }
 
+std::string why_replaced(ReplicaId holder) {
+  return fmt::format(
+      "replica {} holds a log that a forced resume has replaced, so the logs have different histories. Move "
+      "its data folder away, and restart it",
+      holder);
+}
+
 // Leaves room for what arrives while a snapshot is written.
 std::size_t log_file_bytes(const ConsensusSettings& settings) {
   return (settings.snapshot_every_kib << 10) * 5 / 4;
@@ -109,10 +116,10 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   if (const Peer& before = peers_[from.value];
       trial_ && before.incarnation == message.sender && before.heard_at < pacer_.recently())
     pacer_.answered_after_silence();
-  peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now(), kLongAgo,
-                        kin == Kinship::kUnproven};
+  peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now(), kLongAgo, kin};
   if (message.term < term_ && message.receiver == incarnation_) pacer_.heard_from_earlier_term();
   pacer_.gauge().heard_from(pacer_.now(), from);
+  if (stays_out_of_trial(from, message)) return;
   observe_term(message.term);
   const bool for_this_boot_and_term = message.receiver == incarnation_ && message.term == term_;
   std::visit(Overloaded{
@@ -133,8 +140,11 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
 // Makes a message from another history safe to take. Returns false if it must be ignored.
 bool Raft::reconcile(Kinship kin, ReplicaId from, RaftMessage& message) {
   auto* request = std::get_if<VoteRequest>(&message.body);
-  const bool from_leader = message.term >= term_ && (std::holds_alternative<Append>(message.body) ||
-                                                     std::holds_alternative<SnapshotPiece>(message.body));
+  const bool leads =
+      std::holds_alternative<Append>(message.body) || std::holds_alternative<SnapshotPiece>(message.body);
+  // The generations of another log say nothing about this one's, and must not stop its leaders.
+  const Generation ours = generation_of(term_);
+  const Generation theirs = generation_of(message.term);
   switch (kin) {
     case Kinship::kSame:
       return true;
@@ -142,20 +152,27 @@ bool Raft::reconcile(Kinship kin, ReplicaId from, RaftMessage& message) {
       message.standing = Standing::kEmpty;
       return true;
     case Kinship::kPrevails:
+      if (theirs > ours) break;
       message.standing = Standing::kEmpty;
       if (request != nullptr) request->last = {};
-      return !from_leader;
+      return !leads || message.term < term_;
     case Kinship::kGivesWay:
+      if (ours > theirs && !leads) break;
       if (request != nullptr) request->last = std::max(request->last, log_.last());
-      if (!from_leader) return true;
-      observe_term(message.term);
-      if (leader_state_ || !storage_.idle()) return false;
-      start_over();
+      if (!leads || (ours == theirs && message.term < term_)) return true;
+      if (leader_state_) step_down("another log has replaced this one");
+      if (!storage_.idle()) return false;
+      start_over(message.term);
       return true;
     case Kinship::kStrangers:
       break;
   }
-  if (std::exchange(peers_[from.value].contradicted_at, pacer_.now()) == kLongAgo)
+  // So that the candidate can say what stands in its way.
+  if (request != nullptr)
+    send(from, message.sender, VoteReply{request->trial, message.term, Verdict::kLogBehind});
+  peers_[from.value].kinship = kin;
+  if (std::exchange(peers_[from.value].contradicted_at, pacer_.now()) == kLongAgo &&
+      kin == Kinship::kStrangers)
     note(why_strangers(self_, ReplicaSet::of(from)));
   return false;
 }
@@ -305,7 +322,10 @@ std::string Raft::why_unavailable() const {
   ReplicaSet unproven;
   for (const ReplicaId id : log_.members().all().ids()) {
     if (peer(id).contradicted_at >= pacer_.recently()) strangers.add(id);
-    if (peer(id).unproven) unproven.add(id);
+    if (peer(id).kinship == Kinship::kUnproven) unproven.add(id);
+    if (!strangers.has(id)) continue;
+    if (peer(id).kinship == Kinship::kPrevails) return why_replaced(id);
+    if (peer(id).kinship == Kinship::kGivesWay) return why_replaced(self_);
   }
   if (log_.members().has_majority(unproven) && !override_.given) strangers = strangers | unproven;
   if (!strangers.empty()) return why_strangers(self_, strangers);

@@ -119,8 +119,8 @@ class Raft {
   void allow_founding(bool allowed) { may_found_ = allowed; }
   // Lets the other replicas elect a leader without `gone`, which it then removes if they are members. May
   // lose committed entries, so ask the replica with the best log. The new generation outranks `above`, a
-  // token met elsewhere.
-  Result<> force_resume(const std::vector<ReplicaId>& gone, Token above = {});
+  // token met elsewhere, and is dated later than `after`.
+  Result<> force_resume(const std::vector<ReplicaId>& gone, Token above = {}, Time after = {});
 
   // True once this replica leads and has applied an entry of its own term, and so every earlier one.
   [[nodiscard]] bool leading() const;
@@ -131,7 +131,10 @@ class Raft {
   // By the last entry that names them, committed or not.
   [[nodiscard]] const Membership& latest_members() const { return log_.members(); }
   // As far as it has committed.
-  [[nodiscard]] Origin origin() const { return {log_id(), log_.members_at(commit_).voter_changes}; }
+  [[nodiscard]] Origin origin() const {
+    const Membership members = log_.members_at(commit_);
+    return {log_id(), members.voter_changes, members.resumed_at};
+  }
   // Whether it knows of no log that anyone can have relied on.
   [[nodiscard]] bool unfounded() const { return log_id() == LogId() && log_.unused(); }
   [[nodiscard]] Token term() const { return term_; }
@@ -160,7 +163,7 @@ class Raft {
     bool trusted = false;
     Time heard_at = kLongAgo;
     Time contradicted_at = kLongAgo;  // When it last spoke from a log of another history.
-    bool unproven = false;            // Its log could not be shown to be of this one.
+    Kinship kinship = Kinship::kSame;
   };
   // This replica's dealings with the leader of its term.
   struct Following {
@@ -209,6 +212,7 @@ class Raft {
   void campaign();
 
   void ask_for_votes();
+  bool stays_out_of_trial(ReplicaId from, const RaftMessage& message);
   void on_vote_request(ReplicaId from, const RaftMessage& message, const VoteRequest& request);
   void on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteReply& reply);
   void make_way_for(ReplicaId rival, Standing standing, LogPosition last);
@@ -225,7 +229,7 @@ class Raft {
 
   // raft_follower.cpp
   bool follow(ReplicaId from, const RaftMessage& message, Duration grace);
-  void start_over();
+  void start_over(Token term);
   void on_append(ReplicaId from, const RaftMessage& message, Append& append);
   void on_snapshot(ReplicaId from, const RaftMessage& message, SnapshotPiece& piece);
   void reject(const Append& append);

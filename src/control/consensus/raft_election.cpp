@@ -90,6 +90,17 @@ Verdict Raft::judge(ReplicaId from, Token term, const VoteRequest& request) cons
   return request.last < log_.last() ? Verdict::kLogBehind : Verdict::kGranted;
 }
 
+// An empty replica belongs to no log yet, and would carry one log's generation to the voters of another. So
+// it takes none from a trial, and answers in the candidate's term.
+bool Raft::stays_out_of_trial(ReplicaId from, const RaftMessage& message) {
+  if (log_.last().index > 0 || generation_of(message.term) <= generation_of(term_)) return false;
+  const auto* request = std::get_if<VoteRequest>(&message.body);
+  if (request == nullptr || !request->trial) return std::holds_alternative<VoteReply>(message.body);
+  send(from, message.sender, VoteReply{true, message.term, judge(from, message.term, *request), override_});
+  out_.messages.back().message.term = message.term;
+  return true;
+}
+
 void Raft::on_vote_request(ReplicaId from, const RaftMessage& message, const VoteRequest& request) {
   const Verdict verdict = judge(from, message.term, request);
   if (verdict == Verdict::kLogBehind && request.last.index > 0) outvoted_at_ = pacer_.now();
@@ -167,12 +178,12 @@ void Raft::count_votes() {
   ask_for_votes();
 }
 
-Result<> Raft::force_resume(const std::vector<ReplicaId>& gone, Token above) {
+Result<> Raft::force_resume(const std::vector<ReplicaId>& gone, Token above, Time after) {
   if (leader() && generation_of(above) <= generation_of(term_))
     return failed("replica {} is leading, so nothing needs forcing: remove the member instead", *leader());
   if (forced_resumes(std::max(term_, above)) >= kMostForcedResumes)
     return failed("a cluster can be forced to resume at most {} times", kMostForcedResumes);
-  Override operator_override{.given = true};
+  Override operator_override{.given = true, .at = after};
   for (const ReplicaId id : gone) {
     if (!IdLimits::allows(id)) return bad_input("replica ids are below {}", kMaxReplicas);
     if (peer(id).heard_at >= pacer_.recently()) {

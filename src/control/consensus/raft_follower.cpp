@@ -49,8 +49,8 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
   return true;
 }
 
-// Goes on as if it had booted with an empty disk, but for its term.
-void Raft::start_over() {
+// Goes on in `term` as if it had booted with an empty disk.
+void Raft::start_over(Token term) {
   note(fmt::format("the leader's log has another history, and replaces this replica's, which is kept as {}",
                    kGivenUpLogFile));
   const Membership first_members{.voters = ReplicaSet::first(founders_)};
@@ -58,11 +58,12 @@ void Raft::start_over() {
   log_ = RaftLog({}, first_members);
   commit_ = 0;
   applier_.start_over();
-  following_.reset();
+  enter_term(term);
   incarnation_ = Incarnation(pacer_.draw() | 1U);  // What the last one acknowledged no longer counts.
   standing_ = Standing::kRestarted;
   lineage_ = 0;
   sound_from_.reset();
+  vote_ = Vote{self_, incarnation_};
   members_current_ = false;
   flush_storage();
 }

@@ -125,6 +125,7 @@ void Storage::start_over(Token term, const RaftLog& log, const Membership& first
   snapshot_ = durable_snapshot_ = FrozenSnapshot::of({.members = first_members});
   log_id_ = {};
   durable_.through = sealed_ = 0;
+  durable_.term = {};
   cycle_base_.reset();
   has_log_ = false;
 }

@@ -378,7 +378,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     } else if (const auto* force = std::get_if<ForceResume>(&request.body)) {
       Token above = raft_.leader() ? Token() : force->above;
       if (leader_) above = leader_->quorum.outranked_by();
-      if (const Result<> forced = raft_.force_resume(force->gone, above); !forced) {
+      const Time after = std::max({now, force->after, leader_ ? leader_->quorum.last_resume() : Time()});
+      if (const Result<> forced = raft_.force_resume(force->gone, above, after); !forced) {
         reply.outcome = Outcome::kRefused;
         reply.text = forced.error().message;
       } else {
@@ -422,8 +423,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
       view.replicas.push_back({member.id, member.voter, member.trusted, member.heard});
     view.disk_stalled = raft_.disk_stalled();
     view.last_entry = raft_.last_entry();
-    view.voter_changes = raft_.latest_members().voter_changes;
-    view.voters_changing = !raft_.latest_members().former.empty();
+    const Membership& members = raft_.latest_members();
+    view.origin = {members.log, members.voter_changes, members.resumed_at};
+    view.voters_changing = !members.former.empty();
     view.settings = settings_;
     view.voters_wanted = site_.fabric.consensus.replicas;
     demand_.describe(now, view);

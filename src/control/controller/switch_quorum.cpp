@@ -81,9 +81,8 @@ bool SwitchQuorum::accepts(const Answer& answer) const {
 }
 
 bool SwitchQuorum::outranks(const Answer& answer) const {
-  const Generation theirs = generation_of(answer.token);
-  return theirs > generation_of(token_) ||
-         (theirs == generation_of(token_) && answer.origin.rules_out(origin_));
+  return generation_of(answer.token) > generation_of(token_) ||
+         answer.origin.rules_out(answer.token, origin_, token_);
 }
 
 Token SwitchQuorum::outranked_by() const {
@@ -94,6 +93,12 @@ Token SwitchQuorum::outranked_by() const {
     highest = std::max(highest, later ? answer.token : start_generation(token_, ReplicaId(), 0));
   }
   return highest;
+}
+
+Time SwitchQuorum::last_resume() const {
+  Time last;
+  for (const Answer& answer : answers_ | std::views::values) last = std::max(last, answer.origin.resumed_at);
+  return last;
 }
 
 std::string SwitchQuorum::why_too_few(std::size_t accepting) const {

@@ -24,13 +24,17 @@ const ControllerStatus& with_best_log(const std::vector<const OperatorReply*>& r
   };
   const auto rank = [&](const OperatorReply* reply) {
     const ControllerStatus& status = *reply->status;
+    const bool given_up = std::ranges::any_of(replies, [&](const OperatorReply* other) {
+      return other->status->origin.has_replaced(status.origin);
+    });
     const bool replaced = std::ranges::any_of(replies, [&](const OperatorReply* other) {
       return generation(other) == generation(reply) &&
-             other->status->voter_changes > status.voter_changes + (other->status->voters_changing ? 1 : 0);
+             other->status->origin.voter_changes >
+                 status.origin.voter_changes + (other->status->voters_changing ? 1 : 0);
     });
     const bool votes = std::ranges::any_of(
         status.replicas, [&](const ReplicaView& view) { return view.id == status.replica && view.voter; });
-    return std::tuple(generation(reply), !replaced, status.leading, reply->leader.has_value(),
+    return std::tuple(!given_up, generation(reply), !replaced, status.leading, reply->leader.has_value(),
                       status.last_entry, votes);
   };
   return *(*std::ranges::max_element(replies, {}, rank))->status;
@@ -51,6 +55,7 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
   ReplicaSet unaccounted = started;
   for (const ReplicaId id : gone) unaccounted = unaccounted - ReplicaSet::of(id);
   Token known;
+  Time after;
   for (const OperatorReply* reply : replies) {
     const ControllerStatus& status = *reply->status;
     if (std::ranges::count(gone, status.replica) > 0) {
@@ -60,6 +65,7 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
     }
     unaccounted = unaccounted - ReplicaSet::of(status.replica);
     known = std::max(known, status.term);
+    after = std::max(after, status.origin.resumed_at);
   }
   const ControllerStatus& best = with_best_log(replies);
   if (!unaccounted.empty() && !best.leading) {
@@ -73,9 +79,11 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
   Token above = known;
   for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {
     const auto* record = survey.answer<Record>(node_of(spine));
-    if (record != nullptr && is_credible(record->term, known)) above = std::max(above, record->term);
+    if (record == nullptr || !is_credible(record->term, known)) continue;
+    above = std::max(above, record->term);
+    after = std::max(after, record->resumed_at);
   }
-  return PlannedResume{node_of(best.replica), {gone, above}};
+  return PlannedResume{node_of(best.replica), {gone, above, after}};
 }
 
 std::string why_resume_is_needed(std::span<const NodeId> replicas, const Survey& survey) {

@@ -132,8 +132,8 @@ std::string why_nobody_answers(std::span<const NodeId> replicas, const Survey& s
 // The leader's; or without one, that of the replica that knows most. Null if none answered.
 const ControllerStatus* best_status(std::span<const NodeId> replicas, const Survey& survey) {
   const auto rank = [](const ControllerStatus& status) {
-    return std::tuple(generation_of(status.last_entry.term), status.leading, !status.refusal.empty(),
-                      status.term, status.last_entry, status.epoch);
+    return std::tuple(status.origin.resumed_at, generation_of(status.last_entry.term), status.leading,
+                      !status.refusal.empty(), status.term, status.last_entry, status.epoch);
   };
   const ControllerStatus* best = nullptr;
   for (const NodeId replica : replicas) {
