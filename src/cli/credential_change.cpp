@@ -55,7 +55,8 @@ class CredentialChange final : public OperatorCommand {
     // The token is on disk before any replica accepts it, so that no outcome loses it.
     std::error_code ignored;
     const bool repeat = std::filesystem::exists(out_, ignored);
-    if (!call_.request_id) call_.request_id = CallOptions::random_request_id();
+    call_.id_is_new = !call_.request_id;
+    if (call_.id_is_new) call_.request_id = CallOptions::random_request_id();
     const std::string purpose = fmt::format("{} {} {} {}", name_of(kAction), name_, kind_, *call_.request_id);
     if (!repeat) HELIO_TRY(write_new_token(out_, purpose));
     const std::string token = repeat ? read_token_file(out_).value_or("") : HELIO_TRY(read_token_file(out_));

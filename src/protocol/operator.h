@@ -17,20 +17,14 @@
 
 namespace heliostat {
 
-// A spine that a schedule changes.
-struct SpineUse {
-  SpineId spine;
-  bool keeps_circuits = false;  // Some circuit of the schedule is still there after its last step.
-};
-
 // Replaces any schedule that is still running. Done once the switches hold its last step.
 struct ApplySchedule {
   Schedule schedule;
   std::optional<Time> start;   // A date. Empty means now.
   bool pause_planning = true;  // Stops the planner from undoing it, until planning is resumed.
-  // If the first steps went ahead in parts: how many, and the spines of the whole schedule.
+  // If the first steps went ahead in parts: how many, and the final_ports() of the whole schedule.
   std::uint64_t steps_ahead = 0;
-  std::vector<SpineUse> spines;
+  std::vector<Change> ends_with;
   bool by_leaders_clock =
       false;  // `start` is then no date, and stays in step with a trace if the date is set.
 };
@@ -112,7 +106,7 @@ enum class Outcome : std::uint8_t {
   kRefused,    // Nothing was done, and asking again will not help until `text` is dealt with.
   kInvalid,    // Nothing was done: the request is wrong.
   kUnknown,    // The leader lost its majority after proposing it. Safe to repeat.
-  kReplaced,   // A schedule that committed, and that another replaced before it had finished.
+  kReplaced,   // It committed, and a later request replaced or undid it before it had finished.
 };
 constexpr auto enum_names(Outcome) {
   return std::to_array<std::string_view>(

@@ -53,7 +53,7 @@ void Operator::start(decltype(OperatorRequest::body) body, Time give_up_at) {
 }
 
 void Operator::apply_last_schedule() {
-  last_schedule_ = draw_schedule();
+  last_schedule_ = draw_schedule(random_, site_.fabric);
   spare_pins();
   start(last_schedule_, kNever);
 }
@@ -84,42 +84,41 @@ decltype(OperatorRequest::body) Operator::draw_request() {
     return ChangeMembers{*to_add.ids().begin(), true};
   if (changes_members_ && random_.chance(0.4)) return draw_membership_change();
   if (drains_ && random_.chance(0.4)) return draw_drain();
-  if (random_.chance(0.5)) return draw_schedule();
+  if (random_.chance(0.5)) return draw_schedule(random_, site_.fabric);
   if (random_.chance(0.4)) return SetPaused{random_.chance(0.2)};
   if (random_.chance(0.4)) return ShowWiring{};
-  SetPins pins{.pin = {draw_circuit()}};
+  SetPins pins{.pin = {draw_circuit(random_, site_.fabric)}};
   std::ranges::copy_if(history_.pins(), std::back_inserter(pins.unpin),
                        [&](const Circuit& /*pin*/) { return random_.chance(0.7); });
   if (random_.chance(0.4)) pins.pin.clear();
   return pins;
 }
 
-ApplySchedule Operator::draw_schedule() {
-  ApplySchedule apply{.schedule = {.staged = random_.chance(0.3)}, .pause_planning = random_.chance(0.25)};
+ApplySchedule draw_schedule(Random& random, const Fabric& fabric) {
+  ApplySchedule apply{.schedule = {.staged = random.chance(0.3)}, .pause_planning = random.chance(0.25)};
   Duration at{};
-  for (std::int64_t steps = random_.chance(0.1) ? 0 : random_.between(1, 3); steps > 0;
-       --steps, at += 1us * random_.between(1, 15'000)) {
-    Stage stage{.blackout = apply.schedule.staged && random_.chance(0.2)};
-    for (std::int64_t changes = random_.between(1, 6); changes > 0; --changes) {
-      const Circuit circuit = draw_circuit();
-      stage.changes.push_back({circuit.spine, circuit.src, random_.chance(0.15) ? kNoTor : circuit.dst});
+  for (std::int64_t steps = random.chance(0.1) ? 0 : random.between(1, 3); steps > 0;
+       --steps, at += 1us * random.between(1, 15'000)) {
+    Stage stage{.blackout = apply.schedule.staged && random.chance(0.2)};
+    for (std::int64_t changes = random.between(1, 6); changes > 0; --changes) {
+      const Circuit circuit = draw_circuit(random, fabric);
+      stage.changes.push_back({circuit.spine, circuit.src, random.chance(0.15) ? kNoTor : circuit.dst});
     }
     apply.schedule.steps.push_back({at, std::move(stage)});
   }
   return apply;
 }
 
-Circuit Operator::draw_circuit() {
-  const Fabric& fabric = site_.fabric;
-  const auto [src, dst] = draw_pair(random_, fabric);
-  return {SpineId(fabric.first_spine(SpineKind::kDemandAware) + random_.below(fabric.demand_aware.spines)),
+Circuit draw_circuit(Random& random, const Fabric& fabric) {
+  const auto [src, dst] = draw_pair(random, fabric);
+  return {SpineId(fabric.first_spine(SpineKind::kDemandAware) + random.below(fabric.demand_aware.spines)),
           src, dst};
 }
 
 // Of demand-aware spines and ports only, since the checks of reachability probe every static and rotor path.
 SetDrained Operator::draw_drain() {
   if (!history_.drains().empty() && random_.chance(0.4)) return {history_.drains().begin()->first, false};
-  const Circuit circuit = draw_circuit();
+  const Circuit circuit = draw_circuit(random_, site_.fabric);
   return {{circuit.spine, random_.chance(0.6) ? std::optional(circuit.src) : std::nullopt}, true};
 }
 

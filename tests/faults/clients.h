@@ -14,6 +14,9 @@ inline constexpr NodeId kInspector{Role::kClient, 1};
 inline constexpr NodeId kProber{Role::kClient, 2};
 constexpr NodeId feeder_of(HostId host) { return {Role::kClient, 3U + host.value}; }
 
+Circuit draw_circuit(Random& random, const Fabric& fabric);
+ApplySchedule draw_schedule(Random& random, const Fabric& fabric);
+
 // Applies schedules, pins circuits, drains, pauses planning and changes the membership, at random. It repeats
 // a request, at any replica, until it has a final answer or tires of it.
 class Operator : public Node {
@@ -37,8 +40,6 @@ class Operator : public Node {
   // any.
   bool spare_pins();
   decltype(OperatorRequest::body) draw_request();
-  ApplySchedule draw_schedule();
-  Circuit draw_circuit();
   SetDrained draw_drain();
   decltype(OperatorRequest::body) draw_membership_change();
 

@@ -17,6 +17,7 @@
 #include "faults/scenario.h"
 #include "faults/scheduler.h"
 #include "faults/upheaval.h"
+#include "faults/uploader.h"
 #include "faults/violation.h"
 
 namespace heliostat::faults {
@@ -123,6 +124,10 @@ class Trial {
       return std::make_unique<Operator>(site_, staffing_, log_, history_, random_, kHealAt);
     });
     operator_ = dynamic_cast<Operator*>(simulator().node(kOperator));
+    if (kind != TrialKind::kPlain) return;
+    simulator().add(Uploader::kNode, [this](const Boot& boot) {
+      return std::make_unique<Uploader>(site_.fabric, staffing_.controllers, coverage_, boot, kHealAt);
+    });
   }
 
   void run_until(Time end) {

@@ -80,8 +80,8 @@ TEST_F(Access, WaitingRequestsKeepOutNeitherOthersNorACancel) {
         OperatorCall(replicas_, {RequestId(1 + number), SetPins{.pin = {circuit(2, 0, 1)}}, holder(1)}, 1h));
     wait(20ms);
   }
-  EXPECT_THAT(call(SetPaused{true}, holder(1)).text, HasSubstr("still open"));
-  must(SetPaused{true});
+  EXPECT_THAT(call(SetPaused{false}, holder(1)).text, HasSubstr("still open"));
+  must(SetPaused{false});
   must(ShowWiring{}, holder(1));
   must(ApplySchedule{}, holder(1));
   must(ChangeCredential{kRevoke, "bot"}, holder(1));

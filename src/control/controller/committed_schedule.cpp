@@ -32,6 +32,7 @@ Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
     steps.append(entry.schedule.steps);
     facts_.schedule = {
         entry.request, {entry.schedule.staged, std::move(steps)}, entry.proposed_at - entry.start};
+    if (entry.checked_at) await_holding(entry.request);
     if (entry.starts_by_date) facts_.schedule->start_date = entry.start;
   }
   return {};

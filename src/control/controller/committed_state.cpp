@@ -8,6 +8,7 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kTermsKept = 1024;
+constexpr std::size_t kUnheldKept = 4096;
 
 template <class T>
 void push_bounded(std::vector<T>& items, T item, std::size_t most) {
@@ -74,6 +75,7 @@ Result<> CommittedState::take(Token term, const AdmitEntry& entry) {
 Result<> CommittedState::take(Token /*term*/, const SettingEntry& entry) {
   remember(entry.request);
   if (const auto* pins = std::get_if<SetPins>(&entry.change)) {
+    if (entry.checked_at && !pins->pin.empty()) await_holding(entry.request);
     for (const Circuit& pin : pins->pin) {
       HELIO_TRY(check_spine(pin.spine));
       // In earlier formats, every pin and drain drops the parts.
@@ -132,7 +134,9 @@ Result<> CommittedState::take(Token /*term*/, const DrainEntry& entry) {
   change_orders(entry.request);
   if (entry.change.drained && (!entry.checked_at || partial_ports_.uses(entry.change.part))) drop_partial();
   facts_.drains.set(entry.change.part, entry.change.drained);
-  if (!entry.change.drained) facts_.emptied.set(entry.change.part, false);
+  if (entry.change.drained) return {};
+  facts_.emptied.set(entry.change.part, false);
+  facts_.cleared.set(entry.change.part, false);
   return {};
 }
 
@@ -141,6 +145,19 @@ Result<> CommittedState::take(Token /*term*/, const EmptiedEntry& entry) {
     facts_.emptied.set(entry.part, true);
   return {};
 }
+
+Result<> CommittedState::take(Token /*term*/, const ClearedEntry& entry) {
+  if (entry.orders_count == facts_.orders_count && facts_.drains.has(entry.part))
+    facts_.cleared.set(entry.part, entry.cleared);
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const HeldEntry& entry) {
+  std::erase(facts_.unheld, entry.request);
+  return {};
+}
+
+void CommittedState::await_holding(RequestId id) { push_bounded(facts_.unheld, id, kUnheldKept); }
 
 Result<> CommittedState::take(Token /*term*/, const FabricEntry& entry) {
   change_orders(entry.request);

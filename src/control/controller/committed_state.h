@@ -71,7 +71,9 @@ struct CommittedFacts {
   DrainSet emptied;                 // The drains that have had their EmptiedEntry.
   std::uint64_t revision = 0;       // Counts the entries that named one, and took effect.
   RequestArchive older_requests;
-  std::vector<Growth> growths;  // Of the last FabricEntry.
+  std::vector<Growth> growths;    // Of the last FabricEntry.
+  std::vector<RequestId> unheld;  // The last schedules and pins that have had no HeldEntry.
+  DrainSet cleared;               // By their last ClearedEntry.
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -137,6 +139,8 @@ class CommittedState {
   Result<> take(Token term, const DrainEntry& entry);
   Result<> take(Token term, const FabricEntry& entry);
   Result<> take(Token term, const EmptiedEntry& entry);
+  Result<> take(Token term, const HeldEntry& entry);
+  Result<> take(Token term, const ClearedEntry& entry);
   Result<> take(Token term, const KeyringEntry& entry);
 
   void next_epoch(Token term);
@@ -147,6 +151,7 @@ class CommittedState {
   void drop_partial();
   Result<> note_partial_ports(const ScheduleStep& step);
   void change_orders(RequestId request);
+  void await_holding(RequestId id);
   void remember(RequestId id, bool unfinished = false);
   Result<> add_target(std::span<const Change> changes, bool displaces_for_good = false);
   void clear_target();

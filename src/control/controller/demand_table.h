@@ -36,6 +36,7 @@ class DemandTable {
   // What a leader's collectors pass on to the hosts.
   void set_orders(HostOrders orders);
   void withhold_orders(bool withheld);
+  [[nodiscard]] bool ever_heard(HostId host) const { return hosts_[host].rows_from != kLongAgo; }
   [[nodiscard]] const OrderProgress& progress_of(HostId host) const { return hosts_[host].progress; }
   [[nodiscard]] bool stale(HostId host) const { return hosts_[host].stale; }
 

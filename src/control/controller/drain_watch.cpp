@@ -27,6 +27,9 @@ void DrainWatch::advance(Time now) {
   for (const Drain& part : facts.drains.parts) {
     std::string waits = wait_for_circuits(now, part);
     if (waits.empty()) waits = wait_for_hosts(part);
+    record_clearance(part, waits.empty());
+    if (waits.empty() && clearances_.contains(part) && !facts.cleared.has(part))
+      waits = "the log has yet to record that it is clear";
     views_.push_back({part, std::move(waits)});
   }
 }
@@ -35,6 +38,7 @@ void DrainWatch::note_new_orders() {
   const CommittedFacts& facts = state_.facts();
   std::erase_if(awaited_, [&](const auto& entry) { return !facts.drains.has(entry.first); });
   proposed_.clear();
+  clearances_.clear();
   recent_orders_.emplace_front(facts.orders_id, facts.drains);
   if (recent_orders_.size() > kOrdersKept) recent_orders_.pop_back();
 }
@@ -65,8 +69,9 @@ void DrainWatch::gather_words() {
     // The agent of a real ToR sends on nothing but circuits.
     const bool off = all_in(state_.facts().drains) &&
                      (site_.layout.first_switch > 0 || std::ranges::binary_search(unheard, host));
-    words_.try_emplace({progress.orders, progress.drains_in_use, stale, off, all_in(state_.facts().emptied)},
-                       host);
+    words_.try_emplace(
+        {progress.orders, progress.drains_in_use, stale, off, all_in(state_.facts().emptied), is_lost(host)},
+        host);
   }
 }
 
@@ -117,12 +122,37 @@ std::string DrainWatch::wait_for_switch(Time now, const Drain& part, SpineId spi
   return "";
 }
 
+bool DrainWatch::is_lost(HostId host) const {
+  const OrderProgress& progress = demand_.progress_of(host);
+  const bool forgotten = progress.orders != RequestId() && progress.drains_in_use == 0 &&
+                         std::ranges::count(recent_orders_ | std::views::keys, progress.orders) == 0;
+  return demand_.stale(host) && (!demand_.ever_heard(host) || forgotten);
+}
+
+// The log stands in for a word that this leader lacks, but never against one that it has.
+void DrainWatch::record_clearance(const Drain& part, bool safe) {
+  const CommittedFacts& facts = state_.facts();
+  if (part.spine && state_.steers(*part.spine)) return;
+  const auto in_doubt = [&](const Word& word) {
+    return word.stale && !clears(word, part) && may_use(word, part);
+  };
+  if (!safe && std::ranges::none_of(words_ | std::views::keys, in_doubt)) return;
+  bool& logged = clearances_.try_emplace(part, facts.cleared.has(part)).first->second;
+  if (std::exchange(logged, safe) != safe) proposer_.propose(ClearedEntry{part, facts.orders_count, safe});
+}
+
+// Of a stale host whose last word does not clear the part.
+bool DrainWatch::may_use(const Word& word, const Drain& part) const {
+  if (word.lost && state_.facts().cleared.has(part)) return false;
+  return !word.off && (!part.spine || !state_.steers(*part.spine));
+}
+
 // A host that does not report may still forward, except over a demand-aware spine that has been emptied.
 std::string DrainWatch::wait_for_hosts(const Drain& part) const {
   for (const auto& [word, host] : words_) {
     if (clears(word, part)) continue;
     if (!word.stale) return fmt::format("{} has yet to see its traffic stop", node_of(host).name());
-    if (!word.off && (!part.spine || !state_.steers(*part.spine)))
+    if (may_use(word, part))
       return fmt::format("{} does not report, and may still send through it", node_of(host).name());
   }
   return "";

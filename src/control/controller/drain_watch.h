@@ -34,6 +34,7 @@ class DrainWatch {
     bool stale = false;
     bool off = false;  // These two only if it is stale, and all its ToRs are drained.
     bool emptied = false;
+    bool lost = false;  // It is stale, and its last word went to an earlier leader.
 
     friend auto operator<=>(const Word&, const Word&) = default;
   };
@@ -44,6 +45,9 @@ class DrainWatch {
   [[nodiscard]] bool clears(const Word& word, const Drain& part) const;
   std::string wait_for_circuits(Time now, const Drain& part);
   [[nodiscard]] std::string wait_for_switch(Time now, const Drain& part, SpineId spine) const;
+  [[nodiscard]] bool is_lost(HostId host) const;
+  [[nodiscard]] bool may_use(const Word& word, const Drain& part) const;
+  void record_clearance(const Drain& part, bool safe);
   [[nodiscard]] std::string wait_for_hosts(const Drain& part) const;
 
   const Site& site_;
@@ -55,6 +59,7 @@ class DrainWatch {
   // For each part whose circuits have all left the log: the epochs that its switches have yet to hold.
   std::map<Drain, std::map<SpineId, Epoch>> awaited_;
   std::set<Drain> proposed_;                                  // As emptied, under the present orders.
+  std::map<Drain, bool> clearances_;                          // The last proposed, likewise.
   std::deque<std::pair<RequestId, DrainSet>> recent_orders_;  // Newest first.
   std::map<Word, HostId> words_;                              // Each with the first host that gave it.
   std::vector<DrainView> views_;

@@ -188,10 +188,22 @@ struct NoticeEntry {
   [[nodiscard]] bool well_formed() const { return is_plausible(at) && is_clock_lead(clock_ahead); }
 };
 
+// The switches have held what a schedule or a pin asked for, so it is done, whatever comes later.
+struct HeldEntry {
+  RequestId request;
+};
+
+// Whether every host has kept clear of this drained part. Later leaders cannot ask a host that has died.
+struct ClearedEntry {
+  Drain part;
+  std::uint64_t orders_count = 0;  // As in EmptiedEntry.
+  bool cleared = false;
+};
+
 using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
                            SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry,
                            RecordEntry, CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry,
-                           KeyringEntry, NoticeEntry>;
+                           KeyringEntry, NoticeEntry, HeldEntry, ClearedEntry>;
 
 // Null for an entry that rests on no such check.
 auto* checked_at_of(std::convertible_to<const Entry&> auto& entry) {

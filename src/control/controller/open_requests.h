@@ -10,19 +10,23 @@
 
 namespace heliostat {
 
+// What the switches must show before a request is done.
+struct AwaitedWiring {
+  std::vector<Change> ports;              // As the request leaves them.
+  std::map<SpineId, Epoch> moves;         // Those that the switches were given up to its last stage.
+  std::size_t cursor = 0;                 // The port that was last waited for.
+  std::optional<std::uint64_t> revision;  // At which all the ports were last looked at.
+  std::optional<OperatorReply> answer;    // Only the log has yet to record it.
+};
+
 struct OpenRequest {
   enum class Phase { kConfirming, kCommitting, kRollingOut, kLighting };
-
-  struct Awaited {
-    bool needed = false;  // The request leaves a circuit on the spine, so its switch must be up.
-    Epoch epoch;          // In the end, what the switch must hold.
-  };
 
   std::optional<NodeId> client;  // Empty once it has left.
   OperatorRequest request;
   Raft::Ticket ticket;
   Phase phase = Phase::kConfirming;
-  std::map<SpineId, Awaited> awaited;  // The spines that it changes.
+  AwaitedWiring awaited;
   std::optional<SwitchQuorum::Round> round;
   CheckedAt checked_at;  // Of its entry, once that is proposed.
   std::string note;      // For the reply, if that is `done`.

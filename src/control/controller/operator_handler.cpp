@@ -54,7 +54,7 @@ OperatorHandler::OperatorHandler(const Site& site, Raft& raft, const CommittedSt
       rollout_(rollout),
       proposer_(proposer),
       backups_(site, raft, state),
-      watch_(site, state, switches, rollout, drains) {}
+      watch_(state, switches, rollout, drains, proposer) {}
 
 void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) {
   if (!admit(open_, state_, client, request, out)) return;
@@ -103,17 +103,18 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
     if (auto reply = begin(now, open, out)) return reply;
     open.phase = Phase::kCommitting;
   }
-  if (open.phase == Phase::kCommitting) {
+  const bool commits_now = open.phase == Phase::kCommitting;
+  if (commits_now) {
     if (in_flight(open)) return std::nullopt;
     if (!is_committed(open.request))
       return refusal_for({.message = "another request overtook it: try again"});
     open.phase = Phase::kRollingOut;
-    if (open.client && (!open.awaited.empty() || std::holds_alternative<SetDrained>(open.request.body)))
-      out.send(*open.client, OperatorReply{open.request.id, Outcome::kCommitted});
   }
   if (const auto* change = std::get_if<ChangeMembers>(&open.request.body))
     return await_members(raft_, state_, proposer_, open, *change);
   std::optional<OperatorReply> reply = watch_.outcome(now, open);
+  if (!reply && commits_now && open.client)
+    out.send(*open.client, OperatorReply{open.request.id, Outcome::kCommitted});
   if (reply && reply->outcome == Outcome::kDone && !open.note.empty())
     reply->text = reply->text.empty() ? open.note : open.note + "; " + reply->text;
   return reply;
@@ -148,7 +149,7 @@ std::optional<OperatorReply> OperatorHandler::answer_if_read(const OperatorReque
 }
 
 std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open, Outbox& out) {
-  open.awaited = watch_.spines_changed(open.request);
+  watch_.note_ports(open);
   if (is_committed(open.request)) return std::nullopt;
   // The replica that let it in may not have heard of a revocation yet.
   if (const Result<> known = check_requester(state_.facts().keyring, open.request); !known)

@@ -4,35 +4,61 @@
 
 #include "control/controller/fabric_requests.h"
 #include "control/controller/request_kinds.h"
-#include "protocol/spine_use.h"
+#include "protocol/final_ports.h"
 
 namespace heliostat {
+namespace {
 
-std::map<SpineId, OpenRequest::Awaited> RequestWatch::spines_changed(const OperatorRequest& request) const {
-  std::map<SpineId, OpenRequest::Awaited> spines;
-  if (const auto* pins = std::get_if<SetPins>(&request.body)) {
-    for (const Circuit& pin : pins->pin) {
-      if (state_.steers(pin.spine)) spines[pin.spine].needed = true;
-    }
-  }
-  if (restates_wiring(request)) {
-    for (const SpineId spine : state_.wiring().spines()) spines[spine].needed = true;
-  }
-  const auto* apply = std::get_if<ApplySchedule>(&request.body);
-  if (apply == nullptr) return spines;
-  for (const auto& [spine, keeps_circuits] :
-       apply->steps_ahead > 0 ? apply->spines : spines_used_by(apply->schedule)) {
-    if (state_.steers(spine)) spines[spine].needed = keeps_circuits;
-  }
-  return spines;
+bool is_schedule(const OperatorRequest& request) {
+  return std::holds_alternative<ApplySchedule>(request.body) || restates_wiring(request);
 }
 
-std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) const {
+// Whether it stops the planner, after which no spine may go on moving.
+bool ends_earlier_moves(const OperatorRequest& request) {
+  if (const auto* pause = std::get_if<SetPaused>(&request.body)) return pause->paused;
+  const auto* apply = std::get_if<ApplySchedule>(&request.body);
+  return apply != nullptr && apply->pause_planning;
+}
+
+bool first_step_is_due(const CommittedFacts& facts) {
+  const std::optional<RunningSchedule>& running = facts.schedule;
+  return facts.halted.empty() && running && running->next_step == 0 && !running->start_date &&
+         running->elapsed >= running->schedule.steps[0].at;
+}
+
+}  // namespace
+
+void RequestWatch::note_ports(OpenRequest& open) const {
+  std::vector<Change>& ports = open.awaited.ports;
+  if (const auto* pins = std::get_if<SetPins>(&open.request.body)) {
+    for (const auto& [spine, src, dst] : pins->pin) ports.push_back({spine, src, dst});
+  } else if (auto* apply = std::get_if<ApplySchedule>(&open.request.body)) {
+    ports = apply->steps_ahead > 0 ? std::move(apply->ends_with) : final_ports(apply->schedule);
+  }
+  std::erase_if(ports, [&](const Change& port) { return !state_.steers(port.spine); });
+}
+
+std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) {
+  const OperatorRequest& request = open.request;
   if (const std::string& halted = state_.facts().halted;
-      !halted.empty() && std::holds_alternative<Restore>(open.request.body))
+      !halted.empty() && std::holds_alternative<Restore>(request.body))
     return OperatorReply{.text = "the switches keep their circuits for now, as " + halt_refusal(halted)};
-  if (const auto* change = std::get_if<SetDrained>(&open.request.body)) return await_drain(*change);
-  return await_switches(now, open);
+  if (const auto* change = std::get_if<SetDrained>(&request.body)) return await_drain(*change);
+  if (const auto* apply = std::get_if<ApplyFabric>(&request.body))
+    return rollout_.winding_down() ? std::nullopt : std::optional(fabric_outcome(state_, *apply));
+  // A restore that was done during the halt has yet to take its step, which a backup would lack.
+  if (std::holds_alternative<ClearHalt>(request.body) && first_step_is_due(state_.facts()))
+    return std::nullopt;
+  if (!steers_circuits(request) && !restates_wiring(request)) return OperatorReply{};
+
+  // The log records that it was held before anybody is told, so that a repeat gets the same answer.
+  std::optional<OperatorReply>& answer = open.awaited.answer;
+  if (!answer) {
+    answer = await_wiring(now, open);
+    if (!answer || answer->outcome != Outcome::kDone) return answer;
+    if (is_unheld(request.id)) proposer_.propose(HeldEntry{request.id});
+  }
+  return is_unheld(request.id) ? std::nullopt : answer;
 }
 
 std::optional<OperatorReply> RequestWatch::await_drain(const SetDrained& change) const {
@@ -49,41 +75,130 @@ std::optional<OperatorReply> RequestWatch::await_drain(const SetDrained& change)
   return OperatorReply{.text = overlaps == drains.parts.end() ? "" : overlaps->name() + " is still drained"};
 }
 
-bool RequestWatch::is_rolled_out(const OperatorRequest& request) const {
-  const CommittedFacts& facts = state_.facts();
-  if (std::holds_alternative<SetPaused>(request.body) || std::holds_alternative<ApplyFabric>(request.body))
-    return !rollout_.winding_down();
-  if (const auto* pins = std::get_if<SetPins>(&request.body)) {
-    return !rollout_.winding_down() && std::ranges::all_of(pins->pin, [&](const Circuit& pin) {
-      return !std::ranges::binary_search(facts.pins, pin) || state_.wiring().has(pin);
-    });
-  }
-  return facts.last_schedule != request.id ||
-         (!facts.schedule && !state_.has_target() && !rollout_.winding_down());
-}
-
-std::optional<OperatorReply> RequestWatch::await_switches(Time now, OpenRequest& open) const {
-  const RememberedRequest* remembered = state_.find_request(open.request.id);
+std::optional<OperatorReply> RequestWatch::await_wiring(Time now, OpenRequest& open) const {
+  const OperatorRequest& request = open.request;
+  const RememberedRequest* remembered = state_.find_request(request.id);
   if (remembered != nullptr && remembered->unfinished) {
     return OperatorReply{.outcome = Outcome::kReplaced,
                          .text = "another schedule replaced it before it had finished"};
   }
   if (open.phase == OpenRequest::Phase::kRollingOut) {
-    if (!is_rolled_out(open.request)) return std::nullopt;
-    for (auto& [spine, awaited] : open.awaited) awaited.epoch = state_.spine(spine).last.epoch;
+    // Its own wiring is not kept, so only the log can say what became of it.
+    if (restates_wiring(request) && state_.facts().last_schedule != request.id) return undone(request.id);
+    if (!is_rolled_out(request)) return std::nullopt;
+    note_moves(open);
     open.phase = OpenRequest::Phase::kLighting;
   }
-  std::vector<SpineId> down;
-  for (const auto& [spine, awaited] : open.awaited) {
-    if (switches_.holds(spine, awaited.epoch)) continue;
-    if (awaited.needed || !switches_.down(now, spine)) return std::nullopt;
-    down.push_back(spine);
-  }
-  if (const auto* apply = std::get_if<ApplyFabric>(&open.request.body)) return fabric_outcome(state_, *apply);
-  if (down.empty()) return OperatorReply{};
-  return OperatorReply{
-      .text = fmt::format("these switches are down, and hear of their disconnects when they return: {}",
-                          fmt::join(down, ", "))};
+  const PortCounts ports = count_ports(open);
+  if (ports.undone > 0) return undone(request.id);
+  std::optional<std::vector<std::string>> notes = ports.waiting > 0 ? std::nullopt : await_moves(now, open);
+  if (!notes) return std::nullopt;
+  if (ports.moved > 0 && !restates_wiring(request))
+    notes->push_back(fmt::format("planning has already moved {} of its circuits", ports.moved));
+  return OperatorReply{.text = fmt::to_string(fmt::join(*notes, "; "))};
 }
+
+bool RequestWatch::is_rolled_out(const OperatorRequest& request) const {
+  const CommittedFacts& facts = state_.facts();
+  if (!is_schedule(request)) return !rollout_.winding_down();
+  return facts.last_schedule != request.id ||
+         (!facts.schedule && !state_.has_target() && !rollout_.winding_down());
+}
+
+void RequestWatch::note_moves(OpenRequest& open) const {
+  AwaitedWiring& awaited = open.awaited;
+  if (restates_wiring(open.request)) {
+    for (const auto& [spine, src, dst] : state_.wiring().circuits())
+      awaited.ports.push_back({spine, src, dst});
+  }
+  const auto* apply = std::get_if<ApplySchedule>(&open.request.body);
+  const bool cancels = apply != nullptr && awaited.ports.empty();
+  for (const SpineId spine : state_.wiring().spines()) {
+    if (restates_wiring(open.request) || ends_earlier_moves(open.request) || cancels ||
+        (apply != nullptr && std::ranges::binary_search(awaited.ports, spine, {}, &Change::spine)))
+      awaited.moves[spine] = state_.spine(spine).last.epoch;
+  }
+}
+
+// Stops at the first port that waits, unless another request has come, which may have undone any of them.
+RequestWatch::PortCounts RequestWatch::count_ports(OpenRequest& open) const {
+  AwaitedWiring& awaited = open.awaited;
+  const bool looks_at_all =
+      std::exchange(awaited.revision, state_.facts().revision) != state_.facts().revision;
+  PortCounts counts;
+  for (std::size_t left = awaited.ports.size(); left > 0; --left) {
+    const PortState port = state_of(open.request, awaited.ports[awaited.cursor]);
+    counts.waiting += port == PortState::kWaiting ? 1 : 0;
+    counts.undone += port == PortState::kUndone ? 1 : 0;
+    counts.moved += port == PortState::kMovedByPlanner ? 1 : 0;
+    if (counts.waiting > 0 && !looks_at_all) break;
+    awaited.cursor = (awaited.cursor + 1) % awaited.ports.size();
+  }
+  return counts;
+}
+
+// That a disconnected port has gone dark is seen from its switch's moves.
+RequestWatch::PortState RequestWatch::state_of(const OperatorRequest& request, const Change& port) const {
+  const Circuit circuit{port.spine, port.src, port.dst};
+  if (port.dst != kNoTor && switches_.lit(circuit)) return PortState::kHeld;
+  if (!is_schedule(request))
+    return std::ranges::binary_search(state_.facts().pins, circuit) ? PortState::kWaiting
+                                                                    : PortState::kUndone;
+  if (state_.wiring().has(circuit)) return port.dst == kNoTor ? PortState::kHeld : PortState::kWaiting;
+  if (!planner_may_move(request, port)) return PortState::kUndone;
+  return port.dst == kNoTor ? PortState::kHeld : PortState::kMovedByPlanner;
+}
+
+// A schedule that keeps planning has allowed that, but not what later requests do.
+bool RequestWatch::planner_may_move(const OperatorRequest& request, const Change& port) const {
+  const CommittedFacts& facts = state_.facts();
+  if (facts.last_schedule != request.id || ends_earlier_moves(request) ||
+      std::holds_alternative<RollBack>(request.body))
+    return false;
+  if (port.dst == kNoTor) return true;
+  const Matching& matching = state_.wiring()[port.spine];
+  const auto pinned = [&](TorId src, TorId dst) {
+    return std::ranges::binary_search(facts.pins, Circuit{port.spine, src, dst});
+  };
+  return !facts.drains.covering({port.spine, port.src, port.dst}) &&
+         !pinned(port.src, matching.dst_of(port.src)) && !pinned(matching.src_of(port.dst), port.dst);
+}
+
+std::optional<std::vector<std::string>> RequestWatch::await_moves(Time now, const OpenRequest& open) const {
+  std::vector<SpineId> emptied;
+  std::vector<SpineId> behind;
+  for (const SwitchView& view : switches_.views()) {
+    const auto moves = open.awaited.moves.find(view.spine);
+    if (moves == open.awaited.moves.end() || switches_.finished(view.spine, moves->second) ||
+        state_.facts().emptied.has({.spine = view.spine}))
+      continue;
+    const bool named = restates_wiring(open.request) ||
+                       std::ranges::binary_search(open.awaited.ports, view.spine, {}, &Change::spine);
+    if (!switches_.down(now, view.spine) && (named || view.serving)) return std::nullopt;
+    const bool has_moves = view.settled < moves->second;
+    // Stillness is all that a pause asks for, so it cannot do without such a switch.
+    if (has_moves && switches_.frozen(now, view.spine) &&
+        std::holds_alternative<SetPaused>(open.request.body))
+      return std::nullopt;
+    if (named) emptied.push_back(view.spine);
+    if (!named && has_moves) behind.push_back(view.spine);
+  }
+  std::vector<std::string> notes;
+  if (!emptied.empty())
+    notes.push_back(fmt::format("these switches are down, and hear of their disconnects when they return: {}",
+                                fmt::join(emptied, ", ")));
+  if (!behind.empty())
+    notes.push_back(
+        fmt::format("these switches are out of service, and make their earlier moves when they return: {}",
+                    fmt::join(behind, ", ")));
+  return notes;
+}
+
+OperatorReply RequestWatch::undone(RequestId id) const {
+  if (!is_unheld(id)) return {};
+  return {.outcome = Outcome::kReplaced, .text = "a later request undid it before the switches held it"};
+}
+
+bool RequestWatch::is_unheld(RequestId id) const { return std::ranges::count(state_.facts().unheld, id) > 0; }
 
 }  // namespace heliostat

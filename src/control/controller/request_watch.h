@@ -6,28 +6,45 @@
 
 namespace heliostat {
 
-// Tells a leader when a request that has committed has had its effect on the fabric.
+// Tells a leader when a request that has committed has had its effect on the fabric. A request is done when
+// each circuit that it asks for is lit at one moment, and it is replaced if a later one takes any away first.
 class RequestWatch {
  public:
   // The arguments outlive this.
-  RequestWatch(const Site& site, const CommittedState& state, const SwitchLinks& switches,
-               const Rollout& rollout, const DrainWatch& drains)
-      : site_(site), state_(state), switches_(switches), rollout_(rollout), drains_(drains) {}
+  RequestWatch(const CommittedState& state, const SwitchLinks& switches, const Rollout& rollout,
+               const DrainWatch& drains, Proposer& proposer)
+      : state_(state), switches_(switches), rollout_(rollout), drains_(drains), proposer_(proposer) {}
 
-  [[nodiscard]] std::map<SpineId, OpenRequest::Awaited> spines_changed(const OperatorRequest& request) const;
+  // Call before the request gives up its schedule to the log.
+  void note_ports(OpenRequest& open) const;
   // The final answer, or nothing if the request goes on.
-  std::optional<OperatorReply> outcome(Time now, OpenRequest& open) const;
+  std::optional<OperatorReply> outcome(Time now, OpenRequest& open);
 
  private:
-  std::optional<OperatorReply> await_switches(Time now, OpenRequest& open) const;
-  [[nodiscard]] std::optional<OperatorReply> await_drain(const SetDrained& change) const;
-  [[nodiscard]] bool is_rolled_out(const OperatorRequest& request) const;
+  enum class PortState { kHeld, kWaiting, kUndone, kMovedByPlanner };
+  struct PortCounts {
+    std::size_t waiting = 0;
+    std::size_t undone = 0;
+    std::size_t moved = 0;
+  };
 
-  const Site& site_;
+  [[nodiscard]] std::optional<OperatorReply> await_drain(const SetDrained& change) const;
+  std::optional<OperatorReply> await_wiring(Time now, OpenRequest& open) const;
+  [[nodiscard]] bool is_rolled_out(const OperatorRequest& request) const;
+  void note_moves(OpenRequest& open) const;
+  PortCounts count_ports(OpenRequest& open) const;
+  [[nodiscard]] PortState state_of(const OperatorRequest& request, const Change& port) const;
+  [[nodiscard]] bool planner_may_move(const OperatorRequest& request, const Change& port) const;
+  // Nothing while a switch that can make its moves has some left. Then what to say of those that cannot.
+  [[nodiscard]] std::optional<std::vector<std::string>> await_moves(Time now, const OpenRequest& open) const;
+  [[nodiscard]] OperatorReply undone(RequestId id) const;
+  [[nodiscard]] bool is_unheld(RequestId id) const;
+
   const CommittedState& state_;
   const SwitchLinks& switches_;
   const Rollout& rollout_;
   const DrainWatch& drains_;
+  Proposer& proposer_;
 };
 
 }  // namespace heliostat

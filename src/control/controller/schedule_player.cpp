@@ -13,18 +13,19 @@ constexpr Duration kProgressPeriod = 500ms;
 SchedulePlayer::SchedulePlayer(const Fabric& fabric, const CommittedState& state, const SwitchLinks& switches,
                                Proposer& proposer, Time heard_at, DateReader date)
     : state_(state),
-      switches_(switches),
       proposer_(proposer),
       date_(std::move(date)),
       tolerance_(fabric.flight_time()),
-      logged_at_(heard_at) {
+      logged_at_(heard_at),
+      made_(state, switches) {
   const std::optional<RunningSchedule>& running = state.facts().schedule;
   if (!running) return;
   start_ = heard_at - running->elapsed;
   next_step_ = running->next_step;
   unlit_from_ = running->unlit_from;
+  if (running->schedule.staged) return;
   for (std::uint64_t step = unlit_from_; step < next_step_; ++step)
-    await_circuits_of(running->schedule.steps[step]);
+    made_.add(running->schedule.steps[step].stage);
 }
 
 void SchedulePlayer::begin(Time now, const ScheduleEntry& entry) {
@@ -33,8 +34,8 @@ void SchedulePlayer::begin(Time now, const ScheduleEntry& entry) {
   note_commit_time(now - entry.proposed_at);
   next_step_ = unlit_from_ = 0;
   interrupted_ = held_ = false;
-  uncommitted_.clear();
-  lighting_.clear();
+  waits_for_.reset();
+  made_.clear();
 }
 
 // A step takes effect when it commits, so a slow commit makes it late too.
@@ -68,72 +69,34 @@ std::optional<std::uint64_t> SchedulePlayer::take_due(Time now, bool target_open
   const Time due_at = due(now);
   if (!running || due_at == kNever || (has_steps_in_flight() && overdue(now, in_flight_.front())))
     return std::nullopt;
-  note_committed_circuits(target_open);
   const ScheduleStep& step = running->schedule.steps[next_step_];
   if (now < due_at) {
     next_ = log_progress_until(now, due_at);
     return std::nullopt;
   }
   // A staged schedule is a recording, whose steps overlapped as they do.
-  if (held_ || (!running->schedule.staged && removes_circuits(step))) {
-    if (!held_) note_spines_left_by(step);
-    std::erase_if(lighting_, [&](const auto& entry) {
-      return leaving_.contains(entry.first) && switches_.down(now, entry.first);
-    });
-    held_ = unlit_spine().has_value();
-    interrupted_ |= held_;
+  if (held_ || (!running->schedule.staged && made_.weigh(step.stage))) {
+    held_ = !may_remove(now, step.at, target_open);
     if (held_) return std::nullopt;
-    lighting_.clear();
-    if (std::exchange(unlit_from_, next_step_) != next_step_) log_progress(now, step.at);
   }
   if (std::exchange(interrupted_, false) || now > due_at + tolerance_) start_ = now - step.at;
   logged_at_ = now;
   in_flight_.push_back({now, step.at});
-  await_circuits_of(step);
+  if (!running->schedule.staged) made_.add(step.stage);
   return next_step_++;
 }
 
-void SchedulePlayer::await_circuits_of(const ScheduleStep& step) {
-  if (state_.facts().schedule->schedule.staged) return;
-  for (const auto& [spine, src, dst] : step.stage.changes) {
-    if (dst != kNoTor) uncommitted_.push_back({spine, src, dst});
+bool SchedulePlayer::may_remove(Time now, Duration step_at, bool target_open) {
+  // A step that has yet to commit may darken a circuit that is lit now.
+  if (!made_.empty() && has_steps_in_flight()) return false;
+  const MadeCircuits::Verdict verdict = made_.judge(now, target_open);
+  waits_for_ = verdict.waits_for;
+  interrupted_ |= waits_for_.has_value();
+  if (verdict.all_settled) {
+    made_.clear();
+    if (std::exchange(unlit_from_, next_step_) != next_step_) log_progress(now, step_at);
   }
-}
-
-// Once the target is reached, a circuit that the wiring lacks has been replaced since.
-void SchedulePlayer::note_committed_circuits(bool target_open) {
-  for (; !uncommitted_.empty(); uncommitted_.pop_back()) {
-    const Circuit& circuit = uncommitted_.back();
-    if (state_.wiring().has(circuit)) {
-      lighting_[circuit.spine] = state_.spine(circuit.spine).last.epoch;
-    } else if (target_open) {
-      return;
-    }
-  }
-}
-
-bool SchedulePlayer::removes_circuits(const ScheduleStep& step) const {
-  return std::ranges::any_of(step.stage.changes, [&](const Change& change) {
-    const Matching& matching = state_.wiring()[change.spine];
-    const TorId held = matching.dst_of(change.src);
-    if (change.dst == kNoTor) return held != kNoTor;
-    return held != change.dst && (held != kNoTor || matching.src_of(change.dst) != kNoTor);
-  });
-}
-
-void SchedulePlayer::note_spines_left_by(const ScheduleStep& step) {
-  leaving_.clear();
-  for (const Change& change : step.stage.changes) {
-    if (change.dst == kNoTor) leaving_.insert(change.spine);
-  }
-}
-
-std::optional<SpineId> SchedulePlayer::unlit_spine() const {
-  if (!uncommitted_.empty()) return uncommitted_.back().spine;
-  for (const auto& [spine, epoch] : lighting_) {
-    if (!switches_.holds(spine, epoch)) return spine;
-  }
-  return std::nullopt;
+  return !waits_for_;
 }
 
 // Never shortly before a step, whose commit would wait behind the entry's sync.
@@ -150,11 +113,10 @@ void SchedulePlayer::log_progress(Time now, Duration elapsed) {
 }
 
 std::string SchedulePlayer::why_held() const {
-  const std::optional<SpineId> spine = held_ ? unlit_spine() : std::nullopt;
-  if (!spine) return "";
+  if (!waits_for_) return "";
   return fmt::format(
       "step {} removes circuits, and waits until spine {} has lit those of the steps before it",
-      next_step_ + 1, *spine);
+      next_step_ + 1, waits_for_->spine);
 }
 
 }  // namespace heliostat

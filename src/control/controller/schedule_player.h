@@ -1,10 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <map>
-#include <set>
 
-#include "control/controller/switch_links.h"
+#include "control/controller/made_circuits.h"
 
 namespace heliostat {
 
@@ -45,16 +43,11 @@ class SchedulePlayer {
 
   void note_commit_time(Duration took);
   [[nodiscard]] bool overdue(Time now, const Proposed& step) const;
-  void await_circuits_of(const ScheduleStep& step);
-  void note_committed_circuits(bool target_open);
-  void note_spines_left_by(const ScheduleStep& step);
-  [[nodiscard]] bool removes_circuits(const ScheduleStep& step) const;
-  [[nodiscard]] std::optional<SpineId> unlit_spine() const;
+  bool may_remove(Time now, Duration step_at, bool target_open);
   Time log_progress_until(Time now, Time due_at);
   void log_progress(Time now, Duration elapsed);
 
   const CommittedState& state_;
-  const SwitchLinks& switches_;
   Proposer& proposer_;
   DateReader date_;
   Duration tolerance_;  // A step that is later than this moves the later ones.
@@ -64,14 +57,12 @@ class SchedulePlayer {
   std::uint64_t next_step_ = 0;
   bool interrupted_ = true;  // By a change of leader or a wait for circuits, since the last step.
   bool held_ = false;
+  std::optional<Circuit> waits_for_;
   std::deque<Proposed> in_flight_;
   std::optional<Duration> usual_commit_;  // The quickest that this leader has seen.
 
-  // What the steps from `unlit_from_` on connect: first as circuits, then as the epoch that each spine needs.
   std::uint64_t unlit_from_ = 0;
-  std::vector<Circuit> uncommitted_;
-  std::map<SpineId, Epoch> lighting_;
-  std::set<SpineId> leaving_;  // Where the step that is due disconnects. It does not wait for those that die.
+  MadeCircuits made_;  // By the steps from `unlit_from_` on.
 };
 
 }  // namespace heliostat

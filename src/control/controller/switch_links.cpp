@@ -261,13 +261,6 @@ bool SwitchLinks::finished(SpineId spine, Epoch epoch) const {
   return links_[spine].usable && links_[spine].status.settled >= epoch;
 }
 
-bool SwitchLinks::holds(SpineId spine, Epoch epoch) const {
-  return finished(spine, epoch) && std::ranges::none_of(links_[spine].status.dark, [&](TorId src) {
-           const TorId dst = state_.wiring()[spine].dst_of(src);
-           return dst != kNoTor && failed({spine, src, dst});
-         });
-}
-
 bool SwitchLinks::down(Time now, SpineId spine) const {
   const Link& link = links_[spine];
   const bool stopped = link.status.device_lost && commandable(spine) &&

@@ -46,11 +46,13 @@ class SwitchLinks {
   [[nodiscard]] bool failed(const Circuit& circuit) const;
   // Whether the switch has no move left to make for `epoch`. It makes none on a failed port.
   [[nodiscard]] bool finished(SpineId spine, Epoch epoch) const;
-  // The same, and no committed circuit waits for a failed port.
-  [[nodiscard]] bool holds(SpineId spine, Epoch epoch) const;
   // Whether it has gone silent, its connection has broken, or it has lost its device and stopped every
   // circuit.
   [[nodiscard]] bool down(Time now, SpineId spine) const;
+  // Whether it has gone silent with its connection whole, and so may wake to the commands that it was sent.
+  [[nodiscard]] bool frozen(Time now, SpineId spine) const {
+    return links_[spine].heard_at != kLongAgo && now >= links_[spine].heard_at + control_.quiet_after;
+  }
   // The highest epoch that any switch holds.
   [[nodiscard]] Epoch highest_epoch() const;
   [[nodiscard]] std::vector<SwitchView> views() const;

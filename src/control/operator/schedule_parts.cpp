@@ -1,6 +1,6 @@
 #include "control/operator/schedule_parts.h"
 
-#include "protocol/spine_use.h"
+#include "protocol/final_ports.h"
 
 namespace heliostat {
 namespace {
@@ -15,7 +15,7 @@ std::vector<OperatorRequest> split_off_parts(OperatorRequest& request) {
   std::vector<OperatorRequest> parts;
   auto* apply = std::get_if<ApplySchedule>(&request.body);
   if (apply == nullptr) return parts;
-  apply->spines = spines_used_by(apply->schedule);
+  std::vector<Change> ends_with = final_ports(apply->schedule);
   Schedule& rest = apply->schedule;
   std::size_t weight = 0;
   for (ScheduleStep& step : std::exchange(rest.steps, {})) {
@@ -30,6 +30,7 @@ std::vector<OperatorRequest> split_off_parts(OperatorRequest& request) {
     weight += more;
     rest.steps.push_back(std::move(step));
   }
+  if (!parts.empty()) apply->ends_with = std::move(ends_with);
   return parts;
 }
 

@@ -88,12 +88,13 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
   OperatorRequest request{id, std::move(body), options.by};
   request.id = bound_to_content(request, options.key_may_differ);
   const Permission needed = permission_for(request);
-  OperatorCall call(replicas_of(cluster), std::move(request), timeout, options.request_id.has_value());
+  const bool may_repeat = options.request_id && !options.id_is_new;
+  OperatorCall call(replicas_of(cluster), std::move(request), timeout, may_repeat);
 
   std::unique_ptr<Runtime> runtime =
       HELIO_TRY(options.idle != nullptr ? options.idle->take() : Runtime::create(cluster, needed));
   OperatorReply reply = HELIO_TRY(await_reply(*runtime, call, options.abandoned));
-  if (reply.outcome == Outcome::kRefused || (reply.outcome == Outcome::kUnknown && options.request_id)) {
+  if (reply.outcome == Outcome::kRefused || (reply.outcome == Outcome::kUnknown && may_repeat)) {
     const auto turned_away = [&](NodeId replica) {
       return runtime->transport().trouble(replica) == kRevoked;
     };

@@ -20,6 +20,7 @@ struct CallOptions {
 
   double timeout_s = 30;                   // Beyond a schedule's own length.
   std::optional<std::int64_t> request_id;  // Without it, a random one.
+  bool id_is_new = false;                  // The caller has just drawn it, so this is no repeat.
   std::stop_token abandoned;               // Ends the call early, with an unknown outcome.
   std::optional<Requester> by;             // For a replica that asks for an HTTP client.
   IdleRuntimes* idle = nullptr;            // For a caller that makes many calls.

@@ -22,6 +22,8 @@ History::History(const Site& site) : site_(site), steps_{{.wiring = Wiring(site.
 void History::received(Time /*now*/, Life /*to*/, NodeId /*from*/, const Message& message) {
   const auto* request = std::get_if<OperatorRequest>(&message);
   if (request != nullptr && is_write(*request)) ++unrefused_attempts_[request->id];
+  if (const auto* part = request != nullptr ? std::get_if<SchedulePart>(&request->body) : nullptr)
+    parts_[part->of][part->steps_ahead] = part->schedule;
 }
 
 bool History::is_write(const OperatorRequest& request) {
@@ -57,6 +59,7 @@ void History::commit(Token term, std::string_view payload) {
   std::visit(
       Overloaded{
           [&](const StageEntry& staged) {
+            if (staged.step) require_current(staged.step->schedule);
             Step& step = next_epoch(term);
             step.stage = staged.stage;
             for (const Change& change : staged.stage.changes) {
@@ -75,8 +78,11 @@ void History::commit(Token term, std::string_view payload) {
             called_safe_.set(part, false);
           },
           [&](const AdmitEntry& admit) { next_epoch(term).admitted[admit.spine] = admit.boot; },
+          [&](const TargetEntry& target) { require_current(target.step.schedule); },
           [&](const ScheduleEntry& apply) {
-            add_request(apply.request, term, final_circuits(site_.fabric, apply.schedule));
+            const Schedule whole = whole_schedule(apply.request, apply.schedule);
+            require_clear_of_orders(apply.request, whole);
+            add_request(apply.request, term, final_circuits(site_.fabric, whole));
             last_schedule_ = apply.request;
             paused_ |= apply.pause_planning;
             last_schedule_stands_ = paused_;
@@ -96,6 +102,37 @@ void History::commit(Token term, std::string_view payload) {
           [](const auto& /*progress of a target*/) {},
       },
       *entry);
+}
+
+Schedule History::whole_schedule(RequestId id, const Schedule& last_steps) const {
+  Schedule whole;
+  if (const auto parts = parts_.find(id); parts != parts_.end()) {
+    for (const Schedule& part : parts->second | std::views::values)
+      std::ranges::copy(part.steps, std::back_inserter(whole.steps));
+  }
+  std::ranges::copy(last_steps.steps, std::back_inserter(whole.steps));
+  return whole;
+}
+
+void History::require_clear_of_orders(RequestId id, const Schedule& schedule) const {
+  for (const ScheduleStep& step : schedule.steps) {
+    for (const Change& change : step.stage.changes) {
+      const auto displaced = [&](const Circuit& pin) {
+        return pin.spine == change.spine && (pin.src == change.src) != (pin.dst == change.dst);
+      };
+      const auto used = [&](const Drain& part) {
+        return change.dst != kNoTor && part.covers({change.spine, change.src, change.dst});
+      };
+      require(
+          std::ranges::none_of(pins_, displaced) && std::ranges::none_of(drains_ | std::views::keys, used),
+          Check::kLog, "schedule {} committed against a pin or a drain", id);
+    }
+  }
+}
+
+void History::require_current(RequestId schedule) const {
+  require(schedule == last_schedule_, Check::kLog, "a step of schedule {} committed after it was replaced",
+          schedule);
 }
 
 History::Step& History::next_epoch(Token term) {

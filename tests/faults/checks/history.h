@@ -9,7 +9,8 @@
 namespace heliostat::faults {
 
 // What has truly committed, as the log check finds it out, and the wiring after each epoch. Fails the seed if
-// a request commits twice or after it was refused, or if the controller halts.
+// a request commits twice or after it was refused, if a schedule commits against a pin or a drain, if a step
+// follows the entry that replaced its schedule, or if the controller halts.
 class History : public Witness {
  public:
   struct Step {
@@ -57,12 +58,16 @@ class History : public Witness {
   };
 
   Step& next_epoch(Token term);
+  [[nodiscard]] Schedule whole_schedule(RequestId id, const Schedule& last_steps) const;
+  void require_clear_of_orders(RequestId id, const Schedule& schedule) const;
+  void require_current(RequestId schedule) const;
   void add_request(RequestId id, Token term, std::vector<Circuit> circuits);
 
   const Site& site_;
   std::vector<Step> steps_;
   std::map<RequestId, int> unrefused_attempts_;
   std::map<RequestId, Request> requests_;
+  std::map<RequestId, std::map<std::uint64_t, Schedule>> parts_;  // As their clients sent them.
   std::optional<RequestId> last_schedule_;
   bool last_schedule_stands_ = false;  // Planning has been paused since, and no pin added.
   bool paused_ = false;

@@ -1,0 +1,66 @@
+#include "control/controller/made_circuits.h"
+
+#include <algorithm>
+
+namespace heliostat {
+
+void MadeCircuits::add(const Stage& step) {
+  if (!made_) made_.emplace(state_.fabric());
+  for (const Change& change : step.changes) {
+    const Circuit circuit{change.spine, change.src, change.dst};
+    if (change.dst != kNoTor && !made_->has(circuit)) circuits_.push_back(circuit);
+    made_->apply(change);
+  }
+}
+
+void MadeCircuits::clear() {
+  if (!made_) return;
+  for (const Circuit& circuit : std::exchange(circuits_, {}))
+    made_->apply({circuit.spine, circuit.src, kNoTor});
+  cursor_ = 0;
+}
+
+bool MadeCircuits::weigh(const Stage& step) {
+  doomed_.clear();
+  removes_on_.clear();
+  const auto for_each_removed = [&](const Wiring& wiring, const auto& take) {
+    for (const auto& [spine, src, dst] : step.changes) {
+      const TorId held = wiring[spine].dst_of(src);
+      if (held == dst) continue;
+      if (held != kNoTor) take(Circuit{spine, src, held});
+      if (dst != kNoTor && wiring[spine].src_of(dst) != kNoTor)
+        take(Circuit{spine, wiring[spine].src_of(dst), dst});
+    }
+  };
+  for_each_removed(state_.wiring(), [&](const Circuit& circuit) {
+    if (std::ranges::count(removes_on_, circuit.spine) == 0) removes_on_.push_back(circuit.spine);
+  });
+  if (made_) for_each_removed(*made_, [&](const Circuit& circuit) { doomed_.push_back(circuit); });
+  std::ranges::sort(doomed_);
+  return !removes_on_.empty();
+}
+
+// A switch that is down gets the removals together with its own new circuits, so those hold up no step that
+// removes nothing elsewhere.
+MadeCircuits::Verdict MadeCircuits::judge(Time now, bool target_open) {
+  Verdict verdict;
+  for (std::size_t left = circuits_.size(); left > 0; --left, cursor_ = (cursor_ + 1) % circuits_.size()) {
+    const Circuit& circuit = circuits_[cursor_];
+    if (settled(now, circuit, target_open)) continue;
+    verdict.all_settled = false;
+    if (removes_on_.size() == 1 && removes_on_.front() == circuit.spine && switches_.down(now, circuit.spine))
+      continue;
+    verdict.waits_for = circuit;
+    break;
+  }
+  return verdict;
+}
+
+bool MadeCircuits::settled(Time now, const Circuit& circuit, bool target_open) const {
+  if (!made_ || !made_->has(circuit) || switches_.lit(circuit)) return true;
+  if (!target_open && !state_.wiring().has(circuit)) return true;  // The planner has moved it since.
+  return (switches_.down(now, circuit.spine) || switches_.failed(circuit)) &&
+         std::ranges::binary_search(doomed_, circuit);
+}
+
+}  // namespace heliostat
