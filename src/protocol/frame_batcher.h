@@ -85,6 +85,7 @@ class FrameBatcher {
     return next;
   }
 
+  [[nodiscard]] bool empty() const { return std::ranges::none_of(groups_, &Group::filled); }
   void count_held(ByteCounter& held) const {
     for (const Traffic& traffic : waiting_) held += traffic.bytes();
   }

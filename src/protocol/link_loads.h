@@ -3,10 +3,12 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/id_limits.h"
 #include "base/units.h"
+#include "fabric/drain.h"
 
 namespace heliostat {
 
@@ -22,6 +24,7 @@ struct LoadChange {
   std::uint8_t circuits = 0;
   bool same_rate = false;  // Only the circuits have changed.
   Bytes flow;
+  std::optional<std::uint16_t> server;  // That the flow is from, unless it is from the whole rack.
 
   [[nodiscard]] bool well_formed() const {
     return is_tor(src) && dst != kNoTor && dst != src && is_plausible(at) && rate.value >= 0 &&
@@ -40,8 +43,12 @@ struct LoadReport {
   // If it restates.
   std::vector<SpineId> down_spines;
   std::vector<HostId> down_hosts;
+  DrainSet drains;
+  Time sent_at;  // All times in reports and answers are by the host's clock.
 
-  [[nodiscard]] bool well_formed() const { return is_plausible(from) && is_plausible(until); }
+  [[nodiscard]] bool well_formed() const {
+    return is_plausible(from) && is_plausible(until) && is_plausible(sent_at);
+  }
 };
 
 // A pair's part of the paths of one kind that have relays.

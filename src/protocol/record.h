@@ -58,7 +58,9 @@ struct StageApplied {
 // From the receiver of a flow with no duration.
 struct FlowFinished {
   FlowId flow;
-  Time at;  // When its last byte arrived, in the model: the batching of frames is not counted.
+  // When its last byte arrived, by its source's clock and in the model: the batching of frames is not
+  // counted.
+  Time at;
 };
 // From a host that missed a deadline by kShortestStall or more, as when its process was stopped.
 struct HostStalled {

@@ -23,7 +23,8 @@ void move_all(std::vector<T>& from, std::vector<T>& to) {
 
 bool Traffic::empty() const {
   return circuit_frames.empty() && rotor_frames.empty() && static_frames.empty() && spread_frames.empty() &&
-         flow_notes.empty() && probes.empty() && load_reports.empty() && load_answers.empty();
+         flow_notes.empty() && circuit_notes.empty() && probes.empty() && load_reports.empty() &&
+         load_answers.empty();
 }
 
 Bytes Traffic::bytes() const {
@@ -35,15 +36,15 @@ Bytes Traffic::bytes() const {
   return total - ByteCounter();
 }
 
-void Traffic::add_spread(Round round, Bytes amount) {
+void Traffic::add_spread(Round round, Bytes amount, bool patient) {
   constexpr std::size_t kRecent = 8;
   for (SpreadFrame& frame : spread_frames | std::views::reverse | std::views::take(kRecent)) {
-    if (frame.round != round || frame.bytes + amount > kMaxFrameBytes) continue;
+    if (frame.round != round || frame.patient != patient || frame.bytes + amount > kMaxFrameBytes) continue;
     frame.bytes += amount;
     return;
   }
   for (; amount > Bytes(); amount -= kMaxFrameBytes) {
-    spread_frames.push_back({round, std::min(amount, kMaxFrameBytes)});
+    spread_frames.push_back({round, std::min(amount, kMaxFrameBytes), patient});
   }
 }
 
@@ -53,6 +54,7 @@ void Traffic::take(Traffic& other) {
   move_all(other.static_frames, static_frames);
   move_all(other.spread_frames, spread_frames);
   move_all(other.flow_notes, flow_notes);
+  move_all(other.circuit_notes, circuit_notes);
   move_all(other.probes, probes);
   move_all(other.load_reports, load_reports);
   move_all(other.load_answers, load_answers);

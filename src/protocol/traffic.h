@@ -1,6 +1,7 @@
 // The frames that cross a link between a ToR host and a switch. See docs/internals/data-plane.md.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <utility>
@@ -17,6 +18,7 @@
 namespace heliostat {
 
 inline constexpr Bytes kMaxFrameBytes{std::int64_t{1} << 37};  // Three times what the fastest link needs.
+inline constexpr Bytes kMostWaitingFlowBytes{std::int64_t{1} << 60};  // Of one pair, so that sums fit.
 inline constexpr Duration kMaxFrameSpan = 1s;
 inline constexpr std::size_t kMaxProbePayload = 4096;
 
@@ -61,11 +63,12 @@ struct CircuitFrame {
   Time start;  // By the sender's clock.
   Duration span{};
   RoundSpan rounds;
-  bool patient = false;  // Of flows with no duration, which wait where other bytes would be dropped.
+  Bytes of_flows;           // With no duration, which wait where other bytes would be dropped.
+  std::uint32_t batch = 0;  // That those are in, by its FlowNote.
 
   [[nodiscard]] bool well_formed() const {
     return is_tor(src) && is_tor(dst) && in_range(bytes, kMaxFrameBytes) && is_plausible(start) &&
-           span >= 0ns && span <= kMaxFrameSpan;
+           span >= 0ns && span <= kMaxFrameSpan && in_range(of_flows, bytes);
   }
 };
 
@@ -73,11 +76,15 @@ struct CircuitFrame {
 struct Cargo {
   TorId dst;
   RoundSpan rounds;
-  bool patient = false;  // As in a circuit frame.
+  bool patient = false;  // All are of flows with no duration.
   bool lost = false;     // Found a full relay. It travels on only to be counted against its destination.
+  TorId src;             // With the next, the FlowNote that tells of them. Flows to all ToRs have none.
+  std::uint32_t batch = 0;
   Bytes bytes;
 
-  [[nodiscard]] bool well_formed() const { return is_tor(dst) && in_range(bytes, kMaxFrameBytes); }
+  [[nodiscard]] bool well_formed() const {
+    return is_tor(dst) && is_tor(src) && in_range(bytes, kMaxFrameBytes);
+  }
 };
 
 // One hop on a rotor spine. Unless `to` is the destination, it relays the cargo.
@@ -108,23 +115,64 @@ struct StaticFrame {
 struct SpreadFrame {
   Round round;
   Bytes bytes;
+  bool patient = false;  // As in cargo.
 
   [[nodiscard]] bool well_formed() const { return in_range(bytes, kMaxFrameBytes); }
 };
 
-// Tells the receiver of a flow with no duration when it began, or when its last byte left the source. Notes
-// are bookkeeping, not traffic: any spine passes them to any host.
-struct FlowNote {
-  FlowId flow;
-  TorId dst;
-  bool ended = false;
+// How far a source had got at one time with its flows between two servers, or between whole racks.
+struct FlowMark {
+  enum class Kind : std::uint8_t { kProgress, kBegan, kEnded };
+
+  Kind kind = Kind::kProgress;
+  ServerEnds servers;
   Time at;
-  Bytes bytes;         // In a first note, the flow's size.
-  Duration travel{};   // In a last note, how long the last byte takes to arrive.
-  ServerEnds servers;  // In a first note.
+  Bytes waiting;  // Of all those flows, just after.
+  FlowId flow;    // That began, or whose last byte left.
+  Bytes size;
+  Duration travel{};  // How long that byte takes to arrive.
+
+  [[nodiscard]] Bytes waiting_before() const { return kind == Kind::kBegan ? waiting - size : waiting; }
+  [[nodiscard]] bool well_formed() const {
+    return is_plausible(at) && is_plausible(flow.began) && in_range(size, kMaxFlowBytes) &&
+           in_range(waiting, kMostWaitingFlowBytes + kMaxFlowBytes) && waiting_before() >= Bytes() &&
+           travel >= 0ns && travel <= 1h;
+  }
+};
+constexpr auto enum_names(FlowMark::Kind) {
+  return std::to_array<std::string_view>({"progress", "began", "ended"});
+}
+
+// Tells the receiver what a source did with its flows with no duration during one frame period. Notes are
+// bookkeeping, not traffic: any spine passes them to any host. Their times are by the source's clock.
+struct FlowNote {
+  TorId src;
+  TorId dst;
+  std::uint32_t batch = 0;  // Names the bytes in frames. Never 0 from a host.
+  Time from;
+  Time until;
+  Bytes sent;
+  std::uint64_t circuits = 0;  // That the pair had at the start. Bit n is the n-th demand-aware spine.
+  bool continues = false;
+  std::vector<FlowMark> marks;  // In order of time.
 
   [[nodiscard]] bool well_formed() const {
-    return is_tor(dst) && is_plausible(at) && in_range(bytes, kMaxFlowBytes) && travel >= 0ns && travel <= 1h;
+    const auto within = [&](const FlowMark& mark) { return mark.at >= from && mark.at <= until; };
+    return is_tor(src) && is_tor(dst) && is_plausible(from) && is_plausible(until) && from <= until &&
+           until - from <= 24h && in_range(sent, kMaxFlowBytes) && std::ranges::all_of(marks, within);
+  }
+};
+
+// From a source that has had flows, since their receiver may serve them for longer than it sends them.
+struct CircuitNote {
+  TorId src;
+  TorId dst;
+  Time at;
+  std::uint8_t port = 0;  // Counts demand-aware spines.
+  bool lit = false;
+
+  [[nodiscard]] bool well_formed() const {
+    return is_tor(src) && is_tor(dst) && is_plausible(at) && port < 64;
   }
 };
 
@@ -159,6 +207,7 @@ struct Traffic {
   std::vector<StaticFrame> static_frames;
   std::vector<SpreadFrame> spread_frames;
   std::vector<FlowNote> flow_notes;
+  std::vector<CircuitNote> circuit_notes;
   std::vector<Probe> probes;
   std::vector<LoadReport> load_reports;
   std::vector<LoadAnswer> load_answers;
@@ -170,7 +219,7 @@ struct Traffic {
   [[nodiscard]] bool urgent() const { return !probes.empty(); }
 
   // Adds to the frame of that round, as far as it has room.
-  void add_spread(Round round, Bytes amount);
+  void add_spread(Round round, Bytes amount, bool patient = false);
   // Appends all of `other`, and leaves it empty.
   void take(Traffic& other);
 };
@@ -185,6 +234,8 @@ struct Frames {
   Traffic traffic;
   std::vector<HostId> quiet_hosts;  // From a spine: those that it cannot reach.
   bool unheard = false;             // From a host: the spine's messages are not arriving.
+  ByteCounter passed_on;    // The part of `receiver`'s traffic that `sender` has had and no longer holds.
+  ByteCounter written_off;  // How far `sender` had got in its traffic when it last took the link for lost.
 
   [[nodiscard]] bool well_formed() const { return sender != Incarnation(); }
 };

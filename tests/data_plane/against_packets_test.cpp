@@ -99,6 +99,32 @@ TEST(HotReceiver, UnderSpreadTrafficDropsWhatPacketsDo) {
   }
 }
 
+// Where slots do not divide evenly among the pairs, a relay with one more in than out overflows before the
+// receiver's rotors are full.
+TEST(HotReceiver, AtUnevenSizesDeliversWhatPacketsDo) {
+  for (const int tors : {12, 20, 30, 50, 64}) {
+    for (const int percent : {70, 95}) {
+      Fabric fabric = fabric_of(tors, 0, 8);
+      fabric.link = gbps(2);
+      fabric.rotors.slot = 50us;
+      fabric.rotors.dark = 5us;
+      fabric.buffer = mib(4);
+      std::vector<TraceRow> rows;
+      for (int src = 1; src <= 10; ++src)
+        rows.push_back(stream(src * (tors - 1) / 10, 0, fabric.rotor_link() * 8 * percent / 1000, 100ms));
+      const packet::Outcome packets =
+          packet::simulate(fabric, Trace::from_rows(rows, tors).value(), {}).value();
+      Rig rig(fabric, rows);
+      rig.drain();
+      SCOPED_TRACE(fmt::format("{} ToRs at {}%", tors, percent));
+      EXPECT_NEAR(ratio(rig.delivered(), packet::total(packets.delivered)), 1, 0.03);
+      if (packet::total(packets.dropped) == Bytes()) {
+        EXPECT_EQ(rig.dropped(), Bytes());
+      }
+    }
+  }
+}
+
 // About one seed in 70 misses, by up to 8%. docs/internals/packet-engine.md says which kinds.
 int seeds() {
   const char* const more = std::getenv("HELIOSTAT_PACKET_SEEDS");

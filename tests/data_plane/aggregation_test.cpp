@@ -146,8 +146,7 @@ TEST_P(Aggregation, ABookAdmitsTheSameBytesInAnyOrder) {
   random_.shuffle(frames);
   CapacityBook book(1, Bytes(1000), Bytes(1500));
   Bytes refused;
-  for (const auto& [round, bytes] : frames)
-    refused += book.admit(0, round, round, bytes, [](std::int64_t /*round*/) { return Bytes(); });
+  for (const auto& [round, bytes] : frames) refused += book.admit(0, round, round, bytes);
   EXPECT_GT(overflow, Bytes());
   EXPECT_EQ(refused, overflow);
 }

@@ -72,7 +72,7 @@ TEST(Grain, AReceiverStillTakesNoMoreThanItsDownlinksCarry) {
 }
 
 TEST(Grain, ManyHostsGatherACircuitsBytesUnlessTheServersCanBeTooSlow) {
-  for (const auto& [servers, frames] : {std::pair(gbps(6400), 10), {gbps(200), 30}}) {
+  for (const auto& [servers, frames] : {std::pair(gbps(6400), 10), {gbps(200), 60}}) {
     Fabric fabric = fabric_of(64, 4, 8);
     fabric.servers = servers;
     Rig rig(fabric, {stream(0, 50, gbps(80), 300ms)}, 16);

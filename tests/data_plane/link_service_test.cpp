@@ -15,6 +15,7 @@ class LinkServiceTest : public testing::Test {
   // ToR 0 of host 0 sends twice what its rotors carry.
   void report(int host, std::uint64_t sequence, bool restates) {
     LoadReport load{sequence, restates, true, now_ - 1ms, now_};
+    load.sent_at = now_;
     if (host == 0 && restates) load.changes.push_back({TorId(0), TorId(1), now_ - 1ms, gbps(1400)});
     service_.hear(HostId(host), std::move(load));
   }

@@ -1,5 +1,7 @@
 #include "data_plane/rig.h"
 
+#include <deque>
+
 #include "base/check.h"
 #include "emulation/switch/grant_audit.h"
 #include "emulation/switch/optics.h"
@@ -8,8 +10,9 @@ namespace heliostat {
 namespace {
 
 constexpr Incarnation kRigBoot{1};
-constexpr NodeId kFeeder{Role::kClient, 0};
-constexpr NodeId kPinger{Role::kClient, 1};
+constexpr NodeId kPinger{Role::kClient, 0};
+
+NodeId feeder_id(std::size_t index) { return {Role::kClient, static_cast<std::uint16_t>(index + 1)}; }
 
 }  // namespace
 
@@ -28,6 +31,8 @@ struct Rig::Host final : UplinkPorts, ArrivalListener {
         plane(rig.site_, id, {rig.now_, kRigBoot}, *this, *this, rig.ledger_, rig.events_) {}
 
   [[nodiscard]] const Outages& outages() const override { return rig.announced_; }
+  [[nodiscard]] const Outages& failures() const override { return rig.failures_; }
+  [[nodiscard]] Time now() const { return rig.now_ + ahead; }
   Traffic& traffic_for(SpineId spine) override { return pending[spine]; }
   // A pair that the step before named, and this one does not, is recorded with no bytes.
   void arrived(TorId src, Time start, Time end, std::span<const ArrivalRun> runs) override {
@@ -42,12 +47,14 @@ struct Rig::Host final : UplinkPorts, ArrivalListener {
 
   Rig& rig;
   HostId id;
-  std::optional<Feeder> feeder;
+  std::deque<Feeder> feeders;
   DataPlane plane;
   std::map<SpineId, Traffic> pending;
   std::map<TorId, std::vector<ArrivalRun>> last_runs;
   Time feeder_due;
   Time due;
+  Duration ahead{};
+  bool halted = false;
 };
 
 struct Rig::Spine final : DownlinkPorts {
@@ -80,18 +87,23 @@ Rig::Rig(const Fabric& fabric, std::vector<TraceRow> rows, std::size_t hosts)
 }
 
 void Rig::feed(std::vector<TraceRow> rows, Time start) {
-  std::uint64_t line = 0;
-  for (TraceRow& row : rows) row.line = ++line;
+  for (TraceRow& row : rows) row.line = next_line_++;
   const Trace trace = Trace::from_rows(rows, site_.fabric.tors).value();
   offered_ += trace.bytes();
   for (const auto& host : hosts_) {
     auto own = trace.rows(site_.layout.first_tor(host->id), site_.layout.end_tor(host->id));
-    host->feeder.emplace(site_, host->id, std::move(own), start, 0, 0s);
+    host->feeders.emplace_back(site_, host->id, std::move(own), start, host->feeders.size(), 0s);
     host->feeder_due = now_;
   }
 }
 
 Duration Rig::replay(std::vector<TraceRow> rows) {
+  for (const auto& host : hosts_) host->feeders.clear();
+  next_line_ = 1;
+  return replay_beside(std::move(rows));
+}
+
+Duration Rig::replay_beside(std::vector<TraceRow> rows) {
   feed(std::move(rows), now_ + 1ms);
   return now_ + 1ms - trace_start_;
 }
@@ -142,9 +154,20 @@ void Rig::kill(HostId host) {
 }
 
 void Rig::announce_outages() {
-  announced_ = dead_;
-  for (const auto& host : hosts_) host->plane.outages_changed(now_);
+  failures_ = dead_;
+  announced_ = dead_.with(site_.fabric, drains_);
+  for (const auto& host : hosts_) {
+    host->plane.outages_changed(host->now());
+    host->due = now_;
+  }
 }
+
+void Rig::halt(HostId host) {
+  kill(host);
+  hosts_[host]->halted = true;
+}
+
+void Rig::set_clock(HostId host, Duration ahead) { hosts_[host]->ahead = ahead; }
 
 const DataPlane& Rig::plane_of(int tor) const { return hosts_[site_.layout.host_of(TorId(tor))]->plane; }
 
@@ -191,14 +214,21 @@ std::map<std::uint64_t, Duration> Rig::finish_times() const {
   return times;
 }
 
+std::int64_t Rig::finished_flows() const {
+  Record record;
+  events_.fill({.next_event = UINT64_MAX}, record);
+  return static_cast<std::int64_t>(record.first_event);
+}
+
 Circuit Rig::circuit(int index, int src, int dst) const {
   return {SpineId(site_.fabric.first_spine(SpineKind::kDemandAware) + index), TorId(src), TorId(dst)};
 }
 
 Time Rig::next_due() const {
   Time due = pinger_due_;
-  for (const auto& host : hosts_)
-    due = std::min({due, host->due, std::max(host->feeder_due, stalled_until_)});
+  for (const auto& host : hosts_) {
+    if (!host->halted) due = std::min({due, host->due, std::max(host->feeder_due, stalled_until_)});
+  }
   for (const auto& spine : spines_) due = std::min(due, spine->due);
   return due;
 }
@@ -211,10 +241,17 @@ Message Rig::through_codec(const Message& message) const {
 
 void Rig::tick() {
   now_ = std::max(now_, next_due());
-  if (pinger_due_ <= now_) serve_client(kPinger, *pinger_, pinger_due_);
+  if (pinger_due_ <= now_) {
+    pinger_due_ = kNever;
+    serve_client(kPinger, *pinger_, pinger_due_);
+  }
   for (const auto& host : hosts_) {
-    if (std::max(host->feeder_due, stalled_until_) <= now_)
-      serve_client(kFeeder, *host->feeder, host->feeder_due);
+    if (host->halted) continue;
+    if (std::max(host->feeder_due, stalled_until_) <= now_) {
+      host->feeder_due = kNever;
+      for (std::size_t index = 0; index < host->feeders.size(); ++index)
+        serve_client(feeder_id(index), host->feeders[index], host->feeder_due);
+    }
     if (host->due <= now_) tick(*host);
   }
   for (const auto& spine : spines_) {
@@ -224,7 +261,8 @@ void Rig::tick() {
 
 void Rig::tick(Host& host) {
   Outbox out;
-  host.due = host.plane.advance(now_, now_);
+  const Time due = host.plane.advance(host.now(), host.now());
+  host.due = due == kNever ? due : due - host.ahead;
   for (auto& [spine, traffic] : std::exchange(host.pending, {})) {
     ++(traffic.bytes() > Bytes() || traffic.load_reports.empty() ? uplink_messages_ : load_messages_);
     uplink_frames_ +=
@@ -248,21 +286,23 @@ void Rig::tick(Spine& spine) {
       ledger_.dropped[DropCause::kTorDown] += traffic.bytes();
       continue;
     }
+    if (loses_answers_) traffic.load_answers.clear();
     Outbox out;
     Message sent = through_codec(Frames{.sender = kRigBoot, .traffic = std::move(traffic)});
-    hosts_[id]->plane.arrive(now_, spine.id, std::get<Frames>(std::move(sent)).traffic, out);
+    hosts_[id]->plane.arrive(hosts_[id]->now(), spine.id, std::get<Frames>(std::move(sent)).traffic, out);
     answer(*hosts_[id], out);
   }
 }
 
 void Rig::serve_client(NodeId client, Node& node, Time& due) {
   Outbox requests;
-  due = node.tick(now_, requests);
+  due = std::min(due, node.tick(now_, requests));
   for (const Envelope& request : requests.messages) {
     const HostId host(request.peer.index);
     if (dead_.down(site_.layout.first_tor(host))) continue;
     Outbox out;
-    hosts_[host]->plane.serve(now_, client, std::get<IngressRequest>(through_codec(request.message)), out);
+    hosts_[host]->plane.serve(hosts_[host]->now(), client,
+                              std::get<IngressRequest>(through_codec(request.message)), out);
     answer(*hosts_[host], out);
   }
 }
@@ -271,7 +311,8 @@ void Rig::answer(Host& host, Outbox& out) {
   host.due = now_;
   for (const Envelope& reply : out.messages) {
     Outbox unused;
-    Node& client = reply.peer == kPinger ? static_cast<Node&>(*pinger_) : *host.feeder;
+    Node& client =
+        reply.peer == kPinger ? static_cast<Node&>(*pinger_) : host.feeders.at(reply.peer.index - 1);
     client.receive(now_, node_of(host.id), through_codec(reply.message), unused);
     (reply.peer == kPinger ? pinger_due_ : host.feeder_due) = now_;
   }

@@ -40,6 +40,8 @@ class Rig {
 
   // Feeds another trace to the same hosts, from now on. Returns when it starts.
   Duration replay(std::vector<TraceRow> rows);
+  // The same, while the earlier traces play on. Its lines follow theirs.
+  Duration replay_beside(std::vector<TraceRow> rows);
   void run_until(Duration until);
   // Runs until nothing is left to do, which must come about.
   void drain();
@@ -52,7 +54,14 @@ class Rig {
   void kill(SpineId spine) { dead_.spines[spine] = true; }
   void kill(HostId host);
   void revive(SpineId spine) { dead_.spines[spine] = false; }
+  void set_drained(const Drain& part, bool drained) { drains_.set(part, drained); }
   void announce_outages();
+  // The host does nothing more, and what it held stays held.
+  void halt(HostId host);
+  // Before the host has had any traffic.
+  void set_clock(HostId host, Duration ahead);
+  // Whether the link model's answers are lost from now on.
+  void lose_answers(bool lose) { loses_answers_ = lose; }
   // The feeders do not run until then.
   void stall_feeders(Duration until) { stalled_until_ = trace_start_ + until; }
 
@@ -68,7 +77,8 @@ class Rig {
   [[nodiscard]] Bytes held() const;
   [[nodiscard]] Bytes peak_buffer() const;  // Of any ToR.
   [[nodiscard]] std::uint64_t dark_link_packets() const { return ledger_.dark_link_packets; }
-  [[nodiscard]] std::map<std::uint64_t, Duration> finish_times() const;
+  [[nodiscard]] std::map<std::uint64_t, Duration> finish_times() const;  // By the clock of each source.
+  [[nodiscard]] std::int64_t finished_flows() const;
   [[nodiscard]] const std::vector<Run>& runs() const { return runs_; }
   [[nodiscard]] std::size_t uplink_messages() const { return uplink_messages_; }
   [[nodiscard]] std::size_t load_messages() const { return load_messages_; }  // That held no frame.
@@ -95,12 +105,16 @@ class Rig {
   Ledger ledger_;  // One for all.
   EventLog events_;
   Outages dead_;
+  DrainSet drains_;
   Outages announced_;
+  Outages failures_;  // Announced, without the drains.
+  bool loses_answers_ = false;
   IdVector<HostId, std::unique_ptr<Host>> hosts_;
   IdVector<SpineId, std::unique_ptr<Spine>> spines_;
   std::optional<Pinger> pinger_;
   Time pinger_due_ = kNever;
   Bytes offered_;
+  std::uint64_t next_line_ = 1;
   std::vector<Run> runs_;
   std::size_t uplink_messages_ = 0;
   std::size_t load_messages_ = 0;

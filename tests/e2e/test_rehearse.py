@@ -255,7 +255,7 @@ def test_a_circuit_outlasts_a_silence_of_nearly_a_lease(rehearse, tmp_path, targ
 def test_every_byte_is_accounted_for_when_another_role_fails(rehearse, target, hurt, mend):
     summary = rehearse("r", faults=[(100, hurt, target), (450, mend, target)])
     totals = summary["bytes"]
-    assert totals["accepted"] <= summary["setup"]["trace_bytes"] <= totals["accepted"] + totals["refused"]
+    assert totals["accepted"] + totals["refused"] == summary["setup"]["trace_bytes"]
     assert totals["accepted"] == totals["delivered"] + sum(totals["dropped"].values())
     assert summary["dark_link_packets"] == 0
 

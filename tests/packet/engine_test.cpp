@@ -174,13 +174,14 @@ TEST(Incast, SlowsFlowsEvenlyToTheReceiversServers) {
 
 TEST(Engine, AccountsForEveryByteAndRepeatsItself) {
   Bytes resent;
-  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+  for (std::uint64_t seed = 0; seed < 120; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
     Fabric fabric = fabric_of(2 + random.below(20), random.below(4), random.below(6));
     if (fabric.rotors.spines == 0) ++fabric.statics.spines;
     fabric.buffer = mib(1);
     fabric.servers = gbps(random.between(50, 3000));
+    if (seed >= 60) fabric.servers = gbps(6400);  // Slower ones keep bursts from filling a buffer.
     fabric.rotors.dark = 500ns * random.between(0, 1);
     std::vector<TraceRow> rows(20);
     for (TraceRow& row : rows) {
@@ -200,6 +201,39 @@ TEST(Engine, AccountsForEveryByteAndRepeatsItself) {
     resent += first.resent;
   }
   EXPECT_GT(resent, Bytes());
+}
+
+// Each ToR sends to its three neighbours. In the order of the spines, turns could stay in step with the rows.
+TEST(Engine, GivesTheSameAnswerForRowsInAnyOrder) {
+  Fabric fabric = fabric_of(24, 3, 0);
+  std::vector<TraceRow> rows;
+  for (const std::size_t shift : {1, 5, 7}) {
+    PortMap& ports = fabric.statics.matchings.emplace_back();
+    for (std::size_t src = 0; src < fabric.tors; ++src) {
+      ports.emplace_back((src + shift) % fabric.tors);
+      rows.push_back(stream(src, ports.back(), gbps(90), 300us));
+    }
+  }
+  rows.push_back(flow(3, kAllTors, Bytes(100'000)));
+  const auto in_this_order = [&] {
+    for (std::size_t line = 0; line < rows.size(); ++line) rows[line].line = line;
+    return run(fabric, rows);
+  };
+  const Outcome first = in_this_order();
+  Random(1).shuffle(rows);
+  const Outcome second = in_this_order();
+  EXPECT_EQ(first.delivered.items, second.delivered.items);
+  EXPECT_EQ(first.mean_delay, second.mean_delay);
+  EXPECT_EQ(first.flows.at(0).completion, second.flows.at(0).completion);
+}
+
+TEST(Engine, ASendersServersLimitItsStreams) {
+  Fabric fabric = fabric_of(9, 0, 8);
+  fabric.servers = gbps(100);
+  fabric.buffer = mib(1);
+  const Outcome outcome =
+      run(fabric, {stream(0, TorId(1), gbps(90), 5ms), stream(0, TorId(2), gbps(90), 5ms)});
+  EXPECT_NEAR(ratio(total(outcome.delivered), (gbps(100) * 5ms) + fabric.buffer), 1, 0.002);
 }
 
 TEST(Engine, RefusesWhatItCannotSimulate) {

@@ -299,6 +299,15 @@ TEST_F(ExperimentRunnerTest, ListsFlowsWithAndWithoutAnEnd) {
   EXPECT_EQ(summary["flows"]["unfinished"], 1);
 }
 
+TEST_F(ExperimentRunnerTest, TimesAFlowByItsSourcesClockAlone) {
+  experiment.trace = Trace::from_rows({{1ms, 0s, Bytes(70), 3, TorId(4), TorId(1)}}, 8).value();
+  const auto finish_by_slow_clock = [&](Duration elapsed) {
+    if (elapsed == 8ms) host(0).events.add(FlowFinished{{3, *start - 2ms}, *start - 2ms + 60us});
+  };
+  ASSERT_TRUE(perform(finish_by_slow_clock));
+  EXPECT_THAT(read(kFlowsFile), EndsWith("completion_us\n3,4,1,70,1000,60\n"));
+}
+
 TEST_F(ExperimentRunnerTest, DoesNotTakeAFlowOfAnEarlierReplayForItsOwn) {
   experiment.standing_cluster = true;
   experiment.trace = Trace::from_rows({{5ms, 0s, Bytes(70), 3, TorId(0), TorId(1)}}, 8).value();

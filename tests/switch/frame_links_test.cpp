@@ -1,6 +1,7 @@
 // The emulated links of a static spine, with the test playing the hosts.
 #include <gmock/gmock.h>
 
+#include "emulation/links/frame_links.h"
 #include "emulation/switch/switch_node.h"
 #include "support/driver.h"
 
@@ -62,6 +63,69 @@ TEST_F(StaticSpine, NamesAHostThatHasGoneInEveryMessage) {
   const std::vector<Frames> told = take_sent<Frames>(spine_.out, node_of(HostId(0)));
   EXPECT_GT(told.size(), 1);
   EXPECT_THAT(told, testing::Each(testing::Field(&Frames::quiet_hosts, testing::ElementsAre(HostId(1)))));
+}
+
+TEST_F(StaticSpine, TellsAHostWhatItHasPassedOnAndNoMore) {
+  forwarded();
+  send(frames(2, 0));
+  EXPECT_THAT(take_sent<Frames>(spine_.out, node_of(HostId(0))),
+              testing::Each(testing::Field(&Frames::passed_on, ByteCounter())));
+  spine_.wait(11ms);
+  EXPECT_EQ(take_sent<Frames>(spine_.out, node_of(HostId(0))).back().passed_on, ByteCounter{100});
+}
+
+TEST_F(StaticSpine, DoesNotShowAgainWhatAHostHasWrittenOff) {
+  Frames after_cut = frames(5, 3);
+  after_cut.written_off = ByteCounter{200};
+  send(after_cut);
+  const Record record = spine_.record();
+  EXPECT_EQ(record.ledger.dropped[DropCause::kLinkLost], ByteCounter{300});
+  EXPECT_EQ(record.recent.dropped[DropCause::kLinkLost], ByteCounter{100});
+}
+
+// A host has sent a spine 300 bytes, of which that has passed on 100.
+class HostsEnd : public testing::Test {
+ protected:
+  static constexpr FrameLinks::Peer kSpine{0};
+
+  HostsEnd() {
+    hear(kSpineBoot, 1, 0);
+    links_.pending(kSpine).add_spread(Round(), Bytes(300));
+    Outbox out;
+    links_.flush(kStart, {}, out);
+    hear(kSpineBoot, 2, 100);
+  }
+  void hear(Incarnation boot, std::uint64_t sequence, std::uint64_t passed_on) {
+    Frames frames{.sender = boot, .receiver = Incarnation(1), .sequence = sequence, .passed_on = {passed_on}};
+    links_.admit(kStart, kSpine, frames);
+  }
+  [[nodiscard]] std::uint64_t shown(DropCause cause) const {
+    Record record;
+    links_.describe(record);
+    EXPECT_EQ(record.ledger.dropped[cause], ByteCounter());
+    return record.recent.dropped[cause].value;
+  }
+
+  Site site_{tiny_fabric(), kTinyLayout};
+  Ledger ledger_;
+  FrameLinks links_{site_, Role::kSwitch, Incarnation(1), ledger_};
+};
+
+TEST_F(HostsEnd, WritesOffOnceWhatASpineDiedWith) {
+  EXPECT_EQ(shown(DropCause::kSwitchDown), 0);
+  links_.close(kSpine);
+  hear(Incarnation(101), 1, 0);
+  EXPECT_EQ(shown(DropCause::kSwitchDown), 200);
+}
+
+TEST_F(HostsEnd, WritesItOffWhenAnotherBootAnswers) {
+  hear(Incarnation(101), 1, 0);
+  EXPECT_EQ(shown(DropCause::kSwitchDown), 200);
+}
+
+TEST_F(HostsEnd, TakesItForLostOnALinkThatIsSilentForALease) {
+  links_.sweep(kStart + site_.fabric.control.lease, kSpine);
+  EXPECT_EQ(shown(DropCause::kLinkLost), 200);
 }
 
 }  // namespace

@@ -80,9 +80,20 @@ bool share(std::span<Allotment> queues, Path path, Bytes pool, Duration span, co
 
 }  // namespace
 
+EnumArray<Path, Bytes> take_dearest(EnumArray<Path, Bytes>& parts, Bytes bytes) {
+  EnumArray<Path, Bytes> taken;
+  for (const Path path : all_values<Path>() | std::views::reverse) {
+    taken[path] = std::min(parts[path], bytes);
+    parts[path] -= taken[path];
+    bytes -= taken[path];
+  }
+  return taken;
+}
+
 void allot(std::span<Allotment> queues, const UplinkBudget& budget) {
   if (queues.empty()) return;
   Bytes rotors = budget.reach.slots > 0 ? send_direct(queues, budget) : Bytes();
+  if (budget.relayed_thousandths < 1000) rotors = part_of(rotors, budget.relayed_thousandths, 1000);
   Bytes statics = budget.statics;
   if (budget.any_shares) {
     rotors = send_assured(queues, Path::kRotorRelayed, rotors, budget.span);

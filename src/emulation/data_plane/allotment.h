@@ -1,6 +1,8 @@
 // The forwarding rules: how one ToR shares its rotor and static uplinks among its queues during one step.
 #pragma once
 
+#include <array>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -8,6 +10,15 @@
 #include "protocol/link_loads.h"
 
 namespace heliostat {
+
+inline constexpr std::array kOffCircuit{Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic};
+
+inline Bytes on_all_paths(const EnumArray<Path, Bytes>& parts) {
+  return std::reduce(parts.items.begin(), parts.items.end());
+}
+
+// Takes `bytes` out of the parts, from the dearest path first, and returns what it took.
+EnumArray<Path, Bytes> take_dearest(EnumArray<Path, Bytes>& parts, Bytes bytes);
 
 // Where a ToR's working rotor uplinks lead in one cycle.
 struct RotorReach {
@@ -29,6 +40,7 @@ struct UplinkBudget {
   std::int64_t other_tors = 1;
   Duration span{};
   bool any_shares = false;
+  std::int64_t relayed_thousandths = 1000;  // The part that first hops may take of what direct bytes leave.
 };
 
 // One queue's part in a step.
@@ -39,6 +51,7 @@ struct Allotment {
   bool spread = false;               // Only the last queue may be.
   const PairShare* share = nullptr;  // If the link model knows the pair.
   EnumArray<Path, Bytes> sent;
+  Bytes streams;  // The part of what it could send that is not of flows.
 
   Bytes send(Path path, Bytes most) {
     const Bytes bytes = std::min(unserved, most);

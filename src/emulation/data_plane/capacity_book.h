@@ -18,17 +18,30 @@ class CapacityBook {
 
   // `queue` is how much may wait for a later round.
   CapacityBook(std::size_t tors, Bytes each_round, Bytes queue)
-      : each_round_(each_round), longest_queue_(queue), newest_(tors), entries_(tors * kRounds) {}
+      : longest_queue_(queue),
+        sizes_(tors, {each_round, each_round}),
+        newest_(tors),
+        entries_(tors * kRounds) {}
+
+  // The resource is found in round `now` to carry so much. Senders learn that at other times, so the larger
+  // amount holds for a few rounds either way.
+  void resize(std::size_t tor, std::int64_t now, Bytes each_round) {
+    constexpr std::int64_t kUncertain = 2;
+    Size& size = sizes_[tor];
+    if (each_round == size.later) return;
+    const Bytes before = std::max(size.at(now - kRounds / 4), size.later);
+    size = {before, each_round, each_round < before ? now + kUncertain : now - kUncertain};
+  }
+  [[nodiscard]] Bytes size(std::size_t tor, std::int64_t round) const { return sizes_[tor].at(round); }
 
   // Returns the part of `bytes` that finds no room. They were sent at some time from round `first` to round
-  // `last`, and are refused only if no such time would have done. `reserved(round)` is what other traffic
-  // takes. A frame too old to judge finds room.
-  Bytes admit(std::size_t tor, std::int64_t first, std::int64_t last, Bytes bytes, auto&& reserved) {
+  // `last`, and are refused only if no such time would have done. A frame too old to judge finds room.
+  Bytes admit(std::size_t tor, std::int64_t first, std::int64_t last, Bytes bytes) {
     if (last > newest_[tor]) open(tor, last);
     const std::int64_t newest = newest_[tor];
     if (first <= newest - kRounds) return {};
     const auto spare_in = [&](std::int64_t round) {
-      return std::max(each_round_ - reserved(round) - entry(tor, round).used, Bytes());
+      return std::max(size(tor, round) - entry(tor, round).used, Bytes());
     };
     if (first == last && bytes <= spare_in(first)) {
       entry(tor, first).used += bytes;
@@ -61,11 +74,16 @@ class CapacityBook {
     const bool known = round <= newest_[tor] && round > newest_[tor] - kRounds;
     return known ? entries_[place(tor, round)].used : Bytes();
   }
-  [[nodiscard]] Bytes spare(std::size_t tor, std::int64_t round) const {
-    return each_round_ - used(tor, round);
-  }
 
  private:
+  // What it carries in a round.
+  struct Size {
+    Bytes earlier;
+    Bytes later;
+    std::int64_t changes_in = 0;
+
+    [[nodiscard]] Bytes at(std::int64_t round) const { return round < changes_in ? earlier : later; }
+  };
   struct Entry {
     Bytes used;
     Bytes queued;  // At the round's end, less the bytes that may have been sent only after it.
@@ -80,14 +98,14 @@ class CapacityBook {
     std::int64_t& newest = newest_[tor];
     Bytes queued = round - newest > kRounds ? Bytes() : entry(tor, newest).queued;
     for (newest = std::max(newest, round - kRounds); newest < round;) {
-      const Bytes used = std::min(each_round_, queued);
+      const Bytes used = std::min(size(tor, newest + 1), queued);
       queued -= used;
       entry(tor, ++newest) = {used, queued};
     }
   }
 
-  Bytes each_round_;
   Bytes longest_queue_;
+  std::vector<Size> sizes_;
   std::vector<std::int64_t> newest_;
   std::vector<Entry> entries_;  // By ToR, then round.
 };

@@ -66,15 +66,17 @@ std::pair<TorId, GrantId> CircuitPorts::newest(std::size_t port) const {
   return {dsts_[port], ports_[port].grant};
 }
 
-Bytes CircuitPorts::send_frames(Set ports, Time start, Time end, Bytes bytes, bool patient) {
+Bytes CircuitPorts::send_frames(Set ports, Time start, Time end, Bytes bytes, FlowBytes& of_flows) {
   for (; ports != 0 && bytes > Bytes(); ports &= ports - 1) {
     const int index = std::countr_zero(ports);
     Port& port = ports_[index];
     const Time from = std::max(start, port.free_from);
     if (from >= end) continue;
     const Bytes taken = std::min(bytes, link_ * (end - from));
+    const Bytes flows(mul_div(of_flows.bytes.value, taken.value, bytes.value));
+    of_flows.bytes -= flows;
     dispatcher_.send(SpineId(first_spine_ + index), {tor_, dsts_[index], port.grant, taken, from, end - from,
-                                                     rounds_.span(from, end, false), patient});
+                                                     rounds_.span(from, end, false), flows, of_flows.batch});
     port.free_from = end;
     bytes -= taken;
   }

@@ -27,6 +27,12 @@ class CircuitPorts {
     std::uint8_t port = 0;
   };
 
+  // The part of some bytes that is of flows, and is left to be put into frames.
+  struct FlowBytes {
+    Bytes bytes;
+    std::uint32_t batch = 0;
+  };
+
   CircuitPorts(const Fabric& fabric, TorId tor, Dispatcher& dispatcher);
 
   // The port leads to `dst`, or nowhere, once the sender's clock has come to `at`.
@@ -43,7 +49,7 @@ class CircuitPorts {
 
   // Puts as many of `bytes` into frames as these usable ports can have carried between two times, and returns
   // the rest. No port is lent to a time before it was up, or lent twice.
-  Bytes send_frames(Set ports, Time start, Time end, Bytes bytes, bool patient);
+  Bytes send_frames(Set ports, Time start, Time end, Bytes bytes, FlowBytes& of_flows);
   void prefetch() const { heliostat::prefetch(std::span(ports_)); }
 
  private:

@@ -6,6 +6,7 @@
 #include "emulation/data_plane/probe_handler.h"
 #include "emulation/data_plane/receivers.h"
 #include "emulation/data_plane/sender.h"
+#include "emulation/data_plane/step_merger.h"
 
 namespace heliostat {
 namespace {
@@ -28,7 +29,17 @@ struct DataPlane::Parts {
         dispatcher(site, host, grain, paths, ports, ledger),
         reporter(site, host),
         rates(site, host),
-        context{site, grain, paths, dispatcher, rates, flow_arrivals, ledger, events},
+        context{site,
+                grain,
+                paths,
+                dispatcher,
+                rates,
+                flow_arrivals,
+                ledger,
+                events,
+                TransitGuess(site.layout.tors_of(host).size()),
+                static_cast<std::uint32_t>(boot.incarnation.value)},
+        mergers(site.layout.tors_of(host).size()),
         receivers(site, host, grain.piece(), dispatcher, ledger, events),
         ingress(site, host, boot.incarnation, ledger),
         probes(site, host, paths, ports) {
@@ -41,25 +52,68 @@ struct DataPlane::Parts {
   Sender& sender(TorId tor) { return senders[index_of(tor)]; }
 
   // The ports may not be ready to answer while they and we are being constructed.
-  void learn_outages() {
+  void learn_outages(Time now) {
     if (std::exchange(knows_outages, true)) return;
     paths.set_outages(ports.outages());
+    receivers.paths_changed(now, paths);
     reporter.restate(ports.outages());
     for (Sender& each : senders) each.paths_changed();
   }
 
   void take(Time now, const ArrivalBatch& batch) {
-    for (const ArrivalStep& step : batch.steps) ++status(step.src).steps_to_take;
+    for (const ArrivalStep& step : batch.steps) {
+      ++status(step.src).steps_to_take;
+      status(step.src).has_had_flows |= step.flows > 0;
+      mergers[index_of(step.src)].expect(now, feed_key(batch), batch.trace_start + step.start);
+    }
     reporter.note(now, batch);
   }
 
-  void change_circuit(Time at, const Circuit& circuit, GrantId grant) {
-    sender(circuit.src).change_circuit(at, circuit.spine, circuit.dst, grant);
-    reporter.change_circuit(at, circuit.src, circuit.spine, circuit.dst);
+  // For how long a ToR waits for a feed that said more would follow.
+  [[nodiscard]] Duration patience() const {
+    return site.fabric.control.quiet_after + site.fabric.data_plane.longest_step();
+  }
+
+  // Returns a measure of the work.
+  std::size_t take(Time now, const IngressHandler::Step& step) {
+    struct {
+      Time now;
+      Sender& sender;
+      std::size_t work = 0;
+    } taking{now, sender(step.src)};
+    StepMerger& merger = mergers[index_of(step.src)];
+    merger.add(now, patience(), step.feed, step.arrivals, [&taking](const Sender::Arrivals& arrivals) {
+      taking.work += taking.sender.take(taking.now, arrivals);
+    });
+    --status(step.src).steps_to_take;
+    if (!merger.empty()) status(step.src).waiting_since = now;
+    return taking.work;
+  }
+
+  [[nodiscard]] std::vector<WaitingFlow> waiting_flows() const {
+    std::vector<WaitingFlow> flows;
+    for (std::size_t index = 0; index < senders.size(); ++index) {
+      senders[index].list_flows(flows);
+      mergers[index].list_flows(TorId(first.value + index), flows);
+    }
+    ingress.list_flows(flows);
+    return flows;
+  }
+
+  // With no grant, the circuit goes down.
+  void change_circuit(Time at, const Circuit& circuit, std::optional<GrantId> grant) {
+    const TorId dst = grant ? circuit.dst : kNoTor;
+    sender(circuit.src).change_circuit(at, circuit.spine, dst, grant.value_or(GrantId()));
+    reporter.change_circuit(at, circuit.src, circuit.spine, dst);
+    if (!status(circuit.src).has_had_flows) return;
+    const auto port =
+        static_cast<std::uint8_t>(circuit.spine.value - site.fabric.first_spine(SpineKind::kDemandAware));
+    dispatcher.send(CircuitNote{circuit.src, circuit.dst, at, port, grant.has_value()});
   }
 
   Time report_load(Time now, Time horizon, bool busy) {
     if (reporter.next_report(now, busy) <= now) {
+      if (reporter.restates()) reporter.restate_flows(waiting_flows());
       LoadReport report = reporter.report(now, horizon, busy);
       if (const auto spine = paths.first_spine())
         ports.traffic_for(*spine).load_reports.push_back(std::move(report));
@@ -96,6 +150,7 @@ struct DataPlane::Parts {
   LinkRates rates;
   SenderContext context;
   std::vector<Sender> senders;
+  std::vector<StepMerger> mergers;
   Receivers receivers;
   IngressHandler ingress;
   ProbeHandler probes;
@@ -132,8 +187,8 @@ void DataPlane::serve(Time now, NodeId client, IngressRequest request, Outbox& o
 void DataPlane::client_left(NodeId client) { parts_->probes.client_left(client); }
 
 void DataPlane::arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) {
-  parts_->learn_outages();
-  parts_->receivers.arrive(now, spine, traffic);
+  parts_->learn_outages(now);
+  parts_->receivers.arrive(now, traffic);
   for (LoadAnswer& answer : traffic.load_answers) {
     if (spine != parts_->paths.first_spine()) continue;
     parts_->hear(now, answer);
@@ -147,13 +202,13 @@ void DataPlane::circuit_up(Time at, const Circuit& circuit, GrantId grant) {
 }
 
 void DataPlane::circuit_down(Time at, const Circuit& circuit) {
-  parts_->change_circuit(at, {circuit.spine, circuit.src, kNoTor}, {});
+  parts_->change_circuit(at, circuit, std::nullopt);
 }
 
 void DataPlane::outages_changed(Time /*now*/) { parts_->knows_outages = false; }
 
 Time DataPlane::advance(Time now, Time horizon) {
-  parts_->learn_outages();
+  parts_->learn_outages(now);
   const std::size_t share_of_backlog = parts_->ingress.waiting() / kMostSlicesInBacklog;
   const std::int64_t budget =
       settle(now, std::max(kWorkPerAdvance, static_cast<std::int64_t>(share_of_backlog)));
@@ -186,6 +241,7 @@ Bytes DataPlane::held() const {
   for (std::size_t index = 0; index < senders.size(); ++index) {
     if (index + 1 < senders.size()) senders[index + 1].prefetch();
     senders[index].count_held(held);
+    parts_->mergers[index].count_held(held);
   }
   parts_->dispatcher.count_held(held);
   parts_->receivers.count_held(held);
@@ -221,7 +277,7 @@ void DataPlane::describe(bool details, HostRecord& record) const {
 
 bool DataPlane::send_probe(Time now, SendProbe request) {
   if (parts_->index_of(request.src) >= parts_->senders.size()) return false;
-  parts_->learn_outages();
+  parts_->learn_outages(now);
   const std::optional<GrantedPort> circuit = parts_->sender(request.src).ports().newest_to(request.dst);
   return parts_->probes.launch(now, std::move(request), circuit);
 }
@@ -235,7 +291,7 @@ std::int64_t DataPlane::settle(Time now, std::int64_t budget) {
     if (step.src != fetched) parts_->sender(step.src).prefetch();
     if (!step.upcoming.empty()) parts_->sender(fetched = step.upcoming.front().src).prefetch();
     parts_->grain.keep_pace(std::min(now, known), step.due + load_report_period(parts_->site));
-    budget -= static_cast<std::int64_t>(parts_->sender(step.src).take(now, step.arrivals));
+    budget -= static_cast<std::int64_t>(parts_->take(now, step));
     sweep_at_ = std::min(sweep_at_, now + parts_->site.fabric.data_plane.longest_step());
   }
   return budget;
@@ -246,17 +302,21 @@ bool DataPlane::sweep(Time now, Time horizon, std::int64_t budget) {
   // Stay behind what a feed may yet tell us.
   const Time until =
       std::min({horizon, now - 3 * fabric.data_plane.arrival_notice, parts_->known_until(now)});
-  const Duration patience = fabric.control.quiet_after + fabric.data_plane.longest_step();
+  const Duration patience = parts_->patience();
   std::vector<Sender>& senders = parts_->senders;
   for (; swept_ < senders.size(); ++swept_) {
     if (budget <= 0) return false;
     const SenderStatus& status = parts_->context.statuses[swept_];
     if (status.fed() && (status.steps_to_take > 0 || now - status.waiting_since <= patience)) continue;
+    if (StepMerger& merger = parts_->mergers[swept_]; !merger.empty())
+      merger.flush([&](const Sender::Arrivals& arrivals) { senders[swept_].take(now, arrivals); });
     budget -= static_cast<std::int64_t>(senders[swept_].coast(until));
     coasting_ |= !senders[swept_].idle();
   }
   swept_ = 0;
-  sweep_at_ = std::ranges::all_of(senders, &Sender::idle) ? kNever : now + fabric.data_plane.longest_step();
+  const bool idle =
+      std::ranges::all_of(senders, &Sender::idle) && std::ranges::all_of(parts_->mergers, &StepMerger::empty);
+  sweep_at_ = idle ? kNever : now + fabric.data_plane.longest_step();
   return true;
 }
 

@@ -26,7 +26,8 @@ void Dispatcher::send(TorId src, Path path, Cargo cargo) {
     if (!spread_spine_) spread_spine_ = paths_.spread_spine();
     if (spread_spine_) {
       Traffic& traffic = batcher_[*spread_spine_];
-      cargo.rounds.divide(cargo.bytes, [&](Round round, Bytes part) { traffic.add_spread(round, part); });
+      cargo.rounds.divide(cargo.bytes,
+                          [&](Round round, Bytes part) { traffic.add_spread(round, part, cargo.patient); });
       return;
     }
   }
@@ -37,8 +38,13 @@ void Dispatcher::send(TorId src, Path path, Cargo cargo) {
   }
 }
 
-void Dispatcher::send(const FlowNote& note) {
-  if (const auto spine = paths_.spine_that_reaches(note.dst)) batcher_[*spine].flow_notes.push_back(note);
+void Dispatcher::send(FlowNote note) {
+  if (const auto spine = paths_.spine_that_reaches(note.dst))
+    batcher_[*spine].flow_notes.push_back(std::move(note));
+}
+
+void Dispatcher::send(const CircuitNote& note) {
+  if (const auto spine = paths_.spine_that_reaches(note.dst)) batcher_[*spine].circuit_notes.push_back(note);
 }
 
 void Dispatcher::relay(const RotorFrame& frame) {

@@ -17,7 +17,8 @@ class Dispatcher {
   // `cargo` may be of any size, and for kAllTors. Falls back on a later kind of path if need be.
   void send(TorId src, Path path, Cargo cargo);
   void send(SpineId spine, const CircuitFrame& frame) { batcher_[spine].circuit_frames.push_back(frame); }
-  void send(const FlowNote& note);
+  void send(FlowNote note);
+  void send(const CircuitNote& note);
   // Passes on a frame that has reached a ToR other than its destination.
   void relay(const RotorFrame& frame);
   void relay(StaticFrame frame);

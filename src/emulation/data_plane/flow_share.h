@@ -4,35 +4,20 @@
 #include <vector>
 
 #include "base/units.h"
-#include "protocol/flow_id.h"
+#include "protocol/traffic.h"
 
 namespace heliostat {
 
 // Flows that share whatever service there is equally. Work is logarithmic in their number.
 class FlowShare {
  public:
-  // Keeps memory bounded, and sums from overflowing.
-  static bool full_at(std::int64_t flows, Bytes waiting) {
-    return flows >= kMostFlows || waiting >= kMostWaiting;
-  }
-  [[nodiscard]] bool full() const { return full_at(count(), waiting_); }
+  [[nodiscard]] bool full() const { return waiting_ >= kMostWaitingFlowBytes; }
   [[nodiscard]] bool empty() const { return flows_.empty(); }
   [[nodiscard]] std::int64_t count() const { return std::ssize(flows_); }
   [[nodiscard]] Bytes waiting() const { return waiting_; }
-  // What a flow that had been here from the start would have been served.
-  [[nodiscard]] Bytes level() const { return level_; }
   // The service after which the next flow is done. There must be one.
   [[nodiscard]] Bytes until_next() const {
     return std::max(Bytes(), (flows_.top().done_at - level_) * count() - odd_);
-  }
-
-  // Moves `clock` on at this rate, to `until` or the end of the next flow, and returns the service on the
-  // way.
-  Bytes next_service(Time& clock, Time until, Rate rate) const {
-    const Bytes possible = rate * (until - clock);
-    const Bytes bytes = std::min(possible, until_next());
-    clock = bytes == possible ? until : clock + bytes / rate;
-    return bytes;
   }
 
   void add(FlowId id, Bytes bytes) {
@@ -57,10 +42,18 @@ class FlowShare {
     odd_ -= each * count();
   }
 
- private:
-  static constexpr std::int64_t kMostFlows = 1 << 20;
-  static constexpr Bytes kMostWaiting{std::int64_t{1} << 60};
+  void remove_if(auto&& unwanted) {
+    decltype(flows_) kept;
+    waiting_ = odd_ = Bytes();
+    for (; !empty(); flows_.pop()) {
+      if (unwanted(flows_.top().id)) continue;
+      kept.push(flows_.top());
+      waiting_ += flows_.top().done_at - level_;
+    }
+    flows_ = std::move(kept);
+  }
 
+ private:
   struct Flow {
     Bytes done_at;
     FlowId id;
@@ -69,8 +62,8 @@ class FlowShare {
   };
 
   std::priority_queue<Flow, std::vector<Flow>, std::greater<>> flows_;
-  Bytes level_;
-  Bytes odd_;  // Served, but too few to divide among the flows.
+  Bytes level_;  // What a flow that had been here from the start would have been served.
+  Bytes odd_;    // Served, but too few to divide among the flows.
   Bytes waiting_;
 };
 

@@ -1,154 +1,164 @@
+// What a sink is told, and when it moves on. How it serves a slice of time is in flow_sink_slice.cpp.
 #include "emulation/data_plane/flow_sink.h"
 
-#include <numeric>
-
-#include "fabric/server_link.h"
+#include <algorithm>
 
 namespace heliostat {
 namespace {
 
-constexpr Bytes kMostHeld{std::int64_t{1} << 60};  // On each path, so that their sum fits.
-constexpr Duration kLostAfter = 2s;  // Bytes that were served, and have not come by then, never will.
-constexpr std::size_t kMostRemembered = 1 << 20;  // Only notes lost to faults leave entries behind.
+constexpr Duration kForgetSilentAfter = 1h;  // Only faults leave a pair with flows and no news.
+constexpr std::int64_t kSlicesInRound = 4;
 
 }  // namespace
 
 FlowSink::FlowSink(const Fabric& fabric, Ledger& ledger, EventLog& events)
-    : fabric_(fabric), ledger_(ledger), servers_(events) {}
+    : fabric_(fabric), ledger_(ledger), events_(events) {}
 
-void FlowSink::note(const FlowNote& note) {
-  if (note.ended) {
-    done(note.flow, {note.at, note.travel});
-    if (source_ends_.size() < kMostRemembered) source_ends_.emplace(note.at, note.flow);
-  } else if (starts_.size() < kMostRemembered) {
-    starts_.push({note.at, note.flow, note.bytes, note.servers});
-  }
+FlowSink::Pair& FlowSink::pair_of(Time now, TorId src, Time source_time) {
+  Pair& pair = pairs_[src];
+  pair.heard_at = now;
+  pair.skew = std::clamp(pair.skew, now - kLatestNote - source_time, now - source_time);
+  return pair;
 }
 
-void FlowSink::hold(Path path, Bytes bytes) {
-  if (held_[path] < kMostHeld) {
-    held_[path] += bytes;
-  } else {
-    ledger_.dropped[DropCause::kBufferOverflow] += bytes;
+void FlowSink::note(Time now, const FlowNote& note) {
+  Pair& pair = pair_of(now, note.src, note.until);
+  pair.arrivals.expect(note);
+  pair.later_circuits.emplace_hint(pair.later_circuits.lower_bound(note.from + pair.skew),
+                                   note.from + pair.skew, PortChange{~std::uint64_t{0}, note.circuits});
+  if (note.until + pair.skew > pair.told_until) {
+    pair.told_until = note.until + pair.skew;
+    pair.continues = note.continues;
   }
-}
-
-void FlowSink::settle(Time until, Rate capacity) {
-  for (; !starts_.empty() && starts_.top().at <= until; starts_.pop()) {
-    const Start& start = starts_.top();
-    serve(start.at, capacity);
-    if (share_.empty() && servers_.waiting() == Bytes() && start.at - served_at_ > kLostAfter)
-      served_ = held_back_ = last_bytes_ = Bytes();
-    if (share_.full()) {
-      done(start.flow, {clock_});
-    } else {
-      share_.add(start.flow, start.bytes);
-      if (start.servers.named())
-        servers_.add(start.at, start.flow, start.bytes, start.servers.dst,
-                     server_link(fabric_, start.servers));
+  if (!pair.active) turns_.emplace(note.from + pair.skew, note.src);
+  for (FlowMark mark : note.marks) {
+    if (mark.kind != FlowMark::Kind::kProgress) {
+      Flow& flow = pair.flows[mark.flow];
+      flow.size = mark.size;
+      if (mark.kind == FlowMark::Kind::kEnded) {
+        flow.sent_at = mark.at;
+        flow.travel = mark.travel;
+      }
     }
+    mark.at += pair.skew;
+    pair.groups[mark.servers].add(mark);
+    if (mark.kind != FlowMark::Kind::kProgress) turns_.emplace(mark.at, note.src);
   }
-  serve(until, capacity);
-  servers_.serve(until);
-  deliver();
+}
+
+void FlowSink::note(Time now, const CircuitNote& note) {
+  Pair& pair = pair_of(now, note.src, note.at);
+  const std::uint64_t port = std::uint64_t{1} << note.port;
+  pair.later_circuits.emplace(note.at + pair.skew, PortChange{port, note.lit ? port : 0});
+  turns_.emplace(note.at + pair.skew, note.src);
+}
+
+void FlowSink::hold(Time now, TorId src, std::uint32_t batch, Path path, Bytes bytes) {
+  Pair& pair = pairs_[src];
+  pair.heard_at = now;
+  if (pair.arrivals.held() < kMostWaitingFlowBytes) {
+    pair.arrivals.take(now, batch, path, bytes);
+  } else {
+    ledger_.dropped[DropCause::kOverCapacity] += bytes;
+  }
+}
+
+// A frame that comes after its time has been served takes as much of the time that follows.
+void FlowSink::note_streams(const CircuitFrame& frame) {
+  const auto found = pairs_.find(frame.src);
+  if (found == pairs_.end() || frame.bytes == frame.of_flows || frame.span == 0ns) return;
+  Pair& pair = found->second;
+  const Rate rate = (frame.bytes - frame.of_flows) / frame.span;
+  const Time start = std::max(frame.start + pair.skew, clock_);
+  pair.stream_changes[start] += rate;
+  pair.stream_changes[start + frame.span] -= rate;
+}
+
+bool FlowSink::settle(Time now, Time until, const RoomAt& room_at) {
+  now_ = now;
+  for (const Pair& pair : pairs_ | std::views::values) {
+    if (pair.continues && now - pair.heard_at < kLatestNote) until = std::min(until, pair.told_until);
+  }
+  for (;;) {
+    if (active_.empty()) {
+      if (turns_.empty() || turns_.top().first >= until) break;
+      clock_ = std::max(clock_, turns_.top().first);
+    }
+    if (clock_ >= until) break;
+    begin_slice();
+    if (active_.empty()) continue;
+    const Time end = next_multiple(clock_, fabric_.data_plane.frame_period / kSlicesInRound);
+    serve_slice(std::min(until, end), room_at(clock_));
+  }
+
+  bool busy = !turns_.empty() || !active_.empty();
+  for (auto at = pairs_.begin(); at != pairs_.end();) {
+    Pair& pair = at->second;
+    pair.arrivals.deliver(now, !pair.has_work(), ledger_, events_);
+    if (pair.groups.empty()) pair.follow_circuits(until);
+    busy |= pair.arrivals.held() > Bytes();
+    const bool done =
+        pair.groups.empty() && pair.flows.empty() && pair.arrivals.empty() && pair.later_circuits.empty();
+    const bool silent = now - pair.heard_at > kForgetSilentAfter && pair.arrivals.held() == Bytes();
+    at = !pair.active && (done || silent) ? pairs_.erase(at) : std::next(at);
+  }
+  return busy;
 }
 
 Bytes FlowSink::held() const {
-  Bytes total;
-  for (const Bytes bytes : held_.items) total += bytes;
-  return total;
+  ByteCounter total;
+  for (const Pair& pair : pairs_ | std::views::values) total += pair.arrivals.held();
+  return total - ByteCounter();
 }
 
-void FlowSink::serve(Time until, Rate capacity) {
-  for (; !source_ends_.empty() && source_ends_.top().first <= until; source_ends_.pop()) {
-    serve_stretch(source_ends_.top().first, capacity);
-    const auto end = half_done_.find(source_ends_.top().second);
-    if (end == half_done_.end() || end->second.ahead_from) continue;
-    end->second.ahead_from = share_.level();
-    ++ahead_;
+void FlowSink::begin_slice() {
+  for (; !turns_.empty() && turns_.top().first <= clock_; turns_.pop()) {
+    const auto found = pairs_.find(turns_.top().second);
+    if (found != pairs_.end() && !std::exchange(found->second.active, true))
+      active_.push_back(&found->second);
   }
-  serve_stretch(until, capacity);
+  std::erase_if(active_, [&](Pair* pair) {
+    pair->follow_circuits(clock_);
+    for (FlowGroup& group : pair->groups | std::views::values) pass_marks(*pair, group, clock_ + 1ns);
+    std::erase_if(pair->groups, [](const auto& entry) { return entry.second.empty(); });
+    pair->active = pair->has_work();
+    return !pair->active;
+  });
 }
 
-void FlowSink::serve_stretch(Time until, Rate capacity) {
-  while (!share_.empty() && clock_ < until) {
-    const Bytes bytes = share_.next_service(clock_, until, capacity);
-    served_ += bytes;
-    served_at_ = clock_;
-    held_back_ +=
-        Bytes(mul_div(bytes.value, std::clamp<std::int64_t>(ahead_, 0, share_.count()), share_.count()));
-    share_.serve(bytes, [&](FlowId flow, Bytes size) { done(flow, {clock_}, size); });
-  }
-  if (share_.empty()) ahead_ = 0;  // Notes lost to faults may have left it wrong.
-  clock_ = std::max(clock_, until);
-}
-
-void FlowSink::done(FlowId flow, Done end, Bytes served) {
-  const auto other = half_done_.find(flow);
-  if (other == half_done_.end()) {
-    if (half_done_.size() >= kMostRemembered) half_done_.clear();
-    half_done_.emplace(flow, end);
-    return;
-  }
-  servers_.crossed_fabric(flow, std::max(end.at, other->second.at) + end.travel + other->second.travel);
-  if (const std::optional<Bytes> level = other->second.ahead_from) {
-    --ahead_;
-    // This ToR was the flow's bottleneck, and so was from its start.
-    held_back_ += std::max(served - (share_.level() - *level), Bytes());
-    // A flow's last slot's worth waits for the rotors, and if that is all of it, for its own slot.
-    const Bytes slot = fabric_.rotor_link() * fabric_.rotors.slot;
-    if (served > slot) {
-      last_bytes_ += slot;
-    } else {
-      held_back_ -= std::min(held_back_, served);
-    }
-  }
-  half_done_.erase(other);
-}
-
-// Bytes often come after they were served, since frames are slower than the flows that they stand for.
-void FlowSink::deliver() {
-  const Bytes all = held();
-  if (starts_.empty() && share_.empty()) served_ = std::max(served_, all);
-  const Bytes for_slow_servers = std::max(servers_.waiting() - share_.waiting(), Bytes());
-  const Bytes due = std::min(all, served_ - for_slow_servers);
-  if (due <= Bytes()) return;
-  EnumArray<Path, Bytes> parts;
-  Bytes delivered;
-  for (const Path path : all_values<Path>()) {
-    parts[path] = Bytes(mul_div(held_[path].value, due.value, all.value));
-    held_[path] -= parts[path];
-    delivered += parts[path];
-  }
-  held_back_ = std::min(held_back_, served_);
-  last_bytes_ = std::min(last_bytes_, held_back_);
-  const auto take_share = [&](Bytes& of_served) {
-    const Bytes share(mul_div(of_served.value, delivered.value, served_.value));
-    of_served -= share;
-    return share;
+void FlowSink::pass_marks(Pair& pair, FlowGroup& group, Time end) {
+  const auto passed = [&](const FlowMark& mark) {
+    if (mark.kind != FlowMark::Kind::kEnded) return;
+    if (const auto flow = pair.flows.find(mark.flow); flow != pair.flows.end())
+      finish_if_done(pair, mark.flow, flow->second);
   };
-  const Bytes recounted = take_share(held_back_);
-  recount(parts, recounted, take_share(last_bytes_));
-  served_ -= delivered;
-  for (const Path path : all_values<Path>()) ledger_.delivered[path] += parts[path];
+  const auto unsent = [&](FlowId id) {
+    const auto flow = pair.flows.find(id);
+    if (flow != pair.flows.end() && flow->second.sent_at) return false;
+    pair.flows.erase(id);
+    return true;
+  };
+  group.pass_marks(end, passed, unsent);
 }
 
-// A crowded ToR's downlinks are all full, and on the rotors, relayed bytes take the place of direct ones.
-void FlowSink::recount(EnumArray<Path, Bytes>& parts, Bytes recounted, Bytes last_bytes) const {
-  const Bytes all = std::reduce(parts.items.begin(), parts.items.end());
-  if (recounted == Bytes() || fabric_.rotors.spines == 0 || fabric_.tors == 2) return;
-  Bytes moved;
-  for (const Path path : {Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic}) {
-    const Bytes part(mul_div(parts[path].value, recounted.value, all.value));
-    parts[path] -= part;
-    moved += part;
+void FlowSink::finish_if_done(Pair& pair, FlowId id, const Flow& flow) const {
+  if (!flow.served_at || !flow.sent_at) return;
+  pair.arrivals.flow_served(now_, id, flow.size, *flow.sent_at,
+                            std::max(*flow.served_at, *flow.sent_at) + flow.travel);
+  pair.flows.erase(id);
+}
+
+bool FlowSink::Pair::has_work() const {
+  return std::ranges::any_of(groups | std::views::values, &FlowGroup::has_work);
+}
+
+void FlowSink::Pair::follow_circuits(Time at) {
+  while (!later_circuits.empty() && later_circuits.begin()->first <= at) {
+    const PortChange change = later_circuits.extract(later_circuits.begin()).mapped();
+    circuits = (circuits & ~change.ports) | change.lit;
   }
-  const Rate statics = fabric_.link * static_cast<std::int64_t>(fabric_.statics.spines);
-  const Rate rotors = fabric_.rotor_link() * static_cast<std::int64_t>(fabric_.rotors.spines);
-  const Bytes by_static(
-      mul_div(std::max(moved - last_bytes, Bytes()).value, statics.value, (statics + rotors).value));
-  parts[Path::kStatic] += by_static;
-  parts[Path::kRotorRelayed] += moved - by_static;
+  while (!stream_changes.empty() && stream_changes.begin()->first <= at)
+    streams += stream_changes.extract(stream_changes.begin()).mapped();
 }
 
 }  // namespace heliostat

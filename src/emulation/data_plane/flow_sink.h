@@ -1,74 +1,121 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <map>
+#include <optional>
 #include <queue>
 
-#include "emulation/data_plane/server_downlinks.h"
+#include "emulation/data_plane/flow_group.h"
+#include "emulation/data_plane/pair_arrivals.h"
 #include "fabric/fabric.h"
-#include "protocol/event_log.h"
-#include "protocol/traffic.h"
 
 namespace heliostat {
 
-// The flows with no duration that are bound for one ToR. A flow is finished when its source has sent it all,
-// and this ToR, sharing its capacity equally among its flows, could have taken it all. Bytes that come sooner
-// are held, which stands for the back-pressure that would have kept them at their servers. Senders
-// would then have used whichever paths had room at this ToR, so such bytes are counted under those.
+// The flows with no duration that are bound for one ToR. A little in the past, it serves what their sources
+// have sent by the links that the ToR had: a pair's circuits, a fair part of the rotor and static downlinks,
+// and the links to the servers. Bytes that come sooner are held, which stands for the back-pressure that
+// would have kept them at their servers. A flow is finished when its source has sent it, it has been served
+// here, and its bytes have come.
 class FlowSink {
  public:
+  // What other traffic leaves of the ToR's links.
+  struct Room {
+    Rate rotors;
+    Rate statics;
+    Rate servers;
+  };
+  using RoomAt = std::function<Room(Time)>;
+
+  // A source's clock is taken to agree with ours if its note is no older than this.
+  static constexpr Duration kLatestNote = 400ms;
+
   FlowSink(const Fabric& fabric, Ledger& ledger, EventLog& events);
 
-  void note(const FlowNote& note);
-  void hold(Path path, Bytes bytes);
-  // All flows that began before `until` should have been noted.
-  void settle(Time until, Rate capacity);
+  void note(Time now, const FlowNote& note);
+  void note(Time now, const CircuitNote& note);
+  void hold(Time now, TorId src, std::uint32_t batch, Path path, Bytes bytes);
+  // Of the bytes in the frame that are not of flows.
+  void note_streams(const CircuitFrame& frame);
+  // All flows that began before `until` should have been noted. Returns whether it has more to do.
+  bool settle(Time now, Time until, const RoomAt& room_at);
 
-  [[nodiscard]] bool idle() const {
-    return starts_.empty() && share_.empty() && servers_.waiting() == Bytes() && held() == Bytes();
-  }
   [[nodiscard]] Bytes held() const;
-  [[nodiscard]] bool forgettable() const {
-    return idle() && half_done_.empty() && servers_.forgettable() && served_ == Bytes();
-  }
+  [[nodiscard]] bool empty() const { return pairs_.empty(); }
 
  private:
-  struct Start {
-    Time at;
-    FlowId flow;
-    Bytes bytes;
-    ServerEnds servers;
-    friend auto operator<=>(const Start&, const Start&) = default;
-  };
-  using SourceEnd = std::pair<Time, FlowId>;
-  // When one of a flow's two ends was done with it.
-  struct Done {
-    Time at;
+  struct Flow {
+    Bytes size;
+    std::optional<Time> served_at;  // Both by its source's clock.
+    std::optional<Time> sent_at;
     Duration travel{};
-    std::optional<Bytes>
-        ahead_from;  // The share's level when the source was done and this ToR still at work.
   };
+  struct FlowHash {
+    std::size_t operator()(FlowId flow) const { return flow.line; }
+  };
+  struct PortChange {
+    std::uint64_t ports = 0;
+    std::uint64_t lit = 0;  // Of those.
+  };
+  // Its times are by our clock.
+  struct Pair {
+    Duration skew{};  // From its source's.
+    Time heard_at;
+    Time told_until = kLongAgo;
+    bool continues = false;  // Another note will follow that time.
+    bool active = false;
+    std::map<ServerEnds, FlowGroup> groups;
+    boost::unordered_flat_map<FlowId, Flow, FlowHash> flows;
+    PairArrivals arrivals;
 
-  void serve(Time until, Rate capacity);
-  void serve_stretch(Time until, Rate capacity);
-  // `served` is the flow's size if this ToR has served it.
-  void done(FlowId flow, Done end, Bytes served = Bytes());
-  void deliver();
-  void recount(EnumArray<Path, Bytes>& parts, Bytes recounted, Bytes last_bytes) const;
+    std::uint64_t circuits = 0;  // As in a note.
+    Rate streams;                // On those.
+    std::multimap<Time, PortChange> later_circuits;
+    std::map<Time, Rate> stream_changes;
+
+    [[nodiscard]] bool has_work() const;
+    void follow_circuits(Time at);
+  };
+  // A group's part in one slice of time.
+  struct Part {
+    FlowGroup* group = nullptr;
+    ServerEnds servers;
+    Bytes sent;
+    Bytes given;
+
+    [[nodiscard]] bool keeps_up() const { return group->backlog() == Bytes() && given == sent; }
+  };
+  struct PairPart {
+    Pair* pair = nullptr;
+    std::span<Part> parts;
+    Bytes on_circuits;
+    Bytes given;
+    bool crowded = false;  // The ToR's downlinks or its servers together hold it back.
+  };
+  using Turn = std::pair<Time, TorId>;
+
+  Pair& pair_of(Time now, TorId src, Time source_time);
+  void begin_slice();
+  void pass_marks(Pair& pair, FlowGroup& group, Time end);
+  void serve_slice(Time latest_end, const Room& room);
+  void share_server_links(Duration span);
+  void share_downlinks(Duration span, const Room& room);
+  [[nodiscard]] Duration until_a_change(Duration span) const;
+  void carry_out(const PairPart& share, Duration planned, Duration span, const Room& room);
+  void count_late(const PairPart& share, Bytes served, std::int64_t flows_ended, const Room& room) const;
+  void finish_if_done(Pair& pair, FlowId id, const Flow& flow) const;
 
   const Fabric& fabric_;
   Ledger& ledger_;
-  ServerDownlinks servers_;
-  std::priority_queue<Start, std::vector<Start>, std::greater<>> starts_;
-  std::priority_queue<SourceEnd, std::vector<SourceEnd>, std::greater<>> source_ends_;
-  FlowShare share_;
-  std::int64_t ahead_ = 0;  // Of those flows.
-  boost::unordered_flat_map<FlowId, Done, FlowHash> half_done_;
-  Time clock_;
-  Time served_at_;
-  Bytes served_;      // And not yet delivered.
-  Bytes held_back_;   // The part of that which was served to flows whose source was done first.
-  Bytes last_bytes_;  // The part of that, in turn, which no static route would have taken.
-  EnumArray<Path, Bytes> held_;
+  EventLog& events_;
+  std::map<TorId, Pair> pairs_;
+  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // When a pair's rates may change.
+  std::vector<Pair*> active_;
+  Time clock_ = kLongAgo;
+  Time now_;
+  // Of the slice in hand.
+  std::vector<Part> parts_;
+  std::vector<PairPart> shares_;
 };
 
 }  // namespace heliostat

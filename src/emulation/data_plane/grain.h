@@ -14,8 +14,6 @@ class Grain {
       : period_(site.fabric.data_plane.frame_period),
         tolerated_lag_(site.fabric.data_plane.longest_step() + site.fabric.data_plane.arrival_notice),
         steady_periods_(within_longest_frame(steady_periods(site))),
-        // Only a receiver whose servers can be too slow needs to know when a circuit's bytes came.
-        circuit_periods_(site.fabric.servers_keep_up() ? steady_periods_ : 1),
         most_periods_(site.layout.tors_of(host).size() < kLeastTors ? 1 : within_longest_frame(kMostPeriods)),
         // Small fabrics have fewer relays to even out the load, and can afford less than a link's worth.
         piece_(site.fabric.link * period_ /
@@ -38,7 +36,7 @@ class Grain {
   // Steps of arrivals are joined until they are this long.
   [[nodiscard]] Duration least_step() const { return coarse() ? frame() / 2 : 0s; }
   [[nodiscard]] Duration frame() const { return period_ * periods_; }
-  [[nodiscard]] Duration circuit_frame() const { return period_ * std::max(periods_, circuit_periods_); }
+  [[nodiscard]] Duration circuit_frame() const { return period_ * std::max(periods_, steady_periods_); }
   // The most that takes one relay or route. Larger amounts are cut up.
   [[nodiscard]] Bytes piece() const { return piece_ * periods_; }
   // Most pairs are tiny. So few bytes, at a steady rate, may gather for so long, which saves most rotor
@@ -63,7 +61,6 @@ class Grain {
   Duration period_;
   Duration tolerated_lag_;
   std::int64_t steady_periods_;
-  std::int64_t circuit_periods_;
   std::int64_t most_periods_;
   Bytes piece_;
   std::int64_t periods_ = 1;

@@ -104,7 +104,8 @@ IngressHandler::Step IngressHandler::next() {
                                   std::span(batch.flows).subspan(settled_.flows, step.flows)};
   settled_.runs += step.runs;
   settled_.flows += step.flows;
-  return {step.src, waiting_.front().due, arrivals, std::span(batch.steps).subspan(settled_.steps)};
+  return {step.src, feed_key(batch), waiting_.front().due, arrivals,
+          std::span(batch.steps).subspan(settled_.steps)};
 }
 
 Bytes IngressHandler::dropped(TorId tor) const {
@@ -118,6 +119,21 @@ void IngressHandler::count_held(ByteCounter& held) const {
   for (const ArrivalRun& run : std::span(first.runs).subspan(settled_.runs)) held += run.bytes;
   for (const ArrivalFlow& flow : std::span(first.flows).subspan(settled_.flows)) held += flow.bytes;
   for (const Waiting& waiting : waiting_ | std::views::drop(1)) held += waiting.bytes;
+}
+
+void IngressHandler::list_flows(std::vector<WaitingFlow>& flows) const {
+  Cursor from = settled_;
+  for (const Waiting& waiting : waiting_) {
+    const ArrivalBatch& batch = waiting.batch;
+    for (const ArrivalStep& step : std::span(batch.steps).subspan(from.steps)) {
+      for (const ArrivalFlow& flow : std::span(batch.flows).subspan(from.flows, step.flows)) {
+        flows.push_back(
+            {step.src, flow.dst, batch.trace_start + step.start + flow.delay, flow.servers, flow.bytes});
+      }
+      from.flows += step.flows;
+    }
+    from = {};
+  }
 }
 
 bool IngressHandler::can_take(Time now, const ArrivalBatch& batch) const {

@@ -11,11 +11,17 @@
 
 namespace heliostat {
 
+// Tells a batch's feed from others that play at the same time.
+inline std::uint64_t feed_key(const ArrivalBatch& batch) {
+  return batch.feed ^ (batch.feeder * 0x9e3779b97f4a7c15U);
+}
+
 // A host's end of its feeds: accepts and acknowledges batches, and hands out their steps one at a time.
 class IngressHandler {
  public:
   struct Step {
     TorId src;
+    std::uint64_t feed = 0;
     Time due;  // When its batch would have come, had nothing held it up.
     Sender::Arrivals arrivals;
     std::span<const ArrivalStep> upcoming;  // The steps that follow it in its batch.
@@ -39,6 +45,7 @@ class IngressHandler {
   // Of the excess that came for one ToR.
   [[nodiscard]] Bytes dropped(TorId tor) const;
   void count_held(ByteCounter& held) const;
+  void list_flows(std::vector<WaitingFlow>& flows) const;
 
  private:
   struct Feed {

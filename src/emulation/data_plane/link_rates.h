@@ -18,14 +18,12 @@ class LinkRates {
 
   // Returns false if an answer before this one was lost.
   bool hear(Time now, LoadAnswer& answer) {
-    answered_until_ = std::max(answered_until_, answer.until);
-    // A model that follows a clock far ahead of ours stands still when that host is idle.
-    out_of_step_ = answer.until > now + patience_;
+    answered_until_ = std::max(answered_until_, std::min(answer.until, now));
     for (TorRates& rates : answer.rates) {
       const auto index = static_cast<std::size_t>(rates.tor.value - first_.value);
       if (index >= tors_.size()) continue;
       move_on(tors_[index], now - (3 * patience_));
-      // The model may keep the time of a host whose clock is ahead of ours.
+      // The model knows how far our clock is from its own only roughly.
       rates.from = std::min(rates.from, now);
       tors_[index].later.push_back(std::move(rates));
     }
@@ -42,11 +40,12 @@ class LinkRates {
   struct Stretch {
     const TorRates* rates = nullptr;  // Valid until the next call.
     Time end;
+    bool answered = true;
   };
-  // For the ToR at this place in the host. What came before `time` is forgotten. A time with no answer has no
-  // load.
+  // For the ToR at this place in the host. What came before `time` is forgotten. A time with no answer shows
+  // no load.
   Stretch at(std::size_t index, Time time) {
-    if (time >= answered_until_ || out_of_step_) return {&none_, kNever};
+    if (time >= answered_until_) return {&none_, kNever, false};
     Tor& tor = tors_[index];
     move_on(tor, time);
     return {&tor.current, tor.later.empty() ? answered_until_ : tor.later.front().from};
@@ -72,7 +71,6 @@ class LinkRates {
   std::vector<Tor> tors_;
   TorRates none_;
   Time answered_until_ = kLongAgo;
-  bool out_of_step_ = false;
   std::uint64_t last_answer_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include "agents/tor/tor_driver.h"
 #include "base/prefetch.h"
 #include "base/search.h"
+#include "emulation/data_plane/allotment.h"
 #include "fabric/server_link.h"
 #include "protocol/frame_batcher.h"
 
@@ -20,6 +21,7 @@ LoadReporter::LoadReporter(const Site& site, HostId host)
       first_(site.layout.first_tor(host)),
       period_(load_report_period(site)),
       rates_(site.layout.tors_of(host).size()),
+      levels_(rates_.size(), kMostLoad),
       ports_(rates_.size() * site.fabric.demand_aware.spines, kNoTor) {}
 
 void LoadReporter::note(Time now, const ArrivalBatch& batch) {
@@ -39,7 +41,7 @@ void LoadReporter::note(Time now, const ArrivalBatch& batch) {
     for (const auto end = flow + step->flows; flow != end; ++flow) {
       if (flow->bytes == Bytes()) continue;
       events_.push_back({time_of(step->start + flow->delay), Event::Kind::kFlow, step->src, flow->dst, 0,
-                         server_link(site_.fabric, flow->servers), flow->bytes});
+                         Rate(), flow->bytes, flow->servers});
     }
   }
 }
@@ -74,6 +76,16 @@ void LoadReporter::restate(const Outages& outages) {
 
 void LoadReporter::refused(std::uint64_t report) { restates_ |= report >= restated_in_; }
 
+// They are dated no earlier than the report, or the model would take them to have been sent meanwhile.
+void LoadReporter::restate_flows(std::span<const WaitingFlow> flows) {
+  std::erase_if(events_, [](const Event& event) { return event.kind == Event::Kind::kFlow; });
+  for (const WaitingFlow& flow : flows) {
+    if (flow.bytes == Bytes()) continue;
+    events_.push_back({std::max(flow.since, until_), Event::Kind::kFlow, flow.src, flow.dst, 0, Rate(),
+                       std::min(flow.bytes, kMaxFlowBytes), flow.servers});
+  }
+}
+
 Time LoadReporter::next_report(Time now, bool busy) {
   if (due_ == kNever && (busy || !events_.empty())) due_ = next_multiple(now, period_);
   return due_;
@@ -82,7 +94,8 @@ Time LoadReporter::next_report(Time now, bool busy) {
 LoadReport LoadReporter::report(Time now, Time horizon, bool busy) {
   const Time until = told_until(now, horizon);
   std::ranges::stable_sort(events_, {}, &Event::at);
-  LoadReport report{.sequence = ++sequence_, .from = events_.empty() ? until : events_.front().at};
+  LoadReport report{
+      .sequence = ++sequence_, .from = events_.empty() ? until : events_.front().at, .sent_at = now};
   report.from = std::max(continues_ ? kLongAgo : std::min(report.from, until), until_);
   report.until = until_ = std::max(until, until_);
   if (std::exchange(restates_, false)) start_again(report);
@@ -125,7 +138,9 @@ void LoadReporter::apply(const Event& event, std::vector<LoadChange>& changes) {
     case Event::Kind::kEdge:
       return change_rate(event, changes);
     case Event::Kind::kFlow:
-      return changes.push_back({event.src, event.dst, event.at, event.rate, 0, false, event.flow});
+      return changes.push_back({event.src, event.dst, event.at, server_link(site_.fabric, event.servers), 0,
+                                false, event.flow,
+                                event.servers.named() ? std::optional(event.servers.src) : std::nullopt});
     case Event::Kind::kCircuit:
       return move_port(event, changes);
     case Event::Kind::kSilence:
@@ -166,12 +181,34 @@ void LoadReporter::change_rate(const Event& edge, std::vector<LoadChange>& chang
   }
   if (const LoadChange change = load_of(edge.at, edge.src, edge.dst); change.rate != before)
     changes.push_back(change);
+  if (!site_.fabric.servers_keep_up()) follow_servers(edge.at, edge.src, changes);
+}
+
+// Streams that are too much for a ToR's servers share them fairly, as its sender has them do.
+void LoadReporter::follow_servers(Time at, TorId src, std::vector<LoadChange>& changes) {
+  const std::vector<FeedRate>& rates = rates_[src.value - first_.value];
+  const auto others = static_cast<std::int64_t>(site_.fabric.tors) - 1;
+  Rate all;
+  for (const FeedRate& pair : rates) all += pair.rate;
+  Rate level = kMostLoad;
+  if (all > site_.fabric.servers) {
+    std::vector<Bytes> amounts;
+    Bytes spread;
+    for (const FeedRate& pair : rates) {
+      if (&pair == rates.data() || (&pair)[-1].dst != pair.dst) amounts.emplace_back();
+      (pair.dst == kAllTors ? spread : amounts.back()) += Bytes(pair.rate.value);
+    }
+    level = Rate(fair_level(amounts, Bytes(site_.fabric.servers.value), spread / others, others).value);
+  }
+  if (std::exchange(levels_[src.value - first_.value], level) == level) return;
+  for (const FeedRate& pair : rates) changes.push_back(load_of(at, src, pair.dst));
 }
 
 void LoadReporter::start_again(LoadReport& report) {
   const Layout& layout = site_.layout;
   report.restates = true;
   restated_in_ = report.sequence;
+  report.drains = outages_.drains;
   quiet_ports_ = 0;
   const std::size_t first_port = site_.fabric.first_spine(SpineKind::kDemandAware);
   for (const SpineId spine : site_.fabric.spines()) {
@@ -210,9 +247,12 @@ LoadChange LoadReporter::load_of(Time at, TorId src, TorId dst) {
   constexpr Rate kRoundedAway(2);
   const std::vector<FeedRate>& rates = rates_[src.value - first_.value];
   const std::uint8_t count = circuits(src, dst);
-  Rate rate = Rate() - (site_.fabric.link * std::int64_t{count});
+  Rate rate;
   for (auto pair = first_from(rates, dst, &FeedRate::dst); pair != rates.end() && pair->dst == dst; ++pair)
     rate += pair->rate;
+  const std::int64_t queues = dst == kAllTors ? static_cast<std::int64_t>(site_.fabric.tors) - 1 : 1;
+  rate =
+      std::min(rate, levels_[src.value - first_.value] * queues) - (site_.fabric.link * std::int64_t{count});
   return {src, dst, at, rate > kRoundedAway ? std::min(rate, kMostLoad) : Rate(), count};
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "emulation/data_plane/pair_flows.h"
 #include "protocol/ingress.h"
 #include "protocol/node.h"
 
@@ -21,6 +22,9 @@ class LoadReporter {
   // The next report starts from silence.
   void restate(const Outages& outages);
   void refused(std::uint64_t report);
+  [[nodiscard]] bool restates() const { return restates_; }
+  // Just before such a report, with all flows that the host has accepted and not yet sent.
+  void restate_flows(std::span<const WaitingFlow> flows);
 
   // When the next report is due. A `busy` host has queues, and needs answers.
   Time next_report(Time now, bool busy);
@@ -49,6 +53,7 @@ class LoadReporter {
     std::uint16_t index = 0;  // Of the feed or the port.
     ShortRate rate;
     Bytes flow;
+    ServerEnds servers;
   };
 
   std::uint16_t feed_index(Time now, const ArrivalBatch& batch);
@@ -56,6 +61,7 @@ class LoadReporter {
   void apply(const Event& event, std::vector<LoadChange>& changes);
   void move_port(const Event& move, std::vector<LoadChange>& changes);
   void change_rate(const Event& edge, std::vector<LoadChange>& changes);
+  void follow_servers(Time at, TorId src, std::vector<LoadChange>& changes);
   void start_again(LoadReport& report);
   [[nodiscard]] std::span<TorId> ports_of(TorId src);
   [[nodiscard]] std::uint8_t circuits(TorId src, TorId dst);
@@ -67,6 +73,7 @@ class LoadReporter {
   Outages outages_;
   std::vector<Feed> feeds_;
   std::vector<std::vector<FeedRate>> rates_;  // For each ToR, in order of destination.
+  std::vector<Rate> levels_;                  // The most that each ToR's servers bring for one destination.
   std::vector<TorId> ports_;                  // By ToR, then demand-aware spine.
   std::uint64_t quiet_ports_ = 0;
   Time last_circuit_at_ = kLongAgo;

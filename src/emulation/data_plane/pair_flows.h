@@ -9,6 +9,15 @@
 
 namespace heliostat {
 
+// Bytes of flows that a ToR has accepted and not yet sent.
+struct WaitingFlow {
+  TorId src;
+  TorId dst;
+  Time since;
+  ServerEnds servers;
+  Bytes bytes;
+};
+
 // The flows that wait at one ToR's servers for one destination. All of a server's flows, to any destination,
 // share its link equally. Where the fabric takes less than the servers offer, each gives up the same part.
 class PairFlows {
@@ -19,21 +28,37 @@ class PairFlows {
   // `counts` outlives this.
   explicit PairFlows(FlowCounts& counts) : counts_(counts) {}
 
-  [[nodiscard]] bool full() const { return FlowShare::full_at(count_, waiting_); }
+  [[nodiscard]] bool full() const { return waiting_ >= kMostWaitingFlowBytes; }
   [[nodiscard]] bool empty() const { return count_ == 0; }
   [[nodiscard]] Bytes waiting() const { return waiting_; }
   [[nodiscard]] Bytes served() const { return served_ - ByteCounter(); }
 
-  void add(FlowId id, Bytes bytes, ServerEnds servers, Rate link) {
-    const int server = servers.named() ? servers.src : kWholeRack;
-    auto source = std::ranges::find(sources_, server, &Source::server);
-    if (source == sources_.end()) source = sources_.insert(source, {.server = server, .link = link});
+  // Returns what now waits between those servers.
+  Bytes add(FlowId id, Bytes bytes, ServerEnds servers, Rate link) {
+    auto source = std::ranges::lower_bound(sources_, servers, {}, &Source::servers);
+    if (source == sources_.end() || source->servers != servers)
+      source = sources_.insert(source, {.servers = servers, .link = link});
     source->flows.add(id, bytes);
     ++count_;
     waiting_ += bytes;
-    if (server == kWholeRack) return;
-    counts_.resize(std::max<std::size_t>(counts_.size(), server + 1));
-    ++counts_[server];
+    if (servers.named()) {
+      counts_.resize(std::max<std::size_t>(counts_.size(), servers.src + 1));
+      ++counts_[servers.src];
+    }
+    return source->flows.waiting();
+  }
+
+  // Calls `visit(servers, waiting)` for each two servers that have flows.
+  void for_each_group(auto&& visit) const {
+    for (const Source& source : sources_) visit(source.servers, source.flows.waiting());
+  }
+
+  // Before it is destroyed with flows in it. Returns how many.
+  std::int64_t abandon() {
+    for (const Source& source : sources_) {
+      if (source.servers.named()) counts_[source.servers.src] -= source.flows.count();
+    }
+    return count_;
   }
 
   // What the servers could bring in `span`, whatever the flows' sizes. The next two divide service by it.
@@ -41,8 +66,9 @@ class PairFlows {
     offered_ = Bytes();
     for (Source& source : sources_) {
       source.offered = source.link * span;
-      if (source.server != kWholeRack)
-        source.offered = Bytes(mul_div(source.offered.value, source.flows.count(), counts_[source.server]));
+      if (source.servers.named())
+        source.offered =
+            Bytes(mul_div(source.offered.value, source.flows.count(), counts_[source.servers.src]));
       offered_ += source.offered;
     }
     return offered_;
@@ -58,8 +84,8 @@ class PairFlows {
     return first;
   }
 
-  // Serves up to `bytes`, calls `done(id, size)` for each flow that this finishes, and returns what it
-  // served.
+  // Serves up to `bytes`, calls `done(mark)` for each flow that this finishes, and returns what it served.
+  // The marks have no times.
   Bytes serve(Bytes bytes, auto&& done) {
     const Bytes waiting_before = waiting_;
     Bytes offers_left = offered_;
@@ -72,8 +98,8 @@ class PairFlows {
       waiting_ -= served;
       source.flows.serve(served, [&](FlowId id, Bytes size) {
         --count_;
-        if (source.server != kWholeRack) --counts_[source.server];
-        done(id, size);
+        if (source.servers.named()) --counts_[source.servers.src];
+        done(FlowMark{FlowMark::Kind::kEnded, source.servers, {}, source.flows.waiting(), id, size});
       });
     }
     const auto finished = std::ranges::remove_if(sources_, &FlowShare::empty, &Source::flows);
@@ -83,17 +109,15 @@ class PairFlows {
   }
 
  private:
-  static constexpr int kWholeRack = -1;
-
   struct Source {
-    int server = kWholeRack;
+    ServerEnds servers;
     Rate link;
     Bytes offered;
     FlowShare flows;
   };
 
   FlowCounts& counts_;
-  boost::container::small_vector<Source, 1> sources_;
+  boost::container::small_vector<Source, 1> sources_;  // In order.
   std::int64_t count_ = 0;
   Bytes waiting_;
   Bytes offered_;

@@ -24,7 +24,7 @@ Paths::Paths(const Site& site, HostId host)
       router_(site.topology),
       uplinks_(site.layout.tors_of(host).size()),
       turn_(first_.value * 0x85ebca6bU) {
-  pair_share_percent_ = sample_pair_share_percent();
+  sample_static_routes();
   survey_uplinks();
 }
 
@@ -34,6 +34,16 @@ void Paths::set_outages(const Outages& outages) {
   outages_ = outages;
   router_.set_outages(outages);
   if (!same_spines) survey_uplinks();
+}
+
+Paths::Downlinks Paths::downlinks(TorId tor) const {
+  const auto rotor_works = [&](SpineId spine) { return works(spine, tor, tor); };
+  const auto static_works = [&](SpineId spine) {
+    const TorId src = site_.topology.static_src(spine, tor);
+    return src != kNoTor && works(spine, src, tor);
+  };
+  return {site_.fabric.rotor_link() * std::ranges::count_if(working_[SpineKind::kRotor], rotor_works),
+          site_.fabric.link * std::ranges::count_if(working_[SpineKind::kStatic], static_works)};
 }
 
 std::int64_t Paths::rotor_slots(TorId src, TorId dst) const {
@@ -83,12 +93,11 @@ std::optional<SpineId> Paths::any_spine(SpineKind kind) {
   return spines[draw(spines.size())];
 }
 
-std::optional<SpineId> Paths::spine_that_reaches(TorId dst) {
+std::optional<SpineId> Paths::spine_that_reaches(TorId dst) const {
   for (const SpineKind kind : all_values<SpineKind>()) {
     const std::vector<SpineId>& spines = working_[kind];
-    const std::size_t start = spines.empty() ? 0 : draw(spines.size());
     for (std::size_t tried = 0; tried < spines.size(); ++tried) {
-      const SpineId spine = spines[(start + tried) % spines.size()];
+      const SpineId spine = spines[(dst.value + tried) % spines.size()];
       if (!outages_.links.has(spine, dst)) return spine;
     }
   }
@@ -115,7 +124,8 @@ RotorReach Paths::survey_rotors(TorId tor) const {
   IdVector<TorId, std::int64_t> slots_to(site_.fabric.tors);
   for (const SpineId spine : working_[SpineKind::kRotor]) {
     for (std::size_t slot = 0; slot < site_.topology.rotor_slots(); ++slot) {
-      if (const TorId dst = site_.topology.rotor_dst(spine, slot, tor); dst != kNoTor) ++slots_to[dst];
+      const TorId dst = site_.topology.rotor_dst(spine, slot, tor);
+      if (dst != kNoTor && !outages_.bars(spine, tor, dst)) ++slots_to[dst];
     }
   }
   RotorReach reach;
@@ -136,20 +146,29 @@ Paths::StaticFan Paths::static_fan(TorId src, TorId dst) {
     const StaticRoute route = router_.route_via(src, spine, dst);
     if (route.empty()) continue;
     ++fan.routes;
+    fan.hops += std::ssize(route);
     last_hops.set(route.back().value);
   }
   fan.downlinks = static_cast<std::int64_t>(last_hops.count());
   return fan;
 }
 
-std::int64_t Paths::sample_pair_share_percent() {
+void Paths::sample_static_routes() {
   StaticFan all;
   for (std::int64_t sample = 0; sample < kSamples; ++sample) {
     const StaticFan fan = static_fan(first_, any_tor_but(first_));
     all.routes += fan.routes;
     all.downlinks += fan.downlinks;
+    all.hops += fan.hops;
   }
-  return all.routes == 0 ? 100 : all.downlinks * 100 / all.routes;
+  if (all.routes == 0) return;
+  pair_share_percent_ = all.downlinks * 100 / all.routes;
+  static_hops_ = all.hops * 1000 / all.routes;
+}
+
+bool Paths::has_own_outage(TorId tor) const {
+  return std::ranges::any_of(working_[SpineKind::kRotor],
+                             [&](SpineId spine) { return outages_.bars(spine, tor, tor); });
 }
 
 void Paths::survey_uplinks() {
@@ -166,9 +185,12 @@ void Paths::survey_uplinks() {
   // Bytes wait half a cycle for their slot, so the buffer limits the rate too.
   const Rate buffer_allows = fabric.buffer / (cycle / 2);
   TorId tor = first_;
+  // Generated rotors give all ToRs the same, but for a few slots to the ports of others that are out.
+  std::optional<RotorReach> usual;
   for (Uplinks& uplinks : uplinks_) {
-    const bool like_first = site_.topology.rotors_generated() && tor != first_;
-    uplinks.reach = like_first ? uplinks_.front().reach : survey_rotors(tor);
+    const bool unusual = !site_.topology.rotors_generated() || has_own_outage(tor);
+    if (!unusual && !usual) usual = survey_rotors(tor);
+    uplinks.reach = unusual ? survey_rotors(tor) : *usual;
     uplinks.rotor = std::min(buffer_allows, fabric.rotor_link() * uplinks.reach.slots /
                                                 static_cast<std::int64_t>(site_.topology.rotor_slots()));
     uplinks.statics = fabric.link * std::ranges::count_if(working_[SpineKind::kStatic], [&](SpineId spine) {

@@ -21,6 +21,10 @@ class Paths {
     Rate pair_relayed;  // What an average pair can get of each.
     Rate pair_statics;
   };
+  struct Downlinks {
+    Rate rotors;
+    Rate statics;
+  };
   struct Detour {
     SpineId first;
     TorId relay;
@@ -32,6 +36,9 @@ class Paths {
   void set_outages(const Outages& outages);
   [[nodiscard]] const Outages& outages() const { return outages_; }
   [[nodiscard]] const Uplinks& uplinks(TorId tor) const { return uplinks_[tor.value - first_.value]; }
+  [[nodiscard]] Downlinks downlinks(TorId tor) const;
+  // The mean length of a static route, in thousandths of hops.
+  [[nodiscard]] std::int64_t static_hops() const { return static_hops_; }
   // Working rotor slots a cycle from `src` straight to `dst`.
   [[nodiscard]] std::int64_t rotor_slots(TorId src, TorId dst) const;
 
@@ -39,6 +46,7 @@ class Paths {
   struct StaticFan {
     std::int64_t routes = 0;
     std::int64_t downlinks = 0;
+    std::int64_t hops = 0;  // Of all routes.
   };
   StaticFan static_fan(TorId src, TorId dst);
 
@@ -47,8 +55,8 @@ class Paths {
   StaticRoute shortest_route(TorId src, TorId dst) { return router_.route(src, dst); }
   StaticRoute sprayed_route(TorId src, TorId dst);
   std::optional<SpineId> any_spine(SpineKind kind);
-  // Of any kind, whether or not it joins the two ToRs now.
-  std::optional<SpineId> spine_that_reaches(TorId dst);
+  // Of any kind, whether or not it joins the two ToRs now. It is always the same, so notes keep their order.
+  [[nodiscard]] std::optional<SpineId> spine_that_reaches(TorId dst) const;
   // Whether some working static or rotor spine has a link to the ToR.
   [[nodiscard]] bool attached(TorId tor) const;
   // The static or rotor spine beside which the link model runs.
@@ -63,7 +71,8 @@ class Paths {
 
  private:
   [[nodiscard]] RotorReach survey_rotors(TorId tor) const;
-  [[nodiscard]] std::int64_t sample_pair_share_percent();
+  void sample_static_routes();
+  [[nodiscard]] bool has_own_outage(TorId tor) const;
   void survey_uplinks();
   [[nodiscard]] bool works(SpineId spine, TorId src, TorId dst) const {
     return !outages_.down(spine) && !outages_.bars(spine, src, dst);
@@ -78,6 +87,7 @@ class Paths {
   std::vector<SpineId> whole_rotors_;  // Those that work, and have no drained or broken port.
   std::vector<Uplinks> uplinks_;
   std::int64_t pair_share_percent_ = 100;
+  std::int64_t static_hops_ = 1000;
   std::uint32_t turn_;
 };
 

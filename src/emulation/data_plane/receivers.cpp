@@ -1,13 +1,12 @@
 #include "emulation/data_plane/receivers.h"
 
-#include <bit>
+#include <algorithm>
 
 #include "protocol/frame_batcher.h"
 
 namespace heliostat {
 namespace {
 
-constexpr Duration kLatestNote = 400ms;
 constexpr Duration kLatestFrame = 250ms;
 constexpr std::int64_t kPiecesOfSlack = 4;  // A piece stands for packets that took many routes.
 
@@ -16,8 +15,6 @@ CapacityBook book_of(const Fabric& fabric, std::size_t tors, Rate rate, Bytes qu
   const Bytes each_round = rate * Rounds(fabric).length();
   return {tors, each_round, queue + each_round / RoundSpan::kParts};
 }
-
-Bytes nothing_reserved(std::int64_t /*round*/) { return {}; }
 
 // The rotor bytes for a busy receiver queue at all the other ToRs, not at the receiver.
 CapacityBook rotor_book(const Fabric& fabric, std::size_t tors) {
@@ -35,12 +32,13 @@ CapacityBook server_book(const Fabric& fabric, std::size_t tors) {
   return book_of(fabric, tors, fabric.servers, fabric.buffer);
 }
 
-// How long after a flow begins its first note has come, unless the network is slow.
+// How long after a flow begins its note has come, unless the network is slow.
 Duration note_delay(const Site& site) {
   const Fabric& fabric = site.fabric;
   const Duration period =
       message_period(site, fabric.statics.spines > 0 ? SpineKind::kStatic : SpineKind::kRotor);
-  return 2 * (period + load_report_period(site)) + 3 * fabric.data_plane.arrival_notice;
+  return 2 * (period + load_report_period(site) + fabric.data_plane.longest_step()) +
+         fabric.data_plane.frame_period + 3 * fabric.data_plane.arrival_notice;
 }
 
 }  // namespace
@@ -62,21 +60,32 @@ Receivers::Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dis
       servers_(server_book(site.fabric, dropped_.size())),
       spread_(server_book(site.fabric, 1)) {}
 
-void Receivers::arrive(Time now, SpineId spine, Traffic& traffic) {
+void Receivers::arrive(Time now, Traffic& traffic) {
+  now_ = now;
   round_ = rounds_.number_at(now);
   prefetch(traffic);
   for (const SpreadFrame& frame : traffic.spread_frames) take(frame);
-  for (const CircuitFrame& frame : traffic.circuit_frames) take(spine, frame);
+  for (const CircuitFrame& frame : traffic.circuit_frames) take(frame);
   for (const RotorFrame& frame : traffic.rotor_frames) take(frame);
   for (StaticFrame& frame : traffic.static_frames) take(std::move(frame));
-  for (FlowNote& note : traffic.flow_notes) {
-    // Its time is by the source's clock. Were that ahead of ours, the flow's bytes would wait here for it.
-    if (!note.ended) {
-      note.at = std::min(note.at, now);
-      note_delay_ =
-          std::max({note_delay(site_), note_delay_ - note_delay_ / 16, std::min(now - note.at, kLatestNote)});
-    }
-    if (ours(note.dst, Bytes())) sink(note.dst).flows.note(note);
+  for (const FlowNote& note : traffic.flow_notes) {
+    note_delay_ = std::max({note_delay(site_), note_delay_ - note_delay_ / 16,
+                            std::min(now - note.from, FlowSink::kLatestNote)});
+    if (ours(note.dst, Bytes())) sink(note.dst).flows.note(now, note);
+  }
+  for (const CircuitNote& note : traffic.circuit_notes) {
+    if (ours(note.dst, Bytes())) sink(note.dst).flows.note(now, note);
+  }
+}
+
+void Receivers::paths_changed(Time now, const Paths& paths) {
+  const Duration on_route =
+      message_period(site_, SpineKind::kStatic) * 2 * (paths.static_hops() - 1000) / 1000;
+  static_delay_ = std::min(note_delay(site_) + on_route, FlowSink::kLatestNote);
+  for (std::size_t index = 0; index < dropped_.size(); ++index) {
+    const Paths::Downlinks downlinks = paths.downlinks(TorId(first_.value + index));
+    rotors_.resize(index, rounds_.number_at(now), downlinks.rotors * rounds_.length());
+    statics_.resize(index, rounds_.number_at(now), downlinks.statics * rounds_.length());
   }
 }
 
@@ -91,15 +100,15 @@ void Receivers::lose(Time now, const RelayLoss& loss) {
 Time Receivers::advance(Time now) {
   if (settle_at_ > now) return settle_at_;
   settle_at_ = kNever;
-  const Time until = now - note_delay_;
+  const Time until = now - std::max(note_delay_, static_delay_);
   for (auto& [tor, sink] : sinks_) {
-    if (sink.flows.idle()) continue;
-    if (sink.new_circuits != 0) sink.circuits = std::exchange(sink.new_circuits, 0);
-    sink.flows.settle(until, capacity_for_flows(tor, sink, rounds_.number_at(until) - 1));
-
-    if (!sink.flows.idle()) settle_at_ = now + rounds_.length();
+    if (!sink.busy) continue;
+    sink.busy = sink.flows.settle(now, until, [this, &tor = tor, &sink = sink](Time at) {
+      return room_for_flows(tor, sink, rounds_.number_at(at));
+    });
+    if (sink.busy) settle_at_ = now + rounds_.length();
   }
-  std::erase_if(sinks_, [](const auto& entry) { return entry.second.flows.forgettable(); });
+  std::erase_if(sinks_, [](const auto& entry) { return entry.second.flows.empty(); });
   return settle_at_;
 }
 
@@ -115,9 +124,10 @@ bool Receivers::ours(TorId tor, Bytes bytes) {
 
 Receivers::Sink& Receivers::sink(TorId tor) {
   settle_at_ = std::min(settle_at_, Time((round_ + 1) * rounds_.length()));
-  const auto found = sinks_.find(tor);
-  return (found != sinks_.end() ? found : sinks_.emplace(tor, Sink{{site_.fabric, ledger_, events_}}).first)
-      ->second;
+  auto found = sinks_.find(tor);
+  if (found == sinks_.end()) found = sinks_.emplace(tor, Sink{{site_.fabric, ledger_, events_}}).first;
+  found->second.busy = true;
+  return found->second;
 }
 
 void Receivers::prefetch(const Traffic& traffic) const {
@@ -129,11 +139,13 @@ void Receivers::prefetch(const Traffic& traffic) const {
   }
 }
 
-void Receivers::take(SpineId spine, const CircuitFrame& frame) {
+void Receivers::take(const CircuitFrame& frame) {
   if (!ours(frame.dst, frame.bytes)) return;
-  if (frame.patient)
-    sink(frame.dst).new_circuits |= std::uint64_t{1} << (spine.value % kMaxDemandAwareSpines);
-  deliver(Path::kCircuit, {frame.dst, frame.rounds, frame.patient, false, frame.bytes});
+  if (frame.of_flows > Bytes())
+    sink(frame.dst).flows.hold(now_, frame.src, frame.batch, Path::kCircuit, frame.of_flows);
+  if (const auto found = sinks_.find(frame.dst); found != sinks_.end() && found->second.busy)
+    found->second.flows.note_streams(frame);
+  deliver(Path::kCircuit, {.dst = frame.dst, .rounds = frame.rounds, .bytes = frame.bytes - frame.of_flows});
 }
 
 void Receivers::take(RotorFrame frame) {
@@ -161,7 +173,15 @@ void Receivers::take(StaticFrame frame) {
 void Receivers::take(const SpreadFrame& frame) {
   const std::int64_t tors = std::ssize(dropped_);
   const std::int64_t round = Rounds::number_of(frame.round, round_);
-  const Bytes excess = spread_.admit(0, round, round, frame.bytes / tors, nothing_reserved) * tors;
+  const Bytes each = frame.bytes / tors;
+  spread_.admit(0, round, round, each);
+  Bytes excess;
+  for (std::size_t index = 0; !servers_keep_up_ && index < dropped_.size(); ++index) {
+    const Bytes refused = servers_.admit(index, round, round, each);
+    if (frame.patient) continue;
+    dropped_[index] += refused;
+    excess += refused;
+  }
   ledger_.dropped[DropCause::kBufferOverflow] += excess;
   ledger_.delivered[Path::kRotorDirect] += frame.bytes - excess;
 }
@@ -169,27 +189,24 @@ void Receivers::take(const SpreadFrame& frame) {
 void Receivers::squeeze_rotors(Cargo& cargo) {
   Losses& losses = losses_[index_of(cargo.dst)];
   if (round_ > losses.until_round || cargo.patient || cargo.lost) return squeeze(cargo.dst, rotors_, cargo);
-  const Bytes paid = std::min(losses.owed, cargo.bytes);
-  drop(cargo.dst, cargo, paid);
   const Bytes excess = charge(cargo.dst, rotors_, cargo);
-  const Bytes forgiven = std::min(excess, losses.paid + paid);
-  losses.paid += paid - forgiven;
-  losses.owed = std::max(losses.owed - paid - (excess - forgiven), Bytes());
-  drop(cargo.dst, cargo, excess - forgiven);
+  const Bytes lost = std::max(std::min(losses.owed, cargo.bytes), excess - losses.paid);
+  losses.paid += lost - excess;
+  losses.owed = std::max(losses.owed - lost, Bytes());
+  drop(cargo.dst, cargo, lost);
 }
 
+// Flows to all ToRs have no sink, but take room from what else comes.
 void Receivers::squeeze(TorId tor, CapacityBook& book, Cargo& cargo) {
-  if (!cargo.patient) drop(tor, cargo, cargo.lost ? cargo.bytes : charge(tor, book, cargo));
+  if (!cargo.patient) return drop(tor, cargo, cargo.lost ? cargo.bytes : charge(tor, book, cargo));
+  if (cargo.batch == 0) charge(tor, book, cargo);
 }
 
 Bytes Receivers::charge(TorId tor, CapacityBook& book, const Cargo& cargo) {
-  const auto spread = [&](std::int64_t round) {
-    return &book == &servers_ ? spread_.used(0, round) : Bytes();
-  };
   Bytes excess;
   const auto admit = [&](Round label, Bytes bytes, std::int64_t further_rounds) {
     const std::int64_t first = Rounds::number_of(label, round_);
-    excess += book.admit(index_of(tor), first, std::min(first + further_rounds, round_), bytes, spread);
+    excess += book.admit(index_of(tor), first, std::min(first + further_rounds, round_), bytes);
   };
   if (cargo.rounds.steady) {
     cargo.rounds.divide(cargo.bytes, [&](Round label, Bytes bytes) { admit(label, bytes, 0); });
@@ -207,26 +224,33 @@ void Receivers::drop(TorId tor, Cargo& cargo, Bytes bytes) {
 }
 
 void Receivers::deliver(Path path, Cargo cargo) {
-  if (cargo.patient) {
-    sink(cargo.dst).flows.hold(path, cargo.bytes);
+  if (cargo.patient && cargo.batch != 0) {
+    sink(cargo.dst).flows.hold(now_, cargo.src, cargo.batch, path, cargo.bytes);
     return;
   }
   if (!servers_keep_up_) squeeze(cargo.dst, servers_, cargo);
   ledger_.delivered[path] += cargo.bytes;
 }
 
-// Flows get what other traffic left in `round`. They never get nothing, and the circuits that have brought
-// them no frame yet are taken to be one.
-Rate Receivers::capacity_for_flows(TorId tor, const Sink& sink, std::int64_t round) const {
+// Flows get what other traffic left in `round`. What has come too late for its own round takes room in this.
+FlowSink::Room Receivers::room_for_flows(TorId tor, Sink& sink, std::int64_t round) const {
+  if (round == sink.round && !sink.counted.empty()) return sink.room;
+  if (std::exchange(sink.round, round) != round - 1) sink.first_round = round;
+  sink.counted.resize(Sink::kRounds);
+  const auto counted_in = [&](std::int64_t number) -> Taken& {
+    return sink.counted[static_cast<std::size_t>(number) % Sink::kRounds];
+  };
+  counted_in(round) = {};
   const std::size_t index = index_of(tor);
-  const Bytes spread = spread_.used(0, round);
-  const Bytes downlinks = std::max(rotors_.spare(index, round) - spread, Bytes()) +
-                          statics_.spare(index, round) +
-                          site_.fabric.link * std::popcount(sink.circuits) * rounds_.length();
-  const Bytes servers = servers_.spare(index, round) - spread;
-  const Rate link = site_.fabric.link;
-  return std::min(std::max(downlinks / rounds_.length(), link),
-                  std::max(servers / rounds_.length(), link / 100));
+  Taken left{rotors_.size(index, round), statics_.size(index, round), servers_.size(index, round)};
+  for (std::int64_t past = std::max(sink.first_round, round - Sink::kRounds + 1); past <= round; ++past) {
+    const Taken taken{rotors_.used(index, past) + spread_.used(0, past), statics_.used(index, past),
+                      servers_.used(index, past)};
+    for (std::size_t kind = 0; kind < taken.size(); ++kind)
+      left[kind] -= std::max(taken[kind] - std::exchange(counted_in(past)[kind], taken[kind]), Bytes());
+  }
+  const auto rate = [&](std::size_t kind) { return std::max(left[kind], Bytes()) / rounds_.length(); };
+  return sink.room = {rate(0), rate(1), rate(2)};
 }
 
 }  // namespace heliostat

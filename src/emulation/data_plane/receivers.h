@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <vector>
 
@@ -18,25 +19,34 @@ class Receivers {
             EventLog& events);
 
   // Takes all but the probes.
-  void arrive(Time now, SpineId spine, Traffic& traffic);
+  void arrive(Time now, Traffic& traffic);
   // Takes these bytes out of the next rotor frames for that ToR.
   void lose(Time now, const RelayLoss& loss);
+  // Takes the ToRs' downlinks that work from `paths`.
+  void paths_changed(Time now, const Paths& paths);
   Time advance(Time now);
 
   [[nodiscard]] ByteCounter dropped(TorId tor) const { return dropped_[index_of(tor)]; }
   void count_held(ByteCounter& held) const;
 
  private:
+  // What streams took in a round, of the rotors, the static spines and the servers.
+  using Taken = std::array<Bytes, 3>;
   struct Sink {
+    static constexpr std::int64_t kRounds = 32;
+
     FlowSink flows;
-    std::uint64_t circuits = 0;      // The demand-aware spines that last brought it flows.
-    std::uint64_t new_circuits = 0;  // Those that have since it last settled.
+    bool busy = true;
+    std::int64_t first_round = 0;  // Of those that it has served without a gap.
+    std::int64_t round = 0;        // The last of those.
+    FlowSink::Room room;           // In that.
+    std::vector<Taken> counted;    // For the last few.
   };
 
   // The link model and the book of rotors find the same overloads, which must not be dropped twice.
   struct Losses {
-    Bytes owed;
-    Bytes paid;
+    Bytes owed;                    // What the model has found beyond what has been dropped.
+    Bytes paid;                    // What has been dropped beyond what the book has found.
     std::int64_t until_round = 0;  // When the frames of that time have all come.
   };
 
@@ -46,7 +56,7 @@ class Receivers {
   Sink& sink(TorId tor);
   // Overlaps the cache misses that charging the frames one by one would wait for in turn.
   void prefetch(const Traffic& traffic) const;
-  void take(SpineId spine, const CircuitFrame& frame);
+  void take(const CircuitFrame& frame);
   void take(RotorFrame frame);
   void take(StaticFrame frame);
   void take(const SpreadFrame& frame);
@@ -57,7 +67,7 @@ class Receivers {
   // Cuts `cargo` down to what the book has room for.
   void squeeze(TorId tor, CapacityBook& book, Cargo& cargo);
   void deliver(Path path, Cargo cargo);
-  [[nodiscard]] Rate capacity_for_flows(TorId tor, const Sink& sink, std::int64_t round) const;
+  FlowSink::Room room_for_flows(TorId tor, Sink& sink, std::int64_t round) const;
 
   const Site& site_;
   TorId first_;
@@ -65,15 +75,17 @@ class Receivers {
   Ledger& ledger_;
   EventLog& events_;
   Rounds rounds_;
-  Duration note_delay_;   // The longest that flows' first notes have lately taken.
-  bool servers_keep_up_;  // Then their book stays empty.
+  Duration note_delay_;      // The longest that flows' notes have lately taken.
+  Duration static_delay_{};  // By which most static frames have come, whose room flows must not take.
+  bool servers_keep_up_;     // Then their book stays empty.
+  Time now_;
   std::int64_t round_ = 0;
   std::vector<ByteCounter> dropped_;
   std::vector<Losses> losses_;
   CapacityBook rotors_;
   CapacityBook statics_;
   CapacityBook servers_;
-  CapacityBook spread_;  // Has one entry, since each ToR gets the same.
+  CapacityBook spread_;  // Only counts. It has one entry, since each ToR gets the same.
   std::map<TorId, Sink> sinks_;
   Time settle_at_ = kNever;
 };

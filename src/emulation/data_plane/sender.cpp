@@ -1,18 +1,17 @@
-// A sender's queues and frames. How they are served during a step is in sender_step.cpp.
+// A sender's queues and frames. How they are served during a step is in sender_step.cpp, and its flows with
+// no duration are in sender_flows.cpp.
 #include "emulation/data_plane/sender.h"
 
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/search.h"
-#include "fabric/server_link.h"
 
 namespace heliostat {
 namespace {
 
 constexpr Duration kLongestCoast = 1s;  // A host that was frozen for longer does not make up for all of it.
 constexpr std::size_t kMostJoinedSteps = 64;  // Keeps their sum in range.
-constexpr std::array kOffCircuit{Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic};
 
 }  // namespace
 
@@ -32,7 +31,6 @@ std::size_t Sender::take(Time now, const Arrivals& arrivals) {
     work += coast(arrivals.start);
     joined_start_ = arrivals.start;
   }
-  --status().steps_to_take;
   ++joined_steps_;
   joined_end_ = arrivals.end;
   status().waiting_since = arrivals.continues ? now : kNever;
@@ -68,6 +66,7 @@ void Sender::change_circuit(Time at, SpineId spine, TorId dst, GrantId grant) {
 void Sender::paths_changed() {
   for (SendQueue& queue : queues_) send_circuit_frames(queue, ports_.usable_to(queue.dst), clock_);
   uplinks_ = context_.paths.uplinks(tor_);
+  if (uplinks_.rotor + uplinks_.statics > Rate()) stranded_since_ = kNever;
   ports_.avoid(context_.paths.outages());
   for (SendQueue& queue : queues_) {
     const SendQueue fresh = new_queue(queue.dst);
@@ -89,6 +88,8 @@ void Sender::count_held(ByteCounter& held) const {
     held += queue.incoming + queue.queued + queue.lost;
     for (const Bytes bytes : queue.unframed.items) held += bytes;
     if (queue.flows) held += queue.flows->waiting();
+    if (!queue.batch) continue;
+    for (const Path path : kOffCircuit) held += queue.batch->unframed[path];
   }
 }
 
@@ -137,42 +138,6 @@ void Sender::admit(std::span<const ArrivalRun> runs) {
   }
 }
 
-// No queue may move during a step.
-void Sender::expect_flows() {
-  flows_ += context_.new_flows.size();
-  for (const ArrivalFlow& flow : context_.new_flows) {
-    const auto queue = first_from(queues_, flow.dst, &SendQueue::dst);
-    if (queue == queues_.end() || queue->dst != flow.dst) queues_.insert(queue, new_queue(flow.dst));
-  }
-}
-
-Time Sender::begin_flows(Time step_start, Time at) {
-  for (auto& flows = context_.new_flows; !flows.empty(); flows = flows.subspan(1)) {
-    const Time start = step_start + flows.front().delay;
-    if (start > at) return start;
-    admit(start, flows.front());
-  }
-  return kNever;
-}
-
-void Sender::admit(Time start, const ArrivalFlow& flow) {
-  SendQueue* queue = find_queue(flow.dst);
-  if (!flow_counts_) flow_counts_ = std::make_unique<PairFlows::FlowCounts>();
-  if (!queue->flows) queue->flows = std::make_unique<PairFlows>(*flow_counts_);
-  totals_.accepted += flow.bytes;
-  if (queue->flows->full()) {
-    totals_.dropped += flow.bytes;
-    context_.ledger.dropped[DropCause::kBufferOverflow] += flow.bytes;
-    --flows_;
-    return;
-  }
-  const FlowId id{flow.flow, start};
-  queue->flows->add(id, flow.bytes, flow.servers, server_link(context_.site.fabric, flow.servers));
-  if (flow.dst == kAllTors) return;
-  context_.dispatcher.send(
-      FlowNote{.flow = id, .dst = flow.dst, .at = start, .bytes = flow.bytes, .servers = flow.servers});
-}
-
 std::size_t Sender::settle_joined() {
   return std::exchange(joined_steps_, 0) == 0 ? 0 : step(joined_start_, joined_end_);
 }
@@ -192,6 +157,12 @@ std::size_t Sender::step(Time start, Time end) {
   }
   const std::size_t work = serve(start, end);
   clock_ = std::max(clock_, end);
+  drop_if_stranded(start);
+  // A receiver whose servers can be too slow needs to know when a circuit's bytes came.
+  if (!context_.site.fabric.servers_keep_up()) {
+    for (SendQueue& queue : queues_) send_circuit_frames(queue, ports_.usable_to(queue.dst), clock_);
+    circuit_frames_start_ = kNever;
+  }
   std::erase_if(runs, [](const ArrivalRun& run) { return run.bytes == Bytes(); });
   if (std::exchange(shows_flows_, !runs.empty()) || !runs.empty())
     context_.flow_arrivals.arrived(tor_, start, end, runs);
@@ -199,7 +170,30 @@ std::size_t Sender::step(Time start, Time end) {
   if (end - frames_start_ >= frame || std::ranges::none_of(queues_, &SendQueue::busy)) send_frames(false);
   status().backlogged = backlogged();
   if (idle()) status().buffered = Bytes();
+  if (idle() || context_.answered || context_.open.empty()) context_.guess.clear(index_);
   return work;
+}
+
+void Sender::drop(DropCause cause, Bytes bytes) {
+  totals_.dropped += bytes;
+  context_.ledger.dropped[cause] += bytes;
+}
+
+// Bytes wait a lease for an uplink to come back. In a fabric of circuits alone they wait for a circuit.
+void Sender::drop_if_stranded(Time start) {
+  const Fabric& fabric = context_.site.fabric;
+  if (uplinks_.rotor + uplinks_.statics > Rate() || fabric.statics.spines + fabric.rotors.spines == 0) return;
+  stranded_since_ = std::min(stranded_since_, start);
+  if (clock_ - stranded_since_ < fabric.control.lease) return;
+  for (SendQueue& queue : queues_) {
+    if (queue.circuits > 0) continue;
+    queued_ -= queue.queued;
+    status().buffered -= queue.queued;
+    drop(DropCause::kNoRoute, std::exchange(queue.queued, Bytes()));
+    if (!queue.flows) continue;
+    flows_ -= static_cast<std::size_t>(queue.flows->abandon());
+    drop(DropCause::kNoRoute, std::exchange(queue.flows, nullptr)->waiting());
+  }
 }
 
 void Sender::send_frames(bool on_all_circuits) {
@@ -210,7 +204,7 @@ void Sender::send_frames(bool on_all_circuits) {
   const Time oldest_kept = clock_ + grain.frame() - grain.trickle_span();
   bool any_done = false;
   for (SendQueue& queue : queues_) {
-    const bool steady = queue.active && !queue.patient;
+    const bool steady = queue.active && !queue.batch;
     if ((on_all_circuits || !steady) && queue.unframed[Path::kCircuit] > Bytes()) {
       send_circuit_frames(queue, ports_.usable_to(queue.dst), clock_);
       HELIO_CHECK(queue.unframed[Path::kCircuit] == Bytes());
@@ -222,7 +216,7 @@ void Sender::send_frames(bool on_all_circuits) {
                             sent.start() >= oldest_kept;
       if (!may_wait) send_other_frames(queue);
     }
-    queue.patient = false;
+    if (queue.batch) send_batch(queue);
     any_done |= !queue.busy();
   }
   if (any_done) {
@@ -234,19 +228,28 @@ void Sender::send_frames(bool on_all_circuits) {
 
 void Sender::send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports, Time end) {
   Bytes& bytes = queue.unframed[Path::kCircuit];
-  bytes = ports_.send_frames(ports, circuit_frames_start_, end, bytes, queue.patient);
+  CircuitPorts::FlowBytes of_flows;
+  if (queue.batch) of_flows = {queue.batch->unframed[Path::kCircuit], queue.batch->note.batch};
+  bytes = ports_.send_frames(ports, circuit_frames_start_, end, bytes, of_flows);
+  if (queue.batch) queue.batch->unframed[Path::kCircuit] = of_flows.bytes;
 }
 
 // Bytes whose timing is well known leave in a frame of their own when the rate changes, or a receiver could
-// not tell when they were sent. Spread bytes that go direct join their round's total at once.
-void Sender::gather(SendQueue& queue, const Slice& slice, const Allotment& allotment) {
+// not tell when they were sent. Spread bytes that go direct join their round's total at once. A pair's flows
+// get the paths that its streams leave.
+void Sender::gather(SendQueue& queue, const Slice& slice, const Allotment& allotment, Bytes of_flows) {
   EnumArray<Path, Bytes> sent = allotment.sent;
   queue.unframed[Path::kCircuit] += sent[Path::kCircuit];
+  if (of_flows > Bytes()) {
+    const EnumArray<Path, Bytes> parts = take_dearest(sent, of_flows);
+    for (const Path path : all_values<Path>()) queue.batch->unframed[path] += parts[path];
+    queue.batch->note.sent += of_flows;
+  }
   if (queue.dst == kAllTors && sent[Path::kRotorDirect] > Bytes()) {
     const RoundSpan rounds = Rounds(context_.site.fabric).span(slice.start, slice.end(), true);
     context_.dispatcher.send(
         tor_, Path::kRotorDirect,
-        {kAllTors, rounds, queue.patient, false, std::exchange(sent[Path::kRotorDirect], {})});
+        {.dst = kAllTors, .rounds = rounds, .bytes = std::exchange(sent[Path::kRotorDirect], {})});
   }
   const Bytes on_rotors = sent[Path::kRotorDirect] + sent[Path::kRotorRelayed];
   const Bytes on_statics = sent[Path::kStatic];
@@ -259,7 +262,7 @@ void Sender::gather(SendQueue& queue, const Slice& slice, const Allotment& allot
   }
   queue.sent.add(rates);
   for (const Path path : kOffCircuit) queue.unframed[path] += sent[path];
-  if (allotment.share == nullptr || queue.patient) return;
+  if (allotment.share == nullptr) return;
   const Bytes by_relays = allotment.share->relayed.lost_of(sent[Path::kRotorRelayed]);
   const Bytes by_statics = allotment.share->statics.lost_of(on_statics);
   queue.unframed[Path::kRotorRelayed] -= by_relays;
@@ -269,15 +272,17 @@ void Sender::gather(SendQueue& queue, const Slice& slice, const Allotment& allot
 
 void Sender::send_other_frames(SendQueue& queue) {
   const SendSpan& sent = queue.sent;
-  Cargo cargo{queue.dst, Rounds(context_.site.fabric).span(sent.start(), sent.end(), sent.steady()),
-              queue.patient};
+  Cargo cargo{queue.dst, Rounds(context_.site.fabric).span(sent.start(), sent.end(), sent.steady())};
   for (const Path path : kOffCircuit) {
     cargo.bytes = std::exchange(queue.unframed[path], Bytes());
     if (cargo.bytes > Bytes()) context_.dispatcher.send(tor_, path, cargo);
   }
   if (queue.lost > Bytes()) {
     context_.dispatcher.send(tor_, Path::kRotorDirect,
-                             {queue.dst, cargo.rounds, false, true, std::exchange(queue.lost, Bytes())});
+                             {.dst = queue.dst,
+                              .rounds = cargo.rounds,
+                              .lost = true,
+                              .bytes = std::exchange(queue.lost, Bytes())});
   }
   queue.sent.clear();
 }

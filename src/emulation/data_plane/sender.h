@@ -9,10 +9,17 @@
 #include "emulation/data_plane/link_rates.h"
 #include "emulation/data_plane/pair_flows.h"
 #include "emulation/data_plane/send_span.h"
+#include "emulation/data_plane/transit_guess.h"
 #include "protocol/event_log.h"
 #include "protocol/ingress.h"
 
 namespace heliostat {
+
+// What a pair has done with its flows since its last frames.
+struct FlowBatch {
+  FlowNote note;
+  EnumArray<Path, Bytes> unframed;  // The circuits' part is in the queue's too.
+};
 
 // What one ToR has for one destination.
 struct SendQueue {
@@ -20,7 +27,6 @@ struct SendQueue {
   std::uint8_t circuits = 0;   // That are usable.
   bool crowded = false;        // The paths last took less than it had, or its servers offered.
   bool active = false;         // Bytes arrived in the last step.
-  bool patient = false;        // Has had flows since its last frames.
   bool loses_circuit = false;  // During this step.
   std::uint8_t static_links =
       0;  // That its routes can fill. 0 unless its flows have sent enough to make it worth finding out.
@@ -28,9 +34,10 @@ struct SendQueue {
   Bytes incoming;  // Still to arrive in this step.
   Bytes queued;
   std::unique_ptr<PairFlows> flows;  // At the servers.
-  EnumArray<Path, Bytes> unframed;   // Sent, and not yet in a frame.
-  Bytes lost;                        // Besides those.
-  SendSpan sent;                     // Of those bytes, but for the circuits'.
+  std::unique_ptr<FlowBatch> batch;
+  EnumArray<Path, Bytes> unframed;  // Sent, and not yet in a frame.
+  Bytes lost;                       // Besides those.
+  SendSpan sent;                    // Of those bytes, but for the circuits'.
 
   [[nodiscard]] bool busy() const { return active || flows || queued > Bytes(); }
 };
@@ -41,7 +48,8 @@ struct SenderStatus {
   Bytes buffered;
   Time waiting_since = kNever;      // When it was told to wait for more arrivals, if it is waiting.
   std::uint32_t steps_to_take = 0;  // That the host holds for it.
-  bool backlogged = false;          // Beyond what only waits for its rotor slot.
+  bool has_had_flows = false;
+  bool backlogged = false;  // Beyond what only waits for its rotor slot.
 
   [[nodiscard]] bool fed() const { return steps_to_take > 0 || waiting_since != kNever; }
 };
@@ -56,12 +64,15 @@ struct SenderContext {
   ArrivalListener& flow_arrivals;  // Told what flows with no duration bring, once they are served.
   Ledger& ledger;
   EventLog& events;
+  TransitGuess guess;
+  std::uint32_t last_batch = 0;
   std::vector<SenderStatus> statuses;
   // Scratch space for one step.
   std::vector<SendQueue*> open;       // The queues that need more than their circuits.
   std::vector<Allotment> allotments;  // One for each of those.
   std::vector<ArrivalRun> runs;
   const TorRates* rates = nullptr;         // From the link model, for this slice.
+  bool answered = true;                    // If not, those show no load.
   std::span<const ArrivalFlow> new_flows;  // Those that have yet to begin.
 };
 
@@ -98,6 +109,7 @@ class alignas(64) Sender {
   [[nodiscard]] const TorTotals& totals() const { return totals_; }
   [[nodiscard]] std::uint64_t queueing_kib_us() const { return queueing_kib_us_; }
   void count_held(ByteCounter& held) const;
+  void list_flows(std::vector<WaitingFlow>& flows) const;
 
  private:
   // A stretch of a step in which every rate is constant.
@@ -119,16 +131,26 @@ class alignas(64) Sender {
   SendQueue* find_queue(TorId dst);
   void link_circuits(SendQueue& queue) const;
   void admit(std::span<const ArrivalRun> runs);
-  void expect_flows();
-  // Begins the step's flows that are due `at`, and returns when the next is.
-  Time begin_flows(Time step_start, Time at);
-  void admit(Time start, const ArrivalFlow& flow);
   std::size_t settle_joined();
   std::size_t step(Time start, Time end);
   void send_frames(bool on_all_circuits);
   void send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports, Time end);
-  void gather(SendQueue& queue, const Slice& slice, const Allotment& allotment);
+  void gather(SendQueue& queue, const Slice& slice, const Allotment& allotment, Bytes of_flows);
   void send_other_frames(SendQueue& queue);
+  void drop(DropCause cause, Bytes bytes);
+  void drop_if_stranded(Time start);
+
+  // sender_flows.cpp: flows with no duration, and what their receivers are told of them.
+  void expect_flows();
+  // Begins the step's flows that are due `at`, and returns when the next is.
+  Time begin_flows(Time step_start, Time at);
+  void admit(Time start, const ArrivalFlow& flow);
+  FlowBatch& batch_of(SendQueue& queue, Time at);
+  void mark(SendQueue& queue, const FlowMark& mark);
+  void mark_progress(SendQueue& queue, Time at);
+  Bytes pull_flows(SendQueue& queue, Allotment& allotment, const Slice& slice);
+  void finish_flow(SendQueue& queue, FlowMark end, bool on_rotors);
+  void send_batch(SendQueue& queue);
 
   // sender_step.cpp: how the queues are served during a step.
   std::size_t serve(Time start, Time end);
@@ -141,19 +163,22 @@ class alignas(64) Sender {
   [[nodiscard]] Duration until_a_flow_ends(const Slice& slice) const;
   [[nodiscard]] Duration until_backlog_clears(const Slice& slice) const;
   void carry_out(const Slice& slice);
-  Bytes pull_flows(SendQueue& queue, Allotment& allotment, Time end);
-  void finish_flow(TorId dst, FlowId flow, Bytes size, Time at, bool on_rotors);
+  // The level to which `amounts`, one for each queue, must be cut to fit into `room`.
+  [[nodiscard]] Bytes queue_level(std::vector<Bytes> amounts, Bytes room) const;
+  [[nodiscard]] Bytes cut_to(Bytes level, const SendQueue& queue, Bytes amount) const;
   void fit_buffer(Duration span, Bytes sent_direct, Bytes queued);
 
   SenderContext& context_;
   TorId tor_;
   std::uint16_t joined_steps_ = 0;  // Taken and not yet settled.
   bool shows_flows_ = false;        // The last that the listener heard was of some bytes.
+  bool beyond_servers_ = false;     // Its streams, in this step.
   std::size_t flows_ = 0;
   Bytes queued_;                   // In all queues.
   std::vector<SendQueue> queues_;  // In order of destination, so the spread queue is last.
   std::size_t index_;
   Time clock_;
+  Time stranded_since_ = kNever;  // With no rotor or static uplink.
   Time joined_start_;
   Time joined_end_;
   Time frames_start_ = kNever;

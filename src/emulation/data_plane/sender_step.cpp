@@ -1,27 +1,10 @@
 // How a sender serves its queues during a step.
 #include <algorithm>
-#include <numeric>
 
 #include "emulation/data_plane/rotor_wait.h"
 #include "emulation/data_plane/sender.h"
 
 namespace heliostat {
-namespace {
-
-Bytes total_sent(const Allotment& allotment) {
-  return std::reduce(allotment.sent.items.begin(), allotment.sent.items.end());
-}
-
-// Takes bytes back, from the dearest path first.
-void unsend(Allotment& allotment, Bytes bytes) {
-  for (Bytes& sent : allotment.sent.items | std::views::reverse) {
-    const Bytes back = std::min(sent, bytes);
-    sent -= back;
-    bytes -= back;
-  }
-}
-
-}  // namespace
 
 std::size_t Sender::serve(Time start, Time end) {
   change_ports(start);
@@ -30,8 +13,9 @@ std::size_t Sender::serve(Time start, Time end) {
   Duration shortest = 20ns;
   for (Time at = start; at < end; work += 1 + context_.open.size()) {
     change_ports(at);
-    const auto [rates, rates_end] = context_.links.at(index_, at);
+    const auto [rates, rates_end, answered] = context_.links.at(index_, at);
     context_.rates = rates;
+    context_.answered = answered;
     Slice slice{at, std::min({ports_.next_change(), begin_flows(start, at), rates_end, end}) - at, end - at};
     plan(slice);
     const Duration span = std::max(std::min(until_a_flow_ends(slice), until_backlog_clears(slice)), shortest);
@@ -58,7 +42,9 @@ void Sender::change_ports(Time at) {
     }
     ports_.make_next_change();
     for (SendQueue* queue : {losing, find_queue(change.to)}) {
-      if (queue != nullptr) link_circuits(*queue);
+      if (queue == nullptr) continue;
+      if (queue->flows) mark_progress(*queue, at);
+      link_circuits(*queue);
     }
   }
 }
@@ -69,19 +55,25 @@ Bytes Sender::circuit_capacity(Time start, Time end) const {
 }
 
 // A queue that its circuits carry whole affects no other, and is done with here. Which do is close to random,
-// so the loop does not branch on it. Flows share the servers with all queues, and so open them all.
+// so the loop does not branch on it. Flows, and streams that are too much for the servers, open all queues.
 void Sender::open_queues(Time start, Time end) {
   const Bytes each_circuit = circuit_capacity(start, end);
   for (const CircuitPorts::Change& change :
        ports_.next_change() < end ? ports_.changes() : std::span<const CircuitPorts::Change>()) {
     if (SendQueue* queue = find_queue(change.from)) queue->loses_circuit = true;
   }
+  if (const Fabric& fabric = context_.site.fabric; !fabric.servers_keep_up()) {
+    Bytes streams = queued_;
+    for (const SendQueue& queue : queues_) streams += queue.incoming;
+    beyond_servers_ = streams > fabric.servers * (end - start);
+  }
+  const auto open_all = static_cast<std::int64_t>(flows_) | std::int64_t{beyond_servers_};
   std::vector<SendQueue*>& open = context_.open;
   open.resize(queues_.size());
   std::size_t opened = 0;
   for (SendQueue& queue : queues_) {
     const std::int64_t unfit = std::max(queue.incoming - each_circuit * queue.circuits, Bytes()).value;
-    const bool opens = (unfit | queue.queued.value | static_cast<std::int64_t>(flows_) |
+    const bool opens = (unfit | queue.queued.value | open_all |
                         std::int64_t{std::exchange(queue.loses_circuit, false)}) != 0;
     const Bytes carried = queue.incoming * std::int64_t{!opens};
     queue.active = queue.incoming > Bytes();
@@ -96,8 +88,14 @@ void Sender::open_queues(Time start, Time end) {
 
 UplinkBudget Sender::budget(Duration span) const {
   const Bytes rotor = std::max(uplinks_.rotor - context_.rates->rotor_transit, Rate()) * span;
+  Rate statics = std::max(uplinks_.statics - context_.rates->static_transit, Rate());
+  TransitGuess::Parts own{TransitGuess::kWhole};
+  if (!context_.answered) {
+    own = context_.guess.own_parts(context_.paths.static_hops());
+    statics = statics * own.statics / TransitGuess::kWhole;
+  }
   return {.rotor = rotor,
-          .statics = std::max(uplinks_.statics - context_.rates->static_transit, Rate()) * span,
+          .statics = statics * span,
           .each_slot = std::max(uplinks_.rotor - context_.rates->even_transit, Rate()) * span /
                        std::max<std::int64_t>(uplinks_.reach.slots, 1),
           .pair_relayed = uplinks_.pair_relayed * span,
@@ -106,15 +104,25 @@ UplinkBudget Sender::budget(Duration span) const {
           .reach = uplinks_.reach,
           .other_tors = static_cast<std::int64_t>(context_.site.fabric.tors) - 1,
           .span = span,
-          .any_shares = !context_.rates->shares.empty()};
+          .any_shares = !context_.rates->shares.empty(),
+          .relayed_thousandths = own.relayed};
 }
 
 // Flows ask for all that the servers could bring, so that what they get is a rate, whatever their size.
+// Streams that are too much for the servers wait in the buffer, as they do at a receiver.
 void Sender::plan(const Slice& slice) {
   const Bytes each_circuit = circuit_capacity(slice.start, slice.end());
+  const auto waiting = [&](const SendQueue& queue) { return queue.queued + slice.part_of(queue.incoming); };
+  Bytes level;
+  if (beyond_servers_) {
+    std::vector<Bytes> amounts(queues_.size());
+    std::ranges::transform(queues_, amounts.begin(), waiting);
+    level = queue_level(std::move(amounts), context_.site.fabric.servers * slice.span);
+  }
   auto allotment = context_.allotments.begin();
   for (const SendQueue* queue : context_.open) {
-    Bytes wanted = queue->queued + slice.part_of(queue->incoming);
+    const Bytes streams = beyond_servers_ ? cut_to(level, *queue, waiting(*queue)) : waiting(*queue);
+    Bytes wanted = streams;
     if (queue->flows) wanted += queue->flows->offer(slice.span);
     const Bytes carried = std::min(wanted, each_circuit * queue->circuits);
     *allotment = {.unserved = wanted - carried,
@@ -122,10 +130,13 @@ void Sender::plan(const Slice& slice) {
                   .static_links = queue->static_links,
                   .spread = queue->dst == kAllTors,
                   .share = context_.rates->share_of(queue->dst),
-                  .sent = {{carried}}};
+                  .sent = {{carried}},
+                  .streams = streams};
     ++allotment;
   }
   allot(context_.allotments, budget(slice.span));
+  for (std::size_t index = 0; beyond_servers_ && index < queues_.size(); ++index)
+    context_.allotments[index].unserved += waiting(queues_[index]) - context_.allotments[index].streams;
   if (flows_ > 0) limit_to_servers(slice);
 }
 
@@ -134,15 +145,15 @@ void Sender::limit_to_servers(const Slice& slice) {
   Bytes room = context_.site.fabric.servers * slice.span;
   std::vector<Bytes> pulls;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
-    const Bytes fresh = slice.part_of(queues_[index].incoming);
-    room -= fresh;
-    pulls.push_back(
-        std::max(total_sent(context_.allotments[index]) - queues_[index].queued - fresh, Bytes()));
+    const Allotment& allotment = context_.allotments[index];
+    const Bytes sent = on_all_paths(allotment.sent);
+    room -= std::max(slice.part_of(queues_[index].incoming), std::min(sent, allotment.streams));
+    pulls.push_back(std::max(sent - allotment.streams, Bytes()));
   }
   std::vector<Bytes> sorted = pulls;
   const Bytes level = fair_level(sorted, std::max(room, Bytes()));
   for (std::size_t index = 0; index < queues_.size(); ++index) {
-    if (pulls[index] > level) unsend(context_.allotments[index], pulls[index] - level);
+    if (pulls[index] > level) take_dearest(context_.allotments[index].sent, pulls[index] - level);
   }
 }
 
@@ -152,7 +163,7 @@ Duration Sender::until_a_flow_ends(const Slice& slice) const {
     const SendQueue& queue = queues_[index];
     if (!queue.flows) continue;
     const Bytes needed = queue.queued + queue.flows->until_next();
-    const Bytes given = total_sent(context_.allotments[index]) - slice.part_of(queue.incoming);
+    const Bytes given = on_all_paths(context_.allotments[index].sent) - slice.part_of(queue.incoming);
     if (given <= needed) continue;
     first = std::min(first, Duration(mul_div(slice.span.count(), needed.value, given.value) + 1));
   }
@@ -166,7 +177,7 @@ Duration Sender::until_backlog_clears(const Slice& slice) const {
   Bytes spare = all.rotor + all.statics;
   for (const Allotment& allotment : context_.allotments) {
     if (allotment.unserved > Bytes()) return slice.span;
-    spare -= total_sent(allotment) - allotment.sent[Path::kCircuit];
+    spare -= on_all_paths(allotment.sent) - allotment.sent[Path::kCircuit];
   }
   return Duration(mul_div(slice.span.count(), queued_.value, (queued_ + spare).value) + 1);
 }
@@ -180,59 +191,41 @@ void Sender::carry_out(const Slice& slice) {
     const Bytes fresh = slice.part_of(queue.incoming);
     queue.incoming -= fresh;
     queue.queued += fresh;
-    if (queue.flows) context_.runs[index].bytes += pull_flows(queue, allotment, slice.end());
+    Bytes of_flows;
+    if (queue.flows) context_.runs[index].bytes += of_flows = pull_flows(queue, allotment, slice);
 #pragma GCC unroll 4
     for (std::size_t path = 0; path < sent.items.size(); ++path) {
       const Bytes bytes = allotment.sent.items[path];
       queue.queued -= bytes;
       sent.items[path] += bytes;
     }
-    gather(queue, slice, allotment);
+    gather(queue, slice, allotment, of_flows);
     queued += queue.queued;
   }
   fit_buffer(slice.span, sent[Path::kRotorDirect], queued);
+  if (context_.answered) return;
+  const auto load = [&](Bytes bytes, std::int64_t hops, Rate uplinks) {
+    return mul_div(bytes.value, hops, std::max<std::int64_t>((uplinks * slice.span).value, 1));
+  };
+  const Rate beside_direct = std::max(uplinks_.rotor - (sent[Path::kRotorDirect] / slice.span), Rate());
+  context_.guess.note(index_, {load(sent[Path::kRotorRelayed], 2 * TransitGuess::kWhole, beside_direct),
+                               load(sent[Path::kStatic], context_.paths.static_hops(), uplinks_.statics)});
 }
 
-// Brings in from the servers as much as can be sent at once, and returns how much that is.
-Bytes Sender::pull_flows(SendQueue& queue, Allotment& allotment, Time end) {
-  const Bytes offered = std::max(total_sent(allotment) - queue.queued, Bytes());
-  const bool on_rotors = allotment.sent[Path::kRotorDirect] + allotment.sent[Path::kRotorRelayed] > Bytes();
-  const Bytes pulled = queue.flows->serve(
-      offered, [&](FlowId flow, Bytes size) { finish_flow(queue.dst, flow, size, end, on_rotors); });
-  unsend(allotment, offered - pulled);
-  queue.crowded = allotment.unserved > Bytes();
-  queue.queued += pulled;
-  queue.active |= pulled > Bytes();
-  queue.patient = true;
-  if (!queue.flows->empty()) {
-    // Going by what has been sent, and not by what waits, keeps the rate from telling a flow's size.
-    if (queue.static_links == 0 && queue.dst != kAllTors && queue.flows->served() >= context_.grain.piece())
-      queue.static_links = static_cast<std::uint8_t>(context_.paths.static_fan(tor_, queue.dst).downlinks);
-    return pulled;
-  }
-  queue.flows.reset();
-  if (queue.circuits != 0) return pulled;
-  // The last bytes, as many as the pair's own slots hold, do not take a detour.
-  const Fabric& fabric = context_.site.fabric;
-  const Bytes detoured = allotment.sent[Path::kRotorRelayed] + allotment.sent[Path::kStatic];
-  const Bytes last = std::min(detoured, fabric.rotor_link() * fabric.rotors.slot * queue.rotor_slots);
-  unsend(allotment, last);
-  allotment.sent[Path::kRotorDirect] += last;
-  return pulled;
+// Spread traffic has a queue for each other ToR.
+Bytes Sender::queue_level(std::vector<Bytes> amounts, Bytes room) const {
+  const auto others = static_cast<std::int64_t>(context_.site.fabric.tors) - 1;
+  const Bytes spread = queues_.back().dst == kAllTors ? std::exchange(amounts.back(), {}) : Bytes();
+  return fair_level(amounts, room, (spread + Bytes(others - 1)) / others, others);
 }
 
-void Sender::finish_flow(TorId dst, FlowId flow, Bytes size, Time at, bool on_rotors) {
-  --flows_;
-  const Duration travel = on_rotors ? rotor_wait(context_.site, tor_, dst, size, at) : 0ns;
-  if (dst == kAllTors) {
-    context_.events.add(FlowFinished{flow, at + travel});
-  } else {
-    context_.dispatcher.send(FlowNote{.flow = flow, .dst = dst, .ended = true, .at = at, .travel = travel});
-  }
+Bytes Sender::cut_to(Bytes level, const SendQueue& queue, Bytes amount) const {
+  const auto others = static_cast<std::int64_t>(context_.site.fabric.tors) - 1;
+  return std::min(amount, level * (queue.dst == kAllTors ? others : 1));
 }
 
 // Bytes that wait for a rotor slot hold their room: half a cycle's worth, once that much has come. What else
-// does not fit is cut from the longest queues, of which spread traffic has one for each other ToR.
+// does not fit is cut from the longest queues.
 void Sender::fit_buffer(Duration span, Bytes sent_direct, Bytes queued) {
   const Bytes buffer = context_.site.fabric.buffer;
   const Rate transit = context_.rates->rotor_transit;
@@ -242,17 +235,14 @@ void Sender::fit_buffer(Duration span, Bytes sent_direct, Bytes queued) {
       std::min(at_this_rate, status().buffered - queued_ + sent_direct + transit * span);
   if (const Bytes room = std::max(buffer - awaiting_slots - context_.rates->transit_queued, Bytes());
       queued > room) {
-    const auto others = static_cast<std::int64_t>(context_.site.fabric.tors) - 1;
     std::vector<Bytes> lengths(queues_.size());
     std::ranges::transform(queues_, lengths.begin(), &SendQueue::queued);
-    const Bytes spread = queues_.back().dst == kAllTors ? std::exchange(lengths.back(), {}) : Bytes();
-    const Bytes level = fair_level(lengths, room, (spread + Bytes(others - 1)) / others, others);
+    const Bytes level = queue_level(std::move(lengths), room);
     for (SendQueue& queue : queues_) {
-      const Bytes cut = std::max(queue.queued - level * (queue.dst == kAllTors ? others : 1), Bytes());
+      const Bytes cut = queue.queued - cut_to(level, queue, queue.queued);
       queue.queued -= cut;
       queued -= cut;
-      totals_.dropped += cut;
-      context_.ledger.dropped[DropCause::kBufferOverflow] += cut;
+      drop(DropCause::kBufferOverflow, cut);
     }
   }
   queued_ = queued;

@@ -36,7 +36,7 @@ void ExactRotors::set_outages(const Outages& outages) {
     for (std::size_t turn = 0; turn < topology_.rotor_slots() && !outages.down(spine); ++turn) {
       for (const TorId src : lossy_.ids()) {
         const TorId dst = topology_.rotor_dst(spine, turn, src);
-        if (dst != kNoTor && !outages.down(src) && !outages.down(dst))
+        if (dst != kNoTor && !outages.down(src) && !outages.down(dst) && !outages.bars(spine, src, dst))
           capacity_[links_.link(src, dst)] += slot;
       }
     }
@@ -45,6 +45,11 @@ void ExactRotors::set_outages(const Outages& outages) {
   by_slot_ = !all_linked_ && fabric_.rotors.spines * topology_.rotor_slots() <= kMostSlotsFollowed;
   linked_.resize(links_.size());
   for (std::size_t link = 0; link < linked_.size(); ++link) linked_[link] = capacity_[link] > 0 ? 1 : 0;
+  for (const Drain& part : outages.drains.parts) {
+    if (part.spine) continue;
+    all_linked_ = false;
+    for (const std::size_t uplink : links_.uplinks(*part.tor)) linked_[links_.link(uplink)] = 0;
+  }
   outages_ = outages;
   std::ranges::fill(in_two_hops_, -1.0F);
 }

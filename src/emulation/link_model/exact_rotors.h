@@ -70,7 +70,7 @@ class ExactRotors final : public RotorSolver {
 
   // For each link.
   std::vector<float> capacity_;  // And then none, for pairs that have no link.
-  std::vector<float> linked_;    // 1 if it has any.
+  std::vector<float> linked_;    // 1 if it has any, and its start relays.
   std::vector<float> transit_;   // The guess.
   std::vector<float> arriving_;  // The transit that follows from it.
   std::vector<float> elastic_;   // The part of that which would wait at its source.

@@ -27,7 +27,7 @@ class LinkModel {
   void set_outages(const Outages& outages);
   // A host's calls come in order of time. What is late counts from known_until() on.
   void add(HostId host, std::vector<LoadChange> changes);
-  // The host's ToRs have no rates or circuits from `at` on, and it has forgotten the news so far.
+  // The host's ToRs have no rates, backlogs or circuits from `at` on, and it has forgotten the news so far.
   void silence(HostId host, Time at);
 
   // Returns false if it has paused, after about a millisecond of work.

@@ -1,6 +1,7 @@
 #include "emulation/link_model/link_service.h"
 
 #include <algorithm>
+#include <map>
 
 #include "protocol/frame_batcher.h"
 
@@ -19,6 +20,7 @@ void LinkService::hear(HostId from, LoadReport report) { inbox_.emplace_back(fro
 
 Time LinkService::advance(Time now, const Answer& answer) {
   if (inbox_.empty() && now < due_) return due_;
+  for (const auto& [from, report] : inbox_) hosts_[from].clock.note(now, report.sent_at);
   for (auto& [from, report] : inbox_) take(now, from, report);
   inbox_.clear();
   // Hosts report at the same times, so the first report of one that was idle may be just behind.
@@ -37,6 +39,8 @@ Time LinkService::advance(Time now, const Answer& answer) {
 
 void LinkService::take(Time now, HostId from, LoadReport& report) {
   Host& host = hosts_[from];
+  report.from = host.clock.to_model(report.from);
+  report.until = host.clock.to_model(report.until);
   if (report.until > now + kFarthestAhead) return;
   if (!report.restates && (host.next_report == 0 || report.sequence != host.next_report)) {
     host.refused = report.sequence;
@@ -46,14 +50,18 @@ void LinkService::take(Time now, HostId from, LoadReport& report) {
   host.next_report = report.sequence + 1;
   host.continues = report.continues;
   host.heard_at = now;
-  host.reported_until = report.until;
+  const Time last_reported = std::exchange(host.reported_until, report.until);
   if (report.restates) {
     host.answered_until = kLongAgo;
     host.down_spines = std::move(report.down_spines);
     host.down_hosts = std::move(report.down_hosts);
-    model_.silence(from, std::min(report.from, report.until));
+    host.drains = std::move(report.drains);
+    // After a gap, in which it may have reported to another spine, its old rates must not go on until now.
+    const Time start = std::min(report.from, report.until);
+    model_.silence(from, last_reported + kWaitForHost < start ? last_reported : start);
   }
-  for (LoadChange& change : report.changes) change.at = std::min(change.at, report.until);
+  for (LoadChange& change : report.changes)
+    change.at = std::min(host.clock.to_model(change.at), report.until);
   model_.add(from, std::move(report.changes));
   if (resume_at_ == kLongAgo) resume_at_ = now + period_ / 8;
 }
@@ -73,12 +81,14 @@ void LinkService::forget_silent_hosts(Time now) {
 void LinkService::vote_on_outages() {
   IdVector<SpineId, std::size_t> spine_votes(site_.fabric.spine_count());
   IdVector<HostId, std::size_t> host_votes(hosts_.size());
+  std::map<Drain, std::size_t> drain_votes;
   std::size_t voters = 0;
   for (const Host& host : hosts_) {
     if (!host.continues) continue;
     ++voters;
     for (const SpineId spine : host.down_spines) ++spine_votes[spine];
     for (const HostId other : host.down_hosts) ++host_votes[other];
+    for (const Drain& part : host.drains.parts) ++drain_votes[part];
   }
   if (voters == 0) return;
   Outages outages;
@@ -91,6 +101,9 @@ void LinkService::vote_on_outages() {
     if (2 * host_votes[host] <= voters) continue;
     outages.tors.resize(site_.fabric.tors);
     for (const TorId tor : site_.layout.tors_of(host)) outages.tors[tor] = true;
+  }
+  for (const auto& [part, votes] : drain_votes) {
+    if (2 * votes > voters) outages.drains.parts.push_back(part);
   }
   if (outages == outages_) return;
   outages_ = std::move(outages);
@@ -119,7 +132,9 @@ void LinkService::answer_hosts(const Answer& answer) {
     if (!waits && host.refused == 0 && news.rates.empty() && news.losses.empty()) continue;
     news.sequence = ++host.answers;
     news.refused = std::exchange(host.refused, 0);
-    news.until = host.answered_until = known;
+    host.answered_until = known;
+    news.until = host.clock.to_host(known);
+    for (TorRates& rates : news.rates) rates.from = host.clock.to_host(rates.from);
     answer(id, std::move(news));
   }
 }

@@ -1,12 +1,13 @@
 #pragma once
 
+#include "emulation/link_model/host_clock.h"
 #include "emulation/link_model/link_model.h"
 #include "emulation/link_model/link_solver.h"
 
 namespace heliostat {
 
 // The link model's end of the exchange with the hosts. It runs the model as far as all busy hosts have
-// reported, and answers each with the rates of its ToRs.
+// reported, and answers each with the rates of its ToRs. The model keeps the time of its own spine.
 class LinkService final : public LinkSolver {
  public:
   // The site outlives this.
@@ -26,6 +27,8 @@ class LinkService final : public LinkSolver {
     Time answered_until = kLongAgo;
     std::vector<SpineId> down_spines;
     std::vector<HostId> down_hosts;
+    DrainSet drains;
+    HostClock clock;
   };
 
   void take(Time now, HostId from, LoadReport& report);

@@ -32,6 +32,18 @@ MeanRotors::MeanRotors(const Fabric& fabric, const Topology& topology)
 void MeanRotors::set_outages(const Outages& outages) {
   outages_ = outages;
   classes_ = LinkClasses(fabric_, topology_, outages);
+  const auto works = [&](SpineId spine) { return !outages.down(spine); };
+  const auto spines = static_cast<float>(std::ranges::count_if(topology_.rotor_spines(), works));
+  relaying_.clear();
+  for (const Drain& part : outages.drains.parts) {
+    if (!part.tor) continue;
+    float& share = relaying_.try_emplace(*part.tor, 1.0F).first->second;
+    if (!part.spine) {
+      share = 0;
+    } else if (fabric_.kind_of(*part.spine) == SpineKind::kRotor && works(*part.spine)) {
+      share = std::max(share - (1 / spines), 0.0F);
+    }
+  }
 }
 
 void MeanRotors::note_offer(TorId src, TorId dst, bool elastic, float from, float to) {
@@ -124,6 +136,7 @@ void MeanRotors::gather(const Demands& demands, const Detailed& detailed) {
       if (demand.elastic && demand.dst != kAllTors) loaded_[demand.dst] = 1;
     }
   }
+  for (const TorId tor : relaying_ | std::views::keys) loaded_[tor] = 1;
   for (const TorId tor : tors_ | std::views::drop(1)) place_[tor] = 0;
   tors_.assign(1, kNoTor);
   for (auto tor = std::ranges::find(loaded_, 1); tor != loaded_.end();
@@ -138,6 +151,8 @@ void MeanRotors::gather(const Demands& demands, const Detailed& detailed) {
     const TorId tor = tors_[place];
     place_[tor] = place;
     idle -= loads_.count[place] = outages_.down(tor) ? 0 : 1;
+    if (const auto drained = relaying_.find(tor); drained != relaying_.end())
+      loads_.count[place] *= drained->second;
     read_sums(place);
     loads_.sent[place] = std::min(wants_relayed_[place], classes_.rotors());
     loads_.relayed_to[place] =
@@ -295,6 +310,7 @@ void MeanRotors::sum_up() {
     loaded_[tor] = loaded ? 1 : 0;
     last_displaced_[tor] = loaded ? outcome_[place] - (offered_to_[place] - direct_to_[place]) : 0;
   }
+  for (const auto& [tor, share] : relaying_) tor_transit_[tor] *= share;
   std::ranges::fill(tor_queued_, queued / static_cast<float>(fabric_.tors));
   solved_ = {narrow(all_relayed_) / static_cast<float>(fabric_.tors), peaks_.own,
              std::min(least_spare, classes_.always_carried() - most_to)};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "emulation/link_model/link_classes.h"
@@ -64,6 +65,7 @@ class MeanRotors final : public RotorSolver {
   const Fabric& fabric_;
   const Topology& topology_;
   Outages outages_;
+  std::map<TorId, float> relaying_;  // Of ToRs with drains, the share of their rotors that relays.
   float buffer_allows_;
   LinkClasses classes_;
 

@@ -1,6 +1,8 @@
 #include "emulation/link_model/source_queues.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 
 #include "base/search.h"
 #include "emulation/link_model/rotor_links.h"
@@ -8,6 +10,7 @@
 namespace heliostat {
 namespace {
 
+constexpr std::size_t kServers = 64;  // That are told apart.
 constexpr double kLeastBacklog = 8;
 constexpr double kLongestSteadyUs = 1e9;
 
@@ -65,7 +68,10 @@ SourceQueues::Effect SourceQueues::take(const LoadChange& change, Time start, Du
     circuits_.clear();
     if (folded_ && pairs_.empty()) return Effect::kNone;
     unfold();
-    for (Queue& queue : queues_) queue.late -= std::exchange(queue.rate, 0) * before;
+    for (Queue& queue : queues_) {
+      queue.late -= std::exchange(queue.rate, 0) * before;
+      queue.backlog = 0;
+    }
     return Effect::kToReview;
   }
   circuits_.erase(std::remove(circuits_.begin(), circuits_.end(), change.dst), circuits_.end());
@@ -80,12 +86,23 @@ SourceQueues::Effect SourceQueues::take(const LoadChange& change, Time start, Du
 
 // Flows that were heard of too late to matter are left out.
 bool SourceQueues::take_flow(const LoadChange& flow, Time start) {
-  const double sent = static_cast<double>(in_mbps(flow.rate)) * in_us(std::max(start - flow.at, 0ns));
+  const Rate uplinks = fabric_.link * static_cast<std::int64_t>(fabric_.spine_count());
+  const double sent = static_cast<double>(in_mbps(std::min<Rate>(flow.rate, uplinks))) *
+                      in_us(std::max(start - flow.at, 0ns));
   if (sent >= in_bits(flow.flow)) return false;
   unfold();
   Queue& queue = queue_for(flow.dst, true);
-  queue.speed =
-      std::min((queue.backlog > 0 ? queue.speed : 0) + in_mbps(flow.rate), in_mbps(fabric_.servers));
+  if (queue.backlog == 0) {
+    queue.whole_rack = false;
+    queue.servers = 0;
+  }
+  if (flow.server) {
+    queue.servers |= std::uint64_t{1} << (*flow.server % kServers);
+    queue.server_link = in_mbps(flow.rate);
+  } else {
+    queue.whole_rack = true;
+    queue.speed = in_mbps(flow.rate);
+  }
   queue.backlog += in_bits(flow.flow) - sent;
   return crowded_ = true;
 }
@@ -143,6 +160,7 @@ bool SourceQueues::review(Duration span, RotorSolver& rotors) {
   }
   spread_parted_ &= crowded_;
   if (spread_parted_) part_spread();
+  if (crowded_) share_servers();
   bool changed = false;
   bool any_empty = false;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
@@ -158,6 +176,23 @@ bool SourceQueues::review(Duration span, RotorSolver& rotors) {
   }
   if (any_empty) drop_empty_queues();
   return changed;
+}
+
+// A server's link is shared by the destinations that it has flows for.
+void SourceQueues::share_servers() {
+  const auto named = [](const Queue& queue) { return queue.servers != 0 && queue.backlog > 0; };
+  if (std::ranges::none_of(queues_, named)) return;
+  std::array<float, kServers> destinations{};
+  for (const Queue& queue : queues_ | std::views::filter(named)) {
+    for (std::uint64_t rest = queue.servers; rest != 0; rest &= rest - 1)
+      ++destinations[std::countr_zero(rest)];
+  }
+  for (Queue& queue : queues_ | std::views::filter(named)) {
+    if (queue.whole_rack) continue;
+    queue.speed = 0;
+    for (std::uint64_t rest = queue.servers; rest != 0; rest &= rest - 1)
+      queue.speed += queue.server_link / destinations[std::countr_zero(rest)];
+  }
 }
 
 float SourceQueues::find_offer(std::size_t index, Duration span) {

@@ -25,8 +25,8 @@ class alignas(kCacheLineBytes) SourceQueues {
     kAveraged,  // And it must be told when the stretch is over.
     kToReview,
   };
-  // Of the stretch from `start`, over which it is averaged. A destination of kNoTor ends all rates and
-  // circuits.
+  // Of the stretch from `start`, over which it is averaged. A destination of kNoTor ends all rates, backlogs
+  // and circuits.
   Effect take(const LoadChange& change, Time start, Duration span, RotorSolver& rotors);
   Effect end_averaging(RotorSolver& rotors);
   void unfold();
@@ -64,6 +64,10 @@ class alignas(kCacheLineBytes) SourceQueues {
     float solved_for = 0;
     float got = 0;  // Then.
     float growth = 0;
+    // Where its flows have come from since it was last empty.
+    bool whole_rack = false;
+    float server_link = 0;
+    std::uint64_t servers = 0;
   };
 
   struct FoldedPair {
@@ -77,6 +81,7 @@ class alignas(kCacheLineBytes) SourceQueues {
   bool set_rate(TorId dst, float rate, float before, RotorSolver& rotors);
   Queue& queue_for(TorId dst, bool elastic);
   void part_spread();
+  void share_servers();
   [[nodiscard]] float find_offer(std::size_t index, Duration span);
   void drop_empty_queues();
 

@@ -14,7 +14,7 @@ std::span<const float> ExactRotors::relays_for(TorId src, std::span<const Excess
         const TorId relay = links_.peer(uplink);
         const bool leads =
             queue.dst == kAllTors ? !links_.uplinks(relay).empty() : capacity(relay, queue.dst) > 0;
-        relays_.push_back(leads ? 1 : 0);
+        relays_.push_back(leads && !outages_.drains.has({.tor = relay}) ? 1 : 0);
       }
     }
     work_ += 16 * relays_.size();
@@ -60,7 +60,9 @@ void ExactRotors::follow_slots(TorId src, std::span<Excess> queues) {
     }
     for (const SpineId spine : topology_.rotor_spines()) {
       const TorId peer = topology_.rotor_dst(spine, turn % slots, src);
-      if (peer == kNoTor || outages_.down(spine) || capacity(src, peer) == 0) continue;
+      if (peer == kNoTor || outages_.down(spine) || outages_.bars(spine, src, peer) ||
+          capacity(src, peer) == 0)
+        continue;
       const float part = link / capacity(src, peer);
       free[links_.uplink(src, peer) - first] += part * room_[links_.uplink(src, peer)];
       for (std::size_t index = 0; index < queues.size(); ++index) {

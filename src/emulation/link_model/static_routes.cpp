@@ -47,7 +47,8 @@ void StaticRoutes::set_outages(const Outages& outages) {
 
 bool StaticRoutes::works(TorId src, SpineId spine) const {
   const TorId dst = topology_.static_dst(spine, src);
-  return dst != kNoTor && !outages_.down(spine) && !outages_.down(src) && !outages_.down(dst);
+  return dst != kNoTor && !outages_.down(spine) && !outages_.down(src) && !outages_.down(dst) &&
+         !outages_.bars(spine, src, dst);
 }
 
 std::size_t StaticRoutes::lay_out(std::span<const TorId> tors, const Excesses& excesses,

@@ -33,14 +33,22 @@ FrameLinks::Account& FrameLinks::account(Peer peer, Incarnation incarnation) {
 }
 
 bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
+  if (frames.sequence <= account(peer, frames.sender).last_sequence) return false;
+  if (links_[peer].peer != frames.sender) close(peer);
   Account& sender = account(peer, frames.sender);
-  if (frames.sequence <= sender.last_sequence) return false;
   if (frames.receiver == boot_) {
     const Bytes lost = frames.bytes_before - sender.received;
     if (lost < Bytes()) return false;
     ledger_.dropped[DropCause::kLinkLost] += lost;
+    written_off_by_peers_ += std::clamp(frames.written_off - sender.received, Bytes(), lost);
     sender.received += lost;
     sender.received += frames.traffic.bytes();
+    sender.settled += std::clamp(frames.passed_on - sender.settled, Bytes(), sender.sent - sender.settled);
+    if (calls()) {
+      sender.passed_on = sender.received;
+    } else if (sender.received != sender.passed_on) {
+      arrivals_.push_back({now, peer, frames.sender, sender.received});
+    }
   } else {
     frames.traffic = {};
     to_send_.add(peer);
@@ -52,14 +60,29 @@ bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
   return true;
 }
 
-void FrameLinks::close(Peer peer) {
+// A host that is sent nothing else hears of it soon, or it would write off a heartbeat's worth too much.
+void FrameLinks::pass_on(Time until) {
+  for (; !arrivals_.empty() && arrivals_.front().at <= until; arrivals_.pop_front()) {
+    const Arrival& arrival = arrivals_.front();
+    const Link& link = links_[arrival.peer];
+    account(arrival.peer, arrival.incarnation).passed_on = arrival.received;
+    if (link.sent_at <= arrival.at && link.peer == arrival.incarnation) to_send_.add(arrival.peer);
+  }
+}
+
+void FrameLinks::close(Peer peer, DropCause cause) {
+  if (is_open(peer)) {
+    Account& open = account(peer, links_[peer].peer);
+    written_off_[cause] += open.sent - open.settled;
+    open.settled = open.written_off = open.sent;
+  }
   links_[peer].peer = Incarnation();
   links_[peer].heard_at = kLongAgo;
 }
 
 void FrameLinks::sweep(Time now, Peer peer) {
   const Link& link = links_[peer];
-  if (now >= link.heard_at + control_.lease) close(peer);
+  if (now >= link.heard_at + control_.lease) close(peer, DropCause::kLinkLost);
   if (is_open(peer) ? now > link.sent_at + sweep_period() : calls() && now >= link.sent_at + sweep_period())
     to_send_.add(peer);
 }
@@ -80,11 +103,11 @@ void FrameLinks::drop_pending(Link& link) {
 void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, Outbox& out) {
   to_send_.drain([&](Peer peer) {
     Link& link = links_[peer];
-    ByteCounter before;
+    Account before;
     if (is_open(peer)) {
-      ByteCounter& sent = account(peer, link.peer).sent;
-      before = sent;
-      sent += link.pending.bytes();
+      Account& open = account(peer, link.peer);
+      before = open;
+      open.sent += link.pending.bytes();
     } else {
       drop_pending(link);
       if (!calls()) return;
@@ -93,17 +116,27 @@ void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, Outbox& ou
     out.send({peer_role_, peer.value}, Frames{boot_,
                                               link.peer,
                                               ++link.last_sequence,
-                                              before,
+                                              before.sent,
                                               std::exchange(link.pending, {}),
                                               {quiet_hosts.begin(), quiet_hosts.end()},
-                                              calls() && is_quiet(now, peer)});
+                                              calls() && is_quiet(now, peer),
+                                              before.passed_on,
+                                              before.written_off});
   });
-  recent_.note(now, ledger_);
+  recent_.note(now, shown());
+}
+
+Ledger FrameLinks::shown() const {
+  Ledger ledger = ledger_;
+  for (const DropCause cause : all_values<DropCause>())
+    ledger.dropped[cause].value += written_off_[cause].value;
+  ledger.dropped[DropCause::kLinkLost].value -= written_off_by_peers_.value;
+  return ledger;
 }
 
 void FrameLinks::describe(Record& record) const {
   record.ledger = ledger_;
-  record.recent = recent_.growth(ledger_);
+  record.recent = recent_.growth(shown());
   for (const Link& link : links_)
     record.peers.insert(record.peers.end(), link.accounts.begin(), link.accounts.end());
 }
@@ -116,8 +149,9 @@ void FrameLinks::measure(std::vector<Metric>& metrics) const {
         Metric::counter("delivered_bytes_total", "Bytes handed to servers", ledger_.delivered[path].value)
             .with("path", name_of(path)));
   }
+  const Ledger ledger = shown();
   for (const DropCause cause : all_values<DropCause>()) {
-    metrics.push_back(Metric::counter("dropped_bytes_total", "Bytes dropped", ledger_.dropped[cause].value)
+    metrics.push_back(Metric::counter("dropped_bytes_total", "Bytes dropped", ledger.dropped[cause].value)
                           .with("cause", name_of(cause)));
   }
   metrics.push_back(Metric::counter("dark_link_packets_total",

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "base/work_list.h"
@@ -10,7 +11,9 @@ namespace heliostat {
 
 // One end of the emulated links between ToR hosts and spines: who is at the other end, whether it is alive,
 // and the bytes exchanged with each of its boots. Since each message says how many went before it, a receiver
-// counts exactly what the network lost.
+// counts exactly what the network lost. A peer that dies counts nothing, so what it had not passed on is
+// written off at this end. That shows in the metrics and the recent drops, and not in the ledger, since an
+// observer of all processes can work it out exactly.
 class FrameLinks {
  public:
   using Peer = Id<struct FramePeerTag, std::uint16_t>;  // A host or a spine.
@@ -21,7 +24,10 @@ class FrameLinks {
   // Returns false if the message is a repeat, or so late that its bytes have been counted as lost. Empties
   // the traffic if it was sent to an earlier boot, to which its bytes are charged.
   bool admit(Time now, Peer peer, Frames& frames);
-  void close(Peer peer);
+  // Its connection has closed.
+  void close(Peer peer) { close(peer, peer_gone()); }
+  // All traffic that came by `until` has been passed on. A host holds none for its spines.
+  void pass_on(Time until);
   // Closes the link if it has been silent for a lease, and queues a heartbeat if one is due.
   void sweep(Time now, Peer peer);
   // Call before a sweep that was due at `due`. Time in which this node did not run is no peer's silence.
@@ -49,6 +55,16 @@ class FrameLinks {
  private:
   struct Account : PeerBytes {
     std::uint64_t last_sequence = 0;
+    ByteCounter passed_on;    // Of what was received.
+    ByteCounter settled;      // Of what was sent: the peer has passed it on, or it has been written off.
+    ByteCounter written_off;  // As in a message.
+  };
+  // What had come from one boot of a peer by some time.
+  struct Arrival {
+    Time at;
+    Peer peer;
+    Incarnation incarnation;
+    ByteCounter received;
   };
   struct Link {
     Incarnation peer;  // The boot that spoke last, or 0 while the link is closed.
@@ -60,7 +76,11 @@ class FrameLinks {
   };
 
   Account& account(Peer peer, Incarnation incarnation);
+  void close(Peer peer, DropCause cause);
   void drop_pending(Link& link);
+  [[nodiscard]] DropCause peer_gone() const { return calls() ? DropCause::kSwitchDown : DropCause::kTorDown; }
+  // The ledger, with what has been written off.
+  [[nodiscard]] Ledger shown() const;
   // Hosts call spines, and spines only answer.
   [[nodiscard]] bool calls() const { return peer_role_ == Role::kSwitch; }
 
@@ -68,6 +88,9 @@ class FrameLinks {
   Role peer_role_;
   Incarnation boot_;
   Ledger& ledger_;
+  EnumArray<DropCause, ByteCounter> written_off_;
+  ByteCounter written_off_by_peers_;  // And then found to be lost here.
+  std::deque<Arrival> arrivals_;      // That have yet to be passed on.
   RecentLedger recent_;
   IdVector<Peer, Link> links_;
   WorkList<Peer> to_send_;

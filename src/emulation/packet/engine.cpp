@@ -66,6 +66,7 @@ class Engine {
       : servers_(fabric, events_), rows_(trace.rows(TorId(0), TorId(fabric.tors))), changes_(changes) {}
 
   Outcome run(const Progress& progress) && {
+    next_row_ = rows_->next();
     schedule_row();
     schedule_change();
     for (std::uint64_t count = 1; !events_.empty(); ++count) {
@@ -87,8 +88,7 @@ class Engine {
       case EventKind::kSlotLit:
         return servers_.network().slot_lit();
       case EventKind::kRowStarts:
-        servers_.start(*next_row_);
-        return schedule_row();
+        return start_rows();
       case EventKind::kStreamPacket:
         return servers_.send_stream_packet(event.subject);
       case EventKind::kServerPacket:
@@ -96,12 +96,24 @@ class Engine {
       case EventKind::kGrantsDue:
         return servers_.deal_grants(TorId(event.subject));
       case EventKind::kServersReady:
-        return servers_.send_flow_packet(TorId(event.subject));
+        return servers_.send_server_packet(TorId(event.subject));
     }
   }
 
+  // Rows that start together do so in an order that does not depend on the trace's.
+  void start_rows() {
+    std::vector<TraceRow> rows;
+    do {
+      rows.push_back(*std::exchange(next_row_, rows_->next()));
+    } while (next_row_ && next_row_->start == rows.front().start);
+    std::ranges::sort(rows, {}, [](const TraceRow& row) {
+      return std::tuple(row.src, row.dst, row.bytes, row.duration, row.servers, row.line);
+    });
+    for (const TraceRow& row : rows) servers_.start(row);
+    schedule_row();
+  }
+
   void schedule_row() {
-    next_row_ = rows_->next();
     if (next_row_) events_.add(next_row_->start, EventKind::kRowStarts);
   }
 

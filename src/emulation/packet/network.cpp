@@ -113,7 +113,11 @@ void Network::wake_direct_rotors(TorId id, TorId dst) {
   }
 }
 
+// Static uplinks are drawn by lot. Taking turns, they could stay in step with streams of equal rates, and
+// give each the same uplink for ever.
 void Network::wake_one(TorId id, SpineKind kind) {
+  if (kind == SpineKind::kStatic && fabric_.statics.spines > 0)
+    stations_[id].idle_cursor[kind] = static_cast<RoundRobin::Cursor>(random_.below(fabric_.statics.spines));
   const RoundRobin idle = stations_[id].idle[kind];
   idle.offer(stations_[id].idle_cursor[kind], [&](std::size_t spine) { return wake(id, SpineId(spine)); });
 }

@@ -87,6 +87,7 @@ class Network {
   bool slots_running_ = false;  // They stop while the fabric is empty.
   std::uint64_t packets_inside_ = 0;
   Bytes peak_buffer_;
+  Random random_{0};
 };
 
 }  // namespace heliostat::packet

@@ -22,6 +22,7 @@ Outcome Servers::outcome() && {
 }
 
 void Servers::start(const TraceRow& row) {
+  ++rows_started_;
   if (row.duration > 0ns) {
     start_stream(row);
   } else {
@@ -36,7 +37,7 @@ void Servers::start_stream(const TraceRow& row) {
   }
   const std::size_t subject = ended_streams_.back();
   ended_streams_.pop_back();
-  streams_[subject] = {.row = row, .turn = row.line};
+  streams_[subject] = {.row = row, .turn = rows_started_};
   schedule_stream(subject);
 }
 
@@ -53,7 +54,7 @@ void Servers::send_stream_packet(std::size_t subject) {
   const bool spread = row.dst == kAllTors;
   const Packet packet = accept(spread ? other_tor(row.src, turn++) : row.dst, row.bytes - sent);
   sent += packet.bytes();
-  network_.accept(row.src, packet, spread);
+  send_up(row.src, packet, spread);
   if (sent < row.bytes) {
     schedule_stream(subject);
   } else {
@@ -61,14 +62,26 @@ void Servers::send_stream_packet(std::size_t subject) {
   }
 }
 
+// Streams that are too much for the servers' links wait for them, a buffer's worth at most. As at a relay,
+// the limit wanders, or the same stream would take every place that falls free.
+void Servers::send_up(TorId src, const Packet& packet, bool spread) {
+  if (fabric_.servers_keep_up()) return network_.accept(src, packet, spread);
+  Rack& rack = racks_[src];
+  if (rack.stream_bytes > fabric_.buffer - Bytes(random_.below(fabric_.buffer.value / 64)))
+    return dropped(packet);
+  rack.stream_bytes += packet.bytes();
+  rack.streams.emplace_back(packet, spread);
+  pull_flows(src);
+}
+
 void Servers::start_flow(const TraceRow& row) {
   const auto flow = static_cast<std::uint32_t>(flows_.size());
-  flows_.push_back({row, row.bytes, row.bytes});
+  flows_.push_back({row, row.bytes, row.bytes, rows_started_});
   if (row.servers.named()) return queue_for_server_links(flow);
   if (row.dst != kAllTors) return hold(row.src, row.dst, {flow, row.bytes});
   const auto others = static_cast<std::int64_t>(fabric_.tors - 1);
   for (std::int64_t turn = 0; turn < std::min(others, row.bytes.value); ++turn) {
-    hold(row.src, other_tor(row.src, row.line + turn),
+    hold(row.src, other_tor(row.src, rows_started_ + turn),
          {flow, (row.bytes + Bytes(others - 1 - turn)) / others});
   }
 }
@@ -85,9 +98,9 @@ void Servers::queue_for_server_links(std::uint32_t flow) {
 }
 
 void Servers::leave_server(std::uint32_t flow) {
-  auto& [row, undelivered, at_server] = flows_[flow];
+  auto& [row, undelivered, at_server, first_turn] = flows_[flow];
   const Bytes bytes = std::min(at_server, fabric_.data_plane.packet);
-  const std::uint64_t turn = row.line + at_server / fabric_.data_plane.packet;
+  const std::uint64_t turn = first_turn + at_server / fabric_.data_plane.packet;
   at_server -= bytes;
   hold(row.src, row.dst == kAllTors ? other_tor(row.src, turn) : row.dst, {flow, bytes});
   if (at_server > Bytes()) queue_for_server_links(flow);
@@ -122,7 +135,15 @@ void Servers::pull_flows(TorId src) {
     events_.add(events_.now(), EventKind::kServersReady, src.value);
 }
 
-void Servers::send_flow_packet(TorId src) {
+void Servers::send_server_packet(TorId src) {
+  if (Rack& rack = racks_[src]; !rack.streams.empty()) {
+    const auto [packet, spread] = rack.streams.front();
+    rack.streams.pop_front();
+    rack.stream_bytes -= packet.bytes();
+    events_.add(events_.now() + time_to_send(packet.bytes(), fabric_.servers), EventKind::kServersReady,
+                src.value);
+    return network_.accept(src, packet, spread);
+  }
   const std::optional<TorId> dst = network_.tor(src).next_flow_to_pull();
   racks_[src].sending = dst.has_value();
   if (!dst) return;
@@ -155,7 +176,7 @@ void Servers::delivered(const Packet& packet) {
   outcome_.longest_delay = std::max(outcome_.longest_delay, round<Duration>(delay));
   byte_picos_ += static_cast<__int128>(delay.count()) * packet.size;
   if (!packet.of_flow()) return;
-  auto& [row, undelivered, at_server] = flows_[packet.flow];
+  auto& [row, undelivered, at_server, first_turn] = flows_[packet.flow];
   undelivered -= packet.bytes();
   if (undelivered > Bytes()) return;
   outcome_.flows.push_back({row.line, row.bytes, round<Duration>(events_.now() - row.start)});

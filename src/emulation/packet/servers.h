@@ -24,7 +24,7 @@ class Servers final : private PacketListener {
   void send_stream_packet(std::size_t subject);
   void leave_server(std::uint32_t flow);
   void deal_grants(TorId dst);
-  void send_flow_packet(TorId src);
+  void send_server_packet(TorId src);
 
  private:
   struct Stream {
@@ -36,6 +36,7 @@ class Servers final : private PacketListener {
     TraceRow row;
     Bytes undelivered;
     Bytes at_server;  // That its servers' links have yet to carry, if it names servers.
+    std::uint64_t first_turn = 0;
   };
   // Bytes of a flow that have yet to enter its ToR.
   struct Unsent {
@@ -43,7 +44,9 @@ class Servers final : private PacketListener {
     Bytes bytes;
   };
   struct Rack {
-    IdVector<TorId, std::deque<Unsent>> unsent;  // The flows of a pair take turns.
+    IdVector<TorId, std::deque<Unsent>> unsent;   // The flows of a pair take turns.
+    std::deque<std::pair<Packet, bool>> streams;  // That wait for its links, each with whether it is spread.
+    Bytes stream_bytes;
     bool sending = false;
     Grants grants;
     bool granting = false;
@@ -54,6 +57,7 @@ class Servers final : private PacketListener {
 
   void start_stream(const TraceRow& row);
   void schedule_stream(std::size_t subject);
+  void send_up(TorId src, const Packet& packet, bool spread);
   void start_flow(const TraceRow& row);
   void queue_for_server_links(std::uint32_t flow);
   void hold(TorId src, TorId dst, Unsent unsent);
@@ -71,6 +75,8 @@ class Servers final : private PacketListener {
   std::vector<std::size_t> ended_streams_;  // Places to use again.
   std::vector<Flow> flows_;
   IdVector<TorId, Rack> racks_;
+  std::uint64_t rows_started_ = 0;
+  Random random_{1};
   Outcome outcome_;
   __int128 byte_picos_ = 0;  // Each delivered byte's delay, summed.
 };

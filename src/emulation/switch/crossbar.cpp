@@ -40,8 +40,10 @@ void Crossbar::forward(HostId from, Traffic traffic) {
     }
   }
   for (const SpreadFrame& frame : traffic.spread_frames) gather(from, frame);
-  for (const FlowNote& note : traffic.flow_notes)
-    batcher_[layout.host_of(note.dst)].flow_notes.push_back(note);
+  for (FlowNote& note : traffic.flow_notes)
+    batcher_[layout.host_of(note.dst)].flow_notes.push_back(std::move(note));
+  for (const CircuitNote& note : traffic.circuit_notes)
+    batcher_[layout.host_of(note.dst)].circuit_notes.push_back(note);
   for (Probe& probe : traffic.probes) pass(from, std::move(probe));
   for (LoadReport& report : traffic.load_reports) {
     if (!solver_) solver_ = std::make_unique<LinkService>(site_);
@@ -60,6 +62,11 @@ Bytes Crossbar::held() const {
   batcher_.count_held(held);
   for (const Spread& spread : spreads_) held += spread.total;
   return held - ByteCounter();
+}
+
+Time Crossbar::passed_until(Time now) const {
+  if (spreads_.empty() && batcher_.empty()) return now;
+  return now - (message_period(site_, kind_) * (kind_ == SpineKind::kRotor ? 2 : 1));
 }
 
 bool Crossbar::joins(HostId sender, TorId src, TorId dst) const {
@@ -86,6 +93,7 @@ void Crossbar::pass(HostId from, CircuitFrame frame) {
   const Bytes carried = std::min(frame.bytes, site_.fabric.link * frame.span);
   ledger_.dropped[DropCause::kOverCapacity] += frame.bytes - carried;
   frame.bytes = carried;
+  frame.of_flows = std::min(frame.of_flows, carried);
   batcher_[site_.layout.host_of(frame.dst)].circuit_frames.push_back(frame);
 }
 
@@ -103,9 +111,12 @@ void Crossbar::gather(HostId from, const SpreadFrame& frame) {
     meet_dark(frame.bytes);
     return;
   }
-  auto spread = std::ranges::find(spreads_, frame.round, &Spread::round);
+  auto spread = std::ranges::find_if(spreads_, [&](const Spread& each) {
+    return each.round == frame.round && each.patient == frame.patient;
+  });
   if (spread == spreads_.end()) {
-    spread = spreads_.insert(spread, {frame.round, Bytes(), IdVector<HostId, Bytes>(site_.layout.hosts)});
+    spread = spreads_.insert(
+        spread, {frame.round, frame.patient, Bytes(), IdVector<HostId, Bytes>(site_.layout.hosts)});
   }
   spread->from[from] += frame.bytes;
   spread->total += frame.bytes;
@@ -122,7 +133,7 @@ void Crossbar::deal_spread() {
       claims +=
           spread.total * (layout.end_tor(host).value - layout.first_tor(host).value) - spread.from[host];
       const Bytes part = claims / static_cast<std::int64_t>(layout.tors - 1) - dealt;
-      if (part > Bytes()) batcher_[host].add_spread(spread.round, part);
+      if (part > Bytes()) batcher_[host].add_spread(spread.round, part, spread.patient);
       dealt += part;
     }
   }

@@ -35,11 +35,14 @@ class Crossbar {
   void forward(HostId from, Traffic traffic);
   Time advance(Time now);
   [[nodiscard]] Bytes held() const;
+  // Just after advance(): it holds no frame that came by the time returned.
+  [[nodiscard]] Time passed_until(Time now) const;
 
  private:
   // The evenly spread bytes of one round, by the host that sent them.
   struct Spread {
     Round round;
+    bool patient = false;
     Bytes total;
     IdVector<HostId, Bytes> from;
   };

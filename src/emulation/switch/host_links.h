@@ -15,6 +15,7 @@ class HostLinks final : public DownlinkPorts {
   // Returns whether the message's traffic may be taken.
   bool admit(Time now, HostId host, Frames& frames);
   void disconnected(HostId host);
+  void pass_on(Time until) { links_.pass_on(until); }
   // Sends what is pending, and heartbeats. Returns when to call it next.
   Time flush(Time now, Outbox& out);
 

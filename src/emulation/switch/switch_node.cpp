@@ -50,6 +50,7 @@ class SwitchNode final : public Node {
   Time tick(Time now, Outbox& out) override {
     const Time agent_due = agent_ ? tick_agent(now, out) : kNever;
     const Time frames_due = crossbar_.advance(now);
+    links_.pass_on(crossbar_.passed_until(now));
     const Time links_due = links_.flush(now, out);
     // After the flush, when no bytes are between the crossbar and the link accounts.
     for (const auto& [observer, request] : std::exchange(observers_, {}))

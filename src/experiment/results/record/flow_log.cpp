@@ -5,8 +5,8 @@
 
 namespace heliostat {
 
-void FlowLog::finished(FlowId flow, Duration at) {
-  file_.fail_if(entries_.add({.line = flow.line, .at = at, .began = flow.began}));
+void FlowLog::finished(FlowId flow, Duration taken) {
+  file_.fail_if(entries_.add({.line = flow.line, .at = taken, .began = flow.began}));
 }
 
 Result<Json> FlowLog::commit(const Trace& trace) {
@@ -29,7 +29,7 @@ Result<Json> FlowLog::commit(const Trace& trace) {
       return finish.began < earlier_until_[layout_.host_of(entry.src)];
     });
     const bool done = !finishes.empty();
-    const std::int64_t taken_us = done ? whole_us(finishes.back().at - entry.at) : Distribution::kInfinite;
+    const std::int64_t taken_us = done ? whole_us(finishes.back().at) : Distribution::kInfinite;
     completions.add(taken_us);
     file_.print("{},{},{},{},{},{}\n", entry.line, entry.src,
                 is_tor(entry.dst) ? fmt::to_string(entry.dst) : "*", entry.bytes.value, whole_us(entry.at),

@@ -16,8 +16,7 @@ class FlowLog {
 
   // Flows that began at this host before `at`, by its clock, are an earlier replay's.
   void set_baseline(HostId host, Time at) { earlier_until_[host] = at; }
-  // `at` counts from the start of the trace.
-  void finished(FlowId flow, Duration at);
+  void finished(FlowId flow, Duration taken);
   // Returns the "flows" part of the summary.
   Result<Json> commit(const Trace& trace);
 
@@ -26,7 +25,7 @@ class FlowLog {
   struct Entry {
     std::uint64_t line = 0;
     bool is_start = false;
-    Duration at{};
+    Duration at{};  // From the start of the trace, or for a finish, of the flow.
     Bytes bytes;
     TorId src;
     TorId dst;

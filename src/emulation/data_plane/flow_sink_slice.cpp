@@ -1,0 +1,180 @@
+// How a sink serves its flows during a slice of time in which every rate is constant.
+#include <algorithm>
+#include <bit>
+
+#include "emulation/data_plane/flow_sink.h"
+#include "fabric/server_link.h"
+
+namespace heliostat {
+namespace {
+
+// Changes that come closer together than this for each group are taken together, which bounds the work.
+constexpr Duration kLeastSliceForGroup = 250ns;
+
+struct Claim {
+  Bytes* bytes = nullptr;
+  std::int64_t weight = 1;
+};
+
+// Cuts the claims down to `pool`, max-min fairly by their weights. Reorders them.
+void share_fairly(std::span<Claim> claims, Bytes pool) {
+  Bytes all;
+  std::int64_t weights = 0;
+  for (const Claim& claim : claims) {
+    all += *claim.bytes;
+    weights += claim.weight;
+  }
+  if (all <= pool) return;
+  std::ranges::stable_sort(claims, {}, [](const Claim& claim) { return *claim.bytes / claim.weight; });
+  for (const Claim& claim : claims) {
+    *claim.bytes = std::min(*claim.bytes, Bytes(mul_div(pool.value, claim.weight, weights)));
+    pool -= *claim.bytes;
+    weights -= claim.weight;
+  }
+}
+
+Bytes scaled(Bytes bytes, Duration part, Duration whole) {
+  return Bytes(mul_div(bytes.value, part.count(), whole.count()));
+}
+
+Duration time_for(Bytes part, Bytes whole, Duration span) {
+  return Duration(mul_div(span.count(), part.value, std::max<std::int64_t>(whole.value, 1)));
+}
+
+}  // namespace
+
+// A backlog asks for enough to be gone in the shortest slice, so that what it gets is a rate.
+void FlowSink::serve_slice(Time latest_end, const Room& room) {
+  std::size_t groups = 0;
+  for (const Pair* pair : active_) groups += pair->groups.size();
+  const Duration shortest =
+      std::min(kLeastSliceForGroup * static_cast<std::int64_t>(groups), latest_end - clock_);
+  const Time next_turn = turns_.empty() ? kNever : turns_.top().first;
+  const Duration planned = std::max(std::min(next_turn, latest_end) - clock_, shortest);
+  const Bytes most = (fabric_.servers * planned) + Bytes(1);
+
+  parts_.clear();
+  parts_.reserve(groups);
+  shares_.clear();
+  for (Pair* pair : active_) {
+    for (auto& [servers, group] : pair->groups) {
+      const Bytes sent = group.sent_until(clock_ + planned);
+      const Bytes wanted = sent + scaled(std::min(group.backlog(), most), planned, shortest);
+      parts_.push_back({&group, servers, sent, std::min(wanted, most)});
+    }
+    shares_.push_back({pair, std::span(parts_).last(pair->groups.size())});
+  }
+  share_server_links(planned);
+  share_downlinks(planned, room);
+  const Duration span = std::clamp(until_a_change(planned), shortest, planned);
+  for (const PairPart& share : shares_) carry_out(share, planned, span, room);
+  clock_ += span;
+}
+
+void FlowSink::share_server_links(Duration span) {
+  std::vector<Part*> named;
+  for (Part& part : parts_) {
+    if (part.servers.named()) named.push_back(&part);
+  }
+  const auto server = [](const Part* part) { return part->servers.dst; };
+  std::ranges::stable_sort(named, {}, server);
+  std::vector<Claim> claims;
+  for (std::size_t index = 0; index < named.size(); ++index) {
+    Part& part = *named[index];
+    claims.push_back({&part.given, part.group->flows()});
+    if (index + 1 < named.size() && server(named[index + 1]) == server(&part)) continue;
+    share_fairly(claims, (server_link(fabric_, part.servers) * span) + Bytes(1));
+    claims.clear();
+  }
+}
+
+// Flows never get nothing, or bytes that came before the ToR's links failed would be held for ever.
+void FlowSink::share_downlinks(Duration span, const Room& room) {
+  const auto pool = [&](Rate rate) { return (std::max(rate, fabric_.link / 100) * span) + Bytes(1); };
+  std::vector<Claim> claims;
+  for (PairPart& share : shares_) {
+    for (const Part& part : share.parts) share.given += part.given;
+    const Rate circuits =
+        std::max((fabric_.link * std::popcount(share.pair->circuits)) - share.pair->streams, Rate());
+    share.on_circuits = std::min(share.given, circuits * span);
+    share.given -= share.on_circuits;
+    claims.push_back({&share.given});
+  }
+  share_fairly(claims, pool(room.rotors + room.statics));
+  for (PairPart& share : shares_) share.given += share.on_circuits;
+  share_fairly(claims, pool(room.servers));
+  for (PairPart& share : shares_) {
+    share.on_circuits = std::min(share.on_circuits, share.given);
+    claims.clear();
+    Bytes asked;
+    for (Part& part : share.parts) {
+      asked += part.given;
+      claims.push_back({&part.given, part.group->flows()});
+    }
+    share.crowded = share.given < asked;
+    share_fairly(claims, share.given);
+  }
+}
+
+// Until a flow ends or a backlog is gone. The turns tell of those that end as their sources do.
+Duration FlowSink::until_a_change(Duration span) const {
+  Duration first = span;
+  for (const Part& part : parts_) {
+    if (part.keeps_up()) continue;
+    if (const Bytes needed = part.group->until_next_end(); needed < part.given)
+      first = std::min(first, time_for(needed, part.given, span) + 1ns);
+    if (const Bytes backlog = part.group->backlog(); backlog < part.given - part.sent)
+      first = std::min(first, time_for(backlog, part.given - part.sent, span) + 1ns);
+  }
+  return first;
+}
+
+void FlowSink::carry_out(const PairPart& share, Duration planned, Duration span, const Room& room) {
+  Pair& pair = *share.pair;
+  Bytes served;
+  std::int64_t ended = 0;
+  bool behind = false;
+  for (const Part& part : share.parts) {
+    const bool keeps_up = part.keeps_up();
+    pass_marks(pair, *part.group, clock_ + span);
+    part.group->move_to(clock_ + span);
+    const auto done = [&](FlowId id, Bytes so_far) {
+      const auto flow = pair.flows.find(id);
+      if (flow == pair.flows.end()) return;
+      ++ended;
+      flow->second.served_at =
+          keeps_up ? kLongAgo : clock_ + std::min(time_for(so_far, part.given, planned), span) - pair.skew;
+      finish_if_done(pair, id, flow->second);
+    };
+    served += part.group->serve(keeps_up ? part.group->backlog() : scaled(part.given, span, planned), done);
+    behind |= !keeps_up;
+  }
+  if (behind && share.crowded) {
+    count_late(share, served, ended, room);
+  } else {
+    pair.arrivals.served(served);
+  }
+}
+
+// A crowded ToR's downlinks are all full, and on the rotors, relayed bytes take the place of direct ones. A
+// flow's last slot's worth waits for the rotors.
+void FlowSink::count_late(const PairPart& share, Bytes served, std::int64_t flows_ended,
+                          const Room& room) const {
+  PairArrivals& arrivals = share.pair->arrivals;
+  const Bytes on_circuits(
+      mul_div(served.value, share.on_circuits.value, std::max<std::int64_t>(share.given.value, 1)));
+  arrivals.served_late(Path::kCircuit, on_circuits);
+  const Bytes rest = served - on_circuits;
+  const Rate links = room.rotors + room.statics;
+  if (links == Rate()) return arrivals.served(rest);
+  const auto static_part = [&](Bytes bytes) {
+    return Bytes(mul_div(bytes.value, room.statics.value, links.value));
+  };
+  arrivals.served_late(Path::kStatic, static_part(rest));
+  arrivals.served_late(fabric_.tors == 2 ? Path::kRotorDirect : Path::kRotorRelayed,
+                       rest - static_part(rest));
+  if (room.rotors > Rate() && fabric_.tors > 2)
+    arrivals.keep_to_rotors(static_part(fabric_.rotor_link() * fabric_.rotors.slot) * flows_ended);
+}
+
+}  // namespace heliostat

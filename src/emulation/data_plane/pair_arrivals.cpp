@@ -1,0 +1,119 @@
+#include "emulation/data_plane/pair_arrivals.h"
+
+#include <algorithm>
+
+#include "emulation/data_plane/allotment.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kNoteLostAfter = 1s;
+constexpr Duration kBytesLostAfter = 60s;
+constexpr std::size_t kMostOpenBatches = 4096;
+// Nothing is sent again. A transport would make up for so small a part of a flow in about as small a part of
+// its time.
+constexpr std::int64_t kFlowOverMostLost = 100;
+
+// Takes `bytes` out of the parts, in proportion.
+EnumArray<Path, Bytes> take_parts(EnumArray<Path, Bytes>& parts, Bytes bytes) {
+  EnumArray<Path, Bytes> taken;
+  Bytes left = on_all_paths(parts);
+  for (const Path path : all_values<Path>()) {
+    if (parts[path] == Bytes()) continue;
+    taken[path] = Bytes(mul_div(parts[path].value, bytes.value, left.value));
+    left -= parts[path];
+    bytes -= taken[path];
+    parts[path] -= taken[path];
+  }
+  return taken;
+}
+
+}  // namespace
+
+void PairArrivals::expect(const FlowNote& note) {
+  Batch& batch = batches_[note.batch];
+  batch = {true, note.from, note.until, batch.missing + note.sent};
+  if (batch.missing <= Bytes()) batches_.erase(note.batch);
+  unserved_ = std::min(unserved_ + note.sent, kMostWaitingFlowBytes);
+}
+
+void PairArrivals::take(Time now, std::uint32_t batch, Path path, Bytes bytes) {
+  held_[path] += bytes;
+  changed_ = true;
+  const auto found = batches_.try_emplace(batch, Batch{.seen_at = now}).first;
+  found->second.missing -= bytes;
+  if (found->second.noted && found->second.missing <= Bytes()) batches_.erase(found);
+}
+
+void PairArrivals::served(Bytes bytes) {
+  on_time_ += bytes;
+  unserved_ -= std::min(unserved_, bytes);
+}
+
+void PairArrivals::served_late(Path path, Bytes bytes) {
+  late_[path] += bytes;
+  unserved_ -= std::min(unserved_, bytes);
+}
+
+void PairArrivals::keep_to_rotors(Bytes bytes) {
+  bytes = std::min(bytes, late_[Path::kStatic]);
+  late_[Path::kStatic] -= bytes;
+  late_[Path::kRotorRelayed] += bytes;
+}
+
+void PairArrivals::flow_served(Time now, FlowId flow, Bytes size, Time sent_at, Time at) {
+  flows_.push_back({{flow, at}, size, sent_at, now});
+  changed_ = true;
+}
+
+void PairArrivals::deliver(Time now, bool all_served, Ledger& ledger, EventLog& events) {
+  if (std::exchange(changed_, false)) {
+    std::erase_if(flows_, [&](const Flow& flow) {
+      if (!arrived(flow)) return now - flow.served_at > kBytesLostAfter;
+      events.add(flow.finished);
+      return true;
+    });
+  }
+  if (all_served) unserved_ = Bytes();
+  const Bytes due = held() - unserved_ - sweep_batches(now);
+  if (due <= Bytes()) return;
+  const Bytes late = on_all_paths(late_);
+  const Bytes served = std::max(late + on_time_, due);
+  const Bytes recounted(mul_div(due.value, late.value, served.value));
+  on_time_ -= std::min(on_time_, due - recounted);
+  const EnumArray<Path, Bytes> as_served = take_parts(late_, recounted);
+  const EnumArray<Path, Bytes> as_sent = take_parts(held_, due - recounted);
+  take_parts(held_, recounted);
+  for (const Path path : all_values<Path>()) ledger.delivered[path] += as_served[path] + as_sent[path];
+}
+
+Bytes PairArrivals::held() const { return on_all_paths(held_); }
+
+bool PairArrivals::arrived(const Flow& flow) const {
+  Bytes allowed = flow.size / kFlowOverMostLost;
+  return std::ranges::none_of(batches_ | std::views::values, [&](const Batch& batch) {
+    const bool shared = batch.noted && batch.from < flow.sent_at && batch.until > flow.finished.flow.began;
+    return shared && (allowed -= batch.missing) < Bytes();
+  });
+}
+
+Bytes PairArrivals::sweep_batches(Time now) {
+  while (batches_.size() > kMostOpenBatches) {
+    const Batch first = batches_.extract(batches_.begin()).mapped();
+    Batch& next = batches_.begin()->second;
+    if (!first.noted || !next.noted) continue;
+    next = {true, std::min(first.from, next.from), std::max(first.until, next.until),
+            std::min(first.missing + next.missing, kMostWaitingFlowBytes)};
+  }
+  Bytes unnoted;
+  std::erase_if(batches_, [&](const auto& entry) {
+    const Batch& batch = entry.second;
+    if (batch.noted) return false;
+    if (now - batch.seen_at > kNoteLostAfter) return true;
+    unnoted -= batch.missing;
+    return false;
+  });
+  return unnoted;
+}
+
+}  // namespace heliostat

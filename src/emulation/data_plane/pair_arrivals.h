@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/event_log.h"
+#include "protocol/traffic.h"
+
+namespace heliostat {
+
+// The frames of one pair's flows, at their receiver. It holds their bytes until the ToR could have taken
+// them, and reports a flow only when the batches that it was sent in have come.
+class PairArrivals {
+ public:
+  // The batch's times are by its source's clock.
+  void expect(const FlowNote& note);
+  void take(Time now, std::uint32_t batch, Path path, Bytes bytes);
+
+  // The ToR has served so much as it came.
+  void served(Bytes bytes);
+  // Or it has held the source back, which would then have used the paths that had room.
+  void served_late(Path path, Bytes bytes);
+  // Of the bytes that were served late, up to so many would have kept to the rotors.
+  void keep_to_rotors(Bytes bytes);
+  // Its source was done at `sent_at`, and it ends at `at` if its bytes come.
+  void flow_served(Time now, FlowId flow, Bytes size, Time sent_at, Time at);
+
+  // With `all_served`, nothing that the source has told of still waits for the ToR.
+  void deliver(Time now, bool all_served, Ledger& ledger, EventLog& events);
+
+  [[nodiscard]] Bytes held() const;
+  [[nodiscard]] bool empty() const { return held() == Bytes() && batches_.empty() && flows_.empty(); }
+
+ private:
+  struct Batch {
+    bool noted = false;
+    Time from;
+    Time until;
+    Bytes missing;  // Negative if frames have come before the note.
+    Time seen_at;
+  };
+  struct Flow {
+    FlowFinished finished;
+    Bytes size;
+    Time sent_at;
+    Time served_at;
+  };
+
+  [[nodiscard]] bool arrived(const Flow& flow) const;
+  // Returns the bytes whose notes may yet come.
+  Bytes sweep_batches(Time now);
+
+  std::map<std::uint32_t, Batch> batches_;  // That are not whole.
+  std::vector<Flow> flows_;
+  bool changed_ = false;
+  EnumArray<Path, Bytes> held_;
+  Bytes unserved_;
+  // Served, and not yet delivered.
+  Bytes on_time_;
+  EnumArray<Path, Bytes> late_;
+};
+
+}  // namespace heliostat

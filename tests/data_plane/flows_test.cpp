@@ -1,0 +1,114 @@
+// A flow ends when its bytes have arrived, by the links that its pair had.
+#include <gtest/gtest.h>
+
+#include "data_plane/rig.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Bytes kGigabyte{1'000'000'000};
+
+Rate packet_links(const Fabric& fabric) {
+  return (fabric.rotor_link() * static_cast<std::int64_t>(fabric.rotors.spines)) +
+         (fabric.link * static_cast<std::int64_t>(fabric.statics.spines));
+}
+
+TraceRow between_servers(TraceRow row, std::uint16_t src, std::uint16_t dst) {
+  row.servers = {src, dst, 32};
+  return row;
+}
+
+TEST(Flows, ACircuitServesOnlyItsOwnPairAndOnlyWhileItIsLit) {
+  const Fabric fabric = fabric_of(16, 4, 4);
+  std::vector<TraceRow> rows;
+  for (int src = 1; src < 16; ++src) rows.push_back(flow(src, 0, kGigabyte * 4));
+  for (const Duration lit_for : {20ms, 150ms}) {
+    Rig rig(fabric, rows);
+    rig.connect(0, 1, 0);
+    rig.run_until(lit_for);
+    rig.release(0, 1, 0);
+    rig.drain();
+    const Rate each = packet_links(fabric) / 15;
+    const Bytes on_circuit = fabric.link * lit_for;
+    EXPECT_NEAR(ratio(rig.finish_times().at(1), (kGigabyte * 4 - on_circuit) / each), 1, 0.02);
+    EXPECT_NEAR(ratio(rig.finish_times().at(2), (rig.offered() - on_circuit) / packet_links(fabric)), 1,
+                0.02);
+    EXPECT_NEAR(ratio(rig.delivered(Path::kCircuit), on_circuit), 1, 0.02);
+  }
+}
+
+TEST(Flows, ThoseThatTheirOwnServerHoldsBackTakeNoMoreAtTheReceiver) {
+  for (const int other : {1, 2}) {
+    std::vector<TraceRow> rows{flow(2, 0, kGigabyte)};
+    Rig alone(fabric_of(16, 16, 32), rows);
+    alone.drain();
+    rows.insert(rows.end(), 40, between_servers(flow(other, 0, kGigabyte), 0, 0));
+    Rig rig(fabric_of(16, 16, 32), rows);
+    rig.drain();
+    EXPECT_NEAR(ratio(rig.finish_times().at(1), alone.finish_times().at(1)), 1, 0.15) << other;
+  }
+}
+
+// Ten servers each have one flow of 20 for the same server, which so has half of its link left.
+TEST(Flows, ThoseThatTheirOwnServerHoldsBackTakeNoMoreOfTheReceivingServer) {
+  std::vector<TraceRow> rows{between_servers(flow(1, 0, gbps(50) * 20ms), 0, 0)};
+  for (int src = 2; src < 12; ++src) {
+    for (std::uint16_t server = 0; server < 20; ++server)
+      rows.push_back(between_servers(flow(src, 0, kGigabyte), 0, server));
+  }
+  Rig rig(fabric_of(16, 16, 32), rows);
+  rig.drain();
+  EXPECT_NEAR(in_ms(rig.finish_times().at(1)), 20, 0.5);
+}
+
+TEST(Flows, OneWhoseBytesWereLostNeverFinishesThoughLaterOnesOfItsPairDo) {
+  Rig rig(fabric_of(16, 4, 1), {flow(0, 5, Bytes(20'000), 10ms), flow(0, 5, Bytes(20'000), 100ms)});
+  rig.kill(SpineId(4));
+  rig.run_until(60ms);
+  rig.revive(SpineId(4));
+  rig.drain();
+  ASSERT_EQ(rig.delivered(), Bytes(20'000));
+  EXPECT_FALSE(rig.finish_times().contains(1));
+  EXPECT_TRUE(rig.finish_times().contains(2));
+}
+
+TEST(Flows, ADeadHostsTakeNothingFromLaterOnes) {
+  const auto time_of_probe = [](std::vector<TraceRow> earlier) {
+    Rig rig(fabric_of(16, 4, 4), std::move(earlier));
+    rig.run_until(100ms);
+    rig.halt(HostId(0));
+    rig.announce_outages();
+    rig.run_until(2s);
+    const Duration start = rig.replay({between_servers(flow(9, 5, kGigabyte), 0, 0)});
+    rig.run_until(3s);
+    return rig.finish_times().contains(1) ? rig.finish_times().at(1) - start : 1h;
+  };
+  const std::vector<TraceRow> large(8, between_servers(flow(0, 5, kGigabyte * 10'000), 0, 0));
+  EXPECT_NEAR(ratio(time_of_probe(large), time_of_probe({})), 1, 0.001);
+}
+
+TEST(Flows, NoNumberOfThemIsTooManyToWait) {
+  constexpr std::int64_t kFlows = 1'100'000;
+  std::vector<TraceRow> rows;
+  rows.reserve(kFlows);
+  for (std::int64_t index = 0; index < kFlows; ++index)
+    rows.push_back(flow(1, 0, Bytes(100'000), 10ns * index));
+  Rig rig(fabric_of(16, 4, 4), std::move(rows));
+  rig.drain();
+  EXPECT_EQ(rig.delivered(), rig.offered());
+  EXPECT_EQ(rig.finished_flows(), kFlows);
+}
+
+TEST(Flows, ToAllToRsAreNotDroppedAtServersThatAreFull) {
+  Fabric fabric = fabric_of(9, 0, 8);
+  fabric.servers = gbps(100);
+  fabric.buffer = mib(1);
+  const TraceRow to_all{.start = 20ms, .bytes = kGigabyte, .src = TorId(2), .dst = kAllTors};
+  Rig rig(fabric, {stream(1, 0, gbps(100), 200ms), to_all});
+  rig.connect(0, 1, 0);
+  rig.drain();
+  EXPECT_EQ(rig.delivered() - rig.delivered(Path::kCircuit), kGigabyte);
+}
+
+}  // namespace
+}  // namespace heliostat

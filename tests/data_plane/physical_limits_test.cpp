@@ -1,0 +1,143 @@
+// No ToR or server carries more than its working links can, and no flow ends before its bytes could have.
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "base/random.h"
+#include "data_plane/rig.h"
+#include "fabric/server_link.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kLength = 300ms;
+
+// All traffic is to one ToR, the hub, or all is from it. So whatever is delivered has crossed its links.
+class PhysicalLimits : public testing::TestWithParam<int> {
+ protected:
+  static Fabric draw_fabric(Random& random) {
+    constexpr std::array<std::size_t, 6> kSizes{4, 9, 16, 33, 64, 150};
+    Fabric fabric = fabric_of(kSizes[random.below(kSizes.size())], random.below(2) * 4, 2 + random.below(7));
+    fabric.demand_aware.spines = 4;
+    fabric.buffer = mib(4);
+    if (random.chance(0.4)) fabric.servers = gbps(random.between(50, 600));
+    return fabric;
+  }
+
+  // The first rotor always works.
+  void take_parts_out() {
+    for (const SpineId spine : id_range<SpineId>(0, fabric_.first_spine(SpineKind::kDemandAware))) {
+      const bool rotor = fabric_.kind_of(spine) == SpineKind::kRotor;
+      if (!rotor || spine.value == fabric_.statics.spines || !random_.chance(outages_)) {
+        downlinks_ += rotor ? fabric_.rotor_link() : fabric_.link;
+      } else if (random_.chance(0.3)) {
+        rig_.kill(spine);
+      } else {
+        rig_.set_drained({spine, random_.chance(0.5) ? std::optional(TorId(0)) : std::nullopt}, true);
+      }
+    }
+    rig_.announce_outages();
+    rig_.run_until(50ms);
+  }
+
+  std::vector<TraceRow> draw_rows() {
+    const Rate load = std::min(downlinks_, fabric_.servers) * random_.between(1, 3) / peers_;
+    const double streams = static_cast<double>(random_.below(3)) / 2;
+    const bool tiny_flows = random_.chance(0.3);
+    std::vector<TraceRow> rows;
+    for (int peer = 1; peer <= peers_; ++peer) {
+      const auto [src, dst] = inward_ ? std::pair(peer, 0) : std::pair(0, peer);
+      if (random_.chance(streams)) {
+        rows.push_back(stream(src, inward_ || random_.chance(0.8) ? TorId(dst) : kAllTors, load, kLength));
+        for (Duration at = 0ms; tiny_flows && at < kLength; at += 5ms)
+          rows.push_back(flow(src, dst, Bytes(1000), at));
+        continue;
+      }
+      rows.push_back(flow(src, dst, load * kLength / random_.between(1, 8), random_.between(0ms, 20ms)));
+      const auto server = [&] { return static_cast<std::uint16_t>(random_.below(2)); };
+      if (random_.chance(0.3)) rows.back().servers = {server(), server(), 4};
+    }
+    return rows;
+  }
+
+  void play() {
+    const int circuits = static_cast<int>(random_.below(5));
+    const auto for_each_circuit = [&](void (Rig::*change)(int, int, int)) {
+      for (int index = 0; index < circuits; ++index) {
+        const int peer = 1 + (index % peers_);
+        (rig_.*change)(index, inward_ ? peer : 0, inward_ ? 0 : peer);
+      }
+    };
+    for_each_circuit(&Rig::connect);
+    for (std::int64_t replays = random_.between(1, 2); replays > 0; --replays) {
+      const std::vector<TraceRow> rows = draw_rows();
+      start_ = rig_.replay_beside(rows);
+      rows_.insert(rows_.end(), rows.begin(), rows.end());
+    }
+    on_circuits_ = fabric_.link * circuits;
+    lit_for_ = random_.between(10ms, kLength);
+    rig_.run_until(start_ + lit_for_);
+    for_each_circuit(&Rig::release);
+    rig_.drain();
+  }
+
+  // Rotor slots that do not divide evenly, and what waits in queues, are allowed for.
+  [[nodiscard]] Bytes most_in(Duration span) const {
+    const Bytes links = (downlinks_ * span) + (on_circuits_ * std::min(span, lit_for_));
+    return std::min(links, fabric_.servers * span) * 103 / 100;
+  }
+
+  Random random_{static_cast<std::uint64_t>(GetParam())};
+  Fabric fabric_ = draw_fabric(random_);
+  Rig rig_{fabric_, {}, 1 + random_.below(4)};
+  bool inward_ = random_.chance(0.6);
+  int peers_ = 1 + static_cast<int>(random_.below(std::min<std::size_t>(fabric_.tors - 1, 20)));
+  double outages_ = random_.chance(0.5) ? 0.7 : 0;
+  Rate downlinks_;
+  Rate on_circuits_;
+  Duration start_{};
+  Duration lit_for_{};
+  std::vector<TraceRow> rows_;
+};
+
+TEST_P(PhysicalLimits, HoldForMixedTrafficThroughOutagesAndDrains) {
+  take_parts_out();
+  play();
+  SCOPED_TRACE(fmt::format("{} ToRs, {} {} the hub, links {} Mb/s, servers {}", fabric_.tors, peers_,
+                           inward_ ? "to" : "from", downlinks_.value, fabric_.servers.value));
+  ASSERT_EQ(rig_.delivered() + rig_.dropped(), rig_.offered());
+  const std::map<std::uint64_t, Duration> times = rig_.finish_times();
+  // The outages may leave a pair no path.
+  if (rig_.dropped(DropCause::kNoRoute) == Bytes()) {
+    ASSERT_EQ(std::ssize(times), std::ranges::count(rows_, 0ns, &TraceRow::duration));
+  }
+
+  std::multimap<Duration, const TraceRow*> in_order;
+  for (const auto& [line, at] : times) in_order.emplace(at - start_, &rows_[line - 1]);
+  Bytes of_flows;
+  std::map<int, Bytes> of_server;
+  for (const auto& [at, row] : in_order) {
+    const Rate link = server_link(fabric_, row->servers);
+    EXPECT_LE(row->bytes, link * (at - row->start + 1us));
+    EXPECT_LE(of_flows += row->bytes, most_in(at));
+    if (!row->servers.named()) continue;
+    EXPECT_LE(of_server[inward_ ? row->servers.dst : row->servers.src] += row->bytes, link * (at + 1us));
+  }
+  const Bytes queues =
+      (fabric_.buffer * (peers_ + 2)) + (fabric_.relay_queue() * static_cast<std::int64_t>(fabric_.tors));
+  const Bytes of_streams = rig_.delivered() - of_flows;
+  EXPECT_GE(of_streams, Bytes()) << "flows were dropped";
+  EXPECT_LE(of_streams, most_in(kLength) + queues);
+  const Duration end = in_order.empty() ? kLength : std::max(kLength, in_order.rbegin()->first);
+  EXPECT_LE(rig_.delivered(), most_in(end) + queues);
+}
+
+int limit_seeds() {
+  const char* const more = std::getenv("HELIOSTAT_LIMIT_SEEDS");
+  return more != nullptr ? std::stoi(more) : 100;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PhysicalLimits, testing::Range(0, limit_seeds()));
+
+}  // namespace
+}  // namespace heliostat
