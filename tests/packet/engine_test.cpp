@@ -181,7 +181,7 @@ TEST(Engine, AccountsForEveryByteAndRepeatsItself) {
     if (fabric.rotors.spines == 0) ++fabric.statics.spines;
     fabric.buffer = mib(1);
     fabric.servers = gbps(random.between(50, 3000));
-    if (seed >= 60) fabric.servers = gbps(6400);  // Slower ones keep bursts from filling a buffer.
+    if (seed >= 60) fabric.buffer = Bytes(100'000);  // Which relays fill too.
     fabric.rotors.dark = 500ns * random.between(0, 1);
     std::vector<TraceRow> rows(20);
     for (TraceRow& row : rows) {

@@ -7,8 +7,8 @@
 namespace heliostat {
 namespace {
 
-constexpr Duration kNoteLostAfter = 1s;
-constexpr Duration kBytesLostAfter = 60s;
+constexpr Duration kWaitForNote = 250ms;
+constexpr Duration kLostAfter = 60s;
 constexpr std::size_t kMostOpenBatches = 4096;
 // Nothing is sent again. A transport would make up for so small a part of a flow in about as small a part of
 // its time.
@@ -69,7 +69,7 @@ void PairArrivals::flow_served(Time now, FlowId flow, Bytes size, Time sent_at, 
 void PairArrivals::deliver(Time now, bool all_served, Ledger& ledger, EventLog& events) {
   if (std::exchange(changed_, false)) {
     std::erase_if(flows_, [&](const Flow& flow) {
-      if (!arrived(flow)) return now - flow.served_at > kBytesLostAfter;
+      if (!arrived(flow)) return now - flow.served_at > kLostAfter;
       events.add(flow.finished);
       return true;
     });
@@ -109,9 +109,8 @@ Bytes PairArrivals::sweep_batches(Time now) {
   std::erase_if(batches_, [&](const auto& entry) {
     const Batch& batch = entry.second;
     if (batch.noted) return false;
-    if (now - batch.seen_at > kNoteLostAfter) return true;
-    unnoted -= batch.missing;
-    return false;
+    if (now - batch.seen_at <= kWaitForNote) unnoted -= batch.missing;
+    return now - batch.seen_at > kLostAfter;
   });
   return unnoted;
 }

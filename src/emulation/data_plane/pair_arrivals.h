@@ -47,7 +47,7 @@ class PairArrivals {
   };
 
   [[nodiscard]] bool arrived(const Flow& flow) const;
-  // Returns the bytes whose notes may yet come.
+  // Returns the bytes that wait for their notes.
   Bytes sweep_batches(Time now);
 
   std::map<std::uint32_t, Batch> batches_;  // That are not whole.
