@@ -146,3 +146,10 @@ def test_a_packet_must_fit_in_a_rotor_slot(heliostat, tmp_path):
     (tmp_path / "f.toml").write_text("tors = 8\nlink_gbps = 10\n[data_plane]\npacket_bytes = 9000\n")
     refusal = heliostat("rehearse", "--trace", "t.csv", "--out", "r", "--fabric", "f.toml", status=2).stderr
     assert "a packet of 9000 bytes takes 7200 ns at 10 Gb/s, but a rotor slot is lit for only 4500 ns" in refusal
+
+
+@pytest.mark.xfail(reason="bug 116: the model guesses the paths of flows that servers hold back", strict=True)
+def test_flows_into_slow_servers_take_the_same_paths_in_both_engines(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text("servers_gbps = 400\n")
+    rehearse(heliostat, tmp_path, [flow(0, src, 0, 100) for src in (1, 2, 3)], "--fabric", "f.toml")
+    assert not misses(json.loads(crosscheck(heliostat, "--json").stdout)["measures"])

@@ -120,6 +120,11 @@ def test_nothing_passes_through_drained_tors_or_ports(rehearse, tmp_path, kind):
     drains = [(100, "drain", f"tor = {tor}") for tor in range(12, 16)] + [(100, "drain", "spine = 1\ntor = 3")]
     summary = rehearse(*drains, off, fabric=fabric)
     assert all(drain["done_ms"] < 1100 for drain in summary["drains"])
+    assert summary["bytes"]["dropped"] == rehearse(*drains, fabric=fabric)["bytes"]["dropped"]
+    if kind == "static":
+        # Without those relays, all routes from ToR 1 to 7 share one link, which overflows until their circuit is lit.
+        write_load(tmp_path, 1.5, tors=range(12), gbps=99)
+        summary = rehearse(*drains, off, fabric=fabric)
     assert sum(summary["bytes"]["dropped"].values()) == 0
 
 

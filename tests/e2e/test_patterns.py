@@ -32,8 +32,7 @@ def dropped_share(summary):
 def test_steady_all_to_all_fills_the_ports_and_leaves_them(rehearse):
     circuits = rehearse("alltoall", tors=256)
     assert 0.97 * 16 * 256 <= circuits["score"]["circuits"] <= 1.5 * 16 * 256
-    # A circuit carries only its pair's 60 Gb/s, so by arithmetic both fabrics drop 17%, once the circuits are lit.
-    assert dropped_share(circuits) < 1.2 * dropped_share(rehearse("alltoall", fabric="rotors", tors=256))
+    assert dropped_share(circuits) < dropped_share(rehearse("alltoall", fabric="rotors", tors=256))
 
 
 def test_all_to_all_on_a_larger_fabric_drops_less_than_with_rotors(rehearse):

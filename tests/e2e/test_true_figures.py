@@ -128,3 +128,13 @@ def test_the_queueing_that_ranks_candidates_is_that_of_packets(heliostat, rehear
     rehearse([(0, 0, "*", 300_000_000, 8000)])
     checked = json.loads(heliostat("crosscheck", "--trace", "t.csv", "--results", "r", "--json").stdout)
     assert abs(checked["measures"]["mean_queueing_us"]["error"]) < 1
+
+
+@pytest.mark.xfail(reason="bug 100: a flow to all ToRs is timed at its source alone", strict=True)
+def test_a_flow_to_all_tors_whose_bytes_were_lost_is_unfinished(rehearse):
+    summary = rehearse(
+        [(100_000, 0, "*", 20_000, "")],
+        fabric="[static]\nspines = 4\n[rotor]\nspines = 1\n",
+        faults=fault(90, "pause", target="switch:4") + fault(200, "kill", target="switch:4"),
+    )
+    assert summary["flows"]["unfinished"] == 1 or summary["bytes"]["delivered"] == 20_000

@@ -36,9 +36,11 @@ TEST(ThreadedLinkSolver, ItsSpineCarriesOnWhileItIsBusyAndLosesNoReport) {
                            .continues = true,
                            .from = start,
                            .until = start + 40ms,
-                           .changes = {{TorId(0), TorId(1), start, gbps(400)}}});
+                           .changes = {{TorId(0), TorId(1), start, gbps(400)}},
+                           .sent_at = clock_now()});
   woken.get_future().wait();
-  solver->hear(HostId(0), {.sequence = 2, .from = start + 40ms, .until = start + 80ms});
+  solver->hear(HostId(0),
+               {.sequence = 2, .from = start + 40ms, .until = start + 80ms, .sent_at = clock_now()});
   take_answers();
   EXPECT_GT(newest.until, start);
   EXPECT_LE(newest.until, start + 40ms);

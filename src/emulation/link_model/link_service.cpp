@@ -128,12 +128,11 @@ void LinkService::answer_hosts(const Answer& answer) {
   for (const HostId id : hosts_.ids()) {
     Host& host = hosts_[id];
     LoadAnswer news = model_.take_news(id);
-    const bool waits = host.answered_until < std::min(host.reported_until, known);
+    const bool waits = host.answered_until < host.clock.to_host(std::min(host.reported_until, known));
     if (!waits && host.refused == 0 && news.rates.empty() && news.losses.empty()) continue;
     news.sequence = ++host.answers;
     news.refused = std::exchange(host.refused, 0);
-    host.answered_until = known;
-    news.until = host.clock.to_host(known);
+    news.until = host.answered_until = host.clock.to_host(known);
     for (TorRates& rates : news.rates) rates.from = host.clock.to_host(rates.from);
     answer(id, std::move(news));
   }

@@ -24,7 +24,7 @@ class LinkService final : public LinkSolver {
     bool continues = false;
     Time heard_at = kLongAgo;
     Time reported_until = kLongAgo;
-    Time answered_until = kLongAgo;
+    Time answered_until = kLongAgo;  // By its own clock.
     std::vector<SpineId> down_spines;
     std::vector<HostId> down_hosts;
     DrainSet drains;
