@@ -35,6 +35,13 @@ void note_revocation(Keyring& keyring, const Revocation& revocation) {
   keyring.changes_traced = 0;
 }
 
+// Whether it lists every token that was revoked after the other was saved.
+bool knows_all_since(const Keyring& keyring, const Keyring& saved) {
+  if (keyring.changes_traced == keyring.changes && keyring.revoked.size() < Keyring::kMostRevoked) return true;
+  const auto last = std::ranges::find(saved.revoked.rbegin(), saved.revoked.rend(), std::optional<NodeId>(), &Revocation::process);
+  return last != saved.revoked.rend() && keyring.has_revoked(last->holder);
+}
+
 }  // namespace
 
 std::optional<NodeId> parse_node_name(std::string_view name) {
@@ -134,6 +141,8 @@ void Keyring::revoke(Token in_term, std::span<const Revocation> more) {
   for (const Revocation& each : revocations()) known.insert(each.subject());
   for (const Revocation& each : more) {
     if (!known.insert(each.subject()).second) continue;
+    // An old one must not push out a later one.
+    if (revoked.size() >= kMostRevoked && !each.process && find(each.holder) == nullptr) continue;
     count_change(*this, in_term);
     note_revocation(*this, {each.holder, "", each.process});
     std::erase_if(credentials, [&](const NamedCredential& listed) {
@@ -143,7 +152,7 @@ void Keyring::revoke(Token in_term, std::span<const Revocation> more) {
 }
 
 void Keyring::merge(Token in_term, const Keyring& saved) {
-  const bool knows_all = changes_traced == changes;
+  const bool knows_all = knows_all_since(*this, saved);
   const bool saved_knows_all = saved.changes_traced == saved.changes;
   // As 0.5.0 did, whose log this then is.
   if (cluster == ClusterId() && changes > 0 && !saved_knows_all) return;

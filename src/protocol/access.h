@@ -78,7 +78,7 @@ struct Revocation {
 // The credentials that a cluster accepts. It holds no secret.
 struct Keyring {
   static constexpr std::size_t kMostCredentials = 256;
-  static constexpr std::size_t kMostRevoked = 4096;  // Then the oldest tokens are forgotten.
+  static constexpr std::size_t kMostRevoked = 1024;  // Then the oldest tokens are forgotten.
 
   std::vector<NamedCredential> credentials = original_credentials();
   // Of the last change. Together they rise, even across a forced resume that loses changes.

@@ -5,13 +5,14 @@
 namespace heliostat {
 
 KeyringExchange::KeyringExchange(const Fabric& fabric, NodeId self, Transport& transport)
-    : fabric_(fabric), self_(self), transport_(transport) {
+    : fabric_(fabric), self_(self), transport_(transport), encoded_(encode(keyring_.held())) {
   transport_.handlers.connected = std::bind_front(&KeyringExchange::greet, this);
   transport_.handlers.keyring = std::bind_front(&KeyringExchange::receive, this);
 }
 
 void KeyringExchange::open(const KeptRecord& record) {
   keyring_.open(record);
+  encoded_ = encode(keyring_.held());
   recorded_ = record.bytes;
   to_spread_ = !keyring_.held().blank();
   enforce();
@@ -24,9 +25,10 @@ void KeyringExchange::take_own(const LoggedKeyring& logged) {
 
 bool KeyringExchange::spread() {
   if (!std::exchange(to_spread_, false)) return false;
-  const std::string bytes = encode(keyring_.held());
+  // The keyring itself came from upstream, or was told there when the connection opened.
+  const bool knows_more = !keyring_.held().heard.empty();
   for (const NodeId peer : transport_.connected_peers()) {
-    if (tells(self_, peer)) transport_.send_keyring(peer, bytes);
+    if (knows_more ? tells(self_, peer) : grants(self_, peer)) transport_.send_keyring(peer, encoded_);
   }
   return true;
 }
@@ -60,7 +62,7 @@ bool KeyringExchange::tells(NodeId from, NodeId to) const {
 
 // No bytes ask the peer for its keyring.
 void KeyringExchange::greet(NodeId peer, bool may_have_missed) {
-  if (!keyring_.held().blank() && tells(self_, peer)) transport_.send_keyring(peer, encode(keyring_.held()));
+  if (!keyring_.held().blank() && tells(self_, peer)) transport_.send_keyring(peer, encoded_);
   if ((may_have_missed || keyring_.damaged()) && self_.role != Role::kClient && tells(peer, self_))
     transport_.send_keyring(peer, "");
 }
@@ -68,9 +70,10 @@ void KeyringExchange::greet(NodeId peer, bool may_have_missed) {
 void KeyringExchange::receive(NodeId from, std::string_view bytes) {
   using enum HeldKeyring::Trust;
   if (bytes.empty()) {
-    if (tells(self_, from)) transport_.send_keyring(from, encode(keyring_.held()));
+    if (tells(self_, from)) transport_.send_keyring(from, encoded_);
     return;
   }
+  if (bytes == encoded_ && !keyring_.damaged()) return;
   const Result<HeldKeyring> news = decode<HeldKeyring>(bytes);
   if (!news || !tells(from, self_)) return;
   // Only its own log moves a replica on to another.
@@ -81,7 +84,9 @@ void KeyringExchange::receive(NodeId from, std::string_view bytes) {
 
 void KeyringExchange::take(const HeldKeyring& news, HeldKeyring::Trust trust) {
   const bool was_blank = keyring_.held().blank() && !keyring_.damaged();
-  if (keyring_.take(news, trust) && !(was_blank && keyring_.held().blank())) to_spread_ = to_record_ = true;
+  if (!keyring_.take(news, trust)) return;
+  encoded_ = encode(keyring_.held());
+  if (!was_blank || !keyring_.held().blank()) to_spread_ = to_record_ = true;
 }
 
 }  // namespace heliostat

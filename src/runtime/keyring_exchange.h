@@ -40,6 +40,7 @@ class KeyringExchange {
   Transport& transport_;
   KeptKeyring keyring_;
   std::shared_ptr<const Keyring> enforced_ = keyring_.current();
+  std::string encoded_;  // What it holds, as it is sent.
   std::string recorded_;
   bool to_spread_ = false;
   bool to_record_ = false;

@@ -106,6 +106,16 @@ TEST_F(Keyrings, TheListOfRevocationsIsBoundedAndForgetsNoProcess) {
   EXPECT_EQ(held.keyring.revoked.size(), Keyring::kMostRevoked);
   EXPECT_TRUE(held.keyring.has_revoked(kLeakedHost));
   EXPECT_FALSE(held.take(early, kGrants));
+
+  const Keyring recent = changed(held, kIssue, "bo", 7).keyring;
+  HeldKeyring refounded = new_log_;
+  refounded.take(changed(held, kRotate, "ana", 8), kRevokes);
+  Keyring logged = refounded.in_force();
+  logged.merge(Token(1), early.keyring);
+  EXPECT_EQ(logged.find_name("ana"), nullptr);
+  logged.merge(Token(1), recent);
+  EXPECT_EQ(logged.find_name("ana"), nullptr);
+  EXPECT_NE(logged.find_name("bo"), nullptr);
 }
 
 }  // namespace
