@@ -1,12 +1,13 @@
 """A revoked credential is useless everywhere, and a valid one works everywhere."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
 
 import pytest
-from live_support import alive, pids, wait_until
+from live_support import alive, pids, wait_until, write_inputs
 from operator_support import Rig, delete_memos
 from test_access import REPLICAS, await_code, issue, token_path
 
@@ -83,6 +84,26 @@ def test_the_viewer_the_feeder_and_a_process_can_be_revoked(rig):
     assert rig.json("credential", "list")["revoked_processes"] == ["tor:1"]
     wait_until(lambda: "\nheliostat_controller_stale_hosts 1\n" in rig.curl(
         "/metrics", node=f"controller:{rig.json('status')['leader']}").body, 30)
+
+
+@pytest.mark.parametrize("layout", [["--gateways", 2], ["--gateways", 0, "--tor-hosts", 1]])
+def test_the_keyring_reaches_every_process_however_they_are_connected(heliostat, binary, tmp_path, layout):
+    names = [f"127.98.{os.getpid() % 256}.{number}" for number in range(1, 5)]
+    (tmp_path / "hosts").write_text("\n".join(names))
+    write_inputs(tmp_path, 1)
+    heliostat("cluster", "init", "hosts", "--fabric", "f.toml", *layout)
+    serve = [binary, "cluster", "serve"]
+    supervisors = [subprocess.Popen([*serve, "--host", name, "--data", name], cwd=tmp_path) for name in names]
+    try:
+        heliostat("cluster", "wait")
+        heliostat("credential", "issue", "wall", "--kind", "viewer", "--out", "wall")
+        for name in ["viewer.pem", "viewer.token", "operator.pem", "operator.token"]:
+            (tmp_path / "heliostat-cluster" / "credentials" / name).unlink()
+        heliostat("cluster", "wait", "--token-file", "wall")
+    finally:
+        for supervisor in supervisors:
+            supervisor.terminate()
+            supervisor.wait(60)
 
 
 def test_a_new_request_takes_no_token_from_an_existing_file(rig):
