@@ -111,6 +111,7 @@ TEST_F(Keyrings, TheListOfRevocationsIsBoundedAndForgetsNoProcess) {
   HeldKeyring refounded = new_log_;
   refounded.take(changed(held, kRotate, "ana", 8), kRevokes);
   Keyring logged = refounded.in_force();
+  logged.cluster = ClusterId(1);
   logged.merge(Token(1), early.keyring);
   EXPECT_EQ(logged.find_name("ana"), nullptr);
   logged.merge(Token(1), recent);
