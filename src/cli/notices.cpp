@@ -4,6 +4,7 @@
 #include "cli/cluster_option.h"
 #include "runtime/clients/notice_client.h"
 #include "runtime/clients/operator_client.h"
+#include "runtime/clients/revocation_probe.h"
 
 namespace heliostat {
 namespace {
@@ -15,6 +16,8 @@ class NoticeCommand : public Command {
     NoticeClient client(cluster);
     const NoticeAnswer answer = HELIO_TRY(ask(client));
     if (json_) fmt::print("{}\n", answer.json.dump());
+    if (answer.outcome != Outcome::kDone)
+      HELIO_TRY(check_not_revoked(cluster, Permission::kNotify, replicas_of(cluster)));
     if (answer.outcome == Outcome::kInvalid) return bad_input("refused: {}", answer.text);
     if (answer.outcome == Outcome::kRefused) return failed("refused: {}", answer.text);
     if (answer.outcome != Outcome::kDone || !answer.json.value("ready", true))

@@ -1,6 +1,7 @@
 #include "cli/cluster_option.h"
 #include "cli/standing_experiment.h"
 #include "experiment/results/notice_summary.h"
+#include "runtime/clients/revocation_probe.h"
 
 namespace heliostat {
 namespace {
@@ -73,9 +74,9 @@ class Replay : public Command {
         fmt::print("{} of the refused bytes got no answer; a host that is only paused will still take them\n",
                    unanswered.value);
     }
-    if (accepted == Bytes() && refused > Bytes())
-      return failed("no ToR host took any traffic; is the cluster up?");
-    return {};
+    if (accepted > Bytes() || refused == Bytes()) return {};
+    HELIO_TRY(check_not_revoked(cluster, Permission::kFeed, std::array{node_of(hosts.front())}));
+    return failed("no ToR host took any traffic; is the cluster up?");
   }
 
   ClusterOption cluster_;

@@ -37,8 +37,11 @@ void note_revocation(Keyring& keyring, const Revocation& revocation) {
 
 // Whether it lists every token that was revoked after the other was saved.
 bool knows_all_since(const Keyring& keyring, const Keyring& saved) {
-  if (keyring.changes_traced == keyring.changes && keyring.revoked.size() < Keyring::kMostRevoked) return true;
-  const auto last = std::ranges::find(saved.revoked.rbegin(), saved.revoked.rend(), std::optional<NodeId>(), &Revocation::process);
+  // A long list may have been learnt from one that had overflowed.
+  if (keyring.changes_traced == keyring.changes && keyring.revoked.size() < Keyring::kMostRevoked / 2)
+    return true;
+  const auto last = std::ranges::find(saved.revoked.rbegin(), saved.revoked.rend(), std::optional<NodeId>(),
+                                      &Revocation::process);
   return last != saved.revoked.rend() && keyring.has_revoked(last->holder);
 }
 

@@ -13,6 +13,7 @@ from test_access import REPLICAS, await_code, issue, token_path
 
 OTHERS = ["collector:0", "switch:0", "switch:6", "tor:1"]
 NOTICE = "start_us,src,dst,bytes,duration_us\n600000000,0,1,1200000000,100000\n"
+TIMED_NOTICE = "notice_us,start_us,src,dst,bytes,duration_us\n150000,900000,0,1,1200000000,1000\n"
 
 
 def home_with(rig, *keys):
@@ -54,7 +55,8 @@ def test_every_process_refuses_a_revoked_operator_even_after_a_restart_with_no_r
     rig.heliostat("credential", "revoke", "operator", *as_ana)
     await_metrics(rig, "ana", 200, OTHERS)
     await_metrics(rig, "operator", 401, OTHERS)
-    subprocess.run([rig.binary, "replay", "t.csv", *home], cwd=rig.folder.parent, timeout=120)
+    await_metrics(rig, "operator", 401, [name for name in rig.pids if name.startswith("tor")])
+    rig.heliostat("replay", "t.csv", *home, status=1)
     assert rig.metric("tor:0", "accepted_bytes_total") == 0
     rig.heliostat("cluster", "restart", "switch:6", "--timeout-s", 1, *home, status=1)
     assert alive(rig.pids["switch:6"])
@@ -74,7 +76,7 @@ def test_the_viewer_the_feeder_and_a_process_can_be_revoked(rig):
         rig.heliostat("credential", "revoke", name)
     await_metrics(rig, "viewer", 401, list(rig.pids))
     assert "revoked" in rig.heliostat("history", *home, status=1).stderr
-    subprocess.run([rig.binary, "replay", "t.csv", *home], cwd=rig.folder.parent, timeout=120)
+    assert "revoked" in rig.heliostat("replay", "t.csv", *home, status=1).stderr
     assert "\nheliostat_accepted_bytes_total 0\n" in rig.curl("/metrics", node="tor:0").body
     wait_until(lambda: subprocess.run([rig.binary, "status", "--check", *home, *as_wall]).returncode == 0)
 
@@ -239,13 +241,22 @@ def test_every_command_works_once_the_folders_credentials_are_revoked_and_delete
 
 
 def test_commands_pass_over_a_revoked_file_to_one_that_works(rig, tmp_path):
-    (tmp_path / "n.csv").write_text("notice_us,start_us,src,dst,bytes,duration_us\n150000,900000,0,1,1200000000,1000\n")
+    (tmp_path / "n.csv").write_text(TIMED_NOTICE)
     for name in ["scheduler", "feeder", "viewer"]:
         rig.heliostat("credential", "rotate", name, "--out", name)
     rig.heliostat("notices", "send", "n.csv", "--job", "j")
     rig.heliostat("replay", "n.csv", "--notices", "n.csv", "--out", "r")
     summary = json.loads((tmp_path / "r" / "summary.json").read_text())
     assert (summary["notices"]["lost"], summary["bytes"]["accepted"]) == (0, 1200000000)
+
+
+def test_notices_with_only_a_revoked_file_fail_and_say_why(rig, tmp_path):
+    (tmp_path / "n.csv").write_text(TIMED_NOTICE)
+    home = home_with(rig, "feeder.pem", "scheduler.pem")
+    rig.heliostat("credential", "revoke", "scheduler")
+    await_code(rig, "scheduler", 401)
+    for command in ["notices send n.csv --job j", "replay n.csv --notices n.csv"]:
+        assert "revoked" in rig.heliostat(*command.split(), *home, status=1).stderr
 
 
 def test_the_folders_token_files_take_effect_at_once_and_change_no_issued_token(rig):

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "runtime/clients/operator_client.h"
+#include "runtime/clients/revocation_probe.h"
 
 namespace heliostat {
 
@@ -9,6 +10,7 @@ Result<std::unique_ptr<NoticeFeed>> NoticeFeed::create(const Cluster& cluster, N
                                                        const std::vector<HostId>& hosts) {
   std::unique_ptr<NoticeFeed> feed(new NoticeFeed(cluster, std::move(notices)));
   if (feed->notices_.empty()) return feed;
+  HELIO_TRY(check_not_revoked(cluster, Permission::kNotify, replicas_of(cluster)));
   const Layout& layout = cluster.site->layout;
   feed->played_.resize(cluster.site->fabric.tors);
   for (const HostId host : hosts) {

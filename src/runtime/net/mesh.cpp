@@ -286,6 +286,7 @@ Result<> Mesh::serve(Peer& peer) {
     peer.established = true;
     peer.down_since = kNever;
     peer.trouble.clear();
+    peer.turned_away = 0;
     listener_.on_connected(peer.id);
   }
   while (const std::optional<Frame> frame = HELIO_TRY(connection.next_frame())) {
@@ -326,8 +327,8 @@ void Mesh::reset(Peer& peer) {
 bool Mesh::try_next_identity(Peer& peer, std::string& why) {
   const bool judged = peer.connection && (peer.connection->peer() || why == kRevoked);
   if (self_.role != Role::kClient || peer.established || !judged) return false;
-  if (peer.turned_away++ == 0) peer.trouble = why;
-  why = peer.trouble;
+  if (peer.turned_away++ == 0) peer.first_refusal = why;
+  why = peer.first_refusal;
   if (tls_.towards(peer.id.role, peer.turned_away) == nullptr) return false;
   peer.connection.reset();
   peer.deadline = kLongAgo;

@@ -92,6 +92,7 @@ class Mesh {
     std::string trouble;
     bool trouble_logged = false;
     std::size_t turned_away = 0;  // How many of a client's identities, since it last began with the first.
+    std::string first_refusal;
   };
 
   Peer& peer_of(NodeId id);

@@ -20,7 +20,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
                               {mesh_, [this](NodeId from, std::string_view bytes) { deliver(from, bytes); },
                                [this](NodeId peer) { report_loss(peer); }})) {}
 
-  void keep_connected(NodeId peer) { mesh_.keep_connected(peer); }
+  void keep_connected(NodeId peer) override { mesh_.keep_connected(peer); }
 
   Result<> listen(const Address& address) { return mesh_.listen(address); }
 

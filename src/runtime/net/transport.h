@@ -37,6 +37,8 @@ class Transport {
                                                    Connections connections = Connections::kAll);
   virtual ~Transport() = default;
 
+  // Dials the peer now, and again whenever the connection breaks.
+  virtual void keep_connected(NodeId peer) = 0;
   virtual void send(NodeId to, const Message& message) = 0;
   // For clients. The answer goes to `handlers.usage`.
   virtual void ask_usage(NodeId node) = 0;

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <span>
+
+#include "runtime/cluster/access.h"
+#include "runtime/cluster/cluster.h"
+
+namespace heliostat {
+
+// For a client that would otherwise take a refusal for an outage. Fails if none of the nodes lets it in
+// promptly, and one says that its credential is revoked.
+Result<> check_not_revoked(const Cluster& cluster, Permission needed, std::span<const NodeId> nodes);
+
+}  // namespace heliostat
