@@ -125,7 +125,7 @@ TEST(HotReceiver, AtUnevenSizesDeliversWhatPacketsDo) {
   }
 }
 
-// About one seed in 70 misses, by up to 8%. docs/internals/packet-engine.md says which kinds.
+// About one seed in 60 misses, by up to 9%. docs/internals/packet-engine.md says which kinds.
 int seeds() {
   const char* const more = std::getenv("HELIOSTAT_PACKET_SEEDS");
   return more != nullptr ? std::stoi(more) : 40;

@@ -239,11 +239,8 @@ def bytes_balance(history):
             counts = replay["reply"]["bytes"]
             lost = counts["accepted"] - counts["delivered"] - sum(counts["dropped"].values())
             yield expect(lost == 0 and counts["queued"] == 0, replay, f"{lost} bytes are not accounted for")
-            # Bytes that a host passed on but never acknowledged count as both accepted and refused.
             twice = counts["accepted"] + counts["refused"] - replay["offered_bytes"]
-            hosts_hit = any(node.startswith("tor") for node in history.disturbed(replay["start"], replay["end"]))
-            sound = twice == 0 or (hosts_hit and 0 < twice <= counts["refused"])
-            yield expect(sound, replay, f"accepted and refused exceed what was offered by {twice}")
+            yield expect(twice == 0, replay, f"accepted and refused exceed what was offered by {twice}")
 
 
 @check(5)
