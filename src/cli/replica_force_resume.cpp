@@ -52,12 +52,12 @@ class ReplicaForceResume final : public OperatorCommand {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     std::vector<ReplicaId> gone;
     for (const std::int64_t number : gone_) gone.push_back(HELIO_TRY(replica_id(cluster, number)));
-    // A replica that has just died counts as heard for a few election timeouts.
+    // A replica that has just died counts as heard for a few election timeouts, and a busy one may miss a question.
     const Duration patience =
         std::min<Duration>(1s + 8 * cluster.site->fabric.consensus.election_timeout, 10s);
     const Time deadline = clock_now() + patience;
     OperatorReply outcome = HELIO_TRY(try_to_resume(cluster, gone));
-    while (outcome.outcome == Outcome::kRefused && !gone.empty() && clock_now() < deadline) {
+    while (outcome.outcome == Outcome::kRefused && clock_now() < deadline) {
       std::this_thread::sleep_for(100ms);
       outcome = HELIO_TRY(try_to_resume(cluster, gone));
     }
