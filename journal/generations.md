@@ -1,5 +1,7 @@
 # Four lost writes
 
+Switches have since been given disks, every request passes their fence, and logs have identities: see `founding.md` and bugs 11 to 15.
+
 ## The problem
 
 Testers lost acknowledged writes from 0.4.0 in four ways. Every model had passed, because each assumed the case away: nobody forces a resume,

@@ -11,6 +11,10 @@ that it was superseded.
 **Fix.** The switch remembers the generation ([12](012-restarted-switch-forgets-generation.md)). In case it has lost its folder too, a
 leader that too many switches refuse listens to none, and so admits none.
 
+The script that first showed it never saw a halt again. On a machine at a load of 90, about one run in five still failed, as `status` or a switch
+gave no answer in time. Those whose logs were kept came in the same second in three separate clusters, beside a burst of other work, and
+no process had exited.
+
 **Cost.** None.
 
 **Tests.** `ALeaderThatKnowsItWasForcedOut...` in `tests/sim/switch_quorum_test.cpp`.
