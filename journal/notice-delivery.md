@@ -1,5 +1,7 @@
 # Bringing notices to the replicas
 
+This design lost acknowledged notices, and [the log](notices-in-the-log.md) has replaced its copying and catching up. Its pacing and its reading of clocks remain.
+
 ## The problem
 
 Notices must reach every replica, at 200,000 rows a second, from schedulers whose clocks may be wrong. They arrive on the

@@ -15,6 +15,9 @@ paused leader's socket cannot take effect if that replica leads again, after its
 The history checker had missed this, as it judged a count only if every voter had answered the call. It now tries every order that the calls' times
 allow, for every answer to `ready`, and its scheduler also replaces and adds to older jobs.
 
+It also skipped guesses under drifting clocks, and now judges them by the sender's own clock. A first try allowed for the replay's `clock_error_us`. That is up to 2 s
+there, so no pair was ever surely busy and every case passed. With the sender's own time for the circuit's end, 2 of 45 cases failed on a starved machine. They are evidence for bug 75.
+
 **Cost.** See the design.
 
 **Tests.** In `NoticeDelivery`: `APausedFollowerDelaysNoCallAndLaterLeadsWithEachInItsOrder` and `ACallFindsTheLeaderThatReplacedAPausedOne`.

@@ -44,7 +44,7 @@ def test_only_counts_that_the_calls_allow_pass(tmp_path, calls, counts):
 def test_a_guess_is_judged_by_the_senders_clock(tmp_path, drift_ppm, hot_from_us, sound):
     released_us = round(20_000_000 * (1 + drift_ppm / 1e6)) + 1000
     replay = {"type": "replay", "start": START, "end": START + 30, "seconds": 25, "lead_s": 1.5,
-              "reply": {"clock_error_us": 100}, "hot": [[hot_from_us, 0, 1, 1, 300_000]],
+              "reply": {"clock_error_us": 2_000_000}, "hot": [[hot_from_us, 0, 1, 1, 300_000]],
               "circuits": [{"spine": 0, "src": 0, "dst": 1, "up_us": 0, "down_us": released_us}],
               "stages": [{"at_us": 0, "spine": 0, "connect": [[0, 1]]},
                          {"at_us": 20_000_000, "spine": 0, "connect": [[0, 2]]}]}

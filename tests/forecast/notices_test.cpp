@@ -136,6 +136,17 @@ TEST_F(Announced, ANewJobReplacesAnIdleOneButNoneThatHoldsNotices) {
   EXPECT_EQ(forecaster.totals().sources.size(), kMaxJobs);
 }
 
+TEST(NoticeBook, NewJobsCopyNoOtherJobsNotices) {
+  forecasting::NoticeBook book;
+  const forecasting::JobId first = book.find_or_add("first", {});
+  book.add(Time(), first, std::array{Notice{.start = Time(1h)}});
+  const Notice* held = &book.jobs()[first].held.front();
+  for (std::size_t job = 1; job < kMaxJobs; ++job) {
+    book.find_or_add(std::to_string(job), {});
+    ASSERT_EQ(&book.jobs()[first].held.front(), held);
+  }
+}
+
 TEST_F(Announced, ALongNoticeOfFewBytesGetsNoCircuit) {
   for (const Duration length : {Duration(1h), Duration(21h), kMaxNoticeSpan})
     announce("a", {{Time(50ms), length, Bytes(1000), TorId(0), TorId(1)}});

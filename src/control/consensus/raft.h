@@ -144,6 +144,12 @@ class Raft {
   [[nodiscard]] bool disk_stalled() const { return storage_.stalled(pacer_.now()); }
   [[nodiscard]] LogIndex applied_index() const { return applier_.applied(); }
   [[nodiscard]] const RaftLog& log() const { return log_; }
+  // Of the log since a snapshot that is still being written. Once that is done, they are written again.
+  [[nodiscard]] std::size_t bytes_behind_snapshot() const {
+    return storage_.snapshot_durable()
+               ? 0
+               : log_.bytes_between(storage_.snapshot().last.index, log_.last().index);
+  }
   // As of the last change that is complete.
   [[nodiscard]] Membership committed_members() const;
   // One that is being removed is listed, as no voter, until that is complete.

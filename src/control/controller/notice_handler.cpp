@@ -16,6 +16,10 @@ constexpr std::size_t kLeastLoggedWeight = 32;
 // So the switches send a leader at most 4,000 answers a second for the sake of notices.
 constexpr Duration kFenceTimePerSwitch = 250us;
 constexpr Duration kLeastRoomForWrite = 10ms;
+// What is logged while a snapshot is written must then be written again, within one turn. Past this much of
+// it, notices go at a trickle.
+constexpr std::size_t kMostBehindSnapshot = 2 << 20;
+constexpr Duration kTricklePerNotice = 20us;
 // Only an entry makes the ledger let go of notices that have started.
 constexpr Duration kSweepAfter = 60s;
 
@@ -49,10 +53,14 @@ void NoticeHandler::propose(Time now, bool beside_stage, Time rollout_at) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
   const bool step_is_near = running && running->schedule.staged && rollout_at <= now + room_for_write_;
   if (writing() || (step_is_near && !beside_stage)) return;
+  if (now < trickle_at_ && raft_.bytes_behind_snapshot() > kMostBehindSnapshot) return;
   const std::size_t weight_before = logged_weight_;
   for (; begun_ < waiting_.size() && logged_weight_ < kMostLoggedWeight; ++begun_)
     begin(now, waiting_[begun_]);
-  if (logged_weight_ > weight_before) alone_ = !beside_stage;
+  if (logged_weight_ > weight_before) {
+    alone_ = !beside_stage;
+    trickle_at_ = now + kTricklePerNotice * static_cast<std::int64_t>(logged_weight_ - weight_before);
+  }
   const Duration ahead = keeper_.lead_clock(now);
   if (beside_stage && now >= logged_at_ + kSweepAfter &&
       state_.notices().first_start() < now + ahead - kSweepAfter) {

@@ -70,6 +70,7 @@ class NoticeHandler {
   std::shared_ptr<Fence> next_fence_;  // Has yet to start.
   Time fenced_at_ = kLongAgo;
   Time logged_at_ = kLongAgo;
+  Time trickle_at_ = kLongAgo;
 };
 
 // For a request that only reads the clock, or that is not this replica's to serve.

@@ -42,6 +42,9 @@ struct Job {
 // The jobs, and their notices in order of start. A notice is held until shortly before that.
 class NoticeBook {
  public:
+  // Growing would copy every notice, as a deque's move may throw.
+  NoticeBook() { jobs_.reserve(kMaxJobs); }
+
   [[nodiscard]] std::optional<JobId> find(std::string_view name) const;
   // A new job may get the number of the one that has been idle longest, which `forget` is given first.
   JobId find_or_add(std::string_view name, const std::function<void(JobId)>& forget);

@@ -15,6 +15,9 @@ KNOWN_US = 100_000
 LAPSED_US = 300_000
 # The longest that a replay may have read a host's clock before it began, if the history does not say.
 LONGEST_LEAD_S = 24
+# A stage is dated by a reading of its leader's clock from within this time. Its ToRs let go within the other.
+READ_WITHIN_S = 10
+RELEASE_US = 20_000
 
 
 @dataclass
@@ -130,7 +133,7 @@ def by_senders_clock(history, replay, src, at_us):
     lead_s = replay.get("lead_s", LONGEST_LEAD_S)
     read_again = host in history.disturbed(replay["start"] - lead_s, replay["start"] + at_us / 1e6)
     shifts = [0 if read_again else drift * at_us, drift * (at_us + lead_s * 1e6)]
-    error_us = replay["reply"]["clock_error_us"] if history.drift() else 0
+    error_us = history.drift() * READ_WITHIN_S * 1e6
     return at_us + min(shifts) - error_us, at_us + max(shifts) + error_us
 
 
@@ -150,6 +153,11 @@ def guesses_spare_traffic(history):
 
         def surely_needs(pair, stage):
             early, late = by_senders_clock(history, replay, pair[0], stage["at_us"])
+            # The sender dates the circuit's end by the clock that times its traffic, which is more exact.
+            ends = [row["down_us"] for row in lit[pair] if row["spine"] == stage["spine"]]
+            ends = [end for end in ends if early < end < late + RELEASE_US]
+            if history.drift() and len(ends) == 1:
+                early, late = ends[0] - RELEASE_US, ends[0]
             spines = [row["spine"] for row in lit[pair] if row["up_us"] < late and early < row["down_us"]]
             busy = any(start + KNOWN_US < early and late < end for start, end in hot[pair])
             return busy and spines == [stage["spine"]]
