@@ -12,4 +12,4 @@ A drain cannot be done so, since only the planner knows whether a circuit's traf
 
 **Cost.** None.
 
-**Test.** `AnEarlierPinIsLitWhileAStagedScheduleRuns` in `tests/sim/schedule_steps_test.cpp`.
+**Test.** `AnEarlierPinIsLitWhileAStagedScheduleRuns` in `tests/sim/schedule_steps_test.cpp`. The drain is still open, and `tests/e2e/test_drain_beside_staged_schedule.py` is expected to fail.

@@ -69,7 +69,10 @@ class Forgery:
         return [spine for reply in self.replies("show") for spine in reply["spines"] if spine.get(field) is not None]
 
     def misreport(self, truth, lie):
-        update([reply for reply in self.replies("request") if reply["outcome"] == truth], outcome=lie)
+        def said(reply):
+            return "refused" if reply.get("text", "").startswith("this attempt had no effect") else reply["outcome"]
+
+        update([reply for reply in self.replies("request") if said(reply) == truth], outcome=lie)
 
     def refuse(self, verb):
         events = [event for event in self.of("request") if event["request"]["verb"] == verb]
