@@ -10,7 +10,7 @@
 namespace heliostat {
 namespace {
 
-constexpr Duration kLength = 300ms;
+constexpr Duration kRowsLength = 300ms;
 
 // All traffic is to one ToR, the hub, or all is from it. So whatever is delivered has crossed its links.
 class PhysicalLimits : public testing::TestWithParam<int> {
@@ -48,12 +48,13 @@ class PhysicalLimits : public testing::TestWithParam<int> {
     for (int peer = 1; peer <= peers_; ++peer) {
       const auto [src, dst] = inward_ ? std::pair(peer, 0) : std::pair(0, peer);
       if (random_.chance(streams)) {
-        rows.push_back(stream(src, inward_ || random_.chance(0.8) ? TorId(dst) : kAllTors, load, kLength));
-        for (Duration at = 0ms; tiny_flows && at < kLength; at += 5ms)
+        rows.push_back(
+            stream(src, inward_ || random_.chance(0.8) ? TorId(dst) : kAllTors, load, kRowsLength));
+        for (Duration at = 0ms; tiny_flows && at < kRowsLength; at += 5ms)
           rows.push_back(flow(src, dst, Bytes(1000), at));
         continue;
       }
-      rows.push_back(flow(src, dst, load * kLength / random_.between(1, 8), random_.between(0ms, 20ms)));
+      rows.push_back(flow(src, dst, load * kRowsLength / random_.between(1, 8), random_.between(0ms, 20ms)));
       const auto server = [&] { return static_cast<std::uint16_t>(random_.below(2)); };
       if (random_.chance(0.3)) rows.back().servers = {server(), server(), 4};
     }
@@ -75,7 +76,7 @@ class PhysicalLimits : public testing::TestWithParam<int> {
       rows_.insert(rows_.end(), rows.begin(), rows.end());
     }
     on_circuits_ = fabric_.link * circuits;
-    lit_for_ = random_.between(10ms, kLength);
+    lit_for_ = random_.between(10ms, kRowsLength);
     rig_.run_until(start_ + lit_for_);
     for_each_circuit(&Rig::release);
     rig_.drain();
@@ -127,8 +128,8 @@ TEST_P(PhysicalLimits, HoldForMixedTrafficThroughOutagesAndDrains) {
       (fabric_.buffer * (peers_ + 2)) + (fabric_.relay_queue() * static_cast<std::int64_t>(fabric_.tors));
   const Bytes of_streams = rig_.delivered() - of_flows;
   EXPECT_GE(of_streams, Bytes()) << "flows were dropped";
-  EXPECT_LE(of_streams, most_in(kLength) + queues);
-  const Duration end = in_order.empty() ? kLength : std::max(kLength, in_order.rbegin()->first);
+  EXPECT_LE(of_streams, most_in(kRowsLength) + queues);
+  const Duration end = in_order.empty() ? kRowsLength : std::max(kRowsLength, in_order.rbegin()->first);
   EXPECT_LE(rig_.delivered(), most_in(end) + queues);
 }
 
