@@ -7,6 +7,7 @@
 #include "base/prefetch.h"
 #include "fabric/demand.h"
 #include "protocol/host_orders.h"
+#include "protocol/peer_clock.h"
 
 namespace heliostat {
 
@@ -14,7 +15,9 @@ namespace heliostat {
 struct ReportStamp {
   Incarnation incarnation;
   std::uint64_t sequence = 0;
-  Time sent_at;  // By the host's clock. Only for timing the hop.
+  Time sent_at;  // By the host's clock.
+
+  [[nodiscard]] bool well_formed() const { return is_plausible(sent_at); }
 };
 
 // Host to collector, or first to the leader: see report_routes.h. Any may be lost.
@@ -27,14 +30,16 @@ struct Reports {
   bool copied = false;  // The leader has been sent it too.
   DemandRows rows;
   std::optional<OrderProgress> progress;  // Unless it is urgent, or the host has had no orders.
+  std::optional<Time> dated;  // When it was sent, by the collector's clock, once that has answered.
 };
 
 // Collector to host, about once a period, to show that it is alive.
 struct ReportsHeard {
-  std::optional<ReplicaId> leader;   // The replica that last told the collector that it leads.
-  bool cut_off = false;              // No leader has lately said that it hears this collector.
+  std::optional<ReplicaId> leader;  // The replica that last told the collector that it leads.
+  bool cut_off = false;  // No leader has lately said that it hears this collector, or the report was stale.
   std::optional<HostOrders> orders;  // If the host has others.
   bool has_orders = false;           // A leader has given the collector orders, which may be the empty ones.
+  std::optional<ClockReading> clock;
 };
 
 // A row as a collector or a replica keeps it.
@@ -63,8 +68,10 @@ struct DemandUpdate {
   DemandRows rows;
   std::vector<ReportStamp> stamps;  // Of `rows`.
   std::vector<HostAge> ages;        // Of every host that reports to the collector; sent once a period.
+  Time sent_at;                     // By the collector's clock.
+  std::optional<Time> dated;        // The same by the replica's.
 
-  [[nodiscard]] bool well_formed() const { return stamps.size() == rows.size(); }
+  [[nodiscard]] bool well_formed() const { return stamps.size() == rows.size() && is_plausible(sent_at); }
 };
 
 // Replica to collector, repeated as a heartbeat. A collector sends only to replicas that ask.
@@ -73,6 +80,7 @@ struct DemandInterest {
   bool wants_whole = false;
   bool unheard = false;              // The collector's updates are not arriving.
   std::optional<HostOrders> orders;  // From a leader.
+  std::optional<ClockReading> clock;
 };
 
 }  // namespace heliostat

@@ -71,10 +71,12 @@ struct SwitchStatus {
   bool device_lost = false;  // It has no contact with its device, and no ToR can send on any circuit.
   Origin origin;             // Of the last leader that it obeyed.
   bool remembers = false;    // The generation of `token` is on its disk.
+  std::vector<HostId>
+      unreached;  // Sorted. They have had no session for `quiet_after`, or can receive nothing.
 
   [[nodiscard]] bool well_formed() const {
-    return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(stuck) &&
-           std::ranges::is_sorted(failed) && std::ranges::is_sorted(dark) &&
+    return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(unreached) &&
+           std::ranges::is_sorted(stuck) && std::ranges::is_sorted(failed) && std::ranges::is_sorted(dark) &&
            std::ranges::is_sorted(uncleared);
   }
 };

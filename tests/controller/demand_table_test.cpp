@@ -17,6 +17,7 @@ class DemandTableTest : public testing::Test {
  protected:
   // An update in which every ToR of host 0 sends `rate_gbps` to ToR 6, or only an age if that is 0.
   void update(std::uint32_t collector, ReportStamp stamp, std::int64_t rate_gbps, bool whole = false) {
+    stamp.sent_at = now_;
     DemandUpdate update{.collector = Incarnation(1), .sequence = ++sequences_.at(collector)};
     update.whole = whole || update.sequence == 1;
     for (const TorId tor : site_.layout.tors_of(HostId(0))) {
@@ -67,6 +68,7 @@ TEST_F(DemandTableTest, RowsOfAnotherBootDoNotReplaceThoseOfALiveOne) {
 
 TEST_F(DemandTableTest, EveryRowOfTheFollowedBootHeardDirectlyKeepsAHostFresh) {
   const auto report = [&](ReportStamp stamp, std::size_t tors) {
+    stamp.sent_at = now_;
     Reports reports{.stamp = stamp, .copied = true};
     for (const TorId tor : id_range<TorId>(0, tors)) reports.rows.add({.src = tor});
     table_.take(now_, HostId(0), reports);

@@ -43,11 +43,20 @@ TEST_F(StallWatchTest, ALeaderThatWasPausedAsksBeforeItJudges) {
   EXPECT_FALSE(step.stalled);
 }
 
-TEST_F(StallWatchTest, AQuarterOfTheSwitchesAtMostAreStalled) {
+TEST_F(StallWatchTest, AQuarterOfTheSwitchesAtMostAreStalledWhileNoneAnswers) {
   for (const SpineId spine : id_range<SpineId>(48, 52)) EXPECT_NE(stall(spine), kNever);
   EXPECT_EQ(stall(SpineId(52)), kNever);
   watch_.reset(kWatched);
   EXPECT_NE(stall(SpineId(52)), kNever);
+}
+
+TEST_F(StallWatchTest, MoreAreStalledOnceAnotherHasAnsweredARollCall) {
+  for (const SpineId spine : id_range<SpineId>(48, 52)) stall(spine);
+  ASSERT_EQ(stall(SpineId(52)), kNever);
+  EXPECT_TRUE(watch_.advance(kStart + 20ms, SpineId(60), false).ask);
+  EXPECT_FALSE(watch_.advance(kStart + 20ms, SpineId(60), false).ask);
+  watch_.heard();
+  EXPECT_TRUE(watch_.advance(kStart + 21ms, SpineId(52), true).stalled);
 }
 
 }  // namespace

@@ -67,6 +67,39 @@ TEST(GatewayChoice, WaitsForAnOnlyGateway) {
   EXPECT_EQ(choice.candidate(), std::nullopt);
 }
 
+TEST(GatewayChoice, LeavesAGatewayThatHasLostTheSwitch) {
+  GatewayChoice choice = at_home();
+  choice.lacks(gateway(0));
+  EXPECT_EQ(choice.candidate(), gateway(1));
+  choice.heard(gateway(1));
+  EXPECT_EQ(choice.current(), gateway(1));
+  EXPECT_TRUE(choice.forced());
+}
+
+TEST(GatewayChoice, AsksEverMoreSeldomForASwitchThatNoGatewayHears) {
+  GatewayChoice choice = at_home();
+  choice.lacks(gateway(0));
+  int trials = 0;
+  for (int check = 0; check < 1000; ++check) {
+    const NodeId candidate = choice.candidate().value();
+    choice.lacks(candidate);
+    choice.check();
+    trials += choice.candidate() != candidate ? 1 : 0;
+  }
+  EXPECT_LE(trials, 7);
+}
+
+TEST(GatewayChoice, ANewHostTriesAFewOthersAsSoonAsItsHomeRefusesIt) {
+  GatewayChoice choice(HostId(0), 9);
+  std::set<NodeId> tried;
+  choice.lost(gateway(0));
+  for (int refusals = 0; refusals < 20; ++refusals) {
+    tried.insert(choice.candidate().value());
+    choice.lost(choice.candidate().value());
+  }
+  EXPECT_THAT(tried, ElementsAre(gateway(1), gateway(2)));
+}
+
 class GatewayTest : public NetworkTest {
  protected:
   GatewayTest() : NetworkTest(2) {}
@@ -142,6 +175,44 @@ TEST_F(GatewayTest, AHostMovesWhenItsGatewayDiesAndComesBackLater) {
   EXPECT_THAT(spine_.lost, Contains(kHost));
   expect_exchange_through(other_);
   expect_exchange_through(start(gateway(0)));
+}
+
+TEST_F(GatewayTest, AHostReturnsHomeWithNothingLostOrReordered) {
+  expect_exchange_through(home_);
+  kill(home_);
+  expect_exchange_through(other_);
+  spine_.transport->send(kHost, numbered<Downlink>(0));
+  connect(host_, spine_);
+  for (Endpoint* end : {&host_, &spine_}) end->lost.clear();
+  ASSERT_TRUE(eventually([&] { return !host_.heard.empty(); }));
+  host_.heard.clear();
+
+  const Endpoint& home = start(gateway(0));
+  std::uint64_t sent = 0;
+  ASSERT_TRUE(eventually([&] {
+    host_.transport->send(kSwitch, numbered<Uplink>(sent));
+    spine_.transport->send(kHost, numbered<Downlink>(sent++));
+    return home.counters().frames_in > 500;
+  }));
+  ASSERT_TRUE(eventually([&] { return spine_.heard.size() == sent && host_.heard.size() == sent; }));
+  EXPECT_EQ(spine_.numbers_from<Uplink>(kHost), first_numbers(sent));
+  EXPECT_EQ(host_.numbers_from<Downlink>(kSwitch), first_numbers(sent));
+  EXPECT_THAT(host_.lost, testing::Not(Contains(kSwitch)));
+  EXPECT_THAT(spine_.lost, testing::IsEmpty());
+}
+
+TEST_F(GatewayTest, AHostGoesAroundAGatewayThatLacksOneSwitch) {
+  start({Role::kSwitch, 1});
+  kill(home_);
+  other_cluster_ = must(load_cluster(cluster_.folder));
+  const ReservedPort nowhere = must(reserve_port());
+  std::ranges::find(other_cluster_.members, kSwitch, &Member::id)->address.port = nowhere.port;
+  start(gateway(0), other_cluster_);
+  Endpoint& host = start({Role::kTor, 2});
+  EXPECT_TRUE(eventually([&] {
+    host.transport->send(kSwitch, numbered<Uplink>(0));
+    return !spine_.heard.empty();
+  }));
 }
 
 TEST_F(GatewayTest, AHostMovesWhenItsGatewayFallsSilent) {

@@ -27,6 +27,13 @@ TEST_P(FailedPort, ItsPairMovesToAnotherSpineAndMayReturnAfterTheRepair) {
   EXPECT_EQ(rig_.circuits(0, 1), 2);
 }
 
+TEST_P(FailedPort, NothingIsBuiltThereInPlaceOfAnIdleCircuit) {
+  set_failed(true);
+  rig_.demand(0, 1, gbps(190));
+  rig_.run(50ms);
+  EXPECT_EQ(rig_.connections(), 1);
+}
+
 TEST_P(FailedPort, APinnedCircuitStaysButCountsForNothing) {
   rig_.pin({{0, 0, 1}});
   rig_.demand(0, 1, gbps(90));

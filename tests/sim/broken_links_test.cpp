@@ -26,6 +26,16 @@ TEST_P(BrokenLink, IsAvoidedIfOnlyTheWayToTheHostIsLost) {
   expect_no_loss_once_noticed();
 }
 
+TEST_P(BrokenLink, IsAvoidedAsSoonIfOnlyTheWayFromTheHostIsLost) {
+  ASSERT_EQ(outcome_of(connect(circuit(4, 5, 0))), Outcome::kDone);
+  send_everywhere();
+  wait(200ms);
+  conditions_.cut = {{host(1), spine(GetParam())}};
+  wait(site_.fabric.control.quiet_after * 5 / 4);
+  EXPECT_THAT(ask<Record>(host(1), RecordRequest{}).host.value().unusable_spines,
+              testing::Contains(SpineId(GetParam())));
+}
+
 using Links = Carrying;
 
 TEST_F(Links, ASpineThatReturnsIsUsedOnlyForTheHostsThatItReaches) {
@@ -52,6 +62,42 @@ TEST_F(Links, HostsWithNoSpineInCommonReachEachOtherThroughAThird) {
   for (const int id : {0, 2}) cut(spine(id), host(0));
   for (const int id : {1, 3}) cut(spine(id), host(1));
   expect_no_loss_once_noticed();
+}
+
+class CutOffEnd : public Carrying, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(SenderAndReceiver, CutOffEnd, testing::Values(0, 1));
+
+TEST_P(CutOffEnd, ItsPairGetsACircuitOnAnotherSpine) {
+  cut(spine(4), host(GetParam()));
+  send({{0, 5, gbps(80)}});
+  wait(1s);
+  const Fate fate = during(200ms);
+  EXPECT_GT(fate.by_circuit.value, fate.delivered.value * 9 / 10);
+  EXPECT_THAT(lit(4), testing::IsEmpty());
+}
+
+TEST_F(Links, ExplainDoesNotCallACircuitLitThatItsSenderCannotBeToldOf) {
+  ASSERT_EQ(outcome_of(SetPins{.pin = {circuit(4, 0, 5)}}), Outcome::kDone);
+  cut(spine(4), host(0));
+  wait(1s);
+  EXPECT_THAT(end(begin(Explain{TorId(0), TorId(5)})).text, testing::HasSubstr("its switch cannot reach"));
+}
+
+class FourSwitches : public Carrying {
+ protected:
+  static Fabric four_switches() {
+    Fabric fabric = two_of_each_kind();
+    fabric.demand_aware.spines = 4;
+    return fabric;
+  }
+  FourSwitches() : Carrying(four_switches()) {}
+};
+
+TEST_F(FourSwitches, ANeedPassesOverThreeThatAreSilent) {
+  for (const int id : {4, 5, 6}) simulator_.pause(spine(id));
+  send({{0, 5, gbps(80)}});
+  wait(120ms);
+  EXPECT_THAT(lit(7), testing::ElementsAre(circuit(7, 0, 5)));
 }
 
 TEST_F(Links, AFreezeOfTheWholeClusterIsNobodysSilence) {

@@ -38,6 +38,7 @@ class Partition : public Conditions {
 
   Delays carry(Time /*now*/, NodeId from, NodeId to, const Message* /*message*/) override {
     if (cut.contains({from, to})) return {};
+    if (const auto link = slow.find({from, to}); link != slow.end()) return {link->second};
     const auto beyond = [&](NodeId id) {
       return !side.contains(id) &&
              (id.role == Role::kController || (from_switches && id.role == Role::kSwitch));
@@ -49,6 +50,7 @@ class Partition : public Conditions {
   std::set<NodeId> side;
   bool from_switches = false;
   std::set<std::pair<NodeId, NodeId>> cut;  // Single links besides, each from a sender to a receiver.
+  std::map<std::pair<NodeId, NodeId>, Duration> slow;
 };
 
 class Operating : public testing::Test {

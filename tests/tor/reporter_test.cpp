@@ -52,6 +52,17 @@ TEST(Reporter, TellsOnlyItsCollectorUnderAPacketBudget) {
   EXPECT_TRUE(take_sent<Reports>(host.driver.out, kOwnCollector).at(0).urgent);
 }
 
+TEST(Reporter, SearchesEveryCollectorForOneThatHearsTheLeader) {
+  constexpr NodeId kLast{Role::kCollector, 7};
+  const Site site(tiny_fabric(), {8, 2, 8});
+  Driver host(make_tor_host(site, HostId(0), {kStart, Incarnation(1)}));
+  for (int period = 0; period < 200; ++period) {
+    host.deliver(kOwnCollector, ReportsHeard{.cut_off = true});
+    host.wait(site.fabric.control.report_period);
+  }
+  EXPECT_THAT(take_sent<Reports>(host.out, kLast), testing::Not(IsEmpty()));
+}
+
 TEST(Reporter, CopiesUrgentReportsToTheLeaderAndSaysSoInLaterOnes) {
   BusyHost host(0);
   const std::vector<Reports> direct = take_sent<Reports>(host.driver.out, node_of(kLeading));

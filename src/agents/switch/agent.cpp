@@ -156,6 +156,7 @@ Time SwitchAgent::report(Time now, Outbox& out) {
   SwitchStatus news = status(now);
   news.sequence = ++reports_;
   news.round = gate_.round();
+  news.unreached = sessions_.unreached(now);
   mover_.take_news(now, news);
   out.send(*leader_, std::move(news));
   owes_answer_ = false;

@@ -30,7 +30,7 @@ bool HostSessions::admit(Time now, HostId host, const Uplink& uplink, Outbox& ou
     if (session.state == State::kOpen && header.sequence == session.next_in &&
         header.host_time < session.granted_at + control_.lease) {
       ++session.next_in;
-      session.heard_at = now;
+      session.heard_at = session.followed_at = now;
       session.asked_at = header.host_time;
       if (std::exchange(session.intake, uplink.intake) != uplink.intake) listener_.intake_changed(host);
       return true;
@@ -110,6 +110,15 @@ void HostSessions::sweep(Time now) {
     next_sweep_ = std::min(next_sweep_, session.predecessor_until.value_or(kNever));
     if (is_open(host) && now > session.sent_at + interval) to_send_.add(host);
   }
+}
+
+std::vector<HostId> HostSessions::unreached(Time now) const {
+  std::vector<HostId> hosts;
+  for (const HostId host : sessions_.ids()) {
+    if (now >= sessions_[host].followed_at + control_.quiet_after || !sessions_[host].intake.any())
+      hosts.push_back(host);
+  }
+  return hosts;
 }
 
 std::size_t HostSessions::quiet_hosts(Time now) const {

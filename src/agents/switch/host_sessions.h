@@ -47,6 +47,7 @@ class HostSessions {
   GrantId new_grant() { return grant_id(boot_, ++grants_); }
 
   [[nodiscard]] std::size_t quiet_hosts(Time now) const;
+  [[nodiscard]] std::vector<HostId> unreached(Time now) const;  // As in SwitchStatus.
 
  private:
   enum class State {
@@ -63,6 +64,7 @@ class HostSessions {
     std::uint64_t next_in = 0;
     std::uint64_t next_out = 0;
     Time heard_at = kLongAgo;
+    Time followed_at = kLongAgo;  // The last uplink after the first, which shows that the host hears us.
     Time sent_at = kLongAgo;
     Time asked_at;                          // By the host's clock: the newest uplink.
     Time granted_at;                        // By the host's clock: the newest that we have echoed.

@@ -6,8 +6,6 @@ namespace {
 constexpr std::size_t kRowsPerSlice = 64;
 constexpr Duration kProbeEvery = 1s;
 constexpr Duration kMostExtraPatience = 1s;
-// With no leader at all, every host searches, and each collector that it asks costs a connection.
-constexpr std::size_t kMostSearched = 3;
 
 // How long a collector may stay silent. It answers once a period; `stale_after` is raised for a slow network.
 Duration longest_silence(const ControlSettings& control) {
@@ -31,6 +29,7 @@ Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter&
       drains_(drains),
       home_(static_cast<std::uint32_t>(host.value % site.layout.collectors)),
       collector_(home_),
+      clocks_(site.layout.collectors),
       stamp_{boot.incarnation},
       slice_due_(boot.now),
       give_up_at_(boot.now + patience(control_)),
@@ -50,6 +49,8 @@ void Reporter::follow(const HostOrders& orders) {
 }
 
 void Reporter::heard_by(Time now, std::uint32_t collector, const ReportsHeard& heard) {
+  if (collector >= clocks_.size()) return;
+  if (heard.clock) clocks_[collector].take(now, *heard.clock);
   if (collector == home_ && collector_ != home_ && !(heard.cut_off && connected_)) move_to(now, home_);
   if (collector != collector_) {
     if (search_ && !search_->found && !heard.cut_off) {
@@ -74,10 +75,12 @@ void Reporter::consider_leaving(Time now, bool cut_off) {
   connected_ = true;
 }
 
+// With no leader at all, every host searches, and each collector that it asks costs a connection. So it slows
+// down.
 void Reporter::search(Time now, Outbox& out) {
   const std::size_t collectors = site_.layout.collectors;
   if (!search_ || search_->found || now < search_->ask_at || collectors == 1) return;
-  const std::size_t nth = (host_.value / collectors) + (search_->asked++ % kMostSearched);
+  const std::size_t nth = (host_.value / collectors) + search_->asked++;
   send({}, static_cast<std::uint32_t>((collector_ + 1 + (nth % (collectors - 1))) % collectors), out);
   search_->pause = std::min(search_->pause + patience(control_), kProbeEvery);
   search_->ask_at = now + search_->pause;
@@ -171,6 +174,7 @@ void Reporter::report_periodic(Time now, Outbox& out) {
 void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
   ++stamp_.sequence;
   reports.stamp = stamp_;
+  reports.dated = clocks_[collector].at(stamp_.sent_at);
   reports.told_others = told_others_;
   if (!reports.urgent) reports.progress = drains_.progress();
   if (reports.copied) {

@@ -54,6 +54,7 @@ class Reporter {
   std::uint32_t collector_;
   bool connected_ = false;
   std::optional<ReplicaId> leader_;  // Only if hosts may report to it.
+  std::vector<PeerClock> clocks_;    // By collector.
   ReportStamp stamp_;
   std::uint64_t told_others_ = 0;
   std::vector<Reports> held_;  // Sent to the leader, and not yet to the collector.

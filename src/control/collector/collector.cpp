@@ -68,7 +68,7 @@ class Collector final : public Node {
 
  private:
   struct Row {
-    Time heard_at = kLongAgo;
+    Time heard_at = kLongAgo;  // When it was measured.
     Time refresh_at = kLongAgo;
     Time minor_change_at = kLongAgo;  // From when one is passed on.
   };
@@ -90,6 +90,7 @@ class Collector final : public Node {
     bool whole = false;
     bool awaited = false;  // The leader has not had some of the changed rows from their hosts.
     std::uint64_t sequence = 0;
+    PeerClock clock;
     Time asked_at;
     Time changes_due = kLongAgo;
     Time ages_due = kLongAgo;
@@ -107,16 +108,18 @@ class Collector final : public Node {
     }
     host.stamp = reports.stamp;
     if (!reports.urgent || !same_boot) host.progress = reports.progress;
-    if (!reports.rows.empty()) host.heard_at = now;
+    const Time measured_at = time_sent(now, reports.dated);
+    if (!reports.rows.empty()) host.heard_at = std::max(host.heard_at, measured_at);
     if (now >= host.answered_at + control_.report_period * 3 / 4) {
       host.answered_at = now;
-      out.send(node_of(id), ReportsHeard{leader_, cut_off(now, !reports.rows.empty()), orders_for(host),
-                                         orders_.has_value()});
+      const bool useless = cut_off(now, !reports.rows.empty()) || now > measured_at + control_.stale_after;
+      out.send(node_of(id), ReportsHeard{leader_, useless, orders_for(host), orders_.has_value(),
+                                         ClockReading{now, reports.stamp.sent_at}});
     }
     for_each_ahead<kRowsAhead>(
         reports.rows, [&](const RowView& row) { passed_on_[row.src].prefetch(); },
         [&](const RowView& row) {
-          if (site_.layout.host_of(row.src) == id) take_row(now, reports, row);
+          if (site_.layout.host_of(row.src) == id) take_row(now, measured_at, reports, row);
         });
   }
 
@@ -124,12 +127,12 @@ class Collector final : public Node {
     return orders_ && orders_->id != host.progress.value_or(OrderProgress()).orders ? orders_ : std::nullopt;
   }
 
-  void take_row(Time now, const Reports& reports, const RowView& report) {
+  void take_row(Time now, Time measured_at, const Reports& reports, const RowView& report) {
     const TorId tor = report.src;
     Row& row = rows_[tor];
     // A whole update may have left the row out while it was stale.
     const bool replicas_have_it = is_fresh(now, row) && now < row.refresh_at;
-    row.heard_at = now;
+    row.heard_at = std::max(row.heard_at, measured_at);
     ++taken_;
     const RowChange enough = now < row.minor_change_at ? RowChange::kMajor : RowChange::kMinor;
     if (replicas_have_it && compare_rows(site_.fabric, passed_on_[tor].row.view(), report) < enough) return;
@@ -164,6 +167,7 @@ class Collector final : public Node {
     const auto [entry, is_new] = feeds_.try_emplace(replica, rows_.size());
     Feed& feed = entry->second;
     feed.asked_at = now;
+    if (interest.clock) feed.clock.take(now, *interest.clock);
     if (std::exchange(feed.leading, interest.leading) != interest.leading) feed.ages_due = now;
     if (!is_new && !interest.wants_whole) return;
     feed.whole = true;
@@ -187,6 +191,8 @@ class Collector final : public Node {
   void send(Time now, NodeId replica, Feed& feed, Outbox& out) {
     DemandUpdate update{
         .collector = boot_, .sequence = ++feed.sequence, .whole = std::exchange(feed.whole, false)};
+    update.sent_at = now;
+    update.dated = feed.clock.at(now);
     update.rows.reserve(feed.changed.size());
     update.stamps.reserve(feed.changed.size());
     feed.changed.drain([&](TorId tor) {

@@ -119,6 +119,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     next = std::min(next, demand_.advance(now, leader_.has_value(), out));
     if (leader_) {
       next = std::min(next, leader_->switches.advance(now, out));
+      leader_->switches.find_cut_hosts(now, [&](HostId host) { return !demand_.stale(host); });
       if (takes_office) publish(out);  // Switches and collectors answer while the planner starts.
       const Time rollout_at = leader_->rollout.advance(now);
       next = std::min(next, rollout_at);

@@ -30,6 +30,7 @@ void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& up
   source.boot = update.collector;
   source.sequence = update.sequence;
   source.heard_at = now;
+  source.sent_at = update.sent_at;
   if (update.whole) source.owes_rows = false;
 
   for (const HostAge& report : update.ages) choose_boot(now, report);
@@ -39,7 +40,7 @@ void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& up
       [&](const RowView& row) { take_row(*stamp++, row); });
   tell_planner(now);
   if (source.has_gap) return;  // The ages speak of rows that we may not have.
-  for (const HostAge& report : update.ages) take_age(now, report, source);
+  for (const HostAge& report : update.ages) take_age(now, time_sent(now, update.dated), report, source);
   tell_planner(now);
 }
 
@@ -48,6 +49,7 @@ void DemandTable::choose_boot(Time now, const HostAge& report) {
   if (report.stamp.incarnation == host.vouched.incarnation || now <= host.rows_from + control_.stale_after)
     return;
   host.vouched = {report.stamp.incarnation};
+  host.vouched_for = kNever;
   for (const TorId tor : site_.layout.tors_of(report.host)) {
     rows_[tor].stamp = {};
     heard_directly_[tor] = kLongAgo;
@@ -55,7 +57,7 @@ void DemandTable::choose_boot(Time now, const HostAge& report) {
   set_stale(report.host, true);
 }
 
-void DemandTable::take_age(Time now, const HostAge& report, Source& source) {
+void DemandTable::take_age(Time now, Time sent_at, const HostAge& report, Source& source) {
   Host& host = hosts_[report.host];
   const Incarnation boot = host.vouched.incarnation;
   if (report.stamp.incarnation != boot || report.stamp.sequence < host.vouched.sequence) return;
@@ -66,8 +68,9 @@ void DemandTable::take_age(Time now, const HostAge& report, Source& source) {
   }
   host.vouched = report.stamp;
   host.progress = report.progress.value_or(OrderProgress());
-  host.rows_from = std::max(host.rows_from, now - report.age);
-  if (report.age <= control_.stale_after) set_stale(report.host, false);
+  host.vouched_for = sent_at - report.age;
+  host.rows_from = std::max(host.rows_from, host.vouched_for);
+  if (now <= host.vouched_for + control_.stale_after) set_stale(report.host, false);
 }
 
 void DemandTable::take(Time now, HostId host, const Reports& reports) {
@@ -80,8 +83,13 @@ void DemandTable::take(Time now, HostId host, const Reports& reports) {
   if (reports.urgent || host.value >= hosts_.size() ||
       reports.stamp.incarnation != hosts_[host].vouched.incarnation)
     return;
+  // The host does not know our clock, but its collector has dated an earlier report. Clocks may differ by 1%.
+  const Host& known = hosts_[host];
+  const Duration since = std::min<Duration>(reports.stamp.sent_at - known.vouched.sent_at, 24h);
+  const Time measured_at =
+      known.vouched_for == kNever ? now : time_sent(now, known.vouched_for + since + since / 100);
   for (const DemandRows::Head& head : reports.rows.heads) {
-    if (site_.layout.host_of(head.src) == host) heard_directly_[head.src] = now;
+    if (site_.layout.host_of(head.src) == host) heard_directly_[head.src] = measured_at;
   }
   Time oldest = now;
   for (const TorId tor : site_.layout.tors_of(host)) oldest = std::min(oldest, heard_directly_[tor]);
@@ -129,7 +137,8 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out) {
     source.asked_at = now;
     out.send({Role::kCollector, index},
              DemandInterest{leading, wants_whole, silent,
-                            leading && !orders_withheld_ ? std::optional(orders_) : std::nullopt});
+                            leading && !orders_withheld_ ? std::optional(orders_) : std::nullopt,
+                            ClockReading{now, source.sent_at}});
   }
   return next_sweep_;
 }

@@ -51,13 +51,15 @@ class DemandTable {
     bool stale = true;
     bool gone = false;  // Stale for so long that its lease has all but run out.
     OrderProgress progress;
+    Time vouched_for = kNever;  // When, at the earliest, the report that `vouched` names was sent.
   };
 
   struct Source {
     Incarnation boot;
     std::uint64_t sequence = 0;
     bool has_gap = true;
-    bool owes_rows = false;  // It vouches for a boot whose rows were ignored when they came.
+    bool owes_rows = false;       // It vouches for a boot whose rows were ignored when they came.
+    std::optional<Time> sent_at;  // Of its last update, by its clock.
     Time heard_at = kLongAgo;
     Time asked_at = kLongAgo;
   };
@@ -67,7 +69,7 @@ class DemandTable {
   }
   void take_row(ReportStamp stamp, const RowView& row);
   void choose_boot(Time now, const HostAge& report);
-  void take_age(Time now, const HostAge& report, Source& source);
+  void take_age(Time now, Time sent_at, const HostAge& report, Source& source);
   void tell_planner(Time now);
   void set_stale(HostId host, bool stale);
   void set_gone(Time now, HostId host);

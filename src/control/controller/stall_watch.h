@@ -8,8 +8,9 @@ namespace heliostat {
 // Finds the switches that have stopped answering in the middle of a move, long before `quiet_after` would.
 // An idle switch is never asked, and nor is a busy one that reports by itself.
 //
-// Silence is timed from a question, so a leader that was paused blames nobody. And at most a quarter of the
-// switches count as stalled: when more are late, the delay is in the network or the leader.
+// Silence is timed from a question, so a leader that was paused blames nobody. When over a quarter of the
+// switches are late, the delay may be in the network or the leader. So all are then asked, and the late ones
+// count as stalled only once another has answered.
 class StallWatch {
  public:
   struct Step {
@@ -23,6 +24,7 @@ class StallWatch {
   // `busy` is whether the switch has been sent moves that it has not reported done. A switch that says that
   // its device is silent has stalled at once.
   Step advance(Time now, SpineId spine, bool busy, bool device_silent = false);
+  void heard() { answered_ = true; }
   // Call when the switch is heard, or out of use anyway. Returns whether it had counted as stalled.
   bool reset(SpineId spine);
   [[nodiscard]] bool stalled(SpineId spine) const { return switches_[spine].stalled; }
@@ -32,11 +34,15 @@ class StallWatch {
     Time ask_at = kNever;
     Time overdue_at = kNever;
     bool stalled = false;
+    std::uint64_t roll_call = 0;  // The one that it waits for.
   };
 
   Duration ask_after_;
   Duration patience_;
-  std::size_t room_;  // How many more switches may count as stalled.
+  std::int64_t room_;  // How many more switches may count as stalled without a roll call.
+  std::uint64_t roll_calls_ = 0;
+  bool answered_ = false;  // The last roll call.
+  IdVector<SpineId, std::uint64_t> called_in_;
   IdVector<SpineId, Silence> switches_;
 };
 

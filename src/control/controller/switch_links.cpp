@@ -25,6 +25,7 @@ void for_each_spine(const Stage& stage, const auto& visit) {
 SwitchLinks::SwitchLinks(const Site& site, Time now, Token token, const CommittedState& state,
                          Proposer& proposer)
     : control_(site.fabric.control),
+      layout_(site.layout),
       token_(token),
       state_(state),
       proposer_(proposer),
@@ -45,8 +46,11 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
   if (status.serving) link.served = status.boot;
   verify(spine, link);
   update_usable(now, spine);
+  if (before.failed != status.failed) update_useless(spine);
   if (planner_ != nullptr) pass_on_news(now, spine, before, status);
-  if (!status.device_silent) end_stall(spine);
+  if (status.device_silent) return;
+  stalls_.heard();
+  end_stall(spine);
 }
 
 // A leader has applied every entry that committed before its term, and a switch is sent only committed
@@ -91,10 +95,6 @@ void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& befo
       if (!std::ranges::binary_search(before.stuck, circuit)) planner_->set_stuck(now, circuit, true);
     }
   }
-  std::vector<SwitchPort> flipped;
-  std::ranges::set_symmetric_difference(before.failed, status.failed, std::back_inserter(flipped));
-  for (const SwitchPort port : flipped)
-    planner_->set_failed(spine, port, std::ranges::binary_search(status.failed, port));
   planner_->lit(status.lit);
 
   // A lost status may have told of lit circuits, and the planner must not wait for them for ever.
@@ -105,6 +105,28 @@ void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& befo
     if (matching.dst_of(src) != kNoTor) all.push_back({spine, src, matching.dst_of(src)});
   }
   planner_->lit(all);
+}
+
+void SwitchLinks::find_cut_hosts(Time now, const CutHosts::IsFresh& fresh) {
+  if (now < cut_hosts_due_) return;
+  cut_hosts_due_ = now + control_.report_period;
+  for (const SpineId spine : state_.wiring().spines()) {
+    Link& link = links_[spine];
+    if (link.cut.update(now, control_, link.usable ? link.status.unreached : std::span<const HostId>(),
+                        fresh))
+      update_useless(spine);
+  }
+}
+
+void SwitchLinks::update_useless(SpineId spine) {
+  Link& link = links_[spine];
+  const std::vector<SwitchPort> before = std::exchange(link.useless, link.status.failed);
+  link.cut.add_ports(layout_, link.useless);
+  if (planner_ == nullptr) return;
+  std::vector<SwitchPort> flipped;
+  std::ranges::set_symmetric_difference(before, link.useless, std::back_inserter(flipped));
+  for (const SwitchPort port : flipped)
+    planner_->set_failed(spine, port, std::ranges::binary_search(link.useless, port));
 }
 
 void SwitchLinks::disconnected(Time now, SpineId spine) {
@@ -226,7 +248,7 @@ void SwitchLinks::feed(Time now, Planner* planner) {
     planner->set_usable(spine, links_[spine].usable);
     planner->set_stalled(spine, stalls_.stalled(spine));
     for (const Circuit& circuit : links_[spine].status.stuck) planner->set_stuck(now, circuit, true);
-    for (const SwitchPort port : links_[spine].status.failed) planner->set_failed(spine, port, true);
+    for (const SwitchPort port : links_[spine].useless) planner->set_failed(spine, port, true);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "control/controller/committed_state.h"
+#include "control/controller/cut_hosts.h"
 #include "control/controller/port_epochs.h"
 #include "control/controller/stall_watch.h"
 #include "control/planner/planner.h"
@@ -26,6 +27,8 @@ class SwitchLinks {
   // Call right after the state has applied the stage.
   void committed(const Stage& stage, Outbox& out);
   Time advance(Time now, Outbox& out);
+  // Looks once a report period.
+  void find_cut_hosts(Time now, const CutHosts::IsFresh& fresh);
 
   // Tells the planner all that is known, and from then on every change. Null detaches it.
   void feed(Time now, Planner* planner);
@@ -65,6 +68,8 @@ class SwitchLinks {
     bool usable = false;
     Epoch sent;
     PortEpochs changed;
+    CutHosts cut;
+    std::vector<SwitchPort> useless;  // Failed, or of a host that is cut off.
     Incarnation admitting;
     Incarnation served;  // The last boot that said it was serving.
     Time heard_at = kLongAgo;
@@ -75,6 +80,7 @@ class SwitchLinks {
   void verify(SpineId spine, Link& link);
   [[nodiscard]] bool believable(Epoch epoch) const;
   void pass_on_news(Time now, SpineId spine, const SwitchStatus& before, const SwitchStatus& status);
+  void update_useless(SpineId spine);
   void update_usable(Time now, SpineId spine);
   Time watch_for_stall(Time now, SpineId spine, Outbox& out);
   void end_stall(SpineId spine);
@@ -85,6 +91,7 @@ class SwitchLinks {
   void send_whole(Time now, SpineId spine, Outbox& out);
 
   const ControlSettings& control_;
+  const Layout& layout_;
   Token token_;
   Origin origin_;
   const CommittedState& state_;
@@ -94,6 +101,7 @@ class SwitchLinks {
   std::deque<Time> uncommitted_;  // When each stage was proposed.
   StallWatch stalls_;
   Time survey_deadline_;
+  Time cut_hosts_due_ = kLongAgo;
   bool halting_ = false;
   std::vector<std::string> notes_;
 };

@@ -105,12 +105,16 @@ void Board::set_failed(Port port, bool failed) {
 }
 
 void Board::clear_failed_ports() {
-  for (const auto [side, spine] : failed_ports_) {
-    const std::optional<CrossConnect> circuit = ports_.holder(side, spine);
-    if (!circuit || !conditions_.usable(spine)) continue;
-    const Sender& state = senders_[circuit->src];
-    if (!holds(state.pinned | state.ordered, spine)) connect({spine, circuit->src, kNoTor});
-  }
+  std::erase_if(failed_ports_, [&](Port port) {
+    const auto [side, spine] = port;
+    if (const std::optional<CrossConnect> circuit = ports_.holder(side, spine)) {
+      const Sender& state = senders_[circuit->src];
+      if (!conditions_.usable(spine) || holds(state.pinned | state.ordered, spine)) return false;
+      connect({spine, circuit->src, kNoTor});
+    }
+    reprice(side, spine);  // The ports of an idle circuit are freed without a look at them.
+    return true;
+  });
 }
 
 void Board::set_drained(IdVector<Side, SpineSet> drained) {
@@ -134,6 +138,9 @@ void Board::set_pinned(CrossConnect circuit, bool pinned) {
 
 void Board::set_ordered(CrossConnect circuit) {
   senders_[circuit.src].ordered |= only(circuit.spine) & ~draft_.lit(circuit.src);
+  for (const Side side : {sender(circuit.src), receiver(circuit.dst)}) {
+    if (holds(conditions_.failed[side], circuit.spine)) failed_ports_.insert({side, circuit.spine});
+  }
   mark(circuit.src);
 }
 

@@ -1,7 +1,7 @@
 // The state that every policy plans on: who holds each port, priced by the newest rows.
 #pragma once
 
-#include <boost/container/flat_set.hpp>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -179,7 +179,7 @@ class Board {
   IdVector<TorId, std::uint16_t> reviews_;
   IdVector<Side, std::uint8_t> watched_;
   WorkList<TorId> unreviewed_;
-  boost::container::flat_set<Port> failed_ports_;
+  std::set<Port> failed_ports_;  // Those that may hold a circuit.
   Findings findings_;
   std::vector<Lack> lacking_;  // Scratch.
 };

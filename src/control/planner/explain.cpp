@@ -11,7 +11,7 @@ std::string_view condition_of(const Board& board, CrossConnect circuit) {
   if (!conditions.usable(circuit.spine) && !board.lit(circuit))
     return "waits for a switch that does not answer";
   if (holds(conditions.failed[sender(circuit.src)] | conditions.failed[receiver(circuit.dst)], circuit.spine))
-    return "carries nothing, as one of its ports has failed";
+    return "carries nothing, as one of its ports has failed, or its switch cannot reach one of the ToRs";
   if (holds(conditions.drained[sender(circuit.src)] | conditions.drained[receiver(circuit.dst)],
             circuit.spine))
     return "is on a drained port, and goes once its traffic has another way";

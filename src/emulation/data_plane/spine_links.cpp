@@ -23,8 +23,8 @@ bool SpineLinks::admit(Time now, SpineId spine, Frames& frames) {
     reach_changed_ = true;
   }
   // A link that works one way only is of no use.
-  if (std::ranges::count(known.quiet_hosts, host_) == 0)
-    known.usable_until = now + site_.fabric.control.quiet_after;
+  known.misses_us = std::ranges::count(known.quiet_hosts, host_) > 0;
+  if (!known.misses_us) known.usable_until = now + site_.fabric.control.quiet_after;
   if (reach_changed_ || failures_.down(spine)) next_sweep_ = kLongAgo;
   return true;
 }
@@ -46,6 +46,7 @@ bool SpineLinks::sweep(Time now) {
   if (now < next_sweep_) return false;
   const Duration period = links_.sweep_period();
   const Duration stall = links_.excuse_stall(now, periodic_sweep_);
+  if (stall > 0s) woke_at_ = now;
   for (Spine& spine : spines_) {
     if (stall > 0s && spine.usable_until > periodic_sweep_ - period)
       spine.usable_until = std::min(spine.usable_until + stall, now + site_.fabric.control.quiet_after);
@@ -71,7 +72,9 @@ bool SpineLinks::sweep(Time now) {
 bool SpineLinks::find_failures(Time now) {
   bool changed = false;
   for (const SpineId spine : spines_.ids()) {
-    const bool down = now >= spines_[spine].usable_until;
+    // After a stall of ours, a spine misses us only until our next message has reached it.
+    const bool deaf = spines_[spine].misses_us && now >= woke_at_ + site_.fabric.control.quiet_after;
+    const bool down = deaf || now >= spines_[spine].usable_until;
     changed |= down != failures_.down(spine);
     failures_.spines[spine] = down;
   }

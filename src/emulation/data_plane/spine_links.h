@@ -37,6 +37,7 @@ class SpineLinks final : public UplinkPorts {
   struct Spine {
     Time usable_until = kLongAgo;
     std::vector<HostId> quiet_hosts;
+    bool misses_us = false;
   };
 
   bool find_failures(Time now);
@@ -55,6 +56,7 @@ class SpineLinks final : public UplinkPorts {
   bool reach_changed_ = true;
   Time next_sweep_ = kLongAgo;
   Time periodic_sweep_ = kLongAgo;
+  Time woke_at_ = kLongAgo;
 };
 
 }  // namespace heliostat

@@ -7,10 +7,11 @@
 namespace heliostat {
 
 enum class FrameKind : std::uint8_t {
-  kMessage,       // An encoded Message.
-  kRelayed,       // The same, between a host and a switch by way of a gateway.
-  kPeerGone,      // From a gateway: its connection to `far_end` broke.
-  kHeartbeat,     // From a gateway to its hosts, and from a host to ask for one.
+  kMessage,    // An encoded Message.
+  kRelayed,    // The same, between a host and a switch by way of a gateway.
+  kPeerGone,   // From a gateway: its connection to `far_end` broke.
+  kHeartbeat,  // A gateway's to its hosts has a byte for each spine: whether it hears that. Others are empty.
+  kHandover,   // Between a host and a switch by way of a gateway: see gateway_route.h.
   kUsageRequest,  // From a client: the time by its clock.
   kUsage,         // An encoded ProcessUsage.
   kRestart,       // From a client: exit, for the supervisor to start the process again.

@@ -16,21 +16,28 @@ std::optional<NodeId> GatewayChoice::candidate() const {
 void GatewayChoice::heard(NodeId gateway) {
   ever_heard_ = true;
   if (gateway == home()) home_silent_checks_ = 0;
-  if (gateway == current()) {
-    settle_on(current_);
-  } else if (gateway == candidate()) {
-    settle_on(candidate_);
-  } else if (gateway == home() && (candidate() || home_well_checks_ >= kChecksOfProbation)) {
-    settle_on(0);
+  if (gateway == current()) return settle_on(current_);
+  if (!candidate() && (gateway != home() || home_well_checks_ < kChecksOfProbation)) return;
+  for (std::size_t preference = 0; preference < gateways_; ++preference) {
+    if (gateway_of(host_, preference, gateways_) != gateway) continue;
+    forced_ = candidate().has_value();
+    return settle_on(preference);
   }
+}
+
+void GatewayChoice::lacks(NodeId gateway) {
+  if (gateway == home()) home_well_checks_ = 0;
+  if (gateway == candidate()) candidate_lacks_ = true;
+  if (ever_heard_ && gateway == current() && !candidate()) try_next();
 }
 
 void GatewayChoice::lost(NodeId gateway) {
   if (gateway == home()) home_well_checks_ = 0;
-  if (ever_heard_ && gateway == candidate().value_or(current())) try_next();
+  if (gateway == candidate().value_or(current())) try_next();
 }
 
 void GatewayChoice::check() {
+  checks_of_start_ = std::max(checks_of_start_ - 1, 0);
   home_silent_checks_ = std::min(home_silent_checks_ + 1, kSilentChecks);
   home_well_checks_ =
       home_silent_checks_ < kSilentChecks ? std::min(home_well_checks_ + 1, kChecksOfProbation) : 0;
@@ -39,14 +46,20 @@ void GatewayChoice::check() {
 
 void GatewayChoice::try_next() {
   if (current_ == 0) home_well_checks_ = 0;
-  candidate_ = (candidate_ + 1) % gateways_;
-  if (candidate_ == current_) candidate_ = (candidate_ + 1) % gateways_;
-  checks_left_ = kChecksPerTrial;
+  const std::size_t tried =
+      ever_heard_ || checks_of_start_ == 0 ? gateways_ : std::min(gateways_, 1 + kTriedAtStart);
+  candidate_ = (candidate_ + 1) % tried;
+  if (candidate_ == current_) candidate_ = (candidate_ + 1) % tried;
+  // Each trial costs a handshake, and no gateway hears a switch that is dead.
+  if (std::exchange(candidate_lacks_, false)) trial_ = std::min(2 * trial_, kMostChecksPerTrial);
+  checks_left_ = trial_;
 }
 
 void GatewayChoice::settle_on(std::size_t preference) {
   current_ = candidate_ = preference;
   checks_left_ = kSilentChecks;
+  trial_ = kChecksPerTrial;
+  candidate_lacks_ = false;
 }
 
 }  // namespace heliostat

@@ -9,19 +9,26 @@ namespace heliostat {
 // A host's gateways in order of preference, its home first. The hosts of one gateway differ in their second.
 NodeId gateway_of(HostId host, std::size_t preference, std::size_t gateways);
 
-// Which gateway a host uses. A move costs the host its sessions, so it leaves a silent gateway only for one
-// that has answered. It returns home once home has been well for a while, which keeps the load even.
+// Which gateway a host uses for one switch. A forced move costs the host its session, so it leaves a gateway
+// only for one that has said that it hears the switch. It returns home once home has said so for a while,
+// which keeps the load even.
 class GatewayChoice {
  public:
   // Silence is counted in checks, not in time, so that a host which stalls does not blame its gateway.
   static constexpr int kSilentChecks = 4;
   static constexpr int kChecksPerTrial = 8;
+  static constexpr int kMostChecksPerTrial = 512;
   static constexpr int kChecksOfProbation = 16;
-  static constexpr int kChecksAtStart = 48;  // Gateways may start later than their hosts.
+  // Gateways may start later than their hosts, which must not all crowd onto the first that answers. So for
+  // this long a host tries only the next few.
+  static constexpr int kChecksAtStart = 48;
+  static constexpr std::size_t kTriedAtStart = 2;
 
   GatewayChoice(HostId host, std::size_t gateways) : host_(host), gateways_(gateways) {}
 
+  // The gateway has said that it hears the switch, or that it does not.
   void heard(NodeId gateway);
+  void lacks(NodeId gateway);
   void lost(NodeId gateway);
   // Call it at intervals in which a working gateway is heard at least once.
   void check();
@@ -30,6 +37,8 @@ class GatewayChoice {
   [[nodiscard]] NodeId current() const { return gateway_of(host_, current_, gateways_); }
   // The one to try, while the current one is in doubt.
   [[nodiscard]] std::optional<NodeId> candidate() const;
+  // Whether the last move left a gateway that was in doubt.
+  [[nodiscard]] bool forced() const { return forced_; }
 
  private:
   void try_next();
@@ -39,10 +48,14 @@ class GatewayChoice {
   std::size_t gateways_;
   std::size_t current_ = 0;  // Both are preferences, and are equal while there is no candidate.
   std::size_t candidate_ = 0;
-  int checks_left_ = kChecksAtStart;  // Until the next candidate is tried.
+  int checks_left_ = kChecksPerTrial;  // Until the next candidate is tried.
+  int trial_ = kChecksPerTrial;
+  int checks_of_start_ = kChecksAtStart;
   int home_silent_checks_ = 0;
   int home_well_checks_ = 0;
+  bool candidate_lacks_ = false;
   bool ever_heard_ = false;
+  bool forced_ = false;
 };
 
 }  // namespace heliostat

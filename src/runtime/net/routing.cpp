@@ -1,6 +1,11 @@
 #include "runtime/net/routing.h"
 
+#include <boost/container/flat_map.hpp>
+#include <map>
+#include <set>
+
 #include "runtime/net/gateway_choice.h"
+#include "runtime/net/gateway_route.h"
 #include "runtime/system/log.h"
 
 namespace heliostat {
@@ -10,120 +15,204 @@ FrameHeader notice(FrameKind kind, std::uint32_t far_end = 0) {
   return {.kind = kind, .urgent = 0, .far_end = static_cast<std::uint16_t>(far_end)};
 }
 
-// A host sends to every switch through one gateway at a time.
+bool is_relayed(const Frame& frame) {
+  return frame.header.kind == FrameKind::kRelayed || frame.header.kind == FrameKind::kHandover;
+}
+
+// Says when the next heartbeat has come.
+class Beat {
+ public:
+  explicit Beat(Duration period) : period_(period) {}
+
+  bool due(Time now) {
+    if (now < next_) return false;
+    next_ = now + period_;
+    return true;
+  }
+  [[nodiscard]] Time next() const { return next_; }
+
+ private:
+  Duration period_;
+  Time next_;
+};
+
+// A host sends to each switch through one gateway at a time.
 class HostRouting : public Routing {
  public:
   HostRouting(const Cluster& cluster, HostId host, Ports ports)
-      : fabric_(cluster.site->fabric),
-        host_(host),
-        ports_(std::move(ports)),
-        choice_(host, cluster.count(Role::kGateway)) {
-    ports_.mesh.keep_connected(choice_.home());
+      : host_(host), ports_(std::move(ports)), checks_(cluster.site->fabric.control.heartbeat()) {
+    const GatewayChoice choice(host, cluster.count(Role::kGateway));
+    for (const SpineId spine : cluster.site->switches())
+      ways_.emplace(node_of(spine), Way{choice, {ports_, node_of(spine), choice.home()}});
+    ports_.mesh.keep_connected(home_ = choice.home());
   }
 
-  NodeId next_hop(NodeId to) override { return to.role == Role::kSwitch ? current_ : to; }
-
-  bool take(NodeId from, const Frame& frame) override {
-    const NodeId spine{Role::kSwitch, frame.header.far_end};
-    if (from.role != Role::kGateway || spine.index >= fabric_.spine_count()) return false;
-    choice_.heard(from);
-    if (from != current_) return true;
-    if (frame.header.kind == FrameKind::kRelayed) ports_.deliver(spine, frame.payload);
-    if (frame.header.kind == FrameKind::kPeerGone) ports_.disconnected(spine);
-    return true;
-  }
-
-  void lost(NodeId peer) override {
-    choice_.lost(peer);
-    if (peer == current_) lose_switches();
-  }
-
-  Time tick(Time now) override {
-    const bool check_due = now >= check_at_;
-    if (check_due) {
-      choice_.check();
-      check_at_ = now + fabric_.control.heartbeat();
-    }
-    if (choice_.current() != current_) {
-      ports_.mesh.hang_up(std::exchange(current_, choice_.current()));
-      log_line(node_of(host_).name(), "moved to " + current_.name());
-      lose_switches();
-    }
-    const std::optional<NodeId> before = std::exchange(candidate_, choice_.candidate());
-    if (before && before != candidate_ && before != current_) ports_.mesh.hang_up(*before);
-    if (candidate_ && (check_due || before != candidate_))
-      ports_.mesh.send(*candidate_, {.kind = FrameKind::kHeartbeat});
-    return check_at_;
-  }
-
- private:
-  void lose_switches() {
-    for (const SpineId spine : fabric_.spines()) ports_.disconnected(node_of(spine));
-  }
-
-  const Fabric& fabric_;
-  HostId host_;
-  Ports ports_;
-  GatewayChoice choice_;
-  NodeId current_ = choice_.current();  // These follow the choice at each tick.
-  std::optional<NodeId> candidate_;
-  Time check_at_;
-};
-
-// A switch answers each host the way that the host last spoke.
-class SwitchRouting : public Routing {
- public:
-  SwitchRouting(const Layout& layout, Ports ports) : ports_(std::move(ports)) {
-    for (const HostId host : layout.all_hosts()) hops_.push_back(node_of(host));
-  }
-
-  NodeId next_hop(NodeId to) override { return is_host(to) ? hops_[to.index] : to; }
-
-  void heard_directly(NodeId from) override {
-    if (is_host(from)) hops_[from.index] = from;
+  NodeId next_hop(NodeId to) override {
+    const auto way = ways_.find(to);
+    return way != ways_.end() ? way->second.route.next_hop() : to;
   }
 
   bool take(NodeId from, const Frame& frame) override {
-    const NodeId host{Role::kTor, frame.header.far_end};
-    if (from.role != Role::kGateway || !is_host(host)) return false;
-    if (frame.header.kind == FrameKind::kRelayed) {
-      hops_[host.index] = from;
-      ports_.deliver(host, frame.payload);
+    if (from.role != Role::kGateway) return false;
+    if (frame.header.kind == FrameKind::kHeartbeat) {
+      for (auto& [spine, way] : ways_) {
+        const bool hears = spine.index < frame.payload.size() && frame.payload[spine.index] != 0;
+        hears ? way.choice.heard(from) : way.choice.lacks(from);
+      }
+      return news_ = true;
     }
-    if (frame.header.kind == FrameKind::kPeerGone) forget(host, from);
+    const auto found = ways_.find({Role::kSwitch, frame.header.far_end});
+    if (found == ways_.end()) return false;
+    auto& [spine, way] = *found;
+    if (is_relayed(frame)) {
+      if (from == way.choice.current()) way.choice.heard(from);
+      return way.route.take(from, frame);
+    }
+    if (way.route.lost(from)) ports_.disconnected(spine);
     return true;
   }
 
   void lost(NodeId peer) override {
     if (peer.role != Role::kGateway) return;
-    for (const HostId host : id_range<HostId>(0, hops_.size())) forget(node_of(host), peer);
+    for (auto& [spine, way] : ways_) {
+      way.choice.lost(peer);
+      if (way.route.lost(peer)) ports_.disconnected(spine);
+    }
+    news_ = true;
+  }
+
+  Time tick(Time now) override {
+    const bool check_due = checks_.due(now);
+    if (!std::exchange(news_, false) && !check_due) return checks_.next();
+    std::map<NodeId, int> moves;
+    std::set<NodeId> candidates;
+    for (auto& [spine, way] : ways_) {
+      if (check_due) way.choice.check();
+      if (check_due) way.route.check();
+      if (follow_choice(spine, way)) ++moves[way.choice.current()];
+      if (const std::optional<NodeId> candidate = way.choice.candidate()) candidates.insert(*candidate);
+    }
+    for (const auto& [gateway, count] : moves)
+      log_line(node_of(host_).name(), fmt::format("moved to {} for {} switches", gateway.name(), count));
+    for (const NodeId gateway : candidates) {
+      if (gateway != home_) idle_checks_[gateway] = 0;
+      if (check_due || !asked_.contains(gateway)) ports_.mesh.send(gateway, {.kind = FrameKind::kHeartbeat});
+    }
+    asked_ = std::move(candidates);
+    if (check_due) hang_up_on_idle();
+    return checks_.next();
   }
 
  private:
-  [[nodiscard]] bool is_host(NodeId id) const { return id.role == Role::kTor && id.index < hops_.size(); }
+  struct Way {
+    GatewayChoice choice;
+    GatewayRoute route;
+  };
+
+  // Returns whether a move has begun.
+  bool follow_choice(NodeId spine, Way& way) const {
+    const NodeId chosen = way.choice.current();
+    if (chosen == way.route.target()) return false;
+    if (way.choice.forced() || way.route.handing_over()) {
+      way.route.move_to(chosen);
+      ports_.disconnected(spine);
+    } else {
+      way.route.hand_over(chosen);
+    }
+    return true;
+  }
+
+  // Not at once, as the last frames of a handover may be under way.
+  void hang_up_on_idle() {
+    for (auto entry = idle_checks_.begin(); entry != idle_checks_.end();) {
+      auto& [gateway, checks] = *entry;
+      const auto uses = [&](const auto& way) { return way.second.route.uses(entry->first); };
+      checks = std::ranges::any_of(ways_, uses) ? 0 : checks + 1;
+      const bool idle = checks > GatewayChoice::kChecksPerTrial;
+      if (idle) ports_.mesh.hang_up(gateway);
+      entry = idle ? idle_checks_.erase(entry) : std::next(entry);
+    }
+  }
+
+  HostId host_;
+  Ports ports_;
+  Beat checks_;
+  NodeId home_;
+  boost::container::flat_map<NodeId, Way> ways_;  // By switch.
+  std::set<NodeId> asked_;                        // The candidates of the last tick.
+  std::map<NodeId, int> idle_checks_;             // Of each other gateway that we have called.
+  bool news_ = false;
+};
+
+// A switch answers each host the way that the host last spoke.
+class SwitchRouting : public Routing {
+ public:
+  SwitchRouting(const Site& site, Ports ports)
+      : ports_(std::move(ports)), checks_(site.fabric.control.heartbeat()) {
+    for (const HostId host : site.layout.all_hosts())
+      routes_.emplace_back(ports_, node_of(host), node_of(host));
+  }
+
+  NodeId next_hop(NodeId to) override { return is_host(to) ? routes_[to.index].next_hop() : to; }
+
+  void heard_directly(NodeId from) override {
+    if (is_host(from)) routes_[from.index].move_to(from);
+  }
+
+  bool take(NodeId from, const Frame& frame) override {
+    const NodeId host{Role::kTor, frame.header.far_end};
+    if (from.role != Role::kGateway || !is_host(host)) return false;
+    if (is_relayed(frame)) return routes_[host.index].take(from, frame);
+    if (frame.header.kind == FrameKind::kPeerGone) forget(host, from);
+    if (frame.header.kind == FrameKind::kHeartbeat) ports_.mesh.send(from, {.kind = FrameKind::kHeartbeat});
+    return true;
+  }
+
+  void lost(NodeId peer) override {
+    if (peer.role != Role::kGateway) return;
+    for (const HostId host : id_range<HostId>(0, routes_.size())) forget(node_of(host), peer);
+  }
+
+  Time tick(Time now) override {
+    if (checks_.due(now)) std::ranges::for_each(routes_, &GatewayRoute::check);
+    return checks_.next();
+  }
+
+ private:
+  [[nodiscard]] bool is_host(NodeId id) const { return id.role == Role::kTor && id.index < routes_.size(); }
 
   void forget(NodeId host, NodeId gateway) {
-    if (hops_[host.index] != gateway) return;
-    hops_[host.index] = host;
+    GatewayRoute& route = routes_[host.index];
+    if (!route.lost(gateway)) return;
+    if (route.uses(gateway)) route.move_to(host);
     ports_.disconnected(host);
   }
 
   Ports ports_;
-  std::vector<NodeId> hops_;  // By host.
+  Beat checks_;
+  std::vector<GatewayRoute> routes_;  // By host.
 };
 
-// A gateway copies frames from one connection to another, in order, without decoding them.
+// A gateway copies frames from one connection to another, in order, without decoding them. It tells its hosts
+// which switches it hears, as a connection can outlast its link by seconds.
 class GatewayRouting : public Routing {
  public:
-  GatewayRouting(const Site& site, Mesh& mesh) : site_(site), mesh_(mesh) {}
+  GatewayRouting(const Site& site, Mesh& mesh)
+      : site_(site),
+        mesh_(mesh),
+        beats_(site.fabric.control.heartbeat() * 3 / 4),
+        hears_(site.fabric.spine_count(), 0),
+        silent_beats_(site.fabric.spine_count(), kSilentBeats) {}
 
   bool take(NodeId from, const Frame& frame) override {
     const bool upward = from.role == Role::kTor;
-    if (upward && frame.header.kind == FrameKind::kHeartbeat) {
-      if (reaches_a_switch()) mesh_.send(from, {.kind = FrameKind::kHeartbeat});
+    if (!upward && from.role != Role::kSwitch) return false;
+    if (!upward) set_silence(from.index, 0);
+    if (frame.header.kind == FrameKind::kHeartbeat) {
+      if (upward) mesh_.send(from, {.kind = FrameKind::kHeartbeat}, hears_);
       return true;
     }
-    if (frame.header.kind != FrameKind::kRelayed || (!upward && from.role != Role::kSwitch)) return false;
+    if (!is_relayed(frame)) return false;
     FrameHeader header = frame.header;
     header.far_end = static_cast<std::uint16_t>(from.index);
     mesh_.send({upward ? Role::kSwitch : Role::kTor, frame.header.far_end}, header, frame.payload);
@@ -131,33 +220,45 @@ class GatewayRouting : public Routing {
   }
 
   void lost(NodeId peer) override {
-    if (peer.role == Role::kSwitch) tell_hosts(notice(FrameKind::kPeerGone, peer.index));
+    if (peer.role == Role::kSwitch) {
+      set_silence(peer.index, kSilentBeats);
+      tell_hosts(notice(FrameKind::kPeerGone, peer.index));
+    }
     if (peer.role != Role::kTor) return;
     for (const SpineId spine : site_.fabric.spines())
       mesh_.send(node_of(spine), notice(FrameKind::kPeerGone, peer.index));
   }
 
   Time tick(Time now) override {
-    if (now < next_heartbeat_) return next_heartbeat_;
-    if (reaches_a_switch()) tell_hosts(notice(FrameKind::kHeartbeat));
-    return next_heartbeat_ = now + site_.fabric.control.heartbeat() * 3 / 4;
+    if (!beats_.due(now)) return beats_.next();
+    for (const SpineId spine : site_.switches()) {
+      const int silence = silent_beats_[spine.value];
+      if (silence > 0 && mesh_.connected(node_of(spine)))
+        mesh_.send(node_of(spine), {.kind = FrameKind::kHeartbeat});
+      set_silence(spine.value, std::min(silence + 1, kSilentBeats));
+    }
+    tell_hosts(notice(FrameKind::kHeartbeat), hears_);
+    return beats_.next();
   }
 
  private:
-  // A gateway that does not keeps silent, so that its hosts leave it.
-  [[nodiscard]] bool reaches_a_switch() const {
-    return std::ranges::any_of(site_.fabric.spines(),
-                               [&](SpineId spine) { return mesh_.connected(node_of(spine)); });
+  static constexpr int kSilentBeats = 6;  // About `quiet_after`.
+
+  void set_silence(std::size_t spine, int beats) {
+    silent_beats_.at(spine) = beats;
+    hears_[spine] = beats < kSilentBeats ? 1 : 0;
   }
 
   // The mesh drops frames for hosts that are not connected here.
-  void tell_hosts(FrameHeader header) {
-    for (const HostId host : site_.layout.all_hosts()) mesh_.send(node_of(host), header);
+  void tell_hosts(FrameHeader header, std::string_view payload = {}) {
+    for (const HostId host : site_.layout.all_hosts()) mesh_.send(node_of(host), header, payload);
   }
 
   const Site& site_;
   Mesh& mesh_;
-  Time next_heartbeat_;
+  Beat beats_;
+  std::string hears_;  // These two are by spine.
+  std::vector<int> silent_beats_;
 };
 
 }  // namespace
@@ -167,8 +268,7 @@ std::unique_ptr<Routing> make_routing(const Cluster& cluster, NodeId self, Routi
   if (cluster.count(Role::kGateway) == 0) return std::make_unique<Routing>();
   if (self.role == Role::kTor)
     return std::make_unique<HostRouting>(cluster, HostId(self.index), std::move(ports));
-  if (self.role == Role::kSwitch)
-    return std::make_unique<SwitchRouting>(cluster.site->layout, std::move(ports));
+  if (self.role == Role::kSwitch) return std::make_unique<SwitchRouting>(*cluster.site, std::move(ports));
   return std::make_unique<Routing>();
 }
 

@@ -87,6 +87,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
       case FrameKind::kRelayed:
       case FrameKind::kPeerGone:
       case FrameKind::kHeartbeat:
+      case FrameKind::kHandover:
         if (!routing_->take(from, frame)) mesh_.refuse(Refusal::kForbidden);
         return;
       case FrameKind::kUsageRequest:
