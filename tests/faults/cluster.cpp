@@ -117,6 +117,17 @@ void Cluster::afflict(Trouble trouble) {
   weather_.add(std::move(trouble));
 }
 
+void Cluster::cut_link(NodeId from, NodeId to, Time until) {
+  weather_.add({.from = {from}, .to = {to}, .until = until, .loss = 1});
+  cut_until_[std::minmax(from, to)] = until;
+  upset(from.role == Role::kSwitch ? from : to);
+}
+
+bool Cluster::was_cut(NodeId one, NodeId other, Time since) const {
+  const auto link = cut_until_.find(std::minmax(one, other));
+  return link != cut_until_.end() && link->second >= since;
+}
+
 void Cluster::step(Time limit) {
   weather_.clear_before(simulator_.now());
   simulator_.step(limit);

@@ -37,6 +37,8 @@ class Cluster {
   void jump_clock(NodeId id, Duration forward);
   void afflict(Trouble trouble);
   void afflict(NodeId id, DiskTrouble trouble) { weather_.add(id, std::move(trouble)); }
+  // Unlike a trouble, it excuses probes only until it has been noticed.
+  void cut_link(NodeId from, NodeId to, Time until);
   void step(Time limit);
 
   [[nodiscard]] Simulator& simulator() { return simulator_; }
@@ -48,6 +50,8 @@ class Cluster {
   [[nodiscard]] bool is_present(NodeId id) const {
     return simulator_.node(id) != nullptr && !paused_.contains(id);
   }
+  // Whether that link has been cut, either way, at some time after `since`.
+  [[nodiscard]] bool was_cut(NodeId one, NodeId other, Time since) const;
   // When a host, a static or rotor spine, or a link between them was last upset. May be in the future.
   [[nodiscard]] Time paths_calm_since() const { return paths_calm_since_; }
 
@@ -66,6 +70,7 @@ class Cluster {
   Weather weather_;
   Simulator simulator_;
   std::vector<NodeId> nodes_;
+  std::map<std::pair<NodeId, NodeId>, Time> cut_until_;
   NodeSet paused_;
   NodeSet kept_off_;
   std::map<NodeId, const Witnesses*> given_up_;

@@ -163,6 +163,21 @@ void Nemesis::hunt_earlier_memberships() {
   at(now() + 1ms, [this] { hunt(); });
 }
 
+void Nemesis::cut_single_links() {
+  for (std::int64_t left = random_.between(1, 3); left > 0; --left) {
+    at(now() + random_.between(0ms, 150ms), [this] {
+      const std::array ends{draw_from(random_, all_of(Role::kSwitch)),
+                            draw_from(random_, all_of(Role::kTor))};
+      const std::size_t spared = random_.below(4);
+      for (const std::size_t from : {0U, 1U}) {
+        if (from == spared) continue;
+        diary_.push_back({now(), ends.at(from), "FAULT loses its link to " + ends.at(1 - from).name()});
+        cluster_.cut_link(ends.at(from), ends.at(1 - from), heal_at_);
+      }
+    });
+  }
+}
+
 void Nemesis::hunt() {
   if (now() >= heal_at_) return;
   at(now() + random_.between(1ms, 6ms), [this] { hunt(); });

@@ -50,6 +50,9 @@ class Nemesis : public Witness {
   // as many of them back to it as may lose their data.
   void hunt_earlier_memberships();
 
+  // Soon cuts a few links between a switch and a host, one way or both, until the healing.
+  void cut_single_links();
+
   void spare_disks() { spares_disks_ = true; }
 
   // Does what is due, and returns when more is. By `heal_at` everything has been undone.

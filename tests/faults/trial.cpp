@@ -29,8 +29,8 @@ constexpr std::uint64_t kReplayEvery = 32;
 constexpr std::uint64_t kOutgrowEvery = 4;
 constexpr std::uint64_t kForceEvery = 8;
 
-// Five seeds in eight have a second trial of one of these kinds, and another has an upheaval and a restore.
-enum class TrialKind : std::uint8_t { kPlain, kOutgrows, kLooksAhead, kForced };
+// Six seeds in eight have a second trial of one of these kinds, and another has an upheaval and a restore.
+enum class TrialKind : std::uint8_t { kPlain, kOutgrows, kLooksAhead, kForced, kCutLinks };
 
 class Trial {
  public:
@@ -67,6 +67,7 @@ class Trial {
   void run(TrialKind kind) {
     cluster_.boot();
     add_clients(kind);
+    if (kind == TrialKind::kCutLinks) nemesis_.cut_single_links();
     run_until(kHealAt + Inspector::kPeriod / 2);
     await([&] { return unsettled(); });
     operator_->apply_last_schedule();
@@ -240,6 +241,10 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
                           : broken + ", in the seed's trial of the runbooks";
   }
   const bool forced = seed % kForceEvery == 1;
+  if (broken.empty() && seed % kForceEvery == 5) {
+    broken = run_trial(seed, TrialKind::kCutLinks, verbose, coverage);
+    return broken.empty() ? broken : broken + ", in the seed's trial of single links";
+  }
   if (!broken.empty() || (seed % 2 != 0 && !forced)) return broken;
   const TrialKind even = seed % kOutgrowEvery == 0 ? TrialKind::kOutgrows : TrialKind::kLooksAhead;
   broken = run_trial(seed, forced ? TrialKind::kForced : even, verbose, coverage);

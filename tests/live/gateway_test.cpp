@@ -204,8 +204,8 @@ TEST_F(GatewayTest, AHostReturnsHomeWithNothingLostOrReordered) {
 TEST_F(GatewayTest, AHostGoesAroundAGatewayThatLacksOneSwitch) {
   start({Role::kSwitch, 1});
   kill(home_);
-  other_cluster_ = must(load_cluster(cluster_.folder));
-  const ReservedPort nowhere = must(reserve_port());
+  other_cluster_ = cluster_;
+  const auto nowhere = must(reserve_port());
   std::ranges::find(other_cluster_.members, kSwitch, &Member::id)->address.port = nowhere.port;
   start(gateway(0), other_cluster_);
   Endpoint& host = start({Role::kTor, 2});

@@ -54,6 +54,26 @@ TEST(DrainedPorts, ACircuitStaysForAsLongAsItsTrafficFitsNowhereElse) {
   EXPECT_THAT(rig.wiring().circuits(), testing::IsEmpty());
 }
 
+// The sender has 1,960 Gb/s of other uplinks, but its static routes to one ToR share their last links.
+TEST(DrainedPorts, APairKeepsTheCircuitsThatItsOwnRoutesCannotReplace) {
+  Fabric fabric = fabric_of(48, 8);
+  fabric.rotors.spines = 4;
+  std::vector<Rig::Link> links;
+  std::vector<Drain> parts;
+  for (int spine = 0; spine < 8; ++spine) {
+    links.push_back({spine, 0, 1});
+    parts.push_back({.spine = SpineId(fabric.first_spine(SpineKind::kDemandAware) + spine)});
+  }
+  Rig rig(fabric, links);
+  rig.demand(0, 1, gbps(1300));
+  drain(rig, parts);
+  rig.run(1s);
+  EXPECT_GE(rig.circuits(0, 1), 3);
+  rig.demand(0, 1, gbps(300));
+  rig.run(50ms);
+  EXPECT_EQ(rig.circuits(0, 1), 0);
+}
+
 TEST(DrainedPorts, TheyEmptyWhilePlanningIsPaused) {
   Rig rig(fabric_of(4, 2), {{0, 0, 1}, {1, 2, 3}});
   rig.planner().set_paused(true);

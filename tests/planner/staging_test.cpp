@@ -98,19 +98,53 @@ TEST(Staging, KeepsToTheCapForTheFabric) {
   expect_reached(rig, respined());
 }
 
-TEST(Staging, WithoutSpareCapacityMovesOnePortPerTorPastTheDeadline) {
+TEST(Staging, WithoutSpareCapacityWaitsForIt) {
   Fabric fabric = operated();
   fabric.planner.dark_ports_percent = 100;
   Rig rig(fabric, rings(1));
   load(rig, gbps(4400), Bytes());
   rig.target(respined());
-  rig.run(fabric.planner.stage_deadline);
+  rig.run(100 * fabric.planner.stage_deadline);
   EXPECT_EQ(rig.changes(), 0);
   EXPECT_THAT(rig.explain(0, 1), testing::HasSubstr("An operator's circuit"));
-  rig.run(5ms);
-  EXPECT_EQ(lost(rig).first, 1);
+  load(rig, gbps(1000), Bytes());
   rig.run(500ms);
   expect_reached(rig, respined());
+}
+
+TEST(Staging, AnOperatorsMoveThatRelievesAFullFabricGoesAhead) {
+  Rig rig(operated(), {{0, 0, 1}});
+  load(rig, gbps(4400), Bytes());
+  rig.demand(0, 1, gbps(20));
+  rig.target({{0, 0, 2}});
+  rig.run(100ms);
+  expect_reached(rig, {{0, 0, 2}});
+}
+
+TEST(Staging, AStepLightsItsReplacementsBeforeItCuts) {
+  Rig rig(operated(), {{0, 0, 1}});
+  rig.demand(0, 1, gbps(90));
+  rig.target({{0, 0, kNoTor.value}, {1, 0, 1}});
+  rig.run(rig.fabric().demand_aware.reconfiguration - 1ms);
+  EXPECT_TRUE(rig.has({0, 0, 1}));
+  EXPECT_TRUE(rig.has({1, 0, 1}));
+  rig.run(5ms);
+  EXPECT_FALSE(rig.has({0, 0, 1}));
+}
+
+// With 64 ToRs on 32 rotors, each sender reaches one relay in two slots, and that has only one slot onward.
+TEST(Staging, CountsTheRelayThatGetsADoubleShare) {
+  const auto circuits_left = [](Rate each) {
+    Fabric fabric = fabric_of(64, 2);
+    fabric.planner.policy = Policy::kNone;
+    Rig rig(fabric, {{0, 20, 0}, {1, 40, 0}});
+    for (const int src : {20, 40}) rig.demand(src, 0, each);
+    rig.target({{0, 20, kNoTor.value}, {1, 40, kNoTor.value}});
+    rig.run(1s);
+    return rig.wiring().circuits().size();
+  };
+  EXPECT_EQ(circuits_left(gbps(850)), 0);
+  EXPECT_GT(circuits_left(gbps(1000)), 0);
 }
 
 // Neither sender fills its rotors, so nothing reaches the receiver over static spines.
@@ -123,10 +157,10 @@ TEST(Staging, CountsNoStaticDownlinksThatTheSendersLeaveUnused) {
     Rig rig(fabric, {{0, 20, 0}, {1, 20, 0}, {2, 40, 0}, {3, 40, 0}});
     for (const int src : {20, 40}) rig.demand(src, 0, gbps(1500));
     rig.target({{0, 20, 1}, {1, 20, 1}, {2, 40, 2}, {3, 40, 2}});
-    while (rig.changes() == 0) rig.run(1ms);
+    rig.run(5ms);
     return rig.changes();
   };
-  EXPECT_EQ(first_step(32), 1);
+  EXPECT_EQ(first_step(32), 0);
   EXPECT_EQ(first_step(0), 4) << "without rotors, all of it is static";
 }
 

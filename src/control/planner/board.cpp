@@ -14,6 +14,7 @@ Board::Board(const Fabric& fabric)
       draft_(fabric),
       conditions_(fabric.tors),
       rows_(fabric.tors, Row{.free_buffer = fabric.buffer}),
+      bound_for_(fabric.tors),
       senders_(fabric.tors),
       reviews_(fabric.tors),
       watched_(2 * fabric.tors),
@@ -42,11 +43,18 @@ Rate Board::load(CrossConnect circuit) const {
   return scale_.rate_of(claim.worth(std::max(std::min(circuits(circuit.pair()), claim.in_use()), 1)));
 }
 
+void Board::assign_row(Time now, const RowView& row) {
+  Row& known = rows_[row.src];
+  for (const PairEntry& entry : known.pairs) bound_for_[entry.dst] -= entry.demand().mean();
+  known.assign(now, row);
+  for (const PairEntry& entry : known.pairs) bound_for_[entry.dst] += entry.demand().mean();
+}
+
 void Board::set_rows(Time now, std::span<const RowView> rows) {
   for_each_ahead<6>(
       rows, [&](const RowView& row) { rows_[row.src].prefetch(); },
       [&](const RowView& row) {
-        rows_[row.src].assign(now, row);
+        assign_row(now, row);
         mark(row.src);
       });
 }
@@ -69,7 +77,7 @@ void Board::set_freshness(Time now, TorId tor, Freshness freshness) {
   conditions_.freshness[tor] = freshness;
   if (conditions_.gone(tor)) {
     ++conditions_.tors_gone;
-    rows_[tor].assign(now, {tor, Rate(), fabric_.buffer});
+    assign_row(now, {tor, Rate(), fabric_.buffer});
   }
   mark(tor);
   for (Spine spine = 0; spine < spines_; ++spine) reprice(receiver(tor), spine);

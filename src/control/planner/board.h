@@ -49,6 +49,8 @@ class Board {
   // From a stage until its circuits should be lit.
   [[nodiscard]] Duration flight_time() const { return flight_time_; }
   [[nodiscard]] const Row& row(TorId src) const { return rows_[src]; }
+  // What all rows have for a ToR, on average.
+  [[nodiscard]] Rate bound_for(TorId dst) const { return bound_for_[dst]; }
   [[nodiscard]] const Conditions& conditions() const { return conditions_; }
   [[nodiscard]] const Draft& draft() const { return draft_; }
   [[nodiscard]] const PortTable& ports() const { return ports_; }
@@ -162,6 +164,7 @@ class Board {
   void clear(Side side, Spine spine, Worth was);
   void set_spine(SpineSet& marked, Spine spine, bool member);
   void reprice(Side side, Spine spine);
+  void assign_row(Time now, const RowView& row);
 
   const Fabric& fabric_;
   Spine spines_;
@@ -175,6 +178,7 @@ class Board {
   Draft draft_;
   Conditions conditions_;
   IdVector<TorId, Row> rows_;
+  IdVector<TorId, Rate> bound_for_;
   IdVector<TorId, Sender> senders_;
   IdVector<TorId, std::uint16_t> reviews_;
   IdVector<Side, std::uint8_t> watched_;

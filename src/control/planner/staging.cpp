@@ -1,21 +1,11 @@
 #include "control/planner/staging.h"
 
 namespace heliostat::planning {
-namespace {
-
-constexpr std::int64_t kRotorHops = 2;
-// The share of spare capacity and of free buffer that staging spends. The rest is for traffic that starts
-// during the dark time, and for paths that are less evenly loaded than the mean.
-constexpr std::int64_t kCapacityPercent = 75;
-constexpr std::int64_t kBufferPercent = 25;
-
-}  // namespace
 
 Staging::Staging(const Board& board, const Ledger& ledger)
     : board_(board),
-      loads_(ledger.loads()),
       settings_(board.fabric().planner),
-      paths_(board.fabric()),
+      room_(board, ledger.loads()),
       fabric_cap_(static_cast<std::int64_t>(board.fabric().tors) * board.spines() *
                   settings_.dark_ports_percent / 100),
       dark_ports_(2 * board.fabric().tors) {}
@@ -32,13 +22,14 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
   const Rate half_link = board_.fabric().link / 2;
   const bool overdue =
       now - since >= settings_.stage_deadline * std::min(heaviest, half_link).value / half_link.value;
-  // A policy does not wait for room that will never come, nor spend the allowance on pairs under the
-  // threshold.
-  const bool by_policy = mover == Mover::kPolicy;
-  const bool counted = !by_policy || board_.scale().worth_of(heaviest) >= board_.threshold() - 1;
-  const bool fits = (!counted || within_allowance(settings_.dark_ports_per_tor)) &&
-                    (has_room(When::kNow) || (by_policy && !has_room(When::kOnceLit)));
-  if (!fits && !(overdue && within_allowance(0))) return false;
+  // A policy does not spend the allowance on pairs under the threshold.
+  const bool counted = mover != Mover::kPolicy || board_.scale().worth_of(heaviest) >= board_.threshold() - 1;
+  if (counted && !within_allowance(settings_.dark_ports_per_tor) && !(overdue && within_allowance(0)))
+    return false;
+  const bool brief = std::ranges::all_of(victims_, [&](const Victim& victim) {
+    return std::ranges::count(move, victim.circuit.pair(), &CrossConnect::pair) > 0;
+  });
+  if (!room_.admits({{victims_.data(), victims_.size()}, overdue, brief, gainer(move, mover)})) return false;
   if (!counted) return true;
   // A disconnection is never reported lit, and a report can be lost with a switch, so holds also expire.
   const Time expires = now + (move.back().dst == kNoTor ? 1 : 3) * board_.flight_time();
@@ -51,20 +42,22 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
 }
 
 bool Staging::admit_drained(CrossConnect circuit) {
-  victims_ = {{circuit, Rate()}};
-  return has_room(When::kNow);
+  return room_.admits({.victims = std::array{Victim{circuit, Rate()}}});
 }
 
-void Staging::set_drained(const DrainSet& drains) {
-  const Fabric& fabric = board_.fabric();
-  const auto left_of = [&](Rate whole, SpineKind kind) {
-    std::int64_t left = 0;
-    for (const SpineId spine : fabric.spines(kind)) left += drains.has({.spine = spine}) ? 0 : 1;
-    return left == 0 ? Rate() : whole * left / static_cast<std::int64_t>(fabric.spine_count(kind));
-  };
-  const PacketPaths whole(fabric);
-  paths_.statics = left_of(whole.statics, SpineKind::kStatic);
-  paths_.rotors = left_of(whole.rotors, SpineKind::kRotor);
+// A policy makes only moves that gain.
+std::optional<TorPair> Staging::gainer(std::span<const CrossConnect> move, Mover mover) const {
+  const auto built = std::ranges::find_if(move, [&](const CrossConnect& circuit) {
+    return circuit.dst != kNoTor && std::ranges::none_of(victims_, [&](const Victim& victim) {
+             return victim.circuit.pair() == circuit.pair();
+           });
+  });
+  if (mover == Mover::kPolicy) return (built != move.end() ? *built : move.back()).pair();
+  if (built == move.end()) return std::nullopt;
+  const Claim claim = board_.scale().claim(board_.row(built->src).find(built->dst));
+  Rate gain = board_.scale().rate_of(claim.worth(board_.circuits(built->pair()) + 1));
+  for (const Victim& victim : victims_) gain -= victim.load;
+  return gain > Rate() ? std::optional(built->pair()) : std::nullopt;
 }
 
 void Staging::refill(Time now) {
@@ -114,58 +107,6 @@ bool Staging::within_allowance(std::int64_t per_side) const {
       return dark_ports_[side] == 0 || dark_ports_[side] + ports <= per_side;
     };
     return allowed(sender(victim.circuit.src)) && allowed(receiver(victim.circuit.dst));
-  });
-}
-
-// The traffic of named pairs that would have no lit circuit at this side, with the victims'.
-Rate Staging::load_at(Side side, When when) const {
-  Rate load = loads_.unplanned[side];
-  for (const Victim& victim : victims_) {
-    if (sender(victim.circuit.src) == side || receiver(victim.circuit.dst) == side) load += victim.load;
-  }
-  if (when == When::kOnceLit) return load;
-  const PortTable& ports = board_.ports();
-  SpineSet spines = ~ports.empty(side) & ~ports.cheaper_than(side, kLeastTraffic + 1);
-  if (sends(side)) spines &= ~board_.draft().lit(tor_of(side));
-  Worth dark = 0;
-  for_each_spine(spines & board_.all_spines(), [&](Spine spine) {
-    const TorId src = sends(side) ? tor_of(side) : ports.peer(side, spine);
-    dark += holds(board_.draft().lit(src), spine) ? 0 : std::min(ports.cost(side, spine), kFullLink);
-  });
-  return load + board_.scale().rate_of(dark);
-}
-
-// Evenly spread traffic takes one rotor hop. A pair's traffic takes two, or several static ones, and every
-// hop uses some ToR's uplink. So a side has its own uplinks, less its share of what all ToRs relay for each
-// other, and what they cannot take must fit in its buffer. Rows do not say where their remainders go, so a
-// receiver is taken to get the mean.
-bool Staging::has_room(When when) const {
-  const Fabric& fabric = board_.fabric();
-  const auto tors = static_cast<std::int64_t>(fabric.tors);
-  Rate total = loads_.total_unplanned + fabric.link * (when == When::kNow ? board_.draft().awaited() : 0);
-  const Rate relayed = total / tors * (paths_.static_hops_percent - 100) / 100;
-  for (const Victim& victim : victims_) total += victim.load;
-  const Rate rotor_left = paths_.rotors * tors - loads_.total_remainder;
-  const Rate spare = (rotor_left > Rate() ? rotor_left / kRotorHops : rotor_left) +
-                     paths_.statics * tors * 100 / paths_.static_hops_percent;
-  if (total > spare * kCapacityPercent / 100) return false;
-
-  const Rate mean_spread = loads_.total_remainder / tors;
-  const auto room = [&](Rate spread) {
-    return std::max(Rate(), paths_.rotors + paths_.statics - relayed - spread) * kCapacityPercent / 100;
-  };
-  const auto buffered = [&](TorId tor, Rate excess) {
-    return excess <= Rate() || excess <= std::min(board_.row(tor).free_buffer, fabric.buffer) *
-                                             kBufferPercent / 100 / board_.flight_time();
-  };
-  return std::ranges::all_of(victims_, [&](const Victim& victim) {
-    const auto [src, dst] = victim.circuit.pair();
-    const Rate sent = load_at(sender(src), when);
-    const Rate received = load_at(receiver(dst), when);
-    const Rate rotor_room = (paths_.rotors - mean_spread) * kCapacityPercent / 100;
-    return buffered(src, sent - room(loads_.senders[src].remainder)) &&
-           buffered(dst, std::max(received - room(mean_spread),
-                                  PacketPaths::rotor_overflow(received, sent, rotor_room)));
   });
 }
 

@@ -4,9 +4,7 @@
 #include <boost/container/static_vector.hpp>
 #include <span>
 
-#include "control/planner/advisers/ledger.h"
-#include "control/planner/packet_paths.h"
-#include "fabric/drain.h"
+#include "control/planner/room.h"
 
 namespace heliostat::planning {
 
@@ -23,18 +21,13 @@ class Staging {
 
   // Whether a move that has been wanted `since` may be made now. If so, the caller must make it.
   bool admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover);
-  // Whether a circuit on a drained port may go for good. Its traffic already counts as having no circuit.
+  // Whether a circuit on a drained port may go for good. The ledger already counts it as gone.
   bool admit_drained(CrossConnect circuit);
-  // Drained static and rotor spines have no room for anything.
-  void set_drained(const DrainSet& drains);
+  void set_drained(const DrainSet& drains) { room_.set_drained(drains); }
   // How soon a refused move is worth offering again.
   [[nodiscard]] Duration retry_after() const { return board_.flight_time() / 12; }
 
  private:
-  struct Victim {
-    CrossConnect circuit;
-    Rate load;
-  };
   using Victims = boost::container::static_vector<Victim, 2 * Move::static_capacity>;
 
   // A loaded circuit that is dark until another is lit.
@@ -43,20 +36,16 @@ class Staging {
     TorPair pair;
     Time expires;
   };
-  // Whether the traffic of circuits that are on their way counts as load.
-  enum class When : std::uint8_t { kNow, kOnceLit };
 
   void find_victims(std::span<const CrossConnect> move);
   bool join_wave(Time now, std::int64_t count);
   [[nodiscard]] bool within_allowance(std::int64_t per_side) const;
-  [[nodiscard]] bool has_room(When when) const;
-  [[nodiscard]] Rate load_at(Side side, When when) const;
+  [[nodiscard]] std::optional<TorPair> gainer(std::span<const CrossConnect> move, Mover mover) const;
   void refill(Time now);
 
   const Board& board_;
-  const Loads& loads_;
   const PlannerSettings& settings_;
-  PacketPaths paths_;
+  Room room_;
   std::int64_t fabric_cap_;
 
   Victims victims_;  // Of the move in hand.

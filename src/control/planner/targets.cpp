@@ -103,6 +103,20 @@ bool Targets::touches_stale(CrossConnect circuit) const {
   return board_.conditions().stale(circuit.dst) || (holder != kNoTor && board_.conditions().stale(holder));
 }
 
+// Whether the port has a loaded circuit whose pair is about to get another, on ports that carry nothing.
+bool Targets::awaits_replacement(Port port) const {
+  const PortTable& ports = board_.ports();
+  const std::optional<CrossConnect> old = ports.holder(port.side, port.spine);
+  if (!old || board_.load(*old) == Rate()) return false;
+  if ((ports.spines_of(old->pair()) & board_.working(old->src) & ~board_.draft().lit(old->src)) != 0)
+    return true;
+  return std::ranges::any_of(std::views::iota(Spine{0}, board_.spines()), [&](Spine spine) {
+    const auto found = pending_.find(Port{sender(old->src), spine});
+    return found != pending_.end() && found->second.dst == old->dst &&
+           is_guess(ports.cost(sender(old->src), spine)) && is_guess(ports.cost(receiver(old->dst), spine));
+  });
+}
+
 void Targets::enqueue(Time now, CrossConnect circuit) {
   const Port key = Port{sender(circuit.src), circuit.spine};
   if (pending_.insert_or_assign(key, Pending{circuit.dst, now}).second) queue_.push_back(key);
@@ -121,6 +135,12 @@ bool Targets::try_draft(Effort& effort, CrossConnect circuit, Time since) {
     const auto loaded = [&](Side side) { return !is_guess(board_.ports().cost(side, circuit.spine)); };
     const bool darkens =
         loaded(sender(circuit.src)) || (circuit.dst != kNoTor && loaded(receiver(circuit.dst)));
+    const PlannerSettings& settings = board_.fabric().planner;
+    if (darkens && settings.rollout == RolloutMode::kLoadAware &&
+        effort.now - since < settings.stage_deadline + 2 * board_.flight_time() &&
+        (awaits_replacement({sender(circuit.src), circuit.spine}) ||
+         (circuit.dst != kNoTor && awaits_replacement({receiver(circuit.dst), circuit.spine}))))
+      return false;
     if (darkens) ledger_.catch_up(effort);
     if (!staging_.admit(effort.now, {&circuit, 1}, since, Mover::kOperator)) return false;
     board_.connect(circuit);

@@ -40,6 +40,7 @@ class Targets {
   [[nodiscard]] bool is_pin(CrossConnect circuit) const;
   [[nodiscard]] bool crosses_pin(CrossConnect circuit) const;
   [[nodiscard]] bool touches_stale(CrossConnect circuit) const;
+  [[nodiscard]] bool awaits_replacement(Port port) const;
   void enqueue(Time now, CrossConnect circuit);
   bool try_draft(Effort& effort, CrossConnect circuit, Time since);
 

@@ -52,7 +52,7 @@ struct PlannerSettings {
     key("dark_ports_percent", self.dark_ports_percent, 1, 100,
         "Most loaded circuits that are dark at once, as a share of all; the size of a fixed wave");
     key("stage_deadline_ms", self.stage_deadline, 0ms, 3600s,
-        "Wait after which one loaded port per ToR moves even without spare capacity");
+        "Wait after which a move may take 90% of the spare capacity, not 75%");
     key("blackout_period_ms", self.blackout_period, 1ms, 3600s,
         "Time between reconfigurations under helios and all_at_once");
     key("round_offset_us", self.round_offset, 0us, 10s,

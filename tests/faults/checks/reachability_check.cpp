@@ -32,11 +32,23 @@ Time ReachabilityCheck::tick(Time now, Outbox& out) {
   return started_at_ + kProbePeriod;
 }
 
-void ReachabilityCheck::judge(const Result<PingReply>& outcome) {
-  // A silent peer is noticed after `quiet_after`, and a new session is asked for within half a lease.
+// A silent peer is noticed after `quiet_after`, and a new session is asked for within half a lease.
+Duration ReachabilityCheck::time_to_notice() const {
   const ControlSettings& control = site_.fabric.control;
-  const Duration time_to_notice = std::max(control.quiet_after, control.lease / 2) + 2 * control.heartbeat();
-  if (started_at_ < cluster_.paths_calm_since() + time_to_notice || !works(request_.src) ||
+  return std::max(control.quiet_after, control.lease / 2) + 2 * control.heartbeat();
+}
+
+// A probe is routed at its source, over the spines that are heard there.
+bool ReachabilityCheck::joins(SpineId spine, TorId from, TorId to) const {
+  return cluster_.is_present(node_of(spine)) &&
+         std::ranges::none_of(std::array{request_.src, from, to}, [&](TorId tor) {
+           return cluster_.was_cut(node_of(spine), node_of(site_.layout.host_of(tor)),
+                                   started_at_ - time_to_notice());
+         });
+}
+
+void ReachabilityCheck::judge(const Result<PingReply>& outcome) {
+  if (started_at_ < cluster_.paths_calm_since() + time_to_notice() || !works(request_.src) ||
       !works(request_.dst))
     return;
   if (!(request_.via == ProbeVia::kStatic ? has_static_path() : has_rotor_path())) return;
@@ -56,7 +68,7 @@ bool ReachabilityCheck::has_static_path() const {
   for (std::size_t next = 0; next < reached.size(); ++next) {
     for (const SpineId spine : site_.fabric.spines(SpineKind::kStatic)) {
       const TorId to = site_.topology.static_dst(spine, reached[next]);
-      if (to != kNoTor && works(to) && cluster_.is_present(node_of(spine)) &&
+      if (to != kNoTor && works(to) && joins(spine, reached[next], to) &&
           std::ranges::count(reached, to) == 0)
         reached.push_back(to);
     }
@@ -66,9 +78,8 @@ bool ReachabilityCheck::has_static_path() const {
 
 bool ReachabilityCheck::has_rotor_hop(TorId src, TorId dst) const {
   return src != dst && works(dst) &&
-         std::ranges::any_of(site_.topology.rotor_links(src, dst), [&](const Topology::RotorLink& link) {
-           return cluster_.is_present(node_of(link.spine));
-         });
+         std::ranges::any_of(site_.topology.rotor_links(src, dst),
+                             [&](const Topology::RotorLink& link) { return joins(link.spine, src, dst); });
 }
 
 bool ReachabilityCheck::has_rotor_path() const {

@@ -22,6 +22,8 @@ class ReachabilityCheck : public Node {
   [[nodiscard]] bool works(TorId tor) const {
     return cluster_.is_present(node_of(site_.layout.host_of(tor)));
   }
+  [[nodiscard]] Duration time_to_notice() const;
+  [[nodiscard]] bool joins(SpineId spine, TorId from, TorId to) const;
   [[nodiscard]] bool has_static_path() const;
   [[nodiscard]] bool has_rotor_hop(TorId src, TorId dst) const;
   [[nodiscard]] bool has_rotor_path() const;

@@ -95,7 +95,7 @@ def drained_carry_nothing(history):
         for probe in history.within("probe", start, end):
             hit = history.disturbed(probe["start"] - RECONNECT_S, probe["end"])
             # Beyond that, a pair may have no other path, and then uses drained parts.
-            if probe["code"] == 0 and sum(node.startswith(("tor", "switch")) for node in hit) <= 1:
+            if probe["code"] == 0 and sum(node.startswith(("tor", "switch", "gateway")) for node in hit) <= 1:
                 route = probe["reply"]["route"]
                 tors = [probe["src"], *(hop["tor"] for hop in route)]
                 if part[0] is None:

@@ -24,7 +24,8 @@ def frozen(history):
 
 def frozen_with_whole_data_plane(history):
     for start, end in frozen(history):
-        if not any(node.startswith(("tor", "switch")) for node in history.disturbed(start - CIRCUITS_BACK_S, end)):
+        disturbed = history.disturbed(start - CIRCUITS_BACK_S, end)
+        if not any(node.startswith(("tor", "switch", "gateway")) for node in disturbed):
             yield start, end
 
 
@@ -75,7 +76,8 @@ def unchanged(history, stretches):
         for spine in history.setup["spines"]["demand_aware"]:
             node = f"switch:{spine}"
             # A silent host holds up moves that were committed long before.
-            if any(out == node or out.startswith("tor") for out in history.disturbed(start - CIRCUITS_BACK_S, end)):
+            disturbed = history.disturbed(start - CIRCUITS_BACK_S, end)
+            if any(out == node or out.startswith(("tor", "gateway")) for out in disturbed):
                 continue
             sights = [sight for sight in epochs[node] if start <= sight[0]["start"] and sight[0]["end"] <= end]
             for event, epoch in sights[1:]:

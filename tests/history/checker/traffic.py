@@ -139,7 +139,7 @@ def out_during(history, probe, kinds):
     """The hosts, and the spines of those kinds, that may have been out of service."""
     spines = {f"switch:{spine}" for kind in kinds for spine in history.setup["spines"][kind]}
     disturbed = history.disturbed(probe["start"] - RECONNECT_S, probe["end"])
-    return {node for node in disturbed if node in spines or node.startswith("tor")}
+    return {node for node in disturbed if node in spines or node.startswith(("tor", "gateway"))}
 
 
 def spares_its_ends(history, probe, out):
@@ -174,7 +174,7 @@ def probes_arrive(history):
 
 @check(3)
 def probes_get_around(history):
-    """They get around any one spine or ToR host that is dead, paused or cut off. Beside a drain, one kind does."""
+    """They get around one spine, host or gateway that is dead, paused or cut off. Beside a drain, one kind does."""
     for probe in history["second probe"]:
         out = out_during(history, probe, ["static", "rotor"])
         if len(out) <= 1 and spares_its_ends(history, probe, out):
@@ -257,7 +257,7 @@ def drops_have_cause(history):
     """While no switch or host is hit, all bytes are accepted and only full buffers drop any."""
     for replay in history.answered("replay"):
         disturbed = history.disturbed(replay["start"] - RECONNECT_S, replay["end"])
-        if not any(node.startswith(("tor", "switch")) for node in disturbed):
+        if not any(node.startswith(("tor", "switch", "gateway")) for node in disturbed):
             counts = replay["reply"]["bytes"]
             sound = counts["refused"] == 0 and not any(counts["dropped"][cause] for cause in FAULT_CAUSES)
             yield expect(sound, replay, f"refused {counts['refused']}, dropped {counts['dropped']}")

@@ -14,6 +14,7 @@ EXTRAS = {
     "gnmi": ("device_reboot_without_majority", "switch_agent_restart", "device_faults"),
     "outside": ("silent_agents",),
     "clocks": ("date_steps", "leases_run_out"),
+    "gateways": ("gateway",),
     "maintenance": ("drain_under_fault", "rollback", "restore"),
 }
 DATE_ERRORS_S = (0.05, 2, 90, 3000)
@@ -28,6 +29,12 @@ class ExtraNemesis(Nemesis):
     def __init__(self, cluster, processes, clients, log, rng, devices):
         super().__init__(cluster, processes, clients, log, rng)
         self._devices = devices
+
+    def gateway(self):
+        """Its hosts move to the other gateway, and return once it is back."""
+        self._break_one("gateway")
+        self._mend()
+        self._hold(WATCHERS)
 
     def forced_resume(self):
         """Gives up three replicas, which may have committed a little more than the other two hold."""

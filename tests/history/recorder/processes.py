@@ -27,13 +27,14 @@ SIGNALS = {
 }
 
 
-def create_folder(binary, out, tors, emulated):
+def create_folder(binary, out, tors, emulated, gateways):
     """Makes a cluster on loopback addresses taken from our process id, so that recordings can run side by side."""
     high, low = divmod(os.getpid(), 256)
     (out / "hosts.txt").write_text("".join(f"127.{1 + high % 254}.{low}.{n}\n" for n in range(1, 9)))
     (out / "fabric.toml").write_text(FABRIC.format(tors=tors))
     words = "cluster init hosts.txt --cluster cluster --fabric fabric.toml --collectors 2".split()
     words += ["--tor-hosts", "4"] if emulated else ["--tor-hosts", str(tors), "--no-emulation"]
+    words += ["--gateways", "2"] if gateways else []
     subprocess.run([binary.resolve(), *words], cwd=out, check=True, stdout=subprocess.DEVNULL)
     return out / "cluster"
 

@@ -75,7 +75,8 @@ def run_rounds(cluster, log, clients, options, play, linger_s=0):
 
 def record_local(options):
     out, extras = options.out, options.extras
-    cluster = Cluster(options.binary, create_folder(options.binary, out, options.tors, "outside" not in extras))
+    folder = create_folder(options.binary, out, options.tors, "outside" not in extras, "gateways" in extras)
+    cluster = Cluster(options.binary, folder)
     rng, equipment_rng = (random.Random(f"{options.seed} {purpose}") for purpose in ("faults", "equipment"))
     devices = Devices(cluster, out, equipment_rng) if "gnmi" in extras else None
     equipment = {"habits": devices.habits, "slowest_move_s": SLOWEST_MOVE_S} if devices else {}

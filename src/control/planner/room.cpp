@@ -1,0 +1,126 @@
+#include "control/planner/room.h"
+
+namespace heliostat::planning {
+namespace {
+
+constexpr std::int64_t kRotorHops = 2;
+constexpr std::int64_t kBufferPercent = 25;
+
+}  // namespace
+
+void Room::set_drained(const DrainSet& drains) {
+  const Fabric& fabric = board_.fabric();
+  const auto left_of = [&](Rate whole, SpineKind kind) {
+    std::int64_t left = 0;
+    for (const SpineId spine : fabric.spines(kind)) left += drains.has({.spine = spine}) ? 0 : 1;
+    return left == 0 ? Rate() : whole * left / static_cast<std::int64_t>(fabric.spine_count(kind));
+  };
+  const PacketPaths whole(fabric);
+  paths_.statics = left_of(whole.statics, SpineKind::kStatic);
+  paths_.rotors = left_of(whole.rotors, SpineKind::kRotor);
+  pairs_.set_drained(drains);
+}
+
+bool Room::admits(const Claim& claim) {
+  const Case with{claim.victims, false, claim.overdue ? kFullPercent : kUsualPercent, claim.brief};
+  const Case without{.once_lit = true, .percent = kFullPercent};
+  if (!fits_fabric(with)) return claim.gainer && !fits_fabric(without);
+  return std::ranges::all_of(claim.victims, [&](const Victim& victim) {
+    const TorPair pair = victim.circuit.pair();
+    const bool may_fill_src = claim.gainer && (claim.overdue || claim.gainer->src == pair.src);
+    const bool may_fill_dst = claim.gainer && (claim.overdue || claim.gainer->dst == pair.dst);
+    return (fits_sender(pair, with) || (may_fill_src && !fits_sender(pair, without))) &&
+           (fits_receiver(pair, with) || (may_fill_dst && !fits_receiver(pair, without)));
+  });
+}
+
+Rate Room::uncarried(TorPair pair, const PairEntry& entry, const Case& terms) const {
+  const Conditions& conditions = board_.conditions();
+  SpineSet spines = board_.ports().spines_of(pair) & ~conditions.down;
+  if (!terms.once_lit) spines &= board_.draft().lit(pair.src);
+  if ((spines & conditions.ever_barred) != 0)
+    spines &= ~conditions.failed[sender(pair.src)] & ~conditions.failed[receiver(pair.dst)];
+  for (const Victim& victim : terms.victims) {
+    if (victim.circuit.pair() == pair) spines &= ~only(victim.circuit.spine);
+  }
+  return entry.demand().beyond(board_.fabric().link, count(spines));
+}
+
+Rate Room::sent_by(TorId src, const Case& terms) const {
+  Rate load;
+  for (const PairEntry& entry : board_.row(src).pairs) load += uncarried({src, entry.dst}, entry, terms);
+  return load;
+}
+
+Rate Room::received_by(TorId dst, const Case& terms) const {
+  const PortTable& ports = board_.ports();
+  Rate load = board_.bound_for(dst);
+  for (SpineSet left = board_.all_spines() & ~ports.empty(receiver(dst)); left != 0;) {
+    const TorPair pair{ports.peer(receiver(dst), first(left)), dst};
+    const PairEntry entry = board_.row(pair.src).find(dst);
+    load -= entry.demand().mean() - uncarried(pair, entry, terms);
+    left &= (left - 1) & ~ports.spines_of(pair);
+  }
+  return load;
+}
+
+// Rows do not say where their remainders go, so a receiver is taken to get the mean.
+Rate Room::mean_spread() const {
+  return loads_.total_remainder / static_cast<std::int64_t>(board_.fabric().tors);
+}
+
+// Evenly spread traffic takes one rotor hop. A pair's traffic takes two, or several static ones, and every
+// hop uses some ToR's uplink. So a side has its own links, less its share of what all ToRs relay for each
+// other.
+Rate Room::spare_beside(Rate spread, const Case& terms) const {
+  const Fabric& fabric = board_.fabric();
+  const Rate total = loads_.total_unplanned + fabric.link * (terms.once_lit ? 0 : board_.draft().awaited());
+  const Rate relayed =
+      total / static_cast<std::int64_t>(fabric.tors) * (paths_.static_hops_percent - 100) / 100;
+  return std::max(Rate(), paths_.rotors + paths_.statics - relayed - spread) * terms.percent / 100;
+}
+
+bool Room::absorbs(TorId tor, Rate excess, const Case& terms) const {
+  const Bytes free = std::min(board_.row(tor).free_buffer, board_.fabric().buffer);
+  return excess <= (terms.buffers ? free * kBufferPercent / 100 / board_.flight_time() : Rate());
+}
+
+bool Room::fits_fabric(const Case& terms) const {
+  const Fabric& fabric = board_.fabric();
+  const auto tors = static_cast<std::int64_t>(fabric.tors);
+  Rate total = loads_.total_unplanned + fabric.link * (terms.once_lit ? 0 : board_.draft().awaited());
+  for (const Victim& victim : terms.victims) total += victim.load;
+  const Rate rotor_left = paths_.rotors * tors - loads_.total_remainder;
+  const Rate spare = (rotor_left > Rate() ? rotor_left / kRotorHops : rotor_left) +
+                     paths_.statics * tors * 100 / paths_.static_hops_percent;
+  return total <= spare * terms.percent / 100;
+}
+
+bool Room::fits_sender(TorPair pair, const Case& terms) const {
+  const Rate spare = spare_beside(board_.row(pair.src).remainder, terms);
+  return absorbs(pair.src, sent_by(pair.src, terms) - spare, terms);
+}
+
+// With the routes that lead there. Relays have next to no buffer.
+bool Room::fits_receiver(TorPair pair, const Case& terms) {
+  const Rate received = received_by(pair.dst, terms);
+  const Rate rotor_spare = std::max(paths_.rotors - mean_spread(), Rate());
+  const Rate overflow =
+      PacketPaths::rotor_overflow(received, sent_by(pair.src, terms), rotor_spare * terms.percent / 100);
+  if (!absorbs(pair.dst, std::max(received - spare_beside(mean_spread(), terms), overflow), terms))
+    return false;
+
+  const Rate own = uncarried(pair, board_.row(pair.src).find(pair.dst), terms);
+  if (own == Rate()) return true;
+  const PairPaths::Relays relays = pairs_.relays(pair.src, pair.dst);
+  const Rate by_rotors = rotor_spare * relays.usable_percent / 100;
+  const Rate relayed = std::min(own, by_rotors);
+  if (relays.skew_percent > 100 &&
+      relayed * relays.skew_percent / 100 + std::min(received - own, rotor_spare - relayed) > rotor_spare)
+    return false;
+  const Rate rest = own - by_rotors * terms.percent / 100;
+  return rest <= Rate() ||
+         absorbs(pair.src, rest - pairs_.static_rate(pair.src, pair.dst) * terms.percent / 100, terms);
+}
+
+}  // namespace heliostat::planning

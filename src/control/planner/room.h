@@ -1,0 +1,70 @@
+// Whether the traffic of circuits that go dark fits on the rotors and static spines.
+#pragma once
+
+#include <span>
+
+#include "control/planner/advisers/ledger.h"
+#include "control/planner/packet_paths.h"
+#include "control/planner/pair_paths.h"
+
+namespace heliostat::planning {
+
+// A loaded circuit that a move would take dark.
+struct Victim {
+  CrossConnect circuit;
+  Rate load;
+};
+
+// The traffic must fit in the fabric as a whole, at each of its two ToRs, and on its pair's own routes. The
+// loads at a ToR are worked out from the newest rows, as the ledger may be a burst behind.
+class Room {
+ public:
+  // The share of the spare capacity that a move may take. The rest is for traffic that starts during the dark
+  // time, and for paths that are less evenly loaded than the mean.
+  static constexpr std::int64_t kUsualPercent = 75;
+  static constexpr std::int64_t kFullPercent = 90;
+
+  struct Claim {
+    std::span<const Victim> victims;
+    bool overdue = false;  // It may fill the paths.
+    bool brief = false;    // The move lights every victim's pair again, so buffers count too.
+    // A pair whose traffic the move takes off these paths for good. Waiting would not help paths that are
+    // overfull without the move, so those do not hold it back: the whole fabric's, this pair's ToRs', or any
+    // once overdue.
+    std::optional<TorPair> gainer;
+  };
+
+  // The arguments outlive this.
+  Room(const Board& board, const Loads& loads)
+      : board_(board), loads_(loads), paths_(board.fabric()), pairs_(board.fabric()) {}
+
+  // Drained static and rotor parts have no room for anything.
+  void set_drained(const DrainSet& drains);
+  [[nodiscard]] bool admits(const Claim& claim);
+
+ private:
+  // One way to count the load and the room.
+  struct Case {
+    std::span<const Victim> victims;
+    bool once_lit = false;  // Circuits that are on their way carry their traffic.
+    std::int64_t percent = kUsualPercent;
+    bool buffers = false;
+  };
+
+  [[nodiscard]] Rate uncarried(TorPair pair, const PairEntry& entry, const Case& terms) const;
+  [[nodiscard]] Rate sent_by(TorId src, const Case& terms) const;
+  [[nodiscard]] Rate received_by(TorId dst, const Case& terms) const;
+  [[nodiscard]] Rate mean_spread() const;
+  [[nodiscard]] Rate spare_beside(Rate spread, const Case& terms) const;
+  [[nodiscard]] bool absorbs(TorId tor, Rate excess, const Case& terms) const;
+  [[nodiscard]] bool fits_fabric(const Case& terms) const;
+  [[nodiscard]] bool fits_sender(TorPair pair, const Case& terms) const;
+  [[nodiscard]] bool fits_receiver(TorPair pair, const Case& terms);
+
+  const Board& board_;
+  const Loads& loads_;
+  PacketPaths paths_;
+  PairPaths pairs_;
+};
+
+}  // namespace heliostat::planning
