@@ -7,8 +7,8 @@
 
 **Fix.** A target that would cut a loaded circuit waits for that pair's replacement on free ports to be lit. [Room](../room-for-a-move.md) follows the pair's routes and the newest rows, and the deadline only narrows the margin.
 
-**Still open.** `squeeze` drops 28 MB, all at receivers. The four worst cases that I looked at before the fix had a new pair of about 390 Gb/s arrive at a ToR with some 700 Gb/s of rotors to spare, and two of them had other circuits of that ToR
-moved meanwhile. I did not find out whether the rest comes from moves that were made just before such a pair began, or would be dropped with no move at all.
+**Still open.** `squeeze` drops 28 MB, all at receivers. In the four worst cases before the fix, a pair of 290 to 390 Gb/s had just begun at a ToR with some 700 Gb/s of rotors to spare.
+I did not find out whether the rest comes from moves that were made just before such a pair began, or would be dropped with no move at all.
 
 **Cost.** A schedule or pin that would drop traffic waits without limit. On `squeeze`, p99 went from 13.3 to 13.2 ms, p99.9 from 22 to 24, and the longest wait from 76 to 204.
 

@@ -54,7 +54,7 @@ class CounterSteps {
     for (const TorId dst : unfinished) active_.add(dst);
     std::ranges::sort(runs_, {}, &ArrivalRun::dst);
     measured_ = {};
-    arrivals_.arrived(self_, end - told, end, runs_);
+    tell(end - told, end);
   }
 
   [[nodiscard]] bool sending() const { return !runs_.empty(); }
@@ -66,6 +66,22 @@ class CounterSteps {
   static constexpr Bytes kLeastHeldBack{4 << 10};
 
   [[nodiscard]] Time step_end(Time now) const { return schedule_.read_after(now) - schedule_.period(); }
+
+  // A listener dates a new rate from the last period of a step. So the first period of a late read is a step
+  // of its own, or the rate before it would stand for all the rest.
+  void tell(Time start, Time end) {
+    const Duration first = schedule_.period();
+    if (end - start >= 2 * first && !runs_.empty()) {
+      std::vector<ArrivalRun> early = runs_;
+      for (std::size_t index = 0; index < early.size(); ++index) {
+        early[index].bytes = Bytes(mul_div(runs_[index].bytes.value, first.count(), (end - start).count()));
+        runs_[index].bytes -= early[index].bytes;
+      }
+      arrivals_.arrived(self_, start, start + first, early);
+      start += first;
+    }
+    arrivals_.arrived(self_, start, end, runs_);
+  }
 
   ReadSchedule schedule_;
   Duration smoothing_;

@@ -48,8 +48,12 @@ Pace::Pace(const PacketBudget& budget, const Fabric& fabric, Role one, Role othe
     most_slack_ = std::min(kMostSlackInGaps * gap_, longest - gap_);
     return;
   }
-  // Collectors' updates already come in batches, and would only wait twice.
-  if ((steers(one) && steers(other)) || one == Role::kClient || other == Role::kClient) return;
+  if (one == Role::kClient || other == Role::kClient) return;
+  if (steers(one) && steers(other)) {
+    gap_ = write_gap(budget, fabric, Role::kController);
+    most_slack_ = kMostSlackInGaps * gap_;
+    return;
+  }
   const auto gap_of = [&](Role role, Role peer) {
     return steers(peer) ? 0s : write_gap(budget, fabric, role);
   };

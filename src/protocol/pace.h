@@ -38,9 +38,10 @@ class Pace {
     const Time earliest = paid_until_ - (kBurst - 1) * (gap_ + slack_);
     return urgent ? earliest : std::max(earliest, last_write_ + hold_);
   }
-  void wrote(Time now) {
+  // A write of several packets costs more, so the next ones merge and fill theirs.
+  void wrote(Time now, std::int64_t packets = 1) {
     last_write_ = now;
-    paid_until_ = std::max(paid_until_, now) + gap_ + slack_;
+    paid_until_ = std::max(paid_until_, now) + gap_ + std::min(slack_ + (packets - 1) * gap_, most_slack_);
   }
 
  private:
@@ -49,7 +50,7 @@ class Pace {
   Duration most_slack_{};
   Duration hold_{};  // After a write, for frames that are not urgent.
   Time last_write_;
-  Time paid_until_;  // Each write costs one gap.
+  Time paid_until_;  // Each packet costs one gap.
 };
 
 }  // namespace heliostat

@@ -130,11 +130,11 @@ TEST_P(PlacementTest, EachHalfOfTheListHoldsAboutHalfOfEveryRole) {
 }
 
 // In one second, on a connection that always has something to send.
-std::size_t writes_allowed(Pace pace, bool urgent) {
+std::size_t writes_allowed(Pace pace, bool urgent, std::int64_t packets_each = 1) {
   std::size_t writes = 0;
   constexpr std::size_t kUnpaced = 1'000'000;
   for (Time now(1h); writes < kUnpaced && (now = std::max(now, pace.due(urgent))) < Time(1h + 1s); ++writes)
-    pace.wrote(now);
+    pace.wrote(now, packets_each);
   return writes;
 }
 
@@ -164,6 +164,17 @@ TEST_P(PlacementTest, PacingHoldsBackOnlyStagesThatComeFasterThanTheBatch) {
   const std::size_t to_switch = writes_allowed(pace_between(cluster_, kController, kSwitch), true);
   EXPECT_LT(4 * to_replica + (16 + cluster_.count(kCollector)) * to_switch, 25'000);
   EXPECT_GT(to_replica, to_switch * 5 / 4);
+}
+
+TEST_P(PlacementTest, TheLeaderStaysWithinTheBudgetWhenEachWriteTakesSeveralPackets) {
+  using enum Role;
+  constexpr std::size_t kPackets = 2;
+  const auto packets_from = [&](Role role) {
+    return kPackets * writes_allowed(pace_between(cluster_, role, kController), true, kPackets);
+  };
+  EXPECT_LT((16 * packets_from(kSwitch)) + (cluster_.count(kCollector) * packets_from(kCollector)) +
+                (4 * packets_from(kController)),
+            25'000);
 }
 
 TEST_P(PlacementTest, NoBudgetIsLowEnoughToHoldUpHeartbeats) {

@@ -187,9 +187,9 @@ Time Mesh::write(Peer& peer, Time now) {
     peer.write_error = std::move(sent.error());
     return now;
   }
+  peer.pace.wrote(now, static_cast<std::int64_t>(1 + (peer.queued.size() / peer.packet_bytes)));
   recycle(peer.queued);
   peer.queued_urgent = false;
-  peer.pace.wrote(now);
   if (peer.connection->unsent_bytes() == 0) peer.largest_frame = 0;
   return kNever;
 }
@@ -265,6 +265,7 @@ void Mesh::attach(Peer& peer, std::unique_ptr<Connection> connection) {
   };
   peer.connection = std::move(connection);
   peer.connection->on_ready(on_ready);
+  peer.packet_bytes = bytes_per_packet(peer.connection->socket());
   const bool small_packets = has_small_packets(peer.connection->socket());
   if (const auto wait = resend_floor(cluster_.site->fabric, self_.role, peer.id.role, small_packets))
     peer.connection->resend_after(*wait);

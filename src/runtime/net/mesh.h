@@ -75,6 +75,7 @@ class Mesh {
   struct Peer {
     NodeId id;
     Pace pace;
+    std::size_t packet_bytes = 1;
     QueueGauge gauge;
     std::optional<ClientProof> client;
     std::unique_ptr<LocalQuery> query;  // Comes before the connection, on one machine.

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <limits>
 #include <optional>
 
 namespace heliostat {
@@ -52,6 +53,11 @@ bool has_small_packets(int socket) {
   constexpr std::uint32_t kLargeBytes = 16'000;
   const std::optional<tcp_info> info = read_info(socket);
   return info && info->tcpi_pmtu < kLargeBytes;
+}
+
+std::size_t bytes_per_packet(int socket) {
+  const std::optional<tcp_info> info = read_info(socket);
+  return info && info->tcpi_snd_mss > 0 ? info->tcpi_snd_mss : std::numeric_limits<std::uint32_t>::max();
 }
 
 bool has_given_up(int socket) {

@@ -24,6 +24,8 @@ bool has_given_up(int socket);
 void resend_soon(int socket, Duration least_wait = 20ms);
 // Whether it is TCP, on a path with an ordinary MTU.
 bool has_small_packets(int socket);
+// The most that one packet carries. Huge for a Unix socket.
+std::size_t bytes_per_packet(int socket);
 
 // Such as AF_UNIX.
 int domain_of(int socket);
