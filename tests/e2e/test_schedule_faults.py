@@ -29,7 +29,8 @@ def test_old_circuits_stay_until_the_new_ones_are_lit(heliostat, tmp_path, fault
         return sum(summary["bytes"]["dropped"].values())
 
     # The rotors' relays overflow a little at this load, whatever the schedule does.
-    assert dropped(*inputs) < dropped(*inputs[:4], "--out", "no-fault") + 10**6
+    (tmp_path / "still.jsonl").write_text("".join((tmp_path / "plan.jsonl").read_text().splitlines(True)[:5]))
+    assert dropped(*inputs) < dropped("--trace", "t.csv", "--schedule", "still.jsonl", "--out", "still")
     with open(tmp_path / "r" / "circuits.csv", newline="") as file:
         circuits = {int(row["spine"]): row for row in csv.DictReader(file)}
     last_lit_us = max(int(circuits[spine]["up_us"]) if spine in circuits else 440_000 for spine in range(52, 56))
