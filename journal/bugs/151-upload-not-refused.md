@@ -8,6 +8,8 @@
 
 **Fix.** A part has no effect, so it is waited for only while some replica names a leader. After that the rules for a call with no leader hold.
 
+The script that first showed it empties its replicas first, so it was rerun with the forced resume that empty replicas now need. It was refused in 0.7 s.
+
 **Cost.** None.
 
 **Test.** `IsRefusedWithinASecondIfItsUploadLosesTheMajority` in `tests/sim/large_schedule_test.cpp`.
