@@ -52,7 +52,8 @@ class ReplicaForceResume final : public OperatorCommand {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     std::vector<ReplicaId> gone;
     for (const std::int64_t number : gone_) gone.push_back(HELIO_TRY(replica_id(cluster, number)));
-    // A replica that has just died counts as heard for a few election timeouts, and a busy one may miss a question.
+    // A replica that has just died counts as heard for a few election timeouts, and a busy one may miss a
+    // question.
     const Duration patience =
         std::min<Duration>(1s + 8 * cluster.site->fabric.consensus.election_timeout, 10s);
     const Time deadline = clock_now() + patience;
