@@ -59,3 +59,9 @@ The first model also had a variant without the rule that most voters must have a
 alone is enough. The rule stays: it keeps such a leader from being elected at all, and asks before a majority's loss is accepted.
 
 `spec/founding.pml` holds over 29,444 states. With three writes, `ANY_LOG` held too: it takes a fourth to show the mixture.
+
+A replica that a forced resume had given up used to stop when it was added again, and ask to be emptied. At seed 2979 the leader that was given up
+still ran, and refilled the empty folder before the true one could, every time. Such a replica now starts over by itself, and keeps the new term.
+
+At seed 3107 a leader of replaced voters held the loyalty of the one true voter that it shared, so the others never had a unanimous election. A
+candidate that shows a later committed change of voters now ends that loyalty.

@@ -73,7 +73,7 @@ TEST_F(Forced, OneOfThemCanBeAddedAgain) {
   EXPECT_THAT(history(3).payloads, ElementsAre("kept"));
 }
 
-TEST_F(Forced, OneWhoseSnapshotIsPastTheirWholeLogSaysWhyItCannotRejoin) {
+TEST_F(Forced, OneWhoseSnapshotIsPastTheirWholeLogSetsItAsideAndRejoins) {
   isolate({2, 3, 4});
   for (const int id : {2, 3, 4}) start(id);
   ASSERT_TRUE(run_until([&] { return raft(2).leading(); }));
@@ -83,8 +83,10 @@ TEST_F(Forced, OneWhoseSnapshotIsPastTheirWholeLogSaysWhyItCannotRejoin) {
   EXPECT_EQ(ask(leader(), [](Raft& raft) { return raft.add_member(ReplicaId(3)); }), "");
   kill(3);
   start(3);
-  ASSERT_TRUE(run_until([&] { return raft(3).failure().has_value(); }));
-  EXPECT_THAT(raft(3).failure()->message, HasSubstr("a forced resume has given it up"));
+  run_for(200ms);
+  ASSERT_TRUE(settle());
+  EXPECT_THAT(history(3).payloads, ElementsAre("kept"));
+  EXPECT_TRUE(machine(3).disk.contains(kGivenUpSnapshotFile));
 }
 
 TEST_F(Forced, TheOtherSideGetsAnotherGenerationIfItIsForcedToo) {

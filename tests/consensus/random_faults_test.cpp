@@ -128,8 +128,6 @@ class Storm {
   void use(int id) {
     if (!cluster_.up(id) || cluster_.machine(id).process->paused_until > cluster_.now()) return;
     Raft& raft = cluster_.raft(id);
-    if (raft.failure() && forces_ && raft.failure()->message.contains("a forced resume has given it up"))
-      return cluster_.crash(id);
     cluster_.referee.require(!raft.failure(), "a replica stopped");
     if (raft.trusted() && (raft.leading() || raft.leader() != ReplicaId(id)) && !on_an_old_memo(id))
       lost_ = lost_ - ReplicaSet::of(ReplicaId(id));

@@ -176,8 +176,6 @@ class Upheaval {
         voters_ = add ? voters_ | ReplicaSet::of(id) : voters_ - ReplicaSet::of(id);
         return wait(50ms);
       }
-      // One that holds entries which were given up stops, and asks for this.
-      if (add && simulator_.node(node_of(id)) == nullptr) empty_disks(ReplicaSet::of(id));
       wait(100ms);
     }
     require(false, Check::kConvergence, "replica {} cannot be added or removed: {}", id, reply.text);

@@ -185,8 +185,9 @@ class Raft {
     Time lost_at = kLongAgo;
     Time disconnected_at = kLongAgo;
     bool resigned = false;  // In this replica's favour.
-    bool has_later_voters = false;
-    bool disowns = false;  // It contradicts entries that this replica committed with the earlier voters.
+    std::uint64_t voter_changes = 0;
+    bool overrules = false;  // It is of a later generation, or has later voters.
+    bool disowns = false;    // It contradicts entries that this replica committed with the earlier voters.
     Snapshot arriving;
   };
   struct Vote {

@@ -102,6 +102,15 @@ bool Raft::stays_out_of_trial(ReplicaId from, const RaftMessage& message) {
 }
 
 void Raft::on_vote_request(ReplicaId from, const RaftMessage& message, const VoteRequest& request) {
+  // A leader that lacks a committed change of voters has been replaced, and must not keep a true voter loyal.
+  const Ancestry& theirs = message.ancestry;
+  if (message.term == term_ && theirs.log == log_id() &&
+      generation_of(theirs.last.term) == generation_of(term_)) {
+    const std::uint64_t committed =
+        theirs.voter_changes - (theirs.voters_changing && theirs.voter_changes > 0 ? 1 : 0);
+    if (leader_state_ && committed > log_.members().voter_changes) step_down("its voters have been replaced");
+    if (following_ && committed > following_->voter_changes) loyal_until_ = kLongAgo;
+  }
   const Verdict verdict = judge(from, message.term, request);
   if (verdict == Verdict::kLogBehind && request.last.index > 0) outvoted_at_ = pacer_.now();
   if (verdict == Verdict::kGranted && !request.trial) {

@@ -25,8 +25,8 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
     following_ = Following{from, message.sender};
     note(fmt::format("following replica {} in term {}", from, term_count(term_)));
   }
-  following_->has_later_voters =
-      !left_behind() && message.ancestry.voter_changes > log_.members().voter_changes;
+  following_->voter_changes = message.ancestry.voter_changes;
+  following_->overrules = left_behind() || message.ancestry.voter_changes > log_.members().voter_changes;
   if (message.ancestry.settled) {
     storage_.name_log(message.ancestry.log);
   } else if (log_.last().index == 0) {
@@ -111,17 +111,18 @@ void Raft::reject(const Append& append) {
 }
 
 // Drops the entries from `index` on, which the leader contradicts. Stops the replica if any had committed,
-// unless it committed them with voters that had been replaced: then it is about to start over.
+// unless it committed them with voters that were replaced or given up: then it is about to start over.
 bool Raft::overwrite_from(LogIndex index) {
-  if (index <= commit_ && following_->has_later_voters) {
+  if (index <= commit_ && following_->overrules) {
     following_->disowns = true;
     return false;
   }
   if (index <= commit_) {
-    fail(fmt::format(
-        "the leader lacks entry {}, which this replica holds as committed: a forced resume has given it up. "
-        "To rejoin, move this replica's data folder away and restart it",
-        index));
+    fail(
+        fmt::format("the leader lacks entry {}, which this replica holds as committed: most disks have gone "
+                    "back in time. "
+                    "To rejoin, move this replica's data folder away and restart it",
+                    index));
     return false;
   }
   if (index <= log_.last().index) {
