@@ -114,9 +114,9 @@ void LogCheck::sent(Time /*now*/, Life from, NodeId /*to*/, const Message& messa
               Check::kLog, "drain {} was called safe while it had a circuit", reply->id);
       drains_done_.emplace(committed() + tail(last_led_[from]).size(), reply->id);
     }
-    // A refusal may be a sole voter's only sign that the pin or drain in its way has committed.
-    if (reply->outcome == Outcome::kInvalid && members_.voters.size() == 1)
-      commit_until(last_led_[from], [] { return false; });
+    // A sole voter sends no appends, so a request whose answer was lost would commit unseen.
+    const bool leads = reply->outcome == Outcome::kInvalid || (reply->status && reply->status->leading);
+    if (leads && members_.voters.size() == 1) commit_until(last_led_[from], [] { return false; });
     if (reply->wiring) require_committed(from, reply->wiring->epoch, "showed");
   } else if (const auto* record = std::get_if<Record>(&message)) {
     for (const Event& event : record->events)
