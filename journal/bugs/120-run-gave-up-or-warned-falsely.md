@@ -20,6 +20,9 @@ A hop counts as movement. A drain is asked for again until it ends. A reminder n
 
 I first took the false warning for a mix-up between the two warnings at a run's end. That was real, and is mended, but the warning stayed: the fabric was empty, and the feeder was not finished.
 
+Mending the warnings then broke a replay of a recording. I asked whether the schedule was over in every round, and no longer only once the fabric had drained, so a recorded stage of the last
+moments counted as outlasting the traffic, and the replay ran 20 ms longer. A model that was moving notices into the log noticed it.
+
 ## Cost
 
 None.

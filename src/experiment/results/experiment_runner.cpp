@@ -279,9 +279,9 @@ class PollingRunner final : public ExperimentRunner {
         round_began > stirred_at_ + kFramesToFinishFlow * site_.fabric.data_plane.frame_period;
     const Time idle_since = schedule_ ? std::max(progress_at_, schedule_->last_step_at()) : progress_at_;
     const bool stalled = now > idle_since + kStalledAfter + 2 * site_.fabric.control.lease;
+    if (!stalled && !(drained && drains_.finished())) return;
     const bool schedule_ran = schedule_over(now, round_began);
-    const bool over = drained && drains_.finished() && schedule_ran;
-    if ((!over && !stalled) || lift_faults(now)) return;
+    if ((!stalled && !schedule_ran) || lift_faults(now)) return;
     if (!empty) ending_.warnings.emplace_back("the run was ended before the fabric had drained");
     if (!schedule_ran) ending_.warnings.emplace_back(kScheduleUnfinished);
     close(now);
