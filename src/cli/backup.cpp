@@ -28,8 +28,10 @@ class BackupCommand final : public OperatorCommand {
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     // Before the call, so that a wrong name costs the leader nothing and no huge file is read.
-    if (std::error_code ignored; std::filesystem::exists(path_, ignored))
-      HELIO_TRY(check_is_backup(HELIO_TRY(read_backup_file(path_))));
+    if (std::error_code ignored; std::filesystem::exists(path_, ignored)) {
+      const auto held = HELIO_TRY(read_backup_file(path_));
+      HELIO_TRY(check_is_backup(held));
+    }
     const OperatorReply reply = HELIO_TRY(call_controller(cluster, TakeBackup{}, call_));
     if (reply.outcome == Outcome::kDone) {
       HELIO_TRY(save_whole_file(path_, backup_file(reply), kPrivateFile, [&](const std::string& held) {

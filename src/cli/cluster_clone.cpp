@@ -7,6 +7,7 @@
 #include "drivers/gnmi/devices_file.h"
 #include "drivers/tors_file.h"
 #include "runtime/data_folder.h"
+#include "runtime/runtime.h"
 
 namespace heliostat {
 namespace {

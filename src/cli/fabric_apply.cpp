@@ -27,13 +27,14 @@ class FabricApply final : public OperatorCommand {
   }
 
   Result<> run() override {
-    const Descriptor turn = HELIO_TRY(wait_for_turn(HELIO_TRY(cluster_.load()).folder));
+    const auto folder = HELIO_TRY(cluster_.load()).folder;
+    const Descriptor turn = HELIO_TRY(wait_for_turn(folder));
     const Cluster cluster = HELIO_TRY(cluster_.load());  // As the command before this one has left it.
     const Fabric& current = cluster.site->fabric;
     const Fabric next = HELIO_TRY(load_next_fabric(path_, current));
     const bool grows = next.tors > current.tors;
-    OperatorReply reply =
-        HELIO_TRY(call_controller(cluster, HELIO_TRY(fabric_request(cluster, next)), call_));
+    const auto request = HELIO_TRY(fabric_request(cluster, next));
+    OperatorReply reply = HELIO_TRY(call_controller(cluster, request, call_));
     if (reply.outcome != Outcome::kDone || (grows && !supervised_here(cluster)))
       return present(reply, "The log is ready for more ToRs.");
     if (grows) {

@@ -38,7 +38,7 @@ Result<> write_whole_file(const fs::path& path, std::string_view text) {
 }
 
 Result<> write_page(const fs::path& path, std::string_view html) {
-  if (!is_standard_output(path) && begins_like(path, kPagePattern) && seal_of(path) == Seal::kNone)
+  if (!is_standard_output(path) && begins_like(path, kPagePattern) && seal_of(path) == SealState::kNone)
     HELIO_TRY(set_aside(path));
   const std::unique_ptr<OutputFile> file = HELIO_TRY(create_sealed_file(path, "a report"));
   HELIO_TRY(file->write(sealed_page(html)));

@@ -84,9 +84,9 @@ class EarlierRun {
     if (!is_regular_file(symlink_status(path, error))) return FileOrigin::kUsers;
     const auto listed = checksums_.find(file.name);
     if (listed != checksums_.end() && listed->second == checksum_of(path)) return FileOrigin::kOurs;
-    const Seal seal = seal_of(path);
-    if (seal == Seal::kWhole) return FileOrigin::kOurs;
-    if (seal == Seal::kBroken || listed != checksums_.end()) return FileOrigin::kUsers;
+    const SealState seal = seal_of(path);
+    if (seal == SealState::kWhole) return FileOrigin::kOurs;
+    if (seal == SealState::kBroken || listed != checksums_.end()) return FileOrigin::kUsers;
     if (file.users_write_it && !kept_no_checksums_) return FileOrigin::kUsers;
     // A standing cluster keeps files of these names.
     if (is_written_in_place(file.name) && is_present(folder_ / "cluster.toml")) return FileOrigin::kUsers;
@@ -190,7 +190,7 @@ ResultsFolder::~ResultsFolder() {
   Checksums checksums = left_alone_;
   for (const std::string_view name : to_list_) {
     const fs::path file = path_ / name;
-    if (is_written_in_place(name) ? is_present(file) : seal_of(file) == Seal::kWhole)
+    if (is_written_in_place(name) ? is_present(file) : seal_of(file) == SealState::kWhole)
       checksums.emplace(name, checksum_of(file));
   }
   std::ignore = write_list(path_, checksums);  // The seals remain.

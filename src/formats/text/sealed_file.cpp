@@ -47,12 +47,12 @@ std::string checksum_of_rest(std::ifstream& file) {
   return checksum.text();
 }
 
-Seal seal_within(const fs::path& path) {
-  if (!begins_like(path, kPageSealStart)) return Seal::kNone;
+SealState seal_within(const fs::path& path) {
+  if (!begins_like(path, kPageSealStart)) return SealState::kNone;
   std::ifstream file(path);
   const std::string line = read_up_to(file, kPageSealStart.size() + kChecksumDigits + kPageSealEnd.size());
   const bool whole = line == fmt::format("{}{}{}", kPageSealStart, checksum_of_rest(file), kPageSealEnd);
-  return whole ? Seal::kWhole : Seal::kBroken;
+  return whole ? SealState::kWhole : SealState::kBroken;
 }
 
 fs::path hidden_seal_of(const fs::path& path) {
@@ -81,7 +81,7 @@ std::string sealed_checksum(const fs::path& path) {
 
 bool may_replace(const fs::path& path) {
   std::error_code missing;
-  return !exists(path, missing) || fs::is_empty(path, missing) || seal_of(path) == Seal::kWhole;
+  return !exists(path, missing) || fs::is_empty(path, missing) || seal_of(path) == SealState::kWhole;
 }
 
 class SealedOutput final : public OutputFile {
@@ -124,11 +124,11 @@ std::string checksum_of(const fs::path& path) {
   return checksum_of_rest(file);
 }
 
-Seal seal_of(const fs::path& path) {
-  if (const Seal within = seal_within(path); within != Seal::kNone) return within;
+SealState seal_of(const fs::path& path) {
+  if (const SealState within = seal_within(path); within != SealState::kNone) return within;
   const std::string sealed = sealed_checksum(path);
-  if (sealed.empty()) return Seal::kNone;
-  return sealed == checksum_of(path) ? Seal::kWhole : Seal::kBroken;
+  if (sealed.empty()) return SealState::kNone;
+  return sealed == checksum_of(path) ? SealState::kWhole : SealState::kBroken;
 }
 
 bool begins_like(const fs::path& path, std::string_view pattern) {

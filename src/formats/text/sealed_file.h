@@ -18,8 +18,8 @@ namespace heliostat {
 // In hexadecimal.
 std::string checksum_of(const std::filesystem::path& path);
 
-enum class Seal : std::uint8_t { kNone, kWhole, kBroken };
-Seal seal_of(const std::filesystem::path& path);
+enum class SealState : std::uint8_t { kNone, kWhole, kBroken };
+SealState seal_of(const std::filesystem::path& path);
 
 // Whether the regular expression matches somewhere in the first kilobyte of a regular file.
 bool begins_like(const std::filesystem::path& path, std::string_view pattern);
