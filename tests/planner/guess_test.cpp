@@ -1,4 +1,7 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <map>
 
 #include "planner/support/random_demand.h"
 
@@ -112,6 +115,99 @@ TEST(Guess, LeavesABusyPairItsOldCircuitThoughANewOneIsWronglySaidToBeLit) {
   expect(rig, 0, 2, 1);
   rig.run(2ms);
   EXPECT_TRUE(rig.has({1, 0, 1}));
+}
+
+// Follows a rig's stages, and counts those in which a guess darkens the last lit circuit of a busy pair.
+class GuessWatch {
+ public:
+  explicit GuessWatch(const Rig& rig) : rig_(rig) {}
+
+  // Call before the demand changes again.
+  void read_new_stages() {
+    for (; read_ < rig_.stages().size(); ++read_) read(rig_.stages()[read_]);
+  }
+  [[nodiscard]] int thefts() const { return thefts_; }
+
+ private:
+  [[nodiscard]] bool busy(TorId src, TorId dst) const {
+    return std::ranges::count(rig_.rows()[src.value].pairs, dst, &PairDemand::dst) > 0;
+  }
+
+  void read(const Rig::TimedStage& staged) {
+    std::vector<Circuit> taken;
+    std::erase_if(lit_at_, [&](const auto& entry) {
+      const auto& [old, lit_at] = entry;
+      bool by_guess = false;
+      bool by_other = false;
+      for (const Change& change : staged.stage.changes) {
+        if (change.spine != old.spine || (change.src != old.src && change.dst != old.dst)) continue;
+        (change.dst == kNoTor || busy(change.src, change.dst) ? by_other : by_guess) = true;
+      }
+      if (by_guess && !by_other && lit_at <= staged.at && busy(old.src, old.dst)) taken.push_back(old);
+      return by_guess || by_other;
+    });
+    for (const Circuit& old : taken) {
+      const bool has_another = std::ranges::any_of(lit_at_, [&](const auto& entry) {
+        return entry.first.src == old.src && entry.first.dst == old.dst && entry.second <= staged.at;
+      });
+      if (!has_another) ++thefts_;
+    }
+    for (const auto& [spine, src, dst] : staged.stage.changes) {
+      if (dst != kNoTor) lit_at_[{spine, src, dst}] = staged.at + rig_.fabric().demand_aware.reconfiguration;
+    }
+  }
+
+  const Rig& rig_;
+  std::map<Circuit, Time> lit_at_;
+  std::size_t read_ = 0;
+  int thefts_ = 0;
+};
+
+int thefts_under_random_traffic(std::uint64_t seed) {
+  Random random(seed);
+  const std::size_t tors = 8 + random.below(8);
+  Rig rig(fabric_of(tors, 3 + random.below(4)));
+  GuessWatch watch(rig);
+  const auto any_rate = [&] { return gbps(random.chance(0.6) ? 90 : 190); };
+  for (int turn = 0; turn < 500; ++turn) {
+    for (DemandRow row : rig.rows()) {
+      for (PairDemand& pair : row.pairs) {
+        if (random.chance(0.2)) pair.rate = any_rate();
+      }
+      if (!row.pairs.empty() && random.chance(0.2))
+        row.pairs.erase(row.pairs.begin() + any_below(random, row.pairs.size()));
+      rig.report(row);
+    }
+    for (std::size_t pair = 0; pair < tors / 6; ++pair) {
+      const Rig::Link real = any_link(random, rig.fabric());
+      rig.demand(real.src, real.dst, any_rate());
+      const Rig::Link guess = any_link(random, rig.fabric());
+      expect(rig, guess.src, guess.dst, random.below(3), random.between(50, 100));
+    }
+    rig.run(random.between(1ms, 20ms));
+    watch.read_new_stages();
+  }
+  return watch.thefts();
+}
+
+// Expected to fail: bug 75.
+TEST(Guess, NeverDarkensABusyPairUnderRandomTraffic) {
+  int thefts = 0;
+  for (std::uint64_t seed = 0; seed < 40; ++seed) thefts += thefts_under_random_traffic(seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(thefts, 0), "thefts");
+}
+
+// Expected to fail: bug 75.
+TEST(Guess, LeavesABusyPairItsSpareCircuitWhileItsOtherIsShifted) {
+  Rig rig(fabric_of(8, 3), {{0, 0, 1}, {1, 0, 1}, {1, 2, 3}, {2, 2, 4}});
+  for (const auto& [src, dst] : {std::pair{0, 1}, {2, 3}, {2, 4}}) rig.demand(src, dst, gbps(90));
+  rig.pin({{1, 2, 3}, {2, 2, 4}});
+  rig.run(50ms);
+  rig.demand(2, 1, gbps(90));
+  expect(rig, 0, 5, 2);
+  rig.run(2ms);
+  ASSERT_TRUE(rig.has({0, 2, 1}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(rig.has({1, 0, 1})), "rig.has");
 }
 
 TEST(Guess, TakesSparePortsWhileNeedsThatCannotBeMetKeepTheAdvisersBusy) {
