@@ -90,6 +90,9 @@ class ThreadedPlanner final : public Planner {
   void add_target(Time now, std::span<const Change> changes) override {
     add_orders(changes.size(), &Planner::add_target, now, std::vector(changes.begin(), changes.end()));
   }
+  void follow(Time now, std::span<const Change> changes) override {
+    add_input(&Planner::follow, now, std::vector(changes.begin(), changes.end()));
+  }
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) override {
     if (!has_answer(src, dst)) return Interruption(*this)->explain(now, src, dst);
     return std::exchange(question_, nullptr)->answer;

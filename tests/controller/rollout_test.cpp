@@ -35,6 +35,7 @@ class PlannedAhead final : public Planner {
   void add_target(Time /*now*/, std::span<const Change> changes) override {
     EXPECT_TRUE(changes.empty() || paused_) << "a step reached the planner ahead of its pause";
   }
+  void follow(Time /*now*/, std::span<const Change> /*changes*/) override {}
   [[nodiscard]] std::size_t target_left() const override { return 0; }
   [[nodiscard]] bool holds_earlier_moves() const override { return returned_ < stages_; }
   [[nodiscard]] std::string explain(Time /*now*/, TorId /*src*/, TorId /*dst*/) override { return {}; }
@@ -102,6 +103,24 @@ TEST_F(RolloutTest, AScheduleThatPausesPlanningWaitsForEarlierStagesAsAPauseDoes
   rollout_.committed(now, entry);
   rollout_.advance(now + 1ms);
   EXPECT_TRUE(rollout_.winding_down());
+}
+
+// The planner offers to disconnect ToRs 0, 1 and 2.
+TEST_F(RolloutTest, BesideAStagedScheduleItRemovesOnlyDrainedCircuitsThatNoStepHasReplaced) {
+  const Time now = links_.survey_deadline();
+  const auto change = [](int src, int dst) { return Change{SpineId(2), TorId(src), TorId(dst)}; };
+  const Schedule schedule{true, {{0s, {{change(0, 3)}}}, {500ms, {{change(0, 4)}}}}};
+  ASSERT_TRUE(state_.apply(Token(1), StageEntry{.stage = {{change(0, 5), change(1, 6), change(2, 7)}}}));
+  for (const Entry& entry : {Entry(DrainEntry{RequestId(1), {{.tor = TorId(5)}, true}}),
+                             Entry(DrainEntry{RequestId(2), {{.tor = TorId(6)}, true}}),
+                             Entry(ScheduleEntry{RequestId(3), now, true, schedule, now})}) {
+    ASSERT_TRUE(state_.apply(Token(1), entry));
+    rollout_.committed(now, entry);
+  }
+  rollout_.advance(now);
+  ASSERT_THAT(proposed_, testing::SizeIs(2));
+  EXPECT_THAT(proposed_[0].stage.changes, testing::ElementsAre(change(0, 3)));
+  EXPECT_THAT(proposed_[1].stage.changes, testing::ElementsAre(change(1, kNoTor.value)));
 }
 
 }  // namespace

@@ -35,6 +35,7 @@ void Rollout::committed(Time now, const Entry& entry) {
   std::visit(Overloaded{
                  [&](const StageEntry& staged) {
                    count_committed();
+                   if (following_) planner_->follow(now, staged.stage.changes);
                    if (staged.step) player_.step_committed(now);
                  },
                  [&](const TargetEntry&) {
@@ -50,7 +51,8 @@ void Rollout::committed(Time now, const Entry& entry) {
                    const auto* pins = std::get_if<SetPins>(&setting.change);
                    if (pins != nullptr && !pins->unpin.empty()) forget_withdrawn_changes();
                    if (pins == nullptr ? state_.facts().paused : !pins->pin.empty()) drain_earlier_moves();
-                   if (planner_ && pins != nullptr) planner_->set_pins(now, state_.facts().pins);
+                   if (planner_ && !following_ && pins != nullptr)
+                     planner_->set_pins(now, state_.facts().pins);
                  },
                  [&](const RestoreEntry& restore) {
                    stop_planner();
@@ -79,7 +81,7 @@ void Rollout::take_schedule(Time now, const ScheduleEntry& entry) {
 }
 
 void Rollout::count_committed() {
-  --uncommitted_;
+  if (--uncommitted_ == 0) displaced_.clear();
   if (orphans_ > 0) --orphans_;
 }
 
@@ -98,11 +100,7 @@ void Rollout::forget_withdrawn_changes() {
 Time Rollout::advance(Time now) {
   const CommittedFacts& facts = state_.facts();
   const bool by_script = scripted(now);
-  if (by_script || !facts.halted.empty()) {
-    stop_planner();
-  } else if (!planner_ && uncommitted_ == 0) {
-    start_planner(now);
-  }
+  choose_planner(now, by_script);
   // A new leader's planner takes in the rows while the switches answer.
   if (!switches_.surveyed(now)) return switches_.survey_deadline();
   if (planner_ && !std::exchange(knows_switches_, true)) switches_.feed(now, planner_.get());
@@ -123,7 +121,39 @@ bool Rollout::scripted(Time now) {
   if (!facts.schedule || !facts.schedule->schedule.staged) return false;
   const bool has_work = !facts.paused || !facts.drains.empty() || state_.has_target();
   if (player_.has_steps_in_flight() || !has_work) return true;
-  return player_.due(now) <= now + (planner_ && !facts.paused ? 0s : kShortestPlanning);
+  return player_.due(now) <= now + (planner_ && !following_ && !facts.paused ? 0s : kShortestPlanning);
+}
+
+bool Rollout::drain_awaits_circuits() const {
+  return std::ranges::any_of(state_.facts().drains.parts, [&](const Drain& part) {
+    return (!part.spine || state_.steers(*part.spine)) && !state_.facts().emptied.has(part);
+  });
+}
+
+// A planner starts from the committed wiring, so the stages of the one before it must have committed. One
+// that follows a staged schedule hears of its steps as they commit, and so need not wait for those.
+void Rollout::choose_planner(Time now, bool by_script) {
+  const bool wanted = state_.facts().halted.empty() && (!by_script || drain_awaits_circuits());
+  if (!wanted || following_ != by_script) stop_planner();
+  if (!wanted || planner_) return;
+  if (by_script ? orphans_ > 0 || player_.due(now) > now + kShortestPlanning : uncommitted_ > 0) return;
+  following_ = by_script;
+  start_planner(now);
+}
+
+// The committed circuit on the change's transmit port, if it should be drained.
+std::optional<Circuit> Rollout::drained_circuit_at(const Change& change) const {
+  const Circuit held{change.spine, change.src, state_.wiring()[change.spine].dst_of(change.src)};
+  return held.dst != kNoTor && state_.facts().drains.covering(held) ? std::optional(held) : std::nullopt;
+}
+
+// A step may have given the port another circuit since the planner chose to disconnect it.
+void Rollout::keep_only_drains(Stage& stage) const {
+  stage.blackout = false;
+  std::erase_if(stage.changes, [&](const Change& change) {
+    const std::optional<Circuit> drained = drained_circuit_at(change);
+    return change.dst != kNoTor || !drained || displaced_.contains(*drained);
+  });
 }
 
 // A pin may be older than the staged schedule, whose steps leave its ports alone.
@@ -154,7 +184,7 @@ Time Rollout::start_due_steps(Time now) {
     const ScheduleStep& step = running->schedule.steps[*due];
     const StepOf step_of{running->request, *due};
     if (running->schedule.staged) {
-      if (planner_) stop_planner();  // The date may have reached the step since scripted() read it.
+      if (!following_) stop_planner();  // The date may have reached the step since scripted() read it.
       propose(StageEntry{now, now, stage_of(step), step_of});
     } else {
       propose(TargetEntry{step_of, step.stage.changes, true});
@@ -169,7 +199,7 @@ Time Rollout::plan(Time now) {
   if (now < plan_from_) return plan_from_;
   if (uncommitted_ >= kMostUncommitted) return kNever;
   Time next = kNever;
-  planner_->set_paused(state_.facts().paused);
+  planner_->set_paused(following_ || state_.facts().paused);
   if (!being_planned_) {
     Plan plan = planner_->plan(now);
     next = plan.next;
@@ -184,6 +214,13 @@ Time Rollout::plan(Time now) {
       return plan_from_;
     }
   }
+  if (being_planned_ && following_) {
+    keep_only_drains(being_planned_->stage);
+    if (being_planned_->stage.changes.empty()) {
+      being_planned_.reset();
+      next = plan_from_ = now;
+    }
+  }
   if (being_planned_) {
     if (proposer_.is_writing_notices()) return kNever;
     being_planned_->proposed_at = now;
@@ -196,7 +233,7 @@ Time Rollout::plan(Time now) {
     draining_ = false;
     orphans_ = uncommitted_;
   }
-  if (target_open_ && planner_->target_left() == 0) {
+  if (target_open_ && !following_ && planner_->target_left() == 0) {
     target_open_ = false;
     ++reaching_;
     propose(TargetReachedEntry{});
@@ -210,6 +247,11 @@ void Rollout::propose(const Entry& entry) {
     for (const auto& [spine, src, dst] : staged->stage.changes) {
       if (src == TorId(0) || dst == first_port_[spine]) first_port_[spine] = src == TorId(0) ? dst : kNoTor;
     }
+    if (state_.facts().schedule && !state_.facts().drains.empty()) {
+      for (const Change& change : staged->stage.changes) {
+        if (const std::optional<Circuit> drained = drained_circuit_at(change)) displaced_.insert(*drained);
+      }
+    }
   }
   proposer_.propose(entry);
 }
@@ -217,11 +259,12 @@ void Rollout::propose(const Entry& entry) {
 void Rollout::start_planner(Time now) {
   planned_with_.planner = state_.fabric().planner;
   planner_ = planners_(planned_with_, state_.wiring(), now);
-  planner_->set_paused(state_.facts().paused);
+  planner_->set_paused(following_ || state_.facts().paused);
   knows_switches_ = false;
   demand_.feed(now, planner_.get());
-  planner_->set_pins(now, state_.facts().pins);
+  if (!following_) planner_->set_pins(now, state_.facts().pins);
   if (!state_.facts().drains.empty()) planner_->set_drained(now, state_.facts().drains);
+  if (following_) return;
   planner_->add_target(now, state_.target());
   target_open_ = state_.has_target();
 }
@@ -232,15 +275,16 @@ void Rollout::stop_planner() {
   demand_.feed(kLongAgo, nullptr);
   planner_.reset();
   being_planned_.reset();
-  draining_ = false;
+  draining_ = following_ = false;
 }
 
 bool Rollout::can_explain(Time now, TorId src, TorId dst) {
-  return !planner_ || planner_->can_explain(now, src, dst);
+  return !planner_ || following_ || planner_->can_explain(now, src, dst);
 }
 
 std::string Rollout::explain(Time now, TorId src, TorId dst) const {
-  if (planner_) return planner_->explain(now, src, dst) + demand_.forecasts().forecaster().explain(src, dst);
+  if (planner_ && !following_)
+    return planner_->explain(now, src, dst) + demand_.forecasts().forecaster().explain(src, dst);
   if (!state_.facts().halted.empty()) return "Planning is halted: " + state_.facts().halted + ".";
   return state_.facts().schedule ? "A staged schedule is setting the circuits."
                                  : "The leader has not begun to plan yet.";

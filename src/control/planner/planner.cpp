@@ -108,6 +108,13 @@ class StagedPlanner final : public Planner {
   void add_target(Time now, std::span<const Change> changes) override {
     for (const CrossConnect& circuit : cross_connects(changes)) targets_.add(now, circuit);
   }
+  void follow(Time now, std::span<const Change> changes) override {
+    board_.flush(now, board_.all_spines(), unreturned_);
+    for (const CrossConnect& circuit : cross_connects(changes)) board_.connect(circuit);
+    Stage committed;
+    board_.flush(now, board_.all_spines(), committed);
+    items_ += std::ssize(changes);
+  }
   [[nodiscard]] std::size_t target_left() const override { return targets_.left(); }
   [[nodiscard]] bool holds_earlier_moves() const override { return earlier_moves_; }
 
@@ -120,7 +127,7 @@ class StagedPlanner final : public Planner {
     targets_.advance(effort);
     drained_.advance(effort);
     effort.limit += fabric_.planner.work_per_stage / 2;
-    Plan plan{.began = now};
+    Plan plan{.stage = std::exchange(unreturned_, {}), .began = now};
     if (plans) {
       plan.stage.blackout = strategy_->draft(effort);
     } else {
@@ -198,6 +205,7 @@ class StagedPlanner final : public Planner {
   DrainedPorts drained_;
   std::unique_ptr<Strategy> strategy_;
   WholeSpines whole_spines_;
+  Stage unreturned_;        // What was drafted when follow() was called.
   std::int64_t items_ = 0;  // Of input since the last plan.
   bool paused_ = false;
   bool earlier_moves_ = false;

@@ -70,6 +70,9 @@ class Planner {
   virtual void set_drained(Time now, const DrainSet& drains) = 0;
   // An operator's changes, to be rolled out in stages. They replace earlier targets for the same ports.
   virtual void add_target(Time now, std::span<const Change> changes) = 0;
+  // A stage that was not this planner's has committed. Its circuits are dark until lit() names them. Stages
+  // that plan() has yet to return may not allow for it, so the caller must check those.
+  virtual void follow(Time now, std::span<const Change> changes) = 0;
   // How many target and pin changes no stage has carried yet.
   [[nodiscard]] virtual std::size_t target_left() const = 0;
   // Whether a stage that plan() has yet to return may hold moves from before the last pause, pins or drain.
