@@ -121,9 +121,11 @@ def test_nothing_passes_through_drained_tors_or_ports(rehearse, tmp_path, kind):
     summary = rehearse(*drains, off, fabric=fabric)
     assert all(drain["done_ms"] < 1100 for drain in summary["drains"])
     assert summary["bytes"]["dropped"] == rehearse(*drains, fabric=fabric)["bytes"]["dropped"]
+    assert {cause for cause, lost in summary["bytes"]["dropped"].items() if lost} <= {"buffer_overflow"}
     if kind == "static":
         # Without those relays, all routes from ToR 1 to 7 share one link, which overflows until their circuit is lit.
         write_load(tmp_path, 1.5, tors=range(12), gbps=99)
+        assert sum(rehearse(off, fabric=fabric)["bytes"]["dropped"].values()) > 0
         summary = rehearse(*drains, off, fabric=fabric)
     assert sum(summary["bytes"]["dropped"].values()) == 0
 

@@ -16,21 +16,24 @@ def write_case(folder, rows, steps, fault):
     return ["--trace", "t.csv", "--schedule", "plan.jsonl", "--faults", "f.toml", "--out", "r"]
 
 
+# The lighter load would fit on the rotors, so only the order of the steps keeps its circuits.
+@pytest.mark.parametrize("gigabytes", [75, 5])
 @pytest.mark.parametrize("fault", [(199, "pause", "leader"), (150, "kill", "switch:52")])
-def test_old_circuits_stay_until_the_new_ones_are_lit(heliostat, tmp_path, fault):
+def test_old_circuits_stay_until_the_new_ones_are_lit(heliostat, tmp_path, fault, gigabytes):
     pairs = [[20, 0], [20, 0], [40, 0], [40, 0]]
     moves = [(0, 48, "connect"), (200, 52, "connect"), (230, 48, "disconnect")]
     steps = [(at, first + n, verb, pair) for at, first, verb in moves for n, pair in enumerate(pairs)]
-    rows = [(40_000, src, 0, 75 * 10**9, 400_000) for src in (20, 40)]
+    rows = [(40_000, src, 0, gigabytes * 10**9, 400_000) for src in (20, 40)]
     inputs = write_case(tmp_path, rows, steps, fault)
 
     def dropped(*args):
         summary = json.loads(heliostat("rehearse", *args, "--tors", 64, "--json").stdout)
         return sum(summary["bytes"]["dropped"].values())
 
-    # The rotors' relays overflow a little at this load, whatever the schedule does.
+    # The rotors' relays overflow a little at the heavier load, whatever the schedule does.
     (tmp_path / "still.jsonl").write_text("".join((tmp_path / "plan.jsonl").read_text().splitlines(True)[:5]))
-    assert dropped(*inputs) < dropped("--trace", "t.csv", "--schedule", "still.jsonl", "--out", "still")
+    lost = dropped(*inputs)
+    assert lost == 0 or lost < dropped("--trace", "t.csv", "--schedule", "still.jsonl", "--out", "still")
     with open(tmp_path / "r" / "circuits.csv", newline="") as file:
         circuits = {int(row["spine"]): row for row in csv.DictReader(file)}
     last_lit_us = max(int(circuits[spine]["up_us"]) if spine in circuits else 440_000 for spine in range(52, 56))
