@@ -61,7 +61,10 @@ class OutsideDriverTest : public testing::Test, public ArrivalListener {
   [[nodiscard]] bool draining() const { return driver_->draining(kCircuit.spine, kCircuit.src); }
 
   void arrived(TorId /*src*/, Time start, Time end, std::span<const ArrivalRun> runs) override {
-    for (const ArrivalRun& run : runs) rates_.emplace_back(run.dst, run.bytes / (end - start));
+    for (const ArrivalRun& run : runs) {
+      rates_.emplace_back(run.dst, run.bytes / (end - start));
+      arrived_ += run.bytes;
+    }
   }
 
   Site site_{tiny_fabric(), {.tors = 8, .hosts = 8}};
@@ -72,6 +75,7 @@ class OutsideDriverTest : public testing::Test, public ArrivalListener {
       make_outside_driver(site_, kCircuit.src, AgentSocket::listen(path_).value(), *this, {now_});
   Descriptor agent_;
   std::vector<std::pair<TorId, Rate>> rates_;
+  Bytes arrived_;
 };
 
 TEST_F(OutsideDriverTest, WelcomesConfirmsAndLeasesByTheAgentsClock) {
@@ -85,6 +89,7 @@ TEST_F(OutsideDriverTest, MeasuresRatesByTheAgentsClock) {
   say("120F08A89EB1021206080610C8D0071840");  // 125,000 bytes to ToR 6 by 5.001 s; 64 are queued.
   EXPECT_THAT(rates_,
               testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(std::pair(TorId(6), gbps(1)))));
+  EXPECT_EQ(arrived_, gbps(1) * 500us);  // That rate, once, over the time that passed here.
   EXPECT_EQ(driver_->free_buffer(kCircuit.src), site_.fabric.buffer - Bytes(64));
 }
 
