@@ -1,4 +1,7 @@
 // Single links between switches and hosts that break and return, and nodes that stall.
+#include <gtest/gtest-spi.h>
+
+#include "emulation/feeders/pinger.h"
 #include "sim/carrying.h"
 
 namespace heliostat::operating {
@@ -62,6 +65,20 @@ TEST_F(Links, HostsWithNoSpineInCommonReachEachOtherThroughAThird) {
   for (const int id : {0, 2}) cut(spine(id), host(0));
   for (const int id : {1, 3}) cut(spine(id), host(1));
   expect_no_loss_once_noticed();
+}
+
+TEST_F(Links, AProbeTakesThatWayToo) {
+  cut(spine(2), host(0));
+  cut(spine(3), host(1));
+  wait(1s);
+  const NodeId client{Role::kClient, ++clients_};
+  simulator_.add(client, [this](const Boot&) {
+    return std::make_unique<Pinger>(site_, PingRequest{TorId(0), TorId(5), ProbeVia::kRotor, "hello", 1});
+  });
+  wait(3s);
+  const Result<PingReply> reply = dynamic_cast<const Pinger&>(*simulator_.node(client)).outcome().value();
+  // Open bug 183: a probe's relay uses only the spines that its source hears.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply) << reply.error().message, "has no rotor path");
 }
 
 class CutOffEnd : public Carrying, public testing::WithParamInterface<int> {};
