@@ -7,9 +7,22 @@
 
 **Fix.** A target that would cut a loaded circuit waits for that pair's replacement on free ports to be lit. [Room](../room-for-a-move.md) follows the pair's routes and the newest rows, and the deadline only narrows the margin.
 
-**Still open.** `squeeze` drops 28 MB, all at receivers. In the four worst cases before the fix, a pair of 290 to 390 Gb/s had just begun at a ToR with some 700 Gb/s of rotors to spare.
-I did not find out whether the rest comes from moves that were made just before such a pair began, or would be dropped with no move at all.
+**The rest was not staging.** After that fix `squeeze` still dropped 28 MB, and 6.2 MB on a later build, all counted at receivers. Two guesses were wrong: that moves made just before a
+heavy pair began took its room, and that receivers' rotors overflowed.
 
-**Cost.** A schedule or pin that would drop traffic waits without limit. On `squeeze`, p99 went from 13.3 to 13.2 ms, p99.9 from 22 to 24, and the longest wait from 76 to 204.
+| Experiment, on seed 9301 | Dropped |
+|---|---|
+| As it was | 6.2 MB, at six ToRs, in the dark time after two bursts |
+| No loaded circuit may ever move | 1.4 MB, and 492 needs never met |
+| Planning and commits take no time | 0.3 MB |
+| **A pair's static routes spread over the downlinks** | **0** |
 
-**Tests.** `Staging.AStepLightsItsReplacementsBeforeItCuts`, `Staging.CountsTheRelayThatGetsADoubleShare`, `Staging.WithoutSpareCapacityWaitsForIt`. `tests/e2e/test_squeeze.py` is expected to fail.
+In each case a sender with 740 to 925 Gb/s of new pairs spilled onto the static spines, and a relay dropped the bytes. The router broke ties by a hash of the pair, the same for all 16 uplinks, so the routes
+that had a choice all ended on the same one or two downlinks. For 44% of pairs, five or more routes shared one. The tie-break now moves on with the uplink, which leaves 3%. Routes are as short as before.
+
+Four other seeds had dropped 2 to 157 MB. With the fix, none of 25 drops a byte. That is no guarantee: a burst that needs more than the rotors and static spines have must drop until its circuits are lit.
+
+**Cost.** A schedule or pin that would drop traffic waits without limit. On `squeeze`, p99 went from 13.3 to 13.2 ms. A trace that uses the static spines rehearses to other figures than before.
+
+**Tests.** `Staging.AStepLightsItsReplacementsBeforeItCuts`, `Staging.CountsTheRelayThatGetsADoubleShare`, `Staging.WithoutSpareCapacityWaitsForIt`,
+`StaticRouter.SpreadsOnePairsRoutesOverTheDownlinks` and `tests/e2e/test_squeeze.py`.

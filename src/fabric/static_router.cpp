@@ -70,6 +70,7 @@ class StaticRouter::Search {
     forward_.assign(1, from);
     backward_.assign(1, dst);
     salt_ = (origin.value * 0x10001U + dst.value) * 0x85ebca6bU;
+    turn_ = route.empty() ? 0 : route.front().value;
     while (!forward_.empty() && !backward_.empty()) {
       const std::optional<Hop> bridge =
           forward_.size() <= backward_.size() ? grow<true>(forward_) : grow<false>(backward_);
@@ -106,10 +107,11 @@ class StaticRouter::Search {
   }
 
   // The working spines, from one that depends on the pair, so that ties do not all fall on the lowest spine.
+  // It moves on with the uplink, or the routes of one pair would crowd onto the same downlink.
   [[nodiscard]] std::span<const SpineId> spines_in_turn(TorId tor) const {
     const std::size_t count = spines_.size() / 2;
     const std::uint32_t hash = (salt_ ^ tor.value) * 0x9e3779b1U;
-    return std::span(spines_).subspan((hash * count) >> 32, count);
+    return std::span(spines_).subspan(count == 0 ? 0 : (((hash * count) >> 32) + turn_) % count, count);
   }
 
   void append_hops(TorId from, Hop bridge, TorId dst, StaticRoute& route) const {
@@ -131,6 +133,7 @@ class StaticRouter::Search {
   IdVector<TorId, Mark> marks_;
   Stamp stamp_ = 0;
   std::uint32_t salt_ = 0;
+  std::size_t turn_ = 0;
   std::vector<TorId> forward_;
   std::vector<TorId> backward_;
   std::vector<TorId> next_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "fabric/random_fabric.h"
@@ -69,6 +70,24 @@ TEST(StaticRouter, SpreadsTiesOverSpinesAndForgetsEarlierCalls) {
     }
   }
   EXPECT_LT(std::ranges::max(uses), std::ranges::min(uses) * 1.15);
+}
+
+// A sender fills its uplinks alike, so the link that most of its routes share limits what it can send.
+TEST(StaticRouter, SpreadsOnePairsRoutesOverTheDownlinks) {
+  constexpr int kPairs = 1000;
+  const Topology topology{Fabric{}};
+  StaticRouter router(topology);
+  Random random(1);
+  int crowded = 0;
+  for (int pair = 0; pair < kPairs; ++pair) {
+    const TorId src(random.below(2048));
+    const TorId dst(2048 + random.below(2048));
+    std::map<SpineId, int> routes_on;
+    for (const SpineId first : topology.static_spines())
+      ++routes_on[router.route_via(src, first, dst).back()];
+    crowded += std::ranges::max(routes_on | std::views::values) > 4 ? 1 : 0;
+  }
+  EXPECT_LT(crowded, kPairs / 10);
 }
 
 }  // namespace
