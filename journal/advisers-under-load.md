@@ -16,7 +16,7 @@ The same starvation, in other forms, was behind two missed targets at 4,096 ToRs
 | **Strict order, but a task that was passed over for 1 ms goes first. Bars and trades wait 6** | No need unmet on four seeds. p99 18.4 to 18.3 ms, and p99.9 24.6 to 21.8 |
 
 On seed 9301, three of 658,000 needs still wait 87 to 149 ms. All begin early, when first fit has packed the low spines, and have spare ports at both ends on different spines.
-I guessed that light waiters were cutting their chains short; counting only waiters of like worth changed nothing. The cause is not found, and one build in between left one need unmet.
+I guessed that light waiters were cutting their chains short; counting only waiters of like worth changed nothing. One build in between left one need unmet. [Bug 75](bugs/075-faults-seen-once.md) has a cause that was found later.
 
 ## Jobs with notices, near capacity
 

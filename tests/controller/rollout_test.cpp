@@ -26,7 +26,7 @@ class PlannedAhead final : public Planner {
   void set_gone(Time /*now*/, TorId /*tor*/) override {}
   void set_usable(SpineId /*spine*/, bool /*usable*/) override {}
   void set_stalled(SpineId /*spine*/, bool /*stalled*/) override {}
-  void lit(std::span<const Circuit> /*circuits*/) override {}
+  void lit(std::span<const Circuit> circuits) override { told_lit.insert(circuits.begin(), circuits.end()); }
   void set_stuck(Time /*now*/, const Circuit& /*circuit*/, bool /*stuck*/) override {}
   void set_failed(SpineId /*spine*/, SwitchPort /*port*/, bool /*failed*/) override {}
   void set_paused(bool paused) override { paused_ = paused; }
@@ -39,6 +39,8 @@ class PlannedAhead final : public Planner {
   [[nodiscard]] std::size_t target_left() const override { return 0; }
   [[nodiscard]] bool holds_earlier_moves() const override { return returned_ < stages_; }
   [[nodiscard]] std::string explain(Time /*now*/, TorId /*src*/, TorId /*dst*/) override { return {}; }
+
+  std::set<Circuit> told_lit;
 
  private:
   int stages_;
@@ -103,6 +105,25 @@ TEST_F(RolloutTest, AScheduleThatPausesPlanningWaitsForEarlierStagesAsAPauseDoes
   rollout_.committed(now, entry);
   rollout_.advance(now + 1ms);
   EXPECT_TRUE(rollout_.winding_down());
+}
+
+TEST_F(RolloutTest, AfterALostStatusThePlannerHearsOnlyOfCircuitsThatAreLit) {
+  constexpr SpineId kSpine{2};
+  const auto commit = [&](int src, int dst) {
+    const Stage stage{{{kSpine, TorId(src), TorId(dst)}}};
+    ASSERT_TRUE(state_.apply(Token(1), StageEntry{.stage = stage}));
+    Outbox out;
+    links_.committed(stage, out);
+  };
+  commit(0, 5);
+  commit(1, 6);
+  const EpochStamp applied = state_.spine(kSpine).last;
+  commit(2, 7);
+  PlannedAhead planner(0);
+  links_.feed(kStart, &planner);
+  links_.take(kStart, kSpine, {.sequence = 1});
+  links_.take(kStart, kSpine, {.sequence = 3, .applied = applied, .dark = {TorId(1)}});
+  EXPECT_THAT(planner.told_lit, testing::ElementsAre(Circuit{kSpine, TorId(0), TorId(5)}));
 }
 
 // The planner offers to disconnect ToRs 0, 1 and 2.

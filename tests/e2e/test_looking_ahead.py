@@ -112,12 +112,16 @@ def test_explain_and_the_metrics_of_a_running_cluster_show_a_guess(request, monk
 
 
 def test_notices_that_are_mostly_bad_cost_few_moves_and_no_bytes(training, rehearse):
-    training("--bad-notices", 0.67, "--rough", "changes")
-    misled = rehearse("misled", "t.csv", "--notices", "n.csv", fabric=NO_LEARNING)
-    reacting = rehearse("reacting", "t.csv", fabric=NO_LEARNING)
-    assert misled["score"]["missed_share"] <= reacting["score"]["missed_share"]
-    assert misled["score"]["circuits"] <= 1.5 * reacting["score"]["circuits"]
-    assert source(misled, "job")["acted_wrong"] < source(misled, "job")["wrong"] / 2
+    """On one trace, the choice among equally good spines moves the missed share as much as such notices do."""
+    gains = []
+    for seed in range(1, 6):
+        training("--bad-notices", 0.67, "--rough", "changes", "--seed", seed)
+        misled = rehearse("misled", "t.csv", "--notices", "n.csv", fabric=NO_LEARNING)
+        reacting = rehearse("reacting", "t.csv", fabric=NO_LEARNING)
+        gains.append(reacting["score"]["missed_share"] - misled["score"]["missed_share"])
+        assert misled["score"]["circuits"] <= 1.5 * reacting["score"]["circuits"]
+        assert source(misled, "job")["acted_wrong"] < source(misled, "job")["wrong"] / 2
+    assert sum(gains) >= 0
 
 
 def test_no_busy_circuit_is_broken_for_a_guess(rehearse, tmp_path):

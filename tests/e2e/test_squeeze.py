@@ -5,8 +5,10 @@ import json
 import pytest
 
 
-@pytest.mark.xfail(reason="bug 58: a few receivers overflow while heavy pairs wait for circuits", strict=True)
-def test_squeeze_drops_nothing(heliostat, tmp_path):
-    heliostat("trace", "generate", "squeeze", "--tors", 4096, "--seconds", 1, "--seed", 9301, "--out", "t.csv")
+@pytest.mark.parametrize("seed", [9301, 4])
+def test_squeeze_drops_nothing_and_meets_every_need(heliostat, tmp_path, seed):
+    heliostat("trace", "generate", "squeeze", "--tors", 4096, "--seconds", 1, "--seed", seed, "--out", "t.csv")
     heliostat("rehearse", "--trace", "t.csv", "--tors", 4096, "--out", "r")
-    assert sum(json.loads((tmp_path / "r/summary.json").read_text())["bytes"]["dropped"].values()) == 0
+    summary = json.loads((tmp_path / "r/summary.json").read_text())
+    assert sum(summary["bytes"]["dropped"].values()) == 0
+    assert summary["score"]["never_met"] == 0

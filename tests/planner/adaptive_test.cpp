@@ -364,5 +364,23 @@ TEST(Adaptive, ExplainsACircuitAsItLights) {
             "ToR 0 reports 90.0 Gb/s for ToR 1, which earns 1 circuit. Its circuit on spine 48 is lit.");
 }
 
+// The pair's ends have room on different spines. At first it could only evict, for a small gain, which must
+// wait.
+TEST(Adaptive, ANeedThatWaitsToEvictTakesAShiftThatOpensElsewhere) {
+  Rig rig(fabric_of(8, 2), {{1, 0, 3}, {0, 2, 1}, {0, 4, 3}, {1, 2, 5}});
+  rig.pin({{0, 4, 3}, {1, 2, 5}});
+  rig.demand(0, 3, gbps(80));
+  rig.demand(2, 1, gbps(80));
+  rig.run(2s);
+  rig.demand(0, 1, gbps(100));
+  rig.run(10ms);
+  ASSERT_EQ(rig.circuits(0, 1), 0);
+  rig.pin({{0, 4, 3}});
+  rig.run(10ms);
+  EXPECT_EQ(rig.circuits(0, 1), 1);
+  EXPECT_EQ(rig.circuits(2, 1), 1);
+  EXPECT_EQ(rig.circuits(0, 3), 1);
+}
+
 }  // namespace
 }  // namespace heliostat

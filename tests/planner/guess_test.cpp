@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <map>
 
@@ -190,14 +189,22 @@ int thefts_under_random_traffic(std::uint64_t seed) {
   return watch.thefts();
 }
 
-// Expected to fail: bug 75.
 TEST(Guess, NeverDarkensABusyPairUnderRandomTraffic) {
-  int thefts = 0;
-  for (std::uint64_t seed = 0; seed < 40; ++seed) thefts += thefts_under_random_traffic(seed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(thefts, 0), "thefts");
+  for (std::uint64_t seed = 0; seed < 100; ++seed) EXPECT_EQ(thefts_under_random_traffic(seed), 0) << seed;
 }
 
-// Expected to fail: bug 75.
+// A sender that is held up uses a circuit only long after its switch has lit it.
+TEST(Guess, LeavesABusyPairItsOlderCircuit) {
+  Rig rig(fabric_of(4, 2), {{1, 0, 1}});
+  rig.demand(0, 1, gbps(190));
+  rig.run(50ms);
+  rig.demand(0, 1, gbps(90));
+  expect(rig, 0, 2, 1);
+  rig.run(2ms);
+  EXPECT_TRUE(rig.has({1, 0, 1}));
+  EXPECT_TRUE(rig.has({0, 0, 2}));
+}
+
 TEST(Guess, LeavesABusyPairItsSpareCircuitWhileItsOtherIsShifted) {
   Rig rig(fabric_of(8, 3), {{0, 0, 1}, {1, 0, 1}, {1, 2, 3}, {2, 2, 4}});
   for (const auto& [src, dst] : {std::pair{0, 1}, {2, 3}, {2, 4}}) rig.demand(src, dst, gbps(90));
@@ -207,7 +214,7 @@ TEST(Guess, LeavesABusyPairItsSpareCircuitWhileItsOtherIsShifted) {
   expect(rig, 0, 5, 2);
   rig.run(2ms);
   ASSERT_TRUE(rig.has({0, 2, 1}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(rig.has({1, 0, 1})), "rig.has");
+  EXPECT_TRUE(rig.has({1, 0, 1}));
 }
 
 TEST(Guess, TakesSparePortsWhileNeedsThatCannotBeMetKeepTheAdvisersBusy) {

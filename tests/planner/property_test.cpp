@@ -160,6 +160,49 @@ TEST_P(Seeded, RecoversFromAnyMixOfInputs) {
   EXPECT_EQ(percent_of_bound(rig), 100);
 }
 
+TEST_P(Seeded, LeavesNoNeedBesideFreePortsOnceFaultsHaveEnded) {
+  Rig rig(fabric_of(12, 4));
+  for (int step = 0; step < 300; ++step) {
+    const Circuit any = rig.circuit(any_link(random, rig.fabric()));
+    const bool flag = random.chance(0.5);
+    add_random_demand(rig, random, 2, gbps(60), gbps(100));
+    end_some_pairs(rig, random, 0.06);
+    DrainSet drains;
+    drains.set({any.spine, flag ? std::optional(any.src) : std::nullopt}, true);
+    if (random.chance(0.1)) rig.planner().set_drained(rig.now(), drains);
+    if (random.chance(0.1)) rig.planner().set_gone(rig.now(), any.src);
+    if (random.chance(0.3)) rig.planner().set_stale(any.src, false);
+    if (random.chance(0.2)) rig.planner().set_failed(any.spine, {any.src, random.chance(0.5)}, flag);
+    if (random.chance(0.1)) rig.planner().set_stalled(any.spine, flag);
+    if (random.chance(0.3))
+      rig.planner().set_expected(rig.now(), std::array{Expectation{any.src, any.dst, 1, 90}});
+    rig.run(random.between(0ms, 4ms));
+  }
+  rig.planner().set_drained(rig.now(), {});
+  for (const SpineId spine : rig.wiring().spines()) {
+    rig.planner().set_stalled(spine, false);
+    for (const TorId tor : rig.wiring()[spine].tors()) {
+      rig.planner().set_stale(tor, false);
+      for (const bool receives : {false, true}) rig.planner().set_failed(spine, {tor, receives}, false);
+    }
+  }
+  rig.report(std::vector(rig.rows()));
+  rig.run(60ms);
+  const auto busy = [&](TorId src, TorId dst) {
+    return src != kNoTor && std::ranges::count(rig.rows()[src.value].pairs, dst, &PairDemand::dst) > 0;
+  };
+  for (const DemandRow& row : rig.rows()) {
+    for (const PairDemand& pair : row.pairs) {
+      if (circuits_of(rig.wiring(), row.src, pair.dst) > 0) continue;
+      for (const SpineId spine : rig.wiring().spines()) {
+        const Matching& matching = rig.wiring()[spine];
+        EXPECT_TRUE(busy(row.src, matching.dst_of(row.src)) || busy(matching.src_of(pair.dst), pair.dst))
+            << rig.explain(row.src.value, pair.dst.value);
+      }
+    }
+  }
+}
+
 TEST_P(Seeded, GivesTheSameStagesAgainWhetherOrNotItIsAskedWhy) {
   const auto history = [&](bool ask_why) {
     Random same = random;

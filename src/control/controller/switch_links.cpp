@@ -102,7 +102,9 @@ void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& befo
   const Matching& matching = state_.wiring()[spine];
   std::vector<Circuit> all;
   for (const TorId src : matching.tors()) {
-    if (matching.dst_of(src) != kNoTor) all.push_back({spine, src, matching.dst_of(src)});
+    const Circuit circuit{spine, src, matching.dst_of(src)};
+    if (circuit.dst != kNoTor && speaks_of(circuit) && !std::ranges::binary_search(status.dark, src))
+      all.push_back(circuit);
   }
   planner_->lit(all);
 }
@@ -258,9 +260,13 @@ bool SwitchLinks::surveyed(Time now) const {
          });
 }
 
-bool SwitchLinks::covers(const Circuit& circuit) const {
+bool SwitchLinks::speaks_of(const Circuit& circuit) const {
   const Link& link = links_[circuit.spine];
-  return link.usable && link.status.applied.epoch >= link.changed.of(state_.spine(circuit.spine), circuit);
+  return link.status.applied.epoch >= link.changed.of(state_.spine(circuit.spine), circuit);
+}
+
+bool SwitchLinks::covers(const Circuit& circuit) const {
+  return links_[circuit.spine].usable && speaks_of(circuit);
 }
 
 bool SwitchLinks::lit(const Circuit& circuit) const {

@@ -85,6 +85,8 @@ class SwitchLinks {
   Time watch_for_stall(Time now, SpineId spine, Outbox& out);
   void end_stall(SpineId spine);
   // Whether the newest status says how the circuit's ports stand.
+  [[nodiscard]] bool speaks_of(const Circuit& circuit) const;
+  // And the spine is usable.
   [[nodiscard]] bool covers(const Circuit& circuit) const;
   [[nodiscard]] bool commandable(SpineId spine) const;
   [[nodiscard]] SwitchCommand command_for(SpineId spine) const;

@@ -177,6 +177,28 @@ void Board::reprice(Side side, Spine spine) {
   wake(side);
 }
 
+void Board::hold_surplus(CrossConnect going) {
+  const Side from = sender(going.src);
+  const SpineSet unused = ports_.cheaper_than(from, kLeastTraffic);
+  const SpineSet surplus = ports_.spines_of(going.pair()) & unused;
+  if (surplus == 0 || holds(unused, going.spine)) return;
+  set_costs(going.pair(), surplus, kLeastTraffic);
+  mark(going.src);
+}
+
+void Board::take_back_from_guesses(Effort& effort) {
+  if (!std::exchange(guess_drafted_, false)) return;
+  for (const CrossConnect& old : draft_.going()) {
+    const Worth dearer =
+        std::max(ports_.cost(sender(old.src), old.spine), ports_.cost(receiver(old.dst), old.spine));
+    if (is_spare(dearer) || !is_guess(dearer)) continue;
+    const int lit = count(ports_.spines_of(old.pair()) & working(old.src) & draft_.lit(old.src));
+    if (lit >= scale_.claim(rows_[old.src].find(old.dst)).in_use()) continue;
+    connect(old, kFullLink);
+    effort.resume_at(effort.now);
+  }
+}
+
 void Board::connect(CrossConnect circuit, Worth worth) {
   const auto [spine, src, dst] = circuit;
   if (ports_.has(circuit)) return;
@@ -189,6 +211,7 @@ void Board::connect(CrossConnect circuit, Worth worth) {
     const SpineSet others = ports_.spines_of(old->pair()) & ports_.cheaper_than(sender(old->src), kLocked) &
                             ~ports_.cheaper_than(sender(old->src), kLeastTraffic) & ~only(spine);
     if (others != 0) set_costs(old->pair(), others, kFullLink);
+    hold_surplus(*old);
     mark(old->src);
   };
   displace(sender(src));

@@ -125,6 +125,12 @@ class Board {
   void connect(CrossConnect circuit, Worth worth = kLocked);
   // The same without marks, for the front, which keeps count itself of the circuits that its pairs lack.
   void take_ports(CrossConnect circuit, Worth worth);
+  // Call before that displaces a busy circuit. Its traffic will go to any that its pair has to spare, so
+  // those are closed to guesses and sweeps until the review.
+  void hold_surplus(CrossConnect going);
+  // Where the draft gives a guess the port of a lit circuit, and later moves have left that circuit's pair in
+  // need of it, puts the circuit back.
+  void take_back_from_guesses(Effort& effort);
   // For an idle circuit, whose sender need not be marked.
   void disconnect(CrossConnect circuit) {
     for (const Side side : {receiver(circuit.dst), sender(circuit.src)}) {
@@ -158,6 +164,7 @@ class Board {
 
   template <std::size_t kMostBlocks>
   void review(TorId src);
+  [[nodiscard]] SpineSet surest_of(TorId src, SpineSet spines, int most) const;
   SpineSet price_pair(TorId src, const PairEntry& pair, SpineSet working, SpineSet open);
   SpineSet price_gone(TorId src, SpineSet open);
   void set_costs(TorPair pair, SpineSet spines, Worth cost);
@@ -174,6 +181,7 @@ class Board {
   Duration flight_time_;
   Time unsure_until_ = kLongAgo;  // Circuits that an earlier planner staged may still be dark.
   Time reviewed_at_ = kLongAgo;
+  bool guess_drafted_ = false;
   PortTable ports_;
   Draft draft_;
   Conditions conditions_;
@@ -236,6 +244,7 @@ inline void Board::take_ports(CrossConnect circuit, Worth worth) {
   ports_.set(sender(src), spine, dst, worth);
   ports_.set(receiver(dst), spine, src, worth);
   draft_.set(circuit);
+  guess_drafted_ |= is_guess(worth);
   findings_.changed.add(src);
 }
 

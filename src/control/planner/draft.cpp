@@ -21,6 +21,16 @@ bool Draft::confirm(CrossConnect circuit) {
   return true;
 }
 
+std::vector<CrossConnect> Draft::going() const {
+  std::vector<CrossConnect> circuits;
+  for (const TorId src : touched_) {
+    for_each_spine(senders_[src].drafted & senders_[src].confirmed, [&](Spine spine) {
+      if (const TorId dst = slot(src, spine).value(); dst != kNoTor) circuits.push_back({spine, src, dst});
+    });
+  }
+  return circuits;
+}
+
 HELIO_INNER_LOOP void Draft::flush(Time now, SpineSet spines, const PortTable& ports,
                                    std::vector<Change>& changes) {
   const auto load = [&](TorId src) {

@@ -37,6 +37,8 @@ class Draft {
   // Fills `changes` with those that bring these spines up to the draft: by spine, and disconnects first.
   void flush(Time now, SpineSet spines, const PortTable& ports, std::vector<Change>& changes);
 
+  // The lit circuits that the next flush would remove. May name one twice.
+  [[nodiscard]] std::vector<CrossConnect> going() const;
   // Spines that may have something to flush.
   [[nodiscard]] SpineSet touched_spines() const { return touched_spines_; }
   // Of the circuits from `src`.

@@ -63,6 +63,7 @@ inline bool Front::swap(Time now, Need need) {
   if (!is_spare(best.cost) && ledger_.hold_down().to_swap(src, best.cost) > 0s) return false;
   if (!staging_.admit(now, move, now, Mover::kPolicy)) return false;
   const Worth shifted = board_.ports().cost(sender(best.blocker.src), best.blocker.spine);
+  board_.hold_surplus(best.blocker);
   board_.take_ports(move[0], need.worth);
   board_.take_ports(move[1], shifted);
   return true;

@@ -136,6 +136,8 @@ class StagedPlanner final : public Planner {
     }
     const SpineSet spines =
         fabric_.planner.by_whole_spines() ? whole_spines_.due(effort) : spines_due(effort);
+    // An operator's change may be what has freed the port.
+    if (spines != 0 && targets_.left() == 0) board_.take_back_from_guesses(effort);
     if (spines != 0) board_.flush(now, spines, plan.stage);
     targets_.flushed(spines);
     plan.stage.blackout =

@@ -2,20 +2,23 @@
 #include "control/planner/board.h"
 
 namespace heliostat::planning {
-namespace {
 
-// Up to `most` of `spines`: lit ones before dark ones, and low ones before high.
-SpineSet best_of(SpineSet spines, SpineSet lit, int most) {
+// Up to `most` of a sender's circuits: lit ones before dark ones, then old before new, and low before high. A
+// sender that is held up may not be using a new circuit yet, though its switch has lit it.
+SpineSet Board::surest_of(TorId src, SpineSet spines, int most) const {
   if (count(spines) <= most) return spines;
   SpineSet best = 0;
   for (; most > 0; --most) {
-    const SpineSet left = spines & ~best;
-    best |= only(first((left & lit) != 0 ? left & lit : left));
+    const auto rank = [&](Spine spine) {
+      const CrossConnect circuit{spine, src, ports_.peer(sender(src), spine)};
+      return std::pair{lit(circuit), draft_.age(reviewed_at_, circuit)};
+    };
+    Spine next = first(spines & ~best);
+    for_each_spine(spines & ~best, [&](Spine spine) { next = rank(spine) > rank(next) ? spine : next; });
+    best |= only(next);
   }
   return best;
 }
-
-}  // namespace
 
 // For a pair that has more circuits than it uses, or some that cannot move. Returns those that are not idle.
 [[gnu::noinline]] SpineSet Board::price_pair(TorId src, const PairEntry& entry, SpineSet working,
@@ -26,13 +29,7 @@ SpineSet best_of(SpineSet spines, SpineSet lit, int most) {
   const int in_use = std::min(claim.in_use(), count(working));
   // The traffic goes first to lit circuits that cannot move anyway.
   const int fixed = count(working & ~open & lit);
-  // After a lost status, a switch's whole matching is taken as lit. So older circuits are trusted first.
-  SpineSet proven = working & open & lit;
-  for_each_spine(proven, [&](Spine spine) {
-    if (draft_.age(reviewed_at_, {spine, src, entry.dst}) < flight_time_) proven &= ~only(spine);
-  });
-  const int to_keep = std::max(in_use - fixed, 0);
-  const SpineSet busy = best_of(working & open, count(proven) >= to_keep ? proven : lit, to_keep);
+  const SpineSet busy = surest_of(src, working & open, in_use - fixed);
   const SpineSet surplus = working & open & ~busy;
   set_costs(pair, busy, std::max(claim.worth(in_use), kLeastTraffic));
   // Until the circuits that a pair keeps are known to be lit, any of its others may be carrying the traffic.
@@ -41,7 +38,7 @@ SpineSet best_of(SpineSet spines, SpineSet lit, int most) {
     set_costs(pair, surplus, kLeastTraffic);
     return busy | surplus;
   }
-  const SpineSet guessed = best_of(surplus, lit, std::max(entry.guessed - std::max(in_use, fixed), 0));
+  const SpineSet guessed = surest_of(src, surplus, entry.guessed - std::max(in_use, fixed));
   set_costs(pair, guessed, entry.guess_worth);
   return busy | guessed;
 }

@@ -135,13 +135,18 @@ inline bool Auction::fit(Need need, Effort& effort) {
     look_again(proven, need.pair);
   } else if (must_spare_idle(need)) {
     look_again(effort.now + board_.flight_time(), need.pair);  // The loads may have grown by then.
-  } else if (need.worth >= kSmallPair && board_.floor(need.pair) < board_.threshold()) {
-    // Both sides have room, so a chain may open up through a change at any other ToR.
-    const Duration waited = std::min<Duration>(effort.now - since, 16 * board_.flight_time());
-    look_again(effort.now + std::max(staging_.retry_after(), waited / 4), need.pair);
+  } else if (const Time again = next_search(effort.now, need, since); again != kNever) {
+    look_again(again, need.pair);
   } else {
     turn_away(need);
   }
+}
+
+// Where both sides have room, a chain may open up through a change at any other ToR, which wakes nobody here.
+Time Auction::next_search(Time now, Need need, Time since) const {
+  if (need.worth < kSmallPair || board_.floor(need.pair) >= board_.threshold()) return kNever;
+  const Duration waited = std::min<Duration>(now - since, 16 * board_.flight_time());
+  return now + std::max(staging_.retry_after(), waited / 4);
 }
 
 std::optional<Proposal> Auction::propose(Time now, Need need, Time since) const {
@@ -218,7 +223,7 @@ Time Auction::proven_at(Time now, const Proposal& proposal, Need need, Time sinc
 
 bool Auction::make(const Proposal& proposal, Need need, Time since, Effort& effort) {
   if (const Time proven = proven_at(effort.now, proposal, need, since); effort.now < proven) {
-    look_again(proven, need.pair);
+    look_again(std::min(proven, next_search(effort.now, need, since)), need.pair);
     return false;
   }
   if (!staging_.admit(effort.now, {proposal.move.data(), proposal.move.size()}, since, Mover::kPolicy)) {

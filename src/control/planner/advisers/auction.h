@@ -37,6 +37,7 @@ class Auction {
   void offer(Need need);
   bool fit(Need need, Effort& effort);
   void serve(Need need, Effort& effort);
+  [[nodiscard]] Time next_search(Time now, Need need, Time since) const;
   [[nodiscard]] std::optional<Proposal> propose(Time now, Need need, Time since) const;
   [[nodiscard]] bool frees_wanted_port(CrossConnect circuit) const;
   [[nodiscard]] Time proven_at(Time now, const Proposal& proposal, Need need, Time since) const;
