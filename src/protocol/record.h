@@ -68,7 +68,23 @@ struct HostStalled {
   Duration span{};
 };
 inline constexpr Duration kShortestStall = 50ms;
-using Event = std::variant<CircuitUp, CircuitDown, StageCommitted, FlowFinished, StageApplied, HostStalled>;
+inline constexpr Bytes kMostBytesMoved{std::int64_t{1} << 60};
+// From an emulated host: bytes of its ledger that moved between two times. More may follow for the same
+// times.
+struct BytesMoved {
+  Time from;
+  Time at;
+  Bytes accepted;
+  EnumArray<Path, Bytes> delivered;
+
+  [[nodiscard]] bool well_formed() const {
+    bool fits = is_plausible(from) && is_plausible(at) && from < at;
+    for (const Bytes bytes : delivered.items) fits &= bytes >= Bytes() && bytes <= kMostBytesMoved;
+    return fits && accepted >= Bytes() && accepted <= kMostBytesMoved;
+  }
+};
+using Event =
+    std::variant<CircuitUp, CircuitDown, StageCommitted, FlowFinished, StageApplied, HostStalled, BytesMoved>;
 
 // Totals since the process started.
 struct TorTotals {

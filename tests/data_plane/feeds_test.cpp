@@ -25,7 +25,8 @@ class Feeds : public testing::Test {
 
   const Site site_{tiny_fabric(), kTinyLayout};
   Ledger ledger_;
-  IngressHandler handler_{site_, HostId(0), kBoot, ledger_};
+  ByteTimeline timeline_{site_.fabric, ledger_};
+  IngressHandler handler_{site_, HostId(0), kBoot, ledger_, timeline_};
   Time now_ = kStart;
   std::uint64_t next_other_ = 100;
 };

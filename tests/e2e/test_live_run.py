@@ -106,6 +106,19 @@ def test_a_folder_of_the_users_is_left_alone(heliostat, tmp_path):
     assert (tmp_path / "r" / "cluster" / "mine").exists()
 
 
+def test_the_time_series_stays_within_the_links_when_a_paused_host_resumes(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC)
+    rows = "".join(f"0,{src},*,{200 * 125_000 * 1500},1500000\n" for src in range(16))
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + rows)
+    fault = '[[fault]]\nat_ms = {}\naction = "{}"\ntarget = "tor:5"\n'
+    (tmp_path / "x.toml").write_text(fault.format(400, "pause") + fault.format(800, "resume"))
+    heliostat(*RUN, "--faults", "x.toml")
+    with open(tmp_path / "r" / "timeseries.csv") as file:
+        paths = ["circuit", "rotor_direct", "rotor_relayed", "static"]
+        rates = [sum(float(row[f"{path}_gbps"]) for path in paths) for row in csv.DictReader(file)]
+    assert 1000 < max(rates) <= 16 * 6 * 100  # No circuit carries spread traffic.
+
+
 @pytest.mark.parametrize("hurt, mend", [("kill", "restart"), ("pause", "resume"), ("isolate", "heal")])
 def test_a_host_with_an_agent_thread_keeps_the_promises(heliostat, tmp_path, monkeypatch, hurt, mend):
     monkeypatch.setattr("live_support.SMALL_FABRIC", SMALL_FABRIC.replace("tors = 16", "tors = 256"))

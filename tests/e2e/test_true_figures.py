@@ -78,6 +78,19 @@ def test_the_time_series_stays_within_the_fabric_when_a_host_returns(heliostat, 
         assert 0 <= float(row["dark_circuits"]) <= 64 * 16 and 0 <= delivered <= 64 * 64 * 100
 
 
+@pytest.mark.parametrize("target", ["tor:17", "switch:20"])
+def test_a_pause_that_loses_little_leaves_steady_traffic_level(rehearse, tmp_path, target):
+    rows = [(0, src, "*", 25 * 10**9, 1_000_000) for src in range(64)]
+    rows += [(0, src, (src + 20) % 64, 50 * 10**9, 1_000_000) for src in range(64)]
+    pause = fault(300, "pause", target=target) + fault(380, "resume", target=target)
+    rehearse(rows, tors=64, faults=pause, fabric='[planner]\npolicy = "none"\n')
+    series = [row for row in table(tmp_path / "r/timeseries.csv") if 100 <= float(row["time_ms"]) <= 900]
+    for row in series:
+        delivered = sum(float(row[f"{path}_gbps"]) for path in ["circuit", "rotor_direct", "rotor_relayed", "static"])
+        assert (float(row["accepted_gbps"]), delivered) == pytest.approx((64 * 600, 64 * 600), rel=0.05)
+    assert len(series) == 41
+
+
 def test_the_hops_add_up_to_the_p99_though_brief_needs_wait_longer(rehearse):
     def row(start_ms, src, dst, gbps, ms):
         return start_ms * 1000, src, dst, gbps * 125_000 * ms, ms * 1000

@@ -24,6 +24,7 @@ struct DataPlane::Parts {
       : site(cluster),
         first(site.layout.first_tor(host)),
         ports(uplinks),
+        timeline(site.fabric, ledger),
         grain(site, host),
         paths(site, host),
         dispatcher(site, host, grain, paths, ports, ledger),
@@ -40,8 +41,8 @@ struct DataPlane::Parts {
                 TransitGuess(site.layout.tors_of(host).size()),
                 static_cast<std::uint32_t>(boot.incarnation.value)},
         mergers(site.layout.tors_of(host).size()),
-        receivers(site, host, grain.piece(), dispatcher, ledger, events),
-        ingress(site, host, boot.incarnation, ledger),
+        receivers(site, host, grain.piece(), dispatcher, ledger, timeline, events),
+        ingress(site, host, boot.incarnation, ledger, timeline),
         probes(site, host, paths, ports) {
     context.statuses.resize(site.layout.tors_of(host).size());
     for (const TorId tor : site.layout.tors_of(host)) senders.emplace_back(context, tor, senders.size());
@@ -143,6 +144,7 @@ struct DataPlane::Parts {
   TorId first;
   UplinkPorts& ports;
   bool knows_outages = false;
+  ByteTimeline timeline;
   Grain grain;
   Paths paths;
   Dispatcher dispatcher;
@@ -247,6 +249,8 @@ Bytes DataPlane::held() const {
   parts_->receivers.count_held(held);
   return held - ByteCounter();
 }
+
+std::vector<BytesMoved> DataPlane::take_bytes_moved() { return parts_->timeline.take(); }
 
 std::optional<FeedRecord> DataPlane::feed(std::uint64_t id) const { return parts_->ingress.feed(id); }
 

@@ -40,6 +40,8 @@ class DataPlane {
   void describe(const RecordRequest& request, HostRecord& record) const;
   void describe(bool details, HostRecord& record) const;
   [[nodiscard]] std::optional<FeedRecord> feed(std::uint64_t id) const;
+  // When the bytes moved that the ledger has counted as accepted or delivered since the last call.
+  std::vector<BytesMoved> take_bytes_moved();
 
  private:
   struct Parts;

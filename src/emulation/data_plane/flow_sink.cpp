@@ -11,8 +11,8 @@ constexpr std::int64_t kSlicesInRound = 4;
 
 }  // namespace
 
-FlowSink::FlowSink(const Fabric& fabric, Ledger& ledger, EventLog& events)
-    : fabric_(fabric), ledger_(ledger), events_(events) {}
+FlowSink::FlowSink(const Fabric& fabric, Ledger& ledger, ByteTimeline& timeline, EventLog& events)
+    : fabric_(fabric), ledger_(ledger), timeline_(timeline), events_(events) {}
 
 FlowSink::Pair& FlowSink::pair_of(Time now, TorId src, Time source_time) {
   Pair& pair = pairs_[src];
@@ -94,7 +94,7 @@ bool FlowSink::settle(Time now, Time until, const RoomAt& room_at) {
   bool busy = !turns_.empty() || !active_.empty();
   for (auto at = pairs_.begin(); at != pairs_.end();) {
     Pair& pair = at->second;
-    pair.arrivals.deliver(now, !pair.has_work(), ledger_, events_);
+    pair.arrivals.deliver(now, Rounds(fabric_).number_at(now), !pair.has_work(), timeline_, events_);
     if (pair.groups.empty()) pair.follow_circuits(until);
     busy |= pair.arrivals.held() > Bytes();
     const bool done =

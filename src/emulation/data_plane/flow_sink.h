@@ -30,7 +30,7 @@ class FlowSink {
   // A source's clock is taken to agree with ours if its note is no older than this.
   static constexpr Duration kLatestNote = 400ms;
 
-  FlowSink(const Fabric& fabric, Ledger& ledger, EventLog& events);
+  FlowSink(const Fabric& fabric, Ledger& ledger, ByteTimeline& timeline, EventLog& events);
 
   void note(Time now, const FlowNote& note);
   void note(Time now, const CircuitNote& note);
@@ -107,6 +107,7 @@ class FlowSink {
 
   const Fabric& fabric_;
   Ledger& ledger_;
+  ByteTimeline& timeline_;
   EventLog& events_;
   std::map<TorId, Pair> pairs_;
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // When a pair's rates may change.

@@ -149,6 +149,7 @@ void FlowSink::carry_out(const PairPart& share, Duration planned, Duration span,
     served += part.group->serve(keeps_up ? part.group->backlog() : scaled(part.given, span, planned), done);
     behind |= !keeps_up;
   }
+  pair.arrivals.date(Rounds(fabric_).number_at(clock_), served);
   if (behind && share.crowded) {
     count_late(share, served, ended, room);
   } else {

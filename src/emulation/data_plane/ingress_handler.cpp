@@ -13,8 +13,9 @@ std::size_t items_in(const ArrivalBatch& batch) { return 1 + batch.items(); }
 
 }  // namespace
 
-IngressHandler::IngressHandler(const Site& site, HostId host, Incarnation incarnation, Ledger& ledger)
-    : site_(site), host_(host), incarnation_(incarnation), ledger_(ledger) {}
+IngressHandler::IngressHandler(const Site& site, HostId host, Incarnation incarnation, Ledger& ledger,
+                               ByteTimeline& timeline)
+    : site_(site), host_(host), incarnation_(incarnation), ledger_(ledger), timeline_(timeline) {}
 
 IngressWelcome IngressHandler::greet(Time now, const IngressHello& hello) {
   const auto [feed, is_new] = feeds_.try_emplace({hello.feed, hello.feeder});
@@ -36,12 +37,10 @@ ArrivalAck IngressHandler::accept(Time now, ArrivalBatch batch,
   const bool fresh = batch.sequence > feed->sequence;
   feed->sequence = std::max(feed->sequence, batch.sequence);
   if (fresh && can_take(now, batch)) {
-    const Bytes bytes = batch.bytes();
-    feed->accepted += bytes;
-    ledger_.accepted += bytes;
+    feed->accepted += batch.bytes();
     feed->trace_start = batch.trace_start;
-    const std::vector<ArrivalExcess> excess = std::exchange(batch.excess, {});
-    for (const ArrivalExcess& each : excess) {
+    for (const ArrivalExcess& each : std::exchange(batch.excess, {})) {
+      timeline_.accept(now, now, each.bytes);
       excess_[each.src] += each.bytes;
       ledger_.dropped[DropCause::kBufferOverflow] += each.bytes;
     }
@@ -53,7 +52,7 @@ ArrivalAck IngressHandler::accept(Time now, ArrivalBatch batch,
       feed->note_delay(now - (batch.trace_start + end));
       const Time due = batch.trace_start + end + feed->least_delay;
       waiting_items_ += items_in(batch);
-      const Bytes kept = excess.empty() ? bytes : batch.bytes();
+      const Bytes kept = enter_steps(batch);
       taken(waiting_.emplace_back(std::move(batch), kept, due).batch);
     } else {
       batch.trace_start -= feed->ahead;
@@ -61,6 +60,24 @@ ArrivalAck IngressHandler::accept(Time now, ArrivalBatch batch,
     }
   }
   return {incarnation_, true, feed->sequence, feed->accepted};
+}
+
+// Most steps of a batch have the same times.
+Bytes IngressHandler::enter_steps(const ArrivalBatch& batch) {
+  Bytes all;
+  Bytes entered;
+  Cursor at;
+  for (const ArrivalStep& step : batch.steps) {
+    for (const ArrivalRun& run : std::span(batch.runs).subspan(at.runs, step.runs)) all += run.bytes;
+    for (const ArrivalFlow& flow : std::span(batch.flows).subspan(at.flows, step.flows)) all += flow.bytes;
+    at = {at.steps + 1, at.runs + step.runs, at.flows + step.flows};
+    const bool same_next = at.steps < batch.steps.size() && batch.steps[at.steps].start == step.start &&
+                           batch.steps[at.steps].end == step.end;
+    if (same_next) continue;
+    timeline_.accept(batch.trace_start + step.start, batch.trace_start + step.end, all - entered);
+    entered = all;
+  }
+  return all;
 }
 
 void IngressHandler::Feed::note_delay(Duration delay) {

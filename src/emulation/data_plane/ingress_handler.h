@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "emulation/data_plane/byte_timeline.h"
 #include "emulation/data_plane/sender.h"
 #include "protocol/node.h"
 
@@ -27,7 +28,8 @@ class IngressHandler {
     std::span<const ArrivalStep> upcoming;  // The steps that follow it in its batch.
   };
 
-  IngressHandler(const Site& site, HostId host, Incarnation incarnation, Ledger& ledger);
+  IngressHandler(const Site& site, HostId host, Incarnation incarnation, Ledger& ledger,
+                 ByteTimeline& timeline);
 
   IngressWelcome greet(Time now, const IngressHello& hello);
   // Calls `taken` with a batch that it accepts, by the host's clock.
@@ -74,11 +76,14 @@ class IngressHandler {
   };
 
   [[nodiscard]] bool can_take(Time now, const ArrivalBatch& batch) const;
+  // Enters the bytes of its steps as accepted, and returns their sum.
+  Bytes enter_steps(const ArrivalBatch& batch);
 
   const Site& site_;
   HostId host_;
   Incarnation incarnation_;
   Ledger& ledger_;
+  ByteTimeline& timeline_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Feed> feeds_;  // By feed and feeder.
   std::deque<Waiting> waiting_;                                    // None is without steps.
   Cursor settled_;                                                 // In the first batch.

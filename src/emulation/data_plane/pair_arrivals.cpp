@@ -45,6 +45,14 @@ void PairArrivals::take(Time now, std::uint32_t batch, Path path, Bytes bytes) {
   if (found->second.noted && found->second.missing <= Bytes()) batches_.erase(found);
 }
 
+void PairArrivals::date(std::int64_t round, Bytes bytes) {
+  if (bytes == Bytes()) return;
+  if (by_round_.empty() || by_round_.back().round != round) by_round_.push_back({round, Bytes()});
+  by_round_.back().bytes += bytes;
+  // Those bytes were lost.
+  if (by_round_.size() > kMostOpenBatches) by_round_.erase(by_round_.begin());
+}
+
 void PairArrivals::served(Bytes bytes) {
   on_time_ += bytes;
   unserved_ -= std::min(unserved_, bytes);
@@ -66,7 +74,8 @@ void PairArrivals::flow_served(Time now, FlowId flow, Bytes size, Time sent_at, 
   changed_ = true;
 }
 
-void PairArrivals::deliver(Time now, bool all_served, Ledger& ledger, EventLog& events) {
+void PairArrivals::deliver(Time now, std::int64_t round, bool all_served, ByteTimeline& timeline,
+                           EventLog& events) {
   if (std::exchange(changed_, false)) {
     std::erase_if(flows_, [&](const Flow& flow) {
       if (!arrived(flow)) return now - flow.served_at > kLostAfter;
@@ -81,10 +90,22 @@ void PairArrivals::deliver(Time now, bool all_served, Ledger& ledger, EventLog& 
   const Bytes served = std::max(late + on_time_, due);
   const Bytes recounted(mul_div(due.value, late.value, served.value));
   on_time_ -= std::min(on_time_, due - recounted);
-  const EnumArray<Path, Bytes> as_served = take_parts(late_, recounted);
+  EnumArray<Path, Bytes> parts = take_parts(late_, recounted);
   const EnumArray<Path, Bytes> as_sent = take_parts(held_, due - recounted);
   take_parts(held_, recounted);
-  for (const Path path : all_values<Path>()) ledger.delivered[path] += as_served[path] + as_sent[path];
+  for (const Path path : all_values<Path>()) parts[path] += as_sent[path];
+  enter(parts, round, timeline);
+}
+
+void PairArrivals::enter(EnumArray<Path, Bytes> bytes, std::int64_t round_now, ByteTimeline& timeline) {
+  const auto enter_part = [&](std::int64_t round, Bytes most) {
+    const EnumArray<Path, Bytes> part = take_parts(bytes, std::min(most, on_all_paths(bytes)));
+    for (const Path path : all_values<Path>()) timeline.deliver(round, path, part[path]);
+    return on_all_paths(part);
+  };
+  for (Served& served : by_round_) served.bytes -= enter_part(served.round, served.bytes);
+  std::erase_if(by_round_, [](const Served& served) { return served.bytes == Bytes(); });
+  enter_part(round_now, on_all_paths(bytes));
 }
 
 Bytes PairArrivals::held() const { return on_all_paths(held_); }

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "emulation/data_plane/byte_timeline.h"
 #include "protocol/event_log.h"
 #include "protocol/traffic.h"
 
@@ -16,7 +17,9 @@ class PairArrivals {
   void expect(const FlowNote& note);
   void take(Time now, std::uint32_t batch, Path path, Bytes bytes);
 
-  // The ToR has served so much as it came.
+  // The ToR has served so much in that round. The next two say how.
+  void date(std::int64_t round, Bytes bytes);
+  // It has served so much as it came.
   void served(Bytes bytes);
   // Or it has held the source back, which would then have used the paths that had room.
   void served_late(Path path, Bytes bytes);
@@ -26,7 +29,7 @@ class PairArrivals {
   void flow_served(Time now, FlowId flow, Bytes size, Time sent_at, Time at);
 
   // With `all_served`, nothing that the source has told of still waits for the ToR.
-  void deliver(Time now, bool all_served, Ledger& ledger, EventLog& events);
+  void deliver(Time now, std::int64_t round, bool all_served, ByteTimeline& timeline, EventLog& events);
 
   [[nodiscard]] Bytes held() const;
   [[nodiscard]] bool empty() const { return held() == Bytes() && batches_.empty() && flows_.empty(); }
@@ -46,6 +49,13 @@ class PairArrivals {
     Time served_at;
   };
 
+  struct Served {
+    std::int64_t round = 0;
+    Bytes bytes;
+  };
+
+  // Bytes belong to the rounds in which they were served, however late their frames came.
+  void enter(EnumArray<Path, Bytes> bytes, std::int64_t round_now, ByteTimeline& timeline);
   [[nodiscard]] bool arrived(const Flow& flow) const;
   // Returns the bytes that wait for their notes.
   Bytes sweep_batches(Time now);
@@ -58,6 +68,7 @@ class PairArrivals {
   // Served, and not yet delivered.
   Bytes on_time_;
   EnumArray<Path, Bytes> late_;
+  std::vector<Served> by_round_;  // The same bytes, oldest first.
 };
 
 }  // namespace heliostat

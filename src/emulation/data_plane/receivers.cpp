@@ -44,11 +44,12 @@ Duration note_delay(const Site& site) {
 }  // namespace
 
 Receivers::Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dispatcher, Ledger& ledger,
-                     EventLog& events)
+                     ByteTimeline& timeline, EventLog& events)
     : site_(site),
       first_(site.layout.first_tor(host)),
       dispatcher_(dispatcher),
       ledger_(ledger),
+      timeline_(timeline),
       events_(events),
       rounds_(site.fabric),
       note_delay_(note_delay(site)),
@@ -123,9 +124,10 @@ bool Receivers::ours(TorId tor, Bytes bytes) {
 }
 
 Receivers::Sink& Receivers::sink(TorId tor) {
-  settle_at_ = std::min(settle_at_, Time((round_ + 1) * rounds_.length()));
+  settle_at_ = std::min(settle_at_, rounds_.start_of(round_ + 1));
   auto found = sinks_.find(tor);
-  if (found == sinks_.end()) found = sinks_.emplace(tor, Sink{{site_.fabric, ledger_, events_}}).first;
+  if (found == sinks_.end())
+    found = sinks_.emplace(tor, Sink{{site_.fabric, ledger_, timeline_, events_}}).first;
   found->second.busy = true;
   return found->second;
 }
@@ -183,7 +185,7 @@ void Receivers::take(const SpreadFrame& frame) {
     excess += refused;
   }
   ledger_.dropped[DropCause::kBufferOverflow] += excess;
-  ledger_.delivered[Path::kRotorDirect] += frame.bytes - excess;
+  timeline_.deliver(round, Path::kRotorDirect, frame.bytes - excess);
 }
 
 void Receivers::squeeze_rotors(Cargo& cargo) {
@@ -229,7 +231,9 @@ void Receivers::deliver(Path path, Cargo cargo) {
     return;
   }
   if (!servers_keep_up_) squeeze(cargo.dst, servers_, cargo);
-  ledger_.delivered[path] += cargo.bytes;
+  cargo.rounds.divide(cargo.bytes, [&](Round label, Bytes part) {
+    timeline_.deliver(Rounds::number_of(label, round_), path, part);
+  });
 }
 
 // Flows get what other traffic left in `round`. What has come too late for its own round takes room in this.

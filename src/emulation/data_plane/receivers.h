@@ -16,7 +16,7 @@ namespace heliostat {
 class Receivers {
  public:
   Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dispatcher, Ledger& ledger,
-            EventLog& events);
+            ByteTimeline& timeline, EventLog& events);
 
   // Takes all but the probes.
   void arrive(Time now, Traffic& traffic);
@@ -73,6 +73,7 @@ class Receivers {
   TorId first_;
   Dispatcher& dispatcher_;
   Ledger& ledger_;
+  ByteTimeline& timeline_;
   EventLog& events_;
   Rounds rounds_;
   Duration note_delay_;      // The longest that flows' notes have lately taken.

@@ -12,6 +12,7 @@ class Rounds {
 
   [[nodiscard]] Duration length() const { return length_; }
   [[nodiscard]] std::int64_t number_at(Time time) const { return time.time_since_epoch() / length_; }
+  [[nodiscard]] Time start_of(std::int64_t round) const { return Time(round * length_); }
   [[nodiscard]] RoundSpan span(Time start, Time end, bool steady) const {
     const std::int64_t first = number_at(start);
     const auto parts_to = [&](Time time) {

@@ -1,5 +1,8 @@
 #include "emulation/host/emulator.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/overloaded.h"
 
 namespace heliostat {
@@ -56,6 +59,8 @@ Time Emulator::tick(Time now, Outbox& out) {
   if (const Time due = early_.next_due(); due != kNever) next = std::min(next, std::max(due, now) + lag_);
   next = std::min(next, links_.flush(now, out));
   std::vector<Event> events = events_.drain();
+  if (std::ranges::any_of(observers_ | std::views::values, &RecordRequest::events))
+    std::ranges::copy(plane_.take_bytes_moved(), std::back_inserter(events));
   channel_.events.put_all(events);
   show_queues(now);
   // After the flush, when no bytes are between the queues and the link accounts.

@@ -68,7 +68,7 @@ void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record
     };
     const auto before = moved();
     observed_.totals.add_growth(process.last.ledger, record.ledger);
-    if (!is_baseline) spread_backlog(now, node, process, record.ledger);
+    if (!is_baseline) spread_drops(now, node, process, record.ledger);
     process.heard_at = now;
     if (moved() != before) active_at_ = now;
     observed_.accounts.take(node, record, is_baseline);
@@ -82,7 +82,7 @@ void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record
 
 // A node that was silent reports all that it did meanwhile at once. One that was frozen then works through
 // what reached it meanwhile, faster than its links could have brought it.
-void Recorder::spread_backlog(Time now, NodeId node, const Process& process, const Ledger& ledger) {
+void Recorder::spread_drops(Time now, NodeId node, const Process& process, const Ledger& ledger) {
   if (now <= start_) return;
   ByteTotals growth;
   growth.add_growth(process.last.ledger, ledger);
@@ -94,7 +94,8 @@ void Recorder::spread_backlog(Time now, NodeId node, const Process& process, con
   const Time from = std::max(start_, std::min(process.heard_at, now - least));
   if (now - from <= 2 * poll_period_ && least <= now - process.heard_at) return;
   queue_.post([this, growth, from = from - start_, until = now - start_] {
-    observed_.series.spread(growth, experiment_.cuts.traced(from), experiment_.cuts.traced(until));
+    observed_.series.spread_drops(growth.dropped, experiment_.cuts.traced(from),
+                                  experiment_.cuts.traced(until));
   });
 }
 
@@ -138,6 +139,7 @@ void Recorder::take_host(HostId host, Process& process, const Arrival& arrival, 
       observed_.completeness.note_feed(host, *feed, is_baseline ? Bytes() : feed->accepted - fed_before);
     observed_.circuits.set_origin(host, origin);
     take_host_events(host, origin, events);
+    if (!is_baseline) take_bytes_moved(origin, events);
     observed_.circuits.adopt(host, lit);
   });
 }
@@ -171,6 +173,16 @@ void Recorder::take_host_events(HostId host, Time origin, const std::vector<Even
                               },
                               [](const auto& /*not from a host*/) {}};
   for (const Event& event : events) std::visit(take_event, event);
+}
+
+void Recorder::take_bytes_moved(Time origin, const std::vector<Event>& events) {
+  for (const Event& event : events) {
+    const auto* moved = std::get_if<BytesMoved>(&event);
+    if (moved == nullptr || moved->at <= origin) continue;
+    observed_.series.add_moved({moved->accepted, moved->delivered},
+                               experiment_.cuts.traced(moved->from - origin),
+                               experiment_.cuts.traced(moved->at - origin));
+  }
 }
 
 void Recorder::take_stages(Time now, NodeId node, const Arrival& arrival, Record& record) {

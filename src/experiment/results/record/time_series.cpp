@@ -23,7 +23,17 @@ void TimeSeries::add_dark(Duration from, Duration until) {
     sample->dark += std::min(sample->at, until) - from;
 }
 
+void TimeSeries::add_moved(const ByteTotals& bytes, Duration from, Duration until) {
+  moved_.accepted += bytes.accepted;
+  for (const Path path : all_values<Path>()) moved_.delivered[path] += bytes.delivered[path];
+  spread(bytes, from, until);
+}
+
+// Nothing is put before the first sample, where no row would show it.
 void TimeSeries::spread(const ByteTotals& bytes, Duration from, Duration until) {
+  if (samples_.empty()) return;
+  from = std::max(from, samples_.front().at);
+  until = std::max(until, from + 1ns);
   for (auto sample = samples_.rbegin(); sample != samples_.rend() && sample->at > from; ++sample) {
     const auto part = [&](Bytes whole) {
       return Bytes(
@@ -38,6 +48,8 @@ void TimeSeries::spread(const ByteTotals& bytes, Duration from, Duration until) 
 
 void TimeSeries::add(Sample sample) {
   sample.dark = dark_;
+  sample.bytes.accepted = samples_.empty() ? Bytes() : moved_.accepted;
+  sample.bytes.delivered = samples_.empty() ? EnumArray<Path, Bytes>() : moved_.delivered;
   samples_.push_back(sample);
   if (samples_.size() <= kMostIntervals) return;
   for (std::size_t kept = 1; kept <= kMostIntervals / 2; ++kept) {

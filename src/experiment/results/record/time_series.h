@@ -26,7 +26,7 @@ class TimeSeries {
  public:
   struct Sample {
     Duration at{};
-    ByteTotals bytes;  // So far.
+    ByteTotals bytes;  // So far. The series fills in all but the drops.
     Duration dark{};   // So far, summed over all circuits. The series fills it in.
     std::int64_t lit_circuits = 0;
     Bytes buffered;
@@ -36,14 +36,21 @@ class TimeSeries {
   void add(Sample sample);
   // A port was dark in that span.
   void add_dark(Duration from, Duration until);
-  // Bytes that the next sample will include were moved evenly over that span, as far as is known.
-  void spread(const ByteTotals& bytes, Duration from, Duration until);
+  // These bytes were accepted and delivered evenly over that span.
+  void add_moved(const ByteTotals& bytes, Duration from, Duration until);
+  // Drops that the next sample will include happened evenly over that span, as far as is known.
+  void spread_drops(const EnumArray<DropCause, Bytes>& drops, Duration from, Duration until) {
+    spread({.dropped = drops}, from, until);
+  }
 
   // Columns by name, with a value for each interval between two samples.
   [[nodiscard]] Json columns() const;
 
  private:
+  void spread(const ByteTotals& bytes, Duration from, Duration until);
+
   std::vector<Sample> samples_;
+  ByteTotals moved_;
   Duration dark_{};
 };
 
