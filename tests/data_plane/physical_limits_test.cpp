@@ -139,6 +139,8 @@ int limit_seeds() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PhysicalLimits, testing::Range(0, limit_seeds()));
+// Relayed streams fill the hub's rotors, and their frames come unevenly.
+INSTANTIATE_TEST_SUITE_P(LateFrames, PhysicalLimits, testing::Values(2178, 5536, 5714, 11694));
 
 }  // namespace
 }  // namespace heliostat

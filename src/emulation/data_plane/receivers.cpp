@@ -236,10 +236,14 @@ void Receivers::deliver(Path path, Cargo cargo) {
   });
 }
 
-// Flows get what other traffic left in `round`. What has come too late for its own round takes room in this.
+// Flows get what other traffic left in `round`. What has come too late for its own round takes room in this,
+// and in the next if this has too little.
 FlowSink::Room Receivers::room_for_flows(TorId tor, Sink& sink, std::int64_t round) const {
   if (round == sink.round && !sink.counted.empty()) return sink.room;
-  if (std::exchange(sink.round, round) != round - 1) sink.first_round = round;
+  if (std::exchange(sink.round, round) != round - 1) {
+    sink.first_round = round;
+    sink.overdrawn = {};
+  }
   sink.counted.resize(Sink::kRounds);
   const auto counted_in = [&](std::int64_t number) -> Taken& {
     return sink.counted[static_cast<std::size_t>(number) % Sink::kRounds];
@@ -248,12 +252,16 @@ FlowSink::Room Receivers::room_for_flows(TorId tor, Sink& sink, std::int64_t rou
   const std::size_t index = index_of(tor);
   Taken left{rotors_.size(index, round), statics_.size(index, round), servers_.size(index, round)};
   for (std::int64_t past = std::max(sink.first_round, round - Sink::kRounds + 1); past <= round; ++past) {
-    const Taken taken{rotors_.used(index, past) + spread_.used(0, past), statics_.used(index, past),
-                      servers_.used(index, past)};
+    const Taken taken{std::min(rotors_.used(index, past) + spread_.used(0, past), rotors_.size(index, past)),
+                      statics_.used(index, past), servers_.used(index, past)};
     for (std::size_t kind = 0; kind < taken.size(); ++kind)
       left[kind] -= std::max(taken[kind] - std::exchange(counted_in(past)[kind], taken[kind]), Bytes());
   }
-  const auto rate = [&](std::size_t kind) { return std::max(left[kind], Bytes()) / rounds_.length(); };
+  const auto rate = [&](std::size_t kind) {
+    const Bytes room = left[kind] - sink.overdrawn[kind];
+    sink.overdrawn[kind] = std::max(Bytes() - room, Bytes());
+    return std::max(room, Bytes()) / rounds_.length();
+  };
   return sink.room = {rate(0), rate(1), rate(2)};
 }
 

@@ -41,6 +41,7 @@ class Receivers {
     std::int64_t round = 0;        // The last of those.
     FlowSink::Room room;           // In that.
     std::vector<Taken> counted;    // For the last few.
+    Taken overdrawn{};             // What came too late for those, and has found no room since.
   };
 
   // The link model and the book of rotors find the same overloads, which must not be dropped twice.
