@@ -58,7 +58,8 @@ def test_notices_in_the_log_do_not_shift_a_recorded_schedule(heliostat, tmp_path
     def lit_at(out, *args):
         heliostat("rehearse", "--trace", "t.csv", "--tors", 32, "--out", out, *args)
         with open(tmp_path / out / "circuits.csv") as file:
-            return sorted((each["spine"], each["src"], each["dst"], each["up_us"]) for each in csv.DictReader(file))
+            return sorted([each[key] for key in ("spine", "src", "dst", "up_us", "down_us")]
+                          for each in csv.DictReader(file))
 
     recorded = lit_at("r", "--notices", "n.csv")
     assert len(recorded) > 1000

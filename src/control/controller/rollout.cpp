@@ -39,11 +39,11 @@ void Rollout::committed(Time now, const Entry& entry) {
                    if (staged.step) player_.step_committed(now);
                  },
                  [&](const TargetEntry&) {
-                   count_committed();
+                   count_target_entry();
                    player_.step_committed(now);
                  },
                  [&](const TargetReachedEntry&) {
-                   count_committed();
+                   count_target_entry();
                    --reaching_;
                  },
                  [&](const ScheduleEntry& apply) { take_schedule(now, apply); },
@@ -83,6 +83,19 @@ void Rollout::take_schedule(Time now, const ScheduleEntry& entry) {
 void Rollout::count_committed() {
   if (--uncommitted_ == 0) displaced_.clear();
   if (orphans_ > 0) --orphans_;
+}
+
+void Rollout::count_target_entry() {
+  count_committed();
+  --target_entries_;
+  if (entries_ahead_ > 0U) --*entries_ahead_;
+}
+
+// A stage would wait behind other entries in the log, for a time that no recording shows. So it is proposed
+// when those have committed. It does not wait for later ones, or a dense schedule could hold it for ever.
+bool Rollout::next_stage_waits() {
+  if (!entries_ahead_) entries_ahead_ = target_entries_;
+  return entries_ahead_ > 0U || proposer_.is_writing_notices();
 }
 
 // A pause, a pin or a drain is done only once the moves before it have committed. Those of a rollout by whole
@@ -218,11 +231,13 @@ Time Rollout::plan(Time now) {
     keep_only_drains(being_planned_->stage);
     if (being_planned_->stage.changes.empty()) {
       being_planned_.reset();
+      entries_ahead_.reset();
       next = plan_from_ = now;
     }
   }
   if (being_planned_) {
-    if (proposer_.is_writing_notices()) return kNever;
+    if (next_stage_waits()) return kNever;
+    entries_ahead_.reset();
     being_planned_->proposed_at = now;
     // At least a microsecond, so that no two stages of a recorded schedule share a time.
     next = plan_from_ =
@@ -252,6 +267,8 @@ void Rollout::propose(const Entry& entry) {
         if (const std::optional<Circuit> drained = drained_circuit_at(change)) displaced_.insert(*drained);
       }
     }
+  } else {
+    ++target_entries_;
   }
   proposer_.propose(entry);
 }
@@ -276,6 +293,7 @@ void Rollout::stop_planner() {
   planner_.reset();
   being_planned_.reset();
   draining_ = following_ = false;
+  entries_ahead_.reset();
 }
 
 bool Rollout::can_explain(Time now, TorId src, TorId dst) {

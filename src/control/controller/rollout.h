@@ -36,6 +36,8 @@ class Rollout {
 
  private:
   void count_committed();
+  void count_target_entry();
+  bool next_stage_waits();
   void drain_earlier_moves();
   void forget_withdrawn_changes();
   void take_schedule(Time now, const ScheduleEntry& entry);
@@ -68,10 +70,12 @@ class Rollout {
   bool knows_switches_ = false;  // The planner does.
   Time plan_from_ = kLongAgo;
   std::size_t uncommitted_ = 0;
-  std::size_t orphans_ = 0;   // The first of those, for which winding_down() waits.
-  bool draining_ = false;     // The planner has yet to return some more.
-  bool target_open_;          // The log holds a target, and no entry yet that says it was reached.
-  std::size_t reaching_ = 0;  // Such entries that have not committed.
+  std::size_t orphans_ = 0;         // The first of those, for which winding_down() waits.
+  bool draining_ = false;           // The planner has yet to return some more.
+  bool target_open_;                // The log holds a target, and no entry yet that says it was reached.
+  std::size_t reaching_ = 0;        // Such entries that have not committed.
+  std::size_t target_entries_ = 0;  // Of both kinds, that have not committed.
+  std::optional<std::size_t> entries_ahead_;  // Those of them that were there when the next stage was ready.
   // Where ToR 0 sends, once all that has been proposed has committed.
   IdVector<SpineId, TorId> first_port_ = IdVector<SpineId, TorId>(site_.fabric.spine_count());
   std::set<Circuit> pins_staged_;  // Beside a staged schedule. They may not have committed yet.
