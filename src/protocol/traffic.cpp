@@ -36,15 +36,15 @@ Bytes Traffic::bytes() const {
   return total - ByteCounter();
 }
 
-void Traffic::add_spread(Round round, Bytes amount, bool patient) {
+void Traffic::add_spread(Round round, Bytes amount) {
   constexpr std::size_t kRecent = 8;
   for (SpreadFrame& frame : spread_frames | std::views::reverse | std::views::take(kRecent)) {
-    if (frame.round != round || frame.patient != patient || frame.bytes + amount > kMaxFrameBytes) continue;
+    if (frame.round != round || frame.bytes + amount > kMaxFrameBytes) continue;
     frame.bytes += amount;
     return;
   }
   for (; amount > Bytes(); amount -= kMaxFrameBytes) {
-    spread_frames.push_back({round, std::min(amount, kMaxFrameBytes), patient});
+    spread_frames.push_back({round, std::min(amount, kMaxFrameBytes)});
   }
 }
 

@@ -76,12 +76,13 @@ struct CircuitFrame {
 struct Cargo {
   TorId dst;
   RoundSpan rounds;
-  bool patient = false;  // All are of flows with no duration.
-  bool lost = false;     // Found a full relay. It travels on only to be counted against its destination.
-  TorId src;             // With the next, the FlowNote that tells of them. Flows to all ToRs have none.
+  bool to_all = false;  // With `src` and `batch`, the FlowNote that tells of them.
+  bool lost = false;    // Found a full relay. It travels on only to be counted against its destination.
+  TorId src;
   std::uint32_t batch = 0;
   Bytes bytes;
 
+  [[nodiscard]] bool of_flows() const { return batch != 0; }  // With no duration.
   [[nodiscard]] bool well_formed() const {
     return is_tor(dst) && is_tor(src) && in_range(bytes, kMaxFrameBytes);
   }
@@ -115,7 +116,6 @@ struct StaticFrame {
 struct SpreadFrame {
   Round round;
   Bytes bytes;
-  bool patient = false;  // As in cargo.
 
   [[nodiscard]] bool well_formed() const { return in_range(bytes, kMaxFrameBytes); }
 };
@@ -155,6 +155,8 @@ struct FlowNote {
   std::uint64_t circuits = 0;  // That the pair had at the start. Bit n is the n-th demand-aware spine.
   bool continues = false;
   std::vector<FlowMark> marks;  // In order of time.
+  bool to_all =
+      false;  // It tells of this receiver's part of the flows to all ToRs, and not of the pair's own.
 
   [[nodiscard]] bool well_formed() const {
     const auto within = [&](const FlowMark& mark) { return mark.at >= from && mark.at <= until; };
@@ -162,6 +164,10 @@ struct FlowNote {
            until - from <= 24h && in_range(sent, kMaxFlowBytes) && std::ranges::all_of(marks, within);
   }
 };
+
+// A flow to all ToRs is cut into so many parts, each for one receiver, and is finished when all of them are.
+// In a large fabric, some evenly spaced receivers stand for all.
+constexpr std::size_t parts_of_flow_to_all(std::size_t tors) { return std::min<std::size_t>(tors - 1, 128); }
 
 // From a source that has had flows, since their receiver may serve them for longer than it sends them.
 struct CircuitNote {
@@ -219,7 +225,7 @@ struct Traffic {
   [[nodiscard]] bool urgent() const { return !probes.empty(); }
 
   // Adds to the frame of that round, as far as it has room.
-  void add_spread(Round round, Bytes amount, bool patient = false);
+  void add_spread(Round round, Bytes amount);
   // Appends all of `other`, and leaves it empty.
   void take(Traffic& other);
 };

@@ -108,6 +108,33 @@ TEST(Flows, ToAllToRsAreNotDroppedAtServersThatAreFull) {
   rig.connect(0, 1, 0);
   rig.drain();
   EXPECT_EQ(rig.delivered() - rig.delivered(Path::kCircuit), kGigabyte);
+  // ToR 0's servers have no room for its eighth until the stream has ended.
+  EXPECT_NEAR(in_ms(rig.finish_times().at(2)), 200 + 10, 5);
+}
+
+TEST(Flows, ToAllToRsFinishWithTheirSourceWhileReceiversKeepUp) {
+  for (const std::size_t tors : {2, 9, 200}) {
+    const TraceRow large{.bytes = kGigabyte, .src = TorId(1), .dst = kAllTors};
+    const TraceRow tiny{.start = 1ms, .bytes = Bytes(3), .src = TorId(1), .dst = kAllTors};
+    Fabric fabric = fabric_of(tors, 4, 8);
+    fabric.servers = gbps(100);
+    Rig rig(fabric, {large, tiny}, 2);
+    rig.drain();
+    EXPECT_EQ(rig.delivered(), rig.offered());
+    EXPECT_NEAR(in_ms(rig.finish_times().at(1)), 81, 1.1) << tors;
+    EXPECT_NEAR(in_ms(rig.finish_times().at(2)), 2, 1.1) << tors;
+  }
+}
+
+TEST(Flows, ToAllToRsAreUnfinishedIfAHostIsDead) {
+  for (const std::size_t tors : {16, 200}) {
+    Rig rig(fabric_of(tors, 4, 8), {{.start = 20ms, .bytes = kGigabyte, .src = TorId(0), .dst = kAllTors}});
+    rig.kill(HostId(3));
+    rig.announce_outages();
+    rig.drain();
+    EXPECT_NEAR(ratio(rig.dropped(), kGigabyte), 0.25, 0.02);
+    EXPECT_TRUE(rig.finish_times().empty());
+  }
 }
 
 }  // namespace

@@ -87,7 +87,10 @@ Rig::Rig(const Fabric& fabric, std::vector<TraceRow> rows, std::size_t hosts)
 }
 
 void Rig::feed(std::vector<TraceRow> rows, Time start) {
-  for (TraceRow& row : rows) row.line = next_line_++;
+  for (TraceRow& row : rows) {
+    row.line = next_line_++;
+    if (row.dst == kAllTors) lines_to_all_.insert(row.line);
+  }
   const Trace trace = Trace::from_rows(rows, site_.fabric.tors).value();
   offered_ += trace.bytes();
   for (const auto& host : hosts_) {
@@ -100,6 +103,7 @@ void Rig::feed(std::vector<TraceRow> rows, Time start) {
 Duration Rig::replay(std::vector<TraceRow> rows) {
   for (const auto& host : hosts_) host->feeders.clear();
   next_line_ = 1;
+  lines_to_all_.clear();
   return replay_beside(std::move(rows));
 }
 
@@ -207,9 +211,15 @@ std::map<std::uint64_t, Duration> Rig::finish_times() const {
   Record record;
   events_.fill({}, record);
   std::map<std::uint64_t, Duration> times;
+  std::map<std::uint64_t, std::vector<Time>> ends;
   for (const Event& event : record.events) {
     const auto& finished = std::get<FlowFinished>(event);
-    HELIO_CHECK(times.emplace(finished.flow.line, finished.at - trace_start_).second);
+    ends[finished.flow.line].push_back(finished.at);
+  }
+  for (const auto& [line, of_parts] : ends) {
+    const std::size_t parts = lines_to_all_.contains(line) ? parts_of_flow_to_all(site_.fabric.tors) : 1;
+    HELIO_CHECK(of_parts.size() <= parts);
+    if (of_parts.size() == parts) times.emplace(line, std::ranges::max(of_parts) - trace_start_);
   }
   return times;
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <ostream>
+#include <set>
 #include <vector>
 
 #include "emulation/data_plane/data_plane.h"
@@ -115,6 +116,7 @@ class Rig {
   Time pinger_due_ = kNever;
   Bytes offered_;
   std::uint64_t next_line_ = 1;
+  std::set<std::uint64_t> lines_to_all_;
   std::vector<Run> runs_;
   std::size_t uplink_messages_ = 0;
   std::size_t load_messages_ = 0;

@@ -122,7 +122,6 @@ def test_the_loads_just_below_a_capacity_of_flows_are_carried_too(heliostat):
     assert len(below) >= 9 and all(trial["carried"] for trial in below)
 
 
-@pytest.mark.xfail(reason="bug 117: a replayed stage does not wait for the log entry of its step", strict=True)
 def test_the_recording_of_a_plan_gives_the_same_circuits(rehearse, tmp_path):
     plan = ('{"version": 1}\n{"at_us": 0, "spine": 48, "connect": [[0, 7], [7, 0]]}\n'
             '{"at_us": 250000, "spine": 48, "connect": [[0, 9]], "disconnect": [[7, 0]]}\n')
@@ -143,7 +142,6 @@ def test_the_queueing_that_ranks_candidates_is_that_of_packets(heliostat, rehear
     assert abs(checked["measures"]["mean_queueing_us"]["error"]) < 1
 
 
-@pytest.mark.xfail(reason="bug 100: a flow to all ToRs is timed at its source alone", strict=True)
 def test_a_flow_to_all_tors_whose_bytes_were_lost_is_unfinished(rehearse):
     summary = rehearse(
         [(100_000, 0, "*", 20_000, "")],

@@ -37,7 +37,6 @@ struct DataPlane::Parts {
                 rates,
                 flow_arrivals,
                 ledger,
-                events,
                 TransitGuess(site.layout.tors_of(host).size()),
                 static_cast<std::uint32_t>(boot.incarnation.value)},
         mergers(site.layout.tors_of(host).size()),

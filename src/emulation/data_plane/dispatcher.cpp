@@ -26,8 +26,7 @@ void Dispatcher::send(TorId src, Path path, Cargo cargo) {
     if (!spread_spine_) spread_spine_ = paths_.spread_spine();
     if (spread_spine_) {
       Traffic& traffic = batcher_[*spread_spine_];
-      cargo.rounds.divide(cargo.bytes,
-                          [&](Round round, Bytes part) { traffic.add_spread(round, part, cargo.patient); });
+      cargo.rounds.divide(cargo.bytes, [&](Round round, Bytes part) { traffic.add_spread(round, part); });
       return;
     }
   }

@@ -14,15 +14,17 @@ constexpr std::int64_t kSlicesInRound = 4;
 FlowSink::FlowSink(const Fabric& fabric, Ledger& ledger, ByteTimeline& timeline, EventLog& events)
     : fabric_(fabric), ledger_(ledger), timeline_(timeline), events_(events) {}
 
-FlowSink::Pair& FlowSink::pair_of(Time now, TorId src, Time source_time) {
+FlowSink::Pair& FlowSink::pair_of(Time now, Source src, Time source_time) {
   Pair& pair = pairs_[src];
+  pair.to_all = src.to_all;
   pair.heard_at = now;
   pair.skew = std::clamp(pair.skew, now - kLatestNote - source_time, now - source_time);
   return pair;
 }
 
 void FlowSink::note(Time now, const FlowNote& note) {
-  Pair& pair = pair_of(now, note.src, note.until);
+  const Source src{note.src, note.to_all};
+  Pair& pair = pair_of(now, src, note.until);
   pair.arrivals.expect(note);
   pair.later_circuits.emplace_hint(pair.later_circuits.lower_bound(note.from + pair.skew),
                                    note.from + pair.skew, PortChange{~std::uint64_t{0}, note.circuits});
@@ -30,7 +32,7 @@ void FlowSink::note(Time now, const FlowNote& note) {
     pair.told_until = note.until + pair.skew;
     pair.continues = note.continues;
   }
-  if (!pair.active) turns_.emplace(note.from + pair.skew, note.src);
+  if (!pair.active) turns_.emplace(note.from + pair.skew, src);
   for (FlowMark mark : note.marks) {
     if (mark.kind != FlowMark::Kind::kProgress) {
       Flow& flow = pair.flows[mark.flow];
@@ -42,18 +44,19 @@ void FlowSink::note(Time now, const FlowNote& note) {
     }
     mark.at += pair.skew;
     pair.groups[mark.servers].add(mark);
-    if (mark.kind != FlowMark::Kind::kProgress) turns_.emplace(mark.at, note.src);
+    if (mark.kind != FlowMark::Kind::kProgress) turns_.emplace(mark.at, src);
   }
 }
 
 void FlowSink::note(Time now, const CircuitNote& note) {
-  Pair& pair = pair_of(now, note.src, note.at);
+  const Source src{note.src};
+  Pair& pair = pair_of(now, src, note.at);
   const std::uint64_t port = std::uint64_t{1} << note.port;
   pair.later_circuits.emplace(note.at + pair.skew, PortChange{port, note.lit ? port : 0});
-  turns_.emplace(note.at + pair.skew, note.src);
+  turns_.emplace(note.at + pair.skew, src);
 }
 
-void FlowSink::hold(Time now, TorId src, std::uint32_t batch, Path path, Bytes bytes) {
+void FlowSink::hold(Time now, Source src, std::uint32_t batch, Path path, Bytes bytes) {
   Pair& pair = pairs_[src];
   pair.heard_at = now;
   if (pair.arrivals.held() < kMostWaitingFlowBytes) {
@@ -65,7 +68,7 @@ void FlowSink::hold(Time now, TorId src, std::uint32_t batch, Path path, Bytes b
 
 // A frame that comes after its time has been served takes as much of the time that follows.
 void FlowSink::note_streams(const CircuitFrame& frame) {
-  const auto found = pairs_.find(frame.src);
+  const auto found = pairs_.find({frame.src});
   if (found == pairs_.end() || frame.bytes == frame.of_flows || frame.span == 0ns) return;
   Pair& pair = found->second;
   const Rate rate = (frame.bytes - frame.of_flows) / frame.span;

@@ -25,6 +25,13 @@ class FlowSink {
     Rate statics;
     Rate servers;
   };
+  // A ToR's flows to all ToRs are served apart from those to this one, as if it were another source.
+  struct Source {
+    TorId tor;
+    bool to_all = false;
+
+    friend auto operator<=>(const Source&, const Source&) = default;
+  };
   using RoomAt = std::function<Room(Time)>;
 
   // A source's clock is taken to agree with ours if its note is no older than this.
@@ -34,7 +41,7 @@ class FlowSink {
 
   void note(Time now, const FlowNote& note);
   void note(Time now, const CircuitNote& note);
-  void hold(Time now, TorId src, std::uint32_t batch, Path path, Bytes bytes);
+  void hold(Time now, Source src, std::uint32_t batch, Path path, Bytes bytes);
   // Of the bytes in the frame that are not of flows.
   void note_streams(const CircuitFrame& frame);
   // All flows that began before `until` should have been noted. Returns whether it has more to do.
@@ -64,6 +71,7 @@ class FlowSink {
     Time told_until = kLongAgo;
     bool continues = false;  // Another note will follow that time.
     bool active = false;
+    bool to_all = false;
     std::map<ServerEnds, FlowGroup> groups;
     boost::unordered_flat_map<FlowId, Flow, FlowHash> flows;
     PairArrivals arrivals;
@@ -92,9 +100,9 @@ class FlowSink {
     Bytes given;
     bool crowded = false;  // The ToR's downlinks or its servers together hold it back.
   };
-  using Turn = std::pair<Time, TorId>;
+  using Turn = std::pair<Time, Source>;
 
-  Pair& pair_of(Time now, TorId src, Time source_time);
+  Pair& pair_of(Time now, Source src, Time source_time);
   void begin_slice();
   void pass_marks(Pair& pair, FlowGroup& group, Time end);
   void serve_slice(Time latest_end, const Room& room);
@@ -109,7 +117,7 @@ class FlowSink {
   Ledger& ledger_;
   ByteTimeline& timeline_;
   EventLog& events_;
-  std::map<TorId, Pair> pairs_;
+  std::map<Source, Pair> pairs_;
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // When a pair's rates may change.
   std::vector<Pair*> active_;
   Time clock_ = kLongAgo;

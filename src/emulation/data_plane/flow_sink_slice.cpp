@@ -60,7 +60,8 @@ void FlowSink::serve_slice(Time latest_end, const Room& room) {
     for (auto& [servers, group] : pair->groups) {
       const Bytes sent = group.sent_until(clock_ + planned);
       const Bytes wanted = sent + scaled(std::min(group.backlog(), most), planned, shortest);
-      parts_.push_back({&group, servers, sent, std::min(wanted, most)});
+      // A flow to all ToRs is for no one server.
+      parts_.push_back({&group, pair->to_all ? ServerEnds() : servers, sent, std::min(wanted, most)});
     }
     shares_.push_back({pair, std::span(parts_).last(pair->groups.size())});
   }

@@ -102,11 +102,11 @@ Time Receivers::advance(Time now) {
   if (settle_at_ > now) return settle_at_;
   settle_at_ = kNever;
   const Time until = now - std::max(note_delay_, static_delay_);
-  for (auto& [tor, sink] : sinks_) {
+  for (auto& entry : sinks_) {
+    Sink& sink = entry.second;
     if (!sink.busy) continue;
-    sink.busy = sink.flows.settle(now, until, [this, &tor = tor, &sink = sink](Time at) {
-      return room_for_flows(tor, sink, rounds_.number_at(at));
-    });
+    sink.busy = sink.flows.settle(
+        now, until, [&](Time at) { return room_for_flows(entry.first, sink, rounds_.number_at(at)); });
     if (sink.busy) settle_at_ = now + rounds_.length();
   }
   std::erase_if(sinks_, [](const auto& entry) { return entry.second.flows.empty(); });
@@ -144,7 +144,7 @@ void Receivers::prefetch(const Traffic& traffic) const {
 void Receivers::take(const CircuitFrame& frame) {
   if (!ours(frame.dst, frame.bytes)) return;
   if (frame.of_flows > Bytes())
-    sink(frame.dst).flows.hold(now_, frame.src, frame.batch, Path::kCircuit, frame.of_flows);
+    sink(frame.dst).flows.hold(now_, {frame.src}, frame.batch, Path::kCircuit, frame.of_flows);
   if (const auto found = sinks_.find(frame.dst); found != sinks_.end() && found->second.busy)
     found->second.flows.note_streams(frame);
   deliver(Path::kCircuit, {.dst = frame.dst, .rounds = frame.rounds, .bytes = frame.bytes - frame.of_flows});
@@ -180,7 +180,6 @@ void Receivers::take(const SpreadFrame& frame) {
   Bytes excess;
   for (std::size_t index = 0; !servers_keep_up_ && index < dropped_.size(); ++index) {
     const Bytes refused = servers_.admit(index, round, round, each);
-    if (frame.patient) continue;
     dropped_[index] += refused;
     excess += refused;
   }
@@ -190,7 +189,8 @@ void Receivers::take(const SpreadFrame& frame) {
 
 void Receivers::squeeze_rotors(Cargo& cargo) {
   Losses& losses = losses_[index_of(cargo.dst)];
-  if (round_ > losses.until_round || cargo.patient || cargo.lost) return squeeze(cargo.dst, rotors_, cargo);
+  if (round_ > losses.until_round || cargo.of_flows() || cargo.lost)
+    return squeeze(cargo.dst, rotors_, cargo);
   const Bytes excess = charge(cargo.dst, rotors_, cargo);
   const Bytes lost = std::max(std::min(losses.owed, cargo.bytes), excess - losses.paid);
   losses.paid += lost - excess;
@@ -198,10 +198,8 @@ void Receivers::squeeze_rotors(Cargo& cargo) {
   drop(cargo.dst, cargo, lost);
 }
 
-// Flows to all ToRs have no sink, but take room from what else comes.
 void Receivers::squeeze(TorId tor, CapacityBook& book, Cargo& cargo) {
-  if (!cargo.patient) return drop(tor, cargo, cargo.lost ? cargo.bytes : charge(tor, book, cargo));
-  if (cargo.batch == 0) charge(tor, book, cargo);
+  if (!cargo.of_flows()) drop(tor, cargo, cargo.lost ? cargo.bytes : charge(tor, book, cargo));
 }
 
 Bytes Receivers::charge(TorId tor, CapacityBook& book, const Cargo& cargo) {
@@ -226,8 +224,8 @@ void Receivers::drop(TorId tor, Cargo& cargo, Bytes bytes) {
 }
 
 void Receivers::deliver(Path path, Cargo cargo) {
-  if (cargo.patient && cargo.batch != 0) {
-    sink(cargo.dst).flows.hold(now_, cargo.src, cargo.batch, path, cargo.bytes);
+  if (cargo.of_flows()) {
+    sink(cargo.dst).flows.hold(now_, {cargo.src, cargo.to_all}, cargo.batch, path, cargo.bytes);
     return;
   }
   if (!servers_keep_up_) squeeze(cargo.dst, servers_, cargo);

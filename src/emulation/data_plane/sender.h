@@ -63,7 +63,6 @@ struct SenderContext {
   LinkRates& links;
   ArrivalListener& flow_arrivals;  // Told what flows with no duration bring, once they are served.
   Ledger& ledger;
-  EventLog& events;
   TransitGuess guess;
   std::uint32_t last_batch = 0;
   std::vector<SenderStatus> statuses;
@@ -151,6 +150,7 @@ class alignas(64) Sender {
   Bytes pull_flows(SendQueue& queue, Allotment& allotment, const Slice& slice);
   void finish_flow(SendQueue& queue, FlowMark end, bool on_rotors);
   void send_batch(SendQueue& queue);
+  void send_flow_frames(FlowBatch batch);
 
   // sender_step.cpp: how the queues are served during a step.
   std::size_t serve(Time start, Time end);

@@ -7,6 +7,26 @@
 #include "fabric/server_link.h"
 
 namespace heliostat {
+namespace {
+
+// One receiver's part of a batch of flows to all ToRs. The parts' bytes add up exactly. Their marks only say
+// how long the receiver takes, and are rounded up.
+FlowBatch part_for(TorId dst, FlowBatch batch, std::int64_t index, std::int64_t parts) {
+  FlowNote& note = batch.note;
+  note.dst = dst;
+  note.to_all = true;
+  for (Bytes& bytes : batch.unframed.items) bytes = (bytes + Bytes(index)) / parts;
+  note.sent = on_all_paths(batch.unframed);
+  const auto part = [&](Bytes bytes) { return (bytes + Bytes(parts - 1)) / parts; };
+  for (FlowMark& mark : note.marks) {
+    const Bytes begun = mark.waiting - mark.waiting_before();
+    mark.waiting = part(mark.waiting_before()) + part(begun);
+    mark.size = part(mark.size);
+  }
+  return batch;
+}
+
+}  // namespace
 
 void Sender::list_flows(std::vector<WaitingFlow>& flows) const {
   for (const SendQueue& queue : queues_) {
@@ -55,8 +75,7 @@ FlowBatch& Sender::batch_of(SendQueue& queue, Time at) {
   if (!queue.batch) {
     queue.batch = std::make_unique<FlowBatch>();
     context_.last_batch = std::max(context_.last_batch + 1, 1U);
-    const std::uint32_t number = queue.dst == kAllTors ? 0 : context_.last_batch;
-    queue.batch->note = {tor_, queue.dst, number, at, at, Bytes(), ports_.usable_to(queue.dst)};
+    queue.batch->note = {tor_, queue.dst, context_.last_batch, at, at, Bytes(), ports_.usable_to(queue.dst)};
   }
   FlowNote& note = queue.batch->note;
   note.from = std::min(note.from, at);
@@ -65,8 +84,7 @@ FlowBatch& Sender::batch_of(SendQueue& queue, Time at) {
 }
 
 void Sender::mark(SendQueue& queue, const FlowMark& mark) {
-  FlowBatch& batch = batch_of(queue, mark.at);
-  if (queue.dst != kAllTors) batch.note.marks.push_back(mark);
+  batch_of(queue, mark.at).note.marks.push_back(mark);
 }
 
 void Sender::mark_progress(SendQueue& queue, Time at) {
@@ -110,23 +128,36 @@ Bytes Sender::pull_flows(SendQueue& queue, Allotment& allotment, const Slice& sl
 void Sender::finish_flow(SendQueue& queue, FlowMark end, bool on_rotors) {
   --flows_;
   if (on_rotors) end.travel = rotor_wait(context_.site, tor_, queue.dst, end.size, end.at);
-  if (queue.dst == kAllTors) context_.events.add(FlowFinished{end.flow, end.at + end.travel});
   mark(queue, end);
 }
 
 // The circuits' frames have left.
 void Sender::send_batch(SendQueue& queue) {
-  FlowNote& note = queue.batch->note;
+  FlowBatch& batch = *queue.batch;
+  batch.note.continues = queue.flows != nullptr;
+  if (queue.flows) mark_progress(queue, batch.note.until);
+  if (queue.dst != kAllTors) {
+    send_flow_frames(std::move(batch));
+  } else {
+    const std::size_t tors = context_.site.fabric.tors;
+    const std::size_t parts = parts_of_flow_to_all(tors);
+    for (std::size_t index = 0; index < parts; ++index) {
+      const TorId dst((tor_.value + 1 + (index * (tors - 1) / parts)) % tors);
+      send_flow_frames(
+          part_for(dst, batch, static_cast<std::int64_t>(index), static_cast<std::int64_t>(parts)));
+    }
+  }
+  queue.batch.reset();
+}
+
+void Sender::send_flow_frames(FlowBatch batch) {
+  FlowNote& note = batch.note;
   const RoundSpan rounds = Rounds(context_.site.fabric).span(note.from, note.until, true);
   for (const Path path : kOffCircuit) {
-    const Bytes bytes = queue.batch->unframed[path];
-    if (bytes > Bytes())
-      context_.dispatcher.send(tor_, path, {queue.dst, rounds, true, false, tor_, note.batch, bytes});
+    if (const Bytes bytes = batch.unframed[path]; bytes > Bytes())
+      context_.dispatcher.send(tor_, path, {note.dst, rounds, note.to_all, false, tor_, note.batch, bytes});
   }
-  note.continues = queue.flows != nullptr;
-  if (queue.flows) mark_progress(queue, note.until);
-  if (queue.dst != kAllTors) context_.dispatcher.send(std::move(note));
-  queue.batch.reset();
+  context_.dispatcher.send(std::move(note));
 }
 
 }  // namespace heliostat

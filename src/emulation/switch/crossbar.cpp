@@ -111,12 +111,9 @@ void Crossbar::gather(HostId from, const SpreadFrame& frame) {
     meet_dark(frame.bytes);
     return;
   }
-  auto spread = std::ranges::find_if(spreads_, [&](const Spread& each) {
-    return each.round == frame.round && each.patient == frame.patient;
-  });
+  auto spread = std::ranges::find(spreads_, frame.round, &Spread::round);
   if (spread == spreads_.end()) {
-    spread = spreads_.insert(
-        spread, {frame.round, frame.patient, Bytes(), IdVector<HostId, Bytes>(site_.layout.hosts)});
+    spread = spreads_.insert(spread, {frame.round, Bytes(), IdVector<HostId, Bytes>(site_.layout.hosts)});
   }
   spread->from[from] += frame.bytes;
   spread->total += frame.bytes;
@@ -133,7 +130,7 @@ void Crossbar::deal_spread() {
       claims +=
           spread.total * (layout.end_tor(host).value - layout.first_tor(host).value) - spread.from[host];
       const Bytes part = claims / static_cast<std::int64_t>(layout.tors - 1) - dealt;
-      if (part > Bytes()) batcher_[host].add_spread(spread.round, part, spread.patient);
+      if (part > Bytes()) batcher_[host].add_spread(spread.round, part);
       dealt += part;
     }
   }

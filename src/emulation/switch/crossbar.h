@@ -42,7 +42,6 @@ class Crossbar {
   // The evenly spread bytes of one round, by the host that sent them.
   struct Spread {
     Round round;
-    bool patient = false;
     Bytes total;
     IdVector<HostId, Bytes> from;
   };

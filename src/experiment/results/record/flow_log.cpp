@@ -2,6 +2,7 @@
 
 #include "base/id_limits.h"
 #include "experiment/results/distribution.h"
+#include "protocol/traffic.h"
 
 namespace heliostat {
 
@@ -28,7 +29,7 @@ Result<Json> FlowLog::commit(const Trace& trace) {
     std::erase_if(finishes, [&](const Entry& finish) {
       return finish.began < earlier_until_[layout_.host_of(entry.src)];
     });
-    const bool done = !finishes.empty();
+    const bool done = finishes.size() >= (is_tor(entry.dst) ? 1 : parts_of_flow_to_all(layout_.tors));
     const std::int64_t taken_us = done ? whole_us(finishes.back().at) : Distribution::kInfinite;
     completions.add(taken_us);
     file_.print("{},{},{},{},{},{}\n", entry.line, entry.src,

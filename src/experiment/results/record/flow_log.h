@@ -21,7 +21,7 @@ class FlowLog {
   Result<Json> commit(const Trace& trace);
 
  private:
-  // A flow's finishes, of which one to all ToRs may have several, sort just before its start.
+  // A flow's finishes, of which one to all ToRs has several, sort just before its start.
   struct Entry {
     std::uint64_t line = 0;
     bool is_start = false;
