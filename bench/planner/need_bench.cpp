@@ -20,6 +20,7 @@ struct Shape {
   int mean_ports = 0;
   int most_ports = 0;
   double together = 0;  // The share of pairs that move in bursts.
+  Policy policy = Policy::kAdaptive;
 };
 
 constexpr Duration kTick = 500us;
@@ -170,6 +171,7 @@ class TimedPlanner {
 void needs(benchmark::State& state, Shape shape) {
   Fabric fabric;
   fabric.tors = static_cast<std::size_t>(state.range());
+  fabric.planner.policy = shape.policy;
   Traffic traffic(fabric.tors, shape);
   TimedPlanner planner(fabric);
   for (int tick = 0; tick < kTicksOfLife; ++tick) {
@@ -208,6 +210,11 @@ void needs(benchmark::State& state, Shape shape) {
 BENCHMARK_CAPTURE(needs, drift, Shape{6, 12, 0})->Arg(4096)->Arg(16384)->Iterations(7);
 BENCHMARK_CAPTURE(needs, squeeze, Shape{11, 14, 0.2})->Arg(4096)->Arg(16384)->Iterations(7);
 BENCHMARK_CAPTURE(needs, shift, Shape{6, 12, 1})->Arg(4096)->Arg(16384)->Iterations(7);
+BENCHMARK_CAPTURE(needs, helios_drift, Shape{6, 12, 0, Policy::kHelios})->Arg(256)->Arg(4096)->Iterations(7);
+BENCHMARK_CAPTURE(needs, helios_squeeze, Shape{11, 14, 0.2, Policy::kHelios})
+    ->Arg(256)
+    ->Arg(4096)
+    ->Iterations(7);
 
 }  // namespace
 }  // namespace heliostat

@@ -5,7 +5,7 @@
 namespace heliostat::planning {
 
 std::int64_t Assignment::add(TorId root) {
-  constexpr std::int64_t kStepsPerWork = 6;
+  constexpr std::int64_t kStepsPerWork = 3;  // As need_bench measures it.
   if (candidates_[root].empty()) return 0;
   for (const Waiter& match : candidates_[root]) {
     profit_[root] = std::max(profit_[root], match.worth - receivers_[match.peer].price);

@@ -29,7 +29,7 @@ bool Helios::solve(Effort& effort) {
   while (!effort.spent()) {
     const TorId next(senders_added_++);
     gather_candidates(next, static_cast<Spine>(solved_.size()));
-    effort.work += 1 + solving_->add(next);
+    effort.work += kWorkPerRow + (std::ssize(left_[next]) / kItemsPerWork) + solving_->add(next);
     if (senders_added_ < left_.size()) continue;
     const Matching& matching = solved_.emplace_back(solving_->matching());
     for (const TorId src : left_.ids()) {
