@@ -135,6 +135,49 @@ TEST(Backups, ManyLaterRequestsDoNotHideWhichLogHasThem) {
   }
 }
 
+TEST(Backups, OneRepeatedRequestDoesNotPassForTheLogThatHadIt) {
+  SavedLog lost(1);
+  lost.pin();
+  const RequestId last = lost.pause();
+  Backup of_0_4_log = lost.backup();
+  of_0_4_log.history.clear();
+  for (const Backup& held : {of_0_4_log, as_of_0_5(of_0_4_log), lost.backup()}) {
+    SavedLog emptied(2);
+    emptied.pause(last);
+    EXPECT_FALSE(check_replacement(held, emptied.backup()));
+    for (int request = 0; request < 600; ++request) emptied.pause();
+    EXPECT_FALSE(check_replacement(held, emptied.backup()));
+    ASSERT_TRUE(emptied.restore(held));
+    EXPECT_TRUE(check_replacement(held, emptied.backup()));
+    EXPECT_TRUE(check_replacement(held, lost.backup()));
+  }
+}
+
+TEST(Backups, ARequestThatIsRepeatedBeforeARestoreHidesNoHistory) {
+  SavedLog lost(1);
+  lost.pin();
+  const RequestId last = lost.pause();
+  SavedLog next(2);
+  next.pause(last);
+  const Backup between = next.backup();
+  for (const std::size_t records : {4, 5}) {
+    ASSERT_TRUE(next.restore(lost.backup()));
+    EXPECT_EQ(next.facts().history.records.size(), records);
+    EXPECT_TRUE(check_replacement(lost.backup(), next.backup()));
+    EXPECT_TRUE(check_replacement(between, next.backup()));
+  }
+}
+
+TEST(Backups, OneThatIsRestoredIntoAFullHistoryCanBeReplaced) {
+  SavedLog lost(1);
+  SavedLog next(2);
+  for (int request = 0; request < 900; ++request) lost.pause();
+  for (int request = 0; request < 600; ++request) next.pause();
+  EXPECT_FALSE(check_replacement(lost.backup(), next.backup()));
+  ASSERT_TRUE(next.restore(lost.backup()));
+  EXPECT_TRUE(check_replacement(lost.backup(), next.backup()));
+}
+
 TEST(Backups, AScheduleThatWaitedIsNotUndoneUnasked) {
   SavedLog log(1);
   const RequestId id = log.schedule(5);
@@ -172,6 +215,30 @@ TEST(Backups, TwoGiveTheDrainsAndSettingsOfTheLaterInEitherOrder) {
     EXPECT_EQ(next.restore(forward ? tuesday : monday).value().size(), forward ? 0 : 2);
     EXPECT_THAT(next.facts().drains.parts, ElementsAre(port_of(1), port_of(3)));
     EXPECT_EQ(next.state().fabric().planner.policy, Policy::kNone);
+  }
+}
+
+TEST(Backups, ASecondUndoesNoChangeToDrainsAndSettingsThatTheFirstBrought) {
+  for (const int between : {0, 400}) {
+    SavedLog lost(1);
+    for (const int tor : {1, 2}) lost.drain(port_of(tor));
+    lost.set_policy("greedy");
+    for (int request = 0; request < between; ++request) lost.pause();
+    const Backup monday = lost.backup();
+    for (int request = 0; request < between; ++request) lost.pause();
+    lost.drain(port_of(2), false);
+    lost.drain(port_of(2));
+    SavedLog next(2);
+    ASSERT_TRUE(next.restore(monday));
+    for (const int tor : {1, 2}) next.drain(port_of(tor), false);
+    next.set_policy("none");
+    EXPECT_THAT(next.restore(lost.backup()).value(),
+                ElementsAre(HasSubstr("drains stay"), HasSubstr("applied later stay")));
+    EXPECT_THAT(next.facts().drains.parts, ElementsAre(port_of(2)));
+    EXPECT_EQ(next.state().fabric().planner.policy, Policy::kNone);
+    lost.set_policy("greedy");
+    ASSERT_TRUE(next.restore(lost.backup()));
+    EXPECT_EQ(next.state().fabric().planner.policy, Policy::kGreedy);
   }
 }
 

@@ -60,6 +60,22 @@ TEST_F(Growing, NorDoesAnotherGrowth) {
   expect_a_leader_after_a_restart_with(32);
 }
 
+TEST_F(Growing, ARestoreBringsNoDrainsThatDoNotFitAGrowth) {
+  for (const int tor : {4, 6}) ASSERT_EQ(outcome_of(drain_tor(tor)), Outcome::kDone);
+  const Restore restore{end(begin(TakeBackup{})).backup, true};
+  for (const NodeId id : replicas_) simulator_.kill(id);
+  for (const NodeId id : replicas_) simulator_.replace_disk(id, {});
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  wait(2s);
+  ASSERT_EQ(force_resume(), "");
+  wait(2s);
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  ASSERT_EQ(outcome_of(sized(18)), Outcome::kDone);
+  const OperatorReply reply = end(begin(restore));
+  EXPECT_EQ(reply.outcome, Outcome::kInvalid);
+  EXPECT_THAT(reply.text, HasSubstr("ready for 18 ToRs"));
+}
+
 TEST_F(Growing, ARepeatSaysThatLaterSettingsHaveReplacedIt) {
   ASSERT_EQ(call(1001, sized(16, Policy::kGreedy)).outcome, Outcome::kDone);
   EXPECT_EQ(call(1001, sized(16, Policy::kGreedy)).outcome, Outcome::kDone);

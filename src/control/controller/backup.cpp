@@ -4,12 +4,7 @@
 
 namespace heliostat {
 
-// A caller may use one id in two logs, but not at the same nanosecond.
-bool Backup::lists(const RequestRecord& record) const {
-  return std::ranges::any_of(history, [&](const RequestRecord& own) {
-    return own.request == record.request && own.at == record.at;
-  });
-}
+bool Backup::lists(const RequestRecord& record) const { return is_among(history, record); }
 
 Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
   const CommittedFacts& facts = state.facts();
@@ -34,12 +29,17 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
 
 bool follows(const Backup& later, const Backup& earlier) {
   if (earlier.requests.empty()) return true;
-  const bool remembered = later.find_request(earlier.requests.back().id) != nullptr;
+  // Clients may repeat some of them in a log that never had the rest.
+  const bool remembered = std::ranges::all_of(earlier.requests, [&](const RememberedRequest& request) {
+    return later.find_request(request.id) != nullptr;
+  });
   if (earlier.history.empty()) return remembered;  // The log of 0.4.0 had none.
   const RequestRecord& last = earlier.history.back();
-  if (later.history.empty() || later.history.front().number <= last.number) return later.lists(last);
-  // The history no longer goes back so far.
-  return remembered || (earlier.origin && earlier.origin == later.origin);
+  if (later.lists(last)) return true;
+  // A full history drops its oldest records, and has no room for those of a restore.
+  if (later.history.size() < RequestHistory::kMostRecords) return false;
+  return remembered ||
+         (later.history.front().number > last.number && earlier.origin && earlier.origin == later.origin);
 }
 
 bool has_lost_steps(const Backup& later, const Backup& earlier) {

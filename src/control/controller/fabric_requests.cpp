@@ -27,10 +27,6 @@ std::vector<Growth> growths_ahead(const Site& site, const CommittedFacts& facts)
   return ahead;
 }
 
-bool takes_paths(const Fabric& fabric, const Drain& part) {
-  return !part.spine || fabric.kind_of(*part.spine) != SpineKind::kDemandAware;
-}
-
 // How many pairs the drains leave with no static or rotor path after the growth.
 Result<std::uint64_t> pairs_stranded(const Site& site, const Growth& growth, const DrainSet& drains) {
   if (std::ranges::none_of(drains.parts, [&](const Drain& part) { return takes_paths(site.fabric, part); }))
@@ -108,6 +104,10 @@ OperatorReply fabric_outcome(const CommittedState& state, const ApplyFabric& req
   return {.outcome = Outcome::kReplaced, .text = "a later request has changed the fabric again"};
 }
 
+bool takes_paths(const Fabric& fabric, const Drain& part) {
+  return !part.spine || fabric.kind_of(*part.spine) != SpineKind::kDemandAware;
+}
+
 Result<> check_growths_allow(const Site& site, const CommittedFacts& facts, const DrainSet& drains,
                              const Drain& added) {
   if (!takes_paths(site.fabric, added)) return {};
@@ -124,7 +124,9 @@ Result<> check_growths_allow(const Site& site, const CommittedFacts& facts, cons
 bool weighs_growth(const Site& site, const CommittedFacts& facts, const OperatorRequest& request) {
   if (const auto* apply = std::get_if<ApplyFabric>(&request.body))
     return tors_of(*apply) > site.fabric.tors && !facts.drains.empty();
-  return std::holds_alternative<SetDrained>(request.body) && !growths_ahead(site, facts).empty();
+  const bool may_drain =
+      std::holds_alternative<SetDrained>(request.body) || std::holds_alternative<Restore>(request.body);
+  return may_drain && !growths_ahead(site, facts).empty();
 }
 
 }  // namespace heliostat

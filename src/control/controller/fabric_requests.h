@@ -12,6 +12,8 @@ Result<FabricEntry> fabric_entry(const Site& site, const CommittedState& state, 
 // The answer to one that has committed.
 OperatorReply fabric_outcome(const CommittedState& state, const ApplyFabric& request);
 
+// Whether draining the part can leave a pair without a static or rotor path.
+bool takes_paths(const Fabric& fabric, const Drain& part);
 // `drains` are all that there would be, with `added`.
 Result<> check_growths_allow(const Site& site, const CommittedFacts& facts, const DrainSet& drains,
                              const Drain& added);

@@ -52,6 +52,12 @@ Schedule schedule_for(const PortTable& ports, const Fabric& fabric) {
   return schedule;
 }
 
+bool is_among(const std::vector<RequestRecord>& records, const RequestRecord& record) {
+  return std::ranges::any_of(records, [&](const RequestRecord& own) {
+    return own.request == record.request && own.at == record.at;
+  });
+}
+
 void RequestHistory::committed(RequestId request, Epoch epoch) {
   if (!announced || announced->request != request) return;
   announced->number = records.empty() ? 1 : records.back().number + 1;
@@ -73,12 +79,9 @@ void RequestHistory::renew_last_point(const Wiring& wiring) {
 }
 
 void RequestHistory::recover(const std::vector<RequestRecord>& earlier) {
-  const auto among = [](const std::vector<RequestRecord>& all, const RequestRecord& one) {
-    return std::ranges::count(all, one.request, &RequestRecord::request) > 0;
-  };
-  if (earlier.empty() || records.size() == kMostRecords || among(records, earlier.back())) return;
+  if (earlier.empty() || records.size() == kMostRecords || is_among(records, earlier.back())) return;
   for (RequestRecord& own : std::exchange(records, earlier)) {
-    if (among(earlier, own)) continue;
+    if (is_among(earlier, own)) continue;
     own.number = records.back().number + 1;
     records.push_back(std::move(own));
   }

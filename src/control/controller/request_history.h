@@ -34,6 +34,9 @@ struct RollbackPoint {
   bool of_rollback = false;
 };
 
+// By id and time: a caller may use one id in two logs, but not at the same nanosecond.
+bool is_among(const std::vector<RequestRecord>& records, const RequestRecord& record);
+
 struct RequestHistory {
   static constexpr std::size_t kMostRecords = 512;
   static constexpr std::size_t kMostPoints = 8;

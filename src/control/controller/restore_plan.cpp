@@ -8,6 +8,7 @@
 #include <set>
 
 #include "control/controller/backup_format.h"
+#include "control/controller/fabric_requests.h"
 #include "control/controller/request_text.h"
 
 namespace heliostat {
@@ -55,29 +56,51 @@ bool shares_a_request(const Backup& backup, const Backup& present) {
                              [&](const RequestRecord& record) { return backup.lists(record); });
 }
 
-// Whether the backup is known to have been taken after the log's last request whose description `matches`.
-bool has_seen(const Backup& backup, const Backup& present,
-              const std::function<bool(const std::string&)>& matches) {
-  for (const RequestRecord& record : present.history | std::views::reverse) {
-    if (matches(record.what)) return backup.lists(record);
-  }
-  return shares_a_request(backup, present);  // It is older than all that the history still has.
+using RequestFilter = std::function<bool(const std::string& description)>;
+
+RequestFilter described_as(const OperatorRequest& request) {
+  return [text = describe(request)](const std::string& what) { return what == text; };
 }
 
-// A drained part may be switched off by now. So it stays drained, unless the backup was taken after its
-// drain.
+// Whether `one` is known to come after the last request of `other` that `matches`.
+bool has_seen(const Backup& one, const Backup& other, const RequestFilter& matches) {
+  for (const RequestRecord& record : other.history | std::views::reverse) {
+    if (matches(record.what)) return one.lists(record);
+  }
+  return shares_a_request(one, other);  // It is older than all that the history still has.
+}
+
+// Whether `one` has had the last request of `other` that `made` something, and then one that `changed` it.
+bool has_changed_since(const Backup& one, const Backup& other, const RequestFilter& made,
+                       const RequestFilter& changed) {
+  return has_seen(one, other, made) && std::ranges::any_of(one.history, [&](const RequestRecord& record) {
+           return changed(record.what) && !other.lists(record);
+         });
+}
+
+// A drained part may be switched off by now. So a drain of either side stays, unless the other side has had
+// that very drain, and ended it.
 DrainSet merged_drains(const Backup& present, const Backup& backup) {
-  DrainSet drains = backup.orders.drains;
-  for (const Drain& part : present.orders.drains.parts) {
-    const std::string request = describe({.body = SetDrained{part, true}});
-    if (!drains.has(part) &&
-        !has_seen(backup, present, [&](const std::string& what) { return what == request; }))
-      drains.set(part, true);
+  DrainSet drains;
+  for (const auto& [side, other] : {std::pair(&present, &backup), std::pair(&backup, &present)}) {
+    for (const Drain& part : side->orders.drains.parts) {
+      if (other->orders.drains.has(part) ||
+          !has_changed_since(*other, *side, described_as({.body = SetDrained{part, true}}),
+                             described_as({.body = SetDrained{part, false}})))
+        drains.set(part, true);
+    }
   }
   return drains;
 }
 
-Result<SavedOrders> merged_orders(const Site& site, const Backup& present, const Backup& backup) {
+std::vector<Setting> merged_settings(const Backup& present, const Backup& backup) {
+  const auto applies = [](const std::string& what) { return what.starts_with("fabric apply"); };
+  const bool changed = has_changed_since(present, backup, applies, applies);
+  return backup.orders.settings.empty() || changed ? present.orders.settings : backup.orders.settings;
+}
+
+Result<SavedOrders> merged_orders(const Site& site, const CommittedFacts& facts, const Backup& present,
+                                  const Backup& backup) {
   const auto exists = [&](const Drain& part) {
     return site.id_limits().allows(part.spine.value_or(SpineId())) &&
            site.id_limits().allows(part.tor.value_or(TorId())) &&
@@ -88,8 +111,7 @@ Result<SavedOrders> merged_orders(const Site& site, const Backup& present, const
       !std::ranges::all_of(saved.settings, changes_live, &Setting::name))
     return bad_input("the backup's drains or settings do not fit this fabric");
   HELIO_TRY(with_settings(site.fabric, saved.settings));
-  SavedOrders orders{merged_drains(present, backup),
-                     saved.settings.empty() ? present.orders.settings : saved.settings};
+  SavedOrders orders{merged_drains(present, backup), merged_settings(present, backup)};
   if (orders.drains.parts.size() > kMostDrains)
     return bad_input("with the backup's drains, more than {} parts would be drained", kMostDrains);
   // Drains that a cluster has held on this fabric come back as they were, even if edited matchings have made
@@ -102,6 +124,13 @@ Result<SavedOrders> merged_orders(const Site& site, const Backup& present, const
                          ? fmt::format(", which were for {} ToRs", backup.shape.tors)
                          : " and the cluster's own",
                      pairs);
+  }
+  const auto added = std::ranges::find_if(orders.drains.parts, [&](const Drain& part) {
+    return !facts.drains.has(part) && takes_paths(site.fabric, part);
+  });
+  if (added == orders.drains.parts.end()) return orders;
+  if (const Result<> fits = check_growths_allow(site, facts, orders.drains, *added); !fits) {
+    return bad_input("the backup's drains do not fit a growth: {}", fits.error().message);
   }
   return orders;
 }
@@ -185,7 +214,8 @@ Result<RestorePlan> plan_restore(const Site& site, const CommittedState& state, 
     take_credentials(present, backup, plan.entry);
   note_credentials(present, backup, plan);
 
-  const SavedOrders orders = earlier ? present.orders : HELIO_TRY(merged_orders(site, present, backup));
+  const SavedOrders orders =
+      earlier ? present.orders : HELIO_TRY(merged_orders(site, state.facts(), present, backup));
   if (orders.drains != present.orders.drains || !same_settings(orders.settings, present.orders.settings))
     plan.entry.orders = orders;
   HELIO_TRY(keep_clear_of(orders.drains, plan.entry));
