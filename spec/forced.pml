@@ -3,7 +3,10 @@
  *
  * Each forced resume starts a branch of the history. Checked: a branch keeps the writes that it acknowledged; the
  * branch that it left never overwrites them; and once it has acknowledged one, no write that starts later is
- * acknowledged by the branch that it left, or by one that was acknowledging before it.
+ * acknowledged by a branch that was forced before it, or by one that was acknowledging before it.
+ *
+ * With WRONG_CLOCK the second resume is dated before the first. With FORCED_TWICE the first stands for two in a row.
+ * Either is tolerated, but not both.
  *
  * The replicas that were given up keep running, with their disks and their old membership. Their restarts and old disks are
  * left to restart.pml, so an election is one step here, and so is a commit. A write's round to the switches is not.
@@ -32,17 +35,28 @@
 #define FORCED(token, c) ((token) + 1)
 #elif defined(NO_STARTER)
 #define FORCED(token, c) ((RESUMES(token) + 1) << 5 | ((token) & 7) + 1)
+#elif defined(FORCED_TWICE)
+#define FORCED(token, c) ((RESUMES(token) + 1 + (forces == 1)) << 5 | (c) << 3 | ((token) & 7) + 1)
 #else
 #define FORCED(token, c) ((RESUMES(token) + 1) << 5 | (c) << 3 | ((token) & 7) + 1)
+#endif
+
+/* Two resumes that knew nothing of each other. */
+#define RIVALS(one, other) (RESUMES(one) == RESUMES(other) && GENERATION(one) != GENERATION(other))
+#ifdef WRONG_CLOCK
+#define CLOCK (FORCES + 1 - forces)
+#else
+#define CLOCK forces
 #endif
 
 byte token[N] = 1, leaders = 1;
 byte last[N] = 1, writes[N], members[N] = 7;  /* A log: the term of its last entry, and what it holds. */
 byte fence[SWITCHES], kept;                   /* Tokens, and the generation on the disk of switch 0, which restarts. */
+byte date[N], fence_date[SWITCHES], kept_date; /* Of the last forced resume. */
 byte writer = N, accepted;                    /* The leader with a write under way, and who has answered its round. */
 
 /* Known only to the checker. */
-byte branch[N], left[FORCES + 1], acknowledged[FORCES + 1], active_branches, retired, elections, forces, written;
+byte branch[N], acknowledged[FORCES + 1], active_branches, retired, elections, forces, written;
 bool too_late;
 
 hidden byte i;
@@ -56,8 +70,28 @@ inline adopt(r, heard) {
   fi
 }
 
+/* As kinship() has it. */
+#ifdef ANY_GENERATION_IS_HEARD
+#define PREVAILS(r, other) false
+#else
+#define PREVAILS(r, other) (date[r] > date[other] && GENERATION(last[r]) < GENERATION(last[other]))
+#endif
+#ifdef DATE_ALONE_OVERWRITES
+#define GIVES_WAY(r, other) PREVAILS(other, r)
+#else
+#define GIVES_WAY(r, other) (PREVAILS(other, r) && RIVALS(last[r], last[other]))
+#endif
+
 /* Any message will do, a request for a vote included. */
-inline hear(r, from) { d_step { token[from] > token[r]; adopt(r, token[from]) } }
+inline hear(r, from) {
+  d_step {
+    token[from] > token[r] && !PREVAILS(r, from);
+#ifndef WRONG_CLOCK
+    assert(branch[from] == 0 || branch[from] >= branch[r] || GENERATION(token[from]) != GENERATION(last[from]));
+#endif
+    adopt(r, token[from])
+  }
+}
 
 #define BACKS(v, c, set) (!HAS(set, v) || token[v] <= token[c] && (last[v] < last[c] || last[v] == last[c] && writes[v] <= writes[c]))
 #define BACKED(c, set) (HAS(set, c) && ((set) & ~members[c]) == 0 && BACKS(0, c, set) && BACKS(1, c, set) && BACKS(2, c, set))
@@ -90,20 +124,21 @@ inline force(c, set) {
   d_step {
     forces < FORCES && !HAS(leaders, c) && BACKED(c, set);
     forces++;
-    left[forces] = left[branch[c]] | BIT(branch[c]);
     branch[c] = forces;
     members[c] = set;
+    date[c] = (2 * CLOCK > date[c] -> 2 * CLOCK : date[c] + 1);
     take_office(c, set, FORCED(token[c], c))
   }
 }
 
 inline copy_log(f, l) {
-  assert(!HAS(left[branch[f]], branch[l]) || (writes[f] & acknowledged[branch[f]]) == 0);
+  assert(branch[f] <= branch[l] || (writes[f] & acknowledged[branch[f]]) == 0);
   adopt(f, token[l]);
-  last[f] = last[l]; writes[f] = writes[l]; members[f] = members[l]; branch[f] = branch[l]
+  last[f] = last[l]; writes[f] = writes[l]; members[f] = members[l]; branch[f] = branch[l]; date[f] = date[l]
 }
 
-#define FOLLOWS(f, l) (HAS(members[l], f) && (token[f] < token[l] || token[f] == token[l] && !HAS(leaders, f)))
+#define FOLLOWS(f, l) (HAS(members[l], f) && \
+  (GIVES_WAY(f, l) || token[f] < token[l] || token[f] == token[l] && !HAS(leaders, f)))
 inline replicate(f, l) { d_step { HAS(leaders, l) && FOLLOWS(f, l); copy_log(f, l) } }
 
 inline begin(l) {
@@ -115,10 +150,22 @@ inline begin(l) {
   }
 }
 
+#ifdef ANY_DATE
+#define DATE_FITS(s) true
+#else
+#define DATE_FITS(s) (fence_date[s] <= date[writer])
+#endif
+#ifdef ANY_RIVAL
+#define IS_RIVAL(s) false
+#else
+#define IS_RIVAL(s) RIVALS(fence[s], token[writer])
+#endif
+
 inline answer(s) {
   d_step {
-    s < SWITCHES && writer != N && fence[s] <= token[writer];
+    s < SWITCHES && writer != N && fence[s] <= token[writer] && DATE_FITS(s) && !IS_RIVAL(s);
     fence[s] = token[writer];
+    fence_date[s] = date[writer];
 #ifndef COUNT_BEFORE_KEEPING
     accepted = accepted | (s != 0 || kept == GENERATION(fence[0])) << s
 #else
@@ -153,7 +200,7 @@ inline commit(l, set) {
     };
     acknowledged[branch[l]] = acknowledged[branch[l]] | BIT(written);
     written++;
-    retired = (retired | left[branch[l]] | active_branches) & ~BIT(branch[l]);
+    retired = (retired | (BIT(branch[l]) - 1) | active_branches) & ~BIT(branch[l]);
     active_branches = active_branches | BIT(branch[l]);
     writer = N; accepted = 0;
 #ifdef DENY_FORCING
@@ -174,11 +221,11 @@ end:
   :: STEPS(0, 1, 2)
   :: STEPS(1, 0, 2)
   :: STEPS(2, 0, 1)
-  :: kept = GENERATION(fence[0])
+  :: d_step { kept = GENERATION(fence[0]); kept_date = fence_date[0] }
 #ifdef SWITCHES_FORGET
-  :: d_step { fence[0] = 0; kept = 0 }
+  :: d_step { fence[0] = 0; kept = 0; fence_date[0] = 0; kept_date = 0 }
 #else
-  :: fence[0] = kept << 3
+  :: d_step { fence[0] = kept << 3; fence_date[0] = kept_date }
 #endif
   od
 }

@@ -36,22 +36,21 @@ constexpr Token start_generation(Token last, ReplicaId candidate, std::uint64_t 
   return Token(generation << kTermBits | term_count(last.next()));
 }
 
-// Where a leader comes from. A token cannot show a leader of another log, or one that
-// was elected by voters which have since been replaced.
+// Whether they come from two resumes that knew nothing of each other, so that their order is mere chance.
+constexpr bool are_rivals(Token one, Token other) {
+  return forced_resumes(one) == forced_resumes(other) && generation_of(one) != generation_of(other);
+}
+
+// Where a leader comes from. A token cannot show a leader of another log, one that was elected by voters
+// which have since been replaced, or one that was forced out of sight of the resume that gave it up.
 struct Origin {
   LogId log;
   std::uint64_t voter_changes = 0;
   Time resumed_at;  // As in Membership.
 
-  [[nodiscard]] bool has_replaced(const Origin& other) const {
-    return log != other.log && resumed_at > other.resumed_at;
-  }
+  [[nodiscard]] bool has_replaced(const Origin& other) const;
   // For a switch that has obeyed this origin under the token `held`.
-  [[nodiscard]] bool rules_out(Token held, const Origin& other, Token token) const {
-    const bool same_generation = generation_of(token) == generation_of(held);
-    return has_replaced(other) ||
-           (same_generation && log != LogId() && (log != other.log || voter_changes > other.voter_changes));
-  }
+  [[nodiscard]] bool rules_out(Token held, const Origin& other, Token token) const;
   friend bool operator==(const Origin&, const Origin&) = default;
 };
 

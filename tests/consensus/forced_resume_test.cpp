@@ -99,6 +99,26 @@ TEST_F(Forced, TheOtherSideGetsAnotherGenerationIfItIsForcedToo) {
   EXPECT_NE(generation_of(raft(2).term()), generation_of(raft(0).term()));
 }
 
+Ancestry forced_at(Duration date, Token term) {
+  return {.last = {term, 1}, .log = LogId(1), .settled = true, .resumed_at = Time(date)};
+}
+
+Kinship kinship_between(const Ancestry& ours, const Ancestry& theirs) {
+  const Membership members{.voters = ReplicaSet::first(1), .log = ours.log, .resumed_at = ours.resumed_at};
+  return kinship(RaftLog(ours.last, members), ours.log, theirs);
+}
+
+TEST(TwoResumes, TheLaterPrevailsOverAHigherGenerationButOverwritesOnlyARival) {
+  const Ancestry later = forced_at(20s, start_generation(Token(5), ReplicaId(0), 1));
+  const Ancestry rival = forced_at(10s, start_generation(Token(5), ReplicaId(2), 9));
+  const Ancestry twice = forced_at(10s, start_generation(rival.last.term, ReplicaId(2), 9));
+  EXPECT_EQ(kinship_between(later, rival), Kinship::kPrevails);
+  EXPECT_EQ(kinship_between(rival, later), Kinship::kGivesWay);
+  EXPECT_EQ(kinship_between(later, twice), Kinship::kPrevails);
+  EXPECT_EQ(kinship_between(twice, later), Kinship::kSame);
+  EXPECT_EQ(kinship_between(later, forced_at(0s, Token(5))), Kinship::kSame);
+}
+
 TEST_F(Forced, ALeaderIsForcedOnlyPastALaterGeneration) {
   EXPECT_THAT(force(leader(), {}), HasSubstr("nothing needs forcing"));
   const Token later = start_generation(raft(0).term(), ReplicaId(4), 7);

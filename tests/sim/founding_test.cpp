@@ -41,6 +41,21 @@ TEST_F(Resuming, EachFoundingOutranksWhatTheSwitchesRemember) {
   }
 }
 
+TEST_F(Resuming, SoDoesOneThatWasForcedWhileTheyWereOff) {
+  for (const bool off : {false, false, true, true}) {
+    if (off) {
+      for (const int id : {2, 3}) simulator_.cut_power(spine(id));
+    }
+    wipe(replicas_);
+    ASSERT_EQ(force_resume(), "");
+    wait(1s);
+    for (const int id : {2, 3}) simulator_.restart(spine(id));
+    wait(2s);
+    outcome_of(ClearHalt{});
+    ASSERT_EQ(outcome_of(SetPins{{circuit(2, 0, 1)}}), Outcome::kDone) << refusal_of(0);
+  }
+}
+
 TEST_F(Resuming, IsRefusedIfAReplicaThatItNamesAnswers) {
   conditions_.side = {replica(2)};
   wait(1s);
@@ -65,6 +80,24 @@ TEST_F(Resuming, KeepsTheBestLogThoughAStaleReplicaDoesNotKnowOfItsHolder) {
   ASSERT_EQ(force_resume({ReplicaId(0), ReplicaId(1)}), "");
   wait(2s);
   EXPECT_THAT(pins(), ElementsAre(circuit(2, 0, 1)));
+}
+
+// As after going back to an earlier release and upgrading again, if the switches keep their folders.
+TEST_F(Resuming, AnotherLogOfTheSameGenerationServesOnceItIsForcedAndLosesNothing) {
+  const std::vector<NodeId> switches{spine(2), spine(3)};
+  std::map<NodeId, DiskImage> of_first_log;
+  for (const NodeId id : switches) of_first_log[id] = simulator_.disk(id);
+  wipe({replica(0), replica(1), replica(2), spine(2), spine(3)});
+  ASSERT_EQ(outcome_of(SetPins{{circuit(2, 0, 1)}}), Outcome::kDone);
+  for (const NodeId id : switches) simulator_.kill(id);
+  for (const NodeId id : switches) simulator_.replace_disk(id, of_first_log[id]);
+  for (const NodeId id : switches) simulator_.restart(id);
+  wait(2s);
+  EXPECT_THAT(end(begin(ShowWiring{})).text, HasSubstr("going back to an earlier release"));
+  ASSERT_EQ(force_resume(), "");
+  wait(2s);
+  EXPECT_THAT(pins(), ElementsAre(circuit(2, 0, 1)));
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
 }
 
 // Only one voter's disk is old. The other two founders are no voters, so they may hold anything.

@@ -128,6 +128,69 @@ TEST_F(SwitchRounds, ASingleSwitchThatAnAbandonedResumeTookCanBeForcedBack) {
   EXPECT_EQ(outcome_of(connect(circuit(4, 0, 1))), Outcome::kDone);
 }
 
+// Replica 2 was forced while it was alone, and then given up. It is back, with the higher token.
+class ForcedAndGivenUp : public SwitchRounds {
+ protected:
+  static constexpr Circuit kPin{SpineId(2), TorId(0), TorId(1)};
+
+  void give_up_after(ForceResume alone) {
+    const std::vector<NodeId> rest{replica(0), replica(1), spine(2), spine(3), spine(4)};
+    alone.gone = {ReplicaId(0), ReplicaId(1)};
+    for (const NodeId id : rest) simulator_.cut_power(id);
+    wait(1s);
+    ASSERT_EQ(ask<OperatorReply>(replica(2), OperatorRequest{.body = alone}).outcome, Outcome::kDone);
+    wait(1s);
+    ASSERT_TRUE(status_of(2).leading);
+    simulator_.kill(replica(2));
+    for (const NodeId id : rest) simulator_.restart(id);
+    wait(1s);
+    ASSERT_EQ(force_resume({ReplicaId(2)}), "");
+    wait(2s);
+    ASSERT_EQ(outcome_of(SetPins{{kPin}}), Outcome::kDone);
+    simulator_.restart(replica(2));
+    wait(2s);
+  }
+  void give_up_after_two_resumes() { give_up_after({.above = start_generation(Token(), ReplicaId(2), 0)}); }
+  void expect_survivors_to_serve(Circuit pin) {
+    ASSERT_EQ(pin_at({replica(0), replica(1)}, pin).outcome, Outcome::kDone);
+    EXPECT_THAT(lit(2), ElementsAre(kPin));
+  }
+};
+
+TEST_F(ForcedAndGivenUp, ItTakesNoSwitchAndIsToldWhy) {
+  give_up_after_two_resumes();
+  EXPECT_THAT(status_of(2).refusal, HasSubstr("A resume was forced without these replicas"));
+  expect_survivors_to_serve(circuit(3, 2, 3));
+}
+
+TEST_F(ForcedAndGivenUp, AddingItDeposesNobody) {
+  give_up_after_two_resumes();
+  end(start(OperatorCall({replica(0), replica(1)},
+                         {RequestId(clients_ + 1), ChangeMembers{ReplicaId(2), true}}, kPatience)));
+  expect_survivors_to_serve(circuit(3, 2, 3));
+}
+
+TEST_F(ForcedAndGivenUp, AThirdResumeKeepsTheSurvivorsLog) {
+  give_up_after_two_resumes();
+  for (const int id : {0, 1}) simulator_.cut_power(replica(id));
+  simulator_.restart(replica(0));
+  wait(1s);
+  ASSERT_EQ(force_resume({ReplicaId(1)}), "");
+  wait(2s);
+  expect_survivors_to_serve(circuit(3, 2, 3));
+}
+
+TEST_F(ForcedAndGivenUp, AClockThatWasAheadChangesNeither) {
+  give_up_after({.after = simulator_.now() + 1h});
+  expect_survivors_to_serve(circuit(3, 2, 3));
+  for (const int id : {0, 1}) simulator_.cut_power(replica(id));
+  simulator_.restart(replica(0));
+  wait(1s);
+  ASSERT_EQ(force_resume({ReplicaId(1)}), "");
+  wait(2s);
+  expect_survivors_to_serve(circuit(3, 4, 5));
+}
+
 TEST_F(SwitchRounds, ThoseThatWereForcedOutCanBeForcedBackPastTheSwitchesToken) {
   force_out_a_working_majority();
   simulator_.kill(replica(2));

@@ -80,6 +80,21 @@ TEST(EpochGate, KeepsItsLeadersGenerationAndOriginAcrossABoot) {
   EXPECT_EQ(gate.judge(from(start_generation(forced, ReplicaId(0), 1), 2, 0)), kNothing);
 }
 
+TEST(EpochGate, RefusesAResumeThatItsLeaderGaveUpThoughItsTokenIsHigher) {
+  const auto from = [](Token token, Duration forced_at) {
+    return SwitchCommand{.token = token, .origin = {.log = LogId(1), .resumed_at = Time(forced_at)}};
+  };
+  const Token held = start_generation(Token(5), ReplicaId(0), 1);
+  const Token rival = start_generation(Token(5), ReplicaId(2), 9);
+  const Token next = start_generation(held, ReplicaId(2), 1);
+  EpochGate gate(kBoot);
+  gate.judge(from(held, 20s));
+  EXPECT_EQ(gate.judge(from(rival, 10s)), kFenced);
+  EXPECT_EQ(gate.judge(from(rival, 30s)), kFenced);  // Its clock was ahead.
+  EXPECT_EQ(gate.judge(from(next, 10s)), kFenced);   // It was forced twice.
+  EXPECT_EQ(gate.judge(from(next, 30s)), kNothing);
+}
+
 TEST(EpochGate, WithADamagedRecordObeysAnyLeaderButDoesNotPassForNew) {
   EpochGate gate(kBoot, {.damaged = true});
   EXPECT_NE(gate.token(), Token());

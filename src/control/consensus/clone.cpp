@@ -54,7 +54,8 @@ Result<DiskImage> clone_log(const std::map<ReplicaId, DiskImage>& disks, std::si
           "away",
           replica);
     }
-    if (kin == Kinship::kPrevails || (kin != Kinship::kGivesWay && state.log.last() > best->log.last()))
+    if (kin == Kinship::kPrevails || (kin != Kinship::kGivesWay && state.log.last() > best->log.last() &&
+                                      kinship_of(*best, state) != Kinship::kPrevails))
       best = &state;
   }
   ReplicaSet sound;

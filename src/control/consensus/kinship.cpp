@@ -28,6 +28,12 @@ bool went_on_after_replacement(const Ancestry& stale, const Ancestry& other) {
          other.voter_changes > stale.voter_changes + (other.voters_changing ? 1 : 0);
 }
 
+// `stale` was forced too, but earlier, and the resume that gave it up did not hear of its generation.
+bool was_forced_unheard(const Ancestry& stale, const Ancestry& other) {
+  return stale.resumed_at < other.resumed_at &&
+         generation_of(stale.last.term) > generation_of(other.last.term);
+}
+
 // Only payloads differ between clusters. Their starts hold times and nonces.
 std::optional<std::uint64_t> digest_at(const RaftLog& log, LogIndex index) {
   constexpr std::size_t kBytesHashed = 256;
@@ -90,6 +96,10 @@ Kinship kinship(const RaftLog& log, LogId settled, const Ancestry& theirs) {
   const Ancestry ours = without_samples(log, settled);
   if (ours.last.index == 0 || theirs.last.index == 0) return Kinship::kSame;
   if (ours.log != LogId() && ours.log == theirs.log) {
+    if (was_forced_unheard(theirs, ours)) return Kinship::kPrevails;
+    // With more resumes behind it, ours may be the later after all, and the date that of a wrong clock.
+    if (was_forced_unheard(ours, theirs) && are_rivals(ours.last.term, theirs.last.term))
+      return Kinship::kGivesWay;
     if (went_on_after_replacement(ours, theirs)) return Kinship::kGivesWay;
     return went_on_after_replacement(theirs, ours) ? Kinship::kPrevails : Kinship::kSame;
   }

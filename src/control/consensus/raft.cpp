@@ -152,6 +152,10 @@ bool Raft::reconcile(Kinship kin, ReplicaId from, RaftMessage& message) {
       message.standing = Standing::kEmpty;
       return true;
     case Kinship::kPrevails:
+      // A leader that counts this replica as a member has had its vote, or the switches' leave to add it.
+      if (leads && message.ancestry.log == log_id() &&
+          generation_of(message.ancestry.last.term) > generation_of(log_.last().term))
+        return true;
       if (theirs > ours) break;
       message.standing = Standing::kEmpty;
       if (request != nullptr) request->last = {};

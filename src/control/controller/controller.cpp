@@ -100,6 +100,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (leader_ && (!applied_.empty() || !leads())) publish(out);  // The commands, or the hand-over.
     tokens_.advance(raft_);
     if (leads() && succession_.due(now)) succession_.look(now, misses_some_node(now), raft_, out);
+    if (leads()) resume_.advance(now, raft_, leader_->quorum);
     end_lost_leadership(out);
     const bool takes_office = !leader_ && raft_.leading();
     if (const Result<> fits = takes_office ? state_.check_growth() : Result<>(); !fits) {
@@ -472,6 +473,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   KeyringKeeper keyring_;
   WaitingRoom waiting_;
   TokenGuard tokens_;
+  ResumeFinisher resume_;
   Succession succession_{site_};
   EventLog events_;
   StageTimes times_{site_.layout.hosts};

@@ -21,4 +21,13 @@ bool may_be_superseded(Time now, const Raft& raft, const SwitchQuorum& quorum) {
          !std::ranges::all_of(raft.members(), &MemberView::heard);
 }
 
+void ResumeFinisher::advance(Time now, Raft& raft, const SwitchQuorum& quorum) {
+  if (finished_ == raft.log_id() || !quorum.superseded(now) || !quorum.refused_only_for_replaced_logs())
+    return;
+  const auto missing = [](const MemberView& member) { return member.voter && !member.heard; };
+  if (std::ranges::any_of(raft.members(), missing)) return;  // The election needs every voter.
+  // It keeps the operator's date, so that a later resume still outranks it.
+  if (raft.force_resume({}, quorum.outranked_by(), raft.origin().resumed_at)) finished_ = raft.log_id();
+}
+
 }  // namespace heliostat

@@ -14,4 +14,14 @@ std::optional<Result<>> confirm_leader(Time now, const Raft& raft, const SwitchL
 // The same fence, by recent answers, for what cannot wait for a round.
 bool may_be_superseded(Time now, const Raft& raft, const SwitchQuorum& quorum);
 
+// A log that was founded while the switches were silent may have a lower generation than the one that it
+// replaced. Devices accept no lower token, so its leader repeats the operator's resume above theirs.
+class ResumeFinisher {
+ public:
+  void advance(Time now, Raft& raft, const SwitchQuorum& quorum);
+
+ private:
+  LogId finished_;  // Only once, so that a faulty switch cannot use up the generations.
+};
+
 }  // namespace heliostat

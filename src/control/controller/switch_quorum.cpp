@@ -95,6 +95,12 @@ Token SwitchQuorum::outranked_by() const {
   return highest;
 }
 
+bool SwitchQuorum::refused_only_for_replaced_logs() const {
+  return std::ranges::all_of(answers_ | std::views::values, [&](const Answer& answer) {
+    return !outranks(answer) || (answer.origin.log != origin_.log && origin_.has_replaced(answer.origin));
+  });
+}
+
 Time SwitchQuorum::last_resume() const {
   Time last;
   for (const Answer& answer : answers_ | std::views::values) last = std::max(last, answer.origin.resumed_at);
@@ -108,12 +114,14 @@ std::string SwitchQuorum::why_too_few(std::size_t accepting) const {
     remedy = "Start or reconnect the others, and see that each can write to its data folder";
   if (outranked_by() != Token()) {
     remedy =
-        any([&](const Answer& answer) { return generation_of(answer.token) > generation_of(token_); })
+        any([&](const Answer& answer) {
+          return outranks(answer) && generation_of(answer.token) != generation_of(token_);
+        })
             ? "A resume was forced without these replicas: stop them, and use those that it kept. If those "
               "are gone for good, run `heliostat replica force-resume`, which gives up what they committed"
             : "The switches have obeyed another log, or voters that replaced these: stop these replicas, and "
-              "use those. If those are gone for good, run `heliostat replica force-resume`, which gives up "
-              "what they committed";
+              "use those. If those are gone for good, as after going back to an earlier release, run "
+              "`heliostat replica force-resume`. It keeps this log, and gives up what only they committed";
   }
   return fmt::format("only {} of {} demand-aware switches accept this leader, and {} must. {}", accepting,
                      answers_.size(), needed_, remedy);

@@ -41,6 +41,8 @@ class SwitchQuorum {
   [[nodiscard]] bool any_silent(Time now) const;
   // A token that outranks all that credible switches refuse this leader for, or 0.
   [[nodiscard]] Token outranked_by() const;
+  // Whether the switches that refuse this leader all belong to other logs, which its own has replaced.
+  [[nodiscard]] bool refused_only_for_replaced_logs() const;
   // The latest Origin::resumed_at that a switch holds.
   [[nodiscard]] Time last_resume() const;
 

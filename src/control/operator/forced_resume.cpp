@@ -40,6 +40,29 @@ const ControllerStatus& with_best_log(const std::vector<const OperatorReply*>& r
   return *(*std::ranges::max_element(replies, {}, rank))->status;
 }
 
+// Once most switches obey the generation of a replica that answers, no earlier one and no rival has served
+// since. Unlike the dates of resumes, that rests on no clock.
+std::vector<const OperatorReply*> without_shut_out(std::vector<const OperatorReply*> replies,
+                                                   const Site& site, const Survey& survey) {
+  const auto most_obey = [&](const OperatorReply* reply) {
+    std::size_t obeying = 0;
+    for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {
+      const auto* record = survey.answer<Record>(node_of(spine));
+      if (record != nullptr && generation_of(record->term) == generation_of(reply->status->last_entry.term))
+        ++obeying;
+    }
+    return 2 * obeying > site.fabric.demand_aware.spines;
+  };
+  const auto obeyed = std::ranges::find_if(replies, most_obey);
+  if (obeyed == replies.end()) return replies;
+  const Token held = (*obeyed)->status->last_entry.term;
+  std::erase_if(replies, [&](const OperatorReply* reply) {
+    const Token last = reply->status->last_entry.term;
+    return generation_of(last) < generation_of(held) || are_rivals(last, held);
+  });
+  return replies;
+}
+
 }  // namespace
 
 void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Survey& survey) {
@@ -67,7 +90,7 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
     known = std::max(known, status.term);
     after = std::max(after, status.origin.resumed_at);
   }
-  const ControllerStatus& best = with_best_log(replies);
+  const ControllerStatus& best = with_best_log(without_shut_out(replies, site, survey));
   if (!unaccounted.empty() && !best.leading) {
     auto silent = unaccounted.ids();
     return failed(
