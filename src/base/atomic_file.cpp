@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <cstring>
 #include <tuple>
+#include <utility>
 
 namespace heliostat {
 namespace {
@@ -62,6 +63,17 @@ Result<> AtomicFile::commit() {
   // fdatasync() may leave out the owner and mode.
   if (TEMP_FAILURE_RETRY(fsync(file_.get())) != 0) return system_failure("sync", path_.native());
   return commit_unsynced();
+}
+
+Result<bool> AtomicFile::commit_if_new() {
+  if (TEMP_FAILURE_RETRY(fsync(file_.get())) != 0) return system_failure("sync", path_.native());
+  if (link(draft_.c_str(), path_.c_str()) == 0) {
+    unlink(std::exchange(draft_, {}).c_str());
+    return true;
+  }
+  if (errno == EEXIST) return false;
+  HELIO_TRY(commit_unsynced());  // Some file systems have no hard links.
+  return true;
 }
 
 Result<> AtomicFile::commit_unsynced() {

@@ -29,6 +29,8 @@ class AtomicFile {
   Result<> drain();
   // The new name is durable once its folder is synced.
   Result<> commit();
+  // The same, but false, with nothing done, if the file exists by now.
+  Result<bool> commit_if_new();
   // Readers find the old contents or the new, but a power loss may leave neither.
   Result<> commit_unsynced();
 

@@ -29,6 +29,14 @@ Result<> write_and_rename(const std::filesystem::path& path, std::string_view by
   return file->commit();
 }
 
+// There is no file to lock yet, so each writer has a draft of its own. False if another was first.
+Result<bool> create_if_new(const std::filesystem::path& path, std::string_view bytes, mode_t mode) {
+  const std::string suffix = fmt::format(".{}{}", gettid(), kUnfinishedSuffix);
+  const std::unique_ptr<AtomicFile> file = HELIO_TRY(AtomicFile::create(path, suffix, mode));
+  HELIO_TRY(file->append(bytes));
+  return file->commit_if_new();
+}
+
 // An edit replaces the file, so a lock that was waited for may be on one that has lost the name.
 Result<Descriptor> lock_current_file(const std::filesystem::path& path, struct stat& named) {
   for (;;) {
@@ -70,15 +78,16 @@ Result<> save_whole_file(const std::filesystem::path& path, std::string_view byt
   // The kernel follows the links first, so its refusals hold: of a loop, and of a stranger's link in /tmp.
   if (struct stat old{}; stat(path.c_str(), &old) == 0) {
     if (!S_ISREG(old.st_mode)) return bad_input("{}: is not a regular file", path.native());
-    return edit_whole_file(path, [&](const std::string& held) -> Result<std::string> {
-      if (may_replace) HELIO_TRY(may_replace(held));
-      return std::string(bytes);
-    });
+  } else if (errno != ENOENT) {
+    return system_failure("create", path.native());
+  } else if (const std::filesystem::path target = end_of_links(path);
+             HELIO_TRY(create_if_new(target, bytes, mode))) {
+    return sync_folder_of(target);
   }
-  if (errno != ENOENT) return system_failure("create", path.native());
-  const std::filesystem::path target = end_of_links(path);
-  HELIO_TRY(replace_whole_file(target, bytes, mode));
-  return sync_folder_of(target);
+  return edit_whole_file(path, [&](const std::string& held) -> Result<std::string> {
+    if (may_replace) HELIO_TRY(may_replace(held));
+    return std::string(bytes);
+  });
 }
 
 Result<> make_private_folder(const std::filesystem::path& path) { return make_folder(path, S_IRWXU); }
