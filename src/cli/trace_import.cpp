@@ -81,7 +81,12 @@ class TraceImport final : public Command {
               {counters.begin(), counters.end()}},
              {"--repeats",
               &repeats_,
-              "What to do with a count that may be only a copy of another",
+              "What to do with a record with no duration that repeats another",
+              false,
+              {repeats.begin(), repeats.end()}},
+             {"--replies",
+              &replies_,
+              "What to do with replies that always equal their requests",
               false,
               {repeats.begin(), repeats.end()}},
              {"--utc", &utc_, "nfdump ran with TZ=UTC, so no hour comes twice"},
@@ -118,6 +123,7 @@ class TraceImport final : public Command {
                                         .tiles = static_cast<std::size_t>(tiles_)}};
     if (!counters_.empty()) options.counters = HELIO_TRY(parse_enum<Counters>(counters_));
     if (!repeats_.empty()) options.repeats = HELIO_TRY(parse_enum<Repeats>(repeats_));
+    if (!replies_.empty()) options.replies = HELIO_TRY(parse_enum<Repeats>(replies_));
     if (max_gap_) options.max_gap = as_time(*max_gap_);
     if (to_) options.reshaping.to = as_time(*to_);
     const ImportReport report = HELIO_TRY(import_trace(options, out_));
@@ -136,6 +142,7 @@ class TraceImport final : public Command {
   std::optional<std::int64_t> sampling_rate_;
   std::string counters_;
   std::string repeats_;
+  std::string replies_;
   bool utc_ = false;
   double from_ = 0;
   std::optional<double> to_;

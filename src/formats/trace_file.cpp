@@ -122,7 +122,7 @@ Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, co
 }
 
 Result<TraceWriter> TraceWriter::create(const std::filesystem::path& path) {
-  return TraceWriter(HELIO_TRY(create_sealed_file(path, "a trace")));
+  return TraceWriter(HELIO_TRY(create_sealed_file(path, kTraceKind)));
 }
 
 TraceWriter::TraceWriter(std::unique_ptr<OutputFile> file) : file_(std::move(file)) {

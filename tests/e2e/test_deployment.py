@@ -8,6 +8,7 @@ import signal
 import socket
 import ssl
 import subprocess
+import time
 import tomllib
 from contextlib import suppress
 from pathlib import Path
@@ -43,6 +44,18 @@ def test_a_recording_names_the_policy_that_ran(rig, heliostat, tmp_path):
     subprocess.run([rig.binary, "replay", "t.csv", "--cluster", "share", "--out", "r"], cwd=tmp_path, timeout=300)
     assert json.loads((tmp_path / "r/summary.json").read_text())["setup"]["policy"] == "greedy"
     assert tomllib.loads((tmp_path / "r/settings.toml").read_text())["planner"]["policy"] == "greedy"
+
+
+def test_a_recording_says_that_its_policy_was_changed(rig, heliostat, tmp_path):
+    (tmp_path / "long.csv").write_text("start_us,src,dst,bytes,duration_us\n0,0,1,6000000,6000000\n")
+    (tmp_path / "new.toml").write_text(SMALL_FABRIC + '[planner]\npolicy = "none"\n')
+    at = time.time() + 3
+    with subprocess.Popen([rig.binary, "replay", "long.csv", "--at", str(at), "--out", "r"], cwd=tmp_path):
+        time.sleep(at - time.time())
+        heliostat("fabric", "apply", "new.toml")
+    summary = json.loads((tmp_path / "r/summary.json").read_text())
+    assert summary["setup"]["policy"] == "adaptive, none"
+    assert any("planner.policy" in warning for warning in summary["warnings"])
 
 
 @pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="needs IPv6 sockets")

@@ -53,8 +53,40 @@ def test_a_slow_network_keeps_messages_in_order(heliostat, rehearse):
 def test_an_isolation_lasts_for_as_long_as_flows_run(rehearse):
     summary = rehearse([(0, 0, 9, 100 * 10**9, "")], faults=fault(20, "isolate", target="tor:9"))
     assert summary["bytes"]["delivered"] < 20 * 10**9
-    isolation, healing = summary["faults"]
-    assert (isolation["action"], healing["action"]) == ("isolate", "heal") and healing["at_ms"] > 100
+    isolation, end = summary["faults"]
+    assert (isolation["action"], end["action"]) == ("isolate", "kill") and end["at_ms"] > 100
+
+
+@pytest.mark.parametrize("action", ["isolate", "pause"])
+def test_a_sender_that_never_returns_sends_no_more(rehearse, action):
+    summary = rehearse([(0, 8, 0, 10**12, "")], faults=fault(20, action, target="tor:8"))
+    assert summary["bytes"]["delivered"] < 20 * 10**9 and summary["flows"]["unfinished"] == 1
+
+
+@pytest.mark.parametrize("action", ["isolate", "pause"])
+def test_a_schedule_whose_switch_never_returns_is_unfinished(rehearse, action):
+    plan = '{"version": 1}\n{"at_us": 50000, "spine": 48, "connect": [[0, 7]]}\n'
+    summary = rehearse([(0, 0, 7, 2 * 10**9, 200_000)], schedule=plan, faults=fault(10, action, target="switch:48"))
+    assert summary["score"]["circuits"] == 0
+    assert summary["warnings"] == ["the switches never came to hold the whole schedule"]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 166")
+def test_the_hops_add_up_where_needs_are_detected_slowly(heliostat, rehearse):
+    heliostat("trace", "generate", "bursts", "--tors", 8, "--seconds", 0.4, "--seed", 213, "--out", "t.csv")
+    summary = rehearse(tors=8)
+    due = summary["score"]["p99_ms"] - summary["retarget_steps"]["detect"]["p99_ms"]
+    assert sum(hop["of_p99_ms"] for hop in summary["retarget_hops"].values()) == pytest.approx(due, rel=0.1)
+
+
+def test_no_command_replaces_output_of_another_kind(heliostat, rehearse, tmp_path):
+    rehearse([(0, 0, 1, 1000, "")])
+    heliostat("trace", "generate", "flows", "--tors", 16, "--seconds", 0.001, "--out", "flows.csv")
+    kept = {name: (tmp_path / name).read_bytes() for name in ["flows.csv", "r/summary.json", "r/schedule.jsonl"]}
+    heliostat("rehearse", "--trace", "t.csv", "--tors", 16, "--out", ".", status=2)
+    heliostat("report", "r", "--out", "r/summary.json", status=2)
+    heliostat("trace", "generate", "drift", "--tors", 16, "--seconds", 0.01, "--out", "r/schedule.jsonl", status=2)
+    assert {name: (tmp_path / name).read_bytes() for name in kept} == kept
 
 
 def test_a_drain_is_watched_for_as_long_as_it_takes(rehearse):

@@ -71,7 +71,7 @@ TEST_F(ExperimentRunnerTest, ACircuitEndsWhenItsHostWasLastSeenAlive) {
   EXPECT_THAT(read(kCircuitsFile), testing::ContainsRegex("down_us\n2,0,1,1,10000,5[345]000\n$"));
 }
 
-TEST_F(ExperimentRunnerTest, ResolvesTheLeaderAndLiftsPausesAtTheEnd) {
+TEST_F(ExperimentRunnerTest, ResolvesTheLeaderAndKillsWhatIsStillPausedAtTheEnd) {
   experiment.faults = {{10ms, FaultAction::kKill},
                        {20ms, FaultAction::kPause},
                        {150ms, FaultAction::kResume},
@@ -81,8 +81,8 @@ TEST_F(ExperimentRunnerTest, ResolvesTheLeaderAndLiftsPausesAtTheEnd) {
                        }).value();
   EXPECT_THAT(injected, ElementsAre("kill controller:0 at 10", testing::StartsWith("pause controller:3"),
                                     "resume controller:3 at 150", "pause tor:0 at 170",
-                                    testing::StartsWith("resume tor:0")));
-  EXPECT_EQ(summary["faults"].back()["action"], "resume");
+                                    testing::StartsWith("kill tor:0")));
+  EXPECT_EQ(summary["faults"].back()["action"], "kill");
   EXPECT_GE(summary["faults"].back()["at_ms"], 200);
   EXPECT_EQ(summary["control"]["term_changes"], 1);
   EXPECT_EQ(summary["control"]["needless_elections"], 0);
@@ -179,6 +179,13 @@ TEST_F(ExperimentRunnerTest, SwitchesThatAnswerItButAreCutOffFromTheHostsAreDown
                            host(index).record.host->unusable_spines = {SpineId(0), SpineId(1)};
                        }).value();
   EXPECT_THAT(broken_promises(summary), ElementsAre(HasSubstr("56 pairs of ToRs")));
+}
+
+TEST_F(ExperimentRunnerTest, OneHostThatIsCutOffFromTheStaticAndRotorSpinesHasNoPath) {
+  const Json summary = perform([&](Duration elapsed) {
+                         if (elapsed == 10ms) host(0).record.host->unusable_spines = {SpineId(0), SpineId(1)};
+                       }).value();
+  EXPECT_THAT(broken_promises(summary), ElementsAre(HasSubstr("44 pairs of ToRs")));
 }
 
 TEST_F(ExperimentRunnerTest, WaitsForBytesThatAreOnlyMakingHops) {

@@ -280,11 +280,36 @@ TEST_F(ExporterFaultsTest, RepliesThatMayBeEchoesAreReadOnlyAsTheUserSays) {
   const std::string text =
       "ts,td,pr,sa,da,ibyt,obyt\n1700000000,1,ICMP,10.0.1.1,10.0.2.1,84,84\n"
       "1700000001,1,17,10.0.1.1,10.0.2.1,900,900\n";
-  EXPECT_THAT(refusal(try_import(kNfdump, text)), AllOf(HasSubstr("in:2: "), HasSubstr("--repeats")));
-  options_.repeats = Repeats::kSkip;
+  EXPECT_THAT(refusal(try_import(kNfdump, text)), AllOf(HasSubstr("in:2: "), HasSubstr("--replies")));
+  options_.replies = Repeats::kSkip;
   EXPECT_THAT(import_rows(kNfdump, text), SizeIs(2));
-  options_.repeats = Repeats::kKeep;
+  options_.replies = Repeats::kKeep;
   EXPECT_THAT(import_rows(kNfdump, text), SizeIs(4));
+}
+
+TEST_F(ExporterFaultsTest, KeepingSamplesDoesNotKeepCopiedReplies) {
+  options_.repeats = Repeats::kKeep;
+  EXPECT_THAT(import_rows(kNfdump,
+                          "ts,td,pr,sa,da,ibyt,obyt\n1700000000,1,6,10.0.1.1,10.0.2.1,84,84\n"
+                          "1700000001,1,6,10.0.1.1,10.0.2.1,900,900\n"),
+              SizeIs(2));
+  EXPECT_THAT(report_.warnings, Contains(HasSubstr("taken for a copy")));
+}
+
+TEST_F(ExporterFaultsTest, EqualCountsThatComeEverySecondAreUpdatesAndNotCopies) {
+  for (const char* exporter : {"192.0.2.1", "0.0.0.0"}) {
+    Records records;
+    for (int second = 1; second <= 60; ++second)
+      records.push_back({.duration = 1s * second, .bytes = 150, .exporter = exporter});
+    const std::string text = text_of(kNfdump, records);
+    options_.counters.reset();
+    EXPECT_THAT(refusal(try_import(kNfdump, text)), HasSubstr("--counters"));
+    for (const auto& [counters, sent] : {std::pair(Counters::kIncrements, 9000), {Counters::kTotals, 150}}) {
+      options_.counters = counters;
+      import_rows(kNfdump, text);
+      EXPECT_EQ(report_.kept.bytes, Bytes(sent)) << exporter;
+    }
+  }
 }
 
 TEST_F(ExporterFaultsTest, NamesARecordThatNoRackCouldSend) {

@@ -18,12 +18,21 @@ Json by_name(const EnumArray<E, Bytes>& bytes) {
   return object;
 }
 
-Json describe_setup(const Experiment& experiment) {
+std::string policies_of(const Experiment& experiment, const Ending& ending) {
+  if (experiment.schedule) return "schedule";
+  std::string policies(name_of(experiment.fabric.planner.policy));
+  for (const auto& [name, value] : ending.settings_changed) {
+    if (name == "planner.policy") policies += ", " + value;
+  }
+  return policies;
+}
+
+Json describe_setup(const Experiment& experiment, const Ending& ending) {
   const Fabric& fabric = experiment.fabric;
   Json spines;
   for (const SpineKind kind : all_values<SpineKind>())
     spines[std::string(name_of(kind))] = fabric.spine_count(kind);
-  return {{"policy", experiment.schedule ? "schedule" : name_of(fabric.planner.policy)},
+  return {{"policy", policies_of(experiment, ending)},
           {"tors", fabric.tors},
           {"hosts", experiment.layout.hosts},
           {"spines", spines},
@@ -136,6 +145,9 @@ std::vector<std::string> warnings(const Experiment& experiment, const Observatio
     all.push_back(fmt::format("{} bytes of an earlier replay were still in the fabric at the start",
                               count(audit.queued_at_start.value)));
   }
+  for (const auto& [name, value] : ending.settings_changed)
+    all.push_back(
+        fmt::format("{} became {} during the run; {} has its first value", name, value, kSettingsFile));
   if (experiment.standing_cluster && observed.control.planning_paused())
     all.emplace_back("automatic planning is paused; `heliostat schedule resume` starts it");
   if (!ending.rehearsed && lacks_reports(experiment, observed.control)) {
@@ -169,7 +181,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
                   {"complete", findings.gaps.empty()},
                   {"broken_promises", list_broken_promises(audit, scored, ending, findings.shared)},
                   {"warnings", warnings(experiment, observed, audit, findings, ending)},
-                  {"setup", describe_setup(experiment)},
+                  {"setup", describe_setup(experiment, ending)},
                   {"bytes", describe_bytes(audit, ending, experiment.trace)},
                   {"dark_link_packets", audit.totals.dark_link_packets},
                   {"unreachable_pairs", ending.unreachable_pairs},

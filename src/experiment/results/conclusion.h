@@ -2,6 +2,7 @@
 
 #include "experiment/results/experiment.h"
 #include "experiment/results/record/recorder.h"
+#include "fabric/setting_list.h"
 
 namespace heliostat {
 
@@ -14,6 +15,7 @@ struct Ending {
   std::vector<FeederTotals> feeders;
   Json faults;
   Json drains = Json::array();
+  std::vector<Setting> settings_changed;
   std::uint64_t unreachable_pairs = 0;
   Duration clock_error{};
   std::vector<std::string> warnings;

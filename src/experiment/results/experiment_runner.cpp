@@ -6,6 +6,7 @@
 #include "experiment/results/conduct/fault_injector.h"
 #include "experiment/results/conduct/outage_watch.h"
 #include "experiment/results/conduct/schedule_sender.h"
+#include "experiment/results/conduct/settings_watch.h"
 #include "protocol/known_members.h"
 
 namespace heliostat {
@@ -17,6 +18,7 @@ constexpr Duration kLiveLead = 300ms;  // For the feeders to start and greet the
 constexpr Duration kVirtualLead = 20ms;
 constexpr Duration kLookBeforeFault = 2ms;
 constexpr Duration kProgressPeriod = 100ms;
+constexpr Duration kStatusPeriod = 1s;
 // A node that is silent for this long is taken to be gone: sooner if its connection broke as well.
 constexpr Duration kGoneAfter = 5s;
 constexpr Duration kGoneAfterDisconnect = 500ms;
@@ -37,14 +39,17 @@ class PollingRunner final : public ExperimentRunner {
         faults_(experiment.faults, backend),
         drains_(experiment.controllers),
         outages_(site),
+        settings_(experiment.fabric),
         created_at_(now),
         next_review_(now) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     if (const auto* reply = std::get_if<OperatorReply>(&message)) {
       if (schedule_ && !reply->status) schedule_->receive(now, *reply);
-      if (reply->status && reply->status->leading)
-        may_be_off_ = drained_nodes(site_.layout, reply->status->drains);
+      if (reply->status && reply->status->leading) {
+        may_be_off_.merge(drained_nodes(site_.layout, reply->status->drains));
+        settings_.take(reply->status->settings);
+      }
       drains_.receive(now, from, *reply, out);
     }
     auto* record = std::get_if<Record>(&message);
@@ -65,7 +70,8 @@ class PollingRunner final : public ExperimentRunner {
   }
 
   Time tick(Time now, Outbox& out) override {
-    if (experiment_.standing_cluster && !std::exchange(asked_for_drains_, true)) {
+    if (experiment_.standing_cluster && now >= next_status_) {
+      next_status_ = now + kStatusPeriod;
       for (const NodeId replica : experiment_.controllers)
         out.send(replica, OperatorRequest{.body = ShowStatus{}});
     }
@@ -105,6 +111,7 @@ class PollingRunner final : public ExperimentRunner {
     recorder_.end_circuits();
     ending_.rehearsed = site_.virtual_time;
     ending_.faults = faults_.history();
+    ending_.settings_changed = settings_.changes();
     ending_.drains = drains_.history(ending_.warnings);
     ending_.unreachable_pairs = outages_.most_unreachable_pairs();
     ending_.clock_error = poller_.clock_error(!experiment_.standing_cluster);
@@ -233,7 +240,7 @@ class PollingRunner final : public ExperimentRunner {
       if (outages_.shunned(target.id, least, [&](NodeId host) { return down.contains(host); }))
         down.insert(target.id);
     }
-    outages_.note({down.begin(), down.end()});
+    outages_.note(down);
   }
 
   [[nodiscard]] bool gone(Time now, const Target& target) const {
@@ -250,16 +257,15 @@ class PollingRunner final : public ExperimentRunner {
 
   void begin_drain(Time now) {
     phase_ = Phase::kDraining;
-    round_began_ = progress_at_ = stirred_at_ = now;
+    round_began_ = progress_at_ = stirred_at_ = next_status_ = now;
     poller_.watch_closely();
   }
 
-  // Faults stay in force for as long as traffic moves. Returns whether there were any to lift.
-  bool lift_faults(Time now) {
-    const std::vector<NodeId> lifted = faults_.lift_all(trace_time(now));
-    for (const NodeId node : lifted) poller_.ask_now(node);
-    if (!lifted.empty()) progress_at_ = stirred_at_ = now;
-    return !lifted.empty();
+  // A node that no fault brings back has died, with what it holds. Returns whether there was one.
+  bool kill_absent(Time now) {
+    if (!faults_.kill_absent(trace_time(now))) return false;
+    progress_at_ = stirred_at_ = now;
+    return true;
   }
 
   // The fabric has drained once rounds of polls have found it empty and still for a while.
@@ -281,7 +287,7 @@ class PollingRunner final : public ExperimentRunner {
     const bool stalled = now > idle_since + kStalledAfter + 2 * site_.fabric.control.lease;
     if (!stalled && !(drained && drains_.finished())) return;
     const bool schedule_ran = schedule_over(now, round_began);
-    if ((!stalled && !schedule_ran) || lift_faults(now)) return;
+    if ((!stalled && !schedule_ran) || kill_absent(now)) return;
     if (!empty) ending_.warnings.emplace_back("the run was ended before the fabric had drained");
     if (!schedule_ran) ending_.warnings.emplace_back(kScheduleUnfinished);
     close(now);
@@ -333,9 +339,10 @@ class PollingRunner final : public ExperimentRunner {
   Recorder recorder_;
   FaultInjector faults_;
   DrainSender drains_;
-  bool asked_for_drains_ = false;
+  Time next_status_ = kLongAgo;
   std::set<NodeId> may_be_off_;
   OutageWatch outages_;
+  SettingsWatch settings_;
   KnownMembers members_;
   std::optional<ScheduleSender> schedule_;
 

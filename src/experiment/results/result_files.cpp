@@ -15,7 +15,7 @@ constexpr int kMostJsonDepth = 32;
 }  // namespace
 
 ResultFile::ResultFile(const fs::path& path) {
-  if (!path.empty()) file_ = create_sealed_file(path, "a result");
+  if (!path.empty()) file_ = create_sealed_file(path, kResultKind);
 }
 
 void ResultFile::write(std::string_view text) {
@@ -38,9 +38,10 @@ Result<> write_whole_file(const fs::path& path, std::string_view text) {
 }
 
 Result<> write_page(const fs::path& path, std::string_view html) {
-  if (!is_standard_output(path) && begins_like(path, kPagePattern) && seal_of(path) == SealState::kNone)
+  if (!is_standard_output(path) && begins_like(path, kPagePattern) &&
+      seal_of(path, kPageKind) == SealState::kNone)
     HELIO_TRY(set_aside(path));
-  const std::unique_ptr<OutputFile> file = HELIO_TRY(create_sealed_file(path, "a report"));
+  const std::unique_ptr<OutputFile> file = HELIO_TRY(create_sealed_file(path, kPageKind));
   HELIO_TRY(file->write(sealed_page(html)));
   return file->commit();
 }

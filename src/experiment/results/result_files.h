@@ -29,6 +29,8 @@ inline constexpr std::string_view kCapacityPage = "capacity.html";
 // How the pages begin, for begins_like().
 inline constexpr std::string_view kPagePattern = "<title>Heliostat (report|capacity)</title>";
 
+inline constexpr std::string_view kResultKind = "a result";  // In the seals of all but pages.
+
 // A file written piece by piece, which appears under its name, sealed, only once committed. The first error
 // is kept, so that a recorder need not check each row.
 class ResultFile {

@@ -53,6 +53,10 @@ bool is_present(const fs::path& path) {
 // The nodes write these as they go, so they have no seal.
 bool is_written_in_place(std::string_view name) { return name == kLogFile || name == kNodesFile; }
 
+SealState seal_of_result(const fs::path& path) {
+  return seal_of(path, path.extension() == ".html" ? kPageKind : kResultKind);
+}
+
 // Those before 0.5.0 kept no checksums. Their summaries have no "drains".
 bool is_of_early_release(const fs::path& folder) {
   const auto lacks_drains = [&](std::string_view file, const char* summary) {
@@ -84,7 +88,7 @@ class EarlierRun {
     if (!is_regular_file(symlink_status(path, error))) return FileOrigin::kUsers;
     const auto listed = checksums_.find(file.name);
     if (listed != checksums_.end() && listed->second == checksum_of(path)) return FileOrigin::kOurs;
-    const SealState seal = seal_of(path);
+    const SealState seal = seal_of_result(path);
     if (seal == SealState::kWhole) return FileOrigin::kOurs;
     if (seal == SealState::kBroken || listed != checksums_.end()) return FileOrigin::kUsers;
     if (file.users_write_it && !kept_no_checksums_) return FileOrigin::kUsers;
@@ -190,7 +194,7 @@ ResultsFolder::~ResultsFolder() {
   Checksums checksums = left_alone_;
   for (const std::string_view name : to_list_) {
     const fs::path file = path_ / name;
-    if (is_written_in_place(name) ? is_present(file) : seal_of(file) == SealState::kWhole)
+    if (is_written_in_place(name) ? is_present(file) : seal_of_result(file) == SealState::kWhole)
       checksums.emplace(name, checksum_of(file));
   }
   std::ignore = write_list(path_, checksums);  // The seals remain.

@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kSealAttribute = "user.heliostat.checksum";
 constexpr std::size_t kChecksumDigits = 16;
+constexpr std::size_t kLongestSeal = 64;
 constexpr std::string_view kPageSealStart = "<!-- heliostat ";
 constexpr std::string_view kPageSealEnd = " -->\n";
 
@@ -61,27 +62,33 @@ fs::path hidden_seal_of(const fs::path& path) {
   return file.parent_path() / fmt::format(".{}.heliostat", file.filename().string());
 }
 
-// A failure loses nothing: the file is then taken for a user's.
-void seal(const fs::path& path, std::string_view checksum) {
-  if (setxattr(path.c_str(), kSealAttribute, checksum.data(), checksum.size(), 0) == 0) return;
-  const fs::path hidden = hidden_seal_of(path);
-  if (const auto file = open_file(hidden, O_WRONLY | O_CREAT | O_NOFOLLOW | O_NONBLOCK, DEFFILEMODE))
-    std::ignore = write_at(*file, hidden, 0, checksum);
+// A seal that names no kind is a trace's.
+std::string seal_text(std::string_view checksum, std::string_view kind) {
+  return kind == kTraceKind ? std::string(checksum) : fmt::format("{} {}", checksum, kind);
 }
 
-std::string sealed_checksum(const fs::path& path) {
-  std::array<char, kChecksumDigits> digits{};
-  if (getxattr(path.c_str(), kSealAttribute, digits.data(), digits.size()) == std::ssize(digits))
-    return {digits.begin(), digits.end()};
+// A failure loses nothing: the file is then taken for a user's.
+void seal(const fs::path& path, std::string_view text) {
+  if (setxattr(path.c_str(), kSealAttribute, text.data(), text.size(), 0) == 0) return;
+  const fs::path hidden = hidden_seal_of(path);
+  if (const auto file =
+          open_file(hidden, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_NONBLOCK, DEFFILEMODE))
+    std::ignore = write_at(*file, hidden, 0, text);
+}
+
+std::string seal_beside(const fs::path& path) {
+  std::array<char, kLongestSeal> text{};
+  if (const ssize_t size = getxattr(path.c_str(), kSealAttribute, text.data(), text.size()); size > 0)
+    return {text.data(), static_cast<std::size_t>(size)};
   const fs::path hidden = hidden_seal_of(path);
   if (std::error_code missing; !is_regular_file(hidden, missing)) return {};
   std::ifstream file(hidden);
-  return read_up_to(file, kChecksumDigits);
+  return read_up_to(file, kLongestSeal);
 }
 
-bool may_replace(const fs::path& path) {
+bool may_replace(const fs::path& path, std::string_view kind) {
   std::error_code missing;
-  return !exists(path, missing) || fs::is_empty(path, missing) || seal_of(path) == SealState::kWhole;
+  return !exists(path, missing) || fs::is_empty(path, missing) || seal_of(path, kind) == SealState::kWhole;
 }
 
 class SealedOutput final : public OutputFile {
@@ -99,7 +106,7 @@ class SealedOutput final : public OutputFile {
   Result<> commit() override {
     if (to_match_ && (!read_up_to(*to_match_, 1).empty() || !to_match_->eof())) return refusal();
     HELIO_TRY(file_->commit());
-    seal(path_, checksum_.text());
+    seal(path_, seal_text(checksum_.text(), kind_));
     return {};
   }
 
@@ -124,11 +131,12 @@ std::string checksum_of(const fs::path& path) {
   return checksum_of_rest(file);
 }
 
-SealState seal_of(const fs::path& path) {
-  if (const SealState within = seal_within(path); within != SealState::kNone) return within;
-  const std::string sealed = sealed_checksum(path);
+SealState seal_of(const fs::path& path, std::string_view kind) {
+  if (const SealState within = seal_within(path); within != SealState::kNone)
+    return kind == kPageKind ? within : SealState::kBroken;
+  const std::string sealed = seal_beside(path);
   if (sealed.empty()) return SealState::kNone;
-  return sealed == checksum_of(path) ? SealState::kWhole : SealState::kBroken;
+  return sealed == seal_text(checksum_of(path), kind) ? SealState::kWhole : SealState::kBroken;
 }
 
 bool begins_like(const fs::path& path, std::string_view pattern) {
@@ -158,7 +166,7 @@ std::string sealed_page(std::string_view html) {
 Result<std::unique_ptr<OutputFile>> create_sealed_file(const fs::path& path, std::string_view kind) {
   std::unique_ptr<OutputFile> file = HELIO_TRY(OutputFile::create(path));
   if (file->is_stream()) return file;
-  return std::make_unique<SealedOutput>(path, kind, std::move(file), !may_replace(path));
+  return std::make_unique<SealedOutput>(path, kind, std::move(file), !may_replace(path, kind));
 }
 
 }  // namespace heliostat

@@ -78,19 +78,15 @@ void FaultInjector::inject(FaultAction action, NodeId target) {
   }
 }
 
-std::vector<NodeId> FaultInjector::lift_all(Duration elapsed) {
-  std::vector<NodeId> lifted;
+bool FaultInjector::kill_absent(Duration elapsed) {
+  bool any = false;
   for (const auto& [node, state] : states_) {
     if (state.killed || !down(node)) continue;
-    for (const auto& [holds, lift] :
-         {std::pair(state.paused, FaultAction::kResume), std::pair(state.isolated, FaultAction::kHeal)}) {
-      if (!holds) continue;
-      inject(lift, node);
-      note(elapsed, lift, node, false);
-    }
-    lifted.push_back(node);
+    inject(FaultAction::kKill, node);
+    note(elapsed, FaultAction::kKill, node, false);
+    any = true;
   }
-  return lifted;
+  return any;
 }
 
 bool FaultInjector::killed(NodeId node) const { return states_.contains(node) && states_.at(node).killed; }

@@ -19,9 +19,9 @@ class FaultInjector {
   // on the leader waits for there to be one, but is skipped rather than hold up the faults after it.
   // Drains are only returned.
   std::vector<Fault> inject_due(Duration elapsed, std::optional<NodeId> leader);
-  // Resumes and heals every running node, so that its counters can be read, and notes that in the history.
-  // Returns those nodes.
-  std::vector<NodeId> lift_all(Duration elapsed);
+  // Kills every node that is paused or isolated, and notes that in the history. Returns whether there was
+  // one.
+  bool kill_absent(Duration elapsed);
 
   // Null once all are done.
   [[nodiscard]] const Fault* next() const { return left_.empty() ? nullptr : &left_.front(); }

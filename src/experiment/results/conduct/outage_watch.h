@@ -5,11 +5,13 @@
 #include <set>
 #include <vector>
 
+#include "fabric/broken_links.h"
 #include "protocol/node.h"
 
 namespace heliostat {
 
-// Keeps each combination of switches and hosts that was down at one time, to judge promise 3 afterwards.
+// Keeps each combination of switches, hosts and links that was down at one time, to judge promise 3
+// afterwards.
 class OutageWatch {
  public:
   // The site outlives the watch.
@@ -20,19 +22,21 @@ class OutageWatch {
   // Those that `is_down` have no say.
   [[nodiscard]] bool shunned(NodeId node, Duration least, const std::function<bool(NodeId)>& is_down) const;
 
-  void note(std::vector<NodeId> down) { seen_.insert(std::move(down)); }
+  // To these it adds the links that a host has been unable to use for more than a moment.
+  void note(const std::set<NodeId>& down);
   // May take a while.
   [[nodiscard]] std::uint64_t most_unreachable_pairs() const;
 
  private:
   struct Host {
     Time as_of;
+    Time reaches_some_since = kNever;
     boost::container::flat_map<SpineId, Time> unusable_since;
   };
 
   const Site& site_;
   IdVector<HostId, Host> hosts_;
-  std::set<std::vector<NodeId>> seen_;
+  std::set<std::pair<std::vector<NodeId>, std::vector<BrokenLinks::Run>>> seen_;
 };
 
 }  // namespace heliostat

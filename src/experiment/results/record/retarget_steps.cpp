@@ -84,7 +84,8 @@ Duration RetargetSteps::p99_of_all() const {
   std::int64_t left = 0;
   for (const auto& [index, band] : bands_) left += 99 * band.needs;
   for (const auto& [index, band] : bands_) {
-    if ((left -= 100 * band.needs) <= 0) return index * kBandWidth;
+    left -= 100 * band.needs;
+    if (left <= 0) return index * kBandWidth;
   }
   return {};
 }

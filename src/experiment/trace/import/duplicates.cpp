@@ -31,6 +31,7 @@ void for_each_observer(std::span<Sighting> all, auto&& take) {
 // agree on a start too, but each then goes on where its own record ended. `all` is in order of start.
 bool extends(const Sighting& earlier, const Sighting& later, std::span<const Sighting> all) {
   if (later.row.start != earlier.row.start || later.end() <= earlier.end()) return false;
+  if (is_frequent_update(all, static_cast<std::size_t>(&later - all.data()))) return true;
   if (later.end() <= earlier.end() + kClockSlack)  // As when the flow ends soon after an update.
     return earlier.row.duration > kClockSlack && later.row.bytes < earlier.row.bytes / 2;
   const auto next =

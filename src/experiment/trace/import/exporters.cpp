@@ -27,7 +27,7 @@ std::vector<std::string> Exporters::warnings(bool of_mirrors) const {
     found.push_back(
         fmt::format("the exporter of line {} always gives out-bytes equal to its in-bytes, so they were "
                     "taken for a copy and "
-                    "not for replies (exporters that do so: {}); --repeats keep counts them",
+                    "not for replies (exporters that do so: {}); --replies keep counts them",
                     std::ranges::min(mirroring), mirroring.size()));
   }
   warn_of_lags(found);

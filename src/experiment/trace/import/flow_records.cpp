@@ -50,7 +50,7 @@ class FlowCollector {
     HELIO_TRY(sightings_.drain([&](const Sighting& sighting) { return filter.add(sighting); }));
     HELIO_TRY(filter.finish());
     ImportReport& report = intake_.report();
-    std::ranges::move(exporters_.warnings(!intake_.options().repeats), std::back_inserter(report.warnings));
+    std::ranges::move(exporters_.warnings(!intake_.options().replies), std::back_inserter(report.warnings));
     if (sampled_ && report.skipped[SkipCause::kDuplicate].records > 0) {
       report.warnings.emplace_back(
           "several exporters sampled the same traffic, so flows too small for all of them to catch may be "
@@ -98,14 +98,14 @@ class FlowCollector {
   }
 
   Result<> take_reply_in_doubt(const FlowBatch::Placed& reply) {
-    const std::optional<Repeats> repeats = intake_.options().repeats;
-    if (!exporters_.mirrors(reply.exporter) || repeats == Repeats::kKeep) return take(reply);
-    if (!repeats && exporters_.may_see_only_echoes(reply.exporter)) {
+    const std::optional<Repeats> replies = intake_.options().replies;
+    if (!exporters_.mirrors(reply.exporter) || replies == Repeats::kKeep) return take(reply);
+    if (!replies && exporters_.may_see_only_echoes(reply.exporter)) {
       return intake_.error_at(
           reply.sighting.row,
           bad_input(
-              "this exporter's replies always equal its requests. Give --repeats keep if they are echoes, "
-              "or --repeats skip if it copies its count")
+              "this exporter's replies always equal its requests. Give --replies keep if they are echoes, "
+              "or --replies skip if it copies its count")
               .error());
     }
     intake_.skip(SkipCause::kMirrored, reply.sighting.row.bytes);

@@ -44,8 +44,9 @@ struct ImportOptions {
   std::size_t hosts_per_tor = 1;
   std::optional<std::int64_t> sampling_rate;  // For goflow2 records that give none.
   std::optional<Counters> counters;           // Unless given, found out for each exporter.
-  std::optional<Repeats> repeats;
-  bool utc = false;  // Times with no zone are known not to be local ones.
+  std::optional<Repeats> repeats;             // Of records with no duration and no exporter.
+  std::optional<Repeats> replies;             // That always equal their requests.
+  bool utc = false;                           // Times with no zone are known not to be local ones.
   bool skip_malformed = false;
   // A record that lasts longer, or lies further from the recording, has a wrong time. A day unless given.
   std::optional<Duration> max_gap;

@@ -38,10 +38,27 @@ bool may_only_seem_to_overlap(const Sighting& record, const Counted& covered) {
 
 }  // namespace
 
+bool is_frequent_update(std::span<const Sighting> all, std::size_t index) {
+  constexpr Duration kShortestUpdate = 500ms;  // Exporters' timers count whole seconds.
+  const auto updates = [&](std::size_t later) {
+    const Duration further = all[later].end() - all[later - 1].end();
+    return all[later].row.start == all[later - 1].row.start && further >= kShortestUpdate &&
+           further <= kClockSlack;
+  };
+  std::size_t first = index;
+  std::size_t last = index;
+  const auto outlasts_slack = [&] { return all[last].end() - all[first].end() > kClockSlack; };
+  while (!outlasts_slack() && first > 0 && updates(first)) --first;
+  while (!outlasts_slack() && last + 1 < all.size() && updates(last + 1)) ++last;
+  return first < index && outlasts_slack();
+}
+
 bool remove_overlaps(std::span<Sighting> records, Counters counters, Overlaps& found) {
   bool counters_mattered = false;
   CountedSoFar counted;
-  for (Sighting& record : records) {
+  const boost::container::small_vector<Sighting, 8> as_given(records.begin(), records.end());
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    Sighting& record = records[index];
     TraceRow& row = record.row;
     // Two samples of a flow, or two connections whose ports are not given, can be alike by chance.
     if (record.flow % 2 == 0 || row.duration == 0s) continue;
@@ -50,7 +67,8 @@ bool remove_overlaps(std::span<Sighting> records, Counters counters, Overlaps& f
     if (covered && !may_only_seem_to_overlap(record, *covered)) {
       const Duration further = record.end() - covered->end;
       const bool extends = row.start == covered->start && further > 0s;
-      if (row.bytes == covered->bytes && further <= kClockSlack) {
+      if (row.bytes == covered->bytes && further <= kClockSlack &&
+          !is_frequent_update({as_given.data(), as_given.size()}, index)) {
         record.repeated = covered->bytes;
       } else if (row.bytes >= covered->stated) {
         if (counters == Counters::kTotals) record.repeated = covered->stated;

@@ -24,6 +24,10 @@ struct Sighting {
   [[nodiscard]] Duration end() const { return row.start + row.duration; }
 };
 
+// Copies of one count end within kClockSlack of each other. This tells whether a record is instead one of a
+// longer row of frequent updates, with one start. Its neighbours in `all` are in order of end.
+bool is_frequent_update(std::span<const Sighting> all, std::size_t index);
+
 // How records' counts compare with those that they cover.
 struct Overlaps {
   std::uint64_t rises = 0;
