@@ -51,6 +51,7 @@ class ReplicaForceResume final : public OperatorCommand {
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     std::vector<ReplicaId> gone;
+    gone.reserve(gone_.size());
     for (const std::int64_t number : gone_) gone.push_back(HELIO_TRY(replica_id(cluster, number)));
     // A replica that has just died counts as heard for a few election timeouts, and a busy one may miss a
     // question.

@@ -10,7 +10,8 @@ constexpr Duration kProbeAgainAfter = 1s;  // With no answer.
 
 }  // namespace
 
-ReadinessProbe::ReadinessProbe(const Layout& layout, std::vector<NodeId> replicas, const Boots& excluded)
+ReadinessProbe::ReadinessProbe(const Layout& layout, const std::vector<NodeId>& replicas,
+                               const Boots& excluded)
     : layout_(layout) {
   for (const NodeId replica : replicas) status_due_[replica] = {};
   for (const auto& [id, boot] : excluded) {

@@ -16,7 +16,7 @@ using Boots = std::map<NodeId, Incarnation>;
 class ReadinessProbe : public Node {
  public:
   // `replicas` are all that may lead. The layout outlives the probe.
-  ReadinessProbe(const Layout& layout, std::vector<NodeId> replicas, const Boots& excluded);
+  ReadinessProbe(const Layout& layout, const std::vector<NodeId>& replicas, const Boots& excluded);
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;

@@ -55,12 +55,12 @@ TEST(TomlLimits, ATextIsHeldToTheSizeOfAFile) {
 TEST(TomlLimits, NoMixOfQuotesAndBracketsGetsADeepKeyThrough) {
   const std::vector<std::string> pieces{"\"", "'", "\"\"\"", "\'\'\'", "\\", "#",    "\n",   "\r\n", ",",
                                         " ",  "{", "}",      "[",      "]",  "b = ", "c = ", "1"};
-  const std::string deep = repeated("a.", 60'000) + "a = 1";
+  const std::string deep = "\n" + repeated("a.", 60'000) + "a = 1";
   Random random(1);
   for (int round = 0; round < 3000; ++round) {
     std::string text = "x = ";
     for (std::size_t left = random.below(7); left > 0; --left) text += pieces[random.below(pieces.size())];
-    EXPECT_NE(toml_verdict(text + "\n" + deep), "parsed") << text;
+    EXPECT_NE(toml_verdict(text + deep), "parsed") << text;
   }
 }
 

@@ -14,6 +14,7 @@ class Succeeding : public Operating {
   }
   [[nodiscard]] std::vector<NodeId> collectors() const {
     std::vector<NodeId> all;
+    all.reserve(site_.layout.collectors);
     for (std::uint32_t index = 0; index < site_.layout.collectors; ++index)
       all.push_back({Role::kCollector, index});
     return all;

@@ -214,8 +214,7 @@ awaitable<void> serve_exchange(asio::ip::tcp::socket socket, ExchangeContext& co
   beast::error_code error;
   const std::string address = socket.remote_endpoint(error).address().to_string();
   if (error || socket.set_option(asio::ip::tcp::no_delay(true), error)) co_return;
-  if (context.stopping) co_return;
-  socket.set_option(asio::socket_base::keep_alive(true), error);
+  if (context.stopping || socket.set_option(asio::socket_base::keep_alive(true), error)) co_return;
   probe_seldom(socket.native_handle());
   beast::tcp_stream plain(std::move(socket));
   if (context.tls) {
