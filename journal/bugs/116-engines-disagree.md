@@ -18,10 +18,21 @@ with streams of equal rates, so that every packet got its direct link. Such rows
 A second design counted flows that a receiver's servers hold back under the paths that their source chose, and not under those with room. On 306 of the inputs both disagreed on 138,
 and it missed the rotors' total on 69 against 62. It was dropped.
 
-**What is known.** Most misses are in the split between paths. A flow's packets seem to take a static uplink whenever no rotor is free: three flows into slow servers put 12% there, about the rotors' dark share,
-where the model has 36%. When the source is the limit, the model puts nothing there. Median times miss most on incasts of uneven flows, where the model is up to 73% too fast; the cause was not found.
-At sizes whose slots do not divide evenly, a receiver at 85 to 95% of its rotors gets up to 5% too much. The 132-ToR case was not looked at.
+**Third design.** The commonest cause was that a flow's packets take a static uplink while the rotors are dark, which is 12% of the time. Sources now do so too. A receiver that holds flows back
+counts them under the paths of an even sender, and no longer as if all its links were full. On 400 seeds that had not been looked at, with the other fixes of that day:
 
-**To try next.** Have the link model pace sources to their receivers, and give flows the static spines during the rotors' dark time. The recounting of paths at the receiver could then go.
+| | Disagree | In completion time, drops or delivered bytes | Rotors' total | Static | Circuits |
+|---|---|---|---|---|---|
+| Before | 180 | 50 | 81 | 117 | 33 |
+| After | 153 | 42 | 37 | 86 | 25 |
 
-**Tests.** `test_flows_into_slow_servers_take_the_same_paths_in_both_engines` in `tests/e2e/test_crosscheck.py` is expected to fail. `AtUnevenSizesDeliversWhatPacketsDo` bounds the last gap.
+**What is left.**
+
+- When servers are the limit, packets take whichever uplink is free, and so leave circuits and direct slots idle. The model fills those first.
+- A path with 1 to 5% of the bytes must be within 5% of itself, which is finer than the rules above.
+- Where flows and streams mix in a group, packets drop more.
+- On incasts of uneven flows the packet engine's median is up to three times the model's, which is that of equal shares. Waking the ToRs in random order at each slot did not change that, and was dropped.
+- At sizes whose slots do not divide evenly, a receiver at 85 to 95% of its rotors gets up to 5% too much. The 132-ToR case was not looked at.
+
+**Tests.** In `tests/e2e/test_crosscheck.py`, `test_flows_into_slow_servers_take_the_same_paths_in_both_engines` and `test_a_flow_from_slow_servers_takes_static_spines_while_rotors_are_dark` now pass, and
+`test_flows_from_slow_servers_leave_as_much_to_circuits_in_both_engines` is expected to fail. `AtUnevenSizesDeliversWhatPacketsDo` bounds the last gap.

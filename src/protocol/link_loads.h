@@ -12,6 +12,10 @@
 
 namespace heliostat {
 
+// Above this, the link model may work from sums for each ToR, and does not hold spread traffic back for any
+// one.
+inline constexpr std::size_t kMostExactTors = 128;
+
 inline constexpr Bytes kMaxFlowBytes{std::int64_t{1} << 54};  // Above any row of a trace.
 inline constexpr Rate kMostLoad = gbps(1'000'000);            // Above what any ToR's links carry.
 
@@ -111,8 +115,12 @@ struct LoadAnswer {
   Time until;                  // No more rates will be told for the time before.
   std::vector<TorRates> rates;
   std::vector<RelayLoss> losses;
+  // The waiting at overloaded relays that no host has been told of, as the queue that would make it in 1 ms.
+  Bytes queued_for_a_ms;
 
-  [[nodiscard]] bool well_formed() const { return until == kLongAgo || is_plausible(until); }
+  [[nodiscard]] bool well_formed() const {
+    return (until == kLongAgo || is_plausible(until)) && queued_for_a_ms >= Bytes();
+  }
 };
 
 }  // namespace heliostat

@@ -20,6 +20,7 @@ namespace heliostat {
 inline constexpr Bytes kMaxFrameBytes{std::int64_t{1} << 37};  // Three times what the fastest link needs.
 inline constexpr Bytes kMostWaitingFlowBytes{std::int64_t{1} << 60};  // Of one pair, so that sums fit.
 inline constexpr Duration kMaxFrameSpan = 1s;
+inline constexpr Duration kMostClockAhead = 24h * 365;
 inline constexpr std::size_t kMaxProbePayload = 4096;
 
 constexpr bool in_range(Bytes bytes, Bytes most) { return bytes >= Bytes() && bytes <= most; }
@@ -143,8 +144,15 @@ constexpr auto enum_names(FlowMark::Kind) {
   return std::to_array<std::string_view>({"progress", "began", "ended"});
 }
 
+// The batches that a pair has sent since it last had no flows.
+struct FlowRun {
+  std::uint32_t first_batch = 0;
+  ByteCounter sent;
+};
+
 // Tells the receiver what a source did with its flows with no duration during one frame period. Notes are
-// bookkeeping, not traffic: any spine passes them to any host. Their times are by the source's clock.
+// bookkeeping, not traffic: any spine passes them to any host, and each goes by two. Their times are by the
+// source's clock.
 struct FlowNote {
   TorId src;
   TorId dst;
@@ -156,12 +164,15 @@ struct FlowNote {
   bool continues = false;
   std::vector<FlowMark> marks;  // In order of time.
   bool to_all =
-      false;  // It tells of this receiver's part of the flows to all ToRs, and not of the pair's own.
+      false;       // It tells of this receiver's part of the flows to all ToRs, and not of the pair's own.
+  FlowRun before;  // So that a receiver can tell what the notes that it missed told of.
+  Duration clock_ahead{};  // Of the source, against the spine that carries the note.
 
   [[nodiscard]] bool well_formed() const {
     const auto within = [&](const FlowMark& mark) { return mark.at >= from && mark.at <= until; };
     return is_tor(src) && is_tor(dst) && is_plausible(from) && is_plausible(until) && from <= until &&
-           until - from <= 24h && in_range(sent, kMaxFlowBytes) && std::ranges::all_of(marks, within);
+           until - from <= 24h && clock_ahead >= -kMostClockAhead && clock_ahead <= kMostClockAhead &&
+           in_range(sent, kMaxFlowBytes) && std::ranges::all_of(marks, within);
   }
 };
 
@@ -176,9 +187,11 @@ struct CircuitNote {
   Time at;
   std::uint8_t port = 0;  // Counts demand-aware spines.
   bool lit = false;
+  Duration clock_ahead{};  // As in a FlowNote.
 
   [[nodiscard]] bool well_formed() const {
-    return is_tor(src) && is_tor(dst) && is_plausible(at) && port < 64;
+    return is_tor(src) && is_tor(dst) && is_plausible(at) && port < 64 && clock_ahead >= -kMostClockAhead &&
+           clock_ahead <= kMostClockAhead;
   }
 };
 
@@ -242,8 +255,9 @@ struct Frames {
   bool unheard = false;             // From a host: the spine's messages are not arriving.
   ByteCounter passed_on;    // The part of `receiver`'s traffic that `sender` has had and no longer holds.
   ByteCounter written_off;  // How far `sender` had got in its traffic when it last took the link for lost.
+  Time sent_at;
 
-  [[nodiscard]] bool well_formed() const { return sender != Incarnation(); }
+  [[nodiscard]] bool well_formed() const { return sender != Incarnation() && is_plausible(sent_at); }
 };
 
 }  // namespace heliostat

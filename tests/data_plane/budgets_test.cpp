@@ -133,6 +133,66 @@ TEST(Budgets, AHostsClockChangesNoCapacity) {
     EXPECT_NEAR(load(ahead), usual, 0.01) << in_ms(ahead);
 }
 
+TEST(Budgets, FlowsShareAReceiverThoughTheirClocksDisagree) {
+  constexpr Bytes kSize{2'000'000'000};
+  for (const Duration ahead : {-200ms, -50ms, 200ms, -5000ms}) {
+    Rig rig(fabric_of(16, 0, 8), {});
+    rig.set_clock(HostId(0), ahead);
+    rig.run_until(10s);
+    const Duration start = rig.replay({flow(0, 15, kSize), flow(4, 15, kSize)});
+    rig.drain();
+    const Duration together = kSize * 2 / (rig.site().fabric.rotor_link() * 8);
+    EXPECT_NEAR(ratio(rig.finish_times().at(2) - start, together), 1, 0.05) << in_ms(ahead);
+  }
+}
+
+TEST(Budgets, FlowsGetOnlyWhatStreamsAndSpreadTrafficLeaveOfAReceiver) {
+  for (const int tors : {16, 150}) {
+    const Fabric fabric = fabric_of(tors, 16, 32);
+    const Rate links = (fabric.link * 16) + (fabric.rotor_link() * 32);
+    std::vector<TraceRow> rows;
+    for (int src = 1; src < 16; ++src)
+      rows.push_back(src % 2 == 1 ? flow(src, 0, links * 20ms) : stream(src, 0, links / 10, 200ms));
+    for (int src = 0; src < tors; ++src) rows.push_back(stream(src, kAllTors, links * 4 / 10, 200ms));
+    Rig rig(fabric, rows);
+    rig.drain();
+    const Duration end = std::ranges::max(rig.finish_times() | std::views::values);
+    // Even if every drop was of its traffic.
+    EXPECT_LE(ratio((links * 380ms) - rig.dropped(), links * end), 1.03) << tors;
+  }
+}
+
+TEST(Budgets, SpreadTrafficDoesNotPassAReceiversDrainedPorts) {
+  for (const int tors : {16, 150}) {
+    Rig rig(fabric_of(tors, 16, 32), {});
+    for (const SpineId spine : id_range<SpineId>(2, 44)) rig.set_drained({spine, TorId(0)}, true);
+    rig.announce_outages();
+    rig.run_until(100ms);
+    std::vector<TraceRow> rows;
+    for (int src = 1; src < tors; ++src) rows.push_back(stream(src, kAllTors, gbps(2000), 1s));
+    rig.replay(rows);
+    rig.drain();
+    const Rate left = gbps(200) + (rig.site().fabric.rotor_link() * 4);
+    EXPECT_NEAR(ratio(rig.dropped(), (gbps(2000) - left) * 1s), 1, 0.05) << tors;
+  }
+}
+
+TEST(Budgets, AnOverloadedRingKeepsMovingWithinItsLinks) {
+  for (const int tors : {100, 130, 300}) {
+    Fabric fabric = fabric_of(tors, 1, 0);
+    fabric.buffer = mib(1);
+    std::vector<TraceRow> rows;
+    rows.reserve(static_cast<std::size_t>(tors));
+    for (int src = 0; src < tors; ++src) rows.push_back(stream(src, kAllTors, gbps(144), 200ms));
+    Rig rig(fabric, rows);
+    rig.drain();
+    EXPECT_EQ(rig.held(), Bytes()) << tors;
+    // A byte crosses half of the links in the mean.
+    EXPECT_LE(rig.delivered(), (fabric.link * 420ms) + (fabric.buffer * tors)) << tors;
+    EXPECT_GE(rig.delivered(), fabric.link * 200ms) << tors;
+  }
+}
+
 TEST(Budgets, LinksCarryNoMoreWhileTheLinkModelIsLate) {
   Rig rig(fabric_of(16, 0, 4), all_shifted(16, gbps(700), 1s));
   rig.lose_answers(true);

@@ -32,6 +32,7 @@ struct Rig::Host final : UplinkPorts, ArrivalListener {
 
   [[nodiscard]] const Outages& outages() const override { return rig.announced_; }
   [[nodiscard]] const Outages& failures() const override { return rig.failures_; }
+  [[nodiscard]] Duration clock_ahead(SpineId /*spine*/) const override { return ahead; }
   [[nodiscard]] Time now() const { return rig.now_ + ahead; }
   Traffic& traffic_for(SpineId spine) override { return pending[spine]; }
   // A pair that the step before named, and this one does not, is recorded with no bytes.

@@ -148,7 +148,19 @@ def test_a_packet_must_fit_in_a_rotor_slot(heliostat, tmp_path):
     assert "a packet of 9000 bytes takes 7200 ns at 10 Gb/s, but a rotor slot is lit for only 4500 ns" in refusal
 
 
-@pytest.mark.xfail(reason="bug 116: the model guesses the paths of flows that servers hold back", strict=True)
+@pytest.mark.xfail(reason="bug 116: the model gives flows their circuits before any other path", strict=True)
+def test_flows_from_slow_servers_leave_as_much_to_circuits_in_both_engines(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text("servers_gbps = 400\n")
+    rehearse(heliostat, tmp_path, [flow(0, 0, dst, 1000) for dst in (1, 2, 3)], "--fabric", "f.toml")
+    assert not misses(json.loads(crosscheck(heliostat, "--json").stdout)["measures"])
+
+
+def test_a_flow_from_slow_servers_takes_static_spines_while_rotors_are_dark(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text("servers_gbps = 400\n")
+    rehearse(heliostat, tmp_path, [flow(0, 1, 0, 300)], "--fabric", "f.toml")
+    assert not misses(json.loads(crosscheck(heliostat, "--json").stdout)["measures"])
+
+
 def test_flows_into_slow_servers_take_the_same_paths_in_both_engines(heliostat, tmp_path):
     (tmp_path / "f.toml").write_text("servers_gbps = 400\n")
     rehearse(heliostat, tmp_path, [flow(0, src, 0, 100) for src in (1, 2, 3)], "--fabric", "f.toml")

@@ -110,7 +110,7 @@ def test_the_time_series_stays_within_the_fabric_when_a_host_returns(heliostat, 
         assert 0 <= float(row["dark_circuits"]) <= 64 * 16 and 0 <= delivered <= 64 * 64 * 100
 
 
-@pytest.mark.parametrize("target", ["tor:17", "switch:20"])
+@pytest.mark.parametrize("target", ["tor:17", "switch:0", "switch:20"])
 def test_a_pause_that_loses_little_leaves_steady_traffic_level(rehearse, tmp_path, target):
     rows = [(0, src, "*", 25 * 10**9, 1_000_000) for src in range(64)]
     rows += [(0, src, (src + 20) % 64, 50 * 10**9, 1_000_000) for src in range(64)]
@@ -167,11 +167,43 @@ def test_a_schedule_that_changes_nothing_is_not_called_late(rehearse):
     assert rehearse([(0, 0, 1, 1_200_000_000, 100_000)], schedule=plan)["warnings"] == []
 
 
-@pytest.mark.xfail(reason="bug 114: `compare` ranks on the model's queueing, which is far from packets'", strict=False)
-def test_the_queueing_that_ranks_candidates_is_that_of_packets(heliostat, rehearse):
-    rehearse([(0, 0, "*", 300_000_000, 8000)])
+@pytest.mark.parametrize(
+    "rows, fabric",
+    [
+        ([(0, 0, "*", 300_000_000, 8000)], ""),
+        ([(0, 1, 0, 200_000_000, 8000)], "[rotor]\nspines = 4\n"),
+        ([(0, src, 0, 300_000_000, 12_000) for src in range(1, 5)], "[static]\nspines = 0\n[rotor]\nspines = 4\n"),
+        ([(0, src, 0, 400_000_000, 80_000) for src in range(1, 5)], "servers_gbps = 100\n"),
+        pytest.param([(0, src, 0, 100_000_000, "") for src in range(1, 16)], "",
+                     marks=pytest.mark.xfail(reason="bug 114: flows' wait at crowded relays is missed", strict=True)),
+    ],
+    ids=["rotors that are always lit", "idle relays", "full relays", "slow servers", "an incast of flows"],
+)
+def test_the_queueing_that_ranks_candidates_is_that_of_packets(heliostat, rehearse, rows, fabric):
+    rehearse(rows, fabric=fabric + '[planner]\npolicy = "none"\n')
     checked = json.loads(heliostat("crosscheck", "--trace", "t.csv", "--results", "r", "--json").stdout)
-    assert abs(checked["measures"]["mean_queueing_us"]["error"]) < 1
+    assert -0.5 < checked["measures"]["mean_queueing_us"]["error"] < 1
+
+
+@pytest.mark.parametrize("dst", [0, "*"])
+@pytest.mark.parametrize("target", ["tor:0", "tor:8"])
+def test_a_flow_that_outlasts_a_cut_and_loses_much_is_unfinished(rehearse, target, dst):
+    cut = fault(105, "isolate", target=target) + fault(305, "heal", target=target)
+    summary = rehearse([(0, 8, dst, 300 * 10**9, "")], faults=cut, fabric='[planner]\npolicy = "none"\n')
+    assert dropped(summary) > 10 * 10**9 and summary["flows"]["unfinished"] == 1
+
+
+def test_flows_that_lose_nothing_finish_though_a_spine_is_cut_off(rehearse):
+    rows = [(index * 100, index % 16, (index + 1 + index // 16 % 15) % 16, 10_000, "") for index in range(3000)]
+    summary = rehearse(rows, faults=fault(10, "isolate", target="switch:5") + fault(400, "heal", target="switch:5"))
+    assert dropped(summary) == 0 and summary["flows"]["unfinished"] == 0
+
+
+@pytest.mark.parametrize("resume_ms", [400, 900])
+def test_a_flow_to_a_paused_host_finishes_when_that_resumes(rehearse, resume_ms):
+    pause = fault(10, "pause", target="tor:0") + fault(resume_ms, "resume", target="tor:0")
+    summary = rehearse([(20_000, 8, 0, 100_000_000, "")], faults=pause)
+    assert 20 + summary["flows"]["max_ms"] == pytest.approx(resume_ms, abs=5)
 
 
 def test_a_flow_to_all_tors_whose_bytes_were_lost_is_unfinished(rehearse):

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/prefetch.h"
@@ -22,6 +23,11 @@ class CapacityBook {
         sizes_(tors, {each_round, each_round}),
         newest_(tors),
         entries_(tors * kRounds) {}
+
+  // For the two resources together. It starts empty.
+  friend CapacityBook operator+(const CapacityBook& a, const CapacityBook& b) {
+    return {a.sizes_.size(), a.size(0, 0) + b.size(0, 0), a.longest_queue_ + b.longest_queue_};
+  }
 
   // The resource is found in round `now` to carry so much. Senders learn that at other times, so the larger
   // amount holds for a few rounds either way.
@@ -58,7 +64,9 @@ class CapacityBook {
       const Bytes taken = std::min(left, spare_in(round));
       left -= taken;
       entry(tor, round).used += taken;
-      entry(tor, round).queued += round < last ? left - admitted : left;
+      Bytes& queued = entry(tor, round).queued;
+      const Bytes before = std::exchange(queued, queued + (round < last ? left - admitted : left));
+      waited_ += std::max(queued, Bytes()) - std::max(before, Bytes());
     }
     return bytes - admitted;
   }
@@ -69,6 +77,9 @@ class CapacityBook {
     for (std::int64_t round = first; round < last + kInLine; round += kInLine)
       heliostat::prefetch(std::span(&entries_[place(tor, std::min(round, last))], 1));
   }
+
+  // What has waited at the end of a round, summed over all rounds and ToRs.
+  [[nodiscard]] Bytes waited() const { return waited_ - ByteCounter(); }
 
   [[nodiscard]] Bytes used(std::size_t tor, std::int64_t round) const {
     const bool known = round <= newest_[tor] && round > newest_[tor] - kRounds;
@@ -101,10 +112,12 @@ class CapacityBook {
       const Bytes used = std::min(size(tor, newest + 1), queued);
       queued -= used;
       entry(tor, ++newest) = {used, queued};
+      waited_ += std::max(queued, Bytes());
     }
   }
 
   Bytes longest_queue_;
+  ByteCounter waited_;
   std::vector<Size> sizes_;
   std::vector<std::int64_t> newest_;
   std::vector<Entry> entries_;  // By ToR, then round.

@@ -124,6 +124,7 @@ struct DataPlane::Parts {
   void hear(Time now, LoadAnswer& answer) {
     if (!rates.hear(now, answer)) reporter.restate(ports.outages());
     reporter.refused(answer.refused);
+    at_relays.add(answer.queued_for_a_ms, 1ms);
     for (const RelayLoss& loss : answer.losses) receivers.lose(now, loss);
   }
 
@@ -155,6 +156,7 @@ struct DataPlane::Parts {
   Receivers receivers;
   IngressHandler ingress;
   ProbeHandler probes;
+  Queueing at_relays;  // Of any host, as far as the link model has told this one.
 };
 
 DataPlane::DataPlane(const Site& site, HostId host, const Boot& boot, UplinkPorts& ports,
@@ -189,7 +191,7 @@ void DataPlane::client_left(NodeId client) { parts_->probes.client_left(client);
 
 void DataPlane::arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) {
   parts_->learn_outages(now);
-  parts_->receivers.arrive(now, traffic);
+  parts_->receivers.arrive(now, parts_->ports.clock_ahead(spine), traffic);
   for (LoadAnswer& answer : traffic.load_answers) {
     if (spine != parts_->paths.first_spine()) continue;
     parts_->hear(now, answer);
@@ -216,8 +218,8 @@ Time DataPlane::advance(Time now, Time horizon) {
   const Time step_due = parts_->next_step(now);
   const bool caught_up = budget > 0 && step_due > now && (sweep_at_ > now || sweep(now, horizon, budget));
   const Time report_due = parts_->report_load(now, horizon, step_due != kNever || sweep_at_ != kNever);
-  const Time next =
-      std::min({step_due, report_due, parts_->dispatcher.advance(now), parts_->receivers.advance(now)});
+  const Time next = std::min({step_due, report_due, parts_->dispatcher.advance(now),
+                              parts_->receivers.advance(now, parts_->ports.last_stall())});
   return caught_up ? std::min(next, sweep_at_) : now;
 }
 
@@ -261,12 +263,13 @@ void DataPlane::describe(const RecordRequest& request, HostRecord& record) const
 void DataPlane::describe(bool details, HostRecord& record) const {
   record.buffered = buffered();
   record.fullest_buffer = Bytes();
-  record.queueing_mib_us = 0;
+  Queueing queueing = parts_->at_relays;
+  queueing.add(parts_->receivers.queueing());
   record.tors.clear();
   TorId tor = parts_->first;
   for (const Sender& sender : parts_->senders) {
     record.fullest_buffer = std::max(record.fullest_buffer, parts_->status(tor).buffered);
-    record.queueing_mib_us += sender.queueing_kib_us() >> 10;
+    queueing.add(sender.queueing());
     if (details) {
       record.tors.push_back(sender.totals());
       record.tors.back().dropped += parts_->receivers.dropped(tor) - ByteCounter();
@@ -276,6 +279,7 @@ void DataPlane::describe(bool details, HostRecord& record) const {
     }
     tor = tor.next();
   }
+  record.queueing_mib_us = queueing.mib_us();
 }
 
 bool DataPlane::send_probe(Time now, SendProbe request) {

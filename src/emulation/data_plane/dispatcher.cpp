@@ -37,13 +37,24 @@ void Dispatcher::send(TorId src, Path path, Cargo cargo) {
   }
 }
 
+// A flow whose note is lost would never finish, though its bytes may take other spines. So one spine's
+// failure must not lose it.
 void Dispatcher::send(FlowNote note) {
-  if (const auto spine = paths_.spine_that_reaches(note.dst))
-    batcher_[*spine].flow_notes.push_back(std::move(note));
+  const auto post = [&](SpineId spine, FlowNote copy) {
+    copy.clock_ahead = ports_.clock_ahead(spine);
+    batcher_[spine].flow_notes.push_back(std::move(copy));
+  };
+  const std::optional<SpineId> first = paths_.spine_that_reaches(note.dst);
+  if (!first) return;
+  if (const auto second = paths_.spine_that_reaches(note.dst, first)) post(*second, note);
+  post(*first, std::move(note));
 }
 
-void Dispatcher::send(const CircuitNote& note) {
-  if (const auto spine = paths_.spine_that_reaches(note.dst)) batcher_[*spine].circuit_notes.push_back(note);
+void Dispatcher::send(CircuitNote note) {
+  const std::optional<SpineId> spine = paths_.spine_that_reaches(note.dst);
+  if (!spine) return;
+  note.clock_ahead = ports_.clock_ahead(*spine);
+  batcher_[*spine].circuit_notes.push_back(note);
 }
 
 void Dispatcher::relay(const RotorFrame& frame) {

@@ -18,7 +18,7 @@ class Dispatcher {
   void send(TorId src, Path path, Cargo cargo);
   void send(SpineId spine, const CircuitFrame& frame) { batcher_[spine].circuit_frames.push_back(frame); }
   void send(FlowNote note);
-  void send(const CircuitNote& note);
+  void send(CircuitNote note);
   // Passes on a frame that has reached a ToR other than its destination.
   void relay(const RotorFrame& frame);
   void relay(StaticFrame frame);

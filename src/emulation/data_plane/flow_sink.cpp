@@ -11,20 +11,21 @@ constexpr std::int64_t kSlicesInRound = 4;
 
 }  // namespace
 
-FlowSink::FlowSink(const Fabric& fabric, Ledger& ledger, ByteTimeline& timeline, EventLog& events)
-    : fabric_(fabric), ledger_(ledger), timeline_(timeline), events_(events) {}
+FlowSink::FlowSink(const Site& site, TorId tor, Ledger& ledger, ByteTimeline& timeline, EventLog& events)
+    : site_(site), fabric_(site.fabric), tor_(tor), ledger_(ledger), timeline_(timeline), events_(events) {}
 
-FlowSink::Pair& FlowSink::pair_of(Time now, Source src, Time source_time) {
+FlowSink::Pair& FlowSink::pair_of(Time now, Source src, Duration skew, Time source_time) {
   Pair& pair = pairs_[src];
   pair.to_all = src.to_all;
+  pair.rotor_slots = std::ssize(site_.topology.rotor_links(src.tor, tor_));
   pair.heard_at = now;
-  pair.skew = std::clamp(pair.skew, now - kLatestNote - source_time, now - source_time);
+  pair.skew = std::min(skew, now - source_time);
   return pair;
 }
 
-void FlowSink::note(Time now, const FlowNote& note) {
+void FlowSink::note(Time now, Duration skew, const FlowNote& note) {
   const Source src{note.src, note.to_all};
-  Pair& pair = pair_of(now, src, note.until);
+  Pair& pair = pair_of(now, src, skew, note.until);
   pair.arrivals.expect(note);
   pair.later_circuits.emplace_hint(pair.later_circuits.lower_bound(note.from + pair.skew),
                                    note.from + pair.skew, PortChange{~std::uint64_t{0}, note.circuits});
@@ -48,9 +49,9 @@ void FlowSink::note(Time now, const FlowNote& note) {
   }
 }
 
-void FlowSink::note(Time now, const CircuitNote& note) {
+void FlowSink::note(Time now, Duration skew, const CircuitNote& note) {
   const Source src{note.src};
-  Pair& pair = pair_of(now, src, note.at);
+  Pair& pair = pair_of(now, src, skew, note.at);
   const std::uint64_t port = std::uint64_t{1} << note.port;
   pair.later_circuits.emplace(note.at + pair.skew, PortChange{port, note.lit ? port : 0});
   turns_.emplace(note.at + pair.skew, src);
@@ -77,7 +78,7 @@ void FlowSink::note_streams(const CircuitFrame& frame) {
   pair.stream_changes[start + frame.span] -= rate;
 }
 
-bool FlowSink::settle(Time now, Time until, const RoomAt& room_at) {
+bool FlowSink::settle(Time now, Time until, UplinkPorts::Stall stall, const RoomAt& room_at) {
   now_ = now;
   for (const Pair& pair : pairs_ | std::views::values) {
     if (pair.continues && now - pair.heard_at < kLatestNote) until = std::min(until, pair.told_until);
@@ -87,11 +88,12 @@ bool FlowSink::settle(Time now, Time until, const RoomAt& room_at) {
       if (turns_.empty() || turns_.top().first >= until) break;
       clock_ = std::max(clock_, turns_.top().first);
     }
+    if (clock_ >= stall.from) clock_ = std::max(clock_, stall.until);
     if (clock_ >= until) break;
     begin_slice();
     if (active_.empty()) continue;
     const Time end = next_multiple(clock_, fabric_.data_plane.frame_period / kSlicesInRound);
-    serve_slice(std::min(until, end), room_at(clock_));
+    serve_slice(std::min({until, end, clock_ < stall.from ? stall.from : kNever}), room_at(clock_));
   }
 
   bool busy = !turns_.empty() || !active_.empty();

@@ -8,7 +8,8 @@
 
 #include "emulation/data_plane/flow_group.h"
 #include "emulation/data_plane/pair_arrivals.h"
-#include "fabric/fabric.h"
+#include "emulation/data_plane/uplink_ports.h"
+#include "protocol/node.h"
 
 namespace heliostat {
 
@@ -34,18 +35,20 @@ class FlowSink {
   };
   using RoomAt = std::function<Room(Time)>;
 
-  // A source's clock is taken to agree with ours if its note is no older than this.
+  // No note is waited for any longer.
   static constexpr Duration kLatestNote = 400ms;
 
-  FlowSink(const Fabric& fabric, Ledger& ledger, ByteTimeline& timeline, EventLog& events);
+  FlowSink(const Site& site, TorId tor, Ledger& ledger, ByteTimeline& timeline, EventLog& events);
 
-  void note(Time now, const FlowNote& note);
-  void note(Time now, const CircuitNote& note);
+  // Our clock is `skew` ahead of the source's.
+  void note(Time now, Duration skew, const FlowNote& note);
+  void note(Time now, Duration skew, const CircuitNote& note);
   void hold(Time now, Source src, std::uint32_t batch, Path path, Bytes bytes);
   // Of the bytes in the frame that are not of flows.
   void note_streams(const CircuitFrame& frame);
-  // All flows that began before `until` should have been noted. Returns whether it has more to do.
-  bool settle(Time now, Time until, const RoomAt& room_at);
+  // All flows that began before `until` should have been noted. It serves nothing during the stall. Returns
+  // whether it has more to do.
+  bool settle(Time now, Time until, UplinkPorts::Stall stall, const RoomAt& room_at);
 
   [[nodiscard]] Bytes held() const;
   [[nodiscard]] bool empty() const { return pairs_.empty(); }
@@ -72,6 +75,7 @@ class FlowSink {
     bool continues = false;  // Another note will follow that time.
     bool active = false;
     bool to_all = false;
+    std::int64_t rotor_slots = 0;  // That lead straight here.
     std::map<ServerEnds, FlowGroup> groups;
     boost::unordered_flat_map<FlowId, Flow, FlowHash> flows;
     PairArrivals arrivals;
@@ -102,7 +106,7 @@ class FlowSink {
   };
   using Turn = std::pair<Time, Source>;
 
-  Pair& pair_of(Time now, Source src, Time source_time);
+  Pair& pair_of(Time now, Source src, Duration skew, Time source_time);
   void begin_slice();
   void pass_marks(Pair& pair, FlowGroup& group, Time end);
   void serve_slice(Time latest_end, const Room& room);
@@ -110,10 +114,13 @@ class FlowSink {
   void share_downlinks(Duration span, const Room& room);
   [[nodiscard]] Duration until_a_change(Duration span) const;
   void carry_out(const PairPart& share, Duration planned, Duration span, const Room& room);
-  void count_late(const PairPart& share, Bytes served, std::int64_t flows_ended, const Room& room) const;
+  void count_late(const PairPart& share, Bytes served, std::int64_t flows_ended, Duration span,
+                  const Room& room) const;
   void finish_if_done(Pair& pair, FlowId id, const Flow& flow) const;
 
+  const Site& site_;
   const Fabric& fabric_;
+  TorId tor_;
   Ledger& ledger_;
   ByteTimeline& timeline_;
   EventLog& events_;
@@ -125,6 +132,7 @@ class FlowSink {
   // Of the slice in hand.
   std::vector<Part> parts_;
   std::vector<PairPart> shares_;
+  Rate off_circuits_;  // What all those get.
 };
 
 }  // namespace heliostat

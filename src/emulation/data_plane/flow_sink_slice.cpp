@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "emulation/data_plane/flow_sink.h"
+#include "emulation/data_plane/rotor_wait.h"
 #include "fabric/server_link.h"
 
 namespace heliostat {
@@ -104,8 +105,10 @@ void FlowSink::share_downlinks(Duration span, const Room& room) {
   share_fairly(claims, pool(room.rotors + room.statics));
   for (PairPart& share : shares_) share.given += share.on_circuits;
   share_fairly(claims, pool(room.servers));
+  off_circuits_ = Rate();
   for (PairPart& share : shares_) {
     share.on_circuits = std::min(share.on_circuits, share.given);
+    off_circuits_ += (share.given - share.on_circuits) / span;
     claims.clear();
     Bytes asked;
     for (Part& part : share.parts) {
@@ -151,32 +154,47 @@ void FlowSink::carry_out(const PairPart& share, Duration planned, Duration span,
     behind |= !keeps_up;
   }
   pair.arrivals.date(Rounds(fabric_).number_at(clock_), served);
-  if (behind && share.crowded) {
-    count_late(share, served, ended, room);
+  if (behind) {
+    count_late(share, served, ended, span, room);
   } else {
     pair.arrivals.served(served);
   }
 }
 
-// A crowded ToR's downlinks are all full, and on the rotors, relayed bytes take the place of direct ones. A
-// flow's last slot's worth waits for the rotors.
-void FlowSink::count_late(const PairPart& share, Bytes served, std::int64_t flows_ended,
+// A source that is held back sends evenly. That takes the static spines while the rotors are dark, or full.
+// On the rotors, relayed bytes take the place of direct ones. A flow's last slot's worth waits for the
+// rotors.
+void FlowSink::count_late(const PairPart& share, Bytes served, std::int64_t flows_ended, Duration span,
                           const Room& room) const {
   PairArrivals& arrivals = share.pair->arrivals;
   const Bytes on_circuits(
       mul_div(served.value, share.on_circuits.value, std::max<std::int64_t>(share.given.value, 1)));
   arrivals.served_late(Path::kCircuit, on_circuits);
   const Bytes rest = served - on_circuits;
-  const Rate links = room.rotors + room.statics;
-  if (links == Rate()) return arrivals.served(rest);
-  const auto static_part = [&](Bytes bytes) {
-    return Bytes(mul_div(bytes.value, room.statics.value, links.value));
+  if (room.rotors + room.statics == Rate()) return arrivals.served(rest);
+  const Rate all = std::clamp(off_circuits_, Rate(1), room.rotors + room.statics);
+  const auto part = [&](Bytes bytes, Rate rate) {
+    return Bytes(mul_div(bytes.value, rate.value, all.value));
   };
-  arrivals.served_late(Path::kStatic, static_part(rest));
+  const Rate beyond_rotors = std::max(all - room.rotors, Rate());
+  const Bytes in_dark = while_rotors_are_dark(fabric_, part(rest, std::min(all, room.statics)));
+
+  const auto slots = static_cast<std::int64_t>(site_.topology.rotor_slots());
+  const Rate of_others = std::max(all - (rest / span), Rate());
+  const Rate spare = std::max(room.rotors - of_others, Rate());
+  const Rate own_links = spare * share.pair->rotor_slots /
+                         std::max<std::int64_t>(slots * static_cast<std::int64_t>(fabric_.rotors.spines), 1);
+  // What the ToR holds back waits at the source, and takes any uplink. What a server holds back does not.
+  const Bytes may_go_direct =
+      share.crowded ? (rest - in_dark) * std::min(share.pair->rotor_slots, slots) / slots : rest;
+  const Bytes direct = std::min(may_go_direct, own_links * span);
+  const Bytes on_statics = std::min(std::max(in_dark, part(rest, beyond_rotors)), rest - direct);
+  arrivals.served_late(Path::kRotorDirect, direct);
+  arrivals.served_late(Path::kStatic, on_statics);
   arrivals.served_late(fabric_.tors == 2 ? Path::kRotorDirect : Path::kRotorRelayed,
-                       rest - static_part(rest));
+                       rest - direct - on_statics);
   if (room.rotors > Rate() && fabric_.tors > 2)
-    arrivals.keep_to_rotors(static_part(fabric_.rotor_link() * fabric_.rotors.slot) * flows_ended);
+    arrivals.keep_to_rotors(part(fabric_.rotor_link() * fabric_.rotors.slot, beyond_rotors) * flows_ended);
 }
 
 }  // namespace heliostat

@@ -31,16 +31,43 @@ EnumArray<Path, Bytes> take_parts(EnumArray<Path, Bytes>& parts, Bytes bytes) {
 }  // namespace
 
 void PairArrivals::expect(const FlowNote& note) {
-  Batch& batch = batches_[note.batch];
-  batch = {true, note.from, note.until, batch.missing + note.sent};
-  if (batch.missing <= Bytes()) batches_.erase(note.batch);
   unserved_ = std::min(unserved_ + note.sent, kMostWaitingFlowBytes);
+  const bool same_run = note.before.first_batch == told_.first_batch;
+  if (same_run && note.batch < last_batch_) return;  // It was taken for lost.
+  const Bytes untold = note.before.sent - (same_run ? told_.sent : ByteCounter());
+  const bool overtaken = !same_run && note.until < told_until_;
+  if (untold > Bytes() && !overtaken) {
+    expect(same_run ? last_batch_ + 1 : note.before.first_batch, note.batch - 1,
+           {true, same_run ? told_until_ : note.from, note.from, std::min(untold, kMostWaitingFlowBytes)});
+  }
+  expect(note.batch, note.batch, {true, note.from, note.until, note.sent});
+  if (overtaken) return;
+  told_ = note.before;
+  told_.sent += note.sent;
+  last_batch_ = note.batch;
+  told_until_ = note.until;
+}
+
+// Frames may have come first.
+void PairArrivals::expect(std::uint32_t first, std::uint32_t last, Batch batch) {
+  for (auto at = batches_.lower_bound(first); at != batches_.end() && at->first <= last;) {
+    if (at->second.noted) {
+      ++at;
+      continue;
+    }
+    batch.missing += at->second.missing;
+    at = batches_.erase(at);
+  }
+  batch.first = first;
+  if (batch.missing > Bytes()) batches_[last] = batch;
 }
 
 void PairArrivals::take(Time now, std::uint32_t batch, Path path, Bytes bytes) {
   held_[path] += bytes;
   changed_ = true;
-  const auto found = batches_.try_emplace(batch, Batch{.seen_at = now}).first;
+  auto found = batches_.lower_bound(batch);
+  if (found == batches_.end() || found->second.first > batch)
+    found = batches_.try_emplace(batch, Batch{.seen_at = now, .first = batch}).first;
   found->second.missing -= bytes;
   if (found->second.noted && found->second.missing <= Bytes()) batches_.erase(found);
 }
@@ -123,8 +150,12 @@ Bytes PairArrivals::sweep_batches(Time now) {
     const Batch first = batches_.extract(batches_.begin()).mapped();
     Batch& next = batches_.begin()->second;
     if (!first.noted || !next.noted) continue;
-    next = {true, std::min(first.from, next.from), std::max(first.until, next.until),
-            std::min(first.missing + next.missing, kMostWaitingFlowBytes)};
+    next = {true,
+            std::min(first.from, next.from),
+            std::max(first.until, next.until),
+            std::min(first.missing + next.missing, kMostWaitingFlowBytes),
+            next.seen_at,
+            next.first};
   }
   Bytes unnoted;
   std::erase_if(batches_, [&](const auto& entry) {

@@ -41,6 +41,7 @@ class PairArrivals {
     Time until;
     Bytes missing;  // Negative if frames have come before the note.
     Time seen_at;
+    std::uint32_t first = 0;  // It also stands for the batches from this one on, if their notes were lost.
   };
   struct Flow {
     FlowFinished finished;
@@ -54,6 +55,7 @@ class PairArrivals {
     Bytes bytes;
   };
 
+  void expect(std::uint32_t first, std::uint32_t last, Batch batch);
   // Bytes belong to the rounds in which they were served, however late their frames came.
   void enter(EnumArray<Path, Bytes> bytes, std::int64_t round_now, ByteTimeline& timeline);
   [[nodiscard]] bool arrived(const Flow& flow) const;
@@ -61,6 +63,10 @@ class PairArrivals {
   Bytes sweep_batches(Time now);
 
   std::map<std::uint32_t, Batch> batches_;  // That are not whole.
+  // As of the newest note.
+  FlowRun told_;
+  std::uint32_t last_batch_ = 0;
+  Time told_until_ = kLongAgo;
   std::vector<Flow> flows_;
   bool changed_ = false;
   EnumArray<Path, Bytes> held_;

@@ -31,6 +31,11 @@ class PairFlows {
   [[nodiscard]] bool full() const { return waiting_ >= kMostWaitingFlowBytes; }
   [[nodiscard]] bool empty() const { return count_ == 0; }
   [[nodiscard]] Bytes waiting() const { return waiting_; }
+  // What its receiver has been told of.
+  FlowRun& told() { return told_; }
+  [[nodiscard]] bool any_of_whole_rack() const {
+    return std::ranges::any_of(sources_, [](const Source& source) { return !source.servers.named(); });
+  }
   [[nodiscard]] Bytes served() const { return served_ - ByteCounter(); }
 
   // Returns what now waits between those servers.
@@ -122,6 +127,7 @@ class PairFlows {
   Bytes waiting_;
   Bytes offered_;
   ByteCounter served_;
+  FlowRun told_;
 };
 
 }  // namespace heliostat

@@ -93,12 +93,12 @@ std::optional<SpineId> Paths::any_spine(SpineKind kind) {
   return spines[draw(spines.size())];
 }
 
-std::optional<SpineId> Paths::spine_that_reaches(TorId dst) const {
+std::optional<SpineId> Paths::spine_that_reaches(TorId dst, std::optional<SpineId> other_than) const {
   for (const SpineKind kind : all_values<SpineKind>()) {
     const std::vector<SpineId>& spines = working_[kind];
     for (std::size_t tried = 0; tried < spines.size(); ++tried) {
       const SpineId spine = spines[(dst.value + tried) % spines.size()];
-      if (!outages_.links.has(spine, dst)) return spine;
+      if (spine != other_than && !outages_.links.has(spine, dst)) return spine;
     }
   }
   return std::nullopt;

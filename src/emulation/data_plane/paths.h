@@ -56,7 +56,9 @@ class Paths {
   StaticRoute sprayed_route(TorId src, TorId dst);
   std::optional<SpineId> any_spine(SpineKind kind);
   // Of any kind, whether or not it joins the two ToRs now. It is always the same, so notes keep their order.
-  [[nodiscard]] std::optional<SpineId> spine_that_reaches(TorId dst) const;
+  // With `other_than`, another one.
+  [[nodiscard]] std::optional<SpineId> spine_that_reaches(TorId dst,
+                                                          std::optional<SpineId> other_than = {}) const;
   // Whether some working static or rotor spine has a link to the ToR.
   [[nodiscard]] bool attached(TorId tor) const;
   // The static or rotor spine beside which the link model runs.

@@ -58,10 +58,10 @@ Receivers::Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dis
       losses_(dropped_.size()),
       rotors_(rotor_book(site.fabric, dropped_.size())),
       statics_(static_book(site.fabric, dropped_.size(), piece)),
-      servers_(server_book(site.fabric, dropped_.size())),
-      spread_(server_book(site.fabric, 1)) {}
+      downlinks_(rotors_ + statics_),
+      servers_(server_book(site.fabric, dropped_.size())) {}
 
-void Receivers::arrive(Time now, Traffic& traffic) {
+void Receivers::arrive(Time now, Duration clock_ahead, Traffic& traffic) {
   now_ = now;
   round_ = rounds_.number_at(now);
   prefetch(traffic);
@@ -70,12 +70,14 @@ void Receivers::arrive(Time now, Traffic& traffic) {
   for (const RotorFrame& frame : traffic.rotor_frames) take(frame);
   for (StaticFrame& frame : traffic.static_frames) take(std::move(frame));
   for (const FlowNote& note : traffic.flow_notes) {
+    if (!ours(note.dst, Bytes()) || !notes_.is_first(now, note)) continue;
+    const Duration skew = clock_ahead - note.clock_ahead;
     note_delay_ = std::max({note_delay(site_), note_delay_ - note_delay_ / 16,
-                            std::min(now - note.from, FlowSink::kLatestNote)});
-    if (ours(note.dst, Bytes())) sink(note.dst).flows.note(now, note);
+                            std::min(now - (note.from + skew), FlowSink::kLatestNote)});
+    sink(note.dst).flows.note(now, skew, note);
   }
   for (const CircuitNote& note : traffic.circuit_notes) {
-    if (ours(note.dst, Bytes())) sink(note.dst).flows.note(now, note);
+    if (ours(note.dst, Bytes())) sink(note.dst).flows.note(now, clock_ahead - note.clock_ahead, note);
   }
 }
 
@@ -87,6 +89,8 @@ void Receivers::paths_changed(Time now, const Paths& paths) {
     const Paths::Downlinks downlinks = paths.downlinks(TorId(first_.value + index));
     rotors_.resize(index, rounds_.number_at(now), downlinks.rotors * rounds_.length());
     statics_.resize(index, rounds_.number_at(now), downlinks.statics * rounds_.length());
+    downlinks_.resize(index, rounds_.number_at(now),
+                      (downlinks.rotors + downlinks.statics) * rounds_.length());
   }
 }
 
@@ -98,7 +102,7 @@ void Receivers::lose(Time now, const RelayLoss& loss) {
   losses.until_round = rounds_.number_at(now + kLatestFrame) + (4 * steady_periods(site_));
 }
 
-Time Receivers::advance(Time now) {
+Time Receivers::advance(Time now, UplinkPorts::Stall stall) {
   if (settle_at_ > now) return settle_at_;
   settle_at_ = kNever;
   const Time until = now - std::max(note_delay_, static_delay_);
@@ -106,11 +110,17 @@ Time Receivers::advance(Time now) {
     Sink& sink = entry.second;
     if (!sink.busy) continue;
     sink.busy = sink.flows.settle(
-        now, until, [&](Time at) { return room_for_flows(entry.first, sink, rounds_.number_at(at)); });
+        now, until, stall, [&](Time at) { return room_for_flows(entry.first, sink, rounds_.number_at(at)); });
     if (sink.busy) settle_at_ = now + rounds_.length();
   }
   std::erase_if(sinks_, [](const auto& entry) { return entry.second.flows.empty(); });
   return settle_at_;
+}
+
+Queueing Receivers::queueing() const {
+  Queueing queueing;
+  queueing.add(servers_.waited(), rounds_.length());
+  return queueing;
 }
 
 void Receivers::count_held(ByteCounter& held) const {
@@ -127,7 +137,7 @@ Receivers::Sink& Receivers::sink(TorId tor) {
   settle_at_ = std::min(settle_at_, rounds_.start_of(round_ + 1));
   auto found = sinks_.find(tor);
   if (found == sinks_.end())
-    found = sinks_.emplace(tor, Sink{{site_.fabric, ledger_, timeline_, events_}}).first;
+    found = sinks_.emplace(tor, Sink{{site_, tor, ledger_, timeline_, events_}}).first;
   found->second.busy = true;
   return found->second;
 }
@@ -138,6 +148,7 @@ void Receivers::prefetch(const Traffic& traffic) const {
     if (index >= dropped_.size() || frame.to != frame.cargo.dst) continue;
     const std::int64_t first = Rounds::number_of(frame.cargo.rounds.first, round_);
     rotors_.prefetch(index, first, first + frame.cargo.rounds.further_rounds());
+    downlinks_.prefetch(index, first, first + frame.cargo.rounds.further_rounds());
   }
 }
 
@@ -165,37 +176,49 @@ void Receivers::take(StaticFrame frame) {
   if (!ours(frame.to, frame.cargo.bytes)) return;
   if (frame.to == frame.cargo.dst) {
     squeeze(frame.to, statics_, frame.cargo);
+    if (!frame.cargo.of_flows())
+      drop(frame.to, frame.cargo, with_losses(frame.to, frame.cargo.bytes, charge_downlinks(frame.cargo)));
     deliver(Path::kStatic, frame.cargo);
     return;
   }
   dispatcher_.relay(std::move(frame));
 }
 
-// Senders keep spread traffic within the rotors' capacity, so only the servers can be too slow for it.
 void Receivers::take(const SpreadFrame& frame) {
-  const std::int64_t tors = std::ssize(dropped_);
   const std::int64_t round = Rounds::number_of(frame.round, round_);
-  const Bytes each = frame.bytes / tors;
-  spread_.admit(0, round, round, each);
-  Bytes excess;
-  for (std::size_t index = 0; !servers_keep_up_ && index < dropped_.size(); ++index) {
-    const Bytes refused = servers_.admit(index, round, round, each);
-    dropped_[index] += refused;
-    excess += refused;
+  const Bytes each = frame.bytes / std::ssize(dropped_);
+  Bytes delivered = frame.bytes;
+  for (const TorId tor : id_range<TorId>(first_.value, first_.value + dropped_.size())) {
+    Cargo part{.dst = tor, .rounds = {frame.round}, .bytes = each};
+    drop(tor, part, with_losses(tor, each, charge_downlinks(part)));
+    if (!servers_keep_up_) squeeze(tor, servers_, part);
+    delivered -= each - part.bytes;
   }
-  ledger_.dropped[DropCause::kBufferOverflow] += excess;
-  timeline_.deliver(round, Path::kRotorDirect, frame.bytes - excess);
+  timeline_.deliver(round, Path::kRotorDirect, delivered);
 }
 
 void Receivers::squeeze_rotors(Cargo& cargo) {
-  Losses& losses = losses_[index_of(cargo.dst)];
-  if (round_ > losses.until_round || cargo.of_flows() || cargo.lost)
-    return squeeze(cargo.dst, rotors_, cargo);
-  const Bytes excess = charge(cargo.dst, rotors_, cargo);
-  const Bytes lost = std::max(std::min(losses.owed, cargo.bytes), excess - losses.paid);
+  if (cargo.of_flows() || cargo.lost) return squeeze(cargo.dst, rotors_, cargo);
+  Cargo fitting = cargo;
+  fitting.bytes -= charge(cargo.dst, rotors_, cargo);
+  fitting.bytes -= charge_downlinks(fitting);
+  drop(cargo.dst, cargo, with_losses(cargo.dst, cargo.bytes, cargo.bytes - fitting.bytes));
+}
+
+// In a small fabric the link model has had the sources keep back what is too much for a ToR. Spread frames
+// do not show for which, so there the book only tells what is left for flows.
+Bytes Receivers::charge_downlinks(const Cargo& cargo) {
+  const Bytes excess = charge(cargo.dst, downlinks_, cargo);
+  return site_.fabric.tors > kMostExactTors ? excess : Bytes();
+}
+
+Bytes Receivers::with_losses(TorId tor, Bytes bytes, Bytes excess) {
+  Losses& losses = losses_[index_of(tor)];
+  if (round_ > losses.until_round) return excess;
+  const Bytes lost = std::max(std::min(losses.owed, bytes), excess - losses.paid);
   losses.paid += lost - excess;
   losses.owed = std::max(losses.owed - lost, Bytes());
-  drop(cargo.dst, cargo, lost);
+  return lost;
 }
 
 void Receivers::squeeze(TorId tor, CapacityBook& book, Cargo& cargo) {
@@ -248,10 +271,9 @@ FlowSink::Room Receivers::room_for_flows(TorId tor, Sink& sink, std::int64_t rou
   };
   counted_in(round) = {};
   const std::size_t index = index_of(tor);
-  Taken left{rotors_.size(index, round), statics_.size(index, round), servers_.size(index, round)};
+  Taken left{downlinks_.size(index, round), statics_.size(index, round), servers_.size(index, round)};
   for (std::int64_t past = std::max(sink.first_round, round - Sink::kRounds + 1); past <= round; ++past) {
-    const Taken taken{std::min(rotors_.used(index, past) + spread_.used(0, past), rotors_.size(index, past)),
-                      statics_.used(index, past), servers_.used(index, past)};
+    const Taken taken{downlinks_.used(index, past), statics_.used(index, past), servers_.used(index, past)};
     for (std::size_t kind = 0; kind < taken.size(); ++kind)
       left[kind] -= std::max(taken[kind] - std::exchange(counted_in(past)[kind], taken[kind]), Bytes());
   }
@@ -260,7 +282,9 @@ FlowSink::Room Receivers::room_for_flows(TorId tor, Sink& sink, std::int64_t rou
     sink.overdrawn[kind] = std::max(Bytes() - room, Bytes());
     return std::max(room, Bytes()) / rounds_.length();
   };
-  return sink.room = {rate(0), rate(1), rate(2)};
+  const Rate downlinks = rate(0);
+  const Rate statics = std::min(rate(1), downlinks);
+  return sink.room = {downlinks - statics, statics, rate(2)};
 }
 
 }  // namespace heliostat

@@ -7,6 +7,8 @@
 #include "emulation/data_plane/capacity_book.h"
 #include "emulation/data_plane/dispatcher.h"
 #include "emulation/data_plane/flow_sink.h"
+#include "emulation/data_plane/note_copies.h"
+#include "emulation/data_plane/queueing.h"
 #include "emulation/data_plane/rounds.h"
 
 namespace heliostat {
@@ -18,19 +20,21 @@ class Receivers {
   Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dispatcher, Ledger& ledger,
             ByteTimeline& timeline, EventLog& events);
 
-  // Takes all but the probes.
-  void arrive(Time now, Traffic& traffic);
+  // Takes all but the probes. Our clock is so far ahead of the spine that they came by.
+  void arrive(Time now, Duration clock_ahead, Traffic& traffic);
   // Takes these bytes out of the next rotor frames for that ToR.
   void lose(Time now, const RelayLoss& loss);
   // Takes the ToRs' downlinks that work from `paths`.
   void paths_changed(Time now, const Paths& paths);
-  Time advance(Time now);
+  Time advance(Time now, UplinkPorts::Stall stall);
 
   [[nodiscard]] ByteCounter dropped(TorId tor) const { return dropped_[index_of(tor)]; }
+  // For the links to the servers. The link model counts the waiting for the other links.
+  [[nodiscard]] Queueing queueing() const;
   void count_held(ByteCounter& held) const;
 
  private:
-  // What streams took in a round, of the rotors, the static spines and the servers.
+  // What streams took in a round, of all downlinks, the static ones and the servers.
   using Taken = std::array<Bytes, 3>;
   struct Sink {
     static constexpr std::int64_t kRounds = 32;
@@ -62,6 +66,10 @@ class Receivers {
   void take(StaticFrame frame);
   void take(const SpreadFrame& frame);
   void squeeze_rotors(Cargo& cargo);
+  // Returns what to drop of bytes that have passed the book of their own kind of downlink, if they have one.
+  Bytes charge_downlinks(const Cargo& cargo);
+  // Returns what to drop of `bytes`, where the books have no room for `excess`.
+  Bytes with_losses(TorId tor, Bytes bytes, Bytes excess);
   void drop(TorId tor, Cargo& cargo, Bytes bytes);
   // Returns what the book has no room for.
   Bytes charge(TorId tor, CapacityBook& book, const Cargo& cargo);
@@ -86,8 +94,9 @@ class Receivers {
   std::vector<Losses> losses_;
   CapacityBook rotors_;
   CapacityBook statics_;
+  CapacityBook downlinks_;  // Both kinds. Spread bytes are only here, as they take whichever has room.
   CapacityBook servers_;
-  CapacityBook spread_;  // Only counts. It has one entry, since each ToR gets the same.
+  NoteCopies notes_;
   std::map<TorId, Sink> sinks_;
   Time settle_at_ = kNever;
 };

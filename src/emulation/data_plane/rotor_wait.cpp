@@ -28,7 +28,29 @@ Time relayed_at(const Site& site, SpineId spine, TorId src, TorId dst, Time star
   return first == kNever ? end : first;
 }
 
+Duration between_slots(const Site& site, std::int64_t slots) {
+  return std::max(rotor_cycle(site) / std::max<std::int64_t>(slots, 1), site.fabric.rotors.slot);
+}
+
 }  // namespace
+
+Bytes while_rotors_are_dark(const Fabric& fabric, Bytes bytes) {
+  const Duration slot = fabric.rotors.slot;
+  const Duration dark = std::min(fabric.rotors.dark + (fabric.data_plane.packet / fabric.link), slot);
+  return Bytes(mul_div(bytes.value, dark.count(), slot.count()));
+}
+
+// A queue grows while the link is dark, and the fuller the link, the longer it takes to clear.
+Duration wait_at_source(const Site& site, std::int64_t slots, std::int64_t load) {
+  const Duration period = between_slots(site, slots);
+  const Duration lit = site.fabric.rotors.slot - site.fabric.rotors.dark;
+  const Duration unused = period - (lit * std::min<std::int64_t>(load, 1000) / 1000);
+  return Duration(mul_div((period - lit).count(), (period - lit).count(), std::max(2 * unused, 1ns).count()));
+}
+
+Duration wait_at_relay(const Site& site, std::int64_t slots) {
+  return (between_slots(site, slots) - site.fabric.rotors.slot) / 2;
+}
 
 Duration rotor_wait(const Site& site, TorId src, TorId dst, Bytes size, Time end) {
   if (dst == kAllTors) return rotor_cycle(site);

@@ -8,6 +8,7 @@
 #include "emulation/data_plane/circuit_ports.h"
 #include "emulation/data_plane/link_rates.h"
 #include "emulation/data_plane/pair_flows.h"
+#include "emulation/data_plane/queueing.h"
 #include "emulation/data_plane/send_span.h"
 #include "emulation/data_plane/transit_guess.h"
 #include "protocol/event_log.h"
@@ -106,7 +107,7 @@ class alignas(64) Sender {
   void paths_changed();
 
   [[nodiscard]] const TorTotals& totals() const { return totals_; }
-  [[nodiscard]] std::uint64_t queueing_kib_us() const { return queueing_kib_us_; }
+  [[nodiscard]] const Queueing& queueing() const { return queueing_; }
   void count_held(ByteCounter& held) const;
   void list_flows(std::vector<WaitingFlow>& flows) const;
 
@@ -160,12 +161,14 @@ class alignas(64) Sender {
   [[nodiscard]] UplinkBudget budget(Duration span) const;
   void plan(const Slice& slice);
   void limit_to_servers(const Slice& slice);
+  void bridge_dark_time(Duration span);
   [[nodiscard]] Duration until_a_flow_ends(const Slice& slice) const;
   [[nodiscard]] Duration until_backlog_clears(const Slice& slice) const;
   void carry_out(const Slice& slice);
   // The level to which `amounts`, one for each queue, must be cut to fit into `room`.
   [[nodiscard]] Bytes queue_level(std::vector<Bytes> amounts, Bytes room) const;
   [[nodiscard]] Bytes cut_to(Bytes level, const SendQueue& queue, Bytes amount) const;
+  void count_slot_waits(Duration span);
   void fit_buffer(Duration span, Bytes sent_direct, Bytes queued);
 
   SenderContext& context_;
@@ -185,7 +188,7 @@ class alignas(64) Sender {
   Time circuit_frames_start_ = kNever;
   Paths::Uplinks uplinks_;  // A copy, which comes into the cache with the rest.
   TorTotals totals_;
-  std::uint64_t queueing_kib_us_ = 0;
+  Queueing queueing_;
   CircuitPorts ports_;
   std::unique_ptr<PairFlows::FlowCounts> flow_counts_;  // From the first flow on.
 };

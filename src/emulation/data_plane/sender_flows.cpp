@@ -15,7 +15,15 @@ FlowBatch part_for(TorId dst, FlowBatch batch, std::int64_t index, std::int64_t 
   FlowNote& note = batch.note;
   note.dst = dst;
   note.to_all = true;
-  for (Bytes& bytes : batch.unframed.items) bytes = (bytes + Bytes(index)) / parts;
+  const auto own = [&](ByteCounter all) {
+    return ByteCounter{(all.value + static_cast<std::uint64_t>(index)) / static_cast<std::uint64_t>(parts)};
+  };
+  ByteCounter all = std::exchange(note.before.sent, own(note.before.sent));
+  for (Bytes& bytes : batch.unframed.items) {
+    const ByteCounter before = own(all);
+    all += bytes;
+    bytes = own(all) - before;
+  }
   note.sent = on_all_paths(batch.unframed);
   const auto part = [&](Bytes bytes) { return (bytes + Bytes(parts - 1)) / parts; };
   for (FlowMark& mark : note.marks) {
@@ -76,6 +84,8 @@ FlowBatch& Sender::batch_of(SendQueue& queue, Time at) {
     queue.batch = std::make_unique<FlowBatch>();
     context_.last_batch = std::max(context_.last_batch + 1, 1U);
     queue.batch->note = {tor_, queue.dst, context_.last_batch, at, at, Bytes(), ports_.usable_to(queue.dst)};
+    const FlowRun& told = queue.flows->told();
+    queue.batch->note.before = told.first_batch != 0 ? told : FlowRun{context_.last_batch};
   }
   FlowNote& note = queue.batch->note;
   note.from = std::min(note.from, at);
@@ -135,7 +145,11 @@ void Sender::finish_flow(SendQueue& queue, FlowMark end, bool on_rotors) {
 void Sender::send_batch(SendQueue& queue) {
   FlowBatch& batch = *queue.batch;
   batch.note.continues = queue.flows != nullptr;
-  if (queue.flows) mark_progress(queue, batch.note.until);
+  if (queue.flows) {
+    mark_progress(queue, batch.note.until);
+    queue.flows->told() = batch.note.before;
+    queue.flows->told().sent += batch.note.sent;
+  }
   if (queue.dst != kAllTors) {
     send_flow_frames(std::move(batch));
   } else {

@@ -137,7 +137,9 @@ void Sender::plan(const Slice& slice) {
   allot(context_.allotments, budget(slice.span));
   for (std::size_t index = 0; beyond_servers_ && index < queues_.size(); ++index)
     context_.allotments[index].unserved += waiting(queues_[index]) - context_.allotments[index].streams;
-  if (flows_ > 0) limit_to_servers(slice);
+  if (flows_ == 0) return;
+  limit_to_servers(slice);
+  bridge_dark_time(slice.span);
 }
 
 // Flows get what the links from the servers have left after the traffic that cannot wait.
@@ -154,6 +156,35 @@ void Sender::limit_to_servers(const Slice& slice) {
   const Bytes level = fair_level(sorted, std::max(room, Bytes()));
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     if (pulls[index] > level) take_dearest(context_.allotments[index].sent, pulls[index] - level);
+  }
+}
+
+// Flows that the rotors could carry in the mean still take the static spines while the rotors are dark, if
+// more waits than their own slots hold. A whole rack's flow has all its bytes waiting. Those of named servers
+// come at their links' pace, and wait only if they overflow.
+void Sender::bridge_dark_time(Duration span) {
+  const Fabric& fabric = context_.site.fabric;
+  const UplinkBudget links = budget(span);
+  Bytes room = while_rotors_are_dark(fabric, links.statics);
+  for (const Allotment& allotment : context_.allotments) room -= allotment.sent[Path::kStatic];
+  for (std::size_t index = 0; room > Bytes() && index < queues_.size(); ++index) {
+    const SendQueue& queue = queues_[index];
+    const std::int64_t own_slots = queue.dst == kAllTors ? uplinks_.reach.slots : queue.rotor_slots;
+    if (!queue.flows || queue.flows->waiting() <= fabric.rotor_link() * fabric.rotors.slot * own_slots)
+      continue;
+    Allotment& allotment = context_.allotments[index];
+    const Bytes all = on_all_paths(allotment.sent);
+    const Bytes of_flows = all - std::max(allotment.streams, allotment.sent[Path::kCircuit]);
+    Bytes wanted = while_rotors_are_dark(fabric, std::clamp(of_flows, Bytes(), links.pair_statics));
+    wanted = std::min(wanted - allotment.sent[Path::kStatic], room);
+    for (const Path path : {Path::kRotorRelayed, Path::kRotorDirect}) {
+      const Bytes moved = std::clamp(wanted, Bytes(), allotment.sent[path]);
+      allotment.sent[path] -= moved;
+      allotment.sent[Path::kStatic] += moved;
+      wanted -= moved;
+      room -= moved;
+      if (!queue.flows->any_of_whole_rack()) break;
+    }
   }
 }
 
@@ -202,6 +233,7 @@ void Sender::carry_out(const Slice& slice) {
     gather(queue, slice, allotment, of_flows);
     queued += queue.queued;
   }
+  count_slot_waits(slice.span);
   fit_buffer(slice.span, sent[Path::kRotorDirect], queued);
   if (context_.answered) return;
   const auto load = [&](Bytes bytes, std::int64_t hops, Rate uplinks) {
@@ -210,6 +242,33 @@ void Sender::carry_out(const Slice& slice) {
   const Rate beside_direct = std::max(uplinks_.rotor - (sent[Path::kRotorDirect] / slice.span), Rate());
   context_.guess.note(index_, {load(sent[Path::kRotorRelayed], 2 * TransitGuess::kWhole, beside_direct),
                                load(sent[Path::kStatic], context_.paths.static_hops(), uplinks_.statics)});
+}
+
+// Flows wait at their servers, which is no queueing. A stream takes other paths only once as much waits as
+// its direct ones carry in a cycle, so that much stays queued.
+void Sender::count_slot_waits(Duration span) {
+  const Site& site = context_.site;
+  if (uplinks_.reach.peers == 0) return;
+  Bytes relayed;
+  Bytes behind_overflow;
+  Bytes direct;
+  for (const Allotment& allotment : context_.allotments) {
+    EnumArray<Path, Bytes> streams = allotment.sent;
+    relayed += streams[Path::kRotorRelayed];
+    take_dearest(streams, std::max(on_all_paths(streams) - allotment.streams, Bytes()));
+    if (streams[Path::kRotorRelayed] + streams[Path::kStatic] > Bytes()) {
+      behind_overflow += streams[Path::kCircuit] + streams[Path::kRotorDirect];
+    } else {
+      direct += streams[Path::kRotorDirect];
+    }
+  }
+  const std::int64_t slots = uplinks_.reach.slots / uplinks_.reach.peers;
+  const Rate load = (direct / span) + context_.rates->rotor_transit;
+  queueing_.add(direct,
+                wait_at_source(site, slots, load.value * 1000 / std::max(uplinks_.rotor, Rate(1)).value));
+  queueing_.add(direct + (relayed * 2), site.fabric.data_plane.packet / site.fabric.link);
+  queueing_.add(behind_overflow, rotor_cycle(site));
+  queueing_.add(relayed, wait_at_relay(site, slots));
 }
 
 // Spread traffic has a queue for each other ToR.
@@ -248,10 +307,7 @@ void Sender::fit_buffer(Duration span, Bytes sent_direct, Bytes queued) {
   queued_ = queued;
   status().buffered = awaiting_slots + queued;
   totals_.peak_buffer = std::max(totals_.peak_buffer, status().buffered);
-  // By Little's law, the delays of all bytes add up to the area under the buffer's level. A short
-  // burst still waits after its span, which is counted here too.
-  const Bytes waiting = std::min(buffer, at_this_rate + queued);
-  queueing_kib_us_ += static_cast<std::uint64_t>((waiting.value >> 10) * span.count() / 1000);
+  queueing_.add(queued, span);
 }
 
 }  // namespace heliostat

@@ -18,6 +18,10 @@ bool SpineLinks::admit(Time now, SpineId spine, Frames& frames) {
   if (!links_.admit(now, FrameLinks::Peer(spine.value), frames)) return false;
   if (!drain_use_.drains().empty()) drain_use_.note(now, spine, frames.traffic);
   Spine& known = spines_[spine];
+  // What has waited for us to wake says nothing of the clocks.
+  const Duration quiet = site_.fabric.control.quiet_after;
+  if (now < periodic_sweep_ + quiet && now >= last_stall_.until + quiet)
+    known.clock.note(now, frames.sent_at);
   if (frames.quiet_hosts != known.quiet_hosts) {
     known.quiet_hosts = std::move(frames.quiet_hosts);
     reach_changed_ = true;
@@ -43,10 +47,12 @@ void SpineLinks::set_drains(Time now, const DrainSet& drains) {
 }
 
 bool SpineLinks::sweep(Time now) {
+  const Time ran_at = std::exchange(ran_at_, now);
   if (now < next_sweep_) return false;
   const Duration period = links_.sweep_period();
   const Duration stall = links_.excuse_stall(now, periodic_sweep_);
   if (stall > 0s) woke_at_ = now;
+  if (stall >= site_.fabric.control.quiet_after) last_stall_ = {ran_at, now};
   for (Spine& spine : spines_) {
     if (stall > 0s && spine.usable_until > periodic_sweep_ - period)
       spine.usable_until = std::min(spine.usable_until + stall, now + site_.fabric.control.quiet_after);

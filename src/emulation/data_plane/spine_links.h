@@ -2,6 +2,7 @@
 
 #include "emulation/data_plane/drain_use.h"
 #include "emulation/data_plane/uplink_ports.h"
+#include "emulation/links/clock_offset.h"
 #include "emulation/links/frame_links.h"
 
 namespace heliostat {
@@ -29,6 +30,10 @@ class SpineLinks final : public UplinkPorts {
   Traffic& traffic_for(SpineId spine) override { return links_.pending(FrameLinks::Peer(spine.value)); }
   [[nodiscard]] const Outages& outages() const override { return outages_; }
   [[nodiscard]] const Outages& failures() const override { return failures_; }
+  [[nodiscard]] Duration clock_ahead(SpineId spine) const override {
+    return std::clamp(spines_[spine].clock.offset(), -kMostClockAhead, kMostClockAhead);
+  }
+  [[nodiscard]] Stall last_stall() const override { return last_stall_; }
   // Adds the byte accounts and the unusable spines. A host is ready only if every spine reaches every host.
   void describe(Record& record) const;
   void measure(std::vector<Metric>& metrics) const { links_.measure(metrics); }
@@ -38,6 +43,7 @@ class SpineLinks final : public UplinkPorts {
     Time usable_until = kLongAgo;
     std::vector<HostId> quiet_hosts;
     bool misses_us = false;
+    ClockOffset clock;
   };
 
   bool find_failures(Time now);
@@ -57,6 +63,8 @@ class SpineLinks final : public UplinkPorts {
   Time next_sweep_ = kLongAgo;
   Time periodic_sweep_ = kLongAgo;
   Time woke_at_ = kLongAgo;
+  Time ran_at_ = kLongAgo;
+  Stall last_stall_;
 };
 
 }  // namespace heliostat

@@ -21,6 +21,15 @@ class UplinkPorts {
   [[nodiscard]] virtual const Outages& outages() const = 0;
   // The same without the drains, which still work.
   [[nodiscard]] virtual const Outages& failures() const { return outages(); }
+  // How far this host's clock is ahead of the spine's.
+  [[nodiscard]] virtual Duration clock_ahead(SpineId /*spine*/) const { return {}; }
+  // The last time for which this host did not run, and that was long enough for others to take it for down.
+  struct Stall {
+    Time from = kLongAgo;
+    Time until = kLongAgo;
+  };
+  [[nodiscard]] virtual Stall last_stall() const { return {}; }
+
   // What is added here leaves in one message at the end of this tick. If the link is closed by then,
   // the link layer counts it as dropped.
   virtual Traffic& traffic_for(SpineId spine) = 0;

@@ -80,6 +80,13 @@ bool LinkModel::run_until(Time horizon) {
   return true;
 }
 
+Bytes LinkModel::take_relay_waiting() {
+  constexpr double kByteMs = 8 * 1000;
+  const double whole = std::floor(std::min(relay_waiting_ / kByteMs, 1e18));
+  relay_waiting_ -= whole * kByteMs;
+  return Bytes(static_cast<std::int64_t>(std::max(whole, 0.0)));
+}
+
 Duration LinkModel::shortest_stretch() const {
   return std::clamp(std::max(paid_until_, clock_) - clock_,
                     site_.fabric.data_plane.counter_period() / kStretchesInRead, kLongestStretch);
@@ -132,8 +139,7 @@ void LinkModel::note(TorId src, SourceQueues::Effect effect) {
 
 void LinkModel::pass(Duration span) {
   constexpr std::size_t kWorkForQueue = 16;
-  rotors_->queues().pass(span);
-  statics_.queues().pass(span);
+  relay_waiting_ += rotors_->queues().pass(span) + statics_.queues().pass(span);
   for (const auto& [dst, rate] : rotors_->unshared_losses()) news_.add_loss(dst, rate, span);
   scratch_.clear();
   std::size_t queues = 0;

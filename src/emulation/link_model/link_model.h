@@ -37,6 +37,8 @@ class LinkModel {
   [[nodiscard]] Time known_until() const { return any_flows_ ? std::max(clock_, horizon_) : clock_; }
   // The rates and losses since the last call.
   LoadAnswer take_news(HostId host) { return news_.take(host); }
+  // Since the last call, as in an answer.
+  Bytes take_relay_waiting();
 
  private:
   // Of one host.
@@ -77,9 +79,10 @@ class LinkModel {
   Time solved_at_ = kLongAgo;
   Time paid_until_ = kLongAgo;  // The work so far, at the pace that is allowed.
   std::size_t work_in_slice_ = 0;
-  bool any_flows_ = false;  // In the last solution.
-  bool changed_ = false;    // Since the last solution.
-  bool uncrowded_ = false;  // In it, the rotors carried everything.
+  double relay_waiting_ = 0;  // In bits times microseconds.
+  bool any_flows_ = false;    // In the last solution.
+  bool changed_ = false;      // Since the last solution.
+  bool uncrowded_ = false;    // In it, the rotors carried everything.
 };
 
 }  // namespace heliostat

@@ -39,8 +39,8 @@ Time LinkService::advance(Time now, const Answer& answer) {
 
 void LinkService::take(Time now, HostId from, LoadReport& report) {
   Host& host = hosts_[from];
-  report.from = host.clock.to_model(report.from);
-  report.until = host.clock.to_model(report.until);
+  report.from = host.clock.to_ours(report.from);
+  report.until = host.clock.to_ours(report.until);
   if (report.until > now + kFarthestAhead) return;
   if (!report.restates && (host.next_report == 0 || report.sequence != host.next_report)) {
     host.refused = report.sequence;
@@ -60,8 +60,7 @@ void LinkService::take(Time now, HostId from, LoadReport& report) {
     const Time start = std::min(report.from, report.until);
     model_.silence(from, last_reported + kWaitForHost < start ? last_reported : start);
   }
-  for (LoadChange& change : report.changes)
-    change.at = std::min(host.clock.to_model(change.at), report.until);
+  for (LoadChange& change : report.changes) change.at = std::min(host.clock.to_ours(change.at), report.until);
   model_.add(from, std::move(report.changes));
   if (resume_at_ == kLongAgo) resume_at_ = now + period_ / 8;
 }
@@ -128,12 +127,13 @@ void LinkService::answer_hosts(const Answer& answer) {
   for (const HostId id : hosts_.ids()) {
     Host& host = hosts_[id];
     LoadAnswer news = model_.take_news(id);
-    const bool waits = host.answered_until < host.clock.to_host(std::min(host.reported_until, known));
+    const bool waits = host.answered_until < host.clock.to_peer(std::min(host.reported_until, known));
     if (!waits && host.refused == 0 && news.rates.empty() && news.losses.empty()) continue;
     news.sequence = ++host.answers;
+    news.queued_for_a_ms = model_.take_relay_waiting();
     news.refused = std::exchange(host.refused, 0);
-    news.until = host.answered_until = host.clock.to_host(known);
-    for (TorRates& rates : news.rates) rates.from = host.clock.to_host(rates.from);
+    news.until = host.answered_until = host.clock.to_peer(known);
+    for (TorRates& rates : news.rates) rates.from = host.clock.to_peer(rates.from);
     answer(id, std::move(news));
   }
 }

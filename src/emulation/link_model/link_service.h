@@ -1,8 +1,8 @@
 #pragma once
 
-#include "emulation/link_model/host_clock.h"
 #include "emulation/link_model/link_model.h"
 #include "emulation/link_model/link_solver.h"
+#include "emulation/links/clock_offset.h"
 
 namespace heliostat {
 
@@ -28,7 +28,7 @@ class LinkService final : public LinkSolver {
     std::vector<SpineId> down_spines;
     std::vector<HostId> down_hosts;
     DrainSet drains;
-    HostClock clock;
+    ClockOffset clock;
   };
 
   void take(Time now, HostId from, LoadReport& report);

@@ -12,7 +12,7 @@ class RelayQueues {
   // Set every link's load after this.
   void forget_loads() {
     crowded_.clear();
-    dropping_ = 0;
+    dropping_ = in_full_queues_ = 0;
   }
   // Returns the rate that the link drops during `span`. It may stand for so many `copies`, taken together.
   float set_load(std::size_t link, float load, float capacity, Duration span, float copies = 1) {
@@ -20,6 +20,7 @@ class RelayQueues {
     if (over <= capacity * kRounding && (over >= 0 || queued_[link] == 0)) return 0;
     if (over > 0 && queued_[link] >= longest_ * copies) {  // It stays full, so there is nothing to follow.
       dropping_ += over;
+      in_full_queues_ += queued_[link];
       return over;
     }
     Crowded& crowded = crowded_.emplace_back(link, over, longest_ * copies);
@@ -42,10 +43,17 @@ class RelayQueues {
     return false;
   }
 
-  void pass(Duration span) {
-    for (const Crowded& crowded : crowded_)
-      queued_[crowded.link] =
-          std::clamp(queued_[crowded.link] + crowded.over * in_us(span), 0.0F, crowded.longest);
+  // Returns the area under all queues, in bits times microseconds.
+  double pass(Duration span) {
+    double area = static_cast<double>(in_full_queues_) * in_us(span);
+    for (const Crowded& crowded : crowded_) {
+      float& queued = queued_[crowded.link];
+      const float after = std::clamp(queued + crowded.over * in_us(span), 0.0F, crowded.longest);
+      const float changing_us = std::clamp((after - queued) / crowded.over, 0.0F, in_us(span));
+      area += (after * in_us(span)) - ((after - queued) * changing_us / 2);
+      queued = after;
+    }
+    return area;
   }
 
  private:
@@ -64,6 +72,7 @@ class RelayQueues {
   std::vector<float> queued_;  // In bits.
   std::vector<Crowded> crowded_;
   float dropping_ = 0;  // At all of them.
+  float in_full_queues_ = 0;
 };
 
 }  // namespace heliostat

@@ -9,7 +9,6 @@ namespace heliostat {
 
 // Means serve where each pair has many relays.
 std::unique_ptr<RotorSolver> make_rotor_solver(const Fabric& fabric, const Topology& topology) {
-  constexpr std::size_t kMostExactTors = 128;
   const bool many_relays =
       fabric.tors > kMostExactTors &&
       (topology.rotors_generated() || std::ranges::all_of(id_range<TorId>(0, fabric.tors), [&](TorId tor) {

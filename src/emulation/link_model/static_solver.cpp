@@ -36,6 +36,9 @@ std::size_t StaticSolver::solve(std::span<const TorId> tors, const Excesses& exc
   } while (search.improve(transit_, arriving_, errors_, kLinkTolerance * link_, work_));
   if (!search.settled() && average_over_time()) {
     relay_queues_.forget_loads();
+  } else if (!search.settled() && routes_.mean_relays(0) > kQueueHops) {
+    scale_to_fullest_link();
+    relay_queues_.forget_loads();
   } else if (fill_queues(span)) {
     send_all();
   }
@@ -232,6 +235,20 @@ bool StaticSolver::average_over_time() {
   }
   transit_ = mean;
   return true;
+}
+
+// For such routes when they are too many to follow. The search may have stopped where transit fills every
+// link and no source sends, which would last for ever. So all sources are slowed alike, until their bytes
+// fit.
+void StaticSolver::scale_to_fullest_link() {
+  std::ranges::fill(transit_, 0.0F);
+  send_all();
+  const float most_transit =
+      -least_of(links_, [&](std::size_t link) { return -arriving_[link] - arriving_[links_ + link]; });
+  const float part = link_ / (link_ + most_transit);
+  for (const Excess& queue : queues_) queue.demand->statics = {.sent = queue.demand->statics.sent * part};
+  for (std::size_t link = 0; link < transit_.size(); ++link) transit_[link] = arriving_[link] * part;
+  on_each_link_ = {};
 }
 
 void StaticSolver::move_one_hop(Pipe& pipe, float weight) {

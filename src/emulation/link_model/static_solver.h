@@ -50,6 +50,7 @@ class StaticSolver {
   void note_spare_room(const StaticRoutes::Source& source);
   // Returns false if that would take too long.
   bool average_over_time();
+  void scale_to_fullest_link();
   void move_one_hop(Pipe& pipe, float weight);
   void sum_up();
 

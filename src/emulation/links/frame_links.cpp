@@ -121,7 +121,8 @@ void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, Outbox& ou
                                               {quiet_hosts.begin(), quiet_hosts.end()},
                                               calls() && is_quiet(now, peer),
                                               before.passed_on,
-                                              before.written_off});
+                                              before.written_off,
+                                              now});
   });
   recent_.note(now, shown());
 }

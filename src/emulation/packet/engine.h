@@ -40,7 +40,7 @@ struct Outcome {
   Bytes resent;               // Of flows: lost on the way, and so sent again. In no other figure.
   std::uint64_t packets = 0;  // Delivered or dropped.
   Bytes peak_buffer;          // The most that any one ToR held.
-  // From a ToR's accepting a byte to its delivery.
+  // From a ToR's accepting a byte, or sending one of a flow, to its delivery.
   Duration mean_delay{};
   Duration longest_delay{};
   std::vector<FinishedFlow> flows;  // In order of completion.

@@ -150,6 +150,7 @@ bool Network::wake(TorId id, SpineId spine) {
   if (!packet) return false;
   idle.set(spine.value, false);
   uplink.packet = *packet;
+  uplink.packet.accepted = std::min(packet->accepted, events_.now());
   events_.add(events_.now() + time_to_send(packet->bytes(), fabric_.link), EventKind::kUplinkDone,
               id.value * kMaxSpines + spine.value);
   if (packet->of_flow()) listener_.pull_flows(id);

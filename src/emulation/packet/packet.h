@@ -18,6 +18,8 @@ constexpr Picos time_to_send(Bytes bytes, Rate rate) {
 inline constexpr std::uint32_t kNoFlow = std::numeric_limits<std::uint32_t>::max();
 
 struct Packet {
+  // For a flow's, when it left its source. Until then it stands for the transport's window, and waits as the
+  // rest of the flow does.
   Picos accepted{};
   std::uint32_t size = 0;
   std::uint32_t flow = kNoFlow;

@@ -152,6 +152,7 @@ void Servers::send_server_packet(TorId src) {
   turns.pop_front();
   Packet packet = accept(*dst, unsent.bytes);
   packet.flow = unsent.flow;
+  packet.accepted = Picos::max();
   if (packet.bytes() < unsent.bytes) turns.push_back({unsent.flow, unsent.bytes - packet.bytes()});
   if (turns.empty()) racks_[*dst].grants.set_waiting(src, false);
   events_.add(events_.now() + time_to_send(packet.bytes(), fabric_.servers), EventKind::kServersReady,

@@ -6,9 +6,9 @@
 
 namespace heliostat {
 
-// How far the link model's clock is ahead of one host's, going by the quickest of its recent reports. Clocks
-// that nearly agree are taken to agree, since a report's way takes time too.
-class HostClock {
+// How far our clock is ahead of a peer's, going by the quickest of its recent messages. Clocks that nearly
+// agree are taken to agree, since a message's way takes time too.
+class ClockOffset {
  public:
   void note(Time now, Time sent_at) {
     if (now >= window_ends_) {
@@ -25,8 +25,9 @@ class HostClock {
     }
   }
 
-  [[nodiscard]] Time to_model(Time time) const { return time == kLongAgo ? time : time + offset_; }
-  [[nodiscard]] Time to_host(Time time) const {
+  [[nodiscard]] Duration offset() const { return offset_; }
+  [[nodiscard]] Time to_ours(Time time) const { return time == kLongAgo ? time : time + offset_; }
+  [[nodiscard]] Time to_peer(Time time) const {
     return time == kLongAgo ? time : std::max(time - offset_, kLongAgo);
   }
 
