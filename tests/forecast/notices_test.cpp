@@ -136,6 +136,16 @@ TEST_F(Announced, ANewJobReplacesAnIdleOneButNoneThatHoldsNotices) {
   EXPECT_EQ(forecaster.totals().sources.size(), kMaxJobs);
 }
 
+TEST_F(Announced, AJobWithNoNoticesTakesThePlaceOfNoJobThatHasSome) {
+  announce("soon", {notice(100ms, 100ms, 1)});
+  for (std::size_t job = 1; job < kMaxJobs; ++job) announce(std::to_string(job), {notice(1h, 1s, 1)});
+  announce("empty", {});
+  run_to(90ms);
+  announce("also empty", {});
+  EXPECT_EQ(expected_at(95ms), Expected({{1, 1}}));
+  for (std::size_t job = 1; job < kMaxJobs; ++job) ASSERT_TRUE(forecaster.outlook(std::to_string(job)));
+}
+
 TEST(NoticeBook, NewJobsCopyNoOtherJobsNotices) {
   forecasting::NoticeBook book;
   const forecasting::JobId first = book.find_or_add("first", {});

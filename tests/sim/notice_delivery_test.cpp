@@ -1,4 +1,6 @@
 // How notices reach the replicas, and what a job is told of its circuits.
+#include <gtest/gtest-spi.h>
+
 #include "emulation/feeders/notice_player.h"
 #include "sim/operating.h"
 
@@ -259,6 +261,44 @@ TEST_F(NoticeDelivery, TheyStartOnTimeUnderALeaderWithAnotherClock) {
   for (const char* job : {"a", "b"}) EXPECT_EQ(held(job), 1);
   simulator_.run_until(starts - 10ms);
   for (const char* job : {"a", "b"}) EXPECT_EQ(readiness(job).circuits_lit, 1);
+}
+
+TEST_F(NoticeDelivery, TwoRestartedReplicasWaitForTheClockOfTheThird) {
+  for (const int id : {0, 1}) restart_with_clock(replica(id), 20s);
+  const Time starts = simulator_.now() + 5s;
+  call(announcing("a", 5s));
+  // So that the log holds the date of the third, which the others' dates are 20 s ahead of.
+  hand_lead_to(replica(2));
+  call(announcing("b", 1h));
+  conditions_.side = {replica(2)};
+  for (const int id : {0, 1}) restart(replica(id));
+  wait(600ms);
+  conditions_.side = {};
+  simulator_.run_until(starts - 100ms);
+  EXPECT_EQ(held("a"), 1);
+  simulator_.run_until(starts - 10ms);
+  EXPECT_EQ(readiness("a").circuits_lit, 1);
+}
+
+TEST_F(NoticeDelivery, TheyAreServedSoonIfNoReplicaThatKnowsTheirClockReturns) {
+  call(announcing("a", 1h));
+  for (const NodeId id : replicas_) simulator_.kill(id);
+  for (const int id : {0, 1}) simulator_.restart(replica(id));
+  EXPECT_EQ(call(announcing("a", 1h)).outcome, Outcome::kDone);
+  EXPECT_EQ(held("a"), 2);
+}
+
+TEST_F(NoticeDelivery, TheLogFilesKeepTheirSize) {
+  const auto log_bytes = [&] {
+    const DiskImage& disk = simulator_.disk(replica(0));
+    return disk.at("log-0").size() + disk.at("log-1").size();
+  };
+  const std::size_t before = log_bytes();
+  for (const char* job : {"a", "b", "a", "b", "a", "b"})
+    ASSERT_EQ(call(replacing(job, 50'000)).outcome, Outcome::kDone);
+  wait(1s);
+  // Open bug 209: each grows to the size of the snapshot, and beyond.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(log_bytes(), 2 * before), "log_bytes()");
 }
 
 TEST_F(NoticeDelivery, ACallOfManyMessagesRidesOutTheLeadersDeath) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "protocol/node.h"
@@ -22,12 +23,17 @@ class NoticeClock {
   // `leader` is the one that this replica follows or is.
   void receive(Time now, ReplicaId from, NoticeSync message, std::optional<ReplicaId> leader, Outbox& out) {
     if (!message.time) {
-      if (known_) out.send(node_of(from), NoticeSync{message.asked_at, now + ahead_});
+      out.send(node_of(from), NoticeSync{message.asked_at, known_ ? now + ahead_ : kUnknown});
+    } else if (message.time == kUnknown) {
+      lacking_.insert(from);
     } else if ((!known_ || from == leader) && message.asked_at <= now &&
                now - message.asked_at <= kLongestSoundRoundTrip) {
       set(corrected_lead(ahead_, message.asked_at, *message.time, now));
     }
   }
+
+  // Whether that replica has said that it does not know it.
+  [[nodiscard]] bool is_unknown_to(ReplicaId other) const { return lacking_.contains(other); }
 
   // Once this time has come, call ask() with the leader or, while the clock is unknown, with all.
   [[nodiscard]] Time ask_at() const { return ask_at_; }
@@ -37,12 +43,14 @@ class NoticeClock {
   }
 
  private:
+  static constexpr Time kUnknown = kLongAgo;  // As an answer.
   static constexpr Duration kFirstAskPeriod = 20ms;
   static constexpr Duration kAskPeriod = 100ms;
   static constexpr Duration kLongestSoundRoundTrip = 1s;  // A slower answer says too little.
 
   Duration ahead_{};
   bool known_ = false;
+  std::set<ReplicaId> lacking_;
   Time ask_at_;
 };
 

@@ -54,22 +54,23 @@ void NoticeHandler::propose(Time now, bool beside_stage, Time rollout_at) {
   const bool step_is_near = running && running->schedule.staged && rollout_at <= now + room_for_write_;
   if (writing() || (step_is_near && !beside_stage)) return;
   if (now < trickle_at_ && raft_.bytes_behind_snapshot() > kMostBehindSnapshot) return;
+  const std::optional<Duration> ahead = keeper_.lead_clock(now, raft_);
+  if (!ahead) return;
   const std::size_t weight_before = logged_weight_;
   for (; begun_ < waiting_.size() && logged_weight_ < kMostLoggedWeight; ++begun_)
-    begin(now, waiting_[begun_]);
+    begin(now, *ahead, waiting_[begun_]);
   if (logged_weight_ > weight_before) {
     alone_ = !beside_stage;
     trickle_at_ = now + kTricklePerNotice * static_cast<std::int64_t>(logged_weight_ - weight_before);
   }
-  const Duration ahead = keeper_.lead_clock(now);
   if (beside_stage && now >= logged_at_ + kSweepAfter &&
-      state_.notices().first_start() < now + ahead - kSweepAfter) {
+      state_.notices().first_start() < now + *ahead - kSweepAfter) {
     proposer_.propose(keeper_.entry_at(now));
     logged_at_ = now;
   }
 }
 
-void NoticeHandler::begin(Time now, Waiting& waiting) {
+void NoticeHandler::begin(Time now, Duration ahead, Waiting& waiting) {
   waiting.effect = objection(now, waiting);
   if (waiting.effect) return;
   NoticeRequest& request = waiting.body();
@@ -78,7 +79,6 @@ void NoticeHandler::begin(Time now, Waiting& waiting) {
     return put_behind_fence(waiting);
   }
   if (request.part.end() == request.part.total) put_behind_fence(waiting);
-  const Duration ahead = keeper_.lead_clock(now);
   // One that started earlier still is over. Unbounded, its time might be one that no replica could read back.
   for (Notice& notice : request.part.notices)
     notice.start = std::max(notice.start, now - 2 * kMaxNoticeSpan) + ahead;

@@ -48,7 +48,7 @@ class NoticeHandler {
     [[nodiscard]] NoticeRequest& body() { return std::get<NoticeRequest>(request.body); }
   };
 
-  void begin(Time now, Waiting& waiting);
+  void begin(Time now, Duration ahead, Waiting& waiting);
   [[nodiscard]] std::optional<NoticeEffect> objection(Time now, Waiting& waiting) const;
   void put_behind_fence(Waiting& waiting);
   const std::optional<Result<>>& check(Time now, Fence& fence);

@@ -10,6 +10,8 @@ constexpr std::size_t kWeightOfErrand = 16;
 constexpr Duration kFreshFor = 1s;
 // Behind so many, a replica that still cannot read the clock goes back to the ledger when it can.
 constexpr std::size_t kMostUntold = 1 << 16;
+// Long enough for a replica that is running to dial again.
+constexpr Duration kPatienceForClock = 1s;
 
 }  // namespace
 
@@ -31,18 +33,25 @@ void NoticeKeeper::receive(Time now, ReplicaId from, const NoticeSync& message, 
 }
 
 // A leader that could read the clock from nobody takes its own date for the last leader's.
-Duration NoticeKeeper::lead_clock(Time now) {
-  if (!clock_.ahead()) clock_.set(date(now) - now + ledger_.stored().clock_ahead);
-  return clock_.ahead().value_or(0s);
+std::optional<Duration> NoticeKeeper::lead_clock(Time now, const Raft& raft) {
+  if (clock_.ahead()) return clock_.ahead();
+  first_led_at_ = std::min(first_led_at_, now);
+  const auto may_know = [&](const MemberView& member) {
+    return member.id != self_ && !clock_.is_unknown_to(member.id);
+  };
+  if (ledger_.held() == 0 || now >= first_led_at_ + kPatienceForClock ||
+      std::ranges::none_of(raft.members(), may_know))
+    clock_.set(date(now) - now + ledger_.stored().clock_ahead);
+  return clock_.ahead();
 }
 
-NoticeEntry NoticeKeeper::entry_at(Time now, std::optional<NoticePart> part) {
-  const Time at = now + lead_clock(now);
+NoticeEntry NoticeKeeper::entry_at(Time now, std::optional<NoticePart> part) const {
+  const Time at = now + clock_.ahead().value_or(0s);
   return {at, at - date(now), std::move(part)};
 }
 
 Time NoticeKeeper::advance(Time now, const Raft& raft, Outbox& out) {
-  if (raft.leading()) lead_clock(now);
+  if (raft.leading()) lead_clock(now, raft);
   if (now >= clock_.ask_at()) ask_for_clock(now, raft, out);
   const std::optional<Duration> ahead = clock_.ahead();
   const bool has_news = starts_over_ || !untold_.empty() || ahead != told_ahead_;

@@ -25,9 +25,11 @@ class NoticeKeeper {
   // Call it before the forecasts advance. Returns when to call it again.
   Time advance(Time now, const Raft& raft, Outbox& out);
 
-  // For a leader: how far the clock of the log's notices is ahead of its own.
-  Duration lead_clock(Time now);
-  NoticeEntry entry_at(Time now, std::optional<NoticePart> part = {});
+  // For a leader: how far the clock of the log's notices is ahead of its own. Nothing while it waits for that
+  // from a replica that may have run throughout.
+  std::optional<Duration> lead_clock(Time now, const Raft& raft);
+  // Requires that lead_clock() has given it.
+  [[nodiscard]] NoticeEntry entry_at(Time now, std::optional<NoticePart> part = {}) const;
   // The forecaster, if it has heard of all that has committed and can be read now. If not, a turn will
   // follow.
   [[nodiscard]] const Forecaster* forecaster();
@@ -49,6 +51,7 @@ class NoticeKeeper {
   Forecasts& forecasts_;
   std::function<Time()> date_;  // As Boot::date.
   NoticeClock clock_;
+  Time first_led_at_ = kNever;
   Duration told_ahead_{};
   bool starts_over_ = false;  // The forecaster must first forget what it holds.
   std::deque<Errand> untold_;

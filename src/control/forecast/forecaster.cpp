@@ -53,6 +53,10 @@ void Forecaster::set_policy(Policy policy) {
 }
 
 void Forecaster::announce(Time now, std::string_view job, std::span<const Notice> notices) {
+  // No quota has counted a job without notices, so every other may hold some.
+  if (notices.empty() && notices_.jobs().size() >= kMaxJobs &&
+      !notices_.has_idle_job(now + notice_clock_ahead_))
+    return;
   const JobId id = notices_.find_or_add(job, [&](JobId idle) { forget(now, idle); });
   notices_.add(now + notice_clock_ahead_, id, notices);
 }

@@ -7,6 +7,10 @@ std::optional<JobId> NoticeBook::find(std::string_view name) const {
   return found != names_.end() ? std::optional(found->second) : std::nullopt;
 }
 
+bool NoticeBook::has_idle_job(Time now) const {
+  return std::ranges::any_of(jobs_, [&](const Job& job) { return job.held.empty() && job.last_used <= now; });
+}
+
 JobId NoticeBook::find_or_add(std::string_view name, const std::function<void(JobId)>& forget) {
   if (const std::optional<JobId> known = find(name)) return *known;
   JobId id(jobs_.size());

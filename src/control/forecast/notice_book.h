@@ -46,6 +46,8 @@ class NoticeBook {
   NoticeBook() { jobs_.reserve(kMaxJobs); }
 
   [[nodiscard]] std::optional<JobId> find(std::string_view name) const;
+  // Whether some job has no notice that has yet to start.
+  [[nodiscard]] bool has_idle_job(Time now) const;
   // A new job may get the number of the one that has been idle longest, which `forget` is given first.
   JobId find_or_add(std::string_view name, const std::function<void(JobId)>& forget);
   // The caller keeps to the quotas. They do not bound notices that have started, which a flood may lose.
