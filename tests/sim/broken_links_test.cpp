@@ -100,6 +100,58 @@ TEST_F(Links, ExplainDoesNotCallACircuitLitThatItsSenderCannotBeToldOf) {
   EXPECT_THAT(end(begin(Explain{TorId(0), TorId(5)})).text, testing::HasSubstr("its switch cannot reach"));
 }
 
+TEST_P(CutOffEnd, ItsCircuitReplacesNoOtherAndIsNotDoneUnderAnyLeader) {
+  ASSERT_EQ(outcome_of(connect(circuit(4, 0, 5))), Outcome::kDone);
+  cut(spine(5), host(GetParam()));
+  wait(1s);
+  const ApplySchedule move{
+      {.steps = {{0s, {{{SpineId(5), TorId(0), TorId(5)}}}}, {100ms, {{{SpineId(4), TorId(0), kNoTor}}}}}}};
+  EXPECT_EQ(outcome_of(move), Outcome::kCommitted);
+  simulator_.kill(leader().first);
+  wait(2s);
+  EXPECT_THAT(lit(4), testing::ElementsAre(circuit(4, 0, 5)));
+  conditions_.cut.clear();
+  wait(2s);
+  EXPECT_THAT(lit(4), testing::IsEmpty());
+}
+
+TEST_F(Links, ACircuitToAHostThatIsOffIsDoneWhenItIsLit) {
+  simulator_.kill(host(1));
+  wait(1s);
+  EXPECT_EQ(outcome_of(connect(circuit(4, 0, 5))), Outcome::kDone);
+}
+
+// A rollback, or the restore of a paused backup, asks for 0->1 on both spines while switch 5 is down.
+class EarlierWiring : public Carrying, public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  static ApplySchedule both_spines_to(int dst) {
+    return {{.steps = {{0s, {{{SpineId(4), TorId(0), TorId(dst)}, {SpineId(5), TorId(0), TorId(dst)}}}}}}};
+  }
+};
+INSTANTIATE_TEST_SUITE_P(RollbackOrRestoreUnderTheSameLeaderOrAnother, EarlierWiring,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(EarlierWiring, IsReplacedIfResumedPlanningTakesItsPortsFirst) {
+  const auto [restores, changes_leader] = GetParam();
+  ASSERT_EQ(outcome_of(both_spines_to(1)), Outcome::kDone);
+  OperatorRequest request{RequestId(1001), RollBack{}};
+  if (restores) request.body = Restore{.backup = end(begin(TakeBackup{})).backup, .undo_later = true};
+  ASSERT_EQ(outcome_of(both_spines_to(2)), Outcome::kDone);
+  simulator_.kill(spine(5));
+  wait(500ms);
+  const OperatorCall& asking = start(OperatorCall(replicas_, request, 30s));
+  wait(200ms);
+  if (changes_leader) simulator_.kill(leader().first);
+  wait(1s);
+  ASSERT_THAT(lit(4), testing::ElementsAre(circuit(4, 0, 1)));
+  ASSERT_EQ(outcome_of(SetPaused{false}), Outcome::kDone);
+  send({{0, 9, gbps(80)}});
+  wait(2s);
+  ASSERT_THAT(lit(4), testing::ElementsAre(circuit(4, 0, 9)));
+  simulator_.restart(spine(5));
+  EXPECT_EQ(end(asking).outcome, Outcome::kReplaced);
+}
+
 class FourSwitches : public Carrying {
  protected:
   static Fabric four_switches() {

@@ -43,6 +43,39 @@ class LargeSchedule : public Operating {
   }
 };
 
+class ManyPorts : public Operating {
+ protected:
+  static Fabric with_many_ports() {
+    Fabric fabric = fabric_with(3, 50);
+    fabric.tors = 2048;
+    return fabric;
+  }
+  ManyPorts() : Operating(with_many_ports()) {}
+
+  ControllerStatus status_of(NodeId id) {
+    return ask<OperatorReply>(id, OperatorRequest{.body = ShowStatus{}}).status.value();
+  }
+};
+
+// Work takes no virtual time, so a pause stands for it.
+TEST_F(ManyPorts, ALeaderThatIsBusyWithAStepOfThemAllStaysInOffice) {
+  const Time at = simulator_.now() + 1s;
+  ApplySchedule apply{{.steps = {{}}}, at};
+  for (const SpineId id : site_.fabric.spines(SpineKind::kDemandAware)) {
+    for (const TorId src : id_range<TorId>(0, site_.fabric.tors))
+      apply.schedule.steps[0].stage.changes.push_back({id, src, kNoTor});
+  }
+  const NodeId leader = node_of(ask<OperatorReply>(replica(0), OperatorRequest{}).leader.value());
+  const Token term = status_of(leader).term;
+  const OperatorCall& applying = begin(apply);
+  simulator_.run_until(at + 200us);
+  simulator_.pause(leader);
+  wait(300ms);
+  simulator_.resume(leader);
+  EXPECT_EQ(end(applying).outcome, Outcome::kDone);
+  EXPECT_EQ(status_of(leader).term, term);
+}
+
 TEST_F(LargeSchedule, GoesInPartsAndActsOnce) {
   OperatorRequest request{RequestId(7), large()};
   const OperatorCall call(replicas_, request, kPatience);

@@ -82,6 +82,34 @@ TEST_F(Outcomes, APauseWaitsForAFrozenSwitchOnlyIfThatHasMovesLeft) {
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
 }
 
+TEST_F(Outcomes, APauseWaitsForAFrozenSwitchThatItsLeaderHasNeverHeard) {
+  simulator_.pause(spine(2));
+  begin(connect(circuit(2, 0, 1), true));
+  wait(10ms);
+  restart_replicas();
+  const OperatorCall& pausing = begin(SetPaused{true});
+  wait(1s);
+  EXPECT_FALSE(pausing.result());
+  simulator_.resume(spine(2));
+  EXPECT_EQ(end(pausing).outcome, Outcome::kDone);
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
+}
+
+TEST_F(Outcomes, APauseThatAResumeOvertakesIsReplacedButOneThatWasDoneStaysSo) {
+  ASSERT_EQ(end(begin_as(1001, SetPaused{true})).outcome, Outcome::kDone);
+  simulator_.pause(spine(2));
+  begin(connect(circuit(2, 0, 1), true));
+  wait(10ms);
+  const OperatorCall& pausing = begin_as(1002, SetPaused{true});
+  wait(500ms);
+  ASSERT_EQ(outcome_of(SetPaused{false}), Outcome::kDone);
+  simulator_.resume(spine(2));
+  EXPECT_EQ(end(pausing).outcome, Outcome::kReplaced);
+  restart_replicas();
+  EXPECT_EQ(end(begin_as(1001, SetPaused{true})).outcome, Outcome::kDone);
+  EXPECT_EQ(end(begin_as(1002, SetPaused{true})).outcome, Outcome::kReplaced);
+}
+
 TEST_F(Outcomes, APauseNamesADeadSwitchOnlyIfThatHasMovesLeft) {
   simulator_.kill(spine(2));
   simulator_.kill(spine(3));
@@ -121,6 +149,23 @@ TEST_F(Outcomes, EmptyingADeadSwitchGoesAheadButExcusesNoLaterStep) {
   wait(1s);
   EXPECT_THAT(lit(4), ElementsAre(circuit(4, 6, 7)));
   EXPECT_THAT(lit(3), ElementsAre(circuit(3, 1, 2)));
+}
+
+class DarkReplacement : public Outcomes, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(UnderTheSameLeaderAndAnother, DarkReplacement, testing::Bool());
+
+TEST_P(DarkReplacement, HoldsUpEveryLaterStepThatRemovesCircuits) {
+  ASSERT_EQ(outcome_of(ApplySchedule{{.steps = {{0s, {{on(3, 1, 2), on(3, 6, 7)}}}}}}), Outcome::kDone);
+  begin(ApplySchedule{
+      {.steps = {{0s, {{on(2, 1, 2), on(2, 6, 7)}}}, {200ms, {{off(3, 1)}}}, {1500ms, {{off(3, 6)}}}}}});
+  wait(400ms);
+  lose(spine(2));
+  if (GetParam()) restart_replicas();
+  wait(2s);
+  EXPECT_THAT(lit(3), ElementsAre(circuit(3, 6, 7)));
+  simulator_.restart(spine(2));
+  wait(2s);
+  EXPECT_THAT(lit(3), IsEmpty());
 }
 
 TEST_F(Outcomes, ASafeRotorStaysSafeUnderALeaderThatNeverHeardADeadHost) {

@@ -146,6 +146,44 @@ TEST_F(StalledCommits, StepsKeepTheirSpacingFromWhenEachTookEffect) {
   EXPECT_GT(when_lit(circuit(2, 4, 5)) - second, 185ms);
 }
 
+// An unstaged step takes two commits, and the fault may come before, between or after them.
+class FaultAtAStep : public StalledCommits, public testing::WithParamInterface<Duration> {
+ protected:
+  void run_up_to_the_fault() {
+    followers_ = replicas_;
+    std::erase(followers_, leading_ = leader());
+    const Time at = simulator_.now() + 100ms;
+    begin(ApplySchedule{{.steps = {connecting(0s, 2, 0, 1), connecting(300ms, 2, 2, 3)}}, at});
+    simulator_.run_until(at + GetParam());
+  }
+  void expect_spacing() {
+    const bool first_was_on_time = !lit(2).empty();
+    const Time first = when_lit(circuit(2, 0, 1));
+    const Time second = when_lit(circuit(2, 2, 3));
+    EXPECT_LT(second - first, 10s);
+    EXPECT_GT(second - first, first_was_on_time ? Duration(-1ns) : 270ms);
+  }
+
+  NodeId leading_;
+  std::vector<NodeId> followers_;
+};
+INSTANTIATE_TEST_SUITE_P(Microseconds, FaultAtAStep, testing::Values(0us, 500us, 1ms, 1500us, 2ms, 3ms, 4ms));
+
+TEST_P(FaultAtAStep, AStallKeepsTheSpacing) {
+  run_up_to_the_fault();
+  for (const NodeId id : followers_) simulator_.pause(id);
+  wait(500ms);
+  for (const NodeId id : followers_) simulator_.resume(id);
+  expect_spacing();
+}
+
+TEST_P(FaultAtAStep, TheLeadersDeathKeepsTheSpacing) {
+  run_up_to_the_fault();
+  simulator_.pause(leading_);
+  wait(500ms);
+  expect_spacing();
+}
+
 Fabric with_waiting_stages() {
   Fabric fabric = fabric_with(3);
   fabric.planner.rollout = RolloutMode::kAllAtOnce;

@@ -10,6 +10,7 @@ Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
   facts_.pins = entry.pins;
   facts_.paused = false;
   HELIO_TRY(take(term, entry.wiring));
+  keep_restated(entry.wiring);
   if (!entry.orders) return {};
   change_orders(entry.wiring.request);
   fabric_ = HELIO_TRY(with_settings(file_, entry.orders->settings));
@@ -18,6 +19,21 @@ Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
   for (DrainSet* known : {&facts_.emptied, &facts_.cleared})
     std::erase_if(known->parts, [&](const Drain& part) { return !facts_.drains.has(part); });
   return {};
+}
+
+// Its request does not name the circuits, so a later leader could not tell whether they have been moved.
+void CommittedState::keep_restated(const ScheduleEntry& entry) {
+  if (!entry.pause_planning || !entry.checked_at) return;
+  Wiring wanted(fabric_);
+  for (const ScheduleStep& step : entry.schedule.steps) {
+    for (const Change& change : step.stage.changes) {
+      if (steers(change.spine)) wanted.apply(change);
+    }
+  }
+  for (const auto& [spine, src, dst] : facts_.pins) {
+    if (steers(spine)) wanted.apply({spine, src, dst});
+  }
+  facts_.restated.emplace(port_table(wanted));
 }
 
 // The planner may go on moving circuits while a schedule waits. Call this before its first step, or before

@@ -22,6 +22,8 @@ Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
   if (find_request(before) != nullptr) remember(before, facts_.schedule || has_target());
   remember(entry.request);
   facts_.history.keep_wiring_before(entry.request, wiring_);
+  facts_.restated.reset();
+  if (facts_.history.is_last_rollback(entry.request)) keep_restated(entry);
   facts_.paused |= entry.pause_planning;
   end_schedule();
   StepList steps = steps_held(entry.request) > 0 ? std::exchange(facts_.partial.steps, {}) : StepList();
@@ -85,23 +87,33 @@ Result<> CommittedState::add_target(std::span<const Change> changes, bool displa
     const TorId given_up = target_connections_[change.spine].dst_of(change.src);
     if (displaces_for_good && given_up != kNoTor) {
       if (const TorId holder = wiring_[change.spine].src_of(given_up); holder != kNoTor)
-        target_.emplace(change.spine, holder);
+        name_in_target(change.spine, holder);
     }
     target_connections_.apply(change);
-    target_.emplace(change.spine, change.src);
+    name_in_target(change.spine, change.src);
   }
   return {};
 }
 
+void CommittedState::name_in_target(SpineId spine, TorId src) {
+  if (!target_.test_set((spine.value - facts_.shape.first_spine) * fabric_.tors + src.value)) ++target_size_;
+}
+
 void CommittedState::clear_target() {
-  for (const auto& [spine, src] : std::exchange(target_, {})) target_connections_.apply({spine, src, kNoTor});
+  for (const Change& change : target()) target_connections_.apply({change.spine, change.src, kNoTor});
+  target_.reset();
+  target_size_ = 0;
 }
 
 std::vector<Change> CommittedState::target() const {
   std::vector<Change> changes;
-  changes.reserve(target_.size());
-  for (const auto& [spine, src] : target_)
+  changes.reserve(target_size_);
+  for (std::size_t port = target_.find_first(); changes.size() < target_size_;
+       port = target_.find_next(port)) {
+    const SpineId spine(facts_.shape.first_spine + port / fabric_.tors);
+    const TorId src(port % fabric_.tors);
     changes.push_back({spine, src, target_connections_[spine].dst_of(src)});
+  }
   return changes;
 }
 

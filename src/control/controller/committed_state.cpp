@@ -25,6 +25,7 @@ CommittedState::CommittedState(const Fabric& fabric)
              .spines = std::vector<SpineState>(fabric.demand_aware.spines)},
       wiring_(fabric),
       target_connections_(fabric),
+      target_(fabric.tors * fabric.demand_aware.spines),
       partial_ports_(fabric) {}
 
 bool CommittedState::admits(const Entry& entry) const {
@@ -83,7 +84,10 @@ Result<> CommittedState::take(Token /*term*/, const SettingEntry& entry) {
     }
   }
   std::visit(Overloaded{[&](const SetPins& change) { facts_.pins = pins_after(facts_.pins, change); },
-                        [&](const SetPaused& change) { facts_.paused = change.paused; }},
+                        [&](const SetPaused& change) {
+                          facts_.paused = change.paused;
+                          if (entry.checked_at && change.paused) await_holding(entry.request);
+                        }},
              entry.change);
   return {};
 }
@@ -154,6 +158,7 @@ Result<> CommittedState::take(Token /*term*/, const ClearedEntry& entry) {
 
 Result<> CommittedState::take(Token /*term*/, const HeldEntry& entry) {
   std::erase(facts_.unheld, entry.request);
+  if (entry.request == facts_.last_schedule) facts_.restated.reset();
   return {};
 }
 
@@ -199,7 +204,8 @@ Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> 
   facts.shape = facts_.shape;
   facts_ = std::move(facts);
   wiring_ = target_connections_ = Wiring(fabric_);
-  target_.clear();
+  target_.reset();
+  target_size_ = 0;
   partial_ports_.clear();
   for (std::size_t step = 0; step < facts_.partial.steps.size(); ++step)
     HELIO_TRY(note_partial_ports(facts_.partial.steps[step]));

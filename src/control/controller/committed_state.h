@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/dynamic_bitset.hpp>
 #include <set>
 #include <span>
 
@@ -72,8 +73,11 @@ struct CommittedFacts {
   std::uint64_t revision = 0;       // Counts the entries that named one, and took effect.
   RequestArchive older_requests;
   std::vector<Growth> growths;    // Of the last FabricEntry.
-  std::vector<RequestId> unheld;  // The last schedules and pins that have had no HeldEntry.
+  std::vector<RequestId> unheld;  // The last schedules, pins and pauses that have had no HeldEntry.
   DrainSet cleared;               // By their last ClearedEntry.
+  // What the last schedule asks for until it is held, if it brings back an earlier wiring and pauses
+  // planning.
+  std::optional<KeptPorts> restated;
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -98,8 +102,8 @@ class CommittedState {
   }
   // Changes that operators have asked for, and that stages may not all have carried yet.
   [[nodiscard]] std::vector<Change> target() const;
-  [[nodiscard]] std::size_t target_size() const { return target_.size(); }
-  [[nodiscard]] bool has_target() const { return !target_.empty(); }
+  [[nodiscard]] std::size_t target_size() const { return target_size_; }
+  [[nodiscard]] bool has_target() const { return target_size_ > 0; }
   // Whether the last schedule still waits for its first step.
   [[nodiscard]] bool schedule_waits() const { return facts_.schedule && facts_.schedule->next_step == 0; }
   [[nodiscard]] const RememberedRequest* find_request(RequestId id) const;
@@ -147,6 +151,7 @@ class CommittedState {
   void stamp(SpineId id, Token term);
   void finish_step(const StepOf& step);
   void renew_rollback_point();
+  void keep_restated(const ScheduleEntry& entry);
   void end_schedule();
   void drop_partial();
   Result<> note_partial_ports(const ScheduleStep& step);
@@ -154,6 +159,7 @@ class CommittedState {
   void await_holding(RequestId id);
   void remember(RequestId id, bool unfinished = false);
   Result<> add_target(std::span<const Change> changes, bool displaces_for_good = false);
+  void name_in_target(SpineId spine, TorId src);
   void clear_target();
   [[nodiscard]] Result<> check_shape(const FabricShape& stored) const;
   [[nodiscard]] Result<> check_spine(SpineId id) const;
@@ -164,7 +170,8 @@ class CommittedState {
   NoticeLedger notices_;
   Wiring wiring_;
   Wiring target_connections_;
-  std::set<std::pair<SpineId, TorId>> target_;  // The transmit ports that the target names.
+  boost::dynamic_bitset<> target_;  // The transmit ports that the target names, by spine and then ToR.
+  std::size_t target_size_ = 0;
   PortsUsed partial_ports_;
   std::vector<StepList> to_free_;  // A part with each entry.
 };

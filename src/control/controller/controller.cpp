@@ -6,6 +6,7 @@
 #include "control/controller/founding.h"
 #include "control/controller/guess_metrics.h"
 #include "control/controller/keyring_keeper.h"
+#include "control/controller/long_jobs.h"
 #include "control/controller/notice_handler.h"
 #include "control/controller/operator_handler.h"
 #include "control/controller/request_fence.h"
@@ -111,6 +112,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
                       notices_, planners_, date_);
     if (takes_office) give_orders();
+    if (takes_office && state_.target_size() > kManyChanges) raft_.expect_pause(kLongJobPause);
     if (leader_) {
       leader_->switches.set_origin(raft_.origin());
       leader_->quorum.set_origin(raft_.origin());
@@ -304,6 +306,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
   }
 
   void propose(const Entry& entry) override {
+    if (is_long_job(state_, entry)) {
+      raft_.expect_pause(kLongJobPause);
+      publish(*turn_.out);
+    }
     raft_.propose(encode_entry(entry));
     const auto* staged = std::get_if<StageEntry>(&entry);
     if (staged == nullptr) return;
@@ -319,6 +325,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     end_lost_leadership(*turn_.out);
     Entry entry = HELIO_TRY(decode_entry(payload, site_.id_limits()));
     if (!state_.admits(entry)) return {};
+    if (leader_ && is_long_job(state_, entry)) raft_.expect_pause(kLongJobPause);
     const Epoch before = state_.facts().epoch;
     const std::uint64_t orders_before = state_.facts().orders_count;
     HELIO_TRY(state_.apply(position.term, entry));

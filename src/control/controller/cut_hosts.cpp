@@ -8,13 +8,14 @@ namespace heliostat {
 // circuits.
 bool CutHosts::update(Time now, const ControlSettings& control, std::span<const HostId> unreached,
                       const IsFresh& fresh) {
-  std::erase_if(since_, [&](const auto& entry) {
-    return !std::ranges::binary_search(unreached, entry.first) || !fresh(entry.first);
+  std::erase_if(hosts_, [&](const auto& entry) {
+    return !std::ranges::binary_search(unreached, entry.first) || fresh(entry.first) != entry.second.fresh;
   });
   std::vector<HostId> cut;
+  off_.clear();
   for (const HostId host : unreached) {
-    if (fresh(host) && now >= since_.try_emplace(host, now).first->second + control.quiet_after)
-      cut.push_back(host);
+    const Unreached& known = hosts_.try_emplace(host, Unreached{fresh(host), now}).first->second;
+    if (now >= known.since + control.quiet_after) (known.fresh ? cut : off_).push_back(host);
   }
   return std::exchange(cut_, cut) != cut;
 }

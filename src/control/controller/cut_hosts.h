@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <span>
@@ -21,9 +22,18 @@ class CutHosts {
               const IsFresh& fresh);
   // `ports` is sorted, and stays so.
   void add_ports(const Layout& layout, std::vector<SwitchPort>& ports) const;
+  // Whether an unreached host has not reported for a while either, so that no other spine would serve it
+  // better.
+  [[nodiscard]] bool is_off(HostId host) const { return std::ranges::binary_search(off_, host); }
 
  private:
-  std::map<HostId, Time> since_;
+  struct Unreached {
+    bool fresh = false;
+    Time since;  // That has been so.
+  };
+
+  std::map<HostId, Unreached> hosts_;
+  std::vector<HostId> off_;
   std::vector<HostId> cut_;
 };
 

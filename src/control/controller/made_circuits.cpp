@@ -8,15 +8,19 @@ void MadeCircuits::add(const Stage& step) {
   if (!made_) made_.emplace(state_.fabric());
   for (const Change& change : step.changes) {
     const Circuit circuit{change.spine, change.src, change.dst};
-    if (change.dst != kNoTor && !made_->has(circuit)) circuits_.push_back(circuit);
+    if (change.dst != kNoTor && !(made_->has(circuit) && state_.wiring().has(circuit)))
+      recent_.push_back(circuit);
     made_->apply(change);
   }
 }
 
 void MadeCircuits::clear() {
-  if (!made_) return;
-  for (const Circuit& circuit : std::exchange(circuits_, {}))
-    made_->apply({circuit.spine, circuit.src, kNoTor});
+  made_.reset();
+  age();
+}
+
+void MadeCircuits::age() {
+  recent_ = {};
   cursor_ = 0;
 }
 
@@ -40,20 +44,36 @@ bool MadeCircuits::weigh(const Stage& step) {
   return !removes_on_.empty();
 }
 
-// A switch that is down gets the removals together with its own new circuits, so those hold up no step that
-// removes nothing elsewhere.
 MadeCircuits::Verdict MadeCircuits::judge(Time now, bool target_open) {
   Verdict verdict;
-  for (std::size_t left = circuits_.size(); left > 0; --left, cursor_ = (cursor_ + 1) % circuits_.size()) {
-    const Circuit& circuit = circuits_[cursor_];
+  for (std::size_t left = recent_.size(); left > 0; --left, cursor_ = (cursor_ + 1) % recent_.size()) {
+    const Circuit& circuit = recent_[cursor_];
     if (settled(now, circuit, target_open)) continue;
     verdict.all_settled = false;
-    if (removes_on_.size() == 1 && removes_on_.front() == circuit.spine && switches_.down(now, circuit.spine))
-      continue;
+    if (only_empties(now, circuit.spine)) continue;
     verdict.waits_for = circuit;
-    break;
+    return verdict;
   }
+  verdict.waits_for = find_gone_dark(now);
   return verdict;
+}
+
+std::optional<Circuit> MadeCircuits::find_gone_dark(Time now) const {
+  if (!made_) return std::nullopt;
+  for (const SpineId spine : made_->spines()) {
+    if (only_empties(now, spine)) continue;
+    for (const TorId src : switches_.doubtful_senders(spine)) {
+      const Circuit circuit{spine, src, (*made_)[spine].dst_of(src)};
+      if (circuit.dst != kNoTor && !settled(now, circuit, false)) return circuit;
+    }
+  }
+  return std::nullopt;
+}
+
+// A switch that is down gets the removals together with its own new circuits, so those hold up no step that
+// removes nothing elsewhere.
+bool MadeCircuits::only_empties(Time now, SpineId spine) const {
+  return removes_on_.size() == 1 && removes_on_.front() == spine && switches_.down(now, spine);
 }
 
 bool MadeCircuits::settled(Time now, const Circuit& circuit, bool target_open) const {

@@ -14,6 +14,7 @@ namespace heliostat {
 struct AwaitedWiring {
   std::vector<Change> ports;              // As the request leaves them.
   std::map<SpineId, Epoch> moves;         // Those that the switches were given up to its last stage.
+  bool restated = false;                  // The ports are those of CommittedFacts::restated.
   std::size_t cursor = 0;                 // The port that was last waited for.
   std::optional<std::uint64_t> revision;  // At which all the ports were last looked at.
   std::optional<OperatorReply> answer;    // Only the log has yet to record it.

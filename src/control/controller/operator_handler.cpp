@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "control/controller/credential_requests.h"
 #include "control/controller/fabric_requests.h"
+#include "control/controller/long_jobs.h"
 #include "control/controller/member_requests.h"
 #include "control/controller/request_checks.h"
 #include "control/controller/request_fence.h"
@@ -15,20 +16,10 @@
 namespace heliostat {
 namespace {
 
-constexpr Duration kLongJobPause = 500ms;
 // Leaves the disks free for stages most of the time, and bounds what is logged while a snapshot is written,
 // all of which must be written again.
 constexpr Duration kBetweenParts = 4ms;
 constexpr Duration kPartsAbandonedAfter = 2s;
-
-// Whether checking and logging it would keep the leader silent for more than a few milliseconds.
-bool is_long_job(const OperatorRequest& request) {
-  constexpr std::size_t kManyChanges = 100'000;
-  if (const auto* part = std::get_if<SchedulePart>(&request.body))
-    return part->schedule.size() > kManyChanges;
-  const auto* apply = std::get_if<ApplySchedule>(&request.body);
-  return apply != nullptr && apply->schedule.size() > kManyChanges;
-}
 
 // Where few spines are left, a drain is checked by a search from each ToR.
 bool is_long_drain(const Site& site, const OperatorRequest& request) {
@@ -58,7 +49,8 @@ OperatorHandler::OperatorHandler(const Site& site, Raft& raft, const CommittedSt
 
 void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) {
   if (!admit(open_, state_, client, request, out)) return;
-  if (is_long_job(request) || weighs_growth(site_, state_.facts(), request) || backups_.takes_long(request))
+  if (is_long_job(state_, request) || weighs_growth(site_, state_.facts(), request) ||
+      backups_.takes_long(request))
     raft_.expect_pause(kLongJobPause);  // Travels with the confirmation round.
   if (is_long_drain(site_, request)) raft_.expect_pause(kLongJobPause);
   open_.push_back({client, std::move(request), raft_.request_confirmation()});
@@ -132,7 +124,7 @@ std::optional<OperatorReply> OperatorHandler::log_part(Time now, OpenRequest& op
     return refusal_for({.message = "another large schedule is arriving: try again"});
   if (now < part_logged_at_ + kBetweenParts) return std::nullopt;
   // The followers must first hear that the leader will be busy.
-  if (is_long_job(open.request) && !raft_.confirmed(open.ticket)) return std::nullopt;
+  if (is_long_job(state_, open.request) && !raft_.confirmed(open.ticket)) return std::nullopt;
   if (const Result<> known = check_requester(state_.facts().keyring, open.request); !known)
     return refusal_for(known.error());
   if (const Result<> sent = submit(open, part_entry(state_, part)); !sent) return refusal_for(sent.error());

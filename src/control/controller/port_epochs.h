@@ -24,11 +24,19 @@ class PortEpochs {
 
   // Neither of the circuit's ports has changed since this.
   [[nodiscard]] Epoch of(const SpineState& spine, const Circuit& circuit) const {
-    if (spine.last.epoch != last_ || senders_.size() == 0) return spine.last.epoch;
+    if (!has_seen_last(spine)) return spine.last.epoch;
     return std::max({all_, senders_[circuit.src], receivers_[circuit.dst]});
+  }
+  // Since this, only the ports that stages name have changed.
+  [[nodiscard]] Epoch of_all(const SpineState& spine) const {
+    return has_seen_last(spine) ? all_ : spine.last.epoch;
   }
 
  private:
+  [[nodiscard]] bool has_seen_last(const SpineState& spine) const {
+    return spine.last.epoch == last_ && senders_.size() > 0;
+  }
+
   Epoch last_;
   Epoch all_;  // The last that may have changed any port.
   IdVector<TorId, Epoch> senders_;

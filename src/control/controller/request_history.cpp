@@ -74,6 +74,10 @@ void RequestHistory::keep_wiring_before(RequestId request, const Wiring& wiring)
     points.erase(points.begin() + (last_schedules_point(*this) == points.data() ? 1 : 0));
 }
 
+bool RequestHistory::is_last_rollback(RequestId request) const {
+  return !records.empty() && records.back().request == request && is_rollback(records.back());
+}
+
 void RequestHistory::renew_last_point(const Wiring& wiring) {
   if (!points.empty()) points.back().ports = KeptPorts(port_table(wiring));
 }

@@ -50,6 +50,8 @@ struct RequestHistory {
   void committed(RequestId request, Epoch epoch);
   // Does nothing unless this is the last request recorded.
   void keep_wiring_before(RequestId request, const Wiring& wiring);
+  // Whether it is the last request recorded, and a rollback.
+  [[nodiscard]] bool is_last_rollback(RequestId request) const;
   void renew_last_point(const Wiring& wiring);
   // Puts those of `earlier` that this lacks before its own, which get new numbers.
   void recover(const std::vector<RequestRecord>& earlier);

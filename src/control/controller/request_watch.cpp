@@ -20,6 +20,12 @@ bool ends_earlier_moves(const OperatorRequest& request) {
   return apply != nullptr && apply->pause_planning;
 }
 
+std::vector<Change> connections_in(const PortTable& ports, const Fabric& fabric) {
+  std::vector<Change> changes = std::move(schedule_for(ports, fabric).steps.front().stage.changes);
+  std::erase_if(changes, [](const Change& change) { return change.dst == kNoTor; });
+  return changes;
+}
+
 bool first_step_is_due(const CommittedFacts& facts) {
   const std::optional<RunningSchedule>& running = facts.schedule;
   return facts.halted.empty() && running && running->next_step == 0 && !running->start_date &&
@@ -82,8 +88,11 @@ std::optional<OperatorReply> RequestWatch::await_wiring(Time now, OpenRequest& o
     return OperatorReply{.outcome = Outcome::kReplaced,
                          .text = "another schedule replaced it before it had finished"};
   }
+  if (const auto* pause = std::get_if<SetPaused>(&request.body);
+      pause != nullptr && pause->paused && !state_.facts().paused)
+    return undone(request.id);
   if (open.phase == OpenRequest::Phase::kRollingOut) {
-    // Its own wiring is not kept, so only the log can say what became of it.
+    // Its wiring is no longer kept, so only the log can say what became of it.
     if (restates_wiring(request) && state_.facts().last_schedule != request.id) return undone(request.id);
     if (!is_rolled_out(request)) return std::nullopt;
     note_moves(open);
@@ -108,8 +117,9 @@ bool RequestWatch::is_rolled_out(const OperatorRequest& request) const {
 void RequestWatch::note_moves(OpenRequest& open) const {
   AwaitedWiring& awaited = open.awaited;
   if (restates_wiring(open.request)) {
-    for (const auto& [spine, src, dst] : state_.wiring().circuits())
-      awaited.ports.push_back({spine, src, dst});
+    const std::optional<KeptPorts>& kept = state_.facts().restated;
+    awaited.restated = kept.has_value();
+    awaited.ports = connections_in(kept ? kept->table() : port_table(state_.wiring()), state_.fabric());
   }
   const auto* apply = std::get_if<ApplySchedule>(&open.request.body);
   const bool cancels = apply != nullptr && awaited.ports.empty();
@@ -127,7 +137,7 @@ RequestWatch::PortCounts RequestWatch::count_ports(OpenRequest& open) const {
       std::exchange(awaited.revision, state_.facts().revision) != state_.facts().revision;
   PortCounts counts;
   for (std::size_t left = awaited.ports.size(); left > 0; --left) {
-    const PortState port = state_of(open.request, awaited.ports[awaited.cursor]);
+    const PortState port = state_of(open, awaited.ports[awaited.cursor]);
     counts.waiting += port == PortState::kWaiting ? 1 : 0;
     counts.undone += port == PortState::kUndone ? 1 : 0;
     counts.moved += port == PortState::kMovedByPlanner ? 1 : 0;
@@ -138,23 +148,22 @@ RequestWatch::PortCounts RequestWatch::count_ports(OpenRequest& open) const {
 }
 
 // That a disconnected port has gone dark is seen from its switch's moves.
-RequestWatch::PortState RequestWatch::state_of(const OperatorRequest& request, const Change& port) const {
+RequestWatch::PortState RequestWatch::state_of(const OpenRequest& open, const Change& port) const {
   const Circuit circuit{port.spine, port.src, port.dst};
   if (port.dst != kNoTor && switches_.lit(circuit)) return PortState::kHeld;
-  if (!is_schedule(request))
+  if (!is_schedule(open.request))
     return std::ranges::binary_search(state_.facts().pins, circuit) ? PortState::kWaiting
                                                                     : PortState::kUndone;
   if (state_.wiring().has(circuit)) return port.dst == kNoTor ? PortState::kHeld : PortState::kWaiting;
-  if (!planner_may_move(request, port)) return PortState::kUndone;
+  if (!planner_may_move(open, port)) return PortState::kUndone;
   return port.dst == kNoTor ? PortState::kHeld : PortState::kMovedByPlanner;
 }
 
 // A schedule that keeps planning has allowed that, but not what later requests do.
-bool RequestWatch::planner_may_move(const OperatorRequest& request, const Change& port) const {
+bool RequestWatch::planner_may_move(const OpenRequest& open, const Change& port) const {
+  const OperatorRequest& request = open.request;
   const CommittedFacts& facts = state_.facts();
-  if (facts.last_schedule != request.id || ends_earlier_moves(request) ||
-      std::holds_alternative<RollBack>(request.body))
-    return false;
+  if (facts.last_schedule != request.id || ends_earlier_moves(request) || open.awaited.restated) return false;
   if (port.dst == kNoTor) return true;
   const Matching& matching = state_.wiring()[port.spine];
   const auto pinned = [&](TorId src, TorId dst) {

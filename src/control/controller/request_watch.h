@@ -33,8 +33,8 @@ class RequestWatch {
   [[nodiscard]] bool is_rolled_out(const OperatorRequest& request) const;
   void note_moves(OpenRequest& open) const;
   PortCounts count_ports(OpenRequest& open) const;
-  [[nodiscard]] PortState state_of(const OperatorRequest& request, const Change& port) const;
-  [[nodiscard]] bool planner_may_move(const OperatorRequest& request, const Change& port) const;
+  [[nodiscard]] PortState state_of(const OpenRequest& open, const Change& port) const;
+  [[nodiscard]] bool planner_may_move(const OpenRequest& open, const Change& port) const;
   // Nothing while a switch that can make its moves has some left. Then what to say of those that cannot.
   [[nodiscard]] std::optional<std::vector<std::string>> await_moves(Time now, const OpenRequest& open) const;
   [[nodiscard]] OperatorReply undone(RequestId id) const;

@@ -36,7 +36,7 @@ void Rollout::committed(Time now, const Entry& entry) {
                  [&](const StageEntry& staged) {
                    count_committed();
                    if (following_) planner_->follow(now, staged.stage.changes);
-                   if (staged.step) player_.step_committed(now);
+                   staged.step ? player_.step_committed(now) : player_.stage_committed(now);
                  },
                  [&](const TargetEntry&) {
                    count_target_entry();
@@ -259,6 +259,7 @@ Time Rollout::plan(Time now) {
 void Rollout::propose(const Entry& entry) {
   ++uncommitted_;
   if (const auto* staged = std::get_if<StageEntry>(&entry)) {
+    if (!staged->step) player_.stage_proposed(staged->proposed_at, target_open_);
     for (const auto& [spine, src, dst] : staged->stage.changes) {
       if (src == TorId(0) || dst == first_port_[spine]) first_port_[spine] = src == TorId(0) ? dst : kNoTor;
     }

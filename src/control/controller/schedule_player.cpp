@@ -7,12 +7,14 @@ namespace {
 
 // A replica that restarts and then leads has lost at most twice this much of the schedule's time.
 constexpr Duration kProgressPeriod = 500ms;
+constexpr std::size_t kChangesRecalledInATurn = 1 << 16;
 
 }  // namespace
 
 SchedulePlayer::SchedulePlayer(const Fabric& fabric, const CommittedState& state, const SwitchLinks& switches,
                                Proposer& proposer, Time heard_at, DateReader date)
     : state_(state),
+      switches_(switches),
       proposer_(proposer),
       date_(std::move(date)),
       tolerance_(fabric.flight_time()),
@@ -23,27 +25,73 @@ SchedulePlayer::SchedulePlayer(const Fabric& fabric, const CommittedState& state
   start_ = heard_at - running->elapsed;
   next_step_ = running->next_step;
   unlit_from_ = running->unlit_from;
-  if (running->schedule.staged) return;
-  for (std::uint64_t step = unlit_from_; step < next_step_; ++step)
-    made_.add(running->schedule.steps[step].stage);
+  // Later progress would show that the leader outlived the step.
+  inherited_ = !running->schedule.staged && next_step_ > 0 &&
+               running->elapsed == running->schedule.steps[next_step_ - 1].at;
 }
 
 void SchedulePlayer::begin(Time now, const ScheduleEntry& entry) {
   start_ = entry.start;
   logged_at_ = entry.proposed_at;
   note_commit_time(now - entry.proposed_at);
-  next_step_ = unlit_from_ = 0;
-  interrupted_ = held_ = false;
+  next_step_ = unlit_from_ = recalled_ = 0;
+  interrupted_ = held_ = inherited_ = false;
+  std::ranges::fill(stages_, std::nullopt);
   waits_for_.reset();
   made_.clear();
 }
 
-// A step takes effect when it commits, so a slow commit makes it late too.
+// A new leader learns what the steps so far have connected. Returns whether it has.
+bool SchedulePlayer::recall_steps() {
+  const StoredSchedule& schedule = state_.facts().schedule->schedule;
+  if (schedule.staged) return true;
+  for (std::size_t work = 0; recalled_ < next_step_ && work < kChangesRecalledInATurn; ++recalled_) {
+    const Stage& step = schedule.steps[recalled_].stage;
+    made_.add(step);
+    if (recalled_ < unlit_from_) made_.age();
+    work += 1 + step.changes.size();
+  }
+  return recalled_ == next_step_;
+}
+
+// What the switches still lack of the last step, they get only now.
+void SchedulePlayer::allow_for_last_leader(Time now) {
+  const ScheduleStep& last = state_.facts().schedule->schedule.steps[next_step_ - 1];
+  const auto is_to_come = [&](const Change& change) {
+    const Circuit circuit{change.spine, change.src, change.dst};
+    if (!switches_.serving(change.spine)) return false;
+    if (!state_.wiring().has(circuit)) return state_.has_target();
+    return change.dst != kNoTor && !switches_.lit(circuit) && !switches_.failed(circuit);
+  };
+  if (std::ranges::any_of(last.stage.changes, is_to_come)) start_ = std::max(start_, now - last.at);
+}
+
 void SchedulePlayer::step_committed(Time now) {
   const Proposed step = in_flight_.front();
   in_flight_.pop_front();
-  if (overdue(now, step)) start_ = std::max(start_, now - usual_commit_.value_or(0s) - step.at);
+  take_effect(now, step);
   note_commit_time(now - step.when);
+}
+
+void SchedulePlayer::stage_proposed(Time now, bool for_steps) {
+  stages_.push_back(for_steps && next_step_ > 0 ? std::optional(Proposed{now, now - start_}) : std::nullopt);
+}
+
+void SchedulePlayer::stage_committed(Time now) {
+  const std::optional<Proposed> stage = stages_.front();
+  stages_.pop_front();
+  if (stage) take_effect(now, *stage);
+}
+
+// A step takes effect when it and its stages commit, so a slow commit makes it late too.
+void SchedulePlayer::take_effect(Time now, const Proposed& entry) {
+  if (overdue(now, entry)) start_ = std::max(start_, now - usual_commit_.value_or(0s) - entry.at);
+}
+
+bool SchedulePlayer::is_stalled(Time now) const {
+  const auto is_overdue = [&](const std::optional<Proposed>& stage) { return stage && overdue(now, *stage); };
+  return (has_steps_in_flight() && overdue(now, in_flight_.front())) ||
+         std::ranges::any_of(stages_, is_overdue);
 }
 
 // A stall never passes for usual.
@@ -66,9 +114,14 @@ Time SchedulePlayer::due(Time now) {
 std::optional<std::uint64_t> SchedulePlayer::take_due(Time now, bool target_open) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
   next_ = kNever;
+  if (!running) return std::nullopt;
+  if (std::exchange(inherited_, false)) allow_for_last_leader(now);
   const Time due_at = due(now);
-  if (!running || due_at == kNever || (has_steps_in_flight() && overdue(now, in_flight_.front())))
+  if (due_at == kNever || is_stalled(now)) return std::nullopt;
+  if (!recall_steps()) {
+    next_ = now;
     return std::nullopt;
+  }
   const ScheduleStep& step = running->schedule.steps[next_step_];
   if (now < due_at) {
     next_ = log_progress_until(now, due_at);
@@ -83,17 +136,18 @@ std::optional<std::uint64_t> SchedulePlayer::take_due(Time now, bool target_open
   logged_at_ = now;
   in_flight_.push_back({now, step.at});
   if (!running->schedule.staged) made_.add(step.stage);
+  recalled_ = next_step_ + 1;
   return next_step_++;
 }
 
 bool SchedulePlayer::may_remove(Time now, Duration step_at, bool target_open) {
   // A step that has yet to commit may darken a circuit that is lit now.
-  if (!made_.empty() && has_steps_in_flight()) return false;
+  if (made_.has_recent() && has_steps_in_flight()) return false;
   const MadeCircuits::Verdict verdict = made_.judge(now, target_open);
   waits_for_ = verdict.waits_for;
   interrupted_ |= waits_for_.has_value();
   if (verdict.all_settled) {
-    made_.clear();
+    made_.age();
     if (std::exchange(unlit_from_, next_step_) != next_step_) log_progress(now, step_at);
   }
   return !waits_for_;

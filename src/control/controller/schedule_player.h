@@ -25,6 +25,9 @@ class SchedulePlayer {
   void begin(Time now, const ScheduleEntry& entry);
   // Call for each step that take_due() gave, when it has committed.
   void step_committed(Time now);
+  // Call both for each stage of the planner's. `for_steps` is whether it may carry changes of steps.
+  void stage_proposed(Time now, bool for_steps);
+  void stage_committed(Time now);
   // When the next step is due, if nothing holds it up. kNever if none is left.
   Time due(Time now);
   [[nodiscard]] bool has_steps_in_flight() const { return !in_flight_.empty(); }
@@ -41,6 +44,10 @@ class SchedulePlayer {
     Duration at;  // In the schedule.
   };
 
+  bool recall_steps();
+  void allow_for_last_leader(Time now);
+  void take_effect(Time now, const Proposed& entry);
+  [[nodiscard]] bool is_stalled(Time now) const;
   void note_commit_time(Duration took);
   [[nodiscard]] bool overdue(Time now, const Proposed& step) const;
   bool may_remove(Time now, Duration step_at, bool target_open);
@@ -48,6 +55,7 @@ class SchedulePlayer {
   void log_progress(Time now, Duration elapsed);
 
   const CommittedState& state_;
+  const SwitchLinks& switches_;
   Proposer& proposer_;
   DateReader date_;
   Duration tolerance_;  // A step that is later than this moves the later ones.
@@ -59,10 +67,13 @@ class SchedulePlayer {
   bool held_ = false;
   std::optional<Circuit> waits_for_;
   std::deque<Proposed> in_flight_;
+  std::deque<std::optional<Proposed>> stages_;  // The planner's in flight. Empty if one carries no step.
+  bool inherited_ = false;  // The last step was an earlier leader's, which may not have seen it through.
   std::optional<Duration> usual_commit_;  // The quickest that this leader has seen.
 
   std::uint64_t unlit_from_ = 0;
-  MadeCircuits made_;  // By the steps from `unlit_from_` on.
+  std::uint64_t recalled_ = 0;
+  MadeCircuits made_;  // By the steps before `recalled_`. Those from `unlit_from_` on are recent.
 };
 
 }  // namespace heliostat

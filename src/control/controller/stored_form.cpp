@@ -96,7 +96,8 @@ std::size_t snapshot_bytes_of(const CommittedState& state) {
   };
   const CommittedFacts& facts = state.facts();
   return (facts.shape.tors * facts.shape.spines + state.target_size()) * sizeof(Change) +
-         facts.history.points.size() * facts.shape.tors * facts.shape.spines * sizeof(TorId) +
+         (facts.history.points.size() + (facts.restated ? 1 : 0)) * facts.shape.tors * facts.shape.spines *
+             sizeof(TorId) +
          state.notices().held() * sizeof(Notice) +
          state.notices().stored().calls.size() * sizeof(StoredNotices::Call) +
          facts.older_requests.size() * sizeof(RequestId) + bytes_of(facts.partial.steps) +

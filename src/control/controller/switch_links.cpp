@@ -43,6 +43,7 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
   const SwitchStatus before = std::exchange(link.status, status);
   link.status.lit.clear();
   link.heard_at = now;
+  link.broken = false;
   if (status.serving) link.served = status.boot;
   verify(spine, link);
   update_usable(now, spine);
@@ -134,6 +135,7 @@ void SwitchLinks::update_useless(SpineId spine) {
 void SwitchLinks::disconnected(Time now, SpineId spine) {
   if (!state_.steers(spine)) return;
   links_[spine].heard_at = kLongAgo;
+  links_[spine].broken = true;
   update_usable(now, spine);
 }
 
@@ -269,9 +271,36 @@ bool SwitchLinks::covers(const Circuit& circuit) const {
   return links_[circuit.spine].usable && speaks_of(circuit);
 }
 
+bool SwitchLinks::misses(const Link& link, HostId host) {
+  return std::ranges::binary_search(link.status.unreached, host) && !link.cut.is_off(host);
+}
+
 bool SwitchLinks::lit(const Circuit& circuit) const {
-  return covers(circuit) && state_.wiring()[circuit.spine].dst_of(circuit.src) == circuit.dst &&
-         !std::ranges::binary_search(links_[circuit.spine].status.dark, circuit.src);
+  const Link& link = links_[circuit.spine];
+  if (!covers(circuit) || !state_.wiring().has(circuit) ||
+      std::ranges::binary_search(link.status.dark, circuit.src))
+    return false;
+  return link.status.unreached.empty() ||
+         (!misses(link, layout_.host_of(circuit.src)) && !misses(link, layout_.host_of(circuit.dst)));
+}
+
+std::vector<TorId> SwitchLinks::doubtful_senders(SpineId spine) const {
+  const Link& link = links_[spine];
+  const Matching& matching = state_.wiring()[spine];
+  std::vector<TorId> senders;
+  if (!link.usable || link.status.applied.epoch < link.changed.of_all(state_.spine(spine))) {
+    std::ranges::copy(matching.tors(), std::back_inserter(senders));
+    return senders;
+  }
+  senders = link.status.dark;
+  for (const HostId host : link.status.unreached) {
+    if (!misses(link, host)) continue;
+    for (const TorId tor : layout_.tors_of(host)) {
+      senders.push_back(tor);
+      if (matching.src_of(tor) != kNoTor) senders.push_back(matching.src_of(tor));
+    }
+  }
+  return senders;
 }
 
 bool SwitchLinks::gone(const Circuit& circuit) const {
@@ -280,7 +309,7 @@ bool SwitchLinks::gone(const Circuit& circuit) const {
 }
 
 bool SwitchLinks::failed(const Circuit& circuit) const {
-  const std::vector<SwitchPort>& ports = links_[circuit.spine].status.failed;
+  const std::vector<SwitchPort>& ports = links_[circuit.spine].useless;
   return std::ranges::binary_search(ports, SwitchPort{circuit.src, false}) ||
          std::ranges::binary_search(ports, SwitchPort{circuit.dst, true});
 }

@@ -39,22 +39,25 @@ class SwitchLinks {
   // one.
   [[nodiscard]] bool checked(Time now) const { return surveyed(now) && !halting_; }
   [[nodiscard]] Time survey_deadline() const { return survey_deadline_; }
-  // Whether the circuit is in the committed wiring, and its switch vouches that it is lit now.
+  // Whether the circuit is in the committed wiring, and its switch vouches that it is lit now, and can tell
+  // its ends so if they are running.
   [[nodiscard]] bool lit(const Circuit& circuit) const;
+  // Includes the sender of every circuit that has been lit(), has not been moved since, and is not lit() now.
+  [[nodiscard]] std::vector<TorId> doubtful_senders(SpineId spine) const;
   // Whether it is not in that wiring, no ToR can send on it, and the device has shown it removed.
   [[nodiscard]] bool gone(const Circuit& circuit) const;
   // Whether the switch answers, and takes circuits.
   [[nodiscard]] bool serving(SpineId spine) const { return links_[spine].usable; }
-  // Whether one of its ports has failed.
+  // Whether one of its ports has failed, or is of a host that is cut off from the switch.
   [[nodiscard]] bool failed(const Circuit& circuit) const;
   // Whether the switch has no move left to make for `epoch`. It makes none on a failed port.
   [[nodiscard]] bool finished(SpineId spine, Epoch epoch) const;
   // Whether it has gone silent, its connection has broken, or it has lost its device and stopped every
   // circuit.
   [[nodiscard]] bool down(Time now, SpineId spine) const;
-  // Whether it has gone silent with its connection whole, and so may wake to the commands that it was sent.
+  // Whether it is silent with its connection whole, and so may wake to the commands that any leader sent it.
   [[nodiscard]] bool frozen(Time now, SpineId spine) const {
-    return links_[spine].heard_at != kLongAgo && now >= links_[spine].heard_at + control_.quiet_after;
+    return !links_[spine].broken && now >= links_[spine].heard_at + control_.quiet_after;
   }
   // The highest epoch that any switch holds.
   [[nodiscard]] Epoch highest_epoch() const;
@@ -66,6 +69,7 @@ class SwitchLinks {
     bool verified = false;  // Its history agrees with the log.
     bool doubted = false;
     bool usable = false;
+    bool broken = false;  // Its connection, since it was last heard.
     Epoch sent;
     PortEpochs changed;
     CutHosts cut;
@@ -88,6 +92,8 @@ class SwitchLinks {
   [[nodiscard]] bool speaks_of(const Circuit& circuit) const;
   // And the spine is usable.
   [[nodiscard]] bool covers(const Circuit& circuit) const;
+  // Whether the switch has lost a host that may be running.
+  [[nodiscard]] static bool misses(const Link& link, HostId host);
   [[nodiscard]] bool commandable(SpineId spine) const;
   [[nodiscard]] SwitchCommand command_for(SpineId spine) const;
   void send_whole(Time now, SpineId spine, Outbox& out);

@@ -171,6 +171,8 @@ Time Mesh::settle(Peer& peer, Time now) {
   const bool opening = peer.connection || peer.query;
   if (peer.dialling || (!opening && !peer.standing && peer.queued.empty())) return kNever;
   if (now < peer.deadline) return peer.deadline;
+  // The peer may only be frozen, and a replica takes word of a loss for its death.
+  if (opening && self_.role == Role::kController) recycle(peer.queued);
   opening ? lose(peer, "it did not finish the handshake") : dial(peer, cluster_.local_sockets);
   return peer.dialling ? kNever : now;
 }
