@@ -1,5 +1,6 @@
 // The emulated links of a static spine, with the test playing the hosts.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "emulation/links/frame_links.h"
 #include "emulation/switch/switch_node.h"
@@ -83,6 +84,21 @@ TEST_F(StaticSpine, DoesNotShowAgainWhatAHostHasWrittenOff) {
   EXPECT_EQ(record.recent.dropped[DropCause::kLinkLost], ByteCounter{100});
 }
 
+// Bug 190, for a spine.
+TEST_F(StaticSpine, StillPassesOnWhatAHostWroteOffDuringItsPause) {
+  Ledger ledger;
+  FrameLinks links(site_, Role::kTor, kSpineBoot, ledger);
+  const FrameLinks::Peer host{0};
+  Frames first = frames(1, 0);
+  ASSERT_TRUE(links.admit(kStart, host, first));
+  Outbox out;
+  links.sweep(kStart, host);
+  links.flush(kStart, {}, out);
+  Frames stale = frames(2, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(links.admit(kStart + (2 * site_.fabric.control.lease), host, stale)),
+                          "");
+}
+
 // A host has sent a spine 300 bytes, of which that has passed on 100.
 class HostsEnd : public testing::Test {
  protected:
@@ -110,6 +126,29 @@ class HostsEnd : public testing::Test {
   Ledger ledger_;
   FrameLinks links_{site_, Role::kSwitch, Incarnation(1), ledger_};
 };
+
+TEST_F(HostsEnd, DoesNotDeliverWhatASpineWroteOffDuringItsPause) {
+  const Time woken = kStart + (2 * site_.fabric.control.lease);
+  Frames stale{.sender = kSpineBoot, .receiver = Incarnation(1), .sequence = 3, .sent_at = Time(10ms)};
+  stale.traffic.add_spread(Round(), Bytes(500));
+  EXPECT_FALSE(links_.admit(woken, kSpine, stale));
+  Outbox out;
+  links_.sweep(kStart + site_.fabric.control.heartbeat(), kSpine);
+  links_.flush(woken, {}, out);
+
+  Frames fresh{.sender = kSpineBoot,
+               .receiver = Incarnation(1),
+               .sequence = 4,
+               .bytes_before = {500},
+               .written_off = {500},
+               .sent_at = Time(woken - kStart)};
+  EXPECT_TRUE(links_.admit(woken + 1ms, kSpine, fresh));
+  links_.flush(woken + 1ms, {}, out);
+  Record record;
+  links_.describe(record);
+  EXPECT_EQ(record.ledger.dropped[DropCause::kLinkLost], ByteCounter{500});
+  EXPECT_EQ(record.recent.dropped[DropCause::kLinkLost], ByteCounter()) << "the spine has shown them";
+}
 
 TEST_F(HostsEnd, WritesOffOnceWhatASpineDiedWith) {
   EXPECT_EQ(shown(DropCause::kSwitchDown), 0);

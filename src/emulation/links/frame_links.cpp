@@ -35,6 +35,7 @@ FrameLinks::Account& FrameLinks::account(Peer peer, Incarnation incarnation) {
 bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
   if (frames.sequence <= account(peer, frames.sender).last_sequence) return false;
   if (links_[peer].peer != frames.sender) close(peer);
+  if (is_written_off(now, links_[peer], frames)) return false;
   Account& sender = account(peer, frames.sender);
   if (frames.receiver == boot_) {
     const Bytes lost = frames.bytes_before - sender.received;
@@ -57,7 +58,20 @@ bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
   sender.last_sequence = frames.sequence;
   links_[peer].peer = frames.sender;
   links_[peer].heard_at = now;
+  links_[peer].lag = now - frames.sent_at;
   return true;
+}
+
+// A spine writes off what it has sent to a host that is silent for a lease. If the host was only paused, it
+// must not deliver those bytes too. The spine's next message then shows them as lost.
+bool FrameLinks::is_written_off(Time now, Link& link, const Frames& frames) const {
+  if (!calls() || link.peer == Incarnation()) return false;
+  note_own_silence(now, link);
+  return link.woke_at > frames.sent_at + link.lag;
+}
+
+void FrameLinks::note_own_silence(Time now, Link& link) const {
+  if (link.sent_at != kLongAgo && now >= link.sent_at + control_.lease) link.woke_at = now;
 }
 
 // A host that is sent nothing else hears of it soon, or it would write off a heartbeat's worth too much.
@@ -112,6 +126,7 @@ void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, Outbox& ou
       drop_pending(link);
       if (!calls()) return;
     }
+    note_own_silence(now, link);
     link.sent_at = now;
     out.send({peer_role_, peer.value}, Frames{boot_,
                                               link.peer,

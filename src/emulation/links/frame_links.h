@@ -71,12 +71,16 @@ class FrameLinks {
     std::uint64_t last_sequence = 0;
     Time heard_at = kLongAgo;
     Time sent_at = kLongAgo;
+    Time woke_at = kLongAgo;  // When we last ended a silence of a lease or more.
+    Duration lag{};  // Of the last message: from when it was sent, by the peer's clock, until it came.
     Traffic pending;
     std::vector<Account> accounts;  // Newest boot last.
   };
 
   Account& account(Peer peer, Incarnation incarnation);
   void close(Peer peer, DropCause cause);
+  bool is_written_off(Time now, Link& link, const Frames& frames) const;
+  void note_own_silence(Time now, Link& link) const;
   void drop_pending(Link& link);
   [[nodiscard]] DropCause peer_gone() const { return calls() ? DropCause::kSwitchDown : DropCause::kTorDown; }
   // The ledger, with what has been written off.
