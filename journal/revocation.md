@@ -16,7 +16,7 @@ log's, a file that each replica kept, and the folder's original files. Only repl
 | The runtime passes it on over the connections that exist | Taken. No role but the controller knows of it, and a cluster that has changed nothing sends nothing |
 
 Grants flow outwards only: from replicas to everyone they reach, from collectors to hosts, from demand-aware switches to gateways, and from hosts and gateways to the
-switches that only emulate. Back flow revocations of clients, and nothing else. Otherwise a leaked switch key could make an operator, or revoke the replicas.
+switches that only emulate. Back flow revocations of clients, and those of processes that a replica has signed (bug 178). Otherwise a leaked switch key could make an operator, or revoke the replicas.
 The price is that after the loss of every disk a rotated operator is known as revoked, while its new token is only in the backup. `restore` then shows a replica's key.
 
 ## Which of two keyrings wins

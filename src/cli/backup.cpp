@@ -2,6 +2,7 @@
 #include "cli/operator_command.h"
 #include "control/controller/backup_format.h"
 #include "runtime/clients/backup_file.h"
+#include "runtime/clients/member_key.h"
 #include "runtime/system/files.h"
 
 namespace heliostat {
@@ -78,8 +79,10 @@ class RestoreCommand final : public OperatorCommand {
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const std::string file = HELIO_TRY(read_backup_file(path_));
-    return change(cluster, HELIO_TRY(restore_request(path_, file, undo_later_, other_cluster_)),
-                  "The backup is restored.");
+    Restore request = HELIO_TRY(restore_request(path_, file, undo_later_, other_cluster_));
+    const Result<Backup> saved = decode_backup(request.backup);
+    const std::optional<Cluster> member = as_member_to_restore(cluster, saved ? saved->keyring : Keyring());
+    return change(member.value_or(cluster), std::move(request), "The backup is restored.");
   }
 
  private:

@@ -4,6 +4,7 @@
 #include "control/operator/forced_resume.h"
 #include "deploy/spare_marks.h"
 #include "runtime/clients/member_key.h"
+#include "runtime/net/permissions.h"
 
 namespace heliostat {
 namespace {
@@ -29,10 +30,16 @@ Result<OperatorReply> try_to_resume(const Cluster& folder, const std::vector<Rep
   if (!plan) return OperatorReply{.outcome = Outcome::kRefused, .text = plan.error().message};
 
   Survey order;
-  order.ask(plan->replica, OperatorRequest{.body = plan->request, .by = HELIO_TRY(operator_behind(folder))});
+  order.ask(plan->replica,
+            OperatorRequest{.body = plan->request, .by = HELIO_TRY(operator_behind(folder, plan->replica))});
   HELIO_TRY(conduct(cluster, order));
-  if (const auto* reply = order.answer<OperatorReply>(plan->replica)) return *reply;
-  return OperatorReply{.outcome = Outcome::kUnknown, .text = plan->replica.name() + " has stopped answering"};
+  const auto* answer = order.answer<OperatorReply>(plan->replica);
+  if (answer == nullptr)
+    return OperatorReply{.outcome = Outcome::kUnknown,
+                         .text = plan->replica.name() + " has stopped answering"};
+  OperatorReply reply = *answer;
+  if (reply.text == kRequesterRevoked) reply.text += ". Name an operator's token with --token-file";
+  return reply;
 }
 
 class ReplicaForceResume final : public OperatorCommand {

@@ -1,8 +1,20 @@
+#include <algorithm>
+
 #include "cli/operator_command.h"
 #include "control/operator/views.h"
+#include "runtime/clients/member_key.h"
+#include "runtime/net/tls.h"
 
 namespace heliostat {
 namespace {
+
+// Whether no replica has answered, and one would not take the credential.
+bool is_locked_out(const Cluster& cluster, const Survey& survey) {
+  const std::vector<NodeId> replicas = replicas_of(cluster);
+  return std::ranges::none_of(replicas,
+                              [&](NodeId id) { return survey.answer<OperatorReply>(id) != nullptr; }) &&
+         std::ranges::any_of(replicas, [&](NodeId id) { return survey.why_silent(id) == kRevoked; });
+}
 
 class Status final : public OperatorCommand {
  public:
@@ -17,8 +29,16 @@ class Status final : public OperatorCommand {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     Survey survey = status_survey(all_nodes_of(cluster));
     HELIO_TRY(conduct(cluster, survey));
+    if (const auto member = is_locked_out(cluster, survey) ? as_member_to_read(cluster) : std::nullopt) {
+      survey = status_survey(all_nodes_of(cluster));
+      HELIO_TRY(conduct(*member, survey));
+    }
     const auto status = status_json(*cluster.site, all_nodes_of(cluster), survey);
     fmt::print("{}", json_ ? status.dump(2) + "\n" : status_text(status));
+    if (is_locked_out(cluster, survey)) {
+      return failed("{}{}", kRevoked,
+                    cluster.token.empty() ? "" : ". If the replicas have lost their disks, name no token");
+    }
     if (status.at("replicas").empty())
       return failed("{}", status.at("other_version").is_null() ? "no controller replica answers"
                                                                : "the cluster runs another version");

@@ -21,27 +21,30 @@ Result<> check_credential_name(std::string_view name) {
 }
 
 void count_change(Keyring& keyring, Token term) {
-  keyring.term = term;
+  keyring.term = std::max(keyring.term, term);
   ++keyring.changes;
   ++keyring.changes_traced;
 }
 
+Time after_all_revocations(const Keyring& keyring) {
+  const Time last = std::max(keyring.forgotten, keyring.revoked.empty() ? Time() : keyring.revoked.back().at);
+  return last == kNever ? last : last + 1ns;
+}
+
 void note_revocation(Keyring& keyring, const Revocation& revocation) {
-  if (!revocation.process && revocation.holder.key == PublicKey()) return;
-  keyring.revoked.push_back(revocation);
-  if (keyring.revoked.size() <= Keyring::kMostRevoked) return;
-  const auto oldest = std::ranges::find(keyring.revoked, std::optional<NodeId>(), &Revocation::process);
-  keyring.revoked.erase(oldest != keyring.revoked.end() ? oldest : keyring.revoked.begin());
-  keyring.changes_traced = 0;
+  std::vector<Revocation>& list = keyring.revoked;
+  list.insert(std::ranges::upper_bound(list, revocation.at, {}, &Revocation::at), revocation);
+  const auto oldest = std::ranges::find_if(list, &Revocation::of_token);
+  if (list.size() <= Keyring::kMostRevoked || oldest == list.end()) return;
+  keyring.forgotten = std::max(keyring.forgotten, oldest->at);
+  list.erase(oldest);
 }
 
 // Whether it lists every token that was revoked after the other was saved.
 bool knows_all_since(const Keyring& keyring, const Keyring& saved) {
-  // A long list may have been learnt from one that had overflowed.
-  if (keyring.changes_traced == keyring.changes && keyring.revoked.size() < Keyring::kMostRevoked / 2)
-    return true;
-  const auto last = std::ranges::find(saved.revoked.rbegin(), saved.revoked.rend(), std::optional<NodeId>(),
-                                      &Revocation::process);
+  if (keyring.forgotten >= after_all_revocations(saved)) return false;
+  if (keyring.changes_traced == keyring.changes) return true;
+  const auto last = std::ranges::find_if(saved.revoked.rbegin(), saved.revoked.rend(), &Revocation::of_token);
   return last != saved.revoked.rend() && keyring.has_revoked(last->holder);
 }
 
@@ -80,7 +83,9 @@ const NamedCredential* Keyring::find_key(const PublicKey& key) const {
 std::vector<Revocation> Keyring::revocations() const {
   std::vector<Revocation> all = revoked;
   for (const auto& [name, holder] : original_credentials()) {
-    if (find(holder) == nullptr) all.push_back({holder, find_name(name) != nullptr ? name : ""});
+    const Revocation found{holder, find_name(name) != nullptr ? name : ""};
+    if (find(holder) == nullptr && std::ranges::count(revoked, found.subject(), &Revocation::subject) == 0)
+      all.push_back(found);
   }
   return all;
 }
@@ -120,15 +125,16 @@ Result<> Keyring::check(const ChangeCredential& change) const {
   return {};
 }
 
-void Keyring::apply(Token in_term, const ChangeCredential& change) {
+void Keyring::apply(Token in_term, const ChangeCredential& change, Time at) {
   using enum ChangeCredential::Action;
   count_change(*this, in_term);
+  at = std::max(at, after_all_revocations(*this));
   if (change.action == kIssue) return credentials.push_back({change.name, {change.kind, change.key}});
   if (const std::optional<NodeId> process = parse_node_name(change.name))
-    return note_revocation(*this, {.process = process});
+    return note_revocation(*this, {.process = process, .at = at});
   const auto known = std::ranges::find(credentials, change.name, &NamedCredential::name);
   if (known == credentials.end()) return;
-  note_revocation(*this, {known->holder, change.name});
+  note_revocation(*this, {.holder = known->holder, .rotated = change.name, .at = at});
   if (change.action == kRotate) {
     known->holder.key = change.key;
     return;
@@ -139,30 +145,37 @@ void Keyring::apply(Token in_term, const ChangeCredential& change) {
   }
 }
 
-void Keyring::revoke(Token in_term, std::span<const Revocation> more) {
+void Keyring::revoke(Token in_term, std::span<const Revocation> more, Time more_forgotten) {
   std::set<Revocation::Subject> known;
   for (const Revocation& each : revocations()) known.insert(each.subject());
   for (const Revocation& each : more) {
     if (!known.insert(each.subject()).second) continue;
-    // An old one must not push out a later one.
-    if (revoked.size() >= kMostRevoked && !each.process && find(each.holder) == nullptr) continue;
+    const Time at = each.at > Time() ? each.at : after_all_revocations(*this);
+    if (each.of_token() && at <= forgotten && find_key(each.holder.key) == nullptr) continue;
     count_change(*this, in_term);
-    note_revocation(*this, {each.holder, "", each.process});
+    note_revocation(*this, {each.holder, "", each.process, at});
     std::erase_if(credentials, [&](const NamedCredential& listed) {
       return Revocation{listed.holder}.subject() == each.subject();
     });
   }
+  if (more_forgotten <= forgotten) return;
+  count_change(*this, in_term);
+  forgotten = more_forgotten;
 }
+
+void Keyring::outrank(Token other_term) { count_change(*this, other_term.next()); }
 
 void Keyring::merge(Token in_term, const Keyring& saved) {
   const bool knows_all = knows_all_since(*this, saved);
   const bool saved_knows_all = saved.changes_traced == saved.changes;
   // As 0.5.0 did, whose log this then is.
   if (cluster == ClusterId() && changes > 0 && !saved_knows_all) return;
-  revoke(in_term, saved.revocations());
+  const Keyring before = *this;  // The backup's revocations may push out some of its own.
+  revoke(in_term, saved.revocations(), saved.forgotten);
   for (const NamedCredential& each : saved.credentials) {
-    if (!knows_all || has_revoked(each.holder) || find_name(each.name) != nullptr ||
-        find_key(each.holder.key) != nullptr || credentials.size() >= kMostCredentials)
+    if (!knows_all || before.has_revoked(each.holder) || has_revoked(each.holder) ||
+        find_name(each.name) != nullptr || find_key(each.holder.key) != nullptr ||
+        credentials.size() >= kMostCredentials)
       continue;
     count_change(*this, in_term);
     credentials.push_back(each);

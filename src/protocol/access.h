@@ -67,7 +67,10 @@ struct Revocation {
   Requester holder;
   std::string rotated;            // Its name, as long as that has a newer token.
   std::optional<NodeId> process;  // In place of the others.
+  Time at;                        // By the leader's clock, but after each that its log had. 0 if not known.
 
+  // Only these are ever forgotten. The folder's credentials and the processes are few.
+  [[nodiscard]] bool of_token() const { return !process && holder.key != PublicKey(); }
   // Equal for two revocations of the same thing. A token is the same whatever kind it is said to be.
   [[nodiscard]] Subject subject() const {
     return {process, holder.key, holder.key == PublicKey() ? holder.kind : Credential()};
@@ -81,28 +84,32 @@ struct Keyring {
   static constexpr std::size_t kMostRevoked = 1024;  // Then the oldest tokens are forgotten.
 
   std::vector<NamedCredential> credentials = original_credentials();
-  // Of the last change. Together they rise, even across a forced resume that loses changes.
+  // Of the last change. Together they rise, even if a forced resume or old disks lose changes.
   Token term;
   std::uint64_t changes = 0;
-  std::vector<Revocation> revoked;  // Tokens and processes, oldest first.
-  // Equals `changes` if `revoked` lacks nothing. 0.5.0 kept no such list.
+  std::vector<Revocation> revoked;  // Oldest first.
+  // Equals `changes` if `revoked` lacks only what was forgotten. 0.5.0 kept no such list.
   std::uint64_t changes_traced = 0;
   ClusterId cluster;  // Whose credentials these are. 0 until a leader has said.
+  Time forgotten;     // `revoked` may lack tokens that were revoked until then. 0 if none was forgotten.
 
   // Each gives null if there is none.
   [[nodiscard]] const NamedCredential* find(const Requester& holder) const;
   [[nodiscard]] const NamedCredential* find_name(std::string_view name) const;
   [[nodiscard]] const NamedCredential* find_key(const PublicKey& key) const;  // Not zeros.
 
-  // `revoked`, and the folder's credentials that are no longer listed.
+  // `revoked`, and the folder's credentials that 0.5.0 took off the list.
   [[nodiscard]] std::vector<Revocation> revocations() const;
   // Whether it is known to have been revoked. One that is not listed may also be too new.
   [[nodiscard]] bool has_revoked(const Requester& holder) const;
   [[nodiscard]] bool has_revoked(NodeId process) const;
 
   [[nodiscard]] Result<> check(const ChangeCredential& change) const;
-  void apply(Token in_term, const ChangeCredential& change);
-  void revoke(Token in_term, std::span<const Revocation> more);
+  void apply(Token in_term, const ChangeCredential& change, Time at = {});
+  // `more` may lack tokens that were revoked until `more_forgotten`.
+  void revoke(Token in_term, std::span<const Revocation> more, Time more_forgotten = {});
+  // Makes this count as later than any keyring that was last changed in that term.
+  void outrank(Token other_term);
   // Takes in a backup's keyring: all its revocations, and those of its credentials that this one is sure not
   // to have revoked.
   void merge(Token in_term, const Keyring& saved);

@@ -1,6 +1,7 @@
 #include "protocol/held_keyring.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <set>
 #include <tuple>
@@ -13,8 +14,12 @@ using Heard = HeldKeyring::Heard;
 // A log of an earlier release has no id at first.
 bool may_be_one_log(LogId one, LogId other) { return one == other || one == LogId() || other == LogId(); }
 
+// Orders the forced resumes of one log. One that knew nothing of an earlier one can have the lower
+// generation.
+auto resume_of(const auto& origin) { return std::tuple(origin.resumed_at, origin.generation); }
+
 auto age_of(const HeldKeyring& held) {
-  return std::tuple(held.generation, held.keyring.term, held.keyring.changes, held.keyring.cluster);
+  return std::tuple(resume_of(held), held.keyring.term, held.keyring.changes, held.keyring.cluster);
 }
 
 bool replaces(const HeldKeyring& news, const HeldKeyring& held, HeldKeyring::Trust trust) {
@@ -26,29 +31,26 @@ bool replaces(const HeldKeyring& news, const HeldKeyring& held, HeldKeyring::Tru
 // A forced resume may lose a rotation. The old token must then work again, or its name would have none.
 bool was_undone(const Heard& heard, const HeldKeyring& held) {
   return !heard.revocation.rotated.empty() && may_be_one_log(heard.log, held.log) &&
-         heard.generation < held.generation;
+         resume_of(heard) < resume_of(held);
 }
 
 std::vector<Heard> all_revocations_of(const HeldKeyring& held) {
   std::vector<Heard> all = held.heard;
   for (Revocation& each : held.keyring.revocations())
-    all.push_back({std::move(each), held.log, held.generation});
+    all.push_back({std::move(each), held.log, held.generation, held.resumed_at});
   return all;
 }
 
 // Those that the keyring needs, once each.
 std::vector<Heard> lacking_from(const HeldKeyring& held, const std::vector<Heard>& candidates) {
   const auto firmness = [&](const Heard& each) {
-    return std::tuple(each.revocation.rotated.empty(), !may_be_one_log(each.log, held.log), each.generation);
+    return std::tuple(each.revocation.rotated.empty(), !may_be_one_log(each.log, held.log), resume_of(each));
   };
   std::set<Revocation::Subject> logged;
   for (const Revocation& each : held.keyring.revocations()) logged.insert(each.subject());
-  const bool has_room = held.keyring.revoked.size() < Keyring::kMostRevoked;
   std::map<Revocation::Subject, Heard> lacking;
   for (const Heard& each : candidates) {
     if (logged.contains(each.revocation.subject()) || was_undone(each, held)) continue;
-    const bool spare = has_room && lacking.size() < Keyring::kMostRevoked;
-    if (!spare && !each.revocation.process && held.keyring.find(each.revocation.holder) == nullptr) continue;
     Heard& known = lacking.try_emplace(each.revocation.subject(), each).first->second;
     if (firmness(each) > firmness(known)) known = each;
   }
@@ -58,22 +60,89 @@ std::vector<Heard> lacking_from(const HeldKeyring& held, const std::vector<Heard
   return list;
 }
 
+// Keeps the latest, as the log will when it takes them in, and any whose token the keyring still lists.
+void forget_oldest(HeldKeyring& held) {
+  std::vector<Time> times;
+  for (const Revocation& each : held.keyring.revoked) {
+    if (each.of_token()) times.push_back(each.at);
+  }
+  for (const Heard& each : held.heard) {
+    if (each.revocation.of_token()) times.push_back(each.revocation.at);
+  }
+  if (times.size() > Keyring::kMostRevoked) {
+    std::ranges::sort(times, std::greater());
+    held.forgotten = std::max(held.forgotten, times[Keyring::kMostRevoked]);
+  }
+  std::erase_if(held.heard, [&](const Heard& each) {
+    return each.revocation.of_token() &&
+           each.revocation.at <= std::max(held.forgotten, held.keyring.forgotten) &&
+           held.keyring.find_key(each.revocation.holder.key) == nullptr;
+  });
+  if (held.forgotten <= held.keyring.forgotten) held.forgotten = Time();
+}
+
+void take_proofs(HeldKeyring& held, std::vector<RevocationProof> candidates) {
+  if (candidates.empty() && held.proofs.empty()) return;
+  std::set<NodeId> revoked;
+  for (const Heard& each : all_revocations_of(held)) {
+    if (each.revocation.process) revoked.insert(*each.revocation.process);
+  }
+  candidates.insert(candidates.begin(), held.proofs.begin(), held.proofs.end());
+  held.proofs.clear();
+  for (RevocationProof& each : candidates) {
+    if (revoked.contains(each.process) && !revoked.contains(each.signer) && !held.has_proof_for(each.process))
+      held.proofs.push_back(std::move(each));
+  }
+}
+
+RivalKeyring as_rival(const HeldKeyring& held) {
+  return {held.log, held.generation, held.resumed_at, held.keyring.term, held.keyring.changes};
+}
+
+std::optional<RivalKeyring> latest_rival(const HeldKeyring& held, const HeldKeyring& news) {
+  const auto age = [](const RivalKeyring& each) {
+    return std::tuple(resume_of(each), each.term, each.changes);
+  };
+  const RivalKeyring own = as_rival(held);
+  RivalKeyring direct = as_rival(news);
+  // A log that has gone back can get just as far with other changes.
+  if (age(direct) == age(own) && news.keyring.credentials != held.keyring.credentials) ++direct.changes;
+  std::optional<RivalKeyring> latest;
+  for (const std::optional<RivalKeyring>& each : {held.rival, news.rival, std::optional(direct)}) {
+    if (each && may_be_one_log(each->log, held.log) && generation_of(each->term) <= each->generation &&
+        age(*each) > age(latest.value_or(own)))
+      latest = each;
+  }
+  return latest;
+}
+
 }  // namespace
 
 bool HeldKeyring::take(const HeldKeyring& news, Trust trust) {
   const HeldKeyring before = *this;
   std::vector<Heard> candidates = all_revocations_of(before);
   for (Heard& each : all_revocations_of(news)) {
-    if (trust != Trust::kRevokes || !each.revocation.process) candidates.push_back(std::move(each));
+    const std::optional<NodeId> process = each.revocation.process;
+    if (trust != Trust::kRevokes || !process || news.has_proof_for(*process))
+      candidates.push_back(std::move(each));
   }
   if (replaces(news, before, trust)) {
     if (news.log != LogId()) log = news.log;
     generation = news.generation;
+    resumed_at = news.resumed_at;
     led = news.led || (led && log == before.log);
     if (log != before.log || age_of(news) != age_of(before)) keyring = news.keyring;
   }
   heard = lacking_from(*this, candidates);
+  forgotten = std::max({forgotten, before.keyring.forgotten, news.forgotten, news.keyring.forgotten});
+  forget_oldest(*this);
+  take_proofs(*this, news.proofs);
+  rival = latest_rival(*this, news);
   return *this != before;
+}
+
+bool HeldKeyring::has_proof_for(NodeId process) const {
+  return std::ranges::find(proofs, process, &RevocationProof::process) != proofs.end();
 }
 
 std::vector<Revocation> HeldKeyring::unlogged() const {
@@ -85,7 +154,7 @@ std::vector<Revocation> HeldKeyring::unlogged() const {
 
 Keyring HeldKeyring::in_force() const {
   Keyring accepted = keyring;
-  accepted.revoke(keyring.term, unlogged());
+  accepted.revoke(keyring.term, unlogged(), forgotten);
   return accepted;
 }
 

@@ -6,36 +6,65 @@
 
 namespace heliostat {
 
+// A replica's signature under the revocation of a process. With it, any process can pass that revocation on,
+// though none but a replica can make one up.
+struct RevocationProof {
+  NodeId process;
+  NodeId signer;
+  std::string certificate;  // The signer's, in DER.
+  std::string signature;
+
+  friend bool operator==(const RevocationProof&, const RevocationProof&) = default;
+};
+
+// Says how late another process's keyring is. If the leader's is earlier, its log has gone back, as with
+// old disks, and it must outrank that one before the process will follow it.
+struct RivalKeyring {
+  LogId log;
+  Generation generation;
+  Time resumed_at;
+  Token term;
+  std::uint64_t changes = 0;
+
+  friend bool operator==(const RivalKeyring&, const RivalKeyring&) = default;
+};
+
 // The keyring of one log, and the revocations that it lacks. Those outlast the log that made them, so the
 // loss of every replica's disk revives no credential.
 struct HeldKeyring {
   struct Heard {
     Revocation revocation;
-    LogId log;  // These two say where it was made.
+    LogId log;  // These say where it was made.
     Generation generation;
+    Time resumed_at;
 
     friend bool operator==(const Heard&, const Heard&) = default;
   };
 
   // How far a neighbour is believed.
   enum class Trust : std::uint8_t {
-    kRevokes,  // It can take a client's credential away, and no more.
+    kRevokes,  // It can take a client's credential away, or a process's key with a proof, and no more.
     kGrants,   // Its keyring replaces an earlier one of the same log.
     kDecides,  // Also one of another log, if a leader stood behind it.
   };
 
   LogId log;
   Generation generation;
+  Time resumed_at;   // As in Membership.
   bool led = false;  // It comes from a replica that had a leader.
   Keyring keyring;
   std::vector<Heard> heard;
+  Time forgotten;                       // As in Keyring, for `heard`.
+  std::vector<RevocationProof> proofs;  // One for each process at most, and none from a revoked replica.
+  std::optional<RivalKeyring> rival;
 
-  // Says whether that changed anything.
+  // Says whether that changed anything. Under kRevokes, the caller has verified the proofs in `news`.
   bool take(const HeldKeyring& news, Trust trust);
   // Whether it says no more than a new cluster's folder does.
   [[nodiscard]] bool blank() const {
     return keyring.changes == 0 && heard.empty() && generation == Generation();
   }
+  [[nodiscard]] bool has_proof_for(NodeId process) const;
   [[nodiscard]] std::vector<Revocation> unlogged() const;
   // The credentials to accept.
   [[nodiscard]] Keyring in_force() const;

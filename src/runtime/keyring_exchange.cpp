@@ -1,11 +1,20 @@
 #include "runtime/keyring_exchange.h"
 
+#include <algorithm>
+#include <set>
+
 #include "base/codec.h"
+#include "runtime/cluster/revocation_proof.h"
+#include "runtime/system/log.h"
 
 namespace heliostat {
 
-KeyringExchange::KeyringExchange(const Fabric& fabric, NodeId self, Transport& transport)
-    : fabric_(fabric), self_(self), transport_(transport), encoded_(encode(keyring_.held())) {
+KeyringExchange::KeyringExchange(const Cluster& cluster, NodeId self, Transport& transport)
+    : fabric_(cluster.site->fabric),
+      credentials_(cluster.credentials()),
+      self_(self),
+      transport_(transport),
+      encoded_(encode(keyring_.held())) {
   transport_.handlers.connected = std::bind_front(&KeyringExchange::greet, this);
   transport_.handlers.keyring = std::bind_front(&KeyringExchange::receive, this);
 }
@@ -74,8 +83,9 @@ void KeyringExchange::receive(NodeId from, std::string_view bytes) {
     return;
   }
   if (bytes == encoded_ && !keyring_.damaged()) return;
-  const Result<HeldKeyring> news = decode<HeldKeyring>(bytes);
+  Result<HeldKeyring> news = decode<HeldKeyring>(bytes);
   if (!news || !tells(from, self_)) return;
+  if (!grants(from, self_)) drop_unproven(*news);
   // Only its own log moves a replica on to another.
   const HeldKeyring::Trust believed = self_.role == Role::kController ? kGrants : kDecides;
   take(*news, grants(from, self_) ? believed : kRevokes);
@@ -85,8 +95,32 @@ void KeyringExchange::receive(NodeId from, std::string_view bytes) {
 void KeyringExchange::take(const HeldKeyring& news, HeldKeyring::Trust trust) {
   const bool was_blank = keyring_.held().blank() && !keyring_.damaged();
   if (!keyring_.take(news, trust)) return;
+  if (self_.role == Role::kController) sign_revocations();
   encoded_ = encode(keyring_.held());
   if (!was_blank || !keyring_.held().blank()) to_spread_ = to_record_ = true;
+}
+
+// Checks one proof for each process at most, and none after a false one.
+void KeyringExchange::drop_unproven(HeldKeyring& news) const {
+  std::set<NodeId> seen;
+  std::erase_if(news.proofs, [&](const RevocationProof& each) {
+    return keyring_.held().has_proof_for(each.process) || keyring_.current()->has_revoked(each.signer) ||
+           !seen.insert(each.process).second;
+  });
+  if (!std::ranges::all_of(news.proofs, std::bind_front(is_genuine, credentials_))) news.proofs.clear();
+}
+
+void KeyringExchange::sign_revocations() {
+  const Keyring in_force = keyring_.held().in_force();
+  if (in_force.has_revoked(self_)) return;
+  HeldKeyring news;
+  for (const Revocation& each : in_force.revoked) {
+    if (!each.process || keyring_.held().has_proof_for(*each.process)) continue;
+    Result<RevocationProof> proof = sign_revocation(credentials_, self_, *each.process);
+    if (!proof) return log_line(self_.name(), proof.error().message);
+    news.proofs.push_back(*std::move(proof));
+  }
+  if (!news.proofs.empty()) keyring_.take(news, HeldKeyring::Trust::kRevokes);
 }
 
 }  // namespace heliostat

@@ -10,8 +10,8 @@ namespace heliostat {
 // transport's thread.
 class KeyringExchange {
  public:
-  // Takes over the transport's handlers for keyrings. The fabric and the transport outlive this.
-  KeyringExchange(const Fabric& fabric, NodeId self, Transport& transport);
+  // Takes over the transport's handlers for keyrings. The cluster's fabric and the transport outlive this.
+  KeyringExchange(const Cluster& cluster, NodeId self, Transport& transport);
 
   void open(const KeptRecord& record);
   // From this process's own log, or from its other thread.
@@ -34,8 +34,11 @@ class KeyringExchange {
   void greet(NodeId peer, bool may_have_missed);
   void receive(NodeId from, std::string_view bytes);
   void take(const HeldKeyring& news, HeldKeyring::Trust trust);
+  void drop_unproven(HeldKeyring& news) const;
+  void sign_revocations();
 
   const Fabric& fabric_;
+  std::filesystem::path credentials_;
   NodeId self_;
   Transport& transport_;
   KeptKeyring keyring_;

@@ -33,7 +33,7 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
   std::unique_ptr<Runtime> made(new Runtime(self));
   Runtime& runtime = *made;
   runtime.transport_ = HELIO_TRY(Transport::create(runtime.loop_, cluster, self, needed, connections));
-  runtime.keyrings_.emplace(cluster.site->fabric, self, *runtime.transport_);
+  runtime.keyrings_.emplace(cluster, self, *runtime.transport_);
   runtime.keyrings_->on_news = [&runtime] { runtime.tick_at_ = kAtOnce; };
   runtime.outbox_.on_flush = [&runtime] {
     runtime.send_control();

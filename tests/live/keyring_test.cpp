@@ -22,6 +22,31 @@ class Keyrings : public testing::Test {
     held.generation = held.generation.next();
     return held;
   }
+  static PublicKey nth_key(std::size_t number) {
+    const std::size_t mixed = number * 40503;  // So that the order of keys is not that of their making.
+    return {static_cast<std::uint8_t>(mixed), static_cast<std::uint8_t>(mixed >> 8), 1};
+  }
+  static HeldKeyring churned(HeldKeyring held, std::size_t rotations) {
+    for (std::size_t round = 0; round < rotations; ++round) {
+      const auto action = held.keyring.find_name("job") != nullptr ? kRotate : kIssue;
+      held.keyring.apply(Token(2), {action, "job", {}, nth_key(held.keyring.changes)});
+    }
+    return held;
+  }
+  // What a new log holds once its leader has heard each of these in turn.
+  [[nodiscard]] Keyring refounded(const std::vector<HeldKeyring>& survivors) const {
+    HeldKeyring leader = new_log_;
+    leader.keyring.cluster = ClusterId(1);
+    for (const HeldKeyring& each : survivors) {
+      leader.take(each, kRevokes);
+      HeldKeyring logged = leader;
+      logged.keyring = leader.in_force();
+      leader.take(logged, kDecides);
+      EXPECT_THAT(leader.heard, testing::IsEmpty());
+      EXPECT_FALSE(leader.take(each, kRevokes));
+    }
+    return leader.keyring;
+  }
   static bool accepts(const HeldKeyring& held, const Requester& who) {
     return held.in_force().find(who) != nullptr;
   }
@@ -117,6 +142,106 @@ TEST_F(Keyrings, TheListOfRevocationsIsBoundedAndForgetsNoProcess) {
   logged.merge(Token(1), recent);
   EXPECT_EQ(logged.find_name("ana"), nullptr);
   EXPECT_NE(logged.find_name("bo"), nullptr);
+}
+
+TEST_F(Keyrings, TheRevocationOfAProcessFlowsBackWithTheProofOfAReplicaThatIsNotRevoked) {
+  HeldKeyring spine = changed(with_ana_, kRevoke, "tor:3");
+  spine.proofs = {{kLeakedHost, node_of(ReplicaId(2))}};
+  HeldKeyring replica = new_log_;
+  replica.take(spine, kRevokes);
+  EXPECT_TRUE(replica.in_force().has_revoked(kLeakedHost));
+  EXPECT_TRUE(replica.has_proof_for(kLeakedHost));
+  replica.take(changed(new_log_, kRevoke, "controller:2"), kDecides);
+  EXPECT_TRUE(replica.in_force().has_revoked(kLeakedHost));
+  EXPECT_FALSE(replica.has_proof_for(kLeakedHost));
+}
+
+TEST_F(Keyrings, TheFoldersOperatorComesBackFromALostRotationButNotFromALostRevocation) {
+  const HeldKeyring rotated = changed(with_ana_, kRotate, "operator", 2);
+  const auto reissued = [](const HeldKeyring& held) {
+    return changed(changed(held, kRevoke, "operator"), kIssue, "operator", 3);
+  };
+  const auto survives = [&](const HeldKeyring& given_up) {
+    HeldKeyring leader = resumed(with_ana_);
+    leader.take(given_up, kRevokes);
+    return accepts(leader, Requester());
+  };
+  EXPECT_TRUE(survives(rotated));
+  EXPECT_FALSE(survives(reissued(with_ana_)));
+  EXPECT_FALSE(survives(reissued(rotated)));
+  EXPECT_FALSE(survives(churned(reissued(with_ana_), 1100)));
+}
+
+TEST_F(Keyrings, AStaleProcessHidesNoLaterRevocationWhicheverIsHeardFirst) {
+  for (const std::size_t rotations : {20, 600, 1023, 1040, 3000}) {
+    const HeldKeyring stale = churned(changed(with_ana_, kIssue, "bo", 2), rotations);
+    const HeldKeyring fresh = churned(changed(stale, kRevoke, "ana"), 5);
+    for (const auto& order : {std::vector{stale, fresh}, std::vector{fresh, stale}}) {
+      HeldKeyring waiting = new_log_;  // It has no leader yet.
+      for (const HeldKeyring& each : order) waiting.take(each, kRevokes);
+      for (Keyring logged : {refounded(order), refounded({waiting})}) {
+        logged.merge(Token(1), stale.keyring);
+        EXPECT_EQ(logged.find_name("ana"), nullptr) << rotations;
+        EXPECT_NE(logged.find_name("bo"), nullptr) << rotations;
+      }
+    }
+  }
+}
+
+TEST_F(Keyrings, ABackupAddsNoTokenOnceARevocationAfterItHasBeenForgotten) {
+  const HeldKeyring stale = churned(with_ana_, 10);
+  const HeldKeyring fresh = churned(changed(stale, kRevoke, "ana"), 1100);
+  for (const auto& order : {std::vector{stale, fresh}, std::vector{fresh, stale}}) {
+    Keyring logged = refounded(order);
+    logged.merge(Token(1), stale.keyring);
+    EXPECT_EQ(logged.find_name("ana"), nullptr);
+  }
+}
+
+TEST_F(Keyrings, ALaterBackupAddsItsTokensHoweverManyWereRevokedButNoneThatTheNewLogRevoked) {
+  for (const std::size_t rotations : {520, 1100}) {
+    const HeldKeyring monday = churned(with_ana_, rotations);
+    const HeldKeyring tuesday = churned(changed(monday, kIssue, "bo", 2), 600);
+    Keyring logged = refounded({});
+    logged.merge(Token(1), monday.keyring);
+    logged.apply(Token(1), {kRevoke, "ana"}, Time(1h));
+    for (int repeat = 0; repeat < 2; ++repeat) {
+      logged.merge(Token(1), tuesday.keyring);
+      EXPECT_EQ(logged.find_name("ana"), nullptr) << rotations;
+      EXPECT_NE(logged.find_name("bo"), nullptr) << rotations;
+      EXPECT_NE(logged.find(tuesday.keyring.find_name("job")->holder), nullptr) << rotations;
+    }
+  }
+}
+
+TEST_F(Keyrings, ALogThatHasGoneBackLearnsWhichKeyringItMustOutrank) {
+  const HeldKeyring with_bo = changed(with_ana_, kIssue, "bo", 2);
+  for (HeldKeyring leader : {with_ana_, with_bo}) {
+    HeldKeyring spine = changed(with_ana_, kIssue, "eve", 9);
+    leader.take(spine, kRevokes);
+    ASSERT_TRUE(leader.rival);
+    HeldKeyring logged = leader;
+    logged.keyring.outrank(leader.rival.value_or(RivalKeyring()).term);
+    leader.take(changed(logged, kIssue, "cy", 3), kDecides);
+    EXPECT_FALSE(leader.rival);
+    spine.take(leader, kDecides);
+    EXPECT_FALSE(accepts(spine, holder(9)));
+    EXPECT_TRUE(accepts(spine, holder(3)));
+  }
+  HeldKeyring follower = with_ana_;
+  follower.take(with_bo, kRevokes);
+  follower.take(with_bo, kDecides);
+  EXPECT_FALSE(follower.rival);
+}
+
+TEST_F(Keyrings, TheLaterOfTwoForcedResumesWinsEvenWithTheLowerGeneration) {
+  HeldKeyring given_up = changed(resumed(resumed(with_ana_)), kIssue, "ghost", 9);
+  given_up.resumed_at = Time(1h);
+  HeldKeyring survivor = resumed(with_ana_);
+  survivor.resumed_at = Time(2h);
+  EXPECT_FALSE(survivor.take(given_up, kGrants));
+  given_up.take(survivor, kDecides);
+  EXPECT_FALSE(accepts(given_up, holder(9)));
 }
 
 }  // namespace

@@ -204,7 +204,14 @@ TEST_F(CredentialTest, OnlyAReplicasKeyForcesAResume) {
   EXPECT_THAT(error_of(judge(Keyring(), ClientProof(), request)), HasSubstr("own key"));
   const ClientProof replica{.replica = node_of(ReplicaId(0))};
   EXPECT_TRUE(judge(Keyring(), replica, request));
-  EXPECT_THAT(error_of(judge(Keyring{.credentials = {}}, replica, request)), HasSubstr("revoked"));
+  const Requester ana{Credential::kOperator, {1}};
+  EXPECT_THAT(error_of(judge(Keyring{.credentials = {{"ana", ana}}}, replica, request)),
+              HasSubstr("revoked"));
+
+  // As on an empty disk, which has heard that each was rotated.
+  const Keyring no_operator{.credentials = {}, .revoked = {{ana}}};
+  EXPECT_TRUE(judge(no_operator, replica, request));
+  EXPECT_THAT(error_of(judge(no_operator, replica, {.body = request.body, .by = ana})), HasSubstr("revoked"));
 }
 
 TEST_F(CredentialTest, IdleViewersDoNotKeepAnOperatorFromReading) {

@@ -1,4 +1,6 @@
 // The history of requests, credentials, rollbacks and backups, on a whole cluster in virtual time.
+#include <gtest/gtest-spi.h>
+
 #include "sim/operating.h"
 
 namespace heliostat::operating {
@@ -85,6 +87,20 @@ TEST_F(Access, WaitingRequestsKeepOutNeitherOthersNorACancel) {
   must(ShowWiring{}, holder(1));
   must(ApplySchedule{}, holder(1));
   must(ChangeCredential{kRevoke, "bot"}, holder(1));
+}
+
+TEST_F(Access, ARevokedFormerVoterCannotBeAddedAndGrowthThatWaitsForItNamesTheClone) {
+  simulator_.kill(replica(2));
+  start_controllers(6);
+  wait(2s);
+  must(ChangeMembers{ReplicaId(2), false});
+  EXPECT_THAT(call(ChangeCredential{kRevoke, "controller:2"}).text, HasSubstr("cluster clone"));
+  EXPECT_EQ(call(ChangeMembers{ReplicaId(2), true}).outcome, Outcome::kInvalid);
+  for (const int id : {3, 4}) must(ChangeMembers{ReplicaId(id), true});
+  const OperatorReply fifth = call(ChangeMembers{ReplicaId(5), true});
+  EXPECT_THAT(fifth.text, HasSubstr("cluster clone"));
+  // Bug 207: only a clone can have a fifth voter.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fifth.outcome, Outcome::kDone), "fifth.outcome");
 }
 
 TEST_F(Access, BadChangesOfCredentialsAreInvalid) {

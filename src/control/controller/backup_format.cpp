@@ -68,7 +68,9 @@ Result<> check_saved_pins(const Backup& backup) {
 
 Result<> check_saved_keyring(const Keyring& keyring) {
   if (keyring.credentials.size() > Keyring::kMostCredentials ||
-      keyring.revoked.size() > Keyring::kMostRevoked || keyring.changes > kHighestCount)
+      std::cmp_greater(std::ranges::count_if(keyring.revoked, &Revocation::of_token),
+                       Keyring::kMostRevoked) ||
+      keyring.changes > kHighestCount)
     return bad_input("it has too many credentials");
   for (const NamedCredential& each : keyring.credentials) {
     const NamedCredential* same_key = keyring.find_key(each.holder.key);

@@ -124,8 +124,9 @@ Result<> CommittedState::take(Token /*term*/, const RecordEntry& entry) {
 }
 
 Result<> CommittedState::take(Token term, const CredentialEntry& entry) {
+  const std::optional<RequestRecord>& record = facts_.history.announced;
+  facts_.keyring.apply(term, entry.change, record ? record->at : Time());
   remember(entry.request);
-  facts_.keyring.apply(term, entry.change);
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include "control/controller/guess_metrics.h"
 #include "control/controller/keyring_keeper.h"
 #include "control/controller/long_jobs.h"
+#include "control/controller/member_requests.h"
 #include "control/controller/notice_handler.h"
 #include "control/controller/operator_handler.h"
 #include "control/controller/request_fence.h"
@@ -421,7 +422,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
                           .term = raft_.term(),
                           .leading = leads(),
                           .refusal = refusal(now),
-                          .learner_waits = raft_.why_learner_waits(),
+                          .learner_waits = why_learner_waits(raft_, facts.keyring),
                           .resume_risk = leads() ? raft_.resume_risk() : "",
                           .epoch = facts.epoch,
                           .paused = facts.paused,

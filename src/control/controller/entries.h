@@ -172,10 +172,13 @@ struct FabricEntry {
 struct KeyringEntry {
   std::optional<Keyring> start;         // Replaces one that is not known to be this cluster's.
   std::vector<Revocation> revocations;  // Those that other processes remember.
+  Time forgotten;                       // As in Keyring, for those.
+  std::optional<Token> rival_term;      // Of a later keyring that some process has, and this log has lost.
 
   void apply_to(Keyring& keyring, Token term) const {
     if (start) keyring = *start;
-    keyring.revoke(term, revocations);
+    keyring.revoke(term, revocations, forgotten);
+    if (rival_term) keyring.outrank(*rival_term);
   }
 };
 

@@ -7,8 +7,11 @@ namespace {
 
 Token applied_term(const Raft& raft) { return raft.log().position(raft.applied_index()).term; }
 
+Time applied_resume(const Raft& raft) { return raft.log().members_at(raft.applied_index()).resumed_at; }
+
 HeldKeyring as_held(const Raft& raft, const Keyring& keyring) {
-  return {raft.log_id(), generation_of(applied_term(raft)), raft.leader().has_value(), keyring};
+  return {raft.log_id(), generation_of(applied_term(raft)), applied_resume(raft), raft.leader().has_value(),
+          keyring};
 }
 
 void change_keyring(Keyring& keyring, Token term, const Entry& entry) {
@@ -36,8 +39,8 @@ void KeyringKeeper::publish(const Raft& raft, const Keyring& keyring, Outbox& ou
   const bool forgets = caught_up && !std::exchange(unapplied_, {}).empty();
 
   const bool led = raft.leader().has_value();
-  const std::tuple version(raft.log_id(), generation_of(applied_term(raft)), keyring.cluster, keyring.term,
-                           keyring.changes);
+  const std::tuple version(raft.log_id(), generation_of(applied_term(raft)), applied_resume(raft),
+                           keyring.cluster, keyring.term, keyring.changes);
   if (!booting && !forgets && version == published_ && (published_led_ || !led)) return;
   published_ = version;
   published_led_ = led;
@@ -55,8 +58,12 @@ bool KeyringKeeper::settle(const Raft& raft, const Keyring& keyring, Proposer& p
     HeldKeyring own = as_held(raft, keyring);
     own.take(held_, HeldKeyring::Trust::kRevokes);
     entry.revocations = own.unlogged();
+    entry.forgotten = own.forgotten;
+    if (own.rival && own.rival->generation == own.generation && own.rival->resumed_at == own.resumed_at)
+      entry.rival_term = own.rival->term;
   }
-  if (!entry.start && entry.revocations.empty()) return true;
+  if (!entry.start && entry.revocations.empty() && entry.forgotten <= keyring.forgotten && !entry.rival_term)
+    return true;
   proposer.propose(entry);
   proposed_in_ = raft.term();
   return false;

@@ -38,7 +38,7 @@ class KeyringKeeper {
 
   std::optional<LogPosition> found_at_boot_;  // The end of the log.
   std::vector<Revocation> unapplied_;
-  std::tuple<LogId, Generation, ClusterId, Token, std::uint64_t> published_;
+  std::tuple<LogId, Generation, Time, ClusterId, Token, std::uint64_t> published_;
   bool published_led_ = false;
 
   HeldKeyring held_;

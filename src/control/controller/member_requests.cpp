@@ -3,8 +3,39 @@
 #include <algorithm>
 
 namespace heliostat {
+namespace {
 
-Result<Entry> begin_change(Raft& raft, RequestId id, const ChangeMembers& change) {
+// Empty unless the next voter would have to wait for ever.
+std::string why_growth_is_over(const Raft& raft, const Keyring& keyring) {
+  const Membership members = raft.log().members();
+  for (const ReplicaId id : members.unaware.ids()) {
+    if (!members.may_grow() && keyring.has_revoked(node_of(id))) return why_revoked_voter_limits_growth(id);
+  }
+  return "";
+}
+
+}  // namespace
+
+std::string why_revoked_voter_limits_growth(ReplicaId replica) {
+  return fmt::format(
+      "replica {} never stored its removal, and with a revoked key it never will. Replicas can still be "
+      "replaced. To grow where `replica add` would wait for it, stop the cluster and run `heliostat cluster "
+      "clone`",
+      replica);
+}
+
+std::string why_learner_waits(const Raft& raft, const Keyring& keyring) {
+  const std::string waits = raft.why_learner_waits();
+  const std::string over = waits.empty() ? "" : why_growth_is_over(raft, keyring);
+  return over.empty() ? waits : over;
+}
+
+Result<Entry> begin_change(Raft& raft, const Keyring& keyring, RequestId id, const ChangeMembers& change) {
+  if (change.add && !raft.log().members().voters.has(change.replica)) {
+    if (keyring.has_revoked(node_of(change.replica)))
+      return bad_input("the key of replica {} has been revoked: add another spare", change.replica);
+    if (const std::string why = why_growth_is_over(raft, keyring); !why.empty()) return failed("{}", why);
+  }
   HELIO_TRY(change.add ? raft.add_member(change.replica) : raft.remove_member(change.replica));
   return MembersEntry{id};
 }

@@ -193,7 +193,7 @@ Result<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
           },
           [&](RollBack& back) { return backups_.entry_for(now, id, back); },
           [&](Restore& restore) { return backups_.entry_for(now, id, restore, open.note); },
-          [&](ChangeCredential& change) { return entry_for(raft_, state_, id, change); },
+          [&](ChangeCredential& change) { return entry_for(raft_, state_, id, change, open.note); },
           [&](SetPins& pins) -> Result<Entry> {
             HELIO_TRY(check_request(state_, pins));
             return SettingEntry{id, pins};
@@ -208,7 +208,7 @@ Result<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
             if (halted.empty()) return bad_input("the controller is not halted");
             return ClearHaltEntry{id, switches_.highest_epoch()};
           },
-          [&](ChangeMembers& change) { return begin_change(raft_, id, change); },
+          [&](ChangeMembers& change) { return begin_change(raft_, state_.facts().keyring, id, change); },
           [](auto&) -> Result<Entry> { return bad_input("this request changes nothing"); },
       },
       request.body);

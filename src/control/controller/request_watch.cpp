@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/controller/credential_requests.h"
 #include "control/controller/fabric_requests.h"
 #include "control/controller/request_kinds.h"
 #include "protocol/final_ports.h"
@@ -50,6 +51,8 @@ std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) 
       !halted.empty() && std::holds_alternative<Restore>(request.body))
     return OperatorReply{.text = "the switches keep their circuits for now, as " + halt_refusal(halted)};
   if (const auto* change = std::get_if<SetDrained>(&request.body)) return await_drain(*change);
+  if (const auto* change = std::get_if<ChangeCredential>(&request.body))
+    return credential_outcome(state_.facts().keyring, *change);
   if (const auto* apply = std::get_if<ApplyFabric>(&request.body))
     return rollout_.winding_down() ? std::nullopt : std::optional(fabric_outcome(state_, *apply));
   // A restore that was done during the halt has yet to take its step, which a backup would lack.

@@ -5,7 +5,6 @@
 #include "base/codec.h"
 #include "control/operator/health.h"
 #include "control/operator/operator_call.h"
-#include "runtime/clients/member_key.h"
 #include "runtime/clients/version_probe.h"
 #include "runtime/net/permissions.h"
 #include "runtime/net/tls.h"
@@ -47,17 +46,6 @@ Result<OperatorReply> await_reply(Runtime& runtime, OperatorCall& call, const st
       OperatorReply{.outcome = Outcome::kUnknown, .text = "the call was abandoned"});
 }
 
-// A new log learns which operators the lost one revoked, but only a restore brings back those that it issued.
-std::optional<Cluster> as_member_if_no_operator(const Cluster& cluster) {
-  Result<Cluster> member = with_member_key(cluster);
-  if (cluster.serving || !member) return std::nullopt;
-  const Result<OperatorReply> shown = call_controller(*member, ShowAccess{}, {});
-  const auto operates = [](const NamedCredential& each) { return each.holder.kind == Credential::kOperator; };
-  if (!shown || !shown->access || std::ranges::any_of(shown->access->keyring.credentials, operates))
-    return std::nullopt;
-  return *std::move(member);
-}
-
 }  // namespace
 
 std::vector<NodeId> replicas_of(const Cluster& cluster) {
@@ -72,9 +60,6 @@ std::vector<NodeId> all_nodes_of(const Cluster& cluster) {
 
 Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorRequest::body) body,
                                       const CallOptions& options) {
-  if (const auto member =
-          std::holds_alternative<Restore>(body) ? as_member_if_no_operator(cluster) : std::nullopt)
-    return call_controller(*member, std::move(body), options);
   auto timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.timeout_s));
   if (const auto* apply = std::get_if<ApplySchedule>(&body);
       apply != nullptr && !apply->schedule.steps.empty())

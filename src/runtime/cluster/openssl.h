@@ -2,7 +2,9 @@
 #pragma once
 
 #include <openssl/err.h>
+#include <openssl/x509.h>
 
+#include <array>
 #include <memory>
 #include <string>
 #include <system_error>
@@ -23,6 +25,12 @@ inline std::string take_openssl_error() {
   if (ERR_SYSTEM_ERROR(code)) return std::system_category().message(ERR_GET_REASON(code));
   const char* reason = ERR_reason_error_string(code);
   return reason != nullptr ? reason : "unknown error";
+}
+
+inline std::string common_name_of(const X509& certificate) {
+  std::array<char, 64> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, name.data(), name.size());
+  return name.data();
 }
 
 }  // namespace heliostat

@@ -131,17 +131,21 @@ Result<std::string> token_for(const Cluster& cluster, const HttpRequest& request
                                                 name_of(change.kind), *id, request.authorization));
 }
 
-// Whether the token of a change that is done is in force. That of a repeat may not be. Returns once this
-// replica has caught up, so that its next answer to the client agrees.
-Result<bool> await_in_force(const Cluster& cluster, IdleRuntimes& idle, const KeptKeyring& keyring,
-                            const PublicKey& key) {
+// The leader's keyring. Returns once this replica has caught up, so that its next answer to the client
+// agrees.
+Result<Keyring> await_keyring(const Cluster& cluster, IdleRuntimes& idle, const KeptKeyring& keyring) {
   constexpr Duration kPatience = 2s;
   const OperatorReply shown = HELIO_TRY(call_controller(cluster, ShowAccess{}, {.idle = &idle}));
   if (!shown.access) return failed("{}", shown.text);
   const Keyring& logged = shown.access->keyring;
   keyring.await([&](const Keyring& own) { return own.term >= logged.term && own.changes >= logged.changes; },
                 kPatience);
-  return logged.find_key(key) != nullptr;
+  return logged;
+}
+
+bool has_issued_token(const Keyring& keyring, std::string_view name) {
+  const NamedCredential* listed = keyring.find_name(name);
+  return listed != nullptr && listed->holder.key != PublicKey();
 }
 
 // A new token comes with any outcome in which it may have been accepted.
@@ -154,10 +158,21 @@ Result<HttpResponse> change_credential(const Cluster& cluster, const std::shared
   const std::string token = revokes ? "" : HELIO_TRY(token_for(cluster, request, change));
   if (!revokes) change.key = HELIO_TRY(public_key_of(token));
   OperatorReply reply = HELIO_TRY(call_for(cluster, *idle, request, change));
-  bool gives_token = !revokes && reply.outcome != Outcome::kInvalid && reply.outcome != Outcome::kRefused;
-  if (reply.outcome == Outcome::kDone &&
-      !await_in_force(cluster, *idle, keyring, change.key).value_or(true) && !revokes) {
+  const bool replaced = reply.outcome == Outcome::kReplaced;
+  bool gives_token =
+      !revokes && !replaced && reply.outcome != Outcome::kInvalid && reply.outcome != Outcome::kRefused;
+  std::optional<Keyring> logged;
+  if (reply.outcome == Outcome::kDone || replaced) {
+    Result<Keyring> shown = await_keyring(cluster, *idle, keyring);
+    // The leader cannot tell a repeat whose token another replica made from one that has lost its effect.
+    if (!shown && replaced && !revokes)
+      return outcome_response({reply.id, Outcome::kCommitted, {}, shown.error().message});
+    if (shown) logged = *std::move(shown);
+  }
+  if (!revokes && logged && logged->find_key(change.key) == nullptr &&
+      (!replaced || has_issued_token(*logged, change.name))) {
     gives_token = false;
+    reply.outcome = Outcome::kDone;
     reply.text =
         "this repeats an earlier request, whose token another replica made, or is no longer in force. Repeat "
         "it at that replica, or rotate the credential";

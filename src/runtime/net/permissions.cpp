@@ -1,5 +1,7 @@
 #include "runtime/net/permissions.h"
 
+#include <algorithm>
+
 namespace heliostat {
 namespace {
 
@@ -23,6 +25,12 @@ Permission permission_for(const Message& message) {
   return holds_any<RecordRequest, ReadOptics>(message) ? Permission::kView : Permission::kOperate;
 }
 
+bool has_operator(const Keyring& keyring) {
+  return std::ranges::any_of(keyring.credentials, [](const NamedCredential& each) {
+    return each.holder.kind == Credential::kOperator;
+  });
+}
+
 Result<> judge(const Keyring& keyring, const ClientProof& client, const OperatorRequest& request) {
   // There is no leader to ask, and this replica may have missed a revocation.
   if (holds_any<ForceResume>(request.body) && !client.replica)
@@ -34,8 +42,10 @@ Result<> judge(const Keyring& keyring, const ClientProof& client, const Operator
     return bad_input("a {}'s token has no permission to {}", name_of(kind), name_of(needed));
   // The others wait for the leader, which still answers the repeat of one that has committed.
   const bool acts_here = holds_any<NoticeRequest, ForceResume, Explain>(request.body);
-  if (acts_here && keyring.has_revoked(*request.by)) return failed("this credential has been revoked");
-  return {};
+  if (!acts_here || !keyring.has_revoked(*request.by)) return {};
+  // Replicas that have lost their disks know whom the lost log revoked, but not who took their place.
+  if (holds_any<ForceResume>(request.body) && *request.by == Requester() && !has_operator(keyring)) return {};
+  return failed("{}", kRequesterRevoked);
 }
 
 OperatorReply turned_away(const OperatorRequest& request, const Error& why, Time now) {

@@ -11,6 +11,10 @@ namespace heliostat {
 Permission permission_for(const Message& message);
 Permission permission_for(const OperatorRequest& request);
 
+bool has_operator(const Keyring& keyring);
+
+inline constexpr std::string_view kRequesterRevoked = "this credential has been revoked";
+
 // The one rule by which a replica lets in a request from a client whose credential it accepts. The leader
 // judges again, by its log, those that it has confirmed.
 Result<> judge(const Keyring& keyring, const ClientProof& client, const OperatorRequest& request);

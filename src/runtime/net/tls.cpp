@@ -28,11 +28,10 @@ std::basic_string<unsigned char> protocol_list(const Cluster& cluster, std::uint
 }
 
 Result<Holder> holder_of(const X509* certificate) {
-  std::array<char, 64> name{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
-  if (const Result<Credential> kind = parse_enum<Credential>(name.data()))
+  const std::string name = common_name_of(*certificate);
+  if (const Result<Credential> kind = parse_enum<Credential>(name))
     return Holder{{Role::kClient}, ClientProof{{*kind}}};
-  if (const std::optional<NodeId> id = parse_node_name(name.data()); id && id->role != Role::kClient)
+  if (const std::optional<NodeId> id = parse_node_name(name); id && id->role != Role::kClient)
     return Holder{*id};
   return failed("its certificate names no node");
 }

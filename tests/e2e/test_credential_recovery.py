@@ -1,0 +1,136 @@
+"""After lost disks, old disks or a clone, nothing revoked comes back, and the operator has a way in."""
+
+import json
+import shutil
+import signal
+
+import pytest
+from live_support import wait_until
+from operator_support import Rig, delete_memos
+from test_access import REPLICAS, await_code, issue, token_path
+from test_revocation import OTHERS, await_metrics, cut_off_a_follower, home_with
+
+
+def lose(folder, pattern):
+    for each in folder.glob(f"data/{pattern}"):
+        shutil.rmtree(each)
+    delete_memos(folder / "data")
+
+
+def await_leader(heliostat):
+    wait_until(lambda: json.loads(heliostat("status", "--json").stdout)["leader"] is not None)
+
+
+def await_kept(folder, text=b""):
+    kept = folder / "data" / "switch-6" / "keyring"
+    wait_until(lambda: kept.exists() and text in kept.read_bytes())
+
+
+def rotate_in_place(heliostat, folder, name):
+    heliostat("credential", "rotate", name, "--out", name)
+    shutil.copy(folder.parent / name, folder / "credentials" / f"{name}.token")
+
+
+def test_a_revoked_replicas_key_stays_revoked_when_every_log_is_lost(heliostat, binary, local):
+    as_thief = [*home_with(Rig(heliostat, binary, local), "controller-4.pem"), "--as-replica", 4]
+    heliostat("backup", "saved")
+    heliostat("credential", "revoke", "controller:4")
+    await_kept(local)
+    heliostat("down")
+    lose(local, "controller-*")
+    heliostat("up", status=1)
+    heliostat("replica", "force-resume")
+    await_leader(heliostat)
+    heliostat("restore", "saved")
+    assert json.loads(heliostat("credential", "list", "--json").stdout)["revoked_processes"] == ["controller:4"]
+    assert "revoked" in heliostat("credential", "issue", "eve", "--out", "eve", *as_thief, status=1).stderr
+
+
+def test_a_forced_resume_revives_no_file_whose_name_was_issued_again(rig):
+    as_ana = issue(rig, "ana")
+    lone, rest = cut_off_a_follower(rig)
+    rig.heliostat("credential", "revoke", "operator", *as_ana)
+    rig.heliostat("credential", "issue", "operator", "--out", token_path(rig, "new"), *as_ana)
+    await_metrics(rig, "new", 200, OTHERS)
+    rig.kill(*(REPLICAS[each] for each in rest))
+    rig.signal(REPLICAS[lone], signal.SIGRTMIN + 2)
+    rig.heliostat("replica", "force-resume", *rest, *as_ana)
+    rig.status_when(lambda status: status["accepting_schedules"])
+    await_metrics(rig, "new", 401, OTHERS)
+    assert "revoked" in rig.heliostat("schedule", "pause", status=1).stderr
+
+
+def test_a_forced_resume_passes_over_a_revoked_file_to_the_rotated_token(rig):
+    rotate_in_place(rig.heliostat, rig.folder, "operator")
+    await_code(rig, "operator", 200)
+    rig.kill(*REPLICAS[1:])
+    rig.heliostat("replica", "force-resume", 1, 2)
+    rig.status_when(lambda status: status["accepting_schedules"])
+
+
+@pytest.mark.parametrize("lost, deleted", [("controller-*", False), ("controller-*", True), ("*", True)])
+def test_the_runbook_for_lost_disks_works_after_the_folders_credentials_were_rotated(heliostat, local, lost, deleted):
+    for name in ["viewer", "operator"]:
+        rotate_in_place(heliostat, local, name)
+        if deleted:
+            (local / "credentials" / f"{name}.pem").unlink()
+    heliostat("schedule", "pin", 6, 0, 1)
+    heliostat("credential", "issue", "ana", "--out", "ana")
+    heliostat("backup", "saved")
+    await_kept(local, b"ana")
+    heliostat("down")
+    lose(local, lost)
+    heliostat("up", status=1)
+    wait_until(lambda: "force-resume" in heliostat("status").stdout)
+    heliostat("replica", "force-resume")
+    await_leader(heliostat)
+    heliostat("restore", "saved")
+    assert json.loads(heliostat("status", "--json").stdout)["pins"] == 1
+    heliostat("schedule", "pause")
+
+    heliostat("credential", "revoke", "ana")
+    assert "revoked" in heliostat("restore", "saved", "--undo-later", "--token-file", "ana", status=1).stderr
+
+
+def test_on_a_clone_the_repeat_of_a_change_of_credentials_says_that_it_does_not_hold(heliostat, binary, local):
+    script = [["issue", "ana", "--out", "ana", "--request-id", 1], ["revoke", "scheduler", "--request-id", 2],
+              ["revoke", "controller:4", "--request-id", 3], ["rotate", "feeder", "--out", "fed", "--request-id", 4]]
+    posts = ["/v1/credentials/issue?name=bo&request_id=5", "/v1/credentials/rotate?name=viewer&request_id=6"]
+    for _ in range(2):
+        for change in script:
+            heliostat("credential", *change)
+        assert all("token" in Rig(heliostat, binary, local).post(path).body for path in posts)
+    heliostat("down")
+    heliostat("cluster", "clone", "new", "--replicas", 3)
+    new = ["--cluster", local.parent / "new"]
+    try:
+        heliostat("up", *new)
+        for change in script:
+            assert "new request id" in heliostat("credential", *change, *new, status=1).stderr
+        for path in posts:
+            reply = Rig(heliostat, binary, new[1]).post(path)
+            assert reply.code == 409 and "token" not in reply.body
+    finally:
+        heliostat("down", *new)
+        heliostat("up")
+
+
+def test_every_process_follows_replicas_whose_folders_were_put_back_from_copies(heliostat, binary, local, tmp_path):
+    heliostat("credential", "issue", "ana", "--out", "ana")
+    heliostat("down")
+    shutil.copytree(local / "data", tmp_path / "copies")
+    for _ in range(2):
+        heliostat("up")
+        heliostat("down")
+    heliostat("up")
+    heliostat("credential", "issue", "eve-the-lost", "--out", local / "credentials" / "eve.token")
+    await_kept(local, b"eve-the-lost")
+    heliostat("down")
+    lose(local, "controller-*")
+    for copy in tmp_path.glob("copies/controller-*"):
+        shutil.copytree(copy, local / "data" / copy.name)
+    heliostat("up")
+    rig = Rig(heliostat, binary, local)
+    await_metrics(rig, "eve", 401, REPLICAS + OTHERS)
+    issue(rig, "bo")
+    await_metrics(rig, "bo", 200, REPLICAS + OTHERS)
