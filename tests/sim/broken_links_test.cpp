@@ -1,6 +1,4 @@
 // Single links between switches and hosts that break and return, and nodes that stall.
-#include <gtest/gtest-spi.h>
-
 #include "emulation/feeders/pinger.h"
 #include "sim/carrying.h"
 
@@ -77,8 +75,7 @@ TEST_F(Links, AProbeTakesThatWayToo) {
   });
   wait(3s);
   const Result<PingReply> reply = dynamic_cast<const Pinger&>(*simulator_.node(client)).outcome().value();
-  // Open bug 183: a probe's relay uses only the spines that its source hears.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply) << reply.error().message, "has no rotor path");
+  EXPECT_TRUE(reply) << reply.error().message;
 }
 
 class CutOffEnd : public Carrying, public testing::WithParamInterface<int> {};

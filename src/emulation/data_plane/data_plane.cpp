@@ -42,7 +42,7 @@ struct DataPlane::Parts {
         mergers(site.layout.tors_of(host).size()),
         receivers(site, host, grain.piece(), dispatcher, ledger, timeline, events),
         ingress(site, host, boot.incarnation, ledger, timeline),
-        probes(site, host, paths, ports) {
+        probes(site, host, paths, dispatcher, ports) {
     context.statuses.resize(site.layout.tors_of(host).size());
     for (const TorId tor : site.layout.tors_of(host)) senders.emplace_back(context, tor, senders.size());
   }

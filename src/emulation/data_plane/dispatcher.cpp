@@ -145,7 +145,10 @@ bool Dispatcher::send_through_drained(TorId from, const Cargo& cargo, bool at_so
 
 // A spine that this host does not hear may work for the others. If not, the relay finds another way or none.
 bool Dispatcher::send_through_unheard(TorId src, const Cargo& cargo) {
-  if (paths_.outages().down(cargo.dst)) return false;
+  return !paths_.outages().down(cargo.dst) && send_by(hoped_paths(), src, cargo, true);
+}
+
+Paths& Dispatcher::hoped_paths() {
   if (!hoped_paths_ || hoped_for_ != paths_.outages()) {
     hoped_for_ = paths_.outages();
     Outages hoped{.tors = hoped_for_.tors, .links = hoped_for_.links};
@@ -156,7 +159,7 @@ bool Dispatcher::send_through_unheard(TorId src, const Cargo& cargo) {
     if (!hoped_paths_) hoped_paths_.emplace(site_, host_);
     hoped_paths_->set_outages(hoped.with(site_.fabric, hoped_for_.drains));
   }
-  return send_by(*hoped_paths_, src, cargo, true);
+  return *hoped_paths_;
 }
 
 bool Dispatcher::send_by(Paths& paths, TorId from, const Cargo& cargo, bool at_source) {

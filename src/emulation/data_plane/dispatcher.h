@@ -22,6 +22,8 @@ class Dispatcher {
   // Passes on a frame that has reached a ToR other than its destination.
   void relay(const RotorFrame& frame);
   void relay(StaticFrame frame);
+  // The paths that there would be if the spines that this host does not hear worked for the others.
+  Paths& hoped_paths();
 
   Time advance(Time now);
   void count_held(ByteCounter& held) const { batcher_.count_held(held); }

@@ -21,9 +21,15 @@ void ProbeHandler::client_left(NodeId client) {
 
 bool ProbeHandler::launch(Time now, SendProbe request, std::optional<GrantedPort> circuit) {
   std::vector<ProbeHop> route;
-  if (request.via == ProbeVia::kStatic) route = static_route(request);
-  if (request.via == ProbeVia::kRotor) route = rotor_route(request);
-  if (request.via == ProbeVia::kDirect && circuit) route = {{circuit->spine, request.dst}};
+  const auto route_by = [&](Paths& paths) {
+    return request.via == ProbeVia::kStatic ? static_route(paths, request) : rotor_route(paths, request);
+  };
+  if (request.via != ProbeVia::kDirect) {
+    route = route_by(paths_);
+    if (route.empty()) route = route_by(dispatcher_.hoped_paths());
+  } else if (circuit) {
+    route = {{circuit->spine, request.dst}};
+  }
   if (route.empty()) return false;
   Traffic& traffic = ports_.traffic_for(route.front().spine);
   traffic.probes.push_back({request.id, request.src, std::move(route), 0, std::move(request.payload),
@@ -46,12 +52,12 @@ void ProbeHandler::arrive(Probe probe, Outbox& out) {
 }
 
 // A detour goes by way of some other ToR, since all the short routes may share the link that has failed.
-std::vector<ProbeHop> ProbeHandler::static_route(const SendProbe& request) {
-  const TorId waypoint = request.detour ? paths_.any_tor_but(request.src) : request.dst;
+std::vector<ProbeHop> ProbeHandler::static_route(Paths& paths, const SendProbe& request) const {
+  const TorId waypoint = request.detour ? paths.any_tor_but(request.src) : request.dst;
   std::vector<ProbeHop> route;
   TorId at = request.src;
   for (const TorId goal : {waypoint, request.dst}) {
-    for (const SpineId spine : paths_.shortest_route(at, goal)) {
+    for (const SpineId spine : paths.shortest_route(at, goal)) {
       at = site_.topology.static_dst(spine, at);
       route.push_back({spine, at});
       if (at == request.dst) return route;
@@ -60,10 +66,10 @@ std::vector<ProbeHop> ProbeHandler::static_route(const SendProbe& request) {
   return {};
 }
 
-std::vector<ProbeHop> ProbeHandler::rotor_route(const SendProbe& request) {
-  const std::optional<SpineId> direct = paths_.rotor_spine(request.src, request.dst);
+std::vector<ProbeHop> ProbeHandler::rotor_route(Paths& paths, const SendProbe& request) {
+  const std::optional<SpineId> direct = paths.rotor_spine(request.src, request.dst);
   if (request.detour || !direct) {
-    if (const auto detour = paths_.rotor_detour(request.src, request.dst)) {
+    if (const auto detour = paths.rotor_detour(request.src, request.dst)) {
       return {{detour->first, detour->relay}, {detour->second, request.dst}};
     }
   }

@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "emulation/data_plane/dispatcher.h"
 #include "emulation/data_plane/paths.h"
 #include "emulation/data_plane/uplink_ports.h"
 
@@ -11,8 +12,8 @@ namespace heliostat {
 // Launches and relays a host's probes, and hands those that arrive to the client that awaits them.
 class ProbeHandler {
  public:
-  ProbeHandler(const Site& site, HostId host, Paths& paths, UplinkPorts& ports)
-      : site_(site), host_(host), paths_(paths), ports_(ports) {}
+  ProbeHandler(const Site& site, HostId host, Paths& paths, Dispatcher& dispatcher, UplinkPorts& ports)
+      : site_(site), host_(host), paths_(paths), dispatcher_(dispatcher), ports_(ports) {}
 
   void await(NodeId client, std::uint64_t id);
   void client_left(NodeId client);
@@ -27,12 +28,13 @@ class ProbeHandler {
     friend bool operator==(const Awaited&, const Awaited&) = default;
   };
 
-  std::vector<ProbeHop> static_route(const SendProbe& request);
-  std::vector<ProbeHop> rotor_route(const SendProbe& request);
+  std::vector<ProbeHop> static_route(Paths& paths, const SendProbe& request) const;
+  static std::vector<ProbeHop> rotor_route(Paths& paths, const SendProbe& request);
 
   const Site& site_;
   HostId host_;
   Paths& paths_;
+  Dispatcher& dispatcher_;
   UplinkPorts& ports_;
   std::deque<Awaited> awaited_;
 };

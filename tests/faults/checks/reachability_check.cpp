@@ -40,8 +40,7 @@ Duration ReachabilityCheck::time_to_notice() const {
 
 // A probe is routed at its source, over the spines that are heard there.
 bool ReachabilityCheck::joins(SpineId spine, TorId from, TorId to) const {
-  return cluster_.is_present(node_of(spine)) &&
-         std::ranges::none_of(std::array{request_.src, from, to}, [&](TorId tor) {
+  return cluster_.is_present(node_of(spine)) && std::ranges::none_of(std::array{from, to}, [&](TorId tor) {
            return cluster_.was_cut(node_of(spine), node_of(site_.layout.host_of(tor)),
                                    started_at_ - time_to_notice());
          });
