@@ -89,6 +89,41 @@ TEST(GatewayChoice, AsksEverMoreSeldomForASwitchThatNoGatewayHears) {
   EXPECT_LE(trials, 7);
 }
 
+// How many checks a host of 47 gateways takes to come to the last, when each answers that it lacks the
+// switch.
+int checks_to_try_all(void (GatewayChoice::*answer)(NodeId)) {
+  GatewayChoice choice(HostId(0), 47);
+  check_times(choice, 100, gateway(0));
+  (choice.*answer)(gateway(0));
+  int checks = 0;
+  for (; choice.candidate() != gateway(46); ++checks) {
+    (choice.*answer)(choice.candidate().value());
+    choice.check();
+  }
+  return checks;
+}
+
+TEST(GatewayChoice, SlowsDownOnlyOnceItHasAskedEveryGateway) {
+  EXPECT_EQ(checks_to_try_all(&GatewayChoice::lacks), 45 * GatewayChoice::kChecksPerTrial);
+}
+
+TEST(GatewayChoice, PassesAtOnceOverGatewaysThatHearNoSwitch) {
+  EXPECT_EQ(checks_to_try_all(&GatewayChoice::lacks_all), 45);
+}
+
+TEST(GatewayChoice, AsksEverMoreSeldomIfNoGatewayHearsAnySwitch) {
+  GatewayChoice choice = at_home();
+  choice.lacks_all(gateway(0));
+  int trials = 0;
+  for (int check = 0; check < 1000; ++check) {
+    const NodeId candidate = choice.candidate().value();
+    choice.lacks_all(candidate);
+    choice.check();
+    trials += choice.candidate() != candidate ? 1 : 0;
+  }
+  EXPECT_LE(trials, 7);
+}
+
 TEST(GatewayChoice, ANewHostTriesAFewOthersAsSoonAsItsHomeRefusesIt) {
   GatewayChoice choice(HostId(0), 9);
   std::set<NodeId> tried;

@@ -31,6 +31,11 @@ void GatewayChoice::lacks(NodeId gateway) {
   if (ever_heard_ && gateway == current() && !candidate()) try_next();
 }
 
+void GatewayChoice::lacks_all(NodeId gateway) {
+  if (gateway == candidate() && !asked_all()) checks_left_ = 1;
+  lacks(gateway);
+}
+
 void GatewayChoice::lost(NodeId gateway) {
   if (gateway == home()) home_well_checks_ = 0;
   if (gateway == candidate().value_or(current())) try_next();
@@ -51,7 +56,10 @@ void GatewayChoice::try_next() {
   candidate_ = (candidate_ + 1) % tried;
   if (candidate_ == current_) candidate_ = (candidate_ + 1) % tried;
   // Each trial costs a handshake, and no gateway hears a switch that is dead.
-  if (std::exchange(candidate_lacks_, false)) trial_ = std::min(2 * trial_, kMostChecksPerTrial);
+  if (std::exchange(candidate_lacks_, false)) {
+    ++refusals_;
+    if (asked_all()) trial_ = std::min(2 * trial_, kMostChecksPerTrial);
+  }
   checks_left_ = trial_;
 }
 
@@ -59,6 +67,7 @@ void GatewayChoice::settle_on(std::size_t preference) {
   current_ = candidate_ = preference;
   checks_left_ = kSilentChecks;
   trial_ = kChecksPerTrial;
+  refusals_ = 0;
   candidate_lacks_ = false;
 }
 

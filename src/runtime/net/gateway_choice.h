@@ -29,6 +29,8 @@ class GatewayChoice {
   // The gateway has said that it hears the switch, or that it does not.
   void heard(NodeId gateway);
   void lacks(NodeId gateway);
+  // It hears no switch at all, which says nothing against this one. So the next gateway is asked sooner.
+  void lacks_all(NodeId gateway);
   void lost(NodeId gateway);
   // Call it at intervals in which a working gateway is heard at least once.
   void check();
@@ -43,11 +45,13 @@ class GatewayChoice {
  private:
   void try_next();
   void settle_on(std::size_t preference);
+  [[nodiscard]] bool asked_all() const { return refusals_ + 1 >= gateways_; }
 
   HostId host_;
   std::size_t gateways_;
   std::size_t current_ = 0;  // Both are preferences, and are equal while there is no candidate.
   std::size_t candidate_ = 0;
+  std::size_t refusals_ = 0;           // Trials of this search whose candidate lacked the switch.
   int checks_left_ = kChecksPerTrial;  // Until the next candidate is tried.
   int trial_ = kChecksPerTrial;
   int checks_of_start_ = kChecksAtStart;

@@ -55,9 +55,15 @@ class HostRouting : public Routing {
   bool take(NodeId from, const Frame& frame) override {
     if (from.role != Role::kGateway) return false;
     if (frame.header.kind == FrameKind::kHeartbeat) {
+      const bool hears_some = frame.payload.find_first_not_of('\0') != std::string_view::npos;
       for (auto& [spine, way] : ways_) {
-        const bool hears = spine.index < frame.payload.size() && frame.payload[spine.index] != 0;
-        hears ? way.choice.heard(from) : way.choice.lacks(from);
+        if (spine.index < frame.payload.size() && frame.payload[spine.index] != 0) {
+          way.choice.heard(from);
+        } else if (hears_some) {
+          way.choice.lacks(from);
+        } else {
+          way.choice.lacks_all(from);
+        }
       }
       return news_ = true;
     }
