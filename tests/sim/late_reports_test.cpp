@@ -45,6 +45,27 @@ TEST_F(LateReports, AHostLeavesTheOneCollectorThatItReachesLate) {
   expect_stale(IsEmpty());
 }
 
+TEST_F(LateReports, HostsLeaveACollectorThatReachesTheReplicasLate) {
+  delay(std::span(kCollectors).first(1), replicas_);
+  expect_stale(IsEmpty());
+  EXPECT_THAT(leader().second.silent_collectors, ElementsAre(0));
+  conditions_.slow.clear();
+  expect_stale(IsEmpty());
+  EXPECT_THAT(leader().second.silent_collectors, IsEmpty());
+}
+
+TEST_F(LateReports, ALeaderThatAloneHearsTheCollectorsLateHandsOver) {
+  delay(kCollectors, std::array{leader().first});
+  expect_stale(IsEmpty());
+}
+
+TEST_F(LateReports, TheLeadStaysIfEveryReplicaHearsThemLate) {
+  const Token term = leader().second.term;
+  delay(kCollectors, replicas_);
+  wait(5s);
+  EXPECT_EQ(leader().second.term, term);
+}
+
 TEST_F(LateReports, LateAnswersMakeNoHostStale) {
   delay(kCollectors, std::array{host(0)});
   expect_stale(IsEmpty());

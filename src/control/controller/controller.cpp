@@ -200,7 +200,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
                    [&](SwitchStatus& status) { hear_switch(now, SpineId(from.index), status, out); },
                    [&](Record& answer) {
                      if (from.role == Role::kSwitch) founding_.take(now, SpineId(from.index), answer);
-                     succession_.take(now, from, answer);
+                     if (from.role != Role::kCollector || demand_.hears(now, from.index))
+                       succession_.take(now, from, answer);
                    },
                    [&](NoticeSync& sync) {
                      if (from.index < kMaxReplicas)

@@ -29,7 +29,7 @@ void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& up
   source.has_gap = !update.whole && (source.has_gap || !same_boot || update.sequence != source.sequence + 1);
   source.boot = update.collector;
   source.sequence = update.sequence;
-  source.heard_at = now;
+  source.heard_at = time_sent(now, update.dated);
   source.sent_at = update.sent_at;
   if (update.whole) source.owes_rows = false;
 
@@ -40,7 +40,7 @@ void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& up
       [&](const RowView& row) { take_row(*stamp++, row); });
   tell_planner(now);
   if (source.has_gap) return;  // The ages speak of rows that we may not have.
-  for (const HostAge& report : update.ages) take_age(now, time_sent(now, update.dated), report, source);
+  for (const HostAge& report : update.ages) take_age(now, source.heard_at, report, source);
   tell_planner(now);
 }
 
@@ -127,7 +127,7 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out) {
   find_stale(now);
   for (std::uint32_t index = 0; index < collectors_.size(); ++index) {
     Source& source = collectors_[index];
-    const bool silent = now > source.heard_at + control_.stale_after;
+    const bool silent = !hears(now, index);
     const bool wants_whole = source.has_gap || source.owes_rows;
     Duration pause = control_.heartbeat();
     // One that has restarted passes nothing on until it is asked.
@@ -220,7 +220,7 @@ void DemandTable::describe(Time now, ControllerStatus& status) const {
     }
   }
   for (std::uint32_t index = 0; index < collectors_.size(); ++index) {
-    if (now > collectors_[index].heard_at + control_.stale_after) status.silent_collectors.push_back(index);
+    if (!hears(now, index)) status.silent_collectors.push_back(index);
   }
 }
 

@@ -39,6 +39,10 @@ class DemandTable {
   [[nodiscard]] bool ever_heard(HostId host) const { return hosts_[host].rows_from != kLongAgo; }
   [[nodiscard]] const OrderProgress& progress_of(HostId host) const { return hosts_[host].progress; }
   [[nodiscard]] bool stale(HostId host) const { return hosts_[host].stale; }
+  // Whether the collector's updates come soon enough to keep a host fresh.
+  [[nodiscard]] bool hears(Time now, std::uint32_t collector) const {
+    return collector < collectors_.size() && now <= collectors_[collector].heard_at + control_.stale_after;
+  }
 
   [[nodiscard]] RowAges row_ages() const { return row_ages_; }
   // Sets the fields about hosts and collectors.
@@ -60,7 +64,7 @@ class DemandTable {
     bool has_gap = true;
     bool owes_rows = false;       // It vouches for a boot whose rows were ignored when they came.
     std::optional<Time> sent_at;  // Of its last update, by its clock.
-    Time heard_at = kLongAgo;
+    Time heard_at = kLongAgo;     // The same by ours, at the earliest.
     Time asked_at = kLongAgo;
   };
 
