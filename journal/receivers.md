@@ -15,7 +15,7 @@ an interface that was down, and rules that were gone (bugs 53 to 55). A circuit 
 | Report to the controller, and plan around it | Traffic would be lost for as long as there is no majority |
 | Tell the switch, which tells the sender | Chosen. Both ends have a session with it already, and a move takes no longer |
 
-Each uplink carries the port's *intake*: an MTU and two families, in four bytes. A session that is not open takes nothing. The confirmation passes the intake on, and a
+Each uplink carries the port's *intake*: an MTU and two families, with the interface's state, in five bytes. A session that is not open takes nothing. The confirmation passes the intake on, and a
 change recalls the circuit and confirms it anew, so the handshake and its model need no new message. The circuit stays lit and committed meanwhile.
 
 Emulated hosts take everything, but their sessions count too, so nothing is sent to a dead one by circuit.

@@ -3,7 +3,15 @@
 #include <cstdint>
 #include <limits>
 
+#include "base/enum_names.h"
+
 namespace heliostat {
+
+// A ToR's interface to a demand-aware spine. Many have carrier only while a circuit brings them light.
+enum class InterfaceState : std::uint8_t { kUp, kNoCarrier, kDown };
+constexpr auto enum_names(InterfaceState) {
+  return std::to_array<std::string_view>({"up", "no carrier", "down"});
+}
 
 // The packets that a ToR can take from a circuit. By default, all.
 struct Intake {
@@ -12,8 +20,11 @@ struct Intake {
   std::uint16_t mtu = kAnySize;
   bool ipv4 = true;
   bool ipv6 = true;
+  InterfaceState interface = InterfaceState::kUp;  // One that is down cannot send either.
 
-  static constexpr Intake nothing() { return {0, false, false}; }
+  static constexpr Intake nothing(InterfaceState interface = InterfaceState::kDown) {
+    return {0, false, false, interface};
+  }
   [[nodiscard]] bool any() const { return ipv4 || ipv6; }
 
   friend bool operator==(const Intake&, const Intake&) = default;

@@ -64,15 +64,16 @@ struct SwitchStatus {
   bool device_silent = false;      // Its device is slow to answer, so moves would wait.
   Duration lease{};                // What this boot grants. The entry that admits the boot records it.
   std::uint64_t round = 0;         // The highest heard with `token`.
-  // These two are sorted senders, as of `applied`. Their circuits are not lit now; they may still have an
-  // earlier circuit.
+  // These two are sorted senders, as of `applied`. Their circuits are not lit now, or wait for a running
+  // receiver to take them; they may still have an earlier circuit.
   std::vector<TorId> dark;
   std::vector<TorId> uncleared;
   bool device_lost = false;  // It has no contact with its device, and no ToR can send on any circuit.
   Origin origin;             // Of the last leader that it obeyed.
   bool remembers = false;    // The generation of `token` is on its disk.
-  std::vector<HostId>
-      unreached;  // Sorted. They have had no session for `quiet_after`, or can receive nothing.
+  // Sorted. They have had no session for `quiet_after`, or their interface to this spine is down.
+  std::vector<HostId> unreached;
+  std::vector<TorId> deaf;  // They may send on a circuit, but light would bring them nothing.
 
   [[nodiscard]] bool well_formed() const {
     return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(unreached) &&

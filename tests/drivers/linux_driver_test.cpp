@@ -441,10 +441,25 @@ TEST_F(LinuxDriverTest, SaysWhatEachInterfaceCanReceiveAndWhy) {
   EXPECT_EQ(after("sysctl -qw net.ipv4.conf.first.forwarding=1 net.ipv6.conf.first.disable_ipv6=1"),
             (Intake{.mtu = 1400, .ipv6 = false}));
   EXPECT_THAT(driver_->limits(), says("first of ToR 0 has IPv6 off"));
-  EXPECT_FALSE(after("ip link set first-far down").any());
+  EXPECT_EQ(after("sysctl -qw net.ipv4.conf.first.rp_filter=1"), Intake::nothing(InterfaceState::kUp));
+  shell("sysctl -qw net.ipv4.conf.first.rp_filter=0");
+  EXPECT_EQ(after("ip link set first-far down"), Intake::nothing(InterfaceState::kNoCarrier));
   EXPECT_TRUE(after("ip link set first-far up").any());
-  EXPECT_FALSE(after("ip link set first down").any());
+  EXPECT_EQ(after("ip link set first down"), Intake::nothing(InterfaceState::kDown));
   EXPECT_EQ(driver_->intake(kSecond.spine), Intake{.mtu = 1500});
+}
+
+// A sender may have read a later tors.toml.
+TEST_F(LinuxDriverTest, RefusesAFamilyThatItWouldDiscardEvenIfItHasNoPrefixOfIt) {
+  shell("sysctl -qw net.ipv6.conf.first.disable_ipv6=1 net.ipv4.conf.second.rp_filter=1");
+  tors_[TorId(0)].prefixes = {"10.0.0.0/16"};
+  restart();
+  EXPECT_EQ(driver_->intake(kFirst.spine), (Intake{.mtu = 1500, .ipv6 = false}));
+  EXPECT_THAT(driver_->limits(), testing::ElementsAre(testing::EndsWith("has rp_filter on")));
+  tors_[TorId(0)].prefixes = {"fd00::/32"};
+  restart();
+  EXPECT_EQ(driver_->intake(kSecond.spine), (Intake{.mtu = 1500, .ipv4 = false}));
+  EXPECT_THAT(driver_->limits(), testing::ElementsAre(testing::EndsWith("has IPv6 off")));
 }
 
 }  // namespace

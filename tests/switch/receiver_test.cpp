@@ -7,7 +7,52 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-class Receiver : public Handshake {};
+class Receiver : public Handshake {
+ protected:
+  static constexpr Intake kNoCarrier = Intake::nothing(InterfaceState::kNoCarrier);
+
+  // What the leader is told once host 1 has said the same for `span`.
+  SwitchStatus status_after(Duration span, Intake intake) {
+    for (; span > 0s; span -= 50ms) {
+      switch_.wait(50ms);
+      send(0, {});
+      send(1, {.intake = intake});
+      switch_.deliver(kLeader, SwitchCommand{Token(1), kSwitchBoot, {epoch_, Token(1)}, epoch_});
+    }
+    return take_sent<SwitchStatus>(switch_.out, kLeader).back();
+  }
+};
+
+TEST_F(Receiver, WithNoCarrierKeepsItsPortsAndGetsItsCircuitOnceLightHasBroughtOne) {
+  SwitchStatus status = status_after(20s, kNoCarrier);
+  EXPECT_THAT(status.unreached, IsEmpty());
+  EXPECT_THAT(status.deaf, IsEmpty());
+  command({{0, 5}});
+  status = status_after(5s, kNoCarrier);
+  EXPECT_THAT(status.deaf, IsEmpty());
+  EXPECT_THAT(status.dark, ElementsAre(TorId(0)));
+  EXPECT_THAT(confirmed(), IsEmpty());
+  EXPECT_THAT(status_after(100ms, {}).dark, IsEmpty());
+  EXPECT_THAT(confirmed(), ElementsAre(Pair(0, 5)));
+}
+
+TEST_F(Receiver, ThatLightGivesNoCarrierIsGivenUpAndLaterTriedAgain) {
+  send(1, {.intake = kNoCarrier});
+  command({{0, 5}});
+  EXPECT_THAT(status_after(11s, kNoCarrier).deaf, testing::Contains(TorId(5)));
+  command({{0, kNoTor.value}});
+  EXPECT_THAT(status_after(50s, kNoCarrier).deaf, testing::Contains(TorId(5)));
+  EXPECT_THAT(switch_.record().limits, ElementsAre("light gave ToR 4 no carrier"));
+  EXPECT_THAT(status_after(11s, kNoCarrier).deaf, IsEmpty());
+  EXPECT_THAT(switch_.record().limits, IsEmpty());
+}
+
+TEST_F(Receiver, ThatRefusesEveryPacketMayStillSendUnlessItsInterfaceIsDown) {
+  const SwitchStatus status = status_after(1s, Intake::nothing(InterfaceState::kUp));
+  EXPECT_THAT(status.unreached, IsEmpty());
+  EXPECT_THAT(status.deaf, ElementsAre(TorId(4), TorId(5), TorId(6), TorId(7)));
+  EXPECT_THAT(status_after(1s, Intake::nothing()).unreached, ElementsAre(HostId(1)));
+}
 
 TEST_F(Receiver, ThatTakesNothingGetsNoCircuitUntilItDoes) {
   send(1, {.intake = Intake::nothing()});

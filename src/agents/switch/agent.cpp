@@ -141,6 +141,8 @@ Record SwitchAgent::record(Time now, const RecordRequest& request) const {
                                         unused[0].src,
                                         unused.size() > 1 ? ", nor can others on theirs" : ""));
   }
+  for (const HostId host : receivers_.given_up(now))
+    record.limits.push_back(fmt::format("light gave ToR {} no carrier", layout_.first_tor(host)));
   record.resumed_at = gate_.origin().resumed_at;
   if (request.known) events_.fill(request, record);
   return record;
@@ -158,6 +160,7 @@ Time SwitchAgent::report(Time now, Outbox& out) {
   news.round = gate_.round();
   news.unreached = sessions_.unreached(now);
   mover_.take_news(now, news);
+  receivers_.report(now, mover_.unreceived(), news);
   out.send(*leader_, std::move(news));
   owes_answer_ = false;
   said_serving_ = serving(now);

@@ -115,7 +115,9 @@ void HostSessions::sweep(Time now) {
 std::vector<HostId> HostSessions::unreached(Time now) const {
   std::vector<HostId> hosts;
   for (const HostId host : sessions_.ids()) {
-    if (now >= sessions_[host].followed_at + control_.quiet_after || !sessions_[host].intake.any())
+    const Session& session = sessions_[host];
+    if (now >= session.followed_at + control_.quiet_after ||
+        session.intake.interface == InterfaceState::kDown)
       hosts.push_back(host);
   }
   return hosts;

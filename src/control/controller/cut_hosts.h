@@ -20,7 +20,7 @@ class CutHosts {
   // `unreached` is sorted. Returns whether add_ports() has changed.
   bool update(Time now, const ControlSettings& control, std::span<const HostId> unreached,
               const IsFresh& fresh);
-  // `ports` is sorted, and stays so.
+  // Leaves `ports` sorted, with no repeats.
   void add_ports(const Layout& layout, std::vector<SwitchPort>& ports) const;
   // Whether an unreached host has not reported for a while either, so that no other spine would serve it
   // better.

@@ -47,7 +47,7 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
   if (status.serving) link.served = status.boot;
   verify(spine, link);
   update_usable(now, spine);
-  if (before.failed != status.failed) update_useless(spine);
+  if (before.failed != status.failed || before.deaf != status.deaf) update_useless(spine);
   if (planner_ != nullptr) pass_on_news(now, spine, before, status);
   if (status.device_silent) return;
   stalls_.heard();
@@ -124,6 +124,7 @@ void SwitchLinks::find_cut_hosts(Time now, const CutHosts::IsFresh& fresh) {
 void SwitchLinks::update_useless(SpineId spine) {
   Link& link = links_[spine];
   const std::vector<SwitchPort> before = std::exchange(link.useless, link.status.failed);
+  for (const TorId tor : link.status.deaf) link.useless.push_back({tor, true});
   link.cut.add_ports(layout_, link.useless);
   if (planner_ == nullptr) return;
   std::vector<SwitchPort> flipped;

@@ -20,27 +20,29 @@ TorLinks::TorLinks(const RealTor& tor, TorId self, const std::map<std::string, L
   for (const std::string& name : tor.circuit_interfaces) {
     Link& link = uplinks_.emplace_back(find("circuit", name));
     if (link.state.up) link.intake = judge(tor, link);
-    if (!link.state.carrier) link.intake = Intake::nothing();
+    if (link.intake.any() && !link.state.carrier) link.intake = Intake::nothing(InterfaceState::kNoCarrier);
   }
 }
 
-// A family in which the ToR has no network needs no limit, since nothing of it is sent here.
+// A family in which the ToR has no network is not worth a note. But it is judged too, as a sender may have
+// read a later tors.toml.
 Intake TorLinks::judge(const RealTor& tor, const Link& link) {
   const auto six = [](const std::string& prefix) { return prefix.contains(':'); };
   const bool has_ipv6 = std::ranges::any_of(tor.prefixes, six);
   const bool has_ipv4 = !std::ranges::all_of(tor.prefixes, six);
-  const auto limited = [&](bool holds, std::string_view why) {
-    if (holds) limits_.push_back(fmt::format("{} {}", link.title, why));
+  const auto limited = [&](bool holds, bool matters, std::string_view why) {
+    if (holds && matters) limits_.push_back(fmt::format("{} {}", link.title, why));
     return holds;
   };
   const LinkState& state = link.state;
-  limited(state.mtu < static_mtu_, fmt::format("has an MTU of {}, not {}", state.mtu, static_mtu_));
+  limited(state.mtu < static_mtu_, true, fmt::format("has an MTU of {}, not {}", state.mtu, static_mtu_));
   const Intake intake{
       .mtu = static_cast<std::uint16_t>(std::min<std::uint32_t>(state.mtu, Intake::kAnySize)),
-      .ipv4 = !limited(has_ipv4 && state.rp_filter, "has rp_filter on") &&
-              !limited(has_ipv4 && forwards_ipv4_ && !state.forwards_ipv4, "does not forward IPv4"),
-      .ipv6 = !limited(has_ipv6 && !state.ipv6, "has IPv6 off")};
-  return (has_ipv4 && intake.ipv4) || (has_ipv6 && intake.ipv6) ? intake : Intake::nothing();
+      .ipv4 = !limited(state.rp_filter, has_ipv4, "has rp_filter on") &&
+              !limited(forwards_ipv4_ && !state.forwards_ipv4, has_ipv4, "does not forward IPv4"),
+      .ipv6 = !limited(!state.ipv6, has_ipv6, "has IPv6 off")};
+  return (has_ipv4 && intake.ipv4) || (has_ipv6 && intake.ipv6) ? intake
+                                                                : Intake::nothing(InterfaceState::kUp);
 }
 
 Intake TorLinks::sendable(std::uint32_t index, Intake receiver) const {
