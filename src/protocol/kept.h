@@ -10,9 +10,9 @@
 namespace heliostat {
 
 // A part's name is also that of its file in the node's data folder.
-enum class KeptPart : std::uint8_t { kKeyring, kGeneration, kDrains };
+enum class KeptPart : std::uint8_t { kKeyring, kGeneration, kDrains, kOutsideAgent };
 constexpr auto enum_names(KeptPart) {
-  return std::to_array<std::string_view>({"keyring", "generation", "drains"});
+  return std::to_array<std::string_view>({"keyring", "generation", "drains", "outside-agent"});
 }
 
 // A part as a node finds it at boot.

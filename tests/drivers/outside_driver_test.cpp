@@ -177,6 +177,22 @@ TEST_F(OutsideDriverTest, ATorThatHasHadNoAgentReceives) {
   EXPECT_THAT(driver_->limits(), ElementsAre("no outside agent has connected for ToR 2"));
 }
 
+TEST_F(OutsideDriverTest, ARestartDoesNotForgetThatThereWasAnAgent) {
+  EXPECT_FALSE(out_.keep[KeptPart::kOutsideAgent]);
+  say(kHello);
+  const KeptRecord whole{out_.keep[KeptPart::kOutsideAgent].value()};
+  for (const KeptRecord& record : {whole, KeptRecord{.damaged = true}}) {
+    Boot boot{now_};
+    boot.kept[KeptPart::kOutsideAgent] = record;
+    driver_ = make_outside_driver(site_, kCircuit.src, AgentSocket::listen(path_).value(), *this, boot);
+    EXPECT_FALSE(driver_->intake(kCircuit.spine).any());
+    EXPECT_THAT(driver_->faults(), ElementsAre("the outside agent of ToR 2 has gone"));
+    connect_agent();
+    say(kHello);
+    EXPECT_EQ(driver_->intake(kCircuit.spine), Intake());
+  }
+}
+
 TEST_F(OutsideDriverTest, VouchesForNoDrainUntilAnEarlierProcessesLeasesHaveEnded) {
   pass(site_.fabric.control.lease);
   EXPECT_FALSE(driver_->drains_in_use());

@@ -25,7 +25,9 @@ class OutsideDriver final : public TorDriver {
         ports_(fabric_.demand_aware.spines),
         started_at_(boot.now),
         longest_lease_(fabric_.control.lease),
-        last_circuit_(boot.incarnation.value % kFirstCircuitLimit) {}
+        last_circuit_(boot.incarnation.value % kFirstCircuitLimit),
+        had_agent_(!boot.kept[KeptPart::kOutsideAgent].bytes.empty() ||
+                   boot.kept[KeptPart::kOutsideAgent].damaged) {}
 
   void extend_lease(SpineId spine, Time end, Duration length) override {
     ports_[port_of(spine)].lease_end = end;
@@ -79,6 +81,7 @@ class OutsideDriver final : public TorDriver {
       }
       heard_at_ = now;
       if (const Result<> outcome = take(*packet); !outcome) refuse(outcome.error().message, out);
+      if (greeted_ && !std::exchange(had_agent_, true)) out.keep[KeptPart::kOutsideAgent] = "connected";
     }
     return now;
   }
@@ -170,7 +173,7 @@ class OutsideDriver final : public TorDriver {
   Result<> act_on(const tor_api::Hello& hello) {
     if (hello.version != tor_api::kVersion)
       return bad_input("this program speaks version {}, not {}", tor_api::kVersion, hello.version);
-    greeted_ = had_agent_ = true;
+    greeted_ = true;
     socket_.send(
         encode(ToAgent::kWelcome,
                {self_.value, fabric_.tors, ports_.size(), static_cast<std::uint64_t>(fabric_.link.value),
@@ -224,9 +227,9 @@ class OutsideDriver final : public TorDriver {
   Time started_at_;
   Duration longest_lease_;
   std::uint64_t last_circuit_;
+  bool had_agent_;  // In this boot or an earlier one.
   Time now_ = kLongAgo;
   Time heard_at_ = kLongAgo;
-  bool had_agent_ = false;
   bool greeted_ = false;
   std::optional<std::uint64_t> agent_clock_;  // In its last Demand.
   bool asked_ = false;                        // A Demand has come since leases were last granted.
