@@ -144,6 +144,15 @@ TEST_F(Evidence, ACircuitIsLitOnlyWhileItsSwitchSaysSo) {
   EXPECT_FALSE(links_.lit(kCircuit));
 }
 
+TEST_F(Evidence, ADeafTorLosesOnlyItsReceivePort) {
+  say({.deaf = {kCircuit.src}});
+  EXPECT_FALSE(links_.failed(kCircuit));
+  say({.deaf = {kCircuit.dst}});
+  EXPECT_TRUE(links_.failed(kCircuit));
+  say({});
+  EXPECT_FALSE(links_.failed(kCircuit));
+}
+
 TEST_F(Evidence, AStatusSaysNothingOfPortsThatHaveChangedSince) {
   say({});
   commit_stage(2, 3);
