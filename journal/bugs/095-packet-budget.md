@@ -1,16 +1,33 @@
 # 95. The leader passed its packet budget
 
-**Found by** a run on many machines, as the journal records. Partly fixed.
+**Found by** a run on many machines, as the journal records. Fixed for replicas under demand that the budget can carry.
 
 **How it showed.** At an MTU of 1,500 the leader took 26,000 packets a second, against a budget of 25,000.
 
-**Cause.** Pacing counted writes, and did not pace collectors toward replicas at all.
+**Cause.** The budget was divided into writes. Rows take many packets a write, and bare acknowledgements come on top.
 
-**Fix.** A write is charged for its packets, up to three, and collectors keep the leader's pace. The cap is needed because a write takes all that is queued: with none, a connection whose bytes pass its share would wait ever longer.
+**Fix.** In three parts.
 
-**Still open.** In 32 namespaces, with 1,024 ToRs of `drift`, the budget cut to 3,000 and a loaded machine, the leader's peak fell from 5,465 to 4,482 (one run each, and the second build had other changes too). That is still over. The switch
-that runs the link model took over 50,000 in both runs, and hosts over 25,000, in emulation's own messages. A true ceiling has to shed bytes. Collectors could, as they merge rows; that is the next thing to try.
+1. A write is charged for up to three packets, and collectors keep the leader's pace.
+2. A replica counts its real packets every 20 ms. Past 90% of the budget it slows its connections, and tells their other ends in the stamps that they exchange anyway.
+3. Collectors together fill at most 55% of a replica's budget, by the connection's packet size. Rows merge while they wait.
 
-**Cost.** A connection that writes several packets at once waits up to three gaps, not one. What that does to retarget time at the default budget was not measured.
+I expected merging alone to do it. But on `drift` the rows are only half of the packets, and the small writes of switches and followers are what can give way cheaply.
 
-**Test.** `PlacementTest.TheLeaderStaysWithinTheBudgetWhenEachWriteTakesSeveralPackets`. No test shows the rest, which needs a network of small packets.
+These are the leader's packets in its busiest second, with 1,024 ToRs on one machine at an MTU of 1,500, and `stale_after_ms = 200`. A budget of 6,000 stands for 25,000 at 4,096 ToRs.
+Each is one run at a load average of 75 to 140, so the times say little.
+
+| Each added to the last | `drift`, 6,000 | `squeeze`, 6,000 | `drift`, 3,000 |
+|---|---|---|---|
+| Part 1 | 7,387 | 9,695 | 5,232 |
+| Part 2, down to a third of the pace | 5,685 | | 4,909 |
+| Part 3, with 60% | 5,694 | 7,061 | 4,116 |
+| Down to a sixth, and 55% | 5,543 | 5,948 | |
+
+**Cost.** Nothing while the budget has room. Beyond that, retargets wait: p50 went from 65 to 87 ms on `drift` and from 65 to 130 on `squeeze`, with several times as many needs unmet. Gaps there are four times those of the default budget.
+It was not measured between machines. The stamp has one more field.
+
+**Still open.** No row waits for half of `stale_after_ms`, and no heartbeat for a twelfth of the election timeout, so a budget that is too small for those is passed. The alternative is a cluster that stops planning.
+Large schedules and snapshots are not slowed. Nor are emulation's own messages: the switch that runs the link model took over 50,000 packets a second, and hosts over 25,000.
+
+**Tests.** `tests/live/budget_gauge_test.cpp`, and `tests/collector/update_pace_test.cpp`, where `ABudgetTooSmallForFreshRowsIsKeptToo` is expected to fail.

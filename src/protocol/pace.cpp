@@ -8,6 +8,8 @@ namespace {
 constexpr std::int64_t kPacedPercent = 85;
 // However slow the network, a connection keeps a third of its share of the budget.
 constexpr std::int64_t kMostSlackInGaps = 2;
+// One to a process that is short of budget keeps a sixth, unless so long a gap would pass for a fault.
+constexpr std::int64_t kMostRestraintInGaps = 5;
 
 // How many connections of a process may be busy at once. Those to static and rotor spines write about once a
 // frame period, and count for a quarter.
@@ -31,6 +33,10 @@ std::size_t busy_connections(const PacketBudget& budget, const Fabric& fabric, R
   return 0;
 }
 
+Duration most_restraint(const Fabric& fabric, Duration gap) {
+  return std::clamp(fabric.control.stuck_after / 4 - gap, kMostSlackInGaps * gap, kMostRestraintInGaps * gap);
+}
+
 }  // namespace
 
 Duration write_gap(const PacketBudget& budget, const Fabric& fabric, Role role) {
@@ -46,12 +52,14 @@ Pace::Pace(const PacketBudget& budget, const Fabric& fabric, Role one, Role othe
     const Duration longest = fabric.consensus.election_timeout / 12;
     gap_ = std::min(write_gap(budget, fabric, one) * 3 / 4, longest);
     most_slack_ = std::min(kMostSlackInGaps * gap_, longest - gap_);
+    most_restraint_ = std::min(kMostRestraintInGaps * gap_, longest - gap_);
     return;
   }
   if (one == Role::kClient || other == Role::kClient) return;
   if (steers(one) && steers(other)) {
     gap_ = write_gap(budget, fabric, Role::kController);
     most_slack_ = kMostSlackInGaps * gap_;
+    most_restraint_ = most_restraint(fabric, gap_);
     return;
   }
   const auto gap_of = [&](Role role, Role peer) {
@@ -59,6 +67,7 @@ Pace::Pace(const PacketBudget& budget, const Fabric& fabric, Role one, Role othe
   };
   gap_ = std::max(gap_of(one, other), gap_of(other, one));
   most_slack_ = kMostSlackInGaps * gap_;
+  most_restraint_ = most_restraint(fabric, gap_);
   // A little under the period, so that a sender who keeps to the period is not held.
   if (gap_ > 0s || one == Role::kGateway || other == Role::kGateway)
     hold_ = fabric.data_plane.frame_period * 9 / 10;

@@ -32,22 +32,28 @@ class Pace {
 
   [[nodiscard]] bool adapts() const { return most_slack_ > 0s; }
   // Widens the gap by the time for which packets queue on the way. Waiting here instead lets them merge.
-  void yield_to(Duration queueing) { slack_ = std::min(queueing, most_slack_); }
+  void yield_to(Duration queueing) { for_queues_ = std::min(queueing, most_slack_); }
+  // Widens it for a process at either end that is short of budget. At 100 the pace is its slowest.
+  void restrain(std::int64_t percent) { for_budget_ = most_restraint_ * percent / 100; }
 
   [[nodiscard]] Time due(bool urgent) const {
-    const Time earliest = paid_until_ - (kBurst - 1) * (gap_ + slack_);
+    const Time earliest = paid_until_ - (kBurst - 1) * (gap_ + slack());
     return urgent ? earliest : std::max(earliest, last_write_ + hold_);
   }
   // A write of several packets costs more, so the next ones merge and fill theirs.
   void wrote(Time now, std::int64_t packets = 1) {
     last_write_ = now;
-    paid_until_ = std::max(paid_until_, now) + gap_ + std::min(slack_ + (packets - 1) * gap_, most_slack_);
+    paid_until_ = std::max(paid_until_, now) + gap_ + std::max(std::min(for_queues_ + (packets - 1) * gap_, most_slack_), for_budget_);
   }
 
  private:
+  [[nodiscard]] Duration slack() const { return std::max(for_queues_, for_budget_); }
+
   Duration gap_{};
-  Duration slack_{};
+  Duration for_queues_{};
+  Duration for_budget_{};
   Duration most_slack_{};
+  Duration most_restraint_{};
   Duration hold_{};  // After a write, for frames that are not urgent.
   Time last_write_;
   Time paid_until_;  // Each packet costs one gap.

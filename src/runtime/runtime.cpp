@@ -48,6 +48,9 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
     runtime.node_->disconnected(clock_now(), peer);
     runtime.tick_at_ = kAtOnce;
   };
+  runtime.transport_->handlers.sized_packets = [&runtime](NodeId peer, std::size_t bytes) {
+    runtime.node_->sized_packets(peer, bytes);
+  };
   return made;
 }
 

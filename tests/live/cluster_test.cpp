@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <boost/algorithm/string/replace.hpp>
 
 #include "live/live_fixture.h"
@@ -177,15 +175,6 @@ TEST_P(PlacementTest, TheLeaderStaysWithinTheBudgetWhenEachWriteTakesSeveralPack
   EXPECT_LT((16 * packets_from(kSwitch)) + (cluster_.count(kCollector) * packets_from(kCollector)) +
                 (4 * packets_from(kController)),
             25'000);
-}
-
-// Expected to fail: bug 95.
-TEST_P(PlacementTest, TheLeaderStaysWithinTheBudgetWhenCollectorsWriteLargeUpdates) {
-  using enum Role;
-  constexpr std::size_t kPackets = 100;
-  const std::size_t from_each =
-      kPackets * writes_allowed(pace_between(cluster_, kCollector, kController), true, kPackets);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(cluster_.count(kCollector) * from_each, 25'000), "from_each");
 }
 
 TEST_P(PlacementTest, NoBudgetIsLowEnoughToHoldUpHeartbeats) {

@@ -46,6 +46,7 @@ class Driver {
     node_->disconnected(now, peer);
     due_ = node_->tick(now, out);
   }
+  void size_packets(NodeId peer, std::size_t bytes) { node_->sized_packets(peer, bytes); }
   // Makes durable what the node has asked to keep.
   void sync_store() {
     for (const KeptPart part : all_values<KeptPart>()) {

@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "base/work_list.h"
 #include "control/collector/row_change.h"
+#include "control/collector/update_pace.h"
 
 namespace heliostat {
 namespace {
@@ -49,14 +50,23 @@ class Collector final : public Node {
                message);
   }
 
+  void sized_packets(NodeId peer, std::size_t bytes) override {
+    if (peer.role == Role::kController) paces_[peer] = UpdatePace(site_, bytes);
+  }
+
   Time tick(Time now, Outbox& out) override {
     std::erase_if(feeds_, [&](const auto& entry) {
       return now > entry.second.asked_at + kHeartbeatsOfInterest * control_.heartbeat();
     });
     Time next = kNever;
     for (auto& [replica, feed] : feeds_) {
-      if (now >= feed.due()) send(now, replica, feed, out);
-      next = std::min(next, feed.due());
+      UpdatePace& pace = paces_[replica];
+      if (now >= std::max(feed.due(), pace.due())) {
+        Message update = next_update(now, replica, feed);
+        pace.sent(now, update);
+        out.send(replica, std::move(update));
+      }
+      next = std::min(next, std::max(feed.due(), pace.due()));
     }
     return next;
   }
@@ -188,7 +198,7 @@ class Collector final : public Node {
     return now > since + control_.quiet_after + control_.report_period;
   }
 
-  void send(Time now, NodeId replica, Feed& feed, Outbox& out) {
+  DemandUpdate next_update(Time now, NodeId replica, Feed& feed) {
     DemandUpdate update{
         .collector = boot_, .sequence = ++feed.sequence, .whole = std::exchange(feed.whole, false)};
     update.sent_at = now;
@@ -207,7 +217,7 @@ class Collector final : public Node {
       feed.ages_due = feed.leading ? next_multiple(now, period / 2)
                                    : next_multiple(now, period, period * (2 * replica.index + 1) / 10);
     }
-    out.send(replica, std::move(update));
+    return update;
   }
 
   [[nodiscard]] std::vector<HostAge> ages(Time now) const {
@@ -230,6 +240,7 @@ class Collector final : public Node {
   IdVector<TorId, StampedRow> passed_on_;
   IdVector<HostId, Host> hosts_;
   std::map<NodeId, Feed> feeds_;
+  std::map<NodeId, UpdatePace> paces_;
   std::optional<ReplicaId> leader_;
   std::optional<HostOrders> orders_;
   Time ordered_at_ = kLongAgo;

@@ -15,7 +15,7 @@ enum class FrameKind : std::uint8_t {
   kUsageRequest,  // From a client: the time by its clock.
   kUsage,         // An encoded ProcessUsage.
   kRestart,       // From a client: exit, for the supervisor to start the process again.
-  kStamp,         // A QueueGauge::Stamp, between the two ends of a paced connection.
+  kStamp,         // Between the two ends of a paced connection: see mesh.cpp.
   kKeyring,       // Between processes: an encoded HeldKeyring, or nothing to ask for one.
   kWelcome,       // To a client: its credential is accepted, and there is room for it.
 };

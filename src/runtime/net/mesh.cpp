@@ -16,6 +16,12 @@ constexpr Duration kConnectPatience = 500ms;
 // Short while a peer may be restarting, and longer once it has stayed away.
 Duration pause_between_dials(Duration down_for) { return std::clamp<Duration>(down_for / 100, 10ms, 250ms); }
 
+// The payload of FrameKind::kStamp.
+struct PaceStamp {
+  QueueGauge::Stamp times;
+  std::int64_t restraint_percent = 0;
+};
+
 template <class T>
 std::string_view bytes_of(const T& value) {
   static_assert(std::has_unique_object_representations_v<T>);
@@ -30,6 +36,8 @@ Mesh::Mesh(EventLoop& loop, const Cluster& cluster, NodeId self, const TlsContex
       self_(self),
       tls_(tls),
       listener_(listener),
+      // Others may carry emulated traffic, for which no pace would make room.
+      budget_(self.role == Role::kController ? cluster.packet_budget : 0),
       acceptor_(loop, tls, counters_, [this](auto& connection) { return admit(connection); }) {}
 
 Result<> Mesh::listen(const Address& address) {
@@ -128,6 +136,7 @@ void Mesh::list(Peer& peer) {
 
 Time Mesh::flush(Time now) {
   Time next = acceptor_.end_turn(now);
+  if (budget_.due(now)) hold_to_budget(now);
   const std::uint64_t frames_before = counters_.frames_out;
   settling_.clear();
   settling_.swap(unsettled_);
@@ -143,6 +152,13 @@ Time Mesh::flush(Time now) {
     next = std::min(next, due);
   }
   return counters_.frames_out == frames_before ? next : now;  // The listener may have answered a loss.
+}
+
+void Mesh::hold_to_budget(Time now) {
+  for (const auto& [id, peer] : peers_) {
+    if (std::exchange(peer->uncounted, false) && peer->connection) peer->connection->count_packets();
+  }
+  budget_.count(now, counters_.packets);
 }
 
 void Mesh::write_urgent(Time now) {
@@ -179,12 +195,14 @@ Time Mesh::settle(Peer& peer, Time now) {
 
 Time Mesh::write(Peer& peer, Time now) {
   if (peer.queued.empty() || peer.write_error) return kNever;
+  peer.pace.restrain(std::max(budget_.restraint_percent(), peer.restraint_percent));
   const Time due = peer.pace.due(peer.queued_urgent);
   if (now < due) return due;
-  if (const auto stamp = peer.pace.adapts() ? peer.gauge.stamp(now) : std::nullopt) {
-    peer.queued += bytes_of(FrameHeader{sizeof *stamp, FrameKind::kStamp});
-    peer.queued += bytes_of(*stamp);
+  if (const auto times = peer.pace.adapts() ? peer.gauge.stamp(now) : std::nullopt) {
+    peer.queued += bytes_of(FrameHeader{sizeof(PaceStamp), FrameKind::kStamp});
+    peer.queued += bytes_of(PaceStamp{*times, budget_.restraint_percent()});
   }
+  peer.uncounted = true;
   if (Result<> sent = peer.connection->send(peer.queued); !sent) {
     peer.write_error = std::move(sent.error());
     return now;
@@ -268,6 +286,7 @@ void Mesh::attach(Peer& peer, std::unique_ptr<Connection> connection) {
   peer.connection = std::move(connection);
   peer.connection->on_ready(on_ready);
   peer.packet_bytes = bytes_per_packet(peer.connection->socket());
+  if (!peer.client) listener_.on_packet_size(peer.id, peer.packet_bytes);
   const bool small_packets = has_small_packets(peer.connection->socket());
   if (const auto wait = resend_floor(cluster_.site->fabric, self_.role, peer.id.role, small_packets))
     peer.connection->resend_after(*wait);
@@ -279,6 +298,7 @@ void Mesh::attach(Peer& peer, std::unique_ptr<Connection> connection) {
 
 Result<> Mesh::serve(Peer& peer) {
   Connection& connection = *peer.connection;
+  peer.uncounted = true;
   HELIO_TRY(connection.exchange());
   if (!peer.established) {
     if (!connection.peer()) return {};
@@ -303,11 +323,13 @@ Result<> Mesh::serve(Peer& peer) {
 }
 
 void Mesh::take_stamp(Peer& peer, std::string_view bytes) {
-  std::array<char, sizeof(QueueGauge::Stamp)> raw{};
+  std::array<char, sizeof(PaceStamp)> raw{};
   if (bytes.size() != raw.size()) return refuse(Refusal::kMalformed);
   --counters_.frames_in;  // It is no message.
   bytes.copy(raw.data(), raw.size());
-  peer.gauge.take(clock_now(), std::bit_cast<QueueGauge::Stamp>(raw));
+  const auto stamp = std::bit_cast<PaceStamp>(raw);
+  peer.gauge.take(clock_now(), stamp.times);
+  peer.restraint_percent = std::clamp<std::int64_t>(stamp.restraint_percent, 0, 100);
   peer.pace.yield_to(peer.gauge.queueing());
 }
 
@@ -320,6 +342,7 @@ void Mesh::reset(Peer& peer) {
   peer.write_error.reset();
   recycle(peer.queued);
   peer.largest_frame = 0;
+  peer.restraint_percent = 0;
   peer.down_since = std::min(peer.down_since, now);
   peer.deadline = now + pause_between_dials(now - peer.down_since);
   list(peer);

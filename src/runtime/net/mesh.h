@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "runtime/net/acceptor.h"
+#include "runtime/net/budget_gauge.h"
 #include "runtime/net/link_rules.h"
 #include "runtime/net/local_socket.h"
 #include "runtime/net/queue_gauge.h"
@@ -26,6 +27,8 @@ class Mesh {
     virtual void on_frame(NodeId from, const Frame& frame) = 0;
     // With a process, and never a client.
     virtual void on_connected(NodeId peer) = 0;
+    // Likewise.
+    virtual void on_packet_size(NodeId peer, std::size_t bytes) = 0;
     // The connection broke, or could not be opened for frames that were waiting.
     virtual void on_lost(NodeId peer) = 0;
   };
@@ -77,6 +80,8 @@ class Mesh {
     Pace pace;
     std::size_t packet_bytes = 1;
     QueueGauge gauge;
+    std::int64_t restraint_percent = 0;  // Its own, by its last stamp.
+    bool uncounted = false;  // The connection has been used since its packets were counted.
     std::optional<ClientProof> client;
     std::unique_ptr<LocalQuery> query;  // Comes before the connection, on one machine.
     std::unique_ptr<Connection> connection;
@@ -100,6 +105,7 @@ class Mesh {
   Peer* reachable(NodeId id);
   void finish_frame(Peer& peer, std::size_t start, FrameHeader header);
   void list(Peer& peer);
+  void hold_to_budget(Time now);
   Time settle(Peer& peer, Time now);
   Time write(Peer& peer, Time now);
   void dial(Peer& peer, bool may_move_to_local);
@@ -119,6 +125,7 @@ class Mesh {
   const TlsContext& tls_;
   Listener& listener_;
   NetCounters counters_;
+  BudgetGauge budget_;
   Acceptor acceptor_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<Peer>> peers_;
   std::vector<Peer*> unsettled_;  // Those that flush() has to look at.

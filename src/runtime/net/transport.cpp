@@ -113,6 +113,10 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     if (handlers.connected) handlers.connected(peer, false);
   }
 
+  void on_packet_size(NodeId peer, std::size_t bytes) override {
+    if (handlers.sized_packets) handlers.sized_packets(peer, bytes);
+  }
+
   void on_lost(NodeId peer) override {
     restoring_.erase(peer);
     routing_->lost(peer);
