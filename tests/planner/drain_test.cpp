@@ -74,6 +74,79 @@ TEST(DrainedPorts, APairKeepsTheCircuitsThatItsOwnRoutesCannotReplace) {
   EXPECT_EQ(rig.circuits(0, 1), 0);
 }
 
+// Pairs with one circuit each, on a spine that is then drained. Returns how many stay.
+std::size_t circuits_kept(Fabric fabric, const std::vector<DemandRow>& rows, std::vector<Drain> parts = {}) {
+  fabric.planner.policy = Policy::kNone;
+  std::vector<Rig::Link> links;
+  for (const DemandRow& row : rows) {
+    for (const PairDemand& pair : row.pairs) links.push_back({0, row.src.value, pair.dst.value});
+  }
+  Rig rig(fabric, links);
+  rig.report(rows);
+  parts.push_back({.spine = rig.spine(0)});
+  drain(rig, parts);
+  rig.run(200ms);
+  return rig.wiring().circuits().size();
+}
+
+DemandRow sending(int src, int dst, Rate rate) { return {.src = TorId(src), .pairs = {{TorId(dst), rate}}}; }
+
+Fabric fabric_with(std::size_t tors, std::size_t statics, std::size_t rotors) {
+  Fabric fabric = fabric_of(tors, 1);
+  fabric.statics.spines = statics;
+  fabric.rotors.spines = rotors;
+  return fabric;
+}
+
+TEST(DrainedPorts, PairsWhoseStaticRoutesShareLinksShareTheirRoom) {
+  const auto three_of = [](Rate rate) { return std::vector{sending(0, 12, rate), sending(1, 13, rate), sending(2, 14, rate)}; };
+  EXPECT_EQ(circuits_kept(fabric_with(24, 2, 0), {sending(0, 12, gbps(90))}), 0);
+  EXPECT_GT(circuits_kept(fabric_with(24, 2, 0), three_of(gbps(90))), 0);
+  EXPECT_EQ(circuits_kept(fabric_with(24, 2, 0), three_of(gbps(40))), 0);
+}
+
+TEST(DrainedPorts, SpreadTrafficTakesRoomOnEveryLinkOfALongRoute) {
+  std::vector<DemandRow> rows{sending(0, 12, gbps(90))};
+  for (int src = 1; src < 24; ++src) rows.push_back({.src = TorId(src), .remainder = gbps(10)});
+  EXPECT_EQ(circuits_kept(fabric_with(24, 2, 0), rows), 1);
+}
+
+TEST(DrainedPorts, ASendersDrainedRotorPortsHaveNoRoom) {
+  const std::vector<Drain> ports{{SpineId(2), TorId(0)}, {SpineId(3), TorId(0)}, {SpineId(4), TorId(0)}};
+  EXPECT_EQ(circuits_kept(fabric_with(17, 2, 4), {sending(0, 9, gbps(300))}), 0);
+  EXPECT_EQ(circuits_kept(fabric_with(17, 2, 4), {sending(0, 9, gbps(300))}, ports), 1);
+  EXPECT_EQ(circuits_kept(fabric_with(17, 2, 4), {sending(0, 9, gbps(100))}, ports), 0);
+}
+
+// A ToR takes no new circuit on a drained port, though the switch lights it.
+TEST(DrainedPorts, AReplacementThatIsDrainedBeforeItIsLitCountsForNothing) {
+  Fabric fabric = fabric_with(8, 1, 0);
+  fabric.demand_aware.spines = 2;
+  Rig rig(fabric, {{0, 0, 1}});
+  rig.demand(0, 1, gbps(95));
+  rig.run(50ms);
+  drain(rig, {{.spine = rig.spine(0)}});
+  rig.run(2ms);
+  ASSERT_TRUE(rig.has({1, 0, 1}));
+  drain(rig, {{.spine = rig.spine(0)}, {.spine = rig.spine(1)}});
+  rig.run(200ms);
+  EXPECT_THAT(rig.wiring().circuits(), testing::ElementsAre(rig.circuit({0, 0, 1})));
+}
+
+// The heavier pair gains nothing by it, as its old circuit still works.
+TEST(DrainedPorts, AReplacementEvictsNoPairWhoseTrafficHasNoRoom) {
+  Fabric fabric = fabric_with(8, 1, 0);
+  fabric.demand_aware.spines = 2;
+  Rig rig(fabric, {{0, 0, 1}, {1, 2, 1}});
+  rig.demand(0, 1, gbps(100));
+  rig.demand(2, 1, gbps(55));
+  rig.demand(3, 1, gbps(40));
+  rig.run(50ms);
+  drain(rig, {{.spine = rig.spine(0)}});
+  rig.run(500ms);
+  EXPECT_EQ(rig.changes(), 0);
+}
+
 TEST(DrainedPorts, TheyEmptyWhilePlanningIsPaused) {
   Rig rig(fabric_of(4, 2), {{0, 0, 1}, {1, 2, 3}});
   rig.planner().set_paused(true);

@@ -17,7 +17,10 @@ void DrainedPorts::set(Time now, const DrainSet& drains) {
   for (const TorId src : id_range<TorId>(0, tors)) {
     for_each_spine(board_.all_spines() & ~board_.ports().empty(sender(src)), [&](Spine spine) {
       const TorId dst = board_.ports().peer(sender(src), spine);
-      if (holds(drained[sender(src)] | drained[receiver(dst)], spine)) leaving_.push_back({spine, src, dst});
+      if (!holds(drained[sender(src)] | drained[receiver(dst)], spine)) return;
+      // A ToR takes no new circuit on a drained port, so one that is still dark must not be counted on.
+      if (!board_.lit({spine, src, dst})) return board_.connect({spine, src, kNoTor});
+      leaving_.push_back({spine, src, dst});
     });
   }
   board_.set_drained(std::move(drained));
@@ -61,7 +64,9 @@ bool DrainedPorts::may_go(Effort& effort, CrossConnect circuit) {
   if (lit != others) return false;
   board_.review(effort);
   ledger_.catch_up(effort);
-  return staging_.admit_drained(circuit);
+  const bool admitted = staging_.admit_drained(circuit);
+  effort.work += staging_.take_work();
+  return admitted;
 }
 
 }  // namespace heliostat::planning

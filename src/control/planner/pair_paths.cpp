@@ -1,17 +1,34 @@
 #include "control/planner/pair_paths.h"
 
-#include <boost/container/flat_map.hpp>
+#include <algorithm>
 
 namespace heliostat::planning {
+
+PairPaths::PairPaths(const Fabric& fabric)
+    : fabric_(fabric), topology_(fabric), router_(topology_), rotor_link_(fabric.rotor_link()) {
+  set_drained({});
+}
 
 void PairPaths::set_drained(const DrainSet& drains) {
   outages_ = Outages().with(fabric_, drains);
   router_.set_outages(outages_);
+  known_routes_.clear();
+  mean_hops_percent_.reset();
+  const auto in_service = [&](SpineId spine) { return !outages_.down(spine); };
+  usual_ports_ = {};
+  for (const SpineId spine : topology_.rotor_spines()) usual_ports_.rotors += in_service(spine) ? 1 : 0;
+  for (const SpineId spine : topology_.static_spines()) usual_ports_.statics += in_service(spine) ? 1 : 0;
+  fewer_ports_.clear();
+  for (const auto& [spine, tor] : drains.parts) {
+    if (!spine || !tor || !in_service(*spine) || fabric_.kind_of(*spine) == SpineKind::kDemandAware) continue;
+    Ports& ports = fewer_ports_.try_emplace(*tor, usual_ports_).first->second;
+    --(fabric_.kind_of(*spine) == SpineKind::kRotor ? ports.rotors : ports.statics);
+  }
 }
 
-std::int64_t PairPaths::slots(TorId src, TorId dst) const {
+std::int64_t PairPaths::slots(TorId src, TorId dst, bool drained_ports) const {
   return std::ranges::count_if(topology_.rotor_links(src, dst), [&](Topology::RotorLink link) {
-    return !outages_.down(link.spine) && !outages_.bars(link.spine, src, dst);
+    return !outages_.down(link.spine) && (drained_ports || !outages_.bars(link.spine, src, dst));
   });
 }
 
@@ -28,7 +45,7 @@ PairPaths::Relays PairPaths::relays(TorId src, TorId dst) const {
     const std::int64_t onward = relay == dst                          ? first
                                 : outages_.drains.has({.tor = relay}) ? 0
                                                                       : slots(relay, dst);
-    all += first;
+    all += has_drained_ports() ? slots(src, relay, true) : first;
     if (onward == 0) continue;
     usable += first;
     found.skew_percent = std::max(found.skew_percent, 100 * first / onward);
@@ -37,19 +54,48 @@ PairPaths::Relays PairPaths::relays(TorId src, TorId dst) const {
   return found;
 }
 
-Rate PairPaths::static_rate(TorId src, TorId dst) {
-  boost::container::flat_map<std::pair<TorId, SpineId>, std::int64_t> routes_on;
-  std::int64_t routes = 0;
-  std::int64_t most = 1;
+const PairPaths::Routes& PairPaths::static_routes(TorId src, TorId dst) {
+  constexpr std::size_t kMostKnown = 4096;
+  if (const auto known = known_routes_.find({src, dst}); known != known_routes_.end()) return known->second;
+  if (known_routes_.size() == kMostKnown) known_routes_.clear();
+  Routes& routes = known_routes_[{src, dst}];
   for (const SpineId first : topology_.static_spines()) {
     const StaticRoute route = router_.route_via(src, first, dst);
-    routes += route.empty() ? 0 : 1;
+    routes.count += route.empty() ? 0 : 1;
     for (TorId at = src; const SpineId spine : route) {
-      most = std::max(most, ++routes_on[{at, spine}]);
+      routes.links.push_back(static_cast<Link>((at.value * fabric_.statics.spines) + spine.value));
       at = topology_.static_dst(spine, at);
     }
   }
-  return fabric_.link * routes / most;
+  std::ranges::sort(routes.links);
+  return routes;
+}
+
+Rate PairPaths::static_rate(TorId src, TorId dst) {
+  const Routes& routes = static_routes(src, dst);
+  std::int64_t most = 1;
+  for (const Link link : routes.links) most = std::max(most, std::ssize(std::ranges::equal_range(routes.links, link)));
+  return fabric_.link * routes.count / most;
+}
+
+// The routes' length is sampled, as a fabric with few static spines is far from an ideal expander.
+Rate PairPaths::on_each_static_link(Rate spread) {
+  constexpr std::size_t kSamples = 32;
+  constexpr std::size_t kStride = 7919;
+  const std::size_t tors = fabric_.tors;
+  if (spread == Rate() || usual_ports_.statics == 0) return {};
+  if (!mean_hops_percent_) {
+    std::int64_t hops = 0;
+    std::int64_t count = 0;
+    for (std::size_t sample = 0; sample < kSamples; ++sample) {
+      const std::size_t src = sample * kStride % tors;
+      const Routes& routes = static_routes(TorId(src), TorId((src + 1 + (sample * (tors - 1) / kSamples)) % tors));
+      hops += std::ssize(routes.links);
+      count += routes.count;
+    }
+    mean_hops_percent_ = 100 * hops / std::max<std::int64_t>(count, 1);
+  }
+  return spread * *mean_hops_percent_ / 100 / (static_cast<std::int64_t>(tors) * usual_ports_.statics);
 }
 
 }  // namespace heliostat::planning

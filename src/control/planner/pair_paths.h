@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "fabric/static_router.h"
 
 namespace heliostat::planning {
@@ -8,15 +10,23 @@ namespace heliostat::planning {
 class PairPaths {
  public:
   struct Relays {
-    std::int64_t usable_percent =
-        0;  // Of the sender's working rotor slots, those that lead on to the receiver.
+    // Of the sender's slots on the rotors that are in service, those that lead on to the receiver.
+    std::int64_t usable_percent = 0;
     // A sender fills its slots evenly. So a relay that it reaches in two, and that has one slot onward, is
     // loaded to 200% of the others.
     std::int64_t skew_percent = 100;
   };
 
+  // A static link, by the ToR and the spine that it leaves by.
+  using Link = std::uint32_t;
+  // One for each of the sender's static uplinks that leads to the receiver.
+  struct Routes {
+    std::int64_t count = 0;
+    std::vector<Link> links;  // Sorted. Each as often as routes use it.
+  };
+
   // `fabric` outlives this.
-  explicit PairPaths(const Fabric& fabric) : fabric_(fabric), topology_(fabric), router_(topology_) {}
+  explicit PairPaths(const Fabric& fabric);
   PairPaths(const PairPaths&) = delete;
   PairPaths& operator=(const PairPaths&) = delete;
 
@@ -24,14 +34,41 @@ class PairPaths {
   [[nodiscard]] Relays relays(TorId src, TorId dst) const;
   // The rate at which the busiest link is full, when the pair sprays its traffic over all static uplinks.
   [[nodiscard]] Rate static_rate(TorId src, TorId dst);
+  // Valid until the next call.
+  const Routes& static_routes(TorId src, TorId dst);
+  // The mean load, when so much goes from all ToRs to all others.
+  Rate on_each_static_link(Rate spread);
+
+  // What drains have left of a ToR's ports, each way.
+  [[nodiscard]] Rate rotors_at(TorId tor) const { return rotor_link_ * ports_at(tor).rotors; }
+  [[nodiscard]] Rate statics_at(TorId tor) const { return fabric_.link * ports_at(tor).statics; }
+  // Of those on the rotors that are in service.
+  [[nodiscard]] std::int64_t rotor_ports_percent(TorId tor) const {
+    return 100 * ports_at(tor).rotors / std::max<std::int64_t>(usual_ports_.rotors, 1);
+  }
+  [[nodiscard]] bool has_drained_ports() const { return !fewer_ports_.empty(); }
 
  private:
-  [[nodiscard]] std::int64_t slots(TorId src, TorId dst) const;
+  struct Ports {
+    std::int64_t rotors = 0;
+    std::int64_t statics = 0;
+  };
+
+  [[nodiscard]] const Ports& ports_at(TorId tor) const {
+    const auto found = fewer_ports_.find(tor);
+    return found != fewer_ports_.end() ? found->second : usual_ports_;
+  }
+  [[nodiscard]] std::int64_t slots(TorId src, TorId dst, bool drained_ports = false) const;
 
   const Fabric& fabric_;
   Topology topology_;
   StaticRouter router_;
   Outages outages_;
+  Rate rotor_link_;
+  Ports usual_ports_;
+  std::map<TorId, Ports> fewer_ports_;
+  std::map<std::pair<TorId, TorId>, Routes> known_routes_;
+  std::optional<std::int64_t> mean_hops_percent_;
 };
 
 }  // namespace heliostat::planning

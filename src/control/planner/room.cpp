@@ -25,13 +25,51 @@ bool Room::admits(const Claim& claim) {
   const Case with{claim.victims, false, claim.overdue ? kFullPercent : kUsualPercent, claim.brief};
   const Case without{.once_lit = true, .percent = kFullPercent};
   if (!fits_fabric(with)) return claim.gainer && !fits_fabric(without);
-  return std::ranges::all_of(claim.victims, [&](const Victim& victim) {
+  const bool fits_tors = std::ranges::all_of(claim.victims, [&](const Victim& victim) {
     const TorPair pair = victim.circuit.pair();
     const bool may_fill_src = claim.gainer && (claim.overdue || claim.gainer->src == pair.src);
     const bool may_fill_dst = claim.gainer && (claim.overdue || claim.gainer->dst == pair.dst);
     return (fits_sender(pair, with) || (may_fill_src && !fits_sender(pair, without))) &&
            (fits_receiver(pair, with) || (may_fill_dst && !fits_receiver(pair, without)));
   });
+  return fits_tors && (!claim.ordered || claim.brief || fits_static_links(claim, with.percent));
+}
+
+StaticLoads::Result Room::static_loads(std::span<const Victim> victims) {
+  const Case terms{victims};
+  std::vector<StaticLoads::Offer> offers;
+  for (const TorId src : loads_.senders.ids()) {
+    for (const PairEntry& entry : board_.row(src).pairs) {
+      const TorPair pair{src, entry.dst};
+      if (const Rate rate = uncarried(pair, entry, terms); rate > Rate()) offers.push_back({pair, rate});
+    }
+    work_ += 1 + std::ssize(board_.row(src).pairs);
+  }
+  return statics_.of(std::move(offers));
+}
+
+// More traffic on the rotors pushes some of other senders' onto static links. A trace of that on a link that is
+// overfull anyway holds nothing back, or one such link would stop every drain.
+bool Room::fits_static_links(const Claim& claim, std::int64_t percent) {
+  constexpr std::int64_t kTracesInLink = 200;
+  const Rate link = board_.fabric().link;
+  Rate more;
+  for (const Victim& victim : claim.victims) more += victim.load;
+  if (!statics_.any(more)) return true;
+  const StaticLoads::Result with = static_loads(claim.victims);
+  const auto ample = [&](const auto& each) { return with.everywhere + each.second <= link * percent / 100; };
+  if (std::ranges::all_of(with.routed, ample)) return true;
+  const StaticLoads::Result without = static_loads({});
+  bool fits = true;
+  bool overfull = false;
+  for (const PairPaths::Link each : with.routed | std::views::keys) {
+    const Rate before = without.on(each);
+    const Rate added = with.on(each) - before;
+    const Rate room = std::min((link - before) * percent / 100, link * kFullPercent / 100 - before);
+    overfull = overfull || room < Rate();
+    fits = fits && added <= (before > link ? link / kTracesInLink : std::max(room, Rate()));
+  }
+  return fits || (claim.gainer && overfull);
 }
 
 Rate Room::uncarried(TorPair pair, const PairEntry& entry, const Case& terms) const {
@@ -72,12 +110,12 @@ Rate Room::mean_spread() const {
 // Evenly spread traffic takes one rotor hop. A pair's traffic takes two, or several static ones, and every
 // hop uses some ToR's uplink. So a side has its own links, less its share of what all ToRs relay for each
 // other.
-Rate Room::spare_beside(Rate spread, const Case& terms) const {
+Rate Room::spare_beside(TorId tor, Rate spread, const Case& terms) const {
   const Fabric& fabric = board_.fabric();
   const Rate total = loads_.total_unplanned + fabric.link * (terms.once_lit ? 0 : board_.draft().awaited());
   const Rate relayed =
       total / static_cast<std::int64_t>(fabric.tors) * (paths_.static_hops_percent - 100) / 100;
-  return std::max(Rate(), paths_.rotors + paths_.statics - relayed - spread) * terms.percent / 100;
+  return std::max(Rate(), pairs_.rotors_at(tor) + pairs_.statics_at(tor) - relayed - spread) * terms.percent / 100;
 }
 
 bool Room::absorbs(TorId tor, Rate excess, const Case& terms) const {
@@ -97,23 +135,23 @@ bool Room::fits_fabric(const Case& terms) const {
 }
 
 bool Room::fits_sender(TorPair pair, const Case& terms) const {
-  const Rate spare = spare_beside(board_.row(pair.src).remainder, terms);
+  const Rate spare = spare_beside(pair.src, board_.row(pair.src).remainder, terms);
   return absorbs(pair.src, sent_by(pair.src, terms) - spare, terms);
 }
 
 // With the routes that lead there. Relays have next to no buffer.
 bool Room::fits_receiver(TorPair pair, const Case& terms) {
   const Rate received = received_by(pair.dst, terms);
-  const Rate rotor_spare = std::max(paths_.rotors - mean_spread(), Rate());
+  const Rate rotor_spare = std::max(pairs_.rotors_at(pair.dst) - mean_spread(), Rate());
   const Rate overflow =
       PacketPaths::rotor_overflow(received, sent_by(pair.src, terms), rotor_spare * terms.percent / 100);
-  if (!absorbs(pair.dst, std::max(received - spare_beside(mean_spread(), terms), overflow), terms))
+  if (!absorbs(pair.dst, std::max(received - spare_beside(pair.dst, mean_spread(), terms), overflow), terms))
     return false;
 
   const Rate own = uncarried(pair, board_.row(pair.src).find(pair.dst), terms);
   if (own == Rate()) return true;
   const PairPaths::Relays relays = pairs_.relays(pair.src, pair.dst);
-  const Rate by_rotors = rotor_spare * relays.usable_percent / 100;
+  const Rate by_rotors = std::min(std::max(paths_.rotors - mean_spread(), Rate()) * relays.usable_percent / 100, rotor_spare);
   const Rate relayed = std::min(own, by_rotors);
   if (relays.skew_percent > 100 &&
       relayed * relays.skew_percent / 100 + std::min(received - own, rotor_spare - relayed) > rotor_spare)

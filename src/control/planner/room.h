@@ -5,7 +5,7 @@
 
 #include "control/planner/advisers/ledger.h"
 #include "control/planner/packet_paths.h"
-#include "control/planner/pair_paths.h"
+#include "control/planner/static_loads.h"
 
 namespace heliostat::planning {
 
@@ -16,7 +16,8 @@ struct Victim {
 };
 
 // The traffic must fit in the fabric as a whole, at each of its two ToRs, and on its pair's own routes. The
-// loads at a ToR are worked out from the newest rows, as the ledger may be a burst behind.
+// loads at a ToR are worked out from the newest rows, as the ledger may be a burst behind. What an operator
+// moves there for good must also fit on every static link, beside all other pairs' traffic.
 class Room {
  public:
   // The share of the spare capacity that a move may take. The rest is for traffic that starts during the dark
@@ -32,15 +33,18 @@ class Room {
     // overfull without the move, so those do not hold it back: the whole fabric's, this pair's ToRs', or any
     // once overdue.
     std::optional<TorPair> gainer;
+    bool ordered = false;  // By an operator, or for the sake of a drain.
   };
 
   // The arguments outlive this.
   Room(const Board& board, const Loads& loads)
-      : board_(board), loads_(loads), paths_(board.fabric()), pairs_(board.fabric()) {}
+      : board_(board), loads_(loads), paths_(board.fabric()), pairs_(board.fabric()), statics_(loads, pairs_) {}
 
   // Drained static and rotor parts have no room for anything.
   void set_drained(const DrainSet& drains);
   [[nodiscard]] bool admits(const Claim& claim);
+  // Of looking at the whole fabric, since the last call.
+  std::int64_t take_work() { return std::exchange(work_, 0); }
 
  private:
   // One way to count the load and the room.
@@ -55,16 +59,20 @@ class Room {
   [[nodiscard]] Rate sent_by(TorId src, const Case& terms) const;
   [[nodiscard]] Rate received_by(TorId dst, const Case& terms) const;
   [[nodiscard]] Rate mean_spread() const;
-  [[nodiscard]] Rate spare_beside(Rate spread, const Case& terms) const;
+  [[nodiscard]] Rate spare_beside(TorId tor, Rate spread, const Case& terms) const;
   [[nodiscard]] bool absorbs(TorId tor, Rate excess, const Case& terms) const;
   [[nodiscard]] bool fits_fabric(const Case& terms) const;
   [[nodiscard]] bool fits_sender(TorPair pair, const Case& terms) const;
   [[nodiscard]] bool fits_receiver(TorPair pair, const Case& terms);
+  [[nodiscard]] StaticLoads::Result static_loads(std::span<const Victim> victims);
+  [[nodiscard]] bool fits_static_links(const Claim& claim, std::int64_t percent);
 
   const Board& board_;
   const Loads& loads_;
   PacketPaths paths_;
   PairPaths pairs_;
+  StaticLoads statics_;
+  std::int64_t work_ = 0;
 };
 
 }  // namespace heliostat::planning

@@ -29,7 +29,12 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
   const bool brief = std::ranges::all_of(victims_, [&](const Victim& victim) {
     return std::ranges::count(move, victim.circuit.pair(), &CrossConnect::pair) > 0;
   });
-  if (!room_.admits({{victims_.data(), victims_.size()}, overdue, brief, gainer(move, mover)})) return false;
+  Room::Claim claim{{victims_.data(), victims_.size()}, overdue, brief, gainer(move, mover), mover == Mover::kOperator};
+  if (claim.gainer && on_drained_port(*claim.gainer)) {
+    claim.gainer.reset();  // Its old circuit still carries its traffic.
+    claim.ordered = true;
+  }
+  if (!room_.admits(claim)) return false;
   if (!counted) return true;
   // A disconnection is never reported lit, and a report can be lost with a switch, so holds also expire.
   const Time expires = now + (move.back().dst == kNoTor ? 1 : 3) * board_.flight_time();
@@ -42,7 +47,12 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
 }
 
 bool Staging::admit_drained(CrossConnect circuit) {
-  return room_.admits({.victims = std::array{Victim{circuit, Rate()}}});
+  return room_.admits({.victims = std::array{Victim{circuit, Rate()}}, .ordered = true});
+}
+
+bool Staging::on_drained_port(TorPair pair) const {
+  const Conditions& conditions = board_.conditions();
+  return conditions.ever_barred != 0 && (board_.ports().spines_of(pair) & (conditions.drained[sender(pair.src)] | conditions.drained[receiver(pair.dst)])) != 0;
 }
 
 // A policy makes only moves that gain.

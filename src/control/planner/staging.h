@@ -24,6 +24,7 @@ class Staging {
   // Whether a circuit on a drained port may go for good. The ledger already counts it as gone.
   bool admit_drained(CrossConnect circuit);
   void set_drained(const DrainSet& drains) { room_.set_drained(drains); }
+  std::int64_t take_work() { return room_.take_work(); }
   // How soon a refused move is worth offering again.
   [[nodiscard]] Duration retry_after() const { return board_.flight_time() / 12; }
 
@@ -41,6 +42,7 @@ class Staging {
   bool join_wave(Time now, std::int64_t count);
   [[nodiscard]] bool within_allowance(std::int64_t per_side) const;
   [[nodiscard]] std::optional<TorPair> gainer(std::span<const CrossConnect> move, Mover mover) const;
+  [[nodiscard]] bool on_drained_port(TorPair pair) const;
   void refill(Time now);
 
   const Board& board_;

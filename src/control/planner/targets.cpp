@@ -142,7 +142,9 @@ bool Targets::try_draft(Effort& effort, CrossConnect circuit, Time since) {
          (circuit.dst != kNoTor && awaits_replacement({receiver(circuit.dst), circuit.spine}))))
       return false;
     if (darkens) ledger_.catch_up(effort);
-    if (!staging_.admit(effort.now, {&circuit, 1}, since, Mover::kOperator)) return false;
+    const bool admitted = staging_.admit(effort.now, {&circuit, 1}, since, Mover::kOperator);
+    effort.work += staging_.take_work();
+    if (!admitted) return false;
     board_.connect(circuit);
     effort.urgent = true;
   }

@@ -1,0 +1,76 @@
+#include "control/planner/static_loads.h"
+
+#include <algorithm>
+
+namespace heliostat::planning {
+namespace {
+
+constexpr std::size_t kMostPairsRouted = 512;
+// Relays are not loaded evenly, so a sender turns to static spines a little before the mean says.
+constexpr std::int64_t kRotorsUsedPercent = 90;
+
+}  // namespace
+
+Rate StaticLoads::rotor_room(TorId src, Rate transit) const {
+  const Rate room = paths_.rotors_at(src) - loads_.senders[src].remainder - transit;
+  return std::max(room, Rate()) * kRotorsUsedPercent / 100;
+}
+
+bool StaticLoads::any(Rate more) const {
+  const Rate transit = (loads_.total_unplanned + more) / std::ssize(loads_.senders);
+  return paths_.has_drained_ports() || std::ranges::any_of(loads_.senders.ids(), [&](TorId src) {
+           return loads_.unplanned[sender(src)] + more > rotor_room(src, transit);
+         });
+}
+
+// Each ToR relays as much as the mean ToR sends to relays, which in turn depends on the room that this leaves.
+Rate StaticLoads::mean_transit(std::span<const Offer> offers) const {
+  IdVector<TorId, Rate> sent(loads_.senders.size());
+  Rate high;
+  for (const auto& [pair, rate] : offers) high = std::max(high, sent[pair.src] += rate);
+  Rate low;
+  for (int round = 0; round < 12; ++round) {
+    const Rate transit = (low + high) / 2;
+    Rate relayed;
+    for (const TorId src : sent.ids()) relayed += std::min(sent[src], rotor_room(src, transit));
+    (relayed / std::ssize(sent) > transit ? low : high) = transit;
+  }
+  return high;
+}
+
+// A sender's queues take turns, so the light ones go whole.
+void StaticLoads::take_off_rotors(std::span<Offer> of_sender, Rate transit) const {
+  std::ranges::sort(of_sender, {}, [](const Offer& offer) { return std::pair{offer.rate, offer.pair}; });
+  const Rate whole = rotor_room(of_sender.front().pair.src, transit);
+  Rate room = whole;
+  std::int64_t queues = std::ssize(of_sender);
+  for (auto& [pair, rate] : of_sender) {
+    const Rate taken = std::min({rate, room / queues--, whole * paths_.rotor_ports_percent(pair.dst) / 100});
+    room -= taken;
+    rate -= taken;
+  }
+}
+
+StaticLoads::Result StaticLoads::of(std::vector<Offer> offers) {
+  const Rate transit = mean_transit(offers);
+  for (auto from = offers.begin(); from != offers.end();) {
+    const auto to = std::find_if(from, offers.end(), [&](const Offer& each) { return each.pair.src != from->pair.src; });
+    take_off_rotors({std::exchange(from, to), to}, transit);
+  }
+  std::erase_if(offers, [](const Offer& offer) { return offer.rate == Rate(); });
+  std::ranges::sort(offers, std::greater(), [](const Offer& offer) { return std::pair{offer.rate, offer.pair}; });
+
+  Result loads;
+  Rate spread;
+  for (const TorId src : loads_.senders.ids())
+    spread += std::max(Rate(loads_.senders[src].remainder) - paths_.rotors_at(src), Rate());
+  for (const Offer& light : offers | std::views::drop(kMostPairsRouted)) spread += light.rate;
+  loads.everywhere = paths_.on_each_static_link(spread);
+  for (const auto& [pair, rate] : offers | std::views::take(kMostPairsRouted)) {
+    const PairPaths::Routes& routes = paths_.static_routes(pair.src, pair.dst);
+    for (const PairPaths::Link link : routes.links) loads.routed[link] += rate / routes.count;
+  }
+  return loads;
+}
+
+}  // namespace heliostat::planning

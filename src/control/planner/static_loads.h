@@ -1,0 +1,47 @@
+// What the traffic without circuits puts on each static link.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <span>
+
+#include "control/planner/advisers/loads.h"
+#include "control/planner/pair_paths.h"
+
+namespace heliostat::planning {
+
+// A sender fills its rotors first, and sprays the rest over its static uplinks. The heaviest pairs are followed
+// along their routes. The others, and evenly spread traffic, are taken to load all links alike.
+class StaticLoads {
+ public:
+  struct Offer {
+    TorPair pair;
+    Rate rate;
+  };
+  struct Result {
+    [[nodiscard]] Rate on(PairPaths::Link link) const {
+      const auto found = routed.find(link);
+      return everywhere + (found != routed.end() ? found->second : Rate());
+    }
+
+    Rate everywhere;
+    boost::unordered_flat_map<PairPaths::Link, Rate> routed;
+  };
+
+  // The arguments outlive this.
+  StaticLoads(const Loads& loads, PairPaths& paths) : loads_(loads), paths_(paths) {}
+
+  // Quickly, by the ledger, with `more` traffic at any one sender: whether anything might leave the rotors.
+  [[nodiscard]] bool any(Rate more) const;
+  // `offers` are grouped by sender.
+  Result of(std::vector<Offer> offers);
+
+ private:
+  [[nodiscard]] Rate rotor_room(TorId src, Rate transit) const;
+  [[nodiscard]] Rate mean_transit(std::span<const Offer> offers) const;
+  void take_off_rotors(std::span<Offer> of_sender, Rate transit) const;
+
+  const Loads& loads_;
+  PairPaths& paths_;
+};
+
+}  // namespace heliostat::planning
