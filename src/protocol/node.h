@@ -78,7 +78,8 @@ class Node {
   virtual void receive(Time now, NodeId from, Message message, Outbox& out) = 0;
   // A hint that the connection to a peer broke, as when its process dies. A silent failure gives none.
   virtual void disconnected(Time /*now*/, NodeId /*peer*/) {}
-  // A new connection to a peer carries so many bytes in a packet. The simulator has no packets, and never says.
+  // A new connection to a peer carries so many bytes in a packet. The simulator has no packets, and never
+  // says.
   virtual void sized_packets(NodeId /*peer*/, std::size_t /*bytes*/) {}
   virtual void disk_done(Time /*now*/, const DiskDone& /*done*/) {}
   // These bytes of Outbox::keep are durable. A write that fails is tried again, and may never succeed. Bytes

@@ -43,7 +43,8 @@ class Pace {
   // A write of several packets costs more, so the next ones merge and fill theirs.
   void wrote(Time now, std::int64_t packets = 1) {
     last_write_ = now;
-    paid_until_ = std::max(paid_until_, now) + gap_ + std::max(std::min(for_queues_ + (packets - 1) * gap_, most_slack_), for_budget_);
+    paid_until_ = std::max(paid_until_, now) + gap_ +
+                  std::max(std::min(for_queues_ + (packets - 1) * gap_, most_slack_), for_budget_);
   }
 
  private:

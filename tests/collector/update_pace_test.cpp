@@ -25,7 +25,7 @@ Flood flood(std::int64_t budget, std::size_t packet_bytes) {
   site.packet_budget = budget;
   Driver collector(make_collector(site, {kStart, Incarnation(9)}));
   collector.size_packets(kReplica, packet_bytes);
-  const auto rate_in = [](int period) { return gbps(100 * (1 + period % 7)); };
+  const auto rate_in = [](int period) { return gbps(100) * (1 + period % 7); };
   for (int period = 0; period < kPeriods; ++period) {
     std::vector<DemandRow> rows;
     for (const TorId tor : site.layout.tors_of(HostId(0))) {
@@ -33,7 +33,8 @@ Flood flood(std::int64_t budget, std::size_t packet_bytes) {
       for (int pair = 0; pair < 16; ++pair) row.pairs.push_back({TorId(2000 + pair), rate_in(period)});
     }
     collector.deliver(kReplica, DemandInterest{.leading = true});
-    collector.deliver(node_of(HostId(0)), Reports{.stamp = {Incarnation(1), period + 1U}, .rows = packed(rows)});
+    collector.deliver(node_of(HostId(0)),
+                      Reports{.stamp = {Incarnation(1), period + 1U}, .rows = packed(rows)});
     collector.wait(fabric.control.report_period);
   }
   collector.wait(fabric.control.stale_after / 2);
@@ -45,8 +46,10 @@ Flood flood(std::int64_t budget, std::size_t packet_bytes) {
     encode_message(update, encoded);
     if (update.sent_at < kStart + 1s)
       result.packets += kCollectors * static_cast<std::int64_t>(1 + (encoded.size() / packet_bytes));
-    result.longest_silence = std::max(result.longest_silence, update.sent_at - std::exchange(last, update.sent_at));
-    if (!update.rows.empty()) result.newest_arrived = Rate(update.rows[0].pairs[0].rate) == rate_in(kPeriods - 1);
+    result.longest_silence =
+        std::max(result.longest_silence, update.sent_at - std::exchange(last, update.sent_at));
+    if (!update.rows.empty())
+      result.newest_arrived = Rate(update.rows[0].pairs[0].rate) == rate_in(kPeriods - 1);
   }
   return result;
 }
@@ -54,8 +57,8 @@ Flood flood(std::int64_t budget, std::size_t packet_bytes) {
 TEST(UpdatePace, RowsMergeUntilTheyFitTheBudget) {
   EXPECT_GT(flood(0, 1448).packets, 25'000);
   const Flood paced = flood(25'000, 1448);
-  EXPECT_LT(paced.packets, 25'000 * 7 / 10);
-  EXPECT_GT(paced.packets, 25'000 / 2);
+  EXPECT_LT(paced.packets, 25'000 * 6 / 10);
+  EXPECT_GT(paced.packets, 25'000 * 4 / 10);
   EXPECT_TRUE(paced.newest_arrived);
 }
 

@@ -10,8 +10,9 @@ namespace {
 
 constexpr std::int64_t kBudget = 25'000;
 
-// The most packets that a leader takes in any second. Its 16 switches and 4 followers write whenever their pace
-// allows, and hear of its restraint a little late. From the second second on, so many packets of rows come too.
+// The most packets that a leader takes in any second. Its 16 switches and 4 followers write whenever their
+// pace allows, and hear of its restraint a little late. From the second second on, so many packets of rows
+// come too.
 std::int64_t busiest_second(std::int64_t of_rows, bool restraining) {
   constexpr Duration kStep = 50us;
   constexpr PacketBudget kShared{kBudget, 48, 5};
@@ -63,7 +64,9 @@ TEST_F(BudgetedReplica, ItsPeersLearnOfTheirPacketsSizeAndSlowDownOnceItIsOverBu
   Endpoint& replica = start(kReplica);
   Endpoint& client = start(kClient);
   std::size_t packet_bytes = 0;
-  collector.transport->handlers.sized_packets = [&](NodeId /*peer*/, std::size_t bytes) { packet_bytes = bytes; };
+  collector.transport->handlers.sized_packets = [&](NodeId /*peer*/, std::size_t bytes) {
+    packet_bytes = bytes;
+  };
   const auto flood_for = [&](Duration span) {
     const Time end = clock_now() + span;
     return eventually([&] {

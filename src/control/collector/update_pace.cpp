@@ -4,7 +4,7 @@ namespace heliostat {
 namespace {
 
 // Of the budget, for all collectors. A replica's other peers can slow down until they fit in the rest.
-constexpr std::int64_t kRowsPercent = 55;
+constexpr std::int64_t kRowsPercent = 45;
 // A share that was not used is kept for so long, so that a burst of rows goes at once.
 constexpr Duration kSavedFor = 80ms;
 

@@ -4,9 +4,9 @@
 
 namespace heliostat {
 
-// Keeps one collector's updates to one replica within its part of that replica's packet budget. A connection's
-// pace cannot, as it sends every byte that it is given. While an update waits here, a ToR's newer row replaces
-// its older one.
+// Keeps one collector's updates to one replica within its part of that replica's packet budget. A
+// connection's pace cannot, as it sends every byte that it is given. While an update waits here, a ToR's
+// newer row replaces its older one.
 class UpdatePace {
  public:
   // Nothing waits until the size of a packet is known.

@@ -18,7 +18,8 @@ void BudgetGauge::count(Time now, PacketCounts total) {
   const std::int64_t allowed = mul_div(kAimedPercent * percent, span.count(), Duration(1s).count());
   const std::int64_t most_debt = kMostDebtPercent * percent;
   const auto book = [&](std::int64_t& debt, std::uint64_t packets) {
-    debt = std::clamp<std::int64_t>(debt + (static_cast<std::int64_t>(packets) * kPartsOfPacket) - allowed, 0, most_debt);
+    debt = std::clamp<std::int64_t>(debt + (static_cast<std::int64_t>(packets) * kPartsOfPacket) - allowed, 0,
+                                    most_debt);
   };
   book(debt_in_, total.in - counted_.in);
   book(debt_out_, total.out - counted_.out);

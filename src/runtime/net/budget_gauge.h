@@ -6,10 +6,11 @@
 namespace heliostat {
 
 // Holds one process's packets against its budget. A connection's share of the budget is in writes, so large
-// writes and bare acknowledgements come on top. This says how far all its connections must slow down for those.
+// writes and bare acknowledgements come on top. This says how far all its connections must slow down for
+// those.
 //
-// Packets beyond nine tenths of the budget are a debt, and the restraint is full when that is a twentieth of a
-// second's. So no second passes the budget, unless the slowest pace is not slow enough.
+// Packets beyond nine tenths of the budget are a debt, and the restraint is full when that is a twentieth of
+// a second's. So no second passes the budget, unless the slowest pace is not slow enough.
 class BudgetGauge {
  public:
   static constexpr Duration kCountEvery = 20ms;

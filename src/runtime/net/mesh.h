@@ -81,7 +81,7 @@ class Mesh {
     std::size_t packet_bytes = 1;
     QueueGauge gauge;
     std::int64_t restraint_percent = 0;  // Its own, by its last stamp.
-    bool uncounted = false;  // The connection has been used since its packets were counted.
+    bool uncounted = false;              // The connection has been used since its packets were counted.
     std::optional<ClientProof> client;
     std::unique_ptr<LocalQuery> query;  // Comes before the connection, on one machine.
     std::unique_ptr<Connection> connection;

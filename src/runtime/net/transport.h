@@ -28,7 +28,8 @@ class Transport {
     // A process can now be reached. Frames may have been lost with no word of it, if it had been isolated.
     std::function<void(NodeId peer, bool was_isolated)> connected;
     std::function<void(NodeId from, std::string_view bytes)> keyring;
-    std::function<void(NodeId peer, std::size_t bytes)> sized_packets;  // Of each new connection to a process.
+    std::function<void(NodeId peer, std::size_t bytes)>
+        sized_packets;  // Of each new connection to a process.
   };
 
   // Listens, unless `self` is a client, which takes a credential with the permission. The loop and the
