@@ -99,7 +99,9 @@ Fabric fabric_with(std::size_t tors, std::size_t statics, std::size_t rotors) {
 }
 
 TEST(DrainedPorts, PairsWhoseStaticRoutesShareLinksShareTheirRoom) {
-  const auto three_of = [](Rate rate) { return std::vector{sending(0, 12, rate), sending(1, 13, rate), sending(2, 14, rate)}; };
+  const auto three_of = [](Rate rate) {
+    return std::vector{sending(0, 12, rate), sending(1, 13, rate), sending(2, 14, rate)};
+  };
   EXPECT_EQ(circuits_kept(fabric_with(24, 2, 0), {sending(0, 12, gbps(90))}), 0);
   EXPECT_GT(circuits_kept(fabric_with(24, 2, 0), three_of(gbps(90))), 0);
   EXPECT_EQ(circuits_kept(fabric_with(24, 2, 0), three_of(gbps(40))), 0);

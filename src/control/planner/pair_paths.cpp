@@ -74,7 +74,8 @@ const PairPaths::Routes& PairPaths::static_routes(TorId src, TorId dst) {
 Rate PairPaths::static_rate(TorId src, TorId dst) {
   const Routes& routes = static_routes(src, dst);
   std::int64_t most = 1;
-  for (const Link link : routes.links) most = std::max(most, std::ssize(std::ranges::equal_range(routes.links, link)));
+  for (const Link link : routes.links)
+    most = std::max(most, std::ssize(std::ranges::equal_range(routes.links, link)));
   return fabric_.link * routes.count / most;
 }
 
@@ -89,7 +90,8 @@ Rate PairPaths::on_each_static_link(Rate spread) {
     std::int64_t count = 0;
     for (std::size_t sample = 0; sample < kSamples; ++sample) {
       const std::size_t src = sample * kStride % tors;
-      const Routes& routes = static_routes(TorId(src), TorId((src + 1 + (sample * (tors - 1) / kSamples)) % tors));
+      const Routes& routes =
+          static_routes(TorId(src), TorId((src + 1 + (sample * (tors - 1) / kSamples)) % tors));
       hops += std::ssize(routes.links);
       count += routes.count;
     }

@@ -48,8 +48,8 @@ StaticLoads::Result Room::static_loads(std::span<const Victim> victims) {
   return statics_.of(std::move(offers));
 }
 
-// More traffic on the rotors pushes some of other senders' onto static links. A trace of that on a link that is
-// overfull anyway holds nothing back, or one such link would stop every drain.
+// More traffic on the rotors pushes some of other senders' onto static links. A trace of that on a link that
+// is overfull anyway holds nothing back, or one such link would stop every drain.
 bool Room::fits_static_links(const Claim& claim, std::int64_t percent) {
   constexpr std::int64_t kTracesInLink = 200;
   const Rate link = board_.fabric().link;
@@ -115,7 +115,8 @@ Rate Room::spare_beside(TorId tor, Rate spread, const Case& terms) const {
   const Rate total = loads_.total_unplanned + fabric.link * (terms.once_lit ? 0 : board_.draft().awaited());
   const Rate relayed =
       total / static_cast<std::int64_t>(fabric.tors) * (paths_.static_hops_percent - 100) / 100;
-  return std::max(Rate(), pairs_.rotors_at(tor) + pairs_.statics_at(tor) - relayed - spread) * terms.percent / 100;
+  return std::max(Rate(), pairs_.rotors_at(tor) + pairs_.statics_at(tor) - relayed - spread) * terms.percent /
+         100;
 }
 
 bool Room::absorbs(TorId tor, Rate excess, const Case& terms) const {
@@ -151,7 +152,8 @@ bool Room::fits_receiver(TorPair pair, const Case& terms) {
   const Rate own = uncarried(pair, board_.row(pair.src).find(pair.dst), terms);
   if (own == Rate()) return true;
   const PairPaths::Relays relays = pairs_.relays(pair.src, pair.dst);
-  const Rate by_rotors = std::min(std::max(paths_.rotors - mean_spread(), Rate()) * relays.usable_percent / 100, rotor_spare);
+  const Rate by_rotors =
+      std::min(std::max(paths_.rotors - mean_spread(), Rate()) * relays.usable_percent / 100, rotor_spare);
   const Rate relayed = std::min(own, by_rotors);
   if (relays.skew_percent > 100 &&
       relayed * relays.skew_percent / 100 + std::min(received - own, rotor_spare - relayed) > rotor_spare)

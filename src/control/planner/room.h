@@ -38,7 +38,11 @@ class Room {
 
   // The arguments outlive this.
   Room(const Board& board, const Loads& loads)
-      : board_(board), loads_(loads), paths_(board.fabric()), pairs_(board.fabric()), statics_(loads, pairs_) {}
+      : board_(board),
+        loads_(loads),
+        paths_(board.fabric()),
+        pairs_(board.fabric()),
+        statics_(loads, pairs_) {}
 
   // Drained static and rotor parts have no room for anything.
   void set_drained(const DrainSet& drains);

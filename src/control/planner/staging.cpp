@@ -29,7 +29,8 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
   const bool brief = std::ranges::all_of(victims_, [&](const Victim& victim) {
     return std::ranges::count(move, victim.circuit.pair(), &CrossConnect::pair) > 0;
   });
-  Room::Claim claim{{victims_.data(), victims_.size()}, overdue, brief, gainer(move, mover), mover == Mover::kOperator};
+  Room::Claim claim{
+      {victims_.data(), victims_.size()}, overdue, brief, gainer(move, mover), mover == Mover::kOperator};
   if (claim.gainer && on_drained_port(*claim.gainer)) {
     claim.gainer.reset();  // Its old circuit still carries its traffic.
     claim.ordered = true;
@@ -52,7 +53,9 @@ bool Staging::admit_drained(CrossConnect circuit) {
 
 bool Staging::on_drained_port(TorPair pair) const {
   const Conditions& conditions = board_.conditions();
-  return conditions.ever_barred != 0 && (board_.ports().spines_of(pair) & (conditions.drained[sender(pair.src)] | conditions.drained[receiver(pair.dst)])) != 0;
+  return conditions.ever_barred != 0 &&
+         (board_.ports().spines_of(pair) &
+          (conditions.drained[sender(pair.src)] | conditions.drained[receiver(pair.dst)])) != 0;
 }
 
 // A policy makes only moves that gain.

@@ -23,7 +23,8 @@ bool StaticLoads::any(Rate more) const {
          });
 }
 
-// Each ToR relays as much as the mean ToR sends to relays, which in turn depends on the room that this leaves.
+// Each ToR relays as much as the mean ToR sends to relays, which in turn depends on the room that this
+// leaves.
 Rate StaticLoads::mean_transit(std::span<const Offer> offers) const {
   IdVector<TorId, Rate> sent(loads_.senders.size());
   Rate high;
@@ -54,11 +55,13 @@ void StaticLoads::take_off_rotors(std::span<Offer> of_sender, Rate transit) cons
 StaticLoads::Result StaticLoads::of(std::vector<Offer> offers) {
   const Rate transit = mean_transit(offers);
   for (auto from = offers.begin(); from != offers.end();) {
-    const auto to = std::find_if(from, offers.end(), [&](const Offer& each) { return each.pair.src != from->pair.src; });
+    const auto to =
+        std::find_if(from, offers.end(), [&](const Offer& each) { return each.pair.src != from->pair.src; });
     take_off_rotors({std::exchange(from, to), to}, transit);
   }
   std::erase_if(offers, [](const Offer& offer) { return offer.rate == Rate(); });
-  std::ranges::sort(offers, std::greater(), [](const Offer& offer) { return std::pair{offer.rate, offer.pair}; });
+  std::ranges::sort(offers, std::greater(),
+                    [](const Offer& offer) { return std::pair{offer.rate, offer.pair}; });
 
   Result loads;
   Rate spread;

@@ -9,8 +9,8 @@
 
 namespace heliostat::planning {
 
-// A sender fills its rotors first, and sprays the rest over its static uplinks. The heaviest pairs are followed
-// along their routes. The others, and evenly spread traffic, are taken to load all links alike.
+// A sender fills its rotors first, and sprays the rest over its static uplinks. The heaviest pairs are
+// followed along their routes. The others, and evenly spread traffic, are taken to load all links alike.
 class StaticLoads {
  public:
   struct Offer {

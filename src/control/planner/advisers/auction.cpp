@@ -226,7 +226,8 @@ bool Auction::make(const Proposal& proposal, Need need, Time since, Effort& effo
     look_again(std::min(proven, next_search(effort.now, need, since)), need.pair);
     return false;
   }
-  const bool admitted = staging_.admit(effort.now, {proposal.move.data(), proposal.move.size()}, since, Mover::kPolicy);
+  const bool admitted =
+      staging_.admit(effort.now, {proposal.move.data(), proposal.move.size()}, since, Mover::kPolicy);
   effort.work += staging_.take_work();
   if (!admitted) {
     look_again(effort.now + staging_.retry_after(), need.pair);
