@@ -213,3 +213,16 @@ def test_a_flow_to_all_tors_whose_bytes_were_lost_is_unfinished(rehearse):
         faults=fault(90, "pause", target="switch:4") + fault(200, "kill", target="switch:4"),
     )
     assert summary["flows"]["unfinished"] == 1 or summary["bytes"]["delivered"] == 20_000
+
+
+@pytest.mark.xfail(strict=True, reason="bug 218")
+def test_updates_that_two_unnamed_exporters_send_every_second_count_once(heliostat, tmp_path):
+    (tmp_path / "m.csv").write_text("prefix,tor\n10.0.0.0/24,0\n10.0.1.0/24,1\n")
+    records = [f"2024-05-01 02:00:00.013,{second}.00{lag},17,10.0.0.5,40312,10.0.1.9,5004,150000000,0\n"
+               for second in range(1, 61) for lag in [0, 3]]
+    header = "firstSeen,duration,proto,srcAddr,srcPort,dstAddr,dstPort,inBytes,outBytes\n"
+    (tmp_path / "i.csv").write_text(header + "".join(records))
+    heliostat("trace", "import", "i.csv", "--format", "nfdump", "--map", "m.csv", "--utc", "--counters", "increments",
+              "--out", "o.csv")
+    rows = csv.DictReader((tmp_path / "o.csv").read_text().splitlines())
+    assert sum(int(row["bytes"]) for row in rows) == 60 * 150_000_000

@@ -1,0 +1,75 @@
+"""A replica that was forced alone while the switches were off, was then given up, and comes back."""
+
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from live_support import wait_until
+
+SURVIVORS = ["controller:1", "controller:2"]
+SWITCHES = ["switch:6", "switch:7"]
+FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+
+
+def start(rig, *names):
+    for name in names:
+        rig.start(name)
+
+
+def force(rig, *gone):
+    command = [rig.binary, "replica", "force-resume", *map(str, gone), "--cluster", rig.folder]
+    wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0)
+
+
+def force_both_sides(rig, monkeypatch, environment, resumes_alone=1):
+    """Leaves replica 0 paused, and a pin in the survivors' log. Only replica 0 has that environment."""
+    rig.healthy()
+    unedited = (rig.folder / "cluster.toml").read_text()
+    rig.cut_power(*SURVIVORS, *SWITCHES)
+    for _ in range(resumes_alone):
+        rig.cut_power("controller:0")
+        with monkeypatch.context() as patch:
+            for name, value in environment.items():
+                patch.setenv(name, value)
+            rig.start("controller:0")
+        force(rig, 1, 2)
+        rig.status_when(lambda status: status["leader"] == 0)
+    rig.signal("controller:0", signal.SIGSTOP)
+    (rig.folder / "cluster.toml").write_text(unedited)
+    start(rig, *SURVIVORS, *SWITCHES)
+    force(rig, 0)
+    rig.status_when(lambda status: status["accepting_schedules"])
+    rig.heliostat("schedule", "pin", 6, 0, 1)
+
+
+@pytest.mark.skipif(FAKETIME is None, reason="needs libfaketime")
+@pytest.mark.xfail(strict=True, reason="bug 215")
+def test_a_wrong_date_does_not_make_a_forced_resume_keep_the_log_that_was_given_up(rig, monkeypatch):
+    ahead = {"LD_PRELOAD": str(FAKETIME), "FAKETIME": "+3600", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    force_both_sides(rig, monkeypatch, ahead)
+    rig.cut_power("controller:0", *SURVIVORS, *SWITCHES)
+    start(rig, "controller:0", *SURVIVORS)
+    wait_until(lambda: all(rig.metric(name, "controller_leading") == 0 for name in ["controller:0", *SURVIVORS]))
+    command = [rig.binary, "replica", "force-resume", "--cluster", rig.folder]
+    refused = subprocess.run(command, capture_output=True).returncode != 0  # It may wait for the switches.
+    start(rig, *SWITCHES)
+    if refused:
+        force(rig)
+    assert rig.status_when(lambda status: status["leader"] is not None)["pins"] == 1
+
+
+@pytest.mark.xfail(strict=True, reason="bug 216")
+def test_commands_pass_over_a_leader_that_was_given_up(rig, monkeypatch):
+    force_both_sides(rig, monkeypatch, {}, resumes_alone=2)  # So that its generation is the higher.
+    rig.signal("controller:0", signal.SIGCONT)
+    wait_until(lambda: rig.metric("controller:0", "controller_leading"))
+    for _ in range(10):
+        for name in SURVIVORS:  # For a moment, so that replica 0 answers first.
+            rig.signal(name, signal.SIGSTOP)
+        command = subprocess.Popen([rig.binary, "schedule", "pause", "--cluster", rig.folder])
+        time.sleep(0.1)
+        for name in SURVIVORS:
+            rig.signal(name, signal.SIGCONT)
+        assert command.wait() == 0
