@@ -8,9 +8,10 @@
 namespace heliostat {
 
 // A ToR's interface to a demand-aware spine. Many have carrier only while a circuit brings them light.
-enum class InterfaceState : std::uint8_t { kUp, kNoCarrier, kDown };
+// With kUnlisted the agent drives no ToR at all, so light is all that a circuit can be asked for.
+enum class InterfaceState : std::uint8_t { kUp, kNoCarrier, kDown, kUnlisted };
 constexpr auto enum_names(InterfaceState) {
-  return std::to_array<std::string_view>({"up", "no carrier", "down"});
+  return std::to_array<std::string_view>({"up", "no carrier", "down", "unlisted"});
 }
 
 // The packets that a ToR can take from a circuit. By default, all.

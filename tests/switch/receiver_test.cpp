@@ -54,6 +54,17 @@ TEST_F(Receiver, ThatRefusesEveryPacketMayStillSendUnlessItsInterfaceIsDown) {
   EXPECT_THAT(status_after(1s, Intake::nothing()).unreached, ElementsAre(HostId(1)));
 }
 
+TEST_F(Receiver, ThatIsNotListedHoldsUpNoRequest) {
+  constexpr Intake kUnlisted = Intake::nothing(InterfaceState::kUnlisted);
+  send(1, {.intake = kUnlisted});
+  command({{0, 5}});
+  const SwitchStatus status = status_after(1s, kUnlisted);
+  EXPECT_THAT(status.unreached, IsEmpty());
+  EXPECT_THAT(status.dark, IsEmpty());
+  EXPECT_THAT(status.deaf, testing::Contains(TorId(5)));
+  EXPECT_THAT(confirmed(), IsEmpty());
+}
+
 TEST_F(Receiver, ThatTakesNothingGetsNoCircuitUntilItDoes) {
   send(1, {.intake = Intake::nothing()});
   command({{0, 5}, {1, 2}});

@@ -9,7 +9,7 @@ void ReceiverWatch::report(Time now, std::span<const Circuit> unreceived, Switch
   for (const Circuit& circuit : unreceived) {
     const HostId host = layout_.host_of(circuit.dst);
     const InterfaceState interface = sessions_.intake(host).interface;
-    if (interface == InterfaceState::kDown) continue;
+    if (interface == InterfaceState::kDown || interface == InterfaceState::kUnlisted) continue;
     status.dark.insert(std::ranges::lower_bound(status.dark, circuit.src), circuit.src);
     if (interface != InterfaceState::kNoCarrier) continue;
     lit_since_[host] = lit_before.contains(host) ? lit_before.at(host) : now;
@@ -20,7 +20,8 @@ void ReceiverWatch::report(Time now, std::span<const Circuit> unreceived, Switch
   });
   for (const HostId host : layout_.all_hosts()) {
     const Intake intake = sessions_.intake(host);
-    if ((!intake.any() && intake.interface == InterfaceState::kUp) || given_up_until_.contains(host))
+    const bool refuses = !intake.any() && intake.interface == InterfaceState::kUp;
+    if (refuses || intake.interface == InterfaceState::kUnlisted || given_up_until_.contains(host))
       std::ranges::copy(layout_.tors_of(host), std::back_inserter(status.deaf));
   }
 }
