@@ -93,6 +93,28 @@ TEST_F(Founders, ASpareFoundsALogAloneIfEveryFounderIsGone) {
   EXPECT_EQ(raft(3).committed_members().voters, ReplicaSet::of(ReplicaId(3)));
 }
 
+TEST_F(Founders, ALeaderNeverOverwritesALaterLogThatItsLearnerFounded) {
+  ASSERT_TRUE(commit("first"));
+  isolate({3});
+  start(3);
+  EXPECT_EQ(ask(3,
+                [&](Raft& raft) {
+                  return raft.force_resume({ReplicaId(0), ReplicaId(1), ReplicaId(2)}, {}, now());
+                }),
+            "");
+  ASSERT_TRUE(any_leads({3}) && commit("second"));
+  EXPECT_EQ(ask(0, [](Raft& raft) { return raft.add_member(ReplicaId(3)); }), "");
+  heal();
+  run_for(2s);
+  EXPECT_THAT(history(3).payloads, ElementsAre("second"));
+  EXPECT_THAT(raft(0).why_unavailable(), HasSubstr("force-resume"));
+
+  restart_with(3, {});
+  EXPECT_EQ(ask(0, [&](Raft& raft) { return raft.force_resume({}, {}, now()); }), "");
+  ASSERT_TRUE(settle());
+  EXPECT_THAT(history(3).payloads, ElementsAre("first"));
+}
+
 TEST_F(Founders, ADiskOfTheEarlierLogIsSetAsideAndCaughtUp) {
   commit_kib(200);
   const DiskImage old = machine(2).disk;

@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "consensus/cluster.h"
+#include "control/consensus/recovery.h"
+#include "protocol/generation.h"
 
 namespace heliostat {
 namespace {
@@ -16,6 +18,7 @@ enum class Past : std::uint8_t {
   kOutgrown,  // An operator keeps trying to more than double the cluster, and earlier memberships come back.
   kMoved,     // Replicas move to other machines, and back to what they left.
   kForced,    // An operator forces resumes, on any side of any partition, and adds replicas back.
+  kDated,  // The same, and resumes bear the time. Without that, their order is as by clocks that are wrong.
 };
 
 std::size_t draw_first_members(Random& random, Past past) {
@@ -43,7 +46,8 @@ class Storm {
     };
     if (past == Past::kOutgrown) plan_growth();
     moves_ = past == Past::kMoved;
-    forces_ = past == Past::kForced;
+    forces_ = past == Past::kForced || past == Past::kDated;
+    dates_ = past == Past::kDated;
   }
 
   // Returns what went wrong, if anything did.
@@ -246,8 +250,13 @@ class Storm {
     for (const MemberView& member : cluster_.raft(id).members()) {
       if (!member.heard) gone.push_back(member.id);
     }
-    cluster_.with(id, [&](Raft& raft) { std::ignore = raft.force_resume(gone); });
+    force_without(id, gone);
     cluster_.run_for(random_.between(0ms, 50ms));
+  }
+
+  void force_without(int id, const std::vector<ReplicaId>& gone) {
+    const Time date = dates_ ? cluster_.now() : Time();
+    cluster_.with(id, [&](Raft& raft) { std::ignore = raft.force_resume(gone, {}, date); });
   }
 
   // The operator does as the replicas advise: empties what was given up, and forces what has no leader.
@@ -255,8 +264,25 @@ class Storm {
     for (int round = 0; round < 10 && !(cluster_.settle(2s) && cluster_.commit("mended")); ++round) {
       for (int id = 0; id < static_cast<int>(machines_); ++id) {
         if (cluster_.raft(id).failure()) cluster_.restart_with(id, {});
-        if (cluster_.leader() < 0) cluster_.with(id, [](Raft& raft) { std::ignore = raft.force_resume({}); });
+        if (cluster_.leader() < 0) force_without(id, {});
       }
+      cluster_.run_for(100ms);  // Several logs may have been forced, and the first to lead need not stay.
+    }
+    if (cluster_.leader() >= 0) empty_later_logs(cluster_.leader());
+  }
+
+  // A member that was forced while it was empty has founded a log of its own. If that is the later one, no
+  // leader may overwrite it, so only an operator can give it up. An earlier one must give way by itself.
+  void empty_later_logs(int leader) {
+    const auto stored = [&](int id) { return recover(cluster_.machine(id).disk, {})->log; };
+    const auto age = [](const RaftLog& log) {
+      return std::pair(log.members().resumed_at, generation_of(log.last().term));
+    };
+    const RaftLog led = stored(leader);
+    for (const MemberView& member : cluster_.raft(leader).members()) {
+      const RaftLog own = stored(member.id.value);
+      if (own.members().log != led.members().log && age(own) > age(led))
+        cluster_.restart_with(member.id.value, {});
     }
   }
 
@@ -362,6 +388,7 @@ class Storm {
   Duration mean_gap_;
   bool moves_ = false;
   bool forces_ = false;
+  bool dates_ = false;
   ReplicaSet lost_;
   std::size_t grow_to_ = 0;
   std::map<std::uint16_t, Era> eras_;  // By the bits of their voters.
@@ -392,6 +419,7 @@ TEST_P(RandomFaults, KeepSafetyAndConvergeAfterHealing) { run_shard(GetParam(), 
 TEST_P(RandomFaults, DoSoInAClusterThatIsAskedToMoreThanDouble) { run_shard(GetParam(), Past::kOutgrown); }
 TEST_P(RandomFaults, DoSoWhileReplicasMoveAwayAndBack) { run_shard(GetParam(), Past::kMoved); }
 TEST_P(RandomFaults, DoSoInEachGenerationWhileResumesAreForced) { run_shard(GetParam(), Past::kForced); }
+TEST_P(RandomFaults, DoSoWhenThoseResumesAreDated) { run_shard(GetParam(), Past::kDated); }
 INSTANTIATE_TEST_SUITE_P(Shard, RandomFaults, testing::Range(0, kShards));
 
 TEST(Storms, ReachTheRarePaths) {
@@ -433,6 +461,11 @@ TEST(Storms, ForceResumesThatLeaveReplicasBehind) {
     reached += std::ranges::any_of(storm.cluster().notes, left_behind) ? 1 : 0;
   }
   EXPECT_GT(reached, 20);
+}
+
+TEST(Storms, ConvergeThoughEmptyReplicasHaveFoundedLogsOfTheirOwn) {
+  for (const std::uint64_t seed : {4097, 22956, 25280})
+    EXPECT_EQ(Storm(seed, Past::kForced).run(), "") << seed;
 }
 
 TEST(Storms, ReplayExactlyFromTheirSeed) {

@@ -58,7 +58,7 @@ class RestoreTrial {
     const bool in_order = random_.chance(0.7);
     if (random_.chance(0.3)) clear_any_halt();
     if (both) must(Restore{in_order ? earlier : later, true});
-    if (both && !in_order) must(Restore{earlier, true});
+    if (both && !in_order) restore_over_later(earlier);
     must(Restore{later, true});
     if (!told_.names.empty() && random_.chance(0.5)) {
       revoke_one();
@@ -125,6 +125,17 @@ class RestoreTrial {
     require(reply.outcome == Outcome::kDone, Check::kRestore, "request {} was {}: {}", reply.id,
             name_of(reply.outcome), reply.text);
     return reply;
+  }
+  // The later drains stay, so it must be refused if, and only if, it pins a circuit on one of their parts.
+  void restore_over_later(const std::string& backup) {
+    const auto drained = [&](const Circuit& pin) { return told_.drains.covering(pin).has_value(); };
+    if (std::ranges::none_of(decode_backup(backup).value().pins, drained)) {
+      must(Restore{backup, true});
+      return;
+    }
+    const OperatorReply reply = finish({RequestId(++requests_), Restore{backup, true}});
+    require(reply.outcome == Outcome::kInvalid && reply.text.contains("undrain it first"), Check::kRestore,
+            "a restore of a pin on a drained part was {}: {}", name_of(reply.outcome), reply.text);
   }
   void clear_any_halt() { finish({RequestId(++requests_), ClearHalt{}}); }
 

@@ -151,7 +151,8 @@ class Upheaval {
                 fmt::format("replica {} holds a log that a forced resume has replaced", id)))
           empty_disks(ReplicaSet::of(id));
       }
-      if (reply.text.contains("stop these replicas")) empty_disks(others());
+      if (reply.text.contains("stop these replicas") || reply.text.contains("these replicas: stop them"))
+        empty_disks(others());
       wait(300ms);
     }
   }
