@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/generation.h"
 #include "support/driver.h"
 
 namespace heliostat {
@@ -17,6 +18,9 @@ class Call : public testing::Test {
     driver_.deliver(replica, OperatorReply{.id = survey_, .status = std::move(status)});
   }
   void says_it_leads(NodeId replica, int term) { says(replica, {.term = Token(term), .leading = true}); }
+  void remembers(NodeId replica, ControllerStatus status) {
+    driver_.deliver(replica, OperatorReply{.id = survey_, .status = std::move(status), .remembered = true});
+  }
   // As one of five voters, of which it hears the first few.
   void says_it_hears(NodeId replica, std::size_t heard, bool trusted = true) {
     ControllerStatus status{.replica = ReplicaId(replica.index), .refusal = "no leader"};
@@ -51,6 +55,31 @@ TEST_F(Call, WithoutALeaderItIsRefusedInTheReplicasWordsAndNeverSent) {
   EXPECT_EQ(outcome_after(1s), Outcome::kRefused);
   EXPECT_EQ(call_->result()->text, "start replica 3");
   EXPECT_EQ(copies_sent(kFirst), 0);
+}
+
+TEST_F(Call, WithNoAnswerItIsCommittedIfAReplicaRemembersIt) {
+  says_it_leads(kFirst, 1);
+  remembers(kSecond, {.origin = {.resumed_at = Time(1s)}});
+  EXPECT_EQ(outcome_after(6s), Outcome::kCommitted);
+}
+
+TEST_F(Call, TheMemoryOfALogThatTheSwitchesHaveShutOutProvesNothing) {
+  says_it_leads(kFirst, 1);
+  driver_.deliver(kFirst, OperatorReply{.id = kId, .outcome = Outcome::kUnknown, .log_in_doubt = true});
+  remembers(kSecond, {});
+  EXPECT_EQ(outcome_after(6s), Outcome::kUnknown);
+}
+
+TEST_F(Call, NorDoesThatOfALogFromBeforeAResumeThatAnotherReplicaHasHad) {
+  remembers(kSecond, {});
+  says(kFirst, {.term = Token(1), .leading = true, .origin = {.resumed_at = Time(1s)}});
+  EXPECT_EQ(outcome_after(6s), Outcome::kUnknown);
+}
+
+TEST_F(Call, NorDoesThatOfAReplicaWhichKnowsThatItWasLeftBehind) {
+  says_it_leads(kFirst, 1);
+  remembers(kSecond, {.term = start_generation(Token(1), ReplicaId(0), 1)});
+  EXPECT_EQ(outcome_after(6s), Outcome::kUnknown);
 }
 
 TEST_F(Call, IsRefusedSoonIfTooFewVotersHearEachOther) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/operator/schedule_parts.h"
+#include "protocol/generation.h"
 
 namespace heliostat {
 namespace {
@@ -41,7 +42,7 @@ void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) 
   unreachable_.erase(from);
   if (reply->status) {
     if (!started_ || reply->id != survey_id()) return;
-    remembered_ |= reply->remembered;
+    note_memory(*reply);
     weigh_prospects(now, *reply);
     take_status(now, from, *reply->status, out);
   } else if (reply->id == request_.id && reply->steps_held) {
@@ -67,6 +68,16 @@ void OperatorCall::disconnected(Time now, NodeId peer) {
   unreachable_.insert(peer);
   if (unreachable_.size() == replicas_.size()) hopeless_since_ = hopeless_since_.value_or(now);
 }
+
+void OperatorCall::note_memory(const OperatorReply& reply) {
+  const ControllerStatus& status = *reply.status;
+  last_resume_ = std::max(last_resume_, status.origin.resumed_at);
+  const bool left_behind = generation_of(status.term) > generation_of(status.last_entry.term);
+  if (reply.remembered && !left_behind)
+    remembered_since_ = std::max(remembered_since_, std::optional(status.origin.resumed_at));
+}
+
+bool OperatorCall::remembered() const { return remembered_since_ == last_resume_ && !log_in_doubt_; }
 
 void OperatorCall::weigh_prospects(Time now, const OperatorReply& reply) {
   if (reply.leader || reply.status->leading) leader_known_at_ = now;
@@ -115,6 +126,7 @@ void OperatorCall::go_on_from(Time now, NodeId leader, std::uint64_t step, Outbo
 }
 
 void OperatorCall::take_answer(OperatorReply reply) {
+  log_in_doubt_ |= reply.log_in_doubt;
   switch (reply.outcome) {
     case Outcome::kCommitted:
       committed_ = true;
@@ -172,7 +184,7 @@ void OperatorCall::give_up(Time now) {
     result_ = {request_.id, Outcome::kCommitted, {}, unfinished_};
   } else if (in_doubt()) {
     result_ = {
-        request_.id, remembered_ ? Outcome::kCommitted : Outcome::kUnknown, {}, "no answer came in time"};
+        request_.id, remembered() ? Outcome::kCommitted : Outcome::kUnknown, {}, "no answer came in time"};
   } else {
     refuse_without_leader(unanswered_ > 0 || (part_unanswered_ && now >= timed_from_ + timeout_)
                               ? "no answer came in time"
@@ -181,7 +193,7 @@ void OperatorCall::give_up(Time now) {
 }
 
 void OperatorCall::refuse_without_leader(const std::string& why) {
-  if (remembered_) {
+  if (remembered()) {
     result_ = {request_.id, Outcome::kCommitted, {}, "no leader can say more: " + why};
   } else if (may_repeat_) {
     result_ = {request_.id,

@@ -34,6 +34,7 @@ class OperatorCall : public Node {
  private:
   static constexpr Duration kFirstResend = 500ms;
 
+  void note_memory(const OperatorReply& reply);
   void weigh_prospects(Time now, const OperatorReply& reply);
   void take_status(Time now, NodeId from, const ControllerStatus& status, Outbox& out);
   void send(Time now, NodeId leader, Outbox& out);
@@ -44,6 +45,9 @@ class OperatorCall : public Node {
   [[nodiscard]] RequestId survey_id() const;
   [[nodiscard]] Time deadline() const;
   [[nodiscard]] bool in_doubt() const;
+  // Some replica, which need not lead, knows that it has committed, and nothing says that its log was given
+  // up.
+  [[nodiscard]] bool remembered() const;
 
   std::vector<NodeId> replicas_;
   OperatorRequest request_;
@@ -65,7 +69,9 @@ class OperatorCall : public Node {
   Token sent_in_term_;
   std::size_t unanswered_ = 0;
   bool committed_ = false;
-  bool remembered_ = false;  // Some replica, which need not lead, knows that it has committed.
+  std::optional<Time> remembered_since_;  // The last forced resume of a log that holds it as committed.
+  Time last_resume_;                      // Of any log.
+  bool log_in_doubt_ = false;
   std::string refusal_ = "no controller replica answers";
   std::string unfinished_ = "the switches do not all hold it yet";
   std::optional<OperatorReply> result_;
