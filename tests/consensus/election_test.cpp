@@ -234,5 +234,26 @@ TEST_F(Five, StepsDownAndSaysWhyWithoutAMajority) {
   EXPECT_EQ(raft(0).why_unavailable(), "");
 }
 
+// Each request renews a voter's loyalty, for as long as the candidate's timeout, which may have grown long.
+TEST_F(Three, ACandidateStopsAskingOnceARestartHasCostItTheElection) {
+  int candidate = -1;
+  Token term;
+  int requests = 0;
+  network = [&](int from, int, const RaftMessage& message) {
+    const auto* request = std::get_if<VoteRequest>(&message.body);
+    if (request != nullptr && !request->trial) {
+      if (candidate < 0) std::tie(candidate, term) = std::pair(from, message.term);
+      requests += message.term == term ? 1 : 0;
+    }
+    return std::vector{hop};
+  };
+  for (const int id : {0, 1, 2}) restart(id);
+  ASSERT_TRUE(run_until([&] { return candidate >= 0; }));
+  restart((candidate + 1) % 3);
+  ASSERT_TRUE(settle());
+  EXPECT_GT(raft(leader()).term(), term);
+  EXPECT_EQ(requests, 2);
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -68,6 +68,13 @@ bool Ballot::won_unanimously() const {
          (leave.given || (objection_.empty() && !too_damaged() && !too_empty()));
 }
 
+bool Ballot::lost() const {
+  Ballot at_best = *this;
+  const Vote best{.standing = Standing::kTrusted, .operator_override = {true, members_.electorate()}};
+  for (const ReplicaId id : members_.electorate().ids()) at_best.votes_.try_emplace(id, best);
+  return !at_best.won();
+}
+
 Incarnations Ballot::backers() const {
   Incarnations backers{};
   for (const ReplicaId id : granted().ids()) backers[id.value] = votes_.at(id).voter;

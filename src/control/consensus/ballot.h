@@ -34,10 +34,14 @@ class Ballot {
   // Whether the voters may all be empty, as those of a new cluster are.
   void allow_founding(bool allowed) { founding_ = allowed; }
   void record(ReplicaId from, const Vote& vote) { votes_[from] = vote; }
+  // Its answer does not count. Any other that it gives, earlier or later, does.
+  void rule_out(ReplicaId voter) { votes_.try_emplace(voter, Vote{.verdict = Verdict::kTermTaken}); }
   void forget_before(Time time);
 
   [[nodiscard]] bool won() const { return won_by_majority() || won_unanimously(); }
   [[nodiscard]] bool won_by_majority() const;
+  // Whether it cannot be won, whatever those say who have yet to answer.
+  [[nodiscard]] bool lost() const;
   // Whether a win rests on an operator's leave, and so must start a generation.
   [[nodiscard]] bool forced() const { return !won_by_majority() && all_overrides().given; }
   // The incarnation of each voter that granted its vote, and 0 for the rest.

@@ -167,14 +167,23 @@ void Raft::on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteR
   // An untrusted voter must have been up since before the election began. Otherwise an earlier incarnation
   // could have voted in a later term, after the other voters answered, and nobody would report that term.
   const bool up_throughout = message.sender == electorate_[from.value];
-  if (!reply.trial && message.standing != Standing::kTrusted && !up_throughout) return;
-  ballot->record(from,
-                 {reply.verdict, message.standing, message.sender, reply.operator_override, pacer_.now()});
+  if (!reply.trial && message.standing != Standing::kTrusted && !up_throughout) {
+    ballot->rule_out(from);
+  } else {
+    ballot->record(from,
+                   {reply.verdict, message.standing, message.sender, reply.operator_override, pacer_.now()});
+  }
   count_votes();
 }
 
 void Raft::count_votes() {
   if (election_ && election_->won()) return take_office(Ballot(*election_));
+  if (election_ && !trial_ && !vote_->owed && broadcast_at_ != kNever && election_->lost()) {
+    // Asking on would keep the voters loyal, and hold back everyone who could win. A late vote still counts.
+    broadcast_at_ = kNever;
+    loyal_until_ = kLongAgo;
+    return wait_for_turn(pacer_.heartbeat());
+  }
   if (!trial_ || !trial_->won() || disk_stalled() || lets_rival_stand_first()) return;
   electorate_ = trial_->backers();
   const bool forced = trial_->forced();
