@@ -2,7 +2,7 @@
 
 | Test and seed | What happened | What the test does now |
 |---|---|---|
-| Forced-resume storm, 4097 and 22956 | An empty replica was forced, founded a second log, and was a learner of the first. Its log was the later, by date or else by generation, so no leader may overwrite it. The operator in the test never emptied it | It empties a member only if that holds another log, and a later one. An earlier log must still give way by itself |
+| Forced-resume storm, 4097, 22956 and 28909 | An empty replica was forced, founded a second log, and was a learner of the first. Its log was the later, by date or else by generation, so no leader may overwrite it. The operator in the test never emptied it | It empties a replica only if that holds another log, and a later one. An earlier log must still give way by itself |
 | The same, 25280 | The operator forced three logs at once, and took the first leader for the last. The final write went to a log that was replaced 2 ms later | It lets the elections end before it looks for a leader |
 | `fault_sim` 5627, restore | An earlier backup was restored over a later one, and pinned a port that had been drained in between. The manual says that this is refused | It requires the refusal in exactly that case |
 | `fault_sim` 6995, runbooks | Old disks elected a leader that the switches shut out. Its refusal says to stop those replicas, in one of two wordings, and the test knew one | It follows both |

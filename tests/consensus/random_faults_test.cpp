@@ -271,7 +271,7 @@ class Storm {
     if (cluster_.leader() >= 0) empty_later_logs(cluster_.leader());
   }
 
-  // A member that was forced while it was empty has founded a log of its own. If that is the later one, no
+  // A replica that was forced while it was empty has founded a log of its own. If that is the later one, no
   // leader may overwrite it, so only an operator can give it up. An earlier one must give way by itself.
   void empty_later_logs(int leader) {
     const auto stored = [&](int id) { return recover(cluster_.machine(id).disk, {})->log; };
@@ -279,10 +279,9 @@ class Storm {
       return std::pair(log.members().resumed_at, generation_of(log.last().term));
     };
     const RaftLog led = stored(leader);
-    for (const MemberView& member : cluster_.raft(leader).members()) {
-      const RaftLog own = stored(member.id.value);
-      if (own.members().log != led.members().log && age(own) > age(led))
-        cluster_.restart_with(member.id.value, {});
+    for (int id = 0; id < static_cast<int>(machines_); ++id) {
+      const RaftLog own = stored(id);
+      if (own.members().log != led.members().log && age(own) > age(led)) cluster_.restart_with(id, {});
     }
   }
 
@@ -464,7 +463,7 @@ TEST(Storms, ForceResumesThatLeaveReplicasBehind) {
 }
 
 TEST(Storms, ConvergeThoughEmptyReplicasHaveFoundedLogsOfTheirOwn) {
-  for (const std::uint64_t seed : {4097, 22956, 25280})
+  for (const std::uint64_t seed : {4097, 22956, 25280, 28909})
     EXPECT_EQ(Storm(seed, Past::kForced).run(), "") << seed;
 }
 
