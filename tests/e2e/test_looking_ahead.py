@@ -124,6 +124,15 @@ def test_notices_that_are_mostly_bad_cost_few_moves_and_no_bytes(training, rehea
     assert sum(gains) >= 0
 
 
+@pytest.mark.xfail(strict=True, reason="bug 220: on some traces, such notices miss a little more than none do")
+def test_notices_that_are_mostly_bad_cost_no_bytes_on_any_trace(training, rehearse):
+    for seed in range(1, 21):
+        training("--bad-notices", 0.67, "--rough", "changes", "--seed", seed)
+        misled = rehearse("misled", "t.csv", "--notices", "n.csv", fabric=NO_LEARNING)
+        reacting = rehearse("reacting", "t.csv", fabric=NO_LEARNING)
+        assert misled["score"]["missed_share"] <= reacting["score"]["missed_share"], seed
+
+
 def test_no_busy_circuit_is_broken_for_a_guess(rehearse, tmp_path):
     """Each false notice comes from a new job, which is trusted."""
     busy = [(src, (src + step) % TORS) for src in range(TORS) for step in range(1, 15)]
