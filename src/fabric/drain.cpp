@@ -24,6 +24,12 @@ std::optional<Drain> DrainSet::covering(const Circuit& circuit) const {
   return std::nullopt;
 }
 
+DrainSet DrainSet::without(const DrainSet& others) const {
+  DrainSet rest;
+  std::ranges::set_difference(parts, others.parts, std::back_inserter(rest.parts));
+  return rest;
+}
+
 void DrainSet::set(const Drain& part, bool drained) {
   std::erase(parts, part);
   if (drained) parts.insert(std::ranges::lower_bound(parts, part), part);

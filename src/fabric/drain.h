@@ -42,6 +42,7 @@ struct DrainSet {
   }
   [[nodiscard]] bool has_any_port(SpineId spine) const;
   [[nodiscard]] std::optional<Drain> covering(const Circuit& circuit) const;
+  [[nodiscard]] DrainSet without(const DrainSet& others) const;
   void set(const Drain& part, bool drained);
 
   [[nodiscard]] bool well_formed() const {

@@ -14,6 +14,12 @@ struct HostOrders {
   std::uint64_t count = 0;
   DrainSet drains;
   std::optional<bool> in_rounds;  // Whether the policy plans in rounds, if the log has a policy.
+  // The drains whose circuits the log may still hold, and which the ToRs therefore go on using. Under one
+  // `id` it only shrinks.
+  DrainSet waiting;
+
+  // The drains on which no circuit may be installed.
+  [[nodiscard]] DrainSet closed() const { return drains.without(waiting); }
 };
 
 // Drains are named by a bit each, which every 64th shares.
@@ -24,6 +30,8 @@ struct OrderProgress {
   RequestId orders;
   std::uint64_t drains_in_use = 0;  // Those through which traffic has lately come.
   std::vector<HostId> hosts_off;    // Those with a drained first ToR that no spine hears. Sorted.
+  bool circuits_only = false;       // The host has no static or rotor links, and so no `hosts_off`.
+  std::uint32_t waiting = 0;        // How many its orders have.
 
   friend bool operator==(const OrderProgress&, const OrderProgress&) = default;
 };

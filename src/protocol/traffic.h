@@ -256,8 +256,12 @@ struct Frames {
   ByteCounter passed_on;    // The part of `receiver`'s traffic that `sender` has had and no longer holds.
   ByteCounter written_off;  // How far `sender` had got in its traffic when it last took the link for lost.
   Time sent_at;
+  // Sorted. From a host: those that it cannot use. From a spine: those that no host which it reaches can use.
+  std::vector<SpineId> silent_spines;
 
-  [[nodiscard]] bool well_formed() const { return sender != Incarnation() && is_plausible(sent_at); }
+  [[nodiscard]] bool well_formed() const {
+    return sender != Incarnation() && is_plausible(sent_at) && std::ranges::is_sorted(silent_spines);
+  }
 };
 
 }  // namespace heliostat

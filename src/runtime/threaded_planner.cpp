@@ -70,6 +70,9 @@ class ThreadedPlanner final : public Planner {
   void set_stale(TorId tor, bool stale) override { add_input(&Planner::set_stale, tor, stale); }
   void set_gone(Time now, TorId tor) override { add_input(&Planner::set_gone, now, tor); }
   void set_usable(SpineId spine, bool usable) override { add_input(&Planner::set_usable, spine, usable); }
+  void set_unreached(SpineId spine, std::vector<TorId> tors) override {
+    add_input(&Planner::set_unreached, spine, std::move(tors));
+  }
   void set_stalled(SpineId spine, bool stalled) override { add_input(&Planner::set_stalled, spine, stalled); }
   void set_stuck(Time now, const Circuit& circuit, bool stuck) override {
     add_input(&Planner::set_stuck, now, circuit, stuck);

@@ -25,6 +25,7 @@ class PlannedAhead final : public Planner {
   void set_stale(TorId /*tor*/, bool /*stale*/) override {}
   void set_gone(Time /*now*/, TorId /*tor*/) override {}
   void set_usable(SpineId /*spine*/, bool /*usable*/) override {}
+  void set_unreached(SpineId /*spine*/, std::vector<TorId> /*tors*/) override {}
   void set_stalled(SpineId /*spine*/, bool /*stalled*/) override {}
   void lit(std::span<const Circuit> circuits) override { told_lit.insert(circuits.begin(), circuits.end()); }
   void set_stuck(Time /*now*/, const Circuit& /*circuit*/, bool /*stuck*/) override {}

@@ -77,13 +77,16 @@ def test_a_frozen_device_is_a_trouble_and_needs_go_around_it(rig, device):
     rig.status_when(lambda status: not any("device" in each for each in status["troubles"]))
 
 
-def test_a_dead_device_holds_up_no_drain(rig, device):
+@pytest.mark.parametrize("dead_hosts", [[], ["tor:0"]], ids=["alone", "beside_a_dead_host"])
+def test_a_dead_device_holds_up_no_drain(rig, device, dead_hosts):
     device.start()
     write_devices(rig.folder, device)
     restart_agent(rig)
     light(rig)
     device.kill()
     rig.status_when(lambda status: any("has no contact with the device" in each for each in status["troubles"]))
+    for host in dead_hosts:
+        rig.kill(host)
     rig.heliostat("drain", "--spine", SPINE)
 
 

@@ -1,6 +1,8 @@
 """The reference agent, with code generated from api/tor.proto, against a running cluster."""
 
+import json
 import os
+import signal
 import subprocess
 import sys
 
@@ -52,3 +54,14 @@ def test_circuits_follow_the_reference_agents_demand(start_agent):
 
     agent, printed = start_agent(1, "--to", 9)
     assert agent.wait(60) == 1 and printed().startswith("heliostat-cluster/1.sock: ")
+
+
+def test_a_drained_tor_that_is_off_holds_up_no_other_drain(start_agent, heliostat, tmp_path):
+    heliostat("drain", "--tor", 3)
+    nodes = json.loads((tmp_path / "heliostat-cluster/nodes.json").read_text())
+    pid = next(node["pid"] for node in nodes if (node["role"], node["id"]) == ("tor", 3))
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        heliostat("drain", "--tor", 4)
+    finally:
+        os.kill(pid, signal.SIGCONT)

@@ -120,7 +120,6 @@ TEST(DrainedPorts, ASendersDrainedRotorPortsHaveNoRoom) {
   EXPECT_EQ(circuits_kept(fabric_with(17, 2, 4), {sending(0, 9, gbps(100))}, ports), 0);
 }
 
-// A ToR takes no new circuit on a drained port, though the switch lights it.
 TEST(DrainedPorts, AReplacementThatIsDrainedBeforeItIsLitCountsForNothing) {
   Fabric fabric = fabric_with(8, 1, 0);
   fabric.demand_aware.spines = 2;

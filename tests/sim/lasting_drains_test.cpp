@@ -59,6 +59,53 @@ TEST_F(LastingDrains, ALeaderThatWakesDoesNotUndoThem) {
   EXPECT_EQ(during(1s).by_rotor, Bytes());
 }
 
+TEST_F(LastingDrains, HostsAreReadyWithoutWhatIsDrainedAndOff) {
+  const auto ready = [&] { return ask<Record>(host(0), RecordRequest{.events = false}).ready; };
+  for (const int id : {2, 4}) ASSERT_EQ(drain(id), Outcome::kDone);
+  for (const TorId tor : site_.layout.tors_of(HostId(3)))
+    ASSERT_EQ(outcome_of(SetDrained{{.tor = tor}, true}), Outcome::kDone);
+  for (const NodeId node : {spine(4), spine(2), host(3)}) {
+    simulator_.pause(node);
+    wait(1s);
+    EXPECT_TRUE(ready()) << node.name();
+  }
+  simulator_.pause(spine(5));
+  wait(1s);
+  EXPECT_FALSE(ready());
+}
+
+class DrainsOfStaticSpines : public Carrying {
+ protected:
+  static Fabric four_static_spines() {
+    Fabric fabric = two_of_each_kind();
+    fabric.statics.spines = 4;
+    fabric.rotors.spines = 0;
+    return fabric;
+  }
+  DrainsOfStaticSpines() : Carrying(four_static_spines()) {}
+
+  Outcome drain_first() { return outcome_of(SetDrained{{.spine = SpineId(0)}, true}); }
+};
+
+TEST_F(DrainsOfStaticSpines, ABrokenLinkPutsNoneBackInUse) {
+  cut(spine(1), host(0));
+  wait(1s);
+  send_everywhere();
+  EXPECT_EQ(drain_first(), Outcome::kDone);
+  expect_no_loss_once_noticed();
+  EXPECT_EQ(leader().second.drains.at(0).waits, "");
+}
+
+TEST_F(DrainsOfStaticSpines, ADeadSpineDoesIfPairsHaveNoOtherPath) {
+  ASSERT_EQ(drain_first(), Outcome::kDone);
+  simulator_.pause(spine(1));
+  wait(1s);
+  EXPECT_NE(leader().second.drains.at(0).waits, "");
+  simulator_.kill(spine(1));
+  send_everywhere();
+  expect_no_loss_once_noticed();
+}
+
 class DrainsOfManyTors : public Carrying {
  protected:
   static Fabric many_tors() {

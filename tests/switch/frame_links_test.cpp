@@ -93,7 +93,7 @@ TEST_F(StaticSpine, StillPassesOnWhatAHostWroteOffDuringItsPause) {
   ASSERT_TRUE(links.admit(kStart, host, first));
   Outbox out;
   links.sweep(kStart, host);
-  links.flush(kStart, {}, out);
+  links.flush(kStart, {}, {}, out);
   Frames stale = frames(2, 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(links.admit(kStart + (2 * site_.fabric.control.lease), host, stale)),
                           "");
@@ -108,7 +108,7 @@ class HostsEnd : public testing::Test {
     hear(kSpineBoot, 1, 0);
     links_.pending(kSpine).add_spread(Round(), Bytes(300));
     Outbox out;
-    links_.flush(kStart, {}, out);
+    links_.flush(kStart, {}, {}, out);
     hear(kSpineBoot, 2, 100);
   }
   void hear(Incarnation boot, std::uint64_t sequence, std::uint64_t passed_on) {
@@ -134,7 +134,7 @@ TEST_F(HostsEnd, DoesNotDeliverWhatASpineWroteOffDuringItsPause) {
   EXPECT_FALSE(links_.admit(woken, kSpine, stale));
   Outbox out;
   links_.sweep(kStart + site_.fabric.control.heartbeat(), kSpine);
-  links_.flush(woken, {}, out);
+  links_.flush(woken, {}, {}, out);
 
   Frames fresh{.sender = kSpineBoot,
                .receiver = Incarnation(1),
@@ -143,7 +143,7 @@ TEST_F(HostsEnd, DoesNotDeliverWhatASpineWroteOffDuringItsPause) {
                .written_off = {500},
                .sent_at = Time(woken - kStart)};
   EXPECT_TRUE(links_.admit(woken + 1ms, kSpine, fresh));
-  links_.flush(woken + 1ms, {}, out);
+  links_.flush(woken + 1ms, {}, {}, out);
   Record record;
   links_.describe(record);
   EXPECT_EQ(record.ledger.dropped[DropCause::kLinkLost], ByteCounter{500});

@@ -56,6 +56,23 @@ TEST_F(KeptOrders, TheyOutlastARestartWithTheirRank) {
   EXPECT_FALSE(next.take(now_, {.orders = earlier_, .has_orders = true}, out_));
 }
 
+TEST_F(KeptOrders, ADrainThatHasClosedNeverWaitsAgain) {
+  HostOrders waiting = later_;
+  waiting.waiting = later_.drains;
+  ASSERT_TRUE(offer(waiting));
+  keeper_.kept(out_.keep[KeptPart::kDrains].value());
+  EXPECT_TRUE(keeper_.closed().empty());
+  EXPECT_EQ(keeper_.unkept(), drain_bit(0));
+  EXPECT_FALSE(keeper_.long_unkept(now_ + 1min));
+
+  ASSERT_TRUE(offer(later_));
+  EXPECT_EQ(keeper_.unkept(), drain_bit(0));
+  keeper_.kept(out_.keep[KeptPart::kDrains].value());
+  EXPECT_EQ(keeper_.unkept(), 0);
+  EXPECT_FALSE(insist_on(waiting, 2s));
+  EXPECT_EQ(restarted({out_.keep[KeptPart::kDrains].value()}).closed(), later_.drains);
+}
+
 TEST_F(KeptOrders, UnreadableOnesAreUnknownUntilALeaderHasSpoken) {
   for (const KeptRecord& record : {KeptRecord{.damaged = true}, KeptRecord{"nonsense"}}) {
     OrderKeeper next = restarted(record);

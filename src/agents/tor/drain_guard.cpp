@@ -1,21 +1,18 @@
 #include "agents/tor/drain_guard.h"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 namespace heliostat {
 
 void DrainGuard::follow(Time now) {
-  const HostOrders& orders = keeper_.orders();
-  DrainSet added;
-  std::ranges::set_difference(orders.drains.parts, orders_.drains.parts, std::back_inserter(added.parts));
-  orders_ = orders;
-  std::erase_if(users_, [&](const auto& user) { return !orders_.drains.has(user.first); });
+  const DrainSet added = keeper_.closed().without(closed_);
+  closed_ = keeper_.closed();
+  std::erase_if(users_, [&](const auto& user) { return !closed_.has(user.first); });
   if (!added.empty()) find_users(added);
   for (const auto& [port, confirmation] : std::exchange(withheld_, {}))
     install(now, port.first, confirmation);
-  driver_.follow(orders);
+  driver_.follow(keeper_.orders());
 }
 
 void DrainGuard::find_users(const DrainSet& added) {
@@ -36,7 +33,7 @@ void DrainGuard::find_users(const DrainSet& added) {
 }
 
 void DrainGuard::install(Time now, SpineId spine, const Confirmation& confirmation) {
-  if (keeper_.known() && !orders_.drains.covering({spine, confirmation.src, confirmation.dst})) {
+  if (keeper_.known() && !closed_.covering({spine, confirmation.src, confirmation.dst})) {
     withheld_.erase({spine, confirmation.src});
     return circuits_.install(now, spine, confirmation);
   }
@@ -55,15 +52,20 @@ void DrainGuard::remove_all(Time at, SpineId spine) {
 }
 
 std::optional<OrderProgress> DrainGuard::progress() {
-  if (orders_.id == RequestId()) return std::nullopt;
+  const HostOrders& orders = keeper_.orders();
+  if (orders.id == RequestId()) return std::nullopt;
   std::erase_if(users_, [&](const auto& user) {
     const auto [spine, src, dst] = user.second;
     return (dst == kNoTor || circuits_.dst_of(spine, src) != dst) && !driver_.draining(spine, src);
   });
   if (std::optional<std::uint64_t> in_use = driver_.drains_in_use()) {
-    for (const auto& [part, circuit] : users_)
-      *in_use |= drain_bit(orders_.drains.index_of(part).value_or(0));
-    progress_ = {orders_.id, *in_use | keeper_.unkept(), driver_.hosts_off()};
+    for (const auto& [part, circuit] : users_) *in_use |= drain_bit(orders.drains.index_of(part).value_or(0));
+    const std::optional<std::vector<HostId>> off = driver_.hosts_off();
+    progress_ = {.orders = orders.id,
+                 .drains_in_use = *in_use | keeper_.unkept(),
+                 .hosts_off = off.value_or(std::vector<HostId>()),
+                 .circuits_only = !off,
+                 .waiting = static_cast<std::uint32_t>(orders.waiting.parts.size())};
   }
   return progress_;
 }

@@ -10,7 +10,8 @@
 namespace heliostat {
 
 // Keeps a host off what is drained, and knows when its last circuit there has stopped. A switch that has not
-// heard of a drain goes on confirming its circuits, so those are withheld from the ToRs.
+// heard of a drain goes on confirming its circuits, so once the log holds none there, those are withheld from
+// the ToRs.
 class DrainGuard {
  public:
   // The arguments outlive this.
@@ -25,7 +26,7 @@ class DrainGuard {
   void remove(Time at, SpineId spine, TorId src);
   void remove_all(Time at, SpineId spine);
 
-  // For the last orders that the driver has followed, if any. A drain is in use until it is on disk.
+  // For the last orders that the driver has followed, if any. A drain is in use until it is closed on disk.
   std::optional<OrderProgress> progress();
 
  private:
@@ -36,7 +37,7 @@ class DrainGuard {
   CircuitTable& circuits_;
   TorDriver& driver_;
   const OrderKeeper& keeper_;
-  HostOrders orders_;
+  DrainSet closed_;  // As it was last followed.
   std::map<std::pair<SpineId, TorId>, Confirmation>
       withheld_;  // Still granted, and so good after an undrain.
   // What may still send through each part. A port that was already stopping has kNoTor as its destination.

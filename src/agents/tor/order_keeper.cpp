@@ -20,14 +20,15 @@ OrderKeeper::OrderKeeper(const Site& site, const Boot& boot) : control_(site.fab
   const Result<KeptOrders> found = decode<KeptOrders>(record.bytes, site.id_limits());
   known_ = !record.damaged && found && found->format == kOrdersFormat;
   if (known_) orders_ = found->orders;
-  durable_ = orders_.drains;
+  durable_ = closed_ = orders_.closed();
 }
 
 bool OrderKeeper::take(Time now, const ReportsHeard& heard, Outbox& out) {
   if (!heard.orders || heard.orders->id == orders_.id) {
     if (heard.cut_off) return false;
     offered_at_ = kLongAgo;
-    if (known_ || !heard.has_orders) return false;
+    const bool later = heard.orders && heard.orders->waiting.parts.size() < orders_.waiting.parts.size();
+    if (!later && (known_ || !heard.has_orders)) return false;
   } else if (std::pair(heard.orders->term, heard.orders->count) <= std::pair(orders_.term, orders_.count) ||
              !known_) {
     if (heard.cut_off || !insists(now)) return false;
@@ -36,7 +37,8 @@ bool OrderKeeper::take(Time now, const ReportsHeard& heard, Outbox& out) {
   known_ = true;
   taken_at_ = now;
   offered_at_ = kLongAgo;
-  std::erase_if(durable_.parts, [&](const Drain& part) { return !orders_.drains.has(part); });
+  closed_ = orders_.closed();
+  std::erase_if(durable_.parts, [&](const Drain& part) { return !closed_.has(part); });
   out.keep[KeptPart::kDrains] = written_ = encode(KeptOrders{.orders = orders_});
   return true;
 }
@@ -49,7 +51,7 @@ bool OrderKeeper::insists(Time now) {
 }
 
 void OrderKeeper::kept(std::string_view bytes) {
-  if (bytes == written_) durable_ = orders_.drains;
+  if (bytes == written_) durable_ = closed_;
 }
 
 std::uint64_t OrderKeeper::unkept() const {
@@ -59,6 +61,10 @@ std::uint64_t OrderKeeper::unkept() const {
     if (!durable_.has(parts[index])) bits |= drain_bit(index);
   }
   return bits;
+}
+
+bool OrderKeeper::long_unkept(Time now) const {
+  return durable_.parts.size() < closed_.parts.size() && now > taken_at_ + control_.lease;
 }
 
 }  // namespace heliostat

@@ -16,20 +16,22 @@ class OrderKeeper {
   void kept(std::string_view bytes);
 
   [[nodiscard]] const HostOrders& orders() const { return orders_; }
+  [[nodiscard]] const DrainSet& closed() const { return closed_; }  // As in HostOrders.
   // False if the orders on disk are unreadable, until a collector has said what they are.
   [[nodiscard]] bool known() const { return known_; }
-  // The drains that a restart would undo, as in OrderProgress.
+  // The drains that are not closed, or would not be after a restart, as in OrderProgress.
   [[nodiscard]] std::uint64_t unkept() const;
-  [[nodiscard]] bool long_unkept(Time now) const { return unkept() != 0 && now > taken_at_ + control_.lease; }
+  [[nodiscard]] bool long_unkept(Time now) const;
 
  private:
   bool insists(Time now);
 
   const ControlSettings& control_;
   HostOrders orders_;
+  DrainSet closed_;
   bool known_ = true;
   std::string written_;
-  DrainSet durable_;  // Whatever becomes of the writes that are under way.
+  DrainSet durable_;  // Closed, whatever becomes of the writes that are under way.
   Time taken_at_;
   Time offered_since_;  // These two are of earlier orders than ours.
   Time offered_at_ = kLongAgo;

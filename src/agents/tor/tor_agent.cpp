@@ -116,7 +116,8 @@ Record TorAgent::record(Time now, NodeId observer, const RecordRequest& request)
                 .as_of = now,
                 .host = HostRecord{.unusable_spines = sessions_.unusable_spines(now),
                                    .retargets = circuits_.retargets()}};
-  record.ready = record.host->unusable_spines.empty() && reporter_.connected();
+  const auto drained = [&](SpineId spine) { return orders_.orders().drains.has({.spine = spine}); };
+  record.ready = std::ranges::all_of(record.host->unusable_spines, drained) && reporter_.connected();
   record.faults = driver_->faults();
   if (orders_.long_unkept(now)) record.faults.emplace_back("cannot write the drains to its data folder");
   if (!orders_.known())

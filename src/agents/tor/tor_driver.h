@@ -68,7 +68,8 @@ class TorDriver {
   virtual void follow(const HostOrders& /*orders*/) {}
   // As in OrderProgress, for the last orders. Empty until it has followed them.
   [[nodiscard]] virtual std::optional<std::uint64_t> drains_in_use() const { return 0; }
-  [[nodiscard]] virtual std::vector<HostId> hosts_off() const { return {}; }
+  // Likewise. Empty if the driver sends on nothing but circuits.
+  [[nodiscard]] virtual std::optional<std::vector<HostId>> hosts_off() const { return std::nullopt; }
 
   // Whether any of its traffic waits for a link.
   [[nodiscard]] virtual bool backlogged(TorId tor) const = 0;

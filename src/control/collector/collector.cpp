@@ -134,7 +134,10 @@ class Collector final : public Node {
   }
 
   [[nodiscard]] std::optional<HostOrders> orders_for(const Host& host) const {
-    return orders_ && orders_->id != host.progress.value_or(OrderProgress()).orders ? orders_ : std::nullopt;
+    if (!orders_) return std::nullopt;
+    const OrderProgress progress = host.progress.value_or(OrderProgress());
+    const bool behind = orders_->id != progress.orders || orders_->waiting.parts.size() < progress.waiting;
+    return behind ? orders_ : std::nullopt;
   }
 
   void take_row(Time now, Time measured_at, const Reports& reports, const RowView& report) {

@@ -129,7 +129,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       next = std::min(next, rollout_at);
       leader_->notices.propose(now, turn_.staged, rollout_at);
       send_proposals(out);
-      leader_->drains.advance(now);
+      if (leader_->drains.advance(now)) give_orders();
       if (keyring_.settle(raft_, state_.facts().keyring, *this)) leader_->operators.advance(now, out);
     }
     next = std::min(next, notices_.advance(now, raft_, out));
@@ -304,6 +304,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     const CommittedFacts& facts = state_.facts();
     HostOrders orders{facts.orders_id, raft_.term(), facts.orders_count, facts.drains};
     if (!facts.settings.empty()) orders.in_rounds = state_.fabric().planner.plans_in_rounds();
+    if (leader_) orders.waiting = leader_->drains.waiting();
     demand_.set_orders(std::move(orders));
   }
 

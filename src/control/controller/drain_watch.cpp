@@ -14,14 +14,15 @@ std::size_t circuits_on(const Matching& matching, std::optional<TorId> tor) {
 
 }  // namespace
 
-void DrainWatch::advance(Time now) {
+bool DrainWatch::advance(Time now) {
   const CommittedFacts& facts = state_.facts();
   if (std::exchange(orders_count_, facts.orders_count) != facts.orders_count) {
     note_new_orders();
   } else if (now < look_at_ || views_.empty()) {
-    return;
+    return false;
   }
   look_at_ = now + site_.fabric.control.report_period;
+  const bool vacated = find_vacated();
   gather_words();
   views_.clear();
   for (const Drain& part : facts.drains.parts) {
@@ -32,6 +33,40 @@ void DrainWatch::advance(Time now) {
       waits = "the log has yet to record that it is clear";
     views_.push_back({part, std::move(waits)});
   }
+  return vacated;
+}
+
+bool DrainWatch::may_have_circuits(const Drain& part) const {
+  return !state_.facts().emptied.has(part) && (!part.spine || state_.steers(*part.spine));
+}
+
+DrainSet DrainWatch::waiting() const {
+  DrainSet waiting = state_.facts().drains;
+  std::erase_if(waiting.parts,
+                [&](const Drain& part) { return !may_have_circuits(part) || awaited_.contains(part); });
+  return waiting;
+}
+
+std::size_t DrainWatch::circuits_in_log(const Drain& part) const {
+  std::size_t circuits = 0;
+  for (const SpineId spine : state_.wiring().spines()) {
+    if (part.spine.value_or(spine) == spine) circuits += circuits_on(state_.wiring()[spine], part.tor);
+  }
+  return circuits;
+}
+
+// Returns whether the last circuit of some part has left the log, with no earlier move still to come.
+bool DrainWatch::find_vacated() {
+  if (rollout_.winding_down()) return false;
+  const std::size_t before = awaited_.size();
+  for (const Drain& part : waiting().parts) {
+    if (circuits_in_log(part) > 0) continue;
+    std::map<SpineId, Epoch>& epochs = awaited_[part];
+    for (const SpineId spine : state_.wiring().spines()) {
+      if (part.spine.value_or(spine) == spine) epochs[spine] = state_.spine(spine).last.epoch;
+    }
+  }
+  return awaited_.size() > before;
 }
 
 void DrainWatch::note_new_orders() {
@@ -44,21 +79,27 @@ void DrainWatch::note_new_orders() {
 }
 
 // A host that the leader does not hear may still be sending. It is off if the spines do not hear it either,
-// by the word of every host that reports.
-std::vector<HostId> DrainWatch::hosts_off() const {
+// by the word of every emulated host that reports. Empty if only agents of real ToRs report: such an agent
+// sends on nothing but circuits.
+std::optional<std::vector<HostId>> DrainWatch::hosts_off() const {
+  if (site_.layout.first_switch > 0) return std::nullopt;
   std::optional<std::vector<HostId>> off;
+  bool real = false;
   for (const HostId host : site_.layout.all_hosts()) {
     if (demand_.stale(host)) continue;
-    const std::vector<HostId>& said = demand_.progress_of(host).hosts_off;
+    const OrderProgress& progress = demand_.progress_of(host);
+    real = real || progress.circuits_only;
+    if (progress.circuits_only) continue;
+    const std::vector<HostId>& said = progress.hosts_off;
     if (!off) off = said;
     std::erase_if(*off, [&](HostId other) { return !std::ranges::binary_search(said, other); });
   }
-  return off.value_or(std::vector<HostId>());
+  return off || real ? off : std::vector<HostId>();
 }
 
 void DrainWatch::gather_words() {
   words_.clear();
-  const std::vector<HostId> unheard = hosts_off();
+  const std::optional<std::vector<HostId>> unheard = hosts_off();
   for (const HostId host : site_.layout.all_hosts()) {
     const OrderProgress& progress = demand_.progress_of(host);
     const bool stale = demand_.stale(host);
@@ -66,9 +107,8 @@ void DrainWatch::gather_words() {
       return stale && std::ranges::all_of(site_.layout.tors_of(host),
                                           [&](TorId tor) { return parts.has({.tor = tor}); });
     };
-    // The agent of a real ToR sends on nothing but circuits.
-    const bool off = all_in(state_.facts().drains) &&
-                     (site_.layout.first_switch > 0 || std::ranges::binary_search(unheard, host));
+    const bool off =
+        all_in(state_.facts().drains) && (!unheard || std::ranges::binary_search(*unheard, host));
     words_.try_emplace(
         {progress.orders, progress.drains_in_use, stale, off, all_in(state_.facts().emptied), is_lost(host)},
         host);
@@ -87,22 +127,17 @@ bool DrainWatch::clears(const Word& word, const Drain& part) const {
 
 std::string DrainWatch::wait_for_circuits(Time now, const Drain& part) {
   const CommittedFacts& facts = state_.facts();
-  if (facts.emptied.has(part) || (part.spine && !state_.steers(*part.spine))) return "";
+  if (!may_have_circuits(part)) return "";
   if (!awaited_.contains(part)) {
-    std::map<SpineId, Epoch> epochs;
-    std::size_t circuits = 0;
-    for (const SpineId spine : state_.wiring().spines()) {
-      if (part.spine && part.spine != spine) continue;
-      circuits += circuits_on(state_.wiring()[spine], part.tor);
-      epochs[spine] = state_.spine(spine).last.epoch;
-    }
+    const std::size_t circuits = circuits_in_log(part);
     if (circuits > 0) return fmt::format("circuits whose traffic has no other way yet: {}", circuits);
-    if (!epochs.empty() && rollout_.winding_down()) return "earlier moves have yet to commit";
-    awaited_[part] = std::move(epochs);
+    return "earlier moves have yet to commit";
   }
   std::map<SpineId, Epoch>& epochs = awaited_[part];
   std::erase_if(epochs, [&](const auto& entry) {
-    return switches_.finished(entry.first, entry.second) || facts.emptied.has({.spine = entry.first});
+    const auto [spine, epoch] = entry;
+    return switches_.finished(spine, epoch) || switches_.stopped(spine) ||
+           facts.emptied.has({.spine = spine});
   });
   for (const auto& [spine, epoch] : epochs) {
     if (std::string waits = wait_for_switch(now, part, spine); !waits.empty()) return waits;

@@ -19,10 +19,15 @@ class DrainWatch {
         demand_(demand),
         switches_(switches),
         rollout_(rollout),
-        proposer_(proposer) {}
+        proposer_(proposer) {
+    find_vacated();
+  }
 
   // Looks at once if the drains have changed, and else once a report period. Comes after the rollout's turn.
-  void advance(Time now);
+  // Returns whether waiting() has shrunk.
+  bool advance(Time now);
+  // As in HostOrders. No later leader has a part in it that an earlier one had left out.
+  [[nodiscard]] DrainSet waiting() const;
   // In the order of the state's drains.
   [[nodiscard]] const std::vector<DrainView>& views() const { return views_; }
 
@@ -40,8 +45,11 @@ class DrainWatch {
   };
 
   void note_new_orders();
+  [[nodiscard]] bool may_have_circuits(const Drain& part) const;
+  [[nodiscard]] std::size_t circuits_in_log(const Drain& part) const;
+  bool find_vacated();
   void gather_words();
-  [[nodiscard]] std::vector<HostId> hosts_off() const;
+  [[nodiscard]] std::optional<std::vector<HostId>> hosts_off() const;
   [[nodiscard]] bool clears(const Word& word, const Drain& part) const;
   std::string wait_for_circuits(Time now, const Drain& part);
   [[nodiscard]] std::string wait_for_switch(Time now, const Drain& part, SpineId spine) const;

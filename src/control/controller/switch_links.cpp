@@ -96,6 +96,7 @@ void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& befo
       if (!std::ranges::binary_search(before.stuck, circuit)) planner_->set_stuck(now, circuit, true);
     }
   }
+  if (before.unreached != status.unreached) tell_unreached(spine, status.unreached);
   planner_->lit(status.lit);
 
   // A lost status may have told of lit circuits, and the planner must not wait for them for ever.
@@ -108,6 +109,12 @@ void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& befo
       all.push_back(circuit);
   }
   planner_->lit(all);
+}
+
+void SwitchLinks::tell_unreached(SpineId spine, std::span<const HostId> hosts) {
+  std::vector<TorId> tors;
+  for (const HostId host : hosts) std::ranges::copy(layout_.tors_of(host), std::back_inserter(tors));
+  planner_->set_unreached(spine, std::move(tors));
 }
 
 void SwitchLinks::find_cut_hosts(Time now, const CutHosts::IsFresh& fresh) {
@@ -252,6 +259,7 @@ void SwitchLinks::feed(Time now, Planner* planner) {
   for (const SpineId spine : state_.wiring().spines()) {
     planner->set_usable(spine, links_[spine].usable);
     planner->set_stalled(spine, stalls_.stalled(spine));
+    tell_unreached(spine, links_[spine].status.unreached);
     for (const Circuit& circuit : links_[spine].status.stuck) planner->set_stuck(now, circuit, true);
     for (const SwitchPort port : links_[spine].useless) planner->set_failed(spine, port, true);
   }
@@ -319,11 +327,14 @@ bool SwitchLinks::finished(SpineId spine, Epoch epoch) const {
   return links_[spine].usable && links_[spine].status.settled >= epoch;
 }
 
-bool SwitchLinks::down(Time now, SpineId spine) const {
+bool SwitchLinks::stopped(SpineId spine) const {
   const Link& link = links_[spine];
-  const bool stopped = link.status.device_lost && commandable(spine) &&
-                       link.status.applied.epoch == state_.spine(spine).last.epoch;
-  return stopped || (surveyed(now) && now >= link.heard_at + control_.quiet_after);
+  return link.status.device_lost && commandable(spine) &&
+         link.status.applied.epoch == state_.spine(spine).last.epoch;
+}
+
+bool SwitchLinks::down(Time now, SpineId spine) const {
+  return stopped(spine) || (surveyed(now) && now >= links_[spine].heard_at + control_.quiet_after);
 }
 
 Epoch SwitchLinks::highest_epoch() const {

@@ -52,8 +52,9 @@ class SwitchLinks {
   [[nodiscard]] bool failed(const Circuit& circuit) const;
   // Whether the switch has no move left to make for `epoch`. It makes none on a failed port.
   [[nodiscard]] bool finished(SpineId spine, Epoch epoch) const;
-  // Whether it has gone silent, its connection has broken, or it has lost its device and stopped every
-  // circuit.
+  // Whether it has lost its device, knows the committed wiring, and says that no ToR can send on a circuit.
+  [[nodiscard]] bool stopped(SpineId spine) const;
+  // Whether it has gone silent, its connection has broken, or it has stopped.
   [[nodiscard]] bool down(Time now, SpineId spine) const;
   // Whether it is silent with its connection whole, and so may wake to the commands that any leader sent it.
   [[nodiscard]] bool frozen(Time now, SpineId spine) const {
@@ -84,6 +85,7 @@ class SwitchLinks {
   void verify(SpineId spine, Link& link);
   [[nodiscard]] bool believable(Epoch epoch) const;
   void pass_on_news(Time now, SpineId spine, const SwitchStatus& before, const SwitchStatus& status);
+  void tell_unreached(SpineId spine, std::span<const HostId> hosts);
   void update_useless(SpineId spine);
   void update_usable(Time now, SpineId spine);
   Time watch_for_stall(Time now, SpineId spine, Outbox& out);

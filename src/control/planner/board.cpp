@@ -117,7 +117,9 @@ void Board::clear_failed_ports() {
     const auto [side, spine] = port;
     if (const std::optional<CrossConnect> circuit = ports_.holder(side, spine)) {
       const Sender& state = senders_[circuit->src];
-      if (!conditions_.usable(spine) || holds(state.pinned | state.ordered, spine)) return false;
+      const SpineSet drained =
+          conditions_.drained[sender(circuit->src)] | conditions_.drained[receiver(circuit->dst)];
+      if (!conditions_.usable(spine) || holds(state.pinned | state.ordered | drained, spine)) return false;
       connect({spine, circuit->src, kNoTor});
     }
     reprice(side, spine);  // The ports of an idle circuit are freed without a look at them.

@@ -93,6 +93,7 @@ class Board {
   // A circuit on a failed port counts for nothing, and no other is put there.
   void set_failed(Port port, bool failed);
   // Disconnects those circuits, which frees their other ports. An operator's stay, and wait for the repair.
+  // So do those on drained ports, which could not be built again.
   void clear_failed_ports();
   // The same for all drained ports, except that their circuits stay, and go on carrying traffic.
   void set_drained(IdVector<Side, SpineSet> drained);

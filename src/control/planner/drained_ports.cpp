@@ -1,6 +1,13 @@
 #include "control/planner/drained_ports.h"
 
+#include <map>
+
 namespace heliostat::planning {
+namespace {
+
+constexpr Duration kTimeToRestart = 1s;
+
+}  // namespace
 
 void DrainedPorts::set(Time now, const DrainSet& drains) {
   const std::size_t tors = board_.fabric().tors;
@@ -13,14 +20,16 @@ void DrainedPorts::set(Time now, const DrainSet& drains) {
       drained[receiver(each)] |= spines;
     }
   }
-  leaving_.clear();
+  std::map<CrossConnect, Leaving> known;
+  for (const Leaving& leaving : std::exchange(leaving_, {})) known[leaving.circuit] = leaving;
   for (const TorId src : id_range<TorId>(0, tors)) {
     for_each_spine(board_.all_spines() & ~board_.ports().empty(sender(src)), [&](Spine spine) {
       const TorId dst = board_.ports().peer(sender(src), spine);
+      const CrossConnect circuit{spine, src, dst};
       if (!holds(drained[sender(src)] | drained[receiver(dst)], spine)) return;
-      // A ToR takes no new circuit on a drained port, so one that is still dark must not be counted on.
-      if (!board_.lit({spine, src, dst})) return board_.connect({spine, src, kNoTor});
-      leaving_.push_back({spine, src, dst});
+      // One that is still dark carries nothing, and nothing new is built on a drained port.
+      if (!board_.lit(circuit)) return board_.connect({spine, src, kNoTor});
+      leaving_.push_back(known.try_emplace(circuit, circuit).first->second);
     });
   }
   board_.set_drained(std::move(drained));
@@ -35,9 +44,9 @@ void DrainedPorts::remove_circuits(Effort& effort) {
   board_.review(effort);
   if (effort.now < next_pass_) return effort.resume_at(next_pass_);
   for (; next_ < leaving_.size() && !effort.spent(); effort.work += kWorkPerTurn) {
-    const CrossConnect circuit = leaving_[next_];
+    const CrossConnect circuit = leaving_[next_].circuit;
     if (board_.ports().has(circuit)) {
-      if (!may_go(effort, circuit)) {
+      if (!may_go(effort, leaving_[next_])) {
         ++next_;
         continue;
       }
@@ -52,21 +61,49 @@ void DrainedPorts::remove_circuits(Effort& effort) {
   effort.resume_at(next_pass_ = effort.now + board_.flight_time() / 2);
 }
 
-bool DrainedPorts::may_go(Effort& effort, CrossConnect circuit) {
+bool DrainedPorts::may_go(Effort& effort, Leaving& leaving) {
+  const ControlSettings& control = board_.fabric().control;
+  const Time now = effort.now;
+  const auto has_lasted = [now](Time& since, bool holds, Duration span) {
+    since = holds ? std::min(since, now) : kNever;
+    return holds && now >= since + span;
+  };
+  // A process that restarts gets its circuits back a lease after it has started.
+  if (has_lasted(leaving.broken_since, is_broken(leaving.circuit), 2 * control.lease + kTimeToRestart))
+    return true;
+  // A sender that wakes or restarts reports too little at first.
+  if (board_.conditions().stale(leaving.circuit.src)) leaving.stale_at = now;
+  const bool spare = now >= leaving.stale_at + control.quiet_after && is_spare(effort, leaving.circuit);
+  return has_lasted(leaving.spare_since, spare, control.report_period);
+}
+
+bool DrainedPorts::is_broken(CrossConnect circuit) const {
   const auto [spine, src, dst] = circuit;
   const Conditions& conditions = board_.conditions();
   const SpineSet broken = conditions.down | conditions.failed[sender(src)] | conditions.failed[receiver(dst)];
-  if (holds(broken, spine) || conditions.gone(src) || conditions.gone(dst)) return true;
-  if (conditions.stale(src)) return false;
+  return holds(broken, spine) || conditions.gone(src) || conditions.gone(dst);
+}
+
+bool DrainedPorts::is_spare(Effort& effort, CrossConnect circuit) {
+  const auto [spine, src, dst] = circuit;
   const SpineSet others = board_.ports().spines_of(circuit.pair()) & board_.working(src);
-  const SpineSet lit = others & board_.draft().lit(src);
-  if (count(lit) >= board_.scale().claim(board_.row(src).find(dst)).in_use()) return true;
-  if (lit != others) return false;
+  const SpineSet carrying = reaching(circuit.pair(), others & board_.draft().lit(src));
+  if (count(carrying) >= board_.scale().claim(board_.row(src).find(dst)).in_use()) return true;
+  if (carrying != others) return false;
   board_.review(effort);
   ledger_.catch_up(effort);
   const bool admitted = staging_.admit_drained(circuit);
   effort.work += staging_.take_work();
   return admitted;
+}
+
+SpineSet DrainedPorts::reaching(TorPair pair, SpineSet spines) const {
+  for_each_spine(spines, [&](Spine spine) {
+    const std::vector<TorId>& tors = unreached_[spine];
+    if (std::ranges::binary_search(tors, pair.src) || std::ranges::binary_search(tors, pair.dst))
+      spines &= ~only(spine);
+  });
+  return spines;
 }
 
 }  // namespace heliostat::planning

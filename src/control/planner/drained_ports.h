@@ -11,25 +11,38 @@ namespace heliostat::planning {
 
 // The policy sees a circuit on a drained port as missing, and so builds its pair another. The old one goes
 // once that is lit, or once its traffic fits on the other spines. Unlike a target, it has no deadline.
+// Nothing can be built there again, so no circuit goes on one look, or for a fault that may soon pass.
 class DrainedPorts {
  public:
   // The arguments outlive this.
   DrainedPorts(Board& board, Ledger& ledger, Staging& staging)
-      : board_(board), ledger_(ledger), staging_(staging) {}
+      : board_(board), ledger_(ledger), staging_(staging), unreached_(board.spines()) {}
 
   void set(Time now, const DrainSet& drains);
+  void set_unreached(Spine spine, std::vector<TorId> tors) { unreached_[spine] = std::move(tors); }
   void advance(Effort& effort) {
     if (!leaving_.empty()) remove_circuits(effort);
   }
 
  private:
+  struct Leaving {
+    CrossConnect circuit;
+    Time broken_since = kNever;
+    Time spare_since = kNever;  // These two by every look since.
+    Time stale_at = kLongAgo;   // When its sender last was.
+  };
+
   void remove_circuits(Effort& effort);
-  bool may_go(Effort& effort, CrossConnect circuit);
+  bool may_go(Effort& effort, Leaving& leaving);
+  [[nodiscard]] bool is_broken(CrossConnect circuit) const;
+  bool is_spare(Effort& effort, CrossConnect circuit);
+  [[nodiscard]] SpineSet reaching(TorPair pair, SpineSet spines) const;
 
   Board& board_;
   Ledger& ledger_;
   Staging& staging_;
-  std::vector<CrossConnect> leaving_;
+  std::vector<std::vector<TorId>> unreached_;  // By spine.
+  std::vector<Leaving> leaving_;
   std::size_t next_ = 0;  // In this pass over them.
   Time next_pass_;
 };

@@ -88,6 +88,9 @@ class StagedPlanner final : public Planner {
     const Side side = port.receives ? receiver(port.tor) : sender(port.tor);
     if (steered(spine)) board_.set_failed({side, index_of(spine)}, failed);
   }
+  void set_unreached(SpineId spine, std::vector<TorId> tors) override {
+    if (steered(spine)) drained_.set_unreached(index_of(spine), std::move(tors));
+  }
 
   void set_paused(bool paused) override {
     earlier_moves_ = earlier_moves_ || (paused && !paused_);

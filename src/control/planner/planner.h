@@ -60,6 +60,8 @@ class Planner {
   virtual void set_stuck(Time now, const Circuit& circuit, bool stuck) = 0;
   // Nothing is put on a failed port, and a circuit there is replaced. An operator's stays, for the repair.
   virtual void set_failed(SpineId spine, SwitchPort port, bool failed) = 0;
+  // All ToRs that the switch cannot serve just now, sorted. A drain does not count on their circuits there.
+  virtual void set_unreached(SpineId spine, std::vector<TorId> tors) = 0;
 
   // While paused, only targets and pins change the wiring.
   virtual void set_paused(bool paused) = 0;

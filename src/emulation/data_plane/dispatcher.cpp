@@ -124,7 +124,7 @@ void Dispatcher::send_piece(TorId src, Path path, const Cargo& cargo) {
 
 void Dispatcher::send_static(TorId from, const StaticRoute& route, const Cargo& cargo, bool rerouted) {
   if (route.empty()) {
-    if (!send_through_drained(from, cargo, !rerouted) && (rerouted || !send_through_unheard(from, cargo)))
+    if ((rerouted || !send_through_unheard(from, cargo)) && !send_through_drained(from, cargo, !rerouted))
       drop(cargo);
     return;
   }

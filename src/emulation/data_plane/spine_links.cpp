@@ -26,6 +26,10 @@ bool SpineLinks::admit(Time now, SpineId spine, Frames& frames) {
     known.quiet_hosts = std::move(frames.quiet_hosts);
     reach_changed_ = true;
   }
+  if (frames.silent_spines != known.silent_spines) {
+    known.silent_spines = std::move(frames.silent_spines);
+    recount_ = recount_ || !drain_use_.drains().empty();
+  }
   // A link that works one way only is of no use.
   known.misses_us = std::ranges::count(known.quiet_hosts, host_) > 0;
   if (!known.misses_us) known.usable_until = now + site_.fabric.control.quiet_after;
@@ -42,7 +46,7 @@ void SpineLinks::disconnected(SpineId spine) {
 void SpineLinks::set_drains(Time now, const DrainSet& drains) {
   if (drains == drain_use_.drains()) return;
   drain_use_.set(now, drains);
-  drains_changed_ = true;
+  recount_ = true;
   next_sweep_ = kLongAgo;
 }
 
@@ -61,7 +65,10 @@ bool SpineLinks::sweep(Time now) {
   for (const SpineId spine : site_.switches()) links_.sweep(now, FrameLinks::Peer(spine.value));
   drain_use_.expire(now);
   const bool failures_changed = find_failures(now);
-  if (!std::exchange(drains_changed_, false) && !failures_changed) return false;
+  if (!std::exchange(recount_, false) && !failures_changed) return false;
+  silent_spines_.clear();
+  std::ranges::copy_if(site_.switches(), std::back_inserter(silent_spines_),
+                       [&](SpineId spine) { return failures_.down(spine); });
   hosts_off_.clear();
   for (const HostId host : site_.layout.all_hosts()) {
     const TorId first = site_.layout.first_tor(host);
@@ -69,10 +76,24 @@ bool SpineLinks::sweep(Time now) {
   }
   // Drained parts are used again while failures leave some pair no other path.
   const DrainSet& drains = drain_use_.drains();
-  const std::uint64_t cut_off = drains.empty() ? 0 : site_.pairs_cut_off_by(drains, failures_);
-  drains_ignored_ = cut_off > 0 && cut_off > site_.topology.unreachable_pairs(failures_);
+  drains_ignored_ = !drains.empty() && drains_cut_pairs_off();
   outages_ = drains_ignored_ ? failures_ : failures_.with(site_.fabric, drains);
   return true;
+}
+
+// A spine that we do not hear, and another host does, has lost only its link to us.
+bool SpineLinks::drains_cut_pairs_off() const {
+  Outages failures = failures_;
+  for (const SpineId silent : silent_spines_) {
+    const auto knows_a_listener = [&](SpineId spine) {
+      return !failures_.down(spine) && !std::ranges::binary_search(spines_[spine].silent_spines, silent);
+    };
+    if (std::ranges::none_of(site_.switches(), knows_a_listener)) continue;
+    failures.spines[silent] = false;
+    failures.links.add({silent, site_.layout.first_tor(host_), site_.layout.end_tor(host_)});
+  }
+  const std::uint64_t cut_off = site_.pairs_cut_off_by(drain_use_.drains(), failures);
+  return cut_off > 0 && cut_off > site_.topology.unreachable_pairs(failures);
 }
 
 bool SpineLinks::find_failures(Time now) {
@@ -117,16 +138,22 @@ bool SpineLinks::find_broken_links() {
 }
 
 Time SpineLinks::flush(Time now, Outbox& out) {
-  links_.flush(now, {}, out);
+  links_.flush(now, {}, silent_spines_, out);
   return next_sweep_;
 }
 
 void SpineLinks::describe(Record& record) const {
   links_.describe(record);
+  const DrainSet& drains = drain_use_.drains();
+  const auto drained = [&](HostId host) {
+    return std::ranges::all_of(site_.layout.tors_of(host),
+                               [&](TorId tor) { return drains.has({.tor = tor}); });
+  };
   std::vector<SpineId>& unusable = record.host->unusable_spines;
   for (const SpineId spine : site_.switches()) {
     if (failures_.down(spine) && std::ranges::count(unusable, spine) == 0) unusable.push_back(spine);
-    record.ready &= !failures_.down(spine) && spines_[spine].quiet_hosts.empty();
+    if (drains.has({.spine = spine})) continue;
+    record.ready &= !failures_.down(spine) && std::ranges::all_of(spines_[spine].quiet_hosts, drained);
   }
   std::ranges::sort(unusable);
 }

@@ -34,7 +34,8 @@ class SpineLinks final : public UplinkPorts {
     return std::clamp(spines_[spine].clock.offset(), -kMostClockAhead, kMostClockAhead);
   }
   [[nodiscard]] Stall last_stall() const override { return last_stall_; }
-  // Adds the byte accounts and the unusable spines. A host is ready only if every spine reaches every host.
+  // Adds the byte accounts and the unusable spines. A host is ready only if every spine reaches every host,
+  // apart from those that are drained.
   void describe(Record& record) const;
   void measure(std::vector<Metric>& metrics) const { links_.measure(metrics); }
 
@@ -42,12 +43,14 @@ class SpineLinks final : public UplinkPorts {
   struct Spine {
     Time usable_until = kLongAgo;
     std::vector<HostId> quiet_hosts;
+    std::vector<SpineId> silent_spines;
     bool misses_us = false;
     ClockOffset clock;
   };
 
   bool find_failures(Time now);
   bool find_broken_links();
+  [[nodiscard]] bool drains_cut_pairs_off() const;
 
   const Site& site_;
   HostId host_;
@@ -57,7 +60,8 @@ class SpineLinks final : public UplinkPorts {
   Outages outages_;
   DrainUse drain_use_;
   std::vector<HostId> hosts_off_;
-  bool drains_changed_ = false;
+  std::vector<SpineId> silent_spines_;  // As in Frames.
+  bool recount_ = false;                // The drains have changed, or what the other hosts hear.
   bool drains_ignored_ = false;
   bool reach_changed_ = true;
   Time next_sweep_ = kLongAgo;

@@ -32,7 +32,7 @@ class EmulatedDriver final : public TorDriver {
   [[nodiscard]] std::optional<std::uint64_t> drains_in_use() const override {
     return progress_.orders == orders_ ? std::optional(progress_.drains_in_use) : std::nullopt;
   }
-  [[nodiscard]] std::vector<HostId> hosts_off() const override { return progress_.hosts_off; }
+  [[nodiscard]] std::optional<std::vector<HostId>> hosts_off() const override { return progress_.hosts_off; }
 
   Time advance(Time now, Outbox& /*out*/) override {
     channel_.circuits.put_all(changes_);

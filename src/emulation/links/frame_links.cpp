@@ -114,7 +114,8 @@ void FrameLinks::drop_pending(Link& link) {
   ledger_.dropped[cause] += std::exchange(link.pending, {}).bytes();
 }
 
-void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, Outbox& out) {
+void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, std::span<const SpineId> silent_spines,
+                       Outbox& out) {
   to_send_.drain([&](Peer peer) {
     Link& link = links_[peer];
     Account before;
@@ -137,7 +138,8 @@ void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, Outbox& ou
                                               calls() && is_quiet(now, peer),
                                               before.passed_on,
                                               before.written_off,
-                                              now});
+                                              now,
+                                              {silent_spines.begin(), silent_spines.end()}});
   });
   recent_.note(now, shown());
 }

@@ -41,7 +41,8 @@ class FrameLinks {
     to_send_.add(peer);
     return links_[peer].pending;
   }
-  void flush(Time now, std::span<const HostId> quiet_hosts, Outbox& out);
+  void flush(Time now, std::span<const HostId> quiet_hosts, std::span<const SpineId> silent_spines,
+             Outbox& out);
 
   [[nodiscard]] bool is_open(Peer peer) const { return links_[peer].peer != Incarnation(); }
   [[nodiscard]] bool is_quiet(Time now, Peer peer) const {

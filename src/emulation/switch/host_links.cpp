@@ -10,6 +10,7 @@ constexpr Duration kWaitForMoreHosts = 10ms;
 
 bool HostLinks::admit(Time now, HostId host, Frames& frames) {
   if (!links_.admit(now, FrameLinks::Peer(host.value), frames)) return false;
+  silent_to_[host] = std::move(frames.silent_spines);
   const bool was_deaf = deaf_[host];
   deaf_[host] = frames.unheard;
   if (frames.unheard) {
@@ -34,14 +35,26 @@ void HostLinks::sweep(Time now) {
     links_.sweep(now, FrameLinks::Peer(host.value));
     if (deaf_[host] || links_.is_quiet(now, FrameLinks::Peer(host.value))) quiet.push_back(host);
   }
+  silent_to_all_ = silent_to_all_but(quiet);
   if (!std::exchange(quiet_changed_, false) && quiet == quiet_) return;
   quiet_ = std::move(quiet);
   for (const HostId host : layout_.all_hosts()) traffic_for(host);
 }
 
+std::vector<SpineId> HostLinks::silent_to_all_but(std::span<const HostId> quiet) const {
+  std::optional<std::vector<SpineId>> silent;
+  for (const HostId host : layout_.all_hosts()) {
+    if (std::ranges::binary_search(quiet, host)) continue;
+    if (!silent) silent = silent_to_[host];
+    std::erase_if(*silent,
+                  [&](SpineId spine) { return !std::ranges::binary_search(silent_to_[host], spine); });
+  }
+  return silent.value_or(std::vector<SpineId>());
+}
+
 Time HostLinks::flush(Time now, Outbox& out) {
   if (now >= next_sweep_) sweep(now);
-  links_.flush(now, quiet_, out);
+  links_.flush(now, quiet_, silent_to_all_, out);
   return next_sweep_;
 }
 

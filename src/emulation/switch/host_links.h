@@ -10,7 +10,10 @@ class HostLinks final : public DownlinkPorts {
  public:
   // The arguments outlive this.
   HostLinks(const Site& site, Incarnation boot, Ledger& ledger)
-      : layout_(site.layout), links_(site, Role::kTor, boot, ledger), deaf_(site.layout.hosts) {}
+      : layout_(site.layout),
+        links_(site, Role::kTor, boot, ledger),
+        deaf_(site.layout.hosts),
+        silent_to_(site.layout.hosts) {}
 
   // Returns whether the message's traffic may be taken.
   bool admit(Time now, HostId host, Frames& frames);
@@ -25,10 +28,13 @@ class HostLinks final : public DownlinkPorts {
 
  private:
   void sweep(Time now);
+  [[nodiscard]] std::vector<SpineId> silent_to_all_but(std::span<const HostId> quiet) const;
 
   const Layout& layout_;
   FrameLinks links_;
   IdVector<HostId, bool> deaf_;  // They are heard, and say that they hear nothing.
+  IdVector<HostId, std::vector<SpineId>> silent_to_;
+  std::vector<SpineId> silent_to_all_;
   std::vector<HostId> quiet_;
   bool quiet_changed_ = false;  // Since all hosts were told.
   Time next_sweep_ = kLongAgo;
