@@ -52,20 +52,21 @@ std::int64_t CircuitLog::lit_count() const {
   return count;
 }
 
-void CircuitLog::note_first(Time origin, CircuitUp event) {
+void CircuitLog::note_early(Time origin, CircuitUp event) {
   if (event.at < origin) event.epoch = Epoch();
-  if (first_on_port_) first_on_port_->try_emplace(port_of(event.circuit), event);
+  if (early_) early_->push_back(event);
 }
 
 Stage CircuitLog::inherited(Epoch first) {
   for (const Host& host : hosts_) {
-    for (const auto& [port, event] : host.open) note_first(host.origin, event);
+    for (const auto& [port, event] : host.open) note_early(host.origin, event);
   }
-  const Ports ports = std::exchange(first_on_port_, std::nullopt).value_or(Ports());
+  Ports last_on_port;
+  for (const CircuitUp& event : std::exchange(early_, std::nullopt).value_or(std::vector<CircuitUp>())) {
+    if (event.epoch < first) last_on_port.insert_or_assign(port_of(event.circuit), event);
+  }
   std::vector<CircuitUp> older;
-  for (const auto& [port, event] : ports) {
-    if (event.epoch < first) older.push_back(event);
-  }
+  for (const auto& [port, event] : last_on_port) older.push_back(event);
   std::ranges::sort(older, {},
                     [](const CircuitUp& event) { return std::pair(event.epoch, port_of(event.circuit)); });
   Stage stage;
@@ -91,7 +92,7 @@ Result<Score> CircuitLog::commit_and_score(const Fabric& fabric, const Trace& tr
 
 void CircuitLog::add_row(Time origin, const CircuitUp& event, Time down_at) {
   if (down_at < origin) return;
-  note_first(origin, event);
+  note_early(origin, event);
   const auto [spine, src, dst] = event.circuit;
   const auto trace_us = [&](Time at) { return whole_us(cuts_.traced(at - origin)); };
   CircuitRow row{trace_us(event.at), trace_us(down_at), spine, src, dst, event.epoch};

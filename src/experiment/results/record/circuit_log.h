@@ -27,8 +27,8 @@ class CircuitLog {
   void end_all(HostId host, Time at);
 
   [[nodiscard]] std::int64_t lit_count() const;
-  // Makes the circuits that the run began with: those lit by then, or by an epoch before `first`. Call it
-  // once.
+  // Makes the circuits that the run began with: on each port, the last that was lit by then, or by an epoch
+  // before `first`. Call it once.
   Stage inherited(Epoch first);
   // Writes the file and scores its rows, in one pass. They are sorted, so that the same circuits give the
   // same file in whatever order their events came. Call it once, last.
@@ -45,12 +45,12 @@ class CircuitLog {
   };
 
   static Port port_of(const Circuit& circuit) { return {circuit.spine, circuit.src}; }
-  void note_first(Time origin, CircuitUp event);
+  void note_early(Time origin, CircuitUp event);
   void add_row(Time origin, const CircuitUp& event, Time down_at);
 
   const IdleCuts& cuts_;
   IdVector<HostId, Host> hosts_;
-  std::optional<Ports> first_on_port_ = Ports();  // Until inherited().
+  std::optional<std::vector<CircuitUp>> early_{std::in_place};  // In order on each port. Until inherited().
   ResultFile file_;
   CircuitSorter rows_;
 };

@@ -1,0 +1,24 @@
+#include "experiment/results/record/circuit_log.h"
+
+#include <gmock/gmock.h>
+
+namespace heliostat {
+namespace {
+
+TEST(CircuitLog, InheritsWhatTheEarlierEpochsLeftOnAPortThoughItIsLitAfterTheStart) {
+  const IdleCuts cuts;
+  const Time start(10s);
+  CircuitLog log({}, Layout::for_one_machine(8), cuts);
+  log.set_origin(HostId(0), start);
+  const auto light = [&](int dst, int epoch, Duration at) {
+    log.up(HostId(0),
+           {.circuit = {SpineId(2), TorId(0), TorId(dst)}, .epoch = Epoch(epoch), .at = start + at});
+  };
+  light(1, 5, -1s);
+  light(2, 6, 8ms);
+  light(3, 7, 90ms);
+  EXPECT_THAT(log.inherited(Epoch(7)).changes, testing::ElementsAre(Change{SpineId(2), TorId(0), TorId(2)}));
+}
+
+}  // namespace
+}  // namespace heliostat
