@@ -150,6 +150,16 @@ TEST_F(HostsEnd, DoesNotDeliverWhatASpineWroteOffDuringItsPause) {
   EXPECT_EQ(record.recent.dropped[DropCause::kLinkLost], ByteCounter()) << "the spine has shown them";
 }
 
+TEST_F(HostsEnd, HearsASpineAgainSoonAfterItsOwnClockHasJumped) {
+  const Duration lease = site_.fabric.control.lease;
+  const Time jumped = kStart + (100 * lease);
+  Outbox out;
+  links_.sweep(kStart + site_.fabric.control.heartbeat(), kSpine);
+  links_.flush(jumped, {}, {}, out);
+  Frames fresh{.sender = kSpineBoot, .receiver = Incarnation(1), .sequence = 3, .sent_at = Time(lease / 2)};
+  EXPECT_TRUE(links_.admit(jumped + (lease / 2), kSpine, fresh));
+}
+
 TEST_F(HostsEnd, WritesOffOnceWhatASpineDiedWith) {
   EXPECT_EQ(shown(DropCause::kSwitchDown), 0);
   links_.close(kSpine);

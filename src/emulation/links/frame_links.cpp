@@ -67,7 +67,8 @@ bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
 bool FrameLinks::is_written_off(Time now, Link& link, const Frames& frames) const {
   if (!calls() || link.peer == Incarnation()) return false;
   note_own_silence(now, link);
-  return link.woke_at > frames.sent_at + link.lag;
+  // What waited is read at once. If the clock only jumped, `lag` is wrong, and all frames would seem old.
+  return now < link.woke_at + (control_.lease / 2) && link.woke_at > frames.sent_at + link.lag;
 }
 
 void FrameLinks::note_own_silence(Time now, Link& link) const {
