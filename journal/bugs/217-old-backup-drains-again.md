@@ -10,4 +10,12 @@ backup as another log's. 205's stated cost names only the file name. With a full
 
 **How often.** It needs 512 to 1,024 requests between the backup and the upgrade. With a backup of few requests, the undrain stays. Before the fix of 205: passes, so this is new.
 
-**Open.** Its test is expected to fail: `test_a_backup_whose_oldest_request_ids_...` in `tests/e2e/test_upgrade_from_0_5.py`.
+**Fix.** For a backup of 0.5.0, `follows` also accepts a log that remembers its last id, if the history's numbers leave room for all of the backup's
+requests before the log's other ids. An emptied log that was sent the last request again has too few numbers.
+
+**What would not do.** The newest 512 ids: only 424 are left in this case. The last id alone: that brings back part of 205.
+
+**Cost.** None known. A backup with no history, of a log that 0.4.0 wrote, still needs all of its ids remembered.
+
+**Tests.** `test_a_backup_whose_oldest_request_ids_...` in `tests/e2e/test_upgrade_from_0_5.py`, and `IdsThatAnOldReleaseForgot...` in
+`tests/controller/backup_test.cpp`.

@@ -153,6 +153,21 @@ TEST(Backups, OneRepeatedRequestDoesNotPassForTheLogThatHadIt) {
   }
 }
 
+TEST(Backups, IdsThatAnOldReleaseForgotDoNotHideWhichLogHadThem) {
+  SavedLog own(1);
+  RequestId last;
+  for (int request = 0; request < 1000; ++request) last = own.pause();
+  const Backup held = as_of_0_5(own.backup());
+  SavedLog emptied(2);
+  emptied.pause(last);
+  for (int request = 0; request < 600; ++request) own.pause();
+  for (int request = 0; request < 1600; ++request) emptied.pause();
+  Backup upgraded = own.backup();
+  upgraded.older_requests = {};
+  EXPECT_TRUE(follows(upgraded, held));
+  EXPECT_FALSE(follows(emptied.backup(), held));
+}
+
 TEST(Backups, ARequestThatIsRepeatedBeforeARestoreHidesNoHistory) {
   SavedLog lost(1);
   lost.pin();

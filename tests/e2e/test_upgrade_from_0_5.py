@@ -114,7 +114,6 @@ def test_its_backup_goes_into_empty_replicas(heliostat, stored, tmp_path):
     check_state(rig)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 217")
 def test_a_backup_whose_oldest_request_ids_are_forgotten_undoes_no_undrain(heliostat, tmp_path):
     """That archive's log has a drain, 1,000 requests, the backup, the undrain, and 600 more requests."""
     with tarfile.open(Path(__file__).parent / "stored_by_0.5.0" / "long.tar.xz") as archive:

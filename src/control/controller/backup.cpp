@@ -3,6 +3,20 @@
 #include <algorithm>
 
 namespace heliostat {
+namespace {
+
+// 0.5.0 forgot all but its newest ids. A log that had the backup's requests has since numbered every other
+// one that it remembers. A log that was only sent some of them again has too few numbers for that.
+bool has_forgotten_the_rest(const Backup& later, const Backup& earlier) {
+  if (earlier.origin || later.find_request(earlier.requests.back().id) == nullptr) return false;
+  const std::size_t shared = std::ranges::count_if(earlier.requests, [&](const RememberedRequest& request) {
+    return later.find_request(request.id) != nullptr;
+  });
+  const std::size_t others = later.requests.size() + later.older_requests.size() - shared;
+  return earlier.history.back().number + others <= later.history.back().number;
+}
+
+}  // namespace
 
 bool Backup::lists(const RequestRecord& record) const { return is_among(history, record); }
 
@@ -38,7 +52,7 @@ bool follows(const Backup& later, const Backup& earlier) {
   if (later.lists(last)) return true;
   // A full history drops its oldest records, and has no room for those of a restore.
   if (later.history.size() < RequestHistory::kMostRecords) return false;
-  return remembered ||
+  return remembered || has_forgotten_the_rest(later, earlier) ||
          (later.history.front().number > last.number && earlier.origin && earlier.origin == later.origin);
 }
 
