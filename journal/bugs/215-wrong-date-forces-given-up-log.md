@@ -12,4 +12,11 @@ the replicas says which rival served. The command could refuse to choose between
 **How often.** 3 of 3. With the date right, the pin stays. Before the fix of 195: 1 of 3, by the random bits. So this case is worse now.
 195's stated cost needs two resumes on the side that was given up; this needs one there, and one over all replicas.
 
-**Open.** Its test is expected to fail: `test_a_wrong_date_...` in `tests/e2e/test_rival_resumes.py`, which needs libfaketime.
+**Fix.** The command refuses if the best log and another were forced apart, and the switches have shut out neither. It names both sides and the remedies.
+Two forced logs are apart if they are rivals, if their dates contradict their counts of resumes, or if neither replica has the other as a member.
+No protocol changed. What `status` shows while replica 2 runs is left to 216.
+
+**Cost.** With the switches off, the operator must now choose even when the dates were right. A replica that missed both a resume and the addition of the
+best replica, and was itself removed, is also taken for a rival.
+
+**Tests.** `ForcedApartWithSwitchesOff` in `tests/sim/switch_quorum_test.cpp`, and `test_a_wrong_date_...` in `tests/e2e/test_rival_resumes.py`, which needs libfaketime.

@@ -45,7 +45,6 @@ def force_both_sides(rig, monkeypatch, environment, resumes_alone=1):
 
 
 @pytest.mark.skipif(FAKETIME is None, reason="needs libfaketime")
-@pytest.mark.xfail(strict=True, reason="bug 215")
 def test_a_wrong_date_does_not_make_a_forced_resume_keep_the_log_that_was_given_up(rig, monkeypatch):
     ahead = {"LD_PRELOAD": str(FAKETIME), "FAKETIME": "+3600", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
     force_both_sides(rig, monkeypatch, ahead)

@@ -191,6 +191,32 @@ TEST_F(ForcedAndGivenUp, AClockThatWasAheadChangesNeither) {
   expect_survivors_to_serve(circuit(3, 4, 5));
 }
 
+class ForcedApartWithSwitchesOff : public ForcedAndGivenUp {
+ protected:
+  void expect_refusal_until_it_is_stopped() {
+    for (const int id : {2, 3, 4}) simulator_.cut_power(spine(id));
+    for (const int id : {0, 1, 2}) simulator_.cut_power(replica(id));
+    for (const int id : {0, 1, 2}) simulator_.restart(replica(id));
+    wait(1s);
+    ASSERT_THAT(force_resume(), HasSubstr("replicas {0, 1} and {2} were forced apart"));
+    simulator_.kill(replica(2));
+    ASSERT_EQ(force_resume({ReplicaId(2)}), "");
+    for (const int id : {2, 3, 4}) simulator_.restart(spine(id));
+    wait(2s);
+    expect_survivors_to_serve(circuit(3, 2, 3));
+  }
+};
+
+TEST_F(ForcedApartWithSwitchesOff, ALaterDateDoesNotDecide) {
+  give_up_after({.after = simulator_.now() + 1h});
+  expect_refusal_until_it_is_stopped();
+}
+
+TEST_F(ForcedApartWithSwitchesOff, MoreResumesDoNotDecide) {
+  give_up_after_two_resumes();
+  expect_refusal_until_it_is_stopped();
+}
+
 TEST_F(SwitchRounds, ThoseThatWereForcedOutCanBeForcedBackPastTheSwitchesToken) {
   force_out_a_working_majority();
   simulator_.kill(replica(2));

@@ -1,5 +1,7 @@
 #include "control/operator/forced_resume.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "protocol/generation.h"
@@ -41,7 +43,7 @@ const ControllerStatus& with_best_log(const std::vector<const OperatorReply*>& r
 }
 
 // Once most switches obey the generation of a replica that answers, no earlier one and no rival has served
-// since. Unlike the dates of resumes, that rests on no clock.
+// since, whatever the clocks said. Nor can one with an earlier date, which those switches refuse.
 std::vector<const OperatorReply*> without_shut_out(std::vector<const OperatorReply*> replies,
                                                    const Site& site, const Survey& survey) {
   const auto most_obey = [&](const OperatorReply* reply) {
@@ -55,12 +57,44 @@ std::vector<const OperatorReply*> without_shut_out(std::vector<const OperatorRep
   };
   const auto obeyed = std::ranges::find_if(replies, most_obey);
   if (obeyed == replies.end()) return replies;
-  const Token held = (*obeyed)->status->last_entry.term;
+  const ControllerStatus& served = *(*obeyed)->status;
+  const Token held = served.last_entry.term;
   std::erase_if(replies, [&](const OperatorReply* reply) {
     const Token last = reply->status->last_entry.term;
-    return generation_of(last) < generation_of(held) || are_rivals(last, held);
+    return generation_of(last) < generation_of(held) || are_rivals(last, held) ||
+           served.origin.has_replaced(reply->status->origin);
   });
   return replies;
+}
+
+// Whether each log comes from a resume that the other's lacks. A replica that merely lags has fewer resumes,
+// an earlier date, and as a rule the other among its members.
+bool forced_apart(const ControllerStatus& one, const ControllerStatus& other) {
+  const auto [lower, higher] = std::ranges::minmax(
+      {&one, &other}, {}, [](const ControllerStatus* status) { return status->last_entry.term; });
+  const Token low = lower->last_entry.term;
+  const Token high = higher->last_entry.term;
+  if (forced_resumes(low) == 0 || generation_of(low) == generation_of(high)) return false;
+  const auto lists = [](const ControllerStatus& status, ReplicaId id) {
+    return std::ranges::count(status.replicas, id, &ReplicaView::id) > 0;
+  };
+  return are_rivals(low, high) || lower->origin.has_replaced(higher->origin) ||
+         (!lists(one, other.replica) && !lists(other, one.replica));
+}
+
+// Only dates could choose between logs that were forced apart, and a clock may have been wrong.
+Result<> check_no_rival(const ControllerStatus& best, const std::vector<const OperatorReply*>& replies) {
+  std::vector<ReplicaId> ours;
+  std::vector<ReplicaId> theirs;
+  for (const OperatorReply* reply : replies)
+    (forced_apart(best, *reply->status) ? theirs : ours).push_back(reply->status->replica);
+  if (theirs.empty()) return {};
+  if (theirs < ours) std::swap(ours, theirs);  // Their order is no advice.
+  return failed(
+      "the logs of replicas {{{}}} and {{{}}} were forced apart, and keeping one loses the other's writes. "
+      "Start the demand-aware switches, which may know which one served, and try again. Or stop the side "
+      "that was given up, and add its numbers to the command or empty its data folders",
+      fmt::join(ours, ", "), fmt::join(theirs, ", "));
 }
 
 }  // namespace
@@ -90,7 +124,9 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
     known = std::max(known, status.term);
     after = std::max(after, status.origin.resumed_at);
   }
-  const ControllerStatus& best = with_best_log(without_shut_out(replies, site, survey));
+  const std::vector<const OperatorReply*> candidates = without_shut_out(replies, site, survey);
+  const ControllerStatus& best = with_best_log(candidates);
+  HELIO_TRY(check_no_rival(best, candidates));
   if (!unaccounted.empty() && !best.leading) {
     auto silent = unaccounted.ids();
     return failed(

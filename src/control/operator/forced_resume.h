@@ -17,6 +17,7 @@ void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Surve
 
 // Picks the best log among the replicas that have answered. Refuses if one of `gone` is among them, or if one
 // of `started` has neither answered nor been named: either could hold writes that the resume would lose.
+// Also refuses to choose between logs that were forced apart, unless the switches show which one served.
 Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> replicas, ReplicaSet started,
                                   const std::vector<ReplicaId>& gone, const Survey& survey);
 
