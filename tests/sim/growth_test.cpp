@@ -31,7 +31,9 @@ class Growing : public Operating {
   }
   // The other processes keep the old size, which does not keep the replicas from leading.
   void expect_a_leader_after_a_restart_with(std::size_t tors) {
-    grown_.emplace(thinly_wired(tors), site_.layout);
+    Layout layout = site_.layout;
+    layout.tors = tors;
+    grown_.emplace(thinly_wired(tors), layout);
     for (const NodeId id : replicas_) {
       impostors_[id] = [=, this](const Boot& boot) { return make_node(*grown_, id, boot); };
       simulator_.restart(id);
