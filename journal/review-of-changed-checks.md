@@ -81,13 +81,13 @@ names a run. It ran no mutants, Spin models or live histories, and did not judge
 
 ## Changes after `54f9b5f`
 
-Another model, which wrote none of them, read the lines that were removed or changed from `54f9b5f` to `769dd14`. It built nothing, so it ran no unit tests, fault seeds, mutants or Spin models.
+Another model, which wrote none of them, read the lines that were removed or changed from `54f9b5f` to `0cb2ba0`. It built nothing, so it ran no unit tests, fault seeds, mutants or Spin models.
 "Run" means with a program that another had built from nearly the same code.
 
 | Check | Verdict | Why |
 |---|---|---|
 | `test_notices_that_are_mostly_bad_cost_few_moves_and_no_bytes` | **Looser; the original is kept** | A sum lets one trace cover another, and now has 0.9 points to spare. The reason holds for seed 1: renumbering its ToRs turns the result either way, before and after the fix. Seed 6 has a loss of its own: [bug 220](bugs/220-bad-notices-can-cost-a-little.md). The other two assertions now cover five traces |
-| `test_the_queueing_that_ranks_candidates_is_that_of_packets` | Stricter | A figure under half of the packets' used to pass, and a failure was excused. Only flows count from another moment, and the four cases that pass have none. The case with flows is a strict expected failure. Run: the old test passes unchanged. Neither engine now counts a flow's wait at its source, as the manual says, so that part of bug 114's "257 to 80" is a change of definition |
+| `test_the_queueing_that_ranks_candidates_is_that_of_packets` | Stricter | A figure under half of the packets' used to pass, and a failure was excused. Only flows count from another moment, and the four cases that pass have none. The case with flows is a strict expected failure. Run: the old test passes unchanged. Neither engine now counts a flow's wait at its source, as the manual says, so some of bug 114's "257 to 80" is a change of definition |
 | `OnlyAReplicasKeyForcesAResume` | **Looser in one case, with reason** | The old input, a keyring with no operator, is now let in. Otherwise nobody could resume after a rotation and the loss of every disk (bug 180). It still takes a replica's key. A revoked operator beside a valid one, and a revoked token by name, are refused |
 | `restore_trial.cpp` | As strict | It demanded a restore that the manual refuses. It now demands that refusal exactly when a pin is on a drained part, by the test's own record of the drains. The final comparison is the same |
 | `upheaval.cpp` | As strict | The operator follows a second wording of the same advice, within the same number of tries |
@@ -100,7 +100,8 @@ Another model, which wrote none of them, read the lines that were removed or cha
 | `ReachabilityCheck` | Stricter | The excuse for bug 183 is gone |
 | `test_old_circuits_stay_until_the_new_ones_are_lit` | As strict | `lost == 0` also passes, which matters only if the control drops nothing. Run: the old test passes unchanged |
 | `Rig::finish_times` | As strict, but for flows to all | Such a flow now ends with its last part. Parts are counted and not told apart, so one twice and another never would pass |
-| `test_squeeze.py`, `test_notices.py`, `linux_driver_test`, and the marks taken off for bugs 100, 116 and 117 | Stricter | More is compared, or a failure is no longer expected |
-| `exporter_faults_test`, `time_series_test`, `toml_limits_test`, `feeds_test`, the rest | As strict | They follow an option's name or an interface, with the same inputs and figures |
+| `growth_test` | As strict | The grown replicas had a layout for the old number of ToRs, which no real process has. The assertion is the same |
+| `test_squeeze.py`, `test_notices.py`, `linux_driver_test`, `test_gnmi.py`, and the marks taken off for bugs 100, 116, 117, 215 and 217 | Stricter | More is compared, or a failure is no longer expected |
+| `exporter_faults_test`, `time_series_test`, `toml_limits_test`, `feeds_test`, `frame_links_test`, the rest | As strict | They follow an option's name or an interface, with the same inputs and figures |
 | Promise 2 | **Weaker in words** | An old or empty disk may vote when every voter agrees. The product did so already, and could not return from a power cut otherwise |
 | Promise 4 | **Weaker** | Requests also need half of the demand-aware switches. That is the cost of the fix of bug 11, which the page had left out |
