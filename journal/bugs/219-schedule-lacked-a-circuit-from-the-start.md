@@ -17,5 +17,6 @@ would not do, since a restarted replica applies old ones again.
 **Cost.** A circuit that was lit at the start, and that such a stage replaced, is no longer in the step.
 
 **What remains.** If such stages move one port twice, the circuit between is in `circuits.csv` only.
+`InheritsEachCircuitThatTheEarlierEpochsLightAfterTheStart` is expected to fail.
 
 **Test.** `InheritsWhatTheEarlierEpochsLeftOnAPortThoughItIsLitAfterTheStart` in `tests/results/circuit_log_test.cpp`.
