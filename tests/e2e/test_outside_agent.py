@@ -9,6 +9,7 @@ import sys
 import pytest
 from conftest import ROOT
 from live_support import SMALL_FABRIC, wait_until
+from operator_support import connect, schedule
 
 
 @pytest.fixture
@@ -65,3 +66,13 @@ def test_a_drained_tor_that_is_off_holds_up_no_other_drain(start_agent, heliosta
         heliostat("drain", "--tor", 4)
     finally:
         os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 223")
+def test_a_tor_that_is_off_holds_up_no_step_of_another_pair(start_agent, heliostat, tmp_path):
+    agent, printed = start_agent(3, "--to", 4)
+    wait_until(lambda: "to ToR 4" in printed())
+    agent.kill()
+    wait_until(lambda: "has gone" in heliostat("status").stdout)
+    (tmp_path / "plan.jsonl").write_text(schedule(connect(6, [0, 1], [2, 3]), connect(6, [0, 2], at_us=100_000)))
+    heliostat("schedule", "apply", "plan.jsonl", "--timeout", 5)

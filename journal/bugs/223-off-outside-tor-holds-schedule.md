@@ -1,0 +1,13 @@
+# 223. One outside ToR that is off holds up a schedule for every other pair
+
+**Found by** a model that tested the newest fixes.
+
+**How it shows.** ToR 3's outside agent has gone, as when the ToR is switched off, and its `heliostat tor` runs on. A schedule connects 0->1 and 2->3, and then moves 0 to 2.
+The second step waits for as long as the agent is away, and the request ends `committed`, with planning paused.
+
+**Cause.** With no agent, every interface is reported down, so every switch lists the host as unreached. `CutHosts` takes a host to be off only if its reports stop, and `heliostat tor` goes on reporting.
+So since the fix of [186](186-done-on-unusable-circuit.md), no circuit of that ToR is lit, though no spine would serve it better. By reading, a rollback with a circuit of that ToR never ends either.
+
+**How often.** In 3 of 3 runs. The schedule is `done` if the agent stays, or if `heliostat tor` is killed too. Before that fix it was `done`.
+
+**Open.** Its test is expected to fail: `test_a_tor_that_is_off_holds_up_no_step_of_another_pair` in `tests/e2e/test_outside_agent.py`.
