@@ -62,7 +62,7 @@ Result<> add_flows(WordFile& file, const Coflow& coflow) {
 
 }  // namespace
 
-Result<> read_coflow(Intake& intake) {
+Result<> read_coflow(ImportIntake& intake) {
   WordFile file = HELIO_TRY(WordFile::open(intake));
   if (!HELIO_TRY(file.next()) || file.words().size() != 2) {
     return file.lines().error("the first line must give the numbers of racks and of coflows");

@@ -56,7 +56,7 @@ Result<Connection> parse_connection(const WordFile& file) {
   return connection;
 }
 
-Result<> add_connection(WordFile& file, Intake& intake) {
+Result<> add_connection(WordFile& file, ImportIntake& intake) {
   const Result<Connection> connection = parse_connection(file);
   if (!connection) return intake.malformed(connection.error());
   if (!connection->triggered) return file.add(connection->flow);
@@ -67,7 +67,7 @@ Result<> add_connection(WordFile& file, Intake& intake) {
 
 }  // namespace
 
-Result<> read_connections(Intake& intake) {
+Result<> read_connections(ImportIntake& intake) {
   WordFile file = HELIO_TRY(WordFile::open(intake));
   std::optional<std::int64_t> declared;
   std::int64_t found = 0;

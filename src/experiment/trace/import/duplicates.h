@@ -22,7 +22,7 @@ struct ByFlowThenTime {
 // Keeps or skips each sighting in the intake.
 class DuplicateFilter {
  public:
-  explicit DuplicateFilter(Intake& intake) : intake_(intake) {}
+  explicit DuplicateFilter(ImportIntake& intake) : intake_(intake) {}
 
   // Sightings come in the order of ByFlowThenTime.
   Result<> add(const Sighting& sighting);
@@ -38,7 +38,7 @@ class DuplicateFilter {
   bool resolve_overlaps();
   Result<> keep_best_observers();
 
-  Intake& intake_;
+  ImportIntake& intake_;
   std::vector<Sighting> episode_;  // Of one flow, with no long silence between them.
   Duration episode_end_{};
   std::vector<Sighting> observed_;  // The episode, by observer.

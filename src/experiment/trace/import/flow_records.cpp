@@ -26,7 +26,7 @@ std::optional<SkipCause> reason_to_skip(const FlowRecord& record, const PrefixMa
 }
 
 struct ByLine {
-  bool operator()(const FlowBatch::Placed& a, const FlowBatch::Placed& b) const {
+  bool operator()(const RecordBatch::Placed& a, const RecordBatch::Placed& b) const {
     return a.sighting.row.line < b.sighting.row.line;
   }
 };
@@ -34,18 +34,18 @@ struct ByLine {
 // Takes batches in file order.
 class FlowCollector {
  public:
-  explicit FlowCollector(Intake& intake) : intake_(intake) {}
+  explicit FlowCollector(ImportIntake& intake) : intake_(intake) {}
 
-  Result<> add(const FlowBatch& batch) {
-    for (const Result<FlowBatch::Placed>& record : batch.records()) {
+  Result<> add(const RecordBatch& batch) {
+    for (const Result<RecordBatch::Placed>& record : batch.records()) {
       HELIO_TRY(record ? add(*record) : intake_.malformed(record.error()));
     }
     return {};
   }
 
   Result<> finish() {
-    HELIO_TRY(
-        doubtful_replies_.drain([&](const FlowBatch::Placed& reply) { return take_reply_in_doubt(reply); }));
+    HELIO_TRY(doubtful_replies_.drain(
+        [&](const RecordBatch::Placed& reply) { return take_reply_in_doubt(reply); }));
     DuplicateFilter filter(intake_);
     HELIO_TRY(sightings_.drain([&](const Sighting& sighting) { return filter.add(sighting); }));
     HELIO_TRY(filter.finish());
@@ -66,7 +66,7 @@ class FlowCollector {
   }
 
  private:
-  Result<> add(const FlowBatch::Placed& record) {
+  Result<> add(const RecordBatch::Placed& record) {
     const TraceRow& row = record.sighting.row;
     HELIO_TRY(intake_.count(row));
     if (!record.is_reply) exporters_.add(record.exporter, record.clue, row.line);
@@ -97,7 +97,7 @@ class FlowCollector {
             .error());
   }
 
-  Result<> take_reply_in_doubt(const FlowBatch::Placed& reply) {
+  Result<> take_reply_in_doubt(const RecordBatch::Placed& reply) {
     const std::optional<Repeats> replies = intake_.options().replies;
     if (!exporters_.mirrors(reply.exporter) || replies == Repeats::kKeep) return take(reply);
     if (!replies && exporters_.may_see_only_echoes(reply.exporter)) {
@@ -112,16 +112,16 @@ class FlowCollector {
     return {};
   }
 
-  Result<> take(const FlowBatch::Placed& record) {
+  Result<> take(const RecordBatch::Placed& record) {
     sampled_ |= record.sampled;
     records_without_rate_ += record.lacks_rate ? 1 : 0;
     return record.may_be_duplicate ? sightings_.add(record.sighting) : intake_.keep(record.sighting.row);
   }
 
-  Intake& intake_;
+  ImportIntake& intake_;
   ExternalSorter<Sighting, ByFlowThenTime> sightings_;
   Exporters exporters_;
-  ExternalSorter<FlowBatch::Placed, ByLine> doubtful_replies_{std::size_t{1} << 17};
+  ExternalSorter<RecordBatch::Placed, ByLine> doubtful_replies_{std::size_t{1} << 17};
   TimeZones zones_;
   bool sampled_ = false;
   std::uint64_t records_without_rate_ = 0;
@@ -135,7 +135,7 @@ std::uint64_t hash_transport(std::uint64_t protocol, std::uint64_t src_port, std
 
 std::uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
-Result<> FlowBatch::add(const FlowRecord& record, const LineReader& lines) {
+Result<> RecordBatch::add(const FlowRecord& record, const LineReader& lines) {
   const PrefixMap::Place& from = map_->find(record.src);
   const TorId to = map_->find(record.dst).tor;
   const bool exporter_known = record.exporter != 0;
@@ -161,12 +161,12 @@ Result<> FlowBatch::add(const FlowRecord& record, const LineReader& lines) {
   return {};
 }
 
-Result<> read_flow_records(LineReader& lines, const ChunkParser& parse, Intake& intake) {
+Result<> read_flow_records(LineReader& lines, const ChunkParser& parse, ImportIntake& intake) {
   const PrefixMap map = HELIO_TRY(PrefixMap::load(intake.options().map));
   intake.span_tors(map.tors());
   FlowCollector collector(intake);
   const auto parse_chunk = [&](LineReader chunk) -> ChunkDelivery {
-    FlowBatch batch(map);
+    RecordBatch batch(map);
     Result<> parsed = parse(std::move(chunk), batch);
     return [&collector, batch = std::move(batch), parsed = std::move(parsed)]() -> Result<> {
       HELIO_TRY(collector.add(batch));

@@ -26,7 +26,7 @@ std::uint64_t hash_transport(std::uint64_t protocol, std::uint64_t src_port, std
 std::uint64_t hash_text(std::string_view text);
 
 // Gathers the records of one chunk of a file, on one thread.
-class FlowBatch {
+class RecordBatch {
  public:
   // A record with its ToRs looked up.
   struct Placed {
@@ -40,7 +40,7 @@ class FlowBatch {
     bool lacks_rate = false;
   };
 
-  explicit FlowBatch(const PrefixMap& map) : map_(&map) {}
+  explicit RecordBatch(const PrefixMap& map) : map_(&map) {}
 
   // The record is from the line that `lines` has in hand.
   Result<> add(const FlowRecord& record, const LineReader& lines);
@@ -53,9 +53,9 @@ class FlowBatch {
 };
 
 // Several threads call it at once, each with a chunk of its own.
-using ChunkParser = std::function<Result<>(LineReader chunk, FlowBatch& batch)>;
+using ChunkParser = std::function<Result<>(LineReader chunk, RecordBatch& batch)>;
 
 // Reads the rest of `lines`, and hands the intake each flow once. Threads do not affect the result.
-Result<> read_flow_records(LineReader& lines, const ChunkParser& parse, Intake& intake);
+Result<> read_flow_records(LineReader& lines, const ChunkParser& parse, ImportIntake& intake);
 
 }  // namespace heliostat

@@ -147,7 +147,7 @@ Result<FlowRecord> to_record(const Values& values, const LineReader& lines, std:
   return record;
 }
 
-Result<> parse_chunk(LineReader& lines, std::int64_t default_rate, FlowBatch& batch) {
+Result<> parse_chunk(LineReader& lines, std::int64_t default_rate, RecordBatch& batch) {
   const Spellings spellings = all_spellings();
   simdjson::dom::parser parser;
   const auto parse_line = [&](std::string_view line) -> Result<FlowRecord> {
@@ -166,10 +166,10 @@ Result<> parse_chunk(LineReader& lines, std::int64_t default_rate, FlowBatch& ba
 
 }  // namespace
 
-Result<> read_goflow2(Intake& intake) {
+Result<> read_goflow2(ImportIntake& intake) {
   const std::int64_t default_rate = intake.options().sampling_rate.value_or(1);
   LineReader lines = HELIO_TRY(LineReader::open(intake.options().input));
-  const auto parse = [&](LineReader chunk, FlowBatch& batch) {
+  const auto parse = [&](LineReader chunk, RecordBatch& batch) {
     return parse_chunk(chunk, default_rate, batch);
   };
   return read_flow_records(lines, parse, intake);

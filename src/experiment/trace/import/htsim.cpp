@@ -18,7 +18,7 @@ Result<HostFlow> parse_flow(const WordFile& file) {
 
 }  // namespace
 
-Result<> read_htsim(Intake& intake) {
+Result<> read_htsim(ImportIntake& intake) {
   WordFile file = HELIO_TRY(WordFile::open(intake));
   while (HELIO_TRY(file.next())) {
     const Result<HostFlow> flow = parse_flow(file);

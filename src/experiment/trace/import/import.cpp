@@ -39,7 +39,7 @@ Result<> check_options(const ImportOptions& options) {
   return {};
 }
 
-Result<> read_trace(Intake& intake) {
+Result<> read_trace(ImportIntake& intake) {
   // The sink's own errors name the line already, so they must not pass through the reader.
   Result<> taken;
   const Result<> read = read_trace_file(intake.options().input, kMaxTors, [&](const TraceRow& row) {
@@ -49,7 +49,7 @@ Result<> read_trace(Intake& intake) {
   return taken ? read : taken;
 }
 
-Result<> write_rows(Intake& intake, TraceWriter& writer) {
+Result<> write_rows(ImportIntake& intake, TraceWriter& writer) {
   const bool flow_records = holds_flow_records(intake.options().format);
   std::optional<Reshaper> reshaper;
   return intake.drain_in_time_order([&](TraceRow row) {
@@ -78,9 +78,9 @@ Result<ImportReport> import_trace(const ImportOptions& options, const std::files
   HELIO_TRY(refuse_to_replace(options.map, output));
   TraceWriter writer = HELIO_TRY(TraceWriter::create(output));
 
-  constexpr EnumArray<ImportFormat, Result<> (*)(Intake&)> kReaders{
+  constexpr EnumArray<ImportFormat, Result<> (*)(ImportIntake&)> kReaders{
       {read_coflow, read_htsim, read_connections, read_nfdump, read_goflow2, read_trace}};
-  Intake intake(options);
+  ImportIntake intake(options);
   HELIO_TRY(kReaders[options.format](intake));
   HELIO_TRY(intake.check_times());
   if (intake.tors() * options.reshaping.tiles > kMaxTors) {

@@ -2,7 +2,7 @@
 
 namespace heliostat {
 
-Result<> Intake::count(const TraceRow& row) {
+Result<> ImportIntake::count(const TraceRow& row) {
   if (report_.read.bytes + row.bytes > kMaxTraceBytes) {
     return error_at(
         row, bad_input("the recording holds more than {} bytes, which is the limit", kMaxTraceBytes.value)
@@ -12,12 +12,12 @@ Result<> Intake::count(const TraceRow& row) {
   return {};
 }
 
-std::unexpected<Error> Intake::error_at(const TraceRow& row, const Error& error) const {
+std::unexpected<Error> ImportIntake::error_at(const TraceRow& row, const Error& error) const {
   if (error.kind != Error::Kind::kBadInput) return std::unexpected(error);
   return bad_input("{}:{}: {}", options_.input.string(), row.line, error.message);
 }
 
-Result<> Intake::keep(const TraceRow& row) {
+Result<> ImportIntake::keep(const TraceRow& row) {
   span_tors(tors_named_by(row));
   names_servers_ |= row.servers.named();
   if (row.src == row.dst || row.bytes == Bytes(0)) {
@@ -28,7 +28,7 @@ Result<> Intake::keep(const TraceRow& row) {
   return rows_.add(row);
 }
 
-Result<> Intake::malformed(const Error& error) {
+Result<> ImportIntake::malformed(const Error& error) {
   if (!options_.skip_malformed)
     return bad_input("{} (--skip-malformed counts such records and carries on)", error.message);
   if (report_.skipped[SkipCause::kMalformed].records == 0) {
@@ -39,11 +39,11 @@ Result<> Intake::malformed(const Error& error) {
   return {};
 }
 
-Duration Intake::max_gap() const {
+Duration ImportIntake::max_gap() const {
   return options_.format == ImportFormat::kTrace ? Duration::max() : options_.max_gap.value_or(24h);
 }
 
-Result<> Intake::wrong_time(const TraceRow& row, const std::string& cause, bool warn) {
+Result<> ImportIntake::wrong_time(const TraceRow& row, const std::string& cause, bool warn) {
   const std::string message = error_at(row, bad_input("{}", cause).error()).error().message;
   if (!options_.skip_malformed) {
     return bad_input("{} (--skip-malformed skips such records; if the time is right, raise --max-gap)",
@@ -53,7 +53,7 @@ Result<> Intake::wrong_time(const TraceRow& row, const std::string& cause, bool 
   return {};
 }
 
-Result<bool> Intake::check_duration(const TraceRow& row) {
+Result<bool> ImportIntake::check_duration(const TraceRow& row) {
   if (row.duration <= max_gap()) return true;
   HELIO_TRY(wrong_time(
       row, fmt::format("the record lasts {}, so its start or end is wrong", rough_length(row.duration)),
@@ -62,7 +62,7 @@ Result<bool> Intake::check_duration(const TraceRow& row) {
   return false;
 }
 
-Result<bool> Intake::check_rate(const TraceRow& row) {
+Result<bool> ImportIntake::check_rate(const TraceRow& row) {
   constexpr double kMostTerabitsPerSecond = 100;  // What the largest switch chips forward.
   const double terabits = static_cast<double>(row.bytes.value) * 8e-12;
   const double seconds = in_ms(row.duration) / 1000;
@@ -79,7 +79,7 @@ Result<bool> Intake::check_rate(const TraceRow& row) {
   return false;
 }
 
-Result<> Intake::check_times() {
+Result<> ImportIntake::check_times() {
   std::vector<Stretch> strays = timeline_.stretches(max_gap());
   if (strays.empty()) return {};
   recording_ = main_stretch(strays);
@@ -103,7 +103,7 @@ Result<> Intake::check_times() {
 }
 
 // Too short to prove a time wrong: the collector may have been down.
-void Intake::warn_of_silence() {
+void ImportIntake::warn_of_silence() {
   const std::vector<Stretch> parts = timeline_.stretches(Timeline::kResolution);
   for (std::size_t next = 1; next < parts.size(); ++next) {
     if (!recording_.holds(parts[next - 1].first) || !recording_.holds(parts[next].first)) continue;

@@ -9,9 +9,9 @@
 namespace heliostat {
 
 // A reader count()s every record, and then either skip()s or keep()s it.
-class Intake {
+class ImportIntake {
  public:
-  explicit Intake(const ImportOptions& options) : options_(options) {}
+  explicit ImportIntake(const ImportOptions& options) : options_(options) {}
 
   [[nodiscard]] const ImportOptions& options() const { return options_; }
   [[nodiscard]] ImportReport& report() { return report_; }

@@ -108,7 +108,7 @@ Result<BothWays> parse_record(const CsvReader& csv) {
   return both;
 }
 
-Result<> add_both_ways(const CsvReader& csv, const BothWays& both, FlowBatch& batch) {
+Result<> add_both_ways(const CsvReader& csv, const BothWays& both, RecordBatch& batch) {
   const auto transport = [&](Column from, Column to) -> std::uint64_t {
     if (!csv.has(from) || !csv.has(to)) return 0;
     return hash_transport(hash_text(csv.text(kProtocol)), hash_text(csv.text(from)), hash_text(csv.text(to)));
@@ -136,7 +136,7 @@ bool is_trailer(const CsvReader& csv) {
   return totals || first == "flows" || first.starts_with("Summary") || first.starts_with("No match");
 }
 
-Result<> parse_chunk(CsvReader csv, FlowBatch& batch) {
+Result<> parse_chunk(CsvReader csv, RecordBatch& batch) {
   while (HELIO_TRY(csv.next_of_any_width())) {
     if (const Result<BothWays> both = parse_record(csv)) {
       HELIO_TRY(add_both_ways(csv, *both, batch));
@@ -147,12 +147,12 @@ Result<> parse_chunk(CsvReader csv, FlowBatch& batch) {
   return {};
 }
 
-Result<> read(Intake& intake) {
+Result<> read(ImportIntake& intake) {
   CsvReader csv = HELIO_TRY(CsvReader::open(intake.options().input, columns()));
   if (!csv.has(kDuration) && !csv.has(kEnd)) {
     return csv.lines().error("the header has no column td, duration, te or lastSeen");
   }
-  const auto parse = [&](LineReader chunk, FlowBatch& batch) {
+  const auto parse = [&](LineReader chunk, RecordBatch& batch) {
     return parse_chunk(csv.reader_of(std::move(chunk)), batch);
   };
   return read_flow_records(csv.lines(), parse, intake);
@@ -161,6 +161,6 @@ Result<> read(Intake& intake) {
 }  // namespace
 }  // namespace nfdump
 
-Result<> read_nfdump(Intake& intake) { return nfdump::read(intake); }
+Result<> read_nfdump(ImportIntake& intake) { return nfdump::read(intake); }
 
 }  // namespace heliostat

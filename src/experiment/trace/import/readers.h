@@ -6,12 +6,12 @@
 namespace heliostat {
 
 // Flows between numbered hosts or racks, as simulators take them.
-Result<> read_coflow(Intake& intake);
-Result<> read_htsim(Intake& intake);
-Result<> read_connections(Intake& intake);
+Result<> read_coflow(ImportIntake& intake);
+Result<> read_htsim(ImportIntake& intake);
+Result<> read_connections(ImportIntake& intake);
 
 // Flow records, from routers and switches.
-Result<> read_nfdump(Intake& intake);
-Result<> read_goflow2(Intake& intake);
+Result<> read_nfdump(ImportIntake& intake);
+Result<> read_goflow2(ImportIntake& intake);
 
 }  // namespace heliostat

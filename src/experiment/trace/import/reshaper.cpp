@@ -4,7 +4,7 @@
 
 namespace heliostat {
 
-Reshaper::Reshaper(Intake& intake, Duration origin, TraceWriter& writer)
+Reshaper::Reshaper(ImportIntake& intake, Duration origin, TraceWriter& writer)
     : intake_(intake),
       reshaping_(intake.options().reshaping),
       origin_(origin),

@@ -10,7 +10,7 @@ namespace heliostat {
 class Reshaper {
  public:
   // `origin` is the time in the recording from which the cut counts.
-  Reshaper(Intake& intake, Duration origin, TraceWriter& writer);
+  Reshaper(ImportIntake& intake, Duration origin, TraceWriter& writer);
 
   // Rows come in time order. Errors about bad input name the row's line.
   Result<> add(const TraceRow& row);
@@ -23,7 +23,7 @@ class Reshaper {
   Result<> write_for_each_pair(const TraceRow& row);
   Result<> write_in_each_tile(TraceRow row);
 
-  Intake& intake_;
+  ImportIntake& intake_;
   const Reshaping& reshaping_;
   Duration origin_;
   TraceWriter& writer_;

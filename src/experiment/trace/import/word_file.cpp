@@ -6,7 +6,7 @@
 
 namespace heliostat {
 
-Result<WordFile> WordFile::open(Intake& intake) {
+Result<WordFile> WordFile::open(ImportIntake& intake) {
   return WordFile(intake, HELIO_TRY(LineReader::open(intake.options().input)));
 }
 

@@ -17,7 +17,7 @@ struct HostFlow {
 
 class WordFile {
  public:
-  static Result<WordFile> open(Intake& intake);
+  static Result<WordFile> open(ImportIntake& intake);
 
   // Moves to the next line that is not a '#' comment. False at the end.
   Result<bool> next();
@@ -40,10 +40,10 @@ class WordFile {
   Result<> add(const HostFlow& flow);
 
  private:
-  WordFile(Intake& intake, LineReader lines) : intake_(&intake), lines_(std::move(lines)) {}
+  WordFile(ImportIntake& intake, LineReader lines) : intake_(&intake), lines_(std::move(lines)) {}
   [[nodiscard]] Result<TorId> tor_of(std::int64_t host) const;
 
-  Intake* intake_;
+  ImportIntake* intake_;
   LineReader lines_;
   std::vector<std::string_view> words_;
   std::int64_t hosts_ = INT32_MAX;
