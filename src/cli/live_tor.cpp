@@ -20,8 +20,8 @@ class TorsWithNoTraffic final : public TorDriver {
   [[nodiscard]] bool draining(SpineId /*spine*/, TorId /*src*/) const override { return false; }
   Time advance(Time /*now*/, Outbox& /*out*/) override { return kNever; }
   // Nothing has set the machine up to receive from circuits.
-  [[nodiscard]] ImportIntake intake(SpineId /*spine*/) const override {
-    return ImportIntake::nothing(InterfaceState::kUnlisted);
+  [[nodiscard]] Intake intake(SpineId /*spine*/) const override {
+    return Intake::nothing(InterfaceState::kUnlisted);
   }
   [[nodiscard]] bool backlogged(TorId /*tor*/) const override { return false; }
   [[nodiscard]] Bytes free_buffer(TorId /*tor*/) const override { return buffer_; }
