@@ -12,3 +12,5 @@ clock, since it must stay in step with a trace.
 **Cost.** A leader whose date is wrong now starts such a schedule at the wrong time, even if the leader that took it was right. The two cannot be told apart, and an operator who names a date means the date. A schedule that 0.5.0 left waiting keeps counting down.
 
 **Test.** `DateSet` and `AnOutageBeforeItsDateDoesNotDelayASchedule` in `tests/sim/schedule_steps_test.cpp`.
+
+**The first case.** Its script deletes the data folders to start the replicas again, so since [bug 3](003-empty-founders-fork.md) they wait for an operator, and it stops at its set-up. A copy that adds `replica force-resume` passes.
