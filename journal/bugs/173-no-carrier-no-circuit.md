@@ -10,7 +10,7 @@ The lab's virtual cables always have carrier, and so hid it.
 **Fix.** An intake also gives the interface's state. Only one that is down costs both ports. One that refuses every packet costs the receive port. One with no carrier costs neither: its circuit is lit, and is
 confirmed when carrier comes. Until then the switch lists the circuit as dark, so a schedule's step does not count on it.
 
-Ignoring carrier altogether would leave a pair on a cut fibre for good, though another spine was free. So `ReceiverWatch` gives the receive port up after 10 s of light with no carrier, and tries it again a minute later.
+Ignoring carrier altogether would leave a pair on a cut fibre for good, though another spine was free. So `ReceiverWatch`, now `EndWatch`, gives the receive port up after 10 s of light with no carrier, and tries it again a minute later.
 
 **Cost.** A byte in each uplink and confirmation. A pair leaves a cut fibre after 10 s, where it took under one, and uses the always-on network meanwhile. A transceiver that needs over 10 s gets no planned circuit.
 

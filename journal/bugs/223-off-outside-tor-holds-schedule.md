@@ -10,4 +10,11 @@ So since the fix of [186](186-done-on-unusable-circuit.md), no circuit of that T
 
 **How often.** In 3 of 3 runs. The schedule is `done` if the agent stays, or if `heliostat tor` is killed too. Before that fix it was `done`.
 
-**Open.** Its test is expected to fail: `test_a_tor_that_is_off_holds_up_no_step_of_another_pair` in `tests/e2e/test_outside_agent.py`.
+**Fix.** `CutHosts` judges by all switches, not by reports alone. A ToR is off if no switch can serve it, and either nobody hears it or it tells the circuit's own switch that its interface is down.
+Light is then enough, whatever the other end says: a peer whose carrier needs light gets none from a ToR that is off.
+
+Dropping reports from the rule would be simpler. But a running host that is cut off from the only switch would then count as off, and its circuits as lit.
+
+**Cost.** None.
+
+**Tests.** `TorThatIsOff.HoldsUpNoStepRollbackOrPin`, and `test_a_tor_that_is_off_holds_up_no_step_of_another_pair` in `tests/e2e/test_outside_agent.py`.

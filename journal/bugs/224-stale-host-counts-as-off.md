@@ -10,4 +10,8 @@ The other switches still have sessions with the host, which shows that it runs, 
 
 **How often.** In 2 of 2 runs. With the collectors running, the step waits. A small cluster of real ToRs, whose hosts stayed fresh without collectors, did not show it. Before the fix of 186, the broken link alone was enough.
 
-**Open.** Its test is expected to fail: `test_a_step_keeps_the_working_circuit_while_the_collectors_are_away` in `tests/e2e/test_unusable_circuits.py`.
+**Fix.** A host that any switch hears is running. While no reports arrive at all, a switch that does not answer may be the only one that hears it, so a host with a circuit there is not taken to be off either.
+
+**Cost.** With the collectors away and a switch down, a request waits for a dead host that has a circuit on that switch.
+
+**Tests.** `SpoiltSpine.*`, `CircuitEnds.AHostIsNotOffWhileOnlyASilentSwitchCouldTell`, and `test_a_step_keeps_the_working_circuit_while_the_collectors_are_away` in `tests/e2e/test_unusable_circuits.py`.

@@ -10,4 +10,16 @@ The case of [173](173-no-carrier-no-circuit.md) had one spine, where both direct
 
 **How often.** For 3 of 4 pairs, in 2 of 2 runs. With carrier on all the time, every circuit carries. Before the fix of 173, such ToRs got no circuit at all.
 
-**Open.** Its test is expected to fail: `test_a_sender_whose_carrier_needs_light_gets_its_circuit_where_it_receives` in `tests/e2e/test_unusable_circuits.py`.
+**Fix.** A ToR whose circuit has had neither carrier nor incoming light for 1 s is confined for 10 s to the spines where it has either, if there are any. The ToRs whose light it moves to wait another second.
+
+Three simpler rules fail on paper:
+
+| Rule | Why not |
+|---|---|
+| A port with no carrier has failed | That is bug 173: nobody sends first |
+| It has failed if the ToR has carrier elsewhere | Both directions move at once, and swap for ever. Two ToRs that each have a circuit can never start another |
+| Give up one port at a time, as for receivers | With 16 spines, the two directions meet only by chance |
+
+**Cost.** Such a pair takes the always-on network for its first second. Traffic that goes one way only still gets no working circuit from such a ToR, as nothing sends it light.
+
+**Tests.** `CarrierNeedsLight.ARingMeetsOnOneSpine`, for rings of 2 to 6 ToRs, and `test_a_sender_whose_carrier_needs_light_gets_its_circuit_where_it_receives` in `tests/e2e/test_unusable_circuits.py`.

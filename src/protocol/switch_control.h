@@ -64,8 +64,8 @@ struct SwitchStatus {
   bool device_silent = false;      // Its device is slow to answer, so moves would wait.
   Duration lease{};                // What this boot grants. The entry that admits the boot records it.
   std::uint64_t round = 0;         // The highest heard with `token`.
-  // These two are sorted senders, as of `applied`. Their circuits are not lit now, or wait for a running
-  // receiver to take them; they may still have an earlier circuit.
+  // These two are sorted senders, as of `applied`. Their circuits have no light now; they may still have an
+  // earlier circuit.
   std::vector<TorId> dark;
   std::vector<TorId> uncleared;
   bool device_lost = false;  // It has no contact with its device, and no ToR can send on any circuit.
@@ -73,12 +73,18 @@ struct SwitchStatus {
   bool remembers = false;    // The generation of `token` is on its disk.
   // Sorted. They have had no session for `quiet_after`, or their interface to this spine is down.
   std::vector<HostId> unreached;
-  std::vector<TorId> deaf;  // They may send on a circuit, but light would bring them nothing.
+  // These four are sorted too.
+  std::vector<TorId> deaf;        // They may send on a circuit, but light would bring them nothing.
+  std::vector<HostId> shut;       // Those of `unreached` that say themselves that the interface is down.
+  std::vector<TorId> no_carrier;  // They can neither send nor receive, though light may change that.
+  std::vector<TorId> unusable;    // Senders, as of `applied`, whose circuits one end cannot use now.
 
   [[nodiscard]] bool well_formed() const {
     return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(unreached) &&
            std::ranges::is_sorted(stuck) && std::ranges::is_sorted(failed) && std::ranges::is_sorted(dark) &&
-           std::ranges::is_sorted(uncleared);
+           std::ranges::is_sorted(uncleared) && std::ranges::is_sorted(deaf) &&
+           std::ranges::is_sorted(shut) && std::ranges::is_sorted(no_carrier) &&
+           std::ranges::is_sorted(unusable);
   }
 };
 

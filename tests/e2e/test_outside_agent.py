@@ -68,7 +68,6 @@ def test_a_drained_tor_that_is_off_holds_up_no_other_drain(start_agent, heliosta
         os.kill(pid, signal.SIGCONT)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 223")
 def test_a_tor_that_is_off_holds_up_no_step_of_another_pair(start_agent, heliostat, tmp_path):
     agent, printed = start_agent(3, "--to", 4)
     wait_until(lambda: "to ToR 4" in printed())

@@ -104,7 +104,6 @@ def racks(binary, tmp_path):
             made.heliostat("down")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 222")
 def test_a_pair_leaves_the_spine_on_which_its_sender_has_lost_carrier(racks):
     racks.heliostat("drain", "--spine", 3)
     with racks.sending_to_tor_1():
@@ -116,7 +115,6 @@ def test_a_pair_leaves_the_spine_on_which_its_sender_has_lost_carrier(racks):
             wait_until(lambda: racks.spines_of(0, 1) == {whole}, seconds=15)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 225")
 def test_a_sender_whose_carrier_needs_light_gets_its_circuit_where_it_receives(racks):
     for spine in SPINES:
         racks.set_carrier(spine, False)
@@ -146,7 +144,6 @@ def link_broken(rig, tmp_path):
         yield rig
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 224")
 def test_a_step_keeps_the_working_circuit_while_the_collectors_are_away(link_broken):
     rig = link_broken
     rig.post("/v1/schedule", schedule(connect(6, [0, 5])))

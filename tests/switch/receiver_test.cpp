@@ -30,9 +30,9 @@ TEST_F(Receiver, WithNoCarrierKeepsItsPortsAndGetsItsCircuitOnceLightHasBroughtO
   command({{0, 5}});
   status = status_after(5s, kNoCarrier);
   EXPECT_THAT(status.deaf, IsEmpty());
-  EXPECT_THAT(status.dark, ElementsAre(TorId(0)));
+  EXPECT_THAT(status.unusable, ElementsAre(TorId(0)));
   EXPECT_THAT(confirmed(), IsEmpty());
-  EXPECT_THAT(status_after(100ms, {}).dark, IsEmpty());
+  EXPECT_THAT(status_after(100ms, {}).unusable, IsEmpty());
   EXPECT_THAT(confirmed(), ElementsAre(Pair(0, 5)));
 }
 
@@ -60,7 +60,7 @@ TEST_F(Receiver, ThatIsNotListedHoldsUpNoRequest) {
   command({{0, 5}});
   const SwitchStatus status = status_after(1s, kUnlisted);
   EXPECT_THAT(status.unreached, IsEmpty());
-  EXPECT_THAT(status.dark, IsEmpty());
+  EXPECT_THAT(status.unusable, IsEmpty());
   EXPECT_THAT(status.deaf, testing::Contains(TorId(5)));
   EXPECT_THAT(confirmed(), IsEmpty());
 }

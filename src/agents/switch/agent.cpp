@@ -141,7 +141,7 @@ Record SwitchAgent::record(Time now, const RecordRequest& request) const {
                                         unused[0].src,
                                         unused.size() > 1 ? ", nor can others on theirs" : ""));
   }
-  for (const HostId host : receivers_.given_up(now))
+  for (const HostId host : ends_.given_up(now))
     record.limits.push_back(fmt::format("light gave ToR {} no carrier", layout_.first_tor(host)));
   record.resumed_at = gate_.origin().resumed_at;
   if (request.known) events_.fill(request, record);
@@ -158,9 +158,8 @@ Time SwitchAgent::report(Time now, Outbox& out) {
   SwitchStatus news = status(now);
   news.sequence = ++reports_;
   news.round = gate_.round();
-  news.unreached = sessions_.unreached(now);
   mover_.take_news(now, news);
-  receivers_.report(now, mover_.unreceived(), news);
+  ends_.report(now, mover_.target(), mover_.unreceived(), news);
   out.send(*leader_, std::move(news));
   owes_answer_ = false;
   said_serving_ = serving(now);

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "agents/switch/end_watch.h"
 #include "agents/switch/epoch_gate.h"
 #include "agents/switch/mover.h"
-#include "agents/switch/receiver_watch.h"
 #include "protocol/event_log.h"
 
 namespace heliostat {
@@ -53,7 +53,7 @@ class SwitchAgent final : public Node {
   std::shared_ptr<SwitchDriver> driver_;
   Mover mover_;
   HostSessions sessions_;
-  ReceiverWatch receivers_{layout_, sessions_};
+  EndWatch ends_{layout_, sessions_};
   EpochGate gate_;
   EventLog events_;
   Authority authority_;

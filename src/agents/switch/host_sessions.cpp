@@ -112,17 +112,6 @@ void HostSessions::sweep(Time now) {
   }
 }
 
-std::vector<HostId> HostSessions::unreached(Time now) const {
-  std::vector<HostId> hosts;
-  for (const HostId host : sessions_.ids()) {
-    const Session& session = sessions_[host];
-    if (now >= session.followed_at + control_.quiet_after ||
-        session.intake.interface == InterfaceState::kDown)
-      hosts.push_back(host);
-  }
-  return hosts;
-}
-
 std::size_t HostSessions::quiet_hosts(Time now) const {
   return std::ranges::count_if(sessions_, [&](const Session& session) {
     return session.state != State::kOpen || now >= session.heard_at + control_.quiet_after;

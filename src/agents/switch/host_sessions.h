@@ -47,7 +47,14 @@ class HostSessions {
   GrantId new_grant() { return grant_id(boot_, ++grants_); }
 
   [[nodiscard]] std::size_t quiet_hosts(Time now) const;
-  [[nodiscard]] std::vector<HostId> unreached(Time now) const;  // As in SwitchStatus.
+  // Whether it has shown within `quiet_after` that it hears this switch.
+  [[nodiscard]] bool in_touch(Time now, HostId host) const {
+    return now < sessions_[host].followed_at + control_.quiet_after;
+  }
+  // By its last word, which may be older than the open session.
+  [[nodiscard]] bool said_down(HostId host) const {
+    return sessions_[host].intake.interface == InterfaceState::kDown;
+  }
 
  private:
   enum class State {

@@ -45,6 +45,7 @@ class Mover : public SessionListener {
   [[nodiscard]] const std::string& device_trouble() const { return device_.trouble(); }
   std::vector<std::string> take_notes() { return device_.take_notes(); }
   [[nodiscard]] const std::vector<SwitchPort>& failed_ports() const { return device_.failed(); }
+  [[nodiscard]] const Matching& target() const { return target_; }
   // The lit circuits that are not confirmed because their receivers take nothing.
   [[nodiscard]] std::vector<Circuit> unreceived() const;
   // Whether the next status would tell of a circuit newly lit, dark, gone, stuck or freed, or of a failed

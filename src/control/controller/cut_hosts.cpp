@@ -4,28 +4,62 @@
 
 namespace heliostat {
 
-// A host that starts or wakes reports a little before the switch says that it is back, and keeps its
-// circuits.
-bool CutHosts::update(Time now, const ControlSettings& control, std::span<const HostId> unreached,
-                      const IsFresh& fresh) {
-  std::erase_if(hosts_, [&](const auto& entry) {
-    return !std::ranges::binary_search(unreached, entry.first) || fresh(entry.first) != entry.second.fresh;
-  });
-  std::vector<HostId> cut;
-  off_.clear();
-  for (const HostId host : unreached) {
-    const Unreached& known = hosts_.try_emplace(host, Unreached{fresh(host), now}).first->second;
-    if (now >= known.since + control.quiet_after) (known.fresh ? cut : off_).push_back(host);
+IdVector<HostId, CutHosts::Sightings> CutHosts::gather(std::span<const SpineEnds> spines,
+                                                       const IsFresh& fresh) const {
+  IdVector<HostId, Sightings> seen(layout_.hosts);
+  IdVector<HostId, std::ptrdiff_t> misses(layout_.hosts, 0);
+  const std::ptrdiff_t answering = std::ranges::count_if(spines, &SpineEnds::answers);
+  const bool reports_arrive = std::ranges::any_of(layout_.all_hosts(), fresh);
+  for (const SpineEnds& ends : spines) {
+    if (ends.answers) {
+      for (const HostId host : ends.status->unreached) ++misses[host];
+      for (const HostId host : ends.status->shut) seen[host].heard = true;
+    } else if (!reports_arrive) {
+      for (const TorId tor : ends.wiring->tors()) {
+        if (ends.wiring->dst_of(tor) != kNoTor || ends.wiring->src_of(tor) != kNoTor)
+          seen[layout_.host_of(tor)].hidden = true;
+      }
+    }
   }
-  return std::exchange(cut_, cut) != cut;
+  for (const HostId host : seen.ids()) {
+    seen[host].served = misses[host] < answering;
+    seen[host].heard = seen[host].heard || seen[host].served || fresh(host);
+  }
+  return seen;
 }
 
-void CutHosts::add_ports(const Layout& layout, std::vector<SwitchPort>& ports) const {
-  for (const HostId host : cut_) {
-    for (const TorId tor : layout.tors_of(host)) ports.insert(ports.end(), {{tor, false}, {tor, true}});
+// A verdict must stand for a while: a host that starts or wakes is not heard everywhere at once, and keeps
+// its circuits.
+void CutHosts::update(Time now, std::span<const SpineEnds> spines, const IsFresh& fresh,
+                      std::set<SpineId>& changed) {
+  IdVector<HostId, Sightings> seen;
+  for (const SpineEnds& ends : spines) {
+    const std::span<const HostId> unreached =
+        ends.serves ? ends.status->unreached : std::span<const HostId>();
+    if (!unreached.empty() && seen.size() == 0) seen = gather(spines, fresh);
+    AtSpine& at = spines_[ends.spine];
+    std::erase_if(at.unreached,
+                  [&](const auto& entry) { return !std::ranges::binary_search(unreached, entry.first); });
+    const std::vector<HostId> cut_before = std::exchange(at.cut, {});
+    at.off.clear();
+    for (const HostId host : unreached) {
+      const auto [served, heard, hidden] = seen[host];
+      const bool shut = std::ranges::binary_search(ends.status->shut, host);
+      const Verdict verdict{.cut = heard, .off = !served && !hidden && (shut || !heard)};
+      Pending& pending = at.unreached.try_emplace(host, Pending{verdict, now}).first->second;
+      if (pending.verdict != verdict) pending = {verdict, now};
+      if (now < pending.since + control_.quiet_after) continue;
+      if (verdict.cut) at.cut.push_back(host);
+      if (verdict.off) at.off.push_back(host);
+    }
+    if (at.cut != cut_before) changed.insert(ends.spine);
   }
-  std::ranges::sort(ports);
-  ports.erase(std::ranges::unique(ports).begin(), ports.end());
+}
+
+void CutHosts::add_ports(SpineId spine, std::vector<SwitchPort>& ports) const {
+  for (const HostId host : spines_[spine].cut) {
+    for (const TorId tor : layout_.tors_of(host)) ports.insert(ports.end(), {{tor, false}, {tor, true}});
+  }
 }
 
 }  // namespace heliostat

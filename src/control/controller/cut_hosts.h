@@ -1,40 +1,68 @@
 #pragma once
 
-#include <algorithm>
 #include <functional>
 #include <map>
+#include <set>
 #include <span>
 
+#include "control/controller/spine_ends.h"
 #include "fabric/fabric.h"
 #include "fabric/layout.h"
-#include "protocol/switch_control.h"
 
 namespace heliostat {
 
-// The hosts that are running, by their reports, and that one demand-aware switch cannot serve. No circuit on
-// their ports there can be confirmed, so the planner takes those for failed.
+// Judges the hosts that a demand-aware switch cannot serve, by what all switches and collectors see.
+//
+//   It is heard by                     Some switch can serve it   No switch can
+//   this switch: "interface down"      cut                        cut and off
+//   another switch, or a collector     cut                        cut
+//   nobody                                                        off
+//
+// The planner takes the ports of a host that is cut for failed. One that is off holds up no request, as no
+// spine would serve it better and operators must be able to wire it.
 class CutHosts {
  public:
   using IsFresh = std::function<bool(HostId)>;
 
-  // `unreached` is sorted. Returns whether add_ports() has changed.
-  bool update(Time now, const ControlSettings& control, std::span<const HostId> unreached,
-              const IsFresh& fresh);
-  // Leaves `ports` sorted, with no repeats.
-  void add_ports(const Layout& layout, std::vector<SwitchPort>& ports) const;
-  // Whether an unreached host has not reported for a while either, so that no other spine would serve it
-  // better.
-  [[nodiscard]] bool is_off(HostId host) const { return std::ranges::binary_search(off_, host); }
+  // The arguments outlive this.
+  CutHosts(const Fabric& fabric, const Layout& layout)
+      : control_(fabric.control), layout_(layout), spines_(fabric.spine_count()) {}
+
+  // Adds the spines at which add_ports() has changed.
+  void update(Time now, std::span<const SpineEnds> spines, const IsFresh& fresh, std::set<SpineId>& changed);
+  void add_ports(SpineId spine, std::vector<SwitchPort>& ports) const;
+  [[nodiscard]] bool is_off(SpineId spine, HostId host) const {
+    return std::ranges::binary_search(spines_[spine].off, host);
+  }
 
  private:
-  struct Unreached {
-    bool fresh = false;
-    Time since;  // That has been so.
+  struct Verdict {
+    bool cut = false;
+    bool off = false;
+
+    friend bool operator==(const Verdict&, const Verdict&) = default;
+  };
+  struct Pending {
+    Verdict verdict;
+    Time since;
+  };
+  struct AtSpine {
+    std::map<HostId, Pending> unreached;
+    std::vector<HostId> off;  // These two are sorted.
+    std::vector<HostId> cut;
+  };
+  struct Sightings {
+    bool served = false;
+    bool heard = false;
+    bool hidden = false;  // Only a switch that does not answer could tell.
   };
 
-  std::map<HostId, Unreached> hosts_;
-  std::vector<HostId> off_;
-  std::vector<HostId> cut_;
+  [[nodiscard]] IdVector<HostId, Sightings> gather(std::span<const SpineEnds> spines,
+                                                   const IsFresh& fresh) const;
+
+  const ControlSettings& control_;
+  const Layout& layout_;
+  IdVector<SpineId, AtSpine> spines_;
 };
 
 }  // namespace heliostat

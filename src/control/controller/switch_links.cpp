@@ -31,6 +31,8 @@ SwitchLinks::SwitchLinks(const Site& site, Time now, Token token, const Committe
       proposer_(proposer),
       links_(site.fabric.spine_count()),
       stalls_(site.fabric),
+      cut_(site.fabric, site.layout),
+      mute_(site.layout),
       survey_deadline_(now + control_.stuck_after) {}
 
 void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
@@ -96,7 +98,7 @@ void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& befo
       if (!std::ranges::binary_search(before.stuck, circuit)) planner_->set_stuck(now, circuit, true);
     }
   }
-  if (before.unreached != status.unreached) tell_unreached(spine, status.unreached);
+  if (before.unreached != status.unreached || before.no_carrier != status.no_carrier) tell_unreached(spine);
   planner_->lit(status.lit);
 
   // A lost status may have told of lit circuits, and the planner must not wait for them for ever.
@@ -111,28 +113,43 @@ void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& befo
   planner_->lit(all);
 }
 
-void SwitchLinks::tell_unreached(SpineId spine, std::span<const HostId> hosts) {
-  std::vector<TorId> tors;
-  for (const HostId host : hosts) std::ranges::copy(layout_.tors_of(host), std::back_inserter(tors));
+void SwitchLinks::tell_unreached(SpineId spine) {
+  const SwitchStatus& status = links_[spine].status;
+  std::vector<TorId> tors = status.no_carrier;
+  for (const HostId host : status.unreached)
+    std::ranges::copy(layout_.tors_of(host), std::back_inserter(tors));
+  std::ranges::sort(tors);
   planner_->set_unreached(spine, std::move(tors));
 }
 
+SpineEnds SwitchLinks::ends_at(SpineId spine) const {
+  return {spine, &links_[spine].status, &state_.wiring()[spine]};
+}
+
 void SwitchLinks::find_cut_hosts(Time now, const CutHosts::IsFresh& fresh) {
-  if (now < cut_hosts_due_) return;
-  cut_hosts_due_ = now + control_.report_period;
+  if (now < ends_due_) return;
+  ends_due_ = now + control_.report_period;
+  std::vector<SpineEnds> spines;
   for (const SpineId spine : state_.wiring().spines()) {
-    Link& link = links_[spine];
-    if (link.cut.update(now, control_, link.usable ? link.status.unreached : std::span<const HostId>(),
-                        fresh))
-      update_useless(spine);
+    SpineEnds& ends = spines.emplace_back(ends_at(spine));
+    ends.serves = links_[spine].usable;
+    ends.answers = ends.serves || now < links_[spine].heard_at + control_.quiet_after;
   }
+  std::set<SpineId> changed;
+  cut_.update(now, spines, fresh, changed);
+  std::erase_if(spines, [](const SpineEnds& ends) { return !ends.serves; });
+  mute_.update(now, spines, state_.facts().drains, changed);
+  for (const SpineId spine : changed) update_useless(spine);
 }
 
 void SwitchLinks::update_useless(SpineId spine) {
   Link& link = links_[spine];
   const std::vector<SwitchPort> before = std::exchange(link.useless, link.status.failed);
   for (const TorId tor : link.status.deaf) link.useless.push_back({tor, true});
-  link.cut.add_ports(layout_, link.useless);
+  cut_.add_ports(spine, link.useless);
+  mute_.add_ports(spine, link.useless);
+  std::ranges::sort(link.useless);
+  link.useless.erase(std::ranges::unique(link.useless).begin(), link.useless.end());
   if (planner_ == nullptr) return;
   std::vector<SwitchPort> flipped;
   std::ranges::set_symmetric_difference(before, link.useless, std::back_inserter(flipped));
@@ -259,7 +276,7 @@ void SwitchLinks::feed(Time now, Planner* planner) {
   for (const SpineId spine : state_.wiring().spines()) {
     planner->set_usable(spine, links_[spine].usable);
     planner->set_stalled(spine, stalls_.stalled(spine));
-    tell_unreached(spine, links_[spine].status.unreached);
+    tell_unreached(spine);
     for (const Circuit& circuit : links_[spine].status.stuck) planner->set_stuck(now, circuit, true);
     for (const SwitchPort port : links_[spine].useless) planner->set_failed(spine, port, true);
   }
@@ -280,17 +297,14 @@ bool SwitchLinks::covers(const Circuit& circuit) const {
   return links_[circuit.spine].usable && speaks_of(circuit);
 }
 
-bool SwitchLinks::misses(const Link& link, HostId host) {
-  return std::ranges::binary_search(link.status.unreached, host) && !link.cut.is_off(host);
-}
-
 bool SwitchLinks::lit(const Circuit& circuit) const {
   const Link& link = links_[circuit.spine];
   if (!covers(circuit) || !state_.wiring().has(circuit) ||
       std::ranges::binary_search(link.status.dark, circuit.src))
     return false;
-  return link.status.unreached.empty() ||
-         (!misses(link, layout_.host_of(circuit.src)) && !misses(link, layout_.host_of(circuit.dst)));
+  const auto is_off = [&](TorId tor) { return cut_.is_off(circuit.spine, layout_.host_of(tor)); };
+  return !std::ranges::binary_search(link.status.unusable, circuit.src) || is_off(circuit.src) ||
+         is_off(circuit.dst);
 }
 
 std::vector<TorId> SwitchLinks::doubtful_senders(SpineId spine) const {
@@ -302,13 +316,7 @@ std::vector<TorId> SwitchLinks::doubtful_senders(SpineId spine) const {
     return senders;
   }
   senders = link.status.dark;
-  for (const HostId host : link.status.unreached) {
-    if (!misses(link, host)) continue;
-    for (const TorId tor : layout_.tors_of(host)) {
-      senders.push_back(tor);
-      if (matching.src_of(tor) != kNoTor) senders.push_back(matching.src_of(tor));
-    }
-  }
+  std::ranges::copy(link.status.unusable, std::back_inserter(senders));
   return senders;
 }
 
@@ -320,7 +328,8 @@ bool SwitchLinks::gone(const Circuit& circuit) const {
 bool SwitchLinks::failed(const Circuit& circuit) const {
   const std::vector<SwitchPort>& ports = links_[circuit.spine].useless;
   return std::ranges::binary_search(ports, SwitchPort{circuit.src, false}) ||
-         std::ranges::binary_search(ports, SwitchPort{circuit.dst, true});
+         std::ranges::binary_search(ports, SwitchPort{circuit.dst, true}) ||
+         ends_at(circuit.spine).stays_without_carrier(circuit.src);
 }
 
 bool SwitchLinks::finished(SpineId spine, Epoch epoch) const {

@@ -4,6 +4,7 @@
 
 #include "control/controller/committed_state.h"
 #include "control/controller/cut_hosts.h"
+#include "control/controller/mute_senders.h"
 #include "control/controller/port_epochs.h"
 #include "control/controller/stall_watch.h"
 #include "control/planner/planner.h"
@@ -27,7 +28,7 @@ class SwitchLinks {
   // Call right after the state has applied the stage.
   void committed(const Stage& stage, Outbox& out);
   Time advance(Time now, Outbox& out);
-  // Looks once a report period.
+  // And the senders that lack carrier. Looks once a report period.
   void find_cut_hosts(Time now, const CutHosts::IsFresh& fresh);
 
   // Tells the planner all that is known, and from then on every change. Null detaches it.
@@ -39,8 +40,8 @@ class SwitchLinks {
   // one.
   [[nodiscard]] bool checked(Time now) const { return surveyed(now) && !halting_; }
   [[nodiscard]] Time survey_deadline() const { return survey_deadline_; }
-  // Whether the circuit is in the committed wiring, and its switch vouches that it is lit now, and can tell
-  // its ends so if they are running.
+  // Whether the circuit is in the committed wiring, and its switch vouches that it has light now, and that
+  // both ends can use it. If an end is off, light is enough.
   [[nodiscard]] bool lit(const Circuit& circuit) const;
   // Includes the sender of every circuit that has been lit(), has not been moved since, and is not lit() now.
   [[nodiscard]] std::vector<TorId> doubtful_senders(SpineId spine) const;
@@ -48,7 +49,7 @@ class SwitchLinks {
   [[nodiscard]] bool gone(const Circuit& circuit) const;
   // Whether the switch answers, and takes circuits.
   [[nodiscard]] bool serving(SpineId spine) const { return links_[spine].usable; }
-  // Whether one of its ports has failed, or is of a host that is cut off from the switch.
+  // Whether one of its ports has failed, or is of a ToR that waiting will not help.
   [[nodiscard]] bool failed(const Circuit& circuit) const;
   // Whether the switch has no move left to make for `epoch`. It makes none on a failed port.
   [[nodiscard]] bool finished(SpineId spine, Epoch epoch) const;
@@ -73,8 +74,7 @@ class SwitchLinks {
     bool broken = false;  // Its connection, since it was last heard.
     Epoch sent;
     PortEpochs changed;
-    CutHosts cut;
-    std::vector<SwitchPort> useless;  // Failed, or of a host that is cut off.
+    std::vector<SwitchPort> useless;  // Failed, or of a ToR that cannot use them.
     Incarnation admitting;
     Incarnation served;  // The last boot that said it was serving.
     Time heard_at = kLongAgo;
@@ -85,7 +85,7 @@ class SwitchLinks {
   void verify(SpineId spine, Link& link);
   [[nodiscard]] bool believable(Epoch epoch) const;
   void pass_on_news(Time now, SpineId spine, const SwitchStatus& before, const SwitchStatus& status);
-  void tell_unreached(SpineId spine, std::span<const HostId> hosts);
+  void tell_unreached(SpineId spine);
   void update_useless(SpineId spine);
   void update_usable(Time now, SpineId spine);
   Time watch_for_stall(Time now, SpineId spine, Outbox& out);
@@ -94,8 +94,7 @@ class SwitchLinks {
   [[nodiscard]] bool speaks_of(const Circuit& circuit) const;
   // And the spine is usable.
   [[nodiscard]] bool covers(const Circuit& circuit) const;
-  // Whether the switch has lost a host that may be running.
-  [[nodiscard]] static bool misses(const Link& link, HostId host);
+  [[nodiscard]] SpineEnds ends_at(SpineId spine) const;
   [[nodiscard]] bool commandable(SpineId spine) const;
   [[nodiscard]] SwitchCommand command_for(SpineId spine) const;
   void send_whole(Time now, SpineId spine, Outbox& out);
@@ -110,8 +109,10 @@ class SwitchLinks {
   IdVector<SpineId, Link> links_;
   std::deque<Time> uncommitted_;  // When each stage was proposed.
   StallWatch stalls_;
+  CutHosts cut_;
+  MuteSenders mute_;
   Time survey_deadline_;
-  Time cut_hosts_due_ = kLongAgo;
+  Time ends_due_ = kLongAgo;
   bool halting_ = false;
   std::vector<std::string> notes_;
 };

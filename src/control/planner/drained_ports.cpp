@@ -81,7 +81,8 @@ bool DrainedPorts::is_broken(CrossConnect circuit) const {
   const auto [spine, src, dst] = circuit;
   const Conditions& conditions = board_.conditions();
   const SpineSet broken = conditions.down | conditions.failed[sender(src)] | conditions.failed[receiver(dst)];
-  return holds(broken, spine) || conditions.gone(src) || conditions.gone(dst);
+  return holds(broken, spine) || conditions.gone(src) || conditions.gone(dst) ||
+         reaching(circuit.pair(), only(spine)) == 0;
 }
 
 bool DrainedPorts::is_spare(Effort& effort, CrossConnect circuit) {

@@ -20,6 +20,8 @@ class DrainedPorts {
 
   void set(Time now, const DrainSet& drains);
   void set_unreached(Spine spine, std::vector<TorId> tors) { unreached_[spine] = std::move(tors); }
+  // Those of the spines on which neither ToR is unreached.
+  [[nodiscard]] SpineSet reaching(TorPair pair, SpineSet spines) const;
   void advance(Effort& effort) {
     if (!leaving_.empty()) remove_circuits(effort);
   }
@@ -36,7 +38,6 @@ class DrainedPorts {
   bool may_go(Effort& effort, Leaving& leaving);
   [[nodiscard]] bool is_broken(CrossConnect circuit) const;
   bool is_spare(Effort& effort, CrossConnect circuit);
-  [[nodiscard]] SpineSet reaching(TorPair pair, SpineSet spines) const;
 
   Board& board_;
   Ledger& ledger_;

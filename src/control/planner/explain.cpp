@@ -5,13 +5,14 @@ namespace {
 
 double in_gbps(Rate rate) { return static_cast<double>(rate.value) / static_cast<double>(gbps(1).value); }
 
-std::string_view condition_of(const Board& board, CrossConnect circuit) {
+std::string_view condition_of(const Board& board, CrossConnect circuit, SpineSet reaching) {
   const Conditions& conditions = board.conditions();
   if (holds(conditions.down, circuit.spine)) return "carries nothing, as the spine is out of use";
   if (!conditions.usable(circuit.spine) && !board.lit(circuit))
     return "waits for a switch that does not answer";
   if (holds(conditions.failed[sender(circuit.src)] | conditions.failed[receiver(circuit.dst)], circuit.spine))
-    return "carries nothing, as one of its ports has failed, or its switch cannot reach one of the ToRs";
+    return "carries nothing, as one of its ports has failed, or its switch cannot reach one of the ToRs, or "
+           "one has no carrier";
   if (holds(conditions.drained[sender(circuit.src)] | conditions.drained[receiver(circuit.dst)],
             circuit.spine))
     return "is on a drained port, and goes once its traffic has another way";
@@ -21,6 +22,8 @@ std::string_view condition_of(const Board& board, CrossConnect circuit) {
   if (conditions.gone(circuit.src) || conditions.gone(circuit.dst))
     return "joins a dead ToR, and yields to any pair that needs it";
   if (!board.lit(circuit)) return "is dark while it moves";
+  if (!holds(reaching, circuit.spine))
+    return "carries nothing, as its switch cannot reach one of the ToRs, or one has no carrier";
   if (is_spare(board.ports().cost(sender(circuit.src), circuit.spine)))
     return "is lit, and free for any pair that needs it";
   if (is_guess(board.ports().cost(sender(circuit.src), circuit.spine)))
@@ -54,14 +57,14 @@ std::string describe_demand(const Board& board, Worth bar, TorPair pair) {
 
 }  // namespace
 
-std::string describe_pair(const Board& board, Worth bar, TorPair pair) {
+std::string describe_pair(const Board& board, Worth bar, TorPair pair, SpineSet reaching) {
   std::string text = describe_demand(board, bar, pair);
   const SpineSet spines = board.ports().spines_of(pair);
   if (spines == 0) text += " The pair has no circuit.";
   for_each_spine(spines, [&](Spine spine) {
     const CrossConnect circuit{spine, pair.src, pair.dst};
     text += fmt::format(" Its {}circuit on spine {} {}.", board.pinned(circuit) ? "pinned " : "",
-                        board.draft().id_of(spine), condition_of(board, circuit));
+                        board.draft().id_of(spine), condition_of(board, circuit, reaching));
   });
   return text;
 }

@@ -153,7 +153,8 @@ class StagedPlanner final : public Planner {
 
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) override {
     const TorPair pair{src, dst};
-    std::string text = describe_pair(board_, ledger_.bars().of(pair), pair);
+    std::string text =
+        describe_pair(board_, ledger_.bars().of(pair), pair, drained_.reaching(pair, board_.all_spines()));
     if (targets_.awaits(pair)) text += " An operator's circuit for the pair waits for its stage.";
     if (ledger_.lack(pair) > 0) text += " " + why_waiting(now, pair);
     return text;
