@@ -1,14 +1,19 @@
-# 216. Commands go to a given-up replica that still leads
+# 216. Commands went to a given-up replica that still led
 
 **Found by** a model that tested the newest fixes.
 
-**How it shows.** 195's own story, with right clocks. Once the given-up replica is back, up to 10 of 10 `schedule pause` end `refused` or `unknown`, as do `backup`,
-`schedule show` and `replica add`. They advise "stop them, and use those that it kept", and name no replica. `status` does not mention the stray one. Nothing is lost.
+**How it showed.** 195's own story, with right clocks. Once the given-up replica was back, up to 10 of 10 `schedule pause` ended `refused` or `unknown`, as did `backup`,
+`schedule show` and `replica add`. They named no replica. `status` did not mention the stray one, and if its clock had been ahead, showed only its log. Nothing was lost.
 
-**Cause.** `OperatorCall::take_status` sends to the first replica that says it leads, and then to any with a higher term. It takes the first refusal as final.
-`status` ranks by `origin.resumed_at`, but the call does not. It could go on while another replica leads with no refusal.
+**Cause.** The call went to the first replica that said it led, then to any with a higher term, and took the first refusal as final. Terms of two logs do not compare.
+`status` ranked logs by their dates.
 
-**How often.** In 3 of 4 clusters when replica 0 is the stray one; now and then when it is replica 2. Never if it was not forced.
-Before the fix of 195: not seen in 3 tries, where 195 itself showed in the last. The call's code is unchanged. The manual says to empty such a replica's folder first.
+**Fix.** A leader says in its status and its refusal whether the switches fence it. The call prefers one that is not fenced, whatever the terms, and waits 200 ms for one
+unless every other replica follows the fenced leader or is down. A fenced leader's refusal is final only then too, and names the replica. While any leader is fenced,
+`status` shows the log that most switches obey. It names the leaders of other logs.
 
-**Open.** Its test is expected to fail: `test_commands_pass_over_...` in `tests/e2e/test_rival_resumes.py`. With one resume on each side it showed only in some clusters, so the test forces the stray replica twice.
+**Not taken.** Ranking by date, as `status` did: a wrong clock then sends every command astray. Never sending to a fenced leader: it answers reads while the switches are merely off.
+
+**Cost.** While too few switches answer and a replica is also silent, a refusal takes 700 ms in place of 400, and a read 200 ms longer.
+
+**Tests.** `test_commands_pass_over_...` in `tests/e2e/test_rival_resumes.py`; `CallsPassOverIt...` and `StatusNamesIt...` in `tests/sim/switch_quorum_test.cpp`.

@@ -41,6 +41,11 @@ constexpr bool are_rivals(Token one, Token other) {
   return forced_resumes(one) == forced_resumes(other) && generation_of(one) != generation_of(other);
 }
 
+// How many of the demand-aware switches must accept a token, so that any two generations share one.
+constexpr std::size_t switches_needed(std::size_t switches, Token token) {
+  return generation_of(token) == Generation() || switches == 0 ? (switches + 1) / 2 : switches / 2 + 1;
+}
+
 // Where a leader comes from. A token cannot show a leader of another log, one that was elected by voters
 // which have since been replaced, or one that was forced out of sight of the resume that gave it up.
 struct Origin {

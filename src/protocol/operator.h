@@ -184,9 +184,11 @@ struct OperatorReply {
   std::optional<std::uint64_t> steps_held;
   std::optional<AccessView> access;
   std::string backup;
-  bool remembered = false;  // With a status: the request that it was asked about has committed.
-  bool log_in_doubt =
-      false;  // With a refusal: another log may have replaced this one, and may hold the request.
+  bool remembered = false;         // With a status: the request that it was asked about has committed.
+  std::vector<SpineId> witnesses;  // With that: the switches that can tell whether its log still stands.
+  // With a leader's refusal or status: too few switches accept it, so another leader may be the true one.
+  bool fenced = false;
+  bool log_in_doubt = false;  // With that: a switch obeys another log, which may hold the request.
 };
 
 // A client reads back from a demand-aware switch what its optics hold.

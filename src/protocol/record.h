@@ -9,6 +9,7 @@
 #include "fabric/circuit.h"
 #include "fabric/notice.h"
 #include "protocol/flow_id.h"
+#include "protocol/generation.h"
 #include "protocol/ledger.h"
 #include "protocol/link.h"
 #include "protocol/membership.h"
@@ -181,7 +182,7 @@ struct Record {
   std::optional<Time> asked_at;  // Echoed by a node with events: names the request, and relates the clocks.
   ReplicaSet members;            // From a leader: the voters and learners.
   std::optional<Reach> reach;    // If it was asked for.
-  Time resumed_at;               // From a demand-aware switch: that of its leader's Origin.
+  Origin origin;                 // From a demand-aware switch: that of its leader.
 };
 
 }  // namespace heliostat

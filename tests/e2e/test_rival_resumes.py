@@ -59,7 +59,6 @@ def test_a_wrong_date_does_not_make_a_forced_resume_keep_the_log_that_was_given_
     assert rig.status_when(lambda status: status["leader"] is not None)["pins"] == 1
 
 
-@pytest.mark.xfail(strict=True, reason="bug 216")
 def test_commands_pass_over_a_leader_that_was_given_up(rig, monkeypatch):
     force_both_sides(rig, monkeypatch, {}, resumes_alone=2)  # So that its generation is the higher.
     rig.signal("controller:0", signal.SIGCONT)
@@ -72,3 +71,25 @@ def test_commands_pass_over_a_leader_that_was_given_up(rig, monkeypatch):
         for name in SURVIVORS:
             rig.signal(name, signal.SIGCONT)
         assert command.wait() == 0
+
+
+def test_given_up_replicas_without_a_leader_do_not_call_a_lost_request_committed(rig):
+    pin = ["schedule", "pin", 6, 0, 1, "--request-id", 41]
+    rig.healthy()
+    rig.cut_power("controller:2")
+    rig.status_when(lambda status: status["accepting_schedules"] and status["leader"] != 2)
+    rig.heliostat(*pin)
+    rig.kill("controller:1")
+    rig.status_when(lambda status: status["leader"] is None)
+    wait_until(lambda: rig.json(*pin, status=1)["outcome"] == "committed")
+    wait_until(lambda: rig.post("/v1/pin?spine=6&src=0&dst=1&request_id=41").body["outcome"] == "committed")
+
+    rig.signal("controller:0", signal.SIGSTOP)
+    rig.start("controller:2")
+    force(rig, 0, 1)
+    assert rig.status_when(lambda status: status["leader"] == 2)["pins"] == 0
+    wait_until(lambda: "halted" in rig.json("status")["refusal"])  # The switches have heard it.
+    rig.heliostat("replica", "clear-halt")
+    rig.kill("controller:2")
+    rig.signal("controller:0", signal.SIGCONT)
+    assert rig.json(*pin, status=1)["outcome"] == "unknown"

@@ -82,6 +82,44 @@ TEST_F(Call, NorDoesThatOfAReplicaWhichKnowsThatItWasLeftBehind) {
   EXPECT_EQ(outcome_after(6s), Outcome::kUnknown);
 }
 
+class Witnessed : public Call {
+ protected:
+  Witnessed() {
+    driver_.deliver(kSecond, OperatorReply{.id = survey_,
+                                           .status = ControllerStatus{.origin = kOrigin},
+                                           .remembered = true,
+                                           .witnesses = {SpineId(2), SpineId(3), SpineId(4)}});
+    driver_.wait(50ms);
+  }
+  void obeys(int spine, Token term = Token(1), Origin origin = kOrigin) {
+    const NodeId node = node_of(SpineId(spine));
+    const std::optional<Time> asked_at = take_sent<RecordRequest>(driver_.out, node).at(0).asked_at;
+    driver_.deliver(node, Record{.term = term, .asked_at = asked_at, .origin = origin});
+    driver_.wait(50ms);
+  }
+
+  static constexpr Origin kOrigin{LogId(1)};
+};
+
+TEST_F(Witnessed, AMemoryCountsIfEnoughSwitchesObeyItsLog) {
+  obeys(2);
+  obeys(3);
+  EXPECT_EQ(outcome_after(1s), Outcome::kCommitted);
+}
+
+TEST_F(Witnessed, NotIfTheyAreSilentOrAnswerAnEarlierCall) {
+  obeys(2);
+  driver_.deliver(node_of(SpineId(3)), Record{.term = Token(1), .origin = kOrigin});
+  EXPECT_EQ(outcome_after(1s), Outcome::kUnknown);
+}
+
+TEST_F(Witnessed, NotIfTheyObeyALaterGenerationOrAnotherLog) {
+  obeys(2);
+  obeys(3, start_generation(Token(1), ReplicaId(0), 1));
+  obeys(4, Token(1), {LogId(2)});
+  EXPECT_EQ(outcome_after(1s), Outcome::kUnknown);
+}
+
 TEST_F(Call, IsRefusedSoonIfTooFewVotersHearEachOther) {
   EXPECT_EQ(length_given([&] { says_it_hears(kFirst, 2); }), 250ms);
 }

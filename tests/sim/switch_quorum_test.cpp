@@ -1,4 +1,6 @@
 // What the switches do for operators' writes once replicas have been forced out.
+#include "control/operator/path_view.h"
+#include "control/operator/views.h"
 #include "protocol/generation.h"
 #include "sim/operating.h"
 
@@ -161,6 +163,38 @@ TEST_F(ForcedAndGivenUp, ItTakesNoSwitchAndIsToldWhy) {
   give_up_after_two_resumes();
   EXPECT_THAT(status_of(2).refusal, HasSubstr("A resume was forced without these replicas"));
   expect_survivors_to_serve(circuit(3, 2, 3));
+}
+
+TEST_F(ForcedAndGivenUp, CallsPassOverItWhetherOrNotItReachesTheSwitches) {
+  give_up_after_two_resumes();
+  for (const bool cut_off : {false, true}) {
+    conditions_.side = {replica(2)};
+    conditions_.from_switches = cut_off;
+    wait(1s);
+    for (const Duration late : {0ms, 100ms, 400ms}) {
+      const auto call = [&](decltype(OperatorRequest::body) body) {
+        for (const int id : {0, 1}) conditions_.slow[{replica(id), {Role::kClient, clients_ + 1}}] = late;
+        return end(begin(std::move(body)));
+      };
+      EXPECT_EQ(call(SetPaused{true}).outcome, Outcome::kDone);
+      EXPECT_EQ(call(Explain{TorId(0), TorId(1)}).outcome, Outcome::kDone);
+      if (cut_off && late > 100ms) continue;  // Nothing then shows that it was given up.
+      EXPECT_THAT(call(ShowWiring{}).wiring.value_or(WiringView()).pins, ElementsAre(kPin));
+      EXPECT_EQ(call(ClearHalt{}).outcome, Outcome::kInvalid);
+    }
+  }
+}
+
+TEST_F(ForcedAndGivenUp, StatusNamesItAndShowsTheSurvivorsWhateverItsClockSaid) {
+  give_up_after({.after = simulator_.now() + 1h});
+  std::vector<NodeId> nodes = switches_and_hosts(site_);
+  nodes.insert(nodes.end(), replicas_.begin(), replicas_.end());
+  const Survey& survey = start(status_survey(nodes));
+  while (!survey.finished()) wait(1ms);
+  const auto status = status_json(site_, nodes, survey);
+  EXPECT_EQ(status.at("pins"), 1);
+  EXPECT_EQ(status.at("accepting_schedules"), true);
+  EXPECT_THAT(status_text(status), HasSubstr("is led by controller:2"));
 }
 
 TEST_F(ForcedAndGivenUp, AddingItDeposesNobody) {

@@ -143,7 +143,8 @@ Record SwitchAgent::record(Time now, const RecordRequest& request) const {
   }
   for (const HostId host : ends_.given_up(now))
     record.limits.push_back(fmt::format("light gave ToR {} no carrier", layout_.first_tor(host)));
-  record.resumed_at = gate_.origin().resumed_at;
+  record.origin = gate_.origin();
+  record.asked_at = request.asked_at;
   if (request.known) events_.fill(request, record);
   return record;
 }

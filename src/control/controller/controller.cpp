@@ -381,6 +381,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (const auto* show = std::get_if<ShowStatus>(&request.body)) {
       reply.status = status(now);
       reply.remembered = show->about != RequestId() && state_.stands(show->about);
+      if (reply.remembered) std::ranges::copy(state_.wiring().spines(), std::back_inserter(reply.witnesses));
+      reply.fenced = leads() && !leader_->quorum.refusal(now).empty();
+      reply.log_in_doubt = leads() && leader_->quorum.superseded(now);
     } else if (const auto* notice = std::get_if<NoticeRequest>(&request.body)) {
       const bool serves = leads() && leader_->quorum.refusal(now).empty();
       if (serves && notice->action != NoticeAction::kReadClock && notice->term == raft_.term())
@@ -404,7 +407,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     } else if (const auto* pair = std::get_if<Explain>(&request.body)) {
       reply.text = leader_->rollout.explain(now, pair->src, pair->dst);
       if (!leader_->quorum.refusal(now).empty() && may_be_superseded(now, raft_, leader_->quorum))
-        reply = {request.id, Outcome::kRefused, {}, refusal(now)};
+        reply = {.id = request.id, .outcome = Outcome::kRefused, .text = refusal(now), .fenced = true};
     } else {
       return leader_->operators.take(client, std::move(request), out);
     }

@@ -90,6 +90,7 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
     if (!*confirmed) {
       return OperatorReply{.outcome = repeat ? Outcome::kUnknown : Outcome::kRefused,
                            .text = confirmed->error().message,
+                           .fenced = true,
                            .log_in_doubt = quorum_.outranked_by() != Token()};
     }
     if (auto reply = begin(now, open, out)) return reply;

@@ -9,10 +9,6 @@ namespace {
 
 constexpr Duration kLeastPatience = 400ms;  // A client that hears nothing for 500 ms asks again.
 
-std::size_t switches_needed(std::size_t switches, Token token) {
-  return generation_of(token) == Generation() || switches == 0 ? (switches + 1) / 2 : switches / 2 + 1;
-}
-
 }  // namespace
 
 SwitchQuorum::SwitchQuorum(const Fabric& fabric, Time now, Token token)

@@ -46,16 +46,8 @@ const ControllerStatus& with_best_log(const std::vector<const OperatorReply*>& r
 // since, whatever the clocks said. Nor can one with an earlier date, which those switches refuse.
 std::vector<const OperatorReply*> without_shut_out(std::vector<const OperatorReply*> replies,
                                                    const Site& site, const Survey& survey) {
-  const auto most_obey = [&](const OperatorReply* reply) {
-    std::size_t obeying = 0;
-    for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {
-      const auto* record = survey.answer<Record>(node_of(spine));
-      if (record != nullptr && generation_of(record->term) == generation_of(reply->status->last_entry.term))
-        ++obeying;
-    }
-    return 2 * obeying > site.fabric.demand_aware.spines;
-  };
-  const auto obeyed = std::ranges::find_if(replies, most_obey);
+  const auto obeyed = std::ranges::find_if(
+      replies, [&](const OperatorReply* reply) { return most_switches_obey(site, survey, *reply->status); });
   if (obeyed == replies.end()) return replies;
   const ControllerStatus& served = *(*obeyed)->status;
   const Token held = served.last_entry.term;
@@ -99,6 +91,15 @@ Result<> check_no_rival(const ControllerStatus& best, const std::vector<const Op
 
 }  // namespace
 
+bool most_switches_obey(const Site& site, const Survey& survey, const ControllerStatus& status) {
+  std::size_t obeying = 0;
+  for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {
+    const auto* record = survey.answer<Record>(node_of(spine));
+    if (record != nullptr && generation_of(record->term) == generation_of(status.last_entry.term)) ++obeying;
+  }
+  return 2 * obeying > site.fabric.demand_aware.spines;
+}
+
 void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Survey& survey) {
   for (const NodeId replica : replicas) survey.ask(replica, OperatorRequest{.body = ShowStatus{}});
   for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware))
@@ -140,7 +141,7 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
     const auto* record = survey.answer<Record>(node_of(spine));
     if (record == nullptr || !is_credible(record->term, known)) continue;
     above = std::max(above, record->term);
-    after = std::max(after, record->resumed_at);
+    after = std::max(after, record->origin.resumed_at);
   }
   return PlannedResume{node_of(best.replica), {gone, above, after}};
 }

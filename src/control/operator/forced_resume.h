@@ -12,6 +12,9 @@ struct PlannedResume {
   ForceResume request;
 };
 
+// Whether more than half of the demand-aware switches have answered that they obey that replica's log.
+bool most_switches_obey(const Site& site, const Survey& survey, const ControllerStatus& status);
+
 // Adds the questions that plan_resume() needs.
 void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Survey& survey);
 

@@ -126,6 +126,13 @@ void note_drains(const Json& view, Sentences& notes) {
 
 void add_notes(const Json& view, Sentences& notes) {
   note_drains(view, notes);
+  if (const Json& others = view.at("other_leaders"); !others.empty()) {
+    notes.push_back(
+        fmt::format("Another log, which is not shown here, is led by {}. If a forced resume gave it up, stop "
+                    "its replicas "
+                    "and empty their data folders",
+                    first_names(others)));
+  }
   if (view.at("planning_paused") == true)
     notes.emplace_back("Automatic planning is paused. `heliostat schedule resume` starts it");
   if (const Json& limits = view.at("circuit_limits"); !limits.empty())

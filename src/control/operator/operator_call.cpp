@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "control/operator/schedule_parts.h"
-#include "protocol/generation.h"
 
 namespace heliostat {
 namespace {
 
 constexpr Duration kSurveyEvery = 50ms;
+constexpr Duration kWaitForRival = 200ms;  // A fenced leader then takes up to 400 ms to refuse.
 constexpr Duration kLongestResendPause = 8s;
 
 // An election needs a majority of voters that are trusted, or else all of them.
@@ -37,19 +37,20 @@ OperatorCall::OperatorCall(std::vector<NodeId> replicas, OperatorRequest request
       may_repeat_(may_repeat) {}
 
 void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) {
+  if (const auto* record = std::get_if<Record>(&message)) evidence_.take_record(from, *record);
   auto* reply = std::get_if<OperatorReply>(&message);
   if (reply == nullptr || result_) return;
   unreachable_.erase(from);
   if (reply->status) {
     if (!started_ || reply->id != survey_id()) return;
-    note_memory(*reply);
+    evidence_.take_status(*reply);
     weigh_prospects(now, *reply);
-    take_status(now, from, *reply->status, out);
+    take_status(now, from, *reply, out);
   } else if (reply->id == request_.id && reply->steps_held) {
     if (unanswered_ > 0) --unanswered_;
     go_on_from(now, from, *reply->steps_held, out);
   } else if (reply->id == request_.id) {
-    take_answer(std::move(*reply));
+    take_answer(from, std::move(*reply));
   } else if (reply->id == id_of_parts(request_.id) && next_part_ < parts_.size()) {
     if (reply->steps_held) return go_on_from(now, from, *reply->steps_held, out);
     part_unanswered_ = false;
@@ -60,6 +61,7 @@ void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) 
 }
 
 void OperatorCall::disconnected(Time now, NodeId peer) {
+  if (peer.role != Role::kController) return;
   // The leader forgets a request whose client has gone, so it must be sent again.
   if (peer == sent_to_) {
     resend_at_ = kLongAgo;
@@ -68,16 +70,6 @@ void OperatorCall::disconnected(Time now, NodeId peer) {
   unreachable_.insert(peer);
   if (unreachable_.size() == replicas_.size()) hopeless_since_ = hopeless_since_.value_or(now);
 }
-
-void OperatorCall::note_memory(const OperatorReply& reply) {
-  const ControllerStatus& status = *reply.status;
-  last_resume_ = std::max(last_resume_, status.origin.resumed_at);
-  const bool left_behind = generation_of(status.term) > generation_of(status.last_entry.term);
-  if (reply.remembered && !left_behind)
-    remembered_since_ = std::max(remembered_since_, std::optional(status.origin.resumed_at));
-}
-
-bool OperatorCall::remembered() const { return remembered_since_ == last_resume_ && !log_in_doubt_; }
 
 void OperatorCall::weigh_prospects(Time now, const OperatorReply& reply) {
   if (reply.leader || reply.status->leading) leader_known_at_ = now;
@@ -88,17 +80,45 @@ void OperatorCall::weigh_prospects(Time now, const OperatorReply& reply) {
   }
 }
 
-void OperatorCall::take_status(Time now, NodeId from, const ControllerStatus& status, Outbox& out) {
-  if (!status.refusal.empty()) refusal_ = status.refusal;
+void OperatorCall::take_status(Time now, NodeId from, const OperatorReply& reply, Outbox& out) {
+  const ControllerStatus& status = *reply.status;
+  leaders_[from] = reply.leader;
+  if (reply.fenced) {
+    fenced_.insert(from);
+  } else if (status.leading) {
+    served_at_ = now;
+    fenced_.erase(from);
+    turned_down_by_.erase(from);
+  }
+  if (!status.refusal.empty() && turned_down_by_.empty()) refusal_ = status.refusal;
   if (const auto* change = std::get_if<SetDrained>(&request_.body); change != nullptr && status.leading) {
     const auto drain = std::ranges::find(status.drains, change->part, &DrainView::part);
     if (drain != status.drains.end() && !drain->waits.empty())
       unfinished_ = fmt::format("it is not yet safe to switch off ({})", drain->waits);
   }
-  if (!status.leading || status.term < sent_in_term_ || (status.term == sent_in_term_ && now < resend_at_))
-    return;
+  if (!status.leading || !should_send(now, from, reply)) return;
   sent_in_term_ = status.term;
   send(now, from, out);
+}
+
+bool OperatorCall::should_send(Time now, NodeId leader, const OperatorReply& reply) const {
+  if (turned_down_by_.contains(leader)) return false;
+  if (reply.fenced && may_have_rival(leader) && now < std::max(*started_, served_at_) + kWaitForRival)
+    return false;
+  // The term of a fenced leader says nothing about another's.
+  if (sent_to_ && sent_to_ != leader && fenced_.contains(*sent_to_) &&
+      (!reply.fenced || turned_down_by_.contains(*sent_to_)))
+    return true;
+  const Token term = reply.status->term;
+  return term > sent_in_term_ || (term == sent_in_term_ && now >= resend_at_);
+}
+
+bool OperatorCall::may_have_rival(NodeId leader) const {
+  return std::ranges::any_of(replicas_, [&](NodeId other) {
+    const auto said = leaders_.find(other);
+    const bool follows = said != leaders_.end() && said->second == ReplicaId(leader.index);
+    return other != leader && !follows && !unreachable_.contains(other);
+  });
 }
 
 void OperatorCall::send(Time now, NodeId leader, Outbox& out) {
@@ -125,8 +145,14 @@ void OperatorCall::go_on_from(Time now, NodeId leader, std::uint64_t step, Outbo
   send(now, leader, out);
 }
 
-void OperatorCall::take_answer(OperatorReply reply) {
+void OperatorCall::take_answer(NodeId from, OperatorReply reply) {
   log_in_doubt_ |= reply.log_in_doubt;
+  if (reply.log_in_doubt) reply.text = fmt::format("{} leads, but {}", from.name(), reply.text);
+  if (reply.fenced) fenced_.insert(from);
+  if (reply.fenced && reply.outcome == Outcome::kRefused && may_have_rival(from)) {
+    turned_down_by_.insert(from);
+    reply.outcome = Outcome::kNotLeader;
+  }
   switch (reply.outcome) {
     case Outcome::kCommitted:
       committed_ = true;
@@ -163,8 +189,9 @@ Time OperatorCall::deadline() const {
   if (unanswered_ > 0 || committed_) return timed_from_ + timeout_;
   // A part has no effect, so it is waited for only as long as there is a leader.
   const Time hoping_from = part_unanswered_ ? std::max(timed_from_, leader_known_at_) : timed_from_;
+  const bool awaits_switches = evidence_.remembered() && !evidence_.proven();
   return std::min({timed_from_ + timeout_, hoping_from + kRefuseAfter,
-                   hopeless_since_ ? *hopeless_since_ + kRefuseHopelessAfter : kNever});
+                   hopeless_since_ && !awaits_switches ? *hopeless_since_ + kRefuseHopelessAfter : kNever});
 }
 
 Time OperatorCall::tick(Time now, Outbox& out) {
@@ -175,6 +202,7 @@ Time OperatorCall::tick(Time now, Outbox& out) {
     survey_at_ = now + kSurveyEvery;
     for (const NodeId replica : replicas_)
       out.send(replica, OperatorRequest{survey_id(), ShowStatus{request_.id}});
+    if (!committed_) evidence_.ask_switches(*started_, out);
   }
   return std::min(survey_at_, deadline());
 }
@@ -183,8 +211,10 @@ void OperatorCall::give_up(Time now) {
   if (committed_) {
     result_ = {request_.id, Outcome::kCommitted, {}, unfinished_};
   } else if (in_doubt()) {
-    result_ = {
-        request_.id, remembered() ? Outcome::kCommitted : Outcome::kUnknown, {}, "no answer came in time"};
+    result_ = {request_.id,
+               known_committed() ? Outcome::kCommitted : Outcome::kUnknown,
+               {},
+               "no answer came in time"};
   } else {
     refuse_without_leader(unanswered_ > 0 || (part_unanswered_ && now >= timed_from_ + timeout_)
                               ? "no answer came in time"
@@ -193,9 +223,9 @@ void OperatorCall::give_up(Time now) {
 }
 
 void OperatorCall::refuse_without_leader(const std::string& why) {
-  if (remembered()) {
+  if (known_committed()) {
     result_ = {request_.id, Outcome::kCommitted, {}, "no leader can say more: " + why};
-  } else if (may_repeat_) {
+  } else if (may_repeat_ || evidence_.remembered()) {
     result_ = {request_.id,
                Outcome::kUnknown,
                {},

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <set>
 
+#include "control/operator/commit_evidence.h"
 #include "protocol/node.h"
 
 namespace heliostat {
@@ -10,6 +12,9 @@ namespace heliostat {
 //
 // It sends the request only to a replica that says it leads, and counts the copies that are unanswered. So
 // kRefused means that the request has had no effect and never will; any doubt gives kUnknown.
+//
+// Replicas that a forced resume gave up may have a leader too, with any term. The switches fence that one, so
+// a fenced leader is the last choice, and its refusal is final only if no other can serve.
 //
 // A large schedule goes in parts, one at a time. The timeout starts again with each that is logged.
 class OperatorCall : public Node {
@@ -34,20 +39,19 @@ class OperatorCall : public Node {
  private:
   static constexpr Duration kFirstResend = 500ms;
 
-  void note_memory(const OperatorReply& reply);
   void weigh_prospects(Time now, const OperatorReply& reply);
-  void take_status(Time now, NodeId from, const ControllerStatus& status, Outbox& out);
+  void take_status(Time now, NodeId from, const OperatorReply& reply, Outbox& out);
+  [[nodiscard]] bool should_send(Time now, NodeId leader, const OperatorReply& reply) const;
+  [[nodiscard]] bool may_have_rival(NodeId leader) const;
   void send(Time now, NodeId leader, Outbox& out);
   void go_on_from(Time now, NodeId leader, std::uint64_t step, Outbox& out);
-  void take_answer(OperatorReply reply);
+  void take_answer(NodeId from, OperatorReply reply);
   void give_up(Time now);
   void refuse_without_leader(const std::string& why);
   [[nodiscard]] RequestId survey_id() const;
   [[nodiscard]] Time deadline() const;
   [[nodiscard]] bool in_doubt() const;
-  // Some replica, which need not lead, knows that it has committed, and nothing says that its log was given
-  // up.
-  [[nodiscard]] bool remembered() const;
+  [[nodiscard]] bool known_committed() const { return evidence_.proven() && !log_in_doubt_; }
 
   std::vector<NodeId> replicas_;
   OperatorRequest request_;
@@ -67,10 +71,13 @@ class OperatorCall : public Node {
   Time leader_known_at_ = kLongAgo;
   std::optional<NodeId> sent_to_;
   Token sent_in_term_;
+  std::map<NodeId, std::optional<ReplicaId>> leaders_;  // As each replica last said.
+  Time served_at_ = kLongAgo;                           // When a leader last said that it is not fenced.
+  std::set<NodeId> fenced_;
+  std::set<NodeId> turned_down_by_;  // Fenced leaders that have refused it.
   std::size_t unanswered_ = 0;
   bool committed_ = false;
-  std::optional<Time> remembered_since_;  // The last forced resume of a log that holds it as committed.
-  Time last_resume_;                      // Of any log.
+  CommitEvidence evidence_;
   bool log_in_doubt_ = false;
   std::string refusal_ = "no controller replica answers";
   std::string unfinished_ = "the switches do not all hold it yet";

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/operator/drain_view.h"
+#include "control/operator/forced_resume.h"
 #include "control/operator/health.h"
 #include "control/operator/path_view.h"
 #include "control/operator/views.h"
@@ -129,11 +130,17 @@ std::string why_nobody_answers(std::span<const NodeId> replicas, const Survey& s
   return "no controller replica answers";
 }
 
-// The leader's; or without one, that of the replica that knows most. Null if none answered.
-const ControllerStatus* best_status(std::span<const NodeId> replicas, const Survey& survey) {
-  const auto rank = [](const ControllerStatus& status) {
-    return std::tuple(status.origin.resumed_at, generation_of(status.last_entry.term), status.leading,
-                      !status.refusal.empty(), status.term, status.last_entry, status.epoch);
+// The leader's; or without one, that of the replica that knows most. Null if none answered. Dates and
+// generations can mislead, so the switches' choice among logs comes first.
+const ControllerStatus* best_status(const Site& site, std::span<const NodeId> replicas,
+                                    const Survey& survey) {
+  const bool disputed = std::ranges::any_of(replicas, [&](NodeId replica) {
+    return status_of(survey, replica) != nullptr && survey.answer<OperatorReply>(replica)->fenced;
+  });
+  const auto rank = [&](const ControllerStatus& status) {
+    return std::tuple(disputed && most_switches_obey(site, survey, status), status.origin.resumed_at,
+                      generation_of(status.last_entry.term), status.leading, !status.refusal.empty(),
+                      status.term, status.last_entry, status.epoch);
   };
   const ControllerStatus* best = nullptr;
   for (const NodeId replica : replicas) {
@@ -142,6 +149,19 @@ const ControllerStatus* best_status(std::span<const NodeId> replicas, const Surv
     if (best == nullptr || rank(*status) > rank(*best)) best = status;
   }
   return best;
+}
+
+Json other_leaders_json(std::span<const NodeId> replicas, const ControllerStatus& best,
+                        const Survey& survey) {
+  Json names = Json::array();
+  for (const NodeId replica : replicas) {
+    const ControllerStatus* status = status_of(survey, replica);
+    if (status != nullptr && status->leading &&
+        (status->origin.log != best.origin.log ||
+         generation_of(status->last_entry.term) != generation_of(best.last_entry.term)))
+      names.push_back(replica.name());
+  }
+  return names;
 }
 
 }  // namespace
@@ -162,7 +182,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
   std::vector<NodeId> replicas(nodes.begin(), nodes.end());
   std::erase_if(replicas, [](NodeId node) { return node.role != Role::kController; });
   const ControllerStatus nobody{.refusal = why_nobody_answers(replicas, survey)};
-  const ControllerStatus* found = best_status(replicas, survey);
+  const ControllerStatus* found = best_status(site, replicas, survey);
   const ControllerStatus& best = found != nullptr ? *found : nobody;
   const std::string refusal =
       best.leading || !best.refusal.empty() ? best.refusal : "the leader does not answer this client";
@@ -191,6 +211,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"tors", site.fabric.tors},
                {"hosts", site.layout.hosts},
                {"replicas", replicas_json(best, survey)},
+               {"other_leaders", other_leaders_json(replicas, best, survey)},
                {"schedule_waits", best.schedule_waits},
                {"learner_waits", best.learner_waits},
                {"spare_voters", ""},  // Programs written for 0.3.0 read it.
