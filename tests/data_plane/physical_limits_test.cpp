@@ -141,6 +141,8 @@ int limit_seeds() {
 INSTANTIATE_TEST_SUITE_P(Seeds, PhysicalLimits, testing::Range(0, limit_seeds()));
 // Relayed streams fill the hub's rotors, and their frames come unevenly.
 INSTANTIATE_TEST_SUITE_P(LateFrames, PhysicalLimits, testing::Values(2178, 5536, 5714, 11694));
+// Tiny flows from many sources end within one slice of the hub's time.
+INSTANTIATE_TEST_SUITE_P(CloseEnds, PhysicalLimits, testing::Values(4568, 5448, 5497, 7170, 9929));
 
 }  // namespace
 }  // namespace heliostat

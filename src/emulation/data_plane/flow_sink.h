@@ -104,6 +104,14 @@ class FlowSink {
     Bytes given;
     bool crowded = false;  // The ToR's downlinks or its servers together hold it back.
   };
+  // A flow whose last bytes are served in this slice.
+  struct Ending {
+    Pair* pair = nullptr;
+    ServerEnds servers;
+    FlowId id;
+    Bytes bytes;  // Those.
+    Time at;
+  };
   using Turn = std::pair<Time, Source>;
 
   Pair& pair_of(Time now, Source src, Duration skew, Time source_time);
@@ -114,6 +122,7 @@ class FlowSink {
   void share_downlinks(Duration span, const Room& room);
   [[nodiscard]] Duration until_a_change(Duration span) const;
   void carry_out(const PairPart& share, Duration planned, Duration span, const Room& room);
+  void space_endings(Duration span, const Room& room);
   void count_late(const PairPart& share, Bytes served, std::int64_t flows_ended, Duration span,
                   const Room& room) const;
   void finish_if_done(Pair& pair, FlowId id, const Flow& flow) const;
@@ -132,6 +141,7 @@ class FlowSink {
   // Of the slice in hand.
   std::vector<Part> parts_;
   std::vector<PairPart> shares_;
+  std::vector<Ending> endings_;
   Rate off_circuits_;  // What all those get.
 };
 

@@ -57,6 +57,7 @@ void FlowSink::serve_slice(Time latest_end, const Room& room) {
   parts_.clear();
   parts_.reserve(groups);
   shares_.clear();
+  endings_.clear();
   for (Pair* pair : active_) {
     for (auto& [servers, group] : pair->groups) {
       const Bytes sent = group.sent_until(clock_ + planned);
@@ -70,6 +71,13 @@ void FlowSink::serve_slice(Time latest_end, const Room& room) {
   share_downlinks(planned, room);
   const Duration span = std::clamp(until_a_change(planned), shortest, planned);
   for (const PairPart& share : shares_) carry_out(share, planned, span, room);
+  if (next_turn < clock_ + span) space_endings(span, room);
+  for (const Ending& ending : endings_) {
+    const auto flow = ending.pair->flows.find(ending.id);
+    if (flow == ending.pair->flows.end()) continue;
+    flow->second.served_at = ending.at == kLongAgo ? kLongAgo : ending.at - ending.pair->skew;
+    finish_if_done(*ending.pair, ending.id, flow->second);
+  }
   clock_ += span;
 }
 
@@ -142,13 +150,14 @@ void FlowSink::carry_out(const PairPart& share, Duration planned, Duration span,
     const bool keeps_up = part.keeps_up();
     pass_marks(pair, *part.group, clock_ + span);
     part.group->move_to(clock_ + span);
+    Bytes before;
     const auto done = [&](FlowId id, Bytes so_far) {
-      const auto flow = pair.flows.find(id);
-      if (flow == pair.flows.end()) return;
+      const Bytes bytes = so_far - std::exchange(before, so_far);
+      if (!pair.flows.contains(id)) return;
       ++ended;
-      flow->second.served_at =
-          keeps_up ? kLongAgo : clock_ + std::min(time_for(so_far, part.given, planned), span) - pair.skew;
-      finish_if_done(pair, id, flow->second);
+      endings_.push_back(
+          {&pair, part.servers, id, bytes,
+           keeps_up ? kLongAgo : clock_ + std::min(time_for(so_far, part.given, planned), span)});
     };
     served += part.group->serve(keeps_up ? part.group->backlog() : scaled(part.given, span, planned), done);
     behind |= !keeps_up;
@@ -158,6 +167,31 @@ void FlowSink::carry_out(const PairPart& share, Duration planned, Duration span,
     count_late(share, served, ended, span, room);
   } else {
     pair.arrivals.served(served);
+  }
+}
+
+// A slice that takes several changes together knows only that its bytes fit into the whole of it. Flows that
+// end close together in it must still pass the ToR's links one after another.
+void FlowSink::space_endings(Duration span, const Room& room) {
+  for (Ending& ending : endings_) {
+    const auto flow = ending.pair->flows.find(ending.id);
+    if (flow != ending.pair->flows.end() && flow->second.sent_at)
+      ending.at = std::max(ending.at, std::min(*flow->second.sent_at + ending.pair->skew, clock_ + span));
+  }
+  std::ranges::stable_sort(endings_, {}, &Ending::at);
+  Time tor_free_at = clock_;
+  std::map<std::uint16_t, Time> server_free_at;
+  for (Ending& ending : endings_) {
+    const Time began = std::max(clock_, ending.id.began + ending.pair->skew);
+    const auto pass = [&](Time& free_at, Rate rate) {
+      const Duration needed = (ending.bytes / std::max(rate, fabric_.link / 100)) + 1ns;
+      free_at = std::min(std::max(free_at, began) + needed, clock_ + span);
+      ending.at = std::max(ending.at, free_at);
+    };
+    const Rate circuits = fabric_.link * std::popcount(ending.pair->circuits);
+    pass(tor_free_at, std::min(room.rotors + room.statics + circuits, room.servers));
+    if (ending.servers.named())
+      pass(server_free_at[ending.servers.dst], server_link(fabric_, ending.servers));
   }
 }
 
