@@ -1,6 +1,5 @@
 // The emulated links of a static spine, with the test playing the hosts.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "emulation/links/frame_links.h"
 #include "emulation/switch/switch_node.h"
@@ -84,19 +83,52 @@ TEST_F(StaticSpine, DoesNotShowAgainWhatAHostHasWrittenOff) {
   EXPECT_EQ(record.recent.dropped[DropCause::kLinkLost], ByteCounter{100});
 }
 
-// Bug 190, for a spine.
-TEST_F(StaticSpine, StillPassesOnWhatAHostWroteOffDuringItsPause) {
-  Ledger ledger;
-  FrameLinks links(site_, Role::kTor, kSpineBoot, ledger);
-  const FrameLinks::Peer host{0};
-  Frames first = frames(1, 0);
-  ASSERT_TRUE(links.admit(kStart, host, first));
-  Outbox out;
-  links.sweep(kStart, host);
-  links.flush(kStart, {}, {}, out);
-  Frames stale = frames(2, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(links.admit(kStart + (2 * site_.fabric.control.lease), host, stale)),
-                          "");
+// A spine is stopped for two leases while it holds 100 bytes of a host's. Another 100 wait in its socket.
+class PausedSpine : public StaticSpine {
+ protected:
+  PausedSpine() {
+    forwarded();
+    send_now(frames(2, 0));
+    Frames waiting = frames(3, 1);
+    waiting.sent_at = spine_.now + 10ms;
+    spine_.now += 2 * site_.fabric.control.lease;
+    send(waiting);
+  }
+  void send_now(Frames message) {
+    message.sent_at = spine_.now;
+    send(std::move(message));
+  }
+  void expect_lost(std::uint64_t shown) {
+    const Record record = spine_.record();
+    EXPECT_EQ(record.ledger.dropped[DropCause::kLinkLost], ByteCounter{200});
+    EXPECT_EQ(record.recent.dropped[DropCause::kLinkLost], ByteCounter{shown});
+  }
+};
+
+TEST_F(PausedSpine, DoesNotPassOnWhatTheHostWroteOff) {
+  EXPECT_EQ(forwarded(), Bytes());
+  Frames fresh = frames(4, 2);
+  fresh.written_off = ByteCounter{200};
+  send_now(fresh);
+  EXPECT_EQ(forwarded(), Bytes(100));
+  expect_lost(0);
+}
+
+TEST_F(PausedSpine, ShowsTheLossItselfIfTheHostWasStoppedToo) {
+  EXPECT_EQ(forwarded(), Bytes());
+  send_now(frames(4, 2));
+  EXPECT_EQ(forwarded(), Bytes(100));
+  expect_lost(200);
+}
+
+TEST_F(StaticSpine, TakesAllThatAHostSendsAfterALongSilenceOfItsOwn) {
+  spine_.wait(3 * site_.fabric.control.lease);
+  for (const int before : {0, 1, 2}) {
+    Frames message = frames(2 + before, before);
+    message.sent_at = spine_.now - 3ms + (before == 0 ? 2ms : 0ms);
+    send(message);
+  }
+  EXPECT_EQ(forwarded(), Bytes(300));
 }
 
 // A host has sent a spine 300 bytes, of which that has passed on 100.

@@ -40,6 +40,7 @@ bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
   if (frames.receiver == boot_) {
     const Bytes lost = frames.bytes_before - sender.received;
     if (lost < Bytes()) return false;
+    show_lost_held(sender, frames);
     ledger_.dropped[DropCause::kLinkLost] += lost;
     written_off_by_peers_ += std::clamp(frames.written_off - sender.received, Bytes(), lost);
     sender.received += lost;
@@ -62,17 +63,39 @@ bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
   return true;
 }
 
-// A spine writes off what it has sent to a host that is silent for a lease. If the host was only paused, it
-// must not deliver those bytes too. The spine's next message then shows them as lost.
+// Each end writes off what it has sent to one that is silent for a lease. If that was only paused, it must
+// not pass those bytes on too. The next message then shows them as lost.
 bool FrameLinks::is_written_off(Time now, Link& link, const Frames& frames) const {
-  if (!calls() || link.peer == Incarnation()) return false;
-  note_own_silence(now, link);
+  if (link.peer == Incarnation()) return false;
+  if (was_silent(now, link)) link.woke_at = now;
   // What waited is read at once. If the clock only jumped, `lag` is wrong, and all frames would seem old.
   return now < link.woke_at + (control_.lease / 2) && link.woke_at > frames.sent_at + link.lag;
 }
 
-void FrameLinks::note_own_silence(Time now, Link& link) const {
-  if (link.sent_at != kLongAgo && now >= link.sent_at + control_.lease) link.woke_at = now;
+bool FrameLinks::was_silent(Time now, const Link& link) const {
+  return link.sent_at != kLongAgo && now >= link.sent_at + control_.lease;
+}
+
+bool FrameLinks::wakes(Time now) {
+  return now >= std::exchange(ran_at_, now) + sweep_period() &&
+         std::ranges::any_of(links_, [&](const Link& link) { return was_silent(now, link); });
+}
+
+void FrameLinks::lose_held(Bytes held) {
+  ledger_.dropped[DropCause::kLinkLost] += held;
+  written_off_by_peers_ += held;
+  lost_held_ = held;
+  for (Link& link : links_) {
+    for (Account& sender : link.accounts) sender.in_doubt = sender.received - sender.passed_on;
+  }
+}
+
+// A peer that was paused with us has written nothing off.
+void FrameLinks::show_lost_held(Account& sender, const Frames& frames) {
+  const Bytes most = std::min(std::exchange(sender.in_doubt, Bytes()), lost_held_);
+  if (frames.written_off - sender.received >= Bytes()) return;
+  lost_held_ -= most;
+  written_off_by_peers_.value -= static_cast<std::uint64_t>(most.value);
 }
 
 // A host that is sent nothing else hears of it soon, or it would write off a heartbeat's worth too much.
@@ -93,6 +116,7 @@ void FrameLinks::close(Peer peer, DropCause cause) {
   }
   links_[peer].peer = Incarnation();
   links_[peer].heard_at = kLongAgo;
+  if (!calls()) links_[peer].sent_at = kLongAgo;  // Its silence from now on is no pause.
 }
 
 void FrameLinks::sweep(Time now, Peer peer) {
@@ -128,7 +152,7 @@ void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, std::span<
       drop_pending(link);
       if (!calls()) return;
     }
-    note_own_silence(now, link);
+    if (was_silent(now, link)) link.woke_at = now;
     link.sent_at = now;
     out.send({peer_role_, peer.value}, Frames{boot_,
                                               link.peer,

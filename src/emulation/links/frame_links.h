@@ -28,6 +28,10 @@ class FrameLinks {
   void close(Peer peer) { close(peer, peer_gone()); }
   // All traffic that came by `until` has been passed on. A host holds none for its spines.
   void pass_on(Time until);
+  // True once after a pause of a lease, in which peers will have written off the traffic that is held here.
+  bool wakes(Time now);
+  // Then that traffic is lost. What the peers turn out not to have written off is shown here.
+  void lose_held(Bytes held);
   // Closes the link if it has been silent for a lease, and queues a heartbeat if one is due.
   void sweep(Time now, Peer peer);
   // Call before a sweep that was due at `due`. Time in which this node did not run is no peer's silence.
@@ -59,6 +63,7 @@ class FrameLinks {
     ByteCounter passed_on;    // Of what was received.
     ByteCounter settled;      // Of what was sent: the peer has passed it on, or it has been written off.
     ByteCounter written_off;  // As in a message.
+    Bytes in_doubt;           // The most of `lost_held_` that can have come from it.
   };
   // What had come from one boot of a peer by some time.
   struct Arrival {
@@ -81,7 +86,8 @@ class FrameLinks {
   Account& account(Peer peer, Incarnation incarnation);
   void close(Peer peer, DropCause cause);
   bool is_written_off(Time now, Link& link, const Frames& frames) const;
-  void note_own_silence(Time now, Link& link) const;
+  [[nodiscard]] bool was_silent(Time now, const Link& link) const;
+  void show_lost_held(Account& sender, const Frames& frames);
   void drop_pending(Link& link);
   [[nodiscard]] DropCause peer_gone() const { return calls() ? DropCause::kSwitchDown : DropCause::kTorDown; }
   // The ledger, with what has been written off.
@@ -95,7 +101,9 @@ class FrameLinks {
   Ledger& ledger_;
   EnumArray<DropCause, ByteCounter> written_off_;
   ByteCounter written_off_by_peers_;  // And then found to be lost here.
-  std::deque<Arrival> arrivals_;      // That have yet to be passed on.
+  Bytes lost_held_;                   // Of that, what is only taken to have been written off.
+  Time ran_at_ = kLongAgo;
+  std::deque<Arrival> arrivals_;  // That have yet to be passed on.
   RecentLedger recent_;
   IdVector<Peer, Link> links_;
   WorkList<Peer> to_send_;

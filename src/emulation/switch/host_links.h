@@ -18,6 +18,10 @@ class HostLinks final : public DownlinkPorts {
   // Returns whether the message's traffic may be taken.
   bool admit(Time now, HostId host, Frames& frames);
   void disconnected(HostId host);
+  // Call before all else. After a long pause, it drops what the crossbar holds.
+  void wake(Time now, Crossbar& crossbar) {
+    if (links_.wakes(now)) links_.lose_held(crossbar.discard());
+  }
   void pass_on(Time until) { links_.pass_on(until); }
   // Sends what is pending, and heartbeats. Returns when to call it next.
   Time flush(Time now, Outbox& out);

@@ -49,6 +49,7 @@ class SwitchNode final : public Node {
 
   Time tick(Time now, Outbox& out) override {
     const Time agent_due = agent_ ? tick_agent(now, out) : kNever;
+    links_.wake(now, crossbar_);
     const Time frames_due = crossbar_.advance(now);
     links_.pass_on(crossbar_.passed_until(now));
     const Time links_due = links_.flush(now, out);
@@ -78,6 +79,7 @@ class SwitchNode final : public Node {
   }
 
   void take(Time now, HostId host, Frames& frames) {
+    links_.wake(now, crossbar_);
     if (!links_.admit(now, host, frames) || frames.traffic.empty()) return;
     if (audit_) {
       update_audit(now);
