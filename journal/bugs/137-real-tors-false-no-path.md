@@ -8,6 +8,8 @@
 
 **Fix.** With real ToRs the count is 0, in the one function behind `status`, the results and the check of drains. That check had the same mistake, and could refuse to drain a real ToR.
 
+That fix knew real ToRs only by `--no-emulation`. A cluster from `up` that was given a `tors.toml` still reported 16 such pairs, so that file now counts too.
+
 **Cost.** None.
 
-**Test.** `PathView.RealToRsForwardWithoutTheirAgents`.
+**Test.** `PathView.RealToRsForwardWithoutTheirAgents`, and `test_stopped_agents_of_real_tors_...` in `tests/e2e/test_cluster_commands.py`.

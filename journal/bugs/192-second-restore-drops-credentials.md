@@ -10,7 +10,12 @@
 
 **Cost.** None beyond that of bug 191.
 
-**What is left.** With over 1,024 revocations between the two backups, Tuesday's has forgotten some. A token of Monday's that was among them stays, as does any
-whose revocation is on no disk. The test first asked for more, and failed there.
+**The corner that this left.** With over 1,024 revocations between the two backups, Tuesday's had forgotten some, and a token of Monday's that was among them stayed.
+A restore already revoked a token that the backup had seen issued and lacked. But it looked in the history, whose 512 records end long before the revocations do.
 
-**Test.** `Keyrings.ALaterBackupAddsItsTokensHoweverManyWereRevokedButNoneThatTheNewLogRevoked`.
+Now, if the backup has forgotten revocations, a token that it lacks is revoked when it was issued before the last of those, or by a request whose id the backup remembers.
+If the log's own history no longer has the issuing, the token is revoked unless the two logs share no request. The restore names those tokens.
+
+That last rule can end a good token: one that a restored log issued over 512 requests before a second restore. Telling the two apart would take a date on each credential, and so a new format.
+
+**Tests.** `Keyrings.ALaterBackupAddsItsTokensHoweverManyWereRevokedButNoneThatTheNewLogRevoked`, `Backups.ALaterOneEndsTokensWhoseRevocationsItHasForgotten`.

@@ -5,24 +5,9 @@
 
 #include <cerrno>
 #include <cstring>
-#include <tuple>
 #include <utility>
 
 namespace heliostat {
-namespace {
-
-// Root acts for whoever owns the file or, if it is new, the folder. It may be unable to, as over NFS, and a
-// folder that is open to all, like /tmp, says nothing about whom it acts for.
-void give_to_owner_of(const std::filesystem::path& path, const Descriptor& file) {
-  if (geteuid() != 0) return;
-  struct stat model{};
-  const bool replaces = lstat(path.c_str(), &model) == 0 && S_ISREG(model.st_mode);
-  const std::filesystem::path folder = path.has_parent_path() ? path.parent_path() : ".";
-  if (replaces || (stat(folder.c_str(), &model) == 0 && (model.st_mode & S_IWOTH) == 0))
-    std::ignore = fchown(file.get(), model.st_uid, model.st_gid);
-}
-
-}  // namespace
 
 Result<std::unique_ptr<AtomicFile>> AtomicFile::create(const std::filesystem::path& path,
                                                        std::string_view suffix, mode_t mode) {

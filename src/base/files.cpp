@@ -6,6 +6,7 @@
 
 #include <array>
 #include <system_error>
+#include <tuple>
 
 namespace heliostat {
 
@@ -61,6 +62,20 @@ Result<> sync_folder_of(const std::filesystem::path& path) {
   const Descriptor file(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (file.get() >= 0 && TEMP_FAILURE_RETRY(fsync(file.get())) == 0) return {};
   return errno == EACCES || errno == EINVAL ? Result<>() : system_failure("sync", folder.native());
+}
+
+void give_to_owner_of(const std::filesystem::path& path, const Descriptor& file) {
+  if (geteuid() != 0) return;
+  struct stat model{};
+  const bool replaces = lstat(path.c_str(), &model) == 0 && S_ISREG(model.st_mode);
+  const std::filesystem::path folder = path.has_parent_path() ? path.parent_path() : ".";
+  if (replaces || (stat(folder.c_str(), &model) == 0 && (model.st_mode & S_IWOTH) == 0))
+    std::ignore = fchown(file.get(), model.st_uid, model.st_gid);
+}
+
+void give_folder_to_owner(const std::filesystem::path& path) {
+  if (geteuid() == 0)
+    give_to_owner_of(path, Descriptor(open(path.c_str(), O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC)));
 }
 
 Result<> make_folder(const std::filesystem::path& path, mode_t mode) {

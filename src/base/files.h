@@ -48,6 +48,13 @@ Result<> sync_path(const std::filesystem::path& path);
 // unreadable, or on a file system that cannot sync one.
 Result<> sync_folder_of(const std::filesystem::path& path);
 
+// `file` is new, and is or will be at `path`. Root acts for whoever owns the file that it replaces, or else
+// the folder above. It may be unable to, as over NFS, and a folder that is open to all, like /tmp, names
+// nobody.
+void give_to_owner_of(const std::filesystem::path& path, const Descriptor& file);
+// The same for a folder that has just been made.
+void give_folder_to_owner(const std::filesystem::path& path);
+
 // Creates the folder and its parents, durably, if they are missing. Refuses a link that leads nowhere, since
 // its target may be on a disk that is not mounted.
 Result<> make_folder(const std::filesystem::path& path, mode_t mode);

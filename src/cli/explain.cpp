@@ -17,7 +17,9 @@ class ExplainPair final : public OperatorCommand {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const Explain pair = HELIO_TRY(explain_request(cluster.site->fabric, src_, dst_));
     const OperatorReply reply = HELIO_TRY(call_controller(cluster, pair, call_));
-    return present(reply, reply.text);
+    if (json_ || reply.outcome != Outcome::kDone) return present(reply, "");
+    fmt::print("{}\n", reply.text);
+    return {};
   }
 
  private:

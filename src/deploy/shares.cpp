@@ -51,11 +51,16 @@ Result<> copy_into_share(const fs::path& from, const fs::path& to, mode_t mode) 
   return file->commit_unsynced();
 }
 
+Result<> make_share_folder(const fs::path& path) {
+  if (mkdir(path.c_str(), S_IRWXU) != 0)
+    return errno == EEXIST ? Result<>() : system_failure("create", path.string());
+  give_folder_to_owner(path);
+  return {};
+}
+
 Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileNames& names) {
   const fs::path credentials = Cluster{.folder = folder}.credentials();
-  for (const fs::path& made : {folder, credentials}) {
-    if (mkdir(made.c_str(), S_IRWXU) != 0 && errno != EEXIST) return system_failure("create", made.string());
-  }
+  for (const fs::path& made : {folder, credentials}) HELIO_TRY(make_share_folder(made));
   std::error_code error;
   for (const fs::path& held : fs::directory_iterator(credentials, error)) {
     // The key of a process that has moved away. What the cluster's folder lacks is not ours to delete.
@@ -94,7 +99,7 @@ Result<std::size_t> write_shares(const Cluster& cluster) {
     HELIO_TRY(require_keys(cluster, {&member.id, 1}));
     add_credentials_of(cluster, member.id, shares[host]);
   }
-  HELIO_TRY(make_private_folder(shares_folder(cluster)));
+  HELIO_TRY(make_share_folder(shares_folder(cluster)));
   for (const auto& [host, names] : shares)
     HELIO_TRY(write_share(cluster, shares_folder(cluster) / host, names));
   return shares.size();

@@ -14,7 +14,7 @@ std::uint64_t Site::unreachable_pairs(std::span<const NodeId> down, const Broken
 }
 
 std::uint64_t Site::pairs_cut_off_by(const DrainSet& drains, const Outages& failures) const {
-  return layout.first_switch > 0 ? 0 : topology.unreachable_pairs(failures.with(fabric, drains));
+  return real_tors ? 0 : topology.unreachable_pairs(failures.with(fabric, drains));
 }
 
 }  // namespace heliostat

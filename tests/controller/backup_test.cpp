@@ -284,6 +284,34 @@ TEST(Backups, TwoGiveTheCredentialsOfTheLaterInEitherOrder) {
   }
 }
 
+TEST(Backups, ALaterOneEndsTokensWhoseRevocationsItHasForgotten) {
+  SavedLog lost(1);
+  lost.change(kIssue, "ana", 1);
+  lost.change(kIssue, "bo", 2);
+  lost.change(kIssue, "job", 3);
+  const Backup monday = lost.backup();
+  lost.change(kRevoke, "ana");
+  for (int turn = 0; turn < 1100; ++turn) {
+    const PublicKey key{4, static_cast<std::uint8_t>(turn), static_cast<std::uint8_t>(turn >> 8)};
+    const ChangeCredential rotate{kRotate, "job", Credential::kOperator, key};
+    lost.commit(CredentialEntry{lost.announce(rotate), rotate});
+  }
+  const Backup tuesday = lost.backup();
+  for (const int requests_between : {0, 600}) {
+    SavedLog next(2);
+    ASSERT_TRUE(next.restore(monday));
+    for (int request = 0; request < requests_between; ++request) next.pause();
+    next.change(kIssue, "cy", 5);
+    ASSERT_TRUE(next.restore(tuesday));
+    EXPECT_THAT(issued_in(next), testing::UnorderedElementsAre("bo 2", "job 4", "cy 5")) << requests_between;
+  }
+  SavedLog busy(2);
+  busy.change(kIssue, "cy", 5);
+  for (int request = 0; request < 600; ++request) busy.pause();
+  ASSERT_TRUE(busy.restore(tuesday));
+  EXPECT_THAT(issued_in(busy), testing::UnorderedElementsAre("bo 2", "job 4", "cy 5"));
+}
+
 TEST(Backups, WhatANewLogIssuedAndRevokedBetweenTwoRestoresStays) {
   SavedLog lost(1);
   lost.change(kIssue, "ana", 1);

@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/replace.hpp>
 
+#include "base/codec.h"
 #include "control/controller/stored_form.h"
 #include "support/driver.h"
 
@@ -120,6 +122,25 @@ TEST(Version2, ASnapshotOpensWholeAndIsWrittenAgainInAFormatThatItsReleaseRefuse
   EXPECT_EQ(encode_entry(TargetReachedEntry{})[0], 3);
   ASSERT_TRUE(restore_snapshot(again, {}, state));
   expect_the_stored_state(state);
+}
+
+TEST(Version2, AScheduleThatWaitsForItsDateKeepsIt) {
+  const Fabric fabric = tiny_fabric();
+  const RequestRecord record{1, RequestId(8), {}, "ana", "schedule apply --at 1830355960.250 (steps: 1)"};
+  const Time date(1'830'355'960'250ms);
+  CommittedState state(fabric);
+  ASSERT_TRUE(state.apply(Token(1), RecordEntry{record}));
+  ASSERT_TRUE(state.apply(Token(1), decode_entry(from_hex(kEntriesOfVersion2[15]), {}).value()));
+  EXPECT_EQ(state.facts().schedule.value().start_date, date);
+
+  std::string stored = from_hex(kSnapshotOfVersion2);
+  const std::string first_step_done =
+      encode(Duration(2s)) + encode(std::uint64_t{1}) + encode(std::uint64_t{1});
+  boost::replace_first(stored, first_step_done, encode(Duration(-2s)) + std::string(16, '\0'));
+  boost::replace_first(stored, encode(std::string("schedule apply")), encode(record.what));
+  CommittedState restored(fabric);
+  ASSERT_TRUE(restore_snapshot(stored, {}, restored));
+  EXPECT_EQ(restored.facts().schedule.value().start_date, date);
 }
 
 }  // namespace

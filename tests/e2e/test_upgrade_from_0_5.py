@@ -114,6 +114,22 @@ def test_its_backup_goes_into_empty_replicas(heliostat, stored, tmp_path):
     check_state(rig)
 
 
+def test_its_backup_brings_no_token_into_a_clone_that_lost_its_disks(heliostat, stored, tmp_path):
+    stored().healthy()
+    heliostat("down")
+    heliostat("cluster", "clone", "clone", "--replicas", 3)
+    shutil.rmtree(tmp_path / "clone" / "data")
+    clone = ["--cluster", "clone"]
+    try:
+        heliostat("up", *clone, status=1)
+        heliostat("replica", "force-resume", *clone)
+        wait_until(lambda: json.loads(heliostat("status", "--json", *clone).stdout)["accepting_schedules"])
+        assert "own credentials" in heliostat("restore", "late.backup", *clone).stdout
+        heliostat("history", "--token-file", "ana-2.token", *clone, status=1)
+    finally:
+        heliostat("down", *clone)
+
+
 def test_a_backup_whose_oldest_request_ids_are_forgotten_undoes_no_undrain(heliostat, tmp_path):
     """That archive's log has a drain, 1,000 requests, the backup, the undrain, and 600 more requests."""
     with tarfile.open(Path(__file__).parent / "stored_by_0.5.0" / "long.tar.xz") as archive:

@@ -86,6 +86,9 @@ TEST_F(Access, WaitingRequestsKeepOutNeitherOthersNorACancel) {
   must(SetPaused{false});
   must(ShowWiring{}, holder(1));
   must(ApplySchedule{}, holder(1));
+  must(SetDrained{{.spine = SpineId(0)}, false}, holder(1));
+  must(ChangeMembers{ReplicaId(4), false}, holder(1));
+  must(SetPins{.unpin = {circuit(2, 0, 1)}}, holder(1));
   must(ChangeCredential{kRevoke, "bot"}, holder(1));
 }
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "control/controller/committed_state.h"
+#include "control/controller/request_text.h"
 
 namespace heliostat {
 
@@ -36,8 +37,16 @@ Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
         entry.request, {entry.schedule.staged, std::move(steps)}, entry.proposed_at - entry.start};
     if (entry.checked_at) await_holding(entry.request);
     if (entry.starts_by_date) facts_.schedule->start_date = entry.start;
+    if (!entry.checked_at && !entry.starts_by_date) recover_start_date(facts_);
   }
   return {};
+}
+
+void recover_start_date(CommittedFacts& facts) {
+  if (!facts.schedule || facts.schedule->next_step > 0) return;
+  for (const RequestRecord& record : facts.history.records) {
+    if (record.request == facts.schedule->request) facts.schedule->start_date = described_start(record.what);
+  }
 }
 
 Result<> CommittedState::take(Token /*term*/, const ProgressEntry& entry) {

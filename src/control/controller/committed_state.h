@@ -179,6 +179,9 @@ class CommittedState {
 // What an operator is told while the controller is halted for `reason`.
 std::string halt_refusal(const std::string& reason);
 
+// For a schedule that 0.5.0 stored: it kept only how long was left to wait, and the date in the history.
+void recover_start_date(CommittedFacts& facts);
+
 // The pins after a change, sorted.
 std::vector<Circuit> pins_after(const std::vector<Circuit>& pins, const SetPins& change);
 

@@ -15,7 +15,11 @@ constexpr std::size_t kMostOpenReads = 1024;
 // Requests that have committed may wait for hours, and these are how an operator ends that.
 bool is_remedy(const OperatorRequest& request) {
   const auto* apply = std::get_if<ApplySchedule>(&request.body);
-  return (apply != nullptr && apply->schedule.steps.empty()) ||
+  const auto* pins = std::get_if<SetPins>(&request.body);
+  const auto* drain = std::get_if<SetDrained>(&request.body);
+  const auto* members = std::get_if<ChangeMembers>(&request.body);
+  return (apply != nullptr && apply->schedule.steps.empty()) || (pins != nullptr && pins->pin.empty()) ||
+         (drain != nullptr && !drain->drained) || (members != nullptr && !members->add) ||
          std::holds_alternative<ChangeCredential>(request.body);
 }
 

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+#include <cmath>
+
 #include "base/overloaded.h"
 
 namespace heliostat {
@@ -66,6 +69,16 @@ std::string describe(const OperatorRequest& request) {
           [](const auto&) { return string(); },
       },
       request.body);
+}
+
+std::optional<Time> described_start(std::string_view description) {
+  constexpr std::string_view kOption = " --at ";
+  const std::size_t found = description.find(kOption);
+  if (found == std::string_view::npos) return std::nullopt;
+  double seconds = 0;
+  std::from_chars(description.begin() + found + kOption.size(), description.end(), seconds);
+  if (!(seconds > 0 && seconds < 4e9)) return std::nullopt;
+  return Time(std::chrono::milliseconds(std::llround(seconds * 1000)));
 }
 
 std::string requester_name(const Keyring& keyring, const OperatorRequest& request) {

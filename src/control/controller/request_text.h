@@ -11,4 +11,7 @@ std::string describe(const OperatorRequest& request);
 std::string requester_name(const Keyring& keyring, const OperatorRequest& request);
 Result<> check_requester(const Keyring& keyring, const OperatorRequest& request);
 
+// The `--at` in what describe() gave for a schedule, to the millisecond.
+std::optional<Time> described_start(std::string_view description);
+
 }  // namespace heliostat

@@ -151,16 +151,41 @@ Result<> keep_clear_of(const DrainSet& drains, RestoreEntry& entry) {
   return {};
 }
 
-// A backup of 0.5.0 names no cluster. It is taken for ours unless this log has issued tokens of its own, and
-// shares no request with it.
-bool may_be_ours(const Backup& present, const Backup& backup) {
+// A backup of 0.5.0 names no cluster. It is taken for ours unless a later release made this cluster, or this
+// log has issued tokens of its own and shares no request with it.
+bool may_be_ours(const Site& site, const Backup& present, const Backup& backup) {
+  if (!site.may_have_run_0_5) return false;
   const auto issued = [](const NamedCredential& each) { return each.holder.key != PublicKey(); };
   return std::ranges::none_of(present.keyring.credentials, issued) || shares_a_request(backup, present);
 }
 
-// Its list of revocations lacks those of 0.5.0. But a token that it has seen issued, and lacks, was revoked.
-void take_credentials(const Backup& present, const Backup& backup, RestoreEntry& entry) {
+// Whether the two logs may have had some requests in common, however long ago.
+bool may_share_a_past(const Backup& present, const Backup& backup) {
+  const auto in_backup = [&](const RememberedRequest& each) {
+    return backup.find_request(each.id) != nullptr;
+  };
+  return std::max(present.older_requests.size(), backup.older_requests.size()) >=
+             RequestArchive::kLeastKept ||
+         std::ranges::any_of(present.requests, in_backup) ||
+         std::ranges::any_of(present.older_requests.batches | std::views::join, in_backup);
+}
+
+// Whether the backup may have revoked the token that a request of `present` made, and forgotten that.
+bool may_have_forgotten(const Backup& backup, const Backup& present, const RequestFilter& made_it) {
+  if (backup.keyring.forgotten == Time()) return false;
+  for (const RequestRecord& record : present.history | std::views::reverse) {
+    if (made_it(record.what))
+      return record.at <= backup.keyring.forgotten || backup.find_request(record.request) != nullptr;
+  }
+  return may_share_a_past(present, backup);
+}
+
+// Its list of revocations lacks those of 0.5.0, and the oldest of many. But a token that it has seen issued,
+// and lacks, was revoked.
+void take_credentials(const Backup& present, const Backup& backup, RestorePlan& plan) {
   using enum ChangeCredential::Action;
+  RestoreEntry& entry = plan.entry;
+  std::vector<std::string> doubted;
   entry.keyring = backup.keyring;
   entry.keyring_is_later =
       has_seen(backup, present, [](const std::string& what) { return what.starts_with("credential "); });
@@ -170,8 +195,15 @@ void take_credentials(const Backup& present, const Backup& backup, RestoreEntry&
       return what == describe({.body = ChangeCredential{kIssue, own.name, own.holder.kind}}) ||
              what == describe({.body = ChangeCredential{kRotate, own.name}});
     };
-    if (has_seen(backup, present, made_it)) entry.keyring.revoked.push_back({own.holder});
+    if (!has_seen(backup, present, made_it)) {
+      if (own.holder.key == PublicKey() || !may_have_forgotten(backup, present, made_it)) continue;
+      doubted.push_back(own.name);
+    }
+    entry.keyring.revoked.push_back({own.holder});
   }
+  if (doubted.empty()) return;
+  plan.notes.push_back(fmt::format("older tokens that the backup no longer lists are revoked, of {}",
+                                   fmt::join(doubted, ", ")));
 }
 
 void note_credentials(const Backup& present, const Backup& backup, RestorePlan& plan) {
@@ -210,8 +242,8 @@ Result<RestorePlan> plan_restore(const Site& site, const CommittedState& state, 
     plan.entry.requests = backup.older_requests;
     for (const RememberedRequest& each : backup.requests) plan.entry.requests.add(each);
   }
-  if (!earlier && !foreign && (backup.origin || may_be_ours(present, backup)))
-    take_credentials(present, backup, plan.entry);
+  if (!earlier && !foreign && (backup.origin || may_be_ours(site, present, backup)))
+    take_credentials(present, backup, plan);
   note_credentials(present, backup, plan);
 
   const SavedOrders orders =

@@ -122,6 +122,7 @@ FrozenState freeze(const CommittedState& state) {
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state) {
   StoredState snapshot =
       HELIO_TRY(decode_versioned<StoredState, version2::State, version1::State>(bytes, limits));
+  if (bytes.starts_with(version2::kVersion)) recover_start_date(snapshot.facts);
   HELIO_TRY(state.restore_notices(std::move(snapshot.notices)));
   return state.restore(std::move(snapshot.facts), snapshot.circuits, snapshot.target);
 }

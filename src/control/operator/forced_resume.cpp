@@ -89,6 +89,17 @@ Result<> check_no_rival(const ControllerStatus& best, const std::vector<const Op
       fmt::join(ours, ", "), fmt::join(theirs, ", "));
 }
 
+// One that the cluster file need not start: a log may be from before its removal, or empty.
+std::optional<ReplicaId> awaited_voter(const ControllerStatus& best, const std::vector<ReplicaId>& gone,
+                                       const Survey& survey) {
+  for (const ReplicaView& member : best.replicas) {
+    if ((member.voter || best.voters_changing) && !member.heard && std::ranges::count(gone, member.id) == 0 &&
+        survey.answer<OperatorReply>(node_of(member.id)) == nullptr)
+      return member.id;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool most_switches_obey(const Site& site, const Survey& survey, const ControllerStatus& status) {
@@ -135,6 +146,13 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
         "for "
         "good, add {0} to the command",
         *silent.begin());
+  }
+  if (const std::optional<ReplicaId> voter = awaited_voter(best, gone, survey); voter && !best.leading) {
+    return failed(
+        "controller {0} does not answer, and an election needs it, as replica {1} {2}. Start it; or if it is "
+        "gone for good, add {0} to the command",
+        *voter, best.replica,
+        best.last_entry.index == 0 ? "is empty and knows only the first voters" : "takes it for a voter");
   }
   Token above = known;
   for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {

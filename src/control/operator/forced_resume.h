@@ -19,8 +19,9 @@ bool most_switches_obey(const Site& site, const Survey& survey, const Controller
 void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Survey& survey);
 
 // Picks the best log among the replicas that have answered. Refuses if one of `gone` is among them, or if one
-// of `started` has neither answered nor been named: either could hold writes that the resume would lose.
-// Also refuses to choose between logs that were forced apart, unless the switches show which one served.
+// of `started` or of that log's voters has neither answered nor been named: it could hold writes that the
+// resume would lose. Also refuses to choose between logs that were forced apart, unless the switches show
+// which one served.
 Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> replicas, ReplicaSet started,
                                   const std::vector<ReplicaId>& gone, const Survey& survey);
 

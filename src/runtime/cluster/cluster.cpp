@@ -7,6 +7,7 @@
 #include "fabric/fabric_file.h"
 #include "fabric/toml_file.h"
 #include "runtime/cluster/credentials.h"
+#include "runtime/cluster/equipment_files.h"
 #include "runtime/system/files.h"
 
 namespace heliostat {
@@ -213,6 +214,9 @@ Result<Cluster> load_cluster(const fs::path& path) {
                       first_switch(cluster, fabric)};
   auto site = std::make_shared<Site>(std::move(fabric), layout);
   site->packet_budget = cluster.packet_budget;
+  std::error_code ignored;
+  site->real_tors |= fs::exists(cluster.folder / kTorsFileName, ignored);
+  site->may_have_run_0_5 = !made_after_0_5(cluster.credentials());
   cluster.site = std::move(site);
   return cluster;
 }

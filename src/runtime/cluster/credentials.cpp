@@ -119,6 +119,14 @@ Result<ClusterId> cluster_id(const fs::path& credentials) {
   return id;
 }
 
+bool made_after_0_5(const fs::path& credentials) {
+  const std::string text = read_whole_file(authority_file(credentials)).value_or("");
+  const Owned<BIO, BIO_free> source(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+  const Owned<X509, X509_free> certificate(PEM_read_bio_X509(source.get(), nullptr, nullptr, nullptr));
+  if (!certificate) std::ignore = take_openssl_error();
+  return certificate && X509_get_ext_by_NID(certificate.get(), NID_netscape_comment, -1) >= 0;
+}
+
 fs::path identity_file(const fs::path& credentials, NodeId id) {
   return credentials / fmt::format("{}.pem", file_stem(id));
 }
@@ -154,7 +162,8 @@ Result<> issue_credentials(const fs::path& credentials, std::span<const Member> 
       !sign(authority, authority,
             {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
              {NID_key_usage, "critical,keyCertSign"},
-             {NID_subject_key_identifier, "hash"}})) {
+             {NID_subject_key_identifier, "hash"},
+             {NID_netscape_comment, "Made by Heliostat 0.6.0 or later"}})) {
     return failed("cannot make a certificate authority: {}", take_openssl_error());
   }
   HELIO_TRY(write_pem(authority_file(credentials), authority, false));

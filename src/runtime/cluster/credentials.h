@@ -13,6 +13,8 @@ namespace heliostat {
 std::filesystem::path authority_file(const std::filesystem::path& credentials);
 // Follows from that certificate, so it is the same wherever the cluster's folder is copied or restored to.
 Result<ClusterId> cluster_id(const std::filesystem::path& credentials);
+// Whether that certificate says so. False if it cannot be read.
+bool made_after_0_5(const std::filesystem::path& credentials);
 // A private key and its certificate. Its common name is NodeId::name(), or the name of the kind.
 std::filesystem::path identity_file(const std::filesystem::path& credentials, NodeId id);
 std::filesystem::path identity_file(const std::filesystem::path& credentials, Credential kind);

@@ -1,0 +1,69 @@
+"""Corners of the commands that operate a cluster."""
+
+import os
+import shutil
+import signal
+
+import pytest
+from live_support import SMALL_FABRIC, pids, wait_until, write_inputs
+from operator_support import Rig
+
+
+def test_explain_says_it_once(rig):
+    rig.healthy()
+    assert len(rig.heliostat("explain", 0, 1).stdout.splitlines()) == 1
+
+
+def test_another_request_under_a_used_id_is_carried_out(rig):
+    rig.healthy()
+    rig.heliostat("credential", "issue", "ana", "--out", "ana.token")
+    rig.heliostat("schedule", "pin", 6, 0, 1, "--request-id", 5)
+    rig.heliostat("schedule", "pin", 6, 2, 3, "--request-id", 5, "--token-file", "ana.token")
+    assert rig.circuits("pins") == {(6, 0, 1), (6, 2, 3)}
+
+
+def test_force_resume_names_a_replaced_founder_that_empty_replicas_wait_for(rig):
+    rig.healthy()
+    rig.start("controller:3")
+    rig.heliostat("replica", "add", 3)
+    rig.heliostat("replica", "remove", 0)
+    replicas = [f"controller:{number}" for number in range(4)]
+    rig.cut_power(*replicas)
+    for name in replicas:
+        shutil.rmtree(rig.folder / "data" / name.replace(":", "-"))
+    for name in replicas[1:]:
+        rig.start(name)
+    wait_until(lambda: all(rig.metric(name, "controller_leading") == 0 for name in replicas[1:]))
+    assert "add 0 to the command" in rig.heliostat("replica", "force-resume", status=1).stderr
+    rig.heliostat("replica", "force-resume", 0)
+    rig.status_when(lambda status: status["leader"] is not None)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_root_splits_a_folder_for_its_owner(heliostat, tmp_path):
+    write_inputs(tmp_path, 1)
+    heliostat("up", "--fabric", "f.toml")
+    heliostat("down")
+    folder = tmp_path / "heliostat-cluster"
+    os.chown(folder, 1234, 4321)
+    heliostat("cluster", "split")
+    made = [folder / "machines", *(folder / "machines").rglob("*")]
+    assert {(path.stat().st_uid, path.stat().st_gid) for path in made} == {(1234, 4321)}
+
+
+def test_stopped_agents_of_real_tors_strand_no_pair_beside_emulated_spines(heliostat, binary, tmp_path):
+    fabric = SMALL_FABRIC.replace("tors = 16", "tors = 8").replace("[rotor]\nspines = 3", "[rotor]\nspines = 0")
+    (tmp_path / "f.toml").write_text(fabric)
+    folder = tmp_path / "heliostat-cluster"
+    heliostat("up", "--fabric", "f.toml", "--tor-hosts", 8)
+    heliostat("down")
+    (folder / "tors.toml").write_text(
+        "version = 1\n" + "".join(f'[[tor]]\nid = {tor}\nsocket = "{tor}.sock"\n' for tor in range(8)))
+    try:
+        heliostat("up", "--no-restart")
+        for name in ["tor:0", "tor:2", "tor:4", "switch:0", "switch:1"]:
+            os.kill(pids(folder)[name], signal.SIGKILL)
+        status = Rig(heliostat, binary, folder).status_when(lambda status: len(status["missing"]) == 5)
+        assert status["unreachable_pairs"] == 0
+    finally:
+        heliostat("down")
