@@ -169,7 +169,7 @@ and a true half can wait for any time.
 that circuit. The checks require pins only once all has healed. It was found by reading, and is held by
 `tests/sim/operating_test.cpp`.
 
-## An election that nobody can win: open
+## An election that nobody can win
 
 Seed 53,150 on `f8e1f5e` never elects a leader, though every machine is back. All replicas have restarted, so the vote must be unanimous. Replica 0's last entry, which never committed, makes learner 4 a voter.
 Replica 4 holds a later log, from a leader that then lost its disk, and is no voter by that log. So 4 refuses 0 and may not stand itself, and 0 refuses the other voters, whose logs lack that entry.
@@ -177,4 +177,17 @@ Nothing is lost, but the cluster waits for good, and says only that an election 
 
 Seeds 1 to 200,000 on that commit had seven other failures, all of a ToR whose queue never drained. They pass with the fix in [link-model.md](link-model.md#a-host-whose-clock-is-behind), but the 200,000 were not run again.
 
-The election is not fixed. One candidate: a replica that is asked for its vote may stand, whatever its own log says of it. That needs the model of members first.
+The election became [bug 14](bugs/014-no-leader-after-add.md), which has the fix.
+
+## Seeds of the forced resumes
+
+A sweep of 0.6.0 had three failures in its first 90,000 seeds.
+
+**Seed 88,379** was the product's: [bug 275](bugs/275-emptied-replica-gets-the-old-log-back.md).
+
+**Seed 68,953** looked like a lost entry, and was the fault of the trial. It forces a resume only when the replicas that it keeps hold all that has committed, so that no check has a loss to excuse.
+Here both followers had acknowledged an entry, and their answers were on the way to the leader, which was kept, and whose own write then failed. The trial asked only what the leader knew to be committed. It now also
+asks what a majority has acknowledged. I first suspected that a boot had read the entry and a later one had lost it; printing each boot's log showed that none had it.
+
+**Seed 72,011** ended with no leader, because the trial ignored the answer to its `force-resume`. That was "replica 5 is not gone: it has just been heard from", 250 ms after the cut. The survivor had been an idle spare
+through four terms, so its timeout had grown. The refusal is safe, and passes by itself. The trial now repeats the order for up to a second on that answer, and fails on any other refusal, which it used to pass over.

@@ -75,7 +75,7 @@ void Forcer::strike() {
   random_.shuffle(voters);
   const auto end_of_kept = voters.begin() + random_.between(1, std::ssize(voters) / 2);
   if (!std::all_of(voters.begin(), end_of_kept,
-                   [&](ReplicaId id) { return log_.has_stored(id, log_.committed()); }))
+                   [&](ReplicaId id) { return log_.has_all_that_committed(id); }))
     return;
   for (auto id = voters.begin(); id != voters.end(); ++id)
     (id < end_of_kept ? kept_ : gone_).insert(node_of(*id));

@@ -149,12 +149,26 @@ class Upheaval {
       for (const ReplicaId id : voters_.ids()) {
         if (reply.text.starts_with(
                 fmt::format("replica {} holds a log that a forced resume has replaced", id)))
-          empty_disks(ReplicaSet::of(id));
+          empty_disks(reply.text.contains("Stop every replica that holds that log") ? holders_of_log(id)
+                                                                                    : ReplicaSet::of(id));
       }
       if (reply.text.contains("stop these replicas") || reply.text.contains("these replicas: stop them"))
         empty_disks(others());
       wait(300ms);
     }
+  }
+
+  [[nodiscard]] Recovered disk_of(NodeId replica) const {
+    return recover(simulator_.disk(replica), {ReplicaSet::first(kFounders)}).value();
+  }
+
+  // Of the replicas that are no voters, those that have the same log as this voter, and the voter itself.
+  [[nodiscard]] ReplicaSet holders_of_log(ReplicaId voter) const {
+    ReplicaSet holders = ReplicaSet::of(voter);
+    for (const ReplicaId id : others().ids()) {
+      if (disk_of(node_of(id)).log_id == disk_of(node_of(voter)).log_id) holders.add(id);
+    }
+    return holders;
   }
 
   void empty_disks(ReplicaSet set) {
@@ -264,13 +278,27 @@ class Upheaval {
   [[nodiscard]] bool holds_write(NodeId replica, std::uint32_t number) const {
     const PublicKey key = key_of_write(number);
     const std::string bytes(key.begin(), key.end());
-    const Recovered disk = recover(simulator_.disk(replica), {ReplicaSet::first(kFounders)}).value();
+    const Recovered disk = disk_of(replica);
     return disk.snapshot.state.contains(bytes) ||
            std::ranges::any_of(disk.log.copy(disk.log.base().index, disk.log.last().index),
                                [&](const LogEntry& entry) {
                                  const auto* fragment = std::get_if<Fragment>(&entry.content);
                                  return fragment != nullptr && fragment->bytes.contains(bytes);
                                });
+  }
+
+  // A replica whose timeout has grown takes longer to call another gone, and the operator then asks again.
+  void order(const PlannedResume& plan) {
+    Survey order;
+    order.ask(plan.replica, OperatorRequest{.body = plan.request});
+    for (int tries = 0;; ++tries, wait(100ms)) {
+      const Survey answered = conduct(order);
+      const auto* reply = answered.answer<OperatorReply>(plan.replica);
+      require(reply != nullptr, Check::kConvergence, "{} does not answer a forced resume", plan.replica);
+      if (reply->outcome == Outcome::kDone) return;
+      require(tries < 10 && reply->text.contains("just been heard from"), Check::kConvergence,
+              "the resume is refused: {}", reply->text);
+    }
   }
 
   // As `heliostat replica force-resume` does, and then `clear-halt`.
@@ -288,9 +316,7 @@ class Upheaval {
         plan_resume(site_, replicas_, ReplicaSet::first(kPlaces), named, conduct(everyone));
     require(plan.has_value(), Check::kConvergence, "no resume can be forced: {}",
             plan ? "" : plan.error().message);
-    Survey order;
-    order.ask(plan->replica, OperatorRequest{.body = plan->request});
-    conduct(order);
+    order(*plan);
     voters_ = gone.empty() ? ReplicaSet::first(kFounders) : voters_ - gone;
     wait(300ms);
     call(voters_, ClearHalt{});

@@ -29,8 +29,9 @@ std::string why_strangers(ReplicaId self, ReplicaSet strangers) {
 
 std::string why_replaced(ReplicaId holder) {
   return fmt::format(
-      "replica {} holds a log that a forced resume has replaced, so the logs have different histories. Move "
-      "its data folder away, and restart it",
+      "replica {} holds a log that a forced resume has replaced, so the logs have different histories. Stop "
+      "every replica that holds that log, voters or not, as their leader would copy it back. Then move their "
+      "data folders away, and start them",
       holder);
 }
 

@@ -292,6 +292,13 @@ bool LogCheck::has_stored(ReplicaId replica, LogIndex committed_index) const {
   return stored_.at(replica).has({committed_.at(committed_index - 1).term, committed_index});
 }
 
+bool LogCheck::has_all_that_committed(ReplicaId replica) const {
+  return has_stored(replica, committed()) &&
+         std::ranges::all_of(tail(reigns_.rbegin()->first), [&](LogPosition position) {
+           return stored_.at(replica).has(position) || !on_a_majority(position, members_);
+         });
+}
+
 std::optional<NodeId> LogCheck::latest_leader() const {
   if (reigns_.empty()) return std::nullopt;
   return reigns_.rbegin()->second.leader.node;

@@ -24,6 +24,8 @@ class LogCheck : public Witness {
   [[nodiscard]] const Membership& members() const { return members_; }
   [[nodiscard]] LogIndex committed() const { return committed_.size(); }
   [[nodiscard]] bool has_stored(ReplicaId replica, LogIndex committed_index) const;
+  // Also what a majority has acknowledged, which its leader may not know yet.
+  [[nodiscard]] bool has_all_that_committed(ReplicaId replica) const;
   // Of the highest term. It may have died since.
   [[nodiscard]] std::optional<NodeId> latest_leader() const;
 
