@@ -18,7 +18,7 @@ The first idea was to leave the end where the first copy put it. That would stil
 
 ## Cost
 
-Such files now need `--counters`. A flow with only two or three equal updates, a second apart, still reads as copies: nothing in the file tells them apart.
+Such files now need `--counters`. This fix left flows with only two or three such updates to be read as copies. That of [218](218-updates-seen-twice.md) replaced it, and reads them rightly.
 
 ## Test
 

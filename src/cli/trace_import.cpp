@@ -52,6 +52,7 @@ class TraceImport final : public Command {
   Usage usage() override {
     const auto formats = enum_names(ImportFormat{});
     const auto counters = enum_names(Counters{});
+    const auto falls = enum_names(Falls{});
     const auto repeats = enum_names(Repeats{});
     const std::pair<double, double> any_second{0, kMaxTraceLength / 1s};
     return {
@@ -79,9 +80,10 @@ class TraceImport final : public Command {
               "What a record counts that covers earlier ones of its connection",
               false,
               {counters.begin(), counters.end()}},
+             {"--falls", &falls_, "Why a running total falls", false, {falls.begin(), falls.end()}},
              {"--repeats",
               &repeats_,
-              "What to do with a record with no duration that repeats another",
+              "What to do with a record that may be a copy of another",
               false,
               {repeats.begin(), repeats.end()}},
              {"--replies",
@@ -122,6 +124,7 @@ class TraceImport final : public Command {
                                         .scale = scale_,
                                         .tiles = static_cast<std::size_t>(tiles_)}};
     if (!counters_.empty()) options.counters = HELIO_TRY(parse_enum<Counters>(counters_));
+    if (!falls_.empty()) options.falls = HELIO_TRY(parse_enum<Falls>(falls_));
     if (!repeats_.empty()) options.repeats = HELIO_TRY(parse_enum<Repeats>(repeats_));
     if (!replies_.empty()) options.replies = HELIO_TRY(parse_enum<Repeats>(replies_));
     if (max_gap_) options.max_gap = as_time(*max_gap_);
@@ -141,6 +144,7 @@ class TraceImport final : public Command {
   std::int64_t hosts_per_tor_ = 1;
   std::optional<std::int64_t> sampling_rate_;
   std::string counters_;
+  std::string falls_;
   std::string repeats_;
   std::string replies_;
   bool utc_ = false;

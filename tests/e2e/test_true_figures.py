@@ -215,7 +215,6 @@ def test_a_flow_to_all_tors_whose_bytes_were_lost_is_unfinished(rehearse):
     assert summary["flows"]["unfinished"] == 1 or summary["bytes"]["delivered"] == 20_000
 
 
-@pytest.mark.xfail(strict=True, reason="bug 218")
 def test_updates_that_two_unnamed_exporters_send_every_second_count_once(heliostat, tmp_path):
     (tmp_path / "m.csv").write_text("prefix,tor\n10.0.0.0/24,0\n10.0.1.0/24,1\n")
     records = [f"2024-05-01 02:00:00.013,{second}.00{lag},17,10.0.0.5,40312,10.0.1.9,5004,150000000,0\n"

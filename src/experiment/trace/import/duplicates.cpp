@@ -3,12 +3,13 @@
 #include <boost/container/small_vector.hpp>
 #include <span>
 
+#include "experiment/trace/import/observers.h"
+
 namespace heliostat {
 namespace {
 
 constexpr Duration kSampleSilence = 60s;  // A flow can live this long between two samples of it.
 constexpr std::size_t kMaxEpisodeSightings = std::size_t{1} << 20;
-constexpr std::size_t kMaxInferredObservers = 16;
 
 // What one observer saw of an episode.
 struct Account {
@@ -27,17 +28,24 @@ void for_each_observer(std::span<Sighting> all, auto&& take) {
   }
 }
 
-// Whether records that start at one instant are one exporter's, each reaching further. Two exporters may
-// agree on a start too, but each then goes on where its own record ended. `all` is in order of start.
-bool extends(const Sighting& earlier, const Sighting& later, std::span<const Sighting> all) {
-  if (later.row.start != earlier.row.start || later.end() <= earlier.end()) return false;
-  if (is_frequent_update(all, static_cast<std::size_t>(&later - all.data()))) return true;
-  if (later.end() <= earlier.end() + kClockSlack)  // As when the flow ends soon after an update.
-    return earlier.row.duration > kClockSlack && later.row.bytes < earlier.row.bytes / 2;
-  const auto next =
-      std::ranges::lower_bound(all, std::max(earlier.end() - kClockSlack, earlier.row.start + 1ns), {},
-                               [](const Sighting& each) { return each.row.start; });
-  return next == all.end() || next->row.start > earlier.end() + kClockSlack;
+std::string_view question_about(RecordInDoubt::Kind kind) {
+  switch (kind) {
+    case RecordInDoubt::Kind::kCounters:
+      return "this record overlaps earlier ones of its connection. Give --counters totals if it counts their "
+             "bytes again, or --counters increments if it counts only new ones";
+    case RecordInDoubt::Kind::kFall:
+      return "this record's total is below the one before it. Give --falls wrap if its counter has 32 bits, "
+             "or --falls restart if it began again from zero";
+    case RecordInDoubt::Kind::kRepeat:
+      return "this record may repeat another of its connection. Give --repeats skip if the same traffic was "
+             "recorded twice, or --repeats keep if each record or sample has its own";
+    case RecordInDoubt::Kind::kTangle:
+      return "this record disagrees with another of its connection, and names no exporter. Give --repeats "
+             "keep "
+             "if there is only one, or else export the records with their exporters: nfdump prints them as "
+             "%ra";
+  }
+  std::unreachable();
 }
 
 // The fullest account first.
@@ -56,11 +64,14 @@ Accounts accounts_of(std::span<Sighting> by_observer) {
 }  // namespace
 
 Result<> DuplicateFilter::add(const Sighting& sighting) {
-  if (sighting.observer == kUnknownObserver && sighting.row.duration == 0s) return add_instant(sighting);
-  const Duration silence = sighting.row.duration == 0s ? kSampleSilence : kClockSlack;
+  const bool unnamed = sighting.observer == kUnknownObserver;
+  const bool instant = sighting.row.duration == 0s;
+  const Duration silence = instant && !unnamed ? kSampleSilence : kClockSlack;
   const bool continues = !episode_.empty() && episode_.front().flow == sighting.flow &&
                          sighting.row.start - episode_end_ <= silence &&
                          episode_.size() < kMaxEpisodeSightings;
+  // One where a record ends holds the last packets of that record's connection.
+  if (unnamed && instant && !(continues && sighting.row.start <= episode_end_)) return add_instant(sighting);
   if (!continues) HELIO_TRY(flush());
   episode_.push_back(sighting);
   episode_end_ = std::max(episode_end_, sighting.end());
@@ -77,13 +88,7 @@ Result<> DuplicateFilter::add_instant(const Sighting& sighting) {
     last->second = row.start;
     return intake_.keep(row);
   }
-  if (!repeats) {
-    return intake_.error_at(
-        row,
-        bad_input("this record repeats another of its connection, and names no exporter. Give --repeats skip "
-                  "if several exporters saw the same traffic, or --repeats keep if these are samples")
-            .error());
-  }
+  if (!repeats) return stop_at({RecordInDoubt::Kind::kRepeat, row});
   intake_.skip(SkipCause::kDuplicate, row.bytes);
   return {};
 }
@@ -102,20 +107,20 @@ Result<> DuplicateFilter::check_counters() const {
     if (found.first && !found.show_increments()) in_doubt.note(*found.first);
   }
   if (!in_doubt.first || intake_.options().counters) return {};
-  return intake_.error_at(
-      *in_doubt.first,
-      bad_input(
-          "this record overlaps earlier ones of its connection. Give --counters totals if it counts their "
-          "bytes again, or --counters increments if it counts only new ones")
-          .error());
+  return stop_at({RecordInDoubt::Kind::kCounters, *in_doubt.first});
+}
+
+Result<> DuplicateFilter::stop_at(const RecordInDoubt& doubt) const {
+  return intake_.error_at(doubt.row, bad_input("{}", question_about(doubt.kind)).error());
 }
 
 Result<> DuplicateFilter::flush() {
   if (episode_.size() == 1) {
     HELIO_TRY(intake_.keep(episode_.front().row));
   } else {
-    infer_observers();
-    if (resolve_overlaps()) {
+    observed_ = episode_;
+    if (const auto doubt = infer_observers(observed_, intake_.options().repeats)) return stop_at(*doubt);
+    if (HELIO_TRY(resolve_overlaps())) {
       HELIO_TRY(keep_best_observers());
     } else {
       for (const Sighting& sighting : episode_) HELIO_TRY(postponed_.add(sighting));
@@ -126,50 +131,33 @@ Result<> DuplicateFilter::flush() {
   return {};
 }
 
-// One exporter's records of a flow follow one another, or extend one another. Others that overlap are from
-// different exporters.
-void DuplicateFilter::infer_observers() {
-  observed_ = episode_;
-  std::ranges::sort(observed_, {}, [](const Sighting& each) {
-    return std::tuple(each.row.start, each.end(), each.row.line);
-  });
-  std::array<const Sighting*, kMaxInferredObservers> latest{};
-  for (Sighting& sighting : observed_) {
-    if (sighting.observer != kUnknownObserver) continue;
-    const Duration well_begun = sighting.row.start + sighting.row.duration / 4;  // Allows for rounded times.
-    const auto* observer = std::find_if(latest.begin(), latest.end() - 1, [&](const Sighting* before) {
-      return before == nullptr || before->end() <= well_begun || extends(*before, sighting, observed_);
-    });
-    const auto index = static_cast<std::size_t>(observer - latest.data());
-    latest[index] = &sighting;
-    sighting.observer = 2 * index;  // Even, unlike those of named exporters.
-  }
-  std::ranges::sort(observed_, {}, [](const Sighting& each) {
-    return std::tuple(each.observer, each.end(), each.row.duration, each.row.line);
-  });
-}
-
-bool DuplicateFilter::resolve_overlaps() {
+Result<bool> DuplicateFilter::resolve_overlaps() {
   const std::optional<Counters> given = intake_.options().counters;
-  bool resolved = true;
+  // Past check_counters(), an exporter's counts are increments wherever that matters.
+  const Counters counters = given.value_or(exporters_known_ ? Counters::kIncrements : Counters::kTotals);
+  OverlapOutcome all;
   for_each_observer(observed_, [&](std::span<Sighting> records) {
     const std::uint64_t exporter =
-        records.front().observer % 2 == 1 ? records.front().observer : kUnknownObserver;
-    // Past check_counters(), an exporter's counts are increments wherever that matters.
-    const Counters counters = given.value_or(exporters_known_ ? Counters::kIncrements : Counters::kTotals);
-    const bool counters_mattered = remove_overlaps(records, counters, overlaps_[exporter]);
-    resolved &= given || exporters_known_ || !counters_mattered;
+        records.front().names_exporter() ? records.front().observer : kUnknownObserver;
+    const OverlapOutcome outcome = remove_overlaps(records, counters, intake_.options(), overlaps_[exporter]);
+    all.counters_mattered |= outcome.counters_mattered;
+    if (!all.doubt) all.doubt = outcome.doubt;
   });
-  return resolved;
+  if (all.counters_mattered && !given && !exporters_known_) return false;
+  if (all.doubt) HELIO_TRY(stop_at(*all.doubt));
+  return true;
 }
 
 Result<> DuplicateFilter::keep_best_observers() {
+  for (const Sighting& sighting : observed_) {
+    intake_.report().skipped[SkipCause::kDuplicate].bytes += std::max(sighting.repeated, Bytes(0));
+    HELIO_TRY(intake_.count_bytes(sighting.row, std::max(Bytes(0) - sighting.repeated, Bytes(0))));
+  }
   Duration covered_from = Duration::max();
   Duration covered_to = Duration::min();
   for (const Account& account : accounts_of(observed_)) {
     const auto [from, to] = std::pair(covered_from, covered_to);
     for (const Sighting& sighting : account.sightings) {
-      intake_.report().skipped[SkipCause::kDuplicate].bytes += sighting.repeated;
       const Duration middle = sighting.row.start + sighting.row.duration / 2;
       if (sighting.row.bytes == Bytes(0) || (middle >= from && middle <= to)) {
         intake_.skip(SkipCause::kDuplicate, sighting.row.bytes);

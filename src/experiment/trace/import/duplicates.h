@@ -33,9 +33,9 @@ class DuplicateFilter {
   Result<> add_instant(const Sighting& sighting);
   Result<> flush();
   [[nodiscard]] Result<> check_counters() const;
-  void infer_observers();
+  [[nodiscard]] Result<> stop_at(const RecordInDoubt& doubt) const;
   // Takes out of each observer's records what it had counted before. False if that has to wait.
-  bool resolve_overlaps();
+  Result<bool> resolve_overlaps();
   Result<> keep_best_observers();
 
   ImportIntake& intake_;

@@ -74,6 +74,11 @@ class FlowCollector {
       intake_.skip(*record.skip, row.bytes);
       return {};
     }
+    if (intake_.options().counters == Counters::kTotals && !record.sighting.has_ports()) {
+      return intake_.error_at(
+          row, bad_input("--counters totals needs ports to tell connections apart, and this record has none")
+                   .error());
+    }
     if (record.clue.local_end && !intake_.options().utc) {
       HELIO_TRY(check_local_time(row.start, row));
       HELIO_TRY(check_local_time(*record.clue.local_end, row));
@@ -149,7 +154,8 @@ Result<> RecordBatch::add(const FlowRecord& record, const LineReader& lines) {
                    .observer = exporter_known
                                    ? odd_hash(std::array{record.exporter, IpAddress{record.vantage}})
                                    : kUnknownObserver,
-                   .row = {record.start, record.duration, record.bytes, lines.line_number(), from.tor, to}},
+                   .row = {record.start, record.duration, record.bytes, lines.line_number(), from.tor, to},
+                   .sampling_rate = record.multiplier},
       .exporter = odd_hash(std::array{record.exporter}),
       .clue = record.clue,
       .skip = reason_to_skip(record, from, to),

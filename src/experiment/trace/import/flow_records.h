@@ -10,8 +10,9 @@ namespace heliostat {
 struct FlowRecord {
   Duration start{};  // Since 1970. Zero if the record has no time.
   Duration duration{};
-  Bytes bytes;        // Multiplied by the sampling rate already.
-  IpAddress src = 0;  // Each address is 0 if the record lacks it.
+  Bytes bytes;                  // Multiplied by the sampling rate already.
+  std::int64_t multiplier = 1;  // That rate, if the import applied it.
+  IpAddress src = 0;            // Each address is 0 if the record lacks it.
   IpAddress dst = 0;
   IpAddress exporter = 0;
   std::uint64_t transport = 0;  // From hash_transport(). 0 if the file has no ports.

@@ -144,6 +144,7 @@ Result<FlowRecord> to_record(const Values& values, const LineReader& lines, std:
   record.sampling_rate = HELIO_TRY(values.number(Key::kSamplingRate, UINT32_MAX));
   const std::int64_t rate = record.sampling_rate == 0 ? default_rate : *record.sampling_rate;
   record.bytes = Bytes(HELIO_TRY(values.number(Key::kBytes, kMaxRowBytes.value / rate))) * rate;
+  record.multiplier = rate;
   return record;
 }
 

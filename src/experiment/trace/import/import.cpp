@@ -23,10 +23,13 @@ Result<> check_options(const ImportOptions& options) {
   if (options.sampling_rate && options.format != ImportFormat::kGoflow2) {
     return bad_input("--sampling-rate is for goflow2 only: the bytes in {} files are scaled already", format);
   }
-  if (options.counters && !has_addresses)
-    return bad_input("--counters does not apply: {} files hold no flow records", format);
-  if (options.repeats && !has_addresses)
-    return bad_input("--repeats does not apply: {} files hold no flow records", format);
+  for (const auto& [given, name] : {std::pair(options.counters.has_value(), "counters"),
+                                    {options.falls.has_value(), "falls"},
+                                    {options.repeats.has_value(), "repeats"},
+                                    {options.replies.has_value(), "replies"}}) {
+    if (given && !has_addresses)
+      return bad_input("--{} does not apply: {} files hold no flow records", name, format);
+  }
   if (options.utc && options.format != ImportFormat::kNfdump) return bad_input("--utc is for nfdump only");
   if (options.skip_malformed && options.format == ImportFormat::kTrace) {
     return bad_input("--skip-malformed does not apply to trace files");

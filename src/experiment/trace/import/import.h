@@ -33,6 +33,10 @@ struct Reshaping {
 enum class Counters : std::uint8_t { kTotals, kIncrements };
 constexpr auto enum_names(Counters) { return std::to_array<std::string_view>({"totals", "increments"}); }
 
+// Why a running total falls.
+enum class Falls : std::uint8_t { kWrap, kRestart };
+constexpr auto enum_names(Falls) { return std::to_array<std::string_view>({"wrap", "restart"}); }
+
 // What to do with a count that may be only a copy of another.
 enum class Repeats : std::uint8_t { kSkip, kKeep };
 constexpr auto enum_names(Repeats) { return std::to_array<std::string_view>({"skip", "keep"}); }
@@ -44,9 +48,10 @@ struct ImportOptions {
   std::size_t hosts_per_tor = 1;
   std::optional<std::int64_t> sampling_rate;  // For goflow2 records that give none.
   std::optional<Counters> counters;           // Unless given, found out for each exporter.
-  std::optional<Repeats> repeats;             // Of records with no duration and no exporter.
-  std::optional<Repeats> replies;             // That always equal their requests.
-  bool utc = false;                           // Times with no zone are known not to be local ones.
+  std::optional<Falls> falls;
+  std::optional<Repeats> repeats;  // Of records that may be copies, or may be traffic of their own.
+  std::optional<Repeats> replies;  // That always equal their requests.
+  bool utc = false;                // Times with no zone are known not to be local ones.
   bool skip_malformed = false;
   // A record that lasts longer, or lies further from the recording, has a wrong time. A day unless given.
   std::optional<Duration> max_gap;

@@ -3,12 +3,18 @@
 namespace heliostat {
 
 Result<> ImportIntake::count(const TraceRow& row) {
-  if (report_.read.bytes + row.bytes > kMaxTraceBytes) {
+  HELIO_TRY(count_bytes(row, row.bytes));
+  ++report_.read.records;
+  return {};
+}
+
+Result<> ImportIntake::count_bytes(const TraceRow& row, Bytes bytes) {
+  if (report_.read.bytes + bytes > kMaxTraceBytes) {
     return error_at(
         row, bad_input("the recording holds more than {} bytes, which is the limit", kMaxTraceBytes.value)
                  .error());
   }
-  report_.read.add(row.bytes);
+  report_.read.bytes += bytes;
   return {};
 }
 

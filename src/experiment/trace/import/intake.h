@@ -17,6 +17,8 @@ class ImportIntake {
   [[nodiscard]] ImportReport& report() { return report_; }
 
   Result<> count(const TraceRow& row);
+  // Counts more bytes for a row, such as those that its counter lost by wrapping.
+  Result<> count_bytes(const TraceRow& row, Bytes bytes);
   void skip(SkipCause cause, Bytes bytes) { report_.skipped[cause].add(bytes); }
   // Skips a row that would put nothing into the fabric.
   Result<> keep(const TraceRow& row);

@@ -3,46 +3,38 @@
 // The rule: a record that covers earlier ones adds only what they have not counted, in the time that they
 // have not covered. Exporters send such records as running totals, as increments that all bear the
 // connection's first start, as a total after the last update, or once for each interface that the packets
-// crossed.
+// crossed. Exporters that go unnamed and agree on a start look like one that sends each update twice.
 #pragma once
 
 #include <span>
 
 #include "experiment/trace/import/import.h"
+#include "experiment/trace/import/sighting.h"
 
 namespace heliostat {
 
-inline constexpr Duration kClockSlack = 2s;  // Between exporters, some of which give only whole seconds.
-inline constexpr std::uint64_t kUnknownObserver = 0;
-
-struct Sighting {
-  std::uint64_t flow = 0;      // A hash of addresses, protocol and ports. Odd if the record has ports.
-  std::uint64_t observer = 0;  // An odd hash of the exporter, or kUnknownObserver.
-  TraceRow row;
-  Bytes repeated;  // Taken out of the row, as earlier records count them.
-
-  [[nodiscard]] Duration end() const { return row.start + row.duration; }
-};
-
-// Copies of one count end within kClockSlack of each other. This tells whether a record is instead one of a
-// longer row of frequent updates, with one start. Its neighbours in `all` are in order of end.
-bool is_frequent_update(std::span<const Sighting> all, std::size_t index);
-
-// How records' counts compare with those that they cover.
+// How an exporter's counts compare with those that they cover.
 struct Overlaps {
   std::uint64_t rises = 0;
   std::uint64_t falls = 0;
+  bool fell_twice_running = false;  // And by less than a counter that wraps.
   std::optional<TraceRow> first;  // In the file, of those whose reading depends on what the exporter counts.
 
   void note(const TraceRow& row) {
     if (!first || row.line < first->line) first = row;
   }
   // Increments fall about as often as they rise. A total falls only if its counter wraps or starts again.
-  [[nodiscard]] bool show_increments() const { return falls > 0 && 2 * falls >= rises; }
+  [[nodiscard]] bool show_increments() const { return fell_twice_running && 2 * falls >= rises; }
 };
 
-// Applies the rule to records that are in order of end, and then of duration. Adds to `found`, and returns
-// whether `counters` made a difference.
-bool remove_overlaps(std::span<Sighting> records, Counters counters, Overlaps& found);
+struct OverlapOutcome {
+  bool counters_mattered = false;
+  std::optional<RecordInDoubt> doubt;  // The first that the options do not settle.
+};
+
+// Applies the rule to records that are in order of end, duration and bytes, and adds to `found`.
+// `counters` stands in for the option, which may be absent.
+OverlapOutcome remove_overlaps(std::span<Sighting> records, Counters counters, const ImportOptions& options,
+                               Overlaps& found);
 
 }  // namespace heliostat

@@ -1,0 +1,16 @@
+# 262. With no exporter column, an import guessed who had seen what (partly open)
+
+**Found by** a model that tested the rehearsal commands.
+
+**How it showed.** A flow of 20 ms that two exporters saw 17 ms apart counted twice. Three increments a second apart counted as the largest one.
+
+**Cause.** Exporters were inferred from overlap alone, with a slack of 2 s.
+
+**Fix.** That of [218](218-updates-seen-twice.md). Also, a brief record that repeats the count of one just before it now stops the import, which names `--repeats`.
+
+**Cost.** Such files need the option.
+
+**What remains.** 4 of 30,000 seeded recordings are still 2 to 34% too large. All have two unnamed exporters that each cut a flow into records. In three, starts are whole seconds, and the two
+round them differently. Stopping at every such file was not tried, as the ones that agree are read rightly today.
+
+**Test.** `tests/trace/known_traffic_test.cpp`, where `TellsApartUnnamedExportersWhoseStartsAreRoundedToDifferentSeconds` is expected to fail. The tester's script passes both ways.

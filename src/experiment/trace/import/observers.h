@@ -1,0 +1,18 @@
+// Sorts out who saw which records of one connection.
+//
+// One exporter's records follow one another, or are updates with one start. Others that overlap, and name no
+// exporter, are from different ones.
+#pragma once
+
+#include <span>
+
+#include "experiment/trace/import/import.h"
+#include "experiment/trace/import/sighting.h"
+
+namespace heliostat {
+
+// Gives each record an observer, and leaves them in order of observer, end, duration and bytes. Returns the
+// first doubt that `repeats` does not settle.
+std::optional<RecordInDoubt> infer_observers(std::span<Sighting> records, std::optional<Repeats> repeats);
+
+}  // namespace heliostat

@@ -1,0 +1,46 @@
+// One flow record, as the search for traffic that was recorded twice sees it.
+#pragma once
+
+#include "formats/trace_row.h"
+
+namespace heliostat {
+
+inline constexpr Duration kClockSlack = 2s;  // Between exporters, some of which give only whole seconds.
+inline constexpr std::uint64_t kUnknownObserver = 0;
+
+struct Sighting {
+  std::uint64_t flow = 0;      // A hash of addresses, protocol and ports. Odd if the record has ports.
+  std::uint64_t observer = 0;  // An odd hash of the exporter. Even if the record names none.
+  TraceRow row;
+  // Taken out of the row, as earlier records count them. Negative for what a counter lost by wrapping.
+  Bytes repeated;
+  std::int64_t sampling_rate = 1;  // By which the row's bytes were multiplied.
+
+  [[nodiscard]] Duration end() const { return row.start + row.duration; }
+  [[nodiscard]] bool has_ports() const { return flow % 2 == 1; }
+  [[nodiscard]] bool names_exporter() const { return observer % 2 == 1; }
+};
+
+// Whether two ends that lie `further` apart may be one instant seen twice, rather than one update and the
+// next. `span` is the time that the earlier record added.
+constexpr bool end_together(Duration further, Duration span) {
+  return further <= std::clamp<Duration>(span / 4, 20ms, kClockSlack);
+}
+
+// Whether two counts may be of the same packets, of which one observer missed a few.
+constexpr bool alike(Bytes a, Bytes b) { return std::max(a, b) - std::min(a, b) <= std::max(a, b) / 16; }
+
+// A record that can be read in two ways.
+struct RecordInDoubt {
+  enum class Kind : std::uint8_t {
+    kCounters,  // It may or may not count earlier records' bytes again.
+    kFall,      // Its counter has wrapped or restarted.
+    kRepeat,    // It may be a copy.
+    kTangle     // If it is another exporter's, there is no telling which other records are.
+  };
+
+  Kind kind;
+  TraceRow row;
+};
+
+}  // namespace heliostat

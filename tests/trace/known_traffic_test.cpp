@@ -1,0 +1,100 @@
+// However known traffic is exported, an import gives its bytes, or stops and says what settles the matter.
+#include "trace/known_traffic.h"
+
+#include <gtest/gtest-spi.h>
+
+#include "trace/import_fixture.h"
+
+namespace heliostat {
+namespace {
+
+class KnownTrafficTest : public ImportTest {
+ protected:
+  // Plays a user who knows the exporters, and gives an option only when an import names it.
+  Result<ImportReport> import_as_told(KnownTraffic& traffic) {
+    while (true) {
+      const Result<ImportReport> report = try_import(ImportFormat::kNfdump, traffic.text());
+      if (report || !answer(report.error().message, traffic)) return report;
+    }
+  }
+
+  // False if the message asks for nothing new.
+  bool answer(std::string_view message, KnownTraffic& traffic) {
+    if (message.contains("--counters") && !options_.counters) {
+      options_.counters =
+          traffic.style == RecordStyle::kTotals || traffic.style == RecordStyle::kSuccessiveAndTotal
+              ? Counters::kTotals
+              : Counters::kIncrements;
+    } else if (message.contains("--falls") && !options_.falls) {
+      options_.falls = traffic.fault == CounterFault::kWraps ? Falls::kWrap : Falls::kRestart;
+    } else if (message.contains(traffic.seen_twice() ? "--repeats skip" : "--repeats keep") &&
+               !options_.repeats) {
+      options_.repeats = traffic.seen_twice() ? Repeats::kSkip : Repeats::kKeep;
+    } else if (message.contains("%ra") && !traffic.named) {
+      traffic.named = true;
+      ++exported_again_;
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  // Every other user gives --counters unasked.
+  void expect_true_bytes(int seed) {
+    KnownTraffic traffic(seed);
+    options_ = {.map = map_};
+    if (seed % 2 == 0) answer("--counters", traffic);
+    const Result<ImportReport> report = import_as_told(traffic);
+    ASSERT_TRUE(report) << "seed " << seed << ": " << report.error().message;
+    EXPECT_LE(std::abs(report->kept.bytes.value - traffic.bytes()),
+              traffic.views_blend() ? traffic.bytes() / 50 : 0)
+        << "seed " << seed << " has " << traffic.bytes() << " bytes";
+  }
+
+  std::filesystem::path map_ = folder_.write("map.csv", "prefix,tor\n10.0.1.0/24,1\n10.0.2.0/24,2\n");
+  int exported_again_ = 0;
+};
+
+TEST_F(KnownTrafficTest, GivesTheTrueBytesOrNamesWhatSettlesThem) {
+  constexpr int kSeeds = 1500;
+  for (int seed = 1; seed <= kSeeds; ++seed) expect_true_bytes(seed);
+  EXPECT_LT(exported_again_, kSeeds / 20);
+}
+
+// Expected to fail: bug 262.
+TEST_F(KnownTrafficTest, TellsApartUnnamedExportersWhoseStartsAreRoundedToDifferentSeconds) {
+  EXPECT_NONFATAL_FAILURE(expect_true_bytes(6171), "seed 6171 has");
+}
+
+TEST_F(KnownTrafficTest, ASampledCounterWrapsBeforeItsRateIsApplied) {
+  options_ = {.map = map_, .counters = Counters::kTotals};
+  const std::string text = goflow2_line({.duration = 60s, .bytes = 4'000'000'000, .sampling_rate = 10}) +
+                           goflow2_line({.duration = 120s, .bytes = 1'000'000'000, .sampling_rate = 10});
+  EXPECT_THAT(refusal(try_import(ImportFormat::kGoflow2, text)),
+              testing::HasSubstr("in:2: this record's total"));
+  for (const auto& [falls, sent] :
+       {std::pair(Falls::kWrap, 52'949'672'960), {Falls::kRestart, 50'000'000'000}}) {
+    options_.falls = falls;
+    import_rows(ImportFormat::kGoflow2, text);
+    EXPECT_EQ(report_.kept.bytes, Bytes(sent));
+  }
+}
+
+TEST_F(KnownTrafficTest, TwoEqualUpdatesAreNoCopies) {
+  options_ = {.map = map_, .counters = Counters::kIncrements};
+  for (const char* exporter : {"192.0.2.1", "0.0.0.0"}) {
+    import_rows(ImportFormat::kGoflow2, goflow2_line({.duration = 1s, .exporter = exporter}) +
+                                            goflow2_line({.duration = 2s, .exporter = exporter}));
+    EXPECT_EQ(report_.kept.bytes, Bytes(2000));
+  }
+}
+
+TEST_F(KnownTrafficTest, TotalsNeedPorts) {
+  options_ = {.map = map_, .counters = Counters::kTotals};
+  EXPECT_THAT(
+      refusal(try_import(ImportFormat::kNfdump, "ts,td,sa,da,ibyt\n1700000000,1,10.0.1.1,10.0.2.1,7\n")),
+      testing::HasSubstr("in:2: --counters totals needs ports"));
+}
+
+}  // namespace
+}  // namespace heliostat
