@@ -6,7 +6,9 @@ const HISTORY_MS = 60000;
 const MOST_NAMES = 20;
 /** @type {Record<string, string>} */
 const TONES = { leader: "busy", follower: "good", missing: "bad", "cut off": "bad", "other version": "bad" };
+const STRANGER = "Something else answers at this address now";
 
+const { replica: ownReplica, trust } = PAGE_DATA;
 const tokenField = /** @type {HTMLInputElement} */ (byId("token"));
 
 /** @type {(values: number[]) => number} */
@@ -51,7 +53,6 @@ function takeTokenFromAddress() {
 
 /** @type {(url: string) => string} */
 const signedIn = (url) => `${url}/#${sessionStorage.getItem("token")}`;
-const proofKey = () => views.at(-1)?.proof.key ?? "";
 
 /** @type {(replica: Replica) => Content} */
 function replicaLink(replica) {
@@ -62,7 +63,7 @@ function replicaLink(replica) {
   link.href = `${url}/`;
   link.onclick = (event) => {
     event.preventDefault();
-    firstReplica([replica], proofKey()).then((found) => location.assign(found || isCertified(url) ? signedIn(url) : url));
+    firstReplica([replica], trust).then((found) => location.assign(found || isCertified(url) ? signedIn(url) : url));
   };
   return link;
 }
@@ -255,16 +256,14 @@ async function moveToAnotherReplica() {
   const others = (views.at(-1)?.replicas ?? []).filter((replica) => replica.url && replica.url !== location.origin);
   const links = others.filter(({ state }) => state !== "missing").flatMap((replica) => [" ", replicaLink(replica)]);
   showFailure("This replica does not answer", links.length > 0 ? [element("span", "", "Trying", ...links)] : []);
-  const url = await firstReplica(others, proofKey());
+  const url = await firstReplica(others, trust);
   if (url !== null) location.replace(signedIn(url));
   return url !== null;
 }
 
 // The replica that served this page may have left its port, too. Null if nothing answers there.
 async function isStillOurs() {
-  const proof = views.at(-1)?.proof;
-  if (!proof?.key || isCertified(location.origin)) return true;
-  return isReplica(location.origin, proof.replica, proof.key).catch(() => null);
+  return isCertified(location.origin) || isReplica(location.origin, ownReplica, trust).catch(() => null);
 }
 
 async function refresh() {
@@ -272,7 +271,7 @@ async function refresh() {
   if (token === null || document.hidden) return;
   const ours = await isStillOurs();
   if (!ours) {
-    if (!(await moveToAnotherReplica()) && ours === false) askForToken("Something else answers at this address now");
+    if (!(await moveToAnotherReplica()) && ours === false) askForToken(STRANGER);
     return;
   }
   const answer = await ask("v1/live", { headers: { Authorization: `Bearer ${token}` } })
@@ -290,10 +289,14 @@ async function keepRefreshing() {
   for (;;) await Promise.all([refresh(), new Promise((wake) => setTimeout(wake, PERIOD_MS))]);
 }
 
-byId("sign-in").onsubmit = (event) => {
+// A reload would run a stranger's page beside a token that is kept, so even keeping it waits for the check.
+byId("sign-in").onsubmit = async (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", encodeURIComponent(tokenField.value.trim()));
+  const token = encodeURIComponent(tokenField.value.trim());
   tokenField.value = "";
+  const ours = await isStillOurs();
+  if (!ours) return askForToken(ours === false ? STRANGER : "This replica does not answer");
+  sessionStorage.setItem("token", token);
   refresh();
 };
 // A hidden page asks for nothing, so its last verdict would stay in the tab's title however old it grew.

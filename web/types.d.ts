@@ -55,9 +55,17 @@ interface Spine {
   failed_ports: { tor: number; side: string; drained: boolean }[];
 }
 
+// What a page checks the replicas' answers to its challenges with.
+interface Trust {
+  nonce: string;
+  keys: Record<number, string | undefined>;
+}
+
+// The replica that serves the live page writes this into it.
+declare const PAGE_DATA: { replica: number; trust: Trust };
+
 interface View {
   at_ms: number;
-  proof: { replica: number; key: string };
   tors: number;
   hosts: number;
   troubles: string[];

@@ -26,7 +26,7 @@ The page's own port is checked before every poll, as a stranger can take it betw
 
 ## Cost
 
-One more request a second for each open page. Changing `viewer.token` signs open pages out. Without that file, a page over HTTP moves only by its links, and signs in again.
+One more request a second for each open page. Bug 232 replaced the key, which was missing at sign-in and without `viewer.token`.
 
 ## Test
 

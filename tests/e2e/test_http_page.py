@@ -221,3 +221,42 @@ def test_a_stranger_cannot_pass_on_another_replicas_proof(browser, rig):
         browser.get((rig.folder / "live.html").as_uri())
         wait_until(lambda: browser.current_url.startswith("http"))
         assert heard and browser.current_url.startswith(rig.url("controller:1"))
+
+
+def sign_in(browser, token):
+    browser.find_element(By.ID, "token").send_keys(token + "\n")
+
+
+def test_it_needs_no_viewers_token_to_tell_a_replica_from_a_stranger(browser, rig, heliostat):
+    token = rig.token("operator")
+    (rig.folder / "credentials" / "viewer.token").unlink()
+    browser.get(rig.url())
+    sign_in(browser, token)
+    shows(browser, "#headline", "^Healthy$")
+    rig.kill("controller:0")
+    shows(browser, "#replicas", r"controller:0\s+missing")
+    port = int(browser.execute_script("return location.port"))
+    heliostat("down")
+    with stranger_on(port, lambda path: "{}") as heard:
+        wait_until(lambda: len(heard) > 2 or "Something else" in text(browser, "#headline"))
+        assert heard and not any(token in each for each in heard)
+
+
+@pytest.mark.parametrize("again", [False, True], ids=["first", "again"])
+def test_signing_in_gives_the_token_to_no_other_program(browser, rig, heliostat, again):
+    token = rig.token("viewer")
+    browser.get(rig.url())
+    if again:
+        sign_in(browser, token)
+        shows(browser, "#headline", "^Healthy$")
+    heliostat("down")
+    with stranger_on(rig.nodes["controller:0"]["http_port"], lambda path: "{}") as heard:
+        shows(browser, "#headline", "Something else" if again else "Sign in")
+        heard.clear()
+        sign_in(browser, token)
+        wait_until(lambda: heard)
+        shows(browser, "#headline", "Something else")
+        assert not any(token in each for each in heard) and browser.execute_script("return sessionStorage.length") == 0
+    heliostat("up")
+    sign_in(browser, token)
+    shows(browser, "#headline", "^Healthy$")

@@ -18,12 +18,18 @@ extern const std::string_view kLauncherPage;  // web/launcher.html, likewise.
 
 namespace {
 
-// The page holds nothing of the cluster: its script fetches that with a token.
+std::string with_data(std::string_view page, const Json& data) {
+  return boost::replace_last_copy(std::string(page), "PAGE_DATA",
+                                  boost::replace_all_copy(data.dump(), "<", "\\u003c"));
+}
+
+// The page holds no figures of the cluster: its script fetches those with a token.
 // It may reach other hosts, to find a replica that still answers.
-Route page_route() {
-  const auto page = [](const HttpRequest& /*request*/) {
+Route page_route(const Cluster& cluster, NodeId self) {
+  const auto page = [&cluster, self](const HttpRequest& /*request*/) -> Result<HttpResponse> {
+    const Json trust = HELIO_TRY(page_keys(cluster));
     return HttpResponse{
-        .body = std::string(kLivePage),
+        .body = with_data(kLivePage, {{"replica", self.index}, {"trust", trust}}),
         .content_type = "text/html; charset=utf-8",
         .headers = {
             {"Content-Security-Policy",
@@ -59,7 +65,7 @@ Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const M
   if (self.id.role == Role::kController) {
     observer = std::make_shared<Observer>(cluster);
     routes = api_routes(cluster, runtime.keyring(), observer);
-    routes.push_back(page_route());
+    routes.push_back(page_route(cluster, self.id));
     routes.push_back(proof_route(cluster, self.id));
     routes.push_back(health_route(observer));
   }
@@ -102,11 +108,11 @@ Result<std::string> offer_live_page(const Cluster& cluster) {
       replicas.push_back({{"id", member.id.index}, {"url", http_url(cluster, member)}});
   }
   if (replicas.empty()) return failed("the cluster file gives no controller an http_port");
-  const Json data = {{"replicas", replicas},
-                     {"token", read_token(cluster.credentials(), Credential::kViewer).value_or("")},
-                     {"key", proof_key(cluster)}};
-  const std::string page = boost::replace_last_copy(std::string(kLauncherPage), "LAUNCHER_DATA",
-                                                    boost::replace_all_copy(data.dump(), "<", "\\u003c"));
+  const Json trust = HELIO_TRY(page_keys(cluster));
+  const std::string page = with_data(
+      kLauncherPage, {{"replicas", replicas},
+                      {"token", read_token(cluster.credentials(), Credential::kViewer).value_or("")},
+                      {"trust", trust}});
   const std::filesystem::path launcher = cluster.folder / kLauncherFileName;
   HELIO_TRY(replace_whole_file(launcher, page, kPrivateFile));
   return fmt::format("The live page and the API are at {}\nTo see the page signed in, open {}\n",

@@ -4,7 +4,6 @@
 #include "formats/text/json_text.h"
 #include "runtime/clients/operator_client.h"
 #include "runtime/http/endpoint.h"
-#include "runtime/http/proof.h"
 #include "runtime/system/process.h"
 
 namespace heliostat {
@@ -117,7 +116,6 @@ Result<> Observer::survey(Findings& findings) {
   findings.status = view;
   add_urls(cluster_, view["replicas"]);
   view.update(traffic_.take(findings.began, survey));
-  if (cluster_.serving) view["proof"] = {{"replica", cluster_.serving->index}, {"key", proof_key(cluster_)}};
   findings.live = to_text(view, -1);
   return {};
 }

@@ -4,7 +4,9 @@
 #include <openssl/hmac.h>
 
 #include "base/check.h"
+#include "base/files.h"
 #include "formats/text/json_text.h"
+#include "runtime/cluster/credentials.h"
 
 namespace heliostat {
 namespace {
@@ -17,26 +19,47 @@ std::string hmac_in_hex(std::string_view key, std::string_view text) {
   return fmt::format("{:02x}", fmt::join(mac, ""));
 }
 
+// From each secret of that replica's that this folder has, the best first. A share lacks the identities of
+// the other replicas, but has the viewers' token in common with them.
+std::vector<std::string> keys_of(const Cluster& cluster, NodeId replica, std::string_view nonce) {
+  std::vector<std::string> keys;
+  for (const Result<std::string>& secret : {read_whole_file(identity_file(cluster.credentials(), replica)),
+                                            read_token(cluster.credentials(), Credential::kViewer)}) {
+    if (secret && !secret->empty())
+      keys.push_back(hmac_in_hex(*secret, fmt::format("the live page's key {} {}", replica.name(), nonce)));
+  }
+  return keys;
+}
+
 }  // namespace
 
-std::string proof_key(const Cluster& cluster) {
-  const Result<std::string> token = read_token(cluster.credentials(), Credential::kViewer);
-  return token ? hmac_in_hex(*token, "the live page's proof") : "";
+Result<Json> page_keys(const Cluster& cluster) {
+  const std::string nonce = HELIO_TRY(fresh_token());
+  Json by_replica = Json::object();
+  for (const Member& member : cluster.members) {
+    if (member.id.role != Role::kController) continue;
+    if (const std::vector<std::string> keys = keys_of(cluster, member.id, nonce); !keys.empty())
+      by_replica[std::to_string(member.id.index)] = keys.front();
+  }
+  return Json{{"nonce", nonce}, {"keys", by_replica}};
 }
 
 Route proof_route(const Cluster& cluster, NodeId self) {
   const auto prove = [&cluster, self](const HttpRequest& request) -> Result<HttpResponse> {
+    const auto nonce = request.query.find("nonce");
     const auto challenge = request.query.find("challenge");
-    if (challenge == request.query.end()) return bad_input("the parameter challenge is missing");
-    const std::string key = proof_key(cluster);
-    const std::string proof = key.empty() ? "" : hmac_in_hex(key, self.name() + " " + challenge->second);
-    return HttpResponse{.body = to_text({{"proof", proof}}, -1),
+    if (nonce == request.query.end() || challenge == request.query.end())
+      return bad_input("the parameters nonce and challenge are needed");
+    Json proofs = Json::array();
+    for (const std::string& key : keys_of(cluster, self, nonce->second))
+      proofs.push_back(hmac_in_hex(key, challenge->second));
+    return HttpResponse{.body = to_text({{"proofs", proofs}}, -1),
                         .headers = {{"Access-Control-Allow-Origin", "*"}}};
   };
   return {.method = "GET",
           .path = "/v1/proof",
           .access = std::nullopt,
-          .parameters = {"challenge"},
+          .parameters = {"nonce", "challenge"},
           .answer = prove,
           .for_any_site = true};
 }
