@@ -62,7 +62,7 @@ TEST_F(Three, SendsALargeSnapshotInPiecesThoughSomeAreLostOrRepeated) {
   };
   heal();
   ASSERT_TRUE(settle());
-  EXPECT_EQ(pieces, 2 * 13);
+  EXPECT_EQ(pieces, 15 + 13);  // It goes twice, and the first pieces are small.
   EXPECT_EQ(history(2).padding, kPadding);
   EXPECT_EQ(history(2).digest, history(0).digest);
 }

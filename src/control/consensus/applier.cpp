@@ -6,7 +6,6 @@
 namespace heliostat {
 
 LogIndex append_payload(Token term, std::string payload, RaftLog& log) {
-  constexpr std::size_t kFragmentBytes = 256 << 10;
   if (payload.size() <= kFragmentBytes) return log.append({term, Fragment{std::move(payload)}});
   for (std::size_t offset = 0; offset < payload.size(); offset += kFragmentBytes) {
     log.append(

@@ -9,7 +9,7 @@ namespace {
 // Sent to one follower but not yet on its disk. Bounds what a slow or dead one costs, and how long a
 // heartbeat queues behind entries.
 constexpr std::size_t kWindowBytes = 2 << 20;
-constexpr std::size_t kPieceBytes = 256 << 10;
+constexpr std::size_t kMostPieceBytes = 256 << 10;
 
 }  // namespace
 
@@ -66,7 +66,7 @@ void LeaderState::hear(Time now, ReplicaId from, const RaftMessage& message, con
 }
 
 std::optional<SnapshotPiece> LeaderState::next_piece(ReplicaId to, const FrozenSnapshot& newest,
-                                                     const RaftLog& log) {
+                                                     const RaftLog& log, const Pacer& pacer) {
   Follower& follower = followers_[to.value];
   if (follower.snapshot && follower.snapshot->last.index < log.base().index) follower.snapshot.reset();
   if (!follower.needs_snapshot || newest.last.index < log.base().index) return std::nullopt;
@@ -77,8 +77,12 @@ std::optional<SnapshotPiece> LeaderState::next_piece(ReplicaId to, const FrozenS
   }
   const auto& [last, members, state] = *follower.snapshot;
   const std::size_t offset = follower.snapshot_bytes_sent;
-  follower.snapshot_bytes_sent += kPieceBytes;
-  SnapshotPiece piece{{last, members, state.encode().substr(offset, kPieceBytes)},
+  const bool prompt =
+      std::exchange(follower.piece_sent_at, pacer.now()) >= pacer.now() - pacer.patience() / 2;
+  follower.piece_bytes = std::clamp(prompt ? follower.piece_bytes * 2 : follower.piece_bytes / 2,
+                                    kFragmentBytes, kMostPieceBytes);
+  follower.snapshot_bytes_sent += follower.piece_bytes;
+  SnapshotPiece piece{{last, members, state.encode().substr(offset, follower.piece_bytes)},
                       offset,
                       follower.snapshot_bytes_sent < state.encode().size()};
   follower.resume_after(piece.more ? follower.sent : last.index);
@@ -93,7 +97,8 @@ std::optional<Append> LeaderState::next_append(ReplicaId to, const RaftLog& log,
   const LogIndex after = std::max(follower.sent, log.base().index);
   const LogIndex window_start = std::max(boot.stored, follower.resumed_after);
   if (window_start >= log.base().index) {
-    follower.sent = std::max(after, log.reach(window_start, kWindowBytes));
+    const LogIndex window_end = std::max(after, log.reach(window_start, kWindowBytes));
+    follower.sent = std::min(window_end, log.reach(after, kFragmentBytes));
   }
   if (follower.sent <= after && follower.sent_round == round_) return std::nullopt;
   follower.sent_round = round_;

@@ -21,9 +21,10 @@ class LeaderState {
   void hear(Time now, ReplicaId from, const RaftMessage& message, const AppendReply& reply, RaftLog& log);
 
   // What `to` needs before its next append, if it has fallen off the log. Its refusal of that append asks for
-  // the next piece, so it sets the pace.
-  std::optional<SnapshotPiece> next_piece(ReplicaId to, const FrozenSnapshot& newest, const RaftLog& log);
-  // Empty if there is nothing new to say.
+  // the next piece, so it sets the pace. Pieces grow while it asks promptly.
+  std::optional<SnapshotPiece> next_piece(ReplicaId to, const FrozenSnapshot& newest, const RaftLog& log,
+                                          const Pacer& pacer);
+  // Empty if there is nothing new to say. Call it until then.
   std::optional<Append> next_append(ReplicaId to, const RaftLog& log, LogIndex commit);
   // The next append to every follower will be answered at once.
   std::uint64_t start_round() { return ++round_; }
@@ -69,6 +70,8 @@ class LeaderState {
     bool needs_snapshot = false;
     std::optional<FrozenSnapshot> snapshot;  // Partly sent.
     std::size_t snapshot_bytes_sent = 0;
+    std::size_t piece_bytes = 0;
+    Time piece_sent_at = kLongAgo;
 
     void resume_after(LogIndex index);
   };

@@ -9,6 +9,10 @@
 
 namespace heliostat {
 
+// A follower says nothing while a message arrives, and its leader gives up on one that is silent. So payloads
+// are cut into entries of this size, and a message carries about this much.
+constexpr std::size_t kFragmentBytes = 32 << 10;
+
 // Holds the entries after base(). An index passed to it must be from base() to last(), both included.
 class RaftLog {
  public:

@@ -41,8 +41,11 @@ void Raft::hand_over(std::string_view why, ReplicaSet among) {
       leader_state_->best_follower(log_.members().voters & among, pacer_.recently());
   leader_state_->start_round();
   replicate();
-  for (auto& [to, message] : out_.messages) {
-    if (auto* append = std::get_if<Append>(&message.body)) append->take_over = to == successor;
+  for (auto& [to, message] : out_.messages | std::views::reverse) {
+    auto* append = std::get_if<Append>(&message.body);
+    if (append == nullptr || to != successor) continue;
+    append->take_over = true;
+    break;
   }
   handed_over_ = successor.has_value();
   step_down(successor ? fmt::format("{}, and replica {} takes over", why, *successor) : std::string(why));
@@ -92,9 +95,10 @@ void Raft::replicate() {
   const ReplicaSet audience = log_.members().all() | committed.all() | committed.unaware;
   for (const ReplicaId id : (audience - ReplicaSet::of(self_)).ids()) {
     const Incarnation receiver = leader_state_->incarnation(id);
-    if (std::optional<SnapshotPiece> piece = leader_state_->next_piece(id, storage_.durable_snapshot(), log_))
+    if (std::optional<SnapshotPiece> piece =
+            leader_state_->next_piece(id, storage_.durable_snapshot(), log_, pacer_))
       send(id, receiver, *std::move(piece));
-    if (std::optional<Append> append = leader_state_->next_append(id, log_, commit_)) {
+    while (std::optional<Append> append = leader_state_->next_append(id, log_, commit_)) {
       append->grace = grace;
       append->wary_for = pacer_.gauge().wary_for(pacer_.now());
       send(id, receiver, *std::move(append));
