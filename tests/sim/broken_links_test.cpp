@@ -118,6 +118,21 @@ TEST_F(Links, ACircuitToAHostThatIsOffIsDoneWhenItIsLit) {
   EXPECT_EQ(outcome_of(connect(circuit(4, 0, 5))), Outcome::kDone);
 }
 
+TEST_F(Links, ADisconnectWaitsOutAConnectionThatIsReset) {
+  ASSERT_EQ(outcome_of(connect(circuit(4, 0, 5))), Outcome::kDone);
+  const NodeId leading = leader().first;
+  cut(leading, spine(4));
+  simulator_.node(leading)->disconnected(simulator_.now(), spine(4));
+  const OperatorCall& asking = begin(connect({SpineId(4), TorId(0), kNoTor}));
+  wait(site_.fabric.control.quiet_after / 2);
+  EXPECT_FALSE(asking.result()) << asking.result()->text;
+  conditions_.cut.clear();
+  const OperatorReply reply = end(asking);
+  EXPECT_EQ(reply.outcome, Outcome::kDone);
+  EXPECT_EQ(reply.text, "");
+  EXPECT_THAT(lit(4), testing::IsEmpty());
+}
+
 // A rollback, or the restore of a paused backup, asks for 0->1 on both spines while switch 5 is down.
 class EarlierWiring : public Carrying, public testing::WithParamInterface<std::tuple<bool, bool>> {
  protected:

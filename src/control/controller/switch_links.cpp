@@ -133,7 +133,7 @@ void SwitchLinks::find_cut_hosts(Time now, const CutHosts::IsFresh& fresh) {
   for (const SpineId spine : state_.wiring().spines()) {
     SpineEnds& ends = spines.emplace_back(ends_at(spine));
     ends.serves = links_[spine].usable;
-    ends.answers = ends.serves || now < links_[spine].heard_at + control_.quiet_after;
+    ends.answers = ends.serves || (!links_[spine].broken && now < links_[spine].heard_at + control_.quiet_after);
   }
   std::set<SpineId> changed;
   cut_.update(now, spines, fresh, changed);
@@ -159,14 +159,15 @@ void SwitchLinks::update_useless(SpineId spine) {
 
 void SwitchLinks::disconnected(Time now, SpineId spine) {
   if (!state_.steers(spine)) return;
-  links_[spine].heard_at = kLongAgo;
-  links_[spine].broken = true;
+  Link& link = links_[spine];
+  // The silence counts from here, so that the switch has all of `quiet_after` to connect again.
+  if (!std::exchange(link.broken, true) && now < link.heard_at + control_.quiet_after) link.heard_at = now;
   update_usable(now, spine);
 }
 
 void SwitchLinks::update_usable(Time now, SpineId spine) {
   Link& link = links_[spine];
-  const bool usable = link.status.serving && commandable(spine) && now < link.heard_at + control_.quiet_after;
+  const bool usable = link.status.serving && !link.broken && commandable(spine) && now < link.heard_at + control_.quiet_after;
   if (std::exchange(link.usable, usable) != usable && planner_ != nullptr)
     planner_->set_usable(spine, usable);
 }

@@ -55,7 +55,7 @@ class SwitchLinks {
   [[nodiscard]] bool finished(SpineId spine, Epoch epoch) const;
   // Whether it has lost its device, knows the committed wiring, and says that no ToR can send on a circuit.
   [[nodiscard]] bool stopped(SpineId spine) const;
-  // Whether it has gone silent, its connection has broken, or it has stopped.
+  // Whether it has been silent for `quiet_after`, or has stopped. A broken connection may be back sooner.
   [[nodiscard]] bool down(Time now, SpineId spine) const;
   // Whether it is silent with its connection whole, and so may wake to the commands that any leader sent it.
   [[nodiscard]] bool frozen(Time now, SpineId spine) const {
