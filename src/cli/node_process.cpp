@@ -17,6 +17,7 @@
 #include "runtime/cluster/credentials.h"
 #include "runtime/runtime.h"
 #include "runtime/system/log.h"
+#include "runtime/net/link_rules.h"
 #include "runtime/system/process.h"
 #include "runtime/threaded_forecasts.h"
 #include "runtime/threaded_planner.h"
@@ -27,18 +28,23 @@ namespace {
 // The transport does a gateway's work. This only tells observers whether it has reached every switch.
 class GatewayNode : public Node {
  public:
-  GatewayNode(Transport& transport, Incarnation incarnation)
-      : transport_(transport), incarnation_(incarnation) {}
+  GatewayNode(const Cluster& cluster, NodeId id, Transport& transport, Incarnation incarnation)
+      : switches_(standing_peers(cluster, id)), transport_(transport), incarnation_(incarnation) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     if (!std::holds_alternative<RecordRequest>(message)) return;
-    out.send(
-        from,
-        Record{.incarnation = incarnation_, .as_of = now, .ready = transport_.usage().net.unreached == 0});
+    Record record{.incarnation = incarnation_, .as_of = now};
+    const std::vector<NodeId> connected = transport_.connected_peers();
+    for (const NodeId id : switches_) {
+      if (std::ranges::count(connected, id) == 0) record.unconnected.emplace_back(id.index);
+    }
+    record.ready = record.unconnected.empty();
+    out.send(from, std::move(record));
   }
   Time tick(Time /*now*/, Outbox& /*out*/) override { return kNever; }
 
  private:
+  std::vector<NodeId> switches_;
   Transport& transport_;
   Incarnation incarnation_;
 };
@@ -71,7 +77,7 @@ Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, 
   if (id.role == Role::kSwitch && site.fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware)
     return make_live_switch(cluster, SpineId(id.index), boot, runtime);
   if (id.role == Role::kTor) return make_live_tor(cluster, HostId(id.index), boot);
-  if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(runtime.transport(), boot.incarnation);
+  if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(cluster, id, runtime.transport(), boot.incarnation);
   const auto wake = [&runtime] { runtime.post([] {}); };
   if (id.role == Role::kSwitch)
     return make_switch(site, SpineId(id.index), boot, solve_links_on_own_thread(site, wake));

@@ -33,6 +33,7 @@ void ReadinessProbe::receive(Time now, NodeId from, Message message, Outbox& /*o
   if (record->incarnation == node.excluded) return;
   answered_[from] = record->incarnation;
   node.said_ready |= record->ready;
+  node.unconnected = record->unconnected;
 }
 
 void ReadinessProbe::take(NodeId leader, const ControllerStatus& status) {
@@ -74,6 +75,8 @@ Time ReadinessProbe::tick(Time now, Outbox& out) {
 
 bool ReadinessProbe::is_ready(NodeId id, const Awaited& node) const {
   if (node.said_ready) return true;
+  const auto is_drained = [&](SpineId spine) { return drained_.contains(node_of(spine)); };
+  if (!node.unconnected.empty()) return std::ranges::all_of(node.unconnected, is_drained);
   if (drained_.contains(id)) return answered_.contains(id) || node.excluded == Incarnation();
   const bool is_no_member = id.role == Role::kController && !members_.empty() && !members_.contains(id);
   return answered_.contains(id) && (is_no_member || id == ready_but_for_drains_);

@@ -33,6 +33,7 @@ class ReadinessProbe : public Node {
     Incarnation excluded;
     Time ask_at;
     bool said_ready = false;
+    std::vector<SpineId> unconnected;  // As in its last Record.
   };
 
   void take(NodeId leader, const ControllerStatus& status);
