@@ -54,6 +54,17 @@ TEST_F(Collector, KeepsBackWhatWouldNotChangeAPlan) {
   EXPECT_EQ(collector_.record().reports_taken, 3);
 }
 
+TEST_F(Collector, KeepsNothingBackFromADrainThatWaits) {
+  report(50);
+  const DrainSet drains{{{.spine = SpineId(2)}}};
+  HostOrders orders{.id = RequestId(1), .drains = drains};
+  orders.waiting = drains;
+  collector_.deliver(kLeader, DemandInterest{.leading = true, .orders = orders});
+  report(50);
+  collector_.wait(10ms);
+  EXPECT_THAT(passed_to(kLeader), ElementsAre(50));
+}
+
 TEST_F(Collector, TellsTheLeaderOfANewNeedAtOnceAndAStandbyWithinAPeriod) {
   report(50);
   EXPECT_THAT(passed_to(kLeader), ElementsAre(50));

@@ -17,10 +17,13 @@ def still_open(why):
     pytest.param(24, 2, 0, [(0, 12, 110), (1, 13, 110), (2, 14, 110)], 0, [], 150, id="shared routes"),
     pytest.param(24, 2, 0, [(14, 12, 125)], 7, [], 1250, id="spread traffic"),
     pytest.param(16, 2, 4, [(0, 9, 300)], 0, [(2, 0), (3, 0), (4, 0)], 150, id="drained rotor ports"),
-    pytest.param(24, 2, 0, [(14, 12, 125)], 7, [], 150, id="new spread traffic",
-                 marks=still_open("a collector keeps back a small change of spread traffic for up to a second")),
-    pytest.param(64, 4, 4, [(42, 45, 186), (27, 45, 164)], 0, [(5, 42), (6, 42)], 150, id="uneven relays",
-                 marks=still_open("the load on each rotor relay is not added up over pairs")),
+    pytest.param(24, 2, 0, [(14, 12, 125)], 7, [], 150, id="new spread traffic"),
+    pytest.param(64, 4, 4, [(42, 45, 186), (27, 45, 164)], 0, [(5, 42), (6, 42)], 150, id="uneven relays"),
+    pytest.param(16, 2, 6, [(6, 9, 55), (7, 9, 195)], 7, [(5, 6), (2, 6), (6, 6)], 150, id="direct slots"),
+    pytest.param(64, 2, 0, [(58, 10, 65), (0, 6, 80), (40, 6, 183), (58, 6, 195)], 7, [], 150, id="a trade"),
+    pytest.param(64, 3, 4, [(32, 12, 80), (36, 12, 112), (26, 40, 108), (35, 40, 46)], 3, [(3, 40), (4, 40)], 150,
+                 id="another receiver's relays",
+                 marks=still_open("only the relays to the drained circuit's own receiver are judged")),
 ])
 def test_a_drain_drops_nothing_for_good(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms):
     end_ms = at_ms + 450

@@ -120,6 +120,15 @@ TEST(DrainedPorts, ASendersDrainedRotorPortsHaveNoRoom) {
   EXPECT_EQ(circuits_kept(fabric_with(17, 2, 4), {sending(0, 9, gbps(100))}, ports), 0);
 }
 
+// ToR 0 has half of its rotors, and so loads its relays twice as much.
+TEST(DrainedPorts, PairsShareTheRelaysToTheirReceiver) {
+  const std::vector<Drain> ports{{SpineId(4), TorId(0)}, {SpineId(5), TorId(0)}};
+  const auto kept = [&](const std::vector<DemandRow>& rows) { return circuits_kept(fabric_with(17, 4, 4), rows, ports); };
+  EXPECT_EQ(kept({sending(0, 9, gbps(170))}), 0);
+  EXPECT_EQ(kept({sending(0, 9, gbps(170)), sending(3, 9, gbps(150))}), 1);
+  EXPECT_EQ(kept({sending(0, 9, gbps(170)), sending(3, 10, gbps(150))}), 0);
+}
+
 TEST(DrainedPorts, AReplacementThatIsDrainedBeforeItIsLitCountsForNothing) {
   Fabric fabric = fabric_with(8, 1, 0);
   fabric.demand_aware.spines = 2;

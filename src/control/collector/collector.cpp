@@ -147,8 +147,7 @@ class Collector final : public Node {
     const bool replicas_have_it = is_fresh(now, row) && now < row.refresh_at;
     row.heard_at = std::max(row.heard_at, measured_at);
     ++taken_;
-    const RowChange enough = now < row.minor_change_at ? RowChange::kMajor : RowChange::kMinor;
-    if (replicas_have_it && compare_rows(site_.fabric, passed_on_[tor].row.view(), report) < enough) return;
+    if (replicas_have_it && !is_news(now, report)) return;
     row.minor_change_at = now + kPeriodsPerMinorChange * control_.report_period;
     passed_on_[tor].stamp = reports.stamp;
     passed_on_[tor].row.assign(report);
@@ -158,6 +157,14 @@ class Collector final : public Node {
       feed.changed.add(tor);
       feed.awaited = feed.awaited || !reports.copied;
     }
+  }
+
+  [[nodiscard]] bool is_news(Time now, const RowView& report) const {
+    const RowView before = passed_on_[report.src].row.view();
+    const RowChange change = compare_rows(site_.fabric, before, report);
+    if (now < rows_[report.src].minor_change_at) return change == RowChange::kMajor;
+    return change != RowChange::kNone ||
+           (orders_ && !orders_->waiting.empty() && rates_differ(site_.fabric, before, report));
   }
 
   void subscribe(Time now, NodeId replica, const DemandInterest& interest) {
@@ -173,6 +180,10 @@ class Collector final : public Node {
       for (Host& host : hosts_) host.answered_at = kLongAgo;
     }
     if (interest.orders) {
+      // A new drain is judged by the next reports.
+      if (!interest.orders->waiting.empty() && (!orders_ || orders_->id != interest.orders->id)) {
+        for (Row& row : rows_) row.minor_change_at = kLongAgo;
+      }
       orders_ = interest.orders;
       ordered_at_ = now;
     }

@@ -24,12 +24,24 @@ void PairPaths::set_drained(const DrainSet& drains) {
     Ports& ports = fewer_ports_.try_emplace(*tor, usual_ports_).first->second;
     --(fabric_.kind_of(*spine) == SpineKind::kRotor ? ports.rotors : ports.statics);
   }
+  fewest_rotors_ = usual_ports_.rotors;
+  for (const auto& [tor, ports] : fewer_ports_) {
+    if (ports.rotors > 0) fewest_rotors_ = std::min(fewest_rotors_, ports.rotors);
+  }
 }
 
 std::int64_t PairPaths::slots(TorId src, TorId dst, bool drained_ports) const {
   return std::ranges::count_if(topology_.rotor_links(src, dst), [&](Topology::RotorLink link) {
     return !outages_.down(link.spine) && (drained_ports || !outages_.bars(link.spine, src, dst));
   });
+}
+
+void PairPaths::rotor_peers(TorId src, std::size_t turn, std::vector<TorId>& peers) const {
+  peers.clear();
+  for (const SpineId spine : topology_.rotor_spines()) {
+    const TorId peer = topology_.rotor_dst(spine, turn, src);
+    if (peer != kNoTor && !outages_.down(spine) && !outages_.bars(spine, src, peer)) peers.push_back(peer);
+  }
 }
 
 // A large fabric is sampled. Generated rotors give their spare slots to the ToRs just after the sender.
@@ -42,9 +54,7 @@ PairPaths::Relays PairPaths::relays(TorId src, TorId dst) const {
   for (std::size_t offset = 1; offset < fabric_.tors; offset += offset < 2 ? 1 : step) {
     const TorId relay((src.value + offset) % fabric_.tors);
     const std::int64_t first = slots(src, relay);
-    const std::int64_t onward = relay == dst                          ? first
-                                : outages_.drains.has({.tor = relay}) ? 0
-                                                                      : slots(relay, dst);
+    const std::int64_t onward = relay == dst ? first : onward_slots(relay, dst);
     all += has_drained_ports() ? slots(src, relay, true) : first;
     if (onward == 0) continue;
     usable += first;

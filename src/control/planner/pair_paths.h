@@ -32,6 +32,17 @@ class PairPaths {
 
   void set_drained(const DrainSet& drains);
   [[nodiscard]] Relays relays(TorId src, TorId dst) const;
+  // The rotor slots of a cycle that join two ToRs, and what each carries.
+  [[nodiscard]] std::int64_t slots(TorId src, TorId dst, bool drained_ports = false) const;
+  [[nodiscard]] Rate slot_rate() const { return rotor_link_ / turns(); }
+  // Those on which a ToR may pass on what others send.
+  [[nodiscard]] std::int64_t onward_slots(TorId relay, TorId dst) const {
+    return relay == dst || outages_.drains.has({.tor = relay}) ? 0 : slots(relay, dst);
+  }
+  [[nodiscard]] std::int64_t turns() const { return static_cast<std::int64_t>(topology_.rotor_slots()); }
+  // Sets `peers` to where the ToR's rotor ports lead in one turn of the cycle.
+  void rotor_peers(TorId src, std::size_t turn, std::vector<TorId>& peers) const;
+  [[nodiscard]] std::size_t tors() const { return fabric_.tors; }
   // The rate at which the busiest link is full, when the pair sprays its traffic over all static uplinks.
   [[nodiscard]] Rate static_rate(TorId src, TorId dst);
   // Valid until the next call.
@@ -42,6 +53,7 @@ class PairPaths {
   // What drains have left of a ToR's ports, each way.
   [[nodiscard]] Rate rotors_at(TorId tor) const { return rotor_link_ * ports_at(tor).rotors; }
   [[nodiscard]] Rate statics_at(TorId tor) const { return fabric_.link * ports_at(tor).statics; }
+  [[nodiscard]] Rate fewest_rotors() const { return rotor_link_ * fewest_rotors_; }
   // Of those on the rotors that are in service.
   [[nodiscard]] std::int64_t rotor_ports_percent(TorId tor) const {
     return 100 * ports_at(tor).rotors / std::max<std::int64_t>(usual_ports_.rotors, 1);
@@ -58,14 +70,13 @@ class PairPaths {
     const auto found = fewer_ports_.find(tor);
     return found != fewer_ports_.end() ? found->second : usual_ports_;
   }
-  [[nodiscard]] std::int64_t slots(TorId src, TorId dst, bool drained_ports = false) const;
-
   const Fabric& fabric_;
   Topology topology_;
   StaticRouter router_;
   Outages outages_;
   Rate rotor_link_;
   Ports usual_ports_;
+  std::int64_t fewest_rotors_ = 0;  // Of any ToR that has one.
   std::map<TorId, Ports> fewer_ports_;
   std::map<std::pair<TorId, TorId>, Routes> known_routes_;
   std::optional<std::int64_t> mean_hops_percent_;

@@ -1,10 +1,14 @@
 #include "control/planner/room.h"
 
+#include "control/planner/rotor_loads.h"
+
 namespace heliostat::planning {
 namespace {
 
 constexpr std::int64_t kRotorHops = 2;
 constexpr std::int64_t kBufferPercent = 25;
+// Below this part of its rotors, a receiver's relays are not looked at one by one.
+constexpr std::int64_t kWorstRelaySkew = 4;
 
 }  // namespace
 
@@ -32,7 +36,28 @@ bool Room::admits(const Claim& claim) {
     return (fits_sender(pair, with) || (may_fill_src && !fits_sender(pair, without))) &&
            (fits_receiver(pair, with) || (may_fill_dst && !fits_receiver(pair, without)));
   });
-  return fits_tors && (!claim.ordered || claim.brief || fits_static_links(claim, with.percent));
+  return fits_tors && (!claim.ordered || claim.brief || (fits_relays(claim) && fits_static_links(claim, with.percent)));
+}
+
+bool Room::fits_relays(const Claim& claim) {
+  const auto overfills = [&](TorPair pair, const Case& terms) {
+    const Rate usable = pairs_.fewest_rotors() * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
+    if (paths_.rotors == Rate() || (received_by(pair.dst, terms) + mean_spread()) * kWorstRelaySkew <= usable) return false;
+    std::vector<StaticLoads::Offer> offers;
+    for (const TorId src : loads_.senders.ids()) {
+      const TorPair each{src, pair.dst};
+      const PairEntry entry = board_.row(src).find(pair.dst);
+      if (entry.demand().mean() == Rate()) continue;
+      if (const Rate rate = uncarried(each, entry, terms); rate > Rate()) offers.push_back({each, rate});
+    }
+    const RotorLoads rotors(pairs_, pair, std::move(offers), mean_spread());
+    work_ += (std::ssize(loads_.senders) + rotors.slots_followed()) / kItemsPerWork;
+    return rotors.overfull();
+  };
+  return std::ranges::all_of(claim.victims, [&](const Victim& victim) {
+    const TorPair pair = victim.circuit.pair();
+    return !overfills(pair, {claim.victims}) || (claim.gainer && overfills(pair, {}));
+  });
 }
 
 StaticLoads::Result Room::static_loads(std::span<const Victim> victims) {

@@ -31,8 +31,11 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
   });
   Room::Claim claim{
       {victims_.data(), victims_.size()}, overdue, brief, gainer(move, mover), mover == Mover::kOperator};
-  if (claim.gainer && on_drained_port(*claim.gainer)) {
-    claim.gainer.reset();  // Its old circuit still carries its traffic.
+  const auto replaces_drained = [&](const CrossConnect& circuit) {
+    return circuit.dst != kNoTor && on_drained_port(circuit.pair()) && !is_victim(circuit.pair());
+  };
+  if (claim.gainer && (on_drained_port(*claim.gainer) || std::ranges::any_of(move, replaces_drained))) {
+    claim.gainer.reset();  // The old circuit still carries its traffic.
     claim.ordered = true;
   }
   if (!room_.admits(claim)) return false;
@@ -58,12 +61,14 @@ bool Staging::on_drained_port(TorPair pair) const {
           (conditions.drained[sender(pair.src)] | conditions.drained[receiver(pair.dst)])) != 0;
 }
 
+bool Staging::is_victim(TorPair pair) const {
+  return std::ranges::any_of(victims_, [&](const Victim& victim) { return victim.circuit.pair() == pair; });
+}
+
 // A policy makes only moves that gain.
 std::optional<TorPair> Staging::gainer(std::span<const CrossConnect> move, Mover mover) const {
   const auto built = std::ranges::find_if(move, [&](const CrossConnect& circuit) {
-    return circuit.dst != kNoTor && std::ranges::none_of(victims_, [&](const Victim& victim) {
-             return victim.circuit.pair() == circuit.pair();
-           });
+    return circuit.dst != kNoTor && !is_victim(circuit.pair());
   });
   if (mover == Mover::kPolicy) return (built != move.end() ? *built : move.back()).pair();
   if (built == move.end()) return std::nullopt;

@@ -43,6 +43,7 @@ class Staging {
   [[nodiscard]] bool within_allowance(std::int64_t per_side) const;
   [[nodiscard]] std::optional<TorPair> gainer(std::span<const CrossConnect> move, Mover mover) const;
   [[nodiscard]] bool on_drained_port(TorPair pair) const;
+  [[nodiscard]] bool is_victim(TorPair pair) const;
   void refill(Time now);
 
   const Board& board_;
