@@ -15,9 +15,9 @@
 #include "emulation/roles/make_node.h"
 #include "emulation/switch/switch_node.h"
 #include "runtime/cluster/credentials.h"
+#include "runtime/net/link_rules.h"
 #include "runtime/runtime.h"
 #include "runtime/system/log.h"
-#include "runtime/net/link_rules.h"
 #include "runtime/system/process.h"
 #include "runtime/threaded_forecasts.h"
 #include "runtime/threaded_planner.h"
@@ -77,7 +77,8 @@ Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, 
   if (id.role == Role::kSwitch && site.fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware)
     return make_live_switch(cluster, SpineId(id.index), boot, runtime);
   if (id.role == Role::kTor) return make_live_tor(cluster, HostId(id.index), boot);
-  if (id.role == Role::kGateway) return std::make_unique<GatewayNode>(cluster, id, runtime.transport(), boot.incarnation);
+  if (id.role == Role::kGateway)
+    return std::make_unique<GatewayNode>(cluster, id, runtime.transport(), boot.incarnation);
   const auto wake = [&runtime] { runtime.post([] {}); };
   if (id.role == Role::kSwitch)
     return make_switch(site, SpineId(id.index), boot, solve_links_on_own_thread(site, wake));

@@ -177,7 +177,7 @@ struct Record {
   GuessTotals guesses;
   std::optional<HostRecord> host;
   std::vector<SpineId> unconnected;  // From a gateway: the switches for want of which it is not ready.
-  std::uint64_t first_event = 0;  // Above `next_event` if the node has forgotten or passed over some.
+  std::uint64_t first_event = 0;     // Above `next_event` if the node has forgotten or passed over some.
   std::vector<Event> events;
   bool more_events = false;      // The record is full; ask again.
   std::optional<Time> asked_at;  // Echoed by a node with events: names the request, and relates the clocks.

@@ -123,7 +123,9 @@ TEST(DrainedPorts, ASendersDrainedRotorPortsHaveNoRoom) {
 // ToR 0 has half of its rotors, and so loads its relays twice as much.
 TEST(DrainedPorts, PairsShareTheRelaysToTheirReceiver) {
   const std::vector<Drain> ports{{SpineId(4), TorId(0)}, {SpineId(5), TorId(0)}};
-  const auto kept = [&](const std::vector<DemandRow>& rows) { return circuits_kept(fabric_with(17, 4, 4), rows, ports); };
+  const auto kept = [&](const std::vector<DemandRow>& rows) {
+    return circuits_kept(fabric_with(17, 4, 4), rows, ports);
+  };
   EXPECT_EQ(kept({sending(0, 9, gbps(170))}), 0);
   EXPECT_EQ(kept({sending(0, 9, gbps(170)), sending(3, 9, gbps(150))}), 1);
   EXPECT_EQ(kept({sending(0, 9, gbps(170)), sending(3, 10, gbps(150))}), 0);

@@ -133,7 +133,8 @@ void SwitchLinks::find_cut_hosts(Time now, const CutHosts::IsFresh& fresh) {
   for (const SpineId spine : state_.wiring().spines()) {
     SpineEnds& ends = spines.emplace_back(ends_at(spine));
     ends.serves = links_[spine].usable;
-    ends.answers = ends.serves || (!links_[spine].broken && now < links_[spine].heard_at + control_.quiet_after);
+    ends.answers =
+        ends.serves || (!links_[spine].broken && now < links_[spine].heard_at + control_.quiet_after);
   }
   std::set<SpineId> changed;
   cut_.update(now, spines, fresh, changed);
@@ -167,7 +168,8 @@ void SwitchLinks::disconnected(Time now, SpineId spine) {
 
 void SwitchLinks::update_usable(Time now, SpineId spine) {
   Link& link = links_[spine];
-  const bool usable = link.status.serving && !link.broken && commandable(spine) && now < link.heard_at + control_.quiet_after;
+  const bool usable =
+      link.status.serving && !link.broken && commandable(spine) && now < link.heard_at + control_.quiet_after;
   if (std::exchange(link.usable, usable) != usable && planner_ != nullptr)
     planner_->set_usable(spine, usable);
 }

@@ -36,13 +36,15 @@ bool Room::admits(const Claim& claim) {
     return (fits_sender(pair, with) || (may_fill_src && !fits_sender(pair, without))) &&
            (fits_receiver(pair, with) || (may_fill_dst && !fits_receiver(pair, without)));
   });
-  return fits_tors && (!claim.ordered || claim.brief || (fits_relays(claim) && fits_static_links(claim, with.percent)));
+  return fits_tors &&
+         (!claim.ordered || claim.brief || (fits_relays(claim) && fits_static_links(claim, with.percent)));
 }
 
 bool Room::fits_relays(const Claim& claim) {
   const auto overfills = [&](TorPair pair, const Case& terms) {
     const Rate usable = pairs_.fewest_rotors() * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
-    if (paths_.rotors == Rate() || (received_by(pair.dst, terms) + mean_spread()) * kWorstRelaySkew <= usable) return false;
+    if (paths_.rotors == Rate() || (received_by(pair.dst, terms) + mean_spread()) * kWorstRelaySkew <= usable)
+      return false;
     std::vector<StaticLoads::Offer> offers;
     for (const TorId src : loads_.senders.ids()) {
       const TorPair each{src, pair.dst};

@@ -17,7 +17,8 @@ struct Victim {
 
 // The traffic must fit in the fabric as a whole, at each of its two ToRs, and on its pair's own routes. The
 // loads at a ToR are worked out from the newest rows, as the ledger may be a burst behind. What an operator
-// moves there for good must also fit on every static link and at every relay, beside all other pairs' traffic.
+// moves there for good must also fit on every static link and at every relay, beside all other pairs'
+// traffic.
 class Room {
  public:
   // The share of the spare capacity that a move may take. The rest is for traffic that starts during the dark

@@ -12,7 +12,8 @@ constexpr std::int64_t kEvennessPercent = 95;
 
 }  // namespace
 
-RotorLoads::RotorLoads(const PairPaths& paths, TorPair pair, std::vector<StaticLoads::Offer> offers, Rate spread)
+RotorLoads::RotorLoads(const PairPaths& paths, TorPair pair, std::vector<StaticLoads::Offer> offers,
+                       Rate spread)
     : paths_(paths),
       pair_(pair),
       onward_(paths.tors()),

@@ -67,9 +67,8 @@ bool Staging::is_victim(TorPair pair) const {
 
 // A policy makes only moves that gain.
 std::optional<TorPair> Staging::gainer(std::span<const CrossConnect> move, Mover mover) const {
-  const auto built = std::ranges::find_if(move, [&](const CrossConnect& circuit) {
-    return circuit.dst != kNoTor && !is_victim(circuit.pair());
-  });
+  const auto built = std::ranges::find_if(
+      move, [&](const CrossConnect& circuit) { return circuit.dst != kNoTor && !is_victim(circuit.pair()); });
   if (mover == Mover::kPolicy) return (built != move.end() ? *built : move.back()).pair();
   if (built == move.end()) return std::nullopt;
   const Claim claim = board_.scale().claim(board_.row(built->src).find(built->dst));
