@@ -181,9 +181,9 @@ The election became [bug 14](bugs/014-no-leader-after-add.md), which has the fix
 
 ## Seeds of the forced resumes
 
-A sweep of 0.6.0 had three failures in its first 90,000 seeds.
+A sweep of 0.6.0 had four failures in its first 140,000 seeds.
 
-**Seed 88,379** was the product's: [bug 275](bugs/275-emptied-replica-gets-the-old-log-back.md).
+**Seeds 88,379 and 111,123** were the product's: [bug 275](bugs/275-emptied-replica-gets-the-old-log-back.md) and [bug 284](bugs/284-readded-founder-unseats-every-leader.md).
 
 **Seed 68,953** looked like a lost entry, and was the fault of the trial. It forces a resume only when the replicas that it keeps hold all that has committed, so that no check has a loss to excuse.
 Here both followers had acknowledged an entry, and their answers were on the way to the leader, which was kept, and whose own write then failed. The trial asked only what the leader knew to be committed. It now also

@@ -24,8 +24,7 @@ bool prevails(const Ancestry& named, const Ancestry& other) {
 
 // A later leader holds every change of voters that has committed, unless replaced voters elected it.
 bool went_on_after_replacement(const Ancestry& stale, const Ancestry& other) {
-  return stale.last > other.last && generation_of(stale.last.term) == generation_of(other.last.term) &&
-         other.voter_changes > stale.voter_changes + (other.voters_changing ? 1 : 0);
+  return stale.last > other.last && lacks_change_of_voters(stale, other);
 }
 
 // `stale` was forced too, but earlier, and the resume that gave it up did not hear of its generation.
@@ -82,6 +81,11 @@ Ancestry without_samples(const RaftLog& log, LogId settled) {
 }
 
 }  // namespace
+
+bool lacks_change_of_voters(const Ancestry& stale, const Ancestry& other) {
+  return stale.log == other.log && generation_of(stale.last.term) == generation_of(other.last.term) &&
+         other.voter_changes > stale.voter_changes + (other.voters_changing ? 1 : 0);
+}
 
 Ancestry ancestry_of(const RaftLog& log, LogId settled) {
   Ancestry ancestry = without_samples(log, settled);

@@ -18,4 +18,8 @@ enum class Kinship : std::uint8_t {
 Ancestry ancestry_of(const RaftLog& log, LogId settled);
 Kinship kinship(const RaftLog& log, LogId settled, const Ancestry& theirs);
 
+// Whether `other` holds a committed change of voters that `stale` lacks, in the same log and generation. Then
+// `stale` can lead only voters that have been replaced.
+bool lacks_change_of_voters(const Ancestry& stale, const Ancestry& other);
+
 }  // namespace heliostat

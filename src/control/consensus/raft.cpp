@@ -109,6 +109,7 @@ Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarn
 void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   if (failure_ || from == self_ || !IdLimits::allows(from)) return;
   pacer_.advance(now);
+  if (speaks_for_replaced_voters(message)) return;
   message.standing = standing_of(from, message.standing, message.lineage);
   const bool disowned = following_ && following_->disowns && std::holds_alternative<Append>(message.body) &&
                         message.sender == following_->incarnation;
@@ -117,7 +118,8 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   if (const Peer& before = peers_[from.value];
       trial_ && before.incarnation == message.sender && before.heard_at < pacer_.recently())
     pacer_.answered_after_silence();
-  peers_[from.value] = {message.sender, message.standing == Standing::kTrusted, pacer_.now(), kLongAgo, kin};
+  peers_[from.value] = {message.sender,  message.standing == Standing::kTrusted, pacer_.now(), kLongAgo, kin,
+                        message.ancestry};
   if (message.term < term_ && message.receiver == incarnation_) pacer_.heard_from_earlier_term();
   pacer_.gauge().heard_from(pacer_.now(), from);
   if (stays_out_of_trial(from, message)) return;

@@ -170,6 +170,7 @@ class Raft {
     Time heard_at = kLongAgo;
     Time contradicted_at = kLongAgo;  // When it last spoke from a log of another history.
     Kinship kinship = Kinship::kSame;
+    Ancestry ancestry;
   };
   // This replica's dealings with the leader of its term.
   struct Following {
@@ -201,6 +202,7 @@ class Raft {
 
   // raft.cpp
   void enter_term(Token term);
+  [[nodiscard]] bool speaks_for_replaced_voters(const RaftMessage& message) const;
   bool reconcile(Kinship kin, ReplicaId from, RaftMessage& message);
   void apply(StateMachine& machine);
   void flush_storage();

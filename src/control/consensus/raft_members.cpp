@@ -96,6 +96,20 @@ void Raft::settle_members() {
   if (next != members) log_.append({term_, next});
 }
 
+// Replaced voters can elect a leader from old disks. A replica that heard both sides would carry each one's
+// terms to the other, and unseat every leader.
+bool Raft::speaks_for_replaced_voters(const RaftMessage& message) const {
+  const bool leads =
+      std::holds_alternative<Append>(message.body) || std::holds_alternative<SnapshotPiece>(message.body);
+  const bool unseats = std::holds_alternative<VoteRequest>(message.body) && leader() && message.term > term_;
+  if (!(leads || unseats) || message.term < term_) return false;
+  return lacks_change_of_voters(message.ancestry, ancestry_of(log_, log_id())) ||
+         std::ranges::any_of(peers_, [&](const Peer& peer) {
+           return peer.heard_at >= pacer_.recently() &&
+                  lacks_change_of_voters(message.ancestry, peer.ancestry);
+         });
+}
+
 Membership Raft::committed_members() const {
   const Membership members = log_.members_at(commit_);
   if (members.former.empty()) return members;
