@@ -124,7 +124,6 @@ def test_notices_that_are_mostly_bad_cost_few_moves_and_no_bytes(training, rehea
     assert sum(gains) >= 0
 
 
-@pytest.mark.xfail(strict=True, reason="bug 220: on some traces, such notices miss a little more than none do")
 def test_notices_that_are_mostly_bad_cost_no_bytes_on_any_trace(training, rehearse):
     for seed in range(1, 21):
         training("--bad-notices", 0.67, "--rough", "changes", "--seed", seed)

@@ -22,6 +22,10 @@ constexpr std::size_t kMostBehindSnapshot = 2 << 20;
 constexpr Duration kTricklePerNotice = 20us;
 // Only an entry makes the ledger let go of notices that have started.
 constexpr Duration kSweepAfter = 60s;
+// A write of their own would hold up the next stage, for notices that light nothing. So while the planner is at
+// work, those of a distrusted job wait so long for a stage's write.
+constexpr Duration kLongestHold = 20ms;
+constexpr Duration kPlannerAtWorkFor = 1s;
 
 }  // namespace
 
@@ -52,10 +56,12 @@ void NoticeHandler::take(NodeId client, OperatorRequest request) {
 void NoticeHandler::propose(Time now, bool beside_stage, Time rollout_at) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
   const bool step_is_near = running && running->schedule.staged && rollout_at <= now + room_for_write_;
+  if (beside_stage) staged_at_ = now;
+  held_until_ = kNever;
   if (writing() || (step_is_near && !beside_stage)) return;
   if (now < trickle_at_ && raft_.bytes_behind_snapshot() > kMostBehindSnapshot) return;
   const std::optional<Duration> ahead = keeper_.lead_clock(now, raft_);
-  if (!ahead) return;
+  if (!ahead || (!beside_stage && holds_for_stage(now))) return;
   const std::size_t weight_before = logged_weight_;
   for (; begun_ < waiting_.size() && logged_weight_ < kMostLoggedWeight; ++begun_)
     begin(now, *ahead, waiting_[begun_]);
@@ -68,6 +74,33 @@ void NoticeHandler::propose(Time now, bool beside_stage, Time rollout_at) {
     proposer_.propose(keeper_.entry_at(now));
     logged_at_ = now;
   }
+}
+
+bool NoticeHandler::holds_for_stage(Time now) {
+  if (begun_ == waiting_.size() || now >= staged_at_ + kPlannerAtWorkFor) return false;
+  Time until = kNever;
+  std::size_t weight = 0;
+  for (Waiting& waiting : waiting_ | std::views::drop(begun_)) {
+    if (!waiting.due) waiting.due = write_due(now, waiting.body());
+    until = std::min(until, *waiting.due);
+    weight += std::max(waiting.body().part.notices.size(), kLeastLoggedWeight);
+    if (until <= now || weight >= kMostLoggedWeight) return false;
+  }
+  held_until_ = until;
+  return true;
+}
+
+// A job regains trust only by notices that are in time, so none is held for over half of its lead.
+Time NoticeHandler::write_due(Time now, const NoticeRequest& request) {
+  const NoticePart& part = request.part;
+  if (request.action != NoticeAction::kChange || part.withdraws || part.notices.size() != part.total) return now;
+  const Forecaster* forecaster = keeper_.forecaster();
+  if (forecaster == nullptr || !forecaster->distrusts(part.job)) return now;
+  Time due = now + kLongestHold;
+  for (const Notice& notice : part.notices) {
+    if (notice.start > now) due = std::min(due, now + (notice.start - now) / 2);
+  }
+  return due;
 }
 
 void NoticeHandler::begin(Time now, Duration ahead, Waiting& waiting) {
@@ -129,7 +162,7 @@ Time NoticeHandler::answer(Time now, Outbox& out) {
     if (!reply) break;
     out.send(waiting_.front().client, *std::move(reply));
   }
-  return next_fence_ ? fenced_at_ + between_fences_ : kNever;
+  return std::min(held_until_, next_fence_ ? fenced_at_ + between_fences_ : kNever);
 }
 
 std::optional<OperatorReply> NoticeHandler::reply_to(Time now, Waiting& waiting) {

@@ -44,10 +44,13 @@ class NoticeHandler {
     std::shared_ptr<Fence> fence;  // None for a part that does not end its call.
     std::optional<NoticeEffect> effect;
     std::size_t logged_weight = 0;  // While its entry is on its way.
+    std::optional<Time> due;        // When it gets a write of its own.
 
     [[nodiscard]] NoticeRequest& body() { return std::get<NoticeRequest>(request.body); }
   };
 
+  bool holds_for_stage(Time now);
+  Time write_due(Time now, const NoticeRequest& request);
   void begin(Time now, Duration ahead, Waiting& waiting);
   [[nodiscard]] std::optional<NoticeEffect> objection(Time now, Waiting& waiting) const;
   void put_behind_fence(Waiting& waiting);
@@ -71,6 +74,8 @@ class NoticeHandler {
   Time fenced_at_ = kLongAgo;
   Time logged_at_ = kLongAgo;
   Time trickle_at_ = kLongAgo;
+  Time staged_at_ = kLongAgo;
+  Time held_until_ = kNever;
 };
 
 // For a request that only reads the clock, or that is not this replica's to serve.

@@ -63,6 +63,7 @@ class Forecaster {
   void set_notice_clock(Duration ahead) { notice_clock_ahead_ = ahead; }
   // Empty for a job that is not known.
   [[nodiscard]] std::optional<JobOutlook> outlook(std::string_view job) const;
+  [[nodiscard]] bool distrusts(std::string_view name) const;
 
   // The ToR has a new row. It is read later, so this costs next to nothing.
   void heard(TorId tor) { due_[tor] = first_due_ = kLongAgo; }

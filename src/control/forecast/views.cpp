@@ -18,6 +18,11 @@ std::optional<JobOutlook> Forecaster::outlook(std::string_view name) const {
   return outlook;
 }
 
+bool Forecaster::distrusts(std::string_view name) const {
+  const std::optional<JobId> id = notices_.find(name);
+  return id && !notices_.jobs()[*id].trusted();
+}
+
 GuessScore Forecaster::score_of(const Job& job) {
   GuessScore score = job.score;
   score.confidence_percent = static_cast<std::uint8_t>(job.confidence());
