@@ -22,8 +22,8 @@ constexpr std::size_t kMostBehindSnapshot = 2 << 20;
 constexpr Duration kTricklePerNotice = 20us;
 // Only an entry makes the ledger let go of notices that have started.
 constexpr Duration kSweepAfter = 60s;
-// A write of their own would hold up the next stage, for notices that light nothing. So while the planner is at
-// work, those of a distrusted job wait so long for a stage's write.
+// A write of their own would hold up the next stage, for notices that light nothing. So while the planner is
+// at work, those of a distrusted job wait so long for a stage's write.
 constexpr Duration kLongestHold = 20ms;
 constexpr Duration kPlannerAtWorkFor = 1s;
 
@@ -93,7 +93,8 @@ bool NoticeHandler::holds_for_stage(Time now) {
 // A job regains trust only by notices that are in time, so none is held for over half of its lead.
 Time NoticeHandler::write_due(Time now, const NoticeRequest& request) {
   const NoticePart& part = request.part;
-  if (request.action != NoticeAction::kChange || part.withdraws || part.notices.size() != part.total) return now;
+  if (request.action != NoticeAction::kChange || part.withdraws || part.notices.size() != part.total)
+    return now;
   const Forecaster* forecaster = keeper_.forecaster();
   if (forecaster == nullptr || !forecaster->distrusts(part.job)) return now;
   Time due = now + kLongestHold;
