@@ -172,6 +172,31 @@ TEST(Incast, SlowsFlowsEvenlyToTheReceiversServers) {
   EXPECT_NEAR(in_ms(outcome.flows.front().completion), 8, 0.08);
 }
 
+Duration spread_of_ends(const Outcome& outcome) {
+  return outcome.flows.back().completion - outcome.flows.front().completion;
+}
+
+TEST(Incast, SharesEvenlyWhatStreamsLeave) {
+  const Fabric fabric = fabric_of(16, 0, 8);
+  const Outcome outcome =
+      run(fabric, {flow(3, TorId(0), gbps(100) * 2ms), stream(6, TorId(0), gbps(240), 2ms),
+                   flow(9, TorId(0), gbps(100) * 2ms)});
+  EXPECT_LT(spread_of_ends(outcome), outcome.flows.back().completion / 20);
+}
+
+TEST(Incast, SharesEvenlyThoughTransitTakesSomeSourcesOwnLinks) {
+  std::vector<TraceRow> rows;
+  for (std::size_t src = 1; src <= 3; ++src) rows.push_back(flow(src, TorId(0), gbps(250) * 2ms));
+  const Outcome outcome = run(fabric_of(4, 8, 0), rows);
+  EXPECT_LT(spread_of_ends(outcome), outcome.flows.back().completion / 20);
+}
+
+TEST(Incast, EndsASmallFlowWhoseOwnSlotsAreFullOfTransit) {
+  const Outcome outcome =
+      run(fabric_of(4, 0, 8), {flow(1, TorId(0), gbps(100) * 1ms), flow(2, TorId(0), gbps(100) * 30ms)});
+  EXPECT_LT(outcome.flows.front().completion, 500us);
+}
+
 TEST(Engine, AccountsForEveryByteAndRepeatsItself) {
   Bytes resent;
   for (std::uint64_t seed = 0; seed < 120; ++seed) {

@@ -1,38 +1,86 @@
 #pragma once
 
+#include <vector>
+
+#include "emulation/packet/packet.h"
 #include "emulation/packet/round_robin.h"
 #include "fabric/fabric.h"
 
 namespace heliostat::packet {
 
 // One receiver's side of the transport for flows. It lets its sources send in turn, a packet at a time, no
-// faster than its downlinks run. A source that cannot use its turns leaves them to the others. Without this,
-// whichever sources meet the relays at the right moment take most of a crowded receiver.
+// faster than streams leave room for on its downlinks and its servers' links. A circuit's turns are for its
+// own pair. A source that cannot use its other turns leaves them to the rest. If it granted more than can
+// arrive, whichever sources meet the relays at the right moment would take most of a crowded receiver.
 class Grants {
  public:
   // The fabric outlives the grants.
-  explicit Grants(const Fabric& fabric) : fabric_(&fabric) {}
+  explicit Grants(const Fabric& fabric) : fabric_(&fabric), pairs_(fabric.tors) {}
 
   [[nodiscard]] const RoundRobin& sources() const { return sources_; }
   void set_waiting(TorId src, bool waiting) { sources_.set(src.value, waiting); }
 
-  // Deals out the time that one packet takes on a link. `grant(src)` says whether a source took a turn.
-  void deal(std::int64_t circuits, auto&& grant) {
-    const Fabric& fabric = *fabric_;
-    const Rate downlinks = fabric.rotor_link() * static_cast<std::int64_t>(fabric.rotors.spines) +
-                           fabric.link * (static_cast<std::int64_t>(fabric.statics.spines) + circuits);
-    unspent_ += std::min(std::max(downlinks, fabric.link), fabric.servers);
-    const auto take_turn = [&](std::size_t src) { return grant(TorId(src)); };
-    for (; unspent_ >= fabric.link; unspent_ -= fabric.link) {
-      if (!sources_.offer(cursor_, take_turn)) unspent_ = fabric.link;
+  // A stream's packet has come.
+  void charge(const Packet& packet) {
+    if (sources_.empty()) return;
+    const Rate cost = fabric_->link * packet.bytes().value / fabric_->data_plane.packet.value;
+    servers_.unspent -= cost;
+    if (packet.path != Path::kCircuit) {
+      downlinks_.unspent -= cost;
+    } else if (sources_.contains(packet.src.value)) {
+      pairs_[packet.src].unspent -= cost;
     }
   }
 
+  // Deals out the time that one packet takes on a link. `circuits(src)` counts those that lead here, and
+  // `grant(src)` says whether a source took a turn.
+  void deal(auto&& circuits, auto&& grant) {
+    const Fabric& fabric = *fabric_;
+    const auto find_room = [&](std::size_t src) {
+      std::size_t& room = pairs_[TorId(src)].room;
+      if (room > 2 * fabric.spine_count()) return false;
+      ++room;
+      return true;
+    };
+    sources_.for_each([&](std::size_t src) {
+      Rate& unspent = pairs_[TorId(src)].unspent;
+      for (unspent += fabric.link * circuits(TorId(src)); unspent >= fabric.link; unspent -= fabric.link)
+        find_room(src);
+    });
+    take_turns(downlinks_,
+               fabric.rotor_link() * static_cast<std::int64_t>(fabric.rotors.spines) +
+                   fabric.link * static_cast<std::int64_t>(fabric.statics.spines),
+               find_room);
+    take_turns(servers_, fabric.servers, [&](std::size_t src) {
+      std::size_t& room = pairs_[TorId(src)].room;
+      if (room == 0 || !grant(TorId(src))) return false;
+      --room;
+      return true;
+    });
+  }
+
  private:
+  // In these, a link's worth of `unspent` is one packet.
+  struct Links {
+    Rate unspent;
+    RoundRobin::Cursor cursor = 0;
+  };
+  struct Pair {
+    Rate unspent;          // Of its circuits.
+    std::size_t room = 0;  // The packets that the downlinks could take, if the servers can.
+  };
+
+  void take_turns(Links& links, Rate rate, auto&& take) {
+    for (links.unspent += rate; links.unspent >= fabric_->link; links.unspent -= fabric_->link) {
+      if (!sources_.offer(links.cursor, take)) links.unspent = fabric_->link;
+    }
+  }
+
   const Fabric* fabric_;
   RoundRobin sources_;  // Those with flows that wait at their servers.
-  RoundRobin::Cursor cursor_ = 0;
-  Rate unspent_;  // A link's worth is one packet.
+  Links downlinks_;
+  Links servers_;
+  IdVector<TorId, Pair> pairs_;
 };
 
 }  // namespace heliostat::packet

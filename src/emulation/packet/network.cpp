@@ -14,7 +14,7 @@ Network::Network(const Fabric& fabric, EventQueue& events, PacketListener& liste
       downlinks_queue_(!fabric.servers_keep_up()) {
   stations_.reserve(fabric.tors);
   for (const TorId id : id_range<TorId>(0, fabric.tors)) {
-    Station& station = stations_.emplace_back(Tor(fabric, topology_, id));
+    Station& station = stations_.emplace_back(Tor(fabric, topology_, id), Standings(fabric, topology_));
     station.uplinks.resize(fabric.spine_count());
     station.direct.resize(fabric.tors);
     for (const TorId dst : station.direct.ids()) station.direct[dst].rotors = topology_.rotor_links(id, dst);
@@ -23,6 +23,11 @@ Network::Network(const Fabric& fabric, EventQueue& events, PacketListener& liste
       station.idle[SpineKind::kStatic].set(spine.value, station.uplinks[spine].peer != kNoTor);
     }
   }
+}
+
+void Network::expect_flows(TorId src, TorId dst, Bytes bytes) {
+  if (!tor(src).has_flows(dst)) stations_[dst].senders.join(src);
+  tor(src).change_waiting_at_servers(dst, bytes);
 }
 
 void Network::accept(TorId src, const Packet& packet, bool spread) {
@@ -153,7 +158,10 @@ bool Network::wake(TorId id, SpineId spine) {
   uplink.packet.accepted = std::min(packet->accepted, events_.now());
   events_.add(events_.now() + time_to_send(packet->bytes(), fabric_.link), EventKind::kUplinkDone,
               id.value * kMaxSpines + spine.value);
-  if (packet->of_flow()) listener_.pull_flows(id);
+  if (!packet->of_flow()) return true;
+  if (packet->src == id && packet->path != Path::kCircuit)
+    stations_[packet->dst].senders.note(id, packet->bytes());
+  listener_.pull_flows(id);
   return true;
 }
 
@@ -162,15 +170,15 @@ std::optional<Packet> Network::next_packet(TorId id, SpineId spine) {
   const SpineKind kind = fabric_.kind_of(spine);
   if (kind == SpineKind::kStatic) return next_for_static(id, spine);
   if (kind == SpineKind::kRotor) return next_for_rotor(id, uplink);
-  return tor(id).next_for_circuit(uplink.peer, way_into(uplink.peer));
+  return tor(id).next_for_circuit(uplink.peer, way_into(id, uplink.peer));
 }
 
 std::optional<Packet> Network::next_for_rotor(TorId id, Uplink& uplink) {
-  if (auto packet = tor(id).next_for_rotor_peer(uplink.peer, way_into(uplink.peer))) return packet;
+  if (auto packet = tor(id).next_for_rotor_peer(uplink.peer, way_into(id, uplink.peer))) return packet;
   const Station& relay = stations_[uplink.peer];
   return tor(id).next_for_relay(uplink.cursor, [&](TorId dst) {
     if (relay.direct[dst].rotors.empty()) return Way::kNone;
-    return relay.tor.relay_has_room(dst) ? way_into(dst) : Way::kStreamsOnly;
+    return has_room(id, dst, relay.tor.for_rotor(dst)) ? way_into(id, dst) : Way::kStreamsOnly;
   });
 }
 
@@ -180,17 +188,22 @@ std::optional<Packet> Network::next_for_static(TorId id, SpineId spine) {
   std::optional<Packet> packet = tor(id).next_for_static(stations_[id].uplinks[spine].cursor, [&](TorId dst) {
     route = routes_.route(id, spine, dst);
     if (route.empty()) return Way::kNone;
-    const auto has_room = [&](const RouteTable::Hop& hop) {
-      return tor(hop.from).static_has_room(hop.spine);
+    const auto is_open = [&](const RouteTable::Hop& hop) {
+      return has_room(id, dst, tor(hop.from).for_static(hop.spine));
     };
-    return std::ranges::all_of(route, has_room) ? way_into(dst) : Way::kStreamsOnly;
+    return std::ranges::all_of(route, is_open) ? way_into(id, dst) : Way::kStreamsOnly;
   });
   if (packet) packet->next_hop = routes_.place_of(route.front()) + 1;
   return packet;
 }
 
-Way Network::way_into(TorId dst) const {
-  return !downlinks_queue_ || stations_[dst].tor.servers_keep_up() ? Way::kOpen : Way::kStreamsOnly;
+bool Network::has_room(TorId src, TorId dst, Tor::Crowd crowd) const {
+  return stations_[dst].senders.may_add(src, crowd.queued, crowd.limit);
+}
+
+Way Network::way_into(TorId src, TorId dst) const {
+  const bool open = !downlinks_queue_ || has_room(src, dst, stations_[dst].tor.for_servers());
+  return open ? Way::kOpen : Way::kStreamsOnly;
 }
 
 void Network::arrive(TorId id, Packet packet) {

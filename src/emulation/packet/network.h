@@ -6,6 +6,7 @@
 #include "emulation/packet/engine.h"
 #include "emulation/packet/event_queue.h"
 #include "emulation/packet/route_table.h"
+#include "emulation/packet/standings.h"
 #include "emulation/packet/tor.h"
 
 namespace heliostat::packet {
@@ -28,6 +29,8 @@ class Network {
   [[nodiscard]] Tor& tor(TorId id) { return stations_[id].tor; }
   [[nodiscard]] Bytes peak_buffer() const { return peak_buffer_; }
 
+  // So many more bytes of flows wait at the servers.
+  void expect_flows(TorId src, TorId dst, Bytes bytes);
   void accept(TorId src, const Packet& packet, bool spread);
   void circuit_up(const LitCircuit& lit);
   void circuit_down(const Circuit& circuit);
@@ -50,6 +53,7 @@ class Network {
   };
   struct Station {
     Tor tor;
+    Standings senders;
     IdVector<SpineId, Uplink> uplinks;
     IdVector<TorId, Direct> direct;
     EnumArray<SpineKind, RoundRobin> idle;  // Uplinks that are lit and free.
@@ -65,7 +69,8 @@ class Network {
   std::optional<Packet> next_packet(TorId id, SpineId spine);
   std::optional<Packet> next_for_rotor(TorId id, Uplink& uplink);
   std::optional<Packet> next_for_static(TorId id, SpineId spine);
-  [[nodiscard]] Way way_into(TorId dst) const;
+  [[nodiscard]] bool has_room(TorId src, TorId dst, Tor::Crowd crowd) const;
+  [[nodiscard]] Way way_into(TorId src, TorId dst) const;
   void arrive(TorId id, Packet packet);
   void feed_downlink(TorId id);
   void deliver(const Packet& packet);

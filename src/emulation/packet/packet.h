@@ -21,11 +21,12 @@ struct Packet {
   // For a flow's, when it left its source. Until then it stands for the transport's window, and waits as the
   // rest of the flow does.
   Picos accepted{};
-  std::uint32_t size = 0;
   std::uint32_t flow = kNoFlow;
   std::uint32_t next_hop = 0;  // On a static path, its place in the RouteTable.
+  TorId src;
   TorId dst;
-  Path path = Path::kCircuit;  // Set as it leaves its source.
+  std::uint32_t size : 24 = 0;
+  Path path : 8 = Path::kCircuit;  // Set as it leaves its source.
 
   [[nodiscard]] Bytes bytes() const { return Bytes(size); }
   [[nodiscard]] bool of_flow() const { return flow != kNoFlow; }

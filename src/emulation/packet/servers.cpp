@@ -52,7 +52,7 @@ void Servers::schedule_stream(std::size_t subject) {
 void Servers::send_stream_packet(std::size_t subject) {
   auto& [row, sent, turn] = streams_[subject];
   const bool spread = row.dst == kAllTors;
-  const Packet packet = accept(spread ? other_tor(row.src, turn++) : row.dst, row.bytes - sent);
+  const Packet packet = accept(row.src, spread ? other_tor(row.src, turn++) : row.dst, row.bytes - sent);
   sent += packet.bytes();
   send_up(row.src, packet, spread);
   if (sent < row.bytes) {
@@ -108,7 +108,7 @@ void Servers::leave_server(std::uint32_t flow) {
 
 void Servers::hold(TorId src, TorId dst, Unsent unsent) {
   racks_[src].unsent[dst].push_back(unsent);
-  network_.tor(src).change_waiting_at_servers(dst, unsent.bytes);
+  network_.expect_flows(src, dst, unsent.bytes);
   racks_[dst].grants.set_waiting(src, true);
   if (!std::exchange(racks_[dst].granting, true))
     events_.add(events_.now(), EventKind::kGrantsDue, dst.value);
@@ -118,9 +118,7 @@ void Servers::deal_grants(TorId dst) {
   Rack& rack = racks_[dst];
   rack.granting = !rack.grants.sources().empty();
   if (!rack.granting) return;
-  std::int64_t circuits = 0;
-  rack.grants.sources().for_each(
-      [&](std::size_t src) { circuits += network_.tor(TorId(src)).circuits_to(dst); });
+  const auto circuits = [&](TorId src) { return network_.tor(src).circuits_to(dst); };
   rack.grants.deal(circuits, [&](TorId src) {
     if (!network_.tor(src).grant(dst)) return false;
     pull_flows(src);
@@ -150,7 +148,7 @@ void Servers::send_server_packet(TorId src) {
   std::deque<Unsent>& turns = racks_[src].unsent[*dst];
   const Unsent unsent = turns.front();
   turns.pop_front();
-  Packet packet = accept(*dst, unsent.bytes);
+  Packet packet = accept(src, *dst, unsent.bytes);
   packet.flow = unsent.flow;
   packet.accepted = Picos::max();
   if (packet.bytes() < unsent.bytes) turns.push_back({unsent.flow, unsent.bytes - packet.bytes()});
@@ -164,10 +162,10 @@ TorId Servers::other_tor(TorId src, std::uint64_t turn) const {
   return TorId((src.value + 1 + turn % (fabric_.tors - 1)) % fabric_.tors);
 }
 
-Packet Servers::accept(TorId dst, Bytes unsent) {
+Packet Servers::accept(TorId src, TorId dst, Bytes unsent) {
   const Bytes bytes = std::min(unsent, fabric_.data_plane.packet);
   outcome_.accepted += bytes;
-  return {.accepted = events_.now(), .size = static_cast<std::uint32_t>(bytes.value), .dst = dst};
+  return {.accepted = events_.now(), .src = src, .dst = dst, .size = static_cast<std::uint32_t>(bytes.value)};
 }
 
 void Servers::delivered(const Packet& packet) {
@@ -176,7 +174,7 @@ void Servers::delivered(const Packet& packet) {
   outcome_.delivered[packet.path] += packet.bytes();
   outcome_.longest_delay = std::max(outcome_.longest_delay, round<Duration>(delay));
   byte_picos_ += static_cast<__int128>(delay.count()) * packet.size;
-  if (!packet.of_flow()) return;
+  if (!packet.of_flow()) return racks_[packet.dst].grants.charge(packet);
   auto& [row, undelivered, at_server, first_turn] = flows_[packet.flow];
   undelivered -= packet.bytes();
   if (undelivered > Bytes()) return;
@@ -188,7 +186,7 @@ void Servers::dropped(const Packet& packet) {
   if (packet.of_flow()) {
     outcome_.accepted -= packet.bytes();
     outcome_.resent += packet.bytes();
-    hold(flows_[packet.flow].row.src, packet.dst, {packet.flow, packet.bytes()});
+    hold(packet.src, packet.dst, {packet.flow, packet.bytes()});
   } else {
     outcome_.dropped[DropCause::kBufferOverflow] += packet.bytes();
   }

@@ -62,7 +62,7 @@ class Servers final : private PacketListener {
   void queue_for_server_links(std::uint32_t flow);
   void hold(TorId src, TorId dst, Unsent unsent);
   [[nodiscard]] TorId other_tor(TorId src, std::uint64_t turn) const;
-  [[nodiscard]] Packet accept(TorId dst, Bytes unsent);
+  [[nodiscard]] Packet accept(TorId src, TorId dst, Bytes unsent);
 
   void pull_flows(TorId src) override;
   void delivered(const Packet& packet) override;

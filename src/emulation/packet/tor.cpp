@@ -114,9 +114,11 @@ std::optional<Packet> Tor::next_for_circuit(TorId dst, Way way) {
 std::optional<Packet> Tor::next_for_rotor_peer(TorId peer, Way way) {
   Pair& pair = pairs_[peer];
   if (const std::optional<Packet> packet = take(pair.relayed)) {
-    if (pair.excess > Bytes()) review(peer);
+    if (has_flows(peer)) pair.passed_over += packet->bytes();
+    if (pair.excess > Bytes() || has_flows(peer)) review(peer);
     return packet;
   }
+  pair.passed_over = Bytes();
   if (!pair.spread.empty()) return take_spread(peer, Path::kRotorDirect);
   if (pair.backlog() <= link_in_slot_ * pair.circuits) return std::nullopt;
   return take_named(peer, way, Path::kRotorDirect);
@@ -158,7 +160,9 @@ std::optional<Packet> Tor::take_named(TorId dst, Way way, Path path) {
 
 void Tor::review(TorId dst) {
   Pair& pair = pairs_[dst];
-  const Bytes own_slots = std::max(rotor_in_slot_ * pair.rotor_slots - pair.relayed.bytes(), Bytes());
+  if (!has_flows(dst)) pair.passed_over = Bytes();
+  const Bytes transit = pair.relayed.bytes() + pair.passed_over;
+  const Bytes own_slots = std::max(rotor_in_slot_ * pair.rotor_slots - transit, Bytes());
   const Bytes direct = link_in_cycle_ * pair.circuits + own_slots;
   const Bytes excess = std::max(pair.backlog() - direct, Bytes());
   excess_ += excess - pair.excess;

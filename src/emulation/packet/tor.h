@@ -55,10 +55,16 @@ class Tor {
     return want_static_.contains(dst.value) || (rotors_behind() && wants_relays(dst));
   }
 
-  // Whether flows may add to a queue: only while it would be gone within one visit of its uplink.
-  [[nodiscard]] bool relay_has_room(TorId dst) const { return pairs_[dst].relayed.bytes() < rotor_in_slot_; }
-  [[nodiscard]] bool static_has_room(SpineId spine) const { return statics_[spine].bytes() < link_in_slot_; }
-  [[nodiscard]] bool servers_keep_up() const { return arrived_.bytes() < servers_in_slot_; }
+  struct Crowd {
+    Bytes queued;
+    Bytes limit;  // At which flows yield: what is gone within one visit of the queue's link.
+  };
+  [[nodiscard]] Crowd for_rotor(TorId dst) const { return {pairs_[dst].relayed.bytes(), rotor_in_slot_}; }
+  [[nodiscard]] Crowd for_static(SpineId spine) const { return {statics_[spine].bytes(), link_in_slot_}; }
+  [[nodiscard]] Crowd for_servers() const { return {arrived_.bytes(), servers_in_slot_}; }
+  [[nodiscard]] bool has_flows(TorId dst) const {
+    return pairs_[dst].at_servers > Bytes() || !pairs_[dst].flows.empty();
+  }
   [[nodiscard]] Bytes held() const { return buffer_.held(); }
 
  private:
@@ -71,7 +77,8 @@ class Tor {
     Bytes granted;  // Of those.
     std::int64_t circuits = 0;
     std::int64_t rotor_slots = 0;  // In a cycle.
-    Bytes excess;                  // Of its backlog, over what its direct paths carry in a cycle.
+    Bytes passed_over;  // The transit that has taken those since it last had one, while its flows waited.
+    Bytes excess;       // Of its backlog, over what its direct paths carry in a cycle.
 
     [[nodiscard]] Bytes backlog() const { return streams.bytes() + flows.bytes() + at_servers; }
   };
