@@ -104,8 +104,11 @@ struct TorRates {
 struct RelayLoss {
   TorId dst;
   Bytes bytes;
+  Time at;  // The middle of the frame period in which they were sent.
 
-  [[nodiscard]] bool well_formed() const { return is_tor(dst) && bytes >= Bytes() && bytes <= kMaxFlowBytes; }
+  [[nodiscard]] bool well_formed() const {
+    return is_tor(dst) && bytes >= Bytes() && bytes <= kMaxFlowBytes && is_plausible(at);
+  }
 };
 
 // For one host's ToRs.

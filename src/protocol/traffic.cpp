@@ -23,8 +23,8 @@ void move_all(std::vector<T>& from, std::vector<T>& to) {
 
 bool Traffic::empty() const {
   return circuit_frames.empty() && rotor_frames.empty() && static_frames.empty() && spread_frames.empty() &&
-         flow_notes.empty() && circuit_notes.empty() && probes.empty() && load_reports.empty() &&
-         load_answers.empty();
+         flow_notes.empty() && circuit_notes.empty() && route_notes.empty() && probes.empty() &&
+         load_reports.empty() && load_answers.empty();
 }
 
 Bytes Traffic::bytes() const {
@@ -55,6 +55,7 @@ void Traffic::take(Traffic& other) {
   move_all(other.spread_frames, spread_frames);
   move_all(other.flow_notes, flow_notes);
   move_all(other.circuit_notes, circuit_notes);
+  move_all(other.route_notes, route_notes);
   move_all(other.probes, probes);
   move_all(other.load_reports, load_reports);
   move_all(other.load_answers, load_answers);

@@ -108,6 +108,7 @@ struct StaticFrame {
   bool rerouted = false;  // A relay has replaced its route, which happens at most once.
   Cargo cargo;
   std::vector<SpineId> onward;  // The rest of the route, last hop first.
+  bool announced = false;       // By a RouteNote.
 
   [[nodiscard]] bool well_formed() const { return is_tor(from) && is_tor(to); }
 };
@@ -195,6 +196,12 @@ struct CircuitNote {
   }
 };
 
+// Each hop takes a frame a period or two, so one on a long static route comes after its receiver has given
+// the room of those rounds to others. This goes ahead of it, in one hop.
+struct RouteNote {
+  Cargo cargo;
+};
+
 struct ProbeHop {
   SpineId spine;
   TorId to;
@@ -227,6 +234,7 @@ struct Traffic {
   std::vector<SpreadFrame> spread_frames;
   std::vector<FlowNote> flow_notes;
   std::vector<CircuitNote> circuit_notes;
+  std::vector<RouteNote> route_notes;
   std::vector<Probe> probes;
   std::vector<LoadReport> load_reports;
   std::vector<LoadAnswer> load_answers;

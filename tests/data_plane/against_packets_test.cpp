@@ -125,6 +125,22 @@ TEST(HotReceiver, AtUnevenSizesDeliversWhatPacketsDo) {
   }
 }
 
+// A source may have two links to a relay that has only one to the receiver.
+TEST(LoneFlow, AtUnevenSizesTakesAsLongAsItsPacketsDo) {
+  for (const auto& [tors, rotors] : {std::pair(8, 8), {12, 16}, {24, 32}}) {
+    Fabric fabric = fabric_of(tors, 0, rotors);
+    fabric.link = gbps(4);
+    fabric.rotors.slot = 50us;
+    fabric.rotors.dark = 5us;
+    const std::vector<TraceRow> rows{flow(1, tors / 2, fabric.link * rotors * 40ms)};
+    const packet::Outcome packets =
+        packet::simulate(fabric, Trace::from_rows(rows, tors).value(), {}).value();
+    Rig rig(fabric, rows);
+    rig.drain();
+    EXPECT_NEAR(ratio(rig.finish_times().at(1), packets.flows.at(0).completion), 1, 0.03) << tors << " ToRs";
+  }
+}
+
 // About one seed in 60 misses, by up to 9%. docs/internals/packet-engine.md says which kinds.
 int seeds() {
   const char* const more = std::getenv("HELIOSTAT_PACKET_SEEDS");

@@ -11,13 +11,24 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kRowsLength = 300ms;
+constexpr int kFirstWideSeed = 1'000'000;
+constexpr Duration kWindow = 100ms;
 
 // All traffic is to one ToR, the hub, or all is from it. So whatever is delivered has crossed its links.
 class PhysicalLimits : public testing::TestWithParam<int> {
  protected:
+  // These seeds have more ToRs than the link model follows one by one, often with only one or two static
+  // spines, whose routes are long. Their hub has more peers, and may be offered far more than it can take.
+  static bool is_wide() { return GetParam() >= kFirstWideSeed; }
+
   static Fabric draw_fabric(Random& random) {
     constexpr std::array<std::size_t, 6> kSizes{4, 9, 16, 33, 64, 150};
     Fabric fabric = fabric_of(kSizes[random.below(kSizes.size())], random.below(2) * 4, 2 + random.below(7));
+    if (is_wide()) {
+      const std::size_t tors = random.chance(0.3) ? 100 : 129 + random.below(200);
+      const std::size_t statics = random.below(4);
+      fabric = fabric_of(tors, statics, 2 + random.below(7));
+    }
     fabric.demand_aware.spines = 4;
     fabric.buffer = mib(4);
     if (random.chance(0.4)) fabric.servers = gbps(random.between(50, 600));
@@ -41,7 +52,7 @@ class PhysicalLimits : public testing::TestWithParam<int> {
   }
 
   std::vector<TraceRow> draw_rows() {
-    const Rate load = std::min(downlinks_, fabric_.servers) * random_.between(1, 3) / peers_;
+    const Rate load = std::min(downlinks_, fabric_.servers) * random_.between(1, is_wide() ? 10 : 3) / peers_;
     const double streams = static_cast<double>(random_.below(3)) / 2;
     const bool tiny_flows = random_.chance(0.3);
     std::vector<TraceRow> rows;
@@ -50,7 +61,7 @@ class PhysicalLimits : public testing::TestWithParam<int> {
       if (random_.chance(streams)) {
         rows.push_back(
             stream(src, inward_ || random_.chance(0.8) ? TorId(dst) : kAllTors, load, kRowsLength));
-        for (Duration at = 0ms; tiny_flows && at < kRowsLength; at += 5ms)
+        for (Duration at = 0ms; tiny_flows && peer <= 20 && at < kRowsLength; at += 5ms)
           rows.push_back(flow(src, dst, Bytes(1000), at));
         continue;
       }
@@ -92,7 +103,8 @@ class PhysicalLimits : public testing::TestWithParam<int> {
   Fabric fabric_ = draw_fabric(random_);
   Rig rig_{fabric_, {}, 1 + random_.below(4)};
   bool inward_ = random_.chance(0.6);
-  int peers_ = 1 + static_cast<int>(random_.below(std::min<std::size_t>(fabric_.tors - 1, 20)));
+  int peers_ =
+      1 + static_cast<int>(random_.below(std::min<std::size_t>(fabric_.tors - 1, is_wide() ? 90 : 20)));
   double outages_ = random_.chance(0.5) ? 0.7 : 0;
   Rate downlinks_;
   Rate on_circuits_;
@@ -131,6 +143,43 @@ TEST_P(PhysicalLimits, HoldForMixedTrafficThroughOutagesAndDrains) {
   EXPECT_LE(of_streams, most_in(kRowsLength) + queues);
   const Duration end = in_order.empty() ? kRowsLength : std::max(kRowsLength, in_order.rbegin()->first);
   EXPECT_LE(rig_.delivered(), most_in(end) + queues);
+  // Nor in a shorter time. When bytes moved is known only to a frame period.
+  std::map<std::int64_t, Bytes> by_window;
+  for (const auto& [at, bytes] : rig_.take_deliveries()) by_window[at / kWindow] += bytes;
+  for (const auto& [window, bytes] : by_window)
+    EXPECT_LE(bytes, most_in(kWindow + fabric_.data_plane.frame_period) + queues) << "window " << window;
+}
+
+// Its frames are on their way for seconds.
+TEST(LongStaticRoute, TakesItsRoomFromFlowsAndFromOtherStreams) {
+  for (const bool slow_servers : {false, true}) {
+    Fabric fabric = fabric_of(100, 1, 2);
+    std::vector<TraceRow> rows{stream(1, 0, gbps(480), 1s), flow(98, 0, gbps(240) * 1s)};
+    if (slow_servers) {
+      fabric.servers = gbps(220);
+      rows.back() = stream(2, 0, gbps(480), 1s);
+    }
+    Rig rig(fabric, rows);
+    rig.drain();
+    Bytes delivered;
+    for (const auto& [at, bytes] : rig.take_deliveries())
+      delivered += at >= 200ms && at < 800ms ? bytes : Bytes();
+    const Rate most = std::min(fabric.link + (fabric.rotor_link() * 2), fabric.servers);
+    EXPECT_NEAR(ratio(delivered, most * 600ms), 1, 0.03) << "slow servers: " << slow_servers;
+  }
+}
+
+TEST(LargeIncast, IsDeliveredEvenlyFromItsStart) {
+  const Fabric fabric = fabric_of(129, 0, 4);
+  std::vector<TraceRow> rows;
+  for (int src = 1; src <= 100; ++src) rows.push_back(stream(src, 0, gbps(40), 200ms));
+  Rig rig(fabric, rows);
+  rig.drain();
+  std::map<Duration, Bytes> delivered = rig.take_deliveries();
+  std::erase_if(delivered, [](const auto& entry) { return entry.first < 10ms || entry.first >= 180ms; });
+  EXPECT_EQ(delivered.size(), 17);
+  for (const auto& [at, bytes] : delivered)
+    EXPECT_NEAR(ratio(bytes, fabric.rotor_link() * 4 * 10ms), 1, 0.1) << in_ms(at) << " ms";
 }
 
 int limit_seeds() {
@@ -139,6 +188,8 @@ int limit_seeds() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PhysicalLimits, testing::Range(0, limit_seeds()));
+INSTANTIATE_TEST_SUITE_P(WideSeeds, PhysicalLimits,
+                         testing::Range(kFirstWideSeed, kFirstWideSeed + (limit_seeds() / 4)));
 // Relayed streams fill the hub's rotors, and their frames come unevenly.
 INSTANTIATE_TEST_SUITE_P(LateFrames, PhysicalLimits, testing::Values(2178, 5536, 5714, 11694));
 // Tiny flows from many sources end within one slice of the hub's time.

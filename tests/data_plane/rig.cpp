@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/check.h"
+#include "emulation/data_plane/allotment.h"
 #include "emulation/switch/grant_audit.h"
 #include "emulation/switch/optics.h"
 
@@ -180,6 +181,17 @@ Bytes Rig::delivered() const {
   Bytes total;
   for (const Path path : all_values<Path>()) total += delivered(path);
   return total;
+}
+
+std::map<Duration, Bytes> Rig::take_deliveries() {
+  std::map<Duration, Bytes> delivered;
+  for (const auto& host : hosts_) {
+    for (const BytesMoved& moved : host->plane.take_bytes_moved()) {
+      if (moved.at - moved.from == site_.fabric.data_plane.frame_period)
+        delivered[moved.from - trace_start_] += on_all_paths(moved.delivered);
+    }
+  }
+  return delivered;
 }
 
 Bytes Rig::dropped() const {

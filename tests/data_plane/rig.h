@@ -74,6 +74,8 @@ class Rig {
   [[nodiscard]] Bytes delivered(Path path) const { return ledger_.delivered[path] - ByteCounter(); }
   [[nodiscard]] Bytes dropped(DropCause cause) const { return ledger_.dropped[cause] - ByteCounter(); }
   [[nodiscard]] Bytes delivered() const;
+  // By the start of the frame period in which the bytes count. The start of a very long run is left out.
+  std::map<Duration, Bytes> take_deliveries();
   [[nodiscard]] Bytes dropped() const;
   [[nodiscard]] Bytes held() const;
   [[nodiscard]] Bytes peak_buffer() const;  // Of any ToR.

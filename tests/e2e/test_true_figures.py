@@ -174,10 +174,13 @@ def test_a_schedule_that_changes_nothing_is_not_called_late(rehearse):
         ([(0, 1, 0, 200_000_000, 8000)], "[rotor]\nspines = 4\n"),
         ([(0, src, 0, 300_000_000, 12_000) for src in range(1, 5)], "[static]\nspines = 0\n[rotor]\nspines = 4\n"),
         ([(0, src, 0, 400_000_000, 80_000) for src in range(1, 5)], "servers_gbps = 100\n"),
-        pytest.param([(0, src, 0, 100_000_000, "") for src in range(1, 16)], "",
-                     marks=pytest.mark.xfail(reason="bug 114: flows' wait at crowded relays is missed", strict=True)),
+        ([(0, src, 0, 100_000_000, "") for src in range(1, 16)], ""),
+        ([(0, src, dst, 30_000_000, "") for src in range(4) for dst in range(4) if src != dst],
+         "[rotor]\nspines = 0\n"),
+        ([(0, 1, 0, 500_000_000, 1000)], ""),
     ],
-    ids=["rotors that are always lit", "idle relays", "full relays", "slow servers", "an incast of flows"],
+    ids=["rotors that are always lit", "idle relays", "full relays", "slow servers", "an incast of flows",
+         "flows on static spines", "a stream beyond its rotors"],
 )
 def test_the_queueing_that_ranks_candidates_is_that_of_packets(heliostat, rehearse, rows, fabric):
     rehearse(rows, fabric=fabric + '[planner]\npolicy = "none"\n')

@@ -177,10 +177,13 @@ Duration spread_of_ends(const Outcome& outcome) {
 }
 
 TEST(Incast, SharesEvenlyWhatStreamsLeave) {
-  const Fabric fabric = fabric_of(16, 0, 8);
+  Fabric fabric = fabric_of(16, 0, 8);
+  fabric.link = gbps(10);
+  fabric.rotors.slot = 50us;
+  fabric.rotors.dark = 5us;
+  const Bytes each = gbps(12) * 60ms;
   const Outcome outcome =
-      run(fabric, {flow(3, TorId(0), gbps(100) * 2ms), stream(6, TorId(0), gbps(240), 2ms),
-                   flow(9, TorId(0), gbps(100) * 2ms)});
+      run(fabric, {flow(11, TorId(0), each), stream(15, TorId(0), gbps(12), 60ms), flow(14, TorId(0), each)});
   EXPECT_LT(spread_of_ends(outcome), outcome.flows.back().completion / 20);
 }
 

@@ -6,6 +6,7 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kHopsBetweenShortcuts = 16;
+constexpr std::size_t kMostUnannouncedHops = 8;
 
 }  // namespace
 
@@ -128,11 +129,15 @@ void Dispatcher::send_static(TorId from, const StaticRoute& route, const Cargo& 
       drop(cargo);
     return;
   }
+  const bool announces = route.size() > kMostUnannouncedHops && !rerouted && !cargo.of_flows() && !cargo.lost;
+  const std::optional<SpineId> ahead = announces ? paths_.spine_that_reaches(cargo.dst) : std::nullopt;
+  if (ahead) batcher_[*ahead].route_notes.push_back({cargo});
   batcher_[route.front()].static_frames.push_back({from,
                                                    site_.topology.static_dst(route.front(), from),
                                                    rerouted,
                                                    cargo,
-                                                   {route.rbegin(), route.rend() - 1}});
+                                                   {route.rbegin(), route.rend() - 1},
+                                                   ahead.has_value()});
 }
 
 // For a frame that was on its way before a drain.

@@ -11,8 +11,15 @@ constexpr std::int64_t kSlicesInRound = 4;
 
 }  // namespace
 
-FlowSink::FlowSink(const Site& site, TorId tor, Ledger& ledger, ByteTimeline& timeline, EventLog& events)
-    : site_(site), fabric_(site.fabric), tor_(tor), ledger_(ledger), timeline_(timeline), events_(events) {}
+FlowSink::FlowSink(const Site& site, TorId tor, Ledger& ledger, ByteTimeline& timeline, EventLog& events,
+                   Queueing& queueing)
+    : site_(site),
+      fabric_(site.fabric),
+      tor_(tor),
+      ledger_(ledger),
+      timeline_(timeline),
+      events_(events),
+      queueing_(queueing) {}
 
 FlowSink::Pair& FlowSink::pair_of(Time now, Source src, Duration skew, Time source_time) {
   Pair& pair = pairs_[src];

@@ -8,6 +8,7 @@
 
 #include "emulation/data_plane/flow_group.h"
 #include "emulation/data_plane/pair_arrivals.h"
+#include "emulation/data_plane/queueing.h"
 #include "emulation/data_plane/uplink_ports.h"
 #include "protocol/node.h"
 
@@ -38,7 +39,8 @@ class FlowSink {
   // No note is waited for any longer.
   static constexpr Duration kLatestNote = 400ms;
 
-  FlowSink(const Site& site, TorId tor, Ledger& ledger, ByteTimeline& timeline, EventLog& events);
+  FlowSink(const Site& site, TorId tor, Ledger& ledger, ByteTimeline& timeline, EventLog& events,
+           Queueing& queueing);
 
   // Our clock is `skew` ahead of the source's.
   void note(Time now, Duration skew, const FlowNote& note);
@@ -133,6 +135,7 @@ class FlowSink {
   Ledger& ledger_;
   ByteTimeline& timeline_;
   EventLog& events_;
+  Queueing& queueing_;
   std::map<Source, Pair> pairs_;
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // When a pair's rates may change.
   std::vector<Pair*> active_;
@@ -142,7 +145,8 @@ class FlowSink {
   std::vector<Part> parts_;
   std::vector<PairPart> shares_;
   std::vector<Ending> endings_;
-  Rate off_circuits_;  // What all those get.
+  bool downlinks_full_ = false;  // Several sources have more for them than they take.
+  Rate off_circuits_;            // What all those get.
 };
 
 }  // namespace heliostat

@@ -38,6 +38,14 @@ Bytes scaled(Bytes bytes, Duration part, Duration whole) {
   return Bytes(mul_div(bytes.value, part.count(), whole.count()));
 }
 
+// Flows yield to a relay only once a slot's worth waits there.
+Bytes queued_for_full_receiver(const Fabric& fabric) {
+  const auto rotors = static_cast<std::int64_t>(std::min(fabric.rotors.spines, fabric.tors - 1));
+  const auto statics = static_cast<std::int64_t>(fabric.statics.spines);
+  return fabric.tors > 2 ? (fabric.rotor_link() * rotors + fabric.link * statics) * fabric.rotors.slot
+                         : Bytes();
+}
+
 Duration time_for(Bytes part, Bytes whole, Duration span) {
   return Duration(mul_div(span.count(), part.value, std::max<std::int64_t>(whole.value, 1)));
 }
@@ -71,6 +79,7 @@ void FlowSink::serve_slice(Time latest_end, const Room& room) {
   share_downlinks(planned, room);
   const Duration span = std::clamp(until_a_change(planned), shortest, planned);
   for (const PairPart& share : shares_) carry_out(share, planned, span, room);
+  if (downlinks_full_) queueing_.add(queued_for_full_receiver(fabric_), span);
   if (next_turn < clock_ + span) space_endings(span, room);
   for (const Ending& ending : endings_) {
     const auto flow = ending.pair->flows.find(ending.id);
@@ -110,6 +119,8 @@ void FlowSink::share_downlinks(Duration span, const Room& room) {
     share.given -= share.on_circuits;
     claims.push_back({&share.given});
   }
+  const auto sources =
+      std::ranges::count_if(shares_, [](const PairPart& share) { return share.given > Bytes(); });
   share_fairly(claims, pool(room.rotors + room.statics));
   for (PairPart& share : shares_) share.given += share.on_circuits;
   share_fairly(claims, pool(room.servers));
@@ -126,6 +137,8 @@ void FlowSink::share_downlinks(Duration span, const Room& room) {
     share.crowded = share.given < asked;
     share_fairly(claims, share.given);
   }
+  downlinks_full_ =
+      sources > 1 && off_circuits_ > Rate() && off_circuits_ >= (room.rotors + room.statics) * 98 / 100;
 }
 
 // Until a flow ends or a backlog is gone. The turns tell of those that end as their sources do.

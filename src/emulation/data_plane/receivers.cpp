@@ -7,7 +7,7 @@
 namespace heliostat {
 namespace {
 
-constexpr Duration kLatestFrame = 250ms;
+constexpr std::int64_t kRoundsOfLongestRoute = 1 << 14;
 constexpr std::int64_t kPiecesOfSlack = 4;  // A piece stands for packets that took many routes.
 
 // The ends of a frame's span are rounded, which must not cost it bytes.
@@ -55,7 +55,10 @@ Receivers::Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dis
       note_delay_(note_delay(site)),
       servers_keep_up_(site.fabric.servers_keep_up()),
       dropped_(site.layout.tors_of(host).size()),
-      losses_(dropped_.size()),
+      at_relays_(2 * CapacityBook::kRounds),
+      dropped_early_(2 * CapacityBook::kRounds),
+      lost_by_spread_(2 * CapacityBook::kRounds),
+      on_long_routes_(kRoundsOfLongestRoute),
       rotors_(rotor_book(site.fabric, dropped_.size())),
       statics_(static_book(site.fabric, dropped_.size(), piece)),
       downlinks_(rotors_ + statics_),
@@ -65,6 +68,9 @@ void Receivers::arrive(Time now, Duration clock_ahead, Traffic& traffic) {
   now_ = now;
   round_ = rounds_.number_at(now);
   prefetch(traffic);
+  for (DatedLosses* losses : {&at_relays_, &dropped_early_, &lost_by_spread_, &on_long_routes_})
+    losses->forget_old(round_);
+  for (const RouteNote& note : traffic.route_notes) take(note);
   for (const SpreadFrame& frame : traffic.spread_frames) take(frame);
   for (const CircuitFrame& frame : traffic.circuit_frames) take(frame);
   for (const RotorFrame& frame : traffic.rotor_frames) take(frame);
@@ -96,10 +102,9 @@ void Receivers::paths_changed(Time now, const Paths& paths) {
 
 void Receivers::lose(Time now, const RelayLoss& loss) {
   if (!ours(loss.dst, Bytes())) return;
-  Losses& losses = losses_[index_of(loss.dst)];
-  if (rounds_.number_at(now) > losses.until_round) losses = {};
-  losses.owed = std::min(losses.owed + loss.bytes, kMaxFlowBytes);
-  losses.until_round = rounds_.number_at(now + kLatestFrame) + (4 * steady_periods(site_));
+  at_relays_.forget_old(rounds_.number_at(now));
+  const std::int64_t round = rounds_.number_at(std::min(loss.at, now));
+  at_relays_.add(loss.dst, round, loss.bytes - dropped_early_.take(loss.dst, round, loss.bytes));
 }
 
 Time Receivers::advance(Time now, UplinkPorts::Stall stall) {
@@ -118,7 +123,7 @@ Time Receivers::advance(Time now, UplinkPorts::Stall stall) {
 }
 
 Queueing Receivers::queueing() const {
-  Queueing queueing;
+  Queueing queueing = of_flows_;
   queueing.add(servers_.waited(), rounds_.length());
   return queueing;
 }
@@ -137,7 +142,7 @@ Receivers::Sink& Receivers::sink(TorId tor) {
   settle_at_ = std::min(settle_at_, rounds_.start_of(round_ + 1));
   auto found = sinks_.find(tor);
   if (found == sinks_.end())
-    found = sinks_.emplace(tor, Sink{{site_, tor, ledger_, timeline_, events_}}).first;
+    found = sinks_.emplace(tor, Sink{{site_, tor, ledger_, timeline_, events_, of_flows_}}).first;
   found->second.busy = true;
   return found->second;
 }
@@ -161,27 +166,71 @@ void Receivers::take(const CircuitFrame& frame) {
   deliver(Path::kCircuit, {.dst = frame.dst, .rounds = frame.rounds, .bytes = frame.bytes - frame.of_flows});
 }
 
+void Receivers::for_each_round(const Cargo& cargo, auto&& take) {
+  cargo.rounds.divide(cargo.bytes, [&](Round label, Bytes bytes) {
+    take(Rounds::number_of(label, round_), Cargo{.dst = cargo.dst, .rounds = {label}, .bytes = bytes});
+  });
+}
+
 void Receivers::take(RotorFrame frame) {
-  if (!ours(frame.to, frame.cargo.bytes)) return;
-  if (frame.to == frame.cargo.dst) {
-    squeeze_rotors(frame.cargo);
-    deliver(frame.relayed ? Path::kRotorRelayed : Path::kRotorDirect, frame.cargo);
-    return;
-  }
+  const Cargo& cargo = frame.cargo;
+  if (!ours(frame.to, cargo.bytes)) return;
   // A first hop takes only slots that are spare, so it crowds nothing out of the downlinks.
-  dispatcher_.relay(frame);
+  if (frame.to != cargo.dst) return dispatcher_.relay(frame);
+  const Path path = frame.relayed ? Path::kRotorRelayed : Path::kRotorDirect;
+  if (cargo.of_flows()) return deliver(path, cargo);
+  if (cargo.lost) return drop(cargo.dst, frame.cargo, cargo.bytes);
+  const std::int64_t first = Rounds::number_of(cargo.rounds.first, round_);
+  const std::int64_t last = first + cargo.rounds.further_rounds();
+  if (!at_relays_.any(cargo.dst, first, last) && !lost_by_spread_.any(cargo.dst, first, last))
+    return take_from_rotors(path, cargo);
+  for_each_round(cargo, [&](std::int64_t round, Cargo part) {
+    drop(part.dst, part, at_relays_.take(part.dst, round, part.bytes));
+    take_from_rotors(path, part);
+  });
+}
+
+void Receivers::take_from_rotors(Path path, Cargo cargo) {
+  const Bytes before = cargo.bytes;
+  if (const Bytes excess = charge(cargo.dst, rotors_, cargo); excess > Bytes()) {
+    const std::int64_t round = Rounds::number_of(cargo.rounds.first, round_);
+    drop(cargo.dst, cargo, excess - lost_by_spread_.take(cargo.dst, round, excess));
+  }
+  drop(cargo.dst, cargo, charge_downlinks(cargo));
+  if (cargo.bytes < before) {
+    for_each_round(
+        {.dst = cargo.dst, .rounds = cargo.rounds, .bytes = before - cargo.bytes},
+        [&](std::int64_t round, const Cargo& part) { dropped_early_.add(part.dst, round, part.bytes); });
+  }
+  deliver(path, cargo);
 }
 
 void Receivers::take(StaticFrame frame) {
-  if (!ours(frame.to, frame.cargo.bytes)) return;
-  if (frame.to == frame.cargo.dst) {
-    squeeze(frame.to, statics_, frame.cargo);
-    if (!frame.cargo.of_flows())
-      drop(frame.to, frame.cargo, with_losses(frame.to, frame.cargo.bytes, charge_downlinks(frame.cargo)));
-    deliver(Path::kStatic, frame.cargo);
+  Cargo& cargo = frame.cargo;
+  if (!ours(frame.to, cargo.bytes)) return;
+  if (frame.to != cargo.dst) return dispatcher_.relay(std::move(frame));
+  if (frame.announced) {
+    for_each_round(cargo, [&](std::int64_t round, Cargo part) {
+      drop(part.dst, part, on_long_routes_.take(part.dst, round, part.bytes));
+      enter(Path::kStatic, part);
+    });
     return;
   }
-  dispatcher_.relay(std::move(frame));
+  squeeze(frame.to, statics_, cargo);
+  if (!cargo.of_flows()) drop(frame.to, cargo, charge_downlinks(cargo));
+  deliver(Path::kStatic, cargo);
+}
+
+// The frame is charged now, and loses what finds no room when it comes.
+void Receivers::take(const RouteNote& note) {
+  Cargo fitting = note.cargo;
+  if (!ours(fitting.dst, Bytes())) return;
+  fitting.bytes -= charge(fitting.dst, statics_, fitting);
+  fitting.bytes -= charge_downlinks(fitting);
+  if (!servers_keep_up_) fitting.bytes -= charge(fitting.dst, servers_, fitting);
+  for_each_round(
+      {.dst = fitting.dst, .rounds = fitting.rounds, .bytes = note.cargo.bytes - fitting.bytes},
+      [&](std::int64_t round, const Cargo& part) { on_long_routes_.add(part.dst, round, part.bytes); });
 }
 
 void Receivers::take(const SpreadFrame& frame) {
@@ -190,19 +239,16 @@ void Receivers::take(const SpreadFrame& frame) {
   Bytes delivered = frame.bytes;
   for (const TorId tor : id_range<TorId>(first_.value, first_.value + dropped_.size())) {
     Cargo part{.dst = tor, .rounds = {frame.round}, .bytes = each};
-    drop(tor, part, with_losses(tor, each, charge_downlinks(part)));
+    const Bytes lost = at_relays_.take(tor, round, each);
+    lost_by_spread_.add(tor, round, lost);
+    drop(tor, part, lost);
+    const Bytes excess = charge_downlinks(part);
+    dropped_early_.add(tor, round, excess);
+    drop(tor, part, excess);
     if (!servers_keep_up_) squeeze(tor, servers_, part);
     delivered -= each - part.bytes;
   }
   timeline_.deliver(round, Path::kRotorDirect, delivered);
-}
-
-void Receivers::squeeze_rotors(Cargo& cargo) {
-  if (cargo.of_flows() || cargo.lost) return squeeze(cargo.dst, rotors_, cargo);
-  Cargo fitting = cargo;
-  fitting.bytes -= charge(cargo.dst, rotors_, cargo);
-  fitting.bytes -= charge_downlinks(fitting);
-  drop(cargo.dst, cargo, with_losses(cargo.dst, cargo.bytes, cargo.bytes - fitting.bytes));
 }
 
 // In a small fabric the link model has had the sources keep back what is too much for a ToR. Spread frames
@@ -210,15 +256,6 @@ void Receivers::squeeze_rotors(Cargo& cargo) {
 Bytes Receivers::charge_downlinks(const Cargo& cargo) {
   const Bytes excess = charge(cargo.dst, downlinks_, cargo);
   return site_.fabric.tors > kMostExactTors ? excess : Bytes();
-}
-
-Bytes Receivers::with_losses(TorId tor, Bytes bytes, Bytes excess) {
-  Losses& losses = losses_[index_of(tor)];
-  if (round_ > losses.until_round) return excess;
-  const Bytes lost = std::max(std::min(losses.owed, bytes), excess - losses.paid);
-  losses.paid += lost - excess;
-  losses.owed = std::max(losses.owed - lost, Bytes());
-  return lost;
 }
 
 void Receivers::squeeze(TorId tor, CapacityBook& book, Cargo& cargo) {
@@ -252,6 +289,10 @@ void Receivers::deliver(Path path, Cargo cargo) {
     return;
   }
   if (!servers_keep_up_) squeeze(cargo.dst, servers_, cargo);
+  enter(path, cargo);
+}
+
+void Receivers::enter(Path path, const Cargo& cargo) {
   cargo.rounds.divide(cargo.bytes, [&](Round label, Bytes part) {
     timeline_.deliver(Rounds::number_of(label, round_), path, part);
   });

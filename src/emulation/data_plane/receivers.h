@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "emulation/data_plane/capacity_book.h"
+#include "emulation/data_plane/dated_losses.h"
 #include "emulation/data_plane/dispatcher.h"
 #include "emulation/data_plane/flow_sink.h"
 #include "emulation/data_plane/note_copies.h"
@@ -22,14 +23,14 @@ class Receivers {
 
   // Takes all but the probes. Our clock is so far ahead of the spine that they came by.
   void arrive(Time now, Duration clock_ahead, Traffic& traffic);
-  // Takes these bytes out of the next rotor frames for that ToR.
+  // Takes these bytes out of that ToR's rotor frames of the same round.
   void lose(Time now, const RelayLoss& loss);
   // Takes the ToRs' downlinks that work from `paths`.
   void paths_changed(Time now, const Paths& paths);
   Time advance(Time now, UplinkPorts::Stall stall);
 
   [[nodiscard]] ByteCounter dropped(TorId tor) const { return dropped_[index_of(tor)]; }
-  // For the links to the servers. The link model counts the waiting for the other links.
+  // For the links to the servers, and for downlinks that flows fill. The link model counts the rest.
   [[nodiscard]] Queueing queueing() const;
   void count_held(ByteCounter& held) const;
 
@@ -48,13 +49,6 @@ class Receivers {
     Taken overdrawn{};             // What came too late for those, and has found no room since.
   };
 
-  // The link model and the book of rotors find the same overloads, which must not be dropped twice.
-  struct Losses {
-    Bytes owed;                    // What the model has found beyond what has been dropped.
-    Bytes paid;                    // What has been dropped beyond what the book has found.
-    std::int64_t until_round = 0;  // When the frames of that time have all come.
-  };
-
   // Drops the bytes if the ToR is not one of ours.
   bool ours(TorId tor, Bytes bytes);
   [[nodiscard]] std::size_t index_of(TorId tor) const { return tor.value - first_.value; }
@@ -65,17 +59,19 @@ class Receivers {
   void take(RotorFrame frame);
   void take(StaticFrame frame);
   void take(const SpreadFrame& frame);
-  void squeeze_rotors(Cargo& cargo);
+  void take(const RouteNote& note);
+  void take_from_rotors(Path path, Cargo cargo);
   // Returns what to drop of bytes that have passed the book of their own kind of downlink, if they have one.
   Bytes charge_downlinks(const Cargo& cargo);
-  // Returns what to drop of `bytes`, where the books have no room for `excess`.
-  Bytes with_losses(TorId tor, Bytes bytes, Bytes excess);
+  // Calls `take(round, part)` for the part of the cargo in each of its rounds.
+  void for_each_round(const Cargo& cargo, auto&& take);
   void drop(TorId tor, Cargo& cargo, Bytes bytes);
   // Returns what the book has no room for.
   Bytes charge(TorId tor, CapacityBook& book, const Cargo& cargo);
   // Cuts `cargo` down to what the book has room for.
   void squeeze(TorId tor, CapacityBook& book, Cargo& cargo);
   void deliver(Path path, Cargo cargo);
+  void enter(Path path, const Cargo& cargo);
   FlowSink::Room room_for_flows(TorId tor, Sink& sink, std::int64_t round) const;
 
   const Site& site_;
@@ -91,12 +87,18 @@ class Receivers {
   Time now_;
   std::int64_t round_ = 0;
   std::vector<ByteCounter> dropped_;
-  std::vector<Losses> losses_;
+  DatedLosses at_relays_;  // That the link model has found.
+  // Rotor frames need not lose again what the books have dropped before the model told of it, and the books
+  // need not drop what spread frames have lost in their place.
+  DatedLosses dropped_early_;
+  DatedLosses lost_by_spread_;
+  DatedLosses on_long_routes_;
   CapacityBook rotors_;
   CapacityBook statics_;
   CapacityBook downlinks_;  // Both kinds. Spread bytes are only here, as they take whichever has room.
   CapacityBook servers_;
   NoteCopies notes_;
+  Queueing of_flows_;
   std::map<TorId, Sink> sinks_;
   Time settle_at_ = kNever;
 };

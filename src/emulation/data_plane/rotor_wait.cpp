@@ -7,6 +7,7 @@ namespace {
 
 // The relays of one slot mostly have their onward slots together, so a few stand for all.
 constexpr std::int64_t kSampledSlots = 8;
+constexpr std::int64_t kMostLinksFollowed = 160;
 
 // When a rotor link that is given `work` at time `from` has sent it. That is at most a slot's worth.
 Time sent_at(const Site& site, Topology::RotorLink link, Time from, Duration work) {
@@ -48,8 +49,28 @@ Duration wait_at_source(const Site& site, std::int64_t slots, std::int64_t load)
   return Duration(mul_div((period - lit).count(), (period - lit).count(), std::max(2 * unused, 1ns).count()));
 }
 
-Duration wait_at_relay(const Site& site, std::int64_t slots) {
-  return (between_slots(site, slots) - site.fabric.rotors.slot) / 2;
+Duration wait_at_relay(const Site& site, TorId src, TorId dst) {
+  const auto spines = site.topology.rotor_spines();
+  const auto slots = static_cast<std::int64_t>(site.topology.rotor_slots());
+  const Duration slot = site.fabric.rotors.slot;
+  const auto others = static_cast<std::int64_t>(site.fabric.tors) - 1;
+  const std::int64_t links = slots * std::ssize(spines);
+  // With many slots, all pairs wait about as long.
+  if (dst == kAllTors || links > kMostLinksFollowed) return (between_slots(site, links / others) - slot) / 2;
+  std::int64_t relays = 0;
+  std::int64_t waits = 0;
+  for (std::int64_t link = 0; slots > 1 && link < links; ++link) {
+    const std::int64_t turn = link % slots;
+    const TorId relay = site.topology.rotor_dst(spines[link / slots], static_cast<std::size_t>(turn), src);
+    if (relay == kNoTor || relay == dst) continue;
+    std::int64_t wait = slots;
+    for (const Topology::RotorLink onward : site.topology.rotor_links(relay, dst))
+      wait = std::min(wait, (onward.slot + slots - turn) % slots);
+    if (wait == slots) continue;
+    ++relays;
+    waits += wait;
+  }
+  return slot * waits / std::max<std::int64_t>(relays, 1);
 }
 
 Duration rotor_wait(const Site& site, TorId src, TorId dst, Bytes size, Time end) {

@@ -15,9 +15,10 @@ Duration rotor_wait(const Site& site, TorId src, TorId dst, Bytes size, Time end
 // Of bytes that come evenly, the part that comes when no rotor can start a packet.
 Bytes while_rotors_are_dark(const Fabric& fabric, Bytes bytes);
 
-// The mean wait for a rotor slot, where each peer has so many in a cycle. The first is for bytes that come
-// evenly and fill `load` thousandths of those slots, and the second for bytes that came in another slot.
+// The mean wait for a rotor slot, where each peer has so many in a cycle, of bytes that come evenly and fill
+// `load` thousandths of those slots.
 Duration wait_at_source(const Site& site, std::int64_t slots, std::int64_t load);
-Duration wait_at_relay(const Site& site, std::int64_t slots);
+// The mean wait of a pair's relayed bytes for their second slot. Outages are left out.
+Duration wait_at_relay(const Site& site, TorId src, TorId dst);
 
 }  // namespace heliostat

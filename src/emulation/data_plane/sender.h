@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -32,7 +33,8 @@ struct SendQueue {
   std::uint8_t static_links =
       0;  // That its routes can fill. 0 unless its flows have sent enough to make it worth finding out.
   std::int32_t rotor_slots = 0;
-  Bytes incoming;  // Still to arrive in this step.
+  std::optional<Duration> relay_wait;  // Once it has used relays.
+  Bytes incoming;                      // Still to arrive in this step.
   Bytes queued;
   std::unique_ptr<PairFlows> flows;  // At the servers.
   std::unique_ptr<FlowBatch> batch;
@@ -168,8 +170,10 @@ class alignas(64) Sender {
   // The level to which `amounts`, one for each queue, must be cut to fit into `room`.
   [[nodiscard]] Bytes queue_level(std::vector<Bytes> amounts, Bytes room) const;
   [[nodiscard]] Bytes cut_to(Bytes level, const SendQueue& queue, Bytes amount) const;
-  void count_slot_waits(Duration span);
   void fit_buffer(Duration span, Bytes sent_direct, Bytes queued);
+
+  // sender_waits.cpp.
+  void count_slot_waits(Duration span);
 
   SenderContext& context_;
   TorId tor_;

@@ -244,33 +244,6 @@ void Sender::carry_out(const Slice& slice) {
                                load(sent[Path::kStatic], context_.paths.static_hops(), uplinks_.statics)});
 }
 
-// Flows wait at their servers, which is no queueing. A stream takes other paths only once as much waits as
-// its direct ones carry in a cycle, so that much stays queued.
-void Sender::count_slot_waits(Duration span) {
-  const Site& site = context_.site;
-  if (uplinks_.reach.peers == 0) return;
-  Bytes relayed;
-  Bytes behind_overflow;
-  Bytes direct;
-  for (const Allotment& allotment : context_.allotments) {
-    EnumArray<Path, Bytes> streams = allotment.sent;
-    relayed += streams[Path::kRotorRelayed];
-    take_dearest(streams, std::max(on_all_paths(streams) - allotment.streams, Bytes()));
-    if (streams[Path::kRotorRelayed] + streams[Path::kStatic] > Bytes()) {
-      behind_overflow += streams[Path::kCircuit] + streams[Path::kRotorDirect];
-    } else {
-      direct += streams[Path::kRotorDirect];
-    }
-  }
-  const std::int64_t slots = uplinks_.reach.slots / uplinks_.reach.peers;
-  const Rate load = (direct / span) + context_.rates->rotor_transit;
-  queueing_.add(direct,
-                wait_at_source(site, slots, load.value * 1000 / std::max(uplinks_.rotor, Rate(1)).value));
-  queueing_.add(direct + (relayed * 2), site.fabric.data_plane.packet / site.fabric.link);
-  queueing_.add(behind_overflow, rotor_cycle(site));
-  queueing_.add(relayed, wait_at_relay(site, slots));
-}
-
 // Spread traffic has a queue for each other ToR.
 Bytes Sender::queue_level(std::vector<Bytes> amounts, Bytes room) const {
   const auto others = static_cast<std::int64_t>(context_.site.fabric.tors) - 1;

@@ -103,6 +103,7 @@ void ExactRotors::sum_up() {
 void ExactRotors::send_all(Demands& demands, Excesses& left) {
   std::ranges::fill(arriving_, 0.0F);
   std::ranges::fill(elastic_, 0.0F);
+  sprayed_.clear();
   headroom_ = std::numeric_limits<float>::max();
   work_ += capacity_.size() * 4;
   for (std::size_t uplink = 0; uplink < links_.size(); ++uplink)
@@ -119,12 +120,14 @@ void ExactRotors::send_all(Demands& demands, Excesses& left) {
           sum_of(uplinks.size(), [&](std::size_t index) { return capacity_[links_.link(uplinks[index])]; });
     }
     for (Excess& queue : left[src]) queue.wanted -= for_statics_.emplace_back(taken_by_statics(src, queue));
-    tor_spare_[src] = all_linked_ ? spray(left[src]) : spray_where_links_lead(src, left[src]);
+    tor_spare_[src] = all_linked_ ? spray(src, left[src]) : spray_where_links_lead(src, left[src]);
     if (!outages_.down(src)) headroom_ = std::min(headroom_, tor_spare_[src]);
     for (std::size_t index = 0; index < for_statics_.size(); ++index)
       left[src][index].wanted += for_statics_[index];
-    std::erase_if(left[src], [](const Excess& queue) { return queue.wanted <= 0; });
   }
+  fit_flows_to_relays();
+  for (std::vector<Excess>& queues : left)
+    std::erase_if(queues, [](const Excess& queue) { return queue.wanted <= 0; });
 }
 
 void ExactRotors::send_direct(TorId src, std::span<PairRates> demands, std::vector<Excess>& left) {
@@ -172,7 +175,7 @@ void ExactRotors::send_spread(TorId src, PairRates& demand, std::vector<Excess>&
 }
 
 // A queue with an excess has filled the link to its own destination, so all links that have room are relays.
-float ExactRotors::spray(std::span<Excess> queues) {
+float ExactRotors::spray(TorId src, std::span<Excess> queues) {
   const float pool = pool_;
   const float level = water_level(queues, &Excess::wanted, pool);
   float spare = pool;
@@ -180,6 +183,8 @@ float ExactRotors::spray(std::span<Excess> queues) {
     if (pool == 0) break;
     const float sent = std::min(queue.wanted, level);
     add_transit(queue, free_, sent / pool);
+    if (queue.demand->elastic && sent > 0 && queue.dst != kAllTors)
+      sprayed_.push_back({src, &queue, sent / pool});
     queue.demand->relayed.sent += sent;
     queue.wanted -= sent;
     spare -= sent;

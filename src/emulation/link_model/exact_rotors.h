@@ -35,7 +35,7 @@ class ExactRotors final : public RotorSolver {
   void send_direct(TorId src, std::span<PairRates> demands, std::vector<Excess>& left);
   void send_spread(TorId src, PairRates& demand, std::vector<Excess>& left);
   // Returns what is left of the uplinks.
-  float spray(std::span<Excess> queues);
+  float spray(TorId src, std::span<Excess> queues);
   void add_transit(const Excess& queue, std::span<const float> rates, float part);
   [[nodiscard]] float taken_by_statics(TorId src, const Excess& queue) const;
   [[nodiscard]] bool takes_statics_at_once(TorId src, const Excess& queue) const {
@@ -44,6 +44,13 @@ class ExactRotors final : public RotorSolver {
   // Returns whether any link loses bytes.
   bool find_losses(Duration span);
   void sum_up();
+
+  // rotor_flows.cpp.
+  void fit_flows_to_relays();
+  // Returns whether any link is offered more than that.
+  bool find_room_for_flows();
+  void cut_flows_to_room();
+  void offer_flows_again();
 
   // sparse_rotors.cpp.
   // Returns what any pair could send besides.
@@ -75,8 +82,9 @@ class ExactRotors final : public RotorSolver {
   std::vector<float> arriving_;  // The transit that follows from it.
   std::vector<float> elastic_;   // The part of that which would wait at its source.
   std::vector<float> errors_;
-  std::vector<float> loss_;  // A share of the rest.
-  std::vector<float> room_;  // For each uplink, what transit leaves. And then none.
+  std::vector<float> loss_;       // A share of the rest.
+  std::vector<float> for_flows_;  // What they may have of it.
+  std::vector<float> room_;       // For each uplink, what transit leaves. And then none.
 
   IdVector<TorId, bool> lossy_;       // By destination.
   IdVector<TorId, bool> queued_for_;  // Whether a relay may have a queue for it.
@@ -87,6 +95,16 @@ class ExactRotors final : public RotorSolver {
   std::vector<float> for_statics_;  // Of its queues.
   std::vector<float> relays_;       // Of its queues too, in a large fabric.
   UplinkTurns turns_;
+  // Flows that take this part of what `room_` has for each uplink of their source.
+  struct Sprayed {
+    TorId src;
+    Excess* queue = nullptr;
+    float part = 0;
+    float refused = 0;
+  };
+  std::vector<Sprayed> sprayed_;  // In order of source.
+  std::vector<float> unused_;     // Of each uplink, once relays have refused flows.
+  std::vector<float> asked_;      // Of each link, by those flows.
   std::size_t work_ = 0;
 
   // How much more any one ToR could send, or be sent, before some link might be full.

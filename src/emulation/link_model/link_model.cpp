@@ -1,6 +1,7 @@
 #include "emulation/link_model/link_model.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/prefetch.h"
 #include "protocol/frame_batcher.h"
@@ -21,6 +22,13 @@ constexpr float kLossSlack = 0.02F;
 constexpr std::int64_t kNanosForEachUnit = 16;
 constexpr Duration kBurst = 400ms;
 constexpr std::size_t kWorkInSlice = 1'000'000;
+
+constexpr float kNearlyFull = 0.98F;
+
+Rate downlinks_of(const Fabric& fabric) {
+  return fabric.rotor_link() * static_cast<std::int64_t>(fabric.rotors.spines) +
+         fabric.link * static_cast<std::int64_t>(fabric.statics.spines);
+}
 
 }  // namespace
 
@@ -139,8 +147,9 @@ void LinkModel::note(TorId src, SourceQueues::Effect effect) {
 
 void LinkModel::pass(Duration span) {
   constexpr std::size_t kWorkForQueue = 16;
-  relay_waiting_ += rotors_->queues().pass(span) + statics_.queues().pass(span);
-  for (const auto& [dst, rate] : rotors_->unshared_losses()) news_.add_loss(dst, rate, span);
+  relay_waiting_ +=
+      rotors_->queues().pass(span) + statics_.queues().pass(span) + (flows_queued_ * in_us(span));
+  for (const auto& [dst, rate] : rotors_->unshared_losses()) news_.add_loss(dst, rate, clock_, clock_ + span);
   scratch_.clear();
   std::size_t queues = 0;
   watched_.drain([&](TorId src) {
@@ -167,7 +176,8 @@ void LinkModel::solve(Duration span) {
     work += rotors_->solve(demands_, span, detailed_, excesses_);
     work += statics_.solve(detailed_.ids(), excesses_, span);
   }
-  uncrowded_ = true;
+  flows_queued_ = any_flows_ ? find_flows_queued() : 0;
+  uncrowded_ = flows_queued_ == 0;
   for (const TorId src : detailed_.ids()) {
     uncrowded_ &= sources_[src].solved(rotors_->exact());
     if (sources_[src].crowded()) watched_.add(src);
@@ -231,8 +241,7 @@ bool LinkModel::redivide(bool first) {
 // A receiver lets its sources' flows share what streams leave of its downlinks.
 void LinkModel::limit_flows_to_receivers() {
   const Fabric& fabric = site_.fabric;
-  const Rate downlinks = fabric.rotor_link() * static_cast<std::int64_t>(fabric.rotors.spines) +
-                         fabric.link * static_cast<std::int64_t>(fabric.statics.spines);
+  const Rate downlinks = downlinks_of(fabric);
   std::vector<PairRates*> flows;
   for (const TorId src : detailed_.ids()) {
     for (PairRates& demand : demands_[src]) {
@@ -248,6 +257,39 @@ void LinkModel::limit_flows_to_receivers() {
     for (PairRates* demand : together) demand->wanted = std::min(demand->wanted, level);
     first += std::ssize(together);
   }
+}
+
+// Flows yield to a relay only once a slot's worth waits there, so that much stays at each link that is too
+// small for them. A receiver that several sources fill counts its links itself.
+double LinkModel::find_flows_queued() const {
+  const Fabric& fabric = site_.fabric;
+  struct Receiver {
+    float rate = 0;
+    int sources = 0;
+  };
+  std::map<TorId, Receiver> receivers;
+  for (const TorId src : detailed_.ids()) {
+    for (const PairRates& demand : demands_[src]) {
+      if (!demand.elastic || demand.dst == kAllTors || demand.wanted == 0) continue;
+      receivers[demand.dst].rate += demand.sent();
+      ++receivers[demand.dst].sources;
+    }
+  }
+  const double at_static = in_bits(fabric.link * fabric.rotors.slot);
+  const auto is_full = [&](TorId dst) {
+    const auto found = receivers.find(dst);
+    return found != receivers.end() && found->second.sources > 1 &&
+           found->second.rate + rotors_->streams_to(dst) >= in_mbps(downlinks_of(fabric)) * kNearlyFull;
+  };
+  double bits = 0;
+  for (const TorId dst : receivers | std::views::keys)
+    bits += is_full(dst) ? 0 : rotors_->flows_queued()[dst];
+  for (const std::size_t link : statics_.full_of_flows()) {
+    const TorId to =
+        site_.topology.static_dst(SpineId(link % fabric.statics.spines), TorId(link / fabric.statics.spines));
+    if (!is_full(to)) bits += at_static;
+  }
+  return bits;
 }
 
 }  // namespace heliostat

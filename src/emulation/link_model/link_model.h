@@ -58,6 +58,7 @@ class LinkModel {
   bool losses_change_within(Duration span);
   bool redivide(bool first);
   void limit_flows_to_receivers();
+  [[nodiscard]] double find_flows_queued() const;
   void spend(std::size_t work);
 
   const Site& site_;
@@ -80,6 +81,7 @@ class LinkModel {
   Time paid_until_ = kLongAgo;  // The work so far, at the pace that is allowed.
   std::size_t work_in_slice_ = 0;
   double relay_waiting_ = 0;  // In bits times microseconds.
+  double flows_queued_ = 0;   // In bits, at relays, in the last solution.
   bool any_flows_ = false;    // In the last solution.
   bool changed_ = false;      // Since the last solution.
   bool uncrowded_ = false;    // In it, the rotors carried everything.

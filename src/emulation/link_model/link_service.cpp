@@ -134,6 +134,7 @@ void LinkService::answer_hosts(const Answer& answer) {
     news.refused = std::exchange(host.refused, 0);
     news.until = host.answered_until = host.clock.to_peer(known);
     for (TorRates& rates : news.rates) rates.from = host.clock.to_peer(rates.from);
+    for (RelayLoss& loss : news.losses) loss.at = host.clock.to_peer(loss.at);
     answer(id, std::move(news));
   }
 }

@@ -27,7 +27,7 @@ RateNews::RateNews(const Site& site)
       shares_(site.fabric.tors),
       in_solution_(site.fabric.tors),
       changed_(site.fabric.tors),
-      lost_(site.fabric.tors),
+      last_loss_(site.fabric.tors),
       drafts_(site.layout.hosts) {}
 
 std::size_t RateNews::add_solution(Time from, const RotorSolver& rotors, const StaticSolver& statics,
@@ -115,11 +115,22 @@ bool RateNews::alike(const std::vector<PairShare>& told, const std::vector<PairS
   });
 }
 
-void RateNews::add_loss(TorId dst, float rate, Duration span) {
-  const Bytes bytes = Rate(rounded_down(std::min(rate, in_mbps(kMostLoad)))) * span;
-  if (bytes == Bytes()) return;
-  if (lost_[dst] == Bytes()) drafts_[site_.layout.host_of(dst)].losses.push_back({dst});
-  lost_[dst] += bytes;
+void RateNews::add_loss(TorId dst, float rate, Time from, Time until) {
+  const Duration period = site_.fabric.data_plane.frame_period;
+  std::vector<RelayLoss>& losses = drafts_[site_.layout.host_of(dst)].losses;
+  for (Time end; from < until; from = end) {
+    const Time period_end = next_multiple(from, period);
+    end = std::min(period_end, until);
+    const Bytes bytes = Rate(rounded_down(std::min(rate, in_mbps(kMostLoad)))) * (end - from);
+    if (bytes == Bytes()) continue;
+    const Time at = period_end - (period / 2);
+    std::size_t& place = last_loss_[dst];
+    if (place >= losses.size() || losses[place].dst != dst || losses[place].at != at) {
+      place = losses.size();
+      losses.push_back({dst, Bytes(), at});
+    }
+    losses[place].bytes += bytes;
+  }
 }
 
 // Transit that cannot be makes the next solution tell of each ToR.
@@ -127,9 +138,6 @@ void RateNews::forget(HostId host) {
   for (const TorId tor : site_.layout.tors_of(host)) rotor_transit_[tor] = -in_mbps(kMostLoad);
 }
 
-LoadAnswer RateNews::take(HostId host) {
-  for (RelayLoss& loss : drafts_[host].losses) loss.bytes = std::exchange(lost_[loss.dst], {});
-  return std::exchange(drafts_[host], {});
-}
+LoadAnswer RateNews::take(HostId host) { return std::exchange(drafts_[host], {}); }
 
 }  // namespace heliostat

@@ -21,7 +21,7 @@ class RateNews {
   // Returns a measure of the work.
   std::size_t add_solution(Time from, const RotorSolver& rotors, const StaticSolver& statics,
                            std::span<const TorId> detailed, const IdVector<TorId, SourceQueues>& sources);
-  void add_loss(TorId dst, float rate, Duration span);
+  void add_loss(TorId dst, float rate, Time from, Time until);
   // In bits, as its sender has been told.
   [[nodiscard]] float transit_queued(TorId tor) const { return queued_[tor]; }
   // The host knows no rates.
@@ -43,7 +43,7 @@ class RateNews {
   IdVector<TorId, bool> in_solution_;
   WorkList<TorId> changed_;
   std::vector<PairShare> scratch_;
-  IdVector<TorId, Bytes> lost_;
+  IdVector<TorId, std::size_t> last_loss_;  // Its place in the draft, if that has one.
   IdVector<HostId, LoadAnswer> drafts_;
 };
 

@@ -52,6 +52,8 @@ class RotorSolver {
   [[nodiscard]] const IdVector<TorId, float>& spare() const { return tor_spare_; }
   // In bits, the transit that waits at each ToR.
   [[nodiscard]] const IdVector<TorId, float>& queued() const { return tor_queued_; }
+  // By destination, the bits of flows that stay queued at relays which have refused more.
+  [[nodiscard]] const IdVector<TorId, float>& flows_queued() const { return flows_queued_; }
   // By destination, the rates that relays drop and no demand is charged with.
   [[nodiscard]] const auto& unshared_losses() const { return unshared_losses_; }
 
@@ -61,6 +63,7 @@ class RotorSolver {
         tor_transit_(fabric.tors),
         tor_spare_(fabric.tors),
         tor_queued_(fabric.tors),
+        flows_queued_(fabric.tors),
         streams_to_(fabric.tors) {}
 
   virtual void note_offer(TorId src, TorId dst, bool elastic, float from, float to) = 0;
@@ -69,6 +72,7 @@ class RotorSolver {
   IdVector<TorId, float> tor_transit_;
   IdVector<TorId, float> tor_spare_;
   IdVector<TorId, float> tor_queued_;
+  IdVector<TorId, float> flows_queued_;
   std::vector<std::pair<TorId, float>> unshared_losses_;
 
  private:

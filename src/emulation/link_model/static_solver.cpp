@@ -26,6 +26,7 @@ std::size_t StaticSolver::solve(std::span<const TorId> tors, const Excesses& exc
   const std::vector<StaticRoutes::Link> last_links = routes_.in_fabric();
   std::erase_if(with_queues_, [&](std::size_t link) { return !relay_queues_.holds_any(link); });
   const std::size_t layout_work = routes_.lay_out(tors, excesses, with_queues_);
+  full_of_flows_.clear();
   if (was_idle && routes_.in_fabric().empty()) return 0;
   work_ = 0;
   start_from_last_solution();
@@ -69,6 +70,8 @@ void StaticSolver::sum_up() {
     const std::size_t in_fabric = routes_.in_fabric()[link];
     last_transit_[2 * in_fabric] = transit_[link];
     last_transit_[(2 * in_fabric) + 1] = transit_[links_ + link];
+    if (transit_[links_ + link] > 0 && passing_[links_ + link] < 1)
+      full_of_flows_.push_back(routes_.in_fabric()[link]);
     float& total = tor_transit_[TorId(in_fabric / spines_)];
     total = std::max(total + carried(link) - on_others, 0.0F);
   }

@@ -27,6 +27,8 @@ class StaticSolver {
 
   // On all of each ToR's uplinks.
   [[nodiscard]] const IdVector<TorId, float>& transit() const { return tor_transit_; }
+  // The links that have refused flows, each as its ToR times the number of spines, plus its spine.
+  [[nodiscard]] const std::vector<StaticRoutes::Link>& full_of_flows() const { return full_of_flows_; }
   // In bits, the transit that waits at each ToR.
   [[nodiscard]] const IdVector<TorId, float>& queued() const { return tor_queued_; }
 
@@ -60,6 +62,7 @@ class StaticSolver {
   RelayQueues relay_queues_;  // By link of the fabric.
   std::vector<float> last_transit_;
   std::vector<StaticRoutes::Link> with_queues_;
+  std::vector<StaticRoutes::Link> full_of_flows_;
   IdVector<TorId, float> tor_transit_;
   IdVector<TorId, float> tor_queued_;
 

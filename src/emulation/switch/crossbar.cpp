@@ -44,6 +44,8 @@ void Crossbar::forward(HostId from, Traffic traffic) {
     batcher_[layout.host_of(note.dst)].flow_notes.push_back(std::move(note));
   for (const CircuitNote& note : traffic.circuit_notes)
     batcher_[layout.host_of(note.dst)].circuit_notes.push_back(note);
+  for (const RouteNote& note : traffic.route_notes)
+    batcher_[layout.host_of(note.cargo.dst)].route_notes.push_back(note);
   for (Probe& probe : traffic.probes) pass(from, std::move(probe));
   for (LoadReport& report : traffic.load_reports) {
     if (!solver_) solver_ = std::make_unique<LinkService>(site_);
