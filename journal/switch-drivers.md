@@ -88,8 +88,8 @@ process until contact, mean of 8 on a loaded machine:
 | Pauses up to 5 s | 2,066 ms | 998 ms |
 | Up to 0.5 s | 411 ms | 147 ms |
 
-Keepalives go out after 2 s of silence. SONiC drops a client after three pings within 20 s of each other with no answer from it in between, which
-only a Set that hangs for 6 s brings about. That counts as a connection that breaks under a Set.
+Keepalives go out after half of `timeout_ms` of silence, and at least 2 s. SONiC drops a client after three pings within 20 s of each other with no answer from it
+in between, which only a Set that is overdue brings about. That counts as a connection that breaks under a Set. A fixed 2 s was bug 265.
 
 ## What a move costs
 

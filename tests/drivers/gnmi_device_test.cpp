@@ -4,8 +4,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <condition_variable>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/random.h"
@@ -29,7 +31,13 @@ struct Mishaps {
   std::atomic<int> gets_not_found = 0;  // The next so many.
   std::atomic<int> connections = 0;
   std::atomic<GnmiError::Code> breaks_with = GnmiError::Code::kUnavailable;
-  std::atomic<bool> connection_breaks = false;  // Under the next such Set, which the device still has.
+  std::atomic<bool> connection_breaks = false;       // Under the next such Set, which the device still has.
+  std::atomic<bool> port_pulled = false;             // The state lacks 1A, and no subscription is told so.
+  std::atomic<bool> strict_deletes = false;          // Deleting what is not there is "not found".
+  std::atomic<std::size_t> most_entries = SIZE_MAX;  // In a Set. One with more gets `too_large`.
+  GnmiError too_large;
+  std::atomic<std::uint64_t> election_high = 0;  // Of the last Set.
+  std::atomic<std::uint64_t> election_low = 0;
 };
 
 class WorkThread {
@@ -75,7 +83,8 @@ class SharedTarget final : public GnmiTarget {
     GnmiSubscription named = request;
     named.connection = name_;
     stream->inner = target_.subscribe(
-        named, patience, [=, this, &thread = stream->thread, number = mishaps_.streams++](const auto& news) {
+        named, patience, [=, this, &thread = stream->thread, number = mishaps_.streams++](auto news) {
+          if (news && mishaps_.port_pulled) hide_port(*news);
           if (number >= mishaps_.stalled_streams) thread.post([=] { each(news); });
         });
     return stream;
@@ -87,7 +96,28 @@ class SharedTarget final : public GnmiTarget {
     std::unique_ptr<GnmiStream> inner;
   };
 
+  static void hide_port(GnmiNotification& news) {
+    for (GnmiUpdate& update : news.updates) {
+      boost::replace_all(update.path, "/1A", "/xx");
+      boost::replace_all(update.value, R"("1A")", R"("xx")");
+    }
+  }
+
+  bool deletes_nothing(const std::string& path) {
+    const std::size_t id = path.rfind('=') + 1;
+    const GnmiNotification table = *target_.get({}, path.substr(0, path.rfind('/')), {});
+    return !table.updates.at(0).value.contains('"' + path.substr(id, path.size() - id - 1) + '"');
+  }
+
   GnmiResult<GnmiTime> carry(const GnmiSet& request, const GnmiPatience& patience) {
+    mishaps_.election_high = request.election.value_or(ElectionId()).high;
+    mishaps_.election_low = request.election.value_or(ElectionId()).low;
+    if (request.deletes.size() + request.updates.size() > mishaps_.most_entries)
+      return std::unexpected(mishaps_.too_large);
+    for (const std::string& path : request.deletes) {
+      if (mishaps_.strict_deletes && deletes_nothing(path))
+        return std::unexpected(GnmiError{GnmiError::Code::kNotFound, "no such entry"});
+    }
     if (request.updates.empty() || request.updates[0].path.ends_with("label"))
       return target_.set(request, patience);
     ++mishaps_.sets_begun;
@@ -151,6 +181,25 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
     driver.apply({}, kOld, {&kMoved, 1});
     while (mishaps_.sets_begun == before) std::this_thread::sleep_for(1ms);
     std::this_thread::sleep_for(10ms);
+  }
+  // As at the device's console, which deposes no agent. Ports are named as if all eight were cabled.
+  void meddle(const ConfigChanges& changes) {
+    const DeviceSettings whole{.cabling = straight_cabling(8)};
+    GnmiSet set = make_ocs_codec(whole)->write(changes);
+    set.election = {mishaps_.election_high, mishaps_.election_low};
+    ASSERT_TRUE(device_->set(set, {}));
+  }
+  void cable_half() {
+    fabric_.tors = 4;
+    settings_.cabling = straight_cabling(fabric_.tors);
+  }
+  // With no loss of contact, and no port blamed.
+  static void expect_to_light(SwitchDriver& driver, PortSetting circuit, Authority authority = kOld) {
+    driver.apply({}, authority, {&circuit, 1});
+    const DeviceNews last = await(driver, [](const DeviceNews& news) {
+      return news.lost || (news.failed && !news.failed->empty()) || has_reports(news);
+    });
+    EXPECT_THAT(last.ports, ElementsAre(PortReport{circuit.src, true})) << testing::PrintToString(last.notes);
   }
   // Whether its next contact waits for earlier Sets.
   static bool waits(SwitchDriver& driver) {
@@ -289,6 +338,89 @@ TEST_F(DriverAndDevice, AReceiverIsTakenFromAPortThatIsNoLongerCabled) {
   settings_.cabling[kCircuit.src].a = "8A";
   claim_and_light(kNew);
   EXPECT_EQ(forwarded().back(), (Path{TorId(7), kCircuit.dst}));
+}
+
+TEST_F(DriverAndDevice, AReceiverIsTakenFromASparePortThatGotItDuringTheContact) {
+  power_on();
+  cable_half();
+  const auto driver = claim_and_light(kOld);
+  for (const bool no_get : {false, true}) {
+    mishaps_.no_get = no_get;
+    const TorId dst(no_get ? 2 : 3);
+    meddle({.connect = {{TorId(7), dst}}});
+    while (!std::ranges::count(forwarded(), Path{TorId(7), dst})) std::this_thread::sleep_for(1ms);
+    expect_to_light(*driver, {kCircuit.src, dst});
+  }
+}
+
+TEST_F(DriverAndDevice, ACrossConnectThatSomeoneElseHasRemovedIsNotDeletedForEver) {
+  power_on();
+  const auto driver = claim_and_light(kOld);
+  mishaps_.strict_deletes = true;
+  meddle({.disconnect = {{kCircuit.src, Peer{kCircuit.dst}}}});
+  await(*driver, has_reports);
+  expect_to_light(*driver, kCircuit);
+}
+
+TEST_F(DriverAndDevice, NorIsOneFromASparePort) {
+  power_on();
+  claim_and_light(kOld);
+  meddle({.connect = {{TorId(7), kMoved.dst}}});
+  cable_half();
+  const auto driver = claim(kNew);
+  await(*driver, has_contents);
+  mishaps_.strict_deletes = true;
+  meddle({.disconnect = {{TorId(7), Peer{kMoved.dst}}}});
+  expect_to_light(*driver, kMoved, kNew);
+}
+
+TEST_F(DriverAndDevice, ASenderIsTakenFromASparePort) {
+  power_on();
+  claim_and_light(kOld);
+  meddle({.connect = {{TorId(2), TorId(7)}}});
+  cable_half();
+  const auto driver = claim(kNew);
+  await(*driver, has_contents);
+  expect_to_light(*driver, {TorId(2), TorId(3)}, kNew);
+}
+
+TEST_F(DriverAndDevice, APortThatGoesIsNoticedWhileOthersMove) {
+  power_on();
+  const auto driver = claim_and_light(kOld);
+  mishaps_.port_pulled = true;
+  int moves = 0;
+  const DeviceNews last = await(*driver, [&](const DeviceNews& news) {
+    if (moves == 0 || has_reports(news))
+      driver->apply({}, kOld, std::array{PortSetting{TorId(2), TorId(3 + (moves++ % 2))}});
+    return news.lost || news.failed;
+  });
+  EXPECT_THAT(last.failed, testing::Optional(ElementsAre(SwitchPort{kCircuit.src, false})));
+}
+
+TEST_F(DriverAndDevice, ADeviceThatTakesOnlySmallSetsGetsEveryCircuit) {
+  settings_.timeout = 500ms;
+  mishaps_.most_entries = 4;
+  for (const bool says_why : {true, false}) {
+    power_on();
+    mishaps_.too_large = {GnmiError::Code::kResourceExhausted,
+                          says_why ? "grpc: received message larger than max (5 vs. 4)" : "no"};
+    const auto driver = claim(kOld);
+    std::set<TorId> lit;
+    await(*driver, [&](const DeviceNews& news) {
+      EXPECT_FALSE(says_why && news.lost);
+      for (const PortReport report : news.ports) lit.insert(report.src);
+      if (!news.contents) return lit.size() == fabric_.tors;
+      for (const PortSetting& held : *news.contents) {
+        if (!held.blocked) lit.insert(held.src);
+      }
+      std::vector<PortSetting> batch;
+      for (std::size_t src = 0; src < fabric_.tors; ++src) {
+        if (!lit.contains(TorId(src))) batch.push_back({TorId(src), TorId((src + 1) % fabric_.tors)});
+      }
+      driver->apply({}, kOld, batch);
+      return batch.empty();
+    });
+  }
 }
 
 TEST_F(DriverAndDevice, APortThatTheDeviceRefusesOrLacksCostsOnlyItsOwnCircuit) {

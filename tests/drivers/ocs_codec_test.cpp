@@ -42,6 +42,19 @@ TEST_F(OcsCodecTest, SpeaksAsSonicExpects) {
                              R"("sonic-ocs:a_side":"1A","sonic-ocs:b_side":"2B"}]})"}));
 }
 
+TEST_F(OcsCodecTest, KnowsOtherPeoplesCrossConnectsByTheirOwnNames) {
+  const GnmiNotification table{
+      .updates = {{"/", R"([{"cross_connect_id":"uplink","a_side":"1A","b_side":"2B"},
+      {"cross_connect_id":"test","a_side":"17A","b_side":"1B"},
+      {"cross_connect_id":"3A-17B","a_side":"3A","b_side":"17B"}])"}}};
+  const std::string list = "/sonic-ocs:sonic-ocs/OCS_CROSS_CONNECT/OCS_CROSS_CONNECT_LIST";
+  EXPECT_THAT(*codec()->read_config(table, {}, DeviceState(3)),
+              ElementsAre(PortConfig{.peer = {TorId(1)},
+                                     .path = list + "[cross_connect_id=uplink]",
+                                     .fed_by = list + "[cross_connect_id=test]"},
+                          PortConfig{}, PortConfig{.peer = {.uncabled = "17B"}}));
+}
+
 TEST_F(OcsCodecTest, FindsAStatusInAnyBranchAboveIt) {
   const auto expect_tuned = [&](const std::string& path, const std::string& value) {
     EXPECT_THAT(read({.updates = {{path, value}}}).statuses, ElementsAre(Pair(kPort, PortStatus::kTuned)))

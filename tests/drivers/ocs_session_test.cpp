@@ -228,6 +228,7 @@ TEST_F(Session, ARefusedSetIsTriedInHalvesUntilThePortAtFaultIsAlone) {
   EXPECT_FALSE(answer(true));
   EXPECT_EQ(sent(), "+2>3");
   EXPECT_EQ(answer(true), TorId(2));
+  ASSERT_TRUE(session_->judge_suspects(now_, std::array{TorId(2)}, config_));
   EXPECT_THAT(*poll().failed, ElementsAre(SwitchPort{TorId(2), false}));
   EXPECT_EQ(sent(), "+3>1");
   answer(false);
@@ -238,6 +239,30 @@ TEST_F(Session, ARefusedSetIsTriedInHalvesUntilThePortAtFaultIsAlone) {
   ASSERT_TRUE(session_->take(now_, {}));
   EXPECT_THAT(*poll().failed, IsEmpty());
   EXPECT_EQ(sent(), "+2>3");
+}
+
+TEST_F(Session, ACrossConnectWithAnotherNameIsDeletedByThatName) {
+  config_[kSrc] = {.peer = {TorId(1)}, .blocked = false, .path = "/theirs"};
+  state_[kSrc] = {{TorId(1)}, kTuned, kDark};
+  start();
+  session_->apply(std::array{PortSetting{kSrc, TorId(2)}});
+  const ConfigChanges changes = session_->next_set(now_);
+  EXPECT_THAT(changes.evict, ElementsAre("/theirs"));
+  EXPECT_THAT(changes.disconnect, IsEmpty());
+  say(kDark, 2);
+  EXPECT_EQ(set(kNone), "-0>2");
+}
+
+TEST_F(Session, ASetHasNoMorePortsThanFitInAMessage) {
+  settings_.most_in_set = 1;
+  start();
+  session_->apply(std::array{PortSetting{kSrc, TorId(1)}, PortSetting{TorId(1), TorId(2)},
+                             PortSetting{TorId(2), TorId(3)}});
+  for (const char* next : {"+0>1", "+1>2", "+2>3"}) {
+    EXPECT_EQ(sent(), next);
+    session_->set_sent(now_);
+    session_->set_done(now_);
+  }
 }
 
 TEST_F(Session, APortThatNeverGoesDarkEndsIt) {

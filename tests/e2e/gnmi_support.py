@@ -79,6 +79,7 @@ class Relay:
         self.connections = 0
         self.cut = 0
         self.swallowed = b""
+        self.set_takes_s = 0  # If it makes a circuit. Pings pass meanwhile.
         threading.Thread(target=self.accept, daemon=True).start()
 
     def cut_power(self):
@@ -106,5 +107,18 @@ class Relay:
                     return
                 if number <= self.cut:
                     self.swallowed += data
+                elif end is client and self.set_takes_s and b"a_side" in data:
+                    self.hold_data(data, server)
                 else:
                     (server if end is client else client).sendall(data)
+
+    def hold_data(self, frames, server):
+        held = b""
+        while frames:
+            end = 9 + int.from_bytes(frames[:3], "big")
+            if frames[3] == 0:  # DATA, in HTTP/2.
+                held += frames[:end]
+            else:
+                server.sendall(frames[:end])
+            frames = frames[end:]
+        threading.Timer(self.set_takes_s, server.sendall, [held]).start()

@@ -146,6 +146,18 @@ def test_keepalives_end_a_connection_whose_device_has_lost_power(rig, device, re
     assert bytes.fromhex("000008060000000000") in relay.swallowed, "no PING frame of HTTP/2 was sent"
 
 
+def test_a_slow_set_draws_no_more_pings_than_a_server_bears(rig, device, relay):
+    device.start()
+    write_devices(rig.folder, relay, "timeout_ms = 60000")
+    restart_agent(rig)
+    wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 1)
+    rig.healthy()
+    relay.set_takes_s = 11
+    connections = relay.connections
+    rig.heliostat("schedule", "pin", SPINE, 0, 1, "--timeout", 50)
+    assert rig.circuits("lit") == {(SPINE, 0, 1)} and relay.connections == connections
+
+
 def test_the_device_answers_capabilities_and_get_and_echoes_the_target(device, tmp_path):
     write_inputs(tmp_path, 1)
     device.start("--habit", "needs-target", "--failed-port", "2A")

@@ -8,7 +8,11 @@ namespace heliostat {
 
 bool is_refusal(const GnmiError& error) {
   using enum GnmiError::Code;
-  return error.code == kInvalidArgument || error.code == kNotFound || error.code == kUnimplemented;
+  // That code may also mean that the answer was too large. These are the words of gRPC for C++ and for Go.
+  if (error.code == kResourceExhausted) return error.message.contains("eceived message larger than max");
+  return std::ranges::count(std::array{kInvalidArgument, kNotFound, kAlreadyExists, kFailedPrecondition,
+                                       kOutOfRange, kUnimplemented},
+                            error.code) > 0;
 }
 
 bool is_answer(const GnmiError& error) {
@@ -23,7 +27,7 @@ bool pause(const std::stop_token& stop, Duration span) {
 }
 
 FirstValues::FirstValues(const DeviceReader& reader)
-    : codec_(reader.codec), state_(reader.device.cabling.size()) {}
+    : codec_(reader.codec), state_(reader.device.cabling.size()), fed_by_(state_.size()) {}
 
 Result<> FirstValues::take(const GnmiResult<GnmiNotification>& notification) {
   complete_ = !notification || notification->synced;
@@ -33,10 +37,25 @@ Result<> FirstValues::take(const GnmiResult<GnmiNotification>& notification) {
   const StateChanges changes = HELIO_TRY(codec_.read_state(*notification));
   if (changes.all_gone) state_.assign(state_.size(), {});
   update_state(state_, changes);
+  for (const auto& [dst, path] : changes.feeders) fed_by_[dst] = path;
   return {};
 }
 
-Result<DeviceState> DeviceReader::state() const {
+DeviceConfig FirstValues::implied_config() const {
+  DeviceConfig config;
+  for (const TorId tor : state_.ids()) config.push_back({.peer = state_[tor].peer, .fed_by = fed_by_[tor]});
+  return config;
+}
+
+Result<DeviceState> DeviceReader::state() const { return HELIO_TRY(first_values()).state(); }
+
+Result<DeviceConfig> DeviceReader::config_or_implied() const {
+  const FirstValues shown = HELIO_TRY(first_values());
+  std::optional<DeviceConfig> given = HELIO_TRY(config(shown.state()));
+  return given ? *std::move(given) : shown.implied_config();
+}
+
+Result<FirstValues> DeviceReader::first_values() const {
   FirstValues values(*this);
   std::promise<Result<>> outcome;
   bool ended = false;
@@ -48,7 +67,7 @@ Result<DeviceState> DeviceReader::state() const {
         if (ended) outcome.set_value(taken);
       });
   HELIO_TRY(outcome.get_future().get());
-  return values.state();
+  return values;
 }
 
 // SONiC says "not found" of a label that is not set, and of any Get that fails. Its table tells which.

@@ -10,6 +10,8 @@ struct DeviceLabel {
   bool certain = true;  // If not, the device may have no label, or may have failed to read it.
 };
 
+class FirstValues;
+
 struct DeviceReader {
   GnmiTarget& target;
   const OcsCodec& codec;
@@ -19,10 +21,12 @@ struct DeviceReader {
   // Empty if the device does not give it.
   [[nodiscard]] Result<std::optional<DeviceLabel>> label() const;
   // Through a subscription of its own.
+  [[nodiscard]] Result<FirstValues> first_values() const;
   [[nodiscard]] Result<DeviceState> state() const;
   // The state trails the configuration, so only this shows what the last Sets have done. Empty if the device
   // does not give it.
   [[nodiscard]] Result<std::optional<DeviceConfig>> config(const DeviceState& state) const;
+  [[nodiscard]] Result<DeviceConfig> config_or_implied() const;
 };
 
 // Gathers what a new subscription says, until it has given every value.
@@ -34,10 +38,13 @@ class FirstValues {
   Result<> take(const GnmiResult<GnmiNotification>& notification);
   [[nodiscard]] bool complete() const { return complete_; }
   [[nodiscard]] const DeviceState& state() const { return state_; }
+  // For a device that does not give its configuration.
+  [[nodiscard]] DeviceConfig implied_config() const;
 
  private:
   const OcsCodec& codec_;
   DeviceState state_;
+  IdVector<TorId, std::string> fed_by_;
   bool complete_ = false;
 };
 

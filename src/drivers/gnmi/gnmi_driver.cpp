@@ -6,6 +6,7 @@
 
 #include "drivers/gnmi/device_claim.h"
 #include "drivers/gnmi/ocs_session.h"
+#include "drivers/gnmi/state_audit.h"
 #include "protocol/generation.h"
 #include "runtime/system/clock.h"
 
@@ -30,20 +31,6 @@ ElectionId rank(Authority authority, std::uint32_t contact) {
   return {generation << 32U | authority.admitted.value >> 32U, authority.admitted.value << 32U | contact};
 }
 
-StateChanges ports_gone(const DeviceState& before, const DeviceState& after) {
-  const auto went = [](PortStatus was, PortStatus is) { return was != is && is == PortStatus::kAbsent; };
-  StateChanges changes;
-  for (const TorId tor : after.ids()) {
-    if (went(before[tor].status, after[tor].status)) {
-      changes.peers.emplace_back(tor, Peer());
-      changes.statuses.emplace_back(SwitchPort{tor, false}, PortStatus::kAbsent);
-    }
-    if (went(before[tor].receive_status, after[tor].receive_status))
-      changes.statuses.emplace_back(SwitchPort{tor, true}, PortStatus::kAbsent);
-  }
-  return changes;
-}
-
 class GnmiDriver final : public SwitchDriver {
  public:
   GnmiDriver(DeviceSettings device, const Fabric& fabric, ConnectToDevice connect, std::function<void()> wake)
@@ -51,7 +38,8 @@ class GnmiDriver final : public SwitchDriver {
         settings_{.can_block = !device_.model.block_path.empty(),
                   .dark = fabric.demand_aware.reconfiguration + fabric.demand_aware.move_jitter,
                   .grace = fabric.control.stuck_after,
-                  .patience = device_.timeout + kTimeToReport + (2 * fabric.demand_aware.longest_dark())},
+                  .patience = device_.timeout + kTimeToReport + (2 * fabric.demand_aware.longest_dark()),
+                  .most_in_set = codec_->most_ports_in_set()},
         connect_(std::move(connect)),
         wake_(std::move(wake)),
         keeper_([this](const std::stop_token& stop) { keep_contact(stop); }) {}
@@ -148,28 +136,24 @@ class GnmiDriver final : public SwitchDriver {
       if (first.complete()) {
         holds(listen(notification));
       } else if (holds(first.take(notification)) && first.complete()) {
-        open_session(reader, config, first.state());
+        open_session(reader, config ? *config : first.implied_config(), first.state());
       }
     });
     Lock lock(mutex_);
     if (!keeper_wakes_.wait_for(lock, reader.stop, device_.timeout, [&] { return session_ != nullptr; }))
       end_contact(failed("it has not sent the state of its ports").error());
     lock.unlock();
-    holds(audit(auditor));
+    holds(watch(auditor));
     return failed("stopped");
   }
 
-  void open_session(const DeviceReader& reader, std::optional<DeviceConfig> config,
-                    const DeviceState& state) {
-    if (!config) {
-      config.emplace();
-      for (const PortState& port : state) config->push_back({port.peer});
-    }
+  void open_session(const DeviceReader& reader, const DeviceConfig& config, const DeviceState& state) {
     const Lock lock(mutex_);
     if (reader.stop.stop_requested()) return;
     target_ = &reader.target;
     trouble_.clear();
-    session_ = std::make_unique<OcsSession>(settings_, *config, state);
+    session_ = std::make_unique<OcsSession>(settings_, config, state, std::exchange(first_set_, SIZE_MAX));
+    audit_ = StateAudit(state.size(), settings_.patience);
     note(fmt::format("is in contact with the device at {}", device_.address));
     keeper_wakes_.notify_one();
   }
@@ -178,8 +162,8 @@ class GnmiDriver final : public SwitchDriver {
     if (!notification) return failed("{}", notification.error().message);
     const StateChanges changes = HELIO_TRY(codec_->read_state(*notification));
     Lock lock(mutex_);
-    ++notifications_;
     if (!session_) return {};
+    audit_.hear(changes);
     HELIO_TRY(session_->take(clock_now(), changes));
     follow_up(lock);
     return {};
@@ -217,8 +201,10 @@ class GnmiDriver final : public SwitchDriver {
   void take_answer(bool writes, const GnmiResult<GnmiTime>& done) {
     Lock lock(mutex_);
     if (session_ && writes && !done && is_refusal(done.error())) {
-      if (const std::optional<TorId> src = session_->set_refused(clock_now()))
+      if (const std::optional<TorId> src = session_->set_refused(clock_now())) {
         note(fmt::format("the device refuses to change the port of ToR {}: {}", *src, done.error().message));
+        keeper_wakes_.notify_one();
+      }
     } else if (const Result<> outcome = claim_.note_outcome(writes, done); !outcome) {
       end_contact(outcome.error());
     }
@@ -237,30 +223,41 @@ class GnmiDriver final : public SwitchDriver {
     lock.lock();
   }
 
-  // A subscription that has stalled looks like a device with nothing to say, until the state is read again.
-  Result<> audit(const DeviceReader& reader) {
-    std::uint64_t heard = 0;
-    bool differed = false;
-    for (int quiet_rounds = 0; pause(reader.stop, kProbePeriod);) {
-      Lock lock(mutex_);
-      probe_wanted_ = true;
-      follow_up(lock);
-      quiet_rounds = std::exchange(heard, notifications_) == notifications_ ? quiet_rounds + 1 : 0;
-      if (std::exchange(differed, false) && quiet_rounds > 0) return failed("its subscription has stalled");
-      if (quiet_rounds % 2 == 0) continue;
-      lock.unlock();
-      const DeviceState state = HELIO_TRY(reader.state());
-      lock.lock();
-      if (!session_ || heard != notifications_) continue;
-      // A subscription need not tell of a port that goes.
-      const StateChanges gone = ports_gone(session_->state(), state);
-      DeviceState expected = session_->state();
-      update_state(expected, gone);
-      differed = !std::ranges::equal(state, expected);
-      if (!differed) HELIO_TRY(session_->take(clock_now(), gone));
+  // Reads the device again whenever that is due, until the contact ends.
+  Result<> watch(const DeviceReader& reader) {
+    Lock lock(mutex_);
+    for (Time round_at = clock_now() + kProbePeriod; session_ && !reader.stop.stop_requested();) {
+      if (clock_now() >= round_at) {
+        HELIO_TRY(audit(reader, lock));
+        round_at = clock_now() + kProbePeriod;
+      } else if (keeper_wakes_.wait_for(lock, reader.stop, round_at - clock_now(),
+                                        [&] { return session_ && !session_->suspects().empty(); })) {
+        HELIO_TRY(judge_suspects(reader, lock));
+      }
       follow_up(lock);
     }
     return {};
+  }
+
+  Result<> audit(const DeviceReader& reader, Lock& lock) {
+    const bool reads = HELIO_TRY(audit_.begin_round());
+    probe_wanted_ = true;
+    if (!reads) return {};
+    follow_up(lock);
+    Result<DeviceState> read;
+    unlocked(lock, [&] { read = reader.state(); });
+    const DeviceState state = HELIO_TRY(std::move(read));
+    if (!session_) return {};
+    session_->absorb(clock_now(), HELIO_TRY(audit_.take_reading(clock_now(), session_->state(), state)));
+    return audit_.confirmed() ? session_->take(clock_now(), {}) : Result<>();
+  }
+
+  Result<> judge_suspects(const DeviceReader& reader, Lock& lock) {
+    const std::vector<TorId> suspects = session_->suspects();
+    Result<DeviceConfig> read;
+    unlocked(lock, [&] { read = reader.config_or_implied(); });
+    const DeviceConfig config = HELIO_TRY(std::move(read));
+    return session_ ? session_->judge_suspects(clock_now(), suspects, config) : Result<>();
   }
 
   ElectionId election_id(const Lock& /*held*/) {
@@ -280,6 +277,8 @@ class GnmiDriver final : public SwitchDriver {
   void end_contact(const Error& reason) {
     lost_ = lost_ || session_ != nullptr;
     if (session_ && session_->resting()) claim_.note_unfinished();
+    // The Set may have been too large, or taken too long, to succeed at all.
+    if (session_ && session_->ports_in_set() > 0) first_set_ = (session_->ports_in_set() + 1) / 2;
     session_.reset();
     if (!contact_.request_stop()) return;
     trouble_ = fmt::format("has no contact with the device at {}: {}", device_.address, reason.message);
@@ -292,8 +291,8 @@ class GnmiDriver final : public SwitchDriver {
   }
 
   const DeviceSettings device_;
-  const SessionSettings settings_;
   const std::unique_ptr<OcsCodec> codec_ = make_ocs_codec(device_);
+  const SessionSettings settings_;
   const ConnectToDevice connect_;
   const std::function<void()> wake_;
   std::stop_source out_of_time_;
@@ -304,10 +303,11 @@ class GnmiDriver final : public SwitchDriver {
   Authority authority_;
   Authority claimed_;
   std::uint32_t contacts_ = 0;
-  std::uint64_t notifications_ = 0;
   std::stop_source contact_;  // The keeper replaces it while no other thread of a contact runs.
   std::unique_ptr<OcsSession> session_;
-  GnmiTarget* target_ = nullptr;  // The session's.
+  StateAudit audit_{0, 0s};           // The session's.
+  std::size_t first_set_ = SIZE_MAX;  // Of the next session.
+  GnmiTarget* target_ = nullptr;      // The session's.
   int sets_unfinished_ = 0;
   bool probe_wanted_ = false;
   Time next_poll_ = kNever;

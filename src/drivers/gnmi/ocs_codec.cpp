@@ -39,9 +39,9 @@ Result<simdjson::dom::element> parse_value(const GnmiUpdate& update) {
   return failed("its value of {} is not JSON", update.path);
 }
 
-// The member of a cross-connect that names the port which light enters. Empty if the template has none.
-std::string key_of_side_a(const std::string& connection_value) {
-  static const std::regex member(R"re("([^"]*)"\s*:\s*"\{a\}")re");
+// The member of a cross-connect whose value is that placeholder. Empty if the template has none.
+std::string key_of(std::string_view placeholder, const std::string& connection_value) {
+  const std::regex member(fmt::format(R"re("([^"]*)"\s*:\s*"\{{{}\}}")re", placeholder));
   std::smatch found;
   return std::regex_search(connection_value, found, member) ? without_modules(found.str(1)) : "";
 }
@@ -74,6 +74,8 @@ class Codec final : public OcsCodec {
     const LeafFinder::Found take_peer = [&](std::string_view name, std::string_view peer) {
       const std::optional<SwitchPort> port = port_named(name);
       if (port && !port->receives) changes.peers.emplace_back(port->tor, peer_named(peer));
+      if (const auto fed = port ? std::nullopt : port_named(peer); fed && fed->receives)
+        changes.feeders.emplace_back(fed->tor, connection_path_.fill(name, peer));
     };
     const LeafFinder::Found take_status = [&](std::string_view name, std::string_view status) {
       if (name.empty()) changes.all_gone = true;
@@ -128,8 +130,7 @@ class Codec final : public OcsCodec {
     GnmiSet set{.scope = {model_.target, model_.origin}};
     set.deletes.reserve(changes.disconnect.size());
     set.updates.reserve(changes.block.size() + changes.connect.size());
-    for (const auto& [name, dst] : changes.evict)
-      set.deletes.push_back(connection_path_.fill(name, cabling_[dst].b));
+    set.deletes.insert(set.deletes.end(), changes.evict.begin(), changes.evict.end());
     for (const auto& [src, peer] : changes.disconnect) {
       set.deletes.push_back(
           connection_path_.fill(cabling_[src].a, peer.tor == kNoTor ? peer.uncabled : cabling_[peer.tor].b));
@@ -141,6 +142,18 @@ class Codec final : public OcsCodec {
                              connection_value_.fill(cabling_[src].a, cabling_[dst].b)});
     }
     return set;
+  }
+
+  [[nodiscard]] std::size_t most_ports_in_set() const override {
+    // A gRPC server takes 4 MiB by default. The rest is room for the encoding.
+    constexpr std::size_t kMostText = std::size_t{3} << 20;
+    const auto letters = [&](TorId tor) { return cabling_[tor].a.size() + cabling_[tor].b.size(); };
+    const TorId tor = std::ranges::max(cabling_.ids(), {}, letters);
+    const GnmiSet move =
+        write({.disconnect = {{tor, Peer{tor}}}, .block = {{tor, true}}, .connect = {{tor, tor}}});
+    std::size_t text = move.deletes.front().size();
+    for (const GnmiUpdate& update : move.updates) text += update.path.size() + update.value.size();
+    return std::max<std::size_t>(kMostText / text, 1);
   }
 
   [[nodiscard]] std::string label_path() const override {
@@ -191,14 +204,32 @@ class Codec final : public OcsCodec {
     TorId src = kNoTor;
     TorId dst = kNoTor;
     std::string_view side_a;
+    std::string_view side_b;
+    std::string_view id;
     for (const auto [key, member] : object) {
       std::string_view text;
       if (member.get(text) != simdjson::SUCCESS) read_connections(member, state, config);
       if (const auto port = port_named(text)) (port->receives ? dst : src) = port->tor;
-      if (without_modules(key) == side_a_key_) side_a = text;
+      const std::string name = without_modules(key);
+      if (name == side_a_key_) side_a = text;
+      if (name == side_b_key_) side_b = text;
+      if (name == id_key_) id = text;
     }
-    if (src != kNoTor) config[src].peer = dst == kNoTor ? state[src].peer : Peer{dst};
-    if (src == kNoTor && dst != kNoTor) config[dst].fed_by = side_a;
+    if (src != kNoTor) {
+      const Peer spare = side_b.empty() ? state[src].peer : Peer{.uncabled = std::string(side_b)};
+      config[src].peer = dst == kNoTor ? spare : Peer{dst};
+      const std::string_view a = cabling_[src].a;
+      const std::string_view b = dst == kNoTor ? spare.uncabled : cabling_[dst].b;
+      if (!id.empty() && id != connection_id_.fill(a, b)) config[src].path = path_of(id, a, b);
+    } else if (dst != kNoTor && !(side_a.empty() && id.empty())) {
+      config[dst].fed_by = path_of(id, side_a, cabling_[dst].b);
+    }
+  }
+
+  // With no id, it is taken to be named as ours are.
+  [[nodiscard]] std::string path_of(std::string_view id, std::string_view a, std::string_view b) const {
+    if (id.empty()) return connection_path_.fill(a, b);
+    return TextTemplate(TextTemplate(model_.connection_path, "{a}", "{b}").fill(a, b), "{id}").fill(id);
   }
 
   [[nodiscard]] TextTemplate connection_template(std::string_view text) const {
@@ -213,7 +244,10 @@ class Codec final : public OcsCodec {
   const TextTemplate connection_path_ = connection_template(model_.connection_path);
   const TextTemplate connection_value_ =
       connection_template(wrapped(model_.connection_path, model_.connection_value));
-  const std::string side_a_key_ = key_of_side_a(model_.connection_value);
+  const TextTemplate connection_id_{model_.connection_id, "{a}", "{b}"};
+  const std::string side_a_key_ = key_of("a", model_.connection_value);
+  const std::string side_b_key_ = key_of("b", model_.connection_value);
+  const std::string id_key_ = key_of("id", model_.connection_value);
   const TextTemplate block_path_{model_.block_path, "{port}"};
   const std::string block_value_ = wrapped(model_.block_path, model_.block_value);
   const std::string unblock_value_ = wrapped(model_.block_path, model_.unblock_value);

@@ -26,6 +26,8 @@ class OcsCodec {
                                                          const DeviceState& state) const = 0;
 
   [[nodiscard]] virtual GnmiSet write(const ConfigChanges& changes) const = 0;
+  // So many moves fit in a message that any server takes.
+  [[nodiscard]] virtual std::size_t most_ports_in_set() const = 0;
 
   // The label is that of the port which ToR 0 receives from.
   [[nodiscard]] virtual std::string label_path() const = 0;

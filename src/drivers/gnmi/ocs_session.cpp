@@ -10,7 +10,8 @@ constexpr int kSlacksPerDarkTime = 5;
 
 }  // namespace
 
-OcsSession::OcsSession(const SessionSettings& settings, const DeviceConfig& config, DeviceState state)
+OcsSession::OcsSession(const SessionSettings& settings, const DeviceConfig& config, DeviceState state,
+                       std::size_t first_set)
     : settings_(settings),
       state_(std::move(state)),
       ports_(state_.size()),
@@ -22,7 +23,7 @@ OcsSession::OcsSession(const SessionSettings& settings, const DeviceConfig& conf
       to_observe_(state_.size()),
       to_report_(state_.size()),
       clearing_(state_.size()),
-      most_in_set_(state_.size()) {
+      most_in_set_(std::min({state_.size(), settings.most_in_set, first_set})) {
   for (const TorId src : ports_.ids()) {
     Port& port = ports_[src];
     port.config = config[src];
@@ -49,8 +50,15 @@ Result<> OcsSession::take(Time now, const StateChanges& changes) {
     if (port.shown && now >= port.rests_until && !peer.none() && peer != port.config.peer &&
         peer != state_[src].peer)
       return failed("it has moved the port of ToR {} unasked", src);
-    to_observe_.add(src);
   }
+  absorb(now, changes);
+  end_refusals();
+  held_.drain([&](TorId src) { to_send_.add(src); });
+  return give_up_on_overdue(now);
+}
+
+void OcsSession::absorb(Time now, const StateChanges& changes) {
+  for (const auto& [src, peer] : changes.peers) to_observe_.add(src);
   for (const auto& [port, status] : changes.statuses) {
     const PortStatus before = port.receives ? state_[port.tor].receive_status : state_[port.tor].status;
     if (is_broken(before) != is_broken(status)) failures_changed_ = true;
@@ -58,9 +66,6 @@ Result<> OcsSession::take(Time now, const StateChanges& changes) {
   }
   update_state(state_, changes);
   to_observe_.drain([&](TorId src) { observe(now, src); });
-  end_refusals();
-  held_.drain([&](TorId src) { to_send_.add(src); });
-  return give_up_on_overdue(now);
 }
 
 void OcsSession::end_refusals() {
@@ -214,7 +219,7 @@ void OcsSession::set_done(Time now) {
     const TorId dst = ports_[src].config.peer.tor;
     if (dst != kNoTor) fed_by_[dst].clear();
   }
-  if (!before_set_.empty()) most_in_set_ = std::min(2 * most_in_set_, ports_.size());
+  if (!before_set_.empty()) most_in_set_ = std::min({2 * most_in_set_, ports_.size(), settings_.most_in_set});
   before_set_.clear();
 }
 
@@ -237,10 +242,34 @@ std::optional<TorId> OcsSession::set_refused(Time now) {
   for (const TorId src : waiting) to_send_.add(src);
   most_in_set_ = std::max<std::size_t>(undone.size() / 2, 1);
   if (undone.size() != 1) return std::nullopt;
-  const TorId src = refused_.emplace_back(undone.front().first);
-  ports_[src].refused_until = now + settings_.patience;
-  failures_changed_ = true;
+  const TorId src = suspects_.emplace_back(undone.front().first);
+  ports_[src].suspect = true;
   return src;
+}
+
+Result<> OcsSession::judge_suspects(Time now, std::span<const TorId> suspects, const DeviceConfig& config) {
+  for (const TorId src : suspects) {
+    Port& port = ports_[src];
+    const PortConfig& found = config[src];
+    bool explained = false;
+    if (const TorId dst = port.wanted.dst; dst != kNoTor)
+      explained = std::exchange(fed_by_[dst], config[dst].fed_by) != config[dst].fed_by;
+    if (found.peer == port.config.peer) {
+      explained = std::exchange(port.config.path, found.path) != found.path || explained;
+    } else if (port.shown) {  // Until then, a configuration that is only implied by the state may be old.
+      if (!found.peer.none()) return failed("it has moved the port of ToR {} unasked", src);
+      note_disconnected(now, src);
+      explained = true;
+    }
+    port.suspect = false;
+    std::erase(suspects_, src);
+    if (explained) continue;
+    port.refused_until = now + settings_.patience;
+    refused_.push_back(src);
+    failures_changed_ = true;
+  }
+  held_.drain([&](TorId src) { to_send_.add(src); });
+  return {};
 }
 
 std::vector<TorId> OcsSession::take_senders(std::size_t most) {
@@ -256,7 +285,7 @@ ConfigChanges OcsSession::next_set(Time now) {
   while (changes.empty() && !to_send_.empty()) {
     before_set_.clear();
     for (const TorId src : take_senders(most_in_set_)) {
-      if (heard_at_ < ports_[src].refused_until) {
+      if (ports_[src].suspect || heard_at_ < ports_[src].refused_until) {
         held_.add(src);
       } else {
         before_set_.emplace_back(src, ports_[src]);
@@ -267,7 +296,8 @@ ConfigChanges OcsSession::next_set(Time now) {
     std::erase_if(before_set_,
                   [&](const auto& entry) { return ports_[entry.first].config == entry.second.config; });
   }
-  if (!changes.disconnect.empty()) held_.drain([&](TorId src) { to_send_.add(src); });
+  if (!changes.disconnect.empty() || !changes.evict.empty())
+    held_.drain([&](TorId src) { to_send_.add(src); });
   return changes;
 }
 
@@ -275,15 +305,24 @@ void OcsSession::clear_port(Time now, TorId src, ConfigChanges& changes) {
   Port& port = ports_[src];
   if (port.progress != Progress::kQueued || port.config.peer.none() || !port.may_change()) return;
   const auto [_, dst, blocked] = port.wanted;
-  if (std::exchange(port.doubted, false)) {
-    port.rests_until = rests_until_ = now + settings_.patience;
-  } else if (dst != kNoTor && dst == port.config.peer.tor && port.config.blocked == !blocked) {
+  if (!port.doubted && dst != kNoTor && dst == port.config.peer.tor && port.config.blocked == !blocked)
     return;
+  if (port.config.path.empty()) {
+    changes.disconnect.emplace_back(src, port.config.peer);
+  } else {
+    changes.evict.push_back(port.config.path);
   }
-  port.shown = state_[src].peer.none();  // A device that has lost the circuit has no more to say.
   port.leaving = port.config.peer.tor;
-  if (port.leaving != kNoTor) sender_to_[port.leaving] = kNoTor;
-  changes.disconnect.emplace_back(src, std::exchange(port.config.peer, {}));
+  note_disconnected(now, src);
+}
+
+void OcsSession::note_disconnected(Time now, TorId src) {
+  Port& port = ports_[src];
+  if (std::exchange(port.doubted, false)) port.rests_until = rests_until_ = now + settings_.patience;
+  port.shown = state_[src].peer.none();  // A device that has lost the circuit has no more to say.
+  if (port.config.peer.tor != kNoTor) sender_to_[port.config.peer.tor] = kNoTor;
+  port.config.peer = {};
+  port.config.path.clear();
   note_sent(now, src);
 }
 
@@ -310,7 +349,7 @@ void OcsSession::set_port(Time now, TorId src, ConfigChanges& changes) {
   if (std::exchange(port.config.blocked, blocked) != blocked && settings_.can_block)
     changes.block.emplace_back(src, blocked);
   if (connects) {
-    if (!fed_by_[dst].empty()) changes.evict.emplace_back(fed_by_[dst], dst);
+    if (!fed_by_[dst].empty()) changes.evict.push_back(fed_by_[dst]);
     changes.connect.emplace_back(src, dst);
     port.config.peer = {dst};
     port.shown = false;

@@ -15,6 +15,7 @@ struct SessionSettings {
   Duration dark;      // The longest that a move should take.
   Duration grace;     // How much slower than usual the device may be before it counts as silent.
   Duration patience;  // The longest that the device takes to act on a Set and to report it.
+  std::size_t most_in_set = SIZE_MAX;  // Ports.
 };
 
 // One unbroken contact with a gNMI device: turns settings into Sets, and notifications into news. It has no
@@ -29,11 +30,14 @@ struct SessionSettings {
 // spec/device.pml checks these rules.
 class OcsSession {
  public:
-  // Starts from what the device holds and shows.
-  OcsSession(const SessionSettings& settings, const DeviceConfig& config, DeviceState state);
+  // Starts from what the device holds and shows. Sets may double in size from `first_set` ports.
+  OcsSession(const SessionSettings& settings, const DeviceConfig& config, DeviceState state,
+             std::size_t first_set = SIZE_MAX);
 
   // Fails if the device must be read afresh. With no changes, it means that the state is known to be current.
   Result<> take(Time now, const StateChanges& changes);
+  // The same for news of some ports that does not show the rest to be current.
+  void absorb(Time now, const StateChanges& changes);
   [[nodiscard]] const DeviceState& state() const { return state_; }
   // Whether a port rests, which a later contact could not tell from the device.
   [[nodiscard]] bool resting() const { return heard_at_ < rests_until_; }
@@ -55,8 +59,16 @@ class OcsSession {
   void set_sent(Time now) { set_sent_at_ = last_set_at_ = now; }
   void set_done(Time now);
   // Comes before set_done(), if the device has done none of the Set. Its ports are tried again in halves. One
-  // that is refused by itself counts as failed for a while, and is returned.
+  // that is refused by itself is returned, and becomes a suspect.
   std::optional<TorId> set_refused(Time now);
+  // These wait, unchanged, until the configuration has been read again.
+  [[nodiscard]] const std::vector<TorId>& suspects() const { return suspects_; }
+  // Takes a configuration that was read after these had become suspects. If someone else has changed what a
+  // port's Set relied on, the port is tried again. If not, it counts as failed for a while. Fails as take()
+  // does.
+  Result<> judge_suspects(Time now, std::span<const TorId> suspects, const DeviceConfig& config);
+  // Of the Set that is under way.
+  [[nodiscard]] std::size_t ports_in_set() const { return before_set_.size(); }
   [[nodiscard]] Time set_sent_at() const { return set_sent_at_; }
 
  private:
@@ -73,8 +85,9 @@ class OcsSession {
     Time refused_until = kLongAgo;
     Progress progress = Progress::kIdle;
     Light light = Light::kOff;
-    bool shown = true;         // The device has shown that peer.
-    bool doubted = false;      // Its move was given up, and it has not been disconnected since.
+    bool shown = true;     // The device has shown that peer.
+    bool doubted = false;  // Its move was given up, and it has not been disconnected since.
+    bool suspect = false;
     bool reportable = false;   // No setting has come since its last result.
     TorId leaving = kAllTors;  // The peer that the Set in the making takes it from, if it does.
 
@@ -111,6 +124,7 @@ class OcsSession {
   // The two halves of a Set.
   void clear_port(Time now, TorId src, ConfigChanges& changes);
   void set_port(Time now, TorId src, ConfigChanges& changes);
+  void note_disconnected(Time now, TorId src);
   void note_sent(Time now, TorId src);
 
   SessionSettings settings_;
@@ -126,6 +140,7 @@ class OcsSession {
   WorkList<TorId> clearing_;                        // Has every port for which that holds.
   std::vector<std::pair<TorId, Port>> before_set_;  // The ports of the last Set, as they were.
   std::size_t most_in_set_;
+  std::vector<TorId> suspects_;
   std::vector<TorId> refused_;
   SentPorts sent_;
   SentPorts sent_unblocked_;

@@ -30,6 +30,7 @@ inline bool is_broken(PortStatus status) {
 struct StateChanges {
   std::vector<std::pair<TorId, Peer>> peers;
   std::vector<std::pair<SwitchPort, PortStatus>> statuses;
+  std::vector<std::pair<TorId, std::string>> feeders;  // Each is a ToR and its `fed_by`.
   bool all_gone = false;
 };
 
@@ -53,8 +54,9 @@ inline void update_state(DeviceState& state, const StateChanges& changes) {
 struct PortConfig {
   Peer peer;
   std::optional<bool> blocked;
-  std::string
-      fed_by;  // The name of a port that is not cabled, if that has the port which the ToR receives from.
+  std::string path;  // Of the cross-connect to `peer`, if whoever made it has named it otherwise than we do.
+  // The path of a cross-connect from a port that is not cabled, to the one that the ToR receives from.
+  std::string fed_by;
 
   friend bool operator==(const PortConfig&, const PortConfig&) = default;
 };
@@ -65,10 +67,11 @@ struct ConfigChanges {
   std::vector<std::pair<TorId, Peer>> disconnect;
   std::vector<std::pair<TorId, bool>> block;
   std::vector<std::pair<TorId, TorId>> connect;
-  std::vector<std::pair<std::string, TorId>>
-      evict;  // Comes first. Each is a `fed_by` that a connection replaces.
+  std::vector<std::string> evict;  // Comes first. Each is a `path` or a `fed_by`.
 
-  [[nodiscard]] bool empty() const { return disconnect.empty() && block.empty() && connect.empty(); }
+  [[nodiscard]] bool empty() const {
+    return disconnect.empty() && block.empty() && connect.empty() && evict.empty();
+  }
 };
 
 }  // namespace heliostat

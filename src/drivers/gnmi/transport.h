@@ -23,8 +23,11 @@ struct GnmiError {
     kUnknown = 2,
     kInvalidArgument = 3,
     kNotFound = 5,
+    kAlreadyExists = 6,
     kPermissionDenied = 7,
     kResourceExhausted = 8,
+    kFailedPrecondition = 9,
+    kOutOfRange = 11,
     kUnimplemented = 12,
     kUnavailable = 14
   };
@@ -127,7 +130,7 @@ struct GnmiEndpoint {
   std::string key;
   std::string username;  // These three are for clients.
   std::string password;
-  std::chrono::milliseconds timeout{5000};  // Of a keepalive.
+  std::chrono::milliseconds timeout{5000};  // Of a keepalive, and the longest that a call should take.
 };
 
 // Serves until it is destroyed.

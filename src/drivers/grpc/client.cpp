@@ -9,9 +9,12 @@
 namespace heliostat::grpc_module {
 namespace {
 
-// Longer than the driver's probes are apart, so only a silent device is pinged: servers drop clients that
-// ping often.
-constexpr int kKeepaliveMs = 2000;
+// Longer than the driver's probes are apart, so only a silent device is pinged. A server hangs up at the
+// fourth ping with no answer from it in between, so no more than two may fit in the time that a call may
+// take.
+int keepalive_ms(const GnmiEndpoint& endpoint) {
+  return static_cast<int>(std::max(std::chrono::milliseconds(2000), endpoint.timeout / 2).count());
+}
 
 std::unexpected<GnmiError> error_of(const grpc::Status& status) {
   if (status.ok()) return std::unexpected(GnmiError{.message = "it ended the subscription"});
@@ -115,7 +118,7 @@ class Client final : public GnmiTarget {
     arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
     arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kWindowBytes);
     arguments.SetInt(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kWindowBytes);
-    arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveMs);
+    arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive_ms(endpoint_));
     arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, static_cast<int>(endpoint_.timeout.count()));
     arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
     const auto credentials =

@@ -190,11 +190,10 @@ class Server final : public GnmiServer {
                   .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
                   .AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0)
                   .AddChannelArgument(GRPC_ARG_MINIMAL_STACK, 1)
-                  .AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0)
                   .AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0)
                   .AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kWindowBytes)
                   .AddChannelArgument(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kWindowBytes)
-                  .SetMaxReceiveMessageSize(kMostMessageBytes)
+                  .SetMaxReceiveMessageSize(GRPC_DEFAULT_MAX_RECV_MESSAGE_LENGTH)
                   .RegisterService(&service_)
                   .BuildAndStart();
     thread_.emplace(*queue_);

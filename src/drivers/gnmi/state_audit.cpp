@@ -1,0 +1,44 @@
+#include "drivers/gnmi/state_audit.h"
+
+#include <utility>
+
+namespace heliostat {
+
+void StateAudit::hear(const StateChanges& changes) {
+  heard_ = true;
+  for (const auto& [src, peer] : changes.peers) watch({src, false}) = {round_};
+  for (const auto& [port, status] : changes.statuses) watch(port) = {round_};
+}
+
+Result<bool> StateAudit::begin_round() {
+  quiet_rounds_ = std::exchange(heard_, false) ? 0 : quiet_rounds_ + 1;
+  if (std::exchange(differed_, false) && quiet_rounds_ > 1) return failed("its subscription has stalled");
+  return ++round_ % 2 == 1;
+}
+
+Result<StateChanges> StateAudit::take_reading(Time now, const DeviceState& known, const DeviceState& read) {
+  StateChanges gone;
+  for (const TorId tor : known.ids()) {
+    for (const bool receives : {false, true}) {
+      const SwitchPort port{tor, receives};
+      Watch& seen = watch(port);
+      const auto status = receives ? &PortState::receive_status : &PortState::status;
+      const bool same_status = known[tor].*status == read[tor].*status;
+      if (seen.heard_in == round_ || (same_status && (receives || known[tor].peer == read[tor].peer))) {
+        seen.differs_since = kNever;
+      } else if (!same_status && read[tor].*status == PortStatus::kAbsent) {
+        seen.differs_since = kNever;
+        gone.statuses.emplace_back(port, PortStatus::kAbsent);
+        if (!receives) gone.peers.emplace_back(tor, Peer());
+      } else {
+        differed_ = true;
+        seen.differs_since = std::min(seen.differs_since, now);
+        if (now - seen.differs_since >= patience_)
+          return failed("its subscription has missed a change to a port of ToR {}", tor);
+      }
+    }
+  }
+  return gone;
+}
+
+}  // namespace heliostat
