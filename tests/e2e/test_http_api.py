@@ -104,6 +104,10 @@ def test_mistakes_are_named_and_change_nothing(rig):
         (rig.post("/v1/pause?timeout=nan"), 400, "timeout"),
         (rig.post("/v1/pause?requestid=1"), 400, "request_id"),
         (rig.post("/v1/pause?%ff=1"), 400, "no parameter"),
+        (rig.post("/v1/credentials/issue?name=x", "kind=viewer"), 400, "takes no body"),
+        (rig.post("/v1/drain?spine=6", '{"tor": 3}'), 400, "takes no body"),
+        (rig.curl("/v1/pause", "-H", "Transfer-Encoding: chunked", "-d", "request_id=1"), 400, "takes no body"),
+        (rig.curl("/v1/history", "-X", "GET", "-d", "last=1"), 400, "takes no body"),
         (rig.curl("/v1/explain?src=0&dst=16"), 400, "no ToR 16"),
         (rig.curl("/v1/pause"), 405, "POST /v1/pause"),
         (rig.curl("/v1/status", node="tor:0"), 404, "GET /metrics"),
@@ -113,6 +117,10 @@ def test_mistakes_are_named_and_change_nothing(rig):
         assert reply.code == code and cause in reply.body["error"], reply
     assert rig.circuits("committed") == set()
     assert not rig.healthy()["planning_paused"]
+
+
+def test_a_body_that_says_nothing_is_as_good_as_none(rig):
+    assert [rig.post("/v1/pause", body).code for body in ["", "{}", "{}\n"]] == [200] * 3
 
 
 def test_each_token_opens_only_its_own_routes(rig):

@@ -209,7 +209,7 @@ def test_the_schedulers_credential_does_nothing_else(rig, heliostat, tmp_path):
     assert set(rig.curl("/healthz", holder="scheduler").body) == {"healthy"}
     for method, path in routes:
         notices = path.startswith("/v1/notices")
-        (tmp_path / "body").write_text(HEADER)
+        (tmp_path / "body").write_text("" if path.endswith("withdraw") else HEADER)
         call = [path + "?job=a" * notices, *(["--data-binary", "@body"] if method == "POST" else [])]
         assert rig.curl(*call, holder="scheduler").code == (200 if notices else 403), path
         if notices:

@@ -301,6 +301,10 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
     route.may_revoke_caller = true;
     return route;
   };
+  const auto with_body = [](Route route) {
+    route.takes_body = true;
+    return route;
+  };
   const auto keying = [&](std::string_view path, ChangeCredential::Action action,
                           std::vector<std::string_view> parameters) {
     parameters.insert(parameters.end(), {"request_id", "timeout"});
@@ -313,7 +317,7 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
       observing("/v1/live", &Observer::live),
       {"GET", "/v1/explain", Permission::kView, kCallCost, {"src", "dst"}, calling(explain)},
       {"GET", "/v1/schedule", Permission::kView, kCallCost, {}, bound(show_wiring)},
-      changing("/v1/schedule", apply, {"keep_planning", "at"}),
+      with_body(changing("/v1/schedule", apply, {"keep_planning", "at"})),
       changing("/v1/rollback", roll_back, {"before"}),
       {"GET", "/v1/history", Permission::kView, kCallCost, {}, bound(show_access, history_json)},
       {"GET", "/v1/credentials", Permission::kView, kCallCost, {}, bound(show_access, credentials_json)},
@@ -321,17 +325,18 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
       keying("/v1/credentials/rotate", kRotate, {"name"}),
       keying("/v1/credentials/revoke", kRevoke, {"name"}),
       {"GET", "/v1/backup", Permission::kOperate, kCallCost, {}, bound(give_backup)},
-      revoking(changing("/v1/restore", restore, {"undo_later", "other_cluster"})),
+      revoking(with_body(changing("/v1/restore", restore, {"undo_later", "other_cluster"}))),
       changing("/v1/pin", pin<true>, {"spine", "src", "dst"}),
       changing("/v1/unpin", pin<false>, {"spine", "src", "dst"}),
       changing("/v1/pause", pause<true>),
       changing("/v1/resume", pause<false>),
-      changing(
+      with_body(changing(
           "/v1/fabric",
-          [&cluster](const Fabric&, const HttpRequest& request) { return apply_fabric(cluster, request); }),
+          [&cluster](const Fabric&, const HttpRequest& request) { return apply_fabric(cluster, request); })),
       changing("/v1/drain", drain<true>, {"spine", "tor"}),
       changing("/v1/undrain", drain<false>, {"spine", "tor"}),
-      notice_route(notices, "POST", "/v1/notices", {"job", "at", "replace", "request_id"}, send_notices),
+      with_body(
+          notice_route(notices, "POST", "/v1/notices", {"job", "at", "replace", "request_id"}, send_notices)),
       notice_route(notices, "POST", "/v1/notices/withdraw", {"job", "request_id"}, withdraw_notices),
       notice_route(notices, "GET", "/v1/notices/ready", {"job"},
                    [](NoticeClient& client, const std::string& job, const HttpRequest& request) {

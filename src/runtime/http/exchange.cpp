@@ -109,6 +109,7 @@ class Exchange {
     const auto& head = parser_.get();
     head_only_ = head.method() == http::verb::head;
     request_.method = head_only_ ? "GET" : std::string(head.method_string());
+    request_.body_unread = request_.method != "POST" && !parser_.is_done();
     request_.set_target(head.target());
     request_.host = head[http::field::host];
     request_.origin = head[http::field::origin];

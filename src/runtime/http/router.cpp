@@ -32,6 +32,12 @@ Result<> check_parameters(const Route& route, const HttpRequest& request) {
   return {};
 }
 
+// Some clients cannot POST without a body.
+bool says_nothing(std::string_view body) {
+  const std::string_view text = body.substr(0, body.find_last_not_of(" \t\r\n") + 1);
+  return text.empty() || text == "{}";
+}
+
 }  // namespace
 
 Result<std::string> job_of(const HttpRequest& request) {
@@ -83,6 +89,11 @@ HttpResponse Router::answer(const HttpRequest& request) {
         credential_in(request.authorization);  // A body may take long to arrive.
     if (!shown) return http_error(HttpStatus::kUnauthorized, "this token has been revoked");
     checked.by = shown->holder;
+  }
+  if (!route.takes_body && (request.body_unread || !says_nothing(request.body))) {
+    return http_error(HttpStatus::kBadRequest,
+                      fmt::format("{} {} takes no body; give any of [{}] in the address, after \"?\"",
+                                  route.method, route.path, fmt::join(route.parameters, ", ")));
   }
   Result<HttpResponse> response = route.answer(checked);
   if (response) return *std::move(response);

@@ -23,6 +23,7 @@ struct Route {
   bool own_allowance = false;
   bool may_revoke_caller = false;
   bool for_any_site = false;
+  bool takes_body = false;  // If not, one is an error: it may hold parameters that the caller relies on.
 };
 
 // Every route that needs Permission::kNotify takes this parameter.
