@@ -28,7 +28,7 @@ One survey asks every process one question, and one function judges the answers.
 | The share dropped | Of bytes delivered or dropped | Of bytes accepted |
 | Whose fault a broken link is | The host's if it reaches no spine while another does; else the spine's | Naming each link: one cut-off host is 64 of them |
 | The alert | Each replica surveys when scraped, and exports the verdict | The same rules again in PromQL, which is how they drifted |
-| A scrape while a node is silent | After 300 ms, the last verdict if that was bad; else it waits | Always waiting, which fails a scrape with a timeout of 1 s. Or always the last verdict, which gives old good news |
+| A scrape while a node is silent | After 300 ms, healthy if the verdict does not need that node; else the last verdict if that was bad; else it waits | Always waiting, which fails a scrape with a timeout of 1 s. Or always the last verdict, which gives old good news |
 | `/healthz` | The cluster's verdict as a status code | The process's own liveness, which `up` in Prometheus already gives |
 | A replica with other settings | A trouble | Refusing its connections, which would forbid a rolling change of policy |
 | Committed state with no leader | Null | The best replica's figures: one that had just restarted said "epoch 0, 0 pins" |

@@ -19,10 +19,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has seen packets sent into a dark link, which breaks a promise"
 
+      # Any replica that has heard the leader accept schedules may speak for it.
       - alert: HeliostatSchedulesRefused
         expr: >
           count by (job) (up{role="controller"})
           unless on (job) (heliostat_controller_leading == 1 and heliostat_controller_refusing == 0)
+          unless on (job) heliostat_cluster_troubles{kind="refusing"} == 0
         for: 30s
         labels: {severity: critical}
         annotations:

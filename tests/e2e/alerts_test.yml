@@ -60,6 +60,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="HeliostatSchedulesRefused"}', value: 1}
 
+  - name: The leader is not among the targets, but a follower has heard it accept schedules
+    interval: 15s
+    input_series:
+      - {series: 'up{job="h", role="controller", instance="controller:0"}', values: 1x12}
+      - {series: 'up{job="h", role="spare", instance="controller:4"}', values: 0x12}
+      - {series: 'heliostat_controller_leading{job="h", instance="controller:0"}', values: 0x12}
+      - {series: 'heliostat_cluster_troubles{job="h", instance="controller:0", kind="refusing"}', values: 0x8 1x4}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 2m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="HeliostatSchedulesRefused"}', value: 1}
+
   - name: Elections count by their terms, though one scrape sees them all, and an empty replica starts from none
     interval: 15s
     input_series:

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import signal
 import socket
 import subprocess
 from urllib.error import URLError
@@ -73,6 +74,16 @@ def test_prometheus_scrapes_every_process_and_its_figures_are_the_runs(heliostat
 
     rig.kill("collector:1")
     wait_until(lambda: query('ALERTS{alertname="HeliostatNodeDown", instance="collector:1"}'))
+
+
+def test_a_drained_spine_that_is_silent_fails_no_scrape_of_a_controller(heliostat, rig, query):
+    heliostat("drain", "--spine", 7)
+    rig.signal("switch:7", signal.SIGSTOP)
+    wait_until(lambda: query('max_over_time(up{instance="switch:7"}[5s])') == [0])
+    wait_until(lambda: query('min_over_time(up{role="controller"}[4s])') == [1] * 3
+               and query("min_over_time(heliostat_cluster_healthy[4s])") == [1] * 3)
+    rig.signal("switch:6", signal.SIGSTOP)
+    wait_until(lambda: query("heliostat_cluster_healthy") == [0] * 3)
 
 
 def hosts_sum(rig, name):

@@ -13,6 +13,7 @@ constexpr Duration kLeastGap = 100ms;
 constexpr Duration kLeastRest = 2ms;
 constexpr Duration kSharedFor = 900ms;
 constexpr Duration kScrapeWaits = 300ms;
+constexpr Duration kSurveySlice = 50ms;
 
 // Discards the answers that came too late for one survey, which the next would take for its own.
 class Rest final : public Node {
@@ -26,6 +27,31 @@ class Rest final : public Node {
  private:
   Time until_;
 };
+
+// Lets a survey run for a while.
+class SurveySlice final : public Node {
+ public:
+  SurveySlice(Survey& survey, Time until) : survey_(survey), until_(until) {}
+
+  void receive(Time now, NodeId from, Message message, Outbox& out) override {
+    survey_.receive(now, from, std::move(message), out);
+  }
+  void disconnected(Time now, NodeId peer) override { survey_.disconnected(now, peer); }
+  Time tick(Time now, Outbox& out) override { return std::min(survey_.tick(now, out), until_); }
+  [[nodiscard]] bool over() const { return survey_.finished() || clock_now() >= until_; }
+
+ private:
+  Survey& survey_;
+  Time until_;
+};
+
+Json judged_status(const Cluster& cluster, const Survey& survey) {
+  Json view = status_json(*cluster.site, all_nodes_of(cluster), survey);
+  // A replica read its fabric.toml when it started, and `replicas` shows the settings that it uses now.
+  view["unused_settings"] = Json::object();
+  judge_health(view);
+  return view;
+}
 
 void add_urls(const Cluster& cluster, Json& replicas) {
   for (Json& replica : replicas) {
@@ -52,17 +78,29 @@ bool Observer::healthy() {
   return findings->status && findings->status->at("healthy") == true;
 }
 
+Result<Json> Observer::troubles_for_scrape() {
+  const Time since = clock_now() - kLeastGap;
+  await(since, clock_now() + kScrapeWaits);
+  std::unique_lock lock(mutex_);
+  const auto settled = [&] {
+    const Result<Json>& status = latest_->status;
+    return latest_->began >= since ||
+           (status && status->contains("healthy") && status->at("healthy") == false);
+  };
+  changed_.wait(lock, [&] { return settled() || healthy_so_far_; });
+  if (latest_->began < since && healthy_so_far_) return Json::array();
+  if (!latest_->status) return std::unexpected(latest_->status.error());
+  return latest_->status->at("trouble_kinds");
+}
+
 std::vector<Metric> Observer::metrics() {
-  const Time now = clock_now();
-  auto findings = await(now - kLeastGap, now + kScrapeWaits);
-  if (!findings->status || !findings->status->contains("healthy") || findings->status->at("healthy") == true)
-    findings = await(now - kLeastGap);
-  const Json kinds = findings->status ? findings->status->at("trouble_kinds") : Json::array();
-  std::vector metrics{Metric::gauge("cluster_healthy", "The verdict of `heliostat status`",
-                                    findings->status && kinds.empty())};
+  const Result<Json> kinds = troubles_for_scrape();
+  std::vector metrics{
+      Metric::gauge("cluster_healthy", "The verdict of `heliostat status`", kinds && kinds->empty())};
+  if (!kinds) return metrics;
   for (const Trouble kind : all_values<Trouble>()) {
     metrics.push_back(Metric::gauge("cluster_troubles", "The troubles that `heliostat status` lists",
-                                    std::ranges::count(kinds, Json(name_of(kind))))
+                                    std::ranges::count(*kinds, Json(name_of(kind))))
                           .with("kind", name_of(kind)));
   }
   return metrics;
@@ -93,8 +131,26 @@ void Observer::serve(const std::stop_token& stop) {
     }
     lock.lock();
     latest_ = std::move(findings);
+    healthy_so_far_ = false;
     changed_.notify_all();
   }
+}
+
+// Whenever the answers pause, judges them as if no more were to come.
+Result<> Observer::judge_meanwhile(Survey& survey) {
+  std::optional<std::size_t> judged;
+  while (!survey.finished()) {
+    const std::size_t open = survey.unanswered().size();
+    SurveySlice slice(survey, clock_now() + kSurveySlice);
+    HELIO_TRY(runtime_->run(slice, [&] { return slice.over(); }));
+    if (survey.finished() || survey.unanswered().size() != open || std::exchange(judged, open) == open)
+      continue;
+    const bool healthy = judged_status(cluster_, survey).at("healthy");
+    const std::scoped_lock lock(mutex_);
+    healthy_so_far_ = healthy;
+    changed_.notify_all();
+  }
+  return {};
 }
 
 Result<> Observer::survey(Findings& findings) {
@@ -108,11 +164,9 @@ Result<> Observer::survey(Findings& findings) {
 
   findings.began = clock_now();
   Survey survey = status_survey(all_nodes_of(cluster_), connected);
+  HELIO_TRY(judge_meanwhile(survey));
   HELIO_TRY(conduct(cluster_, survey, *runtime_));
-  Json view = status_json(*cluster_.site, all_nodes_of(cluster_), survey);
-  // A replica read its fabric.toml when it started, and `replicas` shows the settings that it uses now.
-  view["unused_settings"] = Json::object();
-  judge_health(view);
+  Json view = judged_status(cluster_, survey);
   findings.status = view;
   add_urls(cluster_, view["replicas"]);
   view.update(traffic_.take(findings.began, survey));

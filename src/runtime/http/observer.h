@@ -22,9 +22,9 @@ class Observer {
   Result<std::string> live();
   // Up to a second old.
   bool healthy();
-  // The verdict. A survey waits a second for a silent node, which may be longer than a scrape does, so a slow
-  // survey is stood in for by the last one, if that found trouble. Good news is never old, and a survey that
-  // fails counts as bad.
+  // The verdict. A survey waits a second for a silent node, which may be longer than a scrape does. So a slow
+  // survey counts as good if it has no need of the nodes that it waits for, as when they are drained. Else
+  // the last one stands in for it, if that found trouble. A survey that fails counts as bad.
   std::vector<Metric> metrics();
 
  private:
@@ -36,8 +36,10 @@ class Observer {
 
   // Those of a survey that began after `since`; or at `until`, the last.
   std::shared_ptr<const Findings> await(Time since, Time until = kNever);
+  Result<nlohmann::ordered_json> troubles_for_scrape();
   void serve(const std::stop_token& stop);
   Result<> survey(Findings& findings);
+  Result<> judge_meanwhile(Survey& survey);
 
   const Cluster& cluster_;
   std::unique_ptr<Runtime> runtime_;  // Kept, as every handshake takes time from a node's loop.
@@ -47,7 +49,8 @@ class Observer {
   std::condition_variable_any changed_;
   Time wanted_since_ = kLongAgo;
   std::shared_ptr<const Findings> latest_ = std::make_shared<Findings>();
-  std::jthread thread_;  // Started by the first question.
+  bool healthy_so_far_ = false;  // By the survey that is under way.
+  std::jthread thread_;          // Started by the first question.
 };
 
 }  // namespace heliostat
