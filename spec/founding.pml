@@ -5,6 +5,9 @@
  * log up, and no write of another log. Of the present voters, one at a time may have an empty or old disk. Any other
  * replica may have either at any time, and its cluster file may still allow a founding. One switch may lose its store.
  *
+ * Nor could the machines, once a write was acknowledged, found a log on folders that are all empty, the switches' too.
+ * One of them may be given its share again as it was issued.
+ *
  * Every election is unanimous and one step, as is a change of voters; restart.pml and members.pml have the rest. A
  * position stands for a term and an index, which two logs can share.
  *
@@ -25,6 +28,7 @@ typedef Disk { byte log, position, writes; bool changed }
 Disk disk[N], backup;
 byte kept_log[2];
 bool kept_changed[2], store_lost;
+byte marked = FOUNDERS;  /* Whose shares are marked as new. */
 
 /* Known only to the checker. */
 byte logs, true_log, true_voters = FOUNDERS, acknowledged, written, without_data;
@@ -72,6 +76,12 @@ inline begin_log() {
 #define NEW_CLUSTER (kept_log[0] == 0 && kept_log[1] == 0)
 #endif
 
+#ifdef ONE_MARK
+#define MARKS_ALLOW(set) ((set) != 0)
+#else
+#define MARKS_ALLOW(set) ((set) == FOUNDERS)
+#endif
+
 /* A follower that holds the leader's position takes only what comes after it. */
 inline replicate(f, c, news) {
   if
@@ -79,6 +89,9 @@ inline replicate(f, c, news) {
     disk[f].position++; disk[f].writes = disk[f].writes | news; disk[f].log = disk[c].log
   :: else -> copy(disk[f], disk[c])
   fi;
+#ifndef MARKS_STAY
+  marked = marked & ~BIT(f);
+#endif
   without_data = without_data & ~BIT(f)
 }
 
@@ -121,6 +134,7 @@ end:
   :: d_step { MAY_LOSE(0); copy(disk[0], backup); lose(0) }
   :: d_step { !store_lost; store_lost = true; kept_log[0] = 0; kept_changed[0] = false }
   :: d_step { logs < 2 && FOUNDERS_EMPTY && NEW_CLUSTER; begin_log(); true_log = (true_log == 0 -> logs : true_log); without_data = 0 }
+  :: assert(written == 0 || !MARKS_ALLOW(marked | BIT(0)) && !MARKS_ALLOW(marked | BIT(2)))
   /* The operator gives the log up, and forces a resume on empty disks. */
   :: d_step { logs == 1; begin_log(); true_log = logs; true_voters = FOUNDERS; acknowledged = 0; without_data = 0 }
   od

@@ -1,6 +1,7 @@
 #include "cli/cluster_option.h"
 #include "control/consensus/clone.h"
 #include "control/controller/keyring_keeper.h"
+#include "deploy/new_mark.h"
 #include "deploy/node_pool.h"
 #include "deploy/placement.h"
 #include "deploy/shares.h"

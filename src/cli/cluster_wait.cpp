@@ -1,6 +1,6 @@
 #include "cli/cluster_option.h"
+#include "deploy/new_mark.h"
 #include "deploy/readiness.h"
-#include "deploy/shares.h"
 
 namespace heliostat {
 namespace {
@@ -20,8 +20,8 @@ class ClusterWait : public Command {
     const Time began = clock_now();
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
-    const Boots ready =
-        HELIO_TRY(await_ready(cluster, *runtime, any_boot(cluster.working_nodes()), timeout_s_ * 1s));
+    const Boots ready = HELIO_TRY(await_ready(cluster, *runtime, any_boot(cluster.working_nodes()),
+                                              timeout_s_ * 1s, attend_founding(cluster)));
     unmark_new(cluster);
     fmt::print("All {} processes were ready after {:.1f} s\n", ready.size(),
                in_ms(clock_now() - began) / 1000);

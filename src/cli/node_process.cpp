@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <thread>
 
 #include "cli/allocator.h"
 #include "cli/live_tor.h"
@@ -10,6 +11,7 @@
 #include "cli/threaded_link_solver.h"
 #include "control/controller/controller.h"
 #include "deploy/core_plan.h"
+#include "deploy/new_mark.h"
 #include "drivers/gnmi/gnmi_driver.h"
 #include "drivers/gnmi/load_grpc.h"
 #include "emulation/roles/make_node.h"
@@ -147,9 +149,12 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   Boot boot{.incarnation = fresh_incarnation(), .controllers_started = cluster.started_controllers().size()};
   boot.date = date_now;
   bool terminated = false;
+  std::jthread unmarking;
   boot.cluster = HELIO_TRY(cluster_id(cluster.credentials()));
   if (id.role == Role::kController) {
     boot.founded = !cluster.marked_new();
+    boot.mark_stays = !can_unmark_new(cluster);
+    if (!boot.founded) boot.unmark_new = [&] { unmarking = std::jthread([&] { unmark_new(cluster); }); };
     boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
     const Result<std::string> memo = open_memo(cluster, id, data_folder, *runtime);
     if (!memo)

@@ -2,6 +2,7 @@
 
 #include "cli/operator_command.h"
 #include "control/operator/views.h"
+#include "deploy/new_mark.h"
 #include "runtime/clients/member_key.h"
 #include "runtime/net/tls.h"
 
@@ -34,6 +35,7 @@ class Status final : public OperatorCommand {
       HELIO_TRY(conduct(*member, survey));
     }
     const auto status = status_json(*cluster.site, all_nodes_of(cluster), survey);
+    if (!status.at("leader").is_null()) unmark_new(cluster);
     fmt::print("{}", json_ ? status.dump(2) + "\n" : status_text(status));
     if (is_locked_out(cluster, survey)) {
       return failed("{}{}", kRevoked,

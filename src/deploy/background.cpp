@@ -10,9 +10,9 @@
 #include <thread>
 
 #include "control/operator/forced_resume.h"
+#include "deploy/new_mark.h"
 #include "deploy/placement.h"
 #include "deploy/readiness.h"
-#include "deploy/shares.h"
 #include "deploy/supervisor.h"
 #include "runtime/clients/member_key.h"
 #include "runtime/clients/operator_client.h"
@@ -121,6 +121,7 @@ Result<> start_in_background(const Cluster& cluster, bool revive) {
   const std::filesystem::path log_path = cluster.folder / "nodes.log";
   const Descriptor log = HELIO_TRY(open_file(log_path, O_WRONLY | O_CREAT | O_APPEND, kPublicFile));
   ExitWatch exits(log_path, revive);
+  const bool first_start = cluster.marked_new();
   const pid_t supervisor = fork();
   if (supervisor < 0) return system_failure("start", "the supervisor");
   if (supervisor == 0) {
@@ -137,7 +138,7 @@ Result<> start_in_background(const Cluster& cluster, bool revive) {
     return {};
   }
   if (!stuck.empty()) return failed("the processes are left running, but take no schedules: {}", stuck);
-  if (!cluster.marked_new() && !interrupted && comes_to_serve(cluster)) {
+  if (!first_start && !interrupted && comes_to_serve(cluster)) {
     return failed("the cluster is left running, and takes schedules, but is not whole: {}; see {}",
                   ready.error().message, log_path.string());
   }

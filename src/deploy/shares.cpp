@@ -105,14 +105,6 @@ Result<std::size_t> write_shares(const Cluster& cluster) {
   return shares.size();
 }
 
-void unmark_new(const Cluster& cluster) {
-  std::error_code ignored;
-  if (!cluster.marked_new()) return;
-  for (const fs::path& share : fs::directory_iterator(shares_folder(cluster), ignored))
-    fs::remove(share / Cluster::kNewMarkName, ignored);
-  if (fs::remove(cluster.folder / Cluster::kNewMarkName, ignored)) std::ignore = sync_path(cluster.folder);
-}
-
 std::optional<std::string> machine_of_share(const Cluster& cluster) {
   std::set<std::string> machines;
   for (const Member& member : cluster.members) {

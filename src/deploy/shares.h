@@ -19,8 +19,4 @@ std::optional<std::string> machine_of_share(const Cluster& cluster);
 // Fails, saying which folder to use, unless this one has the key of each of the nodes.
 Result<> require_keys(const Cluster& cluster, std::span<const NodeId> nodes);
 
-// For a cluster whose log has been founded: takes the mark of a new one from its folder and the shares in it.
-// Where that cannot be done, the switches still prevent a second founding.
-void unmark_new(const Cluster& cluster);
-
 }  // namespace heliostat

@@ -51,6 +51,8 @@ struct ForceResume {
   std::vector<ReplicaId> gone;
   Token above;  // The highest that a switch or another replica holds.
   Time after;   // Likewise, the last forced resume that any knows of.
+  // Forces nothing, but lets a new cluster found its log (controller/founding.h). Done once it has one.
+  bool only_if_new = false;
 };
 // Accepts that the log has lost epochs which a switch holds, and goes on from above them.
 struct ClearHalt {};

@@ -91,6 +91,7 @@ struct VoteReply {
   Token asked_in;  // The term of the request.
   Verdict verdict = Verdict::kGranted;
   Override operator_override;
+  bool bars_founding = false;  // The voter has reason to think that the cluster is not new.
 };
 
 // With no entries, a heartbeat.

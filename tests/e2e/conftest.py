@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from live_support import write_inputs
+from machines_support import Machines
 from operator_support import Rig
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -59,6 +60,13 @@ def rig(heliostat, binary, tmp_path):
     yield made
     made.close()
     heliostat("down")
+
+
+@pytest.fixture
+def machines(heliostat, binary, tmp_path):
+    made = Machines(heliostat, binary, tmp_path)
+    yield made
+    made.stop()
 
 
 @pytest.fixture(scope="module")

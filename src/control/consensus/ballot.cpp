@@ -54,7 +54,8 @@ bool Ballot::too_empty() const {
   const auto most_of = [lost = without_data()](ReplicaSet voters) {
     return (lost & voters).size() >= voters.majority();
   };
-  return !founding_ && (most_of(members_.voters) || most_of(members_.former));
+  const bool barred = !voters_where([](const Vote& vote) { return vote.bars_founding; }).empty();
+  return (!founding_ || barred) && (most_of(members_.voters) || most_of(members_.former));
 }
 
 bool Ballot::won_by_majority() const {

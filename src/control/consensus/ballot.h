@@ -24,6 +24,7 @@ class Ballot {
     Incarnation voter;
     Override operator_override;
     Time at;
+    bool bars_founding = false;
   };
 
   // If `objection` is not empty, it says why a unanimous election needs an operator's leave.
@@ -31,7 +32,7 @@ class Ballot {
       : members_(members), candidate_(candidate), objection_(std::move(objection)) {}
 
   void disregard_overrides() { heeds_overrides_ = false; }
-  // Whether the voters may all be empty, as those of a new cluster are.
+  // Whether the voters may all be empty, as those of a new cluster are. Any of them can still bar that.
   void allow_founding(bool allowed) { founding_ = allowed; }
   void record(ReplicaId from, const Vote& vote) { votes_[from] = vote; }
   // Its answer does not count. Any other that it gives, earlier or later, does.

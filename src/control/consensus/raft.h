@@ -117,6 +117,8 @@ class Raft {
   Result<> remove_member(ReplicaId id);
   // Says whether the cluster is known to be new, so that its empty voters may found a log.
   void allow_founding(bool allowed) { may_found_ = allowed; }
+  // Keeps any other replica from founding one with this replica's vote.
+  void bar_founding() { bars_founding_ = true; }
   // Lets the other replicas elect a leader without `gone`, which it then removes if they are members. May
   // lose committed entries, so ask the replica with the best log. The new generation outranks `above`, a
   // token met elsewhere, and is dated later than `after`.
@@ -295,6 +297,7 @@ class Raft {
   Time outvoted_at_ = kLongAgo;     // When it last refused a candidate for a log behind its own.
   Override override_;
   bool may_found_ = false;
+  bool bars_founding_ = false;
 
   Pacer pacer_;  // The times below are on its clock.
   Time campaign_at_;

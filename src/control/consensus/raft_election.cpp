@@ -96,7 +96,8 @@ bool Raft::stays_out_of_trial(ReplicaId from, const RaftMessage& message) {
   if (log_.last().index > 0 || generation_of(message.term) <= generation_of(term_)) return false;
   const auto* request = std::get_if<VoteRequest>(&message.body);
   if (request == nullptr || !request->trial) return std::holds_alternative<VoteReply>(message.body);
-  send(from, message.sender, VoteReply{true, message.term, judge(from, message.term, *request), override_});
+  send(from, message.sender,
+       VoteReply{true, message.term, judge(from, message.term, *request), override_, bars_founding_});
   out_.messages.back().message.term = message.term;
   return true;
 }
@@ -121,7 +122,7 @@ void Raft::on_vote_request(ReplicaId from, const RaftMessage& message, const Vot
   if (verdict == Verdict::kGranted && request.invited) pacer_.gauge().forget_leader();
   if (verdict == Verdict::kGranted && !message.disk_stalled)
     make_way_for(from, message.standing, request.last);
-  send(from, message.sender, VoteReply{request.trial, message.term, verdict, override_});
+  send(from, message.sender, VoteReply{request.trial, message.term, verdict, override_, bars_founding_});
 }
 
 // Only once for each lost leader or term, or a rival that can send but not hear would hold everyone back.
@@ -156,7 +157,8 @@ void Raft::cast_vote() {
     count_votes();
   } else if (vote_->candidate != self_ && !following_) {
     wait_for_turn(pacer_.patience());
-    send(vote_->candidate, vote_->incarnation, VoteReply{false, term_, Verdict::kGranted, override_});
+    send(vote_->candidate, vote_->incarnation,
+         VoteReply{false, term_, Verdict::kGranted, override_, bars_founding_});
   }
 }
 
@@ -170,8 +172,8 @@ void Raft::on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteR
   if (!reply.trial && message.standing != Standing::kTrusted && !up_throughout) {
     ballot->rule_out(from);
   } else {
-    ballot->record(from,
-                   {reply.verdict, message.standing, message.sender, reply.operator_override, pacer_.now()});
+    ballot->record(from, {reply.verdict, message.standing, message.sender, reply.operator_override,
+                          pacer_.now(), reply.bars_founding});
   }
   count_votes();
 }

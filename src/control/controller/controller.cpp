@@ -390,7 +390,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
         return leader_->notices.take(client, std::move(request));
       reply = answer_at_once(now, request.id, *notice, serves ? std::optional(raft_.term()) : std::nullopt);
       if (!serves) reply.text = refusal(now);
-    } else if (const auto* force = std::get_if<ForceResume>(&request.body)) {
+    } else if (const auto* force = std::get_if<ForceResume>(&request.body); force && force->only_if_new) {
+      founding_.give_leave(now);
+      if (raft_.unfounded()) reply.outcome = Outcome::kRefused;
+    } else if (force != nullptr) {
       Token above = raft_.leader() ? Token() : force->above;
       if (leader_) above = leader_->quorum.outranked_by();
       const Time after = std::max({now, force->after, leader_ ? leader_->quorum.last_resume() : Time()});

@@ -4,11 +4,16 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kAnswerLasts = 2s;
+constexpr Duration kLeaveLasts = 2s;
 
 }  // namespace
 
 Founding::Founding(const Fabric& fabric, const Boot& boot)
-    : seems_new_(!boot.founded), ask_every_(fabric.consensus.election_timeout / 4), ask_at_(boot.now) {
+    : seems_new_(!boot.founded),
+      unmark_(boot.unmark_new),
+      leave_until_(boot.mark_stays ? kLongAgo : kNever),
+      ask_every_(fabric.consensus.election_timeout / 4),
+      ask_at_(boot.now) {
   for (const SpineId spine : fabric.spines(SpineKind::kDemandAware)) heard_at_[spine] = kLongAgo;
 }
 
@@ -18,9 +23,13 @@ void Founding::take(Time now, SpineId spine, const Record& record) {
   if (record.term != Token()) seems_new_ = false;
 }
 
+void Founding::give_leave(Time now) { leave_until_ = std::max(leave_until_, now + kLeaveLasts); }
+
 void Founding::advance(Time now, Raft& raft, Outbox& out) {
   seems_new_ = seems_new_ && raft.unfounded();
-  raft.allow_founding(seems_new_ && silent(now).empty());
+  raft.allow_founding(seems_new_ && now < leave_until_ && silent(now).empty());
+  if (!seems_new_) raft.bar_founding();
+  if (!seems_new_ && unmark_) std::exchange(unmark_, nullptr)();
   if (!seems_new_ || now < ask_at_) return;
   ask_at_ = now + ask_every_;
   for (const auto& [spine, heard_at] : heard_at_) {
@@ -37,7 +46,13 @@ std::vector<SpineId> Founding::silent(Time now) const {
 }
 
 std::string Founding::why_waiting(Time now) const {
-  if (!seems_new_ || silent(now).empty()) return "";
+  if (!seems_new_) return "";
+  if (now >= leave_until_) {
+    return "the log is missing from this replica's data folder, and its share is read-only. If the cluster "
+           "is new, run `heliostat cluster wait` in the folder that `cluster init` wrote. If not, put the "
+           "data back; or if it is gone, run `heliostat replica force-resume`";
+  }
+  if (silent(now).empty()) return "";
   return fmt::format(
       "a new cluster starts once every demand-aware switch has answered, and these have not: {}. Start or "
       "reconnect them. To go on without them, run `heliostat replica force-resume`",

@@ -9,13 +9,17 @@
 namespace heliostat {
 
 // Empty disks look the same in a new cluster, in one that has lost them, and in replicas that are about to be
-// added to one. So a founding needs two more things: the cluster's folder must still be marked as new, and
-// every demand-aware switch must have just said that it has never had a leader.
+// added to one. So a founding needs two more things: every voter's cluster folder must still be marked as
+// new, and every demand-aware switch must have just said that it has never had a leader.
+//
+// A mark must not outlast the founding, so a replica takes its own away. One that cannot needs the leave of a
+// command, whose folder has a mark that can go.
 class Founding {
  public:
   Founding(const Fabric& fabric, const Boot& boot);
 
   void take(Time now, SpineId spine, const Record& record);
+  void give_leave(Time now);
   // Asks the switches while that can matter, and tells `raft` what they say.
   void advance(Time now, Raft& raft, Outbox& out);
   // What a new cluster waits for. Empty if nothing, or if the cluster is not new.
@@ -25,6 +29,8 @@ class Founding {
   [[nodiscard]] std::vector<SpineId> silent(Time now) const;
 
   bool seems_new_;
+  std::function<void()> unmark_;
+  Time leave_until_;
   Duration ask_every_;
   Time ask_at_;
   std::map<SpineId, Time> heard_at_;

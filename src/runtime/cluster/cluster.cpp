@@ -231,7 +231,7 @@ Result<Roster> parse_roster(std::string_view text, std::string name) {
 
 bool Cluster::marked_new() const {
   std::error_code ignored;
-  return fs::exists(folder / kNewMarkName, ignored);
+  return fs::file_size(folder / kNewMarkName, ignored) == 0;
 }
 
 Result<Cluster> create_cluster(const fs::path& folder, const Fabric& fabric, const Roster& roster) {

@@ -46,7 +46,7 @@ struct Roster {
 struct Cluster : Roster {
   static constexpr std::string_view kFileName = "cluster.toml";
   static constexpr std::string_view kFabricFileName = "fabric.toml";
-  // An empty file that lets empty replicas found a log. It goes once the cluster has been seen to run.
+  // An empty file that lets empty replicas found a log. It goes, or is filled, once there is one.
   static constexpr std::string_view kNewMarkName = "new-cluster";
 
   std::filesystem::path folder;  // Absolute.
