@@ -1,4 +1,5 @@
 #include "cli/cluster_option.h"
+#include "deploy/readiness.h"
 #include "experiment/results/result_files.h"
 #include "runtime/cluster/credentials.h"
 #include "runtime/cluster/tokens.h"
@@ -10,8 +11,9 @@ namespace {
 // In the form of Prometheus's static_configs, which is also that of its file-based discovery.
 Json targets_of(const Cluster& cluster) {
   Json targets = Json::array();
-  for (const Member& member : cluster.members) {
-    if (member.spare || member.http_port == 0) continue;
+  for (const NodeId id : serving_nodes(cluster).value_or(cluster.working_nodes())) {
+    const Member& member = *cluster.find(id);
+    if (member.http_port == 0) continue;
     targets.push_back({{"targets", {http_address(cluster, member).text()}},
                        {"labels", {{"role", name_of(member.id.role)}, {"instance", member.id.name()}}}});
   }

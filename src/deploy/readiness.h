@@ -8,7 +8,7 @@
 
 namespace heliostat {
 
-// Those that the cluster file starts, and the members that it still has as spares.
+// Those that the cluster file starts, but with the controllers of the PresentSetup.
 Result<std::vector<NodeId>> serving_nodes(const Cluster& cluster);
 
 // Runs a ReadinessProbe, and returns the boots that were ready. `check` may end the wait with an error.

@@ -23,6 +23,7 @@ ReadinessProbe::ReadinessProbe(const Layout& layout, const std::vector<NodeId>& 
 void ReadinessProbe::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
   if (const auto* reply = std::get_if<OperatorReply>(&message); reply != nullptr && reply->status) {
     status_due_[from] = now + kProbePause;
+    reply->status->disk_stalled ? void(hung_.insert(from)) : void(hung_.erase(from));
     take(from, *reply->status);
   }
   const auto* record = std::get_if<Record>(&message);
@@ -32,7 +33,7 @@ void ReadinessProbe::receive(Time now, NodeId from, Message message, Outbox& /*o
   node.ask_at = now + kProbePause;
   if (record->incarnation == node.excluded) return;
   answered_[from] = record->incarnation;
-  node.said_ready |= record->ready;
+  node.said_ready = record->ready || (node.said_ready && from.role != Role::kController);
   node.unconnected = record->unconnected;
 }
 
@@ -42,8 +43,11 @@ void ReadinessProbe::take(NodeId leader, const ControllerStatus& status) {
   term_ = status.term;
   drained_ = drained_nodes(layout_, status.drains);
   members_.clear();
+  out_of_step_.clear();
   for (const ReplicaView& member : status.replicas) {
     members_.insert(node_of(member.id));
+    if (member.id != status.replica && !(member.heard && member.trusted))
+      out_of_step_.insert(node_of(member.id));
     if (awaits_members_) awaited_.try_emplace(node_of(member.id));
   }
   const auto is_settled = [&](const SwitchView& view) {
@@ -53,15 +57,20 @@ void ReadinessProbe::take(NodeId leader, const ControllerStatus& status) {
 }
 
 void ReadinessProbe::disconnected(Time now, NodeId peer) {
-  if (const auto found = awaited_.find(peer); found != awaited_.end())
+  if (const auto found = awaited_.find(peer); found != awaited_.end()) {
     found->second.ask_at = now + kProbePause;
+    found->second.said_ready = false;
+    found->second.unconnected.clear();
+  }
+  if (ready_but_for_drains_ == peer) ready_but_for_drains_.reset();
+  hung_.erase(peer);
   if (const auto found = status_due_.find(peer); found != status_due_.end())
     found->second = now + kProbePause;
 }
 
 Time ReadinessProbe::tick(Time now, Outbox& out) {
   for (auto& [id, node] : awaited_) {
-    if (node.said_ready || now < node.ask_at) continue;
+    if ((node.said_ready && id.role != Role::kController) || now < node.ask_at) continue;
     out.send(id, RecordRequest{.events = false});
     node.ask_at = now + kProbeAgainAfter;
   }
@@ -74,12 +83,12 @@ Time ReadinessProbe::tick(Time now, Outbox& out) {
 }
 
 bool ReadinessProbe::is_ready(NodeId id, const Awaited& node) const {
-  if (node.said_ready) return true;
   const auto is_drained = [&](SpineId spine) { return drained_.contains(node_of(spine)); };
-  if (!node.unconnected.empty()) return std::ranges::all_of(node.unconnected, is_drained);
-  if (drained_.contains(id)) return answered_.contains(id) || node.excluded == Incarnation();
+  if (!node.said_ready && !node.unconnected.empty()) return std::ranges::all_of(node.unconnected, is_drained);
   const bool is_no_member = id.role == Role::kController && !members_.empty() && !members_.contains(id);
-  return answered_.contains(id) && (is_no_member || id == ready_but_for_drains_);
+  if (is_no_member || drained_.contains(id)) return answered_.contains(id) || node.excluded == Incarnation();
+  if (hung_.contains(id) || out_of_step_.contains(id)) return false;
+  return node.said_ready || (answered_.contains(id) && id == ready_but_for_drains_);
 }
 
 bool ReadinessProbe::finished() const {
@@ -99,7 +108,7 @@ std::string ReadinessProbe::laggards(const Transport& transport) const {
   std::size_t late = 0;
   for (const auto& [id, node] : awaited_) {
     if (is_ready(id, node) || ++late > kMostNamed) continue;
-    const std::string trouble = transport.trouble(id);
+    const std::string trouble = hung_.contains(id) ? "its disk hangs" : transport.trouble(id);
     names.push_back(trouble.empty() ? id.name() : fmt::format("{} ({})", id.name(), trouble));
   }
   if (late > kMostNamed) names.push_back(fmt::format("{} more", late - kMostNamed));

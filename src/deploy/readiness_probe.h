@@ -11,8 +11,9 @@ using Boots = std::map<NodeId, Incarnation>;
 
 // A client that asks nodes until each is ready, in a boot other than the one named for it.
 //
-// The leader's word outranks the cluster file. If any controller is awaited, so is every member, and one that
-// is no member need only answer. A drained node need not serve, nor answer unless a boot is named for it.
+// The leader's word outranks the cluster file. If any controller is awaited, so is every member, and all must
+// count towards a majority at the same time. A controller that is no member, or a drained node, need not
+// serve, nor answer unless a boot is named for it.
 class ReadinessProbe : public Node {
  public:
   // `replicas` are all that may lead. The layout outlives the probe.
@@ -44,9 +45,11 @@ class ReadinessProbe : public Node {
   std::map<NodeId, Awaited> awaited_;
   bool awaits_members_ = false;
   Boots answered_;
+  std::set<NodeId> hung_;  // Replicas whose disks do not finish their writes.
   // By the newest leader that has answered.
   Token term_;
   std::set<NodeId> members_;
+  std::set<NodeId> out_of_step_;  // Members that it does not hear, or that are catching up.
   std::set<NodeId> drained_;
   std::optional<NodeId> ready_but_for_drains_;  // That leader, if every switch that is not drained serves.
 };

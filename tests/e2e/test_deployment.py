@@ -119,6 +119,48 @@ def test_a_voter_that_the_file_has_as_a_spare_is_restarted_and_waited_for(local,
     assert "controller:3" in heliostat("cluster", "wait", "--cluster", "share", "--timeout-s", 3, status=1).stderr
 
 
+def test_a_share_that_still_starts_a_replaced_replica_does_not_wait_for_it(local, heliostat, tmp_path):
+    shutil.copytree(local, tmp_path / "share", ignore=shutil.ignore_patterns("data", "nodes.*", "*.lock"))
+    start_spare(local, 3)
+    heliostat("replica", "add", 3)
+    heliostat("replica", "remove", 2)
+    os.kill(supervisor_of(local), signal.SIGHUP)
+    wait_until(lambda: "controller:2" not in pids(local))
+    voters = {"controller:0", "controller:1", "controller:3"}
+
+    heliostat("cluster", "wait", "--cluster", "share")
+    printed = heliostat("cluster", "restart", "controller", "--cluster", "share").stdout
+    assert set(re.findall(r"controller:\d", printed)) == voters
+    targets = heliostat("cluster", "prometheus", "--targets", "--cluster", "share").stdout
+    assert set(re.findall(r"controller:\d", targets)) == voters
+
+
+def test_no_voter_is_restarted_while_the_disk_of_another_hangs(rig, heliostat, tmp_path):
+    leader = rig.healthy()["leader"]
+    sick, sound = (leader + 1) % 3, f"controller:{(leader + 2) % 3}"
+    try:
+        for name in ["log-0", "log-1"]:  # A write waits for ever to open a pipe that nobody reads.
+            os.mkfifo(tmp_path / "pipe")
+            os.replace(tmp_path / "pipe", rig.folder / "data" / f"controller-{sick}" / name)
+        rig.status_when(lambda status: status["replicas"][sick]["disk_stalled"])
+        for command in [["wait"], ["restart", sound]]:
+            refusal = heliostat("cluster", *command, "--timeout-s", 3, status=1).stderr
+            assert f"controller:{sick} (its disk hangs)" in refusal
+        assert alive(rig.pids[sound])
+    finally:
+        rig.kill(f"controller:{sick}")
+
+
+def test_a_replica_that_is_lost_during_a_wait_is_not_ready(rig, binary):
+    rig.healthy()
+    rig.signal("collector:0", signal.SIGSTOP)
+    with subprocess.Popen([binary, "cluster", "wait", "--cluster", rig.folder, "--timeout-s", "6"]) as waiting:
+        time.sleep(1)  # For the replicas to answer it. If they have not, the test is only weaker.
+        rig.kill("controller:2")
+        rig.signal("collector:0", signal.SIGCONT)
+        assert waiting.wait() == 1
+
+
 def test_a_removed_replica_that_still_runs_takes_part_in_a_growth(local, heliostat, tmp_path):
     heliostat("replica", "remove", 2)
     (tmp_path / "larger.toml").write_text(SMALL_FABRIC.replace("tors = 16", "tors = 24"))

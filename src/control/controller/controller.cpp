@@ -471,6 +471,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       record.ready = std::ranges::all_of(leader_->switches.views(), &SwitchView::serving);
       for (const MemberView& member : raft_.members()) record.members.add(member.id);
     }
+    record.ready &= !raft_.disk_stalled();
     events_.fill(request, record);
     return record;
   }

@@ -19,15 +19,26 @@ const ControllerStatus* best_informed(const Survey& survey, std::span<const Node
   return best;
 }
 
+bool is_member(const ControllerStatus& status, NodeId replica) {
+  return std::ranges::count(status.replicas, ReplicaId(replica.index), &ReplicaView::id) > 0;
+}
+
 }  // namespace
 
 Result<PresentSetup> ask_present_setup(const Cluster& cluster) {
   const std::vector<NodeId> replicas = replicas_of(cluster);
   Survey survey = status_survey(replicas);
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
+  // This file may be older than the replica's removal.
+  const auto seems_gone = [&](const ControllerStatus& status, NodeId replica) {
+    return status.leading && !cluster.find(replica)->spare && !is_member(status, replica) &&
+           survey.answer<OperatorReply>(replica) == nullptr;
+  };
   HELIO_TRY(runtime->run(survey, [&] {
     const ControllerStatus* best = best_informed(survey, replicas);
-    return survey.finished() || (best != nullptr && best->leading);
+    return survey.finished() ||
+           (best != nullptr && best->leading &&
+            std::ranges::none_of(replicas, [&](NodeId replica) { return seems_gone(*best, replica); }));
   }));
   const ControllerStatus* best = best_informed(survey, replicas);
   const ControllerStatus status = best != nullptr ? *best : ControllerStatus();
@@ -36,8 +47,7 @@ Result<PresentSetup> ask_present_setup(const Cluster& cluster) {
   std::erase_if(applied, [](const Setting& setting) { return !changes_live(setting.name); });
   PresentSetup present{HELIO_TRY(with_settings(cluster.site->fabric, applied))};
   for (const NodeId replica : replicas) {
-    if (!cluster.find(replica)->spare ||
-        std::ranges::count(status.replicas, ReplicaId(replica.index), &ReplicaView::id) > 0)
+    if (is_member(status, replica) || !(cluster.find(replica)->spare || seems_gone(status, replica)))
       present.controllers.push_back(replica);
   }
   return present;

@@ -6,8 +6,9 @@
 namespace heliostat {
 
 struct PresentSetup {
-  Fabric fabric;                    // With the settings that were applied.
-  std::vector<NodeId> controllers;  // In order: those that the cluster file starts, and every other member.
+  Fabric fabric;  // With the settings that were applied.
+  // In order: every member, and the others that the cluster file starts, if they run or no leader answers.
+  std::vector<NodeId> controllers;
 };
 
 // By the replica that knows most. If none answers, by the files alone.
