@@ -32,6 +32,7 @@ struct OrderProgress {
   std::vector<HostId> hosts_off;    // Those with a drained first ToR that no spine hears. Sorted.
   bool circuits_only = false;       // The host has no static or rotor links, and so no `hosts_off`.
   std::uint32_t waiting = 0;        // How many its orders have.
+  bool unwritten = false;           // Its disk lacks a drain that it follows, which so counts as in use.
 
   friend bool operator==(const OrderProgress&, const OrderProgress&) = default;
 };

@@ -188,3 +188,14 @@ def test_up_leaves_running_a_cluster_that_serves_without_one_replica(local, heli
     (local / "data/controller-2").symlink_to("unmounted")
     assert "is left running" in heliostat("up", status=1).stderr
     heliostat("schedule", "pin", 6, 2, 3)
+
+
+def test_a_drain_that_waits_for_the_disk_of_a_host_says_so(rig, heliostat):
+    rig.healthy()
+    in_the_way = rig.folder / "data/tor-0/drains"
+    in_the_way.mkdir(parents=True)
+    heliostat("drain", "--spine", 0, "--timeout", 2, status=1)
+    waits = "tor:0 has yet to write the drains to its data folder"
+    wait_until(lambda: [drain["waits"] for drain in rig.json("status")["drains"]] == [waits], 30)
+    in_the_way.rmdir()
+    rig.status_when(lambda status: [drain["safe"] for drain in status["drains"]] == [True])

@@ -65,7 +65,8 @@ std::optional<OrderProgress> DrainGuard::progress() {
                  .drains_in_use = *in_use | keeper_.unkept(),
                  .hosts_off = off.value_or(std::vector<HostId>()),
                  .circuits_only = !off,
-                 .waiting = static_cast<std::uint32_t>(orders.waiting.parts.size())};
+                 .waiting = static_cast<std::uint32_t>(orders.waiting.parts.size()),
+                 .unwritten = keeper_.unwritten()};
   }
   return progress_;
 }

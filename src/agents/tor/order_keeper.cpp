@@ -63,8 +63,6 @@ std::uint64_t OrderKeeper::unkept() const {
   return bits;
 }
 
-bool OrderKeeper::long_unkept(Time now) const {
-  return durable_.parts.size() < closed_.parts.size() && now > taken_at_ + control_.lease;
-}
+bool OrderKeeper::long_unkept(Time now) const { return unwritten() && now > taken_at_ + control_.lease; }
 
 }  // namespace heliostat

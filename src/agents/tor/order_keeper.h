@@ -21,6 +21,7 @@ class OrderKeeper {
   [[nodiscard]] bool known() const { return known_; }
   // The drains that are not closed, or would not be after a restart, as in OrderProgress.
   [[nodiscard]] std::uint64_t unkept() const;
+  [[nodiscard]] bool unwritten() const { return durable_.parts.size() < closed_.parts.size(); }
   [[nodiscard]] bool long_unkept(Time now) const;
 
  private:

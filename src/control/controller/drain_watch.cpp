@@ -109,9 +109,9 @@ void DrainWatch::gather_words() {
     };
     const bool off =
         all_in(state_.facts().drains) && (!unheard || std::ranges::binary_search(*unheard, host));
-    words_.try_emplace(
-        {progress.orders, progress.drains_in_use, stale, off, all_in(state_.facts().emptied), is_lost(host)},
-        host);
+    words_.try_emplace({progress.orders, progress.drains_in_use, stale, off, all_in(state_.facts().emptied),
+                        is_lost(host), progress.unwritten},
+                       host);
   }
 }
 
@@ -186,6 +186,8 @@ bool DrainWatch::may_use(const Word& word, const Drain& part) const {
 std::string DrainWatch::wait_for_hosts(const Drain& part) const {
   for (const auto& [word, host] : words_) {
     if (clears(word, part)) continue;
+    if (!word.stale && word.unwritten)
+      return fmt::format("{} has yet to write the drains to its data folder", node_of(host).name());
     if (!word.stale) return fmt::format("{} has yet to see its traffic stop", node_of(host).name());
     if (may_use(word, part))
       return fmt::format("{} does not report, and may still send through it", node_of(host).name());

@@ -40,6 +40,7 @@ class DrainWatch {
     bool off = false;  // These two only if it is stale, and all its ToRs are drained.
     bool emptied = false;
     bool lost = false;  // It is stale, and its last word went to an earlier leader.
+    bool unwritten = false;
 
     friend auto operator<=>(const Word&, const Word&) = default;
   };
