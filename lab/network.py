@@ -12,7 +12,7 @@ CIRCUIT_SPINES = 4
 CIRCUIT_MBPS = 1000
 STATIC_MBPS = 200
 LONGEST_PAUSE_S = 0.5  # A flow that sends after a longer one has begun anew.
-CONTROL_HOSTS = ["10.254.1.1", "10.254.1.2", "10.254.1.3"]
+CONTROL_HOSTS = ["10.254.1.1", "10.254.1.2", "10.254.1.3", "10.254.1.4"]
 # Nothing but traffic may enter a circuit, and a packet's source says nothing of the link that it came by.
 SETTINGS = ["net.ipv6.conf.default.disable_ipv6=1", "net.ipv4.conf.all.rp_filter=0",
             "net.ipv4.conf.default.rp_filter=0"]

@@ -1,4 +1,5 @@
 #include "cli/cluster_option.h"
+#include "deploy/machine_loss.h"
 #include "deploy/shares.h"
 
 namespace heliostat {
@@ -17,6 +18,9 @@ class ClusterSplit : public Command {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const std::size_t count = HELIO_TRY(write_shares(cluster));
     fmt::print("Wrote the shares of {} machines in {}\n", count, shares_folder(cluster).string());
+    // No refusal: the edit may be what gets a cluster going again on the machines that it has left.
+    if (const Result<> safe = check_machine_losses(cluster, *cluster.site); !safe && !on_one_machine(cluster))
+      fmt::print(stderr, "note: {}\n", safe.error().message);
     return {};
   }
 

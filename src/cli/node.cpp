@@ -35,7 +35,8 @@ class RunNode : public Command {
   }
 
   Result<> run() override {
-    const Cluster cluster = HELIO_TRY(cluster_.load());
+    Cluster cluster = HELIO_TRY(cluster_.load());
+    cluster.moves.emplace(cluster.folder / Cluster::kFileName);
     const NodeId id{kRole, static_cast<std::uint32_t>(index_)};
     Result<> outcome = run_node(
         cluster, id, data_.empty() ? data_folder_of(cluster.folder, id).string() : data_, run_with_http);

@@ -8,6 +8,8 @@
 #include <set>
 #include <span>
 
+#include "control/operator/health.h"
+#include "deploy/machine_loss.h"
 #include "fabric/toml_file.h"
 #include "formats/text/fields.h"
 #include "formats/text/line_reader.h"
@@ -87,42 +89,6 @@ Result<> number_ports(Roster& roster, std::int64_t first_port) {
   return {};
 }
 
-Result<> check_losing(const std::string& machine, const Roster& roster, const Site& site) {
-  Outages outages{IdVector<SpineId, bool>(site.fabric.spine_count()),
-                  IdVector<TorId, bool>(site.fabric.tors)};
-  std::map<Role, std::size_t> lost;
-  std::size_t demand_aware = 0;
-  bool holds_paths = false;
-  for (const NodeId id : roster.working_nodes(machine)) {
-    ++lost[id.role];
-    if (id.role == Role::kSwitch) {
-      outages.spines[SpineId(id.index)] = true;
-      const bool steered = site.fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware;
-      demand_aware += steered ? 1 : 0;
-      holds_paths |= !steered;
-    }
-    if (id.role != Role::kTor) continue;
-    for (const TorId tor : site.layout.tors_of(HostId(id.index))) outages.tors[tor] = true;
-  }
-  const std::size_t replicas = site.fabric.consensus.replicas;
-  if (lost[Role::kController] > (replicas - 1) / 2) {
-    return bad_input("losing {} would cost the controllers their majority; {}", machine,
-                     replicas < 3 ? "set consensus.replicas to 3 or more" : "list more machines");
-  }
-  for (const Role role : {Role::kCollector, Role::kGateway}) {
-    if (lost[role] > 0 && lost[role] == roster.count(role))
-      return bad_input("losing {0} would leave no {1}; give --{1}s 2 or more", machine, name_of(role));
-  }
-  // A fabric's only one has to be somewhere.
-  if (demand_aware > std::max<std::size_t>(1, site.fabric.demand_aware.spines / 2))
-    return bad_input("losing {} would cost over half of the demand-aware switches; list more machines",
-                     machine);
-  if (holds_paths && site.topology.unreachable_pairs(outages) > 0)
-    return bad_input("losing {} would leave some ToRs with no static or rotor path; add machines or spines",
-                     machine);
-  return {};
-}
-
 std::string wildcard_for(const Roster& roster) {
   const auto all = [&](auto holds) { return std::ranges::all_of(roster.members, holds, &Member::address); };
   if (all([](const Address& address) { return address.is_loopback(); })) return "";
@@ -164,6 +130,11 @@ Result<Roster> with_replicas(Roster roster, std::size_t replicas) {
   for (Member& member : roster.members)
     member.spare = member.id.role == Role::kController && member.id.index >= replicas;
   std::ranges::sort(roster.members, {}, &Member::id);
+  // With fewer machines or replicas, no placement would survive a loss.
+  if (std::min(controllers.size(), replicas) >= kVotersToSurviveOneLoss) {
+    if (const Result<> apart = check_voters_apart(roster, roster.started_controllers()); !apart)
+      return bad_input("{}, or another number of replicas", apart.error().message);
+  }
   return roster;
 }
 
@@ -237,9 +208,8 @@ Result<Roster> place_on_machines(const Fabric& fabric, const std::vector<std::st
   const std::size_t hosts = options.tor_hosts.value_or(std::min(std::max(fitting, left), fabric.tors));
 
   Roster roster{.packet_budget = options.packet_budget};
-  deal(nodes_of(Role::kController, 0, replicas), machines, roster);
-  deal(nodes_of(Role::kController, replicas, slots), Machines(machines).subspan(replicas % machines.size()),
-       roster, true);
+  deal(nodes_of(Role::kController, 0, slots), machines, roster);
+  for (Member& controller : roster.members) controller.spare = controller.id.index >= replicas;
   deal(nodes_of(Role::kTor, 0, hosts), workers, roster);
   // From the other end, so that what retargets wait on gets the machines that have no host.
   std::ranges::reverse(core);
@@ -255,8 +225,9 @@ Result<Roster> place_on_machines(const Fabric& fabric, const std::vector<std::st
   }
   HELIO_TRY(number_ports(roster, options.first_port));
 
-  const Site site(fabric, {fabric.tors, hosts, roster.count(Role::kCollector)});
-  for (const std::string& machine : machines) HELIO_TRY(check_losing(machine, roster, site));
+  const std::size_t first_switch = fabric.spine_count() - roster.count(Role::kSwitch);
+  const Site site(fabric, {fabric.tors, hosts, roster.count(Role::kCollector), first_switch});
+  HELIO_TRY(check_machine_losses(roster, site));
   return roster;
 }
 

@@ -31,7 +31,7 @@ struct PlacementOptions {
   bool no_emulation = false;  // Static and rotor spines then get no process.
 };
 
-// Refuses a placement in which losing one machine would stop the controller, or cut a pair of other ToRs off.
+// Refuses a placement that fails check_machine_losses().
 Result<Roster> place_on_machines(const Fabric& fabric, const std::vector<std::string>& listed,
                                  const PlacementOptions& options);
 
@@ -44,7 +44,8 @@ Result<> allow_for_distance(Fabric& fabric, const std::filesystem::path& fabric_
                             Duration leader_write_gap);
 
 // The same roster with just its first so many controllers started. Where it lacks places for them and two
-// spares, each new one goes on the machine with the fewest controllers.
+// spares, each new one goes on the machine with the fewest controllers. Refuses to put half of the voters on
+// one machine, unless there are fewer than three of either.
 Result<Roster> with_replicas(Roster roster, std::size_t replicas);
 
 }  // namespace heliostat

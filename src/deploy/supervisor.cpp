@@ -40,11 +40,11 @@ void say(std::string_view text) { log_line("supervisor", text); }
 
 class Supervisor {
  public:
-  Supervisor(const Cluster& cluster, const SupervisorOptions& options, const Descriptor& lock)
-      : cluster_(cluster),
+  Supervisor(Cluster cluster, const SupervisorOptions& options, const Descriptor& lock)
+      : cluster_(std::move(cluster)),
         options_(options),
         lock_(lock),
-        pool_(cluster, options.state_folder, STDERR_FILENO) {}
+        pool_(cluster_, options.state_folder, STDERR_FILENO) {}
 
   void run() {
     for (const int signal : {SIGINT, SIGTERM}) loop_.on_signal(signal, [this] { stopping_ = true; });
@@ -76,7 +76,7 @@ class Supervisor {
       return true;
     });
     for (const NodeId id : nodes) {
-      if (cluster_.find(id) != nullptr && !pool_.running(id)) slots_[id] = {};
+      if (!pool_.running(id)) slots_[id] = {};
     }
     changed_ = true;
   }
@@ -97,8 +97,15 @@ class Supervisor {
   }
 
   void reload() {
-    const Result<Cluster> reloaded = load_cluster(cluster_.folder);
-    reloaded ? want(reloaded->working_nodes(options_.host)) : say(reloaded.error().message);
+    Result<Cluster> reloaded = load_cluster(cluster_.folder);
+    if (!reloaded) return say(reloaded.error().message);
+    // Nobody who has the new file could reach such a node to ask for a restart.
+    for (const NodeId id : slots_ | std::views::keys) {
+      const Member* member = reloaded->find(id);
+      if (member != nullptr && member->address != cluster_.find(id)->address) pool_.stop(id);
+    }
+    cluster_ = *std::move(reloaded);
+    want(cluster_.working_nodes(options_.host));
   }
 
   void bury() {
@@ -144,7 +151,7 @@ class Supervisor {
     }
   }
 
-  const Cluster& cluster_;
+  Cluster cluster_;  // As it was last read.
   const SupervisorOptions& options_;
   const Descriptor& lock_;
   EventLoop loop_;

@@ -16,7 +16,7 @@ struct SupervisorOptions {
 };
 
 // Runs until SIGINT or SIGTERM, and then stops the nodes. On SIGHUP it reads the cluster file again, and
-// starts or stops controllers whose `spare` has changed.
+// starts, stops or restarts the nodes whose `spare`, `host` or `port` has changed, or that are new.
 Result<> supervise(const Cluster& cluster, const SupervisorOptions& options);
 
 // The process that supervises from this folder, if one does.

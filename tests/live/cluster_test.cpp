@@ -220,5 +220,27 @@ TEST(Placement, RefusesWhatOneLostMachineWouldBreak) {
   EXPECT_THAT(error_of(place_on_machines(fabric, machines(5), {})), HasSubstr("no static or rotor path"));
 }
 
+TEST(Placement, LeavesAsManySwitchesAsAForcedResumeNeeds) {
+  Fabric fabric;
+  fabric.demand_aware.spines = 4;
+  EXPECT_THAT(error_of(place_on_machines(fabric, machines(3), {})), HasSubstr("2 of the 4 demand-aware"));
+  EXPECT_TRUE(place_on_machines(fabric, machines(4), {}));
+  for (const std::size_t spines : {1, 2, 3, 5, 6}) {
+    fabric.demand_aware.spines = spines;
+    EXPECT_TRUE(place_on_machines(fabric, machines(3), {})) << spines;
+  }
+}
+
+TEST(Placement, SpreadsSparesAndTheReplicasOfAClone) {
+  Fabric fabric;
+  fabric.consensus.replicas = 3;
+  const std::vector<std::string> hosts = must(place_on_machines(fabric, machines(4), {})).replica_machines();
+  EXPECT_THAT((std::set{hosts[2], hosts[3], hosts[4]}), testing::SizeIs(3));
+
+  const Roster on_three = must(place_on_machines(fabric, machines(3), {}));
+  EXPECT_THAT(error_of(with_replicas(on_three, 4)), HasSubstr("their majority"));
+  for (const std::size_t replicas : {1, 2, 3, 5, 6, 7}) EXPECT_TRUE(with_replicas(on_three, replicas));
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "protocol/recent_ledger.h"
@@ -14,7 +15,6 @@ using Json = nlohmann::ordered_json;
 using Sentences = std::vector<std::string>;
 
 constexpr double kMostDroppedShare = 0.001;
-constexpr std::uint64_t kVotersToSurviveOneLoss = 3;
 
 struct Findings {
   EnumArray<Trouble, Sentences> troubles;
@@ -104,6 +104,12 @@ void judge_voters(const Json& view, Findings& verdict) {
   if (view.at("voters").is_null()) return;
   const std::uint64_t voters = view.at("voters");
   const std::uint64_t wanted = view.at("voters_wanted");
+  if (const Json& machine = view.at("crowded_machine"); !machine.is_null()) {
+    verdict.troubles[Trouble::kFewVoters].push_back(
+        fmt::format("Losing {} would cost the controllers their majority. Remove one of its voters, or add "
+                    "one on another machine",
+                    machine.get<std::string>()));
+  }
   if (voters >= wanted) return;
   const bool fragile = voters < kVotersToSurviveOneLoss;
   (fragile ? verdict.troubles[Trouble::kFewVoters] : verdict.notes)
@@ -160,6 +166,15 @@ std::string counted(std::uint64_t count, std::string_view noun) {
 std::string first_names(const std::vector<std::string>& names, std::size_t most) {
   const std::string shown = fmt::to_string(fmt::join(names | std::views::take(most), ", "));
   return names.size() <= most ? shown : fmt::format("{}, and {} more", shown, names.size() - most);
+}
+
+std::string machine_with_half_of(ReplicaSet voters, std::span<const std::string> machines) {
+  std::map<std::string_view, std::size_t> held;
+  for (const ReplicaId id : voters.ids()) {
+    if (id.value < machines.size() && 2 * ++held[machines[id.value]] >= voters.size())
+      return machines[id.value];
+  }
+  return "";
 }
 
 std::string other_version_advice(std::size_t processes, std::string_view release) {

@@ -2,10 +2,14 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "base/enum_names.h"
+#include "protocol/membership.h"
 
 namespace heliostat {
+
+inline constexpr std::size_t kVotersToSurviveOneLoss = 3;
 
 // The gravest first.
 enum class Trouble : std::uint8_t {
@@ -33,6 +37,9 @@ constexpr auto enum_names(Trouble) {
 
 // Sets `troubles`, `trouble_kinds`, `healthy` and `notes` from the other fields of a status_json().
 void judge_health(nlohmann::ordered_json& view);
+
+// A machine without which the voters have no majority, or empty. `machines` has that of each replica.
+std::string machine_with_half_of(ReplicaSet voters, std::span<const std::string> machines);
 
 // What to do about processes of another release, such as "Heliostat 0.3.0".
 std::string other_version_advice(std::size_t processes, std::string_view release);

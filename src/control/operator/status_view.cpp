@@ -59,6 +59,19 @@ Json replicas_json(const ControllerStatus& best, const Survey& survey) {
   return all;
 }
 
+// Null where no placement would help: with too few voters, or with every controller on one machine.
+Json crowded_machine_json(const Site& site, const ControllerStatus& best) {
+  ReplicaSet voters;
+  for (const ReplicaView& member : best.replicas) {
+    if (member.voter) voters.add(member.id);
+  }
+  const std::vector<std::string>& machines = site.replica_machines;
+  const bool spread = std::ranges::adjacent_find(machines, std::not_equal_to()) != machines.end();
+  if (!best.leading || !spread || voters.size() < kVotersToSurviveOneLoss) return nullptr;
+  const std::string machine = machine_with_half_of(voters, machines);
+  return machine.empty() ? Json() : Json(machine);
+}
+
 Json switches_json(const ControllerStatus& best, const Survey& survey) {
   DrainSet drains;
   for (const DrainView& drain : best.drains) drains.parts.push_back(drain.part);
@@ -208,6 +221,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"target_changes_left", if_led(best.target_changes_left)},
                {"voters", if_led(std::ranges::count_if(best.replicas, &ReplicaView::voter))},
                {"voters_wanted", if_led(best.voters_wanted)},
+               {"crowded_machine", crowded_machine_json(site, best)},
                {"tors", site.fabric.tors},
                {"hosts", site.layout.hosts},
                {"replicas", replicas_json(best, survey)},

@@ -24,7 +24,7 @@ std::string release_with(std::uint32_t wire_version) {
 Result<bool> speaks(SideThread& side_thread, const Cluster& cluster, const TlsContext& tls, NodeId node,
                     std::uint32_t wire_version) {
   const auto dialled = std::make_shared<std::promise<Result<Descriptor>>>();
-  side_thread.dial(cluster.find(node)->address, kProbePatience,
+  side_thread.dial(cluster.present_address(node), kProbePatience,
                    [dialled](Result<Descriptor> socket) { dialled->set_value(std::move(socket)); });
   const Descriptor socket = HELIO_TRY(dialled->get_future().get());
   const TlsSession session = tls.new_session(true);

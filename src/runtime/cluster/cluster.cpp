@@ -181,6 +181,18 @@ ReplicaSet Roster::started_controllers() const {
   return set;
 }
 
+std::vector<std::string> Roster::replica_machines() const {
+  std::vector<std::string> machines;
+  for (const Member& member : members) {
+    if (member.id.role == Role::kController) machines.push_back(member.address.host);
+  }
+  return machines;
+}
+
+Address Cluster::present_address(NodeId id) const {
+  return (moves ? moves->find(id) : std::nullopt).value_or(find(id)->address);
+}
+
 Result<> Roster::check_if_process(std::string_view name) const {
   const std::optional<NodeId> id = parse_node_name(name);
   return id && find(*id) == nullptr ? bad_input("the cluster file has no {}", name) : Result<>();
@@ -214,6 +226,7 @@ Result<Cluster> load_cluster(const fs::path& path) {
                       first_switch(cluster, fabric)};
   auto site = std::make_shared<Site>(std::move(fabric), layout);
   site->packet_budget = cluster.packet_budget;
+  site->replica_machines = cluster.replica_machines();
   std::error_code ignored;
   site->real_tors |= fs::exists(cluster.folder / kTorsFileName, ignored);
   site->may_have_run_0_5 = !made_after_0_5(cluster.credentials());

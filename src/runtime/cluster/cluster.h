@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/node.h"
+#include "runtime/cluster/address_book.h"
 #include "runtime/system/address.h"
 
 namespace heliostat {
@@ -40,6 +41,8 @@ struct Roster {
   [[nodiscard]] std::vector<NodeId> working_nodes(std::optional<std::string_view> host = {}) const;
   // The controllers that are not spare.
   [[nodiscard]] ReplicaSet started_controllers() const;
+  // The host of each controller, by number.
+  [[nodiscard]] std::vector<std::string> replica_machines() const;
 };
 
 // A cluster's folder, loaded. Immutable, so threads may share one.
@@ -55,7 +58,10 @@ struct Cluster : Roster {
   // own key, as its HTTP API does.
   std::string token;
   std::optional<NodeId> serving;
+  std::optional<AddressBook> moves;  // In a process that runs for long enough to see its peers move.
 
+  // Where to dial a member.
+  [[nodiscard]] Address present_address(NodeId id) const;
   [[nodiscard]] std::filesystem::path credentials() const { return folder / "credentials"; }
   [[nodiscard]] bool marked_new() const;
 };

@@ -224,7 +224,7 @@ void Mesh::dial(Peer& peer, bool may_move_to_local) {
     peer.deadline = clock_now() + Acceptor::kHandshakePatience;
     list(peer);
   };
-  loop_.connect(cluster_.find(peer.id)->address, kConnectPatience, on_done);
+  loop_.connect(cluster_.present_address(peer.id), kConnectPatience, on_done);
 }
 
 void Mesh::open(Peer& peer, Result<Descriptor> socket) {
