@@ -63,7 +63,7 @@ const noNeeds = ({ score }, reason) => (score.needs_timed === null ? "The record
 /** @type {(id: string, runs: Run[]) => void} */
 function percentileChart(id, runs) {
   if (runs.every((run) => run.charts.percentiles.ms[0] === null)) {
-    return nothing(id, noNeeds(runs[0].summary, runs[0].summary.score.never_met ? "No need was met." : "No pair needed a circuit."));
+    return nothing(id, noNeeds(runs[0].summary, runs[0].summary.score.never_met ? "No need was met." : "No need began after time zero."));
   }
   const labels = runs[0].charts.percentiles.share.map((share) => Math.min(4, -Math.log10(1 - share)));
   const datasets = runs.map((run, i) => nthLine(runs.length > 1 ? run.name : "retarget time", run.charts.percentiles.ms, i));

@@ -1,4 +1,4 @@
-# 166. The hops can miss the p99 (open)
+# 166. The hops could miss the p99
 
 **Found by** a model that tested the rehearsal commands.
 
@@ -12,12 +12,13 @@ The fix of 122 subtracts the p99 of detection from the p99 of the whole, which b
 
 ## Fix
 
-None has been tried. The score would have to name the needs at its p99, so that their own detection and hops can be averaged.
+The score names the need at its p99. Its own detection is `of_p99_ms` in `detect`, and the hops split the rest of its wait. They added up to within 0.2 ms in all of 250 small rehearsals.
 
 ## Cost
 
-None.
+One more figure.
 
 ## Test
 
-`test_the_hops_add_up_where_needs_are_detected_slowly` is expected to fail.
+`test_the_hops_add_up_where_needs_are_detected_slowly`. It used to subtract the p99 of detection, which is the mistake itself: at seed 213 that is 4.32 ms, and the need at the p99 was seen in 0.26 ms.
+It now subtracts that need's own, and allows 1% where it allowed 10%.

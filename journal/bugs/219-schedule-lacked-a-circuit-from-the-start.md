@@ -9,14 +9,13 @@ circuit of each port. So if such a stage moved a port whose earlier circuit was 
 A fast clock widens the window: the leader's offset is taken out when a stage is written, a second or more later, which dates it too early.
 This was inferred from the two records. The checker was right, and the fault was in the result file alone.
 
-**Fix.** The step has the last circuit that those stages put on each port.
+**Fix.** Every circuit that those stages lit is in the file. Where they shared a port, they take steps of their own, a microsecond apart.
 
 **What failed.** Restarts and forced resumes were suspected, and have no part in it. Keeping each stage that a replica applied after the start
 would not do, since a restarted replica applies old ones again.
 
-**Cost.** A circuit that was lit at the start, and that such a stage replaced, is no longer in the step.
+A first fix kept only the last circuit of each port, which lost the one between if a port moved twice.
 
-**What remains.** If such stages move one port twice, the circuit between is in `circuits.csv` only.
-`InheritsEachCircuitThatTheEarlierEpochsLightAfterTheStart` is expected to fail.
+**Cost.** None.
 
-**Test.** `InheritsWhatTheEarlierEpochsLeftOnAPortThoughItIsLitAfterTheStart` in `tests/results/circuit_log_test.cpp`.
+**Test.** The two in `tests/results/circuit_log_test.cpp`.

@@ -32,7 +32,7 @@ class Compare final : public Command {
         {"--faults", &shared_.faults, "Faults to inject into every candidate (TOML)"},
         {"--max-dropped",
          &limits_.most_dropped_bytes,
-         "Fail if a candidate drops more bytes",
+         "Fail if a candidate drops or refuses more bytes",
          false,
          {},
          kAmountRange},

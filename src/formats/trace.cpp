@@ -1,5 +1,10 @@
 #include "formats/trace.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <array>
+
 #include "base/check.h"
 #include "formats/store/external_sorter.h"
 #include "formats/store/slab_store.h"
@@ -7,6 +12,13 @@
 
 namespace heliostat {
 namespace {
+
+std::uint64_t hash_of_row(const TraceRow& row) {
+  const std::array<std::int64_t, 8> parts{row.start.count(), row.duration.count(), row.bytes.value,
+                                          row.src.value,     row.dst.value,        row.servers.src,
+                                          row.servers.dst,   row.servers.per_tor};
+  return XXH3_64bits(parts.data(), sizeof(parts));
+}
 
 class SlabCursor final : public TraceCursor {
  public:
@@ -79,14 +91,16 @@ Result<Trace> Trace::from_rows(const std::vector<TraceRow>& rows, std::size_t to
 
 Result<Trace> Trace::collect(const std::function<Result<>(const RowSink&)>& produce, std::size_t tors) {
   TraceTotals totals;
+  std::uint64_t digest = 0;
   StoreFiller filler(tors);
   const RowSink sink = [&](const TraceRow& row) -> Result<> {
     if (!HELIO_TRY(totals.add(row))) return {};
     HELIO_CHECK(totals.tors <= tors);
+    digest += hash_of_row(row);
     return filler.add(row);
   };
   HELIO_TRY(produce(sink));
-  return Trace(HELIO_TRY(filler.finish()), totals);
+  return Trace(HELIO_TRY(filler.finish()), totals, digest);
 }
 
 std::unique_ptr<TraceCursor> Trace::rows(TorId first, TorId end) const {

@@ -36,13 +36,16 @@ class Trace {
   [[nodiscard]] Bytes local_bytes() const { return totals_.local_bytes; }
   [[nodiscard]] Duration length() const { return totals_.length; }       // The latest start plus duration.
   [[nodiscard]] std::size_t tors_named() const { return totals_.tors; }  // One more than the highest.
+  // The same for the same rows, in whatever order.
+  [[nodiscard]] std::string digest() const { return fmt::format("{:016x}", digest_); }
 
  private:
-  Trace(std::shared_ptr<const SlabStore> store, const TraceTotals& totals)
-      : store_(std::move(store)), totals_(totals) {}
+  Trace(std::shared_ptr<const SlabStore> store, const TraceTotals& totals, std::uint64_t digest)
+      : store_(std::move(store)), totals_(totals), digest_(digest) {}
 
   std::shared_ptr<const SlabStore> store_;
   TraceTotals totals_;
+  std::uint64_t digest_;
 };
 
 }  // namespace heliostat

@@ -41,7 +41,12 @@ Result<Duration> parse_us(std::string_view text) {
 }
 
 Result<ServerEnds> parse_servers(const CsvReader& csv, const TraceRow& row) {
-  if (csv.text(kServersPerTor).empty()) return ServerEnds();
+  if (csv.text(kServersPerTor).empty()) {
+    if (row.duration > 0ns || (csv.text(kSrcServer).empty() && csv.text(kDstServer).empty()))
+      return ServerEnds();
+    return csv.lines().error(
+        "a flow that names a server needs servers_per_tor, which gives the speed of its link");
+  }
   const std::int64_t per_tor = HELIO_TRY(csv.parse(kServersPerTor, parse_whole, ServerEnds::kMostPerTor));
   if (per_tor == 0) return csv.lines().error("servers_per_tor must be at least 1, or empty");
   if (row.duration > 0ns)

@@ -119,3 +119,15 @@ def test_bytes_that_a_paused_host_takes_after_the_last_row_are_not_refused(local
     told = json.loads(replay.communicate()[0])
     counts = told["bytes"] if record else told
     assert (counts["accepted"], counts["refused"]) == (6 * 10**9, 0)
+
+
+def test_a_recording_names_earlier_drains_and_outlives_a_replay_that_fails(heliostat, local, tmp_path):
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n1000,0,1,2500000000,200000\n")
+    heliostat("drain", "--spine", 5)
+    heliostat("replay", "t.csv", "--out", "r")
+    assert "drained at the start: spine 5" in kept_promises(tmp_path / "r")["warnings"]
+    assert "drained" in heliostat("crosscheck", "--trace", "t.csv", "--results", "r", status=2).stderr
+    earlier = {file.name: file.read_bytes() for file in (tmp_path / "r").iterdir()}
+    heliostat("down")
+    heliostat("replay", "t.csv", "--out", "r", status=1)
+    assert {file.name: file.read_bytes() for file in (tmp_path / "r").iterdir()} == earlier

@@ -71,12 +71,11 @@ def test_a_schedule_whose_switch_never_returns_is_unfinished(rehearse, action):
     assert summary["warnings"] == ["the switches never came to hold the whole schedule"]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 166")
 def test_the_hops_add_up_where_needs_are_detected_slowly(heliostat, rehearse):
     heliostat("trace", "generate", "bursts", "--tors", 8, "--seconds", 0.4, "--seed", 213, "--out", "t.csv")
     summary = rehearse(tors=8)
-    due = summary["score"]["p99_ms"] - summary["retarget_steps"]["detect"]["p99_ms"]
-    assert sum(hop["of_p99_ms"] for hop in summary["retarget_hops"].values()) == pytest.approx(due, rel=0.1)
+    due = summary["score"]["p99_ms"] - summary["retarget_steps"]["detect"]["of_p99_ms"]
+    assert sum(hop["of_p99_ms"] for hop in summary["retarget_hops"].values()) == pytest.approx(due, rel=0.01)
 
 
 def test_no_command_replaces_output_of_another_kind(heliostat, rehearse, tmp_path):

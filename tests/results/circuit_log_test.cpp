@@ -1,10 +1,13 @@
 #include "experiment/results/record/circuit_log.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace heliostat {
 namespace {
+
+auto connects(int dst) {
+  return testing::Field(&Stage::changes, testing::ElementsAre(Change{SpineId(2), TorId(0), TorId(dst)}));
+}
 
 TEST(CircuitLog, InheritsWhatTheEarlierEpochsLeftOnAPortThoughItIsLitAfterTheStart) {
   const IdleCuts cuts;
@@ -18,10 +21,9 @@ TEST(CircuitLog, InheritsWhatTheEarlierEpochsLeftOnAPortThoughItIsLitAfterTheSta
   light(1, 5, -1s);
   light(2, 6, 8ms);
   light(3, 7, 90ms);
-  EXPECT_THAT(log.inherited(Epoch(7)).changes, testing::ElementsAre(Change{SpineId(2), TorId(0), TorId(2)}));
+  EXPECT_THAT(log.inherited(Epoch(7)), testing::ElementsAre(connects(1), connects(2)));
 }
 
-// Expected to fail: bug 219.
 TEST(CircuitLog, InheritsEachCircuitThatTheEarlierEpochsLightAfterTheStart) {
   const IdleCuts cuts;
   const Time start(10s);
@@ -30,9 +32,7 @@ TEST(CircuitLog, InheritsEachCircuitThatTheEarlierEpochsLightAfterTheStart) {
   for (const int dst : {1, 2})
     log.up(HostId(0),
            {.circuit = {SpineId(2), TorId(0), TorId(dst)}, .epoch = Epoch(dst), .at = start + dst * 15ms});
-  const Stage inherited = log.inherited(Epoch(3));
-  const Change first{SpineId(2), TorId(0), TorId(1)};
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(inherited.changes, testing::Contains(first)), "inherited.changes");
+  EXPECT_THAT(log.inherited(Epoch(3)), testing::ElementsAre(connects(1), connects(2)));
 }
 
 }  // namespace

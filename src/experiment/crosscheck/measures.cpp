@@ -40,6 +40,11 @@ Result<Measures> read_summary(const std::string& name, const Trace& trace) try {
                      setup.at("trace_rows").dump(), setup.at("trace_bytes").dump(), trace.row_count(),
                      trace.bytes().value);
   }
+  if (setup.value("trace_digest", trace.digest()) != trace.digest() ||
+      setup.at("trace_ms") != in_ms(trace.length()))
+    return bad_input("{}: made from another trace, with as many rows and bytes as this one", name);
+  if (!setup.value("drained", Json::array()).empty())
+    return bad_input("{}: parts of the fabric were drained, and the packet engine models no drains", name);
   const Json& queueing = summary.at("mean_queueing_us");
   Measures measures{.dropped = Bytes(dropped_bytes(summary)),
                     .peak_buffer = Bytes(summary.at("peak_buffer_bytes").get<std::int64_t>()),

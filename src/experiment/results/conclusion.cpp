@@ -1,7 +1,5 @@
 #include "experiment/results/conclusion.h"
 
-#include <cmath>
-
 #include "experiment/results/figures.h"
 #include "experiment/results/present/report_page.h"
 #include "fabric/fabric_file.h"
@@ -40,7 +38,9 @@ Json describe_setup(const Experiment& experiment, const Ending& ending) {
           {"dark_ms", in_ms(fabric.demand_aware.shortest_dark())},
           {"trace_rows", experiment.trace.row_count()},
           {"trace_bytes", experiment.trace.bytes().value},
-          {"trace_ms", in_ms(experiment.trace.length())}};
+          {"trace_ms", in_ms(experiment.trace.length())},
+          {"trace_digest", experiment.trace.digest()},
+          {"drained", ending.drained}};
 }
 
 Json describe_bytes(const ByteAudit& audit, const Ending& ending, const Trace& trace) {
@@ -108,11 +108,15 @@ Completeness::Findings judge_record(const Experiment& experiment, const Observat
   return findings;
 }
 
+// Percentiles of steps belong to different needs, so the p99 is split as its own need's wait was.
+Json describe_steps(RetargetSteps& steps, const Score& score) {
+  Json described = steps.finish(score.detection);
+  described["detect"]["of_p99_ms"] = score.at_p99 ? Json(rounded(in_ms(score.at_p99->detection), 2)) : Json();
+  return described;
+}
+
 std::optional<Duration> p99_less_detection(const Score& score) {
-  const Json& p99 = score.measures.at("p99_ms");
-  const Json detect = score.detection.digest().at("p99_ms");
-  if (p99.is_null() || detect.is_null()) return std::nullopt;
-  return 1us * std::llround(1000 * (p99.get<double>() - detect.get<double>()));
+  return score.at_p99 ? std::optional(score.at_p99->wait - score.at_p99->detection) : std::nullopt;
 }
 
 // Leaves only the counts of what was recorded, so that no program can take a part for the whole.
@@ -137,6 +141,9 @@ std::vector<std::string> warnings(const Experiment& experiment, const Observatio
   all.reserve(findings.gaps.size());
   for (const std::string& gap : findings.gaps) all.push_back(fmt::format("{}{}", kIncomplete, gap));
   std::ranges::copy(ending.warnings, std::back_inserter(all));
+  if (const std::optional<std::string> held = observed.delays.warning()) all.push_back(*held);
+  if (!ending.drained.empty())
+    all.push_back(fmt::format("drained at the start: {}", fmt::join(ending.drained, ", ")));
   std::ranges::copy(findings.cautions, std::back_inserter(all));
   if (const EpochRanges& epochs = observed.stages.from_switches(); !epochs.empty()) {
     all.push_back(fmt::format("{} has {} from the switches alone", kScheduleFile, epochs.describe()));
@@ -169,6 +176,7 @@ Result<> write_charts(const std::filesystem::path& out, const Observations& obse
 
 Result<Json> write_results(const Experiment& experiment, Observations& observed, const Ending& ending,
                            const Json& extras, std::size_t threads) {
+  if (experiment.folder) HELIO_TRY(experiment.folder->clear());
   HELIO_TRY(observed.stages.commit(ending.end));
   const Json flows = HELIO_TRY(observed.flows.commit(experiment.trace));
   Score scored = HELIO_TRY(observed.circuits.commit_and_score(
@@ -187,7 +195,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
                   {"unreachable_pairs", ending.unreachable_pairs},
                   {"reports_per_second", observed.control.reports_per_second()},
                   {"score", scored.measures},
-                  {"retarget_steps", observed.steps.finish(scored.detection)},
+                  {"retarget_steps", describe_steps(observed.steps, scored)},
                   {"retarget_hops", observed.steps.hops(p99_less_detection(scored))},
                   {"log_sync", observed.steps.syncs()},
                   {"stages", observed.stages.stages()},

@@ -15,6 +15,7 @@ struct Ending {
   std::vector<FeederTotals> feeders;
   Json faults;
   Json drains = Json::array();
+  std::vector<std::string> drained;  // The parts that were drained before the trace.
   std::vector<Setting> settings_changed;
   std::uint64_t unreachable_pairs = 0;
   Duration clock_error{};

@@ -48,6 +48,7 @@ class PollingRunner final : public ExperimentRunner {
       if (schedule_ && !reply->status) schedule_->receive(now, *reply);
       if (reply->status && reply->status->leading) {
         may_be_off_.merge(drained_nodes(site_.layout, reply->status->drains));
+        if (phase_ == Phase::kWaiting || now < ending_.start) note_drained(reply->status->drains);
         settings_.take(reply->status->settings);
       }
       drains_.receive(now, from, *reply, out);
@@ -129,6 +130,11 @@ class PollingRunner final : public ExperimentRunner {
   }
 
   [[nodiscard]] Duration trace_time(Time now) const { return experiment_.cuts.traced(now - ending_.start); }
+
+  void note_drained(const std::vector<DrainView>& drains) {
+    ending_.drained.clear();
+    for (const auto& drain : drains_json(drains)) ending_.drained.push_back(drain.at("name"));
+  }
 
   void give_up(Error error) {
     error_ = std::move(error);
@@ -284,13 +290,25 @@ class PollingRunner final : public ExperimentRunner {
     const bool drained =
         round_began > stirred_at_ + kFramesToFinishFlow * site_.fabric.data_plane.frame_period;
     const Time idle_since = schedule_ ? std::max(progress_at_, schedule_->last_step_at()) : progress_at_;
-    const bool stalled = now > idle_since + kStalledAfter + 2 * site_.fabric.control.lease;
+    const bool stalled =
+        now > std::max(idle_since, moves_over_by(now)) + kStalledAfter + 2 * site_.fabric.control.lease;
     if (!stalled && !(drained && drains_.finished())) return;
     const bool schedule_ran = schedule_over(now, round_began);
     if ((!stalled && !schedule_ran) || kill_absent(now)) return;
     if (!empty) ending_.warnings.emplace_back("the run was ended before the fabric had drained");
     if (!schedule_ran) ending_.warnings.emplace_back(kScheduleUnfinished);
     close(now);
+  }
+
+  // When the mirrors that the switches last began to turn will be lit. A port that fails is tried for ever,
+  // so only as many stages count as the schedule and the drains could need.
+  Time moves_over_by(Time now) {
+    const std::size_t most_stages = 2 * (experiment_.schedule ? experiment_.schedule->size() : 0) +
+                                    experiment_.faults.size() * site_.fabric.spine_count();
+    if (std::exchange(applied_, recorder_.applied()) != recorder_.applied() &&
+        stages_awaited_++ < most_stages)
+      moves_over_by_ = now + site_.fabric.demand_aware.longest_dark();
+    return moves_over_by_;
   }
 
   // Returns whether any bytes have moved. Those of other clients are no reason to go on waiting.
@@ -317,6 +335,7 @@ class PollingRunner final : public ExperimentRunner {
   void close(Time now) {
     phase_ = Phase::kClosing;
     ending_.end = now;
+    recorder_.sample_last(now);
     for (const NodeId node : ending_.gone) {
       if (node.role != Role::kTor && !faults_.killed(node) && !may_be_off_.contains(node))
         ending_.warnings.push_back(node.name() + " stopped answering");
@@ -355,6 +374,9 @@ class PollingRunner final : public ExperimentRunner {
   Time progress_at_;
   std::tuple<Bytes, Bytes, ByteCounter> moved_;  // In, out and between nodes, as of the last round.
   Time stirred_at_;                              // When a round last found bytes held or moved.
+  Epoch applied_;
+  std::size_t stages_awaited_ = 0;
+  Time moves_over_by_ = kLongAgo;
   bool schedule_outlasts_traffic_ = false;
   Ending ending_;
   std::optional<Error> error_;
@@ -370,7 +392,8 @@ Result<std::unique_ptr<ExperimentRunner>> ExperimentRunner::create(const Site& s
     return bad_input("the start was {:.0f} ms ago, and recording must begin before it",
                      in_ms(now - *experiment.start));
   }
-  if (experiment.folder) HELIO_TRY(experiment.folder->clear());
+  // Other runs write a log into the folder as they go.
+  if (experiment.folder && !experiment.standing_cluster) HELIO_TRY(experiment.folder->clear());
   return std::make_unique<PollingRunner>(site, experiment, backend, now, spare_thread);
 }
 

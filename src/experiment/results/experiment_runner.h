@@ -15,7 +15,7 @@ class Backend {
  public:
   virtual ~Backend() = default;
 
-  // The cluster is ready. Starts a feeder for each host, and copies the replicas' disks for `restart-old`.
+  // The cluster is ready. Starts a feeder for each host, and copies the disks for `restart-old`.
   virtual void begin_trace(Time start) = 0;
   // Does nothing if the target is already in that state. A restart kills a target that is still running.
   virtual void inject(FaultAction action, NodeId target) = 0;
@@ -32,8 +32,8 @@ class Backend {
 // Drive it until finished(), then call conclude(). Its failure() stays empty: conclude() gives the error.
 class ExperimentRunner : public Node {
  public:
-  // The arguments outlive the runner. Removes earlier results, and fails if new ones cannot be written.
-  // With `spare_thread`, it writes them on a thread of its own.
+  // The arguments outlive the runner. Earlier results are removed now, or on a standing cluster by
+  // conclude(). With `spare_thread`, it writes them on a thread of its own.
   static Result<std::unique_ptr<ExperimentRunner>> create(const Site& site, const Experiment& experiment,
                                                           Backend& backend, Time now,
                                                           bool spare_thread = false);

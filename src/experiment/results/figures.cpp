@@ -40,10 +40,16 @@ std::string size(const Json& bytes) {
 }
 
 Json all_needs(const Json& score) {
-  if (score.contains("all_needs") && !score.at("all_needs").is_null()) return score.at("all_needs");
-  Json timed = score;
-  timed["count"] = score.at("needs_timed");
-  return timed;
+  Json needs = score;
+  needs["count"] = score.at("needs_timed");
+  if (score.value("all_needs", Json()).is_object()) needs.update(score.at("all_needs"));
+  if (needs.at("count") == 0 && score.value("with_start", Json()).is_object())
+    needs.update(score.at("with_start"));
+  return needs;
+}
+
+Json needs_with_start(const Json& score) {
+  return score.value("with_start", Json()).is_object() ? score.at("with_start") : all_needs(score);
 }
 
 std::string retarget_time(const Json& score, const std::string& key) {

@@ -13,9 +13,11 @@ std::string percent(const Json& share);       // 4.51%
 std::string milliseconds(const Json& value);  // 12.5 ms
 std::string microseconds(const Json& value);  // 320.5 us
 std::string size(const Json& bytes);          // 1.23 TB
-// A score's `all_needs`: their count and retarget times. Results of 0.4.0 give only the needs that were
-// timed.
+// The score, with the count and retarget times of its `all_needs`, which results of 0.4.0 lack. If every need
+// began at time zero, the figures are those of `with_start`.
 Json all_needs(const Json& score);
+// A score's `with_start`, or the same as above for results that lack it.
+Json needs_with_start(const Json& score);
 // One of those percentiles, which is "never" if it falls among the needs that were not met.
 std::string retarget_time(const Json& score, const std::string& key);
 

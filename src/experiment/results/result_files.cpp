@@ -15,7 +15,7 @@ constexpr int kMostJsonDepth = 32;
 }  // namespace
 
 ResultFile::ResultFile(const fs::path& path) {
-  if (!path.empty()) file_ = create_sealed_file(path, kResultKind);
+  if (!path.empty()) file_ = create_claimed_file(path, kResultKind);
 }
 
 void ResultFile::write(std::string_view text) {
@@ -32,9 +32,10 @@ Result<> ResultFile::commit() {
 }
 
 Result<> write_whole_file(const fs::path& path, std::string_view text) {
-  ResultFile file(path);
-  file.write(text);
-  return file.commit();
+  if (path.empty()) return {};
+  const std::unique_ptr<OutputFile> file = HELIO_TRY(create_sealed_file(path, kResultKind));
+  HELIO_TRY(file->write(text));
+  return file->commit();
 }
 
 Result<> write_page(const fs::path& path, std::string_view html) {

@@ -172,12 +172,12 @@ Result<std::shared_ptr<ResultsFolder>> ResultsFolder::claim(const fs::path& fold
     }
     (origin == FileOrigin::kOurs ? claimed->earlier_ : claimed->unproven_).push_back(path);
   }
+  std::ranges::move(drafts_in(folder), std::back_inserter(claimed->earlier_));
   return claimed;
 }
 
 Result<> ResultsFolder::clear() {
   if (cleared_) return {};
-  std::ranges::move(drafts_in(path_), std::back_inserter(earlier_));
   for (const fs::path& file : unproven_) HELIO_TRY(set_aside(file));
   for (const fs::path& file : earlier_) {
     std::error_code error;

@@ -48,7 +48,7 @@ void describe_retargets(const Json& summary, Lines& lines) {
         fmt::format("p50 {}, p99 {}, p99.9 {}, max {}; {} needs, {} ready, {} never met",
                     retarget_time(score, "p50_ms"), retarget_time(score, "p99_ms"),
                     retarget_time(score, "p999_ms"), retarget_time(score, "max_ms"), count(needs),
-                    percent(score.at("ready_share")), count(score.at("never_met"))));
+                    percent(all_needs(score).at("ready_share")), count(all_needs(score).at("never_met"))));
     if (score.at("needs_timed") != needs && !score.at("p99_ms").is_null()) {
       add(lines, "",
           fmt::format("of the {} whose circuit was not lit already, p50 {}, p99 {}",
@@ -65,7 +65,7 @@ void describe_retargets(const Json& summary, Lines& lines) {
   add(lines, "circuits",
       fmt::format("{} lit, {} a need; missed share {} (floor {}), direct share {}",
                   count(score.at("circuits")), number(score.at("moves_per_need")),
-                  percent(score.at("missed_share")), percent(score.at("floor_share")),
+                  percent(all_needs(score).at("missed_share")), percent(score.at("floor_share")),
                   percent(score.at("direct_share"))));
 }
 
@@ -124,6 +124,15 @@ std::int64_t dropped_bytes(const Json& summary) {
   std::int64_t total = 0;
   for (const Json& bytes : summary.at("bytes").at("dropped")) total += bytes.get<std::int64_t>();
   return total;
+}
+
+std::int64_t refused_bytes(const Json& summary) {
+  const Json& refused = summary.at("bytes").at("refused");
+  return refused.is_null() ? 0 : refused.get<std::int64_t>();
+}
+
+bool leaves_schedule_unfinished(std::string_view warning) {
+  return warning == kScheduleUnfinished || warning.starts_with(kScheduleHeld);
 }
 
 std::string describe_summary(const Json& summary) {

@@ -20,6 +20,11 @@ inline bool is_complete(const Json& summary) { return summary.value("complete", 
 
 // Of all causes.
 std::int64_t dropped_bytes(const Json& summary);
+std::int64_t refused_bytes(const Json& summary);  // 0 if the feeders ran elsewhere.
+
+// Begins the warning of a step that could not be carried out under the trace's traffic.
+inline constexpr std::string_view kScheduleHeld = "the schedule was held back: ";
+bool leaves_schedule_unfinished(std::string_view warning);
 
 // A few lines for a person to read.
 std::string describe_summary(const Json& summary);

@@ -102,9 +102,13 @@ class LocalBackend : public LiveBackend {
     begun_ = true;
     LiveBackend::begin_trace(start);
     require(pool_->publish(experiment().out));
-    if (std::ranges::count(experiment().faults, FaultAction::kRestartOld, &Fault::action) == 0) return;
     for (const NodeId id : cluster().working_nodes()) {
-      if (id.role == Role::kController) require(copy_folder(pool_->data_folder(id), old_disk(id)));
+      const auto may_need_it = [&](const Fault& fault) {
+        return fault.action == FaultAction::kRestartOld &&
+               (fault.target ? fault.target == id : id.role == Role::kController);
+      };
+      if (std::ranges::any_of(experiment().faults, may_need_it) && exists(pool_->data_folder(id)))
+        require(copy_folder(pool_->data_folder(id), old_disk(id)));
     }
   }
 
@@ -134,7 +138,7 @@ class LocalBackend : public LiveBackend {
   Result<> restart(NodeId id, FaultAction action) {
     pool_->stop(id);
     if (action == FaultAction::kRestartEmpty) fs::remove_all(pool_->data_folder(id));
-    if (action == FaultAction::kRestartOld && id.role == Role::kController)
+    if (action == FaultAction::kRestartOld && exists(old_disk(id)))
       HELIO_TRY(copy_folder(old_disk(id), pool_->data_folder(id)));
     return start(id);
   }

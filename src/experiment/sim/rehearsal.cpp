@@ -72,6 +72,10 @@ class Rehearsal : public Backend {
     network_.begin_trace(start);
     for (const ReplicaId replica : id_range<ReplicaId>(0, site_.fabric.consensus.replicas))
       old_disks_[node_of(replica)] = simulator_.disk(node_of(replica));
+    for (const Fault& fault : experiment_.faults) {
+      if (fault.action == FaultAction::kRestartOld && fault.target)
+        old_disks_[*fault.target] = simulator_.disk(*fault.target);
+    }
     for (const HostId host : site_.layout.all_hosts()) {
       simulator_.add(feeder_of(host), [this, host](const Boot& /*boot*/) {
         auto rows = experiment_.trace.rows(site_.layout.first_tor(host), site_.layout.end_tor(host));

@@ -97,11 +97,15 @@ Result<> CsvReader::find_header(std::span<const CsvColumn> columns) {
   while (lines_.line_number() <= kMaxTitleLines) {
     const auto line = HELIO_TRY(lines_.next());
     if (!line || line->size() > kMaxHeaderBytes) break;
+    const bool commented = is_comment(*line);
     for (const char separator : kSeparators) {
       separator_ = separator;
       if (!split_quoted(*line, false)) continue;
       const std::size_t found = match_header(columns);
-      if (found == wanted.size()) return check_unambiguous(columns);
+      if (found == wanted.size()) {
+        if (commented) HELIO_TRY(prefer_plain_header(columns));
+        return check_unambiguous(columns);
+      }
       if (found <= most_found) continue;
       most_found = found;
       std::size_t missing = 0;
@@ -111,6 +115,24 @@ Result<> CsvReader::find_header(std::span<const CsvColumn> columns) {
     }
   }
   return std::unexpected(nearest);
+}
+
+// The header in hand is a comment, as some programs write it. But it may only describe one that follows.
+Result<> CsvReader::prefer_plain_header(std::span<const CsvColumn> columns) {
+  std::optional<std::string_view> line;
+  do {
+    line = HELIO_TRY(lines_.next());
+  } while (line && is_comment(*line));
+  if (!line) return {};
+  const auto required = static_cast<std::size_t>(std::ranges::count(columns, true, &CsvColumn::required));
+  const auto commented = std::tuple(separator_, header_, positions_, least_fields_);
+  for (const char separator : kSeparators) {
+    separator_ = separator;
+    if (split_quoted(*line, false) && match_header(columns) == required) return {};
+  }
+  std::tie(separator_, header_, positions_, least_fields_) = commented;
+  lines_.put_back(*line);
+  return {};
 }
 
 // Takes the fields in hand for the header, and counts the required columns among them.

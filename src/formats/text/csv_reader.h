@@ -56,6 +56,7 @@ class CsvReader {
 
   explicit CsvReader(LineReader lines) : lines_(std::move(lines)) {}
   Result<> find_header(std::span<const CsvColumn> columns);
+  Result<> prefer_plain_header(std::span<const CsvColumn> columns);
   std::size_t match_header(std::span<const CsvColumn> columns);
   [[nodiscard]] Result<> check_unambiguous(std::span<const CsvColumn> columns) const;
   void split_plain(std::string_view line);

@@ -25,6 +25,11 @@ class LineReader {
 
   // The next line that is not blank, or nothing at the end. It is valid until the next call.
   Result<std::optional<std::string_view>> next(std::size_t most_bytes = kMaxLineBytes);
+  // Makes next() give again the line that it just gave.
+  void put_back(std::string_view line) {
+    begin_ = static_cast<std::size_t>(line.data() - buffer_.data());
+    --line_number_;
+  }
 
   // Splits off the next megabyte or so of whole lines, for another thread to read. Nothing at the end, or if
   // they hold `stop_at`.

@@ -169,4 +169,8 @@ Result<std::unique_ptr<OutputFile>> create_sealed_file(const fs::path& path, std
   return std::make_unique<SealedOutput>(path, kind, std::move(file), !may_replace(path, kind));
 }
 
+Result<std::unique_ptr<OutputFile>> create_claimed_file(const fs::path& path, std::string_view kind) {
+  return std::make_unique<SealedOutput>(path, kind, HELIO_TRY(OutputFile::create(path)), false);
+}
+
 }  // namespace heliostat

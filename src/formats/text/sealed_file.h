@@ -39,5 +39,8 @@ Result<std::unique_ptr<OutputFile>> create_sealed_file(const std::filesystem::pa
 
 // The HTML, with its seal as the first line.
 std::string sealed_page(std::string_view html);
+// The same, for a path whose present file the caller has found to be replaceable.
+Result<std::unique_ptr<OutputFile>> create_claimed_file(const std::filesystem::path& path,
+                                                        std::string_view kind);
 
 }  // namespace heliostat

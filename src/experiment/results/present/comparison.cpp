@@ -31,13 +31,15 @@ std::string outcome(const Candidate& only) {
   if (!only.finished_schedule()) return "The schedule was not finished.";
   std::string text = "Every promise was kept. ";
   const std::optional<double> p99 = p99_retarget_ms(summary);
+  const Json whole = needs_with_start(summary.at("score"));
   if (!p99) {
     text += "No pair needed a circuit";
+  } else if (std::isinf(*p99) || whole.at("p99_ms").is_null()) {
+    const Json needs = std::isinf(*p99) ? all_needs(summary.at("score")) : whole;
+    text += fmt::format("{} of {} needs never got a circuit", count(needs.at("never_met")),
+                        count(needs.at("count")));
   } else if (*p99 == 0) {
     text += "99% of needs found their circuit lit";
-  } else if (std::isinf(*p99)) {
-    text += fmt::format("{} of {} needs never got a circuit", count(summary.at("score").at("never_met")),
-                        count(all_needs(summary.at("score")).at("count")));
   } else {
     text += "99% of needs had a circuit within " + milliseconds(*p99);
   }
@@ -49,9 +51,17 @@ void list_troubles(const Candidate& candidate, const std::string& prefix, Judgem
     verdict.failures.push_back(prefix + text);
   for (const std::string& text : candidate.over_limits) verdict.failures.push_back(prefix + text);
   for (const std::string text : candidate.summary.at("warnings")) {
-    const bool fails = text.starts_with(kIncomplete) || text == kScheduleUnfinished;
+    const bool fails = text.starts_with(kIncomplete) || leaves_schedule_unfinished(text);
     (fails ? verdict.failures : verdict.warnings).push_back(prefix + text);
   }
+}
+
+// Results before 0.6.0 have no digest.
+bool ran_same_trace(const Json& setup, const Json& other) {
+  return std::ranges::all_of(
+      std::array{"trace_rows", "trace_bytes", "trace_ms", "trace_digest"}, [&](const char* key) {
+        return !setup.contains(key) || !other.contains(key) || setup.at(key) == other.at(key);
+      });
 }
 
 Result<Candidate> load_run(const std::filesystem::path& folder) {
@@ -69,15 +79,22 @@ std::vector<std::string> Limits::exceeded_by(const Json& summary) const {
                          const std::string& limit) {
     if (is_beyond) exceeded.push_back(fmt::format("{} is {}, and the limit is {}", measure, value, limit));
   };
-  if (const std::int64_t dropped = dropped_bytes(summary); most_dropped_bytes) {
-    check(dropped > *most_dropped_bytes, "the number of bytes dropped", count(dropped),
-          count(*most_dropped_bytes));
+  if (const std::int64_t lost = dropped_bytes(summary) + refused_bytes(summary); most_dropped_bytes) {
+    check(
+        lost > *most_dropped_bytes,
+        refused_bytes(summary) > 0 ? "the number of bytes dropped or refused" : "the number of bytes dropped",
+        count(lost), count(*most_dropped_bytes));
   }
-  if (most_p99_ms) {
+  // The needs of time zero come all at once, so they may wait longer than others. But they must be met.
+  const Json whole = needs_with_start(score);
+  if (most_p99_ms && whole.at("p99_ms").is_null() && whole.at("count") > 0) {
+    check(true, "p99 retarget time", "never", milliseconds(*most_p99_ms));
+  } else if (most_p99_ms) {
     check(p99_retarget_ms(summary) > *most_p99_ms, "p99 retarget time", retarget_time(score, "p99_ms"),
           milliseconds(*most_p99_ms));
   }
-  if (const Json& share = score.at("missed_share"); most_missed_share && share.is_number()) {
+  if (const Json share = std::max(score.at("missed_share"), whole.at("missed_share"));
+      most_missed_share && share.is_number()) {
     check(share > *most_missed_share, "the missed share", percent(share), percent(*most_missed_share));
   }
   if (const Json& share = score.at("direct_share"); least_direct_share && share.is_number()) {
@@ -88,10 +105,6 @@ std::vector<std::string> Limits::exceeded_by(const Json& summary) const {
 
 Judgement judge(std::span<const Candidate> candidates) {
   Judgement verdict;
-  const auto trace_of = [](const Candidate& candidate) {
-    const Json& setup = candidate.summary.at("setup");
-    return std::pair(setup.at("trace_rows"), setup.at("trace_bytes"));
-  };
   std::vector<Entrant> entrants;
   std::vector<std::size_t> passing;
   for (const Candidate& candidate : candidates) {
@@ -100,7 +113,7 @@ Judgement judge(std::span<const Candidate> candidates) {
       passing.push_back(&candidate - candidates.data());
     }
     list_troubles(candidate, candidates.size() > 1 ? candidate.name + ": " : "", verdict);
-    if (trace_of(candidate) != trace_of(candidates.front())) {
+    if (!ran_same_trace(candidate.summary.at("setup"), candidates.front().summary.at("setup"))) {
       verdict.warnings.push_back(
           fmt::format("{} and {} ran different traces", candidates.front().name, candidate.name));
     }
@@ -130,9 +143,9 @@ Json main_measures(const Json& summary) {
   const Json& score = summary.at("score");
   add("p50 retarget", retarget_time(score, "p50_ms"));
   add("p99 retarget", retarget_time(score, "p99_ms"));
-  add("needs ready", percent(score.value("ready_share", Json())));  // Results of 0.3.0 lack it.
-  add("needs never met", count(score.at("never_met")));
-  add("missed share", percent(score.at("missed_share")));
+  add("needs ready", percent(all_needs(score).value("ready_share", Json())));  // Results of 0.3.0 lack it.
+  add("needs never met", count(all_needs(score).at("never_met")));
+  add("missed share", percent(all_needs(score).at("missed_share")));
   add("direct share", percent(score.at("direct_share")));
   add("moves per need", number(score.at("moves_per_need")));
   add("circuits lit in vain", count(score.at("circuits_in_vain")));
@@ -193,6 +206,9 @@ Result<std::vector<Candidate>> load_candidates(const std::filesystem::path& fold
   std::vector<Candidate> candidates;
   for (const Json& entry : comparison.at("candidates")) {
     Candidate candidate = HELIO_TRY(load_run(folder / entry.at("folder").get<std::string>()));
+    if (candidate.summary != entry.at("summary")) {
+      return bad_input("{}: another run has replaced these results since the comparison", candidate.name);
+    }
     candidate.name = entry.at("name");
     candidate.over_limits = entry.at("over_limits");
     candidates.push_back(std::move(candidate));

@@ -20,7 +20,8 @@ struct Candidate {
   std::vector<std::string> over_limits;
 
   [[nodiscard]] bool finished_schedule() const {
-    return std::ranges::count(summary.at("warnings"), Json(kScheduleUnfinished)) == 0;
+    return std::ranges::none_of(summary.at("warnings").get<std::vector<std::string>>(),
+                                leaves_schedule_unfinished);
   }
   [[nodiscard]] bool passes() const {
     return over_limits.empty() && finished_schedule() && check_promises(summary).has_value();

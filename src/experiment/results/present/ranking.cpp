@@ -17,10 +17,6 @@ using Figure = std::optional<double>;
 
 Figure figure(const Json& value) { return value.is_null() ? Figure() : value.get<double>(); }
 
-std::int64_t refused_bytes(const Json& summary) {
-  return static_cast<std::int64_t>(figure(summary.at("bytes").at("refused")).value_or(0));
-}
-
 Figure lost_share(const Json& summary) {
   const double offered = std::max(1.0, summary.at("setup").at("trace_bytes").get<double>());
   return static_cast<double>(dropped_bytes(summary) + refused_bytes(summary)) / offered;
@@ -53,12 +49,13 @@ Figure buffer_share(const Json& summary) {
 
 Figure unmet_share(const Json& summary) {
   const Figure needs = figure(all_needs(summary.at("score")).at("count"));
-  return needs > 0 ? summary.at("score").at("never_met").get<double>() / *needs : Figure();
+  return needs > 0 ? all_needs(summary.at("score")).at("never_met").get<double>() / *needs : Figure();
 }
 
 std::string unmet_text(const Json& summary) {
   const Json& score = summary.at("score");
-  return fmt::format("{} of {}", count(score.at("never_met")), count(all_needs(score).at("count")));
+  return fmt::format("{} of {}", count(all_needs(score).at("never_met")),
+                     count(all_needs(score).at("count")));
 }
 
 // Less is better. A figure is clearly behind if it exceeds the best by more than both margins.
@@ -98,8 +95,10 @@ constexpr std::array kMeasures = {
     Measure{"its fullest buffer reaches", buffer_share,
             [](const Json& s) { return percent(*buffer_share(s)); }, 0.1, 0},
     // Trading rotors for demand-aware spines improves these even where that costs headroom.
-    Measure{"its missed share is", [](const Json& s) { return figure(s.at("score").at("missed_share")); },
-            [](const Json& s) { return percent(s.at("score").at("missed_share")); }, 0.005, 0.05, 0.1},
+    Measure{"its missed share is",
+            [](const Json& s) { return figure(all_needs(s.at("score")).at("missed_share")); },
+            [](const Json& s) { return percent(all_needs(s.at("score")).at("missed_share")); }, 0.005, 0.05,
+            0.1},
     Measure{"its needs never met are", unmet_share, unmet_text, 0.001, 0.1, 0.1},
     Measure{"its p99 retarget time is", p99_retarget_ms,
             [](const Json& s) { return retarget_time(s.at("score"), "p99_ms"); }, 1, 0.05, kNoGap},

@@ -2,6 +2,8 @@
 
 #include <fmt/compile.h>
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 namespace heliostat {
 namespace {
 
@@ -57,22 +59,31 @@ void CircuitLog::note_early(Time origin, CircuitUp event) {
   if (early_) early_->push_back(event);
 }
 
-Stage CircuitLog::inherited(Epoch first) {
+std::vector<Stage> CircuitLog::inherited(Epoch first) {
   for (const Host& host : hosts_) {
     for (const auto& [port, event] : host.open) note_early(host.origin, event);
   }
-  Ports last_on_port;
-  for (const CircuitUp& event : std::exchange(early_, std::nullopt).value_or(std::vector<CircuitUp>())) {
-    if (event.epoch < first) last_on_port.insert_or_assign(port_of(event.circuit), event);
+  std::vector<CircuitUp> older = std::exchange(early_, std::nullopt).value_or(std::vector<CircuitUp>());
+  std::erase_if(older, [&](const CircuitUp& event) { return event.epoch >= first; });
+  std::ranges::stable_sort(
+      older, {}, [](const CircuitUp& event) { return std::pair(event.epoch, port_of(event.circuit)); });
+  std::vector<Stage> stages;
+  boost::unordered_flat_map<Port, TorId> senders;  // In the last stage.
+  boost::unordered_flat_set<Port> receivers;
+  for (const CircuitUp& event : older) {
+    const auto [spine, src, dst] = event.circuit;
+    const auto sender = senders.find({spine, src});
+    if (sender != senders.end() && sender->second == dst) continue;
+    if (stages.empty() || sender != senders.end() || receivers.contains({spine, dst})) {
+      stages.emplace_back();
+      senders.clear();
+      receivers.clear();
+    }
+    senders[{spine, src}] = dst;
+    receivers.insert({spine, dst});
+    stages.back().changes.push_back({spine, src, dst});
   }
-  std::vector<CircuitUp> older;
-  for (const auto& [port, event] : last_on_port) older.push_back(event);
-  std::ranges::sort(older, {},
-                    [](const CircuitUp& event) { return std::pair(event.epoch, port_of(event.circuit)); });
-  Stage stage;
-  for (const CircuitUp& event : older)
-    stage.changes.push_back({event.circuit.spine, event.circuit.src, event.circuit.dst});
-  return stage;
+  return stages;
 }
 
 Result<Score> CircuitLog::commit_and_score(const Fabric& fabric, const Trace& trace,

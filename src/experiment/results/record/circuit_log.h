@@ -27,9 +27,9 @@ class CircuitLog {
   void end_all(HostId host, Time at);
 
   [[nodiscard]] std::int64_t lit_count() const;
-  // Makes the circuits that the run began with: on each port, the last that was lit by then, or by an epoch
-  // before `first`. Call it once.
-  Stage inherited(Epoch first);
+  // Make the circuits that were lit at the start, or later by an epoch before `first`. There is more than one
+  // stage only if those shared a port. Call it once.
+  std::vector<Stage> inherited(Epoch first);
   // Writes the file and scores its rows, in one pass. They are sorted, so that the same circuits give the
   // same file in whatever order their events came. Call it once, last.
   Result<Score> commit_and_score(const Fabric& fabric, const Trace& trace, const ScoreOptions& options);

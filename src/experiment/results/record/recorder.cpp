@@ -14,6 +14,7 @@ Observations::Observations(const Site& site, const Experiment& experiment)
     : accounts(site),
       circuits(experiment.result(kCircuitsFile), site.layout, experiment.cuts),
       stages(experiment.result(kScheduleFile), site.fabric, experiment.cuts),
+      delays(experiment),
       flows(experiment.result(kFlowsFile), site.layout),
       hosts(site.layout),
       completeness(experiment) {}
@@ -28,7 +29,9 @@ Recorder::Recorder(const Site& site, const Experiment& experiment, Duration poll
 void Recorder::begin(Time trace_start) {
   start_ = trace_start;
   queue_.post([this, trace_start] {
-    observed_.stages.begin(trace_start, [this](Epoch first) { return observed_.circuits.inherited(first); });
+    observed_.stages.begin(
+        trace_start, [this](Epoch first) { return observed_.circuits.inherited(first); },
+        [this](Duration at, const Stage& stage) { observed_.delays.add_stage(at, stage); });
   });
   observed_.control.begin(start_,
                           std::max(experiment_.played_length(), experiment_.fabric.control.report_period));
@@ -176,9 +179,13 @@ void Recorder::take_host_events(HostId host, Time origin, const std::vector<Even
 }
 
 void Recorder::take_bytes_moved(Time origin, const std::vector<Event>& events) {
+  if (origin == kNever) return;
+  // A host may date the trace's first bytes a little early. Still earlier ones are of another replay.
+  const Time earliest = experiment_.standing_cluster ? origin - kLastBaselineLead : kLongAgo;
   for (const Event& event : events) {
     const auto* moved = std::get_if<BytesMoved>(&event);
-    if (moved == nullptr || moved->at <= origin) continue;
+    if (moved == nullptr || moved->at <= earliest) continue;
+    if (moved->accepted > Bytes()) observed_.delays.note_traffic(moved->from - origin);
     observed_.series.add_moved({moved->accepted, moved->delivered},
                                experiment_.cuts.traced(moved->from - origin),
                                experiment_.cuts.traced(moved->at - origin));
@@ -205,17 +212,23 @@ void Recorder::take_stages(Time now, NodeId node, const Arrival& arrival, Record
 
 Time Recorder::sample(Time now) {
   if (now - start_ >= samples_.next_at()) {
-    TimeSeries::Sample sample{.at = experiment_.cuts.traced(now - start_),
-                              .bytes = observed_.totals,
-                              .buffered = observed_.hosts.buffered(),
-                              .fullest_buffer = observed_.hosts.take_fullest()};
     samples_.sampled(now - start_);
-    queue_.post([this, sample]() mutable {
-      sample.lit_circuits = observed_.circuits.lit_count();
-      observed_.series.add(sample);
-    });
+    add_sample(now, false);
   }
   return start_ + samples_.next_at();
+}
+
+void Recorder::sample_last(Time now) { add_sample(now, true); }
+
+void Recorder::add_sample(Time now, bool is_last) {
+  TimeSeries::Sample sample{.at = experiment_.cuts.traced(now - start_),
+                            .bytes = observed_.totals,
+                            .buffered = observed_.hosts.buffered(),
+                            .fullest_buffer = observed_.hosts.take_fullest()};
+  queue_.post([this, sample, is_last]() mutable {
+    sample.lit_circuits = observed_.circuits.lit_count();
+    is_last ? observed_.series.add_last(sample, poll_period_ / 2) : observed_.series.add(sample);
+  });
 }
 
 void Recorder::end_circuits() {

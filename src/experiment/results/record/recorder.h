@@ -12,6 +12,7 @@
 #include "experiment/results/record/host_tally.h"
 #include "experiment/results/record/retarget_steps.h"
 #include "experiment/results/record/schedule_log.h"
+#include "experiment/results/record/step_delays.h"
 #include "experiment/results/record/time_series.h"
 #include "experiment/results/record/work_queue.h"
 
@@ -25,6 +26,7 @@ struct Observations {
   ByteAccounts accounts;
   CircuitLog circuits;
   ScheduleLog stages;
+  StepDelays delays;
   FlowLog flows;
   RetargetSteps steps;
   GuessedCircuits guessed;
@@ -48,11 +50,14 @@ class Recorder {
   void take_stages(Time now, NodeId node, const Arrival& arrival, Record& record);
   // Adds to the time series if that is due, and returns when it next will be.
   Time sample(Time now);
+  // Ends the time series.
+  void sample_last(Time now);
   // Ends the circuits that are still lit, each when its host was last heard.
   void end_circuits();
 
   // When a record last brought news of traffic, or a host's events.
   [[nodiscard]] Time active_at() const { return active_at_; }
+  [[nodiscard]] Epoch applied() const { return applied_; }
   [[nodiscard]] bool cuts_were_wrong() {
     queue_.catch_up();
     return cuts_were_wrong_;
@@ -69,6 +74,7 @@ class Recorder {
 
   // Whether the record is from before the run, so that all that it counts is to be left out.
   bool precedes_run(Time now, const Arrival& arrival, const Record& record);
+  void add_sample(Time now, bool is_last);
   void spread_drops(Time now, NodeId node, const Process& process, const Ledger& ledger);
   void count_dark_time(const CircuitUp& up, Time origin);
   void take_host(HostId host, Process& process, const Arrival& arrival, bool is_baseline, Record& record);

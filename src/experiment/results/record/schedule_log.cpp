@@ -78,8 +78,11 @@ bool ScheduleLog::is_fenced(Key key, const Held& held) const {
 
 void ScheduleLog::write_inherited(Epoch first) {
   if (!inherited_) return;
-  Stage stage = std::exchange(inherited_, {})(first);
-  if (!stage.changes.empty()) file_.write(writer_.lines({0s, std::move(stage)}));
+  Duration at{};
+  for (Stage& stage : std::exchange(inherited_, {})(first)) {
+    file_.write(writer_.lines({at, std::move(stage)}));
+    last_at_ = std::exchange(at, at + 1us);
+  }
 }
 
 void ScheduleLog::write_first() {
@@ -105,6 +108,7 @@ void ScheduleLog::write_first() {
   }
 
   Stage stage = held.committed ? std::move(held.committed->stage) : Stage{.blackout = held.applied.blackout};
+  if (watcher_) watcher_(at - start_, stage);
   // After a break, a switch's whole matching is all that tells what it gained or gave up.
   if (!unbroken_) std::ranges::copy(held.applied.changes, std::back_inserter(stage.changes));
   if (stage.changes.empty()) return;

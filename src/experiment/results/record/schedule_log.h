@@ -18,10 +18,13 @@ class ScheduleLog {
   ScheduleLog(const std::filesystem::path& path, const Fabric& fabric, IdleCuts cuts = {});
 
   // Gives the circuits that were in use during the run, and that come from before an epoch.
-  using Inherited = std::function<Stage(Epoch)>;
+  using Inherited = std::function<std::vector<Stage>(Epoch)>;
+  // Is shown each stage of the run that a replica reported, with its time as played.
+  using Watcher = std::function<void(Duration, const Stage&)>;
 
-  // Steps count from here. Stages proposed earlier are left out, and one step makes what they left.
-  void begin(Time trace_start, Inherited inherited = {}) {
+  // Steps count from here. Stages proposed earlier are left out, and the first steps make what they lit.
+  void begin(Time trace_start, Inherited inherited = {}, Watcher watcher = {}) {
+    watcher_ = std::move(watcher);
     start_ = trace_start;
     inherited_ = std::move(inherited);
   }
@@ -65,6 +68,7 @@ class ScheduleLog {
   StageClocks clocks_;
   Time start_ = kNever;
   Inherited inherited_;  // Until it has been asked.
+  Watcher watcher_;
   std::map<Key, Held> held_;
   Time heard_at_ = kLongAgo;
   Duration busy_{};  // Time in which stages were heard of. An outage must not use up the wait for one.

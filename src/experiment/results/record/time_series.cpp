@@ -60,6 +60,14 @@ void TimeSeries::add(Sample sample) {
   samples_.resize(kMostIntervals / 2 + 1);
 }
 
+void TimeSeries::add_last(Sample sample, Duration least_span) {
+  if (!samples_.empty() && sample.at - samples_.back().at < least_span) {
+    sample.fullest_buffer = std::max(sample.fullest_buffer, samples_.back().fullest_buffer);
+    samples_.pop_back();
+  }
+  add(sample);
+}
+
 Json TimeSeries::columns() const {
   Json columns = Json::object();
   for (std::size_t i = 1; i < samples_.size(); ++i) {

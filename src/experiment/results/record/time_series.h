@@ -34,6 +34,8 @@ class TimeSeries {
   };
 
   void add(Sample sample);
+  // It takes the place of the one before if that is under `least_span` earlier.
+  void add_last(Sample sample, Duration least_span);
   // A port was dark in that span.
   void add_dark(Duration from, Duration until);
   // These bytes were accepted and delivered evenly over that span.

@@ -1,5 +1,7 @@
 #include "experiment/results/score/scorer.h"
 
+#include <cmath>
+
 #include "base/thread_pool.h"
 #include "experiment/results/score/port_check.h"
 #include "experiment/results/score/sweep.h"
@@ -29,13 +31,13 @@ class Scorer {
 
   void add(const CircuitRow& row) {
     batch_.push_back(row);
-    if (++circuits_ % kRowsPerBatch == 0) share_batch(false);
+    if (batch_.size() == kRowsPerBatch) share_batch(false);
   }
 
   Score finish() {
     share_batch(true);
     for (const Sweep& sweep : sweeps_) tally_.add(sweep.tally());
-    return {measures(), ports_.first_examples(), tally_.detection, charts()};
+    return {measures(), ports_.first_examples(), tally_.detection, need_at_p99(), charts()};
   }
 
  private:
@@ -65,6 +67,31 @@ class Scorer {
     return all;
   }
 
+  [[nodiscard]] Json with_start() const {
+    Distribution all = waits_of_all_needs();
+    all.add(tally_.first_waits);
+    const Json times = all.percentiles_ms({0.5, 0.99, 0.999, 1});
+    return {
+        {"count", all.count()},
+        {"never_met", all.count() - all.count_below(Distribution::kInfinite)},
+        {"p50_ms", times[0]},
+        {"p99_ms", times[1]},
+        {"p999_ms", times[2]},
+        {"max_ms", times[3]},
+        {"ready_share", ratio(all.count_below(kReadyWithinUs + 1), all.count())},
+        {"missed_share", ratio(tally_.missed + tally_.first_missed, tally_.wanted + tally_.first_wanted)}};
+  }
+
+  [[nodiscard]] std::optional<SlowNeed> need_at_p99() const {
+    const Json p99_ms = tally_.waits.percentiles_ms({0.99})[0];
+    if (p99_ms.is_null() || tally_.detection_by_wait.empty()) return std::nullopt;
+    const std::int64_t p99_us = std::llround(1000 * p99_ms.get<double>());
+    const auto [wait_us, detect_us] = *std::ranges::min_element(
+        tally_.detection_by_wait, {},
+        [&](const auto& each) { return std::pair(std::abs(each.first - p99_us), each.first); });
+    return SlowNeed{1us * wait_us, 1us * detect_us};
+  }
+
   [[nodiscard]] Json measures() const {
     const Distribution& waits = tally_.waits;
     const Json percentiles = waits.percentiles_ms({0.5, 0.99, 0.999, 1});
@@ -82,16 +109,17 @@ class Scorer {
               {"p99_ms", of_all[1]},
               {"p999_ms", of_all[2]},
               {"max_ms", of_all[3]}}},
+            {"with_start", with_start()},
             {"missed_share", ratio(tally_.missed, tally_.wanted)},
             {"floor_share", ratio(tally_.unavoidable, tally_.wanted)},
             {"direct_share", ratio(tally_.direct, tally_.offered)},
-            {"moves_per_need", ratio(circuits_, tally_.needs)},
+            {"moves_per_need", ratio(tally_.circuits, tally_.needs)},
             {"busy_breaks", ratio(tally_.breaks, tally_.needs)},
             {"early_share", ratio(waits.count_below(dark_us_), waits.count())},
             {"ready_share", ratio(all.count_below(kReadyWithinUs + 1), all.count())},
             {"reactive_share", ratio(tally_.reactive, tally_.wanted)},
             {"impossible", ports_.impossible()},
-            {"circuits", circuits_},
+            {"circuits", tally_.circuits},
             // The trace does not say when a flow with no duration uses a circuit.
             {"circuits_in_vain", tally_.flows > 0 ? Json() : Json(tally_.circuits_in_vain)},
             {"circuits_stale", tally_.flows > 0 ? Json() : Json(tally_.circuits_stale)}};
@@ -113,7 +141,6 @@ class Scorer {
   PortCheck ports_;
   std::vector<Sweep> sweeps_;
   std::vector<CircuitRow> batch_;
-  std::size_t circuits_ = 0;
   ScoreTally tally_;
 };
 

@@ -25,10 +25,16 @@ struct ScoreOptions {
   TorId excluded_last{0};
 };
 
+struct SlowNeed {
+  Duration wait;
+  Duration detection;  // The first part of it.
+};
+
 struct Score {
   Json measures;  // docs/results.md defines them.
   std::vector<std::string> first_impossibilities;
-  Distribution detection;  // From the onset of a need until its ToR saw it.
+  Distribution detection;          // From the onset of a need until its ToR saw it.
+  std::optional<SlowNeed> at_p99;  // The nearest to it, of the needs whose detection is known.
   Json charts;
 };
 

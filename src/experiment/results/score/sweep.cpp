@@ -25,12 +25,14 @@ void Sweep::add(std::span<const CircuitRow> rows) {
     start_traffic_up_to(row.up_us);
     PairTimeline& timeline = open(pair, row.up_us);
     ++timeline.lit;
+    tally_.circuits += row.up_us >= 0 ? 1 : 0;
     timeline.last_needed_us = row.needed_us;
     endings_.push(
         {.at_us = row.down_us,
          .carried_at_start = static_cast<std::uint64_t>(timeline.carried_each),
          .pair = pair,
          .is_circuit = true,
+         .is_inherited = row.up_us < 0,
          .was_stale = timeline.due(link_) == 0 && was_due_[index_of(pair)] && !lately_due(pair, row.up_us)});
   }
 }
@@ -83,7 +85,7 @@ void Sweep::end(const Ending& ending) {
   if (ending.is_circuit) {
     --timeline.lit;
     const std::uint64_t carried = static_cast<std::uint64_t>(timeline.carried_each) - ending.carried_at_start;
-    if (std::cmp_less(carried, link_.rate * link_.dark_us / 2)) {
+    if (!ending.is_inherited && std::cmp_less(carried, link_.rate * link_.dark_us / 2)) {
       ++tally_.circuits_in_vain;
       if (ending.was_stale) ++tally_.circuits_stale;
     }
@@ -118,6 +120,7 @@ void Sweep::count_ended(Pair pair) {
     const bool timed =
         need.onset_us > whole_us(options_.window_from) && need.onset_us <= whole_us(options_.window_to);
     tally_.add_need(pair.first, pair.second, need, timed);
+    if (need.onset_us == 0 && options_.window_from == 0s) tally_.add_first_need(need);
   }
   ended_.clear();
 }

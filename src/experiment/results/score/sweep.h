@@ -32,7 +32,8 @@ class Sweep {
     std::uint64_t carried_at_start = 0;  // The low bits of the pair's `carried_each`.
     Pair pair;
     bool is_circuit = false;
-    bool was_stale = false;  // The circuit came up long after its pair was last due one.
+    bool is_inherited = false;  // The circuit was lit before the trace.
+    bool was_stale = false;     // The circuit came up long after its pair was last due one.
 
     friend auto operator<=>(const Ending&, const Ending&) = default;
   };

@@ -17,7 +17,20 @@ void ScoreTally::add_need(TorId src, TorId dst, const ScoredNeed& need, bool tim
   unavoidable += need.while_dark * need.levels;
   const bool met = need.met_us != Distribution::kInfinite;
   waits.add(met ? need.met_us - need.onset_us : Distribution::kInfinite, need.levels);
-  if (met && need.noticed_us >= need.onset_us) detection.add(need.noticed_us - need.onset_us);
+  if (!met || need.noticed_us < need.onset_us) return;
+  detection.add(need.noticed_us - need.onset_us);
+  note_detection(need.met_us - need.onset_us, need.noticed_us - need.onset_us);
+}
+
+void ScoreTally::note_detection(std::int64_t wait_us, std::int64_t detect_us) {
+  std::int64_t& slowest = detection_by_wait[wait_us];
+  slowest = std::max(slowest, detect_us);
+}
+
+void ScoreTally::add_first_need(const ScoredNeed& need) {
+  first_wanted += need.wanted * need.levels;
+  first_missed += need.missed * need.levels;
+  first_waits.add(need.cold ? need.met_us : 0, need.levels);
 }
 
 void ScoreTally::add_traffic(TorId src, TorId dst, const PairTimeline& pair) {
@@ -29,6 +42,11 @@ void ScoreTally::add_traffic(TorId src, TorId dst, const PairTimeline& pair) {
 void ScoreTally::add(const ScoreTally& other) {
   waits.add(other.waits);
   detection.add(other.detection);
+  for (const auto& [wait_us, detect_us] : other.detection_by_wait) note_detection(wait_us, detect_us);
+  first_waits.add(other.first_waits);
+  first_wanted += other.first_wanted;
+  first_missed += other.first_missed;
+  circuits += other.circuits;
   charts.add(other.charts);
   needs += other.needs;
   lit_already += other.lit_already;

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+#include <string>
+
+#include "experiment/results/experiment.h"
+
+namespace heliostat {
+
+// Finds the steps of a plan that the controller held back, by matching the stages to the changes that they
+// carry out. Times are as played, from the start of the trace.
+class StepDelays {
+ public:
+  // The experiment outlives this.
+  explicit StepDelays(const Experiment& experiment);
+
+  // Stages come in order.
+  void add_stage(Duration at, const Stage& stage);
+  void note_traffic(Duration until) { traffic_until_ = std::max(traffic_until_, until); }
+
+  // Of the first step that outwaited the traffic, or else of the first that was late.
+  [[nodiscard]] std::optional<std::string> warning() const;
+
+ private:
+  using Port = std::pair<SpineId, TorId>;
+  struct Wanted {
+    TorId dst;
+    std::size_t step = 0;
+  };
+  struct Hold {
+    Duration due;    // In the schedule.
+    Duration from;   // When the switches were free for it.
+    Duration until;  // When it went on.
+  };
+
+  void take_steps_due(Duration at);
+
+  const Experiment& experiment_;
+  Duration patience_;
+  std::size_t next_step_ = 0;
+  Duration moved_by_{};              // When the steps so far would have been lit, one after another.
+  std::vector<Duration> free_from_;  // By step: when nothing but its own stages stood in its way.
+  boost::unordered_flat_map<Port, Wanted> wanted_;
+  boost::unordered_flat_map<Port, TorId> staged_;
+  Duration traffic_until_;
+  std::vector<Hold> holds_;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,130 @@
+"""A comparison passes only what met its limits, and the files of a run agree with each other."""
+
+import csv
+import json
+
+import pytest
+
+HEADER = "start_us,src,dst,bytes,duration_us\n"
+
+
+@pytest.fixture
+def play(heliostat, tmp_path):
+    """Writes the trace and each other input, and runs a command on them. Returns what it printed as JSON."""
+
+    def run(command, rows, *more, tors=16, out="r", status=0, **inputs):
+        (tmp_path / "t.csv").write_text(HEADER + "".join(",".join(map(str, row)) + "\n" for row in rows))
+        for option, text in inputs.items():
+            (tmp_path / option).write_text(text)
+        options = [word for option in inputs for word in [f"--{option}", option]]
+        return json.loads(heliostat(command, "--trace", "t.csv", "--tors", tors, "--threads", 1, "--out", out, "--json",
+                                    *options, *more, status=status).stdout)
+
+    return run
+
+
+def plan(*steps):
+    lines = [{"at_us": at_us, "spine": spine, "connect": [pair]} for at_us, spine, pair in steps]
+    return "".join(json.dumps(line) + "\n" for line in [{"version": 1}, *lines])
+
+
+def series_bytes(path, column):
+    with open(path) as file:
+        rows = list(csv.DictReader(file))
+    times = [0] + [float(row["time_ms"]) for row in rows]
+    return sum(float(row[column]) * (end - start) * 125_000 for row, start, end in zip(rows, times, times[1:]))
+
+
+def test_refused_bytes_count_against_the_limit_on_drops(play):
+    kill = '[[fault]]\nat_ms = 10\naction = "kill"\ntarget = "tor:0"\n'
+    result = play("compare", [(100_000, 0, 9, 10**9, 100_000)], "--policy", "none", "--max-dropped", 0, faults=kill,
+                  status=1)
+    (candidate,) = result["candidates"]
+    assert candidate["summary"]["bytes"]["refused"] == 10**9 and "refused" in candidate["over_limits"][0]
+
+
+@pytest.mark.parametrize("gbps, until_us, passes, warning", [
+    (600, 2_100_000, False, "only after the traffic had ended"), (600, 900_000, True, "late"),
+    (80, 2_100_000, True, "")])
+def test_a_step_that_the_traffic_held_back_is_named(play, gbps, until_us, passes, warning):
+    rows = [(100_000, 0, 1, gbps * 125 * (until_us - 100_000), until_us - 100_000), (0, 5, 6, 10**9, 2_100_000)]
+    steps = [(at_us, spine, [0, dst]) for at_us, dst in [(0, 1), (300_000, 2)] for spine in range(4, 12)]
+    fabric = "[static]\nspines = 2\n[rotor]\nspines = 2\n[demand_aware]\nspines = 8\n"
+    (candidate,) = play("compare", rows, schedule=plan(*steps), fabric=fabric, status=0 if passes else 1)["candidates"]
+    warnings = candidate["summary"]["warnings"]
+    assert len(warnings) == bool(warning) and all(warning in text and "300.0 ms" in text for text in warnings)
+
+
+@pytest.mark.parametrize("setting", ["reconfiguration_us = 8000000", "lock_us = 15000000"])
+def test_a_schedule_is_given_the_time_that_its_switches_need(play, setting):
+    steps = [(0, 12, [0, 1]), (100_000, 12, [0, 2]), (200_000, 12, [0, 3])]
+    fabric = f"[static]\nspines = 4\n[rotor]\nspines = 8\n[demand_aware]\nspines = 1\n{setting}\n"
+    summary = play("rehearse", [(100_000, 1, 2, 10**8, 2_000_000)], tors=8, schedule=plan(*steps), fabric=fabric)
+    assert summary["warnings"] == [] and summary["score"]["circuits"] == 3
+
+
+@pytest.mark.parametrize("limit", [("--max-missed-share", 0.2), ("--max-p99-ms", 40)])
+def test_needs_that_begin_with_the_trace_are_held_to_the_limits(play, limit):
+    rows = [(0, src, src + 1, 12_500_000_000, 500_000) for src in range(4)]
+    result = play("compare", rows, "--policy", "none", "adaptive", *limit, status=1)
+    assert [each["passes"] for each in result["candidates"]] == [False, True]
+    assert "8 of 8 needs never" in play("compare", rows, "--policy", "none")["verdict"]
+
+
+def test_circuits_that_are_not_scored_are_not_counted(heliostat, tmp_path):
+    (tmp_path / "t.csv").write_text(HEADER + "1000,0,1,2500000000,200000\n1000,4,5,2500000000,200000\n")
+    (tmp_path / "c.csv").write_text("spine,src,dst,epoch,up_us,down_us\n48,2,3,1,-5000,300000\n"
+                                    "48,0,1,2,9000,300000\n48,4,5,2,9000,300000\n")
+    part = ["--exclude-first", 4, "--exclude-last", 5]
+    score = json.loads(heliostat("score", "t.csv", "c.csv", "--tors", 16, *part).stdout)
+    assert (score["circuits"], score["moves_per_need"], score["circuits_in_vain"]) == (1, 1, 0)
+
+
+def test_the_time_series_has_the_end_of_a_long_run(play, tmp_path):
+    summary = play("rehearse", [(0, 2, 3, 10**9, 20_490_000), (20_490_000, 0, 1, 20 * 10**9, 10_000)], tors=4)
+    with open(tmp_path / "r/timeseries.csv") as file:
+        assert float(list(csv.DictReader(file))[-1]["time_ms"]) == pytest.approx(summary["length_ms"], abs=0.1)
+    assert series_bytes(tmp_path / "r/timeseries.csv", "dropped_buffer_overflow_gbps") == pytest.approx(
+        summary["bytes"]["dropped"]["buffer_overflow"], rel=0.01)
+
+
+def test_the_time_series_has_the_flows_of_time_zero(play, tmp_path):
+    play("rehearse", [(0, 0, 1, 10**9, "")])
+    assert series_bytes(tmp_path / "r/timeseries.csv", "accepted_gbps") == pytest.approx(10**9, rel=0.01)
+
+
+def test_a_trace_is_known_by_more_than_its_sums(heliostat, play):
+    rows = [(0, 0, 1, 10**9, 100_000), (0, 2, 3, 10**6, 100_000)]
+    play("rehearse", rows, out="a")
+    play("rehearse", rows[::-1], out="same")
+    play("rehearse", [rows[0], (0, 2, 4, 10**6, 100_000)], out="other")
+    assert "different traces" not in heliostat("report", "a", "same", "--out", "-").stdout
+    assert "different traces" in heliostat("report", "a", "other", "--out", "-").stdout
+    assert "another trace" in heliostat("crosscheck", "--trace", "t.csv", "--results", "a", status=2).stderr
+
+
+def test_a_comparison_whose_results_were_replaced_is_refused(heliostat, play):
+    play("compare", [(0, 0, 1, 10**9, 100_000)], "--policy", "none", "adaptive", out="c")
+    heliostat("report", "c", "--out", "x.html")
+    play("rehearse", [(0, 0, 1, 10**9, 100_000)], out="c/1")
+    assert "another run" in heliostat("report", "c", "--out", "x.html", status=2).stderr
+
+
+@pytest.mark.parametrize("header, row", [("src_server,dst_server", "0,0"), ("src_server,servers_per_tor", "3,")])
+def test_a_flow_that_names_servers_must_say_how_many_there_are(heliostat, tmp_path, header, row):
+    (tmp_path / "t.csv").write_text(f"start_us,src,dst,bytes,{header}\n0,0,1,1000,{row}\n")
+    assert "t.csv:2: " in heliostat("trace", "stats", "t.csv", status=2).stderr
+
+
+@pytest.mark.parametrize("header", ["", "start_us,dst,src,bytes,duration_us\n"])
+def test_a_comment_is_the_header_only_if_there_is_no_other(heliostat, tmp_path, header):
+    (tmp_path / "t.csv").write_text(f"# start_us,src,dst,bytes,duration_us\n# more\n{header}0,1,2,1000,10\n")
+    heliostat("trace", "import", "t.csv", "--format", "trace", "--out", "o.csv")
+    assert (tmp_path / "o.csv").read_text().splitlines()[1].startswith("0,2,1," if header else "0,1,2,")
+
+
+def test_a_switch_that_restarts_with_an_old_disk_does_not_get_an_empty_one(play):
+    faults = '[[fault]]\nat_ms = 50\naction = "restart-{}"\ntarget = "switch:48"\n'
+    old, empty = (play("rehearse", [(0, 0, 1, 10**9, 100_000)], faults=faults.format(disk))
+                  for disk in ["old", "empty"])
+    assert old["digest"] != empty["digest"]
