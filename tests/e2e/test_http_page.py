@@ -260,3 +260,15 @@ def test_signing_in_gives_the_token_to_no_other_program(browser, rig, heliostat,
     heliostat("up")
     sign_in(browser, token)
     shows(browser, "#headline", "^Healthy$")
+
+
+def test_a_page_from_a_share_with_one_replica_still_moves_to_another(browser, rig):
+    others = [rig.folder / "credentials" / f"controller-{index}.pem" for index in [1, 2]]
+    hidden = [file.rename(file.with_suffix(".hidden")) for file in others]
+    browser.get(rig.url())
+    for file in hidden:
+        file.rename(file.with_suffix(".pem"))
+    sign_in(browser, rig.token("viewer"))
+    shows(browser, "#headline", "^Healthy$")
+    rig.kill("controller:0")
+    shows(browser, "#replicas", r"controller:0\s+missing")
