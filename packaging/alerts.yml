@@ -1,4 +1,5 @@
 # Example alerts, for targets labelled as `heliostat cluster prometheus` labels them. Each cluster is one job.
+# A spare that runs may be no member of the cluster, so it counts only if it leads.
 groups:
   - name: heliostat
     rules:
@@ -7,7 +8,7 @@ groups:
 
       # The verdict of `heliostat status`, by any replica that gives one. The other alerts name causes, or warn earlier.
       - alert: HeliostatUnhealthy
-        expr: min by (job) (heliostat_cluster_healthy) == 0
+        expr: min by (job) (heliostat_cluster_healthy{role!="spare"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -38,7 +39,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer"
 
       - alert: HeliostatReplicaUntrusted
-        expr: heliostat_controller_trusted == 0
+        expr: heliostat_controller_trusted{role!="spare"} == 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -54,7 +55,9 @@ groups:
           summary: "With {{ $value }} voters, one more failure stops the controller. `heliostat replica add` adds one"
 
       - alert: HeliostatSettingsDiffer
-        expr: max by (job) (heliostat_controller_settings_checksum) != min by (job) (heliostat_controller_settings_checksum)
+        expr: >
+          max by (job) (heliostat_controller_settings_checksum{role!="spare"})
+          != min by (job) (heliostat_controller_settings_checksum{role!="spare"})
         for: 5m
         labels: {severity: warning}
         annotations:

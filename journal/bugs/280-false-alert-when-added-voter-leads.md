@@ -7,7 +7,8 @@
 **Cause.** The rule looked for a leader among the targets, and spares were not targets.
 
 **Fix.** The rule also takes the word of any replica whose survey has heard the leader accept schedules. A survey that fails now exports no `cluster_troubles`, since its zeros would have passed for that word.
+The other alerts that ask the leader were silent in the same case, so spares are now targets, with the role `spare`. Rules that a running non-member would set off leave that role out.
 
-**Cost.** None.
+**Cost.** Prometheus lists the spares that are not running as down.
 
-**Test.** "The leader is not among the targets" in `alerts_test.yml`.
+**Tests.** `test_a_voter_that_is_added_later_is_scraped`, and "The leader is not among the targets" in `alerts_test.yml`.

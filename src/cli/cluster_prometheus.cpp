@@ -11,11 +11,14 @@ namespace {
 // In the form of Prometheus's static_configs, which is also that of its file-based discovery.
 Json targets_of(const Cluster& cluster) {
   Json targets = Json::array();
-  for (const NodeId id : serving_nodes(cluster).value_or(cluster.working_nodes())) {
-    const Member& member = *cluster.find(id);
+  const std::vector<NodeId> serving = serving_nodes(cluster).value_or(cluster.working_nodes());
+  for (const Member& member : cluster.members) {
     if (member.http_port == 0) continue;
+    // A spare may be added later, and lead. Its role keeps it from counting as a node that is down.
+    const std::string_view role =
+        std::ranges::count(serving, member.id) > 0 ? name_of(member.id.role) : "spare";
     targets.push_back({{"targets", {http_address(cluster, member).text()}},
-                       {"labels", {{"role", name_of(member.id.role)}, {"instance", member.id.name()}}}});
+                       {"labels", {{"role", role}, {"instance", member.id.name()}}}});
   }
   return targets;
 }

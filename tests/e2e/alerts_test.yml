@@ -65,6 +65,8 @@ tests:
     input_series:
       - {series: 'up{job="h", role="controller", instance="controller:0"}', values: 1x12}
       - {series: 'up{job="h", role="spare", instance="controller:4"}', values: 0x12}
+      - {series: 'heliostat_cluster_healthy{job="h", role="spare", instance="controller:5"}', values: 0x12}
+      - {series: 'heliostat_controller_trusted{job="h", role="spare", instance="controller:5"}', values: 0x12}
       - {series: 'heliostat_controller_leading{job="h", instance="controller:0"}', values: 0x12}
       - {series: 'heliostat_cluster_troubles{job="h", instance="controller:0", kind="refusing"}', values: 0x8 1x4}
     promql_expr_test:

@@ -132,7 +132,8 @@ def test_a_share_that_still_starts_a_replaced_replica_does_not_wait_for_it(local
     printed = heliostat("cluster", "restart", "controller", "--cluster", "share").stdout
     assert set(re.findall(r"controller:\d", printed)) == voters
     targets = heliostat("cluster", "prometheus", "--targets", "--cluster", "share").stdout
-    assert set(re.findall(r"controller:\d", targets)) == voters
+    labels = [group["labels"] for group in json.loads(targets)]
+    assert {each["instance"] for each in labels if each["role"] == "controller"} == voters
 
 
 def test_no_voter_is_restarted_while_the_disk_of_another_hangs(rig, heliostat, tmp_path):

@@ -86,6 +86,14 @@ def test_a_drained_spine_that_is_silent_fails_no_scrape_of_a_controller(heliosta
     wait_until(lambda: query("heliostat_cluster_healthy") == [0] * 3)
 
 
+def test_a_voter_that_is_added_later_is_scraped(heliostat, rig, query):
+    wait_until(lambda: query("sum(up)") == [len(rig.pids)])
+    rig.start("controller:3")
+    heliostat("replica", "add", 3)
+    wait_until(lambda: query('heliostat_controller_trusted{instance="controller:3"}') == [1])
+    assert query('ALERTS{alertname="HeliostatNodeDown", instance="controller:4"}') == []
+
+
 def hosts_sum(rig, name):
     return sum(rig.metric(node, name) for node in rig.nodes if node.startswith("tor:"))
 
