@@ -161,6 +161,15 @@ def test_the_recording_of_a_plan_gives_the_same_circuits(rehearse, tmp_path):
     assert table(tmp_path / "first/circuits.csv") == table(tmp_path / "again/circuits.csv")
 
 
+@pytest.mark.parametrize("gap_us", [100, 300])
+def test_the_recording_of_a_dense_plan_gives_the_same_circuits(rehearse, tmp_path, gap_us):
+    steps = [{"at_us": 100_000 + gap_us * step, "spine": 48 + step, "connect": [[step, 7]]} for step in range(6)]
+    plan = "".join(json.dumps(line) + "\n" for line in [{"version": 1}, *steps])
+    rehearse([(0, 3, 4, 10**9, 300_000)], out="first", schedule=plan)
+    rehearse(out="again", schedule=(tmp_path / "first/schedule.jsonl").read_text())
+    assert table(tmp_path / "first/circuits.csv") == table(tmp_path / "again/circuits.csv")
+
+
 def test_a_schedule_that_changes_nothing_is_not_called_late(rehearse):
     plan = '{"version": 1}\n{"at_us": 100000, "spine": 48, "connect": []}\n'
     assert rehearse([(0, 0, 1, 1_200_000_000, 100_000)], schedule=plan)["warnings"] == []

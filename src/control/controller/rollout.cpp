@@ -98,6 +98,14 @@ bool Rollout::next_stage_waits() {
   return entries_ahead_ > 0U || proposer_.is_writing_notices();
 }
 
+// A step that went ahead of a waiting stage would delay its commit in the same way. So it lets the stage go
+// first, but not for so long that it would move the later steps.
+Time Rollout::steps_yield_until(Time now) {
+  if (!entries_ahead_ || following_) return kLongAgo;
+  const Time due = player_.due(now);
+  return due <= now ? due + site_.fabric.flight_time() / 2 : kLongAgo;
+}
+
 // A pause, a pin or a drain is done only once the moves before it have committed. Those of a rollout by whole
 // spines may wait for many periods, so they are thrown away.
 void Rollout::drain_earlier_moves() {
@@ -119,11 +127,13 @@ Time Rollout::advance(Time now) {
   if (planner_ && !std::exchange(knows_switches_, true)) switches_.feed(now, planner_.get());
   if (!facts.halted.empty() || (!by_script && !planner_)) return kNever;
   if (by_script && held_during_ != facts.revision) stage_waiting_pins(now);
-  const Time step_due = start_due_steps(now);
+  const Time stage_first_until = steps_yield_until(now);
+  const Time step_due = now < stage_first_until ? stage_first_until : start_due_steps(now);
   if (!planner_) return step_due;
   // Stages that are ready together share their messages and their sync.
   Time next = plan(now);
   while (std::exchange(more_ready_, false)) next = plan(plan_from_);
+  if (now < stage_first_until && !being_planned_) return std::min(next, now + 1us);
   return std::min(step_due, next);
 }
 

@@ -38,6 +38,7 @@ class Rollout {
   void count_committed();
   void count_target_entry();
   bool next_stage_waits();
+  Time steps_yield_until(Time now);
   void drain_earlier_moves();
   void forget_withdrawn_changes();
   void take_schedule(Time now, const ScheduleEntry& entry);
