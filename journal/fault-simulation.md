@@ -181,9 +181,9 @@ The election became [bug 14](bugs/014-no-leader-after-add.md), which has the fix
 
 ## Seeds of the forced resumes
 
-A sweep of 0.6.0 had four failures in its first 140,000 seeds.
+A sweep of 0.6.0 had six failures in seeds 11,750 to 200,000.
 
-**Seeds 88,379 and 111,123** were the product's: [bug 275](bugs/275-emptied-replica-gets-the-old-log-back.md) and [bug 284](bugs/284-readded-founder-unseats-every-leader.md).
+**Seeds 88,379, 111,123 and 141,147** were the product's: [bug 275](bugs/275-emptied-replica-gets-the-old-log-back.md), [bug 284](bugs/284-readded-founder-unseats-every-leader.md) and [bug 293](bugs/293-old-disk-advises-forcing.md).
 
 **Seed 68,953** looked like a lost entry, and was the fault of the trial. It forces a resume only when the replicas that it keeps hold all that has committed, so that no check has a loss to excuse.
 Here both followers had acknowledged an entry, and their answers were on the way to the leader, which was kept, and whose own write then failed. The trial asked only what the leader knew to be committed. It now also
@@ -191,3 +191,6 @@ asks what a majority has acknowledged. I first suspected that a boot had read th
 
 **Seed 72,011** ended with no leader, because the trial ignored the answer to its `force-resume`. That was "replica 5 is not gone: it has just been heard from", 250 ms after the cut. The survivor had been an idle spare
 through four terms, so its timeout had grown. The refusal is safe, and passes by itself. The trial now repeats the order for up to a second on that answer, and fails on any other refusal, which it used to pass over.
+
+**Seed 149,397** went beyond the promise. One of three voters had a damaged disk and had stored the whole log again, but its leader fell before it could count again, so the disk kept its mark. A second voter then lost its disk.
+The cluster rightly asked for `force-resume`, and had lost nothing. The faults now count a replica as without its data until that mark is gone, as the manual does. With only that changed, the seed passes.

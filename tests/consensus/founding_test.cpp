@@ -151,6 +151,25 @@ TEST_F(Founders, ADiskOfTheEarlierLogGivesWayThoughItsGenerationIsLater) {
   expect_only_the_new_log_at(2);
 }
 
+TEST_F(Founders, ADiskOfTheEarlierLogSaysSoThoughItsVotersWereOthers) {
+  const Token high = start_generation(start_generation(raft(0).term(), ReplicaId(0), 1), ReplicaId(0), 1);
+  EXPECT_EQ(ask(0, [&](Raft& raft) { return raft.force_resume({}, high, now()); }), "");
+  ASSERT_TRUE(settle());
+  for (const int id : {0, 1}) {
+    ASSERT_EQ(grow(id + 3), "");
+    ASSERT_EQ(shrink(id), "");
+  }
+  const DiskImage old = machine(2).disk;
+  for (const int id : {3, 4}) crash(id);
+  found_anew();
+  for (const int id : {0, 1}) restart(id);
+  restart_with(2, old);
+  run_for(1s);
+  for (const int id : {0, 1, 2})
+    EXPECT_THAT(raft(id).why_unavailable(),
+                HasSubstr("replica 2 holds a log that a forced resume has replaced"));
+}
+
 TEST_F(Founders, ADiskOfTheEarlierLogCountsAsEmptyAfterAPowerCut) {
   commit_kib(20);
   const DiskImage old = machine(0).disk;

@@ -1,5 +1,6 @@
 #include "faults/nemesis.h"
 
+#include "control/consensus/recovery.h"
 #include "faults/clients.h"
 #include "faults/scenario.h"
 
@@ -149,7 +150,8 @@ bool Nemesis::may_lose_data(const NodeSet& victims) {
   if (spares_disks_) return false;
   std::erase_if(amnesiacs_, [&](const auto& entry) {
     return log_.committed() >= entry.second && cluster_.is_present(entry.first) &&
-           log_.has_stored(ReplicaId(entry.first.index), log_.committed());
+           log_.has_stored(ReplicaId(entry.first.index), log_.committed()) &&
+           recover(cluster_.simulator().disk(entry.first), {})->damage.empty();
   });
   NodeSet all = victims;
   for (const NodeId id : amnesiacs_ | std::views::keys) all.insert(id);

@@ -325,14 +325,17 @@ std::string Raft::why_unavailable() const {
   if (disk_stalled())
     return "this replica's disk has stopped answering, and it hears no leader. Mend the disk, or start the "
            "replica on another";
+  // The log that replaced this one may have other members.
+  const auto replaces_ours = [&](const Peer& each) {
+    return each.kinship == Kinship::kGivesWay && each.contradicted_at >= pacer_.recently();
+  };
+  if (std::ranges::any_of(peers_, replaces_ours)) return why_replaced(self_);
   ReplicaSet strangers;
   ReplicaSet unproven;
   for (const ReplicaId id : log_.members().all().ids()) {
     if (peer(id).contradicted_at >= pacer_.recently()) strangers.add(id);
     if (peer(id).kinship == Kinship::kUnproven) unproven.add(id);
-    if (!strangers.has(id)) continue;
-    if (peer(id).kinship == Kinship::kPrevails) return why_replaced(id);
-    if (peer(id).kinship == Kinship::kGivesWay) return why_replaced(self_);
+    if (strangers.has(id) && peer(id).kinship == Kinship::kPrevails) return why_replaced(id);
   }
   if (log_.members().has_majority(unproven) && !override_.given) strangers = strangers | unproven;
   if (!strangers.empty()) return why_strangers(self_, strangers);
