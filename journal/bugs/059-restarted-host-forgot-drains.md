@@ -12,6 +12,10 @@ no circuit until a leader has repeated the orders. `status` names a host that ca
 
 **Cost.** One synced write on each host for each drain, which overlaps the `quiet_after_ms` that a drain waits anyway. A host with a broken disk keeps forwarding, but holds up new drains.
 
-**What is left.** A host whose folder is deleted, and that also reaches no collector, cannot tell that from a first start.
+**A lost folder.** A host whose folder was deleted cannot tell that from a first start, and the case repeated with one in virtual time. Now each switch tells its hosts whether a leader vouches for its wiring.
+A host that no leader has spoken to takes circuits only from those switches. Withholding all circuits would also be safe, but would cost a new host its circuits whenever the collectors are away.
+That costs a byte in each message from a switch, and one write at a host's first start. A new host gets no circuit while there is no leader.
+
+**What is left.** Such a host, if emulated, uses drained static and rotor parts until it reaches a collector. It must forward without a controller, and nothing else can tell it.
 
 **Tests.** `tests/sim/lasting_drains_test.cpp`, `tests/tor/order_keeper_test.cpp`, `SlowTorAgent.ReportsADrainInUseUntilItIsOnDisk`.

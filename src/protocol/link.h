@@ -64,6 +64,8 @@ struct Downlink {
   Duration lease{};     // The host may use its circuits for this long after `header.host_time`.
   std::vector<Confirmation> confirmations;
   std::vector<PortGrant> release_requests;
+  bool leaderless =
+      false;  // The switch may have missed a drain, as no leader has lately vouched for its wiring.
 
   [[nodiscard]] bool well_formed() const { return lease >= 0s && lease <= 1h; }
 };

@@ -27,6 +27,28 @@ TEST_F(LastingDrains, ARestartedHostTakesNoCircuitOfASwitchThatMissedItsDrain) {
   EXPECT_EQ(fate.by_circuit, Bytes());
 }
 
+TEST_F(LastingDrains, NorDoesAHostThatHasLostItsFolder) {
+  ASSERT_EQ(outcome_of(connect(circuit(4, 0, 2))), Outcome::kDone);
+  ASSERT_EQ(outcome_of(connect(circuit(5, 1, 3))), Outcome::kDone);
+  conditions_.side = {spine(4)};
+  for (int id = 0; id < 4; ++id) cut(spine(4), host(id));
+  ASSERT_EQ(drain(4), Outcome::kDone);
+  conditions_.cut.clear();
+  simulator_.replace_disk(host(0), {});
+  restart_out_of_the_collectors_reach(host(0));
+  const Record record = ask<Record>(host(0), RecordRequest{.details = true, .circuits = true});
+  EXPECT_THAT(record.host.value().lit,
+              testing::ElementsAre(testing::Field(&CircuitUp::circuit, circuit(5, 1, 3))));
+}
+
+TEST_F(LastingDrains, AHostThatKnowsOfNoneGetsItsCircuitsBackWithoutALeader) {
+  ASSERT_EQ(outcome_of(connect(circuit(4, 0, 2))), Outcome::kDone);
+  for (const NodeId id : replicas_) simulator_.kill(id);
+  restart_out_of_the_collectors_reach(host(0));
+  EXPECT_THAT(ask<Record>(host(0), RecordRequest{.details = true, .circuits = true}).host.value().lit,
+              testing::SizeIs(1));
+}
+
 TEST_F(LastingDrains, ARestartedHostKeepsOffDrainedRotors) {
   for (const int id : {2, 3}) ASSERT_EQ(drain(id), Outcome::kDone);
   restart_out_of_the_collectors_reach(host(0));

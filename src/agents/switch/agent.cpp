@@ -69,6 +69,7 @@ void SwitchAgent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out
     return;
   }
   leader_ = from;
+  if (command.boot == boot_ && !gate_.wants_whole()) led_at_ = now;
   if (verdict != EpochGate::Verdict::kApply || command.whole) owes_answer_ = true;
   if (verdict != EpochGate::Verdict::kApply) return;
   if (authority_ == Authority() || generation_of(command.token) > generation_of(authority_.token))
@@ -106,6 +107,7 @@ Time SwitchAgent::tick(Time now, Outbox& out) {
 void SwitchAgent::tell_hosts(Time now, Outbox& out) {
   sessions_.sweep(now);
   if (gate_.admitted()) mover_.advance(now, authority_);
+  sessions_.set_leaderless(now >= led_at_ + control_.quiet_after);
   sessions_.flush(now, out);
 }
 

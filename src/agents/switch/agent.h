@@ -61,6 +61,7 @@ class SwitchAgent final : public Node {
   bool owes_answer_ = false;
   bool said_serving_ = false;
   bool said_silent_ = false;
+  Time led_at_ = kLongAgo;  // When a leader last showed that the wiring is the newest.
   Time reported_at_ = kLongAgo;
   std::uint64_t reports_ = 0;
   std::uint64_t fenced_ = 0;

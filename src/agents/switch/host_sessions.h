@@ -28,6 +28,8 @@ class HostSessions {
   // Ends the leases that have run out, and queues heartbeats.
   void sweep(Time now);
   [[nodiscard]] Time next_sweep() const { return next_sweep_; }
+  // As in Downlink.
+  void set_leaderless(bool leaderless) { leaderless_ = leaderless; }
   // Sends what is pending.
   void flush(Time now, Outbox& out);
 
@@ -104,6 +106,7 @@ class HostSessions {
   WorkList<HostId> to_send_;
   Time next_sweep_ = kLongAgo;
   std::uint32_t grants_ = 0;
+  bool leaderless_ = false;
 };
 
 }  // namespace heliostat

@@ -10,9 +10,20 @@ void DrainGuard::follow(Time now) {
   closed_ = keeper_.closed();
   std::erase_if(users_, [&](const auto& user) { return !closed_.has(user.first); });
   if (!added.empty()) find_users(added);
+  leaderless_.clear();
+  install_withheld(now);
+  driver_.follow(keeper_.orders());
+}
+
+bool DrainGuard::note_leaderless(SpineId spine, bool leaderless) {
+  if (!leaderless) return leaderless_.erase(spine) > 0;
+  if (keeper_.blank()) leaderless_.insert(spine);
+  return false;
+}
+
+void DrainGuard::install_withheld(Time now) {
   for (const auto& [port, confirmation] : std::exchange(withheld_, {}))
     install(now, port.first, confirmation);
-  driver_.follow(keeper_.orders());
 }
 
 void DrainGuard::find_users(const DrainSet& added) {
@@ -33,7 +44,8 @@ void DrainGuard::find_users(const DrainSet& added) {
 }
 
 void DrainGuard::install(Time now, SpineId spine, const Confirmation& confirmation) {
-  if (keeper_.known() && !closed_.covering({spine, confirmation.src, confirmation.dst})) {
+  if (keeper_.known() && !leaderless_.contains(spine) &&
+      !closed_.covering({spine, confirmation.src, confirmation.dst})) {
     withheld_.erase({spine, confirmation.src});
     return circuits_.install(now, spine, confirmation);
   }

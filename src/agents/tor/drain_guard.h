@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "agents/tor/circuit_table.h"
@@ -21,6 +22,10 @@ class DrainGuard {
 
   // Call when the keeper has new orders.
   void follow(Time now);
+  // A switch without a leader may have missed a drain, so a host whose folder is blank takes no circuit from
+  // it. Returns whether the switch has just found one, in which case install_withheld() is due.
+  bool note_leaderless(SpineId spine, bool leaderless);
+  void install_withheld(Time now);
   // As in CircuitTable.
   void install(Time now, SpineId spine, const Confirmation& confirmation);
   void remove(Time at, SpineId spine, TorId src);
@@ -42,6 +47,7 @@ class DrainGuard {
       withheld_;  // Still granted, and so good after an undrain.
   // What may still send through each part. A port that was already stopping has kNoTor as its destination.
   std::vector<std::pair<Drain, Circuit>> users_;
+  std::set<SpineId> leaderless_;  // Kept only while the folder is blank.
   std::optional<OrderProgress> progress_;
 };
 

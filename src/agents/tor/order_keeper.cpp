@@ -17,6 +17,7 @@ struct KeptOrders {
 OrderKeeper::OrderKeeper(const Site& site, const Boot& boot) : control_(site.fabric.control) {
   const KeptRecord& record = boot.kept[KeptPart::kDrains];
   if (record.bytes.empty() && !record.damaged) return;
+  blank_ = false;
   const Result<KeptOrders> found = decode<KeptOrders>(record.bytes, site.id_limits());
   known_ = !record.damaged && found && found->format == kOrdersFormat;
   if (known_) orders_ = found->orders;
@@ -28,13 +29,14 @@ bool OrderKeeper::take(Time now, const ReportsHeard& heard, Outbox& out) {
     if (heard.cut_off) return false;
     offered_at_ = kLongAgo;
     const bool later = heard.orders && heard.orders->waiting.parts.size() < orders_.waiting.parts.size();
-    if (!later && (known_ || !heard.has_orders)) return false;
+    if (!later && ((known_ && !blank_) || !heard.has_orders)) return false;
   } else if (std::pair(heard.orders->term, heard.orders->count) <= std::pair(orders_.term, orders_.count) ||
              !known_) {
     if (heard.cut_off || !insists(now)) return false;
   }
   if (heard.orders) orders_ = *heard.orders;
   known_ = true;
+  blank_ = false;
   taken_at_ = now;
   offered_at_ = kLongAgo;
   closed_ = orders_.closed();

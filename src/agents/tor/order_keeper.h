@@ -19,6 +19,9 @@ class OrderKeeper {
   [[nodiscard]] const DrainSet& closed() const { return closed_; }  // As in HostOrders.
   // False if the orders on disk are unreadable, until a collector has said what they are.
   [[nodiscard]] bool known() const { return known_; }
+  // Whether no leader has spoken to this folder yet. It may be new, or may have replaced one that held
+  // drains.
+  [[nodiscard]] bool blank() const { return blank_; }
   // The drains that are not closed, or would not be after a restart, as in OrderProgress.
   [[nodiscard]] std::uint64_t unkept() const;
   [[nodiscard]] bool unwritten() const { return durable_.parts.size() < closed_.parts.size(); }
@@ -31,6 +34,7 @@ class OrderKeeper {
   HostOrders orders_;
   DrainSet closed_;
   bool known_ = true;
+  bool blank_ = true;
   std::string written_;
   DrainSet durable_;  // Closed, whatever becomes of the writes that are under way.
   Time taken_at_;
