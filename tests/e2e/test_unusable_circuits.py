@@ -134,7 +134,7 @@ def test_a_sender_whose_carrier_needs_light_gets_its_circuit_where_it_receives(r
 def link_broken(rig, tmp_path):
     """Restarts the host of ToR 5 with an address for switch 7 at which nothing listens."""
     rig.kill("tor:1")
-    share = shutil.copytree(rig.folder, tmp_path / "share", ignore=shutil.ignore_patterns("data"))
+    share = shutil.copytree(rig.folder, tmp_path / "share", ignore=shutil.ignore_patterns("data", "nodes.*"))
     with socket.socket() as unused:
         unused.bind(("127.0.0.1", 0))
         old, new = (f" port = {port}," for port in (rig.nodes["switch:7"]["port"], unused.getsockname()[1]))
