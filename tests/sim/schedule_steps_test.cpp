@@ -184,6 +184,85 @@ TEST_P(FaultAtAStep, TheLeadersDeathKeepsTheSpacing) {
   expect_spacing();
 }
 
+// The parameter is whether the schedule is staged.
+class UnheardSteps : public Steps, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr int kSteps = 7;
+  static constexpr Duration kGap = 300ms;
+
+  // Returns once the first step is lit. The steps take turns on so many spines.
+  void begin_steps(int spines) {
+    ApplySchedule apply{{.staged = GetParam()}};
+    for (int step = 0; step < kSteps; ++step)
+      apply.schedule.steps.push_back(connecting(step * kGap, 2 + step % spines, step, step + 1));
+    spines_ = spines;
+    begin(apply);
+    when_lit(circuit(2, 0, 1));
+  }
+  void cut(NodeId one, NodeId other) { conditions_.cut.insert({{one, other}, {other, one}}); }
+  void expect_spacing_of_the_rest() {
+    Time last = when_lit(circuit(2 + 1 % spines_, 1, 2));
+    for (int step = 2; step < kSteps; ++step) {
+      const Time next = when_lit(circuit(2 + step % spines_, step, step + 1));
+      EXPECT_GT(next - last, kGap - 15ms) << step;
+      EXPECT_LT(next - last, kGap + 100ms) << step;
+      last = next;
+    }
+  }
+
+  int spines_ = 1;
+};
+INSTANTIATE_TEST_SUITE_P(StagedOrNot, UnheardSteps, testing::Bool());
+
+TEST_P(UnheardSteps, KeepTheirSpacingIfTheLeaderLosesEverySwitch) {
+  begin_steps(2);
+  const NodeId leading = leader();
+  for (const int id : {2, 3}) cut(leading, spine(id));
+  expect_spacing_of_the_rest();
+}
+
+TEST_P(UnheardSteps, KeepTheirSpacingIfTheLeaderLosesOneSwitch) {
+  begin_steps(2);
+  cut(leader(), spine(3));
+  expect_spacing_of_the_rest();
+}
+
+TEST_P(UnheardSteps, KeepTheirSpacingIfTheLinkSoonMends) {
+  begin_steps(1);
+  cut(leader(), spine(2));
+  wait(800ms);
+  conditions_.cut.clear();
+  expect_spacing_of_the_rest();
+}
+
+TEST_P(UnheardSteps, KeepTheirSpacingIfEveryReplicaLosesEverySwitch) {
+  begin_steps(2);
+  conditions_.side = {replicas_.begin(), replicas_.end()};
+  conditions_.from_switches = true;
+  wait(4s);
+  conditions_.side = {};
+  expect_spacing_of_the_rest();
+}
+
+TEST_P(UnheardSteps, KeepTheirSpacingIfEveryReplicaRestartsBeforeTheSwitchHearsOfOne) {
+  begin_steps(1);
+  for (const NodeId id : replicas_) cut(id, spine(2));
+  wait(kGap);
+  for (const NodeId id : replicas_) simulator_.kill(id);
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  leader();
+  wait(100ms);
+  conditions_.cut.clear();
+  expect_spacing_of_the_rest();
+}
+
+TEST_P(UnheardSteps, GoOnWithoutASwitchThatNoReplicaReaches) {
+  begin_steps(2);
+  const Time began = simulator_.now();
+  simulator_.kill(spine(3));
+  EXPECT_LT(when_lit(circuit(2, 6, 7)) - began, 6 * kGap + 1s);
+}
+
 Fabric with_waiting_stages() {
   Fabric fabric = fabric_with(3);
   fabric.planner.rollout = RolloutMode::kAllAtOnce;

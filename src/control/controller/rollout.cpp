@@ -36,11 +36,12 @@ void Rollout::committed(Time now, const Entry& entry) {
                  [&](const StageEntry& staged) {
                    count_committed();
                    if (following_) planner_->follow(now, staged.stage.changes);
-                   staged.step ? player_.step_committed(now) : player_.stage_committed(now);
+                   staged.step ? player_.step_committed(now, staged.stage.changes)
+                               : player_.stage_committed(now, staged.stage.changes);
                  },
-                 [&](const TargetEntry&) {
+                 [&](const TargetEntry& target) {
                    count_target_entry();
-                   player_.step_committed(now);
+                   player_.step_committed(now, target.changes);
                  },
                  [&](const TargetReachedEntry&) {
                    count_target_entry();

@@ -25,6 +25,7 @@ class Rollout {
   // Starts no step until the state has left this revision. So none follows the entry that replaces its
   // schedule into the log.
   void hold_steps_during(std::uint64_t revision) { held_during_ = revision; }
+  void set_cut_off(Time now, bool cut_off) { player_.set_cut_off(now, cut_off); }  // See StepDeliveries.
 
   // As the planner's. explain() also needs the forecaster to be reserved.
   bool can_explain(Time now, TorId src, TorId dst);

@@ -14,11 +14,11 @@ constexpr std::size_t kChangesRecalledInATurn = 1 << 16;
 SchedulePlayer::SchedulePlayer(const Fabric& fabric, const CommittedState& state, const SwitchLinks& switches,
                                Proposer& proposer, Time heard_at, DateReader date)
     : state_(state),
-      switches_(switches),
       proposer_(proposer),
       date_(std::move(date)),
       tolerance_(fabric.flight_time()),
       logged_at_(heard_at),
+      deliveries_(state, switches),
       made_(state, switches) {
   const std::optional<RunningSchedule>& running = state.facts().schedule;
   if (!running) return;
@@ -26,8 +26,7 @@ SchedulePlayer::SchedulePlayer(const Fabric& fabric, const CommittedState& state
   next_step_ = running->next_step;
   unlit_from_ = running->unlit_from;
   // Later progress would show that the leader outlived the step.
-  inherited_ = !running->schedule.staged && next_step_ > 0 &&
-               running->elapsed == running->schedule.steps[next_step_ - 1].at;
+  inherited_ = next_step_ > 0 && running->elapsed == running->schedule.steps[next_step_ - 1].at;
 }
 
 void SchedulePlayer::begin(Time now, const ScheduleEntry& entry) {
@@ -38,6 +37,7 @@ void SchedulePlayer::begin(Time now, const ScheduleEntry& entry) {
   interrupted_ = held_ = inherited_ = false;
   std::ranges::fill(stages_, std::nullopt);
   waits_for_.reset();
+  deliveries_.clear();
   made_.clear();
 }
 
@@ -54,22 +54,18 @@ bool SchedulePlayer::recall_steps() {
   return recalled_ == next_step_;
 }
 
-// What the switches still lack of the last step, they get only now.
-void SchedulePlayer::allow_for_last_leader(Time now) {
-  const ScheduleStep& last = state_.facts().schedule->schedule.steps[next_step_ - 1];
-  const auto is_to_come = [&](const Change& change) {
-    const Circuit circuit{change.spine, change.src, change.dst};
-    if (!switches_.serving(change.spine)) return false;
-    if (!state_.wiring().has(circuit)) return state_.has_target();
-    return change.dst != kNoTor && !switches_.lit(circuit) && !switches_.failed(circuit);
-  };
-  if (std::ranges::any_of(last.stage.changes, is_to_come)) start_ = std::max(start_, now - last.at);
+void SchedulePlayer::follow_deliveries(Time now) {
+  if (std::exchange(inherited_, false)) {
+    const ScheduleStep& last = state_.facts().schedule->schedule.steps[next_step_ - 1];
+    deliveries_.add(now, last.at, last.stage.changes, true);
+  }
+  if (const std::optional<Duration> late = deliveries_.settle(now)) start_ = std::max(start_, now - *late);
 }
 
-void SchedulePlayer::step_committed(Time now) {
+void SchedulePlayer::step_committed(Time now, std::span<const Change> changes) {
   const Proposed step = in_flight_.front();
   in_flight_.pop_front();
-  take_effect(now, step);
+  take_effect(now, step, changes);
   note_commit_time(now - step.when);
 }
 
@@ -77,14 +73,15 @@ void SchedulePlayer::stage_proposed(Time now, bool for_steps) {
   stages_.push_back(for_steps && next_step_ > 0 ? std::optional(Proposed{now, now - start_}) : std::nullopt);
 }
 
-void SchedulePlayer::stage_committed(Time now) {
+void SchedulePlayer::stage_committed(Time now, std::span<const Change> changes) {
   const std::optional<Proposed> stage = stages_.front();
   stages_.pop_front();
-  if (stage) take_effect(now, *stage);
+  if (stage) take_effect(now, *stage, changes);
 }
 
-// A step takes effect when it and its stages commit, so a slow commit makes it late too.
-void SchedulePlayer::take_effect(Time now, const Proposed& entry) {
+// A step takes effect when it and its stages have committed and reached the switches. Either may be slow.
+void SchedulePlayer::take_effect(Time now, const Proposed& entry, std::span<const Change> changes) {
+  if (state_.facts().schedule) deliveries_.add(now, entry.at, changes);
   if (overdue(now, entry)) start_ = std::max(start_, now - usual_commit_.value_or(0s) - entry.at);
 }
 
@@ -114,8 +111,9 @@ Time SchedulePlayer::due(Time now) {
 std::optional<std::uint64_t> SchedulePlayer::take_due(Time now, bool target_open) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
   next_ = kNever;
+  unanswered_.reset();
   if (!running) return std::nullopt;
-  if (std::exchange(inherited_, false)) allow_for_last_leader(now);
+  follow_deliveries(now);
   const Time due_at = due(now);
   if (due_at == kNever || is_stalled(now)) return std::nullopt;
   if (!recall_steps()) {
@@ -124,14 +122,17 @@ std::optional<std::uint64_t> SchedulePlayer::take_due(Time now, bool target_open
   }
   const ScheduleStep& step = running->schedule.steps[next_step_];
   if (now < due_at) {
+    waits_for_.reset();
     next_ = log_progress_until(now, due_at);
     return std::nullopt;
   }
+  unanswered_ = deliveries_.overdue(now);
   // A staged schedule is a recording, whose steps overlapped as they do.
   if (held_ || (!running->schedule.staged && made_.weigh(step.stage))) {
     held_ = !may_remove(now, step.at, target_open);
     if (held_) return std::nullopt;
   }
+  if (unanswered_) return std::nullopt;
   if (std::exchange(interrupted_, false) || now > due_at + tolerance_) start_ = now - step.at;
   logged_at_ = now;
   in_flight_.push_back({now, step.at});
@@ -146,7 +147,7 @@ bool SchedulePlayer::may_remove(Time now, Duration step_at, bool target_open) {
   const MadeCircuits::Verdict verdict = made_.judge(now, target_open);
   waits_for_ = verdict.waits_for;
   interrupted_ |= waits_for_.has_value();
-  if (verdict.all_settled) {
+  if (verdict.all_settled && !unanswered_) {
     made_.age();
     if (std::exchange(unlit_from_, next_step_) != next_step_) log_progress(now, step_at);
   }
@@ -156,7 +157,8 @@ bool SchedulePlayer::may_remove(Time now, Duration step_at, bool target_open) {
 // Never shortly before a step, whose commit would wait behind the entry's sync.
 Time SchedulePlayer::log_progress_until(Time now, Time due_at) {
   const auto has_room = [&](Time at) { return at + kProgressPeriod <= due_at; };
-  if (now >= logged_at_ + kProgressPeriod && has_room(now)) log_progress(now, now - start_);
+  if (now >= logged_at_ + kProgressPeriod && has_room(now) && deliveries_.empty())
+    log_progress(now, now - start_);
   const Time next = logged_at_ + kProgressPeriod;
   return next > now && has_room(next) ? next : due_at;
 }
@@ -167,6 +169,9 @@ void SchedulePlayer::log_progress(Time now, Duration elapsed) {
 }
 
 std::string SchedulePlayer::why_held() const {
+  if (unanswered_ && !waits_for_)
+    return fmt::format("step {} waits until spine {} has answered for the steps before it", next_step_ + 1,
+                       *unanswered_);
   if (!waits_for_) return "";
   return fmt::format(
       "step {} removes circuits, and waits until spine {} has lit those of the steps before it",

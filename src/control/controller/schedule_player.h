@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "control/controller/made_circuits.h"
+#include "control/controller/step_deliveries.h"
 
 namespace heliostat {
 
@@ -24,10 +25,11 @@ class SchedulePlayer {
   // Call right after the state has applied a schedule that this leader proposed.
   void begin(Time now, const ScheduleEntry& entry);
   // Call for each step that take_due() gave, when it has committed.
-  void step_committed(Time now);
+  void step_committed(Time now, std::span<const Change> changes);
   // Call both for each stage of the planner's. `for_steps` is whether it may carry changes of steps.
   void stage_proposed(Time now, bool for_steps);
-  void stage_committed(Time now);
+  void stage_committed(Time now, std::span<const Change> changes);
+  void set_cut_off(Time now, bool cut_off) { deliveries_.set_cut_off(now, cut_off); }
   // When the next step is due, if nothing holds it up. kNever if none is left.
   Time due(Time now);
   [[nodiscard]] bool has_steps_in_flight() const { return !in_flight_.empty(); }
@@ -45,8 +47,8 @@ class SchedulePlayer {
   };
 
   bool recall_steps();
-  void allow_for_last_leader(Time now);
-  void take_effect(Time now, const Proposed& entry);
+  void follow_deliveries(Time now);
+  void take_effect(Time now, const Proposed& entry, std::span<const Change> changes);
   [[nodiscard]] bool is_stalled(Time now) const;
   void note_commit_time(Duration took);
   [[nodiscard]] bool overdue(Time now, const Proposed& step) const;
@@ -55,7 +57,6 @@ class SchedulePlayer {
   void log_progress(Time now, Duration elapsed);
 
   const CommittedState& state_;
-  const SwitchLinks& switches_;
   Proposer& proposer_;
   DateReader date_;
   Duration tolerance_;  // A step that is later than this moves the later ones.
@@ -66,6 +67,8 @@ class SchedulePlayer {
   bool interrupted_ = true;  // By a change of leader or a wait for circuits, since the last step.
   bool held_ = false;
   std::optional<Circuit> waits_for_;
+  std::optional<SpineId> unanswered_;  // The switch that holds up the step that is due.
+  StepDeliveries deliveries_;
   std::deque<Proposed> in_flight_;
   std::deque<std::optional<Proposed>> stages_;  // The planner's in flight. Empty if one carries no step.
   bool inherited_ = false;  // The last step was an earlier leader's, which may not have seen it through.

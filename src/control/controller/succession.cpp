@@ -46,6 +46,12 @@ void Succession::take(Time now, NodeId from, const Record& record) {
   rival.better_since = is_better(*record.reach, reach(now)) ? std::min(rival.better_since, now) : kNever;
 }
 
+bool Succession::has_better_rival(Time now) const {
+  return std::ranges::any_of(rivals_ | std::views::values, [&](const Rival& rival) {
+    return rival.heard_at >= now - kReachLasts && rival.better_since != kNever;
+  });
+}
+
 void Succession::look(Time now, bool misses_some, Raft& raft, Outbox& out) {
   look_at_ = now + kLookEvery;
   if (!misses_some) return rivals_.clear();

@@ -40,6 +40,7 @@ class SwitchLinks {
   // one.
   [[nodiscard]] bool checked(Time now) const { return surveyed(now) && !halting_; }
   [[nodiscard]] Time survey_deadline() const { return survey_deadline_; }
+  [[nodiscard]] Time began_at() const { return survey_deadline_ - control_.stuck_after; }
   // Whether the circuit is in the committed wiring, and its switch vouches that it has light now, and that
   // both ends can use it. If an end is off, light is enough.
   [[nodiscard]] bool lit(const Circuit& circuit) const;
@@ -60,6 +61,14 @@ class SwitchLinks {
   // Whether it is silent with its connection whole, and so may wake to the commands that any leader sent it.
   [[nodiscard]] bool frozen(Time now, SpineId spine) const {
     return !links_[spine].broken && now >= links_[spine].heard_at + control_.quiet_after;
+  }
+  // kLongAgo if this leader never has. A connection that breaks in use counts as its last word.
+  [[nodiscard]] Time heard_at(SpineId spine) const { return links_[spine].heard_at; }
+  // Whether it has answered since then, and holds that epoch unless it is in no state to be given any.
+  [[nodiscard]] bool has_answered(SpineId spine, Time since, Epoch epoch) const {
+    const Link& link = links_[spine];
+    return !link.broken && link.heard_at >= since &&
+           (link.status.applied.epoch >= epoch || !commandable(spine));
   }
   // The highest epoch that any switch holds.
   [[nodiscard]] Epoch highest_epoch() const;
