@@ -10,7 +10,7 @@ namespace {
 // A scheduler's machine, whose clock may be wrong.
 class Scheduler final : public Node {
  public:
-  Scheduler(std::shared_ptr<NoticeSender> sender, Duration clock_ahead)
+  Scheduler(std::shared_ptr<NoticeSender> sender, const Duration& clock_ahead)
       : sender_(std::move(sender)), ahead_(clock_ahead) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
@@ -24,7 +24,7 @@ class Scheduler final : public Node {
 
  private:
   std::shared_ptr<NoticeSender> sender_;
-  Duration ahead_;
+  const Duration& ahead_;
 };
 
 // A replica whose clock is wrong.
@@ -57,7 +57,7 @@ class NoticeDelivery : public Operating {
   void set_clock(Duration ahead) {
     ahead_ = ahead;
     sender_ = std::make_shared<NoticeSender>(replicas_);
-    start(Scheduler(sender_, ahead));
+    start(Scheduler(sender_, ahead_));
   }
 
   // Each is for a whole link.
@@ -248,6 +248,47 @@ TEST_F(NoticeDelivery, TheyOutliveARestartOfEveryReplicaAndStartOnTime) {
   EXPECT_EQ(readiness("over").score.late, 0);
   simulator_.run_until(starts - 10ms);
   EXPECT_EQ(readiness("a").circuits_lit, 1);
+}
+
+class NoticesAndTheDate : public NoticeDelivery, public testing::WithParamInterface<Duration> {
+ protected:
+  Duration date_ahead_ = GetParam();
+};
+INSTANTIATE_TEST_SUITE_P(SlowAndFast, NoticesAndTheDate, testing::Values(-600s, 600s, 200ms));
+
+TEST_P(NoticesAndTheDate, TheyStartOnTimeIfTheDateIsPutRightAndEveryReplicaThenRestarts) {
+  for (const NodeId id : replicas_) {
+    impostors_[id] = [this, id](Boot boot) {
+      boot.date = [this] { return simulator_.now() + date_ahead_; };
+      return make_node(site_, id, boot);
+    };
+    restart(id);
+  }
+  wait(2s);
+  const Time starts = simulator_.now() + 5s;
+  call(announcing("a", 5s));
+  date_ahead_ = 0s;
+  wait(300ms);
+  for (const NodeId id : replicas_) restart(id);
+  simulator_.run_until(starts - 100ms);
+  EXPECT_EQ(held("a"), 1);
+  simulator_.run_until(starts - 10ms);
+  EXPECT_EQ(readiness("a").circuits_lit, 1);
+}
+
+TEST_F(NoticeDelivery, TheSendersClockMayDriftWhileItIsQuiet) {
+  int src = 0;
+  for (const Duration drift : {150ms, -150ms}) {
+    const std::string job = fmt::to_string(++src);
+    readiness(job);
+    wait(15s);
+    ahead_ += drift;
+    call(announcing(job, 300ms, 1, src));
+    wait(200ms);
+    EXPECT_EQ(readiness(job).circuits_wanted, 0);
+    wait(90ms);
+    EXPECT_EQ(readiness(job).circuits_lit, 1);
+  }
 }
 
 TEST_F(NoticeDelivery, TheyStartOnTimeUnderALeaderWithAnotherClock) {

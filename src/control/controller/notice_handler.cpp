@@ -69,8 +69,9 @@ void NoticeHandler::propose(Time now, bool beside_stage, Time rollout_at) {
     alone_ = !beside_stage;
     trickle_at_ = now + kTricklePerNotice * static_cast<std::int64_t>(logged_weight_ - weight_before);
   }
-  if (beside_stage && now >= logged_at_ + kSweepAfter &&
-      state_.notices().first_start() < now + *ahead - kSweepAfter) {
+  const bool sweeps = beside_stage && now >= logged_at_ + kSweepAfter &&
+                      state_.notices().first_start() < now + *ahead - kSweepAfter;
+  if (sweeps || keeper_.date_has_moved(now)) {
     proposer_.propose(keeper_.entry_at(now));
     logged_at_ = now;
   }

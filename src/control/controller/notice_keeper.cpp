@@ -12,6 +12,9 @@ constexpr Duration kFreshFor = 1s;
 constexpr std::size_t kMostUntold = 1 << 16;
 // Long enough for a replica that is running to dial again.
 constexpr Duration kPatienceForClock = 1s;
+constexpr Duration kCheckDateEvery = 100ms;
+// Well within the lead of a notice's circuits, and above the time of most turns, which adds to a reading.
+constexpr Duration kMostDateError = 5ms;
 
 }  // namespace
 
@@ -48,6 +51,12 @@ std::optional<Duration> NoticeKeeper::lead_clock(Time now, const Raft& raft) {
 NoticeEntry NoticeKeeper::entry_at(Time now, std::optional<NoticePart> part) const {
   const Time at = now + clock_.ahead().value_or(0s);
   return {at, at - date(now), std::move(part)};
+}
+
+bool NoticeKeeper::date_has_moved(Time now) {
+  if (ledger_.held() == 0 || now < date_checked_at_ + kCheckDateEvery) return false;
+  date_checked_at_ = now;
+  return std::chrono::abs(entry_at(now).clock_ahead - ledger_.stored().clock_ahead) > kMostDateError;
 }
 
 Time NoticeKeeper::advance(Time now, const Raft& raft, Outbox& out) {

@@ -30,6 +30,10 @@ class NoticeKeeper {
   std::optional<Duration> lead_clock(Time now, const Raft& raft);
   // Requires that lead_clock() has given it.
   [[nodiscard]] NoticeEntry entry_at(Time now, std::optional<NoticePart> part = {}) const;
+  // For a leader that has the clock: whether its date has moved against what the log says of it, while
+  // notices wait. After all replicas have been down, only that tells when those start. Looks only now and
+  // then.
+  bool date_has_moved(Time now);
   // The forecaster, if it has heard of all that has committed and can be read now. If not, a turn will
   // follow.
   [[nodiscard]] const Forecaster* forecaster();
@@ -52,6 +56,7 @@ class NoticeKeeper {
   std::function<Time()> date_;  // As Boot::date.
   NoticeClock clock_;
   Time first_led_at_ = kNever;
+  Time date_checked_at_ = kLongAgo;
   Duration told_ahead_{};
   bool starts_over_ = false;  // The forecaster must first forget what it holds.
   std::deque<Errand> untold_;

@@ -11,6 +11,8 @@ constexpr std::int64_t kMostWeightInFlight = 6 * kMaxNoticesPerMessage;
 
 // The first reading waits for the connection, and so says little.
 constexpr int kClockReadings = 2;
+// Two clocks that are each 1% off drift 4 ms apart in this time.
+constexpr Duration kReadingLasts = 200ms;
 constexpr Duration kLookEvery = 20ms;
 constexpr Duration kResendAfter = 1s;
 
@@ -39,7 +41,7 @@ void NoticeSender::receive(Time now, NodeId from, Message message, Outbox& out) 
 void NoticeSender::note_clock(Time now, NodeId from, const OperatorReply& reply, Outbox& out) {
   const NoticeReceipt& receipt = *reply.receipt;
   Replica& replica = replicas_[from];
-  heard_at_ = now;
+  heard_at_ = replica.read_at = now;
   replica.clock_ahead = corrected_lead(replica.clock_ahead, receipt.asked_at, receipt.replica_time, now);
   replica.clock_readings = std::min(replica.clock_readings + 1, kClockReadings);
   if (!receipt.leads_in) {
@@ -98,7 +100,11 @@ void NoticeSender::start_over(std::optional<Leader> leader) {
 Time NoticeSender::tick(Time now, Outbox& out) {
   Time next = give_up_on_overdue(now);
   if (!in_flight_.empty() && now >= owed_since_ + kResendAfter) start_over(std::nullopt);
-  if (leader_) next = std::min(next, send(now, out));
+  if (leader_ && now < replicas_[leader_->node].read_at + kReadingLasts) {
+    next = std::min(next, send(now, out));
+  } else if (leader_ && in_flight_.empty() && !open_.empty()) {
+    start_over(std::nullopt);  // Finding the leader reads its clock.
+  }
   return std::min(next, look_for_leader(now, out));
 }
 

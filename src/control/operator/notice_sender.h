@@ -74,6 +74,7 @@ class NoticeSender : public Node {
   struct Replica {
     Duration clock_ahead{};
     int clock_readings = 0;  // Since its connection last broke.
+    Time read_at = kLongAgo;
   };
 
   struct Leader {
