@@ -1,6 +1,6 @@
 # 255. `explain` printed its answer twice
 
-**Found by** a model that tested the system, as a lead. A model that fixed bugs repeated it on real processes.
+**Found by** a model that tested the system, as a lead. A model that fixed bugs repeated it on real processes. Another tester reported it as 250.
 
 **How it showed.** The second copy came as a note.
 

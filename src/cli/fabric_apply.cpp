@@ -31,9 +31,10 @@ class FabricApply final : public OperatorCommand {
     const Descriptor turn = HELIO_TRY(wait_for_turn(folder));
     const Cluster cluster = HELIO_TRY(cluster_.load());  // As the command before this one has left it.
     const Fabric& current = cluster.site->fabric;
-    const Fabric next = HELIO_TRY(load_next_fabric(path_, current));
+    const NextFabric file = HELIO_TRY(load_next_fabric(path_, current));
+    const Fabric& next = file.fabric;
     const bool grows = next.tors > current.tors;
-    const auto request = HELIO_TRY(fabric_request(cluster, next));
+    const auto request = HELIO_TRY(fabric_request(cluster, file));
     OperatorReply reply = HELIO_TRY(call_controller(cluster, request, call_));
     if (reply.outcome != Outcome::kDone || (grows && !supervised_here(cluster)))
       return present(reply, "The log is ready for more ToRs.");

@@ -24,9 +24,8 @@ class ScheduleApply final : public OperatorCommand {
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
-    ApplySchedule request{.schedule = HELIO_TRY(load_schedule(path_, cluster.site->fabric)),
-                          .start = start_time(at_),
-                          .pause_planning = !keep_planning_};
+    ApplySchedule request{.start = start_time(at_), .pause_planning = !keep_planning_};
+    request.schedule = HELIO_TRY(load_schedule(path_, cluster.site->fabric, &request.whole_wiring));
     return change(cluster, std::move(request),
                   keep_planning_ ? "Committed, and the switches hold it."
                                  : "Committed, and the switches hold it. Automatic planning is paused until "

@@ -171,18 +171,19 @@ Result<Fabric> read_fabric(const TomlFile& file, std::optional<std::int64_t> tor
   return fabric;
 }
 
-Result<Fabric> read_next_fabric(const TomlFile& file, const Fabric& current) {
+Result<NextFabric> read_next_fabric(const TomlFile& file, const Fabric& current) {
   const bool sized = file.root()["tors"].present();
-  return read_fabric(file, sized ? std::nullopt : std::optional<std::int64_t>(current.tors), nullptr);
+  const auto tors = sized ? std::nullopt : std::optional<std::int64_t>(current.tors);
+  return NextFabric{HELIO_TRY(read_fabric(file, tors, nullptr)), !sized};
 }
 
 }  // namespace
 
-Result<Fabric> load_next_fabric(const std::filesystem::path& path, const Fabric& current) {
+Result<NextFabric> load_next_fabric(const std::filesystem::path& path, const Fabric& current) {
   return read_next_fabric(HELIO_TRY(TomlFile::load(path)), current);
 }
 
-Result<Fabric> parse_next_fabric(std::string_view text, std::string name, const Fabric& current) {
+Result<NextFabric> parse_next_fabric(std::string_view text, std::string name, const Fabric& current) {
   return read_next_fabric(HELIO_TRY(TomlFile::parse(text, std::move(name))), current);
 }
 

@@ -20,8 +20,12 @@ Result<Fabric> load_fabric(const std::filesystem::path& path, std::optional<std:
 // The same for text in memory. `name` stands for the file in errors.
 Result<Fabric> parse_fabric(std::string_view text, std::string name);
 // The same for a file that is to replace `current`, whose number of ToRs it keeps unless it gives one.
-Result<Fabric> load_next_fabric(const std::filesystem::path& path, const Fabric& current);
-Result<Fabric> parse_next_fabric(std::string_view text, std::string name, const Fabric& current);
+struct NextFabric {
+  Fabric fabric;
+  bool keeps_size = false;
+};
+Result<NextFabric> load_next_fabric(const std::filesystem::path& path, const Fabric& current);
+Result<NextFabric> parse_next_fabric(std::string_view text, std::string name, const Fabric& current);
 
 // Every setting in force, as a file that loads back to the same fabric.
 std::string to_toml(const Fabric& fabric);

@@ -22,8 +22,10 @@ struct ScheduleHeader {
 // Lines with the same time and stage number make one step, whose disconnects come before its connects.
 // The error names every conflict by line, one a line, up to 100. What `schedule show --json` prints loads
 // too.
-Result<Schedule> load_schedule(const std::filesystem::path& path, const Fabric& fabric);
-Result<Schedule> load_schedule(LineReader lines, const Fabric& fabric);
+// `shown_wiring` is set if the file is what `schedule show --json` prints.
+Result<Schedule> load_schedule(const std::filesystem::path& path, const Fabric& fabric,
+                               bool* shown_wiring = nullptr);
+Result<Schedule> load_schedule(LineReader lines, const Fabric& fabric, bool* shown_wiring = nullptr);
 
 // A file is this header followed by its steps. Both end in a newline.
 std::string schedule_header(bool staged);

@@ -19,12 +19,15 @@ class ScheduleLoader {
         wiring_(fabric),
         uses_(fabric.demand_aware.spines * fabric.tors) {}
 
-  Result<Schedule> load() {
+  Result<Schedule> load(bool* shown_wiring) {
     const auto header = HELIO_TRY(lines_.next(kMaxShownWiringBytes));
     if (!header) return bad_input("{}:1: the file is empty, but needs at least a header", lines_.path());
     if (header->starts_with("Committed up to epoch"))
       return lines_.error("to apply what `schedule show` prints, save it with --json");
-    if (*header == "{" || header->contains(R"("spines")")) return load_shown_wiring(std::string(*header));
+    if (*header == "{" || header->contains(R"("spines")")) {
+      if (shown_wiring != nullptr) *shown_wiring = true;
+      return load_shown_wiring(std::string(*header));
+    }
     if (header->size() > kMaxLineBytes)
       return lines_.error("the line is longer than {} MiB", kMaxLineBytes >> 20);
     const auto object = HELIO_TRY(lines_.locate(parse_json_line(parser_, *header)));
@@ -200,12 +203,12 @@ class ScheduleLoader {
 
 }  // namespace
 
-Result<Schedule> load_schedule(const std::filesystem::path& path, const Fabric& fabric) {
-  return load_schedule(HELIO_TRY(LineReader::open(path)), fabric);
+Result<Schedule> load_schedule(const std::filesystem::path& path, const Fabric& fabric, bool* shown_wiring) {
+  return load_schedule(HELIO_TRY(LineReader::open(path)), fabric, shown_wiring);
 }
 
-Result<Schedule> load_schedule(LineReader lines, const Fabric& fabric) {
-  return ScheduleLoader(std::move(lines), fabric).load();
+Result<Schedule> load_schedule(LineReader lines, const Fabric& fabric, bool* shown_wiring) {
+  return ScheduleLoader(std::move(lines), fabric).load(shown_wiring);
 }
 
 }  // namespace heliostat

@@ -27,6 +27,9 @@ struct ApplySchedule {
   std::vector<Change> ends_with;
   bool by_leaders_clock =
       false;  // `start` is then no date, and stays in step with a trace if the date is set.
+  bool whole_wiring =
+      false;  // Its file named only circuits, and its disconnects fill the fabric's other ports.
+  std::uint64_t checksum = 0;  // Of all its steps. 0 if not known.
 };
 // Some steps of a large schedule, which have no effect until its ApplySchedule follows. Each part is checked
 // and logged in a turn of its own, so that none holds up the stages.
@@ -57,7 +60,8 @@ struct ForceResume {
 // Accepts that the log has lost epochs which a switch holds, and goes on from above them.
 struct ClearHalt {};
 struct ShowStatus {
-  RequestId about;  // See OperatorReply::remembered.
+  RequestId about;      // See OperatorReply::remembered.
+  RequestId former_id;  // See OperatorReply::known_by_former_id.
 };
 struct ShowWiring {};
 struct Explain {
@@ -89,6 +93,7 @@ struct ApplyFabric {
   std::vector<Setting> settings;
   std::string
       fabric_file;  // Only for more ToRs with matchings of their own, which the settings do not spell out.
+  bool keeps_size = false;  // Its file left `tors` out, so the settings have the cluster's.
 };
 
 struct OperatorRequest {
@@ -186,8 +191,10 @@ struct OperatorReply {
   std::optional<std::uint64_t> steps_held;
   std::optional<AccessView> access;
   std::string backup;
-  bool remembered = false;         // With a status: the request that it was asked about has committed.
-  std::vector<SpineId> witnesses;  // With that: the switches that can tell whether its log still stands.
+  bool remembered = false;          // With a status: the request that it was asked about has committed.
+  bool known_by_former_id = false;  // With a status: the log has it under the id that 0.5.0 gave it.
+  std::vector<SpineId>
+      witnesses;  // With `remembered`: the switches that can tell whether its log still stands.
   // With a leader's refusal or status: too few switches accept it, so another leader may be the true one.
   bool fenced = false;
   bool log_in_doubt = false;  // With that: a switch obeys another log, which may hold the request.

@@ -61,7 +61,7 @@ class SavedLog {
     commit(CredentialEntry{announce(request), request});
   }
   // It waits until finish().
-  RequestId schedule(int dst, decltype(OperatorRequest::body) as = ApplySchedule{}) {
+  RequestId schedule(int dst, decltype(OperatorRequest::body) as = ApplySchedule{{.steps = {{}}}}) {
     const RequestId id = announce(std::move(as));
     const Schedule steps{.steps = {{.stage = {{{SpineId(2), TorId(4), TorId(dst)}}}}}};
     commit(ScheduleEntry{.request = id, .pause_planning = true, .schedule = steps});

@@ -67,3 +67,38 @@ def test_stopped_agents_of_real_tors_strand_no_pair_beside_emulated_spines(helio
         assert status["unreachable_pairs"] == 0
     finally:
         heliostat("down")
+
+
+def test_a_repeat_after_a_growth_has_no_effect(local, heliostat, tmp_path):
+    (tmp_path / "wiring.json").write_text(heliostat("schedule", "show", "--json").stdout)
+    (tmp_path / "greedy.toml").write_text(SMALL_FABRIC.replace("tors = 16", "") + '[planner]\npolicy = "greedy"\n')
+    (tmp_path / "larger.toml").write_text(SMALL_FABRIC.replace("tors = 16", "tors = 24"))
+    heliostat("fabric", "apply", "greedy.toml", "--request-id", 7)
+    heliostat("schedule", "apply", "wiring.json", "--request-id", 8)
+    heliostat("fabric", "apply", "larger.toml")
+    history = heliostat("history").stdout
+    assert "later request" in heliostat("fabric", "apply", "greedy.toml", "--request-id", 7, status=1).stderr
+    heliostat("schedule", "apply", "wiring.json", "--request-id", 8)
+    assert heliostat("history").stdout == history
+
+
+def test_a_committed_rotation_comes_only_with_the_token_that_works(rig):
+    rig.healthy()
+    rig.heliostat("credential", "issue", "ana", "--out", "ana.token")
+    path = "/v1/credentials/rotate?name=ana&request_id=41"
+    token = rig.post(path).body["token"]
+
+    def repeat_alone_at(number):
+        others = [f"controller:{other}" for other in range(3) if other != number]
+        wait_until(lambda: rig.post(path, node=f"controller:{number}").code == 200)
+        for name in others:
+            rig.signal(name, signal.SIGSTOP)
+        try:
+            return wait_until(
+                lambda: (reply := rig.post(path + "&timeout=2", node=f"controller:{number}")).code == 202 and reply.body)
+        finally:
+            for name in others:
+                rig.signal(name, signal.SIGCONT)
+
+    assert "token" not in repeat_alone_at(2)
+    assert repeat_alone_at(0)["token"] == token

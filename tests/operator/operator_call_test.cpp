@@ -168,6 +168,14 @@ TEST_F(Call, AnUnansweredCopyIsNeverCalledRefused) {
   EXPECT_EQ(outcome_after(5s), Outcome::kUnknown);
 }
 
+TEST_F(Call, TakesTheIdUnderWhichAnEarlierReleaseCommittedIt) {
+  call_->set_former_id(RequestId(7));
+  driver_.deliver(kFirst, OperatorReply{.id = survey_,
+                                        .status = ControllerStatus{.term = Token(1), .leading = true},
+                                        .known_by_former_id = true});
+  EXPECT_EQ(take_sent<OperatorRequest>(driver_.out, kFirst).back().id, RequestId(7));
+}
+
 TEST_F(Call, FollowsTheLeadership) {
   says_it_leads(kFirst, 1);
   says_it_leads(kFirst, 1);

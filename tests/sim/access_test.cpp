@@ -136,6 +136,30 @@ TEST_F(Access, ARollbackRemovesLaterCircuitsAndCanBeRolledBackByItsNumber) {
   EXPECT_THAT(call(RollBack{2}).text, HasSubstr("pinned"));
 }
 
+TEST_F(Access, ARollbackPassesOverCancelsAndRepeats) {
+  must(connect(circuit(2, 0, 1)));
+  ApplySchedule bad = connect(circuit(2, 0, 5));
+  bad.schedule.steps.push_back({.at = 1h, .stage = {{{SpineId(3), TorId(2), TorId(3)}}}});
+  for (int repeat = 0; repeat < 10; ++repeat) {
+    begin(bad);
+    wait(200ms);
+    ASSERT_THAT(lit(2), ElementsAre(circuit(2, 0, 5)));
+    if (repeat % 3 == 0) must(ApplySchedule{});
+    if (repeat == 4) restart_replicas();
+  }
+  must(RollBack{});
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
+}
+
+TEST_F(Access, TheSameScheduleAfterOtherChangesIsNoRepeat) {
+  must(connect(circuit(2, 0, 1)));
+  must(SetPins{.pin = {circuit(2, 0, 5)}});
+  must(SetPins{.unpin = {circuit(2, 0, 5)}});
+  must(connect(circuit(2, 0, 1)));
+  must(RollBack{});
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 5)));
+}
+
 TEST_F(Access, ARollbackIsSafeToRepeat) {
   must(connect(circuit(2, 0, 1)));
   must(connect(circuit(2, 0, 5)));

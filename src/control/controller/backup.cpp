@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/controller/request_text.h"
+
 namespace heliostat {
 namespace {
 
@@ -69,7 +71,8 @@ Result<> check_replacement(const Backup& old, const Backup& replacement) {
       old.origin && replacement.origin && old.origin->cluster != replacement.origin->cluster;
   if (other_cluster) return bad_input("is a backup of another cluster. Name a new file");
   if (follows(replacement, old) && !has_lost_steps(replacement, old)) return {};
-  const std::string last = old.history.empty() ? "" : fmt::format(", up to `{}`", old.history.back().what);
+  const std::string last =
+      old.history.empty() ? "" : fmt::format(", up to `{}`", without_checksum(old.history.back().what));
   return bad_input("holds requests that the cluster may have lost{}. Restore it, or name a new file", last);
 }
 

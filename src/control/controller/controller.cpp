@@ -383,6 +383,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (const auto* show = std::get_if<ShowStatus>(&request.body)) {
       reply.status = status(now);
       reply.remembered = show->about != RequestId() && state_.stands(show->about);
+      reply.known_by_former_id =
+          show->former_id != RequestId() && state_.find_request(show->former_id) != nullptr;
       if (reply.remembered) std::ranges::copy(state_.wiring().spines(), std::back_inserter(reply.witnesses));
       reply.fenced = leads() && !leader_->quorum.refusal(now).empty();
       reply.log_in_doubt = leads() && leader_->quorum.superseded(now);

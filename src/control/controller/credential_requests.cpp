@@ -1,12 +1,15 @@
 #include "control/controller/credential_requests.h"
 
 #include "control/controller/member_requests.h"
+#include "control/controller/request_text.h"
 
 namespace heliostat {
 
 OperatorReply show_access(const CommittedState& state) {
   const CommittedFacts& facts = state.facts();
-  return {.access = {{facts.keyring, facts.history.records, facts.history.point_numbers()}}};
+  AccessView view{facts.keyring, facts.history.records, facts.history.point_numbers()};
+  for (RequestRecord& record : view.history) record.what = without_checksum(record.what);
+  return {.access = std::move(view)};
 }
 
 Result<Entry> entry_for(const Raft& raft, const CommittedState& state, RequestId id,

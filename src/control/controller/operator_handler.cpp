@@ -163,10 +163,10 @@ Result<> OperatorHandler::record_and_submit(Time now, OpenRequest& open, Outbox&
   const RequestRecord record{.request = request.id,
                              .at = now,
                              .by = requester_name(state_.facts().keyring, request),
-                             .what = describe(request)};
+                             .what = describe_for_record(request)};
   proposer_.propose(RecordEntry{record});
   Result<> submitted = submit(open, checked_entry(now, open));
-  out.notes.push_back(fmt::format("{} asked for: {:?}{}", record.by, record.what,
+  out.notes.push_back(fmt::format("{} asked for: {:?}{}", record.by, without_checksum(record.what),
                                   submitted ? "" : ", which was refused: " + submitted.error().message));
   return submitted;
 }

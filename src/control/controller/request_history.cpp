@@ -6,6 +6,8 @@
 #include <ranges>
 #include <utility>
 
+#include "control/controller/request_text.h"
+
 namespace heliostat {
 namespace {
 
@@ -15,11 +17,28 @@ void keep_last(auto& items, std::size_t most) {
 
 bool is_rollback(const RequestRecord& record) { return record.what.starts_with("schedule rollback"); }
 
-// Null if all are of rollbacks. A point that 0.5.0 kept says so only through its record.
+bool is_cancel(const RequestRecord& record) { return record.what.contains("(steps: 0,"); }
+
+bool moves_circuits(const RequestRecord& record) {
+  return !is_cancel(record) && record.what != "schedule pause" && !record.what.starts_with("credential ") &&
+         !record.what.starts_with("replica ");
+}
+
+// Whether the last asks for the same as the one before, and nothing else has moved circuits between them.
+bool ends_with_repeat(const std::vector<RequestRecord>& records) {
+  constexpr Duration kLatestRepeatBesidePlanner = 10min;
+  const RequestRecord& last = records.back();
+  const auto before = std::find_if(records.rbegin() + 1, records.rend(), moves_circuits);
+  return before != records.rend() && before->what == last.what && without_checksum(last.what) != last.what &&
+         (!last.what.contains("--keep-planning") || last.at < before->at + kLatestRepeatBesidePlanner);
+}
+
+// Null if all are passed over. A point that 0.5.0 kept says so only through its record.
 const RollbackPoint* last_schedules_point(const RequestHistory& history) {
   for (const RollbackPoint& point : history.points | std::views::reverse) {
     const auto record = std::ranges::find(history.records, point.before, &RequestRecord::number);
-    if (!point.of_rollback && (record == history.records.end() || !is_rollback(*record))) return &point;
+    const bool undoes = record != history.records.end() && (is_rollback(*record) || is_cancel(*record));
+    if (!point.passed_over && !undoes) return &point;
   }
   return nullptr;
 }
@@ -66,10 +85,12 @@ void RequestHistory::committed(RequestId request, Epoch epoch) {
   keep_last(records, kMostRecords);
 }
 
-void RequestHistory::keep_wiring_before(RequestId request, const Wiring& wiring) {
+void RequestHistory::keep_wiring_before(RequestId request, const Wiring& wiring, bool last_has_begun) {
   if (records.empty() || records.back().request != request) return;
-  points.push_back({records.back().number, KeptPorts(port_table(wiring)), is_rollback(records.back())});
-  // However often a rollback is repeated, the point that it goes back to stays.
+  const bool passed_over = is_rollback(records.back()) || is_cancel(records.back()) ||
+                           (last_has_begun && !points.empty() && ends_with_repeat(records));
+  points.push_back({records.back().number, KeptPorts(port_table(wiring)), passed_over});
+  // However many are passed over, the point that a rollback goes back to stays.
   if (points.size() > kMostPoints)
     points.erase(points.begin() + (last_schedules_point(*this) == points.data() ? 1 : 0));
 }

@@ -31,7 +31,7 @@ class KeptPorts {
 struct RollbackPoint {
   std::uint64_t before = 0;  // A record's number.
   KeptPorts ports;
-  bool of_rollback = false;
+  bool passed_over = false;  // Of a rollback, a cancel or a repeat.
 };
 
 // By id and time: a caller may use one id in two logs, but not at the same nanosecond.
@@ -49,13 +49,13 @@ struct RequestHistory {
 
   void committed(RequestId request, Epoch epoch);
   // Does nothing unless this is the last request recorded.
-  void keep_wiring_before(RequestId request, const Wiring& wiring);
+  void keep_wiring_before(RequestId request, const Wiring& wiring, bool last_has_begun);
   // Whether it is the last request recorded, and a rollback.
   [[nodiscard]] bool is_last_rollback(RequestId request) const;
   void renew_last_point(const Wiring& wiring);
   // Puts those of `earlier` that this lacks before its own, which get new numbers.
   void recover(const std::vector<RequestRecord>& earlier);
-  // Without a number, that of the last schedule that was no rollback, so that a repeat finds the same.
+  // Without a number, that of the last schedule that is not passed over.
   [[nodiscard]] Result<const RollbackPoint*> point_before(std::optional<std::uint64_t> number) const;
   [[nodiscard]] std::vector<std::uint64_t> point_numbers() const;
 };

@@ -1,6 +1,7 @@
 #include "control/controller/request_text.h"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <charconv>
 #include <cmath>
@@ -69,6 +70,18 @@ std::string describe(const OperatorRequest& request) {
           [](const auto&) { return string(); },
       },
       request.body);
+}
+
+std::string describe_for_record(const OperatorRequest& request) {
+  std::uint64_t checksum = 0;
+  if (const auto* apply = std::get_if<ApplySchedule>(&request.body)) checksum = apply->checksum;
+  if (const auto* restore = std::get_if<Restore>(&request.body))
+    checksum = XXH3_64bits(restore->backup.data(), restore->backup.size());
+  return describe(request) + (checksum == 0 ? "" : fmt::format(" #{:016x}", checksum));
+}
+
+std::string without_checksum(const std::string& description) {
+  return description.substr(0, description.find(" #"));
 }
 
 std::optional<Time> described_start(std::string_view description) {

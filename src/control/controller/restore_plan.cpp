@@ -43,7 +43,7 @@ Result<> check_nothing_later(const CommittedState& state, const Backup& present,
   std::string last;
   for (const RequestRecord& record : present.history) {
     if (later.contains(record.request))
-      last = fmt::format(", the last being `{}` by {}", record.what, record.by);
+      last = fmt::format(", the last being `{}` by {}", without_checksum(record.what), record.by);
   }
   return bad_input(
       "the backup lacks the effect of {} of the requests that the cluster has acknowledged{}. See `heliostat "

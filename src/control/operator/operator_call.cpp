@@ -43,6 +43,7 @@ void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) 
   unreachable_.erase(from);
   if (reply->status) {
     if (!started_ || reply->id != survey_id()) return;
+    if (reply->known_by_former_id && !sent_to_) request_.id = former_id_;
     evidence_.take_status(*reply);
     weigh_prospects(now, *reply);
     take_status(now, from, *reply, out);
@@ -201,7 +202,7 @@ Time OperatorCall::tick(Time now, Outbox& out) {
   if (now >= survey_at_) {
     survey_at_ = now + kSurveyEvery;
     for (const NodeId replica : replicas_)
-      out.send(replica, OperatorRequest{survey_id(), ShowStatus{request_.id}});
+      out.send(replica, OperatorRequest{survey_id(), ShowStatus{request_.id, former_id_}});
     if (!committed_) evidence_.ask_switches(*started_, out);
   }
   return std::min(survey_at_, deadline());

@@ -29,6 +29,9 @@ class OperatorCall : public Node {
   OperatorCall(std::vector<NodeId> replicas, OperatorRequest request, Duration timeout,
                bool may_repeat = false);
 
+  // For a request of one part, which an earlier release may have committed under another id.
+  void set_former_id(RequestId id) { former_id_ = id; }
+
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
   Time tick(Time now, Outbox& out) override;
@@ -55,6 +58,7 @@ class OperatorCall : public Node {
 
   std::vector<NodeId> replicas_;
   OperatorRequest request_;
+  RequestId former_id_;
   std::vector<OperatorRequest> parts_;
   std::size_t next_part_ = 0;
   std::size_t furthest_part_ = 0;

@@ -1,5 +1,8 @@
 #include "control/operator/schedule_parts.h"
 
+#include <xxhash.h>
+
+#include "base/codec.h"
 #include "protocol/final_ports.h"
 
 namespace heliostat {
@@ -9,6 +12,15 @@ namespace {
 constexpr std::size_t kChangesPerPart = 16'384;
 constexpr std::size_t kChangesLikeAStep = 16;  // Each step takes an allocation.
 
+std::uint64_t checksum_of_steps(const Schedule& schedule) {
+  std::uint64_t sum = schedule.staged ? 1 : 0;
+  for (const ScheduleStep& step : schedule.steps) {
+    const std::string bytes = encode(step);
+    sum = XXH3_64bits_withSeed(bytes.data(), bytes.size(), sum);
+  }
+  return sum;
+}
+
 }  // namespace
 
 std::vector<OperatorRequest> split_off_parts(OperatorRequest& request) {
@@ -16,6 +28,7 @@ std::vector<OperatorRequest> split_off_parts(OperatorRequest& request) {
   auto* apply = std::get_if<ApplySchedule>(&request.body);
   if (apply == nullptr) return parts;
   std::vector<Change> ends_with = final_ports(apply->schedule);
+  apply->checksum = checksum_of_steps(apply->schedule);
   Schedule& rest = apply->schedule;
   std::size_t weight = 0;
   for (ScheduleStep& step : std::exchange(rest.steps, {})) {

@@ -5,8 +5,9 @@
 
 namespace heliostat {
 
-Result<ApplyFabric> fabric_request(const Cluster& cluster, const Fabric& next) {
-  ApplyFabric request{list_settings(next)};
+Result<ApplyFabric> fabric_request(const Cluster& cluster, const NextFabric& file) {
+  const Fabric& next = file.fabric;
+  ApplyFabric request{.settings = list_settings(next), .keeps_size = file.keeps_size};
   if (next.tors <= cluster.site->fabric.tors) return request;
   if (std::error_code ignored; cluster.site->layout.first_switch > 0 ||
                                exists(cluster.folder / kTorsFileName, ignored) ||

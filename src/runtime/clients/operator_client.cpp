@@ -39,6 +39,25 @@ RequestId bound_to_content(const OperatorRequest& request, bool key_may_differ) 
   return RequestId(XXH3_64bits(bytes.data(), bytes.size()) | 1U);
 }
 
+// What was filled in from the fabric's present size is no part of a request: its repeat may follow a growth.
+std::optional<OperatorRequest> without_filling(const OperatorRequest& request) {
+  if (const auto* fabric = std::get_if<ApplyFabric>(&request.body); fabric != nullptr && fabric->keeps_size) {
+    ApplyFabric bare = *fabric;
+    std::erase_if(bare.settings, [](const Setting& setting) { return setting.name == "tors"; });
+    return OperatorRequest{request.id, std::move(bare)};
+  }
+  const auto* apply = std::get_if<ApplySchedule>(&request.body);
+  if (apply == nullptr || !apply->whole_wiring) return std::nullopt;
+  ApplySchedule bare = *apply;
+  for (ScheduleStep& step : bare.schedule.steps) {
+    std::set<SpineId> spines;
+    for (const Change& change : step.stage.changes) spines.insert(change.spine);
+    step.only_named.assign(spines.begin(), spines.end());
+    std::erase_if(step.stage.changes, [](const Change& change) { return change.dst == kNoTor; });
+  }
+  return OperatorRequest{request.id, std::move(bare)};
+}
+
 Result<OperatorReply> await_reply(Runtime& runtime, OperatorCall& call, const std::stop_token& abandoned) {
   const std::stop_callback abandon(abandoned, [&] { runtime.stop(); });
   HELIO_TRY(runtime.run(call, [&] { return call.result().has_value(); }));
@@ -71,10 +90,13 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
   }
   const RequestId id(options.request_id.value_or(CallOptions::random_request_id()));
   OperatorRequest request{id, std::move(body), options.by};
-  request.id = bound_to_content(request, options.key_may_differ);
+  const std::optional<OperatorRequest> bare = without_filling(request);
+  const RequestId as_filled = bound_to_content(request, options.key_may_differ);
+  request.id = bare ? bound_to_content(*bare, false) : as_filled;
   const Permission needed = permission_for(request);
   const bool may_repeat = options.request_id && !options.id_is_new;
   OperatorCall call(replicas_of(cluster), std::move(request), timeout, may_repeat);
+  if (bare) call.set_former_id(as_filled);
 
   std::unique_ptr<Runtime> runtime =
       HELIO_TRY(options.idle != nullptr ? options.idle->take() : Runtime::create(cluster, needed));

@@ -84,10 +84,10 @@ HttpStatus status_of(Outcome outcome) {
 Result<Body> apply(const Fabric& fabric, const HttpRequest& request) {
   std::optional<double> at;
   if (request.query.contains("at")) at = HELIO_TRY(number(request, "at", 0.0, kLatestUnixTime));
-  return ApplySchedule{
-      .schedule = HELIO_TRY(load_schedule(LineReader::from_text("body", request.body), fabric)),
-      .start = start_time(at),
-      .pause_planning = !HELIO_TRY(flag(request, "keep_planning"))};
+  ApplySchedule body{.start = start_time(at), .pause_planning = !HELIO_TRY(flag(request, "keep_planning"))};
+  body.schedule =
+      HELIO_TRY(load_schedule(LineReader::from_text("body", request.body), fabric, &body.whole_wiring));
+  return body;
 }
 
 Result<Body> roll_back(const Fabric& /*fabric*/, const HttpRequest& request) {
@@ -176,6 +176,12 @@ Result<HttpResponse> change_credential(const Cluster& cluster, const std::shared
     reply.text =
         "this repeats an earlier request, whose token another replica made, or is no longer in force. Repeat "
         "it at that replica, or rotate the credential";
+  }
+  // What has committed under this id may be another replica's token, and no leader has said.
+  if (gives_token && reply.outcome == Outcome::kCommitted && request.query.contains("request_id") &&
+      keyring.current()->find_key(change.key) == nullptr) {
+    gives_token = false;
+    reply.text += ". Its token may be another replica's: repeat it at the one that was asked first";
   }
   Json answer = outcome_json(reply);
   if (gives_token) answer["token"] = token;
