@@ -95,7 +95,7 @@ def test_a_committed_rotation_comes_only_with_the_token_that_works(rig):
             rig.signal(name, signal.SIGSTOP)
         try:
             return wait_until(
-                lambda: (reply := rig.post(path + "&timeout=2", node=f"controller:{number}")).code == 202 and reply.body)
+                lambda: (got := rig.post(path + "&timeout=2", node=f"controller:{number}")).code == 202 and got.body)
         finally:
             for name in others:
                 rig.signal(name, signal.SIGCONT)

@@ -43,6 +43,23 @@ class LargeSchedule : public Operating {
   }
 };
 
+TEST_F(LargeSchedule, ADeposedLeaderDoesNotCallTheRepeatOfACommittedOneInvalid) {
+  const Circuit pin = circuit(2, 0, 7);
+  ASSERT_EQ(outcome_of(SetPins{.pin = {pin}}), Outcome::kDone);
+  ASSERT_TRUE(status_of(0).leading);
+  simulator_.pause(replica(0));
+  conditions_.side = {replica(0)};
+  conditions_.from_switches = true;
+  wait(1s);
+  ASSERT_EQ(outcome_of(SetPins{.unpin = {pin}}), Outcome::kDone);
+  const OperatorRequest request{RequestId(1000), large(1h)};
+  ASSERT_EQ(end(start(OperatorCall(replicas_, request, 1s))).outcome, Outcome::kCommitted);
+  const OperatorCall& repeat = start(OperatorCall({replica(0)}, request, 1s, true));
+  wait(210ms);
+  simulator_.resume(replica(0));
+  EXPECT_EQ(end(repeat).outcome, Outcome::kUnknown);
+}
+
 class ManyPorts : public Operating {
  protected:
   static Fabric with_many_ports() {

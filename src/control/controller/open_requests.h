@@ -29,8 +29,9 @@ struct OpenRequest {
   Phase phase = Phase::kConfirming;
   AwaitedWiring awaited;
   std::optional<SwitchQuorum::Round> round;
-  CheckedAt checked_at;  // Of its entry, once that is proposed.
-  std::string note;      // For the reply, if that is `done`.
+  CheckedAt checked_at;          // Of its entry, once that is proposed.
+  std::string note;              // For the reply, if that is `done`.
+  std::optional<Error> refusal;  // Of a part, while it waits for the leader to be confirmed.
 };
 
 // Oldest first.

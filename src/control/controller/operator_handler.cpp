@@ -84,15 +84,9 @@ bool OperatorHandler::in_flight(const OpenRequest& open) const {
 std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& open, Outbox& out) {
   if (const auto* part = std::get_if<SchedulePart>(&open.request.body)) return log_part(now, open, *part);
   if (open.phase == Phase::kConfirming) {
-    const bool repeat = is_committed(open.request);
-    const std::optional<Result<>> confirmed = confirm_leader(now, raft_, switches_, quorum_, open, repeat);
-    if (!confirmed) return std::nullopt;
-    if (!*confirmed) {
-      return OperatorReply{.outcome = repeat ? Outcome::kUnknown : Outcome::kRefused,
-                           .text = confirmed->error().message,
-                           .fenced = true,
-                           .log_in_doubt = quorum_.outranked_by() != Token()};
-    }
+    const auto passed = pass_fence(now, open, is_committed(open.request));
+    if (!passed) return std::nullopt;
+    if (!*passed) return passed->error();
     if (auto reply = begin(now, open, out)) return reply;
     open.phase = Phase::kCommitting;
   }
@@ -113,7 +107,19 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
   return reply;
 }
 
-// A part has no effect by itself, so it waits for nobody's confirmation.
+std::optional<std::expected<void, OperatorReply>> OperatorHandler::pass_fence(Time now, OpenRequest& open,
+                                                                              bool repeat) {
+  const std::optional<Result<>> confirmed = confirm_leader(now, raft_, switches_, quorum_, open, repeat);
+  if (!confirmed) return std::nullopt;
+  if (*confirmed) return std::expected<void, OperatorReply>();
+  return std::unexpected(OperatorReply{.outcome = repeat ? Outcome::kUnknown : Outcome::kRefused,
+                                       .text = confirmed->error().message,
+                                       .fenced = true,
+                                       .log_in_doubt = quorum_.outranked_by() != Token()});
+}
+
+// A part has no effect by itself, so it waits for nobody's confirmation. Its refusal does: a later leader may
+// have committed the whole.
 std::optional<OperatorReply> OperatorHandler::log_part(Time now, OpenRequest& open,
                                                        const SchedulePart& part) {
   if (in_flight(open)) return std::nullopt;
@@ -121,14 +127,21 @@ std::optional<OperatorReply> OperatorHandler::log_part(Time now, OpenRequest& op
   if (state_.find_request(part.of) != nullptr) return OperatorReply{.steps_held = kMaxScheduleChanges};
   if (open.phase == Phase::kCommitting || held != part.steps_ahead || part.schedule.steps.empty())
     return OperatorReply{.steps_held = held};
+  const auto refuse = [&](const Error& error) -> std::optional<OperatorReply> {
+    open.refusal = error;
+    const auto passed = pass_fence(now, open, false);
+    if (!passed) return std::nullopt;
+    return *passed ? refusal_for(error) : passed->error();
+  };
+  if (open.refusal) return refuse(Error(*open.refusal));
   if (held == 0 && !state_.facts().partial.steps.empty() && now < part_logged_at_ + kPartsAbandonedAfter)
-    return refusal_for({.message = "another large schedule is arriving: try again"});
+    return refuse({.message = "another large schedule is arriving: try again"});
   if (now < part_logged_at_ + kBetweenParts) return std::nullopt;
   // The followers must first hear that the leader will be busy.
   if (is_long_job(state_, open.request) && !raft_.confirmed(open.ticket)) return std::nullopt;
   if (const Result<> known = check_requester(state_.facts().keyring, open.request); !known)
-    return refusal_for(known.error());
-  if (const Result<> sent = submit(open, part_entry(state_, part)); !sent) return refusal_for(sent.error());
+    return refuse(known.error());
+  if (const Result<> sent = submit(open, part_entry(state_, part)); !sent) return refuse(sent.error());
   part_logged_at_ = now;
   open.phase = Phase::kCommitting;
   return std::nullopt;

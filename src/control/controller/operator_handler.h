@@ -29,6 +29,8 @@ class OperatorHandler {
   // Each returns the final answer, or nothing if the request goes on.
   std::optional<OperatorReply> progress(Time now, OpenRequest& open, Outbox& out);
   std::optional<OperatorReply> log_part(Time now, OpenRequest& open, const SchedulePart& part);
+  // Nothing until this leader has been confirmed, or a reply that says why it may not serve.
+  std::optional<std::expected<void, OperatorReply>> pass_fence(Time now, OpenRequest& open, bool repeat);
   std::optional<OperatorReply> begin(Time now, OpenRequest& open, Outbox& out);
   Result<> record_and_submit(Time now, OpenRequest& open, Outbox& out);
   Result<> submit(OpenRequest& open, Result<Entry> checked);

@@ -56,6 +56,8 @@ void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) 
     if (reply->steps_held) return go_on_from(now, from, *reply->steps_held, out);
     part_unanswered_ = false;
     if (reply->outcome != Outcome::kRefused && reply->outcome != Outcome::kInvalid) return;
+    if (passes_over(from, *reply)) return;
+    if (reply->log_in_doubt && !in_doubt()) return refuse_without_leader(reply->text);
     if (in_doubt()) reply->outcome = Outcome::kUnknown;
     result_ = {request_.id, reply->outcome, reply->leader, reply->text};
   }
@@ -146,14 +148,18 @@ void OperatorCall::go_on_from(Time now, NodeId leader, std::uint64_t step, Outbo
   send(now, leader, out);
 }
 
-void OperatorCall::take_answer(NodeId from, OperatorReply reply) {
+bool OperatorCall::passes_over(NodeId from, OperatorReply& reply) {
   log_in_doubt_ |= reply.log_in_doubt;
   if (reply.log_in_doubt) reply.text = fmt::format("{} leads, but {}", from.name(), reply.text);
   if (reply.fenced) fenced_.insert(from);
-  if (reply.fenced && reply.outcome == Outcome::kRefused && may_have_rival(from)) {
-    turned_down_by_.insert(from);
-    reply.outcome = Outcome::kNotLeader;
-  }
+  if (!reply.fenced || reply.outcome != Outcome::kRefused || !may_have_rival(from)) return false;
+  turned_down_by_.insert(from);
+  refusal_ = reply.text;
+  return true;
+}
+
+void OperatorCall::take_answer(NodeId from, OperatorReply reply) {
+  if (passes_over(from, reply)) reply.outcome = Outcome::kNotLeader;
   switch (reply.outcome) {
     case Outcome::kCommitted:
       committed_ = true;

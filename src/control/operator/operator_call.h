@@ -48,6 +48,8 @@ class OperatorCall : public Node {
   [[nodiscard]] bool may_have_rival(NodeId leader) const;
   void send(Time now, NodeId leader, Outbox& out);
   void go_on_from(Time now, NodeId leader, std::uint64_t step, Outbox& out);
+  // Notes what an answer says of its leader. True if it is a refusal that another leader may not share.
+  bool passes_over(NodeId from, OperatorReply& reply);
   void take_answer(NodeId from, OperatorReply reply);
   void give_up(Time now);
   void refuse_without_leader(const std::string& why);
