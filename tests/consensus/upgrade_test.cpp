@@ -171,10 +171,15 @@ TEST(AnotherCluster, RefusesAFolderOrAnyOneFileOfItUntilItIsAdopted) {
   cluster.run_for(10ms);
   const std::uint64_t digest = cluster.history(0).digest;
   DiskImage disk = cluster.machine(0).disk;
-  for (const DiskImage& foreign :
-       {disk, DiskImage{*disk.find(kSnapshotFile)}, DiskImage{*disk.find(kLogFiles[0])}}) {
+  std::vector<DiskImage> folders{disk, DiskImage{*disk.find(kSnapshotFile)}};
+  for (const char* log : kLogFiles) {
+    if (disk.at(log).find_first_not_of('\0') != std::string::npos) folders.push_back({*disk.find(log)});
+  }
+  ASSERT_GE(folders.size(), 3);  // A spare log file may be blank.
+  for (const DiskImage& foreign : folders) {
     const Result<Raft> refused =
         Raft::open({}, ReplicaId(0), Incarnation(1), Time(), foreign, {.cluster = ClusterId(2)});
+    ASSERT_FALSE(refused);
     EXPECT_THAT(refused.error().message, HasSubstr("a cluster with other credentials"));
   }
 

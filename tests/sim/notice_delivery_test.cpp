@@ -1,6 +1,4 @@
 // How notices reach the replicas, and what a job is told of its circuits.
-#include <gtest/gtest-spi.h>
-
 #include "emulation/feeders/notice_player.h"
 #include "sim/operating.h"
 
@@ -338,8 +336,7 @@ TEST_F(NoticeDelivery, TheLogFilesKeepTheirSize) {
   for (const char* job : {"a", "b", "a", "b", "a", "b"})
     ASSERT_EQ(call(replacing(job, 50'000)).outcome, Outcome::kDone);
   wait(1s);
-  // Open bug 209: each grows to the size of the snapshot, and beyond.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(log_bytes(), 2 * before), "log_bytes()");
+  EXPECT_LE(log_bytes(), 2 * before);
 }
 
 TEST_F(NoticeDelivery, ACallOfManyMessagesRidesOutTheLeadersDeath) {

@@ -32,7 +32,7 @@ Result<> Applier::apply_through(LogIndex commit, const RaftLog& log, const Froze
 
 void Applier::start_over() {
   back_to_start_ = back_to_start_ || applied_ > 0;
-  applied_ = unneeded_through_ = 0;
+  applied_ = unneeded_through_ = calm_from_ = 0;
   partial_ = {};
 }
 
@@ -58,10 +58,25 @@ bool Applier::snapshot_pays(std::size_t state_bytes, const RaftLog& log,
          (logged > 0 && previous.state.bytes() + logged >= state_bytes + least_freed);
 }
 
-void Applier::snapshot_if_due(const StateMachine& machine, RaftLog& log, Storage& storage) {
+bool Applier::is_calm(Time now, std::size_t state_bytes, const RaftLog& log) {
+  constexpr Duration kLeastCalm = 250ms;
+  constexpr Duration kCalmPerByte = 100ns;  // So that these snapshots write at most 10 MB/s.
+  if (calm_since_ > now || calm_from_ < log.base().index ||
+      log.bytes_between(calm_from_, applied_) > snapshot_every_bytes_ / 16) {
+    calm_from_ = applied_;
+    calm_since_ = now;
+  }
+  return now - calm_since_ >= std::max(kLeastCalm, kCalmPerByte * static_cast<std::int64_t>(state_bytes));
+}
+
+// Once a burst is over, a long log is folded in even if that does not pay, so that its files can shrink.
+void Applier::snapshot_if_due(Time now, const StateMachine& machine, RaftLog& log, Storage& storage) {
   constexpr std::size_t kMostFreedInATurn = 256 << 10;
-  if (partial_.empty() && storage.snapshot_durable() &&
-      snapshot_pays(machine.snapshot_bytes(), log, storage.snapshot())) {
+  const bool may_start = partial_.empty() && storage.snapshot_durable();
+  const std::size_t state_bytes = may_start ? machine.snapshot_bytes() : 0;
+  const bool tidies = may_start && is_calm(now, state_bytes, log) &&
+                      log.bytes_between(storage.snapshot().last.index, applied_) >= snapshot_every_bytes_;
+  if (tidies || (may_start && snapshot_pays(state_bytes, log, storage.snapshot()))) {
     // Entries since the previous snapshot stay in memory, for followers that lag.
     unneeded_through_ = storage.snapshot().last.index;
     storage.save({log.position(applied_), log.members_at(applied_), machine.snapshot()});

@@ -17,7 +17,7 @@ class Applier {
   // Restores `snapshot` first if it is ahead.
   Result<> apply_through(LogIndex commit, const RaftLog& log, const FrozenSnapshot& snapshot,
                          StateMachine& machine);
-  void snapshot_if_due(const StateMachine& machine, RaftLog& log, Storage& storage);
+  void snapshot_if_due(Time now, const StateMachine& machine, RaftLog& log, Storage& storage);
   // The log has been emptied. The next apply_through() takes the machine back to its start.
   void start_over();
 
@@ -27,10 +27,14 @@ class Applier {
   Result<> apply(LogPosition position, const LogEntry& entry, StateMachine& machine);
   [[nodiscard]] bool snapshot_pays(std::size_t state_bytes, const RaftLog& log,
                                    const FrozenSnapshot& previous) const;
+  // Whether so little has been applied, for so long, that a snapshot of this size is in nobody's way.
+  bool is_calm(Time now, std::size_t state_bytes, const RaftLog& log);
 
   std::size_t snapshot_every_bytes_;
   LogIndex applied_ = 0;
   LogIndex unneeded_through_ = 0;
+  LogIndex calm_from_ = 0;  // The last entry applied by `calm_since_`.
+  Time calm_since_ = kNever;
   std::optional<FrozenState> start_;  // The machine's state before anything was applied.
   bool back_to_start_ = false;
   std::string partial_;  // The fragments so far of a large payload.

@@ -240,7 +240,7 @@ void Raft::apply(StateMachine& machine) {
 }
 
 void Raft::compact(const StateMachine& machine) {
-  if (!failure_) applier_.snapshot_if_due(machine, log_, storage_);
+  if (!failure_) applier_.snapshot_if_due(pacer_.now(), machine, log_, storage_);
 }
 
 RaftOutput Raft::take_output() {

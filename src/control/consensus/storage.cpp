@@ -51,7 +51,8 @@ void Storage::flush(Time now, Token term, bool damaged, const RaftLog& log, std:
   // A log that was restarted from the leader's snapshot means nothing until that snapshot is durable.
   const bool has_footing = log.base().index <= durable_snapshot_.last.index;
   const bool probe = log_writes_.empty() && now >= written_at_ + kProbePeriod;
-  if (has_footing && has_room() && (has_news(term, damaged, log) || !cycle_base_ || probe))
+  const bool moves_on = !cycle_base_ || (cycle_base_ != durable_snapshot_.last.index && is_stretched(file_));
+  if (has_footing && has_room() && (has_news(term, damaged, log) || moves_on || probe))
     write_log(now, term, damaged, log, out);
   if (has_log_) write_background(now, term, out);
 }
@@ -88,8 +89,11 @@ void Storage::write_background(Time now, Token term, std::vector<DiskOp>& out) {
     out.push_back(
         {++last_id_, DiskOp::Kind::kReplace, DiskOp::Lane::kBackground, file, 0, {}, std::move(make)});
   };
-  // The spare is first used after a snapshot, which is behind this in its lane.
-  if (const std::size_t spare = 1 - file_; sizes_[spare] == 0) {
+  // The spare is next used after a snapshot, which is behind this in its lane.
+  const std::size_t spare = 1 - file_;
+  const bool spare_is_idle = durable_extent_.cycle == cycle_ && cycle_base_ == durable_snapshot_.last.index &&
+                             !snapshot_write_ && spare_write_ == 0;
+  if (sizes_[spare] == 0 || (spare_is_idle && is_stretched(spare))) {
     sizes_[spare] = file_bytes_;
     replace(kLogFiles[spare], [bytes = file_bytes_] { return std::string(bytes, '\0'); });
     spare_write_ = last_id_;

@@ -76,6 +76,7 @@ class Storage {
   }
   [[nodiscard]] bool has_news(Token term, bool damaged, const RaftLog& log) const;
   [[nodiscard]] bool has_room() const;
+  [[nodiscard]] bool is_stretched(std::size_t file) const { return sizes_[file] > file_bytes_ * 3 / 2; }
   void write_log(Time now, Token term, bool damaged, const RaftLog& log, std::vector<DiskOp>& out);
   void write_background(Time now, Token term, std::vector<DiskOp>& out);
 
