@@ -9,6 +9,9 @@
  * that stores its last entry has the whole log. Any replica may stop storing for any time, as a dead one does.
  * A learner appears only as it catches up, in the step that makes it a voter.
  *
+ * With REVOCATIONS, a removed replica's key may be revoked. It then stores nothing more. The revocation is one more
+ * thing on the others' disks, so a replica that goes back accepts that key again.
+ *
  * Each macro tested with #ifdef removes one safeguard; see spec/check.
  */
 #ifndef N
@@ -35,7 +38,7 @@ typedef Membership { byte voters, former, unaware, unaware_among, fewest }
 Membership last, committed;  /* As of the last entry, and of the last committed one. */
 byte holders;                /* Who has stored the last entry. */
 bool pending;                /* It has not committed. */
-byte changes, ever_voted;
+byte changes, ever_voted, revoked;
 
 /* Known only to the checker: the voters that the earlier log needs, and the replicas that would refuse it. */
 byte earlier, refusers;
@@ -57,6 +60,8 @@ byte earlier, refusers;
 #endif
 #ifdef FORGET_THE_REMOVED
 #define AWARE (holders | ~last.voters)
+#elif defined(FORGET_THE_REVOKED)
+#define AWARE (holders & ~(last.former & ~last.voters) | revoked)
 #elif defined(THE_REMOVED_NEED_ONLY_THE_CHANGE)
 #define AWARE holders
 #else
@@ -104,7 +109,7 @@ inline take_log(replica) {
 inline store(replica) {
   d_step {
     replica < N && HAS(last.voters | last.former | committed.voters | committed.former | committed.unaware, replica) &&
-      !HAS(holders, replica);
+      !HAS(holders | revoked, replica);
     take_log(replica)
   }
 }
@@ -114,7 +119,11 @@ inline commit() {
     pending && HAS_MAJORITY;
     pending = false;
     copy(committed, last);
+#ifdef THE_REVOKED_NEVER_RUN
+    assert(earlier == 0 || (earlier & revoked) != 0 || SIZE(refusers) > MINORITY(last.voters));
+#else
     assert(earlier == 0 || SIZE(refusers) > MINORITY(last.voters));
+#endif
 #ifdef DENY_GROWTH
     /* Not a flaw: the counterexample shows that a cluster can replace a founder and still grow to five. */
     assert(SIZE(last.voters) < 5 || HAS(last.voters, 0));
@@ -126,7 +135,7 @@ inline commit() {
 /* Replicas that have never voted are alike, so only the first of them is tried. */
 inline change(replica, picked) {
   d_step {
-    replica < N && MAY_PICK(picked) && !pending && last.former == 0 && changes < CHANGES && BIT(replica) <= ever_voted + 1 &&
+    replica < N && !HAS(revoked, replica) && MAY_PICK(picked) && !pending && last.former == 0 && changes < CHANGES && BIT(replica) <= ever_voted + 1 &&
       (HAS(last.voters, replica) -> SIZE(last.voters) > FEWEST : MAY_GROW && HAS_ROOM);
     changes++;
     if
@@ -167,7 +176,14 @@ inline settle(picked) {
 /* A new leader lacks the last entry, and opens its term in its place. */
 inline abandon(picked) { d_step { MAY_PICK(picked) && pending; append(picked); copy(last, committed) } }
 
-#define STEPS(replica) store(replica) :: change(replica, false) :: change(replica, true)
+#ifdef REVOCATIONS
+#define MAY_REVOKE(replica) (revoked == 0 && !pending && HAS(last.unaware & ~last.voters & ~last.former, replica))
+#else
+#define MAY_REVOKE(replica) false
+#endif
+inline revoke(replica) { d_step { MAY_REVOKE(replica); revoked = BIT(replica) } }
+
+#define STEPS(replica) store(replica) :: revoke(replica) :: change(replica, false) :: change(replica, true)
 
 active proctype cluster() {
   d_step { last.voters = BIT(FOUNDERS) - 1; last.fewest = FOUNDERS; copy(committed, last); ever_voted = last.voters };

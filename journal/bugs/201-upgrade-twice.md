@@ -15,6 +15,10 @@ the replicas' folders.
 somebody starts beside the upgraded cluster (bug 15). Both logs hold acknowledged writes, and only an operator knows which to give up. So the
 refusal stays, and the tester's script, which keeps the switches' folders, still meets it.
 
+**A second attempt.** A switch could forget the log if it saw that 0.5.0 had run in its place. But a switch of 0.5.0 never opens its data folder, so it leaves no trace, and removes
+none that is planted. `spec/upgrades.pml` has what is left. With `THE_LATER_UPGRADE_WINS` it fails in four steps: upgrade, acknowledge a write, upgrade the copies, and take a write
+there. The same steps with the operator's decision to go back are this bug, and no process can see that decision. So any rule that ends the refusal also loses that write.
+
 **Cost.** One command, if the steps were not followed.
 
 **Tests.** `AnotherLogOfTheSameGeneration...` in `tests/sim/founding_test.cpp`.

@@ -10,7 +10,17 @@
 
 **Not taken.** Refusing the revocation until the replica has been run: a stolen machine's key makes operators, so nothing may hold up its revocation.
 No longer waiting for a revoked voter: two old disks know nothing of the revocation, so with that replica rebooted they are the second case of `../stale-membership.md`.
-That was judged by reading, and not tried in the model.
+
+**Why the wait cannot go.** `spec/members.pml` with `REVOCATIONS FORGET_THE_REVOKED` counts a revoked voter as having stored its removal, and fails:
+
+1. Of {0, 1, 2}, replica 0 is removed while down, and its key is revoked. Only 1 and 2 store that.
+2. Replicas 3, 4 and 5 are added, which makes five voters.
+3. Replicas 1 and 2 go back to disks from before the removal. That is two of five, which promise 2 allows. Replica 0 boots, intact.
+
+Until the three hear another process, their disks are those of the first cluster after a power cut, which promise 4 says resumes by itself. So they elect a leader, and no rule
+inside them can tell the two cases apart. The switches would refuse that leader. But by reading, its election makes 1 and 2 trusted again, and they can then elect a voter that lacks a committed entry.
+
+With `THE_REVOKED_NEVER_RUN` the model holds. That assumes what a revocation cannot ensure, least of all for a stolen machine. With the wait, as built, it holds over 10 million states.
 
 **Open.** Such a cluster of three stays at four voters until it is cloned.
 
