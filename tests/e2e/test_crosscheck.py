@@ -155,6 +155,18 @@ def test_flows_from_slow_servers_leave_as_much_to_circuits_in_both_engines(helio
     assert not misses(json.loads(crosscheck(heliostat, "--json").stdout)["measures"])
 
 
+@pytest.mark.parametrize("seed", [1, 2, 4])
+def test_flows_leave_a_full_static_route_to_others(heliostat, tmp_path, seed):
+    (tmp_path / "f.toml").write_text(
+        'link_gbps = 10\n[static]\nspines = 8\n[rotor]\nspines = 0\n[planner]\npolicy = "none"\n'
+    )
+    pairs = [(src, dst) for src in range(4) for dst in range(4) if src != dst]
+    draw = random.Random(seed)
+    rows = [flow(draw.uniform(0, 15), *pair, draw.choice([13, 40, 130, 260])) for pair in pairs]
+    rehearse(heliostat, tmp_path, rows, "--fabric", "f.toml")
+    assert not misses(json.loads(crosscheck(heliostat, "--json").stdout)["measures"])
+
+
 def test_a_flow_from_slow_servers_takes_static_spines_while_rotors_are_dark(heliostat, tmp_path):
     (tmp_path / "f.toml").write_text("servers_gbps = 400\n")
     rehearse(heliostat, tmp_path, [flow(0, 1, 0, 300)], "--fabric", "f.toml")

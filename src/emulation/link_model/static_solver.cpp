@@ -8,6 +8,8 @@ namespace {
 constexpr float kLinkTolerance = 0.002F;  // Of a link.
 constexpr float kQueueHops = 8;           // A relay's queue, in the time of one hop.
 constexpr std::size_t kMostWorkForMean = 1'200'000'000;
+constexpr int kMostYields = 3;
+constexpr std::size_t kMostWorkForYields = 1'000'000;  // About a millisecond.
 
 }  // namespace
 
@@ -31,13 +33,15 @@ std::size_t StaticSolver::solve(std::span<const TorId> tors, const Excesses& exc
   work_ = 0;
   start_from_last_solution();
   for (const std::size_t link : last_links) last_transit_[2 * link] = last_transit_[(2 * link) + 1] = 0;
-  FixedPoint search;
-  do {
-    send_all();
-  } while (search.improve(transit_, arriving_, errors_, kLinkTolerance * link_, work_));
-  if (!search.settled() && average_over_time()) {
+  turns_taken_.clear();
+  const bool settled = search_transit();
+  for (int round = 0; settled && round < kMostYields && work_ < kMostWorkForYields && yield_turns();
+       ++round) {
+    if (!search_transit()) break;
+  }
+  if (!settled && average_over_time()) {
     relay_queues_.forget_loads();
-  } else if (!search.settled() && routes_.mean_relays(0) > kQueueHops) {
+  } else if (!settled && routes_.mean_relays(0) > kQueueHops) {
     scale_to_fullest_link();
     relay_queues_.forget_loads();
   } else if (fill_queues(span)) {
@@ -45,6 +49,14 @@ std::size_t StaticSolver::solve(std::span<const TorId> tors, const Excesses& exc
   }
   sum_up();
   return layout_work + work_;
+}
+
+bool StaticSolver::search_transit() {
+  FixedPoint search;
+  do {
+    send_all();
+  } while (search.improve(transit_, arriving_, errors_, kLinkTolerance * link_, work_));
+  return search.settled();
 }
 
 void StaticSolver::start_from_last_solution() {
@@ -75,6 +87,8 @@ void StaticSolver::sum_up() {
     float& total = tor_transit_[TorId(in_fabric / spines_)];
     total = std::max(total + carried(link) - on_others, 0.0F);
   }
+  std::ranges::sort(full_of_flows_);
+  full_of_flows_.erase(std::ranges::unique(full_of_flows_).begin(), full_of_flows_.end());
   std::ranges::fill(tor_queued_, 0.0F);
   for (const std::size_t link : with_queues_)
     tor_queued_[TorId(link / spines_)] += relay_queues_.queued(link);
@@ -110,7 +124,10 @@ void StaticSolver::fill_uplinks(std::size_t source, std::span<Excess> queues, au
   const auto number = [&, first = routes_.sources()[source].first](const Excess& queue) {
     return first + static_cast<std::size_t>(&queue - queues.data());
   };
-  const auto leads = [&](const Excess& queue) { return routes_.usable(number(queue)); };
+  const auto leads = [&](const Excess& queue) {
+    if (turns_taken_.empty()) return routes_.usable(number(queue));
+    return std::span<const float>(turns_taken_).subspan(number(queue) * spines_, spines_);
+  };
   work_ += turns_.share(free_, queues, leads, [&](const Excess& queue, std::span<const float> rates) {
     for (std::size_t spine = 0; spine < spines_; ++spine) {
       if (rates[spine] > 0) sent(number(queue), spine, rates[spine]);
@@ -143,6 +160,26 @@ void StaticSolver::send_all() {
   }
   if (on_each_link_[0] + on_each_link_[1] == 0) return;
   for (std::size_t link = 0; link < 2 * links_; ++link) arriving_[link] += on_each_link_[link / links_];
+}
+
+// Flows leave their turns at an uplink to other queues while a relay on its route is full.
+bool StaticSolver::yield_turns() {
+  const std::vector<Excess>& queues = routes_.queues();
+  bool any = false;
+  for (std::size_t queue = 0; queue < queues.size(); ++queue) {
+    const PairRates& demand = *queues[queue].demand;
+    if (!demand.elastic || !routes_.routed(queue) || demand.statics.lost <= link_ * kLinkTolerance) continue;
+    for (std::size_t each = turns_taken_.size() / spines_; each < queues.size(); ++each)
+      std::ranges::copy(routes_.usable(each), std::back_inserter(turns_taken_));
+    for (std::size_t spine = 0; spine < spines_; ++spine) {
+      for (const StaticRoutes::Link link : routes_.links(routes_.route(queue, spine))) {
+        turns_taken_[(queue * spines_) + spine] *= passing_[links_ + link];
+        if (passing_[links_ + link] < 1) full_of_flows_.push_back(routes_.in_fabric()[link]);
+      }
+    }
+    any = true;
+  }
+  return any;
 }
 
 // Each relay passes on the mean share of what it gets.
@@ -183,7 +220,7 @@ void StaticSolver::note_spare_room(const StaticRoutes::Source& source) {
     float spare = 0;
     for (std::size_t spine = 0; spine < spines_; ++spine) {
       if (!routes_.route(queue, spine).exists()) continue;
-      spare += free_[spine];
+      if (turns_taken_.empty() || turns_taken_[(queue * spines_) + spine] == 1) spare += free_[spine];
       demand.has_path = true;
     }
     demand.statics.spare = std::max(demand.statics.spare, spare);

@@ -46,6 +46,10 @@ class StaticSolver {
   // Calls `sent(queue, uplink, rate)`, with the queue's number in the routes.
   void fill_uplinks(std::size_t source, std::span<Excess> queues, auto&& sent);
   void send_all();
+  // Returns whether it found rates that are steady.
+  bool search_transit();
+  // Returns whether any flow has.
+  bool yield_turns();
   void send_unrouted(std::size_t queue, float rate);
   // Returns whether a queue takes in what its link cannot pass on.
   bool fill_queues(Duration span);
@@ -79,6 +83,7 @@ class StaticSolver {
   std::array<float, 2> mean_passing_{};
 
   std::vector<Excess> queues_;
+  std::vector<float> turns_taken_;  // By queue, then uplink, the share. Empty while no flow has yielded.
   std::vector<float> free_;
   UplinkTurns turns_;
   std::size_t work_ = 0;
