@@ -1,4 +1,4 @@
-# 114. `compare` ranked wrongly (partly open)
+# 114. `compare` ranked wrongly
 
 **Found by** a model that tested the rehearsal commands, and partly known from the journal.
 
@@ -22,7 +22,20 @@ The queueing delay missed every wait at a relay that sent nothing itself, and at
 the link model those at overloaded relays, and receivers those for their servers. The packet engine counted the megabyte that its transport keeps waiting at a flow's source; it now counts a flow's
 packets from when they leave, as the model does. With both changes, the engines differ by over a factor of two and 20 µs on 80 of 400 fresh inputs, where they did on 257.
 
-**Still open.** Flows keep about a slot's worth waiting at each crowded relay, which the model does not count. On those 80 inputs it was up to 125 µs off, and the ranking trusts a gap of 20.
+That still missed the queues that stay while paths keep up. Flows keep a slot's worth at each relay link that is too small for them: the link model counts those, and a receiver
+that several sources fill counts its own. Counting all in the link model gave a quarter to a half of an incast's wait, since it stops when the sources have sent, long before the receiver is done.
+Counting links that are just full, and refuse nothing, doubled a lone flow's. Streams keep a queue before each worse path. A pair's wait at relays now comes from its own slots.
+
+On 400 fresh inputs the engines differ by over a factor of two and 20 µs on 14, where they did on 85. For 250 others, a script ranked three fabrics each by `compare`'s
+rules up to queueing, once on each engine's figures:
+
+| | Same best candidates | Some in common | None in common | Of all these, changed by the packets' queueing alone |
+|---|---|---|---|---|
+| Before | 218 | 24 | 8 | 14 |
+| After | 228 | 18 | 4 | 12 |
+
+Queueing alone never gave a winner that packets rule out, before or after: it makes or breaks ties, mostly where a gap is close to the margin of 20 µs. The four
+wrong winners come from drops and completion times, which are [bug 116](116-engines-disagree.md).
 
 ## Cost
 
@@ -31,4 +44,4 @@ packets from when they leave, as the model does. With both changes, the engines 
 ## Test
 
 `test_a_schedule_that_was_never_finished_does_not_pass` and `MissedShareDecidesAmongFabricsUnlessASmallGainCostsRotors`. Both scripts pass.
-`test_the_queueing_that_ranks_candidates_is_that_of_packets` passes for streams, where it failed first, and is expected to fail for an incast of flows.
+`test_the_queueing_that_ranks_candidates_is_that_of_packets` failed first for streams and for flows.

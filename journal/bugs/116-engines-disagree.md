@@ -26,13 +26,40 @@ counts them under the paths of an even sender, and no longer as if all its links
 | Before | 180 | 50 | 81 | 117 | 33 |
 | After | 153 | 42 | 37 | 86 | 25 |
 
-**What is left.**
+**Fourth design: cause by cause.** Listing each flow's time in both engines showed that packets starved some flows: one of 23 MB took 66 ms, beside one of 468 MB that took 64.
+Each step was measured on the same 400 seeds, with the steps before it:
 
-- When servers are the limit, packets take whichever uplink is free, and so leave circuits and direct slots idle. The model fills those first.
-- A path with 1 to 5% of the bytes must be within 5% of itself, which is finer than the rules above.
-- Where flows and streams mix in a group, packets drop more.
-- On incasts of uneven flows the packet engine's median is up to three times the model's, which is that of equal shares. Waking the ToRs in random order at each slot did not change that, and was dropped.
-- At sizes whose slots do not divide evenly, a receiver at 85 to 95% of its rotors gets up to 5% too much. The 132-ToR case was not looked at.
+| Change | Disagree | In completion time, drops or delivered bytes |
+|---|---|---|
+| None | 158 | 47 |
+| Packets: grants leave room for streams, and a circuit's are for its own pair | 155 | 42 |
+| Model: flows pass a rotor relay no faster than its link onward. A source may have two links to a relay that has one to the receiver. Packets: a source that is behind yields later to a full queue | 132 | 35 |
+| Packets: a flow's last bytes stop waiting for their own slots once transit has taken those | 130 | 29 |
+| The same, without yielding later | 138 | 34 |
+| Model: flows leave their turns at a static uplink to other queues while its route is full | 128 | 23 |
+
+Each change to the packet engine has a test in which equal flows ended far apart, or a small one starved, with no reference to the model. Then, on 400 seeds that had not been looked at:
+
+| | Disagree | In completion time, drops or delivered bytes | Completion | Drops | Delivered |
+|---|---|---|---|---|---|
+| Before | 160 | 55 | 21 | 38 | 6 |
+| The old model against the new packet engine | 155 | 47 | 10 | 38 | 6 |
+| After | 133 | 37 | 2 | 35 | 6 |
+
+**What failed.**
+
+- Yielded static turns were first also offered to the same flow as spare room. That made 143 disagree.
+- A stream sends less to the relays of the slot in which its own link is lit, so the others overflow first. Playing short cycles slot by slot, as for sparse rotors, moved one input's drops
+  from 0.9% to 2.8%, where packets drop 3.5%. But 22 of the 1,200 random fabrics then missed, against 15, some with false drops. It was undone.
+
+**What is left,** of those 133.
+
+- 35 miss in drops, 33 of them too low. In 25, streams share links with flows; by reading, packets of streams take the uplinks that flows have yielded, which lead to the full relays. The other 10 have only streams; those that were looked at had nearly full relays, as above.
+- 2 miss in completion time. One known cause: a source is not told that a receiver's servers hold its flow back, so its other flows get its own servers too soon.
+- 96 miss only in the split between paths. In 57, servers are the limit: packets then take whichever uplink is free, and leave circuits and direct slots idle. The model fills those first.
+  A path with 1 to 5% of the bytes must be within 5% of itself, which is finer than these rules.
+- Above 128 ToRs, and during an outage, flows are not held to each rotor relay's link.
 
 **Tests.** In `tests/e2e/test_crosscheck.py`, `test_flows_into_slow_servers_take_the_same_paths_in_both_engines` and `test_a_flow_from_slow_servers_takes_static_spines_while_rotors_are_dark` now pass, and
-`test_flows_from_slow_servers_leave_as_much_to_circuits_in_both_engines` is expected to fail. `AtUnevenSizesDeliversWhatPacketsDo` bounds the last gap.
+so do `test_flows_leave_a_full_static_route_to_others`, `LoneFlow.AtUnevenSizesTakesAsLongAsItsPacketsDo` and three `Incast` tests of the packet engine. Of ten seeds of the first, six missed before and one after; it runs three of those six.
+`test_flows_from_slow_servers_leave_as_much_to_circuits_in_both_engines` and `test_streams_among_flows_drop_as_much_in_both_engines` are expected to fail. `AtUnevenSizesDeliversWhatPacketsDo` bounds the gap for streams.

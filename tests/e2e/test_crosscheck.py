@@ -155,6 +155,15 @@ def test_flows_from_slow_servers_leave_as_much_to_circuits_in_both_engines(helio
     assert not misses(json.loads(crosscheck(heliostat, "--json").stdout)["measures"])
 
 
+@pytest.mark.xfail(reason="bug 116: streams lose more to flows than the model finds", strict=True)
+def test_streams_among_flows_drop_as_much_in_both_engines(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text('[static]\nspines = 4\n[rotor]\nspines = 8\n[planner]\npolicy = "none"\n')
+    pairs = [(src, dst) for src in range(4) for dst in range(4) if src != dst]
+    rows = [stream(0, *pair, 480, 6) if index % 2 else flow(0, *pair, 360) for index, pair in enumerate(pairs)]
+    rehearse(heliostat, tmp_path, rows, "--fabric", "f.toml")
+    assert json.loads(crosscheck(heliostat, "--json").stdout)["measures"]["dropped_bytes"]["agrees"]
+
+
 @pytest.mark.parametrize("seed", [1, 2, 4])
 def test_flows_leave_a_full_static_route_to_others(heliostat, tmp_path, seed):
     (tmp_path / "f.toml").write_text(
