@@ -67,7 +67,7 @@ struct Revocation {
   Requester holder;
   std::string rotated;            // Its name, as long as that has a newer token.
   std::optional<NodeId> process;  // In place of the others.
-  Time at;                        // By the leader's clock, but after each that its log had. 0 if not known.
+  Time at;                        // By the leader's date, but after each that its log had. 0 if not known.
 
   // Only these are ever forgotten. The folder's credentials and the processes are few.
   [[nodiscard]] bool of_token() const { return !process && holder.key != PublicKey(); }
@@ -121,7 +121,7 @@ struct Keyring {
 struct RequestRecord {
   std::uint64_t number = 0;  // From 1.
   RequestId request;
-  Time at;  // By the leader's clock.
+  Time at;  // By the leader's date.
   std::string by;
   std::string what;
   Epoch epoch;  // The last one before it.

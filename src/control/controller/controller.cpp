@@ -34,7 +34,7 @@ struct LeaderState {
         rollout(site, progress_at, state, demand, switches, proposer, planners, date),
         quorum(site.fabric, now, term),
         drains(site, state, demand, switches, rollout, proposer),
-        operators(site, raft, state, switches, quorum, rollout, drains, proposer),
+        operators(site, raft, state, switches, quorum, rollout, drains, proposer, date),
         notices(site.fabric, raft, state, switches, quorum, keeper, proposer) {}
 
   Token term;
@@ -65,7 +65,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
         planners_(std::move(planners)),
         state_(site.fabric),
         demand_(site, std::move(forecasts)),
-        notices_(id, state_.notices(), demand_.forecasts(), boot.date),
+        notices_(id, state_.notices(), demand_.forecasts(), date_),
         keyring_(site, boot) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
@@ -400,7 +400,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     } else if (force != nullptr) {
       Token above = raft_.leader() ? Token() : force->above;
       if (leader_) above = leader_->quorum.outranked_by();
-      const Time after = std::max({now, force->after, leader_ ? leader_->quorum.last_resume() : Time()});
+      const Time after =
+          std::max({date_(now), force->after, leader_ ? leader_->quorum.last_resume() : Time()});
       if (const Result<> forced = raft_.force_resume(force->gone, above, after); !forced) {
         reply.outcome = Outcome::kRefused;
         reply.text = forced.error().message;

@@ -44,13 +44,13 @@ std::optional<Duration> NoticeKeeper::lead_clock(Time now, const Raft& raft) {
   };
   if (ledger_.held() == 0 || now >= first_led_at_ + kPatienceForClock ||
       std::ranges::none_of(raft.members(), may_know))
-    clock_.set(date(now) - now + ledger_.stored().clock_ahead);
+    clock_.set(date_(now) - now + ledger_.stored().clock_ahead);
   return clock_.ahead();
 }
 
 NoticeEntry NoticeKeeper::entry_at(Time now, std::optional<NoticePart> part) const {
   const Time at = now + clock_.ahead().value_or(0s);
-  return {at, at - date(now), std::move(part)};
+  return {at, at - date_(now), std::move(part)};
 }
 
 bool NoticeKeeper::date_has_moved(Time now) {

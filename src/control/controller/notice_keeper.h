@@ -1,9 +1,9 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 
 #include "control/consensus/raft.h"
+#include "control/controller/date_reader.h"
 #include "control/controller/notice_clock.h"
 #include "control/controller/notice_ledger.h"
 #include "control/forecast/forecasts.h"
@@ -15,7 +15,7 @@ namespace heliostat {
 class NoticeKeeper {
  public:
   // The arguments outlive this.
-  NoticeKeeper(ReplicaId self, const NoticeLedger& ledger, Forecasts& forecasts, std::function<Time()> date)
+  NoticeKeeper(ReplicaId self, const NoticeLedger& ledger, Forecasts& forecasts, DateReader date)
       : self_(self), ledger_(ledger), forecasts_(forecasts), date_(std::move(date)) {}
 
   // Call these right after the ledger has applied the entry, or taken a snapshot's contents.
@@ -46,14 +46,13 @@ class NoticeKeeper {
     Time logged_at = kLongAgo;
   };
 
-  [[nodiscard]] Time date(Time now) const { return date_ ? date_() : now; }
   void ask_for_clock(Time now, const Raft& raft, Outbox& out);
   void tell(Time now, Forecaster& forecaster);
 
   ReplicaId self_;
   const NoticeLedger& ledger_;
   Forecasts& forecasts_;
-  std::function<Time()> date_;  // As Boot::date.
+  DateReader date_;
   NoticeClock clock_;
   Time first_led_at_ = kNever;
   Time date_checked_at_ = kLongAgo;

@@ -36,7 +36,7 @@ OperatorReply refusal_for(const Error& error) {
 
 OperatorHandler::OperatorHandler(const Site& site, Raft& raft, const CommittedState& state,
                                  const SwitchLinks& switches, SwitchQuorum& quorum, Rollout& rollout,
-                                 const DrainWatch& drains, Proposer& proposer)
+                                 const DrainWatch& drains, Proposer& proposer, const DateReader& date)
     : site_(site),
       raft_(raft),
       state_(state),
@@ -44,6 +44,7 @@ OperatorHandler::OperatorHandler(const Site& site, Raft& raft, const CommittedSt
       quorum_(quorum),
       rollout_(rollout),
       proposer_(proposer),
+      date_(date),
       backups_(site, raft, state),
       watch_(state, switches, rollout, drains, proposer) {}
 
@@ -174,7 +175,7 @@ std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open,
 Result<> OperatorHandler::record_and_submit(Time now, OpenRequest& open, Outbox& out) {
   const OperatorRequest& request = open.request;
   const RequestRecord record{.request = request.id,
-                             .at = now,
+                             .at = date_(now),
                              .by = requester_name(state_.facts().keyring, request),
                              .what = describe_for_record(request)};
   proposer_.propose(RecordEntry{record});

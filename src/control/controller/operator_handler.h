@@ -14,7 +14,8 @@ class OperatorHandler {
  public:
   // The arguments outlive this.
   OperatorHandler(const Site& site, Raft& raft, const CommittedState& state, const SwitchLinks& switches,
-                  SwitchQuorum& quorum, Rollout& rollout, const DrainWatch& drains, Proposer& proposer);
+                  SwitchQuorum& quorum, Rollout& rollout, const DrainWatch& drains, Proposer& proposer,
+                  const DateReader& date);
 
   void take(NodeId client, OperatorRequest request, Outbox& out);
   void client_left(NodeId client);
@@ -46,6 +47,7 @@ class OperatorHandler {
   SwitchQuorum& quorum_;
   Rollout& rollout_;
   Proposer& proposer_;
+  const DateReader& date_;
   BackupRequests backups_;
   RequestWatch watch_;
   OpenRequests open_;

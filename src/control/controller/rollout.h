@@ -14,7 +14,7 @@ class Rollout {
  public:
   // `progress_at` is as for SchedulePlayer. The references outlive this.
   Rollout(const Site& site, Time progress_at, const CommittedState& state, DemandTable& demand,
-          SwitchLinks& switches, Proposer& proposer, const PlannerMaker& planners, DateReader date = nullptr);
+          SwitchLinks& switches, Proposer& proposer, const PlannerMaker& planners, DateReader date = {});
   Rollout(const Rollout&) = delete;
   Rollout& operator=(const Rollout&) = delete;
   ~Rollout();

@@ -104,7 +104,7 @@ bool SchedulePlayer::overdue(Time now, const Proposed& step) const {
 Time SchedulePlayer::due(Time now) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
   if (!running || next_step_ >= running->schedule.steps.size()) return kNever;
-  if (next_step_ == 0 && running->start_date) start_ = now + (*running->start_date - (date_ ? date_() : now));
+  if (next_step_ == 0 && running->start_date) start_ = now + (*running->start_date - date_(now));
   return start_ + running->schedule.steps[next_step_].at;
 }
 

@@ -2,13 +2,11 @@
 
 #include <deque>
 
+#include "control/controller/date_reader.h"
 #include "control/controller/made_circuits.h"
 #include "control/controller/step_deliveries.h"
 
 namespace heliostat {
-
-// As Boot::date.
-using DateReader = std::function<Time()>;
 
 // Decides when one leader starts each step of the running schedule.
 //

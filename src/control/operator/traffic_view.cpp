@@ -69,8 +69,7 @@ Json TrafficView::take(Time now, const Survey& survey) {
 
   Json totals = bytes.json();
   totals["held"] = held.value;
-  return {{"at_ms", whole_us(now.time_since_epoch()) / 1000},
-          {"bytes", std::move(totals)},
+  return {{"bytes", std::move(totals)},
           {"gbps", continues ? gbps.json() : Json()},
           {"retargets", retargets_json(now)}};
 }

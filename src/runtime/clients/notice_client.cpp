@@ -23,11 +23,10 @@ RequestId call_id(std::int64_t request_id, const std::string& content) {
   return RequestId(XXH3_64bits(bytes.data(), bytes.size()));
 }
 
-// This process's clock does not follow the date when that is set.
 Time origin_of(const NoticeOptions& options) {
   if (!options.at) return clock_now();
   const auto at = std::chrono::round<Duration>(std::chrono::duration<double>(*options.at));
-  return clock_now() + (at - std::chrono::system_clock::now().time_since_epoch());
+  return clock_at(Time(at));
 }
 
 NoticeAnswer answer_of(const std::string& job, const NoticeResult& result, const std::string& done,

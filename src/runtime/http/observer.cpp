@@ -169,6 +169,7 @@ Result<> Observer::survey(Findings& findings) {
   Json view = judged_status(cluster_, survey);
   findings.status = view;
   add_urls(cluster_, view["replicas"]);
+  view["at_ms"] = whole_us(date_at(findings.began).time_since_epoch()) / 1000;
   view.update(traffic_.take(findings.began, survey));
   findings.live = to_text(view, -1);
   return {};

@@ -36,6 +36,10 @@ Time clock_now() {
 
 Time date_now() { return Time(read_clock(CLOCK_REALTIME)); }
 
+Time clock_at(Time date) { return clock_now() + (date - date_now()); }
+
+Time date_at(Time time) { return date_now() + (time - clock_now()); }
+
 Duration process_cpu_time() { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
 
 }  // namespace heliostat

@@ -19,7 +19,7 @@ constexpr std::size_t kMostQueuedLogBytes = 256 << 10;
 constexpr Duration kLongestFlush = 250ms;
 
 std::string stamped(std::string_view source, std::string_view text) {
-  const Duration now = clock_now().time_since_epoch();
+  const Duration now = date_now().time_since_epoch();
   return fmt::format("{:%FT%T}.{:06}Z {}: {}\n", fmt::gmtime(std::time_t{now / 1s}), whole_us(now % 1s),
                      source, text);
 }
