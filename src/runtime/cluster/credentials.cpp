@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Valid from well before now, so that a machine with a wrong clock can still join.
+// Only HTTPS clients check these. Valid from well before now, for one whose date is wrong.
 struct Days {
   int from = -365;
   int until = 20 * 365;

@@ -133,7 +133,7 @@ Result<std::unique_ptr<TlsContext>> TlsContext::showing(const Identity& identity
 // The keyring vouches for a token's key, and the authority for any other.
 int TlsContext::verify(X509_STORE_CTX* store, void* self) {
   const X509& certificate = *X509_STORE_CTX_get0_cert(store);
-  if (!token_key_in(certificate) && X509_verify_cert(store) != 1) return 0;
+  if (!token_key_in(certificate) && !verify_at_any_date(store)) return 0;
   const Result<Holder> holder = static_cast<const TlsContext*>(self)->accepted_holder(certificate);
   if (holder || holder.error().message != kRevoked) return 1;
   X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REVOKED);
