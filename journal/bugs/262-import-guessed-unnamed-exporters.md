@@ -10,7 +10,7 @@
 
 **Cost.** Such files need the option.
 
-**What remains.** 4 of 30,000 seeded recordings are still 2 to 34% too large. All have two unnamed exporters that each cut a flow into records. In three, starts are whole seconds, and the two
-round them differently. Stopping at every such file was not tried, as the ones that agree are read rightly today.
+**What remains.** 4 of 30,000 seeded recordings were still too large. Asking also about like records whose rounded starts are a second apart mended two. The others are 2% and 12% too large.
+Both have two unnamed exporters, each of which cuts a flow into records and adds a final total, and copies as well. Their cause was not traced.
 
-**Test.** `tests/trace/known_traffic_test.cpp`, where `TellsApartUnnamedExportersWhoseStartsAreRoundedToDifferentSeconds` is expected to fail. The tester's script passes both ways.
+**Test.** `tests/trace/known_traffic_test.cpp`, where `TellsApartUnnamedExportersThatEachAddAFinalTotal` is expected to fail. The tester's script passes both ways.

@@ -61,9 +61,13 @@ TEST_F(KnownTrafficTest, GivesTheTrueBytesOrNamesWhatSettlesThem) {
   EXPECT_LT(exported_again_, kSeeds / 20);
 }
 
-// Expected to fail: bug 262.
 TEST_F(KnownTrafficTest, TellsApartUnnamedExportersWhoseStartsAreRoundedToDifferentSeconds) {
-  EXPECT_NONFATAL_FAILURE(expect_true_bytes(6171), "seed 6171 has");
+  for (const int seed : {6171, 22591}) expect_true_bytes(seed);
+}
+
+// Expected to fail: bug 262.
+TEST_F(KnownTrafficTest, TellsApartUnnamedExportersThatEachAddAFinalTotal) {
+  EXPECT_NONFATAL_FAILURE(expect_true_bytes(18908), "seed 18908 has");
 }
 
 TEST_F(KnownTrafficTest, ASampledCounterWrapsBeforeItsRateIsApplied) {

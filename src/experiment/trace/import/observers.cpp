@@ -129,7 +129,11 @@ class ObserverFinder {
     const Duration usual_gap = before.row.duration >= 500ms ? before.row.duration / 4 : 5ms;
     const bool goes_on =
         before.row.duration >= 100ms && (gap <= usual_gap || runs_of_[before.observer / 2] > 1);
-    if (goes_on || !alike(row.bytes, before.row.bytes) || row.start - before.row.start > kClockSlack)
+    // Or they may have rounded one start to different seconds.
+    const bool straddles =
+        rounded_ && row.start - before.row.start == 1s && std::chrono::abs(before.row.duration - 1s) > 100ms;
+    if ((goes_on && !straddles) || !alike(row.bytes, before.row.bytes) ||
+        row.start - before.row.start > kClockSlack)
       return false;
     if (!repeats_ && !doubt_) doubt_ = {RecordInDoubt::Kind::kRepeat, row};
     return repeats_ == Repeats::kSkip;
