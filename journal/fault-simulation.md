@@ -181,7 +181,7 @@ The election became [bug 14](bugs/014-no-leader-after-add.md), which has the fix
 
 ## Seeds of the forced resumes
 
-A sweep of 0.6.0 had six failures in seeds 11,750 to 200,000.
+A sweep of 0.6.0 had nine failures in seeds 11,750 to 200,000. Three repeat the cases below, and pass with their fixes: 170,955, 179,331 and 198,643.
 
 **Seeds 88,379, 111,123 and 141,147** were the product's: [bug 275](bugs/275-emptied-replica-gets-the-old-log-back.md), [bug 284](bugs/284-readded-founder-unseats-every-leader.md) and [bug 293](bugs/293-old-disk-advises-forcing.md).
 
