@@ -1,3 +1,4 @@
+#include <cstring>
 #include <thread>
 
 #include "cli/operator_command.h"
@@ -19,14 +20,38 @@ void warn_of_their_return(const Cluster& cluster, const std::vector<ReplicaId>& 
   }
 }
 
+// The processes that the cluster file starts on the machine of a spare controller.
+std::vector<NodeId> neighbours_of(const Cluster& cluster, NodeId spare) {
+  return cluster.working_nodes(cluster.find(spare)->address.host);
+}
+
+// A machine that serves its share would have started a spare that had been made a voter there.
+ReplicaSet spares_unseen(const Cluster& cluster, const Survey& survey) {
+  const std::vector<NodeId> silent = survey.silent();
+  const auto is_silent = [&](NodeId node) { return std::ranges::binary_search(silent, node); };
+  ReplicaSet unseen;
+  for (const NodeId id : replicas_of(cluster)) {
+    if (!cluster.find(id)->spare || !is_silent(id)) continue;
+    const std::vector<NodeId> others = neighbours_of(cluster, id);
+    const bool machine_is_up = survey.why_silent(id).contains(std::strerror(ECONNREFUSED));
+    if (others.empty() ? !machine_is_up : std::ranges::all_of(others, is_silent))
+      unseen.add(ReplicaId(id.index));
+  }
+  return unseen;
+}
+
 Result<OperatorReply> try_to_resume(const Cluster& folder, const std::vector<ReplicaId>& gone) {
   const Cluster cluster = HELIO_TRY(with_member_key(folder));
   const std::vector<NodeId> replicas = replicas_of(cluster);
   Survey everyone;
   ask_before_resume(*cluster.site, replicas, everyone);
+  for (const NodeId id : replicas) {
+    if (!cluster.find(id)->spare) continue;
+    for (const NodeId node : neighbours_of(cluster, id)) everyone.ask(node, RecordRequest{.events = false});
+  }
   HELIO_TRY(conduct(cluster, everyone));
-  const Result<PlannedResume> plan =
-      plan_resume(*cluster.site, replicas, cluster.started_controllers(), gone, everyone);
+  const Result<PlannedResume> plan = plan_resume(*cluster.site, replicas, cluster.started_controllers(), gone,
+                                                 everyone, spares_unseen(cluster, everyone));
   if (!plan) return OperatorReply{.outcome = Outcome::kRefused, .text = plan.error().message};
 
   Survey order;

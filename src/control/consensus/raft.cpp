@@ -341,8 +341,11 @@ std::string Raft::why_unavailable() const {
   if (!strangers.empty()) return why_strangers(self_, strangers);
   if (left_behind() && !override_.given) return objection_to_unanimity();
   if (!may_campaign())
-    return "this replica is not a voter and hears no leader: ask a voter, or add this one as a member. If no "
-           "voter is left, name them all to `heliostat replica force-resume`";
+    return "this replica is not a voter and hears no leader: ask a voter, or add this one as a member. If "
+           "the "
+           "voters have lost their data, `heliostat replica force-resume` goes on with what is left. Name "
+           "only "
+           "those that are gone for good";
   if (storage_.durable_term() < term_) return "an election is waiting for this replica's disk";
   return trial_ ? trial_->explain() : "no leader has been heard from yet; an election is about to start";
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/consensus/ballot.h"
 #include "protocol/generation.h"
 
 namespace heliostat {
@@ -100,6 +101,66 @@ std::optional<ReplicaId> awaited_voter(const ControllerStatus& best, const std::
   return std::nullopt;
 }
 
+// It may have a leader, and be taking writes.
+Result<> check_none_out_of_reach(std::span<const NodeId> replicas, const Survey& survey) {
+  for (const NodeId replica : replicas) {
+    if (!survey.was_turned_away_by(replica)) continue;
+    return failed(
+        "controller {} is running, and may be taking writes, but cannot be talked to from here: {}. Give "
+        "every "
+        "machine the same version, fabric.toml and cluster, or else switch that controller off",
+        replica.index, survey.why_silent(replica));
+  }
+  return {};
+}
+
+// The switches' records of the leaders that they last obeyed.
+std::vector<Origin> remembered_origins(const Site& site, const Survey& survey) {
+  std::vector<Origin> origins;
+  for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {
+    const auto* record = survey.answer<Record>(node_of(spine));
+    if (record != nullptr && record->origin.log != LogId()) origins.push_back(record->origin);
+  }
+  return origins;
+}
+
+// The silent controllers that may be voters, if a switch has obeyed later voters than `best` names. A cluster
+// file cannot rule any out, as only some copies of it are told of a change.
+ReplicaSet unknown_voters(const Site& site, std::span<const NodeId> replicas, const ControllerStatus& best,
+                          const Survey& survey) {
+  const auto is_later = [&](const Origin& obeyed) {
+    const std::uint64_t known = obeyed.log == best.origin.log ? best.origin.voter_changes : 0;
+    return !best.origin.has_replaced(obeyed) && obeyed.voter_changes > known;
+  };
+  ReplicaSet silent;
+  if (best.leading || std::ranges::none_of(remembered_origins(site, survey), is_later)) return silent;
+  for (const NodeId replica : replicas) {
+    if (survey.answer<OperatorReply>(replica) == nullptr) silent.add(ReplicaId(replica.index));
+  }
+  return silent;
+}
+
+std::string may_hold_the_log(ReplicaSet silent) {
+  return fmt::format("the log may be with {}, which {} not answer", name_replicas(silent),
+                     silent.size() == 1 ? "does" : "do");
+}
+
+Result<> check_no_unknown_voter(const Site& site, std::span<const NodeId> replicas,
+                                const ControllerStatus& best, ReplicaSet gone, ReplicaSet unseen,
+                                const Survey& survey) {
+  ReplicaSet doubtful = unknown_voters(site, replicas, best, survey) - gone;
+  std::string_view why = "the voters have changed since any log here was written";
+  if (doubtful.empty() && best.last_entry.index == 0 &&
+      2 * remembered_origins(site, survey).size() <= site.fabric.demand_aware.spines) {
+    doubtful = unseen - gone;
+    why = "no replica here has a log, and too few switches remember whether the voters have changed";
+  }
+  if (doubtful.empty()) return {};
+  auto ids = doubtful.ids();
+  return failed("{}, so {}. Start any that was a voter; or if no such log is left, add {} to the command",
+                why, may_hold_the_log(doubtful), fmt::join(ids.begin(), ids.end(), " "));
+}
+
 }  // namespace
 
 bool most_switches_obey(const Site& site, const Survey& survey, const ControllerStatus& status) {
@@ -118,11 +179,14 @@ void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Surve
 }
 
 Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> replicas, ReplicaSet started,
-                                  const std::vector<ReplicaId>& gone, const Survey& survey) {
+                                  const std::vector<ReplicaId>& gone, const Survey& survey,
+                                  ReplicaSet unseen) {
+  HELIO_TRY(check_none_out_of_reach(replicas, survey));
   const std::vector<const OperatorReply*> replies = statuses_of(replicas, survey);
   if (replies.empty()) return failed("no controller replica answers");
-  ReplicaSet unaccounted = started;
-  for (const ReplicaId id : gone) unaccounted = unaccounted - ReplicaSet::of(id);
+  ReplicaSet named;
+  for (const ReplicaId id : gone) named.add(id);
+  ReplicaSet unaccounted = started - named;
   Token known;
   Time after;
   for (const OperatorReply* reply : replies) {
@@ -154,6 +218,7 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
         *voter, best.replica,
         best.last_entry.index == 0 ? "is empty and knows only the first voters" : "takes it for a voter");
   }
+  HELIO_TRY(check_no_unknown_voter(site, replicas, best, named, unseen, survey));
   Token above = known;
   for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {
     const auto* record = survey.answer<Record>(node_of(spine));
@@ -162,6 +227,19 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
     after = std::max(after, record->origin.resumed_at);
   }
   return PlannedResume{node_of(best.replica), {gone, above, after}};
+}
+
+std::string with_warnings(const std::string& refusal, const Site& site, std::span<const NodeId> replicas,
+                          const Survey& survey) {
+  const std::vector<const OperatorReply*> replies = statuses_of(replicas, survey);
+  if (replies.empty() || !refusal.contains("force-resume")) return refusal;
+  if (const Result<> reached = check_none_out_of_reach(replicas, survey); !reached)
+    return reached.error().message;
+  const ReplicaSet doubtful = unknown_voters(site, replicas, with_best_log(replies), survey);
+  if (doubtful.empty()) return refusal;
+  return fmt::format(
+      "the voters have changed, and {}. First start any that was a voter. The replicas that run say: {}",
+      may_hold_the_log(doubtful), refusal);
 }
 
 std::string why_resume_is_needed(std::span<const NodeId> replicas, const Survey& survey) {

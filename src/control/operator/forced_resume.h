@@ -20,10 +20,16 @@ void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Surve
 
 // Picks the best log among the replicas that have answered. Refuses if one of `gone` is among them, or if one
 // of `started` or of that log's voters has neither answered nor been named: it could hold writes that the
-// resume would lose. Also refuses to choose between logs that were forced apart, unless the switches show
-// which one served.
+// resume would lose. So could a replica that runs and cannot be talked to, and a spare that may have been
+// made a voter; `unseen` are the spares whose machines show no sign of life. Also refuses to choose between
+// logs that were forced apart, unless the switches show which one served.
 Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> replicas, ReplicaSet started,
-                                  const std::vector<ReplicaId>& gone, const Survey& survey);
+                                  const std::vector<ReplicaId>& gone, const Survey& survey,
+                                  ReplicaSet unseen = {});
+
+// What an operator must know before following a replica's `refusal`, which may advise a forced resume.
+std::string with_warnings(const std::string& refusal, const Site& site, std::span<const NodeId> replicas,
+                          const Survey& survey);
 
 // From the replicas' statuses: why the one with the best log says that only an operator can have it lead.
 // Empty if it does not.

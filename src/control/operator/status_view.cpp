@@ -197,8 +197,9 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
   const ControllerStatus nobody{.refusal = why_nobody_answers(replicas, survey)};
   const ControllerStatus* found = best_status(site, replicas, survey);
   const ControllerStatus& best = found != nullptr ? *found : nobody;
-  const std::string refusal =
-      best.leading || !best.refusal.empty() ? best.refusal : "the leader does not answer this client";
+  const std::string refusal = best.leading || !best.refusal.empty()
+                                  ? with_warnings(best.refusal, site, replicas, survey)
+                                  : "the leader does not answer this client";
   // Any other replica may be far behind, or have just restarted.
   const auto if_led = [&](const auto& value) { return best.leading ? Json(value) : Json(); };
   const std::set<NodeId> drained = drained_nodes(site.layout, best.drains);

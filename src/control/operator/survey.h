@@ -43,6 +43,9 @@ class Survey : public Node {
 
   // Once it has finished, takes from `trouble_with` why each node that gave no answer could not be reached.
   void explain_silence(const std::function<std::string(NodeId)>& trouble_with, OtherVersion other_version);
+  // A silent node that has shown that it runs, by refusing the handshake.
+  void note_running(NodeId node) { running_.insert(node); }
+  [[nodiscard]] bool was_turned_away_by(NodeId node) const { return running_.contains(node); }
   [[nodiscard]] const OtherVersion& other_version() const { return other_version_; }
   [[nodiscard]] std::vector<NodeId> silent() const;
   // Empty if nothing is known.
@@ -57,6 +60,7 @@ class Survey : public Node {
   std::map<NodeId, Message> open_;
   std::map<NodeId, Message> answers_;
   std::map<NodeId, std::string> silent_;
+  std::set<NodeId> running_;
   OtherVersion other_version_;
   std::optional<NodeId> next_;  // The first that has not been asked, once some have.
   std::optional<Time> due_;     // For its question; after the last, the deadline.

@@ -130,6 +130,10 @@ Result<> conduct(const Cluster& cluster, Survey& survey, Runtime& runtime) {
   HELIO_TRY(runtime.run(survey, [&] { return survey.finished(); }));
   survey.explain_silence([&](NodeId node) { return runtime.transport().trouble(node); },
                          find_other_version(cluster, runtime.transport(), survey.silent()));
+  for (const NodeId node : survey.silent()) {
+    const std::string why = survey.why_silent(node);
+    if (why == kOtherProtocol || why == kOtherAuthority || why == kRevoked) survey.note_running(node);
+  }
   return {};
 }
 

@@ -193,8 +193,7 @@ std::string take_tls_error() {
   if (reason == SSL_R_NO_APPLICATION_PROTOCOL || reason == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL)
     return std::string(kOtherProtocol);
   if (reason == SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED) return std::string(kRevoked);
-  if (reason == SSL_R_CERTIFICATE_VERIFY_FAILED)
-    return "its certificate is not from this cluster's authority";
+  if (reason == SSL_R_CERTIFICATE_VERIFY_FAILED) return std::string(kOtherAuthority);
   return "TLS: " + text;
 }
 
