@@ -8,6 +8,7 @@
 
 #include "base/id_limits.h"
 #include "base/units.h"
+#include "protocol/membership.h"
 
 namespace heliostat {
 
@@ -51,7 +52,8 @@ constexpr std::size_t switches_needed(std::size_t switches, Token token) {
 struct Origin {
   LogId log;
   std::uint64_t voter_changes = 0;
-  Time resumed_at;  // As in Membership.
+  Time resumed_at;    // As in Membership.
+  ReplicaSet voters;  // Tells an operator where the log is. Empty in a record from before it was kept.
 
   [[nodiscard]] bool has_replaced(const Origin& other) const;
   // For a switch that has obeyed this origin under the token `held`.

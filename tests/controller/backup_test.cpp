@@ -1,7 +1,9 @@
 // Backups, restores and rollbacks, on logs that are only their committed states.
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
 #include "control/controller/backup_format.h"
+#include "control/controller/fabric_requests.h"
 #include "control/controller/request_text.h"
 #include "control/controller/restore_plan.h"
 #include "control/controller/stored_form.h"
@@ -116,6 +118,33 @@ TEST(Backups, OneReplacesAnotherOnlyIfItHasAllItsRequests) {
   repeated.pause(named);
   EXPECT_FALSE(check_replacement(tuesday, repeated.backup()));
   EXPECT_THAT(error_of(check_replacement(SavedLog(4, 2).backup(), monday)), HasSubstr("another cluster"));
+}
+
+TEST(Backups, AGrowthComesBackOrItsRepeatSaysThatItHasNot) {
+  SavedLog lost(1);
+  const std::uint64_t tors = 2 * lost.state().fabric().tors;
+  const ApplyFabric grow{{{"tors", std::to_string(tors)}}};
+  lost.commit(FabricEntry{.request = lost.announce(grow), .tors = tors, .growths = {{tors}}});
+  SavedLog next(2);
+  for (int time = 0; time < 2; ++time) ASSERT_TRUE(next.restore(lost.backup()));
+  EXPECT_EQ(next.backup().growths.size(), 1);
+  EXPECT_EQ(fabric_outcome(next.state(), grow).outcome, Outcome::kDone);
+
+  Backup without = lost.backup();
+  without.growths.clear();
+  std::string version3 = encode_backup(without);
+  version3.resize(version3.size() - encode(without.growths).size());
+  version3[0] = 3;
+  SavedLog other(3);
+  ASSERT_TRUE(other.restore(decode_backup(version3).value()));
+  EXPECT_EQ(fabric_outcome(other.state(), grow).outcome, Outcome::kReplaced);
+}
+
+TEST(Backups, ARestoreThatWasLoggedWithoutGrowthsIsStillRead) {
+  const std::string whole = encode_entry(RestoreEntry{.pins = {kPin}});
+  const std::string earlier = whole.substr(0, whole.size() - encode(std::vector<Growth>()).size());
+  EXPECT_EQ(encode_entry(decode_entry(earlier, {}).value()), whole);
+  EXPECT_FALSE(decode_entry(earlier.substr(0, earlier.size() - 1), {}));
 }
 
 TEST(Backups, ManyLaterRequestsDoNotHideWhichLogHasThem) {

@@ -101,5 +101,17 @@ TEST(EpochGate, WithADamagedRecordObeysAnyLeaderButDoesNotPassForNew) {
   EXPECT_EQ(gate.judge(whole(1, 3)), kApply);
 }
 
+TEST(KeptVoters, OutlastARestartAndMayBeAbsentFromAnEarlierFile) {
+  Origin origin{LogId(7), 2, Time(), ReplicaSet::first(3)};
+  EpochGate gate(Incarnation(1), KeptRecord());
+  gate.judge({.token = Token(5), .origin = origin});
+  std::string bytes = gate.take_bytes_to_keep().value();
+  EXPECT_EQ(EpochGate(Incarnation(2), {.bytes = bytes}).origin(), origin);
+  bytes.resize(bytes.size() - sizeof origin.voters);
+  bytes[0] = 1;
+  origin.voters = {};
+  EXPECT_EQ(EpochGate(Incarnation(2), {.bytes = bytes}).origin(), origin);
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -7,7 +7,8 @@
 namespace heliostat {
 namespace {
 
-constexpr char kKeptFenceVersion = 1;
+constexpr char kKeptFenceVersion = 2;
+constexpr char kKeptFenceWithoutVoters = 1;
 
 struct KeptFence {
   Token token;
@@ -17,6 +18,8 @@ struct KeptFence {
 // Bytes that cannot be read still show that the switch has had a leader.
 KeptFence read_fence(std::string_view bytes) {
   const KeptFence unknown{Token(1)};
+  if (bytes.starts_with(kKeptFenceWithoutVoters))
+    return decode<KeptFence>(std::string(bytes.substr(1)) + encode(ReplicaSet())).value_or(unknown);
   return bytes.starts_with(kKeptFenceVersion) ? decode<KeptFence>(bytes.substr(1)).value_or(unknown)
                                               : unknown;
 }

@@ -135,7 +135,7 @@ class Raft {
   // As far as it has committed.
   [[nodiscard]] Origin origin() const {
     const Membership members = log_.members_at(commit_);
-    return {log_id(), members.voter_changes, members.resumed_at};
+    return {log_id(), members.voter_changes, members.resumed_at, members.voters};
   }
   // Whether it knows of no log that anyone can have relied on.
   [[nodiscard]] bool unfounded() const { return log_id() == LogId() && log_.unused(); }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/controller/fabric_requests.h"
 #include "control/controller/request_text.h"
 
 namespace heliostat {
@@ -37,7 +38,8 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
                 .orders = {facts.drains, facts.settings},
                 .origin = origin,
                 .running = facts.schedule ? facts.schedule->request : RequestId(),
-                .older_requests = facts.older_requests};
+                .older_requests = facts.older_requests,
+                .growths = growths_ahead(facts)};
   // Wherever this is restored, that schedule has been cut short.
   for (RememberedRequest& request : backup.requests) request.unfinished |= request.id == backup.running;
   return backup;

@@ -30,6 +30,7 @@ struct Backup {
   std::optional<BackupOrigin> origin;  // 0.5.0 wrote none.
   RequestId running;                   // A schedule whose later steps it lacks, or 0.
   RequestArchive older_requests;
+  std::vector<Growth> growths;  // Those that were still ahead.
 
   [[nodiscard]] const RememberedRequest* find_request(RequestId id) const {
     return find_remembered(requests, older_requests, id);

@@ -10,7 +10,8 @@
 namespace heliostat {
 namespace {
 
-constexpr char kBackupVersion = 3;
+constexpr char kBackupVersion = 4;
+constexpr char kVersionWithoutGrowths = 3;
 // Leaves every count that a restore takes over room to rise.
 constexpr std::uint64_t kHighestCount = std::uint64_t{1} << 52;
 
@@ -109,6 +110,8 @@ Result<> check_contents(const Backup& backup) {
 
 Result<Backup> decode_any_version(std::string_view bytes) {
   if (bytes.starts_with(kBackupVersion)) return decode<Backup>(bytes.substr(1));
+  if (bytes.starts_with(kVersionWithoutGrowths))
+    return decode<Backup>(std::string(bytes.substr(1)) + encode(std::vector<Growth>()));
   if (bytes.starts_with(version2::kVersion))
     return widened<Backup>(HELIO_TRY(decode<BackupVersion2>(bytes.substr(1))));
   return bad_input("this version does not know its format");

@@ -72,7 +72,7 @@ struct CommittedFacts {
   DrainSet emptied;                 // The drains that have had their EmptiedEntry.
   std::uint64_t revision = 0;       // Counts the entries that named one, and took effect.
   RequestArchive older_requests;
-  std::vector<Growth> growths;    // Of the last FabricEntry.
+  std::vector<Growth> growths;    // Of the last FabricEntry, and of restores since.
   std::vector<RequestId> unheld;  // The last schedules, pins and pauses that have had no HeldEntry.
   DrainSet cleared;               // By their last ClearedEntry.
   // What the last schedule asks for until it is held, if it brings back an earlier wiring and pauses

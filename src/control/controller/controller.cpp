@@ -447,7 +447,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     view.disk_stalled = raft_.disk_stalled();
     view.last_entry = raft_.last_entry();
     const Membership& members = raft_.latest_members();
-    view.origin = {members.log, members.voter_changes, members.resumed_at};
+    view.origin = {members.log, members.voter_changes, members.resumed_at, members.voters};
     view.voters_changing = !members.former.empty();
     view.settings = settings_;
     view.voters_wanted = site_.fabric.consensus.replicas;

@@ -118,6 +118,12 @@ struct CredentialEntry {
   CheckedAt checked_at;
 };
 
+// A larger size with which the cluster may be restarted.
+struct Growth {
+  std::uint64_t tors = 0;
+  std::string fabric_file;  // Only if it has matchings of its own.
+};
+
 // The drains and live settings of a backup.
 struct SavedOrders {
   DrainSet drains;
@@ -133,6 +139,7 @@ struct RestoreEntry {
   std::optional<SavedOrders> orders;
   RequestArchive requests;
   bool keyring_is_later = false;  // The backup was taken after every change of credentials in this log.
+  std::vector<Growth> growths;    // The backup's that this log lacks.
 
   void apply_to(Keyring& own, Token term) const {
     // Then none of its credentials can be one that `own` has revoked and left off its list.
@@ -151,12 +158,6 @@ struct DrainEntry {
 struct EmptiedEntry {
   Drain part;
   std::uint64_t orders_count = 0;  // It has no effect if the orders have changed since.
-};
-
-// A larger size with which the cluster may be restarted.
-struct Growth {
-  std::uint64_t tors = 0;
-  std::string fabric_file;  // Only if it has matchings of its own.
 };
 
 // The settings that change live. From here on they hold in place of those in any replica's fabric file.

@@ -18,15 +18,6 @@ std::uint64_t tors_of(const ApplyFabric& request) {
   return tors;
 }
 
-std::vector<Growth> growths_ahead(const Site& site, const CommittedFacts& facts) {
-  std::vector<Growth> ahead = facts.growths;
-  // Earlier formats have only the size, of only the last.
-  if (std::ranges::count(ahead, facts.tors_applied, &Growth::tors) == 0)
-    ahead.push_back({facts.tors_applied});
-  std::erase_if(ahead, [&](const Growth& growth) { return growth.tors <= site.fabric.tors; });
-  return ahead;
-}
-
 // How many pairs the drains leave with no static or rotor path after the growth.
 Result<std::uint64_t> pairs_stranded(const Site& site, const Growth& growth, const DrainSet& drains) {
   if (std::ranges::none_of(drains.parts, [&](const Drain& part) { return takes_paths(site.fabric, part); }))
@@ -41,6 +32,24 @@ Result<std::uint64_t> pairs_stranded(const Site& site, const Growth& growth, con
   Layout layout = site.layout;
   layout.tors = fabric.tors;
   return Site(std::move(fabric), layout).pairs_cut_off_by(drains, {});
+}
+
+// A host whose ToRs are all drained may be off, and a growth deals the ToRs out anew.
+Result<> check_drained_hosts(const Site& site, const Growth& growth, const DrainSet& drains) {
+  const auto is_drained = [&](TorId tor) { return drains.has({.tor = tor}); };
+  Layout larger = site.layout;
+  larger.tors = growth.tors;
+  for (const HostId host : site.layout.all_hosts()) {
+    if (std::ranges::all_of(site.layout.tors_of(host), is_drained) &&
+        !std::ranges::all_of(larger.tors_of(host), is_drained)) {
+      return bad_input(
+          "nothing was applied: {} is drained and may be off, but with {} ToRs it would serve ToRs {} to {}. "
+          "Start it "
+          "and undrain first",
+          node_of(host).name(), growth.tors, larger.first_tor(host), larger.end_tor(host).value - 1);
+    }
+  }
+  return {};
 }
 
 Result<> add_growth(const Site& site, const DrainSet& drains, Growth growth, std::vector<Growth>& ahead) {
@@ -62,9 +71,18 @@ Result<> add_growth(const Site& site, const DrainSet& drains, Growth growth, std
 
 }  // namespace
 
+std::vector<Growth> growths_ahead(const CommittedFacts& facts) {
+  std::vector<Growth> ahead = facts.growths;
+  // Earlier formats have only the size, of only the last.
+  if (std::ranges::count(ahead, facts.tors_applied, &Growth::tors) == 0)
+    ahead.push_back({facts.tors_applied});
+  std::erase_if(ahead, [&](const Growth& growth) { return growth.tors <= facts.shape.tors; });
+  return ahead;
+}
+
 Result<FabricEntry> fabric_entry(const Site& site, const CommittedState& state, RequestId id,
                                  const ApplyFabric& request) {
-  FabricEntry entry{.request = id, .tors = tors_of(request), .growths = growths_ahead(site, state.facts())};
+  FabricEntry entry{.request = id, .tors = tors_of(request), .growths = growths_ahead(state.facts())};
   if (entry.tors < state.fabric().tors)
     return bad_input("it has {} ToRs, and the cluster {}. A cluster cannot shrink, but ToRs can be drained",
                      entry.tors, state.fabric().tors);
@@ -87,14 +105,37 @@ Result<FabricEntry> fabric_entry(const Site& site, const CommittedState& state, 
         fmt::join(fixed, ", "));
   }
   HELIO_TRY(with_settings(state.fabric(), entry.settings));
-  if (grows)
-    HELIO_TRY(add_growth(site, state.facts().drains, {entry.tors, request.fabric_file}, entry.growths));
+  if (!grows) return entry;
+  const Growth growth{entry.tors, request.fabric_file};
+  HELIO_TRY(add_growth(site, state.facts().drains, growth, entry.growths));
+  HELIO_TRY(check_drained_hosts(site, growth, state.facts().drains));
   return entry;
+}
+
+RestoredGrowths restore_growths(const Site& site, const CommittedFacts& facts, const DrainSet& drains,
+                                const std::vector<Growth>& saved) {
+  RestoredGrowths restored;
+  std::vector<Growth> ahead = growths_ahead(facts);
+  for (const Growth& growth : saved) {
+    if (growth.tors <= site.fabric.tors || std::ranges::count(ahead, growth.tors, &Growth::tors) > 0)
+      continue;
+    if (add_growth(site, drains, growth, ahead)) {
+      restored.added.push_back(growth);
+    } else {
+      restored.left_out.push_back(growth.tors);
+    }
+  }
+  return restored;
 }
 
 OperatorReply fabric_outcome(const CommittedState& state, const ApplyFabric& request) {
   const std::uint64_t tors = tors_of(request);
   if (tors > state.fabric().tors) {
+    if (std::ranges::count(growths_ahead(state.facts()), tors, &Growth::tors) == 0) {
+      return {.outcome = Outcome::kReplaced,
+              .text = fmt::format(
+                  "the log is no longer ready for {} ToRs. Apply the file under a new request id", tors)};
+    }
     return {.text = fmt::format("to have {} ToRs, stop the whole cluster, make this file the "
                                 "fabric.toml of every machine, and start it again",
                                 tors)};
@@ -111,7 +152,7 @@ bool takes_paths(const Fabric& fabric, const Drain& part) {
 Result<> check_growths_allow(const Site& site, const CommittedFacts& facts, const DrainSet& drains,
                              const Drain& added) {
   if (!takes_paths(site.fabric, added)) return {};
-  for (const Growth& growth : growths_ahead(site, facts)) {
+  for (const Growth& growth : growths_ahead(facts)) {
     const std::uint64_t pairs = HELIO_TRY(pairs_stranded(site, growth, drains));
     if (pairs == 0) continue;
     return bad_input(
@@ -124,9 +165,8 @@ Result<> check_growths_allow(const Site& site, const CommittedFacts& facts, cons
 bool weighs_growth(const Site& site, const CommittedFacts& facts, const OperatorRequest& request) {
   if (const auto* apply = std::get_if<ApplyFabric>(&request.body))
     return tors_of(*apply) > site.fabric.tors && !facts.drains.empty();
-  const bool may_drain =
-      std::holds_alternative<SetDrained>(request.body) || std::holds_alternative<Restore>(request.body);
-  return may_drain && !growths_ahead(site, facts).empty();
+  if (std::holds_alternative<Restore>(request.body)) return true;  // It may bring growths and drains.
+  return std::holds_alternative<SetDrained>(request.body) && !growths_ahead(facts).empty();
 }
 
 }  // namespace heliostat

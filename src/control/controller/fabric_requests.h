@@ -12,6 +12,17 @@ Result<FabricEntry> fabric_entry(const Site& site, const CommittedState& state, 
 // The answer to one that has committed.
 OperatorReply fabric_outcome(const CommittedState& state, const ApplyFabric& request);
 
+// The sizes that the log is ready for, beyond the present one.
+std::vector<Growth> growths_ahead(const CommittedFacts& facts);
+
+// Of a backup's growths that the log lacks. `drains` are those after the restore.
+struct RestoredGrowths {
+  std::vector<Growth> added;
+  std::vector<std::uint64_t> left_out;  // Sizes that the drains do not fit, or that are too many.
+};
+RestoredGrowths restore_growths(const Site& site, const CommittedFacts& facts, const DrainSet& drains,
+                                const std::vector<Growth>& saved);
+
 // Whether draining the part can leave a pair without a static or rotor path.
 bool takes_paths(const Fabric& fabric, const Drain& part);
 // `drains` are all that there would be, with `added`.

@@ -255,6 +255,14 @@ Result<RestorePlan> plan_restore(const Site& site, const CommittedState& state, 
     plan.notes.emplace_back("later changes of drains stay, and no circuit is restored on a drained part");
   if (!same_settings(orders.settings, backup.orders.settings))
     plan.notes.emplace_back("the settings that were applied later stay");
+  RestoredGrowths growths = restore_growths(site, state.facts(), orders.drains, backup.growths);
+  plan.entry.growths = std::move(growths.added);
+  for (const std::uint64_t tors : growths.left_out) {
+    plan.notes.push_back(
+        fmt::format("the log is NOT ready for {} ToRs, as the backup's was: `heliostat fabric apply` under a "
+                    "new request id says why",
+                    tors));
+  }
   if (backup.running != RequestId()) plan.notes.emplace_back(kLacksSteps);
   return plan;
 }

@@ -75,7 +75,12 @@ Result<T> decode_versioned(std::string_view bytes, const IdLimits& limits) {
 std::string encode_entry(const Entry& entry) { return encode_versioned(entry); }
 
 Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits) {
-  return decode_versioned<Entry, version2::Entry, version1::Entry>(bytes, limits);
+  Result<Entry> entry = decode_versioned<Entry, version2::Entry, version1::Entry>(bytes, limits);
+  if (entry || !bytes.starts_with(kVersion)) return entry;
+  // The first restores of this version end before their growths.
+  Result<Entry> whole = decode_body<Entry>(std::string(bytes) + encode(std::vector<Growth>()), limits);
+  const auto* restore = whole ? std::get_if<RestoreEntry>(&*whole) : nullptr;
+  return restore != nullptr && restore->growths.empty() ? whole : entry;
 }
 
 bool is_notice_entry(std::string_view bytes) {

@@ -124,19 +124,19 @@ std::vector<Origin> remembered_origins(const Site& site, const Survey& survey) {
   return origins;
 }
 
-// The silent controllers that may be voters, if a switch has obeyed later voters than `best` names. A cluster
-// file cannot rule any out, as only some copies of it are told of a change.
+// The silent ones among the last voters that a switch has obeyed, if those are later than the ones that
+// `best` names. A cluster file cannot rule any out, as only some copies of it are told of a change.
 ReplicaSet unknown_voters(const Site& site, std::span<const NodeId> replicas, const ControllerStatus& best,
                           const Survey& survey) {
-  const auto is_later = [&](const Origin& obeyed) {
-    const std::uint64_t known = obeyed.log == best.origin.log ? best.origin.voter_changes : 0;
-    return !best.origin.has_replaced(obeyed) && obeyed.voter_changes > known;
-  };
-  ReplicaSet silent;
-  if (best.leading || std::ranges::none_of(remembered_origins(site, survey), is_later)) return silent;
-  for (const NodeId replica : replicas) {
-    if (survey.answer<OperatorReply>(replica) == nullptr) silent.add(ReplicaId(replica.index));
-  }
+  const std::vector<Origin> origins = remembered_origins(site, survey);
+  if (best.leading || origins.empty()) return {};
+  const Origin last = std::ranges::max(
+      origins, {}, [](const Origin& each) { return std::pair(each.resumed_at, each.voter_changes); });
+  const std::uint64_t known = last.log == best.origin.log ? best.origin.voter_changes : 0;
+  if (best.origin.has_replaced(last) || last.voter_changes <= known) return {};
+  ReplicaSet silent = last.voters.empty() ? ReplicaSet::first(replicas.size()) : last.voters;
+  for (const OperatorReply* reply : statuses_of(replicas, survey))
+    silent = silent - ReplicaSet::of(reply->status->replica);
   return silent;
 }
 
@@ -238,7 +238,7 @@ std::string with_warnings(const std::string& refusal, const Site& site, std::spa
   const ReplicaSet doubtful = unknown_voters(site, replicas, with_best_log(replies), survey);
   if (doubtful.empty()) return refusal;
   return fmt::format(
-      "the voters have changed, and {}. First start any that was a voter. The replicas that run say: {}",
+      "the voters have changed, and {}. Start it first, if you can. The replicas that run say: {}",
       may_hold_the_log(doubtful), refusal);
 }
 
