@@ -1,19 +1,40 @@
 #include "cli/cluster_option.h"
 #include "control/consensus/clone.h"
 #include "control/controller/keyring_keeper.h"
+#include "deploy/clone_places.h"
 #include "deploy/new_mark.h"
 #include "deploy/node_pool.h"
 #include "deploy/placement.h"
 #include "deploy/shares.h"
 #include "drivers/gnmi/devices_file.h"
 #include "drivers/tors_file.h"
+#include "runtime/clients/member_key.h"
+#include "runtime/clients/operator_client.h"
+#include "runtime/cluster/credentials.h"
 #include "runtime/data_folder.h"
+#include "runtime/net/tls.h"
 #include "runtime/runtime.h"
 
 namespace heliostat {
 namespace {
 
 namespace fs = std::filesystem;
+
+// A lock on the data shows only the replicas that run on this very copy.
+Result<> check_stopped(const Cluster& old) {
+  Survey survey;
+  for (const NodeId id : replicas_of(old)) survey.ask(id, RecordRequest{.events = false});
+  HELIO_TRY(conduct(with_member_key(old).value_or(old), survey));
+  for (const NodeId id : replicas_of(old)) {
+    // A process with other credentials may be an earlier clone's.
+    const bool refuses = survey.was_turned_away_by(id) && survey.why_silent(id) != kOtherAuthority;
+    if (survey.answer<Record>(id) != nullptr || refuses) {
+      return failed("{} is running on {}. Stop the cluster before cloning it", id.name(),
+                    old.find(id)->address.host);
+    }
+  }
+  return {};
+}
 
 class ClusterClone : public Command {
  public:
@@ -23,14 +44,18 @@ class ClusterClone : public Command {
             {{"FOLDER", &folder_, "The new cluster's folder", true},
              {"--replicas", &replicas_, "How many replicas it has", true, {}, {{1, kMaxReplicas}}},
              cluster_.option(),
-             {"--data", &data_, "The old cluster's `cluster serve --data`, if it had one"}},
+             {"--data", &data_,
+              "The folder that has each voter's data/controller-N; by default the old cluster's"}},
             {"heliostat cluster clone larger --replicas 3"}};
   }
 
   Result<> run() override {
     const Cluster old = HELIO_TRY(cluster_.load());
     const auto replicas = static_cast<std::size_t>(replicas_);
-    const auto disks = HELIO_TRY(read_disks(old));
+    HELIO_TRY(check_stopped(old));
+    const auto disks =
+        HELIO_TRY(disks_in_use(HELIO_TRY(read_disks(old)), HELIO_TRY(cluster_id(old.credentials()))));
+    const Membership members = HELIO_TRY(members_to_clone(disks, old.site->fabric.consensus.replicas));
     DiskImage disk = HELIO_TRY(
         clone_log(disks, old.site->fabric.consensus.replicas, replicas, LogId(fresh_incarnation().value)));
     disk[kInheritedLogFile] = "";
@@ -40,7 +65,7 @@ class ClusterClone : public Command {
 
     Fabric fabric = old.site->fabric;
     fabric.consensus.replicas = replicas;
-    const Roster roster = HELIO_TRY(with_replicas(old, replicas));
+    const Roster roster = HELIO_TRY(with_replicas(with_voters_first(old, members), replicas));
     // The cluster file comes last, so that a clone which was cut short cannot start without its state.
     HELIO_TRY(make_private_folder(folder_));
     for (const ReplicaId id : ReplicaSet::first(replicas).ids()) HELIO_TRY(write_disk(id, disk));
@@ -54,6 +79,10 @@ class ClusterClone : public Command {
         "{} is a new cluster of {} replica{}, with the old one's state and new credentials.\n"
         "Start it as you did the old one, and use it from now on.\n",
         clone.folder.string(), replicas, replicas == 1 ? "" : "s");
+    for (const NodeId id : first_replicas(std::min(replicas, old.count(Role::kController)))) {
+      if (const std::string& host = clone.find(id)->address.host; host != old.find(id)->address.host)
+        fmt::print("Note: {} is now on {}.\n", id.name(), host);
+    }
     return {};
   }
 

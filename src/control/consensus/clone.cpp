@@ -32,10 +32,7 @@ DiskImage with_members(Recovered state, const Membership& members) {
           {kSnapshotFile, write_frame(state.term, state.snapshot)}};
 }
 
-}  // namespace
-
-Result<DiskImage> clone_log(const std::map<ReplicaId, DiskImage>& disks, std::size_t founders,
-                            std::size_t replicas, LogId id) {
+Result<Recovered> best_of_all_voters(const std::map<ReplicaId, DiskImage>& disks, std::size_t founders) {
   std::map<ReplicaId, Recovered> states;
   for (const auto& [replica, disk] : disks)
     states.emplace(replica, HELIO_TRY(recover(disk, {.voters = ReplicaSet::first(founders)})));
@@ -76,10 +73,47 @@ Result<DiskImage> clone_log(const std::map<ReplicaId, DiskImage>& disks, std::si
   // A generation that came to nothing would keep the clone from electing anyone.
   const Token last = best->log.last().term;
   best->term = generation_of(term) == generation_of(last) ? term : last;
-  return with_members(std::move(*best), {.voters = ReplicaSet::first(replicas),
-                                         .fewest = static_cast<std::uint8_t>(replicas),
-                                         .upgraded_after = LogPosition(),
-                                         .log = id});
+  return std::move(*best);
+}
+
+}  // namespace
+
+Result<std::map<ReplicaId, DiskImage>> disks_in_use(std::map<ReplicaId, DiskImage> disks, ClusterId cluster) {
+  ReplicaSet unused;
+  for (const auto& [replica, disk] : disks) {
+    const Recovered state = HELIO_TRY(recover(disk, {.voters = ReplicaSet::of(replica)}));
+    if (std::ranges::any_of(state.clusters, [&](ClusterId named) { return named != cluster; })) {
+      return failed(
+          "the data of replica {} was written by a cluster with other credentials, such as one that this was "
+          "cloned "
+          "from. Gather this cluster's data; or if you have replaced its credentials, run `heliostat replica "
+          "adopt` first",
+          replica);
+    }
+    // Logs of 0.4.0 and earlier name no cluster either, but nor do they say where that format ended.
+    if (state.clusters.empty() && state.log.members().upgraded_after) unused.add(replica);
+  }
+  for (const ReplicaId id : unused.ids()) disks.erase(id);
+  if (unused.empty() || !disks.empty()) return disks;
+  return failed(
+      "this data is as `cluster clone` wrote it, and lacks all that the cluster has done since. Gather every "
+      "voter's "
+      "data/controller-N from its machine, and name that folder with --data. If this cluster has never run, "
+      "clone "
+      "the one that it came from");
+}
+
+Result<Membership> members_to_clone(const std::map<ReplicaId, DiskImage>& disks, std::size_t founders) {
+  return HELIO_TRY(best_of_all_voters(disks, founders)).log.members();
+}
+
+Result<DiskImage> clone_log(const std::map<ReplicaId, DiskImage>& disks, std::size_t founders,
+                            std::size_t replicas, LogId id) {
+  return with_members(HELIO_TRY(best_of_all_voters(disks, founders)),
+                      {.voters = ReplicaSet::first(replicas),
+                       .fewest = static_cast<std::uint8_t>(replicas),
+                       .upgraded_after = LogPosition(),
+                       .log = id});
 }
 
 Result<DiskImage> adopt_log(const DiskImage& disk, std::size_t founders, ClusterId cluster) {

@@ -9,6 +9,13 @@
 
 namespace heliostat {
 
+// Leaves out the disks that a clone began with, and that no replica has run on: the replicas run on copies.
+// Fails if those are all, or if one is of another cluster.
+Result<std::map<ReplicaId, DiskImage>> disks_in_use(std::map<ReplicaId, DiskImage> disks, ClusterId cluster);
+
+// Those of the log that clone_log() would take.
+Result<Membership> members_to_clone(const std::map<ReplicaId, DiskImage>& disks, std::size_t founders);
+
 // The data folder for each of the new cluster's first `replicas` controllers. It has the best log among
 // `disks`, in which the new voters take the place of every earlier membership, so no prefix of it lets the
 // old voters act alone. It is a log of its own, `id`, and names no cluster until it is first run. `founders`

@@ -1,0 +1,159 @@
+"""Forced resumes, restores and clones, where each machine has its own files and not all of them agree."""
+
+import shutil
+import tomllib
+
+from live_support import SMALL_FABRIC
+
+LARGER = SMALL_FABRIC.replace("tors = 16", "tors = 24")
+
+
+def write_larger(machines):
+    text = (machines.folder / "fabric.toml").read_text().replace("tors = 16", "tors = 24")
+    (machines.root / "larger.toml").write_text(text)
+
+
+def restart_larger(machines, *hosts):
+    machines.stop()
+    shutil.copy(machines.root / "larger.toml", machines.folder / "fabric.toml")
+    machines.heliostat("cluster", "split")
+    machines.copy_shares(*hosts)
+    machines.start()
+
+
+def started(machines):
+    machines.start()
+    machines.heliostat("cluster", "wait")
+    machines.heliostat("schedule", "pin", 6, 0, 1)
+
+
+def replace_2_by_3(machines):
+    machines.start_spare(3)
+    machines.heliostat("replica", "add", 3)
+    machines.heliostat("replica", "remove", 2)
+    machines.heliostat("schedule", "pin", 7, 2, 3)
+    machines.stop()
+    shutil.copy(machines.folder / "cluster.toml", machines.share(machines.host_of("controller:2")))
+
+
+def gather(machines, *replicas):
+    for replica in replicas:
+        shutil.copytree(machines.log_of(replica), machines.root / "gathered/data" / f"controller-{replica}")
+
+
+def test_no_resume_is_forced_beside_replicas_of_another_size(machines):
+    started(machines)
+    write_larger(machines)
+    machines.heliostat("fabric", "apply", "larger.toml")
+    missed = machines.host_of("controller:0")
+    restart_larger(machines, *set(machines.hosts) - {missed})
+    status = machines.status_when(lambda status: "is running" in status["refusal"], missed)
+    assert "another number of ToRs" in status["refusal"] and "force-resume" not in status["refusal"]
+    refused = machines.heliostat("replica", "force-resume", 1, 2, "--cluster", machines.share(missed), status=1)
+    assert "is running" in refused.stderr
+
+
+def force_without_3(machines):
+    """Returns the refusal, on a machine that was never told of replica 3."""
+    late, first = machines.host_of("controller:3"), machines.host_of("controller:0")
+    machines.start(*set(machines.hosts) - {late})
+    machines.status_when(lambda status: "force-resume" in status["refusal"], first)
+    refusal = machines.heliostat("replica", "force-resume", 2, "--cluster", machines.share(first), status=1).stderr
+    return refusal, machines.status_when(lambda status: True, first)
+
+
+def expect_the_log_of_3(machines):
+    machines.start(machines.host_of("controller:3"))
+    machines.status_when(lambda status: "the log is missing" in status["refusal"])
+    machines.heliostat("replica", "force-resume")
+    machines.status_when(lambda status: status["pins"] == 2)
+
+
+def test_a_voter_that_only_the_switches_know_of_is_not_given_up_unnamed(machines):
+    started(machines)
+    replace_2_by_3(machines)
+    for replica in (0, 1):
+        shutil.rmtree(machines.log_of(replica))
+    refusal, status = force_without_3(machines)
+    assert "replicas 3, 4" in refusal and "replicas 2, 3, 4" in status["refusal"]
+    expect_the_log_of_3(machines)
+
+
+def test_nor_is_one_on_a_silent_machine_when_all_others_have_lost_everything(machines):
+    started(machines)
+    replace_2_by_3(machines)
+    for host in set(machines.hosts) - {machines.host_of("controller:3")}:
+        shutil.rmtree(machines.data(host))
+    assert "add 3 to the command" in force_without_3(machines)[0]
+    expect_the_log_of_3(machines)
+
+
+def test_a_removed_replica_that_outlives_the_voters_disks_gives_advice_that_works(rig):
+    rig.healthy()
+    rig.heliostat("schedule", "pin", 6, 0, 1)
+    rig.start("controller:3")
+    rig.heliostat("replica", "add", 3)
+    rig.heliostat("replica", "remove", 2)
+    voters = [f"controller:{number}" for number in (0, 1, 3)]
+    rig.cut_power(*voters)
+    for name in voters:
+        shutil.rmtree(rig.folder / "data" / name.replace(":", "-"))
+        rig.start(name)
+    status = rig.status_when(lambda status: "`heliostat replica force-resume`" in status["refusal"])
+    assert "name them all" not in status["refusal"]
+    rig.heliostat("replica", "force-resume")
+    rig.status_when(lambda status: status["pins"] == 1)
+
+
+def test_a_restore_brings_back_a_growth(machines):
+    started(machines)
+    write_larger(machines)
+    machines.heliostat("backup", "before")
+    machines.heliostat("fabric", "apply", "larger.toml", "--request-id", 77)
+    machines.heliostat("backup", "after")
+    machines.stop()
+    for host in machines.hosts:
+        shutil.rmtree(machines.data(host))
+    machines.start()
+    machines.status_when(lambda status: "the log is missing" in status["refusal"])
+    machines.heliostat("replica", "force-resume")
+    machines.serving()
+    machines.heliostat("restore", "after")
+    machines.heliostat("restore", "before", "--undo-later")
+    machines.heliostat("fabric", "apply", "larger.toml", "--request-id", 77)
+    restart_larger(machines)
+    assert machines.serving()["tors"] == 24
+
+
+def test_a_growth_gives_no_undrained_tor_to_a_drained_host(rig, tmp_path):
+    (tmp_path / "larger.toml").write_text(LARGER)
+    for tor in range(4, 8):
+        rig.heliostat("drain", "--tor", tor)
+    assert "tor:1 is drained" in rig.heliostat("fabric", "apply", "larger.toml", status=2).stderr
+
+
+def test_a_clone_takes_only_the_data_of_its_own_stopped_cluster(machines):
+    def refusal(*options):
+        return machines.heliostat("cluster", "clone", "no", "--replicas", 3, *options, status=1).stderr
+
+    started(machines)
+    machines.stop()
+    gather(machines, 0, 1, 2)
+    machines.start()
+    machines.serving()
+    assert "Stop the cluster" in refusal("--data", "gathered")
+    machines.stop()
+    machines.heliostat("cluster", "clone", "first", "--replicas", 3, "--data", "gathered")
+    assert "as `cluster clone` wrote it" in refusal("--cluster", "first")
+    assert "other credentials" in refusal("--cluster", "first", "--data", "gathered")
+
+
+def test_a_clone_keeps_its_voters_off_the_machine_of_a_removed_replica(machines):
+    started(machines)
+    replace_2_by_3(machines)
+    gather(machines, 0, 1, 3)
+    done = machines.heliostat("cluster", "clone", "new", "--replicas", 3, "--data", "gathered")
+    nodes = tomllib.loads((machines.root / "new/cluster.toml").read_text())["nodes"]
+    hosts = [node["host"] for node in nodes if node["name"].startswith("controller") and not node.get("spare")]
+    assert hosts == [machines.host_of(f"controller:{replica}") for replica in (0, 1, 3)]
+    assert f"controller:2 is now on {hosts[2]}" in done.stdout
