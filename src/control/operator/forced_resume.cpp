@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "control/consensus/ballot.h"
 #include "protocol/generation.h"
 
 namespace heliostat {
@@ -141,8 +140,9 @@ ReplicaSet unknown_voters(const Site& site, std::span<const NodeId> replicas, co
 }
 
 std::string may_hold_the_log(ReplicaSet silent) {
-  return fmt::format("the log may be with {}, which {} not answer", name_replicas(silent),
-                     silent.size() == 1 ? "does" : "do");
+  auto ids = silent.ids();
+  return fmt::format("the log may be with a controller that does not answer: {}",
+                     fmt::join(ids.begin(), ids.end(), ", "));
 }
 
 Result<> check_no_unknown_voter(const Site& site, std::span<const NodeId> replicas,
