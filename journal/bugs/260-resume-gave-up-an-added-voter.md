@@ -7,13 +7,14 @@
 
 **Cause.** The command took the voters from the local file, and empty replicas know only the founders.
 
-**Fix.** It reads the switches' count of changes of voters. If one is above that of the best log, any silent controller may be a voter, and must be started or named.
+**Fix.** The switches now keep the voters beside their count of changes. If that is above the count of the best log, each of those voters must answer or be named.
 `status` says so first. If no replica has a log and half of the switches remember none, the same goes for a spare whose machine is silent too.
 
-**Not taken.** Asking for every spare after every total loss, though most were never started. Keeping the voters on the switches, which changes their file, and would only shorten the list.
+**Not taken.** Asking for every spare after every total loss, though most were never started. Going by the count alone was tried first: it asked for spares that had never run, and broke
+the recovery in the scripts of bug 4. It remains for a switch whose file is from before this fix.
 
 **What remains.** Where no disk that answers knows of a change of voters, nothing tells an old log from the last, or a voter that is down on a running machine from a spare.
 
-**Cost.** After a change of voters and the loss of their disks, spares that never ran must be named too. The refusal lists them.
+**Cost.** Two bytes in each command to a switch, and in its file `generation`, whose earlier form is still read.
 
 **Test.** `test_a_voter_that_only_the_switches_know_of_...` and the next, in `tests/e2e/test_recovery_on_machines.py`.

@@ -53,8 +53,9 @@ class ClusterClone : public Command {
     const Cluster old = HELIO_TRY(cluster_.load());
     const auto replicas = static_cast<std::size_t>(replicas_);
     HELIO_TRY(check_stopped(old));
-    const auto disks =
-        HELIO_TRY(disks_in_use(HELIO_TRY(read_disks(old)), HELIO_TRY(cluster_id(old.credentials()))));
+    const ClusterId old_id = HELIO_TRY(cluster_id(old.credentials()));
+    auto found = HELIO_TRY(read_disks(old));
+    const auto disks = HELIO_TRY(disks_in_use(std::move(found), old_id));
     const Membership members = HELIO_TRY(members_to_clone(disks, old.site->fabric.consensus.replicas));
     DiskImage disk = HELIO_TRY(
         clone_log(disks, old.site->fabric.consensus.replicas, replicas, LogId(fresh_incarnation().value)));

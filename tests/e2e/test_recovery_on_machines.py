@@ -75,7 +75,7 @@ def test_a_voter_that_only_the_switches_know_of_is_not_given_up_unnamed(machines
     for replica in (0, 1):
         shutil.rmtree(machines.log_of(replica))
     refusal, status = force_without_3(machines)
-    assert "answer: 3, 4" in refusal and "answer: 2, 3, 4" in status["refusal"]
+    assert "add 3 to the command" in refusal and "does not answer: 3." in status["refusal"]
     expect_the_log_of_3(machines)
 
 
