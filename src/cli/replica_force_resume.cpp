@@ -20,21 +20,30 @@ void warn_of_their_return(const Cluster& cluster, const std::vector<ReplicaId>& 
   }
 }
 
-// The processes that the cluster file starts on the machine of a spare controller.
-std::vector<NodeId> neighbours_of(const Cluster& cluster, NodeId spare) {
-  return cluster.working_nodes(cluster.find(spare)->address.host);
+// A machine that serves its share would have started a spare that had been made a voter there.
+Result<bool> shows_life(const Cluster& cluster, NodeId spare, const Survey& first) {
+  const std::vector<NodeId> others = cluster.working_nodes(cluster.find(spare)->address.host);
+  if (others.empty()) return first.why_silent(spare).contains(std::strerror(ECONNREFUSED));
+  const auto answered = [&](NodeId id) {
+    return first.answer<OperatorReply>(id) != nullptr || first.answer<Record>(id) != nullptr;
+  };
+  if (std::ranges::any_of(others, answered)) return true;
+  Survey second;
+  for (const NodeId id : others) second.ask(id, RecordRequest{.events = false});
+  HELIO_TRY(conduct(cluster, second));
+  return second.silent().size() < others.size();
 }
 
-// A machine that serves its share would have started a spare that had been made a voter there.
-ReplicaSet spares_unseen(const Cluster& cluster, const Survey& survey) {
-  const std::vector<NodeId> silent = survey.silent();
-  const auto is_silent = [&](NodeId node) { return std::ranges::binary_search(silent, node); };
+// They matter only if no replica has a log.
+Result<ReplicaSet> spares_unseen(const Cluster& cluster, const Survey& survey) {
+  const auto has_log = [&](NodeId id) {
+    const auto* reply = survey.answer<OperatorReply>(id);
+    return reply != nullptr && reply->status && reply->status->last_entry.index > 0;
+  };
   ReplicaSet unseen;
-  for (const NodeId id : replicas_of(cluster)) {
-    if (!cluster.find(id)->spare || !is_silent(id)) continue;
-    const std::vector<NodeId> others = neighbours_of(cluster, id);
-    const bool machine_is_up = survey.why_silent(id).contains(std::strerror(ECONNREFUSED));
-    if (others.empty() ? !machine_is_up : std::ranges::all_of(others, is_silent))
+  if (std::ranges::any_of(replicas_of(cluster), has_log)) return unseen;
+  for (const NodeId id : survey.silent()) {
+    if (cluster.find(id)->spare && !HELIO_TRY(shows_life(cluster, id, survey)))
       unseen.add(ReplicaId(id.index));
   }
   return unseen;
@@ -45,13 +54,10 @@ Result<OperatorReply> try_to_resume(const Cluster& folder, const std::vector<Rep
   const std::vector<NodeId> replicas = replicas_of(cluster);
   Survey everyone;
   ask_before_resume(*cluster.site, replicas, everyone);
-  for (const NodeId id : replicas) {
-    if (!cluster.find(id)->spare) continue;
-    for (const NodeId node : neighbours_of(cluster, id)) everyone.ask(node, RecordRequest{.events = false});
-  }
   HELIO_TRY(conduct(cluster, everyone));
-  const Result<PlannedResume> plan = plan_resume(*cluster.site, replicas, cluster.started_controllers(), gone,
-                                                 everyone, spares_unseen(cluster, everyone));
+  const ReplicaSet unseen = HELIO_TRY(spares_unseen(cluster, everyone));
+  const Result<PlannedResume> plan =
+      plan_resume(*cluster.site, replicas, cluster.started_controllers(), gone, everyone, unseen);
   if (!plan) return OperatorReply{.outcome = Outcome::kRefused, .text = plan.error().message};
 
   Survey order;
