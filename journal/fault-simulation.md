@@ -194,3 +194,6 @@ through four terms, so its timeout had grown. The refusal is safe, and passes by
 
 **Seed 149,397** went beyond the promise. One of three voters had a damaged disk and had stored the whole log again, but its leader fell before it could count again, so the disk kept its mark. A second voter then lost its disk.
 The cluster rightly asked for `force-resume`, and had lost nothing. The faults now count a replica as without its data until that mark is gone, as the manual does. With only that changed, the seed passes.
+
+**Seed 1,625**, on `28b86e55`, ended before its last schedule was done, and was the operator's luck. Of seven replicas one led and four were off. The trial's operator sends seven tries in ten to the last leader that it heard of, and the rest at random,
+and in a whole second none reached the leader. The last schedule now goes to every replica, within the same deadline. The requests under faults are sent as before.
