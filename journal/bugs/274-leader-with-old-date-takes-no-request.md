@@ -6,10 +6,12 @@
 
 **Cause.** Certificates are valid from a year before they were made, and each process checked that by its own date. So the leader turned away every new client. A date 20 years ahead did the same.
 
-**Fix.** Processes and commands check the authority's signature and the keyring, and no dates. So does the check of a signed revocation, which a wrong date would have made a process ignore.
+**Fix.** Processes and commands check the authority's signature and the keyring, and no longer when a certificate begins. So does the check of a signed revocation, which a wrong date would have made a process ignore.
+
+The first fix ignored the end date too. That gave up the promise that certificates last 20 years, and was undone. A machine whose date is 20 years ahead cannot tell that from real expiry, so it still refuses new connections.
 
 Handing over would leave the machine unable to join again, and would not help if one time server misled them all. Wider dates would not help the clusters that exist.
 
-**Cost.** Within the cluster a certificate no longer ends after 20 years; only a revocation ends it. HTTPS clients still check dates, and a device's certificates are checked as before.
+**Cost.** None. HTTPS clients still check dates, and a device's certificates are checked as before.
 
-**Test.** `test_replicas_serve_whatever_their_date` in `tests/e2e/test_set_date.py`.
+**Test.** `test_replicas_serve_though_their_date_is_far_off` and `test_an_expired_certificate_is_refused` in `tests/e2e/test_set_date.py`.

@@ -55,11 +55,18 @@ def test_the_history_the_log_and_the_live_figures_follow_the_date(rig, monkeypat
     assert days_ahead_of_now(datetime.fromisoformat(lines[0].split()[0]).timestamp()) == 0
 
 
-@pytest.mark.parametrize("days_ahead", [-400, 21 * 365])
-def test_replicas_serve_whatever_their_date(rig, monkeypatch, days_ahead):
+@pytest.mark.parametrize("days_ahead", [-400, -30 * 365, 19 * 365])
+def test_replicas_serve_though_their_date_is_far_off(rig, monkeypatch, days_ahead):
     restart_with_date(rig, monkeypatch, 0)
     set_date(rig, days_ahead)
     await_date(rig, days_ahead)
     rig.heliostat("schedule", "pause")
     restart_with_date(rig, monkeypatch, days_ahead)
     rig.heliostat("schedule", "resume")
+
+
+def test_an_expired_certificate_is_refused(rig, monkeypatch):
+    restart_with_date(rig, monkeypatch, 0)
+    set_date(rig, 21 * 365)
+    await_date(rig, 21 * 365)
+    assert "expired" in rig.heliostat("schedule", "pause", status=1).stderr

@@ -40,7 +40,8 @@ Time Operator::tick(Time now, Outbox& out) {
     start(draw_request(), std::min(stop_at_, now + random_.between(5ms, 200ms)));
   if (request_ && give_up_at_ == kNever) {
     // The last schedule must not depend on luck to find the leader.
-    for (const ReplicaId id : ReplicaSet::first(staffing_.controllers).ids()) out.send(node_of(id), *request_);
+    for (const ReplicaId id : ReplicaSet::first(staffing_.controllers).ids())
+      out.send(node_of(id), *request_);
   } else if (request_) {
     const ReplicaId any(random_.below(staffing_.controllers));
     out.send(node_of(leader_ && random_.chance(0.7) ? *leader_ : any), *request_);

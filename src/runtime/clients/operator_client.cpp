@@ -106,6 +106,10 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
       return runtime->transport().trouble(replica) == kRevoked;
     };
     if (std::ranges::any_of(replicas_of(cluster), turned_away)) reply.text = kRevoked;
+    for (const NodeId replica : replicas_of(cluster)) {
+      if (runtime->transport().trouble(replica) == kExpired)
+        reply.text += fmt::format(" ({}: {})", replica.name(), kExpired);
+    }
     if (const OtherVersion other = find_other_version(cluster, runtime->transport(), replicas_of(cluster));
         !other.nodes.empty())
       reply.text += ". Of the replicas, " + other_version_advice(other.nodes.size(), other.release);

@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Only HTTPS clients check these. Valid from well before now, for one whose date is wrong.
+// Valid from well before now, for an HTTPS client whose date is wrong.
 struct Days {
   int from = -365;
   int until = 20 * 365;

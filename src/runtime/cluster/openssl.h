@@ -27,10 +27,14 @@ inline std::string take_openssl_error() {
   return reason != nullptr ? reason : "unknown error";
 }
 
-// Whether the authority has signed the certificate. Its dates do not count, or a machine whose date is wrong
-// would turn everyone away. Only a revocation ends a credential.
-inline bool verify_at_any_date(X509_STORE_CTX* chain) {
-  X509_STORE_CTX_set_flags(chain, X509_V_FLAG_NO_CHECK_TIME);
+// Whether the authority has signed the certificate. One that is not valid yet shows only that this machine's
+// date is behind, so it passes. One that has expired does not.
+inline bool verify_unless_expired(X509_STORE_CTX* chain) {
+  X509_STORE_CTX_set_verify_cb(chain, [](int passed, X509_STORE_CTX* checked) {
+    if (passed != 0 || X509_STORE_CTX_get_error(checked) != X509_V_ERR_CERT_NOT_YET_VALID) return passed;
+    X509_STORE_CTX_set_error(checked, X509_V_OK);
+    return 1;
+  });
   return X509_verify_cert(chain) == 1;
 }
 

@@ -23,7 +23,7 @@ bool is_certified(const std::filesystem::path& credentials, X509& certificate, N
   return authorities && chain &&
          X509_STORE_load_file(authorities.get(), authority_file(credentials).c_str()) == 1 &&
          X509_STORE_CTX_init(chain.get(), authorities.get(), &certificate, nullptr) == 1 &&
-         verify_at_any_date(chain.get()) && common_name_of(certificate) == holder.name();
+         verify_unless_expired(chain.get()) && common_name_of(certificate) == holder.name();
 }
 
 }  // namespace

@@ -133,7 +133,7 @@ Result<std::unique_ptr<TlsContext>> TlsContext::showing(const Identity& identity
 // The keyring vouches for a token's key, and the authority for any other.
 int TlsContext::verify(X509_STORE_CTX* store, void* self) {
   const X509& certificate = *X509_STORE_CTX_get0_cert(store);
-  if (!token_key_in(certificate) && !verify_at_any_date(store)) return 0;
+  if (!token_key_in(certificate) && !verify_unless_expired(store)) return 0;
   const Result<Holder> holder = static_cast<const TlsContext*>(self)->accepted_holder(certificate);
   if (holder || holder.error().message != kRevoked) return 1;
   X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REVOKED);
@@ -193,6 +193,7 @@ std::string take_tls_error() {
   if (reason == SSL_R_NO_APPLICATION_PROTOCOL || reason == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL)
     return std::string(kOtherProtocol);
   if (reason == SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED) return std::string(kRevoked);
+  if (reason == SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED) return std::string(kExpired);
   if (reason == SSL_R_CERTIFICATE_VERIFY_FAILED) return std::string(kOtherAuthority);
   return "TLS: " + text;
 }

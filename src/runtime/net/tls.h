@@ -70,6 +70,7 @@ inline constexpr std::string_view kOtherProtocol =
     "it runs another version of Heliostat, or has another number of ToRs, spines, hosts or collectors";
 inline constexpr std::string_view kOtherAuthority = "its certificate is not from this cluster's authority";
 inline constexpr std::string_view kRevoked = "this credential has been revoked, or was never issued";
+inline constexpr std::string_view kExpired = "by its date, the cluster's certificates have expired";
 // Why a session failed, after a call on it has.
 std::string take_tls_error();
 
