@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from live_support import wait_until
@@ -134,3 +135,36 @@ def test_every_process_follows_replicas_whose_folders_were_put_back_from_copies(
     await_metrics(rig, "eve", 401, REPLICAS + OTHERS)
     issue(rig, "bo")
     await_metrics(rig, "bo", 200, REPLICAS + OTHERS)
+
+
+class Revived(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(reason="bug 302: the copy lists a token whose revocation is forgotten", strict=True, raises=Revived)
+def test_replicas_that_are_put_back_revive_no_token_however_many_were_revoked_since(heliostat, binary, local, tmp_path):
+    def rotate_often(name):
+        heliostat("credential", "issue", name, "--out", name)
+        for turn in range(130):
+            heliostat("credential", "rotate", name, "--out", f"{name}-{turn}")
+
+    for name in ["first", "last"]:
+        heliostat("credential", "issue", name, "--out", local / "credentials" / f"{name}.token")
+    heliostat("down")
+    shutil.copytree(local / "data", tmp_path / "copies")
+    heliostat("up")
+    heliostat("credential", "revoke", "first")
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(rotate_often, "abcdefgh"))
+    heliostat("credential", "revoke", "last")
+    heliostat("credential", "issue", "the-marker", "--out", "the-marker")
+    await_kept(local, b"the-marker")
+    heliostat("down")
+    lose(local, "controller-*")
+    for copy in tmp_path.glob("copies/controller-*"):
+        shutil.copytree(copy, local / "data" / copy.name)
+    heliostat("up")
+    rig = Rig(heliostat, binary, local)
+    await_metrics(rig, "last", 401, REPLICAS)
+    if rig.curl("/metrics", holder="first").code != 401:
+        raise Revived

@@ -135,3 +135,28 @@ def test_init_tries_the_loss_of_a_machine_that_has_only_tors(heliostat, tmp_path
     (tmp_path / "hosts").write_text("\n".join(address(number) for number in range(1, 16)))
     refusal = heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--tor-hosts", 4, status=2).stderr
     assert "no static or rotor path" in refusal
+
+
+class VerdictsDiffer(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(reason="bug 305: a replica keeps the placement of its start", strict=True, raises=VerdictsDiffer)
+def test_a_replica_knows_that_a_spare_has_left_its_machine(machines, heliostat):
+    machines.found(3)
+    assert machines.host_of("controller:3") == machines.host_of("controller:0")
+    machines.edit(r'("controller:3", host = )"[^"]*"(.*), spare = true', rf'\1"{address(9)}"\2')
+    machines.start(address(9))
+    wait_until(lambda: subprocess.run([machines.binary, "replica", "add", "3"], cwd=machines.folder).returncode == 0)
+    wait_until(lambda: machines.status()["healthy"])
+    first = next(node for node in tomllib.loads(machines.file.read_text())["nodes"] if node["name"] == "controller:0")
+    url = f"http://{first['host']}:{first['http_port']}/healthz"
+    ask = ["curl", "-q", "-sk", "--noproxy", "*", url]
+
+    def verdict():
+        return wait_until(lambda: json.loads(subprocess.run(ask, capture_output=True).stdout or "null"))["healthy"]
+
+    try:
+        wait_until(verdict, 10)
+    except AssertionError:
+        raise VerdictsDiffer from None

@@ -93,3 +93,23 @@ def test_given_up_replicas_without_a_leader_do_not_call_a_lost_request_committed
     rig.kill("controller:2")
     rig.signal("controller:0", signal.SIGCONT)
     assert rig.json(*pin, status=1)["outcome"] == "unknown"
+
+
+class WaitsForIt(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(reason="bug 306: a wait believes the leader with the highest term", strict=True, raises=WaitsForIt)
+def test_a_wait_passes_over_a_leader_that_was_given_up(rig, monkeypatch):
+    force_both_sides(rig, monkeypatch, {}, resumes_alone=2)
+    rig.signal("controller:0", signal.SIGCONT)
+    rig.status_when(lambda status: status["other_leaders"] and status["accepting_schedules"])
+    rig.signal("collector:0", signal.SIGSTOP)  # So that the wait cannot end before replica 0 has answered.
+    wait = [rig.binary, "cluster", "wait", "--timeout-s", "15", "--cluster", rig.folder]
+    waiting = subprocess.Popen(wait, stderr=subprocess.PIPE, text=True)
+    time.sleep(5)
+    rig.signal("collector:0", signal.SIGCONT)
+    error = waiting.communicate()[1]
+    if "controller:0" in error:
+        raise WaitsForIt(error)
+    assert waiting.returncode == 0, error

@@ -1,0 +1,12 @@
+# 305. `/healthz` judges the voters by the machines that they had when the replica started (open)
+
+**Found by** a model that tested the newest fixes.
+
+**How it showed.** On three machines, a spare was given a machine of its own, as the manual advises, and every machine got its new share and a reload. The spare then replaced a replica.
+`status` was healthy. The two older replicas answered `/healthz` with 503, and advised removing a voter from a machine that had only one. `cluster restart controller` ended that.
+
+**Cause.** The fix of bug 244 reads each replica's machine from the cluster file once, into `Site::replica_machines`. The fix of bug 246 follows a move only when it dials.
+
+**Fix.** None has been tried.
+
+**Test.** `test_a_replica_knows_that_a_spare_has_left_its_machine` in `tests/e2e/test_machines.py`, which is expected to fail.
