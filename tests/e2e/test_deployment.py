@@ -194,7 +194,9 @@ def test_up_leaves_running_a_cluster_that_serves_without_one_replica(local, heli
 def test_a_drain_that_waits_for_the_disk_of_a_host_says_so(rig, heliostat):
     rig.healthy()
     in_the_way = rig.folder / "data/tor-0/drains"
-    in_the_way.mkdir(parents=True)
+    wait_until(in_the_way.is_file)
+    in_the_way.unlink()
+    in_the_way.mkdir()
     heliostat("drain", "--spine", 0, "--timeout", 2, status=1)
     waits = "tor:0 has yet to write the drains to its data folder"
     wait_until(lambda: [drain["waits"] for drain in rig.json("status")["drains"]] == [waits], 30)
