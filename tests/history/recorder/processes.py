@@ -41,7 +41,8 @@ def create_folder(binary, out, tors, emulated, gateways):
 
 def share_without_budget(share, folder):
     """A ToR host that runs from it sends urgent reports straight to the leader, so that both routes are in use."""
-    shutil.copytree(share, folder, dirs_exist_ok=True)
+    # The nodes that already run from the share remove its mark, and replace their files, during the copy.
+    shutil.copytree(share, folder, dirs_exist_ok=True, ignore=shutil.ignore_patterns("new-cluster", "data"))
     layout = folder / "cluster.toml"
     text, removed = re.subn(r"^packet_budget = .*\n", "", layout.read_text(), flags=re.MULTILINE)
     assert removed == 1, f"{layout} had no packet budget"
