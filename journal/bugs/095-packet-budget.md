@@ -1,6 +1,6 @@
 # 95. The leader passed its packet budget
 
-**Found by** a run on many machines, as the journal records. Fixed for replicas under demand that the budget can carry.
+**Found by** a run on many machines, as the journal records. Fixed for replicas, as `cluster init` lays them out. Open for emulated traffic.
 
 **How it showed.** At an MTU of 1,500 the leader took 26,000 packets a second, against a budget of 25,000.
 
@@ -31,7 +31,34 @@ default budget, and the last shared the machine with a test suite. One of them c
 Part 3 alone was also rehearsed, with `bench/128-machines.toml` at 4,096 ToRs and a build that assumed 1,448 bytes a packet. `drift` did not change. On `squeeze`, p50 / p99 went from 18.5 / 27 ms to 25.3 / 46, and 22 of
 132,019 needs went unmet. Nothing was measured between machines. The stamp has one more field.
 
-**Still open.** No row waits for half of `stale_after_ms`, and no heartbeat for a twelfth of the election timeout, so a budget that is too small for those is passed. The alternative is a cluster that stops planning.
-Large schedules and snapshots are not slowed. Nor are emulation's own messages: the switch that runs the link model took over 50,000 packets a second, and hosts over 25,000.
+**Tests.** `tests/live/budget_gauge_test.cpp` and `tests/collector/update_pace_test.cpp`.
 
-**Tests.** `tests/live/budget_gauge_test.cpp`, and `tests/collector/update_pace_test.cpp`, where `ABudgetTooSmallForFreshRowsIsKeptToo` is expected to fail.
+## Large schedules and snapshots: fixed
+
+**Cause.** A write is charged for three packets at most, and a leader wrote up to 2 MiB to each follower at once.
+
+**Fix.** `CopyPace` holds entries and pieces of snapshots to 40% of the budget. Slowing the connection would have put heartbeats behind them, so they wait in the log, and heartbeats go as before.
+Each follower has its own share and may use the others' idle ones. With one common account, a follower that catches up would hold up every commit. A hand-over does not wait, or the successor would lack entries and lose.
+A client sends a schedule a part at a time, so it slows with the commits.
+
+On five real replicas on one machine, at an MTU of 1,500 and a budget of 4,000, a schedule of 576,000 changes made the leader send 10,772 packets in its busiest second before, and 2,815 after. Neither run had an election.
+
+**Cost.** With the default budget and an MTU of 1,500, five replicas commit 3.6 MB/s after the first 0.9 MB, and a snapshot travels at 14 MB/s. These are computed, and nothing was measured between machines. Moves wait behind entries that wait.
+
+**Test.** `tests/consensus/copy_pace_test.cpp`.
+
+## A budget too small for fresh rows: fixed where a cluster is laid out
+
+No row waits for half of `stale_after_ms`, and no heartbeat for a twelfth of the election timeout. The alternative is a cluster that stops planning.
+So `cluster init` computes what those need if every row is full and always changing. It raises `stale_after_ms` to fit, or refuses and names the values that would work.
+
+**Cost.** Large clusters notice a silent host later: with the default budget, `stale_after_ms` stays 100 at 2,048 ToRs, and is 115 at 4,096 and 842 at 32,768. A fabric file that sets too low a value is refused.
+
+**Test.** `tests/e2e/test_packet_budget.py`.
+
+## Still open
+
+| Part | Why | Expected to fail |
+|---|---|---|
+| A budget or `stale_after_ms` that is lowered later, or ToRs that are added | Nothing checks again. Refusing at a node's start would keep existing clusters from starting | `UpdatePace.ABudgetTooSmallForFreshRowsIsKeptToo` |
+| Emulated traffic: the switch that runs the link model took over 50,000 packets a second, and hosts over 25,000 | The trace sets how many bytes those messages have each second, and it is not known when the cluster is laid out. If they fill more packets than the budget, a pace can only queue them without end or drop them. Either falsifies the run. Real ToRs send none | `BudgetedHost.EmulatedTrafficKeepsToTheBudgetToo` |

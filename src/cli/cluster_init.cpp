@@ -1,6 +1,7 @@
 #include "cli/cluster_option.h"
 #include "cli/fabric_options.h"
 #include "cli/refuse_pipe.h"
+#include "deploy/budget_fit.h"
 #include "deploy/placement.h"
 #include "deploy/shares.h"
 #include "runtime/net/link_rules.h"
@@ -45,6 +46,7 @@ class ClusterInit : public Command {
     Fabric fabric = HELIO_TRY(fabric_.chosen_fabric());
     const Roster roster = HELIO_TRY(place_on_machines(fabric, machines, placement_));
     HELIO_TRY(allow_for_distance(fabric, fabric_.fabric, write_gap(roster, fabric, Role::kController)));
+    HELIO_TRY(fit_to_budget(fabric, fabric_.fabric, roster.packet_budget));
     const Cluster cluster = HELIO_TRY(create_cluster(cluster_.path, fabric, roster));
     HELIO_TRY(write_shares(cluster));
     fmt::print(

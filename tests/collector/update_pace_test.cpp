@@ -70,7 +70,7 @@ TEST(UpdatePace, NoBudgetIsLowEnoughToMakeRowsStale) {
   EXPECT_TRUE(starved.newest_arrived);
 }
 
-// Expected to fail: what is left of bug 95.
+// Expected to fail: what is left of bug 95. `cluster init` allows no such budget, but a later edit can.
 TEST(UpdatePace, ABudgetTooSmallForFreshRowsIsKeptToo) {
   const std::int64_t packets = flood(5'000, 1448).packets;
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(packets, 5'000), "packets");

@@ -1,5 +1,7 @@
 #include "runtime/net/budget_gauge.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "live/live_fixture.h"
@@ -86,6 +88,27 @@ TEST_F(BudgetedReplica, ItsPeersLearnOfTheirPacketsSizeAndSlowDownOnceItIsOverBu
   const Time began = clock_now();
   ASSERT_TRUE(flood_for(40 * gap));
   EXPECT_LE(collector.counters().writes - writes, (clock_now() - began) / (2 * gap) + Pace::kBurst);
+}
+
+using BudgetedHost = NetworkTest;
+
+// Expected to fail: what is left of bug 95.
+TEST_F(BudgetedHost, EmulatedTrafficKeepsToTheBudgetToo) {
+  cluster_.packet_budget = 10;
+  cluster_.local_sockets = false;
+  Endpoint& spine = start(kSwitch);
+  Endpoint& host = start(kHost);
+  connect(host, spine);
+  const std::uint64_t before = host.counters().packets.out;
+  const Time began = clock_now();
+  Frames frames{.sender = Incarnation(1), .sequence = 1};
+  frames.traffic.static_frames.resize(300'000);
+  host.transport->send(kSwitch, frames);
+  const std::uint64_t heard = spine.counters().frames_in;
+  ASSERT_TRUE(eventually([&] { return spine.counters().frames_in > heard; }));
+  const auto allowed = static_cast<std::uint64_t>(cluster_.packet_budget * (1 + (clock_now() - began) / 1s));
+  const std::uint64_t packets = host.counters().packets.out - before;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(packets, allowed), "packets");
 }
 
 }  // namespace

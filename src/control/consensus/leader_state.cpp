@@ -90,13 +90,14 @@ std::optional<SnapshotPiece> LeaderState::next_piece(ReplicaId to, const FrozenS
   return piece;
 }
 
-std::optional<Append> LeaderState::next_append(ReplicaId to, const RaftLog& log, LogIndex commit) {
+std::optional<Append> LeaderState::next_append(ReplicaId to, const RaftLog& log, LogIndex commit,
+                                               bool entries_due) {
   Follower& follower = followers_[to.value];
   const Boot& boot = follower.boot;
   // One that has fallen off the log gets heartbeats, and a snapshot only when it answers them.
   const LogIndex after = std::max(follower.sent, log.base().index);
   const LogIndex window_start = std::max(boot.stored, follower.resumed_after);
-  if (window_start >= log.base().index) {
+  if (entries_due && window_start >= log.base().index) {
     const LogIndex window_end = std::max(after, log.reach(window_start, kWindowBytes));
     follower.sent = std::min(window_end, log.reach(after, kFragmentBytes));
   }

@@ -24,8 +24,8 @@ class LeaderState {
   // the next piece, so it sets the pace. Pieces grow while it asks promptly.
   std::optional<SnapshotPiece> next_piece(ReplicaId to, const FrozenSnapshot& newest, const RaftLog& log,
                                           const Pacer& pacer);
-  // Empty if there is nothing new to say. Call it until then.
-  std::optional<Append> next_append(ReplicaId to, const RaftLog& log, LogIndex commit);
+  // Empty if there is nothing new to say. Call it until then. Without `entries_due`, only a heartbeat.
+  std::optional<Append> next_append(ReplicaId to, const RaftLog& log, LogIndex commit, bool entries_due);
   // The next append to every follower will be answered at once.
   std::uint64_t start_round() { return ++round_; }
 

@@ -26,6 +26,7 @@
 #include "base/disk.h"
 #include "control/consensus/applier.h"
 #include "control/consensus/ballot.h"
+#include "control/consensus/copy_pace.h"
 #include "control/consensus/kinship.h"
 #include "control/consensus/leader_state.h"
 #include "control/consensus/memo.h"
@@ -76,6 +77,10 @@ class Raft {
   void disk_done(Time now, const DiskDone& done);
   // A hint that the peer's process died. If it led, an election starts at once.
   void peer_disconnected(Time now, ReplicaId peer);
+  // Holds what it copies to its followers within a budget of packets a second, of so many bytes to this one.
+  void keep_to_budget(std::int64_t packet_budget, ReplicaId peer, std::size_t packet_bytes) {
+    copy_pace_.set_price(packet_budget, peer, packet_bytes);
+  }
   // Runs timers and applies what has committed. Returns when to tick next.
   Time tick(Time now, StateMachine& machine);
   // Starts a snapshot if one is due. Nobody waits for that, so it comes last in a turn.
@@ -252,7 +257,7 @@ class Raft {
   // raft_leader.cpp
   void take_office(const Ballot& ballot);
   void lead();
-  void replicate();
+  void replicate(std::optional<ReplicaId> unpaced = {});
   void hand_over(std::string_view why, ReplicaSet among = ReplicaSet::first(kMaxReplicas));
   void step_down(std::string_view why);
 
@@ -304,6 +309,7 @@ class Raft {
   Time broadcast_at_;  // Of the next heartbeat or request for votes.
   Time loyal_until_;
   Time grace_until_;
+  CopyPace copy_pace_;
 
   RaftOutput out_;
   std::optional<Error> failure_;

@@ -40,7 +40,7 @@ void Raft::hand_over(std::string_view why, ReplicaSet among) {
   const std::optional<ReplicaId> successor =
       leader_state_->best_follower(log_.members().voters & among, pacer_.recently());
   leader_state_->start_round();
-  replicate();
+  replicate(successor);
   for (auto& [to, message] : out_.messages | std::views::reverse) {
     auto* append = std::get_if<Append>(&message.body);
     if (append == nullptr || to != successor) continue;
@@ -85,7 +85,7 @@ void Raft::lead() {
   }
 }
 
-void Raft::replicate() {
+void Raft::replicate(std::optional<ReplicaId> unpaced) {
   const LogIndex settled = std::max(applier_.applied(), log_.base().index);
   const auto unapplied_bytes = static_cast<std::int64_t>(log_.bytes_between(settled, log_.last().index));
   const Duration grace = std::max(grace_until_ - pacer_.now(), unapplied_bytes * kGracePerByte);
@@ -93,12 +93,20 @@ void Raft::replicate() {
   const bool same_generation = generation_of(log_.position(commit_).term) == generation_of(term_);
   const Membership committed = same_generation ? log_.members_at(commit_) : log_.members();
   const ReplicaSet audience = log_.members().all() | committed.all() | committed.unaware;
-  for (const ReplicaId id : (audience - ReplicaSet::of(self_)).ids()) {
+  const ReplicaSet followers = audience - ReplicaSet::of(self_);
+  for (const ReplicaId id : followers.ids()) {
+    const auto due = [&] { return id == unpaced || copy_pace_.allows(pacer_.now(), id); };
+    const auto charge = [&](std::size_t bytes) {
+      copy_pace_.sent(pacer_.now(), id, followers.size(), bytes);
+    };
     const Incarnation receiver = leader_state_->incarnation(id);
     if (std::optional<SnapshotPiece> piece =
-            leader_state_->next_piece(id, storage_.durable_snapshot(), log_, pacer_))
+            due() ? leader_state_->next_piece(id, storage_.durable_snapshot(), log_, pacer_) : std::nullopt) {
+      charge(piece->snapshot.state.size());
       send(id, receiver, *std::move(piece));
-    while (std::optional<Append> append = leader_state_->next_append(id, log_, commit_)) {
+    }
+    while (std::optional<Append> append = leader_state_->next_append(id, log_, commit_, due())) {
+      charge(log_.bytes_between(append->previous.index, append->previous.index + append->entries.size()));
       append->grace = grace;
       append->wary_for = pacer_.gauge().wary_for(pacer_.now());
       send(id, receiver, *std::move(append));

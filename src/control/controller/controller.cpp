@@ -86,6 +86,11 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (leader_ && peer.role == Role::kClient) leader_->operators.client_left(peer);
   }
 
+  void sized_packets(NodeId peer, std::size_t bytes) override {
+    if (peer.role == Role::kController && peer.index < kMaxReplicas)
+      raft_.keep_to_budget(site_.packet_budget, ReplicaId(peer.index), bytes);
+  }
+
   void disk_done(Time now, const DiskDone& done) override {
     times_.written(now, done);
     raft_.disk_done(now, done);

@@ -1,0 +1,58 @@
+#include "deploy/budget_fit.h"
+
+#include "fabric/toml_file.h"
+#include "protocol/message.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::int64_t kOrdinaryPacketBytes = 1448;  // At an MTU of 1,500.
+// Of the budget. The leader's other connections need the rest at their slowest.
+constexpr std::int64_t kUnslowedPercent = 80;
+constexpr Duration kMostStaleAfter = 2s;
+
+// One from every ToR.
+std::int64_t packets_of_full_rows(const Fabric& fabric) {
+  const auto bytes_with = [](std::size_t count) {
+    DemandRow full;
+    full.pairs.resize(kMaxRowEntries);
+    std::string encoded;
+    encode_message(DemandUpdate{.rows = packed(std::vector(count, full))}, encoded);
+    return std::ssize(encoded);
+  };
+  const std::int64_t row_bytes = bytes_with(1) - bytes_with(0);
+  return 1 + (static_cast<std::int64_t>(fabric.tors) * row_bytes / kOrdinaryPacketBytes);
+}
+
+}  // namespace
+
+Result<> fit_to_budget(Fabric& fabric, const std::filesystem::path& fabric_file, std::int64_t packet_budget) {
+  if (packet_budget == 0) return {};
+  const TomlFile file =
+      HELIO_TRY(fabric_file.empty() ? TomlFile::parse("", "") : TomlFile::load(fabric_file));
+  ControlSettings& control = fabric.control;
+  const std::int64_t rows = packets_of_full_rows(fabric);
+  // The longest waits are those of Pace and UpdatePace.
+  const std::int64_t heartbeats = static_cast<std::int64_t>(fabric.consensus.replicas - 1) * Duration(12s) /
+                                  fabric.consensus.election_timeout;
+  const auto budget_for = [&](Duration stale_after) {
+    const Duration round = std::max(control.report_period, (stale_after - control.report_period) / 2);
+    return 1 + ((heartbeats + 1 + rows * Duration(1s) / round) * 100 / kUnslowedPercent);
+  };
+  const std::int64_t needed = budget_for(control.stale_after);
+  Duration enough = control.stale_after;
+  while (budget_for(enough) > packet_budget && enough <= kMostStaleAfter) enough += 1ms;
+  if (enough == control.stale_after && needed <= packet_budget) return {};
+  const bool possible = enough <= kMostStaleAfter;
+  if (possible && !file.root()["control"]["stale_after_ms"].present()) {
+    control.stale_after = enough;
+    return {};
+  }
+  return bad_input(
+      "{} packets a second are too few for a leader's heartbeats and the demand of {} ToRs. Give "
+      "--packet-budget {} or more{}",
+      packet_budget, fabric.tors, needed,
+      possible ? fmt::format(", or set control.stale_after_ms to {} or more", enough / 1ms) : "");
+}
+
+}  // namespace heliostat

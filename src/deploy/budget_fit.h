@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "fabric/fabric.h"
+
+namespace heliostat {
+
+// A leader's heartbeats, and the rows that keep demand fresh, cannot wait for its packet budget. This raises
+// `stale_after` until both fit, even if every ToR's row is full and always changing. It fails if the fabric
+// file, which may be empty, sets a lower value, or if none would do.
+Result<> fit_to_budget(Fabric& fabric, const std::filesystem::path& fabric_file, std::int64_t packet_budget);
+
+}  // namespace heliostat

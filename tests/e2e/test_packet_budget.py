@@ -1,0 +1,38 @@
+"""`cluster init` lays out no cluster whose leader cannot keep to its packet budget."""
+
+import re
+import tomllib
+
+import pytest
+
+
+@pytest.fixture
+def init(heliostat, tmp_path):
+    (tmp_path / "hosts.txt").write_text("".join(f"127.0.0.{number}\n" for number in range(1, 33)))
+
+    def run(name, fabric, *options, status=0):
+        (tmp_path / "f.toml").write_text(fabric)
+        return heliostat("cluster", "init", "hosts.txt", "--cluster", name, "--fabric", "f.toml", *options,
+                         status=status)
+
+    return run
+
+
+def stale_after_ms(folder):
+    return tomllib.loads((folder / "fabric.toml").read_text())["control"]["stale_after_ms"]
+
+
+def test_rows_may_grow_older_if_the_budget_needs_that(init, tmp_path):
+    init("roomy", "tors = 1024\n")
+    init("tight", "tors = 1024\n", "--packet-budget", 4000)
+    assert stale_after_ms(tmp_path / "roomy") == 100 < stale_after_ms(tmp_path / "tight")
+
+
+def test_a_budget_that_cannot_work_is_refused_and_both_remedies_work(init, tmp_path):
+    fabric = "tors = 1024\n[control]\nstale_after_ms = {}\n"
+    error = init("c", fabric.format(100), "--packet-budget", 4000, status=2).stderr
+    assert not (tmp_path / "c").exists()
+    budget, stale_after = re.search(r"--packet-budget (\d+) or more.*stale_after_ms to (\d+)", error).groups()
+    init("more", fabric.format(100), "--packet-budget", budget)
+    init("older", fabric.format(stale_after), "--packet-budget", 4000)
+    assert "stale_after_ms" not in init("c", "tors = 1024\n", "--packet-budget", 100, status=2).stderr
