@@ -1,6 +1,6 @@
 # 30. Trouble on starved machines
 
-**Found by** recorded histories at loads near 100. The journal knew of all four parts. One is fixed, and three are open.
+**Found by** recorded histories at loads near 100. A model that ran the tests at such a load later saw `status` hear no node at all.
 
 ## No leader for 90 s: fixed
 
@@ -28,10 +28,39 @@ Five replicas in virtual time, of which some run for 3 ms every 0.4 to 1.5 s. Th
 
 **Test.** `tests/consensus/starvation_test.cpp`.
 
-## Open
+## A held-up client blamed the cluster: fixed
 
-| Part | What is known |
+**How it showed.** At a load near 100, `status` three times heard no node, just after a command had worked. Histories had refusals with a majority up, and lost probes.
+To repeat it, pause a command for 2.2 s as it starts to connect. Against a healthy cluster, `status`, `schedule pin` and `ping` each failed 9 times of 9, and none after the fix.
+Under `nice -n19` on a core with two busy loops, `status` heard no replica and `schedule pin` was refused, 3 times of 3. After the fix they took 11 s and 5 s, and worked.
+The logs of the first sightings were not kept, so this cause gives their symptom, and is not proven to be theirs.
+
+**Cause.** There were four.
+
+1. Every client's deadline ran on while the client did not. A connection takes several turns, so reading once more on waking would not have been enough.
+2. The end of a pause interrupts `epoll_wait`. The loop took that for no input, so any process, a node too, ticked before it read. So did one that was held up between its read and its tick.
+3. A second thread opens connections, and can be starved while the first runs.
+4. After a pause of 30 s, a client blamed its peers for the handshakes that had run out.
+
+**Fix.** The runtime reads again before a late tick. A waiting client wakes every 10 ms, and hears of each late turn, and of a late dialling thread, by `Node::held_up()`.
+One class, `Patience`, leaves that time out for surveys, requests, notices and pings. Waits for readiness leave it out too. A client redials a handshake that it overslept.
+
+Excusing all of a request's 700 ms would break the promise of a second on any busy machine. So only its first 150 ms of listening are protected, and once more after a pause that long.
+
+**Cost.** A waiting client wakes 100 times a second. One that is held up for most of a second refuses later than that second, where it used to refuse without having listened.
+
+**Tests.** `tests/e2e/test_held_up_clients.py`.
+
+## Hosts that stand still: no fault of the product
+
+In seeds 61008 and 64003, hosts stood still for 0.6 to 1.8 s. That was repeated with `SIGSTOP` during a replay: one host or all for 0.6 s and for 1.8 s, and every process for 1.8 s.
+In all five, accepted equalled delivered plus dropped, accepted plus refused was the same total, and all 20 probes arrived. `replay` exited with 1, and said which hosts did not run and for how long, which is true.
+`bytes_balance` fails on that exit status unless the recorder stood still too. The checker assumes that no process is starved for a second, and is unchanged.
+A probe is lost if its own host does not run within its timeout, or, until the fix above, if `ping` did not.
+
+## What cannot be mended or shown
+
+| Part | Why |
 |---|---|
+| Refusals while most replicas are starved | A client that has listened for 700 ms has had the same input, none, from a starved majority as from a dead one. It must refuse the second within a second, so it refuses both. The refusal is true: nothing was done |
 | A replica stayed missing for 90 s | Seen once, and not repeated, so no test can show it. "Missing" means that the process did not answer at all. By reading, it is not the recorder's signals reaching a process before its handlers, since each episode first waits for service, nor a port taken by an outgoing connection, since the ports are below that range. The test prints the nodes' log if it happens again |
-| Refusals with a majority up | A client that hears no leader for 700 ms must refuse, to keep the promise of a second. It cannot tell a starved majority from a dead one. The refusal is true: nothing was done |
-| Lost probes and failed byte checks, seeds 61008 and 64003 | Hosts stood still for 0.6 to 1.8 s. Not looked into again |

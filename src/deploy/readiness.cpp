@@ -19,9 +19,9 @@ struct Answers {
 Result<Answers> answers(const Cluster& cluster, Runtime& runtime, const std::vector<NodeId>& nodes,
                         Duration patience) {
   ReadinessProbe probe(cluster.site->layout, {}, any_boot(nodes));
-  const Time deadline = clock_now() + patience;
-  HELIO_TRY(
-      runtime.run(probe, [&] { return probe.answered().size() == nodes.size() || clock_now() >= deadline; }));
+  const Duration deadline = runtime.time_listened() + patience;
+  HELIO_TRY(runtime.run(
+      probe, [&] { return probe.answered().size() == nodes.size() || runtime.time_listened() >= deadline; }));
   if (probe.answered().size() < nodes.size())
     return failed("not ready after {} s: {}", patience / 1s, probe.laggards(runtime.transport()));
   return Answers{probe.answered(), probe.ready()};
@@ -80,11 +80,11 @@ Result<std::vector<NodeId>> serving_nodes(const Cluster& cluster) {
 Result<Boots> await_ready(const Cluster& cluster, Runtime& runtime, const Boots& excluded, Duration patience,
                           const std::function<Result<>()>& check) {
   ReadinessProbe probe(cluster.site->layout, replicas_of(cluster), excluded);
-  const Time deadline = clock_now() + patience;
+  const Duration deadline = runtime.time_listened() + patience;
   Result<> checked;
   HELIO_TRY(runtime.run(probe, [&] {
     if (check) checked = check();
-    return probe.finished() || !checked || clock_now() >= deadline;
+    return probe.finished() || !checked || runtime.time_listened() >= deadline;
   }));
   HELIO_TRY(checked);
   if (runtime.stopped()) return failed("interrupted");

@@ -78,6 +78,9 @@ class Node {
   virtual void receive(Time now, NodeId from, Message message, Outbox& out) = 0;
   // A hint that the connection to a peer broke, as when its process dies. A silent failure gives none.
   virtual void disconnected(Time /*now*/, NodeId /*peer*/) {}
+  // For clients, before a tick: the process has just been kept from listening for so long, as by a pause or a
+  // busy machine.
+  virtual void held_up(Time /*now*/, Duration /*span*/) {}
   // A new connection to a peer carries so many bytes in a packet. The simulator has no packets, and never
   // says.
   virtual void sized_packets(NodeId /*peer*/, std::size_t /*bytes*/) {}

@@ -13,6 +13,8 @@ namespace {
 
 constexpr Time kAtOnce{};
 constexpr Duration kHeldUp = 10ms;
+// A client that waits wakes this often, since only a late turn can show that it was held up.
+constexpr Duration kClientPulse = 10ms;
 constexpr Duration kRestOfBurst = 2500us;
 constexpr Duration kTimeToRetire = 250ms;
 
@@ -78,10 +80,13 @@ Result<> Runtime::run(Node& node, const std::function<bool()>& done) {
   node_ = &node;
   tick_at_ = kAtOnce;
   loop_.start_turn();
+  looked_at_ = clock_now();
+  has_pulse_ = false;
   while (!stopped_) {
     transport_->serve_bulk(bulk_share(clock_now()));
-    const bool due = tick_at_ <= clock_now();
-    if (due) HELIO_TRY(tick());
+    const Time heard_until = catch_up();
+    const bool due = tick_at_ <= heard_until;
+    if (due) HELIO_TRY(tick(heard_until));
     const Time now = clock_now();
     const Time flush_at = transport_->flush(now);
     cores_.review(now);
@@ -91,9 +96,35 @@ Result<> Runtime::run(Node& node, const std::function<bool()>& done) {
     turns_.add(loop_.woke_at(), clock_now());
     const bool polls = now < polls_until_;
     if (polls && !due) std::this_thread::yield();
-    loop_.wait(polls || transport_->has_bulk() ? kAtOnce : std::min({tick_at_, flush_at, stop_by_}));
+    has_pulse_ = self_.role == Role::kClient && tick_at_ != kNever;
+    const Time pulse_at = has_pulse_ ? now + kClientPulse : kNever;
+    loop_.wait(polls || transport_->has_bulk() ? kAtOnce
+                                               : std::min({tick_at_, flush_at, stop_by_, pulse_at}));
   }
   return {};
+}
+
+// If this turn has been held up since it looked for input, looks again. Returns the time for the tick.
+Time Runtime::catch_up() {
+  Time now = clock_now();
+  if (now - kHeldUp > loop_.woke_at()) {
+    turns_.add(loop_.woke_at(), now);
+    loop_.wait(kAtOnce);
+    transport_->serve_bulk(bulk_share(clock_now()));
+    now = clock_now();
+  }
+  if (self_.role == Role::kClient) note_hold_up(now);
+  return now;
+}
+
+void Runtime::note_hold_up(Time now) {
+  const Duration gap = now - std::exchange(looked_at_, now);
+  listened_ += gap;
+  const bool cannot_dial = loop_.dialling_lag(now) >= kClientPulse;
+  if (!std::exchange(has_pulse_, false) || (!cannot_dial && gap <= kClientPulse + kHeldUp)) return;
+  const Duration span = cannot_dial ? gap : gap - kClientPulse;
+  listened_ -= span;
+  node_->held_up(now, span);
 }
 
 // A node that has been held up must first hear all that came meanwhile, or it would blame its peers for
@@ -109,8 +140,7 @@ void Runtime::stay_awake_for(const Message& message) {
   if (cores_.at_home() && is_burst(message)) polls_until_ = clock_now() + kRestOfBurst;
 }
 
-Result<> Runtime::tick() {
-  const Time now = clock_now();
+Result<> Runtime::tick(Time now) {
   spread_keyring();
   tick_at_ = node_->tick(now, outbox_);
   if (outbox_.keyring) keyrings_->take_own(*std::exchange(outbox_.keyring, std::nullopt));

@@ -71,6 +71,9 @@ class Runtime {
   // Makes SIGINT and SIGTERM call stop().
   void stop_on_interrupt();
 
+  // For a client's deadlines: its time inside run(), without the hold-ups. See Node::held_up().
+  [[nodiscard]] Duration time_listened() const { return listened_; }
+
   // The node's metrics and the runtime's own. Only inside run().
   std::vector<Metric> measure();
   [[nodiscard]] const KeptKeyring& keyring() const { return keyrings_->keyring(); }
@@ -82,7 +85,9 @@ class Runtime {
                                                  Connections connections);
   [[nodiscard]] BulkShare bulk_share(Time now) const;
   void stay_awake_for(const Message& message);
-  Result<> tick();
+  Time catch_up();
+  void note_hold_up(Time now);
+  Result<> tick(Time now);
   void send_control();
   void spread_keyring();
 
@@ -100,7 +105,10 @@ class Runtime {
   Node* node_ = nullptr;
   Outbox outbox_;
   Time tick_at_;
-  Time asked_for_ = kNever;  // By the last tick.
+  Time asked_for_ = kNever;       // By the last tick.
+  Time looked_at_ = clock_now();  // For a hold-up.
+  bool has_pulse_ = false;        // In the last wait.
+  Duration listened_{};
   Time polls_until_ = kLongAgo;
   Time stop_by_ = kNever;
   std::atomic<bool> stopped_ = false;

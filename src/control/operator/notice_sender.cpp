@@ -27,6 +27,7 @@ void NoticeSender::submit(Time now, NoticeCall call, Done done) {
   if (last_message_ == RequestId()) last_message_ = RequestId(now.time_since_epoch().count());
   const CallPointer& open =
       open_.emplace_back(std::make_shared<OpenCall>(OpenCall{std::move(call), std::move(done), now}));
+  open->listening.start(now);
   unsent_[open->call.job].push_back(open);
 }
 
@@ -97,6 +98,10 @@ void NoticeSender::start_over(std::optional<Leader> leader) {
   }
 }
 
+void NoticeSender::held_up(Time now, Duration span) {
+  for (const CallPointer& open : open_) open->listening.held_up(now, span);
+}
+
 Time NoticeSender::tick(Time now, Outbox& out) {
   Time next = give_up_on_overdue(now);
   if (!in_flight_.empty() && now >= owed_since_ + kResendAfter) start_over(std::nullopt);
@@ -113,7 +118,8 @@ Time NoticeSender::give_up_on_overdue(Time now) {
     OpenCall& open = *open_.front();
     if (open.ended) continue;
     const Time silent_at = std::max(open.submitted, heard_at_) + kPatience;
-    const Time deadline = std::min(silent_at, std::max(open.submitted, served_at_) + kPatienceForLeader);
+    const Time leaderless_at = std::max(open.submitted, served_at_) + kPatienceForLeader;
+    const Time deadline = std::max(std::min(silent_at, leaderless_at), open.listening.end());
     if (now < deadline) return deadline;
     end(open, Outcome::kUnknown,
         now >= silent_at   ? "no controller replica answers"

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "protocol/node.h"
+#include "protocol/patience.h"
 
 namespace heliostat {
 
@@ -50,6 +51,7 @@ class NoticeSender : public Node {
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
+  void held_up(Time now, Duration span) override;
   Time tick(Time now, Outbox& out) override;
 
  private:
@@ -60,6 +62,7 @@ class NoticeSender : public Node {
     std::size_t sent = 0;  // Notices.
     NoticeResult result;
     bool ended = false;
+    Patience listening{kPatience};
   };
   using CallPointer = std::shared_ptr<OpenCall>;
 

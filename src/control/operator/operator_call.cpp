@@ -202,8 +202,11 @@ Time OperatorCall::deadline() const {
 }
 
 Time OperatorCall::tick(Time now, Outbox& out) {
-  if (!started_) started_ = timed_from_ = now;
-  if (!result_ && now >= deadline()) give_up(now);
+  if (!started_) {
+    started_ = timed_from_ = now;
+    listening_.start(now);
+  }
+  if (!result_ && now >= std::max(deadline(), listening_.end())) give_up(now);
   if (result_) return kNever;
   if (now >= survey_at_) {
     survey_at_ = now + kSurveyEvery;
@@ -211,7 +214,7 @@ Time OperatorCall::tick(Time now, Outbox& out) {
       out.send(replica, OperatorRequest{survey_id(), ShowStatus{request_.id, former_id_}});
     if (!committed_) evidence_.ask_switches(*started_, out);
   }
-  return std::min(survey_at_, deadline());
+  return std::min(survey_at_, std::max(deadline(), listening_.end()));
 }
 
 void OperatorCall::give_up(Time now) {

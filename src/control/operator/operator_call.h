@@ -5,6 +5,7 @@
 
 #include "control/operator/commit_evidence.h"
 #include "protocol/node.h"
+#include "protocol/patience.h"
 
 namespace heliostat {
 
@@ -24,6 +25,9 @@ class OperatorCall : public Node {
   // It is refused sooner if, for this long, the voters that answer see neither a leader nor enough of each
   // other to elect one, or no replica takes a connection. An ordinary election does not look like that.
   static constexpr Duration kRefuseHopelessAfter = 250ms;
+  // But a client that is held up gives up only once it has listened for this long. That is little, so that
+  // the refusal on a machine that is merely busy still comes within a second.
+  static constexpr Duration kLeastListening = 150ms;
 
   // With `may_repeat`, an earlier call may have had the same id. Only a leader can then say kRefused.
   OperatorCall(std::vector<NodeId> replicas, OperatorRequest request, Duration timeout,
@@ -34,6 +38,7 @@ class OperatorCall : public Node {
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
+  void held_up(Time now, Duration span) override { listening_.held_up(now, span); }
   Time tick(Time now, Outbox& out) override;
 
   // Set once the call has ended. Never kNotLeader; kCommitted if time ran out before the switches held it.
@@ -68,6 +73,7 @@ class OperatorCall : public Node {
   Duration timeout_;
   bool may_repeat_;
   std::optional<Time> started_;
+  Patience listening_{std::min(timeout_, kLeastListening)};
   Time timed_from_;
   std::optional<Time> hopeless_since_;
   std::set<NodeId> unreachable_;

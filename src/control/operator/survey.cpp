@@ -11,7 +11,7 @@ void Survey::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
   if (yet_to_ask(from) || open_.erase(from) == 0) return;
   answers_.emplace(from, std::move(message));
   silent_.erase(from);
-  if (due_ && !next_) due_ = now + patience_;
+  if (due_ && !next_) patience_.start(now);
 }
 
 void Survey::disconnected(Time /*now*/, NodeId peer) {
@@ -22,7 +22,7 @@ Time Survey::tick(Time now, Outbox& out) {
   constexpr std::size_t kBatch = 16;
   if (!due_) ask_some(now, kMostAtOnce, out);
   if (next_ && now >= due_) ask_some(now, kBatch, out);
-  const Time due = due_.value_or(now);
+  const Time due = next_ ? due_.value_or(now) : patience_.end();
   finished_ = open_.empty() || (!next_ && now >= due);
   return finished_ ? kNever : due;
 }
@@ -32,7 +32,8 @@ void Survey::ask_some(Time now, std::size_t count, Outbox& out) {
   for (std::size_t asked = 0; asked < count && question != open_.end(); ++asked, ++question)
     out.send(question->first, question->second);
   next_ = question == open_.end() ? std::nullopt : std::optional(question->first);
-  due_ = now + (next_ ? gap_ * static_cast<std::int64_t>(count) : patience_);
+  due_ = now + gap_ * static_cast<std::int64_t>(count);
+  patience_.start(now);
 }
 
 void Survey::explain_silence(const std::function<std::string(NodeId)>& trouble_with,

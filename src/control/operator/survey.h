@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/node.h"
+#include "protocol/patience.h"
 
 namespace heliostat {
 
@@ -31,6 +32,7 @@ class Survey : public Node {
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
+  void held_up(Time now, Duration span) override { patience_.held_up(now, span); }
   Time tick(Time now, Outbox& out) override;
 
   [[nodiscard]] bool finished() const { return finished_; }
@@ -55,7 +57,7 @@ class Survey : public Node {
   [[nodiscard]] bool yet_to_ask(NodeId node) const { return next_ && node >= *next_; }
   void ask_some(Time now, std::size_t count, Outbox& out);
 
-  Duration patience_;
+  Patience patience_;
   Duration gap_;
   std::map<NodeId, Message> open_;
   std::map<NodeId, Message> answers_;
@@ -63,7 +65,7 @@ class Survey : public Node {
   std::set<NodeId> running_;
   OtherVersion other_version_;
   std::optional<NodeId> next_;  // The first that has not been asked, once some have.
-  std::optional<Time> due_;     // For its question; after the last, the deadline.
+  std::optional<Time> due_;     // For its question. Empty until some have been asked.
   bool finished_ = false;
 };
 

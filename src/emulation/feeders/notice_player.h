@@ -31,6 +31,7 @@ class NoticePlayer final : public Node {
     sender_.receive(now, from, std::move(message), out);
   }
   void disconnected(Time now, NodeId peer) override { sender_.disconnected(now, peer); }
+  void held_up(Time now, Duration span) override { sender_.held_up(now, span); }
   Time tick(Time now, Outbox& out) override;
 
   [[nodiscard]] const NoticeTally& tally() const { return tally_; }

@@ -32,8 +32,8 @@ void Pinger::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
 }
 
 Time Pinger::tick(Time now, Outbox& out) {
-  deadline_ = std::min(deadline_, now + request_.timeout);
-  if (!outcome_ && now >= deadline_) outcome_ = explain_timeout();
+  if (patience_.end() == kNever) patience_.start(now);
+  if (!outcome_ && now >= patience_.end()) outcome_ = explain_timeout();
   if (outcome_) return kNever;
   if (now >= try_at_) {
     // Each time, since the destination's host may have restarted.
@@ -46,7 +46,7 @@ Time Pinger::tick(Time now, Outbox& out) {
     }
     try_at_ = now + std::clamp(request_.timeout / kFewestAttempts, Duration(100us), kLongestWait);
   }
-  return std::min(try_at_, deadline_);
+  return std::min(try_at_, patience_.end());
 }
 
 Result<PingReply> Pinger::explain_timeout() const {

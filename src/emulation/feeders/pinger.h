@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "protocol/node.h"
+#include "protocol/patience.h"
 
 namespace heliostat {
 
@@ -32,6 +33,7 @@ class Pinger : public Node {
   Pinger(const Site& site, PingRequest request);
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
+  void held_up(Time now, Duration span) override { patience_.held_up(now, span); }
   Time tick(Time now, Outbox& out) override;
 
   // Set when it is over. An error says what was missing.
@@ -43,7 +45,7 @@ class Pinger : public Node {
   PingRequest request_;
   NodeId source_host_;
   NodeId destination_host_;
-  Time deadline_ = kNever;
+  Patience patience_{request_.timeout};
   Time try_at_;
   Time first_sent_ = kNever;
   bool awaited_ = false;

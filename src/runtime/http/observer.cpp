@@ -37,6 +37,7 @@ class SurveySlice final : public Node {
     survey_.receive(now, from, std::move(message), out);
   }
   void disconnected(Time now, NodeId peer) override { survey_.disconnected(now, peer); }
+  void held_up(Time now, Duration span) override { survey_.held_up(now, span); }
   Time tick(Time now, Outbox& out) override { return std::min(survey_.tick(now, out), until_); }
   [[nodiscard]] bool over() const { return survey_.finished() || clock_now() >= until_; }
 

@@ -362,8 +362,19 @@ bool Mesh::try_next_identity(Peer& peer, std::string& why) {
   return true;
 }
 
+// A client that was held up past the end of a handshake's time cannot blame the peer for that handshake.
+bool Mesh::redial_if_overslept(Peer& peer) {
+  constexpr Duration kLate = 50ms;
+  const bool opening = !peer.established && (peer.connection || peer.query);
+  if (self_.role != Role::kClient || !opening || clock_now() - kLate < peer.deadline) return false;
+  peer.query.reset();
+  peer.connection.reset();
+  list(peer);
+  return true;
+}
+
 void Mesh::lose(Peer& peer, std::string why) {
-  if (try_next_identity(peer, why)) return;
+  if (redial_if_overslept(peer) || try_next_identity(peer, why)) return;
   peer.turned_away = 0;
   const bool frames_lost = peer.established || !peer.queued.empty();
   // Processes start in any order, so a first dial that fails is not news.

@@ -91,7 +91,9 @@ void EventLoop::wait(Time until) {
   }
   if (now < naps_until_) nap(std::exchange(until, now), now);
   if (until > now) ring_by(until, now);
-  const int count = epoll_wait(epoll_.get(), ready_.data(), kMostEventsPerTurn, until > now ? -1 : 0);
+  int count = epoll_wait(epoll_.get(), ready_.data(), kMostEventsPerTurn, until > now ? -1 : 0);
+  // The end of a pause interrupts the wait, however much input has come meanwhile.
+  if (count < 0) count = epoll_wait(epoll_.get(), ready_.data(), kMostEventsPerTurn, 0);
   start_turn();
   bool had_input = false;
   ready_count_ = static_cast<std::size_t>(std::max(count, 0));
@@ -178,11 +180,21 @@ bool EventLoop::listen_locally(std::string_view name, std::function<void(Descrip
 void EventLoop::connect(const Address& address, Duration patience,
                         std::function<void(Result<Descriptor>)> on_done) {
   const auto finish = [this, on_done = std::move(on_done)](Result<Descriptor> socket) {
-    post([on_done, held = std::make_shared<Result<Descriptor>>(std::move(socket))] {
+    post([this, on_done, held = std::make_shared<Result<Descriptor>>(std::move(socket))] {
+      --dials_;
       on_done(std::move(*held));
     });
   };
+  ++dials_;
   side_thread().dial(address, patience, finish);
+}
+
+Duration EventLoop::dialling_lag(Time now) {
+  if (dials_ == 0) return 0s;
+  if (const Time called_at = roll_called_at_; called_at != kNever) return now - called_at;
+  roll_called_at_ = now;
+  side_thread().post([this] { roll_called_at_ = kNever; });
+  return 0s;
 }
 
 }  // namespace heliostat

@@ -3,6 +3,7 @@
 
 #include <sys/epoll.h>
 
+#include <atomic>
 #include <list>
 #include <mutex>
 #include <vector>
@@ -64,6 +65,9 @@ class EventLoop {
   bool listen_locally(std::string_view name, std::function<void(Descriptor)> on_accept);
   // Over TCP. Calls back exactly once.
   void connect(const Address& address, Duration patience, std::function<void(Result<Descriptor>)> on_done);
+  // Another thread opens the connections. While it has any to open, this calls its roll, and returns for how
+  // long the oldest call has gone unanswered.
+  Duration dialling_lag(Time now);
 
  private:
   struct Listener;
@@ -88,6 +92,8 @@ class EventLoop {
   std::list<Listener> listeners_;
   std::mutex mutex_;
   std::vector<Callback> posted_;
+  std::size_t dials_ = 0;  // Under way.
+  std::atomic<Time> roll_called_at_ = kNever;
   std::optional<SideThread> side_thread_;  // Last, because its thread posts.
 };
 

@@ -132,6 +132,8 @@ struct SideThread::State {
 SideThread::SideThread() : state_(std::make_unique<State>()) {}
 SideThread::~SideThread() { state_->io.stop(); }
 
+void SideThread::post(std::function<void()> work) { asio::post(state_->io, std::move(work)); }
+
 void SideThread::on_signal(int signal, std::function<void()> handler) {
   state_->signal_handlers.emplace_back(state_->io, signal, std::move(handler)).await_next();
 }

@@ -19,6 +19,7 @@ class SideThread {
   SideThread();
   ~SideThread();
 
+  void post(std::function<void()> work);
   void on_signal(int signal, std::function<void()> handler);
   // Calls back once, with a TCP connection or why there is none.
   void dial(const Address& address, Duration patience, std::function<void(Result<Descriptor>)> on_done);

@@ -1,0 +1,100 @@
+"""A command that is itself held up does not blame the cluster."""
+
+import os
+import signal
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from live_support import pids, wait_until
+
+NOTICE = "start_us,src,dst,bytes,duration_us\n3600000000,1,2,1000000000,1000\n"
+COMMANDS = [
+    ["status"],
+    ["schedule", "pin", "6", "1", "2"],
+    ["ping", "0", "9"],
+    ["notices", "send", "n.csv", "--job", "j"],
+]
+
+
+def sockets(pid):
+    count = 0
+    for file in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            count += os.readlink(file).startswith("socket:")
+    return count
+
+
+def start_and_pause(binary, folder, command, after_s=0):
+    """Once it has begun to connect."""
+    client = subprocess.Popen([binary, *command], cwd=folder, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                              stderr=subprocess.STDOUT, text=True)
+    while client.poll() is None and not sockets(client.pid):
+        pass
+    time.sleep(after_s)
+    client.send_signal(signal.SIGSTOP)
+    return client
+
+
+def test_a_command_that_is_paused_past_its_deadline_still_hears_the_nodes(rig, binary, tmp_path):
+    (tmp_path / "n.csv").write_text(NOTICE)
+    rig.healthy()
+    for name in rig.pids:  # So that no command can end before its pause.
+        rig.signal(name, signal.SIGSTOP)
+    try:
+        clients = [start_and_pause(binary, tmp_path, command) for command in COMMANDS]
+    finally:
+        for name in rig.pids:
+            rig.signal(name, signal.SIGCONT)
+    try:
+        time.sleep(3.2)
+        rig.healthy()
+    finally:
+        for client in clients:
+            client.send_signal(signal.SIGCONT)
+    said = [client.communicate()[0] for client in clients]
+    assert [client.returncode for client in clients] == [0] * len(clients), said
+
+
+def test_a_command_that_hardly_runs_still_gives_up_on_silent_replicas(rig, binary, tmp_path):
+    replicas = [f"controller:{index}" for index in range(3)]
+    for name in replicas:
+        rig.signal(name, signal.SIGSTOP)
+    client = start_and_pause(binary, tmp_path, COMMANDS[1])
+
+    def ends_in_a_short_run():
+        time.sleep(0.16)
+        client.send_signal(signal.SIGCONT)
+        time.sleep(0.005)
+        client.send_signal(signal.SIGSTOP)
+        return client.poll() is not None
+
+    try:
+        wait_until(ends_in_a_short_run)
+    finally:
+        client.kill()
+        for name in replicas:
+            rig.signal(name, signal.SIGCONT)
+    assert "refused: no controller replica answers" in client.communicate()[0]
+
+
+def test_a_command_that_sleeps_through_the_time_for_a_handshake_tries_again(heliostat, binary, local, tmp_path):
+    # With several credentials, it would try the next anyway.
+    heliostat("credential", "issue", "wall", "--kind", "viewer", "--out", "wall")
+    heliostat("down")
+    layout = local / "cluster.toml"
+    layout.write_text(layout.read_text().replace("local_sockets = true", "local_sockets = false"))
+    heliostat("up")
+    nodes = pids(local).values()
+    for pid in nodes:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        client = start_and_pause(binary, tmp_path, ["status", "--token-file", "wall"], after_s=0.3)
+    finally:
+        for pid in nodes:
+            os.kill(pid, signal.SIGCONT)
+    time.sleep(32)
+    client.send_signal(signal.SIGCONT)
+    said = client.communicate()[0]
+    assert client.returncode == 0, said
