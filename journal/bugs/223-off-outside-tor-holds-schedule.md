@@ -15,6 +15,8 @@ Light is then enough, whatever the other end says: a peer whose carrier needs li
 
 Dropping reports from the rule would be simpler. But a running host that is cut off from the only switch would then count as off, and its circuits as lit.
 
+That was too wide: see [294](294-restart-of-a-tor-freed-a-held-step.md) and [295](295-silent-switch-made-a-working-tor-off.md).
+
 **Cost.** None.
 
 **Tests.** `TorThatIsOff.HoldsUpNoStepRollbackOrPin`, and `test_a_tor_that_is_off_holds_up_no_step_of_another_pair` in `tests/e2e/test_outside_agent.py`.

@@ -86,6 +86,65 @@ TEST_P(SpoiltSpine, AStepMayReplaceTheUselessCircuitOfAnEarlierOne) {
   EXPECT_THAT(lit(3), testing::IsEmpty());
 }
 
+// A second fault comes on top of the one that spoils spine 3.
+class HeldStep : public FaultyEnd {
+ protected:
+  void hold() {
+    ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+    strike();
+    ASSERT_EQ(outcome_of(move(2, 3)), Outcome::kCommitted);
+  }
+  void stop_for(NodeId node, Duration span) {
+    simulator_.kill(node);
+    wait(span);
+    simulator_.restart(node);
+    wait(restart_time());
+  }
+  [[nodiscard]] Duration restart_time() const { return 2 * site_.fabric.control.lease + 1s; }
+};
+INSTANTIATE_TEST_SUITE_P(All, HeldStep, at_either_end(at_one_spine(), testing::Bool()));
+
+TEST_P(HeldStep, OutlastsAnOutageOfEitherEndOrOfTheOldSwitch) {
+  hold();
+  for (const NodeId node : {host(0), host(1), spine(2)}) {
+    stop_for(node, restart_time() + 2s);
+    ASSERT_THAT(lit(2), Contains(circuit(2, 0, 1))) << node.name();
+  }
+  mend();
+  EXPECT_TRUE(carries(3, 0, 1));
+  EXPECT_FALSE(carries(2, 0, 1));
+}
+
+TEST_P(HeldStep, IsHeldThoughItComesDuringARestart) {
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  strike();
+  for (const int tor : {0, 1}) {
+    simulator_.kill(host(tor));
+    begin(move(2, 3));
+    stop_for(host(tor), 1s);
+    ASSERT_TRUE(carries(2, 0, 1)) << tor;
+  }
+}
+
+using UnreachedEnd = HeldStep;
+INSTANTIATE_TEST_SUITE_P(All, UnreachedEnd,
+                         at_either_end(testing::Values(EndFault::kInterfaceDown, EndFault::kLinkBroken),
+                                       testing::Bool()));
+
+TEST_P(UnreachedEnd, IsNotExcusedByAPeerThatIsOffNorByASilentSwitch) {
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  strike();
+  for (const NodeId node : {host(1 - std::get<1>(GetParam())), spine(2)}) {
+    simulator_.kill(node);
+    wait(restart_time() + 1s);
+    begin(move(2, 3));
+    stop_for(node, 1s);
+    ASSERT_THAT(lit(2), Contains(circuit(2, 0, 1))) << node.name();
+    ASSERT_EQ(outcome_of(ApplySchedule{{.steps = {{0s, {{{SpineId(3), TorId(0), kNoTor}}}}}}}),
+              Outcome::kDone);
+  }
+}
+
 using SpoiltSpineInUse = FaultyEnd;
 INSTANTIATE_TEST_SUITE_P(All, SpoiltSpineInUse, at_either_end(at_one_spine(), testing::Values(false)));
 

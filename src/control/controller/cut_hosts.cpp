@@ -3,6 +3,16 @@
 #include <algorithm>
 
 namespace heliostat {
+namespace {
+
+constexpr Duration kTimeToRestartHost = 1s;
+
+bool has_held(Time now, Time& since, bool holds, Duration span) {
+  since = holds ? std::min(since, now) : kNever;
+  return holds && now >= since + span;
+}
+
+}  // namespace
 
 IdVector<HostId, CutHosts::Sightings> CutHosts::gather(std::span<const SpineEnds> spines,
                                                        const IsFresh& fresh) const {
@@ -21,9 +31,12 @@ IdVector<HostId, CutHosts::Sightings> CutHosts::gather(std::span<const SpineEnds
       }
     }
   }
+  const bool all_serve =
+      std::ranges::all_of(spines, [](const SpineEnds& ends) { return ends.serves || ends.emptied; });
   for (const HostId host : seen.ids()) {
     seen[host].served = misses[host] < answering;
     seen[host].heard = seen[host].heard || seen[host].served || fresh(host);
+    seen[host].hidden = seen[host].hidden || (seen[host].heard && !all_serve);
   }
   return seen;
 }
@@ -36,7 +49,9 @@ void CutHosts::update(Time now, std::span<const SpineEnds> spines, const IsFresh
   for (const SpineEnds& ends : spines) {
     const std::span<const HostId> unreached =
         ends.serves ? ends.status->unreached : std::span<const HostId>();
-    if (!unreached.empty() && seen.size() == 0) seen = gather(spines, fresh);
+    if (ends.serves && seen.size() == 0 && !(unreached.empty() && ends.status->unusable.empty()))
+      seen = gather(spines, fresh);
+    if (ends.serves) note_spoilt(now, ends, seen);
     AtSpine& at = spines_[ends.spine];
     std::erase_if(at.unreached,
                   [&](const auto& entry) { return !std::ranges::binary_search(unreached, entry.first); });
@@ -45,15 +60,44 @@ void CutHosts::update(Time now, std::span<const SpineEnds> spines, const IsFresh
     for (const HostId host : unreached) {
       const auto [served, heard, hidden] = seen[host];
       const bool shut = std::ranges::binary_search(ends.status->shut, host);
-      const Verdict verdict{.cut = heard, .off = !served && !hidden && (shut || !heard)};
-      Pending& pending = at.unreached.try_emplace(host, Pending{verdict, now}).first->second;
-      if (pending.verdict != verdict) pending = {verdict, now};
-      if (now < pending.since + control_.quiet_after) continue;
-      if (verdict.cut) at.cut.push_back(host);
-      if (verdict.off) at.off.push_back(host);
+      const bool off = !served && !hidden && (shut || !heard);
+      Pending& since = at.unreached[host];
+      if (has_held(now, since.cut, heard, control_.quiet_after)) at.cut.push_back(host);
+      if (has_held(now, since.off, off, 2 * control_.lease + kTimeToRestartHost)) at.off.push_back(host);
     }
     if (at.cut != cut_before) changed.insert(ends.spine);
   }
+}
+
+// A host that has just gone still counts as served for `quiet_after`.
+void CutHosts::note_spoilt(Time now, const SpineEnds& ends, const IdVector<HostId, Sightings>& seen) {
+  std::map<Circuit, Unusable>& unusable = spines_[ends.spine].unusable;
+  std::erase_if(unusable, [&](const auto& entry) {
+    return ends.wiring->dst_of(entry.first.src) != entry.first.dst ||
+           !std::ranges::binary_search(ends.status->unusable, entry.first.src);
+  });
+  for (const TorId src : ends.status->unusable) {
+    const TorId dst = ends.wiring->dst_of(src);
+    if (dst == kNoTor) continue;
+    const bool both_run = seen[layout_.host_of(src)].served && seen[layout_.host_of(dst)].served;
+    Unusable& known = unusable[{ends.spine, src, dst}];
+    if (has_held(now, known.both_run, both_run, 2 * control_.quiet_after)) known.spoilt = true;
+  }
+}
+
+// An end that is off gives no light, which may explain that the other has no carrier, but nothing else.
+bool CutHosts::excuses(const Circuit& circuit, const SwitchStatus& status) const {
+  const AtSpine& at = spines_[circuit.spine];
+  if (const auto known = at.unusable.find(circuit); known != at.unusable.end() && known->second.spoilt)
+    return false;
+  const auto is_off = [&](TorId tor) { return std::ranges::binary_search(at.off, layout_.host_of(tor)); };
+  const auto is_sound = [&](TorId tor) {
+    const bool deaf = tor == circuit.dst && std::ranges::binary_search(status.deaf, tor) &&
+                      !std::ranges::binary_search(status.no_carrier, tor);
+    return !deaf && !std::ranges::binary_search(status.unreached, layout_.host_of(tor));
+  };
+  return is_off(circuit.src) ? is_off(circuit.dst) || is_sound(circuit.dst)
+                             : is_off(circuit.dst) && is_sound(circuit.src);
 }
 
 void CutHosts::add_ports(SpineId spine, std::vector<SwitchPort>& ports) const {

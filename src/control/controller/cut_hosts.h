@@ -19,7 +19,8 @@ namespace heliostat {
 //   nobody                                                        off
 //
 // The planner takes the ports of a host that is cut for failed. One that is off holds up no request, as no
-// spine would serve it better and operators must be able to wire it.
+// spine would serve it better and operators must be able to wire it. A mistake there costs a working circuit,
+// so a host is off only after longer than a restart takes, and not while a silent switch might serve it.
 class CutHosts {
  public:
   using IsFresh = std::function<bool(HostId)>;
@@ -31,23 +32,22 @@ class CutHosts {
   // Adds the spines at which add_ports() has changed.
   void update(Time now, std::span<const SpineEnds> spines, const IsFresh& fresh, std::set<SpineId>& changed);
   void add_ports(SpineId spine, std::vector<SwitchPort>& ports) const;
-  [[nodiscard]] bool is_off(SpineId spine, HostId host) const {
-    return std::ranges::binary_search(spines_[spine].off, host);
-  }
+  // Of an unusable circuit: whether nothing is known to be wrong with it, but that an end is off.
+  [[nodiscard]] bool excuses(const Circuit& circuit, const SwitchStatus& status) const;
 
  private:
-  struct Verdict {
-    bool cut = false;
-    bool off = false;
-
-    friend bool operator==(const Verdict&, const Verdict&) = default;
-  };
+  // Since when each verdict has held.
   struct Pending {
-    Verdict verdict;
-    Time since;
+    Time cut = kNever;
+    Time off = kNever;
+  };
+  struct Unusable {
+    Time both_run = kNever;  // Since then.
+    bool spoilt = false;     // It has been unusable while both ends ran, so being off is not the cause.
   };
   struct AtSpine {
     std::map<HostId, Pending> unreached;
+    std::map<Circuit, Unusable> unusable;
     std::vector<HostId> off;  // These two are sorted.
     std::vector<HostId> cut;
   };
@@ -59,6 +59,7 @@ class CutHosts {
 
   [[nodiscard]] IdVector<HostId, Sightings> gather(std::span<const SpineEnds> spines,
                                                    const IsFresh& fresh) const;
+  void note_spoilt(Time now, const SpineEnds& ends, const IdVector<HostId, Sightings>& seen);
 
   const ControlSettings& control_;
   const Layout& layout_;

@@ -23,6 +23,7 @@ struct SpineEnds {
   const Matching* wiring = nullptr;      // As committed.
   bool answers = false;
   bool serves = false;
+  bool emptied = false;  // It is drained, and safe to switch off.
 };
 
 }  // namespace heliostat

@@ -133,6 +133,7 @@ void SwitchLinks::find_cut_hosts(Time now, const CutHosts::IsFresh& fresh) {
   for (const SpineId spine : state_.wiring().spines()) {
     SpineEnds& ends = spines.emplace_back(ends_at(spine));
     ends.serves = links_[spine].usable;
+    ends.emptied = state_.facts().emptied.has({.spine = spine});
     ends.answers =
         ends.serves || (!links_[spine].broken && now < links_[spine].heard_at + control_.quiet_after);
   }
@@ -305,9 +306,7 @@ bool SwitchLinks::lit(const Circuit& circuit) const {
   if (!covers(circuit) || !state_.wiring().has(circuit) ||
       std::ranges::binary_search(link.status.dark, circuit.src))
     return false;
-  const auto is_off = [&](TorId tor) { return cut_.is_off(circuit.spine, layout_.host_of(tor)); };
-  return !std::ranges::binary_search(link.status.unusable, circuit.src) || is_off(circuit.src) ||
-         is_off(circuit.dst);
+  return !std::ranges::binary_search(link.status.unusable, circuit.src) || cut_.excuses(circuit, link.status);
 }
 
 std::vector<TorId> SwitchLinks::doubtful_senders(SpineId spine) const {

@@ -42,7 +42,7 @@ class SwitchLinks {
   [[nodiscard]] Time survey_deadline() const { return survey_deadline_; }
   [[nodiscard]] Time began_at() const { return survey_deadline_ - control_.stuck_after; }
   // Whether the circuit is in the committed wiring, and its switch vouches that it has light now, and that
-  // both ends can use it. If an end is off, light is enough.
+  // both ends can use it. If its only fault is an end that is off, light is enough.
   [[nodiscard]] bool lit(const Circuit& circuit) const;
   // Includes the sender of every circuit that has been lit(), has not been moved since, and is not lit() now.
   [[nodiscard]] std::vector<TorId> doubtful_senders(SpineId spine) const;
