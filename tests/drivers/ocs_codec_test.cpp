@@ -55,6 +55,13 @@ TEST_F(OcsCodecTest, KnowsOtherPeoplesCrossConnectsByTheirOwnNames) {
                           PortConfig{}, PortConfig{.peer = {.uncabled = "17B"}}));
 }
 
+TEST_F(OcsCodecTest, EscapesTheNameOfACrossConnect) {
+  const GnmiNotification table{
+      .updates = {{"/", R"([{"cross_connect_id":"patch[1]","a_side":"17A","b_side":"1B"}])"}}};
+  EXPECT_THAT((*codec()->read_config(table, {}, DeviceState(3)))[TorId(0)].fed_by,
+              testing::EndsWith(R"([cross_connect_id=patch[1\]])"));
+}
+
 TEST_F(OcsCodecTest, FindsAStatusInAnyBranchAboveIt) {
   const auto expect_tuned = [&](const std::string& path, const std::string& value) {
     EXPECT_THAT(read({.updates = {{path, value}}}).statuses, ElementsAre(Pair(kPort, PortStatus::kTuned)))

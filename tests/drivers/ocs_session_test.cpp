@@ -246,11 +246,31 @@ TEST_F(Session, ACrossConnectWithAnotherNameIsDeletedByThatName) {
   state_[kSrc] = {{TorId(1)}, kTuned, kDark};
   start();
   session_->apply(std::array{PortSetting{kSrc, TorId(2)}});
+  EXPECT_TRUE(session_->next_set(now_).empty());
+  ASSERT_TRUE(session_->judge_suspects(now_, std::array{kSrc}, config_));
   const ConfigChanges changes = session_->next_set(now_);
   EXPECT_THAT(changes.evict, ElementsAre("/theirs"));
   EXPECT_THAT(changes.disconnect, IsEmpty());
   say(kDark, 2);
   EXPECT_EQ(set(kNone), "-0>2");
+}
+
+TEST_F(Session, ANameThatMayHaveBeenGivenToAnotherCrossConnectIsNotDeleted) {
+  config_[kSrc] = {.peer = {TorId(1)}, .blocked = false, .path = "/theirs"};
+  config_[TorId(2)].fed_by = "/test";
+  state_[kSrc] = {{TorId(1)}, kTuned, kDark};
+  start();
+  session_->apply(std::array{PortSetting{kSrc, kNoTor}, PortSetting{TorId(3), TorId(2)}});
+  EXPECT_TRUE(session_->next_set(now_).empty());
+  const std::vector<TorId> suspects = session_->suspects();
+  EXPECT_THAT(suspects, ElementsAre(kSrc, TorId(3)));
+  config_[kSrc].path = "/renamed";
+  config_[TorId(2)].fed_by.clear();
+  ASSERT_TRUE(session_->judge_suspects(now_, suspects, config_));
+  const ConfigChanges changes = session_->next_set(now_);
+  EXPECT_THAT(changes.evict, ElementsAre("/renamed"));
+  EXPECT_THAT(changes.connect, ElementsAre(std::pair{TorId(3), TorId(2)}));
+  EXPECT_FALSE(poll().failed);
 }
 
 TEST_F(Session, ASetHasNoMorePortsThanFitInAMessage) {

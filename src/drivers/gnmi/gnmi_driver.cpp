@@ -184,6 +184,7 @@ class GnmiDriver final : public SwitchDriver {
     const bool probes = std::exchange(probe_wanted_, false) || claimed_ != authority_;
     if (!probes && now < session_->set_due()) return;
     const ConfigChanges changes = session_->next_set(now);
+    if (!session_->suspects().empty()) keeper_wakes_.notify_one();
     if (changes.empty() && !probes) return;
     session_->set_sent(now);
     sets_unfinished_ += 2;  // Its start and its answer, in either order.

@@ -229,7 +229,12 @@ class Codec final : public OcsCodec {
   // With no id, it is taken to be named as ours are.
   [[nodiscard]] std::string path_of(std::string_view id, std::string_view a, std::string_view b) const {
     if (id.empty()) return connection_path_.fill(a, b);
-    return TextTemplate(TextTemplate(model_.connection_path, "{a}", "{b}").fill(a, b), "{id}").fill(id);
+    std::string escaped;
+    for (const char letter : id) {
+      if (letter == ']' || letter == '\\') escaped += '\\';
+      escaped += letter;
+    }
+    return TextTemplate(TextTemplate(model_.connection_path, "{a}", "{b}").fill(a, b), "{id}").fill(escaped);
   }
 
   [[nodiscard]] TextTemplate connection_template(std::string_view text) const {

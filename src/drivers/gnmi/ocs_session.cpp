@@ -143,6 +143,7 @@ void OcsSession::apply(std::span<const PortSetting> batch) {
     ports_[setting.src].wanted =
         setting.blocked && !settings_.can_block ? PortSetting{setting.src, kNoTor} : setting;
     ports_[setting.src].reportable = false;
+    ports_[setting.src].just_read = false;
     queue(setting.src);
   }
 }
@@ -243,7 +244,7 @@ std::optional<TorId> OcsSession::set_refused(Time now) {
   most_in_set_ = std::max<std::size_t>(undone.size() / 2, 1);
   if (undone.size() != 1) return std::nullopt;
   const TorId src = suspects_.emplace_back(undone.front().first);
-  ports_[src].suspect = true;
+  ports_[src].suspicion = Suspicion::kRefused;
   return src;
 }
 
@@ -261,9 +262,10 @@ Result<> OcsSession::judge_suspects(Time now, std::span<const TorId> suspects, c
       note_disconnected(now, src);
       explained = true;
     }
-    port.suspect = false;
+    const bool refused = std::exchange(port.suspicion, Suspicion::kNone) == Suspicion::kRefused;
     std::erase(suspects_, src);
-    if (explained) continue;
+    port.just_read = explained || !refused;
+    if (port.just_read) continue;
     port.refused_until = now + settings_.patience;
     refused_.push_back(src);
     failures_changed_ = true;
@@ -285,10 +287,10 @@ ConfigChanges OcsSession::next_set(Time now) {
   while (changes.empty() && !to_send_.empty()) {
     before_set_.clear();
     for (const TorId src : take_senders(most_in_set_)) {
-      if (ports_[src].suspect || heard_at_ < ports_[src].refused_until) {
-        held_.add(src);
-      } else {
+      if (admit(src)) {
         before_set_.emplace_back(src, ports_[src]);
+      } else {
+        held_.add(src);
       }
     }
     for (const auto& [src, before] : before_set_) clear_port(now, src, changes);
@@ -299,6 +301,20 @@ ConfigChanges OcsSession::next_set(Time now) {
   if (!changes.disconnect.empty() || !changes.evict.empty())
     held_.drain([&](TorId src) { to_send_.add(src); });
   return changes;
+}
+
+bool OcsSession::admit(TorId src) {
+  Port& port = ports_[src];
+  const bool just_read = std::exchange(port.just_read, false);
+  if (port.suspicion != Suspicion::kNone || heard_at_ < port.refused_until) return false;
+  const TorId dst = port.wanted.dst;
+  const bool evicts = !port.config.path.empty() || (dst != kNoTor && !fed_by_[dst].empty());
+  if (!evicts || just_read || port.progress != Progress::kQueued) return true;
+  if (port.shown) {
+    port.suspicion = Suspicion::kOldName;
+    suspects_.push_back(src);
+  }
+  return false;
 }
 
 void OcsSession::clear_port(Time now, TorId src, ConfigChanges& changes) {

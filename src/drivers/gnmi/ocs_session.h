@@ -61,11 +61,12 @@ class OcsSession {
   // Comes before set_done(), if the device has done none of the Set. Its ports are tried again in halves. One
   // that is refused by itself is returned, and becomes a suspect.
   std::optional<TorId> set_refused(Time now);
-  // These wait, unchanged, until the configuration has been read again.
+  // These wait, unchanged, until the configuration has been read again. next_set() adds those that need
+  // someone else's cross-connect deleted, as its name may since have been given to another.
   [[nodiscard]] const std::vector<TorId>& suspects() const { return suspects_; }
   // Takes a configuration that was read after these had become suspects. If someone else has changed what a
-  // port's Set relied on, the port is tried again. If not, it counts as failed for a while. Fails as take()
-  // does.
+  // port's Set relied on, the port is tried again. If not, one that was refused counts as failed for a while.
+  // Fails as take() does.
   Result<> judge_suspects(Time now, std::span<const TorId> suspects, const DeviceConfig& config);
   // Of the Set that is under way.
   [[nodiscard]] std::size_t ports_in_set() const { return before_set_.size(); }
@@ -75,6 +76,7 @@ class OcsSession {
   enum class Progress : std::uint8_t { kIdle, kQueued, kAwaited, kTuned };
   // What the status has shown since the port was last opened.
   enum class Light : std::uint8_t { kOff, kAsked, kTuning, kOn };
+  enum class Suspicion : std::uint8_t { kNone, kRefused, kOldName };
 
   // A port that light enters.
   struct Port {
@@ -87,7 +89,8 @@ class OcsSession {
     Light light = Light::kOff;
     bool shown = true;     // The device has shown that peer.
     bool doubted = false;  // Its move was given up, and it has not been disconnected since.
-    bool suspect = false;
+    Suspicion suspicion = Suspicion::kNone;
+    bool just_read = false;    // The names that its next Set would delete are current.
     bool reportable = false;   // No setting has come since its last result.
     TorId leaving = kAllTors;  // The peer that the Set in the making takes it from, if it does.
 
@@ -121,6 +124,8 @@ class OcsSession {
   void end_refusals();
   // Removes the first ports of `to_send_`.
   std::vector<TorId> take_senders(std::size_t most);
+  // Whether the port may be in the Set in the making. It may become a suspect instead.
+  bool admit(TorId src);
   // The two halves of a Set.
   void clear_port(Time now, TorId src, ConfigChanges& changes);
   void set_port(Time now, TorId src, ConfigChanges& changes);

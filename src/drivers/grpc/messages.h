@@ -32,6 +32,16 @@ inline bool skip(std::string_view& text, char letter) {
   return true;
 }
 
+// Up to the closing bracket. As in gNMI's path strings, a backslash escapes a bracket or another backslash.
+inline void take_key_value(std::string_view& text, std::string& value) {
+  value = take_until(text, ']', '\\');
+  while (skip(text, '\\')) {
+    const bool bracket = skip(text, ']');
+    if (!bracket) skip(text, '\\');
+    value.append(1, bracket ? ']' : '\\').append(take_until(text, ']', '\\'));
+  }
+}
+
 inline void encode(std::string_view text, gnmi::Path& path) {
   while (skip(text, '/')) {
     gnmi::PathElem& element = *path.add_elem();
@@ -40,7 +50,7 @@ inline void encode(std::string_view text, gnmi::Path& path) {
       gnmi::PathElem::Key& key = *element.add_key();
       *key.mutable_key() = take_until(text, '=');
       skip(text, '=');
-      *key.mutable_value() = take_until(text, ']');
+      take_key_value(text, *key.mutable_value());
       skip(text, ']');
     }
   }

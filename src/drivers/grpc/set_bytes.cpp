@@ -92,12 +92,12 @@ class PathWriter {
       while (skip(text, '[')) {
         const std::string_view key = take_until(text, '=');
         skip(text, '=');
-        const std::string_view value = take_until(text, ']');
+        take_key_value(text, value_);
         skip(text, ']');
         open_field(element_, gnmi::PathElem::kKeyFieldNumber,
-                   field_size(key.size()) + field_size(value.size()));
+                   field_size(key.size()) + field_size(value_.size()));
         put_field(element_, gnmi::PathElem::Key::kKeyFieldNumber, key);
-        put_field(element_, gnmi::PathElem::Key::kValueFieldNumber, value);
+        put_field(element_, gnmi::PathElem::Key::kValueFieldNumber, value_);
       }
       put_field(bytes_, gnmi::Path::kElemFieldNumber, element_);
     }
@@ -107,6 +107,7 @@ class PathWriter {
   std::size_t branch_bytes_ = 0;
   std::string bytes_;
   std::string element_;
+  std::string value_;
 };
 
 // Keys stay in the order in which they came.
