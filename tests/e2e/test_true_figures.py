@@ -170,6 +170,22 @@ def test_the_recording_of_a_dense_plan_gives_the_same_circuits(rehearse, tmp_pat
     assert table(tmp_path / "first/circuits.csv") == table(tmp_path / "again/circuits.csv")
 
 
+class OtherCircuits(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="bug 312: two circuits come up 6 us sooner", strict=True, raises=OtherCircuits)
+def test_the_recording_of_a_dense_plan_gives_the_same_circuits_with_slower_disks(rehearse, tmp_path):
+    times = [100_000, 103_200, 103_250]
+    steps = [{"at_us": at, "spine": 48 + step, "connect": [[step, 7]]} for step, at in enumerate(times)]
+    plan = "".join(json.dumps(line) + "\n" for line in [{"version": 1}, *steps])
+    fabric = "[rehearsal]\ndisk_sync_us = 3000\n"
+    rehearse([(0, 3, 4, 100_000, 300_000)], out="first", fabric=fabric, schedule=plan)
+    rehearse(out="again", fabric=fabric, schedule=(tmp_path / "first/schedule.jsonl").read_text())
+    if table(tmp_path / "first/circuits.csv") != table(tmp_path / "again/circuits.csv"):
+        raise OtherCircuits
+
+
 def test_a_schedule_that_changes_nothing_is_not_called_late(rehearse):
     plan = '{"version": 1}\n{"at_us": 100000, "spine": 48, "connect": []}\n'
     assert rehearse([(0, 0, 1, 1_200_000_000, 100_000)], schedule=plan)["warnings"] == []

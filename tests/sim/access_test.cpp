@@ -160,6 +160,24 @@ TEST_F(Access, TheSameScheduleAfterOtherChangesIsNoRepeat) {
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 5)));
 }
 
+TEST_F(Access, ARestoreThatKeepsPlanningIsNoRepeatADayLater) {
+  const std::string backup = call(TakeBackup{}).backup;
+  must(connect(circuit(2, 0, 5)));
+  must(Restore{backup, true});
+  for (const NodeId id : replicas_) {
+    impostors_[id] = [=, this](Boot boot) {
+      boot.date = [this] { return simulator_.now() + 24h; };
+      return make_node(site_, id, boot);
+    };
+  }
+  restart_replicas();
+  ASSERT_THAT(lit(2), IsEmpty());
+  must(Restore{backup, true});
+  must(RollBack{});
+  // Bug 309: it goes back to before the first restore.
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lit(2), IsEmpty()), "lit(2)");
+}
+
 TEST_F(Access, ARollbackIsSafeToRepeat) {
   must(connect(circuit(2, 0, 1)));
   must(connect(circuit(2, 0, 5)));

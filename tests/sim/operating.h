@@ -47,6 +47,11 @@ class Partition : public Conditions {
                                                                                       : Delays{0ns};
   }
 
+  Duration sync_time(Time now, NodeId node) override {
+    return hung_disks.contains(node) ? 1h : Conditions::sync_time(now, node);
+  }
+
+  std::set<NodeId> hung_disks;
   std::set<NodeId> side;
   bool from_switches = false;
   std::set<std::pair<NodeId, NodeId>> cut;  // Single links besides, each from a sender to a receiver.

@@ -1,5 +1,7 @@
 // What a schedule's steps do, and when, beside the planner and through stalls, outages and changes of the
 // date.
+#include <gtest/gtest-spi.h>
+
 #include "sim/operating.h"
 
 namespace heliostat::operating {
@@ -261,6 +263,30 @@ TEST_P(UnheardSteps, GoOnWithoutASwitchThatNoReplicaReaches) {
   const Time began = simulator_.now();
   simulator_.kill(spine(3));
   EXPECT_LT(when_lit(circuit(2, 6, 7)) - began, 6 * kGap + 1s);
+}
+
+TEST_P(UnheardSteps, GoOnWithoutADeadSwitchThoughAReplicaThatCannotLeadReachesMore) {
+  begin_steps(2);
+  const NodeId leading = leader();
+  const NodeId hung = replica(leading == replica(0) ? 1 : 0);
+  conditions_.hung_disks = {hung};
+  for (const NodeId id : replicas_) {
+    if (id != hung) cut(id, {Role::kCollector, 0});
+  }
+  simulator_.kill(spine(3));
+  wait(8s);
+  ASSERT_EQ(leader(), leading);
+  // Bug 310: the leader waits for a hand-over that cannot come.
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lit(2), testing::Contains(circuit(2, 6, 7))), "lit(2)");
+}
+
+TEST_P(UnheardSteps, KeepTheirSpacingIfTheSwitchRestarts) {
+  begin_steps(1);
+  simulator_.restart(spine(2));
+  const Time second = when_lit(circuit(2, 1, 2));
+  const Duration gap = when_lit(circuit(2, 2, 3)) - second;
+  // Bug 311: the switch answers at once, but moves nothing for a lease.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(gap, kGap - 15ms), "gap");
 }
 
 Fabric with_waiting_stages() {
