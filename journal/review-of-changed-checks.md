@@ -105,3 +105,35 @@ Another model, which wrote none of them, read the lines that were removed or cha
 | `exporter_faults_test`, `time_series_test`, `toml_limits_test`, `feeds_test`, `frame_links_test`, the rest | As strict | They follow an option's name or an interface, with the same inputs and figures |
 | Promise 2 | **Weaker in words** | An old or empty disk may vote when every voter agrees. The product did so already, and could not return from a power cut otherwise |
 | Promise 4 | **Weaker** | Requests also need half of the demand-aware switches. That is the cost of the fix of bug 11, which the page had left out |
+
+## Changes after `e1da2fa`
+
+A third model, which wrote none of them, read the lines that were removed or changed from `e1da2fa` to `@END@`. It ran no fault seeds, mutants or Spin models.
+
+| Check | Verdict | Why |
+|---|---|---|
+| `PhysicalLimits`, one frame period more | **Excused a bug; tightened** | The check is new, and old seeds draw the same. But its windows began 51 ms before the traffic, so it could not see an overload start, and it excused every window. They now begin with the rows. Run with no excuse: 10 of 759 seeds fail, all in the first window with slow servers. That is [bug 313](bugs/313-overload-starts-above-servers-rate.md), and only that is still excused |
+| `known_traffic.h` | **One exclusion hides a bug** | Copies whose whole-second starts round apart are doubled: [bug 314](bugs/314-copies-rounded-apart.md). Run without that exclusion, two seeds of about 16,000 were 24% and 117% too large; they are of the kind in bug 262, which knew of 12%. Exporters that take turns and restarts that leave no trace do equal other traffic. The 2% is loose for views that differ by 1% |
+| The packet engine | Wrong by itself | Its own comment already aimed at even shares, and the three tests do not use the model. Run on their inputs, the old engine took 4.4 ms over a flow of 12.5 MB, where the new takes 0.29, and ended equal flows apart. But faults were sought only where the engines disagreed, and even shares are now an assumption of both, so agreement on completion times is weaker evidence. The change to the reference gave 11 of the 19 fewer misses in those |
+| `Forcer::strike` | Narrower, with reason | It meant to keep all that had committed, and an entry on a majority has. A forced resume may lose such an entry. No check changed |
+| `Nemesis::may_lose_data` | Narrower, with reason | The manual already said that a voter is without its data until it counts again, and a marked disk does not count |
+| `Upheaval::order` | Stricter | Any other refusal now fails the seed |
+| `Upheaval::holders_of_log` | Looser, with reason | It follows the new advice, and empties only replicas of the log that was given up. But it reads their disks, and the advice names only one of them |
+| `test_the_hops_add_up...` | Stricter | 1% for 10%. The old sum mixed two needs. Nothing checks the new figure for detection by itself |
+| `circuit_log_test`, `frame_links_test`, `upgrade_test`, and the marks taken off for bugs 114, 174, 209, 216, 218, 220 and 222 to 225 | Stricter | More is compared, or a failure is no longer expected |
+| `replication_test`, `receiver_test`, `ocs_session_test`, `backup_test`, `test_notices.py`, `test_unusable_circuits.py` | As strict | They follow the product or mend a fixture, and their figures are still exact |
+| `members.pml`, `founding.pml` | As strict | The weaker assertion is only under `THE_REVOKED_NEVER_RUN`. No case left `spec/check` |
+| `growth_test`, in `05200af4` | As strict | Only the layout's number of ToRs changed, to that of the fabric. The assertion is the same |
+
+### The arguments of impossibility
+
+These were judged by reading. Each gap costs availability, and none loses data.
+
+| Argument | Verdict | Why |
+|---|---|---|
+| Contradiction 2 | Holds, given leases | Without them a ToR could keep its circuits, but a dead one would hold its ports for ever |
+| Contradiction 3 | **Holds only after a reboot** | An agent whose process alone restarts could vouch for its disk by a note in `/dev/shm`, as replicas do. With a record of its open Sets, it could also confirm other ports at once. Neither was tried |
+| Contradiction 6 | Holds | |
+| Bug 201 | **Not shown** | A switch of 0.5.0 does leave a trace: the log admits its boot. So the second log can show that this switch ran as 0.5.0 after the first upgrade, which copies started beside the cluster cannot. `upgrades.pml` has no such step. It holds if no switch was admitted meanwhile |
+| Bug 207 | Holds while switches may lose their folders | The switches would refuse that leader. Trusting its voters only once the switches accept it might close the case, at the price of one more assumption. That was not tried |
+| Bug 243, two switches | Holds while they are the only witnesses | A collector or host could be a third. That was not tried |

@@ -70,6 +70,16 @@ TEST_F(KnownTrafficTest, TellsApartUnnamedExportersThatEachAddAFinalTotal) {
   EXPECT_NONFATAL_FAILURE(expect_true_bytes(18908), "seed 18908 has");
 }
 
+// Expected to fail: bug 314.
+TEST_F(KnownTrafficTest, ACopyWhoseStartIsRoundedToTheNextSecondCountsOnce) {
+  options_ = {.map = map_, .repeats = Repeats::kSkip};
+  import_rows(ImportFormat::kNfdump,
+              "ts,td,pr,sa,sp,da,dp,ibyt,ra\n"
+              "1700000000,4,6,10.0.1.1,5,10.0.2.1,443,1000,192.0.2.1\n"
+              "1700000001,4,6,10.0.1.1,5,10.0.2.1,443,1000,192.0.2.1\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report_.kept.bytes, Bytes(1000)), "report_.kept.bytes");
+}
+
 TEST_F(KnownTrafficTest, ASampledCounterWrapsBeforeItsRateIsApplied) {
   options_ = {.map = map_, .counters = Counters::kTotals};
   const std::string text = goflow2_line({.duration = 60s, .bytes = 4'000'000'000, .sampling_rate = 10}) +
