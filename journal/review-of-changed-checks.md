@@ -108,12 +108,12 @@ Another model, which wrote none of them, read the lines that were removed or cha
 
 ## Changes after `e1da2fa`
 
-A third model, which wrote none of them, read the lines that were removed or changed from `e1da2fa` to `@END@`. It ran no fault seeds, mutants or Spin models.
+A third model, which wrote none of them, read the lines that were removed or changed from `e1da2fa` to `d158bc9`. It ran no fault seeds, mutants or Spin models.
 
 | Check | Verdict | Why |
 |---|---|---|
 | `PhysicalLimits`, one frame period more | **Excused a bug; tightened** | The check is new, and old seeds draw the same. But its windows began 51 ms before the traffic, so it could not see an overload start, and it excused every window. They now begin with the rows. Run with no excuse: 10 of 759 seeds fail, all in the first window with slow servers. That is [bug 313](bugs/313-overload-starts-above-servers-rate.md), and only that is still excused |
-| `known_traffic.h` | **One exclusion hides a bug** | Copies whose whole-second starts round apart are doubled: [bug 314](bugs/314-copies-rounded-apart.md). Run without that exclusion, two seeds of about 16,000 were 24% and 117% too large; they are of the kind in bug 262, which knew of 12%. Exporters that take turns and restarts that leave no trace do equal other traffic. The 2% is loose for views that differ by 1% |
+| `known_traffic.h` | **One exclusion hides a bug** | Copies whose whole-second starts round apart are doubled: [bug 314](bugs/314-copies-rounded-apart.md). Run without that exclusion, two of the first 15,547 seeds were 24% and 117% too large; they are of the kind in bug 262, which knew of 12%. Exporters that take turns and restarts that leave no trace do equal other traffic. The 2% is loose for views that differ by 1% |
 | The packet engine | Wrong by itself | Its own comment already aimed at even shares, and the three tests do not use the model. Run on their inputs, the old engine took 4.4 ms over a flow of 12.5 MB, where the new takes 0.29, and ended equal flows apart. But faults were sought only where the engines disagreed, and even shares are now an assumption of both, so agreement on completion times is weaker evidence. The change to the reference gave 11 of the 19 fewer misses in those |
 | `Forcer::strike` | Narrower, with reason | It meant to keep all that had committed, and an entry on a majority has. A forced resume may lose such an entry. No check changed |
 | `Nemesis::may_lose_data` | Narrower, with reason | The manual already said that a voter is without its data until it counts again, and a marked disk does not count |
