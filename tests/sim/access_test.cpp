@@ -92,6 +92,28 @@ TEST_F(Access, WaitingRequestsKeepOutNeitherOthersNorACancel) {
   must(ChangeCredential{kRevoke, "bot"}, holder(1));
 }
 
+TEST_F(Access, ADeposedLeaderThatIsFullDoesNotRefuseTheRepeatOfACommittedRequest) {
+  ASSERT_TRUE(ask<OperatorReply>(replica(0), OperatorRequest{.body = ShowStatus{}}).status.value().leading);
+  simulator_.pause(spine(2));
+  for (int number = 0; number < 64; ++number) {
+    const SetPins pins{.pin = {circuit(2, 0, 1)}};
+    start(OperatorCall({replica(0)}, {RequestId(1 + number), pins, Requester()}, 1h));
+    wait(20ms);
+  }
+  ASSERT_THAT(call(SetPaused{true}).text, HasSubstr("still open"));
+  simulator_.pause(replica(0));
+  conditions_.side = {replica(0)};
+  conditions_.from_switches = true;
+  simulator_.resume(spine(2));
+  wait(1s);
+  const OperatorRequest request{RequestId(500), SetPaused{true}, Requester()};
+  ASSERT_EQ(end(start(OperatorCall(replicas_, request, 1s))).outcome, Outcome::kDone);
+  const OperatorCall& repeat = start(OperatorCall({replica(0)}, request, 1s, true));
+  wait(210ms);
+  simulator_.resume(replica(0));
+  EXPECT_EQ(end(repeat).outcome, Outcome::kUnknown);
+}
+
 TEST_F(Access, ARevokedFormerVoterCannotBeAddedAndGrowthThatWaitsForItNamesTheClone) {
   simulator_.kill(replica(2));
   start_controllers(6);

@@ -31,15 +31,16 @@ struct OpenRequest {
   std::optional<SwitchQuorum::Round> round;
   CheckedAt checked_at;          // Of its entry, once that is proposed.
   std::string note;              // For the reply, if that is `done`.
-  std::optional<Error> refusal;  // Of a part, while it waits for the leader to be confirmed.
+  std::optional<Error> refusal;  // While it waits for the leader to be confirmed.
 };
 
 // Oldest first.
 using OpenRequests = std::deque<OpenRequest>;
 
-// Whether the request may join the open ones. If not, it has been answered, or its first copy will be.
-bool admit(const OpenRequests& all, const CommittedState& state, NodeId client,
-           const OperatorRequest& request, Outbox& out);
+// The request as it joins the open ones, with no ticket yet. If empty, it has been answered, or its first
+// copy will be.
+std::optional<OpenRequest> admit(const OpenRequests& all, const CommittedState& state, NodeId client,
+                                 OperatorRequest request, Outbox& out);
 // A request that is committing stays open, as the next must be checked against it.
 void forget_client(OpenRequests& all, NodeId client);
 

@@ -49,12 +49,14 @@ OperatorHandler::OperatorHandler(const Site& site, Raft& raft, const CommittedSt
       watch_(state, switches, rollout, drains, proposer) {}
 
 void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) {
-  if (!admit(open_, state_, client, request, out)) return;
-  if (is_long_job(state_, request) || weighs_growth(site_, state_.facts(), request) ||
-      backups_.takes_long(request))
+  std::optional<OpenRequest> open = admit(open_, state_, client, std::move(request), out);
+  if (!open) return;
+  const OperatorRequest& taken = open->request;
+  if (!open->refusal && (is_long_job(state_, taken) || weighs_growth(site_, state_.facts(), taken) ||
+                         backups_.takes_long(taken) || is_long_drain(site_, taken)))
     raft_.expect_pause(kLongJobPause);  // Travels with the confirmation round.
-  if (is_long_drain(site_, request)) raft_.expect_pause(kLongJobPause);
-  open_.push_back({client, std::move(request), raft_.request_confirmation()});
+  open->ticket = raft_.request_confirmation();
+  open_.push_back(*std::move(open));
 }
 
 void OperatorHandler::client_left(NodeId client) { forget_client(open_, client); }
@@ -158,6 +160,7 @@ std::optional<OperatorReply> OperatorHandler::answer_if_read(const OperatorReque
 std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open, Outbox& out) {
   watch_.note_ports(open);
   if (is_committed(open.request)) return std::nullopt;
+  if (open.refusal) return refusal_for(*open.refusal);
   // The replica that let it in may not have heard of a revocation yet.
   if (const Result<> known = check_requester(state_.facts().keyring, open.request); !known)
     return refusal_for(known.error());
