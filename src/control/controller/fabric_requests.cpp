@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "fabric/fabric_file.h"
 
@@ -34,22 +35,25 @@ Result<std::uint64_t> pairs_stranded(const Site& site, const Growth& growth, con
   return Site(std::move(fabric), layout).pairs_cut_off_by(drains, {});
 }
 
-// A host whose ToRs are all drained may be off, and a growth deals the ToRs out anew.
-Result<> check_drained_hosts(const Site& site, const Growth& growth, const DrainSet& drains) {
-  const auto is_drained = [&](TorId tor) { return drains.has({.tor = tor}); };
-  Layout larger = site.layout;
-  larger.tors = growth.tors;
-  for (const HostId host : site.layout.all_hosts()) {
-    if (std::ranges::all_of(site.layout.tors_of(host), is_drained) &&
-        !std::ranges::all_of(larger.tors_of(host), is_drained)) {
-      return bad_input(
-          "nothing was applied: {} is drained and may be off, but with {} ToRs it would serve ToRs {} to {}. "
-          "Start it "
-          "and undrain first",
-          node_of(host).name(), growth.tors, larger.first_tor(host), larger.end_tor(host).value - 1);
-    }
+// A host whose ToRs are all drained may be off, and a growth deals the ToRs out anew. Returns the layout that
+// would give such a host a ToR that is not drained. The cluster may pass through any of the sizes ahead.
+std::optional<Layout> layout_that_needs(HostId host, Layout layout, const std::vector<Growth>& ahead,
+                                        const DrainSet& drains) {
+  std::set<std::size_t> sizes{layout.tors};
+  for (const Growth& growth : ahead) sizes.insert(growth.tors);
+  bool may_be_off = false;
+  for (const std::size_t tors : sizes) {
+    layout.tors = tors;
+    const bool drained =
+        std::ranges::all_of(layout.tors_of(host), [&](TorId tor) { return drains.has({.tor = tor}); });
+    if (std::exchange(may_be_off, drained) && !drained) return layout;
   }
-  return {};
+  return std::nullopt;
+}
+
+std::string describe_share(HostId host, const Layout& layout) {
+  return fmt::format("with {} ToRs it would serve ToRs {} to {}", layout.tors, layout.first_tor(host),
+                     layout.end_tor(host).value - 1);
 }
 
 Result<> add_growth(const Site& site, const DrainSet& drains, Growth growth, std::vector<Growth>& ahead) {
@@ -65,7 +69,16 @@ Result<> add_growth(const Site& site, const DrainSet& drains, Growth growth, std
   if (ahead.size() == kMostGrowths)
     return bad_input("the log is ready for {} other sizes. Restart the cluster with one of them first",
                      kMostGrowths);
-  ahead.push_back(std::move(growth));
+  std::vector<Growth> with = ahead;
+  with.push_back(std::move(growth));
+  for (const HostId host : site.layout.all_hosts()) {
+    if (const std::optional<Layout> larger = layout_that_needs(host, site.layout, with, drains)) {
+      return bad_input(
+          "nothing was applied: {} is drained and may be off, but {}. Start it and undrain first",
+          node_of(host).name(), describe_share(host, *larger));
+    }
+  }
+  ahead = std::move(with);
   return {};
 }
 
@@ -108,7 +121,6 @@ Result<FabricEntry> fabric_entry(const Site& site, const CommittedState& state, 
   if (!grows) return entry;
   const Growth growth{entry.tors, request.fabric_file};
   HELIO_TRY(add_growth(site, state.facts().drains, growth, entry.growths));
-  HELIO_TRY(check_drained_hosts(site, growth, state.facts().drains));
   return entry;
 }
 
@@ -158,6 +170,20 @@ Result<> check_growths_allow(const Site& site, const CommittedFacts& facts, cons
     return bad_input(
         "the log is ready for {} ToRs, and without {}, {} pairs of those would have no static or rotor path",
         growth.tors, added.name(), pairs);
+  }
+  return {};
+}
+
+Result<> check_hosts_fit_growths(const Site& site, const CommittedFacts& facts, const DrainSet& drains) {
+  const std::vector<Growth> ahead = growths_ahead(facts);
+  for (const HostId host : site.layout.all_hosts()) {
+    const std::optional<Layout> larger = layout_that_needs(host, site.layout, ahead, drains);
+    // An earlier release may have let a host get that way.
+    if (!larger || layout_that_needs(host, site.layout, ahead, facts.drains)) continue;
+    return bad_input(
+        "{} would count as drained and may be off, but the log is ready to grow, and {}. Restart the cluster "
+        "with that size first, or leave one of that host's present ToRs undrained",
+        node_of(host).name(), describe_share(host, *larger));
   }
   return {};
 }

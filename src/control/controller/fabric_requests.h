@@ -28,6 +28,9 @@ bool takes_paths(const Fabric& fabric, const Drain& part);
 // `drains` are all that there would be, with `added`.
 Result<> check_growths_allow(const Site& site, const CommittedFacts& facts, const DrainSet& drains,
                              const Drain& added);
+// Fails if, with `drains` in place of the log's, a growth would give a drained host a ToR that is not
+// drained.
+Result<> check_hosts_fit_growths(const Site& site, const CommittedFacts& facts, const DrainSet& drains);
 // Whether checking the request means working out the wiring of a larger fabric, which takes long.
 bool weighs_growth(const Site& site, const CommittedFacts& facts, const OperatorRequest& request);
 

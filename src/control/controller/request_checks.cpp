@@ -115,7 +115,11 @@ Result<> check_request(const CommittedState& state, const SetPins& request) {
 Result<> check_request(const Site& site, const CommittedState& state, const SetDrained& request) {
   const CommittedFacts& facts = state.facts();
   const Drain& part = request.part;
-  if (!request.drained || facts.drains.has(part)) return {};
+  if (request.drained == facts.drains.has(part)) return {};
+  DrainSet drains = facts.drains;
+  drains.set(part, request.drained);
+  HELIO_TRY(check_hosts_fit_growths(site, facts, drains));
+  if (!request.drained) return {};
   if (facts.drains.parts.size() >= kMostDrains)
     return bad_input("at most {} parts can be drained at once", kMostDrains);
   if (part.spine && part.spine->value < site.layout.first_switch)
@@ -129,8 +133,6 @@ Result<> check_request(const Site& site, const CommittedState& state, const SetD
       return bad_input("{} holds a pinned circuit. `heliostat schedule unpin {} {} {}` frees it", part.name(),
                        pin.spine, pin.src, pin.dst);
   }
-  DrainSet drains = facts.drains;
-  drains.set(part, true);
   const std::uint64_t pairs = site.pairs_cut_off_by(drains, {});
   if (pairs == 0) return check_growths_allow(site, facts, drains, part);
   return bad_input("without {}, {} pairs of ToRs would have no static or rotor path", part.name(), pairs);

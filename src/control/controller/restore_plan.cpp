@@ -125,6 +125,8 @@ Result<SavedOrders> merged_orders(const Site& site, const CommittedFacts& facts,
                          : " and the cluster's own",
                      pairs);
   }
+  if (const Result<> fits = check_hosts_fit_growths(site, facts, orders.drains); !fits)
+    return bad_input("the backup's drains do not fit a growth: {}", fits.error().message);
   const auto added = std::ranges::find_if(orders.drains.parts, [&](const Drain& part) {
     return !facts.drains.has(part) && takes_paths(site.fabric, part);
   });
