@@ -17,6 +17,11 @@ folders go with the replicas'.
 
 **Not taken.** Founding only by a command, which strands those who start the machines and poll `status`. Moving the mark to the data folder, which a read-only share forbids too.
 
+**What no replica can tell.** A second log is still founded if every data folder is empty and every founder's share is put back from a copy made before the first start.
+With read-only shares, it takes `cluster wait` in such a copy of the whole folder. Every file that any process reads, and every message that it gets, is then what it was
+at the first start, when it had to found a log. A rule that refused the one would refuse the other, and founding by a command only moves the mark to that command's folder.
+The manual says to delete `new-cluster` from saved copies.
+
 **Cost.** With shares that the service cannot write at all, the first start needs step 5 of the manual, `cluster wait --cluster DIR`. `status` says so.
 
 **Test.** `tests/e2e/test_founding_once.py`. In `spec/founding.pml`, `MARKS_STAY` and `ONE_MARK` fail.

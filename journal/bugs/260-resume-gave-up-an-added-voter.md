@@ -13,7 +13,10 @@
 **Not taken.** Asking for every spare after every total loss, though most were never started. Going by the count alone was tried first: it asked for spares that had never run, and broke
 the recovery in the scripts of bug 4. It remains for a switch whose file is from before this fix.
 
-**What remains.** Where no disk that answers knows of a change of voters, nothing tells an old log from the last, or a voter that is down on a running machine from a spare.
+**Still open.** If no replica or switch that answers remembers a change of voters, an added voter that is silent can be given up unnamed. On real processes: every data
+folder was lost but that of replica 3, whose machine ran with a `cluster.toml` that had it as a spare. `force-resume 2` went ahead. The same goes by the code where
+the replicas that answer have an old log. This can be told from the good case, as the log is on that machine's disk, but nothing asks a machine which logs it holds.
+That fix has not been tried. `test_nor_is_one_that_is_down_on_a_running_machine` is expected to fail.
 
 **Cost.** Two bytes in each command to a switch, and in its file `generation`, whose earlier form is still read.
 

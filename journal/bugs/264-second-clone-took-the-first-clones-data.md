@@ -9,7 +9,10 @@
 **Fix.** It refuses while any controller answers. It passes over data that no replica has run on, which names no cluster yet. It refuses another cluster's data, such as
 what was gathered for the first clone.
 
-**What remains.** An old copy of the same cluster's data looks like the last, once the cluster has stopped.
+**What the command cannot tell.** An old copy of the same cluster's data looks like the last, once the cluster has stopped. Take two clusters that were stopped and gathered alike.
+One stays off. The other runs again, commits a pin and stops. The pin is only on the machines' disks, and no process is left to ask, so the command reads the same bytes and
+meets the same silence in both. It must clone the first. The copy's age says nothing, as a cluster may be off for a year. Nor does the command look past `--data`
+to other folders: naming one is how an operator chooses the data. The manual says to gather after the last stop, and to keep the old data until the clone has been checked.
 
 **Cost.** A clone that has never run cannot be cloned: clone its source. After new credentials, `replica adopt` comes first.
 

@@ -1,8 +1,10 @@
 """Forced resumes, restores and clones, where each machine has its own files and not all of them agree."""
 
 import shutil
+import subprocess
 import tomllib
 
+import pytest
 from live_support import SMALL_FABRIC
 
 LARGER = SMALL_FABRIC.replace("tors = 16", "tors = 24")
@@ -88,6 +90,31 @@ def test_nor_is_one_on_a_silent_machine_when_all_others_have_lost_everything(mac
     expect_the_log_of_3(machines)
 
 
+class VoterGivenUpError(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="bug 260: nothing asks a machine for its logs", strict=True, raises=VoterGivenUpError)
+def test_nor_is_one_that_is_down_on_a_running_machine(machines):
+    first = machines.host_of("controller:0")
+    file = machines.share(machines.host_of("controller:3")) / "cluster.toml"
+    with_3_spare = file.read_text()
+    started(machines)
+    replace_2_by_3(machines)
+    file.write_text(with_3_spare)
+    shutil.move(machines.log_of(3), machines.root / "log")
+    for host in machines.hosts:
+        shutil.rmtree(machines.data(host))
+    shutil.copytree(machines.root / "log", machines.log_of(3))
+    machines.start()
+    machines.status_when(lambda status: "force-resume" in status["refusal"], first)
+    force = [machines.binary, "replica", "force-resume", "2", "--cluster", machines.share(first)]
+    done = subprocess.run(force, capture_output=True, text=True, timeout=300)
+    if done.returncode == 0:
+        raise VoterGivenUpError
+    assert "add 3 to the command" in done.stderr
+
+
 def test_a_removed_replica_that_outlives_the_voters_disks_gives_advice_that_works(rig):
     rig.healthy()
     rig.heliostat("schedule", "pin", 6, 0, 1)
@@ -130,6 +157,54 @@ def test_a_growth_gives_no_undrained_tor_to_a_drained_host(rig, tmp_path):
     for tor in range(4, 8):
         rig.heliostat("drain", "--tor", tor)
     assert "tor:1 is drained" in rig.heliostat("fabric", "apply", "larger.toml", status=2).stderr
+
+
+def test_nor_does_a_drain_or_undrain_after_the_growth(machines):
+    def change(verb, tor, status=0):
+        return machines.heliostat(verb, "--tor", tor, status=status).stderr
+
+    machines.start()
+    machines.heliostat("cluster", "wait")
+    hosts = (machines.folder / "cluster.toml").read_text().count('"tor:')
+    now, later = 16 // hosts, 24 // hosts
+    write_larger(machines)
+    machines.heliostat("fabric", "apply", "larger.toml")
+    for tor in range(1, now):
+        change("drain", tor)
+    assert "tor:0" in change("drain", 0, status=2)
+    for tor in [*range(now, later), 0]:
+        change("drain", tor)
+    assert "tor:0" in change("undrain", now, status=2)
+    for tor in (0, now):
+        change("undrain", tor)
+
+
+def test_nor_does_a_restore(machines):
+    machines.start()
+    machines.heliostat("cluster", "wait")
+    for tor in range(16 // (machines.folder / "cluster.toml").read_text().count('"tor:')):
+        machines.heliostat("drain", "--tor", tor)
+    machines.heliostat("backup", "drained")
+    machines.stop()
+    for host in machines.hosts:
+        shutil.rmtree(machines.data(host))
+    machines.start()
+    machines.status_when(lambda status: "the log is missing" in status["refusal"])
+    machines.heliostat("replica", "force-resume")
+    machines.serving()
+    write_larger(machines)
+    machines.heliostat("fabric", "apply", "larger.toml")
+    assert "tor:0" in machines.heliostat("restore", "drained", "--undo-later", status=2).stderr
+
+
+def test_down_does_not_say_that_nothing_runs_while_the_machines_do(machines):
+    machines.start()
+    machines.heliostat("cluster", "wait")
+    for folder in (machines.folder, *map(machines.share, machines.hosts)):
+        assert "is still running" in machines.heliostat("down", "--cluster", folder, status=1).stderr
+    for host in machines.hosts:
+        machines.heliostat("down", "--data", machines.data(host))
+    assert "Nothing is running" in machines.heliostat("down").stdout
 
 
 def test_a_clone_takes_only_the_data_of_its_own_stopped_cluster(machines):
