@@ -108,7 +108,7 @@ Another model, which wrote none of them, read the lines that were removed or cha
 
 ## Changes after `e1da2fa`
 
-A third model, which wrote none of them, read the lines that were removed or changed from `e1da2fa` to `d158bc9`. It ran no fault seeds, mutants or Spin models.
+A third model, which wrote none of them, read the lines that were removed or changed from `e1da2fa` to `6c2ee05`. It ran one fault seed, and no mutants or Spin models.
 
 | Check | Verdict | Why |
 |---|---|---|
@@ -119,9 +119,11 @@ A third model, which wrote none of them, read the lines that were removed or cha
 | `Nemesis::may_lose_data` | Narrower, with reason | The manual already said that a voter is without its data until it counts again, and a marked disk does not count |
 | `Upheaval::order` | Stricter | Any other refusal now fails the seed |
 | `Upheaval::holders_of_log` | Looser, with reason | It follows the new advice, and empties only replicas of the log that was given up. But it reads their disks, and the advice names only one of them |
+| The last schedule goes to every replica | Easier, with reason | Run on `28b86e55` with each try printed: in seed 1,625 none went to the leader, and no replica named a wrong one. The deadline is the same. That request no longer depends on finding the leader |
+| `test_set_date.py` | Changed with the product | An expired certificate is refused again, which has its own test. The date of 21 years ahead became 19, and 30 years behind was added |
 | `test_the_hops_add_up...` | Stricter | 1% for 10%. The old sum mixed two needs. Nothing checks the new figure for detection by itself |
 | `circuit_log_test`, `frame_links_test`, `upgrade_test`, and the marks taken off for bugs 114, 174, 209, 216, 218, 220 and 222 to 225 | Stricter | More is compared, or a failure is no longer expected |
-| `replication_test`, `receiver_test`, `ocs_session_test`, `backup_test`, `test_notices.py`, `test_unusable_circuits.py` | As strict | They follow the product or mend a fixture, and their figures are still exact |
+| `replication_test`, `receiver_test`, `ocs_session_test`, `backup_test`, `test_notices.py`, `test_unusable_circuits.py`, `test_deployment.py`, `processes.py` | As strict | They follow the product or mend a fixture, and their figures are still exact |
 | `members.pml`, `founding.pml` | As strict | The weaker assertion is only under `THE_REVOKED_NEVER_RUN`. No case left `spec/check` |
 | `growth_test`, in `05200af4` | As strict | Only the layout's number of ToRs changed, to that of the fabric. The assertion is the same |
 
