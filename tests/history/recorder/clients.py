@@ -105,6 +105,11 @@ class Clients:
         start = time.time()
         wait_until(lambda: self._writers[name].newest_done > start)
 
+    def await_verdict(self, name):
+        """Returns when a new request of this writer has been refused or done at its first attempt."""
+        with self._locks[name]:
+            wait_until(lambda: self._writers[name].send_new() in ("refused", "done"))
+
     @contextlib.contextmanager
     def rewiring_everything(self):
         """Enters as a schedule that moves every block is done, and the next such is about to be sent."""

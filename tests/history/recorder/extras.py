@@ -193,6 +193,7 @@ class ExtraNemesis(Nemesis):
         self._voters = survivors
         if halted(self._clients.await_status(lambda status: halted(status) or in_step(status))):
             self._hold((*WRITERS, "status"))
+            self._clients.await_verdict("pin")
             self._clients.insist("replica", "clear-halt")
         self._clients.await_done("pin")
         self._let_return(gone)

@@ -41,12 +41,16 @@ class Writer:
         else:
             self._send({"id": self._rng.randrange(1, 2**53), **self._next_request()})
 
+    def send_new(self):
+        """Sends a new request by command line, which finds a replica that runs. Returns its outcome."""
+        return self._send({"id": self._rng.randrange(1, 2**53), **self._next_request()}, by_cli=True)
+
     def settled(self):
         return not self._unsettled
 
-    def _send(self, request, repeat=False):
+    def _send(self, request, repeat=False, by_cli=False):
         first_sent = self._first_sent.setdefault(request["id"], time.time())
-        outcome = self._attempt(request)
+        outcome = self._attempt(request, by_cli)
         if outcome == "done":
             self.newest_done = max(self.newest_done, first_sent)
             self._done.append(request)
@@ -55,10 +59,10 @@ class Writer:
             self._unsettled.append(request)
         return outcome
 
-    def _attempt(self, request):
+    def _attempt(self, request, by_cli=False):
         start = time.time()
         words, query, text = self._spell(request)
-        if self._rng.random() < self.cli_share:
+        if by_cli or self._rng.random() < self.cli_share:
             options = ["--request-id", request["id"], "--timeout", TIMEOUT_S]
             answer = self._cluster.run(*words, *options, text=text)
         else:
