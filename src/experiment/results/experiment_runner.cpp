@@ -237,12 +237,15 @@ class PollingRunner final : public ExperimentRunner {
       if (target.unanswered_since) {
         observed().accounts.note_unanswered(target.id, *target.unanswered_since - target.heard_at);
       }
-      if (faults_.down(target.id) || target.disconnected) down.insert(target.id);
+      if (faults_.down(target.id) || (target.id.role == Role::kTor && target.disconnected))
+        down.insert(target.id);
     }
-    // A switch that answers us may still be cut off from the hosts. One that they miss for a moment is not.
+    // The hosts say which switches are down. One that we have lost may be back long before we reach it again,
+    // and one that answers us may be cut off from them, though not if they miss it only for a moment.
     const ControlSettings& control = site_.fabric.control;
     for (const Target& target : poller_.targets()) {
-      const Duration least = target.silence(now) > control.quiet_after ? 0s : control.heartbeat();
+      const bool lost = target.disconnected || target.silence(now) > control.quiet_after;
+      const Duration least = lost ? 0s : control.heartbeat();
       if (outages_.shunned(target.id, least, [&](NodeId host) { return down.contains(host); }))
         down.insert(target.id);
     }
