@@ -61,6 +61,31 @@ Result<> refuse_other_version(const Cluster& cluster, Runtime& runtime) {
   return failed("nothing was restarted: {}", other_version_advice(other.nodes.size(), other.release));
 }
 
+Result<Boots> run_probe(ReadinessProbe& probe, Runtime& runtime, Duration patience,
+                        const std::function<Result<>()>& check) {
+  const Duration deadline = runtime.time_listened() + patience;
+  Result<> checked;
+  HELIO_TRY(runtime.run(probe, [&] {
+    if (check) checked = check();
+    return probe.finished() || !checked || runtime.time_listened() >= deadline;
+  }));
+  HELIO_TRY(checked);
+  if (runtime.stopped()) return failed("interrupted");
+  if (!probe.finished())
+    return failed("not ready after {} s: {}", patience / 1s, probe.laggards(runtime.transport()));
+  return probe.ready();
+}
+
+// Until then, a gateway may carry the hosts of others too, and so be the only way for every one of them.
+Result<> await_hosts_at_home(const Cluster& cluster, Runtime& runtime, const Boots& nodes,
+                             Duration patience) {
+  ReadinessProbe probe(cluster.site->layout, replicas_of(cluster), nodes);
+  probe.await_hosts_at_home();
+  const Result<Boots> ready = run_probe(probe, runtime, patience, {});
+  if (!ready) return failed("waiting for hosts to use their home gateways: {}", ready.error().message);
+  return {};
+}
+
 }  // namespace
 
 Boots any_boot(const std::vector<NodeId>& nodes) {
@@ -80,17 +105,7 @@ Result<std::vector<NodeId>> serving_nodes(const Cluster& cluster) {
 Result<Boots> await_ready(const Cluster& cluster, Runtime& runtime, const Boots& excluded, Duration patience,
                           const std::function<Result<>()>& check) {
   ReadinessProbe probe(cluster.site->layout, replicas_of(cluster), excluded);
-  const Duration deadline = runtime.time_listened() + patience;
-  Result<> checked;
-  HELIO_TRY(runtime.run(probe, [&] {
-    if (check) checked = check();
-    return probe.finished() || !checked || runtime.time_listened() >= deadline;
-  }));
-  HELIO_TRY(checked);
-  if (runtime.stopped()) return failed("interrupted");
-  if (!probe.finished())
-    return failed("not ready after {} s: {}", patience / 1s, probe.laggards(runtime.transport()));
-  return probe.ready();
+  return run_probe(probe, runtime, patience, check);
 }
 
 Result<> restart_together(const Cluster& cluster, Duration patience,
@@ -138,6 +153,7 @@ Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Dura
   Boots ready = HELIO_TRY(await_ready(cluster, *runtime, everyone, patience));
   HELIO_TRY(put_leader_last(*runtime, nodes));
   for (const NodeId id : nodes) {
+    if (id.role == Role::kGateway) HELIO_TRY(await_hosts_at_home(cluster, *runtime, everyone, patience));
     // Only the leader can say that a controller is no member.
     Boots restarted = id.role == Role::kController ? everyone : Boots();
     restarted[id] = ready.contains(id) ? ready.at(id)

@@ -33,8 +33,10 @@ void ReadinessProbe::receive(Time now, NodeId from, Message message, Outbox& /*o
   node.ask_at = now + kProbePause;
   if (record->incarnation == node.excluded) return;
   answered_[from] = record->incarnation;
-  node.said_ready = record->ready || (node.said_ready && from.role != Role::kController);
-  node.unconnected = record->unconnected;
+  const bool detours_matter = hosts_at_home_ && record->ready;
+  node.unconnected = from.role != Role::kTor || detours_matter ? record->unconnected : std::vector<SpineId>();
+  node.said_ready =
+      (record->ready && node.unconnected.empty()) || (node.said_ready && from.role != Role::kController);
 }
 
 void ReadinessProbe::take(NodeId leader, const ControllerStatus& status) {

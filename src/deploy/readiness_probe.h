@@ -19,6 +19,9 @@ class ReadinessProbe : public Node {
   // `replicas` are all that may lead. The layout outlives the probe.
   ReadinessProbe(const Layout& layout, const std::vector<NodeId>& replicas, const Boots& excluded);
 
+  // From now on, a host is ready only if it reaches every switch that is not drained by its home gateway.
+  void await_hosts_at_home() { hosts_at_home_ = true; }
+
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
   Time tick(Time now, Outbox& out) override;
@@ -44,6 +47,7 @@ class ReadinessProbe : public Node {
   std::map<NodeId, Time> status_due_;  // Of each replica.
   std::map<NodeId, Awaited> awaited_;
   bool awaits_members_ = false;
+  bool hosts_at_home_ = false;
   Boots answered_;
   std::set<NodeId> hung_;  // Replicas whose disks do not finish their writes.
   // By the newest leader that has answered.

@@ -176,7 +176,7 @@ struct Record {
   RowAges row_ages;
   GuessTotals guesses;
   std::optional<HostRecord> host;
-  std::vector<SpineId> unconnected;  // From a gateway: the switches for want of which it is not ready.
+  std::vector<SpineId> unconnected;  // The switches that a gateway lacks, or a host reaches by a detour.
   std::uint64_t first_event = 0;     // Above `next_event` if the node has forgotten or passed over some.
   std::vector<Event> events;
   bool more_events = false;      // The record is full; ask again.

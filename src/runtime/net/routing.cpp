@@ -87,6 +87,14 @@ class HostRouting : public Routing {
     news_ = true;
   }
 
+  [[nodiscard]] std::vector<SpineId> detours() const override {
+    std::vector<SpineId> spines;
+    for (const auto& [spine, way] : ways_) {
+      if (way.route.handing_over() || way.route.target() != home_) spines.emplace_back(spine.index);
+    }
+    return spines;
+  }
+
   Time tick(Time now) override {
     const bool check_due = checks_.due(now);
     if (!std::exchange(news_, false) && !check_due) return checks_.next();

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "runtime/net/mesh.h"
 
@@ -26,6 +27,8 @@ class Routing {
   // Handles a relayed frame, a notice or a heartbeat. Returns false if the sender had no right to send it.
   virtual bool take(NodeId /*from*/, const Frame& /*frame*/) { return false; }
   virtual void lost(NodeId /*peer*/) {}
+  // The switches that a host does not reach by its home gateway alone.
+  [[nodiscard]] virtual std::vector<SpineId> detours() const { return {}; }
   // Returns when to call it again.
   virtual Time tick(Time /*now*/) { return kNever; }
 };

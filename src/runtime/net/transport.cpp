@@ -25,6 +25,16 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   Result<> listen(const Address& address) { return mesh_.listen(address); }
 
   void send(NodeId to, const Message& message) override {
+    // A host's state machine knows nothing of gateways.
+    const auto* record = std::get_if<Record>(&message);
+    std::vector<SpineId> detours = record != nullptr ? routing_->detours() : std::vector<SpineId>();
+    if (detours.empty()) return route(to, message);
+    Record completed = *record;
+    completed.unconnected = std::move(detours);
+    route(to, std::move(completed));
+  }
+
+  void route(NodeId to, const Message& message) {
     const NodeId hop = routing_->next_hop(to);
     FrameHeader header{.urgent = is_urgent(message)};
     if (hop != to) {

@@ -1,0 +1,40 @@
+"""A rolling restart never takes away a gateway on which the hosts of another still depend."""
+
+import os
+import subprocess
+
+import pytest
+from live_support import wait_until, write_inputs
+
+
+@pytest.fixture
+def log(heliostat, binary, tmp_path):
+    """That of four machines with two gateways, on addresses that differ between test processes."""
+    names = [f"127.{100 + os.getpid() // 256 % 100}.{os.getpid() % 256}.{number}" for number in range(1, 5)]
+    (tmp_path / "hosts").write_text("\n".join(names))
+    write_inputs(tmp_path, 1)
+    heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--gateways", 2)
+    serve = [binary, "cluster", "serve"]
+    with (tmp_path / "log").open("a") as file:
+        supervisors = [
+            subprocess.Popen([*serve, "--host", name, "--data", name], cwd=tmp_path, stderr=file) for name in names
+        ]
+    try:
+        heliostat("cluster", "wait")
+        yield tmp_path / "log"
+    finally:
+        for supervisor in supervisors:
+            supervisor.terminate()
+        for supervisor in supervisors:
+            supervisor.wait(60)
+
+
+def test_a_gateway_restarts_only_once_the_hosts_of_the_last_have_gone_home(heliostat, log):
+    def has_gone_home(host):
+        in_order = "\n".join(sorted(log.read_text().splitlines()))
+        between = in_order.partition("gateway:0: restarting")[2].partition("gateway:1: restarting")[0]
+        return between.rfind(f"{host}: moved to gateway:0") >= between.rfind(f"{host}: moved to gateway:1")
+
+    heliostat("cluster", "restart", "gateway")
+    wait_until(lambda: "gateway:1: restarting" in log.read_text())
+    assert has_gone_home("tor:0") and has_gone_home("tor:2"), log.read_text()
