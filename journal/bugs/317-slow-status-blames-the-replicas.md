@@ -8,7 +8,8 @@ The test then passed 24 times in a row. Starving only the command of processor t
 **Cause.** A survey waits about a second from its last question or answer. Here every node turns away one credential after another, each in a handshake of its own, and none of that counted as an answer.
 When time ran out among the handshakes, no replica had been noted as refusing the credentials, so `status` did not go on to a replica's key either.
 
-**Fix.** The patience also counts from the last step in connecting to any node that has yet to answer. A paused or unreachable node causes no further steps, so it is given up as soon as before.
+**Fix.** That of bug 30: time in which a client is held up does not count against its patience.
+Counting the patience from the last step of any open handshake also passed the test, and was dropped as a second mechanism for one fault.
 
 **Cost.** A command that is starved takes longer.
 
