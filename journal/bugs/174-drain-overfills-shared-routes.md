@@ -29,7 +29,7 @@ with up to four pairs to two receivers, often with drained rotor ports, and drai
 | Slot by slot, with spread traffic | 5 | 83 |
 | A sender's direct link takes others' transit first | 3 | 82 |
 
-Taking what goes direct off a sender's rate was wrong all the same: a direct slot relieves only its own turn. It now counts for nothing. Of all 883 cases, 96 dropped before and 9 do now.
+Taking what goes direct off a sender's rate was wrong all the same: a direct slot relieves only its own turn. It then counted for nothing, until [301](301-relay-check-held-a-schedule.md). Of all 883 cases, 96 dropped before and 9 do now.
 With no margin on the relays, 10 drop and 255 are emptied; with 10%, 8 and 229. It is 5%.
 
 **Still open.** The nine drop up to 0.4% of all traffic. Each has drained rotor ports. In those that I read, the drained traffic seems to tip the relays of another receiver that were nearly full, by taking slots from its senders.

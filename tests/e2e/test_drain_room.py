@@ -9,23 +9,16 @@ class DropsForGood(AssertionError):
     pass
 
 
+class HoldsACircuit(AssertionError):
+    pass
+
+
 def still_open(why):
     return pytest.mark.xfail(reason=f"bug 174: {why}", strict=True, raises=DropsForGood)
 
 
-@pytest.mark.parametrize("tors, statics, rotors, pairs, spread_gbps, ports, at_ms", [
-    pytest.param(24, 2, 0, [(0, 12, 110), (1, 13, 110), (2, 14, 110)], 0, [], 150, id="shared routes"),
-    pytest.param(24, 2, 0, [(14, 12, 125)], 7, [], 1250, id="spread traffic"),
-    pytest.param(16, 2, 4, [(0, 9, 300)], 0, [(2, 0), (3, 0), (4, 0)], 150, id="drained rotor ports"),
-    pytest.param(24, 2, 0, [(14, 12, 125)], 7, [], 150, id="new spread traffic"),
-    pytest.param(64, 4, 4, [(42, 45, 186), (27, 45, 164)], 0, [(5, 42), (6, 42)], 150, id="uneven relays"),
-    pytest.param(16, 2, 6, [(6, 9, 55), (7, 9, 195)], 7, [(5, 6), (2, 6), (6, 6)], 150, id="direct slots"),
-    pytest.param(64, 2, 0, [(58, 10, 65), (0, 6, 80), (40, 6, 183), (58, 6, 195)], 7, [], 150, id="a trade"),
-    pytest.param(64, 3, 4, [(32, 12, 80), (36, 12, 112), (26, 40, 108), (35, 40, 46)], 3, [(3, 40), (4, 40)], 150,
-                 id="another receiver's relays",
-                 marks=still_open("only the relays to the drained circuit's own receiver are judged")),
-])
-def test_a_drain_drops_nothing_for_good(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms):
+def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms):
+    """Returns the rows of the time series once the drains have settled."""
     end_ms = at_ms + 450
     (tmp_path / "f.toml").write_text(
         f"tors = {tors}\n[static]\nspines = {statics}\n[rotor]\nspines = {rotors}\n[demand_aware]\nspines = 4\n")
@@ -39,5 +32,37 @@ def test_a_drain_drops_nothing_for_good(heliostat, tmp_path, tors, statics, roto
     with open(tmp_path / "r" / "timeseries.csv") as file:
         late = [row for row in csv.DictReader(file) if end_ms - 200 < float(row["time_ms"]) < end_ms]
     assert late
+    return late
+
+
+@pytest.mark.parametrize("tors, statics, rotors, pairs, spread_gbps, ports, at_ms", [
+    pytest.param(24, 2, 0, [(0, 12, 110), (1, 13, 110), (2, 14, 110)], 0, [], 150, id="shared routes"),
+    pytest.param(24, 2, 0, [(14, 12, 125)], 7, [], 1250, id="spread traffic"),
+    pytest.param(16, 2, 4, [(0, 9, 300)], 0, [(2, 0), (3, 0), (4, 0)], 150, id="drained rotor ports"),
+    pytest.param(24, 2, 0, [(14, 12, 125)], 7, [], 150, id="new spread traffic"),
+    pytest.param(64, 4, 4, [(42, 45, 186), (27, 45, 164)], 0, [(5, 42), (6, 42)], 150, id="uneven relays"),
+    pytest.param(16, 2, 6, [(6, 9, 55), (7, 9, 195)], 7, [(5, 6), (2, 6), (6, 6)], 150, id="direct slots"),
+    pytest.param(64, 2, 0, [(58, 10, 65), (0, 6, 80), (40, 6, 183), (58, 6, 195)], 7, [], 150, id="a trade"),
+    pytest.param(32, 2, 6, [(5, 11, 119), (4, 10, 155), (15, 10, 95), (20, 10, 104)], 7, [(6, 11), (2, 11)], 150,
+                 id="direct slots beside drained ports"),
+    pytest.param(64, 3, 4, [(32, 12, 80), (36, 12, 112), (26, 40, 108), (35, 40, 46)], 3, [(3, 40), (4, 40)], 150,
+                 id="another receiver's relays",
+                 marks=still_open("only the relays to the drained circuit's own receiver are judged")),
+])
+def test_a_drain_drops_nothing_for_good(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms):
+    late = drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms)
     if any(float(row["dropped_buffer_overflow_gbps"]) for row in late):
         raise DropsForGood(late[-1])
+
+
+@pytest.mark.parametrize("tors, statics, rotors, pairs, spread_gbps", [
+    pytest.param(16, 8, 2, [(5, 3, 80)], 10, id="no other pair's transit"),
+    pytest.param(32, 4, 2, [(4, 6, 139)], 3, id="direct slots"),
+    pytest.param(16, 8, 2, [(5, 3, 80), (15, 2, 40)], 10, id="within the margin",
+                 marks=pytest.mark.xfail(reason="bug 301: relays are estimated", strict=True, raises=HoldsACircuit)),
+])
+def test_a_drain_ends_if_the_relays_have_room(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps):
+    for row in drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, [], 150):
+        assert not float(row["dropped_buffer_overflow_gbps"])
+        if any(float(value) for name, value in row.items() if "circuit" in name and "gbps" in name):
+            raise HoldsACircuit(row)

@@ -46,13 +46,16 @@ bool Room::fits_relays(const Claim& claim) {
     if (paths_.rotors == Rate() || (received_by(pair.dst, terms) + mean_spread()) * kWorstRelaySkew <= usable)
       return false;
     std::vector<StaticLoads::Offer> offers;
+    Rate all_pairs;
     for (const TorId src : loads_.senders.ids()) {
+      all_pairs += sent_by(src, terms);
+      work_ += std::ssize(board_.row(src).pairs);
       const TorPair each{src, pair.dst};
       const PairEntry entry = board_.row(src).find(pair.dst);
       if (entry.demand().mean() == Rate()) continue;
       if (const Rate rate = uncarried(each, entry, terms); rate > Rate()) offers.push_back({each, rate});
     }
-    const RotorLoads rotors(pairs_, pair, std::move(offers), mean_spread());
+    const RotorLoads rotors(pairs_, pair, std::move(offers), mean_spread(), all_pairs);
     work_ += (std::ssize(loads_.senders) + rotors.slots_followed()) / kItemsPerWork;
     return rotors.overfull();
   };

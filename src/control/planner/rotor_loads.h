@@ -9,21 +9,24 @@ namespace heliostat::planning {
 // few such slots loads its relays more, and a relay drops what its own link cannot take.
 class RotorLoads {
  public:
-  // `offers` are all pairs with the receiver of `pair`, and `spread` is what else comes to it.
-  RotorLoads(const PairPaths& paths, TorPair pair, std::vector<StaticLoads::Offer> offers, Rate spread);
+  // `offers` are all pairs with the receiver of `pair`, and `spread` is what else comes to it. `all_pairs`
+  // is what pairs anywhere send without circuits.
+  RotorLoads(const PairPaths& paths, TorPair pair, std::vector<StaticLoads::Offer> offers, Rate spread,
+             Rate all_pairs);
 
   // Whether a relay that the pair uses is overfull.
   [[nodiscard]] bool overfull() const;
   [[nodiscard]] std::int64_t slots_followed() const { return slots_followed_; }
 
  private:
-  void follow(StaticLoads::Offer offer);
+  void follow(StaticLoads::Offer offer, Rate direct);
 
   const PairPaths& paths_;
   TorPair pair_;
   IdVector<TorId, std::int64_t> onward_;  // These three are by relay.
   IdVector<TorId, Rate> loads_;
   IdVector<TorId, bool> used_;
+  Rate all_pairs_;
   Rate even_;  // On each slot to the receiver, of traffic that is not followed.
   std::int64_t slots_followed_ = 0;
 };
