@@ -18,4 +18,4 @@ That costs a byte in each message from a switch, and one write at a host's first
 
 **What is left.** Such a host, if emulated, uses drained static and rotor parts until it reaches a collector. It must forward without a controller, and nothing else can tell it.
 
-**Tests.** `tests/sim/lasting_drains_test.cpp`, `tests/tor/order_keeper_test.cpp`, `SlowTorAgent.ReportsADrainInUseUntilItIsOnDisk`.
+**Tests.** `tests/sim/lasting_drains_test.cpp`, `tests/tor/order_keeper_test.cpp`, `SlowTorAgent.ReportsADrainInUseUntilItIsOnDisk`. `LastingDrains.AHostThatHasLostItsFolderKeepsOffDrainedRotors` is expected to fail.

@@ -20,4 +20,4 @@ while over half of the rotors work. For the other cases, a leader of 512 ToRs or
 
 **Cost.** A leader that dies within 500 ms of a drain is replaced up to that much later.
 
-**Test.** `DrainsOfManyTors.FollowersWaitOutTheCheck`.
+**Test.** `DrainsOfManyTors.FollowersWaitOutTheCheck`. `FollowersWaitOutTheLongestCheck` is expected to fail. Work takes no virtual time, so a pause of 4 s stands for the last row: the test would notice more patience, but not a faster search.

@@ -126,3 +126,17 @@ def test_a_host_with_an_agent_thread_keeps_the_promises(heliostat, tmp_path, mon
     assert summary["setup"]["tors"] == 64 * summary["setup"]["hosts"]
     assert summary["bytes"]["delivered_by_path"]["circuit"] > 0
     assert last_circuit_ms(tmp_path) > 1800
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_a_run_that_fails_keeps_the_earlier_results(heliostat, start_run, tmp_path, number):
+    write_inputs(tmp_path, 0.25)
+    heliostat("rehearse", *RUN[1:])
+    earlier = {file.name: file.read_bytes() for file in (tmp_path / "r").glob("[!.]*")}
+    earlier["nodes.log.earlier"] = earlier.pop("nodes.log")
+    process, _ = start_run(60)
+    process.send_signal(number)
+    assert process.wait() != 0
+    assert {name: (tmp_path / "r" / name).read_bytes() for name in earlier} == earlier
+    write_inputs(tmp_path, 0.25)
+    heliostat("rehearse", *RUN[1:])

@@ -160,3 +160,13 @@ def test_a_replica_knows_that_a_spare_has_left_its_machine(machines, heliostat):
         wait_until(verdict, 10)
     except AssertionError:
         raise VerdictsDiffer from None
+
+
+def test_a_growth_must_survive_the_loss_of_each_machine(heliostat, tmp_path):
+    for name, tors in [("f.toml", 16), ("larger.toml", 64)]:
+        rings = [[(tor + step) % tors for tor in range(tors)] for step in (1, 3, 5, 7)]
+        (tmp_path / name).write_text(f"tors = {tors}\nstatic.matchings = {rings}\nrotor.spines = 0\n"
+                                     "demand_aware.spines = 2\nconsensus.replicas = 3\n")
+    (tmp_path / "hosts").write_text("\n".join(address(number) for number in range(1, 18)))
+    heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--tor-hosts", 4)
+    assert "no static or rotor path" in heliostat("fabric", "apply", "larger.toml", status=2).stderr

@@ -45,13 +45,21 @@ TEST_F(ExperimentRunnerTest, StartsOnARoundInstantAndWritesTheSummaryThatItRetur
   EXPECT_TRUE(check_promises(summary));
 }
 
-TEST_F(ExperimentRunnerTest, NamesTheNodesThatNeverGetReadyAndLeavesNoEarlierSummary) {
+TEST_F(ExperimentRunnerTest, NamesTheNodesThatNeverGetReadyAndLeavesTheEarlierResultsAsTheyWere) {
+  const auto contents = [&] {
+    std::map<std::string, std::string> files;
+    for (const std::filesystem::path& file : std::filesystem::directory_iterator(experiment.out))
+      files[file.filename()] = read(file.filename().string());
+    return files;
+  };
   ASSERT_TRUE(perform());
+  experiment.folder.reset();
+  const auto earlier = contents();
   actors[{Role::kSwitch, 3}].record.ready = false;
   host(1).answers = false;
   EXPECT_THAT(perform().error().message, EndsWith("not ready: switch:3, tor:1"));
   experiment.folder.reset();
-  EXPECT_TRUE(is_empty(experiment.out));
+  EXPECT_EQ(contents(), earlier);
 }
 
 TEST_F(ExperimentRunnerTest, RecordsEachCircuitOnceThoughRepliesAreLostAndRepeated) {

@@ -18,6 +18,12 @@ std::map<fs::path, std::set<std::string>>& durable_entries() {
   return entries;
 }
 
+// The same after each sync so far, of any folder.
+std::vector<std::set<std::string>>& synced_states() {
+  static std::vector<std::set<std::string>> states;
+  return states;
+}
+
 }  // namespace
 
 // Takes the place of the C library's, in this test program.
@@ -26,6 +32,7 @@ extern "C" int fsync(int fd) {
   if (fs::is_directory(path)) {
     std::set<std::string>& entries = durable_entries()[path] = {};
     for (const fs::path& entry : fs::directory_iterator(path)) entries.insert(entry.filename());
+    synced_states().push_back(entries);
   }
   return static_cast<int>(syscall(SYS_fsync, fd));
 }
@@ -46,11 +53,12 @@ TEST_F(ResultFiles, OutliveAPowerLossOnceTheRunHasEnded) {
   EXPECT_THAT(durable_entries()[folder], IsSupersetOf({kSummaryFile, kCircuitsFile, kReportFile}));
 }
 
-TEST_F(ResultFiles, AnEarlierSummaryIsGoneForGoodBeforeAnythingIsRecorded) {
+TEST_F(ResultFiles, AnEarlierSummaryIsGoneForGoodBeforeAnyResultIsReplaced) {
   ASSERT_TRUE(perform());
-  ASSERT_TRUE(perform([&](Duration /*elapsed*/) {
-    ASSERT_THAT(durable_entries()[canonical(experiment.out)], Not(Contains(kSummaryFile)));
-  }));
+  ASSERT_TRUE(perform([&](Duration /*elapsed*/) { synced_states().clear(); }));
+  ASSERT_FALSE(synced_states().empty());
+  for (const std::string_view name : {kSummaryFile, kScheduleFile, kFlowsFile, kCircuitsFile, kReportFile})
+    EXPECT_THAT(synced_states().front(), Not(Contains(name)));
 }
 
 }  // namespace

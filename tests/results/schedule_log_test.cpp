@@ -45,6 +45,25 @@ TEST_F(ScheduleLogTest, AStageKeepsItsTimeWhenItIsReportedAgainUnderALeaderWithA
   EXPECT_THAT(read(kScheduleFile), testing::ContainsRegex(R"("at_us": ?1000,)"));
 }
 
+TEST_F(ScheduleLogTest, DisconnectsWhatWasStillLitThoughAnEarlierStageHadRemovedIt) {
+  const auto change = [](int src, TorId dst) { return Change{SpineId(2), TorId(src), dst}; };
+  const Stage lit{{change(0, TorId(1)), change(2, TorId(3))}};
+  log_.begin(kStart, [&](Epoch /*first*/) { return std::vector{lit}; });
+  const std::vector<Stage> earlier{{{change(2, kNoTor), change(4, kNoTor)}}, lit, {{change(0, kNoTor)}}};
+  Epoch epoch;
+  for (const Stage& stage : earlier) {
+    epoch = epoch.next();
+    log_.add(kStart, 0s,
+             {.epoch = epoch,
+              .proposed_at = kStart - 1ms,
+              .applied_at = kStart,
+              .stage = stage,
+              .term = Token(1)});
+  }
+  ASSERT_TRUE(log_.commit(kStart + 1s));
+  EXPECT_THAT(read(kScheduleFile), testing::ContainsRegex(R"("disconnect": \[\[0, ?1\]\])"));
+}
+
 TEST_F(ScheduleLogTest, GivesUpOnAStageInTheEndAndNamesIt) {
   for (int epoch = 1; epoch < 1500; ++epoch) {
     if (epoch != 3 && (epoch < 6 || epoch > 8)) hear(epoch * 10ms, epoch, epoch * 10ms);

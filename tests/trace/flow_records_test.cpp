@@ -116,6 +116,24 @@ TEST_F(FlowRecordsTest, OtherConnectionsLaterRecordsAndChangesOfPathAreNoDuplica
                          testing::SizeIs(4));
 }
 
+TEST_F(FlowRecordsTest, APathMayMoveAndMoveBack) {
+  for (const Duration skew : {-1s, 0s, 1s}) {
+    expect_in_every_layout({{.start = 0s, .duration = 60s},
+                            {.start = 60s + skew, .duration = 60s, .exporter = kSecondExporter},
+                            {.start = 120s, .duration = 60s}},
+                           testing::SizeIs(3));
+  }
+}
+
+TEST_F(FlowRecordsTest, ARecordThatBridgesAPauseIsStillADuplicate) {
+  for (const Duration burst : {1s, 10s}) {
+    expect_in_every_layout({{.start = 0s, .duration = burst},
+                            {.start = 60s - burst, .duration = burst},
+                            {.start = 1s, .duration = 60s, .bytes = 1990, .exporter = kSecondExporter}},
+                           testing::SizeIs(2));
+  }
+}
+
 TEST_F(FlowRecordsTest, AnExporterInTheMapSettlesWhoseSamplesCount) {
   const Flows samples = {
       {.duration = 0s, .sampling_rate = 100},

@@ -395,8 +395,6 @@ Result<std::unique_ptr<ExperimentRunner>> ExperimentRunner::create(const Site& s
     return bad_input("the start was {:.0f} ms ago, and recording must begin before it",
                      in_ms(now - *experiment.start));
   }
-  // Other runs write a log into the folder as they go.
-  if (experiment.folder && !experiment.standing_cluster) HELIO_TRY(experiment.folder->clear());
   return std::make_unique<PollingRunner>(site, experiment, backend, now, spare_thread);
 }
 

@@ -82,6 +82,8 @@ class EarlierRun {
     kept_no_checksums_ = is_of_early_release(folder);
   }
 
+  [[nodiscard]] const ResultsFolder::Checksums& checksums() const { return checksums_; }
+
   [[nodiscard]] FileOrigin origin_of(const KnownFile& file) const {
     const fs::path path = folder_ / file.name;
     std::error_code error;
@@ -146,6 +148,7 @@ Result<std::shared_ptr<ResultsFolder>> ResultsFolder::claim(const fs::path& fold
   if (folder.empty()) return bad_input("the name of the results folder is empty");
   auto claimed = std::make_shared<ResultsFolder>(folder, HELIO_TRY(make_and_lock(folder)));
   const EarlierRun earlier(folder);
+  claimed->listed_ = earlier.checksums();
   for (const KnownFile& file : known_files()) {
     if ((file.written_by.front() == kCapacity) != (use == kCapacity)) {
       if (earlier.origin_of(file) == FileOrigin::kOurs)
@@ -176,6 +179,18 @@ Result<std::shared_ptr<ResultsFolder>> ResultsFolder::claim(const fs::path& fold
   return claimed;
 }
 
+Result<> ResultsFolder::make_room_for_log() {
+  if (logging_ || cleared_) return {};
+  for (const std::string_view name : {kLogFile, kNodesFile}) {
+    const fs::path file = path_ / name;
+    listed_.erase(std::string(name));
+    if (std::erase(unproven_, file) > 0) HELIO_TRY(set_aside(file));
+    if (std::erase(earlier_, file) > 0) earlier_.push_back(HELIO_TRY(set_aside(file)));
+  }
+  logging_ = true;
+  return write_list(path_, listed_);
+}
+
 Result<> ResultsFolder::clear() {
   if (cleared_) return {};
   for (const fs::path& file : unproven_) HELIO_TRY(set_aside(file));
@@ -184,20 +199,20 @@ Result<> ResultsFolder::clear() {
     fs::remove(file, error);
     if (error) return failed("{}: cannot remove it: {}", file.string(), error.message());
   }
-  HELIO_TRY(write_list(path_, left_alone_));
+  listed_ = left_alone_;
+  HELIO_TRY(write_list(path_, listed_));
   cleared_ = true;
   return sync_folder_of(path_ / kSummaryFile);  // Or a power loss could leave the old one among new files.
 }
 
 ResultsFolder::~ResultsFolder() {
-  if (!cleared_) return;
-  Checksums checksums = left_alone_;
+  if (!logging_ && !cleared_) return;
   for (const std::string_view name : to_list_) {
     const fs::path file = path_ / name;
-    if (is_written_in_place(name) ? is_present(file) : seal_of_result(file) == SealState::kWhole)
-      checksums.emplace(name, checksum_of(file));
+    if (is_written_in_place(name) ? is_present(file) : cleared_ && seal_of_result(file) == SealState::kWhole)
+      listed_.emplace(name, checksum_of(file));
   }
-  std::ignore = write_list(path_, checksums);  // The seals remain.
+  std::ignore = write_list(path_, listed_);  // The seals remain.
 }
 
 }  // namespace heliostat

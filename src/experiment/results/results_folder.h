@@ -34,9 +34,11 @@ class ResultsFolder {
   ResultsFolder(std::filesystem::path path, Descriptor lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}
   ResultsFolder(const ResultsFolder&) = delete;
-  // Lists what has been written since clear().
+  // Lists what has been written since make_room_for_log() or clear().
   ~ResultsFolder();
 
+  // For the files that nodes write before there are results. The earlier log is set aside until clear().
+  Result<> make_room_for_log();
   // Removes the earlier results, the summary first. A second call does nothing.
   Result<> clear();
 
@@ -47,6 +49,8 @@ class ResultsFolder {
   std::vector<std::filesystem::path> unproven_;
   std::vector<std::string_view> to_list_;  // What the use writes.
   Checksums left_alone_;                   // The results of other uses.
+  Checksums listed_;                       // What the folder's list holds now.
+  bool logging_ = false;
   bool cleared_ = false;
 };
 

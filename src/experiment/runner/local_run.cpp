@@ -72,6 +72,7 @@ class LocalBackend : public LiveBackend {
   [[nodiscard]] fs::path old_disk(NodeId id) const { return cluster().folder / ("old-" + file_stem(id)); }
 
   Result<> set_up(Runtime& runtime) override {
+    if (experiment().folder) HELIO_TRY(experiment().folder->make_room_for_log());
     log_ = HELIO_TRY(open_file(log_path(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND, kPublicFile));
     if (gnmi_) devices_ = HELIO_TRY(LocalDevices::start(cluster(), log_.get()));
     pool_.emplace(cluster(), cluster().folder, log_.get());

@@ -57,6 +57,7 @@ class Rehearsal : public Backend {
         return runner.cuts_were_wrong() ? std::optional<Json>() : std::optional(Json());
     }
     if (runner.cuts_were_wrong()) return std::optional<Json>();
+    if (experiment_.folder) HELIO_TRY(experiment_.folder->make_room_for_log());
     if (!experiment_.out.empty()) write_log();
     Json extras = {{"seed", options_.seed},
                    {"digest", fmt::format("{:016x}", digest())},

@@ -146,7 +146,7 @@ bool begins_like(const fs::path& path, std::string_view pattern) {
   return std::regex_search(head, std::regex(pattern.begin(), pattern.end()));
 }
 
-Result<> set_aside(const fs::path& path) {
+Result<fs::path> set_aside(const fs::path& path) {
   std::error_code error;
   const fs::path file = fs::canonical(path, error);  // A link stays, and leads to the new file.
   fs::path kept = file.string() + ".earlier";
@@ -154,7 +154,7 @@ Result<> set_aside(const fs::path& path) {
     kept = fmt::format("{}.earlier-{}", file.string(), number);
   fs::rename(file, kept, error);
   if (error) return failed("{}: cannot set it aside: {}", path.string(), error.message());
-  return {};
+  return kept;
 }
 
 std::string sealed_page(std::string_view html) {

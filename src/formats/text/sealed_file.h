@@ -29,8 +29,8 @@ SealState seal_of(const std::filesystem::path& path, std::string_view kind);
 bool begins_like(const std::filesystem::path& path, std::string_view pattern);
 
 // For a file that looks like ours, but that nothing shows to be unedited. Renames it to NAME.earlier, with a
-// number if that is taken.
-Result<> set_aside(const std::filesystem::path& path);
+// number if that is taken, and returns that path.
+Result<std::filesystem::path> set_aside(const std::filesystem::path& path);
 
 // A file that is sealed on commit(). It replaces an older one that is empty or has a whole seal of this
 // kind. Any other file is replaced only by the same bytes: write() or commit() fails at the first difference.

@@ -1,9 +1,35 @@
 #include "runtime/clients/fabric_request.h"
 
+#include <map>
+
 #include "fabric/fabric_file.h"
 #include "runtime/cluster/equipment_files.h"
 
 namespace heliostat {
+namespace {
+
+// A growth changes the wiring and each host's ToRs, and nothing else that a machine's loss could cost.
+Result<> check_losses_after_growth(const Cluster& cluster, const Fabric& next) {
+  const Site& present = *cluster.site;
+  std::map<std::string, std::vector<NodeId>> shares;
+  for (const NodeId id : cluster.working_nodes()) shares[cluster.find(id)->address.host].push_back(id);
+  // The leader refuses a change of spines.
+  if (shares.size() == 1 || next.spine_count() != present.fabric.spine_count()) return {};
+  Layout layout = present.layout;
+  layout.tors = next.tors;
+  const Site grown(next, layout);
+  for (const auto& [machine, nodes] : shares) {
+    if (grown.unreachable_pairs(nodes) > 0 && present.unreachable_pairs(nodes) == 0) {
+      return bad_input(
+          "nothing was applied: with {} ToRs, losing {} would leave some with no static or rotor path; "
+          "change the wiring or the size, or spread the processes over more machines",
+          next.tors, machine);
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<ApplyFabric> fabric_request(const Cluster& cluster, const NextFabric& file) {
   const Fabric& next = file.fabric;
@@ -13,6 +39,7 @@ Result<ApplyFabric> fabric_request(const Cluster& cluster, const NextFabric& fil
                                exists(cluster.folder / kTorsFileName, ignored) ||
                                exists(cluster.folder / kDevicesFileName, ignored))
     return bad_input("nothing was applied: only emulated ToRs can be added, on emulated switches");
+  HELIO_TRY(check_losses_after_growth(cluster, next));
   if (!next.statics.matchings.empty() || !next.rotors.matchings.empty()) request.fabric_file = to_toml(next);
   return request;
 }

@@ -76,10 +76,24 @@ bool ScheduleLog::is_fenced(Key key, const Held& held) const {
   return later != held_.end() && time_of(later->second) < time_of(held);
 }
 
+void ScheduleLog::note_freed(const Stage& stage) {
+  for (const auto& [spine, src, dst] : stage.changes)
+    dst == kNoTor ? void(freed_.emplace(spine, src)) : void(freed_.erase({spine, src}));
+}
+
 void ScheduleLog::write_inherited(Epoch first) {
   if (!inherited_) return;
+  std::vector<Stage> stages = std::exchange(inherited_, {})(first);
+  // A circuit stays lit for a moment after its disconnect is proposed.
+  Stage disconnects;
+  for (const Stage& stage : stages) {
+    for (const auto& [spine, src, dst] : stage.changes) {
+      if (freed_.erase({spine, src}) > 0) disconnects.changes.push_back({spine, src, kNoTor});
+    }
+  }
+  if (!disconnects.changes.empty()) stages.push_back(std::move(disconnects));
   Duration at{};
-  for (Stage& stage : std::exchange(inherited_, {})(first)) {
+  for (Stage& stage : stages) {
     file_.write(writer_.lines({at, std::move(stage)}));
     last_at_ = std::exchange(at, at + 1us);
   }
@@ -94,7 +108,8 @@ void ScheduleLog::write_first() {
   const Epoch previous = std::exchange(last_, first.key()).second;
   const Epoch highest = std::exchange(highest_, std::max(highest_, epoch));
   const Time at = time_of(held);
-  if (at < start_) return;
+  if (epoch != previous.next()) freed_.clear();
+  if (at < start_) return note_freed(held.committed ? held.committed->stage : held.applied);
   write_inherited(epoch);
   if (highest != Epoch()) {
     missing_.add(highest.next(), Epoch(epoch.value - 1));

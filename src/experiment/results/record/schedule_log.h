@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "experiment/results/idle_cuts.h"
 #include "experiment/results/record/epoch_ranges.h"
@@ -22,7 +23,7 @@ class ScheduleLog {
   // Is shown each stage of the run that a replica reported, with its time as played.
   using Watcher = std::function<void(Duration, const Stage&)>;
 
-  // Steps count from here. Stages proposed earlier are left out, and the first steps make what they lit.
+  // Steps count from here. Stages proposed earlier are left out, and the first steps make what they left.
   void begin(Time trace_start, Inherited inherited = {}, Watcher watcher = {}) {
     watcher_ = std::move(watcher);
     start_ = trace_start;
@@ -59,6 +60,7 @@ class ScheduleLog {
   void write_due();
   // Whether a leader that a forced resume had given up committed it afterwards, so that no switch obeyed.
   [[nodiscard]] bool is_fenced(Key key, const Held& held) const;
+  void note_freed(const Stage& stage);
   void write_inherited(Epoch first);
   void write_first();
 
@@ -68,6 +70,8 @@ class ScheduleLog {
   StageClocks clocks_;
   Time start_ = kNever;
   Inherited inherited_;  // Until it has been asked.
+  // The ports that the stages left out have freed, since the last one that nobody reported.
+  std::set<std::pair<SpineId, TorId>> freed_;
   Watcher watcher_;
   std::map<Key, Held> held_;
   Time heard_at_ = kLongAgo;

@@ -61,6 +61,51 @@ Accounts accounts_of(std::span<Sighting> by_observer) {
   return accounts;
 }
 
+// The times for which records of an episode have been kept.
+class CoveredTimes {
+ public:
+  void add(std::span<const Sighting* const> kept) {
+    std::vector<Stretch> all = std::exchange(stretches_, {});
+    for (const Sighting* sighting : kept) all.push_back({sighting->row.start, sighting->end()});
+    std::ranges::sort(all, {}, &Stretch::from);
+    for (const Stretch& stretch : all) {
+      if (stretches_.empty() || stretch.from > stretches_.back().to + 2 * kClockSlack)
+        stretches_.push_back(stretch);
+      stretches_.back().to = std::max(stretches_.back().to, stretch.to);
+    }
+  }
+
+  // Pauses count as covered too.
+  [[nodiscard]] bool surround(Duration at) const {
+    return !stretches_.empty() && at >= stretches_.front().from - kClockSlack &&
+           at <= stretches_.back().to + kClockSlack;
+  }
+
+  [[nodiscard]] bool hold(Duration at) const {
+    const auto next = std::ranges::lower_bound(stretches_, at - kClockSlack, {}, &Stretch::to);
+    return next != stretches_.end() && at >= next->from - kClockSlack;
+  }
+
+  // Whether the record shares more with them than a difference of clocks explains.
+  [[nodiscard]] bool overlap(const Sighting& record) const {
+    const Duration start = record.row.start;
+    for (auto each = std::ranges::lower_bound(stretches_, start, {}, &Stretch::to);
+         each != stretches_.end() && each->from <= record.end(); ++each) {
+      const Duration shared = std::min(each->to, record.end()) - std::max(each->from, start);
+      if (shared > kClockSlack || 2 * shared >= each->to - each->from) return true;
+    }
+    return false;
+  }
+
+ private:
+  struct Stretch {
+    Duration from{};
+    Duration to{};
+  };
+
+  std::vector<Stretch> stretches_;  // In order, with pauses between them.
+};
+
 }  // namespace
 
 Result<> DuplicateFilter::add(const Sighting& sighting) {
@@ -153,19 +198,25 @@ Result<> DuplicateFilter::keep_best_observers() {
     intake_.report().skipped[SkipCause::kDuplicate].bytes += std::max(sighting.repeated, Bytes(0));
     HELIO_TRY(intake_.count_bytes(sighting.row, std::max(Bytes(0) - sighting.repeated, Bytes(0))));
   }
-  Duration covered_from = Duration::max();
-  Duration covered_to = Duration::min();
+  CoveredTimes covered;
+  boost::container::small_vector<const Sighting*, 8> kept;
   for (const Account& account : accounts_of(observed_)) {
-    const auto [from, to] = std::pair(covered_from, covered_to);
+    covered.add({kept.data(), kept.size()});
+    kept.clear();
+    // An exporter on the same path may bridge a pause with one record. One on another path fills it.
+    const bool on_other_path = std::ranges::all_of(account.sightings, [&](const Sighting& sighting) {
+      return sighting.names_exporter() && !covered.overlap(sighting);
+    });
     for (const Sighting& sighting : account.sightings) {
       const Duration middle = sighting.row.start + sighting.row.duration / 2;
-      if (sighting.row.bytes == Bytes(0) || (middle >= from && middle <= to)) {
+      const bool fills_pauses = on_other_path && sighting.row.duration > 0s;  // Samples always leave some.
+      if (sighting.row.bytes == Bytes(0) ||
+          (fills_pauses ? covered.hold(middle) : covered.surround(middle))) {
         intake_.skip(SkipCause::kDuplicate, sighting.row.bytes);
         continue;
       }
       HELIO_TRY(intake_.keep(sighting.row));
-      covered_from = std::min(covered_from, sighting.row.start - kClockSlack);
-      covered_to = std::max(covered_to, sighting.end() + kClockSlack);
+      kept.push_back(&sighting);
     }
   }
   return {};

@@ -2,8 +2,8 @@
 //
 // Their records need not match: each exporter has its own clock, cuts a long flow at its own instants, and
 // may sample other packets. So the exporter that saw the most bytes speaks for the flow over the whole time
-// that it saw it, and the others count only outside that time, as after a change of path. overlaps.h has the
-// rule for the records of one exporter.
+// that it saw it, and the others count only outside that time, as after a change of path. One that never saw
+// the flow together with it also counts in its pauses. overlaps.h has the rule for one exporter's records.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
