@@ -21,4 +21,4 @@ Holding every step that removes a circuit of a ToR that is off would be simpler,
 **What remains.** Only the leader remembers the third rule's verdict. If a ToR is off for over 3 s and the leader has never seen the new circuit with both ends running, a step goes ahead though that ToR's own port, or its peer's carrier, is faulty.
 The old circuit carries nothing at that time.
 
-**Tests.** `HeldStep.*` and `UnreachedEnd.*` in `tests/sim/circuit_ends_test.cpp`.
+**Tests.** `HeldStep.*` and `UnreachedEnd.*` in `tests/sim/circuit_ends_test.cpp`. `CircuitEnds.AStepDuringALongOutageKeepsTheCircuitThatWillWorkAgain` is expected to fail.

@@ -1,6 +1,8 @@
 // Every fault at either end of a circuit, against everything that counts on the circuit.
 #include "sim/circuit_ends.h"
 
+#include <gtest/gtest-spi.h>
+
 namespace heliostat::operating {
 namespace {
 
@@ -122,6 +124,7 @@ TEST_P(HeldStep, IsHeldThoughItComesDuringARestart) {
     simulator_.kill(host(tor));
     begin(move(2, 3));
     stop_for(host(tor), 1s);
+    ASSERT_THAT(lit(2), Contains(circuit(2, 0, 1))) << tor;
     ASSERT_TRUE(carries(2, 0, 1)) << tor;
   }
 }
@@ -143,6 +146,21 @@ TEST_P(UnreachedEnd, IsNotExcusedByAPeerThatIsOffNorByASilentSwitch) {
     ASSERT_EQ(outcome_of(ApplySchedule{{.steps = {{0s, {{{SpineId(3), TorId(0), kNoTor}}}}}}}),
               Outcome::kDone);
   }
+}
+
+// Expected to fail: what is left of bug 294.
+TEST_F(CircuitEnds, AStepDuringALongOutageKeepsTheCircuitThatWillWorkAgain) {
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  intakes_[{3, 0}] = Intake::nothing();
+  wait(1s);
+  simulator_.kill(host(0));
+  wait(5s);
+  begin(ApplySchedule{
+      {.steps = {{0s, {{{SpineId(3), TorId(0), TorId(1)}}}}, {100ms, {{{SpineId(2), TorId(0), kNoTor}}}}}}});
+  wait(1s);
+  simulator_.restart(host(0));
+  wait(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lit(2), Contains(circuit(2, 0, 1))), "lit(2)");
 }
 
 using SpoiltSpineInUse = FaultyEnd;
