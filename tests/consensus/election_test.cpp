@@ -255,5 +255,17 @@ TEST_F(Three, ACandidateStopsAskingOnceARestartHasCostItTheElection) {
   EXPECT_EQ(requests, 2);
 }
 
+TEST_F(Three, ALeaderThatKeepsExpectingPausesStillStepsDownWithoutAMajority) {
+  for (const int id : {1, 2}) restart(id);
+  for (int requests = 0; requests < 20; ++requests) {
+    with(0, [&](Raft& replica) {
+      if (replica.leading() && replica.term() == Token(1)) replica.expect_pause(500ms);
+    });
+    run_for(100ms);
+  }
+  EXPECT_GT(raft(0).term(), Token(1));
+  EXPECT_TRUE(commit("served"));
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -310,6 +310,7 @@ class Raft {
   Time loyal_until_;
   Time grace_until_;
   CopyPace copy_pace_;
+  Time grace_given_at_ = kLongAgo;
 
   RaftOutput out_;
   std::optional<Error> failure_;

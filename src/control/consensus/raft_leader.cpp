@@ -124,7 +124,11 @@ LogIndex Raft::propose(std::string payload) {
 }
 
 void Raft::expect_pause(Duration pause) {
-  if (!leader_state_) return;
+  // Grace upon grace would keep a leader in office that nobody answers.
+  if (!leader_state_ ||
+      !leader_state_->has_quorum(log_.members(), std::min(pacer_.recently(), grace_given_at_)))
+    return;
+  grace_given_at_ = pacer_.now();
   grace_until_ = std::max(grace_until_, pacer_.now() + pause);
   leader_state_->start_round();
 }
