@@ -196,8 +196,7 @@ TEST_F(Access, ARestoreThatKeepsPlanningIsNoRepeatADayLater) {
   ASSERT_THAT(lit(2), IsEmpty());
   must(Restore{backup, true});
   must(RollBack{});
-  // Bug 309: it goes back to before the first restore.
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lit(2), IsEmpty()), "lit(2)");
+  EXPECT_THAT(lit(2), IsEmpty());
 }
 
 TEST_F(Access, ARollbackIsSafeToRepeat) {

@@ -22,7 +22,7 @@ Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
   const RequestId before = std::exchange(facts_.last_schedule, entry.request);
   if (find_request(before) != nullptr) remember(before, facts_.schedule || has_target());
   remember(entry.request);
-  facts_.history.keep_wiring_before(entry.request, wiring_, !schedule_waits());
+  facts_.history.keep_wiring_before(entry.request, wiring_, !schedule_waits(), entry.pause_planning);
   facts_.restated.reset();
   if (facts_.history.is_last_rollback(entry.request)) keep_restated(entry);
   facts_.paused |= entry.pause_planning;

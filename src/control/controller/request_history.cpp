@@ -25,12 +25,12 @@ bool moves_circuits(const RequestRecord& record) {
 }
 
 // Whether the last asks for the same as the one before, and nothing else has moved circuits between them.
-bool ends_with_repeat(const std::vector<RequestRecord>& records) {
+bool ends_with_repeat(const std::vector<RequestRecord>& records, bool pauses_planning) {
   constexpr Duration kLatestRepeatBesidePlanner = 10min;
   const RequestRecord& last = records.back();
   const auto before = std::find_if(records.rbegin() + 1, records.rend(), moves_circuits);
   return before != records.rend() && before->what == last.what && without_checksum(last.what) != last.what &&
-         (!last.what.contains("--keep-planning") || last.at < before->at + kLatestRepeatBesidePlanner);
+         (pauses_planning || last.at < before->at + kLatestRepeatBesidePlanner);
 }
 
 // Null if all are passed over. A point that 0.5.0 kept says so only through its record.
@@ -85,10 +85,11 @@ void RequestHistory::committed(RequestId request, Epoch epoch) {
   keep_last(records, kMostRecords);
 }
 
-void RequestHistory::keep_wiring_before(RequestId request, const Wiring& wiring, bool last_has_begun) {
+void RequestHistory::keep_wiring_before(RequestId request, const Wiring& wiring, bool last_has_begun,
+                                        bool pauses_planning) {
   if (records.empty() || records.back().request != request) return;
   const bool passed_over = is_rollback(records.back()) || is_cancel(records.back()) ||
-                           (last_has_begun && !points.empty() && ends_with_repeat(records));
+                           (last_has_begun && !points.empty() && ends_with_repeat(records, pauses_planning));
   points.push_back({records.back().number, KeptPorts(port_table(wiring)), passed_over});
   // However many are passed over, the point that a rollback goes back to stays.
   if (points.size() > kMostPoints)

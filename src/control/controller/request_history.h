@@ -49,7 +49,7 @@ struct RequestHistory {
 
   void committed(RequestId request, Epoch epoch);
   // Does nothing unless this is the last request recorded.
-  void keep_wiring_before(RequestId request, const Wiring& wiring, bool last_has_begun);
+  void keep_wiring_before(RequestId request, const Wiring& wiring, bool last_has_begun, bool pauses_planning);
   // Whether it is the last request recorded, and a rollback.
   [[nodiscard]] bool is_last_rollback(RequestId request) const;
   void renew_last_point(const Wiring& wiring);
