@@ -276,8 +276,7 @@ TEST_P(UnheardSteps, GoOnWithoutADeadSwitchThoughAReplicaThatCannotLeadReachesMo
   simulator_.kill(spine(3));
   wait(8s);
   ASSERT_EQ(leader(), leading);
-  // Bug 310: the leader waits for a hand-over that cannot come.
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lit(2), testing::Contains(circuit(2, 6, 7))), "lit(2)");
+  EXPECT_THAT(lit(2), testing::Contains(circuit(2, 6, 7)));
 }
 
 TEST_P(UnheardSteps, KeepTheirSpacingIfTheSwitchRestarts) {

@@ -98,7 +98,9 @@ class Raft {
   // the follower that is furthest on. retired() turns true once no successor needs its vote.
   void retire();
   [[nodiscard]] bool retired() const { return retiring_ && !leader_state_ && !(handed_over_ && !following_); }
-  // Requires leading(). Hands over to that voter, if it is trusted and answers.
+  // Whether this leads, and that replica is a trusted voter that answers and has a working disk.
+  [[nodiscard]] bool can_step_aside_for(ReplicaId successor) const;
+  // Requires leading(). Hands over to that voter, if it can.
   void step_aside_for(ReplicaId successor, std::string_view why);
 
   // The read barrier. Requires leading(). confirmed() turns true once a majority has accepted this leader

@@ -28,10 +28,14 @@ void Raft::take_office(const Ballot& ballot) {
 
 void Raft::retire() { retiring_ = true; }
 
+bool Raft::can_step_aside_for(ReplicaId successor) const {
+  const ReplicaSet only = log_.members().voters & ReplicaSet::of(successor);
+  return leading() && leader_state_->best_follower(only, pacer_.recently()).has_value();
+}
+
 void Raft::step_aside_for(ReplicaId successor, std::string_view why) {
   HELIO_CHECK(leading());
-  const ReplicaSet only = log_.members().voters & ReplicaSet::of(successor);
-  if (leader_state_->best_follower(only, pacer_.recently())) hand_over(why, only);
+  if (can_step_aside_for(successor)) hand_over(why, ReplicaSet::of(successor));
 }
 
 // The successor is sent the whole log first, and nothing is appended after that, so no voter has a better

@@ -131,7 +131,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       leader_->switches.find_cut_hosts(now, [&](HostId host) { return !demand_.stale(host); });
       if (takes_office) publish(out);  // Switches and collectors answer while the planner starts.
       leader_->rollout.set_cut_off(
-          now, !leader_->quorum.refusal(now).empty() || succession_.has_better_rival(now));
+          now, !leader_->quorum.refusal(now).empty() || succession_.has_better_rival(now, raft_));
       const Time rollout_at = leader_->rollout.advance(now);
       next = std::min(next, rollout_at);
       leader_->notices.propose(now, turn_.staged, rollout_at);

@@ -46,9 +46,10 @@ void Succession::take(Time now, NodeId from, const Record& record) {
   rival.better_since = is_better(*record.reach, reach(now)) ? std::min(rival.better_since, now) : kNever;
 }
 
-bool Succession::has_better_rival(Time now) const {
-  return std::ranges::any_of(rivals_ | std::views::values, [&](const Rival& rival) {
-    return rival.heard_at >= now - kReachLasts && rival.better_since != kNever;
+bool Succession::has_better_rival(Time now, const Raft& raft) const {
+  return std::ranges::any_of(rivals_, [&](const auto& each) {
+    const auto& [id, rival] = each;
+    return rival.heard_at >= now - kReachLasts && rival.better_since != kNever && raft.can_step_aside_for(id);
   });
 }
 

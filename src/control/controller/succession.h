@@ -18,8 +18,8 @@ class Succession {
   // The answer to a leader. Tries the nodes again for the next.
   Reach report_reach(Time now, Outbox& out);
   void take(Time now, NodeId from, const Record& record);
-  // Whether another voter reaches more, so that a hand-over is likely.
-  [[nodiscard]] bool has_better_rival(Time now) const;
+  // Whether a voter that could take over reaches more, so that a hand-over is likely.
+  [[nodiscard]] bool has_better_rival(Time now, const Raft& raft) const;
   [[nodiscard]] bool due(Time now) const { return now >= look_at_; }
   // For a leader, when due(). `misses_some` is whether any switch or collector has gone silent.
   void look(Time now, bool misses_some, Raft& raft, Outbox& out);
