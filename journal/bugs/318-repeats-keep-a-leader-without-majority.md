@@ -10,6 +10,6 @@
 
 I first suspected that the election timeout had grown. A trace of the leader showed 10 ms, and the grace always ahead of its clock. My first test passed without the fix, because it looked only after the repeats had ended.
 
-**Cost.** None.
+**Cost.** By reading, two very long jobs in a row can cause an election, if the followers answer nothing between them.
 
 **Test.** `ALeaderThatKeepsExpectingPausesStillStepsDownWithoutAMajority` in `tests/consensus/election_test.cpp`.

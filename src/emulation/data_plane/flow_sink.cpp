@@ -7,6 +7,7 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kForgetSilentAfter = 1h;  // Only faults leave a pair with flows and no news.
+constexpr Duration kOldestTurn = 10s;        // Only a jump of its source's clock dates a flow earlier.
 constexpr std::int64_t kSlicesInRound = 4;
 
 }  // namespace
@@ -93,7 +94,7 @@ bool FlowSink::settle(Time now, Time until, UplinkPorts::Stall stall, const Room
   for (;;) {
     if (active_.empty()) {
       if (turns_.empty() || turns_.top().first >= until) break;
-      clock_ = std::max(clock_, turns_.top().first);
+      clock_ = std::max({clock_, turns_.top().first, until - kOldestTurn});
     }
     if (clock_ >= stall.from) clock_ = std::max(clock_, stall.until);
     if (clock_ >= until) break;
