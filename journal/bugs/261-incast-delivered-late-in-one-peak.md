@@ -17,5 +17,4 @@ Telling a share to drop, and not bytes, was rejected on paper: where 87% is lost
 **Test.** `LargeIncast.IsDeliveredEvenlyFromItsStart`. The seeded test of physical limits had only looked at totals. It now checks every 100 ms, and `WideSeeds` has 100 to 328 ToRs,
 up to 90 peers and up to ten times the capacity. Seven of its first 100 seeds failed before the fix, and none of 1,500 after it.
 
-That check allows one frame period more at the start, where servers are the limit: [bug 313](313-overload-starts-above-servers-rate.md). A frame whose bytes were sent at unknown times may take room in its last period, while the time series spreads it evenly. So
-the first two periods of an overload of a receiver's servers can together show nearly one period's worth too much.
+That check found [bug 313](313-overload-starts-above-servers-rate.md).

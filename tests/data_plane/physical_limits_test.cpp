@@ -1,5 +1,4 @@
 // No ToR or server carries more than its working links can, and no flow ends before its bytes could have.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cstdlib>
@@ -148,11 +147,8 @@ TEST_P(PhysicalLimits, HoldForMixedTrafficThroughOutagesAndDrains) {
   const Duration period = fabric_.data_plane.frame_period;
   std::map<std::int64_t, Bytes> by_window;
   for (const auto& [at, bytes] : rig_.take_deliveries()) by_window[(at - start_ + period) / kWindow] += bytes;
-  const bool slow_servers = fabric_.servers < downlinks_ + on_circuits_;
-  for (const auto& [window, bytes] : by_window) {
-    const Duration excused = window == 0 && slow_servers ? period : 0s;  // Open bug 313.
-    EXPECT_LE(bytes, most_in(kWindow + excused) + queues) << "window " << window;
-  }
+  for (const auto& [window, bytes] : by_window)
+    EXPECT_LE(bytes, most_in(kWindow) + queues) << "window " << window;
 }
 
 // Its frames are on their way for seconds.
@@ -174,7 +170,6 @@ TEST(LongStaticRoute, TakesItsRoomFromFlowsAndFromOtherStreams) {
   }
 }
 
-// Expected to fail: bug 313.
 TEST(SlowServers, TakeNoMoreInTheFirstPeriodsOfAnOverload) {
   Fabric fabric = fabric_of(16, 0, 8);
   fabric.servers = gbps(178);
@@ -185,7 +180,30 @@ TEST(SlowServers, TakeNoMoreInTheFirstPeriodsOfAnOverload) {
   Bytes most;
   for (const auto& [at, bytes] : rig.take_deliveries()) most = std::max(most, bytes);
   const double share = ratio(most, fabric.servers * fabric.data_plane.frame_period);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(share, 1.1), "share");
+  EXPECT_LE(share, 1.1);
+}
+
+// The buffer holds half a second's worth for them.
+TEST(SlowServers, TakeWhatWaitedInTheBufferAtTheirOwnRate) {
+  for (const bool by_circuits : {false, true}) {
+    Fabric fabric = fabric_of(16, 0, 8);
+    fabric.demand_aware.spines = 3;
+    fabric.servers = gbps(2);
+    Rig rig(fabric, {});
+    std::vector<TraceRow> rows;
+    for (int src = 1; src <= 3; ++src) {
+      rows.push_back(stream(src, 0, gbps(2), 400ms));
+      if (by_circuits) rig.connect(src - 1, src, 0);
+    }
+    const Duration start = rig.replay(rows);
+    rig.run_until(start + 600ms);
+    EXPECT_NEAR(ratio(rig.delivered(), fabric.servers * 600ms), 1, 0.03);
+    EXPECT_EQ(rig.delivered() + rig.dropped() + rig.held(), rig.offered());
+    rig.drain();
+    EXPECT_NEAR(ratio(rig.delivered(), (fabric.servers * 400ms) + fabric.buffer), 1, 0.03);
+    for (const auto& [at, bytes] : rig.take_deliveries())
+      EXPECT_LE(bytes, fabric.servers * fabric.data_plane.frame_period) << in_ms(at) << " ms";
+  }
 }
 
 TEST(LargeIncast, IsDeliveredEvenlyFromItsStart) {

@@ -122,4 +122,17 @@ Bytes fair_level(std::span<Bytes> amounts, Bytes pool, Bytes common, std::int64_
   return pool;
 }
 
+EnumArray<Path, Bytes> take_parts(EnumArray<Path, Bytes>& parts, Bytes bytes) {
+  EnumArray<Path, Bytes> taken;
+  Bytes left = on_all_paths(parts);
+  for (const Path path : all_values<Path>()) {
+    if (parts[path] == Bytes()) continue;
+    taken[path] = Bytes(mul_div(parts[path].value, bytes.value, left.value));
+    left -= parts[path];
+    bytes -= taken[path];
+    parts[path] -= taken[path];
+  }
+  return taken;
+}
+
 }  // namespace heliostat

@@ -69,4 +69,7 @@ void allot(std::span<Allotment> queues, const UplinkBudget& budget);
 // there are so many `copies` of a `common` amount.
 Bytes fair_level(std::span<Bytes> amounts, Bytes pool, Bytes common = {}, std::int64_t copies = 0);
 
+// Takes `bytes` out of the parts, in proportion.
+EnumArray<Path, Bytes> take_parts(EnumArray<Path, Bytes>& parts, Bytes bytes);
+
 }  // namespace heliostat

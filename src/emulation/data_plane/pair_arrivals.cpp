@@ -14,20 +14,6 @@ constexpr std::size_t kMostOpenBatches = 4096;
 // its time.
 constexpr std::int64_t kFlowOverMostLost = 100;
 
-// Takes `bytes` out of the parts, in proportion.
-EnumArray<Path, Bytes> take_parts(EnumArray<Path, Bytes>& parts, Bytes bytes) {
-  EnumArray<Path, Bytes> taken;
-  Bytes left = on_all_paths(parts);
-  for (const Path path : all_values<Path>()) {
-    if (parts[path] == Bytes()) continue;
-    taken[path] = Bytes(mul_div(parts[path].value, bytes.value, left.value));
-    left -= parts[path];
-    bytes -= taken[path];
-    parts[path] -= taken[path];
-  }
-  return taken;
-}
-
 }  // namespace
 
 void PairArrivals::expect(const FlowNote& note) {

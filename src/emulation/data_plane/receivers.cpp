@@ -62,7 +62,8 @@ Receivers::Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dis
       rotors_(rotor_book(site.fabric, dropped_.size())),
       statics_(static_book(site.fabric, dropped_.size(), piece)),
       downlinks_(rotors_ + statics_),
-      servers_(server_book(site.fabric, dropped_.size())) {}
+      servers_(server_book(site.fabric, dropped_.size())),
+      to_servers_(site.fabric, dropped_.size(), timeline) {}
 
 void Receivers::arrive(Time now, Duration clock_ahead, Traffic& traffic) {
   now_ = now;
@@ -108,6 +109,10 @@ void Receivers::lose(Time now, const RelayLoss& loss) {
 }
 
 Time Receivers::advance(Time now, UplinkPorts::Stall stall) {
+  return std::min(to_servers_.advance(now), settle_flows(now, stall));
+}
+
+Time Receivers::settle_flows(Time now, UplinkPorts::Stall stall) {
   if (settle_at_ > now) return settle_at_;
   settle_at_ = kNever;
   const Time until = now - std::max(note_delay_, static_delay_);
@@ -130,6 +135,7 @@ Queueing Receivers::queueing() const {
 
 void Receivers::count_held(ByteCounter& held) const {
   for (const auto& [tor, sink] : sinks_) held += sink.flows.held();
+  to_servers_.count_held(held);
 }
 
 bool Receivers::ours(TorId tor, Bytes bytes) {
@@ -236,7 +242,7 @@ void Receivers::take(const RouteNote& note) {
 void Receivers::take(const SpreadFrame& frame) {
   const std::int64_t round = Rounds::number_of(frame.round, round_);
   const Bytes each = frame.bytes / std::ssize(dropped_);
-  Bytes delivered = frame.bytes;
+  Bytes rest = frame.bytes;
   for (const TorId tor : id_range<TorId>(first_.value, first_.value + dropped_.size())) {
     Cargo part{.dst = tor, .rounds = {frame.round}, .bytes = each};
     const Bytes lost = at_relays_.take(tor, round, each);
@@ -245,10 +251,13 @@ void Receivers::take(const SpreadFrame& frame) {
     const Bytes excess = charge_downlinks(part);
     dropped_early_.add(tor, round, excess);
     drop(tor, part, excess);
-    if (!servers_keep_up_) squeeze(tor, servers_, part);
-    delivered -= each - part.bytes;
+    if (!servers_keep_up_) {
+      deliver(Path::kRotorDirect, part);
+      part.bytes = Bytes();
+    }
+    rest -= each - part.bytes;
   }
-  timeline_.deliver(round, Path::kRotorDirect, delivered);
+  timeline_.deliver(round, Path::kRotorDirect, rest);
 }
 
 // In a small fabric the link model has had the sources keep back what is too much for a ToR. Spread frames
@@ -294,7 +303,9 @@ void Receivers::deliver(Path path, Cargo cargo) {
 
 void Receivers::enter(Path path, const Cargo& cargo) {
   cargo.rounds.divide(cargo.bytes, [&](Round label, Bytes part) {
-    timeline_.deliver(Rounds::number_of(label, round_), path, part);
+    const std::int64_t round = Rounds::number_of(label, round_);
+    if (servers_keep_up_) return timeline_.deliver(round, path, part);
+    to_servers_.deliver(index_of(cargo.dst), round, round_, path, part);
   });
 }
 

@@ -11,6 +11,7 @@
 #include "emulation/data_plane/note_copies.h"
 #include "emulation/data_plane/queueing.h"
 #include "emulation/data_plane/rounds.h"
+#include "emulation/data_plane/server_queues.h"
 
 namespace heliostat {
 
@@ -72,6 +73,7 @@ class Receivers {
   void squeeze(TorId tor, CapacityBook& book, Cargo& cargo);
   void deliver(Path path, Cargo cargo);
   void enter(Path path, const Cargo& cargo);
+  Time settle_flows(Time now, UplinkPorts::Stall stall);
   FlowSink::Room room_for_flows(TorId tor, Sink& sink, std::int64_t round) const;
 
   const Site& site_;
@@ -97,6 +99,7 @@ class Receivers {
   CapacityBook statics_;
   CapacityBook downlinks_;  // Both kinds. Spread bytes are only here, as they take whichever has room.
   CapacityBook servers_;
+  ServerQueues to_servers_;
   NoteCopies notes_;
   Queueing of_flows_;
   std::map<TorId, Sink> sinks_;
