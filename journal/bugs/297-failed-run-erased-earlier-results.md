@@ -10,7 +10,7 @@
 
 **Cost.** Both sets of results need disk space for a while, and the earlier `summary.json` is there until the run ends. After a failure, the `.earlier` files stay until the user removes them.
 
-**Not changed.** `compare` removes its own verdict and page first, as it replaces the candidates' folders one by one.
+`compare` still removed its verdict first: [bug 321](321-failed-comparison-erased-the-earlier-one.md).
 
 **Test.** `test_a_run_that_fails_keeps_the_earlier_results` in `tests/e2e/test_live_run.py`.
 

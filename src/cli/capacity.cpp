@@ -75,7 +75,7 @@ class CapacityCommand final : public Command {
     fmt::print(stderr, "The search took {:.1f} s, and {:.1f} core-seconds.\n",
                in_ms(std::chrono::steady_clock::now() - began) / 1000,
                static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
-    return present();
+    return present(claim.get());
   }
 
  private:
@@ -158,10 +158,11 @@ class CapacityCommand final : public Command {
   }
 
   // The answer is printed first, so that a failure to write does not lose it.
-  [[nodiscard]] Result<> present() const {
+  [[nodiscard]] Result<> present(ResultsFolder* folder) const {
     const std::string json = to_text(report_.to_json());
     fmt::print("{}", json_ ? json : report_.describe());
-    if (!out_.empty()) {
+    if (folder != nullptr) {
+      HELIO_TRY(folder->clear());
       HELIO_TRY(write_page(in_out(kCapacityPage), report_.page()));
       HELIO_TRY(write_whole_file(in_out(kCapacityFile), json));
     }

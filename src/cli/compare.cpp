@@ -67,9 +67,10 @@ class Compare final : public Command {
   Result<> run() override {
     HELIO_TRY(check_inputs());
     const fs::path out = shared_.out;
-    HELIO_TRY(folder_->clear());
     prefer_huge_pages();
     for (std::size_t i = 0; i < candidates_.size(); ++i) HELIO_TRY(try_candidate(i));
+    HELIO_TRY(folder_->clear());
+    for (const Experiment& experiment : experiments_) HELIO_TRY(experiment.folder->adopt_draft());
 
     const Judgement verdict = judge(candidates_);
     if (!verdict.leaders.empty())
@@ -144,8 +145,10 @@ class Compare final : public Command {
     if (isatty(STDERR_FILENO) != 0) {
       fmt::print(stderr, "Rehearsing {} of {}: {}\n", index + 1, candidates_.size(), candidate.name);
     }
-    candidate.summary = HELIO_TRY(rehearse(experiments_[index], rehearsal_.chosen()));
-    candidate.charts = HELIO_TRY(read_result_file(experiments_[index].out / kChartsFile));
+    Experiment draft = experiments_[index];
+    draft.out = HELIO_TRY(std::exchange(draft.folder, nullptr)->make_draft());
+    candidate.summary = HELIO_TRY(rehearse(draft, rehearsal_.chosen()));
+    candidate.charts = HELIO_TRY(read_result_file(draft.out / kChartsFile));
     candidate.over_limits = limits_.exceeded_by(candidate.summary);
     return {};
   }

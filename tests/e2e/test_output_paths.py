@@ -1,7 +1,9 @@
 """What `--out` does with links and with files that exist, in every command that writes a file or a folder."""
 
+import json
 import os
 import shutil
+import signal
 import subprocess
 import tarfile
 from contextlib import contextmanager
@@ -266,3 +268,37 @@ def test_a_folder_takes_one_run_at_a_time_and_another_after_a_kill(binary, helio
         assert "another run is writing here" in heliostat(*FOLDER_COMMANDS[second], "--out", "r", status=1).stderr
     heliostat(*FOLDER_COMMANDS[second], "--out", "r")
     assert not list((tmp_path / "r").glob("*.partial-*"))
+
+
+def test_a_copy_of_a_capacity_search_is_replaced_like_the_original(heliostat, tmp_path):
+    heliostat(*FILE_COMMANDS["generate"], "--out", "load.csv")
+    search = ["capacity", "--trace", "load.csv", "--tors", "8", "--policy"]
+    heliostat(*search, "none", "--out", "first")
+    shutil.copytree(tmp_path / "first", tmp_path / "r", copy_function=shutil.copyfile)
+    heliostat(*search, "adaptive", "--out", "r")
+    assert "adaptive" in (tmp_path / "r/capacity.json").read_text()
+
+
+def files_in(folder):
+    return {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_a_comparison_that_fails_keeps_the_earlier_one_whole(binary, heliostat, tmp_path, link, number):
+    """The second candidate's schedule goes on for a day, so the first has ended when the signal comes."""
+    heliostat(*FOLDER_COMMANDS["compare"], "--out", "c")
+    earlier = files_in(tmp_path / "c")
+    (tmp_path / "long.jsonl").write_text('{"version": 1, "staged": false}\n' + "".join(
+        json.dumps({"at_us": 2_000_000 * step, "spine": 48, "disconnect" if step % 2 else "connect": [[0, 1]]}) + "\n"
+        for step in range(40_000)))
+    with subprocess.Popen([binary, "compare", "--trace", "t.csv", "--tors", "8", "--out", "c", "--threads", "1",
+                           "--policy", "greedy", "--schedule", "long.jsonl"], cwd=tmp_path) as process:
+        try:
+            wait_until(lambda: list((tmp_path / "c/2").rglob("*.partial-*")))
+        finally:
+            process.send_signal(number)
+    assert process.returncode != 0
+    assert {file: file.read_bytes() for file in earlier} == earlier
+    heliostat("report", "c", "--out", "earlier.html")
+    heliostat(*FOLDER_COMMANDS["compare"], "--out", "c")
+    assert files_in(tmp_path / "c").keys() == earlier.keys()

@@ -18,9 +18,9 @@ std::map<fs::path, std::set<std::string>>& durable_entries() {
   return entries;
 }
 
-// The same after each sync so far, of any folder.
-std::vector<std::set<std::string>>& synced_states() {
-  static std::vector<std::set<std::string>> states;
+// The same after each of its syncs so far.
+std::map<fs::path, std::vector<std::set<std::string>>>& synced_states() {
+  static std::map<fs::path, std::vector<std::set<std::string>>> states;
   return states;
 }
 
@@ -32,7 +32,7 @@ extern "C" int fsync(int fd) {
   if (fs::is_directory(path)) {
     std::set<std::string>& entries = durable_entries()[path] = {};
     for (const fs::path& entry : fs::directory_iterator(path)) entries.insert(entry.filename());
-    synced_states().push_back(entries);
+    synced_states()[path].push_back(entries);
   }
   return static_cast<int>(syscall(SYS_fsync, fd));
 }
@@ -56,9 +56,10 @@ TEST_F(ResultFiles, OutliveAPowerLossOnceTheRunHasEnded) {
 TEST_F(ResultFiles, AnEarlierSummaryIsGoneForGoodBeforeAnyResultIsReplaced) {
   ASSERT_TRUE(perform());
   ASSERT_TRUE(perform([&](Duration /*elapsed*/) { synced_states().clear(); }));
-  ASSERT_FALSE(synced_states().empty());
+  const std::vector<std::set<std::string>>& states = synced_states()[canonical(experiment.out)];
+  ASSERT_FALSE(states.empty());
   for (const std::string_view name : {kSummaryFile, kScheduleFile, kFlowsFile, kCircuitsFile, kReportFile})
-    EXPECT_THAT(synced_states().front(), Not(Contains(name)));
+    EXPECT_THAT(states.front(), Not(Contains(name)));
 }
 
 }  // namespace

@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 using enum ResultsFolder::Use;
 
 constexpr std::string_view kListFile = ".heliostat-results";
+constexpr std::string_view kDraftFolder = ".heliostat-draft";
 
 struct KnownFile {
   std::string_view name;
@@ -203,6 +204,34 @@ Result<> ResultsFolder::clear() {
   HELIO_TRY(write_list(path_, listed_));
   cleared_ = true;
   return sync_folder_of(path_ / kSummaryFile);  // Or a power loss could leave the old one among new files.
+}
+
+Result<fs::path> ResultsFolder::make_draft() const {
+  fs::path draft = path_ / kDraftFolder;
+  std::error_code error;
+  fs::remove_all(draft, error);  // That of a command that failed.
+  if (error) return failed("{}: cannot remove it: {}", draft.string(), error.message());
+  HELIO_TRY(make_folder(draft, ACCESSPERMS));
+  return draft;
+}
+
+Result<> ResultsFolder::adopt_draft() {
+  HELIO_TRY(clear());
+  const fs::path draft = path_ / kDraftFolder;
+  const auto move_in = [&](const fs::path& file) -> Result<> {
+    if (::rename(file.c_str(), (path_ / file.filename()).c_str()) == 0) return {};
+    return system_failure("move", file.native());
+  };
+  std::error_code error;
+  const std::vector<fs::path> files(fs::directory_iterator(draft, error), {});  // Seals may be among them.
+  if (error) return failed("{}: cannot read it: {}", draft.string(), error.message());
+  for (const fs::path& file : files) {
+    if (file.filename() != kSummaryFile) HELIO_TRY(move_in(file));
+  }
+  HELIO_TRY(sync_folder_of(path_ / kSummaryFile));
+  HELIO_TRY(move_in(draft / kSummaryFile));
+  fs::remove(draft, error);
+  return sync_folder_of(path_ / kSummaryFile);
 }
 
 ResultsFolder::~ResultsFolder() {

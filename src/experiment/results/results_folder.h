@@ -41,6 +41,10 @@ class ResultsFolder {
   Result<> make_room_for_log();
   // Removes the earlier results, the summary first. A second call does nothing.
   Result<> clear();
+  // An empty folder inside this one, for results that must wait for others before they replace any.
+  [[nodiscard]] Result<std::filesystem::path> make_draft() const;
+  // Clears this folder, and moves those results in, the summary last.
+  Result<> adopt_draft();
 
  private:
   std::filesystem::path path_;
