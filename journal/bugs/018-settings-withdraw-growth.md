@@ -14,3 +14,5 @@ Keeping only the largest was the first idea. [Two growths at once](129-two-growt
 **Cost.** A growth can no longer be withdrawn, and at most eight sizes may wait. One that is never used does nothing, except that [drains must fit it](019-growth-strands-pairs.md).
 
 **Test.** `LaterSettingsDoNotWithdrawAGrowth` in `tests/sim/growth_test.cpp`.
+
+The first case's script now stops at `cluster init`, which refuses four demand-aware spines on three machines ([bug 243](243-half-the-switches-on-one-machine.md)). A copy with three spines and the same check fails on 0.5.0 and passes now.
