@@ -18,8 +18,11 @@ inline void prefetch_line(const auto& value) {
 
 // For the planner's inner loops: inlines all that the function calls, and builds it a second time for
 // processors with AVX2. A callee that g++ leaves out of line gets no such build, so large ones say
-// always_inline. The thread sanitizer cannot start a program that makes such a choice.
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
+// always_inline. The thread sanitizer cannot start a program that makes such a choice, and with the address
+// sanitizer's checks g++ takes a quarter of an hour over such a function.
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+#define HELIO_INNER_LOOP
+#elif defined(__x86_64__) && !defined(__clang__)
 #define HELIO_INNER_LOOP [[gnu::flatten, gnu::target_clones("arch=x86-64-v3", "default")]]
 #else
 #define HELIO_INNER_LOOP [[gnu::flatten]]
