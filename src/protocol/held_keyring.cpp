@@ -81,6 +81,12 @@ void forget_oldest(HeldKeyring& held) {
   if (held.forgotten <= held.keyring.forgotten) held.forgotten = Time();
 }
 
+// `forgotten` is the time of a revocation. A keyring that has had that one has had those before it too.
+bool lacks_forgotten_revocations(const HeldKeyring& held) {
+  return held.forgotten > held.keyring.forgotten &&
+         std::ranges::count(held.keyring.revoked, held.forgotten, &Revocation::at) == 0;
+}
+
 void take_proofs(HeldKeyring& held, std::vector<RevocationProof> candidates) {
   if (candidates.empty() && held.proofs.empty()) return;
   std::set<NodeId> revoked;
@@ -149,6 +155,10 @@ std::vector<Revocation> HeldKeyring::unlogged() const {
   std::vector<Revocation> list;
   list.reserve(heard.size());
   for (const Heard& each : heard) list.push_back(each.revocation);
+  if (!lacks_forgotten_revocations(*this)) return list;
+  for (const NamedCredential& each : keyring.credentials) {
+    if (each.holder.key != PublicKey()) list.push_back({.holder = each.holder, .at = forgotten});
+  }
   return list;
 }
 

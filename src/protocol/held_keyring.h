@@ -65,6 +65,7 @@ struct HeldKeyring {
     return keyring.changes == 0 && heard.empty() && generation == Generation();
   }
   [[nodiscard]] bool has_proof_for(NodeId process) const;
+  // What `keyring` has yet to revoke. If it lacks a revocation that has been forgotten, that is every token.
   [[nodiscard]] std::vector<Revocation> unlogged() const;
   // The credentials to accept.
   [[nodiscard]] Keyring in_force() const;

@@ -137,11 +137,6 @@ def test_every_process_follows_replicas_whose_folders_were_put_back_from_copies(
     await_metrics(rig, "bo", 200, REPLICAS + OTHERS)
 
 
-class Revived(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(reason="bug 302: the copy lists a token whose revocation is forgotten", strict=True, raises=Revived)
 def test_replicas_that_are_put_back_revive_no_token_however_many_were_revoked_since(heliostat, binary, local, tmp_path):
     def rotate_often(name):
         heliostat("credential", "issue", name, "--out", name)
@@ -166,5 +161,8 @@ def test_replicas_that_are_put_back_revive_no_token_however_many_were_revoked_si
     heliostat("up")
     rig = Rig(heliostat, binary, local)
     await_metrics(rig, "last", 401, REPLICAS)
-    if rig.curl("/metrics", holder="first").code != 401:
-        raise Revived
+    assert rig.curl("/metrics", holder="first").code == 401
+    rig.healthy()
+    issue(rig, "bo")
+    await_metrics(rig, "bo", 200, REPLICAS + OTHERS)
+    await_metrics(rig, "first", 401, REPLICAS + OTHERS)

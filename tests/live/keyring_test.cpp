@@ -198,6 +198,38 @@ TEST_F(Keyrings, ABackupAddsNoTokenOnceARevocationAfterItHasBeenForgotten) {
   }
 }
 
+TEST_F(Keyrings, ALogThatHasGoneBackEndsItsTokensOnlyIfItLacksAForgottenRevocation) {
+  for (const std::size_t before : {0, 300, 1500}) {
+    for (const std::size_t since : {20, 1000, 1040, 3000}) {
+      const HeldKeyring copy = churned(changed(with_ana_, kIssue, "bo", 2), before);
+      const HeldKeyring spine = churned(changed(copy, kRevoke, "ana"), since);
+      HeldKeyring hasty = copy;  // It revokes something before it hears the spine.
+      hasty.keyring.apply(Token(2), {kRevoke, "feeder"}, Time(1h));
+      for (HeldKeyring leader : {copy, resumed(copy), hasty}) {
+        leader.take(spine, kRevokes);
+        HeldKeyring logged = leader;
+        logged.keyring = leader.in_force();
+        leader.take(changed(logged, kIssue, "cy", 3), kDecides);
+        leader.take(spine, kRevokes);
+        EXPECT_FALSE(accepts(leader, holder(1))) << before << " " << since;
+        EXPECT_EQ(accepts(leader, holder(2)), since < Keyring::kMostRevoked) << before << " " << since;
+        EXPECT_TRUE(accepts(leader, holder(3)));
+        EXPECT_TRUE(accepts(leader, Requester()));
+      }
+    }
+  }
+}
+
+TEST_F(Keyrings, AProcessThatIsFarBehindRefusesTokensUntilItCatchesUpAndEndsNoneElsewhere) {
+  HeldKeyring behind = changed(with_ana_, kIssue, "bo", 2);
+  HeldKeyring leader = churned(changed(behind, kRevoke, "ana"), 1100);
+  behind.take(leader, kRevokes);
+  EXPECT_FALSE(accepts(behind, holder(1)));
+  EXPECT_FALSE(leader.take(behind, kGrants));
+  behind.take(leader, kGrants);
+  EXPECT_TRUE(accepts(behind, holder(2)));
+}
+
 TEST_F(Keyrings, ALaterBackupAddsItsTokensHoweverManyWereRevokedButNoneThatTheNewLogRevoked) {
   for (const std::size_t rotations : {520, 1100}) {
     const HeldKeyring monday = churned(with_ana_, rotations);
